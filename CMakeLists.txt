@@ -1,0 +1,28 @@
+cmake_minimum_required(VERSION 3.25)
+project(localemix VERSION 0.1.0 DESCRIPTION "Proximity voice service" LANGUAGES C CXX)
+
+option(LOCALEMIX_BUILD_SERVER "Build the servers and tools, not only the client library"
+       ${PROJECT_IS_TOP_LEVEL})
+option(LOCALEMIX_BUILD_TESTS "Build the tests and benchmarks" ${LOCALEMIX_BUILD_SERVER})
+
+include(cmake/targets.cmake)
+include(cmake/dependencies.cmake)
+
+foreach(directory base protocol audio lease client net sdk)
+  add_subdirectory(src/${directory})
+endforeach()
+
+if(LOCALEMIX_BUILD_SERVER)
+  foreach(directory mixing routing map placement mixer controller server cli)
+    add_subdirectory(src/${directory})
+  endforeach()
+  foreach(directory workload checker bots simulator loadtest)
+    add_subdirectory(tools/${directory})
+  endforeach()
+endif()
+
+if(LOCALEMIX_BUILD_TESTS)
+  enable_testing()
+  localemix_add_subdirectories(tests)
+  localemix_add_subdirectories(benchmarks)
+endif()

@@ -1,0 +1,1 @@
+localemix_add_library(audio localemix_protocol PkgConfig::opus)

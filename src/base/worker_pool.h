@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+
+namespace localemix {
+
+// Fork-join parallelism for the data-parallel sections of a state machine. This base class runs
+// every task on the calling thread.
+class WorkerPool {
+ public:
+  using Task = std::function<void(size_t task_index, size_t worker_index)>;
+
+  virtual ~WorkerPool() = default;
+
+  // Includes the calling thread, which is worker 0.
+  virtual size_t GetWorkerCount() const { return 1; }
+
+  // Calls `task(task_index, worker_index)` for each index below `task_count`, and returns when
+  // all calls have. Does not allocate.
+  template <typename Function>
+  void RunTasks(size_t task_count, const Function& task) {
+    DispatchTasks(task_count, Task(std::cref(task)));
+  }
+
+ protected:
+  virtual void DispatchTasks(size_t task_count, const Task& task) {
+    for (size_t index = 0; index < task_count; ++index) task(index, 0);
+  }
+};
+
+}  // namespace localemix

@@ -1,0 +1,1 @@
+localemix_add_library(cli localemix_server localemix_sdk)

@@ -1,0 +1,1 @@
+localemix_add_library(client localemix_lease)

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+
+#include "base/node.h"
+#include "client/client_observer.h"
+#include "protocol/token.h"
+
+namespace localemix {
+
+struct ClientConfig {
+  ConnectToken token;
+  UnixTime started_at{};
+  uint64_t seed = 0;  // Differs at every start.
+  const Cipher* cipher = &GetDefaultCipher();
+};
+
+struct ClientStatus {
+  ConnectionState state{};
+  NodeId mixer_id = kNoNode;  // The lease holder.
+  SiteId site{};
+  bool is_on_owner = true;  // False while the lease holder's map names another owner.
+  Duration round_trip{};
+  Duration playout_delay{};  // From a mix's start time until it is played.
+  uint32_t handovers = 0;
+  uint32_t failovers = 0;  // Unconditional grants to another mixer.
+  PacketErrorCounts dropped_packets;
+};
+
+// The client's state machine. It handles encoded audio only. Call Poll after any other call.
+class Client : public Node {
+ public:
+  // `config.token` comes from MintToken or ParseToken. The references outlive the client.
+  Client(TimePoint now, const ClientConfig& config, DatagramSink& sink, ClientObserver& observer);
+  ~Client() override;
+
+  // `pose` is where the player is at `now`. It is extrapolated by its velocity for up to 100 ms,
+  // and then holds until the next call.
+  Result<> SetPose(TimePoint now, const Pose& pose);
+  // Applies a PlayerState that the backend has signed, and moves the player to its position.
+  Result<> ApplySignedState(TimePoint now, ByteView signed_state);
+  Result<> SetSpeakerVolume(PlayerId speaker_id, float volume);
+  Result<> BlockPlayer(PlayerId player_id);
+  void UnblockPlayer(PlayerId player_id);
+
+  // Sends 20 ms of voice whose first sample was captured at `capture_time`, and returns the number
+  // of copies sent. `sequence` counts 20 ms periods, silent ones too, and may start anywhere.
+  int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload);
+
+  void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) override;
+  TimePoint Poll(TimePoint now) override;
+  void Disconnect(TimePoint now);
+
+  ClientStatus GetStatus() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace localemix

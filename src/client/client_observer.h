@@ -1,0 +1,46 @@
+#pragma once
+
+#include "protocol/handshake.h"
+#include "protocol/media.h"
+#include "protocol/notice.h"
+
+namespace localemix {
+
+enum class ConnectionState : uint8_t {
+  kConnecting,
+  kConnected,
+  kReconnecting,
+  kDisconnected,  // Final.
+};
+
+// A mix with its place on the playout timeline. Play times strictly increase. Inside a spurt, a
+// mix normally starts where the previous one ends. It starts later after a loss or when the buffer
+// grows (conceal the gap), and up to half the previous mix earlier when it shrinks (cross-fade).
+struct ScheduledMix {
+  TimePoint play_time{};  // Of the decoder's first output sample. Never in the past.
+  NodeId mixer_id{};
+  uint32_t fencing_token = 0;  // A new token starts a new encoder.
+  uint32_t mix_sequence = 0;
+  Duration duration{};
+  bool starts_spurt = false;
+  ByteView payload;  // Valid during the call.
+};
+
+// Receives a client's output, from inside the calls of the client's driver.
+class ClientObserver {
+ public:
+  virtual ~ClientObserver() = default;
+
+  virtual void PlayMix(const ScheduledMix& mix) = 0;
+  virtual void OnStateChange(ConnectionState /*state*/, DisconnectReason /*reason*/) {}
+  // A kOverBudget notice is repeated while it holds, and when its estimate changes.
+  virtual void OnNotice(const Notice& /*notice*/) {}
+  virtual void OnOverBudgetCleared(PlayerId /*speaker_id*/) {}
+  // About every 100 ms for each audible speaker. `level` is as in SpeakerSummary.
+  virtual void OnSpeakerLevel(PlayerId /*speaker_id*/, uint8_t /*level*/) {}
+  virtual void OnSpeakerStopped(PlayerId /*speaker_id*/) {}
+  // The reported position broke the speed limit; the mixer uses `position` instead.
+  virtual void OnPositionClamped(Vector3 /*position*/) {}
+};
+
+}  // namespace localemix

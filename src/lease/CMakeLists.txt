@@ -1,0 +1,1 @@
+localemix_add_library(lease localemix_protocol)

@@ -1,0 +1,1 @@
+localemix_add_library(map localemix_routing fmt::fmt)

@@ -1,0 +1,51 @@
+#pragma once
+
+// What mixers tell the leading controller on PeerChannel::kReport. All of it is soft state.
+
+#include <variant>
+#include <vector>
+
+#include "protocol/media.h"
+
+namespace localemix {
+
+inline constexpr Duration kReportInterval = 500ms;
+
+// Sent by the lease holder every kReportInterval, and at once after a join or teleport.
+struct ListenerReport {
+  PlayerId player_id{};
+  InstanceId instance{};
+  Vector3 position;
+  Vector3 velocity;
+  SiteId cohort{};         // The nearest site, with hysteresis. Map lookups use this value.
+  SiteDelays site_delays;  // With the access link's jitter bound.
+  bool is_hearing_voice = false;
+  uint32_t over_budget_count = 0;  // Speakers that the client now reports as over budget.
+  LOCALEMIX_FIELDS(player_id, instance, position, velocity, cohort, site_delays, is_hearing_voice,
+                   over_budget_count)
+};
+
+struct ListenerReports {
+  std::vector<ListenerReport> listeners;
+  LOCALEMIX_FIELDS(listeners)
+};
+
+// Sent every 100 ms.
+struct MixerReport {
+  Epoch epoch{};
+  uint32_t listener_count = 0;
+  uint32_t standby_count = 0;
+  float utilization = 0;
+  bool is_overloaded = false;
+  bool is_draining = false;
+  bool is_isolated = false;
+  uint64_t failover_count = 0;  // Leases taken over, since the process started.
+  uint64_t handover_count = 0;
+  SiteDelays site_delays;
+  LOCALEMIX_FIELDS(epoch, listener_count, standby_count, utilization, is_overloaded, is_draining,
+                   is_isolated, failover_count, handover_count, site_delays)
+};
+
+using Report = std::variant<MixerReport, ListenerReports>;
+
+}  // namespace localemix

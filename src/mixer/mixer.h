@@ -1,0 +1,75 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/node.h"
+#include "base/worker_pool.h"
+#include "map/map_follower.h"
+#include "mixing/mix_engine.h"
+#include "routing/router.h"
+
+namespace localemix {
+
+struct MixerConfig {
+  NodeId node_id{};  // The map supplies this member's site, addresses and capacity.
+  std::vector<Member> controllers;
+  KeyRing token_keys;
+  KeyRing peer_keys;
+  MixEngineConfig engine;
+  UnixTime clock_origin{};  // The wall-clock time at TimePoint{}. Later steps have no effect.
+  uint64_t seed = 0;        // Differs at every start.
+  const Cipher* cipher = &GetDefaultCipher();
+};
+
+struct MixerStatus {
+  bool is_serving = false;
+  bool is_draining = false;
+  bool is_isolated = false;
+  bool is_overloaded = false;
+  Epoch epoch{};
+  uint32_t attachment_count = 0;
+  uint32_t listener_count = 0;  // Leases held.
+  uint32_t standby_count = 0;
+  // The rest count from the start of the process.
+  uint64_t received_client_packets = 0;
+  uint64_t sent_client_packets = 0;
+  uint64_t joins = 0;
+  uint64_t refused_attachments = 0;
+  uint64_t handovers = 0;  // Leases received.
+  uint64_t failovers = 0;  // Leases received.
+  uint64_t evictions = 0;
+  uint64_t clamped_positions = 0;
+  uint64_t rate_limited_packets = 0;
+  PacketErrorCounts dropped_client_packets;
+  MixEngineCounters engine;
+  RouterCounters router;
+  PeerCounters peers;
+};
+
+// The mixer's state machine.
+class Mixer : public Node {
+ public:
+  // `sinks` has one element for each worker. Every reference outlives the mixer.
+  Mixer(const MixerConfig& config, WorkerPool& workers, std::vector<DatagramSink*> sinks,
+        EpochStore& epoch_store);
+  ~Mixer() override;
+
+  void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) override;
+  TimePoint Poll(TimePoint now) override;
+
+  // The busy share of the driver's time. Call about every 100 ms.
+  void SetUtilization(TimePoint now, double utilization);
+  void SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys);
+  // Hands every listener over and refuses new ones. Finished when `attachment_count` is 0.
+  void StartDrain();
+
+  MixerStatus GetStatus() const;
+  const LocaleMap& GetMap() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "base/worker_pool.h"
+#include "protocol/media.h"
+#include "protocol/notice.h"
+
+namespace localemix {
+
+// A small, dense index that the caller picks, and may reuse after RemoveListener.
+using ListenerIndex = uint32_t;
+
+struct MixEngineConfig {
+  Codec codec = Codec::kOpus;
+  int complexity = 0;   // Of the Opus encoder, 0 to 10.
+  int bitrate = 64000;  // Bit/s.
+};
+
+struct ListenerSettings {
+  PlayerId player_id{};
+  bool is_audited = false;
+  SiteDelays site_delays;
+  // From a mix's start time until the client plays it: the downlink and the playout buffer.
+  Duration playout_delay{};
+  std::vector<SpeakerVolume> volumes;  // Muted and blocked speakers have volume 0.
+};
+
+// Receives the engine's results on worker threads. Calls for one listener never overlap.
+class MixOutput {
+ public:
+  virtual ~MixOutput() = default;
+
+  // `manifest` is empty unless the listener is audited. Silence yields no call.
+  virtual void EmitMix(size_t worker_index, ListenerIndex listener, const Mix& mix,
+                       std::span<const ManifestEntry> manifest) = 0;
+  // May be called for each frame; the receiver merges adjacent intervals.
+  virtual void EmitNotice(ListenerIndex listener, const Notice& notice) = 0;
+  // Called after each small batch of mixes, so that they leave without waiting for the rest.
+  virtual void FinishBatch(size_t worker_index) = 0;
+};
+
+struct MixEngineCounters {
+  uint64_t decoded_frames = 0;
+  uint64_t late_frames = 0;
+  uint64_t duplicate_frames = 0;
+  uint64_t invalid_frames = 0;
+  uint64_t encoded_mixes = 0;
+  uint64_t encoded_slots = 0;
+  uint64_t mixed_pair_slots = 0;
+  uint64_t refused_pair_slots = 0;
+};
+
+// Turns the voice frames that reach one mixer into an encoded mix for each of its listeners.
+// Call it from one thread; it spreads decoding, mixing and encoding over `workers` inside Poll.
+class MixEngine {
+ public:
+  MixEngine(const MixEngineConfig& config, WorkerPool& workers, MixOutput& output);
+  ~MixEngine();
+
+  void SetWorldSettings(const WorldSettings& settings);
+  // The measured busy share of the mixer's time, about every 100 ms. Drives the overload ladder.
+  void SetUtilization(TimePoint now, double utilization);
+  // True while lowering the encoder's complexity does not suffice.
+  bool IsOverloaded() const;
+
+  // Copies `frame`. Accepts duplicates and any order.
+  void InsertFrame(TimePoint arrival, const VoiceFrame& frame);
+
+  // Adds the listener, not yet mixing, or replaces its settings.
+  void SetListener(ListenerIndex listener, const ListenerSettings& settings);
+  void SetListenerPose(ListenerIndex listener, const VerifiedPose& pose);
+  void RemoveListener(ListenerIndex listener);
+
+  // Starts the listener's mixes at the next Poll. Frames after `resume_point` whose slot passed at
+  // most `max_backlog` ago are mixed at once, in a burst; older ones get a kLate notice. With a
+  // `max_backlog` of zero, past frames are skipped with no notice.
+  void StartMixing(TimePoint now, ListenerIndex listener, const ResumePoint& resume_point,
+                   Duration max_backlog);
+  // Returns the point from which a successor neither repeats nor skips a frame.
+  ResumePoint StopMixing(TimePoint now, ListenerIndex listener);
+  // When the listener's last mix ends, or kDistantPast.
+  TimePoint GetLastVoiceTime(ListenerIndex listener) const;
+
+  // Emits every mix that is due, and returns when the next one is.
+  TimePoint Poll(TimePoint now);
+
+  MixEngineCounters GetCounters() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace localemix

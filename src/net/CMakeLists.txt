@@ -1,0 +1,1 @@
+localemix_add_library(net localemix_base Threads::Threads)

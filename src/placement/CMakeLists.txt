@@ -1,0 +1,1 @@
+localemix_add_library(placement localemix_map)

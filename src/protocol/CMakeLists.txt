@@ -1,0 +1,1 @@
+localemix_add_library(protocol localemix_base PkgConfig::sodium)

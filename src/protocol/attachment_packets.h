@@ -1,0 +1,101 @@
+#pragma once
+
+// The bodies of the packets of an attachment.
+
+#include <optional>
+
+#include "protocol/clock_sync.h"
+#include "protocol/media.h"
+
+namespace localemix {
+
+// What a client asks of a mixer. Every role accepts voice.
+enum class AttachmentRole : uint8_t {
+  kIngress,   // Only forward this player's voice.
+  kStandby,   // Also keep a dormant subscription.
+  kListener,  // Subscribe, and mix while a lease allows it.
+  kClosing,   // Forget the attachment.
+  kMaxValue = kClosing,
+};
+
+// The right to emit a listener's mix until `not_after`, on the mixer's clock.
+struct Grant {
+  uint32_t fencing_token = 0;  // Counts from 1 within a login.
+  TimePoint not_after{};
+  bool is_conditional = false;  // On the release of `fencing_token - 1` to this attachment.
+  // Sent until the first packet under an unconditional token arrives: the client may have played
+  // any frame captured up to this time on its own clock.
+  std::optional<TimePoint> watermark;
+  LOCALEMIX_FIELDS(fencing_token, not_after, is_conditional, watermark)
+};
+
+// A piece of the reliable, ordered stream of control messages. See ControlChannel.
+struct ControlSegment {
+  uint32_t acknowledged_count = 0;  // Messages received from the other end.
+  uint32_t first_index = 0;
+  ByteView messages;
+  LOCALEMIX_FIELDS(acknowledged_count, first_index, messages)
+};
+
+struct UplinkVoice {
+  uint32_t sequence = 0;
+  uint8_t spurt_index = 0;
+  Duration age{};  // From the capture of the first sample until the packet's stamp.
+  SiteMask destinations = kAllSites;
+  ByteView payload;
+  LOCALEMIX_FIELDS(sequence, spurt_index, age, destinations, payload)
+};
+
+struct Uplink {
+  LinkTiming timing;
+  AttachmentRole role{};
+  NodeId lease_holder{};
+  uint32_t path_response = 0;  // Echoes Downlink::path_challenge.
+  uint8_t state_count = 0;     // Signed states sent on this attachment. `pose` follows the last.
+  Pose pose;
+  Duration pose_age{};
+  std::optional<Grant> grant;
+  std::optional<UplinkVoice> voice;
+  ControlSegment control;
+  LOCALEMIX_FIELDS(timing, role, lease_holder, path_response, state_count, pose, pose_age, grant,
+                   voice, control)
+};
+
+// The full contents of a mix, for an audited listener.
+struct Manifest {
+  uint32_t entry_count = 0;
+  uint64_t digest = 0;  // Where `entries` is empty: the sum of DigestManifestEntry over them.
+  ByteView entries;     // Consecutive ManifestEntry values. Empty if ManifestParts carry them.
+  LOCALEMIX_FIELDS(entry_count, digest, entries)
+};
+
+// The body of a kManifest packet. The parts of a manifest are sent before their mix.
+struct ManifestPart {
+  uint32_t fencing_token = 0;
+  uint32_t mix_sequence = 0;
+  ByteView entries;
+  LOCALEMIX_FIELDS(fencing_token, mix_sequence, entries)
+};
+
+uint64_t DigestManifestEntry(const ManifestEntry& entry);
+
+// What only the lease holder may send: a mix, or in silence a keepalive.
+struct Emission {
+  uint32_t fencing_token = 0;
+  uint32_t mix_sequence = 0;  // Counts mixes and keepalives under one token. Wraps around.
+  std::optional<Mix> mix;
+  std::optional<Manifest> manifest;
+  LOCALEMIX_FIELDS(fencing_token, mix_sequence, mix, manifest)
+};
+
+struct Downlink {
+  LinkTiming timing;  // Stamps strictly increase. A mix's contents were selected at its stamp.
+  Epoch epoch{};
+  uint32_t path_challenge = 0;  // Nonzero while the client's address is unverified.
+  bool is_ready = false;        // Subscribed, so that a mix would be complete.
+  std::optional<Emission> emission;
+  ControlSegment control;
+  LOCALEMIX_FIELDS(timing, epoch, path_challenge, is_ready, emission, control)
+};
+
+}  // namespace localemix

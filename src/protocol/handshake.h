@@ -1,0 +1,77 @@
+#pragma once
+
+// The stateless exchange that measures the delay to a mixer and, on request, attaches to it.
+
+#include <compare>
+#include <optional>
+
+#include "protocol/packet.h"
+#include "protocol/token.h"
+
+namespace localemix {
+
+// One start of a client. A higher login of a player evicts a lower one.
+struct Login {
+  uint64_t generation = 0;  // From the token.
+  UnixTime started_at{};    // By the client; orders two starts with the same token.
+  LOCALEMIX_FIELDS(generation, started_at)
+  auto operator<=>(const Login&) const = default;
+};
+
+enum class DisconnectReason : uint8_t {
+  kNone,
+  kClosed,       // By the application.
+  kUnreachable,  // No mixer answers.
+  kUnavailable,  // The mixer is starting, draining or cut off.
+  kOverloaded,
+  kTokenExpired,
+  kEvicted,  // By a newer login of the same player.
+  kKicked,
+  kBanned,
+  kMaxValue = kBanned,
+};
+
+struct AttachRequest {
+  UnixTime login_started_at{};
+  ByteView signed_state;
+  LOCALEMIX_FIELDS(login_started_at, signed_state)
+};
+
+struct Hello {
+  TimePoint client_time{};
+  std::optional<AttachRequest> attach;  // Absent in a probe.
+  LOCALEMIX_FIELDS(client_time, attach)
+};
+
+struct HelloReply {
+  TimePoint client_time{};  // Echoed.
+  Duration hold_time{};     // From the arrival of the Hello until `stamp`.
+  TimePoint stamp{};
+  NodeId mixer_id{};
+  SiteId site{};
+  DisconnectReason refusal = DisconnectReason::kNone;
+  Duration retry_after{};
+  std::optional<AttachmentId> attachment_id;
+  LOCALEMIX_FIELDS(client_time, hold_time, stamp, mixer_id, site, refusal, retry_after,
+                   attachment_id)
+};
+
+struct OpenedHello {
+  ConnectionId connection_id{};
+  uint32_t key_id = 0;  // The key that sealed the ticket.
+  Identity identity;
+  Hello hello;
+};
+
+// `salt` is a fresh random number for each call. With `connection_id`, it forms the nonce.
+ByteView SealHello(ByteView ticket, const Key& session_key, ConnectionId connection_id,
+                   uint64_t salt, const Hello& hello, DatagramBuffer& output);
+ByteView SealHelloReply(const Key& session_key, ConnectionId connection_id, uint64_t salt,
+                        const HelloReply& reply, DatagramBuffer& output);
+
+// The views in the result point into `output`.
+tl::expected<OpenedHello, PacketError> OpenHello(const KeyRing& keys, UnixTime now,
+                                                 ByteView datagram, DatagramBuffer& output);
+tl::expected<HelloReply, PacketError> OpenHelloReply(const Key& session_key, ByteView datagram);
+
+}  // namespace localemix

@@ -1,0 +1,121 @@
+#pragma once
+
+// Voice frames on their way to a mixer, and the mixes that come out of it.
+
+#include <optional>
+#include <vector>
+
+#include "base/bounded_vector.h"
+#include "base/geometry.h"
+#include "base/ids.h"
+#include "base/time.h"
+#include "protocol/site_delays.h"
+
+namespace localemix {
+
+inline constexpr int kSampleRate = 48000;
+inline constexpr Duration kFrameDuration = 20ms;
+inline constexpr size_t kFrameSamples = 960;
+// Mixes start on a grid of slots, and last 8, 4 or 2 of them.
+inline constexpr Duration kSlotDuration = 2500us;
+inline constexpr size_t kSlotSamples = 120;
+inline constexpr Duration kCodecLookAhead = 2500us;  // Of one leg, in Opus's low-delay mode.
+inline constexpr Duration kDelayBudget = 150ms;
+inline constexpr Duration kMaxPositionAge = 200ms;
+inline constexpr size_t kMaxVoicePayloadSize = 200;
+inline constexpr size_t kMaxMixPayloadSize = 400;
+inline constexpr size_t kMaxBlockedPlayers = 64;
+inline constexpr size_t kMaxSpeakerSummaries = 32;
+
+enum class Codec : uint8_t { kOpus, kTagged, kMaxValue = kTagged };
+
+enum class AttenuationCurve : uint8_t { kInverse, kLinear, kExponential, kMaxValue = kExponential };
+
+// How far and how loudly voices carry. Part of the locale map.
+struct WorldSettings {
+  float hearing_range = 40;      // Metres.
+  float reference_distance = 2;  // Metres. The curve's scale.
+  AttenuationCurve curve = AttenuationCurve::kInverse;
+  LOCALEMIX_FIELDS(hearing_range, reference_distance, curve)
+  bool operator==(const WorldSettings&) const = default;
+};
+
+// A pose that a mixer has checked against the speed limit.
+struct VerifiedPose {
+  InstanceId instance{};
+  Pose pose;
+  TimePoint time{};  // When the player was there, on the local clock.
+  float max_speed = 0;
+  LOCALEMIX_FIELDS(instance, pose, time, max_speed)
+};
+
+// 20 ms of one speaker. Times are on the local clock; each hop converts them.
+struct VoiceFrame {
+  PlayerId speaker_id{};
+  uint16_t stream_id = 0;   // Differs between logins, whose sequences are unrelated.
+  uint32_t sequence = 0;    // Counts 20 ms periods, silent ones too. Wraps around.
+  uint8_t spurt_index = 0;  // The number of earlier frames in the talk spurt, at most 255.
+  bool is_performer = false;
+  TimePoint capture_time{};       // Of the first sample.
+  VerifiedPose pose;              // When the frame was sent.
+  SiteDelays best_delays;         // From the speaker to each site, through the best ingress site.
+  BoundedVector<SiteId, 4> path;  // The site of each mixer that it has passed, this one included.
+  BoundedVector<PlayerId, kMaxBlockedPlayers> blocked;  // Listeners who must not hear it.
+  ByteView payload;
+};
+
+// What a client learns about a frame that starts in a mix.
+struct SpeakerSummary {
+  PlayerId speaker_id{};
+  CompactDelay age = 0;       // From its capture until the mix's start time.
+  uint8_t best_route_ms = 0;  // The pair's best route through any sites, at most 255.
+  uint8_t level = 0;          // In dB below full scale, before attenuation. 127 is silence.
+  LOCALEMIX_FIELDS(speaker_id, age, best_route_ms, level)
+};
+
+// One frame whose first sample is in a mix, or with `part_index` above 0, its continuation.
+struct ManifestEntry {
+  PlayerId speaker_id{};
+  uint32_t sequence = 0;
+  uint8_t part_index = 0;  // The mix holds the frame's samples from part_index * its own length.
+  uint8_t blend = 0;       // How overlapping segments are weighted. 0 is unweighted.
+  uint32_t path = 0;       // VoiceFrame::path as base-64 digits `site + 1`, first site lowest.
+  float gain_left = 0;     // Distance and pan, before ramps, other cues and the limiter.
+  float gain_right = 0;
+  LOCALEMIX_FIELDS(speaker_id, sequence, part_index, blend, path, gain_left, gain_right)
+};
+
+struct Mix {
+  Duration lag{};               // From its start on the mixer's timeline until it was mixed.
+  uint8_t slot_count = 0;       // Its length.
+  bool starts_spurt = false;    // The listener's previous mix does not end where this one starts.
+  CompactDelay newest_age = 0;  // The lowest age of any frame in it.
+  // Every frame that starts in it or, in a crowd, a subset that rotates through the speakers.
+  BoundedVector<SpeakerSummary, kMaxSpeakerSummaries> speakers;
+  ByteView payload;
+  LOCALEMIX_FIELDS(lag, slot_count, starts_spurt, newest_age, speakers, payload)
+};
+
+struct SpeakerCursor {
+  PlayerId speaker_id{};
+  uint16_t stream_id = 0;
+  uint32_t sequence = 0;  // The last frame that was started in a mix.
+  LOCALEMIX_FIELDS(speaker_id, stream_id, sequence)
+};
+
+// Where a new lease holder continues, so that no frame is repeated. A speaker with a cursor
+// resumes after it; any other resumes with the first frame captured after `watermark`.
+struct ResumePoint {
+  TimePoint watermark = kDistantPast;
+  std::vector<SpeakerCursor> cursors;
+  LOCALEMIX_FIELDS(watermark, cursors)
+};
+
+struct SpeakerVolume {
+  PlayerId speaker_id{};
+  float volume = 1;  // Linear, from 0 (muted) to kMaxSpeakerVolume.
+  LOCALEMIX_FIELDS(speaker_id, volume)
+};
+inline constexpr float kMaxSpeakerVolume = 4;
+
+}  // namespace localemix

@@ -1,0 +1,81 @@
+#pragma once
+
+// The framing of every datagram between a client and a mixer.
+
+#include <optional>
+
+#include "base/ids.h"
+#include "base/node.h"
+#include "base/result.h"
+#include "protocol/cipher.h"
+#include "protocol/replay_window.h"
+
+namespace localemix {
+
+inline constexpr uint8_t kProtocolVersion = 1;
+
+// The first byte of every datagram is `kProtocolVersion << 4 | type`.
+enum class PacketType : uint8_t {
+  kHello,       // Client to mixer: a probe or a request to attach.
+  kHelloReply,  // Never larger than the kHello that it answers.
+  kUplink,
+  kDownlink,
+  kManifest,  // Mixer to an audited client: a part of a manifest too large for its mix.
+  kPeer,      // Server to server, with the header of routing/peer_packet.h.
+  kMaxValue = kPeer,
+};
+
+// In the clear and authenticated: the first byte, then two little-endian integers of 8 and 5 bytes.
+struct PacketHeader {
+  PacketType type{};
+  ConnectionId connection_id{};
+  uint64_t packet_number = 0;
+};
+inline constexpr size_t kPacketHeaderSize = 14;
+inline constexpr size_t kMaxPacketBodySize =
+    kMaxDatagramSize - kPacketHeaderSize - kAuthenticationTagSize;
+
+enum class PacketError : uint8_t { kMalformed, kForged, kReplayed };
+
+// Dropped datagrams, by cause.
+struct PacketErrorCounts {
+  uint64_t malformed = 0;
+  uint64_t forged = 0;
+  uint64_t replayed = 0;
+
+  void CountError(PacketError error) {
+    malformed += error == PacketError::kMalformed ? 1 : 0;
+    forged += error == PacketError::kForged ? 1 : 0;
+    replayed += error == PacketError::kReplayed ? 1 : 0;
+  }
+};
+
+// Neither authenticates. PeekPacketHeader returns nullopt for kPeer.
+std::optional<PacketType> PeekPacketType(ByteView datagram);
+std::optional<PacketHeader> PeekPacketHeader(ByteView datagram);
+
+enum class Endpoint : uint8_t { kClient, kMixer };
+
+// One end of an attachment: a key for each direction, the packet counter and the replay window.
+class SecureChannel {
+ public:
+  SecureChannel(const Cipher& cipher, Endpoint endpoint, const Key& session_key,
+                ConnectionId connection_id, AttachmentId attachment_id);
+
+  // `body` has at most kMaxPacketBodySize bytes. Returns a prefix of `output`. Packets of type
+  // kManifest are numbered apart and are not replay-checked, because they may overtake the rest.
+  ByteView SealPacket(PacketType type, ByteView body, DatagramBuffer& output);
+  // Returns the body, inside `output`.
+  tl::expected<ByteView, PacketError> OpenPacket(ByteView datagram, DatagramBuffer& output);
+
+ private:
+  const Cipher* cipher_;
+  ConnectionId connection_id_;
+  Key send_key_;
+  Key receive_key_;
+  uint64_t next_packet_number_ = 0;
+  uint64_t next_manifest_number_ = 0;
+  ReplayWindow replay_window_;
+};
+
+}  // namespace localemix

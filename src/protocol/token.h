@@ -1,0 +1,77 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/address.h"
+#include "base/geometry.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "protocol/key_ring.h"
+
+namespace localemix {
+
+inline constexpr size_t kMaxBootstrapAddresses = 32;
+inline constexpr size_t kMaxSignedListSize = 32;
+inline constexpr float kMaxSpeedLimit = 1000;  // Metres per second.
+
+// Who a client is. Travels sealed, as a ticket that only mixers can read.
+struct Identity {
+  PlayerId player_id{};
+  uint64_t login_generation = 0;  // A higher one evicts a lower one.
+  UnixTime issued_at{};           // By the backend. Renewal keeps it.
+  UnixTime expires_at{};
+  Key session_key{};
+  LOCALEMIX_FIELDS(player_id, login_generation, issued_at, expires_at, session_key)
+};
+
+// What the backend asserts about a player. Travels signed: a client can read it, but not alter it.
+// The backend signs a new one to teleport a player or to change any other field. The lease holder
+// re-signs it with the current position, so that a new attachment can verify that position.
+struct PlayerState {
+  PlayerId player_id{};
+  UnixTime version{};  // When the backend signed it. A later version replaces an earlier one.
+  InstanceId instance{};
+  Vector3 position;
+  UnixTime position_time{};
+  float max_speed = 10;           // Metres per second, at most kMaxSpeedLimit.
+  bool is_performer = false;      // Never refused for load.
+  bool is_muted = false;          // Nobody hears this player.
+  bool is_audited = false;        // Each mix comes with its full manifest.
+  std::vector<PlayerId> blocked;  // Neither hears the other. At most kMaxSignedListSize.
+  LOCALEMIX_FIELDS(player_id, version, instance, position, position_time, max_speed, is_performer,
+                   is_muted, is_audited, blocked)
+};
+
+// What the backend hands to a client, over a confidential channel of its own.
+struct ConnectToken {
+  Bytes ticket;
+  Key session_key{};
+  Bytes signed_state;
+  std::vector<Address> bootstrap_addresses;  // Ideally one mixer of each site.
+  LOCALEMIX_FIELDS(ticket, session_key, signed_state, bootstrap_addresses)
+};
+
+// Deterministic: the nonce is derived from the key and the content.
+Bytes SealTicket(const KeyEntry& key, const Identity& identity);
+// Checks the key's validity, but leaves `Identity::expires_at` to the caller.
+std::optional<Identity> OpenTicket(const KeyRing& keys, UnixTime now, ByteView ticket);
+
+Bytes SignPlayerState(const KeyEntry& key, const PlayerState& state);
+Result<> ValidatePlayerState(const PlayerState& state);
+// Checks the signature, and the fields with ValidatePlayerState.
+std::optional<PlayerState> VerifyPlayerState(const KeyRing& keys, UnixTime now,
+                                             ByteView signed_state);
+// For clients, which have no key to verify with.
+Result<PlayerState> ReadPlayerState(ByteView signed_state);
+
+// The caller fills `identity.session_key`, normally with GenerateKey().
+Result<ConnectToken> MintToken(const KeyEntry& key, const Identity& identity,
+                               const PlayerState& state, std::vector<Address> bootstrap_addresses);
+
+std::string FormatToken(const ConnectToken& token);
+Result<ConnectToken> ParseToken(std::string_view text);
+
+}  // namespace localemix

@@ -1,0 +1,1 @@
+localemix_add_library(sdk localemix_client localemix_audio Threads::Threads)

@@ -1,0 +1,1 @@
+localemix_add_library(server localemix_mixer localemix_controller localemix_net)

@@ -1,0 +1,1 @@
+localemix_add_library(bots localemix_checker localemix_client)

@@ -1,0 +1,1 @@
+localemix_add_library(checker localemix_workload localemix_audio nlohmann_json::nlohmann_json)

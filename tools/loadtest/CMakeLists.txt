@@ -1,0 +1,1 @@
+localemix_add_library(loadtest localemix_simulator localemix_server)

@@ -1,0 +1,1 @@
+localemix_add_library(simulator localemix_bots localemix_mixer localemix_controller)

@@ -1,0 +1,1 @@
+localemix_add_library(workload localemix_base fmt::fmt)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <memory>
+
+#include "base/worker_pool.h"
+#include "map/locale_map.h"
+#include "placement/placement_input.h"
+
+namespace localemix {
+
+struct MapDelta;
+
+// How often the controller should call Placer::Solve.
+inline constexpr Duration kSolveInterval = 500ms;
+
+// Decides which mixer owns which listeners, under the map's policy. It is deterministic for any
+// number of workers, and does no I/O. Not thread-safe.
+class Placer {
+ public:
+  explicit Placer(WorkerPool& workers);
+  ~Placer();
+
+  // Returns the changes to the locales and overrides of `map`, which may be none. Each call works
+  // from `map` as given, so the caller may drop a delta that it fails to commit.
+  MapDelta Solve(const LocaleMap& map, const PlacementInput& input);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace localemix

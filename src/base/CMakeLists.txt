@@ -1,1 +1,1 @@
-localemix_add_library(base tl::expected)
+localemix_add_library(base tl::expected $<$<PLATFORM_ID:Windows>:ws2_32>)

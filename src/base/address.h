@@ -29,6 +29,8 @@ constexpr Address MakeIpv4Address(uint32_t ip, uint16_t port) {
   return address;
 }
 
+bool IsIpv4Address(const Address& address);
+
 // Parses "192.0.2.1:7000" or "[2001:db8::1]:7000". Resolves no names.
 Result<Address> ParseAddress(std::string_view text);
 std::string FormatAddress(const Address& address);

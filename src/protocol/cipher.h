@@ -26,6 +26,9 @@ class Cipher {
 // ChaCha20-Poly1305 (RFC 8439).
 const Cipher& GetDefaultCipher();
 
+// Initializes libsodium once. Thread-safe. Every function of this directory calls it as needed.
+void InitializeSodium();
+
 // Both draw from the operating system's random source.
 Key GenerateKey();
 uint64_t GenerateSeed();

@@ -22,7 +22,8 @@ struct KeyRing {
 
   // Returns null if `id` is unknown or expired at `now`.
   const KeyEntry* FindKey(uint32_t id, UnixTime now) const;
-  // Returns the unexpired key with the latest `signs_from` at or before `now`, or null.
+  // Returns the unexpired key with the latest `signs_from` at or before `now`, or null. The
+  // highest ID breaks a tie.
   const KeyEntry* FindSigningKey(UnixTime now) const;
 };
 

@@ -54,7 +54,25 @@ struct PacketErrorCounts {
 std::optional<PacketType> PeekPacketType(ByteView datagram);
 std::optional<PacketHeader> PeekPacketHeader(ByteView datagram);
 
+constexpr uint8_t MakeFirstByte(PacketType type) { return kProtocolVersion << 4 | ToInteger(type); }
+
 enum class Endpoint : uint8_t { kClient, kMixer };
+
+// Nullopt for a type that does not belong to an attachment.
+constexpr std::optional<Endpoint> GetAttachmentSender(PacketType type) {
+  if (type == PacketType::kUplink) return Endpoint::kClient;
+  if (type == PacketType::kDownlink || type == PacketType::kManifest) return Endpoint::kMixer;
+  return std::nullopt;
+}
+
+// The key of the packets that `sender` sends on an attachment.
+Key DeriveAttachmentKey(const Key& session_key, Endpoint sender, ConnectionId connection_id,
+                        AttachmentId attachment_id);
+
+// Authenticates and decrypts with no replay check. `header` is PeekPacketHeader(datagram).
+tl::expected<ByteView, PacketError> DecryptPacket(const Cipher& cipher, const Key& key,
+                                                  const PacketHeader& header, ByteView datagram,
+                                                  DatagramBuffer& output);
 
 // One end of an attachment: a key for each direction, the packet counter and the replay window.
 class SecureChannel {
@@ -73,6 +91,7 @@ class SecureChannel {
   ConnectionId connection_id_;
   Key send_key_;
   Key receive_key_;
+  Endpoint endpoint_;
   uint64_t next_packet_number_ = 0;
   uint64_t next_manifest_number_ = 0;
   ReplayWindow replay_window_;

@@ -13,8 +13,11 @@
 
 namespace localemix {
 
+inline constexpr uint8_t kTokenFormatVersion = 1;
 inline constexpr size_t kMaxBootstrapAddresses = 32;
 inline constexpr size_t kMaxSignedListSize = 32;
+inline constexpr size_t kMaxTicketSize = 128;
+inline constexpr size_t kMaxSignedStateSize = 512;
 inline constexpr float kMaxSpeedLimit = 1000;  // Metres per second.
 
 // Who a client is. Travels sealed, as a ticket that only mixers can read.
@@ -54,6 +57,9 @@ struct ConnectToken {
   LOCALEMIX_FIELDS(ticket, session_key, signed_state, bootstrap_addresses)
 };
 
+// The key that sealed a ticket or signed a state. Does not authenticate.
+std::optional<uint32_t> PeekKeyId(ByteView credential);
+
 // Deterministic: the nonce is derived from the key and the content.
 Bytes SealTicket(const KeyEntry& key, const Identity& identity);
 // Checks the key's validity, but leaves `Identity::expires_at` to the caller.
@@ -67,11 +73,18 @@ std::optional<PlayerState> VerifyPlayerState(const KeyRing& keys, UnixTime now,
 // For clients, which have no key to verify with.
 Result<PlayerState> ReadPlayerState(ByteView signed_state);
 
+// Checks the structure and sizes. Does not authenticate.
+Result<> ValidateToken(const ConnectToken& token);
+
 // The caller fills `identity.session_key`, normally with GenerateKey().
 Result<ConnectToken> MintToken(const KeyEntry& key, const Identity& identity,
                                const PlayerState& state, std::vector<Address> bootstrap_addresses);
 
+// The text forms are a versioned prefix and URL-safe Base64. Parsers ignore surrounding white
+// space, and their errors never quote the secret part.
 std::string FormatToken(const ConnectToken& token);
 Result<ConnectToken> ParseToken(std::string_view text);
+std::string FormatSignedState(ByteView signed_state);
+Result<Bytes> ParseSignedState(std::string_view text);
 
 }  // namespace localemix

@@ -1,0 +1,77 @@
+#include "protocol/cipher.h"
+
+#include <sodium.h>
+
+#include <cstring>
+
+#include "base/result.h"
+
+namespace localemix {
+namespace {
+
+static_assert(sizeof(Key) == crypto_aead_chacha20poly1305_ietf_KEYBYTES);
+static_assert(kAuthenticationTagSize == crypto_aead_chacha20poly1305_ietf_ABYTES);
+
+class ChaCha20Poly1305Cipher final : public Cipher {
+ public:
+  void Encrypt(const Key& key, uint64_t nonce, ByteView associated_data, ByteView plaintext,
+               MutableByteView output) const override {
+    LOCALEMIX_CHECK(output.size() >= plaintext.size() + kAuthenticationTagSize);
+    crypto_aead_chacha20poly1305_ietf_encrypt(
+        output.data(), nullptr, plaintext.data(), plaintext.size(), associated_data.data(),
+        associated_data.size(), nullptr, ExpandNonce(nonce).data(), key.data());
+  }
+
+  bool Decrypt(const Key& key, uint64_t nonce, ByteView associated_data, ByteView ciphertext,
+               MutableByteView output) const override {
+    LOCALEMIX_CHECK(output.size() + kAuthenticationTagSize >= ciphertext.size());
+    return crypto_aead_chacha20poly1305_ietf_decrypt(output.data(), nullptr, nullptr,
+                                                     ciphertext.data(), ciphertext.size(),
+                                                     associated_data.data(), associated_data.size(),
+                                                     ExpandNonce(nonce).data(), key.data()) == 0;
+  }
+
+ private:
+  using Nonce = std::array<uint8_t, crypto_aead_chacha20poly1305_ietf_NPUBBYTES>;
+
+  // Four zero bytes, then `counter` in little-endian order.
+  static Nonce ExpandNonce(uint64_t counter) {
+    Nonce nonce{};
+    std::memcpy(nonce.data() + nonce.size() - sizeof(counter), &counter, sizeof(counter));
+    return nonce;
+  }
+};
+
+template <typename T>
+T GenerateRandomValue() {
+  InitializeSodium();
+  T value;
+  randombytes_buf(&value, sizeof(value));
+  return value;
+}
+
+}  // namespace
+
+void InitializeSodium() {
+  static const int status = sodium_init();
+  LOCALEMIX_CHECK(status >= 0);
+}
+
+const Cipher& GetDefaultCipher() {
+  InitializeSodium();
+  static const ChaCha20Poly1305Cipher cipher;
+  return cipher;
+}
+
+Key GenerateKey() { return GenerateRandomValue<Key>(); }
+uint64_t GenerateSeed() { return GenerateRandomValue<uint64_t>(); }
+
+Key DeriveKey(const Key& key, ByteView context) {
+  InitializeSodium();
+  Key derived_key;
+  crypto_generichash(derived_key.data(), derived_key.size(), context.data(), context.size(),
+                     key.data(), key.size());
+  return derived_key;
+}
+
+}  // namespace localemix

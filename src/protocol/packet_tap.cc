@@ -1,0 +1,66 @@
+#include "protocol/packet_tap.h"
+
+#include <algorithm>
+
+#include "base/serialization.h"
+
+namespace localemix {
+namespace {
+
+bool DecodeBody(ByteView body, TappedPacket& packet) {
+  switch (packet.header.type) {
+    case PacketType::kUplink:
+      return Deserialize(body, packet.body.emplace<Uplink>());
+    case PacketType::kDownlink:
+      return Deserialize(body, packet.body.emplace<Downlink>());
+    default:
+      return Deserialize(body, packet.body.emplace<ManifestPart>());
+  }
+}
+
+}  // namespace
+
+std::optional<TappedPacket> PacketTap::DecodeDatagram(ByteView datagram, DatagramBuffer& buffer) {
+  ++datagram_count_;
+  const std::optional<PacketHeader> header = PeekPacketHeader(datagram);
+  if (!header || header->type == PacketType::kHello) return std::nullopt;
+  if (header->type == PacketType::kHelloReply) {
+    const auto reply = OpenHelloReply(session_key_, datagram);
+    if (!reply) return std::nullopt;
+    if (reply->attachment_id) AddAttachment(header->connection_id, *reply);
+    return TappedPacket{*header, reply->mixer_id, reply->site, *reply};
+  }
+
+  // A repeated Hello can create several attachments with one connection ID.
+  for (Attachment& attachment : attachments_) {
+    if (attachment.connection_id != header->connection_id) continue;
+    const Key& key =
+        header->type == PacketType::kUplink ? attachment.uplink_key : attachment.downlink_key;
+    const auto body = DecryptPacket(*cipher_, key, *header, datagram, buffer);
+    if (!body) continue;
+    attachment.last_use = datagram_count_;
+    TappedPacket packet{*header, attachment.mixer_id, attachment.site};
+    if (DecodeBody(*body, packet)) return packet;
+  }
+  return std::nullopt;
+}
+
+void PacketTap::AddAttachment(ConnectionId connection_id, const HelloReply& reply) {
+  const AttachmentId attachment_id = *reply.attachment_id;
+  std::erase_if(attachments_, [&](const Attachment& attachment) {
+    return attachment.connection_id == connection_id && attachment.attachment_id == attachment_id;
+  });
+  if (attachments_.size() == kMaxAttachments) {
+    attachments_.erase(std::min_element(
+        attachments_.begin(), attachments_.end(),
+        [](const Attachment& a, const Attachment& b) { return a.last_use < b.last_use; }));
+  }
+  const auto derive_key = [&](Endpoint sender) {
+    return DeriveAttachmentKey(session_key_, sender, connection_id, attachment_id);
+  };
+  attachments_.insert(attachments_.begin(), {connection_id, attachment_id, reply.mixer_id,
+                                             reply.site, derive_key(Endpoint::kClient),
+                                             derive_key(Endpoint::kMixer), datagram_count_});
+}
+
+}  // namespace localemix

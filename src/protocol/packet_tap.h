@@ -1,0 +1,52 @@
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "protocol/attachment_packets.h"
+#include "protocol/handshake.h"
+
+namespace localemix {
+
+struct TappedPacket {
+  PacketHeader header;
+  NodeId mixer_id{};  // The sender of the packet, or for an Uplink its destination.
+  SiteId site{};
+  std::variant<HelloReply, Uplink, Downlink, ManifestPart> body;
+};
+
+// A passive decoder of one client's datagrams in both directions. It learns each attachment from
+// its HelloReply, so it must see every kHelloReply; it may skip any other datagram. It has no
+// replay check: duplicates and any order are decoded.
+class PacketTap {
+ public:
+  PacketTap(const Cipher& cipher, const Key& session_key)
+      : cipher_(&cipher), session_key_(session_key) {}
+
+  // The views in the result point into `buffer`. Returns nullopt for a kHello, and for a datagram
+  // that is malformed, forged or from an unknown attachment.
+  std::optional<TappedPacket> DecodeDatagram(ByteView datagram, DatagramBuffer& buffer);
+
+ private:
+  // Above this, the least recently used one is forgotten.
+  static constexpr size_t kMaxAttachments = 64;
+
+  struct Attachment {
+    ConnectionId connection_id{};
+    AttachmentId attachment_id{};
+    NodeId mixer_id{};
+    SiteId site{};
+    Key uplink_key{};
+    Key downlink_key{};
+    uint64_t last_use = 0;  // A value of `datagram_count_`.
+  };
+
+  void AddAttachment(ConnectionId connection_id, const HelloReply& reply);
+
+  const Cipher* cipher_;
+  Key session_key_;
+  std::vector<Attachment> attachments_;  // Newest first.
+  uint64_t datagram_count_ = 0;
+};
+
+}  // namespace localemix

@@ -1,0 +1,48 @@
+#include "cli/command.h"
+
+#include <algorithm>
+#include <stdexcept>
+
+namespace localemix {
+
+void SetAction(CLI::App& command, std::function<Result<>()> action) {
+  command.callback([action = std::move(action)] {
+    // A CLI11 callback can only fail by throwing. main() prints the message.
+    if (const Result<> result = action(); !result) throw std::runtime_error(result.error());
+  });
+}
+
+void AddStateDirectoryOption(CLI::App& command, std::filesystem::path& directory) {
+  directory = ".localemix";
+  command
+      .add_option("--state-directory", directory,
+                  "Directory with the cluster's configuration, secrets, data and logs")
+      ->envname("LOCALEMIX_STATE_DIRECTORY")
+      ->type_name("DIRECTORY")
+      ->default_str(directory.string());
+}
+
+void AddConfigOption(CLI::App& command, ConfigOptions& options) {
+  command.add_option("-c,--config", options.file, "TOML configuration; flags override its keys")
+      ->type_name("FILE")
+      ->required();
+}
+
+void AddOverrideOption(CLI::App& command, ConfigOptions& options, const std::string& key,
+                       const std::string& description) {
+  std::string flag = "--" + key;
+  std::replace(flag.begin(), flag.end(), '_', '-');
+  command.add_option_function<std::string>(
+      flag, [&options, key](const std::string& value) { options.overrides[key] = value; },
+      description);
+}
+
+void AddServerOptions(CLI::App& command, ConfigOptions& options) {
+  AddConfigOption(command, options);
+  AddOverrideOption(command, options, "node_id", "This member's ID in the locale map");
+  AddOverrideOption(command, options, "listen", "UDP address to bind, as HOST:PORT");
+  AddOverrideOption(command, options, "http_listen", "HTTP address to bind, as HOST:PORT");
+  AddOverrideOption(command, options, "secrets_directory", "Directory with the cluster's keys");
+}
+
+}  // namespace localemix

@@ -1,0 +1,28 @@
+#include <exception>
+#include <iostream>
+
+#include "cli/command.h"
+
+namespace localemix {
+namespace {
+
+int RunProgram(int argument_count, char** arguments) {
+  CLI::App app("Proximity voice for open worlds: one positional mix for each listener.",
+               "localemix");
+  app.set_version_flag("--version", LOCALEMIX_VERSION);
+  app.require_subcommand(1);
+  CLI11_PARSE(app, argument_count, arguments);
+  return 0;
+}
+
+}  // namespace
+}  // namespace localemix
+
+int main(int argc, char** argv) {
+  try {
+    return localemix::RunProgram(argc, argv);
+  } catch (const std::exception& error) {
+    std::cerr << "localemix: " << error.what() << '\n';
+    return 1;
+  }
+}

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <ctime>
+
+#include "base/time.h"
+
+namespace localemix {
+
+// CLOCK_BOOTTIME: monotonic, counts suspension, and is shared by all processes of a host.
+TimePoint ReadClock();
+UnixTime ReadWallClock();
+// The wall-clock time at TimePoint{}. It changes only when the wall clock is stepped.
+UnixTime ReadClockOrigin();
+
+// Returns once ReadClock() has reached `time`, whatever signals arrive meanwhile.
+void SleepUntil(TimePoint time);
+
+// `duration` is not negative.
+timespec ToTimespec(Duration duration);
+Duration FromTimespec(const timespec& time);
+
+}  // namespace localemix

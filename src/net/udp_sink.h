@@ -1,0 +1,49 @@
+#pragma once
+
+#include <array>
+
+#include "net/udp_socket.h"
+
+namespace localemix {
+
+struct UdpSinkCounters {
+  uint64_t sent_datagrams = 0;
+  uint64_t expired_datagrams = 0;  // Dropped because of their deadline.
+  uint64_t failed_datagrams = 0;   // Refused by the kernel: a full buffer, or no route.
+};
+
+// Batches datagrams into sendmmsg calls. No call starts after the deadline of a datagram in it,
+// even if the thread is paused right before the call. Use it from one thread at a time.
+class UdpSink final : public DatagramSink {
+ public:
+  // A datagram is dropped this long before its deadline, which leaves time for the call itself.
+  static constexpr Duration kDeadlineMargin = 2ms;
+
+  // `socket` stays open while the sink is in use.
+  explicit UdpSink(const UdpSocket& socket) : descriptor_(socket.GetDescriptor()) {}
+
+  // Flushes when the batch is full.
+  void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
+  void Flush() override;
+
+  const UdpSinkCounters& GetCounters() const { return counters_; }
+
+ private:
+  struct Entry {
+    TimePoint deadline;
+    iovec vector;
+    SocketAddress destination;
+  };
+
+  // Makes at most one system call. Returns the entries that are still to be sent.
+  std::span<Entry> SendEntries(std::span<Entry> entries);
+
+  int descriptor_;
+  size_t entry_count_ = 0;
+  size_t payload_size_ = 0;
+  UdpSinkCounters counters_;
+  std::array<Entry, kDatagramBatchSize> entries_;
+  std::array<uint8_t, kDatagramBatchSize * kMaxDatagramSize> payloads_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <array>
+#include <span>
+
+#include "base/node.h"
+#include "net/file_descriptor.h"
+#include "net/socket_address.h"
+
+namespace localemix {
+
+// Datagrams per recvmmsg or sendmmsg call.
+inline constexpr size_t kDatagramBatchSize = 64;
+
+struct ReceivedDatagram {
+  TimePoint arrival{};  // The kernel's receive timestamp, on the clock of ReadClock().
+  Address source;
+  ByteView data;
+};
+
+// The storage for one recvmmsg call, about 90 KiB. One instance can serve many sockets.
+class ReceiveBuffer {
+ public:
+  ReceiveBuffer();
+  ReceiveBuffer(const ReceiveBuffer&) = delete;
+  ReceiveBuffer& operator=(const ReceiveBuffer&) = delete;
+
+ private:
+  friend class UdpSocket;
+
+  struct Slot {
+    iovec vector;
+    SocketAddress source;
+    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec))> control;
+    DatagramBuffer data;
+  };
+
+  void ResetHeader(size_t index);
+
+  std::array<mmsghdr, kDatagramBatchSize> headers_;
+  std::array<Slot, kDatagramBatchSize> slots_;
+  std::array<ReceivedDatagram, kDatagramBatchSize> datagrams_;
+};
+
+// A non-blocking UDP socket with large buffers. Send through a UdpSink, from any thread.
+class UdpSocket {
+ public:
+  // Port 0 picks a free port. The address [::] serves IPv4 as well.
+  static Result<UdpSocket> Bind(const Address& address);
+
+  Address GetLocalAddress() const;
+  int GetDescriptor() const { return descriptor_.GetValue(); }
+  // Datagrams that the kernel dropped because the receive buffer was full.
+  uint64_t GetDropCount() const;
+
+  // Returns queued datagrams, valid until `buffer` is used again; fewer than kDatagramBatchSize
+  // only if that empties the queue. A datagram over kMaxDatagramSize has empty `data`.
+  std::span<const ReceivedDatagram> ReceiveBatch(ReceiveBuffer& buffer);
+
+ private:
+  explicit UdpSocket(FileDescriptor descriptor);
+
+  FileDescriptor descriptor_;
+  UnixTime clock_origin_;  // As of the last time that the queue was empty.
+};
+
+// Converts the kernel's wall-clock `timestamp` of a datagram that is read at `now`. The origins
+// are ReadClockOrigin() from before the datagram arrived, and from now. If the wall clock was
+// stepped in between, the result is `now`: a late arrival only overestimates a delay.
+TimePoint ToArrivalTime(UnixTime timestamp, UnixTime previous_origin, UnixTime origin,
+                        TimePoint now);
+
+}  // namespace localemix

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/time.h"
+
+namespace localemix {
+
+// The path of the program `name` in the directory of the running executable.
+std::filesystem::path GetSiblingProgram(const std::string& name);
+
+// A child in its own process group. The kernel kills it when this process ends, however that
+// happens, and so does the destructor.
+class ChildProcess {
+ public:
+  // Searches PATH for `arguments[0]`. Appends standard output and standard error to `log_file`;
+  // if that is empty, the child inherits them. May be called from any thread.
+  static Result<ChildProcess> Spawn(const std::vector<std::string>& arguments,
+                                    const std::filesystem::path& log_file = {});
+
+  ChildProcess(ChildProcess&& other) noexcept;
+  ChildProcess& operator=(ChildProcess&& other) noexcept;
+  ~ChildProcess();
+
+  pid_t GetProcessId() const { return process_id_; }
+  // Signals the child's process group. Does nothing once the child has been reaped.
+  void SendSignal(int signal_number) const;
+  // Returns the exit status (128 + N after signal N), or nullopt if it still runs after `timeout`.
+  std::optional<int> WaitForExit(Duration timeout);
+
+ private:
+  explicit ChildProcess(pid_t process_id) : process_id_(process_id) {}
+
+  pid_t process_id_;
+  std::optional<int> exit_status_;
+};
+
+}  // namespace localemix

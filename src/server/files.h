@@ -1,0 +1,23 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace localemix {
+
+inline constexpr size_t kMaxFileSize = size_t{4} << 20;
+
+// Refuses a file over kMaxFileSize.
+Result<std::string> ReadFile(const std::filesystem::path& file);
+// Replaces `file` with mode 0600, and creates its directory. After a failure or a power loss the
+// file has its old content or the new; after success, the new content is on disk.
+Result<> WriteFileAtomically(const std::filesystem::path& file, std::string_view content);
+// Creates the missing components of `directory` durably, with mode 0700.
+Result<> CreateDirectories(const std::filesystem::path& directory);
+// Succeeds if `path` does not exist.
+Result<> RemoveRecursively(const std::filesystem::path& path);
+
+}  // namespace localemix

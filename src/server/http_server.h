@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/address.h"
+
+namespace localemix {
+
+inline constexpr size_t kMaxHttpBodySize = size_t{1} << 20;  // Larger requests get status 413.
+inline constexpr size_t kMaxHttpHeaderSize = 8192;           // Larger requests get status 431.
+
+enum class HttpMethod { kGet, kPost, kPut, kDelete };
+enum class HttpAccess { kAuthenticated, kPublic };
+
+struct HttpRequest {
+  std::vector<std::string> path_parameters;  // The capture groups of the route's pattern.
+  std::map<std::string, std::string> query;
+  std::string body;
+};
+
+struct HttpResponse {
+  int status = 200;
+  std::string body;
+  std::string content_type = "application/json";
+};
+
+// The body is {"error": message}.
+HttpResponse MakeHttpError(int status, const std::string& message);
+
+// An HTTP server on its own threads. A request without "Authorization: Bearer <token>" gets status
+// 401, before its body is read, unless its route is public.
+class HttpServer {
+ public:
+  // Called concurrently, on the server's threads. It may block.
+  using Handler = std::function<HttpResponse(const HttpRequest&)>;
+
+  explicit HttpServer(std::string bearer_token);
+  // Waits for the running handlers.
+  ~HttpServer();
+
+  // Call before Start. `pattern` is a regular expression for the whole path.
+  void AddRoute(HttpMethod method, const std::string& pattern, Handler handler,
+                HttpAccess access = HttpAccess::kAuthenticated);
+  // Adds the public /healthz and /readyz, which answer 200 or 503, and the authenticated /metrics.
+  void AddMonitoringRoutes(std::function<bool()> is_healthy, std::function<bool()> is_ready,
+                           std::function<std::string()> format_metrics);
+
+  // Returns the bound address. Port 0 picks a free port.
+  Result<Address> Start(const Address& address);
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "server/child_process.h"
+#include "server/cluster_layout.h"
+
+namespace localemix {
+
+// True if the process answers its readiness check.
+bool IsProcessReady(const ClusterLayout& layout, const ProcessLayout& process);
+
+// Runs the processes of a cluster that WriteCluster has written. None of them outlives the
+// launcher, even if this process is killed. Use it from one thread at a time.
+class Launcher {
+ public:
+  explicit Launcher(ClusterLayout layout,
+                    std::filesystem::path program = GetSiblingProgram("localemix"));
+
+  const ClusterLayout& GetLayout() const { return layout_; }
+
+  // Starts every process whose `listen` address belongs to this machine. Does not wait.
+  Result<> StartAll();
+  // Waits until every started process is ready. Fails, quoting the end of the process's log, as
+  // soon as one has exited, or after `timeout`.
+  Result<> WaitUntilReady(Duration timeout = 60s);
+
+  // Does not wait, and does nothing if the process runs. This is also how to restart one.
+  Result<> StartProcess(NodeId node_id);
+  // SIGKILL. Returns once the process has exited.
+  void KillProcess(NodeId node_id);
+  // SIGTERM, on which a mixer drains; SIGKILL after `timeout`. Returns once it has exited.
+  void StopProcess(NodeId node_id, Duration timeout = 40s);
+  // Kills the process and erases its data directory.
+  Result<> WipeProcess(NodeId node_id);
+  void PauseProcess(NodeId node_id);
+  void ResumeProcess(NodeId node_id);
+
+  // Nullopt unless the process runs or is paused. It is also the ID of its process group. The
+  // sockets of an etcd member belong to a child in that group.
+  std::optional<pid_t> GetProcessId(NodeId node_id);
+
+ private:
+  void SignalProcess(NodeId node_id, int signal_number);
+
+  ClusterLayout layout_;
+  std::filesystem::path program_;
+  std::map<NodeId, ChildProcess> children_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,26 @@
+#pragma once
+
+// Structured logs: one JSON object per line on standard error. Thread-safe. A call may block on
+// the output, so media threads do not log.
+
+#include <cstdint>
+#include <initializer_list>
+#include <string_view>
+#include <utility>
+#include <variant>
+
+namespace localemix {
+
+// Each event name may log this many lines at once, and one per second on average. The next line
+// that passes has the number of dropped ones in "suppressed".
+inline constexpr int kLogBurstSize = 20;
+
+using LogValue = std::variant<std::string_view, int64_t, uint64_t, uint32_t, int, double, bool>;
+using LogFields = std::initializer_list<std::pair<std::string_view, LogValue>>;
+
+// `event` is a constant such as "drain_started". Values are escaped, so they may be users' text.
+void LogInfo(std::string_view event, LogFields fields = {});
+void LogWarning(std::string_view event, LogFields fields = {});
+void LogError(std::string_view event, LogFields fields = {});
+
+}  // namespace localemix

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <filesystem>
+#include <span>
+#include <string>
+
+#include "base/address.h"
+#include "protocol/key_ring.h"
+
+namespace localemix {
+
+// The files of a secrets directory.
+inline constexpr char kTokenKeysFile[] = "token.keys";
+inline constexpr char kPeerKeysFile[] = "peer.keys";
+inline constexpr char kAdminTokenFile[] = "admin.token";
+inline constexpr char kCaCertificateFile[] = "ca.crt";
+inline constexpr char kCaKeyFile[] = "ca.key";
+inline constexpr char kEtcdMemberCertificateFile[] = "etcd-member.crt";
+inline constexpr char kEtcdMemberKeyFile[] = "etcd-member.key";
+inline constexpr char kEtcdClientCertificateFile[] = "etcd-client.crt";
+inline constexpr char kEtcdClientKeyFile[] = "etcd-client.key";
+
+struct Secrets {
+  KeyRing token_keys;
+  KeyRing peer_keys;
+  std::string admin_token;  // The bearer token of every HTTP port.
+};
+
+// Creates the secrets that `directory` lacks, with mode 0600, and issues etcd's certificates
+// afresh. The members' certificate is valid for the IP addresses of `etcd_addresses`.
+Result<> GenerateSecrets(const std::filesystem::path& directory,
+                         std::span<const Address> etcd_addresses);
+
+Result<Secrets> LoadSecrets(const std::filesystem::path& directory);
+Result<std::string> LoadAdminToken(const std::filesystem::path& file);
+
+}  // namespace localemix

@@ -1,0 +1,72 @@
+#pragma once
+
+// The configuration files of the server processes. docs/configuration.md describes each key.
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "map/locale_map.h"
+#include "mixing/mix_engine.h"
+#include "protocol/member.h"
+
+namespace localemix {
+
+// Values from command-line flags, by top-level key. They take precedence over the file.
+using SettingOverrides = std::map<std::string, std::string>;
+
+// What mixers and controllers have in common. Relative paths in a file start at its directory.
+struct ServerSettings {
+  NodeId node_id{};
+  Address listen;       // UDP.
+  Address http_listen;  // TCP.
+  std::filesystem::path secrets_directory;
+};
+
+struct MixerSettings {
+  ServerSettings server;
+  std::filesystem::path data_directory;
+  uint32_t threads = 0;  // 0: one for each core.
+  MixEngineConfig engine;
+  std::vector<Member> controllers;  // With `id`, `role` and `peer_address`.
+};
+
+struct ControllerSettings {
+  ServerSettings server;
+  std::vector<Address> etcd_endpoints;  // HTTPS. The preferred one is first.
+  // The content of the first epoch. Ignored once etcd holds a map.
+  Policy policy = Policy::kDeadline;
+  WorldSettings world;
+  std::vector<std::string> sites;  // Names, indexed by SiteId.
+  std::vector<Member> members;
+};
+
+struct EtcdMember {
+  std::string name;
+  Address peer_address;    // Where the other members reach it.
+  Address client_address;  // Where its client API is reached.
+};
+
+struct EtcdSettings {
+  std::string name;  // Of one of `members`.
+  Address peer_listen;
+  Address client_listen;
+  std::filesystem::path secrets_directory;
+  std::filesystem::path data_directory;
+  std::vector<EtcdMember> members;
+};
+
+Result<MixerSettings> LoadMixerSettings(const std::filesystem::path& file,
+                                        const SettingOverrides& overrides = {});
+Result<ControllerSettings> LoadControllerSettings(const std::filesystem::path& file,
+                                                  const SettingOverrides& overrides = {});
+Result<EtcdSettings> LoadEtcdSettings(const std::filesystem::path& file,
+                                      const SettingOverrides& overrides = {});
+
+// Each returns the TOML text that loads as `settings`.
+std::string FormatSettings(MixerSettings settings);
+std::string FormatSettings(ControllerSettings settings);
+std::string FormatSettings(EtcdSettings settings);
+
+}  // namespace localemix

@@ -1,0 +1,140 @@
+#pragma once
+
+// What a load test observes on the wire and at its clients. Every time is on the trace's clock,
+// and is negative while placement settles.
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "protocol/media.h"
+#include "protocol/notice.h"
+#include "workload/fault.h"
+
+namespace localemix {
+
+// A voice frame that a bot sent. `sequence` counts 20 ms periods through all of an ID's logins.
+struct CapturedFrame {
+  Duration capture_time{};
+  PlayerId speaker_id{};
+  uint32_t sequence = 0;
+  uint8_t copy_count = 1;  // 0 if the client had no mixer to send it to.
+  uint8_t dropped_copy_count = 0;
+  LOCALEMIX_FIELDS(capture_time, speaker_id, sequence, copy_count, dropped_copy_count)
+};
+
+// Any uplink packet that injected loss dropped, with or without voice. It delays the pose.
+struct DroppedUplink {
+  Duration send_time{};
+  PlayerId player_id{};
+  LOCALEMIX_FIELDS(send_time, player_id)
+};
+
+// A mix or keepalive as it left the mixer, before injected delay and loss.
+struct SentEmission {
+  Duration send_time{};
+  PlayerId listener_id{};
+  NodeId mixer_id{};
+  uint32_t login = 1;
+  uint32_t fencing_token = 0;
+  uint32_t mix_sequence = 0;
+  std::optional<Duration> mix_time;      // Absent for a keepalive. Unique per listener.
+  std::optional<Duration> arrival_time;  // At the client. Absent if it was dropped.
+  LOCALEMIX_FIELDS(send_time, listener_id, mixer_id, login, fencing_token, mix_sequence, mix_time,
+                   arrival_time)
+};
+
+struct MixedFrame {
+  ManifestEntry entry;
+  Duration capture_time{};
+  LOCALEMIX_FIELDS(entry, capture_time)
+};
+
+// A mix that a client scheduled. `frames` and `payload` are read only for a checked listener.
+struct PlayedMix {
+  Duration play_time{};  // ScheduledMix::play_time. The checker adds the codecs' look-ahead.
+  PlayerId listener_id{};
+  uint32_t login = 1;
+  uint32_t fencing_token = 0;
+  uint32_t mix_sequence = 0;
+  Duration mix_time{};
+  Duration duration = kFrameDuration;
+  bool matches_manifest_digest = true;  // False if out-of-band entries differ from the digest.
+  std::vector<MixedFrame> frames;
+  ByteView payload;
+  LOCALEMIX_FIELDS(play_time, listener_id, login, fencing_token, mix_sequence, mix_time, frames)
+};
+
+// A checked listener's mix that injected loss dropped.
+struct DroppedMix {
+  PlayerId listener_id{};
+  Duration mix_time{};
+  std::vector<MixedFrame> frames;
+  LOCALEMIX_FIELDS(listener_id, mix_time, frames)
+};
+
+struct ReceivedNotice {
+  Duration receive_time{};
+  PlayerId listener_id{};
+  Duration start{};  // Replace `notice.start` and `notice.end`, which are on the bot's clock.
+  Duration end{};
+  Notice notice;
+  LOCALEMIX_FIELDS(receive_time, listener_id, start, end, notice)
+};
+
+// Taken from each online client's ClientStatus once per second.
+struct OwnerSample {
+  Duration time{};
+  PlayerId listener_id{};
+  bool is_on_owner = true;
+  LOCALEMIX_FIELDS(time, listener_id, is_on_owner)
+};
+
+// ClientStatus::failovers increased.
+struct FailoverGrant {
+  Duration time{};
+  PlayerId listener_id{};
+  LOCALEMIX_FIELDS(time, listener_id)
+};
+
+// One action on one node, or on the links between two cities, clients' links included. A kDelay
+// on a node applies to all of its links, and replaces an earlier one. Report a one-way partition
+// as kIsolate.
+struct FiredFault {
+  Duration time{};
+  FaultAction action{};
+  NodeId node_id = kNoNode;  // A mixer, controller or etcd member. kNoNode for a link.
+  std::string city;          // For a link.
+  std::string other_city;
+  Duration added_delay{};
+  LOCALEMIX_FIELDS(time, action, node_id, city, other_city, added_delay)
+};
+
+enum class EpochEventKind : uint8_t { kAcknowledged, kSeen, kApplied, kActed, kFinal };
+
+struct EpochEvent {
+  Duration time{};
+  NodeId node_id{};
+  EpochEventKind kind{};
+  Epoch epoch{};
+  uint64_t digest = 0;  // For kAcknowledged, kApplied and kFinal.
+  LOCALEMIX_FIELDS(time, node_id, kind, epoch, digest)
+};
+
+// A write to the map or the membership. A write with an unknown outcome is not acknowledged.
+struct MapChange {
+  Duration time{};
+  std::string key;    // Such as "sanction:17" or "member:900".
+  std::string value;  // Empty for a removal.
+  bool is_acknowledged = true;
+};
+
+// An interval in which a mixer's CPU was saturated, as measured from outside the mixer.
+struct MixerOverload {
+  NodeId mixer_id{};
+  Duration start{};
+  Duration end{};
+  LOCALEMIX_FIELDS(mixer_id, start, end)
+};
+
+}  // namespace localemix

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <vector>
+
+#include "checker/run_setup.h"
+
+namespace localemix {
+
+// Returns the ordered IDs of the listeners whose mixes' contents are checked: all of them with up
+// to 2,000 concurrent players, otherwise a random sample that covers every site and crowd size.
+// Ignores `setup.checked_listeners`.
+std::vector<PlayerId> SelectCheckedListeners(const RunSetup& setup, uint64_t seed);
+
+}  // namespace localemix

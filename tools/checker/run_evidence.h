@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "checker/evidence.h"
+
+namespace localemix {
+
+// An absent cost was not measured, and is null in the report.
+struct RunCosts {
+  std::optional<double> mixer_cores;  // CPU time of all mixers per second, from time 0 to the end.
+  std::optional<double> inter_site_mbit_s;
+  std::optional<double> mixer_rss_max_mib;
+  std::optional<double> solve_p99_ms;
+  std::optional<double> single_owner_locale_percent;
+};
+
+// Everything that is known once a run has ended.
+struct RunEvidence {
+  std::vector<Bytes> shard_results;
+  std::vector<FiredFault> faults;  // Ordered by time.
+  std::vector<EpochEvent> epoch_events;
+  std::vector<MapChange> map_changes;               // In the order of writing.
+  std::map<std::string, std::string> final_values;  // By MapChange::key, from the final read.
+  std::vector<MixerOverload> overloads;
+  RunCosts costs;
+  Duration clock_error{};  // The bound between load hosts.
+  bool is_simulated = false;
+  std::vector<std::string> invalid_reasons;  // Such as "the load generator fell 80 ms behind".
+  // Set only by ReadRecord, where ManifestEntry::path is an index into this list.
+  std::vector<Duration> recorded_routes;
+};
+
+}  // namespace localemix

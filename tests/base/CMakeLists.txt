@@ -1,0 +1,1 @@
+localemix_add_test(base unit localemix_base)

@@ -1,0 +1,1 @@
+localemix_add_test(protocol unit localemix_protocol)

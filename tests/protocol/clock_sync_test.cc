@@ -1,0 +1,70 @@
+#include "protocol/clock_sync.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+
+namespace localemix {
+namespace {
+
+struct ClockSyncTest : ::testing::Test {
+  // The remote clock is an hour ahead and 100 ppm fast.
+  static TimePoint ToRemoteTime(TimePoint time) {
+    return time + 1h + time.time_since_epoch() / 10000;
+  }
+
+  void ExchangePackets(Duration forward_delay, Duration return_delay) {
+    remote.ReceiveTiming(ToRemoteTime(now + forward_delay), local.MakeTiming(now));
+    const TimePoint reply_time = now + forward_delay + 3ms;
+    now = reply_time + return_delay;
+    local.ReceiveTiming(now, remote.MakeTiming(ToRemoteTime(reply_time)));
+  }
+
+  Duration GetOffsetError() const { return abs(local.ToLocalTime(ToRemoteTime(now)) - now); }
+
+  TimePoint now{};
+  ClockSync local;
+  ClockSync remote;
+};
+
+TEST_F(ClockSyncTest, SynchronizesAfterOneRoundTripAndExcludesHoldTime) {
+  ExchangePackets(10ms, 10ms);
+  EXPECT_FALSE(remote.IsSynchronized());
+  ASSERT_TRUE(local.IsSynchronized());
+  EXPECT_EQ(local.GetRoundTrip(), 20ms);
+  EXPECT_LT(GetOffsetError(), 5us);
+}
+
+TEST_F(ClockSyncTest, TracksDriftUnderJitter) {
+  Random random(1);
+  const auto draw_delay = [&] { return FromMilliseconds(5 + 10 * random.DrawFraction()); };
+  while (now < TimePoint{120s}) {
+    const Duration forward_delay = draw_delay();
+    ExchangePackets(forward_delay, draw_delay());
+    if (now < TimePoint{2s}) continue;
+    ASSERT_LT(GetOffsetError(), 2500us);
+  }
+  EXPECT_NEAR(ToMilliseconds(local.GetJitter()), 8, 3);
+}
+
+TEST_F(ClockSyncTest, FollowsIncreasedRoundTrip) {
+  ExchangePackets(5ms, 5ms);
+  while (now < TimePoint{2500ms}) ExchangePackets(30ms, 30ms);
+  EXPECT_NEAR(ToMilliseconds(local.GetRoundTrip()), 60, 0.01);
+}
+
+TEST_F(ClockSyncTest, IgnoresEchoOfFutureStamp) {
+  local.ReceiveTiming(now, {.stamp = now, .echoed_stamp = now + 1s, .hold_time = 0us});
+  EXPECT_FALSE(local.IsSynchronized());
+  EXPECT_EQ(local.GetNewestEcho(), kDistantPast);
+}
+
+TEST_F(ClockSyncTest, ReorderedPacketLeavesNewestStampUnchanged) {
+  local.ReceiveTiming(TimePoint{1s}, {.stamp = TimePoint{20ms}});
+  local.ReceiveTiming(TimePoint{2s}, {.stamp = TimePoint{10ms}});
+  EXPECT_EQ(local.GetNewestStamp(), TimePoint{20ms});
+  EXPECT_EQ(local.GetNewestArrival(), TimePoint{1s});
+}
+
+}  // namespace
+}  // namespace localemix

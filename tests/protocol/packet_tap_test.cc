@@ -1,0 +1,58 @@
+#include "protocol/packet_tap.h"
+
+#include <gtest/gtest.h>
+
+#include "base/serialization.h"
+#include "tests/protocol/test_credentials.h"
+
+namespace localemix {
+namespace {
+
+constexpr ConnectionId kConnectionId{1};
+
+struct PacketTapTest : ::testing::Test {
+  // The mixer and its attachment both have the ID `id`.
+  void ObserveReply(uint32_t id) {
+    const HelloReply reply{
+        .mixer_id = NodeId{id}, .site = SiteId{3}, .attachment_id = AttachmentId{id}};
+    ASSERT_TRUE(tap.DecodeDatagram(SealHelloReply(key, kConnectionId, id, reply, wire), buffer));
+  }
+
+  template <typename Body>
+  std::optional<TappedPacket> ObservePacket(uint32_t id, PacketType type, const Body& body) {
+    SecureChannel channel(GetDefaultCipher(), *GetAttachmentSender(type), key, kConnectionId,
+                          AttachmentId{id});
+    return tap.DecodeDatagram(channel.SealPacket(type, Serialize(body), wire), buffer);
+  }
+
+  Key key = MakeTestKey(0);
+  PacketTap tap{GetDefaultCipher(), key};
+  DatagramBuffer wire;
+  DatagramBuffer buffer;
+};
+
+TEST_F(PacketTapTest, DecodesEveryPacketTypeAfterReply) {
+  EXPECT_FALSE(ObservePacket(5, PacketType::kUplink, Uplink{}));
+  ObserveReply(5);
+  const TappedPacket uplink =
+      ObservePacket(5, PacketType::kUplink, Uplink{.state_count = 2}).value();
+  EXPECT_EQ(uplink.mixer_id, NodeId{5});
+  EXPECT_EQ(uplink.site, SiteId{3});
+  EXPECT_EQ(std::get<Uplink>(uplink.body).state_count, 2);
+  const auto downlink = ObservePacket(5, PacketType::kDownlink, Downlink{.epoch = Epoch{6}});
+  EXPECT_EQ(std::get<Downlink>(downlink.value().body).epoch, Epoch{6});
+  const auto part = ObservePacket(5, PacketType::kManifest, ManifestPart{.mix_sequence = 7});
+  EXPECT_EQ(std::get<ManifestPart>(part.value().body).mix_sequence, 7);
+}
+
+TEST_F(PacketTapTest, ForgetsOnlyIdleAttachments) {
+  ObserveReply(1);
+  for (uint32_t id = 2; id < 100; ++id) {
+    ObserveReply(id);
+    EXPECT_EQ(ObservePacket(1, PacketType::kDownlink, Downlink{}).value().mixer_id, NodeId{1});
+  }
+  EXPECT_FALSE(ObservePacket(2, PacketType::kDownlink, Downlink{}));
+}
+
+}  // namespace
+}  // namespace localemix

@@ -2,66 +2,72 @@
 
 #include <optional>
 #include <span>
-#include <string>
+#include <string_view>
 
-#include "protocol/media.h"
-#include "protocol/member.h"
+#include "map/map_delta.h"
+#include "map/site_mixers.h"
 
 namespace localemix {
-
-enum class Policy : uint8_t {
-  kDeadline,
-  kMinSum,
-  kNearest,
-  kNearestRouted,
-  kCentral,
-  kMaxValue = kCentral,
-};
-
-// Whether `policy` uses relays and second uplinks.
-constexpr bool UsesRouting(Policy policy) {
-  return policy == Policy::kDeadline || policy == Policy::kNearestRouted;
-}
-
-struct ListenerKey {
-  PlayerId player_id{};
-  InstanceId instance{};
-  Vector3 position;
-  SiteId cohort{};
-};
 
 struct Assignment {
   NodeId owner = kNoNode;  // kNoNode: the map has no opinion, and the listener stays.
   bool is_override = false;
 };
 
-// What a moderator has decided about one player.
-struct Sanction {
-  bool is_muted = false;
-  bool is_banned = false;
-  UnixTime kicked_at{};  // Tokens issued before this time are refused.
-  LOCALEMIX_FIELDS(is_muted, is_banned, kicked_at)
-  bool operator==(const Sanction&) const = default;
-};
-
 // One epoch of the cluster's replicated state: membership, locales, shards, overrides, sanctions
 // and settings.
 class LocaleMap {
  public:
-  Epoch GetEpoch() const;
-  Policy GetPolicy() const;
-  const WorldSettings& GetWorldSettings() const;
-  // Mixers and controllers, ordered by ID.
-  std::span<const Member> GetMembers() const;
-  const Member* FindMember(NodeId id) const;
-  Sanction GetSanction(PlayerId player_id) const;
+  // Returns false, and changes nothing, unless `delta` is a newer snapshot or is based on exactly
+  // this map.
+  [[nodiscard]] bool ApplyDelta(const MapDelta& delta);
+  // Returns the delta that applies `change` as the next epoch.
+  MapDelta MakeDelta(MapChange change) const;
+  MapDelta MakeSnapshot() const;
+  // Returns everything that operators have set, as a change to the empty map. That excludes the
+  // leader and the placement.
+  MapChange ExportConfiguration() const;
 
+  Epoch GetEpoch() const { return epoch_; }
+  // Covers all contents but the epoch. Takes constant time.
+  Digest GetDigest() const;
+  NodeId GetLeader() const { return leader_; }
+  Policy GetPolicy() const { return policy_; }
+  const WorldSettings& GetWorldSettings() const { return world_settings_; }
+  const RecordTable<Site>& GetSites() const { return sites_; }
+  // Empty for an unknown site.
+  std::string_view GetSiteName(SiteId site) const;
+  // Mixers and controllers, ordered by ID.
+  std::span<const Member> GetMembers() const { return ordered_members_; }
+  // Changes whenever GetMembers does.
+  Digest GetMembersDigest() const { return members_.GetDigest(); }
+  const Member* FindMember(NodeId id) const { return members_.FindRecord(id); }
+  const RecordTable<PlayerSanction>& GetSanctions() const { return sanctions_; }
+  Sanction GetSanction(PlayerId player_id) const;
+  const PlacementMap& GetPlacement() const { return placement_; }
+
+  // Never names an owner that is draining or no longer a member.
   Assignment FindAssignment(const ListenerKey& listener) const;
   // The mixer of `site` that serves the listener's part of the world, or kNoNode if the site has
   // none. Standbys and second uplinks attach to it, which keeps their subscriptions local.
   NodeId FindSiteMixer(const ListenerKey& listener, SiteId site) const;
   // The site with capacity reserved for this listener, should `owner_site` be lost.
   std::optional<SiteId> FindStandbySite(const ListenerKey& listener, SiteId owner_site) const;
+
+ private:
+  void ApplyChange(const MapChange& change);
+
+  Epoch epoch_{};
+  NodeId leader_ = kNoNode;
+  Policy policy_ = Policy::kDeadline;
+  WorldSettings world_settings_;
+  RecordTable<Site> sites_;
+  RecordTable<Member> members_;
+  RecordTable<PlayerSanction> sanctions_;
+  PlacementMap placement_;
+  // Derived from `members_`.
+  std::vector<Member> ordered_members_;
+  SiteMixers site_mixers_;
 };
 
 }  // namespace localemix

@@ -1,9 +1,9 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
-#include "map/locale_map.h"
-#include "routing/peer_network.h"
+#include "map/map_replica.h"
 
 namespace localemix {
 
@@ -20,21 +20,63 @@ class EpochStore {
 
 // Keeps a mixer's copy of the locale map current. It handles the kMap channel of `network`, and
 // keeps that network's members and cited epoch in step with the map.
+//
+// The cited epoch is kNoEpoch until HasCaughtUp, and then the highest epoch seen. Nothing waits
+// for the disk: every epoch on the wire is committed, so the linearizable read after a restart is
+// at or above it. The stored epoch only guards against a store that was rolled back.
 class MapFollower {
  public:
-  // `controllers` need only `id`, `role` and `peer_address`.
-  MapFollower(std::vector<Member> controllers, PeerNetwork& network, EpochStore& store);
+  // `controllers` need only `id`, `role` and `peer_address`. `seed` differs at every start.
+  MapFollower(std::vector<Member> controllers, PeerNetwork& network, EpochStore& store,
+              uint64_t seed);
+  MapFollower(const MapFollower&) = delete;
 
   // Call before PeerNetwork::Poll. Returns when it is next needed.
   TimePoint Poll(TimePoint now);
 
-  const LocaleMap& GetMap() const;
+  const LocaleMap& GetMap() const { return replica_.GetMap(); }
   // True from the first time that the map reached the epoch of a linearizable read.
-  bool HasCaughtUp() const;
+  bool HasCaughtUp() const { return has_caught_up_; }
   // True while the map may be acted on: it has caught up, and no newer epoch was cited or stored.
-  bool IsCurrent() const;
+  bool IsCurrent() const { return has_caught_up_ && GetMap().GetEpoch() >= GetHighestSeenEpoch(); }
+  Epoch GetHighestSeenEpoch() const;
   // The leading controller, or kNoNode.
-  NodeId GetLeader() const;
+  NodeId GetLeader() const { return GetMap().GetLeader(); }
+
+ private:
+  struct PendingDelta {
+    MapDelta delta;
+    Bytes encoded_delta;
+  };
+
+  void HandleMessage(TimePoint arrival, NodeId sender, const EpochRequest& request);
+  void HandleMessage(TimePoint arrival, NodeId sender, const EpochReply& reply);
+  void HandleMessage(TimePoint arrival, NodeId sender, const FetchRequest& request);
+  void HandleMessage(TimePoint arrival, NodeId sender, const FetchReply& reply);
+  void HandleMessage(TimePoint arrival, NodeId sender, const DeltaPush& push);
+  void QueueDelta(ByteView encoded_delta);
+  void ApplyPendingDeltas();
+  void UpdateMembers();
+  void RequestEpochs(TimePoint now);
+
+  const std::vector<Member> configured_controllers_;
+  PeerNetwork& network_;
+  EpochStore& store_;
+  Random random_;
+  const uint64_t session_id_;
+  MapReplica replica_;
+  std::vector<Member> members_;  // The map's members, and the configured controllers.
+  Digest members_digest_ = 0;
+  std::map<Epoch, PendingDelta> pending_deltas_;
+  Epoch highest_epoch_;  // In a kMap message or on disk.
+  Epoch stored_epoch_;   // Passed to `store_`, or read from it.
+  std::optional<Epoch> catch_up_epoch_;
+  bool has_caught_up_ = false;
+  bool needs_snapshot_ = false;
+  std::optional<TimePoint> stalled_since_;  // Not current, and with no new epoch applied.
+  TimePoint next_request_time_ = kDistantPast;
+  NodeId fetch_source_ = kNoNode;
+  TimePoint fetch_time_ = kDistantPast;
 };
 
 }  // namespace localemix

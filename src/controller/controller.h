@@ -1,0 +1,100 @@
+#pragma once
+
+#include <memory>
+
+#include "base/node.h"
+#include "controller/admin_command.h"
+#include "controller/map_store.h"
+#include "controller/task_runner.h"
+#include "map/locale_map.h"
+#include "map/reports.h"
+#include "routing/peer_network.h"
+
+namespace localemix {
+
+enum class EpochEventKind : uint8_t {
+  kApplied,       // This controller's map reached the epoch.
+  kAcknowledged,  // Follows kApplied if this controller committed the epoch.
+};
+using EpochObserver = std::function<void(EpochEventKind kind, const MapVersion& version)>;
+
+// What the first controller to find the store empty writes to it.
+struct InitialMap {
+  std::vector<std::string> site_names;  // Indexed by SiteId.
+  std::vector<Member> members;          // Mixers and controllers.
+  Policy policy = Policy::kDeadline;
+  WorldSettings world_settings;
+};
+
+struct ControllerConfig {
+  NodeId node_id{};
+  InitialMap initial_map;
+  KeyRing peer_keys;
+  UnixTime clock_origin{};  // The wall-clock time at TimePoint{}.
+  uint64_t seed = 0;        // Differs at every start.
+  const Cipher* cipher = &GetDefaultCipher();
+  EpochObserver epoch_observer;  // Optional.
+};
+
+struct MixerHealth {
+  NodeId id{};
+  bool is_reporting = false;
+  bool is_available = false;  // Placement may assign listeners to it.
+  MixerReport report;         // The latest.
+};
+
+struct PlacementStatus {
+  uint32_t listener_count = 0;
+  uint64_t solve_count = 0;
+  Duration solve_p50{};  // The three cover the last 1,024 solves, as the TaskRunner timed them.
+  Duration solve_p99{};
+  Duration solve_max{};
+  double single_owner_locale_percent = 100;
+};
+
+struct ControllerStatus {
+  NodeId leader = kNoNode;
+  bool is_leader = false;
+  std::string store_error;  // Why changes are refused. Empty while the store is usable.
+  MapVersion version;
+  // These two are current only on the leader.
+  std::vector<MixerHealth> mixers;
+  PlacementStatus placement;
+  // The rest count from the start of the process.
+  uint64_t committed_epochs = 0;
+  uint64_t committed_bytes = 0;
+  uint64_t elections = 0;  // Won.
+  uint64_t store_failures = 0;
+  PeerCounters peers;
+};
+
+// The controller's state machine. The driver calls Poll after every other call, and after every
+// callback of the store or the task runner that ran outside Poll.
+class Controller : public Node {
+ public:
+  // Every reference outlives the controller, and calls nothing back after its destruction.
+  Controller(const ControllerConfig& config, DatagramSink& sink, MapStore& store,
+             TaskRunner& task_runner);
+  ~Controller() override;
+
+  void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) override;
+  TimePoint Poll(TimePoint now) override;
+
+  // Calls `callback` from a later Poll, within 5 s. Success means that the change is committed.
+  // Only the leader accepts commands.
+  void SubmitCommand(AdminCommand command, CommandCallback callback);
+  // Calls `callback` from a later Poll, once GetMap includes every change that was committed
+  // before this call. Works on every controller.
+  void ReadLinearizably(CommandCallback callback);
+  void SetKeys(const KeyRing& peer_keys);
+
+  bool IsLeader() const;
+  ControllerStatus GetStatus() const;
+  const LocaleMap& GetMap() const;
+
+ private:
+  class Impl;
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace localemix

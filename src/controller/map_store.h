@@ -1,0 +1,46 @@
+#pragma once
+
+#include <functional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/time.h"
+
+namespace localemix {
+
+struct StoreContents {
+  Epoch epoch{};                 // Of the newest record. 0 in an empty store.
+  uint64_t heartbeat_count = 0;  // Changes with every successful WriteHeartbeat.
+  std::vector<Bytes> records;    // Encoded deltas and snapshots, oldest first.
+};
+
+// The replicated, linearizable log of the locale map: one record for each epoch.
+//
+// Each callback runs exactly once, on the controller's thread, and never inside the call that
+// starts the operation. An error means that the outcome of a write is unknown.
+class MapStore {
+ public:
+  using ReadCallback = std::function<void(Result<StoreContents>)>;
+  // The value is false if the write's condition did not hold, so that nothing was written.
+  using WriteCallback = std::function<void(Result<bool>)>;
+
+  virtual ~MapStore() = default;
+
+  // Reads the records with an epoch above `after`.
+  virtual void ReadRecords(Epoch after, ReadCallback callback) = 0;
+  // Appends `record` as `epoch`, if the store's epoch is `expected_epoch`.
+  virtual void AppendRecord(Epoch expected_epoch, Epoch epoch, Bytes record,
+                            WriteCallback callback) = 0;
+  // Changes `heartbeat_count`, if the store's epoch is `expected_epoch`.
+  virtual void WriteHeartbeat(Epoch expected_epoch, WriteCallback callback) = 0;
+  // Replaces the record of `epoch` with `snapshot` and deletes the older ones, if it still exists.
+  virtual void CompactRecords(Epoch epoch, Bytes snapshot, WriteCallback callback) = 0;
+
+  // Controller::Poll calls this for stores that run on the node's clock. Returns when it is next
+  // needed.
+  virtual TimePoint Poll(TimePoint /*now*/) { return kDistantFuture; }
+};
+
+}  // namespace localemix

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <functional>
+
+#include "base/time.h"
+
+namespace localemix {
+
+// Runs the controller's long computations, one at a time and in order. This base class runs them
+// at once on the calling thread, in zero virtual time.
+class TaskRunner {
+ public:
+  using Task = std::function<void()>;
+  using Completion = std::function<void(Duration elapsed)>;
+
+  virtual ~TaskRunner() = default;
+
+  // Calls `task` on any thread, and then `completion` on the controller's thread.
+  virtual void RunTask(const Task& task, const Completion& completion) {
+    task();
+    completion(Duration{});
+  }
+};
+
+}  // namespace localemix

@@ -1,0 +1,69 @@
+#include "map/locale_map.h"
+
+namespace localemix {
+
+bool LocaleMap::ApplyDelta(const MapDelta& delta) {
+  if (delta.epoch <= epoch_) return false;
+  if (delta.IsSnapshot()) {
+    *this = LocaleMap();
+  } else if (delta.base_epoch != epoch_ || delta.base_digest != GetDigest()) {
+    return false;
+  }
+  ApplyChange(delta.change);
+  epoch_ = delta.epoch;
+  return true;
+}
+
+void LocaleMap::ApplyChange(const MapChange& change) {
+  leader_ = change.leader.value_or(leader_);
+  policy_ = change.policy.value_or(policy_);
+  world_settings_ = change.world_settings.value_or(world_settings_);
+  sites_.ApplyChange(change.sites);
+  sanctions_.ApplyChange(change.sanctions);
+  placement_.ApplyChange(change.placement);
+  if (!change.members.IsEmpty()) {
+    members_.ApplyChange(change.members);
+    ordered_members_ = members_.ListRecords();
+    site_mixers_.SetMembers(ordered_members_);
+  }
+}
+
+MapDelta LocaleMap::MakeDelta(MapChange change) const {
+  return {.epoch = Epoch{ToInteger(epoch_) + 1},
+          .base_epoch = epoch_,
+          .base_digest = GetDigest(),
+          .change = std::move(change)};
+}
+
+MapDelta LocaleMap::MakeSnapshot() const {
+  MapDelta snapshot{.epoch = epoch_, .change = ExportConfiguration()};
+  snapshot.change.leader = leader_;
+  snapshot.change.placement = placement_.ExportContents();
+  return snapshot;
+}
+
+MapChange LocaleMap::ExportConfiguration() const {
+  return {.policy = policy_,
+          .world_settings = world_settings_,
+          .sites = {.upserted = sites_.ListRecords()},
+          .members = {.upserted = ordered_members_},
+          .sanctions = {.upserted = sanctions_.ListRecords()}};
+}
+
+Digest LocaleMap::GetDigest() const {
+  return ComputeDigest(std::array{
+      ComputeDigest(leader_), ComputeDigest(policy_), ComputeDigest(world_settings_),
+      sites_.GetDigest(), members_.GetDigest(), sanctions_.GetDigest(), placement_.GetDigest()});
+}
+
+std::string_view LocaleMap::GetSiteName(SiteId site) const {
+  const Site* record = sites_.FindRecord(site);
+  return record == nullptr ? std::string_view() : record->name;
+}
+
+Sanction LocaleMap::GetSanction(PlayerId player_id) const {
+  const PlayerSanction* record = sanctions_.FindRecord(player_id);
+  return record == nullptr ? Sanction{} : record->sanction;
+}
+
+}  // namespace localemix

@@ -1,0 +1,149 @@
+#include "map/map_follower.h"
+
+namespace localemix {
+namespace {
+
+// A cited epoch often arrives just before its delta, so a follower first waits for the push.
+constexpr Duration kPushTimeout = 150ms;
+constexpr Duration kRequestInterval = 100ms;
+// After this time it asks other mixers too: they may be the only survivors that hold the epoch.
+constexpr Duration kControllerTimeout = 600ms;
+constexpr int kMixersPerRequest = 4;
+constexpr Duration kFetchTimeout = 5s;
+constexpr Duration kUnreachableFetchTimeout = 700ms;
+constexpr size_t kMaxPendingDeltaCount = 64;
+
+}  // namespace
+
+MapFollower::MapFollower(std::vector<Member> controllers, PeerNetwork& network, EpochStore& store,
+                         uint64_t seed)
+    : configured_controllers_(std::move(controllers)),
+      network_(network),
+      store_(store),
+      random_(seed),
+      session_id_(random_()),
+      replica_(network),
+      highest_epoch_(store.GetStoredEpoch()),
+      stored_epoch_(highest_epoch_) {
+  UpdateMembers();
+  network_.SetHandler(PeerChannel::kMap, [this](TimePoint arrival, NodeId sender, ByteView bytes) {
+    MapMessage message;
+    if (!Deserialize(bytes, message)) return;
+    std::visit([&](const auto& body) { this->HandleMessage(arrival, sender, body); }, message);
+  });
+}
+
+Epoch MapFollower::GetHighestSeenEpoch() const {
+  return std::max(highest_epoch_, network_.GetHighestCitedEpoch());
+}
+
+TimePoint MapFollower::Poll(TimePoint now) {
+  ApplyPendingDeltas();
+  if (catch_up_epoch_ && GetMap().GetEpoch() >= *catch_up_epoch_) has_caught_up_ = true;
+
+  const Epoch seen_epoch = GetHighestSeenEpoch();
+  if (seen_epoch > stored_epoch_) {
+    stored_epoch_ = seen_epoch;
+    store_.StoreEpoch(seen_epoch);
+  }
+  if (has_caught_up_) network_.SetEpoch(seen_epoch);
+
+  if (IsCurrent()) {
+    stalled_since_.reset();
+    return kDistantFuture;
+  }
+  if (!stalled_since_) {
+    stalled_since_ = now;
+    if (has_caught_up_) next_request_time_ = now + kPushTimeout;
+  }
+  if (now >= next_request_time_) RequestEpochs(now);
+  return next_request_time_;
+}
+
+void MapFollower::RequestEpochs(TimePoint now) {
+  next_request_time_ = now + kRequestInterval;
+  const Bytes request = Serialize(MapMessage(EpochRequest{session_id_}));
+  for (const Member& member : members_) {
+    if (member.role == MemberRole::kController) {
+      network_.SendMessage(member.id, PeerChannel::kMap, request);
+    }
+  }
+  if (!has_caught_up_ || now - *stalled_since_ < kControllerTimeout) return;
+  for (int count = 0; count < kMixersPerRequest; ++count) {
+    network_.SendMessage(members_[random_() % members_.size()].id, PeerChannel::kMap, request);
+  }
+}
+
+void MapFollower::HandleMessage(TimePoint /*arrival*/, NodeId sender, const EpochRequest& request) {
+  const MapMessage reply = EpochReply{request.session_id, GetMap().GetEpoch()};
+  network_.SendMessage(sender, PeerChannel::kMap, Serialize(reply));
+}
+
+void MapFollower::HandleMessage(TimePoint arrival, NodeId sender, const EpochReply& reply) {
+  if (reply.session_id != session_id_ || reply.epoch == kNoEpoch) return;
+  highest_epoch_ = std::max(highest_epoch_, reply.epoch);
+  if (reply.is_linearizable && !catch_up_epoch_) catch_up_epoch_ = GetHighestSeenEpoch();
+
+  const Duration timeout =
+      network_.IsReachable(fetch_source_) ? kFetchTimeout : kUnreachableFetchTimeout;
+  if (reply.epoch <= GetMap().GetEpoch() || arrival - fetch_time_ < timeout) return;
+  fetch_source_ = sender;
+  fetch_time_ = arrival;
+  const MapMessage request = FetchRequest{needs_snapshot_ ? kNoEpoch : GetMap().GetEpoch()};
+  network_.SendReliableMessage(sender, PeerChannel::kMap, Serialize(request));
+}
+
+void MapFollower::HandleMessage(TimePoint /*arrival*/, NodeId sender, const FetchRequest& request) {
+  replica_.AnswerFetch(sender, request);
+}
+
+void MapFollower::HandleMessage(TimePoint /*arrival*/, NodeId sender, const FetchReply& reply) {
+  if (sender == fetch_source_) fetch_time_ = kDistantPast;
+  for (const ByteView delta : reply.deltas) QueueDelta(delta);
+}
+
+void MapFollower::HandleMessage(TimePoint /*arrival*/, NodeId /*sender*/, const DeltaPush& push) {
+  const std::span<const NodeId> recipients = push.recipients;
+  replica_.PushDelta(recipients.first(recipients.size() / 2), push.delta);
+  replica_.PushDelta(recipients.subspan(recipients.size() / 2), push.delta);
+  QueueDelta(push.delta);
+}
+
+void MapFollower::QueueDelta(ByteView encoded_delta) {
+  Result<MapDelta> delta = DecodeDelta(encoded_delta);
+  if (!delta || delta->epoch <= GetMap().GetEpoch()) return;
+  const Epoch epoch = delta->epoch;
+  highest_epoch_ = std::max(highest_epoch_, epoch);
+  if (delta->IsSnapshot()) {
+    pending_deltas_.erase(pending_deltas_.begin(), pending_deltas_.upper_bound(epoch));
+  }
+  pending_deltas_.try_emplace(
+      epoch, PendingDelta{std::move(*delta), Bytes(encoded_delta.begin(), encoded_delta.end())});
+}
+
+void MapFollower::ApplyPendingDeltas() {
+  while (!pending_deltas_.empty()) {
+    const PendingDelta& next = pending_deltas_.begin()->second;
+    if (next.delta.base_epoch <= GetMap().GetEpoch()) {
+      // A rejected delta means that this copy has diverged from the committed map.
+      needs_snapshot_ = !replica_.ApplyDelta(next.delta, next.encoded_delta);
+      if (!needs_snapshot_) stalled_since_.reset();
+    } else if (pending_deltas_.size() <= kMaxPendingDeltaCount) {
+      break;
+    }
+    pending_deltas_.erase(pending_deltas_.begin());
+  }
+  if (GetMap().GetMembersDigest() != members_digest_) UpdateMembers();
+}
+
+void MapFollower::UpdateMembers() {
+  const LocaleMap& map = GetMap();
+  members_digest_ = map.GetMembersDigest();
+  members_.assign(map.GetMembers().begin(), map.GetMembers().end());
+  for (const Member& controller : configured_controllers_) {
+    if (map.FindMember(controller.id) == nullptr) members_.push_back(controller);
+  }
+  network_.SetMembers(members_);
+}
+
+}  // namespace localemix

@@ -1,0 +1,47 @@
+#pragma once
+
+// The messages of PeerChannel::kMap. Every delta in them is committed, and encoded by EncodeDelta.
+
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+
+namespace localemix {
+
+// Asks which epoch the receiver holds. Unreliable, and repeated.
+struct EpochRequest {
+  uint64_t session_id = 0;  // Differs at every start of the sender.
+  LOCALEMIX_FIELDS(session_id)
+};
+
+struct EpochReply {
+  uint64_t session_id = 0;
+  Epoch epoch{};
+  // `epoch` includes a linearizable read that started after the session's first request arrived.
+  bool is_linearizable = false;
+  LOCALEMIX_FIELDS(session_id, epoch, is_linearizable)
+};
+
+// Asks for the deltas after `epoch`. kNoEpoch asks for a snapshot.
+struct FetchRequest {
+  Epoch epoch{};
+  LOCALEMIX_FIELDS(epoch)
+};
+
+struct FetchReply {
+  std::vector<ByteView> deltas;
+  LOCALEMIX_FIELDS(deltas)
+};
+
+// A new delta. The receiver applies it and forwards it to `recipients`.
+struct DeltaPush {
+  std::vector<NodeId> recipients;
+  ByteView delta;
+  LOCALEMIX_FIELDS(recipients, delta)
+};
+
+using MapMessage = std::variant<EpochRequest, EpochReply, FetchRequest, FetchReply, DeltaPush>;
+
+}  // namespace localemix

@@ -23,7 +23,7 @@ enum class PeerChannel : uint8_t {
   kMaxValue = kReport,
 };
 
-inline constexpr size_t kMaxPeerMessageSize = 1100;
+inline constexpr size_t kMaxPeerMessageSize = 1080;
 
 struct PeerNetworkConfig {
   NodeId node_id{};

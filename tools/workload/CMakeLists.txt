@@ -1,1 +1,1 @@
-localemix_add_library(workload localemix_base fmt::fmt)
+localemix_add_library(workload localemix_base absl::strings absl::flat_hash_set Boost::headers fmt::fmt)

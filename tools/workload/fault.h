@@ -11,6 +11,10 @@
 
 namespace localemix {
 
+// Upper bounds of the times and of the delays in a workload's files.
+inline constexpr Duration kMaxTraceTime = 240h;
+inline constexpr Duration kMaxInjectedDelay = 10s;
+
 enum class FaultAction : uint8_t {
   kKill,
   kWipe,  // Kills the process and erases its disk.

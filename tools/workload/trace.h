@@ -54,6 +54,9 @@ struct Trace {
   bool operator==(const Trace&) const = default;
 };
 
+// Sorts `spurts`, joins those that touch and drops empty ones.
+void MergeTalkSpurts(std::vector<TalkSpurt>& spurts);
+
 // Reads players.csv, moves.csv, talk.csv and, if it exists, faults.csv.
 Result<Trace> ReadTrace(const std::filesystem::path& directory);
 // Creates `directory` if necessary. ReadTrace returns an equal trace.

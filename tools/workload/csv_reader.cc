@@ -1,0 +1,194 @@
+#include "workload/csv_reader.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+#include <cerrno>
+#include <charconv>
+#include <cmath>
+#include <cstring>
+
+namespace localemix {
+namespace {
+
+constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+constexpr std::string_view kSeparators = ",;\t|";
+constexpr size_t kMaxHeaderLineNumber = 50;
+
+void SplitFields(std::string_view line, char separator, std::vector<std::string>& fields) {
+  fields.assign(1, {});
+  bool is_quoted = false;
+  for (size_t index = 0; index < line.size(); ++index) {
+    if (line[index] == '"') {
+      is_quoted = !is_quoted;
+      if (is_quoted && index > 0 && line[index - 1] == '"') fields.back() += '"';
+    } else if (line[index] == separator && !is_quoted) {
+      fields.emplace_back();
+    } else {
+      fields.back() += line[index];
+    }
+  }
+  for (std::string& field : fields) absl::StripAsciiWhitespace(&field);
+  while (!fields.empty() && fields.back().empty()) fields.pop_back();
+}
+
+// Makes "Player ID" equal to "player_id".
+std::string NormalizeColumnName(std::string_view name) {
+  std::string normalized;
+  for (const char character : name) {
+    if (character != ' ' && character != '_' && character != '-') {
+      normalized += absl::ascii_tolower(character);
+    }
+  }
+  return normalized;
+}
+
+template <typename Number>
+bool ParseEntireText(std::string_view text, Number& number) {
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  return error == std::errc{} && end == text.data() + text.size();
+}
+
+}  // namespace
+
+std::string FormatFieldError(const std::filesystem::path& path, size_t line_number,
+                             std::string_view field, std::string_view value,
+                             std::string_view reason) {
+  return fmt::format("{}:{}: {} is {:?}: {}", path.string(), line_number, field,
+                     value.substr(0, 80), reason);
+}
+
+CsvReader::CsvReader(std::filesystem::path path,
+                     const std::vector<std::string_view>& required_columns)
+    : path_(std::move(path)), file_(path_) {
+  if (!file_) {
+    status_ = MakeError(fmt::format("{}: cannot open: {}", path_.string(), std::strerror(errno)));
+    return;
+  }
+  ReadHeader(required_columns);
+}
+
+bool CsvReader::ReadLine() {
+  if (!status_ || !std::getline(file_, line_)) return false;
+  if (++line_number_ == 1 && line_.starts_with(kByteOrderMark)) {
+    line_.erase(0, kByteOrderMark.size());
+  }
+  absl::StripTrailingAsciiWhitespace(&line_);
+  if (line_.find('\0') != std::string::npos) RejectLine("found a NUL byte: save the file as UTF-8");
+  if (line_.find('\r') != std::string::npos) RejectLine("expected LF or CRLF line ends, found CR");
+  return status_.has_value();
+}
+
+void CsvReader::ReadHeader(const std::vector<std::string_view>& required_columns) {
+  std::vector<std::string_view> fewest_missing = required_columns;
+  while (line_number_ < kMaxHeaderLineNumber && ReadLine()) {
+    for (const char separator : kSeparators) {
+      SplitFields(line_, separator, fields_);
+      if (fields_.size() < 2) continue;
+      std::vector<std::string_view> missing = MatchColumns(required_columns);
+      if (missing.empty()) {
+        separator_ = separator;
+        header_field_count_ = fields_.size();
+        return;
+      }
+      if (missing.size() < fewest_missing.size()) fewest_missing = std::move(missing);
+    }
+  }
+  columns_.clear();
+  if (!status_) return;
+  status_ =
+      MakeError(fmt::format("{}: the header row lacks {}; expected the columns {}", path_.string(),
+                            fmt::join(fewest_missing, ", "), fmt::join(required_columns, ",")));
+}
+
+std::vector<std::string_view> CsvReader::MatchColumns(
+    const std::vector<std::string_view>& required_columns) {
+  columns_.assign(required_columns.size(), {});
+  for (size_t index = 0; index < fields_.size(); ++index) {
+    const std::string name = NormalizeColumnName(fields_[index]);
+    const auto required =
+        std::find_if(required_columns.begin(), required_columns.end(),
+                     [&](std::string_view column) { return NormalizeColumnName(column) == name; });
+    if (required != required_columns.end()) {
+      Column& column = columns_[required - required_columns.begin()];
+      if (!column.name.empty()) RejectLine(fmt::format("column {} occurs twice", *required));
+      column = {std::string(*required), index};
+    } else if (!name.empty()) {
+      columns_.push_back({fields_[index], index});
+    }
+  }
+  std::vector<std::string_view> missing;
+  for (size_t column = 0; column < required_columns.size(); ++column) {
+    if (columns_[column].name.empty()) missing.push_back(required_columns[column]);
+  }
+  return missing;
+}
+
+bool CsvReader::ReadRow() {
+  while (ReadLine()) {
+    SplitFields(line_, separator_, fields_);
+    if (fields_.size() > header_field_count_) {
+      RejectLine(fmt::format("the row has {} fields, but the header has {}", fields_.size(),
+                             header_field_count_));
+    } else if (!fields_.empty()) {
+      return true;
+    }
+  }
+  return false;
+}
+
+std::string_view CsvReader::GetText(size_t column) const {
+  const size_t index = columns_[column].field_index;
+  return index < fields_.size() ? fields_[index] : std::string_view{};
+}
+
+uint64_t CsvReader::ParseInteger(size_t column) {
+  uint64_t integer = 0;
+  if (!ParseEntireText(GetText(column), integer)) {
+    RejectField(column, "expected an unsigned 64-bit integer");
+  }
+  return integer;
+}
+
+double CsvReader::ParseNumber(size_t column, double minimum, double maximum) {
+  std::string text(GetText(column));
+  // Spreadsheets separate fields by semicolons where the decimal mark is a comma.
+  if (const size_t mark = text.find_first_of(separator_ == ';' ? ".," : ".");
+      mark != std::string::npos) {
+    if (decimal_mark_ == 0) decimal_mark_ = text[mark];
+    if (text[mark] != decimal_mark_) {
+      RejectField(column, fmt::format("earlier numbers have the decimal mark '{}'", decimal_mark_));
+    }
+    text[mark] = '.';
+  }
+  double number = 0;
+  if (ParseEntireText(text, number) && number >= minimum && number <= maximum) return number;
+  RejectField(column, fmt::format("expected a number like 12.5, from {} to {}", minimum, maximum));
+  return minimum;
+}
+
+Duration CsvReader::ParseMilliseconds(size_t column, Duration maximum) {
+  return Duration{std::llround(ParseNumber(column, 0, ToMilliseconds(maximum)) * 1000)};
+}
+
+size_t CsvReader::ParseChoice(size_t column, std::span<const std::string_view> choices) {
+  for (size_t index = 0; index < choices.size(); ++index) {
+    if (boost::iequals(GetText(column), choices[index])) return index;
+  }
+  RejectField(column, fmt::format("expected one of {}", fmt::join(choices, ", ")));
+  return 0;
+}
+
+void CsvReader::RejectField(size_t column, std::string_view reason) {
+  if (!status_) return;
+  status_ = MakeError(
+      FormatFieldError(path_, line_number_, GetColumnName(column), GetText(column), reason));
+}
+
+void CsvReader::RejectLine(std::string_view reason) {
+  if (status_) status_ = MakeError(fmt::format("{}:{}: {}", path_.string(), line_number_, reason));
+}
+
+}  // namespace localemix

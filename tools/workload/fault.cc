@@ -1,0 +1,107 @@
+#include "workload/fault.h"
+
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
+#include <array>
+
+#include "workload/csv_reader.h"
+#include "workload/csv_writer.h"
+
+namespace localemix {
+namespace {
+
+enum FaultColumn { kTime, kAction, kTarget, kValue };
+
+constexpr std::array<std::string_view, 8> kActionNames = {"kill",  "wipe",    "pause",  "isolate",
+                                                          "delay", "restart", "resume", "heal"};
+// Indexed by FaultTargetKind, for the kinds that name no city.
+constexpr std::array<std::string_view, 7> kTargetNames = {
+    "all",          "city:busiest",   "city:leader",     "mixer:busiest",
+    "mixer:random", "control:leader", "control:minority"};
+constexpr std::string_view kCityPrefix = "city:";
+constexpr std::string_view kLinkPrefix = "link:";
+
+std::string TrimName(std::string_view name) {
+  std::string trimmed(name);
+  absl::StripAsciiWhitespace(&trimmed);
+  return trimmed;
+}
+
+FaultTarget ParseTarget(CsvReader& reader) {
+  const std::string_view text = reader.GetText(kTarget);
+  const std::string lowercase = absl::AsciiStrToLower(std::string(text));
+  const auto* name = std::find(kTargetNames.begin(), kTargetNames.end(), lowercase);
+  if (name != kTargetNames.end())
+    return {static_cast<FaultTargetKind>(name - kTargetNames.begin())};
+
+  if (lowercase.starts_with(kCityPrefix) && lowercase != kCityPrefix) {
+    return {FaultTargetKind::kCity, TrimName(text.substr(kCityPrefix.size()))};
+  }
+  if (lowercase.starts_with(kLinkPrefix)) {
+    const std::string_view cities = text.substr(kLinkPrefix.size());
+    const size_t slash = cities.find('/');
+    if (slash != std::string_view::npos && slash > 0 && slash + 1 < cities.size()) {
+      return {FaultTargetKind::kLink, TrimName(cities.substr(0, slash)),
+              TrimName(cities.substr(slash + 1))};
+    }
+  }
+  reader.RejectField(kTarget, fmt::format("expected city:NAME, link:CITY_A/CITY_B or one of {}",
+                                          fmt::join(kTargetNames, ", ")));
+  return {};
+}
+
+Fault ParseFault(CsvReader& reader) {
+  using enum FaultAction;
+  Fault fault{.time = reader.ParseMilliseconds(kTime, kMaxTraceTime),
+              .action = static_cast<FaultAction>(reader.ParseChoice(kAction, kActionNames)),
+              .target = ParseTarget(reader)};
+  const FaultAction action = fault.action;
+  if (action == kDelay) fault.added_delay = reader.ParseMilliseconds(kValue, kMaxInjectedDelay);
+  if (fault.target.kind == FaultTargetKind::kAll && action != kRestart && action != kResume &&
+      action != kHeal) {
+    reader.RejectField(kAction, "the target all takes restart, resume or heal");
+  }
+  if (fault.target.kind == FaultTargetKind::kLink && action != kIsolate && action != kDelay &&
+      action != kHeal) {
+    reader.RejectField(kAction, "a link takes isolate, delay or heal");
+  }
+  return fault;
+}
+
+}  // namespace
+
+std::string_view GetFaultActionName(FaultAction action) {
+  return kActionNames[static_cast<size_t>(action)];
+}
+
+std::string FormatFaultTarget(const FaultTarget& target) {
+  if (target.kind == FaultTargetKind::kCity) return fmt::format("{}{}", kCityPrefix, target.city);
+  if (target.kind == FaultTargetKind::kLink) {
+    return fmt::format("{}{}/{}", kLinkPrefix, target.city, target.other_city);
+  }
+  return std::string(kTargetNames[static_cast<size_t>(target.kind)]);
+}
+
+Result<std::vector<Fault>> ReadFaults(const std::filesystem::path& path) {
+  CsvReader reader(path, {"time_ms", "action", "target", "value"});
+  std::vector<Fault> faults;
+  while (reader.ReadRow()) faults.push_back(ParseFault(reader));
+  std::stable_sort(faults.begin(), faults.end(),
+                   [](const Fault& a, const Fault& b) { return a.time < b.time; });
+  return reader.GetStatus().map([&] { return std::move(faults); });
+}
+
+Result<> WriteFaults(std::span<const Fault> faults, const std::filesystem::path& path) {
+  CsvWriter writer(path, "time_ms,action,target,value");
+  for (const Fault& fault : faults) {
+    const std::string value = fault.action == FaultAction::kDelay
+                                  ? fmt::to_string(ToMilliseconds(fault.added_delay))
+                                  : "";
+    writer.WriteRow(ToMilliseconds(fault.time), GetFaultActionName(fault.action),
+                    QuoteCsvField(FormatFaultTarget(fault.target)), value);
+  }
+  return writer.CloseFile();
+}
+
+}  // namespace localemix

@@ -1,0 +1,21 @@
+#pragma once
+
+// The scenarios in which squads move through an open world.
+
+#include "workload/population.h"
+#include "workload/scenario.h"
+
+namespace localemix {
+
+enum class PlazaEvent : uint8_t {
+  kNone,
+  kSmallCrowd,        // 2% of the players are in the plaza throughout.
+  kGather,            // All players arrive during the first third.
+  kGatherAndDisperse  // They also return to the world, from two thirds to five sixths.
+};
+
+// `population` must have cities.
+std::vector<TracePlayer> GenerateOpenWorld(const ScenarioConfig& config,
+                                           const Population& population, PlazaEvent event);
+
+}  // namespace localemix

@@ -8,8 +8,6 @@
 
 namespace localemix {
 
-struct MapDelta;
-
 // How often the controller should call Placer::Solve.
 inline constexpr Duration kSolveInterval = 500ms;
 
@@ -21,8 +19,8 @@ class Placer {
   ~Placer();
 
   // Returns the changes to the locales and overrides of `map`, which may be none. Each call works
-  // from `map` as given, so the caller may drop a delta that it fails to commit.
-  MapDelta Solve(const LocaleMap& map, const PlacementInput& input);
+  // from `map` as given, so the caller may drop a change that it fails to commit.
+  PlacementChange Solve(const LocaleMap& map, const PlacementInput& input);
 
  private:
   class Impl;

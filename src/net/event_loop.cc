@@ -1,0 +1,107 @@
+#include "net/event_loop.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
+
+#include <algorithm>
+
+#include "net/clock.h"
+
+namespace localemix {
+
+EventLoop::EventLoop(UdpSocket& socket, std::vector<DatagramSink*> sinks)
+    : socket_(socket),
+      sinks_(std::move(sinks)),
+      task_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
+  LOCALEMIX_CHECK(task_event_.IsValid());
+}
+
+void EventLoop::SetUtilizationHandler(UtilizationHandler handler) {
+  utilization_handler_ = std::move(handler);
+}
+
+void EventLoop::Run(Node& node) {
+  prctl(PR_SET_TIMERSLACK, 1UL);  // Nanoseconds. The default delays each timer by 50 us.
+  interval_start_ = ReadClock();
+  TimePoint previous_receive_time = kDistantPast;
+  while (!is_stopped_) {
+    ++iteration_count_;
+    const TimePoint start = ReadClock();
+    const size_t datagram_count = ReceiveDatagrams(node, start);
+    if (has_tasks_) RunTasks();
+    const TimePoint now = ReadClock();
+    busy_time_ += now - start;
+    if (now - interval_start_ >= kUtilizationInterval) ReportUtilization(now);
+    TimePoint wake_time = node.Poll(now);
+    for (DatagramSink* sink : sinks_) sink->Flush();
+    const TimePoint end = ReadClock();
+    busy_time_ += end - now;
+
+    if (utilization_handler_) {
+      wake_time = std::min(wake_time, interval_start_ + kUtilizationInterval);
+    }
+    const bool is_coalescing =
+        start - previous_receive_time < kCoalescingInterval * static_cast<int64_t>(datagram_count);
+    if (datagram_count > 0) previous_receive_time = start;
+    if (is_coalescing) wake_time = std::min(wake_time, start + kCoalescingInterval);
+
+    if (wake_time <= end || is_stopped_) continue;
+    if (is_coalescing) {
+      SleepUntil(wake_time);
+    } else {
+      WaitForEvent(wake_time - end);
+    }
+  }
+}
+
+// Reads the backlog as of `start`, and no further, so that a flood cannot starve Node::Poll.
+size_t EventLoop::ReceiveDatagrams(Node& node, TimePoint start) {
+  for (size_t count = 0;;) {
+    const std::span<const ReceivedDatagram> batch = socket_.ReceiveBatch(buffer_);
+    for (const ReceivedDatagram& datagram : batch) {
+      node.ReceiveDatagram(datagram.arrival, datagram.source, datagram.data);
+    }
+    count += batch.size();
+    if (batch.size() < kDatagramBatchSize || batch.back().arrival >= start) return count;
+  }
+}
+
+void EventLoop::RunTasks() {
+  std::vector<std::function<void()>> tasks;
+  {
+    const std::lock_guard lock(task_mutex_);
+    tasks.swap(tasks_);
+    has_tasks_ = false;
+    eventfd_t event_count = 0;
+    eventfd_read(task_event_.GetValue(), &event_count);
+  }
+  for (const auto& task : tasks) task();
+}
+
+void EventLoop::ReportUtilization(TimePoint now) {
+  const double utilization = ToMilliseconds(busy_time_) / ToMilliseconds(now - interval_start_);
+  interval_start_ = now;
+  busy_time_ = {};
+  if (utilization_handler_) utilization_handler_(now, utilization);
+}
+
+void EventLoop::WaitForEvent(Duration timeout) {
+  std::array<pollfd, 2> descriptors{
+      {{socket_.GetDescriptor(), POLLIN, 0}, {task_event_.GetValue(), POLLIN, 0}}};
+  const timespec limit = ToTimespec(timeout);
+  ppoll(descriptors.data(), descriptors.size(), &limit, nullptr);
+}
+
+void EventLoop::PostTask(std::function<void()> task) {
+  const std::lock_guard lock(task_mutex_);
+  tasks_.push_back(std::move(task));
+  has_tasks_ = true;
+  eventfd_write(task_event_.GetValue(), 1);
+}
+
+void EventLoop::Stop() {
+  PostTask([this] { is_stopped_ = true; });
+}
+
+}  // namespace localemix

@@ -1,0 +1,60 @@
+#include "net/socket_address.h"
+
+#include <netdb.h>
+
+#include <cstring>
+
+#include "base/text.h"
+
+namespace localemix {
+
+SocketAddress ToSocketAddress(const Address& address) {
+  SocketAddress result{};
+  if (IsIpv4Address(address)) {
+    result.ipv4 = {.sin_family = AF_INET, .sin_port = htons(address.port)};
+    std::memcpy(&result.ipv4.sin_addr, std::span(address.ip).last<4>().data(), 4);
+  } else {
+    result.ipv6 = {.sin6_family = AF_INET6, .sin6_port = htons(address.port)};
+    std::memcpy(&result.ipv6.sin6_addr, address.ip.data(), address.ip.size());
+  }
+  return result;
+}
+
+Address FromSocketAddress(const SocketAddress& address) {
+  if (address.generic.sa_family == AF_INET) {
+    return MakeIpv4Address(ntohl(address.ipv4.sin_addr.s_addr), ntohs(address.ipv4.sin_port));
+  }
+  Address result{.port = ntohs(address.ipv6.sin6_port)};
+  std::memcpy(result.ip.data(), &address.ipv6.sin6_addr, result.ip.size());
+  return result;
+}
+
+std::string FormatHost(const Address& address) {
+  std::string text = FormatAddress(address);
+  text.resize(text.rfind(':'));
+  return IsIpv4Address(address) ? text : text.substr(1, text.size() - 2);
+}
+
+Result<Address> ResolveHost(const std::string& host, uint16_t port) {
+  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
+  addrinfo* entries = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &entries); error != 0) {
+    return MakeError("cannot resolve host " + QuoteText(host) + ": " + gai_strerror(error));
+  }
+  SocketAddress first_entry{};
+  std::memcpy(&first_entry, entries->ai_addr, entries->ai_addrlen);
+  freeaddrinfo(entries);
+  return Address{.ip = FromSocketAddress(first_entry).ip, .port = port};
+}
+
+Result<Address> ResolveAddress(std::string_view text) {
+  if (text.starts_with('[')) return ParseAddress(text);
+  const size_t colon_index = text.find(':');
+  const auto port = ParseInteger<uint16_t>(text.substr(colon_index + 1));
+  if (colon_index == std::string_view::npos || !port) {
+    return MakeError("expected HOST:PORT or [IPV6]:PORT, with a port from 0 to 65535");
+  }
+  return ResolveHost(std::string(text.substr(0, colon_index)), *port);
+}
+
+}  // namespace localemix

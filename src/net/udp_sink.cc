@@ -1,0 +1,56 @@
+#include "net/udp_sink.h"
+
+#include <algorithm>
+
+#include "net/clock.h"
+#include "net/deadline_send.h"
+
+namespace localemix {
+
+void UdpSink::SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) {
+  LOCALEMIX_CHECK(datagram.size() <= kMaxDatagramSize);
+  uint8_t* const payload = payloads_.data() + payload_size_;
+  std::copy(datagram.begin(), datagram.end(), payload);
+  payload_size_ += datagram.size();
+  entries_[entry_count_++] = {.deadline = deadline - kDeadlineMargin,
+                              .vector = {payload, datagram.size()},
+                              .destination = ToSocketAddress(destination)};
+  if (entry_count_ == entries_.size()) Flush();
+}
+
+void UdpSink::Flush() {
+  std::span<Entry> entries = std::span(entries_).first(entry_count_);
+  while (!entries.empty()) entries = SendEntries(entries);
+  entry_count_ = 0;
+  payload_size_ = 0;
+}
+
+std::span<UdpSink::Entry> UdpSink::SendEntries(std::span<Entry> entries) {
+  const TimePoint now = ReadClock();
+  const auto live_end = std::remove_if(entries.begin(), entries.end(),
+                                       [&](const Entry& entry) { return entry.deadline <= now; });
+  counters_.expired_datagrams += entries.end() - live_end;
+  entries = {entries.begin(), live_end};
+  if (entries.empty()) return entries;
+
+  std::array<mmsghdr, kDatagramBatchSize> messages;
+  TimePoint deadline = kDistantFuture;
+  for (size_t index = 0; index < entries.size(); ++index) {
+    Entry& entry = entries[index];
+    messages[index].msg_hdr = {.msg_name = &entry.destination,
+                               .msg_namelen = sizeof(entry.destination),
+                               .msg_iov = &entry.vector,
+                               .msg_iovlen = 1};
+    deadline = std::min(deadline, entry.deadline);
+  }
+  const int sent_count =
+      SendMessagesBefore(descriptor_, std::span(messages).first(entries.size()), deadline);
+  if (sent_count < 0) {
+    ++counters_.failed_datagrams;
+    return entries.subspan(1);
+  }
+  counters_.sent_datagrams += sent_count;
+  return entries.subspan(sent_count);
+}
+
+}  // namespace localemix

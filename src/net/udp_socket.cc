@@ -1,0 +1,110 @@
+#include "net/udp_socket.h"
+
+#include <linux/sock_diag.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "net/clock.h"
+
+namespace localemix {
+namespace {
+
+// About 60 ms of the uplink packets of 6,400 players, with the kernel's overhead for each.
+constexpr int kSocketBufferSize = 8 << 20;
+// Two readings of the clock origin that differ by more than this reveal a step.
+constexpr Duration kClockStepThreshold = 100us;
+
+bool SetOption(const FileDescriptor& socket, int level, int option, int value) {
+  return setsockopt(socket.GetValue(), level, option, &value, sizeof(value)) == 0;
+}
+
+// Without CAP_NET_ADMIN, net.core.rmem_max and net.core.wmem_max limit the sizes.
+void EnlargeBuffers(const FileDescriptor& socket) {
+  for (const int option : {SO_RCVBUF, SO_SNDBUF, SO_RCVBUFFORCE, SO_SNDBUFFORCE}) {
+    SetOption(socket, SOL_SOCKET, option, kSocketBufferSize);
+  }
+}
+
+UnixTime GetKernelTimestamp(const msghdr& header) {
+  const cmsghdr* control = CMSG_FIRSTHDR(&header);
+  LOCALEMIX_CHECK(control != nullptr && control->cmsg_type == SCM_TIMESTAMPNS);
+  timespec timestamp{};
+  std::memcpy(&timestamp, CMSG_DATA(control), sizeof(timestamp));
+  return UnixTime{FromTimespec(timestamp)};
+}
+
+}  // namespace
+
+TimePoint ToArrivalTime(UnixTime timestamp, UnixTime previous_origin, UnixTime origin,
+                        TimePoint now) {
+  if (std::chrono::abs(origin - previous_origin) > kClockStepThreshold) return now;
+  return std::min(TimePoint{timestamp - origin}, now);
+}
+
+ReceiveBuffer::ReceiveBuffer() {
+  for (size_t index = 0; index < kDatagramBatchSize; ++index) ResetHeader(index);
+}
+
+void ReceiveBuffer::ResetHeader(size_t index) {
+  Slot& slot = slots_[index];
+  slot.vector = {slot.data.data(), slot.data.size()};
+  headers_[index].msg_hdr = {.msg_name = &slot.source,
+                             .msg_namelen = sizeof(slot.source),
+                             .msg_iov = &slot.vector,
+                             .msg_iovlen = 1,
+                             .msg_control = slot.control.data(),
+                             .msg_controllen = slot.control.size()};
+}
+
+UdpSocket::UdpSocket(FileDescriptor descriptor)
+    : descriptor_(std::move(descriptor)), clock_origin_(ReadClockOrigin()) {}
+
+Result<UdpSocket> UdpSocket::Bind(const Address& address) {
+  const SocketAddress local_address = ToSocketAddress(address);
+  const int family = local_address.generic.sa_family;
+  FileDescriptor descriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!descriptor.IsValid() || !SetOption(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1) ||
+      (family == AF_INET6 && !SetOption(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, 0)) ||
+      bind(descriptor.GetValue(), &local_address.generic, sizeof(local_address)) != 0) {
+    return MakeSystemError("cannot bind UDP address " + FormatAddress(address));
+  }
+  EnlargeBuffers(descriptor);
+  return UdpSocket(std::move(descriptor));
+}
+
+Address UdpSocket::GetLocalAddress() const {
+  SocketAddress address{};
+  socklen_t size = sizeof(address);
+  LOCALEMIX_CHECK(getsockname(GetDescriptor(), &address.generic, &size) == 0);
+  return FromSocketAddress(address);
+}
+
+uint64_t UdpSocket::GetDropCount() const {
+  std::array<uint32_t, SK_MEMINFO_VARS> values{};
+  socklen_t size = sizeof(values);
+  getsockopt(GetDescriptor(), SOL_SOCKET, SO_MEMINFO, values.data(), &size);
+  return values[SK_MEMINFO_DROPS];
+}
+
+std::span<const ReceivedDatagram> UdpSocket::ReceiveBatch(ReceiveBuffer& buffer) {
+  const int result =
+      recvmmsg(GetDescriptor(), buffer.headers_.data(), kDatagramBatchSize, 0, nullptr);
+  const size_t count = std::max(result, 0);
+  const UnixTime origin = ReadClockOrigin();
+  const TimePoint now = ReadClock();
+  for (size_t index = 0; index < count; ++index) {
+    const mmsghdr& header = buffer.headers_[index];
+    const ReceiveBuffer::Slot& slot = buffer.slots_[index];
+    const bool is_truncated = (header.msg_hdr.msg_flags & MSG_TRUNC) != 0;
+    buffer.datagrams_[index] = {
+        .arrival = ToArrivalTime(GetKernelTimestamp(header.msg_hdr), clock_origin_, origin, now),
+        .source = FromSocketAddress(slot.source),
+        .data = ByteView(slot.data).first(is_truncated ? 0 : header.msg_len)};
+    buffer.ResetHeader(index);
+  }
+  if (count < kDatagramBatchSize) clock_origin_ = origin;
+  return std::span(buffer.datagrams_).first(count);
+}
+
+}  // namespace localemix

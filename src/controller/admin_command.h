@@ -15,8 +15,13 @@ struct AddSite {
 struct RemoveSite {
   std::string name;  // It must have no members.
 };
+struct SetSiteState {
+  std::string name;
+  MemberState state{};  // For each of its mixers.
+};
 struct PutMember {
-  Member member;  // Replaces a member with the same ID.
+  Member member;                         // Replaces a member with the same ID.
+  std::optional<std::string> site_name;  // Takes precedence over `member.site`.
 };
 struct SetMemberState {
   NodeId id{};
@@ -28,10 +33,12 @@ struct RemoveMember {
 struct SetPolicy {
   Policy policy{};
 };
-struct SetWorldSettings {
-  WorldSettings settings;
+// In both updates, absent fields keep their values.
+struct UpdateWorldSettings {
+  std::optional<float> hearing_range;
+  std::optional<float> reference_distance;
+  std::optional<AttenuationCurve> curve;
 };
-// Absent fields keep their values.
 struct UpdateSanction {
   PlayerId player_id{};
   std::optional<bool> is_muted;
@@ -45,8 +52,9 @@ struct RestoreMap {
   UnixTime time{};          // The current time.
 };
 
-using AdminCommand = std::variant<AddSite, RemoveSite, PutMember, SetMemberState, RemoveMember,
-                                  SetPolicy, SetWorldSettings, UpdateSanction, RestoreMap>;
+using AdminCommand =
+    std::variant<AddSite, RemoveSite, SetSiteState, PutMember, SetMemberState, RemoveMember,
+                 SetPolicy, UpdateWorldSettings, UpdateSanction, RestoreMap>;
 
 enum class CommandErrorCode : uint8_t {
   kInvalid,
@@ -60,6 +68,10 @@ struct CommandError {
   CommandErrorCode code{};
   std::string message;
 };
+
+inline tl::unexpected<CommandError> MakeCommandError(CommandErrorCode code, std::string message) {
+  return tl::make_unexpected(CommandError{code, std::move(message)});
+}
 
 struct MapVersion {
   Epoch epoch{};

@@ -5,9 +5,7 @@
 #include "base/node.h"
 #include "controller/admin_command.h"
 #include "controller/map_store.h"
-#include "controller/task_runner.h"
-#include "map/locale_map.h"
-#include "map/reports.h"
+#include "controller/placement_service.h"
 #include "routing/peer_network.h"
 
 namespace localemix {
@@ -34,22 +32,6 @@ struct ControllerConfig {
   uint64_t seed = 0;        // Differs at every start.
   const Cipher* cipher = &GetDefaultCipher();
   EpochObserver epoch_observer;  // Optional.
-};
-
-struct MixerHealth {
-  NodeId id{};
-  bool is_reporting = false;
-  bool is_available = false;  // Placement may assign listeners to it.
-  MixerReport report;         // The latest.
-};
-
-struct PlacementStatus {
-  uint32_t listener_count = 0;
-  uint64_t solve_count = 0;
-  Duration solve_p50{};  // The three cover the last 1,024 solves, as the TaskRunner timed them.
-  Duration solve_p99{};
-  Duration solve_max{};
-  double single_owner_locale_percent = 100;
 };
 
 struct ControllerStatus {
@@ -86,6 +68,8 @@ class Controller : public Node {
   // Calls `callback` from a later Poll, once GetMap includes every change that was committed
   // before this call. Works on every controller.
   void ReadLinearizably(CommandCallback callback);
+  // Passes `query` to the task runner. Returns false, and drops it, unless this controller leads.
+  bool QueryListeners(ListenerQuery query);
   void SetKeys(const KeyRing& peer_keys);
 
   bool IsLeader() const;

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/time.h"
+#include "base/worker_pool.h"
 
 namespace localemix {
 
@@ -20,6 +21,12 @@ class TaskRunner {
     task();
     completion(Duration{});
   }
+
+  // For the parallel sections of a task.
+  virtual WorkerPool& GetWorkers() { return serial_workers_; }
+
+ private:
+  WorkerPool serial_workers_;
 };
 
 }  // namespace localemix

@@ -62,7 +62,7 @@ TimePoint MapFollower::Poll(TimePoint now) {
 
 void MapFollower::RequestEpochs(TimePoint now) {
   next_request_time_ = now + kRequestInterval;
-  const Bytes request = Serialize(MapMessage(EpochRequest{session_id_}));
+  const Bytes request = Serialize(MapMessage(EpochRequest{session_id_, GetHighestSeenEpoch()}));
   for (const Member& member : members_) {
     if (member.role == MemberRole::kController) {
       network_.SendMessage(member.id, PeerChannel::kMap, request);
@@ -114,25 +114,22 @@ void MapFollower::QueueDelta(ByteView encoded_delta) {
   if (!delta || delta->epoch <= GetMap().GetEpoch()) return;
   const Epoch epoch = delta->epoch;
   highest_epoch_ = std::max(highest_epoch_, epoch);
-  if (delta->IsSnapshot()) {
-    pending_deltas_.erase(pending_deltas_.begin(), pending_deltas_.upper_bound(epoch));
-  }
   pending_deltas_.try_emplace(
       epoch, PendingDelta{std::move(*delta), Bytes(encoded_delta.begin(), encoded_delta.end())});
 }
 
 void MapFollower::ApplyPendingDeltas() {
-  while (!pending_deltas_.empty()) {
-    const PendingDelta& next = pending_deltas_.begin()->second;
-    if (next.delta.base_epoch <= GetMap().GetEpoch()) {
-      // A rejected delta means that this copy has diverged from the committed map.
-      needs_snapshot_ = !replica_.ApplyDelta(next.delta, next.encoded_delta);
-      if (!needs_snapshot_) stalled_since_.reset();
-    } else if (pending_deltas_.size() <= kMaxPendingDeltaCount) {
-      break;
-    }
-    pending_deltas_.erase(pending_deltas_.begin());
+  for (const auto& [epoch, pending] : pending_deltas_) {
+    if (pending.delta.base_epoch > GetMap().GetEpoch()) continue;
+    // A rejected delta means that this copy has diverged from the committed map.
+    needs_snapshot_ = !replica_.ApplyDelta(pending.delta, pending.encoded_delta);
+    if (!needs_snapshot_) stalled_since_.reset();
   }
+  std::erase_if(pending_deltas_, [&](const auto& entry) {
+    return entry.second.delta.base_epoch <= GetMap().GetEpoch();
+  });
+  while (pending_deltas_.size() > kMaxPendingDeltaCount)
+    pending_deltas_.erase(pending_deltas_.begin());
   if (GetMap().GetMembersDigest() != members_digest_) UpdateMembers();
 }
 

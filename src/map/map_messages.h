@@ -12,8 +12,9 @@ namespace localemix {
 
 // Asks which epoch the receiver holds. Unreliable, and repeated.
 struct EpochRequest {
-  uint64_t session_id = 0;  // Differs at every start of the sender.
-  LOCALEMIX_FIELDS(session_id)
+  uint64_t session_id = 0;     // Differs at every start of the sender.
+  Epoch highest_seen_epoch{};  // Includes the sender's disk.
+  LOCALEMIX_FIELDS(session_id, highest_seen_epoch)
 };
 
 struct EpochReply {

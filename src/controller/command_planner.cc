@@ -1,0 +1,178 @@
+#include "controller/command_planner.h"
+
+#include <fmt/core.h>
+
+#include "base/text.h"
+
+namespace localemix {
+namespace {
+
+template <typename... Arguments>
+PlannedChange RejectCommand(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  return MakeCommandError(CommandErrorCode::kInvalid,
+                          fmt::format(format, std::forward<Arguments>(arguments)...));
+}
+
+PlannedChange RejectUnknownMember(NodeId id) {
+  return MakeCommandError(CommandErrorCode::kNotFound,
+                          fmt::format("member {} does not exist", ToInteger(id)));
+}
+
+PlannedChange PlanCommand(const LocaleMap& map, const AddSite& command) {
+  const auto is_forbidden = [](unsigned char byte) {
+    return byte < 0x20 || byte == 0x7F || byte == '/';
+  };
+  if (command.name.empty() || command.name.size() > kMaxSiteNameSize ||
+      std::any_of(command.name.begin(), command.name.end(), is_forbidden)) {
+    return RejectCommand("site name {} must have 1 to {} bytes, and no slash or control character",
+                         QuoteText(command.name), kMaxSiteNameSize);
+  }
+  if (FindSiteByName(map, command.name) != nullptr) return MapChange{};
+  for (uint8_t index = 0; index < kMaxSites; ++index) {
+    if (map.GetSites().FindRecord(SiteId{index}) == nullptr) {
+      return MapChange{.sites = {.upserted = {{SiteId{index}, command.name}}}};
+    }
+  }
+  return RejectCommand("site {} exceeds the limit of {} sites", QuoteText(command.name), kMaxSites);
+}
+
+PlannedChange PlanCommand(const LocaleMap& map, const RemoveSite& command) {
+  const Site* site = FindSiteByName(map, command.name);
+  if (site == nullptr) return MapChange{};
+  for (const Member& member : map.GetMembers()) {
+    if (member.site == site->id) {
+      return RejectCommand("site {} still has member {}", QuoteText(command.name),
+                           ToInteger(member.id));
+    }
+  }
+  return MapChange{.sites = {.removed = {site->id}}};
+}
+
+PlannedChange PlanCommand(const LocaleMap& map, const SetSiteState& command) {
+  const Site* site = FindSiteByName(map, command.name);
+  if (site == nullptr) {
+    return MakeCommandError(CommandErrorCode::kNotFound,
+                            fmt::format("site {} does not exist", QuoteText(command.name)));
+  }
+  MapChange change;
+  for (Member member : map.GetMembers()) {
+    if (member.site != site->id || member.role != MemberRole::kMixer) continue;
+    member.state = command.state;
+    change.members.upserted.push_back(member);
+  }
+  return change;
+}
+
+PlannedChange PlanCommand(const LocaleMap& map, const PutMember& command) {
+  Member member = command.member;
+  if (member.id == kNoNode) return RejectCommand("member id must not be 0");
+  if (command.site_name) {
+    const Site* site = FindSiteByName(map, *command.site_name);
+    if (site == nullptr)
+      return RejectCommand("site {} does not exist", QuoteText(*command.site_name));
+    member.site = site->id;
+  } else if (map.GetSites().FindRecord(member.site) == nullptr) {
+    return RejectCommand("site {} does not exist", ToInteger(member.site));
+  }
+  if (member.role == MemberRole::kMixer && member.capacity == 0) {
+    return RejectCommand("capacity of mixer {} must not be 0", ToInteger(member.id));
+  }
+  for (const Member& other : map.GetMembers()) {
+    if (other.id != member.id && other.peer_address == member.peer_address) {
+      return RejectCommand("peer_address {} belongs to member {}",
+                           FormatAddress(member.peer_address), ToInteger(other.id));
+    }
+    if (other.id == member.id && (other.role != member.role || other.site != member.site)) {
+      return RejectCommand("member {} exists with another role or site", ToInteger(member.id));
+    }
+  }
+  if (map.FindMember(member.id) == nullptr && map.GetMembers().size() >= kMaxMemberCount) {
+    return RejectCommand("member {} exceeds the limit of {} members", ToInteger(member.id),
+                         kMaxMemberCount);
+  }
+  return MapChange{.members = {.upserted = {member}}};
+}
+
+PlannedChange PlanCommand(const LocaleMap& map, const SetMemberState& command) {
+  const Member* member = map.FindMember(command.id);
+  if (member == nullptr) return RejectUnknownMember(command.id);
+  if (member->role != MemberRole::kMixer) {
+    return RejectCommand("member {} is not a mixer", ToInteger(command.id));
+  }
+  MapChange change{.members = {.upserted = {*member}}};
+  change.members.upserted[0].state = command.state;
+  return change;
+}
+
+PlannedChange PlanCommand(const LocaleMap& map, const RemoveMember& command) {
+  if (command.id == map.GetLeader()) {
+    return RejectCommand("member {} is the leading controller: stop it before removing it",
+                         ToInteger(command.id));
+  }
+  return MapChange{.members = {.removed = {command.id}}};
+}
+
+PlannedChange PlanCommand(const LocaleMap& /*map*/, const SetPolicy& command) {
+  return MapChange{.policy = command.policy};
+}
+
+PlannedChange PlanCommand(const LocaleMap& map, const UpdateWorldSettings& command) {
+  WorldSettings settings = map.GetWorldSettings();
+  settings.hearing_range = command.hearing_range.value_or(settings.hearing_range);
+  settings.reference_distance = command.reference_distance.value_or(settings.reference_distance);
+  settings.curve = command.curve.value_or(settings.curve);
+  if (!(settings.hearing_range >= kMinHearingRange && settings.hearing_range <= kMaxHearingRange)) {
+    return RejectCommand("hearing_range {} must be from {} to {}", settings.hearing_range,
+                         kMinHearingRange, kMaxHearingRange);
+  }
+  if (!(settings.reference_distance > 0 && settings.reference_distance < settings.hearing_range)) {
+    return RejectCommand("reference_distance {} must be above 0 and below hearing_range {}",
+                         settings.reference_distance, settings.hearing_range);
+  }
+  return MapChange{.world_settings = settings};
+}
+
+PlannedChange PlanCommand(const LocaleMap& map, const UpdateSanction& command) {
+  Sanction sanction = map.GetSanction(command.player_id);
+  const bool is_new = sanction == Sanction{};
+  sanction.is_muted = command.is_muted.value_or(sanction.is_muted);
+  sanction.is_banned = command.is_banned.value_or(sanction.is_banned);
+  sanction.kicked_at = command.kicked_at.value_or(sanction.kicked_at);
+  if (sanction == Sanction{}) return MapChange{.sanctions = {.removed = {command.player_id}}};
+  if (is_new && map.GetSanctions().GetRecords().size() >= kMaxSanctionCount) {
+    return RejectCommand("player {} exceeds the limit of {} sanctioned players",
+                         ToInteger(command.player_id), kMaxSanctionCount);
+  }
+  return MapChange{.sanctions = {.upserted = {{command.player_id, sanction}}}};
+}
+
+PlannedChange PlanCommand(const LocaleMap& /*map*/, const RestoreMap& command) {
+  return command.configuration;
+}
+
+bool ListsController(const MapChange& configuration, NodeId id) {
+  const std::vector<Member>& members = configuration.members.upserted;
+  return std::any_of(members.begin(), members.end(), [&](const Member& member) {
+    return member.id == id && member.role == MemberRole::kController;
+  });
+}
+
+}  // namespace
+
+PlannedChange PlanChange(NodeId controller_id, const LocaleMap& map, const AdminCommand& command) {
+  const auto* restore = std::get_if<RestoreMap>(&command);
+  if (restore != nullptr && !ListsController(restore->configuration, controller_id)) {
+    return RejectCommand("the backup does not list controller {}, which would have to lead",
+                         ToInteger(controller_id));
+  }
+  return std::visit([&](const auto& body) { return PlanCommand(map, body); }, command);
+}
+
+const Site* FindSiteByName(const LocaleMap& map, std::string_view name) {
+  for (const auto& [id, site] : map.GetSites().GetRecords()) {
+    if (site.name == name) return &site;
+  }
+  return nullptr;
+}
+
+}  // namespace localemix

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+
+#include "controller/admin_command.h"
+#include "controller/map_log.h"
+
+namespace localemix {
+
+// Turns admin commands into proposals, and answers each exactly once.
+class CommandQueue {
+ public:
+  static constexpr Duration kTimeout = 4s;
+  static constexpr size_t kMaxQueuedCommandCount = 4096;
+
+  CommandQueue(NodeId node_id, const LocaleMap& map, MapLog& log)
+      : node_id_(node_id), map_(map), log_(log) {}
+
+  void SubmitCommand(TimePoint now, AdminCommand command, CommandCallback callback);
+  void SubmitRead(TimePoint now, CommandCallback callback);
+  // Answers the completed reads, and the commands that cannot succeed or have timed out.
+  void Poll(TimePoint now, bool is_leader);
+  // Proposes the next commands, if there are any. Requires !log.HasProposal().
+  void ProposeCommands();
+
+ private:
+  struct Request {
+    TimePoint deadline;
+    CommandCallback callback;
+  };
+  struct QueuedCommand {
+    AdminCommand command;
+    Request request;
+  };
+  struct QueuedRead {
+    uint64_t read_number = 0;
+    Request request;
+  };
+
+  std::optional<CommandError> CheckAdmission(TimePoint now, const QueuedCommand& queued,
+                                             bool is_leader) const;
+  // Removes the first command, and either rejects it or adds its request to `proposed_`.
+  std::optional<MapChange> PlanFirstCommand();
+  MapChange PlanSanctionBatch();
+  std::optional<MapDelta> PlanDelta();
+  MapVersion GetVersion() const { return {map_.GetEpoch(), map_.GetDigest()}; }
+
+  const NodeId node_id_;
+  const LocaleMap& map_;
+  MapLog& log_;
+  std::deque<QueuedCommand> commands_;
+  std::deque<Request> proposed_;
+  std::deque<QueuedRead> reads_;
+};
+
+}  // namespace localemix

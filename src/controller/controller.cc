@@ -1,0 +1,181 @@
+#include "controller/controller.h"
+
+#include "controller/command_queue.h"
+#include "controller/election.h"
+#include "controller/map_publisher.h"
+
+namespace localemix {
+namespace {
+
+// The resolution of the controller's timers.
+constexpr Duration kTickInterval = 10ms;
+
+MapChange MakeInitialChange(const InitialMap& initial_map) {
+  MapChange change{.policy = initial_map.policy,
+                   .world_settings = initial_map.world_settings,
+                   .members = {.upserted = initial_map.members}};
+  for (const std::string& name : initial_map.site_names) {
+    change.sites.upserted.push_back({static_cast<SiteId>(change.sites.upserted.size()), name});
+  }
+  return change;
+}
+
+}  // namespace
+
+class Controller::Impl {
+ public:
+  Impl(const ControllerConfig& config, DatagramSink& sink, MapStore& store, TaskRunner& task_runner)
+      : config_(config),
+        store_(store),
+        task_runner_(task_runner),
+        network_({.node_id = config.node_id,
+                  .keys = config.peer_keys,
+                  .clock_origin = config.clock_origin,
+                  .seed = config.seed,
+                  .cipher = config.cipher},
+                 sink),
+        replica_(network_),
+        log_(store, replica_, HashInteger(config.seed) + ToInteger(config.node_id),
+             std::bind_front(&Impl::HandleDelta, this)),
+        publisher_(network_, replica_, log_),
+        commands_(config.node_id, GetMap(), log_) {
+    network_.SetMembers(config.initial_map.members);
+    network_.SetHandler(PeerChannel::kReport,
+                        [this](TimePoint arrival, NodeId sender, ByteView message) {
+                          if (placement_) placement_->HandleReport(arrival, sender, message);
+                        });
+  }
+
+  TimePoint Poll(TimePoint now) {
+    now_ = now;
+    store_.Poll(now);
+    log_.ObserveEpoch(network_.GetHighestCitedEpoch());
+    UpdateLeadership();
+    if (placement_) placement_->Poll(now, network_.GetSiteMatrix());
+    commands_.Poll(now, IsLeader());
+    if (!log_.HasProposal()) ProposeNextDelta();
+    log_.Poll(now, IsLeader());
+    if (log_.HasCompletedRead(1)) network_.SetEpoch(log_.GetHighestSeenEpoch());
+    return std::min({store_.Poll(now), network_.Poll(now), now + kTickInterval});
+  }
+
+  ControllerStatus GetStatus() const {
+    ControllerStatus status = counters_;
+    status.leader = GetMap().GetLeader();
+    status.is_leader = IsLeader();
+    status.store_error = log_.GetStoreError();
+    status.version = {GetMap().GetEpoch(), GetMap().GetDigest()};
+    status.store_failures = log_.GetFailureCount();
+    status.peers = network_.GetCounters();
+    if (placement_) {
+      status.mixers = placement_->ListMixers();
+      status.placement = placement_->GetStatus();
+    }
+    return status;
+  }
+
+ private:
+  friend class Controller;
+
+  bool IsLeader() const { return placement_ != nullptr; }
+  const LocaleMap& GetMap() const { return replica_.GetMap(); }
+
+  void UpdateLeadership() {
+    if (!ShouldLead(config_.node_id, GetMap(), log_, network_)) {
+      placement_.reset();
+    } else if (!placement_) {
+      placement_ = std::make_shared<PlacementService>(GetMap(), task_runner_);
+      ++counters_.elections;
+    }
+  }
+
+  void ProposeNextDelta() {
+    if (ShouldClaimLeadership(config_.node_id, GetMap(), log_, network_)) {
+      MapChange change;
+      if (GetMap().GetEpoch() == kNoEpoch) change = MakeInitialChange(config_.initial_map);
+      change.leader = config_.node_id;
+      log_.ProposeDelta(GetMap().MakeDelta(std::move(change)), nullptr);
+      return;
+    }
+    // Commands and placement alternate, so that neither can starve the other.
+    if (!std::exchange(has_proposed_placement_, false)) ProposePlacement();
+    if (!log_.HasProposal()) commands_.ProposeCommands();
+  }
+
+  void ProposePlacement() {
+    std::optional<PlacementChange> change = placement_ ? placement_->TakeChange() : std::nullopt;
+    if (!change) return;
+    has_proposed_placement_ = true;
+    log_.ProposeDelta(GetMap().MakeDelta({.placement = std::move(*change)}),
+                      [placement = placement_](bool) { placement->FinishChange(); });
+  }
+
+  void HandleDelta(const MapDelta& delta, ByteView encoded_delta, bool is_own) {
+    if (delta.IsSnapshot() || !delta.change.members.IsEmpty()) {
+      network_.SetMembers(GetMap().GetMembers());
+    }
+    // Either may replace the placement that a running solve is based on.
+    if (!is_own || delta.IsSnapshot()) placement_.reset();
+    if (placement_) placement_->HandleDelta(delta);
+    ReportEpochEvent(EpochEventKind::kApplied);
+    if (!is_own) return;
+    ++counters_.committed_epochs;
+    counters_.committed_bytes += encoded_delta.size();
+    publisher_.PublishDelta(encoded_delta);
+    ReportEpochEvent(EpochEventKind::kAcknowledged);
+  }
+
+  void ReportEpochEvent(EpochEventKind kind) const {
+    if (config_.epoch_observer) {
+      config_.epoch_observer(kind, {GetMap().GetEpoch(), GetMap().GetDigest()});
+    }
+  }
+
+  const ControllerConfig config_;
+  MapStore& store_;
+  TaskRunner& task_runner_;
+  PeerNetwork network_;
+  MapReplica replica_;
+  MapLog log_;
+  MapPublisher publisher_;
+  CommandQueue commands_;
+  std::shared_ptr<PlacementService> placement_;  // Null unless this controller leads.
+  bool has_proposed_placement_ = false;
+  TimePoint now_{};
+  ControllerStatus counters_;
+};
+
+Controller::Controller(const ControllerConfig& config, DatagramSink& sink, MapStore& store,
+                       TaskRunner& task_runner)
+    : impl_(std::make_unique<Impl>(config, sink, store, task_runner)) {}
+
+Controller::~Controller() = default;
+
+void Controller::ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) {
+  impl_->network_.ReceiveDatagram(arrival, source, datagram);
+}
+
+TimePoint Controller::Poll(TimePoint now) { return impl_->Poll(now); }
+
+void Controller::SubmitCommand(AdminCommand command, CommandCallback callback) {
+  impl_->commands_.SubmitCommand(impl_->now_, std::move(command), std::move(callback));
+}
+
+void Controller::ReadLinearizably(CommandCallback callback) {
+  impl_->commands_.SubmitRead(impl_->now_, std::move(callback));
+}
+
+bool Controller::QueryListeners(ListenerQuery query) {
+  if (IsLeader()) impl_->placement_->QueryListeners(std::move(query));
+  return IsLeader();
+}
+
+void Controller::SetKeys(const KeyRing& peer_keys) { impl_->network_.SetKeys(peer_keys); }
+
+bool Controller::IsLeader() const { return impl_->IsLeader(); }
+
+ControllerStatus Controller::GetStatus() const { return impl_->GetStatus(); }
+
+const LocaleMap& Controller::GetMap() const { return impl_->GetMap(); }
+
+}  // namespace localemix

@@ -1,0 +1,183 @@
+#include "controller/map_log.h"
+
+#include <fmt/core.h>
+
+namespace localemix {
+namespace {
+
+// Also bounds the commit rate, which RestoreMap relies on.
+constexpr Duration kMinOperationInterval = 20ms;
+constexpr Duration kFollowerReadInterval = 200ms;
+constexpr Duration kLeaderReadInterval = 2s;
+constexpr Duration kHeartbeatInterval = 200ms;
+// Longer than an etcd election, so that commands wait through one.
+constexpr Duration kQuorumTimeout = 3s;
+constexpr Duration kMinCompactionInterval = 10s;
+constexpr size_t kCompactionWriteCount = 512;
+constexpr size_t kCompactionSize = 8 << 20;
+
+}  // namespace
+
+bool MapLog::OperationTimer::TryStart(TimePoint now, Duration interval) {
+  if (is_running || now - start_time < interval) return false;
+  is_running = true;
+  start_time = now;
+  return true;
+}
+
+MapLog::MapLog(MapStore& store, MapReplica& replica, uint64_t seed, ApplyHandler apply_handler)
+    : store_(store), replica_(replica), random_(seed), apply_handler_(std::move(apply_handler)) {}
+
+void MapLog::Poll(TimePoint now, bool is_leader) {
+  now_ = now;
+  Duration read_interval = is_leader ? kLeaderReadInterval : kFollowerReadInterval;
+  const bool is_behind = highest_epoch_ > replica_.GetMap().GetEpoch();
+  const bool is_healthy = operation_error_.empty() && record_error_.empty() && !is_rolled_back_;
+  if (is_behind || requested_read_ > completed_read_) {
+    read_interval = is_healthy ? kMinOperationInterval : kFollowerReadInterval;
+  }
+  if (read_timer_.TryStart(now, read_interval)) StartRead();
+  if (proposal_ && append_timer_.TryStart(now, kMinOperationInterval)) StartAppend();
+  if (!is_leader) return;
+  if (heartbeat_timer_.TryStart(now, kHeartbeatInterval)) StartHeartbeat();
+  if (NeedsCompaction() && compaction_timer_.TryStart(now, kMinCompactionInterval)) {
+    StartCompaction();
+  }
+}
+
+template <typename T>
+bool MapLog::FinishOperation(OperationTimer& timer, const Result<T>& result) {
+  timer.is_running = false;
+  if (result) {
+    success_time_ = now_;
+    operation_error_.clear();
+  } else {
+    ++failure_count_;
+    operation_error_ = result.error();
+    first_idle_read_time_.reset();
+  }
+  return result.has_value();
+}
+
+void MapLog::StartRead() {
+  ++started_read_;
+  store_.ReadRecords(replica_.GetMap().GetEpoch(),
+                     [this, minimum_epoch = highest_epoch_](const Result<StoreContents>& contents) {
+                       if (FinishOperation(read_timer_, contents)) {
+                         HandleContents(*contents, minimum_epoch);
+                       }
+                     });
+}
+
+void MapLog::HandleContents(const StoreContents& contents, Epoch minimum_epoch) {
+  const bool has_changed =
+      contents.epoch != read_epoch_ || contents.heartbeat_count != heartbeat_count_;
+  if (has_changed || completed_read_ == 0) progress_time_ = now_;
+  if (has_changed || !first_idle_read_time_) first_idle_read_time_ = now_;
+  last_idle_read_time_ = read_timer_.start_time;
+  read_epoch_ = contents.epoch;
+  heartbeat_count_ = contents.heartbeat_count;
+
+  const bool was_rolled_back = std::exchange(is_rolled_back_, contents.epoch < minimum_epoch);
+  if (is_rolled_back_) {
+    if (proposal_ && (!was_rolled_back || has_changed)) FinishProposal(false);
+    return;
+  }
+  for (const Bytes& record : contents.records) {
+    const Result<MapDelta> delta = DecodeDelta(record);
+    if (!delta) {
+      record_error_ = delta.error();
+      return;
+    }
+    if (!ApplyRecord(*delta, record)) return;
+  }
+  record_error_.clear();
+  completed_read_ = started_read_;
+}
+
+bool MapLog::ApplyRecord(const MapDelta& delta, ByteView encoded_delta) {
+  if (delta.epoch <= replica_.GetMap().GetEpoch()) return true;
+  if (!replica_.ApplyDelta(delta, encoded_delta)) {
+    record_error_ = fmt::format("the record of epoch {} is not based on the map of epoch {}",
+                                ToInteger(delta.epoch), ToInteger(replica_.GetMap().GetEpoch()));
+    replica_.ClearMap();  // The next read starts from the store's snapshot.
+    completed_read_ = 0;
+    return false;
+  }
+  ObserveEpoch(delta.epoch);
+  ++uncompacted_write_count_;
+  if (!delta.IsSnapshot()) uncompacted_size_ += encoded_delta.size();
+
+  const bool is_own = proposal_ && proposal_->delta.proposal_id == delta.proposal_id;
+  apply_handler_(delta, encoded_delta, is_own);
+  if (proposal_ && delta.epoch > proposal_->expected_epoch) FinishProposal(is_own);
+  return true;
+}
+
+void MapLog::ProposeDelta(MapDelta delta, ProposalCallback callback) {
+  LOCALEMIX_CHECK(!proposal_);
+  delta.proposal_id = random_() | 1;  // A compacted record has the ID 0.
+  Bytes encoded_delta = EncodeDelta(delta);
+  proposal_ =
+      Proposal{std::move(delta), std::move(encoded_delta),
+               is_rolled_back_ ? read_epoch_ : replica_.GetMap().GetEpoch(), std::move(callback)};
+}
+
+void MapLog::StartAppend() {
+  const auto handle_result = [this, id = proposal_->delta.proposal_id](const Result<bool>& result) {
+    if (!FinishOperation(append_timer_, result)) return;
+    if (!proposal_ || proposal_->delta.proposal_id != id) return;  // A read was faster.
+    if (*result) {
+      ApplyRecord(proposal_->delta, proposal_->encoded_delta);
+    } else {
+      RequestRead();  // The conflicting record may be an earlier attempt of this proposal.
+    }
+  };
+  store_.AppendRecord(proposal_->expected_epoch, proposal_->delta.epoch, proposal_->encoded_delta,
+                      handle_result);
+}
+
+void MapLog::FinishProposal(bool is_committed) {
+  const ProposalCallback callback = std::move(proposal_->callback);
+  proposal_.reset();
+  if (callback) callback(is_committed);
+}
+
+void MapLog::StartHeartbeat() {
+  store_.WriteHeartbeat(replica_.GetMap().GetEpoch(), [this](const Result<bool>& result) {
+    if (!FinishOperation(heartbeat_timer_, result)) return;
+    ++uncompacted_write_count_;
+    if (!*result) RequestRead();
+  });
+}
+
+bool MapLog::NeedsCompaction() const {
+  return uncompacted_write_count_ >= kCompactionWriteCount || uncompacted_size_ >= kCompactionSize;
+}
+
+void MapLog::StartCompaction() {
+  const LocaleMap& map = replica_.GetMap();
+  store_.CompactRecords(map.GetEpoch(), EncodeDelta(map.MakeSnapshot()),
+                        [this](const Result<bool>& result) {
+                          if (!FinishOperation(compaction_timer_, result)) return;
+                          uncompacted_write_count_ = 0;
+                          uncompacted_size_ = 0;
+                        });
+}
+
+std::string MapLog::GetStoreError() const {
+  if (now_ - success_time_ > kQuorumTimeout || success_time_ == kDistantPast) {
+    return "the map store has no quorum or is unreachable: " + operation_error_;
+  }
+  if (is_rolled_back_) {
+    return fmt::format("the map store is at epoch {}, but epoch {} was committed: restore a backup",
+                       ToInteger(read_epoch_), ToInteger(highest_epoch_));
+  }
+  return record_error_;
+}
+
+Duration MapLog::GetConfirmedLeaderSilence() const {
+  return first_idle_read_time_ ? last_idle_read_time_ - *first_idle_read_time_ : Duration{};
+}
+
+}  // namespace localemix

@@ -1,0 +1,101 @@
+#pragma once
+
+#include "controller/map_store.h"
+#include "map/map_replica.h"
+
+namespace localemix {
+
+// Keeps a controller's replica in step with the store, and commits its proposals. Nothing reaches
+// the replica before the store has committed it.
+class MapLog {
+ public:
+  // Called after each delta is applied. `is_own` is true if this process proposed it.
+  using ApplyHandler = std::function<void(const MapDelta&, ByteView encoded_delta, bool is_own)>;
+  // `is_committed` is false if another record took the epoch, or a snapshot hides which one did.
+  using ProposalCallback = std::function<void(bool is_committed)>;
+
+  MapLog(MapStore& store, MapReplica& replica, uint64_t seed, ApplyHandler apply_handler);
+
+  // Starts the operations that are due. Only the leader writes heartbeats and compacts.
+  void Poll(TimePoint now, bool is_leader);
+
+  // Retries until the outcome is known. Requires !HasProposal().
+  void ProposeDelta(MapDelta delta, ProposalCallback callback);
+  bool HasProposal() const { return proposal_.has_value(); }
+
+  // Returns the number of a linearizable read that has not started yet.
+  uint64_t RequestRead() { return requested_read_ = started_read_ + 1; }
+  // True once the replica includes the result of that read, or of a later one.
+  bool HasCompletedRead(uint64_t read_number) const { return completed_read_ >= read_number; }
+
+  // `epoch` is known to have been committed.
+  void ObserveEpoch(Epoch epoch) { highest_epoch_ = std::max(highest_epoch_, epoch); }
+  Epoch GetHighestSeenEpoch() const { return highest_epoch_; }
+  // True while the store lacks an epoch that it once committed. Only a restore repairs that.
+  bool IsRolledBack() const { return is_rolled_back_; }
+  bool IsSynchronized() const { return completed_read_ > 0 && !is_rolled_back_; }
+  // Why the store cannot commit now, or an empty string.
+  std::string GetStoreError() const;
+
+  // The time since a new epoch or heartbeat was last seen.
+  Duration GetLeaderSilence() const { return now_ - progress_time_; }
+  // The part of it that an unbroken series of successful reads has confirmed.
+  Duration GetConfirmedLeaderSilence() const;
+  uint64_t GetFailureCount() const { return failure_count_; }
+
+ private:
+  struct Proposal {
+    MapDelta delta;
+    Bytes encoded_delta;
+    Epoch expected_epoch{};
+    ProposalCallback callback;
+  };
+
+  // Allows one operation of a kind at a time.
+  struct OperationTimer {
+    bool is_running = false;
+    TimePoint start_time = kDistantPast;
+
+    bool TryStart(TimePoint now, Duration interval);
+  };
+
+  void StartRead();
+  void HandleContents(const StoreContents& contents, Epoch minimum_epoch);
+  bool ApplyRecord(const MapDelta& delta, ByteView encoded_delta);
+  void StartAppend();
+  void FinishProposal(bool is_committed);
+  void StartHeartbeat();
+  bool NeedsCompaction() const;
+  void StartCompaction();
+  template <typename T>
+  bool FinishOperation(OperationTimer& timer, const Result<T>& result);
+
+  MapStore& store_;
+  MapReplica& replica_;
+  Random random_;
+  ApplyHandler apply_handler_;
+  TimePoint now_ = kDistantPast;
+  OperationTimer read_timer_, append_timer_, heartbeat_timer_, compaction_timer_;
+  std::optional<Proposal> proposal_;
+
+  uint64_t requested_read_ = 0;
+  uint64_t started_read_ = 0;
+  uint64_t completed_read_ = 0;
+  Epoch highest_epoch_{};
+  Epoch read_epoch_{};  // The store's epoch at the last read.
+  bool is_rolled_back_ = false;
+
+  uint64_t heartbeat_count_ = 0;
+  TimePoint progress_time_ = kDistantPast;
+  std::optional<TimePoint> first_idle_read_time_;
+  TimePoint last_idle_read_time_{};
+
+  TimePoint success_time_ = kDistantPast;
+  std::string operation_error_ = "no response yet";
+  std::string record_error_;
+  uint64_t failure_count_ = 0;
+  size_t uncompacted_write_count_ = 0;
+  size_t uncompacted_size_ = 0;
+};
+
+}  // namespace localemix

@@ -1,0 +1,48 @@
+#include "controller/map_publisher.h"
+
+namespace localemix {
+namespace {
+
+// A larger delta crosses to each site once, and spreads from there along a binary tree.
+constexpr size_t kMaxDirectDeltaSize = 1000;
+
+}  // namespace
+
+MapPublisher::MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& log)
+    : network_(network), replica_(replica), log_(log) {
+  network_.SetHandler(PeerChannel::kMap, [this](TimePoint, NodeId sender, ByteView bytes) {
+    MapMessage message;
+    if (!Deserialize(bytes, message)) return;
+    if (const auto* request = std::get_if<EpochRequest>(&message)) {
+      AnswerEpochRequest(sender, *request);
+    } else if (const auto* fetch = std::get_if<FetchRequest>(&message)) {
+      replica_.AnswerFetch(sender, *fetch);
+    }
+  });
+}
+
+void MapPublisher::AnswerEpochRequest(NodeId sender, const EpochRequest& request) {
+  log_.ObserveEpoch(request.highest_seen_epoch);
+  Session& session = sessions_[sender];
+  if (session.id != request.session_id || session.read_number == 0) {
+    session = {request.session_id, log_.RequestRead()};
+  }
+  const MapMessage reply = EpochReply{request.session_id, replica_.GetMap().GetEpoch(),
+                                      log_.HasCompletedRead(session.read_number)};
+  network_.SendMessage(sender, PeerChannel::kMap, Serialize(reply));
+}
+
+void MapPublisher::PublishDelta(ByteView encoded_delta) {
+  std::array<std::vector<NodeId>, kMaxSites> site_mixers;
+  for (const Member& member : replica_.GetMap().GetMembers()) {
+    if (member.role != MemberRole::kMixer || !network_.IsReachable(member.id)) continue;
+    if (encoded_delta.size() <= kMaxDirectDeltaSize) {
+      replica_.PushDelta({&member.id, 1}, encoded_delta);
+    } else {
+      site_mixers[ToInteger(member.site)].push_back(member.id);
+    }
+  }
+  for (const std::vector<NodeId>& mixers : site_mixers) replica_.PushDelta(mixers, encoded_delta);
+}
+
+}  // namespace localemix

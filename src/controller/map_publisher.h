@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+
+#include "controller/map_log.h"
+
+namespace localemix {
+
+// The controller's end of PeerChannel::kMap: it lets mixers catch up, and pushes new deltas.
+class MapPublisher {
+ public:
+  MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& log);
+  MapPublisher(const MapPublisher&) = delete;
+
+  // Sends a committed delta to every reachable mixer.
+  void PublishDelta(ByteView encoded_delta);
+
+ private:
+  struct Session {
+    uint64_t id = 0;
+    uint64_t read_number = 0;  // Of the first read that started after the session's first request.
+  };
+
+  void AnswerEpochRequest(NodeId sender, const EpochRequest& request);
+
+  PeerNetwork& network_;
+  MapReplica& replica_;
+  MapLog& log_;
+  std::map<NodeId, Session> sessions_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,34 @@
+#include "controller/mixer_monitor.h"
+
+namespace localemix {
+
+void MixerMonitor::RecordReport(TimePoint arrival, NodeId sender, const MixerReport& report) {
+  Entry& entry = entries_[sender];
+  if (arrival - entry.last_arrival > kSilenceTimeout) entry.first_arrival = arrival;
+  entry.last_arrival = arrival;
+  entry.report = report;
+}
+
+std::vector<MixerHealth> MixerMonitor::ListMixers(TimePoint now, const LocaleMap& map) const {
+  std::vector<MixerHealth> mixers;
+  bool has_connected_mixer = false;
+  for (const Member& member : map.GetMembers()) {
+    if (member.role != MemberRole::kMixer) continue;
+    MixerHealth& mixer = mixers.emplace_back(MixerHealth{.id = member.id});
+    const auto entry = entries_.find(member.id);
+    if (entry == entries_.end()) continue;
+    mixer.report = entry->second.report;
+    mixer.is_reporting = now - entry->second.last_arrival <= kSilenceTimeout;
+    mixer.is_available = mixer.is_reporting &&
+                         now - entry->second.first_arrival >= kProbationTime &&
+                         member.state == MemberState::kActive && !mixer.report.is_draining;
+    has_connected_mixer |= mixer.is_available && !mixer.report.is_isolated;
+  }
+  // When most sites are dead, every survivor reports that it is isolated, and must still serve.
+  if (has_connected_mixer) {
+    for (MixerHealth& mixer : mixers) mixer.is_available &= !mixer.report.is_isolated;
+  }
+  return mixers;
+}
+
+}  // namespace localemix

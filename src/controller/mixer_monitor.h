@@ -1,0 +1,38 @@
+#pragma once
+
+#include <map>
+
+#include "map/locale_map.h"
+#include "map/reports.h"
+
+namespace localemix {
+
+struct MixerHealth {
+  NodeId id{};
+  bool is_reporting = false;
+  bool is_available = false;  // Placement may assign listeners to it.
+  MixerReport report;         // The latest.
+};
+
+// Decides from their reports which mixers may own listeners.
+class MixerMonitor {
+ public:
+  static constexpr Duration kSilenceTimeout = 600ms;
+  // A returning mixer first reports for this long, so that one in a crash loop gets no listeners.
+  static constexpr Duration kProbationTime = 800ms;
+
+  void RecordReport(TimePoint arrival, NodeId sender, const MixerReport& report);
+  // Returns an element for each mixer of `map`, ordered by ID.
+  std::vector<MixerHealth> ListMixers(TimePoint now, const LocaleMap& map) const;
+
+ private:
+  struct Entry {
+    MixerReport report;
+    TimePoint first_arrival = kDistantPast;  // Since it was last silent.
+    TimePoint last_arrival = kDistantPast;
+  };
+
+  std::map<NodeId, Entry> entries_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,146 @@
+#include "controller/placement_service.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "placement/placer.h"
+
+namespace localemix {
+namespace {
+
+// Time for every mixer to learn of a new leader, pass its probation and report all its listeners.
+constexpr Duration kWarmUpTime = 1500ms;
+constexpr size_t kSolveTimeCount = 1024;
+
+// The share of locales whose shards, and the overrides of whose listeners, name one owner.
+double ComputeSingleOwnerPercent(const PlacementMap& placement, const ListenerTable& listeners) {
+  const auto& locales = placement.GetLocales().GetRecords();
+  absl::flat_hash_set<LocaleId> shared_locales;
+  const auto add_owner = [&](const Locale& locale, NodeId owner) {
+    if (!locale.shards.empty() && owner != locale.shards[0].ownership.owner) {
+      shared_locales.insert(locale.id);
+    }
+  };
+  for (const auto& [id, locale] : locales) {
+    for (const Shard& shard : locale.shards) add_owner(locale, shard.ownership.owner);
+  }
+  for (const auto& [player_id, entry] : placement.GetOverrides().GetRecords()) {
+    const ReportedListener* listener = listeners.FindListener(player_id);
+    if (listener == nullptr) continue;
+    const ListenerReport& report = listener->report;
+    if (const Locale* locale = placement.FindLocale(report.instance, report.position)) {
+      add_owner(*locale, entry.ownership.owner);
+    }
+  }
+  return locales.empty() ? 100 : 100 - 100.0 * shared_locales.size() / locales.size();
+}
+
+}  // namespace
+
+// The state of the TaskRunner's thread. It has its own copy of the map, so it needs no lock.
+struct PlacementService::Solver {
+  Solver(LocaleMap initial_map, WorkerPool& workers)
+      : map(std::move(initial_map)), placer(workers) {}
+
+  void ApplyInputs(TimePoint now) {
+    for (const MapDelta& delta : deltas) LOCALEMIX_CHECK(map.ApplyDelta(delta));
+    deltas.clear();
+    listeners.UpdateListeners(now, reports);
+    reports.Clear();
+    listener_count = listeners.GetInput().listeners.size();
+    single_owner_percent = ComputeSingleOwnerPercent(map.GetPlacement(), listeners);
+  }
+
+  LocaleMap map;
+  ListenerTable listeners;
+  Placer placer;
+  // The controller's thread uses the rest, but only while `is_task_running_` is false.
+  std::vector<MapDelta> deltas;
+  ReportBuffer reports;
+  PlacementChange change;
+  size_t listener_count = 0;
+  double single_owner_percent = 100;
+};
+
+PlacementService::PlacementService(const LocaleMap& map, TaskRunner& task_runner)
+    : map_(map),
+      task_runner_(task_runner),
+      solver_(std::make_shared<Solver>(map, task_runner.GetWorkers())) {}
+
+void PlacementService::HandleReport(TimePoint arrival, NodeId sender, ByteView message) {
+  // The first byte is the index of the variant's alternative.
+  if (!message.empty() && message[0] == Report(ListenerReports{}).index()) {
+    reports_.AddMessage(arrival, sender, message);
+  } else if (Report report; Deserialize(message, report)) {
+    if (const auto* mixer = std::get_if<MixerReport>(&report)) {
+      mixers_.RecordReport(arrival, sender, *mixer);
+    }
+  }
+}
+
+void PlacementService::Poll(TimePoint now, const SiteMatrix& site_matrix) {
+  // After its start or a pause, this process cannot tell which mixers are really silent.
+  if (now - poll_time_ > MixerMonitor::kSilenceTimeout / 2) next_task_time_ = now + kWarmUpTime;
+  poll_time_ = now;
+  if (is_task_running_ || now < next_task_time_) return;
+  // While a commit is delayed, tasks only keep the listener table current.
+  if (!is_committing_ || now >= next_task_time_ + kSolveInterval) {
+    StartTask(now, site_matrix, !is_committing_);
+  }
+}
+
+void PlacementService::StartTask(TimePoint now, const SiteMatrix& site_matrix, bool may_solve) {
+  std::vector<ReportedMixer> mixers;
+  for (const MixerHealth& mixer : ListMixers()) {
+    if (mixer.is_available) mixers.push_back({mixer.id, mixer.report});
+  }
+  const bool solves = may_solve && !mixers.empty();
+  is_task_running_ = true;
+  next_task_time_ = now + kSolveInterval;
+  std::swap(solver_->deltas, unsent_deltas_);
+  std::swap(solver_->reports, reports_);
+  task_runner_.RunTask(
+      [solver = solver_, mixers = std::move(mixers), site_matrix, now, solves] {
+        solver->listeners.SetMixers(mixers, site_matrix);
+        solver->ApplyInputs(now);
+        if (solves)
+          solver->change = solver->placer.Solve(solver->map, solver->listeners.GetInput());
+      },
+      [weak_service = weak_from_this(), solves](Duration elapsed) {
+        if (const auto service = weak_service.lock()) service->FinishTask(elapsed, solves);
+      });
+}
+
+void PlacementService::FinishTask(Duration elapsed, bool has_solved) {
+  is_task_running_ = false;
+  status_.listener_count = solver_->listener_count;
+  status_.single_owner_locale_percent = solver_->single_owner_percent;
+  if (!has_solved) return;
+  ++status_.solve_count;
+  solve_times_.push_back(elapsed);
+  if (solve_times_.size() > kSolveTimeCount) solve_times_.pop_front();
+  if (solver_->change.IsEmpty()) return;
+  change_ = std::move(solver_->change);
+  is_committing_ = true;
+}
+
+void PlacementService::QueryListeners(ListenerQuery query) {
+  task_runner_.RunTask(
+      [solver = solver_, query = std::move(query)] { query(solver->map, solver->listeners); },
+      [](Duration /*elapsed*/) {});
+}
+
+PlacementStatus PlacementService::GetStatus() const {
+  PlacementStatus status = status_;
+  if (solve_times_.empty()) return status;
+  std::vector<Duration> times(solve_times_.begin(), solve_times_.end());
+  std::sort(times.begin(), times.end());
+  const auto get_percentile = [&](size_t percent) {
+    return times[(times.size() * percent + 99) / 100 - 1];
+  };
+  status.solve_p50 = get_percentile(50);
+  status.solve_p99 = get_percentile(99);
+  status.solve_max = times.back();
+  return status;
+}
+
+}  // namespace localemix

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <future>
 #include <optional>
 #include <string>
 #include <vector>
@@ -29,16 +30,16 @@ class ChildProcess {
   ~ChildProcess();
 
   pid_t GetProcessId() const { return process_id_; }
-  // Signals the child's process group. Does nothing once the child has been reaped.
+  // Signals the child's process group.
   void SendSignal(int signal_number) const;
   // Returns the exit status (128 + N after signal N), or nullopt if it still runs after `timeout`.
-  std::optional<int> WaitForExit(Duration timeout);
+  std::optional<int> WaitForExit(Duration timeout) const;
 
  private:
-  explicit ChildProcess(pid_t process_id) : process_id_(process_id) {}
+  ChildProcess() = default;
 
-  pid_t process_id_;
-  std::optional<int> exit_status_;
+  pid_t process_id_ = -1;
+  std::shared_future<int> exit_status_;
 };
 
 }  // namespace localemix

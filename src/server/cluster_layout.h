@@ -7,14 +7,14 @@
 #include <string>
 #include <vector>
 
+#include "base/default_sites.h"
 #include "server/settings.h"
 
 namespace localemix {
 
-std::vector<std::string> GetDefaultSiteNames();
-
 struct ClusterOptions {
-  std::vector<std::string> sites = GetDefaultSiteNames();  // Indexed by SiteId.
+  // Indexed by SiteId.
+  std::vector<std::string> sites{kDefaultSiteNames.begin(), kDefaultSiteNames.end()};
   // The sites with an etcd member and a controller. Empty: five, three or one, as the number of
   // sites allows, evenly spaced in `sites`.
   std::vector<std::string> control_sites;
@@ -32,16 +32,18 @@ struct ClusterOptions {
 };
 
 enum class ProcessRole : uint8_t { kMixer, kController, kEtcd };
+inline constexpr std::string_view kProcessRoleNames[] = {"mixer", "controller", "etcd"};
 
 struct ProcessLayout {
   std::string name;  // Such as "mixer-3". Also the name of its directory.
   ProcessRole role{};
   NodeId node_id{};  // Unique, for etcd members too. Mixers count from 1, site by site.
   SiteId site{};
-  Address listen;          // The UDP socket. For etcd, the TCP port for its peers.
-  Address http_listen;     // For etcd, the TCP port for its clients.
-  Address peer_address;    // Advertised to other servers. Initially `listen`.
-  Address client_address;  // Advertised to clients. Initially `listen`; for etcd, `http_listen`.
+  Address listen;             // The UDP socket. For etcd, the TCP port for its peers.
+  Address http_listen;        // For etcd, the TCP port for its clients.
+  Address peer_address;       // Advertised to other servers. Initially `listen`.
+  Address client_address;     // Advertised to clients. Initially `listen`; for etcd, `http_listen`.
+  Address supervisor_listen;  // etcd only: the TCP port of `localemix etcd` itself.
   // Controllers only. Initially each etcd member's `http_listen`, with its own site's first.
   std::vector<Address> etcd_endpoints;
 };
@@ -50,8 +52,10 @@ struct ClusterLayout {
   std::filesystem::path directory;  // The state directory.
   ClusterOptions options;
   std::vector<ProcessLayout> processes;  // Mixers, controllers, etcd. `node_id` is the index + 1.
+  std::filesystem::path secrets_directory = "secrets";  // Absolute, or relative to `directory`.
 
-  std::filesystem::path GetSecretsDirectory() const { return directory / "secrets"; }
+  std::filesystem::path GetSecretsDirectory() const { return directory / secrets_directory; }
+  std::filesystem::path GetLayoutFile() const { return directory / "cluster.toml"; }
   std::filesystem::path GetConfigFile(const ProcessLayout& process) const {
     return directory / process.name / "config.toml";
   }
@@ -78,5 +82,8 @@ Result<ClusterLayout> PlanCluster(const ClusterOptions& options,
 Result<> WriteCluster(const ClusterLayout& layout);
 // Reads what WriteCluster wrote.
 Result<ClusterLayout> LoadCluster(const std::filesystem::path& directory);
+// Reads ClusterOptions from a TOML file, if `file` is not empty, and from flags.
+Result<ClusterOptions> LoadTopology(const std::filesystem::path& file,
+                                    const SettingOverrides& overrides = {});
 
 }  // namespace localemix

@@ -12,8 +12,12 @@ namespace localemix {
 
 inline constexpr size_t kMaxHttpBodySize = size_t{1} << 20;  // Larger requests get status 413.
 inline constexpr size_t kMaxHttpHeaderSize = 8192;           // Larger requests get status 431.
+inline constexpr size_t kMaxHttpTargetSize = 1024;           // Longer URLs get status 414.
+inline constexpr size_t kMaxHttpConnections = 256;           // Further ones are closed at once.
 
 enum class HttpMethod { kGet, kPost, kPut, kDelete };
+inline constexpr const char* kHttpMethodNames[] = {"GET", "POST", "PUT", "DELETE"};
+
 enum class HttpAccess { kAuthenticated, kPublic };
 
 struct HttpRequest {
@@ -35,7 +39,7 @@ HttpResponse MakeHttpError(int status, const std::string& message);
 // 401, before its body is read, unless its route is public.
 class HttpServer {
  public:
-  // Called concurrently, on the server's threads. It may block.
+  // Called concurrently, on the server's threads. Only that of an authenticated route may block.
   using Handler = std::function<HttpResponse(const HttpRequest&)>;
 
   explicit HttpServer(std::string bearer_token);

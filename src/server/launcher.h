@@ -36,14 +36,14 @@ class Launcher {
   Result<> WipeProcess(NodeId node_id);
   void PauseProcess(NodeId node_id);
   void ResumeProcess(NodeId node_id);
+  // Does not wait. SIGHUP reloads the keys.
+  void SignalProcess(NodeId node_id, int signal_number);
 
   // Nullopt unless the process runs or is paused. It is also the ID of its process group. The
   // sockets of an etcd member belong to a child in that group.
   std::optional<pid_t> GetProcessId(NodeId node_id);
 
  private:
-  void SignalProcess(NodeId node_id, int signal_number);
-
   ClusterLayout layout_;
   std::filesystem::path program_;
   std::map<NodeId, ChildProcess> children_;

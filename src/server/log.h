@@ -5,9 +5,14 @@
 
 #include <cstdint>
 #include <initializer_list>
+#include <map>
+#include <optional>
+#include <string>
 #include <string_view>
 #include <utility>
 #include <variant>
+
+#include "base/time.h"
 
 namespace localemix {
 
@@ -17,6 +22,21 @@ inline constexpr int kLogBurstSize = 20;
 
 using LogValue = std::variant<std::string_view, int64_t, uint64_t, uint32_t, int, double, bool>;
 using LogFields = std::initializer_list<std::pair<std::string_view, LogValue>>;
+
+// Applies the rate limit and formats the lines that pass. Not thread-safe.
+class LogFormatter {
+ public:
+  std::optional<std::string> FormatLine(TimePoint now, UnixTime wall_time, std::string_view level,
+                                        std::string_view event, LogFields fields);
+
+ private:
+  struct EventState {
+    TimePoint refill_time = kDistantPast;  // When a whole burst is allowed again.
+    uint64_t suppressed_count = 0;
+  };
+
+  std::map<std::string, EventState> events_;
+};
 
 // `event` is a constant such as "drain_started". Values are escaped, so they may be users' text.
 void LogInfo(std::string_view event, LogFields fields = {});

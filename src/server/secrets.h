@@ -20,6 +20,9 @@ inline constexpr char kEtcdMemberKeyFile[] = "etcd-member.key";
 inline constexpr char kEtcdClientCertificateFile[] = "etcd-client.crt";
 inline constexpr char kEtcdClientKeyFile[] = "etcd-client.key";
 
+// The common name of the only certificate that etcd accepts from a peer.
+inline constexpr char kEtcdMemberCommonName[] = "localemix-etcd-member";
+
 struct Secrets {
   KeyRing token_keys;
   KeyRing peer_keys;
@@ -30,6 +33,17 @@ struct Secrets {
 // afresh. The members' certificate is valid for the IP addresses of `etcd_addresses`.
 Result<> GenerateSecrets(const std::filesystem::path& directory,
                          std::span<const Address> etcd_addresses);
+
+struct KeyRotation {
+  // Until the new key signs. Every server must have reloaded its keys by then.
+  Duration activation_delay = 10min;
+  // From then until the old keys expire. At least the lifetime of a token.
+  Duration overlap = 48h;
+};
+
+// Adds a key to both rings of `directory`, and drops the keys that have expired at `now`.
+Result<> RotateKeys(const std::filesystem::path& directory, UnixTime now,
+                    const KeyRotation& rotation);
 
 Result<Secrets> LoadSecrets(const std::filesystem::path& directory);
 Result<std::string> LoadAdminToken(const std::filesystem::path& file);

@@ -3,18 +3,18 @@
 // The configuration files of the server processes. docs/configuration.md describes each key.
 
 #include <filesystem>
-#include <map>
 #include <string>
 #include <vector>
 
 #include "map/locale_map.h"
 #include "mixing/mix_engine.h"
 #include "protocol/member.h"
+#include "server/config_file.h"
 
 namespace localemix {
 
-// Values from command-line flags, by top-level key. They take precedence over the file.
-using SettingOverrides = std::map<std::string, std::string>;
+inline constexpr uint32_t kMaxMixerThreads = 256;
+inline constexpr uint32_t kMaxMixerCapacity = 1'000'000;
 
 // What mixers and controllers have in common. Relative paths in a file start at its directory.
 struct ServerSettings {
@@ -44,17 +44,21 @@ struct ControllerSettings {
 
 struct EtcdMember {
   std::string name;
-  Address peer_address;    // Where the other members reach it.
-  Address client_address;  // Where its client API is reached.
+  Address peer_address;        // Where the other members reach it.
+  Address client_address;      // Where its client API is reached.
+  Address supervisor_address;  // Where the other supervisors reach its own.
 };
 
 struct EtcdSettings {
   std::string name;  // Of one of `members`.
   Address peer_listen;
   Address client_listen;
+  Address supervisor_listen;
   std::filesystem::path secrets_directory;
   std::filesystem::path data_directory;
   std::vector<EtcdMember> members;
+  // Names of members that a restart after the loss of the quorum does not wait for.
+  std::vector<std::string> lost_members;
 };
 
 Result<MixerSettings> LoadMixerSettings(const std::filesystem::path& file,
@@ -63,6 +67,13 @@ Result<ControllerSettings> LoadControllerSettings(const std::filesystem::path& f
                                                   const SettingOverrides& overrides = {});
 Result<EtcdSettings> LoadEtcdSettings(const std::filesystem::path& file,
                                       const SettingOverrides& overrides = {});
+
+// The groups of keys that a cluster's topology file shares with these files.
+void VisitEngineKeys(ConfigVisitor& visitor, MixEngineConfig& engine);
+void VisitMapKeys(ConfigVisitor& visitor, std::vector<std::string>& sites, Policy& policy,
+                  WorldSettings& world);
+// The key "site", whose value is one of `sites`.
+void VisitSiteKey(ConfigVisitor& visitor, const std::vector<std::string>& sites, SiteId& site);
 
 // Each returns the TOML text that loads as `settings`.
 std::string FormatSettings(MixerSettings settings);

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "base/address.h"
+
+namespace localemix {
+
+// An X.509 certificate that is valid for ten years, and its P-256 key. Both are PEM text.
+struct Credential {
+  std::string certificate;
+  std::string private_key;
+};
+
+Credential CreateCertificateAuthority(const std::string& common_name);
+
+// The certificate authenticates a TLS client, and a TLS server at the IP addresses of
+// `server_addresses`. Fails if `authority` is not a certificate with its key.
+Result<Credential> IssueCertificate(const Credential& authority, const std::string& common_name,
+                                    std::span<const Address> server_addresses);
+
+}  // namespace localemix

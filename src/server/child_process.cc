@@ -1,0 +1,123 @@
+#include "server/child_process.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <thread>
+
+#include "net/file_descriptor.h"
+
+namespace localemix {
+namespace {
+
+constexpr size_t kChildStackSize = 256 << 10;
+
+struct SpawnRequest {
+  std::vector<char*> arguments;
+  int output = -1;
+  pid_t parent_id = getpid();
+  int error_number = 0;  // Set by the child if it cannot execute the program.
+};
+
+// Shares the parent's memory until it executes the program, so it only makes system calls.
+__attribute__((no_sanitize("address", "thread"))) int ExecuteChild(void* pointer) {
+  auto& request = *static_cast<SpawnRequest*>(pointer);
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (getppid() != request.parent_id) return 1;
+  setpgid(0, 0);
+  if (request.output >= 0) {
+    dup2(request.output, STDOUT_FILENO);
+    dup2(request.output, STDERR_FILENO);
+  }
+  close_range(STDERR_FILENO + 1, ~0U, 0);
+  sigset_t no_signals;
+  sigemptyset(&no_signals);
+  sigprocmask(SIG_SETMASK, &no_signals, nullptr);
+  execvp(request.arguments[0], request.arguments.data());
+  request.error_number = errno;
+  return 1;
+}
+
+// Unlike fork, this copies no page tables, which would stall the parent's other threads. Unlike
+// posix_spawn, it can set the parent-death signal.
+pid_t CloneChild(SpawnRequest& request) {
+  std::vector<std::byte> stack(kChildStackSize);
+  const pid_t process_id =
+      clone(ExecuteChild, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &request);
+  if (process_id < 0) request.error_number = errno;
+  return process_id;
+}
+
+// Leaves the child a zombie, so that its ID is not reused while it may still be signalled.
+int WaitForExitStatus(pid_t process_id) {
+  siginfo_t status{};
+  while (waitid(P_PID, process_id, &status, WEXITED | WNOWAIT) != 0 && errno == EINTR) continue;
+  return status.si_code == CLD_EXITED ? status.si_status : 128 + status.si_status;
+}
+
+}  // namespace
+
+std::filesystem::path GetSiblingProgram(const std::string& name) {
+  return std::filesystem::read_symlink("/proc/self/exe").replace_filename(name);
+}
+
+Result<ChildProcess> ChildProcess::Spawn(const std::vector<std::string>& arguments,
+                                         const std::filesystem::path& log_file) {
+  FileDescriptor output;
+  if (!log_file.empty()) {
+    output =
+        FileDescriptor(open(log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
+    if (!output.IsValid()) return MakeSystemError("cannot open " + log_file.string());
+  }
+  SpawnRequest request{.output = output.GetValue()};
+  for (const std::string& argument : arguments) {
+    request.arguments.push_back(const_cast<char*>(argument.c_str()));
+  }
+  request.arguments.push_back(nullptr);
+
+  // The kernel sends the parent-death signal when the creating thread ends, so each child is
+  // created by a thread that lives as long as the child does.
+  std::promise<pid_t> promise;
+  std::future<pid_t> process_id = promise.get_future();
+  ChildProcess child;
+  child.exit_status_ =
+      std::async(std::launch::async, [&request, promise = std::move(promise)]() mutable {
+        const pid_t child_id = CloneChild(request);
+        promise.set_value(child_id);
+        return child_id < 0 ? 0 : WaitForExitStatus(child_id);
+      });
+  child.process_id_ = process_id.get();
+  if (request.error_number == 0) return child;
+  errno = request.error_number;
+  return MakeSystemError("cannot execute " + arguments[0]);
+}
+
+ChildProcess::ChildProcess(ChildProcess&& other) noexcept { *this = std::move(other); }
+
+ChildProcess& ChildProcess::operator=(ChildProcess&& other) noexcept {
+  std::swap(process_id_, other.process_id_);
+  std::swap(exit_status_, other.exit_status_);
+  return *this;
+}
+
+ChildProcess::~ChildProcess() {
+  if (process_id_ <= 0) return;
+  SendSignal(SIGKILL);
+  exit_status_.wait();
+  waitpid(process_id_, nullptr, 0);
+}
+
+void ChildProcess::SendSignal(int signal_number) const {
+  LOCALEMIX_CHECK(process_id_ > 0);
+  kill(-process_id_, signal_number);
+}
+
+std::optional<int> ChildProcess::WaitForExit(Duration timeout) const {
+  if (exit_status_.wait_for(timeout) != std::future_status::ready) return std::nullopt;
+  return exit_status_.get();
+}
+
+}  // namespace localemix

@@ -1,0 +1,52 @@
+#include "server/http_client.h"
+
+#include <fmt/format.h>
+#include <httplib.h>
+
+#include "base/ids.h"
+#include "net/socket_address.h"
+#include "server/secrets.h"
+
+namespace localemix {
+namespace {
+
+std::unique_ptr<httplib::ClientImpl> CreateClient(const HttpCall& call) {
+  const std::string host = FormatHost(call.server);
+  if (call.secrets_directory.empty()) {
+    return std::make_unique<httplib::ClientImpl>(host, call.server.port);
+  }
+  auto client = std::make_unique<httplib::SSLClient>(
+      host, call.server.port, call.secrets_directory / kEtcdClientCertificateFile,
+      call.secrets_directory / kEtcdClientKeyFile);
+  client->set_ca_cert_path(call.secrets_directory / kCaCertificateFile);
+  return client;
+}
+
+}  // namespace
+
+Result<HttpResponse> SendHttpRequest(const HttpCall& call) {
+  const std::unique_ptr<httplib::ClientImpl> client = CreateClient(call);
+  if (!client->is_valid()) {
+    return MakeError(fmt::format("cannot load {} and {} from {}", kEtcdClientCertificateFile,
+                                 kEtcdClientKeyFile, call.secrets_directory.string()));
+  }
+  client->set_tcp_nodelay(true);
+  client->set_connection_timeout(call.timeout);
+  client->set_read_timeout(call.timeout);
+  client->set_write_timeout(call.timeout);
+  client->set_bearer_token_auth(call.bearer_token);
+
+  httplib::Request request;
+  request.method = kHttpMethodNames[ToInteger(call.method)];
+  request.path = call.path;
+  request.body = call.body;
+  if (!call.body.empty()) request.set_header("Content-Type", "application/json");
+  const httplib::Result response = client->send(request);
+  if (!response) {
+    return MakeError(fmt::format("no response from {}: {}", FormatAddress(call.server),
+                                 httplib::to_string(response.error())));
+  }
+  return HttpResponse{response->status, response->body, response->get_header_value("Content-Type")};
+}
+
+}  // namespace localemix

@@ -1,0 +1,113 @@
+#include "server/secrets.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "protocol/key_file.h"
+#include "server/certificates.h"
+#include "server/files.h"
+
+namespace localemix {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMinAdminTokenSize = 32;
+
+Result<> WriteIfMissing(const fs::path& file, const std::string& content) {
+  return fs::exists(file) ? Result<>() : WriteFileAtomically(file, content);
+}
+
+std::string GenerateKeyFile() { return FormatKeyFile({{{.id = 1, .secret = GenerateKey()}}}); }
+
+// The certificate is written last, so that its existence implies the key's.
+Result<> WriteCredential(const Credential& credential, const fs::path& certificate_file,
+                         const fs::path& key_file) {
+  if (auto result = WriteFileAtomically(key_file, credential.private_key); !result) return result;
+  return WriteFileAtomically(certificate_file, credential.certificate);
+}
+
+Result<Credential> LoadOrCreateAuthority(const fs::path& directory) {
+  if (!fs::exists(directory / kCaCertificateFile)) {
+    const Result<> result = WriteCredential(CreateCertificateAuthority("localemix-ca"),
+                                            directory / kCaCertificateFile, directory / kCaKeyFile);
+    if (!result) return MakeError(result.error());
+  }
+  const Result<std::string> certificate = ReadFile(directory / kCaCertificateFile);
+  if (!certificate) return MakeError(certificate.error());
+  const Result<std::string> private_key = ReadFile(directory / kCaKeyFile);
+  if (!private_key) return MakeError(private_key.error());
+  return Credential{*certificate, *private_key};
+}
+
+Result<> IssueEtcdCertificates(const fs::path& directory, std::span<const Address> addresses) {
+  const Result<Credential> authority = LoadOrCreateAuthority(directory);
+  if (!authority) return MakeError(authority.error());
+  const Result<Credential> member = IssueCertificate(*authority, kEtcdMemberCommonName, addresses);
+  if (!member) {
+    return MakeError(fmt::format("{} and {} in {}: {}", kCaCertificateFile, kCaKeyFile,
+                                 directory.string(), member.error()));
+  }
+  const Credential client = IssueCertificate(*authority, "localemix-etcd-client", {}).value();
+  return WriteCredential(*member, directory / kEtcdMemberCertificateFile,
+                         directory / kEtcdMemberKeyFile)
+      .and_then([&] {
+        return WriteCredential(client, directory / kEtcdClientCertificateFile,
+                               directory / kEtcdClientKeyFile);
+      });
+}
+
+Result<> RotateKeyFile(const fs::path& file, UnixTime now, const KeyRotation& rotation) {
+  Result<KeyRing> ring = ReadKeyFile(file);
+  if (!ring) return MakeError(ring.error());
+  KeyEntry new_key{.secret = GenerateKey(), .signs_from = now + rotation.activation_delay};
+  for (KeyEntry& key : ring->keys) {
+    new_key.id = std::max(new_key.id, key.id + 1);
+    key.expires_at = std::min(key.expires_at, new_key.signs_from + rotation.overlap);
+  }
+  std::erase_if(ring->keys, [&](const KeyEntry& key) { return key.expires_at <= now; });
+  ring->keys.push_back(new_key);
+  return WriteFileAtomically(file, FormatKeyFile(*ring));
+}
+
+}  // namespace
+
+Result<> GenerateSecrets(const fs::path& directory, std::span<const Address> etcd_addresses) {
+  const std::string admin_token = fmt::format("{:02x}\n", fmt::join(GenerateKey(), ""));
+  return WriteIfMissing(directory / kAdminTokenFile, admin_token)
+      .and_then([&] { return WriteIfMissing(directory / kTokenKeysFile, GenerateKeyFile()); })
+      .and_then([&] { return WriteIfMissing(directory / kPeerKeysFile, GenerateKeyFile()); })
+      .and_then([&] { return IssueEtcdCertificates(directory, etcd_addresses); });
+}
+
+Result<> RotateKeys(const fs::path& directory, UnixTime now, const KeyRotation& rotation) {
+  return RotateKeyFile(directory / kTokenKeysFile, now, rotation).and_then([&] {
+    return RotateKeyFile(directory / kPeerKeysFile, now, rotation);
+  });
+}
+
+Result<Secrets> LoadSecrets(const fs::path& directory) {
+  const Result<KeyRing> token_keys = ReadKeyFile(directory / kTokenKeysFile);
+  if (!token_keys) return MakeError(token_keys.error());
+  const Result<KeyRing> peer_keys = ReadKeyFile(directory / kPeerKeysFile);
+  if (!peer_keys) return MakeError(peer_keys.error());
+  const Result<std::string> admin_token = LoadAdminToken(directory / kAdminTokenFile);
+  if (!admin_token) return MakeError(admin_token.error());
+  return Secrets{*token_keys, *peer_keys, *admin_token};
+}
+
+Result<std::string> LoadAdminToken(const fs::path& file) {
+  const Result<std::string> content = ReadFile(file);
+  if (!content) return MakeError(content.error());
+  std::string token(TrimText(*content));
+  const auto is_visible = [](unsigned char character) { return std::isgraph(character) != 0; };
+  if (token.size() < kMinAdminTokenSize || !std::all_of(token.begin(), token.end(), is_visible)) {
+    return MakeError(fmt::format("{}: expected one token of at least {} visible ASCII characters",
+                                 file.string(), kMinAdminTokenSize));
+  }
+  return token;
+}
+
+}  // namespace localemix

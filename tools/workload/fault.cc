@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/text.h"
 #include "workload/csv_reader.h"
 #include "workload/csv_writer.h"
 
@@ -13,14 +14,27 @@ namespace {
 
 enum FaultColumn { kTime, kAction, kTarget, kValue };
 
-constexpr std::array<std::string_view, 8> kActionNames = {"kill",  "wipe",    "pause",  "isolate",
-                                                          "delay", "restart", "resume", "heal"};
-// Indexed by FaultTargetKind, for the kinds that name no city.
-constexpr std::array<std::string_view, 7> kTargetNames = {
-    "all",          "city:busiest",   "city:leader",     "mixer:busiest",
-    "mixer:random", "control:leader", "control:minority"};
+constexpr std::array<std::string_view, 16> kActionNames = {
+    "kill",    "wipe",  "pause",           "isolate",       "delay", "restart",
+    "resume",  "heal",  "drop-sent",       "drop-received", "lose",  "duplicate",
+    "reorder", "drain", "rolling-restart", "rotate-keys"};
+// Indexed by FaultTargetKind, for the kinds that take no argument.
+constexpr std::array<std::string_view, 8> kTargetNames = {
+    "all",          "city:busiest",   "city:leader",      "mixer:busiest",
+    "mixer:random", "control:leader", "control:minority", "control:majority"};
 constexpr std::string_view kCityPrefix = "city:";
 constexpr std::string_view kLinkPrefix = "link:";
+constexpr std::string_view kNodePrefix = "node:";
+
+bool TakesDelay(FaultAction action) {
+  return action == FaultAction::kDelay || action == FaultAction::kReorder;
+}
+bool TakesPercent(FaultAction action) {
+  return action == FaultAction::kLose || action == FaultAction::kDuplicate;
+}
+bool IsClusterWide(FaultAction action) {
+  return action == FaultAction::kRollingRestart || action == FaultAction::kRotateKeys;
+}
 
 std::string TrimName(std::string_view name) {
   std::string trimmed(name);
@@ -46,8 +60,14 @@ FaultTarget ParseTarget(CsvReader& reader) {
               TrimName(cities.substr(slash + 1))};
     }
   }
-  reader.RejectField(kTarget, fmt::format("expected city:NAME, link:CITY_A/CITY_B or one of {}",
-                                          fmt::join(kTargetNames, ", ")));
+  if (lowercase.starts_with(kNodePrefix)) {
+    if (const auto id = ParseInteger<uint32_t>(text.substr(kNodePrefix.size()))) {
+      return {.kind = FaultTargetKind::kNode, .node_id = NodeId{*id}};
+    }
+  }
+  reader.RejectField(kTarget,
+                     fmt::format("expected city:NAME, node:ID, link:CITY_A/CITY_B or one of {}",
+                                 fmt::join(kTargetNames, ", ")));
   return {};
 }
 
@@ -57,9 +77,13 @@ Fault ParseFault(CsvReader& reader) {
               .action = static_cast<FaultAction>(reader.ParseChoice(kAction, kActionNames)),
               .target = ParseTarget(reader)};
   const FaultAction action = fault.action;
-  if (action == kDelay) fault.added_delay = reader.ParseMilliseconds(kValue, kMaxInjectedDelay);
-  if (fault.target.kind == FaultTargetKind::kAll && action != kRestart && action != kResume &&
-      action != kHeal) {
+  if (TakesDelay(action)) fault.duration = reader.ParseMilliseconds(kValue, kMaxInjectedDelay);
+  if (TakesPercent(action)) fault.percent = reader.ParseNumber(kValue, 0, 100);
+  const bool targets_all = fault.target.kind == FaultTargetKind::kAll;
+  if (IsClusterWide(action)) {
+    fault.duration = reader.ParseMilliseconds(kValue, kMaxTraceTime);
+    if (!targets_all) reader.RejectField(kTarget, "this action takes the target all");
+  } else if (targets_all && action != kRestart && action != kResume && action != kHeal) {
     reader.RejectField(kAction, "the target all takes restart, resume or heal");
   }
   if (fault.target.kind == FaultTargetKind::kLink && action != kIsolate && action != kDelay &&
@@ -77,6 +101,9 @@ std::string_view GetFaultActionName(FaultAction action) {
 
 std::string FormatFaultTarget(const FaultTarget& target) {
   if (target.kind == FaultTargetKind::kCity) return fmt::format("{}{}", kCityPrefix, target.city);
+  if (target.kind == FaultTargetKind::kNode) {
+    return fmt::format("{}{}", kNodePrefix, ToInteger(target.node_id));
+  }
   if (target.kind == FaultTargetKind::kLink) {
     return fmt::format("{}{}/{}", kLinkPrefix, target.city, target.other_city);
   }
@@ -95,9 +122,11 @@ Result<std::vector<Fault>> ReadFaults(const std::filesystem::path& path) {
 Result<> WriteFaults(std::span<const Fault> faults, const std::filesystem::path& path) {
   CsvWriter writer(path, "time_ms,action,target,value");
   for (const Fault& fault : faults) {
-    const std::string value = fault.action == FaultAction::kDelay
-                                  ? fmt::to_string(ToMilliseconds(fault.added_delay))
-                                  : "";
+    std::string value;
+    if (TakesPercent(fault.action)) value = fmt::to_string(fault.percent);
+    if (TakesDelay(fault.action) || IsClusterWide(fault.action)) {
+      value = fmt::to_string(ToMilliseconds(fault.duration));
+    }
     writer.WriteRow(ToMilliseconds(fault.time), GetFaultActionName(fault.action),
                     QuoteCsvField(FormatFaultTarget(fault.target)), value);
   }

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
 
@@ -21,20 +22,36 @@ enum class FaultAction : uint8_t {
   kPause,
   kIsolate,  // From other servers. Clients still reach the target.
   kDelay,
-  kRestart,  // Undoes kKill and kWipe.
-  kResume,   // Undoes kPause.
-  kHeal,     // Undoes kIsolate and kDelay.
+  kRestart,         // Undoes kKill, kWipe and kDrain.
+  kResume,          // Undoes kPause.
+  kHeal,            // Undoes every network fault.
+  kDropSent,        // Like kIsolate, for the packets that the target sends.
+  kDropReceived,    // Like kIsolate, for the packets that the target receives.
+  kLose,            // Drops `percent` of the target's packets from and to other servers.
+  kDuplicate,       // Delivers `percent` of the target's packets twice.
+  kReorder,         // Delays each of the target's packets by a uniform share of `duration`.
+  kDrain,           // SIGTERM.
+  kRollingRestart,  // Drains and restarts every process, one in each `duration`.
+  kRotateKeys,      // The previous keys stay valid for `duration`.
 };
 
+// True for the actions that kHeal undoes.
+constexpr bool IsNetworkFault(FaultAction action) {
+  return action == FaultAction::kIsolate || action == FaultAction::kDelay ||
+         (action >= FaultAction::kDropSent && action <= FaultAction::kReorder);
+}
+
 enum class FaultTargetKind : uint8_t {
-  kAll,  // Only with kRestart, kResume and kHeal.
+  kAll,  // Only with recoveries, kRollingRestart and kRotateKeys.
   kBusiestCity,
   kLeaderCity,
   kBusiestMixer,
   kRandomMixer,
   kControlLeader,
   kControlMinority,
+  kControlMajority,
   kCity,
+  kNode,
   kLink,  // Only with kIsolate, kDelay and kHeal.
 };
 
@@ -42,6 +59,7 @@ struct FaultTarget {
   FaultTargetKind kind{};
   std::string city;        // For kCity and kLink.
   std::string other_city;  // For kLink.
+  NodeId node_id{};        // For kNode.
   bool operator==(const FaultTarget&) const = default;
 };
 
@@ -49,7 +67,8 @@ struct Fault {
   Duration time{};  // On the trace's clock.
   FaultAction action{};
   FaultTarget target;
-  Duration added_delay{};  // For kDelay, each way.
+  Duration duration{};  // The value of an action in milliseconds. kDelay adds it each way.
+  double percent = 0;
   bool operator==(const Fault&) const = default;
 };
 

@@ -4,7 +4,6 @@
 #include <compare>
 #include <vector>
 
-#include "base/bounded_vector.h"
 #include "base/geometry.h"
 #include "base/ids.h"
 #include "base/random.h"
@@ -41,40 +40,60 @@ struct ListenerKey {
   SiteId cohort{};
 };
 
+inline constexpr int kListenerHashCount = 256;
+
+// Divides a crowd among the mixers of a site.
 constexpr uint8_t GetListenerHash(PlayerId player_id) {
   return static_cast<uint8_t>(HashInteger(ToInteger(player_id)) >> 56);
 }
 
-struct Ownership {
-  NodeId owner = kNoNode;
-  BoundedVector<SiteId, 2> standby_sites;  // In order of preference.
-  LOCALEMIX_FIELDS(owner, standby_sites)
-  bool operator==(const Ownership&) const = default;
-};
+// Divides a site's listeners among standby sites. Independent of GetListenerHash.
+constexpr uint8_t GetStandbyHash(PlayerId player_id) {
+  return static_cast<uint8_t>(HashInteger(ToInteger(player_id)));
+}
 
-// The listeners of a locale in `cohorts` whose GetListenerHash lies in an inclusive range.
+// One mixer's part of a locale: the listeners whose GetListenerHash lies in an inclusive range, and
+// who are in `cohorts` or have an override, a standby or a second uplink in `site`.
 struct Shard {
-  SiteMask cohorts = kAllSites;
+  SiteId site{};  // The owner's.
+  NodeId owner = kNoNode;
+  SiteMask cohorts = kAllSites;  // May be empty.
   uint8_t first_hash = 0;
   uint8_t last_hash = UINT8_MAX;
-  Ownership ownership;
-  LOCALEMIX_FIELDS(cohorts, first_hash, last_hash, ownership)
+  LOCALEMIX_FIELDS(site, owner, cohorts, first_hash, last_hash)
   bool operator==(const Shard&) const = default;
 };
 
 struct Locale {
   LocaleId id;
-  std::vector<Shard> shards;  // The first that matches a listener applies.
+  std::vector<Shard> shards;
   LOCALEMIX_FIELDS(id, shards)
   bool operator==(const Locale&) const = default;
 };
 
-// Takes precedence over the listener's shard.
+// Mixes one listener in `site`, whatever its cohort. It stays valid while the listener travels,
+// because the locale picks the mixer.
 struct ListenerOverride {
   PlayerId id{};
-  Ownership ownership;
-  LOCALEMIX_FIELDS(id, ownership)
+  SiteId site{};
+  LOCALEMIX_FIELDS(id, site)
   bool operator==(const ListenerOverride&) const = default;
+};
+
+struct StandbyRange {
+  SiteId site{};
+  uint8_t last_hash = UINT8_MAX;  // Of GetStandbyHash. The range starts after the previous one.
+  LOCALEMIX_FIELDS(site, last_hash)
+  bool operator==(const StandbyRange&) const = default;
+};
+
+// Where the listeners of site `id` go if it is lost. A site has a plan only if their nearest other
+// sites lack the capacity.
+struct StandbyPlan {
+  SiteId id{};
+  std::vector<StandbyRange> ranges;
+  LOCALEMIX_FIELDS(id, ranges)
+  bool operator==(const StandbyPlan&) const = default;
 };
 
 }  // namespace localemix

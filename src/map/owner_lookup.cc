@@ -3,24 +3,33 @@
 #include "map/locale_map.h"
 
 namespace localemix {
+namespace {
+
+bool HasActiveOwner(const LocaleMap& map, const Shard* shard) {
+  const Member* owner = shard == nullptr ? nullptr : map.FindMember(shard->owner);
+  return owner != nullptr && owner->state == MemberState::kActive && owner->site == shard->site;
+}
+
+}  // namespace
 
 Assignment LocaleMap::FindAssignment(const ListenerKey& listener) const {
-  const Ownership* ownership = placement_.FindOwnership(listener);
-  const Member* owner = ownership == nullptr ? nullptr : FindMember(ownership->owner);
-  if (owner == nullptr || owner->state != MemberState::kActive) return {};
-  return {.owner = owner->id, .is_override = placement_.FindOverride(listener) != nullptr};
+  const Shard* shard = placement_.FindShard(listener);
+  if (!HasActiveOwner(*this, shard)) return {};
+  return {.owner = shard->owner,
+          .is_override = placement_.GetOverrides().FindRecord(listener.player_id) != nullptr};
 }
 
 NodeId LocaleMap::FindSiteMixer(const ListenerKey& listener, SiteId site) const {
-  return site_mixers_.FindMixer(listener, site);
+  const Shard* shard = placement_.FindSiteShard(listener, site);
+  return HasActiveOwner(*this, shard) ? shard->owner : site_mixers_.FindMixer(listener, site);
 }
 
 std::optional<SiteId> LocaleMap::FindStandbySite(const ListenerKey& listener,
                                                  SiteId owner_site) const {
-  const Ownership* ownership = placement_.FindOwnership(listener);
-  if (ownership == nullptr) return std::nullopt;
-  for (const SiteId site : ownership->standby_sites) {
-    if (site != owner_site) return site;
+  const StandbyPlan* plan = placement_.GetStandbyPlans().FindRecord(owner_site);
+  if (plan == nullptr) return std::nullopt;
+  for (const StandbyRange& range : plan->ranges) {
+    if (GetStandbyHash(listener.player_id) <= range.last_hash) return range.site;
   }
   return std::nullopt;
 }

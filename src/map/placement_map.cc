@@ -1,5 +1,6 @@
 #include "map/placement_map.h"
 
+#include <array>
 #include <bit>
 
 namespace localemix {
@@ -7,6 +8,7 @@ namespace localemix {
 void PlacementMap::ApplyChange(const PlacementChange& change) {
   locales_.ApplyChange(change.locales);
   overrides_.ApplyChange(change.overrides);
+  standby_plans_.ApplyChange(change.standby_plans);
   for (const Locale& locale : change.locales.upserted) {
     if (locale.id.level <= kMaxLocaleLevel) level_mask_ |= 1U << locale.id.level;
   }
@@ -14,42 +16,55 @@ void PlacementMap::ApplyChange(const PlacementChange& change) {
 
 PlacementChange PlacementMap::ExportContents() const {
   return {.locales = {.upserted = locales_.ListRecords()},
-          .overrides = {.upserted = overrides_.ListRecords()}};
+          .overrides = {.upserted = overrides_.ListRecords()},
+          .standby_plans = {.upserted = standby_plans_.ListRecords()}};
 }
 
 Digest PlacementMap::GetDigest() const {
-  return ComputeDigest(std::array{locales_.GetDigest(), overrides_.GetDigest()});
+  return ComputeDigest(
+      std::array{locales_.GetDigest(), overrides_.GetDigest(), standby_plans_.GetDigest()});
+}
+
+template <typename Selector>
+auto PlacementMap::SearchLocales(InstanceId instance, Vector3 position,
+                                 const Selector& select) const
+    -> std::invoke_result_t<Selector, const Locale&> {
+  for (uint32_t levels = level_mask_; levels != 0; levels &= levels - 1) {
+    const auto level = static_cast<uint8_t>(std::countr_zero(levels));
+    const Locale* locale = locales_.FindRecord(GetLocaleId(instance, position, level));
+    if (const auto* result = locale == nullptr ? nullptr : select(*locale)) return result;
+  }
+  return nullptr;
+}
+
+template <typename Predicate>
+const Shard* PlacementMap::SearchShards(const ListenerKey& listener,
+                                        const Predicate& is_match) const {
+  const uint8_t hash = GetListenerHash(listener.player_id);
+  return SearchLocales(
+      listener.instance, listener.position, [&](const Locale& locale) -> const Shard* {
+        for (const Shard& shard : locale.shards) {
+          if (is_match(shard) && shard.first_hash <= hash && hash <= shard.last_hash) return &shard;
+        }
+        return nullptr;
+      });
 }
 
 const Locale* PlacementMap::FindLocale(InstanceId instance, Vector3 position) const {
-  for (uint32_t levels = level_mask_; levels != 0; levels &= levels - 1) {
-    const auto level = static_cast<uint8_t>(std::countr_zero(levels));
-    if (const Locale* locale = locales_.FindRecord(GetLocaleId(instance, position, level))) {
-      return locale;
-    }
-  }
-  return nullptr;
+  return SearchLocales(instance, position, [](const Locale& locale) { return &locale; });
 }
 
 const Shard* PlacementMap::FindShard(const ListenerKey& listener) const {
-  const Locale* locale = FindLocale(listener.instance, listener.position);
-  if (locale == nullptr) return nullptr;
-  const uint8_t hash = GetListenerHash(listener.player_id);
-  for (const Shard& shard : locale->shards) {
-    const bool has_cohort = (shard.cohorts & ToSiteMask(listener.cohort)) != 0;
-    if (has_cohort && shard.first_hash <= hash && hash <= shard.last_hash) return &shard;
+  if (const ListenerOverride* entry = overrides_.FindRecord(listener.player_id)) {
+    return FindSiteShard(listener, entry->site);
   }
-  return nullptr;
+  return SearchShards(listener, [&](const Shard& shard) {
+    return (shard.cohorts & ToSiteMask(listener.cohort)) != 0;
+  });
 }
 
-const ListenerOverride* PlacementMap::FindOverride(const ListenerKey& listener) const {
-  return overrides_.FindRecord(listener.player_id);
-}
-
-const Ownership* PlacementMap::FindOwnership(const ListenerKey& listener) const {
-  if (const ListenerOverride* entry = FindOverride(listener)) return &entry->ownership;
-  const Shard* shard = FindShard(listener);
-  return shard == nullptr ? nullptr : &shard->ownership;
+const Shard* PlacementMap::FindSiteShard(const ListenerKey& listener, SiteId site) const {
+  return SearchShards(listener, [&](const Shard& shard) { return shard.site == site; });
 }
 
 }  // namespace localemix

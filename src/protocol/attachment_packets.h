@@ -22,7 +22,7 @@ enum class AttachmentRole : uint8_t {
 struct Grant {
   uint32_t fencing_token = 0;  // Counts from 1 within a login.
   TimePoint not_after{};
-  bool is_conditional = false;  // On the release of `fencing_token - 1` to this attachment.
+  bool is_conditional = false;  // On a release that names this token and attachment.
   // Sent until the first packet under an unconditional token arrives: the client may have played
   // any frame captured up to this time on its own clock.
   std::optional<TimePoint> watermark;
@@ -52,13 +52,12 @@ struct Uplink {
   NodeId lease_holder{};
   uint32_t path_response = 0;  // Echoes Downlink::path_challenge.
   uint8_t state_count = 0;     // Signed states sent on this attachment. `pose` follows the last.
-  Pose pose;
-  Duration pose_age{};
+  Pose pose;                   // At the packet's stamp.
   std::optional<Grant> grant;
   std::optional<UplinkVoice> voice;
   ControlSegment control;
-  LOCALEMIX_FIELDS(timing, role, lease_holder, path_response, state_count, pose, pose_age, grant,
-                   voice, control)
+  LOCALEMIX_FIELDS(timing, role, lease_holder, path_response, state_count, pose, grant, voice,
+                   control)
 };
 
 // The full contents of a mix, for an audited listener.

@@ -9,7 +9,10 @@ constexpr Duration kWindowDuration = 1s;
 constexpr int kMinWindowSamples = 3;
 constexpr Duration kMaxRoundTrip = 60s;
 // Limits the weight of one stall in the jitter estimate.
-constexpr Duration kMaxJitterStep = 10ms;
+constexpr Duration kMaxJitterStep = 4ms;
+// A converged offset moves by at most 1/500 of the elapsed time. That follows any real drift, and
+// ignores the asymmetric exchanges that straddle a route change.
+constexpr int kSlewDivisor = 500;
 
 }  // namespace
 
@@ -27,19 +30,35 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
   if (timing.hold_time < 0us || elapsed < 0us || elapsed > kMaxRoundTrip) return;
   newest_echo_ = std::max(newest_echo_, timing.echoed_stamp);
 
-  const Duration round_trip = std::max(elapsed - timing.hold_time, 0us);
-  const Sample sample{round_trip, timing.stamp + round_trip / 2 - arrival};
+  const OffsetBounds sample{timing.stamp - arrival,
+                            timing.stamp - timing.hold_time - timing.echoed_stamp};
   if (!IsSynchronized() ||
       (sample_count_ >= kMinWindowSamples && arrival - window_start_ >= kWindowDuration)) {
+    has_converged_ = IsSynchronized();
     previous_ = IsSynchronized() ? current_ : sample;
     current_ = sample;
     window_start_ = arrival;
     sample_count_ = 0;
-  } else if (round_trip <= current_.round_trip) {
-    current_ = sample;
   }
+  current_ = current_.Intersect(sample);
   ++sample_count_;
-  jitter_ += std::min(round_trip - GetRoundTrip() - jitter_, kMaxJitterStep) / 32;
+  UpdateEstimates(arrival);
+  const Duration excess = std::max(sample.upper - sample.lower - round_trip_, 0us);
+  jitter_ += std::min(excess - jitter_, kMaxJitterStep) / 32;
+}
+
+void ClockSync::UpdateEstimates(TimePoint arrival) {
+  const OffsetBounds bounds = current_.Intersect(previous_);
+  round_trip_ = std::max(bounds.upper - bounds.lower, 0us);
+  const Duration middle = bounds.lower + round_trip_ / 2;
+  if (has_converged_) {
+    const Duration max_step = std::max(arrival - update_time_, 0us) / kSlewDivisor + 1us;
+    offset_ += std::clamp(middle - offset_, -max_step, max_step);
+    offset_ = std::clamp(offset_, bounds.lower, bounds.lower + round_trip_);
+  } else {
+    offset_ = middle;
+  }
+  update_time_ = arrival;
 }
 
 }  // namespace localemix

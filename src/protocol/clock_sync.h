@@ -1,7 +1,6 @@
 #pragma once
 
-#include <array>
-#include <optional>
+#include <algorithm>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -16,22 +15,21 @@ struct LinkTiming {
   LOCALEMIX_FIELDS(stamp, echoed_stamp, hold_time)
 };
 
-// Estimates a link's round trip and the remote clock's offset from the fastest recent exchange.
-// Assumes that the two directions are equally long.
+// Estimates a link's round trip and the remote clock's offset from the fastest recent packet in
+// each direction. Assumes that the two directions are equally long.
 class ClockSync {
  public:
   LinkTiming MakeTiming(TimePoint now) const;
   void ReceiveTiming(TimePoint arrival, const LinkTiming& timing);
 
-  // The three getters below need one completed round trip.
+  // The round trip, the jitter and the conversions need one completed round trip.
   bool IsSynchronized() const { return sample_count_ > 0; }
   // The minimum over the last one to two seconds, or the last few exchanges on a quiet link.
-  Duration GetRoundTrip() const { return GetBestSample().round_trip; }
+  Duration GetRoundTrip() const { return round_trip_; }
   // The mean excess of a round trip over that minimum.
   Duration GetJitter() const { return jitter_; }
-  TimePoint ToLocalTime(TimePoint remote_time) const {
-    return remote_time - GetBestSample().offset;
-  }
+  TimePoint ToLocalTime(TimePoint remote_time) const { return remote_time - offset_; }
+  TimePoint ToRemoteTime(TimePoint local_time) const { return local_time + offset_; }
 
   // The newest remote stamp, and the local time at which it arrived.
   TimePoint GetNewestStamp() const { return newest_stamp_; }
@@ -40,23 +38,30 @@ class ClockSync {
   TimePoint GetNewestEcho() const { return newest_echo_; }
 
  private:
-  struct Sample {
-    Duration round_trip{};
-    Duration offset{};  // Remote clock minus local clock.
+  // No packet arrives before it is sent, so each direction bounds the offset from one side.
+  struct OffsetBounds {
+    Duration lower{};
+    Duration upper{};
+
+    OffsetBounds Intersect(const OffsetBounds& other) const {
+      return {std::max(lower, other.lower), std::min(upper, other.upper)};
+    }
   };
 
-  const Sample& GetBestSample() const {
-    return current_.round_trip <= previous_.round_trip ? current_ : previous_;
-  }
+  void UpdateEstimates(TimePoint arrival);
 
   TimePoint newest_stamp_ = kDistantPast;
   TimePoint newest_arrival_ = kDistantPast;
   TimePoint newest_echo_ = kDistantPast;
   TimePoint window_start_ = kDistantPast;
-  Sample current_;
-  Sample previous_;
+  TimePoint update_time_ = kDistantPast;
+  OffsetBounds current_;
+  OffsetBounds previous_;
+  Duration offset_{};  // Remote clock minus local clock.
+  Duration round_trip_{};
   Duration jitter_{};
   int sample_count_ = 0;  // In the current window.
+  bool has_converged_ = false;
 };
 
 }  // namespace localemix

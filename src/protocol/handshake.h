@@ -34,7 +34,8 @@ enum class DisconnectReason : uint8_t {
 struct AttachRequest {
   UnixTime login_started_at{};
   ByteView signed_state;
-  LOCALEMIX_FIELDS(login_started_at, signed_state)
+  bool is_joining = false;  // The client has not had a mix yet.
+  LOCALEMIX_FIELDS(login_started_at, signed_state, is_joining)
 };
 
 struct Hello {

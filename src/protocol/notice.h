@@ -19,6 +19,10 @@ enum class NoticeReason : uint8_t {
 
 enum class DelayCause : uint8_t { kPlacement, kPhysics, kMaxValue = kPhysics };
 
+// Widens a notice that a client reports: more than the error of a capture time that was converted
+// across three clocks, and less than half a frame.
+inline constexpr Duration kNoticeTimeTolerance = 9ms;
+
 // Tells a listener what its mix lacks, or which speaker is over budget, and why.
 struct Notice {
   NoticeReason reason{};

@@ -1,0 +1,326 @@
+#include "client/client.h"
+
+#include <algorithm>
+#include <cmath>
+#include <string>
+
+#include "client/lease_coordinator.h"
+#include "client/mix_receiver.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kReportCheckInterval = 250ms;
+constexpr Duration kCountReportInterval = 2s;
+constexpr int kReportTolerance = ToCompactDelay(2ms);
+constexpr Duration kReconnectingTimeout = 1s;
+constexpr Duration kConnectingTimeout = 5s;
+
+bool HasDifferentDelays(const ClientReport& a, const ClientReport& b) {
+  for (size_t index = 0; index < kMaxSites; ++index) {
+    const auto site = static_cast<SiteId>(index);
+    if (std::abs(a.site_delays.GetDelay(site) - b.site_delays.GetDelay(site)) > kReportTolerance)
+      return true;
+  }
+  return std::abs(a.playout_buffer - b.playout_buffer) > kReportTolerance;
+}
+
+std::string FormatVector(Vector3 vector) {
+  return "(" + std::to_string(vector.x) + ", " + std::to_string(vector.y) + ", " +
+         std::to_string(vector.z) + ")";
+}
+
+}  // namespace
+
+class Client::Impl {
+ public:
+  Impl(TimePoint now, const ClientConfig& config, DatagramSink& sink, ClientObserver& observer)
+      : observer_(observer),
+        session_{sink, *config.cipher, config.token, config.started_at, Random(config.seed)},
+        prober_(now, session_),
+        links_(session_, prober_),
+        coordinator_(now, session_, links_, prober_),
+        receiver_(observer),
+        now_(now),
+        silence_deadline_(now + kConnectingTimeout) {
+    session_.pose.position = GetPlayerState().position;
+  }
+
+  Result<> SetPose(TimePoint now, const Pose& pose) {
+    if (!IsValidPosition(pose.position)) {
+      return MakeError("position " + FormatVector(pose.position) +
+                       " is not within 1,000 km of the origin");
+    }
+    if (!IsValidPosition(pose.velocity))
+      return MakeError("velocity " + FormatVector(pose.velocity) + " is out of range");
+    if (!std::isfinite(pose.yaw))
+      return MakeError("yaw " + std::to_string(pose.yaw) + " is not finite");
+    session_.pose = pose;
+    session_.pose_time = now;
+    return {};
+  }
+
+  Result<> ApplySignedState(TimePoint now, ByteView signed_state) {
+    const Result<PlayerState> state = ReadPlayerState(signed_state);
+    if (!state) return MakeError(state.error());
+    const PlayerState current = GetPlayerState();
+    if (state->player_id != current.player_id) {
+      return MakeError("player_id " + std::to_string(ToInteger(state->player_id)) +
+                       " of the signed state is not this client's");
+    }
+    if (state->version <= current.version) {
+      return MakeError("version " + std::to_string(state->version.time_since_epoch().count()) +
+                       " of the signed state is not newer than the current one");
+    }
+    session_.token.signed_state.assign(signed_state.begin(), signed_state.end());
+    BroadcastMessage(SignedState{session_.token.signed_state});
+    return SetPose(now, {.position = state->position, .yaw = session_.pose.yaw});
+  }
+
+  template <typename Change>
+  Result<> ChangePreferences(const Change& change) {
+    return session_.preferences.ApplyChange(change).map([&] { BroadcastMessage(change); });
+  }
+
+  int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload) {
+    LOCALEMIX_CHECK(payload.size() <= kMaxVoicePayloadSize);
+    spurt_index_ = next_sequence_ == sequence ? std::min(spurt_index_ + 1, 255) : 0;
+    next_sequence_ = sequence + 1;
+    const VoiceTargets targets = coordinator_.GetVoiceTargets(now);
+    for (const VoiceTarget& target : targets) {
+      SendUplink(now, *target.link,
+                 UplinkVoice{sequence, static_cast<uint8_t>(spurt_index_), now - capture_time,
+                             target.destinations, payload});
+    }
+    return static_cast<int>(targets.size());
+  }
+
+  void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) {
+    if (state_ == ConnectionState::kDisconnected) return;
+    now_ = std::max(now_, arrival);
+    const std::optional<PacketHeader> header = PeekPacketHeader(datagram);
+    if (header && header->type == PacketType::kHelloReply) {
+      ReceiveHelloReply(arrival, source, header->connection_id, datagram);
+    } else if (header && header->type == PacketType::kDownlink) {
+      if (MixerLink* link = links_.FindLink(header->connection_id))
+        ReceiveDownlink(arrival, *link, datagram);
+    } else if (!header || header->type != PacketType::kManifest) {
+      session_.dropped_packets.CountError(PacketError::kMalformed);
+    }
+  }
+
+  TimePoint Poll(TimePoint now) {
+    if (state_ == ConnectionState::kDisconnected) return kDistantFuture;
+    now_ = now;
+    TimePoint next = coordinator_.Poll(now);
+    receiver_.GetReorderBuffer().SkipToToken(now, coordinator_.GetOldestPlayableToken());
+    next = std::min({next, receiver_.Poll(now), prober_.Poll(now)});
+    if (now >= report_check_time_) UpdateReport();
+    links_.ForEachLink([&](MixerLink& link) {
+      while (link.GetSendTime() <= now) SendUplink(now, link, std::nullopt);
+      next = std::min(next, link.GetSendTime());
+    });
+    if (now >= silence_deadline_) {
+      SetState(session_.is_joining ? ConnectionState::kConnecting : ConnectionState::kReconnecting,
+               refusal_);
+    }
+    return std::max(next, now + 1us);
+  }
+
+  void Disconnect(TimePoint now, DisconnectReason reason) {
+    if (state_ == ConnectionState::kDisconnected) return;
+    links_.CloseAllLinks(now);
+    SetState(ConnectionState::kDisconnected, reason);
+  }
+
+  ClientStatus GetStatus() const {
+    ClientStatus status{.state = state_,
+                        .is_on_owner = coordinator_.IsOnOwner(),
+                        .playout_delay = receiver_.GetScheduler().GetTargetDelay(),
+                        .handovers = coordinator_.GetHandoverCount(),
+                        .failovers = coordinator_.GetFailoverCount(),
+                        .dropped_packets = session_.dropped_packets};
+    if (const MixerLink* holder = coordinator_.FindHolder()) {
+      status.mixer_id = holder->GetMixer().id;
+      status.site = holder->GetMixer().site;
+      status.round_trip = holder->GetClock().GetRoundTrip();
+    }
+    return status;
+  }
+
+ private:
+  PlayerState GetPlayerState() const {
+    return ReadPlayerState(session_.token.signed_state).value();
+  }
+
+  void SetState(ConnectionState state, DisconnectReason reason) {
+    if (state == state_ && reason == reason_) return;
+    state_ = state;
+    reason_ = reason;
+    observer_.OnStateChange(state, reason);
+  }
+
+  void BroadcastMessage(const ClientMessage& message) {
+    links_.ForEachLink([&](MixerLink& link) { link.QueueMessage(message); });
+  }
+
+  void SendUplink(TimePoint now, MixerLink& link, const std::optional<UplinkVoice>& voice) {
+    Uplink uplink = coordinator_.MakeUplink(now, link, receiver_.GetWatermark());
+    uplink.voice = voice;
+    link.SendPacket(now, uplink);
+  }
+
+  void UpdateReport() {
+    report_check_time_ = now_ + kReportCheckInterval;
+    links_.ForEachLink([&](const MixerLink& link) {
+      if (!link.IsAttached()) return;
+      prober_.CompareRoundTrip(now_, link.GetMixer().site,
+                               link.GetClock().GetRoundTrip() + link.GetClock().GetJitter());
+    });
+    const MixerLink* holder = coordinator_.FindHolder();
+    const ClientReport report{
+        prober_.GetSiteDelays(holder != nullptr ? holder->GetClock().GetJitter() : 0us),
+        ToCompactDelay(receiver_.GetScheduler().GetBufferDepth()), receiver_.GetOverBudgetCount()};
+    const bool is_count_due = report.over_budget_count != report_.over_budget_count &&
+                              now_ >= report_time_ + kCountReportInterval;
+    if (!is_count_due && !HasDifferentDelays(report, report_)) return;
+    report_ = report;
+    report_time_ = now_;
+    BroadcastMessage(report);
+  }
+
+  void ReceiveHelloReply(TimePoint arrival, const Address& source, ConnectionId connection_id,
+                         ByteView datagram) {
+    const auto reply = OpenHelloReply(session_.token.session_key, datagram);
+    if (!reply) {
+      session_.dropped_packets.CountError(reply.error());
+      return;
+    }
+    if (connection_id == prober_.GetConnectionId()) {
+      prober_.ReceiveReply(arrival, source, *reply);
+      if (session_.is_joining) coordinator_.RequestUpdate();
+      return;
+    }
+    MixerLink* link = links_.FindLink(connection_id);
+    if (link == nullptr || link->IsAttached()) return;
+    if (reply->attachment_id) {
+      link->CompleteHandshake(arrival, *reply);
+      link->QueueMessage(report_);
+      coordinator_.RequestUpdate();
+    } else {
+      HandleRefusal(*link, reply->refusal, reply->retry_after);
+    }
+  }
+
+  void HandleRefusal(MixerLink& link, DisconnectReason reason, Duration retry_after) {
+    // The holder renews the ticket, so another mixer that calls it expired has a wrong clock.
+    const bool is_mistaken =
+        reason == DisconnectReason::kTokenExpired && coordinator_.FindHolder() != nullptr;
+    if (IsFinalReason(reason) && !is_mistaken) return Disconnect(now_, reason);
+    refusal_ = reason;
+    links_.CloseLink(now_, link, now_ + std::clamp<Duration>(retry_after, 500ms, 60s));
+    coordinator_.RequestUpdate();
+  }
+
+  void ReceiveDownlink(TimePoint arrival, MixerLink& link, ByteView datagram) {
+    DatagramBuffer buffer;
+    Downlink downlink;
+    if (!link.ReceiveDownlink(arrival, datagram, buffer, downlink)) return;
+    if (downlink.emission &&
+        coordinator_.ReceiveEmission(arrival, link, downlink.emission->fencing_token)) {
+      session_.is_joining = false;
+      silence_deadline_ = now_ + kReconnectingTimeout;
+      refusal_ = DisconnectReason::kUnreachable;
+      SetState(ConnectionState::kConnected, DisconnectReason::kNone);
+      receiver_.ReceiveEmission(now_, arrival, link.GetMixer().id, link.GetClock(), downlink);
+    }
+    const bool is_valid = link.GetControlChannel().ReceiveSegment<MixerMessage>(
+        now_, downlink.control, [&](const auto& message) { this->HandleMessage(link, message); });
+    if (!is_valid) session_.dropped_packets.CountError(PacketError::kMalformed);
+    if (const auto reason = std::exchange(dismissal_, std::nullopt))
+      HandleRefusal(link, *reason, 1s);
+  }
+
+  void HandleMessage(MixerLink& /*link*/, const Directory& directory) {
+    prober_.SetDirectory(now_, directory);
+  }
+  void HandleMessage(MixerLink& link, const AttachmentPlan& plan) {
+    coordinator_.ReceivePlan(now_, link, plan);
+  }
+  void HandleMessage(MixerLink& link, const Release& release) {
+    receiver_.GetReorderBuffer().EndToken(release.fencing_token, release.next_mix_sequence);
+    coordinator_.ReceiveRelease(now_, link, release);
+  }
+  void HandleMessage(MixerLink& /*link*/, Notice notice) {
+    notice.start -= kNoticeTimeTolerance;
+    notice.end += kNoticeTimeTolerance;
+    observer_.OnNotice(notice);
+  }
+  void HandleMessage(MixerLink& /*link*/, const SignedState& checkpoint) {
+    const Result<PlayerState> state = ReadPlayerState(checkpoint.bytes);
+    if (state && state->version == GetPlayerState().version)
+      session_.token.signed_state = checkpoint.bytes;
+  }
+  void HandleMessage(MixerLink& /*link*/, const RenewedTicket& ticket) {
+    if (ticket.bytes.size() <= kMaxTicketSize) session_.token.ticket = ticket.bytes;
+  }
+  void HandleMessage(MixerLink& /*link*/, const EvictionRequest& request) {
+    prober_.SendProbe(now_, request.address);
+  }
+  void HandleMessage(MixerLink& /*link*/, const ClampedPosition& clamped) {
+    observer_.OnPositionClamped(clamped.position);
+  }
+  // Closing the link here would destroy the channel that is being read.
+  void HandleMessage(MixerLink& /*link*/, const Dismissal& dismissal) {
+    dismissal_ = dismissal.reason;
+  }
+
+  ClientObserver& observer_;
+  ClientSession session_;
+  SiteProber prober_;
+  LinkPool links_;
+  LeaseCoordinator coordinator_;
+  MixReceiver receiver_;
+  TimePoint now_;
+  TimePoint silence_deadline_;  // When to report that no mixer is emitting.
+  ConnectionState state_ = ConnectionState::kConnecting;
+  DisconnectReason reason_ = DisconnectReason::kNone;
+  DisconnectReason refusal_ = DisconnectReason::kUnreachable;  // Why no mixer is emitting.
+  std::optional<DisconnectReason> dismissal_;
+  std::optional<uint32_t> next_sequence_;
+  int spurt_index_ = 0;
+  TimePoint report_check_time_ = kDistantPast;
+  TimePoint report_time_ = kDistantPast;
+  ClientReport report_;
+};
+
+Client::Client(TimePoint now, const ClientConfig& config, DatagramSink& sink,
+               ClientObserver& observer)
+    : impl_(std::make_unique<Impl>(now, config, sink, observer)) {}
+Client::~Client() = default;
+
+Result<> Client::SetPose(TimePoint now, const Pose& pose) { return impl_->SetPose(now, pose); }
+Result<> Client::ApplySignedState(TimePoint now, ByteView signed_state) {
+  return impl_->ApplySignedState(now, signed_state);
+}
+Result<> Client::SetSpeakerVolume(PlayerId speaker_id, float volume) {
+  return impl_->ChangePreferences(SpeakerVolume{speaker_id, volume});
+}
+Result<> Client::BlockPlayer(PlayerId player_id) {
+  return impl_->ChangePreferences(BlockChange{player_id, true});
+}
+void Client::UnblockPlayer(PlayerId player_id) {
+  impl_->ChangePreferences(BlockChange{player_id, false});
+}
+int Client::SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence,
+                           ByteView payload) {
+  return impl_->SendVoiceFrame(now, capture_time, sequence, payload);
+}
+void Client::ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) {
+  impl_->ReceiveDatagram(arrival, source, datagram);
+}
+TimePoint Client::Poll(TimePoint now) { return impl_->Poll(now); }
+void Client::Disconnect(TimePoint now) { impl_->Disconnect(now, DisconnectReason::kClosed); }
+ClientStatus Client::GetStatus() const { return impl_->GetStatus(); }
+
+}  // namespace localemix

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/node.h"
+#include "base/random.h"
+#include "protocol/preferences.h"
+
+namespace localemix {
+
+// The state that all parts of one client share.
+struct ClientSession {
+  DatagramSink& sink;
+  const Cipher& cipher;
+  ConnectToken token;  // With the latest ticket and signed state.
+  UnixTime started_at;
+  Random random;
+  Preferences preferences;
+  Pose pose;
+  TimePoint pose_time{};
+  bool is_joining = true;
+  PacketErrorCounts dropped_packets;
+
+  void SendHello(const Address& address, ConnectionId connection_id, const Hello& hello) {
+    DatagramBuffer buffer;
+    sink.Send(address,
+              SealHello(token.ticket, token.session_key, connection_id, random(), hello, buffer));
+  }
+
+  Pose ExtrapolatePose(TimePoint now) const {
+    constexpr Duration kMaxExtrapolation = 100ms;
+    const Duration age = now - pose_time;
+    return {pose.position + pose.velocity * ToSeconds(std::min(age, kMaxExtrapolation)),
+            age <= kMaxExtrapolation ? pose.velocity : Vector3{}, pose.yaw};
+  }
+};
+
+}  // namespace localemix

@@ -1,0 +1,230 @@
+#include "client/lease_coordinator.h"
+
+#include <algorithm>
+
+namespace localemix {
+namespace {
+
+// Each of these two grows by the link's loss allowance.
+constexpr Duration kFailureTimeout = 90ms;
+constexpr Duration kLeaseMargin = 170ms;  // Beyond the round trip.
+
+constexpr Duration kSteadyUpdateInterval = 200ms;
+constexpr Duration kTransitionUpdateInterval = 20ms;
+
+Duration GetLeaseDuration(const MixerLink& link) {
+  return link.GetRoundTrip() + kLeaseMargin + link.GetLossAllowance();
+}
+
+ReceivedStamp GetNewestStamp(const MixerLink& link) {
+  return {link.GetClock().GetNewestStamp(), link.GetClock().GetNewestArrival()};
+}
+
+bool IsUsable(TimePoint now, const MixerLink* link) {
+  return link != nullptr && link->IsAttached() && link->IsResponsive(now);
+}
+
+}  // namespace
+
+bool LeaseCoordinator::ReceiveEmission(TimePoint arrival, const MixerLink& link, uint32_t token) {
+  if (successor_.Matches(link) && token == successor_.token) CompleteHandover(arrival, link);
+  if (!holder_.Matches(link) || token != holder_.token) {
+    return predecessor_.Matches(link) && token == predecessor_.token;
+  }
+  // Only packets under the current lease reset the failure timer (rule 10).
+  emission_time_ = has_emitted_ ? std::max(emission_time_, arrival) : arrival;
+  has_emitted_ = true;
+  return true;
+}
+
+void LeaseCoordinator::ReceiveRelease(TimePoint now, const MixerLink& link,
+                                      const Release& release) {
+  if (!holder_.Matches(link) || release.fencing_token != holder_.token) return;
+  MixerLink* successor = links_.FindLink(successor_.connection_id);
+  if (successor != nullptr && release.successor.fencing_token == successor_.token) {
+    if (release.resume_point) successor->QueueMessage(release);
+    CompleteHandover(now, *successor);
+  } else {
+    grantor_.MarkReleased(holder_.token);
+    emission_time_ = kDistantPast;
+  }
+}
+
+void LeaseCoordinator::ReceivePlan(TimePoint now, const MixerLink& link,
+                                   const AttachmentPlan& plan) {
+  if (successor_.Matches(link) && plan.fencing_token == successor_.token)
+    CompleteHandover(now, link);
+  if (!holder_.Matches(link) || plan.fencing_token != holder_.token) return;
+  plan_ = plan;
+  RequestUpdate();
+}
+
+TimePoint LeaseCoordinator::Poll(TimePoint now) {
+  const bool was_recovering = std::exchange(is_recovering_, IsHolderSuspect(now));
+  if (now >= update_time_ || is_recovering_ != was_recovering) {
+    const bool is_steady = !is_recovering_ && !plan_.redirect;
+    update_time_ = now + (is_steady ? kSteadyUpdateInterval : kTransitionUpdateInterval);
+
+    MixerLink* standby = SelectStandby(now);
+    standby_ = standby != nullptr ? standby->GetConnectionId() : ConnectionId{};
+    if (standby != nullptr) {
+      links_.RequestRole(*standby,
+                         is_recovering_ ? AttachmentRole::kListener : AttachmentRole::kStandby);
+    }
+    if (is_recovering_) {
+      update_time_ = std::min(update_time_, AttemptFailover(now, standby));
+    } else {
+      AdvanceHandover(now);
+    }
+    for (const TokenHolder& holder : {holder_, successor_}) {
+      if (auto* link = links_.FindLink(holder.connection_id))
+        links_.RequestRole(*link, AttachmentRole::kListener);
+    }
+    for (const SecondUplink& uplink : plan_.second_uplinks) {
+      if (auto* link = links_.OpenLink(now, uplink.mixer))
+        links_.RequestRole(*link, AttachmentRole::kIngress);
+    }
+    links_.ApplyRoles(now);
+  }
+  // In the steady state, the keepalives wake the client often enough for its updates.
+  return is_recovering_ ? update_time_ : GetFailureTime();
+}
+
+Uplink LeaseCoordinator::MakeUplink(TimePoint now, const MixerLink& link, TimePoint watermark) {
+  Uplink uplink{.lease_holder = holder_.mixer_id};
+  // Renewal needs an echo of a recent packet (rule 11).
+  if (!IsUsable(now, &link)) return uplink;
+  const ReceivedStamp stamp = GetNewestStamp(link);
+  const Duration duration = GetLeaseDuration(link);
+  if (holder_.Matches(link) && now < emission_time_ + duration) {
+    // A standby's stamps are sparse, so its first grant runs from the decision, not from the stamp.
+    const Duration stamp_age = std::max(grant_time_ - stamp.arrival, 0us);
+    uplink.grant = grantor_.RenewToken(now, holder_.token, stamp, stamp_age + duration);
+    if (uplink.grant && !has_emitted_) uplink.grant->watermark = watermark;
+  } else if (successor_.Matches(link) && !is_recovering_) {
+    uplink.grant = grantor_.RenewToken(now, successor_.token, stamp, duration);
+  }
+  return uplink;
+}
+
+VoiceTargets LeaseCoordinator::GetVoiceTargets(TimePoint now) const {
+  VoiceTargets targets;
+  const auto add_target = [&](MixerLink* link, SiteMask destinations) {
+    const auto is_same = [&](const VoiceTarget& target) { return target.link == link; };
+    if (link == nullptr || !link->IsAttached() || targets.full()) return;
+    if (std::none_of(targets.begin(), targets.end(), is_same))
+      targets.push_back({link, destinations});
+  };
+  add_target(FindHolder(), kAllSites);
+  if (IsHolderSuspect(now)) add_target(links_.FindLink(standby_), kAllSites);
+  // Until the new holder has planned the uplinks, the old holder may be the best ingress.
+  if (plan_.fencing_token != holder_.token)
+    add_target(links_.FindLink(predecessor_.connection_id), kAllSites);
+  for (const SecondUplink& uplink : plan_.second_uplinks) {
+    add_target(links_.FindLink(uplink.mixer.address), uplink.destinations);
+  }
+  return targets;
+}
+
+TimePoint LeaseCoordinator::GetFailureTime() const {
+  const MixerLink* holder = FindHolder();
+  return holder != nullptr ? emission_time_ + kFailureTimeout + holder->GetLossAllowance()
+                           : kDistantPast;
+}
+
+bool LeaseCoordinator::IsHolderSuspect(TimePoint now) const {
+  return now >= GetFailureTime() || !FindHolder()->IsResponsive(now);
+}
+
+MixerLink* LeaseCoordinator::SelectStandby(TimePoint now) {
+  const MixerLink* holder = FindHolder();
+  MixerLink* current = links_.FindLink(standby_);
+  if (current == holder || (current != nullptr && !current->IsResponsive(now))) current = nullptr;
+
+  MixerLink* planned = plan_.standby ? links_.OpenLink(now, *plan_.standby) : nullptr;
+  if (planned != nullptr && planned != holder) {
+    // The current standby stays until its replacement has attached.
+    links_.RequestRole(*planned, AttachmentRole::kStandby);
+    if (IsUsable(now, planned)) return planned;
+    if (!is_recovering_ && planned->IsResponsive(now)) return current;
+  }
+  if (current != nullptr) return current;
+
+  // With no usable plan: the nearest mixer in another site, or else any other that may answer.
+  const auto is_untried = [&](const SiteProber::Target& target) {
+    const MixerLink* link = links_.FindLink(target.mixer.address);
+    return link != nullptr ? link != holder && link->IsResponsive(now)
+                           : links_.CanOpenLink(now, target.mixer.address);
+  };
+  const SiteProber::Target* target = prober_.FindNearestTarget(now, [&](const auto& candidate) {
+    return is_untried(candidate) &&
+           (holder == nullptr || candidate.mixer.site != holder->GetMixer().site);
+  });
+  if (target == nullptr) target = prober_.FindNearestTarget(now, is_untried);
+  if (target != nullptr) return links_.OpenLink(now, target->mixer);
+  if (is_recovering_) prober_.ProbeAllTargets(now);
+  return nullptr;
+}
+
+void LeaseCoordinator::AdvanceHandover(TimePoint now) {
+  MixerLink& holder = *FindHolder();
+  MixerLink* target = plan_.redirect ? links_.OpenLink(now, *plan_.redirect) : nullptr;
+  if (target != nullptr) links_.RequestRole(*target, AttachmentRole::kListener);
+  if (target == &holder || !IsUsable(now, target)) {
+    // The token stays valid while the redirect does: its release may cross the withdrawal.
+    if (target == nullptr) successor_ = {};
+    if (offered_redirect_) holder.QueueMessage(HandoverOffer{*offered_redirect_, std::nullopt});
+    offered_redirect_.reset();
+    return;
+  }
+  if (!successor_.Matches(*target)) {
+    successor_ = {target->GetConnectionId(), target->GetMixer().id,
+                  grantor_.IssueConditionalToken(target->GetAttachmentId())};
+    target->RequestPacket();
+    offered_redirect_.reset();
+  } else if (target->IsReady() && offered_redirect_ != plan_.redirect_count) {
+    offered_redirect_ = plan_.redirect_count;
+    holder.QueueMessage(HandoverOffer{plan_.redirect_count,
+                                      Successor{successor_.mixer_id, successor_.connection_id,
+                                                target->GetAttachmentId(), successor_.token}});
+  }
+}
+
+void LeaseCoordinator::CompleteHandover(TimePoint now, const MixerLink& successor) {
+  grantor_.MarkReleased(holder_.token);
+  predecessor_ = std::exchange(holder_, std::exchange(successor_, {}));
+  if (holder_.connection_id == standby_) standby_ = predecessor_.connection_id;
+  emission_time_ = now + successor.GetRoundTrip();
+  has_emitted_ = false;
+  offered_redirect_.reset();
+  plan_.redirect.reset();
+  ++handover_count_;
+  RequestUpdate();
+}
+
+TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
+  // Any mixer that answers may get the next token, the suspect holder last (rule 10).
+  MixerLink* holder = FindHolder();
+  MixerLink* target = links_.FindLink(successor_.connection_id);
+  if (!IsUsable(now, target)) target = standby != nullptr ? standby : holder;
+  if (!IsUsable(now, target)) return kDistantFuture;
+
+  TimePoint grant_time = grantor_.GetEarliestGrantTime(target->GetAttachmentId());
+  if (target == holder)
+    grant_time = std::max(grant_time, emission_time_ + GetLeaseDuration(*holder));
+  if (now < grant_time) return grant_time;
+
+  if (!session_.is_joining && target->GetMixer().id != holder_.mixer_id) ++failover_count_;
+  holder_ = {target->GetConnectionId(), target->GetMixer().id,
+             grantor_.IssueUnconditionalToken(now, target->GetAttachmentId())};
+  successor_ = predecessor_ = {};
+  grant_time_ = now;
+  emission_time_ = now + target->GetRoundTrip() + (session_.is_joining ? kEvictionDelay : 0us);
+  has_emitted_ = false;
+  offered_redirect_.reset();
+  plan_.redirect.reset();
+  target->RequestPacket();
+  return kDistantFuture;
+}
+
+}  // namespace localemix

@@ -1,0 +1,83 @@
+#pragma once
+
+#include <optional>
+
+#include "client/link_pool.h"
+#include "lease/lease_grantor.h"
+
+namespace localemix {
+
+struct VoiceTarget {
+  MixerLink* link = nullptr;
+  SiteMask destinations = kAllSites;
+};
+using VoiceTargets = BoundedVector<VoiceTarget, 1 + kMaxSecondUplinks>;
+
+// Decides which mixer holds the lease and which others the client stays attached to: joins,
+// handovers and failovers. LeaseGrantor keeps each decision safe.
+class LeaseCoordinator {
+ public:
+  LeaseCoordinator(TimePoint now, const ClientSession& session, LinkPool& links, SiteProber& prober)
+      : session_(session), links_(links), prober_(prober), grantor_(now), update_time_(now) {}
+
+  // Returns whether the emission may be played.
+  bool ReceiveEmission(TimePoint arrival, const MixerLink& link, uint32_t token);
+  void ReceiveRelease(TimePoint now, const MixerLink& link, const Release& release);
+  void ReceivePlan(TimePoint now, const MixerLink& link, const AttachmentPlan& plan);
+  // Makes the next Poll reconsider the links, after one has attached or closed.
+  void RequestUpdate() { update_time_ = kDistantPast; }
+  TimePoint Poll(TimePoint now);
+
+  // The lease fields of the next packet on `link`. `watermark` is as in Grant.
+  Uplink MakeUplink(TimePoint now, const MixerLink& link, TimePoint watermark);
+  VoiceTargets GetVoiceTargets(TimePoint now) const;
+
+  MixerLink* FindHolder() const { return links_.FindLink(holder_.connection_id); }
+  // The lowest token whose emissions may still be played.
+  uint32_t GetOldestPlayableToken() const {
+    return predecessor_.token != 0 ? predecessor_.token : holder_.token;
+  }
+  bool IsOnOwner() const { return plan_.is_on_owner; }
+  uint32_t GetHandoverCount() const { return handover_count_; }
+  uint32_t GetFailoverCount() const { return failover_count_; }
+
+ private:
+  struct TokenHolder {
+    ConnectionId connection_id{};
+    NodeId mixer_id = kNoNode;
+    uint32_t token = 0;  // 0: there is none.
+
+    bool Matches(const MixerLink& link) const { return link.GetConnectionId() == connection_id; }
+  };
+
+  // When the failure timer fires, unless a packet under the current lease arrives first.
+  TimePoint GetFailureTime() const;
+  bool IsHolderSuspect(TimePoint now) const;
+  MixerLink* SelectStandby(TimePoint now);
+  void AdvanceHandover(TimePoint now);
+  void CompleteHandover(TimePoint now, const MixerLink& successor);
+  // Returns when to try again.
+  TimePoint AttemptFailover(TimePoint now, MixerLink* standby);
+
+  const ClientSession& session_;
+  LinkPool& links_;
+  SiteProber& prober_;
+  LeaseGrantor grantor_;
+  TimePoint update_time_;
+  TokenHolder holder_;
+  TokenHolder successor_;
+  TokenHolder predecessor_;  // Released its token; its last mixes may be in flight.
+  ConnectionId standby_{};
+  // The last packet under the current lease, or when the first is expected.
+  TimePoint emission_time_ = kDistantPast;
+  TimePoint grant_time_ = kDistantPast;
+  bool has_emitted_ = false;
+  bool is_recovering_ = true;
+  std::optional<uint32_t>
+      offered_redirect_;  // The redirect_count that the holder has an offer for.
+  AttachmentPlan plan_;
+  uint32_t handover_count_ = 0;
+  uint32_t failover_count_ = 0;
+};
+
+}  // namespace localemix

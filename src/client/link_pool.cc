@@ -1,0 +1,81 @@
+#include "client/link_pool.h"
+
+#include <algorithm>
+
+namespace localemix {
+namespace {
+
+// An unused link stays open for its last notices, and in case the next plan needs it again.
+constexpr Duration kLingerTime = 1500ms;
+constexpr Duration kLinkTimeout = 1200ms;
+constexpr Duration kFailureBackoff = 500ms;
+constexpr Duration kMaxExpectedRoundTrip = 400ms;
+
+}  // namespace
+
+MixerLink* LinkPool::FindLink(ConnectionId connection_id) const {
+  for (const Entry& entry : entries_) {
+    if (entry.link->GetConnectionId() == connection_id) return entry.link.get();
+  }
+  return nullptr;
+}
+
+MixerLink* LinkPool::FindLink(const Address& address) const {
+  for (const Entry& entry : entries_) {
+    if (entry.link->GetMixer().address == address) return entry.link.get();
+  }
+  return nullptr;
+}
+
+bool LinkPool::CanOpenLink(TimePoint now, const Address& address) const {
+  return std::none_of(backoffs_.begin(), backoffs_.end(), [&](const Backoff& backoff) {
+    return backoff.address == address && now < backoff.retry_time;
+  });
+}
+
+MixerLink* LinkPool::OpenLink(TimePoint now, const MixerEndpoint& mixer) {
+  if (MixerLink* link = FindLink(mixer.address)) return link;
+  if (!CanOpenLink(now, mixer.address)) return nullptr;
+  const Duration round_trip = 2 * FromCompactDelay(prober_.GetSiteDelays(0us).GetDelay(mixer.site));
+  entries_.push_back({.link = std::make_unique<MixerLink>(
+                          now, session_, mixer, std::min(round_trip, kMaxExpectedRoundTrip)),
+                      .request_time = now});
+  return entries_.back().link.get();
+}
+
+void LinkPool::CloseLink(TimePoint now, MixerLink& link, TimePoint retry_time) {
+  if (link.IsAttached()) {
+    link.SetRole(now, AttachmentRole::kClosing);
+    link.SendPacket(now, {});
+  }
+  backoffs_.push_back({link.GetMixer().address, retry_time});
+  std::erase_if(backoffs_, [&](const Backoff& backoff) { return backoff.retry_time <= now; });
+  std::erase_if(entries_, [&](const Entry& entry) { return entry.link.get() == &link; });
+}
+
+void LinkPool::CloseAllLinks(TimePoint now) {
+  while (!entries_.empty()) CloseLink(now, *entries_.back().link, now);
+}
+
+void LinkPool::RequestRole(const MixerLink& link, AttachmentRole role) {
+  for (Entry& entry : entries_) {
+    if (entry.link.get() == &link)
+      entry.requested_role = std::max(entry.requested_role.value_or(role), role);
+  }
+}
+
+void LinkPool::ApplyRoles(TimePoint now) {
+  for (size_t index = entries_.size(); index-- > 0;) {
+    Entry& entry = entries_[index];
+    if (entry.requested_role) entry.request_time = now;
+    entry.link->SetRole(now, entry.requested_role.value_or(AttachmentRole::kIngress));
+    entry.requested_role.reset();
+    if (entry.link->GetOverdueTime(now) > kLinkTimeout) {
+      CloseLink(now, *entry.link, now + kFailureBackoff);
+    } else if (now - entry.request_time > kLingerTime) {
+      CloseLink(now, *entry.link, now);
+    }
+  }
+}
+
+}  // namespace localemix

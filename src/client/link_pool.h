@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "client/mixer_link.h"
+#include "client/site_prober.h"
+
+namespace localemix {
+
+// Owns a client's attachments. Its users restate on every update which ones they need and in what
+// role; it closes the rest after a while, and those that stopped answering.
+class LinkPool {
+ public:
+  LinkPool(ClientSession& session, const SiteProber& prober) : session_(session), prober_(prober) {}
+
+  MixerLink* FindLink(ConnectionId connection_id) const;
+  MixerLink* FindLink(const Address& address) const;
+  // Returns the link to `mixer`, starting one if needed. Null while a failure is too recent.
+  MixerLink* OpenLink(TimePoint now, const MixerEndpoint& mixer);
+  bool CanOpenLink(TimePoint now, const Address& address) const;
+  // Invalidates `link`. No link to the same mixer opens before `retry_time`.
+  void CloseLink(TimePoint now, MixerLink& link, TimePoint retry_time);
+  void CloseAllLinks(TimePoint now);
+
+  // A link takes the highest role requested for it since the last ApplyRoles.
+  void RequestRole(const MixerLink& link, AttachmentRole role);
+  // Closes links, so no pointer to one stays valid.
+  void ApplyRoles(TimePoint now);
+
+  template <typename Function>
+  void ForEachLink(const Function& function) const {
+    for (const Entry& entry : entries_) function(*entry.link);
+  }
+
+ private:
+  struct Entry {
+    std::unique_ptr<MixerLink> link;
+    std::optional<AttachmentRole> requested_role;
+    TimePoint request_time{};
+  };
+  struct Backoff {
+    Address address;
+    TimePoint retry_time{};
+  };
+
+  ClientSession& session_;
+  const SiteProber& prober_;
+  std::vector<Entry> entries_;
+  std::vector<Backoff> backoffs_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,91 @@
+#include "client/mix_receiver.h"
+
+#include <algorithm>
+
+namespace localemix {
+namespace {
+
+// Two mixers' estimates of one capture time differ by at most the asymmetry of their routes.
+constexpr Duration kWatermarkMargin = 60ms;
+// A successor's first mixes can overtake the last ones of a more distant predecessor.
+constexpr Duration kPredecessorTimeout = 120ms;
+// A mix waits at least this long for a missing predecessor, because jitter reorders a burst.
+constexpr Duration kMinReorderTimeout = 3ms;
+constexpr Duration kMaxReorderTimeout = 200ms;
+// A longer lag is a backlog or a stall, which says nothing about the next mix.
+constexpr Duration kMaxSteadyLag = 3ms;
+constexpr Duration kMaxFrameAge = 500ms;
+
+}  // namespace
+
+MixReceiver::MixReceiver(ClientObserver& observer)
+    : observer_(observer),
+      reorder_buffer_([this](TimePoint now, const auto& emission) { PlayEmission(now, emission); }),
+      monitor_(observer) {}
+
+void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer_id,
+                                  const ClockSync& clock, const Downlink& downlink) {
+  const Emission& emission = *downlink.emission;
+  const Duration lag = emission.mix ? std::clamp<Duration>(emission.mix->lag, -1s, 10s) : 0us;
+  const TimePoint local_stamp =
+      std::clamp(clock.ToLocalTime(downlink.timing.stamp), arrival - 60s, arrival);
+  const ReceivedEmission received{mixer_id,
+                                  emission.fencing_token,
+                                  emission.mix_sequence,
+                                  downlink.timing.stamp - lag,
+                                  local_stamp - lag,
+                                  emission.mix};
+  if (emission.fencing_token > newest_token_) {
+    newest_token_ = emission.fencing_token;
+    token_time_ = now;
+    scheduler_.SwitchMixer(clock.GetRoundTrip() / 2);
+  }
+  if (emission.fencing_token == newest_token_) {
+    scheduler_.ObserveDelay(now, arrival - local_stamp + std::min(lag, kMaxSteadyLag),
+                            clock.GetRoundTrip() / 2);
+  }
+  if (emission.mix) {
+    const TimePoint newest_capture =
+        received.local_start - FromCompactDelay(emission.mix->newest_age);
+    watermark_ = std::max(watermark_, newest_capture + kWatermarkMargin);
+  }
+
+  TimePoint deadline = std::clamp(local_stamp + scheduler_.GetTargetDelay(),
+                                  now + kMinReorderTimeout, now + kMaxReorderTimeout);
+  if (emission.fencing_token != reorder_buffer_.GetToken()) {
+    deadline = std::max(deadline, token_time_ + kPredecessorTimeout);
+  }
+  if (!reorder_buffer_.InsertEmission(now, received, deadline) && emission.mix)
+    ReportDroppedMix(received);
+}
+
+TimePoint MixReceiver::Poll(TimePoint now) {
+  monitor_.ExpireSpeakers(now);
+  return reorder_buffer_.Poll(now);
+}
+
+void MixReceiver::PlayEmission(TimePoint now, const ReceivedEmission& emission) {
+  if (!emission.mix) return;
+  const Mix& mix = *emission.mix;
+  const TimePoint play_time = scheduler_.ScheduleMix(now, emission);
+  observer_.PlayMix({play_time, emission.mixer_id, emission.fencing_token, emission.mix_sequence,
+                     mix.slot_count * kSlotDuration, mix.starts_spurt, mix.payload});
+  monitor_.ObserveMix(mix, emission.local_start, play_time);
+}
+
+void MixReceiver::ReportDroppedMix(const ReceivedEmission& emission) {
+  const Mix& mix = *emission.mix;
+  const auto report = [&](Duration max_age, Duration min_age, std::optional<PlayerId> speaker_id) {
+    observer_.OnNotice({NoticeReason::kLate, emission.local_start - max_age - kNoticeTimeTolerance,
+                        emission.local_start - min_age + kNoticeTimeTolerance, speaker_id});
+  };
+  if (monitor_.IsCrowded()) {
+    report(kMaxFrameAge, FromCompactDelay(mix.newest_age), std::nullopt);
+    return;
+  }
+  for (const SpeakerSummary& speaker : mix.speakers) {
+    report(FromCompactDelay(speaker.age), FromCompactDelay(speaker.age), speaker.speaker_id);
+  }
+}
+
+}  // namespace localemix

@@ -1,0 +1,153 @@
+#include "client/mixer_link.h"
+
+#include <algorithm>
+
+#include "lease/lease_timing.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kIdleInterval = 250ms;  // Between the packets of a standby or second uplink.
+constexpr Duration kHelloInterval = 100ms;
+constexpr Duration kMaxReplyDelay = 50ms;  // A mixer answers any uplink packet within this time.
+constexpr Duration kResponseTimeout = 100ms;
+constexpr Duration kControlResendTimeout = 80ms;
+constexpr float kInitialLossRate = 0.004F;
+constexpr float kLossSmoothing = 1.0F / 500;
+
+}  // namespace
+
+MixerLink::MixerLink(TimePoint now, ClientSession& session, const MixerEndpoint& mixer,
+                     Duration expected_round_trip)
+    : session_(session),
+      connection_id_(ConnectionId{session.random()}),
+      loss_rate_(kInitialLossRate),
+      unanswered_time_(now),
+      role_time_(now),
+      mixer_(mixer),
+      expected_round_trip_(expected_round_trip) {}
+
+Duration MixerLink::GetRoundTrip() const {
+  return clock_.IsSynchronized() ? clock_.GetRoundTrip() + 2 * clock_.GetJitter()
+                                 : expected_round_trip_;
+}
+
+Duration MixerLink::GetLossAllowance() const {
+  if (loss_rate_ < 0.003F) return 0us;
+  if (loss_rate_ < 0.01F) return kKeepaliveInterval;
+  return kKeepaliveInterval * (loss_rate_ < 0.04F ? 2 : 5);
+}
+
+Duration MixerLink::GetOverdueTime(TimePoint now) const {
+  return now - unanswered_time_ - GetRoundTrip() - kMaxReplyDelay;
+}
+
+bool MixerLink::IsResponsive(TimePoint now) const {
+  return GetOverdueTime(now) < kResponseTimeout + GetLossAllowance();
+}
+
+void MixerLink::SetRole(TimePoint now, AttachmentRole role) {
+  if (role == role_) return;
+  role_ = role;
+  role_time_ = now;
+  has_urgent_change_ |= IsAttached();
+}
+
+void MixerLink::QueueMessage(const ClientMessage& message) {
+  if (!IsAttached()) return;
+  if (std::holds_alternative<SignedState>(message)) ++state_count_;
+  control_.QueueMessage(message);
+}
+
+TimePoint MixerLink::GetSendTime() const {
+  if (has_urgent_change_) return kDistantPast;
+  if (!IsAttached()) return send_time_ + kHelloInterval;
+  TimePoint time = send_time_ + kKeepaliveInterval;
+  if (role_ != AttachmentRole::kListener) {
+    // An idle link speeds up while an answer is overdue, to tell one loss from a failure.
+    time = std::clamp(unanswered_time_ + GetRoundTrip() + kMaxReplyDelay, time,
+                      send_time_ + kIdleInterval);
+  }
+  return std::min(time, control_.GetSendTime());
+}
+
+void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
+  has_urgent_change_ = false;
+  send_time_ = std::max(now, send_time_ + 1us);
+  unanswered_time_ = std::min(unanswered_time_, send_time_);
+  if (!IsAttached()) {
+    const AttachRequest request{session_.started_at, session_.token.signed_state,
+                                session_.is_joining};
+    session_.SendHello(mixer_.address, connection_id_, {now, request});
+    return;
+  }
+  ControlBuffer control_buffer;
+  uplink.timing = clock_.MakeTiming(send_time_);
+  uplink.role = role_;
+  uplink.path_response = path_response_;
+  uplink.state_count = state_count_;
+  uplink.pose = session_.ExtrapolatePose(now);
+  uplink.control = control_.MakeSegment(now, kControlResendTimeout, control_buffer);
+
+  DatagramBuffer body;
+  DatagramBuffer datagram;
+  session_.sink.Send(
+      mixer_.address,
+      channel_->SealPacket(PacketType::kUplink, SerializeTo(uplink, body).value(), datagram));
+}
+
+void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
+  attachment_id_ = *reply.attachment_id;
+  mixer_.id = reply.mixer_id;
+  mixer_.site = reply.site;
+  channel_.emplace(session_.cipher, Endpoint::kClient, session_.token.session_key, connection_id_,
+                   attachment_id_);
+  clock_.ReceiveTiming(arrival, {reply.stamp, reply.client_time, reply.hold_time});
+  unanswered_time_ = kDistantFuture;
+
+  // The state may have changed since the Hello that the mixer accepted.
+  QueueMessage(SignedState{session_.token.signed_state});
+  for (const SpeakerVolume& volume : session_.preferences.GetVolumes()) QueueMessage(volume);
+  for (const PlayerId player_id : session_.preferences.GetBlockedPlayers()) {
+    QueueMessage(BlockChange{player_id, true});
+  }
+  QueueMessage(PreferencesComplete{});
+}
+
+bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBuffer& buffer,
+                                Downlink& downlink) {
+  if (!IsAttached()) return false;
+  const auto body = channel_->OpenPacket(datagram, buffer);
+  if (!body || !Deserialize(*body, downlink)) {
+    session_.dropped_packets.CountError(body ? PacketError::kMalformed : body.error());
+    return false;
+  }
+  CountLoss(PeekPacketHeader(datagram)->packet_number);
+  if (downlink.timing.stamp > clock_.GetNewestStamp()) is_ready_ = downlink.is_ready;
+  clock_.ReceiveTiming(arrival, downlink.timing);
+  if (clock_.GetNewestEcho() >= unanswered_time_) {
+    // With more packets in flight, the next one left within a keepalive interval of the echoed one.
+    unanswered_time_ = clock_.GetNewestEcho() >= send_time_ ? kDistantFuture
+                       : role_ == AttachmentRole::kListener
+                           ? std::clamp(clock_.GetNewestEcho() + kKeepaliveInterval,
+                                        std::min(role_time_, send_time_), send_time_)
+                           : send_time_;
+  }
+  if (downlink.path_challenge != 0 && downlink.path_challenge != path_response_) {
+    path_response_ = downlink.path_challenge;
+    has_urgent_change_ = true;
+  }
+  has_urgent_change_ |= role_ != AttachmentRole::kListener && !downlink.control.messages.empty();
+  return true;
+}
+
+void MixerLink::CountLoss(uint64_t packet_number) {
+  if (packet_number < next_packet_number_) return;
+  // An outage counts like a short burst: it says little about the steady loss rate.
+  const auto lost_count =
+      static_cast<float>(std::min<uint64_t>(packet_number - next_packet_number_, 3));
+  loss_rate_ += (lost_count - loss_rate_) * kLossSmoothing;
+  next_packet_number_ = packet_number + 1;
+}
+
+}  // namespace localemix

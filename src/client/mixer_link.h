@@ -1,0 +1,73 @@
+#pragma once
+
+#include <optional>
+
+#include "client/client_session.h"
+#include "protocol/control_channel.h"
+
+namespace localemix {
+
+// The client's end of one attachment: the handshake, its packets and their timing.
+class MixerLink {
+ public:
+  MixerLink(TimePoint now, ClientSession& session, const MixerEndpoint& mixer,
+            Duration expected_round_trip);
+
+  const MixerEndpoint& GetMixer() const { return mixer_; }
+  ConnectionId GetConnectionId() const { return connection_id_; }
+  bool IsAttached() const { return channel_.has_value(); }
+  AttachmentId GetAttachmentId() const { return attachment_id_; }
+  const ClockSync& GetClock() const { return clock_; }
+  Duration GetRoundTrip() const;
+  bool IsReady() const { return is_ready_ && clock_.GetNewestEcho() >= role_time_; }
+
+  // How many more keepalive intervals this link's loss rate calls for in each timeout.
+  Duration GetLossAllowance() const;
+  // How long an answer has been overdue. Negative while none is.
+  Duration GetOverdueTime(TimePoint now) const;
+  // False once several packets in a row have gone unanswered.
+  bool IsResponsive(TimePoint now) const;
+
+  AttachmentRole GetRole() const { return role_; }
+  void SetRole(TimePoint now, AttachmentRole role);
+  // Dropped before the link is attached; it then starts from the session's current state.
+  void QueueMessage(const ClientMessage& message);
+
+  // Makes the next packet due at once.
+  void RequestPacket() { has_urgent_change_ = true; }
+  // When the next packet is due.
+  TimePoint GetSendTime() const;
+  // Sends a Hello, or once attached, `uplink` with its link fields and the pose filled in.
+  void SendPacket(TimePoint now, Uplink uplink);
+
+  // `reply` has an attachment ID.
+  void CompleteHandshake(TimePoint arrival, const HelloReply& reply);
+  // Returns false after counting a bad packet. The views in `downlink` point into `buffer`.
+  bool ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBuffer& buffer,
+                       Downlink& downlink);
+  ControlChannel& GetControlChannel() { return control_; }
+
+ private:
+  void CountLoss(uint64_t packet_number);
+
+  ClientSession& session_;
+  ConnectionId connection_id_;
+  AttachmentRole role_ = AttachmentRole::kIngress;
+  bool is_ready_ = false;
+  bool has_urgent_change_ = true;
+  uint8_t state_count_ = 0;
+  uint32_t path_response_ = 0;
+  float loss_rate_;
+  TimePoint send_time_ = kDistantPast;
+  TimePoint unanswered_time_;  // The stamp of a packet that has not been echoed, or kDistantFuture.
+  TimePoint role_time_;
+  uint64_t next_packet_number_ = 0;
+  ControlChannel control_;
+  ClockSync clock_;
+  MixerEndpoint mixer_;
+  Duration expected_round_trip_;
+  AttachmentId attachment_id_{};
+  std::optional<SecureChannel> channel_;
+};
+
+}  // namespace localemix

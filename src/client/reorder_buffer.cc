@@ -1,0 +1,63 @@
+#include "client/reorder_buffer.h"
+
+#include <algorithm>
+
+namespace localemix {
+namespace {
+
+constexpr size_t kMaxHeldEmissions = 128;
+
+}  // namespace
+
+bool ReorderBuffer::InsertEmission(TimePoint now, const ReceivedEmission& emission,
+                                   TimePoint deadline) {
+  const Position position{emission.fencing_token, emission.mix_sequence};
+  if (position < next_) return false;
+  const auto successor = std::find_if(held_.begin(), held_.end(), [&](const HeldEmission& held) {
+    return !(held.position < position);
+  });
+  if (successor != held_.end() && successor->position == position) return true;
+  if (held_.empty() && IsNext(position)) {
+    next_ = {position.token, position.sequence + 1};
+    output_(now, emission);
+    return true;
+  }
+  const ByteView payload = emission.mix ? emission.mix->payload : ByteView{};
+  held_.insert(successor, {position, deadline, emission, Bytes(payload.begin(), payload.end())});
+  Poll(now);
+  return true;
+}
+
+void ReorderBuffer::EndToken(uint32_t token, uint32_t end_sequence) {
+  token_end_ = {token, end_sequence};
+}
+
+void ReorderBuffer::SkipToToken(TimePoint now, uint32_t token) {
+  while (!held_.empty() && held_.front().position.token < token) OutputFirstHeld(now);
+  if (next_.token < token) next_ = {token, 0};
+}
+
+TimePoint ReorderBuffer::Poll(TimePoint now) {
+  while (!held_.empty()) {
+    TimePoint deadline = kDistantFuture;
+    for (const HeldEmission& held : held_) deadline = std::min(deadline, held.deadline);
+    if (!IsNext(held_.front().position) && now < deadline && held_.size() < kMaxHeldEmissions)
+      return deadline;
+    OutputFirstHeld(now);
+  }
+  return kDistantFuture;
+}
+
+bool ReorderBuffer::IsNext(const Position& position) const {
+  return position == next_ || (next_ == token_end_ && position.sequence == 0);
+}
+
+void ReorderBuffer::OutputFirstHeld(TimePoint now) {
+  HeldEmission& held = held_.front();
+  next_ = {held.position.token, held.position.sequence + 1};
+  if (held.emission.mix) held.emission.mix->payload = held.payload;
+  output_(now, held.emission);
+  held_.erase(held_.begin());
+}
+
+}  // namespace localemix

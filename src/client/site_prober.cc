@@ -1,0 +1,153 @@
+#include "client/site_prober.h"
+
+#include <algorithm>
+
+namespace localemix {
+namespace {
+
+constexpr Duration kProbeInterval = 5s;
+// After the first samples of a mixer, and after one that contradicts the estimate.
+constexpr Duration kConfirmationInterval = 100ms;
+constexpr Duration kProbeTimeout = 700ms;
+constexpr Duration kFirstProbeTimeout = 300ms;
+constexpr Duration kMinFullRoundInterval = 500ms;
+// Counts the probe that is in flight.
+constexpr int kMaxUnansweredProbes = 4;
+
+bool IsDifferentRoute(Duration a, Duration b) { return std::chrono::abs(a - b) > 8ms; }
+
+}  // namespace
+
+bool SiteProber::Target::IsReachable() const {
+  return sample_count > 0 && unanswered_count < kMaxUnansweredProbes;
+}
+
+Duration SiteProber::Target::GetRoundTrip() const {
+  return *std::min_element(round_trips.begin(), round_trips.end());
+}
+
+SiteProber::SiteProber(TimePoint now, ClientSession& session)
+    : session_(session), connection_id_(ConnectionId{session.random()}), poll_time_(now) {
+  for (const Address& address : session.token.bootstrap_addresses) {
+    if (FindTarget(address) != nullptr) continue;
+    targets_.push_back({.mixer = {.address = address}, .is_bootstrap = true, .probe_time = now});
+  }
+}
+
+void SiteProber::SetDirectory(TimePoint now, const Directory& directory) {
+  for (Target& target : targets_) target.is_listed = false;
+  for (const MixerEndpoint& mixer : directory.mixers) {
+    if (FindTarget(mixer.address) == nullptr) {
+      targets_.push_back({.mixer = mixer, .probe_time = kDistantFuture});
+    }
+    Target& target = *FindTarget(mixer.address);
+    target.mixer = mixer;
+    target.is_listed = true;
+    if (target.IsReachable() && target.probe_time != kDistantFuture) continue;
+    ScheduleProbe(target, now);
+    // Until it answers, the site's delay is that of the mixer that it replaces.
+    for (const Target& other : targets_) {
+      if (target.sample_count > 0 || !other.IsReachable() || other.mixer.site != mixer.site)
+        continue;
+      target.round_trips = other.round_trips;
+      target.sample_count = other.sample_count;
+    }
+  }
+  std::erase_if(targets_,
+                [](const Target& target) { return !target.is_listed && !target.is_bootstrap; });
+}
+
+void SiteProber::SendProbe(TimePoint now, const Address& address) {
+  session_.SendHello(address, connection_id_, {.client_time = now});
+}
+
+void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const HelloReply& reply) {
+  Target* target = FindTarget(source);
+  if (target == nullptr) return;
+  if (reply.client_time <= target->newest_echo) {
+    session_.dropped_packets.CountError(PacketError::kReplayed);
+    return;
+  }
+  target->newest_echo = reply.client_time;
+  target->mixer = {reply.mixer_id, reply.site, source};
+  target->unanswered_count = 0;
+  target->retry_time = arrival + reply.retry_after;
+
+  const Duration round_trip = std::max(arrival - reply.client_time - reply.hold_time, 0us);
+  if (target->sample_count == 0) target->round_trips.fill(round_trip);
+  target->round_trips[target->sample_count++ % target->round_trips.size()] = round_trip;
+  const bool is_settled = target->sample_count >= target->round_trips.size() &&
+                          !IsDifferentRoute(round_trip, target->GetRoundTrip());
+  // The random part keeps clients that joined together from probing together.
+  const Duration interval =
+      kProbeInterval - Duration{session_.random() % (kProbeInterval / 2).count()};
+  target->probe_time = kDistantFuture;
+  if (target->is_listed)
+    ScheduleProbe(*target, arrival + (is_settled ? interval : kConfirmationInterval));
+}
+
+void SiteProber::CompareRoundTrip(TimePoint now, SiteId site, Duration round_trip) {
+  for (Target& target : targets_) {
+    if (target.is_listed && target.mixer.site == site && target.unanswered_count == 0 &&
+        IsDifferentRoute(round_trip, target.GetRoundTrip())) {
+      ScheduleProbe(target, now);
+    }
+  }
+}
+
+void SiteProber::ProbeAllTargets(TimePoint now) {
+  if (now < full_round_time_ + kMinFullRoundInterval) return;
+  full_round_time_ = now;
+  for (Target& target : targets_) ScheduleProbe(target, now);
+}
+
+TimePoint SiteProber::Poll(TimePoint now) {
+  if (now < poll_time_) return poll_time_;
+  poll_time_ = kDistantFuture;
+  for (Target& target : targets_) {
+    if (target.probe_time <= now) {
+      SendProbe(now, target.mixer.address);
+      target.unanswered_count = std::min(target.unanswered_count + 1, kMaxUnansweredProbes);
+      const Duration timeout = target.unanswered_count == kMaxUnansweredProbes ? kProbeInterval / 2
+                               : target.sample_count == 0                      ? kFirstProbeTimeout
+                                                                               : kProbeTimeout;
+      target.probe_time = target.is_listed ? now + timeout : kDistantFuture;
+    }
+    poll_time_ = std::min(poll_time_, target.probe_time);
+  }
+  return poll_time_;
+}
+
+const SiteProber::Target* SiteProber::FindNearestTarget(
+    TimePoint now, const std::function<bool(const Target&)>& is_eligible) const {
+  const Target* nearest = nullptr;
+  for (const Target& target : targets_) {
+    if (!target.IsReachable() || now < target.retry_time || !is_eligible(target)) continue;
+    if (nearest == nullptr || target.GetRoundTrip() < nearest->GetRoundTrip()) nearest = &target;
+  }
+  return nearest;
+}
+
+SiteDelays SiteProber::GetSiteDelays(Duration jitter) const {
+  SiteDelays delays;
+  for (const Target& target : targets_) {
+    if (!target.is_listed || !target.IsReachable()) continue;
+    // The fastest of three probes already holds about a third of the jitter bound each way.
+    delays.SetDelay(target.mixer.site, ToCompactDelay(target.GetRoundTrip() / 2 + jitter * 2 / 3));
+  }
+  return delays;
+}
+
+SiteProber::Target* SiteProber::FindTarget(const Address& address) {
+  for (Target& target : targets_) {
+    if (target.mixer.address == address) return &target;
+  }
+  return nullptr;
+}
+
+void SiteProber::ScheduleProbe(Target& target, TimePoint time) {
+  target.probe_time = std::min(target.probe_time, time);
+  poll_time_ = std::min(poll_time_, time);
+}
+
+}  // namespace localemix

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <vector>
+
+#include "client/client_session.h"
+
+namespace localemix {
+
+// The mixers that a client knows, and its measured delay to each.
+class SiteProber {
+ public:
+  struct Target {
+    MixerEndpoint mixer;  // A bootstrap address has no ID or site until it answers.
+    bool is_bootstrap = false;
+    bool is_listed = true;  // In the latest directory. Only these are probed while connected.
+    std::array<Duration, 3> round_trips{};
+    size_t sample_count = 0;
+    int unanswered_count = 0;
+    TimePoint probe_time{};  // When the next probe is due.
+    TimePoint newest_echo = kDistantPast;
+    TimePoint retry_time = kDistantPast;  // No attachment is tried before it.
+
+    bool IsReachable() const;
+    Duration GetRoundTrip() const;
+  };
+
+  SiteProber(TimePoint now, ClientSession& session);
+
+  ConnectionId GetConnectionId() const { return connection_id_; }
+  void SetDirectory(TimePoint now, const Directory& directory);
+  void SendProbe(TimePoint now, const Address& address);
+  void ReceiveReply(TimePoint arrival, const Address& source, const HelloReply& reply);
+  // Adds a measurement from an attachment to a mixer of `site`.
+  void CompareRoundTrip(TimePoint now, SiteId site, Duration round_trip);
+  // Probes every known mixer soon, the bootstrap addresses too.
+  void ProbeAllTargets(TimePoint now);
+  TimePoint Poll(TimePoint now);
+
+  // Returns the nearest reachable mixer that `is_eligible`, or null.
+  const Target* FindNearestTarget(TimePoint now,
+                                  const std::function<bool(const Target&)>& is_eligible) const;
+  // One-way delays. `jitter` is the access link's jitter bound.
+  SiteDelays GetSiteDelays(Duration jitter) const;
+
+ private:
+  Target* FindTarget(const Address& address);
+  void ScheduleProbe(Target& target, TimePoint time);
+
+  ClientSession& session_;
+  ConnectionId connection_id_;
+  std::vector<Target> targets_;
+  TimePoint poll_time_;
+  TimePoint full_round_time_ = kDistantPast;
+};
+
+}  // namespace localemix

@@ -1,0 +1,86 @@
+#include "client/speaker_monitor.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kLevelInterval = 100ms;
+constexpr Duration kSpeakingTimeout = 200ms;
+// In a crowd, a mix names each speaker only about once a second.
+constexpr Duration kCrowdSpeakingTimeout = 2s;
+// Below the budget by the error of the clock offsets along a route.
+constexpr Duration kReportThreshold = kDelayBudget - 3ms;
+constexpr Duration kEstimateTolerance = 8ms;
+constexpr Duration kNoticeInterval = 2s;
+constexpr Duration kNoticeLifetime = 3s;
+// On a longer best route, the system's own delay leaves no placement within the budget.
+constexpr int kMaxAchievableRouteMs = 114;
+
+}  // namespace
+
+void SpeakerMonitor::ObserveMix(const Mix& mix, TimePoint start, TimePoint play_time) {
+  for (const SpeakerSummary& summary : mix.speakers) {
+    Speaker& speaker = speakers_[summary.speaker_id];
+    speaker.summary = summary;
+    speaker.heard_time = play_time;
+    if (play_time - speaker.level_time >= kLevelInterval) {
+      speaking_count_ += speaker.level_time == kDistantPast ? 1 : 0;
+      speaker.level_time = play_time;
+      observer_.OnSpeakerLevel(summary.speaker_id, summary.level);
+    }
+    CheckDelay(speaker, start, play_time);
+  }
+  // A change of the playout delay also affects the speakers that this mix does not name.
+  if (IsCrowded() && std::chrono::abs(play_time - start - checked_playout_delay_) > 2ms) {
+    checked_playout_delay_ = play_time - start;
+    for (auto& [speaker_id, speaker] : speakers_) {
+      if (speaker.level_time != kDistantPast) CheckDelay(speaker, start, play_time);
+    }
+  }
+}
+
+void SpeakerMonitor::CheckDelay(Speaker& speaker, TimePoint start, TimePoint play_time) {
+  const TimePoint capture_time = start - FromCompactDelay(speaker.summary.age);
+  const Duration delay = play_time - capture_time + 2 * kCodecLookAhead;
+  if (delay <= kReportThreshold) return;
+  speaker.over_budget_time = play_time;
+  if (play_time - speaker.notice_time < kNoticeInterval &&
+      std::chrono::abs(delay - speaker.reported_delay) <= kEstimateTolerance) {
+    return;
+  }
+  over_budget_count_ += speaker.notice_time == kDistantPast ? 1 : 0;
+  speaker.notice_time = play_time;
+  speaker.reported_delay = delay;
+  const bool is_achievable = speaker.summary.best_route_ms <= kMaxAchievableRouteMs;
+  observer_.OnNotice({.reason = NoticeReason::kOverBudget,
+                      .start = capture_time - kNoticeTimeTolerance,
+                      .end = capture_time + kNoticeLifetime,
+                      .speaker_id = speaker.summary.speaker_id,
+                      .estimated_delay = delay,
+                      .cause = is_achievable ? DelayCause::kPlacement : DelayCause::kPhysics});
+}
+
+void SpeakerMonitor::ExpireSpeakers(TimePoint now) {
+  if (now < expiry_time_) return;
+  const Duration speaking_timeout = IsCrowded() ? kCrowdSpeakingTimeout : kSpeakingTimeout;
+  expiry_time_ = now + speaking_timeout / 2;
+  for (auto entry = speakers_.begin(); entry != speakers_.end();) {
+    auto& [speaker_id, speaker] = *entry;
+    if (speaker.level_time != kDistantPast && now - speaker.heard_time > speaking_timeout) {
+      speaker.level_time = kDistantPast;
+      --speaking_count_;
+      observer_.OnSpeakerStopped(speaker_id);
+    }
+    if (speaker.notice_time != kDistantPast && now - speaker.over_budget_time > kNoticeLifetime) {
+      speaker.notice_time = kDistantPast;
+      --over_budget_count_;
+      observer_.OnOverBudgetCleared(speaker_id);
+    }
+    const bool is_unused =
+        speaker.level_time == kDistantPast && speaker.notice_time == kDistantPast;
+    entry = is_unused ? speakers_.erase(entry) : std::next(entry);
+  }
+}
+
+bool SpeakerMonitor::IsCrowded() const { return speaking_count_ >= kMaxSpeakerSummaries; }
+
+}  // namespace localemix

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <vector>
+
+#include "lease/lease_timing.h"
+#include "protocol/attachment_packets.h"
+
+namespace localemix {
+
+// A reading of a mixer's clock, and the client's time when it arrived.
+struct ReceivedStamp {
+  TimePoint stamp{};
+  TimePoint arrival{};
+};
+
+// The client's side of the lease protocol: its safety, with no policy. Whatever the caller does,
+// two attachments never have the right to emit at once. Rule numbers refer to docs/leases.md.
+class LeaseGrantor {
+ public:
+  // An earlier start of the client may have leases outstanding (rule 5).
+  explicit LeaseGrantor(TimePoint start)
+      : first_grant_time_(start + AddMaxDrift(kMaxLeaseDuration)) {}
+
+  // When every unreleased grant to another attachment has expired (rule 6).
+  TimePoint GetEarliestGrantTime(AttachmentId attachment) const;
+
+  // Requires `now` >= GetEarliestGrantTime(attachment). Ends renewal of lower tokens (rule 4).
+  uint32_t IssueUnconditionalToken(TimePoint now, AttachmentId attachment);
+  uint32_t IssueConditionalToken(AttachmentId attachment);
+
+  // Returns the grant that extends `token` to `duration` after `stamp`, but at most to
+  // kMaxLeaseDuration after `now`. Returns nullopt if `token` is released or superseded.
+  std::optional<Grant> RenewToken(TimePoint now, uint32_t token, const ReceivedStamp& stamp,
+                                  Duration duration);
+
+  // Call on a release of `token`, or on a packet that was sent under its successor.
+  void MarkReleased(uint32_t token);
+
+ private:
+  struct IssuedToken {
+    Grant grant;
+    AttachmentId attachment{};
+    TimePoint expiry = kDistantPast;  // On the client's clock.
+  };
+
+  TimePoint first_grant_time_;
+  uint32_t last_token_ = 0;
+  std::vector<IssuedToken> tokens_;  // Those that may still be renewed.
+};
+
+}  // namespace localemix

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "protocol/attachment_packets.h"
+
+namespace localemix {
+
+// The mixer's side of the lease on one attachment. Rule numbers refer to docs/leases.md.
+class LeaseHolder {
+ public:
+  // Adopts a higher token or extends the current one. Ignores a released token (rule 1).
+  void ApplyGrant(const Grant& grant);
+  // Activates `successor_token`, whose conditional grant may arrive earlier or later. The caller
+  // checks that the release names this attachment (rule 2).
+  void ApplyRelease(uint32_t successor_token);
+  // Gives up the current token for good. Requires IsActive() (rules 2 and 3).
+  void ReleaseToken();
+
+  // Whether the token is neither conditional nor released. It may have expired.
+  bool IsActive() const {
+    return token_ > released_token_ && (!is_conditional_ || token_ == activated_token_);
+  }
+  // The result is valid only at `now`: send with GetExpiry() as the deadline.
+  [[nodiscard]] bool CanEmit(TimePoint now) const { return IsActive() && now < not_after_; }
+
+  uint32_t GetToken() const { return token_; }
+  TimePoint GetExpiry() const { return not_after_; }
+
+ private:
+  uint32_t token_ = 0;
+  uint32_t released_token_ = 0;
+  uint32_t activated_token_ = 0;
+  bool is_conditional_ = false;
+  TimePoint not_after_ = kDistantPast;
+};
+
+}  // namespace localemix

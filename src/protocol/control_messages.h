@@ -1,0 +1,140 @@
+#pragma once
+
+// The messages of an attachment's reliable control channel.
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "protocol/handshake.h"
+#include "protocol/media.h"
+#include "protocol/notice.h"
+
+namespace localemix {
+
+// With the lease holder's, a voice frame has at most three uplink copies.
+inline constexpr size_t kMaxSecondUplinks = 2;
+inline constexpr size_t kMaxSpeakerVolumes = 1024;
+inline constexpr size_t kMaxClientBlocks = kMaxBlockedPlayers - kMaxSignedListSize;
+
+struct MixerEndpoint {
+  NodeId id{};
+  SiteId site{};
+  Address address;
+  LOCALEMIX_FIELDS(id, site, address)
+  bool operator==(const MixerEndpoint&) const = default;
+};
+
+// The attachment and conditional token that a release activates.
+struct Successor {
+  NodeId mixer_id{};
+  ConnectionId connection_id{};
+  AttachmentId attachment_id{};
+  uint32_t fencing_token = 0;
+  LOCALEMIX_FIELDS(mixer_id, connection_id, attachment_id, fencing_token)
+};
+
+// Ends a lease for good. The holder sends it to the successor, directly and through the client.
+struct Release {
+  uint32_t fencing_token = 0;
+  uint32_t next_mix_sequence = 0;  // One past the last that was sent under the token.
+  Successor successor;
+  // On the client's clock. Left out of the client's copy if it does not fit; that copy then only
+  // informs the client.
+  std::optional<ResumePoint> resume_point;
+  LOCALEMIX_FIELDS(fencing_token, next_mix_sequence, successor, resume_point)
+};
+
+// To a mixer, an update from the backend. To a client, its state re-signed at its position.
+struct SignedState {
+  Bytes bytes;
+  LOCALEMIX_FIELDS(bytes)
+};
+
+struct BlockChange {
+  PlayerId player_id{};
+  bool is_blocked = false;
+  LOCALEMIX_FIELDS(player_id, is_blocked)
+};
+
+// Follows the volumes and blocks on a new attachment, which carries no voice or mix before it.
+struct PreferencesComplete {
+  LOCALEMIX_FIELDS()
+};
+
+struct ClientReport {
+  SiteDelays site_delays;
+  CompactDelay playout_buffer = 0;  // The playout delay beyond half the round trip.
+  uint32_t over_budget_count = 0;
+  LOCALEMIX_FIELDS(site_delays, playout_buffer, over_budget_count)
+};
+
+// Tells the lease holder that the successor is ready or, without one, that it no longer is.
+struct HandoverOffer {
+  uint32_t redirect_count = 0;  // Of the plan that it answers.
+  std::optional<Successor> successor;
+  LOCALEMIX_FIELDS(redirect_count, successor)
+};
+
+using ClientMessage = std::variant<SignedState, SpeakerVolume, BlockChange, PreferencesComplete,
+                                   ClientReport, HandoverOffer, Release>;
+
+// One mixer of each site, to probe and to fall back on.
+struct Directory {
+  BoundedVector<MixerEndpoint, kMaxSites> mixers;
+  LOCALEMIX_FIELDS(mixers)
+};
+
+struct SecondUplink {
+  MixerEndpoint mixer;
+  SiteMask destinations = 0;
+  LOCALEMIX_FIELDS(mixer, destinations)
+  bool operator==(const SecondUplink&) const = default;
+};
+
+// The other attachments that the lease holder asks its client to keep.
+struct AttachmentPlan {
+  uint32_t fencing_token = 0;
+  std::optional<MixerEndpoint> standby;
+  BoundedVector<SecondUplink, kMaxSecondUplinks> second_uplinks;
+  std::optional<MixerEndpoint> redirect;  // The mixer to hand the lease over to.
+  uint32_t redirect_count = 0;            // Counts the changes of `redirect`.
+  bool is_on_owner = true;
+  LOCALEMIX_FIELDS(fencing_token, standby, second_uplinks, redirect, redirect_count, is_on_owner)
+  bool operator==(const AttachmentPlan&) const = default;
+};
+
+struct RenewedTicket {
+  Bytes bytes;
+  LOCALEMIX_FIELDS(bytes)
+};
+
+// Asks a joining client to probe a mixer that the sender cannot reach. The ticket in the probe
+// evicts an older login there.
+struct EvictionRequest {
+  Address address;
+  LOCALEMIX_FIELDS(address)
+};
+
+// The position that the mixer uses instead of one beyond the speed limit.
+struct ClampedPosition {
+  Vector3 position;
+  LOCALEMIX_FIELDS(position)
+};
+
+// Ends the attachment, and for a final reason the client.
+struct Dismissal {
+  DisconnectReason reason{};
+  LOCALEMIX_FIELDS(reason)
+};
+
+// The times of a Notice are on the client's clock.
+using MixerMessage = std::variant<Directory, AttachmentPlan, Release, Notice, SignedState,
+                                  RenewedTicket, EvictionRequest, ClampedPosition, Dismissal>;
+
+// Whether a client that is refused for `reason` stops for good.
+constexpr bool IsFinalReason(DisconnectReason reason) {
+  return reason >= DisconnectReason::kTokenExpired;
+}
+
+}  // namespace localemix

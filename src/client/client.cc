@@ -4,6 +4,7 @@
 #include <cmath>
 #include <string>
 
+#include "base/text.h"
 #include "client/lease_coordinator.h"
 #include "client/mix_receiver.h"
 
@@ -13,6 +14,7 @@ namespace {
 constexpr Duration kReportCheckInterval = 250ms;
 constexpr Duration kCountReportInterval = 2s;
 constexpr int kReportTolerance = ToCompactDelay(2ms);
+constexpr int kCohortHysteresis = ToCompactDelay(3ms);
 constexpr Duration kReconnectingTimeout = 1s;
 constexpr Duration kConnectingTimeout = 5s;
 
@@ -26,8 +28,7 @@ bool HasDifferentDelays(const ClientReport& a, const ClientReport& b) {
 }
 
 std::string FormatVector(Vector3 vector) {
-  return "(" + std::to_string(vector.x) + ", " + std::to_string(vector.y) + ", " +
-         std::to_string(vector.z) + ")";
+  return FormatFloat(vector.x) + "," + FormatFloat(vector.y) + "," + FormatFloat(vector.z);
 }
 
 }  // namespace
@@ -44,6 +45,7 @@ class Client::Impl {
         now_(now),
         silence_deadline_(now + kConnectingTimeout) {
     session_.pose.position = GetPlayerState().position;
+    report_.preferred_site = config.preferred_site;
   }
 
   Result<> SetPose(TimePoint now, const Pose& pose) {
@@ -54,7 +56,7 @@ class Client::Impl {
     if (!IsValidPosition(pose.velocity))
       return MakeError("velocity " + FormatVector(pose.velocity) + " is out of range");
     if (!std::isfinite(pose.yaw))
-      return MakeError("yaw " + std::to_string(pose.yaw) + " is not finite");
+      return MakeError("yaw " + FormatFloat(pose.yaw) + " is not finite");
     session_.pose = pose;
     session_.pose_time = now;
     return {};
@@ -178,9 +180,16 @@ class Client::Impl {
                                link.GetClock().GetRoundTrip() + link.GetClock().GetJitter());
     });
     const MixerLink* holder = coordinator_.FindHolder();
-    const ClientReport report{
+    ClientReport report{
         prober_.GetSiteDelays(holder != nullptr ? holder->GetClock().GetJitter() : 0us),
-        ToCompactDelay(receiver_.GetScheduler().GetBufferDepth()), receiver_.GetOverBudgetCount()};
+        ToCompactDelay(receiver_.GetScheduler().GetBufferDepth()), receiver_.GetOverBudgetCount(),
+        report_.cohort, report_.preferred_site};
+    const SiteId nearest = report.site_delays.FindNearestSite();
+    if (session_.is_joining || report.site_delays.GetDelay(nearest) + kCohortHysteresis <
+                                   report.site_delays.GetDelay(report.cohort)) {
+      report.cohort = nearest;
+    }
+
     const bool is_count_due = report.over_budget_count != report_.over_budget_count &&
                               now_ >= report_time_ + kCountReportInterval;
     if (!is_count_due && !HasDifferentDelays(report, report_)) return;

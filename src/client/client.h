@@ -13,6 +13,7 @@ struct ClientConfig {
   UnixTime started_at{};
   uint64_t seed = 0;  // Differs at every start.
   const Cipher* cipher = &GetDefaultCipher();
+  std::optional<SiteId> preferred_site;  // For diagnosis: be mixed there, whatever the map says.
 };
 
 struct ClientStatus {

@@ -77,7 +77,7 @@ struct SpeakerSummary {
 struct ManifestEntry {
   PlayerId speaker_id{};
   uint32_t sequence = 0;
-  uint8_t part_index = 0;  // The mix holds the frame's samples from part_index * its own length.
+  uint8_t part_index = 0;  // The mix holds the frame's samples from part_index * 5 ms.
   uint8_t blend = 0;       // How overlapping segments are weighted. 0 is unweighted.
   uint32_t path = 0;       // VoiceFrame::path as base-64 digits `site + 1`, first site lowest.
   float gain_left = 0;     // Distance and pan, before ramps, other cues and the limiter.

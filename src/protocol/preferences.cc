@@ -2,12 +2,14 @@
 
 #include <string>
 
+#include "base/text.h"
+
 namespace localemix {
 
 Result<> Preferences::ApplyChange(const SpeakerVolume& change) {
   if (!(change.volume >= 0 && change.volume <= kMaxSpeakerVolume)) {
-    return MakeError("volume " + std::to_string(change.volume) + " is not between 0 and " +
-                     std::to_string(static_cast<int>(kMaxSpeakerVolume)));
+    return MakeError("volume " + FormatFloat(change.volume) + " is not between 0 and " +
+                     FormatFloat(kMaxSpeakerVolume));
   }
   std::erase_if(volumes_, [&](const auto& entry) { return entry.speaker_id == change.speaker_id; });
   if (change.volume == 1) return {};

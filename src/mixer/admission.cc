@@ -1,0 +1,183 @@
+#include "mixer/admission.h"
+
+#include <algorithm>
+
+#include "lease/lease_timing.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kHandshakeTimeout = 2s;
+constexpr Duration kRetryInterval = 2s;
+constexpr size_t kMaxAttachmentsPerPlayer = 8;
+constexpr size_t kMaxAttachmentsPerCapacity = 8;
+constexpr size_t kMaxEvictionRequests = 64;
+constexpr Duration kCheckpointInterval = 5s;
+// A connected player's ticket always has at least half of this left, for reconnecting.
+constexpr Duration kRenewedTicketLifetime = 20min;
+
+}  // namespace
+
+Admission::Admission(MixerContext& context, LeaseManager& leases)
+    : context_(context), leases_(leases), logins_(context, [this](Attachment& attachment) {
+        DismissAttachment(attachment, DisconnectReason::kEvicted);
+      }) {}
+
+void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView datagram) {
+  const KeyRing& keys = context_.config.token_keys;
+  DatagramBuffer plaintext;
+  const auto opened = OpenHello(keys, context_.GetUnixTime(), datagram, plaintext);
+  if (!opened) return context_.status.dropped_client_packets.CountError(opened.error());
+  const Identity& identity = opened->identity;
+  if (context_.GetUnixTime() < identity.expires_at)
+    logins_.EvictOlderLogins(identity.player_id, {identity.login_generation});
+
+  HelloReply reply{opened->hello.client_time, context_.now - arrival, context_.now,
+                   context_.self->id, context_.self->site};
+  if (const std::optional<AttachRequest>& request = opened->hello.attach) {
+    const auto state = VerifyPlayerState(keys, context_.GetUnixTime(), request->signed_state);
+    if (!state || state->player_id != identity.player_id) {
+      return context_.status.dropped_client_packets.CountError(PacketError::kForged);
+    }
+    AttachClient(source, *opened, *state, reply);
+  } else if (context_.status.is_draining) {
+    reply.refusal = DisconnectReason::kUnavailable;
+  }
+  if (reply.refusal != DisconnectReason::kNone) reply.retry_after = kRetryInterval;
+  pending_replies_.push_back({source, identity.session_key, opened->connection_id, reply});
+}
+
+void Admission::SendReplies() {
+  DatagramBuffer datagram;
+  for (auto& [address, session_key, connection_id, reply] : pending_replies_) {
+    reply.hold_time += context_.now - std::exchange(reply.stamp, context_.now);
+    context_.sinks[0]->Send(
+        address, SealHelloReply(session_key, connection_id, context_.random(), reply, datagram));
+  }
+  pending_replies_.clear();
+}
+
+void Admission::AttachClient(const Address& source, const OpenedHello& opened,
+                             const PlayerState& state, HelloReply& reply) {
+  const Identity& identity = opened.identity;
+  const AttachRequest& request = *opened.hello.attach;
+  if (const Attachment* existing = context_.attachments.FindAttachment(opened.connection_id)) {
+    // Only the first address learns the ID, so a packet under its keys verifies that address.
+    if (existing->identity.session_key == identity.session_key &&
+        existing->link.GetAddress() == source) {
+      reply.attachment_id = existing->attachment_id;
+    } else {
+      reply.refusal = DisconnectReason::kUnavailable;
+      context_.status.dropped_client_packets.CountError(PacketError::kReplayed);
+    }
+    return;
+  }
+  reply.refusal = CheckRequest(identity, request);
+  if (reply.refusal != DisconnectReason::kNone) {
+    ++context_.status.refused_attachments;
+    return;
+  }
+
+  const AttachmentId attachment_id{context_.DrawSecret()};
+  const SecureChannel channel(*context_.config.cipher, Endpoint::kMixer, identity.session_key,
+                              opened.connection_id, attachment_id);
+  Attachment& attachment = context_.attachments.InsertAttachment({
+      .connection_id = opened.connection_id,
+      .attachment_id = attachment_id,
+      .link = ClientLink(channel, source),
+      .identity = identity,
+      .login = {identity.login_generation, request.login_started_at},
+      .ticket_key_id = opened.key_id,
+      .is_joining = request.is_joining,
+      .expiry_time = context_.now + kHandshakeTimeout,
+      .is_muted = context_.GetMap().GetSanction(identity.player_id).is_muted,
+  });
+  attachment.SetState(context_.now, context_.GetUnixTime(), state);
+  context_.attachments.ScheduleService(attachment, attachment.expiry_time);
+  context_.joining_count += request.is_joining ? 1 : 0;
+  reply.attachment_id = attachment_id;
+}
+
+void Admission::AdmitListener(Attachment& attachment) {
+  if (attachment.emission.earliest_time != kDistantFuture) return;
+  attachment.emission.earliest_time = context_.now + (attachment.is_joining ? kEvictionDelay : 0us);
+  logins_.AnnounceLogin(attachment);
+  if (!attachment.is_joining) return;
+  size_t request_count = 0;
+  for (const Member& member : context_.GetMap().GetMembers()) {
+    if (member.role == MemberRole::kMixer && !context_.network.IsReachable(member.id) &&
+        request_count++ < kMaxEvictionRequests) {
+      attachment.link.QueueMessage(EvictionRequest{member.client_address});
+    }
+  }
+}
+
+void Admission::ApplySanctions() {
+  context_.attachments.ForEachAttachment([&](Attachment& attachment) {
+    attachment.is_muted = context_.GetMap().GetSanction(attachment.identity.player_id).is_muted;
+    const DisconnectReason reason = CheckSanction(attachment.identity);
+    if (reason != DisconnectReason::kNone) DismissAttachment(attachment, reason);
+  });
+}
+
+void Admission::DismissAttachment(Attachment& attachment, DisconnectReason reason) {
+  if (attachment.dismissal == reason || IsFinalReason(attachment.dismissal)) return;
+  attachment.dismissal = reason;
+  if (IsFinalReason(reason)) leases_.StopMixing(attachment);
+  attachment.link.QueueMessage(Dismissal{reason});
+  context_.attachments.ScheduleService(attachment, context_.now);
+}
+
+void Admission::RenewCredentials(Attachment& attachment) {
+  if (context_.now < attachment.checkpoint_time) return;
+  attachment.checkpoint_time = context_.now + kCheckpointInterval;
+  const UnixTime unix_time = context_.GetUnixTime();
+  const KeyEntry* key = context_.config.token_keys.FindSigningKey(unix_time);
+  if (key == nullptr) return;
+
+  PlayerState checkpoint = attachment.state;
+  checkpoint.position = attachment.GetPose().pose.position;
+  checkpoint.position_time = unix_time - (context_.now - attachment.GetPose().time);
+  attachment.link.QueueMessage(SignedState{SignPlayerState(*key, checkpoint)});
+
+  Identity& identity = attachment.identity;
+  if (key->id == attachment.ticket_key_id &&
+      identity.expires_at > unix_time + kRenewedTicketLifetime / 2)
+    return;
+  identity.expires_at = std::max(identity.expires_at, unix_time + kRenewedTicketLifetime);
+  attachment.ticket_key_id = key->id;
+  attachment.link.QueueMessage(RenewedTicket{SealTicket(*key, identity)});
+}
+
+DisconnectReason Admission::CheckSanction(const Identity& identity) const {
+  const Sanction sanction = context_.GetMap().GetSanction(identity.player_id);
+  if (sanction.is_banned) return DisconnectReason::kBanned;
+  return identity.issued_at < sanction.kicked_at ? DisconnectReason::kKicked
+                                                 : DisconnectReason::kNone;
+}
+
+DisconnectReason Admission::CheckRequest(const Identity& identity,
+                                         const AttachRequest& request) const {
+  if (const DisconnectReason reason = CheckSanction(identity); reason != DisconnectReason::kNone)
+    return reason;
+  if (context_.GetUnixTime() >= identity.expires_at) return DisconnectReason::kTokenExpired;
+  if (logins_.IsSuperseded(identity.player_id,
+                           {identity.login_generation, request.login_started_at})) {
+    return DisconnectReason::kEvicted;
+  }
+  if (context_.status.is_draining) return DisconnectReason::kUnavailable;
+
+  // Only joins are refused for load: a player who is failing over has nowhere else to go.
+  const size_t capacity = context_.self->capacity;
+  const bool is_full = context_.status.is_overloaded ||
+                       context_.status.listener_count + context_.joining_count >= capacity;
+  if ((request.is_joining && is_full) ||
+      context_.attachments.GetSize() >= kMaxAttachmentsPerCapacity * capacity ||
+      context_.attachments.FindPlayerAttachments(identity.player_id).size() >=
+          kMaxAttachmentsPerPlayer) {
+    return DisconnectReason::kOverloaded;
+  }
+  return DisconnectReason::kNone;
+}
+
+}  // namespace localemix

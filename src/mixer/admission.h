@@ -1,0 +1,47 @@
+#pragma once
+
+#include "mixer/lease_manager.h"
+#include "mixer/login_registry.h"
+
+namespace localemix {
+
+// Decides who may be attached: answers probes and requests, applies sanctions and evictions, and
+// renews the credentials of connected players.
+class Admission {
+ public:
+  Admission(MixerContext& context, LeaseManager& leases);
+
+  void ReceiveHello(TimePoint arrival, const Address& source, ByteView datagram);
+  // Replies wait for the next Poll, which knows the time at which they leave.
+  void SendReplies();
+  // Announces the login, the first time that its attachment asks to be mixed.
+  void AdmitListener(Attachment& attachment);
+  // Applies the map's sanctions to every attachment.
+  void ApplySanctions();
+  // Asks the client to close the attachment. A final reason also silences it at once.
+  void DismissAttachment(Attachment& attachment, DisconnectReason reason);
+  // Re-signs the player's state and ticket, if that is due.
+  void RenewCredentials(Attachment& attachment);
+
+  LoginRegistry& GetLogins() { return logins_; }
+
+ private:
+  struct PendingReply {
+    Address address;
+    Key session_key;
+    ConnectionId connection_id;
+    HelloReply reply;
+  };
+
+  void AttachClient(const Address& source, const OpenedHello& opened, const PlayerState& state,
+                    HelloReply& reply);
+  DisconnectReason CheckSanction(const Identity& identity) const;
+  DisconnectReason CheckRequest(const Identity& identity, const AttachRequest& request) const;
+
+  MixerContext& context_;
+  LeaseManager& leases_;
+  LoginRegistry logins_;
+  std::vector<PendingReply> pending_replies_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,85 @@
+#pragma once
+
+#include "base/rate_limiter.h"
+#include "lease/lease_holder.h"
+#include "mixer/client_link.h"
+#include "mixer/notice_queue.h"
+#include "mixer/pose_verifier.h"
+#include "protocol/preferences.h"
+
+namespace localemix {
+
+// What a mixer keeps about emitting one listener's mix.
+struct EmissionState {
+  LeaseHolder lease;
+  bool is_mixing = false;
+  uint32_t token = 0;  // The token that `next_mix_sequence` counts under.
+  uint32_t next_mix_sequence = 0;
+  TimePoint last_emission_time = kDistantPast;
+  TimePoint earliest_time = kDistantFuture;    // When an older login has been evicted.
+  TimePoint subscribed_time = kDistantFuture;  // When the subscription was acknowledged.
+  std::optional<TimePoint> incomplete_since;   // Not yet covered by a notice.
+  uint32_t resume_token = 0;                   // The token that `resume_point` is for.
+  ResumePoint resume_point;
+  std::optional<Successor> successor;
+};
+
+// What the lease holder keeps about its client's other attachments.
+struct PlanState {
+  AttachmentPlan plan;
+  TimePoint update_time = kDistantPast;    // When the plan is next reconsidered.
+  TimePoint review_time = kDistantPast;    // When its standby and uplinks are, if nothing changes.
+  TimePoint relocate_time = kDistantPast;  // When they may next move inside their sites.
+  TimePoint redirect_time{};
+  TimePoint off_owner_time = kDistantFuture;
+  SiteMask subscribed_sites = 0;
+  uint32_t roster_version = 0;
+  uint64_t directory_digest = 0;
+};
+
+// One client's connection to this mixer, in any role.
+struct Attachment {
+  uint32_t index = 0;  // Also the player's index in the router and the mix engine.
+  ConnectionId connection_id{};
+  AttachmentId attachment_id{};
+  ClientLink link;
+  Identity identity;
+  Login login;
+  PlayerState state;
+  uint32_t ticket_key_id = 0;
+  bool is_joining = false;
+  TimePoint expiry_time{};  // When the attachment is removed, unless a packet arrives.
+
+  AttachmentRole role = AttachmentRole::kIngress;
+  NodeId lease_holder = kNoNode;  // According to the client.
+  bool has_preferences = false;
+  bool is_muted = false;  // By a moderator.
+  uint8_t state_count = 0;
+  DisconnectReason dismissal = DisconnectReason::kNone;
+  TimePoint service_time = kDistantFuture;
+  TimePoint reply_time = kDistantFuture;
+  RateLimiter packet_limiter{4ms, 500};
+  RateLimiter voice_limiter{15ms, 100};
+  PoseVerifier pose_verifier;
+  EmissionState emission;
+  NoticeQueue notices;
+  TimePoint notice_time = kDistantPast;  // When `notices` may next be sent.
+  TimePoint report_time = kDistantPast;  // When the controller's next report is due.
+  TimePoint checkpoint_time = kDistantPast;
+  RateLimiter clamp_limiter{1s, 1};
+  PlanState planning;
+  Preferences preferences;
+  ClientReport report;
+  SiteDelays best_delays;  // As in VoiceFrame.
+  RateLimiter best_delays_limiter{500ms, 1};
+
+  void SetState(TimePoint now, UnixTime unix_time, const PlayerState& new_state) {
+    state = new_state;
+    pose_verifier.ResetToState(now, state, unix_time - state.position_time);
+  }
+  const VerifiedPose& GetPose() const { return pose_verifier.GetPose(); }
+  // Whether the attachment may carry voice in either direction.
+  bool IsAdmitted() const { return has_preferences && !IsFinalReason(dismissal); }
+};
+
+}  // namespace localemix

@@ -1,0 +1,174 @@
+#include "mixer/attachment_planner.h"
+
+#include <algorithm>
+
+namespace localemix {
+namespace {
+
+constexpr Duration kUpdateInterval = 240ms;
+constexpr Duration kReviewInterval = 1s;
+constexpr Duration kRelocateInterval = 10s;
+// Time for the controller to pin a traveller who has crossed into another owner's shard.
+constexpr Duration kShardDwellTime = 2s;
+constexpr Duration kNeighborTimeout = 2s;
+
+ListenerKey MakeListenerKey(const Attachment& attachment) {
+  const VerifiedPose& pose = attachment.GetPose();
+  return {attachment.identity.player_id, pose.instance, pose.pose.position,
+          attachment.report.cohort};
+}
+
+}  // namespace
+
+void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
+  PlanState& state = attachment.planning;
+  const TimePoint now = context_.now;
+  const bool has_new_roster = state.roster_version != context_.roster.GetVersion();
+  if (now < state.update_time) return;
+  state.update_time = now + kUpdateInterval;
+
+  AttachmentPlan plan = state.plan;
+  plan.fencing_token = attachment.emission.token;
+  // An isolated mixer's view of the others is wrong, so it keeps the last good plan.
+  if (context_.follower.IsCurrent() && !context_.status.is_isolated) {
+    const SiteMask subscribed_sites = context_.router.GetSubscribedSites(attachment.GetPose());
+    if (now >= state.review_time || has_new_roster ||
+        (subscribed_sites & ~state.subscribed_sites) != 0) {
+      state.review_time = now + kReviewInterval;
+      state.subscribed_sites = subscribed_sites;
+      PlanStandby(attachment, plan);
+      PlanSecondUplinks(attachment, plan);
+      if (now >= state.relocate_time) state.relocate_time = now + kRelocateInterval;
+    }
+    if (has_new_roster) UpdateDirectory(attachment);
+    PlanRedirect(attachment, plan);
+  }
+  if (context_.status.is_isolated || (context_.status.is_draining && !plan.redirect)) {
+    plan.redirect = FindEvacuationTarget(attachment, plan);
+  }
+
+  if (plan.redirect != state.plan.redirect) {
+    ++plan.redirect_count;
+    state.redirect_time = now;
+    attachment.emission.successor.reset();
+  }
+  if (plan == state.plan) return;
+  state.plan = plan;
+  attachment.link.QueueMessage(plan);
+}
+
+void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& plan) const {
+  Assignment assignment = context_.GetMap().FindAssignment(MakeListenerKey(attachment));
+  if (const std::optional<SiteId> site = attachment.report.preferred_site) {
+    const MixerEndpoint* preferred =
+        *site == context_.self->site ? nullptr : SelectSiteMixer(attachment, *site);
+    assignment = {preferred != nullptr ? preferred->id : kNoNode, true};
+  }
+  const Member* owner = context_.GetMap().FindMember(assignment.owner);
+  TimePoint& off_owner_time = attachment.planning.off_owner_time;
+  plan.redirect.reset();
+  plan.is_on_owner = owner == nullptr || owner->id == context_.self->id;
+  off_owner_time = plan.is_on_owner ? kDistantFuture : std::min(off_owner_time, context_.now);
+  if (plan.is_on_owner) return;
+
+  const MixerEndpoint* target = context_.roster.FindMixer(owner->site, owner->id);
+  if (target != nullptr && (assignment.is_override || context_.status.is_draining ||
+                            context_.now >= off_owner_time + kShardDwellTime)) {
+    plan.redirect = *target;
+  }
+}
+
+std::optional<MixerEndpoint> AttachmentPlanner::FindEvacuationTarget(
+    const Attachment& attachment, const AttachmentPlan& plan) const {
+  const Member& self = *context_.self;
+  const MixerEndpoint* neighbor =
+      context_.roster.PickMixer(self.site, attachment.identity.player_id, self.id);
+  if (neighbor != nullptr && !context_.status.is_isolated && context_.follower.IsCurrent()) {
+    // The neighbor may be draining too, without the map saying so.
+    const PlanState& state = attachment.planning;
+    const bool has_timed_out =
+        state.plan.redirect && (state.plan.redirect == plan.standby ||
+                                context_.now >= state.redirect_time + kNeighborTimeout);
+    if (!has_timed_out) return *neighbor;
+  }
+  if (plan.standby || !context_.follower.IsCurrent()) return plan.standby;
+
+  // The client joined after the isolation began. Of the other sites, it reaches the nearest best.
+  std::optional<MixerEndpoint> nearest;
+  CompactDelay nearest_delay = kUnreachable;
+  for (const Member& member : context_.GetMap().GetMembers()) {
+    const CompactDelay delay = attachment.report.site_delays.GetDelay(member.site);
+    if (member.role != MemberRole::kMixer || member.site == self.site || delay >= nearest_delay)
+      continue;
+    nearest = {member.id, member.site, member.client_address};
+    nearest_delay = delay;
+  }
+  return nearest;
+}
+
+void AttachmentPlanner::PlanStandby(const Attachment& attachment, AttachmentPlan& plan) const {
+  const SiteId own_site = context_.self->site;
+  const SiteMask candidates = context_.roster.GetAvailableSites() & ~ToSiteMask(own_site);
+  SiteDelays delays = attachment.report.site_delays;
+  for (size_t index = 0; index < delays.delays.size(); ++index) {
+    if ((candidates >> index & 1) == 0) delays.delays[index] = kUnreachable;
+  }
+  // The map's site, else the nearest other one, else another mixer of this one.
+  SiteId site =
+      context_.GetMap().FindStandbySite(MakeListenerKey(attachment), own_site).value_or(own_site);
+  if (delays.GetDelay(site) == kUnreachable) site = delays.FindNearestSite();
+  if (delays.GetDelay(site) == kUnreachable) site = own_site;
+  const MixerEndpoint* standby = SelectSiteMixer(attachment, site);
+  plan.standby = standby != nullptr ? std::optional(*standby) : std::nullopt;
+}
+
+void AttachmentPlanner::PlanSecondUplinks(const Attachment& attachment,
+                                          AttachmentPlan& plan) const {
+  IngressRequest request{attachment.report.site_delays, context_.self->site,
+                         attachment.planning.subscribed_sites, context_.roster.GetAvailableSites()};
+  for (const SecondUplink& uplink : plan.second_uplinks)
+    request.current_sites |= ToSiteMask(uplink.mixer.site);
+  plan.second_uplinks.clear();
+  if (!UsesRouting(context_.GetMap().GetPolicy())) return;
+  for (const IngressSite& ingress : ingress_selector_.SelectSites(request)) {
+    if (const MixerEndpoint* mixer = SelectSiteMixer(attachment, ingress.site)) {
+      plan.second_uplinks.push_back({*mixer, ingress.destinations});
+    }
+  }
+}
+
+void AttachmentPlanner::UpdateDirectory(Attachment& attachment) const {
+  Directory directory;
+  uint64_t digest = 0;
+  for (size_t index = 0; index < kMaxSites; ++index) {
+    const MixerEndpoint* mixer = context_.roster.PickMixer(static_cast<SiteId>(index),
+                                                           attachment.identity.player_id, kNoNode);
+    if (mixer == nullptr) continue;
+    directory.mixers.push_back(*mixer);
+    digest += HashInteger(ToInteger(mixer->id));
+  }
+  attachment.planning.roster_version = context_.roster.GetVersion();
+  if (std::exchange(attachment.planning.directory_digest, digest) != digest)
+    attachment.link.QueueMessage(directory);
+}
+
+const MixerEndpoint* AttachmentPlanner::SelectSiteMixer(const Attachment& attachment,
+                                                        SiteId site) const {
+  const MixerRoster& roster = context_.roster;
+  const PlanState& state = attachment.planning;
+  // In order of preference: a mixer that the client is attached to, the map's, any other.
+  BoundedVector<NodeId, kMaxSecondUplinks + 2> candidates;
+  if (context_.now < state.relocate_time) {
+    if (state.plan.standby) candidates.push_back(state.plan.standby->id);
+    for (const SecondUplink& uplink : state.plan.second_uplinks)
+      candidates.push_back(uplink.mixer.id);
+  }
+  candidates.push_back(context_.GetMap().FindSiteMixer(MakeListenerKey(attachment), site));
+  for (const NodeId id : candidates) {
+    const MixerEndpoint* mixer = roster.FindMixer(site, id);
+    if (mixer != nullptr && id != context_.self->id) return mixer;
+  }
+  return roster.PickMixer(site, attachment.identity.player_id, context_.self->id);
+}
+
+}  // namespace localemix

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "mixer/ingress_selector.h"
+#include "mixer/mixer_context.h"
+
+namespace localemix {
+
+// The lease holder's decisions from the map: where to redirect a listener, and where its standby
+// and second uplinks attach.
+class AttachmentPlanner {
+ public:
+  AttachmentPlanner(MixerContext& context, const IngressSelector& ingress_selector)
+      : context_(context), ingress_selector_(ingress_selector) {}
+
+  // Reconsiders the plan if that is due, and sends the client what has changed.
+  void UpdatePlan(Attachment& attachment);
+
+ private:
+  void PlanRedirect(Attachment& attachment, AttachmentPlan& plan) const;
+  std::optional<MixerEndpoint> FindEvacuationTarget(const Attachment& attachment,
+                                                    const AttachmentPlan& plan) const;
+  void PlanStandby(const Attachment& attachment, AttachmentPlan& plan) const;
+  void PlanSecondUplinks(const Attachment& attachment, AttachmentPlan& plan) const;
+  void UpdateDirectory(Attachment& attachment) const;
+  const MixerEndpoint* SelectSiteMixer(const Attachment& attachment, SiteId site) const;
+
+  MixerContext& context_;
+  const IngressSelector& ingress_selector_;
+};
+
+}  // namespace localemix

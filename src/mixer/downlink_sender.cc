@@ -1,0 +1,80 @@
+#include "mixer/downlink_sender.h"
+
+#include <algorithm>
+
+#include "lease/lease_timing.h"
+
+namespace localemix {
+namespace {
+
+// Frames that a peer forwarded just before the subscription may still be on their way to the
+// predecessor, which must mix them before it releases.
+constexpr Duration kWarmUpTime = 200ms;
+constexpr Duration kControlResendMargin = 80ms;
+
+}  // namespace
+
+TimePoint DownlinkSender::GetSendTime(const Attachment& attachment) {
+  // Nothing goes to an address before an uplink packet has shown that the client is there.
+  if (!attachment.link.GetClock().IsSynchronized()) return kDistantFuture;
+  const TimePoint time =
+      std::min(attachment.reply_time, attachment.link.GetControlChannel().GetSendTime());
+  if (attachment.role != AttachmentRole::kListener) return time;
+  const EmissionState& state = attachment.emission;
+  return std::min(time, kKeepaliveInterval + (state.is_mixing ? state.last_emission_time
+                                                              : attachment.link.GetLastSendTime()));
+}
+
+void DownlinkSender::SendDuePackets(size_t worker_index, Attachment& attachment) {
+  const TimePoint now = context_.now;
+  while (GetSendTime(attachment) <= now) {
+    Downlink downlink;
+    if (attachment.emission.is_mixing &&
+        now >= attachment.emission.last_emission_time + kKeepaliveInterval) {
+      AddEmission(attachment, downlink);
+    }
+    ControlBuffer control_buffer;
+    downlink.control = attachment.link.GetControlChannel().MakeSegment(
+        now, attachment.link.GetClock().GetRoundTrip() + kControlResendMargin, control_buffer);
+    SendDownlink(worker_index, attachment, downlink, {});
+  }
+}
+
+void DownlinkSender::SendMix(size_t worker_index, Attachment& attachment, const Mix& mix,
+                             std::span<const ManifestEntry> manifest) {
+  Downlink downlink;
+  Emission& emission = AddEmission(attachment, downlink);
+  emission.mix = mix;
+  if (attachment.state.is_audited) emission.manifest.emplace();
+  downlink.control = attachment.link.GetControlChannel().MakeAcknowledgement();
+  SendDownlink(worker_index, attachment, downlink, manifest);
+}
+
+uint64_t DownlinkSender::GetSentPacketCount() const {
+  uint64_t count = 0;
+  for (const WorkerCounter& counter : counters_) count += counter.sent_packets;
+  return count;
+}
+
+Emission& DownlinkSender::AddEmission(Attachment& attachment, Downlink& downlink) const {
+  EmissionState& state = attachment.emission;
+  LOCALEMIX_CHECK(state.lease.CanEmit(context_.now) && state.token == state.lease.GetToken());
+  state.last_emission_time = context_.now;
+  return downlink.emission.emplace(Emission{state.token, state.next_mix_sequence++});
+}
+
+void DownlinkSender::SendDownlink(size_t worker_index, Attachment& attachment, Downlink& downlink,
+                                  std::span<const ManifestEntry> manifest) {
+  const MixerStatus& status = context_.status;
+  downlink.epoch = context_.cited_epoch;
+  downlink.is_ready = attachment.IsAdmitted() && !status.is_draining && !status.is_isolated &&
+                      context_.now >= attachment.emission.subscribed_time + kWarmUpTime;
+  const TimePoint deadline =
+      downlink.emission ? attachment.emission.lease.GetExpiry() : kDistantFuture;
+  attachment.link.SendDownlink(context_.now, downlink, manifest, deadline,
+                               *context_.sinks[worker_index]);
+  attachment.reply_time = kDistantFuture;
+  ++counters_[worker_index].sent_packets;
+}
+
+}  // namespace localemix

@@ -1,0 +1,97 @@
+#include "mixer/ingress_selector.h"
+
+#include <algorithm>
+#include <bit>
+
+namespace localemix {
+namespace {
+
+// An uplink serves a destination only if it saves more than this.
+constexpr int kMinNewSaving = ToCompactDelay(4ms);
+constexpr int kMinKeptSaving = ToCompactDelay(2ms);
+// Below this, a speaker's delay to a listener's site hardly ever decides the budget.
+constexpr int kHarmlessDelay = ToCompactDelay(35ms);
+// Above this, no listener of the site hears the speaker within budget; savings only aid fairness.
+constexpr int kHopelessDelay = ToCompactDelay(112ms);
+constexpr int kWithinBudgetWeight = 4;
+
+int ComputeGain(int current_route, int new_route, int min_saving) {
+  const int saving = current_route - std::max(new_route, kHarmlessDelay) - min_saving;
+  return std::max(saving, 0) * (new_route <= kHopelessDelay ? kWithinBudgetWeight : 1);
+}
+
+template <typename Function>
+void ForEachSiteIndex(SiteMask mask, const Function& function) {
+  for (; mask != 0; mask &= mask - 1) function(std::countr_zero(mask));
+}
+
+}  // namespace
+
+void IngressSelector::SetSiteMatrix(const SiteMatrix& matrix) {
+  for (size_t from = 0; from < kMaxSites; ++from) {
+    for (size_t to = 0; to < kMaxSites; ++to) {
+      direct_[from][to] = from == to ? 0 : matrix[from].GetDelay(static_cast<SiteId>(to));
+    }
+  }
+  relayed_ = direct_;
+  for (size_t from = 0; from < kMaxSites; ++from) {
+    for (size_t relay = 0; relay < kMaxSites; ++relay) {
+      if (direct_[from][relay] == kUnreachable) continue;
+      for (size_t to = 0; to < kMaxSites; ++to) {
+        relayed_[from][to] =
+            std::min(relayed_[from][to], direct_[from][relay] + direct_[relay][to]);
+      }
+    }
+  }
+}
+
+SiteDelays IngressSelector::ComputeBestDelays(const SiteDelays& speaker_delays) const {
+  SiteDelays best = speaker_delays;
+  for (size_t ingress = 0; ingress < best.delays.size(); ++ingress) {
+    for (size_t to = 0; to < best.delays.size(); ++to) {
+      best.delays[to] =
+          std::min<int>(best.delays[to], speaker_delays.delays[ingress] + direct_[ingress][to]);
+    }
+  }
+  return best;
+}
+
+IngressSites IngressSelector::SelectSites(const IngressRequest& request) const {
+  IngressSites selected;
+  Row routes = ComputeRoutes(request.speaker_delays, request.holder_site);
+  while (!selected.full()) {
+    IngressSite best;
+    int best_gain = 0;
+    ForEachSiteIndex(request.candidates, [&](int index) {
+      IngressSite candidate{static_cast<SiteId>(index)};
+      const Row candidate_routes = ComputeRoutes(request.speaker_delays, candidate.site);
+      const bool is_current = (request.current_sites & ToSiteMask(candidate.site)) != 0;
+      int total_gain = 0;
+      ForEachSiteIndex(request.destinations, [&](int to) {
+        const int gain = ComputeGain(routes[to], candidate_routes[to],
+                                     is_current ? kMinKeptSaving : kMinNewSaving);
+        if (gain > 0) candidate.destinations |= SiteMask{1} << to;
+        total_gain += gain;
+      });
+      if (total_gain <= best_gain) return;
+      best = candidate;
+      best_gain = total_gain;
+    });
+    if (best_gain == 0) break;
+
+    const Row best_routes = ComputeRoutes(request.speaker_delays, best.site);
+    ForEachSiteIndex(best.destinations, [&](int to) { routes[to] = best_routes[to]; });
+    for (IngressSite& earlier : selected) earlier.destinations &= ~best.destinations;
+    selected.push_back(best);
+  }
+  return selected;
+}
+
+IngressSelector::Row IngressSelector::ComputeRoutes(const SiteDelays& speaker_delays,
+                                                    SiteId ingress) const {
+  Row routes = relayed_[ToInteger(ingress)];
+  for (int& route : routes) route += speaker_delays.GetDelay(ingress);
+  return routes;
+}
+
+}  // namespace localemix

@@ -1,0 +1,147 @@
+#include "mixer/lease_manager.h"
+
+#include <algorithm>
+
+namespace localemix {
+namespace {
+
+// Mixing stops this long before the lease ends, so that a mix that was begun can still leave.
+constexpr Duration kSendAllowance = 5ms;
+constexpr Duration kMaxBacklog = 350ms;
+// A handover between sites delays the speech that it interrupts, so it waits for silence.
+constexpr Duration kMinSilence = 40ms;
+constexpr Duration kSilenceTimeout = 2s;
+// Frames that were in flight when a listener's first mix began may be missing from it.
+constexpr Duration kMaxIncompleteLookBack = 1s;
+
+}  // namespace
+
+LeaseManager::LeaseManager(MixerContext& context) : context_(context) {
+  context.network.SetHandler(PeerChannel::kLease, [this](TimePoint, NodeId, ByteView message) {
+    Release release;
+    if (!Deserialize(message, release)) return;
+    Attachment* attachment = context_.attachments.FindAttachment(release.successor.connection_id);
+    if (attachment != nullptr) ApplyRelease(*attachment, release);
+  });
+}
+
+void LeaseManager::ApplyGrant(Attachment& attachment, const Grant& grant) {
+  EmissionState& state = attachment.emission;
+  const bool is_new_token = grant.fencing_token > state.lease.GetToken();
+  state.lease.ApplyGrant(grant);
+  if (is_new_token && !grant.is_conditional) {
+    StopMixing(attachment);
+    state.resume_point = {
+        attachment.link.GetClock().ToLocalTime(grant.watermark.value_or(kDistantPast))};
+    state.resume_token = 0;
+  }
+  if (is_new_token || (!state.is_mixing && state.lease.IsActive())) {
+    context_.attachments.ScheduleService(attachment, context_.now);
+  }
+}
+
+void LeaseManager::ApplyRelease(Attachment& attachment, const Release& release) {
+  EmissionState& state = attachment.emission;
+  const uint32_t token = release.successor.fencing_token;
+  if (release.successor.attachment_id != attachment.attachment_id || !release.resume_point ||
+      token <= state.token || token < state.lease.GetToken() || state.is_mixing) {
+    return;
+  }
+  state.lease.ApplyRelease(token);
+  state.resume_token = token;
+  state.resume_point = *release.resume_point;
+  state.resume_point.watermark =
+      attachment.link.GetClock().ToLocalTime(state.resume_point.watermark);
+  context_.attachments.ScheduleService(attachment, context_.now);
+}
+
+void LeaseManager::UpdateMixing(Attachment& attachment) {
+  EmissionState& state = attachment.emission;
+  const TimePoint now = context_.now;
+  if (attachment.role != AttachmentRole::kListener) return;
+  if (attachment.IsAdmitted() && now >= state.earliest_time &&
+      state.lease.CanEmit(now + kSendAllowance)) {
+    if (state.token != state.lease.GetToken()) AdoptToken(attachment);
+    if (!std::exchange(state.is_mixing, true)) {
+      ++context_.status.listener_count;
+      context_.engine.StartMixing(now, attachment.index, std::exchange(state.resume_point, {}),
+                                  state.resume_token == state.token ? kMaxBacklog : 0us);
+    }
+  } else {
+    StopMixing(attachment);
+  }
+  TrackSubscription(attachment);
+}
+
+TimePoint LeaseManager::GetStopTime(const Attachment& attachment) {
+  const EmissionState& state = attachment.emission;
+  return state.is_mixing ? state.lease.GetExpiry() - kSendAllowance : kDistantFuture;
+}
+
+void LeaseManager::StopMixing(Attachment& attachment) {
+  EmissionState& state = attachment.emission;
+  if (!std::exchange(state.is_mixing, false)) return;
+  --context_.status.listener_count;
+  state.resume_point = context_.engine.StopMixing(context_.now, attachment.index);
+  state.resume_token = state.token;
+}
+
+void LeaseManager::AttemptRelease(Attachment& attachment) {
+  EmissionState& state = attachment.emission;
+  const PlanState& planning = attachment.planning;
+  if (!state.successor || !planning.plan.redirect) return;
+  const bool is_silent =
+      context_.now >= context_.engine.GetLastVoiceTime(attachment.index) + kMinSilence;
+  if (!is_silent && planning.plan.redirect->site != context_.self->site &&
+      !context_.status.is_isolated && context_.now < planning.redirect_time + kSilenceTimeout) {
+    return;
+  }
+
+  StopMixing(attachment);
+  state.lease.ReleaseToken();
+  Release release{state.token, state.next_mix_sequence, *std::exchange(state.successor, {}),
+                  std::exchange(state.resume_point, {})};
+  TimePoint& watermark = release.resume_point->watermark;
+  watermark =
+      std::clamp(attachment.link.GetClock().ToRemoteTime(watermark), kDistantPast, kDistantFuture);
+  if (context_.network.IsReachable(release.successor.mixer_id)) {
+    context_.network.SendReliableMessage(release.successor.mixer_id, PeerChannel::kLease,
+                                         Serialize(release));
+  }
+  if (GetSerializedSize(MixerMessage(release)) > kMaxControlSegmentSize)
+    release.resume_point.reset();
+  attachment.link.QueueMessage(release);
+}
+
+void LeaseManager::AdoptToken(Attachment& attachment) {
+  EmissionState& state = attachment.emission;
+  state.token = state.lease.GetToken();
+  state.next_mix_sequence = 0;
+  state.last_emission_time = kDistantPast;
+  state.successor.reset();
+  // An offer that is still in flight must not match the next redirect.
+  attachment.planning = {.plan = {.redirect_count = attachment.planning.plan.redirect_count}};
+  attachment.report_time = kDistantPast;
+  if (state.resume_token == state.token) {
+    ++context_.status.handovers;
+    return;
+  }
+  ++(attachment.is_joining ? context_.status.joins : context_.status.failovers);
+  context_.FinishJoining(attachment);
+  state.incomplete_since = context_.now - kMaxIncompleteLookBack;
+}
+
+void LeaseManager::TrackSubscription(Attachment& attachment) {
+  EmissionState& state = attachment.emission;
+  if (state.subscribed_time == kDistantFuture && context_.router.IsSubscribed(attachment.index)) {
+    state.subscribed_time = context_.now;
+  }
+  if (!state.incomplete_since) return;
+  if (state.is_mixing)
+    attachment.notices.AddNotice(
+        {NoticeReason::kIncomplete, *state.incomplete_since, context_.now});
+  state.incomplete_since = context_.now;
+  if (state.subscribed_time != kDistantFuture) state.incomplete_since.reset();
+}
+
+}  // namespace localemix

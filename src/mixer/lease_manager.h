@@ -1,0 +1,30 @@
+#pragma once
+
+#include "mixer/mixer_context.h"
+
+namespace localemix {
+
+// Starts and stops each listener's mixing as its lease allows, and carries out handovers.
+class LeaseManager {
+ public:
+  explicit LeaseManager(MixerContext& context);
+
+  void ApplyGrant(Attachment& attachment, const Grant& grant);
+  void ApplyRelease(Attachment& attachment, const Release& release);
+
+  // Starts or stops mixing, and reports an incomplete mix.
+  void UpdateMixing(Attachment& attachment);
+  // When UpdateMixing must run, to stop mixing before the lease ends.
+  static TimePoint GetStopTime(const Attachment& attachment);
+  void StopMixing(Attachment& attachment);
+  // Releases the lease to the offered successor, if this is a good moment.
+  void AttemptRelease(Attachment& attachment);
+
+ private:
+  void AdoptToken(Attachment& attachment);
+  void TrackSubscription(Attachment& attachment);
+
+  MixerContext& context_;
+};
+
+}  // namespace localemix

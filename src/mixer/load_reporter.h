@@ -1,0 +1,29 @@
+#pragma once
+
+#include "map/reports.h"
+#include "mixer/mixer_context.h"
+
+namespace localemix {
+
+// Tells the leading controller about this mixer and its listeners.
+class LoadReporter {
+ public:
+  explicit LoadReporter(MixerContext& context) : context_(context) {}
+
+  void SetUtilization(double utilization) { utilization_ = static_cast<float>(utilization); }
+  // Queues a report about the listener, if one is due.
+  void ReportListener(Attachment& attachment);
+  // Sends the mixer's own report and the queued ones.
+  void SendReports();
+
+ private:
+  void FlushListeners();
+  void SendReport(const Report& report);
+
+  MixerContext& context_;
+  Report batch_ = ListenerReports{};
+  size_t batch_size_ = 0;  // Encoded bytes.
+  float utilization_ = 0;
+};
+
+}  // namespace localemix

@@ -1,0 +1,95 @@
+#include "mixer/login_registry.h"
+
+#include <algorithm>
+
+namespace localemix {
+namespace {
+
+constexpr Duration kBatchInterval = 50ms;
+constexpr Duration kRotationInterval = 60s;
+
+}  // namespace
+
+LoginRegistry::LoginRegistry(MixerContext& context, EvictionHandler eviction_handler)
+    : context_(context), eviction_handler_(std::move(eviction_handler)) {
+  context.network.SetHandler(PeerChannel::kLogin,
+                             [this](TimePoint, NodeId sender, ByteView message) {
+                               ReceiveAnnouncements(sender, message);
+                             });
+}
+
+void LoginRegistry::EvictOlderLogins(PlayerId player_id, const Login& login) {
+  for (Attachment* attachment : context_.attachments.FindPlayerAttachments(player_id)) {
+    if (attachment->login >= login || IsFinalReason(attachment->dismissal)) continue;
+    RememberLogin(player_id, login);
+    ++context_.status.evictions;
+    eviction_handler_(*attachment);
+  }
+}
+
+void LoginRegistry::AnnounceLogin(const Attachment& attachment) {
+  EvictOlderLogins(attachment.identity.player_id, attachment.login);
+  unsent_.push_back({attachment.identity.player_id, attachment.login});
+  send_time_ = std::min(send_time_, context_.now + kBatchInterval);
+}
+
+void LoginRegistry::SendAllLogins(NodeId peer) {
+  std::vector<Announcement> announcements;
+  context_.attachments.ForEachAttachment([&](const Attachment& attachment) {
+    if (attachment.role == AttachmentRole::kListener)
+      announcements.push_back({attachment.identity.player_id, attachment.login});
+  });
+  SendAnnouncements(peer, announcements);
+}
+
+TimePoint LoginRegistry::Poll() {
+  if (context_.now >= rotation_time_) {
+    rotation_time_ = context_.now + kRotationInterval;
+    older_logins_ = std::exchange(recent_logins_, {});
+  }
+  if (context_.now >= send_time_) {
+    for (const Member& member : context_.GetMap().GetMembers()) {
+      if (member.role == MemberRole::kMixer) SendAnnouncements(member.id, unsent_);
+    }
+    unsent_.clear();
+    send_time_ = kDistantFuture;
+  }
+  return send_time_;
+}
+
+Login LoginRegistry::FindNewestLogin(PlayerId player_id) const {
+  Login newest;
+  for (const auto* logins : {&recent_logins_, &older_logins_}) {
+    const auto entry = logins->find(player_id);
+    if (entry != logins->end()) newest = std::max(newest, entry->second);
+  }
+  for (const Attachment* attachment : context_.attachments.FindPlayerAttachments(player_id)) {
+    newest = std::max(newest, attachment->login);
+  }
+  return newest;
+}
+
+void LoginRegistry::RememberLogin(PlayerId player_id, const Login& login) {
+  Login& remembered = recent_logins_[player_id];
+  remembered = std::max(remembered, login);
+}
+
+void LoginRegistry::ReceiveAnnouncements(NodeId sender, ByteView message) {
+  std::vector<Announcement> announcements;
+  if (!Deserialize(message, announcements)) return;
+  std::vector<Announcement> corrections;
+  for (const auto& [player_id, login] : announcements) {
+    RememberLogin(player_id, login);
+    EvictOlderLogins(player_id, login);
+    const Login newest = FindNewestLogin(player_id);
+    if (newest > login) corrections.push_back({player_id, newest});
+  }
+  SendAnnouncements(sender, corrections);
+}
+
+void LoginRegistry::SendAnnouncements(NodeId peer, const std::vector<Announcement>& announcements) {
+  if (announcements.empty()) return;
+  context_.network.SendReliableMessage(peer, PeerChannel::kLogin, Serialize(announcements));
+}
+
+}  // namespace localemix

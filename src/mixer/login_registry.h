@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <vector>
+
+#include "mixer/mixer_context.h"
+
+namespace localemix {
+
+// Makes a player's newest login evict its older ones on every mixer.
+//
+// A mixer announces each login that it admits, and a mixer that knows a newer one answers with
+// that. So no table of all players is needed: a mixer remembers a login for a minute or two, and
+// for as long as it is attached, and repeats its own to a peer that restarts or reconnects.
+class LoginRegistry {
+ public:
+  using EvictionHandler = std::function<void(Attachment&)>;
+
+  LoginRegistry(MixerContext& context, EvictionHandler eviction_handler);
+
+  bool IsSuperseded(PlayerId player_id, const Login& login) const {
+    return login < FindNewestLogin(player_id);
+  }
+  void EvictOlderLogins(PlayerId player_id, const Login& login);
+  void AnnounceLogin(const Attachment& attachment);
+  void SendAllLogins(NodeId peer);
+  TimePoint Poll();
+
+ private:
+  struct Announcement {
+    PlayerId player_id{};
+    Login login;
+    LOCALEMIX_FIELDS(player_id, login)
+  };
+
+  Login FindNewestLogin(PlayerId player_id) const;
+  void RememberLogin(PlayerId player_id, const Login& login);
+  void ReceiveAnnouncements(NodeId sender, ByteView message);
+  void SendAnnouncements(NodeId peer, const std::vector<Announcement>& announcements);
+
+  MixerContext& context_;
+  EvictionHandler eviction_handler_;
+  absl::flat_hash_map<PlayerId, Login> recent_logins_;
+  absl::flat_hash_map<PlayerId, Login> older_logins_;
+  TimePoint rotation_time_ = kDistantPast;
+  std::vector<Announcement> unsent_;
+  TimePoint send_time_ = kDistantFuture;
+};
+
+}  // namespace localemix

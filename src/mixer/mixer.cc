@@ -1,0 +1,240 @@
+#include "mixer/mixer.h"
+
+#include <algorithm>
+
+#include "mixer/attachment_planner.h"
+#include "mixer/downlink_sender.h"
+#include "mixer/load_reporter.h"
+#include "mixer/uplink_receiver.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kStatusInterval = 100ms;
+constexpr Duration kNoticeInterval = 100ms;
+constexpr size_t kAttachmentsPerSendTask = 24;
+// A client that acknowledges nothing is dropped before its queue grows further.
+constexpr size_t kMaxControlBacklog = 8192;
+
+}  // namespace
+
+class Mixer::Impl : private RouterOutput, private MixOutput {
+ public:
+  Impl(const MixerConfig& config, WorkerPool& workers, std::vector<DatagramSink*> sinks,
+       EpochStore& epoch_store)
+      : workers_(workers), context_(config, workers, std::move(sinks), epoch_store, *this, *this) {}
+
+  void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) {
+    context_.now = std::max(context_.now, arrival);
+    if (PeekPacketType(datagram) == PacketType::kPeer)
+      return context_.network.ReceiveDatagram(arrival, source, datagram);
+    if (!context_.self) return;
+
+    ++context_.status.received_client_packets;
+    const std::optional<PacketHeader> header = PeekPacketHeader(datagram);
+    if (header && header->type == PacketType::kHello) {
+      admission_.ReceiveHello(arrival, source, datagram);
+    } else if (!header || header->type != PacketType::kUplink) {
+      context_.status.dropped_client_packets.CountError(PacketError::kMalformed);
+    } else if (Attachment* attachment =
+                   context_.attachments.FindAttachment(header->connection_id)) {
+      receiver_.ReceiveUplink(arrival, source, *attachment, datagram);
+    } else {
+      // No key authenticates a packet of an unknown or closed attachment.
+      context_.status.dropped_client_packets.CountError(PacketError::kForged);
+    }
+  }
+
+  TimePoint Poll(TimePoint now) {
+    context_.now = now;
+    TimePoint next = context_.follower.Poll(now);
+    if (context_.follower.HasCaughtUp()) {
+      context_.cited_epoch = context_.follower.GetHighestSeenEpoch();
+      if (context_.GetMap().GetEpoch() != context_.status.epoch) ApplyMap();
+    }
+    if (context_.self) {
+      if (now >= status_time_) UpdateStatus();
+      admission_.SendReplies();
+      ServiceAttachments();
+      next = std::min({next, status_time_, admission_.GetLogins().Poll()});
+    }
+    next = std::min(next, context_.router.Poll(now));
+    next = std::min(next, context_.network.Poll(now));
+    // Forwarded frames and releases do not wait for the mixing.
+    context_.sinks[0]->Flush();
+    next = std::min(next, context_.engine.Poll(now));
+    SendDuePackets();
+    return std::min(next, context_.attachments.GetNextServiceTime());
+  }
+
+  void SetUtilization(TimePoint now, double utilization) {
+    context_.engine.SetUtilization(now, utilization);
+    reporter_.SetUtilization(utilization);
+  }
+
+  void SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys) {
+    context_.config.token_keys = token_keys;
+    context_.network.SetKeys(peer_keys);
+  }
+
+  void StartDrain() { is_drain_requested_ = context_.status.is_draining = true; }
+
+  MixerStatus GetStatus() const {
+    MixerStatus status = context_.status;
+    status.is_serving = context_.self.has_value();
+    status.attachment_count = context_.attachments.GetSize();
+    status.sent_client_packets = sender_.GetSentPacketCount();
+    status.engine = context_.engine.GetCounters();
+    status.router = context_.router.GetCounters();
+    status.peers = context_.network.GetCounters();
+    return status;
+  }
+
+  const LocaleMap& GetMap() const { return context_.GetMap(); }
+
+ private:
+  void DeliverFrame(TimePoint arrival, const VoiceFrame& frame) override {
+    context_.engine.InsertFrame(arrival, frame);
+  }
+
+  void ReportInterruption(TimePoint start, TimePoint end) override {
+    context_.attachments.ForEachAttachment([&](Attachment& attachment) {
+      if (attachment.role == AttachmentRole::kListener)
+        attachment.notices.AddNotice({NoticeReason::kIncomplete, start, end});
+    });
+  }
+
+  void EmitMix(size_t worker_index, ListenerIndex listener, const Mix& mix,
+               std::span<const ManifestEntry> manifest) override {
+    sender_.SendMix(worker_index, context_.attachments.GetAttachment(listener), mix, manifest);
+  }
+
+  void EmitNotice(ListenerIndex listener, const Notice& notice) override {
+    context_.attachments.GetAttachment(listener).notices.AddNotice(notice);
+  }
+
+  void FinishBatch(size_t worker_index) override { context_.sinks[worker_index]->Flush(); }
+
+  void ApplyMap() {
+    const LocaleMap& map = context_.GetMap();
+    context_.status.epoch = map.GetEpoch();
+    const Member* self = map.FindMember(context_.config.node_id);
+    if (self != nullptr) context_.self = *self;
+    context_.status.is_draining =
+        is_drain_requested_ || self == nullptr || self->state == MemberState::kDraining;
+    if (std::exchange(members_digest_, map.GetMembersDigest()) != map.GetMembersDigest()) {
+      context_.router.SetMembers(map.GetMembers());
+      status_time_ = kDistantPast;
+    }
+    if (std::exchange(sanctions_digest_, map.GetSanctions().GetDigest()) !=
+        map.GetSanctions().GetDigest()) {
+      admission_.ApplySanctions();
+    }
+    context_.router.SetHearingRange(map.GetWorldSettings().hearing_range);
+    context_.router.SetRelayEnabled(UsesRouting(map.GetPolicy()));
+    context_.engine.SetWorldSettings(map.GetWorldSettings());
+  }
+
+  void UpdateStatus() {
+    status_time_ = context_.now + kStatusInterval;
+    context_.status.is_isolated = context_.network.IsIsolated();
+    context_.status.is_overloaded = context_.engine.IsOverloaded();
+    for (const NodeId peer : context_.roster.UpdateMixers(context_.GetMap(), context_.network)) {
+      admission_.GetLogins().SendAllLogins(peer);
+    }
+    ingress_selector_.SetSiteMatrix(context_.network.GetSiteMatrix());
+    reporter_.SendReports();
+  }
+
+  void ServiceAttachments() {
+    while (Attachment* attachment = context_.attachments.PopDueAttachment(context_.now)) {
+      if (context_.now >= attachment->expiry_time ||
+          attachment->link.GetControlChannel().GetBacklogSize() > kMaxControlBacklog) {
+        receiver_.RemoveAttachment(*attachment);
+      } else {
+        serviced_.push_back(attachment);
+      }
+    }
+    for (Attachment* attachment : serviced_) ServiceAttachment(*attachment);
+  }
+
+  void ServiceAttachment(Attachment& attachment) {
+    leases_.UpdateMixing(attachment);
+    if (attachment.emission.is_mixing) {
+      planner_.UpdatePlan(attachment);
+      admission_.RenewCredentials(attachment);
+      reporter_.ReportListener(attachment);
+      leases_.AttemptRelease(attachment);
+    }
+    QueueNotices(attachment);
+    if (context_.status.is_draining && attachment.role != AttachmentRole::kListener) {
+      admission_.DismissAttachment(attachment, DisconnectReason::kUnavailable);
+    }
+  }
+
+  void QueueNotices(Attachment& attachment) const {
+    if (attachment.notices.GetNotices().empty()) return;
+    if (attachment.emission.is_mixing && context_.now < attachment.notice_time) return;
+    attachment.notice_time = context_.now + kNoticeInterval;
+    for (Notice notice : attachment.notices.GetNotices()) {
+      notice.start = attachment.link.GetClock().ToRemoteTime(notice.start);
+      notice.end = attachment.link.GetClock().ToRemoteTime(notice.end);
+      attachment.link.QueueMessage(notice);
+    }
+    attachment.notices.ClearNotices();
+  }
+
+  // Runs after the mixing, because a mix makes a keepalive unnecessary.
+  void SendDuePackets() {
+    if (serviced_.empty()) return;
+    const size_t task_count = std::max<size_t>(serviced_.size() / kAttachmentsPerSendTask, 1);
+    workers_.RunTasks(task_count, [&](size_t task_index, size_t worker_index) {
+      for (size_t index = task_index; index < serviced_.size(); index += task_count) {
+        sender_.SendDuePackets(worker_index, *serviced_[index]);
+      }
+      context_.sinks[worker_index]->Flush();
+    });
+    for (Attachment* attachment : serviced_) {
+      context_.attachments.ScheduleService(
+          *attachment, std::min({DownlinkSender::GetSendTime(*attachment),
+                                 LeaseManager::GetStopTime(*attachment), attachment->expiry_time}));
+    }
+    serviced_.clear();
+  }
+
+  WorkerPool& workers_;
+  MixerContext context_;
+  IngressSelector ingress_selector_;
+  LeaseManager leases_{context_};
+  Admission admission_{context_, leases_};
+  UplinkReceiver receiver_{context_, leases_, admission_, ingress_selector_};
+  AttachmentPlanner planner_{context_, ingress_selector_};
+  DownlinkSender sender_{context_};
+  LoadReporter reporter_{context_};
+  std::vector<Attachment*> serviced_;  // In the current Poll.
+  TimePoint status_time_ = kDistantPast;
+  Digest members_digest_ = 0;
+  Digest sanctions_digest_ = 0;
+  bool is_drain_requested_ = false;
+};
+
+Mixer::Mixer(const MixerConfig& config, WorkerPool& workers, std::vector<DatagramSink*> sinks,
+             EpochStore& epoch_store)
+    : impl_(std::make_unique<Impl>(config, workers, std::move(sinks), epoch_store)) {}
+Mixer::~Mixer() = default;
+
+void Mixer::ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) {
+  impl_->ReceiveDatagram(arrival, source, datagram);
+}
+TimePoint Mixer::Poll(TimePoint now) { return impl_->Poll(now); }
+void Mixer::SetUtilization(TimePoint now, double utilization) {
+  impl_->SetUtilization(now, utilization);
+}
+void Mixer::SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys) {
+  impl_->SetKeys(token_keys, peer_keys);
+}
+void Mixer::StartDrain() { impl_->StartDrain(); }
+MixerStatus Mixer::GetStatus() const { return impl_->GetStatus(); }
+const LocaleMap& Mixer::GetMap() const { return impl_->GetMap(); }
+
+}  // namespace localemix

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstring>
+#include <utility>
+
+#include "mixer/attachment_table.h"
+#include "mixer/mixer.h"
+#include "mixer/mixer_roster.h"
+
+namespace localemix {
+
+// The state that all parts of one mixer share.
+struct MixerContext {
+  MixerContext(const MixerConfig& mixer_config, WorkerPool& workers,
+               std::vector<DatagramSink*> worker_sinks, EpochStore& epoch_store,
+               RouterOutput& router_output, MixOutput& mix_output)
+      : config(mixer_config),
+        sinks(std::move(worker_sinks)),
+        random(config.seed),
+        network({config.node_id, config.peer_keys, config.clock_origin, random(), config.cipher},
+                *sinks[0]),
+        follower(config.controllers, network, epoch_store, random()),
+        router(config.node_id, network, router_output),
+        engine(config.engine, workers, mix_output) {}
+
+  UnixTime GetUnixTime() const { return config.clock_origin + now.time_since_epoch(); }
+  const LocaleMap& GetMap() const { return follower.GetMap(); }
+
+  // Unlike `random`, whose outputs reveal its state, this is unpredictable to clients.
+  uint64_t DrawSecret() {
+    const Key key = DeriveKey(config.peer_keys.keys.at(0).secret, Serialize(random()));
+    uint64_t secret = 0;
+    std::memcpy(&secret, key.data(), sizeof(secret));
+    return secret;
+  }
+
+  void FinishJoining(Attachment& attachment) {
+    joining_count -= std::exchange(attachment.is_joining, false) ? 1 : 0;
+  }
+
+  MixerConfig config;
+  std::vector<DatagramSink*> sinks;  // Outside a parallel section, use the first.
+  Random random;
+  PeerNetwork network;
+  MapFollower follower;
+  Router router;
+  MixEngine engine;
+  AttachmentTable attachments;
+  MixerRoster roster;
+  std::optional<Member> self;  // As the map last listed this mixer. Absent until it serves.
+  MixerStatus status;
+  Epoch cited_epoch{};
+  uint32_t joining_count = 0;  // Attachments that hold capacity for a join.
+
+  TimePoint now = kDistantPast;
+};
+
+}  // namespace localemix

@@ -1,0 +1,51 @@
+#include "mixer/mixer_roster.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+
+namespace localemix {
+
+std::vector<NodeId> MixerRoster::UpdateMixers(const LocaleMap& map, const PeerNetwork& network) {
+  SiteMixers available;
+  std::vector<NodeId> reachable;
+  available_sites_ = 0;
+  for (const Member& member : map.GetMembers()) {
+    if (member.role != MemberRole::kMixer || !network.IsReachable(member.id)) continue;
+    reachable.push_back(member.id);
+    if (member.state != MemberState::kActive) continue;
+    available[ToInteger(member.site)].push_back({member.id, member.site, member.client_address});
+    available_sites_ |= ToSiteMask(member.site);
+  }
+  if (available != available_) {
+    available_ = std::move(available);
+    ++version_;
+  }
+  std::vector<NodeId> recovered;
+  std::set_difference(reachable.begin(), reachable.end(), reachable_.begin(), reachable_.end(),
+                      std::back_inserter(recovered));
+  reachable_ = std::move(reachable);
+  return recovered;
+}
+
+const MixerEndpoint* MixerRoster::FindMixer(SiteId site, NodeId id) const {
+  for (const MixerEndpoint& mixer : available_[ToInteger(site)]) {
+    if (mixer.id == id) return &mixer;
+  }
+  return nullptr;
+}
+
+const MixerEndpoint* MixerRoster::PickMixer(SiteId site, PlayerId player_id,
+                                            NodeId excluded) const {
+  const MixerEndpoint* best = nullptr;
+  uint64_t best_score = 0;
+  for (const MixerEndpoint& mixer : available_[ToInteger(site)]) {
+    const uint64_t score = HashInteger(HashInteger(ToInteger(player_id)) + ToInteger(mixer.id));
+    if (mixer.id == excluded || score < best_score) continue;
+    best = &mixer;
+    best_score = score;
+  }
+  return best;
+}
+
+}  // namespace localemix

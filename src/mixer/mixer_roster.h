@@ -1,0 +1,36 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <vector>
+
+#include "map/locale_map.h"
+#include "protocol/control_messages.h"
+#include "routing/peer_network.h"
+
+namespace localemix {
+
+// The mixers that this one may send clients to: active in the map, and reachable.
+class MixerRoster {
+ public:
+  // Returns the mixers that have become reachable since the last call.
+  std::vector<NodeId> UpdateMixers(const LocaleMap& map, const PeerNetwork& network);
+
+  // Changes whenever the available mixers do.
+  uint32_t GetVersion() const { return version_; }
+  SiteMask GetAvailableSites() const { return available_sites_; }
+  const MixerEndpoint* FindMixer(SiteId site, NodeId id) const;
+  // An available mixer of `site` other than `excluded`. Players spread evenly, and a player's
+  // choice changes only when its own mixer leaves or a new one takes it.
+  const MixerEndpoint* PickMixer(SiteId site, PlayerId player_id, NodeId excluded) const;
+
+ private:
+  using SiteMixers = std::array<std::vector<MixerEndpoint>, kMaxSites>;
+
+  SiteMixers available_;
+  std::vector<NodeId> reachable_;  // Sorted.
+  SiteMask available_sites_ = 0;
+  uint32_t version_ = 0;
+};
+
+}  // namespace localemix

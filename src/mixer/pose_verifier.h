@@ -1,0 +1,27 @@
+#pragma once
+
+#include "protocol/media.h"
+#include "protocol/token.h"
+
+namespace localemix {
+
+// Follows the poses that a client reports, no faster than its signed speed limit allows.
+class PoseVerifier {
+ public:
+  // Moves the player to the position of `state`, which was signed `state_age` ago.
+  void ResetToState(TimePoint now, const PlayerState& state, Duration state_age);
+
+  // Returns false if `pose` is beyond the limit. The player then moves toward it as far as allowed.
+  [[nodiscard]] bool UpdatePose(TimePoint time, const Pose& pose);
+
+  const VerifiedPose& GetPose() const { return pose_; }
+
+ private:
+  float GetBurstDistance() const;
+
+  VerifiedPose pose_;
+  TimePoint allowance_time_{};
+  float allowance_ = 0;  // Metres that the player may still move at `allowance_time_`.
+};
+
+}  // namespace localemix

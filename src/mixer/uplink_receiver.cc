@@ -1,0 +1,204 @@
+#include "mixer/uplink_receiver.h"
+
+#include <algorithm>
+
+#include "lease/lease_timing.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kIdleTimeout = 3s;
+
+Interest ToInterest(AttachmentRole role) {
+  if (role == AttachmentRole::kListener) return Interest::kActive;
+  return role == AttachmentRole::kStandby ? Interest::kDormant : Interest::kNone;
+}
+
+uint16_t ComputeStreamId(const Login& login) {
+  return HashInteger(HashInteger(login.generation) + login.started_at.time_since_epoch().count());
+}
+
+}  // namespace
+
+void UplinkReceiver::ReceiveUplink(TimePoint arrival, const Address& source, Attachment& attachment,
+                                   ByteView datagram) {
+  ClientLink& link = attachment.link;
+  DatagramBuffer plaintext;
+  Uplink uplink;
+  if (const auto opened = link.OpenUplink(datagram, plaintext, uplink); !opened) {
+    return context_.status.dropped_client_packets.CountError(opened.error());
+  }
+  if (uplink.role == AttachmentRole::kClosing) return RemoveAttachment(attachment);
+  if (!attachment.packet_limiter.AdmitEvent(arrival)) {
+    ++context_.status.rate_limited_packets;
+    return;
+  }
+  const bool is_newest = link.ReceiveTiming(arrival, uplink);
+  if (!link.GetClock().IsSynchronized()) return;
+  if (!IsFinalReason(attachment.dismissal)) attachment.expiry_time = context_.now + kIdleTimeout;
+
+  const bool is_valid = link.GetControlChannel().ReceiveSegment<ClientMessage>(
+      context_.now, uplink.control,
+      [&](const auto& message) { this->HandleMessage(attachment, message); });
+  if (!is_valid) context_.status.dropped_client_packets.CountError(PacketError::kMalformed);
+  if (!uplink.control.messages.empty()) UpdateListenerSettings(attachment);
+
+  const TimePoint send_time =
+      std::clamp(link.GetClock().ToLocalTime(uplink.timing.stamp), arrival - kIdleTimeout, arrival);
+  if (is_newest) {
+    if (source != link.GetAddress()) {
+      link.VerifyAddress(context_.now, source, uplink.path_response, context_.DrawSecret(),
+                         *context_.sinks[0]);
+    }
+    SetRole(attachment, uplink.role);
+  }
+  // Otherwise the pose belongs to a signed state other than the current one.
+  if (uplink.state_count == attachment.state_count) {
+    if (is_newest) UpdatePose(attachment, send_time, uplink);
+    if (uplink.voice) PublishVoice(arrival, attachment, send_time, *uplink.voice);
+  }
+  if (uplink.grant) leases_.ApplyGrant(attachment, *uplink.grant);
+
+  attachment.reply_time = std::max(context_.now, link.GetLastSendTime() + kKeepaliveInterval);
+  context_.attachments.ScheduleService(
+      attachment, uplink.control.messages.empty() ? attachment.reply_time : context_.now);
+}
+
+void UplinkReceiver::RemoveAttachment(Attachment& attachment) {
+  SetRole(attachment, AttachmentRole::kClosing);
+  context_.FinishJoining(attachment);
+  context_.router.RemovePlayer(attachment.index);
+  context_.attachments.EraseAttachment(attachment);
+}
+
+void UplinkReceiver::SetRole(Attachment& attachment, AttachmentRole role) {
+  const AttachmentRole previous = std::exchange(attachment.role, role);
+  if (role == previous) return;
+  context_.status.standby_count +=
+      (role == AttachmentRole::kStandby) - (previous == AttachmentRole::kStandby);
+  attachment.emission.subscribed_time = kDistantFuture;
+  if (previous == AttachmentRole::kListener) {
+    leases_.StopMixing(attachment);
+    context_.engine.RemoveListener(attachment.index);
+  } else if (role == AttachmentRole::kListener) {
+    UpdateListenerSettings(attachment);
+    admission_.AdmitListener(attachment);
+  }
+  if (role != AttachmentRole::kClosing) PropagatePose(attachment);
+}
+
+void UplinkReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink) {
+  if (!attachment.pose_verifier.UpdatePose(time, uplink.pose)) {
+    ++context_.status.clamped_positions;
+    if (attachment.emission.is_mixing && attachment.clamp_limiter.AdmitEvent(context_.now)) {
+      attachment.link.QueueMessage(ClampedPosition{attachment.GetPose().pose.position});
+    }
+  }
+  attachment.lease_holder = uplink.lease_holder;
+  // The join went to another mixer, and this attachment is only its standby.
+  if (attachment.role != AttachmentRole::kListener && uplink.lease_holder != kNoNode)
+    context_.FinishJoining(attachment);
+  PropagatePose(attachment);
+}
+
+void UplinkReceiver::PropagatePose(const Attachment& attachment) {
+  context_.router.UpdatePlayer(context_.now, attachment.index, attachment.GetPose(),
+                               ToInterest(attachment.role), attachment.lease_holder);
+  if (attachment.role == AttachmentRole::kListener)
+    context_.engine.SetListenerPose(attachment.index, attachment.GetPose());
+}
+
+void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, TimePoint send_time,
+                                  const UplinkVoice& voice) {
+  if (!attachment.IsAdmitted() || attachment.is_muted || attachment.state.is_muted) return;
+  if (!attachment.voice_limiter.AdmitEvent(arrival)) {
+    ++context_.status.rate_limited_packets;
+    return;
+  }
+  if (attachment.best_delays_limiter.AdmitEvent(context_.now)) {
+    attachment.best_delays = ingress_selector_.ComputeBestDelays(attachment.report.site_delays);
+  }
+  VoiceFrame frame{.speaker_id = attachment.identity.player_id,
+                   .stream_id = ComputeStreamId(attachment.login),
+                   .sequence = voice.sequence,
+                   .spurt_index = voice.spurt_index,
+                   .is_performer = attachment.state.is_performer,
+                   .capture_time = send_time - std::clamp<Duration>(voice.age, 0s, 1s),
+                   .pose = attachment.GetPose(),
+                   .best_delays = attachment.best_delays,
+                   .path = {context_.self->site},
+                   .payload = voice.payload};
+  for (const PlayerId blocked : attachment.state.blocked) frame.blocked.push_back(blocked);
+  for (const PlayerId blocked : attachment.preferences.GetBlockedPlayers())
+    frame.blocked.push_back(blocked);
+  context_.router.PublishFrame(arrival, frame, voice.destinations);
+}
+
+void UplinkReceiver::UpdateListenerSettings(const Attachment& attachment) {
+  if (attachment.role != AttachmentRole::kListener) return;
+  ListenerSettings settings{attachment.identity.player_id, attachment.state.is_audited,
+                            attachment.report.site_delays,
+                            attachment.link.GetClock().GetRoundTrip() / 2 +
+                                FromCompactDelay(attachment.report.playout_buffer)};
+  for (const auto* list :
+       {&attachment.state.blocked, &attachment.preferences.GetBlockedPlayers()}) {
+    for (const PlayerId blocked : *list) settings.volumes.push_back({blocked, 0});
+  }
+  const auto blocked_count = static_cast<ptrdiff_t>(settings.volumes.size());
+  for (const SpeakerVolume& volume : attachment.preferences.GetVolumes()) {
+    const auto is_same = [&](const SpeakerVolume& block) {
+      return block.speaker_id == volume.speaker_id;
+    };
+    if (std::none_of(settings.volumes.begin(), settings.volumes.begin() + blocked_count, is_same))
+      settings.volumes.push_back(volume);
+  }
+  context_.engine.SetListener(attachment.index, settings);
+}
+
+void UplinkReceiver::HandleMessage(Attachment& attachment, const SignedState& message) {
+  ++attachment.state_count;
+  const auto state =
+      VerifyPlayerState(context_.config.token_keys, context_.GetUnixTime(), message.bytes);
+  if (!state || state->player_id != attachment.identity.player_id) {
+    return context_.status.dropped_client_packets.CountError(PacketError::kForged);
+  }
+  if (state->version <= attachment.state.version) return;
+  attachment.SetState(context_.now, context_.GetUnixTime(), *state);
+  PropagatePose(attachment);
+  attachment.emission.subscribed_time = kDistantFuture;
+  attachment.emission.incomplete_since =
+      context_.now - attachment.link.GetClock().GetRoundTrip() / 2;
+  attachment.planning.relocate_time = attachment.planning.review_time = attachment.report_time =
+      kDistantPast;
+}
+
+void UplinkReceiver::HandleMessage(Attachment& attachment, const SpeakerVolume& message) {
+  if (!attachment.preferences.ApplyChange(message))
+    context_.status.dropped_client_packets.CountError(PacketError::kMalformed);
+}
+
+void UplinkReceiver::HandleMessage(Attachment& attachment, const BlockChange& message) {
+  if (!attachment.preferences.ApplyChange(message))
+    context_.status.dropped_client_packets.CountError(PacketError::kMalformed);
+}
+
+void UplinkReceiver::HandleMessage(Attachment& attachment, const PreferencesComplete& /*message*/) {
+  attachment.has_preferences = true;
+}
+
+void UplinkReceiver::HandleMessage(Attachment& attachment, const ClientReport& message) {
+  attachment.report = message;
+}
+
+void UplinkReceiver::HandleMessage(Attachment& attachment, const HandoverOffer& message) {
+  const AttachmentPlan& plan = attachment.planning.plan;
+  if (!plan.redirect || message.redirect_count != plan.redirect_count) return;
+  if (!message.successor || message.successor->mixer_id == plan.redirect->id)
+    attachment.emission.successor = message.successor;
+}
+
+void UplinkReceiver::HandleMessage(Attachment& attachment, const Release& message) {
+  leases_.ApplyRelease(attachment, message);
+}
+
+}  // namespace localemix

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "mixer/admission.h"
+#include "mixer/ingress_selector.h"
+
+namespace localemix {
+
+// Applies what clients send on their attachments: roles, poses, grants, voice and control messages.
+class UplinkReceiver {
+ public:
+  UplinkReceiver(MixerContext& context, LeaseManager& leases, Admission& admission,
+                 const IngressSelector& ingress_selector)
+      : context_(context),
+        leases_(leases),
+        admission_(admission),
+        ingress_selector_(ingress_selector) {}
+
+  void ReceiveUplink(TimePoint arrival, const Address& source, Attachment& attachment,
+                     ByteView datagram);
+  void RemoveAttachment(Attachment& attachment);
+
+ private:
+  void SetRole(Attachment& attachment, AttachmentRole role);
+  void UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink);
+  void PropagatePose(const Attachment& attachment);
+  void PublishVoice(TimePoint arrival, Attachment& attachment, TimePoint send_time,
+                    const UplinkVoice& voice);
+  void UpdateListenerSettings(const Attachment& attachment);
+
+  void HandleMessage(Attachment& attachment, const SignedState& message);
+  void HandleMessage(Attachment& attachment, const SpeakerVolume& message);
+  void HandleMessage(Attachment& attachment, const BlockChange& message);
+  void HandleMessage(Attachment& attachment, const PreferencesComplete& message);
+  void HandleMessage(Attachment& attachment, const ClientReport& message);
+  void HandleMessage(Attachment& attachment, const HandoverOffer& message);
+  void HandleMessage(Attachment& attachment, const Release& message);
+
+  MixerContext& context_;
+  LeaseManager& leases_;
+  Admission& admission_;
+  const IngressSelector& ingress_selector_;
+};
+
+}  // namespace localemix

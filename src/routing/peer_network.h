@@ -6,42 +6,14 @@
 #include <span>
 
 #include "base/node.h"
-#include "protocol/key_ring.h"
 #include "protocol/member.h"
-#include "protocol/packet.h"
 #include "protocol/site_delays.h"
+#include "routing/peer_types.h"
 
 namespace localemix {
 
-enum class PeerChannel : uint8_t {
-  kVoice,
-  kSubscription,
-  kLease,   // Releases.
-  kLogin,   // Evictions.
-  kMap,     // Map replication.
-  kReport,  // Load, positions and latency for the controller.
-  kMaxValue = kReport,
-};
-
-inline constexpr size_t kMaxPeerMessageSize = 1080;
-
-struct PeerNetworkConfig {
-  NodeId node_id{};
-  KeyRing keys;
-  UnixTime clock_origin{};  // The wall-clock time at TimePoint{}.
-  uint64_t seed = 0;        // Differs at every start.
-  const Cipher* cipher = &GetDefaultCipher();
-};
-
-struct PeerCounters {
-  uint64_t sent_packets = 0;
-  uint64_t received_packets = 0;
-  uint64_t inter_site_bytes = 0;  // Sent.
-  PacketErrorCounts dropped_packets;
-};
-
 // One server's authenticated links to the others: batching, reliable delivery, clock offsets,
-// delays and failure detection.
+// delays, relays and failure detection. Messages to this node or to an unknown one are dropped.
 class PeerNetwork : public Node {
  public:
   using Handler = std::function<void(TimePoint arrival, NodeId sender, ByteView message)>;
@@ -50,6 +22,11 @@ class PeerNetwork : public Node {
   ~PeerNetwork() override;
 
   void SetHandler(PeerChannel channel, Handler handler);
+  // At most one; null removes it.
+  void SetObserver(PeerObserver* observer);
+  // Whether a link between mixers may pass through a third site where that is faster. A link whose
+  // direct path has failed always may.
+  void SetRelayEnabled(bool is_enabled);
   void SetKeys(const KeyRing& keys);
   // May include this node. A sender outside the list that has a valid key is accepted too, and
   // is answered at its source address.
@@ -63,18 +40,26 @@ class PeerNetwork : public Node {
   // Any size up to 64 MiB, in order for each destination and channel. Lost only if either end
   // restarts, or the destination stays unreachable for seconds.
   void SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message);
+  // The number of SendReliableMessage calls so far, for all destinations.
+  uint64_t GetReliableMessageCount() const;
+  // True if none of the first `message_count` calls awaits an acknowledgement on this channel.
+  bool IsAcknowledged(NodeId destination, PeerChannel channel, uint64_t message_count) const;
 
   void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) override;
   TimePoint Poll(TimePoint now) override;
 
   // True for this node, and for a peer whose link works in both directions.
   bool IsReachable(NodeId node) const;
-  // True while most of the other sites are unreachable.
+  // kFailed for an unknown node.
+  PeerStatus GetStatus(NodeId node) const;
+  // True while most sites are unreachable. See PeerTopology::IsCutOff.
   bool IsIsolated() const;
   // Nullopt until a round trip with `node` has completed.
   std::optional<TimePoint> ToLocalTime(NodeId node, TimePoint remote_time) const;
   // This site's row is measured here; peers supply the others.
   const SiteMatrix& GetSiteMatrix() const;
+  // Call only from a Handler.
+  const PeerPacketInfo& GetCurrentPacket() const;
   const PeerCounters& GetCounters() const;
 
  private:

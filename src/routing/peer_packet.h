@@ -30,7 +30,8 @@ struct PeerHeader {
   LOCALEMIX_FIELDS(sender, destination, relay, epoch, key_id, sender_session, destination_session,
                    packet_number)
 };
-inline constexpr size_t kMaxPeerHeaderSize = 61;  // The first byte included.
+// With the first byte. Session IDs are below 2^63, and packet numbers below 2^56.
+inline constexpr size_t kMaxPeerHeaderSize = 57;
 
 // Does not authenticate. Returns nullopt unless `datagram` is a well-formed kPeer packet.
 std::optional<PeerHeader> PeekPeerHeader(ByteView datagram);

@@ -1,0 +1,91 @@
+#include "routing/path_monitor.h"
+
+namespace localemix {
+namespace {
+
+using std::chrono::milliseconds;
+
+// The heartbeats of all links fall on this grid, so that they share wake-ups and system calls.
+using HeartbeatGrid = std::chrono::duration<int64_t, std::ratio<20, 1000>>;
+
+// A failed path is probed at least this rarely once the probes have backed off.
+constexpr Duration kMinIdleProbeInterval = 200ms;
+// A packet this recent outweighs another server's timeout.
+constexpr Duration kRecentArrival = 60ms;
+
+// At the fast interval: 125 ms, which outlasts two lost heartbeats, or one and a 45 ms stall.
+constexpr Duration GetSilenceLimit(Duration interval) { return 2 * interval + 45ms; }
+
+uint16_t ToWireInterval(Duration interval) { return static_cast<uint16_t>(interval / 1ms); }
+
+}  // namespace
+
+void PathMonitor::RequestInterval(Duration interval) {
+  const bool is_shorter = interval < GetInterval();
+  local_request_ = interval;
+  if (is_shorter) StartProbing();
+}
+
+void PathMonitor::RequestHeartbeat() {
+  if (GetInterval() < kNoHeartbeats) next_heartbeat_ = kDistantPast;
+}
+
+PathState PathMonitor::RecordSend(TimePoint now, Duration max_interval) {
+  Duration interval = GetInterval();
+  if (interval < kNoHeartbeats && !IsWorking()) {
+    interval = std::min(probe_interval_, std::max(interval, kMinIdleProbeInterval));
+    probe_interval_ = interval * 3 / 2;
+  }
+  interval = std::min(interval, max_interval);
+  next_heartbeat_ =
+      interval < kNoHeartbeats ? std::chrono::floor<HeartbeatGrid>(now + interval) : kDistantFuture;
+  return {clock_.MakeTiming(now), ToWireInterval(interval), ToWireInterval(local_request_),
+          is_receiving_};
+}
+
+void PathMonitor::ReceiveState(TimePoint arrival, const PathState& state) {
+  const bool is_newest = state.timing.stamp >= clock_.GetNewestStamp();
+  clock_.ReceiveTiming(arrival, state.timing);
+  if (!is_newest) return;
+
+  const Duration previous_interval = GetInterval();
+  remote_promise_ = milliseconds(state.promised_interval_ms);
+  remote_request_ =
+      std::max<Duration>(milliseconds(state.requested_interval_ms), kFastHeartbeatInterval);
+  if (!is_receiving_ || !state.is_receiving || GetInterval() < previous_interval) {
+    RequestHeartbeat();
+  }
+  last_arrival_ = std::max(last_arrival_, arrival);
+  is_receiving_ = true;
+  is_remote_receiving_ = state.is_receiving;
+  if (IsWorking()) probe_interval_ = kFastHeartbeatInterval;
+}
+
+void PathMonitor::CheckTimeout(TimePoint now) {
+  if (now < GetTimeout()) return;
+  is_receiving_ = false;
+  remote_request_ = kNoHeartbeats;
+  StartProbing();
+}
+
+void PathMonitor::AdoptTimeout(TimePoint now) {
+  if (!is_receiving_ || now - last_arrival_ < kRecentArrival) return;
+  remote_promise_ = kFastHeartbeatInterval;
+  last_arrival_ = now - GetSilenceLimit(remote_promise_);
+  CheckTimeout(now);
+}
+
+void PathMonitor::DiscountStall(TimePoint now, Duration duration) {
+  if (is_receiving_) last_arrival_ = std::min(last_arrival_ + duration, now);
+}
+
+TimePoint PathMonitor::GetTimeout() const {
+  return is_receiving_ ? last_arrival_ + GetSilenceLimit(remote_promise_) : kDistantFuture;
+}
+
+void PathMonitor::StartProbing() {
+  probe_interval_ = kFastHeartbeatInterval;
+  RequestHeartbeat();
+}
+
+}  // namespace localemix

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "protocol/clock_sync.h"
+#include "routing/peer_records.h"
+
+namespace localemix {
+
+inline constexpr Duration kFastHeartbeatInterval = 40ms;
+inline constexpr Duration kNoHeartbeats = std::chrono::milliseconds(kNoHeartbeatsMs);
+
+// Heartbeats, failure detection and the clock offset on one path of a link. Each end sends at the
+// shorter of the two requested intervals, and times out by the interval that the other promised,
+// so the ends need not agree on anything beforehand.
+class PathMonitor {
+ public:
+  // From kFastHeartbeatInterval to kNoHeartbeats.
+  void RequestInterval(Duration interval);
+  // Makes a heartbeat due now, unless the path is unused.
+  void RequestHeartbeat();
+
+  // Returns the state for a packet that leaves now. Another follows within `max_interval`.
+  PathState RecordSend(TimePoint now, Duration max_interval);
+  void ReceiveState(TimePoint arrival, const PathState& state);
+  void CheckTimeout(TimePoint now);
+  // Takes over another server's timeout of the same peer, unless a packet has just arrived.
+  void AdoptTimeout(TimePoint now);
+  // The local process did not run for `duration`, which therefore does not count as silence.
+  void DiscountStall(TimePoint now, Duration duration);
+
+  bool IsWorking() const {
+    return is_receiving_ && is_remote_receiving_ && remote_promise_ < kNoHeartbeats;
+  }
+  Duration GetInterval() const { return std::min(local_request_, remote_request_); }
+  bool IsHeartbeatDue(TimePoint now) const { return now >= next_heartbeat_; }
+  TimePoint GetNextEvent() const { return std::min(next_heartbeat_, GetTimeout()); }
+  // The latest time at which the peer is known to have sent on this path.
+  TimePoint GetLastRemoteSend() const { return last_arrival_ - clock_.GetRoundTrip() / 2; }
+  const ClockSync& GetClock() const { return clock_; }
+
+ private:
+  TimePoint GetTimeout() const;
+  void StartProbing();
+
+  ClockSync clock_;
+  Duration local_request_ = kNoHeartbeats;
+  Duration remote_request_ = kNoHeartbeats;
+  Duration remote_promise_ = kNoHeartbeats;
+  Duration probe_interval_ = kFastHeartbeatInterval;
+  TimePoint next_heartbeat_ = kDistantFuture;
+  TimePoint last_arrival_ = kDistantPast;
+  bool is_receiving_ = false;
+  bool is_remote_receiving_ = false;
+};
+
+}  // namespace localemix

@@ -1,0 +1,198 @@
+#include "routing/peer_link.h"
+
+namespace localemix {
+namespace {
+
+// A packet follows voice within this time, and reveals the loss of a talk spurt's last frames.
+constexpr Duration kVoiceFollowUpInterval = 100ms;
+// Within this time of a mixer's failure, its speakers and its fan-out have moved to other mixers.
+constexpr Duration kFailoverDuration = 1200ms;
+constexpr uint16_t kHandshakePromiseMs = 500;
+
+}  // namespace
+
+PeerLink::PeerLink(NodeId peer, SessionId local_session, PeerStatus status,
+                   PeerTransport& transport, LinkOutput& output)
+    : peer_(peer),
+      transport_(transport),
+      output_(output),
+      health_(status),
+      reported_status_(status),
+      session_(local_session) {}
+
+void PeerLink::QueueReliableMessage(PeerChannel channel, uint64_t message_number,
+                                    ByteView message) {
+  GetStream(channel).sender.QueueMessage(message_number, message);
+}
+
+void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const PeerHeader& header,
+                             ByteView body) {
+  using Verdict = PeerSession::Verdict;
+  PacketErrorCounts& dropped_packets = transport_.GetCounters().dropped_packets;
+  Reader reader(body);
+  PeerPreamble preamble;
+  if (!reader.Read(preamble)) return dropped_packets.CountError(PacketError::kMalformed);
+
+  const bool had_session = HasSession();
+  const Verdict verdict = session_.CheckPacket(arrival, header, preamble.path.timing);
+  if (verdict == Verdict::kHandshakeNeeded) {
+    // The current remote session learns the local one from any regular packet.
+    if (header.sender_session == session_.GetRemoteSession()) {
+      health_.GetPath(header.relay).RequestHeartbeat();
+    } else {
+      handshake_request_ = {arrival, source, header, preamble.path.timing.stamp};
+    }
+    if (header.destination_session == kNoSession) return;
+  }
+  if (verdict == Verdict::kHandshakeNeeded || verdict == Verdict::kReplayed) {
+    return dropped_packets.CountError(PacketError::kReplayed);
+  }
+
+  const bool starts_session = verdict == Verdict::kAcceptedInNewSession;
+  if (starts_session && had_session) EndSession(arrival);
+  if (header.relay == kNoNode) source_address_ = source;
+  health_.ReceiveState(arrival, header.relay, preamble.path);
+  ReportHealthChanges(arrival);
+  if (starts_session) output_.HandleSessionStart(peer_);
+  ReceiveContents(arrival, header.relay, preamble, reader);
+}
+
+TimePoint PeerLink::Poll(TimePoint now) {
+  health_.UpdateStatus(now);
+  ReportHealthChanges(now);
+  while (const auto loss = state_.loss_detector.TakeLoss(now)) {
+    output_.HandleVoiceLoss(peer_, loss->start, loss->end);
+  }
+  if (handshake_request_) SendHandshakeReply(now, *std::exchange(handshake_request_, {}));
+  const TimePoint next_segment_time = PollStreams(now);
+  SendBatches(now);
+  SendHeartbeat(now, kNoNode);
+  SendHeartbeat(now, health_.GetRelay());
+  return std::min({next_segment_time, health_.GetNextEvent(), state_.loss_detector.GetNextEvent()});
+}
+
+bool PeerLink::IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const {
+  const auto& stream = state_.streams[ToInteger(channel)];
+  return stream == nullptr || stream->sender.IsAcknowledgedBelow(message_number);
+}
+
+PeerLink::Stream& PeerLink::GetStream(PeerChannel channel) {
+  auto& stream = state_.streams[ToInteger(channel)];
+  if (stream == nullptr) stream = std::make_unique<Stream>(channel);
+  return *stream;
+}
+
+void PeerLink::EndSession(TimePoint arrival) {
+  if (reported_status_ != PeerStatus::kFailed) ReportFailure(arrival);
+  state_ = {};
+  health_.ResetPaths();
+  output_.HandleSessionEnd(peer_);
+}
+
+void PeerLink::ReceiveContents(TimePoint arrival, NodeId relay, const PeerPreamble& preamble,
+                               Reader& records) {
+  const TimePoint stamp = preamble.path.timing.stamp;
+  const TimePoint send_time = health_.GetOffsetClock().ToLocalTime(stamp);
+  const PeerPacketInfo packet{arrival, peer_, relay, stamp - send_time};
+  uint32_t voice_count = 0;
+  for (PeerRecord record; !records.GetRemainder().empty();) {
+    if (!records.Read(record)) {
+      return transport_.GetCounters().dropped_packets.CountError(PacketError::kMalformed);
+    }
+    voice_count += IsVoiceRecord(record) ? 1 : 0;
+    ReceiveRecord(packet, record);
+  }
+  state_.loss_detector.ReceivePacket(arrival, send_time, preamble.voice, voice_count);
+}
+
+void PeerLink::ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& record) {
+  if (const auto* message = std::get_if<MessageRecord>(&record)) {
+    output_.DeliverMessage(packet, message->channel, message->message);
+  } else if (const auto* segment = std::get_if<SegmentRecord>(&record)) {
+    GetStream(segment->channel).receiver.ReceiveSegment(*segment, [&](ByteView assembled) {
+      output_.DeliverMessage(packet, segment->channel, assembled);
+    });
+  } else if (const auto* acknowledgement = std::get_if<AcknowledgementRecord>(&record)) {
+    GetStream(acknowledgement->channel).sender.ReceiveAcknowledgement(*acknowledgement);
+  } else if (const auto* delays = std::get_if<DelayRecord>(&record)) {
+    output_.DeliverDelays(peer_, delays->delays);
+  } else {
+    output_.DeliverHealth(packet.arrival, std::get<HealthRecord>(record));
+  }
+}
+
+void PeerLink::ReportHealthChanges(TimePoint now) {
+  const bool is_working = health_.GetDirectPath().IsWorking();
+  if (std::exchange(is_direct_path_reported_working_, is_working) != is_working) {
+    output_.HandleDirectPathChange(peer_, is_working);
+  }
+  const PeerStatus status = health_.GetStatus();
+  if (std::exchange(reported_status_, status) == status) return;
+  output_.HandleStatusChange(peer_, status);
+  if (status == PeerStatus::kFailed && HasSession()) ReportFailure(now);
+}
+
+void PeerLink::ReportFailure(TimePoint now) {
+  const TimePoint start = health_.GetLastRemoteSend();
+  output_.HandleVoiceLoss(peer_, start, std::max(start + kFailoverDuration, now));
+}
+
+TimePoint PeerLink::PollStreams(TimePoint now) {
+  TimePoint next_time = kDistantFuture;
+  if (!CanSendMessages()) return next_time;
+  const ClockSync& clock = health_.GetPath(health_.SelectRelay()).GetClock();
+  for (const auto& stream : state_.streams) {
+    if (stream == nullptr) continue;
+    stream->receiver.SendAcknowledgement(state_.batcher);
+    if (stream->sender.IsIdle()) continue;
+    next_time = std::min(next_time, stream->sender.SendSegments(now, clock, state_.batcher));
+  }
+  return next_time;
+}
+
+void PeerLink::SendHandshakeReply(TimePoint now, const HandshakeRequest& request) {
+  PeerHeader header = session_.MakeHeader(peer_, request.header.relay);
+  header.destination_session = request.header.sender_session;
+  const PeerPreamble preamble{.path = {.timing = {now, request.stamp, now - request.arrival},
+                                       .promised_interval_ms = kHandshakePromiseMs,
+                                       .is_receiving = true}};
+  transport_.SendPacket(now, header, request.source, Serialize(preamble));
+}
+
+void PeerLink::SendBatches(TimePoint now) {
+  state_.batcher.DrainBatches([&](ByteView records, uint32_t voice_count) {
+    if (!HasSession()) return;
+    // Voice that a failed link discards counts as sent, so the peer learns of it on recovery.
+    state_.sent_voice_count += voice_count;
+    if (voice_count > 0) state_.last_voice_time = now;
+    if (!CanSendMessages()) return;
+    SendPacket(now, health_.SelectRelay(), records,
+               voice_count > 0 ? kVoiceFollowUpInterval : kNoHeartbeats);
+  });
+}
+
+void PeerLink::SendHeartbeat(TimePoint now, NodeId relay) {
+  if (!health_.GetPath(relay).IsHeartbeatDue(now)) return;
+  ++transport_.GetCounters().heartbeat_packets;
+  SendPacket(now, relay, {}, kNoHeartbeats);
+}
+
+void PeerLink::SendPacket(TimePoint now, NodeId relay, ByteView records, Duration max_interval) {
+  const auto idle_ms = std::min<int64_t>((now - state_.last_voice_time) / 1ms, UINT16_MAX);
+  DatagramBuffer body;
+  Writer writer(body);
+  writer.Write(PeerPreamble{health_.GetPath(relay).RecordSend(now, max_interval),
+                            {state_.sent_voice_count, static_cast<uint16_t>(idle_ms)}});
+  writer.WriteRaw(records.data(), records.size());
+  if (attached_delays_ != nullptr) {
+    const PeerRecord record = DelayRecord{*attached_delays_};
+    if (records.size() + GetSerializedSize(record) <= kMaxPeerRecordsSize) {
+      writer.Write(record);
+      attached_delays_ = nullptr;
+    }
+  }
+  transport_.SendPacket(now, session_.MakeHeader(peer_, relay), source_address_,
+                        ByteView(body).first(writer.GetSize()));
+}
+
+}  // namespace localemix

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <optional>
+
+#include "routing/link_health.h"
+#include "routing/peer_session.h"
+#include "routing/peer_transport.h"
+#include "routing/reliable_receiver.h"
+#include "routing/reliable_sender.h"
+#include "routing/voice_loss_detector.h"
+
+namespace localemix {
+
+// Receives what arrives on a link. Its functions may queue messages, but not destroy the link.
+class LinkOutput : public PeerObserver {
+ public:
+  virtual void DeliverMessage(const PeerPacketInfo& packet, PeerChannel channel,
+                              ByteView message) = 0;
+  virtual void DeliverDelays(NodeId peer, const SiteDelays& delays) = 0;
+  virtual void DeliverHealth(TimePoint arrival, const HealthRecord& record) = 0;
+  virtual void HandleDirectPathChange(NodeId peer, bool is_working) = 0;
+};
+
+// One end of the link between two servers.
+class PeerLink {
+ public:
+  PeerLink(NodeId peer, SessionId local_session, PeerStatus status, PeerTransport& transport,
+           LinkOutput& output);
+
+  // Leaves with the next Poll, unless the link has no session or has failed.
+  void QueueRecord(const PeerRecord& record) { state_.batcher.AppendRecord(record); }
+  void QueueReliableMessage(PeerChannel channel, uint64_t message_number, ByteView message);
+  // `delays` leaves with the next packet that has room for it, and must outlive the link.
+  void AttachDelays(const SiteDelays& delays) { attached_delays_ = &delays; }
+
+  // `body` is authentic.
+  void ReceivePacket(TimePoint arrival, const Address& source, const PeerHeader& header,
+                     ByteView body);
+  TimePoint Poll(TimePoint now);
+
+  bool HasSession() const { return session_.IsEstablished(); }
+  bool IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const;
+  LinkHealth& GetHealth() { return health_; }
+  const LinkHealth& GetHealth() const { return health_; }
+
+ private:
+  struct Stream {
+    explicit Stream(PeerChannel channel) : sender(channel), receiver(channel) {}
+    ReliableSender sender;
+    ReliableReceiver receiver;
+  };
+
+  // What ends when the peer restarts.
+  struct SessionState {
+    RecordBatcher batcher;
+    std::array<std::unique_ptr<Stream>, kPeerChannelCount> streams;  // Null until first used.
+    VoiceLossDetector loss_detector;
+    uint32_t sent_voice_count = 0;
+    TimePoint last_voice_time = kDistantPast;
+  };
+
+  // A packet that did not cite the local session. It may be a replay, so it changes no other state.
+  struct HandshakeRequest {
+    TimePoint arrival;
+    Address source;
+    PeerHeader header;
+    TimePoint stamp;
+  };
+
+  Stream& GetStream(PeerChannel channel);
+  void EndSession(TimePoint arrival);
+  void ReceiveContents(TimePoint arrival, NodeId relay, const PeerPreamble& preamble,
+                       Reader& records);
+  void ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& record);
+  void ReportHealthChanges(TimePoint now);
+  void ReportFailure(TimePoint now);
+  bool CanSendMessages() const { return HasSession() && reported_status_ != PeerStatus::kFailed; }
+  TimePoint PollStreams(TimePoint now);
+  void SendHandshakeReply(TimePoint now, const HandshakeRequest& request);
+  void SendBatches(TimePoint now);
+  void SendHeartbeat(TimePoint now, NodeId relay);
+  void SendPacket(TimePoint now, NodeId relay, ByteView records, Duration max_interval);
+
+  NodeId peer_;
+  PeerTransport& transport_;
+  LinkOutput& output_;
+  LinkHealth health_;
+  SessionState state_;
+  PeerStatus reported_status_;
+  bool is_direct_path_reported_working_ = false;
+  Address source_address_;  // Of the last accepted packet on the direct path.
+  const SiteDelays* attached_delays_ = nullptr;
+  std::optional<HandshakeRequest> handshake_request_;
+  PeerSession session_;
+};
+
+}  // namespace localemix

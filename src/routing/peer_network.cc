@@ -1,0 +1,171 @@
+#include "routing/peer_network.h"
+
+#include "routing/peer_topology.h"
+
+namespace localemix {
+namespace {
+
+// A Poll that is later than this shows that the process was not running.
+constexpr Duration kStallThreshold = 20ms;
+
+}  // namespace
+
+// Connects the parts, and dispatches what the links receive.
+class PeerNetwork::Impl : public LinkOutput {
+ public:
+  Impl(const PeerNetworkConfig& config, DatagramSink& sink)
+      : directory(config.node_id),
+        transport(config, directory, sink),
+        links(config.seed, directory, transport, *this),
+        topology(directory, links) {}
+
+  void DeliverMessage(const PeerPacketInfo& packet, PeerChannel channel,
+                      ByteView message) override {
+    current_packet = packet;
+    const Handler& handler = handlers[ToInteger(channel)];
+    if (handler) handler(packet.arrival, packet.sender, message);
+  }
+  void DeliverDelays(NodeId peer, const SiteDelays& delays) override {
+    topology.ReceiveDelays(peer, delays);
+  }
+  void DeliverHealth(TimePoint arrival, const HealthRecord& record) override {
+    PeerLink* link = links.ActivateLink(record.node);
+    if (link != nullptr) link->GetHealth().ApplyHealthReport(arrival, record.is_responding);
+  }
+  void HandleDirectPathChange(NodeId peer, bool is_working) override {
+    PropagateHealth({peer, is_working});
+  }
+  void HandleStatusChange(NodeId peer, PeerStatus status) override {
+    PropagateHealth({peer, status == PeerStatus::kReachable});
+    if (observer != nullptr) observer->HandleStatusChange(peer, status);
+  }
+  void HandleSessionStart(NodeId peer) override {
+    if (observer != nullptr) observer->HandleSessionStart(peer);
+  }
+  void HandleSessionEnd(NodeId peer) override {
+    if (observer != nullptr) observer->HandleSessionEnd(peer);
+  }
+  void HandleVoiceLoss(NodeId peer, TimePoint start, TimePoint end) override {
+    if (observer != nullptr) observer->HandleVoiceLoss(peer, start, end);
+  }
+
+  MemberDirectory directory;
+  PeerTransport transport;
+  LinkTable links;
+  PeerTopology topology;
+  std::array<Handler, kPeerChannelCount> handlers;
+  PeerObserver* observer = nullptr;
+  PeerPacketInfo current_packet;
+  Epoch highest_cited_epoch{};
+  uint64_t reliable_message_count = 0;
+  TimePoint next_poll = kDistantFuture;
+
+ private:
+  void PropagateHealth(const HealthRecord& record) {
+    topology.RequestUpdate();
+    const PeerLink* link = links.FindLink(record.node);
+    if (link == nullptr || !link->GetHealth().GetPolicy().is_monitored) return;
+    for (const Member& member : directory.GetMembers()) {
+      if (!directory.IsLocalSite(member.site) || member.id == record.node) continue;
+      if (PeerLink* recipient = links.ActivateLink(member.id)) recipient->QueueRecord(record);
+    }
+  }
+};
+
+PeerNetwork::PeerNetwork(const PeerNetworkConfig& config, DatagramSink& sink)
+    : impl_(std::make_unique<Impl>(config, sink)) {}
+
+PeerNetwork::~PeerNetwork() = default;
+
+void PeerNetwork::SetHandler(PeerChannel channel, Handler handler) {
+  impl_->handlers[ToInteger(channel)] = std::move(handler);
+}
+
+void PeerNetwork::SetObserver(PeerObserver* observer) { impl_->observer = observer; }
+
+void PeerNetwork::SetRelayEnabled(bool is_enabled) { impl_->topology.SetRelayEnabled(is_enabled); }
+
+void PeerNetwork::SetKeys(const KeyRing& keys) { impl_->transport.SetKeys(keys); }
+
+void PeerNetwork::SetMembers(std::span<const Member> members) {
+  impl_->directory.SetMembers(members);
+  for (const Member& member : members) impl_->links.AddLink(member.id);
+  impl_->topology.RequestUpdate();
+}
+
+void PeerNetwork::SetEpoch(Epoch epoch) { impl_->transport.SetEpoch(epoch); }
+
+Epoch PeerNetwork::GetHighestCitedEpoch() const { return impl_->highest_cited_epoch; }
+
+void PeerNetwork::SendMessage(NodeId destination, PeerChannel channel, ByteView message) {
+  PeerLink* link = impl_->links.ActivateLink(destination);
+  if (link != nullptr) link->QueueRecord(MessageRecord{channel, message});
+}
+
+void PeerNetwork::SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message) {
+  LOCALEMIX_CHECK(message.size() <= kMaxReliableMessageSize);
+  const uint64_t message_number = impl_->reliable_message_count++;
+  PeerLink* link = impl_->links.ActivateLink(destination);
+  if (link != nullptr) link->QueueReliableMessage(channel, message_number, message);
+}
+
+uint64_t PeerNetwork::GetReliableMessageCount() const { return impl_->reliable_message_count; }
+
+bool PeerNetwork::IsAcknowledged(NodeId destination, PeerChannel channel,
+                                 uint64_t message_count) const {
+  const PeerLink* link = impl_->links.FindLink(destination);
+  return link == nullptr || link->IsAcknowledgedBelow(channel, message_count);
+}
+
+void PeerNetwork::ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) {
+  PacketErrorCounts& dropped_packets = impl_->transport.GetCounters().dropped_packets;
+  const std::optional<PeerHeader> header = PeekPeerHeader(datagram);
+  if (!header) return dropped_packets.CountError(PacketError::kMalformed);
+  DatagramBuffer buffer;
+  const auto body = impl_->transport.OpenPacket(arrival, *header, datagram, buffer);
+  if (!body) return dropped_packets.CountError(PacketError::kForged);
+
+  const NodeId local_id = impl_->directory.GetLocalId();
+  if (header->relay == local_id) return impl_->transport.RelayPacket(*header, datagram);
+  if (header->destination != local_id || header->sender == local_id) {
+    return dropped_packets.CountError(PacketError::kReplayed);
+  }
+  impl_->highest_cited_epoch = std::max(impl_->highest_cited_epoch, header->epoch);
+  impl_->links.AddLink(header->sender);
+  impl_->links.ActivateLink(header->sender)->ReceivePacket(arrival, source, *header, *body);
+}
+
+TimePoint PeerNetwork::Poll(TimePoint now) {
+  const Duration lateness = now - impl_->next_poll;
+  if (lateness > kStallThreshold) impl_->links.DiscountStall(now, lateness);
+  impl_->topology.UpdateView(now);
+  impl_->links.PollLinks(now);
+  impl_->transport.FlushPackets();
+  const TimePoint next_event =
+      std::min(impl_->links.GetNextTimer(), impl_->topology.GetNextUpdate());
+  impl_->next_poll = std::max(next_event, now + 1us);
+  return impl_->next_poll;
+}
+
+bool PeerNetwork::IsReachable(NodeId node) const {
+  return GetStatus(node) == PeerStatus::kReachable;
+}
+
+PeerStatus PeerNetwork::GetStatus(NodeId node) const { return impl_->links.GetStatus(node); }
+
+bool PeerNetwork::IsIsolated() const { return impl_->topology.IsIsolated(); }
+
+std::optional<TimePoint> PeerNetwork::ToLocalTime(NodeId node, TimePoint remote_time) const {
+  if (node == impl_->directory.GetLocalId()) return remote_time;
+  const PeerLink* link = impl_->links.FindLink(node);
+  if (link == nullptr || !link->GetHealth().GetOffsetClock().IsSynchronized()) return std::nullopt;
+  return link->GetHealth().GetOffsetClock().ToLocalTime(remote_time);
+}
+
+const SiteMatrix& PeerNetwork::GetSiteMatrix() const { return impl_->topology.GetSiteMatrix(); }
+
+const PeerPacketInfo& PeerNetwork::GetCurrentPacket() const { return impl_->current_packet; }
+
+const PeerCounters& PeerNetwork::GetCounters() const { return impl_->transport.GetCounters(); }
+
+}  // namespace localemix

@@ -1,0 +1,90 @@
+#pragma once
+
+// The encrypted body of a peer packet: a PeerPreamble, then any number of PeerRecords.
+
+#include <variant>
+
+#include "protocol/clock_sync.h"
+#include "protocol/site_delays.h"
+#include "routing/peer_packet.h"
+#include "routing/peer_types.h"
+
+namespace localemix {
+
+// An interval that stands for no heartbeats at all.
+inline constexpr uint16_t kNoHeartbeatsMs = UINT16_MAX;
+
+// The sender's view of the path, direct or relayed, that the packet takes.
+struct PathState {
+  LinkTiming timing;
+  uint16_t promised_interval_ms = kNoHeartbeatsMs;   // The next packet follows within this time.
+  uint16_t requested_interval_ms = kNoHeartbeatsMs;  // For packets in the opposite direction.
+  bool is_receiving = false;                         // Whether those packets arrive.
+  LOCALEMIX_FIELDS(timing, promised_interval_ms, requested_interval_ms, is_receiving)
+};
+
+// Lets the receiver tell lost voice from lost heartbeats.
+struct VoiceTotal {
+  uint32_t message_count = 0;  // Of the session, this packet's included. Wraps around.
+  uint16_t idle_ms = 0;        // Since the last of them.
+  LOCALEMIX_FIELDS(message_count, idle_ms)
+};
+
+struct PeerPreamble {
+  PathState path;
+  VoiceTotal voice;
+  LOCALEMIX_FIELDS(path, voice)
+};
+inline constexpr size_t kMaxPeerPreambleSize = 42;
+inline constexpr size_t kMaxPeerRecordsSize = kMaxPeerMessageSize + 4;
+static_assert(kMaxPeerHeaderSize + kMaxPeerPreambleSize + kMaxPeerRecordsSize +
+                  kAuthenticationTagSize <=
+              kMaxDatagramSize);
+
+struct MessageRecord {
+  PeerChannel channel{};
+  ByteView message;
+  LOCALEMIX_FIELDS(channel, message)
+};
+
+// A part of a reliable message. Each channel numbers its segments from 0 in each session.
+struct SegmentRecord {
+  PeerChannel channel{};
+  uint64_t sequence = 0;
+  bool ends_message = false;
+  ByteView data;
+  LOCALEMIX_FIELDS(channel, sequence, ends_message, data)
+};
+inline constexpr size_t kMaxSegmentSize = kMaxPeerMessageSize - 11;
+inline constexpr size_t kSegmentWindow = 1024;
+
+struct AcknowledgementRecord {
+  PeerChannel channel{};
+  uint64_t next_sequence = 0;  // Every lower one has arrived.
+  // Bit `i` is set if segment `next_sequence + i` has arrived.
+  BoundedVector<uint8_t, kSegmentWindow / 8> bitmap;
+  LOCALEMIX_FIELDS(channel, next_sequence, bitmap)
+};
+
+// The sender's row of the site matrix.
+struct DelayRecord {
+  SiteDelays delays;
+  LOCALEMIX_FIELDS(delays)
+};
+
+// From the monitor of `node` to the other servers of the monitor's site.
+struct HealthRecord {
+  NodeId node{};
+  bool is_responding = false;
+  LOCALEMIX_FIELDS(node, is_responding)
+};
+
+using PeerRecord =
+    std::variant<MessageRecord, SegmentRecord, AcknowledgementRecord, DelayRecord, HealthRecord>;
+
+inline bool IsVoiceRecord(const PeerRecord& record) {
+  const auto* message = std::get_if<MessageRecord>(&record);
+  return message != nullptr && message->channel == PeerChannel::kVoice;
+}
+
+}  // namespace localemix

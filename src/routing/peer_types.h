@@ -1,0 +1,72 @@
+#pragma once
+
+// The types that PeerNetwork shares with its parts.
+
+#include "protocol/key_ring.h"
+#include "protocol/packet.h"
+
+namespace localemix {
+
+enum class PeerChannel : uint8_t {
+  kVoice,
+  kSubscription,
+  kLease,   // Releases.
+  kLogin,   // Evictions.
+  kMap,     // Map replication.
+  kReport,  // Load, positions and latency for the controller.
+  kAdmin,   // Requests that a controller forwards to the leader.
+  kMaxValue = kAdmin,
+};
+
+inline constexpr size_t kPeerChannelCount = ToInteger(PeerChannel::kMaxValue) + 1;
+inline constexpr size_t kMaxPeerMessageSize = 1080;
+inline constexpr size_t kMaxReliableMessageSize = size_t{64} << 20;
+
+struct PeerNetworkConfig {
+  NodeId node_id{};
+  KeyRing keys;
+  UnixTime clock_origin{};  // The wall-clock time at TimePoint{}.
+  uint64_t seed = 0;        // Differs at every start, or nonces repeat.
+  const Cipher* cipher = &GetDefaultCipher();
+};
+
+struct PeerCounters {
+  uint64_t sent_packets = 0;
+  uint64_t received_packets = 0;
+  uint64_t heartbeat_packets = 0;  // Sent with no message in them.
+  uint64_t relayed_packets = 0;    // Sent on behalf of another server.
+  uint64_t sent_bytes = 0;
+  uint64_t inter_site_bytes = 0;  // Sent.
+  PacketErrorCounts dropped_packets;
+};
+
+enum class PeerStatus : uint8_t {
+  kConnecting,  // The first handshake is in progress.
+  kReachable,   // The link works in both directions, directly or through a relay.
+  kSuspected,   // Heartbeats have stopped. Messages are still sent.
+  kFailed,      // Probes have gone unanswered too. Only probes are sent.
+};
+
+// The packet that carried a message.
+struct PeerPacketInfo {
+  TimePoint arrival{};
+  NodeId sender{};
+  NodeId relay{};           // kNoNode on the direct path.
+  Duration clock_offset{};  // The sender's clock minus the local clock.
+};
+
+// Receives the events of every link. Its functions may send messages.
+class PeerObserver {
+ public:
+  virtual ~PeerObserver() = default;
+
+  // A handshake has completed. `peer` knows nothing that was sent in an earlier session.
+  virtual void HandleSessionStart(NodeId peer) = 0;
+  // `peer` has restarted or stayed unreachable. Unacknowledged reliable messages are dropped.
+  virtual void HandleSessionEnd(NodeId peer) = 0;
+  virtual void HandleStatusChange(NodeId peer, PeerStatus status) = 0;
+  // kVoice messages that `peer` had to send from `start` to `end`, local time, may be lost.
+  virtual void HandleVoiceLoss(NodeId peer, TimePoint start, TimePoint end) = 0;
+};
+
+}  // namespace localemix

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "protocol/site_delays.h"
+
+namespace localemix {
+
+struct RelayChoice {
+  std::optional<SiteId> site;  // The best third site, even if the direct path is faster.
+  bool is_faster = false;      // Than the direct path.
+};
+
+// Picks one of `candidates` for traffic to `destination`. `local_delays` start at the sender. The
+// result differs from `previous` only where that gains a margin, so that noise moves no traffic.
+RelayChoice SelectRelaySite(const SiteDelays& local_delays, const SiteMatrix& matrix,
+                            std::span<const SiteId> candidates, SiteId destination,
+                            const RelayChoice& previous);
+
+}  // namespace localemix

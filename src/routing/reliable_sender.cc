@@ -1,0 +1,99 @@
+#include "routing/reliable_sender.h"
+
+namespace localemix {
+namespace {
+
+// 8,000 segments a second are about 70 Mbit/s, in bursts of at most 32.
+constexpr Duration kPacingInterval = 125us;
+constexpr Duration kMaxPacingCredit = 31 * kPacingInterval;
+constexpr Duration kMinPacingWait = 1ms;
+// Beyond the round trip: after a later transmission was acknowledged, and without that evidence.
+constexpr Duration kReorderAllowance = 2ms;
+constexpr Duration kTimeoutAllowance = 30ms;
+constexpr int kMaxBackoffShift = 4;
+
+}  // namespace
+
+void ReliableSender::QueueMessage(uint64_t message_number, ByteView message) {
+  do {
+    const ByteView data = message.first(std::min(message.size(), kMaxSegmentSize));
+    message = message.subspan(data.size());
+    segments_.push_back({message_number, Bytes(data.begin(), data.end()), message.empty()});
+  } while (!message.empty());
+}
+
+void ReliableSender::ReceiveAcknowledgement(const AcknowledgementRecord& acknowledgement) {
+  const uint64_t end = std::min(acknowledgement.next_sequence, next_new_sequence_);
+  for (uint64_t sequence = first_sequence_; sequence < end; ++sequence) {
+    AcknowledgeSegment(sequence);
+  }
+  for (size_t bit = 0; bit < acknowledgement.bitmap.size() * 8; ++bit) {
+    if ((acknowledgement.bitmap[bit / 8] >> (bit % 8) & 1) != 0) AcknowledgeSegment(end + bit);
+  }
+  for (; !segments_.empty() && segments_.front().is_acknowledged; ++first_sequence_) {
+    segments_.pop_front();
+  }
+  PopAcknowledgedTransmissions();
+}
+
+TimePoint ReliableSender::SendSegments(TimePoint now, const ClockSync& clock,
+                                       RecordBatcher& batcher) {
+  pacing_time_ = std::max(pacing_time_, now - kMaxPacingCredit);
+  for (; pacing_time_ <= now; pacing_time_ += kPacingInterval) {
+    const TimePoint retransmission_time = GetRetransmissionTime(clock);
+    if (retransmission_time <= now) {
+      TransmitSegment(now, in_flight_.front(), batcher);
+      in_flight_.pop_front();
+      PopAcknowledgedTransmissions();
+    } else if (CanSendNewSegment()) {
+      TransmitSegment(now, next_new_sequence_++, batcher);
+    } else {
+      return retransmission_time;
+    }
+  }
+  return now + kMinPacingWait;
+}
+
+ReliableSender::Segment* ReliableSender::FindSegmentInFlight(uint64_t sequence) {
+  if (sequence < first_sequence_ || sequence >= next_new_sequence_) return nullptr;
+  Segment& segment = segments_[sequence - first_sequence_];
+  return segment.is_acknowledged ? nullptr : &segment;
+}
+
+void ReliableSender::AcknowledgeSegment(uint64_t sequence) {
+  Segment* segment = FindSegmentInFlight(sequence);
+  if (segment == nullptr) return;
+  segment->is_acknowledged = true;
+  newest_acknowledged_transmission_ =
+      std::max(newest_acknowledged_transmission_, segment->transmission_number);
+}
+
+TimePoint ReliableSender::GetRetransmissionTime(const ClockSync& clock) const {
+  if (in_flight_.empty()) return kDistantFuture;
+  const Segment& segment = segments_[in_flight_.front() - first_sequence_];
+  const int backoff = 1 << std::min(segment.transmission_count - 1, kMaxBackoffShift);
+  const bool is_overtaken = newest_acknowledged_transmission_ > segment.transmission_number;
+  return segment.send_time + clock.GetRoundTrip() + 4 * clock.GetJitter() +
+         (is_overtaken ? kReorderAllowance : backoff * kTimeoutAllowance);
+}
+
+bool ReliableSender::CanSendNewSegment() const {
+  return next_new_sequence_ - first_sequence_ < std::min(segments_.size(), kSegmentWindow);
+}
+
+void ReliableSender::TransmitSegment(TimePoint now, uint64_t sequence, RecordBatcher& batcher) {
+  Segment& segment = segments_[sequence - first_sequence_];
+  ++segment.transmission_count;
+  segment.transmission_number = ++transmission_count_;
+  segment.send_time = now;
+  in_flight_.push_back(sequence);
+  batcher.AppendRecord(SegmentRecord{channel_, sequence, segment.ends_message, segment.data});
+}
+
+void ReliableSender::PopAcknowledgedTransmissions() {
+  while (!in_flight_.empty() && FindSegmentInFlight(in_flight_.front()) == nullptr) {
+    in_flight_.pop_front();
+  }
+}
+
+}  // namespace localemix

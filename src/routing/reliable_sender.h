@@ -1,0 +1,55 @@
+#pragma once
+
+#include <deque>
+
+#include "routing/record_batcher.h"
+
+namespace localemix {
+
+// The sending end of one reliable channel: a paced window with selective retransmission.
+class ReliableSender {
+ public:
+  explicit ReliableSender(PeerChannel channel) : channel_(channel) {}
+
+  // `message_number` increases from call to call.
+  void QueueMessage(uint64_t message_number, ByteView message);
+  void ReceiveAcknowledgement(const AcknowledgementRecord& acknowledgement);
+  // Appends the segments that are due to `batcher`, and returns when more will be.
+  TimePoint SendSegments(TimePoint now, const ClockSync& clock, RecordBatcher& batcher);
+
+  // True if every message with a number below `message_number` has been delivered.
+  bool IsAcknowledgedBelow(uint64_t message_number) const {
+    return IsIdle() || segments_.front().message_number >= message_number;
+  }
+  bool IsIdle() const { return segments_.empty(); }
+
+ private:
+  struct Segment {
+    uint64_t message_number = 0;
+    Bytes data;
+    bool ends_message = false;
+    bool is_acknowledged = false;
+    int transmission_count = 0;
+    uint64_t transmission_number = 0;  // Of the latest transmission, counted over all segments.
+    TimePoint send_time{};
+  };
+
+  // Returns null unless the segment has been sent and is unacknowledged.
+  Segment* FindSegmentInFlight(uint64_t sequence);
+  void AcknowledgeSegment(uint64_t sequence);
+  TimePoint GetRetransmissionTime(const ClockSync& clock) const;
+  bool CanSendNewSegment() const;
+  void TransmitSegment(TimePoint now, uint64_t sequence, RecordBatcher& batcher);
+  void PopAcknowledgedTransmissions();
+
+  PeerChannel channel_;
+  std::deque<Segment> segments_;  // From the oldest unacknowledged one.
+  uint64_t first_sequence_ = 0;   // Of `segments_.front()`.
+  uint64_t next_new_sequence_ = 0;
+  std::deque<uint64_t> in_flight_;  // In order of transmission. The first is unacknowledged.
+  uint64_t transmission_count_ = 0;
+  uint64_t newest_acknowledged_transmission_ = 0;
+  TimePoint pacing_time_ = kDistantPast;
+};
+
+}  // namespace localemix

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+
+#include "routing/peer_records.h"
+
+namespace localemix {
+
+// Finds the intervals in which a link lost kVoice messages, by comparing the number that arrived
+// with the total that each packet states.
+class VoiceLossDetector {
+ public:
+  struct Loss {
+    TimePoint start;  // Send times, on the local clock.
+    TimePoint end;
+  };
+
+  // The packet was sent at local time `send_time` and held `message_count` kVoice messages.
+  void ReceivePacket(TimePoint arrival, TimePoint send_time, const VoiceTotal& total,
+                     uint32_t message_count);
+  // Returns a gap once reordering no longer explains it.
+  std::optional<Loss> TakeLoss(TimePoint now);
+  TimePoint GetNextEvent() const { return gaps_.empty() ? kDistantFuture : gaps_[0].deadline; }
+
+ private:
+  struct Gap {
+    uint32_t first_index;  // Of the messages that it spans.
+    uint32_t end_index;
+    uint32_t missing_count;
+    Loss loss;
+    TimePoint deadline;
+  };
+
+  void FillGap(uint32_t first_index, uint32_t message_count);
+
+  uint32_t highest_count_ = 0;
+  std::optional<TimePoint> newest_send_time_;
+  std::vector<Gap> gaps_;  // Oldest first.
+};
+
+}  // namespace localemix

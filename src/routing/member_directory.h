@@ -26,6 +26,7 @@ class MemberDirectory {
   }
   const Member* FindLocalMember() const { return FindMember(local_id_); }
   bool IsMixer(NodeId id) const;
+  bool IsInLocalSite(NodeId id) const;
   bool IsLocalSite(SiteId site) const { return local_site_ == site; }
 
   // All three are in ascending order.

@@ -24,6 +24,7 @@ class RouterOutput {
   // A frame, from a peer or from PublishFrame, that a player of this mixer may hear.
   virtual void DeliverFrame(TimePoint arrival, const VoiceFrame& frame) = 0;
   // Frames captured from `start` to `end` may be missing here because a peer or link failed.
+  // `end` may be in the future.
   virtual void ReportInterruption(TimePoint start, TimePoint end) = 0;
 };
 
@@ -31,10 +32,12 @@ struct RouterCounters {
   uint64_t sent_frames = 0;
   uint64_t received_frames = 0;
   uint64_t subscription_bytes = 0;  // Sent.
+  uint64_t malformed_messages = 0;
 };
 
 // Keeps a mixer subscribed to the voices near its players, and forwards frames to subscribers.
-// It handles the kVoice and kSubscription channels of `network`.
+// It handles the kVoice and kSubscription channels of `network` and is its observer, so construct
+// it before `network` receives a datagram.
 class Router {
  public:
   Router(NodeId node_id, PeerNetwork& network, RouterOutput& output);

@@ -1,0 +1,98 @@
+#include "routing/frame_forwarder.h"
+
+#include "base/random.h"
+
+namespace localemix {
+
+FrameForwarder::FrameForwarder(const MemberDirectory& directory, const NodeSet& unreachable,
+                               PeerNetwork& network, RouterOutput& output, RouterCounters& counters)
+    : directory_(directory),
+      unreachable_(unreachable),
+      network_(network),
+      output_(output),
+      counters_(counters) {}
+
+void FrameForwarder::ForwardFrame(TimePoint arrival, const VoiceFrame& frame,
+                                  std::span<const NodeId> mixers, SiteMask sites) {
+  const NodeId local_id = directory_.GetLocalId();
+  if (std::any_of(mixers.begin(), mixers.end(), [&](NodeId mixer) { return mixer != local_id; })) {
+    EncodeFrame(frame);
+  }
+  SiteMask gateway_sites = 0;
+  for (const NodeId mixer : mixers) {
+    const Member* member = directory_.FindMember(mixer);
+    if (member != nullptr && (sites & ToSiteMask(member->site)) == 0) continue;
+    if (mixer == local_id) {
+      output_.DeliverFrame(arrival, frame);
+    } else if (member == nullptr || directory_.IsLocalSite(member->site) ||
+               unreachable_.contains(mixer)) {
+      SendFrame(mixer, {});
+    } else {
+      mixers_by_site_[ToInteger(member->site)].push_back(member);
+      gateway_sites |= ToSiteMask(member->site);
+    }
+  }
+  for (; gateway_sites != 0; gateway_sites &= gateway_sites - 1) {
+    std::vector<const Member*>& site_mixers = mixers_by_site_[std::countr_zero(gateway_sites)];
+    SendThroughGateways(site_mixers);
+    site_mixers.clear();
+  }
+}
+
+void FrameForwarder::ReceiveMessage(const PeerPacketInfo& packet, ByteView message) {
+  VoiceFrame frame;
+  FanOut fan_out;
+  if (!ReadVoiceMessage(message, frame, fan_out)) {
+    ++counters_.malformed_messages;
+    return;
+  }
+  ++counters_.received_frames;
+  frame.capture_time -= packet.clock_offset;
+  frame.pose.time -= packet.clock_offset;
+  if (packet.relay != kNoNode) AppendSite(packet.relay, frame);
+  AppendSite(directory_.GetLocalId(), frame);
+  if (!fan_out.empty()) EncodeFrame(frame);
+  for (const NodeId mixer : fan_out) SendFrame(mixer, {});
+  output_.DeliverFrame(packet.arrival, frame);
+}
+
+void FrameForwarder::EncodeFrame(const VoiceFrame& frame) {
+  Writer writer(message_);
+  WriteVoiceFrame(frame, writer);
+  LOCALEMIX_CHECK(!writer.HasOverflowed());
+  frame_size_ = writer.GetSize();
+}
+
+void FrameForwarder::SendThroughGateways(std::span<const Member*> mixers) {
+  // Rendezvous hashing: a source keeps its gateway, which fills packets and keeps delay steady,
+  // and different sources pick different gateways. Draining mixers rank last.
+  const uint64_t salt = uint64_t{ToInteger(directory_.GetLocalId())} << 32;
+  const auto get_rank = [&](const Member* mixer) {
+    return std::pair(mixer->state, HashInteger(salt | ToInteger(mixer->id)));
+  };
+  while (!mixers.empty()) {
+    const auto gateway = std::min_element(
+        mixers.begin(), mixers.end(),
+        [&](const Member* left, const Member* right) { return get_rank(left) < get_rank(right); });
+    std::iter_swap(mixers.begin(), gateway);
+    const auto group = mixers.first(std::min(mixers.size(), 1 + FanOut::max_size()));
+    FanOut fan_out;
+    for (const Member* mixer : group.subspan(1)) fan_out.push_back(mixer->id);
+    SendFrame(group.front()->id, fan_out);
+    mixers = mixers.subspan(group.size());
+  }
+}
+
+void FrameForwarder::SendFrame(NodeId destination, const FanOut& fan_out) {
+  const MutableByteView message = message_;
+  const size_t fan_out_size = SerializeTo(fan_out, message.subspan(frame_size_)).value().size();
+  network_.SendMessage(destination, PeerChannel::kVoice, message.first(frame_size_ + fan_out_size));
+  ++counters_.sent_frames;
+}
+
+void FrameForwarder::AppendSite(NodeId mixer, VoiceFrame& frame) const {
+  const Member* member = directory_.FindMember(mixer);
+  if (member != nullptr && !frame.path.full()) frame.path.push_back(member->site);
+}
+
+}  // namespace localemix

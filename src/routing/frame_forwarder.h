@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "routing/member_directory.h"
+#include "routing/router.h"
+#include "routing/subscriber_table.h"
+#include "routing/voice_message.h"
+
+namespace localemix {
+
+// Moves frames between mixers. Each other site gets one copy: one of its destinations, the gateway,
+// passes the frame on to the rest. Allocates nothing per frame.
+class FrameForwarder {
+ public:
+  FrameForwarder(const MemberDirectory& directory, const NodeSet& unreachable, PeerNetwork& network,
+                 RouterOutput& output, RouterCounters& counters);
+
+  // Sends `frame` to those of `mixers` that are in `sites`. They may include this mixer.
+  void ForwardFrame(TimePoint arrival, const VoiceFrame& frame, std::span<const NodeId> mixers,
+                    SiteMask sites);
+  void ReceiveMessage(const PeerPacketInfo& packet, ByteView message);
+
+ private:
+  void EncodeFrame(const VoiceFrame& frame);
+  // Both send the frame that was encoded last. The first reorders `mixers`.
+  void SendThroughGateways(std::span<const Member*> mixers);
+  void SendFrame(NodeId destination, const FanOut& fan_out);
+  void AppendSite(NodeId mixer, VoiceFrame& frame) const;
+
+  const MemberDirectory& directory_;
+  const NodeSet& unreachable_;
+  PeerNetwork& network_;
+  RouterOutput& output_;
+  RouterCounters& counters_;
+  std::array<std::vector<const Member*>, kMaxSites> mixers_by_site_;  // Empty between calls.
+  std::array<uint8_t, kMaxPeerMessageSize> message_{};
+  size_t frame_size_ = 0;  // The prefix of `message_` that all copies share.
+};
+
+}  // namespace localemix

@@ -1,0 +1,51 @@
+#include "routing/interruption_reporter.h"
+
+#include "base/serialization.h"
+
+namespace localemix {
+namespace {
+
+// From a frame's capture until a source or gateway sends it.
+constexpr Duration kMaxFrameAge = 400ms;
+constexpr Duration kMaxOneWayDelay = 300ms;
+// Longer than the interval between two polls of the router, so that the reports join up.
+constexpr Duration kIsolationReportLead = 500ms;
+constexpr Duration kIsolationReportInterval = 200ms;
+
+}  // namespace
+
+void InterruptionReporter::ReportLinkLoss(NodeId source, TimePoint start, TimePoint end) {
+  if (!exchange_.SubscribesToPeer(source)) return;
+  ReportSendInterval(start, end);
+  const Member* local = directory_.FindLocalMember();
+  if (local == nullptr || directory_.IsInLocalSite(source)) return;
+  const Bytes message = Serialize(SubscriptionRecord(GatewayLoss{source, start, end}));
+  for (const NodeId peer : directory_.GetMixers(local->site)) {
+    network_.SendReliableMessage(peer, PeerChannel::kSubscription, message);
+  }
+}
+
+void InterruptionReporter::ReportGatewayLoss(NodeId gateway, const GatewayLoss& loss) {
+  const std::optional<TimePoint> start = network_.ToLocalTime(gateway, loss.start);
+  if (start && exchange_.SubscribesToPeer(loss.source)) {
+    ReportSendInterval(*start, *start + (loss.end - loss.start));
+  }
+}
+
+void InterruptionReporter::ReportResynchronization(TimePoint arrival, NodeId source) {
+  if (exchange_.SubscribesToPeer(source)) {
+    ReportSendInterval(arrival - kMaxOneWayDelay, arrival + kMaxOneWayDelay);
+  }
+}
+
+void InterruptionReporter::ReportIsolation(TimePoint now) {
+  if (now < next_isolation_report_ || !network_.IsIsolated()) return;
+  next_isolation_report_ = now + kIsolationReportInterval;
+  ReportSendInterval(now - kMaxOneWayDelay, now + kIsolationReportLead);
+}
+
+void InterruptionReporter::ReportSendInterval(TimePoint start, TimePoint end) {
+  output_.ReportInterruption(start - kMaxFrameAge, end);
+}
+
+}  // namespace localemix

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "routing/member_directory.h"
+#include "routing/subscription_exchange.h"
+
+namespace localemix {
+
+// Turns losses on links into RouterOutput::ReportInterruption at each mixer that may lack frames.
+// Losses are intervals of send times on the local clock.
+class InterruptionReporter {
+ public:
+  InterruptionReporter(const MemberDirectory& directory, const SubscriptionExchange& exchange,
+                       PeerNetwork& network, RouterOutput& output)
+      : directory_(directory), exchange_(exchange), network_(network), output_(output) {}
+
+  // Also tells the mixers of this site for which this one may have been the gateway.
+  void ReportLinkLoss(NodeId source, TimePoint start, TimePoint end);
+  void ReportGatewayLoss(NodeId gateway, const GatewayLoss& loss);
+  // The snapshot of `source` has arrived, so it is about to learn this mixer's subscriptions.
+  void ReportResynchronization(TimePoint arrival, NodeId source);
+  // Reports continuously while this mixer is isolated.
+  void ReportIsolation(TimePoint now);
+
+ private:
+  void ReportSendInterval(TimePoint start, TimePoint end);
+
+  const MemberDirectory& directory_;
+  const SubscriptionExchange& exchange_;
+  PeerNetwork& network_;
+  RouterOutput& output_;
+  TimePoint next_isolation_report_ = kDistantPast;
+};
+
+}  // namespace localemix

@@ -1,0 +1,193 @@
+#include "routing/router.h"
+
+#include "routing/frame_forwarder.h"
+#include "routing/interruption_reporter.h"
+
+namespace localemix {
+
+class Router::Impl : public PeerObserver {
+ public:
+  Impl(NodeId node_id, PeerNetwork& network, RouterOutput& output)
+      : network_(network),
+        directory_(node_id),
+        exchange_(node_id, network, subscribers_, counters_),
+        forwarder_(directory_, unreachable_mixers_, network, output, counters_),
+        reporter_(directory_, exchange_, network, output) {
+    network.SetObserver(this);
+    network.SetHandler(PeerChannel::kVoice, [this](TimePoint, NodeId, ByteView message) {
+      forwarder_.ReceiveMessage(network_.GetCurrentPacket(), message);
+    });
+    network.SetHandler(PeerChannel::kSubscription, std::bind_front(&Impl::ReceiveRecords, this));
+  }
+
+  ~Impl() override {
+    network_.SetObserver(nullptr);
+    network_.SetHandler(PeerChannel::kVoice, nullptr);
+    network_.SetHandler(PeerChannel::kSubscription, nullptr);
+  }
+
+  void HandleSessionStart(NodeId peer) override {
+    has_snapshot_[peer] = false;
+    if (!directory_.IsMixer(peer)) return;
+    exchange_.AddPeer(peer);
+    awaited_mixers_.insert(peer);
+  }
+
+  void HandleSessionEnd(NodeId peer) override {
+    has_snapshot_.erase(peer);
+    exchange_.RemovePeer(peer);
+  }
+
+  void HandleStatusChange(NodeId peer, PeerStatus status) override {
+    if (status == PeerStatus::kReachable || status == PeerStatus::kConnecting) {
+      unreachable_mixers_.erase(peer);
+    } else if (directory_.IsMixer(peer)) {
+      unreachable_mixers_.insert(peer);
+      awaited_mixers_.erase(peer);
+    }
+  }
+
+  void HandleVoiceLoss(NodeId peer, TimePoint start, TimePoint end) override {
+    reporter_.ReportLinkLoss(peer, start, end);
+  }
+
+ private:
+  friend class Router;
+
+  void ReceiveRecords(TimePoint arrival, NodeId peer, ByteView message) {
+    // The sender may be a mixer that the local map does not list yet.
+    exchange_.AddPeer(peer);
+    Reader reader(message);
+    for (SubscriptionRecord record; !reader.GetRemainder().empty();) {
+      if (!reader.Read(record)) {
+        ++counters_.malformed_messages;
+        return;
+      }
+      std::visit([&](const auto& alternative) { ReceiveRecord(arrival, peer, alternative); },
+                 record);
+    }
+  }
+
+  void ReceiveRecord(TimePoint arrival, NodeId peer, const SnapshotEnd& /*record*/) {
+    has_snapshot_[peer] = true;
+    awaited_mixers_.erase(peer);
+    reporter_.ReportResynchronization(arrival, peer);
+  }
+
+  void ReceiveRecord(TimePoint /*arrival*/, NodeId peer, const GatewayLoss& record) {
+    reporter_.ReportGatewayLoss(peer, record);
+  }
+
+  template <typename TileRecord>
+  void ReceiveRecord(TimePoint /*arrival*/, NodeId peer, const TileRecord& record) {
+    exchange_.ReceiveRecord(peer, record);
+  }
+
+  bool IsAcknowledged(const CellBox& cells, uint64_t message_count) const {
+    bool is_acknowledged = awaited_mixers_.empty();
+    VisitTiles(cells, [&](const TileKey& tile) {
+      for (const NodeId peer : subscribers_.GetPresentPeers(tile)) {
+        is_acknowledged = is_acknowledged && (unreachable_mixers_.contains(peer) ||
+                                              network_.IsAcknowledged(
+                                                  peer, PeerChannel::kSubscription, message_count));
+      }
+    });
+    return is_acknowledged;
+  }
+
+  PeerNetwork& network_;
+  RouterCounters counters_;
+  MemberDirectory directory_;
+  absl::flat_hash_map<NodeId, bool> has_snapshot_;  // For each peer with a session.
+  NodeSet awaited_mixers_;                          // Their snapshots are expected.
+  NodeSet unreachable_mixers_;
+  InterestTable interests_;
+  SubscriberTable subscribers_;
+  SubscriptionExchange exchange_;
+  FrameForwarder forwarder_;
+  InterruptionReporter reporter_;
+  // For each new subscription not yet seen acknowledged: the reliable message count once it had
+  // been sent, or nullopt before that.
+  absl::flat_hash_map<PlayerIndex, std::optional<uint64_t>> pending_subscriptions_;
+  std::vector<PlayerIndex> unsent_subscriptions_;
+  std::vector<NodeId> destinations_;  // Reused storage.
+};
+
+Router::Router(NodeId node_id, PeerNetwork& network, RouterOutput& output)
+    : impl_(std::make_unique<Impl>(node_id, network, output)) {}
+
+Router::~Router() = default;
+
+void Router::SetMembers(std::span<const Member> members) {
+  impl_->directory_.SetMembers(members);
+  impl_->awaited_mixers_.clear();
+  impl_->unreachable_mixers_.clear();
+  for (const Member& member : impl_->directory_.GetMembers()) {
+    if (member.role != MemberRole::kMixer || member.id == impl_->directory_.GetLocalId()) continue;
+    const auto session = impl_->has_snapshot_.find(member.id);
+    const bool has_session = session != impl_->has_snapshot_.end();
+    if (has_session) impl_->exchange_.AddPeer(member.id);
+    if (!has_session || !session->second) impl_->awaited_mixers_.insert(member.id);
+    impl_->HandleStatusChange(member.id, impl_->network_.GetStatus(member.id));
+  }
+}
+
+void Router::SetHearingRange(float range) { impl_->interests_.SetHearingRange(range); }
+
+void Router::SetRelayEnabled(bool is_enabled) { impl_->network_.SetRelayEnabled(is_enabled); }
+
+void Router::UpdatePlayer(TimePoint /*now*/, PlayerIndex player, const VerifiedPose& pose,
+                          Interest interest, NodeId lease_holder) {
+  if (!impl_->interests_.UpdatePlayer(player, pose, interest, lease_holder)) return;
+  impl_->pending_subscriptions_[player] = std::nullopt;
+  impl_->unsent_subscriptions_.push_back(player);
+}
+
+void Router::RemovePlayer(PlayerIndex player) { impl_->interests_.RemovePlayer(player); }
+
+bool Router::IsSubscribed(PlayerIndex player) const {
+  const CellBox* cells = impl_->interests_.FindActiveCells(player);
+  if (cells == nullptr) return false;
+  const auto pending = impl_->pending_subscriptions_.find(player);
+  if (pending == impl_->pending_subscriptions_.end()) return true;
+  if (!pending->second || !impl_->IsAcknowledged(*cells, *pending->second)) return false;
+  impl_->pending_subscriptions_.erase(pending);
+  return true;
+}
+
+SiteMask Router::GetSubscribedSites(const VerifiedPose& pose) const {
+  impl_->subscribers_.FindDestinations(
+      kDistantFuture, LocateCell(pose.instance, pose.pose.position), {}, impl_->destinations_);
+  SiteMask sites = 0;
+  for (const NodeId mixer : impl_->destinations_) {
+    if (const Member* member = impl_->directory_.FindMember(mixer))
+      sites |= ToSiteMask(member->site);
+  }
+  return sites;
+}
+
+void Router::PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask destinations) {
+  // A local listener's new subscription applies at once.
+  if (!impl_->unsent_subscriptions_.empty()) {
+    impl_->interests_.FlushUrgentChanges(arrival, impl_->exchange_);
+  }
+  impl_->subscribers_.FindDestinations(arrival,
+                                       LocateCell(frame.pose.instance, frame.pose.pose.position),
+                                       impl_->unreachable_mixers_, impl_->destinations_);
+  impl_->forwarder_.ForwardFrame(arrival, frame, impl_->destinations_, destinations);
+}
+
+TimePoint Router::Poll(TimePoint now) {
+  impl_->interests_.FlushChanges(now, impl_->exchange_);
+  impl_->exchange_.SendRecords();
+  for (const PlayerIndex player : impl_->unsent_subscriptions_) {
+    impl_->pending_subscriptions_[player] = impl_->network_.GetReliableMessageCount();
+  }
+  impl_->unsent_subscriptions_.clear();
+  impl_->reporter_.ReportIsolation(now);
+  return impl_->interests_.GetNextBatch();
+}
+
+const RouterCounters& Router::GetCounters() const { return impl_->counters_; }
+
+}  // namespace localemix

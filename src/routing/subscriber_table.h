@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <array>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "routing/subscription_records.h"
+
+namespace localemix {
+
+using NodeSet = absl::flat_hash_set<NodeId>;
+
+// Where a mixer sends its speakers' frames. It knows the peers that are present in each tile of the
+// world and, for the tiles that are open here, every mixer's subscriptions, its own included.
+class SubscriberTable {
+ public:
+  // Subscriptions to `tile` are stored from now on. They have all arrived by `complete_time`.
+  void OpenTile(const TileKey& tile, TimePoint complete_time);
+  void CloseTile(const TileKey& tile);
+
+  // Returns false if `peer` was present already.
+  bool AddPresence(NodeId peer, const TileKey& tile);
+  // Both remove the peer's subscriptions too.
+  void RemovePresence(NodeId peer, const TileKey& tile);
+  void RemovePeer(NodeId peer);
+
+  // Both do nothing unless `tile` is open.
+  void ApplySubscriptions(NodeId mixer, const TileKey& tile,
+                          std::span<const BlockSubscription> subscriptions);
+  void RemoveSubscriptions(NodeId mixer, const TileKey& tile);
+
+  // In ascending order.
+  std::span<const NodeId> GetPresentPeers(const TileKey& tile) const;
+  // Replaces `mixers` with those that need a frame from `cell`: active subscribers, dormant ones
+  // whose lease holder is in `unreachable` and, until the tile is complete, every present peer.
+  void FindDestinations(TimePoint now, const CellAddress& cell, const NodeSet& unreachable,
+                        std::vector<NodeId>& mixers) const;
+
+ private:
+  struct Entry {
+    NodeId mixer;
+    NodeId lease_holder;
+    CellMask cells;
+  };
+  struct Block {
+    std::vector<Entry> active;
+    std::vector<Entry> dormant;
+  };
+  using Blocks = std::array<Block, ToInteger(BlockIndex::kMaxValue) + 1>;
+  struct Tile {
+    std::vector<NodeId> peers;
+    std::unique_ptr<Blocks> blocks;  // Null unless the tile is open.
+    TimePoint complete_time = kDistantFuture;
+  };
+
+  Blocks* FindBlocks(const TileKey& tile);
+
+  absl::flat_hash_map<TileKey, Tile> tiles_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,62 @@
+#pragma once
+
+// A message on PeerChannel::kSubscription is a sequence of SubscriptionRecords.
+
+#include <variant>
+
+#include "base/bounded_vector.h"
+#include "base/time.h"
+#include "routing/grid.h"
+
+namespace localemix {
+
+// Replaces the sender's subscription with the same tile, `block` and `lease_holder`.
+struct BlockSubscription {
+  BlockIndex block{};
+  NodeId lease_holder{};  // Dormant until this mixer is unreachable. kNoNode: active.
+  CellMask cells = 0;
+  LOCALEMIX_FIELDS(block, lease_holder, cells)
+  auto operator<=>(const BlockSubscription&) const = default;
+};
+
+inline bool CompareSubscriptionKeys(const BlockSubscription& left, const BlockSubscription& right) {
+  return std::tie(left.block, left.lease_holder) < std::tie(right.block, right.lease_holder);
+}
+
+// The sender is present in `tile`, so far with no subscription.
+struct TileEntry {
+  TileKey tile;
+  LOCALEMIX_FIELDS(tile)
+};
+
+inline constexpr size_t kMaxTileChangeSize = 32;
+
+// Sent only to the mixers that are present in `tile`.
+struct TileChange {
+  TileKey tile;
+  BoundedVector<BlockSubscription, kMaxTileChangeSize> subscriptions;
+  LOCALEMIX_FIELDS(tile, subscriptions)
+};
+
+// The sender has left `tile`, and has forgotten the subscriptions of others to it.
+struct TileExit {
+  TileKey tile;
+  LOCALEMIX_FIELDS(tile)
+};
+
+// Follows the TileEntry records that start a session.
+struct SnapshotEnd {
+  LOCALEMIX_FIELDS()
+};
+
+// The sender, as a gateway, may have lost what `source` sent in an interval of the sender's clock.
+struct GatewayLoss {
+  NodeId source{};
+  TimePoint start{};
+  TimePoint end{};
+  LOCALEMIX_FIELDS(source, start, end)
+};
+
+using SubscriptionRecord = std::variant<TileEntry, TileChange, TileExit, SnapshotEnd, GatewayLoss>;
+
+}  // namespace localemix

@@ -4,6 +4,7 @@
 
 #include "base/worker_pool.h"
 #include "map/locale_map.h"
+#include "placement/deadline_config.h"
 #include "placement/placement_input.h"
 
 namespace localemix {
@@ -15,12 +16,15 @@ inline constexpr Duration kSolveInterval = 500ms;
 // number of workers, and does no I/O. Not thread-safe.
 class Placer {
  public:
-  explicit Placer(WorkerPool& workers);
+  explicit Placer(WorkerPool& workers, const DeadlineConfig& config = {});
   ~Placer();
 
   // Returns the changes to the locales and overrides of `map`, which may be none. Each call works
   // from `map` as given, so the caller may drop a change that it fails to commit.
   PlacementChange Solve(const LocaleMap& map, const PlacementInput& input);
+
+  // The share of inhabited locales whose listeners all have one owner, as of the latest solve.
+  double GetSingleOwnerLocalePercent() const;
 
  private:
   class Impl;

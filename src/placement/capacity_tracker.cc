@@ -1,0 +1,78 @@
+#include "placement/capacity_tracker.h"
+
+#include <cmath>
+
+namespace localemix {
+namespace {
+
+constexpr float kMaxFillShare = 0.95F;
+// Longer than a short spike, and long enough for the previous step's handovers to finish.
+constexpr Duration kAdjustmentInterval = 3s;
+constexpr float kOverloadFactor = 0.85F;
+constexpr float kRecoveryFactor = 1.1F;
+constexpr float kMaxRecoveryUtilization = 0.7F;
+constexpr float kMinCapacityShare = 0.1F;
+
+}  // namespace
+
+std::vector<int> LiveCluster::GetSiteLimits(size_t listener_count) const {
+  double total_capacity = 0;
+  for (const LiveSite& site : sites) total_capacity += site.capacity;
+  const double share =
+      std::max<double>(kMaxFillShare, static_cast<double>(listener_count + 1) / total_capacity);
+  std::vector<int> limits;
+  limits.reserve(sites.size());
+  for (const LiveSite& site : sites)
+    limits.push_back(static_cast<int>(std::min(std::ceil(site.capacity * share), 1e9)));
+  return limits;
+}
+
+void CapacityTracker::UpdateMixerState(TimePoint now, const Member& member,
+                                       const MixerReport& report, MixerState& state) {
+  if (report.is_overloaded != state.is_overloaded) {
+    state.is_overloaded = report.is_overloaded;
+    state.change_time = now;
+  }
+  if (now - state.change_time < kAdjustmentInterval) return;
+  state.change_time = now;
+  if (report.is_overloaded) {
+    const float used_share = static_cast<float>(report.listener_count) /
+                             static_cast<float>(std::max(member.capacity, 1U));
+    state.capacity_share = kOverloadFactor * std::min(state.capacity_share, used_share);
+  } else if (report.utilization < kMaxRecoveryUtilization) {
+    state.capacity_share *= kRecoveryFactor;
+  }
+  state.capacity_share = std::clamp(state.capacity_share, kMinCapacityShare, 1.0F);
+}
+
+LiveCluster CapacityTracker::UpdateCluster(const LocaleMap& map, const PlacementInput& input) {
+  std::map<NodeId, MixerState> states;
+  for (const auto& [id, report] : input.mixers) {
+    const Member* member = map.FindMember(id);
+    if (member == nullptr || member->role != MemberRole::kMixer ||
+        member->state != MemberState::kActive || report.is_draining || report.is_isolated) {
+      continue;
+    }
+    UpdateMixerState(input.now, *member, report, states[id] = states_[id]);
+  }
+  states_ = std::move(states);
+
+  std::map<SiteId, LiveSite> sites;
+  for (const auto& [id, state] : states_) {
+    const Member& member = *map.FindMember(id);
+    LiveSite& site = sites[member.site];
+    site.id = member.site;
+    site.mixers.push_back(
+        {id, std::max(1.0F, state.capacity_share * static_cast<float>(member.capacity))});
+    site.capacity += site.mixers.back().capacity;
+  }
+  LiveCluster cluster;
+  cluster.site_indices.fill(kNoSite);
+  for (auto& [id, site] : sites) {
+    cluster.site_indices[ToInteger(id)] = static_cast<SiteIndex>(cluster.sites.size());
+    cluster.sites.push_back(std::move(site));
+  }
+  return cluster;
+}
+
+}  // namespace localemix

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "base/time.h"
+
+namespace localemix {
+
+// A future instant at which the solver looks for pairs in range.
+struct Lookahead {
+  Duration time{};
+  float range_margin = 0;  // Metres added to the hearing range, for the error of the prediction.
+  float weight = 1;
+};
+
+// The cost model of Policy::kDeadline. A cost of 1 stands for one listener whose pairs are all
+// feasible and all over budget. benchmarks/placement measures what each term gains.
+struct DeadlineConfig {
+  std::vector<Lookahead> lookaheads = {{1s, 3, 1}, {4s, 8, 0.8F}, {8s, 14, 0.5F}};
+  // The probability that a pair misses its budget rises from 0 to 1 between these routes.
+  Duration safe_route = 106ms;
+  Duration late_route = 118ms;
+  // The weight of a miss falls from 1 to 0 between these best routes.
+  Duration feasible_route = 101ms;
+  Duration infeasible_route = 115ms;
+  // The cost of 50 ms in excess of the best route. It grows with the square of the excess.
+  float fairness_weight = 0.1F;
+  // The cost of a move to another site.
+  float handover_price = 0.02F;
+  // How often a listener may return to its nearest site free of charge. This bounds the number of
+  // overrides, and refills a returning site.
+  Duration return_interval = 60s;
+};
+
+}  // namespace localemix

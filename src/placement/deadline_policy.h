@@ -1,0 +1,27 @@
+#pragma once
+
+#include "placement/listener_costs.h"
+#include "placement/site_plan.h"
+
+namespace localemix {
+
+// Policy::kDeadline. It picks each listener's site, and encodes the result as one site for each
+// cohort of each region, with overrides for the exceptions.
+class DeadlinePolicy {
+ public:
+  DeadlinePolicy(const DeadlineConfig& config, WorkerPool& workers)
+      : config_(config), workers_(workers), cost_model_(config) {}
+
+  SitePlan PlanSites(const PlacementProblem& problem, std::span<const Region> regions);
+
+ private:
+  void AddHandoverPrices(const ProblemListener& listener, std::span<float> costs) const;
+
+  DeadlineConfig config_;
+  WorkerPool& workers_;
+  ListenerCostModel cost_model_;
+  SiteCosts costs_;
+  uint64_t solve_count_ = 0;
+};
+
+}  // namespace localemix

@@ -1,0 +1,119 @@
+#include "placement/listener_costs.h"
+
+#include "placement/parallel_loop.h"
+
+namespace localemix {
+namespace {
+
+// Each listener also has a virtual speaker with its own delays. It keeps a listener without
+// neighbours near home.
+constexpr float kVirtualSpeakerWeight = 0.3F;
+
+template <size_t LaneCount>
+using DelayRow = std::array<int16_t, LaneCount>;
+
+// The delays between live sites, through a third site where that is faster.
+template <size_t LaneCount>
+std::vector<DelayRow<LaneCount>> GetRelayedDelays(const PlacementProblem& problem) {
+  std::vector<DelayRow<LaneCount>> delays(problem.GetSiteCount());
+  for (size_t source = 0; source < delays.size(); ++source) {
+    delays[source].fill(kUnreachable);
+    for (size_t target = 0; target < delays.size(); ++target) {
+      for (size_t relay = 0; relay < delays.size(); ++relay) {
+        const auto delay = static_cast<int16_t>(problem.GetLinkDelay(source, relay) +
+                                                problem.GetLinkDelay(relay, target));
+        delays[source][target] = std::min(delays[source][target], delay);
+      }
+    }
+  }
+  return delays;
+}
+
+}  // namespace
+
+template <size_t LaneCount>
+void ListenerCostModel::ComputeDelays(const PlacementProblem& problem, WorkerPool& workers) {
+  const auto link_delays = GetRelayedDelays<LaneCount>(problem);
+  downlink_delays_.resize(problem.listeners.size() * LaneCount);
+  arrival_delays_.resize(problem.listeners.size() * LaneCount);
+  ForEachIndex(workers, problem.listeners.size(), [&](size_t index) {
+    DelayRow<LaneCount> downlink;
+    downlink.fill(kUnreachable);
+    DelayRow<LaneCount> arrival = downlink;
+    for (size_t ingress = 0; ingress < link_delays.size(); ++ingress) {
+      const auto access =
+          static_cast<int16_t>(problem.GetAccessDelay(problem.listeners[index], ingress));
+      downlink[ingress] = access;
+#pragma GCC unroll 1
+      for (size_t site = 0; site < LaneCount; ++site) {
+        arrival[site] =
+            std::min(arrival[site], static_cast<int16_t>(access + link_delays[ingress][site]));
+      }
+    }
+    std::copy(downlink.begin(), downlink.end(), &downlink_delays_[index * LaneCount]);
+    std::copy(arrival.begin(), arrival.end(), &arrival_delays_[index * LaneCount]);
+  });
+}
+
+// The pragmas stop GCC from unrolling the loops over sites before it can vectorise them.
+template <size_t LaneCount>
+void ListenerCostModel::AddPairCosts(uint32_t listener, std::span<const Neighbor> speakers,
+                                     float weight, SiteCosts& costs) {
+  const PairCostModel model = pair_model_;
+  const int16_t* downlink = &downlink_delays_[listener * LaneCount];
+  std::array<float, LaneCount> sums{};
+  float speaker_weight_sum = 0;
+  for (const Neighbor& speaker : speakers) {
+    const int16_t* arrival = &arrival_delays_[speaker.index * LaneCount];
+    DelayRow<LaneCount> routes;
+    int16_t best_route = INT16_MAX;
+#pragma GCC unroll 1
+    for (size_t site = 0; site < LaneCount; ++site) {
+      routes[site] = static_cast<int16_t>(arrival[site] + downlink[site]);
+      best_route = std::min(best_route, routes[site]);
+    }
+#pragma GCC unroll 1
+    for (size_t site = 0; site < LaneCount; ++site) {
+      sums[site] += speaker.weight * model.GetCost(routes[site], best_route);
+    }
+    speaker_weight_sum += speaker.weight;
+  }
+  const std::span<float> row = costs[listener];
+  for (size_t site = 0; site < row.size(); ++site) row[site] += weight * sums[site];
+  weight_sums_[listener] += weight * speaker_weight_sum;
+}
+
+template <size_t LaneCount>
+void ListenerCostModel::SumPairCosts(const PlacementProblem& problem, WorkerPool& workers,
+                                     SiteCosts& costs) {
+  ComputeDelays<LaneCount>(problem, workers);
+  for (size_t index = 0; index < grids_.size(); ++index) {
+    grids_[index].VisitNeighbors(
+        workers, [&](uint32_t listener, std::span<const Neighbor> speakers) {
+          AddPairCosts<LaneCount>(listener, speakers, lookaheads_[index].weight, costs);
+        });
+  }
+  ForEachIndex(workers, problem.listeners.size(), [&](uint32_t listener) {
+    AddPairCosts<LaneCount>(listener, std::array{Neighbor{listener}}, kVirtualSpeakerWeight, costs);
+    for (float& cost : costs[listener]) cost /= weight_sums_[listener];
+  });
+}
+
+void ListenerCostModel::ComputeCosts(const PlacementProblem& problem, WorkerPool& workers,
+                                     SiteCosts& costs) {
+  const float hearing_range = problem.map.GetWorldSettings().hearing_range;
+  workers.RunTasks(grids_.size(), [&](size_t index, size_t) {
+    const Lookahead& lookahead = lookaheads_[index];
+    grids_[index].IndexListeners(problem.listeners, lookahead.time,
+                                 hearing_range + lookahead.range_margin);
+  });
+  costs.ResetTable(problem.listeners.size(), problem.GetSiteCount());
+  weight_sums_.assign(problem.listeners.size(), 0);
+  if (problem.GetSiteCount() <= kMaxSites / 2) {
+    SumPairCosts<kMaxSites / 2>(problem, workers, costs);
+  } else {
+    SumPairCosts<kMaxSites>(problem, workers, costs);
+  }
+}
+
+}  // namespace localemix

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "placement/neighbor_grid.h"
+#include "placement/pair_cost.h"
+#include "placement/site_costs.h"
+
+namespace localemix {
+
+// Computes each listener's mean pair cost at each site, over its predicted neighbours.
+//
+// Second uplinks and relays bring a voice to any site by nearly its fastest path, wherever the
+// speaker is mixed. A listener's costs therefore do not depend on the other listeners' sites.
+class ListenerCostModel {
+ public:
+  explicit ListenerCostModel(const DeadlineConfig& config)
+      : lookaheads_(config.lookaheads), pair_model_(config), grids_(lookaheads_.size()) {}
+
+  void ComputeCosts(const PlacementProblem& problem, WorkerPool& workers, SiteCosts& costs);
+
+ private:
+  // The inner loops run over `LaneCount` sites, of which those past the live ones are unreachable.
+  template <size_t LaneCount>
+  void ComputeDelays(const PlacementProblem& problem, WorkerPool& workers);
+  template <size_t LaneCount>
+  void AddPairCosts(uint32_t listener, std::span<const Neighbor> speakers, float weight,
+                    SiteCosts& costs);
+  template <size_t LaneCount>
+  void SumPairCosts(const PlacementProblem& problem, WorkerPool& workers, SiteCosts& costs);
+
+  std::vector<Lookahead> lookaheads_;
+  PairCostModel pair_model_;
+  // Working memory, kept between solves to avoid page faults.
+  std::vector<NeighborGrid> grids_;
+  std::vector<int16_t> downlink_delays_;  // From each site to each player.
+  std::vector<int16_t> arrival_delays_;   // From each player to each site, by the fastest path.
+  std::vector<float> weight_sums_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,237 @@
+#include "placement/mixer_packing.h"
+
+#include <numeric>
+
+namespace localemix {
+namespace {
+
+// A mixer's fill is its load divided by its capacity. Mixers are filled up to the target fill, and
+// shed load above the maximum fill. Both follow the site's mean fill.
+constexpr float kMinTargetFill = 0.25F;  // Below it, locality is worth more than balance.
+constexpr float kTargetFillRatio = 1.04F;
+constexpr float kMaxFillRatio = 1.35F;    // To the target, while that is below full capacity.
+constexpr float kTightFillRatio = 1.06F;  // To the target, in a nearly full site.
+// A region moves to a neighbour's mixer if their borders weigh this much more.
+constexpr float kMinAffinityRatio = 2;
+constexpr size_t kNoMixer = SIZE_MAX;
+
+// A hash range of one region.
+struct Piece {
+  int first_hash = 0;
+  int hash_count = kListenerHashCount;
+  size_t mixer = kNoMixer;  // Index into LiveSite::mixers.
+};
+
+class SitePacker {
+ public:
+  SitePacker(const LiveSite& site, std::span<const Region> regions,
+             std::span<const float> region_loads)
+      : site_(site),
+        regions_(regions),
+        region_loads_(region_loads),
+        pieces_(regions.size()),
+        mixer_loads_(site.mixers.size()) {
+    const float mean_fill =
+        std::accumulate(region_loads.begin(), region_loads.end(), 0.0F) / site.capacity;
+    target_fill_ = std::max(kMinTargetFill, mean_fill * kTargetFillRatio);
+    max_fill_ = std::clamp(1.0F, target_fill_ * kTightFillRatio, target_fill_ * kMaxFillRatio);
+    crowd_load_ = target_fill_ * site.capacity / static_cast<float>(2 * site.mixers.size());
+  }
+
+  std::vector<std::vector<Shard>> PackRegions() {
+    for (size_t region = 0; region < regions_.size(); ++region) LoadMappedPieces(region);
+    for (size_t mixer = 0; mixer < mixer_loads_.size(); ++mixer) ShedLoad(mixer);
+    // Crowds go first, while mixers still have room for them whole.
+    for (const float min_load : {crowd_load_, 0.0F}) {
+      for (size_t region = 0; region < regions_.size(); ++region) {
+        if (region_loads_[region] >= min_load) AssignPieces(region);
+      }
+    }
+    std::vector<std::vector<Shard>> shards(regions_.size());
+    for (size_t region = 0; region < regions_.size(); ++region) {
+      ImproveLocality(region);
+      shards[region] = MakeShards(region);
+    }
+    return shards;
+  }
+
+ private:
+  float GetLoad(size_t region, const Piece& piece) const {
+    return region_loads_[region] * static_cast<float>(piece.hash_count) / kListenerHashCount;
+  }
+  float GetRoom(size_t mixer, float fill) const {
+    return fill * site_.mixers[mixer].capacity - mixer_loads_[mixer];
+  }
+
+  void SetMixer(size_t region, Piece& piece, size_t mixer) {
+    if (piece.mixer != kNoMixer) mixer_loads_[piece.mixer] -= GetLoad(region, piece);
+    if (mixer != kNoMixer) mixer_loads_[mixer] += GetLoad(region, piece);
+    piece.mixer = mixer;
+  }
+
+  // Splits piece `index` so that its first part has about `load`. Both parts keep the mixer.
+  void SplitPiece(size_t region, size_t index, float load) {
+    Piece& piece = pieces_[region][index];
+    const int hash_count =
+        std::max(1, static_cast<int>(load / region_loads_[region] * kListenerHashCount));
+    if (hash_count >= piece.hash_count) return;
+    const Piece rest{piece.first_hash + hash_count, piece.hash_count - hash_count, piece.mixer};
+    piece.hash_count = hash_count;
+    pieces_[region].insert(pieces_[region].begin() + static_cast<ptrdiff_t>(index) + 1, rest);
+  }
+
+  // The share of the hash range of `region` that `mixer` has.
+  float GetShare(size_t region, size_t mixer) const {
+    int hash_count = 0;
+    for (const Piece& piece : pieces_[region])
+      hash_count += piece.mixer == mixer ? piece.hash_count : 0;
+    return static_cast<float>(hash_count) / kListenerHashCount;
+  }
+
+  // The weight of the borders between `region` and the regions of `mixer`.
+  float GetAffinity(size_t region, size_t mixer) const {
+    float affinity = 0;
+    for (const RegionBorder& border : regions_[region].borders)
+      affinity += border.weight * GetShare(border.other_region, mixer);
+    return affinity;
+  }
+
+  void LoadMappedPieces(size_t region) {
+    int next_hash = 0;
+    for (const Shard& shard : regions_[region].mapped_shards) {
+      if (shard.site != site_.id || shard.first_hash != next_hash || shard.last_hash < next_hash)
+        continue;
+      const auto mixer =
+          std::find_if(site_.mixers.begin(), site_.mixers.end(),
+                       [&](const LiveMixer& candidate) { return candidate.id == shard.owner; });
+      pieces_[region].push_back({next_hash, shard.last_hash + 1 - next_hash});
+      if (mixer != site_.mixers.end())
+        SetMixer(region, pieces_[region].back(), mixer - site_.mixers.begin());
+      next_hash = shard.last_hash + 1;
+    }
+    if (next_hash < kListenerHashCount)
+      pieces_[region].push_back({next_hash, kListenerHashCount - next_hash});
+    if (pieces_[region].size() > 1 && region_loads_[region] < crowd_load_ / 8) MergePieces(region);
+  }
+
+  // Leaves a region whose crowd has left with one unassigned piece.
+  void MergePieces(size_t region) {
+    for (Piece& piece : pieces_[region]) SetMixer(region, piece, kNoMixer);
+    pieces_[region] = {Piece{}};
+  }
+
+  // Brings an overfull mixer down to the target fill. It sheds the regions at the edge of its
+  // territory first, and a part of a crowd last.
+  void ShedLoad(size_t mixer) {
+    if (GetRoom(mixer, max_fill_) >= 0) return;
+    std::vector<std::tuple<bool, float, size_t>> order;
+    for (size_t region = 0; region < regions_.size(); ++region) {
+      const float load = GetShare(region, mixer) * region_loads_[region];
+      if (load == 0) continue;
+      float border_weight = std::numeric_limits<float>::min();
+      for (const RegionBorder& border : regions_[region].borders) border_weight += border.weight;
+      order.emplace_back(load > crowd_load_, GetAffinity(region, mixer) / border_weight, region);
+    }
+    std::sort(order.begin(), order.end());
+    for (const auto& [is_crowd, interior_share, region] : order) {
+      if (GetRoom(mixer, is_crowd ? max_fill_ : target_fill_) >= 0) return;
+      ShedRegion(mixer, region);
+    }
+  }
+
+  void ShedRegion(size_t mixer, size_t region) {
+    std::vector<Piece>& pieces = pieces_[region];
+    const bool needs_split = region_loads_[region] > max_fill_ * site_.mixers[mixer].capacity;
+    for (size_t index = pieces.size(); index-- > 0 && GetRoom(mixer, target_fill_) < 0;) {
+      if (pieces[index].mixer != mixer) continue;
+      SetMixer(region, pieces[index], kNoMixer);
+      if (!needs_split || GetRoom(mixer, target_fill_) <= 0) continue;
+      SplitPiece(region, index, GetRoom(mixer, target_fill_));
+      SetMixer(region, pieces[index], mixer);
+    }
+  }
+
+  // Returns the mixer that can take `piece` within `fill`, or kNoMixer. It prefers one that has a
+  // part of the same region, then the neighbours' mixers, and then the one with the most room.
+  size_t FindMixer(size_t region, const Piece& piece, float fill) const {
+    size_t best_mixer = kNoMixer;
+    std::tuple<float, float, float> best_score;
+    for (size_t mixer = 0; mixer < mixer_loads_.size(); ++mixer) {
+      if (mixer == piece.mixer || GetRoom(mixer, fill) < GetLoad(region, piece)) continue;
+      const std::tuple score(GetShare(region, mixer), GetAffinity(region, mixer),
+                             GetRoom(mixer, fill));
+      if (best_mixer == kNoMixer || score > best_score)
+        std::tie(best_mixer, best_score) = std::tie(mixer, score);
+    }
+    return best_mixer;
+  }
+
+  size_t FindEmptiestMixer() const {
+    size_t emptiest = 0;
+    for (size_t mixer = 1; mixer < mixer_loads_.size(); ++mixer) {
+      if (GetRoom(mixer, target_fill_) > GetRoom(emptiest, target_fill_)) emptiest = mixer;
+    }
+    return emptiest;
+  }
+
+  void AssignPieces(size_t region) {
+    std::vector<Piece>& pieces = pieces_[region];
+    for (size_t index = 0; index < pieces.size(); ++index) {
+      if (pieces[index].mixer != kNoMixer) continue;
+      size_t mixer = FindMixer(region, pieces[index], target_fill_);
+      if (mixer == kNoMixer)
+        mixer = FindMixer(region, pieces[index], (target_fill_ + 2 * max_fill_) / 3);
+      if (mixer == kNoMixer) {
+        mixer = FindEmptiestMixer();
+        SplitPiece(region, index, GetRoom(mixer, target_fill_));
+      }
+      SetMixer(region, pieces[index], mixer);
+    }
+  }
+
+  // Merges the pieces of a crowd that has shrunk, and removes enclaves.
+  void ImproveLocality(size_t region) {
+    for (Piece& piece : pieces_[region]) {
+      const size_t mixer = FindMixer(region, piece, target_fill_);
+      if (mixer == kNoMixer) continue;
+      const bool is_better =
+          pieces_[region].size() > 1
+              ? GetShare(region, mixer) >= GetShare(region, piece.mixer)
+              : GetAffinity(region, mixer) > kMinAffinityRatio * GetAffinity(region, piece.mixer);
+      if (is_better) SetMixer(region, piece, mixer);
+    }
+  }
+
+  std::vector<Shard> MakeShards(size_t region) const {
+    std::vector<Shard> shards;
+    for (const Piece& piece : pieces_[region]) {
+      const NodeId owner = site_.mixers[piece.mixer].id;
+      if (shards.empty() || shards.back().owner != owner) {
+        shards.push_back({.site = site_.id,
+                          .owner = owner,
+                          .cohorts = 0,
+                          .first_hash = static_cast<uint8_t>(piece.first_hash)});
+      }
+      shards.back().last_hash = static_cast<uint8_t>(piece.first_hash + piece.hash_count - 1);
+    }
+    return shards;
+  }
+
+  const LiveSite& site_;
+  std::span<const Region> regions_;
+  std::span<const float> region_loads_;
+  std::vector<std::vector<Piece>> pieces_;  // By region, ordered by hash, without gaps.
+  std::vector<float> mixer_loads_;
+  float target_fill_ = 0;
+  float max_fill_ = 0;
+  float crowd_load_ = 0;  // A region with this load counts as a crowd: half of a mixer's target.
+};
+
+}  // namespace
+
+std::vector<std::vector<Shard>> PackRegions(const LiveSite& site, std::span<const Region> regions,
+                                            std::span<const float> region_loads) {
+  return SitePacker(site, regions, region_loads).PackRegions();
+}
+
+}  // namespace localemix

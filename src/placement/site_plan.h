@@ -1,0 +1,25 @@
+#pragma once
+
+#include "placement/regions.h"
+
+namespace localemix {
+
+// The cohorts that each live site mixes, indexed by SiteIndex.
+using SiteCohorts = std::array<SiteMask, kMaxSites>;
+
+// A locale inside a leaf, with one site for all its cohorts.
+struct NestedLocale {
+  PopulatedLocale locale;
+  size_t region = 0;
+  SiteIndex site = 0;
+};
+
+// What a policy decides: sites, but not yet mixers.
+struct SitePlan {
+  std::vector<SiteIndex> listener_sites;
+  std::vector<SiteCohorts> region_cohorts;
+  std::vector<NestedLocale> nested_locales;
+  std::vector<ListenerOverride> overrides;
+};
+
+}  // namespace localemix

@@ -1,1 +1,19 @@
-localemix_add_library(sdk localemix_client localemix_audio Threads::Threads)
+localemix_add_library(sdk localemix_client localemix_audio Threads::Threads
+                      $<$<PLATFORM_ID:Windows>:winmm>)
+target_compile_definitions(localemix_sdk PRIVATE LOCALEMIX_EXPORTS)
+
+# The shared library that games link. It exports the C API only.
+add_library(localemix SHARED $<TARGET_OBJECTS:localemix_sdk>)
+add_library(localemix::localemix ALIAS localemix)
+target_link_libraries(localemix PRIVATE localemix_sdk)
+target_include_directories(localemix INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
+                           $<INSTALL_INTERFACE:include>)
+set_target_properties(localemix PROPERTIES VERSION ${PROJECT_VERSION}
+                      SOVERSION ${PROJECT_VERSION_MAJOR})
+if(WIN32)
+  set_target_properties(localemix PROPERTIES PREFIX "")
+  target_link_options(localemix PRIVATE -static)
+else()
+  target_link_options(localemix PRIVATE
+                      LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
+endif()

@@ -1,0 +1,185 @@
+/* The localemix client: sends one player's voice and pose, and plays that player's mix.
+ *
+ * Each client runs one network thread. It chooses a mixer, fails over, reconnects and renews its
+ * token without the game's help. Every function is thread-safe unless it states otherwise, and
+ * none calls back into the game. See common.h for conventions. */
+
+#ifndef LOCALEMIX_LOCALEMIX_H_
+#define LOCALEMIX_LOCALEMIX_H_
+
+#include "localemix/common.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* Connection */
+
+typedef struct localemix_client localemix_client;
+
+typedef int32_t localemix_transmit_mode;
+enum {
+  LOCALEMIX_TRANSMIT_VOICE_ACTIVITY = 0, /* While the microphone picks up speech. */
+  LOCALEMIX_TRANSMIT_OFF = 1,            /* Never: muted, or the push-to-talk key is up. */
+  LOCALEMIX_TRANSMIT_ON = 2              /* Always: the push-to-talk key is down. */
+};
+
+typedef struct localemix_config {
+  const char* token; /* From the game's backend. Required. */
+  localemix_coordinates coordinates;
+  uint32_t microphone_sample_rate; /* 16000 to 48000 Hz. 0 selects 48000. */
+  uint32_t output_sample_rate;     /* 16000 to 48000 Hz. 0 selects 48000. */
+  localemix_transmit_mode transmit_mode;
+  bool has_preferred_site; /* For diagnosis: overrides placement, which usually adds delay. */
+  uint32_t preferred_site; /* An index into the cluster's list of sites. */
+} localemix_config;
+
+/* Creates a client in `*client`, or stores NULL on failure. Returns at once; progress arrives as
+ * LOCALEMIX_EVENT_STATE_CHANGED. The player starts at the token's position. */
+LOCALEMIX_API localemix_result localemix_connect(const localemix_config* config,
+                                                 localemix_client** client);
+
+/* Leaves and frees the client. Blocks for about 5 ms. No other call on `client` may overlap with
+ * it or follow it, so stop the audio callbacks first. Accepts NULL. */
+LOCALEMIX_API void localemix_disconnect(localemix_client* client);
+
+/* Audio
+ *
+ * Both functions are wait-free: no lock, allocation or system call. Each may be called from one
+ * thread at a time. Call them continuously at the device's pace, in silence too, with blocks of
+ * any size up to one second. Samples are floats with a full scale of 1. */
+
+/* Submits mono microphone samples. A block with a NaN or an infinity is replaced by silence, and
+ * the result is LOCALEMIX_INVALID_ARGUMENT. */
+LOCALEMIX_API localemix_result localemix_push_microphone(localemix_client* client,
+                                                         const float* samples, size_t sample_count);
+
+/* Writes 2 * `frame_count` samples of the mix, interleaved, left first. Always fills the block:
+ * it conceals lost packets, and writes silence while nobody is audible. */
+LOCALEMIX_API localemix_result localemix_pull_mix(localemix_client* client, float* samples,
+                                                  size_t frame_count);
+
+LOCALEMIX_API localemix_result localemix_set_transmit_mode(localemix_client* client,
+                                                           localemix_transmit_mode mode);
+
+/* World */
+
+typedef struct localemix_pose {
+  localemix_vector position;
+  localemix_vector velocity; /* Per second. */
+  localemix_vector forward;  /* Of any length. If zero or vertical, the heading is unchanged. */
+} localemix_pose;
+
+/* Call every game frame, and at least every 100 ms while the player moves. */
+LOCALEMIX_API localemix_result localemix_set_pose(localemix_client* client,
+                                                  const localemix_pose* pose);
+
+/* Applies the output of localemix_sign_update: a teleport, or a change of instance, speed limit or
+ * role. The player moves to the update's position. */
+LOCALEMIX_API localemix_result localemix_apply_update(localemix_client* client,
+                                                      const char* signed_update);
+
+/* Other players. These settings last for the life of the client, through reconnects. */
+
+/* `volume` is linear, from 0 to 4. The default is 1. */
+LOCALEMIX_API localemix_result localemix_set_speaker_volume(localemix_client* client,
+                                                            uint64_t player_id, float volume);
+
+/* Silences a speaker for this player only. Unmuting restores the speaker's volume. */
+LOCALEMIX_API localemix_result localemix_set_speaker_muted(localemix_client* client,
+                                                           uint64_t player_id, bool is_muted);
+
+/* While blocked, neither player hears the other. */
+LOCALEMIX_API localemix_result localemix_set_player_blocked(localemix_client* client,
+                                                            uint64_t player_id, bool is_blocked);
+
+/* Events and status */
+
+typedef int32_t localemix_state;
+enum {
+  LOCALEMIX_STATE_CONNECTING = 0,
+  LOCALEMIX_STATE_CONNECTED = 1,
+  LOCALEMIX_STATE_RECONNECTING = 2,
+  LOCALEMIX_STATE_DISCONNECTED = 3 /* Final. To return, connect with a new token. */
+};
+
+typedef int32_t localemix_reason;
+enum {
+  LOCALEMIX_REASON_NONE = 0,
+  LOCALEMIX_REASON_CLOSED = 1,
+  LOCALEMIX_REASON_UNREACHABLE = 2, /* No mixer answers, or none has the token's key. */
+  LOCALEMIX_REASON_UNAVAILABLE = 3, /* The mixer is starting, draining or cut off. */
+  LOCALEMIX_REASON_OVERLOADED = 4,
+  LOCALEMIX_REASON_TOKEN_EXPIRED = 5,
+  LOCALEMIX_REASON_EVICTED = 6, /* By a newer login of the same player. */
+  LOCALEMIX_REASON_KICKED = 7,
+  LOCALEMIX_REASON_BANNED = 8
+};
+
+typedef int32_t localemix_event_type;
+enum {
+  /* `state` and `reason` are set. */
+  LOCALEMIX_EVENT_STATE_CHANGED = 0,
+  /* `player_id` is audible at `level_db`. Repeats about every 100 ms. */
+  LOCALEMIX_EVENT_SPEAKER_LEVEL = 1,
+  /* `player_id` is no longer audible. */
+  LOCALEMIX_EVENT_SPEAKER_STOPPED = 2,
+  /* The pose broke the token's speed limit. The mixer uses `position` instead. */
+  LOCALEMIX_EVENT_POSITION_CLAMPED = 3,
+  /* `player_id` is heard after `delay_ms`, which exceeds 150 ms. `is_unavoidable` is set. Repeats
+   * while it holds. */
+  LOCALEMIX_EVENT_OVER_BUDGET = 4,
+  /* `player_id` is no longer over budget. */
+  LOCALEMIX_EVENT_OVER_BUDGET_CLEARED = 5,
+
+  /* Each remaining type says why the mix lacked `duration_ms` of a voice: that of `player_id` if
+   * `has_player_id`, or else of any speaker beyond `distance`. */
+  LOCALEMIX_EVENT_REFUSED_FOR_LOAD = 6,
+  LOCALEMIX_EVENT_LATE = 7,
+  LOCALEMIX_EVENT_STALE_POSITION = 8, /* The speaker could not be proven to be in range. */
+  LOCALEMIX_EVENT_INCOMPLETE = 9      /* After a join, a teleport or a server failure. */
+};
+
+/* Fields that `type` does not mention are zero. */
+typedef struct localemix_event {
+  localemix_event_type type;
+  localemix_state state;
+  localemix_reason reason;
+  bool has_player_id;
+  bool is_unavoidable; /* No choice of mixers would meet the budget. */
+  uint64_t player_id;
+  float level_db; /* Before attenuation, relative to full scale: -127 to 0. */
+  float delay_ms; /* From mouth to ear, without device buffers. */
+  float duration_ms;
+  float distance;
+  localemix_vector position;
+} localemix_event;
+
+/* Removes the oldest event into `*event`, or returns false if there is none. The queue holds 4096
+ * events, and then drops the oldest. */
+LOCALEMIX_API bool localemix_poll_event(localemix_client* client, localemix_event* event);
+
+/* Describes `event` in one line for a log. The text is valid until the calling thread's next call
+ * of this function. */
+LOCALEMIX_API const char* localemix_format_event(const localemix_event* event);
+
+typedef struct localemix_status {
+  localemix_state state;
+  uint32_t mixer_id; /* 0 while no mixer serves the client. */
+  uint32_t site;
+  float round_trip_ms;
+  float playout_delay_ms; /* From the mixer until the mix is due: downlink and jitter buffer. */
+  uint32_t handover_count;
+  uint32_t failover_count;
+  uint32_t dropped_event_count;
+  uint64_t rejected_packet_count; /* Malformed, forged or replayed. */
+} localemix_status;
+
+LOCALEMIX_API localemix_result localemix_get_status(localemix_client* client,
+                                                    localemix_status* status);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif /* LOCALEMIX_LOCALEMIX_H_ */

@@ -1,0 +1,68 @@
+/* For the game's backend: mints connect tokens and signs updates, with no network access.
+ *
+ * Whoever holds the key file can impersonate any player, so never ship it with the game. A signer
+ * is immutable, and any number of threads may use it. See common.h for conventions. */
+
+#ifndef LOCALEMIX_TOKEN_H_
+#define LOCALEMIX_TOKEN_H_
+
+#include "localemix/common.h"
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+/* A buffer of this size holds any token or signed update, with its terminator. */
+#define LOCALEMIX_MAX_TOKEN_SIZE 2048
+
+typedef struct localemix_signer localemix_signer;
+
+/* `key_file_text` is the content of the cluster's token.keys. Stores NULL on failure. Create a new
+ * signer when that file changes. */
+LOCALEMIX_API localemix_result localemix_create_signer(const char* key_file_text,
+                                                       localemix_signer** signer);
+
+/* Accepts NULL. */
+LOCALEMIX_API void localemix_destroy_signer(localemix_signer* signer);
+
+/* What the backend asserts about a player. That player's client can read it, but not alter it. */
+typedef struct localemix_player_state {
+  uint64_t player_id;
+  uint32_t instance; /* A copy of the world. Voice never crosses instances. */
+  localemix_coordinates coordinates;
+  localemix_vector position;
+  float max_speed;                    /* Units per second, up to 1000 m/s. 0 selects 10 m/s. */
+  bool is_performer;                  /* Never refused for load. */
+  bool is_muted;                      /* Nobody hears this player. */
+  const uint64_t* blocked_player_ids; /* Neither hears the other. */
+  size_t blocked_player_count;        /* At most 32. */
+} localemix_player_state;
+
+typedef struct localemix_token_options {
+  /* 1 to 32 mixers, ideally one of each site, as "192.0.2.1:7000" or "[2001:db8::1]:7000". */
+  const char* const* bootstrap_addresses;
+  size_t bootstrap_address_count;
+  /* The time within which the client must connect. 0 selects 300. */
+  uint32_t lifetime_seconds;
+  /* A higher one evicts a lower one of the same player. 0 selects the Unix time in microseconds. */
+  uint64_t login_generation;
+} localemix_token_options;
+
+/* Writes a token for localemix_connect to `text`. It contains a session key, so send it to the
+ * client over an encrypted channel. */
+LOCALEMIX_API localemix_result localemix_mint_token(const localemix_signer* signer,
+                                                    const localemix_player_state* state,
+                                                    const localemix_token_options* options,
+                                                    char* text, size_t text_capacity);
+
+/* Writes an update for localemix_apply_update to `text`. It replaces every field of each state
+ * that was signed earlier, and teleports the player to `state->position`. */
+LOCALEMIX_API localemix_result localemix_sign_update(const localemix_signer* signer,
+                                                     const localemix_player_state* state,
+                                                     char* text, size_t text_capacity);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif /* LOCALEMIX_TOKEN_H_ */

@@ -1,0 +1,155 @@
+// Implements localemix/localemix.h.
+
+#include "localemix/localemix.h"
+#include "sdk/api_call.h"
+#include "sdk/voice_session.h"
+
+// NOLINTNEXTLINE(readability-identifier-naming): declared by the C API.
+struct localemix_client : localemix::VoiceSession {
+  using VoiceSession::VoiceSession;
+};
+
+namespace localemix {
+namespace {
+
+constexpr uint32_t kMinSampleRate = 16000;
+
+Result<int> ConvertSampleRate(const std::string& field, uint32_t sample_rate) {
+  if (sample_rate == 0) return kSampleRate;
+  if (sample_rate < kMinSampleRate || sample_rate > kSampleRate) {
+    return MakeError(field + " " + std::to_string(sample_rate) + ": expected 16000 to 48000 Hz");
+  }
+  return static_cast<int>(sample_rate);
+}
+
+Result<TransmitMode> ConvertTransmitMode(localemix_transmit_mode mode) {
+  static_assert(ToInteger(TransmitMode::kOff) == LOCALEMIX_TRANSMIT_OFF);
+  static_assert(ToInteger(TransmitMode::kOn) == LOCALEMIX_TRANSMIT_ON);
+  if (mode < 0 || mode > ToInteger(TransmitMode::kMaxValue)) {
+    return MakeError("transmit_mode " + std::to_string(mode) +
+                     ": expected a LOCALEMIX_TRANSMIT_ constant");
+  }
+  return static_cast<TransmitMode>(mode);
+}
+
+Result<ClientConfig> MakeClientConfig(const localemix_config& config) {
+  if (!config.token) return MakeError("token is NULL");
+  Result<ConnectToken> token = ParseToken(config.token);
+  if (!token) return MakeError(token.error());
+  ClientConfig client{
+      .token = std::move(*token), .started_at = ReadUnixTime(), .seed = GenerateSeed()};
+  if (config.has_preferred_site) {
+    if (config.preferred_site >= kMaxSites) {
+      return MakeError("preferred_site " + std::to_string(config.preferred_site) +
+                       ": expected less than " + std::to_string(kMaxSites));
+    }
+    client.preferred_site = static_cast<SiteId>(config.preferred_site);
+  }
+  return client;
+}
+
+Result<VoiceSessionConfig> ConvertConfig(const localemix_config& config) {
+  const auto client = MakeClientConfig(config);
+  if (!client) return MakeError(client.error());
+  const auto coordinates = CoordinateSystem::Create(config.coordinates);
+  if (!coordinates) return MakeError(coordinates.error());
+  const auto microphone_rate =
+      ConvertSampleRate("microphone_sample_rate", config.microphone_sample_rate);
+  if (!microphone_rate) return MakeError(microphone_rate.error());
+  const auto output_rate = ConvertSampleRate("output_sample_rate", config.output_sample_rate);
+  if (!output_rate) return MakeError(output_rate.error());
+  const auto transmit_mode = ConvertTransmitMode(config.transmit_mode);
+  if (!transmit_mode) return MakeError(transmit_mode.error());
+  return VoiceSessionConfig{*client, *coordinates, *microphone_rate, *output_rate, *transmit_mode};
+}
+
+}  // namespace
+
+extern "C" {
+
+localemix_result localemix_connect(const localemix_config* config, localemix_client** client) {
+  if (client) *client = nullptr;
+  return RunApiCall({{"config", config}, {"client", client}}, [&] {
+    return ConvertConfig(*config).map(
+        [&](const VoiceSessionConfig& converted) { *client = new localemix_client(converted); });
+  });
+}
+
+void localemix_disconnect(localemix_client* client) { delete client; }
+
+localemix_result localemix_push_microphone(localemix_client* client, const float* samples,
+                                           size_t sample_count) {
+  const bool is_valid =
+      client && (samples || sample_count == 0) && client->PushMicrophone(samples, sample_count);
+  return is_valid ? LOCALEMIX_OK : LOCALEMIX_INVALID_ARGUMENT;
+}
+
+localemix_result localemix_pull_mix(localemix_client* client, float* samples, size_t frame_count) {
+  const bool is_valid =
+      client && (samples || frame_count == 0) && client->PullMix(samples, frame_count);
+  return is_valid ? LOCALEMIX_OK : LOCALEMIX_INVALID_ARGUMENT;
+}
+
+localemix_result localemix_set_transmit_mode(localemix_client* client,
+                                             localemix_transmit_mode mode) {
+  return RunApiCall({{"client", client}}, [&] {
+    return ConvertTransmitMode(mode).map(
+        [&](TransmitMode converted) { client->SetTransmitMode(converted); });
+  });
+}
+
+localemix_result localemix_set_pose(localemix_client* client, const localemix_pose* pose) {
+  return RunApiCall({{"client", client}, {"pose", pose}}, [&] { return client->SetPose(*pose); });
+}
+
+localemix_result localemix_apply_update(localemix_client* client, const char* signed_update) {
+  return RunApiCall({{"client", client}, {"signed_update", signed_update}}, [&] {
+    return ParseSignedState(signed_update).and_then([&](const Bytes& signed_state) {
+      return client->ApplySignedState(signed_state);
+    });
+  });
+}
+
+localemix_result localemix_set_speaker_volume(localemix_client* client, uint64_t player_id,
+                                              float volume) {
+  return RunApiCall({{"client", client}},
+                    [&] { return client->SetSpeakerVolume(PlayerId{player_id}, volume); });
+}
+
+localemix_result localemix_set_speaker_muted(localemix_client* client, uint64_t player_id,
+                                             bool is_muted) {
+  return RunApiCall({{"client", client}},
+                    [&] { return client->SetSpeakerMuted(PlayerId{player_id}, is_muted); });
+}
+
+localemix_result localemix_set_player_blocked(localemix_client* client, uint64_t player_id,
+                                              bool is_blocked) {
+  return RunApiCall({{"client", client}},
+                    [&] { return client->SetPlayerBlocked(PlayerId{player_id}, is_blocked); });
+}
+
+bool localemix_poll_event(localemix_client* client, localemix_event* event) {
+  if (!client || !event) return false;
+  const std::optional<localemix_event> oldest = client->PollEvent();
+  if (oldest) *event = *oldest;
+  return oldest.has_value();
+}
+
+const char* localemix_format_event(const localemix_event* event) {
+  thread_local ApiText text;
+  const localemix_result result = RunApiCall({{"event", event}}, [&] {
+    text.SetText(FormatEvent(*event));
+    return Result<>();
+  });
+  return result == LOCALEMIX_OK ? text.GetText() : "";
+}
+
+localemix_result localemix_get_status(localemix_client* client, localemix_status* status) {
+  return RunApiCall({{"client", client}, {"status", status}}, [&] {
+    *status = client->GetStatus();
+    return Result<>();
+  });
+}
+
+}  // extern "C"
+}  // namespace localemix

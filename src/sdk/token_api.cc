@@ -1,0 +1,137 @@
+// Implements localemix/token.h.
+
+#include <cstring>
+
+#include "localemix/token.h"
+#include "protocol/key_file.h"
+#include "protocol/token.h"
+#include "sdk/api_call.h"
+#include "sdk/coordinate_system.h"
+#include "sdk/platform.h"
+
+// NOLINTNEXTLINE(readability-identifier-naming): declared by the C API.
+struct localemix_signer {
+  localemix::KeyRing keys;
+};
+
+namespace localemix {
+namespace {
+
+constexpr Duration kDefaultTokenLifetime = 300s;
+
+Result<KeyEntry> GetSigningKey(const localemix_signer& signer, UnixTime now) {
+  const KeyEntry* key = signer.keys.FindSigningKey(now);
+  if (key) return *key;
+  return MakeError("no key of the key file signs at Unix time " +
+                   std::to_string(now.time_since_epoch() / 1s));
+}
+
+Result<PlayerState> ConvertState(const localemix_player_state& input, UnixTime now) {
+  const auto coordinates = CheckFinite("position", input.position).and_then([&] {
+    return CoordinateSystem::Create(input.coordinates);
+  });
+  if (!coordinates) return MakeError(coordinates.error());
+  if (input.blocked_player_count > 0 && !input.blocked_player_ids)
+    return MakeError("blocked_player_ids is NULL");
+
+  PlayerState state{.player_id = PlayerId{input.player_id},
+                    .version = now,
+                    .instance = InstanceId{input.instance},
+                    .position = coordinates->ToWorldVector(input.position),
+                    .position_time = now,
+                    .is_performer = input.is_performer,
+                    .is_muted = input.is_muted};
+  if (input.max_speed != 0) state.max_speed = input.max_speed / coordinates->GetUnitsPerMetre();
+  for (const uint64_t id : std::span(input.blocked_player_ids, input.blocked_player_count)) {
+    state.blocked.push_back(PlayerId{id});
+  }
+  return ValidatePlayerState(state).map([&] { return std::move(state); });
+}
+
+Result<std::vector<Address>> ParseBootstrapAddresses(const localemix_token_options& options) {
+  if (!options.bootstrap_addresses) return MakeError("bootstrap_addresses is NULL");
+  std::vector<Address> addresses;
+  for (const char* text : std::span(options.bootstrap_addresses, options.bootstrap_address_count)) {
+    const Result<Address> address = ParseAddress(text ? text : "");
+    if (!address) return MakeError("bootstrap " + address.error());
+    addresses.push_back(*address);
+  }
+  return addresses;
+}
+
+Result<ConnectToken> MintWithOptions(const KeyEntry& key, const PlayerState& state,
+                                     const localemix_token_options& options) {
+  const UnixTime now = state.version;
+  Identity identity{.player_id = state.player_id,
+                    .login_generation = static_cast<uint64_t>(now.time_since_epoch().count()),
+                    .issued_at = now,
+                    .expires_at = now + kDefaultTokenLifetime,
+                    .session_key = GenerateKey()};
+  if (options.login_generation != 0) identity.login_generation = options.login_generation;
+  if (options.lifetime_seconds != 0) identity.expires_at = now + options.lifetime_seconds * 1s;
+  return ParseBootstrapAddresses(options).and_then([&](const std::vector<Address>& addresses) {
+    return MintToken(key, identity, state, addresses);
+  });
+}
+
+// Copies the text that `sign(key, state)` returns into `output`.
+template <typename Function>
+Result<> WriteSignedText(const localemix_signer& signer, const localemix_player_state& input,
+                         std::span<char> output, const Function& sign) {
+  const UnixTime now = ReadUnixTime();
+  const Result<KeyEntry> key = GetSigningKey(signer, now);
+  if (!key) return MakeError(key.error());
+  const Result<PlayerState> state = ConvertState(input, now);
+  if (!state) return MakeError(state.error());
+  const Result<std::string> text = sign(*key, *state);
+  if (!text) return MakeError(text.error());
+  const size_t size = text->size() + 1;
+  if (size > output.size()) {
+    return MakeError("text_capacity " + std::to_string(output.size()) + ": expected at least " +
+                     std::to_string(size));
+  }
+  std::memcpy(output.data(), text->c_str(), size);
+  return {};
+}
+
+}  // namespace
+
+extern "C" {
+
+localemix_result localemix_create_signer(const char* key_file_text, localemix_signer** signer) {
+  if (signer) *signer = nullptr;
+  return RunApiCall({{"key_file_text", key_file_text}, {"signer", signer}}, [&] {
+    return ParseKeyFile(key_file_text).map([&](const KeyRing& keys) {
+      *signer = new localemix_signer{keys};
+    });
+  });
+}
+
+void localemix_destroy_signer(localemix_signer* signer) { delete signer; }
+
+localemix_result localemix_mint_token(const localemix_signer* signer,
+                                      const localemix_player_state* state,
+                                      const localemix_token_options* options, char* text,
+                                      size_t text_capacity) {
+  const auto sign = [&](const KeyEntry& key, const PlayerState& converted) {
+    return MintWithOptions(key, converted, *options).map(FormatToken);
+  };
+  return RunApiCall({{"signer", signer}, {"state", state}, {"options", options}, {"text", text}},
+                    [&] {
+                      return WriteSignedText(*signer, *state, {text, text_capacity}, sign);
+                    });
+}
+
+localemix_result localemix_sign_update(const localemix_signer* signer,
+                                       const localemix_player_state* state, char* text,
+                                       size_t text_capacity) {
+  const auto sign = [](const KeyEntry& key, const PlayerState& converted) {
+    return FormatSignedState(SignPlayerState(key, converted));
+  };
+  return RunApiCall({{"signer", signer}, {"state", state}, {"text", text}}, [&] {
+    return WriteSignedText(*signer, *state, {text, text_capacity}, sign);
+  });
+}
+
+}  // extern "C"
+}  // namespace localemix

@@ -1,0 +1,1 @@
+localemix_add_test(sdk unit localemix_sdk localemix_net)

@@ -1,0 +1,76 @@
+#include <gmock/gmock.h>
+
+#include "localemix/localemix.h"
+#include "net/udp_socket.h"
+#include "tests/protocol/test_credentials.h"
+#include "tests/sdk/api_matchers.h"
+
+namespace localemix {
+namespace {
+
+// The client's only bootstrap address is a socket that never answers.
+struct ClientApiTest : ::testing::Test, TestCredentials {
+  ClientApiTest() {
+    token.bootstrap_addresses = {socket.GetLocalAddress()};
+    token_text = FormatToken(token);
+    config.token = token_text.c_str();
+  }
+  ~ClientApiTest() override { localemix_disconnect(client); }
+
+  localemix_result ConnectClient() { return localemix_connect(&config, &client); }
+
+  UdpSocket socket = UdpSocket::Bind(MakeIpv4Address(kLoopbackIp, 0)).value();
+  std::string token_text;
+  localemix_config config{};
+  localemix_client* client = nullptr;
+};
+
+TEST_F(ClientApiTest, ConnectErrorNamesFieldAndValue) {
+  config.transmit_mode = 3;
+  EXPECT_THAT(ConnectClient(), FailsWith("transmit_mode 3"));
+  config.output_sample_rate = 96000;
+  EXPECT_THAT(ConnectClient(), FailsWith("output_sample_rate 96000"));
+  config.microphone_sample_rate = 8000;
+  EXPECT_THAT(ConnectClient(), FailsWith("microphone_sample_rate 8000"));
+  config.has_preferred_site = true;
+  config.preferred_site = 32;
+  EXPECT_THAT(ConnectClient(), FailsWith("preferred_site 32"));
+  config.token = "eyJhbGci";
+  EXPECT_THAT(ConnectClient(), FailsWith("token prefix \"eyJhb\""));
+  config.token = nullptr;
+  EXPECT_THAT(ConnectClient(), FailsWith("token is NULL"));
+  EXPECT_EQ(client, nullptr);
+}
+
+TEST_F(ClientApiTest, RefusesInvalidPoseVolumeAndUpdate) {
+  ASSERT_EQ(ConnectClient(), LOCALEMIX_OK);
+  localemix_pose pose{};
+  EXPECT_EQ(localemix_set_pose(client, &pose), LOCALEMIX_OK);
+  EXPECT_THAT(localemix_set_pose(nullptr, &pose), FailsWith("client is NULL"));
+  for (const float value : {NAN, INFINITY, 2e6F}) {
+    pose.position.x = value;
+    EXPECT_THAT(localemix_set_pose(client, &pose), FailsWith("position"));
+    EXPECT_THAT(localemix_set_speaker_volume(client, 1, value), FailsWith("volume"));
+  }
+  EXPECT_THAT(localemix_apply_update(client, config.token), FailsWith("expected \"lms1.\""));
+}
+
+TEST_F(ClientApiTest, AudioCallsWorkBeforeConnectionAndRefuseInvalidBlocks) {
+  ASSERT_EQ(ConnectClient(), LOCALEMIX_OK);
+  std::vector<float> samples(2 * 48000, NAN);
+  EXPECT_EQ(localemix_push_microphone(client, samples.data(), 480), LOCALEMIX_INVALID_ARGUMENT);
+  EXPECT_EQ(localemix_pull_mix(client, samples.data(), 48001), LOCALEMIX_INVALID_ARGUMENT);
+  EXPECT_EQ(localemix_pull_mix(client, nullptr, 1), LOCALEMIX_INVALID_ARGUMENT);
+  EXPECT_EQ(localemix_pull_mix(client, samples.data(), 48000), LOCALEMIX_OK);
+  EXPECT_THAT(samples, ::testing::Each(0));
+  EXPECT_EQ(localemix_push_microphone(client, samples.data(), 48001), LOCALEMIX_INVALID_ARGUMENT);
+  EXPECT_EQ(localemix_push_microphone(client, samples.data(), 48000), LOCALEMIX_OK);
+  EXPECT_EQ(localemix_push_microphone(client, nullptr, 0), LOCALEMIX_OK);
+
+  localemix_status status{};
+  ASSERT_EQ(localemix_get_status(client, &status), LOCALEMIX_OK);
+  EXPECT_EQ(status.state, LOCALEMIX_STATE_CONNECTING);
+}
+
+}  // namespace
+}  // namespace localemix

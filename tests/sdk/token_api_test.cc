@@ -1,0 +1,89 @@
+#include <gmock/gmock.h>
+
+#include "localemix/token.h"
+#include "protocol/key_file.h"
+#include "sdk/platform.h"
+#include "tests/protocol/test_credentials.h"
+#include "tests/sdk/api_matchers.h"
+
+namespace localemix {
+namespace {
+
+struct TokenApiTest : ::testing::Test {
+  TokenApiTest() { CreateSigner(); }
+  ~TokenApiTest() override { localemix_destroy_signer(signer); }
+
+  void CreateSigner() {
+    localemix_destroy_signer(signer);
+    EXPECT_EQ(localemix_create_signer(FormatKeyFile(ring).c_str(), &signer), LOCALEMIX_OK);
+  }
+  localemix_result MintText() {
+    return localemix_mint_token(signer, &state, &options, text.data(), text.size());
+  }
+  Identity ReadIdentity() {
+    return OpenTicket(ring, {}, ParseToken(text.data()).value().ticket).value();
+  }
+
+  KeyRing ring = TestCredentials().ring;
+  localemix_signer* signer = nullptr;
+  std::vector<const char*> addresses =
+      std::vector<const char*>(kMaxBootstrapAddresses, "192.0.2.1:7000");
+  localemix_player_state state{.player_id = 5};
+  localemix_token_options options{addresses.data(), addresses.size()};
+  std::array<char, LOCALEMIX_MAX_TOKEN_SIZE> text{};
+};
+
+TEST_F(TokenApiTest, DefaultsFollowMintTime) {
+  const UnixTime start = ReadUnixTime();
+  ASSERT_EQ(MintText(), LOCALEMIX_OK);
+  const Identity identity = ReadIdentity();
+  EXPECT_GE(identity.issued_at, start);
+  EXPECT_EQ(identity.login_generation, identity.issued_at.time_since_epoch().count());
+  EXPECT_EQ(identity.expires_at, identity.issued_at + 300s);
+  EXPECT_EQ(ReadPlayerState(ParseToken(text.data())->signed_state)->max_speed, 10);
+  ASSERT_EQ(MintText(), LOCALEMIX_OK);
+  EXPECT_NE(ReadIdentity().session_key, identity.session_key);
+}
+
+TEST_F(TokenApiTest, LargestTokenFitsDocumentedBuffer) {
+  const std::vector<uint64_t> blocked(kMaxSignedListSize, UINT64_MAX);
+  state = {.player_id = UINT64_MAX,
+           .instance = UINT32_MAX,
+           .blocked_player_ids = blocked.data(),
+           .blocked_player_count = blocked.size()};
+  options.lifetime_seconds = UINT32_MAX;
+  options.login_generation = UINT64_MAX;
+  ASSERT_EQ(MintText(), LOCALEMIX_OK);
+  EXPECT_EQ(ReadIdentity().login_generation, UINT64_MAX);
+  EXPECT_EQ(ReadIdentity().expires_at - ReadIdentity().issued_at, UINT32_MAX * 1s);
+}
+
+TEST_F(TokenApiTest, SignedUpdateCarriesEveryFieldInWorldUnits) {
+  const uint64_t blocked_id = 8;
+  state = {5, 2, {LOCALEMIX_AXES_UNREAL}, {200, 100, 300}, 2500, true, true, &blocked_id, 1};
+  ASSERT_EQ(localemix_sign_update(signer, &state, text.data(), text.size()), LOCALEMIX_OK);
+  using ::testing::_;
+  EXPECT_THAT(VerifyPlayerState(ring, {}, ParseSignedState(text.data()).value()).value(),
+              ::testing::FieldsAre(PlayerId{5}, _, InstanceId{2}, Vector3{1, 2, 3}, _, 25, true,
+                                   true, false, ::testing::ElementsAre(PlayerId{8})));
+}
+
+TEST_F(TokenApiTest, ErrorNamesFieldAndValue) {
+  localemix_signer* other = signer;
+  EXPECT_THAT(localemix_create_signer("secret", &other), FailsWith("line 1"));
+  EXPECT_EQ(other, nullptr);
+  EXPECT_THAT(localemix_sign_update(signer, nullptr, text.data(), 1), FailsWith("state is NULL"));
+  EXPECT_THAT(localemix_sign_update(signer, &state, text.data(), 9), FailsWith("text_capacity 9"));
+  addresses[1] = "192.0.2.1";
+  EXPECT_THAT(MintText(), FailsWith("bootstrap address \"192.0.2.1\""));
+  state.max_speed = -1;
+  EXPECT_THAT(MintText(), FailsWith("max_speed -1"));
+  state.position.z = NAN;
+  EXPECT_THAT(MintText(), FailsWith("position (0, 0, nan)"));
+  ring.keys[0].expires_at = UnixTime{1s};
+  CreateSigner();
+  EXPECT_THAT(MintText(), FailsWith("no key of the key file signs"));
+}
+
+}  // namespace
+}  // namespace localemix

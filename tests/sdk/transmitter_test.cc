@@ -1,0 +1,91 @@
+#include "sdk/transmitter.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+#include "tests/sdk/test_signals.h"
+
+namespace localemix {
+namespace {
+
+struct TransmitterTest : ::testing::Test {
+  // Submits low-frequency noise at -46 dBFS, with `sound` added at the end of the frame.
+  std::optional<EncodedVoice> SubmitFrame(std::span<const float> sound = {}, float gain = 1) {
+    MicrophoneFrame frame{capture_time};
+    capture_time += kFrameDuration;
+    for (float& sample : frame.samples) {
+      sample = noise = 0.95F * noise + 0.0054F * static_cast<float>(random.DrawFraction() - 0.5);
+    }
+    for (size_t index = 0; index < sound.size(); ++index) {
+      frame.samples[kFrameSamples - sound.size() + index] += gain * sound[index];
+    }
+    return transmitter.EncodeFrame(frame);
+  }
+
+  int CountSentFrames(Duration duration, std::span<const float> sound = {}) {
+    int count = 0;
+    for (; duration > 0us; duration -= kFrameDuration) count += SubmitFrame(sound) ? 1 : 0;
+    return count;
+  }
+
+  Transmitter transmitter{TransmitMode::kVoiceActivity};
+  const std::vector<float> vowel = MakeTone(300, kSampleRate, 0, kFrameSamples);
+  TimePoint capture_time{};
+  Random random{1};
+  float noise = 0;
+};
+
+TEST_F(TransmitterTest, SendsNoSteadyNoise) {
+  CountSentFrames(4s);
+  EXPECT_EQ(CountSentFrames(60s), 0);
+}
+
+TEST_F(TransmitterTest, SendsFrameInWhichWordStartsWithoutDelay) {
+  CountSentFrames(4s);
+  const TimePoint expected = capture_time;
+  EXPECT_EQ(SubmitFrame(std::span(vowel).first(48), 0.2F).value().capture_time, expected);
+}
+
+TEST_F(TransmitterTest, DetectsFricativeAtLevelOfNoise) {
+  CountSentFrames(4s);
+  ASSERT_FALSE(SubmitFrame());
+  EXPECT_TRUE(SubmitFrame(MakeTone(6000, kSampleRate, 0, 240), 0.014F));
+}
+
+TEST_F(TransmitterTest, SendsSustainedNoteFromFirstFrameThenHangover) {
+  EXPECT_EQ(CountSentFrames(10s, vowel), 500);
+  EXPECT_NEAR(CountSentFrames(2s), 15, 1);
+}
+
+TEST_F(TransmitterTest, PushToTalkOverridesDetectionAndEndsInSilence) {
+  transmitter.SetMode(TransmitMode::kOff);
+  EXPECT_EQ(CountSentFrames(1s, vowel) + CountSentFrames(4s), 0);
+  transmitter.SetMode(TransmitMode::kOn);
+  AudioDecoder decoder(1);
+  std::array<float, kFrameSamples> buffer;
+  decoder.Decode(SubmitFrame().value().payload, buffer);
+  EXPECT_GT(MeasureRms(decoder.Decode(SubmitFrame(vowel).value().payload, buffer)), 0.3);
+  transmitter.SetMode(TransmitMode::kOff);
+  EXPECT_LT(MeasureRms(decoder.Decode(SubmitFrame(vowel).value().payload, buffer).last(240)), 0.02);
+  EXPECT_FALSE(SubmitFrame(vowel));
+}
+
+TEST_F(TransmitterTest, SequenceCountsSkippedPeriodsAndNeverRepeats) {
+  const uint32_t first = SubmitFrame(vowel).value().sequence;
+  capture_time += 1003ms;
+  EXPECT_EQ(SubmitFrame(vowel).value().sequence, first + 51);
+  capture_time -= 25ms;
+  EXPECT_FALSE(SubmitFrame(vowel));
+  EXPECT_EQ(SubmitFrame(vowel).value().sequence, first + 52);
+}
+
+TEST_F(TransmitterTest, PollsOnlyWhileFrameIsExpected) {
+  EXPECT_EQ(transmitter.GetNextPollTime(TimePoint{}), kDistantFuture);
+  SubmitFrame();
+  EXPECT_EQ(transmitter.GetNextPollTime(TimePoint{21ms}), TimePoint{40500us});
+  EXPECT_EQ(transmitter.GetNextPollTime(TimePoint{45ms}), TimePoint{45500us});
+  EXPECT_EQ(transmitter.GetNextPollTime(TimePoint{1s}), kDistantFuture);
+}
+
+}  // namespace
+}  // namespace localemix

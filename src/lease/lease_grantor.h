@@ -13,8 +13,8 @@ struct ReceivedStamp {
   TimePoint arrival{};
 };
 
-// The client's side of the lease protocol: its safety, with no policy. Whatever the caller does,
-// two attachments never have the right to emit at once. Rule numbers refer to docs/leases.md.
+// The client's side of the lease protocol: its safety, with no policy. Two attachments never
+// have the right to emit at once. Rule numbers refer to docs/leases.md.
 class LeaseGrantor {
  public:
   // An earlier start of the client may have leases outstanding (rule 5).
@@ -26,6 +26,7 @@ class LeaseGrantor {
 
   // Requires `now` >= GetEarliestGrantTime(attachment). Ends renewal of lower tokens (rule 4).
   uint32_t IssueUnconditionalToken(TimePoint now, AttachmentId attachment);
+  // The caller asks only the current holder to release to it, never that of a superseded token.
   uint32_t IssueConditionalToken(AttachmentId attachment);
 
   // Returns the grant that extends `token` to `duration` after `stamp`, but at most to

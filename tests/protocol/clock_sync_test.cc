@@ -50,7 +50,8 @@ TEST_F(ClockSyncTest, TracksDriftUnderJitter) {
 TEST_F(ClockSyncTest, FollowsIncreasedRoundTrip) {
   ExchangePackets(5ms, 5ms);
   while (now < TimePoint{2500ms}) ExchangePackets(30ms, 30ms);
-  EXPECT_NEAR(ToMilliseconds(local.GetRoundTrip()), 60, 0.01);
+  EXPECT_NEAR(ToMilliseconds(local.GetRoundTrip()), 60,
+              0.2);  // The clocks drift during the window.
 }
 
 TEST_F(ClockSyncTest, IgnoresEchoOfFutureStamp) {

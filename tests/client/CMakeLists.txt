@@ -1,0 +1,1 @@
+localemix_add_test(client unit localemix_client)

@@ -1,0 +1,1 @@
+localemix_add_test(lease unit localemix_lease)

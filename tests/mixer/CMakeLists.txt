@@ -1,0 +1,1 @@
+localemix_add_test(mixer unit localemix_mixer)

@@ -1,0 +1,49 @@
+#include "protocol/control_channel.h"
+
+#include <gtest/gtest.h>
+
+#include "base/random.h"
+
+namespace localemix {
+namespace {
+
+using Message = std::variant<Bytes>;
+
+TEST(ControlChannelTest, DeliversEachMessageOnceAndInOrderOverABadLink) {
+  Random random(7);
+  ControlChannel sender;
+  ControlChannel receiver;
+  std::vector<Bytes> expected;
+  std::vector<Bytes> received;
+  std::vector<Bytes> in_flight;
+  for (TimePoint now{}; now < TimePoint{60s}; now += 10ms) {
+    if (expected.size() < 300) {
+      expected.emplace_back(random() % 400, static_cast<uint8_t>(expected.size()));
+      sender.QueueMessage(Message(expected.back()));
+    }
+    ControlBuffer buffer;
+    in_flight.push_back(Serialize(sender.MakeSegment(now, 80ms, buffer)));
+    if (in_flight.size() > 3) in_flight.erase(in_flight.begin());
+
+    ControlSegment segment;
+    ASSERT_TRUE(Deserialize(in_flight[random() % in_flight.size()], segment));
+    const auto record = [&](const Bytes& message) { received.push_back(message); };
+    ASSERT_TRUE(receiver.ReceiveSegment<Message>(now, segment, record));
+    if (random() % 3 == 0) continue;
+    ASSERT_TRUE(sender.ReceiveSegment<Message>(now, receiver.MakeAcknowledgement(), record));
+  }
+  EXPECT_EQ(received, expected);
+  EXPECT_EQ(sender.GetSendTime(), kDistantFuture);
+}
+
+TEST(ControlChannelTest, RejectsAMalformedMessageAndAnImpossibleAcknowledgement) {
+  ControlChannel channel;
+  channel.QueueMessage(Message());
+  const Bytes unknown_alternative{9};
+  EXPECT_FALSE(channel.ReceiveSegment<Message>(TimePoint{}, {5, 0, unknown_alternative},
+                                               [](const Bytes&) { FAIL(); }));
+  EXPECT_EQ(channel.GetBacklogSize(), 1U);
+}
+
+}  // namespace
+}  // namespace localemix

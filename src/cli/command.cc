@@ -45,4 +45,10 @@ void AddServerOptions(CLI::App& command, ConfigOptions& options) {
   AddOverrideOption(command, options, "secrets_directory", "Directory with the cluster's keys");
 }
 
+void AddEngineOptions(CLI::App& command, ConfigOptions& options) {
+  AddOverrideOption(command, options, "codec", "opus, or tagged for checkable synthetic frames");
+  AddOverrideOption(command, options, "complexity", "Complexity of the Opus encoder, 0 to 10");
+  AddOverrideOption(command, options, "bitrate", "Bit rate of each mix, in bit/s");
+}
+
 }  // namespace localemix

@@ -31,5 +31,7 @@ void AddOverrideOption(CLI::App& command, ConfigOptions& options, const std::str
                        const std::string& description);
 // Adds --config and a flag for each field of ServerSettings.
 void AddServerOptions(CLI::App& command, ConfigOptions& options);
+// Adds a flag for each field of MixEngineConfig.
+void AddEngineOptions(CLI::App& command, ConfigOptions& options);
 
 }  // namespace localemix

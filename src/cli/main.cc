@@ -1,7 +1,9 @@
 #include <exception>
 #include <iostream>
 
-#include "cli/command.h"
+#include "cli/cluster_command.h"
+#include "cli/etcd_command.h"
+#include "cli/keys_command.h"
 
 namespace localemix {
 namespace {
@@ -11,6 +13,9 @@ int RunProgram(int argument_count, char** arguments) {
                "localemix");
   app.set_version_flag("--version", LOCALEMIX_VERSION);
   app.require_subcommand(1);
+  AddClusterCommand(app);
+  AddKeysCommand(app);
+  AddEtcdCommand(app);
   CLI11_PARSE(app, argument_count, arguments);
   return 0;
 }

@@ -32,6 +32,15 @@ void SleepUntil(TimePoint time) {
   while (clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &target, nullptr) == EINTR) continue;
 }
 
+bool WaitUntil(const std::function<bool()>& condition, Duration timeout) {
+  const TimePoint deadline = ReadClock() + timeout;
+  while (!condition()) {
+    if (ReadClock() >= deadline) return false;
+    SleepUntil(ReadClock() + 20ms);
+  }
+  return true;
+}
+
 timespec ToTimespec(Duration duration) {
   return {.tv_sec = duration / 1s, .tv_nsec = duration % 1s / 1ns};
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <ctime>
+#include <functional>
 
 #include "base/time.h"
 
@@ -14,6 +15,8 @@ UnixTime ReadClockOrigin();
 
 // Returns once ReadClock() has reached `time`, whatever signals arrive meanwhile.
 void SleepUntil(TimePoint time);
+// Polls `condition` every 20 ms. Returns false if it is still false after `timeout`.
+bool WaitUntil(const std::function<bool()>& condition, Duration timeout);
 
 // `duration` is not negative.
 timespec ToTimespec(Duration duration);

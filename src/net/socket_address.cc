@@ -5,6 +5,7 @@
 #include <cstring>
 
 #include "base/text.h"
+#include "net/file_descriptor.h"
 
 namespace localemix {
 
@@ -33,6 +34,13 @@ std::string FormatHost(const Address& address) {
   std::string text = FormatAddress(address);
   text.resize(text.rfind(':'));
   return IsIpv4Address(address) ? text : text.substr(1, text.size() - 2);
+}
+
+bool CanBind(const Address& address, int socket_type) {
+  const SocketAddress local_address = ToSocketAddress(address);
+  const FileDescriptor probe(
+      socket(local_address.generic.sa_family, socket_type | SOCK_CLOEXEC, 0));
+  return bind(probe.GetValue(), &local_address.generic, sizeof(local_address)) == 0;
 }
 
 Result<Address> ResolveHost(const std::string& host, uint16_t port) {

@@ -25,6 +25,9 @@ Address FromSocketAddress(const SocketAddress& address);
 // The IP address alone, without brackets or port.
 std::string FormatHost(const Address& address);
 
+// `socket_type` is SOCK_DGRAM or SOCK_STREAM. With port 0, tests whether the IP address is local.
+bool CanBind(const Address& address, int socket_type);
+
 // `host` is a name or an IP address. Blocks on the system's resolver.
 Result<Address> ResolveHost(const std::string& host, uint16_t port);
 // Like ParseAddress, and accepts "name:port" too.

@@ -18,6 +18,7 @@ constexpr size_t kChildStackSize = 256 << 10;
 struct SpawnRequest {
   std::vector<char*> arguments;
   int output = -1;
+  ProcessGroup group{};
   pid_t parent_id = getpid();
   int error_number = 0;  // Set by the child if it cannot execute the program.
 };
@@ -27,7 +28,7 @@ __attribute__((no_sanitize("address", "thread"))) int ExecuteChild(void* pointer
   auto& request = *static_cast<SpawnRequest*>(pointer);
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (getppid() != request.parent_id) return 1;
-  setpgid(0, 0);
+  if (request.group == ProcessGroup::kNew) setpgid(0, 0);
   if (request.output >= 0) {
     dup2(request.output, STDOUT_FILENO);
     dup2(request.output, STDERR_FILENO);
@@ -65,24 +66,28 @@ std::filesystem::path GetSiblingProgram(const std::string& name) {
 }
 
 Result<ChildProcess> ChildProcess::Spawn(const std::vector<std::string>& arguments,
-                                         const std::filesystem::path& log_file) {
+                                         const std::filesystem::path& log_file,
+                                         ProcessGroup group) {
   FileDescriptor output;
   if (!log_file.empty()) {
     output =
         FileDescriptor(open(log_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600));
     if (!output.IsValid()) return MakeSystemError("cannot open " + log_file.string());
   }
-  SpawnRequest request{.output = output.GetValue()};
+  SpawnRequest request{.output = output.GetValue(), .group = group};
   for (const std::string& argument : arguments) {
     request.arguments.push_back(const_cast<char*>(argument.c_str()));
   }
   request.arguments.push_back(nullptr);
+
+  prctl(PR_SET_CHILD_SUBREAPER, 1UL);  // Lets the destructor wait for the whole process group.
 
   // The kernel sends the parent-death signal when the creating thread ends, so each child is
   // created by a thread that lives as long as the child does.
   std::promise<pid_t> promise;
   std::future<pid_t> process_id = promise.get_future();
   ChildProcess child;
+  child.group_ = group;
   child.exit_status_ =
       std::async(std::launch::async, [&request, promise = std::move(promise)]() mutable {
         const pid_t child_id = CloneChild(request);
@@ -99,6 +104,7 @@ ChildProcess::ChildProcess(ChildProcess&& other) noexcept { *this = std::move(ot
 
 ChildProcess& ChildProcess::operator=(ChildProcess&& other) noexcept {
   std::swap(process_id_, other.process_id_);
+  std::swap(group_, other.group_);
   std::swap(exit_status_, other.exit_status_);
   return *this;
 }
@@ -107,12 +113,12 @@ ChildProcess::~ChildProcess() {
   if (process_id_ <= 0) return;
   SendSignal(SIGKILL);
   exit_status_.wait();
-  waitpid(process_id_, nullptr, 0);
+  while (waitpid(GetTargetId(), nullptr, 0) > 0) continue;
 }
 
 void ChildProcess::SendSignal(int signal_number) const {
   LOCALEMIX_CHECK(process_id_ > 0);
-  kill(-process_id_, signal_number);
+  kill(GetTargetId(), signal_number);
 }
 
 std::optional<int> ChildProcess::WaitForExit(Duration timeout) const {

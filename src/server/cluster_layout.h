@@ -4,6 +4,7 @@
 // a proxy, call WriteCluster, and start the processes with a Launcher.
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,6 +34,8 @@ struct ClusterOptions {
 
 enum class ProcessRole : uint8_t { kMixer, kController, kEtcd };
 inline constexpr std::string_view kProcessRoleNames[] = {"mixer", "controller", "etcd"};
+
+std::string FormatProcessName(ProcessRole role, NodeId node_id);
 
 struct ProcessLayout {
   std::string name;  // Such as "mixer-3". Also the name of its directory.
@@ -80,10 +83,17 @@ Result<ClusterLayout> PlanCluster(const ClusterOptions& options,
 // Writes the secrets, each process's configuration and cluster.toml into `layout.directory`. The
 // files hold relative paths, so a copy of the directory works on another host.
 Result<> WriteCluster(const ClusterLayout& layout);
+// After WriteCluster, writes hosts/<IP address> for each host: a state directory with only that
+// host's processes and the secrets that they need. Returns those directories.
+Result<std::set<std::filesystem::path>> WriteHostDirectories(const ClusterLayout& layout);
+// True if WriteCluster has written `directory`.
+bool HasCluster(const std::filesystem::path& directory);
 // Reads what WriteCluster wrote.
 Result<ClusterLayout> LoadCluster(const std::filesystem::path& directory);
-// Reads ClusterOptions from a TOML file, if `file` is not empty, and from flags.
+
+// Returns `options` with the values of a TOML file, unless `file` is empty, and of flags.
 Result<ClusterOptions> LoadTopology(const std::filesystem::path& file,
-                                    const SettingOverrides& overrides = {});
+                                    const SettingOverrides& overrides, ClusterOptions options = {});
+std::string FormatTopology(ClusterOptions options);
 
 }  // namespace localemix

@@ -26,10 +26,10 @@ void ConfigVisitor::VisitChoice(const ConfigKey& key, size_t& index,
   });
 }
 
-void ConfigVisitor::VisitPath(const ConfigKey& key, std::filesystem::path& path) {
-  VisitText(key, path, [&](const std::string& text) -> Result<> {
-    if (text.empty()) return MakeError("expected a path");
-    path = text;
+void ConfigVisitor::VisitName(const ConfigKey& key, std::string& name) {
+  VisitText(key, name, [&](const std::string& text) -> Result<> {
+    if (text.empty()) return MakeError("expected a name");
+    name = text;
     return {};
   });
 }

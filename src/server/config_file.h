@@ -38,6 +38,8 @@ class ConfigVisitor {
   virtual void VisitFloat(const ConfigKey& key, float& value, float min, float max) = 0;
   virtual void VisitText(const ConfigKey& key, const std::string& text,
                          const TextParser& parse) = 0;
+  // A relative path in a file starts at the file's directory.
+  virtual void VisitPath(const ConfigKey& key, std::filesystem::path& path) = 0;
   // A required list has at least one element.
   virtual void VisitList(const ConfigKey& key, const std::vector<std::string>& texts,
                          const ListParser& parse) = 0;
@@ -69,7 +71,7 @@ class ConfigVisitor {
     });
   }
 
-  void VisitPath(const ConfigKey& key, std::filesystem::path& path);
+  void VisitName(const ConfigKey& key, std::string& name);
   // The names are not empty and differ from each other.
   void VisitNames(const ConfigKey& key, std::vector<std::string>& names);
   // Both resolve host names.

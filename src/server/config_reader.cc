@@ -84,7 +84,8 @@ class ConfigReader final : public ConfigVisitor {
   void VisitFloat(const ConfigKey& key, float& value, float min, float max) override {
     if (!VisitKey(key)) return;
     const std::optional<double> number = GetValue(key.name).GetNumber();
-    const bool is_valid = number && *number >= min && *number <= max;
+    const bool is_valid =
+        number && static_cast<float>(*number) >= min && static_cast<float>(*number) <= max;
     CheckValue(key.name, is_valid, fmt::format("expected a number from {} to {}", min, max));
     if (is_valid) value = static_cast<float>(*number);
   }
@@ -95,6 +96,15 @@ class ConfigReader final : public ConfigVisitor {
     const std::optional<std::string> text = GetValue(key.name).GetText();
     if (!text) return ReportProblem(key.name, "expected a string in quotes");
     if (const Result<> result = parse(*text); !result) ReportProblem(key.name, result.error());
+  }
+
+  void VisitPath(const ConfigKey& key, std::filesystem::path& path) override {
+    VisitText(key, path, [&](const std::string& text) -> Result<> {
+      if (text.empty()) return MakeError("expected a path");
+      path = text;
+      if (!overrides_.contains(key.name)) path = std::filesystem::path(file_).parent_path() / path;
+      return {};
+    });
   }
 
   void VisitList(const ConfigKey& key, const std::vector<std::string>& /*texts*/,

@@ -31,6 +31,10 @@ class ConfigWriter final : public ConfigVisitor {
     values_ += fmt::format("{} = {}\n", key.name, FormatString(text));
   }
 
+  void VisitPath(const ConfigKey& key, std::filesystem::path& path) override {
+    VisitText(key, path, {});
+  }
+
   void VisitList(const ConfigKey& key, const std::vector<std::string>& texts,
                  const ListParser& /*parse*/) override {
     if (texts.empty()) return;

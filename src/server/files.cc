@@ -37,18 +37,23 @@ Result<> SyncParentDirectory(const std::filesystem::path& path) {
 
 }  // namespace
 
-Result<std::string> ReadFile(const std::filesystem::path& file) {
+Result<std::string> ReadFile(const std::filesystem::path& file, size_t max_size) {
   const FileDescriptor descriptor(open(file.c_str(), O_RDONLY | O_CLOEXEC));
   if (!descriptor.IsValid()) return MakeSystemError("cannot open " + file.string());
+  return ReadToEnd(descriptor, file, max_size);
+}
+
+Result<std::string> ReadToEnd(const FileDescriptor& descriptor, const std::string& name,
+                              size_t max_size) {
   std::string content;
   std::array<char, 16384> buffer;
-  while (content.size() <= kMaxFileSize) {
+  while (content.size() <= max_size) {
     const ssize_t size = read(descriptor.GetValue(), buffer.data(), buffer.size());
-    if (size < 0) return MakeSystemError("cannot read " + file.string());
+    if (size < 0) return MakeSystemError("cannot read " + name);
     if (size == 0) return content;
     content.append(buffer.data(), size);
   }
-  return MakeError(fmt::format("{} exceeds the limit of {} bytes", file.string(), kMaxFileSize));
+  return MakeError(fmt::format("{} exceeds the limit of {} bytes", name, max_size));
 }
 
 Result<> WriteFileAtomically(const std::filesystem::path& file, std::string_view content) {

@@ -4,14 +4,16 @@
 #include <string>
 #include <string_view>
 
-#include "base/result.h"
+#include "net/file_descriptor.h"
 
 namespace localemix {
 
 inline constexpr size_t kMaxFileSize = size_t{4} << 20;
 
-// Refuses a file over kMaxFileSize.
-Result<std::string> ReadFile(const std::filesystem::path& file);
+Result<std::string> ReadFile(const std::filesystem::path& file, size_t max_size = kMaxFileSize);
+// `name` only appears in the error.
+Result<std::string> ReadToEnd(const FileDescriptor& descriptor, const std::string& name,
+                              size_t max_size = kMaxFileSize);
 // Replaces `file` with mode 0600, and creates its directory. After a failure or a power loss the
 // file has its old content or the new; after success, the new content is on disk.
 Result<> WriteFileAtomically(const std::filesystem::path& file, std::string_view content);

@@ -36,6 +36,7 @@ struct Route {
   std::regex pattern;
   HttpServer::Handler handler;
   HttpAccess access;
+  size_t max_body_size;
 };
 
 // What the connections of one server share.
@@ -54,7 +55,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       : server_(server), stream_(std::move(socket)) {
     ++server_.connection_count;
     parser_.header_limit(kMaxHttpHeaderSize);
-    parser_.body_limit(kMaxHttpBodySize);
+    parser_.body_limit(UINT64_MAX);  // Until the route is known.
   }
   ~Connection() { --server_.connection_count; }
 
@@ -67,16 +68,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::function<void(beast::error_code, size_t)> StartRead(void (Connection::*next_step)()) {
     stream_.expires_after(kTransferTimeout);
     return [self = shared_from_this(), next_step](beast::error_code error, size_t /*size*/) {
-      error ? self->WriteResponse(DescribeReadError(error)) : std::invoke(next_step, self);
+      error ? self->WriteResponse(self->DescribeReadError(error)) : std::invoke(next_step, self);
     };
   }
 
-  static HttpResponse DescribeReadError(beast::error_code error) {
+  HttpResponse DescribeReadError(beast::error_code error) const {
     if (error == http::error::header_limit) {
       return MakeHttpError(431, fmt::format("header exceeds {} bytes", kMaxHttpHeaderSize));
     }
     if (error == http::error::body_limit) {
-      return MakeHttpError(413, fmt::format("body exceeds {} bytes", kMaxHttpBodySize));
+      return MakeHttpError(413, fmt::format("body exceeds {} bytes", route_->max_body_size));
     }
     return MakeHttpError(400, "invalid request: " + error.message());
   }
@@ -121,8 +122,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
                                          "with the cluster's admin token"));
     }
     if (route_ == nullptr) return WriteResponse(MakeHttpError(404, "no route for " + target));
-    // Beast 1.74 drops this error of the header if a part of the body arrives with it.
-    if (parser_.content_length().value_or(0) > kMaxHttpBodySize) {
+    // The parser's own limit applies only to a chunked body by now.
+    parser_.body_limit(route_->max_body_size);
+    if (parser_.content_length().value_or(0) > route_->max_body_size) {
       return WriteResponse(DescribeReadError(http::error::body_limit));
     }
     http::async_read(stream_, buffer_, parser_, StartRead(&Connection::CallHandler));
@@ -151,6 +153,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     response_.result(response.status);
     response_.set(http::field::content_type, response.content_type);
     response_.set(http::field::cache_control, "no-store");
+    response_.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
     response_.set("X-Content-Type-Options", "nosniff");
     if (response.status == 401) response_.set(http::field::www_authenticate, "Bearer");
     response_.keep_alive(false);
@@ -233,9 +236,9 @@ HttpServer::HttpServer(std::string bearer_token)
 HttpServer::~HttpServer() = default;
 
 void HttpServer::AddRoute(HttpMethod method, const std::string& pattern, Handler handler,
-                          HttpAccess access) {
-  impl_->AddRoute(
-      {kHttpMethodNames[ToInteger(method)], std::regex(pattern), std::move(handler), access});
+                          HttpAccess access, size_t max_body_size) {
+  impl_->AddRoute({kHttpMethodNames[ToInteger(method)], std::regex(pattern), std::move(handler),
+                   access, max_body_size});
 }
 
 void HttpServer::AddMonitoringRoutes(std::function<bool()> is_healthy,

@@ -48,7 +48,8 @@ class HttpServer {
 
   // Call before Start. `pattern` is a regular expression for the whole path.
   void AddRoute(HttpMethod method, const std::string& pattern, Handler handler,
-                HttpAccess access = HttpAccess::kAuthenticated);
+                HttpAccess access = HttpAccess::kAuthenticated,
+                size_t max_body_size = kMaxHttpBodySize);
   // Adds the public /healthz and /readyz, which answer 200 or 503, and the authenticated /metrics.
   void AddMonitoringRoutes(std::function<bool()> is_healthy, std::function<bool()> is_ready,
                            std::function<std::string()> format_metrics);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -20,11 +21,11 @@ class Launcher {
 
   const ClusterLayout& GetLayout() const { return layout_; }
 
-  // Starts every process whose `listen` address belongs to this machine. Does not wait.
+  // Starts every process whose address and configuration file are on this machine. Does not wait.
   Result<> StartAll();
   // Waits until every started process is ready. Fails, quoting the end of the process's log, as
-  // soon as one has exited, or after `timeout`.
-  Result<> WaitUntilReady(Duration timeout = 60s);
+  // soon as one has exited, after `timeout`, or once `is_cancelled` returns true.
+  Result<> WaitUntilReady(Duration timeout = 60s, const std::function<bool()>& is_cancelled = {});
 
   // Does not wait, and does nothing if the process runs. This is also how to restart one.
   Result<> StartProcess(NodeId node_id);
@@ -41,7 +42,7 @@ class Launcher {
 
   // Nullopt unless the process runs or is paused. It is also the ID of its process group. The
   // sockets of an etcd member belong to a child in that group.
-  std::optional<pid_t> GetProcessId(NodeId node_id);
+  std::optional<pid_t> GetProcessId(NodeId node_id) const;
 
  private:
   ClusterLayout layout_;

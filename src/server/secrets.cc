@@ -62,13 +62,7 @@ Result<> IssueEtcdCertificates(const fs::path& directory, std::span<const Addres
 Result<> RotateKeyFile(const fs::path& file, UnixTime now, const KeyRotation& rotation) {
   Result<KeyRing> ring = ReadKeyFile(file);
   if (!ring) return MakeError(ring.error());
-  KeyEntry new_key{.secret = GenerateKey(), .signs_from = now + rotation.activation_delay};
-  for (KeyEntry& key : ring->keys) {
-    new_key.id = std::max(new_key.id, key.id + 1);
-    key.expires_at = std::min(key.expires_at, new_key.signs_from + rotation.overlap);
-  }
-  std::erase_if(ring->keys, [&](const KeyEntry& key) { return key.expires_at <= now; });
-  ring->keys.push_back(new_key);
+  RotateKeyRing(*ring, GenerateKey(), now, rotation);
   return WriteFileAtomically(file, FormatKeyFile(*ring));
 }
 
@@ -80,6 +74,16 @@ Result<> GenerateSecrets(const fs::path& directory, std::span<const Address> etc
       .and_then([&] { return WriteIfMissing(directory / kTokenKeysFile, GenerateKeyFile()); })
       .and_then([&] { return WriteIfMissing(directory / kPeerKeysFile, GenerateKeyFile()); })
       .and_then([&] { return IssueEtcdCertificates(directory, etcd_addresses); });
+}
+
+void RotateKeyRing(KeyRing& ring, const Key& secret, UnixTime now, const KeyRotation& rotation) {
+  KeyEntry new_key{.secret = secret, .signs_from = now + rotation.activation_delay};
+  for (KeyEntry& key : ring.keys) {
+    new_key.id = std::max(new_key.id, key.id + 1);
+    key.expires_at = std::min(key.expires_at, new_key.signs_from + rotation.overlap);
+  }
+  std::erase_if(ring.keys, [&](const KeyEntry& key) { return key.expires_at <= now; });
+  ring.keys.push_back(new_key);
 }
 
 Result<> RotateKeys(const fs::path& directory, UnixTime now, const KeyRotation& rotation) {

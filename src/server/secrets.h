@@ -41,7 +41,9 @@ struct KeyRotation {
   Duration overlap = 48h;
 };
 
-// Adds a key to both rings of `directory`, and drops the keys that have expired at `now`.
+// Adds a key with `secret`, limits the validity of the others, and drops those expired at `now`.
+void RotateKeyRing(KeyRing& ring, const Key& secret, UnixTime now, const KeyRotation& rotation);
+// Rotates both rings of `directory`.
 Result<> RotateKeys(const std::filesystem::path& directory, UnixTime now,
                     const KeyRotation& rotation);
 

@@ -16,6 +16,8 @@ namespace localemix {
 inline constexpr uint32_t kMaxMixerThreads = 256;
 inline constexpr uint32_t kMaxMixerCapacity = 1'000'000;
 
+inline constexpr std::string_view kCodecNames[] = {"opus", "tagged"};
+
 // What mixers and controllers have in common. Relative paths in a file start at its directory.
 struct ServerSettings {
   NodeId node_id{};

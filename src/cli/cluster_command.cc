@@ -1,0 +1,82 @@
+#include "cli/cluster_command.h"
+
+#include <fmt/format.h>
+
+#include "server/cluster_supervisor.h"
+
+namespace localemix {
+namespace {
+
+constexpr uint16_t kDeploymentFirstPort = 7400;
+
+struct DownOptions {
+  std::filesystem::path directory;
+  bool should_erase = false;
+};
+
+struct InitOptions {
+  std::filesystem::path directory;
+  std::filesystem::path topology_file;
+};
+
+Result<> StopCluster(const DownOptions& options) {
+  const bool was_running = FindClusterSupervisor(options.directory).has_value();
+  if (auto result = StopClusterSupervisor(options.directory); !result) return result;
+  fmt::print("{} in {}.\n", was_running ? "Stopped the cluster" : "No cluster is running",
+             options.directory.string());
+  if (!options.should_erase || !HasCluster(options.directory)) return {};
+  return LoadCluster(options.directory).and_then(EraseCluster);
+}
+
+Result<> InitializeCluster(const InitOptions& options) {
+  if (HasCluster(options.directory)) {
+    return MakeError("--state-directory " + options.directory.string() + " already has a cluster");
+  }
+  const Result<ClusterOptions> topology = LoadTopology(
+      options.topology_file, {}, {.threads_per_mixer = 0, .first_port = kDeploymentFirstPort});
+  if (!topology) return MakeError(topology.error());
+  if (topology->threads_per_mixer == 0 && topology->capacity == 0) {
+    return MakeError(
+        options.topology_file.string() +
+        ": set threads_per_mixer or capacity; the hosts' core counts are unknown here");
+  }
+  const Result<ClusterLayout> layout = PlanCluster(*topology, options.directory);
+  if (auto result = layout.and_then(WriteCluster); !result) return result;
+  return WriteHostDirectories(*layout).map([](const std::set<std::filesystem::path>& directories) {
+    fmt::print("Copy each directory to /var/lib/localemix on its host:\n");
+    for (const auto& directory : directories) fmt::print("  {}\n", directory.string());
+  });
+}
+
+void AddClusterDownCommand(CLI::App& cluster) {
+  CLI::App& command = *cluster.add_subcommand("down", "Stop every process");
+  const auto options = std::make_shared<DownOptions>();
+  AddStateDirectoryOption(command, options->directory);
+  command.add_flag("--erase", options->should_erase, "Also delete the secrets, map and logs");
+  SetAction(command, [options] { return StopCluster(*options); });
+}
+
+void AddClusterInitCommand(CLI::App& cluster) {
+  CLI::App& command =
+      *cluster.add_subcommand("init", "Write the secrets and configuration for several hosts");
+  const auto options = std::make_shared<InitOptions>();
+  AddStateDirectoryOption(command, options->directory);
+  command.add_option("topology", options->topology_file, "TOML file with the sites and hosts")
+      ->type_name("FILE")
+      ->required();
+  SetAction(command, [options] { return InitializeCluster(*options); });
+}
+
+}  // namespace
+
+void AddClusterCommand(CLI::App& app) {
+  CLI::App& cluster = *app.add_subcommand("cluster", "Start, show and stop a whole cluster");
+  cluster.require_subcommand(1);
+  AddClusterUpCommand(cluster);
+  AddClusterStatusCommand(cluster);
+  AddClusterDownCommand(cluster);
+  AddClusterProcessCommands(cluster);
+  AddClusterInitCommand(cluster);
+}
+
+}  // namespace localemix

@@ -1,0 +1,20 @@
+#include "cli/etcd_command.h"
+
+#include "server/etcd_supervisor.h"
+
+namespace localemix {
+
+void AddEtcdCommand(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("etcd", "Run an etcd member that catches up before it votes");
+  const auto options = std::make_shared<ConfigOptions>();
+  AddConfigOption(command, *options);
+  AddOverrideOption(command, *options, "lost_members",
+                    "Members, as NAME,..., not to wait for while there is no quorum. Changes that "
+                    "only their disks hold are lost");
+  SetAction(command, [options] {
+    return LoadEtcdSettings(options->file, options->overrides).and_then(RunEtcdSupervisor);
+  });
+}
+
+}  // namespace localemix

@@ -1,0 +1,9 @@
+#pragma once
+
+#include "cli/command.h"
+
+namespace localemix {
+
+void AddEtcdCommand(CLI::App& app);
+
+}  // namespace localemix

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <memory>
+
+#include "map/map_follower.h"
+
+namespace localemix {
+
+// An EpochStore in a file of two 4 KiB slots. Each holds a line of text, padded with spaces:
+//
+//   localemix-epoch <format version> <epoch> <CRC-32 of the preceding text, in hexadecimal>
+//
+// The slots are overwritten in turn, so a torn write leaves the previous epoch, and an update
+// needs no free space.
+class EpochFile final : public EpochStore {
+ public:
+  // A file that is missing or has no intact slot counts as an empty disk: the mixer catches up
+  // before it serves in either case. Fails if the file is unreadable or has another version.
+  static Result<std::unique_ptr<EpochFile>> Open(const std::filesystem::path& file);
+
+  // Neither blocks, and both may run concurrently with Flush.
+  void StoreEpoch(Epoch epoch) override;
+  Epoch GetStoredEpoch() const override { return stored_epoch_; }
+
+  // Writes and syncs the highest epoch passed to StoreEpoch, unless it is on disk already.
+  Result<> Flush();
+
+ private:
+  explicit EpochFile(std::filesystem::path file) : file_(std::move(file)) {}
+
+  std::filesystem::path file_;
+  std::optional<size_t> newest_slot_;  // Nullopt until the file has an intact slot.
+  std::atomic<Epoch> pending_epoch_{};
+  std::atomic<Epoch> stored_epoch_{};
+};
+
+}  // namespace localemix

@@ -1,0 +1,92 @@
+#include "server/mixer_metrics.h"
+
+#include "server/metrics.h"
+
+namespace localemix {
+namespace {
+
+void AddStateMetrics(MetricsWriter& writer, const MixerSnapshot& snapshot) {
+  const MixerStatus& status = snapshot.status;
+  writer.AddGauge("mixer_serving", "1 if the mixer accepts clients.", status.is_serving);
+  writer.AddGauge("mixer_draining", "1 if the mixer hands over all listeners.", status.is_draining);
+  writer.AddGauge("mixer_isolated", "1 if most other sites are unreachable.", status.is_isolated);
+  writer.AddGauge("mixer_overloaded", "1 if the mixer sheds load.", status.is_overloaded);
+  writer.AddGauge("mixer_utilization_ratio", "Busy share of the event loop's last 100 ms.",
+                  snapshot.utilization);
+  writer.AddGauge("mixer_epoch", "Epoch of the mixer's locale map.", ToInteger(status.epoch));
+  writer.AddGauge("mixer_stored_epoch", "Highest epoch on disk.", ToInteger(snapshot.stored_epoch));
+  writer.AddGauge("mixer_attachments", "Connections from clients.", status.attachment_count);
+  writer.AddGauge("mixer_listeners", "Leases held.", status.listener_count);
+  writer.AddGauge("mixer_standby_listeners", "Standby attachments.", status.standby_count);
+  writer.AddGauge("mixer_capacity_listeners", "Capacity in the locale map.", snapshot.capacity);
+}
+
+void AddClientMetrics(MetricsWriter& writer, const MixerStatus& status) {
+  writer.AddCounter("mixer_joins_total", "Logins admitted.", status.joins);
+  writer.AddCounter("mixer_refused_attachments_total", "Attachments refused.",
+                    status.refused_attachments);
+  writer.AddCounter("mixer_handovers_total", "Leases received by handover.", status.handovers);
+  writer.AddCounter("mixer_failovers_total", "Leases received by failover.", status.failovers);
+  writer.AddCounter("mixer_evictions_total", "Logins evicted.", status.evictions);
+  writer.AddCounter("mixer_clamped_positions_total", "Positions beyond a player's speed limit.",
+                    status.clamped_positions);
+  writer.AddCounter("client_packets_received_total", "Packets received from clients.",
+                    status.received_client_packets);
+  writer.AddCounter("client_packets_sent_total", "Packets sent to clients.",
+                    status.sent_client_packets);
+  writer.AddCounter("client_packets_rate_limited_total", "Packets over a client's rate limit.",
+                    status.rate_limited_packets);
+  writer.AddPacketErrors("client_packets_dropped_total", "Invalid packets from clients.",
+                         status.dropped_client_packets);
+}
+
+void AddMediaMetrics(MetricsWriter& writer, const MixEngineCounters& engine,
+                     const RouterCounters& router) {
+  writer.AddCounter("frames_decoded_total", "Voice frames decoded.", engine.decoded_frames);
+  writer.AddCounter("frames_late_total", "Voice frames that missed their mix.", engine.late_frames);
+  writer.AddCounter("frames_duplicate_total", "Voice frames received again.",
+                    engine.duplicate_frames);
+  writer.AddCounter("frames_invalid_total", "Voice frames that were invalid.",
+                    engine.invalid_frames);
+  writer.AddCounter("frames_sent_total", "Voice frames sent to other mixers.", router.sent_frames);
+  writer.AddCounter("frames_received_total", "Voice frames from other mixers.",
+                    router.received_frames);
+  writer.AddCounter("subscription_sent_bytes_total", "Bytes of subscriptions sent.",
+                    router.subscription_bytes);
+  writer.AddCounter("mixes_encoded_total", "Mixes encoded.", engine.encoded_mixes);
+  writer.AddCounter("mix_slots_encoded_total", "Audio encoded, in slots of 2.5 ms.",
+                    engine.encoded_slots);
+  writer.AddCounter("pair_slots_mixed_total", "Slots of a voice mixed for a listener.",
+                    engine.mixed_pair_slots);
+  writer.AddCounter("pair_slots_refused_total", "Slots of a voice refused for load.",
+                    engine.refused_pair_slots);
+}
+
+void AddSocketMetrics(MetricsWriter& writer, const UdpSinkCounters& sinks, uint64_t receive_drops) {
+  writer.AddCounter("datagrams_sent_total", "Datagrams passed to the kernel.",
+                    sinks.sent_datagrams);
+  const auto add_drops = [&](std::string_view cause, uint64_t count) {
+    writer.AddCounter("datagrams_dropped_total", "Datagrams lost at the mixer's socket.", count,
+                      {{"cause", cause}});
+  };
+  add_drops("lease_expired", sinks.expired_datagrams);
+  add_drops("send_failed", sinks.failed_datagrams);
+  add_drops("receive_buffer_full", receive_drops);
+}
+
+}  // namespace
+
+std::string FormatMixerMetrics(const MixerSnapshot& snapshot, uint64_t receive_drops) {
+  MetricsWriter writer;
+  AddStateMetrics(writer, snapshot);
+  AddClientMetrics(writer, snapshot.status);
+  AddMediaMetrics(writer, snapshot.status.engine, snapshot.status.router);
+  AddSocketMetrics(writer, snapshot.sinks, receive_drops);
+  writer.AddCounter("loop_iterations_total", "Iterations of the event loop.",
+                    snapshot.loop_iterations);
+  writer.AddPeerCounters(snapshot.status.peers);
+  writer.AddProcessMetrics();
+  return writer.GetText();
+}
+
+}  // namespace localemix

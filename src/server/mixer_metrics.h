@@ -1,0 +1,24 @@
+#pragma once
+
+#include <string>
+
+#include "mixer/mixer.h"
+#include "net/udp_sink.h"
+
+namespace localemix {
+
+// What a mixer's media thread publishes for the other threads.
+struct MixerSnapshot {
+  TimePoint time = kDistantPast;
+  MixerStatus status;
+  uint32_t capacity = 0;
+  Epoch stored_epoch{};
+  double utilization = 0;
+  uint64_t loop_iterations = 0;
+  UdpSinkCounters sinks;
+};
+
+// `receive_drops` is the socket's count of datagrams lost to a full buffer.
+std::string FormatMixerMetrics(const MixerSnapshot& snapshot, uint64_t receive_drops);
+
+}  // namespace localemix

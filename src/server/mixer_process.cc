@@ -1,0 +1,185 @@
+#include "server/mixer_process.h"
+
+#include <pthread.h>
+
+#include <mutex>
+#include <thread>
+
+#include "net/clock.h"
+#include "net/event_loop.h"
+#include "net/thread_pool.h"
+#include "server/epoch_file.h"
+#include "server/http_server.h"
+#include "server/log.h"
+#include "server/mixer_metrics.h"
+#include "server/secrets.h"
+#include "server/signals.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kDrainTimeout = 30s;
+constexpr Duration kSupervisionInterval = 100ms;
+// The mixer is unhealthy if its media thread publishes nothing for this long.
+constexpr Duration kMaxSnapshotAge = 2s;
+
+// Runs the Mixer on a media thread and its workers. Every method may be called from other threads,
+// and none makes the media thread wait.
+class MixerDriver {
+ public:
+  MixerDriver(const MixerConfig& config, size_t worker_count, UdpSocket& socket,
+              EpochStore& epoch_store)
+      : node_id_(config.node_id),
+        epoch_store_(epoch_store),
+        workers_(worker_count),
+        sinks_(worker_count, UdpSink(socket)),
+        mixer_(config, workers_, GetSinkPointers(), epoch_store),
+        loop_(socket, GetSinkPointers()),
+        media_thread_([this] { RunMediaThread(); }) {}
+  ~MixerDriver() { loop_.Stop(); }
+
+  void SetKeys(const Secrets& secrets) {
+    loop_.PostTask([this, secrets] { mixer_.SetKeys(secrets.token_keys, secrets.peer_keys); });
+  }
+
+  void StartDrain() {
+    loop_.PostTask([this] { mixer_.StartDrain(); });
+  }
+
+  MixerSnapshot GetSnapshot() const {
+    const std::lock_guard lock(snapshot_mutex_);
+    return snapshot_;
+  }
+
+  bool IsHealthy() const { return ReadClock() - GetSnapshot().time < kMaxSnapshotAge; }
+
+  bool IsReady() const {
+    const MixerStatus status = GetSnapshot().status;
+    return IsHealthy() && status.is_serving && !status.is_draining;
+  }
+
+ private:
+  std::vector<DatagramSink*> GetSinkPointers() {
+    std::vector<DatagramSink*> pointers;
+    for (UdpSink& sink : sinks_) pointers.push_back(&sink);
+    return pointers;
+  }
+
+  void RunMediaThread() {
+    pthread_setname_np(pthread_self(), "media");
+    loop_.SetUtilizationHandler([this](TimePoint now, double utilization) {
+      mixer_.SetUtilization(now, utilization);
+      PublishSnapshot(now, utilization);
+    });
+    loop_.Run(mixer_);
+  }
+
+  void PublishSnapshot(TimePoint now, double utilization) {
+    const std::unique_lock lock(snapshot_mutex_, std::try_to_lock);
+    if (!lock) return;
+    const Member* member = mixer_.GetMap().FindMember(node_id_);
+    snapshot_ = {.time = now,
+                 .status = mixer_.GetStatus(),
+                 .capacity = member == nullptr ? 0 : member->capacity,
+                 .stored_epoch = epoch_store_.GetStoredEpoch(),
+                 .utilization = utilization,
+                 .loop_iterations = loop_.GetIterationCount()};
+    for (const UdpSink& sink : sinks_) {
+      snapshot_.sinks.sent_datagrams += sink.GetCounters().sent_datagrams;
+      snapshot_.sinks.expired_datagrams += sink.GetCounters().expired_datagrams;
+      snapshot_.sinks.failed_datagrams += sink.GetCounters().failed_datagrams;
+    }
+  }
+
+  NodeId node_id_;
+  EpochStore& epoch_store_;
+  ThreadPool workers_;
+  std::vector<UdpSink> sinks_;
+  Mixer mixer_;
+  EventLoop loop_;
+  mutable std::mutex snapshot_mutex_;
+  MixerSnapshot snapshot_;
+  std::jthread media_thread_;
+};
+
+void LogStateChange(const MixerStatus& previous, const MixerStatus& status) {
+  const auto get_state = [](const MixerStatus& value) {
+    return std::tie(value.is_serving, value.is_draining, value.is_isolated, value.is_overloaded);
+  };
+  if (get_state(status) == get_state(previous)) return;
+  const auto log = status.is_isolated || status.is_overloaded ? LogWarning : LogInfo;
+  log("mixer_state_changed", {{"is_serving", status.is_serving},
+                              {"is_draining", status.is_draining},
+                              {"is_isolated", status.is_isolated},
+                              {"is_overloaded", status.is_overloaded},
+                              {"epoch", ToInteger(status.epoch)},
+                              {"listener_count", status.listener_count}});
+}
+
+void ReloadKeys(MixerDriver& driver, const std::filesystem::path& secrets_directory) {
+  const Result<Secrets> secrets = LoadSecrets(secrets_directory);
+  if (!secrets) return LogError("key_reload_failed", {{"error", secrets.error()}});
+  driver.SetKeys(*secrets);
+  LogInfo("keys_reloaded");
+}
+
+// Does everything that may block, signals, logs and disk writes, until the drain ends.
+void SuperviseMixer(MixerDriver& driver, EpochFile& epoch_file, const ServerSettings& settings) {
+  MixerStatus status;
+  std::optional<TimePoint> drain_start;
+  while (!drain_start || ReadClock() < *drain_start + kDrainTimeout) {
+    if (const Result<> result = epoch_file.Flush(); !result) {
+      LogError("epoch_not_stored", {{"error", result.error()}});
+    }
+    const ControlSignal signal = WaitForControlSignal(kSupervisionInterval);
+    if (signal == ControlSignal::kReload) ReloadKeys(driver, settings.secrets_directory);
+    if (signal == ControlSignal::kTerminate) {
+      if (drain_start) break;
+      drain_start = ReadClock();
+      driver.StartDrain();
+    }
+    const MixerStatus previous = std::exchange(status, driver.GetSnapshot().status);
+    LogStateChange(previous, status);
+    if (drain_start && status.is_draining && status.attachment_count == 0) break;
+  }
+  LogInfo("mixer_stopped", {{"attachment_count", status.attachment_count}});
+}
+
+}  // namespace
+
+Result<> RunMixer(const MixerSettings& settings) {
+  BlockControlSignals();
+  const Result<Secrets> secrets = LoadSecrets(settings.server.secrets_directory);
+  if (!secrets) return MakeError("secrets_directory: " + secrets.error());
+  Result<UdpSocket> socket = UdpSocket::Bind(settings.server.listen);
+  if (!socket) return MakeError("listen: " + socket.error());
+  const auto epoch_file = EpochFile::Open(settings.data_directory / "epoch");
+  if (!epoch_file) return MakeError("data_directory: " + epoch_file.error());
+
+  const MixerConfig config{.node_id = settings.server.node_id,
+                           .controllers = settings.controllers,
+                           .token_keys = secrets->token_keys,
+                           .peer_keys = secrets->peer_keys,
+                           .engine = settings.engine,
+                           .clock_origin = ReadClockOrigin(),
+                           .seed = GenerateSeed()};
+  const size_t worker_count = settings.threads == 0 ? GetCoreCount() : settings.threads;
+  MixerDriver driver(config, worker_count, *socket, **epoch_file);
+
+  HttpServer http_server(secrets->admin_token);
+  http_server.AddMonitoringRoutes(
+      [&] { return driver.IsHealthy(); }, [&] { return driver.IsReady(); },
+      [&] { return FormatMixerMetrics(driver.GetSnapshot(), socket->GetDropCount()); });
+  const Result<Address> http_address = http_server.Start(settings.server.http_listen);
+  if (!http_address) return MakeError("http_listen: " + http_address.error());
+
+  LogInfo("mixer_started", {{"node_id", ToInteger(config.node_id)},
+                            {"listen", FormatAddress(socket->GetLocalAddress())},
+                            {"http_listen", FormatAddress(*http_address)},
+                            {"threads", worker_count},
+                            {"stored_epoch", ToInteger((*epoch_file)->GetStoredEpoch())}});
+  SuperviseMixer(driver, **epoch_file, settings.server);
+  return {};
+}
+
+}  // namespace localemix

@@ -73,12 +73,6 @@ inline tl::unexpected<CommandError> MakeCommandError(CommandErrorCode code, std:
   return tl::make_unexpected(CommandError{code, std::move(message)});
 }
 
-struct MapVersion {
-  Epoch epoch{};
-  Digest digest = 0;
-  bool operator==(const MapVersion&) const = default;
-};
-
 using CommandResult = tl::expected<MapVersion, CommandError>;
 using CommandCallback = std::function<void(const CommandResult&)>;
 

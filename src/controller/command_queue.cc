@@ -39,7 +39,7 @@ void CommandQueue::SubmitRead(TimePoint now, CommandCallback callback) {
 
 void CommandQueue::Poll(TimePoint now, bool is_leader) {
   while (!reads_.empty() && log_.HasCompletedRead(reads_.front().read_number)) {
-    TakeFirst(reads_).request.callback(GetVersion());
+    TakeFirst(reads_).request.callback(map_.GetVersion());
   }
   while (!reads_.empty() && now >= reads_.front().request.deadline) {
     TakeFirst(reads_).request.callback(MakeCommandError(
@@ -80,8 +80,9 @@ void CommandQueue::ProposeCommands() {
   std::optional<MapDelta> delta = commands_.empty() ? std::nullopt : PlanDelta();
   if (!delta) return;
   log_.ProposeDelta(std::move(*delta), [this](bool is_committed) {
-    const CommandResult result =
-        is_committed ? GetVersion() : MakeUnknownOutcome("leadership changed during the commit");
+    const CommandResult result = is_committed
+                                     ? map_.GetVersion()
+                                     : MakeUnknownOutcome("leadership changed during the commit");
     while (!proposed_.empty()) TakeFirst(proposed_).callback(result);
   });
 }

@@ -43,7 +43,6 @@ class CommandQueue {
   std::optional<MapChange> PlanFirstCommand();
   MapChange PlanSanctionBatch();
   std::optional<MapDelta> PlanDelta();
-  MapVersion GetVersion() const { return {map_.GetEpoch(), map_.GetDigest()}; }
 
   const NodeId node_id_;
   const LocaleMap& map_;

@@ -38,7 +38,8 @@ class Controller::Impl {
         log_(store, replica_, HashInteger(config.seed) + ToInteger(config.node_id),
              std::bind_front(&Impl::HandleDelta, this)),
         publisher_(network_, replica_, log_),
-        commands_(config.node_id, GetMap(), log_) {
+        commands_(config.node_id, GetMap(), log_),
+        forwarder_(network_, config.seed) {
     network_.SetMembers(config.initial_map.members);
     network_.SetHandler(PeerChannel::kReport,
                         [this](TimePoint arrival, NodeId sender, ByteView message) {
@@ -52,6 +53,7 @@ class Controller::Impl {
     log_.ObserveEpoch(network_.GetHighestCitedEpoch());
     UpdateLeadership();
     if (placement_) placement_->Poll(now, network_.GetSiteMatrix());
+    forwarder_.Poll(now);
     commands_.Poll(now, IsLeader());
     if (!log_.HasProposal()) ProposeNextDelta();
     log_.Poll(now, IsLeader());
@@ -61,10 +63,12 @@ class Controller::Impl {
 
   ControllerStatus GetStatus() const {
     ControllerStatus status = counters_;
+    status.node_id = config_.node_id;
+    status.is_store_rolled_back = log_.IsRolledBack();
     status.leader = GetMap().GetLeader();
     status.is_leader = IsLeader();
     status.store_error = log_.GetStoreError();
-    status.version = {GetMap().GetEpoch(), GetMap().GetDigest()};
+    status.version = GetMap().GetVersion();
     status.store_failures = log_.GetFailureCount();
     status.peers = network_.GetCounters();
     if (placement_) {
@@ -127,7 +131,7 @@ class Controller::Impl {
 
   void ReportEpochEvent(EpochEventKind kind) const {
     if (config_.epoch_observer) {
-      config_.epoch_observer(kind, {GetMap().GetEpoch(), GetMap().GetDigest()});
+      config_.epoch_observer(kind, GetMap().GetVersion());
     }
   }
 
@@ -139,6 +143,7 @@ class Controller::Impl {
   MapLog log_;
   MapPublisher publisher_;
   CommandQueue commands_;
+  RequestForwarder forwarder_;
   std::shared_ptr<PlacementService> placement_;  // Null unless this controller leads.
   bool has_proposed_placement_ = false;
   TimePoint now_{};
@@ -165,10 +170,12 @@ void Controller::ReadLinearizably(CommandCallback callback) {
   impl_->commands_.SubmitRead(impl_->now_, std::move(callback));
 }
 
-bool Controller::QueryListeners(ListenerQuery query) {
-  if (IsLeader()) impl_->placement_->QueryListeners(std::move(query));
-  return IsLeader();
+void Controller::QueryListeners(ListenerQuery query, const TaskRunner::Completion& completion) {
+  LOCALEMIX_CHECK(IsLeader());
+  impl_->placement_->QueryListeners(std::move(query), completion);
 }
+
+RequestForwarder& Controller::GetForwarder() { return impl_->forwarder_; }
 
 void Controller::SetKeys(const KeyRing& peer_keys) { impl_->network_.SetKeys(peer_keys); }
 

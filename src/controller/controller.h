@@ -6,6 +6,7 @@
 #include "controller/admin_command.h"
 #include "controller/map_store.h"
 #include "controller/placement_service.h"
+#include "controller/request_forwarder.h"
 #include "routing/peer_network.h"
 
 namespace localemix {
@@ -35,9 +36,11 @@ struct ControllerConfig {
 };
 
 struct ControllerStatus {
+  NodeId node_id{};
   NodeId leader = kNoNode;
   bool is_leader = false;
-  std::string store_error;  // Why changes are refused. Empty while the store is usable.
+  std::string store_error;            // Why changes are refused. Empty while the store is usable.
+  bool is_store_rolled_back = false;  // The store has lost epochs, and needs a RestoreMap.
   MapVersion version;
   // These two are current only on the leader.
   std::vector<MixerHealth> mixers;
@@ -68,8 +71,9 @@ class Controller : public Node {
   // Calls `callback` from a later Poll, once GetMap includes every change that was committed
   // before this call. Works on every controller.
   void ReadLinearizably(CommandCallback callback);
-  // Passes `query` to the task runner. Returns false, and drops it, unless this controller leads.
-  bool QueryListeners(ListenerQuery query);
+  // Passes both functions to the task runner. Requires IsLeader().
+  void QueryListeners(ListenerQuery query, const TaskRunner::Completion& completion);
+  RequestForwarder& GetForwarder();
   void SetKeys(const KeyRing& peer_keys);
 
   bool IsLeader() const;

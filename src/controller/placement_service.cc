@@ -123,10 +123,11 @@ void PlacementService::FinishTask(Duration elapsed, bool has_solved) {
   is_committing_ = true;
 }
 
-void PlacementService::QueryListeners(ListenerQuery query) {
+void PlacementService::QueryListeners(ListenerQuery query,
+                                      const TaskRunner::Completion& completion) {
   task_runner_.RunTask(
       [solver = solver_, query = std::move(query)] { query(solver->map, solver->listeners); },
-      [](Duration /*elapsed*/) {});
+      completion);
 }
 
 PlacementStatus PlacementService::GetStatus() const {

@@ -35,7 +35,7 @@ class PlacementService : public std::enable_shared_from_this<PlacementService> {
   std::optional<PlacementChange> TakeChange() { return std::exchange(change_, std::nullopt); }
   void FinishChange() { is_committing_ = false; }
 
-  void QueryListeners(ListenerQuery query);
+  void QueryListeners(ListenerQuery query, const TaskRunner::Completion& completion);
   PlacementStatus GetStatus() const;
   std::vector<MixerHealth> ListMixers() const { return mixers_.ListMixers(poll_time_, map_); }
 

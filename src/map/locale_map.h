@@ -31,6 +31,7 @@ class LocaleMap {
   Epoch GetEpoch() const { return epoch_; }
   // Covers all contents but the epoch. Takes constant time.
   Digest GetDigest() const;
+  MapVersion GetVersion() const { return {epoch_, GetDigest()}; }
   NodeId GetLeader() const { return leader_; }
   Policy GetPolicy() const { return policy_; }
   const WorldSettings& GetWorldSettings() const { return world_settings_; }

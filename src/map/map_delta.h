@@ -14,6 +14,12 @@ namespace localemix {
 inline constexpr uint8_t kMapFormatVersion = 1;
 inline constexpr Epoch kNoEpoch{0};
 
+struct MapVersion {
+  Epoch epoch{};
+  Digest digest = 0;
+  bool operator==(const MapVersion&) const = default;
+};
+
 struct Site {
   SiteId id{};
   std::string name;

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+
+#include "routing/peer_network.h"
+
+namespace localemix {
+
+// Carries opaque requests and their responses between controllers, on PeerChannel::kAdmin.
+class RequestForwarder {
+ public:
+  using Responder = std::function<void(ByteView response)>;
+  using RequestHandler = std::function<void(ByteView request, Responder respond)>;
+  // The response is absent after a timeout.
+  using ResponseCallback = std::function<void(std::optional<ByteView> response)>;
+
+  static constexpr Duration kTimeout = 5s;
+
+  // `seed` differs at every start, so that no response to an earlier process is accepted.
+  RequestForwarder(PeerNetwork& network, uint64_t seed);
+  RequestForwarder(const RequestForwarder&) = delete;
+
+  void SetRequestHandler(RequestHandler handler) { request_handler_ = std::move(handler); }
+  // Returns false, and sends nothing, if `destination` is unreachable.
+  bool ForwardRequest(NodeId destination, ByteView request, ResponseCallback callback);
+  void Poll(TimePoint now);
+
+ private:
+  struct PendingRequest {
+    TimePoint deadline;
+    ResponseCallback callback;
+  };
+
+  void HandleMessage(NodeId sender, ByteView message);
+
+  PeerNetwork& network_;
+  RequestHandler request_handler_;
+  uint64_t next_request_id_;
+  std::map<uint64_t, PendingRequest> pending_requests_;  // Also in order of deadline.
+  TimePoint now_{};
+};
+
+}  // namespace localemix

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "server/admin_json.h"
+#include "server/admin_request.h"
+
+namespace localemix {
+
+// One execution of an admin request. Its handler reads the input, and then calls exactly one of
+// the methods below. Each of them answers with status 400 instead if the input was bad.
+class AdminCall : public RequestReader {
+ public:
+  using MapQuery = std::function<HttpResponse(const LocaleMap&)>;
+  using LeaderQuery = std::function<HttpResponse(const LocaleMap&, const ListenerTable&)>;
+
+  AdminCall(Controller& controller, const AdminRequest& request, AdminApi::Responder respond)
+      : RequestReader(request),
+        controller_(controller),
+        time_(request.time),
+        respond_(std::move(respond)) {}
+
+  UnixTime GetTime() const { return time_; }
+
+  void SubmitCommand(AdminCommand command);
+  // Honours the parameter "linearizable".
+  void QueryMap(const MapQuery& query);
+  // Runs `query` on the solver's thread.
+  void QueryListeners(const LeaderQuery& query);
+  void SendControllerStatus();
+  void SendClusterStatus();
+
+ private:
+  // Each sends the error response if it returns false.
+  bool AcceptInput();
+  bool RequireLeadership();
+
+  Controller& controller_;
+  UnixTime time_;
+  AdminApi::Responder respond_;
+};
+
+HttpResponse MakeJsonResponse(const Json& body);
+
+}  // namespace localemix

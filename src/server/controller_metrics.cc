@@ -1,0 +1,72 @@
+#include "server/controller_metrics.h"
+
+#include "server/metrics.h"
+
+namespace localemix {
+namespace {
+
+void AddMapMetrics(MetricsWriter& writer, const LocaleMap& map) {
+  const PlacementMap& placement = map.GetPlacement();
+  writer.AddGauge("controller_epoch", "Epoch of this controller's map.", ToInteger(map.GetEpoch()));
+  writer.AddGauge("map_locales", "Locales in the map.", placement.GetLocales().GetRecords().size());
+  writer.AddGauge("map_overrides", "Per-listener overrides in the map.",
+                  placement.GetOverrides().GetRecords().size());
+  writer.AddGauge("map_sanctions", "Muted, banned or kicked players.",
+                  map.GetSanctions().GetRecords().size());
+}
+
+// Adds one sample for each site: the sum of `get_value` over the site's mixers.
+template <typename Function>
+void AddSiteGauge(MetricsWriter& writer, std::string_view name, std::string_view help,
+                  const ControllerStatus& status, const LocaleMap& map, const Function& get_value) {
+  std::array<double, kMaxSites> sums{};
+  for (const MixerHealth& mixer : status.mixers) {
+    sums[ToInteger(map.FindMember(mixer.id)->site)] += get_value(mixer);
+  }
+  for (const Site& site : map.GetSites().ListRecords()) {
+    writer.AddGauge(name, help, sums[ToInteger(site.id)], {{"site", site.name}});
+  }
+}
+
+void AddLeaderMetrics(MetricsWriter& writer, const ControllerStatus& status, const LocaleMap& map) {
+  const PlacementStatus& placement = status.placement;
+  writer.AddCounter("placement_solves_total", "Solves in this term.", placement.solve_count);
+  writer.AddGauge("placement_solve_p99_seconds", "99th percentile of the last 1024 solves.",
+                  ToMilliseconds(placement.solve_p99) / 1000);
+  writer.AddGauge("placement_single_owner_locale_ratio", "Share of locales with one owner.",
+                  placement.single_owner_locale_percent / 100);
+  AddSiteGauge(writer, "site_mixers", "Mixers in the map.", status, map,
+               [](const MixerHealth& /*mixer*/) { return 1; });
+  AddSiteGauge(writer, "site_reporting_mixers", "Mixers that report to the leader.", status, map,
+               [](const MixerHealth& mixer) { return mixer.is_reporting; });
+  AddSiteGauge(writer, "site_listeners", "Listeners of the reporting mixers.", status, map,
+               [](const MixerHealth& mixer) {
+                 return mixer.is_reporting ? mixer.report.listener_count : 0;
+               });
+  AddSiteGauge(writer, "site_capacity_listeners", "Capacity of the available mixers.", status, map,
+               [&](const MixerHealth& mixer) {
+                 return mixer.is_available ? map.FindMember(mixer.id)->capacity : 0;
+               });
+}
+
+}  // namespace
+
+std::string FormatControllerMetrics(const ControllerStatus& status, const LocaleMap& map) {
+  MetricsWriter writer;
+  writer.AddGauge("controller_leader", "1 on the leading controller.", status.is_leader);
+  writer.AddGauge("controller_store_available", "1 while the map store can commit.",
+                  status.store_error.empty());
+  writer.AddCounter("controller_elections_total", "Terms of leadership.", status.elections);
+  writer.AddCounter("controller_commits_total", "Epochs committed.", status.committed_epochs);
+  writer.AddCounter("controller_committed_bytes_total", "Size of the committed deltas.",
+                    status.committed_bytes);
+  writer.AddCounter("controller_store_failures_total", "Failed operations on the map store.",
+                    status.store_failures);
+  AddMapMetrics(writer, map);
+  if (status.is_leader) AddLeaderMetrics(writer, status, map);
+  writer.AddPeerCounters(status.peers);
+  writer.AddProcessMetrics();
+  return writer.GetText();
+}
+
+}  // namespace localemix

@@ -1,0 +1,132 @@
+#include "server/controller_server.h"
+
+#include <absl/strings/str_split.h>
+
+#include <future>
+
+#include "net/clock.h"
+#include "server/controller_metrics.h"
+
+namespace localemix {
+namespace {
+
+constexpr size_t kMaxSolverThreadCount = 16;
+constexpr Duration kStallTimeout = 5s;
+
+ControllerConfig MakeConfig(const ControllerSettings& settings, const Secrets& secrets) {
+  return {.node_id = settings.server.node_id,
+          .initial_map = {settings.sites, settings.members, settings.policy, settings.world},
+          .peer_keys = secrets.peer_keys,
+          .clock_origin = ReadClockOrigin(),
+          .seed = GenerateSeed()};
+}
+
+struct PathPattern {
+  std::string regular_expression;
+  std::vector<std::string> parameter_names;  // Of its capture groups.
+};
+
+PathPattern ParsePathTemplate(const std::string& path) {
+  PathPattern pattern;
+  const std::vector<std::string> segments = absl::StrSplit(path, '/', absl::SkipEmpty());
+  for (const std::string& segment : segments) {
+    const bool is_parameter = segment.starts_with('{');
+    if (is_parameter) pattern.parameter_names.push_back(segment.substr(1, segment.size() - 2));
+    pattern.regular_expression += is_parameter ? "/([^/]+)" : "/" + segment;
+  }
+  return pattern;
+}
+
+AdminRequest MakeAdminRequest(const AdminRoute& route, const PathPattern& pattern,
+                              const HttpRequest& http_request) {
+  AdminRequest request{.operation = std::string(route.operation),
+                       .body = http_request.body,
+                       .time = ReadWallClock()};
+  for (size_t index = 0; index < pattern.parameter_names.size(); ++index) {
+    request.parameters.push_back(
+        {pattern.parameter_names[index], http_request.path_parameters[index]});
+  }
+  for (const auto& [name, value] : http_request.query) request.parameters.push_back({name, value});
+  return request;
+}
+
+}  // namespace
+
+ControllerServer::SolverRunner::SolverRunner(EventLoop& loop)
+    : loop_(loop), workers_(std::min(GetCoreCount(), kMaxSolverThreadCount)) {}
+
+void ControllerServer::SolverRunner::RunTask(const Task& task, const Completion& completion) {
+  thread_.PostTask([this, task, completion] {
+    const TimePoint start = ReadClock();
+    task();
+    loop_.PostTask(std::bind_front(completion, ReadClock() - start));
+  });
+}
+
+ControllerServer::ControllerServer(const ControllerSettings& settings, const Secrets& secrets,
+                                   UdpSocket socket)
+    : socket_(std::move(socket)),
+      sink_(socket_),
+      loop_(socket_, {&sink_}),
+      store_({settings.etcd_endpoints, settings.server.secrets_directory},
+             std::bind_front(&EventLoop::PostTask, &loop_)),
+      solver_runner_(loop_),
+      controller_(MakeConfig(settings, secrets), sink_, store_, solver_runner_),
+      admin_api_(controller_),
+      progress_time_(ReadClock()),
+      http_server_(secrets.admin_token) {
+  loop_.SetUtilizationHandler([this](TimePoint now, double /*utilization*/) {
+    progress_time_ = now;
+    has_map_ = controller_.GetMap().GetEpoch() != kNoEpoch;
+  });
+  loop_thread_ = std::jthread([this] { loop_.Run(controller_); });
+}
+
+ControllerServer::~ControllerServer() {
+  http_server_.reset();  // Its handlers need the loop to finish.
+  loop_.Stop();
+}
+
+template <typename T, typename Function>
+T ControllerServer::WaitForResult(Function start) {
+  const auto promise = std::make_shared<std::promise<T>>();
+  std::future<T> future = promise->get_future();
+  loop_.PostTask([start = std::move(start), promise] {
+    start([promise](const T& result) { promise->set_value(result); });
+  });
+  return future.get();
+}
+
+void ControllerServer::AddAdminRoute(const AdminRoute& route) {
+  const PathPattern pattern = ParsePathTemplate(std::string(route.path));
+  const auto handle_request = [this, route, pattern](const HttpRequest& http_request) {
+    return WaitForResult<HttpResponse>(std::bind_front(
+        &AdminApi::HandleRequest, &admin_api_, MakeAdminRequest(route, pattern, http_request)));
+  };
+  http_server_->AddRoute(route.method, pattern.regular_expression, handle_request,
+                         HttpAccess::kAuthenticated);
+}
+
+Result<Address> ControllerServer::StartHttp(const Address& address) {
+  for (const AdminRoute& route : GetAdminRoutes()) AddAdminRoute(route);
+  const auto format_metrics = [this] {
+    return WaitForResult<std::string>([this](const auto& set_result) {
+      set_result(FormatControllerMetrics(controller_.GetStatus(), controller_.GetMap()));
+    });
+  };
+  http_server_->AddMonitoringRoutes(
+      [this] { return ReadClock() - progress_time_.load() < kStallTimeout; },
+      [this] { return has_map_.load(); }, format_metrics);
+  return http_server_->Start(address);
+}
+
+void ControllerServer::SetKeys(const KeyRing& peer_keys) {
+  loop_.PostTask([this, peer_keys] { controller_.SetKeys(peer_keys); });
+}
+
+ControllerStatus ControllerServer::GetStatus() {
+  return WaitForResult<ControllerStatus>(
+      [this](const auto& set_result) { set_result(controller_.GetStatus()); });
+}
+
+}  // namespace localemix

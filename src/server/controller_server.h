@@ -1,0 +1,57 @@
+#pragma once
+
+#include "net/event_loop.h"
+#include "net/thread_pool.h"
+#include "net/udp_sink.h"
+#include "server/admin_api.h"
+#include "server/etcd_map_store.h"
+#include "server/secrets.h"
+#include "server/settings.h"
+
+namespace localemix {
+
+// A Controller on a real socket, with its event loop, etcd connections, solver threads and HTTP
+// server. It runs from construction to destruction.
+class ControllerServer {
+ public:
+  ControllerServer(const ControllerSettings& settings, const Secrets& secrets, UdpSocket socket);
+  ~ControllerServer();
+
+  // Returns the bound address.
+  Result<Address> StartHttp(const Address& address);
+  void SetKeys(const KeyRing& peer_keys);
+  ControllerStatus GetStatus();
+
+ private:
+  class SolverRunner final : public TaskRunner {
+   public:
+    explicit SolverRunner(EventLoop& loop);
+
+    void RunTask(const Task& task, const Completion& completion) override;
+    WorkerPool& GetWorkers() override { return workers_; }
+
+   private:
+    EventLoop& loop_;
+    ThreadPool workers_;
+    TaskThread thread_;
+  };
+
+  // Runs `start(set_result)` on the loop's thread, and waits until `set_result` is called.
+  template <typename T, typename Function>
+  T WaitForResult(Function start);
+  void AddAdminRoute(const AdminRoute& route);
+
+  UdpSocket socket_;
+  UdpSink sink_;
+  EventLoop loop_;
+  EtcdMapStore store_;
+  SolverRunner solver_runner_;
+  Controller controller_;
+  AdminApi admin_api_;
+  std::atomic<TimePoint> progress_time_;
+  std::atomic<bool> has_map_ = false;
+  std::optional<HttpServer> http_server_;
+  std::jthread loop_thread_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,85 @@
+#include "server/etcd_client.h"
+
+#include <fmt/core.h>
+#include <httplib.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+#include "net/clock.h"
+#include "net/socket_address.h"
+#include "server/secrets.h"
+
+namespace localemix {
+namespace {
+
+// A write that a member forwards to a dead leader hangs for seconds, so timeouts are short.
+constexpr Duration kMinTimeout = 500ms;
+constexpr Duration kMaxTimeout = 3s;
+// During an election every member hangs, and another endpoint would only add a TLS handshake.
+constexpr int kAttemptsPerWorkingEndpoint = 4;
+constexpr Duration kPreferredEndpointRetryInterval = 15s;
+
+}  // namespace
+
+EtcdClient::EtcdClient(EtcdClientConfig config)
+    : config_(std::move(config)), timeout_(kMinTimeout) {
+  std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes without MSG_NOSIGNAL.
+  SelectEndpoint(0);
+}
+
+EtcdClient::~EtcdClient() = default;
+
+void EtcdClient::SelectEndpoint(size_t index) {
+  endpoint_index_ = index % config_.endpoints.size();
+  selection_time_ = ReadClock();
+  remaining_attempts_ = 1;
+  const Address& endpoint = config_.endpoints[endpoint_index_];
+  connection_ = std::make_unique<httplib::SSLClient>(
+      FormatHost(endpoint), endpoint.port, config_.secrets_directory / kEtcdClientCertificateFile,
+      config_.secrets_directory / kEtcdClientKeyFile);
+  connection_->set_ca_cert_path(config_.secrets_directory / kCaCertificateFile);
+  connection_->set_keep_alive(true);
+  connection_->set_tcp_nodelay(true);
+}
+
+Result<nlohmann::json> EtcdClient::CallMethod(const std::string& path,
+                                              const nlohmann::json& request) {
+  const TimePoint start = ReadClock();
+  if (endpoint_index_ != 0 && start - selection_time_ > kPreferredEndpointRetryInterval) {
+    SelectEndpoint(0);
+  }
+  const std::string endpoint = FormatAddress(config_.endpoints[endpoint_index_]);
+  const std::string body = request.dump();
+  const Duration timeout = timeout_ + 4us * body.size();  // Allows for an upload at 2 Mbit/s.
+  connection_->set_connection_timeout(timeout_);
+  connection_->set_write_timeout(timeout);
+  connection_->set_read_timeout(timeout);
+
+  const httplib::Result response = connection_->Post(path, body, "application/json");
+  const Duration elapsed = ReadClock() - start;
+  if (response && response->status == 200) {
+    nlohmann::json result = nlohmann::json::parse(response->body, nullptr, false);
+    if (result.is_object()) {
+      timeout_ = std::clamp(2 * elapsed, kMinTimeout, kMaxTimeout);
+      remaining_attempts_ = kAttemptsPerWorkingEndpoint;
+      return result;
+    }
+  }
+  RecordFailure(elapsed);
+  if (!response) {
+    return MakeError(fmt::format("etcd at {} failed after {} ms: {} error", endpoint, elapsed / 1ms,
+                                 httplib::to_string(response.error())));
+  }
+  return MakeError(fmt::format("etcd at {} returned status {}: {}", endpoint, response->status,
+                               QuoteText(response->body)));
+}
+
+void EtcdClient::RecordFailure(Duration elapsed) {
+  const bool has_timed_out = elapsed >= timeout_ / 2;
+  if (has_timed_out && --remaining_attempts_ > 0) return;
+  if (has_timed_out) timeout_ = std::min(timeout_ * 5 / 4, kMaxTimeout);
+  SelectEndpoint(endpoint_index_ + 1);
+}
+
+}  // namespace localemix

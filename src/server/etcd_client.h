@@ -1,0 +1,45 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <nlohmann/json_fwd.hpp>
+#include <vector>
+
+#include "base/address.h"
+#include "base/time.h"
+
+namespace httplib {
+class SSLClient;
+}
+
+namespace localemix {
+
+struct EtcdClientConfig {
+  std::vector<Address> endpoints;  // At least one. The preferred one is first.
+  std::filesystem::path secrets_directory;
+};
+
+// A blocking client of etcd's JSON gateway, on one persistent TLS connection. It retries nothing,
+// but picks the endpoint and the timeout of each call from the outcome of earlier ones. Not
+// thread-safe.
+class EtcdClient {
+ public:
+  explicit EtcdClient(EtcdClientConfig config);
+  ~EtcdClient();
+
+  // `path` is such as "/v3/kv/txn". After an error, the outcome of a write is unknown.
+  Result<nlohmann::json> CallMethod(const std::string& path, const nlohmann::json& request);
+
+ private:
+  void SelectEndpoint(size_t index);
+  void RecordFailure(Duration elapsed);
+
+  const EtcdClientConfig config_;
+  std::unique_ptr<httplib::SSLClient> connection_;
+  size_t endpoint_index_ = 0;
+  TimePoint selection_time_{};
+  int remaining_attempts_ = 0;  // Timeouts after which the next endpoint is selected.
+  Duration timeout_;
+};
+
+}  // namespace localemix

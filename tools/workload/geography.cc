@@ -8,6 +8,7 @@
 
 #include "workload/csv_reader.h"
 #include "workload/fault.h"
+#include "workload/latency_model.h"
 
 namespace localemix {
 namespace {
@@ -94,6 +95,19 @@ Result<std::vector<City>> ReadCities(const std::filesystem::path& path) {
     }
   }
   return reader.GetStatus().map([&] { return std::move(cities); });
+}
+
+Result<Geography> LoadGeography(const std::filesystem::path& latency_file,
+                                std::filesystem::path cities_file) {
+  Result<LatencyMatrix> matrix =
+      latency_file.empty() ? BuildModelMatrix() : ReadLatencyMatrix(latency_file);
+  if (!matrix) return MakeError(matrix.error());
+  if (cities_file.empty() && !latency_file.empty())
+    cities_file = latency_file.parent_path() / "cities.csv";
+  Result<std::vector<City>> cities =
+      cities_file.empty() ? GetModelCities() : ReadCities(cities_file);
+  if (!cities) return MakeError(cities.error());
+  return Geography{std::move(*cities), std::move(*matrix)};
 }
 
 std::vector<std::string> GetDefaultSiteNames() {

@@ -56,6 +56,16 @@ Result<LatencyMatrix> ReadLatencyMatrix(const std::filesystem::path& path);
 // Reads the columns name, continent (EU, NA, AS, SA, OC or AF), lat and lon.
 Result<std::vector<City>> ReadCities(const std::filesystem::path& path);
 
+struct Geography {
+  std::vector<City> cities;
+  LatencyMatrix matrix;
+};
+
+// An empty `latency_file` selects the built-in model. An empty `cities_file` selects cities.csv
+// beside `latency_file`, or the model's cities.
+Result<Geography> LoadGeography(const std::filesystem::path& latency_file,
+                                std::filesystem::path cities_file);
+
 // The 12 cities that have mixers unless the user names others.
 std::vector<std::string> GetDefaultSiteNames();
 

@@ -1,0 +1,77 @@
+#pragma once
+
+#include "mixer/ingress_selector.h"
+#include "placement/placer.h"
+#include "placement/route_model.h"
+#include "workload/geography.h"
+#include "workload/trace.h"
+
+namespace localemix {
+
+struct ClusterModelConfig {
+  std::vector<std::string> site_names;
+  size_t mixers_per_site = 10;
+  uint32_t mixer_capacity = 6400;
+  Policy policy = Policy::kDeadline;
+  DeadlineConfig deadline;
+};
+
+// A player of the trace, as the model sees it.
+struct ModelPlayer {
+  const TracePlayer* trace = nullptr;
+  SiteDelays site_delays;
+  std::optional<Pose> pose;  // Empty while offline.
+  NodeId mixer = kNoNode;
+  SiteId site{};
+  bool is_hearing_voice = false;  // Set by the caller.
+  std::optional<Duration> off_owner_since;
+  // How long a handover in the latest step held back the listener's speech.
+  Duration handover_delay{};
+};
+
+struct ClusterCounters {
+  size_t handover_count = 0;
+  size_t site_change_count = 0;
+  size_t delta_bytes = 0;
+  std::vector<Duration> solve_times;
+};
+
+// The real solver and map, with mixers reduced to their rules for following the map. Delays are
+// known exactly, and no packet is sent.
+class ClusterModel {
+ public:
+  static constexpr Duration kStep = kSolveInterval / 2;
+
+  // `matrix` must have every site and every player's city. `trace` must outlive the model.
+  ClusterModel(const ClusterModelConfig& config, const Trace& trace, const LatencyMatrix& matrix,
+               WorkerPool& workers);
+
+  // Call every kStep. At negative times, the players of time 0 stand still. Solves and commits
+  // alternate, so a change takes effect one step after its input was read.
+  void AdvanceTime(Duration time);
+  void SetSiteAlive(SiteId site, bool is_alive);
+
+  std::span<ModelPlayer> GetPlayers() { return players_; }
+  const LocaleMap& GetMap() const { return map_; }
+  const PlacementInput& GetInput() const { return input_; }
+  SiteMask GetLiveSites() const { return live_sites_; }
+  ClusterCounters& GetCounters() { return counters_; }
+
+ private:
+  SiteId FindNearestLiveSite(const ModelPlayer& player) const;
+  ListenerKey MakeKey(const ModelPlayer& player) const;
+  void UpdatePlayer(Duration time, ModelPlayer& player);
+  void FollowMap(Duration time, ModelPlayer& player);
+  void RunSolver(Duration time);
+
+  SiteMatrix site_matrix_;
+  LocaleMap map_;
+  Placer placer_;
+  PlacementInput input_;
+  std::optional<PlacementChange> pending_change_;
+  SiteMask live_sites_ = 0;
+  std::vector<ModelPlayer> players_;
+  ClusterCounters counters_;
+};
+
+}  // namespace localemix

@@ -98,8 +98,8 @@ struct FailoverGrant {
 };
 
 // One action on one node, or on the links between two cities, clients' links included. A kDelay
-// on a node applies to all of its links, and replaces an earlier one. Report a one-way partition
-// as kIsolate.
+// on a node applies to all of its links, and replaces an earlier one. For kReorder,
+// `added_delay` is the bound of the jitter.
 struct FiredFault {
   Duration time{};
   FaultAction action{};
@@ -110,19 +110,23 @@ struct FiredFault {
   LOCALEMIX_FIELDS(time, action, node_id, city, other_city, added_delay)
 };
 
-enum class EpochEventKind : uint8_t { kAcknowledged, kSeen, kApplied, kActed, kFinal };
+enum class EpochEvidenceKind : uint8_t { kAcknowledged, kSeen, kApplied, kActed, kFinal };
 
 struct EpochEvent {
   Duration time{};
   NodeId node_id{};
-  EpochEventKind kind{};
+  EpochEvidenceKind kind{};
   Epoch epoch{};
-  uint64_t digest = 0;  // For kAcknowledged, kApplied and kFinal.
+  uint64_t digest = 0;
   LOCALEMIX_FIELDS(time, node_id, kind, epoch, digest)
+
+  bool HasDigest() const {
+    return kind != EpochEvidenceKind::kSeen && kind != EpochEvidenceKind::kActed;
+  }
 };
 
 // A write to the map or the membership. A write with an unknown outcome is not acknowledged.
-struct MapChange {
+struct MapWrite {
   Duration time{};
   std::string key;    // Such as "sanction:17" or "member:900".
   std::string value;  // Empty for a removal.

@@ -22,8 +22,8 @@ struct RunEvidence {
   std::vector<Bytes> shard_results;
   std::vector<FiredFault> faults;  // Ordered by time.
   std::vector<EpochEvent> epoch_events;
-  std::vector<MapChange> map_changes;               // In the order of writing.
-  std::map<std::string, std::string> final_values;  // By MapChange::key, from the final read.
+  std::vector<MapWrite> map_changes;                // In the order of writing.
+  std::map<std::string, std::string> final_values;  // By MapWrite::key, from the final read.
   std::vector<MixerOverload> overloads;
   RunCosts costs;
   Duration clock_error{};  // The bound between load hosts.

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "protocol/media.h"
 #include "workload/geography.h"
+#include "workload/speech_clips.h"
 #include "workload/trace.h"
 
 namespace localemix {
@@ -19,7 +22,25 @@ struct RunSetup {
   Duration end_time{};
   std::vector<PlayerId> checked_listeners;  // Ordered. See SelectCheckedListeners.
   std::optional<Codec> codec;               // Absent if the evidence has no payloads.
+  const SpeechClips* speech = nullptr;      // For Codec::kOpus.
   WorldSettings world;
+  std::map<PlayerId, InstanceId> instances;             // A player without an entry is in 0.
+  std::set<std::pair<PlayerId, PlayerId>> muted_pairs;  // (listener, speaker), blocks included.
+
+  // Whether the listener may hear the speaker at any distance.
+  bool CanHear(PlayerId listener_id, PlayerId speaker_id) const {
+    return listener_id != speaker_id && GetInstance(listener_id) == GetInstance(speaker_id) &&
+           !muted_pairs.contains({listener_id, speaker_id});
+  }
+
+  InstanceId GetInstance(PlayerId id) const {
+    const auto found = instances.find(id);
+    return found == instances.end() ? InstanceId{} : found->second;
+  }
+
+  bool IsChecked(PlayerId id) const {
+    return std::binary_search(checked_listeners.begin(), checked_listeners.end(), id);
+  }
 };
 
 }  // namespace localemix

@@ -1,0 +1,168 @@
+#include "checker/checker_shard.h"
+
+#include "base/serialization.h"
+#include "checker/content_check.h"
+#include "checker/evidence_spool.h"
+#include "checker/thresholds.h"
+#include "workload/trace_lookup.h"
+
+namespace localemix {
+namespace {
+
+// Events that are closer together are stored as one interval.
+constexpr Duration kMaxRunPause = 100ms;
+
+void RecordOutput(PlayerHistory& history, EmissionRun* run, Duration time) {
+  AppendInterval(history.output_times, {time, time}, kMaxRunPause);
+  if (!run) return;
+  run->first_output = std::min(run->first_output, time);
+  run->last_output = std::max(run->last_output, time);
+}
+
+bool ContinuesRun(const EmissionRun& run, const SentEmission& emission) {
+  return run.mixer_id == emission.mixer_id && run.login == emission.login &&
+         run.fencing_token == emission.fencing_token &&
+         abs(emission.send_time - run.send_times.end) <= kMaxRunPause;
+}
+
+EmissionRun* FindSendingRun(PlayerHistory& history, const PlayedMix& mix) {
+  const auto run = std::find_if(history.emission_runs.rbegin(), history.emission_runs.rend(),
+                                [&](const EmissionRun& candidate) {
+                                  return candidate.login == mix.login &&
+                                         candidate.fencing_token == mix.fencing_token &&
+                                         candidate.send_times.start < mix.mix_time + kMaxRunPause;
+                                });
+  return run == history.emission_runs.rend() ? nullptr : &*run;
+}
+
+}  // namespace
+
+class CheckerShard::Impl {
+ public:
+  struct Player {
+    PlayerHistory history;
+    MixOrderCheck mix_order;
+    std::unique_ptr<ContentCheck> contents;  // Null unless the listener is checked.
+  };
+
+  Impl(const RunSetup& setup, const std::filesystem::path& spool_path) : setup_(setup) {
+    if (!spool_path.empty()) spool_.emplace(spool_path);
+  }
+
+  Player& GetPlayer(PlayerId id) {
+    const auto [entry, is_new] = players_.try_emplace(id);
+    Player& player = entry->second;
+    player.history.id = id;
+    if (is_new && setup_.IsChecked(id)) {
+      const size_t index = FindPlayerIndex(*setup_.trace, id).value();
+      player.contents =
+          std::make_unique<ContentCheck>(setup_, setup_.trace->players[index], result_);
+    }
+    return player;
+  }
+
+  ViolationLog& GetViolations() { return result_.violations; }
+
+  template <typename Evidence>
+  void SpoolEvidence(const Evidence& evidence) {
+    if (spool_) spool_->WriteEvidence(evidence);
+  }
+
+  Result<Bytes> FinishShard() {
+    for (auto& [id, player] : players_) {
+      if (player.contents) player.contents->MoveHistoryTo(player.history);
+      std::ranges::stable_sort(player.history.emission_runs, {},
+                               [](const EmissionRun& run) { return run.send_times.start; });
+      result_.players.push_back(std::move(player.history));
+    }
+    players_.clear();
+    std::ranges::sort(result_.players, {}, &PlayerHistory::id);
+    const Result<> status = spool_ ? spool_->CloseFile() : Result<>{};
+    return status.map([&] { return Serialize(std::exchange(result_, {})); });
+  }
+
+ private:
+  const RunSetup& setup_;
+  ShardResult result_;
+  absl::flat_hash_map<PlayerId, Player> players_;
+  std::optional<SpoolWriter> spool_;
+};
+
+CheckerShard::CheckerShard(const RunSetup& setup, const std::filesystem::path& spool_path)
+    : impl_(std::make_unique<Impl>(setup, spool_path)) {}
+
+CheckerShard::~CheckerShard() = default;
+
+void CheckerShard::AddEvidence(const CapturedFrame& frame) {
+  impl_->SpoolEvidence(frame);
+  PlayerHistory& history = impl_->GetPlayer(frame.speaker_id).history;
+  const Duration time = frame.capture_time;
+  if (history.spurts.empty() || !history.spurts.back().TryAppendFrame(time)) {
+    history.spurts.push_back({time, time});
+  }
+  history.uplink_copy_count += frame.copy_count;
+  if (frame.dropped_copy_count == 0) return;
+  const bool is_lost = frame.dropped_copy_count >= frame.copy_count;
+  (is_lost ? history.lost_captures : history.partly_lost_captures).push_back(time);
+}
+
+void CheckerShard::AddEvidence(const DroppedUplink& uplink) {
+  impl_->SpoolEvidence(uplink);
+  impl_->GetPlayer(uplink.player_id).history.dropped_uplink_times.push_back(uplink.send_time);
+}
+
+void CheckerShard::AddEvidence(const SentEmission& emission) {
+  impl_->SpoolEvidence(emission);
+  PlayerHistory& history = impl_->GetPlayer(emission.listener_id).history;
+  const Duration time = emission.send_time;
+  if (history.emission_runs.empty() || !ContinuesRun(history.emission_runs.back(), emission)) {
+    history.emission_runs.push_back(
+        {emission.mixer_id, emission.login, emission.fencing_token, {time, time}});
+  }
+  EmissionRun& run = history.emission_runs.back();
+  run.send_times = {std::min(run.send_times.start, time), std::max(run.send_times.end, time)};
+  if (!emission.mix_time && emission.arrival_time)
+    RecordOutput(history, &run, *emission.arrival_time);
+}
+
+void CheckerShard::AddEvidence(const PlayedMix& mix) {
+  Impl::Player& player = impl_->GetPlayer(mix.listener_id);
+  const Duration time = mix.play_time + thresholds::kLookAhead;
+  RecordOutput(player.history, FindSendingRun(player.history, mix), time);
+  AppendInterval(player.history.play_times, {time, time}, kMaxRunPause);
+  if (time >= 0s) player.history.played_duration += mix.duration;
+  player.mix_order.CheckMix(mix, impl_->GetViolations());
+  if (!player.contents) return;
+  impl_->SpoolEvidence(mix);
+  player.contents->AddMix(mix);
+}
+
+void CheckerShard::AddEvidence(const DroppedMix& mix) {
+  const Impl::Player& player = impl_->GetPlayer(mix.listener_id);
+  if (!player.contents) return;
+  impl_->SpoolEvidence(mix);
+  player.contents->AddMix(mix);
+}
+
+void CheckerShard::AddEvidence(const ReceivedNotice& notice) {
+  impl_->SpoolEvidence(notice);
+  Impl::Player& player = impl_->GetPlayer(notice.listener_id);
+  if (player.contents || notice.notice.reason != NoticeReason::kOverBudget) {
+    player.history.notices.push_back(notice);
+  }
+}
+
+void CheckerShard::AddEvidence(const OwnerSample& sample) {
+  if (sample.time < 0s) return;
+  std::vector<OwnerState>& states = impl_->GetPlayer(sample.listener_id).history.owner_states;
+  states.resize(sample.time / 1s + 1);
+  states.back() = sample.is_on_owner ? OwnerState::kOnOwner : OwnerState::kOffOwner;
+}
+
+void CheckerShard::AddEvidence(const FailoverGrant& grant) {
+  impl_->GetPlayer(grant.listener_id).history.failover_times.push_back(grant.time);
+}
+
+Result<Bytes> CheckerShard::FinishShard() { return impl_->FinishShard(); }
+
+}  // namespace localemix

@@ -1,0 +1,125 @@
+#include "checker/content_check.h"
+
+#include "audio/tagged_codec.h"
+#include "checker/gain_check.h"
+#include "checker/range_check.h"
+#include "checker/thresholds.h"
+#include "workload/trace_lookup.h"
+
+namespace localemix {
+namespace {
+
+// The pause between two comparisons with a reference mix grows with the number of voices, so that
+// their cost does not.
+Duration DrawReferencePause(Random& random, size_t voice_count) {
+  return FromMilliseconds(random.DrawFraction() * ToMilliseconds(20s + 10s * voice_count));
+}
+
+void AppendPlayedFrame(std::vector<PlayedRun>& runs, const PlayedMix& mix,
+                       const MixedFrame& frame) {
+  const Duration time = frame.capture_time;
+  const Duration delay = RoundUpDelay(mix.play_time + thresholds::kLookAhead - time);
+  if (runs.empty() || runs.back().delay != delay || runs.back().path != frame.entry.path ||
+      !runs.back().frames.TryAppendFrame(time)) {
+    runs.push_back({{time, time}, frame.entry.path, delay});
+  }
+  runs.back().last_mix_time = mix.mix_time;
+}
+
+}  // namespace
+
+ContentCheck::ContentCheck(const RunSetup& setup, const TracePlayer& listener, ShardResult& result)
+    : setup_(setup),
+      listener_(listener),
+      result_(result),
+      random_(ToInteger(listener.id)),
+      next_reference_time_(listener.waypoints.front().time + DrawReferencePause(random_, 2)) {}
+
+void ContentCheck::AddMix(const PlayedMix& mix) {
+  CheckSamples(mix);
+  const GainCheck gain_check(setup_.world, listener_, mix);
+  for (const MixedFrame& frame : mix.frames) {
+    Pair* pair = FindPermittedPair(frame, mix.mix_time);
+    if (!pair) continue;
+    if (CheckFrameRange(*pair, frame, mix.mix_time)) {
+      gain_check.CheckFrame(*pair->speaker, frame, result_.violations);
+    }
+    if (pair->order.CheckFrame(mix, frame, result_.violations) && frame.entry.part_index == 0) {
+      AppendPlayedFrame(pair->history.played_runs, mix, frame);
+    }
+  }
+}
+
+void ContentCheck::AddMix(const DroppedMix& mix) {
+  for (const MixedFrame& frame : mix.frames) {
+    Pair* pair = FindPermittedPair(frame, mix.mix_time);
+    if (!pair) continue;
+    CheckFrameRange(*pair, frame, mix.mix_time);
+    if (frame.entry.part_index == 0) pair->history.dropped_captures.push_back(frame.capture_time);
+  }
+}
+
+void ContentCheck::MoveHistoryTo(PlayerHistory& history) {
+  for (auto& [speaker_id, pair] : pairs_) {
+    std::ranges::sort(pair.history.dropped_captures);
+    if (pair.speaker) history.pairs.push_back(std::move(pair.history));
+  }
+  std::ranges::sort(history.pairs, {}, &PairHistory::speaker_id);
+  history.teleport_conflicts = std::move(teleport_conflicts_);
+}
+
+ContentCheck::Pair* ContentCheck::FindPermittedPair(const MixedFrame& frame, Duration mix_time) {
+  const PlayerId speaker_id = frame.entry.speaker_id;
+  const auto [entry, is_new] = pairs_.try_emplace(speaker_id);
+  Pair& pair = entry->second;
+  if (is_new) {
+    pair.history.speaker_id = speaker_id;
+    const std::optional<size_t> index = FindPlayerIndex(*setup_.trace, speaker_id);
+    if (index && setup_.CanHear(listener_.id, speaker_id))
+      pair.speaker = &setup_.trace->players[*index];
+  }
+  if (pair.speaker) return &pair;
+  result_.violations.AddViolation(
+      {Violation::kOutOfRange, "inaudible_speaker"},
+      "listener {}: the mix of {} holds speaker {}, who is the listener itself, muted, blocked, in "
+      "another instance or unknown",
+      listener_.id, mix_time, speaker_id);
+  return nullptr;
+}
+
+bool ContentCheck::CheckFrameRange(const Pair& pair, const MixedFrame& frame, Duration mix_time) {
+  return CheckRange(listener_, *pair.speaker, frame, mix_time, setup_.world.hearing_range,
+                    teleport_conflicts_, result_.violations);
+}
+
+void ContentCheck::CheckSamples(const PlayedMix& mix) {
+  if (!mix.matches_manifest_digest) {
+    result_.violations.AddViolation({Violation::kWrongSamples, "manifest_digest"},
+                                    "listener {}: the mix of {} with {} manifest entries",
+                                    listener_.id, mix.mix_time, mix.frames.size());
+  } else if (setup_.codec == Codec::kOpus) {
+    SampleOpusMix(mix);
+  } else if (setup_.codec == Codec::kTagged) {
+    absl::InlinedVector<ManifestEntry, 64> manifest;
+    for (const MixedFrame& frame : mix.frames) manifest.push_back(frame.entry);
+    ++result_.verified_mix_count;
+    if (VerifyTaggedMix(mix.payload, mix.duration / kSlotDuration, manifest)) return;
+    result_.violations.AddViolation(
+        {Violation::kWrongSamples, "fingerprint"},
+        "listener {}: the mix of {} with {} manifest entries and length {}", listener_.id,
+        mix.mix_time, mix.frames.size(), mix.duration);
+  }
+}
+
+void ContentCheck::SampleOpusMix(const PlayedMix& mix) {
+  using Progress = ReferenceMixCheck::Progress;
+  if (mix.play_time < next_reference_time_) return;
+  if (!reference_check_) reference_check_.emplace(setup_);
+  const Progress progress = reference_check_->AddMix(mix, result_.violations);
+  if (progress == Progress::kCollecting) return;
+  if (progress == Progress::kCompared) ++result_.verified_mix_count;
+  reference_check_.reset();
+  next_reference_time_ = mix.play_time + DrawReferencePause(random_, mix.frames.size());
+}
+
+}  // namespace localemix

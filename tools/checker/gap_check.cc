@@ -1,0 +1,69 @@
+#include "checker/gap_check.h"
+
+#include "checker/required_frames.h"
+#include "checker/thresholds.h"
+
+namespace localemix {
+namespace {
+
+using thresholds::kMaxGap;
+
+// Returns when no gap is possible: a mix with a required frame plays, or no mixer runs.
+IntervalList FindCoveredTimes(const RunFacts& facts, const PlayerFacts& listener,
+                              std::span<const PairAudit> pairs) {
+  std::vector<Interval> times = listener.is_checked ? IntervalList{} : listener.history.play_times;
+  std::ranges::copy(facts.GetOutageTimes(), std::back_inserter(times));
+  for (const PairAudit& pair : pairs) {
+    for (const AuditedRun& run : pair.required_runs) {
+      if (!run.played) continue;
+      const Duration delay = run.played->delay;
+      times.push_back({run.frames.first_capture + delay, run.frames.last_capture + delay});
+    }
+  }
+  return UniteIntervals(std::move(times));
+}
+
+// Appends the parts of `interval` in which a frame that the listener must hear is captured. Clients
+// reach every running mixer, so a speaker is reachable whenever the pair has a route.
+void AppendRequiredTimes(const RunFacts& facts, const PlayerFacts& listener, Interval interval,
+                         std::vector<Interval>& times) {
+  for (const PlayerFacts* speaker : facts.FindSpeakers(listener, interval)) {
+    for (const FrameRun& frames : FindRequiredFrames(facts, *speaker, listener, interval)) {
+      const Interval part{std::max(interval.start, frames.first_capture),
+                          std::min(interval.end, frames.last_capture + kFrameDuration)};
+      if (part.start < part.end) times.push_back(part);
+    }
+  }
+}
+
+// `silence` has no mix with a required frame, so other output counts only while none is required.
+void CheckSilence(const RunFacts& facts, const PlayerFacts& listener, Interval silence,
+                  ViolationLog& log) {
+  const IntervalList& output_times = listener.history.output_times;
+  std::vector<Interval> uncovered = SubtractIntervals(silence, output_times);
+  AppendRequiredTimes(facts, listener, silence, uncovered);
+  const auto is_too_long = [](Interval gap) { return gap.GetLength() > kMaxGap; };
+  for (const Interval gap : UniteIntervals(std::move(uncovered), thresholds::kPacketPeriod)) {
+    if (!is_too_long(gap)) continue;
+    const bool lacks_output =
+        std::ranges::any_of(SubtractIntervals(gap, output_times), is_too_long);
+    log.AddViolation({Violation::kGapOver2s, lacks_output ? "no_emission" : "no_required_frame"},
+                     "listener {}: from {} on mixer {} to {} on mixer {}", listener.GetId(),
+                     gap.start, listener.history.FindLeaseHolder(gap.start), gap.end,
+                     listener.history.FindLeaseHolder(gap.end));
+  }
+}
+
+}  // namespace
+
+void CheckGaps(const RunFacts& facts, const PlayerFacts& listener, std::span<const PairAudit> pairs,
+               ViolationLog& log) {
+  const IntervalList covered_times = FindCoveredTimes(facts, listener, pairs);
+  for (const Interval session : listener.sessions) {
+    for (const Interval silence : SubtractIntervals(session, covered_times)) {
+      if (silence.GetLength() > kMaxGap) CheckSilence(facts, listener, silence, log);
+    }
+  }
+}
+
+}  // namespace localemix

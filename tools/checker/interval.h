@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/time.h"
+
+namespace localemix {
+
+inline constexpr Duration kUnboundedTime = kDistantFuture.time_since_epoch();
+
+// The closed interval [start, end] on the trace's clock.
+struct Interval {
+  Duration start{};
+  Duration end{};
+  LOCALEMIX_FIELDS(start, end)
+  bool operator==(const Interval&) const = default;
+
+  Duration GetLength() const { return end - start; }
+  bool Contains(Duration time) const { return start <= time && time <= end; }
+  bool Overlaps(Interval other) const { return start <= other.end && other.start <= end; }
+};
+
+// Ordered and disjoint.
+using IntervalList = std::vector<Interval>;
+
+// Appends `interval`, or extends the last element if the gap between them is at most `max_gap`.
+void AppendInterval(IntervalList& list, Interval interval, Duration max_gap = {});
+// Returns the union of `intervals`, with gaps of at most `max_gap` closed.
+IntervalList UniteIntervals(std::vector<Interval> intervals, Duration max_gap = {});
+// Returns the parts of `minuend` that no element of `subtrahends` covers.
+IntervalList SubtractIntervals(Interval minuend, const IntervalList& subtrahends);
+
+// Returns the elements of the ordered `times` that `interval` contains.
+inline std::span<const Duration> FindTimes(std::span<const Duration> times, Interval interval) {
+  const auto first = std::lower_bound(times.begin(), times.end(), interval.start);
+  return {first, std::upper_bound(first, times.end(), interval.end)};
+}
+
+}  // namespace localemix

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <nlohmann/json.hpp>
+
+#include "checker/judge.h"
+#include "checker/pair_audit.h"
+#include "checker/recovery_times.h"
+#include "checker/statistics.h"
+
+namespace localemix {
+
+// The findings about one listener. `pairs` and `recovery_times` are empty unless it is checked.
+struct ListenerAudit {
+  const PlayerFacts* listener = nullptr;
+  std::vector<PairAudit> pairs;
+  RecoveryTimes recovery_times;
+  double crowd_size = 0;   // The mean number of other players in range. At most 1 if unchecked.
+  WeightedShare on_owner;  // Of the seconds with another player in range.
+  ViolationLog violations;
+  uint64_t indeterminate_count = 0;
+  uint64_t teleport_in_flight_count = 0;
+};
+
+// A group of the report's keys, accumulated over all listeners.
+class Metric {
+ public:
+  virtual ~Metric() = default;
+
+  virtual void AddListener(const ListenerAudit& audit) = 0;
+  virtual void WriteKeys(RunReport& report) const = 0;
+};
+
+// `facts` outlives the result.
+std::unique_ptr<Metric> MakePairMissMetric(const RunFacts& facts);
+std::unique_ptr<Metric> MakeDelayMetric(const RunFacts& facts);
+std::unique_ptr<Metric> MakeDeliveryMetric(const RunFacts& facts);
+std::unique_ptr<Metric> MakeRecoveryMetric();
+std::unique_ptr<Metric> MakeStabilityMetric(const RunFacts& facts);
+std::unique_ptr<Metric> MakeCostMetric(const RunFacts& facts);
+std::unique_ptr<Metric> MakeCityPairMetric();
+
+// A figure without samples is null. Durations are in milliseconds, and shares in percent.
+inline RunReport ToJson(std::optional<double> value) {
+  return value ? RunReport(*value) : RunReport();
+}
+inline RunReport ToJson(std::optional<Duration> value) {
+  return value ? RunReport(ToMilliseconds(*value)) : RunReport();
+}
+inline RunReport ToJson(const WeightedShare& share) { return ToJson(share.GetPercent()); }
+
+}  // namespace localemix

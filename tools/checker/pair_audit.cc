@@ -1,0 +1,119 @@
+#include "checker/pair_audit.h"
+
+#include <map>
+
+#include "checker/required_frames.h"
+
+namespace localemix {
+namespace {
+
+bool ContainsFrame(std::span<const Duration> capture_times, Duration capture_time) {
+  return !FindTimes(capture_times,
+                    {capture_time - kCaptureTolerance, capture_time + kCaptureTolerance})
+              .empty();
+}
+
+FrameOutcome ToOutcome(NoticeReason reason) {
+  switch (reason) {
+    case NoticeReason::kRefusedForLoad:
+      return FrameOutcome::kRefusedForLoad;
+    case NoticeReason::kLate:
+      return FrameOutcome::kLate;
+    case NoticeReason::kStalePosition:
+      return FrameOutcome::kStalePosition;
+    case NoticeReason::kIncomplete:
+      return FrameOutcome::kIncomplete;
+    default:
+      return FrameOutcome::kUnexplained;
+  }
+}
+
+FrameOutcome ExplainAbsence(const PairAudit& pair, Duration capture_time) {
+  const PlayerFacts& speaker = *pair.speaker;
+  const PlayerFacts& listener = *pair.listener;
+  if (ContainsFrame(speaker.history.lost_captures, capture_time) ||
+      ContainsFrame(listener.history.GetPair(speaker.GetId()).dropped_captures, capture_time)) {
+    return FrameOutcome::kInjectedLoss;
+  }
+  if (ContainsFrame(speaker.history.partly_lost_captures, capture_time)) {
+    return FrameOutcome::kPartialUplinkLoss;
+  }
+  if (speaker.IsInFailoverGap(capture_time) || listener.IsInFailoverGap(capture_time)) {
+    return FrameOutcome::kFailoverGap;
+  }
+  const double distance = GetDistance(*speaker.trace, *listener.trace, capture_time);
+  FrameOutcome outcome = FrameOutcome::kUnexplained;
+  for (const ReceivedNotice* received : pair.notices) {
+    const Notice& notice = received->notice;
+    if (Interval{received->start, received->end}.Contains(capture_time) &&
+        (notice.speaker_id || distance >= notice.beyond_distance)) {
+      outcome = std::min(outcome, ToOutcome(notice.reason));
+    }
+  }
+  return outcome;
+}
+
+void AppendFrame(std::vector<AuditedRun>& runs, const AuditedRun& frame) {
+  if (!runs.empty()) {
+    AuditedRun& last = runs.back();
+    if (last.outcome == frame.outcome && last.played == frame.played &&
+        last.network == frame.network && last.frames.TryAppendFrame(frame.frames.first_capture)) {
+      return;
+    }
+  }
+  runs.push_back(frame);
+}
+
+void MatchRequiredFrames(const RunFacts& facts, std::span<const FrameRun> required,
+                         PairAudit& pair) {
+  auto played = pair.played_runs.begin();
+  const auto end = pair.played_runs.end();
+  for (const FrameRun& frames : required) {
+    const InjectedNetwork* network = &facts.GetNetwork(frames.first_capture);
+    for (int64_t index = 0; index < frames.frame_count; ++index) {
+      const Duration time = frames.GetCaptureTime(index);
+      while (played != end && played->frames.last_capture + kCaptureTolerance < time) ++played;
+      if (played != end && played->frames.first_capture - kCaptureTolerance <= time) {
+        AppendFrame(pair.required_runs, {{time, time}, FrameOutcome::kPlayed, network, &*played});
+      } else {
+        AppendFrame(pair.required_runs, {{time, time}, ExplainAbsence(pair, time), network});
+      }
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<PairAudit> AuditListener(const RunFacts& facts, const PlayerFacts& listener) {
+  const Interval whole_run{{}, facts.GetSetup().end_time};
+  std::vector<const ReceivedNotice*> unnamed_notices;
+  std::map<PlayerId, PairAudit> candidates;
+  for (const PlayerFacts* speaker : facts.FindSpeakers(listener, whole_run)) {
+    candidates.try_emplace(speaker->GetId());
+  }
+  for (const PairHistory& history : listener.history.pairs) {
+    candidates[history.speaker_id].played_runs = history.played_runs;
+  }
+  for (const ReceivedNotice& received : listener.history.notices) {
+    const std::optional<PlayerId> speaker_id = received.notice.speaker_id;
+    (speaker_id ? candidates[*speaker_id].notices : unnamed_notices).push_back(&received);
+  }
+
+  std::vector<PairAudit> pairs;
+  for (auto& [speaker_id, pair] : candidates) {
+    pair.listener = &listener;
+    pair.speaker = facts.FindPlayer(speaker_id);
+    if (!pair.speaker) continue;
+    std::vector<FrameRun> required;
+    if (facts.GetSetup().CanHear(listener.GetId(), speaker_id)) {
+      required = FindRequiredFrames(facts, *pair.speaker, listener, whole_run);
+    }
+    if (required.empty() && pair.played_runs.empty() && pair.notices.empty()) continue;
+    pair.notices.insert(pair.notices.end(), unnamed_notices.begin(), unnamed_notices.end());
+    MatchRequiredFrames(facts, required, pair);
+    pairs.push_back(std::move(pair));
+  }
+  return pairs;
+}
+
+}  // namespace localemix

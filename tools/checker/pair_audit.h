@@ -1,0 +1,62 @@
+#pragma once
+
+// Matches the frames that a checked listener must hear with what it played.
+
+#include "checker/run_facts.h"
+#include "checker/thresholds.h"
+
+namespace localemix {
+
+// An absent frame has the first outcome that applies.
+enum class FrameOutcome : uint8_t {
+  kPlayed,
+  kInjectedLoss,
+  kPartialUplinkLoss,  // Injected loss dropped some of its uplink copies.
+  kFailoverGap,
+  kRefusedForLoad,  // This and the next three: a notice with that reason covers it.
+  kLate,
+  kStalePosition,
+  kIncomplete,
+  kUnexplained,
+};
+
+// The report's keys, indexed by FrameOutcome.
+inline constexpr std::array kFrameOutcomeNames = {
+    "played", "injected_loss",  "partial_uplink_loss", "failover_gap", "refused_for_load",
+    "late",   "stale_position", "incomplete",          "unexplained"};
+
+// Whether the delivery and delay metrics leave such frames out.
+constexpr bool IsExcluded(FrameOutcome outcome) {
+  return outcome >= FrameOutcome::kInjectedLoss && outcome <= FrameOutcome::kFailoverGap;
+}
+
+// Whether those metrics count such frames as absent.
+constexpr bool IsMissing(FrameOutcome outcome) { return outcome >= FrameOutcome::kRefusedForLoad; }
+
+// Consecutive required frames with one outcome.
+struct AuditedRun {
+  FrameRun frames;
+  FrameOutcome outcome{};
+  const InjectedNetwork* network = nullptr;
+  const PlayedRun* played = nullptr;  // For kPlayed.
+
+  // An absent frame is infinitely late.
+  bool IsLate() const { return !played || played->delay > thresholds::kDelayBudget; }
+};
+
+struct PairAudit {
+  const PlayerFacts* speaker = nullptr;
+  const PlayerFacts* listener = nullptr;
+  std::vector<AuditedRun> required_runs;       // In capture order.
+  std::span<const PlayedRun> played_runs;      // Required or not.
+  std::vector<const ReceivedNotice*> notices;  // Those that name this speaker or nobody.
+
+  Duration GetBestRoute(const AuditedRun& run) const {
+    return run.network->GetBestRoute(speaker->route_end, listener->route_end);
+  }
+};
+
+// Returns one element for each speaker with a required frame, a played frame or a notice.
+std::vector<PairAudit> AuditListener(const RunFacts& facts, const PlayerFacts& listener);
+
+}  // namespace localemix

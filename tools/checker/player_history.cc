@@ -1,0 +1,28 @@
+#include "checker/player_history.h"
+
+namespace localemix {
+
+const PairHistory& PlayerHistory::GetPair(PlayerId speaker_id) const {
+  static const PairHistory kEmptyHistory;
+  const auto pair = std::ranges::lower_bound(pairs, speaker_id, {}, &PairHistory::speaker_id);
+  return pair != pairs.end() && pair->speaker_id == speaker_id ? *pair : kEmptyHistory;
+}
+
+const EmissionRun* PlayerHistory::FindEmissionRun(Duration time) const {
+  const auto next = std::ranges::partition_point(
+      emission_runs, [&](const EmissionRun& run) { return run.send_times.start <= time; });
+  return next == emission_runs.begin() ? nullptr : &*std::prev(next);
+}
+
+NodeId PlayerHistory::FindLeaseHolder(Duration time) const {
+  const EmissionRun* run = FindEmissionRun(time);
+  return run ? run->mixer_id : kNoNode;
+}
+
+std::span<const FrameRun> PlayerHistory::FindSpurts(Interval interval) const {
+  const auto first = std::ranges::lower_bound(spurts, interval.start, {}, &FrameRun::last_capture);
+  return {first, std::ranges::upper_bound(first, spurts.end(), interval.end, {},
+                                          &FrameRun::first_capture)};
+}
+
+}  // namespace localemix

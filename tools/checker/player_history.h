@@ -1,0 +1,131 @@
+#pragma once
+
+// What a shard keeps of its evidence. It grows with talk spurts, losses and lease changes, not
+// with frames or packets.
+
+#include "checker/evidence.h"
+#include "checker/interval.h"
+#include "checker/violation_log.h"
+
+namespace localemix {
+
+// Two capture times of one speaker that differ by at most this much denote the same frame.
+inline constexpr Duration kCaptureTolerance = 1ms;
+// Delays are rounded up to a multiple of this. Every threshold is such a multiple.
+inline constexpr Duration kDelayResolution = 250us;
+
+constexpr Duration RoundUpDelay(Duration delay) {
+  const Duration truncated = delay - delay % kDelayResolution;
+  return truncated < delay ? truncated + kDelayResolution : truncated;
+}
+
+// Consecutive frames of one speaker. Its clock's rate is constant, so they are evenly spaced.
+struct FrameRun {
+  Duration first_capture{};
+  Duration last_capture{};
+  int64_t frame_count = 1;
+  LOCALEMIX_FIELDS(first_capture, last_capture, frame_count)
+
+  Duration GetCaptureTime(int64_t index) const {
+    if (index == 0) return first_capture;
+    return first_capture + (last_capture - first_capture) * index / (frame_count - 1);
+  }
+
+  FrameRun GetSlice(int64_t index, int64_t count) const {
+    return {GetCaptureTime(index), GetCaptureTime(index + count - 1), count};
+  }
+
+  // Appends the frame captured at `capture_time` and returns true, if it is the next one.
+  bool TryAppendFrame(Duration capture_time) {
+    if (abs(capture_time - last_capture - kFrameDuration) > kCaptureTolerance) return false;
+    last_capture = capture_time;
+    ++frame_count;
+    return true;
+  }
+};
+
+// Frames that were played over one path with one rounded mouth-to-ear delay.
+struct PlayedRun {
+  FrameRun frames;
+  uint32_t path = 0;
+  Duration delay{};
+  Duration last_mix_time{};
+  LOCALEMIX_FIELDS(frames, path, delay, last_mix_time)
+
+  Interval GetPlayInterval() const {
+    return {frames.first_capture + delay, frames.last_capture + delay + kFrameDuration};
+  }
+};
+
+struct PairHistory {
+  PlayerId speaker_id{};
+  std::vector<PlayedRun> played_runs;
+  std::vector<Duration> dropped_captures;  // Of frames that start in a dropped mix.
+  LOCALEMIX_FIELDS(speaker_id, played_runs, dropped_captures)
+};
+
+// Emissions of one mixer under one fencing token, without a long pause.
+struct EmissionRun {
+  NodeId mixer_id{};
+  uint32_t login = 0;
+  uint32_t fencing_token = 0;
+  Interval send_times;
+  // Keepalives count when they arrive, and mixes when they are played.
+  Duration first_output = kUnboundedTime;
+  Duration last_output = -kUnboundedTime;
+  LOCALEMIX_FIELDS(mixer_id, login, fencing_token, send_times, first_output, last_output)
+};
+
+// A forbidden frame that a teleport in flight may explain.
+struct TeleportConflict {
+  PlayerId speaker_id{};
+  PlayerId teleported_id{};
+  Duration teleport_time{};
+  Duration mix_time{};
+  uint32_t path = 0;
+  LOCALEMIX_FIELDS(speaker_id, teleported_id, teleport_time, mix_time, path)
+};
+
+enum class OwnerState : uint8_t { kUnknown, kOnOwner, kOffOwner, kMaxValue = kOffOwner };
+
+// Every list is ordered by time, except `pairs`, which is ordered by ID.
+struct PlayerHistory {
+  PlayerId id{};
+
+  std::vector<FrameRun> spurts;
+  std::vector<Duration> lost_captures;         // Every uplink copy was dropped.
+  std::vector<Duration> partly_lost_captures;  // Only some copies were.
+  std::vector<Duration> dropped_uplink_times;
+  uint64_t uplink_copy_count = 0;
+
+  std::vector<EmissionRun> emission_runs;
+  IntervalList output_times;  // Of keepalives and mixes.
+  IntervalList play_times;    // Of mixes.
+  Duration played_duration{};
+  std::vector<PairHistory> pairs;       // Empty unless the listener is checked.
+  std::vector<ReceivedNotice> notices;  // With kOverBudget only if the listener is checked.
+  std::vector<TeleportConflict> teleport_conflicts;
+  std::vector<OwnerState> owner_states;  // Indexed by second.
+  std::vector<Duration> failover_times;
+
+  LOCALEMIX_FIELDS(id, spurts, lost_captures, partly_lost_captures, dropped_uplink_times,
+                   uplink_copy_count, emission_runs, output_times, play_times, played_duration,
+                   pairs, notices, teleport_conflicts, owner_states, failover_times)
+
+  // Returns an empty history for a speaker who was never in a mix.
+  const PairHistory& GetPair(PlayerId speaker_id) const;
+  // The last run that started at or before `time`, or null. Its mixer is the lease holder.
+  const EmissionRun* FindEmissionRun(Duration time) const;
+  NodeId FindLeaseHolder(Duration time) const;
+  // The spurts whose first to last capture times overlap `interval`.
+  std::span<const FrameRun> FindSpurts(Interval interval) const;
+};
+
+struct ShardResult {
+  std::vector<PlayerHistory> players;
+  ViolationLog violations;
+  uint64_t verified_mix_count = 0;  // Mixes whose samples were compared with their manifest.
+  LOCALEMIX_FIELDS(players, violations, verified_mix_count)
+};
+
+}  // namespace localemix

@@ -1,0 +1,85 @@
+#include "checker/range_check.h"
+
+#include "checker/thresholds.h"
+
+namespace localemix {
+namespace {
+
+using thresholds::kPositionAge;
+
+// Returns the time of the player's last teleport or second join at or before `time`.
+std::optional<Duration> FindLastJump(const TracePlayer& player, Duration time) {
+  auto waypoint = std::ranges::upper_bound(player.waypoints, time, {}, &Waypoint::time);
+  while (waypoint > player.waypoints.begin() + 1) {
+    --waypoint;
+    if (waypoint->kind == MoveKind::kTeleport || waypoint->kind == MoveKind::kJoin) {
+      return waypoint->time;
+    }
+  }
+  return std::nullopt;
+}
+
+// Returns the latest time at which the first packet that reports the teleport, and that injected
+// loss does not drop, leaves the client.
+Duration GetLatestSendTime(const PlayerFacts& player, Duration teleport_time) {
+  Duration send_time = teleport_time + kFrameDuration;
+  for (const Duration drop_time :
+       FindTimes(player.history.dropped_uplink_times, {teleport_time, kUnboundedTime})) {
+    if (drop_time > send_time + kCaptureTolerance) break;
+    send_time = drop_time + thresholds::kPacketPeriod;
+  }
+  return send_time;
+}
+
+}  // namespace
+
+bool CheckRange(const TracePlayer& listener, const TracePlayer& speaker, const MixedFrame& frame,
+                Duration mix_time, double hearing_range, std::vector<TeleportConflict>& conflicts,
+                ViolationLog& log) {
+  if (GetDistance(listener, speaker, mix_time) <= hearing_range) return true;
+  const auto get_min_distance = [&](Duration since) {
+    const Interval window{since - kPositionAge, mix_time};
+    return GetMinDistance(GetTrajectory(listener, window), GetTrajectory(speaker, window));
+  };
+  const double distance = get_min_distance(mix_time);
+  if (distance <= hearing_range) return true;
+
+  for (const TracePlayer* player : {&speaker, &listener}) {
+    const std::optional<Duration> jump_time = FindLastJump(*player, mix_time - kPositionAge);
+    if (jump_time && mix_time - *jump_time <= thresholds::kReportDeadline &&
+        get_min_distance(*jump_time) <= hearing_range) {
+      conflicts.push_back({speaker.id, player->id, *jump_time, mix_time, frame.entry.path});
+      return false;
+    }
+  }
+  log.AddViolation({Violation::kOutOfRange, "distance"},
+                   "listener {}: the mix of {} holds speaker {}'s frame of {}, from at least "
+                   "{:.4f} m away",
+                   listener.id, mix_time, speaker.id, frame.capture_time, distance);
+  return false;
+}
+
+uint64_t CheckTeleportConflicts(const RunFacts& facts, const PlayerFacts& listener,
+                                ViolationLog& log) {
+  uint64_t in_flight_count = 0;
+  for (const TeleportConflict& conflict : listener.history.teleport_conflicts) {
+    const PlayerFacts& teleported = facts.GetPlayer(conflict.teleported_id);
+    const Duration time = conflict.teleport_time;
+    Duration transit = facts.GetHolderDelay(listener, conflict.mix_time);
+    if (&teleported != &listener) {
+      transit = facts.GetRouteTaken(teleported, listener, conflict.path, time) - transit;
+    }
+    if (conflict.mix_time <= GetLatestSendTime(teleported, time) + transit) {
+      ++in_flight_count;
+      continue;
+    }
+    log.AddViolation({Violation::kOutOfRange, "after_teleport"},
+                     "listener {}: the mix of {} holds speaker {}, although player {} teleported "
+                     "at {} and is at most {} from the mixer",
+                     listener.GetId(), conflict.mix_time, conflict.speaker_id,
+                     conflict.teleported_id, time, transit);
+  }
+  return in_flight_count;
+}
+
+}  // namespace localemix

@@ -1,0 +1,181 @@
+#include "checker/record_writer.h"
+
+#include <nlohmann/json.hpp>
+
+#include "checker/evidence_spool.h"
+#include "checker/record_format.h"
+#include "checker/run_facts.h"
+#include "checker/thresholds.h"
+#include "workload/csv_writer.h"
+
+namespace localemix {
+namespace {
+
+using Path = std::filesystem::path;
+
+CsvWriter CreateTable(const Path& directory, const RecordFile& table) {
+  return {directory / table.file_name, table.header};
+}
+
+std::string FormatDetail(const ReceivedNotice& received) {
+  const Notice& notice = received.notice;
+  std::string detail;
+  if (!notice.speaker_id) {
+    detail =
+        notice.beyond_distance > 0 ? fmt::format("beyond_m={};", notice.beyond_distance) : "all;";
+  }
+  if (notice.reason == NoticeReason::kOverBudget) {
+    detail += fmt::format("estimated_ms={};cause={};", ToMilliseconds(notice.estimated_delay),
+                          kRecordedCauses[ToInteger(notice.cause)]);
+  }
+  return detail + fmt::format("received_us={}", received.receive_time.count());
+}
+
+// Converts spooled evidence to rows.
+class EvidenceTables {
+ public:
+  EvidenceTables(const RunFacts& facts, const Path& directory)
+      : facts_(facts),
+        frames_(CreateTable(directory, kFramesTable)),
+        emissions_(CreateTable(directory, kEmissionsTable)),
+        playout_(CreateTable(directory, kPlayoutTable)),
+        drops_(CreateTable(directory, kDropsTable)),
+        uplink_drops_(CreateTable(directory, kUplinkDropsTable)),
+        notices_(CreateTable(directory, kNoticesTable)) {}
+
+  void operator()(const CapturedFrame& frame) {
+    frames_.WriteRow(frame.capture_time.count(), ToInteger(frame.speaker_id), frame.copy_count);
+    for (int copy = 0; copy < frame.dropped_copy_count; ++copy) {
+      drops_.WriteRow("", "", ToInteger(frame.speaker_id), frame.capture_time.count());
+    }
+  }
+
+  void operator()(const DroppedUplink& uplink) {
+    uplink_drops_.WriteRow(uplink.send_time.count(), ToInteger(uplink.player_id));
+  }
+
+  void operator()(const SentEmission& emission) {
+    emissions_.WriteRow(emission.send_time.count(), ToInteger(emission.listener_id),
+                        ToInteger(emission.mixer_id), emission.login, emission.fencing_token,
+                        emission.mix_sequence,
+                        emission.mix_time ? fmt::to_string(emission.mix_time->count()) : "");
+  }
+
+  void operator()(const PlayedMix& mix) {
+    const PlayerFacts& listener = facts_.GetPlayer(mix.listener_id);
+    for (const auto& [entry, capture_time] : mix.frames) {
+      if (entry.part_index != 0) continue;
+      const PlayerFacts* speaker = facts_.FindPlayer(entry.speaker_id);
+      const Duration route =
+          speaker ? facts_.GetRouteTaken(*speaker, listener, entry.path, capture_time) : 0s;
+      playout_.WriteRow((mix.play_time + thresholds::kLookAhead).count(),
+                        ToInteger(mix.listener_id), mix.mix_time.count(),
+                        ToInteger(entry.speaker_id), capture_time.count(), route.count(),
+                        entry.gain_left, entry.gain_right);
+    }
+  }
+
+  void operator()(const DroppedMix& mix) {
+    for (const auto& [entry, capture_time] : mix.frames) {
+      if (entry.part_index != 0) continue;
+      drops_.WriteRow(ToInteger(mix.listener_id), mix.mix_time.count(), ToInteger(entry.speaker_id),
+                      capture_time.count());
+    }
+  }
+
+  void operator()(const ReceivedNotice& received) {
+    const Notice& notice = received.notice;
+    notices_.WriteRow(received.start.count(), received.end.count(), ToInteger(received.listener_id),
+                      notice.speaker_id ? fmt::to_string(ToInteger(*notice.speaker_id)) : "",
+                      kRecordedReasons[ToInteger(notice.reason)], FormatDetail(received));
+  }
+
+  Result<> CloseFiles() {
+    for (CsvWriter* table :
+         {&frames_, &emissions_, &playout_, &drops_, &uplink_drops_, &notices_}) {
+      if (Result<> status = table->CloseFile(); !status) return status;
+    }
+    return {};
+  }
+
+ private:
+  const RunFacts& facts_;
+  CsvWriter frames_;
+  CsvWriter emissions_;
+  CsvWriter playout_;
+  CsvWriter drops_;
+  CsvWriter uplink_drops_;
+  CsvWriter notices_;
+};
+
+Result<> ConvertSpools(const RunFacts& facts, std::span<const Path> spool_paths,
+                       const Path& directory) {
+  EvidenceTables tables(facts, directory);
+  const auto write_rows = [&](const SpooledEvidence& evidence) { std::visit(tables, evidence); };
+  for (const Path& path : spool_paths) {
+    if (Result<> status = ReadSpool(path, write_rows); !status) return status;
+  }
+  return tables.CloseFiles();
+}
+
+Result<> WriteFiredFaults(const RunEvidence& evidence, const Path& directory) {
+  CsvWriter table = CreateTable(directory, kFiredFaultsTable);
+  for (const FiredFault& fault : evidence.faults) {
+    const std::string target =
+        fault.node_id == kNoNode
+            ? FormatFaultTarget({FaultTargetKind::kLink, fault.city, fault.other_city})
+            : fmt::to_string(ToInteger(fault.node_id));
+    table.WriteRow(fault.time.count(), GetFaultActionName(fault.action), QuoteCsvField(target));
+  }
+  return table.CloseFile();
+}
+
+Result<> WriteEpochs(std::vector<EpochEvent> events, const Path& directory) {
+  std::ranges::stable_sort(events, {}, &EpochEvent::time);
+  CsvWriter table = CreateTable(directory, kEpochsTable);
+  for (const EpochEvent& event : events) {
+    table.WriteRow(event.time.count(), ToInteger(event.node_id),
+                   kRecordedEvents[ToInteger(event.kind)], ToInteger(event.epoch),
+                   event.HasDigest() ? fmt::to_string(event.digest) : "");
+  }
+  return table.CloseFile();
+}
+
+Result<> WriteRunFile(const RunSetup& setup, const RunEvidence& evidence, const Path& path) {
+  using Json = nlohmann::ordered_json;
+  Json run = {{"end_us", setup.end_time.count()},
+              {"clock_error_us", evidence.clock_error.count()},
+              {"checked_listeners", setup.checked_listeners},
+              {"mixers", Json::object()},
+              {"simulated", evidence.is_simulated},
+              {"invalid_reasons", evidence.invalid_reasons},
+              {"fault_delays_us", Json::array()},
+              {"overloads", Json::array()}};
+  for (const auto& [mixer_id, site] : setup.mixer_sites) {
+    run["mixers"][fmt::to_string(ToInteger(mixer_id))] = setup.site_cities[ToInteger(site)];
+  }
+  for (const FiredFault& fault : evidence.faults)
+    run["fault_delays_us"].push_back(fault.added_delay.count());
+  for (const MixerOverload& overload : evidence.overloads) {
+    run["overloads"].push_back({{"mixer_id", overload.mixer_id},
+                                {"start_us", overload.start.count()},
+                                {"end_us", overload.end.count()}});
+  }
+  std::ofstream file(path);
+  if (!(file << run << std::endl)) return MakeError(path.string() + ": cannot write the file");
+  return {};
+}
+
+}  // namespace
+
+Result<> WriteRecord(const RunSetup& setup, const RunEvidence& evidence,
+                     std::span<const Path> spool_paths, const Path& directory) {
+  return WriteTrace(*setup.trace, directory)
+      .and_then(
+          [&] { return ConvertSpools(RunFacts(setup, evidence, {}), spool_paths, directory); })
+      .and_then([&] { return WriteFiredFaults(evidence, directory); })
+      .and_then([&] { return WriteEpochs(evidence.epoch_events, directory); })
+      .and_then([&] { return WriteRunFile(setup, evidence, directory / kRunFileName); });
+}
+
+}  // namespace localemix

@@ -1,0 +1,83 @@
+#pragma once
+
+#include "checker/injected_network.h"
+#include "checker/player_history.h"
+#include "checker/run_evidence.h"
+#include "checker/trajectory_grid.h"
+
+namespace localemix {
+
+// One player's ground truth and evidence.
+struct PlayerFacts {
+  const TracePlayer* trace = nullptr;
+  RouteEnd route_end;
+  bool is_checked = false;
+  std::vector<Interval> sessions;  // From each join until its leave or the end of the run.
+  std::vector<Duration> teleport_times;
+  std::vector<Duration> holder_fault_times;  // When a fault hit this player's lease holder.
+  PlayerHistory history;
+
+  PlayerId GetId() const { return trace->id; }
+  Duration GetOnlineTime() const;
+  // The session of the last join at or before `time`, or null. It may have ended by then.
+  const Interval* FindLatestSession(Duration time) const;
+  // Whether a fault on the lease holder excuses an absent frame captured at `capture_time`.
+  bool IsInFailoverGap(Duration capture_time) const;
+};
+
+// The ground truth joined with every shard's evidence. Immutable, so threads share it.
+class RunFacts {
+ public:
+  // `setup` and `evidence` outlive this object. Each history is of a player of the trace.
+  RunFacts(const RunSetup& setup, const RunEvidence& evidence,
+           std::vector<PlayerHistory> histories);
+
+  const RunSetup& GetSetup() const { return setup_; }
+  const RunEvidence& GetEvidence() const { return evidence_; }
+  double GetHearingRange() const { return setup_.world.hearing_range; }
+  // In the order of the trace's players.
+  const std::vector<PlayerFacts>& GetPlayers() const { return players_; }
+  const PlayerFacts* FindPlayer(PlayerId id) const;
+  const PlayerFacts& GetPlayer(PlayerId id) const;
+
+  const std::vector<FaultSpan>& GetFaults() const { return faults_; }
+  bool HasFaultDuring(Interval interval) const;
+  const InjectedNetwork& GetNetwork(Duration time) const;
+  // When no mixer runs.
+  const IntervalList& GetOutageTimes() const { return outage_times_; }
+
+  Duration GetBestRoute(const PlayerFacts& speaker, const PlayerFacts& listener,
+                        Duration time) const {
+    return GetNetwork(time).GetBestRoute(speaker.route_end, listener.route_end);
+  }
+  // `path` is a ManifestEntry::path.
+  Duration GetRouteTaken(const PlayerFacts& speaker, const PlayerFacts& listener, uint32_t path,
+                         Duration time) const;
+  std::optional<SiteId> FindHolderSite(const PlayerFacts& player, Duration time) const;
+  // The one-way delay between the player and its lease holder, or zero if it has had none.
+  Duration GetHolderDelay(const PlayerFacts& player, Duration time) const;
+  // The direct route through the two players' lease holders, or InjectedNetwork::kNoRoute.
+  Duration GetHolderRoute(const PlayerFacts& speaker, const PlayerFacts& listener,
+                          Duration time) const;
+
+  // Returns, ordered by ID, a superset of the players whom `listener` may hear, who are in range
+  // during `interval`, and who talk then or in the second before.
+  std::vector<const PlayerFacts*> FindSpeakers(const PlayerFacts& listener,
+                                               Interval interval) const;
+
+ private:
+  void BuildNetworks();
+  void IndexSpeaker(uint32_t player_index);
+  void FindHolderFaults(PlayerFacts& player) const;
+  size_t ToGridIndex(Duration time) const;
+
+  const RunSetup& setup_;
+  const RunEvidence& evidence_;
+  std::vector<FaultSpan> faults_;
+  std::vector<PlayerFacts> players_;
+  std::vector<InjectedNetwork> networks_;
+  IntervalList outage_times_;
+  std::vector<TrajectoryGrid> speaker_grids_;  // Indexed by second.
+};
+
+}  // namespace localemix

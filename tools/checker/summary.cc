@@ -1,0 +1,79 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "checker/judge.h"
+
+namespace localemix {
+namespace {
+
+constexpr size_t kPrintedExampleCount = 3;
+
+struct Promise {
+  const char* statement;
+  std::vector<const char*> violation_keys;
+  std::vector<const char*> figure_keys;
+};
+
+std::vector<Promise> ListPromises() {
+  return {
+      {"Acknowledged map changes survive, and no server acts on an old epoch",
+       {"lost_change", "epoch_regression"},
+       {"acknowledged_change_count", "epoch_event_count"}},
+      {"At most one server emits a listener's mix, with gaps of at most 2 s",
+       {"duplicate_emitter", "gap_over_2s"},
+       {"listener_count", "handover_count", "failover_count", "failover_gap_p99_ms",
+        "failover_gap_max_ms"}},
+      {"A mix holds every speaker in range and no other, or a notice says why not",
+       {"out_of_range", "unexplained_omission", "wrong_samples", "unjustified_notice"},
+       {"checked_listener_count", "delivered_percent", "refused_percent", "join_p99_ms",
+        "teleport_p99_ms"}},
+      {"Frames are played in order, and at most once", {"out_of_order"}, {"required_frame_count"}},
+      {"Pairs hear each other within 150 ms at p99, or are reported",
+       {"unreported_pair"},
+       {"feasible_percent", "pair_miss_percent", "pair_miss_limit_percent", "mouth_to_ear_p99_ms",
+        "overhead_p99_ms", "excess_p99_ms", "reported_pair_count"}},
+  };
+}
+
+std::string FormatFigure(std::string_view key, const RunReport& value) {
+  std::string text = value.is_null() ? "no samples" : value.dump();
+  if (value.is_number_float())
+    text = fmt::format("{:.{}f}", value.get<double>(), key.ends_with("_ms") ? 1 : 3);
+  return fmt::format("        {:<28}{:>12}\n", key, text);
+}
+
+std::string FormatPromise(const Promise& promise, const RunReport& report) {
+  std::string rows;
+  bool is_kept = true;
+  for (const char* key : promise.violation_keys) {
+    const RunReport& count = report.at("violations").at(key);
+    if (count != 0) is_kept = false;
+    rows += FormatFigure(key, count);
+  }
+  for (const char* key : promise.figure_keys) rows += FormatFigure(key, report.at(key));
+  return fmt::format("  {}  {}\n{}", is_kept ? "PASS" : "FAIL", promise.statement, rows);
+}
+
+std::string FormatViolation(const RunReport& details) {
+  auto examples = details.at("examples").get<std::vector<std::string>>();
+  examples.resize(std::min(examples.size(), kPrintedExampleCount));
+  return fmt::format("{} ({}): {}\n  {}\n", details.at("violation").get<std::string>(),
+                     details.at("clause").get<std::string>(), details.at("count").get<uint64_t>(),
+                     fmt::join(examples, "\n  "));
+}
+
+}  // namespace
+
+std::string FormatSummary(const RunReport& report) {
+  std::string summary = fmt::format("Promises ({}):\n", report.at("label").get<std::string>());
+  for (const Promise& promise : ListPromises()) summary += FormatPromise(promise, report);
+  for (const RunReport& details : report.at("violation_details"))
+    summary += FormatViolation(details);
+  for (const RunReport& reason : report.at("invalid_reasons")) {
+    summary += fmt::format("INVALID RUN: {}\n", reason.get<std::string>());
+  }
+  return summary;
+}
+
+}  // namespace localemix

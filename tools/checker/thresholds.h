@@ -1,0 +1,33 @@
+#pragma once
+
+// The constants of docs/measurement.md. They are deliberately not shared with the product, so that
+// a change there cannot relax a check.
+
+#include "base/time.h"
+
+namespace localemix::thresholds {
+
+inline constexpr Duration kDelayBudget = 150ms;
+inline constexpr Duration kLookAhead = 5ms;  // Two legs of Opus in low-delay mode.
+inline constexpr Duration kFeasibleRoute = 100ms;
+inline constexpr Duration kMaxMarginalRoute = 125ms;
+inline constexpr Duration kIdealOverhead = 40ms;
+inline constexpr uint64_t kMinPairFrames = 100;
+
+inline constexpr Duration kPositionAge = 200ms;
+inline constexpr Duration kRouteMargin = 100ms;  // Ends a required frame's window.
+inline constexpr Duration kJoinGrace = 2s;
+inline constexpr Duration kTeleportGrace = 1s;
+inline constexpr Duration kLeaveGrace = 1s;
+
+inline constexpr Duration kMaxGap = 2s;
+inline constexpr Duration kFailoverLookBack = 500ms;
+inline constexpr Duration kPacketPeriod = 40ms;  // The longest pause of an attachment.
+
+inline constexpr Duration kReportDeadline = 5s;
+inline constexpr Duration kMaxEstimateError = 20ms;
+inline constexpr Duration kFalseReportDelay = 140ms;
+inline constexpr Duration kMinPhysicsRoute = 105ms;
+inline constexpr size_t kProtectedSpeakers = 32;
+
+}  // namespace localemix::thresholds

@@ -17,6 +17,9 @@ struct MixEngineConfig {
   Codec codec = Codec::kOpus;
   int complexity = 0;   // Of the Opus encoder, 0 to 10.
   int bitrate = 64000;  // Bit/s.
+  // The rate of decoding and mixing: 24000 (super-wideband) or 48000 (fullband). Clients decode
+  // either at 48 kHz.
+  int sample_rate = 24000;
 };
 
 struct ListenerSettings {
@@ -71,6 +74,7 @@ class MixEngine {
 
   // Adds the listener, not yet mixing, or replaces its settings.
   void SetListener(ListenerIndex listener, const ListenerSettings& settings);
+  // Ignores a pose with a NaN or infinite field.
   void SetListenerPose(ListenerIndex listener, const VerifiedPose& pose);
   void RemoveListener(ListenerIndex listener);
 

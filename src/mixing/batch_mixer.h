@@ -1,0 +1,60 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "mixing/ear_cues.h"
+
+namespace localemix {
+
+// One worker's pipeline: scene, gains, kernel, ear cues, limiter and encoder.
+class BatchMixer {
+ public:
+  // The listeners that share one pass of the kernel over a scene's samples.
+  static constexpr size_t kGroupSize = kMaxKernelRows / 2;
+
+  BatchMixer(const MixContext& context, size_t worker_index);
+
+  // Emits the mix of each listener's window and advances its `timeline_end`, unless the mix is
+  // silent. Runs of nearby listeners with equal windows share their work.
+  void MixListeners(std::span<MixListener* const> listeners);
+
+  // Adds this worker's counts to `counters`.
+  void AddCounters(MixEngineCounters& counters) const;
+
+ private:
+  // A listener whose gains are in the matrix, and whose samples are not yet computed.
+  struct PendingMix {
+    MixListener* listener = nullptr;
+    Mix mix;
+    std::vector<ManifestEntry> manifest;
+    std::array<EarTaps, 2> taps;
+  };
+
+  void MixScene(const Scene& scene, std::span<MixListener* const> listeners);
+  void AddToGroup(const Scene& scene, const VoiceSelection& selection, MixListener& listener);
+  void RenderGroup(const Scene& scene);
+  void AddRamps(const Scene& scene, size_t ramp_size, MatrixView channels);
+  void EmitMix(PendingMix& pending, const float* left, const float* right, size_t sample_count);
+  ByteView EncodeMix(MixListener& listener, std::span<const float> samples, Duration duration);
+
+  const MixContext& context_;
+  size_t worker_index_;
+  SceneBuilder scene_builder_{context_};
+  VoiceSelector selector_{context_};
+  MixEngineCounters counters_;
+
+  std::array<PendingMix, kGroupSize> group_;
+  size_t group_size_ = 0;
+  // These matrices have a row for each ear of each listener in the group.
+  size_t gain_stride_ = 0;
+  AlignedSamples gains_;
+  AlignedSamples gain_changes_;
+  AlignedSamples channels_;
+  AlignedSamples ramps_;
+
+  AlignedSamples stereo_;
+  std::array<uint8_t, kMaxMixPayloadSize> payload_{};
+};
+
+}  // namespace localemix

@@ -1,0 +1,66 @@
+#pragma once
+
+// The geometry of who hears whom. Distances and margins are in metres.
+
+#include <algorithm>
+
+#include "mixing/jitter_buffer.h"
+
+namespace localemix {
+
+// How far beyond the hearing range a listener may get a notice about a speaker.
+inline constexpr float kMaxNoticeMargin = 8;
+// Pose times are converted between clocks, so a position counts as stale slightly early.
+inline constexpr Duration kStaleAge = kMaxPositionAge - 2ms;
+// A listener is owed a frame if the pair stays in range for this long beyond its best route.
+inline constexpr Duration kDeliveryAllowance = 100ms;
+
+// The farthest that the player of `pose` can move in `duration`. 0 if `duration` is negative.
+inline float GetMaxTravel(const VerifiedPose& pose, Duration duration) {
+  return pose.max_speed * ToSeconds(std::max(duration, Duration{}));
+}
+
+// What a stale position adds to a pair's distance.
+inline float GetStaleMargin(const VerifiedPose& pose, TimePoint now) {
+  return GetMaxTravel(pose, now - pose.time - kStaleAge);
+}
+
+// An upper bound on how far a pair whose speed limits add up to `speed` can have left the range
+// while `frame`, or one that is missing before it, was on its way.
+inline float GetNoticeMargin(const BufferedFrame& frame, float speed, TimePoint now) {
+  const float seconds = ToSeconds(now - frame.GetGapStart() - kDeliveryAllowance);
+  return std::clamp(speed * seconds, 0.0F, kMaxNoticeMargin);
+}
+
+// The pose that decides who hears `frame`: its own or, once that is stale, the speaker's newest.
+inline const VerifiedPose& GetSpeakerPose(const JitterBuffer& buffer, const BufferedFrame& frame,
+                                          TimePoint now) {
+  return now - frame.pose.time > kStaleAge ? buffer.GetFrames().back().pose : frame.pose;
+}
+
+inline float GetDistance(const VerifiedPose& a, const VerifiedPose& b) {
+  return GetLength(a.pose.position - b.pose.position);
+}
+
+inline bool IsWithinDistance(const VerifiedPose& a, const VerifiedPose& b, float distance) {
+  return a.instance == b.instance && GetDistance(a, b) <= distance;
+}
+
+inline bool IsTeleport(const VerifiedPose& from, const VerifiedPose& to) {
+  constexpr float kTolerance = 2;
+  return !IsWithinDistance(from, to, GetMaxTravel(to, to.time - from.time) + kTolerance);
+}
+
+inline Vector3 ExtrapolatePosition(const VerifiedPose& pose, TimePoint time) {
+  constexpr Duration kLimit = 400ms;
+  const float seconds = ToSeconds(std::clamp(time - pose.time, -kLimit, kLimit));
+  return pose.pose.position + pose.pose.velocity * seconds;
+}
+
+// False if any field is NaN, infinite or out of bounds.
+inline bool IsFinitePose(const VerifiedPose& pose) {
+  return IsValidPosition(pose.pose.position) && IsValidPosition(pose.pose.velocity) &&
+         std::isfinite(pose.pose.yaw) && pose.max_speed >= 0 && pose.max_speed <= kMaxCoordinate;
+}
+
+}  // namespace localemix

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <array>
+#include <boost/circular_buffer.hpp>
+#include <memory>
+
+#include "mixing/delay_estimator.h"
+#include "mixing/timeline.h"
+
+namespace localemix {
+
+// A copy of a VoiceFrame, with its position on the mixer's timeline.
+struct BufferedFrame {
+  using BlockList = decltype(VoiceFrame::blocked);
+
+  Slot due_slot = kDistantFutureSlot;  // Until it is released.
+  uint32_t sequence = 0;
+  uint8_t spurt_index = 0;
+  uint8_t missing_count = 0;  // The frames of its spurt, directly before it, that were skipped.
+  bool is_performer = false;
+  bool has_new_delay = false;  // It starts a spurt, or is not due 20 ms after its predecessor.
+  TimePoint capture_time{};
+  VerifiedPose pose;
+  std::shared_ptr<const BlockList> blocked;  // Null if empty. Shared between equal lists.
+  uint32_t path = 0;                         // As in ManifestEntry.
+  uint32_t payload_size = 0;
+  Duration steady_delay{};  // From capture to due time, without the effect of a passing stall.
+  TimePoint arrival{};
+  std::array<uint8_t, kMaxVoicePayloadSize> payload;
+
+  // The capture time of the first skipped frame, or this frame's if none was skipped.
+  TimePoint GetGapStart() const { return capture_time - missing_count * kFrameDuration; }
+};
+
+// Orders one speaker's frames and gives each a due slot. Due slots are 20 ms apart while frames
+// arrive in time, and at least 10 ms apart while the delay shrinks, so that a mix holds at most
+// two of them. Released frames stay as history until newer ones displace them.
+class JitterBuffer {
+ public:
+  static constexpr size_t kCapacity = 32;
+
+  enum class InsertResult : uint8_t {
+    kAccepted,
+    kDuplicate,
+    kLateInGap,       // Dropped. A released successor's `missing_count` covers it.
+    kLateAfterSpurt,  // Dropped. A later spurt has overtaken it.
+  };
+
+  // `frame.payload` holds at most kMaxVoicePayloadSize bytes.
+  InsertResult InsertFrame(TimePoint arrival, const VoiceFrame& frame);
+  // Returns what InsertFrame would store.
+  BufferedFrame CopyFrame(TimePoint arrival, const VoiceFrame& frame) const;
+
+  // The slot, at least `earliest_slot`, in which to release the next frame, or kDistantFutureSlot.
+  Slot FindNextDueSlot(Slot earliest_slot) const;
+  void ReleaseNextFrame(Slot slot);
+
+  // Frees the frames, which must all be released. The delay estimate and the order are kept.
+  void FreeHistory();
+
+  // In sequence order. The first GetReleasedCount() of them are released.
+  const boost::circular_buffer<BufferedFrame>& GetFrames() const { return frames_; }
+  size_t GetReleasedCount() const { return released_count_; }
+  const BufferedFrame& GetLastReleased() const { return frames_[released_count_ - 1]; }
+  Slot GetLastDueSlot() const { return last_due_slot_; }
+  size_t CountFramesDueBy(Slot slot) const {
+    size_t count = released_count_;
+    while (count > 0 && frames_[count - 1].due_slot > slot) --count;
+    return count;
+  }
+
+ private:
+  // The slot at which `frame` continues its spurt with an unchanged delay, if it continues one.
+  std::optional<Slot> FindSteadySlot(const BufferedFrame& frame) const;
+  TimePoint GetTargetTime(const BufferedFrame& frame) const;
+  // The latest slot that does not make the delay shrink.
+  Slot GetLatestSlot(const BufferedFrame& frame) const;
+
+  boost::circular_buffer<BufferedFrame> frames_;
+  size_t released_count_ = 0;
+  std::optional<uint32_t> last_sequence_;  // Of the last released frame.
+  Slot last_due_slot_ = kDistantPastSlot;
+  DelayEstimator estimator_;
+};
+
+}  // namespace localemix

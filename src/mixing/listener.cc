@@ -1,0 +1,46 @@
+#include "mixing/listener.h"
+
+#include <algorithm>
+
+namespace localemix {
+
+void MixListener::SetSettings(const ListenerSettings& new_settings) {
+  settings = new_settings;
+  std::erase_if(settings.volumes, [](const SpeakerVolume& entry) {
+    return !(entry.volume >= 0 && entry.volume <= kMaxSpeakerVolume);
+  });
+  // Of two entries for one speaker, the lower volume applies.
+  std::sort(settings.volumes.begin(), settings.volumes.end(),
+            [](const auto& a, const auto& b) { return a.TieFields() < b.TieFields(); });
+}
+
+float MixListener::GetVolume(const Speaker& speaker, const BufferedFrame& frame) const {
+  const PlayerId id = settings.player_id;
+  if (speaker.id == id) return 0;
+  if (frame.blocked && std::count(frame.blocked->begin(), frame.blocked->end(), id) > 0) return 0;
+  if (frame.capture_time <= resume_filter.GetHorizon() &&
+      resume_filter.CountNewFrames(speaker, frame) <= 0) {
+    return 0;
+  }
+  const auto entry = std::partition_point(
+      settings.volumes.begin(), settings.volumes.end(),
+      [&](const SpeakerVolume& other) { return other.speaker_id < speaker.id; });
+  return entry != settings.volumes.end() && entry->speaker_id == speaker.id ? entry->volume : 1;
+}
+
+Duration MixListener::FindBestRoute(const Speaker& speaker) const {
+  const auto& uplinks = speaker.best_delays.delays;
+  const auto& downlinks = settings.site_delays.delays;
+  int best_route = kUnreachable;
+  for (size_t site = 0; site < std::min(uplinks.size(), downlinks.size()); ++site) {
+    best_route = std::min(best_route, uplinks[site] + downlinks[site]);
+  }
+  return FromCompactDelay(best_route);
+}
+
+PairDelay MixListener::EstimateDelay(const Speaker& speaker, const BufferedFrame& frame) const {
+  return {.mouth_to_ear = frame.steady_delay + settings.playout_delay + 2 * kCodecLookAhead,
+          .best_route = FindBestRoute(speaker)};
+}
+
+}  // namespace localemix

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <optional>
+
+#include "mixing/limiter.h"
+#include "mixing/mix_engine.h"
+#include "mixing/mix_length_policy.h"
+#include "mixing/resume_filter.h"
+
+namespace localemix {
+
+// The engine's state for one listener.
+struct MixListener {
+  enum class State : uint8_t {
+    kStopped,
+    kSilent,     // Mixing, with no mix scheduled. A frame that falls due nearby schedules one.
+    kScheduled,  // `window` is its next mix.
+  };
+
+  ListenerIndex index = 0;
+  State state = State::kStopped;
+  MixWindow window;
+  Slot timeline_end = kDistantPastSlot;  // Where its last mix ends.
+  GridHandle grid_handle;
+
+  ListenerSettings settings;  // With `volumes` sorted by speaker.
+  VerifiedPose pose{.time = kDistantPast};
+  // These two are those of its last mix, from which the next one ramps.
+  VerifiedPose mixed_pose;
+  float cue_radius = 0;
+  TimePoint teleport_time = kDistantPast;
+  TimePoint listening_since = kDistantPast;  // Earlier frames are not reported as missing.
+  ResumeFilter resume_filter;
+
+  MixLengthPolicy length_policy;
+  Limiter limiter;
+  std::optional<AudioEncoder> encoder;  // Created for its first mix.
+
+  // Ignores a volume that is NaN or out of bounds.
+  void SetSettings(const ListenerSettings& new_settings);
+  bool HasPose() const { return pose.time != kDistantPast; }
+
+  // The volume at which it hears `frame` when in range. 0 for its own voice, a muted or blocking
+  // speaker, and a frame that it has heard from another mixer.
+  float GetVolume(const Speaker& speaker, const BufferedFrame& frame) const;
+  Duration FindBestRoute(const Speaker& speaker) const;
+  PairDelay EstimateDelay(const Speaker& speaker, const BufferedFrame& frame) const;
+};
+
+}  // namespace localemix

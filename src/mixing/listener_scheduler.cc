@@ -1,0 +1,159 @@
+#include "mixing/listener_scheduler.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "mixing/omission_notices.h"
+
+namespace localemix {
+namespace {
+
+using State = MixListener::State;
+
+// A listener with no marginal pair is mixed this long after the first speaker's frames fall due.
+// That speaker's delay can then grow by as much without an audible gap.
+constexpr int kSlackSlots = 2;
+// So few mixes per worker delay each other too little to be worth staggering.
+constexpr int kUnstaggeredMixCount = 12;
+
+size_t GetPhase(Slot slot) { return static_cast<size_t>(slot) % kSlotsPerFrame; }
+
+// Orders by window, then by instance, then along a Z-order curve over 2 m cells.
+uint64_t MakeSortKey(const MixListener& listener) {
+  const auto spread_bits = [](float coordinate) {
+    uint32_t bits = static_cast<uint16_t>(static_cast<int32_t>((coordinate + kMaxCoordinate) / 2));
+    bits = (bits | bits << 8) & 0x00FF00FF;
+    bits = (bits | bits << 4) & 0x0F0F0F0F;
+    bits = (bits | bits << 2) & 0x33333333;
+    return (bits | bits << 1) & 0x55555555;
+  };
+  const MixWindow& window = listener.window;
+  const Vector3 position = listener.pose.pose.position;
+  const uint64_t window_key = window.length << 5 | window.width << 1 | (window.is_first ? 1 : 0);
+  const uint64_t instance_key = static_cast<uint16_t>(ToInteger(listener.pose.instance));
+  return window_key << 48 | instance_key << 32 | spread_bits(position.x) << 1 |
+         spread_bits(position.y);
+}
+
+}  // namespace
+
+void ListenerScheduler::SetCellSize(float cell_size) {
+  silent_.SetCellSize(cell_size);
+  scheduled_.SetCellSize(cell_size);
+}
+
+void ListenerScheduler::SetState(MixListener& listener, State state) {
+  if (listener.state != State::kStopped) GetGrid(listener).RemoveItem(listener);
+  if (listener.state == State::kScheduled) {
+    std::erase(buckets_[GetPhase(listener.window.slot)], &listener);
+    AddLoad(listener.window, -1);
+  }
+  listener.state = state;
+  if (state == State::kScheduled) {
+    buckets_[GetPhase(listener.window.slot)].push_back(&listener);
+    AddLoad(listener.window, 1);
+  }
+  if (state != State::kStopped) {
+    GetGrid(listener).InsertItem(listener, listener.pose.instance, listener.pose.pose.position);
+  }
+}
+
+bool ListenerScheduler::UpdatePosition(MixListener& listener) {
+  const VerifiedPose& pose = listener.pose;
+  const GridHandle& handle = listener.grid_handle;
+  const bool has_moved = handle.instance != pose.instance ||
+                         GetLength(handle.position - pose.pose.position) > kGridTolerance;
+  if (listener.state == State::kStopped || !has_moved) return false;
+  GetGrid(listener).MoveItem(listener, pose.instance, pose.pose.position);
+  return true;
+}
+
+MixWindow ListenerScheduler::ChooseFirstWindow(MixListener& listener, const Speaker& speaker,
+                                               const BufferedFrame& frame) const {
+  listener.length_policy.ObservePair(context_.now, listener.EstimateDelay(speaker, frame));
+  const int length = ChooseLength(listener);
+  const bool is_marginal = length < kSlotsPerFrame;
+  // Alignment is worth more imbalance to a listener with a marginal pair.
+  const int mean_count = std::reduce(mix_counts_.begin(), mix_counts_.end()) / kSlotsPerFrame;
+  const int max_count = std::max<int>(kUnstaggeredMixCount * worker_count_,
+                                      mean_count + mean_count / (is_marginal ? 3 : 16) + 4);
+  int wait = is_marginal ? 0 : kSlackSlots;
+  for (int attempt = 0; attempt < length; ++attempt) {
+    if (mix_counts_[GetPhase(frame.due_slot + wait)] < max_count) break;
+    wait = (wait + 1) % length;
+  }
+  const Slot slot = std::max(frame.due_slot + wait, listener.timeline_end);
+  return {slot, length, static_cast<int>(slot - frame.due_slot) + 1, true};
+}
+
+MixWindow ListenerScheduler::GetNextWindow(const MixListener& listener) const {
+  const Slot slot = listener.window.slot + listener.window.length;
+  return {slot, ChooseLength(listener), listener.window.length, listener.timeline_end != slot};
+}
+
+bool ListenerScheduler::WakeListeners(const Speaker& speaker) {
+  const BufferedFrame& frame = speaker.buffer.GetLastReleased();
+  const InstanceId instance = frame.pose.instance;
+  const Vector3 position = frame.pose.pose.position;
+  scratch_listeners_.clear();
+  silent_.VisitItems(instance, position, GetSearchRadius(), [&](MixListener& listener) {
+    if (IsWithinReach(context_, {listener, speaker, frame}))
+      scratch_listeners_.push_back(&listener);
+  });
+  for (MixListener* listener : scratch_listeners_) {
+    listener->window = ChooseFirstWindow(*listener, speaker, frame);
+    SetState(*listener, State::kScheduled);
+  }
+  return scheduled_.HasMatch(instance, position, GetSearchRadius(), [&](MixListener& listener) {
+    return IsWithinReach(context_, {listener, speaker, frame}, 2 * kGridTolerance);
+  });
+}
+
+Slot ListenerScheduler::FindNextSlot() const {
+  for (Slot slot = context_.slot + 1; slot <= context_.slot + kSlotsPerFrame; ++slot) {
+    if (!buckets_[GetPhase(slot)].empty()) return slot;
+  }
+  return kDistantFutureSlot;
+}
+
+std::span<MixListener* const> ListenerScheduler::SortDueListeners() {
+  Bucket& bucket = buckets_[GetPhase(context_.slot)];
+  sort_keys_.clear();
+  for (MixListener* listener : bucket) sort_keys_.emplace_back(MakeSortKey(*listener), listener);
+  std::sort(sort_keys_.begin(), sort_keys_.end(),
+            [](const auto& a, const auto& b) { return a.first < b.first; });
+  for (size_t index = 0; index < bucket.size(); ++index) bucket[index] = sort_keys_[index].second;
+  return bucket;
+}
+
+void ListenerScheduler::FinishSlot() {
+  scratch_listeners_.clear();
+  scratch_listeners_.swap(buckets_[GetPhase(context_.slot)]);
+  for (MixListener* listener : scratch_listeners_) {
+    const MixWindow next_window = GetNextWindow(*listener);
+    if (next_window.is_first) {
+      SetState(*listener, State::kSilent);
+      continue;
+    }
+    AddLoad(listener->window, -1);
+    AddLoad(next_window, 1);
+    listener->window = next_window;
+    buckets_[GetPhase(next_window.slot)].push_back(listener);
+  }
+}
+
+int ListenerScheduler::ChooseLength(const MixListener& listener) const {
+  return std::max(listener.length_policy.GetLength(context_.now), context_.limits.min_mix_length);
+}
+
+void ListenerScheduler::AddLoad(const MixWindow& window, int change) {
+  for (int offset = 0; offset < kSlotsPerFrame; offset += window.length) {
+    mix_counts_[GetPhase(window.slot + offset)] += change;
+  }
+}
+
+SpatialGrid<MixListener>& ListenerScheduler::GetGrid(const MixListener& listener) {
+  return listener.state == State::kSilent ? silent_ : scheduled_;
+}
+
+}  // namespace localemix

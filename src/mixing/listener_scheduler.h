@@ -1,0 +1,73 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "mixing/listener.h"
+#include "mixing/mix_context.h"
+
+namespace localemix {
+
+// Decides in which slots each listener is mixed. A silent listener is only indexed by position, and
+// costs nothing until a frame falls due nearby.
+class ListenerScheduler {
+ public:
+  // A listener's position in the grid is at most this many metres out of date.
+  static constexpr float kGridTolerance = 1;
+
+  ListenerScheduler(const MixContext& context, size_t worker_count)
+      : context_(context), worker_count_(worker_count) {}
+
+  float GetSearchRadius() const { return context_.GetSearchRadius() + 2 * kGridTolerance; }
+  void SetCellSize(float cell_size);
+
+  // For kScheduled, the listener's window must be in one of the next 8 slots.
+  void SetState(MixListener& listener, MixListener::State state);
+  // Returns true if the listener has moved far enough to be indexed again.
+  bool UpdatePosition(MixListener& listener);
+
+  // Returns the first window of a listener who starts to hear `frame`.
+  MixWindow ChooseFirstWindow(MixListener& listener, const Speaker& speaker,
+                              const BufferedFrame& frame) const;
+  // Counts `change` more listeners as mixed in the slots of `window`. SetState does this itself.
+  void AddLoad(const MixWindow& window, int change);
+  // Returns the window that follows the listener's current one.
+  MixWindow GetNextWindow(const MixListener& listener) const;
+
+  // Schedules the silent listeners whom the speaker's last released frame reaches. Returns false if
+  // it cannot reach any listener before that one is indexed again.
+  bool WakeListeners(const Speaker& speaker);
+
+  // Calls `visitor(listener)` for at least the mixing listeners within the search radius of `pose`.
+  template <typename Visitor>
+  void VisitListeners(const VerifiedPose& pose, Visitor visitor) const {
+    silent_.VisitItems(pose.instance, pose.pose.position, GetSearchRadius(), visitor);
+    scheduled_.VisitItems(pose.instance, pose.pose.position, GetSearchRadius(), visitor);
+  }
+
+  // The first slot after MixContext::slot with a scheduled mix, or kDistantFutureSlot.
+  Slot FindNextSlot() const;
+  // The listeners of MixContext::slot, with equal windows and nearby positions adjacent.
+  std::span<MixListener* const> SortDueListeners();
+  // Schedules the next mix of each listener of MixContext::slot whose mix was not silent.
+  void FinishSlot();
+
+ private:
+  using Bucket = std::vector<MixListener*>;
+
+  int ChooseLength(const MixListener& listener) const;
+  SpatialGrid<MixListener>& GetGrid(const MixListener& listener);
+
+  const MixContext& context_;
+  size_t worker_count_;
+  SpatialGrid<MixListener> silent_;
+  SpatialGrid<MixListener> scheduled_;
+  // Both are indexed by slot modulo 8.
+  std::array<Bucket, kSlotsPerFrame> buckets_;
+  std::array<int, kSlotsPerFrame> mix_counts_{};
+
+  Bucket scratch_listeners_;
+  std::vector<std::pair<uint64_t, MixListener*>> sort_keys_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,79 @@
+#include "mixing/mix_description.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/random.h"
+
+namespace localemix {
+namespace {
+
+// In a crowd, each speaker is summarized once in a period of frames, which is a power of 2.
+constexpr size_t kNearPeriod = 4;
+constexpr size_t kMaxPeriod = 64;
+
+using SummaryColumns = BoundedVector<uint32_t, kMaxSpeakerSummaries>;
+
+size_t ChoosePeriod(size_t voice_count) {
+  if (voice_count <= kMaxSpeakerSummaries) return 1;
+  // The rotation takes up to half of the summaries, and all of them before it slows further.
+  return std::max(std::min(std::bit_ceil(2 * voice_count / kMaxSpeakerSummaries), kMaxPeriod),
+                  std::bit_ceil(voice_count / kMaxSpeakerSummaries));
+}
+
+// Keeps a pseudorandom subset if more columns are offered than fit, so that none always loses.
+void OfferColumn(uint32_t column, Slot slot, size_t& offered_count, SummaryColumns& columns) {
+  if (++offered_count <= kMaxSpeakerSummaries) return columns.push_back(column);
+  const size_t index = HashInteger(slot ^ (uint64_t{column} << 32)) % offered_count;
+  if (index < columns.size()) columns[index] = column;
+}
+
+}  // namespace
+
+void DescribeMix(const Scene& scene, const VoiceSelection& selection, float near_radius,
+                 TimePoint now, MixListener& listener, Mix& mix) {
+  const size_t period = ChoosePeriod(selection.columns.size());
+  SummaryColumns columns;
+  size_t offered_count = 0;
+  CompactDelay newest_age = kUnreachable;
+  for (const uint32_t column : selection.columns) {
+    const SceneSegment& segment = scene.segments[column];
+    newest_age = std::min(newest_age, segment.age);
+    const bool is_due =
+        (segment.rotation & (period - 1)) == 0 || segment.has_new_delay ||
+        (selection.distances[column] <= near_radius && segment.rotation % kNearPeriod == 0);
+    if (is_due && segment.part_index == 0) {
+      OfferColumn(column, scene.window.slot, offered_count, columns);
+    }
+  }
+
+  mix.lag = now - GetSlotTime(scene.window.slot);
+  mix.slot_count = scene.window.length;
+  mix.starts_spurt = listener.timeline_end != scene.window.slot;
+  mix.newest_age = newest_age;
+  mix.speakers.clear();
+  for (const uint32_t column : columns) {
+    const SceneSegment& segment = scene.segments[column];
+    PairDelay delay = listener.EstimateDelay(*segment.speaker, *segment.frame);
+    delay.voice_count = selection.columns.size();
+    listener.length_policy.ObservePair(now, delay);
+    const uint8_t best_route_ms = std::min<int64_t>(delay.best_route / 1ms, UINT8_MAX);
+    mix.speakers.push_back({segment.speaker_id, segment.age, best_route_ms, segment.level});
+  }
+}
+
+void WriteManifest(const Scene& scene, const VoiceSelection& selection, MatrixView gains,
+                   std::vector<ManifestEntry>& manifest) {
+  for (const uint32_t column : selection.columns) {
+    const SceneSegment& segment = scene.segments[column];
+    manifest.push_back({.speaker_id = segment.speaker_id,
+                        .sequence = segment.frame->sequence,
+                        .part_index = segment.part_index,
+                        .blend = ToInteger(segment.blend),
+                        .path = segment.frame->path,
+                        .gain_left = gains.GetRow(0)[column],
+                        .gain_right = gains.GetRow(1)[column]});
+  }
+}
+
+}  // namespace localemix

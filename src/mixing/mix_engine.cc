@@ -1,0 +1,324 @@
+#include "mixing/mix_engine.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "mixing/batch_mixer.h"
+#include "mixing/chunked_tasks.h"
+#include "mixing/handover.h"
+#include "mixing/listener_scheduler.h"
+
+namespace localemix {
+namespace {
+
+using State = MixListener::State;
+
+// After a stall, the mixes of older slots are skipped.
+constexpr Duration kMaxLag = 400ms;
+// The mixes of one task are sent together, so the first waits for the encoding of the others.
+constexpr size_t kMaxListenersPerTask = 16;
+constexpr size_t kMinTasksPerWorker = 2;
+
+bool IsValidFrame(TimePoint arrival, const VoiceFrame& frame) {
+  return !frame.payload.empty() && frame.payload.size() <= kMaxVoicePayloadSize &&
+         IsFinitePose(frame.pose) && std::chrono::abs(arrival - frame.capture_time) < kMaxFrameAge;
+}
+
+}  // namespace
+
+class MixEngine::Impl {
+ public:
+  Impl(const MixEngineConfig& config, WorkerPool& workers, MixOutput& output)
+      : context_{config, output}, workers_(workers) {
+    LOCALEMIX_CHECK(config.sample_rate == kSampleRate || config.sample_rate == kSampleRate / 2);
+    for (size_t index = 0; index < workers.GetWorkerCount(); ++index) {
+      batch_mixers_.emplace_back(context_, index);
+    }
+  }
+
+  void SetWorldSettings(const WorldSettings& settings) {
+    if (std::exchange(context_.world, settings).hearing_range == settings.hearing_range) return;
+    const float cell_size = 2 * scheduler_.GetSearchRadius();
+    context_.speakers.SetCellSize(cell_size);
+    scheduler_.SetCellSize(cell_size);
+  }
+
+  void SetUtilization(TimePoint now, double utilization) {
+    ladder_.SetUtilization(now, utilization);
+    context_.limits = ladder_.GetLimits();
+  }
+
+  bool IsOverloaded() const { return context_.limits.is_overloaded; }
+
+  void InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
+    using InsertResult = JitterBuffer::InsertResult;
+    if (!IsValidFrame(arrival, frame)) {
+      ++counters_.invalid_frames;
+      return;
+    }
+    const auto [speaker, result] = context_.speakers.InsertFrame(arrival, frame, context_.slot + 1);
+    if (result == InsertResult::kAccepted) return;
+    ++(result == InsertResult::kDuplicate ? counters_.duplicate_frames : counters_.late_frames);
+    if (result == InsertResult::kLateAfterSpurt) {
+      ReportDropToListeners(*speaker, speaker->buffer.CopyFrame(arrival, frame));
+    }
+  }
+
+  void SetListener(ListenerIndex index, const ListenerSettings& settings) {
+    if (index >= listeners_.size()) listeners_.resize(index + 1);
+    if (!listeners_[index]) listeners_[index] = std::make_unique<MixListener>();
+    MixListener& listener = *listeners_[index];
+    listener.index = index;
+    listener.SetSettings(settings);
+  }
+
+  void SetListenerPose(ListenerIndex index, const VerifiedPose& pose) {
+    if (!IsFinitePose(pose)) return;
+    MixListener& listener = GetListener(index);
+    if (listener.HasPose() && IsTeleport(listener.pose, pose)) {
+      listener.teleport_time = context_.now;
+      listener.listening_since = pose.time;
+    }
+    listener.pose = pose;
+    if (scheduler_.UpdatePosition(listener) && listener.state == State::kScheduled) {
+      RequestNearbyFrames(listener);
+    }
+  }
+
+  void RemoveListener(ListenerIndex index) {
+    Deactivate(GetListener(index));
+    listeners_[index].reset();
+  }
+
+  void StartMixing(TimePoint now, ListenerIndex index, const ResumePoint& resume_point,
+                   Duration max_backlog) {
+    MixListener& listener = GetListener(index);
+    Deactivate(listener);
+    listener.resume_filter = ResumeFilter(now, resume_point);
+    if (max_backlog > Duration{}) {
+      resumptions_.push_back({&listener, CeilToSlot(now - max_backlog)});
+    } else {
+      listener.listening_since = now;
+      scheduler_.SetState(listener, State::kSilent);
+    }
+  }
+
+  ResumePoint StopMixing(TimePoint now, ListenerIndex index) {
+    MixListener& listener = GetListener(index);
+    ResumePoint point = MakeResumePoint(context_, listener, now);
+    Deactivate(listener);
+    return point;
+  }
+
+  TimePoint GetLastVoiceTime(ListenerIndex index) const {
+    return std::max(GetSlotTime(GetListener(index).timeline_end), kDistantPast);
+  }
+
+  TimePoint Poll(TimePoint now) {
+    context_.now = now;
+    decode_queue_.DecodeFrames();
+    if (!resumptions_.empty()) MixBacklogs();
+    const Slot last_slot = FloorToSlot(now);
+    if (const Slot limit = FloorToSlot(now - kMaxLag); FindNextSlot() < limit) SkipSlots(limit);
+    for (Slot slot = FindNextSlot(); slot <= last_slot; slot = FindNextSlot()) MixSlot(slot);
+    context_.slot = last_slot;
+    context_.speakers.ExpireSpeakers(now);
+    return std::min(GetSlotTime(FindNextSlot()), kDistantFuture);
+  }
+
+  MixEngineCounters GetCounters() const {
+    MixEngineCounters counters = counters_;
+    decode_queue_.AddCounters(counters);
+    for (const BatchMixer& mixer : batch_mixers_) mixer.AddCounters(counters);
+    return counters;
+  }
+
+ private:
+  // A listener whose backlog, from `first_slot` on, is mixed at the next Poll.
+  struct Resumption {
+    MixListener* listener = nullptr;
+    Slot first_slot = 0;
+    MixWindow first_window;
+  };
+
+  MixListener& GetListener(ListenerIndex index) const {
+    LOCALEMIX_CHECK(index < listeners_.size() && listeners_[index]);
+    return *listeners_[index];
+  }
+
+  void Deactivate(MixListener& listener) {
+    scheduler_.SetState(listener, State::kStopped);
+    std::erase_if(resumptions_, [&](const auto& entry) { return entry.listener == &listener; });
+    listener.encoder.reset();  // The client starts a new decoder with each lease.
+  }
+
+  void ReportDropToListeners(const Speaker& speaker, const BufferedFrame& frame) const {
+    scheduler_.VisitListeners(frame.pose, [&](const MixListener& listener) {
+      if (listener.HasPose()) ReportDrop(context_, {listener, speaker, frame});
+    });
+  }
+
+  // Requests the frames that nobody was near when they fell due, and that `listener` now may be.
+  void RequestNearbyFrames(const MixListener& listener) {
+    if (last_unheard_slot_ <= listener.window.slot - listener.window.width) return;
+    context_.speakers.GetGrid().VisitItems(
+        listener.pose.instance, listener.pose.pose.position,
+        context_.world.hearing_range + 2 * ListenerScheduler::kGridTolerance,
+        [&](Speaker& speaker) {
+          if (speaker.decoder.IsUpToDate() || speaker.id == listener.settings.player_id) return;
+          decode_queue_.RequestFrames(speaker, 1);
+        });
+  }
+
+  Slot FindNextSlot() const {
+    return std::min(context_.speakers.GetNextDueSlot(), scheduler_.FindNextSlot());
+  }
+
+  void MixSlot(Slot slot) {
+    context_.slot = slot;
+    for (Speaker* speaker : context_.speakers.ReleaseFrames(slot)) {
+      if (scheduler_.WakeListeners(*speaker)) {
+        decode_queue_.RequestFrames(*speaker, 1);
+      } else {
+        last_unheard_slot_ = slot;
+      }
+    }
+    decode_queue_.DecodeFrames();
+
+    const std::span listeners = scheduler_.SortDueListeners();
+    const size_t share = listeners.size() / (kMinTasksPerWorker * batch_mixers_.size());
+    const size_t task_size =
+        RoundUp(std::clamp<size_t>(share, 1, kMaxListenersPerTask), BatchMixer::kGroupSize);
+    RunInChunks(workers_, listeners, task_size, [&](auto batch, size_t worker_index) {
+      batch_mixers_[worker_index].MixListeners(batch);
+      context_.output.FinishBatch(worker_index);
+    });
+    scheduler_.FinishSlot();
+  }
+
+  void MixBacklogs() {
+    for (Resumption& entry : resumptions_) PrepareBacklog(entry);
+    std::erase_if(resumptions_,
+                  [](const Resumption& entry) { return entry.listener->state == State::kSilent; });
+    decode_queue_.DecodeFrames();
+    workers_.RunTasks(resumptions_.size(), [&](size_t index, size_t worker_index) {
+      MixListener* listener = resumptions_[index].listener;
+      listener->window = resumptions_[index].first_window;
+      while (listener->window.slot <= context_.slot) {
+        batch_mixers_[worker_index].MixListeners({&listener, 1});
+        listener->window = scheduler_.GetNextWindow(*listener);
+      }
+      context_.output.FinishBatch(worker_index);
+    });
+    for (const Resumption& entry : resumptions_) {
+      scheduler_.AddLoad(entry.first_window, -1);
+      scheduler_.SetState(*entry.listener, State::kScheduled);
+    }
+    resumptions_.clear();
+  }
+
+  // Makes the listener silent if it has no backlog.
+  void PrepareBacklog(Resumption& entry) {
+    MixListener& listener = *entry.listener;
+    // If this mixer has held the lease before, the new timeline must not overlap the old one.
+    const Slot first_slot = std::max(entry.first_slot, listener.timeline_end - kSlotsPerFrame + 1);
+    const auto earliest = CollectBacklog(context_, listener, first_slot, decode_queue_);
+    if (!earliest) {
+      scheduler_.SetState(listener, State::kSilent);
+      return;
+    }
+    entry.first_window = scheduler_.ChooseFirstWindow(listener, earliest->speaker, earliest->frame);
+    scheduler_.AddLoad(entry.first_window, 1);
+  }
+
+  // Releases the frames due by `last_slot` without mixing them, and tells the listeners nearby.
+  void SkipSlots(Slot last_slot) {
+    SpeakerTable& speakers = context_.speakers;
+    Notice notice{NoticeReason::kLate, kDistantFuture, kDistantPast};
+    const auto cover_last_frames = [&](std::span<Speaker* const> skipped) {
+      for (const Speaker* speaker : skipped) {
+        const BufferedFrame& frame = speaker->buffer.GetLastReleased();
+        if (frame.due_slot <= context_.slot - kSlotsPerFrame) continue;
+        notice.start = std::min(notice.start, frame.GetGapStart() - kFrameDuration);
+        notice.end = std::max(notice.end, frame.capture_time);
+      }
+    };
+    cover_last_frames(speakers.GetActiveSpeakers());
+    while (speakers.GetNextDueSlot() <= last_slot) {
+      cover_last_frames(speakers.ReleaseFrames(speakers.GetNextDueSlot()));
+    }
+    context_.slot = last_slot;
+
+    for (const auto& listener : listeners_) {
+      if (!listener || listener->state == State::kStopped) continue;
+      scheduler_.SetState(*listener, State::kSilent);
+      const bool has_missed_frames = speakers.GetGrid().HasMatch(
+          listener->pose.instance, listener->pose.pose.position, context_.GetSearchRadius(),
+          [&](const Speaker& speaker) {
+            return IsWithinReach(context_, {*listener, speaker, speaker.buffer.GetLastReleased()});
+          });
+      if (has_missed_frames && notice.start <= notice.end) {
+        context_.output.EmitNotice(listener->index, notice);
+      }
+    }
+  }
+
+  MixContext context_;
+  WorkerPool& workers_;
+  std::vector<std::unique_ptr<MixListener>> listeners_;  // By ListenerIndex.
+  ListenerScheduler scheduler_{context_, workers_.GetWorkerCount()};
+  DecodeQueue decode_queue_{workers_};
+  std::deque<BatchMixer> batch_mixers_;  // By worker.
+  OverloadLadder ladder_;
+  std::vector<Resumption> resumptions_;
+  Slot last_unheard_slot_ = kDistantPastSlot;  // The last in which a frame was not decoded.
+  MixEngineCounters counters_;
+};
+
+MixEngine::MixEngine(const MixEngineConfig& config, WorkerPool& workers, MixOutput& output)
+    : impl_(std::make_unique<Impl>(config, workers, output)) {}
+
+MixEngine::~MixEngine() = default;
+
+void MixEngine::SetWorldSettings(const WorldSettings& settings) {
+  impl_->SetWorldSettings(settings);
+}
+
+void MixEngine::SetUtilization(TimePoint now, double utilization) {
+  impl_->SetUtilization(now, utilization);
+}
+
+bool MixEngine::IsOverloaded() const { return impl_->IsOverloaded(); }
+
+void MixEngine::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
+  impl_->InsertFrame(arrival, frame);
+}
+
+void MixEngine::SetListener(ListenerIndex listener, const ListenerSettings& settings) {
+  impl_->SetListener(listener, settings);
+}
+
+void MixEngine::SetListenerPose(ListenerIndex listener, const VerifiedPose& pose) {
+  impl_->SetListenerPose(listener, pose);
+}
+
+void MixEngine::RemoveListener(ListenerIndex listener) { impl_->RemoveListener(listener); }
+
+void MixEngine::StartMixing(TimePoint now, ListenerIndex listener, const ResumePoint& resume_point,
+                            Duration max_backlog) {
+  impl_->StartMixing(now, listener, resume_point, max_backlog);
+}
+
+ResumePoint MixEngine::StopMixing(TimePoint now, ListenerIndex listener) {
+  return impl_->StopMixing(now, listener);
+}
+
+TimePoint MixEngine::GetLastVoiceTime(ListenerIndex listener) const {
+  return impl_->GetLastVoiceTime(listener);
+}
+
+TimePoint MixEngine::Poll(TimePoint now) { return impl_->Poll(now); }
+
+MixEngineCounters MixEngine::GetCounters() const { return impl_->GetCounters(); }
+
+}  // namespace localemix

@@ -1,0 +1,28 @@
+#pragma once
+
+// Tells a listener about frames that its mixes lack. Nothing is reported about a speaker whom the
+// listener may not hear, or with whom it cannot have been in range.
+
+#include "mixing/listener.h"
+#include "mixing/mix_context.h"
+
+namespace localemix {
+
+// One frame on its way to one listener.
+struct Delivery {
+  const MixListener& listener;
+  const Speaker& speaker;
+  const BufferedFrame& frame;
+};
+
+// False if the listener gets neither the frame nor a notice, even after moving `margin` metres.
+bool IsWithinReach(const MixContext& context, const Delivery& delivery, float margin = 0);
+
+// Reports the frames that are missing directly before the delivered one.
+void ReportGap(const MixContext& context, const Delivery& delivery, int missing_count);
+// Reports that the frame itself is in no mix.
+void ReportDrop(const MixContext& context, const Delivery& delivery);
+// Reports a frame that the range check has excluded, if a stale position or its delay is the cause.
+void ReportRangeExclusion(const MixContext& context, const Delivery& delivery);
+
+}  // namespace localemix

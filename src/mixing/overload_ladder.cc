@@ -1,0 +1,46 @@
+#include "mixing/overload_ladder.h"
+
+#include <algorithm>
+#include <array>
+#include <limits>
+
+namespace localemix {
+namespace {
+
+struct Level {
+  LoadLimits limits;
+  // Low enough that the work which the previous level restores does not exceed its `ascend_above`.
+  double descend_below = 0;
+  double ascend_above = std::numeric_limits<double>::infinity();
+};
+
+constexpr std::array<Level, 6> kLevels = {{
+    {{}, 0, 0.7},
+    {{0, kSlotsPerFrame / 2}, 0.45, 0.85},
+    {{0, kSlotsPerFrame, 1, true}, 0.55, 0.95},
+    {{0, kSlotsPerFrame, 0.7F, true}, 0.8, 0.95},
+    {{0, kSlotsPerFrame, 0.4F, true}, 0.8, 0.95},
+    {{0, kSlotsPerFrame, 0, true}, 0.8},
+}};
+
+constexpr Duration kAscendDelay = 200ms;
+constexpr Duration kDescendDelay = 1s;
+
+}  // namespace
+
+void OverloadLadder::SetUtilization(TimePoint now, double utilization) {
+  const Level& level = kLevels[level_];
+  busy_since_ = utilization > level.ascend_above ? std::min(busy_since_, now) : kDistantFuture;
+  idle_since_ = utilization < level.descend_below ? std::min(idle_since_, now) : kDistantFuture;
+  if (now - busy_since_ >= kAscendDelay) {
+    ++level_;
+    busy_since_ = kDistantFuture;
+  } else if (level_ > 0 && now - idle_since_ >= kDescendDelay) {
+    --level_;
+    idle_since_ = kDistantFuture;
+  }
+}
+
+const LoadLimits& OverloadLadder::GetLimits() const { return kLevels[level_].limits; }
+
+}  // namespace localemix

@@ -1,0 +1,37 @@
+#include "mixing/resume_filter.h"
+
+#include <algorithm>
+
+namespace localemix {
+namespace {
+
+bool CompareStreams(const SpeakerCursor& a, const SpeakerCursor& b) {
+  return std::tie(a.speaker_id, a.stream_id) < std::tie(b.speaker_id, b.stream_id);
+}
+
+}  // namespace
+
+ResumeFilter::ResumeFilter(TimePoint now, ResumePoint point)
+    : horizon_(std::max(now, point.watermark)), point_(std::move(point)) {
+  std::sort(point_.cursors.begin(), point_.cursors.end(), CompareStreams);
+}
+
+int64_t ResumeFilter::CountNewFrames(const Speaker& speaker, const BufferedFrame& frame) const {
+  if (const SpeakerCursor* cursor = FindCursor(speaker)) {
+    return SubtractSequences(frame.sequence, cursor->sequence);
+  }
+  return (frame.capture_time - point_.watermark + kFrameDuration - Duration{1}) / kFrameDuration;
+}
+
+const SpeakerCursor* ResumeFilter::FindCursor(const Speaker& speaker) const {
+  const SpeakerCursor key{speaker.id, speaker.stream_id};
+  const auto& cursors = point_.cursors;
+  const auto cursor = std::lower_bound(cursors.begin(), cursors.end(), key, CompareStreams);
+  return cursor == cursors.end() || CompareStreams(key, *cursor) ? nullptr : &*cursor;
+}
+
+void ResumeFilter::ExpireCursors(TimePoint now) {
+  if (!point_.cursors.empty() && now - horizon_ > kMaxFrameAge) point_ = {.watermark = horizon_};
+}
+
+}  // namespace localemix

@@ -1,0 +1,104 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <cmath>
+#include <tuple>
+#include <utility>
+#include <vector>
+
+#include "base/geometry.h"
+#include "base/ids.h"
+
+namespace localemix {
+
+// The entry of an item in a SpatialGrid.
+struct GridHandle {
+  InstanceId instance{};
+  Vector3 position;
+  uint32_t index = 0;  // In its cell.
+};
+
+// Finds items by position. `Item` has a member `GridHandle grid_handle`, so it is in at most one
+// grid at a time, and must not move in memory meanwhile.
+template <typename Item>
+class SpatialGrid {
+ public:
+  // A search visits at most 4 cells if `cell_size` is at least twice its radius.
+  void SetCellSize(float cell_size) {
+    cells_per_metre_ = 1 / cell_size;
+    for (const auto& [key, entries] : std::exchange(cells_, {})) {
+      for (const Entry& entry : entries) InsertItem(*entry.item, std::get<0>(key), entry.position);
+    }
+  }
+
+  void InsertItem(Item& item, InstanceId instance, Vector3 position) {
+    item.grid_handle = {instance, position};
+    std::vector<Entry>& entries = cells_[GetKey(item.grid_handle)];
+    item.grid_handle.index = entries.size();
+    entries.push_back({position, &item});
+  }
+
+  void RemoveItem(const Item& item) {
+    const auto cell = cells_.find(GetKey(item.grid_handle));
+    std::vector<Entry>& entries = cell->second;
+    entries[item.grid_handle.index] = entries.back();
+    entries.back().item->grid_handle.index = item.grid_handle.index;
+    entries.pop_back();
+    if (entries.empty()) cells_.erase(cell);
+  }
+
+  void MoveItem(Item& item, InstanceId instance, Vector3 position) {
+    GridHandle& handle = item.grid_handle;
+    if (handle.instance == instance && handle.position == position) return;
+    const Key key = GetKey(handle);
+    if (key == GetKey({instance, position})) {
+      cells_.find(key)->second[handle.index].position = handle.position = position;
+    } else {
+      RemoveItem(item);
+      InsertItem(item, instance, position);
+    }
+  }
+
+  // Calls `predicate(item)` for the items within `radius` of `center`, until it returns true.
+  template <typename Predicate>
+  bool HasMatch(InstanceId instance, Vector3 center, float radius, Predicate predicate) const {
+    for (int32_t x = GetCell(center.x - radius); x <= GetCell(center.x + radius); ++x) {
+      for (int32_t y = GetCell(center.y - radius); y <= GetCell(center.y + radius); ++y) {
+        const auto cell = cells_.find(Key{instance, x, y});
+        if (cell == cells_.end()) continue;
+        for (const Entry& entry : cell->second) {
+          if (GetLength(entry.position - center) <= radius && predicate(*entry.item)) return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  template <typename Visitor>
+  void VisitItems(InstanceId instance, Vector3 center, float radius, Visitor visitor) const {
+    HasMatch(instance, center, radius, [&](Item& item) {
+      visitor(item);
+      return false;
+    });
+  }
+
+ private:
+  using Key = std::tuple<InstanceId, int32_t, int32_t>;
+  struct Entry {
+    Vector3 position;
+    Item* item = nullptr;
+  };
+
+  int32_t GetCell(float coordinate) const {
+    return static_cast<int32_t>(std::floor(coordinate * cells_per_metre_));
+  }
+  Key GetKey(const GridHandle& handle) const {
+    return {handle.instance, GetCell(handle.position.x), GetCell(handle.position.y)};
+  }
+
+  absl::flat_hash_map<Key, std::vector<Entry>> cells_;
+  float cells_per_metre_ = 0.01F;
+};
+
+}  // namespace localemix

@@ -1,0 +1,84 @@
+#include "mixing/speaker_table.h"
+
+#include "mixing/hearing_range.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kHistoryTimeout = 600ms;
+// Most pauses between talk spurts are shorter, so a spurt starts with a known delay.
+constexpr Duration kSpeakerTimeout = 60s;
+static_assert(kSpeakerTimeout > kMaxFrameAge);
+constexpr int kSweepsPerTimeout = 4;
+
+}  // namespace
+
+std::pair<const Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(
+    TimePoint arrival, const VoiceFrame& frame, Slot earliest_slot) {
+  const std::pair key(frame.speaker_id, frame.stream_id);
+  auto entry = speakers_.find(key);
+  if (entry == speakers_.end()) {
+    entry = speakers_.emplace(key, Speaker{key.first, key.second, {codec_, layout_}}).first;
+  }
+  Speaker& speaker = entry->second;
+  const JitterBuffer::InsertResult result = speaker.buffer.InsertFrame(arrival, frame);
+  if (result == JitterBuffer::InsertResult::kAccepted) {
+    speaker.best_delays = frame.best_delays;
+    if (speaker.next_due_slot == kDistantFutureSlot) waiting_.push_back(&speaker);
+    speaker.next_due_slot = speaker.buffer.FindNextDueSlot(earliest_slot);
+    next_due_slot_ = std::min(next_due_slot_, speaker.next_due_slot);
+  }
+  return {&speaker, result};
+}
+
+std::span<Speaker* const> SpeakerTable::ReleaseFrames(Slot slot) {
+  released_.clear();
+  if (slot < next_due_slot_) return released_;
+  next_due_slot_ = kDistantFutureSlot;
+  std::erase_if(waiting_, [&](Speaker* speaker) {
+    if (speaker->next_due_slot <= slot) ReleaseFrame(*speaker, slot);
+    next_due_slot_ = std::min(next_due_slot_, speaker->next_due_slot);
+    return speaker->next_due_slot == kDistantFutureSlot;
+  });
+  return released_;
+}
+
+void SpeakerTable::ReleaseFrame(Speaker& speaker, Slot slot) {
+  JitterBuffer& buffer = speaker.buffer;
+  const VerifiedPose& pose = buffer.GetFrames()[buffer.GetReleasedCount()].pose;
+  if (buffer.GetReleasedCount() == 0) {
+    grid_.InsertItem(speaker, pose.instance, pose.pose.position);
+    active_.push_back(&speaker);
+  } else {
+    grid_.MoveItem(speaker, pose.instance, pose.pose.position);
+    if (IsTeleport(buffer.GetLastReleased().pose, pose)) speaker.teleport_time = pose.time;
+  }
+  buffer.ReleaseNextFrame(slot);
+  speaker.decoder.CountReleasedFrame();
+  speaker.next_due_slot = buffer.FindNextDueSlot(slot + 1);
+  released_.push_back(&speaker);
+}
+
+void SpeakerTable::ExpireSpeakers(TimePoint now) {
+  const auto is_silent_for = [now](const Speaker& speaker, Duration timeout) {
+    return speaker.next_due_slot == kDistantFutureSlot &&
+           now - GetSlotTime(speaker.buffer.GetLastDueSlot()) > timeout;
+  };
+
+  if (now < next_free_time_) return;
+  next_free_time_ = now + kHistoryTimeout / kSweepsPerTimeout;
+  std::erase_if(active_, [&](Speaker* speaker) {
+    if (!is_silent_for(*speaker, kHistoryTimeout)) return false;
+    grid_.RemoveItem(*speaker);
+    speaker->buffer.FreeHistory();
+    speaker->decoder = {codec_, layout_};
+    return true;
+  });
+
+  if (now < next_erase_time_) return;
+  next_erase_time_ = now + kSpeakerTimeout / kSweepsPerTimeout;
+  absl::erase_if(speakers_,
+                 [&](const auto& entry) { return is_silent_for(entry.second, kSpeakerTimeout); });
+}
+
+}  // namespace localemix

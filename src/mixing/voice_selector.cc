@@ -1,0 +1,110 @@
+#include "mixing/voice_selector.h"
+
+#include <algorithm>
+#include <array>
+
+#include "mixing/omission_notices.h"
+
+namespace localemix {
+namespace {
+
+// The nearest 32 speakers are never refused. The surplus covers those who move or fall silent
+// while their frames are on the way.
+constexpr size_t kProtectedVoiceCount = 64;
+
+}  // namespace
+
+VoiceSelection VoiceSelector::SelectVoices(const Scene& scene, const MixListener& listener) {
+  const size_t column_count = scene.segments.size();
+  const size_t padded_count = RoundUp(column_count, kMaxLanes);
+  if (columns_.size() < padded_count) {
+    columns_.resize(padded_count);
+    volumes_.resize(padded_count);
+    distances_.resize(padded_count);
+  }
+  std::fill_n(volumes_.begin(), padded_count, 0.0F);
+
+  const std::span<uint32_t> columns = columns_;
+  const size_t nearby_count =
+      FindWithinRadius(scene.reported_positions, {scene.notice_margins.data(), column_count},
+                       listener.pose.pose.position,
+                       context_.world.hearing_range + GetStaleMargin(listener.pose, context_.now),
+                       distances_.data(), columns.data());
+  const size_t audible_count = KeepAudible(scene, listener, columns.first(nearby_count));
+  const size_t mixed_count = RefuseFarthest(scene, listener, columns.first(audible_count));
+  return {.columns = columns.first(mixed_count),
+          .volumes = {volumes_.data(), padded_count},
+          .distances = {distances_.data(), column_count},
+          .refused_count = audible_count - mixed_count};
+}
+
+size_t VoiceSelector::KeepAudible(const Scene& scene, const MixListener& listener,
+                                  std::span<uint32_t> columns) {
+  const float range = context_.world.hearing_range - GetStaleMargin(listener.pose, context_.now);
+  const PlayerId listener_id = listener.settings.player_id;
+  const bool is_unfiltered = listener.settings.volumes.empty() &&
+                             scene.oldest_capture_time > listener.resume_filter.GetHorizon();
+  size_t count = 0;
+  for (const uint32_t column : columns) {
+    const SceneSegment& segment = scene.segments[column];
+    const bool is_in_range = distances_[column] + segment.stale_margin <= range;
+    const bool is_plain =
+        is_in_range && is_unfiltered && segment.is_ordinary && segment.speaker_id != listener_id;
+    const float volume = is_plain ? 1 : CheckSegment(segment, listener, is_in_range);
+    volumes_[column] = volume;
+    if (volume > 0) columns[count++] = column;
+  }
+  return count;
+}
+
+// Returns the segment's volume. A frame causes notices only in the mix in which it would start.
+float VoiceSelector::CheckSegment(const SceneSegment& segment, const MixListener& listener,
+                                  bool is_in_range) const {
+  const Delivery delivery{listener, *segment.speaker, *segment.frame};
+  if (segment.part_index == 0) {
+    if (!segment.is_ordinary) ReportGap(context_, delivery, segment.frame->missing_count);
+    if (!is_in_range) ReportRangeExclusion(context_, delivery);
+  }
+  return is_in_range ? listener.GetVolume(delivery.speaker, delivery.frame) : 0;
+}
+
+size_t VoiceSelector::RefuseFarthest(const Scene& scene, const MixListener& listener,
+                                     std::span<uint32_t> columns) {
+  if (context_.limits.range_share == 1 || columns.size() <= kProtectedVoiceCount) {
+    return columns.size();
+  }
+  Notice notice{.reason = NoticeReason::kRefusedForLoad,
+                .start = scene.oldest_capture_time,
+                .end = context_.now,
+                .beyond_distance = FindRefusalDistance(scene, columns)};
+  size_t count = 0;
+  for (const uint32_t column : columns) {
+    if (distances_[column] <= notice.beyond_distance || scene.segments[column].is_performer) {
+      columns[count++] = column;
+    } else {
+      volumes_[column] = 0;
+    }
+  }
+  if (count < columns.size()) context_.output.EmitNotice(listener.index, notice);
+  return count;
+}
+
+float VoiceSelector::FindRefusalDistance(const Scene& scene,
+                                         std::span<const uint32_t> columns) const {
+  constexpr size_t kBucketCount = 40;
+  const float bucket_width = context_.world.hearing_range / kBucketCount;
+  std::array<uint32_t, kBucketCount + 1> voice_counts{};
+  for (const uint32_t column : columns) {
+    const SceneSegment& segment = scene.segments[column];
+    const bool is_voice = segment.part_index < kPartsPerFrame && segment.blend != Blend::kFadeOut;
+    voice_counts[static_cast<size_t>(distances_[column] / bucket_width)] += is_voice ? 1 : 0;
+  }
+  size_t bucket = 0;
+  for (size_t count = 0; count < kProtectedVoiceCount && bucket < voice_counts.size(); ++bucket) {
+    count += voice_counts[bucket];
+  }
+  return std::max(static_cast<float>(bucket) * bucket_width,
+                  context_.world.hearing_range * context_.limits.range_share);
+}
+
+}  // namespace localemix

@@ -1,7 +1,5 @@
 #include "controller/placement_service.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include "placement/placer.h"
 
 namespace localemix {
@@ -10,29 +8,6 @@ namespace {
 // Time for every mixer to learn of a new leader, pass its probation and report all its listeners.
 constexpr Duration kWarmUpTime = 1500ms;
 constexpr size_t kSolveTimeCount = 1024;
-
-// The share of locales whose shards, and the overrides of whose listeners, name one owner.
-double ComputeSingleOwnerPercent(const PlacementMap& placement, const ListenerTable& listeners) {
-  const auto& locales = placement.GetLocales().GetRecords();
-  absl::flat_hash_set<LocaleId> shared_locales;
-  const auto add_owner = [&](const Locale& locale, NodeId owner) {
-    if (!locale.shards.empty() && owner != locale.shards[0].ownership.owner) {
-      shared_locales.insert(locale.id);
-    }
-  };
-  for (const auto& [id, locale] : locales) {
-    for (const Shard& shard : locale.shards) add_owner(locale, shard.ownership.owner);
-  }
-  for (const auto& [player_id, entry] : placement.GetOverrides().GetRecords()) {
-    const ReportedListener* listener = listeners.FindListener(player_id);
-    if (listener == nullptr) continue;
-    const ListenerReport& report = listener->report;
-    if (const Locale* locale = placement.FindLocale(report.instance, report.position)) {
-      add_owner(*locale, entry.ownership.owner);
-    }
-  }
-  return locales.empty() ? 100 : 100 - 100.0 * shared_locales.size() / locales.size();
-}
 
 }  // namespace
 
@@ -47,7 +22,11 @@ struct PlacementService::Solver {
     listeners.UpdateListeners(now, reports);
     reports.Clear();
     listener_count = listeners.GetInput().listeners.size();
-    single_owner_percent = ComputeSingleOwnerPercent(map.GetPlacement(), listeners);
+  }
+
+  void SolvePlacement() {
+    change = placer.Solve(map, listeners.GetInput());
+    single_owner_percent = placer.GetSingleOwnerLocalePercent();
   }
 
   LocaleMap map;
@@ -102,8 +81,7 @@ void PlacementService::StartTask(TimePoint now, const SiteMatrix& site_matrix, b
       [solver = solver_, mixers = std::move(mixers), site_matrix, now, solves] {
         solver->listeners.SetMixers(mixers, site_matrix);
         solver->ApplyInputs(now);
-        if (solves)
-          solver->change = solver->placer.Solve(solver->map, solver->listeners.GetInput());
+        if (solves) solver->SolvePlacement();
       },
       [weak_service = weak_from_this(), solves](Duration elapsed) {
         if (const auto service = weak_service.lock()) service->FinishTask(elapsed, solves);

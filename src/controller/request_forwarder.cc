@@ -17,7 +17,7 @@ struct Envelope {
 
 RequestForwarder::RequestForwarder(PeerNetwork& network, uint64_t seed)
     : network_(network), next_request_id_(HashInteger(seed) / 2) {
-  network_.SetHandler(PeerChannel::kLogin, [this](TimePoint, NodeId sender, ByteView message) {
+  network_.SetHandler(PeerChannel::kAdmin, [this](TimePoint, NodeId sender, ByteView message) {
     HandleMessage(sender, message);
   });
 }
@@ -27,7 +27,7 @@ bool RequestForwarder::ForwardRequest(NodeId destination, ByteView request,
   if (!network_.IsReachable(destination)) return false;
   const uint64_t request_id = next_request_id_++;
   pending_requests_[request_id] = {now_ + kTimeout, std::move(callback)};
-  network_.SendReliableMessage(destination, PeerChannel::kLogin,
+  network_.SendReliableMessage(destination, PeerChannel::kAdmin,
                                Serialize(Envelope{request_id, false, request}));
   return true;
 }
@@ -48,7 +48,7 @@ void RequestForwarder::HandleMessage(NodeId sender, ByteView message) {
     }
   } else if (request_handler_) {
     request_handler_(envelope.payload, [this, sender, id = envelope.request_id](ByteView response) {
-      network_.SendReliableMessage(sender, PeerChannel::kLogin,
+      network_.SendReliableMessage(sender, PeerChannel::kAdmin,
                                    Serialize(Envelope{id, true, response}));
     });
   }

@@ -104,7 +104,7 @@ void ControllerServer::AddAdminRoute(const AdminRoute& route) {
         &AdminApi::HandleRequest, &admin_api_, MakeAdminRequest(route, pattern, http_request)));
   };
   http_server_->AddRoute(route.method, pattern.regular_expression, handle_request,
-                         HttpAccess::kAuthenticated);
+                         HttpAccess::kAuthenticated, route.max_body_size);
 }
 
 Result<Address> ControllerServer::StartHttp(const Address& address) {

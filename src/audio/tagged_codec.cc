@@ -34,11 +34,17 @@ float GetBlockValue(uint64_t tag_hash, int block_index) {
   return std::bit_cast<float>((bits & kSignAndMantissa) | std::bit_cast<uint32_t>(kAmplitude / 2));
 }
 
-// The product of the tail's and the blend's weights, `time_ms` into a mix of `length_ms`.
-float GetWeight(const ManifestEntry& entry, float time_ms, float length_ms) {
-  const float frame_time_ms = static_cast<float>(entry.part_index * kBlocksPerPart) + time_ms;
-  return std::clamp(2 - frame_time_ms / kBlocksPerFrame, 0.0F, 1.0F) *
-         GetBlendWeight(static_cast<Blend>(entry.blend), time_ms / length_ms);
+// Bounds the product of the tail's and the blend's weights over the samples that a probe can read.
+std::pair<float, float> BoundWeight(const ManifestEntry& entry, float probe_ms, float length_ms) {
+  const auto get_tail_weight = [&](float time_ms) {
+    const float frame_time_ms = static_cast<float>(entry.part_index * kBlocksPerPart) + time_ms;
+    return std::clamp(2 - frame_time_ms / kBlocksPerFrame, 0.0F, 1.0F);
+  };
+  const float delayed_ms = probe_ms - ToMilliseconds(kMaxEarCueDelay);
+  const auto blend = static_cast<Blend>(entry.blend);
+  const auto [lowest, highest] = std::minmax(
+      {GetBlendWeight(blend, probe_ms / length_ms), GetBlendWeight(blend, delayed_ms / length_ms)});
+  return {lowest * get_tail_weight(probe_ms), highest * get_tail_weight(delayed_ms)};
 }
 
 bool VerifyProbe(std::array<float, 2> actual, int probe_ms, int length_ms,
@@ -50,10 +56,9 @@ bool VerifyProbe(std::array<float, 2> actual, int probe_ms, int length_ms,
     double weight = 1;
     double weight_error = kRoundingTolerance;
     if (entry.blend != 0 || block_index >= kBlocksPerFrame) {
-      const float direct = GetWeight(entry, probe_ms, length_ms);
-      const float delayed = GetWeight(entry, probe_ms - ToMilliseconds(kMaxEarCueDelay), length_ms);
-      weight = (direct + delayed) / 2;
-      weight_error += std::abs(direct - delayed) / 2;
+      const auto [lowest, highest] = BoundWeight(entry, probe_ms, length_ms);
+      weight = (lowest + highest) / 2;
+      weight_error += (highest - lowest) / 2;
     }
     const double value =
         GetBlockValue(HashTag({entry.speaker_id, entry.sequence}),

@@ -37,7 +37,7 @@ inline constexpr size_t kFingerprintSize = 24;
 void EncodeTaggedMix(std::span<const float> samples, MutableByteView payload);
 
 // True if `payload` is the fingerprint of a mix of `slot_count` slots that holds exactly the
-// segments of `manifest`. The tolerance is 2e-6 of the summed gains, plus 2-8% of the gain of each
+// segments of `manifest`. The tolerance is 2e-6 of the summed gains, plus 2-9% of the gain of each
 // blended or tail segment, whose weight an ear cue may delay.
 bool VerifyTaggedMix(ByteView payload, int slot_count, std::span<const ManifestEntry> manifest);
 

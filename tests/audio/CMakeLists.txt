@@ -1,0 +1,1 @@
+localemix_add_test(audio unit localemix_audio)

@@ -1,0 +1,156 @@
+#include <gmock/gmock.h>
+
+#include "tests/mixing/engine_harness.h"
+
+namespace localemix {
+namespace {
+
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class AudibilityTest : public testing::Test {
+ protected:
+  void PlayOneSecond() {
+    harness.RunFor(1s);
+    harness.Drain();
+  }
+
+  EngineHarness harness;
+  Player& listener = harness.AddListener();
+};
+
+TEST_F(AudibilityTest, RangeIsExactInThreeDimensions) {
+  const Player& inside = harness.AddSpeaker({-24, 0, 31.99F});
+  const Player& outside = harness.AddSpeaker({0, -24, 32.01F});
+  PlayOneSecond();
+  EXPECT_THAT(listener.ListHeardFrames(inside), SizeIs(50));
+  EXPECT_FALSE(listener.recording.frames.contains(outside.id));
+}
+
+TEST_F(AudibilityTest, FollowsAChangeOfTheHearingRange) {
+  const Player& speaker = harness.AddSpeaker({150, 0, 0});
+  harness.RunFor(1s);
+  harness.GetEngine().SetWorldSettings({.hearing_range = 151});
+  PlayOneSecond();
+  EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(49, 100));
+}
+
+TEST_F(AudibilityTest, RevealsNoSelfBlockingMutedFarOrOtherInstanceSpeaker) {
+  Player& blocking = harness.AddSpeaker({});
+  Player& muted = harness.AddSpeaker({});
+  Player& other_instance = harness.AddSpeaker({});
+  Player& far = harness.AddSpeaker({41, 0, 0});
+  listener.is_talking = true;
+  blocking.blocked = {listener.id};
+  harness.SetSettings(listener, {.volumes = {{muted.id, 0}}});
+  other_instance.instance = InstanceId{1};
+  for (Player* speaker : {&listener, &blocking, &muted, &other_instance, &far}) {
+    speaker->get_delays = [](int index) { return std::vector<Duration>(index % 2, 10ms); };
+  }
+  // These three make the engine decode every speaker, and mix the listener.
+  Player& neighbor = harness.AddListener({5, 0, 0});
+  harness.AddListener().instance = InstanceId{1};
+  const Player& audible = harness.AddSpeaker({});
+  PlayOneSecond();
+
+  EXPECT_THAT(neighbor.recording.frames, SizeIs(5));
+  EXPECT_THAT(listener.recording.frames, testing::ElementsAre(testing::Key(audible.id)));
+  EXPECT_THAT(listener.recording.notices, IsEmpty());
+  for (const Mix& mix : listener.recording.mixes) {
+    for (const SpeakerSummary& summary : mix.speakers) EXPECT_EQ(summary.speaker_id, audible.id);
+  }
+}
+
+TEST_F(AudibilityTest, DecodesEachHeardFrameOnceAndNoOther) {
+  harness.AddListener({1, 0, 0}, {.playout_delay = 100ms});
+  harness.AddSpeaker({5, 0, 0});
+  harness.AddListener({100, 0, 0}).is_talking = true;
+  PlayOneSecond();
+  EXPECT_EQ(harness.GetEngine().GetCounters().decoded_frames, 50);
+}
+
+TEST_F(AudibilityTest, StalePositionShrinksTheRangeByTheSpeedLimit) {
+  Player& near = harness.AddSpeaker({38, 0, 0});
+  Player& marginal = harness.AddSpeaker({39.5F, 0, 0});
+  near.get_delays = marginal.get_delays = MakeConstantDelay(300ms);
+  PlayOneSecond();
+  EXPECT_THAT(listener.ListHeardFrames(near), SizeIs(50));
+  EXPECT_THAT(listener.ListHeardFrames(marginal), IsEmpty());
+  EXPECT_THAT(listener.ListUnexplainedFrames(marginal, 50), IsEmpty());
+  EXPECT_THAT(listener.recording.notices,
+              testing::Each(testing::Field(&Notice::reason, NoticeReason::kStalePosition)));
+}
+
+TEST_F(AudibilityTest, StaleListenerPositionShrinksTheRange) {
+  const Player& speaker = harness.AddSpeaker({35, 0, 0});
+  harness.RunFor(20ms);
+  listener.reports_pose = false;
+  PlayOneSecond();
+  // The margin reaches 5 m at an age of 700 ms.
+  EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(0, 35));
+  EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 50), IsEmpty());
+}
+
+TEST_F(AudibilityTest, ReportsStalledFramesOfAPairThatHasSinceLeftRange) {
+  Player& speaker = harness.AddSpeaker({38, 0, 0});
+  speaker.get_delays = MakeConstantDelay(190ms);
+  listener.pose.velocity = {-10, 0, 0};
+  PlayOneSecond();
+  EXPECT_THAT(listener.ListHeardFrames(speaker), IsEmpty());
+  // The pair is in range for 200 ms, and its best route takes 25 ms.
+  EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 4), IsEmpty());
+  EXPECT_LT(listener.recording.notices.size(), 10);
+}
+
+TEST_F(AudibilityTest, BackToBackTeleportsSwitchNeighbors) {
+  std::vector<const Player*> speakers;
+  for (const float x : {0.0F, 5000.0F, -90000.0F})
+    speakers.push_back(&harness.AddSpeaker({x, 0, 0}));
+  for (const Player* speaker : speakers) {
+    listener.pose.position = speaker->pose.position;
+    harness.RunFor(100ms);
+  }
+  EXPECT_EQ(listener.ListHeardFrames(*speakers[0]), MakeRange(0, 4));
+  EXPECT_EQ(listener.ListHeardFrames(*speakers[1]), MakeRange(4, 9));
+  EXPECT_EQ(listener.ListHeardFrames(*speakers[2]), MakeRange(9, 14));
+}
+
+TEST_F(AudibilityTest, RefusesNanAndInfinityWithoutAffectingOthers) {
+  const Player& valid = harness.AddSpeaker({1, 0, 0});
+  harness.AddSpeaker({NAN, 0, 0});
+  harness.AddSpeaker({}).corrupt_frame = [](auto& frame) { frame.pose.pose.velocity.z = INFINITY; };
+  harness.AddSpeaker({}).corrupt_frame = [](auto& frame) { frame.capture_time -= 1h; };
+  harness.SetSettings(listener, {.volumes = {{valid.id, NAN}}});
+  harness.RunFor(20ms);
+  listener.pose.yaw = INFINITY;
+  PlayOneSecond();
+  EXPECT_THAT(listener.recording.frames, SizeIs(1));
+  EXPECT_THAT(listener.ListHeardFrames(valid), SizeIs(51));
+  EXPECT_EQ(harness.GetEngine().GetCounters().invalid_frames, 3 * 51);
+}
+
+TEST_F(AudibilityTest, SummarizesEachFrameOfASmallGroup) {
+  const Player& speaker = harness.AddSpeaker({30, 0, 0});
+  harness.RunFor(1s);
+  const CompactDelay age = ToCompactDelay(listener.ListDelays(speaker).front());
+  for (const Mix& mix : listener.recording.mixes) {
+    EXPECT_THAT(mix.speakers, testing::ElementsAre(testing::FieldsAre(speaker.id, age, 25,
+                                                                      testing::AnyOf(55, 56, 57))));
+    EXPECT_EQ(mix.newest_age, age);
+  }
+}
+
+TEST_F(AudibilityTest, SummariesRotateThroughACrowdAndPreferNearSpeakers) {
+  const Player& near = harness.AddSpeaker({1, 0, 0});
+  for (int index = 0; index < 600; ++index) harness.AddSpeaker({30, 0, 0});
+  harness.RunFor(1400ms);
+  std::map<PlayerId, int> counts;
+  for (const Mix& mix : listener.recording.mixes) {
+    for (const SpeakerSummary& summary : mix.speakers) ++counts[summary.speaker_id];
+  }
+  EXPECT_THAT(counts, SizeIs(601));
+  EXPECT_GE(counts[near.id], 16);
+}
+
+}  // namespace
+}  // namespace localemix

@@ -1,0 +1,189 @@
+#include "tests/mixing/engine_harness.h"
+
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "audio/tagged_codec.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kStep = 500us;
+constexpr Duration kPosePeriod = 10ms;
+
+}  // namespace
+
+VerifiedPose Player::GetPose(TimePoint time) const {
+  const float seconds = ToSeconds(time - kStartTime);
+  return {instance,
+          {pose.position + pose.velocity * seconds, pose.velocity, pose.yaw + yaw_rate * seconds},
+          time,
+          max_speed};
+}
+
+TimePoint Player::GetCaptureTime(uint32_t frame_index) const {
+  return kStartTime + phase + frame_index * frame_period;
+}
+
+std::vector<int> Player::ListHeardFrames(const Player& speaker) {
+  std::vector<int> indices;
+  for (const PlayedFrame& frame : recording.frames[speaker.id]) {
+    indices.push_back(SubtractSequences(frame.sequence, speaker.first_sequence));
+  }
+  return indices;
+}
+
+std::vector<Duration> Player::ListDelays(const Player& speaker) {
+  std::vector<Duration> delays;
+  for (const PlayedFrame& frame : recording.frames[speaker.id]) {
+    delays.push_back(frame.mix_start -
+                     speaker.GetCaptureTime(frame.sequence - speaker.first_sequence));
+  }
+  return delays;
+}
+
+std::vector<int> Player::ListUnexplainedFrames(const Player& speaker, int count) {
+  const std::vector<int> heard = ListHeardFrames(speaker);
+  std::vector<int> indices = MakeRange(0, count);
+  std::erase_if(indices, [&](int index) {
+    const TimePoint time = speaker.GetCaptureTime(index);
+    const auto covers_frame = [&](const Notice& notice) {
+      return notice.speaker_id.value_or(speaker.id) == speaker.id && notice.start <= time &&
+             time <= notice.end;
+    };
+    return std::binary_search(heard.begin(), heard.end(), index) ||
+           std::any_of(recording.notices.begin(), recording.notices.end(), covers_frame);
+  });
+  return indices;
+}
+
+EngineHarness::Host::Host(EngineHarness& harness, Duration extra_delay)
+    : harness(harness),
+      extra_delay(extra_delay),
+      engine(harness.config_, harness.workers_, *this) {}
+
+void EngineHarness::Host::EmitMix(size_t /*worker_index*/, ListenerIndex listener, const Mix& mix,
+                                  std::span<const ManifestEntry> manifest) {
+  Recording& recording = harness.players_[listener].recording;
+  const TimePoint start = harness.now_ - mix.lag;
+  EXPECT_GE(start, timeline_ends[listener]);
+  EXPECT_EQ(mix.starts_spurt, start != timeline_ends[listener]);
+  timeline_ends[listener] = start + mix.slot_count * kSlotDuration;
+
+  if (recording.decoder) {
+    std::vector<float> samples(2 * kSlotSamples * mix.slot_count);
+    EXPECT_EQ(recording.decoder->Decode(mix.payload, samples).size(), samples.size());
+    recording.samples.insert(recording.samples.end(), samples.begin(), samples.end());
+  } else {
+    EXPECT_TRUE(VerifyTaggedMix(mix.payload, mix.slot_count, manifest));
+  }
+  for (const ManifestEntry& entry : manifest) {
+    if (entry.blend != 0) ++recording.blended_segment_count;
+    std::vector<PlayedFrame>& frames = recording.frames[entry.speaker_id];
+    if (entry.part_index != 0) continue;
+    EXPECT_TRUE(frames.empty() || SubtractSequences(entry.sequence, frames.back().sequence) > 0);
+    frames.push_back({entry.sequence, start, entry.gain_left, entry.gain_right});
+  }
+  recording.mixes.emplace_back(mix).payload = {};
+}
+
+void EngineHarness::Host::EmitNotice(ListenerIndex listener, const Notice& notice) {
+  harness.players_[listener].recording.notices.push_back(notice);
+}
+
+EngineHarness::EngineHarness(const MixEngineConfig& config, WorkerPool* workers)
+    : config_(config), workers_(workers != nullptr ? *workers : inline_workers_) {
+  AddEngine({});
+}
+
+MixEngine& EngineHarness::AddEngine(Duration extra_delay) {
+  return hosts_.emplace_back(*this, extra_delay).engine;
+}
+
+Player& EngineHarness::AddSpeaker(Vector3 position) {
+  players_.push_back({.id = PlayerId{players_.size()}, .pose = {position}, .is_talking = true});
+  return players_.back();
+}
+
+Player& EngineHarness::AddListener(Vector3 position, ListenerSettings settings) {
+  Player& player = AddSpeaker(position);
+  player.is_talking = false;
+  player.reports_pose = true;
+  if (config_.codec == Codec::kOpus) player.recording.decoder.emplace(2);
+  for (Host& host : hosts_) host.timeline_ends.resize(players_.size(), kDistantPast);
+  SetSettings(player, std::move(settings));
+  GetEngine().StartMixing(now_, player.GetIndex(), {}, {});
+  return player;
+}
+
+void EngineHarness::SetSettings(const Player& listener, ListenerSettings settings) {
+  settings.player_id = listener.id;
+  settings.is_audited = true;
+  settings.site_delays.delays = {ToCompactDelay(30ms), ToCompactDelay(5ms)};
+  for (Host& host : hosts_) host.engine.SetListener(listener.GetIndex(), settings);
+}
+
+void EngineHarness::RunFor(Duration duration, bool is_stalled) {
+  for (const TimePoint end = now_ + duration; now_ < end;) {
+    now_ += kStep;
+    for (Player& player : players_) {
+      while (player.GetCaptureTime(player.frame_count) + kFrameDuration <= now_) {
+        SendFrame(player, player.frame_count++);
+      }
+      if (!player.reports_pose || (now_ - kStartTime) % kPosePeriod != Duration{}) continue;
+      for (Host& host : hosts_)
+        host.engine.SetListenerPose(player.GetIndex(), player.GetPose(now_));
+    }
+    while (!packets_.empty() && packets_.begin()->first <= now_) {
+      auto& [arrival, packet] = *packets_.begin();
+      packet.frame.payload = packet.payload;
+      packet.host->engine.InsertFrame(arrival, packet.frame);
+      packets_.erase(packets_.begin());
+    }
+    if (is_stalled) continue;
+    for (Host& host : hosts_) EXPECT_GT(host.engine.Poll(now_), now_);
+  }
+}
+
+void EngineHarness::Drain() {
+  for (Player& player : players_) player.is_talking = false;
+  while (!packets_.empty()) RunFor(kFrameDuration);
+  RunFor(300ms);
+}
+
+void EngineHarness::SendFrame(Player& player, int frame_index) {
+  player.spurt_length = player.is_talking ? player.spurt_length + 1 : 0;
+  if (!player.is_talking) return;
+  const TimePoint send_time = player.GetCaptureTime(frame_index) + kFrameDuration;
+  VoiceFrame frame{.speaker_id = player.id,
+                   .sequence = player.first_sequence + frame_index,
+                   .spurt_index = static_cast<uint8_t>(std::min(player.spurt_length - 1, 255)),
+                   .is_performer = player.is_performer,
+                   .capture_time = player.GetCaptureTime(frame_index),
+                   .pose = player.GetPose(send_time),
+                   .best_delays = {{ToCompactDelay(10ms), ToCompactDelay(20ms)}},
+                   .blocked = player.blocked};
+  const TaggedFrame tag = MakeTaggedFrame(player.id, frame.sequence);
+  std::array<uint8_t, kMaxVoicePayloadSize> buffer{};
+  frame.payload = tag;
+  if (config_.codec == Codec::kOpus) {
+    if (!player.encoder) player.encoder.emplace(EncoderSettings{.complexity = 0});
+    frame.payload = player.encoder->Encode(player.tone.MakeFrame(frame_index), buffer);
+  }
+  if (player.corrupt_frame) player.corrupt_frame(frame);
+  for (const Duration delay : player.get_delays(frame_index)) {
+    for (Host& host : hosts_) {
+      packets_.emplace(send_time + delay + host.extra_delay,
+                       Packet{&host, frame, {frame.payload.begin(), frame.payload.end()}});
+    }
+  }
+}
+
+std::vector<int> MakeRange(int first, int end) {
+  std::vector<int> values(end - first);
+  std::iota(values.begin(), values.end(), first);
+  return values;
+}
+
+}  // namespace localemix

@@ -1,0 +1,129 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "audio/opus_codec.h"
+#include "mixing/mix_engine.h"
+#include "tests/audio/tone.h"
+
+namespace localemix {
+
+inline constexpr TimePoint kStartTime{1000s};
+
+struct PlayedFrame {
+  uint32_t sequence = 0;
+  TimePoint mix_start{};
+  float gain_left = 0;
+  float gain_right = 0;
+};
+
+// Everything that one listener has received.
+struct Recording {
+  std::map<PlayerId, std::vector<PlayedFrame>> frames;
+  std::vector<Mix> mixes;  // Without their payloads.
+  std::vector<Notice> notices;
+  size_t blended_segment_count = 0;
+  std::vector<float> samples;  // With Opus: the decoded stereo mixes at 48 kHz.
+  std::optional<AudioDecoder> decoder;
+};
+
+// A player's script. Its ListenerIndex equals its ID.
+struct Player {
+  PlayerId id{};
+  InstanceId instance{};
+  Pose pose;  // At kStartTime. It moves at its velocity.
+  float yaw_rate = 0;
+  float max_speed = 10;
+  bool reports_pose = false;
+  bool is_talking = false;
+  bool is_performer = false;
+  uint32_t first_sequence = 0;
+  Duration phase{};
+  Duration frame_period = kFrameDuration;
+  decltype(VoiceFrame::blocked) blocked;
+  Tone tone;
+  // The network delay of each copy of a frame.
+  std::function<std::vector<Duration>(int frame_index)> get_delays = [](int) {
+    return std::vector<Duration>{10ms};
+  };
+  std::function<void(VoiceFrame&)> corrupt_frame;
+
+  int frame_count = 0;
+  int spurt_length = 0;
+  std::optional<AudioEncoder> encoder;
+  Recording recording;
+
+  ListenerIndex GetIndex() const { return ToInteger(id); }
+  VerifiedPose GetPose(TimePoint time) const;
+  TimePoint GetCaptureTime(uint32_t frame_index) const;
+  // The indices of the frames of `speaker` that have started in this player's mixes.
+  std::vector<int> ListHeardFrames(const Player& speaker);
+  // From the capture of each of those frames until the start of its mix.
+  std::vector<Duration> ListDelays(const Player& speaker);
+  // Those of the first `count` frames that were neither heard nor covered by a notice.
+  std::vector<int> ListUnexplainedFrames(const Player& speaker, int count);
+};
+
+// Drives engines in virtual time. It fails the test if a mix does not match its manifest, overlaps
+// the engine's previous one, or starts a frame twice or out of order.
+class EngineHarness {
+ public:
+  explicit EngineHarness(const MixEngineConfig& config = {.codec = Codec::kTagged},
+                         WorkerPool* workers = nullptr);
+
+  // Every engine gets every frame. The first has an `extra_delay` of 0.
+  MixEngine& AddEngine(Duration extra_delay);
+  MixEngine& GetEngine() { return hosts_.front().engine; }
+
+  Player& AddSpeaker(Vector3 position);
+  // Every engine knows the listener, and the first mixes it.
+  Player& AddListener(Vector3 position = {}, ListenerSettings settings = {});
+  void SetSettings(const Player& listener, ListenerSettings settings);
+
+  // Engines are not polled while `is_stalled`.
+  void RunFor(Duration duration, bool is_stalled = false);
+  // Silences every speaker, and runs until all frames are played.
+  void Drain();
+  TimePoint GetTime() const { return now_; }
+
+ private:
+  struct Host : MixOutput {
+    Host(EngineHarness& harness, Duration extra_delay);
+    void EmitMix(size_t worker_index, ListenerIndex listener, const Mix& mix,
+                 std::span<const ManifestEntry> manifest) override;
+    void EmitNotice(ListenerIndex listener, const Notice& notice) override;
+    void FinishBatch(size_t /*worker_index*/) override {}
+
+    EngineHarness& harness;
+    Duration extra_delay;
+    MixEngine engine;
+    std::vector<TimePoint> timeline_ends;
+  };
+  struct Packet {
+    Host* host = nullptr;
+    VoiceFrame frame;
+    Bytes payload;
+  };
+
+  void SendFrame(Player& player, int frame_index);
+
+  MixEngineConfig config_;
+  WorkerPool inline_workers_;
+  WorkerPool& workers_;
+  TimePoint now_ = kStartTime;
+  std::deque<Player> players_;
+  std::deque<Host> hosts_;
+  std::multimap<TimePoint, Packet> packets_;
+};
+
+// Returns `first`, `first + 1`, ..., `end - 1`.
+std::vector<int> MakeRange(int first, int end);
+
+inline auto MakeConstantDelay(Duration delay) {
+  return [delay](int) { return std::vector{delay}; };
+}
+
+}  // namespace localemix

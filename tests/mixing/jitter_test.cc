@@ -1,0 +1,171 @@
+#include <gmock/gmock.h>
+
+#include "base/random.h"
+#include "tests/mixing/engine_harness.h"
+
+namespace localemix {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::IsEmpty;
+using testing::Le;
+
+class JitterTest : public testing::Test {
+ protected:
+  auto IsLateNotice(int first_frame, int last_frame) const {
+    return FieldsAre(NoticeReason::kLate, speaker.GetCaptureTime(first_frame),
+                     speaker.GetCaptureTime(last_frame), speaker.id, 0, testing::_, testing::_);
+  }
+
+  // Plays `duration` of speech, expects all of it to be heard, and returns the delays.
+  std::vector<Duration> PlayWithoutLoss(Duration duration) {
+    harness.RunFor(duration);
+    const int frame_count = speaker.frame_count;
+    harness.Drain();
+    EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(0, frame_count));
+    EXPECT_THAT(listener.recording.notices, IsEmpty());
+    return listener.ListDelays(speaker);
+  }
+
+  Duration DrawJitter(Duration bound) { return Duration{random() % bound.count()}; }
+
+  Random random{1};
+  EngineHarness harness;
+  Player& listener = harness.AddListener();
+  Player& speaker = harness.AddSpeaker({3, 4, 0});
+};
+
+TEST_F(JitterTest, PlaysASteadyLinkWithConstantDelay) {
+  speaker.get_delays = [&](int) { return std::vector{10ms + DrawJitter(3ms)}; };
+  const std::vector<Duration> delays = PlayWithoutLoss(10s);
+  EXPECT_THAT(delays, Each(delays.front()));
+  EXPECT_LE(delays.front(), kFrameDuration + 13ms + 9ms);
+}
+
+TEST_F(JitterTest, HasNoGapWhenSequenceNumbersWrap) {
+  speaker.first_sequence = UINT32_MAX - 20;
+  const std::vector<Duration> delays = PlayWithoutLoss(1s);
+  EXPECT_THAT(delays, Each(delays.front()));
+  EXPECT_EQ(listener.recording.blended_segment_count, 0);
+}
+
+TEST_F(JitterTest, ReordersFramesUnderHeavyJitter) {
+  speaker.get_delays = [&](int) { return std::vector{10ms + DrawJitter(40ms)}; };
+  harness.RunFor(1s);
+  listener.recording = {};
+  harness.RunFor(20s);
+  const std::vector<int> heard = listener.ListHeardFrames(speaker);
+  EXPECT_EQ(heard, MakeRange(heard.front(), heard.back() + 1));
+  EXPECT_LT(listener.recording.blended_segment_count, heard.size() / 25);
+}
+
+TEST_F(JitterTest, DelayReturnsWithinFiveSecondsOfHeavyJitter) {
+  speaker.get_delays = [&](int index) {
+    return std::vector{10ms + DrawJitter(index >= 50 && index < 200 ? 120ms : 1us)};
+  };
+  harness.RunFor(4s);
+  EXPECT_GT(listener.ListDelays(speaker).back(), 100ms);
+  harness.RunFor(2s);
+  EXPECT_LE(listener.ListDelays(speaker).back(), listener.ListDelays(speaker).front());
+}
+
+TEST_F(JitterTest, PlaysStalledFramesAndCatchesUpInContinuousSpeech) {
+  speaker.get_delays = [](int index) {
+    return std::vector{10ms + (index >= 50 && index < 55 ? 55 - index : 0) * kFrameDuration};
+  };
+  const std::vector<Duration> delays = PlayWithoutLoss(2s);
+  EXPECT_GT(delays[50], kFrameDuration + 110ms);
+  EXPECT_THAT(std::vector(delays.begin() + 61, delays.end()), Each(Le(delays.front())));
+}
+
+TEST_F(JitterTest, LossOfOneFastCopyDelaysOnlyTheNextFrames) {
+  speaker.get_delays = [](int index) {
+    return index == 50 ? std::vector<Duration>{28ms} : std::vector<Duration>{10ms, 28ms};
+  };
+  const std::vector<Duration> delays = PlayWithoutLoss(2s);
+  EXPECT_GE(std::count(delays.begin(), delays.end(), delays.front()), 98);
+  EXPECT_EQ(harness.GetEngine().GetCounters().duplicate_frames, 99);
+}
+
+TEST_F(JitterTest, FollowsRouteChanges) {
+  speaker.get_delays = [&](int index) {
+    return std::vector{(index >= 50 && index < 100 ? 28ms : 10ms) + DrawJitter(1ms)};
+  };
+  const std::vector<Duration> delays = PlayWithoutLoss(3s);
+  EXPECT_THAT(std::vector(delays.begin() + 50, delays.begin() + 100), Each(delays[50]));
+  EXPECT_THAT(std::vector(delays.begin() + 102, delays.end()), Each(delays.front()));
+}
+
+TEST_F(JitterTest, DelayStaysBoundedWithAFastMicrophoneClock) {
+  speaker.frame_period = kFrameDuration - 40us;
+  EXPECT_THAT(PlayWithoutLoss(60s), Each(Le(2 * kFrameDuration + 12ms)));
+}
+
+TEST_F(JitterTest, DelayStaysBoundedWithASlowMicrophoneClock) {
+  speaker.frame_period = kFrameDuration + 40us;
+  EXPECT_THAT(PlayWithoutLoss(60s), Each(Le(2 * kFrameDuration + 12ms)));
+}
+
+TEST_F(JitterTest, PlaysTheFirstFrameAfterALongSilence) {
+  harness.RunFor(20ms);
+  speaker.is_talking = false;
+  harness.RunFor(100s);
+  EXPECT_EQ(harness.GetEngine().Poll(harness.GetTime()), kDistantFuture);
+  speaker.is_talking = true;
+  harness.RunFor(20ms);
+  harness.Drain();
+  EXPECT_THAT(listener.ListHeardFrames(speaker), ElementsAre(0, 5001));
+}
+
+TEST_F(JitterTest, ReportsLostAndOvertakenFrames) {
+  speaker.get_delays = [](int index) -> std::vector<Duration> {
+    if (index < 2 || index == 4) return {};
+    return {index == 6 ? 70ms : 10ms};
+  };
+  harness.RunFor(160ms);
+  harness.Drain();
+  EXPECT_THAT(listener.ListHeardFrames(speaker), ElementsAre(2, 3, 5, 7));
+  EXPECT_THAT(listener.recording.notices,
+              ElementsAre(IsLateNotice(0, 1), IsLateNotice(4, 4), IsLateNotice(6, 6)));
+  EXPECT_EQ(harness.GetEngine().GetCounters().late_frames, 1);
+}
+
+TEST_F(JitterTest, ReportsAFrameThatTheNextSpurtOvertakes) {
+  speaker.get_delays = [](int index) { return std::vector<Duration>{index == 1 ? 90ms : 10ms}; };
+  for (const bool is_talking : {true, true, false, true}) {
+    speaker.is_talking = is_talking;
+    harness.RunFor(kFrameDuration);
+  }
+  harness.Drain();
+  EXPECT_THAT(listener.ListHeardFrames(speaker), ElementsAre(0, 3));
+  EXPECT_THAT(listener.recording.notices, ElementsAre(IsLateNotice(1, 1)));
+}
+
+TEST_F(JitterTest, SlowSpeakerDelaysNoOther) {
+  harness.AddSpeaker({}).get_delays = [&](int) { return std::vector{50ms + DrawJitter(100ms)}; };
+  harness.RunFor(3s);
+  const std::vector<Duration> delays = listener.ListDelays(speaker);
+  EXPECT_THAT(delays, Each(Le(kFrameDuration + 10ms + 9ms)));
+  EXPECT_GE(delays.size(), 148);
+}
+
+TEST_F(JitterTest, LosesNothingInAShortStallOfTheMixer) {
+  harness.RunFor(500ms);
+  harness.RunFor(150ms, /*is_stalled=*/true);
+  PlayWithoutLoss(500ms);
+}
+
+TEST_F(JitterTest, ReportsTheFramesSkippedInALongStallOfTheMixer) {
+  harness.RunFor(500ms);
+  harness.RunFor(2s, /*is_stalled=*/true);
+  harness.RunFor(500ms);
+  harness.Drain();
+  EXPECT_EQ(listener.ListHeardFrames(speaker).back(), 149);
+  EXPECT_LT(listener.ListHeardFrames(speaker).size(), 75);
+  EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 150), IsEmpty());
+}
+
+}  // namespace
+}  // namespace localemix

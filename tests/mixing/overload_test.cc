@@ -1,0 +1,69 @@
+#include <gmock/gmock.h>
+
+#include "tests/mixing/engine_harness.h"
+
+namespace localemix {
+namespace {
+
+using testing::IsEmpty;
+
+class OverloadTest : public testing::Test {
+ protected:
+  OverloadTest() {
+    for (int index = 0; index < 150; ++index) {
+      speakers.push_back(&harness.AddSpeaker({0.25F * static_cast<float>(index), 0, 0}));
+    }
+  }
+
+  void RunAtUtilization(double utilization, Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+      engine.SetUtilization(harness.GetTime(), utilization);
+      harness.RunFor(100ms);
+    }
+  }
+
+  EngineHarness harness;
+  MixEngine& engine = harness.GetEngine();
+  Player& listener = harness.AddListener({}, {.playout_delay = 100ms});
+  std::vector<Player*> speakers;
+};
+
+TEST_F(OverloadTest, IgnoresABriefPeak) {
+  RunAtUtilization(1, 200ms);
+  RunAtUtilization(0.5, 200ms);
+  EXPECT_FALSE(engine.IsOverloaded());
+  EXPECT_EQ(listener.recording.mixes.back().slot_count, 4);
+}
+
+TEST_F(OverloadTest, LengthensMixesBeforeRefusing) {
+  RunAtUtilization(0.9, 2s);
+  EXPECT_TRUE(engine.IsOverloaded());
+  EXPECT_EQ(listener.recording.mixes.back().slot_count, 8);
+  EXPECT_EQ(engine.GetCounters().refused_pair_slots, 0);
+}
+
+TEST_F(OverloadTest, RefusesOnlyFarSpeakersWithANoticeAndRecovers) {
+  speakers.back()->is_performer = true;
+  RunAtUtilization(1, 2s);
+  EXPECT_GT(engine.GetCounters().refused_pair_slots, 0);
+  const Notice notice = listener.recording.notices.back();
+  EXPECT_EQ(notice.reason, NoticeReason::kRefusedForLoad);
+  EXPECT_GT(notice.beyond_distance, speakers[31]->pose.position.x);
+  for (const Player* speaker : speakers) {
+    const bool is_kept =
+        speaker->is_performer || speaker->pose.position.x <= notice.beyond_distance;
+    EXPECT_EQ(listener.ListHeardFrames(*speaker).size() >= 98, is_kept);
+    EXPECT_THAT(listener.ListUnexplainedFrames(*speaker, 98), IsEmpty());
+  }
+
+  RunAtUtilization(0.3, 5s);
+  listener.recording = {};
+  RunAtUtilization(0.3, 100ms);
+  EXPECT_FALSE(engine.IsOverloaded());
+  EXPECT_EQ(listener.recording.frames.size(), speakers.size());
+  EXPECT_THAT(listener.recording.notices, IsEmpty());
+  EXPECT_EQ(listener.recording.mixes.back().slot_count, 4);
+}
+
+}  // namespace
+}  // namespace localemix

@@ -1,0 +1,149 @@
+#include <gmock/gmock.h>
+
+#include "base/random.h"
+#include "net/thread_pool.h"
+#include "tests/mixing/engine_harness.h"
+
+namespace localemix {
+namespace {
+
+using testing::Each;
+using testing::IsEmpty;
+
+// The length in slots of the mixes of a listener whose only speaker's route takes `route`.
+int FindMixLength(Duration route) {
+  EngineHarness harness;
+  const Player& listener = harness.AddListener({}, {.playout_delay = route - 10ms});
+  harness.AddSpeaker({});
+  harness.RunFor(200ms);
+  return listener.recording.mixes.back().slot_count;
+}
+
+TEST(TimelineTest, ShortensMixesOnlyForMarginalRoutes) {
+  EXPECT_EQ(FindMixLength(60ms), 8);
+  EXPECT_EQ(FindMixLength(108ms), 4);
+  EXPECT_EQ(FindMixLength(118ms), 2);
+  EXPECT_EQ(FindMixLength(125ms), 4);
+  EXPECT_EQ(FindMixLength(150ms), 8);
+}
+
+TEST(TimelineTest, StaggersACrowdOverTheSlots) {
+  EngineHarness harness;
+  const Player& speaker = harness.AddSpeaker({});
+  std::vector<Player*> listeners(400);
+  for (Player*& listener : listeners) listener = &harness.AddListener();
+  harness.RunFor(60ms);
+  std::map<Duration, int> counts;
+  for (Player* listener : listeners) ++counts[listener->ListDelays(speaker).at(0)];
+  EXPECT_THAT(counts, Each(testing::Pair(testing::_, testing::Le(60))));
+}
+
+// Moving players who all hear each other, over links that stall now and then without reordering.
+class CrowdTest : public testing::TestWithParam<int> {
+ protected:
+  CrowdTest() {
+    engines = {&harness.GetEngine(), &harness.AddEngine(1ms), &harness.AddEngine(93ms)};
+    for (int index = 0; index < 20; ++index) {
+      Player& player = harness.AddListener({Draw(20), Draw(20), Draw(3)});
+      player.is_talking = true;
+      player.pose.velocity = {Draw(1), Draw(1), 0};
+      player.yaw_rate = Draw(10);
+      player.first_sequence = random();
+      player.phase = FromMilliseconds(Draw(20));
+      player.get_delays = [this, base = FromMilliseconds(Draw(60)), stall = 0.0](int) mutable {
+        stall = std::max(stall - 19, random() % 50 == 0 ? Draw(90) : Draw(4) + 0.0);
+        return std::vector{base + FromMilliseconds(stall)};
+      };
+      players.push_back(&player);
+    }
+  }
+
+  float Draw(float bound) { return bound * static_cast<float>(random.DrawFraction()); }
+
+  void ExpectEveryFrameOnce() {
+    std::vector<int> frame_counts;
+    for (const Player* speaker : players) frame_counts.push_back(speaker->frame_count);
+    harness.Drain();
+    for (Player* listener : players) {
+      EXPECT_THAT(listener->recording.notices, IsEmpty());
+      for (const Player* speaker : players) {
+        ASSERT_EQ(listener->ListHeardFrames(*speaker),
+                  MakeRange(0, speaker == listener ? 0 : frame_counts[speaker->GetIndex()]));
+      }
+    }
+  }
+
+  Random random{static_cast<uint64_t>(GetParam())};
+  ThreadPool workers{GetParam() == 0 ? 3U : 1U};
+  EngineHarness harness{{.codec = Codec::kTagged, .sample_rate = GetParam() % 2 ? 24000 : 48000},
+                        &workers};
+  std::vector<MixEngine*> engines;
+  std::vector<Player*> players;
+};
+
+TEST_P(CrowdTest, ChangesOfMixLengthSkipAndRepeatNoFrame) {
+  for (int step = 0; step < 60; ++step) {
+    harness.SetSettings(*players[random() % players.size()],
+                        {.playout_delay = FromMilliseconds(Draw(120))});
+    harness.GetEngine().SetUtilization(harness.GetTime(), step >= 20 && step < 30 ? 0.9 : 0.1);
+    harness.RunFor(100ms);
+  }
+  ExpectEveryFrameOnce();
+}
+
+TEST_P(CrowdTest, HandoversSkipAndRepeatNoFrame) {
+  std::vector<MixEngine*> owners(players.size(), engines.front());
+  harness.SetSettings(*players.front(), {.playout_delay = 80ms});
+  for (int step = 0; step < 80; ++step) {
+    harness.RunFor(FromMilliseconds(20 + Draw(20)));
+    const ListenerIndex index = random() % 4;
+    const ResumePoint point = owners[index]->StopMixing(harness.GetTime(), index);
+    harness.RunFor(FromMilliseconds(step % 2 == 0 ? Draw(2) : Draw(100)));
+    owners[index] = engines[random() % engines.size()];
+    owners[index]->StartMixing(harness.GetTime(), index, point, 400ms);
+  }
+  ExpectEveryFrameOnce();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CrowdTest, testing::Range(0, 4));
+
+class ResumeTest : public testing::Test {
+ protected:
+  EngineHarness harness;
+  MixEngine& successor = harness.AddEngine({});
+  Player& listener = harness.AddListener();
+  Player& speaker = harness.AddSpeaker({});
+};
+
+TEST_F(ResumeTest, ReportsFramesOlderThanTheBacklog) {
+  harness.RunFor(500ms);
+  const ResumePoint point = harness.GetEngine().StopMixing(harness.GetTime(), listener.GetIndex());
+  harness.RunFor(1s);
+  successor.StartMixing(harness.GetTime(), listener.GetIndex(), point, 100ms);
+  harness.RunFor(500ms);
+  harness.Drain();
+  EXPECT_EQ(listener.ListHeardFrames(speaker).size(), 55);
+  EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 100), IsEmpty());
+}
+
+TEST_F(ResumeTest, StartsAfterTheWatermarkWithoutACursor) {
+  harness.GetEngine().StopMixing(harness.GetTime(), listener.GetIndex());
+  harness.RunFor(400ms);
+  successor.StartMixing(harness.GetTime(), listener.GetIndex(), {speaker.GetCaptureTime(12)},
+                        400ms);
+  harness.Drain();
+  EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(13, 20));
+  EXPECT_THAT(listener.recording.notices, IsEmpty());
+}
+
+TEST_F(ResumeTest, HasCursorsOnlyForSpeakersWhoWereNear) {
+  harness.AddSpeaker({500, 0, 0});
+  harness.RunFor(500ms);
+  speaker.pose.position = {900, 0, 0};
+  harness.RunFor(100ms);
+  EXPECT_THAT(harness.GetEngine().StopMixing(harness.GetTime(), listener.GetIndex()).cursors,
+              testing::ElementsAre(testing::Field(&SpeakerCursor::speaker_id, speaker.id)));
+}
+
+}  // namespace
+}  // namespace localemix

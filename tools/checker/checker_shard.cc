@@ -70,9 +70,12 @@ class CheckerShard::Impl {
 
   Result<Bytes> FinishShard() {
     for (auto& [id, player] : players_) {
-      if (player.contents) player.contents->MoveHistoryTo(player.history);
+      if (player.contents) player.contents->FinishChecks(player.history);
       std::ranges::stable_sort(player.history.emission_runs, {},
                                [](const EmissionRun& run) { return run.send_times.start; });
+      for (IntervalList* times : {&player.history.output_times, &player.history.play_times}) {
+        *times = UniteIntervals(std::move(*times), kMaxRunPause);
+      }
       result_.players.push_back(std::move(player.history));
     }
     players_.clear();

@@ -3,17 +3,12 @@
 #include "audio/tagged_codec.h"
 #include "checker/gain_check.h"
 #include "checker/range_check.h"
+#include "checker/reference_mix_check.h"
 #include "checker/thresholds.h"
 #include "workload/trace_lookup.h"
 
 namespace localemix {
 namespace {
-
-// The pause between two comparisons with a reference mix grows with the number of voices, so that
-// their cost does not.
-Duration DrawReferencePause(Random& random, size_t voice_count) {
-  return FromMilliseconds(random.DrawFraction() * ToMilliseconds(20s + 10s * voice_count));
-}
 
 void AppendPlayedFrame(std::vector<PlayedRun>& runs, const PlayedMix& mix,
                        const MixedFrame& frame) {
@@ -29,11 +24,7 @@ void AppendPlayedFrame(std::vector<PlayedRun>& runs, const PlayedMix& mix,
 }  // namespace
 
 ContentCheck::ContentCheck(const RunSetup& setup, const TracePlayer& listener, ShardResult& result)
-    : setup_(setup),
-      listener_(listener),
-      result_(result),
-      random_(ToInteger(listener.id)),
-      next_reference_time_(listener.waypoints.front().time + DrawReferencePause(random_, 2)) {}
+    : setup_(setup), listener_(listener), result_(result), opus_sampler_(ToInteger(listener.id)) {}
 
 void ContentCheck::AddMix(const PlayedMix& mix) {
   CheckSamples(mix);
@@ -59,7 +50,10 @@ void ContentCheck::AddMix(const DroppedMix& mix) {
   }
 }
 
-void ContentCheck::MoveHistoryTo(PlayerHistory& history) {
+void ContentCheck::FinishChecks(PlayerHistory& history) {
+  const std::vector<StoredMix>& excerpt = opus_sampler_.GetExcerpt();
+  if (!excerpt.empty()) CheckAgainstReferenceMix(*setup_.speech, excerpt, result_.violations);
+  result_.verified_mix_count += excerpt.size();
   for (auto& [speaker_id, pair] : pairs_) {
     std::ranges::sort(pair.history.dropped_captures);
     if (pair.speaker) history.pairs.push_back(std::move(pair.history));
@@ -98,7 +92,7 @@ void ContentCheck::CheckSamples(const PlayedMix& mix) {
                                     "listener {}: the mix of {} with {} manifest entries",
                                     listener_.id, mix.mix_time, mix.frames.size());
   } else if (setup_.codec == Codec::kOpus) {
-    SampleOpusMix(mix);
+    opus_sampler_.AddMix(mix);
   } else if (setup_.codec == Codec::kTagged) {
     absl::InlinedVector<ManifestEntry, 64> manifest;
     for (const MixedFrame& frame : mix.frames) manifest.push_back(frame.entry);
@@ -109,17 +103,6 @@ void ContentCheck::CheckSamples(const PlayedMix& mix) {
         "listener {}: the mix of {} with {} manifest entries and length {}", listener_.id,
         mix.mix_time, mix.frames.size(), mix.duration);
   }
-}
-
-void ContentCheck::SampleOpusMix(const PlayedMix& mix) {
-  using Progress = ReferenceMixCheck::Progress;
-  if (mix.play_time < next_reference_time_) return;
-  if (!reference_check_) reference_check_.emplace(setup_);
-  const Progress progress = reference_check_->AddMix(mix, result_.violations);
-  if (progress == Progress::kCollecting) return;
-  if (progress == Progress::kCompared) ++result_.verified_mix_count;
-  reference_check_.reset();
-  next_reference_time_ = mix.play_time + DrawReferencePause(random_, mix.frames.size());
 }
 
 }  // namespace localemix

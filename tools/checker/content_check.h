@@ -2,9 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/random.h"
+#include "checker/mix_sampler.h"
 #include "checker/order_check.h"
-#include "checker/reference_mix_check.h"
+#include "checker/run_setup.h"
 
 namespace localemix {
 
@@ -17,7 +17,8 @@ class ContentCheck {
 
   void AddMix(const PlayedMix& mix);
   void AddMix(const DroppedMix& mix);
-  void MoveHistoryTo(PlayerHistory& history);
+  // Runs the deferred comparison of Opus mixes, and moves the pairs to `history`.
+  void FinishChecks(PlayerHistory& history);
 
  private:
   struct Pair {
@@ -30,16 +31,13 @@ class ContentCheck {
   Pair* FindPermittedPair(const MixedFrame& frame, Duration mix_time);
   bool CheckFrameRange(const Pair& pair, const MixedFrame& frame, Duration mix_time);
   void CheckSamples(const PlayedMix& mix);
-  void SampleOpusMix(const PlayedMix& mix);
 
   const RunSetup& setup_;
   const TracePlayer& listener_;
   ShardResult& result_;
   absl::flat_hash_map<PlayerId, Pair> pairs_;
   std::vector<TeleportConflict> teleport_conflicts_;
-  Random random_;
-  Duration next_reference_time_;
-  std::optional<ReferenceMixCheck> reference_check_;
+  MixSampler opus_sampler_;
 };
 
 }  // namespace localemix

@@ -3,7 +3,8 @@
 namespace localemix {
 
 void AppendInterval(IntervalList& list, Interval interval, Duration max_gap) {
-  if (list.empty() || interval.start - list.back().end > max_gap) {
+  if (list.empty() || interval.start < list.back().start ||
+      interval.start - list.back().end > max_gap) {
     list.push_back(interval);
   } else {
     list.back().end = std::max(list.back().end, interval.end);

@@ -26,7 +26,8 @@ struct Interval {
 // Ordered and disjoint.
 using IntervalList = std::vector<Interval>;
 
-// Appends `interval`, or extends the last element if the gap between them is at most `max_gap`.
+// Extends the last element if `interval` starts in it or at most `max_gap` after it, and otherwise
+// appends `interval`. After an append out of order, UniteIntervals restores the list's invariant.
 void AppendInterval(IntervalList& list, Interval interval, Duration max_gap = {});
 // Returns the union of `intervals`, with gaps of at most `max_gap` closed.
 IntervalList UniteIntervals(std::vector<Interval> intervals, Duration max_gap = {});

@@ -95,6 +95,8 @@ Fault ParseFault(CsvReader& reader) {
 
 }  // namespace
 
+std::span<const std::string_view> GetFaultActionNames() { return kActionNames; }
+
 std::string_view GetFaultActionName(FaultAction action) {
   return kActionNames[static_cast<size_t>(action)];
 }

@@ -73,6 +73,7 @@ struct Fault {
 };
 
 // The spellings of faults.csv, such as "kill" and "city:busiest".
+std::span<const std::string_view> GetFaultActionNames();  // Indexed by FaultAction.
 std::string_view GetFaultActionName(FaultAction action);
 std::string FormatFaultTarget(const FaultTarget& target);
 

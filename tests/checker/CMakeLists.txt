@@ -1,0 +1,1 @@
+localemix_add_test(checker unit localemix_checker)

@@ -1,0 +1,49 @@
+#include "tests/checker/synthetic_run.h"
+
+namespace localemix {
+namespace {
+
+using OrderCheckTest = SyntheticRun;
+
+TEST_F(OrderCheckTest, CatchesRepeatedMixOfUncheckedListener) {
+  setup.checked_listeners.clear();
+  GetMix(4020ms).mix_sequence = GetMix(4s).mix_sequence;
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_order/mix", 1}}));
+}
+
+TEST_F(OrderCheckTest, CatchesSwappedMixes) {
+  std::swap(GetMix(4020ms).mix_sequence, GetMix(4s).mix_sequence);
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_order/mix", 1}}));
+}
+
+TEST_F(OrderCheckTest, CatchesMixScheduledBeforeItsPredecessor) {
+  GetMix(4s).play_time -= 21ms;
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_order/mix", 1}}));
+}
+
+TEST_F(OrderCheckTest, CatchesMixUnderOldToken) {
+  MoveLease(3s, 2);
+  GetMix(4s).fencing_token = 1;
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_order/mix", 1}}));
+}
+
+TEST_F(OrderCheckTest, CatchesFrameRepeatedAfterHandover) {
+  MoveLease(4020ms + kMixAge, 2);
+  GetMix(4020ms).frames = {GetMix(4s).frames[0], GetMix(4020ms).frames[0]};
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_order/frame", 1}}));
+}
+
+TEST_F(OrderCheckTest, CatchesSwappedFrames) {
+  std::swap(GetMix(1020ms).frames, GetMix(1s).frames);
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_order/frame", 1}}));
+}
+
+TEST_F(OrderCheckTest, AcceptsContinuationButDoesNotCountItAsPlayed) {
+  GetMix(4020ms).frames = GetMix(4s).frames;
+  GetMix(4020ms).frames[0].entry.part_index = 4;
+  GetMix(5s).frames[0].entry.part_index = 2;
+  EXPECT_EQ(FindViolations(), (Clauses{{"unexplained_omission/steady_state", 2}}));
+}
+
+}  // namespace
+}  // namespace localemix

@@ -1,0 +1,75 @@
+#include "tests/checker/synthetic_run.h"
+
+namespace localemix {
+namespace {
+
+class RangeCheckTest : public SyntheticRun {
+ protected:
+  // The player teleports away at 4 s, and the mixer notices only after `last_mix_time`.
+  void IgnoreTeleport(PlayerId id, Duration last_mix_time) {
+    GetPlayer(id).waypoints.push_back({4s, {900, 0, 0}, MoveKind::kTeleport});
+    RemoveFrames({last_mix_time - kMixAge + 1ms, kEndTime});
+  }
+};
+
+TEST_F(RangeCheckTest, CatchesFrameOnceSpeakerHasBeenOutOfRangeFor200Ms) {
+  // Climbs at 10 m/s, and is 40 m above the listener at 3.99 s.
+  GetPlayer(kSpeaker).waypoints = {{0s, {0, 0, 0.1F}, MoveKind::kJoin},
+                                   {10s, {0, 0, 100.1F}, MoveKind::kMove}};
+  GenerateEvidence();
+  dropped_mixes.push_back({kListener, 4189ms, {{{kSpeaker}, 4140ms}}});
+  EXPECT_EQ(FindViolations(), Clauses{});
+  dropped_mixes.back().mix_time = 4191ms;
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_range/distance", 1}}));
+}
+
+TEST_F(RangeCheckTest, CatchesDistantSpeakerInPlayedMix) {
+  const PlayerId distant_id = AddPlayer({40.01F, 0, 0}).id;
+  GenerateEvidence();
+  GetMix(4s).frames.push_back({{.speaker_id = distant_id, .path = 1}, 4s});
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_range/distance", 1}}));
+}
+
+TEST_F(RangeCheckTest, CatchesOwnVoiceAndUnknownSpeaker) {
+  GetMix(4s).frames.push_back({{kListener}, 4s});
+  GetMix(4s).frames.push_back({{PlayerId{77}}, 4s});
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_range/inaudible_speaker", 2}}));
+}
+
+TEST_F(RangeCheckTest, CatchesMutedVoiceAndDoesNotRequireIt) {
+  setup.muted_pairs = {{kListener, kSpeaker}};
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_range/inaudible_speaker", mixes.size()}}));
+  RemoveFrames(kWholeRun);
+  EXPECT_EQ(FindViolations(), Clauses{});
+}
+
+TEST_F(RangeCheckTest, CatchesVoiceFromAnotherInstance) {
+  setup.instances[kSpeaker] = InstanceId{1};
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_range/inaudible_speaker", mixes.size()}}));
+  setup.instances[kListener] = InstanceId{1};
+  EXPECT_EQ(FindViolations(), Clauses{});
+}
+
+TEST_F(RangeCheckTest, CatchesIgnoredTeleport) {
+  IgnoreTeleport(kSpeaker, 4240ms);
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_range/after_teleport", 3}}));
+}
+
+TEST_F(RangeCheckTest, CountsTeleportDelayedByRouteApart) {
+  GetPlayer(kSpeaker).access_delay = 250ms;
+  IgnoreTeleport(kSpeaker, 4240ms);
+  EXPECT_EQ(FindViolations(), Clauses{});
+  EXPECT_EQ(GetMetric("teleport_in_flight"), 3);
+}
+
+TEST_F(RangeCheckTest, CountsTeleportDelayedByLossApart) {
+  GetPlayer(kListener).access_delay = 150ms;
+  IgnoreTeleport(kListener, 4220ms);
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_range/after_teleport", 2}}));
+  dropped_uplinks = {{4s, kListener}, {4040ms, kListener}};
+  EXPECT_EQ(FindViolations(), Clauses{});
+  EXPECT_EQ(GetMetric("teleport_in_flight"), 2);
+}
+
+}  // namespace
+}  // namespace localemix

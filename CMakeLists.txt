@@ -23,6 +23,7 @@ endif()
 
 if(LOCALEMIX_BUILD_TESTS)
   enable_testing()
+  add_subdirectory(examples)
   localemix_add_subdirectories(tests)
   localemix_add_subdirectories(benchmarks)
 endif()

@@ -4,6 +4,8 @@
 #include "cli/cluster_command.h"
 #include "cli/etcd_command.h"
 #include "cli/keys_command.h"
+#include "cli/talk_command.h"
+#include "cli/token_command.h"
 
 namespace localemix {
 namespace {
@@ -14,6 +16,8 @@ int RunProgram(int argument_count, char** arguments) {
   app.set_version_flag("--version", LOCALEMIX_VERSION);
   app.require_subcommand(1);
   AddClusterCommand(app);
+  AddTokenCommand(app);
+  AddTalkCommand(app);
   AddKeysCommand(app);
   AddEtcdCommand(app);
   CLI11_PARSE(app, argument_count, arguments);

@@ -16,6 +16,6 @@ Result<> CheckPointers(std::initializer_list<RequiredPointer> pointers) {
 
 void SetLastApiError(std::string_view message) { last_error.SetText(message); }
 
-extern "C" const char* localemix_get_last_error() { return last_error.GetText(); }
-
 }  // namespace localemix
+
+const char* localemix_get_last_error() { return localemix::last_error.GetText(); }

@@ -64,14 +64,17 @@ Result<VoiceSessionConfig> ConvertConfig(const localemix_config& config) {
 }
 
 }  // namespace
+}  // namespace localemix
 
-extern "C" {
+using localemix::RunApiCall;
 
 localemix_result localemix_connect(const localemix_config* config, localemix_client** client) {
   if (client) *client = nullptr;
   return RunApiCall({{"config", config}, {"client", client}}, [&] {
-    return ConvertConfig(*config).map(
-        [&](const VoiceSessionConfig& converted) { *client = new localemix_client(converted); });
+    return localemix::ConvertConfig(*config).map(
+        [&](const localemix::VoiceSessionConfig& converted) {
+          *client = new localemix_client(converted);
+        });
   });
 }
 
@@ -93,8 +96,8 @@ localemix_result localemix_pull_mix(localemix_client* client, float* samples, si
 localemix_result localemix_set_transmit_mode(localemix_client* client,
                                              localemix_transmit_mode mode) {
   return RunApiCall({{"client", client}}, [&] {
-    return ConvertTransmitMode(mode).map(
-        [&](TransmitMode converted) { client->SetTransmitMode(converted); });
+    return localemix::ConvertTransmitMode(mode).map(
+        [&](localemix::TransmitMode converted) { client->SetTransmitMode(converted); });
   });
 }
 
@@ -104,28 +107,32 @@ localemix_result localemix_set_pose(localemix_client* client, const localemix_po
 
 localemix_result localemix_apply_update(localemix_client* client, const char* signed_update) {
   return RunApiCall({{"client", client}, {"signed_update", signed_update}}, [&] {
-    return ParseSignedState(signed_update).and_then([&](const Bytes& signed_state) {
-      return client->ApplySignedState(signed_state);
-    });
+    return localemix::ParseSignedState(signed_update)
+        .and_then([&](const localemix::Bytes& signed_state) {
+          return client->ApplySignedState(signed_state);
+        });
   });
 }
 
 localemix_result localemix_set_speaker_volume(localemix_client* client, uint64_t player_id,
                                               float volume) {
-  return RunApiCall({{"client", client}},
-                    [&] { return client->SetSpeakerVolume(PlayerId{player_id}, volume); });
+  return RunApiCall({{"client", client}}, [&] {
+    return client->SetSpeakerVolume(localemix::PlayerId{player_id}, volume);
+  });
 }
 
 localemix_result localemix_set_speaker_muted(localemix_client* client, uint64_t player_id,
                                              bool is_muted) {
-  return RunApiCall({{"client", client}},
-                    [&] { return client->SetSpeakerMuted(PlayerId{player_id}, is_muted); });
+  return RunApiCall({{"client", client}}, [&] {
+    return client->SetSpeakerMuted(localemix::PlayerId{player_id}, is_muted);
+  });
 }
 
 localemix_result localemix_set_player_blocked(localemix_client* client, uint64_t player_id,
                                               bool is_blocked) {
-  return RunApiCall({{"client", client}},
-                    [&] { return client->SetPlayerBlocked(PlayerId{player_id}, is_blocked); });
+  return RunApiCall({{"client", client}}, [&] {
+    return client->SetPlayerBlocked(localemix::PlayerId{player_id}, is_blocked);
+  });
 }
 
 bool localemix_poll_event(localemix_client* client, localemix_event* event) {
@@ -136,10 +143,10 @@ bool localemix_poll_event(localemix_client* client, localemix_event* event) {
 }
 
 const char* localemix_format_event(const localemix_event* event) {
-  thread_local ApiText text;
+  thread_local localemix::ApiText text;
   const localemix_result result = RunApiCall({{"event", event}}, [&] {
-    text.SetText(FormatEvent(*event));
-    return Result<>();
+    text.SetText(localemix::FormatEvent(*event));
+    return localemix::Result<>();
   });
   return result == LOCALEMIX_OK ? text.GetText() : "";
 }
@@ -147,9 +154,6 @@ const char* localemix_format_event(const localemix_event* event) {
 localemix_result localemix_get_status(localemix_client* client, localemix_status* status) {
   return RunApiCall({{"client", client}, {"status", status}}, [&] {
     *status = client->GetStatus();
-    return Result<>();
+    return localemix::Result<>();
   });
 }
-
-}  // extern "C"
-}  // namespace localemix

@@ -95,13 +95,14 @@ Result<> WriteSignedText(const localemix_signer& signer, const localemix_player_
 }
 
 }  // namespace
+}  // namespace localemix
 
-extern "C" {
+using localemix::RunApiCall;
 
 localemix_result localemix_create_signer(const char* key_file_text, localemix_signer** signer) {
   if (signer) *signer = nullptr;
   return RunApiCall({{"key_file_text", key_file_text}, {"signer", signer}}, [&] {
-    return ParseKeyFile(key_file_text).map([&](const KeyRing& keys) {
+    return localemix::ParseKeyFile(key_file_text).map([&](const localemix::KeyRing& keys) {
       *signer = new localemix_signer{keys};
     });
   });
@@ -113,25 +114,22 @@ localemix_result localemix_mint_token(const localemix_signer* signer,
                                       const localemix_player_state* state,
                                       const localemix_token_options* options, char* text,
                                       size_t text_capacity) {
-  const auto sign = [&](const KeyEntry& key, const PlayerState& converted) {
-    return MintWithOptions(key, converted, *options).map(FormatToken);
+  const auto sign = [&](const localemix::KeyEntry& key, const localemix::PlayerState& converted) {
+    return localemix::MintWithOptions(key, converted, *options).map(localemix::FormatToken);
   };
-  return RunApiCall({{"signer", signer}, {"state", state}, {"options", options}, {"text", text}},
-                    [&] {
-                      return WriteSignedText(*signer, *state, {text, text_capacity}, sign);
-                    });
+  return RunApiCall(
+      {{"signer", signer}, {"state", state}, {"options", options}, {"text", text}}, [&] {
+        return localemix::WriteSignedText(*signer, *state, {text, text_capacity}, sign);
+      });
 }
 
 localemix_result localemix_sign_update(const localemix_signer* signer,
                                        const localemix_player_state* state, char* text,
                                        size_t text_capacity) {
-  const auto sign = [](const KeyEntry& key, const PlayerState& converted) {
-    return FormatSignedState(SignPlayerState(key, converted));
+  const auto sign = [](const localemix::KeyEntry& key, const localemix::PlayerState& converted) {
+    return localemix::FormatSignedState(localemix::SignPlayerState(key, converted));
   };
   return RunApiCall({{"signer", signer}, {"state", state}, {"text", text}}, [&] {
-    return WriteSignedText(*signer, *state, {text, text_capacity}, sign);
+    return localemix::WriteSignedText(*signer, *state, {text, text_capacity}, sign);
   });
 }
-
-}  // extern "C"
-}  // namespace localemix

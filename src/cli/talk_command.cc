@@ -1,0 +1,107 @@
+#include "cli/talk_command.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <memory>
+
+#include "base/text.h"
+#include "cli/talk_session.h"
+#include "cli/token_options.h"
+#include "protocol/token.h"
+#include "server/cluster_layout.h"
+
+namespace localemix {
+namespace {
+
+struct TalkOptions {
+  TokenOptions token;
+  TalkSettings settings;
+  std::optional<std::string> token_text;
+  std::array<float, 2> facing{0, 1};
+  std::string site;
+};
+
+Result<uint32_t> FindSiteIndex(const TalkOptions& options) {
+  if (const auto index = ParseInteger<uint32_t>(options.site)) return *index;
+  const Result<ClusterLayout> layout = LoadCluster(options.token.state_directory);
+  if (!layout) return MakeError("--site " + QuoteText(options.site) + ": " + layout.error());
+  const std::vector<std::string>& sites = layout->options.sites;
+  const auto site = std::find_if(sites.begin(), sites.end(), [&](const std::string& name) {
+    return CLI::ignore_case(name) == CLI::ignore_case(options.site);
+  });
+  if (site != sites.end()) return site - sites.begin();
+  return MakeError(fmt::format("--site {}: expected one of {}", QuoteText(options.site),
+                               fmt::join(sites, ", ")));
+}
+
+// A game knows where its player is. This program learns it from what the backend signed.
+Result<PlayerState> ReadSignedState(const TalkSettings& settings) {
+  if (!settings.signed_update.empty())
+    return ParseSignedState(settings.signed_update).and_then(ReadPlayerState);
+  return ParseToken(settings.token).and_then([](const ConnectToken& token) {
+    return ReadPlayerState(token.signed_state);
+  });
+}
+
+Result<> RunTalkCommand(const TalkOptions& options) {
+  TalkSettings settings = options.settings;
+  std::error_code error;
+  if (std::filesystem::equivalent(settings.play_file, settings.record_file, error)) {
+    return MakeError("--record " + settings.record_file.string() +
+                     " would overwrite the file of --play");
+  }
+  const Result<std::string> token =
+      options.token_text ? *options.token_text : MintTokenText(options.token);
+  if (!token) return MakeError(token.error());
+  settings.token = *token;
+  if (!options.site.empty()) {
+    const Result<uint32_t> site = FindSiteIndex(options);
+    if (!site) return MakeError(site.error());
+    settings.preferred_site = *site;
+  }
+  const Result<PlayerState> state = ReadSignedState(settings);
+  if (!state) return MakeError(state.error());
+  settings.pose = {.position = {state->position.x, state->position.y, state->position.z},
+                   .forward = {options.facing[0], options.facing[1], 0}};
+  return RunTalkSession(settings);
+}
+
+}  // namespace
+
+void AddTalkCommand(CLI::App& app) {
+  CLI::App& command =
+      *app.add_subcommand("talk", "Join as a player, play an audio file and record the mix");
+  command.footer(
+      "Without --token, mints a token whose player ID defaults to the process ID.\n\n"
+      "Example, after `localemix cluster up`:\n"
+      "  localemix talk --position 3,0,0 --site Tokyo --play speech.wav &\n"
+      "  localemix talk --site London --record heard.wav --seconds 5");
+  const auto options = std::make_shared<TalkOptions>();
+  TalkSettings& settings = options->settings;
+  options->token.player_id = getpid();
+  command.add_option("--play", settings.play_file, "Audio to send: WAV, FLAC or Ogg, 16 to 48 kHz")
+      ->type_name("FILE");
+  command.add_flag("--loop", settings.is_looping, "Repeat the file")->needs("--play");
+  command
+      .add_flag("--voice-activity", settings.uses_voice_activity,
+                "Send only the frames with speech")
+      ->needs("--play");
+  command.add_option("--record", settings.record_file, "Stereo WAV file for the mix")
+      ->type_name("FILE");
+  command
+      .add_option("--seconds", settings.seconds,
+                  "Time to stay; by default until the file ends, or until Ctrl-C")
+      ->check(CLI::Range(0.0, 1e9).description(""));
+  command.add_option("--facing", options->facing, "Heading; by default 0,1, with +x on the right")
+      ->delimiter(',')
+      ->type_name("X,Y");
+  command.add_option("--site", options->site, "Site that mixes this player, by name or index")
+      ->type_name("SITE");
+  command.add_option("--update", settings.signed_update, "Signed update to apply once connected");
+  AddTokenOptions(command, options->token)
+      .excludes(command.add_option("--token", options->token_text, "Connect with this token"));
+  SetAction(command, [options] { return RunTalkCommand(*options); });
+}
+
+}  // namespace localemix

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "base/result.h"
+#include "localemix/localemix.h"
+
+namespace localemix {
+
+struct TalkSettings {
+  std::string token;
+  std::string signed_update;  // If not empty, applied once connected.
+  localemix_pose pose{};      // After `signed_update`.
+  std::optional<uint32_t> preferred_site;
+  std::filesystem::path play_file;    // Empty: only listen.
+  std::filesystem::path record_file;  // Empty: discard the mix.
+  bool is_looping = false;
+  bool uses_voice_activity = false;
+  // From the connection. Absent: until `play_file` ends or, if it has no end, until a signal.
+  std::optional<double> seconds;
+};
+
+// Runs a client of the C API in real time, with files in place of audio devices, and prints its
+// events. Returns early, with a complete recording, on SIGINT or SIGTERM.
+Result<> RunTalkSession(const TalkSettings& settings);
+
+}  // namespace localemix

@@ -1,0 +1,132 @@
+#include "cli/token_options.h"
+
+#include <memory>
+
+#include "base/text.h"
+#include "net/socket_address.h"
+#include "server/cluster_layout.h"
+#include "server/files.h"
+#include "server/secrets.h"
+
+namespace localemix {
+namespace {
+
+// CLI11 would wrap a negative number, saturate a large one, and read a leading zero as octal.
+std::string NormalizeUnsigned(std::string& text) {
+  const std::optional<uint64_t> value = ParseInteger<uint64_t>(text);
+  if (!value) return QuoteText(text) + " is not a 64-bit unsigned integer";
+  text = std::to_string(*value);
+  return "";
+}
+
+Result<std::vector<Address>> FindBootstrapAddresses(const TokenOptions& options) {
+  if (options.bootstrap_addresses.empty()) {
+    return LoadCluster(options.state_directory).map(&ClusterLayout::GetBootstrapAddresses);
+  }
+  std::vector<Address> addresses;
+  for (const std::string& text : options.bootstrap_addresses) {
+    const Result<Address> address = ResolveAddress(text);
+    if (!address) return MakeError("--bootstrap: " + address.error());
+    addresses.push_back(*address);
+  }
+  return addresses;
+}
+
+Result<std::filesystem::path> FindKeyFile(const TokenOptions& options) {
+  if (!options.key_file.empty()) return options.key_file;
+  return LoadCluster(options.state_directory).map([](const ClusterLayout& layout) {
+    return layout.GetSecretsDirectory() / kTokenKeysFile;
+  });
+}
+
+// Returns the text that `sign(signer, state, text, text_capacity)` writes.
+template <typename Function>
+Result<std::string> SignText(const TokenOptions& options, const Function& sign) {
+  const Result<std::filesystem::path> key_file = FindKeyFile(options);
+  const Result<std::string> key_text =
+      key_file.and_then([](const auto& file) { return ReadFile(file); });
+  if (!key_text) return MakeError(key_text.error());
+  localemix_signer* signer = nullptr;
+  if (localemix_create_signer(key_text->c_str(), &signer) != LOCALEMIX_OK) {
+    return MakeError(key_file->string() + ": " + localemix_get_last_error());
+  }
+  const localemix_player_state state{
+      .player_id = options.player_id,
+      .instance = options.instance,
+      .position = {options.position[0], options.position[1], options.position[2]},
+      .max_speed = options.max_speed,
+      .is_performer = options.is_performer,
+      .is_muted = options.is_muted,
+      .blocked_player_ids = options.blocked_ids.data(),
+      .blocked_player_count = options.blocked_ids.size()};
+  std::array<char, LOCALEMIX_MAX_TOKEN_SIZE> text{};
+  const localemix_result result = sign(signer, &state, text.data(), text.size());
+  localemix_destroy_signer(signer);
+  if (result != LOCALEMIX_OK) return MakeError(localemix_get_last_error());
+  return text.data();
+}
+
+}  // namespace
+
+CLI::App& AddTokenOptions(CLI::App& command, TokenOptions& options) {
+  const CLI::Validator decimal(NormalizeUnsigned, "");
+  AddStateDirectoryOption(command, options.state_directory);
+  CLI::App& group = *command.add_option_group("Token");
+  group.add_option("--player-id", options.player_id, "The game's ID of the player")
+      ->transform(decimal);
+  group.add_option("--position", options.position, "Position in metres, z up; 0,0,0 by default")
+      ->delimiter(',')
+      ->type_name("X,Y,Z");
+  group.add_option("--instance", options.instance, "World instance")
+      ->transform(decimal)
+      ->capture_default_str();
+  group.add_option("--max-speed", options.max_speed, "Speed limit in m/s")
+      ->check(CLI::Range(0.01, 1000.0))
+      ->capture_default_str();
+  group.add_flag("--performer", options.is_performer, "Never refuse this voice for load");
+  group.add_flag("--muted", options.is_muted, "Nobody hears this player");
+  group
+      .add_option("--block", options.blocked_ids,
+                  "Players who neither hear nor are heard by this one")
+      ->delimiter(',')
+      ->transform(decimal)
+      ->type_name("ID");
+  group.add_option("--lifetime", options.lifetime_seconds, "Seconds until the token expires")
+      ->transform(decimal)
+      ->check(CLI::Range(1U, UINT32_MAX))
+      ->capture_default_str();
+  group
+      .add_option("--login-generation", options.login_generation,
+                  "A higher one evicts a lower one; the Unix time in microseconds by default")
+      ->transform(decimal);
+  group.add_option("--keys", options.key_file, "Token key file; the local cluster's by default")
+      ->type_name("FILE");
+  group
+      .add_option("--bootstrap", options.bootstrap_addresses,
+                  "Mixers to contact first; the local cluster's by default")
+      ->delimiter(',')
+      ->type_name("HOST:PORT");
+  return group;
+}
+
+Result<std::string> MintTokenText(const TokenOptions& options) {
+  const Result<std::vector<Address>> addresses = FindBootstrapAddresses(options);
+  if (!addresses) return MakeError(addresses.error());
+  std::vector<std::string> texts(addresses->size());
+  std::vector<const char*> pointers(addresses->size());
+  for (size_t index = 0; index < texts.size(); ++index) {
+    texts[index] = FormatAddress((*addresses)[index]);
+    pointers[index] = texts[index].c_str();
+  }
+  const localemix_token_options token_options{pointers.data(), pointers.size(),
+                                              options.lifetime_seconds, options.login_generation};
+  return SignText(options, [&](auto* signer, auto* state, char* text, size_t text_capacity) {
+    return localemix_mint_token(signer, state, &token_options, text, text_capacity);
+  });
+}
+
+Result<std::string> SignUpdateText(const TokenOptions& options) {
+  return SignText(options, localemix_sign_update);
+}
+
+}  // namespace localemix

@@ -36,8 +36,9 @@ class ClientObserver {
   // A kOverBudget notice is repeated while it holds, and when its estimate changes.
   virtual void OnNotice(const Notice& /*notice*/) {}
   virtual void OnOverBudgetCleared(PlayerId /*speaker_id*/) {}
-  // About every 100 ms for each audible speaker. `level` is as in SpeakerSummary.
-  virtual void OnSpeakerLevel(PlayerId /*speaker_id*/, uint8_t /*level*/) {}
+  // About every 100 ms for each audible speaker. `level` is as in SpeakerSummary, and `delay` is
+  // mouth to ear.
+  virtual void OnSpeakerLevel(PlayerId /*speaker_id*/, uint8_t /*level*/, Duration /*delay*/) {}
   virtual void OnSpeakerStopped(PlayerId /*speaker_id*/) {}
   // The reported position broke the speed limit; the mixer uses `position` instead.
   virtual void OnPositionClamped(Vector3 /*position*/) {}

@@ -42,7 +42,7 @@ void LeaseCoordinator::ReceiveRelease(TimePoint now, const MixerLink& link,
   if (!holder_.Matches(link) || release.fencing_token != holder_.token) return;
   MixerLink* successor = links_.FindLink(successor_.connection_id);
   if (successor != nullptr && release.successor.fencing_token == successor_.token) {
-    if (release.resume_point) successor->QueueMessage(release);
+    if (!release.sealed_resume_point.empty()) successor->QueueMessage(release);
     CompleteHandover(now, *successor);
   } else {
     grantor_.MarkReleased(holder_.token);

@@ -15,6 +15,10 @@ constexpr Duration kNoticeLifetime = 3s;
 // On a longer best route, the system's own delay leaves no placement within the budget.
 constexpr int kMaxAchievableRouteMs = 114;
 
+Duration ComputeDelay(const SpeakerSummary& summary, Duration playout_delay) {
+  return FromCompactDelay(summary.age) + playout_delay + 2 * kCodecLookAhead;
+}
+
 }  // namespace
 
 void SpeakerMonitor::ObserveMix(const Mix& mix, TimePoint start, TimePoint play_time) {
@@ -25,7 +29,8 @@ void SpeakerMonitor::ObserveMix(const Mix& mix, TimePoint start, TimePoint play_
     if (play_time - speaker.level_time >= kLevelInterval) {
       speaking_count_ += speaker.level_time == kDistantPast ? 1 : 0;
       speaker.level_time = play_time;
-      observer_.OnSpeakerLevel(summary.speaker_id, summary.level);
+      observer_.OnSpeakerLevel(summary.speaker_id, summary.level,
+                               ComputeDelay(summary, play_time - start));
     }
     CheckDelay(speaker, start, play_time);
   }
@@ -40,7 +45,7 @@ void SpeakerMonitor::ObserveMix(const Mix& mix, TimePoint start, TimePoint play_
 
 void SpeakerMonitor::CheckDelay(Speaker& speaker, TimePoint start, TimePoint play_time) {
   const TimePoint capture_time = start - FromCompactDelay(speaker.summary.age);
-  const Duration delay = play_time - capture_time + 2 * kCodecLookAhead;
+  const Duration delay = ComputeDelay(speaker.summary, play_time - start);
   if (delay <= kReportThreshold) return;
   speaker.over_budget_time = play_time;
   if (play_time - speaker.notice_time < kNoticeInterval &&

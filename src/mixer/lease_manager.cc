@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "mixer/sealed_resume_point.h"
+
 namespace localemix {
 namespace {
 
@@ -43,13 +45,15 @@ void LeaseManager::ApplyGrant(Attachment& attachment, const Grant& grant) {
 void LeaseManager::ApplyRelease(Attachment& attachment, const Release& release) {
   EmissionState& state = attachment.emission;
   const uint32_t token = release.successor.fencing_token;
-  if (release.successor.attachment_id != attachment.attachment_id || !release.resume_point ||
-      token <= state.token || token < state.lease.GetToken() || state.is_mixing) {
+  if (release.successor.attachment_id != attachment.attachment_id || token <= state.token ||
+      token < state.lease.GetToken() || state.is_mixing) {
     return;
   }
+  auto resume_point = OpenResumePoint(context_.config.peer_keys, release.sealed_resume_point);
+  if (!resume_point) return;
   state.lease.ApplyRelease(token);
   state.resume_token = token;
-  state.resume_point = *release.resume_point;
+  state.resume_point = std::move(*resume_point);
   state.resume_point.watermark =
       attachment.link.GetClock().ToLocalTime(state.resume_point.watermark);
   context_.attachments.ScheduleService(attachment, context_.now);
@@ -90,6 +94,8 @@ void LeaseManager::AttemptRelease(Attachment& attachment) {
   EmissionState& state = attachment.emission;
   const PlanState& planning = attachment.planning;
   if (!state.successor || !planning.plan.redirect) return;
+  const KeyEntry* key = context_.config.peer_keys.FindSigningKey(context_.GetUnixTime());
+  if (key == nullptr) return;
   const bool is_silent =
       context_.now >= context_.engine.GetLastVoiceTime(attachment.index) + kMinSilence;
   if (!is_silent && planning.plan.redirect->site != context_.self->site &&
@@ -99,17 +105,18 @@ void LeaseManager::AttemptRelease(Attachment& attachment) {
 
   StopMixing(attachment);
   state.lease.ReleaseToken();
-  Release release{state.token, state.next_mix_sequence, *std::exchange(state.successor, {}),
-                  std::exchange(state.resume_point, {})};
-  TimePoint& watermark = release.resume_point->watermark;
+  TimePoint& watermark = state.resume_point.watermark;
   watermark =
       std::clamp(attachment.link.GetClock().ToRemoteTime(watermark), kDistantPast, kDistantFuture);
+  Release release{state.token, state.next_mix_sequence, *std::exchange(state.successor, {}),
+                  SealResumePoint(*key, std::exchange(state.resume_point, {}))};
   if (context_.network.IsReachable(release.successor.mixer_id)) {
     context_.network.SendReliableMessage(release.successor.mixer_id, PeerChannel::kLease,
                                          Serialize(release));
   }
-  if (GetSerializedSize(MixerMessage(release)) > kMaxControlSegmentSize)
-    release.resume_point.reset();
+  if (GetSerializedSize(MixerMessage(release)) > kMaxControlSegmentSize) {
+    release.sealed_resume_point.clear();
+  }
   attachment.link.QueueMessage(release);
 }
 

@@ -74,6 +74,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
 
   void SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys) {
     context_.config.token_keys = token_keys;
+    context_.config.peer_keys = peer_keys;
     context_.network.SetKeys(peer_keys);
   }
 

@@ -39,10 +39,10 @@ struct Release {
   uint32_t fencing_token = 0;
   uint32_t next_mix_sequence = 0;  // One past the last that was sent under the token.
   Successor successor;
-  // On the client's clock. Left out of the client's copy if it does not fit; that copy then only
-  // informs the client.
-  std::optional<ResumePoint> resume_point;
-  LOCALEMIX_FIELDS(fencing_token, next_mix_sequence, successor, resume_point)
+  // A ResumePoint on the client's clock, which only mixers can read. Empty in the client's copy if
+  // it does not fit; that copy then only informs the client.
+  Bytes sealed_resume_point;
+  LOCALEMIX_FIELDS(fencing_token, next_mix_sequence, successor, sealed_resume_point)
 };
 
 // To a mixer, an update from the backend. To a client, its state re-signed at its position.

@@ -86,7 +86,7 @@ void ClientEventQueue::OnOverBudgetCleared(PlayerId speaker_id) {
   AppendEvent(LOCALEMIX_EVENT_OVER_BUDGET_CLEARED, speaker_id);
 }
 
-void ClientEventQueue::OnSpeakerLevel(PlayerId speaker_id, uint8_t level) {
+void ClientEventQueue::OnSpeakerLevel(PlayerId speaker_id, uint8_t level, Duration /*delay*/) {
   AppendEvent(LOCALEMIX_EVENT_SPEAKER_LEVEL, speaker_id).level_db = static_cast<float>(-level);
 }
 

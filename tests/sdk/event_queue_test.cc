@@ -14,7 +14,7 @@ struct ClientEventQueueTest : ::testing::Test, ClientEventQueue {
 TEST_F(ClientEventQueueTest, ReportsEveryCallbackInOrderAndInGameUnits) {
   const PlayerId speaker{9};
   OnStateChange(ConnectionState::kDisconnected, DisconnectReason::kKicked);
-  OnSpeakerLevel(speaker, 20);
+  OnSpeakerLevel(speaker, 20, 0us);
   OnSpeakerStopped(speaker);
   OnPositionClamped({1, 2, 3});
   OnNotice({NoticeReason::kOverBudget, {}, {}, speaker, 0, 180ms, DelayCause::kPhysics});

@@ -49,6 +49,7 @@ void AddEngineOptions(CLI::App& command, ConfigOptions& options) {
   AddOverrideOption(command, options, "codec", "opus, or tagged for checkable synthetic frames");
   AddOverrideOption(command, options, "complexity", "Complexity of the Opus encoder, 0 to 10");
   AddOverrideOption(command, options, "bitrate", "Bit rate of each mix, in bit/s");
+  AddOverrideOption(command, options, "sample_rate", "Mixing rate in Hz: 24000 or 48000");
 }
 
 }  // namespace localemix

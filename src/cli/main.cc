@@ -2,8 +2,10 @@
 #include <iostream>
 
 #include "cli/cluster_command.h"
+#include "cli/controller_command.h"
 #include "cli/etcd_command.h"
 #include "cli/keys_command.h"
+#include "cli/mixer_command.h"
 #include "cli/talk_command.h"
 #include "cli/token_command.h"
 
@@ -19,6 +21,8 @@ int RunProgram(int argument_count, char** arguments) {
   AddTokenCommand(app);
   AddTalkCommand(app);
   AddKeysCommand(app);
+  AddMixerCommand(app);
+  AddControllerCommand(app);
   AddEtcdCommand(app);
   CLI11_PARSE(app, argument_count, arguments);
   return 0;

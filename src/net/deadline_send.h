@@ -14,7 +14,8 @@ namespace localemix {
 // Returns the number of messages sent; -1 if the kernel refused the first; or 0 if the call was
 // cancelled, which may also happen before `deadline`. After 0, rebuild `messages` and try again.
 //
-// Reserves the signal SIGRTMIN, which can interrupt later system calls of this thread.
+// Reserves the signal SIGRTMIN, which can interrupt later system calls of this thread. A thread
+// that has called this must not call it again in a forked child.
 int SendMessagesBefore(int socket, std::span<mmsghdr> messages, TimePoint deadline);
 
 }  // namespace localemix

@@ -29,7 +29,6 @@ namespace http = beast::http;
 using asio::ip::tcp;
 
 constexpr Duration kTransferTimeout = 10s;  // For each header, body and response.
-constexpr size_t kHandlerThreadCount = 8;
 
 struct Route {
   std::string method;
@@ -45,7 +44,7 @@ struct ServerState {
   std::vector<Route> routes;
   std::atomic<size_t> connection_count = 0;
   asio::io_context io_context{1};
-  asio::thread_pool handler_threads{kHandlerThreadCount};
+  asio::thread_pool handler_threads;
 };
 
 // Serves one request. Its pending operation owns it.
@@ -194,9 +193,8 @@ HttpResponse MakeHttpError(int status, const std::string& message) {
 
 class HttpServer::Impl {
  public:
-  explicit Impl(std::string bearer_token) {
-    state_.authorization = "Bearer " + std::move(bearer_token);
-  }
+  Impl(const std::string& bearer_token, size_t handler_thread_count)
+      : state_{.authorization = "Bearer " + bearer_token, .handler_threads{handler_thread_count}} {}
   ~Impl() { state_.io_context.stop(); }
 
   void AddRoute(Route route) { state_.routes.push_back(std::move(route)); }
@@ -230,8 +228,8 @@ class HttpServer::Impl {
   std::jthread io_thread_;
 };
 
-HttpServer::HttpServer(std::string bearer_token)
-    : impl_(std::make_unique<Impl>(std::move(bearer_token))) {}
+HttpServer::HttpServer(const std::string& bearer_token, size_t handler_thread_count)
+    : impl_(std::make_unique<Impl>(bearer_token, handler_thread_count)) {}
 
 HttpServer::~HttpServer() = default;
 

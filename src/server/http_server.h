@@ -42,7 +42,8 @@ class HttpServer {
   // Called concurrently, on the server's threads. Only that of an authenticated route may block.
   using Handler = std::function<HttpResponse(const HttpRequest&)>;
 
-  explicit HttpServer(std::string bearer_token);
+  // At most `handler_thread_count` authenticated requests are handled at once.
+  explicit HttpServer(const std::string& bearer_token, size_t handler_thread_count = 2);
   // Waits for the running handlers.
   ~HttpServer();
 

@@ -1,0 +1,91 @@
+#include "net/event_loop.h"
+
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "tests/net/test_sockets.h"
+
+namespace localemix {
+namespace {
+
+class EventLoopTest : public testing::Test, public Node {
+ protected:
+  void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) override {
+    last_arrival = arrival;
+    sink.Send(source, datagram);
+  }
+
+  TimePoint Poll(TimePoint now) override {
+    EXPECT_GE(now, last_arrival);
+    return poll(now);
+  }
+
+  UdpSocket socket = BindLoopback();
+  UdpSocket client = BindLoopback();
+  UdpSink sink{socket};
+  EventLoop loop{socket, {&sink}};
+  TimePoint last_arrival = kDistantPast;
+  std::function<TimePoint(TimePoint)> poll = [](TimePoint /*now*/) { return kDistantFuture; };
+};
+
+TEST_F(EventLoopTest, DeliversDatagramsAndFlushesTheResponses) {
+  const std::jthread thread([&] { loop.Run(*this); });
+  SendText(client, socket.GetLocalAddress(), "echo");
+  EXPECT_THAT(ReceiveTexts(client, 1), testing::ElementsAre("echo"));
+  loop.Stop();
+}
+
+TEST_F(EventLoopTest, SleepsUntilTheTimer) {
+  const TimePoint due_time = ReadClock() + 100ms;
+  poll = [&](TimePoint now) {
+    if (now >= due_time) loop.Stop();
+    return due_time;
+  };
+  loop.Run(*this);
+  EXPECT_LE(loop.GetIterationCount(), 4);
+}
+
+TEST_F(EventLoopTest, CoalescesFrequentDatagrams) {
+  const TimePoint start = ReadClock();
+  std::jthread thread([&] { loop.Run(*this); });
+  for (int index = 0; index < 2000; ++index) {
+    SleepUntil(start + index * 100us);
+    SendText(client, socket.GetLocalAddress(), "a");
+  }
+  loop.Stop();
+  thread.join();
+  // Without coalescing there would be ten iterations in each interval.
+  EXPECT_LE(loop.GetIterationCount(), 3 * ((ReadClock() - start) / EventLoop::kCoalescingInterval));
+}
+
+TEST_F(EventLoopTest, PollsAlthoughTheSocketNeverEmpties) {
+  // The node echoes these to itself.
+  for (size_t index = 0; index < 2 * kDatagramBatchSize; ++index) {
+    SendText(socket, socket.GetLocalAddress(), "a");
+  }
+  int poll_count = 0;
+  poll = [&](TimePoint /*now*/) {
+    if (++poll_count == 10) loop.Stop();
+    return kDistantFuture;
+  };
+  loop.Run(*this);
+  EXPECT_GE(sink.GetCounters().sent_datagrams, 2 * kDatagramBatchSize);
+}
+
+TEST_F(EventLoopTest, MeasuresMoreUtilizationWhileTheNodeIsBusy) {
+  std::vector<double> samples;
+  loop.SetUtilizationHandler([&](TimePoint /*now*/, double utilization) {
+    samples.push_back(utilization);
+    if (samples.size() == 2) loop.Stop();
+  });
+  poll = [&](TimePoint now) {
+    if (samples.empty()) SleepUntil(now + EventLoop::kUtilizationInterval);
+    return kDistantFuture;
+  };
+  loop.Run(*this);
+  EXPECT_THAT(samples, testing::ElementsAre(testing::DoubleNear(0.75, 0.25), testing::Lt(0.5)));
+}
+
+}  // namespace
+}  // namespace localemix

@@ -1,0 +1,1 @@
+localemix_add_test(system unit localemix_simulator)

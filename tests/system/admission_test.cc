@@ -1,0 +1,82 @@
+#include "tests/system/cluster_fixture.h"
+
+namespace localemix {
+namespace {
+
+TEST_F(ConversationTest, SecondLoginEvictsTheFirstBeforeItsOwnMixStarts) {
+  TestPlayer& second = AddPlayer({.site = 0, .player_id = listener_.GetId()});
+  ASSERT_TRUE(network_.RunUntil([&] { return second.GetLastEmissionTime() > 0us; }, 2s));
+  const Duration first_emission_time = second.GetLastEmissionTime();
+  RunFor(3s);
+  EXPECT_LT(listener_.GetLastEmissionTime(), first_emission_time);
+  EXPECT_EQ(listener_.reason, DisconnectReason::kEvicted);
+}
+
+TEST_F(ConversationTest, NewClientCarriesTheEvictionAcrossAServerPartition) {
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (!IsPlayerAddress(source) && !IsPlayerAddress(destination)) link.loss_probability = 1;
+  };
+  RunFor(3s);
+  AddPlayer({.site = 0, .player_id = listener_.GetId()});
+  RunFor(600ms);
+  EXPECT_EQ(listener_.reason, DisconnectReason::kEvicted);
+}
+
+TEST_F(ClusterTest, ExpiredTokenIsRefusedWithItsReason) {
+  TestPlayer& player = AddPlayer({.token_lifetime = 1ms});
+  RunFor(1s);
+  EXPECT_EQ(player.reason, DisconnectReason::kTokenExpired);
+  EXPECT_EQ(player.GetClient().GetStatus().state, ConnectionState::kDisconnected);
+}
+
+class TinyClusterTest : public ClusterTest {
+ protected:
+  TinyClusterTest() : ClusterTest(Policy::kNearest, 1) {}
+};
+
+TEST_F(TinyClusterTest, JoinIsRefusedAtCapacityAndRetried) {
+  database_.has_quorum = false;  // Placement would otherwise move listeners and free a mixer.
+  std::vector<TestPlayer*> players;
+  for (int index = 0; index <= kSiteCount * kMixersPerSite; ++index) {
+    players.push_back(&AddPlayer({}));
+    WaitUntilSettled();
+  }
+  TestPlayer& last = *players.back();
+  EXPECT_EQ(last.reason, DisconnectReason::kOverloaded);
+  players.pop_back();
+  for (TestPlayer* player : players) player->GetClient().Disconnect(player->GetTime());
+  WaitUntilSettled();
+  EXPECT_EQ(last.GetClient().GetStatus().state, ConnectionState::kConnected);
+}
+
+TEST_F(ConversationTest, BadPacketsAreCountedAndAnsweredWithNothing) {
+  const Address mixer_address = GetAddress(listener_.GetMixerId());
+  const Address stranger = AllocateAddress(speaker_);
+  Bytes uplink;
+  datagram_observer_ = [&](const Address& source, const Address& destination, ByteView datagram) {
+    EXPECT_NE(destination, stranger);
+    if (source == listener_.GetAddress() && destination == mixer_address)
+      uplink.assign(datagram.begin(), datagram.end());
+  };
+  RunFor(100ms);
+  Bytes datagram = uplink;
+  RunFor(100ms);
+  const Mixer& mixer = GetMixer(listener_.GetMixerId());
+  const PacketErrorCounts before = mixer.GetStatus().dropped_client_packets;
+
+  DatagramSink& sink = network_.GetSink(stranger);
+  sink.Send(mixer_address, datagram);
+  datagram.back() ^= 1;
+  sink.Send(mixer_address, datagram);
+  sink.Send(mixer_address, Bytes{1, 2, 3});
+  TalkFor(speaker_, 1s);
+
+  const PacketErrorCounts after = mixer.GetStatus().dropped_client_packets;
+  EXPECT_EQ(after.replayed, before.replayed + 1);
+  EXPECT_EQ(after.forged, before.forged + 1);
+  EXPECT_EQ(after.malformed, before.malformed + 1);
+  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+}
+
+}  // namespace
+}  // namespace localemix

@@ -1,0 +1,136 @@
+#include "tests/system/cluster_fixture.h"
+
+namespace localemix {
+
+ClusterTest::ClusterTest(Policy policy, uint32_t capacity) {
+  InitialMap map{.site_names = {"West", "Middle", "East"}, .policy = policy};
+  for (int index = 0; index <= kSiteCount * kMixersPerSite; ++index) {
+    const bool is_mixer = index < kSiteCount * kMixersPerSite;
+    const int site = is_mixer ? index / kMixersPerSite : 1;
+    const Address address = AddAddress(site);
+    map.members.push_back(
+        {static_cast<NodeId>(index + 1), is_mixer ? MemberRole::kMixer : MemberRole::kController,
+         MemberState::kActive, static_cast<SiteId>(site), address, address, capacity});
+  }
+  controller_member_ = map.members.back();
+  controller_ = std::make_unique<Controller>(ControllerConfig{.node_id = controller_member_.id,
+                                                              .initial_map = map,
+                                                              .peer_keys = peer_keys_,
+                                                              .clock_origin = kStartTime,
+                                                              .seed = random_()},
+                                             network_.GetSink(controller_member_.peer_address),
+                                             store_, task_runner_);
+  network_.AddNode(controller_member_.peer_address, *controller_);
+  for (const Member& member : map.members) {
+    if (member.role == MemberRole::kMixer) StartMixer(member.id);
+  }
+
+  network_.SetLinkFunction(std::bind_front(&ClusterTest::GetLinkConditions, this));
+  network_.SetObserver(
+      [this](const Address& source, const Address& destination, ByteView datagram) {
+        if (IsPlayerAddress(destination))
+          players_by_address_[destination]->ObserveDatagram(datagram);
+        if (datagram_observer_) datagram_observer_(source, destination, datagram);
+      });
+  for (const auto& entry : mixers_) {
+    EXPECT_TRUE(network_.RunUntil([&] { return entry.second->GetStatus().is_serving; }, 10s));
+  }
+}
+
+TestPlayer& ClusterTest::AddPlayer(const PlayerOptions& options) {
+  const PlayerId player_id = options.player_id.value_or(PlayerId{players_.size() + 1});
+  const UnixTime now = GetUnixTime();
+  std::vector<Address> bootstrap_addresses;
+  bootstrap_addresses.reserve(kSiteCount);
+  for (int site = 0; site < kSiteCount; ++site) {
+    bootstrap_addresses.push_back(
+        GetAddress(GetSiteMixers(site)[players_.size() % kMixersPerSite]));
+  }
+  const Identity identity{player_id, players_.size() + 1, now, now + options.token_lifetime,
+                          Key{static_cast<uint8_t>(players_.size()), 3}};
+  const PlayerState state{.player_id = player_id,
+                          .version = now,
+                          .instance = options.instance,
+                          .position = options.position,
+                          .position_time = now,
+                          .is_audited = true,
+                          .blocked = options.blocked};
+  const ClientConfig config{
+      MintToken(token_keys_.keys.back(), identity, state, bootstrap_addresses).value(), now,
+      random_()};
+  const Address address = AddAddress(options.site);
+  TestPlayer& player =
+      players_.emplace_back(network_, address, VirtualClock{options.clock_offset, 1e-4}, config);
+  players_by_address_[address] = &player;
+  return player;
+}
+
+void ClusterTest::TeleportPlayer(TestPlayer& player, Vector3 position) {
+  player.pose.position = player.state.position = position;
+  player.state.version = player.state.position_time = GetUnixTime();
+  EXPECT_TRUE(player.GetClient().ApplySignedState(
+      player.GetTime(), SignPlayerState(token_keys_.keys.back(), player.state)));
+}
+
+void ClusterTest::TalkFor(TestPlayer& speaker, Duration duration) {
+  speaker.is_talking = true;
+  RunFor(duration);
+  speaker.is_talking = false;
+  RunFor(500ms);
+}
+
+void ClusterTest::SubmitCommand(const AdminCommand& command) {
+  std::optional<CommandResult> result;
+  controller_->SubmitCommand(command, [&](const CommandResult& outcome) { result = outcome; });
+  ASSERT_TRUE(network_.RunUntil([&] { return result.has_value(); }, 6s));
+  ASSERT_TRUE(*result) << result->error().message;
+}
+
+std::vector<NodeId> ClusterTest::GetSiteMixers(int site) const {
+  std::vector<NodeId> ids;
+  for (const auto& [id, mixer] : mixers_) {
+    if (GetSite(id) == site) ids.push_back(id);
+  }
+  return ids;
+}
+
+void ClusterTest::StartMixer(NodeId id) {
+  const VirtualClock clock{Duration{random_() % 1'000'000'000}, -1e-4};
+  const MixerConfig config{.node_id = id,
+                           .controllers = {controller_member_},
+                           .token_keys = token_keys_,
+                           .peer_keys = peer_keys_,
+                           .engine = {.codec = Codec::kTagged},
+                           .clock_origin = kStartTime - clock.offset,
+                           .seed = random_()};
+  mixers_[id] = std::make_unique<Mixer>(
+      config, workers_, std::vector{&network_.GetSink(GetAddress(id))}, epoch_store_);
+  network_.AddNode(GetAddress(id), *mixers_[id], clock);
+}
+
+void ClusterTest::KillSite(int site) {
+  for (const NodeId id : GetSiteMixers(site)) network_.RemoveNode(GetAddress(id));
+}
+
+Address ClusterTest::AllocateAddress(TestPlayer& player) {
+  const Address address = AddAddress(sites_.at(player.GetAddress()));
+  players_by_address_[address] = &player;
+  return address;
+}
+
+LinkConditions ClusterTest::GetLinkConditions(const Address& source,
+                                              const Address& destination) const {
+  const bool is_access_link = IsPlayerAddress(source) || IsPlayerAddress(destination);
+  LinkConditions link{std::abs(sites_.at(source) - sites_.at(destination)) * 20ms +
+                      (is_access_link ? 5000us : 500us)};
+  if (link_override_) link_override_(source, destination, link);
+  return link;
+}
+
+Address ClusterTest::AddAddress(int site) {
+  const Address address = VirtualNetwork::MakeAddress(sites_.size() + 1);
+  sites_[address] = site;
+  return address;
+}
+
+}  // namespace localemix

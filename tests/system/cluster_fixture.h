@@ -1,0 +1,98 @@
+#pragma once
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <memory>
+
+#include "controller/controller.h"
+#include "mixer/mixer.h"
+#include "simulator/memory_map_store.h"
+#include "tests/system/test_player.h"
+
+namespace localemix {
+
+struct PlayerOptions {
+  int site = 0;  // The player is 5 ms from this site.
+  Vector3 position;
+  InstanceId instance{};
+  std::optional<PlayerId> player_id;
+  Duration token_lifetime = 1h;
+  Duration clock_offset = 7s;
+  std::vector<PlayerId> blocked;
+};
+
+// Real mixers, clients and a controller in virtual time. Three sites lie on a line, 20 ms apart,
+// with two mixers each. The controller is in the middle one.
+class ClusterTest : public testing::Test {
+ protected:
+  static constexpr int kSiteCount = 3;
+  static constexpr int kMixersPerSite = 2;
+  static constexpr UnixTime kStartTime{500'000h};
+
+  explicit ClusterTest(Policy policy = Policy::kNearest, uint32_t capacity = 100);
+
+  TestPlayer& AddPlayer(const PlayerOptions& options);
+  // Signs and applies `player.state` with a new position.
+  void TeleportPlayer(TestPlayer& player, Vector3 position);
+  void RunFor(Duration duration) { network_.RunFor(duration); }
+  // Long enough for joins and placement to finish.
+  void WaitUntilSettled() { RunFor(6s); }
+  // Also waits until the last frame has been played.
+  void TalkFor(TestPlayer& speaker, Duration duration);
+  void SubmitCommand(const AdminCommand& command);
+
+  Mixer& GetMixer(NodeId id) { return *mixers_.at(id); }
+  static Address GetAddress(NodeId id) { return VirtualNetwork::MakeAddress(ToInteger(id)); }
+  int GetSite(NodeId id) const { return sites_.at(GetAddress(id)); }
+  std::vector<NodeId> GetSiteMixers(int site) const;
+  void StartMixer(NodeId id);
+  void KillSite(int site);
+  bool IsPlayerAddress(const Address& address) const {
+    return players_by_address_.contains(address);
+  }
+  // Returns a new address for `player`, in the same city.
+  Address AllocateAddress(TestPlayer& player);
+  UnixTime GetUnixTime() const { return kStartTime + network_.GetElapsedTime(); }
+
+  VirtualNetwork network_;
+  // Changes the conditions of each datagram.
+  std::function<void(const Address& source, const Address& destination, LinkConditions&)>
+      link_override_;
+  VirtualNetwork::Observer datagram_observer_;
+  KeyRing token_keys_{{{1, Key{1}}}};
+  KeyRing peer_keys_{{{1, Key{2}}}};
+  MemoryMapDatabase database_;
+  std::map<NodeId, std::unique_ptr<Mixer>> mixers_;
+
+ private:
+  class VolatileEpochStore : public EpochStore {
+    void StoreEpoch(Epoch /*epoch*/) override {}
+    Epoch GetStoredEpoch() const override { return Epoch{}; }
+  };
+
+  LinkConditions GetLinkConditions(const Address& source, const Address& destination) const;
+  Address AddAddress(int site);
+
+  Random random_{1};
+  WorkerPool workers_;
+  VolatileEpochStore epoch_store_;
+  MemoryMapStore store_{database_, 10ms};
+  TaskRunner task_runner_;
+  Member controller_member_;
+  std::unique_ptr<Controller> controller_;
+  std::map<Address, int> sites_;
+  std::deque<TestPlayer> players_;
+  std::map<Address, TestPlayer*> players_by_address_;
+};
+
+// A speaker and a listener 3 m apart, mixed in the two outer sites.
+class ConversationTest : public ClusterTest {
+ protected:
+  ConversationTest() { WaitUntilSettled(); }
+
+  TestPlayer& speaker_ = AddPlayer({.site = 0, .position = {3, 0, 0}});
+  TestPlayer& listener_ = AddPlayer({.site = 2});
+};
+
+}  // namespace localemix

@@ -1,0 +1,49 @@
+#include "tests/system/cluster_fixture.h"
+
+namespace localemix {
+namespace {
+
+TEST_F(ConversationTest, OverheadAboveTheRouteIsUnder50Milliseconds) {
+  TalkFor(speaker_, 2s);
+  EXPECT_LT(listener_.GetLastDelay(speaker_), 50'500us + 50ms);
+  EXPECT_THAT(listener_.over_budget_speakers, testing::IsEmpty());
+}
+
+TEST_F(ConversationTest, DelayReturnsWithinFiveSecondsAfterHeavyJitter) {
+  speaker_.is_talking = true;
+  RunFor(2s);
+  const Duration clean_delay = listener_.GetLastDelay(speaker_);
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (IsPlayerAddress(source) || IsPlayerAddress(destination)) link.jitter = 60ms;
+  };
+  RunFor(3s);
+  EXPECT_GT(listener_.GetLastDelay(speaker_), clean_delay + 60ms);
+  link_override_ = nullptr;
+  RunFor(5s);
+  EXPECT_LT(listener_.GetLastDelay(speaker_), clean_delay + 5ms);
+  EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 0U);
+}
+
+TEST_F(ConversationTest, SlowSpeakerIsReportedAndDelaysNobodyElse) {
+  TestPlayer& distant = AddPlayer({.position = {0, 3, 0}});
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (source == distant.GetAddress() || destination == distant.GetAddress()) link.delay += 100ms;
+  };
+  WaitUntilSettled();
+  speaker_.is_talking = true;
+  TalkFor(distant, 3s);
+  EXPECT_EQ(listener_.CountMissedFrames(distant), 0U);
+  EXPECT_LT(listener_.GetLastDelay(speaker_), 100ms);
+  ASSERT_THAT(listener_.over_budget_speakers, testing::ElementsAre(distant.GetId()));
+  const Notice notice = listener_.notices.back();
+  EXPECT_EQ(notice.cause, DelayCause::kPhysics);
+  EXPECT_LT(std::chrono::abs(notice.estimated_delay - listener_.GetLastDelay(distant)), 10ms);
+
+  link_override_ = nullptr;
+  distant.is_talking = true;
+  RunFor(5s);
+  EXPECT_THAT(listener_.over_budget_speakers, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace localemix

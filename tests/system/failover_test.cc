@@ -1,0 +1,135 @@
+#include "tests/system/cluster_fixture.h"
+
+namespace localemix {
+namespace {
+
+constexpr size_t kMaxLostFrames = 600ms / kFrameDuration;
+
+class FailoverTest : public ConversationTest {
+ protected:
+  FailoverTest() {
+    speaker_.is_talking = true;
+    RunFor(1s);
+  }
+
+  size_t CountLostFrames() {
+    TalkFor(speaker_, 4s);
+    return listener_.CountMissedFrames(speaker_);
+  }
+
+  void DropDatagrams(const Address& from, const Address& to) {
+    link_override_ = [=](const Address& source, const Address& destination, LinkConditions& link) {
+      if (source == from && destination == to) link.loss_probability = 1;
+    };
+  }
+
+  const NodeId holder_ = listener_.GetMixerId();
+};
+
+TEST_F(FailoverTest, ListenerLosesItsSite) {
+  KillSite(2);
+  EXPECT_LE(CountLostFrames(), kMaxLostFrames);
+  EXPECT_EQ(GetSite(listener_.GetMixerId()), 1);
+}
+
+TEST_F(FailoverTest, SpeakerLosesItsSite) {
+  KillSite(0);
+  EXPECT_LE(CountLostFrames(), kMaxLostFrames);
+}
+
+TEST_F(FailoverTest, StandbyFailsRightAfterTheHolder) {
+  KillSite(2);
+  RunFor(150ms);
+  KillSite(1);
+  EXPECT_LE(CountLostFrames(), 1s / kFrameDuration);
+  EXPECT_EQ(GetSite(listener_.GetMixerId()), 0);
+}
+
+TEST_F(FailoverTest, OnlyTheDownlinkDies) {
+  DropDatagrams(GetAddress(holder_), listener_.GetAddress());
+  EXPECT_LE(CountLostFrames(), kMaxLostFrames);
+  EXPECT_NE(listener_.GetMixerId(), holder_);
+}
+
+TEST_F(FailoverTest, OnlyTheUplinkDies) {
+  DropDatagrams(listener_.GetAddress(), GetAddress(holder_));
+  EXPECT_LE(CountLostFrames(), kMaxLostFrames);
+  EXPECT_NE(listener_.GetMixerId(), holder_);
+}
+
+TEST_F(FailoverTest, StalledWorkersCauseAFailoverAndEmitNothingWhenTheyResume) {
+  network_.PauseNode(GetAddress(holder_));
+  RunFor(1s);
+  EXPECT_NE(listener_.GetMixerId(), holder_);
+  network_.ResumeNode(GetAddress(holder_));
+  EXPECT_LE(CountLostFrames(), kMaxLostFrames);
+}
+
+TEST_F(FailoverTest, PauseShorterThanALeaseCausesNoFailover) {
+  network_.PauseNode(GetAddress(holder_));
+  RunFor(100ms);
+  network_.ResumeNode(GetAddress(holder_));
+  EXPECT_EQ(CountLostFrames(), 0U);
+  EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 0U);
+}
+
+TEST_F(FailoverTest, MixerRestartsFasterThanDetection) {
+  StartMixer(holder_);
+  EXPECT_LE(CountLostFrames(), kMaxLostFrames);
+}
+
+TEST_F(FailoverTest, ReturningSiteCausesNoSecondGap) {
+  KillSite(2);
+  const size_t lost_count = CountLostFrames();
+  speaker_.is_talking = true;
+  for (const NodeId id : GetSiteMixers(2)) StartMixer(id);
+  ASSERT_TRUE(network_.RunUntil([&] { return GetSite(listener_.GetMixerId()) == 2; }, 60s));
+  EXPECT_EQ(CountLostFrames(), lost_count);
+}
+
+TEST_F(FailoverTest, IsolatedSiteSendsItsListenersToTheirStandbys) {
+  std::set<Address> isolated;
+  for (const NodeId id : GetSiteMixers(2)) isolated.insert(GetAddress(id));
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (IsPlayerAddress(source) || IsPlayerAddress(destination)) return;
+    if (isolated.contains(source) != isolated.contains(destination)) link.loss_probability = 1;
+  };
+  EXPECT_LE(CountLostFrames(), 1s / kFrameDuration);
+  EXPECT_EQ(GetSite(listener_.GetMixerId()), 1);
+}
+
+TEST_F(FailoverTest, VoiceJoinsAndFailoverNeedNoQuorum) {
+  database_.has_quorum = false;
+  RunFor(3s);
+  TestPlayer& newcomer = AddPlayer({.site = 2});
+  KillSite(2);
+  EXPECT_LE(CountLostFrames(), kMaxLostFrames);
+  EXPECT_GT(newcomer.CountHeardFrames(speaker_), 125U);
+}
+
+TEST_F(FailoverTest, AddressChangeInMidSpeechNeedsNoFailover) {
+  speaker_.ChangeAddress(AllocateAddress(speaker_));
+  listener_.ChangeAddress(AllocateAddress(listener_));
+  EXPECT_LE(CountLostFrames(), 4U);
+  EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 0U);
+  EXPECT_EQ(speaker_.GetClient().GetStatus().failovers, 0U);
+}
+
+TEST_F(FailoverTest, ClientReconnectsAfterAnOutageLongerThanItsFirstToken) {
+  TestPlayer& player = AddPlayer({.token_lifetime = 10s});
+  WaitUntilSettled();
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (source == player.GetAddress() || destination == player.GetAddress())
+      link.loss_probability = 1;
+  };
+  RunFor(20s);
+  EXPECT_EQ(player.GetClient().GetStatus().state, ConnectionState::kReconnecting);
+  EXPECT_EQ(player.reason, DisconnectReason::kUnreachable);
+  player.heard.clear();
+  link_override_ = nullptr;
+  RunFor(1s);
+  EXPECT_GT(player.CountHeardFrames(speaker_), 0U);
+}
+
+}  // namespace
+}  // namespace localemix

@@ -1,0 +1,52 @@
+#include "tests/system/cluster_fixture.h"
+
+namespace localemix {
+namespace {
+
+class HandoverTest : public ConversationTest {
+ protected:
+  void DrainMixers(const std::vector<NodeId>& ids) {
+    for (const NodeId id : ids) GetMixer(id).StartDrain();
+    for (const NodeId id : ids) {
+      EXPECT_TRUE(
+          network_.RunUntil([&] { return GetMixer(id).GetStatus().attachment_count == 0; }, 10s));
+    }
+  }
+};
+
+// The new owner's mix sequence starts at 0, below the old owner's.
+TEST_F(HandoverTest, MoveInsideASiteNeitherSkipsNorRepeatsAFrame) {
+  speaker_.is_talking = true;
+  RunFor(1s);
+  DrainMixers({listener_.GetMixerId(), speaker_.GetMixerId()});
+  TalkFor(speaker_, 1s);
+  EXPECT_EQ(GetSite(listener_.GetMixerId()), 2);
+  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+  EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 0U);
+}
+
+TEST_F(HandoverTest, MoveBetweenSitesNeitherSkipsNorRepeatsAFrame) {
+  speaker_.is_talking = true;
+  RunFor(1s);
+  DrainMixers(GetSiteMixers(2));
+  DrainMixers(GetSiteMixers(0));
+  TalkFor(speaker_, 1s);
+  EXPECT_EQ(GetSite(listener_.GetMixerId()), 1);
+  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+  EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 0U);
+}
+
+TEST_F(HandoverTest, ClientsSurviveTheRetirementOfTheirTokensKey) {
+  speaker_.is_talking = true;
+  token_keys_.keys.push_back({2, Key{9}, GetUnixTime()});
+  for (const auto& [id, mixer] : mixers_) mixer->SetKeys(token_keys_, peer_keys_);
+  RunFor(6s);
+  token_keys_.keys.erase(token_keys_.keys.begin());
+  for (const auto& [id, mixer] : mixers_) mixer->SetKeys(token_keys_, peer_keys_);
+  DrainMixers({listener_.GetMixerId()});
+  TalkFor(speaker_, 1s);
+  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+}
+
+}  // namespace
+}  // namespace localemix

@@ -114,6 +114,7 @@ void MapFollower::QueueDelta(ByteView encoded_delta) {
   if (!delta || delta->epoch <= GetMap().GetEpoch()) return;
   const Epoch epoch = delta->epoch;
   highest_epoch_ = std::max(highest_epoch_, epoch);
+  if (delta->IsSnapshot()) pending_deltas_.erase(epoch);  // It needs no predecessor.
   pending_deltas_.try_emplace(
       epoch, PendingDelta{std::move(*delta), Bytes(encoded_delta.begin(), encoded_delta.end())});
 }

@@ -1,0 +1,1 @@
+localemix_add_test(controller unit localemix_simulator)

@@ -1,0 +1,117 @@
+#include "controller/command_planner.h"
+
+#include <gmock/gmock.h>
+
+namespace localemix {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr NodeId kController{100};
+
+Member MakeMixer(uint32_t id) {
+  return {.id = NodeId{id}, .peer_address = MakeIpv4Address(0x7F000001, id), .capacity = 10};
+}
+
+class CommandPlannerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(map_.ApplyDelta(map_.MakeDelta(
+        {.leader = kController,
+         .sites = {.upserted = {{SiteId{0}, "Tokyo"}}},
+         .members = {.upserted = {MakeMixer(1), {kController, MemberRole::kController}}}})));
+  }
+
+  // Returns the error message, or an empty string after applying the command.
+  std::string ApplyCommand(const AdminCommand& command) {
+    const PlannedChange change = PlanChange(kController, map_, command);
+    if (!change) return change.error().message;
+    EXPECT_TRUE(map_.ApplyDelta(map_.MakeDelta(*change)));
+    return "";
+  }
+
+  LocaleMap map_;
+};
+
+TEST_F(CommandPlannerTest, RepeatingACommandChangesNothing) {
+  const AdminCommand commands[] = {AddSite{"Lima"},
+                                   PutMember{MakeMixer(2), "Lima"},
+                                   SetMemberState{NodeId{2}, MemberState::kDraining},
+                                   SetSiteState{"Lima", MemberState::kActive},
+                                   RemoveMember{NodeId{2}},
+                                   RemoveSite{"Lima"},
+                                   SetPolicy{Policy::kMinSum},
+                                   UpdateWorldSettings{.hearing_range = 30},
+                                   UpdateSanction{PlayerId{1}, true}};
+  for (const AdminCommand& command : commands) {
+    SCOPED_TRACE(command.index());
+    const Digest initial_digest = map_.GetDigest();
+    EXPECT_EQ(ApplyCommand(command), "");
+    const Digest digest = map_.GetDigest();
+    EXPECT_NE(digest, initial_digest);
+    EXPECT_EQ(ApplyCommand(command), "");
+    EXPECT_EQ(map_.GetDigest(), digest);
+  }
+}
+
+TEST_F(CommandPlannerTest, ErrorsNameTheFieldAndValue) {
+  Member duplicate_address = MakeMixer(1);
+  duplicate_address.id = NodeId{2};
+  const std::pair<AdminCommand, const char*> cases[] = {
+      {AddSite{""}, "must have 1 to 64 bytes"},
+      {AddSite{std::string(65, 'x')}, "must have 1 to 64 bytes"},
+      {AddSite{"a\nb"}, "control character"},
+      {RemoveSite{"Tokyo"}, "still has member 1"},
+      {SetSiteState{"Lima"}, "Lima"},
+      {PutMember{MakeMixer(0)}, "id must not be 0"},
+      {PutMember{MakeMixer(2), "Lima"}, "Lima"},
+      {PutMember{{.id = NodeId{2}}}, "capacity of mixer 2"},
+      {PutMember{duplicate_address}, "peer_address 127.0.0.1:1 belongs to member 1"},
+      {PutMember{MakeMixer(100)}, "member 100 exists with another role"},
+      {SetMemberState{NodeId{9}}, "member 9 does not exist"},
+      {SetMemberState{kController}, "member 100 is not a mixer"},
+      {RemoveMember{kController}, "member 100 is the leading controller"},
+      {UpdateWorldSettings{.hearing_range = NAN}, "hearing_range nan"},
+      {UpdateWorldSettings{.hearing_range = 5000}, "hearing_range 5000"},
+      {UpdateWorldSettings{.reference_distance = 41}, "reference_distance 41"},
+      {RestoreMap{}, "does not list controller 100"}};
+  for (const auto& [command, expected_message] : cases) {
+    EXPECT_THAT(ApplyCommand(command), HasSubstr(expected_message));
+  }
+}
+
+TEST_F(CommandPlannerTest, DrainingASiteSparesItsController) {
+  ASSERT_EQ(ApplyCommand(SetSiteState{"Tokyo", MemberState::kDraining}), "");
+  EXPECT_EQ(map_.FindMember(NodeId{1})->state, MemberState::kDraining);
+  EXPECT_EQ(map_.FindMember(kController)->state, MemberState::kActive);
+}
+
+TEST_F(CommandPlannerTest, LiftingOneSanctionKeepsTheOthers) {
+  constexpr PlayerId kPlayer{5};
+  ASSERT_EQ(ApplyCommand(UpdateSanction{kPlayer, true, true}), "");
+  ASSERT_EQ(ApplyCommand(UpdateSanction{.player_id = kPlayer, .is_muted = false}), "");
+  EXPECT_EQ(map_.GetSanction(kPlayer), Sanction{.is_banned = true});
+  ASSERT_EQ(ApplyCommand(UpdateSanction{.player_id = kPlayer, .is_banned = false}), "");
+  EXPECT_TRUE(map_.GetSanctions().GetRecords().empty());
+}
+
+TEST_F(CommandPlannerTest, EnforcesTheLimitsOnSitesMembersAndSanctions) {
+  MapChange change;
+  for (uint8_t id = 1; id < kMaxSites; ++id) change.sites.upserted.push_back({SiteId{id}, "Other"});
+  for (uint32_t id = 2; id < kMaxMemberCount; ++id) {
+    change.members.upserted.push_back(MakeMixer(1000 + id));
+  }
+  for (uint64_t id = 1; id <= kMaxSanctionCount; ++id) {
+    change.sanctions.upserted.push_back({PlayerId{id}, {.is_muted = true}});
+  }
+  ASSERT_TRUE(map_.ApplyDelta(map_.MakeDelta(std::move(change))));
+
+  EXPECT_THAT(ApplyCommand(AddSite{"Lima"}), HasSubstr("limit of 32 sites"));
+  EXPECT_THAT(ApplyCommand(PutMember{MakeMixer(2)}), HasSubstr("limit of 4096 members"));
+  EXPECT_THAT(ApplyCommand(UpdateSanction{PlayerId{0}, true}), HasSubstr("limit of 1000000"));
+  EXPECT_EQ(ApplyCommand(PutMember{MakeMixer(1)}), "");
+  EXPECT_EQ(ApplyCommand(UpdateSanction{PlayerId{1}, true, true}), "");
+}
+
+}  // namespace
+}  // namespace localemix

@@ -1,0 +1,42 @@
+#pragma once
+
+// Each benchmark prints its results. See docs/audio.md.
+
+#include <chrono>
+#include <string>
+
+#include "mixing/mix_engine.h"
+#include "workload/speech_clips.h"
+
+namespace localemix {
+
+// The cost of each stage of a mix by itself, on one core with warm caches.
+Result<> RunRoofline(const SpeechClips& speech, const MixEngineConfig& config);
+
+// The quality and cost of encoder settings.
+void RunQualityBenchmark(const SpeechClips& speech);
+
+// Separate squares of players who walk in circles.
+struct EngineWorkload {
+  size_t group_count = 4;
+  size_t group_size = 50;
+  size_t talker_count = 5;  // In each group.
+  float side_length = 20;   // Metres.
+  size_t mixer_count = 1;   // The engine gets every speaker, and this fraction of the listeners.
+  int route_ms = 0;         // About 110 yields 10 ms mixes.
+  size_t worker_count = 1;
+  int seconds = 3;
+};
+
+// The cost of the whole engine, run as fast as possible, without packets.
+void RunEngineBenchmark(const SpeechClips& speech, const MixEngineConfig& config,
+                        const EngineWorkload& workload);
+
+template <typename Function>
+double MeasureSeconds(const Function& function) {
+  const auto start = std::chrono::steady_clock::now();
+  function();
+  return std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
+}
+
+}  // namespace localemix

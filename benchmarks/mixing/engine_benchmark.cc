@@ -1,0 +1,121 @@
+#include <fmt/format.h>
+#include <malloc.h>
+
+#include <algorithm>
+#include <ctime>
+#include <numeric>
+
+#include "audio/tagged_codec.h"
+#include "benchmarks/mixing/benchmarks.h"
+#include "mixing/timeline.h"
+#include "net/thread_pool.h"
+
+namespace localemix {
+namespace {
+
+constexpr Slot kWarmUpSlots = CeilToSlot(TimePoint{300ms});
+
+class DiscardingOutput final : public MixOutput {
+ public:
+  void EmitMix(size_t, ListenerIndex, const Mix&, std::span<const ManifestEntry>) override {}
+  void EmitNotice(ListenerIndex, const Notice&) override {}
+  void FinishBatch(size_t) override {}
+};
+
+class EngineDriver {
+ public:
+  EngineDriver(const SpeechClips& speech, Codec codec, const EngineWorkload& workload,
+               MixEngine& engine)
+      : speech_(speech), codec_(codec), workload_(workload), engine_(engine) {
+    Random random(1);
+    const auto draw_coordinate = [&] {
+      return workload.side_length * static_cast<float>(random.DrawFraction());
+    };
+    for (size_t index = 0; index < workload.group_count * workload.group_size; ++index) {
+      const size_t group = index / workload.group_size;
+      const float origin = static_cast<float>(group) * (workload.side_length + 200);
+      centers_.push_back({origin + draw_coordinate(), draw_coordinate(), 0});
+      players_by_phase_[random() % kSlotsPerFrame].push_back(index);
+      if (!IsListener(index)) continue;
+      engine.SetListener(index,
+                         {.player_id = PlayerId{index}, .playout_delay = workload.route_ms * 1ms});
+      engine.SetListenerPose(index, GetPose(index, {}));
+      engine.StartMixing({}, index, {}, {});
+    }
+  }
+
+  void RunSlot(Slot slot) {
+    const TimePoint now = GetSlotTime(slot);
+    for (const size_t index : players_by_phase_[slot % kSlotsPerFrame]) {
+      if (IsListener(index)) engine_.SetListenerPose(index, GetPose(index, now));
+      if (index % workload_.group_size >= workload_.talker_count) continue;
+      VoiceFrame frame{.speaker_id = PlayerId{index},
+                       .sequence = static_cast<uint32_t>(slot / kSlotsPerFrame),
+                       .capture_time = now - kFrameDuration,
+                       .pose = GetPose(index, now)};
+      frame.spurt_index = std::min<uint32_t>(frame.sequence, UINT8_MAX);
+      const TaggedFrame tag = MakeTaggedFrame(frame.speaker_id, frame.sequence);
+      frame.payload =
+          codec_ == Codec::kOpus ? speech_.GetFrame(frame.speaker_id, frame.sequence) : tag;
+      engine_.InsertFrame(now, frame);
+    }
+    engine_.Poll(now);
+  }
+
+ private:
+  bool IsListener(size_t index) const { return index % workload_.mixer_count == 0; }
+
+  // A circle of 1.5 m, at 1 radian per second.
+  VerifiedPose GetPose(size_t index, TimePoint now) const {
+    const float yaw = static_cast<float>(index % 7) + ToSeconds(now.time_since_epoch());
+    const Vector3 offset = Vector3{std::cos(yaw), std::sin(yaw), 0} * 1.5F;
+    return {{}, {centers_[index] + offset, {-offset.y, offset.x, 0}, yaw}, now, 10};
+  }
+
+  const SpeechClips& speech_;
+  Codec codec_;
+  const EngineWorkload& workload_;
+  MixEngine& engine_;
+  std::vector<Vector3> centers_;
+  std::array<std::vector<size_t>, kSlotsPerFrame> players_by_phase_;
+};
+
+double GetHeapKibibytes() {
+  const struct mallinfo2 info = mallinfo2();
+  return static_cast<double>(info.uordblks + info.hblkhd) / 1024;
+}
+
+}  // namespace
+
+void RunEngineBenchmark(const SpeechClips& speech, const MixEngineConfig& config,
+                        const EngineWorkload& workload) {
+  ThreadPool workers(workload.worker_count);
+  DiscardingOutput output;
+  MixEngine engine(config, workers, output);
+  const double idle_kibibytes = GetHeapKibibytes();
+  EngineDriver driver(speech, config.codec, workload, engine);
+  Slot slot = 0;
+  while (slot < kWarmUpSlots) driver.RunSlot(slot++);
+
+  const MixEngineCounters before = engine.GetCounters();
+  const std::clock_t cpu_start = std::clock();
+  std::vector<double> slot_seconds(workload.seconds * 1s / kSlotDuration);
+  for (double& seconds : slot_seconds) seconds = MeasureSeconds([&] { driver.RunSlot(slot++); });
+  const double cpu_seconds = static_cast<double>(std::clock() - cpu_start) / CLOCKS_PER_SEC;
+  const MixEngineCounters after = engine.GetCounters();
+
+  std::sort(slot_seconds.begin(), slot_seconds.end());
+  const auto slot_count = static_cast<double>(after.encoded_slots - before.encoded_slots);
+  const size_t listener_count = workload.group_count * workload.group_size / workload.mixer_count;
+  fmt::print(
+      "voices_per_mix={:.1f} mix_ms={:.1f} cpu_us_per_20_ms={:.2f} cores={:.3f} "
+      "wall_share={:.3f} slot_p99_ms={:.2f} kib_per_listener={:.0f}\n",
+      static_cast<double>(after.mixed_pair_slots - before.mixed_pair_slots) / slot_count,
+      slot_count * ToMilliseconds(kSlotDuration) / (after.encoded_mixes - before.encoded_mixes),
+      cpu_seconds * 1e6 * kSlotsPerFrame / slot_count, cpu_seconds / workload.seconds,
+      std::reduce(slot_seconds.begin(), slot_seconds.end()) / workload.seconds,
+      slot_seconds[slot_seconds.size() * 99 / 100] * 1e3,
+      (GetHeapKibibytes() - idle_kibibytes) / static_cast<double>(listener_count));
+}
+
+}  // namespace localemix

@@ -1,0 +1,71 @@
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "benchmarks/mixing/benchmarks.h"
+#include "benchmarks/mixing/speech.h"
+
+namespace localemix {
+namespace {
+
+// Eight speakers in Debian's package ktuberling-data.
+std::vector<std::filesystem::path> ListDefaultSpeechDirectories() {
+  std::vector<std::filesystem::path> directories;
+  for (const char* language : {"da", "de", "el", "en", "gl", "lt", "ru", "uk"}) {
+    directories.push_back(std::filesystem::path("/usr/share/ktuberling/sounds") / language);
+  }
+  return directories;
+}
+
+void AddCodecOptions(CLI::App& app, MixEngineConfig& config) {
+  app.add_option("--complexity", config.complexity)->check(CLI::Range(0, 10));
+  app.add_option("--bitrate", config.bitrate)->check(CLI::Range(16000, 160000));
+  app.add_option("--sample-rate", config.sample_rate)->check(CLI::IsMember({24000, 48000}));
+}
+
+void AddWorkloadOptions(CLI::App& app, EngineWorkload& workload) {
+  const auto add_option = [&](const char* name, auto& value, const char* description) {
+    app.add_option(name, value, description)->check(CLI::PositiveNumber);
+  };
+  add_option("--groups", workload.group_count, "Separate groups of players");
+  add_option("--group-size", workload.group_size, "Players in each group");
+  add_option("--talkers", workload.talker_count, "Speakers in each group");
+  add_option("--side", workload.side_length, "Side of each group's square, in metres");
+  add_option("--mixers", workload.mixer_count, "Mixers that share the listeners; one is run");
+  add_option("--route-ms", workload.route_ms, "Network delay of every pair");
+  add_option("--workers", workload.worker_count, "Threads");
+  add_option("--seconds", workload.seconds, "Audio to mix");
+}
+
+int RunCommand(int argument_count, char** arguments) {
+  CLI::App app("Measures the cost and quality of mixing.");
+  app.option_defaults()->always_capture_default();
+  app.require_subcommand(1);
+  std::vector<std::filesystem::path> directories = ListDefaultSpeechDirectories();
+  app.add_option("--speech", directories, "A directory of recordings for each speaker");
+
+  MixEngineConfig config;
+  EngineWorkload workload;
+  const CLI::App& quality = *app.add_subcommand("quality", "Compare encoder settings");
+  CLI::App& roofline = *app.add_subcommand("roofline", "Time each stage by itself");
+  AddCodecOptions(roofline, config);
+  CLI::App& engine = *app.add_subcommand("engine", "Time the whole engine");
+  AddCodecOptions(engine, config);
+  AddWorkloadOptions(engine, workload);
+  engine.add_flag_callback("--tagged", [&] { config.codec = Codec::kTagged; });
+  CLI11_PARSE(app, argument_count, arguments);
+
+  const Result<> result = LoadSpeech(directories).and_then([&](const SpeechClips& speech) {
+    if (quality.parsed()) RunQualityBenchmark(speech);
+    if (engine.parsed()) RunEngineBenchmark(speech, config, workload);
+    return roofline.parsed() ? RunRoofline(speech, config) : Result<>{};
+  });
+  if (!result) fmt::print(stderr, "error: {}\n", result.error());
+  return result ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace localemix
+
+// NOLINTNEXTLINE(bugprone-exception-escape): only a failed allocation escapes.
+int main(int argc, char** argv) { return localemix::RunCommand(argc, argv); }

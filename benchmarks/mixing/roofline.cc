@@ -1,0 +1,112 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "audio/opus_codec.h"
+#include "benchmarks/mixing/benchmarks.h"
+#include "benchmarks/mixing/speech.h"
+#include "mixing/spatializer.h"
+#include "mixing/timeline.h"
+#include "net/udp_sink.h"
+#include "protocol/cipher.h"
+
+namespace localemix {
+namespace {
+
+constexpr size_t kPacketSize = 256;
+
+// Prints the median of 9 timings of `function(index)`, which does `unit_count` units of work.
+template <typename Function>
+void PrintCost(std::string_view stage, size_t unit_count, const Function& function) {
+  constexpr size_t kCallCount = 1000;
+  std::array<double, 9> timings{};
+  for (double& seconds : timings) {
+    seconds = MeasureSeconds([&] {
+      for (size_t index = 0; index < kCallCount; ++index) function(index);
+    });
+  }
+  std::sort(timings.begin(), timings.end());
+  fmt::print("{:<44} {:10.1f} ns\n", stage,
+             timings[timings.size() / 2] * 1e9 / static_cast<double>(kCallCount * unit_count));
+}
+
+void MeasureCodec(const SpeechClips& speech, const MixEngineConfig& config, size_t frame_size) {
+  AudioDecoder decoder(1, config.sample_rate);
+  std::vector<float> samples(frame_size);
+  PrintCost("decode a frame", 1,
+            [&](size_t index) { decoder.Decode(speech.GetFrame({}, index), samples); });
+
+  AudioEncoder encoder({2, config.complexity, config.bitrate, config.sample_rate});
+  const std::vector<float> mix = MixSpeech(speech, 5, config.sample_rate);
+  Bytes payload(kMaxMixPayloadSize);
+  PrintCost("encode a mix", 1, [&](size_t index) {
+    encoder.Encode({&mix[2 * frame_size * index % mix.size()], 2 * frame_size}, payload);
+  });
+}
+
+void MeasureMixing(size_t speaker_count, size_t frame_size) {
+  const size_t stride = frame_size + SampleLayout::kPadding;
+  const AlignedSamples samples(speaker_count * stride, 0.1F);
+  std::vector<const float*> sources(speaker_count);
+  for (size_t index = 0; index < speaker_count; ++index) sources[index] = &samples[index * stride];
+  AlignedSamples gains(kMaxKernelRows * speaker_count, 0.1F);
+  AlignedSamples output(kMaxKernelRows * frame_size);
+  PrintCost(fmt::format("kernel, a pair among {} speakers", speaker_count),
+            speaker_count * kMaxKernelRows / 2, [&](size_t) {
+              MultiplyGains({gains.data(), speaker_count}, kMaxKernelRows, sources, frame_size,
+                            {output.data(), frame_size});
+            });
+
+  PositionArrays positions;
+  positions.Resize(speaker_count);
+  const AlignedSamples volumes(speaker_count, 1);
+  PrintCost(fmt::format("gains, a pair among {} speakers", speaker_count), speaker_count,
+            [&](size_t) {
+              ComputeGains({}, {{3, 4, 5}}, positions, volumes, {gains.data(), speaker_count});
+            });
+}
+
+// The worst case: a voice behind and to one side has 3 taps for the far ear and 2 for the near one.
+void MeasureEarCues(size_t frame_size) {
+  const AlignedSamples samples(frame_size + kMaxLanes, 0.1F);
+  const float* source = &samples[kMaxLanes];
+  const std::array<Tap, 3> taps = {{{source, -0.1F}, {source - 9, 0.08F}, {source - 11, 0.02F}}};
+  AlignedSamples output(2 * frame_size);
+  PrintCost("ear cue filters, a pair", 1, [&](size_t) {
+    AddTaps(taps, frame_size, output.data());
+    AddTaps(std::span(taps).first(2), frame_size, &output[frame_size]);
+  });
+}
+
+Result<> MeasurePackets() {
+  const Bytes plaintext(kPacketSize - kAuthenticationTagSize);
+  Bytes packet(kPacketSize);
+  const Key key = GenerateKey();
+  PrintCost("encrypt a packet", 1,
+            [&](size_t index) { GetDefaultCipher().Encrypt(key, index, {}, plaintext, packet); });
+
+  Result<UdpSocket> socket = ParseAddress("127.0.0.1:0").and_then(UdpSocket::Bind);
+  if (!socket) return MakeError(socket.error());
+  const Address address = socket->GetLocalAddress();
+  const auto sink = std::make_unique<UdpSink>(*socket);
+  const auto buffer = std::make_unique<ReceiveBuffer>();
+  constexpr size_t kBatchSize = 16;
+  PrintCost("send and receive a packet on loopback", kBatchSize, [&](size_t) {
+    for (size_t count = 0; count < kBatchSize; ++count) sink->Send(address, packet);
+    sink->Flush();
+    socket->ReceiveBatch(*buffer);
+  });
+  return {};
+}
+
+}  // namespace
+
+Result<> RunRoofline(const SpeechClips& speech, const MixEngineConfig& config) {
+  const size_t frame_size = SampleLayout{config.sample_rate}.CountSamples(kFrameDuration);
+  MeasureCodec(speech, config, frame_size);
+  for (const size_t speaker_count : {48, 2800}) MeasureMixing(speaker_count, frame_size);
+  MeasureEarCues(frame_size);
+  return MeasurePackets();
+}
+
+}  // namespace localemix

@@ -60,12 +60,14 @@ void ReceiveBuffer::ResetHeader(size_t index) {
 UdpSocket::UdpSocket(FileDescriptor descriptor)
     : descriptor_(std::move(descriptor)), clock_origin_(ReadClockOrigin()) {}
 
-Result<UdpSocket> UdpSocket::Bind(const Address& address) {
+Result<UdpSocket> UdpSocket::Bind(const Address& address,
+                                  const std::function<bool(int descriptor)>& configure) {
   const SocketAddress local_address = ToSocketAddress(address);
   const int family = local_address.generic.sa_family;
   FileDescriptor descriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.IsValid() || !SetOption(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1) ||
       (family == AF_INET6 && !SetOption(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, 0)) ||
+      (configure && !configure(descriptor.GetValue())) ||
       bind(descriptor.GetValue(), &local_address.generic, sizeof(local_address)) != 0) {
     return MakeSystemError("cannot bind UDP address " + FormatAddress(address));
   }

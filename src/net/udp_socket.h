@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <array>
+#include <functional>
 #include <span>
 
 #include "base/node.h"
@@ -47,8 +48,10 @@ class ReceiveBuffer {
 // A non-blocking UDP socket with large buffers. Send through a UdpSink, from any thread.
 class UdpSocket {
  public:
-  // Port 0 picks a free port. The address [::] serves IPv4 as well.
-  static Result<UdpSocket> Bind(const Address& address);
+  // Port 0 picks a free port. The address [::] serves IPv4 as well. `configure` may set further
+  // socket options first, and returns false if that fails.
+  static Result<UdpSocket> Bind(const Address& address,
+                                const std::function<bool(int descriptor)>& configure = {});
 
   Address GetLocalAddress() const;
   int GetDescriptor() const { return descriptor_.GetValue(); }

@@ -30,8 +30,8 @@ bool NeedsAnotherMember(const RecoveryView& view) {
 
 }  // namespace
 
-bool CanBootstrap(const RecoveryView& view) {
-  return view.lost_count == 0 &&
+bool CanBootstrap(const RecoveryView& view, size_t index) {
+  return view.lost_count == 0 && (index == 0 || HasLog(view.members[0])) &&
          std::none_of(view.members.begin(), view.members.end(), HasSeenLeader);
 }
 

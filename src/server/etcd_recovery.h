@@ -27,8 +27,10 @@ struct RecoveryView {
   bool is_stalled = false;              // The running members have had time to elect a leader.
 };
 
-// True if no member has ever seen a leader, so that there is nothing to lose.
-bool CanBootstrap(const RecoveryView& view);
+// True if no member has ever seen a leader, so that there is nothing to lose, and it is the turn of
+// `view.members[index]`. The first member starts alone: a new member queries its peers, and would
+// wait 1 s for each one that is still starting.
+bool CanBootstrap(const RecoveryView& view, size_t index);
 
 // True if it is the turn of `view.members[index]` to start. Members start in the order of their
 // logs, and only as many as a quorum needs. A leader then needs the vote of the most up-to-date

@@ -173,7 +173,7 @@ class EtcdSupervisor {
       stall_time_ = ReadClock() + kStallTimeout;
     }
     const RecoveryView view{members, lost_members.size(), ReadClock() >= stall_time_};
-    if (CanBootstrap(view) || CanRestart(view, own_index)) return {};
+    if (CanBootstrap(view, own_index) || CanRestart(view, own_index)) return {};
     return MakeError("no quorum; members with newer data start first");
   }
 

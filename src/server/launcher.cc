@@ -19,6 +19,8 @@ constexpr Duration kReadinessInterval = 25ms;
 constexpr Duration kReadinessTimeout = 2s;
 constexpr size_t kQuotedLogLines = 5;
 
+}  // namespace
+
 std::string DescribeFailure(const ClusterLayout& layout, NodeId node_id, std::string_view failure) {
   const ProcessLayout& process = layout.GetProcess(node_id);
   std::ifstream log(layout.GetLogFile(process));
@@ -30,8 +32,6 @@ std::string DescribeFailure(const ClusterLayout& layout, NodeId node_id, std::st
   return fmt::format("{} {}. {} ends with:\n{}", process.name, failure,
                      layout.GetLogFile(process).string(), fmt::join(lines, "\n"));
 }
-
-}  // namespace
 
 bool IsProcessReady(const ClusterLayout& layout, const ProcessLayout& process) {
   if (process.role == ProcessRole::kEtcd) {

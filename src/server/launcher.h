@@ -12,6 +12,9 @@ namespace localemix {
 // True if the process answers its readiness check.
 bool IsProcessReady(const ClusterLayout& layout, const ProcessLayout& process);
 
+// Returns "<process> <failure>", followed by the end of the process's log.
+std::string DescribeFailure(const ClusterLayout& layout, NodeId node_id, std::string_view failure);
+
 // Runs the processes of a cluster that WriteCluster has written. None of them outlives the
 // launcher, even if this process is killed. Use it from one thread at a time.
 class Launcher {

@@ -6,13 +6,12 @@
 #include <set>
 
 #include "controller/command_planner.h"
+#include "server/admin_json.h"
 
 namespace localemix {
 namespace {
 
 constexpr float kMinReferenceDistance = 0.1F;
-constexpr std::string_view kRoleNames[] = {"mixer", "controller"};
-constexpr std::string_view kCurveNames[] = {"inverse", "linear", "exponential"};
 
 void VisitServerKeys(ConfigVisitor& visitor, ServerSettings& server) {
   visitor.VisitInteger(RequireKey("node_id"), server.node_id, 1, UINT32_MAX);
@@ -56,7 +55,7 @@ void VisitKeys(ConfigVisitor& visitor, ControllerSettings& settings) {
   std::set<NodeId> ids;
   const auto visit_member = [&](ConfigVisitor& table, Member& member) {
     VisitPeerKeys(table, member, ids);
-    table.VisitEnum(RequireKey("role"), member.role, kRoleNames);
+    table.VisitEnum(RequireKey("role"), member.role, kMemberRoleNames);
     VisitSiteKey(table, settings.sites, member.site);
     if (member.role == MemberRole::kController) {
       member.client_address = member.peer_address;
@@ -133,7 +132,7 @@ void VisitMapKeys(ConfigVisitor& visitor, std::vector<std::string>& sites, Polic
                        fmt::format("reference_distance {} is not below hearing_range {}",
                                    world.reference_distance, world.hearing_range));
   }
-  visitor.VisitEnum(AllowKey("attenuation_curve"), world.curve, kCurveNames);
+  visitor.VisitEnum(AllowKey("attenuation_curve"), world.curve, kAttenuationCurveNames);
 }
 
 void VisitSiteKey(ConfigVisitor& visitor, const std::vector<std::string>& sites, SiteId& site) {

@@ -1,1 +1,6 @@
-localemix_add_library(loadtest localemix_simulator localemix_server)
+localemix_add_library(loadtest localemix_simulator localemix_cli)
+
+add_executable(localemix_loadtest_program main.cc)
+set_target_properties(localemix_loadtest_program PROPERTIES OUTPUT_NAME localemix-loadtest)
+target_link_libraries(localemix_loadtest_program PRIVATE localemix_loadtest)
+add_dependencies(localemix_loadtest_program localemix_program)

@@ -112,12 +112,16 @@ std::string FormatFaultTarget(const FaultTarget& target) {
   return std::string(kTargetNames[static_cast<size_t>(target.kind)]);
 }
 
+void SortFaults(std::span<Fault> faults) {
+  std::stable_sort(faults.begin(), faults.end(),
+                   [](const Fault& a, const Fault& b) { return a.time < b.time; });
+}
+
 Result<std::vector<Fault>> ReadFaults(const std::filesystem::path& path) {
   CsvReader reader(path, {"time_ms", "action", "target", "value"});
   std::vector<Fault> faults;
   while (reader.ReadRow()) faults.push_back(ParseFault(reader));
-  std::stable_sort(faults.begin(), faults.end(),
-                   [](const Fault& a, const Fault& b) { return a.time < b.time; });
+  SortFaults(faults);
   return reader.GetStatus().map([&] { return std::move(faults); });
 }
 

@@ -77,6 +77,9 @@ std::span<const std::string_view> GetFaultActionNames();  // Indexed by FaultAct
 std::string_view GetFaultActionName(FaultAction action);
 std::string FormatFaultTarget(const FaultTarget& target);
 
+// Orders by time, stably.
+void SortFaults(std::span<Fault> faults);
+
 // Returns the faults ordered by time; equal times keep the file's order.
 Result<std::vector<Fault>> ReadFaults(const std::filesystem::path& path);
 Result<> WriteFaults(std::span<const Fault> faults, const std::filesystem::path& path);

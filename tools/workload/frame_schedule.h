@@ -5,8 +5,8 @@
 
 namespace localemix {
 
-// When one player's bot captures each voice frame, and which uplink copies its access link drops.
-// Both are pure functions of the run's seed and the player, so any host can compute them.
+// When one player's bot captures each voice frame. It is a pure function of the run's seed and the
+// player, so any host can compute it.
 //
 // Frames last 20 ms on the bot's clock, which runs through all of the player's logins. The bot
 // sends frame `n` at GetCaptureTime(n + 1), if the player talks at GetCaptureTime(n) and one
@@ -33,12 +33,6 @@ class FrameSchedule {
     auto sequence = static_cast<uint32_t>(first_sequence_ +
                                           (clock_.ToLocalTime(time) - first_capture_) / kPeriod);
     return GetCaptureTime(sequence) < time ? sequence + 1 : sequence;
-  }
-
-  // Whether the access link drops the copy of a frame that is sent to a mixer of `ingress_site`.
-  bool IsUplinkCopyLost(uint32_t sequence, SiteId ingress_site, double loss_percent) const {
-    const uint64_t copy = uint64_t{sequence} << 8 | ToInteger(ingress_site);
-    return Random(seed_ ^ copy).DrawFraction() * 100 < loss_percent;
   }
 
  private:

@@ -1,0 +1,189 @@
+#include "bots/bot.h"
+
+#include "audio/tagged_codec.h"
+#include "bots/game_backend.h"
+
+namespace localemix {
+namespace {
+
+// After its leave time, a bot still taps what mixers send it for this long.
+constexpr Duration kLingerTime = 5s;
+constexpr Duration kSampleInterval = 1s;
+
+}  // namespace
+
+Bot::Bot(BotContext& context, BotIndex index, const BotScript& script)
+    : context_(context),
+      index_(index),
+      script_(script),
+      city_index_(context.plan.GetCityIndex(*script.player)),
+      access_link_{script.player->access_delay, script.player->jitter, script.player->loss_percent},
+      schedule_(context.plan.GetConfig().seed, script.player->id),
+      random_(
+          HashInteger(ToInteger(script.player->id) ^ HashInteger(context.plan.GetConfig().seed)) +
+          script.session.login),
+      auditor_(context, script.player->id, script.session.login,
+               DeriveSessionKey(context, script.player->id, script.session.login)),
+      time_(script.start_time),
+      local_time_(schedule_.GetClock().ToLocalTime(time_)),
+      next_step_time_(time_),
+      next_sample_time_(time_ + kSampleInterval) {
+  const TracePlayer& player = *script.player;
+  const Vector3 position = *FindPosition(player, script.session.join_time);
+  const ClientConfig config{
+      .token = MintBotToken(context, player, script.session.login, time_, position),
+      .started_at = context.credentials.wall_origin + time_,
+      .seed = random_(),
+      .cipher = context.credentials.cipher};
+  client_.emplace(local_time_, config, static_cast<DatagramSink&>(*this),
+                  static_cast<ClientObserver&>(*this));
+  ScheduleFrame(script.session.join_time);
+  ScheduleTeleport(0);
+}
+
+BoundedVector<Duration, 2> Bot::TransmitDownlink(const LinkDatagram& sent) {
+  BoundedVector<Duration, 2> delays;
+  if (PeekPacketType(sent.data) != PacketType::kManifest) {  // Those are for the tap only.
+    delays = context_.conditions.GetClientLink(city_index_, access_link_, ToNodeId(sent.source))
+                 .DrawDelays(random_);
+  }
+  std::optional<Duration> arrival_time;
+  if (!delays.empty()) arrival_time = sent.time + *std::min_element(delays.begin(), delays.end());
+  auditor_.TapDatagram(sent, arrival_time);
+  return delays;
+}
+
+void Bot::RunStep(Duration time, const LinkDatagram* arrival) {
+  time_ = time;
+  local_time_ = schedule_.GetClock().ToLocalTime(time);
+  const Duration end_time = script_.session.leave_time + kLingerTime;
+  const Duration disconnect_time = script_.is_replaced ? end_time : script_.session.leave_time;
+  if (time < disconnect_time) {
+    RunClient(arrival);
+    next_step_time_ = std::min(next_step_time_, disconnect_time);
+    return;
+  }
+  if (client_) {
+    client_->Disconnect(local_time_);
+    client_->Poll(local_time_);
+    client_.reset();
+  }
+  next_step_time_ = time < end_time ? end_time : kNever;
+}
+
+NodeId Bot::GetMixerId() const { return HasLeft() ? kNoNode : client_->GetStatus().mixer_id; }
+
+void Bot::RunClient(const LinkDatagram* arrival) {
+  UpdatePose();
+  if (arrival != nullptr) {
+    client_->ReceiveDatagram(local_time_, ToVirtualAddress(arrival->source), arrival->data);
+  }
+  if (time_ >= next_frame_time_) SendVoiceFrame();
+  const TimePoint poll_time =
+      std::clamp(client_->Poll(local_time_), local_time_ + 1us, local_time_ + kSampleInterval);
+  if (time_ >= next_sample_time_) SampleStatus();
+  next_step_time_ = std::min({schedule_.GetClock().ToTraceTime(poll_time), next_frame_time_,
+                              next_teleport_time_, next_sample_time_});
+}
+
+void Bot::UpdatePose() {
+  const TracePlayer& player = *script_.player;
+  if (time_ >= next_teleport_time_) {
+    const Bytes state = SignTeleport(context_, player, player.waypoints[next_teleport_index_]);
+    LOCALEMIX_CHECK(client_->ApplySignedState(local_time_, state));
+    ScheduleTeleport(next_teleport_index_ + 1);
+  }
+  if (HasLeft()) return;
+  Pose pose = *FindPose(player, std::max(time_, script_.session.join_time));
+  if (time_ < script_.session.join_time) pose.velocity = {};
+  // The client refuses only a speed above kMaxSpeedLimit, whose effect the checker reports.
+  std::ignore = client_->SetPose(local_time_, pose);
+}
+
+void Bot::SendVoiceFrame() {
+  const PlayerId player_id = script_.player->id;
+  const Duration capture_time = schedule_.GetCaptureTime(next_sequence_);
+  const TaggedFrame tagged_frame = MakeTaggedFrame(player_id, next_sequence_);
+  const RunSetup& setup = context_.plan.GetSetup();
+  const ByteView payload = setup.codec == Codec::kOpus
+                               ? setup.speech->GetFrame(player_id, next_sequence_)
+                               : tagged_frame;
+
+  dropped_uplink_count_ = 0;
+  const int copy_count = client_->SendVoiceFrame(
+      local_time_, schedule_.GetClock().ToLocalTime(capture_time), next_sequence_, payload);
+  context_.checker.AddEvidence(CapturedFrame{capture_time, player_id, next_sequence_,
+                                             static_cast<uint8_t>(copy_count),
+                                             static_cast<uint8_t>(dropped_uplink_count_)});
+  ScheduleFrame(next_frame_time_);
+}
+
+void Bot::SampleStatus() {
+  next_sample_time_ += kSampleInterval;
+  if (HasLeft()) return;
+  const ClientStatus status = client_->GetStatus();
+  context_.checker.AddEvidence(OwnerSample{time_, script_.player->id, status.is_on_owner});
+  for (; failover_count_ < status.failovers; ++failover_count_) {
+    context_.checker.AddEvidence(FailoverGrant{time_, script_.player->id});
+  }
+}
+
+void Bot::ScheduleFrame(Duration earliest_capture_time) {
+  const std::vector<TalkSpurt>& spurts = script_.player->talk_spurts;
+  auto spurt = std::partition_point(spurts.begin(), spurts.end(), [&](const TalkSpurt& candidate) {
+    return candidate.end <= earliest_capture_time;
+  });
+  for (; spurt != spurts.end(); ++spurt) {
+    next_sequence_ = schedule_.FindFirstSequence(std::max(spurt->start, earliest_capture_time));
+    if (schedule_.GetCaptureTime(next_sequence_) < spurt->end) break;
+  }
+  next_frame_time_ = schedule_.GetCaptureTime(next_sequence_ + 1);
+  if (spurt == spurts.end() || next_frame_time_ >= script_.session.leave_time) {
+    next_frame_time_ = kNever;
+  }
+}
+
+void Bot::ScheduleTeleport(size_t first_waypoint_index) {
+  const std::vector<Waypoint>& waypoints = script_.player->waypoints;
+  next_teleport_time_ = kNever;
+  for (size_t index = first_waypoint_index; index < waypoints.size(); ++index) {
+    const Waypoint& waypoint = waypoints[index];
+    if (waypoint.time >= script_.session.leave_time || waypoint.time > next_teleport_time_) return;
+    if (waypoint.kind != MoveKind::kTeleport || waypoint.time <= script_.session.join_time)
+      continue;
+    // Of several teleports at one time, the last one holds.
+    next_teleport_index_ = index;
+    next_teleport_time_ = waypoint.time;
+  }
+}
+
+void Bot::SendBefore(const Address& destination, ByteView datagram, TimePoint /*deadline*/) {
+  const EndpointId mixer = FromVirtualAddress(destination);
+  if (!context_.plan.IsServer(mixer)) return;
+  if (PeekPacketType(datagram) == PacketType::kHello) {
+    context_.connections[PeekPacketHeader(datagram)->connection_id] = index_;
+  }
+  const auto delays = context_.conditions.GetClientLink(city_index_, access_link_, ToNodeId(mixer))
+                          .DrawDelays(random_);
+  for (const Duration delay : delays) {
+    context_.uplinks.ForwardDatagram({time_ + delay, context_.endpoint, mixer, datagram});
+  }
+  if (delays.empty()) {
+    ++dropped_uplink_count_;
+    context_.checker.AddEvidence(DroppedUplink{time_, script_.player->id});
+  }
+}
+
+void Bot::PlayMix(const ScheduledMix& mix) {
+  if (!HasLeft()) auditor_.RecordPlayout(schedule_.GetClock().ToTraceTime(mix.play_time), mix);
+}
+
+void Bot::OnNotice(const Notice& notice) {
+  if (HasLeft()) return;
+  const DriftingClock& clock = schedule_.GetClock();
+  context_.checker.AddEvidence(ReceivedNotice{time_, script_.player->id,
+                                              clock.ToTraceTime(notice.start),
+                                              clock.ToTraceTime(notice.end), notice});
+}
+
+}  // namespace localemix

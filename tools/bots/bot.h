@@ -1,0 +1,71 @@
+#pragma once
+
+#include "bots/mix_auditor.h"
+#include "client/client.h"
+#include "testbed/delay_queue.h"
+#include "workload/frame_schedule.h"
+#include "workload/trace_lookup.h"
+
+namespace localemix {
+
+// One session of one player.
+struct BotScript {
+  const TracePlayer* player = nullptr;
+  TraceSession session;
+  Duration start_time{};     // Precedes `session.join_time` if that is 0.
+  bool is_replaced = false;  // At the leave time a second device logs in, and this one stays on.
+};
+
+// Plays a BotScript through a real Client, on its own clock and behind its own access link. All
+// times are on the trace's clock, and never decrease.
+class Bot : private DatagramSink, private ClientObserver {
+ public:
+  // Construct it at `script.start_time`.
+  Bot(BotContext& context, BotIndex index, const BotScript& script);
+
+  // Records a mixer's datagram at its send time, and returns the delay of each copy that arrives.
+  BoundedVector<Duration, 2> TransmitDownlink(const LinkDatagram& sent);
+  // Does the work that is due at `time`, at which `arrival`, unless null, reaches the client.
+  void RunStep(Duration time, const LinkDatagram* arrival);
+
+  // When RunStep is next needed. kNever once the bot can be destroyed.
+  Duration GetNextStepTime() const { return next_step_time_; }
+  // kNoNode while the bot has no lease holder.
+  NodeId GetMixerId() const;
+
+ private:
+  void RunClient(const LinkDatagram* arrival);
+  void UpdatePose();
+  void SendVoiceFrame();
+  void SampleStatus();
+  void ScheduleFrame(Duration earliest_capture_time);
+  void ScheduleTeleport(size_t first_waypoint_index);
+  bool HasLeft() const { return time_ >= script_.session.leave_time; }
+
+  void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
+  void PlayMix(const ScheduledMix& mix) override;
+  void OnNotice(const Notice& notice) override;
+
+  BotContext& context_;
+  BotIndex index_;
+  BotScript script_;
+  size_t city_index_;
+  Link access_link_;
+  FrameSchedule schedule_;
+  Random random_;
+  MixAuditor auditor_;
+
+  Duration time_;
+  TimePoint local_time_;
+  Duration next_step_time_;
+  Duration next_sample_time_;
+  Duration next_frame_time_ = kNever;  // When its capture ends.
+  Duration next_teleport_time_ = kNever;
+  size_t next_teleport_index_ = 0;
+  uint32_t next_sequence_ = 0;
+  uint32_t dropped_uplink_count_ = 0;
+  uint32_t failover_count_ = 0;
+  std::optional<Client> client_;  // Absent after the disconnect.
+};
+
+}  // namespace localemix

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "bots/mixer_clocks.h"
+#include "checker/checker_shard.h"
+#include "protocol/key_ring.h"
+#include "testbed/testbed.h"
+
+namespace localemix {
+
+// Identifies a bot inside its group. Never reused.
+using BotIndex = uint32_t;
+
+struct BotCredentials {
+  KeyRing token_keys;
+  UnixTime wall_origin{};  // The wall-clock time at time 0 of the trace.
+  const Cipher* cipher = &GetDefaultCipher();
+};
+
+// What the bots of one group share.
+struct BotContext {
+  const RunPlan& plan;
+  EndpointId endpoint{};
+  BotCredentials credentials;
+  LinkSink& uplinks;
+  LinkConditions conditions;
+  MixerClocks mixer_clocks;
+  CheckerShard checker;
+  absl::flat_hash_map<ConnectionId, BotIndex> connections;
+  // Held back from `checker`, which needs them in time order, until every earlier one is known.
+  std::vector<SentEmission> emissions;
+  std::vector<RecordedMix> recorded_mixes;
+};
+
+}  // namespace localemix

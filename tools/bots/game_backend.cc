@@ -1,0 +1,59 @@
+#include "bots/game_backend.h"
+
+#include "workload/trace_lookup.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kTokenLifetime = 10min;
+
+PlayerState MakePlayerState(const BotContext& context, const TracePlayer& player, UnixTime now,
+                            Vector3 position) {
+  const std::vector<PlayerId>& checked = context.plan.GetSetup().checked_listeners;
+  return {.player_id = player.id,
+          .version = now,
+          .position = position,
+          .position_time = now,
+          .max_speed = std::min(GetSpeedLimit(player), kMaxSpeedLimit),
+          .is_audited = std::binary_search(checked.begin(), checked.end(), player.id)};
+}
+
+std::vector<Address> SelectBootstrapAddresses(const ClusterLayout& layout, PlayerId player_id) {
+  const uint32_t mixers_per_site = layout.options.mixers_per_site;
+  Random random(ToInteger(player_id));
+  std::vector<Address> addresses;
+  for (size_t site = 0; site < layout.options.sites.size(); ++site) {
+    addresses.push_back(
+        layout.processes[site * mixers_per_site + random() % mixers_per_site].client_address);
+  }
+  return addresses;
+}
+
+}  // namespace
+
+Key DeriveSessionKey(const BotContext& context, PlayerId player_id, uint32_t login) {
+  return DeriveKey(context.credentials.token_keys.keys.front().secret,
+                   Serialize(std::array<uint64_t, 2>{ToInteger(player_id), login}));
+}
+
+ConnectToken MintBotToken(const BotContext& context, const TracePlayer& player, uint32_t login,
+                          Duration time, Vector3 position) {
+  const UnixTime now = context.credentials.wall_origin + time;
+  const Identity identity{.player_id = player.id,
+                          .login_generation = login,
+                          .issued_at = now,
+                          .expires_at = now + kTokenLifetime,
+                          .session_key = DeriveSessionKey(context, player.id, login)};
+  return MintToken(*context.credentials.token_keys.FindSigningKey(now), identity,
+                   MakePlayerState(context, player, now, position),
+                   SelectBootstrapAddresses(context.plan.GetLayout(), player.id))
+      .value();
+}
+
+Bytes SignTeleport(const BotContext& context, const TracePlayer& player, const Waypoint& teleport) {
+  const UnixTime now = context.credentials.wall_origin + teleport.time;
+  return SignPlayerState(*context.credentials.token_keys.FindSigningKey(now),
+                         MakePlayerState(context, player, now, teleport.position));
+}
+
+}  // namespace localemix

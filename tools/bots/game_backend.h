@@ -1,0 +1,18 @@
+#pragma once
+
+// What a game's backend would sign for a bot.
+
+#include "bots/bot_context.h"
+#include "protocol/token.h"
+
+namespace localemix {
+
+Key DeriveSessionKey(const BotContext& context, PlayerId player_id, uint32_t login);
+
+// The token has one bootstrap mixer in each site. It is audited if the player is checked.
+ConnectToken MintBotToken(const BotContext& context, const TracePlayer& player, uint32_t login,
+                          Duration time, Vector3 position);
+
+Bytes SignTeleport(const BotContext& context, const TracePlayer& player, const Waypoint& teleport);
+
+}  // namespace localemix

@@ -1,0 +1,101 @@
+#include "bots/mix_auditor.h"
+
+#include "workload/frame_schedule.h"
+
+namespace localemix {
+namespace {
+
+// Longer than any link's delay plus any playout buffer.
+constexpr Duration kSentMixLifetime = 30s;
+
+bool MatchesManifest(std::span<const MixedFrame> frames, const Manifest& manifest) {
+  if (frames.size() != manifest.entry_count) return false;
+  if (!manifest.entries.empty()) return true;
+  uint64_t digest = 0;
+  for (const MixedFrame& frame : frames) digest += DigestManifestEntry(frame.entry);
+  return digest == manifest.digest;
+}
+
+}  // namespace
+
+MixAuditor::MixAuditor(BotContext& context, PlayerId player_id, uint32_t login,
+                       const Key& session_key)
+    : context_(context),
+      player_id_(player_id),
+      login_(login),
+      tap_(*context.credentials.cipher, session_key) {}
+
+void MixAuditor::TapDatagram(const LinkDatagram& sent, std::optional<Duration> arrival_time) {
+  DatagramBuffer buffer;
+  const std::optional<TappedPacket> packet = tap_.DecodeDatagram(sent.data, buffer);
+  if (!packet) return;
+  if (const auto* part = std::get_if<ManifestPart>(&packet->body)) {
+    AppendFrames(part->entries, GetSentMix(part->fencing_token, part->mix_sequence, sent.time));
+  }
+  const auto* downlink = std::get_if<Downlink>(&packet->body);
+  if (downlink != nullptr && downlink->emission) TapEmission(sent, arrival_time, *downlink);
+}
+
+void MixAuditor::TapEmission(const LinkDatagram& sent, std::optional<Duration> arrival_time,
+                             const Downlink& downlink) {
+  const Emission& emission = *downlink.emission;
+  const NodeId mixer_id = ToNodeId(sent.source);
+  const Duration stamp =
+      context_.mixer_clocks.ToTraceTime(mixer_id, downlink.timing.stamp, sent.time);
+  context_.emissions.push_back({sent.time, player_id_, mixer_id, login_, emission.fencing_token,
+                                emission.mix_sequence, std::nullopt, arrival_time});
+  if (!emission.mix) return;
+
+  SentMix& mix = GetSentMix(emission.fencing_token, emission.mix_sequence, sent.time);
+  mix.mix_time = last_mix_time_ = std::max(stamp, last_mix_time_ + 1us);
+  context_.emissions.back().mix_time = mix.mix_time;
+  if (emission.manifest) AppendFrames(emission.manifest->entries, mix);
+  mix.matches_manifest_digest =
+      !emission.manifest || MatchesManifest(mix.frames, *emission.manifest);
+  if (!arrival_time && emission.manifest) {
+    context_.checker.AddEvidence(DroppedMix{player_id_, mix.mix_time, std::move(mix.frames)});
+  }
+}
+
+void MixAuditor::RecordPlayout(Duration play_time, const ScheduledMix& mix) {
+  SentMix& sent = GetSentMix(mix.fencing_token, mix.mix_sequence, play_time);
+  context_.checker.AddEvidence(PlayedMix{.play_time = play_time,
+                                         .listener_id = player_id_,
+                                         .login = login_,
+                                         .fencing_token = mix.fencing_token,
+                                         .mix_sequence = mix.mix_sequence,
+                                         .mix_time = sent.mix_time,
+                                         .duration = mix.duration,
+                                         .matches_manifest_digest = sent.matches_manifest_digest,
+                                         .frames = std::move(sent.frames),
+                                         .payload = mix.payload});
+  std::erase_if(sent_mixes_, [&](const SentMix& other) {
+    return other.fencing_token == mix.fencing_token
+               ? SubtractSequences(other.mix_sequence, mix.mix_sequence) <= 0
+               : other.mix_time + kSentMixLifetime < play_time;
+  });
+  if (context_.plan.GetConfig().recorded_listener == player_id_) {
+    context_.recorded_mixes.push_back({play_time, mix.duration, mix.fencing_token,
+                                       Bytes(mix.payload.begin(), mix.payload.end())});
+  }
+}
+
+MixAuditor::SentMix& MixAuditor::GetSentMix(uint32_t fencing_token, uint32_t mix_sequence,
+                                            Duration time) {
+  for (SentMix& mix : sent_mixes_) {
+    if (mix.fencing_token == fencing_token && mix.mix_sequence == mix_sequence) return mix;
+  }
+  return sent_mixes_.emplace_back(SentMix{fencing_token, mix_sequence, time});
+}
+
+void MixAuditor::AppendFrames(ByteView manifest_entries, SentMix& mix) const {
+  constexpr size_t kMinEntrySize = 13;
+  if (mix.frames.empty()) mix.frames.reserve(manifest_entries.size() / kMinEntrySize);
+  Reader reader(manifest_entries);
+  for (ManifestEntry entry; reader.Read(entry);) {
+    const FrameSchedule schedule(context_.plan.GetConfig().seed, entry.speaker_id);
+    mix.frames.push_back({entry, schedule.GetCaptureTime(entry.sequence)});
+  }
+}
+
+}  // namespace localemix

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "bots/bot_context.h"
+#include "client/client_observer.h"
+#include "protocol/packet_tap.h"
+
+namespace localemix {
+
+// Turns the packets that mixers send to one login, and the mixes that it plays, into evidence.
+class MixAuditor {
+ public:
+  MixAuditor(BotContext& context, PlayerId player_id, uint32_t login, const Key& session_key);
+
+  // Call for every datagram, at its send time. `arrival_time` is absent if the link drops it.
+  void TapDatagram(const LinkDatagram& sent, std::optional<Duration> arrival_time);
+  void RecordPlayout(Duration play_time, const ScheduledMix& mix);
+
+ private:
+  // A mix, or the first parts of its manifest, that was sent and has not been played.
+  struct SentMix {
+    uint32_t fencing_token = 0;
+    uint32_t mix_sequence = 0;
+    Duration mix_time{};
+    bool matches_manifest_digest = false;
+    std::vector<MixedFrame> frames;
+  };
+
+  void TapEmission(const LinkDatagram& sent, std::optional<Duration> arrival_time,
+                   const Downlink& downlink);
+  // Adds the mix if it is unknown.
+  SentMix& GetSentMix(uint32_t fencing_token, uint32_t mix_sequence, Duration time);
+  void AppendFrames(ByteView manifest_entries, SentMix& mix) const;
+
+  BotContext& context_;
+  PlayerId player_id_;
+  uint32_t login_;
+  PacketTap tap_;
+  Duration last_mix_time_ = kDistantPast.time_since_epoch();
+  std::vector<SentMix> sent_mixes_;
+};
+
+}  // namespace localemix

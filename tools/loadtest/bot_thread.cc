@@ -1,0 +1,73 @@
+#include "loadtest/bot_thread.h"
+
+namespace localemix {
+
+BotThread::BotThread(HostContext& context, UdpSocket socket, size_t group_index,
+                     Duration trace_origin, const BotCredentials& credentials)
+    : context_(context),
+      endpoint_(context.plan.GetGroupEndpoint(group_index)),
+      trace_origin_(trace_origin),
+      socket_(std::move(socket)),
+      sink_(socket_),
+      group_(context.plan, group_index, credentials, *this) {
+  thread_.Start("bots", context.clock, [this] { return RunStep(); });
+}
+
+EmulationQuality BotThread::WaitUntilEnded() {
+  has_ended_.wait(false);
+  const auto lock = thread_.PauseSteps();
+  return quality_;
+}
+
+Duration BotThread::RunStep() {
+  if (has_ended_) return kNever;
+  const Duration end_time = context_.plan.GetSetup().end_time;
+  const Duration time = std::min(context_.clock.ReadTime() - trace_origin_, end_time);
+  ReceiveDatagrams();
+  group_.AdvanceTo(time);
+
+  for (Duration now; (now = context_.clock.ReadTime()) >= uplinks_.GetNextTime();) {
+    const LinkDatagram uplink = uplinks_.Pop();
+    sink_.Send(context_.plan.GetLayout().GetProcess(ToNodeId(uplink.destination)).listen,
+               uplink.data);
+    if (time >= 0s) quality_.RecordLateness(now - uplink.time);
+  }
+  sink_.Flush();
+
+  has_ended_ = time == end_time;
+  if (has_ended_) {
+    quality_.dropped_datagrams = socket_.GetDropCount() + sink_.GetCounters().failed_datagrams;
+    has_ended_.notify_one();
+  }
+  return uplinks_.GetNextTime();
+}
+
+void BotThread::ReceiveDatagrams() {
+  context_.tunnel.TakeBatch(endpoint_, tunnel_batch_);
+  VisitBatch(tunnel_batch_, [&](const LinkDatagram& sent) { ReceiveDatagram(sent); });
+  for (size_t count = 0; count < kMaxBatchesPerStep; ++count) {
+    const std::span<const ReceivedDatagram> batch = socket_.ReceiveBatch(receive_buffer_);
+    for (const ReceivedDatagram& received : batch) {
+      const EndpointId source = context_.hosts.FindServer(received.source);
+      if (source == EndpointId{}) continue;
+      // On the loopback device, the kernel stamps a datagram inside the sender's system call.
+      ReceiveDatagram(
+          {context_.clock.FromHostTime(received.arrival), source, endpoint_, received.data});
+    }
+    if (batch.size() < kDatagramBatchSize) return;
+  }
+}
+
+void BotThread::ReceiveDatagram(LinkDatagram sent) {
+  sent.time -= trace_origin_;
+  const Duration lateness = group_.ReceiveDatagram(sent);
+  if (sent.time >= 0s) quality_.RecordLateness(lateness);
+}
+
+void BotThread::ForwardDatagram(const LinkDatagram& datagram) {
+  context_.EnqueueDatagram(
+      {datagram.time + trace_origin_, datagram.source, datagram.destination, datagram.data},
+      uplinks_);
+}
+
+}  // namespace localemix

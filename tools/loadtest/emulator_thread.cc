@@ -1,0 +1,38 @@
+#include "loadtest/emulator_thread.h"
+
+#include <sys/prctl.h>
+
+#include <algorithm>
+
+#include "workload/geography.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kMinStepInterval = 150us;
+constexpr Duration kMaxStepInterval = LatencyMatrix::kIntraCityDelay;
+
+}  // namespace
+
+void EmulatorThread::Start(const char* name, const RunClock& clock, Step step) {
+  thread_ =
+      std::jthread([this, name, &clock, step = std::move(step)](const std::stop_token& token) {
+        prctl(PR_SET_NAME, name);
+        prctl(PR_SET_TIMERSLACK, 1UL);
+        while (!token.stop_requested()) {
+          std::unique_lock lock = PauseSteps();
+          const TimePoint start = ReadClock();
+          const Duration send_time = step();
+          lock.unlock();
+          SleepUntil(start + std::clamp(send_time - clock.FromHostTime(start), kMinStepInterval,
+                                        kMaxStepInterval));
+        }
+      });
+}
+
+std::unique_lock<std::mutex> EmulatorThread::PauseSteps() {
+  const std::lock_guard turn(turn_mutex_);
+  return std::unique_lock(mutex_);
+}
+
+}  // namespace localemix

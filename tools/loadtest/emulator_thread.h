@@ -1,0 +1,31 @@
+#pragma once
+
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "loadtest/run_clock.h"
+
+namespace localemix {
+
+// Bounds the reading in one step, so that sending goes on under overload.
+inline constexpr size_t kMaxBatchesPerStep = 64;
+
+// Calls a function that polls a socket and sends the datagrams that are due, every 0.15 to 0.5 ms.
+// Arrivals need not wake it: they carry kernel timestamps, and no link is faster than 0.5 ms.
+class EmulatorThread {
+ public:
+  // Returns the time of the next send.
+  using Step = std::function<Duration()>;
+
+  void Start(const char* name, const RunClock& clock, Step step);
+  // No step runs while the result is held.
+  [[nodiscard]] std::unique_lock<std::mutex> PauseSteps();
+
+ private:
+  std::mutex mutex_;
+  std::mutex turn_mutex_;  // Held while waiting for `mutex_`, so that steps cannot starve a caller.
+  std::jthread thread_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,44 @@
+#include "loadtest/host_result.h"
+
+namespace localemix {
+namespace {
+
+template <typename T>
+void MoveElements(std::vector<T>& source, std::vector<T>& destination) {
+  std::move(source.begin(), source.end(), std::back_inserter(destination));
+}
+
+}  // namespace
+
+void MergeHostResult(HostResult& result, HostResult other) {
+  MoveElements(other.shard_results, result.shard_results);
+  MoveElements(other.recorded_mixes, result.recorded_mixes);
+  MoveElements(other.epoch_events, result.epoch_events);
+  MoveElements(other.overloads, result.overloads);
+  result.usage = result.usage + other.usage;
+  result.max_resident_bytes = std::max(result.max_resident_bytes, other.max_resident_bytes);
+  result.quality.MergeFrom(other.quality);
+  result.tunnel.clock_error = std::max(result.tunnel.clock_error, other.tunnel.clock_error);
+  result.tunnel.sent_bundles += other.tunnel.sent_bundles;
+  result.tunnel.received_bundles += other.tunnel.received_bundles;
+}
+
+RunOutcome ToRunOutcome(HostResult result, Duration duration) {
+  RunOutcome outcome{.recorded_mixes = std::move(result.recorded_mixes)};
+  RunEvidence& evidence = outcome.evidence;
+  evidence.shard_results = std::move(result.shard_results);
+  evidence.epoch_events = std::move(result.epoch_events);
+  evidence.overloads = std::move(result.overloads);
+  // Two hosts may be off in opposite directions.
+  evidence.clock_error = 2 * result.tunnel.clock_error;
+  evidence.costs.mixer_rss_max_mib = static_cast<double>(result.max_resident_bytes) / (1 << 20);
+  SetUsageCosts(result.usage, duration, evidence.costs);
+  result.quality.AppendVerdict(outcome);
+  if (result.tunnel.sent_bundles > 0) {
+    outcome.diagnostics["sent_bundles"] = result.tunnel.sent_bundles;
+    outcome.diagnostics["received_bundles"] = result.tunnel.received_bundles;
+  }
+  return outcome;
+}
+
+}  // namespace localemix

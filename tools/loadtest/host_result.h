@@ -1,0 +1,28 @@
+#pragma once
+
+#include "loadtest/emulation_quality.h"
+#include "loadtest/host_tunnel.h"
+#include "testbed/resource_usage.h"
+
+namespace localemix {
+
+// What one load host observed, or several together. It holds no secrets.
+struct HostResult {
+  std::vector<Bytes> shard_results;
+  std::vector<RecordedMix> recorded_mixes;
+  std::vector<EpochEvent> epoch_events;
+  std::vector<MixerOverload> overloads;
+  ResourceUsage usage;
+  uint64_t max_resident_bytes = 0;
+  EmulationQuality quality;
+  HostTunnel::Statistics tunnel;
+  LOCALEMIX_FIELDS(shard_results, recorded_mixes, epoch_events, overloads, usage,
+                   max_resident_bytes, quality, tunnel)
+};
+
+void MergeHostResult(HostResult& result, HostResult other);
+
+// `result` covers every host, during a trace of `duration`.
+RunOutcome ToRunOutcome(HostResult result, Duration duration);
+
+}  // namespace localemix

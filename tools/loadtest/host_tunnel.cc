@@ -1,0 +1,175 @@
+#include "loadtest/host_tunnel.h"
+
+namespace localemix {
+namespace {
+
+constexpr size_t kMaxBundleSize = 32000;  // IP fragments what exceeds the path's MTU.
+constexpr Duration kMaxHoldTime = 15ms;
+constexpr Duration kTransitAllowance = 2ms;
+constexpr Duration kPollInterval = 250us;
+constexpr Duration kClockSampleInterval = 50ms;
+constexpr Duration kMaxClockSlew = 10us;  // For each sample: 200 ppm.
+constexpr int kInitialClockSamples = 20;
+constexpr Duration kClockTimeout = 60s;
+
+}  // namespace
+
+HostTunnel::HostTunnel(const RunPlan& plan, const HostLayout& hosts, RunClock& clock)
+    : plan_(plan),
+      hosts_(hosts),
+      clock_(clock),
+      bundles_(hosts.GetConfig().addresses.size()),
+      inboxes_(plan.GetEndpointCount()),
+      min_downlink_delays_(plan.GetEndpointCount()),
+      clock_syncs_(bundles_.size()) {
+  const RunConfig& config = plan.GetConfig();
+  for (size_t site = 0; site < config.cluster.sites.size(); ++site) {
+    const size_t site_city = *config.matrix.FindCityIndex(config.cluster.sites[site]);
+    for (size_t group = 0; group < config.group_count; ++group) {
+      Duration delay = kNever;
+      for (const TracePlayer* player : plan.GetGroupPlayers(group)) {
+        delay = std::min(delay, player->access_delay +
+                                    config.matrix.GetDelay(site_city, plan.GetCityIndex(*player)));
+      }
+      min_downlink_delays_[ToInteger(plan.GetGroupEndpoint(group))][site] = delay;
+    }
+  }
+}
+
+Result<> HostTunnel::Start() {
+  const HostConfig& config = hosts_.GetConfig();
+  if (config.addresses.size() == 1) return {};
+  return UdpSocket::Bind(MakeIpv4Address(INADDR_ANY, config.addresses[config.index].port))
+      .map([&](UdpSocket socket) {
+        socket_ = std::move(socket);
+        thread_.Start("tunnel", clock_, [this] { return ExchangeBundles(); });
+      });
+}
+
+Result<> HostTunnel::LockClock() {
+  const TimePoint deadline = ReadClock() + kClockTimeout;
+  while (hosts_.GetConfig().index > 0 && clock_sample_count_ < kInitialClockSamples) {
+    if (ReadClock() > deadline) {
+      return MakeError("host 0 does not answer clock samples on UDP " +
+                       FormatAddress(hosts_.GetConfig().addresses.front()));
+    }
+    SleepUntil(ReadClock() + kClockSampleInterval);
+  }
+  is_clock_locked_ = true;
+  return {};
+}
+
+void HostTunnel::ForwardDatagram(const LinkDatagram& datagram) {
+  if (!hosts_.IsLocal(datagram.destination)) {
+    AppendToBundle(hosts_.GetHostIndex(datagram.destination), datagram, GetDepartureTime(datagram));
+    return;
+  }
+  Buffer& inbox = inboxes_[ToInteger(datagram.destination)];
+  const std::lock_guard lock(inbox.mutex);
+  AppendToBatch(datagram, inbox.batch);
+}
+
+void HostTunnel::TakeBatch(EndpointId endpoint, Bytes& batch) {
+  batch.clear();
+  if (!socket_) return;
+  Buffer& inbox = inboxes_[ToInteger(endpoint)];
+  const std::lock_guard lock(inbox.mutex);
+  batch.swap(inbox.batch);
+}
+
+// Half of the remaining delay is left for the network's own delay and jitter.
+Duration HostTunnel::GetDepartureTime(const LinkDatagram& datagram) const {
+  Duration arrival_time = datagram.time;
+  if (!plan_.IsServer(datagram.destination)) {
+    const SiteId site = plan_.GetLayout().GetProcess(ToNodeId(datagram.source)).site;
+    arrival_time += min_downlink_delays_[ToInteger(datagram.destination)][ToInteger(site)];
+  }
+  const Duration now = clock_.ReadTime();
+  return now +
+         std::clamp((arrival_time - kTransitAllowance - now) / 2, kPollInterval, kMaxHoldTime);
+}
+
+void HostTunnel::AppendToBundle(size_t host_index, const LinkDatagram& datagram,
+                                Duration departure_time) {
+  Buffer& bundle = bundles_[host_index];
+  const std::lock_guard lock(bundle.mutex);
+  AppendToBatch(datagram, bundle.batch);
+  if (departure_time < bundle.departure_time.load()) bundle.departure_time = departure_time;
+  if (bundle.batch.size() + 2 * kMaxDatagramSize > kMaxBundleSize) SendBundle(host_index);
+}
+
+void HostTunnel::SendBundle(size_t host_index) {
+  Buffer& bundle = bundles_[host_index];
+  if (bundle.batch.empty()) return;
+  const SocketAddress address = ToSocketAddress(hosts_.GetConfig().addresses[host_index]);
+  sendto(socket_->GetDescriptor(), bundle.batch.data(), bundle.batch.size(), 0, &address.generic,
+         sizeof(address));
+  ++sent_bundles_;
+  bundle.batch.clear();
+  bundle.departure_time = kNever;
+}
+
+Duration HostTunnel::ExchangeBundles() {
+  ReceiveBundles();
+  if (hosts_.GetConfig().index > 0 && ReadClock() >= next_sample_time_) {
+    next_sample_time_ = ReadClock() + kClockSampleInterval;
+    SendClockSample(0);
+  }
+  const Duration now = clock_.ReadTime();
+  for (size_t index = 0; index < bundles_.size(); ++index) {
+    if (bundles_[index].departure_time.load() > now) continue;
+    const std::lock_guard lock(bundles_[index].mutex);
+    SendBundle(index);
+  }
+  return now + kPollInterval;
+}
+
+void HostTunnel::ReceiveBundles() {
+  receive_buffer_.resize(kMaxBundleSize);
+  for (size_t count = 0; count < kMaxBatchesPerStep; ++count) {
+    const ssize_t size =
+        recv(socket_->GetDescriptor(), receive_buffer_.data(), kMaxBundleSize, MSG_DONTWAIT);
+    if (size < 0) return;
+    ++received_bundles_;
+    VisitBatch(ByteView(receive_buffer_).first(size), [&](const LinkDatagram& datagram) {
+      if (datagram.destination == EndpointId{}) return ReceiveClockSample(datagram);
+      const bool is_valid =
+          hosts_.IsEndpoint(datagram.source) && hosts_.IsEndpoint(datagram.destination) &&
+          (plan_.IsServer(datagram.source) || plan_.IsServer(datagram.destination)) &&
+          std::chrono::abs(datagram.time - clock_.ReadTime()) < 10min;
+      if (is_valid && hosts_.IsLocal(datagram.destination)) ForwardDatagram(datagram);
+    });
+  }
+}
+
+// A clock sample is a datagram for endpoint 0, whose source is a host's index. Its stamps are on
+// the first host's RunClock, and on each other host's own clock.
+void HostTunnel::SendClockSample(size_t host_index) {
+  const TimePoint now = host_index == 0 ? ReadClock() : TimePoint{clock_.ReadTime()};
+  const auto source = static_cast<EndpointId>(hosts_.GetConfig().index);
+  AppendToBundle(host_index, {{}, source, {}, Serialize(clock_syncs_[host_index].MakeTiming(now))},
+                 -kNever);
+}
+
+void HostTunnel::ReceiveClockSample(const LinkDatagram& datagram) {
+  const size_t host_index = ToInteger(datagram.source);
+  LinkTiming timing;
+  if (host_index >= clock_syncs_.size() || !Deserialize(datagram.data, timing)) return;
+  ClockSync& sync = clock_syncs_[host_index];
+  if (hosts_.GetConfig().index == 0) {
+    sync.ReceiveTiming(TimePoint{clock_.ReadTime()}, timing);
+    return SendClockSample(host_index);
+  }
+
+  sync.ReceiveTiming(ReadClock(), timing);
+  if (host_index != 0 || !sync.IsSynchronized()) return;
+  const Duration offset = -clock_.FromHostTime(sync.ToLocalTime(TimePoint{}));
+  clock_.AdvanceBy(is_clock_locked_ ? std::clamp(offset, -kMaxClockSlew, kMaxClockSlew) : offset);
+  if (is_clock_locked_) {
+    clock_error_ =
+        std::max(clock_error_.load(), sync.GetRoundTrip() / 2 + std::chrono::abs(offset));
+  }
+  ++clock_sample_count_;
+}
+
+}  // namespace localemix

@@ -1,0 +1,60 @@
+#include <fmt/format.h>
+
+#include <fstream>
+#include <iostream>
+#include <nlohmann/json.hpp>
+
+#include "loadtest/child_runs.h"
+#include "loadtest/load_test.h"
+#include "net/file_descriptor.h"
+
+namespace localemix {
+namespace {
+
+ExitStatus PrintError(const std::string& message) {
+  fmt::print(stderr, "localemix-loadtest: {}\n", message);
+  return ExitStatus::kError;
+}
+
+ExitStatus RunAndReport(const LoadTestOptions& options) {
+  // The file is opened first, so that a bad path does not cost a run.
+  std::ofstream report_file;
+  if (!options.report_file.empty()) report_file.open(options.report_file);
+  std::ostream& output = options.report_file.empty() ? std::cout : report_file;
+  const auto print_output_error = [&] {
+    return PrintError(MakeSystemError("--report " + options.report_file.string()).value());
+  };
+  if (!output) return print_output_error();
+
+  const Result<RunReport> report =
+      RunLoadTest(options, [](const std::string& line) { fmt::print(stderr, "{}\n", line); });
+  if (!report) return PrintError(report.error());
+  if (report->is_null()) return ExitStatus::kPassed;
+  if (!(output << report->dump(2) << std::endl)) return print_output_error();
+  fmt::print(stderr, "\n{}", FormatSummary(*report));
+  return GetExitStatus(*report);
+}
+
+Result<int> RunCommand(LoadTestOptions options) {
+  if (options.seed_count) return RunSeedSweep(options);
+  for (const std::filesystem::path& file : {options.report_file, options.wav_file}) {
+    std::error_code ignored;  // Opening the file reports it.
+    std::filesystem::create_directories(file.parent_path(), ignored);
+  }
+  const bool writes_state = !options.is_simulated || !options.record_directory.empty();
+  if (!writes_state || !options.state_directory.empty()) return ToInteger(RunAndReport(options));
+  return RunInTemporaryDirectory([&](const std::filesystem::path& directory) {
+    options.state_directory = directory;
+    return RunAndReport(options);
+  });
+}
+
+}  // namespace
+}  // namespace localemix
+
+int main(int argc, char** argv) {
+  const auto options = localemix::ParseLoadTestOptions(argc, argv);
+  if (!options) return ToInteger(options.error());
+  const localemix::Result<int> status = localemix::RunCommand(*options);
+  return status ? *status : ToInteger(localemix::PrintError(status.error()));
+}

@@ -1,0 +1,203 @@
+#include "loadtest/process_testbed.h"
+
+#include "loadtest/bot_thread.h"
+#include "loadtest/cluster_operator.h"
+#include "loadtest/host_barrier.h"
+#include "loadtest/host_result.h"
+#include "loadtest/local_servers.h"
+#include "loadtest/relay_thread.h"
+#include "net/thread_pool.h"
+#include "server/secrets.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kSampleInterval = 250ms;
+constexpr Duration kBotStartAllowance = 200ms;
+constexpr size_t kMixersPerRelayThread = 12;
+
+class ProcessTestbed final : public Testbed {
+ public:
+  ProcessTestbed(const RunPlan& plan, HostConfig host, HostBarrier barrier)
+      : keys_(DeriveClusterKeys(host.secret)),
+        context_{plan, HostLayout(plan, std::move(host))},
+        barrier_(std::move(barrier)),
+        servers_(plan, context_.hosts) {}
+
+  Result<> Start();
+
+  Duration GetTime() const override { return context_.clock.ReadTime() - trace_origin_; }
+  Result<> RunUntil(Duration time) override;
+  Result<ClusterObservation> ObserveCluster() override;
+  void SetLinkConditions(const LinkConditions& conditions) override;
+  Result<> ControlProcesses(FaultAction action, std::span<const NodeId> node_ids) override {
+    return servers_.ControlProcesses(action, node_ids);
+  }
+  Result<> RotateKeys(Duration overlap) override;
+  Result<> StopLoad() override;
+  Result<RunOutcome> CollectOutcome() override;
+
+ private:
+  Result<uint16_t> StartRelays();
+  Result<> AgreeOnTraceOrigin();
+  Result<> StartBots();
+  ResourceUsage SumUsage();
+
+  ClusterKeys keys_;
+  HostContext context_;
+  HostBarrier barrier_;
+  std::deque<RelayThread> relays_;
+  std::optional<ClusterOperator> operator_;  // On the first host.
+  LocalServers servers_;
+  std::deque<BotThread> bots_;
+  Duration trace_origin_{};  // On the RunClock.
+  UnixTime wall_origin_{};
+  ResourceUsage initial_usage_;  // At time 0.
+  HostResult result_;
+};
+
+Result<> ProcessTestbed::Start() {
+  LOCALEMIX_RETURN_IF_ERROR(context_.tunnel.Start());
+  LOCALEMIX_RETURN_IF_ERROR(context_.tunnel.LockClock());
+  LOCALEMIX_RETURN_IF_ERROR(
+      StartRelays().and_then([&](uint16_t port) { return servers_.StartProcesses(port, keys_); }));
+  LOCALEMIX_RETURN_IF_ERROR(AgreeOnTraceOrigin());
+  if (context_.hosts.GetConfig().index == 0) {
+    const Result<Secrets> secrets = LoadSecrets(context_.plan.GetLayout().GetSecretsDirectory());
+    if (!secrets) return MakeError(secrets.error());
+    operator_.emplace(context_.plan, secrets->admin_token, [this] { return GetTime(); });
+  }
+  return StartBots();
+}
+
+Result<uint16_t> ProcessTestbed::StartRelays() {
+  const HostConfig& host = context_.hosts.GetConfig();
+  const size_t thread_count =
+      1 + std::min(context_.plan.GetMixerCount() / host.addresses.size() / kMixersPerRelayThread,
+                   GetCoreCount() / 4);
+  uint16_t port = host.relay_port;
+  for (size_t index = 0; index < thread_count; ++index) {
+    Result<std::unique_ptr<RelaySocket>> socket = RelaySocket::Bind(port);
+    if (!socket) return MakeError(socket.error());
+    port = (*socket)->GetPort();
+    relays_.emplace_back(context_, std::move(*socket), index, thread_count);
+  }
+  return port;
+}
+
+Result<> ProcessTestbed::AgreeOnTraceOrigin() {
+  bool is_ready = true;
+  LOCALEMIX_RETURN_IF_ERROR(barrier_.GatherValue(is_ready, [](bool, bool) {}));
+  trace_origin_ =
+      context_.clock.ReadTime() + kBotStartAllowance + context_.plan.GetConfig().settle_time;
+  return barrier_.BroadcastValue(trace_origin_).map([&] {
+    wall_origin_ = ReadWallClock() - GetTime();
+  });
+}
+
+Result<> ProcessTestbed::StartBots() {
+  for (size_t index = 0; index < context_.plan.GetConfig().group_count; ++index) {
+    if (!context_.hosts.IsLocal(context_.plan.GetGroupEndpoint(index))) continue;
+    Result<UdpSocket> socket = UdpSocket::Bind(MakeIpv4Address(kLoopbackIp, 0));
+    if (!socket) return MakeError(socket.error());
+    bots_.emplace_back(context_, std::move(*socket), index, trace_origin_,
+                       BotCredentials{keys_.token_keys, wall_origin_});
+  }
+  return {};
+}
+
+Result<> ProcessTestbed::RunUntil(Duration time) {
+  while (GetTime() < time) {
+    context_.clock.SleepUntil(trace_origin_ + std::min(time, GetTime() + kSampleInterval));
+    LOCALEMIX_RETURN_IF_ERROR(servers_.SampleProcesses(GetTime()));
+  }
+  if (time == 0s) {
+    initial_usage_ = SumUsage();
+    for (RelayThread& relay : relays_) relay.TakeQuality();
+  }
+  return {};
+}
+
+Result<ClusterObservation> ProcessTestbed::ObserveCluster() {
+  ClusterObservation observation{std::vector<uint32_t>(context_.plan.GetMixerCount() + 1)};
+  for (BotThread& bots : bots_) {
+    bots.VisitGroup(
+        [&](const BotGroup& group) { group.CountListeners(observation.listener_counts); });
+  }
+  if (operator_) operator_->GetLeaders(observation);
+  const auto add_counts = [](ClusterObservation& sum, ClusterObservation other) {
+    std::vector<uint32_t>& counts = sum.listener_counts;
+    other.listener_counts.resize(counts.size());
+    std::transform(counts.begin(), counts.end(), other.listener_counts.begin(), counts.begin(),
+                   std::plus());
+  };
+  LOCALEMIX_RETURN_IF_ERROR(barrier_.GatherValue(observation, add_counts));
+  LOCALEMIX_RETURN_IF_ERROR(barrier_.BroadcastValue(observation));
+  return observation;
+}
+
+void ProcessTestbed::SetLinkConditions(const LinkConditions& conditions) {
+  servers_.SetLinkConditions(conditions);
+  for (RelayThread& relay : relays_) relay.SetLinkConditions(conditions);
+  for (BotThread& bots : bots_) {
+    bots.VisitGroup([&](BotGroup& group) { group.SetLinkConditions(conditions); });
+  }
+}
+
+Result<> ProcessTestbed::RotateKeys(Duration overlap) {
+  RotateClusterKeys(wall_origin_ + GetTime(), overlap, keys_);
+  for (BotThread& bots : bots_) {
+    bots.VisitGroup([&](BotGroup& group) { group.SetTokenKeys(keys_.token_keys); });
+  }
+  return servers_.ReloadKeys(keys_);
+}
+
+ResourceUsage ProcessTestbed::SumUsage() {
+  ResourceUsage usage{servers_.GetMonitor().GetCpuTime()};
+  for (RelayThread& relay : relays_) usage.inter_site_bytes += relay.GetInterSiteBytes();
+  return usage;
+}
+
+Result<> ProcessTestbed::StopLoad() {
+  if (operator_) operator_->StopWrites();
+  result_.usage = SumUsage() - initial_usage_;
+  result_.overloads = servers_.GetMonitor().GetOverloads();
+  result_.max_resident_bytes = servers_.GetMonitor().GetMaxResidentBytes();
+  result_.tunnel = context_.tunnel.GetStatistics();
+  for (RelayThread& relay : relays_) {
+    result_.quality.MergeFrom(relay.TakeQuality());
+    for (EpochEvent citation : relay.GetCitations()) {
+      citation.time -= trace_origin_;
+      result_.epoch_events.push_back(citation);
+    }
+  }
+  RunOutcome outcome;
+  for (BotThread& bots : bots_) {
+    result_.quality.MergeFrom(bots.WaitUntilEnded());
+    LOCALEMIX_RETURN_IF_ERROR(
+        bots.VisitGroup([&](BotGroup& group) { return group.AppendOutcome(outcome); }));
+  }
+  bots_.clear();
+  result_.shard_results = std::move(outcome.evidence.shard_results);
+  result_.recorded_mixes = std::move(outcome.recorded_mixes);
+  return {};
+}
+
+Result<RunOutcome> ProcessTestbed::CollectOutcome() {
+  LOCALEMIX_RETURN_IF_ERROR(barrier_.GatherValue(result_, MergeHostResult));
+  RunOutcome outcome = ToRunOutcome(std::move(result_), context_.plan.GetSetup().end_time);
+  if (operator_) LOCALEMIX_RETURN_IF_ERROR(operator_->AppendEvidence(outcome.evidence));
+  return outcome;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Testbed>> StartProcessTestbed(const RunPlan& plan, HostConfig host) {
+  Result<HostBarrier> barrier = HostBarrier::Connect(host);
+  if (!barrier) return MakeError(barrier.error());
+  auto testbed = std::make_unique<ProcessTestbed>(plan, std::move(host), std::move(*barrier));
+  LOCALEMIX_RETURN_IF_ERROR(testbed->Start());
+  return testbed;
+}
+
+}  // namespace localemix

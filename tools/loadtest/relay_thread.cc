@@ -1,0 +1,81 @@
+#include "loadtest/relay_thread.h"
+
+namespace localemix {
+
+RelayThread::RelayThread(HostContext& context, std::unique_ptr<RelaySocket> socket,
+                         size_t thread_index, size_t thread_count)
+    : context_(context),
+      socket_(std::move(socket)),
+      conditions_(context.plan),
+      links_(context.plan, context.plan.GetConfig().seed + thread_index) {
+  for (const Member& member : context.plan.GetLayout().GetMembers()) {
+    const EndpointId endpoint = ToEndpoint(member.id);
+    if (context.hosts.IsLocal(endpoint) && ToInteger(endpoint) % thread_count == thread_index) {
+      tunnel_endpoints_.push_back(endpoint);
+    }
+  }
+  thread_.Start("relay", context.clock, [this] { return RelayDatagrams(); });
+}
+
+void RelayThread::SetLinkConditions(const LinkConditions& conditions) {
+  const auto lock = thread_.PauseSteps();
+  conditions_ = conditions;
+}
+
+uint64_t RelayThread::GetInterSiteBytes() {
+  const auto lock = thread_.PauseSteps();
+  return links_.GetInterSiteBytes();
+}
+
+std::vector<EpochEvent> RelayThread::GetCitations() {
+  const auto lock = thread_.PauseSteps();
+  return links_.GetCitations();
+}
+
+EmulationQuality RelayThread::TakeQuality() {
+  const auto lock = thread_.PauseSteps();
+  const uint64_t drop_count = socket_->GetDropCount();
+  quality_.dropped_datagrams = drop_count - std::exchange(reported_drop_count_, drop_count);
+  return std::exchange(quality_, {});
+}
+
+Duration RelayThread::RelayDatagrams() {
+  ReceiveDatagrams();
+  for (const EndpointId endpoint : tunnel_endpoints_) {
+    context_.tunnel.TakeBatch(endpoint, tunnel_batch_);
+    VisitBatch(tunnel_batch_, [&](const LinkDatagram& datagram) { queue_.Push(datagram); });
+  }
+  for (Duration now; (now = context_.clock.ReadTime()) >= queue_.GetNextTime();) {
+    const LinkDatagram datagram = queue_.Pop();
+    const ProcessLayout& server =
+        context_.plan.GetLayout().GetProcess(ToNodeId(datagram.destination));
+    socket_->SendDatagram(datagram.source, server.listen, datagram.data);
+    quality_.RecordLateness(now - datagram.time);
+  }
+  socket_->Flush();
+  return queue_.GetNextTime();
+}
+
+void RelayThread::ReceiveDatagrams() {
+  for (size_t count = 0; count < kMaxBatchesPerStep; ++count) {
+    const std::span<const RelaySocket::Datagram> batch = socket_->ReceiveBatch();
+    for (const RelaySocket::Datagram& received : batch) {
+      const LinkDatagram sent{context_.clock.FromHostTime(received.send_time),
+                              context_.hosts.FindServer(received.source), received.destination,
+                              received.data};
+      if (sent.source == EndpointId{} || !context_.hosts.IsEndpoint(sent.destination)) continue;
+      if (context_.plan.IsServer(sent.destination)) {
+        links_.TransmitDatagram(sent, conditions_, *this);
+      } else {
+        context_.tunnel.ForwardDatagram(sent);
+      }
+    }
+    if (batch.size() < kDatagramBatchSize) return;
+  }
+}
+
+void RelayThread::ForwardDatagram(const LinkDatagram& datagram) {
+  context_.EnqueueDatagram(datagram, queue_);
+}
+
+}  // namespace localemix

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "loadtest/emulation_quality.h"
+#include "loadtest/host_context.h"
+#include "loadtest/relay_socket.h"
+#include "testbed/server_link_emulator.h"
+
+namespace localemix {
+
+// Receives what this host's servers send to virtual addresses, and delivers each datagram for one
+// of them at its time. Times are on the RunClock.
+class RelayThread final : private LinkSink {
+ public:
+  RelayThread(HostContext& context, std::unique_ptr<RelaySocket> socket, size_t thread_index,
+              size_t thread_count);
+
+  void SetLinkConditions(const LinkConditions& conditions);
+  uint64_t GetInterSiteBytes();
+  std::vector<EpochEvent> GetCitations();
+  // Covers the time since the previous call.
+  EmulationQuality TakeQuality();
+
+ private:
+  Duration RelayDatagrams();
+  void ReceiveDatagrams();
+  void ForwardDatagram(const LinkDatagram& datagram) override;
+
+  HostContext& context_;
+  std::vector<EndpointId> tunnel_endpoints_;  // This thread's share of the local servers.
+  std::unique_ptr<RelaySocket> socket_;
+  LinkConditions conditions_;
+  ServerLinkEmulator links_;
+  DelayQueue queue_;
+  Bytes tunnel_batch_;
+  EmulationQuality quality_;
+  uint64_t reported_drop_count_ = 0;
+  EmulatorThread thread_;
+};
+
+}  // namespace localemix

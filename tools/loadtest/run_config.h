@@ -1,0 +1,15 @@
+#pragma once
+
+#include "loadtest/host_layout.h"
+#include "loadtest/options.h"
+
+namespace localemix {
+
+// Reads or generates the workload, and fills in the defaults that depend on it.
+Result<RunConfig> MakeRunConfig(const LoadTestOptions& options);
+
+Result<HostConfig> MakeHostConfig(const LoadTestOptions& options, const RunConfig& config);
+
+size_t GetSimulationThreadCount(const LoadTestOptions& options, const RunConfig& config);
+
+}  // namespace localemix

@@ -1,0 +1,85 @@
+#include "simulator/simulated_mixer.h"
+
+#include "net/event_loop.h"
+#include "testbed/resource_usage.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kDiskSyncTime = 5ms;
+
+}  // namespace
+
+void SimulatedMixer::RunWindow(Duration end_time, std::span<const LinkDatagram> input,
+                               LinkSink& output) {
+  for (const LinkDatagram& datagram : input) EnqueueDatagram(datagram);
+  AdvanceTo(end_time, output);
+}
+
+void SimulatedMixer::ReloadKeys() {
+  const ClusterKeys& keys = GetEnvironment().keys;
+  if (process_.mixer) process_.mixer->SetKeys(keys.token_keys, keys.peer_keys);
+}
+
+Node& SimulatedMixer::CreateNode(const ProcessStart& start) {
+  const SimulationEnvironment& environment = GetEnvironment();
+  MixerConfig config{.node_id = GetNodeId(),
+                     .controllers = environment.plan.GetLayout().GetMembers(),
+                     .token_keys = environment.keys.token_keys,
+                     .peer_keys = environment.keys.peer_keys,
+                     .engine = environment.plan.GetConfig().cluster.engine,
+                     .clock_origin = start.clock_origin,
+                     .seed = start.seed,
+                     .cipher = environment.cipher};
+  std::erase_if(config.controllers,
+                [](const Member& member) { return member.role != MemberRole::kController; });
+  process_.mixer = std::make_unique<Mixer>(config, workers_, std::vector<DatagramSink*>{this},
+                                           static_cast<EpochStore&>(*this));
+  return *process_.mixer;
+}
+
+void SimulatedMixer::HandleTermination() {
+  process_.is_draining = true;
+  process_.mixer->StartDrain();
+}
+
+void SimulatedMixer::FinishPoll(Duration time, TimePoint local_time) {
+  ++process_.poll_count;
+  const LocaleMap& map = process_.mixer->GetMap();
+  if (std::exchange(process_.applied_epoch, map.GetEpoch()) != map.GetEpoch()) {
+    RecordEpochEvent(EpochEvidenceKind::kApplied, map.GetEpoch(), map.GetDigest());
+  }
+  SyncDisk(time);
+  if (!process_.charge_time) process_.charge_time = time;
+  if (time - *process_.charge_time < EventLoop::kUtilizationInterval) return;
+  ChargeCost(time, local_time);
+  if (process_.is_draining && process_.mixer->GetStatus().attachment_count == 0) StopProcess();
+}
+
+void SimulatedMixer::SyncDisk(Duration time) {
+  if (process_.unsynced_epoch == Epoch{}) return;
+  process_.sync_time = std::min(process_.sync_time, time + kDiskSyncTime);
+  if (time < process_.sync_time) return;
+  stored_epoch_ = std::exchange(process_.unsynced_epoch, {});
+  process_.sync_time = kNever;
+}
+
+void SimulatedMixer::ChargeCost(Duration time, TimePoint local_time) {
+  const ClusterOptions& cluster = GetEnvironment().plan.GetConfig().cluster;
+  const MixerCost cost = EstimateMixerCost(process_.mixer->GetStatus(), process_.poll_count,
+                                           cluster.engine.complexity);
+  const double serial = cost.serial - process_.charged_cost.serial;
+  const double parallel = cost.parallel - process_.charged_cost.parallel;
+  const double utilization =
+      (serial + parallel / cluster.threads_per_mixer) / ToSeconds(time - *process_.charge_time);
+
+  process_.mixer->SetUtilization(local_time, std::min(utilization, 1.0));
+  if (utilization >= kOverloadUtilization) {
+    overloads_.push_back({GetNodeId(), *process_.charge_time, time});
+  }
+  cpu_seconds_ += serial + parallel;
+  process_.charged_cost = cost;
+  process_.charge_time = time;
+}
+
+}  // namespace localemix

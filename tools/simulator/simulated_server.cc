@@ -1,0 +1,86 @@
+#include "simulator/simulated_server.h"
+
+#include "net/event_loop.h"
+#include "net/udp_sink.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kMaxWallClockError = 50ms;
+// A node that asks to be polled at once still lets virtual time advance.
+constexpr Duration kMinPollInterval = 10us;
+
+}  // namespace
+
+SimulatedServer::SimulatedServer(const SimulationEnvironment& environment, NodeId node_id)
+    : environment_(environment),
+      node_id_(node_id),
+      random_(HashInteger(~environment.plan.GetConfig().seed) + ToInteger(node_id)),
+      clock_(random_()),
+      links_(environment.plan, random_()) {}
+
+void SimulatedServer::AdvanceTo(Duration end_time, LinkSink& output) {
+  output_ = &output;
+  while (IsRunning() && GetWakeTime() < end_time) WakeUp();
+  while (node_ == nullptr && inbox_.GetNextTime() < end_time) inbox_.Pop();
+}
+
+void SimulatedServer::ControlProcess(Duration time, FaultAction action) {
+  using enum FaultAction;
+  time_ = timer_time_ = read_time_ = time;
+  is_paused_ = action == kPause;
+  if (action == kKill || action == kWipe || action == kRestart) StopProcess();
+  if (action == kWipe) WipeDisk();
+  if (action == kDrain) HandleTermination();
+  if (action == kRestart) {
+    clock_ = DriftingClock(random_());
+    const UnixTime wall_time = environment_.wall_origin + time - kMaxWallClockError +
+                               Duration{random_() % (2 * kMaxWallClockError.count())};
+    node_ = &CreateNode({wall_time - clock_.ToLocalTime(time).time_since_epoch(), random_()});
+  }
+}
+
+void SimulatedServer::AppendEpochEvents(std::vector<EpochEvent>& events) const {
+  events.insert(events.end(), epoch_events_.begin(), epoch_events_.end());
+  events.insert(events.end(), links_.GetCitations().begin(), links_.GetCitations().end());
+}
+
+void SimulatedServer::StopProcess() {
+  node_ = nullptr;
+  DestroyNode();
+}
+
+void SimulatedServer::RecordEpochEvent(EpochEvidenceKind kind, Epoch epoch, uint64_t digest) {
+  epoch_events_.push_back({time_, node_id_, kind, epoch, digest});
+}
+
+Duration SimulatedServer::GetWakeTime() const {
+  return std::max(time_, std::min(timer_time_, std::max(inbox_.GetNextTime(), read_time_)));
+}
+
+void SimulatedServer::WakeUp() {
+  time_ = GetWakeTime();
+  if (inbox_.GetNextTime() <= time_) read_time_ = time_ + EventLoop::kCoalescingInterval;
+  while (inbox_.GetNextTime() <= time_) {
+    const LinkDatagram datagram = inbox_.Pop();
+    node_->ReceiveDatagram(clock_.ToLocalTime(datagram.time), ToVirtualAddress(datagram.source),
+                           datagram.data);
+  }
+  const TimePoint now = clock_.ToLocalTime(time_);
+  timer_time_ = clock_.ToTraceTime(
+      std::clamp(node_->Poll(now), now + kMinPollInterval, now + EventLoop::kUtilizationInterval));
+  FinishPoll(time_, now);
+}
+
+void SimulatedServer::SendBefore(const Address& destination, ByteView datagram,
+                                 TimePoint deadline) {
+  if (clock_.ToLocalTime(time_) + UdpSink::kDeadlineMargin >= deadline) return;
+  const LinkDatagram sent{time_, ToEndpoint(node_id_), FromVirtualAddress(destination), datagram};
+  if (environment_.plan.IsServer(sent.destination)) {
+    links_.TransmitDatagram(sent, environment_.conditions, *output_);
+  } else {
+    output_->ForwardDatagram(sent);
+  }
+}
+
+}  // namespace localemix

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "testbed/cluster_keys.h"
+#include "testbed/delay_queue.h"
+#include "testbed/server_link_emulator.h"
+#include "workload/drifting_clock.h"
+
+namespace localemix {
+
+// What all simulated servers read. It changes only between windows.
+struct SimulationEnvironment {
+  const RunPlan& plan;
+  LinkConditions conditions;
+  ClusterKeys keys;
+  UnixTime wall_origin{};  // The wall-clock time at time 0 of the trace.
+  const Cipher* cipher = nullptr;
+};
+
+// The host of one Node: its clock, its socket, and the wake-up pattern of EventLoop. Polls take no
+// virtual time.
+class SimulatedServer : protected DatagramSink {
+ public:
+  SimulatedServer(const SimulationEnvironment& environment, NodeId node_id);
+
+  void EnqueueDatagram(const LinkDatagram& datagram) { inbox_.Push(datagram); }
+  // Runs the wake-ups before `end_time`.
+  void AdvanceTo(Duration end_time, LinkSink& output);
+
+  // Takes the actions of Testbed::ControlProcesses. The first kRestart starts the server.
+  void ControlProcess(Duration time, FaultAction action);
+  // Passes the environment's keys to the running process.
+  virtual void ReloadKeys() = 0;
+  // False while the process is stopped or paused.
+  bool IsRunning() const { return node_ != nullptr && !is_paused_; }
+
+  NodeId GetNodeId() const { return node_id_; }
+  uint64_t GetInterSiteBytes() const { return links_.GetInterSiteBytes(); }
+  void AppendEpochEvents(std::vector<EpochEvent>& events) const;
+
+ protected:
+  struct ProcessStart {
+    UnixTime clock_origin{};
+    uint64_t seed = 0;
+  };
+
+  virtual Node& CreateNode(const ProcessStart& start) = 0;
+  virtual void DestroyNode() = 0;
+  virtual void WipeDisk() {}
+  virtual void HandleTermination() { StopProcess(); }
+  virtual void FinishPoll(Duration /*time*/, TimePoint /*local_time*/) {}
+
+  void StopProcess();
+  // Makes the node poll at `time`, after a call from outside.
+  void RequestPoll(Duration time) { timer_time_ = std::min(timer_time_, time); }
+  void RecordEpochEvent(EpochEvidenceKind kind, Epoch epoch, uint64_t digest);
+  const SimulationEnvironment& GetEnvironment() const { return environment_; }
+
+ private:
+  Duration GetWakeTime() const;
+  void WakeUp();
+  void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
+
+  const SimulationEnvironment& environment_;
+  NodeId node_id_;
+  Random random_;
+  DriftingClock clock_;
+  ServerLinkEmulator links_;
+  DelayQueue inbox_;
+  LinkSink* output_ = nullptr;
+  Node* node_ = nullptr;
+  bool is_paused_ = false;
+  Duration time_{};  // Of the last wake-up, start or resumption.
+  Duration timer_time_ = kNever;
+  Duration read_time_{};  // Datagrams do not wake the node before this time.
+  std::vector<EpochEvent> epoch_events_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,1 @@
+localemix_add_library(testbed localemix_checker localemix_server)

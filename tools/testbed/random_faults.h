@@ -1,0 +1,16 @@
+#pragma once
+
+#include "server/cluster_layout.h"
+#include "workload/trace.h"
+
+namespace localemix {
+
+// Replaces the trace's faults with a seeded schedule: a fault about every 2 s, each with its
+// recovery, and some overlapping. Every fault has ended 3 s before the trace does.
+void AddRandomFaults(uint64_t seed, const ClusterOptions& cluster, Trace& trace);
+
+// Makes a random player leave and join at one time, about every 5 s. See
+// RunConfig::has_second_logins.
+void AddSecondLogins(uint64_t seed, Trace& trace);
+
+}  // namespace localemix

@@ -1,0 +1,78 @@
+#pragma once
+
+#include <memory>
+
+#include "checker/run_setup.h"
+#include "server/cluster_layout.h"
+#include "testbed/link_datagram.h"
+#include "testbed/return_if_error.h"
+#include "workload/speech_clips.h"
+
+namespace localemix {
+
+struct RunConfig {
+  Trace trace;
+  LatencyMatrix matrix;
+  SpeechClips speech;  // For Codec::kOpus.
+  ClusterOptions cluster;
+  std::filesystem::path state_directory;
+  uint64_t seed = 1;
+  Duration settle_time = 10s;  // Players who join at time 0 start to connect this much earlier.
+  size_t group_count = 1;
+  bool writes_spools = false;
+  // A player who leaves and joins at one time does so on a second device, and the first stays on.
+  bool has_second_logins = false;
+  std::optional<PlayerId> recorded_listener;  // The bots keep this listener's mixes.
+};
+
+// Everything that is known before a run starts. Each load host derives the same plan.
+class RunPlan {
+ public:
+  // Fails if a site, player or fault names an unknown city or node.
+  static Result<std::unique_ptr<const RunPlan>> Create(RunConfig config);
+
+  RunPlan(const RunPlan&) = delete;
+  RunPlan& operator=(const RunPlan&) = delete;
+
+  const RunConfig& GetConfig() const { return config_; }
+  const RunSetup& GetSetup() const { return setup_; }
+  // Mixers and controllers advertise virtual addresses.
+  const ClusterLayout& GetLayout() const { return layout_; }
+
+  // Mixers have the IDs from 1 to this count.
+  size_t GetMixerCount() const { return setup_.mixer_sites.size(); }
+  bool IsServer(EndpointId endpoint) const {
+    return ToInteger(endpoint) - 1 < layout_.processes.size();
+  }
+  // An index into the latency matrix.
+  size_t GetCityIndex(NodeId node_id) const { return node_cities_[ToInteger(node_id) - 1]; }
+  size_t GetCityIndex(const TracePlayer& player) const {
+    return player_cities_[&player - config_.trace.players.data()];
+  }
+
+  // Groups have equal sizes, and players with the same nearest site are in adjacent groups.
+  std::span<const TracePlayer* const> GetGroupPlayers(size_t group_index) const;
+  EndpointId GetGroupEndpoint(size_t group_index) const {
+    return static_cast<EndpointId>(layout_.processes.size() + 1 + group_index);
+  }
+  // Includes endpoint 0.
+  size_t GetEndpointCount() const { return ToInteger(GetGroupEndpoint(config_.group_count)); }
+  // Empty unless RunConfig::writes_spools.
+  std::filesystem::path GetSpoolPath(size_t group_index) const;
+
+ private:
+  RunPlan(RunConfig config, ClusterLayout layout);
+
+  Result<> ResolveCities();
+  Result<> ValidateFault(const Fault& fault) const;
+  void OrderPlayers();
+
+  RunConfig config_;
+  ClusterLayout layout_;
+  RunSetup setup_;
+  std::vector<size_t> node_cities_;
+  std::vector<size_t> player_cities_;
+  std::vector<const TracePlayer*> ordered_players_;
+};
+
+}  // namespace localemix

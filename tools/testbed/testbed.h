@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "checker/run_evidence.h"
+#include "testbed/link_conditions.h"
+
+namespace localemix {
+
+// What fault targets are resolved from.
+struct ClusterObservation {
+  std::vector<uint32_t> listener_counts;  // As clients see it. Indexed by the lease holder's ID.
+  NodeId leading_controller = kNoNode;
+  NodeId leading_etcd_member = kNoNode;
+  LOCALEMIX_FIELDS(listener_counts, leading_controller, leading_etcd_member)
+};
+
+// A mix that RunConfig::recorded_listener played.
+struct RecordedMix {
+  Duration play_time{};
+  Duration duration{};
+  uint32_t fencing_token = 0;
+  Bytes payload;
+  LOCALEMIX_FIELDS(play_time, duration, fencing_token, payload)
+};
+
+struct RunOutcome {
+  RunEvidence evidence;
+  std::vector<RecordedMix> recorded_mixes;
+  std::map<std::string, double> diagnostics;  // About the run, for the report. Never judged.
+};
+
+// A cluster and its bots, as real processes or in virtual time. Times are on the trace's clock,
+// and start at minus RunConfig::settle_time.
+class Testbed {
+ public:
+  virtual ~Testbed() = default;
+
+  virtual Duration GetTime() const = 0;
+  // Fails if a server exits without a fault, or the user interrupts the run.
+  virtual Result<> RunUntil(Duration time) = 0;
+  virtual Result<ClusterObservation> ObserveCluster() = 0;
+
+  virtual void SetLinkConditions(const LinkConditions& conditions) = 0;
+  // `action` is kKill, kWipe, kPause, kDrain, kRestart or kResume.
+  virtual Result<> ControlProcesses(FaultAction action, std::span<const NodeId> node_ids) = 0;
+  virtual Result<> RotateKeys(Duration overlap) = 0;
+
+  // Stops the bots and the cost measurements. The servers go on.
+  virtual Result<> StopLoad() = 0;
+  // Reads the final map, and returns everything but RunEvidence::faults.
+  virtual Result<RunOutcome> CollectOutcome() = 0;
+};
+
+}  // namespace localemix

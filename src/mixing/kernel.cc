@@ -21,77 +21,115 @@ using Vector = hn::Vec<decltype(kTag)>;
 constexpr size_t kTileVectors = kTileSamples / kMaxLanes;
 // A tile's accumulators take 24 of AVX-512's 32 registers, or 12 of 16.
 constexpr size_t kTileRows = kLanes == kMaxLanes ? 8 : 4;
-// The sources of one pass over the output: few enough streams for the hardware prefetcher.
+// The sources of one pass over the output. They stay in the L1 cache for all of its rows.
 constexpr size_t kBlockColumns = 16;
 
 struct Block {
   std::array<const float*, kBlockColumns> sources;
+  // A crowd's samples exceed the L2 cache, so each block prefetches those of the next.
+  std::array<const float*, kBlockColumns> next_sources;
   std::array<std::array<float, kMaxKernelRows>, kBlockColumns> gains;
   size_t column_count = 0;
   bool is_first = true;
 };
 
 template <size_t Rows>
-void MultiplyTiles(const Block& block, size_t first_row, size_t sample_count, MatrixView output) {
+HWY_INLINE void MultiplyTile(const Block& block, size_t first_row, size_t offset,
+                             MatrixView output) {
+  const auto get_output = [&](size_t index) {
+    return output.GetRow(first_row + index / kTileVectors) + offset + index % kTileVectors * kLanes;
+  };
+  Vector sums[Rows * kTileVectors];
+#pragma GCC unroll 24
+  for (size_t index = 0; index < Rows * kTileVectors; ++index) {
+    sums[index] = block.is_first ? hn::Zero(kTag) : hn::LoadU(kTag, get_output(index));
+  }
+  for (size_t column = 0; column < block.column_count; ++column) {
+#pragma GCC unroll 24
+    for (size_t index = 0; index < Rows * kTileVectors; ++index) {
+      const size_t sample_index = offset + index % kTileVectors * kLanes;
+      const Vector samples = hn::LoadU(kTag, block.sources[column] + sample_index);
+      const float gain = block.gains[column][first_row + index / kTileVectors];
+      sums[index] = hn::MulAdd(hn::Set(kTag, gain), samples, sums[index]);
+    }
+    for (size_t index = 0; index < kTileVectors * kLanes; index += kMaxLanes) {
+      __builtin_prefetch(block.next_sources[column] + offset + index, 0, /*locality=*/2);
+    }
+  }
+#pragma GCC unroll 24
+  for (size_t index = 0; index < Rows * kTileVectors; ++index) {
+    hn::StoreU(sums[index], kTag, get_output(index));
+  }
+}
+
+void MultiplyBlock(const Block& block, size_t row_count, size_t sample_count, MatrixView output) {
   for (size_t offset = 0; offset < sample_count; offset += kTileVectors * kLanes) {
-    const auto get_output = [&](size_t index) {
-      return output.GetRow(first_row + index / kTileVectors) + offset +
-             index % kTileVectors * kLanes;
-    };
-    Vector sums[Rows * kTileVectors];
-#pragma GCC unroll 24
-    for (size_t index = 0; index < Rows * kTileVectors; ++index) {
-      sums[index] = block.is_first ? hn::Zero(kTag) : hn::LoadU(kTag, get_output(index));
+    size_t row = 0;
+    for (; row + kTileRows <= row_count; row += kTileRows) {
+      MultiplyTile<kTileRows>(block, row, offset, output);
     }
-    for (size_t column = 0; column < block.column_count; ++column) {
-#pragma GCC unroll 24
-      for (size_t index = 0; index < Rows * kTileVectors; ++index) {
-        const float* samples = block.sources[column] + offset + index % kTileVectors * kLanes;
-        const float gain = block.gains[column][first_row + index / kTileVectors];
-        sums[index] = hn::MulAdd(hn::Set(kTag, gain), hn::LoadU(kTag, samples), sums[index]);
+    for (; row < row_count; row += 2) MultiplyTile<2>(block, row, offset, output);
+  }
+}
+
+// Iterates over the columns of a matrix that have a gain other than 0.
+class ColumnFinder {
+ public:
+  using Columns = std::array<uint32_t, kBlockColumns>;
+
+  ColumnFinder(MatrixView gains, size_t row_count, size_t column_count)
+      : gains_(gains), row_count_(row_count), column_count_(column_count) {}
+
+  // Fills a prefix of `columns`, and returns its size.
+  size_t FindNextColumns(Columns& columns) {
+    for (size_t count = 0; count < kBlockColumns; ++count) {
+      for (; bits_ == 0; end_ += kLanes) {
+        if (end_ >= column_count_) return count;
+        bits_ = LoadBits();
       }
+      columns[count] = end_ - kLanes + hwy::Num0BitsBelowLS1Bit_Nonzero32(bits_);
+      bits_ &= bits_ - 1;
     }
-#pragma GCC unroll 24
-    for (size_t index = 0; index < Rows * kTileVectors; ++index) {
-      hn::StoreU(sums[index], kTag, get_output(index));
-    }
+    return kBlockColumns;
   }
-}
 
-void FlushBlock(Block& block, size_t row_count, size_t sample_count, MatrixView output) {
-  for (size_t row = 0; row < row_count;) {
-    if (row_count - row >= kTileRows) {
-      MultiplyTiles<kTileRows>(block, row, sample_count, output);
-      row += kTileRows;
-    } else {
-      MultiplyTiles<2>(block, row, sample_count, output);
-      row += 2;
-    }
-  }
-  block.column_count = 0;
-  block.is_first = false;
-}
-
-bool MultiplyGainsImpl(MatrixView gains, size_t row_count, std::span<const float* const> sources,
-                       size_t sample_count, MatrixView output) {
-  Block block;
-  for (size_t first = 0; first < sources.size(); first += kLanes) {
+ private:
+  uint32_t LoadBits() const {
     Vector magnitudes = hn::Zero(kTag);
-    for (size_t row = 0; row < row_count; ++row) {
-      magnitudes += hn::Abs(hn::LoadU(kTag, gains.GetRow(row) + first));
+    for (size_t row = 0; row < row_count_; ++row) {
+      magnitudes += hn::Abs(hn::LoadU(kTag, gains_.GetRow(row) + end_));
     }
     std::array<uint8_t, 8> mask{};
     hn::StoreMaskBits(kTag, magnitudes > hn::Zero(kTag), mask.data());
-    for (uint32_t bits = mask[0] | mask[1] << 8; bits != 0; bits &= bits - 1) {
-      const size_t column = first + hwy::Num0BitsBelowLS1Bit_Nonzero32(bits);
-      block.sources[block.column_count] = sources[column];
-      for (size_t row = 0; row < row_count; ++row) {
-        block.gains[block.column_count][row] = gains.GetRow(row)[column];
-      }
-      if (++block.column_count == kBlockColumns) FlushBlock(block, row_count, sample_count, output);
-    }
+    return mask[0] | mask[1] << 8;
   }
-  if (block.column_count > 0) FlushBlock(block, row_count, sample_count, output);
+
+  MatrixView gains_;
+  size_t row_count_;
+  size_t column_count_;
+  size_t end_ = 0;
+  uint32_t bits_ = 0;  // The unvisited columns among the kLanes before `end_`.
+};
+
+bool MultiplyGainsImpl(MatrixView gains, size_t row_count, std::span<const float* const> sources,
+                       size_t sample_count, MatrixView output) {
+  ColumnFinder finder(gains, row_count, sources.size());
+  ColumnFinder::Columns columns;
+  Block block;
+  for (size_t count = finder.FindNextColumns(columns); count > 0; block.is_first = false) {
+    block.column_count = count;
+    for (size_t index = 0; index < count; ++index) {
+      block.next_sources[index] = block.sources[index] = sources[columns[index]];
+      for (size_t row = 0; row < row_count; ++row) {
+        block.gains[index][row] = gains.GetRow(row)[columns[index]];
+      }
+    }
+    count = finder.FindNextColumns(columns);
+    for (size_t index = 0; index < count; ++index) {
+      block.next_sources[index] = sources[columns[index]];
+    }
+    MultiplyBlock(block, row_count, sample_count, output);
+  }
   return !block.is_first;
 }
 

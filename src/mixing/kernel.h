@@ -12,7 +12,7 @@ namespace localemix {
 inline constexpr size_t kMaxLanes = 16;
 // The loops read and write whole tiles, so every buffer extends to a multiple of this.
 inline constexpr size_t kTileSamples = 3 * kMaxLanes;
-inline constexpr size_t kMaxKernelRows = 8;
+inline constexpr size_t kMaxKernelRows = 16;
 
 using AlignedSamples =
     std::vector<float, boost::alignment::aligned_allocator<float, kMaxLanes * sizeof(float)>>;

@@ -17,6 +17,7 @@ using State = MixListener::State;
 constexpr Duration kMaxLag = 400ms;
 // The mixes of one task are sent together, so the first waits for the encoding of the others.
 constexpr size_t kMaxListenersPerTask = 16;
+constexpr size_t kMinListenersPerTask = 4;  // They fill one tile of the kernel.
 constexpr size_t kMinTasksPerWorker = 2;
 
 bool IsValidFrame(TimePoint arrival, const VoiceFrame& frame) {
@@ -188,7 +189,7 @@ class MixEngine::Impl {
     const std::span listeners = scheduler_.SortDueListeners();
     const size_t share = listeners.size() / (kMinTasksPerWorker * batch_mixers_.size());
     const size_t task_size =
-        RoundUp(std::clamp<size_t>(share, 1, kMaxListenersPerTask), BatchMixer::kGroupSize);
+        RoundUp(std::clamp<size_t>(share, 1, kMaxListenersPerTask), kMinListenersPerTask);
     RunInChunks(workers_, listeners, task_size, [&](auto batch, size_t worker_index) {
       batch_mixers_[worker_index].MixListeners(batch);
       context_.output.FinishBatch(worker_index);

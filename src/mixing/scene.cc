@@ -9,6 +9,14 @@ namespace {
 
 constexpr Duration kOnsetDuration = 2ms;
 
+// The fields that a scene needs are in the first three cache lines of a speaker or a frame.
+template <typename Object>
+void PrefetchFront(const Object& object) {
+  for (const size_t offset : {0, 64, 128}) {
+    __builtin_prefetch(reinterpret_cast<const char*>(&object) + offset);
+  }
+}
+
 void FadeIn(std::span<float> samples) {
   for (size_t index = 0; index < samples.size(); ++index) {
     samples[index] *= static_cast<float>(index) / static_cast<float>(samples.size());
@@ -34,14 +42,30 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   scene_.previous_time = scene_.current_time - center.window.width * kSlotDuration;
   scene_.segments.clear();
   scene_.sources.clear();
+  speakers_.clear();
   context_.speakers.GetGrid().VisitItems(
       instance_, center.pose.pose.position, radius + context_.GetSearchRadius(),
-      [&](const Speaker& speaker) {
-        for (const SegmentChoice choice : SelectSegments(speaker.buffer, scene_.window)) {
-          AddSegment(speaker, choice);
-        }
-      });
+      [&](const Speaker& speaker) { speakers_.push_back(&speaker); });
+  AddSpeakers();
   return scene_;
+}
+
+// In a crowd this loop would wait for a cache miss on each speaker, and then on its frames.
+void SceneBuilder::AddSpeakers() {
+  constexpr size_t kPrefetchDistance = 6;
+  for (size_t index = 0; index < speakers_.size(); ++index) {
+    if (index + 2 * kPrefetchDistance < speakers_.size()) {
+      PrefetchFront(*speakers_[index + 2 * kPrefetchDistance]);
+      const JitterBuffer& buffer = speakers_[index + kPrefetchDistance]->buffer;
+      const size_t count = buffer.GetReleasedCount();
+      PrefetchFront(buffer.GetFrames()[count - 1]);
+      if (count > 1) PrefetchFront(buffer.GetFrames()[count - 2]);
+    }
+    const Speaker& speaker = *speakers_[index];
+    for (const SegmentChoice choice : SelectSegments(speaker.buffer, scene_.window)) {
+      AddSegment(speaker, choice);
+    }
+  }
 }
 
 void SceneBuilder::AddSegment(const Speaker& speaker, SegmentChoice choice) {

@@ -57,12 +57,14 @@ class SceneBuilder {
     std::array<float, kRenderOffset + kFrameSamples> samples{};
   };
 
+  void AddSpeakers();
   void AddSegment(const Speaker& speaker, SegmentChoice choice);
   void AddPositions(const Speaker& speaker, SegmentChoice choice, const VerifiedPose& pose);
   const float* PrepareSamples(const float* frame_samples, SegmentChoice choice);
 
   const MixContext& context_;
   Scene scene_;
+  std::vector<const Speaker*> speakers_;
   InstanceId instance_{};
   float max_listener_speed_ = 0;
   size_t part_size_ = context_.layout.CountSamples(kPartDuration);

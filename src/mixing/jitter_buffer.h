@@ -4,8 +4,8 @@
 #include <boost/circular_buffer.hpp>
 #include <memory>
 
-#include "mixing/delay_estimator.h"
 #include "mixing/timeline.h"
+#include "mixing/transit_estimator.h"
 
 namespace localemix {
 
@@ -80,7 +80,7 @@ class JitterBuffer {
   size_t released_count_ = 0;
   std::optional<uint32_t> last_sequence_;  // Of the last released frame.
   Slot last_due_slot_ = kDistantPastSlot;
-  DelayEstimator estimator_;
+  TransitEstimator estimator_;
 };
 
 }  // namespace localemix

@@ -1,4 +1,4 @@
-#include "mixing/delay_estimator.h"
+#include "mixing/transit_estimator.h"
 
 #include <algorithm>
 
@@ -18,7 +18,7 @@ Duration FindLowerMedian(std::array<Duration, Size> values, size_t count) {
 
 }  // namespace
 
-void DelayEstimator::AddTransit(Duration transit) {
+void TransitEstimator::AddTransit(Duration transit) {
   const size_t bucket_number = frame_count_ / kFramesPerBucket;
   if (bucket_number > 0) FollowRouteChange(transit);
 
@@ -33,7 +33,7 @@ void DelayEstimator::AddTransit(Duration transit) {
 }
 
 // A new route moves the whole distribution, so the history is shifted and its spread is kept.
-void DelayEstimator::FollowRouteChange(Duration transit) {
+void TransitEstimator::FollowRouteChange(Duration transit) {
   const Duration threshold = kMinRouteChange + spread_ / 4;
   slow_frame_count_ = transit > GetUpperBound() + threshold ? slow_frame_count_ + 1 : 0;
   if (transit >= floor_ - threshold && slow_frame_count_ < kSlowFramesPerRouteChange) return;
@@ -45,7 +45,7 @@ void DelayEstimator::FollowRouteChange(Duration transit) {
   slow_frame_count_ = 0;
 }
 
-void DelayEstimator::UpdateEstimate(size_t bucket_count) {
+void TransitEstimator::UpdateEstimate(size_t bucket_count) {
   floor_ = FindLowerMedian(minima_, bucket_count);
   // The median extremes of 8 uniform samples lie at 8.3% and 91.7% of the distribution's width.
   const Duration range = FindLowerMedian(maxima_, bucket_count) - floor_;

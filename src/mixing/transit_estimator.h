@@ -8,7 +8,7 @@ namespace localemix {
 
 // Estimates the upper bound of one speaker's transit times, from capture to arrival. It takes
 // medians over buckets of frames, so it follows sustained jitter and ignores an isolated stall.
-class DelayEstimator {
+class TransitEstimator {
  public:
   void AddTransit(Duration transit);
 

@@ -120,7 +120,7 @@ typedef int32_t localemix_event_type;
 enum {
   /* `state` and `reason` are set. */
   LOCALEMIX_EVENT_STATE_CHANGED = 0,
-  /* `player_id` is audible at `level_db`. Repeats about every 100 ms. */
+  /* `player_id` is audible at `level_db`, after `delay_ms`. Repeats about every 100 ms. */
   LOCALEMIX_EVENT_SPEAKER_LEVEL = 1,
   /* `player_id` is no longer audible. */
   LOCALEMIX_EVENT_SPEAKER_STOPPED = 2,

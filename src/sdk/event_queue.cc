@@ -45,7 +45,8 @@ std::string FormatDetails(const localemix_event& event) {
       return " state=" + GetName(kStateNames, event.state) +
              " reason=" + GetName(kReasonNames, event.reason);
     case LOCALEMIX_EVENT_SPEAKER_LEVEL:
-      return " level_db=" + FormatFloat(event.level_db);
+      return " level_db=" + FormatFloat(event.level_db) +
+             " delay_ms=" + FormatFloat(event.delay_ms);
     case LOCALEMIX_EVENT_POSITION_CLAMPED:
       return " position=" + FormatFloat(event.position.x) + "," + FormatFloat(event.position.y) +
              "," + FormatFloat(event.position.z);
@@ -86,8 +87,10 @@ void ClientEventQueue::OnOverBudgetCleared(PlayerId speaker_id) {
   AppendEvent(LOCALEMIX_EVENT_OVER_BUDGET_CLEARED, speaker_id);
 }
 
-void ClientEventQueue::OnSpeakerLevel(PlayerId speaker_id, uint8_t level, Duration /*delay*/) {
-  AppendEvent(LOCALEMIX_EVENT_SPEAKER_LEVEL, speaker_id).level_db = static_cast<float>(-level);
+void ClientEventQueue::OnSpeakerLevel(PlayerId speaker_id, uint8_t level, Duration delay) {
+  localemix_event& event = AppendEvent(LOCALEMIX_EVENT_SPEAKER_LEVEL, speaker_id);
+  event.level_db = static_cast<float>(-level);
+  event.delay_ms = static_cast<float>(ToMilliseconds(delay));
 }
 
 void ClientEventQueue::OnSpeakerStopped(PlayerId speaker_id) {

@@ -19,7 +19,7 @@ class ClientEventQueue : public ClientObserver {
   void OnStateChange(ConnectionState state, DisconnectReason reason) override;
   void OnNotice(const Notice& notice) override;
   void OnOverBudgetCleared(PlayerId speaker_id) override;
-  void OnSpeakerLevel(PlayerId speaker_id, uint8_t level, Duration /*delay*/) override;
+  void OnSpeakerLevel(PlayerId speaker_id, uint8_t level, Duration delay) override;
   void OnSpeakerStopped(PlayerId speaker_id) override;
   void OnPositionClamped(Vector3 position) override;
 

@@ -14,7 +14,7 @@ struct ClientEventQueueTest : ::testing::Test, ClientEventQueue {
 TEST_F(ClientEventQueueTest, ReportsEveryCallbackInOrderAndInGameUnits) {
   const PlayerId speaker{9};
   OnStateChange(ConnectionState::kDisconnected, DisconnectReason::kKicked);
-  OnSpeakerLevel(speaker, 20, 0us);
+  OnSpeakerLevel(speaker, 20, 60ms);
   OnSpeakerStopped(speaker);
   OnPositionClamped({1, 2, 3});
   OnNotice({NoticeReason::kOverBudget, {}, {}, speaker, 0, 180ms, DelayCause::kPhysics});
@@ -29,7 +29,7 @@ TEST_F(ClientEventQueueTest, ReportsEveryCallbackInOrderAndInGameUnits) {
       lines,
       ::testing::ElementsAre(
           "state_changed state=disconnected reason=kicked",
-          "speaker_level player_id=9 level_db=-20", "speaker_stopped player_id=9",
+          "speaker_level player_id=9 level_db=-20 delay_ms=60", "speaker_stopped player_id=9",
           "position_clamped position=200,100,300",
           "over_budget player_id=9 delay_ms=180 cause=physics", "over_budget_cleared player_id=9",
           "refused_for_load distance=2200 duration_ms=100", "late player_id=9 duration_ms=20",

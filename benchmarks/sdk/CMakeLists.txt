@@ -1,0 +1,5 @@
+add_executable(sdk_call_benchmark call_benchmark.cc)
+target_link_libraries(sdk_call_benchmark PRIVATE localemix::localemix)
+
+add_executable(sdk_delay_benchmark delay_benchmark.cc)
+target_link_libraries(sdk_delay_benchmark PRIVATE localemix::localemix)

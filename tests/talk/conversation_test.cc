@@ -1,0 +1,97 @@
+#include <csignal>
+#include <sndfile.hh>
+
+#include "server/launcher.h"
+#include "tests/sdk/test_signals.h"
+#include "tests/talk/program_fixture.h"
+
+namespace localemix {
+namespace {
+
+using ::testing::HasSubstr;
+using ::testing::Not;
+
+// The integral of a channel's squared samples over time.
+double MeasureEnergy(const std::filesystem::path& path, size_t channel) {
+  SndfileHandle file(path);
+  std::vector<float> samples(file.frames() * file.channels());
+  EXPECT_GT(file.read(samples.data(), std::ssize(samples)), 0) << path;
+  if (file.channels() == 2) samples = ExtractChannel(samples, channel);
+  return std::pow(MeasureRms(samples), 2) * static_cast<double>(file.frames()) / file.samplerate();
+}
+
+class TalkTest : public ProgramFixture {
+ protected:
+  void SetUp() override {
+    StartCommand("espeak-ng -w speech.wav 'Meet me at the lantern by the northern gate.'")
+        .ExpectExit(0);
+    ASSERT_TRUE(WriteCluster(launcher_.GetLayout()));
+    const Result<> result =
+        launcher_.StartAll().and_then([&] { return launcher_.WaitUntilReady(); });
+    ASSERT_TRUE(result) << result.error();
+  }
+
+  RunningProgram StartListener(const std::string& flags) {
+    RunningProgram listener = StartCommand("localemix talk --site London " + flags);
+    listener.ExpectOutput("mixer_id=1");
+    listener.ExpectOutput("state=connected");
+    return listener;
+  }
+
+  Launcher launcher_{PlanCluster({.sites = {"London", "Tokyo"}}, GetPath(".localemix")).value()};
+};
+
+TEST_F(TalkTest, SpeechFromAnotherMixerHasDirectionAttenuationAndRange) {
+  const std::array listeners = {
+      StartListener("--position -3,0,0 --record near.wav"),
+      StartListener("--position -3,0,0 --facing 0,-1 --record turned.wav"),
+      StartListener("--position -30,0,0 --record far.wav"),
+      StartListener("--position -41,0,0 --record out_of_range.wav"),
+      StartListener("--position -3,0,0 --block 7 --record blocking.wav"),
+      StartListener("--position -3,0,0 --instance 1 --record other_instance.wav"),
+      StartListener(
+          "--token $(localemix token --player-id 8 --position 5000,0,0) --record teleported.wav "
+          "--update $(localemix token --player-id 8 --position -3,0,0 --update)")};
+  EXPECT_THAT(
+      StartCommand("localemix talk --player-id 7 --site tokyo --play speech.wav").ExpectExit(0),
+      HasSubstr("mixer_id=2"));
+  listeners[0].ExpectOutput("speaker_stopped player_id=7");
+  for (const RunningProgram& listener : listeners) {
+    listener.process.SendSignal(SIGINT);
+    listener.ExpectExit(0);
+  }
+
+  const auto get_left = [&](const char* name) { return MeasureEnergy(GetPath(name), 0); };
+  const auto get_right = [&](const char* name) { return MeasureEnergy(GetPath(name), 1); };
+  const double near_energy = get_right("near.wav");
+  EXPECT_GT(near_energy, 0.1 * MeasureEnergy(GetPath("speech.wav"), 0));
+  EXPECT_GT(near_energy, 4 * get_left("near.wav"));
+  EXPECT_GT(get_left("turned.wav"), 4 * get_right("turned.wav"));
+  EXPECT_GT(get_right("far.wav"), 4 * get_left("far.wav"));
+  EXPECT_GT(near_energy, 10 * get_right("far.wav"));
+  EXPECT_GT(get_right("teleported.wav"), near_energy / 2);
+  for (const char* name : {"out_of_range.wav", "blocking.wav", "other_instance.wav"}) {
+    EXPECT_EQ(get_left(name) + get_right(name), 0) << name;
+  }
+  EXPECT_THAT(listeners[3].ReadOutput(), Not(HasSubstr("player_id=7")));
+}
+
+TEST_F(TalkTest, ExamplesHearVoiceThroughSharedLibrary) {
+  const RunningProgram speaker = StartCommand(
+      "localemix talk --player-id 7 --position 3,0,0 --play speech.wav --loop --voice-activity");
+  const RunningProgram sdl = StartCommand(
+      "SDL_VIDEODRIVER=dummy SDL_AUDIODRIVER=dummy example_sdl_voice $(localemix token --player-id "
+      "2)");
+  EXPECT_THAT(StartCommand("example_listen $(localemix token --player-id 1)").ExpectExit(0),
+              HasSubstr("heard a voice"));
+  sdl.ExpectOutput("speaker_level player_id=7");
+}
+
+TEST_F(TalkTest, ExitsWithReasonWhenEvicted) {
+  const RunningProgram first = StartListener("--player-id 7");
+  const RunningProgram second = StartListener("--player-id 7");
+  EXPECT_THAT(first.ExpectExit(1), HasSubstr("reason=evicted"));
+}
+
+}  // namespace
+}  // namespace localemix

@@ -1,0 +1,81 @@
+#include <sndfile.hh>
+
+#include "net/udp_socket.h"
+#include "protocol/key_file.h"
+#include "tests/protocol/test_credentials.h"
+#include "tests/talk/program_fixture.h"
+
+namespace localemix {
+namespace {
+
+using ::testing::_;
+using ::testing::ElementsAre;
+using ::testing::FieldsAre;
+using ::testing::HasSubstr;
+
+// Has a key file, and as its bootstrap address a socket that never answers.
+struct OfflineCommandTest : ProgramFixture {
+  OfflineCommandTest() { EXPECT_TRUE(WriteFileAtomically(GetPath("keys"), FormatKeyFile(ring))); }
+
+  std::string RunCommand(const std::string& arguments, int expected_status) {
+    return StartCommand("localemix " + arguments + " --keys keys --bootstrap " + address)
+        .ExpectExit(expected_status);
+  }
+
+  KeyRing ring{{{1, MakeTestKey(1)},
+                {200, MakeTestKey(2), UnixTime{1s}},
+                {3, MakeTestKey(3), ReadWallClock() + 1h}}};
+  UdpSocket socket = UdpSocket::Bind(MakeIpv4Address(kLoopbackIp, 0)).value();
+  std::string address = FormatAddress(socket.GetLocalAddress());
+};
+
+TEST_F(OfflineCommandTest, TokenCarriesEveryFlag) {
+  const ConnectToken token =
+      ParseToken(RunCommand("token --player-id 010 --position -1,2,3 --instance 4 --max-speed 25 "
+                            "--performer --muted --block 5,6 --lifetime 60 --login-generation 9",
+                            0))
+          .value();
+  const Identity identity = OpenTicket(ring, {}, token.ticket).value();
+  EXPECT_THAT(identity, FieldsAre(PlayerId{10}, 9, _, identity.issued_at + 60s, token.session_key));
+  EXPECT_THAT(VerifyPlayerState(ring, {}, token.signed_state).value(),
+              FieldsAre(PlayerId{10}, _, InstanceId{4}, Vector3{-1, 2, 3}, _, 25, true, true, false,
+                        ElementsAre(PlayerId{5}, PlayerId{6})));
+}
+
+TEST_F(OfflineCommandTest, PythonExampleMintsValidToken) {
+  const UnixTime start = ReadWallClock();
+  const std::string command =
+      "/usr/bin/python3 '" EXAMPLES_DIRECTORY "/mint_token.py' keys 300 1,-2,3 " + address;
+  const ConnectToken token = ParseToken(StartCommand(command).ExpectExit(0)).value();
+  EXPECT_EQ(PeekKeyId(token.ticket), 200);
+  EXPECT_THAT(token.bootstrap_addresses, ElementsAre(socket.GetLocalAddress()));
+  const Identity identity = OpenTicket(ring, {}, token.ticket).value();
+  const UnixTime time = identity.issued_at;
+  EXPECT_TRUE(time >= start && time <= ReadWallClock());
+  EXPECT_THAT(identity, FieldsAre(PlayerId{300}, time.time_since_epoch().count(), time, time + 300s,
+                                  token.session_key));
+  EXPECT_THAT(VerifyPlayerState(ring, {}, token.signed_state).value(),
+              FieldsAre(PlayerId{300}, time, InstanceId{0}, Vector3{1, -2, 3}, time, 10, false,
+                        false, false, ElementsAre()));
+}
+
+TEST_F(OfflineCommandTest, ErrorNamesFieldAndValue) {
+  const std::array<float, 100> samples{};
+  SndfileHandle(GetPath("phone.wav"), SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_PCM_16, 1, 8000)
+      .write(samples.data(), samples.size());
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"token --player-id 1 --position 1,nan,3", "position (1, nan, 3)"},
+      {"talk --play missing.wav", "missing.wav: "},
+      {"talk --play keys", "keys: Format not recognised"},
+      {"talk --play phone.wav", "phone.wav: sample rate 8000 Hz"},
+      {"talk --play phone.wav --record ./phone.wav", "would overwrite"},
+      {"talk --site 32", "preferred_site 32"},
+      {"talk --update wrong", "signed update prefix \"wrong\""}};
+  for (const auto& [arguments, expected] : cases)
+    EXPECT_THAT(RunCommand(arguments, 1), HasSubstr(expected));
+  StartCommand("localemix token --player-id -1").ExpectOutput("--player-id: \"-1\" is not");
+  StartCommand("localemix talk --token x --position 1,2,3").ExpectOutput("excludes");
+}
+
+}  // namespace
+}  // namespace localemix

@@ -9,7 +9,7 @@
 namespace localemix {
 
 Result<std::unique_ptr<const RunPlan>> RunPlan::Create(RunConfig config) {
-  Result<ClusterLayout> layout = PlanCluster(config.cluster, config.state_directory);
+  Result<ClusterLayout> layout = PlanCluster(config.cluster, "." / config.state_directory);
   if (!layout) return MakeError(layout.error());
   std::unique_ptr<RunPlan> plan(new RunPlan(std::move(config), std::move(*layout)));
   LOCALEMIX_RETURN_IF_ERROR(plan->ResolveCities());

@@ -15,7 +15,7 @@ struct RunConfig {
   LatencyMatrix matrix;
   SpeechClips speech;  // For Codec::kOpus.
   ClusterOptions cluster;
-  std::filesystem::path state_directory;
+  std::filesystem::path state_directory;  // A simulation needs none, unless it writes spools.
   uint64_t seed = 1;
   Duration settle_time = 10s;  // Players who join at time 0 start to connect this much earlier.
   size_t group_count = 1;

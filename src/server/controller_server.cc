@@ -11,6 +11,8 @@ namespace localemix {
 namespace {
 
 constexpr size_t kMaxSolverThreadCount = 16;
+// A write blocks its thread for one commit, which concurrent sanctions share.
+constexpr size_t kHttpThreadCount = 64;
 constexpr Duration kStallTimeout = 5s;
 
 ControllerConfig MakeConfig(const ControllerSettings& settings, const Secrets& secrets) {
@@ -74,7 +76,7 @@ ControllerServer::ControllerServer(const ControllerSettings& settings, const Sec
       controller_(MakeConfig(settings, secrets), sink_, store_, solver_runner_),
       admin_api_(controller_),
       progress_time_(ReadClock()),
-      http_server_(secrets.admin_token) {
+      http_server_(std::in_place, secrets.admin_token, kHttpThreadCount) {
   loop_.SetUtilizationHandler([this](TimePoint now, double /*utilization*/) {
     progress_time_ = now;
     has_map_ = controller_.GetMap().GetEpoch() != kNoEpoch;

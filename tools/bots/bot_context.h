@@ -24,7 +24,7 @@ struct BotContext {
   EndpointId endpoint{};
   BotCredentials credentials;
   LinkSink& uplinks;
-  LinkConditions conditions;
+  NetworkConditions conditions;
   MixerClocks mixer_clocks;
   CheckerShard checker;
   absl::flat_hash_map<ConnectionId, BotIndex> connections;

@@ -17,7 +17,7 @@ BotGroup::BotGroup(const RunPlan& plan, size_t group_index, BotCredentials crede
                .endpoint = plan.GetGroupEndpoint(group_index),
                .credentials = std::move(credentials),
                .uplinks = uplinks,
-               .conditions = LinkConditions(plan),
+               .conditions = NetworkConditions(plan),
                .mixer_clocks = MixerClocks(plan.GetMixerCount()),
                .checker = CheckerShard(plan.GetSetup(), plan.GetSpoolPath(group_index))},
       time_(-plan.GetConfig().settle_time),

@@ -19,7 +19,9 @@ class BotGroup {
   // Runs the events before `time`.
   void AdvanceTo(Duration time);
 
-  void SetLinkConditions(const LinkConditions& conditions) { context_.conditions = conditions; }
+  void SetNetworkConditions(const NetworkConditions& conditions) {
+    context_.conditions = conditions;
+  }
   void SetTokenKeys(const KeyRing& keys) { context_.credentials.token_keys = keys; }
 
   // Increments the element of each bot's lease holder.

@@ -51,7 +51,7 @@ class EtcdProxy::Impl {
     });
   }
 
-  void SetLinkConditions(const LinkConditions& conditions) {
+  void SetNetworkConditions(const NetworkConditions& conditions) {
     const std::lock_guard lock(conditions_mutex_);
     conditions_ = conditions;
   }
@@ -105,7 +105,7 @@ class EtcdProxy::Impl {
   }
 
   std::mutex conditions_mutex_;
-  LinkConditions conditions_;
+  NetworkConditions conditions_;
   Random random_;
   std::vector<pid_t> process_groups_;  // Indexed by NodeId. Used on `lookup_thread_`.
   asio::thread_pool network_thread_{1};
@@ -137,8 +137,8 @@ void EtcdProxy::SetProcessGroup(NodeId node_id, pid_t process_group) {
   impl_->SetProcessGroup(node_id, process_group);
 }
 
-void EtcdProxy::SetLinkConditions(const LinkConditions& conditions) {
-  impl_->SetLinkConditions(conditions);
+void EtcdProxy::SetNetworkConditions(const NetworkConditions& conditions) {
+  impl_->SetNetworkConditions(conditions);
 }
 
 }  // namespace localemix

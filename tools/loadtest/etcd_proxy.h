@@ -4,12 +4,12 @@
 
 #include <memory>
 
-#include "testbed/link_conditions.h"
+#include "testbed/network_conditions.h"
 
 namespace localemix {
 
-// Applies LinkConditions to the TCP connections to etcd members. While a link is cut or either end
-// is down, nothing crosses it, not even a reset. Thread-safe.
+// Applies NetworkConditions to the TCP connections to etcd members. While a link is cut or either
+// end is down, nothing crosses it, not even a reset. Thread-safe.
 //
 // The connections use TLS, and all members dial a peer at one address. So the proxy finds the
 // source of such a connection by looking up the process that holds its other end.
@@ -21,7 +21,7 @@ class EtcdProxy {
   // Opens a listener for each link to an etcd member, and makes `layout` advertise it.
   Result<> InterposeLinks(ClusterLayout& layout);
   void SetProcessGroup(NodeId node_id, pid_t process_group);
-  void SetLinkConditions(const LinkConditions& conditions);
+  void SetNetworkConditions(const NetworkConditions& conditions);
 
  private:
   class Impl;

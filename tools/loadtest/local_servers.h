@@ -4,7 +4,7 @@
 
 #include "loadtest/etcd_proxy.h"
 #include "loadtest/host_layout.h"
-#include "loadtest/mixer_monitor.h"
+#include "loadtest/process_monitor.h"
 #include "server/launcher.h"
 #include "testbed/cluster_keys.h"
 
@@ -21,13 +21,13 @@ class LocalServers {
   // Like Testbed::ControlProcesses. Skips the nodes of other hosts.
   Result<> ControlProcesses(FaultAction action, std::span<const NodeId> node_ids);
   Result<> ReloadKeys(const ClusterKeys& keys);
-  void SetLinkConditions(const LinkConditions& conditions) {
-    etcd_proxy_.SetLinkConditions(conditions);
+  void SetNetworkConditions(const NetworkConditions& conditions) {
+    etcd_proxy_.SetNetworkConditions(conditions);
   }
 
   // Updates the monitor. Fails if a process has exited without a fault.
   Result<> SampleProcesses(Duration time);
-  const MixerMonitor& GetMonitor() const { return monitor_; }
+  const ProcessMonitor& GetMonitor() const { return monitor_; }
 
  private:
   Result<> WriteKeys(const ClusterKeys& keys) const;
@@ -39,7 +39,7 @@ class LocalServers {
   EtcdProxy etcd_proxy_;
   std::optional<Launcher> launcher_;
   std::set<NodeId> expected_nodes_;  // Those that no fault has stopped.
-  MixerMonitor monitor_;
+  ProcessMonitor monitor_;
 };
 
 }  // namespace localemix

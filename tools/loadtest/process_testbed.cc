@@ -29,7 +29,7 @@ class ProcessTestbed final : public Testbed {
   Duration GetTime() const override { return context_.clock.ReadTime() - trace_origin_; }
   Result<> RunUntil(Duration time) override;
   Result<ClusterObservation> ObserveCluster() override;
-  void SetLinkConditions(const LinkConditions& conditions) override;
+  void SetNetworkConditions(const NetworkConditions& conditions) override;
   Result<> ControlProcesses(FaultAction action, std::span<const NodeId> node_ids) override {
     return servers_.ControlProcesses(action, node_ids);
   }
@@ -136,11 +136,11 @@ Result<ClusterObservation> ProcessTestbed::ObserveCluster() {
   return observation;
 }
 
-void ProcessTestbed::SetLinkConditions(const LinkConditions& conditions) {
-  servers_.SetLinkConditions(conditions);
-  for (RelayThread& relay : relays_) relay.SetLinkConditions(conditions);
+void ProcessTestbed::SetNetworkConditions(const NetworkConditions& conditions) {
+  servers_.SetNetworkConditions(conditions);
+  for (RelayThread& relay : relays_) relay.SetNetworkConditions(conditions);
   for (BotThread& bots : bots_) {
-    bots.VisitGroup([&](BotGroup& group) { group.SetLinkConditions(conditions); });
+    bots.VisitGroup([&](BotGroup& group) { group.SetNetworkConditions(conditions); });
   }
 }
 

@@ -17,7 +17,7 @@ RelayThread::RelayThread(HostContext& context, std::unique_ptr<RelaySocket> sock
   thread_.Start("relay", context.clock, [this] { return RelayDatagrams(); });
 }
 
-void RelayThread::SetLinkConditions(const LinkConditions& conditions) {
+void RelayThread::SetNetworkConditions(const NetworkConditions& conditions) {
   const auto lock = thread_.PauseSteps();
   conditions_ = conditions;
 }

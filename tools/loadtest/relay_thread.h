@@ -14,7 +14,7 @@ class RelayThread final : private LinkSink {
   RelayThread(HostContext& context, std::unique_ptr<RelaySocket> socket, size_t thread_index,
               size_t thread_count);
 
-  void SetLinkConditions(const LinkConditions& conditions);
+  void SetNetworkConditions(const NetworkConditions& conditions);
   uint64_t GetInterSiteBytes();
   std::vector<EpochEvent> GetCitations();
   // Covers the time since the previous call.
@@ -28,7 +28,7 @@ class RelayThread final : private LinkSink {
   HostContext& context_;
   std::vector<EndpointId> tunnel_endpoints_;  // This thread's share of the local servers.
   std::unique_ptr<RelaySocket> socket_;
-  LinkConditions conditions_;
+  NetworkConditions conditions_;
   ServerLinkEmulator links_;
   DelayQueue queue_;
   Bytes tunnel_batch_;

@@ -8,7 +8,7 @@ constexpr double kMaxUsableLossPercent = 30;
 
 }  // namespace
 
-EtcdModel::EtcdModel(const RunPlan& plan, const LinkConditions& conditions)
+EtcdModel::EtcdModel(const RunPlan& plan, const NetworkConditions& conditions)
     : conditions_(conditions) {
   for (const ProcessLayout& member : plan.GetLayout().GetProcesses(ProcessRole::kEtcd)) {
     members_[member.node_id] = true;

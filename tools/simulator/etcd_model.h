@@ -1,6 +1,6 @@
 #pragma once
 
-#include "testbed/link_conditions.h"
+#include "testbed/network_conditions.h"
 
 namespace localemix {
 
@@ -8,7 +8,7 @@ namespace localemix {
 class EtcdModel {
  public:
   // `conditions` outlives the model.
-  EtcdModel(const RunPlan& plan, const LinkConditions& conditions);
+  EtcdModel(const RunPlan& plan, const NetworkConditions& conditions);
 
   void SetMemberRunning(NodeId member_id, bool is_running) { members_.at(member_id) = is_running; }
   // Elects another leader, one election timeout after the last has lost its quorum.
@@ -23,7 +23,7 @@ class EtcdModel {
   std::optional<Duration> FindRoundTrip(NodeId source, NodeId member_id) const;
   std::optional<Duration> FindCommitTime(NodeId leader) const;
 
-  const LinkConditions& conditions_;
+  const NetworkConditions& conditions_;
   std::map<NodeId, bool> members_;  // Whether each runs.
   NodeId leader_;
   Duration last_quorum_time_{};

@@ -10,7 +10,7 @@ namespace localemix {
 // What all simulated servers read. It changes only between windows.
 struct SimulationEnvironment {
   const RunPlan& plan;
-  LinkConditions conditions;
+  NetworkConditions conditions;
   ClusterKeys keys;
   UnixTime wall_origin{};  // The wall-clock time at time 0 of the trace.
   const Cipher* cipher = nullptr;

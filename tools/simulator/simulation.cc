@@ -48,7 +48,7 @@ class Simulation final : public Testbed {
   Duration GetTime() const override { return time_; }
   Result<> RunUntil(Duration time) override;
   Result<ClusterObservation> ObserveCluster() override;
-  void SetLinkConditions(const LinkConditions& conditions) override;
+  void SetNetworkConditions(const NetworkConditions& conditions) override;
   Result<> ControlProcesses(FaultAction action, std::span<const NodeId> node_ids) override;
   Result<> RotateKeys(Duration overlap) override;
   Result<> StopLoad() override;
@@ -73,7 +73,7 @@ class Simulation final : public Testbed {
 
 Simulation::Simulation(const RunPlan& plan, size_t thread_count)
     : plan_(plan),
-      environment_{plan, LinkConditions(plan), DeriveClusterKeys({}), kWallOrigin,
+      environment_{plan, NetworkConditions(plan), DeriveClusterKeys({}), kWallOrigin,
                    &kChecksumCipher},
       control_plane_(environment_),
       scheduler_(thread_count, plan.GetEndpointCount()),
@@ -122,9 +122,9 @@ Result<ClusterObservation> Simulation::ObserveCluster() {
   return observation;
 }
 
-void Simulation::SetLinkConditions(const LinkConditions& conditions) {
+void Simulation::SetNetworkConditions(const NetworkConditions& conditions) {
   environment_.conditions = conditions;
-  for (SimulatedBots& bots : bots_) bots.GetGroup().SetLinkConditions(conditions);
+  for (SimulatedBots& bots : bots_) bots.GetGroup().SetNetworkConditions(conditions);
 }
 
 Result<> Simulation::ControlProcesses(FaultAction action, std::span<const NodeId> node_ids) {

@@ -51,7 +51,7 @@ Result<std::vector<FiredFault>> FaultInjector::FireFault(const Fault& fault) {
     conditions_.ApplyNodeFault(id, fault);
     fired.push_back({testbed_.GetTime(), fault.action, id, "", "", fault.duration});
   }
-  testbed_.SetLinkConditions(conditions_);
+  testbed_.SetNetworkConditions(conditions_);
   if (!IsNetworkFault(fault.action) && fault.action != kHeal) {
     LOCALEMIX_RETURN_IF_ERROR(testbed_.ControlProcesses(fault.action, *node_ids));
   }

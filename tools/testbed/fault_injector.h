@@ -38,7 +38,7 @@ class FaultInjector {
   const RunPlan& plan_;
   Testbed& testbed_;
   Random random_;
-  LinkConditions conditions_;
+  NetworkConditions conditions_;
   std::map<NodeId, NodeState> nodes_;
   std::vector<FaultTarget> faulty_links_;
   // What each kind of target has resolved to so far.

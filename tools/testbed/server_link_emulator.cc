@@ -10,7 +10,7 @@ ServerLinkEmulator::ServerLinkEmulator(const RunPlan& plan, uint64_t seed)
     : plan_(plan), random_(seed), servers_(plan.GetLayout().processes.size() + 1) {}
 
 void ServerLinkEmulator::TransmitDatagram(const LinkDatagram& sent,
-                                          const LinkConditions& conditions, LinkSink& sink) {
+                                          const NetworkConditions& conditions, LinkSink& sink) {
   if (!plan_.IsServer(sent.destination)) return;
   const NodeId source = ToNodeId(sent.source);
   const NodeId destination = ToNodeId(sent.destination);

@@ -1,18 +1,19 @@
 #pragma once
 
 #include "checker/evidence.h"
-#include "testbed/link_conditions.h"
+#include "testbed/network_conditions.h"
 
 namespace localemix {
 
-// Applies LinkConditions to the datagrams between servers, and records the epochs that they cite.
-// In a run with faults it also replays controllers' stale packets. Use one for each thread.
+// Applies NetworkConditions to the datagrams between servers, and records the epochs that they
+// cite. In a run with faults it also replays controllers' stale packets. Use one for each thread.
 class ServerLinkEmulator {
  public:
   ServerLinkEmulator(const RunPlan& plan, uint64_t seed);
 
   // `sent.time` is the send time. Passes each copy that arrives to `sink`, with its arrival time.
-  void TransmitDatagram(const LinkDatagram& sent, const LinkConditions& conditions, LinkSink& sink);
+  void TransmitDatagram(const LinkDatagram& sent, const NetworkConditions& conditions,
+                        LinkSink& sink);
 
   // An event for each change of the epoch that a server cites.
   const std::vector<EpochEvent>& GetCitations() const { return citations_; }

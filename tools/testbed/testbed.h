@@ -3,7 +3,7 @@
 #include <map>
 
 #include "checker/run_evidence.h"
-#include "testbed/link_conditions.h"
+#include "testbed/network_conditions.h"
 
 namespace localemix {
 
@@ -41,7 +41,7 @@ class Testbed {
   virtual Result<> RunUntil(Duration time) = 0;
   virtual Result<ClusterObservation> ObserveCluster() = 0;
 
-  virtual void SetLinkConditions(const LinkConditions& conditions) = 0;
+  virtual void SetNetworkConditions(const NetworkConditions& conditions) = 0;
   // `action` is kKill, kWipe, kPause, kDrain, kRestart or kResume.
   virtual Result<> ControlProcesses(FaultAction action, std::span<const NodeId> node_ids) = 0;
   virtual Result<> RotateKeys(Duration overlap) = 0;

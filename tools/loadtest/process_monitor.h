@@ -9,7 +9,7 @@
 namespace localemix {
 
 // Measures mixer processes from outside, across their restarts.
-class MixerMonitor {
+class ProcessMonitor {
  public:
   // Call a few times a second, and just before killing the process.
   void SampleProcess(Duration time, NodeId mixer_id, pid_t process_id);

@@ -20,9 +20,9 @@ struct Link {
 };
 
 // The latency matrix with the network faults that are in force.
-class LinkConditions {
+class NetworkConditions {
  public:
-  explicit LinkConditions(const RunPlan& plan);
+  explicit NetworkConditions(const RunPlan& plan);
 
   // Each takes any action, and ignores those that do not change a link.
   void ApplyNodeFault(NodeId node_id, const Fault& fault);

@@ -1,4 +1,4 @@
-#include "loadtest/mixer_monitor.h"
+#include "loadtest/process_monitor.h"
 
 #include <fmt/format.h>
 #include <unistd.h>
@@ -20,7 +20,7 @@ std::array<uint64_t, 2> ReadLeadingNumbers(pid_t process_id, std::string_view fi
 
 }  // namespace
 
-void MixerMonitor::SampleProcess(Duration time, NodeId mixer_id, pid_t process_id) {
+void ProcessMonitor::SampleProcess(Duration time, NodeId mixer_id, pid_t process_id) {
   clockid_t cpu_clock = 0;
   timespec cpu_time{};
   if (clock_getcpuclockid(process_id, &cpu_clock) != 0 ||

@@ -1,4 +1,4 @@
-#include "testbed/link_conditions.h"
+#include "testbed/network_conditions.h"
 
 namespace localemix {
 namespace {
@@ -24,10 +24,10 @@ BoundedVector<Duration, 2> Link::DrawDelays(Random& random) const {
   return {draw_delay()};
 }
 
-LinkConditions::LinkConditions(const RunPlan& plan)
+NetworkConditions::NetworkConditions(const RunPlan& plan)
     : plan_(&plan), nodes_(plan.GetLayout().processes.size() + 1) {}
 
-void LinkConditions::ApplyNodeFault(NodeId node_id, const Fault& fault) {
+void NetworkConditions::ApplyNodeFault(NodeId node_id, const Fault& fault) {
   using enum FaultAction;
   NodeFaults& node = nodes_[ToInteger(node_id)];
   const FaultAction action = fault.action;
@@ -41,7 +41,7 @@ void LinkConditions::ApplyNodeFault(NodeId node_id, const Fault& fault) {
   if (action == kHeal) node = {.is_down = node.is_down};
 }
 
-void LinkConditions::ApplyLinkFault(const Fault& fault) {
+void NetworkConditions::ApplyLinkFault(const Fault& fault) {
   const LatencyMatrix& matrix = plan_->GetConfig().matrix;
   const std::pair<size_t, size_t> cities = std::minmax(
       {*matrix.FindCityIndex(fault.target.city), *matrix.FindCityIndex(fault.target.other_city)});
@@ -50,7 +50,7 @@ void LinkConditions::ApplyLinkFault(const Fault& fault) {
   if (fault.action == FaultAction::kHeal) city_links_.erase(cities);
 }
 
-Link LinkConditions::GetServerLink(NodeId source, NodeId destination) const {
+Link NetworkConditions::GetServerLink(NodeId source, NodeId destination) const {
   const NodeFaults& sender = nodes_[ToInteger(source)];
   const NodeFaults& receiver = nodes_[ToInteger(destination)];
   return GetCityLink(plan_->GetCityIndex(source), plan_->GetCityIndex(destination)) +
@@ -58,12 +58,13 @@ Link LinkConditions::GetServerLink(NodeId source, NodeId destination) const {
          Link{.loss_percent = std::max(sender.sent_loss_percent, receiver.received_loss_percent)};
 }
 
-Link LinkConditions::GetClientLink(size_t city_index, const Link& access, NodeId mixer_id) const {
+Link NetworkConditions::GetClientLink(size_t city_index, const Link& access,
+                                      NodeId mixer_id) const {
   return access + GetCityLink(city_index, plan_->GetCityIndex(mixer_id)) +
          nodes_[ToInteger(mixer_id)].all_links;
 }
 
-Link LinkConditions::GetCityLink(size_t city_index, size_t other_city_index) const {
+Link NetworkConditions::GetCityLink(size_t city_index, size_t other_city_index) const {
   const Link link{.delay =
                       std::max(plan_->GetConfig().matrix.GetDelay(city_index, other_city_index),
                                LatencyMatrix::kIntraCityDelay)};

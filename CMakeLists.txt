@@ -21,8 +21,11 @@ if(LOCALEMIX_BUILD_SERVER)
   endforeach()
 endif()
 
+include(cmake/install.cmake)
+
 if(LOCALEMIX_BUILD_TESTS)
   enable_testing()
+  add_custom_target(unit_tests)
   add_subdirectory(examples)
   localemix_add_subdirectories(tests)
   localemix_add_subdirectories(benchmarks)

@@ -1,0 +1,34 @@
+# The component "client" is the library that games link. "server" is the program with its units.
+include(CMakePackageConfigHelpers)
+include(GNUInstallDirs)
+
+set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/localemix)
+set(pkgconfig_directory ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+file(RELATIVE_PATH pkgconfig_to_include ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig
+     ${CMAKE_INSTALL_FULL_INCLUDEDIR})
+configure_file(packaging/localemix.pc.in localemix.pc @ONLY)
+write_basic_package_version_file(localemix-config-version.cmake COMPATIBILITY SameMinorVersion)
+
+install(TARGETS localemix EXPORT localemix-config COMPONENT client)
+install(DIRECTORY include/localemix TYPE INCLUDE COMPONENT client)
+install(EXPORT localemix-config NAMESPACE localemix:: DESTINATION ${package_directory}
+        COMPONENT client)
+install(FILES ${PROJECT_BINARY_DIR}/localemix-config-version.cmake
+        DESTINATION ${package_directory} COMPONENT client)
+install(FILES ${PROJECT_BINARY_DIR}/localemix.pc DESTINATION ${pkgconfig_directory}
+        COMPONENT client)
+
+if(LOCALEMIX_BUILD_SERVER)
+  install(TARGETS localemix_program COMPONENT server)
+  foreach(role mixer controller etcd)
+    configure_file(packaging/localemix.service.in systemd/localemix-${role}@.service @ONLY)
+  endforeach()
+  install(DIRECTORY ${PROJECT_BINARY_DIR}/systemd/ DESTINATION lib/systemd/system COMPONENT server)
+  install(FILES packaging/sysusers.conf DESTINATION lib/sysusers.d RENAME localemix.conf
+          COMPONENT server)
+  install(FILES packaging/sysctl.conf DESTINATION lib/sysctl.d RENAME 40-localemix.conf
+          COMPONENT server)
+  install(FILES packaging/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/localemix
+          COMPONENT server)
+  include(cmake/debian_packages.cmake)
+endif()

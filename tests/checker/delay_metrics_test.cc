@@ -33,6 +33,16 @@ TEST_F(DelayMetricsTest, LeavesOutInjectedLossAndFailoverGaps) {
   EXPECT_EQ(GetMetric("delivered_percent"), 100);
 }
 
+TEST_F(DelayMetricsTest, ReportsPartialUplinkLossApart) {
+  RemoveFrames({9s, 9180ms});
+  for (CapturedFrame& frame : std::span(frames).subspan(450, 10)) {
+    frame.copy_count = 2;
+    frame.dropped_copy_count = 1;
+  }
+  EXPECT_EQ(GetMetric("pair_miss_percent"), 0);
+  EXPECT_EQ(GetMetric("pair_miss_with_partial_loss_percent"), 100);
+}
+
 TEST_F(DelayMetricsTest, PoolsShortPairsAndWeightsListenersEqually) {
   const PlayerId short_speaker_id = AddPlayer({-5, 0, 0}, {{4s, 5s}}).id;
   AddPlayer({-6, 0, 0}, {{4s, 5s}});

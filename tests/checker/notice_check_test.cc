@@ -79,6 +79,9 @@ TEST_F(NoticeCheckTest, CatchesLateNoticeForFrameThatArrivedInTime) {
   RemoveFrames({4s, 4s});
   AddNotice(NoticeReason::kLate, {4s, 4s});
   EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/late_but_arrived", 1}}));
+  frames[4s / kFrameDuration].dropped_copy_count = 1;
+  EXPECT_EQ(FindViolations(), Clauses{});
+  frames[4s / kFrameDuration].dropped_copy_count = 0;
   GetPlayer(kSpeaker).jitter = 25ms;
   EXPECT_EQ(FindViolations(), Clauses{});
 }

@@ -134,7 +134,8 @@ TEST_F(SampleCheckTest, CatchesOpusMixOfOtherFrames) {
 }
 
 TEST_F(SampleCheckTest, CatchesOpusMixWithoutPayload) {
-  setup.codec = Codec::kOpus;
+  EncodeOpusMixes(1, 1);
+  for (PlayedMix& mix : mixes) mix.payload = {};
   EXPECT_THAT(FindViolations(), testing::ElementsAre(testing::Key("wrong_samples/undecodable")));
 }
 

@@ -90,7 +90,7 @@ struct OwnerSample {
   LOCALEMIX_FIELDS(time, listener_id, is_on_owner)
 };
 
-// ClientStatus::failovers increased.
+// ClientStatus::failovers increased during the second before `time`.
 struct FailoverGrant {
   Duration time{};
   PlayerId listener_id{};

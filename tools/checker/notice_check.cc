@@ -115,8 +115,8 @@ class NoticeJudge {
     const PlayedRun* previous = FindPlayedRun(captures_.start - kFrameDuration);
     if (!facts_.GetEvidence().is_simulated || !previous || FollowsFault()) return false;
     const Duration capture_time = previous->frames.last_capture + kFrameDuration;
-    if (!captures_.Contains(capture_time) || IsNearLeaseChange(listener_, capture_time) ||
-        IsNearLeaseChange(*speaker_, capture_time)) {
+    if (!captures_.Contains(capture_time) || speaker_->history.HasLostCopy(capture_time) ||
+        IsNearLeaseChange(listener_, capture_time) || IsNearLeaseChange(*speaker_, capture_time)) {
       return false;
     }
     const Duration arrival =

@@ -7,12 +7,6 @@
 namespace localemix {
 namespace {
 
-bool ContainsFrame(std::span<const Duration> capture_times, Duration capture_time) {
-  return !FindTimes(capture_times,
-                    {capture_time - kCaptureTolerance, capture_time + kCaptureTolerance})
-              .empty();
-}
-
 FrameOutcome ToOutcome(NoticeReason reason) {
   switch (reason) {
     case NoticeReason::kRefusedForLoad:

@@ -17,15 +17,29 @@ struct CountedRun {
 // The frames of one pair, or of all of a listener's pairs with too few frames of their own.
 using PairGroup = std::vector<CountedRun>;
 
+// One definition of a miss.
+struct MissCriterion {
+  std::string key;
+  Duration max_route{};
+  bool counts_partial_loss = false;  // Whether FrameOutcome::kPartialUplinkLoss counts as late.
+
+  bool CountsRun(const PairAudit& pair, const AuditedRun& run) const {
+    const bool is_partial_loss = run.outcome == FrameOutcome::kPartialUplinkLoss;
+    return (is_partial_loss ? counts_partial_loss : !IsExcluded(run.outcome)) &&
+           pair.GetBestRoute(run) <= max_route;
+  }
+};
+
 // Faults change best routes, so a pair counts with the frames captured while it is feasible.
-std::vector<PairGroup> GroupFeasiblePairs(std::span<const PairAudit> pairs, Duration max_route) {
+std::vector<PairGroup> GroupFeasiblePairs(std::span<const PairAudit> pairs,
+                                          const MissCriterion& criterion) {
   std::vector<PairGroup> groups;
   PairGroup pool;
   for (const PairAudit& pair : pairs) {
     PairGroup group;
     uint64_t frame_count = 0;
     for (const AuditedRun& run : pair.required_runs) {
-      if (IsExcluded(run.outcome) || pair.GetBestRoute(run) > max_route) continue;
+      if (!criterion.CountsRun(pair, run)) continue;
       group.push_back({&pair, &run});
       frame_count += run.frames.frame_count;
     }
@@ -97,12 +111,12 @@ class PairMissMetric : public Metric {
 
   void AddListener(const ListenerAudit& audit) override {
     for (Variant& variant : variants_) {
-      const std::vector<PairGroup> groups = GroupFeasiblePairs(audit.pairs, variant.max_route);
+      const std::vector<PairGroup> groups = GroupFeasiblePairs(audit.pairs, variant.criterion);
       if (groups.empty()) continue;
       const double missed_fraction = GetMissedFraction(groups, WasLate);
       variant.missed.AddSample(missed_fraction);
       variant.limit.AddSample(GetIdealMissedFraction(groups));
-      if (variant.max_route != thresholds::kFeasibleRoute) continue;
+      if (&variant != &variants_.front()) continue;
       std::prev(missed_by_crowd_size_.upper_bound(audit.crowd_size))
           ->second.AddSample(missed_fraction);
       for (const PairGroup& group : groups) {
@@ -113,8 +127,8 @@ class PairMissMetric : public Metric {
 
   void WriteKeys(RunReport& report) const override {
     for (const Variant& variant : variants_) {
-      report[variant.key + "_percent"] = ToJson(variant.missed);
-      report[variant.key + "_limit_percent"] = ToJson(variant.limit);
+      report[variant.criterion.key + "_percent"] = ToJson(variant.missed);
+      report[variant.criterion.key + "_limit_percent"] = ToJson(variant.limit);
     }
     RunReport& causes = report["pair_miss_percent_by_cause"] = RunReport::object();
     for (const auto& [cause, weight] : weight_by_cause_) {
@@ -130,8 +144,7 @@ class PairMissMetric : public Metric {
 
  private:
   struct Variant {
-    std::string key;
-    Duration max_route{};
+    MissCriterion criterion;
     WeightedShare missed;
     WeightedShare limit;
   };
@@ -149,9 +162,11 @@ class PairMissMetric : public Metric {
   }
 
   const RunFacts& facts_;
-  std::array<Variant, 3> variants_ = {{{"pair_miss", thresholds::kFeasibleRoute},
-                                       {"pair_miss_110", 110ms},
-                                       {"pair_miss_125", 125ms}}};
+  std::array<Variant, 4> variants_ = {
+      {{{"pair_miss", thresholds::kFeasibleRoute}},
+       {{"pair_miss_110", 110ms}},
+       {{"pair_miss_125", 125ms}},
+       {{"pair_miss_with_partial_loss", thresholds::kFeasibleRoute, true}}}};
   std::map<int, WeightedShare> missed_by_crowd_size_ = {{0, {}},  {4, {}},   {16, {}},
                                                         {64, {}}, {256, {}}, {1024, {}}};
   std::map<std::string_view, double> weight_by_cause_;

@@ -19,6 +19,12 @@ constexpr Duration RoundUpDelay(Duration delay) {
   return truncated < delay ? truncated + kDelayResolution : truncated;
 }
 
+inline bool ContainsFrame(std::span<const Duration> capture_times, Duration capture_time) {
+  return !FindTimes(capture_times,
+                    {capture_time - kCaptureTolerance, capture_time + kCaptureTolerance})
+              .empty();
+}
+
 // Consecutive frames of one speaker. Its clock's rate is constant, so they are evenly spaced.
 struct FrameRun {
   Duration first_capture{};
@@ -112,6 +118,10 @@ struct PlayerHistory {
                    uplink_copy_count, emission_runs, output_times, play_times, played_duration,
                    pairs, notices, teleport_conflicts, owner_states, failover_times)
 
+  bool HasLostCopy(Duration capture_time) const {
+    return ContainsFrame(lost_captures, capture_time) ||
+           ContainsFrame(partly_lost_captures, capture_time);
+  }
   // Returns an empty history for a speaker who was never in a mix.
   const PairHistory& GetPair(PlayerId speaker_id) const;
   // The last run that started at or before `time`, or null. Its mixer is the lease holder.

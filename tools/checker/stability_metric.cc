@@ -33,10 +33,12 @@ class StabilityMetric : public Metric {
     }
     for (const ObservedHandover& handover : FindHandovers(facts_, listener))
       AddHandover(audit, handover);
+    const auto has_faulty_holder = [&](Duration time) {
+      return IsMixerFaulty(facts_, listener.history.FindLeaseHolder(time), time);
+    };
     for (const Duration time : FindTimes(listener.history.failover_times, {0s, kUnboundedTime})) {
       ++failover_count_;
-      if (!IsMixerFaulty(facts_, listener.history.FindLeaseHolder(time), time))
-        ++spurious_failover_count_;
+      if (!has_faulty_holder(time) && !has_faulty_holder(time - 1s)) ++spurious_failover_count_;
     }
   }
 

@@ -85,7 +85,7 @@ Result<> MeasurePackets() {
   PrintCost("encrypt a packet", 1,
             [&](size_t index) { GetDefaultCipher().Encrypt(key, index, {}, plaintext, packet); });
 
-  Result<UdpSocket> socket = ParseAddress("127.0.0.1:0").and_then(UdpSocket::Bind);
+  Result<UdpSocket> socket = UdpSocket::Bind(ParseAddress("127.0.0.1:0").value());
   if (!socket) return MakeError(socket.error());
   const Address address = socket->GetLocalAddress();
   const auto sink = std::make_unique<UdpSink>(*socket);

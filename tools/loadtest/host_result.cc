@@ -16,7 +16,7 @@ void MergeHostResult(HostResult& result, HostResult other) {
   MoveElements(other.epoch_events, result.epoch_events);
   MoveElements(other.overloads, result.overloads);
   result.usage = result.usage + other.usage;
-  result.max_resident_bytes = std::max(result.max_resident_bytes, other.max_resident_bytes);
+  result.peaks.MergeFrom(other.peaks);
   result.quality.MergeFrom(other.quality);
   result.tunnel.clock_error = std::max(result.tunnel.clock_error, other.tunnel.clock_error);
   result.tunnel.sent_bundles += other.tunnel.sent_bundles;
@@ -31,9 +31,11 @@ RunOutcome ToRunOutcome(HostResult result, Duration duration) {
   evidence.overloads = std::move(result.overloads);
   // Two hosts may be off in opposite directions.
   evidence.clock_error = 2 * result.tunnel.clock_error;
-  evidence.costs.mixer_rss_max_mib = static_cast<double>(result.max_resident_bytes) / (1 << 20);
+  evidence.costs.mixer_rss_max_mib = static_cast<double>(result.peaks.resident_bytes) / (1 << 20);
   SetUsageCosts(result.usage, duration, evidence.costs);
   result.quality.AppendVerdict(outcome);
+  outcome.diagnostics["mixer_running_max_percent"] = std::round(100 * result.peaks.running_share);
+  outcome.diagnostics["mixer_queued_max_percent"] = std::round(100 * result.peaks.queued_share);
   if (result.tunnel.sent_bundles > 0) {
     outcome.diagnostics["sent_bundles"] = result.tunnel.sent_bundles;
     outcome.diagnostics["received_bundles"] = result.tunnel.received_bundles;

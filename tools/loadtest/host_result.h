@@ -2,6 +2,7 @@
 
 #include "loadtest/emulation_quality.h"
 #include "loadtest/host_tunnel.h"
+#include "loadtest/process_monitor.h"
 #include "testbed/resource_usage.h"
 
 namespace localemix {
@@ -13,11 +14,11 @@ struct HostResult {
   std::vector<EpochEvent> epoch_events;
   std::vector<MixerOverload> overloads;
   ResourceUsage usage;
-  uint64_t max_resident_bytes = 0;
+  ProcessPeaks peaks;
   EmulationQuality quality;
   HostTunnel::Statistics tunnel;
-  LOCALEMIX_FIELDS(shard_results, recorded_mixes, epoch_events, overloads, usage,
-                   max_resident_bytes, quality, tunnel)
+  LOCALEMIX_FIELDS(shard_results, recorded_mixes, epoch_events, overloads, usage, peaks, quality,
+                   tunnel)
 };
 
 void MergeHostResult(HostResult& result, HostResult other);

@@ -35,6 +35,15 @@ ExitStatus RunAndReport(const LoadTestOptions& options) {
   return GetExitStatus(*report);
 }
 
+// TLB misses take a third of a large simulation's time. glibc reads the setting that puts its heap
+// on huge pages only when a program starts.
+void RestartWithHugePages(char** arguments) {
+  constexpr char kVariable[] = "GLIBC_TUNABLES";
+  if (std::getenv(kVariable) != nullptr) return;
+  setenv(kVariable, "glibc.malloc.hugetlb=1:glibc.malloc.top_pad=67108864", 0);
+  execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), arguments);
+}
+
 Result<int> RunCommand(LoadTestOptions options) {
   if (options.seed_count) return RunSeedSweep(options);
   for (const std::filesystem::path& file : {options.report_file, options.wav_file}) {
@@ -55,6 +64,7 @@ Result<int> RunCommand(LoadTestOptions options) {
 int main(int argc, char** argv) {
   const auto options = localemix::ParseLoadTestOptions(argc, argv);
   if (!options) return ToInteger(options.error());
+  if (options->is_simulated && !options->seed_count) localemix::RestartWithHugePages(argv);
   const localemix::Result<int> status = localemix::RunCommand(*options);
   return status ? *status : ToInteger(localemix::PrintError(status.error()));
 }

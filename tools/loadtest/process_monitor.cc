@@ -11,6 +11,9 @@
 namespace localemix {
 namespace {
 
+// The kernel's counters are too coarse for a shorter interval.
+constexpr Duration kMinSampleInterval = 100ms;
+
 // Returns zeros if the process has exited.
 std::array<uint64_t, 2> ReadLeadingNumbers(pid_t process_id, std::string_view file_name) {
   std::array<uint64_t, 2> numbers{};
@@ -29,18 +32,19 @@ void ProcessMonitor::SampleProcess(Duration time, NodeId mixer_id, pid_t process
   }
   const auto [running_ns, queued_ns] = ReadLeadingNumbers(process_id, "schedstat");
   const auto [virtual_pages, resident_pages] = ReadLeadingNumbers(process_id, "statm");
-  max_resident_bytes_ = std::max(max_resident_bytes_, resident_pages * sysconf(_SC_PAGESIZE));
-
-  const Sample sample{process_id, time, FromTimespec(cpu_time),
-                      Duration{(running_ns + queued_ns) / 1000}};
+  const Sample sample{process_id, time, FromTimespec(cpu_time), Duration{running_ns / 1000},
+                      Duration{queued_ns / 1000}};
   const Sample previous = std::exchange(samples_[mixer_id], sample);
   if (previous.process_id != process_id) {
     cpu_time_ += sample.cpu_time;
     return;
   }
   cpu_time_ += sample.cpu_time - previous.cpu_time;
-  if (sample.runnable_time - previous.runnable_time >
-      kOverloadUtilization * (time - previous.time)) {
+  const float seconds = ToSeconds(std::max(time - previous.time, kMinSampleInterval));
+  const float running_share = ToSeconds(sample.running_time - previous.running_time) / seconds;
+  const float queued_share = ToSeconds(sample.queued_time - previous.queued_time) / seconds;
+  peaks_.MergeFrom({resident_pages * sysconf(_SC_PAGESIZE), running_share, queued_share});
+  if (running_share + queued_share > kOverloadUtilization) {
     overloads_.push_back({mixer_id, previous.time, time});
   }
 }

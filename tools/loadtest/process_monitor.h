@@ -8,15 +8,29 @@
 
 namespace localemix {
 
+// The highest values of any mixer in any sample.
+struct ProcessPeaks {
+  uint64_t resident_bytes = 0;
+  float running_share = 0;  // Of the time of the main thread.
+  float queued_share = 0;   // The main thread waited for a core, so the machine was too busy.
+  LOCALEMIX_FIELDS(resident_bytes, running_share, queued_share)
+
+  void MergeFrom(const ProcessPeaks& other) {
+    resident_bytes = std::max(resident_bytes, other.resident_bytes);
+    running_share = std::max(running_share, other.running_share);
+    queued_share = std::max(queued_share, other.queued_share);
+  }
+};
+
 // Measures mixer processes from outside, across their restarts.
 class ProcessMonitor {
  public:
-  // Call a few times a second, and just before killing the process.
+  // Call a few times a second.
   void SampleProcess(Duration time, NodeId mixer_id, pid_t process_id);
 
   // Of all mixers, with system time.
   Duration GetCpuTime() const { return cpu_time_; }
-  uint64_t GetMaxResidentBytes() const { return max_resident_bytes_; }
+  const ProcessPeaks& GetPeaks() const { return peaks_; }
   const std::vector<MixerOverload>& GetOverloads() const { return overloads_; }
 
  private:
@@ -24,12 +38,13 @@ class ProcessMonitor {
     pid_t process_id = 0;
     Duration time{};
     Duration cpu_time{};
-    Duration runnable_time{};  // Of the main thread.
+    Duration running_time{};  // Of the main thread.
+    Duration queued_time{};
   };
 
   std::map<NodeId, Sample> samples_;
   Duration cpu_time_{};
-  uint64_t max_resident_bytes_ = 0;
+  ProcessPeaks peaks_;
   std::vector<MixerOverload> overloads_;
 };
 

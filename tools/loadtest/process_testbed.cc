@@ -162,7 +162,7 @@ Result<> ProcessTestbed::StopLoad() {
   if (operator_) operator_->StopWrites();
   result_.usage = SumUsage() - initial_usage_;
   result_.overloads = servers_.GetMonitor().GetOverloads();
-  result_.max_resident_bytes = servers_.GetMonitor().GetMaxResidentBytes();
+  result_.peaks = servers_.GetMonitor().GetPeaks();
   result_.tunnel = context_.tunnel.GetStatistics();
   for (RelayThread& relay : relays_) {
     result_.quality.MergeFrom(relay.TakeQuality());

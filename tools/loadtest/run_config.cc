@@ -15,7 +15,8 @@ namespace {
 
 constexpr size_t kSimulatedMixerThreads = 16;
 constexpr size_t kCapacityPerThread = 400;
-constexpr size_t kPlayersPerMixerThread = 120;  // Leaves headroom when all of them hear Opus.
+constexpr size_t kPlayersPerMixerThread = 150;
+constexpr size_t kPeakToMeanLoad = 3;           // Players are spread unevenly over the sites.
 constexpr size_t kPlayersPerSiteMixer = 20000;  // 10 mixers per site for 200,000 players.
 constexpr size_t kPlayersPerBotThread = 300;
 constexpr size_t kMaxSimulatedGroups = 256;
@@ -63,10 +64,9 @@ void SizeCluster(const LoadTestOptions& options, size_t player_count, ClusterOpt
       IsRooms(options) ? 1 : std::max<size_t>(2, player_count / kPlayersPerSiteMixer));
   const size_t mixer_count = cluster.mixers_per_site * cluster.sites.size();
   const size_t players_per_mixer = DivideRoundingUp(player_count, mixer_count);
-  const size_t cores_per_mixer =
-      GetCoreCount() / DivideRoundingUp(mixer_count, CountHosts(options));
-  const size_t real_threads = std::min(DivideRoundingUp(players_per_mixer, kPlayersPerMixerThread),
-                                       cores_per_mixer * 3 / 4);
+  const size_t peak_players = players_per_mixer * std::min(cluster.sites.size(), kPeakToMeanLoad);
+  const size_t real_threads =
+      std::min(DivideRoundingUp(peak_players, kPlayersPerMixerThread), GetCoreCount() * 3 / 4);
   cluster.threads_per_mixer = options.threads_per_mixer.value_or(
       options.is_simulated ? kSimulatedMixerThreads : std::max<size_t>(real_threads, 1));
   cluster.capacity = options.capacity.value_or(

@@ -28,9 +28,9 @@ TEST_F(ReportCheckTest, NeedsOneHundredPlayedFrames) {
 
 TEST_F(ReportCheckTest, CatchesNoticeAfterFiveSeconds) {
   SetDelay(200ms, 3s);
-  ReportDelay(8200ms, 200ms);
+  ReportDelay(8121ms, 200ms);
   EXPECT_EQ(FindViolations(), (Clauses{{"unreported_pair/late_notice", 1}}));
-  ReportDelay(8100ms, 200ms);
+  ReportDelay(8120ms, 200ms);
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 

@@ -119,6 +119,9 @@ class NoticeJudge {
         IsNearLeaseChange(listener_, capture_time) || IsNearLeaseChange(*speaker_, capture_time)) {
       return false;
     }
+    // On a change to a faster path, later frames overtake this one.
+    const PlayedRun* next = FindPlayedRun(capture_time);
+    if (!next || next->path != previous->path) return false;
     const Duration arrival =
         capture_time + kFrameDuration + GetTransitBound(*speaker_) + kForwardingDelay;
     return arrival < previous->last_mix_time + kFrameDuration;

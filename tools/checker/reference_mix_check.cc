@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <map>
+#include <numeric>
 
 #include "audio/opus_codec.h"
 #include "audio/segment.h"
@@ -15,76 +16,76 @@ constexpr int kComparisonRate = 8000;
 constexpr Duration kWarmUp = 160ms;
 constexpr double kMinCorrelation = 0.5;
 constexpr double kMaxLevelErrorDb = 4;
-constexpr double kNoiseFloor = 1e-4;     // RMS. Levels below it are equal.
+constexpr double kNoiseFloor = 3e-4;     // RMS, -70 dBFS. Levels below it are equal.
 constexpr double kLimiterCeiling = 0.7;  // The limiter scales a higher peak down to this.
 
-size_t ToSampleCount(Duration duration) { return duration * kComparisonRate / 1s; }
+constexpr size_t ToSampleCount(Duration duration) { return duration * kComparisonRate / 1s; }
 
-class ReferenceMixer {
+constexpr size_t kExcerptSize = ToSampleCount(MixSampler::kExcerptLength);
+constexpr size_t kComparedSize = kExcerptSize - ToSampleCount(kWarmUp);
+constexpr size_t kFittedVoiceCount = 16;
+
+using Samples = std::vector<float>;
+using StereoSamples = std::array<Samples, 2>;
+
+// One speaker's contribution to the excerpt.
+class VoiceTrack {
  public:
-  explicit ReferenceMixer(const SpeechClips& speech) : speech_(speech) {}
-
-  // Adds the manifest's segments to the interleaved stereo `output`.
-  void RenderMix(const PlayedMix& mix, std::span<float> output) {
-    std::vector<float> segment(output.size() / 2);
-    for (const MixedFrame& frame : mix.frames) {
-      const ManifestEntry& entry = frame.entry;
-      RenderSegment(DecodeFrame(entry), entry.part_index, static_cast<Blend>(entry.blend), segment);
-      for (size_t index = 0; index < segment.size(); ++index) {
-        output[2 * index] += segment[index] * entry.gain_left;
-        output[2 * index + 1] += segment[index] * entry.gain_right;
-      }
+  // Adds the segment of `entry`, which is `length` samples long, at sample `offset`.
+  void RenderEntry(const SpeechClips& speech, const ManifestEntry& entry, size_t offset,
+                   size_t length) {
+    Samples& frame = frames_[entry.sequence];
+    if (frame.empty()) {
+      frame.resize(ToSampleCount(kFrameDuration));
+      decoder_.Decode(speech.GetFrame(entry.speaker_id, entry.sequence), frame);
     }
+    Samples segment(length);
+    RenderSegment(frame, entry.part_index, static_cast<Blend>(entry.blend), segment);
+    for (size_t index = 0; index < std::min(length, kExcerptSize - offset); ++index) {
+      channels_[0][offset + index] += segment[index] * entry.gain_left;
+      channels_[1][offset + index] += segment[index] * entry.gain_right;
+    }
+  }
+
+  // The samples that a decoded channel holds after the warm-up, if the voice reaches that ear
+  // `ear_lag` samples late.
+  std::span<const float> GetComparedSamples(size_t channel, size_t ear_lag) const {
+    return std::span(channels_[channel])
+        .subspan(ToSampleCount(kWarmUp - kCodecLookAhead) - ear_lag, kComparedSize);
   }
 
  private:
-  struct Speaker {
-    AudioDecoder decoder{1, kComparisonRate};
-    std::map<uint32_t, std::vector<float>> frames;  // By sequence.
-  };
+  AudioDecoder decoder_{1, kComparisonRate};
+  std::map<uint32_t, Samples> frames_;  // By sequence.
+  StereoSamples channels_{Samples(kExcerptSize), Samples(kExcerptSize)};
+};
 
-  std::span<const float> DecodeFrame(const ManifestEntry& entry) {
-    Speaker& speaker = speakers_[entry.speaker_id];
-    std::vector<float>& samples = speaker.frames[entry.sequence];
-    if (samples.empty()) {
-      samples.resize(ToSampleCount(kFrameDuration));
-      speaker.decoder.Decode(speech_.GetFrame(entry.speaker_id, entry.sequence), samples);
+double GetMeanProduct(std::span<const float> a, std::span<const float> b) {
+  return std::inner_product(a.begin(), a.end(), b.begin(), 0.0) / a.size() +
+         kNoiseFloor * kNoiseFloor;
+}
+
+// The manifest does not say which voices have an interaural delay, so the loudest get the lag that
+// fits `decoded` best. Fitting every voice of a crowd would match any signal.
+Samples BuildReference(const std::map<PlayerId, VoiceTrack>& tracks, size_t channel,
+                       std::span<const float> decoded) {
+  std::multimap<double, const VoiceTrack*, std::greater<>> tracks_by_power;
+  for (const auto& [speaker_id, track] : tracks) {
+    const std::span<const float> samples = track.GetComparedSamples(channel, 0);
+    tracks_by_power.emplace(GetMeanProduct(samples, samples), &track);
+  }
+  Samples reference(kComparedSize);
+  size_t rank = 0;
+  for (const auto& [power, track] : tracks_by_power) {
+    const size_t max_lag = rank++ < kFittedVoiceCount ? ToSampleCount(kMaxEarCueDelay) : 0;
+    std::span<const float> best = track->GetComparedSamples(channel, 0);
+    for (size_t lag = 1; lag <= max_lag; ++lag) {
+      const std::span<const float> delayed = track->GetComparedSamples(channel, lag);
+      if (GetMeanProduct(delayed, decoded) > GetMeanProduct(best, decoded)) best = delayed;
     }
-    return samples;
+    std::ranges::transform(reference, best, reference.begin(), std::plus{});
   }
-
-  const SpeechClips& speech_;
-  std::map<PlayerId, Speaker> speakers_;
-};
-
-struct ChannelComparison {
-  double correlation = -1;  // The highest at any lag that the codec and the ear cues can cause.
-  double level_db = 0;
-  double reference_rms = 0;
-};
-
-ChannelComparison CompareChannel(std::span<const float> decoded, std::span<const float> reference,
-                                 size_t channel) {
-  const size_t min_lag = ToSampleCount(kCodecLookAhead);
-  const size_t max_lag = ToSampleCount(kCodecLookAhead + kMaxEarCueDelay);
-  const size_t first = 2 * ToSampleCount(kWarmUp) + channel;
-  const size_t end = reference.size() - 2 * max_lag;
-  const auto get_mean_product = [&](std::span<const float> a, std::span<const float> b) {
-    double sum = 0;
-    for (size_t index = first; index < end; index += 2) sum += a[index] * b[index];
-    return 2 * sum / (end - first) + kNoiseFloor * kNoiseFloor;
-  };
-  const double reference_power = get_mean_product(reference, reference);
-  ChannelComparison best;
-  for (size_t lag = min_lag; lag <= max_lag; ++lag) {
-    const std::span<const float> aligned = decoded.subspan(2 * lag);
-    const double power = get_mean_product(aligned, aligned);
-    const double correlation =
-        get_mean_product(reference, aligned) / std::sqrt(reference_power * power);
-    if (correlation < best.correlation) continue;
-    best = {correlation, 10 * std::log10(power / reference_power), std::sqrt(reference_power)};
-  }
-  return best;
+  return reference;
 }
 
 }  // namespace
@@ -92,36 +93,47 @@ ChannelComparison CompareChannel(std::span<const float> decoded, std::span<const
 void CheckAgainstReferenceMix(const SpeechClips& speech, std::span<const StoredMix> excerpt,
                               ViolationLog& log) {
   AudioDecoder decoder(2, kComparisonRate);
-  ReferenceMixer mixer(speech);
-  std::vector<float> decoded;
-  std::vector<float> reference;
+  std::map<PlayerId, VoiceTrack> tracks;
+  StereoSamples decoded;
   for (const auto& [mix, payload] : excerpt) {
-    const size_t size = 2 * ToSampleCount(mix.duration);
-    decoded.resize(decoded.size() + size);
-    reference.resize(decoded.size());
-    mixer.RenderMix(mix, std::span(reference).last(size));
-    if (decoder.Decode(payload, std::span(decoded).last(size)).size() != size) {
+    const size_t length = ToSampleCount(mix.duration);
+    for (const MixedFrame& frame : mix.frames) {
+      tracks[frame.entry.speaker_id].RenderEntry(speech, frame.entry, decoded[0].size(), length);
+    }
+    Samples interleaved(2 * length);
+    if (decoder.Decode(payload, interleaved).size() != interleaved.size()) {
       return log.AddViolation({Violation::kWrongSamples, "undecodable"},
                               "listener {}: the mix of {} does not decode to {} of audio",
                               mix.listener_id, mix.mix_time, mix.duration);
     }
+    for (size_t index = 0; index < interleaved.size(); ++index)
+      decoded[index % 2].push_back(interleaved[index]);
   }
 
-  const auto [minimum, maximum] = std::ranges::minmax(reference);
-  const double limiter_db =
-      20 * std::log10(std::max(1.0, std::max(-minimum, maximum) / kLimiterCeiling));
+  StereoSamples reference;
+  double peak = kLimiterCeiling;
   for (const size_t channel : {0, 1}) {
-    const auto [correlation, level_db, reference_rms] = CompareChannel(decoded, reference, channel);
-    if (correlation >= kMinCorrelation && level_db <= kMaxLevelErrorDb &&
-        level_db >= -kMaxLevelErrorDb - limiter_db) {
+    decoded[channel].resize(kExcerptSize);
+    reference[channel] =
+        BuildReference(tracks, channel, std::span(decoded[channel]).last(kComparedSize));
+    for (const double sample : reference[channel]) peak = std::max(peak, std::abs(sample));
+  }
+  const double min_level_db = 20 * std::log10(kLimiterCeiling / peak) - kMaxLevelErrorDb;
+  for (const size_t channel : {0, 1}) {
+    const std::span<const float> actual = std::span(decoded[channel]).last(kComparedSize);
+    const double power = GetMeanProduct(actual, actual);
+    const double reference_power = GetMeanProduct(reference[channel], reference[channel]);
+    const double correlation =
+        GetMeanProduct(actual, reference[channel]) / std::sqrt(power * reference_power);
+    const double level_db = 10 * std::log10(power / reference_power);
+    if (correlation >= kMinCorrelation && min_level_db <= level_db && level_db <= kMaxLevelErrorDb)
       continue;
-    }
     const PlayedMix& last = excerpt.back().mix;
     log.AddViolation({Violation::kWrongSamples, "reference_mix"},
                      "listener {}: in channel {}, the mixes of {} voices up to {} have correlation "
                      "{:.2f} and level {:+.1f} dB against a reference of RMS {:.5f}",
-                     last.listener_id, channel, last.frames.size(), last.mix_time, correlation,
-                     level_db, reference_rms);
+                     last.listener_id, channel, tracks.size(), last.mix_time, correlation, level_db,
+                     std::sqrt(reference_power));
   }
 }
 

@@ -9,13 +9,14 @@ bool IsOverBudgetNotice(const ReceivedNotice* received) {
   return received->notice.reason == NoticeReason::kOverBudget && received->notice.speaker_id;
 }
 
-// Returns when the p99 of the frames played so far first exceeds the budget.
+// Returns when the p99 of the 100 or more frames played so far first exceeds the budget.
 Duration FindFirstExcessTime(const PairAudit& pair) {
   LateFrameCount count;
   for (const PlayedRun& run : pair.played_runs) {
     for (int64_t index = 0; index < run.frames.frame_count; ++index) {
       count.AddFrames(1, run.delay > thresholds::kDelayBudget);
-      if (count.IsP99Late()) return run.frames.GetCaptureTime(index) + run.delay;
+      if (count.frame_count >= thresholds::kMinPairFrames && count.IsP99Late())
+        return run.frames.GetCaptureTime(index) + run.delay;
     }
   }
   return kUnboundedTime;

@@ -31,6 +31,8 @@ void AddDurationOption(CLI::App& app, const std::string& name, Duration unit, Du
 
 void AddCostModelOptions(CLI::App& app, DeadlineConfig& config) {
   app.add_option("--fairness-weight", config.fairness_weight, "Cost of 50 ms of excess");
+  app.add_option("--marginal-weight", config.marginal_weight,
+                 "Weight of best routes of 100-110 ms");
   app.add_option("--handover-price", config.handover_price, "Cost of a move to another site");
   AddDurationOption(app, "--safe-route-ms", 1ms, config.safe_route,
                     "Longest route that never misses");

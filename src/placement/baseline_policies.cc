@@ -27,11 +27,9 @@ LabelingProblem MakeEmptyProblem(const PlacementProblem& problem, size_t node_co
   return labeling;
 }
 
-void AddAccessDelays(const PlacementProblem& problem, const ProblemListener& listener, float weight,
-                     std::span<float> costs) {
-  for (size_t site = 0; site < costs.size(); ++site) {
-    costs[site] += weight * static_cast<float>(problem.GetAccessDelay(listener, site));
-  }
+void AddAccessDelays(std::span<const int16_t> delays, float weight, std::span<float> costs) {
+  for (size_t site = 0; site < costs.size(); ++site)
+    costs[site] += weight * static_cast<float>(delays[site]);
 }
 
 void AddPriceToOtherSites(SiteIndex free_site, float price, std::span<float> costs) {
@@ -79,7 +77,7 @@ LabelingProblem BuildMinSumProblem(const PlacementProblem& problem,
     }
   });
   for (size_t index = 0; index < nodes.size(); ++index) {
-    AddAccessDelays(problem, problem.listeners[index], pair_counts[index],
+    AddAccessDelays(problem.GetAccessDelays(index), pair_counts[index],
                     labeling.node_costs[nodes[index]]);
   }
   return labeling;
@@ -115,10 +113,10 @@ SitePlan PlanNearest(const PlacementProblem& problem, std::span<const Region> re
   const size_t site_count = problem.GetSiteCount();
   LabelingProblem labeling = MakeEmptyProblem(problem, regions.size() * site_count);
   for (size_t region = 0; region < regions.size(); ++region) {
-    regions[region].VisitListeners([&](size_t, const ProblemListener& listener) {
+    regions[region].VisitListeners([&](size_t index, const ProblemListener& listener) {
       const size_t node = region * site_count + listener.nearest_site;
       ++labeling.node_loads[node];
-      AddAccessDelays(problem, listener, 1, labeling.node_costs[node]);
+      AddAccessDelays(problem.GetAccessDelays(index), 1, labeling.node_costs[node]);
       AddPriceToOtherSites(listener.current_site, kHandoverPrice, labeling.node_costs[node]);
       AddPriceToOtherSites(listener.nearest_site, kForeignSitePrice, labeling.node_costs[node]);
     });
@@ -140,20 +138,18 @@ SitePlan PlanNearest(const PlacementProblem& problem, std::span<const Region> re
 
 SitePlan PlanCentral(const PlacementProblem& problem, std::span<const Region> regions) {
   std::vector<float> mean_delays(problem.GetSiteCount());
-  for (const ProblemListener& listener : problem.listeners) {
-    AddAccessDelays(problem, listener, 1 / static_cast<float>(problem.listeners.size()),
-                    mean_delays);
+  for (size_t index = 0; index < problem.listeners.size(); ++index) {
+    AddAccessDelays(problem.GetAccessDelays(index),
+                    1 / static_cast<float>(problem.listeners.size()), mean_delays);
   }
   LabelingProblem labeling = MakeEmptyProblem(problem, regions.size());
   for (size_t region = 0; region < regions.size(); ++region) {
     const std::span<float> costs = labeling.node_costs[region];
     labeling.node_loads[region] = static_cast<int>(regions[region].population);
-    for (size_t site = 0; site < costs.size(); ++site) {
-      costs[site] = mean_delays[site] * static_cast<float>(regions[region].population + 1);
-    }
-    regions[region].VisitListeners([&](size_t, const ProblemListener& listener) {
-      AddPriceToOtherSites(listener.mapped_site, kHandoverPrice, costs);
-    });
+    std::copy(mean_delays.begin(), mean_delays.end(), costs.begin());
+    const SiteIndex mapped_site = regions[region].GetMappedSites(problem.cluster).back();
+    AddPriceToOtherSites(mapped_site, kHandoverPrice, costs);
+    for (float& cost : costs) cost *= static_cast<float>(regions[region].population + 1);
   }
   const std::vector<SiteIndex> sites = SolveLabeling(labeling);
   SitePlan plan = MakeEmptyPlan(problem, regions);

@@ -16,15 +16,16 @@ struct Lookahead {
 // The cost model of Policy::kDeadline. A cost of 1 stands for one listener whose pairs are all
 // feasible and all over budget. benchmarks/placement measures what each term gains.
 struct DeadlineConfig {
-  std::vector<Lookahead> lookaheads = {{1s, 3, 1}, {4s, 8, 0.8F}, {8s, 14, 0.5F}};
+  std::vector<Lookahead> lookaheads = {{500ms, 3, 1}, {4s, 7, 0.8F}};
   // The probability that a pair misses its budget rises from 0 to 1 between these routes.
-  Duration safe_route = 106ms;
-  Duration late_route = 118ms;
-  // The weight of a miss falls from 1 to 0 between these best routes.
-  Duration feasible_route = 101ms;
-  Duration infeasible_route = 115ms;
+  Duration safe_route = 108ms;
+  Duration late_route = 114ms;
+  // A miss counts in full up to the first of these best routes, and in part up to the second.
+  Duration feasible_route = 100500us;
+  Duration marginal_route = 110500us;
+  float marginal_weight = 0.2F;
   // The cost of 50 ms in excess of the best route. It grows with the square of the excess.
-  float fairness_weight = 0.1F;
+  float fairness_weight = 0.14F;
   // The cost of a move to another site.
   float handover_price = 0.02F;
   // How often a listener may return to its nearest site free of charge. This bounds the number of

@@ -1,6 +1,5 @@
 #include "placement/deadline_policy.h"
 
-#include "placement/parallel_loop.h"
 #include "placement/placer.h"
 #include "placement/transportation.h"
 
@@ -11,24 +10,32 @@ namespace {
 constexpr float kOrderedMovePriceShare = 0.5F;
 // Long enough for a free return to be committed and carried out.
 constexpr Duration kReturnWindow = 4s;
+// A listener returns even if that costs this share of the handover price.
+constexpr float kReturnBonusShare = 0.1F;
+// The moves to a site that may be pending at once, as a share of its limit.
+constexpr double kMaxInflowShare = 0.1;
 // A cohort changes its site only if that saves this share of its overrides, and this many.
 constexpr float kMinSavedOverrideShare = 0.3F;
 constexpr int kMinSavedOverrideCount = 24;
 
 using SiteCounts = std::array<int, kMaxSites>;
 
-// The site of each cohort in the map, by SiteId. The default is the cohort's own site.
-std::array<SiteIndex, kMaxSites> GetMappedSites(const PlacementProblem& problem,
-                                                const Region& region) {
-  std::array<SiteIndex, kMaxSites> sites{};
-  std::copy_n(problem.cluster.site_indices.begin(), kMaxSites, sites.begin());
-  for (const Shard& shard : region.mapped_shards) {
-    const SiteIndex site = problem.cluster.GetSiteIndex(shard.site);
-    for (size_t cohort = 0; cohort < kMaxSites && site != kNoSite; ++cohort) {
-      if ((shard.cohorts >> cohort & 1) != 0) sites[cohort] = site;
+// The cluster's site limits, lowered so that no site is sent too many listeners at once.
+std::vector<int> GetRampedLimits(const PlacementProblem& problem) {
+  SiteCounts counts{};
+  for (const ProblemListener& listener : problem.listeners) ++counts[listener.current_site];
+  const std::vector<int> limits = problem.cluster.GetSiteLimits(problem.listeners.size());
+  std::vector<int> ramped_limits(limits.size());
+  // The share grows only if an overfull site has to shed more than the others would accept.
+  for (double share = kMaxInflowShare;; share *= 2) {
+    size_t sum = 0;
+    for (size_t site = 0; site < limits.size(); ++site) {
+      ramped_limits[site] = static_cast<int>(
+          std::min<double>(limits[site], counts[site] + std::ceil(share * limits[site])));
+      sum += ramped_limits[site];
     }
+    if (sum >= problem.listeners.size()) return ramped_limits;
   }
-  return sites;
 }
 
 // `home_site` and `mapped_site` may be kNoSite, and so may the result if the cohort is empty.
@@ -50,7 +57,7 @@ void EncodeRegion(const PlacementProblem& problem, const Region& region, SitePla
   region.VisitListeners([&](size_t index, const ProblemListener& listener) {
     ++counts[ToInteger(listener.key.cohort)][plan.listener_sites[index]];
   });
-  std::array<SiteIndex, kMaxSites> sites = GetMappedSites(problem, region);
+  CohortSites sites = region.GetMappedSites(problem.cluster);
   SiteCohorts& cohorts = plan.region_cohorts.emplace_back();
   for (size_t cohort = 0; cohort < kMaxSites; ++cohort) {
     sites[cohort] =
@@ -66,28 +73,37 @@ void EncodeRegion(const PlacementProblem& problem, const Region& region, SitePla
 
 }  // namespace
 
-// Only the differences within a row matter, so a discount on one site is a price on all others.
-void DeadlinePolicy::AddHandoverPrices(const ProblemListener& listener,
-                                       std::span<float> costs) const {
+bool DeadlinePolicy::MayReturn(const ProblemListener& listener) const {
   const uint64_t period = std::max<int64_t>(1, config_.return_interval / kSolveInterval);
   const uint64_t phase = (HashInteger(ToInteger(listener.key.player_id)) + solve_count_) % period;
-  const bool may_return = phase < kReturnWindow / kSolveInterval && !listener.is_hearing_voice;
-  costs[listener.current_site] -= config_.handover_price;
-  if (may_return && listener.nearest_site != listener.current_site) {
-    costs[listener.nearest_site] -= config_.handover_price;
-  } else if (listener.mapped_site != kNoSite && listener.mapped_site != listener.current_site) {
-    costs[listener.mapped_site] -= config_.handover_price * (1 - kOrderedMovePriceShare);
-  }
+  return phase < kReturnWindow / kSolveInterval && !listener.is_hearing_voice;
+}
+
+// Only the differences within a row matter, so a discount on one site is a price on all others.
+void DeadlinePolicy::AddHandoverPrices(const PlacementProblem& problem, const Region& region) {
+  const CohortSites cohort_sites = region.GetMappedSites(problem.cluster);
+  const RecordTable<ListenerOverride>& overrides = problem.map.GetPlacement().GetOverrides();
+  region.VisitListeners([&](size_t index, const ProblemListener& listener) {
+    const ListenerOverride* entry = overrides.FindRecord(listener.key.player_id);
+    const SiteIndex mapped_site = entry != nullptr ? problem.cluster.GetSiteIndex(entry->site)
+                                                   : cohort_sites[ToInteger(listener.key.cohort)];
+    const std::span<float> costs = costs_[index];
+    costs[listener.current_site] -= config_.handover_price;
+    if (listener.nearest_site != listener.current_site && MayReturn(listener)) {
+      costs[listener.nearest_site] -= config_.handover_price * (1 + kReturnBonusShare);
+    } else if (mapped_site != kNoSite && mapped_site != listener.current_site) {
+      costs[mapped_site] -= config_.handover_price * (1 - kOrderedMovePriceShare);
+    }
+  });
 }
 
 SitePlan DeadlinePolicy::PlanSites(const PlacementProblem& problem,
                                    std::span<const Region> regions) {
   ++solve_count_;
   cost_model_.ComputeCosts(problem, workers_, costs_);
-  ForEachIndex(workers_, problem.listeners.size(),
-               [&](size_t index) { AddHandoverPrices(problem.listeners[index], costs_[index]); });
-  SitePlan plan{
-      SolveTransportation(costs_, problem.cluster.GetSiteLimits(problem.listeners.size()))};
+  workers_.RunTasks(regions.size(),
+                    [&](size_t index, size_t) { AddHandoverPrices(problem, regions[index]); });
+  SitePlan plan{SolveTransportation(costs_, GetRampedLimits(problem))};
   for (const Region& region : regions) EncodeRegion(problem, region, plan);
   return plan;
 }

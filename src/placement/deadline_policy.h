@@ -15,7 +15,8 @@ class DeadlinePolicy {
   SitePlan PlanSites(const PlacementProblem& problem, std::span<const Region> regions);
 
  private:
-  void AddHandoverPrices(const ProblemListener& listener, std::span<float> costs) const;
+  bool MayReturn(const ProblemListener& listener) const;
+  void AddHandoverPrices(const PlacementProblem& problem, const Region& region);
 
   DeadlineConfig config_;
   WorkerPool& workers_;

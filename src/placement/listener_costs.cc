@@ -1,3 +1,5 @@
+// The pragmas stop GCC from unrolling the loops over sites before it can vectorise them.
+
 #include "placement/listener_costs.h"
 
 #include "placement/parallel_loop.h"
@@ -32,35 +34,30 @@ std::vector<DelayRow<LaneCount>> GetRelayedDelays(const PlacementProblem& proble
 }  // namespace
 
 template <size_t LaneCount>
-void ListenerCostModel::ComputeDelays(const PlacementProblem& problem, WorkerPool& workers) {
+void ListenerCostModel::ComputeArrivalDelays(const PlacementProblem& problem, WorkerPool& workers) {
   const auto link_delays = GetRelayedDelays<LaneCount>(problem);
-  downlink_delays_.resize(problem.listeners.size() * LaneCount);
   arrival_delays_.resize(problem.listeners.size() * LaneCount);
   ForEachIndex(workers, problem.listeners.size(), [&](size_t index) {
-    DelayRow<LaneCount> downlink;
-    downlink.fill(kUnreachable);
-    DelayRow<LaneCount> arrival = downlink;
+    DelayRow<LaneCount> arrival;
+    arrival.fill(kUnreachable);
     for (size_t ingress = 0; ingress < link_delays.size(); ++ingress) {
-      const auto access =
-          static_cast<int16_t>(problem.GetAccessDelay(problem.listeners[index], ingress));
-      downlink[ingress] = access;
+      const int16_t access = problem.GetAccessDelays(index)[ingress];
 #pragma GCC unroll 1
       for (size_t site = 0; site < LaneCount; ++site) {
         arrival[site] =
             std::min(arrival[site], static_cast<int16_t>(access + link_delays[ingress][site]));
       }
     }
-    std::copy(downlink.begin(), downlink.end(), &downlink_delays_[index * LaneCount]);
     std::copy(arrival.begin(), arrival.end(), &arrival_delays_[index * LaneCount]);
   });
 }
 
-// The pragmas stop GCC from unrolling the loops over sites before it can vectorise them.
 template <size_t LaneCount>
-void ListenerCostModel::AddPairCosts(uint32_t listener, std::span<const Neighbor> speakers,
-                                     float weight, SiteCosts& costs) {
+void ListenerCostModel::AddPairCosts(const PlacementProblem& problem, uint32_t listener,
+                                     std::span<const Neighbor> speakers, float weight,
+                                     SiteCosts& costs) {
   const PairCostModel model = pair_model_;
-  const int16_t* downlink = &downlink_delays_[listener * LaneCount];
+  const int16_t* downlink = problem.GetAccessDelays(listener).data();
   std::array<float, LaneCount> sums{};
   float speaker_weight_sum = 0;
   for (const Neighbor& speaker : speakers) {
@@ -86,15 +83,16 @@ void ListenerCostModel::AddPairCosts(uint32_t listener, std::span<const Neighbor
 template <size_t LaneCount>
 void ListenerCostModel::SumPairCosts(const PlacementProblem& problem, WorkerPool& workers,
                                      SiteCosts& costs) {
-  ComputeDelays<LaneCount>(problem, workers);
+  ComputeArrivalDelays<LaneCount>(problem, workers);
   for (size_t index = 0; index < grids_.size(); ++index) {
     grids_[index].VisitNeighbors(
         workers, [&](uint32_t listener, std::span<const Neighbor> speakers) {
-          AddPairCosts<LaneCount>(listener, speakers, lookaheads_[index].weight, costs);
+          AddPairCosts<LaneCount>(problem, listener, speakers, lookaheads_[index].weight, costs);
         });
   }
   ForEachIndex(workers, problem.listeners.size(), [&](uint32_t listener) {
-    AddPairCosts<LaneCount>(listener, std::array{Neighbor{listener}}, kVirtualSpeakerWeight, costs);
+    AddPairCosts<LaneCount>(problem, listener, std::array{Neighbor{listener}},
+                            kVirtualSpeakerWeight, costs);
     for (float& cost : costs[listener]) cost /= weight_sums_[listener];
   });
 }

@@ -18,12 +18,12 @@ class ListenerCostModel {
   void ComputeCosts(const PlacementProblem& problem, WorkerPool& workers, SiteCosts& costs);
 
  private:
-  // The inner loops run over `LaneCount` sites, of which those past the live ones are unreachable.
+  // `LaneCount` is PlacementProblem::lane_count.
   template <size_t LaneCount>
-  void ComputeDelays(const PlacementProblem& problem, WorkerPool& workers);
+  void ComputeArrivalDelays(const PlacementProblem& problem, WorkerPool& workers);
   template <size_t LaneCount>
-  void AddPairCosts(uint32_t listener, std::span<const Neighbor> speakers, float weight,
-                    SiteCosts& costs);
+  void AddPairCosts(const PlacementProblem& problem, uint32_t listener,
+                    std::span<const Neighbor> speakers, float weight, SiteCosts& costs);
   template <size_t LaneCount>
   void SumPairCosts(const PlacementProblem& problem, WorkerPool& workers, SiteCosts& costs);
 
@@ -31,8 +31,7 @@ class ListenerCostModel {
   PairCostModel pair_model_;
   // Working memory, kept between solves to avoid page faults.
   std::vector<NeighborGrid> grids_;
-  std::vector<int16_t> downlink_delays_;  // From each site to each player.
-  std::vector<int16_t> arrival_delays_;   // From each player to each site, by the fastest path.
+  std::vector<int16_t> arrival_delays_;  // From each player to each site, by the fastest path.
   std::vector<float> weight_sums_;
 };
 

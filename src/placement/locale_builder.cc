@@ -8,6 +8,8 @@ namespace {
 // Capacities assume that under half of the listeners hear a voice. Encoding dominates the cost, so
 // a region in which more do has this load for each of them.
 constexpr float kActiveListenerLoad = 2;
+// Idle listeners added to each region, so that one voice does not double the load of a small one.
+constexpr float kActivityDamping = 30;
 
 // The load of each region on each site, indexed by site first.
 std::vector<std::vector<float>> GetRegionLoads(const PlacementProblem& problem,
@@ -26,7 +28,8 @@ std::vector<std::vector<float>> GetRegionLoads(const PlacementProblem& problem,
     const auto population = static_cast<float>(regions[region].population);
     const float world_share = population / static_cast<float>(problem.listeners.size());
     const float listener_load =
-        std::max(1.0F, kActiveListenerLoad * static_cast<float>(active_count) / population);
+        std::max(1.0F, kActiveListenerLoad * static_cast<float>(active_count) /
+                           (population + kActivityDamping));
     for (size_t site = 0; site < loads.size(); ++site) {
       loads[site][region] =
           listener_load * (static_cast<float>(listener_counts[site]) +

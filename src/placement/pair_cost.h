@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 
 #include "placement/deadline_config.h"
 #include "protocol/site_delays.h"
@@ -14,19 +15,18 @@ class PairCostModel {
       : safe_route_(static_cast<int16_t>(ToCompactDelay(config.safe_route))),
         late_route_(static_cast<int16_t>(ToCompactDelay(config.late_route))),
         feasible_route_(static_cast<int16_t>(ToCompactDelay(config.feasible_route))),
-        infeasible_route_(static_cast<int16_t>(ToCompactDelay(config.infeasible_route))),
-        miss_scale_(1 / static_cast<float>((late_route_ - safe_route_) *
-                                           (infeasible_route_ - feasible_route_))),
+        marginal_route_(static_cast<int16_t>(ToCompactDelay(config.marginal_route))),
+        miss_scales_{0, config.marginal_weight / static_cast<float>(late_route_ - safe_route_),
+                     1 / static_cast<float>(late_route_ - safe_route_)},
         excess_scale_(config.fairness_weight / (kReferenceExcess * kReferenceExcess)) {}
 
   // Routes are in kCompactDelayUnit. Branchless, so that a loop over sites vectorises.
   float GetCost(int16_t route, int16_t best_route) const {
     const int lateness = std::min(std::max(route, safe_route_), late_route_) - safe_route_;
-    const int feasibility =
-        infeasible_route_ - std::min(std::max(best_route, feasible_route_), infeasible_route_);
+    const int grade = static_cast<int>(best_route <= feasible_route_) +
+                      static_cast<int>(best_route <= marginal_route_);
     const auto excess = static_cast<float>(route - best_route);
-    return static_cast<float>(lateness) * (static_cast<float>(feasibility) * miss_scale_) +
-           excess * excess * excess_scale_;
+    return static_cast<float>(lateness) * miss_scales_[grade] + excess * excess * excess_scale_;
   }
 
  private:
@@ -35,8 +35,8 @@ class PairCostModel {
   int16_t safe_route_;
   int16_t late_route_;
   int16_t feasible_route_;
-  int16_t infeasible_route_;
-  float miss_scale_;
+  int16_t marginal_route_;
+  std::array<float, 3> miss_scales_;  // For infeasible, marginal and feasible pairs.
   float excess_scale_;
 };
 

@@ -1,6 +1,7 @@
 #include "placement/problem.h"
 
 #include <boost/sort/pdqsort/pdqsort.hpp>
+#include <climits>
 
 #include "placement/parallel_loop.h"
 
@@ -8,6 +9,7 @@ namespace localemix {
 namespace {
 
 constexpr Duration kMaxExtrapolation = 2s;
+constexpr size_t kPrefetchDistance = 8;  // Reports are gathered in an order unrelated to theirs.
 
 struct SortEntry {
   uint64_t curve_index = 0;
@@ -48,21 +50,20 @@ SiteIndex FindCurrentSite(const PlacementProblem& problem, const ProblemListener
   return site != kNoSite ? site : listener.nearest_site;
 }
 
-ProblemListener MakeListener(const PlacementProblem& problem, const ReportedListener& reported,
-                             TimePoint now) {
+void LoadListener(const ReportedListener& reported, TimePoint now, size_t index,
+                  PlacementProblem& problem) {
   const ListenerReport& report = reported.report;
-  ProblemListener listener{.key = MakeListenerKey(reported, now),
-                           .velocity = report.velocity,
-                           .nearest_site = problem.cluster.GetSiteIndex(report.cohort),
-                           .is_hearing_voice = report.is_hearing_voice,
-                           .site_delays = &report.site_delays};
+  int16_t* delay = &problem.access_delays[index * problem.lane_count];
+  for (const LiveSite& site : problem.cluster.sites)
+    *delay++ = static_cast<int16_t>(report.site_delays.GetDelay(site.id));
+  ProblemListener& listener = problem.listeners[index];
+  listener = {.key = MakeListenerKey(reported, now),
+              .velocity = report.velocity,
+              .nearest_site = problem.cluster.GetSiteIndex(report.cohort),
+              .is_hearing_voice = report.is_hearing_voice};
   if (listener.nearest_site == kNoSite)
-    listener.nearest_site = problem.FindNearestSite(listener, kNoSite);
+    listener.nearest_site = problem.FindNearestSite(index, kNoSite);
   listener.current_site = FindCurrentSite(problem, listener, reported.mixer);
-  if (const Shard* shard = problem.map.GetPlacement().FindShard(listener.key)) {
-    listener.mapped_site = problem.cluster.GetSiteIndex(shard->site);
-  }
-  return listener;
 }
 
 }  // namespace
@@ -78,7 +79,9 @@ PlacementProblem::PlacementProblem(const LocaleMap& locale_map, const PlacementI
     : map(locale_map),
       site_matrix(input.site_matrix),
       cluster(std::move(live_cluster)),
-      listeners(input.listeners.size()) {
+      listeners(input.listeners.size()),
+      lane_count(GetSiteCount() <= kMaxSites / 2 ? kMaxSites / 2 : kMaxSites),
+      access_delays(listeners.size() * lane_count, kUnreachable) {
   std::vector<SortEntry> order(listeners.size());
   ForEachIndex(workers, order.size(), [&](size_t index) {
     const ListenerKey key = MakeListenerKey(input.listeners[index], input.now);
@@ -89,7 +92,12 @@ PlacementProblem::PlacementProblem(const LocaleMap& locale_map, const PlacementI
         return std::tie(a.curve_index, a.player_id) < std::tie(b.curve_index, b.player_id);
       });
   ForEachIndex(workers, order.size(), [&](size_t index) {
-    listeners[index] = MakeListener(*this, input.listeners[order[index].input_index], input.now);
+    const size_t upcoming =
+        order[std::min(index + kPrefetchDistance, order.size() - 1)].input_index;
+    __builtin_prefetch(&input.listeners[upcoming].report);
+    __builtin_prefetch(&input.listeners[upcoming].report.site_delays);
+    __builtin_prefetch(&input.listeners[upcoming].report_time);
+    LoadListener(input.listeners[order[index].input_index], input.now, index, *this);
   });
 }
 
@@ -98,16 +106,14 @@ CompactDelay PlacementProblem::GetLinkDelay(size_t source, size_t target) const 
   return site_matrix[ToInteger(cluster.sites[source].id)].GetDelay(cluster.sites[target].id);
 }
 
-SiteIndex PlacementProblem::FindNearestSite(const ProblemListener& listener,
-                                            SiteIndex excluded_site) const {
-  SiteIndex nearest = kNoSite;
-  for (size_t site = 0; site < GetSiteCount(); ++site) {
-    if (site == excluded_site) continue;
-    if (nearest == kNoSite || GetAccessDelay(listener, site) < GetAccessDelay(listener, nearest)) {
-      nearest = static_cast<SiteIndex>(site);
-    }
+SiteIndex PlacementProblem::FindNearestSite(size_t listener_index, SiteIndex excluded_site) const {
+  const std::span<const int16_t> delays = GetAccessDelays(listener_index).first(GetSiteCount());
+  int nearest = INT_MAX;  // The delay, with the site in the low byte: a minimum without branches.
+  for (int site = 0; site < std::ssize(delays); ++site) {
+    nearest =
+        std::min(nearest, static_cast<int>(site == excluded_site) << 30 | delays[site] << 8 | site);
   }
-  return nearest;
+  return static_cast<SiteIndex>(nearest);
 }
 
 }  // namespace localemix

@@ -13,9 +13,7 @@ struct ProblemListener {
   Vector3 velocity;
   SiteIndex nearest_site = 0;  // Its cohort's site if that is live, or else the nearest live one.
   SiteIndex current_site = 0;  // If its site is lost or draining: where it is moving by itself.
-  SiteIndex mapped_site = kNoSite;  // Where the map has it.
   bool is_hearing_voice = false;
-  const SiteDelays* site_delays = nullptr;
 };
 
 // One solve's input, in the form that all policies share. It refers to `map` and `input`.
@@ -25,13 +23,14 @@ struct PlacementProblem {
                    LiveCluster live_cluster, WorkerPool& workers);
 
   size_t GetSiteCount() const { return cluster.sites.size(); }
-  CompactDelay GetAccessDelay(const ProblemListener& listener, size_t site) const {
-    return listener.site_delays->GetDelay(cluster.sites[site].id);
+  // The delays between a listener and the live sites, padded with kUnreachable to `lane_count`.
+  std::span<const int16_t> GetAccessDelays(size_t listener_index) const {
+    return std::span(access_delays).subspan(listener_index * lane_count, lane_count);
   }
   // The direct delay between two live sites.
   CompactDelay GetLinkDelay(size_t source, size_t target) const;
-  // kNoSite if `excluded_site` is the only one.
-  SiteIndex FindNearestSite(const ProblemListener& listener, SiteIndex excluded_site) const;
+  // `excluded_site` may be kNoSite, and must not be the only site.
+  SiteIndex FindNearestSite(size_t listener_index, SiteIndex excluded_site) const;
 
   const LocaleMap& map;
   const SiteMatrix& site_matrix;
@@ -39,6 +38,8 @@ struct PlacementProblem {
   // Ordered by instance and along a Z curve of cells, so that the listeners of any locale are
   // consecutive. Those of one cell are ordered by ID.
   std::vector<ProblemListener> listeners;
+  size_t lane_count;  // kMaxSites, or half of it if that covers the live sites.
+  std::vector<int16_t> access_delays;
 };
 
 // The position after `elapsed` at constant velocity, kept inside the world.

@@ -92,6 +92,18 @@ std::span<const Shard> FindMappedShards(const PlacementMap& map, const Populated
 
 }  // namespace
 
+CohortSites Region::GetMappedSites(const LiveCluster& cluster) const {
+  CohortSites sites{};
+  std::copy_n(cluster.site_indices.begin(), kMaxSites, sites.begin());
+  for (const Shard& shard : mapped_shards) {
+    const SiteIndex site = cluster.GetSiteIndex(shard.site);
+    for (size_t cohort = 0; cohort < kMaxSites && site != kNoSite; ++cohort) {
+      if ((shard.cohorts >> cohort & 1) != 0) sites[cohort] = site;
+    }
+  }
+  return sites;
+}
+
 std::vector<size_t> RegionBuilder::JoinLeaves(std::span<const PopulatedLocale> leaves) {
   const PairCounts counts = CountPairs(leaves);
   std::set<std::pair<LocaleId, LocaleId>> joined_leaves;

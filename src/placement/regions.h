@@ -6,6 +6,8 @@
 
 namespace localemix {
 
+using CohortSites = std::array<SiteIndex, kMaxSites>;  // By SiteId.
+
 struct RegionBorder {
   size_t other_region = 0;
   float weight = 0;  // Proportional to the players who cross it or hear across it.
@@ -17,6 +19,9 @@ struct Region {
   size_t population = 0;
   std::vector<RegionBorder> borders;
   std::span<const Shard> mapped_shards;  // What the map has for the most populous leaf.
+
+  // The live site that the map has for each cohort, or else the cohort's own, or else kNoSite.
+  CohortSites GetMappedSites(const LiveCluster& cluster) const;
 
   // Calls `visitor(listener_index, listener)` for each listener.
   template <typename Visitor>

@@ -90,7 +90,7 @@ StandbyReserve PlanStandbys(const PlacementProblem& problem,
 
   std::vector<SiteIndex> standby_sites(listener_sites.size());
   ForEachIndex(workers, listener_sites.size(), [&](size_t index) {
-    standby_sites[index] = problem.FindNearestSite(problem.listeners[index], listener_sites[index]);
+    standby_sites[index] = problem.FindNearestSite(index, listener_sites[index]);
   });
   std::vector<SiteCounts> demands(site_count, SiteCounts(site_count));
   SiteCounts rooms = problem.cluster.GetSiteLimits(listener_sites.size());

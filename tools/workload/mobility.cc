@@ -8,7 +8,7 @@ namespace {
 
 constexpr double kWorldPlayersPerKm2 = 200;
 // With this density, 42% of all players hear a voice at any time.
-constexpr double kTownPlayersPerKm2 = 1900;
+constexpr double kTownPlayersPerKm2 = 1450;
 constexpr size_t kPlayersPerTown = 500;  // Players of the whole world.
 constexpr Duration kMeanTeleportInterval = 10min;
 constexpr Duration kMinLegDuration = 5s;

@@ -109,6 +109,8 @@ Uplink LeaseCoordinator::MakeUplink(TimePoint now, const MixerLink& link, TimePo
 
 VoiceTargets LeaseCoordinator::GetVoiceTargets(TimePoint now) const {
   VoiceTargets targets;
+  if (holder_.token == 0) return targets;  // An older login may still be speaking.
+
   const auto add_target = [&](MixerLink* link, SiteMask destinations) {
     const auto is_same = [&](const VoiceTarget& target) { return target.link == link; };
     if (link == nullptr || !link->IsAttached() || targets.full()) return;

@@ -28,7 +28,8 @@ tl::expected<void, PacketError> ClientLink::OpenUplink(ByteView datagram, Datagr
   if (!body) return tl::unexpected(body.error());
   if (!Deserialize(*body, uplink) || !IsValidPosition(uplink.pose.position) ||
       !IsValidPosition(uplink.pose.velocity) ||
-      (uplink.voice && uplink.voice->payload.size() > kMaxVoicePayloadSize)) {
+      (uplink.voice &&
+       (uplink.voice->payload.empty() || uplink.voice->payload.size() > kMaxVoicePayloadSize))) {
     return tl::unexpected(PacketError::kMalformed);
   }
   return {};

@@ -18,6 +18,16 @@ uint16_t ComputeStreamId(const Login& login) {
   return HashInteger(HashInteger(login.generation) + login.started_at.time_since_epoch().count());
 }
 
+VoiceFrame MakeEmptyFrame(const Attachment& speaker, SiteId site) {
+  return {.speaker_id = speaker.identity.player_id,
+          .stream_id = ComputeStreamId(speaker.login),
+          .is_performer = speaker.state.is_performer,
+          .capture_time = speaker.GetPose().time,
+          .pose = speaker.GetPose(),
+          .best_delays = speaker.best_delays,
+          .path = {site}};
+}
+
 }  // namespace
 
 void UplinkReceiver::ReceiveUplink(TimePoint arrival, const Address& source, Attachment& attachment,
@@ -118,16 +128,11 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, Tim
   if (attachment.best_delays_limiter.AdmitEvent(context_.now)) {
     attachment.best_delays = ingress_selector_.ComputeBestDelays(attachment.report.site_delays);
   }
-  VoiceFrame frame{.speaker_id = attachment.identity.player_id,
-                   .stream_id = ComputeStreamId(attachment.login),
-                   .sequence = voice.sequence,
-                   .spurt_index = voice.spurt_index,
-                   .is_performer = attachment.state.is_performer,
-                   .capture_time = send_time - std::clamp<Duration>(voice.age, 0s, 1s),
-                   .pose = attachment.GetPose(),
-                   .best_delays = attachment.best_delays,
-                   .path = {context_.self->site},
-                   .payload = voice.payload};
+  VoiceFrame frame = MakeEmptyFrame(attachment, context_.self->site);
+  frame.sequence = voice.sequence;
+  frame.spurt_index = voice.spurt_index;
+  frame.capture_time = send_time - std::clamp<Duration>(voice.age, 0s, 1s);
+  frame.payload = voice.payload;
   for (const PlayerId blocked : attachment.state.blocked) frame.blocked.push_back(blocked);
   for (const PlayerId blocked : attachment.preferences.GetBlockedPlayers())
     frame.blocked.push_back(blocked);
@@ -163,6 +168,9 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const SignedState& me
     return context_.status.dropped_client_packets.CountError(PacketError::kForged);
   }
   if (state->version <= attachment.state.version) return;
+  // Distant mixers would otherwise trust the speed limit for the frames that they still hold.
+  context_.router.PublishFrame(context_.now, MakeEmptyFrame(attachment, context_.self->site),
+                               kAllSites);
   attachment.SetState(context_.now, context_.GetUnixTime(), *state);
   PropagatePose(attachment);
   attachment.emission.subscribed_time = kDistantFuture;

@@ -21,8 +21,8 @@ constexpr size_t kMinListenersPerTask = 4;  // They fill one tile of the kernel.
 constexpr size_t kMinTasksPerWorker = 2;
 
 bool IsValidFrame(TimePoint arrival, const VoiceFrame& frame) {
-  return !frame.payload.empty() && frame.payload.size() <= kMaxVoicePayloadSize &&
-         IsFinitePose(frame.pose) && std::chrono::abs(arrival - frame.capture_time) < kMaxFrameAge;
+  return frame.payload.size() <= kMaxVoicePayloadSize && IsFinitePose(frame.pose) &&
+         std::chrono::abs(arrival - frame.capture_time) < kMaxFrameAge;
 }
 
 }  // namespace
@@ -57,6 +57,7 @@ class MixEngine::Impl {
       ++counters_.invalid_frames;
       return;
     }
+    if (frame.IsTeleportMarker()) return context_.speakers.ApplyTeleportMarker(frame);
     const auto [speaker, result] = context_.speakers.InsertFrame(arrival, frame, context_.slot + 1);
     if (result == InsertResult::kAccepted) return;
     ++(result == InsertResult::kDuplicate ? counters_.duplicate_frames : counters_.late_frames);

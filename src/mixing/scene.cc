@@ -76,6 +76,8 @@ void SceneBuilder::AddSegment(const Speaker& speaker, SegmentChoice choice) {
   if (decoded.samples == nullptr || pose.instance != instance_) return;
   if (frame.pose.instance != instance_) return;
 
+  float stale_margin = GetStaleMargin(pose, context_.now);
+  if (stale_margin > 0 && pose.time < speaker.departure_time) stale_margin = kMaxCoordinate;
   AddPositions(speaker, choice, pose);
   scene_.oldest_capture_time = std::min(scene_.oldest_capture_time, frame.capture_time);
   scene_.sources.push_back(PrepareSamples(decoded.samples, choice));
@@ -83,7 +85,7 @@ void SceneBuilder::AddSegment(const Speaker& speaker, SegmentChoice choice) {
       .speaker_id = speaker.id,
       .speaker = &speaker,
       .frame = &frame,
-      .stale_margin = GetStaleMargin(pose, context_.now),
+      .stale_margin = stale_margin,
       .age = ToCompactDelay(GetSlotTime(scene_.window.slot) - frame.capture_time),
       .part_index = choice.part_index,
       .blend = choice.blend,

@@ -31,6 +31,11 @@ std::pair<const Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(
   return {&speaker, result};
 }
 
+void SpeakerTable::ApplyTeleportMarker(const VoiceFrame& marker) {
+  const auto entry = speakers_.find({marker.speaker_id, marker.stream_id});
+  if (entry != speakers_.end()) entry->second.departure_time = marker.pose.time + kFrameDuration;
+}
+
 std::span<Speaker* const> SpeakerTable::ReleaseFrames(Slot slot) {
   released_.clear();
   if (slot < next_due_slot_) return released_;

@@ -21,6 +21,8 @@ struct Speaker {
   JitterBuffer buffer;
   SiteDelays best_delays;
   TimePoint teleport_time = kDistantPast;
+  TimePoint departure_time = kDistantPast;  // The speed limit does not extend an earlier pose.
+
   Slot next_due_slot = kDistantFutureSlot;
   size_t requested_frame_count = 0;  // Above 0 while it is in a DecodeQueue.
   GridHandle grid_handle;
@@ -35,6 +37,8 @@ class SpeakerTable {
   std::pair<const Speaker*, JitterBuffer::InsertResult> InsertFrame(TimePoint arrival,
                                                                     const VoiceFrame& frame,
                                                                     Slot earliest_slot);
+
+  void ApplyTeleportMarker(const VoiceFrame& marker);
 
   // No frame is due before this slot.
   Slot GetNextDueSlot() const { return next_due_slot_; }

@@ -62,6 +62,9 @@ struct VoiceFrame {
   BoundedVector<SiteId, 4> path;  // The site of each mixer that it has passed, this one included.
   BoundedVector<PlayerId, kMaxBlockedPlayers> blocked;  // Listeners who must not hear it.
   ByteView payload;
+
+  // Such a frame has no audio. It says that the speaker has teleported away from `pose`.
+  bool IsTeleportMarker() const { return payload.empty(); }
 };
 
 // What a client learns about a frame that starts in a mix.

@@ -120,6 +120,14 @@ TEST_F(DelayMetricsTest, BestRouteUsesOnlyLiveSites) {
   EXPECT_DOUBLE_EQ(GetMetric("feasible_percent"), 100.0 * 351 / 451);
 }
 
+TEST_F(DelayMetricsTest, AttributesMissToListenerSiteThatIsNotLive) {
+  FireFault(1s, FaultAction::kIsolate, 1);
+  FireFault(1s, FaultAction::kIsolate, 2);
+  SetDelay(160ms);
+  for (PlayedMix& mix : mixes) mix.frames[0].entry.path = 2 + 64 * (1 + 64 * 2);
+  EXPECT_EQ(JudgeEvidence()["pair_miss_percent_by_cause"], (RunReport{{"listener_site", 100}}));
+}
+
 TEST_F(DelayMetricsTest, BestRouteFollowsLinkDelay) {
   GetPlayer(kSpeaker).city = "East";
   evidence.faults = {{4s, FaultAction::kDelay, kNoNode, "East", "West", 70ms},

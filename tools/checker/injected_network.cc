@@ -86,6 +86,7 @@ Duration InjectedNetwork::GetBestRoute(RouteEnd speaker, RouteEnd listener) cons
 Duration InjectedNetwork::GetBestRoute(RouteEnd speaker, SiteId mixing_site,
                                        RouteEnd listener) const {
   const Site& site = sites_[ToInteger(mixing_site)];
+  if (site.min_added_delay == kNoRoute) return kNoRoute;
   return speaker.access_bound + site.best_city_delays[speaker.city_index] +
          2 * site.min_added_delay + site.city_delays[listener.city_index] + listener.access_bound;
 }

@@ -25,7 +25,7 @@ class InjectedNetwork {
 
   // The shortest route through one or two live sites, or kNoRoute.
   Duration GetBestRoute(RouteEnd speaker, RouteEnd listener) const;
-  // The same, among routes whose last site is the live site `mixing_site`.
+  // The same, among routes whose last site is `mixing_site`.
   Duration GetBestRoute(RouteEnd speaker, SiteId mixing_site, RouteEnd listener) const;
 
   // Evidence names sites and not mixers, so these assume each site's most delayed mixer.

@@ -42,13 +42,17 @@ void MixAuditor::TapEmission(const LinkDatagram& sent, std::optional<Duration> a
   const NodeId mixer_id = ToNodeId(sent.source);
   const Duration stamp =
       context_.mixer_clocks.ToTraceTime(mixer_id, downlink.timing.stamp, sent.time);
-  context_.emissions.push_back({sent.time, player_id_, mixer_id, login_, emission.fencing_token,
-                                emission.mix_sequence, std::nullopt, arrival_time});
-  if (!emission.mix) return;
+  // Mixes of one burst can share a microsecond. Another mixer's times are never adjusted to them.
+  if (std::exchange(last_mixer_id_, mixer_id) != mixer_id) last_mix_time_ = stamp - 1us;
+  std::optional<Duration> mix_time;
+  if (emission.mix) mix_time = last_mix_time_ = std::max(stamp, last_mix_time_ + 1us);
+  context_.emissions.push_back({std::max(sent.time, last_mix_time_), player_id_, mixer_id, login_,
+                                emission.fencing_token, emission.mix_sequence, mix_time,
+                                arrival_time});
+  if (!mix_time) return;
 
   SentMix& mix = GetSentMix(emission.fencing_token, emission.mix_sequence, sent.time);
-  mix.mix_time = last_mix_time_ = std::max(stamp, last_mix_time_ + 1us);
-  context_.emissions.back().mix_time = mix.mix_time;
+  mix.mix_time = *mix_time;
   if (emission.manifest) AppendFrames(emission.manifest->entries, mix);
   mix.matches_manifest_digest =
       !emission.manifest || MatchesManifest(mix.frames, *emission.manifest);

@@ -35,7 +35,8 @@ class MixAuditor {
   PlayerId player_id_;
   uint32_t login_;
   PacketTap tap_;
-  Duration last_mix_time_ = kDistantPast.time_since_epoch();
+  NodeId last_mixer_id_ = kNoNode;
+  Duration last_mix_time_{};
   std::vector<SentMix> sent_mixes_;
 };
 

@@ -11,8 +11,8 @@ namespace localemix {
 // The highest values of any mixer in any sample.
 struct ProcessPeaks {
   uint64_t resident_bytes = 0;
-  float running_share = 0;  // Of the time of the main thread.
-  float queued_share = 0;   // The main thread waited for a core, so the machine was too busy.
+  float running_share = 0;  // Of the time of one thread.
+  float queued_share = 0;   // A thread waited for a core, so the machine was too busy.
   LOCALEMIX_FIELDS(resident_bytes, running_share, queued_share)
 
   void MergeFrom(const ProcessPeaks& other) {
@@ -34,13 +34,17 @@ class ProcessMonitor {
   const std::vector<MixerOverload>& GetOverloads() const { return overloads_; }
 
  private:
+  struct ThreadTimes {
+    Duration running{};
+    Duration queued{};
+  };
   struct Sample {
     pid_t process_id = 0;
     Duration time{};
-    Duration cpu_time{};
-    Duration running_time{};  // Of the main thread.
-    Duration queued_time{};
+    std::map<std::string, ThreadTimes> threads;  // By thread ID.
   };
+
+  static Sample ReadSample(Duration time, pid_t process_id);
 
   std::map<NodeId, Sample> samples_;
   Duration cpu_time_{};

@@ -4,7 +4,7 @@
 
 namespace localemix {
 
-// A mixer whose main thread is runnable for this share of the time counts as overloaded.
+// A mixer with a thread that is runnable for this share of the time counts as overloaded.
 inline constexpr double kOverloadUtilization = 0.7;
 
 struct ResourceUsage {

@@ -15,6 +15,8 @@ namespace localemix {
 namespace {
 
 constexpr size_t kMaxReportedProblems = 10;
+// toml++ recurses without a limit for each part of a dotted key. This allows 1,000 IPv4 addresses.
+constexpr int kMaxDotsInLine = 3000;
 
 // A key's value: the text of its flag if there is one, or else its node in the file.
 struct ConfigValue {
@@ -188,10 +190,16 @@ class ConfigReader final : public ConfigVisitor {
 Result<toml::table> ParseTomlFile(const std::filesystem::path& file) {
   const Result<std::string> text = ReadFile(file);
   if (!text) return MakeError(text.error());
+  const std::vector<std::string> lines = absl::StrSplit(*text, '\n');
+  for (size_t index = 0; index < lines.size(); ++index) {
+    if (std::count(lines[index].begin(), lines[index].end(), '.') > kMaxDotsInLine) {
+      return MakeError(fmt::format("{}:{}: the line has over {} dots", file.string(), index + 1,
+                                   kMaxDotsInLine));
+    }
+  }
   try {
     return toml::parse(*text);
   } catch (const toml::parse_error& error) {
-    const std::vector<std::string> lines = absl::StrSplit(*text, '\n');
     const size_t line = std::clamp<size_t>(error.source().begin.line, 1, lines.size());
     return MakeError(fmt::format("{}:{}: {} is not valid TOML: {}", file.string(), line,
                                  QuoteText(TrimText(lines[line - 1])), error.description()));

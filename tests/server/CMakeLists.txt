@@ -1,0 +1,1 @@
+localemix_add_test(server unit localemix_server)

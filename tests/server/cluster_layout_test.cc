@@ -1,0 +1,100 @@
+#include "server/cluster_layout.h"
+
+#include <gmock/gmock.h>
+
+#include "net/socket_address.h"
+#include "server/secrets.h"
+#include "tests/support/temporary_directory.h"
+
+namespace localemix {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+std::vector<std::string> GetMixerHosts(const ClusterOptions& options) {
+  std::vector<std::string> hosts;
+  for (const auto& mixer :
+       PlanCluster(options, "unused").value().GetProcesses(ProcessRole::kMixer)) {
+    hosts.push_back(FormatHost(mixer.listen));
+  }
+  return hosts;
+}
+
+TEST(ClusterLayoutTest, SpreadsAnOddNumberOfControlSites) {
+  for (const auto& [site_count, expected_count] :
+       {std::pair{1, 1}, {2, 1}, {3, 3}, {4, 3}, {5, 5}, {12, 5}}) {
+    ClusterOptions options;
+    options.sites.resize(site_count);
+    const ClusterLayout layout = PlanCluster(options, "unused").value();
+    std::map<SiteId, Address> etcd_by_site;
+    for (const ProcessLayout& etcd : layout.GetProcesses(ProcessRole::kEtcd)) {
+      etcd_by_site[etcd.site] = etcd.http_listen;
+    }
+    EXPECT_EQ(etcd_by_site.size(), expected_count);
+    EXPECT_EQ(layout.GetBootstrapAddresses().size(), site_count);
+    for (const ProcessLayout& controller : layout.GetProcesses(ProcessRole::kController)) {
+      EXPECT_EQ(controller.etcd_endpoints.size(), expected_count);
+      EXPECT_EQ(controller.etcd_endpoints.front(), etcd_by_site.at(controller.site));
+    }
+  }
+}
+
+TEST(ClusterLayoutTest, KeepsEachHostInOneSiteUnlessHostsAreFewer) {
+  ClusterOptions options{
+      .sites = {"A", "B"}, .mixers_per_site = 2, .hosts = {"127.0.0.2", "127.0.0.3", "127.0.0.4"}};
+  EXPECT_THAT(GetMixerHosts(options),
+              ElementsAre("127.0.0.2", "127.0.0.4", "127.0.0.3", "127.0.0.3"));
+  options = {.sites = {"A", "B", "C"}, .hosts = {"127.0.0.2", "127.0.0.3"}};
+  EXPECT_THAT(GetMixerHosts(options), ElementsAre("127.0.0.2", "127.0.0.3", "127.0.0.2"));
+}
+
+TEST(ClusterLayoutTest, NamesInvalidOptions) {
+  EXPECT_THAT(PlanCluster({.control_sites = {"Mars"}}, "a").error(), HasSubstr("\"Mars\" is not"));
+  EXPECT_THAT(PlanCluster({.first_port = 65530}, "a").error(), HasSubstr("first_port = 65530"));
+  EXPECT_THAT(LoadTopology({}, {{"sites", "A, a"}}).error(), HasSubstr("\"a\" is listed twice"));
+  EXPECT_THAT(LoadTopology({}, {{"hearing_range", "nan"}}).error(), HasSubstr("--hearing-range"));
+}
+
+TEST(ClusterLayoutTest, AdvertisedAddressesReachEveryFile) {
+  const TemporaryDirectory directory;
+  ClusterLayout layout =
+      PlanCluster({.sites = {R"(São "Paulo"\)"}, .policy = Policy::kMinSum}, directory.GetPath())
+          .value();
+  ASSERT_EQ(layout.processes.size(), 3);
+  for (ProcessLayout& process : layout.processes) {
+    process.peer_address = MakeIpv4Address(kLoopbackIp + 8, ToInteger(process.node_id));
+  }
+  ASSERT_TRUE(WriteCluster(layout));
+
+  const auto get_file = [&](size_t index) { return layout.GetConfigFile(layout.processes[index]); };
+  EXPECT_EQ(LoadMixerSettings(get_file(0)).value().controllers.at(0).peer_address,
+            layout.processes[1].peer_address);
+  const ControllerSettings controller = LoadControllerSettings(get_file(1)).value();
+  EXPECT_EQ(controller.members, layout.GetMembers());
+  EXPECT_EQ(controller.sites, layout.options.sites);
+  EXPECT_EQ(controller.policy, Policy::kMinSum);
+  EXPECT_TRUE(LoadSecrets(controller.server.secrets_directory));
+  EXPECT_EQ(LoadEtcdSettings(get_file(2)).value().members.at(0).peer_address,
+            layout.processes[2].peer_address);
+  EXPECT_EQ(LoadCluster(directory.GetPath()).value().GetMembers(), layout.GetMembers());
+}
+
+TEST(ClusterLayoutTest, HostsGetOnlyTheirOwnProcessesAndSecrets) {
+  const TemporaryDirectory directory;
+  const ClusterLayout layout =
+      PlanCluster({.sites = {"A", "B"}, .hosts = {"127.0.0.2", "127.0.0.3"}}, directory.GetPath())
+          .value();
+  ASSERT_TRUE(WriteCluster(layout));
+  const fs::path mixer_host = *WriteHostDirectories(layout).value().rbegin();
+  std::set<std::string> files;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(mixer_host)) {
+    if (entry.is_regular_file()) files.insert(entry.path().lexically_relative(mixer_host));
+  }
+  EXPECT_THAT(files, ElementsAre("cluster.toml", "mixer-2/config.toml", "secrets/admin.token",
+                                 "secrets/peer.keys", "secrets/token.keys"));
+}
+
+}  // namespace
+}  // namespace localemix

@@ -1,0 +1,92 @@
+#include "server/epoch_file.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <sys/resource.h>
+
+#include <csignal>
+
+#include "server/files.h"
+#include "tests/support/temporary_directory.h"
+
+namespace localemix {
+namespace {
+
+// Stored slots. Never change them: deployed mixers have such files. The checksums come from zlib.
+constexpr char kEpoch41[] = "localemix-epoch 1 41 8e6a1a85";
+constexpr char kEpoch42[] = "localemix-epoch 1 42 a5474946";
+constexpr char kLargeEpoch[] = "localemix-epoch 1 1800000000000 0b5a6743";
+constexpr char kVersion2[] = "localemix-epoch 2 43 fbfc02d7";
+
+std::string JoinSlots(std::string_view first, std::string_view second) {
+  return fmt::format("{:4095}\n{:4095}\n", first, second);
+}
+
+class EpochFileTest : public testing::Test {
+ protected:
+  Epoch ReadEpoch() const { return EpochFile::Open(file).value()->GetStoredEpoch(); }
+
+  Epoch ReadEpochOf(const std::string& content) const {
+    EXPECT_TRUE(WriteFileAtomically(file, content));
+    return ReadEpoch();
+  }
+
+  TemporaryDirectory directory;
+  std::filesystem::path file = directory.GetPath() / "data" / "epoch";
+};
+
+TEST_F(EpochFileTest, KeepsTheHighestEpochAcrossRestarts) {
+  const auto store = EpochFile::Open(file).value();
+  store->StoreEpoch(Epoch{5});
+  store->StoreEpoch(Epoch{4});
+  EXPECT_EQ(store->GetStoredEpoch(), Epoch{0});
+  ASSERT_TRUE(store->Flush());
+  EXPECT_EQ(store->GetStoredEpoch(), Epoch{5});
+
+  const auto reopened_store = EpochFile::Open(file).value();
+  reopened_store->StoreEpoch(Epoch{3});
+  ASSERT_TRUE(reopened_store->Flush());
+  EXPECT_EQ(ReadEpoch(), Epoch{5});
+}
+
+TEST_F(EpochFileTest, ReadsVersion1AndOverwritesItsOlderSlot) {
+  EXPECT_EQ(ReadEpochOf(JoinSlots(kEpoch41, kEpoch42)), Epoch{42});
+  EXPECT_EQ(ReadEpochOf(JoinSlots(kEpoch42, kEpoch41)), Epoch{42});
+  const auto store = EpochFile::Open(file).value();
+  store->StoreEpoch(Epoch{1'800'000'000'000});
+  ASSERT_TRUE(store->Flush());
+  EXPECT_EQ(ReadFile(file).value(), JoinSlots(kEpoch42, kLargeEpoch));
+}
+
+TEST_F(EpochFileTest, IgnoresTornSlots) {
+  EXPECT_EQ(ReadEpochOf(JoinSlots("localemix-epoch 1 92 00000000", kEpoch41)), Epoch{41});
+  EXPECT_EQ(ReadEpochOf(JoinSlots(kEpoch41, kEpoch42).substr(0, 5000)), Epoch{41});
+  EXPECT_EQ(ReadEpochOf(""), Epoch{0});
+}
+
+TEST_F(EpochFileTest, RefusesANewerFormat) {
+  ASSERT_TRUE(WriteFileAtomically(file, JoinSlots(kEpoch42, kVersion2)));
+  EXPECT_THAT(EpochFile::Open(file).error(), testing::HasSubstr("epoch: format version 2"));
+}
+
+// A file size limit of 0 makes every write fail, as a full disk does.
+TEST_F(EpochFileTest, KeepsTheOldEpochWhileWritesFailAndThenRecovers) {
+  std::signal(SIGXFSZ, SIG_IGN);
+  rlimit original_limit{};
+  getrlimit(RLIMIT_FSIZE, &original_limit);
+  const rlimit zero_limit{0, original_limit.rlim_max};
+  const auto store = EpochFile::Open(file).value();
+  for (uint64_t epoch = 1; epoch <= 2; ++epoch) {  // The creation of the file, then an update.
+    store->StoreEpoch(Epoch{epoch});
+    setrlimit(RLIMIT_FSIZE, &zero_limit);
+    const Result<> result = store->Flush();
+    setrlimit(RLIMIT_FSIZE, &original_limit);
+    EXPECT_FALSE(result);
+    EXPECT_EQ(ReadEpoch(), Epoch{epoch - 1});
+    EXPECT_TRUE(store->Flush());
+    EXPECT_EQ(ReadEpoch(), Epoch{epoch});
+  }
+}
+
+}  // namespace
+}  // namespace localemix

@@ -1,0 +1,116 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <future>
+#include <latch>
+
+#include "net/clock.h"
+#include "net/socket_address.h"
+#include "server/files.h"
+#include "server/http_client.h"
+
+namespace localemix {
+namespace {
+
+using testing::EndsWith;
+using testing::StartsWith;
+
+class HttpServerTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    server.AddMonitoringRoutes([] { return true; }, [] { return false; },
+                               [this] { return format_metrics(); });
+    server.AddRoute(HttpMethod::kPost, "/echo/(.*)", [](HttpRequest request) {
+      return HttpResponse{.body = fmt::format("{}|{}|{}", request.path_parameters.at(0),
+                                              request.query["key"], request.body.size())};
+    });
+    address = server.Start(MakeIpv4Address(kLoopbackIp, 0)).value();
+  }
+
+  int GetStatus(const std::string& path, const std::string& token) const {
+    return SendHttpRequest({.server = address, .path = path, .bearer_token = token}).value().status;
+  }
+
+  FileDescriptor OpenConnection() const {
+    FileDescriptor connection(socket(AF_INET, SOCK_STREAM, 0));
+    const SocketAddress destination = ToSocketAddress(address);
+    EXPECT_EQ(connect(connection.GetValue(), &destination.generic, sizeof(destination)), 0);
+    return connection;
+  }
+
+  // `remainder` follows the request line and the Authorization header. Returns the raw response.
+  std::string PostText(const std::string& target, const std::string& remainder) const {
+    const FileDescriptor connection = OpenConnection();
+    const std::string request =
+        fmt::format("POST {} HTTP/1.1\r\nAuthorization: Bearer secret\r\n{}", target, remainder);
+    send(connection.GetValue(), request.data(), request.size(), MSG_NOSIGNAL);
+    return ReadToEnd(connection, "response").value_or("");
+  }
+
+  std::function<std::string()> format_metrics = [] { return ""; };
+  HttpServer server{"secret", /*handler_thread_count=*/1};
+  Address address;
+};
+
+TEST_F(HttpServerTest, OnlyHealthChecksNeedNoToken) {
+  EXPECT_EQ(GetStatus("/healthz", ""), 200);
+  EXPECT_EQ(GetStatus("/readyz", ""), 503);
+  for (const char* token : {"", "secre", "secreT", "secret2"}) {
+    EXPECT_EQ(GetStatus("/metrics", token), 401) << token;
+    EXPECT_EQ(GetStatus("/unknown", token), 401) << token;
+  }
+  EXPECT_EQ(GetStatus("/metrics", "secret"), 200);
+  EXPECT_EQ(GetStatus("/unknown", "secret"), 404);
+}
+
+TEST_F(HttpServerTest, DecodesParameters) {
+  EXPECT_THAT(PostText("/echo/S%C3%A3o%20Paulo?key=a%26b", "Content-Length: 2\r\n\r\n{}"),
+              EndsWith("São Paulo|a&b|2"));
+}
+
+TEST_F(HttpServerTest, LimitsTheBodyWithEitherFraming) {
+  for (const size_t size : {kMaxHttpBodySize, kMaxHttpBodySize + 1}) {
+    const auto expected = StartsWith(size > kMaxHttpBodySize ? "HTTP/1.1 413" : "HTTP/1.1 200");
+    const std::string body(size, 'x');
+    EXPECT_THAT(PostText("/echo/", fmt::format("Content-Length: {}\r\n\r\n{}", size, body)),
+                expected);
+    const std::string chunks = fmt::format("{:x}\r\n{}\r\n0\r\n\r\n", size, body);
+    EXPECT_THAT(PostText("/echo/", "Transfer-Encoding: chunked\r\n\r\n" + chunks), expected);
+  }
+}
+
+TEST_F(HttpServerTest, RefusesOversizedAndMalformedHeaders) {
+  EXPECT_THAT(PostText("/echo/", "Name: " + std::string(kMaxHttpHeaderSize * 2, 'x') + "\r\n\r\n"),
+              StartsWith("HTTP/1.1 431"));
+  EXPECT_THAT(PostText("/echo/" + std::string(kMaxHttpTargetSize, 'x'), "\r\n"),
+              StartsWith("HTTP/1.1 414"));
+  EXPECT_THAT(PostText("/echo/", "no colon\r\n\r\n"), StartsWith("HTTP/1.1 400"));
+}
+
+TEST_F(HttpServerTest, LimitsConnectionsAndRecovers) {
+  std::vector<FileDescriptor> connections;
+  while (connections.size() < kMaxHttpConnections) connections.push_back(OpenConnection());
+  EXPECT_EQ(PostText("/echo/", "\r\n"), "");
+  connections.clear();
+  EXPECT_TRUE(
+      WaitUntil([&] { return PostText("/echo/", "\r\n").starts_with("HTTP/1.1 200"); }, 10s));
+}
+
+TEST_F(HttpServerTest, AnswersHealthChecksWhileEveryHandlerBlocks) {
+  std::latch handler_started(1);
+  std::latch health_checked(1);
+  format_metrics = [&] {
+    handler_started.count_down();
+    health_checked.wait();
+    return "";
+  };
+  auto blocked_request =
+      std::async(std::launch::async, [&] { return GetStatus("/metrics", "secret"); });
+  handler_started.wait();
+  EXPECT_EQ(GetStatus("/healthz", ""), 200);
+  health_checked.count_down();
+  EXPECT_EQ(blocked_request.get(), 200);
+}
+
+}  // namespace
+}  // namespace localemix

@@ -1,0 +1,65 @@
+#include "server/secrets.h"
+
+#include <gmock/gmock.h>
+
+#include "server/files.h"
+#include "tests/support/temporary_directory.h"
+
+namespace localemix {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class SecretsTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(GenerateSecrets(directory, {})); }
+
+  TemporaryDirectory parent;
+  fs::path directory = parent.GetPath() / "secrets";
+};
+
+TEST_F(SecretsTest, OnlyTheOwnerCanReadThem) {
+  EXPECT_EQ(fs::status(directory).permissions(), fs::perms::owner_all);
+  std::vector<fs::perms> permissions;
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    permissions.push_back(entry.status().permissions());
+  }
+  EXPECT_EQ(permissions, std::vector(9, fs::perms::owner_read | fs::perms::owner_write));
+}
+
+TEST_F(SecretsTest, GeneratingAgainKeepsTheKeysAndTheAuthority) {
+  for (const char* name : {kTokenKeysFile, kPeerKeysFile, kAdminTokenFile, kCaKeyFile}) {
+    const std::string expected = ReadFile(directory / name).value();
+    ASSERT_TRUE(GenerateSecrets(directory, {}));
+    EXPECT_EQ(ReadFile(directory / name).value(), expected);
+  }
+  EXPECT_NE(ReadFile(directory / kTokenKeysFile), ReadFile(directory / kPeerKeysFile));
+}
+
+TEST_F(SecretsTest, RotationOverlapsTheKeysAndDropsExpiredOnes) {
+  const UnixTime now{1000h};
+  ASSERT_TRUE(RotateKeys(directory, now, {.activation_delay = 10s, .overlap = 20s}));
+  const Secrets secrets = LoadSecrets(directory).value();
+  for (const KeyRing& ring : {secrets.token_keys, secrets.peer_keys}) {
+    EXPECT_NE(ring.FindKey(2, now), nullptr);
+    EXPECT_EQ(ring.FindSigningKey(now + 9s)->id, 1);
+    EXPECT_EQ(ring.FindSigningKey(now + 10s)->id, 2);
+    EXPECT_NE(ring.FindKey(1, now + 29s), nullptr);
+    EXPECT_EQ(ring.FindKey(1, now + 31s), nullptr);
+  }
+  ASSERT_TRUE(RotateKeys(directory, now + 1h, {}));
+  EXPECT_THAT(
+      LoadSecrets(directory).value().peer_keys.keys,
+      testing::ElementsAre(testing::Field(&KeyEntry::id, 2), testing::Field(&KeyEntry::id, 3)));
+}
+
+TEST_F(SecretsTest, NamesAnInvalidFile) {
+  ASSERT_TRUE(WriteFileAtomically(directory / kAdminTokenFile, "\n"));
+  EXPECT_THAT(LoadSecrets(directory).error(), HasSubstr("admin.token: expected one token"));
+  ASSERT_TRUE(WriteFileAtomically(directory / kCaKeyFile, "text"));
+  EXPECT_THAT(GenerateSecrets(directory, {}).error(), HasSubstr("ca.key"));
+}
+
+}  // namespace
+}  // namespace localemix

@@ -3,7 +3,7 @@
 
 #include "server/launcher.h"
 #include "tests/sdk/test_signals.h"
-#include "tests/talk/program_fixture.h"
+#include "tests/support/program_fixture.h"
 
 namespace localemix {
 namespace {

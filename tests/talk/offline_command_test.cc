@@ -3,7 +3,7 @@
 #include "net/udp_socket.h"
 #include "protocol/key_file.h"
 #include "tests/protocol/test_credentials.h"
-#include "tests/talk/program_fixture.h"
+#include "tests/support/program_fixture.h"
 
 namespace localemix {
 namespace {

@@ -1,6 +1,7 @@
 #include <exception>
 #include <iostream>
 
+#include "cli/admin_command.h"
 #include "cli/cluster_command.h"
 #include "cli/controller_command.h"
 #include "cli/etcd_command.h"
@@ -20,6 +21,8 @@ int RunProgram(int argument_count, char** arguments) {
   AddClusterCommand(app);
   AddTokenCommand(app);
   AddTalkCommand(app);
+  AddAdminCommand(app);
+  AddExplainCommand(app);
   AddKeysCommand(app);
   AddMixerCommand(app);
   AddControllerCommand(app);

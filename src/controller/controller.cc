@@ -170,9 +170,9 @@ void Controller::ReadLinearizably(CommandCallback callback) {
   impl_->commands_.SubmitRead(impl_->now_, std::move(callback));
 }
 
-void Controller::QueryListeners(ListenerQuery query, const TaskRunner::Completion& completion) {
+bool Controller::QueryListeners(ListenerQuery query, const TaskRunner::Completion& completion) {
   LOCALEMIX_CHECK(IsLeader());
-  impl_->placement_->QueryListeners(std::move(query), completion);
+  return impl_->placement_->QueryListeners(std::move(query), completion);
 }
 
 RequestForwarder& Controller::GetForwarder() { return impl_->forwarder_; }

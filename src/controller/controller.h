@@ -71,8 +71,8 @@ class Controller : public Node {
   // Calls `callback` from a later Poll, once GetMap includes every change that was committed
   // before this call. Works on every controller.
   void ReadLinearizably(CommandCallback callback);
-  // Passes both functions to the task runner. Requires IsLeader().
-  void QueryListeners(ListenerQuery query, const TaskRunner::Completion& completion);
+  // As PlacementService::QueryListeners. Requires IsLeader().
+  bool QueryListeners(ListenerQuery query, const TaskRunner::Completion& completion);
   RequestForwarder& GetForwarder();
   void SetKeys(const KeyRing& peer_keys);
 

@@ -101,11 +101,17 @@ void PlacementService::FinishTask(Duration elapsed, bool has_solved) {
   is_committing_ = true;
 }
 
-void PlacementService::QueryListeners(ListenerQuery query,
+bool PlacementService::QueryListeners(ListenerQuery query,
                                       const TaskRunner::Completion& completion) {
+  if (pending_query_count_ == kMaxPendingQueryCount) return false;
+  ++pending_query_count_;
   task_runner_.RunTask(
       [solver = solver_, query = std::move(query)] { query(solver->map, solver->listeners); },
-      completion);
+      [weak_service = weak_from_this(), completion](Duration elapsed) {
+        if (const auto service = weak_service.lock()) --service->pending_query_count_;
+        completion(elapsed);
+      });
+  return true;
 }
 
 PlacementStatus PlacementService::GetStatus() const {

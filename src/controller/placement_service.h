@@ -9,6 +9,8 @@
 
 namespace localemix {
 
+inline constexpr int kMaxPendingQueryCount = 8;
+
 struct PlacementStatus {
   uint32_t listener_count = 0;
   uint64_t solve_count = 0;
@@ -35,7 +37,9 @@ class PlacementService : public std::enable_shared_from_this<PlacementService> {
   std::optional<PlacementChange> TakeChange() { return std::exchange(change_, std::nullopt); }
   void FinishChange() { is_committing_ = false; }
 
-  void QueryListeners(ListenerQuery query, const TaskRunner::Completion& completion);
+  // Passes both functions to the task runner. Returns false instead if kMaxPendingQueryCount
+  // queries are pending, so that queries cannot starve the solver.
+  bool QueryListeners(ListenerQuery query, const TaskRunner::Completion& completion);
   PlacementStatus GetStatus() const;
   std::vector<MixerHealth> ListMixers() const { return mixers_.ListMixers(poll_time_, map_); }
 
@@ -54,6 +58,7 @@ class PlacementService : public std::enable_shared_from_this<PlacementService> {
 
   TimePoint poll_time_ = kDistantPast;
   TimePoint next_task_time_{};
+  int pending_query_count_ = 0;
   bool is_task_running_ = false;
   bool is_committing_ = false;
   std::optional<PlacementChange> change_;

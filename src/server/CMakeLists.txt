@@ -1,3 +1,6 @@
 localemix_add_library(server localemix_mixer localemix_controller localemix_net Boost::headers
   absl::strings nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::httplib
   tomlplusplus::tomlplusplus)
+
+include(${PROJECT_SOURCE_DIR}/cmake/embed_files.cmake)
+localemix_embed_files(localemix_server dashboard ${PROJECT_SOURCE_DIR}/web/dashboard)

@@ -50,7 +50,7 @@ void AdminCall::SubmitCommand(AdminCommand command) {
 }
 
 void AdminCall::QueryMap(const MapQuery& query) {
-  const bool is_linearizable = ReadFlag("linearizable");
+  const bool is_linearizable = ReadFlag("linearizable", "true");
   if (!AcceptInput()) return;
   const LocaleMap& map = controller_.GetMap();
   // A controller that has just started catches up before it answers.
@@ -63,11 +63,15 @@ void AdminCall::QueryMap(const MapQuery& query) {
 void AdminCall::QueryListeners(const LeaderQuery& query) {
   if (!AcceptInput() || !RequireLeadership()) return;
   const auto response = std::make_shared<HttpResponse>();
-  controller_.QueryListeners(
+  const bool is_accepted = controller_.QueryListeners(
       [response, query](const LocaleMap& map, const ListenerTable& listeners) {
         *response = query(map, listeners);
       },
       [response, respond = respond_](Duration /*elapsed*/) { respond(*response); });
+  if (!is_accepted) {
+    respond_(MakeHttpError(
+        429, fmt::format("{} queries of listeners are already pending", kMaxPendingQueryCount)));
+  }
 }
 
 void AdminCall::SendControllerStatus() {

@@ -21,8 +21,8 @@ std::string RequestReader::ReadParameter(const std::string& name,
   return std::move(fallback).value_or("");
 }
 
-bool RequestReader::ReadFlag(const std::string& name) {
-  const std::string text = ReadParameter(name, "false");
+bool RequestReader::ReadFlag(const std::string& name, const std::string& fallback) {
+  const std::string text = ReadParameter(name, fallback);
   if (text != "true" && text != "false") {
     RecordError(fmt::format("{} {} is neither true nor false", name, QuoteText(text)));
   }

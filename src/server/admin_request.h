@@ -17,7 +17,7 @@ class RequestReader {
 
   // Path and query parameters. One without a `fallback` is required.
   std::string ReadParameter(const std::string& name, std::optional<std::string> fallback = {});
-  bool ReadFlag(const std::string& name);
+  bool ReadFlag(const std::string& name, const std::string& fallback);
   template <typename T>
   T ReadIntegerParameter(const std::string& name, std::optional<std::string> fallback = {},
                          T minimum = std::numeric_limits<T>::min(),

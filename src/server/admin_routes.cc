@@ -1,6 +1,7 @@
 #include "map/enum_names.h"
 #include "map/map_backup.h"
 #include "server/admin_call.h"
+#include "server/admin_reports.h"
 
 namespace localemix {
 namespace {
@@ -30,6 +31,35 @@ void HandleGetStatus(AdminCall& call) { call.SendClusterStatus(); }
 
 void HandleGetMap(AdminCall& call) {
   call.QueryMap([](const LocaleMap& map) { return MakeJsonResponse(DescribeMap(map)); });
+}
+
+void HandleGetDelays(AdminCall& call) {
+  call.QueryListeners([](const LocaleMap& map, const ListenerTable& listeners) {
+    return MakeJsonResponse(DescribeDelays(map, listeners));
+  });
+}
+
+void HandleExplainPair(AdminCall& call) {
+  const PlayerId speaker_id = ReadPlayerId(call, "speaker");
+  const PlayerId listener_id = ReadPlayerId(call, "listener");
+  call.QueryListeners([=](const LocaleMap& map, const ListenerTable& listeners) {
+    const Result<Json> result = ExplainPair(map, listeners, speaker_id, listener_id);
+    return result ? MakeJsonResponse(*result) : MakeHttpError(404, result.error());
+  });
+}
+
+void HandleGetView(AdminCall& call) {
+  constexpr auto kLimit = static_cast<int32_t>(kMaxCoordinate);
+  const InstanceId instance{call.ReadIntegerParameter<uint32_t>("instance", "0")};
+  ViewBounds bounds;
+  bounds.min_x = call.ReadIntegerParameter("min_x", std::nullopt, -kLimit, kLimit);
+  bounds.min_y = call.ReadIntegerParameter("min_y", std::nullopt, -kLimit, kLimit);
+  bounds.max_x = call.ReadIntegerParameter("max_x", std::nullopt, bounds.min_x, kLimit);
+  bounds.max_y = call.ReadIntegerParameter("max_y", std::nullopt, bounds.min_y, kLimit);
+  call.QueryListeners([=](const LocaleMap& map, const ListenerTable& listeners) {
+    const WorldView view = BuildWorldView(map, listeners.GetInput().listeners, instance, bounds);
+    return MakeJsonResponse(DescribeWorldView(map, view));
+  });
 }
 
 void HandleAddSite(AdminCall& call) { call.SubmitCommand(AddSite{call.ReadParameter("name")}); }
@@ -131,6 +161,9 @@ std::span<const AdminRoute> GetAdminRoutes() {
       {"getController", kGet, "/v1/controller", kReceiver, HandleGetController},
       {"getStatus", kGet, "/v1/status", kLeader, HandleGetStatus},
       {"getMap", kGet, "/v1/map", kReceiver, HandleGetMap},
+      {"getDelays", kGet, "/v1/delays", kLeader, HandleGetDelays},
+      {"explainPair", kGet, "/v1/explain", kLeader, HandleExplainPair},
+      {"getView", kGet, "/v1/view", kLeader, HandleGetView},
       {"addSite", kPut, "/v1/sites/{name}", kLeader, HandleAddSite},
       {"removeSite", kDelete, "/v1/sites/{name}", kLeader, HandleRemoveSite},
       {"setSiteState", kPut, "/v1/sites/{name}/state", kLeader, HandleSetSiteState},

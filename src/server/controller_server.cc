@@ -6,6 +6,7 @@
 
 #include "net/clock.h"
 #include "server/controller_metrics.h"
+#include "server/static_files.h"
 
 namespace localemix {
 namespace {
@@ -14,6 +15,10 @@ constexpr size_t kMaxSolverThreadCount = 16;
 // A write blocks its thread for one commit, which concurrent sanctions share.
 constexpr size_t kHttpThreadCount = 64;
 constexpr Duration kStallTimeout = 5s;
+
+constexpr StaticFile kDashboardFiles[] = {
+#include "embedded/dashboard.inc"
+};
 
 ControllerConfig MakeConfig(const ControllerSettings& settings, const Secrets& secrets) {
   return {.node_id = settings.server.node_id,
@@ -111,6 +116,7 @@ void ControllerServer::AddAdminRoute(const AdminRoute& route) {
 
 Result<Address> ControllerServer::StartHttp(const Address& address) {
   for (const AdminRoute& route : GetAdminRoutes()) AddAdminRoute(route);
+  AddStaticRoutes(*http_server_, kDashboardFiles);
   const auto format_metrics = [this] {
     return WaitForResult<std::string>([this](const auto& set_result) {
       set_result(FormatControllerMetrics(controller_.GetStatus(), controller_.GetMap()));

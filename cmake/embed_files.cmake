@@ -1,0 +1,16 @@
+# Generates the header `<name>.inc` for `target`: one initializer {"file name", bytes} for each file
+# of `directory`, where `bytes` initializes a std::string_view.
+function(localemix_embed_files target name directory)
+  file(GLOB files CONFIGURE_DEPENDS ${directory}/*)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${files})
+  set(initializers "")
+  foreach(file ${files})
+    cmake_path(GET file FILENAME file_name)
+    file(SIZE ${file} size)
+    file(READ ${file} digits HEX)
+    string(REGEX REPLACE "(..)" "\\\\x\\1" literal "${digits}")
+    string(APPEND initializers "{\"${file_name}\", {\"${literal}\", ${size}}},\n")
+  endforeach()
+  file(GENERATE OUTPUT embedded/${name}.inc CONTENT "${initializers}")
+  target_include_directories(${target} PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+endfunction()

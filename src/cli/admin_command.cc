@@ -1,0 +1,247 @@
+#include "cli/admin_command.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/admin_options.h"
+#include "cli/admin_output.h"
+#include "server/admin_api.h"
+#include "server/files.h"
+
+namespace localemix {
+namespace {
+
+using enum HttpMethod;
+using Formatter = std::string (*)(const std::string& body);
+
+constexpr char kLinearizableDescription[] =
+    "true (the default), or false to read a controller's copy, which needs no quorum";
+
+Result<> PrintResponse(const AdminOptions& options, const AdminHttpRequest& request,
+                       Formatter format_text = FormatFieldsAndTables) {
+  return SendAdminRequest(options, request).map([&](const std::string& body) {
+    fmt::print("{}", options.is_json ? FormatIndentedJson(body) : format_text(body));
+  });
+}
+
+// Declares a subcommand that sends one request. The controller validates the values.
+class RequestCommand {
+ public:
+  RequestCommand(CLI::App& command, HttpMethod method, const std::string& path,
+                 Formatter format_text)
+      : command_(command), state_(std::make_shared<State>(State{path})) {
+    SetAction(command_, [options = AddAdminOptions(command_), state = state_, method, format_text] {
+      const std::string body = state->body.is_null() ? "" : state->body.dump();
+      return PrintResponse(*options, {method, state->path, body}, format_text);
+    });
+  }
+
+  // Adds a positional argument that replaces "{name}" in the path.
+  RequestCommand& AddPathArgument(const std::string& name, const std::string& description) {
+    const auto substitute = [state = state_, name](const std::string& value) {
+      state->path.replace(state->path.find('{' + name + '}'), name.size() + 2,
+                          EncodeUrlComponent(value));
+    };
+    command_.add_option_function<std::string>(name, substitute, description)->required();
+    return *this;
+  }
+
+  // Adds the flag --name for a query parameter.
+  RequestCommand& AddQueryOption(const std::string& name, const std::string& description) {
+    const auto append = [state = state_, name](const std::string& value) {
+      const char separator = state->path.find('?') == std::string::npos ? '?' : '&';
+      state->path += fmt::format("{}{}={}", separator, name, EncodeUrlComponent(value));
+    };
+    command_.add_option_function<std::string>("--" + name, append, description);
+    return *this;
+  }
+
+  // Adds a positional argument or a flag for a field of the body: --peer-address for peer_address.
+  template <typename T = std::string>
+  RequestCommand& AddField(const std::string& name, const std::string& description) {
+    std::string field = name.substr(name.find_first_not_of('-'));
+    std::replace(field.begin(), field.end(), '-', '_');
+    const auto assign = [state = state_, field](const T& value) { state->body[field] = value; };
+    command_.add_option_function<T>(name, assign, description)->required(name[0] != '-');
+    return *this;
+  }
+
+  RequestCommand& SetField(const std::string& field, const std::string& value) {
+    state_->body[field] = value;
+    return *this;
+  }
+
+ private:
+  struct State {
+    std::string path;
+    nlohmann::json body;
+  };
+
+  CLI::App& command_;
+  std::shared_ptr<State> state_;
+};
+
+RequestCommand AddRequestCommand(CLI::App& parent, const std::string& name,
+                                 const std::string& description, HttpMethod method,
+                                 const std::string& path,
+                                 Formatter format_text = FormatFieldsAndTables) {
+  return {*parent.add_subcommand(name, description), method, path, format_text};
+}
+
+void AddQueryCommands(CLI::App& admin) {
+  AddRequestCommand(admin, "status", "Show the leader, the solver and each mixer's load", kGet,
+                    "/v1/status");
+  AddRequestCommand(admin, "map", "Show the epoch, settings, sites and members", kGet, "/v1/map")
+      .AddQueryOption("linearizable", kLinearizableDescription);
+  AddRequestCommand(admin, "delays", "Show delays and over-budget pairs by city pair", kGet,
+                    "/v1/delays");
+  AddRequestCommand(admin, "sanctions", "List muted, banned and kicked players", kGet,
+                    "/v1/sanctions")
+      .AddQueryOption("linearizable", kLinearizableDescription)
+      .AddQueryOption("first", "Lowest player ID to list")
+      .AddQueryOption("limit", "Number of players to list; 1000 by default");
+}
+
+void AddModerationCommands(CLI::App& admin) {
+  const auto add_command = [&](const char* name, const char* description, HttpMethod method,
+                               const char* path) {
+    AddRequestCommand(admin, name, description, method, path)
+        .AddPathArgument("player", "Player ID");
+  };
+  add_command("mute", "Mute a player for everybody", kPut, "/v1/players/{player}/mute");
+  add_command("unmute", "Lift a mute", kDelete, "/v1/players/{player}/mute");
+  add_command("kick", "Disconnect a player and refuse the tokens issued so far", kPost,
+              "/v1/players/{player}/kick");
+  add_command("ban", "Disconnect a player and refuse every token", kPut,
+              "/v1/players/{player}/ban");
+  add_command("unban", "Lift a ban", kDelete, "/v1/players/{player}/ban");
+  add_command("clear-sanction", "Delete a player's mute, ban and kick", kDelete,
+              "/v1/sanctions/{player}");
+}
+
+void AddMemberCommands(CLI::App& admin) {
+  CLI::App& member =
+      *admin.add_subcommand("member", "Add, drain and remove mixers and controllers");
+  member.require_subcommand(1);
+  const auto add_command = [&](const char* name, const char* description, HttpMethod method,
+                               const char* path) {
+    return AddRequestCommand(member, name, description, method, path)
+        .AddPathArgument("id", "Node ID");
+  };
+  add_command("add", "Add a member, or change its addresses or capacity", kPut, "/v1/members/{id}")
+      .SetField("role", "mixer")
+      .AddField("--role", "mixer (the default) or controller")
+      .AddField("--site", "Name of its site")
+      .AddField("--peer-address", "IP:PORT where servers reach it")
+      .AddField("--client-address", "IP:PORT where clients reach a mixer")
+      .AddField<uint32_t>("--capacity", "Listeners that a mixer can serve");
+  add_command("drain", "Hand a mixer's listeners over to others", kPut, "/v1/members/{id}/state")
+      .SetField("state", "draining");
+  add_command("activate", "End a drain", kPut, "/v1/members/{id}/state")
+      .SetField("state", "active");
+  add_command("remove", "Remove a member; drain a mixer first", kDelete, "/v1/members/{id}");
+}
+
+void AddSiteCommands(CLI::App& admin) {
+  CLI::App& site = *admin.add_subcommand("site", "Add, drain and remove sites");
+  site.require_subcommand(1);
+  const auto add_command = [&](const char* name, const char* description, HttpMethod method,
+                               const char* path) {
+    return AddRequestCommand(site, name, description, method, path)
+        .AddPathArgument("name", "Site name");
+  };
+  add_command("add", "Add a site without members", kPut, "/v1/sites/{name}");
+  add_command("drain", "Drain every mixer of a site", kPut, "/v1/sites/{name}/state")
+      .SetField("state", "draining");
+  add_command("activate", "End a drain", kPut, "/v1/sites/{name}/state")
+      .SetField("state", "active");
+  add_command("remove", "Remove a site that has no members", kDelete, "/v1/sites/{name}");
+}
+
+void AddSettingCommands(CLI::App& admin) {
+  AddRequestCommand(admin, "set-policy", "Change the placement policy", kPut, "/v1/policy")
+      .AddField("policy", "deadline, min-sum, nearest, nearest-routed or central");
+  AddRequestCommand(admin, "set-world", "Change how far and how loudly voices carry", kPut,
+                    "/v1/world")
+      .AddField<double>("--hearing-range", "Hearing range, in metres")
+      .AddField<double>("--reference-distance", "Scale of the attenuation curve, in metres")
+      .AddField("--curve", "inverse, linear or exponential");
+}
+
+Result<> SaveBackup(const AdminOptions& options, const std::filesystem::path& file,
+                    bool is_linearizable) {
+  const Result<std::string> backup =
+      SendAdminRequest(options, {kGet, fmt::format("/v1/backup?linearizable={}", is_linearizable)});
+  if (!backup) return MakeError(backup.error());
+  if (Result<> result = WriteFileAtomically(file, *backup); !result) return result;
+  const std::string summary = nlohmann::json{{"file", file}, {"size", backup->size()}}.dump();
+  fmt::print("{}", options.is_json ? FormatIndentedJson(summary) : FormatFieldsAndTables(summary));
+  return {};
+}
+
+Result<> RestoreBackup(const AdminOptions& options, const std::filesystem::path& file) {
+  return ReadFile(file, kMaxBackupSize).and_then([&](const std::string& backup) {
+    return PrintResponse(options, {kPost, "/v1/restore", backup})
+        .map_error([&](const std::string& error) { return file.string() + ": " + error; });
+  });
+}
+
+void AddBackupCommands(CLI::App& admin) {
+  const auto file = std::make_shared<std::filesystem::path>();
+  const auto is_linearizable = std::make_shared<bool>(true);
+  CLI::App& backup =
+      *admin.add_subcommand("backup", "Save the sites, members, settings and sanctions");
+  backup.add_option("file", *file, "File to write")->required();
+  backup.add_option("--linearizable", *is_linearizable, kLinearizableDescription);
+  SetAction(backup, [options = AddAdminOptions(backup), file, is_linearizable] {
+    return SaveBackup(*options, *file, *is_linearizable);
+  });
+
+  CLI::App& restore = *admin.add_subcommand("restore", "Replace the map with a backup");
+  restore.add_option("file", *file, "File to read")->required();
+  SetAction(restore,
+            [options = AddAdminOptions(restore), file] { return RestoreBackup(*options, *file); });
+}
+
+Result<> PrintDashboardUrls(const AdminOptions& options) {
+  const Result<std::vector<Address>> controllers = ResolveControllers(options);
+  if (!controllers) return MakeError(controllers.error());
+  const Result<std::string> token = ResolveAdminToken(options);
+  if (!token) return MakeError(token.error());
+  std::vector<std::string> urls;
+  for (const Address& address : *controllers) {
+    // A browser never sends the fragment to the server.
+    urls.push_back(
+        fmt::format("http://{}/#token={}", FormatAddress(address), EncodeUrlComponent(*token)));
+  }
+  fmt::print("{}\n", options.is_json ? nlohmann::json{{"urls", urls}}.dump(2)
+                                     : fmt::to_string(fmt::join(urls, "\n")));
+  return {};
+}
+
+}  // namespace
+
+void AddAdminCommand(CLI::App& app) {
+  CLI::App& admin = *app.add_subcommand("admin", "Inspect, change and moderate a running cluster");
+  admin.require_subcommand(1);
+  AddQueryCommands(admin);
+  CLI::App& dashboard =
+      *admin.add_subcommand("dashboard", "Print each controller's dashboard URL, with the token");
+  SetAction(dashboard,
+            [options = AddAdminOptions(dashboard)] { return PrintDashboardUrls(*options); });
+  AddModerationCommands(admin);
+  AddMemberCommands(admin);
+  AddSiteCommands(admin);
+  AddSettingCommands(admin);
+  AddBackupCommands(admin);
+}
+
+void AddExplainCommand(CLI::App& app) {
+  AddRequestCommand(app, "explain", "Show a pair's route, its delay by stage, and its best route",
+                    kGet, "/v1/explain?speaker={speaker}&listener={listener}", FormatExplanation)
+      .AddPathArgument("speaker", "Player ID of the speaker")
+      .AddPathArgument("listener", "Player ID of the listener");
+}
+
+}  // namespace localemix

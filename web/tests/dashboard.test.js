@@ -1,0 +1,124 @@
+import assert from "node:assert/strict";
+import { after, afterEach, before, beforeEach, describe, test } from "node:test";
+import { launchBrowser, LocalCluster } from "./support.js";
+
+const MARKUP_NAME = "<img src=x onerror=alert(1)>";
+
+describe("dashboard", () => {
+  /** @type {LocalCluster} */ let cluster;
+  /** @type {import("playwright-core").Browser} */ let browser;
+  /** @type {import("playwright-core").Page} */ let page;
+  /** @type {string[]} */ let urls;
+  /** @type {Error[]} */ let pageErrors;
+
+  /** @type {(name: string, value: string) => Promise<void>} */
+  const waitForFigure = (name, value) =>
+    page.locator(`dt:text-is("${name}") + dd:text-is("${value}")`).waitFor();
+  /** @type {(text: string) => Promise<void>} */
+  const waitForMap = (text) => page.locator(`#map[aria-label*="${text}"]`).waitFor();
+
+  before(async () => {
+    browser = await launchBrowser();
+    cluster = await LocalCluster.startCluster("--sites", "Tokyo,London,Sao Paulo");
+    cluster.startCommand("talk", "--player-id", "1", "--position", "100,100,0", "--site", "Tokyo");
+    cluster.startCommand("talk", "--player-id", "2", "--position", "110,100,0", "--site", "London");
+    cluster.startCommand("talk", "--player-id", "3", "--instance", "7", "--site", "London");
+  });
+  after(async () => {
+    await browser.close();
+    await cluster.stopCluster();
+  });
+  beforeEach(async () => {
+    urls = JSON.parse(await cluster.runCommand("admin", "dashboard", "--json")).urls;
+    page = await browser.newPage();
+    pageErrors = [];
+    page.on("pageerror", (error) => pageErrors.push(error));
+  });
+  afterEach(async () => {
+    await page.close();
+    assert.deepEqual(pageErrors, []);
+  });
+
+  test("shows no data until the right token is entered", async () => {
+    const [url, token] = urls[0].split("#token=");
+    await page.goto(url);
+    await page.fill("#token", "wrong");
+    await page.press("#token", "Enter");
+    await page.getByText("refused the token").waitFor();
+    assert.doesNotMatch(await page.content(), /Tokyo/);
+
+    await page.fill("#token", token);
+    await page.press("#token", "Enter");
+    await waitForMap("Map of 2 listeners");
+  });
+
+  test("every controller serves it, without requests to other origins", async () => {
+    assert.equal(urls.length, 3);
+    const origins = new Set();
+    page.on("request", (request) => origins.add(new URL(request.url()).origin));
+    for (const url of urls) {
+      await page.goto(url);
+      await waitForFigure("Listeners", "3");
+      assert.doesNotMatch(page.url(), /token/);
+    }
+    assert.deepEqual(origins, new Set(urls.map((url) => new URL(url).origin)));
+  });
+
+  test("draws the locale of two players, and their delay", async () => {
+    await page.goto(urls[0]);
+    await waitForMap("Map of 2 listeners");
+    // Without link delays, any site can be a player's nearest.
+    const { speaker, listener } = JSON.parse(
+      await cluster.runCommand("explain", "1", "2", "--json"),
+    );
+    await page.locator(`#delays td[title^="${speaker.city} to ${listener.city}"]`).waitFor();
+    // The fit centres the map between the players, where only their locale is painted.
+    await page.waitForFunction(() => {
+      const canvas = document.querySelector("canvas");
+      return canvas?.getContext("2d")?.getImageData(canvas.width / 2, canvas.height / 2, 1, 1)
+        .data[3];
+    });
+    await page.hover("#map");
+    assert.match(await page.innerText("#tooltip"), /Listeners in view: 2\s+Tokyo: 1\s+London: 1/);
+  });
+
+  test("pans, zooms and switches instances", async () => {
+    await page.goto(urls[0]);
+    await waitForMap("Map of 2 listeners");
+    await page.hover("#map");
+    await page.mouse.wheel(0, -2000);
+    await waitForMap("Map of 2 listeners in cells of 1 m");
+    await page.mouse.down();
+    await page.mouse.move(640, 0, { steps: 4 });
+    await page.mouse.up();
+    await waitForMap("Map of 0 listeners");
+    await page.click("#fit");
+    await waitForMap("Map of 2 listeners");
+    await page.fill("#instance", "7");
+    await page.press("#instance", "Enter");
+    await waitForMap("Map of 1 listeners");
+  });
+
+  test("a site name stays text", async () => {
+    await cluster.runCommand("admin", "site", "add", MARKUP_NAME);
+    await page.goto(urls[0]);
+    await page.locator("#sites").getByText(MARKUP_NAME).waitFor();
+    assert.equal(await page.locator("main img").count(), 0);
+  });
+
+  test("reports a dead mixer and its listener's failover", async () => {
+    await page.goto(urls[0]);
+    await waitForFigure("Available mixers", "3 / 3");
+    await cluster.runCommand("cluster", "kill", "mixer-1");
+    await waitForFigure("Available mixers", "2 / 3");
+    await page.getByText("Tokyo: unreachable (mixer 1)").waitFor();
+    await page.getByText("Listeners that failed over").first().waitFor();
+  });
+
+  test("reports the loss of the quorum and keeps showing the map", async () => {
+    await cluster.runCommand("cluster", "kill", "etcd");
+    await page.goto(urls[0]);
+    await page.getByRole("alert").getByText("no quorum").waitFor();
+    await waitForMap("Map of 2 listeners");
+  });
+});

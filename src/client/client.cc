@@ -45,6 +45,7 @@ class Client::Impl {
         now_(now),
         silence_deadline_(now + kConnectingTimeout) {
     session_.pose.position = GetPlayerState().position;
+    session_.loss_time = now;
     report_.preferred_site = config.preferred_site;
   }
 
@@ -90,9 +91,9 @@ class Client::Impl {
     next_sequence_ = sequence + 1;
     const VoiceTargets targets = coordinator_.GetVoiceTargets(now);
     for (const VoiceTarget& target : targets) {
-      SendUplink(now, *target.link,
-                 UplinkVoice{sequence, static_cast<uint8_t>(spurt_index_), now - capture_time,
-                             target.destinations, payload});
+      target.link->QueueVoice(now, {sequence, static_cast<uint8_t>(spurt_index_),
+                                    now - capture_time, target.destinations, payload});
+      SendUplink(now, *target.link);
     }
     return static_cast<int>(targets.size());
   }
@@ -119,7 +120,7 @@ class Client::Impl {
     next = std::min({next, receiver_.Poll(now), prober_.Poll(now)});
     if (now >= report_check_time_) UpdateReport();
     links_.ForEachLink([&](MixerLink& link) {
-      while (link.GetSendTime() <= now) SendUplink(now, link, std::nullopt);
+      while (link.GetSendTime() <= now) SendUplink(now, link);
       next = std::min(next, link.GetSendTime());
     });
     if (now >= silence_deadline_) {
@@ -166,10 +167,8 @@ class Client::Impl {
     links_.ForEachLink([&](MixerLink& link) { link.QueueMessage(message); });
   }
 
-  void SendUplink(TimePoint now, MixerLink& link, const std::optional<UplinkVoice>& voice) {
-    Uplink uplink = coordinator_.MakeUplink(now, link, receiver_.GetWatermark());
-    uplink.voice = voice;
-    link.SendPacket(now, uplink);
+  void SendUplink(TimePoint now, MixerLink& link) {
+    link.SendPacket(now, coordinator_.MakeUplink(now, link, receiver_.GetWatermark()));
   }
 
   void UpdateReport() {

@@ -19,6 +19,8 @@ struct ClientSession {
   Pose pose;
   TimePoint pose_time{};
   bool is_joining = true;
+  TimePoint loss_time{};  // When a packet was last lost on any link, or the client started.
+
   PacketErrorCounts dropped_packets;
 
   void SendHello(const Address& address, ConnectionId connection_id, const Hello& hello) {

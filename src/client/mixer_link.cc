@@ -12,6 +12,10 @@ constexpr Duration kHelloInterval = 100ms;
 constexpr Duration kMaxReplyDelay = 50ms;  // A mixer answers any uplink packet within this time.
 constexpr Duration kResponseTimeout = 100ms;
 constexpr Duration kControlResendTimeout = 80ms;
+// For this long after a loss, each voice packet is sent twice. The repeat follows so closely that
+// it adds at most one slot of delay.
+constexpr Duration kLossMemory = 30s;
+constexpr Duration kRepeatDelay = 500us;
 constexpr float kInitialLossRate = 0.004F;
 constexpr float kLossSmoothing = 1.0F / 500;
 
@@ -55,7 +59,10 @@ void MixerLink::SetRole(TimePoint now, AttachmentRole role) {
 
 void MixerLink::QueueMessage(const ClientMessage& message) {
   if (!IsAttached()) return;
-  if (std::holds_alternative<SignedState>(message)) ++state_count_;
+  if (std::holds_alternative<SignedState>(message)) {
+    ++state_count_;
+    voice_ = {};  // It was spoken at the old position.
+  }
   control_.QueueMessage(message);
 }
 
@@ -68,7 +75,12 @@ TimePoint MixerLink::GetSendTime() const {
     time = std::clamp(unanswered_time_ + GetRoundTrip() + kMaxReplyDelay, time,
                       send_time_ + kIdleInterval);
   }
-  return std::min(time, control_.GetSendTime());
+  return std::min({time, repeat_time_, control_.GetSendTime()});
+}
+
+void MixerLink::QueueVoice(TimePoint now, const UplinkVoice& voice) {
+  voice_.SetFrame(std::max(now, send_time_ + 1us), voice);
+  has_new_voice_ = true;
 }
 
 void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
@@ -84,6 +96,10 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   ControlBuffer control_buffer;
   uplink.timing = clock_.MakeTiming(send_time_);
   uplink.role = role_;
+  uplink.voice = voice_.GetFrame(send_time_, clock_.GetNewestEcho());
+  const bool needs_repeat =
+      std::exchange(has_new_voice_, false) && now < session_.loss_time + kLossMemory;
+  repeat_time_ = needs_repeat ? now + kRepeatDelay : kDistantFuture;
   uplink.path_response = path_response_;
   uplink.state_count = state_count_;
   uplink.pose = session_.ExtrapolatePose(now);
@@ -122,7 +138,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
     session_.dropped_packets.CountError(body ? PacketError::kMalformed : body.error());
     return false;
   }
-  CountLoss(PeekPacketHeader(datagram)->packet_number);
+  CountLoss(arrival, PeekPacketHeader(datagram)->packet_number);
   if (downlink.timing.stamp > clock_.GetNewestStamp()) is_ready_ = downlink.is_ready;
   clock_.ReceiveTiming(arrival, downlink.timing);
   if (clock_.GetNewestEcho() >= unanswered_time_) {
@@ -141,8 +157,9 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   return true;
 }
 
-void MixerLink::CountLoss(uint64_t packet_number) {
+void MixerLink::CountLoss(TimePoint arrival, uint64_t packet_number) {
   if (packet_number < next_packet_number_) return;
+  if (packet_number > next_packet_number_) session_.loss_time = arrival;
   // An outage counts like a short burst: it says little about the steady loss rate.
   const auto lost_count =
       static_cast<float>(std::min<uint64_t>(packet_number - next_packet_number_, 3));

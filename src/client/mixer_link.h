@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "client/client_session.h"
+#include "client/voice_repeater.h"
 #include "protocol/control_channel.h"
 
 namespace localemix {
@@ -37,7 +38,9 @@ class MixerLink {
   void RequestPacket() { has_urgent_change_ = true; }
   // When the next packet is due.
   TimePoint GetSendTime() const;
-  // Sends a Hello, or once attached, `uplink` with its link fields and the pose filled in.
+  // The next packet, which must be sent at `now`, carries `voice`.
+  void QueueVoice(TimePoint now, const UplinkVoice& voice);
+  // Sends a Hello, or once attached, `uplink` with everything but its lease fields filled in.
   void SendPacket(TimePoint now, Uplink uplink);
 
   // `reply` has an attachment ID.
@@ -48,19 +51,21 @@ class MixerLink {
   ControlChannel& GetControlChannel() { return control_; }
 
  private:
-  void CountLoss(uint64_t packet_number);
+  void CountLoss(TimePoint arrival, uint64_t packet_number);
 
   ClientSession& session_;
   ConnectionId connection_id_;
   AttachmentRole role_ = AttachmentRole::kIngress;
   bool is_ready_ = false;
   bool has_urgent_change_ = true;
+  bool has_new_voice_ = false;
   uint8_t state_count_ = 0;
   uint32_t path_response_ = 0;
   float loss_rate_;
   TimePoint send_time_ = kDistantPast;
   TimePoint unanswered_time_;  // The stamp of a packet that has not been echoed, or kDistantFuture.
   TimePoint role_time_;
+  TimePoint repeat_time_ = kDistantFuture;
   uint64_t next_packet_number_ = 0;
   ControlChannel control_;
   ClockSync clock_;
@@ -68,6 +73,7 @@ class MixerLink {
   Duration expected_round_trip_;
   AttachmentId attachment_id_{};
   std::optional<SecureChannel> channel_;
+  VoiceRepeater voice_;
 };
 
 }  // namespace localemix

@@ -55,6 +55,9 @@ struct Attachment {
   bool has_preferences = false;
   bool is_muted = false;  // By a moderator.
   uint8_t state_count = 0;
+  std::optional<uint32_t>
+      voice_sequence;  // Of the last frame received, which the client may repeat.
+
   DisconnectReason dismissal = DisconnectReason::kNone;
   TimePoint service_time = kDistantFuture;
   TimePoint reply_time = kDistantFuture;

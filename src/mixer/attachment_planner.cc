@@ -10,7 +10,6 @@ constexpr Duration kReviewInterval = 1s;
 constexpr Duration kRelocateInterval = 10s;
 // Time for the controller to pin a traveller who has crossed into another owner's shard.
 constexpr Duration kShardDwellTime = 2s;
-constexpr Duration kNeighborTimeout = 2s;
 
 ListenerKey MakeListenerKey(const Attachment& attachment) {
   const VerifiedPose& pose = attachment.GetPose();
@@ -84,12 +83,7 @@ std::optional<MixerEndpoint> AttachmentPlanner::FindEvacuationTarget(
   const MixerEndpoint* neighbor =
       context_.roster.PickMixer(self.site, attachment.identity.player_id, self.id);
   if (neighbor != nullptr && !context_.status.is_isolated && context_.follower.IsCurrent()) {
-    // The neighbor may be draining too, without the map saying so.
-    const PlanState& state = attachment.planning;
-    const bool has_timed_out =
-        state.plan.redirect && (state.plan.redirect == plan.standby ||
-                                context_.now >= state.redirect_time + kNeighborTimeout);
-    if (!has_timed_out) return *neighbor;
+    return *neighbor;
   }
   if (plan.standby || !context_.follower.IsCurrent()) return plan.standby;
 

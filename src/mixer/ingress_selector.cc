@@ -31,6 +31,7 @@ void IngressSelector::SetSiteMatrix(const SiteMatrix& matrix) {
   for (size_t from = 0; from < kMaxSites; ++from) {
     for (size_t to = 0; to < kMaxSites; ++to) {
       direct_[from][to] = from == to ? 0 : matrix[from].GetDelay(static_cast<SiteId>(to));
+      if (direct_[from][to] != kUnreachable) last_measured_[from][to] = direct_[from][to];
     }
   }
   relayed_ = direct_;
@@ -49,8 +50,8 @@ SiteDelays IngressSelector::ComputeBestDelays(const SiteDelays& speaker_delays) 
   SiteDelays best = speaker_delays;
   for (size_t ingress = 0; ingress < best.delays.size(); ++ingress) {
     for (size_t to = 0; to < best.delays.size(); ++to) {
-      best.delays[to] =
-          std::min<int>(best.delays[to], speaker_delays.delays[ingress] + direct_[ingress][to]);
+      best.delays[to] = std::min<int>(best.delays[to],
+                                      speaker_delays.delays[ingress] + last_measured_[ingress][to]);
     }
   }
   return best;

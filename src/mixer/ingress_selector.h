@@ -25,7 +25,9 @@ class IngressSelector {
  public:
   void SetSiteMatrix(const SiteMatrix& matrix);
 
-  // From the speaker to each site, directly or through any one other.
+  // From the speaker to each site, directly or through any one other. A failed link counts with
+  // its last delay, so that a fault is never blamed on physics.
+
   SiteDelays ComputeBestDelays(const SiteDelays& speaker_delays) const;
   // Greedily adds the sites that shorten the routes to the destinations most.
   IngressSites SelectSites(const IngressRequest& request) const;
@@ -36,6 +38,8 @@ class IngressSelector {
   Row ComputeRoutes(const SiteDelays& speaker_delays, SiteId ingress) const;
 
   std::array<Row, kMaxSites> direct_{};
+  std::array<Row, kMaxSites> last_measured_{};  // Direct. 0 where never measured.
+
   std::array<Row, kMaxSites> relayed_{};  // Through at most one third site.
 };
 

@@ -22,7 +22,12 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
  public:
   Impl(const MixerConfig& config, WorkerPool& workers, std::vector<DatagramSink*> sinks,
        EpochStore& epoch_store)
-      : workers_(workers), context_(config, workers, std::move(sinks), epoch_store, *this, *this) {}
+      : workers_(workers), context_(config, workers, std::move(sinks), epoch_store, *this, *this) {
+    context_.network.SetHandler(PeerChannel::kDrain,
+                                [this](TimePoint arrival, NodeId sender, ByteView) {
+                                  context_.roster.MarkDraining(arrival, sender);
+                                });
+  }
 
   void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) {
     context_.now = std::max(context_.now, arrival);
@@ -140,11 +145,17 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     status_time_ = context_.now + kStatusInterval;
     context_.status.is_isolated = context_.network.IsIsolated();
     context_.status.is_overloaded = context_.engine.IsOverloaded();
-    for (const NodeId peer : context_.roster.UpdateMixers(context_.GetMap(), context_.network)) {
+    for (const NodeId peer :
+         context_.roster.UpdateMixers(context_.now, context_.GetMap(), context_.network)) {
       admission_.GetLogins().SendAllLogins(peer);
     }
     ingress_selector_.SetSiteMatrix(context_.network.GetSiteMatrix());
     reporter_.SendReports();
+    if (!is_drain_requested_) return;
+    for (const Member& member : context_.GetMap().GetMembers()) {
+      if (member.role == MemberRole::kMixer)
+        context_.network.SendMessage(member.id, PeerChannel::kDrain, {});
+    }
   }
 
   void ServiceAttachments() {

@@ -6,14 +6,16 @@
 
 namespace localemix {
 
-std::vector<NodeId> MixerRoster::UpdateMixers(const LocaleMap& map, const PeerNetwork& network) {
+std::vector<NodeId> MixerRoster::UpdateMixers(TimePoint now, const LocaleMap& map,
+                                              const PeerNetwork& network) {
+  std::erase_if(drain_deadlines_, [&](const auto& entry) { return entry.second < now; });
   SiteMixers available;
   std::vector<NodeId> reachable;
   available_sites_ = 0;
   for (const Member& member : map.GetMembers()) {
     if (member.role != MemberRole::kMixer || !network.IsReachable(member.id)) continue;
     reachable.push_back(member.id);
-    if (member.state != MemberState::kActive) continue;
+    if (member.state != MemberState::kActive || drain_deadlines_.contains(member.id)) continue;
     available[ToInteger(member.site)].push_back({member.id, member.site, member.client_address});
     available_sites_ |= ToSiteMask(member.site);
   }

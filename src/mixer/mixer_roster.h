@@ -1,7 +1,7 @@
 #pragma once
 
 #include <array>
-#include <optional>
+#include <map>
 #include <vector>
 
 #include "map/locale_map.h"
@@ -14,7 +14,10 @@ namespace localemix {
 class MixerRoster {
  public:
   // Returns the mixers that have become reachable since the last call.
-  std::vector<NodeId> UpdateMixers(const LocaleMap& map, const PeerNetwork& network);
+  std::vector<NodeId> UpdateMixers(TimePoint now, const LocaleMap& map, const PeerNetwork& network);
+
+  // A draining mixer repeats its announcement until it exits.
+  void MarkDraining(TimePoint now, NodeId id) { drain_deadlines_[id] = now + 500ms; }
 
   // Changes whenever the available mixers do.
   uint32_t GetVersion() const { return version_; }
@@ -29,6 +32,7 @@ class MixerRoster {
 
   SiteMixers available_;
   std::vector<NodeId> reachable_;  // Sorted.
+  std::map<NodeId, TimePoint> drain_deadlines_;
   SiteMask available_sites_ = 0;
   uint32_t version_ = 0;
 };

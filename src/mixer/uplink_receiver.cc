@@ -121,6 +121,7 @@ void UplinkReceiver::PropagatePose(const Attachment& attachment) {
 void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, TimePoint send_time,
                                   const UplinkVoice& voice) {
   if (!attachment.IsAdmitted() || attachment.is_muted || attachment.state.is_muted) return;
+  if (std::exchange(attachment.voice_sequence, voice.sequence) == voice.sequence) return;
   if (!attachment.voice_limiter.AdmitEvent(arrival)) {
     ++context_.status.rate_limited_packets;
     return;

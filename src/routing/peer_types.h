@@ -15,7 +15,8 @@ enum class PeerChannel : uint8_t {
   kMap,     // Map replication.
   kReport,  // Load, positions and latency for the controller.
   kAdmin,   // Requests that a controller forwards to the leader.
-  kMaxValue = kAdmin,
+  kDrain,   // The sender is shutting down, whatever the map says.
+  kMaxValue = kDrain,
 };
 
 inline constexpr size_t kPeerChannelCount = ToInteger(PeerChannel::kMaxValue) + 1;

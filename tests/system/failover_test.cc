@@ -45,6 +45,16 @@ TEST_F(FailoverTest, StandbyFailsRightAfterTheHolder) {
   EXPECT_EQ(GetSite(listener_.GetMixerId()), 0);
 }
 
+TEST_F(FailoverTest, DrainingStandbyIsReplacedByItsNeighbor) {
+  const std::vector<NodeId> ids = GetSiteMixers(1);
+  const bool is_first_standby = GetMixer(ids[0]).GetStatus().standby_count > 0;
+  GetMixer(ids[is_first_standby ? 0 : 1]).StartDrain();
+  RunFor(1s);
+  EXPECT_EQ(GetMixer(ids[is_first_standby ? 1 : 0]).GetStatus().standby_count, 2U);
+  KillSite(2);
+  EXPECT_LE(CountLostFrames(), kMaxLostFrames);
+}
+
 TEST_F(FailoverTest, OnlyTheDownlinkDies) {
   DropDatagrams(GetAddress(holder_), listener_.GetAddress());
   EXPECT_LE(CountLostFrames(), kMaxLostFrames);

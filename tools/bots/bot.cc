@@ -9,6 +9,7 @@ namespace {
 // After its leave time, a bot still taps what mixers send it for this long.
 constexpr Duration kLingerTime = 5s;
 constexpr Duration kSampleInterval = 1s;
+constexpr Duration kMaxRepeatAge = 300ms;
 
 }  // namespace
 
@@ -67,6 +68,7 @@ void Bot::RunStep(Duration time, const LinkDatagram* arrival) {
     client_->Disconnect(local_time_);
     client_->Poll(local_time_);
     client_.reset();
+    RecordOpenFrame();
   }
   next_step_time_ = time < end_time ? end_time : kNever;
 }
@@ -78,6 +80,7 @@ void Bot::RunClient(const LinkDatagram* arrival) {
   if (arrival != nullptr) {
     client_->ReceiveDatagram(local_time_, ToVirtualAddress(arrival->source), arrival->data);
   }
+  if (open_frame_ && time_ > open_frame_->capture_time + kMaxRepeatAge) RecordOpenFrame();
   if (time_ >= next_frame_time_) SendVoiceFrame();
   const TimePoint poll_time =
       std::clamp(client_->Poll(local_time_), local_time_ + 1us, local_time_ + kSampleInterval);
@@ -109,13 +112,29 @@ void Bot::SendVoiceFrame() {
                                ? setup.speech->GetFrame(player_id, next_sequence_)
                                : tagged_frame;
 
-  dropped_uplink_count_ = 0;
+  RecordOpenFrame();
+  is_sending_frame_ = true;
   const int copy_count = client_->SendVoiceFrame(
       local_time_, schedule_.GetClock().ToLocalTime(capture_time), next_sequence_, payload);
-  context_.checker.AddEvidence(CapturedFrame{capture_time, player_id, next_sequence_,
-                                             static_cast<uint8_t>(copy_count),
-                                             static_cast<uint8_t>(dropped_uplink_count_)});
+  is_sending_frame_ = false;
+  open_frame_ = {capture_time, player_id, next_sequence_, static_cast<uint8_t>(copy_count)};
+  if (dropped_copies_.empty()) RecordOpenFrame();
   ScheduleFrame(next_frame_time_);
+}
+
+// A copy counts as dropped only if its repeats are dropped too.
+void Bot::TrackCopy(EndpointId mixer, ByteView datagram, bool is_dropped) {
+  if (is_sending_frame_ && is_dropped) dropped_copies_.push_back(mixer);
+  if (open_frame_ && !is_dropped && auditor_.CarriesFrame(datagram, open_frame_->sequence)) {
+    std::erase(dropped_copies_, mixer);
+  }
+}
+
+void Bot::RecordOpenFrame() {
+  if (!open_frame_) return;
+  open_frame_->dropped_copy_count = dropped_copies_.size();
+  context_.checker.AddEvidence(*std::exchange(open_frame_, std::nullopt));
+  dropped_copies_.clear();
 }
 
 void Bot::SampleStatus() {
@@ -168,10 +187,8 @@ void Bot::SendBefore(const Address& destination, ByteView datagram, TimePoint /*
   for (const Duration delay : delays) {
     context_.uplinks.ForwardDatagram({time_ + delay, context_.endpoint, mixer, datagram});
   }
-  if (delays.empty()) {
-    ++dropped_uplink_count_;
-    context_.checker.AddEvidence(DroppedUplink{time_, script_.player->id});
-  }
+  TrackCopy(mixer, datagram, delays.empty());
+  if (delays.empty()) context_.checker.AddEvidence(DroppedUplink{time_, script_.player->id});
 }
 
 void Bot::PlayMix(const ScheduledMix& mix) {

@@ -37,6 +37,8 @@ class Bot : private DatagramSink, private ClientObserver {
   void RunClient(const LinkDatagram* arrival);
   void UpdatePose();
   void SendVoiceFrame();
+  void TrackCopy(EndpointId mixer, ByteView datagram, bool is_dropped);
+  void RecordOpenFrame();
   void SampleStatus();
   void ScheduleFrame(Duration earliest_capture_time);
   void ScheduleTeleport(size_t first_waypoint_index);
@@ -63,7 +65,10 @@ class Bot : private DatagramSink, private ClientObserver {
   Duration next_teleport_time_ = kNever;
   size_t next_teleport_index_ = 0;
   uint32_t next_sequence_ = 0;
-  uint32_t dropped_uplink_count_ = 0;
+  // The newest frame while the client may still repeat it, and the mixers that lack it.
+  std::optional<CapturedFrame> open_frame_;
+  std::vector<EndpointId> dropped_copies_;
+  bool is_sending_frame_ = false;
   uint32_t failover_count_ = 0;
   std::optional<Client> client_;  // Absent after the disconnect.
 };

@@ -15,6 +15,13 @@ class MixAuditor {
   void TapDatagram(const LinkDatagram& sent, std::optional<Duration> arrival_time);
   void RecordPlayout(Duration play_time, const ScheduledMix& mix);
 
+  bool CarriesFrame(ByteView uplink_datagram, uint32_t sequence) {
+    DatagramBuffer buffer;
+    const std::optional<TappedPacket> packet = tap_.DecodeDatagram(uplink_datagram, buffer);
+    const Uplink* uplink = packet ? std::get_if<Uplink>(&packet->body) : nullptr;
+    return uplink != nullptr && uplink->voice && uplink->voice->sequence == sequence;
+  }
+
  private:
   // A mix, or the first parts of its manifest, that was sent and has not been played.
   struct SentMix {

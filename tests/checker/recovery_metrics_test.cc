@@ -65,6 +65,7 @@ TEST_F(RecoveryMetricsTest, SeparatesHandoversInsideAndAcrossSites) {
 
 TEST_F(RecoveryMetricsTest, FailoverIsSpuriousWithoutFaultOnLeaseHolder) {
   FireFault(8s, FaultAction::kKill, 1);
+  MoveLease(8200ms, 2);
   failover_grants = {{3s, kListener}, {8300ms, kListener}};
   EXPECT_DOUBLE_EQ(GetMetric("spurious_failovers_per_listener_hour"), 150);
 }

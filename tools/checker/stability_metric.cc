@@ -33,12 +33,13 @@ class StabilityMetric : public Metric {
     }
     for (const ObservedHandover& handover : FindHandovers(facts_, listener))
       AddHandover(audit, handover);
-    const auto has_faulty_holder = [&](Duration time) {
-      return IsMixerFaulty(facts_, listener.history.FindLeaseHolder(time), time);
-    };
+
     for (const Duration time : FindTimes(listener.history.failover_times, {0s, kUnboundedTime})) {
       ++failover_count_;
-      if (!has_faulty_holder(time) && !has_faulty_holder(time - 1s)) ++spurious_failover_count_;
+      const auto is_holder_faulty = [&](Duration age) {
+        return IsMixerFaulty(facts_, listener.history.FindLeaseHolder(time - age), time);
+      };
+      if (!is_holder_faulty(0s) && !is_holder_faulty(1s)) ++spurious_failover_count_;
     }
   }
 

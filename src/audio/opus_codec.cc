@@ -12,10 +12,10 @@ AudioEncoder::AudioEncoder(const EncoderSettings& settings)
                opus_encoder_destroy),
       channel_count_(settings.channel_count) {
   LOCALEMIX_CHECK(encoder_ != nullptr);
-  LOCALEMIX_CHECK(opus_encoder_ctl(encoder_.get(), OPUS_SET_BITRATE(settings.bitrate)) == OPUS_OK);
   // At a low bitrate libopus would otherwise downmix to mono, which discards direction.
   opus_encoder_ctl(encoder_.get(), OPUS_SET_FORCE_CHANNELS(channel_count_));
   SetComplexity(settings.complexity);
+  SetBitrate(settings.bitrate);
 }
 
 ByteView AudioEncoder::Encode(std::span<const float> samples, MutableByteView buffer) {
@@ -28,6 +28,10 @@ ByteView AudioEncoder::Encode(std::span<const float> samples, MutableByteView bu
 
 void AudioEncoder::SetComplexity(int complexity) {
   LOCALEMIX_CHECK(opus_encoder_ctl(encoder_.get(), OPUS_SET_COMPLEXITY(complexity)) == OPUS_OK);
+}
+
+void AudioEncoder::SetBitrate(int bitrate) {
+  LOCALEMIX_CHECK(opus_encoder_ctl(encoder_.get(), OPUS_SET_BITRATE(bitrate)) == OPUS_OK);
 }
 
 AudioDecoder::AudioDecoder(int channel_count, int sample_rate)

@@ -30,6 +30,7 @@ class AudioEncoder {
   // Encodes 5, 10 or 20 ms of `samples` into a prefix of `buffer`, and returns that prefix.
   ByteView Encode(std::span<const float> samples, MutableByteView buffer);
   void SetComplexity(int complexity);
+  void SetBitrate(int bitrate);
 
  private:
   std::unique_ptr<OpusEncoder, void (*)(OpusEncoder*)> encoder_;

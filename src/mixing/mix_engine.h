@@ -16,7 +16,7 @@ using ListenerIndex = uint32_t;
 struct MixEngineConfig {
   Codec codec = Codec::kOpus;
   int complexity = 0;   // Of the Opus encoder, 0 to 10.
-  int bitrate = 64000;  // Bit/s.
+  int bitrate = 40000;  // Bit/s of 20 ms mixes. Each halving of the length adds 16,000.
   // The rate of decoding and mixing: 24000 (super-wideband) or 48000 (fullband). Clients decode
   // either at 48 kHz.
   int sample_rate = 24000;

@@ -1,0 +1,2 @@
+localemix_add_test(loadtest process localemix_loadtest)
+add_dependencies(loadtest_test localemix_loadtest_program)

@@ -1,0 +1,135 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "net/clock.h"
+#include "net/socket_address.h"
+#include "server/child_process.h"
+#include "server/files.h"
+#include "tests/support/temporary_directory.h"
+
+namespace localemix {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::AnyOf;
+using testing::HasSubstr;
+using Arguments = std::vector<std::string>;
+
+Arguments operator+(Arguments first, const Arguments& second) {
+  first.insert(first.end(), second.begin(), second.end());
+  return first;
+}
+
+const Arguments kSmallRun = {"--scenario=city-loss",
+                             "--players=40",
+                             "--seconds=9",
+                             "--settle-seconds=4",
+                             "--sites=London,Washington,Tokyo",
+                             "--mixers-per-site=1"};
+
+class CommandTest : public testing::Test {
+ protected:
+  std::string GetPath(const std::string& name) const { return directory_.GetPath() / name; }
+  std::string ReadOutput() const { return ReadFile(GetPath("output")).value_or(""); }
+
+  ChildProcess StartCommand(const Arguments& arguments) const {
+    fs::create_directory(GetPath("temporary"));
+    const Arguments command = {"env", "TMPDIR=" + GetPath("temporary"),
+                               GetSiblingProgram("localemix-loadtest")};
+    return ChildProcess::Spawn(command + arguments, GetPath("output")).value();
+  }
+  std::optional<int> RunCommand(const Arguments& arguments) const {
+    return StartCommand(arguments).WaitForExit(5min);
+  }
+
+  void ExpectFailoverReport() const {
+    const auto report = nlohmann::json::parse(ReadFile(GetPath("report")).value());
+    EXPECT_EQ(report.at("label"), "measured");
+    EXPECT_GT(report.at("delivered_percent"), 99);
+    EXPECT_GT(report.at("failover_count"), 0);
+    EXPECT_GT(report.at("acknowledged_change_count"), 0);
+    EXPECT_GT(report.at("mixer_cores"), 0);
+    EXPECT_TRUE(fs::is_empty(GetPath("temporary")));
+  }
+
+ private:
+  TemporaryDirectory directory_;
+};
+
+// Below the kernel's ephemeral ports, so that the range stays free.
+uint16_t FindFreePortRange(int port_count) {
+  int first_port = 10000 + getpid() % 500 * port_count;
+  for (int port = first_port; port < first_port + port_count; ++port) {
+    const Address address = MakeIpv4Address(INADDR_ANY, port);
+    if (!CanBind(address, SOCK_DGRAM) || !CanBind(address, SOCK_STREAM)) first_port = port + 1;
+  }
+  return first_port;
+}
+
+TEST_F(CommandTest, RealProcessesSurviveTheLossOfACityAndTheRecordReplays) {
+  ASSERT_EQ(RunCommand(kSmallRun + Arguments{"--codec=opus", "--report", GetPath("report"), "--wav",
+                                             GetPath("wav"), "--record", GetPath("record")}),
+            0)
+      << ReadOutput();
+  ExpectFailoverReport();
+  const std::string samples = ReadFile(GetPath("wav")).value();
+  EXPECT_LT(std::count(samples.begin(), samples.end(), 0), samples.size() * 0.9);
+  EXPECT_EQ(RunCommand({"--simulate", "--trace", GetPath("record")}), 0) << ReadOutput();
+}
+
+TEST_F(CommandTest, TwoHostsGiveOneReport) {
+  ASSERT_TRUE(WriteFileAtomically(GetPath("secret"), std::string(32, 's')));
+  const Arguments arguments =
+      kSmallRun + Arguments{"--hosts=127.0.0.1,127.0.0.1", "--secret-file", GetPath("secret"),
+                            fmt::format("--base-port={}", FindFreePortRange(40))};
+  ChildProcess second_host = StartCommand(arguments + Arguments{"--host-index=1"});
+  ASSERT_EQ(RunCommand(arguments + Arguments{"--host-index=0", "--report", GetPath("report")}), 0)
+      << ReadOutput();
+  EXPECT_EQ(second_host.WaitForExit(1min), 0);
+  ExpectFailoverReport();
+}
+
+TEST_F(CommandTest, InterruptLeavesNoFiles) {
+  ChildProcess command = StartCommand(kSmallRun);
+  ASSERT_TRUE(
+      WaitUntil([&] { return ReadOutput().find("players connected") != std::string::npos; }, 2min));
+  EXPECT_FALSE(fs::is_empty(GetPath("temporary")));
+  kill(command.GetProcessId(), SIGINT);
+  // The command reaps every server before it exits.
+  EXPECT_EQ(command.WaitForExit(1min), 128 + SIGTERM);
+  EXPECT_TRUE(fs::is_empty(GetPath("temporary")));
+}
+
+TEST_F(CommandTest, StalledLoadGeneratorInvalidatesTheRun) {
+  ChildProcess command = StartCommand(kSmallRun);
+  ASSERT_TRUE(
+      WaitUntil([&] { return ReadOutput().find("players connected") != std::string::npos; }, 2min));
+  command.SendSignal(SIGSTOP);
+  SleepUntil(ReadClock() + 500ms);
+  command.SendSignal(SIGCONT);
+  EXPECT_THAT(command.WaitForExit(5min), AnyOf(1, 3));
+  EXPECT_THAT(ReadOutput(), HasSubstr("the load generator fell behind"));
+}
+
+TEST_F(CommandTest, BadInputIsNamed) {
+  ASSERT_TRUE(WriteFileAtomically(GetPath("faults"),
+                                  "time_ms,action,target,value\n5,kill,city:Atlantis,\n"));
+  const std::pair<Arguments, std::string> cases[] = {
+      {{"--players=0"}, "--players: Value 0"},
+      {{"--policy=best"}, "\"best\" is not one of"},
+      {{"--sites=London,Nowhere"}, "site \"Nowhere\" is not in the latency matrix"},
+      {{"--faults", GetPath("faults")}, "time_ms 5: target \"city:Atlantis\""},
+      {{"--wav", GetPath("wav")}, "--wav needs --codec opus"},
+      {{"--report", GetPath("faults/report")}, "faults/report: Not a directory"},
+  };
+  for (const auto& [arguments, expected] : cases) {
+    EXPECT_EQ(RunCommand(arguments), 2);
+    EXPECT_THAT(ReadOutput(), HasSubstr(expected));
+  }
+}
+
+}  // namespace
+}  // namespace localemix

@@ -1,0 +1,1 @@
+localemix_add_test(simulator unit localemix_loadtest)

@@ -1,6 +1,7 @@
 // Measures the delay from PCM in to PCM out with tone bursts, and compares it with the delay that
 // the client reports. A pushed block ends at the time of its call, and a pulled block starts there.
 
+#include <array>
 #include <optional>
 
 #include "conversation.h"
@@ -16,7 +17,7 @@ constexpr float kOnsetThreshold = 0.5F;
 
 struct Recording {
   std::vector<float> samples;  // Left channel. Sample `i` leaves as input sample `i` is captured.
-  std::vector<std::optional<float>> reported_delays_ms{kBurstCount};
+  std::array<std::optional<float>, kBurstCount> reported_delays_ms;
 };
 
 Recording RecordBursts(localemix_client* speaker, localemix_client* listener, size_t block_size) {

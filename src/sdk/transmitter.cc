@@ -29,9 +29,9 @@ void FadeOut(std::span<float> samples) {
 std::optional<EncodedVoice> Transmitter::EncodeFrame(MicrophoneFrame& frame) {
   if (!AdvanceSequence(frame.capture_time)) return std::nullopt;
   const bool has_voice = detector_.DetectVoice(frame.samples);
-  const bool was_active =
-      std::exchange(is_active_, mode_ == TransmitMode::kOn ||
-                                    (mode_ == TransmitMode::kVoiceActivity && has_voice));
+  const TransmitMode mode = mode_;
+  const bool was_active = std::exchange(
+      is_active_, mode == TransmitMode::kOn || (mode == TransmitMode::kVoiceActivity && has_voice));
   if (!was_active && !is_active_) return std::nullopt;
   if (!was_active) FadeIn(frame.samples);
   if (!is_active_) FadeOut(frame.samples);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "audio/opus_codec.h"
@@ -21,6 +22,7 @@ class Transmitter {
  public:
   explicit Transmitter(TransmitMode mode) : mode_(mode) {}
 
+  // Thread-safe.
   void SetMode(TransmitMode mode) { mode_ = mode; }
 
   // Call for every frame. Fades the first and the last frame of a talk spurt in place.
@@ -33,7 +35,7 @@ class Transmitter {
   // Returns false for a frame that overlaps its predecessor, after the device's clock jumped back.
   bool AdvanceSequence(TimePoint capture_time);
 
-  TransmitMode mode_;
+  std::atomic<TransmitMode> mode_;
   VoiceDetector detector_;
   AudioEncoder encoder_;
   bool is_active_ = false;

@@ -17,8 +17,8 @@ VoiceSession::VoiceSession(const VoiceSessionConfig& config)
       microphone_sample_rate_(config.microphone_sample_rate),
       output_sample_rate_(config.output_sample_rate),
       capture_(config.microphone_sample_rate, microphone_queue_),
-      output_(config),
       transmitter_(config.transmit_mode),
+      output_(config),
       client_(ReadClientClock(), config.client, socket_, output_),
       thread_([this] { RunNetworkThread(); }) {}
 
@@ -41,10 +41,7 @@ bool VoiceSession::PullMix(float* samples, size_t frame_count) {
   return true;
 }
 
-void VoiceSession::SetTransmitMode(TransmitMode mode) {
-  const std::lock_guard lock(mutex_);
-  transmitter_.SetMode(mode);
-}
+void VoiceSession::SetTransmitMode(TransmitMode mode) { transmitter_.SetMode(mode); }
 
 Result<> VoiceSession::SetPose(const localemix_pose& pose) {
   const std::lock_guard lock(mutex_);
@@ -108,25 +105,35 @@ localemix_status VoiceSession::GetStatus() {
 
 void VoiceSession::RunNetworkThread() {
   while (!is_stopping_) {
+    ReceiveDatagrams();
+    SendMicrophoneFrames();
     const TimePoint due_time = PollClient();
     socket_.WaitForDatagram(std::min(due_time - ReadClientClock(), kMaxWait));
   }
 }
 
-TimePoint VoiceSession::PollClient() {
-  const std::lock_guard lock(mutex_);
+void VoiceSession::ReceiveDatagrams() {
   for (int count = 0; count < kMaxDatagramsPerPoll; ++count) {
     const std::optional<ClientSocket::Datagram> datagram = socket_.ReceiveDatagram();
-    if (!datagram) break;
+    if (!datagram) return;
+    const std::lock_guard lock(mutex_);
     client_.ReceiveDatagram(ReadClientClock(), datagram->source, datagram->data);
   }
+}
+
+void VoiceSession::SendMicrophoneFrames() {
   while (MicrophoneFrame* frame = microphone_queue_.PeekFront()) {
     if (const std::optional<EncodedVoice> voice = transmitter_.EncodeFrame(*frame)) {
+      const std::lock_guard lock(mutex_);
       client_.SendVoiceFrame(ReadClientClock(), voice->capture_time, voice->sequence,
                              voice->payload);
     }
     microphone_queue_.PopFront();
   }
+}
+
+TimePoint VoiceSession::PollClient() {
+  const std::lock_guard lock(mutex_);
   const TimePoint now = ReadClientClock();
   return std::min(client_.Poll(now), transmitter_.GetNextPollTime(now));
 }

@@ -57,6 +57,8 @@ class VoiceSession {
   };
 
   void RunNetworkThread();
+  void ReceiveDatagrams();
+  void SendMicrophoneFrames();
   // Returns when it is next due.
   TimePoint PollClient();
   Result<> ApplySpeakerSettings(PlayerId speaker_id, SpeakerSettings settings);
@@ -67,10 +69,10 @@ class VoiceSession {
   ClientSocket socket_;
   MicrophoneQueue microphone_queue_;
   Capture capture_;
+  Transmitter transmitter_;
 
   std::mutex mutex_;  // Guards this group, except the pulling side of `output_.playout`.
   Output output_;
-  Transmitter transmitter_;
   Client client_;
   float yaw_ = 0;
   std::map<PlayerId, SpeakerSettings> speakers_;

@@ -1,0 +1,195 @@
+#include "tests/fuzz/fuzzed_cluster.h"
+
+#include <deque>
+
+#include "audio/tagged_codec.h"
+#include "base/serialization.h"
+#include "client/client.h"
+#include "controller/controller.h"
+#include "mixer/mixer.h"
+#include "routing/peer_packet.h"
+#include "simulator/memory_map_store.h"
+#include "tests/fuzz/datagram_mutator.h"
+#include "tests/support/reporting_mixer.h"
+#include "tests/support/virtual_network.h"
+
+namespace localemix {
+namespace {
+
+constexpr uint32_t kMixerCount = 3;
+constexpr uint32_t kControllerIndex = kMixerCount + 1;
+constexpr uint32_t kFirstPlayerIndex = 10;
+constexpr uint32_t kPlayerCount = 3;
+constexpr UnixTime kStartTime{500'000h};
+
+Address MakeAddress(uint32_t index) { return VirtualNetwork::MakeAddress(index); }
+
+class NullCipher final : public Cipher {
+  void Encrypt(const Key& /*key*/, uint64_t /*nonce*/, ByteView /*associated_data*/,
+               ByteView plaintext, MutableByteView output) const override {
+    std::fill(std::copy(plaintext.begin(), plaintext.end(), output.begin()), output.end(), 0);
+  }
+  bool Decrypt(const Key& /*key*/, uint64_t /*nonce*/, ByteView /*associated_data*/,
+               ByteView ciphertext, MutableByteView output) const override {
+    std::copy(ciphertext.begin(), ciphertext.end() - kAuthenticationTagSize, output.begin());
+    return true;
+  }
+};
+
+// Edits the packets that one node sends on the fuzzed link.
+struct MutatingSink final : DatagramSink {
+  MutatingSink(DatagramSink& sink, FuzzedLink link, DatagramMutator& mutator)
+      : sink(sink), link(link), mutator(mutator) {}
+
+  void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override {
+    if (ClassifyDatagram(destination, datagram) != link)
+      return sink.SendBefore(destination, datagram, deadline);
+    const std::optional<PeerHeader> peer_header = PeekPeerHeader(datagram);
+    const size_t header_size =
+        peer_header ? 1 + GetSerializedSize(*peer_header) : kPacketHeaderSize;
+    sink.SendBefore(destination, mutator.MutateDatagram(datagram, header_size), deadline);
+  }
+
+  static std::optional<FuzzedLink> ClassifyDatagram(const Address& destination, ByteView datagram) {
+    const std::optional<PacketType> type = PeekPacketType(datagram);
+    if (type == PacketType::kUplink) return FuzzedLink::kUplink;
+    if (type == PacketType::kDownlink) return FuzzedLink::kDownlink;
+    if (type != PacketType::kPeer) return std::nullopt;
+    return destination == MakeAddress(kControllerIndex) ? FuzzedLink::kPeerToController
+                                                        : FuzzedLink::kPeerToMixer;
+  }
+
+  DatagramSink& sink;
+  FuzzedLink link;
+  DatagramMutator& mutator;
+};
+
+class FuzzedCluster : ClientObserver {
+ public:
+  FuzzedCluster(FuzzedLink link, ByteView script) : link_(link), mutator_(script) {
+    network_.SetLinkFunction([](const Address& source, const Address& destination) {
+      return LinkConditions{source.ip.back() % 2 == destination.ip.back() % 2 ? 1ms : 20ms};
+    });
+    StartServers();
+    network_.RunFor(500ms);
+    for (uint32_t index = 0; index < kPlayerCount; ++index) StartClient(kFirstPlayerIndex + index);
+  }
+
+  // Returns the number of mixes that were played.
+  size_t RunScenario() {
+    TalkFor(1600ms);
+    LOCALEMIX_CHECK(clients_[0].SetSpeakerVolume(PlayerId{kFirstPlayerIndex + 1}, 2));
+    LOCALEMIX_CHECK(clients_[1].BlockPlayer(PlayerId{kFirstPlayerIndex + 2}));
+    LOCALEMIX_CHECK(clients_[0].ApplySignedState(
+        GetTime(), SignPlayerState(keys_.keys[0], MakeState(kFirstPlayerIndex))));
+    TalkFor(400ms);
+    mixers_[0].StartDrain();
+    TalkFor(1s);
+    network_.RemoveNode(MakeAddress(2));
+    TalkFor(1s);
+    return mix_count_;
+  }
+
+  const LocaleMap& GetMap() const { return mixers_.back().GetMap(); }
+
+ private:
+  void StartServers() {
+    InitialMap map{.site_names = {"Even", "Odd"}};
+    for (uint32_t index = 1; index <= kControllerIndex; ++index) {
+      map.members.push_back(
+          {NodeId{index}, index == kControllerIndex ? MemberRole::kController : MemberRole::kMixer,
+           MemberState::kActive, static_cast<SiteId>(index % 2), MakeAddress(index),
+           MakeAddress(index), 100});
+    }
+    controller_.emplace(ControllerConfig{.node_id = NodeId{kControllerIndex},
+                                         .initial_map = map,
+                                         .peer_keys = keys_,
+                                         .clock_origin = kStartTime,
+                                         .cipher = &cipher_},
+                        MakeSink(kControllerIndex), store_, task_runner_);
+    network_.AddNode(MakeAddress(kControllerIndex), *controller_);
+    for (uint32_t index = 1; index <= kMixerCount; ++index) {
+      const MixerConfig config{.node_id = NodeId{index},
+                               .controllers = {map.members.back()},
+                               .token_keys = keys_,
+                               .peer_keys = keys_,
+                               .engine = {.codec = Codec::kTagged},
+                               .clock_origin = kStartTime,
+                               .seed = index,
+                               .cipher = &cipher_};
+      network_.AddNode(MakeAddress(index),
+                       mixers_.emplace_back(config, workers_, std::vector{&MakeSink(index)},
+                                            epoch_stores_[index - 1]));
+    }
+  }
+
+  void StartClient(uint32_t index) {
+    const Identity identity{PlayerId{index}, 1, kStartTime, kStartTime + 60s};
+    const ConnectToken token =
+        MintToken(keys_.keys[0], identity, MakeState(index), {MakeAddress(1), MakeAddress(2)})
+            .value();
+    ClientObserver& observer = *this;
+    network_.AddNode(
+        MakeAddress(index),
+        clients_.emplace_back(GetTime(), ClientConfig{token, kStartTime, index, &cipher_},
+                              MakeSink(index), observer));
+  }
+
+  void TalkFor(Duration duration) {
+    for (; duration > 0us; duration -= kFrameDuration, ++sequence_) {
+      network_.RunFor(kFrameDuration);
+      for (uint32_t index = 1; index < kPlayerCount; ++index) {
+        clients_[index].SendVoiceFrame(
+            GetTime(), GetTime() - kFrameDuration, sequence_,
+            MakeTaggedFrame(PlayerId{kFirstPlayerIndex + index}, sequence_));
+      }
+    }
+  }
+
+  PlayerState MakeState(uint32_t index) const {
+    const UnixTime now = kStartTime + network_.GetElapsedTime();
+    return {.player_id = PlayerId{index},
+            .version = now,
+            .position = {static_cast<float>(index)},
+            .position_time = now,
+            .is_audited = index == kFirstPlayerIndex};
+  }
+
+  DatagramSink& MakeSink(uint32_t index) {
+    return sinks_.emplace_back(network_.GetSink(MakeAddress(index)), link_, mutator_);
+  }
+  TimePoint GetTime() const { return TimePoint{network_.GetElapsedTime()}; }
+
+  void PlayMix(const ScheduledMix& mix) override {
+    LOCALEMIX_CHECK(mix.play_time >= GetTime() && mix.play_time < GetTime() + 1min);
+    ++mix_count_;
+  }
+
+  const NullCipher cipher_{};
+  const KeyRing keys_{{{.id = 1}}};
+  FuzzedLink link_;
+  DatagramMutator mutator_;
+  VirtualNetwork network_;
+  std::deque<MutatingSink> sinks_;
+  MemoryMapDatabase database_;
+  MemoryMapStore store_{database_, 2ms};
+  TaskRunner task_runner_;
+  WorkerPool workers_;
+  std::array<FakeEpochStore, kMixerCount> epoch_stores_;
+  std::optional<Controller> controller_;
+  std::deque<Mixer> mixers_;
+  std::deque<Client> clients_;
+  uint32_t sequence_ = 0;
+  size_t mix_count_ = 0;
+};
+
+}  // namespace
+
+LocaleMap RunFuzzedCluster(FuzzedLink link, ByteView script) {
+  FuzzedCluster cluster(link, script);
+  const size_t mix_count = cluster.RunScenario();
+  LOCALEMIX_CHECK(mix_count > 0 || !script.empty());
+  return cluster.GetMap();
+}
+
+}  // namespace localemix

@@ -7,6 +7,7 @@ namespace {
 
 // From a frame's capture until a source or gateway sends it.
 constexpr Duration kMaxFrameAge = 400ms;
+constexpr Duration kMaxClockError = 50ms;
 constexpr Duration kMaxOneWayDelay = 300ms;
 // Longer than the interval between two polls of the router, so that the reports join up.
 constexpr Duration kIsolationReportLead = 500ms;
@@ -15,10 +16,9 @@ constexpr Duration kIsolationReportInterval = 200ms;
 }  // namespace
 
 void InterruptionReporter::ReportLinkLoss(NodeId source, TimePoint start, TimePoint end) {
-  if (!exchange_.SubscribesToPeer(source)) return;
-  ReportSendInterval(start, end);
+  if (exchange_.SharesTile(source)) ReportSendInterval(start, end);
   const Member* local = directory_.FindLocalMember();
-  if (local == nullptr || directory_.IsInLocalSite(source)) return;
+  if (local == nullptr || !directory_.IsMixer(source) || directory_.IsInLocalSite(source)) return;
   const Bytes message = Serialize(SubscriptionRecord(GatewayLoss{source, start, end}));
   for (const NodeId peer : directory_.GetMixers(local->site)) {
     network_.SendReliableMessage(peer, PeerChannel::kSubscription, message);
@@ -27,13 +27,13 @@ void InterruptionReporter::ReportLinkLoss(NodeId source, TimePoint start, TimePo
 
 void InterruptionReporter::ReportGatewayLoss(NodeId gateway, const GatewayLoss& loss) {
   const std::optional<TimePoint> start = network_.ToLocalTime(gateway, loss.start);
-  if (start && exchange_.SubscribesToPeer(loss.source)) {
+  if (start && exchange_.SharesTile(loss.source)) {
     ReportSendInterval(*start, *start + (loss.end - loss.start));
   }
 }
 
 void InterruptionReporter::ReportResynchronization(TimePoint arrival, NodeId source) {
-  if (exchange_.SubscribesToPeer(source)) {
+  if (exchange_.SharesTile(source)) {
     ReportSendInterval(arrival - kMaxOneWayDelay, arrival + kMaxOneWayDelay);
   }
 }
@@ -45,7 +45,7 @@ void InterruptionReporter::ReportIsolation(TimePoint now) {
 }
 
 void InterruptionReporter::ReportSendInterval(TimePoint start, TimePoint end) {
-  output_.ReportInterruption(start - kMaxFrameAge, end);
+  output_.ReportInterruption(start - kMaxFrameAge, end + kMaxClockError);
 }
 
 }  // namespace localemix

@@ -7,6 +7,10 @@ namespace {
 constexpr Duration kVoiceFollowUpInterval = 100ms;
 // Within this time of a mixer's failure, its speakers and its fan-out have moved to other mixers.
 constexpr Duration kFailoverDuration = 1200ms;
+// A longer outage delays subscriptions beyond their margins, so the peer may have withheld voice
+// around the recovery, until the retransmissions reach it.
+constexpr Duration kMaxHarmlessOutage = 350ms;
+constexpr Duration kRecoveryDuration = 500ms;
 constexpr uint16_t kHandshakePromiseMs = 500;
 
 }  // namespace
@@ -129,7 +133,11 @@ void PeerLink::ReportHealthChanges(TimePoint now) {
   const PeerStatus status = health_.GetStatus();
   if (std::exchange(reported_status_, status) == status) return;
   output_.HandleStatusChange(peer_, status);
+  if (status == PeerStatus::kSuspected) suspicion_time_ = now;
   if (status == PeerStatus::kFailed && HasSession()) ReportFailure(now);
+  if (status == PeerStatus::kReachable && now - suspicion_time_ > kMaxHarmlessOutage) {
+    output_.HandleVoiceLoss(peer_, now - kRecoveryDuration, now + kRecoveryDuration);
+  }
 }
 
 void PeerLink::ReportFailure(TimePoint now) {
@@ -139,13 +147,18 @@ void PeerLink::ReportFailure(TimePoint now) {
 
 TimePoint PeerLink::PollStreams(TimePoint now) {
   TimePoint next_time = kDistantFuture;
+  const NodeId relay = health_.SelectRelay();
+  const PathMonitor& path = health_.GetPath(relay);
+  const bool is_new_route = path.IsWorking() && working_route_ != relay;
+  working_route_ = path.IsWorking() ? std::optional(relay) : std::nullopt;
   if (!CanSendMessages()) return next_time;
-  const ClockSync& clock = health_.GetPath(health_.SelectRelay()).GetClock();
   for (const auto& stream : state_.streams) {
     if (stream == nullptr) continue;
     stream->receiver.SendAcknowledgement(state_.batcher);
     if (stream->sender.IsIdle()) continue;
-    next_time = std::min(next_time, stream->sender.SendSegments(now, clock, state_.batcher));
+    if (is_new_route) stream->sender.ExpireTransmissions();
+    next_time =
+        std::min(next_time, stream->sender.SendSegments(now, path.GetClock(), state_.batcher));
   }
   return next_time;
 }
@@ -184,7 +197,7 @@ void PeerLink::SendPacket(TimePoint now, NodeId relay, ByteView records, Duratio
   writer.Write(PeerPreamble{health_.GetPath(relay).RecordSend(now, max_interval),
                             {state_.sent_voice_count, static_cast<uint16_t>(idle_ms)}});
   writer.WriteRaw(records.data(), records.size());
-  if (attached_delays_ != nullptr) {
+  if (attached_delays_ != nullptr && health_.GetPath(relay).IsWorking()) {
     const PeerRecord record = DelayRecord{*attached_delays_};
     if (records.size() + GetSerializedSize(record) <= kMaxPeerRecordsSize) {
       writer.Write(record);

@@ -89,6 +89,8 @@ class PeerLink {
   LinkHealth health_;
   SessionState state_;
   PeerStatus reported_status_;
+  TimePoint suspicion_time_ = kDistantFuture;
+  std::optional<NodeId> working_route_;  // The relay, or kNoNode, at the last Poll.
   bool is_direct_path_reported_working_ = false;
   Address source_address_;  // Of the last accepted packet on the direct path.
   const SiteDelays* attached_delays_ = nullptr;

@@ -36,6 +36,12 @@ void ReliableSender::ReceiveAcknowledgement(const AcknowledgementRecord& acknowl
   PopAcknowledgedTransmissions();
 }
 
+void ReliableSender::ExpireTransmissions() {
+  for (const uint64_t sequence : in_flight_) {
+    if (Segment* segment = FindSegmentInFlight(sequence)) segment->send_time = kDistantPast;
+  }
+}
+
 TimePoint ReliableSender::SendSegments(TimePoint now, const ClockSync& clock,
                                        RecordBatcher& batcher) {
   pacing_time_ = std::max(pacing_time_, now - kMaxPacingCredit);

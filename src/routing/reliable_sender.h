@@ -14,6 +14,8 @@ class ReliableSender {
   // `message_number` increases from call to call.
   void QueueMessage(uint64_t message_number, ByteView message);
   void ReceiveAcknowledgement(const AcknowledgementRecord& acknowledgement);
+  // Makes every unacknowledged segment due, because the path that it took has probably failed.
+  void ExpireTransmissions();
   // Appends the segments that are due to `batcher`, and returns when more will be.
   TimePoint SendSegments(TimePoint now, const ClockSync& clock, RecordBatcher& batcher);
 

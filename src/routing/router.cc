@@ -87,7 +87,7 @@ class Router::Impl : public PeerObserver {
     bool is_acknowledged = awaited_mixers_.empty();
     VisitTiles(cells, [&](const TileKey& tile) {
       for (const NodeId peer : subscribers_.GetPresentPeers(tile)) {
-        is_acknowledged = is_acknowledged && (unreachable_mixers_.contains(peer) ||
+        is_acknowledged = is_acknowledged && (network_.GetStatus(peer) == PeerStatus::kFailed ||
                                               network_.IsAcknowledged(
                                                   peer, PeerChannel::kSubscription, message_count));
       }

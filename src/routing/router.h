@@ -52,8 +52,8 @@ class Router {
   void UpdatePlayer(TimePoint now, PlayerIndex player, const VerifiedPose& pose, Interest interest,
                     NodeId lease_holder);
   void RemovePlayer(PlayerIndex player);
-  // True once every reachable peer has acknowledged the subscription that began when `player`
-  // became kActive or last teleported.
+  // True once every nearby peer that has not failed has acknowledged the subscription that began
+  // when `player` became kActive or last teleported.
   bool IsSubscribed(PlayerIndex player) const;
   // The sites, this one included, with an active subscription at `pose`.
   SiteMask GetSubscribedSites(const VerifiedPose& pose) const;

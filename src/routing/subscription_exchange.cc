@@ -89,11 +89,10 @@ void SubscriptionExchange::SendRecords() {
   pending_peers_.clear();
 }
 
-bool SubscriptionExchange::SubscribesToPeer(NodeId peer) const {
+bool SubscriptionExchange::SharesTile(NodeId peer) const {
   return std::any_of(announced_tiles_.begin(), announced_tiles_.end(), [&](const auto& announced) {
-    const auto& [tile, subscriptions] = announced;
-    const std::span<const NodeId> peers = subscribers_.GetPresentPeers(tile);
-    return !subscriptions.empty() && std::binary_search(peers.begin(), peers.end(), peer);
+    const std::span<const NodeId> peers = subscribers_.GetPresentPeers(announced.first);
+    return std::binary_search(peers.begin(), peers.end(), peer);
   });
 }
 

@@ -30,9 +30,8 @@ class SubscriptionExchange : public InterestOutput {
 
   // Sends what is queued, as one reliable message for each peer.
   void SendRecords();
-  // True if `peer` is present in a tile where this mixer has a subscription. Only such a peer can
-  // be the source or the gateway of a frame for this mixer.
-  bool SubscribesToPeer(NodeId peer) const;
+  // Only a peer that shares a tile can have been the source or gateway of a recent frame.
+  bool SharesTile(NodeId peer) const;
 
  private:
   using Subscriptions = std::vector<BlockSubscription>;

@@ -1,0 +1,1 @@
+localemix_add_test(routing unit localemix_routing)

@@ -1,0 +1,241 @@
+#include "routing/router.h"
+
+#include <gmock/gmock.h>
+
+#include <map>
+#include <set>
+
+#include "tests/routing/routing_cluster.h"
+
+namespace localemix {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// Four sites of three mixers. Each mixer has at most one player, with index 0.
+class RouterTest : public testing::Test, public RoutingCluster {
+ protected:
+  static constexpr Vector3 kOrigin{200, 200, 0};
+
+  RouterTest() : RoutingCluster(4, 3) { StartAllNodes(); }
+
+  VerifiedPose MakePose(size_t mixer, Vector3 offset, InstanceId instance = {}) {
+    return {instance, {.position = kOrigin + offset}, GetTime(mixer), 10};
+  }
+  void SetPlayer(size_t mixer, Interest interest, Vector3 offset = {}, NodeId holder = kNoNode) {
+    GetRouter(mixer).UpdatePlayer(GetTime(mixer), 0, MakePose(mixer, offset), interest, holder);
+  }
+  // A speaker on mixer 0, and listeners at the same position.
+  void AddPlayers(std::initializer_list<size_t> listener_mixers) {
+    SetPlayer(0, Interest::kNone);
+    for (const size_t mixer : listener_mixers) SetPlayer(mixer, Interest::kActive);
+    wire.RunFor(2s);
+  }
+  // Publishes a frame on mixer 0, and returns the mixers that it reaches.
+  std::set<size_t> PublishFrame(Vector3 offset = {}, SiteMask sites = kAllSites) {
+    std::set<size_t> receivers;
+    for (size_t mixer = 0; mixer < members.size(); ++mixer) {
+      if (!IsRunning(mixer)) continue;
+      capture_times[mixer] = GetTime(mixer) - 30ms;
+      GetNode(mixer).frame_handler = [this, mixer](const VoiceFrame& frame) {
+        EXPECT_TRUE(frames.emplace(mixer, frame).second) << "duplicate at mixer " << mixer;
+      };
+    }
+    frames.clear();
+    const VoiceFrame frame{
+        .capture_time = capture_times[0], .pose = MakePose(0, offset), .path = {SiteId{0}}};
+    GetRouter(0).PublishFrame(GetTime(0), frame, sites);
+    wire.RunFor(110ms);
+    for (const auto& [mixer, received] : frames) {
+      EXPECT_NEAR(ToMilliseconds(received.capture_time - capture_times[mixer]), 0, 1);
+      receivers.insert(mixer);
+    }
+    return receivers;
+  }
+  std::vector<int> GetPath(size_t mixer) {
+    std::vector<int> path;
+    for (const SiteId site : frames.at(mixer).path) path.push_back(ToInteger(site));
+    return path;
+  }
+  size_t FindGateway(std::initializer_list<size_t> mixers) {
+    return std::min(mixers, [&](size_t left, size_t right) {
+      return GetPath(left).size() < GetPath(right).size();
+    });
+  }
+  // The mixers that have reported the last published frame as possibly missing.
+  std::set<size_t> FindInterruptedMixers() {
+    std::set<size_t> mixers;
+    for (const auto& [mixer, time] : capture_times) {
+      if (!IsRunning(mixer)) continue;
+      for (const auto& [start, end] : GetNode(mixer).interruptions) {
+        EXPECT_LT(end - start, 2s);
+        if (start <= time && time <= end) mixers.insert(mixer);
+      }
+    }
+    return mixers;
+  }
+
+  std::map<size_t, VoiceFrame> frames;        // The last published frame, by receiving mixer.
+  std::map<size_t, TimePoint> capture_times;  // Its capture time on each mixer's clock.
+};
+
+TEST_F(RouterTest, ForwardsOnlyToActiveListenersInRange) {
+  SetPlayer(3, Interest::kActive, {39, 0, 0});
+  SetPlayer(4, Interest::kActive, {70, 0, 0});
+  SetPlayer(5, Interest::kNone);
+  SetPlayer(6, Interest::kDormant, {}, ToNodeId(3));
+  GetRouter(7).UpdatePlayer(GetTime(7), 0, MakePose(7, {}, InstanceId{1}), Interest::kActive, {});
+  AddPlayers({0, 1});
+  EXPECT_THAT(PublishFrame(), ElementsAre(0, 1, 3));
+  EXPECT_EQ(GetRouter(0).GetSubscribedSites(MakePose(0, {})), 0b11);
+  EXPECT_THAT(PublishFrame({}, ToSiteMask(SiteId{1})), ElementsAre(3));
+  GetRouter(3).RemovePlayer(0);
+  wire.RunFor(400ms);
+  EXPECT_THAT(PublishFrame(), ElementsAre(0, 1));
+}
+
+TEST_F(RouterTest, SubscribesInOneRoundTrip) {
+  AddPlayers({});
+  for (const float x : {0.0F, 200.0F}) {
+    SetPlayer(3, Interest::kActive, {x, 0, 0});
+    wire.RunFor(2 * kSiteDelay - 1ms);
+    EXPECT_FALSE(GetRouter(3).IsSubscribed(0));
+    wire.RunFor(1ms);
+    EXPECT_TRUE(GetRouter(3).IsSubscribed(0));
+    EXPECT_THAT(PublishFrame({x, 0, 0}), ElementsAre(3));
+  }
+}
+
+TEST_F(RouterTest, RoutesTheFirstFrameAfterATeleport) {
+  constexpr Vector3 kTarget{-9000, 5000, 0};
+  SetPlayer(3, Interest::kActive, kTarget);
+  AddPlayers({0, 6});
+  SetPlayer(0, Interest::kActive, kTarget);
+  EXPECT_THAT(PublishFrame(kTarget), ElementsAre(0, 3));
+}
+
+TEST_F(RouterTest, ConnectsASquadThatTeleportsToAnEmptyTile) {
+  constexpr Vector3 kTarget{-9000, 5000, 0};
+  AddPlayers({0, 3});
+  for (const size_t mixer : {0, 3}) SetPlayer(mixer, Interest::kActive, kTarget);
+  wire.RunFor(kSiteDelay);
+  EXPECT_THAT(PublishFrame(kTarget), ElementsAre(0, 3));
+}
+
+TEST_F(RouterTest, SendsOneCopyToEachSite) {
+  AddPlayers({3, 4, 5, 7});
+  EXPECT_THAT(PublishFrame(), ElementsAre(3, 4, 5, 7));
+  EXPECT_EQ(GetRouter(0).GetCounters().sent_frames, 2);
+  EXPECT_THAT(GetPath(7), ElementsAre(0, 2));
+  const size_t gateway = FindGateway({3, 4, 5});
+  EXPECT_THAT(GetPath(gateway), ElementsAre(0, 1));
+  EXPECT_THAT(GetPath(gateway == 3 ? 4 : 3), ElementsAre(0, 1, 1));
+
+  members[gateway].state = MemberState::kDraining;
+  SetMembers(0, members);
+  EXPECT_THAT(PublishFrame(), ElementsAre(3, 4, 5, 7));
+  EXPECT_NE(FindGateway({3, 4, 5}), gateway);
+}
+
+TEST_F(RouterTest, ReplacesADeadGatewayAndReportsTheLoss) {
+  SetPlayer(9, Interest::kActive, {5000, 0, 0});
+  AddPlayers({3, 4});
+  PublishFrame();
+  const size_t gateway = FindGateway({3, 4});
+  const size_t survivor = gateway == 3 ? 4 : 3;
+  StopNode(gateway);
+  EXPECT_THAT(PublishFrame(), IsEmpty());
+  const auto lost_frame_times = capture_times;
+  wire.RunFor(70ms);
+  EXPECT_THAT(PublishFrame(), ElementsAre(survivor));
+  wire.RunFor(1s);
+  capture_times = lost_frame_times;
+  EXPECT_THAT(FindInterruptedMixers(), ElementsAre(0, survivor));
+}
+
+TEST_F(RouterTest, ReportsOneLostFrameBehindTheGatewayToo) {
+  AddPlayers({3, 4, 6});
+  bool is_first_packet = true;
+  wire.SetObserver([&](const Address& source, const Address& destination, ByteView) {
+    const bool is_on_link = source == ToAddress(0) && GetSite(ToIndex(destination)) == 1;
+    GetSiteLink(0, 1).loss_probability = is_on_link && std::exchange(is_first_packet, false);
+  });
+  EXPECT_THAT(PublishFrame(), ElementsAre(6));
+  wire.RunFor(400ms);
+  EXPECT_THAT(FindInterruptedMixers(), ElementsAre(3, 4));
+}
+
+TEST_F(RouterTest, LosesAndReportsNothingOnAFalseSuspicion) {
+  AddPlayers({3, 4});
+  for (const size_t site : {0, 2, 3}) GetSiteLink(1, site).loss_probability = 1;
+  ASSERT_TRUE(wire.RunUntil([&] { return !CanReach(0, 3) && !CanReach(0, 4); }, 1s));
+  SetSiteLoss(1, 0);
+  EXPECT_THAT(PublishFrame(), ElementsAre(3, 4));
+  wire.RunFor(2s);
+  EXPECT_THAT(FindInterruptedMixers(), IsEmpty());
+}
+
+TEST_F(RouterTest, ReportsNothingWhenADrainedMixerExits) {
+  AddPlayers({3, 6});
+  GetRouter(6).RemovePlayer(0);
+  PublishFrame();
+  StopNode(6);
+  wire.RunFor(2s);
+  EXPECT_THAT(GetNode(3).interruptions, IsEmpty());
+}
+
+TEST_F(RouterTest, ActivatesDormantSubscriptionsWhileTheHolderIsUnreachable) {
+  SetPlayer(6, Interest::kDormant, {}, ToNodeId(4));
+  SetPlayer(9, Interest::kDormant, {}, ToNodeId(5));
+  AddPlayers({4});
+  StopNode(4);
+  wire.RunFor(180ms);
+  EXPECT_THAT(PublishFrame(), ElementsAre(6));
+  StartNode(4);
+  wire.RunFor(500ms);
+  EXPECT_THAT(PublishFrame(), IsEmpty());
+}
+
+TEST_F(RouterTest, RelaysOnlyWhenEnabledAndFaster) {
+  SetSiteLinks(0, 2, {10ms});
+  SetSiteLinks(2, 1, {10ms});
+  AddPlayers({3, 9});
+  PublishFrame();
+  EXPECT_THAT(GetPath(3), ElementsAre(0, 1));
+
+  GetRouter(0).SetRelayEnabled(true);
+  wire.RunFor(500ms);
+  PublishFrame();
+  EXPECT_THAT(GetPath(3), ElementsAre(0, 2, 1));
+  EXPECT_THAT(GetPath(9), ElementsAre(0, 3));
+
+  for (const size_t mixer : {6, 7, 8}) StopNode(mixer);
+  EXPECT_THAT(PublishFrame(), ElementsAre(9));
+  wire.RunFor(1s);
+  EXPECT_THAT(FindInterruptedMixers(), ElementsAre(3));
+  EXPECT_THAT(PublishFrame(), ElementsAre(3, 9));
+}
+
+TEST_F(RouterTest, SubscribesAndForwardsAroundADeadLink) {
+  SetSiteLinks(0, 1, {.loss_probability = 1});
+  StartNode(3);
+  AddPlayers({3, 4});
+  EXPECT_THAT(PublishFrame(), ElementsAre(3, 4));
+  EXPECT_EQ(GetPath(FindGateway({3, 4})).size(), 3);
+}
+
+TEST_F(RouterTest, ReportsIsolationAndResynchronizesAfterIt) {
+  AddPlayers({3});
+  SetSiteLoss(1, 1);
+  wire.RunFor(8s);
+  SetPlayer(4, Interest::kActive);
+  EXPECT_THAT(PublishFrame(), IsEmpty());
+  EXPECT_THAT(FindInterruptedMixers(), ElementsAre(3, 4, 5));
+  SetSiteLoss(1, 0);
+  wire.RunFor(900ms);
+  EXPECT_THAT(PublishFrame(), ElementsAre(3, 4));
+}
+
+}  // namespace
+}  // namespace localemix

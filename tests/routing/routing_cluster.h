@@ -1,0 +1,123 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "routing/router.h"
+#include "tests/support/virtual_network.h"
+
+namespace localemix {
+
+// The routing layer of a mixer, with no clients and no mixing.
+class RoutingNode : public Node, public RouterOutput {
+ public:
+  struct Interruption {
+    TimePoint start;
+    TimePoint end;
+  };
+
+  RoutingNode(const PeerNetworkConfig& config, DatagramSink& sink)
+      : network(config, sink), router(config.node_id, network, *this) {}
+
+  void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) override {
+    network.ReceiveDatagram(arrival, source, datagram);
+  }
+  TimePoint Poll(TimePoint now) override {
+    const TimePoint router_time = router.Poll(now);
+    return std::min(router_time, network.Poll(now));
+  }
+  void DeliverFrame(TimePoint /*arrival*/, const VoiceFrame& frame) override {
+    if (frame_handler) frame_handler(frame);
+  }
+  void ReportInterruption(TimePoint start, TimePoint end) override {
+    interruptions.push_back({start, end});
+  }
+
+  PeerNetwork network;
+  Router router;
+  std::function<void(const VoiceFrame&)> frame_handler;
+  std::vector<Interruption> interruptions;
+};
+
+// Mixers with unrelated clocks on a VirtualNetwork. Node `i` has ID `i + 1`, and the nodes of a
+// site are consecutive. Sites are 50 ms apart until a test changes that.
+class RoutingCluster {
+ public:
+  static constexpr Duration kSiteDelay = 50ms;
+
+  RoutingCluster(size_t site_count, size_t mixers_per_site, uint64_t seed = 1)
+      : wire(seed), random_(seed), nodes_(site_count * mixers_per_site) {
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      members.push_back({.id = ToNodeId(index),
+                         .site = static_cast<SiteId>(index / mixers_per_site),
+                         .peer_address = ToAddress(index)});
+    }
+    for (size_t source = 0; source < site_count; ++source) {
+      site_links_.emplace_back(site_count, LinkConditions{.delay = kSiteDelay})[source] = {};
+    }
+    wire.SetLinkFunction([this](const Address& source, const Address& destination) {
+      return GetSiteLink(GetSite(ToIndex(source)), GetSite(ToIndex(destination)));
+    });
+  }
+
+  static NodeId ToNodeId(size_t index) { return static_cast<NodeId>(index + 1); }
+  static Address ToAddress(size_t index) { return VirtualNetwork::MakeAddress(index); }
+  static size_t ToIndex(const Address& address) { return address.ip[14] << 8 | address.ip[15]; }
+
+  size_t GetSite(size_t index) const { return ToInteger(members[index].site); }
+  TimePoint GetTime(size_t index) const { return wire.GetLocalTime(ToAddress(index)); }
+  RoutingNode& GetNode(size_t index) { return *nodes_[index]; }
+  PeerNetwork& GetNetwork(size_t index) { return nodes_[index]->network; }
+  Router& GetRouter(size_t index) { return nodes_[index]->router; }
+  bool IsRunning(size_t index) const { return nodes_[index] != nullptr; }
+  bool CanReach(size_t index, size_t peer) { return GetNetwork(index).IsReachable(ToNodeId(peer)); }
+
+  LinkConditions& GetSiteLink(size_t source, size_t destination) {
+    return site_links_[source][destination];
+  }
+  void SetSiteLinks(size_t first, size_t second, const LinkConditions& conditions) {
+    GetSiteLink(first, second) = GetSiteLink(second, first) = conditions;
+  }
+  void SetSiteLoss(size_t site, double probability) {
+    for (size_t other = 0; other < site_links_.size(); ++other) {
+      if (other == site) continue;
+      GetSiteLink(site, other).loss_probability = probability;
+      GetSiteLink(other, site).loss_probability = probability;
+    }
+  }
+
+  // Replaces the node if it is running.
+  void StartNode(size_t index) {
+    const PeerNetworkConfig config{.node_id = ToNodeId(index), .keys = keys, .seed = random_()};
+    nodes_[index] = std::make_unique<RoutingNode>(config, wire.GetSink(ToAddress(index)));
+    const VirtualClock clock{Duration(random_() % 1'000'000'000),
+                             (random_.DrawFraction() - 0.5) * 200e-6};
+    wire.AddNode(ToAddress(index), *nodes_[index], clock);
+    SetMembers(index, members);
+  }
+  void StopNode(size_t index) {
+    wire.RemoveNode(ToAddress(index));
+    nodes_[index].reset();
+  }
+  // Returns once the links and the site matrix have settled.
+  void StartAllNodes() {
+    for (size_t index = 0; index < nodes_.size(); ++index) StartNode(index);
+    wire.RunFor(1500ms);
+  }
+  void SetMembers(size_t index, std::span<const Member> list) {
+    GetNetwork(index).SetMembers(list);
+    GetRouter(index).SetMembers(list);
+  }
+
+  VirtualNetwork wire;
+  std::vector<Member> members;
+  KeyRing keys{{KeyEntry{.id = 1, .secret = {1}}}};
+
+ private:
+  Random random_;
+  std::vector<std::unique_ptr<RoutingNode>> nodes_;
+  std::vector<std::vector<LinkConditions>> site_links_;
+};
+
+}  // namespace localemix

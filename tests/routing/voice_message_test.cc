@@ -1,0 +1,68 @@
+#include "routing/voice_message.h"
+
+#include <gtest/gtest.h>
+
+#include "routing/peer_types.h"
+
+namespace localemix {
+namespace {
+
+// Every field has its longest encoding.
+class VoiceMessageTest : public testing::Test {
+ protected:
+  VoiceMessageTest() {
+    frame.pose = {InstanceId{UINT32_MAX},
+                  {{1, -2, 3}, {4, 5, 6}, 0.5F},
+                  TimePoint(Duration(int64_t{1} << 59)),
+                  12};
+    frame.best_delays.delays.resize(kMaxSites, UINT16_MAX);
+    frame.path.resize(4, SiteId{31});
+    frame.blocked.resize(kMaxBlockedPlayers, PlayerId{UINT64_MAX - 1});
+    fan_out.resize(FanOut::max_size(), NodeId{UINT32_MAX});
+  }
+
+  static Bytes EncodeMessage(const VoiceFrame& source, const FanOut& mixers) {
+    Bytes message(2 * kMaxPeerMessageSize);
+    Writer writer(message);
+    WriteVoiceFrame(source, writer);
+    writer.Write(mixers);
+    message.resize(writer.GetSize());
+    return message;
+  }
+
+  Bytes payload = Bytes(kMaxVoicePayloadSize, 7);
+  VoiceFrame frame{.speaker_id = PlayerId{UINT64_MAX},
+                   .stream_id = UINT16_MAX,
+                   .sequence = UINT32_MAX,
+                   .spurt_index = 9,
+                   .is_performer = true,
+                   .capture_time = kDistantFuture,
+                   .payload = payload};
+  FanOut fan_out;
+  VoiceFrame decoded;
+  FanOut decoded_fan_out;
+};
+
+TEST_F(VoiceMessageTest, LargestMessageFitsAndRoundTrips) {
+  const Bytes message = EncodeMessage(frame, fan_out);
+  EXPECT_LE(message.size(), kMaxPeerMessageSize);
+  ASSERT_TRUE(ReadVoiceMessage(message, decoded, decoded_fan_out));
+  EXPECT_EQ(Serialize(decoded.pose), Serialize(frame.pose));
+  EXPECT_EQ(decoded.blocked, frame.blocked);
+  EXPECT_EQ(EncodeMessage(decoded, decoded_fan_out), message);
+}
+
+TEST_F(VoiceMessageTest, RejectsTruncatedMessages) {
+  const Bytes message = EncodeMessage(frame, fan_out);
+  for (size_t size = 0; size < message.size(); ++size) {
+    EXPECT_FALSE(ReadVoiceMessage(ByteView(message).first(size), decoded, decoded_fan_out));
+  }
+}
+
+TEST_F(VoiceMessageTest, RejectsAPositionOutsideTheWorld) {
+  frame.pose.pose.position.x = 2 * kMaxCoordinate;
+  EXPECT_FALSE(ReadVoiceMessage(EncodeMessage(frame, fan_out), decoded, decoded_fan_out));
+}
+
+}  // namespace
+}  // namespace localemix

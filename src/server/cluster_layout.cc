@@ -16,8 +16,8 @@ namespace {
 constexpr uint32_t kListenersPerThread = 400;
 
 // Below Linux's ephemeral ports, so that no client socket takes the port of a stopped process.
-constexpr uint32_t kMinAutomaticPort = 10'000;
-constexpr uint32_t kMaxAutomaticPort = 32'000;
+constexpr uint32_t kMinAutomaticPort = 10000;
+constexpr uint32_t kMaxAutomaticPort = 16383;
 constexpr int kMaxPortAttempts = 50;
 
 Result<std::vector<SiteId>> ChooseControlSites(const ClusterOptions& options) {

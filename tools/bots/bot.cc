@@ -97,10 +97,21 @@ void Bot::UpdatePose() {
     ScheduleTeleport(next_teleport_index_ + 1);
   }
   if (HasLeft()) return;
-  Pose pose = *FindPose(player, std::max(time_, script_.session.join_time));
-  if (time_ < script_.session.join_time) pose.velocity = {};
+  if (time_ >= segment_.end_time) StartSegment();
+  Pose pose = segment_.pose;
+  pose.position = pose.position + pose.velocity * ToSeconds(time_ - segment_.start_time);
   // The client refuses only a speed above kMaxSpeedLimit, whose effect the checker reports.
   std::ignore = client_->SetPose(local_time_, pose);
+}
+
+void Bot::StartSegment() {
+  const std::vector<Waypoint>& waypoints = script_.player->waypoints;
+  const auto next =
+      std::partition_point(waypoints.begin(), waypoints.end(),
+                           [&](const Waypoint& waypoint) { return waypoint.time <= time_; });
+  segment_ = {time_, next == waypoints.end() ? kNever : next->time,
+              *FindPose(*script_.player, std::max(time_, script_.session.join_time))};
+  if (time_ < script_.session.join_time) segment_.pose.velocity = {};
 }
 
 void Bot::SendVoiceFrame() {

@@ -34,8 +34,16 @@ class Bot : private DatagramSink, private ClientObserver {
   NodeId GetMixerId() const;
 
  private:
+  // The uniform motion from `pose` until the next waypoint.
+  struct PathSegment {
+    Duration start_time{};
+    Duration end_time = -kNever;
+    Pose pose;
+  };
+
   void RunClient(const LinkDatagram* arrival);
   void UpdatePose();
+  void StartSegment();
   void SendVoiceFrame();
   void TrackCopy(EndpointId mixer, ByteView datagram, bool is_dropped);
   void RecordOpenFrame();
@@ -59,6 +67,7 @@ class Bot : private DatagramSink, private ClientObserver {
 
   Duration time_;
   TimePoint local_time_;
+  PathSegment segment_;
   Duration next_step_time_;
   Duration next_sample_time_;
   Duration next_frame_time_ = kNever;  // When its capture ends.

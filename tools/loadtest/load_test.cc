@@ -89,8 +89,10 @@ ExitStatus GetExitStatus(const RunReport& report) {
 
 std::string FormatViolationCounts(const RunReport& report) {
   std::vector<std::string> counts;
-  for (const auto& violation : report.at("violations").items()) {
-    if (violation.value() > 0) counts.push_back(violation.key() + "=" + violation.value().dump());
+  for (const RunReport& detail : report.at("violation_details")) {
+    counts.push_back(fmt::format("{}/{}={}", detail.at("violation").get<std::string>(),
+                                 detail.at("clause").get<std::string>(),
+                                 detail.at("count").dump()));
   }
   return fmt::to_string(fmt::join(counts, " "));
 }

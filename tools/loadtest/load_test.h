@@ -14,7 +14,7 @@ Result<RunReport> RunLoadTest(
 
 ExitStatus GetExitStatus(const RunReport& report);
 
-// Lists the counts above 0, such as "gap_over_2s=3 out_of_range=1".
+// Lists each violated clause with its count, such as "out_of_range/after_teleport=3".
 std::string FormatViolationCounts(const RunReport& report);
 
 }  // namespace localemix

@@ -10,7 +10,10 @@
 namespace localemix {
 namespace {
 
-constexpr Duration kProgressInterval = 5s;
+// A large simulation takes many seconds for each of the trace.
+Duration GetProgressInterval(const RunPlan& plan) {
+  return plan.GetConfig().trace.players.size() < 10000 ? 5s : 1s;
+}
 
 std::string FormatProgress(Duration time, Duration end_time, const ClusterObservation& cluster) {
   const auto counts = std::span(cluster.listener_counts).subspan(1);
@@ -39,7 +42,9 @@ Result<RunOutcome> PlayRun(const RunPlan& plan, Testbed& testbed,
   FaultInjector injector(plan, testbed);
   std::vector<FiredFault> fired;
   auto fault = faults.begin();
-  for (Duration time{};; time = std::min(time + kProgressInterval, end_time)) {
+  const Duration interval = GetProgressInterval(plan);
+  const Duration first_time = (1us - plan.GetConfig().settle_time) / interval * interval;
+  for (Duration time = first_time;; time = std::min(time + interval, end_time)) {
     for (; fault != faults.end() && fault->time <= time; ++fault) {
       const auto rows =
           testbed.RunUntil(fault->time).and_then([&] { return injector.FireFault(*fault); });

@@ -37,7 +37,7 @@ class Testbed {
   virtual ~Testbed() = default;
 
   virtual Duration GetTime() const = 0;
-  // Fails if a server exits without a fault, or the user interrupts the run.
+  // Fails if a server exits without a fault. The call for time 0 starts the cost measurements.
   virtual Result<> RunUntil(Duration time) = 0;
   virtual Result<ClusterObservation> ObserveCluster() = 0;
 

@@ -7,3 +7,7 @@ target_link_libraries(localemix_placement_model PUBLIC
 add_executable(placement_benchmark main.cc)
 target_link_libraries(placement_benchmark PRIVATE
   localemix_placement_model localemix_net CLI11::CLI11)
+
+add_executable(placement_optimality integer_program.cc optimality.cc)
+target_link_libraries(placement_optimality PRIVATE localemix_placement_model CLI11::CLI11)
+add_test(NAME placement_optimality COMMAND placement_optimality --instances 5)

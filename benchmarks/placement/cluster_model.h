@@ -9,7 +9,7 @@
 namespace localemix {
 
 struct ClusterModelConfig {
-  std::vector<std::string> site_names;
+  std::vector<std::string> site_names = GetDefaultSiteNames();
   size_t mixers_per_site = 10;
   uint32_t mixer_capacity = 6400;
   Policy policy = Policy::kDeadline;

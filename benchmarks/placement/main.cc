@@ -6,7 +6,6 @@
 
 #include "benchmarks/placement/evaluator.h"
 #include "net/thread_pool.h"
-#include "workload/latency_model.h"
 #include "workload/scenario.h"
 
 namespace localemix {
@@ -14,7 +13,7 @@ namespace {
 
 struct BenchmarkOptions {
   ScenarioConfig scenario{.player_count = 20'000};
-  EvaluatorConfig evaluator{.cluster = {.site_names = GetDefaultSiteNames()}};
+  EvaluatorConfig evaluator;
   std::string policy = "deadline";
   std::filesystem::path latency_file;
   size_t thread_count = 1;

@@ -5,7 +5,7 @@
 namespace localemix {
 namespace {
 
-constexpr float kMaxFillShare = 0.92F;
+constexpr float kMaxFillShare = 0.95F;
 // Longer than a short spike, and long enough for the previous step's handovers to finish.
 constexpr Duration kAdjustmentInterval = 3s;
 constexpr float kOverloadFactor = 0.85F;

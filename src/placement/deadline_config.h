@@ -26,6 +26,9 @@ struct DeadlineConfig {
   float marginal_weight = 0.2F;
   // The cost of 50 ms in excess of the best route. It grows with the square of the excess.
   float fairness_weight = 0.14F;
+  // Each listener also hears a virtual speaker with its own delays, which keeps a listener without
+  // neighbours near home. Must be positive.
+  float virtual_speaker_weight = 0.3F;
   // The cost of a move to another site.
   float handover_price = 0.02F;
   // How often a listener may return to its nearest site free of charge. This bounds the number of

@@ -2,13 +2,15 @@
 
 #include <limits>
 
+#include "base/random.h"
 #include "placement/disjoint_sets.h"
 
 namespace localemix {
 namespace {
 
 constexpr int kMaxRoundCount = 8;
-constexpr size_t kMaxEjectionCandidateCount = 32;
+constexpr int kRandomGroupCount = 3000;  // Per round.
+constexpr size_t kMaxRandomGroupSize = 10;
 constexpr double kMinRelativeGain = 1e-6;  // Above rounding errors, so that the search ends.
 
 using Group = std::span<const uint32_t>;
@@ -29,7 +31,7 @@ class LabelingSolver {
       MoveNodesAndEdges();
       MoveComponents([&](uint32_t a, uint32_t b) { return sites_[a] == sites_[b]; });
       MoveComponents([](uint32_t, uint32_t) { return true; });
-      EjectNodes();
+      ReinsertRandomGroups();
       if (!has_improved_) break;
     }
     return std::move(sites_);
@@ -120,7 +122,7 @@ class LabelingSolver {
   }
 
   // Lets the nodes of `group` choose again in order, if that lowers the cost.
-  bool ReinsertGroup(Group group) {
+  void ReinsertGroup(Group group) {
     double gain = RemoveGroup(group);
     for (const uint32_t node : group) {
       const CostRow costs = GetNodeCosts(node);
@@ -130,7 +132,6 @@ class LabelingSolver {
     }
     if (gain <= 0) RestoreGroup(group);
     has_improved_ |= gain > 0;
-    return gain > 0;
   }
 
   void MoveNodesAndEdges() {
@@ -159,20 +160,19 @@ class LabelingSolver {
     }
   }
 
-  // Lets each node whose cheapest site is full displace one of that site's nodes.
-  void EjectNodes() {
-    std::vector<std::vector<uint32_t>> site_nodes(site_count_);
-    for (uint32_t node = 0; node < sites_.size(); ++node) site_nodes[sites_[node]].push_back(node);
-    for (uint32_t node = 0; node < sites_.size(); ++node) {
-      const CostRow costs = GetNodeCosts(node);
-      const SiteIndex site = FindCheapestSite(std::span(costs).first(site_count_));
-      if (costs[site] >= costs[sites_[node]]) continue;
-      const std::vector<uint32_t>& candidates = site_nodes[site];
-      for (size_t index = 0; index < std::min(candidates.size(), kMaxEjectionCandidateCount);
-           ++index) {
-        const uint32_t other_node = candidates[ejection_cursor_++ % candidates.size()];
-        if (other_node != node && ReinsertGroup(std::array{node, other_node})) break;
+  // Exchanges nodes between full sites, which no move to one site can do.
+  void ReinsertRandomGroups() {
+    for (int iteration = 0; iteration < kRandomGroupCount && sites_.size() > 1; ++iteration) {
+      BoundedVector<uint32_t, kMaxRandomGroupSize> group;
+      for (size_t count = 2 + random_() % (kMaxRandomGroupSize - 1); count > 0; --count) {
+        auto node = static_cast<uint32_t>(random_() % sites_.size());
+        if (!group.empty() && random_() % 2 == 0) {
+          const std::vector<LabelingEdge>& edges = problem_.edges[group[random_() % group.size()]];
+          if (!edges.empty()) node = edges[random_() % edges.size()].other_node;
+        }
+        if (std::find(group.begin(), group.end(), node) == group.end()) group.push_back(node);
       }
+      ReinsertGroup(group);
     }
   }
 
@@ -181,7 +181,7 @@ class LabelingSolver {
   std::vector<SiteIndex> sites_;
   std::vector<int> free_slots_;
   std::vector<SiteIndex> removed_sites_;
-  size_t ejection_cursor_ = 0;
+  Random random_{1};
   bool has_improved_ = false;
 };
 

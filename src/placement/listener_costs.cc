@@ -7,10 +7,6 @@
 namespace localemix {
 namespace {
 
-// Each listener also has a virtual speaker with its own delays. It keeps a listener without
-// neighbours near home.
-constexpr float kVirtualSpeakerWeight = 0.3F;
-
 template <size_t LaneCount>
 using DelayRow = std::array<int16_t, LaneCount>;
 
@@ -85,14 +81,14 @@ void ListenerCostModel::SumPairCosts(const PlacementProblem& problem, WorkerPool
                                      SiteCosts& costs) {
   ComputeArrivalDelays<LaneCount>(problem, workers);
   for (size_t index = 0; index < grids_.size(); ++index) {
-    grids_[index].VisitNeighbors(
-        workers, [&](uint32_t listener, std::span<const Neighbor> speakers) {
-          AddPairCosts<LaneCount>(problem, listener, speakers, lookaheads_[index].weight, costs);
-        });
+    grids_[index].VisitNeighbors(workers, [&](uint32_t listener,
+                                              std::span<const Neighbor> speakers) {
+      AddPairCosts<LaneCount>(problem, listener, speakers, config_.lookaheads[index].weight, costs);
+    });
   }
   ForEachIndex(workers, problem.listeners.size(), [&](uint32_t listener) {
     AddPairCosts<LaneCount>(problem, listener, std::array{Neighbor{listener}},
-                            kVirtualSpeakerWeight, costs);
+                            config_.virtual_speaker_weight, costs);
     for (float& cost : costs[listener]) cost /= weight_sums_[listener];
   });
 }
@@ -101,7 +97,7 @@ void ListenerCostModel::ComputeCosts(const PlacementProblem& problem, WorkerPool
                                      SiteCosts& costs) {
   const float hearing_range = problem.map.GetWorldSettings().hearing_range;
   workers.RunTasks(grids_.size(), [&](size_t index, size_t) {
-    const Lookahead& lookahead = lookaheads_[index];
+    const Lookahead& lookahead = config_.lookaheads[index];
     grids_[index].IndexListeners(problem.listeners, lookahead.time,
                                  hearing_range + lookahead.range_margin);
   });

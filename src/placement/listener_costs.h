@@ -13,7 +13,7 @@ namespace localemix {
 class ListenerCostModel {
  public:
   explicit ListenerCostModel(const DeadlineConfig& config)
-      : lookaheads_(config.lookaheads), pair_model_(config), grids_(lookaheads_.size()) {}
+      : config_(config), pair_model_(config), grids_(config.lookaheads.size()) {}
 
   void ComputeCosts(const PlacementProblem& problem, WorkerPool& workers, SiteCosts& costs);
 
@@ -27,7 +27,7 @@ class ListenerCostModel {
   template <size_t LaneCount>
   void SumPairCosts(const PlacementProblem& problem, WorkerPool& workers, SiteCosts& costs);
 
-  std::vector<Lookahead> lookaheads_;
+  DeadlineConfig config_;
   PairCostModel pair_model_;
   // Working memory, kept between solves to avoid page faults.
   std::vector<NeighborGrid> grids_;

@@ -8,9 +8,9 @@ namespace {
 // A mixer's fill is its load divided by its capacity. Mixers are filled up to the target fill, and
 // shed load above the maximum fill. Both follow the site's mean fill.
 constexpr float kMinTargetFill = 0.5F;  // Below it, locality is worth more than balance.
-constexpr float kTargetFillRatio = 1.03F;
+constexpr float kTargetFillRatio = 1.02F;
 constexpr float kMaxFillRatio = 1.35F;    // To the target, while that is below full capacity.
-constexpr float kTightFillRatio = 1.05F;  // To the target, in a nearly full site.
+constexpr float kTightFillRatio = 1.04F;  // To the target, in a nearly full site.
 // A region moves to a neighbour's mixer if their borders weigh this much more.
 constexpr float kMinAffinityRatio = 2;
 constexpr size_t kNoMixer = SIZE_MAX;

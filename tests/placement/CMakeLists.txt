@@ -1,0 +1,1 @@
+localemix_add_test(placement unit localemix_placement_model localemix_net)

@@ -1,0 +1,88 @@
+#include <gmock/gmock.h>
+
+#include "tests/placement/placer_fixture.h"
+
+namespace localemix {
+namespace {
+
+using PackingTest = PlacerFixture;
+
+auto HasLoadsUpTo(int load) {
+  return testing::Each(testing::Pair(testing::Ne(kNoNode), testing::Le(load)));
+}
+
+TEST_F(PackingTest, SplitsACrowdOnOnePointAndMergesItAgain) {
+  AddListeners(40, kWest);
+  RunSolves();
+  EXPECT_EQ(GetMixerLoads().size(), 1);
+  AddListeners(260, kWest);
+  RunSolves();
+  EXPECT_THAT(GetMixerLoads(), HasLoadsUpTo(100));
+  EXPECT_GT(map_.GetPlacement().GetLocales().GetRecords().size(), 1);
+  input_.listeners.resize(20);
+  RunSolves(2);
+  EXPECT_EQ(GetMixerLoads().size(), 1);
+  EXPECT_EQ(map_.GetPlacement().GetLocales().GetRecords().size(), 1);
+}
+
+TEST_F(PackingTest, KeepsOwnersWhileACrowdCrossesLocaleBorders) {
+  AddListeners(150, kWest, {-5, 5, 0});
+  AddListeners(150, kWest, {5, 5, 0});
+  RunSolves();
+  for (ReportedListener& listener : input_.listeners) {
+    listener.report.position.x *= -1;
+    EXPECT_EQ(map_.FindAssignment(MakeKey(listener.report)).owner, listener.mixer);
+  }
+}
+
+TEST_F(PackingTest, MovesOnlyTheListenersOfADeadOrDrainingMixer) {
+  AddScatteredListeners(180, kWest);
+  RunSolves(3);
+  const std::vector<ReportedListener> before = input_.listeners;
+  ASSERT_EQ(GetMixerLoads().size(), 4);
+  input_.mixers[1].report.is_draining = true;
+  input_.mixers.erase(input_.mixers.begin());
+  RunSolves();
+  EXPECT_THAT(GetMixerLoads(), HasLoadsUpTo(100));
+  for (size_t index = 0; index < before.size(); ++index) {
+    EXPECT_EQ(input_.listeners[index].mixer != before[index].mixer,
+              before[index].mixer <= NodeId{2});
+  }
+}
+
+TEST_F(PackingTest, RelievesAMixerOnlyAfterSustainedOverload) {
+  AddScatteredListeners(240, kWest);
+  RunSolves(3);
+  const int load = GetMixerLoads()[NodeId{1}];
+  input_.mixers[0].report = {.listener_count = static_cast<uint32_t>(load), .is_overloaded = true};
+  RunSolves(2);
+  EXPECT_EQ(GetMixerLoads()[NodeId{1}], load);
+  RunSolves(6);
+  EXPECT_LT(GetMixerLoads()[NodeId{1}], load * 0.9);
+}
+
+TEST_F(PackingTest, NewLeaderChangesNothing) {
+  AddScatteredListeners(200, kWest);
+  AddListeners(200, kEast);
+  RunSolves(5);
+  placer_.emplace(workers_);
+  EXPECT_TRUE(RunSolves().IsEmpty());
+}
+
+TEST_F(PackingTest, PlansStandbysOnlyWhenTheNearestSiteLacksRoom) {
+  AddScatteredListeners(300, kWest);
+  RunSolves();
+  EXPECT_FALSE(map_.FindStandbySite(MakeKey(input_.listeners[0].report), kWest));
+
+  AddScatteredListeners(200, kMiddle);
+  RunSolves();
+  std::map<SiteId, int> standby_counts;
+  for (size_t index = 0; index < 300; ++index) {
+    ++standby_counts[map_.FindStandbySite(MakeKey(input_.listeners[index].report), kWest).value()];
+  }
+  EXPECT_NEAR(standby_counts[kMiddle], 180, 20);
+  EXPECT_NEAR(standby_counts[kEast], 120, 20);
+}
+
+}  // namespace
+}  // namespace localemix

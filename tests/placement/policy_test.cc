@@ -1,0 +1,117 @@
+#include "tests/placement/placer_fixture.h"
+
+namespace localemix {
+namespace {
+
+class PolicyTest : public PlacerFixture {
+ protected:
+  // Listener 0 lives in the west but has a fast line to the east. It hears an eastern speaker
+  // within budget only if it is mixed there.
+  void AddListenerWithFastLine() {
+    AddListeners(1, kWest);
+    input_.listeners[0].report.site_delays.SetDelay(kEast, ToCompactDelay(30ms));
+  }
+};
+
+TEST_F(PolicyTest, DeadlineSplitsOneLocaleBetweenDistantCohorts) {
+  AddListeners(10, kWest);
+  AddListeners(10, kEast);
+  RunSolves();
+  EXPECT_EQ(CountListeners(kWest), 10);
+  EXPECT_EQ(CountListeners(kEast), 10);
+  EXPECT_TRUE(map_.GetPlacement().GetOverrides().GetRecords().empty());
+  EXPECT_EQ(placer_->GetSingleOwnerLocalePercent(), 0);
+}
+
+TEST_F(PolicyTest, DeadlineOverridesOneListenerUntilItLeaves) {
+  AddListenerWithFastLine();
+  AddListeners(1, kEast);
+  ASSERT_EQ(RunSolves().overrides.upserted.size(), 1);
+  EXPECT_EQ(GetSite(0), kEast);
+  input_.listeners.erase(input_.listeners.begin());
+  EXPECT_EQ(RunSolves().overrides.removed, std::vector{PlayerId{1}});
+}
+
+TEST_F(PolicyTest, DeadlineMovesListenerBeforeAnEncounter) {
+  AddListenerWithFastLine();
+  AddListeners(1, kEast, {90, 0, 0}, {15, 0, 0});
+  RunSolves();
+  EXPECT_EQ(GetSite(0), kWest);
+  input_.listeners[1].report.velocity.x = -15;
+  RunSolves();
+  EXPECT_EQ(GetSite(0), kEast);
+}
+
+TEST_F(PolicyTest, DeadlineIgnoresOtherInstances) {
+  AddListenerWithFastLine();
+  AddListeners(1, kEast);
+  input_.listeners[1].report.instance = InstanceId{1};
+  RunSolves();
+  EXPECT_EQ(GetSite(0), kWest);
+}
+
+TEST_F(PolicyTest, DeadlineFollowsAChangeOfLinkDelay) {
+  AddListenerWithFastLine();
+  AddListeners(1, kEast);
+  const SiteMatrix slow_matrix = input_.site_matrix;
+  input_.site_matrix[ToInteger(kEast)].SetDelay(kWest, ToCompactDelay(25ms));
+  RunSolves();
+  EXPECT_EQ(GetSite(0), kWest);
+  input_.site_matrix = slow_matrix;
+  RunSolves();
+  EXPECT_EQ(GetSite(0), kEast);
+}
+
+TEST_F(PolicyTest, DeadlineSpillsToTheNextSiteAndStaysStable) {
+  AddScatteredListeners(500, kWest);
+  RunSolves(10);
+  EXPECT_EQ(CountListeners(kWest), 380);
+  EXPECT_EQ(CountListeners(kMiddle), 120);
+  for (int index = 0; index < 20; ++index) EXPECT_TRUE(RunSolves().overrides.IsEmpty());
+}
+
+TEST_F(PolicyTest, DeadlineRefillsAReturningSiteGradually) {
+  AddScatteredListeners(200, kWest);
+  const std::vector<ReportedMixer> all_mixers = input_.mixers;
+  input_.mixers.erase(input_.mixers.begin(), input_.mixers.begin() + 4);
+  RunSolves();
+  EXPECT_EQ(CountListeners(kMiddle), 200);
+  input_.mixers = all_mixers;
+  RunSolves();
+  EXPECT_EQ(CountListeners(kWest), 38);
+  RunSolves(5);
+  EXPECT_EQ(CountListeners(kWest), 200);
+}
+
+TEST_F(PolicyTest, BaselinesChooseTheirSites) {
+  AddListeners(6, kWest);
+  AddListeners(2, kMiddle);
+  AddListeners(6, kEast, {1000, 0, 0});
+  const auto count_listeners = [&](Policy policy) {
+    CommitChange({.policy = policy});
+    RunSolves();
+    return std::array{CountListeners(kWest), CountListeners(kMiddle), CountListeners(kEast)};
+  };
+  EXPECT_EQ(count_listeners(Policy::kMinSum), (std::array{8, 0, 6}));
+  EXPECT_EQ(count_listeners(Policy::kCentral), (std::array{0, 14, 0}));
+  EXPECT_EQ(count_listeners(Policy::kNearest), (std::array{6, 2, 6}));
+}
+
+TEST_F(PolicyTest, EveryPolicyPlacesExtremeInput) {
+  AddListeners(1500, kWest, {-kMaxCoordinate, kMaxCoordinate, 0}, {-1e30F, 1e30F, 0});
+  input_.listeners[0].report.site_delays = {};
+  input_.site_matrix = {};
+  for (const Policy policy :
+       {Policy::kDeadline, Policy::kMinSum, Policy::kNearest, Policy::kCentral}) {
+    CommitChange({.policy = policy});
+    RunSolves();
+    EXPECT_FALSE(GetMixerLoads().contains(kNoNode)) << FormatPolicy(policy);
+    const auto listeners = std::exchange(input_.listeners, {});
+    RunSolves();
+    EXPECT_TRUE(map_.GetPlacement().ExportContents().IsEmpty()) << FormatPolicy(policy);
+    input_.listeners = listeners;
+  }
+}
+
+}  // namespace
+}  // namespace localemix

@@ -1,0 +1,1 @@
+localemix_add_test(workload unit localemix_workload)

@@ -1,0 +1,57 @@
+#include "workload/geography.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "tests/support/temporary_directory.h"
+#include "workload/latency_model.h"
+
+namespace localemix {
+namespace {
+
+using testing::HasSubstr;
+
+Result<LatencyMatrix> ParseMatrix(std::string_view contents) {
+  const TemporaryDirectory directory;
+  std::ofstream(directory.GetPath() / "rtt.csv") << contents;
+  return ReadLatencyMatrix(directory.GetPath() / "rtt.csv");
+}
+
+std::string GetMatrixError(std::string_view contents) {
+  const Result<LatencyMatrix> matrix = ParseMatrix(contents);
+  return matrix ? "no error" : matrix.error();
+}
+
+TEST(LatencyMatrixTest, HalvesTheMeanRoundTrip) {
+  const LatencyMatrix matrix = ParseMatrix("city,Oslo,Lima\nLima,220,\nOslo,,180\n").value();
+  EXPECT_EQ(matrix.FindCityIndex("LIMA"), 1);
+  EXPECT_EQ(matrix.GetDelay(0, 1), 100ms);
+  EXPECT_EQ(matrix.GetDelay(1, 0), 100ms);
+  EXPECT_EQ(matrix.GetDelay(1, 1), 500us);
+}
+
+TEST(LatencyMatrixTest, RejectsIncompleteTables) {
+  EXPECT_THAT(GetMatrixError("city,Oslo,Lima\nOslo,,180\n"), HasSubstr("\"Lima\" has no row"));
+  EXPECT_THAT(GetMatrixError("city,Oslo,Lima\nOslo,,\nLima,9,\n"),
+              HasSubstr("rtt.csv:2: Lima is \"\""));
+  EXPECT_THAT(GetMatrixError("city,Oslo,Oslo\nOslo,,1\n"), HasSubstr("occurs twice"));
+}
+
+TEST(LatencyModelTest, ConnectsAllCitiesAndHasTheDefaultSites) {
+  const LatencyMatrix matrix = BuildModelMatrix();
+  ASSERT_GE(matrix.GetCityNames().size(), 100);
+  for (const std::string& name : GetDefaultSiteNames()) {
+    const size_t site = matrix.FindCityIndex(name).value();
+    for (size_t city = 0; city < matrix.GetCityNames().size(); ++city) {
+      EXPECT_LT(matrix.GetDelay(site, city), 350ms)
+          << name << " to " << matrix.GetCityNames()[city];
+    }
+  }
+  const Duration delay =
+      matrix.GetDelay(*matrix.FindCityIndex("Sydney"), *matrix.FindCityIndex("Frankfurt"));
+  EXPECT_NEAR(ToMilliseconds(delay), 137, 30);
+}
+
+}  // namespace
+}  // namespace localemix

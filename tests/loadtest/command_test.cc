@@ -77,7 +77,9 @@ TEST_F(CommandTest, RealProcessesSurviveTheLossOfACityAndTheRecordReplays) {
   ExpectFailoverReport();
   const std::string samples = ReadFile(GetPath("wav")).value();
   EXPECT_LT(std::count(samples.begin(), samples.end(), 0), samples.size() * 0.9);
-  EXPECT_EQ(RunCommand({"--simulate", "--trace", GetPath("record")}), 0) << ReadOutput();
+  EXPECT_EQ(RunCommand({"--simulate", "--trace", GetPath("record"), "--report", GetPath("report")}),
+            0)
+      << ReadOutput();
 }
 
 TEST_F(CommandTest, TwoHostsGiveOneReport) {
@@ -123,7 +125,7 @@ TEST_F(CommandTest, BadInputIsNamed) {
       {{"--sites=London,Nowhere"}, "site \"Nowhere\" is not in the latency matrix"},
       {{"--faults", GetPath("faults")}, "time_ms 5: target \"city:Atlantis\""},
       {{"--wav", GetPath("wav")}, "--wav needs --codec opus"},
-      {{"--report", GetPath("faults/report")}, "faults/report: Not a directory"},
+      {{"--report", GetPath("faults/report")}, "faults: Not a directory"},
   };
   for (const auto& [arguments, expected] : cases) {
     EXPECT_EQ(RunCommand(arguments), 2);

@@ -46,9 +46,13 @@ void RestartWithHugePages(char** arguments) {
 
 Result<int> RunCommand(LoadTestOptions options) {
   if (options.seed_count) return RunSeedSweep(options);
-  for (const std::filesystem::path& file : {options.report_file, options.wav_file}) {
-    std::error_code ignored;  // Opening the file reports it.
-    std::filesystem::create_directories(file.parent_path(), ignored);
+  for (const std::filesystem::path& directory :
+       {options.report_file.parent_path(), options.wav_file.parent_path(), options.record_directory,
+        options.state_directory}) {
+    std::error_code error;
+    if (!directory.empty()) std::filesystem::create_directories(directory, error);
+    if (error)
+      return MakeError(fmt::format("cannot create {}: {}", directory.string(), error.message()));
   }
   const bool writes_state = !options.is_simulated || !options.record_directory.empty();
   if (!writes_state || !options.state_directory.empty()) return ToInteger(RunAndReport(options));

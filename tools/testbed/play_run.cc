@@ -60,6 +60,9 @@ Result<RunOutcome> PlayRun(const RunPlan& plan, Testbed& testbed,
   }
 
   LOCALEMIX_RETURN_IF_ERROR(testbed.StopLoad());
+  if (fault != faults.end()) {
+    report_progress(fmt::format("The trace ended before {} of the faults", faults.end() - fault));
+  }
   LOCALEMIX_RETURN_IF_ERROR(injector.RestoreControlPlane());
   Result<RunOutcome> outcome = testbed.CollectOutcome();
   if (outcome) {

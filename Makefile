@@ -42,7 +42,7 @@ test-threads: test-packages
 	    --tests-regex '^(ThreadPool|EventLoop|HttpServer|ThreadedMixer)Test'
 
 # These run in real time, so they run one at a time.
-test-processes: build-all
+test-processes: build-all node_modules/.package-lock.json
 	$(CTEST) --test-dir build/release --label-exclude unit
 
 build-packages:

@@ -12,8 +12,6 @@ constexpr Duration kReportThreshold = kDelayBudget - 3ms;
 constexpr Duration kEstimateTolerance = 8ms;
 constexpr Duration kNoticeInterval = 2s;
 constexpr Duration kNoticeLifetime = 3s;
-// On a longer best route, the system's own delay leaves no placement within the budget.
-constexpr int kMaxAchievableRouteMs = 114;
 
 Duration ComputeDelay(const SpeakerSummary& summary, Duration playout_delay) {
   return FromCompactDelay(summary.age) + playout_delay + 2 * kCodecLookAhead;

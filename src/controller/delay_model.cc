@@ -17,9 +17,8 @@ SiteMask FindLiveSites(const LocaleMap& map, const PlacementInput& input) {
 
 std::optional<DelayCause> PairEstimate::FindOverBudgetCause() const {
   if (GetMouthToEarDelay() <= kDelayBudget) return std::nullopt;
-  return PairEstimate{.route = best_route}.GetMouthToEarDelay() > kDelayBudget
-             ? DelayCause::kPhysics
-             : DelayCause::kPlacement;
+  return best_route.GetDelay() / 1ms > kMaxAchievableRouteMs ? DelayCause::kPhysics
+                                                             : DelayCause::kPlacement;
 }
 
 DelayModel::DelayModel(const LocaleMap& map, const PlacementInput& input)

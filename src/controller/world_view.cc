@@ -40,16 +40,16 @@ void AddListener(const LocaleMap& map, const ReportedListener& listener, Cell& c
 }
 
 void AddCell(const LocaleMap& map, InstanceId instance, const Cell& cell, WorldView& view) {
-  view.crowds.push_back(cell.crowd);
+  const auto& counts = cell.tile.listener_counts;
+  view.crowds.emplace_back(cell.crowd).site =
+      static_cast<SiteId>(std::max_element(counts.begin(), counts.end()) - counts.begin());
   const Locale* locale = map.GetPlacement().FindLocale(instance, cell.crowd.center);
   const bool is_locale = locale != nullptr && locale->id.level >= view.cell_level;
   ViewTile& tile =
       view.tiles[is_locale ? locale->id
                            : GetLocaleId(instance, cell.crowd.center, view.cell_level)];
   tile.is_locale = is_locale;
-  for (size_t site = 0; site < kMaxSites; ++site) {
-    tile.listener_counts[site] += cell.tile.listener_counts[site];
-  }
+  for (size_t site = 0; site < kMaxSites; ++site) tile.listener_counts[site] += counts[site];
 }
 
 }  // namespace

@@ -25,6 +25,7 @@ struct Crowd {
   Vector3 center;
   uint32_t listener_count = 0;
   uint32_t over_budget_count = 0;  // Listeners with a speaker over budget.
+  SiteId site{};                   // The one that mixes the most of them.
   PlayerId player_id{};            // Of one of them.
 };
 

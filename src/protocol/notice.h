@@ -23,6 +23,9 @@ enum class DelayCause : uint8_t { kPlacement, kPhysics, kMaxValue = kPhysics };
 // across three clocks, and less than half a frame.
 inline constexpr Duration kNoticeTimeTolerance = 9ms;
 
+// On a longer best route, the system's own delay leaves no placement within the budget.
+inline constexpr int kMaxAchievableRouteMs = 114;
+
 // Tells a listener what its mix lacks, or which speaker is over budget, and why.
 struct Notice {
   NoticeReason reason{};

@@ -131,7 +131,7 @@ Json DescribeWorldView(const LocaleMap& map, const WorldView& view) {
   for (const Crowd& crowd : view.crowds) {
     crowds.push_back({RoundNumber(crowd.center.x), RoundNumber(crowd.center.y),
                       crowd.listener_count, crowd.over_budget_count,
-                      std::to_string(ToInteger(crowd.player_id))});
+                      std::to_string(ToInteger(crowd.player_id)), ToInteger(crowd.site)});
   }
   return result;
 }

@@ -14,7 +14,7 @@
  * @typedef {{budget_ms: number, total: DelaySummary, city_pairs: CityPair[]}} Delays
  * @typedef {[x: number, y: number, size: number, listenerCounts: number[], owners: number[]]} Tile
  * @typedef {[x: number, y: number, listenerCount: number, overBudgetCount: number,
- *   playerId: string]} Crowd
+ *   playerId: string, siteId: number]} Crowd
  * @typedef {[minX: number, minY: number, maxX: number, maxY: number]} Bounds
  * @typedef {{cell_size: number, instance_bounds?: Bounds, tiles: Tile[], crowds: Crowd[]}} View
  */

@@ -2,8 +2,9 @@
 /** @import { Camera } from "./camera.js" */
 import { getSiteColor } from "./dom.js";
 
-// A smaller tile shows only the site that mixes most of its listeners.
-const MIN_STRIPED_TILE_PIXELS = 20;
+const MIN_SHARE_BAR_PIXELS = 20;
+const PLAYER_RADIUS_PIXELS = 3;
+const MIN_RADIUS_PIXELS = 0.7;
 const MIN_LABEL_SCALE = 5;
 
 /** @param {number} metres */
@@ -16,42 +17,48 @@ export function countListeners([, , , listenerCounts]) {
   return listenerCounts.reduce((sum, count) => sum + count, 0);
 }
 
-/** @type {(context: CanvasRenderingContext2D, camera: Camera, tile: Tile) => void} */
+/**
+ * Tints a tile for the site that mixes most of its listeners, above a bar of all sites' shares.
+ * @type {(context: CanvasRenderingContext2D, camera: Camera, tile: Tile) => void}
+ */
 function drawTile(context, camera, tile) {
   const [x, y, size, listenerCounts] = tile;
   const [left, top] = camera.toScreen(x, y + size);
-  const side = Math.max(size * camera.scale - 1, 1);
-  const listenerCount = countListeners(tile);
-  const listenersPerHectare = (1e4 * listenerCount) / size ** 2;
-  context.clearRect(left - 1, top - 1, side + 2, side + 2); // Locales nest.
-  context.globalAlpha = Math.min(0.2 + 0.16 * Math.log1p(listenersPerHectare), 0.8);
-  if (side < MIN_STRIPED_TILE_PIXELS) {
-    context.fillStyle = getSiteColor(listenerCounts.indexOf(Math.max(...listenerCounts)));
-    context.fillRect(left, top, side, side);
-    return;
-  }
-  let stripeLeft = left;
+  const side = Math.max(size * camera.scale - 2, 1);
+  context.clearRect(left - 2, top - 2, side + 4, side + 4); // Locales nest.
+  context.globalAlpha = 0.17;
+  context.fillStyle = getSiteColor(listenerCounts.indexOf(Math.max(...listenerCounts)));
+  context.fillRect(left, top, side, side);
+  if (side < MIN_SHARE_BAR_PIXELS) return;
+
+  const height = Math.min(side / 14, 6);
+  const pixelsPerListener = side / countListeners(tile);
+  let segmentLeft = left;
+  context.globalAlpha = 0.6;
   listenerCounts.forEach((count, siteId) => {
-    const stripeWidth = (side * count) / listenerCount;
     context.fillStyle = getSiteColor(siteId);
-    context.fillRect(stripeLeft, top, stripeWidth, side);
-    stripeLeft += stripeWidth;
+    context.fillRect(segmentLeft, top + side - height, count * pixelsPerListener, height);
+    segmentLeft += count * pixelsPerListener;
   });
 }
 
 /**
- * Draws one circle for each crowd. Its area grows with `getCount(crowd)`.
+ * Draws one circle for each crowd, with an area that is proportional to a count.
  * @param {CanvasRenderingContext2D} context
  * @param {Camera} camera
  * @param {View} view
- * @param {(crowd: Crowd) => number} getCount
+ * @param {(crowd: Crowd) => [count: number, color: string]} getStyle
  */
-function drawCrowds(context, camera, view, getCount) {
+function drawCrowds(context, camera, view, getStyle) {
   const maxCount = view.crowds.reduce((maximum, [, , count]) => Math.max(maximum, count), 1);
-  const unitRadius = Math.min(2.5, 18 / Math.sqrt(maxCount));
+  const maxRadius = 0.7 * view.cell_size * camera.scale;
+  const unitRadius = Math.min(PLAYER_RADIUS_PIXELS, maxRadius / Math.sqrt(maxCount));
   for (const crowd of view.crowds) {
+    const [count, color] = getStyle(crowd);
+    if (count === 0) continue;
     const [x, y] = camera.toScreen(crowd[0], crowd[1]);
-    const radius = unitRadius * Math.sqrt(getCount(crowd));
+    const radius = Math.max(unitRadius * Math.sqrt(count), MIN_RADIUS_PIXELS);
+    context.fillStyle = color;
     context.beginPath();
     context.arc(x, y, radius, 0, 2 * Math.PI);
     context.fill();
@@ -85,13 +92,12 @@ function drawScaleBar(context, camera) {
 export function drawView(context, camera, view, { highlightsOverBudget }) {
   context.setTransform(devicePixelRatio, 0, 0, devicePixelRatio, 0, 0);
   context.clearRect(0, 0, camera.width, camera.height);
-  for (const tile of view.tiles.toReversed()) drawTile(context, camera, tile);
-  context.globalAlpha = 0.75;
-  context.fillStyle = "#ffffff";
-  drawCrowds(context, camera, view, ([, , listenerCount]) => listenerCount);
+  for (const tile of [...view.tiles].reverse()) drawTile(context, camera, tile);
+  context.globalAlpha = highlightsOverBudget ? 0.25 : 0.9;
+  drawCrowds(context, camera, view, ([, , count, , , siteId]) => [count, getSiteColor(siteId)]);
   context.globalAlpha = 1;
-  context.fillStyle = "#ff3b3b";
-  if (highlightsOverBudget) drawCrowds(context, camera, view, ([, , , count]) => count);
+  if (highlightsOverBudget)
+    drawCrowds(context, camera, view, ([, , , count]) => [count, "#ff3b3b"]);
   context.fillStyle = "#ffffff";
   context.font = "11px system-ui, sans-serif";
   drawPlayerIds(context, camera, view);

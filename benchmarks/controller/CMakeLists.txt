@@ -1,0 +1,4 @@
+add_executable(controller_benchmark main.cc synthetic_mixer.cc synthetic_world.cc)
+target_include_directories(controller_benchmark PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(controller_benchmark PRIVATE localemix_server localemix_workload CLI11::CLI11)
+add_dependencies(controller_benchmark localemix_program)

@@ -1,0 +1,84 @@
+#include "benchmarks/controller/synthetic_world.h"
+
+#include "net/clock.h"
+#include "server/secrets.h"
+#include "workload/trace_lookup.h"
+
+namespace localemix {
+namespace {
+
+SiteDelays GetSiteDelays(const ClusterLayout& layout, const LatencyMatrix& matrix,
+                         const std::string& city, Duration access_delay) {
+  const size_t city_index = matrix.FindCityIndex(city).value();
+  SiteDelays delays;
+  for (const std::string& site : layout.options.sites) {
+    const Duration delay = matrix.GetDelay(city_index, matrix.FindCityIndex(site).value());
+    delays.delays.push_back(ToCompactDelay(access_delay + delay));
+  }
+  return delays;
+}
+
+}  // namespace
+
+SyntheticWorld::SyntheticWorld(const ClusterLayout& layout, Trace trace,
+                               const LatencyMatrix& matrix)
+    : trace_(std::move(trace)) {
+  for (const TracePlayer& player : trace_.players) {
+    const SiteDelays delays =
+        GetSiteDelays(layout, matrix, player.city, player.access_delay + player.jitter);
+    players_.push_back(
+        {{.player_id = player.id, .cohort = delays.FindNearestSite(), .site_delays = delays}});
+  }
+  StartMixers(layout, matrix);
+  thread_ = std::jthread([this, start = ReadClock()](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      const TimePoint now = ReadClock();
+      UpdatePlayers(now - start);
+      SleepUntil(now + kReportInterval);
+    }
+  });
+}
+
+void SyntheticWorld::StartMixers(const ClusterLayout& layout, const LatencyMatrix& matrix) {
+  const KeyRing keys = LoadSecrets(layout.GetSecretsDirectory()).value().peer_keys;
+  const std::vector<Member> members = layout.GetMembers();
+  std::vector<Member> controllers = members;
+  std::erase_if(controllers,
+                [](const Member& member) { return member.role == MemberRole::kMixer; });
+  for (const Member& mixer : members) {
+    if (mixer.role != MemberRole::kMixer) continue;
+    const SiteDelays site_delays =
+        GetSiteDelays(layout, matrix, layout.options.sites[ToInteger(mixer.site)], {});
+    std::map<Address, Duration> delays;
+    for (const Member& peer : members) {
+      // Controllers do not delay their datagrams, so this direction carries the round trip.
+      const int direction_count = peer.role == MemberRole::kMixer ? 1 : 2;
+      delays[peer.peer_address] =
+          direction_count * FromCompactDelay(site_delays.GetDelay(peer.site));
+    }
+    mixers_.push_back(
+        std::make_unique<SyntheticMixer>(mixer, controllers, keys, std::move(delays)));
+  }
+}
+
+void SyntheticWorld::UpdatePlayers(Duration time) {
+  const LocaleMap map = mixers_.back()->CopyMap();
+  if (map.GetEpoch() == kNoEpoch) return;
+  std::vector<std::vector<ListenerReport>> listeners(mixers_.size());
+  for (size_t index = 0; index < players_.size(); ++index) {
+    const std::optional<Pose> pose = FindPose(trace_.players[index], time);
+    if (!pose) continue;
+    auto& [report, mixer] = players_[index];
+    report.position = pose->position;
+    report.velocity = pose->velocity;
+    const ListenerKey key{report.player_id, report.instance, report.position, report.cohort};
+    if (mixer == kNoNode) mixer = map.FindSiteMixer(key, report.cohort);
+    if (const NodeId owner = map.FindAssignment(key).owner; owner != kNoNode) mixer = owner;
+    listeners[ToInteger(mixer) - 1].push_back(report);
+  }
+  for (size_t index = 0; index < mixers_.size(); ++index) {
+    mixers_[index]->SetListeners(std::move(listeners[index]));
+  }
+}
+
+}  // namespace localemix

@@ -1,0 +1,7 @@
+file(GLOB scripts CONFIGURE_DEPENDS *.test.js)
+foreach(script ${scripts})
+  cmake_path(GET script STEM name)
+  add_test(NAME BrowserTest.${name} COMMAND node --test ${script})
+  set_tests_properties(BrowserTest.${name} PROPERTIES LABELS process TIMEOUT 600
+                       ENVIRONMENT LOCALEMIX_BINARY_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endforeach()

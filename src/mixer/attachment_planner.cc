@@ -23,7 +23,9 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
   PlanState& state = attachment.planning;
   const TimePoint now = context_.now;
   const bool has_new_roster = state.roster_version != context_.roster.GetVersion();
-  if (now < state.update_time) return;
+  const bool needs_evacuation = context_.status.is_isolated && state.plan.standby &&
+                                state.plan.redirect != state.plan.standby;
+  if (now < state.update_time && !needs_evacuation) return;
   state.update_time = now + kUpdateInterval;
 
   AttachmentPlan plan = state.plan;

@@ -13,8 +13,9 @@ constexpr Duration kMaxBacklog = 350ms;
 // A handover between sites delays the speech that it interrupts, so it waits for silence.
 constexpr Duration kMinSilence = 40ms;
 constexpr Duration kSilenceTimeout = 2s;
-// Frames that were in flight when a listener's first mix began may be missing from it.
-constexpr Duration kMaxIncompleteLookBack = 1s;
+// With two round trips to the client, this reaches back over a failover to the capture of the
+// frames that were on their way to the previous holder.
+constexpr Duration kIncompleteLookBack = 600ms;
 
 }  // namespace
 
@@ -135,7 +136,8 @@ void LeaseManager::AdoptToken(Attachment& attachment) {
   }
   ++(attachment.is_joining ? context_.status.joins : context_.status.failovers);
   context_.FinishJoining(attachment);
-  state.incomplete_since = context_.now - kMaxIncompleteLookBack;
+  state.incomplete_since =
+      context_.now - kIncompleteLookBack - 2 * attachment.link.GetClock().GetRoundTrip();
 }
 
 void LeaseManager::TrackSubscription(Attachment& attachment) {

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMaxFrameAge = 400ms;
 constexpr Duration kMaxClockError = 50ms;
 constexpr Duration kMaxOneWayDelay = 300ms;
+// The margins of subscriptions cover an outage of this length.
+constexpr Duration kMaxHarmlessOutage = 350ms;
 // Longer than the interval between two polls of the router, so that the reports join up.
 constexpr Duration kIsolationReportLead = 500ms;
 constexpr Duration kIsolationReportInterval = 200ms;
@@ -19,29 +21,34 @@ void InterruptionReporter::ReportLinkLoss(NodeId source, TimePoint start, TimePo
   if (exchange_.SharesTile(source)) ReportSendInterval(start, end);
   const Member* local = directory_.FindLocalMember();
   if (local == nullptr || !directory_.IsMixer(source) || directory_.IsInLocalSite(source)) return;
-  const Bytes message = Serialize(SubscriptionRecord(GatewayLoss{source, start, end}));
-  for (const NodeId peer : directory_.GetMixers(local->site)) {
-    network_.SendReliableMessage(peer, PeerChannel::kSubscription, message);
-  }
+  for (const NodeId peer : directory_.GetMixers(local->site)) SendLoss(peer, {source, start, end});
 }
 
-void InterruptionReporter::ReportGatewayLoss(NodeId gateway, const GatewayLoss& loss) {
-  const std::optional<TimePoint> start = network_.ToLocalTime(gateway, loss.start);
+void InterruptionReporter::ReceiveLoss(NodeId sender, const SourceLoss& loss) {
+  const std::optional<TimePoint> start = network_.ToLocalTime(sender, loss.start);
   if (start && exchange_.SharesTile(loss.source)) {
     ReportSendInterval(*start, *start + (loss.end - loss.start));
   }
 }
 
-void InterruptionReporter::ReportResynchronization(TimePoint arrival, NodeId source) {
-  if (exchange_.SharesTile(source)) {
-    ReportSendInterval(arrival - kMaxOneWayDelay, arrival + kMaxOneWayDelay);
-  }
+void InterruptionReporter::ReportLateSubscriptions(NodeId source, TimePoint start, TimePoint end) {
+  if (exchange_.SharesTile(source)) ReportSendInterval(start, end + kMaxOneWayDelay);
+}
+
+void InterruptionReporter::ReportOutageToPeer(NodeId subscriber, TimePoint start, TimePoint end) {
+  if (end - start <= kMaxHarmlessOutage || !directory_.IsMixer(subscriber)) return;
+  SendLoss(subscriber, {directory_.GetLocalId(), end - kMaxOneWayDelay, end + 2 * kMaxOneWayDelay});
 }
 
 void InterruptionReporter::ReportIsolation(TimePoint now) {
   if (now < next_isolation_report_ || !network_.IsIsolated()) return;
   next_isolation_report_ = now + kIsolationReportInterval;
   ReportSendInterval(now - kMaxOneWayDelay, now + kIsolationReportLead);
+}
+
+void InterruptionReporter::SendLoss(NodeId peer, const SourceLoss& loss) {
+  network_.SendReliableMessage(peer, PeerChannel::kSubscription,
+                               Serialize(SubscriptionRecord(loss)));
 }
 
 void InterruptionReporter::ReportSendInterval(TimePoint start, TimePoint end) {

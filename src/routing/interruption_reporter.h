@@ -15,13 +15,17 @@ class InterruptionReporter {
 
   // Also tells the mixers of this site for which this one may have been the gateway.
   void ReportLinkLoss(NodeId source, TimePoint start, TimePoint end);
-  void ReportGatewayLoss(NodeId gateway, const GatewayLoss& loss);
-  // The snapshot of `source` has arrived, so it is about to learn this mixer's subscriptions.
-  void ReportResynchronization(TimePoint arrival, NodeId source);
+  void ReceiveLoss(NodeId sender, const SourceLoss& loss);
+  // `source` lacked a subscription of this mixer from `start`, and it is sent at `end`.
+  void ReportLateSubscriptions(NodeId source, TimePoint start, TimePoint end);
+  // After a long outage, tells `subscriber` that this mixer's copy of its subscriptions is stale.
+  // A mixer that was paused has seen no outage, and its speakers have failed over.
+  void ReportOutageToPeer(NodeId subscriber, TimePoint start, TimePoint end);
   // Reports continuously while this mixer is isolated.
   void ReportIsolation(TimePoint now);
 
  private:
+  void SendLoss(NodeId peer, const SourceLoss& loss);
   void ReportSendInterval(TimePoint start, TimePoint end);
 
   const MemberDirectory& directory_;

@@ -6,11 +6,7 @@ namespace {
 // A packet follows voice within this time, and reveals the loss of a talk spurt's last frames.
 constexpr Duration kVoiceFollowUpInterval = 100ms;
 // Within this time of a mixer's failure, its speakers and its fan-out have moved to other mixers.
-constexpr Duration kFailoverDuration = 1200ms;
-// A longer outage delays subscriptions beyond their margins, so the peer may have withheld voice
-// around the recovery, until the retransmissions reach it.
-constexpr Duration kMaxHarmlessOutage = 350ms;
-constexpr Duration kRecoveryDuration = 500ms;
+constexpr Duration kFailoverDuration = 700ms;
 constexpr uint16_t kHandshakePromiseMs = 500;
 
 }  // namespace
@@ -133,16 +129,16 @@ void PeerLink::ReportHealthChanges(TimePoint now) {
   const PeerStatus status = health_.GetStatus();
   if (std::exchange(reported_status_, status) == status) return;
   output_.HandleStatusChange(peer_, status);
-  if (status == PeerStatus::kSuspected) suspicion_time_ = now;
-  if (status == PeerStatus::kFailed && HasSession()) ReportFailure(now);
-  if (status == PeerStatus::kReachable && now - suspicion_time_ > kMaxHarmlessOutage) {
-    output_.HandleVoiceLoss(peer_, now - kRecoveryDuration, now + kRecoveryDuration);
+  if (status != PeerStatus::kReachable) suspicion_time_ = std::min(suspicion_time_, now);
+  if (status == PeerStatus::kFailed && HasSession()) ReportFailure(suspicion_time_);
+  if (status == PeerStatus::kReachable && suspicion_time_ != kDistantFuture) {
+    output_.HandleRecovery(peer_, std::exchange(suspicion_time_, kDistantFuture), now);
   }
 }
 
-void PeerLink::ReportFailure(TimePoint now) {
+void PeerLink::ReportFailure(TimePoint detection_time) {
   const TimePoint start = health_.GetLastRemoteSend();
-  output_.HandleVoiceLoss(peer_, start, std::max(start + kFailoverDuration, now));
+  output_.HandleVoiceLoss(peer_, start, std::max(start + kFailoverDuration, detection_time));
 }
 
 TimePoint PeerLink::PollStreams(TimePoint now) {

@@ -75,7 +75,7 @@ class PeerLink {
                        Reader& records);
   void ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& record);
   void ReportHealthChanges(TimePoint now);
-  void ReportFailure(TimePoint now);
+  void ReportFailure(TimePoint detection_time);
   bool CanSendMessages() const { return HasSession() && reported_status_ != PeerStatus::kFailed; }
   TimePoint PollStreams(TimePoint now);
   void SendHandshakeReply(TimePoint now, const HandshakeRequest& request);

@@ -45,6 +45,9 @@ class PeerNetwork::Impl : public LinkOutput {
   void HandleSessionEnd(NodeId peer) override {
     if (observer != nullptr) observer->HandleSessionEnd(peer);
   }
+  void HandleRecovery(NodeId peer, TimePoint start, TimePoint end) override {
+    if (observer != nullptr) observer->HandleRecovery(peer, start, end);
+  }
   void HandleVoiceLoss(NodeId peer, TimePoint start, TimePoint end) override {
     if (observer != nullptr) observer->HandleVoiceLoss(peer, start, end);
   }

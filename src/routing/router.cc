@@ -45,6 +45,12 @@ class Router::Impl : public PeerObserver {
       unreachable_mixers_.insert(peer);
       awaited_mixers_.erase(peer);
     }
+    if (status == PeerStatus::kFailed) skipped_mixers_.erase(peer);
+  }
+
+  void HandleRecovery(NodeId peer, TimePoint start, TimePoint end) override {
+    if (skipped_mixers_.erase(peer) > 0) reporter_.ReportLateSubscriptions(peer, start, end);
+    reporter_.ReportOutageToPeer(peer, start, end);
   }
 
   void HandleVoiceLoss(NodeId peer, TimePoint start, TimePoint end) override {
@@ -71,11 +77,11 @@ class Router::Impl : public PeerObserver {
   void ReceiveRecord(TimePoint arrival, NodeId peer, const SnapshotEnd& /*record*/) {
     has_snapshot_[peer] = true;
     awaited_mixers_.erase(peer);
-    reporter_.ReportResynchronization(arrival, peer);
+    reporter_.ReportLateSubscriptions(peer, arrival, arrival);
   }
 
-  void ReceiveRecord(TimePoint /*arrival*/, NodeId peer, const GatewayLoss& record) {
-    reporter_.ReportGatewayLoss(peer, record);
+  void ReceiveRecord(TimePoint /*arrival*/, NodeId peer, const SourceLoss& record) {
+    reporter_.ReceiveLoss(peer, record);
   }
 
   template <typename TileRecord>
@@ -83,13 +89,14 @@ class Router::Impl : public PeerObserver {
     exchange_.ReceiveRecord(peer, record);
   }
 
-  bool IsAcknowledged(const CellBox& cells, uint64_t message_count) const {
+  bool CheckAcknowledgements(const CellBox& cells, uint64_t message_count) {
     bool is_acknowledged = awaited_mixers_.empty();
     VisitTiles(cells, [&](const TileKey& tile) {
       for (const NodeId peer : subscribers_.GetPresentPeers(tile)) {
-        is_acknowledged = is_acknowledged && (network_.GetStatus(peer) == PeerStatus::kFailed ||
-                                              network_.IsAcknowledged(
-                                                  peer, PeerChannel::kSubscription, message_count));
+        if (network_.IsAcknowledged(peer, PeerChannel::kSubscription, message_count)) continue;
+        const PeerStatus status = network_.GetStatus(peer);
+        if (status == PeerStatus::kReachable) is_acknowledged = false;
+        if (status == PeerStatus::kSuspected) skipped_mixers_.insert(peer);
       }
     });
     return is_acknowledged;
@@ -101,6 +108,7 @@ class Router::Impl : public PeerObserver {
   absl::flat_hash_map<NodeId, bool> has_snapshot_;  // For each peer with a session.
   NodeSet awaited_mixers_;                          // Their snapshots are expected.
   NodeSet unreachable_mixers_;
+  NodeSet skipped_mixers_;  // Suspected, and IsSubscribed did not wait for them.
   InterestTable interests_;
   SubscriberTable subscribers_;
   SubscriptionExchange exchange_;
@@ -150,7 +158,7 @@ bool Router::IsSubscribed(PlayerIndex player) const {
   if (cells == nullptr) return false;
   const auto pending = impl_->pending_subscriptions_.find(player);
   if (pending == impl_->pending_subscriptions_.end()) return true;
-  if (!pending->second || !impl_->IsAcknowledged(*cells, *pending->second)) return false;
+  if (!pending->second || !impl_->CheckAcknowledgements(*cells, *pending->second)) return false;
   impl_->pending_subscriptions_.erase(pending);
   return true;
 }

@@ -52,7 +52,7 @@ class Router {
   void UpdatePlayer(TimePoint now, PlayerIndex player, const VerifiedPose& pose, Interest interest,
                     NodeId lease_holder);
   void RemovePlayer(PlayerIndex player);
-  // True once every nearby peer that has not failed has acknowledged the subscription that began
+  // True once every nearby reachable peer has acknowledged the subscription that began
   // when `player` became kActive or last teleported.
   bool IsSubscribed(PlayerIndex player) const;
   // The sites, this one included, with an active subscription at `pose`.

@@ -49,14 +49,15 @@ struct SnapshotEnd {
   LOCALEMIX_FIELDS()
 };
 
-// The sender, as a gateway, may have lost what `source` sent in an interval of the sender's clock.
-struct GatewayLoss {
+// The receiver may lack what `source` had to send in an interval of the sender's clock. The sender
+// is `source` or a gateway.
+struct SourceLoss {
   NodeId source{};
   TimePoint start{};
   TimePoint end{};
   LOCALEMIX_FIELDS(source, start, end)
 };
 
-using SubscriptionRecord = std::variant<TileEntry, TileChange, TileExit, SnapshotEnd, GatewayLoss>;
+using SubscriptionRecord = std::variant<TileEntry, TileChange, TileExit, SnapshotEnd, SourceLoss>;
 
 }  // namespace localemix

@@ -64,7 +64,7 @@ TEST_F(JudgeTest, SampleLimitsCrowdsAndCoversEverySite) {
 
   const std::vector<PlayerId> sample = SelectCheckedListeners(setup, 1);
   const auto crowd_count = std::ranges::upper_bound(sample, eastern_id) - sample.begin();
-  EXPECT_THAT(crowd_count, testing::AllOf(testing::Gt(100), testing::Lt(200)));
+  EXPECT_THAT(crowd_count, testing::AllOf(testing::Gt(40), testing::Lt(50)));
   EXPECT_EQ(sample.size() - crowd_count, 1000);
   EXPECT_THAT(sample, testing::Contains(eastern_id));
   EXPECT_NE(sample, SelectCheckedListeners(setup, 2));

@@ -8,35 +8,40 @@
 #include "workload/trace_lookup.h"
 
 namespace localemix {
-namespace {
 
-void AppendPlayedFrame(std::vector<PlayedRun>& runs, const PlayedMix& mix,
-                       const MixedFrame& frame) {
+void ContentCheck::Pair::AppendFrame(const PlayedMix& mix, const MixedFrame& frame) {
   const Duration time = frame.capture_time;
   const Duration delay = RoundUpDelay(mix.play_time + thresholds::kLookAhead - time);
-  if (runs.empty() || runs.back().delay != delay || runs.back().path != frame.entry.path ||
-      !runs.back().frames.TryAppendFrame(time)) {
-    runs.push_back({{time, time}, frame.entry.path, delay});
+  if (open_run.delay != delay || open_run.path != frame.entry.path ||
+      !open_run.frames.TryAppendFrame(time)) {
+    CloseRun();
+    open_run = {{time, time}, frame.entry.path, delay};
   }
-  runs.back().last_mix_time = mix.mix_time;
+  open_run.last_mix_time = mix.mix_time;
 }
 
-}  // namespace
+void ContentCheck::Pair::CloseRun() const {
+  if (open_run.delay != kUnboundedTime) history->played_runs.push_back(open_run);
+}
 
 ContentCheck::ContentCheck(const RunSetup& setup, const TracePlayer& listener, ShardResult& result)
     : setup_(setup), listener_(listener), result_(result), opus_sampler_(ToInteger(listener.id)) {}
 
 void ContentCheck::AddMix(const PlayedMix& mix) {
+  for (const MixedFrame& frame : mix.frames) pairs_.prefetch(frame.entry.speaker_id);
   CheckSamples(mix);
+  const ExactPoint position = LocatePlayer(listener_, mix.mix_time);
   const GainCheck gain_check(setup_.world, listener_, mix);
   for (const MixedFrame& frame : mix.frames) {
     Pair* pair = FindPermittedPair(frame, mix.mix_time);
     if (!pair) continue;
-    if (CheckFrameRange(*pair, frame, mix.mix_time)) {
-      gain_check.CheckFrame(*pair->speaker, frame, result_.violations);
+    const ExactPoint offset = LocatePlayer(*pair->speaker, mix.mix_time) - position;
+    if (GetDistance(offset, {}) <= setup_.world.hearing_range ||
+        CheckFrameRange(*pair, frame, mix.mix_time)) {
+      gain_check.CheckFrame(*pair->speaker, offset, frame, result_.violations);
     }
     if (pair->order.CheckFrame(mix, frame, result_.violations) && frame.entry.part_index == 0) {
-      AppendPlayedFrame(pair->history.played_runs, mix, frame);
+      pair->AppendFrame(mix, frame);
     }
   }
 }
@@ -46,7 +51,7 @@ void ContentCheck::AddMix(const DroppedMix& mix) {
     Pair* pair = FindPermittedPair(frame, mix.mix_time);
     if (!pair) continue;
     CheckFrameRange(*pair, frame, mix.mix_time);
-    if (frame.entry.part_index == 0) pair->history.dropped_captures.push_back(frame.capture_time);
+    if (frame.entry.part_index == 0) pair->history->dropped_captures.push_back(frame.capture_time);
   }
 }
 
@@ -55,8 +60,9 @@ void ContentCheck::FinishChecks(PlayerHistory& history) {
   if (!excerpt.empty()) CheckAgainstReferenceMix(*setup_.speech, excerpt, result_.violations);
   result_.verified_mix_count += excerpt.size();
   for (auto& [speaker_id, pair] : pairs_) {
-    std::ranges::sort(pair.history.dropped_captures);
-    if (pair.speaker) history.pairs.push_back(std::move(pair.history));
+    pair.CloseRun();
+    std::ranges::sort(pair.history->dropped_captures);
+    if (pair.speaker) history.pairs.push_back(std::move(*pair.history));
   }
   std::ranges::sort(history.pairs, {}, &PairHistory::speaker_id);
   history.teleport_conflicts = std::move(teleport_conflicts_);
@@ -67,7 +73,7 @@ ContentCheck::Pair* ContentCheck::FindPermittedPair(const MixedFrame& frame, Dur
   const auto [entry, is_new] = pairs_.try_emplace(speaker_id);
   Pair& pair = entry->second;
   if (is_new) {
-    pair.history.speaker_id = speaker_id;
+    pair.history->speaker_id = speaker_id;
     const std::optional<size_t> index = FindPlayerIndex(*setup_.trace, speaker_id);
     if (index && setup_.CanHear(listener_.id, speaker_id))
       pair.speaker = &setup_.trace->players[*index];

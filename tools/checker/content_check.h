@@ -21,10 +21,15 @@ class ContentCheck {
   void FinishChecks(PlayerHistory& history);
 
  private:
+  // In a crowd, cache misses dominate the cost of a frame, so all that it touches is inline.
   struct Pair {
     const TracePlayer* speaker = nullptr;  // Null if the listener must never hear that ID.
     FrameOrderCheck order;
-    PairHistory history;
+    PlayedRun open_run{.delay = kUnboundedTime};
+    std::unique_ptr<PairHistory> history = std::make_unique<PairHistory>();
+
+    void AppendFrame(const PlayedMix& mix, const MixedFrame& frame);
+    void CloseRun() const;
   };
 
   // Returns null, after adding a violation, if the listener must never hear the frame's speaker.

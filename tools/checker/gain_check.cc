@@ -98,16 +98,14 @@ GainCheck::GainCheck(const WorldSettings& world, const TracePlayer& listener, co
     : world_(world),
       listener_(listener),
       mix_(mix),
-      position_(LocatePlayer(listener, mix.mix_time)),
       right_axis_(GetRightAxis(FindPose(listener, mix.mix_time).value_or(Pose{}))) {}
 
-void GainCheck::CheckFrame(const TracePlayer& speaker, const MixedFrame& frame,
-                           ViolationLog& log) const {
+void GainCheck::CheckFrame(const TracePlayer& speaker, ExactPoint displacement,
+                           const MixedFrame& frame, ViolationLog& log) const {
   // Nearly every frame matches the positions at the time of the mix.
   const ManifestEntry& entry = frame.entry;
-  const ExactPoint source = LocatePlayer(speaker, mix_.mix_time);
-  const double distance = GetDistance(source, position_);
-  const double offset = GetDotProduct(source - position_, right_axis_);
+  const double distance = GetDistance(displacement, {});
+  const double offset = GetDotProduct(displacement, right_axis_);
   ValueRange distances = ValueRange{distance, distance}.AddMargin(kPositionError);
   if (MatchesGain(world_, entry, distances) &&
       MatchesPan(entry, ValueRange{offset, offset}.AddMargin(kPositionError), distances)) {

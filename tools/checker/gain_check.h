@@ -18,14 +18,15 @@ class GainCheck {
   // The references outlive this object.
   GainCheck(const WorldSettings& world, const TracePlayer& listener, const PlayedMix& mix);
 
-  // Adds a kWrongSamples if the frame's gain or direction matches none of them.
-  void CheckFrame(const TracePlayer& speaker, const MixedFrame& frame, ViolationLog& log) const;
+  // Adds a kWrongSamples if the frame's gain or direction matches none of them. `displacement`
+  // leads from the listener to the speaker at the time of the mix.
+  void CheckFrame(const TracePlayer& speaker, ExactPoint displacement, const MixedFrame& frame,
+                  ViolationLog& log) const;
 
  private:
   const WorldSettings& world_;
   const TracePlayer& listener_;
   const PlayedMix& mix_;
-  ExactPoint position_;
   ExactPoint right_axis_;
 };
 

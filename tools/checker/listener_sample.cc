@@ -12,10 +12,12 @@ namespace {
 
 constexpr size_t kFullCheckPlayerCount = 2000;
 constexpr size_t kMaxSampleSize = 8000;
-// A listener's cost is proportional to its neighbors. This bounds their sum in each crowd class.
-constexpr size_t kMaxNeighborsPerClass = 200'000;
 constexpr size_t kMinListenersPerStratum = 8;
 constexpr int kSnapshotCount = 4;
+
+// A listener's cost is proportional to its neighbors, so their sum is bounded in each crowd class.
+// The bound is lower in large crowds, where most players may talk at once.
+size_t GetNeighborBudget(size_t neighbor_count) { return neighbor_count < 256 ? 200'000 : 50'000; }
 
 // Returns the mean number of online players.
 double GetConcurrency(const RunSetup& setup) {
@@ -82,7 +84,8 @@ std::vector<PlayerId> SelectCheckedListeners(const RunSetup& setup, uint64_t see
     const bool is_needed = std::min(listeners_by_site[site], listeners_by_class[crowd_class]) <
                            kMinListenersPerStratum;
     const bool is_affordable =
-        selected.size() < kMaxSampleSize && neighbors_by_class[crowd_class] < kMaxNeighborsPerClass;
+        selected.size() < kMaxSampleSize &&
+        neighbors_by_class[crowd_class] < GetNeighborBudget(neighbor_counts[index]);
     if (!is_needed && !is_affordable) continue;
     selected.push_back(players[index].id);
     ++listeners_by_site[site];

@@ -36,7 +36,6 @@ Duration GetLatestSendTime(const PlayerFacts& player, Duration teleport_time) {
 bool CheckRange(const TracePlayer& listener, const TracePlayer& speaker, const MixedFrame& frame,
                 Duration mix_time, double hearing_range, std::vector<TeleportConflict>& conflicts,
                 ViolationLog& log) {
-  if (GetDistance(listener, speaker, mix_time) <= hearing_range) return true;
   const auto get_min_distance = [&](Duration since) {
     const Interval window{since - kPositionAge, mix_time};
     return GetMinDistance(GetTrajectory(listener, window), GetTrajectory(speaker, window));

@@ -124,8 +124,9 @@ std::vector<size_t> FindSpeakers(const PlacementProblem& problem, size_t listene
   return speakers;
 }
 
-// Returns the ingress sites of a player mixed in `own_sites`: that one, and two more at most.
-SiteVariables AddIngressSites(const SiteVariables& own_sites, IntegerProgram& program) {
+// Returns the ingress sites of a player, which include the one chosen in `own_sites`.
+SiteVariables AddIngressSites(const SiteVariables& own_sites, size_t max_uplink_count,
+                              IntegerProgram& program) {
   SiteVariables ingress_sites;
   Terms uplinks;
   for (const IntegerProgram::Variable own_site : own_sites) {
@@ -133,11 +134,12 @@ SiteVariables AddIngressSites(const SiteVariables& own_sites, IntegerProgram& pr
     uplinks.push_back({1, ingress_sites.back()});
     program.AddConstraint({{1, own_site}, {-1, ingress_sites.back()}}, "<=", 0);
   }
-  program.AddConstraint(uplinks, "<=", 1 + kMaxSecondUplinks);
+  program.AddConstraint(uplinks, "<=", static_cast<double>(max_uplink_count));
   return ingress_sites;
 }
 
-// The program has the limit on uplinks, which couples the listeners and which the policy ignores.
+// The policy's objective has no limit on uplinks. A limit couples the listeners.
+template <size_t MaxUplinkCount>
 double MeasureDeadlineGap(const PlacementProblem& problem) {
   const DeadlineConfig config{.lookaheads = {Lookahead{}}};
   const size_t listener_count = problem.listeners.size();
@@ -147,7 +149,7 @@ double MeasureDeadlineGap(const PlacementProblem& problem) {
   std::vector<SiteVariables> ingress_sites;
   ingress_sites.reserve(listener_count);
   for (const SiteVariables& own_sites : assignment.choices)
-    ingress_sites.push_back(AddIngressSites(own_sites, assignment.program));
+    ingress_sites.push_back(AddIngressSites(own_sites, MaxUplinkCount, assignment.program));
   const SiteVariables all_sites(limits.size(), assignment.program.AddContinuousVariable(0));
 
   for (size_t listener = 0; listener < listener_count; ++listener) {
@@ -201,6 +203,16 @@ bool RunExperiment(const Experiment& experiment, uint64_t first_seed, size_t ins
   return mean_gap <= kMaxMeanGapPercent && max_gap <= kMaxGapPercent;
 }
 
+bool RunExperiments(uint64_t seed, size_t instance_count) {
+  bool has_passed = RunExperiment({"min-sum", 150, 40, MeasureMinSumGap}, seed, instance_count);
+  has_passed &=
+      RunExperiment({"deadline", 30, 4, MeasureDeadlineGap<kMaxSites>}, seed, instance_count);
+  // This gap is the error of the policy's model, not of its solver, so it has no bound.
+  RunExperiment({"deadline with limited uplinks", 30, 4, MeasureDeadlineGap<1 + kMaxSecondUplinks>},
+                seed, instance_count);
+  return has_passed;
+}
+
 }  // namespace
 }  // namespace localemix
 
@@ -211,11 +223,7 @@ int main(int argc, char** argv) try {
   app.add_option("--instances", instance_count, "Instances per policy")->check(CLI::PositiveNumber);
   app.add_option("--seed", seed, "Seed of the first instance");
   CLI11_PARSE(app, argc, argv);
-  bool has_passed = localemix::RunExperiment({"min-sum", 150, 40, localemix::MeasureMinSumGap},
-                                             seed, instance_count);
-  has_passed &= localemix::RunExperiment({"deadline", 30, 4, localemix::MeasureDeadlineGap}, seed,
-                                         instance_count);
-  return has_passed ? 0 : 1;
+  return localemix::RunExperiments(seed, instance_count) ? 0 : 1;
 } catch (const std::exception& error) {
   std::fprintf(stderr, "error: %s\n", error.what());
   return 1;

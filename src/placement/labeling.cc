@@ -10,7 +10,8 @@ namespace {
 
 constexpr int kMaxRoundCount = 8;
 constexpr int kRandomGroupCount = 3000;  // Per round.
-constexpr size_t kMaxRandomGroupSize = 10;
+constexpr size_t kMaxRandomGroupSize = 16;
+constexpr size_t kMaxForcedCount = 2;
 constexpr double kMinRelativeGain = 1e-6;  // Above rounding errors, so that the search ends.
 
 using Group = std::span<const uint32_t>;
@@ -121,12 +122,15 @@ class LabelingSolver {
     has_improved_ = true;
   }
 
-  // Lets the nodes of `group` choose again in order, if that lowers the cost.
-  void ReinsertGroup(Group group) {
+  // Lets the nodes of `group` choose again in order, if that lowers the cost. The first
+  // `forced_count` go to `forced_site` while it has room.
+  void ReinsertGroup(Group group, int forced_count, SiteIndex forced_site) {
     double gain = RemoveGroup(group);
     for (const uint32_t node : group) {
       const CostRow costs = GetNodeCosts(node);
-      SetSite(node, FindFittingSite(costs, problem_.node_loads[node]));
+      const int load = problem_.node_loads[node];
+      const bool is_forced = forced_count-- > 0 && free_slots_[forced_site] >= load;
+      SetSite(node, is_forced ? forced_site : FindFittingSite(costs, load));
       gain -=
           sites_[node] == kNoSite ? std::numeric_limits<double>::infinity() : costs[sites_[node]];
     }
@@ -172,7 +176,8 @@ class LabelingSolver {
         }
         if (std::find(group.begin(), group.end(), node) == group.end()) group.push_back(node);
       }
-      ReinsertGroup(group);
+      const auto forced_count = static_cast<int>(random_() % (kMaxForcedCount + 1));
+      ReinsertGroup(group, forced_count, sites_[random_() % sites_.size()]);
     }
   }
 

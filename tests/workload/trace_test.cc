@@ -81,6 +81,8 @@ TEST_F(TraceFileTest, NamesFileLineFieldAndValue) {
 }
 
 TEST_F(TraceFileTest, RejectsAmbiguousNumbers) {
+  EXPECT_THAT(GetError("talk.csv", "start_ms;end_ms;player_id\n", "0;10.000;7\n"),
+              HasSubstr("thousands"));
   EXPECT_THAT(GetError("talk.csv", kTalkHeader, "0,1,500,7\n"), HasSubstr("the row has 4 fields"));
   EXPECT_THAT(GetError("talk.csv", kTalkHeader, "0,\"1,500\",7\n"),
               HasSubstr("end_ms is \"1,500\""));

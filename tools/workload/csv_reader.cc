@@ -136,6 +136,8 @@ bool CsvReader::ReadRow() {
       return true;
     }
   }
+  if (status_ && !is_decimal_mark_certain_ && !ambiguity_error_.empty())
+    status_ = MakeError(ambiguity_error_);
   return false;
 }
 
@@ -152,15 +154,26 @@ uint64_t CsvReader::ParseInteger(size_t column) {
   return integer;
 }
 
+void CsvReader::CheckDecimalMark(size_t column, size_t mark_index) {
+  const std::string_view text = GetText(column);
+  if (decimal_mark_ == 0) decimal_mark_ = text[mark_index];
+  if (text[mark_index] != decimal_mark_) {
+    RejectField(column, fmt::format("earlier numbers have the decimal mark '{}'", decimal_mark_));
+  } else if (decimal_mark_ == ',' || text.size() != mark_index + 4 || text.starts_with('0')) {
+    is_decimal_mark_certain_ = true;
+  } else if (ambiguity_error_.empty()) {
+    ambiguity_error_ =
+        FormatFieldError(path_, line_number_, GetColumnName(column), text,
+                         "the point may separate thousands: remove it, or use a decimal comma");
+  }
+}
+
 double CsvReader::ParseNumber(size_t column, double minimum, double maximum) {
   std::string text(GetText(column));
   // Spreadsheets separate fields by semicolons where the decimal mark is a comma.
-  if (const size_t mark = text.find_first_of(separator_ == ';' ? ".," : ".");
-      mark != std::string::npos) {
-    if (decimal_mark_ == 0) decimal_mark_ = text[mark];
-    if (text[mark] != decimal_mark_) {
-      RejectField(column, fmt::format("earlier numbers have the decimal mark '{}'", decimal_mark_));
-    }
+  if (const size_t mark = text.find_first_of(".,");
+      separator_ == ';' && mark != std::string::npos) {
+    CheckDecimalMark(column, mark);
     text[mark] = '.';
   }
   double number = 0;

@@ -50,6 +50,7 @@ class CsvReader {
   void ReadHeader(const std::vector<std::string_view>& required_columns);
   // Takes `fields_` as the header, and returns the required columns that it lacks.
   std::vector<std::string_view> MatchColumns(const std::vector<std::string_view>& required_columns);
+  void CheckDecimalMark(size_t column, size_t mark_index);
   void RejectLine(std::string_view reason);
 
   std::filesystem::path path_;
@@ -58,6 +59,10 @@ class CsvReader {
   size_t line_number_ = 0;
   char separator_ = ',';
   char decimal_mark_ = 0;  // Set by the first number that has one.
+  // With semicolons, 1.234 may mean 1234. Such a number is an error at the end of the file, unless
+  // another one has shown that the point is a decimal mark.
+  std::string ambiguity_error_;
+  bool is_decimal_mark_certain_ = false;
   size_t header_field_count_ = 0;
   std::vector<Column> columns_;
   std::vector<std::string> fields_;

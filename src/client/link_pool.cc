@@ -15,7 +15,7 @@ constexpr Duration kMaxExpectedRoundTrip = 400ms;
 
 MixerLink* LinkPool::FindLink(ConnectionId connection_id) const {
   for (const Entry& entry : entries_) {
-    if (entry.link->GetConnectionId() == connection_id) return entry.link.get();
+    if (entry.connection_id == connection_id) return entry.link.get();
   }
   return nullptr;
 }
@@ -37,9 +37,9 @@ MixerLink* LinkPool::OpenLink(TimePoint now, const MixerEndpoint& mixer) {
   if (MixerLink* link = FindLink(mixer.address)) return link;
   if (!CanOpenLink(now, mixer.address)) return nullptr;
   const Duration round_trip = 2 * FromCompactDelay(prober_.GetSiteDelays(0us).GetDelay(mixer.site));
-  entries_.push_back({.link = std::make_unique<MixerLink>(
-                          now, session_, mixer, std::min(round_trip, kMaxExpectedRoundTrip)),
-                      .request_time = now});
+  auto link = std::make_unique<MixerLink>(now, session_, mixer,
+                                          std::min(round_trip, kMaxExpectedRoundTrip));
+  entries_.push_back({link->GetConnectionId(), std::move(link), std::nullopt, now});
   return entries_.back().link.get();
 }
 

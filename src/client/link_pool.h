@@ -35,6 +35,7 @@ class LinkPool {
 
  private:
   struct Entry {
+    ConnectionId connection_id{};  // The link's. A search then touches no other link.
     std::unique_ptr<MixerLink> link;
     std::optional<AttachmentRole> requested_role;
     TimePoint request_time{};

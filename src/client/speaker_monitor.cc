@@ -22,7 +22,14 @@ Duration ComputeDelay(const SpeakerSummary& summary, Duration playout_delay) {
 void SpeakerMonitor::ObserveMix(const Mix& mix, TimePoint start, TimePoint play_time) {
   for (const SpeakerSummary& summary : mix.speakers) {
     Speaker& speaker = speakers_[summary.speaker_id];
-    speaker.summary = summary;
+    const int age_change = summary.age - std::exchange(speaker.summary, summary).age;
+    if (speaker.level_time != kDistantPast && FromCompactDelay(std::abs(age_change)) > 2ms) {
+      // The new age, as after a handover, may have held since the speaker was last named.
+      for (const PlayoutChange& change : playout_changes_) {
+        if (change.play_time > speaker.heard_time)
+          CheckDelay(speaker, change.start, change.play_time);
+      }
+    }
     speaker.heard_time = play_time;
     if (play_time - speaker.level_time >= kLevelInterval) {
       speaking_count_ += speaker.level_time == kDistantPast ? 1 : 0;
@@ -32,12 +39,21 @@ void SpeakerMonitor::ObserveMix(const Mix& mix, TimePoint start, TimePoint play_
     }
     CheckDelay(speaker, start, play_time);
   }
-  // A change of the playout delay also affects the speakers that this mix does not name.
-  if (IsCrowded() && std::chrono::abs(play_time - start - checked_playout_delay_) > 2ms) {
-    checked_playout_delay_ = play_time - start;
-    for (auto& [speaker_id, speaker] : speakers_) {
-      if (speaker.level_time != kDistantPast) CheckDelay(speaker, start, play_time);
-    }
+  if (IsCrowded()) TrackPlayoutDelay(start, play_time);
+}
+
+// A change of the playout delay also affects the speakers that the mix does not name.
+void SpeakerMonitor::TrackPlayoutDelay(TimePoint start, TimePoint play_time) {
+  if (!playout_changes_.empty()) {
+    const PlayoutChange& last = playout_changes_.back();
+    if (std::chrono::abs(play_time - start - (last.play_time - last.start)) <= 2ms) return;
+  }
+  std::erase_if(playout_changes_, [&](const PlayoutChange& change) {
+    return play_time - change.play_time > kCrowdSpeakingTimeout;
+  });
+  playout_changes_.push_back({start, play_time});
+  for (auto& [speaker_id, speaker] : speakers_) {
+    if (speaker.level_time != kDistantPast) CheckDelay(speaker, start, play_time);
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <unordered_map>
+#include <vector>
 
 #include "client/client_observer.h"
 
@@ -31,13 +32,20 @@ class SpeakerMonitor {
     Duration reported_delay{};
   };
 
+  struct PlayoutChange {
+    TimePoint start{};
+    TimePoint play_time{};
+  };
+
+  void TrackPlayoutDelay(TimePoint start, TimePoint play_time);
   void CheckDelay(Speaker& speaker, TimePoint start, TimePoint play_time);
 
   ClientObserver& observer_;
   std::unordered_map<PlayerId, Speaker> speakers_;
   uint32_t over_budget_count_ = 0;
   uint32_t speaking_count_ = 0;
-  Duration checked_playout_delay_{};
+  std::vector<PlayoutChange> playout_changes_;  // The recent ones, kept only in a crowd.
+
   TimePoint expiry_time_ = kDistantPast;
 };
 

@@ -19,7 +19,7 @@ struct LocaleId {
   int32_t x = 0;
   int32_t y = 0;
   LOCALEMIX_FIELDS(instance, level, x, y)
-  auto operator<=>(const LocaleId&) const = default;
+  auto operator<=>(const LocaleId&) const = default;  // NOLINT(modernize-use-nullptr)
 
   template <typename State>
   friend State AbslHashValue(State state, const LocaleId& id) {

@@ -18,14 +18,14 @@ struct Lookahead {
 struct DeadlineConfig {
   std::vector<Lookahead> lookaheads = {{500ms, 3, 1}, {4s, 7, 0.8F}};
   // The probability that a pair misses its budget rises from 0 to 1 between these routes.
-  Duration safe_route = 108ms;
-  Duration late_route = 114ms;
+  Duration safe_route = 112ms;
+  Duration late_route = 117ms;
   // A miss counts in full up to the first of these best routes, and in part up to the second.
   Duration feasible_route = 100500us;
   Duration marginal_route = 110500us;
-  float marginal_weight = 0.2F;
+  float marginal_weight = 0.07F;
   // The cost of 50 ms in excess of the best route. It grows with the square of the excess.
-  float fairness_weight = 0.14F;
+  float fairness_weight = 0.18F;
   // Each listener also hears a virtual speaker with its own delays, which keeps a listener without
   // neighbours near home. Must be positive.
   float virtual_speaker_weight = 0.3F;

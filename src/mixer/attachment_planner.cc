@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kUpdateInterval = 240ms;
 constexpr Duration kReviewInterval = 1s;
+// Peers that vanish may be the start of this mixer's isolation, which needs the present standby.
+constexpr Duration kStandbyReviewDelay = 400ms;
 constexpr Duration kRelocateInterval = 10s;
 // Time for the controller to pin a traveller who has crossed into another owner's shard.
 constexpr Duration kShardDwellTime = 2s;
@@ -37,7 +39,11 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
         (subscribed_sites & ~state.subscribed_sites) != 0) {
       state.review_time = now + kReviewInterval;
       state.subscribed_sites = subscribed_sites;
-      PlanStandby(attachment, plan);
+      if (has_new_roster && plan.standby) {
+        state.review_time = now + kStandbyReviewDelay;
+      } else {
+        PlanStandby(attachment, plan);
+      }
       PlanSecondUplinks(attachment, plan);
       if (now >= state.relocate_time) state.relocate_time = now + kRelocateInterval;
     }
@@ -87,10 +93,11 @@ std::optional<MixerEndpoint> AttachmentPlanner::FindEvacuationTarget(
   if (neighbor != nullptr && !context_.status.is_isolated && context_.follower.IsCurrent()) {
     return *neighbor;
   }
-  if (plan.standby || !context_.follower.IsCurrent()) return plan.standby;
+  if (plan.standby && plan.standby->site != self.site) return plan.standby;
+  if (!context_.follower.IsCurrent()) return plan.standby;
 
   // The client joined after the isolation began. Of the other sites, it reaches the nearest best.
-  std::optional<MixerEndpoint> nearest;
+  std::optional<MixerEndpoint> nearest = plan.standby;
   CompactDelay nearest_delay = kUnreachable;
   for (const Member& member : context_.GetMap().GetMembers()) {
     const CompactDelay delay = attachment.report.site_delays.GetDelay(member.site);

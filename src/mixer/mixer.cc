@@ -10,6 +10,7 @@
 namespace localemix {
 namespace {
 
+constexpr Duration kMaxLeaseLapse = 200ms;
 constexpr Duration kStatusInterval = 100ms;
 constexpr Duration kNoticeInterval = 100ms;
 constexpr size_t kAttachmentsPerSendTask = 24;
@@ -105,7 +106,9 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
 
   void ReportInterruption(TimePoint start, TimePoint end) override {
     context_.attachments.ForEachAttachment([&](Attachment& attachment) {
-      if (attachment.role == AttachmentRole::kListener)
+      // After a pause of this mixer, a listener whose lease lapsed has long been mixed elsewhere.
+      if (attachment.role == AttachmentRole::kListener &&
+          context_.now < attachment.emission.lease.GetExpiry() + kMaxLeaseLapse)
         attachment.notices.AddNotice({NoticeReason::kIncomplete, start, end});
     });
   }

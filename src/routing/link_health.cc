@@ -52,8 +52,8 @@ void LinkHealth::UpdateStatus(TimePoint now) {
   relayed_.CheckTimeout(now);
   const bool needs_relay =
       policy_.relay != kNoNode && (policy_.prefers_relay || !direct_.IsWorking());
-  direct_.RequestInterval(policy_.heartbeat_interval);
-  relayed_.RequestInterval(needs_relay ? policy_.heartbeat_interval : kNoHeartbeats);
+  direct_.RequestInterval(now, policy_.heartbeat_interval);
+  relayed_.RequestInterval(now, needs_relay ? policy_.heartbeat_interval : kNoHeartbeats);
 
   if (direct_.IsWorking() || relayed_.IsWorking()) return;
   unreachable_since_ = std::min(unreachable_since_, now);

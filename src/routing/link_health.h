@@ -31,6 +31,9 @@ class LinkHealth {
   PeerStatus GetStatus() const { return status_; }
   // True once the peer has been unreachable for so long that the session's state is dropped.
   bool HasExpired(TimePoint now) const;
+  bool HasRecentPacket(TimePoint now) const {
+    return direct_.HasRecentPacket(now) || relayed_.HasRecentPacket(now);
+  }
   TimePoint GetNextEvent() const;
   TimePoint GetLastRemoteSend() const;
 

@@ -20,10 +20,13 @@ uint16_t ToWireInterval(Duration interval) { return static_cast<uint16_t>(interv
 
 }  // namespace
 
-void PathMonitor::RequestInterval(Duration interval) {
+void PathMonitor::RequestInterval(TimePoint now, Duration interval) {
   const bool is_shorter = interval < GetInterval();
   local_request_ = interval;
-  if (is_shorter) StartProbing();
+  if (!is_shorter) return;
+  reply_deadline_ =
+      std::min(reply_deadline_, now + clock_.GetRoundTrip() + GetSilenceLimit(interval));
+  StartProbing();
 }
 
 void PathMonitor::RequestHeartbeat() {
@@ -56,6 +59,7 @@ void PathMonitor::ReceiveState(TimePoint arrival, const PathState& state) {
     RequestHeartbeat();
   }
   last_arrival_ = std::max(last_arrival_, arrival);
+  reply_deadline_ = kDistantFuture;
   is_receiving_ = true;
   is_remote_receiving_ = state.is_receiving;
   if (IsWorking()) probe_interval_ = kFastHeartbeatInterval;
@@ -76,11 +80,18 @@ void PathMonitor::AdoptTimeout(TimePoint now) {
 }
 
 void PathMonitor::DiscountStall(TimePoint now, Duration duration) {
-  if (is_receiving_) last_arrival_ = std::min(last_arrival_ + duration, now);
+  if (!is_receiving_) return;
+  last_arrival_ = std::min(last_arrival_ + duration, now);
+  reply_deadline_ += duration;
+}
+
+bool PathMonitor::HasRecentPacket(TimePoint now) const {
+  return IsWorking() && now - last_arrival_ < GetSilenceLimit(kFastHeartbeatInterval);
 }
 
 TimePoint PathMonitor::GetTimeout() const {
-  return is_receiving_ ? last_arrival_ + GetSilenceLimit(remote_promise_) : kDistantFuture;
+  if (!is_receiving_) return kDistantFuture;
+  return std::min(last_arrival_ + GetSilenceLimit(remote_promise_), reply_deadline_);
 }
 
 void PathMonitor::StartProbing() {

@@ -14,7 +14,7 @@ inline constexpr Duration kNoHeartbeats = std::chrono::milliseconds(kNoHeartbeat
 class PathMonitor {
  public:
   // From kFastHeartbeatInterval to kNoHeartbeats.
-  void RequestInterval(Duration interval);
+  void RequestInterval(TimePoint now, Duration interval);
   // Makes a heartbeat due now, unless the path is unused.
   void RequestHeartbeat();
 
@@ -30,6 +30,8 @@ class PathMonitor {
   bool IsWorking() const {
     return is_receiving_ && is_remote_receiving_ && remote_promise_ < kNoHeartbeats;
   }
+  // True if the path works, and would not have timed out at the fast interval.
+  bool HasRecentPacket(TimePoint now) const;
   Duration GetInterval() const { return std::min(local_request_, remote_request_); }
   bool IsHeartbeatDue(TimePoint now) const { return now >= next_heartbeat_; }
   TimePoint GetNextEvent() const { return std::min(next_heartbeat_, GetTimeout()); }
@@ -48,6 +50,7 @@ class PathMonitor {
   Duration probe_interval_ = kFastHeartbeatInterval;
   TimePoint next_heartbeat_ = kDistantFuture;
   TimePoint last_arrival_ = kDistantPast;
+  TimePoint reply_deadline_ = kDistantFuture;  // For a request of a shorter interval.
   bool is_receiving_ = false;
   bool is_remote_receiving_ = false;
 };

@@ -6,7 +6,7 @@ namespace {
 // A packet follows voice within this time, and reveals the loss of a talk spurt's last frames.
 constexpr Duration kVoiceFollowUpInterval = 100ms;
 // Within this time of a mixer's failure, its speakers and its fan-out have moved to other mixers.
-constexpr Duration kFailoverDuration = 700ms;
+constexpr Duration kFailoverDuration = 450ms;
 constexpr uint16_t kHandshakePromiseMs = 500;
 
 }  // namespace
@@ -22,7 +22,7 @@ PeerLink::PeerLink(NodeId peer, SessionId local_session, PeerStatus status,
 
 void PeerLink::QueueReliableMessage(PeerChannel channel, uint64_t message_number,
                                     ByteView message) {
-  GetStream(channel).sender.QueueMessage(message_number, message);
+  ActivateStream(channel).sender.QueueMessage(message_number, message);
 }
 
 void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const PeerHeader& header,
@@ -76,9 +76,10 @@ bool PeerLink::IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number)
   return stream == nullptr || stream->sender.IsAcknowledgedBelow(message_number);
 }
 
-PeerLink::Stream& PeerLink::GetStream(PeerChannel channel) {
+PeerLink::Stream& PeerLink::ActivateStream(PeerChannel channel) {
   auto& stream = state_.streams[ToInteger(channel)];
   if (stream == nullptr) stream = std::make_unique<Stream>(channel);
+  state_.busy_streams.set(ToInteger(channel));
   return *stream;
 }
 
@@ -109,11 +110,11 @@ void PeerLink::ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& rec
   if (const auto* message = std::get_if<MessageRecord>(&record)) {
     output_.DeliverMessage(packet, message->channel, message->message);
   } else if (const auto* segment = std::get_if<SegmentRecord>(&record)) {
-    GetStream(segment->channel).receiver.ReceiveSegment(*segment, [&](ByteView assembled) {
+    ActivateStream(segment->channel).receiver.ReceiveSegment(*segment, [&](ByteView assembled) {
       output_.DeliverMessage(packet, segment->channel, assembled);
     });
   } else if (const auto* acknowledgement = std::get_if<AcknowledgementRecord>(&record)) {
-    GetStream(acknowledgement->channel).sender.ReceiveAcknowledgement(*acknowledgement);
+    ActivateStream(acknowledgement->channel).sender.ReceiveAcknowledgement(*acknowledgement);
   } else if (const auto* delays = std::get_if<DelayRecord>(&record)) {
     output_.DeliverDelays(peer_, delays->delays);
   } else {
@@ -148,10 +149,12 @@ TimePoint PeerLink::PollStreams(TimePoint now) {
   const bool is_new_route = path.IsWorking() && working_route_ != relay;
   working_route_ = path.IsWorking() ? std::optional(relay) : std::nullopt;
   if (!CanSendMessages()) return next_time;
-  for (const auto& stream : state_.streams) {
-    if (stream == nullptr) continue;
+  for (size_t index = 0; index < kPeerChannelCount; ++index) {
+    if (!state_.busy_streams[index]) continue;
+    const auto& stream = state_.streams[index];
+    state_.busy_streams[index] = !stream->sender.IsIdle();
     stream->receiver.SendAcknowledgement(state_.batcher);
-    if (stream->sender.IsIdle()) continue;
+    if (!state_.busy_streams[index]) continue;
     if (is_new_route) stream->sender.ExpireTransmissions();
     next_time =
         std::min(next_time, stream->sender.SendSegments(now, path.GetClock(), state_.batcher));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <memory>
 #include <optional>
 
@@ -56,6 +57,7 @@ class PeerLink {
   struct SessionState {
     RecordBatcher batcher;
     std::array<std::unique_ptr<Stream>, kPeerChannelCount> streams;  // Null until first used.
+    std::bitset<kPeerChannelCount> busy_streams;                     // Poll skips the others.
     VoiceLossDetector loss_detector;
     uint32_t sent_voice_count = 0;
     TimePoint last_voice_time = kDistantPast;
@@ -69,7 +71,7 @@ class PeerLink {
     TimePoint stamp;
   };
 
-  Stream& GetStream(PeerChannel channel);
+  Stream& ActivateStream(PeerChannel channel);
   void EndSession(TimePoint arrival);
   void ReceiveContents(TimePoint arrival, NodeId relay, const PeerPreamble& preamble,
                        Reader& records);

@@ -52,7 +52,7 @@ void PeerTopology::UpdateView(TimePoint now) {
   UpdateRelays();
   UpdateLinks();
 
-  cut_off_since_ = IsCutOff() ? std::min(cut_off_since_, now) : kDistantFuture;
+  cut_off_since_ = IsCutOff(now) ? std::min(cut_off_since_, now) : kDistantFuture;
   is_isolated_ = now >= cut_off_since_ + kIsolationDelay;
   last_update_ = now;
   next_update_ = now + kUpdateInterval;
@@ -175,13 +175,13 @@ LinkPolicy PeerTopology::MakePolicy(const Member& peer) const {
   return policy;
 }
 
-bool PeerTopology::IsCutOff() const {
+bool PeerTopology::IsCutOff(TimePoint now) const {
   // Each balance is the number of available voters minus the number of unavailable ones.
   int site_balance = 0;
   int mixer_balance = 0;
   int controller_balance = 0;
   for (const SiteId site : directory_.GetMixerSites()) {
-    site_balance += HasAvailableMixer(site) ? 1 : -1;
+    site_balance += IsSiteResponding(now, site) ? 1 : -1;
   }
   for (const Member& member : directory_.GetMembers()) {
     int& balance = member.role == MemberRole::kMixer ? mixer_balance : controller_balance;
@@ -189,6 +189,17 @@ bool PeerTopology::IsCutOff() const {
   }
   const int balance = directory_.GetMixerSites().size() > 1 ? site_balance : mixer_balance;
   return balance < 0 || (balance == 0 && controller_balance < 0);
+}
+
+bool PeerTopology::IsSiteResponding(TimePoint now, SiteId site) const {
+  if (!is_mixer_ || directory_.IsLocalSite(site)) return HasAvailableMixer(site);
+  // A mixer that is cut off from its own site too gets no health records, so the status of its slow
+  // links is stale. It has a fast link to every site, though.
+  const std::span<const NodeId> mixers = directory_.GetMixers(site);
+  return std::any_of(mixers.begin(), mixers.end(), [&](NodeId mixer) {
+    const LinkHealth& health = links_.FindLink(mixer)->GetHealth();
+    return health.GetStatus() == PeerStatus::kConnecting || health.HasRecentPacket(now);
+  });
 }
 
 bool PeerTopology::IsAvailable(NodeId node) const {

@@ -40,7 +40,8 @@ class PeerTopology {
   LinkPolicy MakePolicy(const Member& peer) const;
   // True if most sites are unreachable or, with only one site, most mixers. If exactly half are,
   // the side from which most controllers are unreachable is the one that is cut off.
-  bool IsCutOff() const;
+  bool IsCutOff(TimePoint now) const;
+  bool IsSiteResponding(TimePoint now, SiteId site) const;
   bool IsAvailable(NodeId node) const;
   bool HasAvailableMixer(SiteId site) const;
 

@@ -104,7 +104,7 @@ Result<Settings> ReadSettings(const std::filesystem::path& file,
 void VisitEngineKeys(ConfigVisitor& visitor, MixEngineConfig& engine) {
   visitor.VisitEnum(AllowKey("codec"), engine.codec, kCodecNames);
   visitor.VisitInteger(AllowKey("complexity"), engine.complexity, 0, 10);
-  visitor.VisitInteger(AllowKey("bitrate"), engine.bitrate, 16'000, 128'000);
+  visitor.VisitInteger(AllowKey("bitrate"), engine.bitrate, kMinMixBitrate, kMaxMixBitrate);
   visitor.VisitInteger(AllowKey("sample_rate"), engine.sample_rate, 24'000, 48'000);
   visitor.CheckValue("sample_rate", engine.sample_rate % 24'000 == 0, "expected 24000 or 48000");
 }

@@ -13,6 +13,9 @@
 
 namespace localemix {
 
+inline constexpr int kMinMixBitrate = 16'000;
+inline constexpr int kMaxMixBitrate = 128'000;
+
 inline constexpr uint32_t kMaxMixerThreads = 256;
 inline constexpr uint32_t kMaxMixerCapacity = 1'000'000;
 

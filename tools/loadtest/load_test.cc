@@ -45,6 +45,7 @@ RunReport DescribeSettings(const LoadTestOptions& options, const RunConfig& conf
           {"codec", cluster.engine.codec == Codec::kOpus ? "opus" : "tagged"},
           {"complexity", cluster.engine.complexity},
           {"bitrate", cluster.engine.bitrate},
+          {"sample_rate", cluster.engine.sample_rate},
           {"sites", cluster.sites},
           {"mixers_per_site", cluster.mixers_per_site},
           {"threads_per_mixer", cluster.threads_per_mixer},

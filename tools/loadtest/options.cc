@@ -2,6 +2,8 @@
 
 #include <CLI/CLI.hpp>
 
+#include "server/settings.h"
+
 namespace localemix {
 namespace {
 
@@ -90,7 +92,11 @@ void AddClusterOptions(CLI::App& app, LoadTestOptions& options) {
   app.add_option("--complexity", options.engine.complexity, "Of the mixes' Opus encoder")
       ->check(CLI::Range(0, 10))
       ->capture_default_str();
+  app.add_option("--sample-rate", options.engine.sample_rate, "Of mixing, in Hz")
+      ->check(CLI::IsMember({24000, 48000}))
+      ->capture_default_str();
   app.add_option("--bitrate", options.engine.bitrate, "Of the mixes, in bit/s")
+      ->check(CLI::Range(kMinMixBitrate, kMaxMixBitrate))
       ->capture_default_str();
 }
 

@@ -9,6 +9,9 @@
 namespace localemix {
 
 Result<std::unique_ptr<const RunPlan>> RunPlan::Create(RunConfig config) {
+  if (config.trace.duration == 0s) {
+    return MakeError("the trace is empty: no row of moves.csv or talk.csv has a time above 0");
+  }
   Result<ClusterLayout> layout = PlanCluster(config.cluster, "." / config.state_directory);
   if (!layout) return MakeError(layout.error());
   std::unique_ptr<RunPlan> plan(new RunPlan(std::move(config), std::move(*layout)));
@@ -38,8 +41,12 @@ RunPlan::RunPlan(RunConfig config, ClusterLayout layout)
 }
 
 Result<> RunPlan::ResolveCities() {
+  const std::vector<std::string>& sites = config_.cluster.sites;
   for (const ProcessLayout& process : layout_.processes) {
-    const std::string& site = config_.cluster.sites[ToInteger(process.site)];
+    const std::string& site = sites[ToInteger(process.site)];
+    if (std::count(sites.begin(), sites.end(), site) > 1) {
+      return MakeError(fmt::format("site {:?} is listed more than once", site));
+    }
     const std::optional<size_t> city = config_.matrix.FindCityIndex(site);
     if (!city) return MakeError(fmt::format("site {:?} is not in the latency matrix", site));
     node_cities_.push_back(*city);

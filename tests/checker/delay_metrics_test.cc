@@ -33,14 +33,13 @@ TEST_F(DelayMetricsTest, LeavesOutInjectedLossAndFailoverGaps) {
   EXPECT_EQ(GetMetric("delivered_percent"), 100);
 }
 
-TEST_F(DelayMetricsTest, ReportsPartialUplinkLossApart) {
+TEST_F(DelayMetricsTest, CountsAbsentFrameWithSurvivingUplinkCopy) {
   RemoveFrames({9s, 9180ms});
   for (CapturedFrame& frame : std::span(frames).subspan(450, 10)) {
     frame.copy_count = 2;
     frame.dropped_copy_count = 1;
   }
-  EXPECT_EQ(GetMetric("pair_miss_percent"), 0);
-  EXPECT_EQ(GetMetric("pair_miss_with_partial_loss_percent"), 100);
+  EXPECT_EQ(GetMetric("pair_miss_percent"), 100);
 }
 
 TEST_F(DelayMetricsTest, PoolsShortPairsAndWeightsListenersEqually) {

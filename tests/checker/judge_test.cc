@@ -56,6 +56,12 @@ TEST_F(JudgeTest, ChecksEveryListenerUpTo2000Players) {
   EXPECT_EQ(SelectCheckedListeners(setup, 1).size(), 2000);
 }
 
+TEST_F(JudgeTest, AcceptsPlayerWhoNeverJoins) {
+  AddPlayer({}).waypoints.clear();
+  setup.checked_listeners = SelectCheckedListeners(setup, 1);
+  EXPECT_TRUE(HasPassed(JudgeEvidence()));
+}
+
 TEST_F(JudgeTest, SampleLimitsCrowdsAndCoversEverySite) {
   while (trace.players.size() < 1200) AddPlayer({});
   const PlayerId eastern_id = AddPlayer({}).id;

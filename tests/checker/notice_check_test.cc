@@ -79,9 +79,9 @@ TEST_F(NoticeCheckTest, CatchesLateNoticeForFrameThatArrivedInTime) {
   RemoveFrames({4s, 4s});
   AddNotice(NoticeReason::kLate, {4s, 4s});
   EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/late_but_arrived", 1}}));
-  frames[4s / kFrameDuration].dropped_copy_count = 1;
+  dropped_uplinks = {{4020ms, kSpeaker}};
   EXPECT_EQ(FindViolations(), Clauses{});
-  frames[4s / kFrameDuration].dropped_copy_count = 0;
+  dropped_uplinks.clear();
   GetPlayer(kSpeaker).jitter = 25ms;
   EXPECT_EQ(FindViolations(), Clauses{});
 }

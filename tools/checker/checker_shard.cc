@@ -104,9 +104,9 @@ void CheckerShard::AddEvidence(const CapturedFrame& frame) {
     history.spurts.push_back({time, time});
   }
   history.uplink_copy_count += frame.copy_count;
-  if (frame.dropped_copy_count == 0) return;
-  const bool is_lost = frame.dropped_copy_count >= frame.copy_count;
-  (is_lost ? history.lost_captures : history.partly_lost_captures).push_back(time);
+  if (frame.copy_count > 0 && frame.dropped_copy_count >= frame.copy_count) {
+    history.lost_captures.push_back(time);
+  }
 }
 
 void CheckerShard::AddEvidence(const DroppedUplink& uplink) {

@@ -75,7 +75,8 @@ ContentCheck::Pair* ContentCheck::FindPermittedPair(const MixedFrame& frame, Dur
   if (is_new) {
     pair.history->speaker_id = speaker_id;
     const std::optional<size_t> index = FindPlayerIndex(*setup_.trace, speaker_id);
-    if (index && setup_.CanHear(listener_.id, speaker_id))
+    if (index && !setup_.trace->players[*index].waypoints.empty() &&
+        setup_.CanHear(listener_.id, speaker_id))
       pair.speaker = &setup_.trace->players[*index];
   }
   if (pair.speaker) return &pair;

@@ -110,12 +110,15 @@ class NoticeJudge {
   }
 
   // A frame's mix is 20 ms after its predecessor's. Its arrival has a known bound only in virtual
-  // time, and only while its route does not change.
+  // time, and only without loss or a change of route.
   bool ArrivedBeforeMix() const {
     const PlayedRun* previous = FindPlayedRun(captures_.start - kFrameDuration);
     if (!facts_.GetEvidence().is_simulated || !previous || FollowsFault()) return false;
     const Duration capture_time = previous->frames.last_capture + kFrameDuration;
-    if (!captures_.Contains(capture_time) || speaker_->history.HasLostCopy(capture_time) ||
+    if (!captures_.Contains(capture_time) ||
+        !FindTimes(speaker_->history.dropped_uplink_times,
+                   {capture_time, capture_time + 2 * kFrameDuration})
+             .empty() ||
         IsNearLeaseChange(listener_, capture_time) || IsNearLeaseChange(*speaker_, capture_time)) {
       return false;
     }

@@ -7,6 +7,12 @@
 namespace localemix {
 namespace {
 
+bool ContainsFrame(std::span<const Duration> capture_times, Duration capture_time) {
+  return !FindTimes(capture_times,
+                    {capture_time - kCaptureTolerance, capture_time + kCaptureTolerance})
+              .empty();
+}
+
 FrameOutcome ToOutcome(NoticeReason reason) {
   switch (reason) {
     case NoticeReason::kRefusedForLoad:
@@ -28,9 +34,6 @@ FrameOutcome ExplainAbsence(const PairAudit& pair, Duration capture_time) {
   if (ContainsFrame(speaker.history.lost_captures, capture_time) ||
       ContainsFrame(listener.history.GetPair(speaker.GetId()).dropped_captures, capture_time)) {
     return FrameOutcome::kInjectedLoss;
-  }
-  if (ContainsFrame(speaker.history.partly_lost_captures, capture_time)) {
-    return FrameOutcome::kPartialUplinkLoss;
   }
   if (speaker.IsInFailoverGap(capture_time) || listener.IsInFailoverGap(capture_time)) {
     return FrameOutcome::kFailoverGap;

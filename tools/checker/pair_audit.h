@@ -10,8 +10,7 @@ namespace localemix {
 // An absent frame has the first outcome that applies.
 enum class FrameOutcome : uint8_t {
   kPlayed,
-  kInjectedLoss,
-  kPartialUplinkLoss,  // Injected loss dropped some of its uplink copies.
+  kInjectedLoss,  // Of its mix, or of all of its uplink copies.
   kFailoverGap,
   kRefusedForLoad,  // This and the next three: a notice with that reason covers it.
   kLate,
@@ -22,12 +21,12 @@ enum class FrameOutcome : uint8_t {
 
 // The report's keys, indexed by FrameOutcome.
 inline constexpr std::array kFrameOutcomeNames = {
-    "played", "injected_loss",  "partial_uplink_loss", "failover_gap", "refused_for_load",
-    "late",   "stale_position", "incomplete",          "unexplained"};
+    "played", "injected_loss",  "failover_gap", "refused_for_load",
+    "late",   "stale_position", "incomplete",   "unexplained"};
 
 // Whether the delivery and delay metrics leave such frames out.
 constexpr bool IsExcluded(FrameOutcome outcome) {
-  return outcome >= FrameOutcome::kInjectedLoss && outcome <= FrameOutcome::kFailoverGap;
+  return outcome == FrameOutcome::kInjectedLoss || outcome == FrameOutcome::kFailoverGap;
 }
 
 // Whether those metrics count such frames as absent.

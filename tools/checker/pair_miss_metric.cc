@@ -17,29 +17,15 @@ struct CountedRun {
 // The frames of one pair, or of all of a listener's pairs with too few frames of their own.
 using PairGroup = std::vector<CountedRun>;
 
-// One definition of a miss.
-struct MissCriterion {
-  std::string key;
-  Duration max_route{};
-  bool counts_partial_loss = false;  // Whether FrameOutcome::kPartialUplinkLoss counts as late.
-
-  bool CountsRun(const PairAudit& pair, const AuditedRun& run) const {
-    const bool is_partial_loss = run.outcome == FrameOutcome::kPartialUplinkLoss;
-    return (is_partial_loss ? counts_partial_loss : !IsExcluded(run.outcome)) &&
-           pair.GetBestRoute(run) <= max_route;
-  }
-};
-
 // Faults change best routes, so a pair counts with the frames captured while it is feasible.
-std::vector<PairGroup> GroupFeasiblePairs(std::span<const PairAudit> pairs,
-                                          const MissCriterion& criterion) {
+std::vector<PairGroup> GroupFeasiblePairs(std::span<const PairAudit> pairs, Duration max_route) {
   std::vector<PairGroup> groups;
   PairGroup pool;
   for (const PairAudit& pair : pairs) {
     PairGroup group;
     uint64_t frame_count = 0;
     for (const AuditedRun& run : pair.required_runs) {
-      if (!criterion.CountsRun(pair, run)) continue;
+      if (IsExcluded(run.outcome) || pair.GetBestRoute(run) > max_route) continue;
       group.push_back({&pair, &run});
       frame_count += run.frames.frame_count;
     }
@@ -111,12 +97,12 @@ class PairMissMetric : public Metric {
 
   void AddListener(const ListenerAudit& audit) override {
     for (Variant& variant : variants_) {
-      const std::vector<PairGroup> groups = GroupFeasiblePairs(audit.pairs, variant.criterion);
+      const std::vector<PairGroup> groups = GroupFeasiblePairs(audit.pairs, variant.max_route);
       if (groups.empty()) continue;
       const double missed_fraction = GetMissedFraction(groups, WasLate);
       variant.missed.AddSample(missed_fraction);
       variant.limit.AddSample(GetIdealMissedFraction(groups));
-      if (&variant != &variants_.front()) continue;
+      if (variant.max_route != thresholds::kFeasibleRoute) continue;
       std::prev(missed_by_crowd_size_.upper_bound(audit.crowd_size))
           ->second.AddSample(missed_fraction);
       for (const PairGroup& group : groups) {
@@ -127,8 +113,8 @@ class PairMissMetric : public Metric {
 
   void WriteKeys(RunReport& report) const override {
     for (const Variant& variant : variants_) {
-      report[variant.criterion.key + "_percent"] = ToJson(variant.missed);
-      report[variant.criterion.key + "_limit_percent"] = ToJson(variant.limit);
+      report[variant.key + "_percent"] = ToJson(variant.missed);
+      report[variant.key + "_limit_percent"] = ToJson(variant.limit);
     }
     RunReport& causes = report["pair_miss_percent_by_cause"] = RunReport::object();
     for (const auto& [cause, weight] : weight_by_cause_) {
@@ -144,7 +130,8 @@ class PairMissMetric : public Metric {
 
  private:
   struct Variant {
-    MissCriterion criterion;
+    std::string key;
+    Duration max_route{};
     WeightedShare missed;
     WeightedShare limit;
   };
@@ -162,11 +149,9 @@ class PairMissMetric : public Metric {
   }
 
   const RunFacts& facts_;
-  std::array<Variant, 4> variants_ = {
-      {{{"pair_miss", thresholds::kFeasibleRoute}},
-       {{"pair_miss_110", 110ms}},
-       {{"pair_miss_125", 125ms}},
-       {{"pair_miss_with_partial_loss", thresholds::kFeasibleRoute, true}}}};
+  std::array<Variant, 3> variants_ = {{{"pair_miss", thresholds::kFeasibleRoute},
+                                       {"pair_miss_110", 110ms},
+                                       {"pair_miss_125", 125ms}}};
   std::map<int, WeightedShare> missed_by_crowd_size_ = {{0, {}},  {4, {}},   {16, {}},
                                                         {64, {}}, {256, {}}, {1024, {}}};
   std::map<std::string_view, double> weight_by_cause_;

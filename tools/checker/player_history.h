@@ -19,12 +19,6 @@ constexpr Duration RoundUpDelay(Duration delay) {
   return truncated < delay ? truncated + kDelayResolution : truncated;
 }
 
-inline bool ContainsFrame(std::span<const Duration> capture_times, Duration capture_time) {
-  return !FindTimes(capture_times,
-                    {capture_time - kCaptureTolerance, capture_time + kCaptureTolerance})
-              .empty();
-}
-
 // Consecutive frames of one speaker. Its clock's rate is constant, so they are evenly spaced.
 struct FrameRun {
   Duration first_capture{};
@@ -99,8 +93,7 @@ struct PlayerHistory {
   PlayerId id{};
 
   std::vector<FrameRun> spurts;
-  std::vector<Duration> lost_captures;         // Every uplink copy was dropped.
-  std::vector<Duration> partly_lost_captures;  // Only some copies were.
+  std::vector<Duration> lost_captures;  // Every uplink copy was dropped.
   std::vector<Duration> dropped_uplink_times;
   uint64_t uplink_copy_count = 0;
 
@@ -114,14 +107,10 @@ struct PlayerHistory {
   std::vector<OwnerState> owner_states;  // Indexed by second.
   std::vector<Duration> failover_times;
 
-  LOCALEMIX_FIELDS(id, spurts, lost_captures, partly_lost_captures, dropped_uplink_times,
-                   uplink_copy_count, emission_runs, output_times, play_times, played_duration,
-                   pairs, notices, teleport_conflicts, owner_states, failover_times)
+  LOCALEMIX_FIELDS(id, spurts, lost_captures, dropped_uplink_times, uplink_copy_count,
+                   emission_runs, output_times, play_times, played_duration, pairs, notices,
+                   teleport_conflicts, owner_states, failover_times)
 
-  bool HasLostCopy(Duration capture_time) const {
-    return ContainsFrame(lost_captures, capture_time) ||
-           ContainsFrame(partly_lost_captures, capture_time);
-  }
   // Returns an empty history for a speaker who was never in a mix.
   const PairHistory& GetPair(PlayerId speaker_id) const;
   // The last run that started at or before `time`, or null. Its mixer is the lease holder.

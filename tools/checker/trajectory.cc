@@ -15,6 +15,7 @@ size_t FindWaypointIndex(const TracePlayer& player, Duration time) {
 
 // Returns the position at `time` on the leg that starts at waypoint `index`.
 ExactPoint InterpolateLeg(const std::vector<Waypoint>& waypoints, size_t index, Duration time) {
+  if (waypoints.empty()) return {};
   const Waypoint& from = waypoints[index];
   if (from.kind == MoveKind::kLeave) return ToExactPoint(waypoints[index - 1].position);
   const ExactPoint origin = ToExactPoint(from.position);
@@ -59,7 +60,7 @@ Trajectory GetTrajectory(const TracePlayer& player, Interval interval) {
   const std::vector<Waypoint>& waypoints = player.waypoints;
   Trajectory trajectory;
   for (size_t index = FindWaypointIndex(player, interval.start);; ++index) {
-    const bool is_last = index + 1 == waypoints.size() || waypoints[index + 1].time > interval.end;
+    const bool is_last = index + 1 >= waypoints.size() || waypoints[index + 1].time > interval.end;
     const Duration leg_end = is_last ? interval.end : waypoints[index + 1].time;
     trajectory.push_back({InterpolateLeg(waypoints, index, interval.start),
                           InterpolateLeg(waypoints, index, leg_end)});

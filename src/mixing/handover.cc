@@ -24,12 +24,31 @@ bool NeedsCursor(const MixContext& context, const MixListener& listener, const S
   return std::any_of(frames.begin(), frames.end(), is_near);
 }
 
-// The last frame that was due by `slot`, or else the last that precedes any due later.
-uint32_t FindPassedSequence(const JitterBuffer& buffer, Slot slot) {
-  const size_t due_count = buffer.CountFramesDueBy(slot);
-  if (due_count > 0) return buffer.GetFrames()[due_count - 1].sequence;
-  const BufferedFrame& first = buffer.GetFrames().front();
-  return first.sequence - first.missing_count - 1;
+// The last frame that the listener has passed, here or at its predecessor. `speaker` is active.
+uint32_t FindPassedSequence(const MixContext& context, const MixListener& listener,
+                            const Speaker& speaker) {
+  const bool is_scheduled = listener.state == MixListener::State::kScheduled;
+  const size_t due_count = speaker.buffer.CountFramesDueBy(
+      is_scheduled ? listener.window.slot - listener.window.width : context.slot);
+  const auto& frames = speaker.buffer.GetFrames();
+  const uint32_t sequence = due_count > 0 ? frames[due_count - 1].sequence
+                                          : frames[0].sequence - frames[0].missing_count - 1;
+  // The predecessor may have played frames that have not yet reached this mixer.
+  const BufferedFrame& last = speaker.buffer.GetLastReleased();
+  return last.sequence - std::min<int64_t>(SubtractSequences(last.sequence, sequence),
+                                           listener.resume_filter.CountNewFrames(speaker, last));
+}
+
+// Moves a predecessor's `cursor` past the frames that this mixer has played since.
+SpeakerCursor AdvanceCursor(const MixContext& context, const MixListener& listener,
+                            SpeakerCursor cursor) {
+  const Speaker* speaker = context.speakers.FindSpeaker(cursor.speaker_id, cursor.stream_id);
+  if (speaker == nullptr) return cursor;
+  const uint32_t sequence = speaker->buffer.GetReleasedCount() > 0
+                                ? FindPassedSequence(context, listener, *speaker)
+                                : speaker->buffer.GetLastSequence().value_or(cursor.sequence);
+  if (SubtractSequences(sequence, cursor.sequence) > 0) cursor.sequence = sequence;
+  return cursor;
 }
 
 }  // namespace
@@ -41,26 +60,16 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
   ResumePoint point{
       std::max({now - kWatermarkAge, listener.teleport_time, filter.GetPoint().watermark})};
   const bool inherits_cursors = filter.GetHorizon() > point.watermark;
-  if (inherits_cursors) point.cursors = filter.GetPoint().cursors;
-
-  const Slot passed_slot = listener.state == MixListener::State::kScheduled
-                               ? listener.window.slot - listener.window.width
-                               : context.slot;
-  for (const Speaker* speaker : context.speakers.GetActiveSpeakers()) {
-    if (!NeedsCursor(context, listener, *speaker, point.watermark)) continue;
-    uint32_t sequence = FindPassedSequence(speaker->buffer, passed_slot);
-    // The predecessor may have played frames that have not yet reached this mixer.
-    const BufferedFrame& last = speaker->buffer.GetLastReleased();
-    const int64_t new_count = filter.CountNewFrames(*speaker, last);
-    if (new_count < SubtractSequences(last.sequence, sequence))
-      sequence = last.sequence - new_count;
-
-    if (const SpeakerCursor* old = filter.FindCursor(*speaker);
-        old != nullptr && inherits_cursors) {
-      point.cursors[old - filter.GetPoint().cursors.data()].sequence = sequence;
-    } else {
-      point.cursors.push_back({speaker->id, speaker->stream_id, sequence});
+  if (inherits_cursors) {
+    for (const SpeakerCursor& cursor : filter.GetPoint().cursors) {
+      point.cursors.push_back(AdvanceCursor(context, listener, cursor));
     }
+  }
+  for (const Speaker* speaker : context.speakers.GetActiveSpeakers()) {
+    if (inherits_cursors && filter.FindCursor(*speaker) != nullptr) continue;
+    if (!NeedsCursor(context, listener, *speaker, point.watermark)) continue;
+    point.cursors.push_back(
+        {speaker->id, speaker->stream_id, FindPassedSequence(context, listener, *speaker)});
   }
   return point;
 }

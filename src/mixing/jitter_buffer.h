@@ -62,6 +62,7 @@ class JitterBuffer {
   const boost::circular_buffer<BufferedFrame>& GetFrames() const { return frames_; }
   size_t GetReleasedCount() const { return released_count_; }
   const BufferedFrame& GetLastReleased() const { return frames_[released_count_ - 1]; }
+  std::optional<uint32_t> GetLastSequence() const { return last_sequence_; }
   Slot GetLastDueSlot() const { return last_due_slot_; }
   size_t CountFramesDueBy(Slot slot) const {
     size_t count = released_count_;

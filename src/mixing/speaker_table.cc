@@ -36,6 +36,11 @@ void SpeakerTable::ApplyTeleportMarker(const VoiceFrame& marker) {
   if (entry != speakers_.end()) entry->second.departure_time = marker.pose.time + kFrameDuration;
 }
 
+const Speaker* SpeakerTable::FindSpeaker(PlayerId id, uint16_t stream_id) const {
+  const auto entry = speakers_.find({id, stream_id});
+  return entry == speakers_.end() ? nullptr : &entry->second;
+}
+
 std::span<Speaker* const> SpeakerTable::ReleaseFrames(Slot slot) {
   released_.clear();
   if (slot < next_due_slot_) return released_;

@@ -40,6 +40,8 @@ class SpeakerTable {
 
   void ApplyTeleportMarker(const VoiceFrame& marker);
 
+  const Speaker* FindSpeaker(PlayerId id, uint16_t stream_id) const;
+
   // No frame is due before this slot.
   Slot GetNextDueSlot() const { return next_due_slot_; }
   // Releases one frame of each speaker that is due at `slot`, and returns those speakers.

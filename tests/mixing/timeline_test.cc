@@ -136,6 +136,22 @@ TEST_F(ResumeTest, StartsAfterTheWatermarkWithoutACursor) {
   EXPECT_THAT(listener.recording.notices, IsEmpty());
 }
 
+TEST_F(ResumeTest, AdvancesAnInheritedCursorOfASpeakerWhoHasFallenSilent) {
+  const ListenerIndex index = listener.GetIndex();
+  harness.RunFor(100ms);
+  ResumePoint point = harness.GetEngine().StopMixing(harness.GetTime(), index);
+  harness.RunFor(100ms);
+  speaker.is_talking = false;
+  harness.RunFor(280ms);
+  for (int count = 0; count < 3; ++count) {
+    successor.StartMixing(harness.GetTime(), index, point, 400ms);
+    harness.RunFor(260ms);
+    point = successor.StopMixing(harness.GetTime(), index);
+  }
+  EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(0, 10));
+  EXPECT_THAT(listener.recording.notices, IsEmpty());
+}
+
 TEST_F(ResumeTest, HasCursorsOnlyForSpeakersWhoWereNear) {
   harness.AddSpeaker({500, 0, 0});
   harness.RunFor(500ms);

@@ -28,7 +28,7 @@ SiteDelays RemoveDeadSites(SiteDelays delays, SiteMask live_sites) {
 
 ClusterModel::ClusterModel(const ClusterModelConfig& config, const Trace& trace,
                            const LatencyMatrix& matrix, WorkerPool& workers)
-    : placer_(workers, config.deadline) {
+    : uses_overrides_(config.uses_overrides), placer_(workers, config.deadline) {
   std::vector<size_t> site_cities;
   site_cities.reserve(config.site_names.size());
   for (const std::string& name : config.site_names)
@@ -144,6 +144,7 @@ void ClusterModel::RunSolver(Duration time) {
   pending_change_ = placer_.Solve(map_, input_);
   counters_.solve_times.push_back(
       std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start));
+  if (!uses_overrides_) pending_change_->overrides = {};
 }
 
 }  // namespace localemix

@@ -14,6 +14,7 @@ struct ClusterModelConfig {
   uint32_t mixer_capacity = 6400;
   Policy policy = Policy::kDeadline;
   DeadlineConfig deadline;
+  bool uses_overrides = true;  // If false, the solver's overrides are discarded.
 };
 
 // A player of the trace, as the model sees it.
@@ -64,6 +65,7 @@ class ClusterModel {
   void FollowMap(Duration time, ModelPlayer& player);
   void RunSolver(Duration time);
 
+  bool uses_overrides_;
   SiteMatrix site_matrix_;
   LocaleMap map_;
   Placer placer_;

@@ -68,6 +68,7 @@ void AddOptions(CLI::App& app, BenchmarkOptions& options) {
       ->check(CLI::PositiveNumber);
   AddDurationOption(app, "--overhead-ms", 1ms, evaluator.overhead,
                     "Mouth-to-ear delay minus the route");
+  app.add_flag("!--no-overrides", evaluator.cluster.uses_overrides);
   app.add_flag("!--no-relays", evaluator.uses_relays);
   app.add_flag("!--no-second-uplinks", evaluator.uses_second_uplinks);
   AddCostModelOptions(app, evaluator.cluster.deadline);

@@ -28,7 +28,7 @@ struct DeadlineConfig {
   float fairness_weight = 0.18F;
   // Each listener also hears a virtual speaker with its own delays, which keeps a listener without
   // neighbours near home. Must be positive.
-  float virtual_speaker_weight = 0.3F;
+  float virtual_speaker_weight = 0.1F;
   // The cost of a move to another site.
   float handover_price = 0.02F;
   // How often a listener may return to its nearest site free of charge. This bounds the number of

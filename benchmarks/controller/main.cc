@@ -30,10 +30,16 @@ struct Options {
   std::filesystem::path state_directory;
 };
 
+std::string SendRequestOrThrow(AdminClient& client, HttpMethod method, const std::string& path) {
+  Result<std::string> body = client.SendRequest(method, path);
+  if (!body) throw std::runtime_error(path + ": " + body.error());
+  return std::move(*body);
+}
+
 // Sums the samples of each metric over its labels.
 std::map<std::string, double> FetchMetrics(AdminClient& client) {
   const std::vector<std::string> lines = absl::StrSplit(
-      client.SendRequest(HttpMethod::kGet, "/metrics").value(), '\n', absl::SkipEmpty());
+      SendRequestOrThrow(client, HttpMethod::kGet, "/metrics"), '\n', absl::SkipEmpty());
   std::map<std::string, double> metrics;
   for (const std::string& line : lines) {
     if (line[0] == '#') continue;
@@ -48,7 +54,7 @@ Json MeasureCosts(AdminClient& client, int seconds) {
   const std::map<std::string, double> end = FetchMetrics(client);
   const auto get_rate = [&](const char* name) { return (end.at(name) - start.at(name)) / seconds; };
 
-  Json result = Json::parse(client.SendRequest(HttpMethod::kGet, "/v1/status").value());
+  Json result = Json::parse(SendRequestOrThrow(client, HttpMethod::kGet, "/v1/status"));
   result["mixers"] = end.at("localemix_site_reporting_mixers");
   result["elections"] = end.at("localemix_controller_elections_total");
   result["locale_count"] = end.at("localemix_map_locales");
@@ -88,7 +94,7 @@ Json MeasureRequests(AdminClient& client, const ClusterLayout& layout,
   for (const auto& request : requests) {
     size_t size = 0;
     result[request.second] = TimeOperation(
-        [&] { size = client.SendRequest(request.first, request.second).value().size(); });
+        [&] { size = SendRequestOrThrow(client, request.first, request.second).size(); });
     result[request.second]["bytes"] = size;
   }
   result["localemix admin status"] = TimeOperation([&] {

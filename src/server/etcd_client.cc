@@ -49,6 +49,11 @@ Result<nlohmann::json> EtcdClient::CallMethod(const std::string& path,
   if (endpoint_index_ != 0 && start - selection_time_ > kPreferredEndpointRetryInterval) {
     SelectEndpoint(0);
   }
+  if (!connection_->is_valid()) {
+    SelectEndpoint(endpoint_index_);  // Reads the files again.
+    return MakeError(fmt::format("cannot load {} and {} from {}", kEtcdClientCertificateFile,
+                                 kEtcdClientKeyFile, config_.secrets_directory.string()));
+  }
   const std::string endpoint = FormatAddress(config_.endpoints[endpoint_index_]);
   const std::string body = request.dump();
   const Duration timeout = timeout_ + 4us * body.size();  // Allows for an upload at 2 Mbit/s.

@@ -1,0 +1,2 @@
+localemix_add_test(admin_process process localemix_server)
+add_dependencies(admin_process_test localemix_program)

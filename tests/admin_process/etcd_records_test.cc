@@ -1,0 +1,102 @@
+#include "server/etcd_records.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "net/clock.h"
+#include "server/etcd_transaction.h"
+#include "server/launcher.h"
+#include "tests/support/temporary_directory.h"
+
+namespace localemix {
+namespace {
+
+Bytes MakeRecord(size_t size, uint64_t seed) {
+  Bytes record(size);
+  std::generate(record.begin(), record.end(), Random(seed));
+  return record;
+}
+
+ClusterLayout CreateCluster(const std::filesystem::path& directory) {
+  ClusterLayout layout = PlanCluster({.sites = {"Tokyo"}}, directory).value();
+  EXPECT_TRUE(WriteCluster(layout));
+  return layout;
+}
+
+class EtcdRecordsTest : public testing::Test {
+ protected:
+  void SetUp() override { StartEtcd(); }
+
+  void StartEtcd() {
+    ASSERT_TRUE(launcher_.StartProcess(etcd_.node_id));
+    ASSERT_TRUE(launcher_.WaitUntilReady());
+  }
+
+  bool AppendRecord(uint64_t epoch, const Bytes& record) {
+    return AppendEtcdRecord(client_, Epoch{epoch - 1}, Epoch{epoch}, record).value();
+  }
+  std::vector<Bytes> ReadRecords(uint64_t after) {
+    return ReadEtcdRecords(client_, Epoch{after}).value().records;
+  }
+
+  TemporaryDirectory directory_;
+  const ClusterLayout layout_ = CreateCluster(directory_.GetPath());
+  const ProcessLayout etcd_ = layout_.GetProcesses(ProcessRole::kEtcd)[0];
+  const EtcdClientConfig config_{{etcd_.http_listen}, layout_.GetSecretsDirectory()};
+  Launcher launcher_{layout_};
+  EtcdClient client_{config_};
+};
+
+TEST_F(EtcdRecordsTest, WritesOnlyAtTheExpectedEpoch) {
+  EXPECT_FALSE(AppendRecord(2, {9}));
+  EXPECT_TRUE(AppendRecord(1, {1}));
+  EXPECT_FALSE(AppendRecord(1, {9}));
+  EXPECT_TRUE(AppendRecord(2, {2}));
+  EXPECT_EQ(ReadRecords(0), (std::vector<Bytes>{{1}, {2}}));
+  EXPECT_EQ(ReadRecords(1), std::vector<Bytes>{{2}});
+
+  EXPECT_FALSE(WriteEtcdHeartbeat(client_, Epoch{1}).value());
+  EXPECT_EQ(ReadEtcdRecords(client_, Epoch{2}).value().heartbeat_count, 0);
+  EXPECT_TRUE(WriteEtcdHeartbeat(client_, Epoch{2}).value());
+  EXPECT_GT(ReadEtcdRecords(client_, Epoch{2}).value().heartbeat_count, 0);
+}
+
+TEST_F(EtcdRecordsTest, ExactlyOneOfConcurrentChunkedAppendsIsCommitted) {
+  const auto append_record = [this](uint64_t seed) {
+    EtcdClient client(config_);
+    const Bytes record = MakeRecord(kEtcdChunkSize + 1, seed);
+    return AppendEtcdRecord(client, kNoEpoch, Epoch{1}, record).value() ? record : Bytes();
+  };
+  std::future<Bytes> other_result = std::async(std::launch::async, append_record, 1);
+  std::vector<Bytes> committed = {append_record(2), other_result.get()};
+  std::erase(committed, Bytes());
+  EXPECT_EQ(committed.size(), 1);
+  EXPECT_TRUE(ReadRecords(0) == committed);
+}
+
+TEST_F(EtcdRecordsTest, SnapshotAboveTheRequestLimitSurvivesACrashAndIsCompactedInTurn) {
+  const Bytes snapshot = MakeRecord(4 << 20, 1);
+  for (uint8_t epoch = 1; epoch <= 3; ++epoch) ASSERT_TRUE(AppendRecord(epoch, {epoch}));
+  ASSERT_TRUE(CompactEtcdRecords(client_, Epoch{2}, snapshot).value());
+  launcher_.KillProcess(etcd_.node_id);
+  EXPECT_FALSE(ReadEtcdRecords(client_, kNoEpoch));
+  StartEtcd();
+  EXPECT_TRUE(ReadRecords(0) == (std::vector<Bytes>{snapshot, {3}}));
+
+  ASSERT_TRUE(CompactEtcdRecords(client_, Epoch{3}, Bytes{30}).value());
+  EXPECT_FALSE(CompactEtcdRecords(client_, Epoch{2}, Bytes{20}).value());
+  EXPECT_EQ(ReadRecords(0), std::vector<Bytes>{{30}});
+  EXPECT_EQ(RunTransaction(client_, {.reads = {{"/", "0"}}}).value().entries.size(), 2);
+}
+
+TEST_F(EtcdRecordsTest, ClientTimesOutOnAPausedMemberAndRecovers) {
+  ASSERT_TRUE(AppendRecord(1, {1}));
+  launcher_.PauseProcess(etcd_.node_id);
+  EXPECT_TRUE(WaitUntil([&] { return !ReadEtcdRecords(client_, kNoEpoch); }, 10s));
+  launcher_.ResumeProcess(etcd_.node_id);
+  EXPECT_TRUE(ReadRecords(1).empty());  // Not the late response to the earlier read.
+}
+
+}  // namespace
+}  // namespace localemix

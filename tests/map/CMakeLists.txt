@@ -1,0 +1,1 @@
+localemix_add_test(map unit localemix_map)

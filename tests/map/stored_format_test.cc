@@ -1,0 +1,104 @@
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include "map/map_backup.h"
+
+namespace localemix {
+namespace {
+
+using testing::HasSubstr;
+
+// Sets every field of every kind of record.
+LocaleMap MakeFixtureMap() {
+  const Member mixer{NodeId{300},
+                     MemberRole::kMixer,
+                     MemberState::kDraining,
+                     SiteId{1},
+                     MakeIpv4Address(0xC0000201, 7000),
+                     MakeIpv4Address(0xC0000202, 7001),
+                     6400};
+  const Locale locale{{InstanceId{2}, 7, -3, 4}, {{SiteId{1}, NodeId{300}, 0b110, 5, 200}}};
+  LocaleMap map;
+  EXPECT_TRUE(map.ApplyDelta(
+      {.epoch = Epoch{1000},
+       .change = {
+           .leader = NodeId{9},
+           .policy = Policy::kMinSum,
+           .world_settings = WorldSettings{35, 1.5, AttenuationCurve::kLinear},
+           .sites = {.upserted = {{SiteId{1}, "Tokyo"}, {SiteId{0}, "Pune"}}},
+           .members = {.upserted = {mixer}},
+           .sanctions = {.upserted = {{PlayerId{UINT64_MAX}, {true, false, UnixTime{5s}}}}},
+           .placement = {.locales = {.upserted = {locale}},
+                         .overrides = {.upserted = {{PlayerId{77}, SiteId{1}}}},
+                         .standby_plans = {.upserted = {{SiteId{1}, {{SiteId{0}, 99}}}}}}}}));
+  return map;
+}
+
+// A failure means that existing stores and backups have become unreadable, or that a rolling
+// upgrade would reject deltas. Raise kMapFormatVersion, and keep a reader for this version.
+TEST(StoredFormatTest, Version1IsUnchanged) {
+  const LocaleMap map = MakeFixtureMap();
+  const Bytes snapshot = EncodeDelta(map.MakeSnapshot());
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(snapshot, "")),
+            "01e807000000010901010100000c420000c03f010002000450756e650105546f6b796f0001ac0200010100"
+            "000000000000000000ffffc0000201d83600000000000000000000ffffc0000202d93680320001ffffffff"
+            "ffffffffff01010080ade2040001020705080101ac020605c800014d01000101010063");
+  EXPECT_EQ(FormatDigest(map.GetDigest()), "fe1fc0c3ac63477b");
+  EXPECT_EQ(FormatDigest(HashBytes(EncodeBackup(map))), "cc81ef04898319da");
+
+  LocaleMap copy;
+  ASSERT_TRUE(copy.ApplyDelta(DecodeDelta(snapshot).value()));
+  EXPECT_EQ(copy.GetVersion(), map.GetVersion());
+}
+
+TEST(StoredFormatTest, RefusesANewerVersionAndEveryTruncation) {
+  Bytes snapshot = EncodeDelta(MakeFixtureMap().MakeSnapshot());
+  for (size_t size = 0; size < snapshot.size(); ++size) {
+    EXPECT_FALSE(DecodeDelta(ByteView(snapshot).first(size)));
+  }
+  snapshot[0] = 2;
+  EXPECT_THAT(DecodeDelta(snapshot).error(), HasSubstr("format version 2, expected 1"));
+}
+
+TEST(StoredFormatTest, BackupDetectsEveryChangedByte) {
+  const LocaleMap map = MakeFixtureMap();
+  Bytes backup = EncodeBackup(map);
+  EXPECT_EQ(Serialize(DecodeBackup(backup).value()), Serialize(map.ExportConfiguration()));
+  for (uint8_t& byte : backup) {
+    byte ^= 1;
+    EXPECT_FALSE(DecodeBackup(backup));
+    byte ^= 1;
+  }
+}
+
+TEST(MapDeltaTest, AppliesOnlyToItsBase) {
+  LocaleMap map = MakeFixtureMap();
+  const MapDelta old_snapshot = map.MakeSnapshot();
+  const MapDelta delta = map.MakeDelta({.policy = Policy::kCentral});
+  MapDelta foreign_delta = delta;
+  ++foreign_delta.base_digest;
+
+  EXPECT_FALSE(LocaleMap().ApplyDelta(delta));
+  EXPECT_FALSE(map.ApplyDelta(foreign_delta));
+  EXPECT_TRUE(map.ApplyDelta(delta));
+  EXPECT_FALSE(map.ApplyDelta(delta));
+  EXPECT_FALSE(map.ApplyDelta(old_snapshot));
+  EXPECT_EQ(map.GetPolicy(), Policy::kCentral);
+}
+
+TEST(MapDeltaTest, DigestDependsOnTheContentsAndNotOnTheHistory) {
+  LocaleMap map;
+  Random random(1);
+  absl::flat_hash_map<Bytes, Digest> digests;
+  absl::flat_hash_map<Digest, Bytes> contents;
+  for (int step = 0; step < 1000; ++step) {
+    const PlayerSanction record{PlayerId{random() % 4}, {.is_muted = random() % 2 == 0}};
+    ASSERT_TRUE(map.ApplyDelta(map.MakeDelta({.sanctions = {{PlayerId{random() % 4}}, {record}}})));
+    const Bytes content = Serialize(map.ExportConfiguration());
+    EXPECT_EQ(digests.emplace(content, map.GetDigest()).first->second, map.GetDigest());
+    EXPECT_EQ(contents.emplace(map.GetDigest(), content).first->second, content);
+  }
+}
+
+}  // namespace
+}  // namespace localemix

@@ -48,3 +48,26 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "The mixer cannot write its epoch file." }
+      - alert: LocalemixNoLeader
+        expr: absent(localemix_controller_leader == 1)
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "No controller leads, so the locale map is frozen." }
+      - alert: LocalemixEtcdUnavailable
+        expr: localemix_controller_store_available == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "The controller reaches no etcd quorum." }
+      - alert: LocalemixSiteDown
+        expr: localemix_site_reporting_mixers == 0 and localemix_site_mixers > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "No mixer of the site reports to the leader." }
+      - alert: LocalemixNoFailoverCapacity
+        expr: >-
+          sum without (site) (localemix_site_listeners) >
+          sum without (site) (localemix_site_capacity_listeners) -
+          max without (site) (localemix_site_capacity_listeners)
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The listeners would not fit without the largest site." }

@@ -23,7 +23,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The kernel names the holder of the lock, so a stale file never leads to another process.
+// Holds the supervisor's process ID, which is valid only while the file is locked.
 constexpr char kLockFile[] = "supervisor.lock";
 constexpr char kAddressFile[] = "supervisor.address";
 constexpr Duration kOperationTimeout = 60s;
@@ -33,8 +33,13 @@ Result<FileDescriptor> LockDirectory(const fs::path& directory) {
   const fs::path file = directory / kLockFile;
   FileDescriptor descriptor(open(file.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600));
   if (!descriptor.IsValid()) return MakeSystemError("cannot open " + file.string());
-  if (lockf(descriptor.GetValue(), F_TLOCK, 0) != 0) {
+  const struct flock lock = {.l_type = F_WRLCK};
+  if (fcntl(descriptor.GetValue(), F_OFD_SETLK, &lock) != 0) {
     return MakeError("the cluster in " + directory.string() + " is already running");
+  }
+  if (ftruncate(descriptor.GetValue(), 0) != 0 ||
+      dprintf(descriptor.GetValue(), "%d", getpid()) < 0) {
+    return MakeSystemError("cannot write " + file.string());
   }
   return descriptor;
 }
@@ -153,9 +158,11 @@ Result<> RunClusterSupervisor(const fs::path& directory,
 
 std::optional<pid_t> FindClusterSupervisor(const fs::path& directory) {
   const FileDescriptor file(open((directory / kLockFile).c_str(), O_RDONLY | O_CLOEXEC));
-  struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
-  if (fcntl(file.GetValue(), F_GETLK, &lock) != 0 || lock.l_pid <= 0) return std::nullopt;
-  return lock.l_pid;
+  struct flock lock = {.l_type = F_WRLCK};
+  if (fcntl(file.GetValue(), F_OFD_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) {
+    return std::nullopt;
+  }
+  return ParseInteger<pid_t>(ReadToEnd(file, kLockFile).value_or(""));
 }
 
 Result<> StopClusterSupervisor(const fs::path& directory) {

@@ -24,7 +24,7 @@ Result<> RunClusterSupervisor(const std::filesystem::path& directory,
                               const std::function<Result<ClusterLayout>()>& prepare_layout,
                               const std::function<Result<>()>& report_started);
 
-// Nullopt if no supervisor runs. Do not call it in the supervisor's own process.
+// Nullopt if no supervisor runs.
 std::optional<pid_t> FindClusterSupervisor(const std::filesystem::path& directory);
 // Returns once every process has exited. Succeeds if no supervisor runs.
 Result<> StopClusterSupervisor(const std::filesystem::path& directory);

@@ -1,0 +1,43 @@
+# For `promtool test rules`: each alert fires on faulty series, and none on healthy ones.
+rule_files: [../../packaging/alerts.yml]
+tests:
+  - interval: 15s
+    input_series:
+      - { series: 'up{job="localemix"}', values: 0+0x40 }
+      - { series: localemix_mixer_serving, values: 0+0x40 }
+      - { series: localemix_mixer_isolated, values: 1+0x40 }
+      - { series: localemix_mixer_utilization_ratio, values: 0.8+0x40 }
+      - { series: localemix_pair_slots_refused_total, values: 0+1x40 }
+      - { series: localemix_frames_late_total, values: 0+20x40 }
+      - { series: localemix_frames_decoded_total, values: 0+1000x40 }
+      - { series: 'localemix_datagrams_dropped_total{cause="send_failed"}', values: 0+30x40 }
+      - { series: 'localemix_peer_packets_dropped_total{cause="forged"}', values: 0+30x40 }
+      - { series: localemix_mixer_epoch, values: 0+30x40 }
+      - { series: localemix_mixer_stored_epoch, values: 0+0x40 }
+      - { series: localemix_controller_leader, values: 0+0x40 }
+      - { series: localemix_controller_store_available, values: 0+0x40 }
+      - { series: 'localemix_site_mixers{site="A"}', values: 1+0x40 }
+      - { series: 'localemix_site_reporting_mixers{site="A"}', values: 0+0x40 }
+      - { series: 'localemix_site_listeners{site="B"}', values: 100+0x40 }
+      - { series: 'localemix_site_capacity_listeners{site="B"}', values: 400+0x40 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ value: 13 }]
+  - interval: 15s
+    input_series:
+      - { series: 'up{job="localemix"}', values: 1+0x40 }
+      - { series: localemix_mixer_serving, values: 0+0x40 }
+      - { series: localemix_mixer_draining, values: 1+0x40 }
+      - { series: localemix_mixer_utilization_ratio, values: 0.7+0x40 }
+      - { series: localemix_pair_slots_refused_total, values: 5+0x40 }
+      - { series: localemix_frames_late_total, values: 0+5x40 }
+      - { series: localemix_frames_decoded_total, values: 0+1000x40 }
+      - { series: localemix_mixer_epoch, values: 1+30x40 }
+      - { series: localemix_mixer_stored_epoch, values: 0+30x40 }
+      - { series: localemix_controller_leader, values: 1+0x40 }
+      - { series: 'localemix_site_listeners{site="B"}', values: 100+0x40 }
+      - { series: 'localemix_site_capacity_listeners{site="A"}', values: 400+0x40 }
+      - { series: 'localemix_site_capacity_listeners{site="B"}', values: 400+0x40 }
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 10m, exp_samples: [] }

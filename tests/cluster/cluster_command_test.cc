@@ -1,0 +1,118 @@
+#include <csignal>
+#include <nlohmann/json.hpp>
+
+#include "server/secrets.h"
+#include "tests/cluster/cluster_fixture.h"
+
+namespace localemix {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+class ClusterCommandTest : public ClusterFixture {
+ protected:
+  void TearDown() override { RunCommand("localemix cluster down"); }
+
+  // Counts the processes whose arguments name a file of this test.
+  int CountServerProcesses() const {
+    int count = 0;
+    for (const fs::directory_entry& entry : fs::directory_iterator("/proc")) {
+      const std::string arguments = ReadFile(entry.path() / "cmdline").value_or("");
+      count += arguments.find(GetPath(".localemix")) == std::string::npos ? 0 : 1;
+    }
+    return count;
+  }
+
+  std::vector<std::string> GetStates(int expected_status) {
+    const std::string output =
+        RunCommand("localemix cluster status --json 2>/dev/null", expected_status);
+    const nlohmann::json status = nlohmann::json::parse(output);
+    std::vector<std::string> states;
+    for (const nlohmann::json& process : status.at("processes"))
+      states.push_back(process.at("state"));
+    return states;
+  }
+
+  bool WaitUntilReady() {
+    return WaitUntil(
+        [&] { return StartCommand("localemix cluster status").process.WaitForExit(60s) == 0; },
+        60s);
+  }
+};
+
+TEST_F(ClusterCommandTest, StartsTwelveSitesWithoutConfigurationAndLeavesNothing) {
+  EXPECT_THAT(RunCommand("localemix cluster status", 1), HasSubstr("run `localemix cluster up`"));
+  EXPECT_THAT(RunCommand("localemix cluster up"), HasSubstr("22 of 22 processes are ready"));
+  EXPECT_EQ(CountServerProcesses(), 22 + 5);  // Each etcd supervisor has a child.
+  EXPECT_THAT(RunCommand("localemix cluster up", 1), HasSubstr("already running"));
+  EXPECT_THAT(GetStates(0), testing::Each("ready"));
+  RunCommand("localemix cluster down --erase");
+  EXPECT_EQ(CountServerProcesses(), 0);
+  EXPECT_FALSE(fs::exists(GetPath(".localemix")));
+}
+
+TEST_F(ClusterCommandTest, KilledSupervisorLeavesNoProcessAndTheClusterStartsAgain) {
+  StartCluster("--sites A,B,C");
+  RunCommand("localemix cluster pause B");
+  kill(supervisor->process.GetProcessId(), SIGKILL);
+  EXPECT_TRUE(WaitUntil([&] { return CountServerProcesses() == 0; }, 10s));
+  supervisor.reset();
+  EXPECT_THAT(RunCommand("localemix cluster up --sites A", 1), HasSubstr("the options differ"));
+  EXPECT_THAT(RunCommand("localemix cluster up"), HasSubstr("9 of 9 processes are ready"));
+}
+
+TEST_F(ClusterCommandTest, QuotesTheErrorOfAProcessThatFailsToStart) {
+  const ClusterLayout layout = StartCluster("--sites A");
+  const std::string port = std::to_string(layout.processes[0].listen.port);
+  EXPECT_THAT(
+      RunCommand("localemix cluster up --state-directory b --sites A --first-port " + port, 1),
+      HasSubstr("Address already in use"));
+}
+
+TEST_F(ClusterCommandTest, KillsAndStartsASite) {
+  StartCluster("--sites A,B");
+  EXPECT_THAT(RunCommand("localemix cluster kill A Mars", 1), HasSubstr("target \"Mars\""));
+  RunCommand("localemix cluster kill b");
+  EXPECT_THAT(GetStates(1), testing::ElementsAre("ready", "down", "ready", "ready"));
+  RunCommand("localemix cluster start all");
+  EXPECT_TRUE(WaitUntilReady());
+}
+
+TEST_F(ClusterCommandTest, VoiceSurvivesAKeyRotationAndARollingRestart) {
+  const ClusterLayout layout = StartCluster("--sites A,B,C");
+  const RunningProgram speaker = StartSpeaker("--player-id 7");
+  RunCommand("localemix keys rotate --activation-seconds 2");
+  const KeyRing keys = LoadSecrets(layout.GetSecretsDirectory()).value().token_keys;
+  ASSERT_TRUE(WaitUntil([&] { return keys.FindSigningKey(ReadWallClock())->id == 2; }, 10s));
+  ExpectVoice("--site A");
+  ExpectVoice("--site B");
+
+  RunCommand("localemix cluster restart all");
+  for (const ProcessLayout& mixer : layout.GetProcesses(ProcessRole::kMixer)) {
+    EXPECT_THAT(ReadFile(layout.GetLogFile(mixer)).value(),
+                HasSubstr(R"("mixer_stopped","attachment_count":0)"));
+  }
+  ExpectVoice("--site C");
+}
+
+TEST_F(ClusterCommandTest, DirectoriesOfThreeHostsFormOneCluster) {
+  ASSERT_TRUE(WriteFileAtomically(GetPath("topology.toml"), R"(
+      sites = ["A", "B", "C"]
+      hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
+      threads_per_mixer = 2
+      first_port = 0)"));
+  RunCommand("localemix cluster init topology.toml");
+  std::vector<RunningProgram> hosts;
+  for (const std::string host : {"127.0.0.2", "127.0.0.3", "127.0.0.4"}) {
+    fs::rename(GetPath(".localemix/hosts/" + host), GetPath(host));
+    hosts.push_back(StartCommand("localemix cluster up --foreground --state-directory " + host));
+    hosts.back().ExpectOutput("of 9 processes");
+  }
+  ASSERT_TRUE(WaitUntilReady());
+  const RunningProgram speaker = StartSpeaker("--player-id 7 --site A");
+  ExpectVoice("--site C");
+}
+
+}  // namespace
+}  // namespace localemix

@@ -4,10 +4,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <list>
 
 #include "base/text.h"
 #include "net/socket_address.h"
 #include "net/thread_pool.h"
+#include "net/udp_socket.h"
 #include "protocol/cipher.h"
 
 namespace localemix {
@@ -18,6 +20,7 @@ constexpr uint32_t kListenersPerThread = 400;
 // Below Linux's ephemeral ports, so that no client socket takes the port of a stopped process.
 constexpr uint32_t kMinAutomaticPort = 10000;
 constexpr uint32_t kMaxAutomaticPort = 16383;
+constexpr uint32_t kPortBlockSize = 50;
 constexpr int kMaxPortAttempts = 50;
 
 Result<std::vector<SiteId>> ChooseControlSites(const ClusterOptions& options) {
@@ -117,6 +120,22 @@ bool ArePortsFree(uint32_t first_port, uint32_t last_port) {
   return true;
 }
 
+// Keeps other clusters off a range until this thread ends, also while the range is not bound.
+// Each block of ports has a lock: one UDP port above kMaxAutomaticPort.
+bool ReservePorts(uint32_t first_port, uint32_t last_port) {
+  std::list<UdpSocket> locks;
+  for (uint32_t block = first_port / kPortBlockSize; block <= last_port / kPortBlockSize; ++block) {
+    Result<UdpSocket> lock =
+        UdpSocket::Bind(MakeIpv4Address(kLoopbackIp, kMaxAutomaticPort + block));
+    if (!lock) return false;
+    locks.push_back(std::move(*lock));
+  }
+  if (!ArePortsFree(first_port, last_port)) return false;
+  thread_local std::list<UdpSocket> held_locks;
+  held_locks.splice(held_locks.end(), locks);
+  return true;
+}
+
 Result<> AssignAddresses(ClusterLayout& layout, const std::vector<Address>& hosts,
                          const std::vector<SiteId>& control_sites) {
   if (const uint16_t first_port = layout.options.first_port; first_port != 0) {
@@ -133,7 +152,7 @@ Result<> AssignAddresses(ClusterLayout& layout, const std::vector<Address>& host
     LayoutBuilder builder(layout, hosts, first_port);
     builder.AddProcesses(control_sites);
     const uint32_t last_port = builder.GetLastPort();
-    if (last_port <= kMaxAutomaticPort && ArePortsFree(first_port, last_port)) return {};
+    if (last_port <= kMaxAutomaticPort && ReservePorts(first_port, last_port)) return {};
   }
   return MakeError(fmt::format("found no free range of ports for {} processes; set first_port",
                                layout.processes.size()));

@@ -19,7 +19,8 @@ class AuthenticationTest : public ClusterFixture {
   // Returns the HTTP status, or "000" without a response.
   std::string FetchStatus(const std::string& arguments) {
     const RunningProgram curl = StartCommand(
-        "curl --silent --noproxy '*' --output /dev/null --write-out '%{http_code}' --cacert "
+        "curl --http1.1 --silent --noproxy '*' --output /dev/null --write-out '%{http_code}' "
+        "--cacert "
         ".localemix/secrets/ca.crt " +
         arguments);
     curl.process.WaitForExit(60s);

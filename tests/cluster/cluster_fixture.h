@@ -40,7 +40,7 @@ class ClusterFixture : public ProgramFixture {
   // Joins beside the speaker with player ID 7, and waits for that voice.
   RunningProgram ExpectVoice(const std::string& flags) {
     RunningProgram listener = StartCommand("localemix talk --position 3,0,0 " + flags);
-    listener.ExpectOutput("speaker_started player_id=7");
+    listener.ExpectOutput("speaker_level player_id=7");
     return listener;
   }
 

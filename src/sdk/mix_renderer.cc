@@ -46,14 +46,15 @@ void MixRenderer::RenderSamples(std::span<float> output) {
 
 void MixRenderer::StartMix(const QueuedMix& mix) {
   const bool is_new_stream = mix.fencing_token != fencing_token_;
+  const bool is_audible = concealable_length_ > 0;
   // The codec's own overlap joins a mix to a predecessor that was played to its end.
-  const bool is_contiguous = pending_.empty() && mix.start == position_ && concealable_length_ > 0;
-  if (is_new_stream) {
+  const bool is_contiguous = is_audible && pending_.empty() && mix.start == position_;
+  if (is_new_stream && is_audible) {
     StartTransition(kMaxTransitionSamples, kMaxTransitionSamples - kLookAheadSamples);
-    decoder_.Reset();
   } else if (!is_contiguous) {
     StartTransition(kCrossFadeSamples, kCrossFadeSamples);
   }
+  if (is_new_stream) decoder_.Reset();
   fencing_token_ = mix.fencing_token;
   const std::span<float> samples = decoder_.Decode(mix.payload, buffer_);
   mix_length_ = samples.size() / kOutputChannels;

@@ -13,7 +13,7 @@ constexpr size_t kBlockSamples = kFrameSamples / kBlocksPerFrame;
 constexpr Duration kHangover = 300ms;
 constexpr double kNoisePeriod = ToSamples(1500ms);
 constexpr double kNoiseMargin = 6.3;      // 8 dB.
-constexpr double kMinThreshold = 3.2e-6;  // -55 dBFS. Anything quieter is never voice.
+constexpr double kMinThreshold = 3.2e-7;  // -65 dBFS. Anything quieter is never voice.
 constexpr double kMaxThreshold = 1e-3;    // -30 dBFS. A sustained note never becomes noise.
 
 }  // namespace

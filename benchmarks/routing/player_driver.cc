@@ -1,0 +1,90 @@
+#include "benchmarks/routing/player_driver.h"
+
+#include <numeric>
+
+#include "workload/trace_lookup.h"
+
+namespace localemix {
+namespace {
+
+constexpr std::array<uint8_t, 80> kPayload{};  // 32 kbit/s.
+
+}  // namespace
+
+PlayerDriver::PlayerDriver(RoutingCluster& cluster, const Trace& trace, const LatencyMatrix& matrix,
+                           std::span<const size_t> site_cities, float region_size)
+    : cluster_(cluster),
+      site_count_(site_cities.size()),
+      region_size_(region_size),
+      next_indices_(cluster.members.size()),
+      updates_(cluster.members.size()) {
+  std::vector<size_t> sites(site_count_);
+  std::iota(sites.begin(), sites.end(), 0);
+  for (const TracePlayer& player : trace.players) {
+    const size_t city = matrix.FindCityIndex(player.city).value();
+    std::sort(sites.begin(), sites.end(), [&](size_t left, size_t right) {
+      return matrix.GetDelay(city, site_cities[left]) < matrix.GetDelay(city, site_cities[right]);
+    });
+    players_.push_back({&player, GetSpeedLimit(player), {sites[0], sites[1]}});
+  }
+}
+
+void PlayerDriver::PrepareStep(Duration time) {
+  for (auto& updates : updates_) updates.clear();
+  constexpr size_t kStepsPerFrame = kFrameDuration / kStep;
+  for (size_t index = time / kStep % kStepsPerFrame; index < players_.size();
+       index += kStepsPerFrame) {
+    PreparePlayer(time, players_[index]);
+  }
+}
+
+void PlayerDriver::PlayStep() {
+  VoiceFrame frame{.speaker_id = PlayerId{1'000'000}, .sequence = UINT32_MAX, .payload = kPayload};
+  frame.best_delays.delays.resize(site_count_, ToCompactDelay(80ms));
+  for (size_t mixer = 0; mixer < updates_.size(); ++mixer) {
+    Router& router = cluster_.GetRouter(mixer);
+    const TimePoint now = cluster_.GetTime(mixer);
+    frame.path = {cluster_.members[mixer].site};
+    for (const Update& update : updates_[mixer]) {
+      if (!update.pose) {
+        router.RemovePlayer(update.index);
+        continue;
+      }
+      const auto interest = update.lease_holder == kNoNode ? Interest::kActive : Interest::kDormant;
+      router.UpdatePlayer(now, update.index, *update.pose, interest, update.lease_holder);
+      if (!update.is_talking) continue;
+      frame.pose = *update.pose;
+      frame.pose.time = now;
+      frame.capture_time = now - kFrameDuration;
+      router.PublishFrame(now, frame, kAllSites);
+    }
+  }
+}
+
+void PlayerDriver::PreparePlayer(Duration time, Player& player) {
+  const std::optional<Vector3> position = FindPosition(*player.trace, time);
+  NodeId lease_holder = kNoNode;
+  for (size_t rank = 0; rank < player.sites.size(); ++rank) {
+    std::optional<Attachment>& attachment = player.attachments[rank];
+    const size_t mixer = position ? SelectMixer(player.sites[rank], *position) : SIZE_MAX;
+    if (attachment && attachment->mixer != mixer) {
+      updates_[attachment->mixer].push_back({attachment->index});
+      attachment.reset();
+    }
+    if (!position) continue;
+    if (!attachment) attachment = {mixer, next_indices_[mixer]++};
+    const VerifiedPose pose{.pose = {.position = *position}, .max_speed = player.max_speed};
+    updates_[mixer].push_back(
+        {attachment->index, pose, lease_holder, rank == 0 && IsTalking(*player.trace, time)});
+    lease_holder = RoutingCluster::ToNodeId(mixer);
+  }
+}
+
+size_t PlayerDriver::SelectMixer(size_t site, Vector3 position) const {
+  const size_t mixers_per_site = cluster_.members.size() / site_count_;
+  const uint64_t region = HashInteger(HashInteger(std::llround(position.x / region_size_)) +
+                                      std::llround(position.y / region_size_));
+  return site * mixers_per_site + HashInteger(region + site) % mixers_per_site;
+}
+
+}  // namespace localemix

@@ -118,7 +118,7 @@ VoiceTargets LeaseCoordinator::GetVoiceTargets(TimePoint now) const {
       targets.push_back({link, destinations});
   };
   add_target(FindHolder(), kAllSites);
-  if (IsHolderSuspect(now)) add_target(links_.FindLink(standby_), kAllSites);
+  if (IsHolderSuspect(now) || plan_.is_urgent) add_target(links_.FindLink(standby_), kAllSites);
   // Until the new holder has planned the uplinks, the old holder may be the best ingress.
   if (plan_.fencing_token != holder_.token)
     add_target(links_.FindLink(predecessor_.connection_id), kAllSites);
@@ -184,7 +184,7 @@ void LeaseCoordinator::AdvanceHandover(TimePoint now) {
                   grantor_.IssueConditionalToken(target->GetAttachmentId())};
     target->RequestPacket();
     offered_redirect_.reset();
-  } else if (target->IsReady() && offered_redirect_ != plan_.redirect_count) {
+  } else if ((target->IsReady() || plan_.is_urgent) && offered_redirect_ != plan_.redirect_count) {
     offered_redirect_ = plan_.redirect_count;
     holder.QueueMessage(HandoverOffer{plan_.redirect_count,
                                       Successor{successor_.mixer_id, successor_.connection_id,

@@ -53,6 +53,8 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
   if (context_.status.is_isolated || (context_.status.is_draining && !plan.redirect)) {
     plan.redirect = FindEvacuationTarget(attachment, plan);
   }
+  // A lease taken over during isolation has no standby, so isolated mixers do not trade listeners.
+  plan.is_urgent = context_.status.is_isolated && plan.standby && plan.redirect == plan.standby;
 
   if (plan.redirect != state.plan.redirect) {
     ++plan.redirect_count;

@@ -132,6 +132,9 @@ void LeaseManager::AdoptToken(Attachment& attachment) {
   attachment.report_time = kDistantPast;
   if (state.resume_token == state.token) {
     ++context_.status.handovers;
+    // An isolated holder releases without waiting for the subscription.
+    if (state.subscribed_time == kDistantFuture)
+      state.incomplete_since = context_.now - kIncompleteLookBack;
     return;
   }
   ++(attachment.is_joining ? context_.status.joins : context_.status.failovers);

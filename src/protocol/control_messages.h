@@ -102,7 +102,9 @@ struct AttachmentPlan {
   std::optional<MixerEndpoint> redirect;  // The mixer to hand the lease over to.
   uint32_t redirect_count = 0;            // Counts the changes of `redirect`.
   bool is_on_owner = true;
-  LOCALEMIX_FIELDS(fencing_token, standby, second_uplinks, redirect, redirect_count, is_on_owner)
+  bool is_urgent = false;  // The holder is isolated: do not wait until `redirect` is ready.
+  LOCALEMIX_FIELDS(fencing_token, standby, second_uplinks, redirect, redirect_count, is_on_owner,
+                   is_urgent)
   bool operator==(const AttachmentPlan&) const = default;
 };
 

@@ -4,13 +4,13 @@ namespace localemix {
 
 void SubscriberTable::OpenTile(const TileKey& tile, TimePoint complete_time) {
   Tile& entry = tiles_[tile];
-  entry.blocks = std::make_unique<Blocks>();
+  entry.subscriptions = std::make_unique<Subscriptions>();
   entry.complete_time = complete_time;
 }
 
 void SubscriberTable::CloseTile(const TileKey& tile) {
   Tile& entry = tiles_.at(tile);
-  entry.blocks.reset();
+  entry.subscriptions.reset();
   entry.complete_time = kDistantFuture;
   if (entry.peers.empty()) tiles_.erase(tile);
 }
@@ -27,7 +27,7 @@ void SubscriberTable::RemovePresence(NodeId peer, const TileKey& tile) {
   RemoveSubscriptions(peer, tile);
   Tile& entry = tiles_[tile];
   std::erase(entry.peers, peer);
-  if (entry.peers.empty() && entry.blocks == nullptr) tiles_.erase(tile);
+  if (entry.peers.empty() && entry.subscriptions == nullptr) tiles_.erase(tile);
 }
 
 void SubscriberTable::RemovePeer(NodeId peer) {
@@ -40,28 +40,28 @@ void SubscriberTable::RemovePeer(NodeId peer) {
 
 void SubscriberTable::ApplySubscriptions(NodeId mixer, const TileKey& tile,
                                          std::span<const BlockSubscription> subscriptions) {
-  Blocks* blocks = FindBlocks(tile);
-  if (blocks == nullptr) return;
+  Subscriptions* stored = FindSubscriptions(tile);
+  if (stored == nullptr) return;
   for (const BlockSubscription& subscription : subscriptions) {
-    Block& block = (*blocks)[ToInteger(subscription.block)];
-    auto& entries = subscription.lease_holder == kNoNode ? block.active : block.dormant;
+    Entries& entries = subscription.lease_holder == kNoNode
+                           ? stored->active_by_block[ToInteger(subscription.block)]
+                           : stored->dormant_by_holder[subscription.lease_holder];
     auto entry = std::find_if(entries.begin(), entries.end(), [&](const Entry& candidate) {
-      return candidate.mixer == mixer && candidate.lease_holder == subscription.lease_holder;
+      return candidate.mixer == mixer && candidate.block == subscription.block;
     });
-    if (entry == entries.end()) entry = entries.insert(entry, {mixer, subscription.lease_holder});
+    if (entry == entries.end()) entry = entries.insert(entry, {mixer, subscription.block});
     entry->cells = subscription.cells;
     if (entry->cells == 0) entries.erase(entry);
   }
 }
 
 void SubscriberTable::RemoveSubscriptions(NodeId mixer, const TileKey& tile) {
-  Blocks* blocks = FindBlocks(tile);
-  if (blocks == nullptr) return;
+  Subscriptions* stored = FindSubscriptions(tile);
+  if (stored == nullptr) return;
   const auto belongs_to_mixer = [&](const Entry& entry) { return entry.mixer == mixer; };
-  for (Block& block : *blocks) {
-    std::erase_if(block.active, belongs_to_mixer);
-    std::erase_if(block.dormant, belongs_to_mixer);
-  }
+  for (Entries& entries : stored->active_by_block) std::erase_if(entries, belongs_to_mixer);
+  for (auto& [holder, entries] : stored->dormant_by_holder)
+    std::erase_if(entries, belongs_to_mixer);
 }
 
 std::span<const NodeId> SubscriberTable::GetPresentPeers(const TileKey& tile) const {
@@ -78,26 +78,29 @@ void SubscriberTable::FindDestinations(TimePoint now, const CellAddress& cell,
   if (found == tiles_.end()) return;
   const Tile& tile = found->second;
   if (now < tile.complete_time) mixers = tile.peers;
-  if (tile.blocks == nullptr) return;
+  if (tile.subscriptions == nullptr) return;
 
-  const bool may_repeat = !mixers.empty() || !unreachable.empty();
-  const Block& block = (*tile.blocks)[ToInteger(cell.block)];
-  for (const Entry& entry : block.active) {
-    if ((entry.cells & cell.bit) != 0) mixers.push_back(entry.mixer);
-  }
-  if (!may_repeat) return;
-  for (const Entry& entry : block.dormant) {
-    if ((entry.cells & cell.bit) != 0 && unreachable.contains(entry.lease_holder)) {
-      mixers.push_back(entry.mixer);
+  const auto append_subscribers = [&](const Entries& entries) {
+    for (const Entry& entry : entries) {
+      if (entry.block == cell.block && (entry.cells & cell.bit) != 0) mixers.push_back(entry.mixer);
+    }
+  };
+  const auto& dormant = tile.subscriptions->dormant_by_holder;
+  for (const NodeId holder : unreachable) {
+    if (const auto entries = dormant.find(holder); entries != dormant.end()) {
+      append_subscribers(entries->second);
     }
   }
+  const bool may_repeat = !mixers.empty();
+  append_subscribers(tile.subscriptions->active_by_block[ToInteger(cell.block)]);
+  if (!may_repeat) return;
   std::sort(mixers.begin(), mixers.end());
   mixers.erase(std::unique(mixers.begin(), mixers.end()), mixers.end());
 }
 
-SubscriberTable::Blocks* SubscriberTable::FindBlocks(const TileKey& tile) {
+SubscriberTable::Subscriptions* SubscriberTable::FindSubscriptions(const TileKey& tile) {
   const auto entry = tiles_.find(tile);
-  return entry == tiles_.end() ? nullptr : entry->second.blocks.get();
+  return entry == tiles_.end() ? nullptr : entry->second.subscriptions.get();
 }
 
 }  // namespace localemix

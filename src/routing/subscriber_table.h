@@ -43,21 +43,23 @@ class SubscriberTable {
  private:
   struct Entry {
     NodeId mixer;
-    NodeId lease_holder;
+    BlockIndex block;
     CellMask cells;
   };
-  struct Block {
-    std::vector<Entry> active;
-    std::vector<Entry> dormant;
+  using Entries = std::vector<Entry>;
+  // A town has a dormant entry for most pairs of mixers. Keyed by lease holder, the lists stay
+  // short, and a frame reads only those of unreachable mixers.
+  struct Subscriptions {
+    std::array<Entries, ToInteger(BlockIndex::kMaxValue) + 1> active_by_block;
+    absl::flat_hash_map<NodeId, Entries> dormant_by_holder;
   };
-  using Blocks = std::array<Block, ToInteger(BlockIndex::kMaxValue) + 1>;
   struct Tile {
     std::vector<NodeId> peers;
-    std::unique_ptr<Blocks> blocks;  // Null unless the tile is open.
+    std::unique_ptr<Subscriptions> subscriptions;  // Null unless the tile is open.
     TimePoint complete_time = kDistantFuture;
   };
 
-  Blocks* FindBlocks(const TileKey& tile);
+  Subscriptions* FindSubscriptions(const TileKey& tile);
 
   absl::flat_hash_map<TileKey, Tile> tiles_;
 };

@@ -66,6 +66,15 @@ TEST_F(NoticeCheckTest, CatchesConsecutiveIncompleteNoticesOverTwoSecondsWhilePa
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
+TEST_F(NoticeCheckTest, SecondCrashInterruptsPathButAddedDelayDoesNot) {
+  AddNotice(NoticeReason::kIncomplete, {3500ms, 6s}, std::nullopt);
+  FireFault(4s, FaultAction::kKill, 3);
+  FireFault(5s, FaultAction::kDelay, 2);
+  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/incomplete_over_2s", 1}}));
+  FireFault(5s, FaultAction::kKill, 2);
+  EXPECT_EQ(FindViolations(), Clauses{});
+}
+
 TEST_F(NoticeCheckTest, CatchesLateNoticeForPlayedFrame) {
   AddNotice(NoticeReason::kLate, {4s, 4s});
   AddNotice(NoticeReason::kLate, {4s, 4s}, std::nullopt);

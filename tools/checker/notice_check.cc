@@ -190,15 +190,17 @@ class NoticeJudge {
   Interval lifetime_;  // From the first covered capture until the notice's arrival.
 };
 
-// Returns when the listener has no path to some speakers: a server or a link is cut off.
-IntervalList FindPartitionTimes(const RunFacts& facts) {
+// Returns when there is no path to some speakers, for a period of incompleteness that begins at
+// `start`: while a mixer or a link is cut off, and at the moment that a further mixer stops. The
+// fault that began the period, whose notices reach back by up to a second, does not interrupt it.
+IntervalList FindPathlessTimes(const RunFacts& facts, Duration start) {
   std::vector<Interval> times;
   for (const FaultSpan& span : facts.GetFaults()) {
-    const NodeId node_id = span.fault.node_id;
-    if (span.CutsServerLinks() &&
-        (node_id == kNoNode || facts.GetSetup().mixer_sites.contains(node_id))) {
-      times.push_back(span.times);
-    }
+    const FiredFault& fault = span.fault;
+    if (fault.node_id != kNoNode && !facts.GetSetup().mixer_sites.contains(fault.node_id)) continue;
+    if (span.CutsServerLinks()) times.push_back(span.times);
+    if (span.StopsNode() && span.IsUnplanned() && fault.time > start + 1s)
+      times.push_back({fault.time, fault.time});
   }
   return UniteIntervals(std::move(times));
 }
@@ -213,7 +215,7 @@ void CheckIncompleteDurations(const RunFacts& facts, const PlayerFacts& listener
   }
   for (const Interval united : UniteIntervals(std::move(intervals), kFrameDuration)) {
     if (united.GetLength() <= kMaxGap) continue;
-    for (const Interval part : SubtractIntervals(united, FindPartitionTimes(facts))) {
+    for (const Interval part : SubtractIntervals(united, FindPathlessTimes(facts, united.start))) {
       if (part.GetLength() <= kMaxGap) continue;
       log.AddViolation({Violation::kUnjustifiedNotice, "incomplete_over_2s"},
                        "listener {} on mixer {}: incomplete from {} to {}", listener.GetId(),

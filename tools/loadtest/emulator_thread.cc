@@ -1,6 +1,8 @@
 #include "loadtest/emulator_thread.h"
 
 #include <sys/prctl.h>
+#include <sys/resource.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -9,6 +11,8 @@
 namespace localemix {
 namespace {
 
+// A real network does not wait for the servers' cores. Without CAP_SYS_NICE, this has no effect.
+constexpr int kNiceValue = -10;
 constexpr Duration kMinStepInterval = 150us;
 constexpr Duration kMaxStepInterval = LatencyMatrix::kIntraCityDelay;
 
@@ -19,6 +23,7 @@ void EmulatorThread::Start(const char* name, const RunClock& clock, Step step) {
       std::jthread([this, name, &clock, step = std::move(step)](const std::stop_token& token) {
         prctl(PR_SET_NAME, name);
         prctl(PR_SET_TIMERSLACK, 1UL);
+        setpriority(PRIO_PROCESS, gettid(), kNiceValue);
         while (!token.stop_requested()) {
           std::unique_lock lock = PauseSteps();
           const TimePoint start = ReadClock();

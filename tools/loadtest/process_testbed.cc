@@ -107,10 +107,10 @@ Result<> ProcessTestbed::StartBots() {
 }
 
 Result<> ProcessTestbed::RunUntil(Duration time) {
-  while (GetTime() < time) {
+  do {
     context_.clock.SleepUntil(trace_origin_ + std::min(time, GetTime() + kSampleInterval));
     LOCALEMIX_RETURN_IF_ERROR(servers_.SampleProcesses(GetTime()));
-  }
+  } while (GetTime() < time);
   if (time == 0s) {
     initial_usage_ = SumUsage();
     for (RelayThread& relay : relays_) relay.TakeQuality();

@@ -33,6 +33,8 @@ struct ConfigValue {
     return absl::SimpleAtod(*flag, &number) ? std::optional(number) : std::nullopt;
   }
 
+  const char* GetQuoteHint() const { return !flag && node->is_string() ? ", without quotes" : ""; }
+
   std::optional<std::string> GetText() const {
     if (!flag && !node->is_string()) return std::nullopt;
     return std::string(TrimText(flag ? *flag : node->as_string()->get()));
@@ -79,7 +81,9 @@ class ConfigReader final : public ConfigVisitor {
     if (!VisitKey(key)) return;
     const std::optional<int64_t> integer = GetValue(key.name).GetInteger();
     const bool is_valid = integer && *integer >= min && *integer <= max;
-    CheckValue(key.name, is_valid, fmt::format("expected an integer from {} to {}", min, max));
+    CheckValue(key.name, is_valid,
+               fmt::format("expected an integer from {} to {}{}", min, max,
+                           GetValue(key.name).GetQuoteHint()));
     if (is_valid) value = *integer;
   }
 
@@ -88,7 +92,9 @@ class ConfigReader final : public ConfigVisitor {
     const std::optional<double> number = GetValue(key.name).GetNumber();
     const bool is_valid =
         number && static_cast<float>(*number) >= min && static_cast<float>(*number) <= max;
-    CheckValue(key.name, is_valid, fmt::format("expected a number from {} to {}", min, max));
+    CheckValue(key.name, is_valid,
+               fmt::format("expected a number from {} to {}{}", min, max,
+                           GetValue(key.name).GetQuoteHint()));
     if (is_valid) value = static_cast<float>(*number);
   }
 

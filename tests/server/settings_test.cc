@@ -73,6 +73,8 @@ TEST_F(SettingsTest, ErrorsNameTheFileLineKeyAndValue) {
   const std::array<const char*, 3> cases[] = {
       {"48000", "48", ":7: bitrate = 48: expected an integer from 16000 to"},
       {"48000", "48000.5", ":7: bitrate = 48000.5: expected an integer"},
+      {"48000", R"("48000")",
+       R"(:7: bitrate = "48000": expected an integer from 16000 to 128000, without quotes)"},
       {"48000", "true", ":7: bitrate = true: expected an integer"},
       {"bitrate = 48000", "sample_rate = 44100", ":7: sample_rate = 44100: expected 24000 or"},
       {"bitrate", "bit_rate", ":7: bit_rate = 48000: unknown key; expected one of bitrate,"},

@@ -19,3 +19,32 @@ for 1, 5 and 40 voices. A setting has equal quality if, for every voice count:
 
 0.5 dB is about half of a just noticeable difference. The level error includes the bands that a
 super-wideband mix discards, so that setting can fail.
+
+## Results
+
+`mixing_benchmark quality`, on eight speakers of `ktuberling-data`. Each cell is the worst difference
+from the reference over the three voice counts. Cost is encode time relative to the reference, for 5
+voices.
+
+| Mixing rate, complexity, kbit/s, length | Cost | Correlation | Level (dB) | Interaural (dB) | Equal |
+|---|---|---|---|---|---|
+| 48 kHz, 1, 64, 20 ms | 0.78 | -0.005 | +0.15 | +0.21 | yes |
+| 48 kHz, 0, 64, 20 ms | 0.57 | -0.004 | +0.14 | +0.19 | yes |
+| 48 kHz, 0, 40, 20 ms | 0.49 | -0.009 | +0.29 | +0.33 | yes |
+| 24 kHz, 0, 64, 20 ms | 0.51 | -0.003 | +0.28 | +0.16 | yes |
+| **24 kHz, 0, 40, 20 ms** | 0.43 | -0.008 | +0.40 | +0.31 | yes |
+| 24 kHz, 0, 32, 20 ms | 0.42 | -0.012 | +0.54 | +0.46 | no |
+| 24 kHz, 0, 48, 10 ms | | -0.011 | +0.44 | +0.34 | no |
+| **24 kHz, 0, 56, 10 ms** | | -0.007 | +0.39 | +0.29 | yes |
+| 24 kHz, 0, 48, 5 ms | | -0.016 | +0.54 | +0.50 | no |
+| **24 kHz, 0, 72, 5 ms** | | -0.008 | +0.32 | +0.19 | yes |
+
+The bold rows are the default. They also pass on three speakers who played no part in the choice
+(`--speech` with the directories `nn`, `sl` and `wa`).
+
+- Complexity buys nothing on these measures: 0 and 1 score alike at 64 kbit/s, and 0 at 96 kbit/s
+  matches the reference. The measures cannot see pre-echo within a frame, which complexity 1 reduces.
+  Nobody has run a listening test.
+- Wrong guess: that 24 kHz input would make encoding much cheaper. It saves 10%. Its real gain is
+  that it halves the kernel's work and the decoded samples' memory.
+- One bitrate for all mix lengths fails either on cost or on quality, so each halving adds 16 kbit/s.

@@ -11,6 +11,8 @@ constexpr Duration kMaxClockError = 50ms;
 constexpr Duration kMaxOneWayDelay = 300ms;
 // The margins of subscriptions cover an outage of this length.
 constexpr Duration kMaxHarmlessOutage = 350ms;
+// After this much of an outage, the source has picked another gateway.
+constexpr Duration kMaxGatewayLoss = 1s;
 // Longer than the interval between two polls of the router, so that the reports join up.
 constexpr Duration kIsolationReportLead = 500ms;
 constexpr Duration kIsolationReportInterval = 200ms;
@@ -21,7 +23,8 @@ void InterruptionReporter::ReportLinkLoss(NodeId source, TimePoint start, TimePo
   if (exchange_.SharesTile(source)) ReportSendInterval(start, end);
   const Member* local = directory_.FindLocalMember();
   if (local == nullptr || !directory_.IsMixer(source) || directory_.IsInLocalSite(source)) return;
-  for (const NodeId peer : directory_.GetMixers(local->site)) SendLoss(peer, {source, start, end});
+  const SourceLoss loss{source, start, std::min(end, start + kMaxGatewayLoss)};
+  for (const NodeId peer : directory_.GetMixers(local->site)) SendLoss(peer, loss);
 }
 
 void InterruptionReporter::ReceiveLoss(NodeId sender, const SourceLoss& loss) {

@@ -5,6 +5,9 @@ namespace {
 
 // Covers the difference between a link's two paths, and a sudden decrease of its delay.
 constexpr Duration kReorderTimeout = 250ms;
+// On a quiet link, the previous packet may be seconds older than the few messages that were lost.
+constexpr Duration kMinLossSpan = 1s;
+constexpr Duration kMaxMessageSpacing = 100ms;
 
 }  // namespace
 
@@ -15,10 +18,11 @@ void VoiceLossDetector::ReceivePacket(TimePoint arrival, TimePoint send_time,
   if (skipped_count < 0) return FillGap(first_index, message_count);
   if (skipped_count > 0) {
     const TimePoint end = send_time - std::chrono::milliseconds(total.idle_ms);
+    const TimePoint earliest = end - std::max(kMinLossSpan, skipped_count * kMaxMessageSpacing);
     gaps_.push_back({.first_index = highest_count_,
                      .end_index = first_index,
                      .missing_count = static_cast<uint32_t>(skipped_count),
-                     .loss = {std::min(newest_send_time_.value_or(end), end), end},
+                     .loss = {std::clamp(newest_send_time_.value_or(end), earliest, end), end},
                      .deadline = arrival + kReorderTimeout});
   }
   highest_count_ = total.message_count;

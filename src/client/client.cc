@@ -13,18 +13,14 @@ namespace {
 
 constexpr Duration kReportCheckInterval = 250ms;
 constexpr Duration kCountReportInterval = 2s;
-constexpr int kReportTolerance = ToCompactDelay(2ms);
+constexpr Duration kReportTolerance = 2ms;
 constexpr int kCohortHysteresis = ToCompactDelay(3ms);
 constexpr Duration kReconnectingTimeout = 1s;
 constexpr Duration kConnectingTimeout = 5s;
 
 bool HasDifferentDelays(const ClientReport& a, const ClientReport& b) {
-  for (size_t index = 0; index < kMaxSites; ++index) {
-    const auto site = static_cast<SiteId>(index);
-    if (std::abs(a.site_delays.GetDelay(site) - b.site_delays.GetDelay(site)) > kReportTolerance)
-      return true;
-  }
-  return std::abs(a.playout_buffer - b.playout_buffer) > kReportTolerance;
+  return a.site_delays.DiffersFrom(b.site_delays, kReportTolerance) ||
+         FromCompactDelay(std::abs(a.playout_buffer - b.playout_buffer)) > kReportTolerance;
 }
 
 std::string FormatVector(Vector3 vector) {

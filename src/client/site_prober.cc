@@ -8,18 +8,19 @@ namespace {
 constexpr Duration kProbeInterval = 5s;
 // After the first samples of a mixer, and after one that contradicts the estimate.
 constexpr Duration kConfirmationInterval = 100ms;
-constexpr Duration kProbeTimeout = 700ms;
-constexpr Duration kFirstProbeTimeout = 300ms;
+constexpr Duration kProbeTimeout = 200ms;  // Beyond the round trip.
 constexpr Duration kMinFullRoundInterval = 500ms;
-// Counts the probe that is in flight.
-constexpr int kMaxUnansweredProbes = 4;
+// Both count the probe that is in flight. A lossy access link often reaches the first, which only
+// takes a mixer off the failover candidates. The second withdraws the site's delay.
+constexpr int kSuspectProbeCount = 4;
+constexpr int kMaxUnansweredProbes = 12;
 
 bool IsDifferentRoute(Duration a, Duration b) { return std::chrono::abs(a - b) > 8ms; }
 
 }  // namespace
 
 bool SiteProber::Target::IsReachable() const {
-  return sample_count > 0 && unanswered_count < kMaxUnansweredProbes;
+  return sample_count > 0 && unanswered_count < kSuspectProbeCount;
 }
 
 Duration SiteProber::Target::GetRoundTrip() const {
@@ -108,9 +109,9 @@ TimePoint SiteProber::Poll(TimePoint now) {
     if (target.probe_time <= now) {
       SendProbe(now, target.mixer.address);
       target.unanswered_count = std::min(target.unanswered_count + 1, kMaxUnansweredProbes);
-      const Duration timeout = target.unanswered_count == kMaxUnansweredProbes ? kProbeInterval / 2
-                               : target.sample_count == 0                      ? kFirstProbeTimeout
-                                                                               : kProbeTimeout;
+      const Duration timeout = target.unanswered_count == kMaxUnansweredProbes
+                                   ? kProbeInterval / 2
+                                   : target.GetRoundTrip() + kProbeTimeout;
       target.probe_time = target.is_listed ? now + timeout : kDistantFuture;
     }
     poll_time_ = std::min(poll_time_, target.probe_time);
@@ -131,7 +132,10 @@ const SiteProber::Target* SiteProber::FindNearestTarget(
 SiteDelays SiteProber::GetSiteDelays(Duration jitter) const {
   SiteDelays delays;
   for (const Target& target : targets_) {
-    if (!target.is_listed || !target.IsReachable()) continue;
+    if (!target.is_listed || target.sample_count == 0 ||
+        target.unanswered_count == kMaxUnansweredProbes) {
+      continue;
+    }
     // The fastest of three probes already holds about a third of the jitter bound each way.
     delays.SetDelay(target.mixer.site, ToCompactDelay(target.GetRoundTrip() / 2 + jitter * 2 / 3));
   }

@@ -9,6 +9,9 @@
 
 namespace localemix {
 
+// A measured delay that moves by more than this is on another route.
+inline constexpr Duration kRouteChangeThreshold = 15ms;
+
 // What a mixer keeps about emitting one listener's mix.
 struct EmissionState {
   LeaseHolder lease;
@@ -73,6 +76,8 @@ struct Attachment {
   PlanState planning;
   Preferences preferences;
   ClientReport report;
+  TimePoint route_change_time = kDistantPast;  // When a delay in `report` last jumped.
+
   SiteDelays best_delays;  // As in VoiceFrame.
   RateLimiter best_delays_limiter{500ms, 1};
 

@@ -12,7 +12,11 @@ constexpr Duration kSendAllowance = 5ms;
 constexpr Duration kMaxBacklog = 350ms;
 // A handover between sites delays the speech that it interrupts, so it waits for silence.
 constexpr Duration kMinSilence = 40ms;
-constexpr Duration kSilenceTimeout = 2s;
+constexpr Duration kSilenceTimeout = 10s;
+// For this long after a join, a teleport or a route change, the listener is probably far from its
+// best site, and waiting would cost more than it saves.
+constexpr Duration kUrgentPeriod = 6s;
+constexpr Duration kUrgentSilenceTimeout = 1s;
 // With two round trips to the client, this reaches back over a failover to the capture of the
 // frames that were on their way to the previous holder.
 constexpr Duration kIncompleteLookBack = 600ms;
@@ -93,16 +97,9 @@ void LeaseManager::StopMixing(Attachment& attachment) {
 
 void LeaseManager::AttemptRelease(Attachment& attachment) {
   EmissionState& state = attachment.emission;
-  const PlanState& planning = attachment.planning;
-  if (!state.successor || !planning.plan.redirect) return;
+  if (!state.successor || !attachment.planning.plan.redirect || !IsReleaseDue(attachment)) return;
   const KeyEntry* key = context_.config.peer_keys.FindSigningKey(context_.GetUnixTime());
   if (key == nullptr) return;
-  const bool is_silent =
-      context_.now >= context_.engine.GetLastVoiceTime(attachment.index) + kMinSilence;
-  if (!is_silent && planning.plan.redirect->site != context_.self->site &&
-      !context_.status.is_isolated && context_.now < planning.redirect_time + kSilenceTimeout) {
-    return;
-  }
 
   StopMixing(attachment);
   state.lease.ReleaseToken();
@@ -119,6 +116,21 @@ void LeaseManager::AttemptRelease(Attachment& attachment) {
     release.sealed_resume_point.clear();
   }
   attachment.link.QueueMessage(release);
+}
+
+bool LeaseManager::IsReleaseDue(const Attachment& attachment) const {
+  const TimePoint now = context_.now;
+  const MixerStatus& status = context_.status;
+  if (attachment.planning.plan.redirect->site == context_.self->site || status.is_isolated ||
+      now >= context_.engine.GetLastVoiceTime(attachment.index) + kMinSilence) {
+    return true;
+  }
+  const bool is_urgent =
+      status.is_draining || status.is_overloaded ||
+      context_.GetUnixTime() < attachment.state.version + kUrgentPeriod ||
+      now < std::max(context_.route_change_time, attachment.route_change_time) + kUrgentPeriod;
+  return now >=
+         attachment.planning.redirect_time + (is_urgent ? kUrgentSilenceTimeout : kSilenceTimeout);
 }
 
 void LeaseManager::AdoptToken(Attachment& attachment) {

@@ -21,6 +21,7 @@ class LeaseManager {
   void AttemptRelease(Attachment& attachment);
 
  private:
+  bool IsReleaseDue(const Attachment& attachment) const;
   void AdoptToken(Attachment& attachment);
   void TrackSubscription(Attachment& attachment);
 

@@ -153,6 +153,10 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
       admission_.GetLogins().SendAllLogins(peer);
     }
     ingress_selector_.SetSiteMatrix(context_.network.GetSiteMatrix());
+    const SiteDelays& delays = context_.network.GetSiteMatrix()[ToInteger(context_.self->site)];
+    if (std::exchange(site_delays_, delays).DiffersFrom(delays, kRouteChangeThreshold)) {
+      context_.route_change_time = context_.now;
+    }
     reporter_.SendReports();
     if (!is_drain_requested_) return;
     for (const Member& member : context_.GetMap().GetMembers()) {
@@ -228,6 +232,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   LoadReporter reporter_{context_};
   std::vector<Attachment*> serviced_;  // In the current Poll.
   TimePoint status_time_ = kDistantPast;
+  SiteDelays site_delays_;
   Digest members_digest_ = 0;
   Digest sanctions_digest_ = 0;
   bool is_drain_requested_ = false;

@@ -52,6 +52,7 @@ struct MixerContext {
   Epoch cited_epoch{};
   uint32_t joining_count = 0;  // Attachments that hold capacity for a join.
 
+  TimePoint route_change_time = kDistantPast;  // When a delay from this site last jumped.
   TimePoint now = kDistantPast;
 };
 

@@ -196,6 +196,11 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const PreferencesComp
 }
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, const ClientReport& message) {
+  const SiteDelays& previous = attachment.report.site_delays;
+  if (!previous.delays.empty() &&
+      previous.DiffersFrom(message.site_delays, kRouteChangeThreshold)) {
+    attachment.route_change_time = context_.now;
+  }
   attachment.report = message;
 }
 

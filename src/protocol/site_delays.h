@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 
 #include "base/bounded_vector.h"
 #include "base/bytes.h"
@@ -34,6 +35,15 @@ struct SiteDelays {
     const size_t index = ToInteger(site);
     if (index >= delays.size()) delays.resize(index + 1, kUnreachable);
     delays[index] = delay;
+  }
+  // Whether the delay to any site differs from `other`'s by more than `tolerance`.
+  bool DiffersFrom(const SiteDelays& other, Duration tolerance) const {
+    for (size_t index = 0; index < std::max(delays.size(), other.delays.size()); ++index) {
+      const auto site = static_cast<SiteId>(index);
+      if (FromCompactDelay(std::abs(GetDelay(site) - other.GetDelay(site))) > tolerance)
+        return true;
+    }
+    return false;
   }
   // A player's cohort. Site 0 if nothing is measured.
   SiteId FindNearestSite() const {

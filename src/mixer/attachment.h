@@ -67,6 +67,9 @@ struct Attachment {
   RateLimiter packet_limiter{4ms, 500};
   RateLimiter voice_limiter{15ms, 100};
   PoseVerifier pose_verifier;
+  TimePoint pose_stamp =
+      kDistantPast;  // Of the packet with the newest pose, on the client's clock.
+
   EmissionState emission;
   NoticeQueue notices;
   TimePoint notice_time = kDistantPast;  // When `notices` may next be sent.

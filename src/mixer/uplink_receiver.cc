@@ -64,7 +64,7 @@ void UplinkReceiver::ReceiveUplink(TimePoint arrival, const Address& source, Att
   }
   // Otherwise the pose belongs to a signed state other than the current one.
   if (uplink.state_count == attachment.state_count) {
-    if (is_newest) UpdatePose(attachment, send_time, uplink);
+    if (uplink.timing.stamp > attachment.pose_stamp) UpdatePose(attachment, send_time, uplink);
     if (uplink.voice) PublishVoice(arrival, attachment, send_time, *uplink.voice);
   }
   if (uplink.grant) leases_.ApplyGrant(attachment, *uplink.grant);
@@ -104,6 +104,7 @@ void UplinkReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Up
       attachment.link.QueueMessage(ClampedPosition{attachment.GetPose().pose.position});
     }
   }
+  attachment.pose_stamp = uplink.timing.stamp;
   attachment.lease_holder = uplink.lease_holder;
   // The join went to another mixer, and this attachment is only its standby.
   if (attachment.role != AttachmentRole::kListener && uplink.lease_holder != kNoNode)

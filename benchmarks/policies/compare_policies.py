@@ -61,15 +61,19 @@ def run_policy(arguments: argparse.Namespace, policy: str, seed: int) -> Report:
     return report
 
 
+def format_number(value: float) -> str:
+    return f"{value:,.0f}" if value >= 100 else f"{value:.3g}"
+
+
 def format_cell(values: list[float | None]) -> str:
     """Returns the mean of `values`, and their range if they differ."""
     numbers = [value for value in values if value is not None]
     if not numbers:
         return "n/a"
-    mean = f"{statistics.mean(numbers):.3g}"
+    mean = format_number(statistics.mean(numbers))
     if min(numbers) == max(numbers):
         return mean
-    return f"{mean} ({min(numbers):.3g}-{max(numbers):.3g})"
+    return f"{mean} ({format_number(min(numbers))}-{format_number(max(numbers))})"
 
 
 def format_table(reports_by_policy: dict[str, list[Report]]) -> str:

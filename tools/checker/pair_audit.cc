@@ -28,7 +28,22 @@ FrameOutcome ToOutcome(NoticeReason reason) {
   }
 }
 
-FrameOutcome ExplainAbsence(const PairAudit& pair, Duration capture_time) {
+using NoticeSpan = std::span<const ReceivedNotice* const>;
+
+FrameOutcome FindCoveringNotice(NoticeSpan notices, Duration capture_time, double distance) {
+  FrameOutcome outcome = FrameOutcome::kUnexplained;
+  for (const ReceivedNotice* received : notices) {
+    const Notice& notice = received->notice;
+    if (Interval{received->start, received->end}.Contains(capture_time) &&
+        (notice.speaker_id || distance >= notice.beyond_distance)) {
+      outcome = std::min(outcome, ToOutcome(notice.reason));
+    }
+  }
+  return outcome;
+}
+
+FrameOutcome ExplainAbsence(const PairAudit& pair, NoticeSpan unnamed_notices,
+                            Duration capture_time) {
   const PlayerFacts& speaker = *pair.speaker;
   const PlayerFacts& listener = *pair.listener;
   if (ContainsFrame(speaker.history.lost_captures, capture_time) ||
@@ -39,15 +54,8 @@ FrameOutcome ExplainAbsence(const PairAudit& pair, Duration capture_time) {
     return FrameOutcome::kFailoverGap;
   }
   const double distance = GetDistance(*speaker.trace, *listener.trace, capture_time);
-  FrameOutcome outcome = FrameOutcome::kUnexplained;
-  for (const ReceivedNotice* received : pair.notices) {
-    const Notice& notice = received->notice;
-    if (Interval{received->start, received->end}.Contains(capture_time) &&
-        (notice.speaker_id || distance >= notice.beyond_distance)) {
-      outcome = std::min(outcome, ToOutcome(notice.reason));
-    }
-  }
-  return outcome;
+  return std::min(FindCoveringNotice(pair.notices, capture_time, distance),
+                  FindCoveringNotice(unnamed_notices, capture_time, distance));
 }
 
 void AppendFrame(std::vector<AuditedRun>& runs, const AuditedRun& frame) {
@@ -62,7 +70,7 @@ void AppendFrame(std::vector<AuditedRun>& runs, const AuditedRun& frame) {
 }
 
 void MatchRequiredFrames(const RunFacts& facts, std::span<const FrameRun> required,
-                         PairAudit& pair) {
+                         NoticeSpan unnamed_notices, PairAudit& pair) {
   auto played = pair.played_runs.begin();
   const auto end = pair.played_runs.end();
   for (const FrameRun& frames : required) {
@@ -73,7 +81,8 @@ void MatchRequiredFrames(const RunFacts& facts, std::span<const FrameRun> requir
       if (played != end && played->frames.first_capture - kCaptureTolerance <= time) {
         AppendFrame(pair.required_runs, {{time, time}, FrameOutcome::kPlayed, network, &*played});
       } else {
-        AppendFrame(pair.required_runs, {{time, time}, ExplainAbsence(pair, time), network});
+        AppendFrame(pair.required_runs,
+                    {{time, time}, ExplainAbsence(pair, unnamed_notices, time), network});
       }
     }
   }
@@ -106,8 +115,7 @@ std::vector<PairAudit> AuditListener(const RunFacts& facts, const PlayerFacts& l
       required = FindRequiredFrames(facts, *pair.speaker, listener, whole_run);
     }
     if (required.empty() && pair.played_runs.empty() && pair.notices.empty()) continue;
-    pair.notices.insert(pair.notices.end(), unnamed_notices.begin(), unnamed_notices.end());
-    MatchRequiredFrames(facts, required, pair);
+    MatchRequiredFrames(facts, required, unnamed_notices, pair);
     pairs.push_back(std::move(pair));
   }
   return pairs;

@@ -48,7 +48,7 @@ struct PairAudit {
   const PlayerFacts* listener = nullptr;
   std::vector<AuditedRun> required_runs;       // In capture order.
   std::span<const PlayedRun> played_runs;      // Required or not.
-  std::vector<const ReceivedNotice*> notices;  // Those that name this speaker or nobody.
+  std::vector<const ReceivedNotice*> notices;  // Those that name this speaker.
 
   Duration GetBestRoute(const AuditedRun& run) const {
     return run.network->GetBestRoute(speaker->route_end, listener->route_end);

@@ -39,21 +39,11 @@ std::vector<PairGroup> GroupFeasiblePairs(std::span<const PairAudit> pairs, Dura
   return groups;
 }
 
-template <typename Predicate>
-bool IsMissed(const PairGroup& group, const Predicate& is_late) {
+bool IsMissed(const PairGroup& group) {
   LateFrameCount count;
-  for (const CountedRun& counted : group)
-    count.AddFrames(counted.run->frames.frame_count, is_late(counted));
+  for (const auto& [pair, run] : group) count.AddFrames(run->frames.frame_count, run->IsLate());
   return count.IsP99Late();
 }
-
-template <typename Predicate>
-double GetMissedFraction(const std::vector<PairGroup>& groups, const Predicate& is_late) {
-  const auto is_missed = [&](const PairGroup& group) { return IsMissed(group, is_late); };
-  return static_cast<double>(std::ranges::count_if(groups, is_missed)) / groups.size();
-}
-
-bool WasLate(const CountedRun& counted) { return counted.run->IsLate(); }
 
 bool WouldBeLate(const CountedRun& counted, SiteId mixing_site) {
   const PairAudit& pair = *counted.pair;
@@ -62,21 +52,53 @@ bool WouldBeLate(const CountedRun& counted, SiteId mixing_site) {
          kDelayBudget - kIdealOverhead;
 }
 
-// The listener keeps one site for as long as the network stays the same.
-double GetIdealMissedFraction(const std::vector<PairGroup>& groups) {
-  std::map<const InjectedNetwork*, SiteId> ideal_sites;
-  const auto find_ideal_site = [&](const InjectedNetwork* network) {
-    return std::ranges::min(network->GetLiveSites(), {}, [&](SiteId site) {
-      return GetMissedFraction(groups, [&](const CountedRun& counted) {
-        return counted.run->network == network && WouldBeLate(counted, site);
-      });
+// While the network stays the same: how many frames of each group each site would make late.
+struct NetworkPeriod {
+  std::map<LateFrameCount*, std::array<uint64_t, kMaxSites>> late_counts;  // By the group's total.
+  std::optional<SiteId> site;  // The choice that the totals include.
+
+  // Picks the site with the fewest missed groups, given the choices of the other periods.
+  void ChooseSite(std::span<const SiteId> live_sites) {
+    const auto get_total = [&](const auto& entry, SiteId candidate) {
+      LateFrameCount total = *entry.first;
+      total.late_count += entry.second[ToInteger(candidate)];
+      if (site) total.late_count -= entry.second[ToInteger(*site)];
+      return total;
+    };
+    const SiteId best_site = std::ranges::min(live_sites, {}, [&](SiteId candidate) {
+      std::pair<size_t, uint64_t> cost;
+      for (const auto& entry : late_counts) {
+        const LateFrameCount total = get_total(entry, candidate);
+        cost = {cost.first + (total.IsP99Late() ? 1 : 0), cost.second + total.late_count};
+      }
+      return cost;
     });
-  };
-  return GetMissedFraction(groups, [&](const CountedRun& counted) {
-    const InjectedNetwork* network = counted.run->network;
-    if (!ideal_sites.contains(network)) ideal_sites[network] = find_ideal_site(network);
-    return WouldBeLate(counted, ideal_sites[network]);
-  });
+    for (const auto& entry : late_counts) *entry.first = get_total(entry, best_site);
+    site = best_site;
+  }
+};
+
+// The listener has one site in each period. The result is exact for a single period, and otherwise
+// that of a coordinate descent.
+double GetIdealMissedFraction(const std::vector<PairGroup>& groups) {
+  constexpr int kPassCount = 2;
+  std::vector<LateFrameCount> totals(groups.size());
+  std::map<const InjectedNetwork*, NetworkPeriod> periods;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    for (const CountedRun& counted : groups[index]) {
+      const AuditedRun& run = *counted.run;
+      totals[index].frame_count += run.frames.frame_count;
+      auto& late_counts = periods[run.network].late_counts[&totals[index]];
+      for (const SiteId site : run.network->GetLiveSites()) {
+        if (WouldBeLate(counted, site)) late_counts[ToInteger(site)] += run.frames.frame_count;
+      }
+    }
+  }
+  for (int pass = 0; pass < kPassCount; ++pass) {
+    for (auto& [network, period] : periods) period.ChooseSite(network->GetLiveSites());
+  }
+  return static_cast<double>(std::ranges::count_if(totals, &LateFrameCount::IsP99Late)) /
+         totals.size();
 }
 
 std::string_view ClassifyLateRun(const RunFacts& facts, const PairAudit& pair,
@@ -99,14 +121,15 @@ class PairMissMetric : public Metric {
     for (Variant& variant : variants_) {
       const std::vector<PairGroup> groups = GroupFeasiblePairs(audit.pairs, variant.max_route);
       if (groups.empty()) continue;
-      const double missed_fraction = GetMissedFraction(groups, WasLate);
+      const double missed_fraction =
+          static_cast<double>(std::ranges::count_if(groups, IsMissed)) / groups.size();
       variant.missed.AddSample(missed_fraction);
       variant.limit.AddSample(GetIdealMissedFraction(groups));
       if (variant.max_route != thresholds::kFeasibleRoute) continue;
       std::prev(missed_by_crowd_size_.upper_bound(audit.crowd_size))
           ->second.AddSample(missed_fraction);
       for (const PairGroup& group : groups) {
-        if (IsMissed(group, WasLate)) weight_by_cause_[FindMainCause(group)] += 1.0 / groups.size();
+        if (IsMissed(group)) weight_by_cause_[FindMainCause(group)] += 1.0 / groups.size();
       }
     }
   }

@@ -6,7 +6,7 @@ namespace localemix {
 namespace {
 
 bool IsOverBudgetNotice(const ReceivedNotice* received) {
-  return received->notice.reason == NoticeReason::kOverBudget && received->notice.speaker_id;
+  return received->notice.reason == NoticeReason::kOverBudget;
 }
 
 // Returns when the p99 of the 100 or more frames played so far first exceeds the budget.

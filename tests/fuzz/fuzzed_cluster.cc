@@ -75,7 +75,7 @@ class FuzzedCluster : ClientObserver {
     for (uint32_t index = 0; index < kPlayerCount; ++index) StartClient(kFirstPlayerIndex + index);
   }
 
-  // Returns the number of mixes that were played.
+  // Returns the number of mixes that were played after the failover.
   size_t RunScenario() {
     TalkFor(1600ms);
     LOCALEMIX_CHECK(clients_[0].SetSpeakerVolume(PlayerId{kFirstPlayerIndex + 1}, 2));
@@ -86,7 +86,9 @@ class FuzzedCluster : ClientObserver {
     mixers_[0].StartDrain();
     TalkFor(1s);
     network_.RemoveNode(MakeAddress(2));
-    TalkFor(1s);
+    TalkFor(800ms);
+    mix_count_ = 0;
+    TalkFor(200ms);
     return mix_count_;
   }
 

@@ -3,31 +3,29 @@
 namespace localemix {
 namespace {
 
-// Microseconds. docs/simulator.md says where they come from.
-constexpr double kPollCost = 8;
-constexpr double kReceivedPacketCost = 2.5;
-constexpr double kSentPacketCost = 5;
-constexpr double kForwardedFrameCost = 0.5;
-constexpr double kDecodedFrameCost = 25;
-constexpr double kMixCost = 12;
-constexpr double kEncodedSlotCost = 4.5;  // At complexity 0.
-constexpr double kEncodedSlotCostPerComplexity = 1.3;
-constexpr double kPairSlotCost = 0.004;
+// Microseconds, from scripts/fit_cost_model.py. See docs/simulator.md.
+constexpr double kPollCost = 64.7;
+constexpr double kReceivedPacketCost = 2;
+constexpr double kSentPacketCost = 9.7;
+constexpr double kForwardedFrameCost = 8.24;
+constexpr double kMixCost = 5.51;
+constexpr double kPairSlotCost = 0.0509;
+constexpr double kOpusFrameCost = 51.3;
+constexpr double kOpusSlotCost = 6.23;
 
 }  // namespace
 
-MixerCost EstimateMixerCost(const MixerStatus& status, uint64_t poll_count, int complexity) {
+MixerCost EstimateMixerCost(const MixerStatus& status, uint64_t poll_count) {
   const MixEngineCounters& engine = status.engine;
   const double serial =
-      kPollCost * poll_count +
       kReceivedPacketCost * (status.received_client_packets + status.peers.received_packets) +
       kSentPacketCost * status.peers.sent_packets +
       kForwardedFrameCost * (status.router.sent_frames + status.router.received_frames);
+  // Most of the cost of a poll is that of waking the workers.
   const double parallel =
-      kSentPacketCost * status.sent_client_packets + kDecodedFrameCost * engine.decoded_frames +
-      kMixCost * engine.encoded_mixes +
-      (kEncodedSlotCost + kEncodedSlotCostPerComplexity * complexity) * engine.encoded_slots +
-      kPairSlotCost * engine.mixed_pair_slots;
+      kPollCost * poll_count + kSentPacketCost * status.sent_client_packets +
+      kMixCost * engine.encoded_mixes + kPairSlotCost * engine.mixed_pair_slots +
+      kOpusFrameCost * engine.decoded_frames + kOpusSlotCost * engine.encoded_slots;
   return {serial * 1e-6, parallel * 1e-6};
 }
 

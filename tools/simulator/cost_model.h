@@ -10,8 +10,8 @@ struct MixerCost {
   double parallel = 0;  // Spread over all workers.
 };
 
-// Returns the CPU time that a mixer process with Opus and real encryption needs for the work that
+// Returns the CPU time that a mixer process with the default Opus settings needs for the work that
 // `status` counts, and for `poll_count` wake-ups.
-MixerCost EstimateMixerCost(const MixerStatus& status, uint64_t poll_count, int complexity);
+MixerCost EstimateMixerCost(const MixerStatus& status, uint64_t poll_count);
 
 }  // namespace localemix

@@ -66,8 +66,7 @@ void SimulatedMixer::SyncDisk(Duration time) {
 
 void SimulatedMixer::ChargeCost(Duration time, TimePoint local_time) {
   const ClusterOptions& cluster = GetEnvironment().plan.GetConfig().cluster;
-  const MixerCost cost = EstimateMixerCost(process_.mixer->GetStatus(), process_.poll_count,
-                                           cluster.engine.complexity);
+  const MixerCost cost = EstimateMixerCost(process_.mixer->GetStatus(), process_.poll_count);
   const double serial = cost.serial - process_.charged_cost.serial;
   const double parallel = cost.parallel - process_.charged_cost.parallel;
   const double utilization =
@@ -77,6 +76,7 @@ void SimulatedMixer::ChargeCost(Duration time, TimePoint local_time) {
   if (utilization >= kOverloadUtilization) {
     overloads_.push_back({GetNodeId(), *process_.charge_time, time});
   }
+  if (time > 0s) max_utilization_ = std::max(max_utilization_, utilization);
   cpu_seconds_ += serial + parallel;
   process_.charged_cost = cost;
   process_.charge_time = time;

@@ -16,6 +16,8 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
 
   // Over all of its starts.
   double GetCpuSeconds() const { return cpu_seconds_; }
+  // From time 0. It exceeds 1 where a real mixer would have fallen behind.
+  double GetMaxUtilization() const { return max_utilization_; }
   const std::vector<MixerOverload>& GetOverloads() const { return overloads_; }
 
  private:
@@ -45,6 +47,7 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
   WorkerPool workers_;
   Epoch stored_epoch_{};
   double cpu_seconds_ = 0;
+  double max_utilization_ = 0;
   std::vector<MixerOverload> overloads_;
   Process process_;
 };

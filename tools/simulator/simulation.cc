@@ -165,7 +165,9 @@ Result<RunOutcome> Simulation::CollectOutcome() {
   RunEvidence& evidence = outcome_.evidence;
   evidence.is_simulated = true;
   for (const SimulatedServer* server : servers_) server->AppendEpochEvents(evidence.epoch_events);
+  double& max_percent = outcome_.diagnostics["mixer_running_max_percent"];
   for (SimulatedMixer& mixer : mixers_) {
+    max_percent = std::max(max_percent, std::round(100 * mixer.GetMaxUtilization()));
     evidence.overloads.insert(evidence.overloads.end(), mixer.GetOverloads().begin(),
                               mixer.GetOverloads().end());
     mixer.ControlProcess(time_, FaultAction::kKill);

@@ -48,8 +48,9 @@ void NeighborGrid::IndexListeners(std::span<const ProblemListener> listeners, Du
 }
 
 void NeighborGrid::VisitNeighbors(WorkerPool& workers, const Visitor& visitor) const {
-  ForEachRange(workers, cells_.size(),
-               [&](size_t begin, size_t end) { VisitCells(begin, end, visitor); });
+  ForEachRange(workers, entries_.size(), [&](size_t begin, size_t end) {
+    VisitEntries(entries_.data() + begin, entries_.data() + end, visitor);
+  });
 }
 
 void NeighborGrid::AppendSample(const Cell& cell, std::vector<Candidate>& candidates) {
@@ -60,15 +61,19 @@ void NeighborGrid::AppendSample(const Cell& cell, std::vector<Candidate>& candid
   }
 }
 
-void NeighborGrid::VisitCells(size_t begin, size_t end, const Visitor& visitor) const {
+// The range may start or end inside a cell, so that workers share a crowd.
+void NeighborGrid::VisitEntries(const Entry* begin, const Entry* end,
+                                const Visitor& visitor) const {
+  const auto find_cell = [&](uint64_t key) {
+    return std::partition_point(cells_.begin(), cells_.end(),
+                                [&](const Cell& cell) { return cell.key < key; });
+  };
   // One cursor for each of the three rows around a cell. They only move forwards.
   std::array<std::vector<Cell>::const_iterator, 3> cursors;
-  cursors.fill(std::partition_point(cells_.begin(), cells_.end(), [&](const Cell& cell) {
-    return cell.key < cells_[begin].key - kRowStride - 1;
-  }));
+  cursors.fill(find_cell(begin->cell_key - kRowStride - 1));
   std::vector<Candidate> candidates;
   std::array<Neighbor, kMaxCandidateCount> neighbors;
-  for (const Cell& cell : std::span(cells_).subspan(begin, end - begin)) {
+  for (const Cell& cell : std::span(find_cell(begin->cell_key), find_cell(end[-1].cell_key + 1))) {
     candidates.clear();
     uint64_t first_key = cell.key - kRowStride - 1;
     for (auto& cursor : cursors) {
@@ -78,7 +83,9 @@ void NeighborGrid::VisitCells(size_t begin, size_t end, const Visitor& visitor) 
       }
       first_key += kRowStride;
     }
-    for (const Entry& entry : cell.entries) {
+    const Entry* cell_begin = cell.entries.data();
+    for (const Entry& entry :
+         std::span(std::max(begin, cell_begin), std::min(end, cell_begin + cell.entries.size()))) {
       size_t count = 0;
       for (const Candidate& candidate : candidates) {
         const auto [x, y, z] = candidate.position - entry.position;

@@ -40,7 +40,7 @@ class NeighborGrid {
     Neighbor neighbor;
   };
 
-  void VisitCells(size_t begin, size_t end, const Visitor& visitor) const;
+  void VisitEntries(const Entry* begin, const Entry* end, const Visitor& visitor) const;
   static void AppendSample(const Cell& cell, std::vector<Candidate>& candidates);
 
   float radius_ = 0;

@@ -16,6 +16,7 @@ struct Address {
   std::array<uint8_t, 16> ip{};
   uint16_t port = 0;
   LOCALEMIX_FIELDS(ip, port)
+  // NOLINTNEXTLINE(modernize-use-nullptr): misreads the generated comparison with 0.
   auto operator<=>(const Address&) const = default;
 };
 

@@ -6,10 +6,15 @@ set -euo pipefail
 # Includes the names that an installed package provides.
 list_installed_packages() {
   dpkg-query --show --showformat '${db:Status-Status} ${Package}, ${Provides}\n' |
-    sed -n 's/^installed //p' | tr , '\n' | awk 'NF { print $1 }' | sort -u
+    sed -n 's/^installed //p' | tr , '\n' | awk 'NF { print $1 }'
 }
 
-mapfile -t missing_packages < <(sort -u "$@" | comm -23 - <(list_installed_packages))
+required_packages=$(sort -u "$@")
+installed_packages=$(list_installed_packages)
+missing_packages=()
+for package in $required_packages; do
+  grep -qxF "$package" <<<"$installed_packages" || missing_packages+=("$package")
+done
 ((${#missing_packages[@]} > 0)) || exit 0
 ((EUID == 0)) || exec sudo "$0" "$@"
 

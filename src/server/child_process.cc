@@ -1,33 +1,29 @@
 #include "server/child_process.h"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
+#include <atomic>
 #include <csignal>
-#include <thread>
 
 #include "net/file_descriptor.h"
 
 namespace localemix {
 namespace {
 
-constexpr size_t kChildStackSize = 256 << 10;
-
 struct SpawnRequest {
   std::vector<char*> arguments;
   int output = -1;
   ProcessGroup group{};
   pid_t parent_id = getpid();
-  int error_number = 0;  // Set by the child if it cannot execute the program.
+  std::atomic<int> error_number = 0;  // Set by the child if it cannot execute the program.
 };
 
 // Shares the parent's memory until it executes the program, so it only makes system calls.
-__attribute__((no_sanitize("address", "thread"))) int ExecuteChild(void* pointer) {
-  auto& request = *static_cast<SpawnRequest*>(pointer);
+void ExecuteChild(SpawnRequest& request) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (getppid() != request.parent_id) return 1;
+  if (getppid() != request.parent_id) return;
   if (request.group == ProcessGroup::kNew) setpgid(0, 0);
   if (request.output >= 0) {
     dup2(request.output, STDOUT_FILENO);
@@ -39,15 +35,16 @@ __attribute__((no_sanitize("address", "thread"))) int ExecuteChild(void* pointer
   sigprocmask(SIG_SETMASK, &no_signals, nullptr);
   execvp(request.arguments[0], request.arguments.data());
   request.error_number = errno;
-  return 1;
 }
 
 // Unlike fork, this copies no page tables, which would stall the parent's other threads. Unlike
 // posix_spawn, it can set the parent-death signal.
-pid_t CloneChild(SpawnRequest& request) {
-  std::vector<std::byte> stack(kChildStackSize);
-  const pid_t process_id =
-      clone(ExecuteChild, stack.data() + stack.size(), CLONE_VM | CLONE_VFORK | SIGCHLD, &request);
+pid_t ForkChild(SpawnRequest& request) {
+  const pid_t process_id = vfork();
+  if (process_id == 0) {
+    ExecuteChild(request);
+    _exit(1);
+  }
   if (process_id < 0) request.error_number = errno;
   return process_id;
 }
@@ -90,7 +87,7 @@ Result<ChildProcess> ChildProcess::Spawn(const std::vector<std::string>& argumen
   child.group_ = group;
   child.exit_status_ =
       std::async(std::launch::async, [&request, promise = std::move(promise)]() mutable {
-        const pid_t child_id = CloneChild(request);
+        const pid_t child_id = ForkChild(request);
         promise.set_value(child_id);
         return child_id < 0 ? 0 : WaitForExitStatus(child_id);
       });

@@ -157,11 +157,5 @@ int RunProgram(int argument_count, char** arguments) {
 }  // namespace
 }  // namespace localemix
 
-int main(int argc, char** argv) {
-  try {
-    return localemix::RunProgram(argc, argv);
-  } catch (const std::exception& error) {
-    std::fprintf(stderr, "controller_benchmark: %s\n", error.what());
-    return 1;
-  }
-}
+// NOLINTNEXTLINE(bugprone-exception-escape): the runtime prints the message.
+int main(int argc, char** argv) { return localemix::RunProgram(argc, argv); }

@@ -1,50 +1,53 @@
 #include "benchmarks/controller/synthetic_mixer.h"
 
-#include <future>
-
 #include "net/clock.h"
 
 namespace localemix {
+
+// With an EventLoop each, the wake-ups of 600 mixers saturate the machine.
+constexpr Duration kTickInterval = 10ms;
 
 SyntheticMixer::SyntheticMixer(const Member& member, const std::vector<Member>& controllers,
                                const KeyRing& keys, std::map<Address, Duration> delays)
     : delays_(std::move(delays)),
       socket_(UdpSocket::Bind(member.peer_address).value()),
       sink_(socket_),
-      loop_(socket_, {&sink_}),
+
       mixer_({.node_id = member.id,
               .keys = keys,
               .clock_origin = ReadClockOrigin(),
               .seed = GenerateSeed()},
              *this, controllers, epoch_store_),
-      thread_([this] { loop_.Run(*this); }) {}
+      thread_([this](const std::stop_token& stop_token) {
+        for (; !stop_token.stop_requested(); SleepUntil(ReadClock() + kTickInterval)) RunTick();
+      }) {}
 
 void SyntheticMixer::SetListeners(std::vector<ListenerReport> listeners) {
-  loop_.PostTask([this, listeners = std::move(listeners)]() mutable {
-    mixer_.report.listener_count = listeners.size();
-    mixer_.listeners = std::move(listeners);
-  });
+  const std::lock_guard lock(mutex_);
+  mixer_.report.listener_count = listeners.size();
+  mixer_.listeners = std::move(listeners);
 }
 
 LocaleMap SyntheticMixer::CopyMap() {
-  const auto map = std::make_shared<std::promise<LocaleMap>>();
-  loop_.PostTask([this, map] { map->set_value(mixer_.follower.GetMap()); });
-  return map->get_future().get();
+  const std::lock_guard lock(mutex_);
+  return mixer_.follower.GetMap();
 }
 
-void SyntheticMixer::ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) {
-  mixer_.ReceiveDatagram(arrival, source, datagram);
-}
+void SyntheticMixer::RunTick() {
+  const std::lock_guard lock(mutex_);
+  std::span<const ReceivedDatagram> batch;
+  do {
+    batch = socket_.ReceiveBatch(receive_buffer_);
+    for (const auto& [arrival, source, data] : batch) mixer_.ReceiveDatagram(arrival, source, data);
+  } while (batch.size() == kDatagramBatchSize);
 
-TimePoint SyntheticMixer::Poll(TimePoint now) {
-  const TimePoint next_poll = mixer_.Poll(now);
-  while (!delayed_datagrams_.empty()) {
-    const auto first = delayed_datagrams_.begin();
-    if (first->first > now) return std::min(first->first, next_poll);
-    sink_.Send(first->second.first, first->second.second);
-    delayed_datagrams_.erase(first);
+  const TimePoint now = ReadClock();
+  mixer_.Poll(now);
+  while (!delayed_datagrams_.empty() && delayed_datagrams_.begin()->first <= now) {
+    const auto entry = delayed_datagrams_.extract(delayed_datagrams_.begin());
+    sink_.Send(entry.mapped().first, entry.mapped().second);
   }
-  return next_poll;
+  sink_.Flush();
 }
 
 void SyntheticMixer::SendBefore(const Address& destination, ByteView datagram,

@@ -12,9 +12,8 @@ void AddStaticRoutes(HttpServer& server, std::span<const StaticFile> files) {
       {".js", "text/javascript; charset=utf-8"},
       {".svg", "image/svg+xml"}};
   for (const StaticFile& file : files) {
-    const HttpResponse response{
-        .body = std::string(file.content),
-        .content_type = content_types.at(file.name.substr(file.name.rfind('.')))};
+    HttpResponse response{.body = std::string(file.content),
+                          .content_type = content_types.at(file.name.substr(file.name.rfind('.')))};
     const std::string pattern =
         absl::StrReplaceAll(fmt::format("/{}", file.name), {{"index.html", ""}, {".", "\\."}});
     server.AddRoute(

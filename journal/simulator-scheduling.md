@@ -30,6 +30,12 @@ double the speed.
 
 While 200,000 players join, the largest item is the product's own `SubscriberTable::ApplySubscriptions`, at 14%.
 
+The 5 minutes were missed. 200,000 players took 2,350 s of CPU for 8 s of virtual time, spinning included,
+which extrapolates to over 10 minutes for a full run on 32 cores. In that run 6% of the players never
+connected, and later joins failed too. The likely cause is that the cost model saturated every mixer's
+serial thread, with 27.6 Gbit/s between sites, so that all of them refused joins. The report now shows the
+highest utilization, and `--cost-scale` separates protocol questions from capacity.
+
 ## Cost model
 
 The first coefficients were guesses from microbenchmarks, with 8 µs for a poll. Fitting real processes gave

@@ -20,5 +20,11 @@ TEST_P(RandomFaultsTest, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(FirstSeeds, RandomFaultsTest, testing::Range(1, 13),
                          testing::PrintToStringParamName());
 
+// Seeds that have failed.
+INSTANTIATE_TEST_SUITE_P(Regressions, RandomFaultsTest,
+                         testing::Values(14, 15, 16, 19, 27, 37, 38, 41, 46, 50, 51, 81, 90, 93, 95,
+                                         131, 133, 137, 160, 171, 172),
+                         testing::PrintToStringParamName());
+
 }  // namespace
 }  // namespace localemix

@@ -50,6 +50,7 @@ RunReport DescribeSettings(const LoadTestOptions& options, const RunConfig& conf
           {"mixers_per_site", cluster.mixers_per_site},
           {"threads_per_mixer", cluster.threads_per_mixer},
           {"capacity", cluster.capacity},
+          {"cost_scale", config.cost_scale},
           {"hosts", std::max<size_t>(options.hosts.size(), 1)}};
 }
 

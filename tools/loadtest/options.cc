@@ -104,6 +104,11 @@ void AddRunOptions(CLI::App& app, LoadTestOptions& options) {
   app.option_defaults()->group("Run");
   CLI::Option* simulate = app.add_flag("--simulate", options.is_simulated,
                                        "Run the same state machines in virtual time");
+  app.add_option("--cost-scale", options.cost_scale,
+                 "Multiplies simulated CPU time; 0 rules out overload")
+      ->check(CLI::Range(0.0, 1000.0))
+      ->capture_default_str()
+      ->needs(simulate);
   CLI::Option* seed_count =
       app.add_option("--seed-count", options.seed_count,
                      "Simulate this many seeds from --seed, and list those that fail")

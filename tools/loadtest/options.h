@@ -32,6 +32,7 @@ struct LoadTestOptions {
   Policy policy = Policy::kDeadline;
 
   bool is_simulated = false;
+  double cost_scale = 1;
   std::optional<size_t> seed_count;
   std::optional<size_t> load_thread_count;
   Duration settle_time = 10s;

@@ -132,6 +132,7 @@ Result<RunConfig> MakeRunConfig(const LoadTestOptions& options) {
                    .state_directory = options.state_directory,
                    .seed = options.scenario.seed,
                    .settle_time = options.settle_time,
+                   .cost_scale = options.cost_scale,
                    .writes_spools = !options.record_directory.empty(),
                    .has_second_logins = options.has_random_faults};
   config.cluster.sites = SelectSites(options, config.matrix);

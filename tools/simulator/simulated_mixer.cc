@@ -65,12 +65,12 @@ void SimulatedMixer::SyncDisk(Duration time) {
 }
 
 void SimulatedMixer::ChargeCost(Duration time, TimePoint local_time) {
-  const ClusterOptions& cluster = GetEnvironment().plan.GetConfig().cluster;
+  const RunConfig& config = GetEnvironment().plan.GetConfig();
   const MixerCost cost = EstimateMixerCost(process_.mixer->GetStatus(), process_.poll_count);
-  const double serial = cost.serial - process_.charged_cost.serial;
-  const double parallel = cost.parallel - process_.charged_cost.parallel;
-  const double utilization =
-      (serial + parallel / cluster.threads_per_mixer) / ToSeconds(time - *process_.charge_time);
+  const double serial = config.cost_scale * (cost.serial - process_.charged_cost.serial);
+  const double parallel = config.cost_scale * (cost.parallel - process_.charged_cost.parallel);
+  const double utilization = (serial + parallel / config.cluster.threads_per_mixer) /
+                             ToSeconds(time - *process_.charge_time);
 
   process_.mixer->SetUtilization(local_time, std::min(utilization, 1.0));
   if (utilization >= kOverloadUtilization) {

@@ -12,7 +12,8 @@
 namespace localemix {
 namespace {
 
-constexpr Duration kWarmUpDuration = 1500ms;
+constexpr Duration kWarmUpDuration = 1100ms;
+constexpr Duration kVoiceWarmUpDuration = 160ms;
 
 struct Options {
   size_t mixers_per_site = 1;
@@ -53,10 +54,23 @@ double PlayTrace(RoutingCluster& cluster, PlayerDriver& driver, Duration start, 
   return static_cast<double>(cpu_time) / CLOCKS_PER_SEC;
 }
 
+void PrintRates(RoutingCluster& cluster, PlayerDriver& driver, Duration start, Duration duration) {
+  const auto initial_totals = ReadTotals(cluster);
+  const double cpu_seconds = PlayTrace(cluster, driver, start, duration);
+  const auto totals = ReadTotals(cluster);
+  const double scale = 1 / (static_cast<double>(cluster.members.size()) * ToSeconds(duration));
+  for (size_t row = 0; row < totals.size(); ++row) {
+    fmt::print("{:12.2f} {} sent\n", (totals[row].second - initial_totals[row].second) * scale,
+               totals[row].first);
+  }
+  fmt::print("{:12.2f} ms of CPU time\n", cpu_seconds * 1000 * scale);
+  std::fflush(stdout);
+}
+
 void RunBenchmark(const Options& options) {
   const Geography geography = LoadGeography({}, {}).value();
   const ScenarioConfig scenario{.player_count = options.player_count,
-                                .duration = kWarmUpDuration + options.seconds * 1s};
+                                .duration = kWarmUpDuration + options.seconds * 2s};
   const Trace trace = GenerateScenario(scenario, geography.cities, geography.matrix).value();
   std::vector<size_t> cities;
   for (const std::string& name : GetDefaultSiteNames()) {
@@ -76,17 +90,17 @@ void RunBenchmark(const Options& options) {
 
   PlayerDriver driver(cluster, trace, geography.matrix, cities, options.region_size);
   PlayTrace(cluster, driver, 0s, kWarmUpDuration);
-  const auto initial_totals = ReadTotals(cluster);
-  const double cpu_seconds = PlayTrace(cluster, driver, kWarmUpDuration, options.seconds * 1s);
-  const auto totals = ReadTotals(cluster);
+  const Duration quiet_duration = options.seconds * 1s;
+  fmt::print("{} players on {} mixers. Per mixer and second, without voice:\n",
+             options.player_count, mixer_count);
+  PrintRates(cluster, driver, kWarmUpDuration, quiet_duration);
 
-  const double scale = 1.0 / static_cast<double>(mixer_count * options.seconds);
-  fmt::print("{} players on {} mixers. Per mixer and second:\n", options.player_count, mixer_count);
-  for (size_t row = 0; row < totals.size(); ++row) {
-    fmt::print("{:12.2f} {} sent\n", (totals[row].second - initial_totals[row].second) * scale,
-               totals[row].first);
-  }
-  fmt::print("{:12.2f} ms of CPU time\n", cpu_seconds * 1000 * scale);
+  // Gateways and relays start to forward one trip between sites after the sources.
+  driver.EnableVoice();
+  PlayTrace(cluster, driver, kWarmUpDuration + quiet_duration, kVoiceWarmUpDuration);
+  fmt::print("With voice:\n");
+  PrintRates(cluster, driver, kWarmUpDuration + quiet_duration + kVoiceWarmUpDuration,
+             quiet_duration / 25);
 }
 
 }  // namespace

@@ -52,7 +52,7 @@ void PlayerDriver::PlayStep() {
       }
       const auto interest = update.lease_holder == kNoNode ? Interest::kActive : Interest::kDormant;
       router.UpdatePlayer(now, update.index, *update.pose, interest, update.lease_holder);
-      if (!update.is_talking) continue;
+      if (!is_voice_enabled_ || !update.is_talking) continue;
       frame.pose = *update.pose;
       frame.pose.time = now;
       frame.capture_time = now - kFrameDuration;

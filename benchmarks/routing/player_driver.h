@@ -24,6 +24,8 @@ class PlayerDriver {
   void PrepareStep(Duration time);
   // Passes the prepared poses and voice frames to the routers.
   void PlayStep();
+  // Until this call, nobody talks.
+  void EnableVoice() { is_voice_enabled_ = true; }
 
  private:
   struct Attachment {
@@ -49,6 +51,7 @@ class PlayerDriver {
   RoutingCluster& cluster_;
   size_t site_count_;
   float region_size_;
+  bool is_voice_enabled_ = false;
   std::vector<Player> players_;
   std::vector<PlayerIndex> next_indices_;     // By mixer.
   std::vector<std::vector<Update>> updates_;  // By mixer.

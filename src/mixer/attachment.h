@@ -19,10 +19,11 @@ struct EmissionState {
   uint32_t token = 0;  // The token that `next_mix_sequence` counts under.
   uint32_t next_mix_sequence = 0;
   TimePoint last_emission_time = kDistantPast;
-  TimePoint earliest_time = kDistantFuture;    // When an older login has been evicted.
-  TimePoint subscribed_time = kDistantFuture;  // When the subscription was acknowledged.
-  std::optional<TimePoint> incomplete_since;   // Not yet covered by a notice.
-  uint32_t resume_token = 0;                   // The token that `resume_point` is for.
+  TimePoint earliest_time = kDistantFuture;           // When an older login has been evicted.
+  TimePoint subscribed_time = kDistantFuture;         // When the subscription was acknowledged.
+  TimePoint earliest_incomplete_time = kDistantPast;  // Older frames concern an earlier token.
+  std::optional<TimePoint> incomplete_since;          // Not yet covered by a notice.
+  uint32_t resume_token = 0;                          // The token that `resume_point` is for.
   ResumePoint resume_point;
   std::optional<Successor> successor;
 };

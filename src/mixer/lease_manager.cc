@@ -36,6 +36,7 @@ void LeaseManager::ApplyGrant(Attachment& attachment, const Grant& grant) {
   EmissionState& state = attachment.emission;
   const bool is_new_token = grant.fencing_token > state.lease.GetToken();
   state.lease.ApplyGrant(grant);
+  if (is_new_token) state.earliest_incomplete_time = context_.now - kIncompleteLookBack;
   if (is_new_token && !grant.is_conditional) {
     StopMixing(attachment);
     state.resume_point = {

@@ -108,8 +108,10 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     context_.attachments.ForEachAttachment([&](Attachment& attachment) {
       // After a pause of this mixer, a listener whose lease lapsed has long been mixed elsewhere.
       if (attachment.role == AttachmentRole::kListener &&
-          context_.now < attachment.emission.lease.GetExpiry() + kMaxLeaseLapse)
-        attachment.notices.AddNotice({NoticeReason::kIncomplete, start, end});
+          context_.now < attachment.emission.lease.GetExpiry() + kMaxLeaseLapse) {
+        const TimePoint first = std::max(start, attachment.emission.earliest_incomplete_time);
+        if (first <= end) attachment.notices.AddNotice({NoticeReason::kIncomplete, first, end});
+      }
     });
   }
 

@@ -27,14 +27,12 @@ class Router::Impl : public PeerObserver {
   }
 
   void HandleSessionStart(NodeId peer) override {
-    has_snapshot_[peer] = false;
-    if (!directory_.IsMixer(peer)) return;
-    exchange_.AddPeer(peer);
-    awaited_mixers_.insert(peer);
+    connected_peers_.insert(peer);
+    if (directory_.IsMixer(peer)) exchange_.AddPeer(peer);
   }
 
   void HandleSessionEnd(NodeId peer) override {
-    has_snapshot_.erase(peer);
+    connected_peers_.erase(peer);
     exchange_.RemovePeer(peer);
   }
 
@@ -43,7 +41,6 @@ class Router::Impl : public PeerObserver {
       unreachable_mixers_.erase(peer);
     } else if (directory_.IsMixer(peer)) {
       unreachable_mixers_.insert(peer);
-      awaited_mixers_.erase(peer);
     }
     if (status == PeerStatus::kFailed) skipped_mixers_.erase(peer);
   }
@@ -75,8 +72,6 @@ class Router::Impl : public PeerObserver {
   }
 
   void ReceiveRecord(TimePoint arrival, NodeId peer, const SnapshotEnd& /*record*/) {
-    has_snapshot_[peer] = true;
-    awaited_mixers_.erase(peer);
     reporter_.ReportLateSubscriptions(peer, arrival, arrival);
   }
 
@@ -90,7 +85,7 @@ class Router::Impl : public PeerObserver {
   }
 
   bool CheckAcknowledgements(const CellBox& cells, uint64_t message_count) {
-    bool is_acknowledged = awaited_mixers_.empty();
+    bool is_acknowledged = true;
     VisitTiles(cells, [&](const TileKey& tile) {
       for (const NodeId peer : subscribers_.GetPresentPeers(tile)) {
         if (network_.IsAcknowledged(peer, PeerChannel::kSubscription, message_count)) continue;
@@ -105,8 +100,7 @@ class Router::Impl : public PeerObserver {
   PeerNetwork& network_;
   RouterCounters counters_;
   MemberDirectory directory_;
-  absl::flat_hash_map<NodeId, bool> has_snapshot_;  // For each peer with a session.
-  NodeSet awaited_mixers_;                          // Their snapshots are expected.
+  NodeSet connected_peers_;  // Those with a session.
   NodeSet unreachable_mixers_;
   NodeSet skipped_mixers_;  // Suspected, and IsSubscribed did not wait for them.
   InterestTable interests_;
@@ -128,14 +122,10 @@ Router::~Router() = default;
 
 void Router::SetMembers(std::span<const Member> members) {
   impl_->directory_.SetMembers(members);
-  impl_->awaited_mixers_.clear();
   impl_->unreachable_mixers_.clear();
   for (const Member& member : impl_->directory_.GetMembers()) {
     if (member.role != MemberRole::kMixer || member.id == impl_->directory_.GetLocalId()) continue;
-    const auto session = impl_->has_snapshot_.find(member.id);
-    const bool has_session = session != impl_->has_snapshot_.end();
-    if (has_session) impl_->exchange_.AddPeer(member.id);
-    if (!has_session || !session->second) impl_->awaited_mixers_.insert(member.id);
+    if (impl_->connected_peers_.contains(member.id)) impl_->exchange_.AddPeer(member.id);
     impl_->HandleStatusChange(member.id, impl_->network_.GetStatus(member.id));
   }
 }

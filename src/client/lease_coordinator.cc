@@ -123,7 +123,7 @@ VoiceTargets LeaseCoordinator::GetVoiceTargets(TimePoint now) const {
   if (plan_.fencing_token != holder_.token)
     add_target(links_.FindLink(predecessor_.connection_id), kAllSites);
   for (const SecondUplink& uplink : plan_.second_uplinks) {
-    add_target(links_.FindLink(uplink.mixer.address), uplink.destinations);
+    add_target(links_.FindIngressLink(now, uplink.mixer), uplink.destinations);
   }
   return targets;
 }

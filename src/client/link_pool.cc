@@ -7,6 +7,7 @@ namespace {
 
 // An unused link stays open for its last notices, and in case the next plan needs it again.
 constexpr Duration kLingerTime = 1500ms;
+constexpr Duration kIngressWarmUpTime = 400ms;
 constexpr Duration kLinkTimeout = 1200ms;
 constexpr Duration kFailureBackoff = 500ms;
 constexpr Duration kMaxExpectedRoundTrip = 400ms;
@@ -27,6 +28,23 @@ MixerLink* LinkPool::FindLink(const Address& address) const {
   return nullptr;
 }
 
+MixerLink* LinkPool::FindIngressLink(TimePoint now, const MixerEndpoint& mixer) const {
+  MixerLink* planned = nullptr;
+  MixerLink* substitute = nullptr;
+  for (const Entry& entry : entries_) {
+    MixerLink& link = *entry.link;
+    if (link.GetMixer().site != mixer.site || !link.IsAttached()) continue;
+    const bool is_warm = now >= entry.open_time + link.GetRoundTrip() + kIngressWarmUpTime;
+    if (link.GetMixer().id == mixer.id) {
+      if (is_warm) return &link;
+      planned = &link;
+    } else if (is_warm && link.IsResponsive(now)) {
+      substitute = &link;
+    }
+  }
+  return substitute != nullptr ? substitute : planned;
+}
+
 bool LinkPool::CanOpenLink(TimePoint now, const Address& address) const {
   return std::none_of(backoffs_.begin(), backoffs_.end(), [&](const Backoff& backoff) {
     return backoff.address == address && now < backoff.retry_time;
@@ -39,7 +57,7 @@ MixerLink* LinkPool::OpenLink(TimePoint now, const MixerEndpoint& mixer) {
   const Duration round_trip = 2 * FromCompactDelay(prober_.GetSiteDelays(0us).GetDelay(mixer.site));
   auto link = std::make_unique<MixerLink>(now, session_, mixer,
                                           std::min(round_trip, kMaxExpectedRoundTrip));
-  entries_.push_back({link->GetConnectionId(), std::move(link), std::nullopt, now});
+  entries_.push_back({link->GetConnectionId(), std::move(link), std::nullopt, now, now});
   return entries_.back().link.get();
 }
 

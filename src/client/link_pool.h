@@ -16,6 +16,9 @@ class LinkPool {
 
   MixerLink* FindLink(ConnectionId connection_id) const;
   MixerLink* FindLink(const Address& address) const;
+  // The link to `mixer` or, until that has had time to learn its subscribers, an older one to the
+  // same site.
+  MixerLink* FindIngressLink(TimePoint now, const MixerEndpoint& mixer) const;
   // Returns the link to `mixer`, starting one if needed. Null while a failure is too recent.
   MixerLink* OpenLink(TimePoint now, const MixerEndpoint& mixer);
   bool CanOpenLink(TimePoint now, const Address& address) const;
@@ -39,6 +42,7 @@ class LinkPool {
     std::unique_ptr<MixerLink> link;
     std::optional<AttachmentRole> requested_role;
     TimePoint request_time{};
+    TimePoint open_time{};
   };
   struct Backoff {
     Address address;

@@ -13,6 +13,7 @@ constexpr Duration kMaxOneWayDelay = 300ms;
 constexpr Duration kMaxHarmlessOutage = 350ms;
 // After this much of an outage, the source has picked another gateway.
 constexpr Duration kMaxGatewayLoss = 1s;
+constexpr Duration kMinPauseDuration = 600ms;
 // Longer than the interval between two polls of the router, so that the reports join up.
 constexpr Duration kIsolationReportLead = 500ms;
 constexpr Duration kIsolationReportInterval = 200ms;
@@ -23,6 +24,8 @@ void InterruptionReporter::ReportLinkLoss(NodeId source, TimePoint start, TimePo
   if (exchange_.SharesTile(source)) ReportSendInterval(start, end);
   const Member* local = directory_.FindLocalMember();
   if (local == nullptr || !directory_.IsMixer(source) || directory_.IsInLocalSite(source)) return;
+  // The site has seen a long pause of this mixer as a failure, and has reported that already.
+  if (start < resume_time_) return;
   const SourceLoss loss{source, start, std::min(end, start + kMaxGatewayLoss)};
   for (const NodeId peer : directory_.GetMixers(local->site)) SendLoss(peer, loss);
 }
@@ -43,7 +46,8 @@ void InterruptionReporter::ReportOutageToPeer(NodeId subscriber, TimePoint start
   SendLoss(subscriber, {directory_.GetLocalId(), end - kMaxOneWayDelay, end + 2 * kMaxOneWayDelay});
 }
 
-void InterruptionReporter::ReportIsolation(TimePoint now) {
+void InterruptionReporter::Poll(TimePoint now) {
+  if (now - std::exchange(poll_time_, now) > kMinPauseDuration) resume_time_ = now;
   if (now < next_isolation_report_ || !network_.IsIsolated()) return;
   next_isolation_report_ = now + kIsolationReportInterval;
   ReportSendInterval(now - kMaxOneWayDelay, now + kIsolationReportLead);

@@ -22,7 +22,7 @@ class InterruptionReporter {
   // A mixer that was paused has seen no outage, and its speakers have failed over.
   void ReportOutageToPeer(NodeId subscriber, TimePoint start, TimePoint end);
   // Reports continuously while this mixer is isolated.
-  void ReportIsolation(TimePoint now);
+  void Poll(TimePoint now);
 
  private:
   void SendLoss(NodeId peer, const SourceLoss& loss);
@@ -32,6 +32,8 @@ class InterruptionReporter {
   const SubscriptionExchange& exchange_;
   PeerNetwork& network_;
   RouterOutput& output_;
+  TimePoint poll_time_ = kDistantFuture;
+  TimePoint resume_time_ = kDistantPast;
   TimePoint next_isolation_report_ = kDistantPast;
 };
 

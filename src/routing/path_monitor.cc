@@ -10,6 +10,8 @@ using HeartbeatGrid = std::chrono::duration<int64_t, std::ratio<20, 1000>>;
 
 // A failed path is probed at least this rarely once the probes have backed off.
 constexpr Duration kMinIdleProbeInterval = 200ms;
+// An older packet has waited in a paused relay, and does not show that its sender still runs.
+constexpr Duration kMaxQueueingDelay = 500ms;
 // A packet this recent outweighs another server's timeout.
 constexpr Duration kRecentArrival = 60ms;
 
@@ -49,7 +51,8 @@ PathState PathMonitor::RecordSend(TimePoint now, Duration max_interval) {
 void PathMonitor::ReceiveState(TimePoint arrival, const PathState& state) {
   const bool is_newest = state.timing.stamp >= clock_.GetNewestStamp();
   clock_.ReceiveTiming(arrival, state.timing);
-  if (!is_newest) return;
+  const Duration age = arrival - clock_.ToLocalTime(state.timing.stamp);
+  if (!is_newest || age > clock_.GetRoundTrip() + kMaxQueueingDelay) return;
 
   const Duration previous_interval = GetInterval();
   remote_promise_ = milliseconds(state.promised_interval_ms);

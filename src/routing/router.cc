@@ -182,7 +182,7 @@ TimePoint Router::Poll(TimePoint now) {
     impl_->pending_subscriptions_[player] = impl_->network_.GetReliableMessageCount();
   }
   impl_->unsent_subscriptions_.clear();
-  impl_->reporter_.ReportIsolation(now);
+  impl_->reporter_.Poll(now);
   return impl_->interests_.GetNextBatch();
 }
 

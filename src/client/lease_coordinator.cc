@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kFailureTimeout = 90ms;
 constexpr Duration kLeaseMargin = 170ms;  // Beyond the round trip.
 
+constexpr Duration kReadyTimeout = 700ms;
+constexpr Duration kUnreadyBackoff = 3s;
 constexpr Duration kSteadyUpdateInterval = 200ms;
 constexpr Duration kTransitionUpdateInterval = 20ms;
 
@@ -62,7 +64,7 @@ void LeaseCoordinator::ReceivePlan(TimePoint now, const MixerLink& link,
 TimePoint LeaseCoordinator::Poll(TimePoint now) {
   const bool was_recovering = std::exchange(is_recovering_, IsHolderSuspect(now));
   if (now >= update_time_ || is_recovering_ != was_recovering) {
-    const bool is_steady = !is_recovering_ && !plan_.redirect;
+    const bool is_steady = !is_recovering_ && !plan_.RequestsHandover();
     update_time_ = now + (is_steady ? kSteadyUpdateInterval : kTransitionUpdateInterval);
 
     MixerLink* standby = SelectStandby(now);
@@ -118,7 +120,8 @@ VoiceTargets LeaseCoordinator::GetVoiceTargets(TimePoint now) const {
       targets.push_back({link, destinations});
   };
   add_target(FindHolder(), kAllSites);
-  if (IsHolderSuspect(now) || plan_.is_urgent) add_target(links_.FindLink(standby_), kAllSites);
+  if (IsHolderSuspect(now) || plan_.evacuation != Evacuation::kNone)
+    add_target(links_.FindLink(standby_), kAllSites);
   // Until the new holder has planned the uplinks, the old holder may be the best ingress.
   if (plan_.fencing_token != holder_.token)
     add_target(links_.FindLink(predecessor_.connection_id), kAllSites);
@@ -168,9 +171,18 @@ MixerLink* LeaseCoordinator::SelectStandby(TimePoint now) {
   return nullptr;
 }
 
+MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {
+  if (plan_.redirect) return links_.OpenLink(now, *plan_.redirect);
+  MixerLink* standby = plan_.RequestsHandover() ? links_.FindLink(standby_) : nullptr;
+  if (standby == nullptr || standby->GetUnreadyTime(now) < kReadyTimeout) return standby;
+  // It is probably isolated too.
+  links_.CloseLink(now, *standby, now + kUnreadyBackoff);
+  return nullptr;
+}
+
 void LeaseCoordinator::AdvanceHandover(TimePoint now) {
   MixerLink& holder = *FindHolder();
-  MixerLink* target = plan_.redirect ? links_.OpenLink(now, *plan_.redirect) : nullptr;
+  MixerLink* target = SelectSuccessor(now);
   if (target != nullptr) links_.RequestRole(*target, AttachmentRole::kListener);
   if (target == &holder || !IsUsable(now, target)) {
     // The token stays valid while the redirect does: its release may cross the withdrawal.
@@ -184,7 +196,8 @@ void LeaseCoordinator::AdvanceHandover(TimePoint now) {
                   grantor_.IssueConditionalToken(target->GetAttachmentId())};
     target->RequestPacket();
     offered_redirect_.reset();
-  } else if ((target->IsReady() || plan_.is_urgent) && offered_redirect_ != plan_.redirect_count) {
+  } else if ((target->IsReady() || plan_.evacuation == Evacuation::kAtOnce) &&
+             offered_redirect_ != plan_.redirect_count) {
     offered_redirect_ = plan_.redirect_count;
     holder.QueueMessage(HandoverOffer{plan_.redirect_count,
                                       Successor{successor_.mixer_id, successor_.connection_id,
@@ -200,6 +213,7 @@ void LeaseCoordinator::CompleteHandover(TimePoint now, const MixerLink& successo
   has_emitted_ = false;
   offered_redirect_.reset();
   plan_.redirect.reset();
+  plan_.evacuation = Evacuation::kNone;
   ++handover_count_;
   RequestUpdate();
 }
@@ -225,6 +239,7 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
   has_emitted_ = false;
   offered_redirect_.reset();
   plan_.redirect.reset();
+  plan_.evacuation = Evacuation::kNone;
   target->RequestPacket();
   return kDistantFuture;
 }

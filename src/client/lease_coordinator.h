@@ -54,6 +54,7 @@ class LeaseCoordinator {
   TimePoint GetFailureTime() const;
   bool IsHolderSuspect(TimePoint now) const;
   MixerLink* SelectStandby(TimePoint now);
+  MixerLink* SelectSuccessor(TimePoint now);
   void AdvanceHandover(TimePoint now);
   void CompleteHandover(TimePoint now, const MixerLink& successor);
   // Returns when to try again.

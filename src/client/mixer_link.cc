@@ -12,6 +12,9 @@ constexpr Duration kHelloInterval = 100ms;
 constexpr Duration kMaxReplyDelay = 50ms;  // A mixer answers any uplink packet within this time.
 constexpr Duration kResponseTimeout = 100ms;
 constexpr Duration kControlResendTimeout = 80ms;
+// Until a teleport arrives, the mixer uses the old position.
+constexpr Duration kStateResendTimeout = 20ms;
+constexpr Duration kStateResendPeriod = 500ms;
 // For this long after a loss, each voice packet is sent twice. The repeat follows so closely that
 // it adds at most one slot of delay.
 constexpr Duration kLossMemory = 30s;
@@ -34,6 +37,11 @@ MixerLink::MixerLink(TimePoint now, ClientSession& session, const MixerEndpoint&
 Duration MixerLink::GetRoundTrip() const {
   return clock_.IsSynchronized() ? clock_.GetRoundTrip() + 2 * clock_.GetJitter()
                                  : expected_round_trip_;
+}
+
+Duration MixerLink::GetUnreadyTime(TimePoint now) const {
+  if (role_ != AttachmentRole::kListener || IsReady()) return 0us;
+  return now - role_time_ - GetRoundTrip();
 }
 
 Duration MixerLink::GetLossAllowance() const {
@@ -61,6 +69,7 @@ void MixerLink::QueueMessage(const ClientMessage& message) {
   if (!IsAttached()) return;
   if (std::holds_alternative<SignedState>(message)) {
     ++state_count_;
+    state_time_ = send_time_;
     voice_ = {};  // It was spoken at the old position.
   }
   control_.QueueMessage(message);
@@ -103,7 +112,9 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   uplink.path_response = path_response_;
   uplink.state_count = state_count_;
   uplink.pose = session_.ExtrapolatePose(now);
-  uplink.control = control_.MakeSegment(now, kControlResendTimeout, control_buffer);
+  const bool has_new_state = now < state_time_ + kStateResendPeriod;
+  uplink.control = control_.MakeSegment(
+      now, has_new_state ? kStateResendTimeout : kControlResendTimeout, control_buffer);
 
   DatagramBuffer body;
   DatagramBuffer datagram;

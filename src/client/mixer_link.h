@@ -22,6 +22,8 @@ class MixerLink {
   Duration GetRoundTrip() const;
   bool IsReady() const { return is_ready_ && clock_.GetNewestEcho() >= role_time_; }
 
+  // How long the mixer has known of its listener without becoming ready.
+  Duration GetUnreadyTime(TimePoint now) const;
   // How many more keepalive intervals this link's loss rate calls for in each timeout.
   Duration GetLossAllowance() const;
   // How long an answer has been overdue. Negative while none is.
@@ -65,6 +67,8 @@ class MixerLink {
   TimePoint send_time_ = kDistantPast;
   TimePoint unanswered_time_;  // The stamp of a packet that has not been echoed, or kDistantFuture.
   TimePoint role_time_;
+  TimePoint state_time_ = kDistantPast;  // When the last signed state was queued.
+
   TimePoint repeat_time_ = kDistantFuture;
   uint64_t next_packet_number_ = 0;
   ControlChannel control_;

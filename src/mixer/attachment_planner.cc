@@ -49,14 +49,22 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
     }
     if (has_new_roster) UpdateDirectory(attachment);
     PlanRedirect(attachment, plan);
+    if (context_.status.is_draining && !plan.redirect) {
+      if (const auto* neighbor = SelectSiteMixer(attachment, context_.self->site)) {
+        plan.redirect = *neighbor;
+      }
+    }
   }
+  plan.evacuation = Evacuation::kNone;
+  if (context_.status.is_isolated) plan.redirect.reset();
   if (context_.status.is_isolated || (context_.status.is_draining && !plan.redirect)) {
-    plan.redirect = FindEvacuationTarget(attachment, plan);
+    // A lease that began during isolation has no standby, so isolated mixers do not trade
+    // listeners.
+    plan.evacuation = context_.status.is_isolated && plan.standby ? Evacuation::kAtOnce
+                                                                  : Evacuation::kWhenStandbyIsReady;
   }
-  // A lease taken over during isolation has no standby, so isolated mixers do not trade listeners.
-  plan.is_urgent = context_.status.is_isolated && plan.standby && plan.redirect == plan.standby;
 
-  if (plan.redirect != state.plan.redirect) {
+  if (plan.redirect != state.plan.redirect || plan.evacuation != state.plan.evacuation) {
     ++plan.redirect_count;
     state.redirect_time = now;
     attachment.emission.successor.reset();
@@ -81,34 +89,11 @@ void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& pla
   if (plan.is_on_owner) return;
 
   const MixerEndpoint* target = context_.roster.FindMixer(owner->site, owner->id);
-  if (target != nullptr && (assignment.is_override || context_.status.is_draining ||
-                            context_.now >= off_owner_time + kShardDwellTime)) {
+  if (target != nullptr &&
+      (assignment.is_override || context_.GetMap().GetPolicy() != Policy::kDeadline ||
+       context_.status.is_draining || context_.now >= off_owner_time + kShardDwellTime)) {
     plan.redirect = *target;
   }
-}
-
-std::optional<MixerEndpoint> AttachmentPlanner::FindEvacuationTarget(
-    const Attachment& attachment, const AttachmentPlan& plan) const {
-  const Member& self = *context_.self;
-  const MixerEndpoint* neighbor =
-      context_.roster.PickMixer(self.site, attachment.identity.player_id, self.id);
-  if (neighbor != nullptr && !context_.status.is_isolated && context_.follower.IsCurrent()) {
-    return *neighbor;
-  }
-  if (plan.standby && plan.standby->site != self.site) return plan.standby;
-  if (!context_.follower.IsCurrent()) return plan.standby;
-
-  // The client joined after the isolation began. Of the other sites, it reaches the nearest best.
-  std::optional<MixerEndpoint> nearest = plan.standby;
-  CompactDelay nearest_delay = kUnreachable;
-  for (const Member& member : context_.GetMap().GetMembers()) {
-    const CompactDelay delay = attachment.report.site_delays.GetDelay(member.site);
-    if (member.role != MemberRole::kMixer || member.site == self.site || delay >= nearest_delay)
-      continue;
-    nearest = {member.id, member.site, member.client_address};
-    nearest_delay = delay;
-  }
-  return nearest;
 }
 
 void AttachmentPlanner::PlanStandby(const Attachment& attachment, AttachmentPlan& plan) const {

@@ -17,8 +17,6 @@ class AttachmentPlanner {
 
  private:
   void PlanRedirect(Attachment& attachment, AttachmentPlan& plan) const;
-  std::optional<MixerEndpoint> FindEvacuationTarget(const Attachment& attachment,
-                                                    const AttachmentPlan& plan) const;
   void PlanStandby(const Attachment& attachment, AttachmentPlan& plan) const;
   void PlanSecondUplinks(const Attachment& attachment, AttachmentPlan& plan) const;
   void UpdateDirectory(Attachment& attachment) const;

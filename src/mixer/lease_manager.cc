@@ -65,6 +65,11 @@ void LeaseManager::ApplyRelease(Attachment& attachment, const Release& release) 
   context_.attachments.ScheduleService(attachment, context_.now);
 }
 
+void LeaseManager::HandleTeleport(Attachment& attachment) const {
+  attachment.emission.subscribed_time = kDistantFuture;
+  attachment.emission.incomplete_since = context_.now - kIncompleteLookBack;
+}
+
 void LeaseManager::UpdateMixing(Attachment& attachment) {
   EmissionState& state = attachment.emission;
   const TimePoint now = context_.now;
@@ -98,7 +103,7 @@ void LeaseManager::StopMixing(Attachment& attachment) {
 
 void LeaseManager::AttemptRelease(Attachment& attachment) {
   EmissionState& state = attachment.emission;
-  if (!state.successor || !attachment.planning.plan.redirect || !IsReleaseDue(attachment)) return;
+  if (!state.successor || !IsReleaseDue(attachment)) return;
   const KeyEntry* key = context_.config.peer_keys.FindSigningKey(context_.GetUnixTime());
   if (key == nullptr) return;
 
@@ -122,7 +127,8 @@ void LeaseManager::AttemptRelease(Attachment& attachment) {
 bool LeaseManager::IsReleaseDue(const Attachment& attachment) const {
   const TimePoint now = context_.now;
   const MixerStatus& status = context_.status;
-  if (attachment.planning.plan.redirect->site == context_.self->site || status.is_isolated ||
+  const std::optional<MixerEndpoint>& redirect = attachment.planning.plan.redirect;
+  if ((redirect && redirect->site == context_.self->site) || status.is_isolated ||
       now >= context_.engine.GetLastVoiceTime(attachment.index) + kMinSilence) {
     return true;
   }
@@ -162,9 +168,13 @@ void LeaseManager::TrackSubscription(Attachment& attachment) {
     state.subscribed_time = context_.now;
   }
   if (!state.incomplete_since) return;
-  if (state.is_mixing)
-    attachment.notices.AddNotice(
-        {NoticeReason::kIncomplete, *state.incomplete_since, context_.now});
+  if (!state.is_mixing) {
+    // A successor still reports a teleport that just precedes its handover.
+    if (context_.now > *state.incomplete_since + 2 * kIncompleteLookBack)
+      state.incomplete_since.reset();
+    return;
+  }
+  attachment.notices.AddNotice({NoticeReason::kIncomplete, *state.incomplete_since, context_.now});
   state.incomplete_since = context_.now;
   if (state.subscribed_time != kDistantFuture) state.incomplete_since.reset();
 }

@@ -12,6 +12,8 @@ class LeaseManager {
   void ApplyGrant(Attachment& attachment, const Grant& grant);
   void ApplyRelease(Attachment& attachment, const Release& release);
 
+  // The mix is incomplete until the subscription at the new position is acknowledged.
+  void HandleTeleport(Attachment& attachment) const;
   // Starts or stops mixing, and reports an incomplete mix.
   void UpdateMixing(Attachment& attachment);
   // When UpdateMixing must run, to stop mixing before the lease ends.

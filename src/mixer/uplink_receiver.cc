@@ -175,9 +175,7 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const SignedState& me
                                kAllSites);
   attachment.SetState(context_.now, context_.GetUnixTime(), *state);
   PropagatePose(attachment);
-  attachment.emission.subscribed_time = kDistantFuture;
-  attachment.emission.incomplete_since =
-      context_.now - attachment.link.GetClock().GetRoundTrip() / 2;
+  leases_.HandleTeleport(attachment);
   attachment.planning.relocate_time = attachment.planning.review_time = attachment.report_time =
       kDistantPast;
 }
@@ -207,9 +205,9 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const ClientReport& m
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, const HandoverOffer& message) {
   const AttachmentPlan& plan = attachment.planning.plan;
-  if (!plan.redirect || message.redirect_count != plan.redirect_count) return;
-  if (!message.successor || message.successor->mixer_id == plan.redirect->id)
-    attachment.emission.successor = message.successor;
+  if (!plan.RequestsHandover() || message.redirect_count != plan.redirect_count) return;
+
+  attachment.emission.successor = message.successor;
 }
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, const Release& message) {

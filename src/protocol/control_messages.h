@@ -94,18 +94,24 @@ struct SecondUplink {
   bool operator==(const SecondUplink&) const = default;
 };
 
+// A holder that must give up its listeners but cannot name a successor, as when it is isolated,
+// hands each over to whichever standby the client has.
+enum class Evacuation : uint8_t { kNone, kWhenStandbyIsReady, kAtOnce, kMaxValue = kAtOnce };
+
 // The other attachments that the lease holder asks its client to keep.
 struct AttachmentPlan {
   uint32_t fencing_token = 0;
   std::optional<MixerEndpoint> standby;
   BoundedVector<SecondUplink, kMaxSecondUplinks> second_uplinks;
   std::optional<MixerEndpoint> redirect;  // The mixer to hand the lease over to.
-  uint32_t redirect_count = 0;            // Counts the changes of `redirect`.
+  uint32_t redirect_count = 0;            // Counts the changes of `redirect` and `evacuation`.
   bool is_on_owner = true;
-  bool is_urgent = false;  // The holder is isolated: do not wait until `redirect` is ready.
+  Evacuation evacuation{};
   LOCALEMIX_FIELDS(fencing_token, standby, second_uplinks, redirect, redirect_count, is_on_owner,
-                   is_urgent)
+                   evacuation)
   bool operator==(const AttachmentPlan&) const = default;
+
+  bool RequestsHandover() const { return redirect || evacuation != Evacuation::kNone; }
 };
 
 struct RenewedTicket {

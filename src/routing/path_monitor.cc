@@ -52,7 +52,8 @@ void PathMonitor::ReceiveState(TimePoint arrival, const PathState& state) {
   const bool is_newest = state.timing.stamp >= clock_.GetNewestStamp();
   clock_.ReceiveTiming(arrival, state.timing);
   const Duration age = arrival - clock_.ToLocalTime(state.timing.stamp);
-  if (!is_newest || age > clock_.GetRoundTrip() + kMaxQueueingDelay) return;
+  const bool is_stale = clock_.IsSynchronized() && age > clock_.GetRoundTrip() + kMaxQueueingDelay;
+  if (!is_newest || is_stale) return;
 
   const Duration previous_interval = GetInterval();
   remote_promise_ = milliseconds(state.promised_interval_ms);

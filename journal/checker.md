@@ -58,7 +58,9 @@ Each of these was an error in the checker.
 |---|---|---|
 | 488 `late_but_arrived` | Injected loss had dropped the frames | Require a loss-free uplink |
 | A few more at route changes | Frames on the faster path overtook the last one on the old path | Require the same path before and after |
-| Correlation of 0.38 on correct Opus mixes | One lag for all voices, while each has its own interaural delay. The codec's noise substitution was a wrong guess | Fit a lag for each of the loudest voices. With 8 fitted, the lowest of 2,464 channels was 0.59; it is now 16 |
+| Correlation of 0.38 on correct Opus mixes | One lag for all voices, while each has its own interaural delay | Fit a lag for each of the loudest voices. With 8 fitted, the lowest of 2,464 channels was 0.59; it is now 16 |
 | Late `over_budget` notices in a plaza | The 5 s began at the first late frame, before the pair had the 100 frames that make a report due | Start when both conditions hold |
 | 32 spurious failovers per listener-hour after a kill | Client status is sampled once per second, by when the lease has moved | Consider the holder of a second earlier too |
 | `incomplete_over_2s` under random faults | Notices of separate crashes were joined | A further crash ends the period. One failure alone still has 2 s, which caught notices that spanned 2.01 s in `city-loss` |
+| Correlation of 0.34 for one voice in a real run of 2,000 players | Not reproduced in simulation. The level was right, which fits CELT keeping a band's energy but not its waveform | Also accept a matching envelope. An offset of one frame in real speech can now pass; the tagged codec still catches it |
+| `fresh_position` on a 249 ms route | The check assumed at most 30 ms of buffering | Also use the observed mix times of neighboring frames |

@@ -40,6 +40,24 @@ TEST_F(NoticeCheckTest, CatchesStalePositionUnlessRouteIsLong) {
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
+TEST_F(NoticeCheckTest, AcceptsStalePositionIfNeighboringFramesWereMixedThatLate) {
+  AddNotice(NoticeReason::kStalePosition, {4s, 4s});
+  AddNotice(NoticeReason::kOverBudget, {0s, 0s}).estimated_delay = 240ms;
+  SetDelay(240ms);
+  for (PlayedMix& mix : mixes) mix.mix_time += 210ms - kMixAge;
+  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/fresh_position", 1}}));
+  for (PlayedMix& mix : mixes) mix.mix_time += 10ms;
+  EXPECT_EQ(FindViolations(), Clauses{});
+}
+
+TEST_F(NoticeCheckTest, CatchesStalePositionReportedBeforeItCouldBeStale) {
+  setup.checked_listeners.clear();
+  AddNotice(NoticeReason::kStalePosition, {4s, 4s});
+  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/fresh_position", 1}}));
+  notices.back().receive_time = 4230ms;
+  EXPECT_EQ(FindViolations(), Clauses{});
+}
+
 TEST_F(NoticeCheckTest, AcceptsStalePositionAfterUplinkLoss) {
   AddNotice(NoticeReason::kStalePosition, {4s, 4s});
   GetPlayer(kListener).access_delay = 130ms;

@@ -149,6 +149,23 @@ class NoticeJudge {
     return GetTransitBound(player) + wait + drop_count * period > thresholds::kPositionAge;
   }
 
+  // Whether the speaker's frames were seen to wait so long for their mix that the positions in them
+  // were stale. A jitter buffer can be deeper than the route alone needs.
+  bool WasMixedStale() const {
+    constexpr Duration kMinAge = kFrameDuration + thresholds::kPositionAge - kForwardingDelay;
+    const Interval nearby{captures_.start - kFailoverLookBack, captures_.end + kFailoverLookBack};
+    bool is_observed = false;
+    for (const PlayedRun& run : listener_.history.GetPair(speaker_->GetId()).played_runs) {
+      if (!nearby.Overlaps({run.frames.first_capture, run.frames.last_capture})) continue;
+      if (run.last_mix_time - run.frames.last_capture >= kMinAge) return true;
+      is_observed = run.frames.last_capture > captures_.end;
+    }
+    // Without a later played frame, only the notice's own send time bounds that of the mix.
+    const Duration send_time =
+        lifetime_.end - facts_.GetHolderDelay(listener_, lifetime_.end) + listener_.trace->jitter;
+    return !is_observed && send_time - captures_.end + kFrameDuration / 2 >= kMinAge;
+  }
+
   bool MayHaveStalePosition() const {
     if (FollowsFault() || MayBeStale(listener_, thresholds::kPacketPeriod)) return true;
     // A new lease holder mixes a backlog, whose positions have aged meanwhile.
@@ -156,7 +173,7 @@ class NoticeJudge {
     const auto may_be_stale = [&](const PlayerFacts* speaker) {
       return MayBeStale(*speaker, kFrameDuration);
     };
-    return speaker_ ? may_be_stale(speaker_)
+    return speaker_ ? may_be_stale(speaker_) || WasMixedStale()
                     : std::ranges::any_of(facts_.FindSpeakers(listener_, captures_), may_be_stale);
   }
 

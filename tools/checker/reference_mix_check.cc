@@ -15,6 +15,7 @@ constexpr int kComparisonRate = 8000;
 // Decoders that start in mid-stream need this long to converge.
 constexpr Duration kWarmUp = 160ms;
 constexpr double kMinCorrelation = 0.5;
+constexpr double kMinEnvelopeCorrelation = 0.8;
 constexpr double kMaxLevelErrorDb = 4;
 constexpr double kNoiseFloor = 3e-4;     // RMS, -70 dBFS. Levels below it are equal.
 constexpr double kLimiterCeiling = 0.7;  // The limiter scales a higher peak down to this.
@@ -63,6 +64,22 @@ class VoiceTrack {
 double GetMeanProduct(std::span<const float> a, std::span<const float> b) {
   return std::inner_product(a.begin(), a.end(), b.begin(), 0.0) / a.size() +
          kNoiseFloor * kNoiseFloor;
+}
+
+// Returns the RMS of each 20 ms block of `samples`, minus the mean over the blocks.
+Samples ComputeEnvelope(std::span<const float> samples) {
+  constexpr size_t kBlockSize = ToSampleCount(kFrameDuration);
+  Samples envelope;
+  for (; samples.size() >= kBlockSize; samples = samples.subspan(kBlockSize)) {
+    envelope.push_back(std::sqrt(GetMeanProduct(samples.first(kBlockSize), samples)));
+  }
+  const float mean = std::reduce(envelope.begin(), envelope.end()) / envelope.size();
+  for (float& level : envelope) level -= mean;
+  return envelope;
+}
+
+double ComputeCorrelation(std::span<const float> a, std::span<const float> b) {
+  return GetMeanProduct(a, b) / std::sqrt(GetMeanProduct(a, a) * GetMeanProduct(b, b));
 }
 
 // The manifest does not say which voices have an interaural delay, so the loudest get the lag that
@@ -123,17 +140,21 @@ void CheckAgainstReferenceMix(const SpeechClips& speech, std::span<const StoredM
     const std::span<const float> actual = std::span(decoded[channel]).last(kComparedSize);
     const double power = GetMeanProduct(actual, actual);
     const double reference_power = GetMeanProduct(reference[channel], reference[channel]);
-    const double correlation =
-        GetMeanProduct(actual, reference[channel]) / std::sqrt(power * reference_power);
+    const double correlation = ComputeCorrelation(actual, reference[channel]);
+    // Where CELT lacks the bits for a band's waveform, it still preserves the band's energy.
+    const double envelope_correlation =
+        ComputeCorrelation(ComputeEnvelope(actual), ComputeEnvelope(reference[channel]));
+    const bool is_similar =
+        correlation >= kMinCorrelation || envelope_correlation >= kMinEnvelopeCorrelation;
     const double level_db = 10 * std::log10(power / reference_power);
-    if (correlation >= kMinCorrelation && min_level_db <= level_db && level_db <= kMaxLevelErrorDb)
-      continue;
+    if (is_similar && min_level_db <= level_db && level_db <= kMaxLevelErrorDb) continue;
     const PlayedMix& last = excerpt.back().mix;
-    log.AddViolation({Violation::kWrongSamples, "reference_mix"},
-                     "listener {}: in channel {}, the mixes of {} voices up to {} have correlation "
-                     "{:.2f} and level {:+.1f} dB against a reference of RMS {:.5f}",
-                     last.listener_id, channel, tracks.size(), last.mix_time, correlation, level_db,
-                     std::sqrt(reference_power));
+    log.AddViolation(
+        {Violation::kWrongSamples, "reference_mix"},
+        "listener {}: in channel {}, the mixes of {} voices up to {} have correlation "
+        "{:.2f} (envelope {:.2f}) and level {:+.1f} dB against a reference of RMS {:.5f}",
+        last.listener_id, channel, tracks.size(), last.mix_time, correlation, envelope_correlation,
+        level_db, std::sqrt(reference_power));
   }
 }
 

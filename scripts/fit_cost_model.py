@@ -87,7 +87,9 @@ def fit_costs(workloads: list[list[list[float]]]) -> list[float]:
     costs = [0.0] * len(COUNTERS)
     for _ in range(5000):
         for index, cost in enumerate(costs):
-            slope = sum(w * row[index] * (1 - predict_ratio(row, costs)) for w, row in weighted_rows)
+            slope = sum(
+                w * row[index] * (1 - predict_ratio(row, costs)) for w, row in weighted_rows
+            )
             curvature = sum(w * row[index] ** 2 for w, row in weighted_rows)
             costs[index] = max(0.0, cost + slope / curvature)
     return costs

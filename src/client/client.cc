@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/text.h"
+#include "client/client_reporter.h"
 #include "client/lease_coordinator.h"
 #include "client/mix_receiver.h"
 
@@ -12,16 +13,8 @@ namespace localemix {
 namespace {
 
 constexpr Duration kReportCheckInterval = 250ms;
-constexpr Duration kCountReportInterval = 2s;
-constexpr Duration kReportTolerance = 2ms;
-constexpr int kCohortHysteresis = ToCompactDelay(3ms);
 constexpr Duration kReconnectingTimeout = 1s;
 constexpr Duration kConnectingTimeout = 5s;
-
-bool HasDifferentDelays(const ClientReport& a, const ClientReport& b) {
-  return a.site_delays.DiffersFrom(b.site_delays, kReportTolerance) ||
-         FromCompactDelay(std::abs(a.playout_buffer - b.playout_buffer)) > kReportTolerance;
-}
 
 std::string FormatVector(Vector3 vector) {
   return FormatFloat(vector.x) + "," + FormatFloat(vector.y) + "," + FormatFloat(vector.z);
@@ -38,11 +31,11 @@ class Client::Impl {
         links_(session_, prober_),
         coordinator_(now, session_, links_, prober_),
         receiver_(observer),
+        reporter_(config.preferred_site),
         now_(now),
         silence_deadline_(now + kConnectingTimeout) {
     session_.pose.position = GetPlayerState().position;
     session_.loss_time = now;
-    report_.preferred_site = config.preferred_site;
   }
 
   Result<> SetPose(TimePoint now, const Pose& pose) {
@@ -175,22 +168,12 @@ class Client::Impl {
                                link.GetClock().GetRoundTrip() + link.GetClock().GetJitter());
     });
     const MixerLink* holder = coordinator_.FindHolder();
-    ClientReport report{
-        prober_.GetSiteDelays(holder != nullptr ? holder->GetClock().GetJitter() : 0us),
-        ToCompactDelay(receiver_.GetScheduler().GetBufferDepth()), receiver_.GetOverBudgetCount(),
-        report_.cohort, report_.preferred_site};
-    const SiteId nearest = report.site_delays.FindNearestSite();
-    if (session_.is_joining || report.site_delays.GetDelay(nearest) + kCohortHysteresis <
-                                   report.site_delays.GetDelay(report.cohort)) {
-      report.cohort = nearest;
+    const Duration jitter = holder != nullptr ? holder->GetClock().GetJitter() : 0us;
+    if (reporter_.UpdateReport(now_, prober_.GetSiteDelays(jitter),
+                               receiver_.GetScheduler().GetBufferDepth(),
+                               receiver_.GetOverBudgetCount())) {
+      BroadcastMessage(reporter_.GetReport());
     }
-
-    const bool is_count_due = report.over_budget_count != report_.over_budget_count &&
-                              now_ >= report_time_ + kCountReportInterval;
-    if (!is_count_due && !HasDifferentDelays(report, report_)) return;
-    report_ = report;
-    report_time_ = now_;
-    BroadcastMessage(report);
   }
 
   void ReceiveHelloReply(TimePoint arrival, const Address& source, ConnectionId connection_id,
@@ -209,7 +192,7 @@ class Client::Impl {
     if (link == nullptr || link->IsAttached()) return;
     if (reply->attachment_id) {
       link->CompleteHandshake(arrival, *reply);
-      link->QueueMessage(report_);
+      link->QueueMessage(reporter_.GetReport());
       coordinator_.RequestUpdate();
     } else {
       HandleRefusal(*link, reply->refusal, reply->retry_after);
@@ -285,6 +268,7 @@ class Client::Impl {
   LinkPool links_;
   LeaseCoordinator coordinator_;
   MixReceiver receiver_;
+  ClientReporter reporter_;
   TimePoint now_;
   TimePoint silence_deadline_;  // When to report that no mixer is emitting.
   ConnectionState state_ = ConnectionState::kConnecting;
@@ -294,8 +278,6 @@ class Client::Impl {
   std::optional<uint32_t> next_sequence_;
   int spurt_index_ = 0;
   TimePoint report_check_time_ = kDistantPast;
-  TimePoint report_time_ = kDistantPast;
-  ClientReport report_;
 };
 
 Client::Client(TimePoint now, const ClientConfig& config, DatagramSink& sink,

@@ -27,11 +27,11 @@ void ForEachSiteIndex(SiteMask mask, const Function& function) {
 
 }  // namespace
 
-void IngressSelector::SetSiteMatrix(const SiteMatrix& matrix) {
+void IngressSelector::SetSiteMatrix(TimePoint now, const SiteMatrix& matrix) {
   for (size_t from = 0; from < kMaxSites; ++from) {
+    lowest_[from].AddSample(now, matrix[from]);
     for (size_t to = 0; to < kMaxSites; ++to) {
       direct_[from][to] = from == to ? 0 : matrix[from].GetDelay(static_cast<SiteId>(to));
-      if (direct_[from][to] != kUnreachable) last_measured_[from][to] = direct_[from][to];
     }
   }
   relayed_ = direct_;
@@ -50,8 +50,10 @@ SiteDelays IngressSelector::ComputeBestDelays(const SiteDelays& speaker_delays) 
   SiteDelays best = speaker_delays;
   for (size_t ingress = 0; ingress < best.delays.size(); ++ingress) {
     for (size_t to = 0; to < best.delays.size(); ++to) {
-      best.delays[to] = std::min<int>(best.delays[to],
-                                      speaker_delays.delays[ingress] + last_measured_[ingress][to]);
+      // A link that was never measured is no evidence of a long route.
+      const int link = lowest_[ingress].GetDelays().GetDelay(static_cast<SiteId>(to));
+      const int route = speaker_delays.delays[ingress] + (link == kUnreachable ? 0 : link);
+      best.delays[to] = std::min<int>(best.delays[to], route);
     }
   }
   return best;

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "protocol/control_messages.h"
+#include "protocol/lowest_delays.h"
 
 namespace localemix {
 
@@ -23,11 +24,9 @@ struct IngressRequest {
 // Chooses the sites that a speaker's voice enters at, besides its lease holder's.
 class IngressSelector {
  public:
-  void SetSiteMatrix(const SiteMatrix& matrix);
+  void SetSiteMatrix(TimePoint now, const SiteMatrix& matrix);
 
-  // From the speaker to each site, directly or through any one other. A failed link counts with
-  // its last delay, so that a fault is never blamed on physics.
-
+  // From the speaker to each site, directly or through any one other.
   SiteDelays ComputeBestDelays(const SiteDelays& speaker_delays) const;
   // Greedily adds the sites that shorten the routes to the destinations most.
   IngressSites SelectSites(const IngressRequest& request) const;
@@ -38,7 +37,7 @@ class IngressSelector {
   Row ComputeRoutes(const SiteDelays& speaker_delays, SiteId ingress) const;
 
   std::array<Row, kMaxSites> direct_{};
-  std::array<Row, kMaxSites> last_measured_{};  // Direct. 0 where never measured.
+  std::array<LowestDelays, kMaxSites> lowest_;
 
   std::array<Row, kMaxSites> relayed_{};  // Through at most one third site.
 };

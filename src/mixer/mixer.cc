@@ -154,7 +154,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
          context_.roster.UpdateMixers(context_.now, context_.GetMap(), context_.network)) {
       admission_.GetLogins().SendAllLogins(peer);
     }
-    ingress_selector_.SetSiteMatrix(context_.network.GetSiteMatrix());
+    ingress_selector_.SetSiteMatrix(context_.now, context_.network.GetSiteMatrix());
     const SiteDelays& delays = context_.network.GetSiteMatrix()[ToInteger(context_.self->site)];
     if (std::exchange(site_delays_, delays).DiffersFrom(delays, kRouteChangeThreshold)) {
       context_.route_change_time = context_.now;

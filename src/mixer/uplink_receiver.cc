@@ -128,7 +128,7 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, Tim
     return;
   }
   if (attachment.best_delays_limiter.AdmitEvent(context_.now)) {
-    attachment.best_delays = ingress_selector_.ComputeBestDelays(attachment.report.site_delays);
+    attachment.best_delays = ingress_selector_.ComputeBestDelays(attachment.report.lowest_delays);
   }
   VoiceFrame frame = MakeEmptyFrame(attachment, context_.self->site);
   frame.sequence = voice.sequence;
@@ -144,7 +144,7 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, Tim
 void UplinkReceiver::UpdateListenerSettings(const Attachment& attachment) {
   if (attachment.role != AttachmentRole::kListener) return;
   ListenerSettings settings{attachment.identity.player_id, attachment.state.is_audited,
-                            attachment.report.site_delays,
+                            attachment.report.lowest_delays,
                             attachment.link.GetClock().GetRoundTrip() / 2 +
                                 FromCompactDelay(attachment.report.playout_buffer)};
   for (const auto* list :

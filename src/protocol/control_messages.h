@@ -64,11 +64,14 @@ struct PreferencesComplete {
 
 struct ClientReport {
   SiteDelays site_delays;
+  SiteDelays lowest_delays;  // See LowestDelays.
+
   CompactDelay playout_buffer = 0;  // The playout delay beyond half the round trip.
   uint32_t over_budget_count = 0;
   SiteId cohort{};                       // The nearest site, with hysteresis.
   std::optional<SiteId> preferred_site;  // Overrides the map while that site serves.
-  LOCALEMIX_FIELDS(site_delays, playout_buffer, over_budget_count, cohort, preferred_site)
+  LOCALEMIX_FIELDS(site_delays, lowest_delays, playout_buffer, over_budget_count, cohort,
+                   preferred_site)
 };
 
 // Tells the lease holder that the successor is ready or, without one, that it no longer is.

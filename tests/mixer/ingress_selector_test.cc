@@ -16,7 +16,7 @@ IngressSelector MakeSelector() {
   SiteMatrix matrix;
   std::fill_n(matrix.begin(), 5, MakeDelays({100, 100, 100, 100, 100}));
   IngressSelector selector;
-  selector.SetSiteMatrix(matrix);
+  selector.SetSiteMatrix(TimePoint{}, matrix);
   return selector;
 }
 

@@ -1,0 +1,25 @@
+#pragma once
+
+#include "protocol/control_messages.h"
+#include "protocol/lowest_delays.h"
+
+namespace localemix {
+
+// Keeps the report that a client's mixers have, and decides when it is worth replacing.
+class ClientReporter {
+ public:
+  explicit ClientReporter(std::optional<SiteId> preferred_site)
+      : report_{.preferred_site = preferred_site} {}
+
+  // Returns whether the report has changed.
+  bool UpdateReport(TimePoint now, const SiteDelays& site_delays, Duration playout_buffer,
+                    uint32_t over_budget_count);
+  const ClientReport& GetReport() const { return report_; }
+
+ private:
+  TimePoint report_time_ = kDistantPast;
+  ClientReport report_;
+  LowestDelays lowest_delays_;
+};
+
+}  // namespace localemix

@@ -1,7 +1,7 @@
 """Runs clang-tidy on every source file of a CMake build.
 
-clang-tidy 14 spends nearly all of its time in system headers, so the files of one target are checked
-as one translation unit. Files whose private names clash are moved to another unit.
+clang-tidy 14 spends nearly all of its time in system headers, so the files of one target are
+checked as one translation unit. Files whose private names clash are moved to another unit.
 """
 
 import argparse

@@ -62,5 +62,5 @@ Each of these was an error in the checker.
 | Late `over_budget` notices in a plaza | The 5 s began at the first late frame, before the pair had the 100 frames that make a report due | Start when both conditions hold |
 | 32 spurious failovers per listener-hour after a kill | Client status is sampled once per second, by when the lease has moved | Consider the holder of a second earlier too |
 | `incomplete_over_2s` under random faults | Notices of separate crashes were joined | A further crash ends the period. One failure alone still has 2 s, which caught notices that spanned 2.01 s in `city-loss` |
-| Correlation of 0.34 for one voice in a real run of 2,000 players | Not reproduced in simulation. The level was right, which fits CELT keeping a band's energy but not its waveform | Also accept a matching envelope. An offset of one frame in real speech can now pass; the tagged codec still catches it |
+| Correlation of 0.34 for one voice in a real run of 2,000 players | Not reproduced in simulation. The level was right, which fits CELT keeping a band's energy but not its waveform | Also accept a matching envelope, whose lowest correlation in 4,582 simulated channels was 0.95. An offset of one frame in real speech can now pass; the tagged codec still catches it |
 | `fresh_position` on a 249 ms route | The check assumed at most 30 ms of buffering | Also use the observed mix times of neighboring frames |

@@ -86,12 +86,16 @@ Result<> ClusterOperator::AppendEvidence(RunEvidence& evidence) {
 
 void ClusterOperator::TrackLeaders(const std::stop_token& stop_token) {
   const std::vector<Fault>& faults = plan_.GetConfig().trace.faults;
-  const bool targets_leader_city = std::any_of(
-      faults.begin(), faults.end(),
-      [](const Fault& fault) { return fault.target.kind == FaultTargetKind::kLeaderCity; });
+  const auto has_target = [&](FaultTargetKind kind) {
+    return std::any_of(faults.begin(), faults.end(),
+                       [&](const Fault& fault) { return fault.target.kind == kind; });
+  };
+  const bool targets_leader_city = has_target(FaultTargetKind::kLeaderCity);
+  const bool targets_etcd_leader =
+      targets_leader_city || has_target(FaultTargetKind::kControlLeader);
   while (!stop_token.stop_requested()) {
     leaders_.PollControllers();
-    if (!faults.empty()) leaders_.PollEtcdMembers();
+    if (targets_etcd_leader) leaders_.PollEtcdMembers();  // Costs a TLS handshake for each.
     if (targets_leader_city && read_time_() < 0s) leaders_.ColocateLeaders();
     SleepUntil(ReadClock() + kLeaderPollInterval);
   }

@@ -74,7 +74,7 @@ Result<uint16_t> ProcessTestbed::StartRelays() {
   const HostConfig& host = context_.hosts.GetConfig();
   const size_t thread_count =
       1 + std::min(context_.plan.GetMixerCount() / host.addresses.size() / kMixersPerRelayThread,
-                   GetCoreCount() / 4);
+                   GetCoreCount() / 3);
   uint16_t port = host.relay_port;
   for (size_t index = 0; index < thread_count; ++index) {
     Result<std::unique_ptr<RelaySocket>> socket = RelaySocket::Bind(port);

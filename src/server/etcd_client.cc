@@ -17,13 +17,15 @@ namespace {
 constexpr Duration kMinTimeout = 500ms;
 constexpr Duration kMaxTimeout = 3s;
 // During an election every member hangs, and another endpoint would only add a TLS handshake.
-constexpr int kAttemptsPerWorkingEndpoint = 4;
-constexpr Duration kPreferredEndpointRetryInterval = 15s;
+constexpr Duration kElectionTimeout = 4s;
+constexpr Duration kRemoteConnectionTimeout = 1500ms;  // Allows for an intercontinental handshake.
+constexpr Duration kMinProbeInterval = 1s;
+constexpr Duration kMaxProbeInterval = 16s;
 
 }  // namespace
 
 EtcdClient::EtcdClient(EtcdClientConfig config)
-    : config_(std::move(config)), timeout_(kMinTimeout) {
+    : config_(std::move(config)), probe_interval_(kMinProbeInterval), timeout_(kMinTimeout) {
   std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes without MSG_NOSIGNAL.
   SelectEndpoint(0);
 }
@@ -33,7 +35,7 @@ EtcdClient::~EtcdClient() = default;
 void EtcdClient::SelectEndpoint(size_t index) {
   endpoint_index_ = index % config_.endpoints.size();
   selection_time_ = ReadClock();
-  remaining_attempts_ = 1;
+  failure_deadline_.reset();
   const Address& endpoint = config_.endpoints[endpoint_index_];
   connection_ = std::make_unique<httplib::SSLClient>(
       FormatHost(endpoint), endpoint.port, config_.secrets_directory / kEtcdClientCertificateFile,
@@ -46,8 +48,10 @@ void EtcdClient::SelectEndpoint(size_t index) {
 Result<nlohmann::json> EtcdClient::CallMethod(const std::string& path,
                                               const nlohmann::json& request) {
   const TimePoint start = ReadClock();
-  if (endpoint_index_ != 0 && start - selection_time_ > kPreferredEndpointRetryInterval) {
+  if (endpoint_index_ != 0 && start - selection_time_ > probe_interval_) {
     SelectEndpoint(0);
+    failure_deadline_ = start;
+    probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
   }
   if (!connection_->is_valid()) {
     SelectEndpoint(endpoint_index_);  // Reads the files again.
@@ -57,7 +61,7 @@ Result<nlohmann::json> EtcdClient::CallMethod(const std::string& path,
   const std::string endpoint = FormatAddress(config_.endpoints[endpoint_index_]);
   const std::string body = request.dump();
   const Duration timeout = timeout_ + 4us * body.size();  // Allows for an upload at 2 Mbit/s.
-  connection_->set_connection_timeout(timeout_);
+  connection_->set_connection_timeout(endpoint_index_ == 0 ? timeout_ : kRemoteConnectionTimeout);
   connection_->set_write_timeout(timeout);
   connection_->set_read_timeout(timeout);
 
@@ -67,11 +71,14 @@ Result<nlohmann::json> EtcdClient::CallMethod(const std::string& path,
     nlohmann::json result = nlohmann::json::parse(response->body, nullptr, false);
     if (result.is_object()) {
       timeout_ = std::clamp(2 * elapsed, kMinTimeout, kMaxTimeout);
-      remaining_attempts_ = kAttemptsPerWorkingEndpoint;
+      failure_deadline_.reset();
+      if (endpoint_index_ == 0) probe_interval_ = kMinProbeInterval;
       return result;
     }
   }
-  RecordFailure(elapsed);
+  if (!failure_deadline_) failure_deadline_ = start + kElectionTimeout;
+  const bool is_member_running = response || response.error() == httplib::Error::Read;
+  if (!is_member_running || start + elapsed >= *failure_deadline_) AbandonEndpoint(elapsed);
   if (!response) {
     return MakeError(fmt::format("etcd at {} failed after {} ms: {} error", endpoint, elapsed / 1ms,
                                  httplib::to_string(response.error())));
@@ -80,10 +87,8 @@ Result<nlohmann::json> EtcdClient::CallMethod(const std::string& path,
                                QuoteText(response->body)));
 }
 
-void EtcdClient::RecordFailure(Duration elapsed) {
-  const bool has_timed_out = elapsed >= timeout_ / 2;
-  if (has_timed_out && --remaining_attempts_ > 0) return;
-  if (has_timed_out) timeout_ = std::min(timeout_ * 5 / 4, kMaxTimeout);
+void EtcdClient::AbandonEndpoint(Duration elapsed) {
+  if (elapsed >= timeout_) timeout_ = std::min(timeout_ * 3 / 2, kMaxTimeout);
   SelectEndpoint(endpoint_index_ + 1);
 }
 

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <memory>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <vector>
 
 #include "base/address.h"
@@ -32,13 +33,14 @@ class EtcdClient {
 
  private:
   void SelectEndpoint(size_t index);
-  void RecordFailure(Duration elapsed);
+  void AbandonEndpoint(Duration elapsed);
 
   const EtcdClientConfig config_;
   std::unique_ptr<httplib::SSLClient> connection_;
   size_t endpoint_index_ = 0;
   TimePoint selection_time_{};
-  int remaining_attempts_ = 0;  // Timeouts after which the next endpoint is selected.
+  std::optional<TimePoint> failure_deadline_;  // Set while the selected endpoint fails.
+  Duration probe_interval_;  // Until the preferred endpoint gets one more attempt.
   Duration timeout_;
 };
 

@@ -15,6 +15,8 @@ using State = MixListener::State;
 
 // After a stall, the mixes of older slots are skipped.
 constexpr Duration kMaxLag = 400ms;
+// A mixer that is behind must keep reading grants, or its leases expire while it catches up.
+constexpr Slot kMaxSlotsPerPoll = kSlotsPerFrame;
 // The mixes of one task are sent together, so the first waits for the encoding of the others.
 constexpr size_t kMaxListenersPerTask = 16;
 constexpr size_t kMinListenersPerTask = 4;  // They fill one tile of the kernel.
@@ -120,12 +122,12 @@ class MixEngine::Impl {
     context_.now = now;
     decode_queue_.DecodeFrames();
     if (!resumptions_.empty()) MixBacklogs();
-    const Slot last_slot = FloorToSlot(now);
     if (const Slot limit = FloorToSlot(now - kMaxLag); FindNextSlot() < limit) SkipSlots(limit);
+    const Slot last_slot = std::min(FloorToSlot(now), FindNextSlot() + kMaxSlotsPerPoll - 1);
     for (Slot slot = FindNextSlot(); slot <= last_slot; slot = FindNextSlot()) MixSlot(slot);
     context_.slot = last_slot;
     context_.speakers.ExpireSpeakers(now);
-    return std::min(GetSlotTime(FindNextSlot()), kDistantFuture);
+    return std::clamp(GetSlotTime(FindNextSlot()), now, kDistantFuture);
   }
 
   MixEngineCounters GetCounters() const {

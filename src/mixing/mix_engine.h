@@ -88,7 +88,8 @@ class MixEngine {
   // When the listener's last mix ends, or kDistantPast.
   TimePoint GetLastVoiceTime(ListenerIndex listener) const;
 
-  // Emits every mix that is due, and returns when the next one is.
+  // Emits the mixes that are due, at most 20 ms of them, and returns when the next one is: `now`
+  // if the engine is still behind.
   TimePoint Poll(TimePoint now);
 
   MixEngineCounters GetCounters() const;

@@ -142,7 +142,9 @@ void EngineHarness::RunFor(Duration duration, bool is_stalled) {
       packets_.erase(packets_.begin());
     }
     if (is_stalled) continue;
-    for (Host& host : hosts_) EXPECT_GT(host.engine.Poll(now_), now_);
+    for (Host& host : hosts_) {
+      while (host.engine.Poll(now_) <= now_) continue;
+    }
   }
 }
 

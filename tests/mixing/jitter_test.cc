@@ -157,6 +157,12 @@ TEST_F(JitterTest, LosesNothingInAShortStallOfTheMixer) {
   PlayWithoutLoss(500ms);
 }
 
+TEST_F(JitterTest, CatchesUpInShortPolls) {
+  harness.RunFor(200ms, /*is_stalled=*/true);
+  EXPECT_EQ(harness.GetEngine().Poll(harness.GetTime()), harness.GetTime());
+  EXPECT_EQ(listener.recording.mixes.size(), 1);
+}
+
 TEST_F(JitterTest, ReportsTheFramesSkippedInALongStallOfTheMixer) {
   harness.RunFor(500ms);
   harness.RunFor(2s, /*is_stalled=*/true);

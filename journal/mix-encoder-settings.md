@@ -48,3 +48,16 @@ The bold rows are the default. They also pass on three speakers who played no pa
 - Wrong guess: that 24 kHz input would make encoding much cheaper. It saves 10%. Its real gain is
   that it halves the kernel's work and the decoded samples' memory.
 - One bitrate for all mix lengths fails either on cost or on quality, so each halving adds 16 kbit/s.
+
+## Further savings that were tried
+
+The default reaches about 2.4 times Janus's listeners per core, not the goal of 3, and libopus is 70% of
+the mixer. Interleaved timings of one 48 kHz mix at complexity 0 and 40 kbit/s found nothing large:
+
+| Variant | µs |
+|---|---|
+| Constrained variable bitrate (the default) | 50.4 |
+| Constant bitrate | 51.9 |
+| No inter-frame prediction | 50.1 |
+| Unconstrained variable bitrate | 49.5 |
+| `opus_custom_encode_float`, which is an optional API and would need mixing at 48 kHz | 45.3 |

@@ -33,8 +33,11 @@ for up to half of it and share one bundle per destination host. Rehearsed with f
   249 listeners, and 335 after the loss of a city: three to four times the mean.
 - The validity limit of 5 ms at p99 does not catch starved mixers. A run on shared cores had a lateness
   of 3.3 ms and an overhead of 207 ms. The report now shows how long mixer threads waited for a core.
-- 3,000 players on 120 mixers collapsed twice on 14 to 16 cores at a load average near 100, and were
-  reported as invalid. Raising the emulator's priority cut the worst lateness from 12.6 to 2.8 s, in runs
-  that are too noisy to compare. Neither says what an idle machine does.
+- 3,000 players on 120 mixers collapsed in all three runs on 14 to 16 shared cores, while the players
+  joined, and did not recover. The runs were reported as invalid. Raising the emulator's priority did not
+  help. `sendmmsg` took 45% of the profile. One suspect is that each batch of logins goes to all 120 mixers.
+- The demo with 120 players saturated two cores. With 50 the run was valid, but still used 1.8 cores and
+  had 13 unexplained omissions at a lease change. Most of that cost is fixed: 12 mixers took 34%, and
+  five etcd members 23%.
 - Making `mix_us` unique moved it 1 to 2 µs past `send_us` in bursts. The send time now moves with it, within
   one mixer's mixes only.

@@ -35,7 +35,6 @@ class Client::Impl {
         now_(now),
         silence_deadline_(now + kConnectingTimeout) {
     session_.pose.position = GetPlayerState().position;
-    session_.loss_time = now;
   }
 
   Result<> SetPose(TimePoint now, const Pose& pose) {

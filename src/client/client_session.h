@@ -19,7 +19,7 @@ struct ClientSession {
   Pose pose;
   TimePoint pose_time{};
   bool is_joining = true;
-  TimePoint loss_time{};  // When a packet was last lost on any link, or the client started.
+  TimePoint loss_time = kDistantPast;  // When a packet was last lost on any link.
 
   PacketErrorCounts dropped_packets;
 

@@ -170,7 +170,8 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
 
 void MixerLink::CountLoss(TimePoint arrival, uint64_t packet_number) {
   if (packet_number < next_packet_number_) return;
-  if (packet_number > next_packet_number_) session_.loss_time = arrival;
+  // A longer gap is an outage or an overloaded mixer, which repeats would only make worse.
+  if (packet_number == next_packet_number_ + 1) session_.loss_time = arrival;
   // An outage counts like a short burst: it says little about the steady loss rate.
   const auto lost_count =
       static_cast<float>(std::min<uint64_t>(packet_number - next_packet_number_, 3));

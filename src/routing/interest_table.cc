@@ -97,7 +97,15 @@ void InterestTable::ReplacePlayer(PlayerIndex index, const Player& player) {
 }
 
 void InterestTable::MarkTilesUrgent(const CellBox& box) {
-  VisitTiles(box, [&](const TileKey& key) { urgent_tiles_.push_back(key); });
+  VisitTiles(box, [&](const TileKey& key) {
+    // A flush visits each player of the tile, so a crowd must not flush for every arrival.
+    const Tile& tile = tiles_.at(key);
+    CellMask new_cells = 0;
+    VisitBlocks(box, key, [&](BlockIndex block, CellMask cells) {
+      new_cells |= cells & ~tile.active_cells[ToInteger(block)];
+    });
+    if (new_cells != 0) urgent_tiles_.push_back(key);
+  });
 }
 
 InterestTable::Tile& InterestTable::MarkTileChanged(const TileKey& key) {
@@ -110,11 +118,13 @@ void InterestTable::FlushTile(TimePoint now, const TileKey& key, InterestOutput&
   Tile& tile = tiles_.at(key);
   if (!std::exchange(tile.is_changed, false)) return;
   subscription_buffer_.clear();
+  tile.active_cells = {};
   for (const PlayerIndex index : tile.players) {
     const Player& player = players_[index];
     if (player.interest == Interest::kNone) continue;
     VisitBlocks(player.subscribed, key, [&](BlockIndex block, CellMask cells) {
       MergeSubscription(subscription_buffer_, {block, player.lease_holder, cells});
+      if (player.interest == Interest::kActive) tile.active_cells[ToInteger(block)] |= cells;
     });
   }
   output.SetTile(now, key, subscription_buffer_);

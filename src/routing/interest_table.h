@@ -51,6 +51,8 @@ class InterestTable {
 
   struct Tile {
     std::vector<PlayerIndex> players;
+    // The active subscriptions as last flushed, by BlockIndex.
+    std::array<CellMask, kBlocksPerTileEdge * kBlocksPerTileEdge> active_cells{};
     TimePoint expiry = kDistantFuture;
     bool is_changed = false;
   };

@@ -39,6 +39,10 @@ localemix_event_type ToEventType(NoticeReason reason) {
   std::abort();
 }
 
+std::string FormatMilliseconds(float milliseconds) {
+  return FormatFloat(std::round(10 * milliseconds) / 10);
+}
+
 std::string FormatDetails(const localemix_event& event) {
   switch (event.type) {
     case LOCALEMIX_EVENT_STATE_CHANGED:
@@ -46,19 +50,19 @@ std::string FormatDetails(const localemix_event& event) {
              " reason=" + GetName(kReasonNames, event.reason);
     case LOCALEMIX_EVENT_SPEAKER_LEVEL:
       return " level_db=" + FormatFloat(event.level_db) +
-             " delay_ms=" + FormatFloat(event.delay_ms);
+             " delay_ms=" + FormatMilliseconds(event.delay_ms);
     case LOCALEMIX_EVENT_POSITION_CLAMPED:
       return " position=" + FormatFloat(event.position.x) + "," + FormatFloat(event.position.y) +
              "," + FormatFloat(event.position.z);
     case LOCALEMIX_EVENT_OVER_BUDGET:
-      return " delay_ms=" + FormatFloat(event.delay_ms) +
+      return " delay_ms=" + FormatMilliseconds(event.delay_ms) +
              (event.is_unavoidable ? " cause=physics" : " cause=placement");
     case LOCALEMIX_EVENT_SPEAKER_STOPPED:
     case LOCALEMIX_EVENT_OVER_BUDGET_CLEARED:
       return "";
     default:
-      return (event.has_player_id ? "" : " distance=" + FormatFloat(event.distance)) +
-             " duration_ms=" + FormatFloat(event.duration_ms);
+      return (event.distance == 0 ? "" : " distance=" + FormatFloat(event.distance)) +
+             " duration_ms=" + FormatMilliseconds(event.duration_ms);
   }
 }
 

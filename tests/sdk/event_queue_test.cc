@@ -33,7 +33,7 @@ TEST_F(ClientEventQueueTest, ReportsEveryCallbackInOrderAndInGameUnits) {
           "position_clamped position=200,100,300",
           "over_budget player_id=9 delay_ms=180 cause=physics", "over_budget_cleared player_id=9",
           "refused_for_load distance=2200 duration_ms=100", "late player_id=9 duration_ms=20",
-          "stale_position player_id=9 duration_ms=20", "incomplete distance=0 duration_ms=20"));
+          "stale_position player_id=9 duration_ms=20", "incomplete duration_ms=20"));
 }
 
 TEST_F(ClientEventQueueTest, DropsAndCountsOldestEventsWhenFull) {

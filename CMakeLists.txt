@@ -13,7 +13,7 @@ foreach(directory base protocol audio lease client sdk)
 endforeach()
 
 if(LOCALEMIX_BUILD_SERVER)
-  foreach(directory net mixing routing map placement mixer controller server cli)
+  foreach(directory net mixing routing map placement mixer controller server playground cli)
     add_subdirectory(src/${directory})
   endforeach()
   foreach(directory workload checker testbed bots simulator loadtest)

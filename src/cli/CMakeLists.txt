@@ -1,4 +1,4 @@
-localemix_add_library(cli localemix_server localemix_sdk CLI11::CLI11 PkgConfig::sndfile)
+localemix_add_library(cli localemix_playground CLI11::CLI11 PkgConfig::sndfile)
 
 add_executable(localemix_program main.cc)
 set_target_properties(localemix_program PROPERTIES OUTPUT_NAME localemix)

@@ -7,6 +7,7 @@
 #include "cli/etcd_command.h"
 #include "cli/keys_command.h"
 #include "cli/mixer_command.h"
+#include "cli/playground_command.h"
 #include "cli/talk_command.h"
 #include "cli/token_command.h"
 
@@ -19,6 +20,7 @@ int RunProgram(int argument_count, char** arguments) {
   app.set_version_flag("--version", LOCALEMIX_VERSION);
   app.require_subcommand(1);
   AddClusterCommand(app);
+  AddPlaygroundCommand(app);
   AddTokenCommand(app);
   AddTalkCommand(app);
   AddAdminCommand(app);

@@ -3,4 +3,5 @@ localemix_add_library(server localemix_mixer localemix_controller localemix_net 
   tomlplusplus::tomlplusplus)
 
 include(${PROJECT_SOURCE_DIR}/cmake/embed_files.cmake)
+localemix_embed_files(localemix_server common ${PROJECT_SOURCE_DIR}/web/common)
 localemix_embed_files(localemix_server dashboard ${PROJECT_SOURCE_DIR}/web/dashboard)

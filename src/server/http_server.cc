@@ -16,6 +16,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "net/socket_address.h"
+#include "server/http_upgrade.h"
 
 // Beast, unlike httplib's server, limits the size of headers and needs no thread for each
 // connection, so a peer without the token can exhaust neither memory nor threads.
@@ -36,6 +37,7 @@ struct Route {
   HttpServer::Handler handler;
   HttpAccess access;
   size_t max_body_size;
+  HttpServer::UpgradeHandler upgrade_handler;  // Replaces `handler` if set.
 };
 
 // What the connections of one server share.
@@ -82,7 +84,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   bool IsAuthenticated() const {
-    const beast::string_view actual = parser_.get()[http::field::authorization];
+    const auto token = request_.query.find("access_token");
+    const std::string actual =
+        route_ != nullptr && route_->upgrade_handler && token != request_.query.end()
+            ? "Bearer " + token->second
+            : std::string(parser_.get()[http::field::authorization]);
     return actual.size() == server_.authorization.size() &&
            sodium_memcmp(actual.data(), server_.authorization.data(), actual.size()) == 0;
   }
@@ -121,12 +127,22 @@ class Connection : public std::enable_shared_from_this<Connection> {
                                          "with the cluster's admin token"));
     }
     if (route_ == nullptr) return WriteResponse(MakeHttpError(404, "no route for " + target));
+    if (route_->upgrade_handler) return UpgradeConnection();
     // The parser's own limit applies only to a chunked body by now.
     parser_.body_limit(route_->max_body_size);
     if (parser_.content_length().value_or(0) > route_->max_body_size) {
       return WriteResponse(DescribeReadError(http::error::body_limit));
     }
     http::async_read(stream_, buffer_, parser_, StartRead(&Connection::CallHandler));
+  }
+
+  void UpgradeConnection() {
+    const std::string origin = "http://" + std::string(parser_.get()[http::field::host]);
+    if (parser_.get()[http::field::origin] != origin) {
+      return WriteResponse(MakeHttpError(403, "expected header 'Origin: " + origin + "'"));
+    }
+    HttpUpgrade upgrade{stream_.release_socket(), parser_.release()};
+    route_->upgrade_handler(request_, upgrade);
   }
 
   void CallHandler() {
@@ -237,6 +253,13 @@ void HttpServer::AddRoute(HttpMethod method, const std::string& pattern, Handler
                           HttpAccess access, size_t max_body_size) {
   impl_->AddRoute({kHttpMethodNames[ToInteger(method)], std::regex(pattern), std::move(handler),
                    access, max_body_size});
+}
+
+void HttpServer::AddUpgradeRoute(const std::string& pattern, UpgradeHandler handler) {
+  impl_->AddRoute({.method = "GET",
+                   .pattern = std::regex(pattern),
+                   .access = HttpAccess::kAuthenticated,
+                   .upgrade_handler = std::move(handler)});
 }
 
 void HttpServer::AddMonitoringRoutes(std::function<bool()> is_healthy,

@@ -32,6 +32,8 @@ struct HttpResponse {
   std::string content_type = "application/json";
 };
 
+struct HttpUpgrade;  // See http_upgrade.h.
+
 // The body is {"error": message}.
 HttpResponse MakeHttpError(int status, const std::string& message);
 
@@ -41,6 +43,8 @@ class HttpServer {
  public:
   // Called concurrently, on the server's threads. Only that of an authenticated route may block.
   using Handler = std::function<HttpResponse(const HttpRequest&)>;
+  // Takes over a connection. Called on the server's I/O thread, so it must not block.
+  using UpgradeHandler = std::function<void(const HttpRequest&, HttpUpgrade&)>;
 
   // At most `handler_thread_count` authenticated requests are handled at once.
   explicit HttpServer(const std::string& bearer_token, size_t handler_thread_count = 2);
@@ -51,6 +55,9 @@ class HttpServer {
   void AddRoute(HttpMethod method, const std::string& pattern, Handler handler,
                 HttpAccess access = HttpAccess::kAuthenticated,
                 size_t max_body_size = kMaxHttpBodySize);
+  // Adds a WebSocket route. A browser cannot set its headers, so the token is the query parameter
+  // `access_token`. A request whose Origin is not this server gets status 403.
+  void AddUpgradeRoute(const std::string& pattern, UpgradeHandler handler);
   // Adds the public /healthz and /readyz, which answer 200 or 503, and the authenticated /metrics.
   void AddMonitoringRoutes(std::function<bool()> is_healthy, std::function<bool()> is_ready,
                            std::function<std::string()> format_metrics);

@@ -68,8 +68,10 @@ Result<> RotateKeyFile(const fs::path& file, UnixTime now, const KeyRotation& ro
 
 }  // namespace
 
+std::string GenerateBearerToken() { return fmt::format("{:02x}", fmt::join(GenerateKey(), "")); }
+
 Result<> GenerateSecrets(const fs::path& directory, std::span<const Address> etcd_addresses) {
-  const std::string admin_token = fmt::format("{:02x}\n", fmt::join(GenerateKey(), ""));
+  const std::string admin_token = GenerateBearerToken() + "\n";
   return WriteIfMissing(directory / kAdminTokenFile, admin_token)
       .and_then([&] { return WriteIfMissing(directory / kTokenKeysFile, GenerateKeyFile()); })
       .and_then([&] { return WriteIfMissing(directory / kPeerKeysFile, GenerateKeyFile()); })

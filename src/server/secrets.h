@@ -29,6 +29,8 @@ struct Secrets {
   std::string admin_token;  // The bearer token of every HTTP port.
 };
 
+std::string GenerateBearerToken();
+
 // Creates the secrets that `directory` lacks, with mode 0600, and issues etcd's certificates
 // afresh. The members' certificate is valid for the IP addresses of `etcd_addresses`.
 Result<> GenerateSecrets(const std::filesystem::path& directory,

@@ -1,5 +1,6 @@
 // Fixtures: a real local cluster, and headless Chromium.
 import { execFile, execFileSync, spawn } from "node:child_process";
+import { on } from "node:events";
 import { mkdtemp, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -16,6 +17,21 @@ export function launchBrowser(/** @type {string[]} */ args = []) {
   const executablePath =
     process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
   return chromium.launch({ executablePath, args });
+}
+
+/**
+ * Waits until `child` has printed `matchCount` further matches of `pattern`, and returns the last.
+ * @param {import("node:child_process").ChildProcessWithoutNullStreams} child
+ * @param {RegExp} pattern
+ */
+export async function waitForOutput(child, pattern, matchCount = 1) {
+  let output = "";
+  for await (const [chunk] of on(child.stdout, "data", { signal: AbortSignal.timeout(60_000) })) {
+    output += chunk;
+    const matches = [...output.matchAll(new RegExp(pattern, "g"))];
+    if (matches.length >= matchCount) return matches[matchCount - 1];
+  }
+  throw new Error(`expected ${pattern} in the output: ${output}`);
 }
 
 export class LocalCluster {

@@ -5,7 +5,7 @@
 
 namespace localemix {
 
-// Runs espeak-ng for several voices, and encodes each at -30 dBFS as a microphone's frames.
+// Encodes each clip of SynthesizeSampleSpeech as a microphone's frames.
 Result<SpeechClips> SynthesizeSpeechClips();
 
 }  // namespace localemix

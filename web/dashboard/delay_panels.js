@@ -1,5 +1,5 @@
 /** @import { CityPair, Delays, Site } from "./api.js" */
-import { createElement, createRow, formatPercent, getElement } from "./dom.js";
+import { createElement, createRow, formatPercent, getElement } from "../common/dom.js";
 
 const OVER_BUDGET_ROW_COUNT = 14;
 

@@ -1,8 +1,7 @@
 /** @import { Status } from "./api.js" */
-import { createBar, createElement, formatCount, getElement } from "./dom.js";
+import { createBar, formatCount, getElement, prependLogEntry } from "../common/dom.js";
 
 const TIMELINE_LENGTH = 120;
-const MAX_EVENT_COUNT = 100;
 
 /** Derives failovers and changes of health from successive statuses. */
 export class FailoverPanel {
@@ -52,9 +51,6 @@ export class FailoverPanel {
 
   /** @param {string} text */
   #addEvent(text) {
-    const list = getElement("#failovers ol");
-    const time = createElement("time", {}, new Date().toLocaleTimeString());
-    list.prepend(createElement("li", {}, time, text));
-    list.children[MAX_EVENT_COUNT]?.remove();
+    prependLogEntry(getElement("#failovers ol"), text);
   }
 }

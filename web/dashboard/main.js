@@ -1,10 +1,10 @@
 /** @import { Delays, LocaleMap, Status } from "./api.js" */
-import { AuthenticationError, fetchJson, storeToken } from "./api.js";
+import { AuthenticationError, fetchJson, storeToken, storeTokenFromUrl } from "../common/http.js";
 import { renderDelayMatrix, renderOverBudgetPairs } from "./delay_panels.js";
-import { getElement } from "./dom.js";
+import { getElement } from "../common/dom.js";
 import { FailoverPanel } from "./failover_panel.js";
 import { MapPanel } from "./map_panel.js";
-import { Poller } from "./poller.js";
+import { Poller } from "../common/poller.js";
 import { renderSites, renderSummary } from "./status_panels.js";
 
 async function refreshStatus() {
@@ -33,19 +33,9 @@ function renderConnectionState() {
   getElement("main").hidden = needsLogin;
 }
 
-/** @param {string} token */
-function signIn(token) {
-  storeToken(token);
+function refreshPanels() {
   statusPoller.requestRun();
   viewPoller.requestRun();
-}
-
-/** Takes the token from the URL that `localemix admin dashboard` prints. */
-function readTokenFromUrl() {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (!token) return;
-  history.replaceState(null, "", location.pathname);
-  signIn(token);
 }
 
 const statusPoller = new Poller(refreshStatus, renderConnectionState);
@@ -56,7 +46,8 @@ const failoverPanel = new FailoverPanel();
 
 getElement("#login").onsubmit = (event) => {
   event.preventDefault();
-  signIn(/** @type {HTMLInputElement} */ (getElement("#token")).value);
+  storeToken(/** @type {HTMLInputElement} */ (getElement("#token")).value);
+  refreshPanels();
 };
-window.onhashchange = readTokenFromUrl;
-readTokenFromUrl();
+window.onhashchange = () => storeTokenFromUrl() && refreshPanels();
+storeTokenFromUrl();

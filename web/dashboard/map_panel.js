@@ -1,7 +1,7 @@
 /** @import { Site, View } from "./api.js" */
-import { fetchJson } from "./api.js";
-import { Camera } from "./camera.js";
-import { createElement, createSiteLabel, formatCount, getElement } from "./dom.js";
+import { fetchJson } from "../common/http.js";
+import { Camera } from "../common/camera.js";
+import { createElement, createSiteLabel, formatCount, getElement } from "../common/dom.js";
 import { countListeners, drawView, formatDistance } from "./map_renderer.js";
 
 /** The locale map, with pan, zoom and a tooltip. */
@@ -75,10 +75,7 @@ export class MapPanel {
   }
 
   #resizeCanvas() {
-    const { clientWidth, clientHeight } = this.#canvas;
-    Object.assign(this.#camera, { width: clientWidth, height: clientHeight });
-    this.#canvas.width = clientWidth * devicePixelRatio;
-    this.#canvas.height = clientHeight * devicePixelRatio;
+    this.#camera.matchCanvas(this.#canvas);
     this.#handleCameraChange();
   }
 

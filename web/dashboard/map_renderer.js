@@ -1,6 +1,6 @@
 /** @import { Crowd, Tile, View } from "./api.js" */
-/** @import { Camera } from "./camera.js" */
-import { getSiteColor } from "./dom.js";
+/** @import { Camera } from "../common/camera.js" */
+import { getSiteColor } from "../common/dom.js";
 
 const MIN_SHARE_BAR_PIXELS = 20;
 const PLAYER_RADIUS_PIXELS = 3;

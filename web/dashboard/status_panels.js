@@ -8,12 +8,13 @@ import {
   formatPercent,
   getElement,
   getSiteColor,
-} from "./dom.js";
+  renderFigures,
+} from "../common/dom.js";
 
 /** @type {(status: Status, map: LocaleMap, delays: Delays) => void} */
 export function renderSummary(status, map, delays) {
   const availableCount = status.mixers.filter((mixer) => mixer.health === "available").length;
-  const figures = {
+  renderFigures({
     Listeners: formatCount(status.listener_count),
     "Available mixers": `${availableCount} / ${status.mixers.length}`,
     Locales: formatCount(map.locale_count),
@@ -23,12 +24,7 @@ export function renderSummary(status, map, delays) {
     "Solve p99": `${Math.ceil(status.solve_p99_ms)} ms`,
     Epoch: formatCount(status.epoch),
     Leader: `controller ${status.leader}`,
-  };
-  getElement("#summary").replaceChildren(
-    ...Object.entries(figures).map(([name, value]) =>
-      createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)),
-    ),
-  );
+  });
 }
 
 /** @type {(mixer: Mixer, site: Site) => HTMLElement} */

@@ -1,4 +1,4 @@
-/** @import { Bounds } from "./api.js" */
+/** @typedef {[minX: number, minY: number, maxX: number, maxY: number]} Bounds */
 
 const MAX_COORDINATE = 1e6;
 const MIN_SCALE = 2e-4;
@@ -17,6 +17,14 @@ export class Camera {
   scale = 1; // Pixels per metre.
   width = 1;
   height = 1;
+
+  /** Adopts the displayed size of `canvas`, for its bitmap too. @param {HTMLCanvasElement} canvas */
+  matchCanvas(canvas) {
+    this.width = canvas.clientWidth;
+    this.height = canvas.clientHeight;
+    canvas.width = this.width * devicePixelRatio;
+    canvas.height = this.height * devicePixelRatio;
+  }
 
   /** @type {(x: number, y: number) => [number, number]} */
   toScreen(x, y) {

@@ -1,5 +1,3 @@
-/** @import { Site } from "./api.js" */
-
 const SITE_COLORS = [
   "#4cc9f0",
   "#f9c74f",
@@ -15,6 +13,7 @@ const SITE_COLORS = [
   "#a5b8d9",
 ];
 const GOLDEN_ANGLE_DEGREES = 137.5;
+const MAX_LOG_ENTRY_COUNT = 100;
 
 /** @param {number} siteId */
 export function getSiteColor(siteId) {
@@ -56,7 +55,7 @@ export function createRow(...cells) {
   return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
 }
 
-/** @param {Site} site */
+/** @param {{id: number, name: string}} site */
 export function createSiteLabel(site) {
   const swatch = createElement("span", { class: "swatch" });
   swatch.style.background = getSiteColor(site.id);
@@ -68,4 +67,20 @@ export function createBar(fraction) {
   const bar = createElement("div");
   bar.style.height = `${100 * Math.min(fraction, 1)}%`;
   return bar;
+}
+
+/** Fills the page header. @param {Record<string, string>} figures */
+export function renderFigures(figures) {
+  getElement("#summary").replaceChildren(
+    ...Object.entries(figures).map(([name, value]) =>
+      createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value)),
+    ),
+  );
+}
+
+/** @type {(list: HTMLElement, text: string) => void} */
+export function prependLogEntry(list, text) {
+  const time = createElement("time", {}, new Date().toLocaleTimeString());
+  list.prepend(createElement("li", {}, time, text));
+  list.children[MAX_LOG_ENTRY_COUNT]?.remove();
 }

@@ -1,0 +1,54 @@
+#include "cli/playground_command.h"
+
+#include <fmt/core.h>
+
+#include "cli/sample_speech.h"
+#include "cli/token_options.h"
+#include "playground/playground_server.h"
+#include "server/cluster_supervisor.h"
+#include "server/signals.h"
+
+namespace localemix {
+namespace {
+
+struct PlaygroundOptions {
+  std::filesystem::path state_directory;
+  uint16_t port = 0;
+  size_t bot_count = 10;
+};
+
+Result<> RunPlayground(const PlaygroundOptions& options) {
+  BlockControlSignals();
+  const Result<ClusterLayout> layout = LoadCluster(options.state_directory);
+  if (auto result = layout.and_then(FetchProcessIds); !result) return MakeError(result.error());
+  const auto clips = SynthesizeSampleSpeech();
+  if (!clips) return MakeError(clips.error());
+
+  PlaygroundServer server(*layout, [&](uint64_t player_id, Vector3 position) {
+    return MintTokenText({.state_directory = options.state_directory,
+                          .player_id = player_id,
+                          .position = {position.x, position.y, position.z}});
+  });
+  if (auto result = server.StartBots(options.bot_count, *clips); !result) return result;
+  return server.StartListening(options.port).map([](const std::string& url) {
+    fmt::print("Open this page, with headphones. Ctrl-C stops the playground.\n{}\n", url);
+    std::fflush(stdout);
+    while (WaitForControlSignal(1h) != ControlSignal::kTerminate) continue;
+  });
+}
+
+}  // namespace
+
+void AddPlaygroundCommand(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand(
+      "playground", "Serve a page to walk, listen and speak among bots on the local cluster");
+  const auto options = std::make_shared<PlaygroundOptions>();
+  AddStateDirectoryOption(command, options->state_directory);
+  command.add_option("--port", options->port, "TCP port on 127.0.0.1; a free one by default");
+  command.add_option("--bots", options->bot_count, "Number of talking bots")
+      ->check(CLI::Range(size_t{0}, kPlaygroundBotNames.size()))
+      ->capture_default_str();
+  SetAction(command, [options] { return RunPlayground(*options); });
+}
+
+}  // namespace localemix

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "playground/wandering_bot.h"
+#include "playground/web_socket.h"
+#include "server/cluster_supervisor.h"
+
+namespace localemix {
+
+// Runs the bots, and serves the playground's page, its site controls and its visitors.
+class PlaygroundServer {
+ public:
+  static constexpr size_t kMaxVisitors = 8;
+
+  PlaygroundServer(ClusterLayout layout, AvatarRegistry::TokenMinter mint_token);
+
+  // Call before StartListening. The bots take the sites and `clips` in turn.
+  Result<> StartBots(size_t bot_count, const std::vector<std::vector<float>>& clips);
+  // Listens on 127.0.0.1, and returns the page's URL with its token. Port 0 picks a free port.
+  Result<std::string> StartListening(uint16_t port);
+
+ private:
+  Result<SiteId> ParseSite(const HttpRequest& request) const;
+  HttpResponse DescribeCluster() const;
+  HttpResponse ApplySiteAction(const HttpRequest& request, ProcessAction action) const;
+  Result<WebSocketHandler> AdmitVisitor(const HttpRequest& request);
+
+  const ClusterLayout layout_;
+  const std::string token_;
+  AvatarRegistry registry_;  // After StartListening, only the server's I/O thread uses it.
+  std::vector<std::jthread> bots_;
+  HttpServer server_;
+};
+
+}  // namespace localemix

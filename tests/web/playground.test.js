@@ -1,0 +1,185 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { readFile } from "node:fs/promises";
+import { get } from "node:http";
+import { join } from "node:path";
+import { after, afterEach, before, beforeEach, describe, test } from "node:test";
+import { launchBrowser, LocalCluster, waitForOutput } from "./support.js";
+
+const MARKUP_NAME = "<img src=x onerror=alert(1)>";
+const WAV_HEADER_SIZE = 44;
+
+describe("playground", () => {
+  /** @type {LocalCluster} */ let cluster;
+  /** @type {import("playwright-core").Browser} */ let browser;
+  /** @type {import("playwright-core").Page} */ let page;
+  /** @type {import("node:child_process").ChildProcessWithoutNullStreams} */ let playground;
+  /** @type {Error[]} */ let pageErrors;
+
+  /** @param {number} botCount */
+  async function startPlayground(botCount) {
+    playground = cluster.startCommand("playground", "--bots", String(botCount));
+    const [url, host, token] = await waitForOutput(playground, /http:\/\/(.+)\/#token=(\w+)/);
+    return { url, host, token };
+  }
+
+  async function stopPlayground() {
+    if (playground.kill()) assert.deepEqual(await once(playground, "exit"), [0, null]);
+  }
+
+  /** @type {(city: string, botCount: number) => Promise<void>} */
+  async function joinWorld(city, botCount) {
+    await page.goto((await startPlayground(botCount)).url);
+    await page.selectOption("#city", city);
+    await page.click("#join button");
+    await waitForSite(city);
+  }
+
+  /** @type {(name: string) => Promise<void>} */
+  const waitForSite = (name) => page.locator(`#summary dd:text-is("${name}")`).waitFor();
+
+  /**
+   * Resolves with the mean of right minus left, in the meters' units of 70 dB, over the next 20
+   * readings that are not silent. The meters measure the samples that the page plays.
+   * @returns {Promise<number>}
+   */
+  async function measureBalance() {
+    const readings = await page.evaluateHandle(() => /** @type {number[]} */ ([]));
+    await page.waitForFunction((readings) => {
+      const [left, right] = [...document.querySelectorAll("meter")].map(({ value }) => value);
+      return Math.max(left, right) > 0.2 && readings.push(right - left) === 20;
+    }, readings);
+    return readings.evaluate((values) => values.reduce((sum, value) => sum + value) / values.length);
+  }
+
+  before(async () => {
+    cluster = await LocalCluster.startCluster("--sites", "Tokyo,London,Sao Paulo");
+    const speechFile = join(cluster.directory, "speech.wav");
+    execFileSync("espeak-ng", ["-w", speechFile, "Can anybody hear me over there?"]);
+    browser = await launchBrowser([
+      "--use-fake-device-for-media-stream",
+      `--use-file-for-fake-audio-capture=${speechFile}`,
+    ]);
+  });
+  after(async () => {
+    await browser.close();
+    await cluster.stopCluster();
+  });
+  beforeEach(async () => {
+    page = await browser.newPage({ permissions: ["microphone"] });
+    pageErrors = [];
+    page.on("pageerror", (error) => pageErrors.push(error));
+  });
+  afterEach(async () => {
+    await page.close();
+    await stopPlayground();
+    assert.deepEqual(pageErrors, []);
+  });
+
+  test("plays a bot on the side where it stands, as the visitor walks", async () => {
+    await joinWorld("London", 1);
+    await page.getByRole("row", { name: /Amir Tokyo \d m \d+ ms/ }).waitFor();
+    assert.ok((await measureBalance()) > 0.04, "expected the bot on the right");
+
+    // The table shows the distance only while the bot speaks, so the visitor stops in its pauses.
+    const row = page.getByRole("row", { name: "Amir" });
+    while (!/\d\d m\b/.test(await row.innerText())) await page.keyboard.press("d", { delay: 200 });
+    assert.ok((await measureBalance()) < -0.04, "expected the bot on the left");
+  });
+
+  test("walks to a click, and is heard by a second client while the key is held", async () => {
+    await joinWorld("London", 0);
+    const file = join(cluster.directory, "heard.wav");
+    // Out of range of the origin, where the visitor starts.
+    const listener = cluster.startCommand("talk", "--position", "0,43,0", "--record", file);
+    await waitForOutput(listener, /state=connected/);
+    const { width } = await page.$eval("#map", (map) => ({ width: map.clientWidth }));
+    await page.click("#map", { position: { x: width / 2, y: 20 } });
+    await page.keyboard.down("t");
+    await waitForOutput(listener, /level_db=-[123]\d /, 30);
+    const stopped = waitForOutput(listener, /speaker_stopped/);
+    await page.keyboard.up("t");
+    await stopped;
+
+    const samples = new Int16Array(new Uint8Array(await readFile(file)).buffer, WAV_HEADER_SIZE);
+    assert.ok(samples.some((sample) => sample > 100));
+  });
+
+  test("keeps playing when the visitor's site is killed, and returns to it", async () => {
+    await joinWorld("London", 1);
+    await page.getByRole("button", { name: "Kill London" }).click();
+    await page.getByText(/Failover to mixer \d+ in (Tokyo|Sao Paulo)/).first().waitFor();
+    await page.getByRole("button", { name: "Restart London" }).waitFor();
+    assert.ok((await measureBalance()) > 0.04);
+    await page.getByRole("button", { name: "Restart London" }).click();
+    await waitForSite("London");
+  });
+
+  test("shows names as text", async () => {
+    const sites = [0, 1, 2].map((id) => ({ id, name: MARKUP_NAME, is_running: true }));
+    await page.route("**/v1/cluster", (route) =>
+      route.fulfill({ json: { hearing_range: 40, sites } }),
+    );
+    await joinWorld(MARKUP_NAME, 1);
+    for (const panel of ["#speakers", "#sites", "#events"]) {
+      await page.locator(panel).getByText(MARKUP_NAME).first().waitFor();
+    }
+    assert.equal(await page.locator("img[src=x]").count(), 0);
+  });
+
+  test("refuses a wrong token and a foreign origin", async () => {
+    const { host, token } = await startPlayground(0);
+    assert.match(host, /^127\.0\.0\.1:/);
+    /** @type {(path: string, origin: string, method?: string) => Promise<number>} */
+    const fetchStatus = async (path, origin, method) => {
+      const request = get(`http://${host}${path}`, { method, headers: { origin } });
+      return (await once(request, "response"))[0].resume().statusCode;
+    };
+    assert.equal(await fetchStatus("/v1/sites/0/voice?access_token=0", `http://${host}`), 401);
+    assert.equal(await fetchStatus(`/v1/sites/0/voice?access_token=${token}`, "null"), 403);
+    assert.equal(await fetchStatus(`/v1/cluster?access_token=${token}`, `http://${host}`), 401);
+    assert.equal(await fetchStatus("/v1/sites/0/kill", `http://${host}`, "POST"), 401);
+    await page.goto(`http://${host}`);
+    await page.getByText("with its token").waitFor();
+  });
+
+  test("closes a WebSocket that breaks a limit, with the reason", async () => {
+    const { url, host, token } = await startPlayground(0);
+    await page.goto(url);
+    /**
+     * A number in `messages` stands for a binary message of that size.
+     * @type {(messages: (string | number)[], site?: number, socketCount?: number) => Promise<string>}
+     */
+    const fetchCloseReason = (messages, site = 0, socketCount = 1) =>
+      page.evaluate(
+        ({ url, messages, socketCount }) =>
+          new Promise((resolve) => {
+            for (let index = 0; index < socketCount; index++) {
+              const socket = new WebSocket(url);
+              socket.onclose = ({ code, reason }) => resolve(`${code} ${reason}`);
+              socket.onopen = () => {
+                for (const message of messages) {
+                  socket.send(typeof message === "string" ? message : new ArrayBuffer(message));
+                }
+              };
+            }
+          }),
+        { url: `ws://${host}/v1/sites/${site}/voice?access_token=${token}`, messages, socketCount },
+      );
+    assert.match(await fetchCloseReason([8196]), /^1009/);
+    assert.match(await fetchCloseReason([8192, 3]), /audio of 3 bytes/);
+    assert.match(await fetchCloseReason(["["]), /expected a JSON object/);
+    assert.match(await fetchCloseReason(['{"x": 1e30}']), /x: expected .* got 1e\+30/);
+    assert.match(await fetchCloseReason(Array(5000).fill(4)), /over 250 messages per second/);
+    assert.match(await fetchCloseReason([], 3), /site 3: expected 0 to 2/);
+    assert.match(await fetchCloseReason([], 0, 9), /at most 8 visitors/);
+  });
+
+  test("stops cleanly during a visit, and the page reports it", async () => {
+    await joinWorld("Tokyo", 1);
+    await stopPlayground();
+    await page.locator("#error").waitFor();
+    await page.locator("#join").waitFor();
+  });
+});

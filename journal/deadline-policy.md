@@ -42,6 +42,19 @@ overrides only encode the result.
 Free returns change no miss rate. After 10 minutes they left 300 overrides instead of 355 among
 3,000 players.
 
+## The fairness weight
+
+The table above has a weight of 0.18. With the built-in model, that left the simulator's excess above
+its goal of 45 ms, so the default is 0.55. It costs most where capacity is short.
+
+| Weight | Simulator, built-in model, seed 2: excess, misses | Simulator, measured matrix, seed 2: misses | Evaluator: misses | Evaluator, `peak` with full sites: misses, handovers |
+|---|---|---|---|---|
+| 0.18 | 47.2, 2.12 | 1.52 | 1.58 | 1.36, 0.96 |
+| 0.35 | 45.5, 2.22 | 1.52 | | |
+| 0.55 | 44.8, 2.26 | 1.53 | 1.70 | 1.76, 1.13 |
+
+A convex gain in the mixer's choice of second uplinks did not help: the excess was 48.2 ms.
+
 ## What did not help (evaluator, 38 ms, from 2.27)
 
 | Idea | Misses |

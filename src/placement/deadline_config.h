@@ -25,7 +25,7 @@ struct DeadlineConfig {
   Duration marginal_route = 110500us;
   float marginal_weight = 0.07F;
   // The cost of 50 ms in excess of the best route. It grows with the square of the excess.
-  float fairness_weight = 0.18F;
+  float fairness_weight = 0.55F;
   // Each listener also hears a virtual speaker with its own delays, which keeps a listener without
   // neighbours near home. Must be positive.
   float virtual_speaker_weight = 0.1F;

@@ -27,9 +27,7 @@ bool NeedsCursor(const MixContext& context, const MixListener& listener, const S
 // The last frame that the listener has passed, here or at its predecessor. `speaker` is active.
 uint32_t FindPassedSequence(const MixContext& context, const MixListener& listener,
                             const Speaker& speaker) {
-  const bool is_scheduled = listener.state == MixListener::State::kScheduled;
-  const size_t due_count = speaker.buffer.CountFramesDueBy(
-      is_scheduled ? listener.window.slot - listener.window.width : context.slot);
+  const size_t due_count = speaker.buffer.CountFramesDueBy(listener.GetPassedSlot(context.slot));
   const auto& frames = speaker.buffer.GetFrames();
   const uint32_t sequence = due_count > 0 ? frames[due_count - 1].sequence
                                           : frames[0].sequence - frames[0].missing_count - 1;

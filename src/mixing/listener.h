@@ -38,6 +38,10 @@ struct MixListener {
 
   // Ignores a volume that is NaN or out of bounds.
   void SetSettings(const ListenerSettings& new_settings);
+  // The frames due by this slot have had their mix. Those due by `released_slot` are released.
+  Slot GetPassedSlot(Slot released_slot) const {
+    return state == State::kScheduled ? window.slot - window.width : released_slot;
+  }
   bool HasPose() const { return pose.time != kDistantPast; }
 
   // The volume at which it hears `frame` when in range. 0 for its own voice, a muted or blocking

@@ -13,7 +13,7 @@ namespace {
 
 using State = MixListener::State;
 
-// After a stall, the mixes of older slots are skipped.
+// An engine that falls further behind skips to the present.
 constexpr Duration kMaxLag = 400ms;
 // A mixer that is behind must keep reading grants, or its leases expire while it catches up.
 constexpr Slot kMaxSlotsPerPoll = kSlotsPerFrame;
@@ -51,7 +51,8 @@ class MixEngine::Impl {
     context_.limits = ladder_.GetLimits();
   }
 
-  bool IsOverloaded() const { return context_.limits.is_overloaded; }
+  bool IsOverloaded() const { return ladder_.IsOverloaded(); }
+  bool IsSaturated() const { return ladder_.IsSaturated(); }
 
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
     using InsertResult = JitterBuffer::InsertResult;
@@ -122,7 +123,7 @@ class MixEngine::Impl {
     context_.now = now;
     decode_queue_.DecodeFrames();
     if (!resumptions_.empty()) MixBacklogs();
-    if (const Slot limit = FloorToSlot(now - kMaxLag); FindNextSlot() < limit) SkipSlots(limit);
+    if (FindNextSlot() < FloorToSlot(now - kMaxLag)) SkipSlots(FloorToSlot(now - kFrameDuration));
     const Slot last_slot = std::min(FloorToSlot(now), FindNextSlot() + kMaxSlotsPerPoll - 1);
     for (Slot slot = FindNextSlot(); slot <= last_slot; slot = FindNextSlot()) MixSlot(slot);
     context_.slot = last_slot;
@@ -238,33 +239,20 @@ class MixEngine::Impl {
   // Releases the frames due by `last_slot` without mixing them, and tells the listeners nearby.
   void SkipSlots(Slot last_slot) {
     SpeakerTable& speakers = context_.speakers;
-    Notice notice{NoticeReason::kLate, kDistantFuture, kDistantPast};
-    const auto cover_last_frames = [&](std::span<Speaker* const> skipped) {
-      for (const Speaker* speaker : skipped) {
-        const BufferedFrame& frame = speaker->buffer.GetLastReleased();
-        if (frame.due_slot <= context_.slot - kSlotsPerFrame) continue;
-        notice.start = std::min(notice.start, frame.GetGapStart() - kFrameDuration);
-        notice.end = std::max(notice.end, frame.capture_time);
-      }
+    while (speakers.GetNextDueSlot() <= last_slot)
+      speakers.ReleaseFrames(speakers.GetNextDueSlot());
+    const auto is_mixing = [](const auto& entry) {
+      return entry && entry->state != State::kStopped;
     };
-    cover_last_frames(speakers.GetActiveSpeakers());
-    while (speakers.GetNextDueSlot() <= last_slot) {
-      cover_last_frames(speakers.ReleaseFrames(speakers.GetNextDueSlot()));
+    RunInChunks(workers_, std::span(listeners_), kMaxListenersPerTask, [&](auto batch, size_t) {
+      for (const auto& listener : batch) {
+        if (is_mixing(listener)) ReportSkippedFrames(context_, *listener);
+      }
+    });
+    for (const auto& listener : listeners_) {
+      if (is_mixing(listener)) scheduler_.SetState(*listener, State::kSilent);
     }
     context_.slot = last_slot;
-
-    for (const auto& listener : listeners_) {
-      if (!listener || listener->state == State::kStopped) continue;
-      scheduler_.SetState(*listener, State::kSilent);
-      const bool has_missed_frames = speakers.GetGrid().HasMatch(
-          listener->pose.instance, listener->pose.pose.position, context_.GetSearchRadius(),
-          [&](const Speaker& speaker) {
-            return IsWithinReach(context_, {*listener, speaker, speaker.buffer.GetLastReleased()});
-          });
-      if (has_missed_frames && notice.start <= notice.end) {
-        context_.output.EmitNotice(listener->index, notice);
-      }
-    }
   }
 
   MixContext context_;
@@ -293,6 +281,8 @@ void MixEngine::SetUtilization(TimePoint now, double utilization) {
 }
 
 bool MixEngine::IsOverloaded() const { return impl_->IsOverloaded(); }
+
+bool MixEngine::IsSaturated() const { return impl_->IsSaturated(); }
 
 void MixEngine::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
   impl_->InsertFrame(arrival, frame);

@@ -66,8 +66,10 @@ class MixEngine {
   void SetWorldSettings(const WorldSettings& settings);
   // The measured busy share of the mixer's time, about every 100 ms. Drives the overload ladder.
   void SetUtilization(TimePoint now, double utilization);
-  // True while lowering the encoder's complexity does not suffice.
+  // True once cheaper mixes have not sufficed for over a second, and until the load has fallen.
   bool IsOverloaded() const;
+  // True while no idle time remains after several seconds of overload. Only fewer listeners help.
+  bool IsSaturated() const;
 
   // Copies `frame`. Accepts duplicates and any order.
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame);

@@ -24,5 +24,7 @@ void ReportGap(const MixContext& context, const Delivery& delivery, int missing_
 void ReportDrop(const MixContext& context, const Delivery& delivery);
 // Reports a frame that the range check has excluded, if a stale position or its delay is the cause.
 void ReportRangeExclusion(const MixContext& context, const Delivery& delivery);
+// Reports every released frame that has not yet had its mix.
+void ReportSkippedFrames(const MixContext& context, const MixListener& listener);
 
 }  // namespace localemix

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <limits>
+#include <utility>
 
 namespace localemix {
 namespace {
@@ -17,18 +18,31 @@ struct Level {
 constexpr std::array<Level, 6> kLevels = {{
     {{}, 0, 0.7},
     {{0, kSlotsPerFrame / 2}, 0.45, 0.85},
-    {{0, kSlotsPerFrame, 1, true}, 0.55, 0.95},
-    {{0, kSlotsPerFrame, 0.7F, true}, 0.8, 0.95},
-    {{0, kSlotsPerFrame, 0.4F, true}, 0.8, 0.95},
-    {{0, kSlotsPerFrame, 0, true}, 0.8},
+    {{0, kSlotsPerFrame}, 0.55, 0.95},
+    {{0, kSlotsPerFrame, 0.7F}, 0.8, 0.95},
+    {{0, kSlotsPerFrame, 0.4F}, 0.8, 0.95},
+    {{0, kSlotsPerFrame, 0}, 0.8},
 }};
 
 constexpr Duration kAscendDelay = 200ms;
 constexpr Duration kDescendDelay = 1s;
 
+// A mixer that jumps from half to full load is overloaded after 1.8 s, and saturated after 3.8 s.
+constexpr Duration kSmoothingTime = 1500ms;
+constexpr Duration kMaxSampleWeight = 200ms;  // A pause of the process yields one long sample.
+constexpr double kOverloadedAbove = 0.85;
+constexpr double kRecoveredBelow = 0.65;
+constexpr double kSaturatedAbove = 0.96;
+
 }  // namespace
 
 void OverloadLadder::SetUtilization(TimePoint now, double utilization) {
+  const Duration weight = std::min(now - std::exchange(update_time_, now), kMaxSampleWeight);
+  mean_utilization_ +=
+      (utilization - mean_utilization_) * ToSeconds(weight) / ToSeconds(kSmoothingTime);
+  is_overloaded_ = mean_utilization_ > (is_overloaded_ ? kRecoveredBelow : kOverloadedAbove);
+  is_saturated_ = std::min(mean_utilization_, utilization) > kSaturatedAbove;
+
   const Level& level = kLevels[level_];
   busy_since_ = utilization > level.ascend_above ? std::min(busy_since_, now) : kDistantFuture;
   idle_since_ = utilization < level.descend_below ? std::min(idle_since_, now) : kDistantFuture;

@@ -9,7 +9,6 @@ struct LoadLimits {
   int max_complexity = 10;
   int min_mix_length = kSlotsPerFrame / 4;  // In slots.
   float range_share = 1;  // Speakers beyond this share of the hearing range may be refused.
-  bool is_overloaded = false;
 };
 
 // Sheds work one step at a time while the mixer is too busy, and restores it afterwards.
@@ -17,9 +16,16 @@ class OverloadLadder {
  public:
   void SetUtilization(TimePoint now, double utilization);
   const LoadLimits& GetLimits() const;
+  // As in MixEngine. Both make listeners move, so they follow a smoothed utilization.
+  bool IsOverloaded() const { return is_overloaded_; }
+  bool IsSaturated() const { return is_saturated_; }
 
  private:
   size_t level_ = 0;
+  double mean_utilization_ = 0;
+  TimePoint update_time_ = kDistantPast;
+  bool is_overloaded_ = false;
+  bool is_saturated_ = false;
   TimePoint busy_since_ = kDistantFuture;
   TimePoint idle_since_ = kDistantFuture;
 };

@@ -90,6 +90,7 @@ void SceneBuilder::AddSegment(const Speaker& speaker, SegmentChoice choice) {
       .part_index = choice.part_index,
       .blend = choice.blend,
       .level = decoded.level,
+      .spurt_index = frame.spurt_index,
       .rotation = static_cast<uint8_t>(frame.sequence + HashInteger(ToInteger(speaker.id))),
       .has_new_delay = frame.has_new_delay,
       .is_performer = frame.is_performer,

@@ -20,6 +20,7 @@ struct SceneSegment {
   uint8_t part_index = 0;
   Blend blend = Blend::kNone;
   uint8_t level = 0;
+  uint8_t spurt_index = 0;
   uint8_t rotation = 0;  // Counts the speaker's frames from an arbitrary origin.
   bool has_new_delay = false;
   bool is_performer = false;

@@ -73,10 +73,15 @@ size_t VoiceSelector::RefuseFarthest(const Scene& scene, const MixListener& list
   if (context_.limits.range_share == 1 || columns.size() <= kProtectedVoiceCount) {
     return columns.size();
   }
+  const auto [newest, oldest] = std::minmax_element(
+      columns.begin(), columns.end(),
+      [&](uint32_t a, uint32_t b) { return scene.segments[a].age < scene.segments[b].age; });
+  const Duration min_age = FromCompactDelay(scene.segments[*newest].age);
+  const Duration max_age = FromCompactDelay(scene.segments[*oldest].age + 1);
   Notice notice{.reason = NoticeReason::kRefusedForLoad,
-                .start = scene.oldest_capture_time,
-                .end = context_.now,
-                .beyond_distance = FindRefusalDistance(scene, columns)};
+                .start = GetSlotTime(scene.window.slot) - max_age,
+                .end = GetSlotTime(scene.window.slot) - min_age,
+                .beyond_distance = FindRefusalDistance(scene, columns, (min_age + max_age) / 2)};
   size_t count = 0;
   for (const uint32_t column : columns) {
     if (distances_[column] <= notice.beyond_distance || scene.segments[column].is_performer) {
@@ -89,14 +94,17 @@ size_t VoiceSelector::RefuseFarthest(const Scene& scene, const MixListener& list
   return count;
 }
 
-float VoiceSelector::FindRefusalDistance(const Scene& scene,
-                                         std::span<const uint32_t> columns) const {
+// Voices have different delays, so only those count who were talking at one instant, `age` ago.
+float VoiceSelector::FindRefusalDistance(const Scene& scene, std::span<const uint32_t> columns,
+                                         Duration age) const {
   constexpr size_t kBucketCount = 40;
   const float bucket_width = context_.world.hearing_range / kBucketCount;
   std::array<uint32_t, kBucketCount + 1> voice_counts{};
   for (const uint32_t column : columns) {
     const SceneSegment& segment = scene.segments[column];
-    const bool is_voice = segment.part_index < kPartsPerFrame && segment.blend != Blend::kFadeOut;
+    const Duration lead = age - FromCompactDelay(segment.age);
+    const bool is_voice = segment.part_index < kPartsPerFrame && segment.blend != Blend::kFadeOut &&
+                          lead > -kFrameDuration && lead <= segment.spurt_index * kFrameDuration;
     voice_counts[static_cast<size_t>(distances_[column] / bucket_width)] += is_voice ? 1 : 0;
   }
   size_t bucket = 0;

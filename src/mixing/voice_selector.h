@@ -29,7 +29,8 @@ class VoiceSelector {
                         std::span<uint32_t> columns);
   float CheckSegment(const SceneSegment& segment, const MixListener& listener,
                      bool is_in_range) const;
-  float FindRefusalDistance(const Scene& scene, std::span<const uint32_t> columns) const;
+  float FindRefusalDistance(const Scene& scene, std::span<const uint32_t> columns,
+                            Duration age) const;
 
   const MixContext& context_;
   std::vector<uint32_t> columns_;

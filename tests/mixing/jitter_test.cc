@@ -171,6 +171,11 @@ TEST_F(JitterTest, ReportsTheFramesSkippedInALongStallOfTheMixer) {
   EXPECT_EQ(listener.ListHeardFrames(speaker).back(), 149);
   EXPECT_LT(listener.ListHeardFrames(speaker).size(), 75);
   EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 150), IsEmpty());
+  size_t reported_count = 0;
+  for (const Notice& notice : listener.recording.notices) {
+    reported_count += (notice.end - notice.start) / kFrameDuration + 1;
+  }
+  EXPECT_EQ(reported_count + listener.ListHeardFrames(speaker).size(), 150);
 }
 
 }  // namespace

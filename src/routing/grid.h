@@ -1,20 +1,18 @@
 #pragma once
 
-// The fixed horizontal grid of subscriptions. A tile has 8 x 8 blocks, and a block 8 x 8 cells.
+// The fixed horizontal grid of subscriptions. A tile has 4 x 4 blocks, and a block 8 x 8 cells.
 
 #include <algorithm>
-#include <array>
 #include <compare>
-#include <utility>
 
 #include "base/geometry.h"
 #include "base/ids.h"
 
 namespace localemix {
 
-inline constexpr float kCellSize = 8;  // Metres.
+inline constexpr float kCellSize = 16;  // Metres.
 inline constexpr int kBlockShift = 3;   // Log2 of the cells along a block's edge.
-inline constexpr int kTileShift = 6;    // Log2 of the cells along a tile's edge.
+inline constexpr int kTileShift = 5;    // Log2 of the cells along a tile's edge.
 inline constexpr int kBlockWidth = 1 << kBlockShift;
 inline constexpr int kTileWidth = 1 << kTileShift;
 inline constexpr int kBlocksPerTileEdge = kTileWidth / kBlockWidth;
@@ -36,19 +34,6 @@ struct TileKey {
   }
 };
 
-// In metres.
-struct Disc {
-  InstanceId instance{};
-  float x = 0;
-  float y = 0;
-  float radius = 0;
-
-  bool ContainsDisc(const Disc& other) const {
-    return instance == other.instance &&
-           GetLength({x - other.x, y - other.y, 0}) + other.radius <= radius;
-  }
-};
-
 // A rectangle of cells, with inclusive bounds. Empty by default.
 struct CellBox {
   InstanceId instance{};
@@ -57,6 +42,10 @@ struct CellBox {
   int32_t max_x = -1;
   int32_t max_y = -1;
 
+  bool ContainsBox(const CellBox& other) const {
+    return instance == other.instance && min_x <= other.min_x && min_y <= other.min_y &&
+           max_x >= other.max_x && max_y >= other.max_y;
+  }
   bool OverlapsTile(const TileKey& tile) const {
     return instance == tile.instance && min_x >> kTileShift <= tile.x &&
            min_y >> kTileShift <= tile.y && max_x >> kTileShift >= tile.x &&
@@ -88,11 +77,10 @@ inline CellAddress LocateCell(InstanceId instance, Vector3 position) {
           CellMask{1} << ((y & (kBlockWidth - 1)) * kBlockWidth + (x & (kBlockWidth - 1)))};
 }
 
-// The smallest box that holds `disc`.
-inline CellBox MakeCellBox(const Disc& disc) {
-  return {disc.instance, ToCellCoordinate(disc.x - disc.radius),
-          ToCellCoordinate(disc.y - disc.radius), ToCellCoordinate(disc.x + disc.radius),
-          ToCellCoordinate(disc.y + disc.radius)};
+// The smallest box that holds every point within `radius` metres of `center`.
+inline CellBox MakeCellBox(InstanceId instance, Vector3 center, float radius) {
+  return {instance, ToCellCoordinate(center.x - radius), ToCellCoordinate(center.y - radius),
+          ToCellCoordinate(center.x + radius), ToCellCoordinate(center.y + radius)};
 }
 
 // Calls `visit(tile)` for each tile that `box` overlaps.
@@ -105,27 +93,23 @@ void VisitTiles(const CellBox& box, const Function& visit) {
   }
 }
 
-// Calls `visit(block, cells)` for each block of `tile` with cells that `disc` touches.
+// Calls `visit(block, cells)` for each block of `tile` in which `box` has cells.
 template <typename Function>
-void VisitBlocks(const Disc& disc, const TileKey& tile, const Function& visit) {
-  const CellBox box = MakeCellBox(disc);
-  const int32_t origin_x = tile.x * kTileWidth;
+void VisitBlocks(const CellBox& box, const TileKey& tile, const Function& visit) {
+  constexpr int32_t kLastCell = kBlockWidth - 1;
+  constexpr CellMask kFirstColumn = 0x0101010101010101;
+  const int32_t min_x = std::max(box.min_x, tile.x * kTileWidth);
+  const int32_t min_y = std::max(box.min_y, tile.y * kTileWidth);
+  const int32_t max_x = std::min(box.max_x, (tile.x + 1) * kTileWidth - 1);
   const int32_t max_y = std::min(box.max_y, (tile.y + 1) * kTileWidth - 1);
-  std::array<CellMask, kBlocksPerTileEdge> masks{};  // Of the current row of blocks.
-  for (int32_t y = std::max(box.min_y, tile.y * kTileWidth); y <= max_y; ++y) {
-    const float gap = std::max(std::abs((y + 0.5F) * kCellSize - disc.y) - kCellSize / 2, 0.0F);
-    const float reach = std::sqrt(std::max(disc.radius * disc.radius - gap * gap, 0.0F));
-    const int32_t first = std::clamp(ToCellCoordinate(disc.x - reach) - origin_x, 0, kTileWidth);
-    const int32_t end = std::clamp(ToCellCoordinate(disc.x + reach) + 1 - origin_x, 0, kTileWidth);
-    for (int32_t x = first; x < end; x = (x / kBlockWidth + 1) * kBlockWidth) {
-      const auto row =
-          static_cast<uint8_t>(((1 << std::min(end - x, kBlockWidth)) - 1) << x % kBlockWidth);
-      masks[x / kBlockWidth] |= CellMask{row} << (y & (kBlockWidth - 1)) * kBlockWidth;
-    }
-    if (y != max_y && (y + 1) % kBlockWidth != 0) continue;
-    for (int32_t column = 0; column < kBlocksPerTileEdge; ++column) {
-      const CellMask cells = std::exchange(masks[column], 0);
-      if (cells != 0) visit(ToBlockIndex(column * kBlockWidth, y), cells);
+  for (int32_t y = min_y; y <= max_y; y = (y | kLastCell) + 1) {
+    const int32_t height = std::min(y | kLastCell, max_y) - y + 1;
+    const CellMask column = kFirstColumn >> (kBlockWidth - height) * kBlockWidth
+                                                << (y & kLastCell) * kBlockWidth;
+    for (int32_t x = min_x; x <= max_x; x = (x | kLastCell) + 1) {
+      const int32_t width = std::min(x | kLastCell, max_x) - x + 1;
+      const CellMask row = ((CellMask{1} << width) - 1) << (x & kLastCell);
+      visit(ToBlockIndex(x, y), row * column);
     }
   }
 }

@@ -5,13 +5,11 @@ namespace {
 
 constexpr Duration kBatchInterval = 250ms;
 // From a player's movement until its peers apply the subscription: the uplink, the wait for a
-// batch and a one-way trip between sites, less the 200 ms that a position may be old.
-constexpr float kSubscriptionLeadSeconds = 0.5F;
+// batch and a one-way trip between sites.
+constexpr float kSubscriptionLeadSeconds = 0.75F;
 // Presence leads by this much more, because peers answer it with their subscriptions.
 constexpr float kPresenceLeadSeconds = 1;
-// Metres that a player moves before its subscription is renewed.
-constexpr float kActiveSlack = 3;
-// A dormant subscription attracts no frames, so it trades precision for fewer updates.
+// Metres. A dormant subscription attracts no frames, so it trades precision for fewer updates.
 constexpr float kInactiveSlack = 24;
 // Presence outlasts a tile's last player, so that movement along a border does not repeat it.
 constexpr Duration kPresenceLinger = 5s;
@@ -35,27 +33,25 @@ bool InterestTable::UpdatePlayer(PlayerIndex index, const VerifiedPose& pose, In
   if (interest == Interest::kDormant && lease_holder == kNoNode) interest = Interest::kNone;
   if (interest != Interest::kDormant) lease_holder = kNoNode;
   if (index >= players_.size()) players_.resize(index + 1);
-  const auto make_disc = [&](float disc_radius) {
-    return Disc{pose.instance, pose.pose.position.x, pose.pose.position.y, disc_radius};
+  const auto make_box = [&](float box_radius) {
+    return MakeCellBox(pose.instance, pose.pose.position, box_radius);
   };
   const Player& previous = players_[index];
-  const bool is_active = interest == Interest::kActive;
-  const float needed_radius = hearing_range_ + pose.max_speed * kSubscriptionLeadSeconds;
-  const float radius = needed_radius + (is_active ? kActiveSlack : kInactiveSlack);
+  const float radius = hearing_range_ + pose.max_speed * kSubscriptionLeadSeconds;
   if (interest == previous.interest && lease_holder == previous.lease_holder &&
-      radius == previous.subscribed.radius &&
-      previous.subscribed.ContainsDisc(make_disc(needed_radius))) {
+      radius == previous.radius && previous.subscribed.ContainsBox(make_box(radius))) {
     return false;
   }
 
-  const bool is_urgent =
-      is_active && (previous.interest != Interest::kActive ||
-                    !previous.subscribed.ContainsDisc(make_disc(hearing_range_)));
-  const Player player{make_disc(radius),
-                      MakeCellBox(make_disc(radius + pose.max_speed * kPresenceLeadSeconds)),
-                      interest, lease_holder};
+  const bool is_active = interest == Interest::kActive;
+  const bool is_urgent = is_active && (previous.interest != Interest::kActive ||
+                                       !previous.subscribed.ContainsBox(make_box(hearing_range_)));
+  const float subscribed_radius = radius + (is_active ? 0 : kInactiveSlack);
+  const Player player{make_box(subscribed_radius),
+                      make_box(subscribed_radius + pose.max_speed * kPresenceLeadSeconds), interest,
+                      lease_holder, radius};
   ReplacePlayer(index, player);
-  if (is_urgent) MarkTilesUrgent(MakeCellBox(player.subscribed));
+  if (is_urgent) MarkTilesUrgent(player.subscribed);
   return is_urgent;
 }
 
@@ -65,7 +61,7 @@ void InterestTable::RemovePlayer(PlayerIndex index) {
   if (presence_count_ == 0) next_batch_ = kDistantPast;
 }
 
-const Disc* InterestTable::FindActiveDisc(PlayerIndex index) const {
+const CellBox* InterestTable::FindActiveCells(PlayerIndex index) const {
   const bool is_active = index < players_.size() && players_[index].interest == Interest::kActive;
   return is_active ? &players_[index].subscribed : nullptr;
 }

@@ -33,7 +33,7 @@ class InterestTable {
                     NodeId lease_holder);
   void RemovePlayer(PlayerIndex index);
   // Returns null unless the player has Interest::kActive.
-  const Disc* FindActiveDisc(PlayerIndex index) const;
+  const CellBox* FindActiveCells(PlayerIndex index) const;
 
   void FlushUrgentChanges(TimePoint now, InterestOutput& output);
   // Passes on the urgent changes and, when a batch is due, all others.
@@ -42,10 +42,11 @@ class InterestTable {
 
  private:
   struct Player {
-    Disc subscribed;   // With Interest::kNone, only the bound on movement without an update.
-    CellBox presence;  // Holds `subscribed`. Empty for an unused index.
+    CellBox subscribed;  // With Interest::kNone, only the bound on movement without an update.
+    CellBox presence;    // Holds `subscribed`. Empty for an unused index.
     Interest interest{};
     NodeId lease_holder{};  // kNoNode unless dormant.
+    float radius = 0;       // Metres: the hearing range and the margin.
   };
 
   struct Tile {

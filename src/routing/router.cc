@@ -144,12 +144,11 @@ void Router::UpdatePlayer(TimePoint /*now*/, PlayerIndex player, const VerifiedP
 void Router::RemovePlayer(PlayerIndex player) { impl_->interests_.RemovePlayer(player); }
 
 bool Router::IsSubscribed(PlayerIndex player) const {
-  const Disc* disc = impl_->interests_.FindActiveDisc(player);
-  if (disc == nullptr) return false;
+  const CellBox* cells = impl_->interests_.FindActiveCells(player);
+  if (cells == nullptr) return false;
   const auto pending = impl_->pending_subscriptions_.find(player);
   if (pending == impl_->pending_subscriptions_.end()) return true;
-  if (!pending->second || !impl_->CheckAcknowledgements(MakeCellBox(*disc), *pending->second))
-    return false;
+  if (!pending->second || !impl_->CheckAcknowledgements(*cells, *pending->second)) return false;
   impl_->pending_subscriptions_.erase(pending);
   return true;
 }

@@ -43,4 +43,6 @@ A long wait alone would break the 5 s recovery after a teleport or a link change
   blocked ones too. They are now sealed.
 - An isolated mixer named its listeners' successors. It cannot know who is alive, and one listener waited
   3.2 s on a dead choice. The client now offers its own standby.
+- Following a shard's owner at once, without the 2 s dwell, looked fairer to `min-sum`. Its handovers rose from
+  1.8 to 2.8 per listener-minute and its misses from 42.3% to 44.3% (measured, 2,000 players). Reverted.
 - A mixer that got SIGTERM told only the controller, so peers kept naming it as standby.

@@ -89,9 +89,8 @@ void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& pla
   if (plan.is_on_owner) return;
 
   const MixerEndpoint* target = context_.roster.FindMixer(owner->site, owner->id);
-  if (target != nullptr &&
-      (assignment.is_override || context_.GetMap().GetPolicy() != Policy::kDeadline ||
-       context_.status.is_draining || context_.now >= off_owner_time + kShardDwellTime)) {
+  if (target != nullptr && (assignment.is_override || context_.status.is_draining ||
+                            context_.now >= off_owner_time + kShardDwellTime)) {
     plan.redirect = *target;
   }
 }

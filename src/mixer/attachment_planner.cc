@@ -25,8 +25,8 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
   PlanState& state = attachment.planning;
   const TimePoint now = context_.now;
   const bool has_new_roster = state.roster_version != context_.roster.GetVersion();
-  const bool needs_evacuation = context_.status.is_isolated && state.plan.standby &&
-                                state.plan.redirect != state.plan.standby;
+  const bool needs_evacuation =
+      context_.status.is_isolated && state.plan.evacuation == Evacuation::kNone;
   if (now < state.update_time && !needs_evacuation) return;
   state.update_time = now + kUpdateInterval;
 

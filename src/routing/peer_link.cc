@@ -103,7 +103,8 @@ void PeerLink::ReceiveContents(TimePoint arrival, NodeId relay, const PeerPreamb
     voice_count += IsVoiceRecord(record) ? 1 : 0;
     ReceiveRecord(packet, record);
   }
-  state_.loss_detector.ReceivePacket(arrival, send_time, preamble.voice, voice_count);
+  if (!preamble.voice) return;
+  state_.loss_detector.ReceivePacket(arrival, send_time, *preamble.voice, voice_count);
 }
 
 void PeerLink::ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& record) {
@@ -190,11 +191,14 @@ void PeerLink::SendHeartbeat(TimePoint now, NodeId relay) {
 }
 
 void PeerLink::SendPacket(TimePoint now, NodeId relay, ByteView records, Duration max_interval) {
-  const auto idle_ms = std::min<int64_t>((now - state_.last_voice_time) / 1ms, UINT16_MAX);
+  PeerPreamble preamble{health_.GetPath(relay).RecordSend(now, max_interval)};
+  if (relay == health_.SelectRelay()) {
+    const auto idle_ms = std::min<int64_t>((now - state_.last_voice_time) / 1ms, UINT16_MAX);
+    preamble.voice = {state_.sent_voice_count, static_cast<uint16_t>(idle_ms)};
+  }
   DatagramBuffer body;
   Writer writer(body);
-  writer.Write(PeerPreamble{health_.GetPath(relay).RecordSend(now, max_interval),
-                            {state_.sent_voice_count, static_cast<uint16_t>(idle_ms)}});
+  writer.Write(preamble);
   writer.WriteRaw(records.data(), records.size());
   if (attached_delays_ != nullptr && health_.GetPath(relay).IsWorking()) {
     const PeerRecord record = DelayRecord{*attached_delays_};

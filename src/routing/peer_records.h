@@ -2,6 +2,7 @@
 
 // The encrypted body of a peer packet: a PeerPreamble, then any number of PeerRecords.
 
+#include <optional>
 #include <variant>
 
 #include "protocol/clock_sync.h"
@@ -32,10 +33,11 @@ struct VoiceTotal {
 
 struct PeerPreamble {
   PathState path;
-  VoiceTotal voice;
+  // Absent on the path that voice does not take, whose packets may overtake it.
+  std::optional<VoiceTotal> voice;
   LOCALEMIX_FIELDS(path, voice)
 };
-inline constexpr size_t kMaxPeerPreambleSize = 42;
+inline constexpr size_t kMaxPeerPreambleSize = 43;
 inline constexpr size_t kMaxPeerRecordsSize = kMaxPeerMessageSize + 4;
 static_assert(kMaxPeerHeaderSize + kMaxPeerPreambleSize + kMaxPeerRecordsSize +
                   kAuthenticationTagSize <=

@@ -3,8 +3,9 @@
 #include <fmt/format.h>
 
 #include <cstdio>
-#include <filesystem>
 #include <fstream>
+
+#include "tests/support/temporary_directory.h"
 
 namespace localemix {
 
@@ -27,8 +28,8 @@ void IntegerProgram::AddConstraint(const std::vector<Term>& terms, std::string_v
 }
 
 double IntegerProgram::FindMinimum() const {
-  std::string directory = "/tmp/localemix-cbc-XXXXXX";
-  if (mkdtemp(directory.data()) == nullptr) throw std::runtime_error("cannot create " + directory);
+  const TemporaryDirectory temporary_directory;
+  const std::string directory = temporary_directory.GetPath();
   std::ofstream(directory + "/program.lp")
       << fmt::format("Minimize\n obj:{}Subject To\n{}Bounds\n{}Binaries\n{}End\n", objective_,
                      constraints_, bounds_, binaries_);
@@ -37,7 +38,6 @@ double IntegerProgram::FindMinimum() const {
   const int exit_status = std::system(command.c_str());
   std::string verdict;
   std::getline(std::ifstream(directory + "/solution"), verdict);
-  std::filesystem::remove_all(directory);
   if (exit_status != 0 || !verdict.starts_with("Optimal")) {
     throw std::runtime_error(
         fmt::format("cbc (package coinor-cbc) ended with status {} and the verdict {:?}",

@@ -1,4 +1,4 @@
-// Usage: node tests/measure_dashboard.js DASHBOARD_URL SCREENSHOT_FILE [ZOOM_STEPS]
+// Usage: node tests/web/measure_dashboard.js DASHBOARD_URL SCREENSHOT_FILE [ZOOM_STEPS]
 // Saves a screenshot, and prints the times between animation frames while the map is zoomed.
 import { launchBrowser } from "./support.js";
 

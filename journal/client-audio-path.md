@@ -54,6 +54,38 @@ low-frequency noise. The cut runs from the first 5 ms above -45 dBFS to the firs
 At -46 dBFS, the lead-in that is cut is about as loud as the noise. The chosen variant loses 0.003% of
 the speech's energy there. It detects level, not speech: a keyboard opens it too.
 
+### Pre-roll, tried and rejected
+
+The first paragraph's guess was half wrong. In the system tests' virtual cluster, with earlier frames
+sent in a burst at each onset, the jitter buffer does return to its steady delay quickly. But it
+returns by cross-fading over every second frame, and those frames are the loud start of the syllable.
+A pre-roll trades them for a lead-in at the level of the noise.
+
+The energy columns cover the first 200 ms of the eight recordings at four alignments, in noise at
+-46 dBFS, through Opus and the engine, relative to push-to-talk. All figures are simulated. The bold
+row is what `FirstSyllableTest` checks; the others came from temporary variants of it.
+
+| Variant | Delay of the first frame (ms) | Frames above the steady 83 ms | Mean energy | Lowest |
+|---|---|---|---|---|
+| Push-to-talk against itself, for the scatter | | | 0.995 | 0.90 |
+| **No pre-roll** | 83 | 0 | 0.995 | 0.85 |
+| Pre-roll of 20 ms | 103 | 2 | 0.974 | 0.77 |
+| 40 ms | 123 | 4 | 0.935 | 0.69 |
+| 60 ms | 138 | 6 | 0.874 | 0.55 |
+| 80 ms | 163, with `over_budget` notices | 8 | Not measured | |
+| A detector that opens 60 ms late | | | 0.888 | 0.46 |
+
+A speaker's first spurt takes 15 to 18 frames to recover, because the burst is all that the transit
+estimator has seen. With 80 ms and a run of short spurts, the delay stayed at 137 ms. A useful pre-roll
+needs a jitter buffer that shrinks by pitch-synchronous time compression.
+
+### A bug that this measurement found
+
+The first energy ratios ranged from 0.83 to 1.40. CELT predicts each band's energy from the previous
+frame. The client's encoder kept that state through a pause, while the mixer had restarted its decoder,
+so a spurt's first frames had the wrong level by up to 3 dB. The first frame of a spurt is now encoded
+without prediction, and the range is 0.85 to 1.05.
+
 ## A mistake
 
 The first shared library exported nothing. GCC ignores the header's visibility attribute on an

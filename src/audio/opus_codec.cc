@@ -34,6 +34,10 @@ void AudioEncoder::SetBitrate(int bitrate) {
   LOCALEMIX_CHECK(opus_encoder_ctl(encoder_.get(), OPUS_SET_BITRATE(bitrate)) == OPUS_OK);
 }
 
+void AudioEncoder::SetPredictionEnabled(bool is_enabled) {
+  opus_encoder_ctl(encoder_.get(), OPUS_SET_PREDICTION_DISABLED(is_enabled ? 0 : 1));
+}
+
 AudioDecoder::AudioDecoder(int channel_count, int sample_rate)
     : decoder_(opus_decoder_create(sample_rate, channel_count, nullptr), opus_decoder_destroy),
       channel_count_(channel_count) {

@@ -35,6 +35,7 @@ std::optional<EncodedVoice> Transmitter::EncodeFrame(MicrophoneFrame& frame) {
   if (!was_active && !is_active_) return std::nullopt;
   if (!was_active) FadeIn(frame.samples);
   if (!is_active_) FadeOut(frame.samples);
+  encoder_.SetPredictionEnabled(was_active);  // A mixer may reset its decoder during a pause.
   return EncodedVoice{frame.capture_time, sequence_, encoder_.Encode(frame.samples, payload_)};
 }
 

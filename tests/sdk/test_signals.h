@@ -7,6 +7,8 @@
 #include <span>
 #include <vector>
 
+#include "base/random.h"
+
 namespace localemix {
 
 inline constexpr float kToneAmplitude = 0.5F;
@@ -22,6 +24,18 @@ inline std::vector<float> MakeTone(double frequency, double sample_rate, size_t 
     sample = SampleTone(frequency, static_cast<double>(first_index++) / sample_rate);
   return samples;
 }
+
+// Low-frequency noise at -46 dBFS.
+class RoomNoise {
+ public:
+  float DrawSample() {
+    return sample_ = 0.95F * sample_ + 0.0054F * static_cast<float>(random_.DrawFraction() - 0.5);
+  }
+
+ private:
+  Random random_{1};
+  float sample_ = 0;
+};
 
 inline double MeasureRms(std::span<const float> samples) {
   const double energy = std::inner_product(samples.begin(), samples.end(), samples.begin(), 0.0);

@@ -2,20 +2,17 @@
 
 #include <gtest/gtest.h>
 
-#include "base/random.h"
 #include "tests/sdk/test_signals.h"
 
 namespace localemix {
 namespace {
 
 struct TransmitterTest : ::testing::Test {
-  // Submits low-frequency noise at -46 dBFS, with `sound` added at the end of the frame.
+  // Submits noise, with `sound` added at the end of the frame.
   std::optional<EncodedVoice> SubmitFrame(std::span<const float> sound = {}, float gain = 1) {
     MicrophoneFrame frame{capture_time};
     capture_time += kFrameDuration;
-    for (float& sample : frame.samples) {
-      sample = noise = 0.95F * noise + 0.0054F * static_cast<float>(random.DrawFraction() - 0.5);
-    }
+    for (float& sample : frame.samples) sample = noise.DrawSample();
     for (size_t index = 0; index < sound.size(); ++index) {
       frame.samples[kFrameSamples - sound.size() + index] += gain * sound[index];
     }
@@ -31,8 +28,7 @@ struct TransmitterTest : ::testing::Test {
   Transmitter transmitter{TransmitMode::kVoiceActivity};
   const std::vector<float> vowel = MakeTone(300, kSampleRate, 0, kFrameSamples);
   TimePoint capture_time{};
-  Random random{1};
-  float noise = 0;
+  RoomNoise noise;
 };
 
 TEST_F(TransmitterTest, SendsNoSteadyNoise) {

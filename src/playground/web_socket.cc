@@ -25,7 +25,8 @@ class WebSocket : public std::enable_shared_from_this<WebSocket> {
     stream_.next_layer().set_option(tcp::no_delay(true), ignored);
     stream_.set_option(websocket::stream_base::timeout{
         .handshake_timeout = 10s, .idle_timeout = 30s, .keep_alive_pings = true});
-    stream_.read_message_max(kMaxWebSocketMessageSize);
+    // At its own limit Beast may reset the connection, so WriteReply checks the lower one.
+    stream_.read_message_max(8 * kMaxWebSocketMessageSize);
     stream_.auto_fragment(false);
   }
 
@@ -49,6 +50,9 @@ class WebSocket : public std::enable_shared_from_this<WebSocket> {
   }
 
   void WriteReply() {
+    if (message_.size() > kMaxWebSocketMessageSize) {
+      return CloseSocket(fmt::format("message exceeds {} bytes", kMaxWebSocketMessageSize));
+    }
     if (!limiter_.AdmitEvent(ReadClock())) {
       return CloseSocket(
           fmt::format("over {} messages per second", kMaxWebSocketMessagesPerSecond));

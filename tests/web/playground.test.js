@@ -167,7 +167,7 @@ describe("playground", () => {
           }),
         { url: `ws://${host}/v1/sites/${site}/voice?access_token=${token}`, messages, socketCount },
       );
-    assert.match(await fetchCloseReason([8196]), /^1009/);
+    assert.match(await fetchCloseReason([8196]), /message exceeds 8192 bytes/);
     assert.match(await fetchCloseReason([8192, 3]), /audio of 3 bytes/);
     assert.match(await fetchCloseReason(["["]), /expected a JSON object/);
     assert.match(await fetchCloseReason(['{"x": 1e30}']), /x: expected .* got 1e\+30/);

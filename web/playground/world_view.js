@@ -70,9 +70,9 @@ export class WorldView {
     this.#context.restore();
   }
 
-  /** @type {(radius: number, style: string | CanvasGradient) => void} */
-  #fillDisc(radius, style) {
-    this.#context.fillStyle = style;
+  /** @type {(radius: number, color: string) => void} */
+  #fillDisc(radius, color) {
+    this.#context.fillStyle = color;
     this.#context.beginPath();
     this.#context.arc(0, 0, radius, 0, 2 * Math.PI);
     this.#context.fill();
@@ -91,10 +91,7 @@ export class WorldView {
   #drawRange(hearingRange) {
     const context = this.#context;
     const radius = hearingRange * this.#camera.scale;
-    const gradient = context.createRadialGradient(0, 0, 0, 0, 0, radius);
-    gradient.addColorStop(0, `${RANGE_COLOR}2c`);
-    gradient.addColorStop(1, `${RANGE_COLOR}08`);
-    this.#fillDisc(radius, gradient);
+    for (const share of [0.25, 0.5, 0.75, 1]) this.#fillDisc(share * radius, `${RANGE_COLOR}0a`);
     context.strokeStyle = context.fillStyle = `${RANGE_COLOR}90`;
     context.setLineDash([4, 6]);
     context.stroke();

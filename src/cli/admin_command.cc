@@ -67,6 +67,12 @@ class RequestCommand {
     return *this;
   }
 
+  RequestCommand& AddRequiredField(const std::string& name, const std::string& description) {
+    AddField(name, description);
+    command_.get_option(name)->required();
+    return *this;
+  }
+
   RequestCommand& SetField(const std::string& field, const std::string& value) {
     state_->body[field] = value;
     return *this;
@@ -127,13 +133,13 @@ void AddMemberCommands(CLI::App& admin) {
   const auto add_command = [&](const char* name, const char* description, HttpMethod method,
                                const char* path) {
     return AddRequestCommand(member, name, description, method, path)
-        .AddPathArgument("id", "Node ID");
+        .AddPathArgument("id", "Node ID, such as 3 for mixer-3");
   };
   add_command("add", "Add a member, or change its addresses or capacity", kPut, "/v1/members/{id}")
       .SetField("role", "mixer")
       .AddField("--role", "mixer (the default) or controller")
-      .AddField("--site", "Name of its site")
-      .AddField("--peer-address", "IP:PORT where servers reach it")
+      .AddRequiredField("--site", "Name of its site")
+      .AddRequiredField("--peer-address", "IP:PORT where servers reach it")
       .AddField("--client-address", "IP:PORT where clients reach a mixer")
       .AddField<uint32_t>("--capacity", "Listeners that a mixer can serve");
   add_command("drain", "Hand a mixer's listeners over to others", kPut, "/v1/members/{id}/state")

@@ -25,7 +25,9 @@ Result<> StopCluster(const DownOptions& options) {
   fmt::print("{} in {}.\n", was_running ? "Stopped the cluster" : "No cluster is running",
              options.directory.string());
   if (!options.should_erase || !HasCluster(options.directory)) return {};
-  return LoadCluster(options.directory).and_then(EraseCluster);
+  return LoadCluster(options.directory).and_then(EraseCluster).map([] {
+    fmt::print("Erased its secrets, map and logs.\n");
+  });
 }
 
 Result<> InitializeCluster(const InitOptions& options) {

@@ -1,6 +1,7 @@
 #include <exception>
 #include <iostream>
 
+#include "base/text.h"
 #include "cli/admin_command.h"
 #include "cli/cluster_command.h"
 #include "cli/controller_command.h"
@@ -14,11 +15,23 @@
 namespace localemix {
 namespace {
 
+// CLI11 reports a misspelled subcommand as a missing one, and lists no alternatives.
+std::string DescribeUsageError(const CLI::App* app, const CLI::Error& error) {
+  const CLI::App* command = app;
+  while (!command->get_subcommands().empty()) command = command->get_subcommands().front();
+  if (command->get_require_subcommand_min() == 0) return CLI::FailureMessage::simple(app, error);
+  const std::vector<std::string> arguments = app->remaining(/*recurse=*/true);
+  const std::string cause =
+      arguments.empty() ? error.what() : QuoteText(arguments.front()) + " is not a subcommand";
+  return cause + "\n\n" + app->help();
+}
+
 int RunProgram(int argument_count, char** arguments) {
   CLI::App app("Proximity voice for open worlds: one positional mix for each listener.",
                "localemix");
   app.set_version_flag("--version", LOCALEMIX_VERSION);
   app.require_subcommand(1);
+  app.failure_message(DescribeUsageError);
   AddClusterCommand(app);
   AddPlaygroundCommand(app);
   AddTokenCommand(app);

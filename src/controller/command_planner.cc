@@ -1,5 +1,6 @@
 #include "controller/command_planner.h"
 
+#include <absl/strings/match.h>
 #include <fmt/core.h>
 
 #include "base/text.h"
@@ -170,7 +171,7 @@ PlannedChange PlanChange(NodeId controller_id, const LocaleMap& map, const Admin
 
 const Site* FindSiteByName(const LocaleMap& map, std::string_view name) {
   for (const auto& [id, site] : map.GetSites().GetRecords()) {
-    if (site.name == name) return &site;
+    if (absl::EqualsIgnoreCase(site.name, {name.data(), name.size()})) return &site;
   }
   return nullptr;
 }

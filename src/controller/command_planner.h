@@ -17,6 +17,7 @@ using PlannedChange = tl::expected<MapChange, CommandError>;
 // RestoreMap applies to the empty map.
 PlannedChange PlanChange(NodeId controller_id, const LocaleMap& map, const AdminCommand& command);
 
+// Ignores ASCII letter case.
 const Site* FindSiteByName(const LocaleMap& map, std::string_view name);
 
 }  // namespace localemix

@@ -43,8 +43,10 @@ Result<HttpResponse> SendHttpRequest(const HttpCall& call) {
   if (!call.body.empty()) request.set_header("Content-Type", "application/json");
   const httplib::Result response = client->send(request);
   if (!response) {
-    return MakeError(fmt::format("no response from {}: {}", FormatAddress(call.server),
-                                 httplib::to_string(response.error())));
+    const bool is_unreachable = response.error() == httplib::Error::Connection;
+    return MakeError(
+        fmt::format("no response from {}: {}", FormatAddress(call.server),
+                    is_unreachable ? "cannot connect" : httplib::to_string(response.error())));
   }
   return HttpResponse{response->status, response->body, response->get_header_value("Content-Type")};
 }

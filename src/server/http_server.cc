@@ -126,7 +126,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
                                          "expected header 'Authorization: Bearer <token>' "
                                          "with the cluster's admin token"));
     }
-    if (route_ == nullptr) return WriteResponse(MakeHttpError(404, "no route for " + target));
+    if (route_ == nullptr) {
+      const std::string method(parser_.get().method_string());
+      return WriteResponse(MakeHttpError(404, fmt::format("no route for {} {}", method, target)));
+    }
     if (route_->upgrade_handler) return UpgradeConnection();
     // The parser's own limit applies only to a chunked body by now.
     parser_.body_limit(route_->max_body_size);

@@ -86,6 +86,11 @@ TEST_F(CommandPlannerTest, DrainingASiteSparesItsController) {
   EXPECT_EQ(map_.FindMember(kController)->state, MemberState::kActive);
 }
 
+TEST_F(CommandPlannerTest, SiteNamesIgnoreLetterCase) {
+  ASSERT_EQ(ApplyCommand(SetSiteState{"tokyo", MemberState::kDraining}), "");
+  EXPECT_EQ(map_.FindMember(NodeId{1})->state, MemberState::kDraining);
+}
+
 TEST_F(CommandPlannerTest, LiftingOneSanctionKeepsTheOthers) {
   constexpr PlayerId kPlayer{5};
   ASSERT_EQ(ApplyCommand(UpdateSanction{kPlayer, true, true}), "");

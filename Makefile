@@ -5,7 +5,7 @@
 .NOTPARALLEL:
 
 JOBS ?= $(shell nproc)
-CTEST = ctest --output-on-failure --no-tests=error
+CTEST = ctest --output-on-failure --no-tests=error --timeout 600
 
 # $(call build_preset,PRESET,TARGETS)
 build_preset = cmake --preset $(1) --log-level=WARNING && \

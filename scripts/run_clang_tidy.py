@@ -77,6 +77,13 @@ def split_unit(unit: Unit) -> list[Unit]:
     return split_unit(Unit(unit.flags, kept_files)) + split_unit(Unit(unit.flags, moved_files))
 
 
+def check_unit(unit: Unit) -> bool:
+    """Prints the diagnostics of `unit`, and returns whether it passes."""
+    diagnostics = run_clang_tidy(unit, CONFIGURED_CHECKS)
+    print(diagnostics, end="", flush=True)
+    return not diagnostics
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("build_directory", type=Path)
@@ -88,11 +95,10 @@ def main() -> int:
         parser.error(f"--files {arguments.files!r} selects no file")
     with ThreadPoolExecutor(arguments.jobs) as executor:
         units = (unit for parts in executor.map(split_unit, targets) for unit in parts)
-        reports = list(executor.map(lambda unit: run_clang_tidy(unit, CONFIGURED_CHECKS), units))
-    sys.stdout.writelines(reports)
+        results = list(executor.map(check_unit, units))
     file_count = sum(len(target.files) for target in targets)
-    print(f"clang-tidy checked {file_count} files in {len(reports)} translation units")
-    return 1 if any(reports) else 0
+    print(f"clang-tidy checked {file_count} files in {len(results)} translation units")
+    return 0 if all(results) else 1
 
 
 if __name__ == "__main__":

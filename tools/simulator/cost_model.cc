@@ -7,7 +7,7 @@ namespace {
 constexpr double kPollCost = 64.7;
 constexpr double kReceivedPacketCost = 2;
 constexpr double kSentPacketCost = 9.7;
-constexpr double kForwardedFrameCost = 8.24;
+constexpr double kForwardedFrameCost = 1.5;  // From a profile instead.
 constexpr double kMixCost = 5.51;
 constexpr double kPairSlotCost = 0.0509;
 constexpr double kOpusFrameCost = 51.3;

@@ -8,6 +8,7 @@
 
 #include "loadtest/delayed_connection.h"
 #include "loadtest/socket_owner.h"
+#include "net/clock.h"
 #include "net/socket_address.h"
 
 namespace localemix {
@@ -69,21 +70,29 @@ class EtcdProxy::Impl {
       AcceptConnection(listener);
       if (error) return;
       if (listener.source) return StartConnection(listener, *listener.source, std::move(socket));
-      asio::post(lookup_thread_, [this, &listener, socket = std::move(socket)]() mutable {
+      asio::post(lookup_thread_, [this, &listener, accept_time = ReadClock(),
+                                  socket = std::move(socket)]() mutable {
         // A connection without a source is already closed, or is not from this cluster.
-        if (const auto source = FindSource(socket))
+        if (const auto source = FindSource(socket, accept_time))
           StartConnection(listener, *source, std::move(socket));
       });
     });
   }
 
-  std::optional<NodeId> FindSource(const Tcp::socket& socket) const {
+  // One scan serves all waiting connections. With one each, a busy host exceeds etcd's dial
+  // timeout, and the repeated dials then lengthen the queue without bound.
+  std::optional<NodeId> FindSource(const Tcp::socket& socket, TimePoint accept_time) {
+    if (scan_time_ <= accept_time) {
+      scan_time_ = ReadClock();
+      socket_owners_ = ListSocketOwners(process_groups_);
+    }
     error_code error;
-    const std::optional<pid_t> owner = FindSocketOwner(
-        socket.remote_endpoint(error).port(), socket.local_endpoint(error).port(), process_groups_);
-    if (!owner) return std::nullopt;
-    return static_cast<NodeId>(std::find(process_groups_.begin(), process_groups_.end(), *owner) -
-                               process_groups_.begin());
+    const auto owner = socket_owners_.find(
+        {socket.remote_endpoint(error).port(), socket.local_endpoint(error).port()});
+    if (owner == socket_owners_.end()) return std::nullopt;
+    return static_cast<NodeId>(
+        std::find(process_groups_.begin(), process_groups_.end(), owner->second) -
+        process_groups_.begin());
   }
 
   void StartConnection(const Listener& listener, NodeId source, Tcp::socket socket) {
@@ -107,7 +116,10 @@ class EtcdProxy::Impl {
   std::mutex conditions_mutex_;
   NetworkConditions conditions_;
   Random random_;
-  std::vector<pid_t> process_groups_;  // Indexed by NodeId. Used on `lookup_thread_`.
+  // The next three are used on `lookup_thread_`.
+  std::vector<pid_t> process_groups_;  // Indexed by NodeId.
+  SocketOwners socket_owners_;
+  TimePoint scan_time_;
   asio::thread_pool network_thread_{1};
   asio::thread_pool lookup_thread_{1};
   std::list<Listener> listeners_;

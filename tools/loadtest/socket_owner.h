@@ -3,14 +3,15 @@
 #include <sys/types.h>
 
 #include <cstdint>
-#include <optional>
+#include <map>
 #include <span>
 
 namespace localemix {
 
-// Returns the one of `process_groups` that holds the IPv4 TCP connection from `local_port` to
-// `remote_port`. Reads /proc, which takes milliseconds.
-std::optional<pid_t> FindSocketOwner(uint16_t local_port, uint16_t remote_port,
-                                     std::span<const pid_t> process_groups);
+// Process groups by the local and the remote port of a connection.
+using SocketOwners = std::map<std::pair<uint16_t, uint16_t>, pid_t>;
+
+// Lists the IPv4 TCP connections of `process_groups`. Reads /proc, which takes milliseconds.
+SocketOwners ListSocketOwners(std::span<const pid_t> process_groups);
 
 }  // namespace localemix

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kFailureTimeout = 90ms;
 constexpr Duration kLeaseMargin = 170ms;  // Beyond the round trip.
 
+// When the standby has failed too, other mixers may have, so several are tried at once.
+constexpr size_t kFallbackLinkCount = 3;
 constexpr Duration kReadyTimeout = 700ms;
 constexpr Duration kUnreadyBackoff = 3s;
 constexpr Duration kSteadyUpdateInterval = 200ms;
@@ -153,12 +155,31 @@ MixerLink* LeaseCoordinator::SelectStandby(TimePoint now) {
     if (IsUsable(now, planned)) return planned;
     if (!is_recovering_ && planned->IsResponsive(now)) return current;
   }
+  if (is_recovering_ && !session_.is_joining && !IsUsable(now, current)) {
+    if (MixerLink* fallback = OpenFallbackLinks(now)) return fallback;
+  }
   if (current != nullptr) return current;
+  MixerLink* nearest = OpenNearestLink(now, {});
+  if (nearest == nullptr && is_recovering_) prober_.ProbeAllTargets(now);
+  return nearest;
+}
 
-  // With no usable plan: the nearest mixer in another site, or else any other that may answer.
+MixerLink* LeaseCoordinator::OpenFallbackLinks(TimePoint now) {
+  BoundedVector<MixerLink*, kFallbackLinkCount> opened;
+  while (!opened.full()) {
+    MixerLink* link = OpenNearestLink(now, opened);
+    if (link == nullptr || IsUsable(now, link)) return link;
+    opened.push_back(link);
+  }
+  return nullptr;
+}
+
+MixerLink* LeaseCoordinator::OpenNearestLink(TimePoint now, std::span<MixerLink* const> excluded) {
+  const MixerLink* holder = FindHolder();
   const auto is_untried = [&](const SiteProber::Target& target) {
     const MixerLink* link = links_.FindLink(target.mixer.address);
-    return link != nullptr ? link != holder && link->IsResponsive(now)
+    return link != nullptr ? link != holder && link->IsResponsive(now) &&
+                                 std::count(excluded.begin(), excluded.end(), link) == 0
                            : links_.CanOpenLink(now, target.mixer.address);
   };
   const SiteProber::Target* target = prober_.FindNearestTarget(now, [&](const auto& candidate) {
@@ -166,9 +187,7 @@ MixerLink* LeaseCoordinator::SelectStandby(TimePoint now) {
            (holder == nullptr || candidate.mixer.site != holder->GetMixer().site);
   });
   if (target == nullptr) target = prober_.FindNearestTarget(now, is_untried);
-  if (target != nullptr) return links_.OpenLink(now, target->mixer);
-  if (is_recovering_) prober_.ProbeAllTargets(now);
-  return nullptr;
+  return target != nullptr ? links_.OpenLink(now, target->mixer) : nullptr;
 }
 
 MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {

@@ -54,6 +54,10 @@ class LeaseCoordinator {
   TimePoint GetFailureTime() const;
   bool IsHolderSuspect(TimePoint now) const;
   MixerLink* SelectStandby(TimePoint now);
+  // Returns the nearest of them that has attached, or null.
+  MixerLink* OpenFallbackLinks(TimePoint now);
+  // To the nearest mixer outside the holder's site, or else to any other that may answer.
+  MixerLink* OpenNearestLink(TimePoint now, std::span<MixerLink* const> excluded);
   MixerLink* SelectSuccessor(TimePoint now);
   void AdvanceHandover(TimePoint now);
   void CompleteHandover(TimePoint now, const MixerLink& successor);

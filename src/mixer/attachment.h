@@ -22,8 +22,11 @@ struct EmissionState {
   TimePoint earliest_time = kDistantFuture;           // When an older login has been evicted.
   TimePoint subscribed_time = kDistantFuture;         // When the subscription was acknowledged.
   TimePoint earliest_incomplete_time = kDistantPast;  // Older frames concern an earlier token.
-  std::optional<TimePoint> incomplete_since;          // Not yet covered by a notice.
-  uint32_t resume_token = 0;                          // The token that `resume_point` is for.
+  // Unsent. Covers the frames that were on their way to the position before a teleport.
+  std::optional<Notice> departure_notice;
+  TimePoint interruption_end = kDistantPast;  // The latest capture time that the router reported.
+  std::optional<TimePoint> incomplete_since;  // Not yet covered by a notice.
+  uint32_t resume_token = 0;                  // The token that `resume_point` is for.
   ResumePoint resume_point;
   std::optional<Successor> successor;
 };

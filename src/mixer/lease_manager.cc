@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "mixer/sealed_resume_point.h"
+#include "mixing/hearing_range.h"
 
 namespace localemix {
 namespace {
@@ -20,6 +21,7 @@ constexpr Duration kUrgentSilenceTimeout = 1s;
 // With two round trips to the client, this reaches back over a failover to the capture of the
 // frames that were on their way to the previous holder.
 constexpr Duration kIncompleteLookBack = 600ms;
+constexpr Duration kMaxLeaseLapse = 200ms;
 
 }  // namespace
 
@@ -36,7 +38,6 @@ void LeaseManager::ApplyGrant(Attachment& attachment, const Grant& grant) {
   EmissionState& state = attachment.emission;
   const bool is_new_token = grant.fencing_token > state.lease.GetToken();
   state.lease.ApplyGrant(grant);
-  if (is_new_token) state.earliest_incomplete_time = context_.now - kIncompleteLookBack;
   if (is_new_token && !grant.is_conditional) {
     StopMixing(attachment);
     state.resume_point = {
@@ -66,8 +67,26 @@ void LeaseManager::ApplyRelease(Attachment& attachment, const Release& release) 
 }
 
 void LeaseManager::HandleTeleport(Attachment& attachment) const {
-  attachment.emission.subscribed_time = kDistantFuture;
-  attachment.emission.incomplete_since = context_.now - kIncompleteLookBack;
+  EmissionState& state = attachment.emission;
+  const TimePoint teleport_time = context_.now - attachment.link.GetClock().GetRoundTrip() / 2;
+  state.subscribed_time = kDistantFuture;
+  state.incomplete_since = teleport_time;
+  state.departure_notice = {
+      NoticeReason::kIncomplete, context_.now - kIncompleteLookBack,
+      std::max(teleport_time - kDeliveryAllowance, context_.now - kIncompleteLookBack)};
+}
+
+void LeaseManager::ReportInterruption(Attachment& attachment, TimePoint start,
+                                      TimePoint end) const {
+  EmissionState& state = attachment.emission;
+  state.interruption_end = std::max(state.interruption_end, end);
+  // After a pause of this mixer, a listener whose lease lapsed has long been mixed elsewhere.
+  if (attachment.role != AttachmentRole::kListener || state.token != state.lease.GetToken() ||
+      context_.now >= state.lease.GetExpiry() + kMaxLeaseLapse) {
+    return;
+  }
+  start = std::max(start, state.earliest_incomplete_time);
+  if (start <= end) attachment.notices.AddNotice({NoticeReason::kIncomplete, start, end});
 }
 
 void LeaseManager::UpdateMixing(Attachment& attachment) {
@@ -149,6 +168,8 @@ void LeaseManager::AdoptToken(Attachment& attachment) {
   // An offer that is still in flight must not match the next redirect.
   attachment.planning = {.plan = {.redirect_count = attachment.planning.plan.redirect_count}};
   attachment.report_time = kDistantPast;
+  state.earliest_incomplete_time = context_.now - kIncompleteLookBack;
+  ReportInterruption(attachment, kDistantPast, state.interruption_end);
   if (state.resume_token == state.token) {
     ++context_.status.handovers;
     // An isolated holder releases without waiting for the subscription.
@@ -157,9 +178,10 @@ void LeaseManager::AdoptToken(Attachment& attachment) {
     return;
   }
   ++(attachment.is_joining ? context_.status.joins : context_.status.failovers);
+  state.incomplete_since = context_.now - kIncompleteLookBack;
+  if (!attachment.is_joining)
+    *state.incomplete_since -= 2 * attachment.link.GetClock().GetRoundTrip();
   context_.FinishJoining(attachment);
-  state.incomplete_since =
-      context_.now - kIncompleteLookBack - 2 * attachment.link.GetClock().GetRoundTrip();
 }
 
 void LeaseManager::TrackSubscription(Attachment& attachment) {
@@ -170,10 +192,15 @@ void LeaseManager::TrackSubscription(Attachment& attachment) {
   if (!state.incomplete_since) return;
   if (!state.is_mixing) {
     // A successor still reports a teleport that just precedes its handover.
-    if (context_.now > *state.incomplete_since + 2 * kIncompleteLookBack)
-      state.incomplete_since.reset();
+    if (context_.now <=
+        *state.incomplete_since + kIncompleteLookBack + attachment.link.GetClock().GetRoundTrip())
+      return;
+    state.incomplete_since.reset();
+    state.departure_notice.reset();
     return;
   }
+  if (const auto notice = std::exchange(state.departure_notice, {}))
+    attachment.notices.AddNotice(*notice);
   attachment.notices.AddNotice({NoticeReason::kIncomplete, *state.incomplete_since, context_.now});
   state.incomplete_since = context_.now;
   if (state.subscribed_time != kDistantFuture) state.incomplete_since.reset();

@@ -14,6 +14,9 @@ class LeaseManager {
 
   // The mix is incomplete until the subscription at the new position is acknowledged.
   void HandleTeleport(Attachment& attachment) const;
+  // This mixer may lack frames captured from `start` to `end`. A successor tells its listener only
+  // once it holds the lease.
+  void ReportInterruption(Attachment& attachment, TimePoint start, TimePoint end) const;
   // Starts or stops mixing, and reports an incomplete mix.
   void UpdateMixing(Attachment& attachment);
   // When UpdateMixing must run, to stop mixing before the lease ends.

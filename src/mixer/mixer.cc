@@ -10,7 +10,6 @@
 namespace localemix {
 namespace {
 
-constexpr Duration kMaxLeaseLapse = 200ms;
 constexpr Duration kStatusInterval = 100ms;
 constexpr Duration kNoticeInterval = 100ms;
 constexpr size_t kAttachmentsPerSendTask = 24;
@@ -105,14 +104,8 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   }
 
   void ReportInterruption(TimePoint start, TimePoint end) override {
-    context_.attachments.ForEachAttachment([&](Attachment& attachment) {
-      // After a pause of this mixer, a listener whose lease lapsed has long been mixed elsewhere.
-      if (attachment.role == AttachmentRole::kListener &&
-          context_.now < attachment.emission.lease.GetExpiry() + kMaxLeaseLapse) {
-        const TimePoint first = std::max(start, attachment.emission.earliest_incomplete_time);
-        if (first <= end) attachment.notices.AddNotice({NoticeReason::kIncomplete, first, end});
-      }
-    });
+    context_.attachments.ForEachAttachment(
+        [&](Attachment& attachment) { leases_.ReportInterruption(attachment, start, end); });
   }
 
   void EmitMix(size_t worker_index, ListenerIndex listener, const Mix& mix,

@@ -127,7 +127,8 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, Tim
     ++context_.status.rate_limited_packets;
     return;
   }
-  if (attachment.best_delays_limiter.AdmitEvent(context_.now)) {
+  if (attachment.best_delays_limiter.AdmitEvent(context_.now) ||
+      attachment.best_delays.delays.empty()) {
     attachment.best_delays = ingress_selector_.ComputeBestDelays(attachment.report.lowest_delays);
   }
   VoiceFrame frame = MakeEmptyFrame(attachment, context_.self->site);

@@ -57,7 +57,10 @@ void DescribeMix(const Scene& scene, const VoiceSelection& selection, float near
     PairDelay delay = listener.EstimateDelay(*segment.speaker, *segment.frame);
     delay.voice_count = selection.columns.size();
     listener.length_policy.ObservePair(now, delay);
-    const uint8_t best_route_ms = std::min<int64_t>(delay.best_route / 1ms, UINT8_MAX);
+    // A route that is not yet measured is no evidence for the cause `physics`.
+    const bool is_measured = delay.best_route < FromCompactDelay(kUnreachable);
+    const uint8_t best_route_ms =
+        is_measured ? std::min<int64_t>(delay.best_route / 1ms, UINT8_MAX) : 0;
     mix.speakers.push_back({segment.speaker_id, segment.age, best_route_ms, segment.level});
   }
 }

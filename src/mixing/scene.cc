@@ -81,12 +81,13 @@ void SceneBuilder::AddSegment(const Speaker& speaker, SegmentChoice choice) {
   AddPositions(speaker, choice, pose);
   scene_.oldest_capture_time = std::min(scene_.oldest_capture_time, frame.capture_time);
   scene_.sources.push_back(PrepareSamples(decoded.samples, choice));
+  const CompactDelay age = ToCompactDelay(GetSlotTime(scene_.window.slot) - frame.capture_time);
   scene_.segments.push_back({
       .speaker_id = speaker.id,
       .speaker = &speaker,
       .frame = &frame,
       .stale_margin = stale_margin,
-      .age = ToCompactDelay(GetSlotTime(scene_.window.slot) - frame.capture_time),
+      .age = age,
       .part_index = choice.part_index,
       .blend = choice.blend,
       .level = decoded.level,
@@ -94,7 +95,7 @@ void SceneBuilder::AddSegment(const Speaker& speaker, SegmentChoice choice) {
       .rotation = static_cast<uint8_t>(frame.sequence + HashInteger(ToInteger(speaker.id))),
       .has_new_delay = frame.has_new_delay,
       .is_performer = frame.is_performer,
-      .is_ordinary = !frame.blocked && frame.missing_count == 0,
+      .is_ordinary = !frame.blocked && frame.missing_count == 0 && age < kUnreachable,
   });
 }
 

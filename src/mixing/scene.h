@@ -24,7 +24,7 @@ struct SceneSegment {
   uint8_t rotation = 0;  // Counts the speaker's frames from an arbitrary origin.
   bool has_new_delay = false;
   bool is_performer = false;
-  bool is_ordinary = true;  // The frame blocks nobody, and reports no gap.
+  bool is_ordinary = true;  // The frame blocks nobody, reports no gap and has not expired.
 };
 
 // The segments that a batch of nearby listeners with one window may hear. They are the columns of

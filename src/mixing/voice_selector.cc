@@ -61,11 +61,14 @@ size_t VoiceSelector::KeepAudible(const Scene& scene, const MixListener& listene
 float VoiceSelector::CheckSegment(const SceneSegment& segment, const MixListener& listener,
                                   bool is_in_range) const {
   const Delivery delivery{listener, *segment.speaker, *segment.frame};
+  // The client could not tell the delay of a frame whose age overflows CompactDelay.
+  const bool is_expired = segment.age == kUnreachable;
   if (segment.part_index == 0) {
     if (!segment.is_ordinary) ReportGap(context_, delivery, segment.frame->missing_count);
     if (!is_in_range) ReportRangeExclusion(context_, delivery);
+    if (is_in_range && is_expired) ReportDrop(context_, delivery);
   }
-  return is_in_range ? listener.GetVolume(delivery.speaker, delivery.frame) : 0;
+  return is_in_range && !is_expired ? listener.GetVolume(delivery.speaker, delivery.frame) : 0;
 }
 
 size_t VoiceSelector::RefuseFarthest(const Scene& scene, const MixListener& listener,

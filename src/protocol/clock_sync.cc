@@ -13,6 +13,8 @@ constexpr Duration kMaxJitterStep = 4ms;
 // A converged offset moves by at most 1/500 of the elapsed time. That follows any real drift, and
 // ignores the asymmetric exchanges that straddle a route change.
 constexpr int kSlewDivisor = 500;
+// Before convergence, a larger step waits for an exchange that began after it, for the same reason.
+constexpr Duration kMaxUnconfirmedStep = 6ms;
 
 }  // namespace
 
@@ -54,10 +56,14 @@ void ClockSync::UpdateEstimates(TimePoint arrival) {
   if (has_converged_) {
     const Duration max_step = std::max(arrival - update_time_, 0us) / kSlewDivisor + 1us;
     offset_ += std::clamp(middle - offset_, -max_step, max_step);
-    offset_ = std::clamp(offset_, bounds.lower, bounds.lower + round_trip_);
-  } else {
+  } else if (sample_count_ <= kMinWindowSamples || newest_echo_ >= step_time_ ||
+             std::chrono::abs(middle - offset_) <= kMaxUnconfirmedStep) {
     offset_ = middle;
+    step_time_ = kDistantFuture;
+  } else {
+    step_time_ = std::min(step_time_, arrival);
   }
+  offset_ = std::clamp(offset_, bounds.lower, bounds.lower + round_trip_);
   update_time_ = arrival;
 }
 

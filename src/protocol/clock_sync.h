@@ -54,6 +54,7 @@ class ClockSync {
   TimePoint newest_arrival_ = kDistantPast;
   TimePoint newest_echo_ = kDistantPast;
   TimePoint window_start_ = kDistantPast;
+  TimePoint step_time_ = kDistantFuture;  // When an unconfirmed step of the offset appeared.
   TimePoint update_time_ = kDistantPast;
   OffsetBounds current_;
   OffsetBounds previous_;

@@ -7,6 +7,8 @@ constexpr Duration kConnectTimeout = 1s;
 // How long probes go unanswered, beyond one round trip, until a suspected peer has failed.
 constexpr Duration kProbeTimeout = 400ms;
 constexpr Duration kSessionTimeout = 5s;
+// Until then, clock drift is a smaller error than the asymmetry of relayed paths.
+constexpr Duration kMaxOffsetAge = 30s;
 
 }  // namespace
 
@@ -81,9 +83,11 @@ NodeId LinkHealth::SelectRelay() const {
 }
 
 const ClockSync& LinkHealth::GetOffsetClock() const {
+  const ClockSync& direct = direct_.GetClock();
+  const ClockSync& relayed = relayed_.GetClock();
   const bool is_direct_usable =
-      direct_.GetClock().IsSynchronized() && (direct_.IsWorking() || !relayed_.IsWorking());
-  return (is_direct_usable ? direct_ : relayed_).GetClock();
+      direct.IsSynchronized() && relayed.GetNewestEcho() < direct.GetNewestEcho() + kMaxOffsetAge;
+  return is_direct_usable ? direct : relayed;
 }
 
 TimePoint LinkHealth::GetFailureTime() const {

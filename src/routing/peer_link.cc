@@ -84,7 +84,7 @@ PeerLink::Stream& PeerLink::ActivateStream(PeerChannel channel) {
 }
 
 void PeerLink::EndSession(TimePoint arrival) {
-  if (reported_status_ != PeerStatus::kFailed) ReportFailure(arrival);
+  if (reported_status_ != PeerStatus::kFailed) ReportFailure(std::min(arrival, suspicion_time_));
   state_ = {};
   health_.ResetPaths();
   output_.HandleSessionEnd(peer_);
@@ -139,7 +139,8 @@ void PeerLink::ReportHealthChanges(TimePoint now) {
 }
 
 void PeerLink::ReportFailure(TimePoint detection_time) {
-  const TimePoint start = health_.GetLastRemoteSend();
+  // The loss detector covers the packets that have arrived since `detection_time`.
+  const TimePoint start = std::min(health_.GetLastRemoteSend(), detection_time);
   output_.HandleVoiceLoss(peer_, start, std::max(start + kFailoverDuration, detection_time));
 }
 

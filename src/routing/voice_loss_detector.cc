@@ -3,8 +3,10 @@
 namespace localemix {
 namespace {
 
-// Covers the difference between a link's two paths, and a sudden decrease of its delay.
+// Beyond the longest recent transit, which is that of the slower of a link's two paths.
 constexpr Duration kReorderTimeout = 250ms;
+constexpr Duration kTransitWindow = 1s;
+constexpr Duration kMaxTransit = 1s;
 // On a quiet link, the previous packet may be seconds older than the few messages that were lost.
 constexpr Duration kMinLossSpan = 1s;
 constexpr Duration kMaxMessageSpacing = 100ms;
@@ -13,6 +15,11 @@ constexpr Duration kMaxMessageSpacing = 100ms;
 
 void VoiceLossDetector::ReceivePacket(TimePoint arrival, TimePoint send_time,
                                       const VoiceTotal& total, uint32_t message_count) {
+  const Duration transit = std::min(arrival - send_time, kMaxTransit);
+  if (transit >= longest_transit_ || arrival >= longest_transit_expiry_) {
+    longest_transit_ = transit;
+    longest_transit_expiry_ = arrival + kTransitWindow;
+  }
   const uint32_t first_index = total.message_count - message_count;
   const int32_t skipped_count = SubtractSequences(first_index, highest_count_);
   if (skipped_count < 0) return FillGap(first_index, message_count);
@@ -23,7 +30,7 @@ void VoiceLossDetector::ReceivePacket(TimePoint arrival, TimePoint send_time,
                      .end_index = first_index,
                      .missing_count = static_cast<uint32_t>(skipped_count),
                      .loss = {std::clamp(newest_send_time_.value_or(end), earliest, end), end},
-                     .deadline = arrival + kReorderTimeout});
+                     .next_send_time = arrival - transit});
   }
   highest_count_ = total.message_count;
   newest_send_time_ = send_time;
@@ -34,6 +41,11 @@ std::optional<VoiceLossDetector::Loss> VoiceLossDetector::TakeLoss(TimePoint now
   const Loss loss = gaps_.front().loss;
   gaps_.erase(gaps_.begin());
   return loss;
+}
+
+TimePoint VoiceLossDetector::GetNextEvent() const {
+  return gaps_.empty() ? kDistantFuture
+                       : gaps_.front().next_send_time + longest_transit_ + kReorderTimeout;
 }
 
 void VoiceLossDetector::FillGap(uint32_t first_index, uint32_t message_count) {

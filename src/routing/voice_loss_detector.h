@@ -20,7 +20,7 @@ class VoiceLossDetector {
                      uint32_t message_count);
   // Returns a gap once reordering no longer explains it.
   std::optional<Loss> TakeLoss(TimePoint now);
-  TimePoint GetNextEvent() const { return gaps_.empty() ? kDistantFuture : gaps_[0].deadline; }
+  TimePoint GetNextEvent() const;
 
  private:
   struct Gap {
@@ -28,13 +28,15 @@ class VoiceLossDetector {
     uint32_t end_index;
     uint32_t missing_count;
     Loss loss;
-    TimePoint deadline;
+    TimePoint next_send_time;  // Of the packet that revealed it.
   };
 
   void FillGap(uint32_t first_index, uint32_t message_count);
 
   uint32_t highest_count_ = 0;
   std::optional<TimePoint> newest_send_time_;
+  Duration longest_transit_{};
+  TimePoint longest_transit_expiry_ = kDistantPast;
   std::vector<Gap> gaps_;  // Oldest first.
 };
 

@@ -20,6 +20,14 @@ TEST(VoiceLossDetectorTest, IgnoresReorderingAcrossTheCounterWrap) {
   EXPECT_FALSE(detector.TakeLoss(TimePoint(10s)));
 }
 
+TEST(VoiceLossDetectorTest, WaitsForTheSlowerPath) {
+  VoiceLossDetector detector;
+  detector.ReceivePacket(TimePoint(400ms), TimePoint(0ms), {1}, 1);
+  ReceivePacket(detector, 500ms, {2}, 0);
+  EXPECT_FALSE(detector.TakeLoss(TimePoint(900ms)));
+  EXPECT_TRUE(detector.TakeLoss(TimePoint(1200ms)));
+}
+
 TEST(VoiceLossDetectorTest, BoundsALossByTheLastVoiceMessage) {
   VoiceLossDetector detector;
   ReceivePacket(detector, 20ms, {1}, 1);

@@ -134,6 +134,7 @@ void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
 
   // The state may have changed since the Hello that the mixer accepted.
   QueueMessage(SignedState{session_.token.signed_state});
+  state_time_ = kDistantPast;  // That is rare, and fast resends would multiply a burst of joins.
   for (const SpeakerVolume& volume : session_.preferences.GetVolumes()) QueueMessage(volume);
   for (const PlayerId player_id : session_.preferences.GetBlockedPlayers()) {
     QueueMessage(BlockChange{player_id, true});

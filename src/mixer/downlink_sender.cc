@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lease/lease_timing.h"
+#include "mixing/timeline.h"
 
 namespace localemix {
 namespace {
@@ -14,6 +15,10 @@ constexpr Duration kControlResendMargin = 80ms;
 
 }  // namespace
 
+TimePoint DownlinkSender::GetKeepaliveTime(TimePoint last_send_time) {
+  return GetSlotTime(FloorToSlot(last_send_time + kKeepaliveInterval));
+}
+
 TimePoint DownlinkSender::GetSendTime(const Attachment& attachment) {
   // Nothing goes to an address before an uplink packet has shown that the client is there.
   if (!attachment.link.GetClock().IsSynchronized()) return kDistantFuture;
@@ -21,8 +26,8 @@ TimePoint DownlinkSender::GetSendTime(const Attachment& attachment) {
       std::min(attachment.reply_time, attachment.link.GetControlChannel().GetSendTime());
   if (attachment.role != AttachmentRole::kListener) return time;
   const EmissionState& state = attachment.emission;
-  return std::min(time, kKeepaliveInterval + (state.is_mixing ? state.last_emission_time
-                                                              : attachment.link.GetLastSendTime()));
+  return std::min(time, GetKeepaliveTime(state.is_mixing ? state.last_emission_time
+                                                         : attachment.link.GetLastSendTime()));
 }
 
 void DownlinkSender::SendDuePackets(size_t worker_index, Attachment& attachment) {
@@ -30,7 +35,7 @@ void DownlinkSender::SendDuePackets(size_t worker_index, Attachment& attachment)
   while (GetSendTime(attachment) <= now) {
     Downlink downlink;
     if (attachment.emission.is_mixing &&
-        now >= attachment.emission.last_emission_time + kKeepaliveInterval) {
+        now >= GetKeepaliveTime(attachment.emission.last_emission_time)) {
       AddEmission(attachment, downlink);
     }
     ControlBuffer control_buffer;

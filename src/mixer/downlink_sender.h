@@ -9,6 +9,10 @@ namespace localemix {
 // Builds a mixer's downlink packets. Workers may call it at once for different attachments.
 class DownlinkSender {
  public:
+  // When a packet must follow one sent at `last_send_time`. It is on the grid of slots, where the
+  // mixer wakes anyway.
+  static TimePoint GetKeepaliveTime(TimePoint last_send_time);
+
   explicit DownlinkSender(const MixerContext& context)
       : context_(context), counters_(context.sinks.size()) {}
 

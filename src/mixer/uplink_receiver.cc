@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "lease/lease_timing.h"
+#include "mixer/downlink_sender.h"
 
 namespace localemix {
 namespace {
@@ -69,7 +69,8 @@ void UplinkReceiver::ReceiveUplink(TimePoint arrival, const Address& source, Att
   }
   if (uplink.grant) leases_.ApplyGrant(attachment, *uplink.grant);
 
-  attachment.reply_time = std::max(context_.now, link.GetLastSendTime() + kKeepaliveInterval);
+  attachment.reply_time =
+      std::max(context_.now, DownlinkSender::GetKeepaliveTime(link.GetLastSendTime()));
   context_.attachments.ScheduleService(
       attachment, uplink.control.messages.empty() ? attachment.reply_time : context_.now);
 }

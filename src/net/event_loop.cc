@@ -44,7 +44,8 @@ void EventLoop::Run(Node& node) {
     const bool is_coalescing =
         start - previous_receive_time < kCoalescingInterval * static_cast<int64_t>(datagram_count);
     if (datagram_count > 0) previous_receive_time = start;
-    if (is_coalescing) wake_time = std::min(wake_time, start + kCoalescingInterval);
+    if (is_coalescing)
+      wake_time = std::min(wake_time, TimePoint{GetNextReadTime(start.time_since_epoch())});
 
     if (wake_time <= end || is_stopped_) continue;
     if (is_coalescing) {

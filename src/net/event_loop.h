@@ -13,7 +13,12 @@ namespace localemix {
 // once; while datagrams arrive faster than kCoalescingInterval, they are read at that interval.
 class EventLoop {
  public:
-  static constexpr Duration kCoalescingInterval = 1ms;
+  // Half of a mixer's slot, so that every other read shares a wake-up with the mixing.
+  static constexpr Duration kCoalescingInterval = 1250us;
+  // The first multiple of kCoalescingInterval after `time`, which is not negative.
+  static constexpr Duration GetNextReadTime(Duration time) {
+    return (time / kCoalescingInterval + 1) * kCoalescingInterval;
+  }
   static constexpr Duration kUtilizationInterval = 100ms;
 
   // `utilization` is the share of the last interval in which the loop was not waiting.

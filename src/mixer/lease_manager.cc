@@ -11,6 +11,10 @@ namespace {
 // Mixing stops this long before the lease ends, so that a mix that was begun can still leave.
 constexpr Duration kSendAllowance = 5ms;
 constexpr Duration kMaxBacklog = 350ms;
+// A handover costs the event loops of both mixers time for each nearby speaker, so in a crowd the
+// releases are paced.
+constexpr Duration kReleaseIntervalPerCursor = 4us;
+constexpr Duration kReleaseBurst = 20ms;
 // A handover between sites delays the speech that it interrupts, so it waits for silence.
 constexpr Duration kMinSilence = 40ms;
 constexpr Duration kSilenceTimeout = 10s;
@@ -95,11 +99,16 @@ void LeaseManager::UpdateMixing(Attachment& attachment) {
   if (attachment.role != AttachmentRole::kListener) return;
   if (attachment.IsAdmitted() && now >= state.earliest_time &&
       state.lease.CanEmit(now + kSendAllowance)) {
-    if (state.token != state.lease.GetToken()) AdoptToken(attachment);
+    const bool is_new_token = state.token != state.lease.GetToken();
+    if (is_new_token) AdoptToken(attachment);
     if (!std::exchange(state.is_mixing, true)) {
       ++context_.status.listener_count;
-      context_.engine.StartMixing(now, attachment.index, std::exchange(state.resume_point, {}),
-                                  state.resume_token == state.token ? kMaxBacklog : 0us);
+      if (is_new_token) {
+        context_.engine.StartMixing(now, attachment.index, std::exchange(state.resume_point, {}),
+                                    state.resume_token == state.token ? kMaxBacklog : 0us);
+      } else {
+        context_.engine.ResumeMixing(now, attachment.index, kMaxBacklog);
+      }
     }
   } else {
     StopMixing(attachment);
@@ -116,23 +125,25 @@ void LeaseManager::StopMixing(Attachment& attachment) {
   EmissionState& state = attachment.emission;
   if (!std::exchange(state.is_mixing, false)) return;
   --context_.status.listener_count;
-  state.resume_point = context_.engine.StopMixing(context_.now, attachment.index);
-  state.resume_token = state.token;
+  context_.engine.PauseMixing(attachment.index);
 }
 
 void LeaseManager::AttemptRelease(Attachment& attachment) {
   EmissionState& state = attachment.emission;
-  if (!state.successor || !IsReleaseDue(attachment)) return;
+  if (!state.successor || context_.now < next_release_time_ || !IsReleaseDue(attachment)) return;
   const KeyEntry* key = context_.config.peer_keys.FindSigningKey(context_.GetUnixTime());
   if (key == nullptr) return;
 
   StopMixing(attachment);
   state.lease.ReleaseToken();
-  TimePoint& watermark = state.resume_point.watermark;
+  ResumePoint resume_point = context_.engine.StopMixing(context_.now, attachment.index);
+  next_release_time_ = std::max(next_release_time_, context_.now - kReleaseBurst) +
+                       std::ssize(resume_point.cursors) * kReleaseIntervalPerCursor;
+  TimePoint& watermark = resume_point.watermark;
   watermark =
       std::clamp(attachment.link.GetClock().ToRemoteTime(watermark), kDistantPast, kDistantFuture);
   Release release{state.token, state.next_mix_sequence, *std::exchange(state.successor, {}),
-                  SealResumePoint(*key, std::exchange(state.resume_point, {}))};
+                  SealResumePoint(*key, resume_point)};
   if (context_.network.IsReachable(release.successor.mixer_id)) {
     context_.network.SendReliableMessage(release.successor.mixer_id, PeerChannel::kLease,
                                          Serialize(release));

@@ -31,6 +31,7 @@ class LeaseManager {
   void TrackSubscription(Attachment& attachment);
 
   MixerContext& context_;
+  TimePoint next_release_time_ = kDistantPast;
 };
 
 }  // namespace localemix

@@ -180,7 +180,6 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
       reporter_.ReportListener(attachment);
       leases_.AttemptRelease(attachment);
     }
-    QueueNotices(attachment);
     if (context_.status.is_draining && attachment.role != AttachmentRole::kListener) {
       admission_.DismissAttachment(attachment, DisconnectReason::kUnavailable);
     }
@@ -204,6 +203,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     const size_t task_count = std::max<size_t>(serviced_.size() / kAttachmentsPerSendTask, 1);
     workers_.RunTasks(task_count, [&](size_t task_index, size_t worker_index) {
       for (size_t index = task_index; index < serviced_.size(); index += task_count) {
+        QueueNotices(*serviced_[index]);
         sender_.SendDuePackets(worker_index, *serviced_[index]);
       }
       context_.sinks[worker_index]->Flush();

@@ -49,11 +49,33 @@ SpeakerCursor AdvanceCursor(const MixContext& context, const MixListener& listen
   return cursor;
 }
 
+// The released frames that precede the listener's resume point or pause.
+size_t CountPassedFrames(const MixListener& listener, const Speaker& speaker) {
+  const auto is_new = [&](const BufferedFrame& frame) {
+    return frame.due_slot > listener.paused_slot.value_or(kDistantPastSlot) &&
+           listener.resume_filter.CountNewFrames(speaker, frame) > 0;
+  };
+  size_t count = speaker.buffer.GetReleasedCount();
+  while (count > 0 && is_new(speaker.buffer.GetFrames()[count - 1])) --count;
+  return count;
+}
+
+// The frames of the spurt of `oldest` that have left the history, less those mixed before a pause.
+int CountEvictedFrames(const MixListener& listener, const BufferedFrame& oldest) {
+  const Slot pause_length = oldest.due_slot - listener.paused_slot.value_or(kDistantPastSlot);
+  return static_cast<int>(std::clamp<Slot>((pause_length - 1) / kSlotsPerFrame,
+                                           oldest.missing_count, oldest.spurt_index));
+}
+
 }  // namespace
 
 ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listener, TimePoint now) {
   const ResumeFilter& filter = listener.resume_filter;
-  if (listener.state == MixListener::State::kStopped) return filter.GetPoint();
+  if (listener.paused_slot) {
+    now = GetSlotTime(*listener.paused_slot);
+  } else if (listener.state == MixListener::State::kStopped) {
+    return filter.GetPoint();
+  }
 
   ResumePoint point{
       std::max({now - kWatermarkAge, listener.teleport_time, filter.GetPoint().watermark})};
@@ -72,29 +94,35 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
   return point;
 }
 
-std::optional<Delivery> CollectBacklog(const MixContext& context, const MixListener& listener,
-                                       Slot first_slot, DecodeQueue& decode_queue) {
-  std::optional<Delivery> earliest;
+Backlog CollectBacklog(const MixContext& context, const MixListener& listener, Slot first_slot) {
+  Backlog backlog;
   const auto collect_frames = [&](Speaker& speaker) {
-    const size_t released_count = speaker.buffer.GetReleasedCount();
-    for (size_t index = 0; index < released_count; ++index) {
-      const BufferedFrame& frame = speaker.buffer.GetFrames()[index];
+    const JitterBuffer& buffer = speaker.buffer;
+    for (size_t index = CountPassedFrames(listener, speaker); index < buffer.GetReleasedCount();
+         ++index) {
+      const BufferedFrame& frame = buffer.GetFrames()[index];
       const Delivery delivery{listener, speaker, frame};
       if (!IsWithinReach(context, delivery)) continue;
-      // The earlier frames of the spurt have left the history.
-      if (index == 0) ReportGap(context, delivery, frame.spurt_index);
-      if (frame.due_slot >= first_slot) {
-        decode_queue.RequestFrames(speaker, released_count - index);
-        if (!earliest || frame.due_slot < earliest->frame.due_slot) earliest.emplace(delivery);
-        return;
+      if (index == 0) ReportGap(context, delivery, CountEvictedFrames(listener, frame));
+      if (frame.due_slot < first_slot) {
+        if (index > 0) ReportGap(context, delivery, frame.missing_count);
+        ReportDrop(context, delivery);
+        continue;
       }
-      if (index > 0) ReportGap(context, delivery, frame.missing_count);
-      ReportDrop(context, delivery);
+      if (!speaker.decoder.IsUpToDate() ||
+          speaker.decoder.FindFrame(buffer, index).samples == nullptr) {
+        backlog.undecoded_frames.emplace_back(&speaker, buffer.GetReleasedCount() - index);
+      }
+      if (backlog.IsEmpty() || frame.due_slot < backlog.first_frame->due_slot) {
+        backlog.first_speaker = &speaker;
+        backlog.first_frame = &frame;
+      }
+      return;
     }
   };
   context.speakers.GetGrid().VisitItems(listener.pose.instance, listener.pose.pose.position,
                                         context.GetSearchRadius(), collect_frames);
-  return earliest;
+  return backlog;
 }
 
 }  // namespace localemix

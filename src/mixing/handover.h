@@ -2,9 +2,9 @@
 
 // The two ends of a lease's move between mixers, in which no frame is repeated or skipped.
 
-#include <optional>
+#include <utility>
+#include <vector>
 
-#include "mixing/decode_queue.h"
 #include "mixing/omission_notices.h"
 
 namespace localemix {
@@ -12,9 +12,17 @@ namespace localemix {
 // Where the listener's successor continues if this mixer emits no further mix.
 ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listener, TimePoint now);
 
-// Looks through the released frames that follow the listener's resume point. Reports those due
-// before `first_slot` as late, requests the others from `decode_queue`, and returns their earliest.
-std::optional<Delivery> CollectBacklog(const MixContext& context, const MixListener& listener,
-                                       Slot first_slot, DecodeQueue& decode_queue);
+// The released frames that a listener has yet to hear. Valid until the next frame is inserted.
+struct Backlog {
+  const Speaker* first_speaker = nullptr;
+  const BufferedFrame* first_frame = nullptr;
+  std::vector<std::pair<Speaker*, size_t>> undecoded_frames;  // For DecodeQueue::RequestFrames.
+
+  bool IsEmpty() const { return first_frame == nullptr; }
+};
+
+// Looks through the released frames that follow the listener's resume point or pause. Reports those
+// due before `first_slot` as late, and returns the others.
+Backlog CollectBacklog(const MixContext& context, const MixListener& listener, Slot first_slot);
 
 }  // namespace localemix

@@ -21,6 +21,7 @@ struct MixListener {
   State state = State::kStopped;
   MixWindow window;
   Slot timeline_end = kDistantPastSlot;  // Where its last mix ends.
+  std::optional<Slot> paused_slot;       // Set from PauseMixing until its backlog is mixed.
   GridHandle grid_handle;
 
   ListenerSettings settings;  // With `volumes` sorted by speaker.
@@ -40,7 +41,8 @@ struct MixListener {
   void SetSettings(const ListenerSettings& new_settings);
   // The frames due by this slot have had their mix. Those due by `released_slot` are released.
   Slot GetPassedSlot(Slot released_slot) const {
-    return state == State::kScheduled ? window.slot - window.width : released_slot;
+    return state == State::kScheduled ? window.slot - window.width
+                                      : paused_slot.value_or(released_slot);
   }
   bool HasPose() const { return pose.time != kDistantPast; }
 

@@ -54,6 +54,7 @@ void ListenerScheduler::SetState(MixListener& listener, State state) {
     AddLoad(listener.window, 1);
   }
   if (state != State::kStopped) {
+    listener.paused_slot.reset();
     GetGrid(listener).InsertItem(listener, listener.pose.instance, listener.pose.pose.position);
   }
 }

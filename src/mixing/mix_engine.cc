@@ -5,6 +5,7 @@
 
 #include "mixing/batch_mixer.h"
 #include "mixing/chunked_tasks.h"
+#include "mixing/decode_queue.h"
 #include "mixing/handover.h"
 #include "mixing/listener_scheduler.h"
 
@@ -16,7 +17,11 @@ using State = MixListener::State;
 // An engine that falls further behind skips to the present.
 constexpr Duration kMaxLag = 400ms;
 // A mixer that is behind must keep reading grants, or its leases expire while it catches up.
-constexpr Slot kMaxSlotsPerPoll = kSlotsPerFrame;
+constexpr Slot kMaxSlotsPerPoll = kSlotsPerFrame / 2;
+// The pairs of a speaker and a resuming listener that one worker takes on in one Poll.
+constexpr size_t kBacklogPairsPerWorker = 2000;
+// Under overload, a queue that is longer than this many Polls gets only one frame of each backlog.
+constexpr size_t kMaxBacklogPolls = 8;
 // The mixes of one task are sent together, so the first waits for the encoding of the others.
 constexpr size_t kMaxListenersPerTask = 16;
 constexpr size_t kMinListenersPerTask = 4;  // They fill one tile of the kernel.
@@ -100,12 +105,20 @@ class MixEngine::Impl {
     MixListener& listener = GetListener(index);
     Deactivate(listener);
     listener.resume_filter = ResumeFilter(now, resume_point);
-    if (max_backlog > Duration{}) {
-      resumptions_.push_back({&listener, CeilToSlot(now - max_backlog)});
-    } else {
-      listener.listening_since = now;
-      scheduler_.SetState(listener, State::kSilent);
-    }
+    Activate(now, listener, max_backlog);
+  }
+
+  void PauseMixing(ListenerIndex index) {
+    MixListener& listener = GetListener(index);
+    if (listener.state != State::kStopped)
+      listener.paused_slot = listener.GetPassedSlot(context_.slot);
+    scheduler_.SetState(listener, State::kStopped);
+    std::erase_if(resumptions_, [&](const auto& entry) { return entry.listener == &listener; });
+  }
+
+  void ResumeMixing(TimePoint now, ListenerIndex index, Duration max_backlog) {
+    PauseMixing(index);
+    Activate(now, GetListener(index), max_backlog);
   }
 
   ResumePoint StopMixing(TimePoint now, ListenerIndex index) {
@@ -121,6 +134,8 @@ class MixEngine::Impl {
 
   TimePoint Poll(TimePoint now) {
     context_.now = now;
+    ladder_.SetLag(now, now - std::min(now, GetSlotTime(FindNextSlot())));
+    context_.limits = ladder_.GetLimits();
     decode_queue_.DecodeFrames();
     if (!resumptions_.empty()) MixBacklogs();
     if (FindNextSlot() < FloorToSlot(now - kMaxLag)) SkipSlots(FloorToSlot(now - kFrameDuration));
@@ -128,6 +143,7 @@ class MixEngine::Impl {
     for (Slot slot = FindNextSlot(); slot <= last_slot; slot = FindNextSlot()) MixSlot(slot);
     context_.slot = last_slot;
     context_.speakers.ExpireSpeakers(now);
+    if (!resumptions_.empty()) return now;
     return std::clamp(GetSlotTime(FindNextSlot()), now, kDistantFuture);
   }
 
@@ -139,10 +155,11 @@ class MixEngine::Impl {
   }
 
  private:
-  // A listener whose backlog, from `first_slot` on, is mixed at the next Poll.
+  // A listener who waits for its backlog to be mixed.
   struct Resumption {
     MixListener* listener = nullptr;
-    Slot first_slot = 0;
+    Duration max_backlog{};
+    Backlog backlog;
     MixWindow first_window;
   };
 
@@ -151,9 +168,15 @@ class MixEngine::Impl {
     return *listeners_[index];
   }
 
+  void Activate(TimePoint now, MixListener& listener, Duration max_backlog) {
+    if (max_backlog > Duration{}) return resumptions_.push_back({&listener, max_backlog});
+    listener.listening_since = now;
+    scheduler_.SetState(listener, State::kSilent);
+  }
+
   void Deactivate(MixListener& listener) {
-    scheduler_.SetState(listener, State::kStopped);
-    std::erase_if(resumptions_, [&](const auto& entry) { return entry.listener == &listener; });
+    PauseMixing(listener.index);
+    listener.paused_slot.reset();
     listener.encoder.reset();  // The client starts a new decoder with each lease.
   }
 
@@ -202,38 +225,50 @@ class MixEngine::Impl {
   }
 
   void MixBacklogs() {
-    for (Resumption& entry : resumptions_) PrepareBacklog(entry);
-    std::erase_if(resumptions_,
-                  [](const Resumption& entry) { return entry.listener->state == State::kSilent; });
-    decode_queue_.DecodeFrames();
-    workers_.RunTasks(resumptions_.size(), [&](size_t index, size_t worker_index) {
-      MixListener* listener = resumptions_[index].listener;
-      listener->window = resumptions_[index].first_window;
+    const size_t speaker_count = context_.speakers.GetActiveSpeakers().size();
+    const size_t max_count =
+        batch_mixers_.size() * (1 + kBacklogPairsPerWorker / (speaker_count + 1));
+    const bool is_congested =
+        resumptions_.size() > kMaxBacklogPolls * max_count && context_.limits.range_share < 1;
+    const std::span batch = std::span(resumptions_).first(std::min(resumptions_.size(), max_count));
+    PrepareBacklogs(batch, is_congested ? context_.slot - kSlotsPerFrame + 1 : kDistantPastSlot);
+    workers_.RunTasks(batch.size(), [&](size_t index, size_t worker_index) {
+      if (batch[index].backlog.IsEmpty()) return;
+      MixListener* listener = batch[index].listener;
+      listener->window = batch[index].first_window;
       while (listener->window.slot <= context_.slot) {
         batch_mixers_[worker_index].MixListeners({&listener, 1});
         listener->window = scheduler_.GetNextWindow(*listener);
       }
       context_.output.FinishBatch(worker_index);
     });
-    for (const Resumption& entry : resumptions_) {
-      scheduler_.AddLoad(entry.first_window, -1);
-      scheduler_.SetState(*entry.listener, State::kScheduled);
+    for (const Resumption& entry : batch) {
+      if (!entry.backlog.IsEmpty()) scheduler_.AddLoad(entry.first_window, -1);
+      scheduler_.SetState(*entry.listener,
+                          entry.backlog.IsEmpty() ? State::kSilent : State::kScheduled);
     }
-    resumptions_.clear();
+    resumptions_.erase(resumptions_.begin(), resumptions_.begin() + std::ssize(batch));
   }
 
-  // Makes the listener silent if it has no backlog.
-  void PrepareBacklog(Resumption& entry) {
-    MixListener& listener = *entry.listener;
-    // If this mixer has held the lease before, the new timeline must not overlap the old one.
-    const Slot first_slot = std::max(entry.first_slot, listener.timeline_end - kSlotsPerFrame + 1);
-    const auto earliest = CollectBacklog(context_, listener, first_slot, decode_queue_);
-    if (!earliest) {
-      scheduler_.SetState(listener, State::kSilent);
-      return;
+  // Collects and decodes the backlogs, from `min_slot` at the earliest.
+  void PrepareBacklogs(std::span<Resumption> batch, Slot min_slot) {
+    workers_.RunTasks(batch.size(), [&](size_t index, size_t) {
+      Resumption& entry = batch[index];
+      // If this mixer has held the lease before, the new timeline must not overlap the old one.
+      const Slot first_slot = std::max({min_slot, CeilToSlot(context_.now - entry.max_backlog),
+                                        entry.listener->timeline_end - kSlotsPerFrame + 1});
+      entry.backlog = CollectBacklog(context_, *entry.listener, first_slot);
+    });
+    for (Resumption& entry : batch) {
+      const Backlog& backlog = entry.backlog;
+      if (backlog.IsEmpty()) continue;
+      for (const auto& [speaker, count] : backlog.undecoded_frames)
+        decode_queue_.RequestFrames(*speaker, count);
+      entry.first_window = scheduler_.ChooseFirstWindow(*entry.listener, *backlog.first_speaker,
+                                                        *backlog.first_frame);
+      scheduler_.AddLoad(entry.first_window, 1);
     }
-    entry.first_window = scheduler_.ChooseFirstWindow(listener, earliest->speaker, earliest->frame);
-    scheduler_.AddLoad(entry.first_window, 1);
+    decode_queue_.DecodeFrames();
   }
 
   // Releases the frames due by `last_slot` without mixing them, and tells the listeners nearby.
@@ -305,6 +340,12 @@ void MixEngine::StartMixing(TimePoint now, ListenerIndex listener, const ResumeP
 
 ResumePoint MixEngine::StopMixing(TimePoint now, ListenerIndex listener) {
   return impl_->StopMixing(now, listener);
+}
+
+void MixEngine::PauseMixing(ListenerIndex listener) { impl_->PauseMixing(listener); }
+
+void MixEngine::ResumeMixing(TimePoint now, ListenerIndex listener, Duration max_backlog) {
+  impl_->ResumeMixing(now, listener, max_backlog);
 }
 
 TimePoint MixEngine::GetLastVoiceTime(ListenerIndex listener) const {

@@ -80,17 +80,22 @@ class MixEngine {
   void SetListenerPose(ListenerIndex listener, const VerifiedPose& pose);
   void RemoveListener(ListenerIndex listener);
 
-  // Starts the listener's mixes at the next Poll. Frames after `resume_point` whose slot passed at
+  // Starts the listener's mixes at the next Poll or, in a crowd, after those started earlier.
+  // Frames after `resume_point` whose slot passed at
   // most `max_backlog` ago are mixed at once, in a burst; older ones get a kLate notice. With a
   // `max_backlog` of zero, past frames are skipped with no notice.
   void StartMixing(TimePoint now, ListenerIndex listener, const ResumePoint& resume_point,
                    Duration max_backlog);
   // Returns the point from which a successor neither repeats nor skips a frame.
   ResumePoint StopMixing(TimePoint now, ListenerIndex listener);
+  // Stops the listener's mixes in constant time, whereas StopMixing visits every speaker.
+  void PauseMixing(ListenerIndex listener);
+  // As StartMixing, from where PauseMixing stopped, and with the same encoder.
+  void ResumeMixing(TimePoint now, ListenerIndex listener, Duration max_backlog);
   // When the listener's last mix ends, or kDistantPast.
   TimePoint GetLastVoiceTime(ListenerIndex listener) const;
 
-  // Emits the mixes that are due, at most 20 ms of them, and returns when the next one is: `now`
+  // Emits the mixes that are due, at most 10 ms of them, and returns when the next one is: `now`
   // if the engine is still behind.
   TimePoint Poll(TimePoint now);
 

@@ -27,6 +27,11 @@ constexpr std::array<Level, 6> kLevels = {{
 constexpr Duration kAscendDelay = 200ms;
 constexpr Duration kDescendDelay = 1s;
 
+// A cheer multiplies the work within 300 ms, and frames that lag by 100 ms cost more to mix.
+constexpr Duration kMaxHarmlessLag = 10ms;
+constexpr Duration kLagAscendDelay = 30ms;
+constexpr size_t kLastExactLevel = 2;
+
 // A mixer that jumps from half to full load is overloaded after 1.8 s, and saturated after 3.8 s.
 constexpr Duration kSmoothingTime = 1500ms;
 constexpr Duration kMaxSampleWeight = 200ms;  // A pause of the process yields one long sample.
@@ -53,6 +58,19 @@ void OverloadLadder::SetUtilization(TimePoint now, double utilization) {
     --level_;
     idle_since_ = kDistantFuture;
   }
+}
+
+void OverloadLadder::SetLag(TimePoint now, Duration lag) {
+  if (lag <= kMaxHarmlessLag) {
+    reference_time_ = kDistantFuture;
+    return;
+  }
+  if (reference_time_ != kDistantFuture) {
+    if (now - reference_time_ < kLagAscendDelay) return;
+    if (lag > reference_lag_) level_ = std::clamp(level_ + 1, kLastExactLevel, kLevels.size() - 1);
+  }
+  reference_time_ = now;
+  reference_lag_ = lag;
 }
 
 const LoadLimits& OverloadLadder::GetLimits() const { return kLevels[level_].limits; }

@@ -15,6 +15,8 @@ struct LoadLimits {
 class OverloadLadder {
  public:
   void SetUtilization(TimePoint now, double utilization);
+  // `lag` is how long the oldest due slot has waited. While it grows, steps follow each other fast.
+  void SetLag(TimePoint now, Duration lag);
   const LoadLimits& GetLimits() const;
   // As in MixEngine. Both make listeners move, so they follow a smoothed utilization.
   bool IsOverloaded() const { return is_overloaded_; }
@@ -28,6 +30,8 @@ class OverloadLadder {
   bool is_saturated_ = false;
   TimePoint busy_since_ = kDistantFuture;
   TimePoint idle_since_ = kDistantFuture;
+  Duration reference_lag_{};
+  TimePoint reference_time_ = kDistantFuture;  // Of `reference_lag_`, while the engine is behind.
 };
 
 }  // namespace localemix

@@ -13,6 +13,11 @@ constexpr float kRecoveryFactor = 1.1F;
 constexpr float kMaxRecoveryUtilization = 0.7F;
 constexpr float kMinCapacityShare = 0.1F;
 
+bool IsLiveMixer(const Member* member, const MixerReport& report) {
+  return member != nullptr && member->role == MemberRole::kMixer &&
+         member->state == MemberState::kActive && !report.is_draining && !report.is_isolated;
+}
+
 }  // namespace
 
 std::vector<int> LiveCluster::GetSiteLimits(size_t listener_count) const {
@@ -28,14 +33,16 @@ std::vector<int> LiveCluster::GetSiteLimits(size_t listener_count) const {
 }
 
 void CapacityTracker::UpdateMixerState(TimePoint now, const Member& member,
-                                       const MixerReport& report, MixerState& state) {
-  if (report.is_overloaded != state.is_overloaded) {
-    state.is_overloaded = report.is_overloaded;
+                                       const MixerReport& report, bool can_shed,
+                                       MixerState& state) {
+  if (const bool is_overloaded = report.is_overloaded && can_shed;
+      is_overloaded != state.is_overloaded) {
+    state.is_overloaded = is_overloaded;
     state.change_time = now;
   }
   if (now - state.change_time < kAdjustmentInterval) return;
   state.change_time = now;
-  if (report.is_overloaded) {
+  if (state.is_overloaded) {
     const float used_share = static_cast<float>(report.listener_count) /
                              static_cast<float>(std::max(member.capacity, 1U));
     state.capacity_share = kOverloadFactor * std::min(state.capacity_share, used_share);
@@ -46,14 +53,17 @@ void CapacityTracker::UpdateMixerState(TimePoint now, const Member& member,
 }
 
 LiveCluster CapacityTracker::UpdateCluster(const LocaleMap& map, const PlacementInput& input) {
+  // Handovers between mixers that are all busy would only add to their load.
+  const bool can_shed =
+      std::any_of(input.mixers.begin(), input.mixers.end(), [&](const auto& mixer) {
+        return IsLiveMixer(map.FindMember(mixer.id), mixer.report) && !mixer.report.is_overloaded &&
+               mixer.report.utilization < kMaxRecoveryUtilization;
+      });
   std::map<NodeId, MixerState> states;
   for (const auto& [id, report] : input.mixers) {
     const Member* member = map.FindMember(id);
-    if (member == nullptr || member->role != MemberRole::kMixer ||
-        member->state != MemberState::kActive || report.is_draining || report.is_isolated) {
-      continue;
-    }
-    UpdateMixerState(input.now, *member, report, states[id] = states_[id]);
+    if (!IsLiveMixer(member, report)) continue;
+    UpdateMixerState(input.now, *member, report, can_shed, states[id] = states_[id]);
   }
   states_ = std::move(states);
 

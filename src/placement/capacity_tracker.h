@@ -49,7 +49,7 @@ class CapacityTracker {
   };
 
   static void UpdateMixerState(TimePoint now, const Member& member, const MixerReport& report,
-                               MixerState& state);
+                               bool can_shed, MixerState& state);
 
   std::map<NodeId, MixerState> states_;
 };

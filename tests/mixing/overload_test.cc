@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "mixing/overload_ladder.h"
 #include "tests/mixing/engine_harness.h"
 
 namespace localemix {
@@ -27,6 +28,14 @@ class OverloadTest : public testing::Test {
   Player& listener = harness.AddListener({}, {.playout_delay = 100ms});
   std::vector<Player*> speakers;
 };
+
+TEST(OverloadLadderTest, AscendsOnlyWhileTheLagGrows) {
+  OverloadLadder ladder;
+  for (int step = 0; step < 20; ++step) ladder.SetLag(kStartTime + step * 10ms, 100ms - step * 5ms);
+  EXPECT_EQ(ladder.GetLimits().min_mix_length, LoadLimits{}.min_mix_length);
+  for (int step = 0; step < 20; ++step) ladder.SetLag(kStartTime + 1s + step * 10ms, step * 2ms);
+  EXPECT_EQ(ladder.GetLimits().range_share, 0);
+}
 
 TEST_F(OverloadTest, IgnoresABriefPeak) {
   RunAtUtilization(1, 200ms);

@@ -105,6 +105,21 @@ TEST_P(CrowdTest, HandoversSkipAndRepeatNoFrame) {
   ExpectEveryFrameOnce();
 }
 
+TEST_P(CrowdTest, PausesSkipAndRepeatNoFrame) {
+  MixEngine& engine = harness.GetEngine();
+  for (int step = 0; step < 40; ++step) {
+    harness.RunFor(FromMilliseconds(20 + Draw(20)));
+    const ListenerIndex index = random() % 4;
+    engine.PauseMixing(index);
+    harness.RunFor(FromMilliseconds(step % 2 == 0 ? Draw(2) : Draw(100)));
+    engine.ResumeMixing(harness.GetTime(), index, 400ms);
+    if (step % 3 == 0)
+      engine.StartMixing(harness.GetTime(), index, engine.StopMixing(harness.GetTime(), index),
+                         400ms);
+  }
+  ExpectEveryFrameOnce();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, CrowdTest, testing::Range(0, 4));
 
 class ResumeTest : public testing::Test {

@@ -61,6 +61,17 @@ TEST_F(PackingTest, RelievesAMixerOnlyAfterSustainedOverload) {
   EXPECT_LT(GetMixerLoads()[NodeId{1}], load * 0.9);
 }
 
+TEST_F(PackingTest, MovesNobodyWhileEveryMixerIsBusy) {
+  AddScatteredListeners(240, kWest);
+  RunSolves(3);
+  auto loads = GetMixerLoads();
+  for (auto& mixer : input_.mixers) mixer.report.utilization = 0.8F;
+  input_.mixers[0].report = {.listener_count = static_cast<uint32_t>(loads[NodeId{1}]),
+                             .is_overloaded = true};
+  RunSolves(8);
+  EXPECT_EQ(GetMixerLoads(), loads);
+}
+
 TEST_F(PackingTest, NewLeaderChangesNothing) {
   AddScatteredListeners(200, kWest);
   AddListeners(200, kEast);

@@ -134,10 +134,18 @@ void MapFollower::ApplyPendingDeltas() {
   if (GetMap().GetMembersDigest() != members_digest_) UpdateMembers();
 }
 
+void MapFollower::SetDepartingMixers(std::vector<NodeId> ids) {
+  departing_mixers_ = std::move(ids);
+  UpdateMembers();
+}
+
 void MapFollower::UpdateMembers() {
   const LocaleMap& map = GetMap();
   members_digest_ = map.GetMembersDigest();
   members_.assign(map.GetMembers().begin(), map.GetMembers().end());
+  for (Member& member : members_) {
+    if (std::ranges::count(departing_mixers_, member.id) > 0) member.state = MemberState::kDraining;
+  }
   for (const Member& controller : configured_controllers_) {
     if (map.FindMember(controller.id) == nullptr) members_.push_back(controller);
   }

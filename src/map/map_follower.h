@@ -34,6 +34,11 @@ class MapFollower {
   // Call before PeerNetwork::Poll. Returns when it is next needed.
   TimePoint Poll(TimePoint now);
 
+  // Marks mixers that are shutting down as draining in GetMembers, whatever the map says.
+  void SetDepartingMixers(std::vector<NodeId> ids);
+
+  // The members that `network` has.
+  std::span<const Member> GetMembers() const { return members_; }
   const LocaleMap& GetMap() const { return replica_.GetMap(); }
   // True from the first time that the map reached the epoch of a linearizable read.
   bool HasCaughtUp() const { return has_caught_up_; }
@@ -66,6 +71,7 @@ class MapFollower {
   const uint64_t session_id_;
   MapReplica replica_;
   std::vector<Member> members_;  // The map's members, and the configured controllers.
+  std::vector<NodeId> departing_mixers_;
   Digest members_digest_ = 0;
   std::map<Epoch, PendingDelta> pending_deltas_;
   Epoch highest_epoch_;  // In a kMap message or on disk.

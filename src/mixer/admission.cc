@@ -8,6 +8,7 @@ namespace localemix {
 namespace {
 
 constexpr Duration kHandshakeTimeout = 2s;
+constexpr Duration kDismissalTimeout = 500ms;
 constexpr Duration kRetryInterval = 2s;
 constexpr size_t kMaxAttachmentsPerPlayer = 8;
 constexpr size_t kMaxAttachmentsPerCapacity = 8;
@@ -123,6 +124,8 @@ void Admission::ApplySanctions() {
 void Admission::DismissAttachment(Attachment& attachment, DisconnectReason reason) {
   if (attachment.dismissal == reason || IsFinalReason(attachment.dismissal)) return;
   attachment.dismissal = reason;
+  attachment.expiry_time =
+      context_.now + attachment.link.GetClock().GetRoundTrip() + kDismissalTimeout;
   if (IsFinalReason(reason)) leases_.StopMixing(attachment);
   attachment.link.QueueMessage(Dismissal{reason});
   context_.attachments.ScheduleService(attachment, context_.now);

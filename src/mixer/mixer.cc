@@ -22,12 +22,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
  public:
   Impl(const MixerConfig& config, WorkerPool& workers, std::vector<DatagramSink*> sinks,
        EpochStore& epoch_store)
-      : workers_(workers), context_(config, workers, std::move(sinks), epoch_store, *this, *this) {
-    context_.network.SetHandler(PeerChannel::kDrain,
-                                [this](TimePoint arrival, NodeId sender, ByteView) {
-                                  context_.roster.MarkDraining(arrival, sender);
-                                });
-  }
+      : workers_(workers), context_(config, workers, std::move(sinks), epoch_store, *this, *this) {}
 
   void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) {
     context_.now = std::max(context_.now, arrival);
@@ -83,7 +78,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     context_.network.SetKeys(peer_keys);
   }
 
-  void StartDrain() { is_drain_requested_ = context_.status.is_draining = true; }
+  void StartDrain() { drain_.StartDrain(); }
 
   MixerStatus GetStatus() const {
     MixerStatus status = context_.status;
@@ -125,9 +120,9 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     const Member* self = map.FindMember(context_.config.node_id);
     if (self != nullptr) context_.self = *self;
     context_.status.is_draining =
-        is_drain_requested_ || self == nullptr || self->state == MemberState::kDraining;
+        drain_.IsDrainRequested() || self == nullptr || self->state == MemberState::kDraining;
     if (std::exchange(members_digest_, map.GetMembersDigest()) != map.GetMembersDigest()) {
-      context_.router.SetMembers(map.GetMembers());
+      context_.router.SetMembers(context_.follower.GetMembers());
       status_time_ = kDistantPast;
     }
     if (std::exchange(sanctions_digest_, map.GetSanctions().GetDigest()) !=
@@ -141,10 +136,11 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
 
   void UpdateStatus() {
     status_time_ = context_.now + kStatusInterval;
+    drain_.UpdateDepartures();
     context_.status.is_isolated = context_.network.IsIsolated();
     context_.status.is_overloaded = context_.engine.IsOverloaded();
     for (const NodeId peer :
-         context_.roster.UpdateMixers(context_.now, context_.GetMap(), context_.network)) {
+         context_.roster.UpdateMixers(context_.follower.GetMembers(), context_.network)) {
       admission_.GetLogins().SendAllLogins(peer);
     }
     ingress_selector_.SetSiteMatrix(context_.now, context_.network.GetSiteMatrix());
@@ -153,11 +149,6 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
       context_.route_change_time = context_.now;
     }
     reporter_.SendReports();
-    if (!is_drain_requested_) return;
-    for (const Member& member : context_.GetMap().GetMembers()) {
-      if (member.role == MemberRole::kMixer)
-        context_.network.SendMessage(member.id, PeerChannel::kDrain, {});
-    }
   }
 
   void ServiceAttachments() {
@@ -225,12 +216,12 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   AttachmentPlanner planner_{context_, ingress_selector_};
   DownlinkSender sender_{context_};
   LoadReporter reporter_{context_};
+  DrainCoordinator drain_{context_};
   std::vector<Attachment*> serviced_;  // In the current Poll.
   TimePoint status_time_ = kDistantPast;
   SiteDelays site_delays_;
   Digest members_digest_ = 0;
   Digest sanctions_digest_ = 0;
-  bool is_drain_requested_ = false;
 };
 
 Mixer::Mixer(const MixerConfig& config, WorkerPool& workers, std::vector<DatagramSink*> sinks,

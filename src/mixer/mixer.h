@@ -25,6 +25,7 @@ struct MixerConfig {
 struct MixerStatus {
   bool is_serving = false;
   bool is_draining = false;
+  bool is_drained = false;  // The process may exit.
   bool is_isolated = false;
   bool is_overloaded = false;
   Epoch epoch{};
@@ -61,7 +62,7 @@ class Mixer : public Node {
   // The busy share of the driver's time. Call about every 100 ms.
   void SetUtilization(TimePoint now, double utilization);
   void SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys);
-  // Hands every listener over and refuses new ones. Finished when `attachment_count` is 0.
+  // Hands every listener over and refuses new ones. Finished when `is_drained`.
   void StartDrain();
 
   MixerStatus GetStatus() const;

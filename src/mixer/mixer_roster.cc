@@ -6,16 +6,15 @@
 
 namespace localemix {
 
-std::vector<NodeId> MixerRoster::UpdateMixers(TimePoint now, const LocaleMap& map,
+std::vector<NodeId> MixerRoster::UpdateMixers(std::span<const Member> members,
                                               const PeerNetwork& network) {
-  std::erase_if(drain_deadlines_, [&](const auto& entry) { return entry.second < now; });
   SiteMixers available;
   std::vector<NodeId> reachable;
   available_sites_ = 0;
-  for (const Member& member : map.GetMembers()) {
+  for (const Member& member : members) {
     if (member.role != MemberRole::kMixer || !network.IsReachable(member.id)) continue;
     reachable.push_back(member.id);
-    if (member.state != MemberState::kActive || drain_deadlines_.contains(member.id)) continue;
+    if (member.state != MemberState::kActive) continue;
     available[ToInteger(member.site)].push_back({member.id, member.site, member.client_address});
     available_sites_ |= ToSiteMask(member.site);
   }

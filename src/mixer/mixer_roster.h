@@ -1,10 +1,9 @@
 #pragma once
 
 #include <array>
-#include <map>
+#include <span>
 #include <vector>
 
-#include "map/locale_map.h"
 #include "protocol/control_messages.h"
 #include "routing/peer_network.h"
 
@@ -14,10 +13,7 @@ namespace localemix {
 class MixerRoster {
  public:
   // Returns the mixers that have become reachable since the last call.
-  std::vector<NodeId> UpdateMixers(TimePoint now, const LocaleMap& map, const PeerNetwork& network);
-
-  // A draining mixer repeats its announcement until it exits.
-  void MarkDraining(TimePoint now, NodeId id) { drain_deadlines_[id] = now + 500ms; }
+  std::vector<NodeId> UpdateMixers(std::span<const Member> members, const PeerNetwork& network);
 
   // Changes whenever the available mixers do.
   uint32_t GetVersion() const { return version_; }
@@ -32,7 +28,6 @@ class MixerRoster {
 
   SiteMixers available_;
   std::vector<NodeId> reachable_;  // Sorted.
-  std::map<NodeId, TimePoint> drain_deadlines_;
   SiteMask available_sites_ = 0;
   uint32_t version_ = 0;
 };

@@ -45,7 +45,8 @@ void UplinkReceiver::ReceiveUplink(TimePoint arrival, const Address& source, Att
   }
   const bool is_newest = link.ReceiveTiming(arrival, uplink);
   if (!link.GetClock().IsSynchronized()) return;
-  if (!IsFinalReason(attachment.dismissal)) attachment.expiry_time = context_.now + kIdleTimeout;
+  if (attachment.dismissal == DisconnectReason::kNone)
+    attachment.expiry_time = context_.now + kIdleTimeout;
 
   const bool is_valid = link.GetControlChannel().ReceiveSegment<ClientMessage>(
       context_.now, uplink.control,

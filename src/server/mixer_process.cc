@@ -140,7 +140,7 @@ void SuperviseMixer(MixerDriver& driver, EpochFile& epoch_file, const ServerSett
     }
     const MixerStatus previous = std::exchange(status, driver.GetSnapshot().status);
     LogStateChange(previous, status);
-    if (drain_start && status.is_draining && status.attachment_count == 0) break;
+    if (drain_start && (status.is_drained || !status.is_serving)) break;
   }
   LogInfo("mixer_stopped", {{"attachment_count", status.attachment_count}});
 }

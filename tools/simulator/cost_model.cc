@@ -4,14 +4,14 @@ namespace localemix {
 namespace {
 
 // Microseconds, from scripts/fit_cost_model.py. See docs/simulator.md.
-constexpr double kPollCost = 64.7;
-constexpr double kReceivedPacketCost = 2;
-constexpr double kSentPacketCost = 9.7;
+constexpr double kPollCost = 69.2;
+constexpr double kReceivedPacketCost = 3.5;
+constexpr double kSentPacketCost = 9.5;
 constexpr double kForwardedFrameCost = 1.5;  // From a profile instead.
-constexpr double kMixCost = 5.51;
-constexpr double kPairSlotCost = 0.0509;
-constexpr double kOpusFrameCost = 51.3;
-constexpr double kOpusSlotCost = 6.23;
+constexpr double kMixCost = 10;
+constexpr double kPairSlotCost = 0.0272;
+constexpr double kOpusFrameCost = 39.6;
+constexpr double kOpusSlotCost = 6.26;
 
 }  // namespace
 

@@ -1,0 +1,47 @@
+#include "mixer/drain_coordinator.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kAnnouncementLifetime = 1s;
+// After the last attachment, until every peer has heard of it and its last frames have passed.
+constexpr Duration kLingerTime = 600ms;
+
+}  // namespace
+
+DrainCoordinator::DrainCoordinator(MixerContext& context) : context_(context) {
+  context.network.SetHandler(PeerChannel::kDrain,
+                             [this](TimePoint arrival, NodeId sender, ByteView) {
+                               announcement_times_[sender] = arrival;
+                             });
+}
+
+void DrainCoordinator::StartDrain() {
+  context_.status.is_draining = true;
+  exit_time_ = context_.now + kLingerTime;
+}
+
+void DrainCoordinator::UpdateDepartures() {
+  const TimePoint now = context_.now;
+  std::erase_if(announcement_times_,
+                [&](const auto& entry) { return now - entry.second > kAnnouncementLifetime; });
+  std::vector<NodeId> departing;
+  departing.reserve(announcement_times_.size());
+  for (const auto& [id, time] : announcement_times_) departing.push_back(id);
+  if (departing != departing_mixers_) {
+    departing_mixers_ = departing;
+    context_.follower.SetDepartingMixers(std::move(departing));
+    context_.router.SetMembers(context_.follower.GetMembers());
+  }
+  if (!IsDrainRequested()) return;
+
+  for (const Member& member : context_.GetMap().GetMembers()) {
+    if (member.role == MemberRole::kMixer) {
+      context_.network.SendMessage(member.id, PeerChannel::kDrain, {});
+    }
+  }
+  if (context_.attachments.GetSize() > 0) exit_time_ = now + kLingerTime;
+  context_.status.is_drained = now >= exit_time_;
+}
+
+}  // namespace localemix

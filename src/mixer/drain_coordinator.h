@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "mixer/mixer_context.h"
+
+namespace localemix {
+
+// A shutdown that the map does not know of. The departing mixer announces it to its peers until it
+// exits, and they stop using it as an owner, standby, ingress, gateway or relay.
+class DrainCoordinator {
+ public:
+  explicit DrainCoordinator(MixerContext& context);
+
+  void StartDrain();
+  bool IsDrainRequested() const { return exit_time_ != kDistantFuture; }
+  // Call about every 100 ms.
+  void UpdateDepartures();
+
+ private:
+  MixerContext& context_;
+  TimePoint exit_time_ = kDistantFuture;
+  std::map<NodeId, TimePoint> announcement_times_;
+  std::vector<NodeId> departing_mixers_;
+};
+
+}  // namespace localemix

@@ -214,11 +214,13 @@ class Client::Impl {
     if (!link.ReceiveDownlink(arrival, datagram, buffer, downlink)) return;
     if (downlink.emission &&
         coordinator_.ReceiveEmission(arrival, link, downlink.emission->fencing_token)) {
+      const bool follows_failover = !session_.is_joining && !coordinator_.HasPredecessor();
       session_.is_joining = false;
       silence_deadline_ = now_ + kReconnectingTimeout;
       refusal_ = DisconnectReason::kUnreachable;
       SetState(ConnectionState::kConnected, DisconnectReason::kNone);
-      receiver_.ReceiveEmission(now_, arrival, link.GetMixer().id, link.GetClock(), downlink);
+      receiver_.ReceiveEmission(now_, arrival, link.GetMixer().id, link.GetClock(), downlink,
+                                follows_failover);
     }
     const bool is_valid = link.GetControlChannel().ReceiveSegment<MixerMessage>(
         now_, downlink.control, [&](const auto& message) { this->HandleMessage(link, message); });

@@ -37,6 +37,8 @@ class LeaseCoordinator {
   uint32_t GetOldestPlayableToken() const {
     return predecessor_.token != 0 ? predecessor_.token : holder_.token;
   }
+  // Whether the holder got its lease in a handover.
+  bool HasPredecessor() const { return predecessor_.token != 0; }
   bool IsOnOwner() const { return plan_.is_on_owner; }
   uint32_t GetHandoverCount() const { return handover_count_; }
   uint32_t GetFailoverCount() const { return failover_count_; }

@@ -15,6 +15,8 @@ constexpr Duration kMaxReorderTimeout = 200ms;
 // A longer lag is a backlog or a stall, which says nothing about the next mix.
 constexpr Duration kMaxSteadyLag = 3ms;
 constexpr Duration kMaxFrameAge = 500ms;
+// A longer outage is reported as ConnectionState::kReconnecting.
+constexpr Duration kMaxOutageNotice = 1500ms;
 
 }  // namespace
 
@@ -24,7 +26,8 @@ MixReceiver::MixReceiver(ClientObserver& observer)
       monitor_(observer) {}
 
 void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer_id,
-                                  const ClockSync& clock, const Downlink& downlink) {
+                                  const ClockSync& clock, const Downlink& downlink,
+                                  bool follows_failover) {
   const Emission& emission = *downlink.emission;
   const Duration lag = emission.mix ? std::clamp<Duration>(emission.mix->lag, -1s, 10s) : 0us;
   const TimePoint local_stamp =
@@ -39,7 +42,14 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
     newest_token_ = emission.fencing_token;
     token_time_ = now;
     scheduler_.SwitchMixer(clock.GetRoundTrip() / 2);
+    if (follows_failover) {
+      observer_.OnNotice(
+          {NoticeReason::kIncomplete,
+           std::clamp(newest_start_ - kMaxFrameAge, local_stamp - kMaxOutageNotice, local_stamp),
+           local_stamp});
+    }
   }
+  newest_start_ = std::max(newest_start_, received.local_start);
   if (emission.fencing_token == newest_token_) {
     scheduler_.ObserveDelay(now, arrival - local_stamp + std::min(lag, kMaxSteadyLag),
                             clock.GetRoundTrip() / 2);

@@ -14,7 +14,7 @@ class MixReceiver {
 
   // `downlink` has an emission from a mixer that may be played. `clock` is its link's.
   void ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer_id, const ClockSync& clock,
-                       const Downlink& downlink);
+                       const Downlink& downlink, bool follows_failover);
   TimePoint Poll(TimePoint now);
 
   ReorderBuffer& GetReorderBuffer() { return reorder_buffer_; }
@@ -32,7 +32,8 @@ class MixReceiver {
   PlayoutScheduler scheduler_;
   SpeakerMonitor monitor_;
   uint32_t newest_token_ = 0;
-  TimePoint token_time_{};  // The first arrival under `newest_token_`.
+  TimePoint newest_start_ = kDistantPast;  // Of any emission, on the local clock.
+  TimePoint token_time_{};                 // The first arrival under `newest_token_`.
   TimePoint watermark_ = kDistantPast;
 };
 

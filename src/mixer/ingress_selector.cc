@@ -46,6 +46,22 @@ void IngressSelector::SetSiteMatrix(TimePoint now, const SiteMatrix& matrix) {
   }
 }
 
+SiteDelays IngressSelector::CompleteDelays(const SiteDelays& measured) const {
+  SiteDelays completed = measured;
+  for (size_t index = 0; index < kMaxSites; ++index) {
+    const auto site = static_cast<SiteId>(index);
+    if (measured.GetDelay(site) != kUnreachable) continue;
+    std::optional<int> bound;
+    for (size_t other = 0; other < measured.delays.size(); ++other) {
+      const int link = lowest_[other].GetDelays().GetDelay(site);
+      if (link == kUnreachable || measured.delays[other] == kUnreachable) continue;
+      bound = std::max(bound.value_or(0), measured.delays[other] - link);
+    }
+    if (bound) completed.SetDelay(site, *bound);
+  }
+  return completed;
+}
+
 SiteDelays IngressSelector::ComputeBestDelays(const SiteDelays& speaker_delays) const {
   SiteDelays best = speaker_delays;
   for (size_t ingress = 0; ingress < best.delays.size(); ++ingress) {

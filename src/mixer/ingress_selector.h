@@ -26,6 +26,8 @@ class IngressSelector {
  public:
   void SetSiteMatrix(TimePoint now, const SiteMatrix& matrix);
 
+  // Estimates a player's delay to each site that it has not measured, from the triangle inequality.
+  SiteDelays CompleteDelays(const SiteDelays& measured) const;
   // From the speaker to each site, directly or through any one other.
   SiteDelays ComputeBestDelays(const SiteDelays& speaker_delays) const;
   // Greedily adds the sites that shorten the routes to the destinations most.

@@ -22,8 +22,7 @@ constexpr Duration kSilenceTimeout = 10s;
 // best site, and waiting would cost more than it saves.
 constexpr Duration kUrgentPeriod = 6s;
 constexpr Duration kUrgentSilenceTimeout = 1s;
-// With two round trips to the client, this reaches back over a failover to the capture of the
-// frames that were on their way to the previous holder.
+// Reaches back to the capture of the frames that are on their way to this mixer.
 constexpr Duration kIncompleteLookBack = 600ms;
 constexpr Duration kMaxLeaseLapse = 200ms;
 
@@ -190,8 +189,6 @@ void LeaseManager::AdoptToken(Attachment& attachment) {
   }
   ++(attachment.is_joining ? context_.status.joins : context_.status.failovers);
   state.incomplete_since = context_.now - kIncompleteLookBack;
-  if (!attachment.is_joining)
-    *state.incomplete_since -= 2 * attachment.link.GetClock().GetRoundTrip();
   context_.FinishJoining(attachment);
 }
 

@@ -77,6 +77,8 @@ void UplinkReceiver::ReceiveUplink(TimePoint arrival, const Address& source, Att
 }
 
 void UplinkReceiver::RemoveAttachment(Attachment& attachment) {
+  // The player may log in again anywhere.
+  if (attachment.emission.is_mixing) PublishDeparture(attachment);
   SetRole(attachment, AttachmentRole::kClosing);
   context_.FinishJoining(attachment);
   context_.router.RemovePlayer(attachment.index);
@@ -131,7 +133,8 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, Tim
   }
   if (attachment.best_delays_limiter.AdmitEvent(context_.now) ||
       attachment.best_delays.delays.empty()) {
-    attachment.best_delays = ingress_selector_.ComputeBestDelays(attachment.report.lowest_delays);
+    attachment.best_delays = ingress_selector_.ComputeBestDelays(
+        ingress_selector_.CompleteDelays(attachment.report.lowest_delays));
   }
   VoiceFrame frame = MakeEmptyFrame(attachment, context_.self->site);
   frame.sequence = voice.sequence;
@@ -144,10 +147,16 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, Tim
   context_.router.PublishFrame(arrival, frame, voice.destinations);
 }
 
+// Distant mixers would otherwise trust the speed limit for the frames that they still hold.
+void UplinkReceiver::PublishDeparture(const Attachment& attachment) {
+  context_.router.PublishFrame(context_.now, MakeEmptyFrame(attachment, context_.self->site),
+                               kAllSites);
+}
+
 void UplinkReceiver::UpdateListenerSettings(const Attachment& attachment) {
   if (attachment.role != AttachmentRole::kListener) return;
   ListenerSettings settings{attachment.identity.player_id, attachment.state.is_audited,
-                            attachment.report.lowest_delays,
+                            ingress_selector_.CompleteDelays(attachment.report.lowest_delays),
                             attachment.link.GetClock().GetRoundTrip() / 2 +
                                 FromCompactDelay(attachment.report.playout_buffer)};
   for (const auto* list :
@@ -173,9 +182,7 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const SignedState& me
     return context_.status.dropped_client_packets.CountError(PacketError::kForged);
   }
   if (state->version <= attachment.state.version) return;
-  // Distant mixers would otherwise trust the speed limit for the frames that they still hold.
-  context_.router.PublishFrame(context_.now, MakeEmptyFrame(attachment, context_.self->site),
-                               kAllSites);
+  PublishDeparture(attachment);
   attachment.SetState(context_.now, context_.GetUnixTime(), *state);
   PropagatePose(attachment);
   leases_.HandleTeleport(attachment);

@@ -25,6 +25,7 @@ class UplinkReceiver {
   void PropagatePose(const Attachment& attachment);
   void PublishVoice(TimePoint arrival, Attachment& attachment, TimePoint send_time,
                     const UplinkVoice& voice);
+  void PublishDeparture(const Attachment& attachment);
   void UpdateListenerSettings(const Attachment& attachment);
 
   void HandleMessage(Attachment& attachment, const SignedState& message);

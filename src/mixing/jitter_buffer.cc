@@ -66,6 +66,11 @@ void JitterBuffer::ReleaseNextFrame(Slot slot) {
   frame.steady_delay = GetSlotTime(std::min(slot, GetLatestSlot(frame))) - frame.capture_time;
   frame.missing_count = std::min<uint32_t>(
       frame.spurt_index, last_sequence_ ? frame.sequence - *last_sequence_ - 1 : UINT32_MAX);
+  // A gap often ends with the first frame of a new path, whose clock offset is the less accurate.
+  frame.gap_end =
+      released_count_ > 1 && frame.missing_count < frame.spurt_index
+          ? frames_[released_count_ - 2].capture_time + frame.missing_count * kFrameDuration
+          : frame.capture_time - kFrameDuration;
   last_sequence_ = frame.sequence;
   last_due_slot_ = slot;
 }

@@ -20,6 +20,7 @@ struct BufferedFrame {
   bool is_performer = false;
   bool has_new_delay = false;  // It starts a spurt, or is not due 20 ms after its predecessor.
   TimePoint capture_time{};
+  TimePoint gap_end{};  // The capture time of the last skipped frame.
   VerifiedPose pose;
   std::shared_ptr<const BlockList> blocked;  // Null if empty. Shared between equal lists.
   uint32_t path = 0;                         // As in ManifestEntry.

@@ -56,8 +56,8 @@ void ReportGap(const MixContext& context, const Delivery& delivery, int missing_
       {missing_count, listener.resume_filter.CountNewFrames(delivery.speaker, delivery.frame) - 1,
        (capture_time - listener.listening_since) / kFrameDuration});
   if (count <= 0) return;
-  ReportLate(context, delivery, capture_time - count * kFrameDuration,
-             capture_time - kFrameDuration);
+  const TimePoint end = delivery.frame.gap_end;
+  ReportLate(context, delivery, end - (count - 1) * kFrameDuration, end);
 }
 
 void ReportDrop(const MixContext& context, const Delivery& delivery) {

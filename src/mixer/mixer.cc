@@ -4,6 +4,7 @@
 
 #include "mixer/attachment_planner.h"
 #include "mixer/downlink_sender.h"
+#include "mixer/drain_coordinator.h"
 #include "mixer/load_reporter.h"
 #include "mixer/uplink_receiver.h"
 

@@ -140,7 +140,10 @@ void PeerNetwork::ReceiveDatagram(TimePoint arrival, const Address& source, Byte
 
 TimePoint PeerNetwork::Poll(TimePoint now) {
   const Duration lateness = now - impl_->next_poll;
-  if (lateness > kStallThreshold) impl_->links.DiscountStall(now, lateness);
+  if (lateness > kStallThreshold) {
+    impl_->links.DiscountStall(now, lateness);
+    impl_->topology.DiscountStall(now, lateness);
+  }
   impl_->topology.UpdateView(now);
   impl_->links.PollLinks(now);
   impl_->transport.FlushPackets();

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kUpdateInterval = 200ms;
 // A shorter interruption of all links is more likely a stall than a partition.
 constexpr Duration kIsolationDelay = 150ms;
+// After a stall, peers say for one round trip that they hear nothing.
+constexpr Duration kStallRecoveryTime = 400ms;
 constexpr Duration kControllerHeartbeatInterval = 240ms;
 // The links between mixers that do not monitor each other share 100 heartbeats a second.
 constexpr Duration kSlowHeartbeatSpacing = 10ms;
@@ -43,6 +45,10 @@ void PeerTopology::ReceiveDelays(NodeId peer, const SiteDelays& delays) {
   row = delays;
 }
 
+void PeerTopology::DiscountStall(TimePoint now, Duration duration) {
+  if (duration > kIsolationDelay) recovery_end_ = now + kStallRecoveryTime;
+}
+
 void PeerTopology::UpdateView(TimePoint now) {
   if (now < next_update_) return;
   is_mixer_ = directory_.IsMixer(directory_.GetLocalId());
@@ -52,7 +58,8 @@ void PeerTopology::UpdateView(TimePoint now) {
   UpdateRelays();
   UpdateLinks();
 
-  cut_off_since_ = IsCutOff(now) ? std::min(cut_off_since_, now) : kDistantFuture;
+  cut_off_since_ =
+      now >= recovery_end_ && IsCutOff(now) ? std::min(cut_off_since_, now) : kDistantFuture;
   is_isolated_ = now >= cut_off_since_ + kIsolationDelay;
   last_update_ = now;
   next_update_ = now + kUpdateInterval;

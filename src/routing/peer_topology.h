@@ -21,6 +21,8 @@ class PeerTopology {
   void ReceiveDelays(NodeId peer, const SiteDelays& delays);
   // Call when the members or the health of a link have changed.
   void RequestUpdate() { next_update_ = std::min(next_update_, last_update_ + kMinUpdateInterval); }
+  // The local process did not run for `duration`, so peers may have timed it out.
+  void DiscountStall(TimePoint now, Duration duration);
   // Does nothing before GetNextUpdate().
   void UpdateView(TimePoint now);
 
@@ -55,6 +57,7 @@ class PeerTopology {
   std::array<NodeId, kMaxSites> relay_mixers_{};        // By the relay's site.
   std::array<RelayChoice, kMaxSites> relay_choices_{};  // By the destination's site.
   TimePoint cut_off_since_ = kDistantFuture;
+  TimePoint recovery_end_ = kDistantPast;
   bool is_isolated_ = false;
   TimePoint last_update_ = kDistantPast;
   TimePoint next_update_ = kDistantPast;

@@ -76,6 +76,15 @@ TEST_F(PeerHealthTest, DoesNotBlamePeersForALocalPause) {
   EXPECT_TRUE(StaysFullyConnected(500ms));
 }
 
+TEST_F(PeerHealthTest, IsNotIsolatedWhileDistantPeersRecoverFromItsPause) {
+  for (const size_t site : {1, 2, 3}) SetSiteLinks(0, site, {150ms});
+  wire.RunFor(3s);
+  wire.PauseNode(ToAddress(0));
+  wire.RunFor(1s);
+  wire.ResumeNode(ToAddress(0));
+  EXPECT_FALSE(wire.RunUntil([&] { return GetNetwork(0).IsIsolated(); }, 2s));
+}
+
 TEST_F(PeerHealthTest, DetectsOneWayLossAtBothEnds) {
   for (const size_t site : {1, 2, 3}) GetSiteLink(0, site).loss_probability = 1;
   wire.RunFor(kDetectionTime + kSiteDelay);

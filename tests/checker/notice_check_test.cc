@@ -75,6 +75,17 @@ TEST_F(NoticeCheckTest, CatchesIncompleteWithoutJoinTeleportOrFault) {
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
+TEST_F(NoticeCheckTest, ControlFaultOrMixerThatStaysDownExplainsNoNotice) {
+  AddNotice(NoticeReason::kIncomplete, {8s, 8300ms}, std::nullopt);
+  AddNotice(NoticeReason::kStalePosition, {8s, 8s});
+  FireFault(4s, FaultAction::kKill, 3);
+  FireFault(8s, FaultAction::kKill, 4);
+  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/incomplete_without_cause", 1},
+                                       {"unjustified_notice/fresh_position", 1}}));
+  FireFault(8s, FaultAction::kRestart, 3);
+  EXPECT_EQ(FindViolations(), Clauses{});
+}
+
 TEST_F(NoticeCheckTest, CatchesConsecutiveIncompleteNoticesOverTwoSecondsWhilePathExists) {
   AddNotice(NoticeReason::kIncomplete, {4s, 5500ms}, std::nullopt);
   AddNotice(NoticeReason::kIncomplete, {5510ms, 6100ms}, std::nullopt);

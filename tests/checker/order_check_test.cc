@@ -1,3 +1,4 @@
+#include "audio/segment.h"
 #include "tests/checker/synthetic_run.h"
 
 namespace localemix {
@@ -36,6 +37,14 @@ TEST_F(OrderCheckTest, CatchesFrameRepeatedAfterHandover) {
 TEST_F(OrderCheckTest, CatchesSwappedFrames) {
   std::swap(GetMix(1020ms).frames, GetMix(1s).frames);
   EXPECT_EQ(FindViolations(), (Clauses{{"out_of_order/frame", 1}}));
+}
+
+TEST_F(OrderCheckTest, CatchesPartOfEarlierFrameUnlessItFadesOut) {
+  MixedFrame& earlier = GetMix(4020ms).frames.emplace_back(GetMix(4s).frames[0]);
+  earlier.entry.part_index = 2;
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_order/frame", 1}}));
+  earlier.entry.blend = ToInteger(Blend::kFadeOut);
+  EXPECT_EQ(FindViolations(), Clauses{});
 }
 
 TEST_F(OrderCheckTest, AcceptsContinuationButDoesNotCountItAsPlayed) {

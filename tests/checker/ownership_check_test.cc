@@ -29,6 +29,13 @@ TEST_F(OwnershipCheckTest, JudgesBySendTimeAndNotByEvidenceOrder) {
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
+TEST_F(OwnershipCheckTest, CatchesOverlapIfOldHoldersEvidenceArrivesFirst) {
+  MoveLease(4s, 2);
+  emissions.insert(std::ranges::find(emissions, NodeId{2}, &SentEmission::mixer_id),
+                   {4s + 5ms, kListener, NodeId{1}, 1, 1});
+  EXPECT_EQ(FindViolations(), (Clauses{{"duplicate_emitter/stale_token", 1}}));
+}
+
 TEST_F(OwnershipCheckTest, CatchesTwoMixersUnderOneToken) {
   AddEmission(4s + 1ms, 2, 1);
   EXPECT_EQ(FindViolations(), (Clauses{{"duplicate_emitter/shared_token", 1}}));

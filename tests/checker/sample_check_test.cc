@@ -1,4 +1,6 @@
+#include <cmath>
 #include <deque>
+#include <numbers>
 
 #include "audio/opus_codec.h"
 #include "audio/tagged_codec.h"
@@ -56,9 +58,13 @@ class SampleCheckTest : public SyntheticRun {
     std::vector<Bytes> clip(32, Bytes(kMaxVoicePayloadSize));
     std::array<float, kFrameSamples> samples{};
     double level = 0;
+    double phase = 0;
     for (Bytes& frame : clip) {
+      // As in speech, neighboring frames have similar amplitudes.
+      phase += 2 * std::numbers::pi / clip.size();
+      const double amplitude = 0.1 + 0.07 * std::sin(phase);
       for (float& sample : samples)
-        sample = level = 0.9 * level + 0.1 * (random.DrawFraction() - 0.5);
+        sample = level = 0.9 * level + amplitude * (random.DrawFraction() - 0.5);
       frame.resize(encoder.Encode(samples, frame).size());
     }
     return clip;

@@ -14,6 +14,11 @@ constexpr Duration kSystemDelay = 30ms;
 // Batching and fan-out on the way to the listener's mixer, when no process is descheduled.
 constexpr Duration kForwardingDelay = 5ms;
 
+// No frame passes a controller or etcd.
+bool AffectsMixers(const RunFacts& facts, const FiredFault& fault) {
+  return fault.node_id == kNoNode || facts.GetSetup().mixer_sites.contains(fault.node_id);
+}
+
 // Compares one notice with the ground truth.
 class NoticeJudge {
  public:
@@ -46,8 +51,14 @@ class NoticeJudge {
   }
 
  private:
+  // A mixer that merely stays down explains nothing: only its stop and its return do.
   bool FollowsFault() const {
-    return facts_.HasFaultDuring({lifetime_.start - kMaxGap, lifetime_.end});
+    const Interval recent{lifetime_.start - kMaxGap, lifetime_.end};
+    return std::ranges::any_of(facts_.GetFaults(), [&](const FaultSpan& span) {
+      if (!span.IsUnplanned() || !AffectsMixers(facts_, span.fault)) return false;
+      return span.StopsNode() ? recent.Contains(span.times.start) || recent.Contains(span.times.end)
+                              : recent.Overlaps(span.times);
+    });
   }
 
   bool IsHolderOverloaded() const {
@@ -214,7 +225,7 @@ IntervalList FindPathlessTimes(const RunFacts& facts, Duration start) {
   std::vector<Interval> times;
   for (const FaultSpan& span : facts.GetFaults()) {
     const FiredFault& fault = span.fault;
-    if (fault.node_id != kNoNode && !facts.GetSetup().mixer_sites.contains(fault.node_id)) continue;
+    if (!AffectsMixers(facts, fault)) continue;
     if (span.CutsServerLinks()) times.push_back(span.times);
     if (span.StopsNode() && span.IsUnplanned() && fault.time > start + 1s)
       times.push_back({fault.time, fault.time});

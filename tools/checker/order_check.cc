@@ -1,5 +1,7 @@
 #include "checker/order_check.h"
 
+#include "audio/segment.h"
+
 namespace localemix {
 
 void MixOrderCheck::CheckMix(const PlayedMix& mix, ViolationLog& log) {
@@ -28,7 +30,10 @@ bool FrameOrderCheck::CheckFrame(const PlayedMix& mix, const MixedFrame& frame, 
     return true;
   }
   // An earlier frame may fade out under its successor.
-  if (frame.entry.part_index > 0 && frame.capture_time < position_.first) return true;
+  if (frame.entry.blend == ToInteger(Blend::kFadeOut) && frame.entry.part_index > 0 &&
+      frame.capture_time < position_.first) {
+    return true;
+  }
   log.AddViolation({Violation::kOutOfOrder, "frame"},
                    "listener {}: the mix of {} under token {} holds part {} of speaker {}'s frame "
                    "of {}, after part {} of the frame of {}",

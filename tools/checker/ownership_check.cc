@@ -8,7 +8,10 @@ uint64_t CheckOwnership(const PlayerHistory& listener, Duration clock_error, Vio
   uint64_t indeterminate_count = 0;
   std::map<std::pair<uint32_t, uint32_t>, const EmissionRun*> first_run_by_token;
   for (const EmissionRun& run : listener.emission_runs) {
-    auto entry = first_run_by_token.try_emplace({run.login, run.fencing_token}, &run).first;
+    first_run_by_token.try_emplace({run.login, run.fencing_token}, &run);
+  }
+  for (const EmissionRun& run : listener.emission_runs) {
+    auto entry = first_run_by_token.find({run.login, run.fencing_token});
     if (entry->second->mixer_id != run.mixer_id) {
       log.AddViolation({Violation::kDuplicateEmitter, "shared_token"},
                        "listener {}: mixers {} and {} both sent under token {}.{}, at {}",
@@ -20,6 +23,7 @@ uint64_t CheckOwnership(const PlayerHistory& listener, Duration clock_error, Vio
         [](const auto& candidate) { return candidate.second->send_times.start; });
     if (successor == first_run_by_token.end()) continue;
     const EmissionRun& later = *successor->second;
+    if (run.send_times.end <= later.send_times.start) continue;
     if (run.send_times.end - later.send_times.start < clock_error) {
       ++indeterminate_count;
       continue;

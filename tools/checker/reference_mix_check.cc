@@ -82,6 +82,15 @@ double ComputeCorrelation(std::span<const float> a, std::span<const float> b) {
   return GetMeanProduct(a, b) / std::sqrt(GetMeanProduct(a, a) * GetMeanProduct(b, b));
 }
 
+// Returns 0 if the envelopes correlate better with an offset of one frame. That of speech changes
+// so slowly that a mix of the neighboring frames would otherwise pass.
+double CorrelateEnvelopes(std::span<const float> a, std::span<const float> b) {
+  const double aligned = ComputeCorrelation(a, b);
+  const double shifted = std::max(ComputeCorrelation(a.subspan(1), b.first(b.size() - 1)),
+                                  ComputeCorrelation(b.subspan(1), a.first(a.size() - 1)));
+  return aligned > shifted ? aligned : 0;
+}
+
 // The manifest does not say which voices have an interaural delay, so the loudest get the lag that
 // fits `decoded` best. Fitting every voice of a crowd would match any signal.
 Samples BuildReference(const std::map<PlayerId, VoiceTrack>& tracks, size_t channel,
@@ -143,7 +152,7 @@ void CheckAgainstReferenceMix(const SpeechClips& speech, std::span<const StoredM
     const double correlation = ComputeCorrelation(actual, reference[channel]);
     // Where CELT lacks the bits for a band's waveform, it still preserves the band's energy.
     const double envelope_correlation =
-        ComputeCorrelation(ComputeEnvelope(actual), ComputeEnvelope(reference[channel]));
+        CorrelateEnvelopes(ComputeEnvelope(actual), ComputeEnvelope(reference[channel]));
     const bool is_similar =
         correlation >= kMinCorrelation || envelope_correlation >= kMinEnvelopeCorrelation;
     const double level_db = 10 * std::log10(power / reference_power);

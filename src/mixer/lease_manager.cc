@@ -153,6 +153,12 @@ void LeaseManager::AttemptRelease(Attachment& attachment) {
   attachment.link.QueueMessage(release);
 }
 
+void LeaseManager::ReportWithheldMix(Attachment& attachment) const {
+  const TimePoint now = context_.now;
+  if (now > context_.engine.GetLastVoiceTime(attachment.index) + kMaxBacklog) return;
+  attachment.notices.AddNotice({NoticeReason::kIncomplete, now - kIncompleteLookBack, now});
+}
+
 bool LeaseManager::IsReleaseDue(const Attachment& attachment) const {
   const TimePoint now = context_.now;
   const MixerStatus& status = context_.status;

@@ -24,6 +24,8 @@ class LeaseManager {
   void StopMixing(Attachment& attachment);
   // Releases the lease to the offered successor, if this is a good moment.
   void AttemptRelease(Attachment& attachment);
+  // The lease ended between mixing and sending, so the cursors are past frames that nobody heard.
+  void ReportWithheldMix(Attachment& attachment) const;
 
  private:
   bool IsReleaseDue(const Attachment& attachment) const;

@@ -73,6 +73,13 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     reporter_.SetUtilization(utilization);
   }
 
+  void ReportMissedDeadline(TimePoint deadline) {
+    context_.attachments.ForEachAttachment([&](Attachment& attachment) {
+      if (attachment.emission.is_mixing && attachment.emission.lease.GetExpiry() <= deadline)
+        leases_.ReportWithheldMix(attachment);
+    });
+  }
+
   void SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys) {
     context_.config.token_keys = token_keys;
     context_.config.peer_keys = peer_keys;
@@ -240,6 +247,7 @@ void Mixer::SetUtilization(TimePoint now, double utilization) {
 void Mixer::SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys) {
   impl_->SetKeys(token_keys, peer_keys);
 }
+void Mixer::ReportMissedDeadline(TimePoint deadline) { impl_->ReportMissedDeadline(deadline); }
 void Mixer::StartDrain() { impl_->StartDrain(); }
 MixerStatus Mixer::GetStatus() const { return impl_->GetStatus(); }
 const LocaleMap& Mixer::GetMap() const { return impl_->GetMap(); }

@@ -61,6 +61,8 @@ class Mixer : public Node {
 
   // The busy share of the driver's time. Call about every 100 ms.
   void SetUtilization(TimePoint now, double utilization);
+  // Call after a Poll in which a sink dropped datagrams, with the latest of their deadlines.
+  void ReportMissedDeadline(TimePoint deadline);
   void SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys);
   // Hands every listener over and refuses new ones. Finished when `is_drained`.
   void StartDrain();

@@ -27,8 +27,12 @@ void UdpSink::Flush() {
 
 std::span<UdpSink::Entry> UdpSink::SendEntries(std::span<Entry> entries) {
   const TimePoint now = ReadClock();
-  const auto live_end = std::remove_if(entries.begin(), entries.end(),
-                                       [&](const Entry& entry) { return entry.deadline <= now; });
+  const auto live_end = std::remove_if(entries.begin(), entries.end(), [&](const Entry& entry) {
+    if (entry.deadline > now) return false;
+    missed_deadline_ =
+        std::max(missed_deadline_.value_or(kDistantPast), entry.deadline + kDeadlineMargin);
+    return true;
+  });
   counters_.expired_datagrams += entries.end() - live_end;
   entries = {entries.begin(), live_end};
   if (entries.empty()) return entries;

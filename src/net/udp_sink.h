@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <optional>
+#include <utility>
 
 #include "net/udp_socket.h"
 
@@ -27,6 +29,8 @@ class UdpSink final : public DatagramSink {
   void Flush() override;
 
   const UdpSinkCounters& GetCounters() const { return counters_; }
+  // Returns the latest deadline of the datagrams that expired since the previous call.
+  std::optional<TimePoint> TakeMissedDeadline() { return std::exchange(missed_deadline_, {}); }
 
  private:
   struct Entry {
@@ -42,6 +46,7 @@ class UdpSink final : public DatagramSink {
   size_t entry_count_ = 0;
   size_t payload_size_ = 0;
   UdpSinkCounters counters_;
+  std::optional<TimePoint> missed_deadline_;
   std::array<Entry, kDatagramBatchSize> entries_;
   std::array<uint8_t, kDatagramBatchSize * kMaxDatagramSize> payloads_;
 };

@@ -23,6 +23,28 @@ constexpr Duration kSupervisionInterval = 100ms;
 // The mixer is unhealthy if its media thread publishes nothing for this long.
 constexpr Duration kMaxSnapshotAge = 2s;
 
+// Tells the mixer about the datagrams that its sinks dropped at their deadlines.
+class DeadlineReporter : public Node {
+ public:
+  DeadlineReporter(Mixer& mixer, std::span<UdpSink> sinks) : mixer_(mixer), sinks_(sinks) {}
+
+  void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) override {
+    mixer_.ReceiveDatagram(arrival, source, datagram);
+  }
+
+  TimePoint Poll(TimePoint now) override {
+    const TimePoint next = mixer_.Poll(now);
+    for (UdpSink& sink : sinks_) {
+      if (const auto deadline = sink.TakeMissedDeadline()) mixer_.ReportMissedDeadline(*deadline);
+    }
+    return next;
+  }
+
+ private:
+  Mixer& mixer_;
+  std::span<UdpSink> sinks_;
+};
+
 // Runs the Mixer on a media thread and its workers. Every method may be called from other threads,
 // and none makes the media thread wait.
 class MixerDriver {
@@ -71,7 +93,8 @@ class MixerDriver {
       mixer_.SetUtilization(now, utilization);
       PublishSnapshot(now, utilization);
     });
-    loop_.Run(mixer_);
+    DeadlineReporter node(mixer_, sinks_);
+    loop_.Run(node);
   }
 
   void PublishSnapshot(TimePoint now, double utilization) {

@@ -87,7 +87,8 @@ TEST(UdpSinkTest, DropsOnlyExpiredAndRefusedDatagrams) {
   UdpSocket socket = BindLoopback();
   UdpSink sink(socket);
   sink.SendBefore(socket.GetLocalAddress(), ToByteView("first"), ReadClock() + 1h);
-  sink.SendBefore(socket.GetLocalAddress(), ToByteView("expired"), ReadClock());
+  const TimePoint deadline = ReadClock();
+  sink.SendBefore(socket.GetLocalAddress(), ToByteView("expired"), deadline);
   sink.Send(MakeIpv4Address(kLoopbackIp, 0), ToByteView("invalid port"));
   sink.Send(socket.GetLocalAddress(), ToByteView("last"));
   sink.Flush();
@@ -95,6 +96,8 @@ TEST(UdpSinkTest, DropsOnlyExpiredAndRefusedDatagrams) {
   EXPECT_EQ(sink.GetCounters().sent_datagrams, 2);
   EXPECT_EQ(sink.GetCounters().expired_datagrams, 1);
   EXPECT_EQ(sink.GetCounters().failed_datagrams, 1);
+  EXPECT_EQ(sink.TakeMissedDeadline(), deadline);
+  EXPECT_EQ(sink.TakeMissedDeadline(), std::nullopt);
 }
 
 TEST(ResolveAddressTest, AcceptsNamesAndBothFamilies) {

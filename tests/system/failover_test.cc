@@ -83,6 +83,17 @@ TEST_F(FailoverTest, PauseShorterThanALeaseCausesNoFailover) {
   EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 0U);
 }
 
+TEST_F(FailoverTest, MixWithheldAtTheEndOfItsLeaseIsReported) {
+  listener_.notices.clear();
+  GetMixer(holder_).ReportMissedDeadline(kDistantPast);
+  RunFor(300ms);
+  EXPECT_TRUE(listener_.notices.empty());
+  GetMixer(holder_).ReportMissedDeadline(kDistantFuture);
+  RunFor(300ms);
+  ASSERT_EQ(listener_.notices.size(), 1U);
+  EXPECT_EQ(listener_.notices[0].reason, NoticeReason::kIncomplete);
+}
+
 TEST_F(FailoverTest, MixerRestartsFasterThanDetection) {
   StartMixer(holder_);
   EXPECT_LE(CountLostFrames(), kMaxLostFrames);

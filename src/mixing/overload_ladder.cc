@@ -32,12 +32,14 @@ constexpr Duration kMaxHarmlessLag = 10ms;
 constexpr Duration kLagAscendDelay = 30ms;
 constexpr size_t kLastExactLevel = 2;
 
-// A mixer that jumps from half to full load is overloaded after 1.8 s, and saturated after 3.8 s.
+// A mixer that jumps from half to full load is overloaded after 1.8 s.
 constexpr Duration kSmoothingTime = 1500ms;
 constexpr Duration kMaxSampleWeight = 200ms;  // A pause of the process yields one long sample.
 constexpr double kOverloadedAbove = 0.85;
 constexpr double kRecoveredBelow = 0.65;
-constexpr double kSaturatedAbove = 0.96;
+constexpr double kSaturatedAbove = 0.93;
+// Outlasts a cheer, and leaves placement time to move listeners without a gap.
+constexpr Duration kSaturationDelay = 4s;
 
 }  // namespace
 
@@ -46,7 +48,9 @@ void OverloadLadder::SetUtilization(TimePoint now, double utilization) {
   mean_utilization_ +=
       (utilization - mean_utilization_) * ToSeconds(weight) / ToSeconds(kSmoothingTime);
   is_overloaded_ = mean_utilization_ > (is_overloaded_ ? kRecoveredBelow : kOverloadedAbove);
-  is_saturated_ = std::min(mean_utilization_, utilization) > kSaturatedAbove;
+  if (!is_overloaded_) recovered_time_ = now;
+  is_saturated_ = now - recovered_time_ >= kSaturationDelay &&
+                  std::min(mean_utilization_, utilization) > kSaturatedAbove;
 
   const Level& level = kLevels[level_];
   busy_since_ = utilization > level.ascend_above ? std::min(busy_since_, now) : kDistantFuture;

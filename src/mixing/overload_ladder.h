@@ -26,6 +26,7 @@ class OverloadLadder {
   size_t level_ = 0;
   double mean_utilization_ = 0;
   TimePoint update_time_ = kDistantPast;
+  TimePoint recovered_time_ = kDistantPast;  // The last update without overload.
   bool is_overloaded_ = false;
   bool is_saturated_ = false;
   TimePoint busy_since_ = kDistantFuture;

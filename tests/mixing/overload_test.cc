@@ -51,7 +51,7 @@ TEST_F(OverloadTest, ReportsOnlySustainedOverloadAndSaturation) {
   RunAtUtilization(1, 2s);
   EXPECT_TRUE(engine.IsOverloaded());
   EXPECT_FALSE(engine.IsSaturated());
-  RunAtUtilization(1, 1s);
+  RunAtUtilization(1, 3s);
   EXPECT_TRUE(engine.IsSaturated());
   RunAtUtilization(0.9, 100ms);
   EXPECT_FALSE(engine.IsSaturated());

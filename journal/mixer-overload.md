@@ -15,10 +15,22 @@ The engine caught up on 400 ms of mixes in one poll, and the mixer read no grant
 | Catch up in one poll | 21% | 681,731 | 404 |
 | At most 20 ms of mixes in a poll | 39% | 22 | 13,136 |
 
-## Still open
+## Exact notices
 
-- The overload ladder was designed for crowds, where pairs are the cost. It cannot help where encoding
-  is, so every listener keeps a lag of 400 ms. Only admission by measured cost can prevent that.
-- Skipped slots yield one `late` notice for all speakers, whose interval also covers played frames. That is
-  the likely cause of 13,000 of the remaining violations. The others (92 wrong delay estimates, 44 reference
-  mixes and the 22 omissions) are not diagnosed.
+Skipped slots yielded one `late` notice for all speakers, whose interval also covered played frames. Now
+each pair gets its exact interval, and the engine skips to the present instead of staying 400 ms behind.
+With `--scenario rooms --players 500 --codec opus --threads-per-mixer 1 --seconds 8`, one run delivered
+79% with 2 unexplained omissions, which are not diagnosed, and no other violation.
+
+The ladder also reported overload after a spike of a few hundred milliseconds, and placement answered by
+moving listeners to far sites. That flag now follows a utilization that is smoothed over 1.5 s.
+
+## Rejected: dismissing listeners
+
+The ladder cannot help where encoding is the cost, so in that run every listener's overhead reaches 440 ms.
+The commit "Try dismissing listeners from a saturated mixer" dismissed 3% of the active listeners every
+100 ms, after 4 s of overload. The mixer settled at 202 of 500 players. But dismissed players also stopped
+being heard, with no notice to their listeners, and had gaps of over 10 s: 1.3 million unexplained omissions
+in 21 s. That breaks two promises to keep a delay goal, so the next commit removes it.
+
+Refusing the same players at the join does keep the delay: with `--capacity 170`, `overhead_p99_ms` is 45.

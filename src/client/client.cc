@@ -261,8 +261,6 @@ class Client::Impl {
   // Closing the link here would destroy the channel that is being read.
   void HandleMessage(MixerLink& /*link*/, const Dismissal& dismissal) {
     dismissal_ = dismissal.reason;
-    // An overloaded mixer refuses only joins.
-    if (dismissal.reason == DisconnectReason::kOverloaded) session_.is_joining = true;
   }
 
   ClientObserver& observer_;

@@ -131,20 +131,6 @@ void Admission::DismissAttachment(Attachment& attachment, DisconnectReason reaso
   context_.attachments.ScheduleService(attachment, context_.now);
 }
 
-void Admission::ShedListeners() {
-  constexpr size_t kListenersPerDismissal = 32;
-  size_t remaining_count = context_.status.listener_count / kListenersPerDismissal;
-  context_.attachments.ForEachAttachment([&](Attachment& attachment) {
-    if (remaining_count == 0 || !attachment.emission.is_mixing ||
-        attachment.dismissal != DisconnectReason::kNone || attachment.state.is_performer ||
-        context_.engine.GetLastVoiceTime(attachment.index) < context_.now - 1s) {
-      return;
-    }
-    DismissAttachment(attachment, DisconnectReason::kOverloaded);
-    --remaining_count;
-  });
-}
-
 void Admission::RenewCredentials(Attachment& attachment) {
   if (context_.now < attachment.checkpoint_time) return;
   attachment.checkpoint_time = context_.now + kCheckpointInterval;

@@ -20,8 +20,6 @@ class Admission {
   void ApplySanctions();
   // Asks the client to close the attachment. A final reason also silences it at once.
   void DismissAttachment(Attachment& attachment, DisconnectReason reason);
-  // Dismisses a few listeners who hear a voice. Each fails over, or else retries as a join.
-  void ShedListeners();
   // Re-signs the player's state and ticket, if that is due.
   void RenewCredentials(Attachment& attachment);
 

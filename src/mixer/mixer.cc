@@ -71,7 +71,6 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   void SetUtilization(TimePoint now, double utilization) {
     context_.engine.SetUtilization(now, utilization);
     reporter_.SetUtilization(utilization);
-    if (context_.engine.IsSaturated()) admission_.ShedListeners();
   }
 
   void ReportMissedDeadline(TimePoint deadline) {

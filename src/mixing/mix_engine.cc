@@ -57,7 +57,6 @@ class MixEngine::Impl {
   }
 
   bool IsOverloaded() const { return ladder_.IsOverloaded(); }
-  bool IsSaturated() const { return ladder_.IsSaturated(); }
 
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
     using InsertResult = JitterBuffer::InsertResult;
@@ -316,8 +315,6 @@ void MixEngine::SetUtilization(TimePoint now, double utilization) {
 }
 
 bool MixEngine::IsOverloaded() const { return impl_->IsOverloaded(); }
-
-bool MixEngine::IsSaturated() const { return impl_->IsSaturated(); }
 
 void MixEngine::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
   impl_->InsertFrame(arrival, frame);

@@ -68,8 +68,6 @@ class MixEngine {
   void SetUtilization(TimePoint now, double utilization);
   // True once cheaper mixes have not sufficed for over a second, and until the load has fallen.
   bool IsOverloaded() const;
-  // True while no idle time remains after several seconds of overload. Only fewer listeners help.
-  bool IsSaturated() const;
 
   // Copies `frame`. Accepts duplicates and any order.
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame);

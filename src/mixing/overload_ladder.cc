@@ -37,9 +37,6 @@ constexpr Duration kSmoothingTime = 1500ms;
 constexpr Duration kMaxSampleWeight = 200ms;  // A pause of the process yields one long sample.
 constexpr double kOverloadedAbove = 0.85;
 constexpr double kRecoveredBelow = 0.65;
-constexpr double kSaturatedAbove = 0.93;
-// Outlasts a cheer, and leaves placement time to move listeners without a gap.
-constexpr Duration kSaturationDelay = 4s;
 
 }  // namespace
 
@@ -48,9 +45,6 @@ void OverloadLadder::SetUtilization(TimePoint now, double utilization) {
   mean_utilization_ +=
       (utilization - mean_utilization_) * ToSeconds(weight) / ToSeconds(kSmoothingTime);
   is_overloaded_ = mean_utilization_ > (is_overloaded_ ? kRecoveredBelow : kOverloadedAbove);
-  if (!is_overloaded_) recovered_time_ = now;
-  is_saturated_ = now - recovered_time_ >= kSaturationDelay &&
-                  std::min(mean_utilization_, utilization) > kSaturatedAbove;
 
   const Level& level = kLevels[level_];
   busy_since_ = utilization > level.ascend_above ? std::min(busy_since_, now) : kDistantFuture;

@@ -18,17 +18,14 @@ class OverloadLadder {
   // `lag` is how long the oldest due slot has waited. While it grows, steps follow each other fast.
   void SetLag(TimePoint now, Duration lag);
   const LoadLimits& GetLimits() const;
-  // As in MixEngine. Both make listeners move, so they follow a smoothed utilization.
+  // This makes listeners move, so it follows a smoothed utilization.
   bool IsOverloaded() const { return is_overloaded_; }
-  bool IsSaturated() const { return is_saturated_; }
 
  private:
   size_t level_ = 0;
   double mean_utilization_ = 0;
   TimePoint update_time_ = kDistantPast;
-  TimePoint recovered_time_ = kDistantPast;  // The last update without overload.
   bool is_overloaded_ = false;
-  bool is_saturated_ = false;
   TimePoint busy_since_ = kDistantFuture;
   TimePoint idle_since_ = kDistantFuture;
   Duration reference_lag_{};

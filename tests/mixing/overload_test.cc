@@ -44,23 +44,17 @@ TEST_F(OverloadTest, IgnoresABriefPeak) {
   EXPECT_EQ(listener.recording.mixes.back().slot_count, 4);
 }
 
-TEST_F(OverloadTest, ReportsOnlySustainedOverloadAndSaturation) {
+TEST_F(OverloadTest, ReportsOnlySustainedOverload) {
   RunAtUtilization(0.5, 4s);
   RunAtUtilization(1, 1s);
   EXPECT_FALSE(engine.IsOverloaded());
   RunAtUtilization(1, 2s);
   EXPECT_TRUE(engine.IsOverloaded());
-  EXPECT_FALSE(engine.IsSaturated());
-  RunAtUtilization(1, 3s);
-  EXPECT_TRUE(engine.IsSaturated());
-  RunAtUtilization(0.9, 100ms);
-  EXPECT_FALSE(engine.IsSaturated());
 }
 
 TEST_F(OverloadTest, LengthensMixesBeforeRefusing) {
   RunAtUtilization(0.9, 5s);
   EXPECT_TRUE(engine.IsOverloaded());
-  EXPECT_FALSE(engine.IsSaturated());
   EXPECT_EQ(listener.recording.mixes.back().slot_count, 8);
   EXPECT_EQ(engine.GetCounters().refused_pair_slots, 0);
 }

@@ -54,7 +54,8 @@ class Evaluator {
  private:
   void UpdateRouting() {
     routes_.emplace(cluster_.GetInput().site_matrix, cluster_.GetLiveSites());
-    ingress_selector_.SetSiteMatrix(cluster_.GetInput().site_matrix);
+    // The modelled delays are constant, so the sample time has no effect.
+    ingress_selector_.SetSiteMatrix(TimePoint{}, cluster_.GetInput().site_matrix);
   }
 
   void ApplyFault(const Fault& fault) {

@@ -15,6 +15,8 @@ constexpr Duration kMaxReorderTimeout = 200ms;
 // A longer lag is a backlog or a stall, which says nothing about the next mix.
 constexpr Duration kMaxSteadyLag = 3ms;
 constexpr Duration kMaxFrameAge = 500ms;
+// From the capture of a frame until its mix, on the longest routes.
+constexpr Duration kOutageLookBack = 400ms;
 // A longer outage is reported as ConnectionState::kReconnecting.
 constexpr Duration kMaxOutageNotice = 1500ms;
 
@@ -42,12 +44,7 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
     newest_token_ = emission.fencing_token;
     token_time_ = now;
     scheduler_.SwitchMixer(clock.GetRoundTrip() / 2);
-    if (follows_failover) {
-      observer_.OnNotice(
-          {NoticeReason::kIncomplete,
-           std::clamp(newest_start_ - kMaxFrameAge, local_stamp - kMaxOutageNotice, local_stamp),
-           local_stamp});
-    }
+    if (follows_failover) ReportOutage(local_stamp);
   }
   newest_start_ = std::max(newest_start_, received.local_start);
   if (emission.fencing_token == newest_token_) {
@@ -81,6 +78,11 @@ void MixReceiver::PlayEmission(TimePoint now, const ReceivedEmission& emission) 
   observer_.PlayMix({play_time, emission.mixer_id, emission.fencing_token, emission.mix_sequence,
                      mix.slot_count * kSlotDuration, mix.starts_spurt, mix.payload});
   monitor_.ObserveMix(mix, emission.local_start, play_time);
+}
+
+void MixReceiver::ReportOutage(TimePoint end) {
+  const TimePoint start = std::clamp(newest_start_ - kOutageLookBack, end - kMaxOutageNotice, end);
+  observer_.OnNotice({NoticeReason::kIncomplete, start, end});
 }
 
 void MixReceiver::ReportDroppedMix(const ReceivedEmission& emission) {

@@ -25,6 +25,7 @@ class MixReceiver {
 
  private:
   void PlayEmission(TimePoint now, const ReceivedEmission& emission);
+  void ReportOutage(TimePoint end);
   void ReportDroppedMix(const ReceivedEmission& emission);
 
   ClientObserver& observer_;

@@ -32,9 +32,14 @@ void InterruptionReporter::ReportLinkLoss(NodeId source, TimePoint start, TimePo
 
 void InterruptionReporter::ReceiveLoss(NodeId sender, const SourceLoss& loss) {
   const std::optional<TimePoint> start = network_.ToLocalTime(sender, loss.start);
-  if (start && exchange_.SharesTile(loss.source)) {
-    ReportSendInterval(*start, *start + (loss.end - loss.start));
+  if (!start || !exchange_.SharesTile(loss.source)) return;
+  TimePoint end = *start + (loss.end - loss.start);
+  // This mixer has resent its subscriptions when it saw the same outage end.
+  const auto recovery = recovery_times_.find(sender);
+  if (loss.source == sender && recovery != recovery_times_.end() && recovery->second >= *start) {
+    end = std::min(end, recovery->second + kMaxOneWayDelay);
   }
+  ReportSendInterval(*start, end);
 }
 
 void InterruptionReporter::ReportLateSubscriptions(NodeId source, TimePoint start, TimePoint end) {
@@ -42,6 +47,7 @@ void InterruptionReporter::ReportLateSubscriptions(NodeId source, TimePoint star
 }
 
 void InterruptionReporter::ReportOutageToPeer(NodeId subscriber, TimePoint start, TimePoint end) {
+  recovery_times_[subscriber] = end;
   if (end - start <= kMaxHarmlessOutage || !directory_.IsMixer(subscriber)) return;
   SendLoss(subscriber, {directory_.GetLocalId(), end - kMaxOneWayDelay, end + 2 * kMaxOneWayDelay});
 }

@@ -32,6 +32,7 @@ class InterruptionReporter {
   const SubscriptionExchange& exchange_;
   PeerNetwork& network_;
   RouterOutput& output_;
+  absl::flat_hash_map<NodeId, TimePoint> recovery_times_;
   TimePoint poll_time_ = kDistantFuture;
   TimePoint resume_time_ = kDistantPast;
   TimePoint next_isolation_report_ = kDistantPast;

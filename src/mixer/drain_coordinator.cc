@@ -4,6 +4,7 @@ namespace localemix {
 namespace {
 
 constexpr Duration kAnnouncementLifetime = 1s;
+constexpr Duration kGracePeriod = 1300ms;
 // After the last attachment, until every peer has heard of it and its last frames have passed.
 constexpr Duration kLingerTime = 600ms;
 
@@ -21,8 +22,13 @@ void DrainCoordinator::StartDrain() {
   exit_time_ = context_.now + kLingerTime;
 }
 
+bool DrainCoordinator::IsGracePeriodOver() const {
+  return context_.now >= start_time_ + kGracePeriod;
+}
+
 void DrainCoordinator::UpdateDepartures() {
   const TimePoint now = context_.now;
+  start_time_ = context_.status.is_draining ? std::min(start_time_, now) : kDistantFuture;
   std::erase_if(announcement_times_,
                 [&](const auto& entry) { return now - entry.second > kAnnouncementLifetime; });
   std::vector<NodeId> departing;

@@ -15,11 +15,14 @@ class DrainCoordinator {
 
   void StartDrain();
   bool IsDrainRequested() const { return exit_time_ != kDistantFuture; }
+  // Whether lease holders have had time to move standbys and second uplinks off this mixer.
+  bool IsGracePeriodOver() const;
   // Call about every 100 ms.
   void UpdateDepartures();
 
  private:
   MixerContext& context_;
+  TimePoint start_time_ = kDistantFuture;  // Also of a drain that the map orders.
   TimePoint exit_time_ = kDistantFuture;
   std::map<NodeId, TimePoint> announcement_times_;
   std::vector<NodeId> departing_mixers_;

@@ -11,6 +11,8 @@
 namespace localemix {
 namespace {
 
+// A new login takes longer, so frames captured this soon after a kick are the kicked one's.
+constexpr Duration kMinRejoinTime = 800ms;
 constexpr Duration kStatusInterval = 100ms;
 constexpr Duration kNoticeInterval = 100ms;
 constexpr size_t kAttachmentsPerSendTask = 24;
@@ -103,7 +105,15 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
 
  private:
   void DeliverFrame(TimePoint arrival, const VoiceFrame& frame) override {
-    context_.engine.InsertFrame(arrival, frame);
+    if (!IsSanctioned(frame)) context_.engine.InsertFrame(arrival, frame);
+  }
+
+  // The speaker's mixer enforces sanctions too, but its map is old after a pause.
+  bool IsSanctioned(const VoiceFrame& frame) const {
+    const Sanction sanction = context_.GetMap().GetSanction(frame.speaker_id);
+    const UnixTime capture_time = context_.GetUnixTime() - (context_.now - frame.capture_time);
+    return sanction.is_muted || sanction.is_banned ||
+           (sanction.kicked_at != UnixTime{} && capture_time < sanction.kicked_at + kMinRejoinTime);
   }
 
   void ReportInterruption(TimePoint start, TimePoint end) override {

@@ -21,6 +21,22 @@ TEST_F(ConversationTest, ServerMuteTakesEffectQuicklyAndSurvivesFailoverAndRecon
   EXPECT_GT(listener_.CountHeardFrames(speaker_), 50U);
 }
 
+TEST_F(ConversationTest, MuteTakesEffectWhileSpeakersMixerHasAnOldMap) {
+  const Address holder = GetAddress(speaker_.GetMixerId());
+  // Only the paused holder gets the frames, and it reads them before the delta.
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (source == speaker_.GetAddress() && destination != holder) link.delay = 1h;
+  };
+  network_.PauseNode(holder);
+  speaker_.is_talking = true;
+  RunFor(60ms);
+  SubmitCommand(UpdateSanction{.player_id = speaker_.GetId(), .is_muted = true});
+  RunFor(100ms);
+  network_.ResumeNode(holder);
+  RunFor(1s);
+  EXPECT_EQ(listener_.CountHeardFrames(speaker_), 0U);
+}
+
 TEST_F(ConversationTest, BlockIsMutualAndSurvivesFailover) {
   ASSERT_TRUE(listener_.GetClient().BlockPlayer(speaker_.GetId()));
   RunFor(200ms);

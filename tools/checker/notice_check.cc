@@ -199,10 +199,10 @@ class NoticeJudge {
     return FollowsFault() || HasJustArrived(listener_) || (speaker_ && HasJustArrived(*speaker_));
   }
 
-  // The product has 5 s to measure a route that has become shorter.
+  // The product has 2 s to measure a route that has become shorter.
   bool HasShortRoute() const {
     if (!speaker_) return true;
-    for (Duration time = lifetime_.end; time >= lifetime_.end - thresholds::kReportDeadline;
+    for (Duration time = lifetime_.end; time >= lifetime_.end - kMaxGap;
          time = facts_.GetNetwork(time).GetStartTime() - 1us) {
       if (facts_.GetBestRoute(*speaker_, listener_, time) >= thresholds::kMinPhysicsRoute)
         return false;

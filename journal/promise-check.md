@@ -1,0 +1,60 @@
+# Independent check of the promises
+
+A model-run check. Its record checker was written from the definitions of the violations, before
+`tools/checker` was read, and is not part of the repository.
+
+## Promises and method
+
+| Promise | Evidence |
+|---|---|
+| Acknowledged changes survive, and epochs never regress | Records |
+| One emitter, and gaps of at most 2 s | Records |
+| Exactly the speakers in range, with correct gains, or a justified notice | Records |
+| Frames play in order | Records |
+| Pairs over 150 ms are reported | Records |
+| Mute, kick and ban act within 1 s, and survive failover and restart | Local cluster |
+| A second login evicts the first | Local cluster |
+| Without a quorum, voice, joins and failover go on, and changes are refused with the cause | Local cluster |
+
+**Records.** Three schedules of 27 s apply `kill`, `wipe`, `pause`, `isolate` and `delay` to
+`mixer:busiest`, `city:leader` and `control:minority`. Each runs on real processes (120 players, 5 sites)
+and simulated (200 players, 12 sites). A Python program checks each of about 680,000 required frames,
+and catches one planted fault for each of the ten violations.
+
+**Local cluster.** Each speaker plays its own tone through `localemix talk`, and the recorded mixes are
+searched for it. Meanwhile mixers are killed, wiped and paused, etcd loses its quorum, and finally every
+process is killed.
+
+The host's load average was 60 to 90, so mixers also stalled for 100 to 400 ms at random. That rules out
+delay figures, but exposed the first two findings. Not checked: delay goals, overload, blocks, instances,
+key rotation, backup and restore, and a mix's samples, which records lack.
+
+## Findings
+
+| Finding | Cause | Result |
+|---|---|---|
+| No real load test started: etcd was not ready after 60 s | Probably the proxy, which scanned `/proc` for each connection | One scan serves all waiting connections. Every later run started |
+| 980, 5 and 187 unexplained omissions in three real runs, the same in both checkers | A mix that the last lease check withheld got no notice. A failover's notice also reached back only a fixed time | The mixer reports the first, and the client the second. None in later runs, whose stalls were milder |
+| A muted player was heard 1.7 s after the mute, in one of four runs | Its paused mixer resumed with an old map, and forwarded the queued frames | The listener's mixer enforces sanctions too |
+| `incomplete` for 2.2 to 2.5 s after one `delay` of 150 ms, simulated | Overlapping notices that each reached far back | 1.5 s with narrower notices |
+| Two frames of one speaker with the same `play_us`: 0.02% simulated, up to 2% with stalls | The jitter buffer cross-fades them to catch up | Neither is repeated or reordered, so the first version of this check was wrong. Both count as delivered. Now documented |
+
+A stall is not an injected fault, so a true `incomplete` notice after one still counts as unjustified.
+
+## Review of `tools/checker`
+
+| Check or relaxation | Verdict |
+|---|---|
+| `stale_token` compared a run only with runs that began earlier | Tightened. It missed an overlap unless the evidence came in send order |
+| Any earlier frame could be continued | Tightened to a frame that fades out |
+| Any fault in force justified `incomplete`, `stale_position` and `late` | Tightened. Control-plane faults never do, and a stopped mixer only for 2 s after its stop or return |
+| An Opus mix passes by its envelope | Tightened. The envelope must fit better than at an offset of one frame |
+| `physics` accepted for 5 s after a route shortens | Tightened to 2 s. The definition has no allowance, but a route must be measured first |
+| A further crash restarts the 2 s of `incomplete` | Kept, and looser than the literal text. One failure alone has 2 s |
+| An isolated mixer suspends those 2 s for everybody | Kept, reading "a path" as one to the unreachable peer. Reading it as one to the speakers fails 6 of 200 random-fault seeds: listeners on healthy mixers get 3.3 s of `incomplete` for an isolation of 2.2 s |
+| `late` accepted after uplink loss or a route change | Kept, since the arrival is unknown. For the same reason, real runs never check `late_but_arrived` |
+| Staleness by the mix times of neighboring frames | Kept. It has a tolerance of 5 to 15 ms |
+| Any played mix ends the gap of a listener outside the sample | Kept and documented. It is looser, above 2,000 players only, where such a listener has no manifests |
+| Uplink loss excuses a frame only if every copy was dropped | As strict |
+| The 5 s for a report start at 100 frames | As strict |
+| A fitted lag for the 16 loudest voices; the holder of a second earlier | As strict. The second affects only a metric |

@@ -183,7 +183,7 @@ MixerLink* LeaseCoordinator::OpenNearestLink(TimePoint now, std::span<MixerLink*
                            : links_.CanOpenLink(now, target.mixer.address);
   };
   const SiteProber::Target* target = prober_.FindNearestTarget(now, [&](const auto& candidate) {
-    return is_untried(candidate) &&
+    return is_untried(candidate) && candidate.mixer.id != evacuated_mixer_ &&
            (holder == nullptr || candidate.mixer.site != holder->GetMixer().site);
   });
   if (target == nullptr) target = prober_.FindNearestTarget(now, is_untried);
@@ -227,7 +227,9 @@ void LeaseCoordinator::AdvanceHandover(TimePoint now) {
 void LeaseCoordinator::CompleteHandover(TimePoint now, const MixerLink& successor) {
   grantor_.MarkReleased(holder_.token);
   predecessor_ = std::exchange(holder_, std::exchange(successor_, {}));
-  if (holder_.connection_id == standby_) standby_ = predecessor_.connection_id;
+  evacuated_mixer_ = plan_.evacuation != Evacuation::kNone ? predecessor_.mixer_id : kNoNode;
+  if (holder_.connection_id == standby_ && evacuated_mixer_ == kNoNode)
+    standby_ = predecessor_.connection_id;
   emission_time_ = now + successor.GetRoundTrip();
   has_emitted_ = false;
   offered_redirect_.reset();

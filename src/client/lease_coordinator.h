@@ -75,6 +75,7 @@ class LeaseCoordinator {
   TokenHolder successor_;
   TokenHolder predecessor_;  // Released its token; its last mixes may be in flight.
   ConnectionId standby_{};
+  NodeId evacuated_mixer_ = kNoNode;  // Isolated or draining, so the last choice for a failover.
   // The last packet under the current lease, or when the first is expected.
   TimePoint emission_time_ = kDistantPast;
   TimePoint grant_time_ = kDistantPast;

@@ -11,6 +11,8 @@ constexpr Duration kMaxClockError = 50ms;
 constexpr Duration kMaxOneWayDelay = 300ms;
 // The margins of subscriptions cover an outage of this length.
 constexpr Duration kMaxHarmlessOutage = 350ms;
+// Between the lengths that the two ends of a link measure for one outage.
+constexpr Duration kMaxOutageDisagreement = 100ms;
 // After this much of an outage, the source has picked another gateway.
 constexpr Duration kMaxGatewayLoss = 1s;
 constexpr Duration kMinPauseDuration = 600ms;
@@ -43,6 +45,8 @@ void InterruptionReporter::ReceiveLoss(NodeId sender, const SourceLoss& loss) {
 }
 
 void InterruptionReporter::ReportLateSubscriptions(NodeId source, TimePoint start, TimePoint end) {
+  // A source that kept running reports the end of a long outage itself, in ReportOutageToPeer.
+  if (end - start > kMaxHarmlessOutage + kMaxOutageDisagreement) end = start;
   if (exchange_.SharesTile(source)) ReportSendInterval(start, end + kMaxOneWayDelay);
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lease/lease_timing.h"
+
 namespace localemix {
 namespace {
 
@@ -203,7 +205,9 @@ void LeaseCoordinator::AdvanceHandover(TimePoint now) {
   MixerLink& holder = *FindHolder();
   MixerLink* target = SelectSuccessor(now);
   if (target != nullptr) links_.RequestRole(*target, AttachmentRole::kListener);
-  if (target == &holder || !IsUsable(now, target)) {
+  // On a longer round trip, the lease would lapse between two renewals.
+  if (target == &holder || !IsUsable(now, target) ||
+      target->GetRoundTrip() + kLeaseMargin > kMaxLeaseDuration) {
     // The token stays valid while the redirect does: its release may cross the withdrawal.
     if (target == nullptr) successor_ = {};
     if (offered_redirect_) holder.QueueMessage(HandoverOffer{*offered_redirect_, std::nullopt});

@@ -17,6 +17,8 @@ constexpr Duration kMaxSteadyLag = 3ms;
 constexpr Duration kMaxFrameAge = 500ms;
 // From the capture of a frame until its mix, on the longest routes.
 constexpr Duration kOutageLookBack = 400ms;
+// A successor keeps frames for this long, and so cannot report older ones.
+constexpr Duration kMaxHandoverGap = 600ms;
 // A longer outage is reported as ConnectionState::kReconnecting.
 constexpr Duration kMaxOutageNotice = 1500ms;
 
@@ -44,7 +46,9 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
     newest_token_ = emission.fencing_token;
     token_time_ = now;
     scheduler_.SwitchMixer(clock.GetRoundTrip() / 2);
-    if (follows_failover) ReportOutage(local_stamp);
+    const bool is_slow_handover =
+        newest_start_ != kDistantPast && local_stamp - newest_start_ > kMaxHandoverGap;
+    if (follows_failover || is_slow_handover) ReportOutage(local_stamp);
   }
   newest_start_ = std::max(newest_start_, received.local_start);
   if (emission.fencing_token == newest_token_) {

@@ -116,9 +116,11 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
            (sanction.kicked_at != UnixTime{} && capture_time < sanction.kicked_at + kMinRejoinTime);
   }
 
-  void ReportInterruption(TimePoint start, TimePoint end) override {
-    context_.attachments.ForEachAttachment(
-        [&](Attachment& attachment) { leases_.ReportInterruption(attachment, start, end); });
+  void ReportInterruption(TimePoint start, TimePoint end, const PlayerSet* players) override {
+    context_.attachments.ForEachAttachment([&](Attachment& attachment) {
+      if (players == nullptr || players->contains(attachment.index))
+        leases_.ReportInterruption(attachment, start, end);
+    });
   }
 
   void EmitMix(size_t worker_index, ListenerIndex listener, const Mix& mix,

@@ -44,10 +44,11 @@ void InterruptionReporter::ReceiveLoss(NodeId sender, const SourceLoss& loss) {
   ReportSendInterval(*start, end);
 }
 
-void InterruptionReporter::ReportLateSubscriptions(NodeId source, TimePoint start, TimePoint end) {
+void InterruptionReporter::ReportLateSubscriptions(NodeId source, TimePoint start, TimePoint end,
+                                                   const PlayerSet* players) {
   // A source that kept running reports the end of a long outage itself, in ReportOutageToPeer.
   if (end - start > kMaxHarmlessOutage + kMaxOutageDisagreement) end = start;
-  if (exchange_.SharesTile(source)) ReportSendInterval(start, end + kMaxOneWayDelay);
+  if (exchange_.SharesTile(source)) ReportSendInterval(start, end + kMaxOneWayDelay, players);
 }
 
 void InterruptionReporter::ReportOutageToPeer(NodeId subscriber, TimePoint start, TimePoint end) {
@@ -68,8 +69,9 @@ void InterruptionReporter::SendLoss(NodeId peer, const SourceLoss& loss) {
                                Serialize(SubscriptionRecord(loss)));
 }
 
-void InterruptionReporter::ReportSendInterval(TimePoint start, TimePoint end) {
-  output_.ReportInterruption(start - kMaxFrameAge, end + kMaxClockError);
+void InterruptionReporter::ReportSendInterval(TimePoint start, TimePoint end,
+                                              const PlayerSet* players) {
+  output_.ReportInterruption(start - kMaxFrameAge, end + kMaxClockError, players);
 }
 
 }  // namespace localemix

@@ -17,7 +17,8 @@ class InterruptionReporter {
   void ReportLinkLoss(NodeId source, TimePoint start, TimePoint end);
   void ReceiveLoss(NodeId sender, const SourceLoss& loss);
   // `source` lacked a subscription of this mixer from `start`, and it is sent at `end`.
-  void ReportLateSubscriptions(NodeId source, TimePoint start, TimePoint end);
+  void ReportLateSubscriptions(NodeId source, TimePoint start, TimePoint end,
+                               const PlayerSet* players = nullptr);
   // After a long outage, tells `subscriber` that this mixer's copy of its subscriptions is stale.
   // A mixer that was paused has seen no outage, and its speakers have failed over.
   void ReportOutageToPeer(NodeId subscriber, TimePoint start, TimePoint end);
@@ -26,7 +27,7 @@ class InterruptionReporter {
 
  private:
   void SendLoss(NodeId peer, const SourceLoss& loss);
-  void ReportSendInterval(TimePoint start, TimePoint end);
+  void ReportSendInterval(TimePoint start, TimePoint end, const PlayerSet* players = nullptr);
 
   const MemberDirectory& directory_;
   const SubscriptionExchange& exchange_;

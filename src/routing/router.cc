@@ -42,11 +42,12 @@ class Router::Impl : public PeerObserver {
     } else if (directory_.IsMixer(peer)) {
       unreachable_mixers_.insert(peer);
     }
-    if (status == PeerStatus::kFailed) skipped_mixers_.erase(peer);
+    if (status == PeerStatus::kFailed) skipped_players_.erase(peer);
   }
 
   void HandleRecovery(NodeId peer, TimePoint start, TimePoint end) override {
-    if (skipped_mixers_.erase(peer) > 0) reporter_.ReportLateSubscriptions(peer, start, end);
+    if (const auto skipped = skipped_players_.extract(peer))
+      reporter_.ReportLateSubscriptions(peer, start, end, &skipped.mapped());
     reporter_.ReportOutageToPeer(peer, start, end);
   }
 
@@ -84,14 +85,14 @@ class Router::Impl : public PeerObserver {
     exchange_.ReceiveRecord(peer, record);
   }
 
-  bool CheckAcknowledgements(const CellBox& cells, uint64_t message_count) {
+  bool CheckAcknowledgements(PlayerIndex player, const CellBox& cells, uint64_t message_count) {
     bool is_acknowledged = true;
     VisitTiles(cells, [&](const TileKey& tile) {
       for (const NodeId peer : subscribers_.GetPresentPeers(tile)) {
         if (network_.IsAcknowledged(peer, PeerChannel::kSubscription, message_count)) continue;
         const PeerStatus status = network_.GetStatus(peer);
         if (status == PeerStatus::kReachable) is_acknowledged = false;
-        if (status == PeerStatus::kSuspected) skipped_mixers_.insert(peer);
+        if (status == PeerStatus::kSuspected) skipped_players_[peer].insert(player);
       }
     });
     return is_acknowledged;
@@ -102,7 +103,8 @@ class Router::Impl : public PeerObserver {
   MemberDirectory directory_;
   NodeSet connected_peers_;  // Those with a session.
   NodeSet unreachable_mixers_;
-  NodeSet skipped_mixers_;  // Suspected, and IsSubscribed did not wait for them.
+  // By suspected peer: the players for which IsSubscribed did not wait for it.
+  absl::flat_hash_map<NodeId, PlayerSet> skipped_players_;
   InterestTable interests_;
   SubscriberTable subscribers_;
   SubscriptionExchange exchange_;
@@ -148,7 +150,8 @@ bool Router::IsSubscribed(PlayerIndex player) const {
   if (cells == nullptr) return false;
   const auto pending = impl_->pending_subscriptions_.find(player);
   if (pending == impl_->pending_subscriptions_.end()) return true;
-  if (!pending->second || !impl_->CheckAcknowledgements(*cells, *pending->second)) return false;
+  if (!pending->second || !impl_->CheckAcknowledgements(player, *cells, *pending->second))
+    return false;
   impl_->pending_subscriptions_.erase(pending);
   return true;
 }

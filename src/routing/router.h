@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <memory>
 #include <span>
 
@@ -17,6 +19,8 @@ enum class Interest : uint8_t {
   kActive,   // Peers forward nearby voices.
 };
 
+using PlayerSet = absl::flat_hash_set<PlayerIndex>;
+
 class RouterOutput {
  public:
   virtual ~RouterOutput() = default;
@@ -25,7 +29,8 @@ class RouterOutput {
   virtual void DeliverFrame(TimePoint arrival, const VoiceFrame& frame) = 0;
   // Frames captured from `start` to `end` may be missing here because a peer or link failed.
   // `end` may be in the future.
-  virtual void ReportInterruption(TimePoint start, TimePoint end) = 0;
+  // It concerns `players`, or all players if that is null.
+  virtual void ReportInterruption(TimePoint start, TimePoint end, const PlayerSet* players) = 0;
 };
 
 struct RouterCounters {

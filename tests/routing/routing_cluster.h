@@ -30,7 +30,7 @@ class RoutingNode : public Node, public RouterOutput {
   void DeliverFrame(TimePoint /*arrival*/, const VoiceFrame& frame) override {
     if (frame_handler) frame_handler(frame);
   }
-  void ReportInterruption(TimePoint start, TimePoint end) override {
+  void ReportInterruption(TimePoint start, TimePoint end, const PlayerSet* /*players*/) override {
     interruptions.push_back({start, end});
   }
 

@@ -20,8 +20,9 @@ struct MixListener {
   ListenerIndex index = 0;
   State state = State::kStopped;
   MixWindow window;
-  Slot timeline_end = kDistantPastSlot;  // Where its last mix ends.
-  std::optional<Slot> paused_slot;       // Set from PauseMixing until its backlog is mixed.
+  Slot timeline_end = kDistantPastSlot;    // Where its last mix ends.
+  std::optional<Slot> paused_slot;         // Set from PauseMixing until its backlog is mixed.
+  Slot alignment_slot = kDistantPastSlot;  // Where its phase or mix length last changed.
   GridHandle grid_handle;
 
   ListenerSettings settings;  // With `volumes` sorted by speaker.

@@ -85,9 +85,14 @@ size_t VoiceSelector::RefuseFarthest(const Scene& scene, const MixListener& list
                 .start = GetSlotTime(scene.window.slot) - max_age,
                 .end = GetSlotTime(scene.window.slot) - min_age,
                 .beyond_distance = FindRefusalDistance(scene, columns, (min_age + max_age) / 2)};
+  // The notice is about distances at capture, and the listener has moved since.
+  const Duration pose_offset =
+      std::max(listener.pose.time - notice.start, notice.end - listener.pose.time);
+  const float kept_distance =
+      notice.beyond_distance + GetMaxTravel(listener.pose, pose_offset + kFrameDuration);
   size_t count = 0;
   for (const uint32_t column : columns) {
-    if (distances_[column] <= notice.beyond_distance || scene.segments[column].is_performer) {
+    if (distances_[column] <= kept_distance || scene.segments[column].is_performer) {
       columns[count++] = column;
     } else {
       volumes_[column] = 0;

@@ -59,7 +59,18 @@ TEST_F(OverloadTest, LengthensMixesBeforeRefusing) {
   EXPECT_EQ(engine.GetCounters().refused_pair_slots, 0);
 }
 
+TEST_F(OverloadTest, KeepsSpeakersWhoMayHaveBeenWithinTheNoticeDistanceAtCapture) {
+  RunAtUtilization(1, 2s);
+  const float distance = listener.recording.notices.back().beyond_distance +
+                         listener.max_speed * ToSeconds(kFrameDuration + 10ms);
+  for (const Player* speaker : speakers) {
+    if (speaker->pose.position.x > distance) break;
+    EXPECT_GE(listener.ListHeardFrames(*speaker).size(), 98);
+  }
+}
+
 TEST_F(OverloadTest, RefusesOnlyFarSpeakersWithANoticeAndRecovers) {
+  listener.max_speed = 0;
   speakers.back()->is_performer = true;
   RunAtUtilization(1, 2s);
   EXPECT_GT(engine.GetCounters().refused_pair_slots, 0);

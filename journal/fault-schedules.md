@@ -37,7 +37,7 @@ is known only from the seed that it was traced in.
   none of the five seeds.
 - Reporting a resent subscription until its acknowledgement is exact, but at 400 ms of added delay it
   made 4 of 5 single-fault runs exceed 2 s. Reverted. So on a very lossy link, a resend that is itself
-  lost can probably still drop frames without a notice (2700, which now passes by chance).
+  lost can probably still drop frames without a notice (2700, which passed with it).
 - Dating a link's loss from the voice before the revealing packet (for 3278), and publishing the
   departure from every ingress (for 3477), changed neither seed. Reverted.
 
@@ -46,6 +46,7 @@ is known only from the seed that it was traced in.
 | Seeds | Violation | What is known |
 |---|---|---|
 | 390, 422 | `unexplained_omission` | A link loses frames, and the holder dies 0.6 s later with the notice still pending. The failover notice looks back 400 ms; covering this needs about 800, and already 500 pushed other seeds over 2 s. Both seeds passed before these changes |
+| 2700 | `unexplained_omission` | With 53% loss on a mixer's links, a subscription probably stays in retransmission after its notice ends |
 | 510, 1446, 3487 | `incomplete_over_2s` | Notices of two or three faults within a second join up |
 | 3278 | `incomplete_over_2s` | One notice spans a peer's whole pause, which began during an isolation |
 | 2532 | `gap_over_2s` | Most sites are isolated or lossy at once, and clients fail over to isolated mixers |

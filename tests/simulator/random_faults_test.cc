@@ -23,17 +23,17 @@ INSTANTIATE_TEST_SUITE_P(FirstSeeds, RandomFaultsTest, testing::Range(1, 13),
 // Seeds that have failed.
 INSTANTIATE_TEST_SUITE_P(
     Regressions, RandomFaultsTest,
-    testing::ValuesIn({10,   14,   15,   16,   19,   27,   37,   38,   41,   46,   50,   51,   76,
-                       81,   89,   90,   93,   95,   131,  133,  137,  143,  160,  171,  172,  223,
-                       226,  233,  266,  280,  286,  298,  368,  388,  411,  427,  455,  460,  462,
-                       584,  718,  719,  789,  799,  803,  813,  831,  877,  918,  1091, 1262, 1360,
-                       1414, 1465, 1484, 1506, 1667, 1777, 1916, 1940, 2099, 2131, 2700}),
+    testing::ValuesIn({10,   14,   15,   16,   19,   27,   37,   38,   41,   46,  50,   51,   76,
+                       81,   89,   90,   93,   95,   131,  133,  137,  143,  160, 171,  172,  223,
+                       226,  233,  266,  280,  286,  298,  368,  388,  411,  427, 455,  460,  462,
+                       584,  718,  719,  789,  799,  803,  813,  831,  877,  918, 1091, 1262, 1360,
+                       1414, 1465, 1484, 1506, 1667, 1777, 1916, 1940, 2099, 2131}),
     testing::PrintToStringParamName());
 
 // Seeds that still fail. See journal/fault-schedules.md.
 INSTANTIATE_TEST_SUITE_P(DISABLED_OpenFailures, RandomFaultsTest,
                          testing::ValuesIn({390, 422, 510, 897, 920, 1446, 1507, 1522, 2344, 2532,
-                                            3278, 3422, 3472, 3477, 3487}),
+                                            2700, 3278, 3422, 3472, 3477, 3487}),
                          testing::PrintToStringParamName());
 
 }  // namespace

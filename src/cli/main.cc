@@ -1,5 +1,7 @@
+#include <climits>
 #include <exception>
 #include <iostream>
+#include <locale>
 
 #include "base/text.h"
 #include "cli/admin_command.h"
@@ -26,7 +28,15 @@ std::string DescribeUsageError(const CLI::App* app, const CLI::Error& error) {
   return cause + "\n\n" + app->help();
 }
 
+// libstdc++ fills this cache without a lock when it compiles a std::regex, which the HTTP client
+// and the HTTP server do on different threads.
+void FillNarrowingCache() {
+  const auto& facet = std::use_facet<std::ctype<char>>(std::locale());
+  for (int code = CHAR_MIN; code <= CHAR_MAX; ++code) facet.narrow(static_cast<char>(code), '\0');
+}
+
 int RunProgram(int argument_count, char** arguments) {
+  FillNarrowingCache();
   CLI::App app("Proximity voice for open worlds: one positional mix for each listener.",
                "localemix");
   app.set_version_flag("--version", LOCALEMIX_VERSION);

@@ -10,12 +10,13 @@ using ThreadedMixerTest = ClusterFixture;
 // Exercises every thread of a mixer at once. Under ThreadSanitizer, a race ends the mixer.
 TEST_F(ThreadedMixerTest, MixesWhileItIsScrapedReloadedAndDrained) {
   const ClusterLayout layout = StartCluster("--sites A,B --threads-per-mixer 4");
+  ASSERT_FALSE(HasFailure());
   const ProcessLayout& mixer = layout.processes[0];
   std::vector<RunningProgram> players;
   for (int id = 2; id <= 7; ++id) {
     players.push_back(StartSpeaker(fmt::format("--site A --player-id {}", id)));
   }
-  while (players.size() < 24) {
+  while (players.size() < 24 && !HasFailure()) {
     players.push_back(ExpectVoice("--site A"));
     // After a pause every listener is due at once, so the workers share the mixes.
     for (const char* action : {"pause", "reload", "resume"}) {

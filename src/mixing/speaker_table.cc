@@ -33,7 +33,10 @@ std::pair<const Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(
 
 void SpeakerTable::ApplyTeleportMarker(const VoiceFrame& marker) {
   const auto entry = speakers_.find({marker.speaker_id, marker.stream_id});
-  if (entry != speakers_.end()) entry->second.departure_time = marker.pose.time + kFrameDuration;
+  if (entry == speakers_.end()) return;
+  // Each of the speaker's attachments sends a marker, and a standby's has an older pose.
+  TimePoint& departure_time = entry->second.departure_time;
+  departure_time = std::max(departure_time, marker.pose.time + kFrameDuration);
 }
 
 const Speaker* SpeakerTable::FindSpeaker(PlayerId id, uint16_t stream_id) const {

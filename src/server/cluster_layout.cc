@@ -15,7 +15,9 @@
 namespace localemix {
 namespace {
 
-constexpr uint32_t kListenersPerThread = 400;
+// From the measurements in docs/performance.md. The event loop's thread sets the second limit.
+constexpr size_t kListenersPerThread = 200;
+constexpr size_t kMaxDefaultCapacity = 700;
 
 // Below Linux's ephemeral ports, so that no client socket takes the port of a stopped process.
 constexpr uint32_t kMinAutomaticPort = 10000;
@@ -181,7 +183,8 @@ Result<ClusterLayout> PlanCluster(const ClusterOptions& options,
   ClusterLayout layout{.directory = std::filesystem::absolute(directory), .options = options};
   if (options.capacity == 0) {
     const uint32_t threads = options.threads_per_mixer;
-    layout.options.capacity = kListenersPerThread * (threads == 0 ? GetCoreCount() : threads);
+    layout.options.capacity = std::min(
+        kListenersPerThread * (threads == 0 ? GetCoreCount() : threads), kMaxDefaultCapacity);
   }
   return AssignAddresses(layout, hosts, *control_sites).map([&] { return layout; });
 }

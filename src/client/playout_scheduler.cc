@@ -11,6 +11,7 @@ constexpr Duration kMarginDecrease = 10us;
 // Each splice is a small artifact, so the timeline keeps this much excess until the next silence.
 constexpr Duration kShrinkThreshold = 2ms;
 constexpr Duration kMaxCarriedJitter = 30ms;
+constexpr Duration kMaxBufferDepth = 1s;
 
 }  // namespace
 
@@ -28,7 +29,7 @@ void PlayoutScheduler::ObserveDelay(TimePoint now, Duration delay, Duration one_
 
 TimePoint PlayoutScheduler::ScheduleMix(TimePoint now, const ReceivedEmission& emission) {
   const Mix& mix = *emission.mix;
-  const TimePoint target = emission.local_start + GetTargetDelay();
+  const TimePoint target = std::min(emission.local_start + GetTargetDelay(), now + kMaxBufferDepth);
   const TimePoint earliest = std::max(now, last_play_time_ + last_duration_ / 2 + 1us);
   TimePoint play_time = std::max(target, earliest);
   if (emission.fencing_token == last_token_ && !mix.starts_spurt) {
@@ -41,7 +42,7 @@ TimePoint PlayoutScheduler::ScheduleMix(TimePoint now, const ReceivedEmission& e
   last_token_ = emission.fencing_token;
   last_mixer_start_ = emission.mixer_start;
   last_play_time_ = play_time;
-  last_duration_ = mix.slot_count * kSlotDuration;
+  last_duration_ = std::min(mix.slot_count * kSlotDuration, kFrameDuration);
   return play_time;
 }
 

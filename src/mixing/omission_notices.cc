@@ -7,6 +7,7 @@ namespace {
 
 // Routes are measured with jitter, so the true best route may be shorter by this much.
 constexpr Duration kRouteError = 10ms;
+constexpr Duration kTeleportWindow = 80ms;
 
 const VerifiedPose& GetSpeakerPose(const MixContext& context, const Delivery& delivery) {
   return GetSpeakerPose(delivery.speaker.buffer, delivery.frame, context.now);
@@ -57,7 +58,11 @@ void ReportGap(const MixContext& context, const Delivery& delivery, int missing_
        (capture_time - listener.listening_since) / kFrameDuration});
   if (count <= 0) return;
   const TimePoint end = delivery.frame.gap_end;
-  ReportLate(context, delivery, end - (count - 1) * kFrameDuration, end);
+  const TimePoint start = end - (count - 1) * kFrameDuration;
+  // The speaker's mixer discards a frame that its teleport overtakes. Such a frame is not late.
+  const TimePoint departure_time = delivery.speaker.departure_time;
+  if (start >= departure_time - kTeleportWindow && end <= departure_time + kTeleportWindow) return;
+  ReportLate(context, delivery, start, end);
 }
 
 void ReportDrop(const MixContext& context, const Delivery& delivery) {

@@ -62,8 +62,8 @@ struct Attachment {
   bool has_preferences = false;
   bool is_muted = false;  // By a moderator.
   uint8_t state_count = 0;
-  std::optional<uint32_t>
-      voice_sequence;  // Of the last frame received, which the client may repeat.
+  // The client repeats frames, and jitter interleaves the repeats. Indexed by sequence modulo size.
+  std::array<std::optional<uint32_t>, 8> voice_sequences;
 
   DisconnectReason dismissal = DisconnectReason::kNone;
   TimePoint service_time = kDistantFuture;

@@ -126,7 +126,9 @@ void UplinkReceiver::PropagatePose(const Attachment& attachment) {
 void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, TimePoint send_time,
                                   const UplinkVoice& voice) {
   if (!attachment.IsAdmitted() || attachment.is_muted || attachment.state.is_muted) return;
-  if (std::exchange(attachment.voice_sequence, voice.sequence) == voice.sequence) return;
+  auto& recent_sequence =
+      attachment.voice_sequences[voice.sequence % attachment.voice_sequences.size()];
+  if (std::exchange(recent_sequence, voice.sequence) == voice.sequence) return;
   if (!attachment.voice_limiter.AdmitEvent(arrival)) {
     ++context_.status.rate_limited_packets;
     return;

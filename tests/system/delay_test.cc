@@ -24,6 +24,15 @@ TEST_F(ConversationTest, DelayReturnsWithinFiveSecondsAfterHeavyJitter) {
   EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 0U);
 }
 
+TEST_F(ConversationTest, RepeatsOnALossyJitteryUplinkStayWithinTheRateLimit) {
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (source == speaker_.GetAddress()) link.jitter = 60ms;
+    if (destination == speaker_.GetAddress()) link.loss_probability = 0.05;
+  };
+  TalkFor(speaker_, 30s);
+  EXPECT_EQ(GetMixer(speaker_.GetMixerId()).GetStatus().rate_limited_packets, 0U);
+}
+
 TEST_F(ConversationTest, SlowSpeakerIsReportedAndDelaysNobodyElse) {
   TestPlayer& distant = AddPlayer({.position = {0, 3, 0}});
   link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {

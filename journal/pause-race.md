@@ -20,5 +20,12 @@ lost. An earlier expiry is never moved, so the timer is set about once per lease
 **What remains.** A thread that is preempted inside the system call, or a frozen virtual machine. The
 sink stops 2 ms before each deadline, and the client drops old fencing tokens.
 
+**Open: a late timer.** With twelve copies running at once in a busy virtual machine, 11 of 264 runs
+of 200 trials let one stale datagram out. I suspected late loopback delivery, but the three kernel
+timestamps that I read were after SIGCONT, which came 3-5 ms after the deadline. The likely cause is a
+stalled virtual CPU that holds the timer while the thread resumes on another. With a wait for each CPU's
+timers before SIGCONT, which also lengthens the pause, 0 of 89 runs failed. A restartable sequence that
+ends at the system call would not depend on a timer. It is not built.
+
 **What failed.** The first trial run aborted: POSIX timers do not survive `fork`, but the thread-local
 handle did. The servers never send after a fork, and the header now says so.

@@ -3,10 +3,26 @@
 | Option | Verdict |
 |---|---|
 | The mixer, from the client's reported playout delay | Not built. It needs state for each pair (millions in a cheer), misses playout peaks, and loses unsent notices when it dies |
-| The client, from each frame's age in the mix and its own play time | Chosen. The mixer keeps nothing; 0.1-0.2% of reports are false (simulated `world`) |
+| The client, from each frame's age in the mix and its own play time | Chosen. Outside crowds the mixer keeps nothing; 0.1-0.2% of reports are false (simulated `world`) |
 
 Above 32 voices a mix names a rotating subset. That hid delay peaks of two or three frames, which are the
 p99 of a short pair, so the client applies each change of its playout delay to the speakers not named.
+
+That still missed peaks in a speaker's age, even with late speakers first among the 32. The mixer now keeps,
+for a listener in a crowd, the age that it last sent for each speaker: 4 bytes for each pair, or 22-45 MB for 2,000
+listeners and 2,800 speakers (computed, with vector growth). A frame whose age differs is summarized, whatever the
+cause: jitter, a new phase or mix length, a handover, or the end of a refusal. A mix holds 650 bytes of summaries,
+which is about 105 with short player IDs and 46 with the longest. The rest follow in the next mixes, so a brief peak
+of more speakers than that, or in a lost packet, can still be missed. Further packets were not built.
+
+Unreported pairs, from `localemix-loadtest --simulate --scenario plaza --seconds 20 --settle-seconds 4 --latency MATRIX`:
+
+| Options | Before | After |
+|---|---|---|
+| `--players 500 --cost-scale 0` | 0 | 0 |
+| `--players 500 --threads-per-mixer 1 --cost-scale 2` | 10 | 0 |
+| `--players 250 --threads-per-mixer 1 --cost-scale 5` | 1 | 0 |
+| `--players 500 --threads-per-mixer 1 --sites Frankfurt --mixers-per-site 2 --capacity 650` | 1 | 0 |
 
 The cause `physics` needs the pair's best route. Frames carry the speaker's best delay to each site, and the
 listener's mixer adds the listener's. With current delays, a failed mixer or link looked like an infinitely

@@ -44,6 +44,10 @@ Simulated, with 600 players:
 | 12 sites, overloaded | Unexplained omissions | | 24,838 | 0 |
 | The same | Unreported pairs | | 22 | 6 |
 
+The ladder took 3.3 s to undo its three refusal steps, but a refusal is justified for only 2 s after an overload.
+The second and third now follow 200 ms apart. Only a unit test shows this: the refused share of three overloaded
+simulations changed by at most 0.001 points.
+
 ## Rejected
 
 | Option | Result |
@@ -61,8 +65,8 @@ decoding here: a mixer's listeners cover the whole plaza, so every speaker is am
   changes. At 1,000 players, six bot threads saturate: 11% of their time is in `ContentCheck`, and 16% in
   `SpeakerMonitor`, which visits every speaker whenever a lagging mixer changes the playout delay. Two of
   those runs also had `out_of_range` violations, whose cause is unknown.
-- Overloaded real runs still have 75-820 unreported pairs. A mix names 32 speakers, so it cannot show
-  every brief delay among hundreds.
+- Overloaded real runs had 75-820 unreported pairs while a mix named 32 speakers. They were not repeated
+  with the summaries of changed ages in [over-budget-notices.md](over-budget-notices.md).
 - Beyond 96 speakers, `late` notices merge into one for all speakers, which covers played frames too.
 - A player who joins just after the cheer gets no mix for over 2 s, probably because both mixers still
   refuse joins.

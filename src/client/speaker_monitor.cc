@@ -5,7 +5,7 @@ namespace {
 
 constexpr Duration kLevelInterval = 100ms;
 constexpr Duration kSpeakingTimeout = 200ms;
-// In a crowd, a mix names each speaker only about once a second.
+// In a crowd, a mix names a speaker whose age is steady only about once a second.
 constexpr Duration kCrowdSpeakingTimeout = 2s;
 // Below the budget by the error of the clock offsets along a route.
 constexpr Duration kReportThreshold = kDelayBudget - 3ms;
@@ -100,6 +100,6 @@ void SpeakerMonitor::ExpireSpeakers(TimePoint now) {
   }
 }
 
-bool SpeakerMonitor::IsCrowded() const { return speaking_count_ >= kMaxSpeakerSummaries; }
+bool SpeakerMonitor::IsCrowded() const { return speaking_count_ >= kMaxUncrowdedVoices; }
 
 }  // namespace localemix

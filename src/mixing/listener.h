@@ -6,6 +6,7 @@
 #include "mixing/mix_engine.h"
 #include "mixing/mix_length_policy.h"
 #include "mixing/resume_filter.h"
+#include "mixing/summary_history.h"
 
 namespace localemix {
 
@@ -20,9 +21,8 @@ struct MixListener {
   ListenerIndex index = 0;
   State state = State::kStopped;
   MixWindow window;
-  Slot timeline_end = kDistantPastSlot;    // Where its last mix ends.
-  std::optional<Slot> paused_slot;         // Set from PauseMixing until its backlog is mixed.
-  Slot alignment_slot = kDistantPastSlot;  // Where its phase or mix length last changed.
+  Slot timeline_end = kDistantPastSlot;  // Where its last mix ends.
+  std::optional<Slot> paused_slot;       // Set from PauseMixing until its backlog is mixed.
   GridHandle grid_handle;
 
   ListenerSettings settings;  // With `volumes` sorted by speaker.
@@ -33,6 +33,7 @@ struct MixListener {
   TimePoint teleport_time = kDistantPast;
   TimePoint listening_since = kDistantPast;  // Earlier frames are not reported as missing.
   ResumeFilter resume_filter;
+  SummaryHistory summary_history;
 
   MixLengthPolicy length_policy;
   Limiter limiter;

@@ -176,6 +176,7 @@ class MixEngine::Impl {
   void Deactivate(MixListener& listener) {
     PauseMixing(listener.index);
     listener.paused_slot.reset();
+    listener.summary_history = {};
     listener.encoder.reset();  // The client starts a new decoder with each lease.
   }
 

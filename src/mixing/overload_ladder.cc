@@ -26,6 +26,9 @@ constexpr std::array<Level, 6> kLevels = {{
 
 constexpr Duration kAscendDelay = 200ms;
 constexpr Duration kDescendDelay = 1s;
+// Between further steps while speakers are refused, so that refusals end within 2 s of the
+// overload.
+constexpr Duration kRefusalDescendDelay = 200ms;
 
 // A cheer multiplies the work within 300 ms, and frames that lag by 100 ms cost more to mix.
 constexpr Duration kMaxHarmlessLag = 10ms;
@@ -54,7 +57,8 @@ void OverloadLadder::SetUtilization(TimePoint now, double utilization) {
     busy_since_ = kDistantFuture;
   } else if (level_ > 0 && now - idle_since_ >= kDescendDelay) {
     --level_;
-    idle_since_ = kDistantFuture;
+    idle_since_ =
+        level_ > kLastExactLevel ? now - kDescendDelay + kRefusalDescendDelay : kDistantFuture;
   }
 }
 

@@ -15,14 +15,14 @@ struct SceneSegment {
   PlayerId speaker_id{};
   const Speaker* speaker = nullptr;
   const BufferedFrame* frame = nullptr;
+  uint32_t speaker_index = 0;  // Speaker::active_index.
   float stale_margin = 0;
   CompactDelay age = 0;  // From the frame's capture until the mix's start time.
   uint8_t part_index = 0;
   Blend blend = Blend::kNone;
   uint8_t level = 0;
   uint8_t spurt_index = 0;
-  uint8_t rotation = 0;  // Counts the speaker's frames from an arbitrary origin.
-  bool has_new_delay = false;
+  uint16_t rotation = 0;  // Counts the speaker's frames from an arbitrary origin.
   bool is_performer = false;
   bool is_ordinary = true;  // The frame blocks nobody, reports no gap and has not expired.
 };

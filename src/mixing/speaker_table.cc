@@ -18,7 +18,7 @@ std::pair<const Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(
   const std::pair key(frame.speaker_id, frame.stream_id);
   auto entry = speakers_.find(key);
   if (entry == speakers_.end()) {
-    entry = speakers_.emplace(key, Speaker{key.first, key.second, {codec_, layout_}}).first;
+    entry = speakers_.emplace(key, Speaker{key.first, key.second, 0, {codec_, layout_}}).first;
   }
   Speaker& speaker = entry->second;
   const JitterBuffer::InsertResult result = speaker.buffer.InsertFrame(arrival, frame);
@@ -61,6 +61,7 @@ void SpeakerTable::ReleaseFrame(Speaker& speaker, Slot slot) {
   const VerifiedPose& pose = buffer.GetFrames()[buffer.GetReleasedCount()].pose;
   if (buffer.GetReleasedCount() == 0) {
     grid_.InsertItem(speaker, pose.instance, pose.pose.position);
+    speaker.active_index = AllocateActiveIndex();
     active_.push_back(&speaker);
   } else {
     grid_.MoveItem(speaker, pose.instance, pose.pose.position);
@@ -70,6 +71,13 @@ void SpeakerTable::ReleaseFrame(Speaker& speaker, Slot slot) {
   speaker.decoder.CountReleasedFrame();
   speaker.next_due_slot = buffer.FindNextDueSlot(slot + 1);
   released_.push_back(&speaker);
+}
+
+uint32_t SpeakerTable::AllocateActiveIndex() {
+  if (free_indices_.empty()) return active_.size();
+  const uint32_t index = free_indices_.back();
+  free_indices_.pop_back();
+  return index;
 }
 
 void SpeakerTable::ExpireSpeakers(TimePoint now) {
@@ -83,6 +91,7 @@ void SpeakerTable::ExpireSpeakers(TimePoint now) {
   std::erase_if(active_, [&](Speaker* speaker) {
     if (!is_silent_for(*speaker, kHistoryTimeout)) return false;
     grid_.RemoveItem(*speaker);
+    free_indices_.push_back(speaker->active_index);
     speaker->buffer.FreeHistory();
     speaker->decoder = {codec_, layout_};
     return true;

@@ -17,6 +17,7 @@ inline constexpr Duration kMaxFrameAge = 10s;
 struct Speaker {
   PlayerId id{};
   uint16_t stream_id = 0;
+  uint32_t active_index = 0;  // Dense and unique among the active speakers.
   FrameDecoder decoder;
   JitterBuffer buffer;
   SiteDelays best_delays;
@@ -57,13 +58,15 @@ class SpeakerTable {
 
  private:
   void ReleaseFrame(Speaker& speaker, Slot slot);
+  uint32_t AllocateActiveIndex();
 
   Codec codec_;
   SampleLayout layout_;
   absl::node_hash_map<std::pair<PlayerId, uint16_t>, Speaker> speakers_;
   SpatialGrid<Speaker> grid_;
   std::vector<Speaker*> active_;
-  std::vector<Speaker*> waiting_;  // Those with a frame that is not yet released.
+  std::vector<uint32_t> free_indices_;  // Former values of Speaker::active_index.
+  std::vector<Speaker*> waiting_;       // Those with a frame that is not yet released.
   std::vector<Speaker*> released_;
   Slot next_due_slot_ = kDistantFutureSlot;
   TimePoint next_free_time_ = kDistantPast;

@@ -25,7 +25,11 @@ inline constexpr Duration kMaxPositionAge = 200ms;
 inline constexpr size_t kMaxVoicePayloadSize = 200;
 inline constexpr size_t kMaxMixPayloadSize = 400;
 inline constexpr size_t kMaxBlockedPlayers = 64;
-inline constexpr size_t kMaxSpeakerSummaries = 32;
+// A mix of up to this many voices summarizes every frame.
+inline constexpr size_t kMaxUncrowdedVoices = 32;
+inline constexpr size_t kMaxSpeakerSummaries = 128;
+// The encoded size of a mix's summaries. It fits into one packet with the largest payload.
+inline constexpr size_t kMaxSummariesSize = 650;
 
 enum class Codec : uint8_t { kOpus, kTagged, kMaxValue = kTagged };
 
@@ -93,7 +97,8 @@ struct Mix {
   uint8_t slot_count = 0;       // Its length.
   bool starts_spurt = false;    // The listener's previous mix does not end where this one starts.
   CompactDelay newest_age = 0;  // The lowest age of any frame in it.
-  // Every frame that starts in it or, in a crowd, a subset that rotates through the speakers.
+  // Every frame that starts in it or, in a crowd, those whose age differs from the speaker's
+  // last summary, and a subset that rotates through the speakers.
   BoundedVector<SpeakerSummary, kMaxSpeakerSummaries> speakers;
   ByteView payload;
   LOCALEMIX_FIELDS(lag, slot_count, starts_spurt, newest_age, speakers, payload)

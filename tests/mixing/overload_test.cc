@@ -37,6 +37,16 @@ TEST(OverloadLadderTest, AscendsOnlyWhileTheLagGrows) {
   EXPECT_EQ(ladder.GetLimits().range_share, 0);
 }
 
+TEST(OverloadLadderTest, EndsRefusalsWithinTwoSecondsOfTheOverload) {
+  OverloadLadder ladder;
+  TimePoint now = kStartTime;
+  for (int step = 0; step < 20; ++step) ladder.SetUtilization(now += 100ms, 1);
+  for (int step = 0; step < 9; ++step) ladder.SetUtilization(now += 100ms, 0.3);
+  EXPECT_EQ(ladder.GetLimits().range_share, 0);
+  for (int step = 0; step < 6; ++step) ladder.SetUtilization(now += 100ms, 0.3);
+  EXPECT_EQ(ladder.GetLimits().range_share, 1);
+}
+
 TEST_F(OverloadTest, IgnoresABriefPeak) {
   RunAtUtilization(1, 200ms);
   RunAtUtilization(0.5, 200ms);

@@ -51,6 +51,9 @@ class JitterBuffer {
   InsertResult InsertFrame(TimePoint arrival, const VoiceFrame& frame);
   // Returns what InsertFrame would store.
   BufferedFrame CopyFrame(TimePoint arrival, const VoiceFrame& frame) const;
+  // Of the last released frame: the median of what the earlier frames of its spurt imply. Frames
+  // next to a gap often come from a new path, whose clock offset is inaccurate.
+  TimePoint EstimateLastCaptureTime() const;
 
   // The slot, at least `earliest_slot`, in which to release the next frame, or kDistantFutureSlot.
   Slot FindNextDueSlot(Slot earliest_slot) const;

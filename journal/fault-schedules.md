@@ -41,17 +41,37 @@ is known only from the seed that it was traced in.
 - Dating a link's loss from the voice before the revealing packet (for 3278), and publishing the
   departure from every ingress (for 3477), changed neither seed. Reverted.
 
+## Second round
+
+A sweep of seeds 1-10,000 had 52 failures. This round took the 43 outside `after_teleport` and
+`late_but_arrived`, and 13 of those still fail. That overstates the gain: any change of timing makes
+some seeds pass and others fail. Seeds 10,001-11,000, which no fix had used, went from 8 failures to 6
+(before the last fix below). The full sweep was not repeated.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 2532, 6001, 6512, 7860, 8794, 9539, 9598 | Clients moved to isolated mixers, and then tried other standbys one by one, 700 ms each | A downlink states how many sites an isolated mixer reaches, and the client moves to the largest partition |
+| 3422, 3794, 4575, 4897 | A failure during a join restarted the 600 ms eviction delay | A backup runs its delay concurrently. It costs a second login announcement per join |
+| 3278, 3512, 7700, 8207, 8716 | A link's loss spanned the sender's whole pause | The sender announces the pause, and the loss excludes it |
+| 7423 | A resumed mixer passed an old failure on to its site, dated at exactly its resumption | The comparison includes that instant |
+| 9662, after the first fix | A release overtook the client's first packet to the successor, which converted the watermark with no clock offset. The listener heard nothing from then on, without a notice | The successor waits for the client's copy (sufficient alone), and the client offers only a successor that has answered |
+| 422 | The holder died with a loss notice pending | Its packets flag that, and only then does the client look back 800 ms. A loss that the holder has not noticed yet remains uncovered |
+| 298, 3925 | The lease used the minimum round trip, so it lapsed when a delay began | It uses the latest sample too. With 150 ms added to one mixer (200 players, one run, all changes) the failover gap rose from 341 to 458 ms; at 60 and 400 ms it did not change |
+| 5549, 8335 | A gap was dated from one frame with a clock offset 18 ms wrong | The median of the spurt's frames dates it |
+
+390, 510, 920, 1522, 2700, 3472 and 9648 pass without a fix aimed at them, so their causes may remain.
+For 2700 that is an omission without a notice: a subscription stays in retransmission on a very lossy
+link after its notice ends.
+
 ## Open
 
 | Seeds | Violation | What is known |
 |---|---|---|
-| 390, 422 | `unexplained_omission` | A link loses frames, and the holder dies 0.6 s later with the notice still pending. The failover notice looks back 400 ms; covering this needs about 800, and already 500 pushed other seeds over 2 s. Both seeds passed before these changes |
-| 2700 | `unexplained_omission` | With 53% loss on a mixer's links, a subscription probably stays in retransmission after its notice ends |
-| 510, 1446, 3487 | `incomplete_over_2s` | Notices of two or three faults within a second join up |
-| 3278 | `incomplete_over_2s` | One notice spans a peer's whole pause, which began during an isolation |
-| 2532 | `gap_over_2s` | Most sites are isolated or lossy at once, and clients fail over to isolated mixers |
-| 3422 | `gap_over_2s` | A join meets three mixer faults and takes 2.15 s |
-| 897, 920 | `physics` | A player joins while a delay is in force, so its lowest measurements probably include it |
-| 3472 | `late_but_played` | One frame. Not traced |
-| 3477 | `after_teleport` | A second login; the mix is 6 ms past the bound |
-| 1507, 1522, 2344 | `incomplete_over_2s`, `after_teleport` | Not traced |
+| 1446, 1507, 3487, 3911, 5616, 8063, 8080, 8498, 9158, 10190, 10202, 10609 | `incomplete_over_2s` | Notices of successive faults, about 0.9 s each, join up |
+| 4287 | `incomplete_over_2s` | One notice of 3 s, probably from a loss on a quiet link |
+| 10312 | `incomplete_over_2s` | A subscription waits over 1 s, probably for a mixer that paused just after its restart |
+| 9149 | `gap_over_2s` | Three sites fail within 1.3 s while a fourth is isolated |
+| 10947 | `gap_over_2s` | The client fails over to a site with 85% loss |
+| 897 | `physics` | A player joins while a delay is in force, so its lowest measurements probably include it |
+| 7447, 10664 | `late_but_played`; 10664 also `wrong_estimate` | A delay fault probably shifts a clock offset |
+| 624, 3477, 3807, 5391, 7027, 7211 | `after_teleport` | 3477 is a second login, with the mix 6 ms past the bound |

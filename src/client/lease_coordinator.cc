@@ -19,7 +19,8 @@ constexpr Duration kSteadyUpdateInterval = 200ms;
 constexpr Duration kTransitionUpdateInterval = 20ms;
 
 Duration GetLeaseDuration(const MixerLink& link) {
-  return link.GetRoundTrip() + kLeaseMargin + link.GetLossAllowance();
+  return std::max(link.GetRoundTrip(), link.GetLatestRoundTrip()) + kLeaseMargin +
+         link.GetLossAllowance();
 }
 
 ReceivedStamp GetNewestStamp(const MixerLink& link) {
@@ -28,6 +29,10 @@ ReceivedStamp GetNewestStamp(const MixerLink& link) {
 
 bool IsUsable(TimePoint now, const MixerLink* link) {
   return link != nullptr && link->IsAttached() && link->IsResponsive(now);
+}
+
+bool ReachesMoreSites(const MixerLink& link, const MixerLink& other) {
+  return link.GetReachableSiteCount() > other.GetReachableSiteCount();
 }
 
 }  // namespace
@@ -72,10 +77,13 @@ TimePoint LeaseCoordinator::Poll(TimePoint now) {
     update_time_ = now + (is_steady ? kSteadyUpdateInterval : kTransitionUpdateInterval);
 
     MixerLink* standby = SelectStandby(now);
+    if (is_recovering_ || plan_.evacuation != Evacuation::kNone)
+      standby = ReplaceIsolatedStandby(now, standby);
     standby_ = standby != nullptr ? standby->GetConnectionId() : ConnectionId{};
     if (standby != nullptr) {
       links_.RequestRole(*standby,
                          is_recovering_ ? AttachmentRole::kListener : AttachmentRole::kStandby);
+      if (holder_.token == 0 && standby->IsAttached()) MaintainJoinBackup(now, *standby);
     }
     if (is_recovering_) {
       update_time_ = std::min(update_time_, AttemptFailover(now, standby));
@@ -150,6 +158,11 @@ MixerLink* LeaseCoordinator::SelectStandby(TimePoint now) {
   MixerLink* current = links_.FindLink(standby_);
   if (current == holder || (current != nullptr && !current->IsResponsive(now))) current = nullptr;
 
+  if (MixerLink* backup = links_.FindLink(join_backup_);
+      session_.is_joining && current == nullptr && backup != holder && IsUsable(now, backup)) {
+    current = backup;
+  }
+
   MixerLink* planned = plan_.standby ? links_.OpenLink(now, *plan_.standby) : nullptr;
   if (planned != nullptr && planned != holder) {
     // The current standby stays until its replacement has attached.
@@ -166,14 +179,43 @@ MixerLink* LeaseCoordinator::SelectStandby(TimePoint now) {
   return nearest;
 }
 
-MixerLink* LeaseCoordinator::OpenFallbackLinks(TimePoint now) {
-  BoundedVector<MixerLink*, kFallbackLinkCount> opened;
-  while (!opened.full()) {
-    MixerLink* link = OpenNearestLink(now, opened);
-    if (link == nullptr || IsUsable(now, link)) return link;
-    opened.push_back(link);
+void LeaseCoordinator::MaintainJoinBackup(TimePoint now, const MixerLink& first_choice) {
+  MixerLink* backup = links_.FindLink(join_backup_);
+  if (backup == nullptr || backup == &first_choice || !backup->IsResponsive(now)) {
+    const SiteProber::Target* target = prober_.FindNearestTarget(now, [&](const auto& candidate) {
+      return candidate.mixer.site != first_choice.GetMixer().site &&
+             links_.FindLink(candidate.mixer.address) == nullptr &&
+             links_.CanOpenLink(now, candidate.mixer.address);
+    });
+    backup = target != nullptr ? links_.OpenLink(now, target->mixer) : nullptr;
   }
-  return nullptr;
+  if (backup == nullptr) return;
+  join_backup_ = backup->GetConnectionId();
+  links_.RequestRole(*backup, AttachmentRole::kStandby);
+}
+
+MixerLink* LeaseCoordinator::OpenFallbackLinks(TimePoint now) {
+  BoundedVector<MixerLink*, kMaxSites> opened;
+  MixerLink* best = nullptr;
+  for (size_t pending_count = 0; pending_count < kFallbackLinkCount && !opened.full();) {
+    MixerLink* link = OpenNearestLink(now, opened);
+    if (link == nullptr) break;
+    opened.push_back(link);
+    if (!IsUsable(now, link)) {
+      ++pending_count;
+      continue;
+    }
+    if (!link->IsIsolated()) return link;
+    links_.RequestRole(*link, AttachmentRole::kIngress);  // A closed link would lose its readiness.
+    if (best == nullptr || ReachesMoreSites(*link, *best)) best = link;
+  }
+  return best;
+}
+
+MixerLink* LeaseCoordinator::ReplaceIsolatedStandby(TimePoint now, MixerLink* standby) {
+  if (standby == nullptr || !standby->IsIsolated() || session_.is_joining) return standby;
+  MixerLink* fallback = OpenFallbackLinks(now);
+  return fallback != nullptr && ReachesMoreSites(*fallback, *standby) ? fallback : standby;
 }
 
 MixerLink* LeaseCoordinator::OpenNearestLink(TimePoint now, std::span<MixerLink* const> excluded) {
@@ -195,10 +237,18 @@ MixerLink* LeaseCoordinator::OpenNearestLink(TimePoint now, std::span<MixerLink*
 MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {
   if (plan_.redirect) return links_.OpenLink(now, *plan_.redirect);
   MixerLink* standby = plan_.RequestsHandover() ? links_.FindLink(standby_) : nullptr;
-  if (standby == nullptr || standby->GetUnreadyTime(now) < kReadyTimeout) return standby;
-  // It is probably isolated too.
+  if (standby == nullptr || standby->IsIsolated() || standby->GetUnreadyTime(now) < kReadyTimeout)
+    return standby;
+  // It is draining too, or its subscription is not acknowledged.
   links_.CloseLink(now, *standby, now + kUnreadyBackoff);
   return nullptr;
+}
+
+bool LeaseCoordinator::CanOfferHandover(const MixerLink& holder, const MixerLink& target) const {
+  // Before its first downlink packet, `target` may be isolated, or unable to apply a release.
+  if (!target.HasReadiness()) return false;
+  return target.IsReady() || (plan_.evacuation == Evacuation::kAtOnce && !target.IsIsolated()) ||
+         ReachesMoreSites(target, holder);
 }
 
 void LeaseCoordinator::AdvanceHandover(TimePoint now) {
@@ -219,8 +269,7 @@ void LeaseCoordinator::AdvanceHandover(TimePoint now) {
                   grantor_.IssueConditionalToken(target->GetAttachmentId())};
     target->RequestPacket();
     offered_redirect_.reset();
-  } else if ((target->IsReady() || plan_.evacuation == Evacuation::kAtOnce) &&
-             offered_redirect_ != plan_.redirect_count) {
+  } else if (CanOfferHandover(holder, *target) && offered_redirect_ != plan_.redirect_count) {
     offered_redirect_ = plan_.redirect_count;
     holder.QueueMessage(HandoverOffer{plan_.redirect_count,
                                       Successor{successor_.mixer_id, successor_.connection_id,

@@ -56,8 +56,13 @@ class LeaseCoordinator {
   TimePoint GetFailureTime() const;
   bool IsHolderSuspect(TimePoint now) const;
   MixerLink* SelectStandby(TimePoint now);
-  // Returns the nearest of them that has attached, or null.
+  // Keeps a link to a mixer outside the site of `first_choice`, in case that fails during the join.
+  void MaintainJoinBackup(TimePoint now, const MixerLink& first_choice);
+  // Of those that have attached, returns the nearest one that reaches the most sites, or null.
   MixerLink* OpenFallbackLinks(TimePoint now);
+  // Returns `standby`, unless it is isolated and a fallback link's mixer reaches more sites.
+  MixerLink* ReplaceIsolatedStandby(TimePoint now, MixerLink* standby);
+  bool CanOfferHandover(const MixerLink& holder, const MixerLink& target) const;
   // To the nearest mixer outside the holder's site, or else to any other that may answer.
   MixerLink* OpenNearestLink(TimePoint now, std::span<MixerLink* const> excluded);
   MixerLink* SelectSuccessor(TimePoint now);
@@ -75,6 +80,7 @@ class LeaseCoordinator {
   TokenHolder successor_;
   TokenHolder predecessor_;  // Released its token; its last mixes may be in flight.
   ConnectionId standby_{};
+  ConnectionId join_backup_{};
   NodeId evacuated_mixer_ = kNoNode;  // Isolated or draining, so the last choice for a failover.
   // The last packet under the current lease, or when the first is expected.
   TimePoint emission_time_ = kDistantPast;

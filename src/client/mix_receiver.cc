@@ -17,6 +17,8 @@ constexpr Duration kMaxSteadyLag = 3ms;
 constexpr Duration kMaxFrameAge = 500ms;
 // From the capture of a frame until its mix, on the longest routes.
 constexpr Duration kOutageLookBack = 400ms;
+// The same, plus the time that the failed mixer needed to confirm a loss.
+constexpr Duration kPendingLossLookBack = 800ms;
 // A successor keeps frames for this long, and so cannot report older ones.
 constexpr Duration kMaxHandoverGap = 600ms;
 // A longer outage is reported as ConnectionState::kReconnecting.
@@ -50,7 +52,10 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
         newest_start_ != kDistantPast && local_stamp - newest_start_ > kMaxHandoverGap;
     if (follows_failover || is_slow_handover) ReportOutage(local_stamp);
   }
-  newest_start_ = std::max(newest_start_, received.local_start);
+  if (received.local_start >= newest_start_) {
+    newest_start_ = received.local_start;
+    has_pending_loss_ = downlink.readiness.HasPendingLoss();
+  }
   if (emission.fencing_token == newest_token_) {
     scheduler_.ObserveDelay(now, arrival - local_stamp + std::min(lag, kMaxSteadyLag),
                             clock.GetRoundTrip() / 2);
@@ -85,7 +90,8 @@ void MixReceiver::PlayEmission(TimePoint now, const ReceivedEmission& emission) 
 }
 
 void MixReceiver::ReportOutage(TimePoint end) {
-  const TimePoint start = std::clamp(newest_start_ - kOutageLookBack, end - kMaxOutageNotice, end);
+  const Duration look_back = has_pending_loss_ ? kPendingLossLookBack : kOutageLookBack;
+  const TimePoint start = std::clamp(newest_start_ - look_back, end - kMaxOutageNotice, end);
   observer_.OnNotice({NoticeReason::kIncomplete, start, end});
 }
 

@@ -39,6 +39,11 @@ Duration MixerLink::GetRoundTrip() const {
                                  : expected_round_trip_;
 }
 
+int MixerLink::GetReachableSiteCount() const {
+  const int partition_site_count = readiness_.value_or(Readiness{}).GetPartitionSiteCount();
+  return partition_site_count > 0 ? partition_site_count : static_cast<int>(kMaxSites);
+}
+
 Duration MixerLink::GetUnreadyTime(TimePoint now) const {
   if (role_ != AttachmentRole::kListener || IsReady()) return 0us;
   return now - role_time_ - GetRoundTrip();
@@ -151,7 +156,11 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
     return false;
   }
   CountLoss(arrival, PeekPacketHeader(datagram)->packet_number);
-  if (downlink.timing.stamp > clock_.GetNewestStamp()) is_ready_ = downlink.is_ready;
+  if (downlink.timing.stamp > clock_.GetNewestStamp()) {
+    readiness_ = downlink.readiness;
+    latest_round_trip_ = std::min(
+        arrival - downlink.timing.echoed_stamp - downlink.timing.hold_time, kMaxLeaseDuration);
+  }
   clock_.ReceiveTiming(arrival, downlink.timing);
   if (clock_.GetNewestEcho() >= unanswered_time_) {
     // With more packets in flight, the next one left within a keepalive interval of the echoed one.

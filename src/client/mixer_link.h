@@ -20,7 +20,15 @@ class MixerLink {
   AttachmentId GetAttachmentId() const { return attachment_id_; }
   const ClockSync& GetClock() const { return clock_; }
   Duration GetRoundTrip() const;
-  bool IsReady() const { return is_ready_ && clock_.GetNewestEcho() >= role_time_; }
+  // Of the newest packet. GetRoundTrip needs up to 2 s to follow an increase.
+  Duration GetLatestRoundTrip() const { return latest_round_trip_; }
+  bool IsReady() const {
+    return readiness_ && readiness_->IsReady() && clock_.GetNewestEcho() >= role_time_;
+  }
+  bool HasReadiness() const { return readiness_.has_value(); }
+  bool IsIsolated() const { return readiness_ && readiness_->GetPartitionSiteCount() > 0; }
+  // kMaxSites unless the mixer has reported that it is isolated.
+  int GetReachableSiteCount() const;
 
   // How long the mixer has known of its listener without becoming ready.
   Duration GetUnreadyTime(TimePoint now) const;
@@ -58,7 +66,8 @@ class MixerLink {
   ClientSession& session_;
   ConnectionId connection_id_;
   AttachmentRole role_ = AttachmentRole::kIngress;
-  bool is_ready_ = false;
+  std::optional<Readiness> readiness_;
+  Duration latest_round_trip_{};
   bool has_urgent_change_ = true;
   bool has_new_voice_ = false;
   uint8_t state_count_ = 0;

@@ -72,8 +72,10 @@ void DownlinkSender::SendDownlink(size_t worker_index, Attachment& attachment, D
                                   std::span<const ManifestEntry> manifest) {
   const MixerStatus& status = context_.status;
   downlink.epoch = context_.cited_epoch;
-  downlink.is_ready = attachment.IsAdmitted() && !status.is_draining && !status.is_isolated &&
-                      context_.now >= attachment.emission.subscribed_time + kWarmUpTime;
+  const bool is_ready = attachment.IsAdmitted() && !status.is_draining && !status.is_isolated &&
+                        context_.now >= attachment.emission.subscribed_time + kWarmUpTime;
+  downlink.readiness = Readiness::Pack(is_ready, context_.now < context_.pending_loss_end,
+                                       context_.network.GetPartitionSiteCount());
   const TimePoint deadline =
       downlink.emission ? attachment.emission.lease.GetExpiry() : kDistantFuture;
   attachment.link.SendDownlink(context_.now, downlink, manifest, deadline,

@@ -59,6 +59,8 @@ void LeaseManager::ApplyRelease(Attachment& attachment, const Release& release) 
       token < state.lease.GetToken() || state.is_mixing) {
     return;
   }
+  // The watermark is on the client's clock. The client relays the release once that is known.
+  if (!attachment.link.GetClock().IsSynchronized()) return;
   auto resume_point = OpenResumePoint(context_.config.peer_keys, release.sealed_resume_point);
   if (!resume_point) return;
   state.lease.ApplyRelease(token);

@@ -159,6 +159,8 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     drain_.UpdateDepartures();
     context_.status.is_isolated = context_.network.IsIsolated();
     context_.status.is_overloaded = context_.engine.IsOverloaded();
+    if (context_.network.HasPendingVoiceLoss(context_.now))
+      context_.pending_loss_end = status_time_ + kNoticeInterval;
     for (const NodeId peer :
          context_.roster.UpdateMixers(context_.follower.GetMembers(), context_.network)) {
       admission_.GetLogins().SendAllLogins(peer);

@@ -49,6 +49,8 @@ struct MixerContext {
   MixerRoster roster;
   std::optional<Member> self;  // As the map last listed this mixer. Absent until it serves.
   MixerStatus status;
+  TimePoint pending_loss_end = kDistantPast;  // See Readiness::HasPendingLoss.
+
   Epoch cited_epoch{};
   uint32_t joining_count = 0;  // Attachments that hold capacity for a join.
 

@@ -110,9 +110,16 @@ void UplinkReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Up
   }
   attachment.pose_stamp = uplink.timing.stamp;
   attachment.lease_holder = uplink.lease_holder;
+  // A join's backup starts its eviction delay now, so that it can take over without another one.
+  const bool is_join_backup = attachment.is_joining &&
+                              attachment.role == AttachmentRole::kStandby &&
+                              uplink.lease_holder == kNoNode;
+  if (is_join_backup) admission_.AdmitListener(attachment);
   // The join went to another mixer, and this attachment is only its standby.
-  if (attachment.role != AttachmentRole::kListener && uplink.lease_holder != kNoNode)
+  if (is_join_backup ||
+      (attachment.role != AttachmentRole::kListener && uplink.lease_holder != kNoNode)) {
     context_.FinishJoining(attachment);
+  }
   PropagatePose(attachment);
 }
 

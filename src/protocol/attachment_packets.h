@@ -87,14 +87,31 @@ struct Emission {
   LOCALEMIX_FIELDS(fencing_token, mix_sequence, mix, manifest)
 };
 
+// What a client needs to know of a mixer's state for handovers and failovers, in one byte.
+struct Readiness {
+  static constexpr Readiness Pack(bool is_ready, bool has_pending_loss, int partition_site_count) {
+    return {static_cast<uint8_t>((is_ready ? 1 : 0) | (has_pending_loss ? 2 : 0) |
+                                 partition_site_count << 2)};
+  }
+  // Subscribed, so that a mix would be complete.
+  bool IsReady() const { return (bits & 1) != 0; }
+  // Voice from another mixer is missing, and its notice may not have been sent yet.
+  bool HasPendingLoss() const { return (bits & 2) != 0; }
+  // The number of sites that an isolated mixer reaches, its own included. 0 if it is not isolated.
+  int GetPartitionSiteCount() const { return bits >> 2; }
+
+  uint8_t bits = 0;
+  LOCALEMIX_FIELDS(bits)
+};
+
 struct Downlink {
   LinkTiming timing;  // Stamps strictly increase. A mix's contents were selected at its stamp.
   Epoch epoch{};
   uint32_t path_challenge = 0;  // Nonzero while the client's address is unverified.
-  bool is_ready = false;        // Subscribed, so that a mix would be complete.
+  Readiness readiness;
   std::optional<Emission> emission;
   ControlSegment control;
-  LOCALEMIX_FIELDS(timing, epoch, path_challenge, is_ready, emission, control)
+  LOCALEMIX_FIELDS(timing, epoch, path_challenge, readiness, emission, control)
 };
 
 }  // namespace localemix

@@ -27,7 +27,7 @@ void InterruptionReporter::ReportLinkLoss(NodeId source, TimePoint start, TimePo
   const Member* local = directory_.FindLocalMember();
   if (local == nullptr || !directory_.IsMixer(source) || directory_.IsInLocalSite(source)) return;
   // The site has seen a long pause of this mixer as a failure, and has reported that already.
-  if (start < resume_time_) return;
+  if (start <= resume_time_) return;
   const SourceLoss loss{source, start, std::min(end, start + kMaxGatewayLoss)};
   for (const NodeId peer : directory_.GetMixers(local->site)) SendLoss(peer, loss);
 }

@@ -8,6 +8,9 @@ constexpr Duration kVoiceFollowUpInterval = 100ms;
 // Within this time of a mixer's failure, its speakers and its fan-out have moved to other mixers.
 constexpr Duration kFailoverDuration = 450ms;
 constexpr uint16_t kHandshakePromiseMs = 500;
+// After a stall of kMinAnnouncedStall or more, packets carry a StallRecord for this long.
+constexpr Duration kStallAnnouncementTime = 2s;
+constexpr Duration kMinAnnouncedStall = 500ms;
 
 }  // namespace
 
@@ -71,6 +74,11 @@ TimePoint PeerLink::Poll(TimePoint now) {
   return std::min({next_segment_time, health_.GetNextEvent(), state_.loss_detector.GetNextEvent()});
 }
 
+void PeerLink::DiscountStall(TimePoint now, Duration duration) {
+  health_.DiscountStall(now, duration);
+  if (duration >= kMinAnnouncedStall) last_stall_ = {now - duration, now};
+}
+
 bool PeerLink::IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const {
   const auto& stream = state_.streams[ToInteger(channel)];
   return stream == nullptr || stream->sender.IsAcknowledgedBelow(message_number);
@@ -118,6 +126,10 @@ void PeerLink::ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& rec
     ActivateStream(acknowledgement->channel).sender.ReceiveAcknowledgement(*acknowledgement);
   } else if (const auto* delays = std::get_if<DelayRecord>(&record)) {
     output_.DeliverDelays(peer_, delays->delays);
+  } else if (const auto* stall = std::get_if<StallRecord>(&record)) {
+    const ClockSync& clock = health_.GetOffsetClock();
+    state_.loss_detector.SetSenderStall(clock.ToLocalTime(stall->start),
+                                        clock.ToLocalTime(stall->end));
   } else {
     output_.DeliverHealth(packet.arrival, std::get<HealthRecord>(record));
   }
@@ -201,13 +213,18 @@ void PeerLink::SendPacket(TimePoint now, NodeId relay, ByteView records, Duratio
   Writer writer(body);
   writer.Write(preamble);
   writer.WriteRaw(records.data(), records.size());
-  if (attached_delays_ != nullptr && health_.GetPath(relay).IsWorking()) {
-    const PeerRecord record = DelayRecord{*attached_delays_};
-    if (records.size() + GetSerializedSize(record) <= kMaxPeerRecordsSize) {
-      writer.Write(record);
-      attached_delays_ = nullptr;
-    }
+  size_t records_size = records.size();
+  const auto try_append_record = [&](const PeerRecord& record) {
+    records_size += GetSerializedSize(record);
+    if (records_size > kMaxPeerRecordsSize) return false;
+    writer.Write(record);
+    return true;
+  };
+  if (attached_delays_ != nullptr && health_.GetPath(relay).IsWorking() &&
+      try_append_record(DelayRecord{*attached_delays_})) {
+    attached_delays_ = nullptr;
   }
+  if (now < last_stall_.end + kStallAnnouncementTime) try_append_record(last_stall_);
   transport_.SendPacket(now, session_.MakeHeader(peer_, relay), source_address_,
                         ByteView(body).first(writer.GetSize()));
 }

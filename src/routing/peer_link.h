@@ -40,6 +40,9 @@ class PeerLink {
   void ReceivePacket(TimePoint arrival, const Address& source, const PeerHeader& header,
                      ByteView body);
   TimePoint Poll(TimePoint now);
+  // This process did not run for `duration` before `now`.
+  void DiscountStall(TimePoint now, Duration duration);
+  bool HasPendingVoiceLoss(TimePoint now) const { return state_.loss_detector.HasPendingLoss(now); }
 
   bool HasSession() const { return session_.IsEstablished(); }
   bool IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const;
@@ -89,6 +92,7 @@ class PeerLink {
   PeerTransport& transport_;
   LinkOutput& output_;
   LinkHealth health_;
+  StallRecord last_stall_{kDistantPast, kDistantPast};
   SessionState state_;
   PeerStatus reported_status_;
   TimePoint suspicion_time_ = kDistantFuture;

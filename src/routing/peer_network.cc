@@ -161,6 +161,16 @@ PeerStatus PeerNetwork::GetStatus(NodeId node) const { return impl_->links.GetSt
 
 bool PeerNetwork::IsIsolated() const { return impl_->topology.IsIsolated(); }
 
+int PeerNetwork::GetPartitionSiteCount() const { return impl_->topology.GetPartitionSiteCount(); }
+
+bool PeerNetwork::HasPendingVoiceLoss(TimePoint now) const {
+  const auto& members = impl_->directory.GetMembers();
+  return std::any_of(members.begin(), members.end(), [&](const Member& member) {
+    const PeerLink* link = impl_->links.FindLink(member.id);
+    return link != nullptr && link->HasPendingVoiceLoss(now);
+  });
+}
+
 std::optional<TimePoint> PeerNetwork::ToLocalTime(NodeId node, TimePoint remote_time) const {
   if (node == impl_->directory.GetLocalId()) return remote_time;
   const PeerLink* link = impl_->links.FindLink(node);

@@ -43,6 +43,13 @@ static_assert(kMaxPeerHeaderSize + kMaxPeerPreambleSize + kMaxPeerRecordsSize +
                   kAuthenticationTagSize <=
               kMaxDatagramSize);
 
+// The sender's process did not run in this interval of its clock, and so sent nothing.
+struct StallRecord {
+  TimePoint start{};
+  TimePoint end{};
+  LOCALEMIX_FIELDS(start, end)
+};
+
 struct MessageRecord {
   PeerChannel channel{};
   ByteView message;
@@ -81,8 +88,8 @@ struct HealthRecord {
   LOCALEMIX_FIELDS(node, is_responding)
 };
 
-using PeerRecord =
-    std::variant<MessageRecord, SegmentRecord, AcknowledgementRecord, DelayRecord, HealthRecord>;
+using PeerRecord = std::variant<MessageRecord, SegmentRecord, AcknowledgementRecord, DelayRecord,
+                                HealthRecord, StallRecord>;
 
 inline bool IsVoiceRecord(const PeerRecord& record) {
   const auto* message = std::get_if<MessageRecord>(&record);

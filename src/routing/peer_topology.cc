@@ -58,8 +58,9 @@ void PeerTopology::UpdateView(TimePoint now) {
   UpdateRelays();
   UpdateLinks();
 
+  responding_site_count_ = CountRespondingSites(now);
   cut_off_since_ =
-      now >= recovery_end_ && IsCutOff(now) ? std::min(cut_off_since_, now) : kDistantFuture;
+      now >= recovery_end_ && IsCutOff() ? std::min(cut_off_since_, now) : kDistantFuture;
   is_isolated_ = now >= cut_off_since_ + kIsolationDelay;
   last_update_ = now;
   next_update_ = now + kUpdateInterval;
@@ -182,14 +183,18 @@ LinkPolicy PeerTopology::MakePolicy(const Member& peer) const {
   return policy;
 }
 
-bool PeerTopology::IsCutOff(TimePoint now) const {
+int PeerTopology::CountRespondingSites(TimePoint now) const {
+  const std::span<const SiteId> sites = directory_.GetMixerSites();
+  return static_cast<int>(std::count_if(sites.begin(), sites.end(),
+                                        [&](SiteId site) { return IsSiteResponding(now, site); }));
+}
+
+bool PeerTopology::IsCutOff() const {
   // Each balance is the number of available voters minus the number of unavailable ones.
-  int site_balance = 0;
+  const int site_balance =
+      2 * responding_site_count_ - static_cast<int>(directory_.GetMixerSites().size());
   int mixer_balance = 0;
   int controller_balance = 0;
-  for (const SiteId site : directory_.GetMixerSites()) {
-    site_balance += IsSiteResponding(now, site) ? 1 : -1;
-  }
   for (const Member& member : directory_.GetMembers()) {
     int& balance = member.role == MemberRole::kMixer ? mixer_balance : controller_balance;
     balance += IsAvailable(member.id) ? 1 : -1;

@@ -29,6 +29,7 @@ class PeerTopology {
   TimePoint GetNextUpdate() const { return next_update_; }
   const SiteMatrix& GetSiteMatrix() const { return matrix_; }
   bool IsIsolated() const { return is_isolated_; }
+  int GetPartitionSiteCount() const { return is_isolated_ ? responding_site_count_ : 0; }
 
  private:
   static constexpr Duration kMinUpdateInterval = 5ms;
@@ -42,7 +43,8 @@ class PeerTopology {
   LinkPolicy MakePolicy(const Member& peer) const;
   // True if most sites are unreachable or, with only one site, most mixers. If exactly half are,
   // the side from which most controllers are unreachable is the one that is cut off.
-  bool IsCutOff(TimePoint now) const;
+  bool IsCutOff() const;
+  int CountRespondingSites(TimePoint now) const;
   bool IsSiteResponding(TimePoint now, SiteId site) const;
   bool IsAvailable(NodeId node) const;
   bool HasAvailableMixer(SiteId site) const;
@@ -58,6 +60,7 @@ class PeerTopology {
   std::array<RelayChoice, kMaxSites> relay_choices_{};  // By the destination's site.
   TimePoint cut_off_since_ = kDistantFuture;
   TimePoint recovery_end_ = kDistantPast;
+  int responding_site_count_ = 0;
   bool is_isolated_ = false;
   TimePoint last_update_ = kDistantPast;
   TimePoint next_update_ = kDistantPast;

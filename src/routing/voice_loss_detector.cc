@@ -5,6 +5,7 @@ namespace {
 
 // Beyond the longest recent transit, which is that of the slower of a link's two paths.
 constexpr Duration kReorderTimeout = 250ms;
+constexpr Duration kMaxOrdinaryJitter = 20ms;
 constexpr Duration kTransitWindow = 1s;
 constexpr Duration kMaxTransit = 1s;
 // On a quiet link, the previous packet may be seconds older than the few messages that were lost.
@@ -36,11 +37,25 @@ void VoiceLossDetector::ReceivePacket(TimePoint arrival, TimePoint send_time,
   newest_send_time_ = send_time;
 }
 
+void VoiceLossDetector::SetSenderStall(TimePoint start, TimePoint end) {
+  stall_start_ = start;
+  stall_end_ = std::max(start, end);
+}
+
 std::optional<VoiceLossDetector::Loss> VoiceLossDetector::TakeLoss(TimePoint now) {
   if (now < GetNextEvent()) return std::nullopt;
-  const Loss loss = gaps_.front().loss;
+  Loss& remainder = gaps_.front().loss;
+  const TimePoint overlap_start = std::max(remainder.start, stall_start_);
+  const TimePoint overlap_end = std::min(remainder.end, stall_end_);
+  if (overlap_start < overlap_end)
+    return Loss{std::exchange(remainder.start, overlap_end), overlap_start};
+  const Loss loss = remainder;
   gaps_.erase(gaps_.begin());
   return loss;
+}
+
+bool VoiceLossDetector::HasPendingLoss(TimePoint now) const {
+  return now >= GetNextEvent() - kReorderTimeout + kMaxOrdinaryJitter;
 }
 
 TimePoint VoiceLossDetector::GetNextEvent() const {

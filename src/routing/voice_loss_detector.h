@@ -18,8 +18,12 @@ class VoiceLossDetector {
   // The packet was sent at local time `send_time` and held `message_count` kVoice messages.
   void ReceivePacket(TimePoint arrival, TimePoint send_time, const VoiceTotal& total,
                      uint32_t message_count);
+  // The sender did not run from local time `start` to `end`, so no loss includes that interval.
+  void SetSenderStall(TimePoint start, TimePoint end);
   // Returns a gap once reordering no longer explains it.
   std::optional<Loss> TakeLoss(TimePoint now);
+  // True if a gap has outlasted ordinary jitter, and TakeLoss has not returned it yet.
+  bool HasPendingLoss(TimePoint now) const;
   TimePoint GetNextEvent() const;
 
  private:
@@ -37,6 +41,8 @@ class VoiceLossDetector {
   std::optional<TimePoint> newest_send_time_;
   Duration longest_transit_{};
   TimePoint longest_transit_expiry_ = kDistantPast;
+  TimePoint stall_start_ = kDistantPast;
+  TimePoint stall_end_ = kDistantPast;
   std::vector<Gap> gaps_;  // Oldest first.
 };
 

@@ -28,6 +28,30 @@ TEST(VoiceLossDetectorTest, WaitsForTheSlowerPath) {
   EXPECT_TRUE(detector.TakeLoss(TimePoint(1200ms)));
 }
 
+TEST(VoiceLossDetectorTest, ExcludesASenderStallFromALoss) {
+  VoiceLossDetector detector;
+  ReceivePacket(detector, 20ms, {1}, 1);
+  ReceivePacket(detector, 3s, {100}, 1);
+  detector.SetSenderStall(TimePoint(300ms), TimePoint(2900ms));
+  const auto before_stall = detector.TakeLoss(TimePoint(10s)).value();
+  EXPECT_EQ(before_stall.start, TimePoint(20ms));
+  EXPECT_EQ(before_stall.end, TimePoint(300ms));
+  const auto after_stall = detector.TakeLoss(TimePoint(10s)).value();
+  EXPECT_EQ(after_stall.start, TimePoint(2900ms));
+  EXPECT_EQ(after_stall.end, TimePoint(3s));
+  EXPECT_FALSE(detector.TakeLoss(TimePoint(10s)));
+}
+
+TEST(VoiceLossDetectorTest, HasAPendingLossAfterJitterAndUntilItIsTaken) {
+  VoiceLossDetector detector;
+  ReceivePacket(detector, 0ms, {1}, 1);
+  ReceivePacket(detector, 50ms, {3}, 1);
+  EXPECT_FALSE(detector.HasPendingLoss(TimePoint(105ms)));
+  EXPECT_TRUE(detector.HasPendingLoss(TimePoint(150ms)));
+  EXPECT_TRUE(detector.TakeLoss(TimePoint(1s)));
+  EXPECT_FALSE(detector.HasPendingLoss(TimePoint(1s)));
+}
+
 TEST(VoiceLossDetectorTest, BoundsALossByTheLastVoiceMessage) {
   VoiceLossDetector detector;
   ReceivePacket(detector, 20ms, {1}, 1);

@@ -14,6 +14,9 @@ namespace {
 
 using State = MixListener::State;
 
+// Frames that are missing this soon after a teleport were never forwarded, and are not late.
+constexpr Duration kSubscriptionDelay = 500ms;
+
 // An engine that falls further behind skips to the present.
 constexpr Duration kMaxLag = 400ms;
 // A mixer that is behind must keep reading grants, or its leases expire while it catches up.
@@ -86,7 +89,7 @@ class MixEngine::Impl {
     MixListener& listener = GetListener(index);
     if (listener.HasPose() && IsTeleport(listener.pose, pose)) {
       listener.teleport_time = context_.now;
-      listener.listening_since = pose.time;
+      listener.listening_since = pose.time + kSubscriptionDelay;
     }
     listener.pose = pose;
     if (scheduler_.UpdatePosition(listener) && listener.state == State::kScheduled) {

@@ -29,7 +29,7 @@ the packets of a plaza's first cheer, so a client now waits for evidence of loss
 
 - The repeat often overtakes the first packet of a new attachment. The mixer then took the voice from the
   older packet but not its pose, and sent the frame out at the token's position, metres away.
-- The mixer compared a frame only with the last one. Under heavy jitter, repeats interleaved, counted
-  against the rate limit, and real frames were dropped.
+- The mixer compared a frame only with the last one. Under heavy jitter, repeats interleave and would count
+  against the rate limit (found by reading; it was not the cause of the loss that we were tracing).
 - When a plan moved a second uplink inside a site, frames took the slow route until the new mixer had
   attached, were overtaken, and were dropped. The old ingress now stays in use for 400 ms more.

@@ -23,6 +23,17 @@ Unreported pairs, from `localemix-loadtest --simulate --scenario plaza --seconds
 | `--players 500 --threads-per-mixer 1 --cost-scale 2` | 10 | 0 |
 | `--players 250 --threads-per-mixer 1 --cost-scale 5` | 1 | 0 |
 | `--players 500 --threads-per-mixer 1 --sites Frankfurt --mixers-per-site 2 --capacity 650` | 1 | 0 |
+| `--players 400 --threads-per-mixer 1 --cost-scale 3 --seed 6` | 9 | 0 |
+| `--players 1000 --threads-per-mixer 2 --seed 2` | Not run | 0 |
+| `--players 2000 --threads-per-mixer 6 --seed 3` | Not run | **28** |
+
+The cause of those 28 is not confirmed. One guess was that the client misses playout peaks of new speakers whose
+summary is deferred. Applying the peaks to them retroactively left all 28, and was dropped. The remaining guess:
+summarizing 1,000 voices takes ten mixes, and a speaker who stops or is refused meanwhile is never summarized.
+
+In three concurrent pairs of runs on a busy host, a mix of 1,615 voices took 307, 207 and 182 µs, against 289, 185 and
+190 before, and a listener 202 KiB against 187
+(`mixing_benchmark engine --groups 1 --group-size 4000 --side 70 --mixers 4 --talkers 2800 --seconds 1`).
 
 The cause `physics` needs the pair's best route. Frames carry the speaker's best delay to each site, and the
 listener's mixer adds the listener's. With current delays, a failed mixer or link looked like an infinitely

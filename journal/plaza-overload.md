@@ -67,6 +67,8 @@ decoding here: a mixer's listeners cover the whole plaza, so every speaker is am
   those runs also had `out_of_range` violations, whose cause is unknown.
 - Overloaded real runs had 75-820 unreported pairs while a mix named 32 speakers. They were not repeated
   with the summaries of changed ages in [over-budget-notices.md](over-budget-notices.md).
+- A simulated plaza with `--players 400 --threads-per-mixer 1 --cost-scale 3 --seed 6` has two `late_but_arrived`
+  violations, whose cause is unknown.
 - Beyond 96 speakers, `late` notices merge into one for all speakers, which covers played frames too.
 - A player who joins just after the cheer gets no mix for over 2 s, probably because both mixers still
   refuse joins.

@@ -45,8 +45,9 @@ is known only from the seed that it was traced in.
 
 A sweep of seeds 1-10,000 had 52 failures. This round took the 43 outside `after_teleport` and
 `late_but_arrived`, and 13 of those still fail. That overstates the gain: any change of timing makes
-some seeds pass and others fail. Seeds 10,001-11,000, which no fix had used, went from 8 failures to 6
-(before the last fix below). The full sweep was not repeated.
+some seeds pass and others fail. Seeds 10,001-12,500, which no fix had used, went from 16 failures to
+9, measured before the last fix or two below. With those, and with `late` notices suppressed for 500 ms
+after a teleport, 12 fail. The full sweep was not repeated.
 
 | Seeds | Cause | Fix |
 |---|---|---|
@@ -58,18 +59,19 @@ some seeds pass and others fail. Seeds 10,001-11,000, which no fix had used, wen
 | 422 | The holder died with a loss notice pending | Its packets flag that, and only then does the client look back 800 ms. A loss that the holder has not noticed yet remains uncovered |
 | 298, 3925 | The lease used the minimum round trip, so it lapsed when a delay began | It uses the latest sample too. With 150 ms added to one mixer (200 players, one run, all changes) the failover gap rose from 341 to 458 ms; at 60 and 400 ms it did not change |
 | 5549, 8335 | A gap was dated from one frame with a clock offset 18 ms wrong | The median of the spurt's frames dates it |
+| 2700, 10628 | A mixer confirmed a loss after it had released the listener, and told nobody. The guess about a retransmitted subscription was wrong | It reports the part before the release. Alone, this fixes both seeds. It makes 1522 fail again, which had passed by timing |
 
-390, 510, 920, 1522, 2700, 3472 and 9648 pass without a fix aimed at them, so their causes may remain.
-For 2700 that is an omission without a notice: a subscription stays in retransmission on a very lossy
-link after its notice ends.
+390, 510, 920, 3472, 3487 and 9648 pass without a fix aimed at them, so their causes may remain.
 
 ## Open
 
 | Seeds | Violation | What is known |
 |---|---|---|
-| 1446, 1507, 3487, 3911, 5616, 8063, 8080, 8498, 9158, 10190, 10202, 10609 | `incomplete_over_2s` | Notices of successive faults, about 0.9 s each, join up |
+| 1446, 1507, 1522, 3911, 5616, 8063, 8080, 8498, 9158, 10190, 10202, 10609 | `incomplete_over_2s` | Notices of successive faults, about 0.9 s each, join up |
 | 4287 | `incomplete_over_2s` | One notice of 3 s, probably from a loss on a quiet link |
 | 10312 | `incomplete_over_2s` | A subscription waits over 1 s, probably for a mixer that paused just after its restart |
+| 11428, 11783, 12000 | `incomplete_over_2s` | Not traced |
+| 10153, 10609, 11189, 11568 | `unexplained_omission` | `kSubscriptionDelay` in `mix_engine.cc` also suppresses notices of real gaps |
 | 9149 | `gap_over_2s` | Three sites fail within 1.3 s while a fourth is isolated |
 | 10947 | `gap_over_2s` | The client fails over to a site with 85% loss |
 | 897 | `physics` | A player joins while a delay is in force, so its lowest measurements probably include it |

@@ -16,6 +16,7 @@ inline constexpr Duration kRouteChangeThreshold = 15ms;
 struct EmissionState {
   LeaseHolder lease;
   bool is_mixing = false;
+  TimePoint release_time = kDistantPast;
   uint32_t token = 0;  // The token that `next_mix_sequence` counts under.
   uint32_t next_mix_sequence = 0;
   TimePoint last_emission_time = kDistantPast;

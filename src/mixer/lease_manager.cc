@@ -88,7 +88,8 @@ void LeaseManager::ReportInterruption(Attachment& attachment, TimePoint start,
   // After a pause of this mixer, a listener whose lease lapsed has long been mixed elsewhere.
   if (attachment.role != AttachmentRole::kListener || state.token != state.lease.GetToken() ||
       context_.now >= state.lease.GetExpiry() + kMaxLeaseLapse) {
-    return;
+    // A successor does not know what this mixer lost before the handover.
+    end = std::min(end, state.release_time);
   }
   start = std::max(start, state.earliest_incomplete_time);
   if (start <= end) attachment.notices.AddNotice({NoticeReason::kIncomplete, start, end});
@@ -137,6 +138,7 @@ void LeaseManager::AttemptRelease(Attachment& attachment) {
 
   StopMixing(attachment);
   state.lease.ReleaseToken();
+  state.release_time = context_.now;
   ResumePoint resume_point = context_.engine.StopMixing(context_.now, attachment.index);
   next_release_time_ = std::max(next_release_time_, context_.now - kReleaseBurst) +
                        std::ssize(resume_point.cursors) * kReleaseIntervalPerCursor;

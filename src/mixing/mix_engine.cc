@@ -89,7 +89,9 @@ class MixEngine::Impl {
     MixListener& listener = GetListener(index);
     if (listener.HasPose() && IsTeleport(listener.pose, pose)) {
       listener.teleport_time = context_.now;
-      listener.listening_since = pose.time + kSubscriptionDelay;
+      // The first pose of a new attachment jumps too, from the position of its signed state.
+      const bool is_mixing = listener.state != State::kStopped;
+      listener.listening_since = pose.time + (is_mixing ? kSubscriptionDelay : 0us);
     }
     listener.pose = pose;
     if (scheduler_.UpdatePosition(listener) && listener.state == State::kScheduled) {

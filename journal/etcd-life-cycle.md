@@ -32,3 +32,7 @@ An old disk together with a partition during exactly that recovery is not covere
   hour, so the planner now holds a lock on its range.
 - The launcher's lock was a POSIX record lock, which names its holder. `cluster up --foreground` lost it
   by reading its own status, because closing any descriptor of the file releases such a lock.
+
+**Open: no quorum after a long run.** After 30 minutes of `localemix-loadtest --random-faults --seed 32`
+(300 Opus players, 5 sites, 2 mixers each), the final read failed because etcd had no quorum. The logs were
+not kept. In a 2-minute run, rejoins queued behind etcd's limit of one learner for over 15 s, and one failed.

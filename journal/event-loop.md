@@ -49,5 +49,5 @@ with about two thirds of the machine idle:
 | 40 | 5.33, 5.42, 5.42 ms | 0.84, 0.95, 0.95 ms | 5.7 | 16% |
 
 Spinning would shorten small sections, but a lightly loaded mixer would pay for it on every core, so it
-is used only under load (see plaza-overload.md). The first measurements showed a speed-up of only 3.9, which looked like a fault in the
+was tried and removed (see plaza-overload.md). The first measurements showed a speed-up of only 3.9, which looked like a fault in the
 tree. It was the machine: 16 independent processes got 2.9 cores between them.

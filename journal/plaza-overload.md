@@ -72,3 +72,15 @@ decoding here: a mixer's listeners cover the whole plaza, so every speaker is am
 - Beyond 96 speakers, `late` notices merge into one for all speakers, which covers played frames too.
 - A player who joins just after the cheer gets no mix for over 2 s, probably because both mixers still
   refuse joins.
+
+## Spinning was removed
+
+It helped two mixers in a small plaza, but not 24 mixers that share 32 cores: spinning workers take the
+cores that other event loops need. Measured alternately in `world` with 3,000 Opus players for 15 s:
+
+| Workers | Pairs missed (%) | Overhead p99 (ms) |
+|---|---|---|
+| Spin for 1 ms above 80% utilization (commit 65a1ebf) | 24.0, 11.4 | 135, 328 |
+| Always sleep | 5.6, 3.4 | 62, 52 |
+
+Over 60 s it was 64.4% with 126 violations, against 4.6% with none. Mixers on dedicated cores may still gain.

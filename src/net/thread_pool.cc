@@ -6,17 +6,12 @@
 #include <algorithm>
 
 #include "base/result.h"
-#include "net/clock.h"
 
 namespace localemix {
 namespace {
 
 // Children of each worker in the wake-up tree. Two levels reach 21 workers.
 constexpr size_t kFanOut = 4;
-
-constexpr double kStartSpinningAbove = 0.8;
-constexpr double kStopSpinningBelow = 0.6;
-constexpr Duration kSpinDuration = 1ms;
 
 }  // namespace
 
@@ -38,19 +33,6 @@ ThreadPool::~ThreadPool() {
   for (Semaphore& semaphore : semaphores_) semaphore.Release();
 }
 
-void ThreadPool::SetUtilization(double utilization) {
-  is_spinning_ = utilization > (is_spinning_ ? kStopSpinningBelow : kStartSpinningAbove);
-}
-
-void ThreadPool::Semaphore::Acquire(bool should_spin) {
-  if (should_spin) {
-    for (const TimePoint end = ReadClock() + kSpinDuration; ReadClock() < end; sched_yield()) {
-      if (sem_trywait(&semaphore_) == 0) return;
-    }
-  }
-  while (sem_wait(&semaphore_) != 0) continue;  // Interrupted by a signal.
-}
-
 void ThreadPool::DispatchTasks(size_t task_count, const Task& task) {
   if (task_count <= 1 || threads_.empty()) return WorkerPool::DispatchTasks(task_count, task);
   task_ = &task;
@@ -58,13 +40,13 @@ void ThreadPool::DispatchTasks(size_t task_count, const Task& task) {
   unfinished_count_ = task_count;
   unclaimed_count_ = static_cast<int64_t>(task_count);
   // The section ends with its last task. It does not wait for a worker that is slow to wake.
-  if (!RunUnclaimedTasks(0)) semaphores_[0].Acquire(is_spinning_);
+  if (!RunUnclaimedTasks(0)) semaphores_[0].Acquire();
 }
 
 void ThreadPool::RunWorker(size_t worker_index) {
   pthread_setname_np(pthread_self(), "worker");
   while (!is_stopping_) {
-    semaphores_[worker_index].Acquire(is_spinning_);
+    semaphores_[worker_index].Acquire();
     if (RunUnclaimedTasks(worker_index)) semaphores_[0].Release();
   }
 }

@@ -14,8 +14,8 @@ namespace localemix {
 // The number of cores in the process's affinity mask.
 size_t GetCoreCount();
 
-// A WorkerPool on threads that sleep between sections, unless the caller is busy. Workers wake each
-// other along a tree, and only while unclaimed tasks remain, so a small section costs few wake-ups.
+// A WorkerPool on threads that sleep between sections and never spin. Workers wake each other
+// along a tree, and only while unclaimed tasks remain, so a small section costs few wake-ups.
 class ThreadPool final : public WorkerPool {
  public:
   // Starts `worker_count - 1` threads; the caller of RunTasks is worker 0.
@@ -24,18 +24,16 @@ class ThreadPool final : public WorkerPool {
 
   size_t GetWorkerCount() const override { return semaphores_.size(); }
 
-  // The busy share of the caller's time. While it is high, threads spin briefly before they sleep,
-  // which trades idle cores for shorter sections.
-  void SetUtilization(double utilization);
-
  private:
-  // Unlike libstdc++'s std::counting_semaphore, this spins only on request.
+  // Unlike libstdc++'s std::counting_semaphore, this sleeps without spinning first.
   class alignas(64) Semaphore {
    public:
     Semaphore() { sem_init(&semaphore_, 0, 0); }
     ~Semaphore() { sem_destroy(&semaphore_); }
     void Release() { sem_post(&semaphore_); }
-    void Acquire(bool should_spin);
+    void Acquire() {
+      while (sem_wait(&semaphore_) != 0) continue;  // Interrupted by a signal.
+    }
 
    private:
     sem_t semaphore_;
@@ -50,7 +48,6 @@ class ThreadPool final : public WorkerPool {
   const Task* task_ = nullptr;
   size_t task_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
-  std::atomic<bool> is_spinning_ = false;
   std::vector<Semaphore> semaphores_;  // One for each worker.
   alignas(64) std::atomic<int64_t> unclaimed_count_ = 0;
   std::atomic<size_t> unfinished_count_ = 0;

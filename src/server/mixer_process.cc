@@ -91,7 +91,6 @@ class MixerDriver {
     pthread_setname_np(pthread_self(), "media");
     loop_.SetUtilizationHandler([this](TimePoint now, double utilization) {
       mixer_.SetUtilization(now, utilization);
-      workers_.SetUtilization(utilization);
       PublishSnapshot(now, utilization);
     });
     DeadlineReporter node(mixer_, sinks_);

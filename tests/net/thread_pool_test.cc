@@ -14,7 +14,6 @@ TEST(ThreadPoolTest, RunsEachTaskOnceAndPublishesItsWrites) {
     std::vector<size_t> tasks_by_worker(worker_count);
     size_t expected_total = 0;
     for (size_t section = 0; section < 5000; ++section) {
-      pool.SetUtilization(section % 1000 < 100 ? 1 : 0);
       std::vector<int> run_counts(section % 40);
       pool.RunTasks(run_counts.size(), [&](size_t task_index, size_t worker_index) {
         ++run_counts.at(task_index);

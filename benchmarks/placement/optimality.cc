@@ -165,7 +165,9 @@ double MeasureDeadlineGap(const PlacementProblem& problem) {
     add_pair(listener, all_sites, config.virtual_speaker_weight);
   }
   WorkerPool workers;
-  ListenerCostModel(config).ComputeCosts(problem, workers, costs);
+  std::vector<NeighborGrid> grids;
+  PredictNeighbors(problem, config.lookaheads, workers, grids);
+  ListenerCostModel(config).ComputeCosts(problem, grids, workers, costs);
   return assignment.ComputeGapPercent(SolveTransportation(costs, limits));
 }
 

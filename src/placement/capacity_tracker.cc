@@ -18,18 +18,31 @@ bool IsLiveMixer(const Member* member, const MixerReport& report) {
          member->state == MemberState::kActive && !report.is_draining && !report.is_isolated;
 }
 
+std::vector<int> ScaleCapacities(std::span<const LiveSite> sites, float LiveSite::*capacity,
+                                 double share) {
+  std::vector<int> limits;
+  limits.reserve(sites.size());
+  for (const LiveSite& site : sites)
+    limits.push_back(static_cast<int>(std::min(std::ceil(site.*capacity * share), 1e9)));
+  return limits;
+}
+
 }  // namespace
 
 std::vector<int> LiveCluster::GetSiteLimits(size_t listener_count) const {
   double total_capacity = 0;
-  for (const LiveSite& site : sites) total_capacity += site.capacity;
+  for (const LiveSite& site : sites) total_capacity += site.listener_capacity;
   const double share =
       std::max<double>(kMaxFillShare, static_cast<double>(listener_count + 1) / total_capacity);
-  std::vector<int> limits;
-  limits.reserve(sites.size());
-  for (const LiveSite& site : sites)
-    limits.push_back(static_cast<int>(std::min(std::ceil(site.capacity * share), 1e9)));
-  return limits;
+  return ScaleCapacities(sites, &LiveSite::listener_capacity, share);
+}
+
+std::vector<int> LiveCluster::GetCheerLimits() const {
+  return ScaleCapacities(sites, &LiveSite::cheer_listener_capacity, kMaxFillShare);
+}
+
+void CapacityTracker::SetPlannedLoads(const MixerLoads& loads) {
+  for (const auto& [id, load] : loads) states_.at(id).planned_load = load;
 }
 
 void CapacityTracker::UpdateMixerState(TimePoint now, const Member& member,
@@ -43,8 +56,9 @@ void CapacityTracker::UpdateMixerState(TimePoint now, const Member& member,
   if (now - state.change_time < kAdjustmentInterval) return;
   state.change_time = now;
   if (state.is_overloaded) {
-    const float used_share = static_cast<float>(report.listener_count) /
-                             static_cast<float>(std::max(member.capacity, 1U));
+    const float used_share =
+        std::max(state.planned_load, static_cast<float>(report.listener_count)) /
+        static_cast<float>(std::max(member.capacity, 1U));
     state.capacity_share = kOverloadFactor * std::min(state.capacity_share, used_share);
   } else if (report.utilization < kMaxRecoveryUtilization) {
     state.capacity_share *= kRecoveryFactor;
@@ -80,6 +94,7 @@ LiveCluster CapacityTracker::UpdateCluster(const LocaleMap& map, const Placement
   cluster.site_indices.fill(kNoSite);
   for (auto& [id, site] : sites) {
     cluster.site_indices[ToInteger(id)] = static_cast<SiteIndex>(cluster.sites.size());
+    site.listener_capacity = site.cheer_listener_capacity = site.capacity;
     cluster.sites.push_back(std::move(site));
   }
   return cluster;

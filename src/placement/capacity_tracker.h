@@ -10,7 +10,7 @@ namespace localemix {
 
 struct LiveMixer {
   NodeId id{};
-  float capacity = 0;  // Listeners; at least 1.
+  float capacity = 0;  // In the unit of load_model.h; at least 1.
 };
 
 // A site with at least one mixer that accepts listeners.
@@ -18,6 +18,9 @@ struct LiveSite {
   SiteId id{};
   std::vector<LiveMixer> mixers;
   float capacity = 0;  // The sum over `mixers`.
+  // The listeners that `capacity` carries: usually, and while the crowds among them cheer.
+  float listener_capacity = 0;
+  float cheer_listener_capacity = 0;
 };
 
 // The solver numbers the live sites densely, in the order of their IDs.
@@ -33,19 +36,26 @@ struct LiveCluster {
   // How many listeners each site may be given. The limits leave room for joins, but add up to at
   // least `listener_count`: an overloaded cluster is overloaded evenly.
   std::vector<int> GetSiteLimits(size_t listener_count) const;
+  // How many listeners each site may be given if it is to have room for a cheer.
+  std::vector<int> GetCheerLimits() const;
 };
+
+using MixerLoads = std::map<NodeId, float>;
 
 // Derives the usable capacity from membership and reports. Dead, draining and isolated mixers have
 // none, and a mixer that stays overloaded loses some until it recovers.
 class CapacityTracker {
  public:
   LiveCluster UpdateCluster(const LocaleMap& map, const PlacementInput& input);
+  // Call with the loads that each solve plans for the mixers of the latest cluster.
+  void SetPlannedLoads(const MixerLoads& loads);
 
  private:
   struct MixerState {
     float capacity_share = 1;  // Of the configured capacity.
     bool is_overloaded = false;
     TimePoint change_time{};  // Of either member above.
+    float planned_load = 0;
   };
 
   static void UpdateMixerState(TimePoint now, const Member& member, const MixerReport& report,

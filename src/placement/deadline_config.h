@@ -31,6 +31,8 @@ struct DeadlineConfig {
   float virtual_speaker_weight = 0.1F;
   // The cost of a move to another site.
   float handover_price = 0.02F;
+  // The cost of each listener who uses capacity that its site would need for a cheer.
+  float cheer_reserve_price = 0.5F;
   // How often a listener may return to its nearest site free of charge. This bounds the number of
   // overrides, and refills a returning site.
   Duration return_interval = 60s;

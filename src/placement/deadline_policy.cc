@@ -97,13 +97,15 @@ void DeadlinePolicy::AddHandoverPrices(const PlacementProblem& problem, const Re
   });
 }
 
-SitePlan DeadlinePolicy::PlanSites(const PlacementProblem& problem,
-                                   std::span<const Region> regions) {
+SitePlan DeadlinePolicy::PlanSites(const PlacementProblem& problem, std::span<const Region> regions,
+                                   std::span<const NeighborGrid> grids) {
   ++solve_count_;
-  cost_model_.ComputeCosts(problem, workers_, costs_);
+  cost_model_.ComputeCosts(problem, grids, workers_, costs_);
   workers_.RunTasks(regions.size(),
                     [&](size_t index, size_t) { AddHandoverPrices(problem, regions[index]); });
-  SitePlan plan{SolveTransportation(costs_, GetRampedLimits(problem))};
+  SitePlan plan{
+      SolveTransportation(costs_, GetRampedLimits(problem),
+                          {problem.cluster.GetCheerLimits(), config_.cheer_reserve_price})};
   for (const Region& region : regions) EncodeRegion(problem, region, plan);
   return plan;
 }

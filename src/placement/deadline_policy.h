@@ -12,7 +12,8 @@ class DeadlinePolicy {
   DeadlinePolicy(const DeadlineConfig& config, WorkerPool& workers)
       : config_(config), workers_(workers), cost_model_(config) {}
 
-  SitePlan PlanSites(const PlacementProblem& problem, std::span<const Region> regions);
+  SitePlan PlanSites(const PlacementProblem& problem, std::span<const Region> regions,
+                     std::span<const NeighborGrid> grids);
 
  private:
   bool MayReturn(const ProblemListener& listener) const;

@@ -77,12 +77,13 @@ void ListenerCostModel::AddPairCosts(const PlacementProblem& problem, uint32_t l
 }
 
 template <size_t LaneCount>
-void ListenerCostModel::SumPairCosts(const PlacementProblem& problem, WorkerPool& workers,
+void ListenerCostModel::SumPairCosts(const PlacementProblem& problem,
+                                     std::span<const NeighborGrid> grids, WorkerPool& workers,
                                      SiteCosts& costs) {
   ComputeArrivalDelays<LaneCount>(problem, workers);
-  for (size_t index = 0; index < grids_.size(); ++index) {
-    grids_[index].VisitNeighbors(workers, [&](uint32_t listener,
-                                              std::span<const Neighbor> speakers) {
+  for (size_t index = 0; index < grids.size(); ++index) {
+    grids[index].VisitNeighbors(workers, [&](uint32_t listener,
+                                             std::span<const Neighbor> speakers) {
       AddPairCosts<LaneCount>(problem, listener, speakers, config_.lookaheads[index].weight, costs);
     });
   }
@@ -93,20 +94,15 @@ void ListenerCostModel::SumPairCosts(const PlacementProblem& problem, WorkerPool
   });
 }
 
-void ListenerCostModel::ComputeCosts(const PlacementProblem& problem, WorkerPool& workers,
+void ListenerCostModel::ComputeCosts(const PlacementProblem& problem,
+                                     std::span<const NeighborGrid> grids, WorkerPool& workers,
                                      SiteCosts& costs) {
-  const float hearing_range = problem.map.GetWorldSettings().hearing_range;
-  workers.RunTasks(grids_.size(), [&](size_t index, size_t) {
-    const Lookahead& lookahead = config_.lookaheads[index];
-    grids_[index].IndexListeners(problem.listeners, lookahead.time,
-                                 hearing_range + lookahead.range_margin);
-  });
   costs.ResetTable(problem.listeners.size(), problem.GetSiteCount());
   weight_sums_.assign(problem.listeners.size(), 0);
   if (problem.GetSiteCount() <= kMaxSites / 2) {
-    SumPairCosts<kMaxSites / 2>(problem, workers, costs);
+    SumPairCosts<kMaxSites / 2>(problem, grids, workers, costs);
   } else {
-    SumPairCosts<kMaxSites>(problem, workers, costs);
+    SumPairCosts<kMaxSites>(problem, grids, workers, costs);
   }
 }
 

@@ -12,10 +12,11 @@ namespace localemix {
 // speaker is mixed. A listener's costs therefore do not depend on the other listeners' sites.
 class ListenerCostModel {
  public:
-  explicit ListenerCostModel(const DeadlineConfig& config)
-      : config_(config), pair_model_(config), grids_(config.lookaheads.size()) {}
+  explicit ListenerCostModel(const DeadlineConfig& config) : config_(config), pair_model_(config) {}
 
-  void ComputeCosts(const PlacementProblem& problem, WorkerPool& workers, SiteCosts& costs);
+  // `grids` has the neighbours for each lookahead of the configuration.
+  void ComputeCosts(const PlacementProblem& problem, std::span<const NeighborGrid> grids,
+                    WorkerPool& workers, SiteCosts& costs);
 
  private:
   // `LaneCount` is PlacementProblem::lane_count.
@@ -25,12 +26,12 @@ class ListenerCostModel {
   void AddPairCosts(const PlacementProblem& problem, uint32_t listener,
                     std::span<const Neighbor> speakers, float weight, SiteCosts& costs);
   template <size_t LaneCount>
-  void SumPairCosts(const PlacementProblem& problem, WorkerPool& workers, SiteCosts& costs);
+  void SumPairCosts(const PlacementProblem& problem, std::span<const NeighborGrid> grids,
+                    WorkerPool& workers, SiteCosts& costs);
 
   DeadlineConfig config_;
   PairCostModel pair_model_;
   // Working memory, kept between solves to avoid page faults.
-  std::vector<NeighborGrid> grids_;
   std::vector<int16_t> arrival_delays_;  // From each player to each site, by the fastest path.
   std::vector<float> weight_sums_;
 };

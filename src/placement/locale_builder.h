@@ -1,18 +1,20 @@
 #pragma once
 
+#include "placement/load_model.h"
 #include "placement/site_plan.h"
 
 namespace localemix {
 
 struct BuiltLocales {
   std::vector<Locale> locales;
+  MixerLoads mixer_loads;
   double single_owner_percent = 100;  // Of the innermost inhabited locales.
 };
 
 // Turns a choice of sites into locales, by packing each site's share onto its mixers. Every leaf
 // gets shards in every live site. `inherited_counts` is each site's reserve for a failover.
 BuiltLocales BuildLocales(const PlacementProblem& problem, std::span<const Region> regions,
-                          const SitePlan& plan, std::span<const int> inherited_counts,
-                          WorkerPool& workers);
+                          std::span<const RegionLoad> region_loads, const SitePlan& plan,
+                          std::span<const int> inherited_counts, WorkerPool& workers);
 
 }  // namespace localemix

@@ -7,7 +7,8 @@ namespace {
 
 // A mixer's fill is its load divided by its capacity. Mixers are filled up to the target fill, and
 // shed load above the maximum fill. Both follow the site's mean fill.
-constexpr float kMinTargetFill = 0.5F;  // Below it, locality is worth more than balance.
+constexpr float kMinTargetFill = 0.5F;         // Below it, locality is worth more than balance.
+constexpr float kMinTargetFillOfCrowd = 0.9F;  // If decoding alone takes the whole capacity.
 constexpr float kTargetFillRatio = 1.02F;
 constexpr float kMaxFillRatio = 1.35F;    // To the target, while that is below full capacity.
 constexpr float kTightFillRatio = 1.04F;  // To the target, in a nearly full site.
@@ -22,29 +23,35 @@ struct Piece {
   size_t mixer = kNoMixer;  // Index into LiveSite::mixers.
 };
 
+// Each mixer of a crowd decodes all its voices. The more that costs, the fewer mixers should do it.
+float GetMinTargetFill(std::span<const RegionDemand> demands, float mixer_capacity) {
+  float decode_load = 0;
+  for (const RegionDemand& demand : demands)
+    decode_load = std::max(decode_load, demand.curve.GetDecodeLoad(demand.listener_count));
+  return std::lerp(kMinTargetFill, kMinTargetFillOfCrowd,
+                   std::min(1.0F, decode_load / mixer_capacity));
+}
+
 class SitePacker {
  public:
-  SitePacker(const LiveSite& site, std::span<const Region> regions,
-             std::span<const float> region_loads)
-      : site_(site),
-        regions_(regions),
-        region_loads_(region_loads),
-        pieces_(regions.size()),
-        mixer_loads_(site.mixers.size()) {
-    const float mean_fill =
-        std::accumulate(region_loads.begin(), region_loads.end(), 0.0F) / site.capacity;
-    target_fill_ = std::max(kMinTargetFill, mean_fill * kTargetFillRatio);
+  SitePacker(const LiveSite& site, std::span<const Region> regions, const SiteLoad& site_load)
+      : site_(site), regions_(regions), pieces_(regions.size()), mixer_loads_(site.mixers.size()) {
+    const float cheer_level = site_load.FindMaxCheerLevel();
+    demands_ = site_load.GetDemands(cheer_level);
+    const float mixer_capacity = site.capacity / static_cast<float>(site.mixers.size());
+    target_fill_ = std::max(GetMinTargetFill(demands_, mixer_capacity),
+                            site_load.FindEvenFill(cheer_level) * kTargetFillRatio);
     max_fill_ = std::clamp(1.0F, target_fill_ * kTightFillRatio, target_fill_ * kMaxFillRatio);
-    crowd_load_ = target_fill_ * site.capacity / static_cast<float>(2 * site.mixers.size());
+    crowd_load_ = target_fill_ * mixer_capacity / 2;
   }
 
-  std::vector<std::vector<Shard>> PackRegions() {
+  SitePacking PackRegions() {
     for (size_t region = 0; region < regions_.size(); ++region) LoadMappedPieces(region);
     for (size_t mixer = 0; mixer < mixer_loads_.size(); ++mixer) ShedLoad(mixer);
     // Crowds go first, while mixers still have room for them whole.
     for (const float min_load : {crowd_load_, 0.0F}) {
       for (size_t region = 0; region < regions_.size(); ++region) {
-        if (region_loads_[region] >= min_load) AssignPieces(region);
+        if (GetLoad(region) >= min_load) AssignPieces(region);
       }
     }
     std::vector<std::vector<Shard>> shards(regions_.size());
@@ -52,28 +59,42 @@ class SitePacker {
       ImproveLocality(region);
       shards[region] = MakeShards(region);
     }
-    return shards;
+    return {std::move(shards), mixer_loads_};
   }
 
  private:
-  float GetLoad(size_t region, const Piece& piece) const {
-    return region_loads_[region] * static_cast<float>(piece.hash_count) / kListenerHashCount;
+  // The load on a mixer that has `share` of the hash range of `region`.
+  float GetLoad(size_t region, float share = 1) const {
+    return demands_[region].curve.GetLoad(share * demands_[region].listener_count);
+  }
+  // The load that `hash_count` more hash values of `region` add to `mixer`.
+  float GetAddedLoad(size_t region, size_t mixer, int hash_count) const {
+    const float share = GetShare(region, mixer);
+    return GetLoad(region, share + static_cast<float>(hash_count) / kListenerHashCount) -
+           GetLoad(region, share);
   }
   float GetRoom(size_t mixer, float fill) const {
     return fill * site_.mixers[mixer].capacity - mixer_loads_[mixer];
   }
 
   void SetMixer(size_t region, Piece& piece, size_t mixer) {
-    if (piece.mixer != kNoMixer) mixer_loads_[piece.mixer] -= GetLoad(region, piece);
-    if (mixer != kNoMixer) mixer_loads_[mixer] += GetLoad(region, piece);
+    if (const size_t old_mixer = std::exchange(piece.mixer, kNoMixer); old_mixer != kNoMixer)
+      mixer_loads_[old_mixer] -= GetAddedLoad(region, old_mixer, piece.hash_count);
+    if (mixer != kNoMixer) mixer_loads_[mixer] += GetAddedLoad(region, mixer, piece.hash_count);
     piece.mixer = mixer;
   }
 
-  // Splits piece `index` so that its first part has about `load`. Both parts keep the mixer.
-  void SplitPiece(size_t region, size_t index, float load) {
+  // Splits the unassigned piece `index` so that its first part takes `mixer` to the target fill.
+  void SplitPiece(size_t region, size_t index, size_t mixer) {
+    const RegionDemand& demand = demands_[region];
+    if (demand.listener_count == 0) return;
     Piece& piece = pieces_[region][index];
-    const int hash_count =
-        std::max(1, static_cast<int>(load / region_loads_[region] * kListenerHashCount));
+    const float share = GetShare(region, mixer);
+    const float max_share =
+        demand.curve.GetListenerCount(GetLoad(region, share) + GetRoom(mixer, target_fill_)) /
+        demand.listener_count;
+    const auto hash_count = static_cast<int>(
+        std::clamp<float>((max_share - share) * kListenerHashCount, 1, kListenerHashCount));
     if (hash_count >= piece.hash_count) return;
     const Piece rest{piece.first_hash + hash_count, piece.hash_count - hash_count, piece.mixer};
     piece.hash_count = hash_count;
@@ -111,7 +132,7 @@ class SitePacker {
     }
     if (next_hash < kListenerHashCount)
       pieces_[region].push_back({next_hash, kListenerHashCount - next_hash});
-    if (pieces_[region].size() > 1 && region_loads_[region] < crowd_load_ / 8) MergePieces(region);
+    if (pieces_[region].size() > 1 && GetLoad(region) < crowd_load_ / 8) MergePieces(region);
   }
 
   // Leaves a region whose crowd has left with one unassigned piece.
@@ -126,7 +147,7 @@ class SitePacker {
     if (GetRoom(mixer, max_fill_) >= 0) return;
     std::vector<std::tuple<bool, float, size_t>> order;
     for (size_t region = 0; region < regions_.size(); ++region) {
-      const float load = GetShare(region, mixer) * region_loads_[region];
+      const float load = GetLoad(region, GetShare(region, mixer));
       if (load == 0) continue;
       float border_weight = std::numeric_limits<float>::min();
       for (const RegionBorder& border : regions_[region].borders) border_weight += border.weight;
@@ -141,12 +162,12 @@ class SitePacker {
 
   void ShedRegion(size_t mixer, size_t region) {
     std::vector<Piece>& pieces = pieces_[region];
-    const bool needs_split = region_loads_[region] > max_fill_ * site_.mixers[mixer].capacity;
+    const bool needs_split = GetLoad(region) > max_fill_ * site_.mixers[mixer].capacity;
     for (size_t index = pieces.size(); index-- > 0 && GetRoom(mixer, target_fill_) < 0;) {
       if (pieces[index].mixer != mixer) continue;
       SetMixer(region, pieces[index], kNoMixer);
-      if (!needs_split || GetRoom(mixer, target_fill_) <= 0) continue;
-      SplitPiece(region, index, GetRoom(mixer, target_fill_));
+      if (!needs_split || GetRoom(mixer, target_fill_) < GetAddedLoad(region, mixer, 1)) continue;
+      SplitPiece(region, index, mixer);
       SetMixer(region, pieces[index], mixer);
     }
   }
@@ -157,7 +178,9 @@ class SitePacker {
     size_t best_mixer = kNoMixer;
     std::tuple<float, float, float> best_score;
     for (size_t mixer = 0; mixer < mixer_loads_.size(); ++mixer) {
-      if (mixer == piece.mixer || GetRoom(mixer, fill) < GetLoad(region, piece)) continue;
+      if (mixer == piece.mixer ||
+          GetRoom(mixer, fill) < GetAddedLoad(region, mixer, piece.hash_count))
+        continue;
       const std::tuple score(GetShare(region, mixer), GetAffinity(region, mixer),
                              GetRoom(mixer, fill));
       if (best_mixer == kNoMixer || score > best_score)
@@ -166,10 +189,14 @@ class SitePacker {
     return best_mixer;
   }
 
-  size_t FindEmptiestMixer() const {
+  // Returns the mixer with the most room once it decodes the voices of `region`.
+  size_t FindEmptiestMixer(size_t region) const {
+    const auto get_room = [&](size_t mixer) {
+      return GetRoom(mixer, target_fill_) - GetAddedLoad(region, mixer, 1);
+    };
     size_t emptiest = 0;
     for (size_t mixer = 1; mixer < mixer_loads_.size(); ++mixer) {
-      if (GetRoom(mixer, target_fill_) > GetRoom(emptiest, target_fill_)) emptiest = mixer;
+      if (get_room(mixer) > get_room(emptiest)) emptiest = mixer;
     }
     return emptiest;
   }
@@ -182,8 +209,8 @@ class SitePacker {
       if (mixer == kNoMixer)
         mixer = FindMixer(region, pieces[index], (target_fill_ + 2 * max_fill_) / 3);
       if (mixer == kNoMixer) {
-        mixer = FindEmptiestMixer();
-        SplitPiece(region, index, GetRoom(mixer, target_fill_));
+        mixer = FindEmptiestMixer(region);
+        SplitPiece(region, index, mixer);
       }
       SetMixer(region, pieces[index], mixer);
     }
@@ -219,7 +246,7 @@ class SitePacker {
 
   const LiveSite& site_;
   std::span<const Region> regions_;
-  std::span<const float> region_loads_;
+  std::vector<RegionDemand> demands_;
   std::vector<std::vector<Piece>> pieces_;  // By region, ordered by hash, without gaps.
   std::vector<float> mixer_loads_;
   float target_fill_ = 0;
@@ -229,9 +256,9 @@ class SitePacker {
 
 }  // namespace
 
-std::vector<std::vector<Shard>> PackRegions(const LiveSite& site, std::span<const Region> regions,
-                                            std::span<const float> region_loads) {
-  return SitePacker(site, regions, region_loads).PackRegions();
+SitePacking PackRegions(const LiveSite& site, std::span<const Region> regions,
+                        const SiteLoad& site_load) {
+  return SitePacker(site, regions, site_load).PackRegions();
 }
 
 }  // namespace localemix

@@ -1,15 +1,19 @@
 #pragma once
 
-#include "placement/regions.h"
+#include "placement/site_load.h"
 
 namespace localemix {
 
-// Divides the regions among the mixers of `site`, and returns each region's shards, ordered by hash
-// and without cohorts. `region_loads` is in listeners.
+struct SitePacking {
+  std::vector<std::vector<Shard>> region_shards;  // Ordered by hash, and without cohorts.
+  std::vector<float> mixer_loads;                 // In the order of LiveSite::mixers.
+};
+
+// Divides the regions among the mixers of `site`, with as much room for a cheer as the site has.
 //
 // Shards of the map stay unless their mixer is gone or has too much load. Adjacent regions share a
 // mixer where they fit, and a region is split by listener hash only if no mixer can take it whole.
-std::vector<std::vector<Shard>> PackRegions(const LiveSite& site, std::span<const Region> regions,
-                                            std::span<const float> region_loads);
+SitePacking PackRegions(const LiveSite& site, std::span<const Region> regions,
+                        const SiteLoad& site_load);
 
 }  // namespace localemix

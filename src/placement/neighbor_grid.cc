@@ -53,6 +53,14 @@ void NeighborGrid::VisitNeighbors(WorkerPool& workers, const Visitor& visitor) c
   });
 }
 
+std::vector<float> NeighborGrid::CountNeighbors(WorkerPool& workers) const {
+  std::vector<float> counts(entries_.size());
+  VisitNeighbors(workers, [&](uint32_t listener_index, std::span<const Neighbor> neighbors) {
+    for (const Neighbor& neighbor : neighbors) counts[listener_index] += neighbor.weight;
+  });
+  return counts;
+}
+
 void NeighborGrid::AppendSample(const Cell& cell, std::vector<Candidate>& candidates) {
   const size_t sample_size = std::min(cell.entries.size(), kMaxSampleSize);
   const float weight = static_cast<float>(cell.entries.size()) / static_cast<float>(sample_size);
@@ -96,6 +104,16 @@ void NeighborGrid::VisitEntries(const Entry* begin, const Entry* end,
       visitor(entry.listener_index, std::span(neighbors).first(count));
     }
   }
+}
+
+void PredictNeighbors(const PlacementProblem& problem, std::span<const Lookahead> lookaheads,
+                      WorkerPool& workers, std::vector<NeighborGrid>& grids) {
+  const float hearing_range = problem.map.GetWorldSettings().hearing_range;
+  grids.resize(lookaheads.size());
+  workers.RunTasks(grids.size(), [&](size_t index, size_t) {
+    grids[index].IndexListeners(problem.listeners, lookaheads[index].time,
+                                hearing_range + lookaheads[index].range_margin);
+  });
 }
 
 }  // namespace localemix

@@ -3,6 +3,7 @@
 #include <functional>
 #include <span>
 
+#include "placement/deadline_config.h"
 #include "placement/problem.h"
 
 namespace localemix {
@@ -23,6 +24,8 @@ class NeighborGrid {
 
   // Calls `visitor` once for each listener, in parallel. A listener is not its own neighbour.
   void VisitNeighbors(WorkerPool& workers, const Visitor& visitor) const;
+  // Returns the estimated number of each listener's neighbours.
+  std::vector<float> CountNeighbors(WorkerPool& workers) const;
 
  private:
   struct Entry {
@@ -47,5 +50,9 @@ class NeighborGrid {
   std::vector<Entry> entries_;
   std::vector<Cell> cells_;  // Ordered by key.
 };
+
+// Fills one element of `grids` for each of `lookaheads`, reusing its memory.
+void PredictNeighbors(const PlacementProblem& problem, std::span<const Lookahead> lookaheads,
+                      WorkerPool& workers, std::vector<NeighborGrid>& grids);
 
 }  // namespace localemix

@@ -5,6 +5,7 @@
 #include "placement/baseline_policies.h"
 #include "placement/deadline_policy.h"
 #include "placement/locale_builder.h"
+#include "placement/site_load.h"
 #include "placement/standby_planning.h"
 
 namespace localemix {
@@ -34,16 +35,23 @@ TableChange<Record> DiffTable(const RecordTable<Record>& table, std::vector<Reco
 class Placer::Impl {
  public:
   Impl(WorkerPool& workers, const DeadlineConfig& config)
-      : workers_(workers), deadline_policy_(config, workers) {}
+      : workers_(workers), lookaheads_(config.lookaheads), deadline_policy_(config, workers) {}
 
   PlacementChange Solve(const LocaleMap& map, const PlacementInput& input) {
     LiveCluster cluster = capacity_tracker_.UpdateCluster(map, input);
     if (cluster.sites.empty()) return {};
-    const PlacementProblem problem(map, input, std::move(cluster), workers_);
+    PlacementProblem problem(map, input, std::move(cluster), workers_);
     const std::vector<Region> regions = region_builder_.BuildRegions(problem);
+    PredictNeighbors(problem, lookaheads_, workers_, grids_);
+    const std::vector<RegionLoad> region_loads =
+        EstimateRegionLoads(regions, grids_.front(), workers_);
+    UpdateListenerCapacities(regions, region_loads, workers_, problem.cluster);
+
     SitePlan plan = PlanSites(problem, regions);
     StandbyReserve reserve = PlanStandbys(problem, plan.listener_sites, workers_);
-    BuiltLocales built = BuildLocales(problem, regions, plan, reserve.inherited_counts, workers_);
+    BuiltLocales built =
+        BuildLocales(problem, regions, region_loads, plan, reserve.inherited_counts, workers_);
+    capacity_tracker_.SetPlannedLoads(built.mixer_loads);
     single_owner_percent_ = built.single_owner_percent;
 
     const PlacementMap& placement = map.GetPlacement();
@@ -67,10 +75,12 @@ class Placer::Impl {
       case Policy::kDeadline:
         break;
     }
-    return deadline_policy_.PlanSites(problem, regions);
+    return deadline_policy_.PlanSites(problem, regions, grids_);
   }
 
   WorkerPool& workers_;
+  std::vector<Lookahead> lookaheads_;
+  std::vector<NeighborGrid> grids_;  // Kept between solves to avoid page faults.
   CapacityTracker capacity_tracker_;
   RegionBuilder region_builder_;
   DeadlinePolicy deadline_policy_;

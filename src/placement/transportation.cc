@@ -1,6 +1,7 @@
-// Successive shortest paths on the graph of sites. Every item starts at its cheapest site. Each
-// augmentation takes one item out of an overfull site, along the cheapest chain of moves that ends
-// at a site with room. Site prices keep the edge lengths non-negative.
+// Successive shortest paths on the graph of sites. Every item starts at its cheapest site, which
+// accepts items up to its soft limit. Each augmentation takes one more item along the cheapest
+// chain of moves, possibly empty, that ends at a site which accepts it. Site prices keep the edge
+// lengths non-negative.
 
 #include "placement/transportation.h"
 
@@ -10,24 +11,35 @@
 namespace localemix {
 namespace {
 
+constexpr double kInfinity = std::numeric_limits<double>::infinity();
+
 class TransportationSolver {
  public:
-  TransportationSolver(const SiteCosts& costs, std::span<const int> limits)
+  TransportationSolver(const SiteCosts& costs, std::span<const int> limits,
+                       const SoftLimits& soft_limits)
       : costs_(costs),
+        limits_(limits),
+        soft_limits_(limits.begin(), limits.end()),
+        excess_price_(soft_limits.excess_price),
         sites_(costs.GetItemCount()),
-        free_slots_(limits.begin(), limits.end()),
+        accepted_counts_(limits.size()),
         prices_(limits.size()),
         moves_(limits.size()) {
-    for (size_t item = 0; item < sites_.size(); ++item) {
-      sites_[item] = FindCheapestSite(costs[item]);
-      --free_slots_[sites_[item]];
-    }
+    for (size_t site = 0; site < soft_limits.counts.size(); ++site)
+      soft_limits_[site] = std::min(limits[site], soft_limits.counts[site]);
   }
 
   std::vector<SiteIndex> AssignSites() {
-    for (size_t site = 0; site < free_slots_.size(); ++site) {
-      while (free_slots_[site] < 0) EvictItem(static_cast<SiteIndex>(site));
+    std::vector<SiteIndex> surplus_sites;
+    for (size_t item = 0; item < sites_.size(); ++item) {
+      const SiteIndex site = sites_[item] = FindCheapestSite(costs_[item]);
+      if (accepted_counts_[site] < soft_limits_[site]) {
+        ++accepted_counts_[site];
+      } else {
+        surplus_sites.push_back(site);
+      }
     }
+    for (const SiteIndex site : surplus_sites) AugmentFlow(site);
     return std::move(sites_);
   }
 
@@ -36,7 +48,7 @@ class TransportationSolver {
   using MoveQueue = std::priority_queue<Move, std::vector<Move>, std::greater<>>;
 
   struct PathNode {
-    double distance = std::numeric_limits<double>::infinity();
+    double distance = kInfinity;
     uint32_t arriving_item = 0;
     bool is_settled = false;
   };
@@ -47,7 +59,7 @@ class TransportationSolver {
 
   // Only sites that fill up pay for their queues.
   void BuildMoveQueues(SiteIndex source) {
-    std::vector<std::vector<Move>> moves(free_slots_.size());
+    std::vector<std::vector<Move>> moves(limits_.size());
     for (uint32_t item = 0; item < sites_.size(); ++item) {
       if (sites_[item] != source) continue;
       for (size_t target = 0; target < moves.size(); ++target)
@@ -70,32 +82,40 @@ class TransportationSolver {
     }
   }
 
-  // Runs Dijkstra's algorithm from `source`, and returns the nearest site with room.
-  SiteIndex FindPath(SiteIndex source, std::span<PathNode> nodes) {
+  // The price at which `site` accepts one more item.
+  double GetAcceptancePrice(SiteIndex site) const {
+    if (accepted_counts_[site] >= limits_[site]) return kInfinity;
+    return accepted_counts_[site] < soft_limits_[site] ? 0 : excess_price_;
+  }
+
+  // Runs Dijkstra's algorithm from `source`. Returns the length and the last site of the path.
+  std::pair<double, SiteIndex> FindPath(SiteIndex source, std::span<PathNode> nodes) {
     nodes[source].distance = 0;
-    SiteIndex site = source;
-    while (free_slots_[site] <= 0) {
+    std::pair path(kInfinity, kNoSite);
+    for (SiteIndex site = source; !nodes[site].is_settled && nodes[site].distance < path.first;) {
       nodes[site].is_settled = true;
+      path =
+          std::min(path, {nodes[site].distance + GetAcceptancePrice(site) - prices_[site], site});
+      if (nodes[site].distance >= path.first) break;
       RelaxEdges(site, nodes);
       const auto nearest =
           std::min_element(nodes.begin(), nodes.end(), [](const PathNode& a, const PathNode& b) {
             return std::tie(a.is_settled, a.distance) < std::tie(b.is_settled, b.distance);
           });
-      LOCALEMIX_CHECK(!nearest->is_settled);
       site = static_cast<SiteIndex>(nearest - nodes.begin());
     }
-    return site;
+    LOCALEMIX_CHECK(path.first < kInfinity);
+    return path;
   }
 
-  void EvictItem(SiteIndex source) {
+  void AugmentFlow(SiteIndex source) {
     std::array<PathNode, kMaxSites> storage;
-    const std::span<PathNode> nodes = std::span(storage).first(free_slots_.size());
-    SiteIndex site = FindPath(source, nodes);
+    const std::span<PathNode> nodes = std::span(storage).first(limits_.size());
+    auto [length, site] = FindPath(source, nodes);
     for (size_t index = 0; index < nodes.size(); ++index) {
-      if (nodes[index].is_settled) prices_[index] += nodes[site].distance - nodes[index].distance;
+      if (nodes[index].is_settled) prices_[index] += length - nodes[index].distance;
     }
-    ++free_slots_[source];
-    --free_slots_[site];
+    ++accepted_counts_[site];
     while (site != source) {
       const uint32_t item = nodes[site].arriving_item;
       const SiteIndex previous_site = std::exchange(sites_[item], site);
@@ -106,16 +126,20 @@ class TransportationSolver {
   }
 
   const SiteCosts& costs_;
+  std::span<const int> limits_;
+  std::vector<int> soft_limits_;
+  double excess_price_;
   std::vector<SiteIndex> sites_;
-  std::vector<int> free_slots_;
+  std::vector<int> accepted_counts_;
   std::vector<double> prices_;
   std::vector<std::vector<MoveQueue>> moves_;  // By source and target. May hold items that left.
 };
 
 }  // namespace
 
-std::vector<SiteIndex> SolveTransportation(const SiteCosts& costs, std::span<const int> limits) {
-  return TransportationSolver(costs, limits).AssignSites();
+std::vector<SiteIndex> SolveTransportation(const SiteCosts& costs, std::span<const int> limits,
+                                           const SoftLimits& soft_limits) {
+  return TransportationSolver(costs, limits, soft_limits).AssignSites();
 }
 
 }  // namespace localemix

@@ -10,14 +10,11 @@
 #include "net/socket_address.h"
 #include "net/thread_pool.h"
 #include "net/udp_socket.h"
+#include "placement/load_model.h"
 #include "protocol/cipher.h"
 
 namespace localemix {
 namespace {
-
-// From the measurements in docs/performance.md. The event loop's thread sets the second limit.
-constexpr size_t kListenersPerThread = 200;
-constexpr size_t kMaxDefaultCapacity = 700;
 
 // Below Linux's ephemeral ports, so that no client socket takes the port of a stopped process.
 constexpr uint32_t kMinAutomaticPort = 10000;
@@ -183,8 +180,7 @@ Result<ClusterLayout> PlanCluster(const ClusterOptions& options,
   ClusterLayout layout{.directory = std::filesystem::absolute(directory), .options = options};
   if (options.capacity == 0) {
     const uint32_t threads = options.threads_per_mixer;
-    layout.options.capacity = std::min(
-        kListenersPerThread * (threads == 0 ? GetCoreCount() : threads), kMaxDefaultCapacity);
+    layout.options.capacity = GetDefaultCapacity(threads == 0 ? GetCoreCount() : threads);
   }
   return AssignAddresses(layout, hosts, *control_sites).map([&] { return layout; });
 }

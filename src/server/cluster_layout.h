@@ -21,7 +21,7 @@ struct ClusterOptions {
   std::vector<std::string> control_sites;
   uint32_t mixers_per_site = 1;
   uint32_t threads_per_mixer = 1;  // 0: one for each core.
-  uint32_t capacity = 0;           // Listeners per mixer. 0: 400 for each thread.
+  uint32_t capacity = 0;           // Listeners per mixer. 0: GetDefaultCapacity.
   MixEngineConfig engine;
   Policy policy = Policy::kDeadline;
   WorldSettings world;

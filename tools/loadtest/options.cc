@@ -73,7 +73,7 @@ void AddClusterOptions(CLI::App& app, LoadTestOptions& options) {
                  "Default: by the players and cores; 16 in a simulation")
       ->check(CLI::Range(1, 256));
   app.add_option("--capacity", options.capacity,
-                 "Listeners per mixer (default: 400 per thread, or twice the mean)")
+                 "Listeners per mixer (default: the product's, or enough for all players)")
       ->check(CLI::Range(size_t{1}, kMaxPlayers));
   const auto set_codec = [&options](const std::string& name) {
     options.engine.codec = name == "opus" ? Codec::kOpus : Codec::kTagged;

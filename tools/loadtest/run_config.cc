@@ -7,6 +7,7 @@
 #include "loadtest/speech_synthesis.h"
 #include "net/socket_address.h"
 #include "net/thread_pool.h"
+#include "placement/load_model.h"
 #include "server/files.h"
 #include "testbed/random_faults.h"
 
@@ -14,7 +15,6 @@ namespace localemix {
 namespace {
 
 constexpr size_t kSimulatedMixerThreads = 16;
-constexpr size_t kCapacityPerThread = 400;
 constexpr size_t kPlayersPerMixerThread = 150;
 constexpr size_t kPeakToMeanLoad = 3;           // Players are spread unevenly over the sites.
 constexpr size_t kPlayersPerSiteMixer = 20000;  // 10 mixers per site for 200,000 players.
@@ -69,8 +69,9 @@ void SizeCluster(const LoadTestOptions& options, size_t player_count, ClusterOpt
       std::min(DivideRoundingUp(peak_players, kPlayersPerMixerThread), GetCoreCount() * 3 / 4);
   cluster.threads_per_mixer = options.threads_per_mixer.value_or(
       options.is_simulated ? kSimulatedMixerThreads : std::max<size_t>(real_threads, 1));
+  // A cluster that is too small for the trace is overloaded, instead of refusing its joins.
   cluster.capacity = options.capacity.value_or(
-      std::max(kCapacityPerThread * cluster.threads_per_mixer, 2 * players_per_mixer));
+      std::max<size_t>(GetDefaultCapacity(cluster.threads_per_mixer), players_per_mixer * 5 / 4));
 }
 
 // A simulation's groups do not depend on the machine, so neither does its result.

@@ -1,0 +1,88 @@
+#include "placement/load_model.h"
+
+#include <cmath>
+
+namespace localemix {
+namespace {
+
+// CPU microseconds for each 20 ms frame. docs/placement.md gives their source.
+constexpr float kConnectionCost = 25;  // A player's attachments, and the forwarding of its voice.
+constexpr float kMixCost = 90;         // Encoding and sending, in mixes of 10 ms.
+constexpr float kPairCost = 0.22F;
+constexpr float kDecodeCost = 46;
+
+constexpr uint32_t kListenersPerThread = 200;
+// At its capacity, a mixer is as busy as it can be without lengthening its mixes to 20 ms.
+constexpr float kUtilizationAtCapacity = 0.85F;
+constexpr float kCostPerLoad =
+    kUtilizationAtCapacity * static_cast<float>(kFrameDuration / 1us) / kListenersPerThread;
+
+constexpr float kUsualTalkShare = 0.1F;
+constexpr float kCheerTalkShare = 0.7F;
+// The share of players who join a cheer rises between these numbers of neighbours.
+constexpr float kMinCrowdNeighborCount = 32;
+constexpr float kFullCrowdNeighborCount = 128;
+// Idle listeners added to each region, so that one voice does not double the load of a small one.
+constexpr float kActivityDamping = 30;
+
+// The expected activity of one region.
+struct Activity {
+  float speaker_count = 0;
+  float pair_count = 0;
+  float mix_count = 0;  // Listeners who hear a voice.
+
+  void AddListener(float neighbor_count, float talk_share) {
+    speaker_count += talk_share;
+    pair_count += talk_share * neighbor_count;
+    mix_count += 1 - std::exp(-talk_share * neighbor_count);
+  }
+};
+
+float GetCheerTalkShare(float neighbor_count) {
+  const float density = (neighbor_count - kMinCrowdNeighborCount) /
+                        (kFullCrowdNeighborCount - kMinCrowdNeighborCount);
+  return std::lerp(kUsualTalkShare, kCheerTalkShare, std::clamp(density, 0.0F, 1.0F));
+}
+
+RegionLoad EstimateRegionLoad(const Region& region, std::span<const float> neighbor_counts) {
+  Activity usual;
+  Activity cheering;
+  float hearing_count = 0;
+  region.VisitListeners([&](size_t index, const ProblemListener& listener) {
+    usual.AddListener(neighbor_counts[index], kUsualTalkShare);
+    cheering.AddListener(neighbor_counts[index], GetCheerTalkShare(neighbor_counts[index]));
+    hearing_count += listener.is_hearing_voice ? 1.0F : 0.0F;
+  });
+  const auto population = static_cast<float>(std::max<size_t>(region.population, 1));
+  const float reported_mix_share = hearing_count / (population + kActivityDamping);
+  const auto make_curve = [&](const Activity& activity) {
+    const float listener_cost =
+        kConnectionCost + kMixCost * std::max(activity.mix_count / population, reported_mix_share) +
+        kPairCost * activity.pair_count / population;
+    return LoadCurve{listener_cost / kCostPerLoad,
+                     kDecodeCost * activity.speaker_count / kCostPerLoad,
+                     usual.pair_count / (kUsualTalkShare * population * population)};
+  };
+  return {make_curve(usual), make_curve(cheering)};
+}
+
+}  // namespace
+
+uint32_t GetDefaultCapacity(size_t thread_count) { return kListenersPerThread * thread_count; }
+
+LoadCurve RegionLoad::GetCurve(float cheer_level) const {
+  return {std::lerp(usual.listener_load, cheering.listener_load, cheer_level),
+          std::lerp(usual.decode_load, cheering.decode_load, cheer_level), usual.audible_share};
+}
+
+std::vector<RegionLoad> EstimateRegionLoads(std::span<const Region> regions,
+                                            const NeighborGrid& neighbors, WorkerPool& workers) {
+  const std::vector<float> neighbor_counts = neighbors.CountNeighbors(workers);
+  std::vector<RegionLoad> loads(regions.size());
+  workers.RunTasks(regions.size(), [&](size_t index, size_t) {
+    loads[index] = EstimateRegionLoad(regions[index], neighbor_counts);
+  });
+  return loads;
+}
+
+}  // namespace localemix

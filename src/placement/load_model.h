@@ -1,0 +1,46 @@
+#pragma once
+
+// The CPU time that listeners cost their mixers. Loads and capacities have one unit: the cost of
+// an average listener of an open world.
+
+#include "placement/neighbor_grid.h"
+#include "placement/regions.h"
+
+namespace localemix {
+
+// The capacity of a mixer that has a core for each of its `thread_count` threads.
+uint32_t GetDefaultCapacity(size_t thread_count);
+
+// The load on one mixer, as a function of the number of its listeners in one region.
+struct LoadCurve {
+  float listener_load = 0;  // To serve, mix and encode one listener.
+  float decode_load = 0;    // To receive and decode all voices of the region.
+  float audible_share = 0;  // The share of those voices that one listener hears.
+
+  float GetDecodeLoad(float listener_count) const {
+    return decode_load * std::min(1.0F, audible_share * listener_count);
+  }
+  // At least `listener_count`, because a mixer admits no more listeners than its capacity.
+  float GetLoad(float listener_count) const {
+    return std::max(listener_count, listener_load * listener_count + GetDecodeLoad(listener_count));
+  }
+  // The inverse of GetLoad.
+  float GetListenerCount(float load) const {
+    return std::min(load, std::max(load / (listener_load + decode_load * audible_share),
+                                   (load - decode_load) / listener_load));
+  }
+};
+
+struct RegionLoad {
+  LoadCurve usual;
+  LoadCurve cheering;  // Equal to `usual` unless the region has a dense crowd.
+
+  // `cheer_level` is 0 for `usual` and 1 for `cheering`.
+  LoadCurve GetCurve(float cheer_level) const;
+};
+
+// `neighbors` indexes the listeners of `regions`.
+std::vector<RegionLoad> EstimateRegionLoads(std::span<const Region> regions,
+                                            const NeighborGrid& neighbors, WorkerPool& workers);
+
+}  // namespace localemix

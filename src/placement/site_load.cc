@@ -1,0 +1,86 @@
+#include "placement/site_load.h"
+
+#include <cmath>
+#include <numeric>
+
+namespace localemix {
+namespace {
+
+// Returns the largest value up to `max_value` that satisfies the monotonic `predicate`, or else 0.
+template <typename Predicate>
+float FindLargestValue(float max_value, const Predicate& predicate) {
+  constexpr int kBisectionCount = 12;
+  if (predicate(max_value)) return max_value;
+  float value = 0;
+  for (int index = 1; index <= kBisectionCount; ++index) {
+    const float candidate = value + std::ldexp(max_value, -index);
+    if (predicate(candidate)) value = candidate;
+  }
+  return value;
+}
+
+}  // namespace
+
+bool SiteLoad::HasRoom(float scale, float cheer_level, float fill) const {
+  const auto mixer_count = static_cast<float>(site_.mixers.size());
+  const float mixer_load = fill * site_.capacity / mixer_count;
+  float load = 0;
+  for (size_t region = 0; region < region_loads_.size(); ++region) {
+    const float listener_count = scale * listener_counts_[region];
+    const LoadCurve curve = region_loads_[region].GetCurve(cheer_level);
+    const float shard_count = std::clamp(
+        std::ceil(listener_count / curve.GetListenerCount(mixer_load)), 1.0F, mixer_count);
+    load += shard_count * curve.GetLoad(listener_count / shard_count);
+  }
+  return load <= fill * site_.capacity;
+}
+
+float SiteLoad::FindListenerCapacity(float cheer_level) const {
+  const float added_count = std::reduce(listener_counts_.begin(), listener_counts_.end());
+  if (added_count == 0) return site_.capacity;
+  return std::max(1.0F, FindLargestValue(site_.capacity, [&](float listener_count) {
+                    return HasRoom(listener_count / added_count, cheer_level, 1);
+                  }));
+}
+
+float SiteLoad::FindMaxCheerLevel() const {
+  return FindLargestValue(1, [&](float cheer_level) { return HasRoom(1, cheer_level, 1); });
+}
+
+float SiteLoad::FindEvenFill(float cheer_level) const {
+  float max_fill = 1;
+  while (!HasRoom(1, cheer_level, max_fill)) max_fill *= 2;
+  return FindLargestValue(max_fill, [&](float fill) { return !HasRoom(1, cheer_level, fill); });
+}
+
+std::vector<RegionDemand> SiteLoad::GetDemands(float cheer_level) const {
+  std::vector<RegionDemand> demands(region_loads_.size());
+  for (size_t region = 0; region < demands.size(); ++region)
+    demands[region] = {listener_counts_[region], region_loads_[region].GetCurve(cheer_level)};
+  return demands;
+}
+
+std::vector<SiteLoad> MakeSiteLoads(const LiveCluster& cluster,
+                                    std::span<const RegionLoad> region_loads) {
+  std::vector<SiteLoad> site_loads;
+  site_loads.reserve(cluster.sites.size());
+  for (const LiveSite& site : cluster.sites) site_loads.emplace_back(site, region_loads);
+  return site_loads;
+}
+
+void UpdateListenerCapacities(std::span<const Region> regions,
+                              std::span<const RegionLoad> region_loads, WorkerPool& workers,
+                              LiveCluster& cluster) {
+  std::vector<SiteLoad> site_loads = MakeSiteLoads(cluster, region_loads);
+  for (size_t region = 0; region < regions.size(); ++region) {
+    regions[region].VisitListeners([&](size_t, const ProblemListener& listener) {
+      site_loads[listener.current_site].AddListeners(region, 1);
+    });
+  }
+  workers.RunTasks(site_loads.size(), [&](size_t site, size_t) {
+    cluster.sites[site].listener_capacity = site_loads[site].FindListenerCapacity(0);
+    cluster.sites[site].cheer_listener_capacity = site_loads[site].FindListenerCapacity(1);
+  });
+}
+
+}  // namespace localemix

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "placement/load_model.h"
+
+namespace localemix {
+
+// One site's listeners in one region.
+struct RegionDemand {
+  float listener_count = 0;
+  LoadCurve curve;
+};
+
+// Estimates the load on one site, whose mixers each decode the voices of a region that they share.
+// A fill is a load divided by a capacity.
+class SiteLoad {
+ public:
+  // Both arguments must outlive the object.
+  SiteLoad(const LiveSite& site, std::span<const RegionLoad> region_loads)
+      : site_(site), region_loads_(region_loads), listener_counts_(region_loads.size()) {}
+
+  void AddListeners(size_t region, float listener_count) {
+    listener_counts_[region] += listener_count;
+  }
+
+  // How many listeners the site can mix, if they are distributed like those added.
+  float FindListenerCapacity(float cheer_level) const;
+  // The highest cheer level, from 0 to 1, at which the added listeners fit the site.
+  float FindMaxCheerLevel() const;
+  // The lowest fill of all mixers that takes the added listeners. It may exceed 1.
+  float FindEvenFill(float cheer_level) const;
+  std::vector<RegionDemand> GetDemands(float cheer_level) const;
+
+ private:
+  // Whether `scale` times the added listeners fit mixers that are filled up to `fill`.
+  bool HasRoom(float scale, float cheer_level, float fill) const;
+
+  const LiveSite& site_;
+  std::span<const RegionLoad> region_loads_;
+  std::vector<float> listener_counts_;  // By region.
+};
+
+// Returns a SiteLoad without listeners for each site of `cluster`.
+std::vector<SiteLoad> MakeSiteLoads(const LiveCluster& cluster,
+                                    std::span<const RegionLoad> region_loads);
+
+// Sets the two listener capacities of each site of `cluster`, from the listeners that it has now.
+void UpdateListenerCapacities(std::span<const Region> regions,
+                              std::span<const RegionLoad> region_loads, WorkerPool& workers,
+                              LiveCluster& cluster);
+
+}  // namespace localemix

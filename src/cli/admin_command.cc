@@ -219,7 +219,7 @@ Result<> PrintDashboardUrls(const AdminOptions& options) {
   for (const Address& address : *controllers) {
     // A browser never sends the fragment to the server.
     urls.push_back(
-        fmt::format("http://{}/#token={}", FormatAddress(address), EncodeUrlComponent(*token)));
+        fmt::format("{}/#token={}", FormatHttpOrigin(address), EncodeUrlComponent(*token)));
   }
   fmt::print("{}\n", options.is_json ? nlohmann::json{{"urls", urls}}.dump(2)
                                      : fmt::to_string(fmt::join(urls, "\n")));

@@ -5,6 +5,19 @@
 #include "server/secrets.h"
 
 namespace localemix {
+namespace {
+
+// Returns `file` unless it is empty, and otherwise the state directory's secret `name`.
+Result<std::filesystem::path> ResolveSecretFile(const AdminOptions& options,
+                                                const std::filesystem::path& file,
+                                                const char* name) {
+  if (!file.empty()) return file;
+  return LoadCluster(options.state_directory).map([&](const ClusterLayout& layout) {
+    return layout.GetSecretsDirectory() / name;
+  });
+}
+
+}  // namespace
 
 std::shared_ptr<AdminOptions> AddAdminOptions(CLI::App& command) {
   auto options = std::make_shared<AdminOptions>();
@@ -21,6 +34,11 @@ std::shared_ptr<AdminOptions> AddAdminOptions(CLI::App& command) {
       .add_option("--admin-token-file", options->token_file,
                   "Bearer token; the state directory's by default")
       ->envname("LOCALEMIX_ADMIN_TOKEN_FILE")
+      ->type_name("FILE");
+  command
+      .add_option("--ca-file", options->ca_file,
+                  "Issuer of the controllers' certificate; the state directory's by default")
+      ->envname("LOCALEMIX_CA_FILE")
       ->type_name("FILE");
   return options;
 }
@@ -43,18 +61,23 @@ Result<std::vector<Address>> ResolveControllers(const AdminOptions& options) {
 }
 
 Result<std::string> ResolveAdminToken(const AdminOptions& options) {
-  if (!options.token_file.empty()) return LoadAdminToken(options.token_file);
-  return LoadCluster(options.state_directory).and_then([](const ClusterLayout& layout) {
-    return LoadAdminToken(layout.GetSecretsDirectory() / kAdminTokenFile);
-  });
+  return ResolveSecretFile(options, options.token_file, kAdminTokenFile)
+      .and_then(LoadAdminToken)
+      .map_error([](const std::string& error) { return "--admin-token-file: " + error; });
 }
 
 Result<std::string> SendAdminRequest(const AdminOptions& options, const AdminHttpRequest& request) {
   const Result<std::vector<Address>> controllers = ResolveControllers(options);
   if (!controllers) return MakeError(controllers.error());
-  return ResolveAdminToken(options).and_then([&](const std::string& token) {
-    return AdminClient(*controllers, token).SendRequest(request.method, request.path, request.body);
-  });
+  const Result<std::string> token = ResolveAdminToken(options);
+  if (!token) return MakeError(token.error());
+  const Result<std::filesystem::path> ca_file =
+      std::any_of(controllers->begin(), controllers->end(), RequiresTls)
+          ? ResolveSecretFile(options, options.ca_file, kCaCertificateFile)
+          : std::filesystem::path();
+  if (!ca_file) return MakeError("--ca-file: " + ca_file.error());
+  return AdminClient(*controllers, *token, *ca_file)
+      .SendRequest(request.method, request.path, request.body);
 }
 
 }  // namespace localemix

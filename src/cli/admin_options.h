@@ -10,6 +10,7 @@ struct AdminOptions {
   std::filesystem::path state_directory;
   std::vector<std::string> controllers;
   std::filesystem::path token_file;
+  std::filesystem::path ca_file;
   bool is_json = false;
 };
 

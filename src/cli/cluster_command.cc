@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "server/cluster_supervisor.h"
+#include "server/host_directories.h"
 
 namespace localemix {
 namespace {
@@ -19,13 +20,19 @@ struct InitOptions {
   std::filesystem::path topology_file;
 };
 
+Result<> EraseLocalCluster(const ClusterLayout& layout) {
+  if (!HasHostDirectories(layout)) return EraseCluster(layout);
+  return MakeError("--erase: " + layout.directory.string() +
+                   " has the only ca.key of a cluster on other hosts; delete it by hand");
+}
+
 Result<> StopCluster(const DownOptions& options) {
   const bool was_running = FindClusterSupervisor(options.directory).has_value();
   if (auto result = StopClusterSupervisor(options.directory); !result) return result;
   fmt::print("{} in {}.\n", was_running ? "Stopped the cluster" : "No cluster is running",
              options.directory.string());
   if (!options.should_erase || !HasCluster(options.directory)) return {};
-  return LoadCluster(options.directory).and_then(EraseCluster).map([] {
+  return LoadCluster(options.directory).and_then(EraseLocalCluster).map([] {
     fmt::print("Erased its secrets, map and logs.\n");
   });
 }
@@ -44,7 +51,11 @@ Result<> InitializeCluster(const InitOptions& options) {
   }
   const Result<ClusterLayout> layout = PlanCluster(*topology, options.directory);
   if (auto result = layout.and_then(WriteCluster); !result) return result;
-  return WriteHostDirectories(*layout).map([](const std::set<std::filesystem::path>& directories) {
+  return WriteHostDirectories(*layout).map([&] {
+    std::set<std::filesystem::path> directories;
+    for (const ProcessLayout& process : layout->processes) {
+      directories.insert(GetHostDirectory(*layout, process));
+    }
     fmt::print("Copy each directory to /var/lib/localemix on its host:\n");
     for (const auto& directory : directories) fmt::print("  {}\n", directory.string());
   });
@@ -79,6 +90,7 @@ void AddClusterCommand(CLI::App& app) {
   AddClusterDownCommand(cluster);
   AddClusterProcessCommands(cluster);
   AddClusterInitCommand(cluster);
+  AddClusterResizeCommands(cluster);
 }
 
 }  // namespace localemix

@@ -10,6 +10,7 @@ void AddClusterCommand(CLI::App& app);
 void AddClusterUpCommand(CLI::App& cluster);
 void AddClusterStatusCommand(CLI::App& cluster);
 void AddClusterProcessCommands(CLI::App& cluster);
+void AddClusterResizeCommands(CLI::App& cluster);
 
 struct StatusOptions {
   std::filesystem::path directory;

@@ -4,6 +4,7 @@
 
 #include "net/clock.h"
 #include "server/cluster_supervisor.h"
+#include "server/host_directories.h"
 #include "server/secrets.h"
 
 namespace localemix {
@@ -24,7 +25,10 @@ Result<> RotateClusterKeys(const RotateOptions& options) {
   fmt::print("The new keys sign in {} s, and the old keys expire {} s later.\n",
              options.activation_seconds, options.overlap_seconds);
   fmt::print("Give {} to the game's backend.\n", (secrets / kTokenKeysFile).string());
-  if (layout->options.hosts.size() > 1) {
+  if (HasHostDirectories(*layout)) {
+    if (auto result = WriteHostDirectories(*layout); !result) return result;
+  }
+  if (HasHostDirectories(*layout) || layout->options.hosts.size() > 1) {
     fmt::print("Before they sign, copy {} and {} to every host, and reload its servers.\n",
                kTokenKeysFile, kPeerKeysFile);
   }

@@ -4,12 +4,13 @@
 #include <unistd.h>
 
 #include <memory>
+#include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "cli/admin_options.h"
 #include "cli/talk_session.h"
 #include "cli/token_options.h"
 #include "protocol/token.h"
-#include "server/cluster_layout.h"
 
 namespace localemix {
 namespace {
@@ -24,15 +25,19 @@ struct TalkOptions {
 
 Result<uint32_t> FindSiteIndex(const TalkOptions& options) {
   if (const auto index = ParseInteger<uint32_t>(options.site)) return *index;
-  const Result<ClusterLayout> layout = LoadCluster(options.token.state_directory);
-  if (!layout) return MakeError("--site " + QuoteText(options.site) + ": " + layout.error());
-  const std::vector<std::string>& sites = layout->options.sites;
-  const auto site = std::find_if(sites.begin(), sites.end(), [&](const std::string& name) {
-    return CLI::ignore_case(name) == CLI::ignore_case(options.site);
-  });
-  if (site != sites.end()) return site - sites.begin();
+  const Result<std::string> body =
+      SendAdminRequest({.state_directory = options.token.state_directory},
+                       {HttpMethod::kGet, "/v1/map?linearizable=false"});
+  if (!body) return MakeError("--site " + QuoteText(options.site) + ": " + body.error());
+  const nlohmann::json map = nlohmann::json::parse(*body);
+  std::vector<std::string> names;
+  for (const nlohmann::json& site : map.at("sites")) {
+    names.push_back(site.at("name"));
+    if (CLI::ignore_case(names.back()) == CLI::ignore_case(options.site))
+      return site.at("id").get<uint32_t>();
+  }
   return MakeError(fmt::format("--site {}: expected one of {}", QuoteText(options.site),
-                               fmt::join(sites, ", ")));
+                               fmt::join(names, ", ")));
 }
 
 // A game knows where its player is. This program learns it from what the backend signed.

@@ -33,7 +33,8 @@ Result<std::string> AdminClient::SendRequest(HttpMethod method, const std::strin
                                                      .path = path,
                                                      .body = body,
                                                      .bearer_token = bearer_token_,
-                                                     .timeout = kAttemptTimeout});
+                                                     .timeout = kAttemptTimeout,
+                                                     .ca_file = ca_file_});
     if (response && response->status == 200) return std::move(response->body);
     if (response && response->status < 500) return MakeError(DescribeFailure(*response));
     if (response && (!failure || response->status >= failure->status)) failure = *response;

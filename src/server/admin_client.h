@@ -9,9 +9,12 @@ namespace localemix {
 // A blocking client of the admin API, which docs/http-api.md describes. Not thread-safe.
 class AdminClient {
  public:
-  // `controllers` holds at least one HTTP address.
-  AdminClient(std::vector<Address> controllers, std::string bearer_token)
-      : controllers_(std::move(controllers)), bearer_token_(std::move(bearer_token)) {}
+  // `controllers` holds at least one HTTP address. `ca_file` is that of HttpCall.
+  AdminClient(std::vector<Address> controllers, std::string bearer_token,
+              std::filesystem::path ca_file = {})
+      : controllers_(std::move(controllers)),
+        bearer_token_(std::move(bearer_token)),
+        ca_file_(std::move(ca_file)) {}
 
   // Returns the body of a response with status 200. Tries the controllers in turn while they fail
   // to answer or are unavailable, and starts no attempt after `retry_time`.
@@ -21,6 +24,7 @@ class AdminClient {
  private:
   std::vector<Address> controllers_;
   std::string bearer_token_;
+  std::filesystem::path ca_file_;
   size_t controller_index_ = 0;
 };
 

@@ -22,6 +22,8 @@ using Extensions = std::map<int, std::string>;  // Values in OpenSSL's syntax, b
 
 constexpr std::chrono::seconds kValidity = std::chrono::years{10};
 constexpr std::chrono::seconds kClockSkewAllowance = 24h;
+// Indexed by CertificateUsage.
+constexpr const char* kExtendedKeyUsages[] = {"clientAuth", "serverAuth", "clientAuth,serverAuth"};
 
 MemoryStream OpenText(const std::string& text) {
   return {BIO_new_mem_buf(text.data(), static_cast<int>(text.size())), BIO_free};
@@ -83,6 +85,7 @@ Credential CreateCertificateAuthority(const std::string& common_name) {
 }
 
 Result<Credential> IssueCertificate(const Credential& authority, const std::string& common_name,
+                                    CertificateUsage usage,
                                     std::span<const Address> server_addresses) {
   const Certificate issuer(
       PEM_read_bio_X509(OpenText(authority.certificate).get(), nullptr, nullptr, nullptr),
@@ -95,13 +98,12 @@ Result<Credential> IssueCertificate(const Credential& authority, const std::stri
   }
   Extensions extensions = {{NID_basic_constraints, "critical,CA:FALSE"},
                            {NID_key_usage, "critical,digitalSignature"},
-                           {NID_ext_key_usage, "clientAuth"},
+                           {NID_ext_key_usage, kExtendedKeyUsages[static_cast<size_t>(usage)]},
                            {NID_authority_key_identifier, "keyid"}};
   if (!server_addresses.empty()) {
     std::set<std::string> names;
     for (const Address& address : server_addresses) names.insert("IP:" + FormatHost(address));
     extensions[NID_subject_alt_name] = fmt::to_string(fmt::join(names, ","));
-    extensions[NID_ext_key_usage] += ",serverAuth";
   }
   return CreateCredential(common_name, extensions, issuer.get(), issuer_key.get());
 }

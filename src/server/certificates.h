@@ -15,9 +15,12 @@ struct Credential {
 
 Credential CreateCertificateAuthority(const std::string& common_name);
 
-// The certificate authenticates a TLS client, and a TLS server at the IP addresses of
-// `server_addresses`. Fails if `authority` is not a certificate with its key.
+enum class CertificateUsage { kClient, kServer, kClientAndServer };
+
+// As a server's, the certificate is valid for the IP addresses of `server_addresses`. Fails if
+// `authority` is not a certificate with its key.
 Result<Credential> IssueCertificate(const Credential& authority, const std::string& common_name,
+                                    CertificateUsage usage,
                                     std::span<const Address> server_addresses);
 
 }  // namespace localemix

@@ -28,10 +28,10 @@ void VisitTopologyKeys(ConfigVisitor& visitor, ClusterOptions& options) {
 void VisitLayoutKeys(ConfigVisitor& visitor, ClusterLayout& layout) {
   VisitTopologyKeys(visitor, layout.options);
   visitor.VisitPath(RequireKey("secrets_directory"), layout.secrets_directory);
-  int64_t node_id = 0;
+  int64_t previous_id = 0;
   const auto visit_process = [&](ConfigVisitor& table, ProcessLayout& process) {
-    ++node_id;
-    table.VisitInteger(RequireKey("node_id"), process.node_id, node_id, node_id);
+    table.VisitInteger(RequireKey("node_id"), process.node_id, previous_id + 1, UINT32_MAX);
+    previous_id = ToInteger(process.node_id);
     table.VisitEnum(RequireKey("role"), process.role, kProcessRoleNames);
     process.name = FormatProcessName(process.role, process.node_id);
     VisitSiteKey(table, layout.options.sites, process.site);
@@ -76,6 +76,8 @@ std::string FormatProcessSettings(const ClusterLayout& layout, const ProcessLayo
   return FormatSettings(settings);
 }
 
+}  // namespace
+
 Result<> WriteProcessSettings(const ClusterLayout& layout, const ProcessLayout& process) {
   return WriteFileAtomically(layout.GetConfigFile(process), FormatProcessSettings(layout, process));
 }
@@ -85,27 +87,13 @@ Result<> WriteLayoutFile(ClusterLayout layout) {
   return WriteFileAtomically(layout.GetLayoutFile(), FormatConfigFile(schema));
 }
 
-std::vector<const char*> GetSecretFiles(ProcessRole role) {
-  std::vector<const char*> files = {kTokenKeysFile, kPeerKeysFile, kAdminTokenFile};
-  if (role != ProcessRole::kMixer) {
-    files.insert(files.end(), {kCaCertificateFile, kEtcdClientCertificateFile, kEtcdClientKeyFile});
+Result<> WriteHttpsCertificate(const ClusterLayout& layout) {
+  std::vector<Address> addresses;
+  for (const ProcessLayout& process : layout.processes) {
+    addresses.insert(addresses.end(), {process.http_listen, process.client_address});
   }
-  if (role == ProcessRole::kEtcd) {
-    files.insert(files.end(), {kEtcdMemberCertificateFile, kEtcdMemberKeyFile});
-  }
-  return files;
+  return IssueHttpsCertificate(layout.GetSecretsDirectory(), addresses);
 }
-
-Result<> CopySecrets(const fs::path& source, const fs::path& destination, ProcessRole role) {
-  for (const char* name : GetSecretFiles(role)) {
-    const Result<std::string> content = ReadFile(source / name);
-    if (!content) return MakeError(content.error());
-    if (auto result = WriteFileAtomically(destination / name, *content); !result) return result;
-  }
-  return {};
-}
-
-}  // namespace
 
 Result<> WriteCluster(const ClusterLayout& layout) {
   std::vector<Address> etcd_addresses;
@@ -121,24 +109,9 @@ Result<> WriteCluster(const ClusterLayout& layout) {
   }
   // etcd checks a peer's source address too, which is 127.0.0.1 for every loopback destination.
   etcd_addresses.push_back(MakeIpv4Address(kLoopbackIp, 0));
-  return GenerateSecrets(layout.GetSecretsDirectory(), etcd_addresses).and_then([&] {
-    return WriteLayoutFile(layout);
-  });
-}
-
-Result<std::set<fs::path>> WriteHostDirectories(const ClusterLayout& layout) {
-  std::set<fs::path> directories;
-  ClusterLayout host{.options = layout.options, .processes = layout.processes};
-  for (const ProcessLayout& process : layout.processes) {
-    host.directory = layout.directory / "hosts" / FormatHost(process.listen);
-    directories.insert(host.directory);
-    const Result<> result =
-        CopySecrets(layout.GetSecretsDirectory(), host.GetSecretsDirectory(), process.role)
-            .and_then([&] { return WriteProcessSettings(host, process); })
-            .and_then([&] { return WriteLayoutFile(host); });
-    if (!result) return MakeError(result.error());
-  }
-  return directories;
+  return GenerateSecrets(layout.GetSecretsDirectory(), etcd_addresses)
+      .and_then([&] { return WriteHttpsCertificate(layout); })
+      .and_then([&] { return WriteLayoutFile(layout); });
 }
 
 bool HasCluster(const fs::path& directory) {

@@ -186,7 +186,11 @@ Result<ClusterLayout> PlanCluster(const ClusterOptions& options,
 }
 
 const ProcessLayout& ClusterLayout::GetProcess(NodeId node_id) const {
-  return processes.at(ToInteger(node_id) - 1);
+  const auto process = std::partition_point(
+      processes.begin(), processes.end(),
+      [&](const ProcessLayout& candidate) { return candidate.node_id < node_id; });
+  LOCALEMIX_CHECK(process != processes.end() && process->node_id == node_id);
+  return *process;
 }
 
 std::vector<ProcessLayout> ClusterLayout::GetProcesses(ProcessRole role) const {

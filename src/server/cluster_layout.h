@@ -54,7 +54,8 @@ struct ProcessLayout {
 struct ClusterLayout {
   std::filesystem::path directory;  // The state directory.
   ClusterOptions options;
-  std::vector<ProcessLayout> processes;  // Mixers, controllers, etcd. `node_id` is the index + 1.
+  // By ascending `node_id`. PlanCluster numbers mixers, controllers and etcd members from 1.
+  std::vector<ProcessLayout> processes;
   std::filesystem::path secrets_directory = "secrets";  // Absolute, or relative to `directory`.
 
   std::filesystem::path GetSecretsDirectory() const { return directory / secrets_directory; }
@@ -83,9 +84,10 @@ Result<ClusterLayout> PlanCluster(const ClusterOptions& options,
 // Writes the secrets, each process's configuration and cluster.toml into `layout.directory`. The
 // files hold relative paths, so a copy of the directory works on another host.
 Result<> WriteCluster(const ClusterLayout& layout);
-// After WriteCluster, writes hosts/<IP address> for each host: a state directory with only that
-// host's processes and the secrets that they need. Returns those directories.
-Result<std::set<std::filesystem::path>> WriteHostDirectories(const ClusterLayout& layout);
+// The parts of WriteCluster that a change of `layout.processes` repeats.
+Result<> WriteProcessSettings(const ClusterLayout& layout, const ProcessLayout& process);
+Result<> WriteHttpsCertificate(const ClusterLayout& layout);
+Result<> WriteLayoutFile(ClusterLayout layout);
 // True if WriteCluster has written `directory`.
 bool HasCluster(const std::filesystem::path& directory);
 // Reads what WriteCluster wrote.

@@ -33,13 +33,13 @@ void ReloadKeys(const std::filesystem::path& directory, ControllerServer& server
 Result<> RunController(const ControllerSettings& settings) {
   BlockControlSignals();
   const Result<Secrets> secrets = LoadSecrets(settings.server.secrets_directory);
-  if (!secrets) return MakeError(secrets.error());
+  if (!secrets) return MakeError("secrets_directory: " + secrets.error());
   Result<UdpSocket> socket = UdpSocket::Bind(settings.server.listen);
-  if (!socket) return MakeError(socket.error());
+  if (!socket) return MakeError("listen: " + socket.error());
 
   ControllerServer server(settings, *secrets, std::move(*socket));
-  const Result<Address> http_address = server.StartHttp(settings.server.http_listen);
-  if (!http_address) return MakeError(http_address.error());
+  const Result<Address> http_address = server.StartHttp(settings.server);
+  if (!http_address) return MakeError("http_listen: " + http_address.error());
   LogInfo("controller_started", {{"node_id", ToInteger(settings.server.node_id)},
                                  {"listen", FormatAddress(settings.server.listen)},
                                  {"http_listen", FormatAddress(*http_address)}});

@@ -114,7 +114,7 @@ void ControllerServer::AddAdminRoute(const AdminRoute& route) {
                          HttpAccess::kAuthenticated, route.max_body_size);
 }
 
-Result<Address> ControllerServer::StartHttp(const Address& address) {
+Result<Address> ControllerServer::StartHttp(const ServerSettings& settings) {
   for (const AdminRoute& route : GetAdminRoutes()) AddAdminRoute(route);
   AddStaticRoutes(*http_server_, kDashboardFiles);
   const auto format_metrics = [this] {
@@ -125,7 +125,7 @@ Result<Address> ControllerServer::StartHttp(const Address& address) {
   http_server_->AddMonitoringRoutes(
       [this] { return ReadClock() - progress_time_.load() < kStallTimeout; },
       [this] { return has_map_.load(); }, format_metrics);
-  return http_server_->Start(address);
+  return http_server_->Start(settings.http_listen, settings.secrets_directory);
 }
 
 void ControllerServer::SetKeys(const KeyRing& peer_keys) {

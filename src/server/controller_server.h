@@ -18,7 +18,7 @@ class ControllerServer {
   ~ControllerServer();
 
   // Returns the bound address.
-  Result<Address> StartHttp(const Address& address);
+  Result<Address> StartHttp(const ServerSettings& settings);
   void SetKeys(const KeyRing& peer_keys);
   ControllerStatus GetStatus();
 

@@ -12,14 +12,29 @@ namespace {
 
 std::unique_ptr<httplib::ClientImpl> CreateClient(const HttpCall& call) {
   const std::string host = FormatHost(call.server);
-  if (call.secrets_directory.empty()) {
-    return std::make_unique<httplib::ClientImpl>(host, call.server.port);
+  if (!call.secrets_directory.empty()) {
+    auto client = std::make_unique<httplib::SSLClient>(
+        host, call.server.port, call.secrets_directory / kEtcdClientCertificateFile,
+        call.secrets_directory / kEtcdClientKeyFile);
+    client->set_ca_cert_path(call.secrets_directory / kCaCertificateFile);
+    return client;
   }
-  auto client = std::make_unique<httplib::SSLClient>(
-      host, call.server.port, call.secrets_directory / kEtcdClientCertificateFile,
-      call.secrets_directory / kEtcdClientKeyFile);
-  client->set_ca_cert_path(call.secrets_directory / kCaCertificateFile);
+  if (!RequiresTls(call.server))
+    return std::make_unique<httplib::ClientImpl>(host, call.server.port);
+  auto client = std::make_unique<httplib::SSLClient>(host, call.server.port);
+  client->set_ca_cert_path(call.ca_file);
   return client;
+}
+
+std::string DescribeError(const HttpCall& call, httplib::Error error) {
+  if (error == httplib::Error::Connection) return "cannot connect";
+  if (error == httplib::Error::SSLLoadingCerts && !call.ca_file.empty()) {
+    return "cannot load the certificate authority " + call.ca_file.string();
+  }
+  if (error == httplib::Error::SSLServerVerification) {
+    return "its certificate is expired, for another IP address, or from another authority";
+  }
+  return httplib::to_string(error);
 }
 
 }  // namespace
@@ -43,10 +58,8 @@ Result<HttpResponse> SendHttpRequest(const HttpCall& call) {
   if (!call.body.empty()) request.set_header("Content-Type", "application/json");
   const httplib::Result response = client->send(request);
   if (!response) {
-    const bool is_unreachable = response.error() == httplib::Error::Connection;
-    return MakeError(
-        fmt::format("no response from {}: {}", FormatAddress(call.server),
-                    is_unreachable ? "cannot connect" : httplib::to_string(response.error())));
+    return MakeError(fmt::format("no response from {}: {}", FormatAddress(call.server),
+                                 DescribeError(call, response.error())));
   }
   return HttpResponse{response->status, response->body, response->get_header_value("Content-Type")};
 }

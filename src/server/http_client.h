@@ -15,6 +15,8 @@ struct HttpCall {
   std::string body;  // JSON.
   std::string bearer_token;
   Duration timeout = 5s;  // For connecting, and for each read and write.
+  // Verifies the server if RequiresTls(server). Empty: the system's certificate authorities.
+  std::filesystem::path ca_file;
   // If set, the call uses TLS with the CA and the etcd client certificate of this directory.
   std::filesystem::path secrets_directory;
 };

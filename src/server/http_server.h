@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <map>
 #include <memory>
@@ -34,6 +35,12 @@ struct HttpResponse {
 
 struct HttpUpgrade;  // See http_upgrade.h.
 
+// True unless the IP address is 127.0.0.1. Servers and clients both apply this rule, so a bearer
+// token never crosses a network unencrypted.
+bool RequiresTls(const Address& address);
+// Such as "https://192.0.2.1:7403".
+std::string FormatHttpOrigin(const Address& address);
+
 // The body is {"error": message}.
 HttpResponse MakeHttpError(int status, const std::string& message);
 
@@ -55,15 +62,18 @@ class HttpServer {
   void AddRoute(HttpMethod method, const std::string& pattern, Handler handler,
                 HttpAccess access = HttpAccess::kAuthenticated,
                 size_t max_body_size = kMaxHttpBodySize);
-  // Adds a WebSocket route. A browser cannot set its headers, so the token is the query parameter
-  // `access_token`. A request whose Origin is not this server gets status 403.
+  // Adds a WebSocket route, to a server without TLS. A browser cannot set its headers, so the token
+  // is the query parameter `access_token`. A request whose Origin is not this server gets status
+  // 403.
   void AddUpgradeRoute(const std::string& pattern, UpgradeHandler handler);
   // Adds the public /healthz and /readyz, which answer 200 or 503, and the authenticated /metrics.
   void AddMonitoringRoutes(std::function<bool()> is_healthy, std::function<bool()> is_ready,
                            std::function<std::string()> format_metrics);
 
-  // Returns the bound address. Port 0 picks a free port.
-  Result<Address> Start(const Address& address);
+  // Returns the bound address. Port 0 picks a free port. If RequiresTls(address), the certificate
+  // and its key are read from `secrets_directory`.
+  Result<Address> Start(const Address& address,
+                        const std::filesystem::path& secrets_directory = {});
 
  private:
   class Impl;

@@ -11,6 +11,7 @@
 #include "server/etcd_membership.h"
 #include "server/files.h"
 #include "server/http_client.h"
+#include "server/secrets.h"
 
 namespace localemix {
 namespace {
@@ -37,8 +38,11 @@ bool IsProcessReady(const ClusterLayout& layout, const ProcessLayout& process) {
   if (process.role == ProcessRole::kEtcd) {
     return EtcdMembership(process.http_listen, layout.GetSecretsDirectory()).HasQuorum();
   }
-  const Result<HttpResponse> response = SendHttpRequest(
-      {.server = process.http_listen, .path = "/readyz", .timeout = kReadinessTimeout});
+  const Result<HttpResponse> response =
+      SendHttpRequest({.server = process.http_listen,
+                       .path = "/readyz",
+                       .timeout = kReadinessTimeout,
+                       .ca_file = layout.GetSecretsDirectory() / kCaCertificateFile});
   return response && response->status == 200;
 }
 

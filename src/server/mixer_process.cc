@@ -193,7 +193,8 @@ Result<> RunMixer(const MixerSettings& settings) {
   http_server.AddMonitoringRoutes(
       [&] { return driver.IsHealthy(); }, [&] { return driver.IsReady(); },
       [&] { return FormatMixerMetrics(driver.GetSnapshot(), socket->GetDropCount()); });
-  const Result<Address> http_address = http_server.Start(settings.server.http_listen);
+  const Result<Address> http_address =
+      http_server.Start(settings.server.http_listen, settings.server.secrets_directory);
   if (!http_address) return MakeError("http_listen: " + http_address.error());
 
   LogInfo("mixer_started", {{"node_id", ToInteger(config.node_id)},

@@ -16,6 +16,22 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMinAdminTokenSize = 32;
 
+struct CertificateProfile {
+  const char* common_name;
+  CertificateUsage usage;
+  const char* certificate_file;
+  const char* key_file;
+};
+
+constexpr CertificateProfile kEtcdMemberProfile{kEtcdMemberCommonName,
+                                                CertificateUsage::kClientAndServer,
+                                                kEtcdMemberCertificateFile, kEtcdMemberKeyFile};
+constexpr CertificateProfile kEtcdClientProfile{"localemix-etcd-client", CertificateUsage::kClient,
+                                                kEtcdClientCertificateFile, kEtcdClientKeyFile};
+// Every mixer holds this key, so etcd must not accept it from a client.
+constexpr CertificateProfile kHttpsProfile{"localemix-https", CertificateUsage::kServer,
+                                           kHttpsCertificateFile, kHttpsKeyFile};
+
 Result<> WriteIfMissing(const fs::path& file, const std::string& content) {
   return fs::exists(file) ? Result<>() : WriteFileAtomically(file, content);
 }
@@ -42,21 +58,18 @@ Result<Credential> LoadOrCreateAuthority(const fs::path& directory) {
   return Credential{*certificate, *private_key};
 }
 
-Result<> IssueEtcdCertificates(const fs::path& directory, std::span<const Address> addresses) {
+Result<> IssueCertificateFiles(const fs::path& directory, const CertificateProfile& profile,
+                               std::span<const Address> server_addresses) {
   const Result<Credential> authority = LoadOrCreateAuthority(directory);
   if (!authority) return MakeError(authority.error());
-  const Result<Credential> member = IssueCertificate(*authority, kEtcdMemberCommonName, addresses);
-  if (!member) {
+  const Result<Credential> credential =
+      IssueCertificate(*authority, profile.common_name, profile.usage, server_addresses);
+  if (!credential) {
     return MakeError(fmt::format("{} and {} in {}: {}", kCaCertificateFile, kCaKeyFile,
-                                 directory.string(), member.error()));
+                                 directory.string(), credential.error()));
   }
-  const Credential client = IssueCertificate(*authority, "localemix-etcd-client", {}).value();
-  return WriteCredential(*member, directory / kEtcdMemberCertificateFile,
-                         directory / kEtcdMemberKeyFile)
-      .and_then([&] {
-        return WriteCredential(client, directory / kEtcdClientCertificateFile,
-                               directory / kEtcdClientKeyFile);
-      });
+  return WriteCredential(*credential, directory / profile.certificate_file,
+                         directory / profile.key_file);
 }
 
 Result<> RotateKeyFile(const fs::path& file, UnixTime now, const KeyRotation& rotation) {
@@ -75,7 +88,13 @@ Result<> GenerateSecrets(const fs::path& directory, std::span<const Address> etc
   return WriteIfMissing(directory / kAdminTokenFile, admin_token)
       .and_then([&] { return WriteIfMissing(directory / kTokenKeysFile, GenerateKeyFile()); })
       .and_then([&] { return WriteIfMissing(directory / kPeerKeysFile, GenerateKeyFile()); })
-      .and_then([&] { return IssueEtcdCertificates(directory, etcd_addresses); });
+      .and_then(
+          [&] { return IssueCertificateFiles(directory, kEtcdMemberProfile, etcd_addresses); })
+      .and_then([&] { return IssueCertificateFiles(directory, kEtcdClientProfile, {}); });
+}
+
+Result<> IssueHttpsCertificate(const fs::path& directory, std::span<const Address> addresses) {
+  return IssueCertificateFiles(directory, kHttpsProfile, addresses);
 }
 
 void RotateKeyRing(KeyRing& ring, const Key& secret, UnixTime now, const KeyRotation& rotation) {

@@ -15,6 +15,8 @@ inline constexpr char kPeerKeysFile[] = "peer.keys";
 inline constexpr char kAdminTokenFile[] = "admin.token";
 inline constexpr char kCaCertificateFile[] = "ca.crt";
 inline constexpr char kCaKeyFile[] = "ca.key";
+inline constexpr char kHttpsCertificateFile[] = "https.crt";
+inline constexpr char kHttpsKeyFile[] = "https.key";
 inline constexpr char kEtcdMemberCertificateFile[] = "etcd-member.crt";
 inline constexpr char kEtcdMemberKeyFile[] = "etcd-member.key";
 inline constexpr char kEtcdClientCertificateFile[] = "etcd-client.crt";
@@ -35,6 +37,9 @@ std::string GenerateBearerToken();
 // afresh. The members' certificate is valid for the IP addresses of `etcd_addresses`.
 Result<> GenerateSecrets(const std::filesystem::path& directory,
                          std::span<const Address> etcd_addresses);
+// Replaces the certificate of the HTTP ports with one for the IP addresses of `addresses`.
+Result<> IssueHttpsCertificate(const std::filesystem::path& directory,
+                               std::span<const Address> addresses);
 
 struct KeyRotation {
   // Until the new key signs. Every server must have reloaded its keys by then.

@@ -76,6 +76,7 @@ TEST_F(AuthenticationTest, EtcdPortsNeedACertificateOfTheCluster) {
   for (const Address& address : {etcd.listen, etcd.http_listen, etcd.supervisor_listen}) {
     EXPECT_NE(FetchTlsStatus(address, ".localemix/secrets/etcd-member"), "000");
     EXPECT_EQ(FetchTlsStatus(address, "other/etcd-member"), "000");
+    EXPECT_EQ(FetchTlsStatus(address, ".localemix/secrets/https"), "000");
     EXPECT_EQ(FetchStatus("https://" + FormatAddress(address) + "/version"), "000");
     EXPECT_THAT(FetchStatus(FormatAddress(address) + "/version"), testing::AnyOf("000", "400"));
   }

@@ -33,12 +33,6 @@ class ClusterCommandTest : public ClusterFixture {
       states.push_back(process.at("state"));
     return states;
   }
-
-  bool WaitUntilReady() {
-    return WaitUntil(
-        [&] { return StartCommand("localemix cluster status").process.WaitForExit(60s) == 0; },
-        60s);
-  }
 };
 
 TEST_F(ClusterCommandTest, StartsTwelveSitesWithoutConfigurationAndLeavesNothing) {
@@ -93,24 +87,6 @@ TEST_F(ClusterCommandTest, VoiceSurvivesAKeyRotationAndARollingRestart) {
     EXPECT_THAT(ReadFile(layout.GetLogFile(mixer)).value(),
                 HasSubstr(R"("mixer_stopped","attachment_count":0)"));
   }
-  ExpectVoice("--site C");
-}
-
-TEST_F(ClusterCommandTest, DirectoriesOfThreeHostsFormOneCluster) {
-  ASSERT_TRUE(WriteFileAtomically(GetPath("topology.toml"), R"(
-      sites = ["A", "B", "C"]
-      hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
-      threads_per_mixer = 2
-      first_port = 0)"));
-  RunCommand("localemix cluster init topology.toml");
-  std::vector<RunningProgram> hosts;
-  for (const std::string host : {"127.0.0.2", "127.0.0.3", "127.0.0.4"}) {
-    fs::rename(GetPath(".localemix/hosts/" + host), GetPath(host));
-    hosts.push_back(StartCommand("localemix cluster up --foreground --state-directory " + host));
-    hosts.back().ExpectOutput("of 9 processes");
-  }
-  ASSERT_TRUE(WaitUntilReady());
-  const RunningProgram speaker = StartSpeaker("--player-id 7 --site A");
   ExpectVoice("--site C");
 }
 

@@ -9,9 +9,17 @@ namespace localemix {
 
 inline std::string FetchMetrics(const ClusterLayout& layout, const ProcessLayout& process) {
   const std::string token = LoadSecrets(layout.GetSecretsDirectory()).value().admin_token;
-  return SendHttpRequest({.server = process.http_listen, .path = "/metrics", .bearer_token = token})
+  return SendHttpRequest({.server = process.http_listen,
+                          .path = "/metrics",
+                          .bearer_token = token,
+                          .ca_file = layout.GetSecretsDirectory() / kCaCertificateFile})
       .value_or(HttpResponse{})
       .body;
+}
+
+// Returns the first of a range of ports that no other cluster takes until this thread ends.
+inline Address ReserveFreeAddress() {
+  return PlanCluster({}, "unused").value().processes[0].listen;
 }
 
 // Runs `localemix cluster up` in the foreground, so that no process outlives the test.
@@ -26,6 +34,12 @@ class ClusterFixture : public ProgramFixture {
     supervisor = StartCommand("localemix cluster up --foreground " + flags);
     supervisor->ExpectOutput("processes are ready");
     return LoadCluster(GetPath(".localemix")).value();
+  }
+
+  bool WaitUntilReady() {
+    return WaitUntil(
+        [&] { return StartCommand("localemix cluster status").process.WaitForExit(60s) == 0; },
+        60s);
   }
 
   RunningProgram StartSpeaker(const std::string& flags) {

@@ -16,6 +16,8 @@ global: {{ scrape_interval: 1s, evaluation_interval: 1s }}
 rule_files: ["{}"]
 scrape_configs:
   - job_name: localemix
+    scheme: https
+    tls_config: {{ ca_file: .localemix/secrets/ca.crt }}
     authorization: {{ credentials_file: .localemix/secrets/admin.token }}
     static_configs: [{{ targets: ["{}", "{}"] }}]
 )";
@@ -32,7 +34,7 @@ TEST_F(PrometheusTest, AlertsFireOnFaultsOnly) {
 }
 
 TEST_F(PrometheusTest, ScrapesEveryMetricThatTheRulesUse) {
-  const ClusterLayout layout = StartCluster("--sites A");
+  const ClusterLayout layout = StartCluster("--sites A --hosts 127.0.0.2");
   std::vector<std::string> targets;
   for (const Member& member : layout.GetMembers()) {
     const ProcessLayout& process = layout.GetProcess(member.id);
@@ -43,7 +45,7 @@ TEST_F(PrometheusTest, ScrapesEveryMetricThatTheRulesUse) {
   ASSERT_TRUE(
       WriteFileAtomically(GetPath("prometheus.yml"),
                           fmt::format(kConfigTemplate, kRulesFile, targets.at(0), targets.at(1))));
-  const Address free_address = PlanCluster({}, "unused").value().processes[0].listen;
+  const Address free_address = ReserveFreeAddress();
   const RunningProgram prometheus = StartCommand(
       "prometheus --config.file=prometheus.yml --storage.tsdb.path=tsdb --web.listen-address=" +
       FormatAddress(free_address));

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "net/socket_address.h"
+#include "server/host_directories.h"
 #include "server/secrets.h"
 #include "tests/support/temporary_directory.h"
 
@@ -87,12 +88,14 @@ TEST(ClusterLayoutTest, HostsGetOnlyTheirOwnProcessesAndSecrets) {
       PlanCluster({.sites = {"A", "B"}, .hosts = {"127.0.0.2", "127.0.0.3"}}, directory.GetPath())
           .value();
   ASSERT_TRUE(WriteCluster(layout));
-  const fs::path mixer_host = *WriteHostDirectories(layout).value().rbegin();
+  ASSERT_TRUE(WriteHostDirectories(layout));
+  const fs::path mixer_host = directory.GetPath() / "hosts/127.0.0.3";
   std::set<std::string> files;
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(mixer_host)) {
     if (entry.is_regular_file()) files.insert(entry.path().lexically_relative(mixer_host));
   }
   EXPECT_THAT(files, ElementsAre("cluster.toml", "mixer-2/config.toml", "secrets/admin.token",
+                                 "secrets/ca.crt", "secrets/https.crt", "secrets/https.key",
                                  "secrets/peer.keys", "secrets/token.keys"));
 }
 

@@ -13,6 +13,7 @@ namespace localemix {
 namespace {
 
 using testing::EndsWith;
+using testing::HasSubstr;
 using testing::StartsWith;
 
 class HttpServerTest : public testing::Test {
@@ -44,6 +45,7 @@ class HttpServerTest : public testing::Test {
     const std::string request =
         fmt::format("POST {} HTTP/1.1\r\nAuthorization: Bearer secret\r\n{}", target, remainder);
     send(connection.GetValue(), request.data(), request.size(), MSG_NOSIGNAL);
+    shutdown(connection.GetValue(), SHUT_WR);
     return ReadToEnd(connection, "response").value_or("");
   }
 
@@ -77,6 +79,23 @@ TEST_F(HttpServerTest, LimitsTheBodyWithEitherFraming) {
     const std::string chunks = fmt::format("{:x}\r\n{}\r\n0\r\n\r\n", size, body);
     EXPECT_THAT(PostText("/echo/", "Transfer-Encoding: chunked\r\n\r\n" + chunks), expected);
   }
+}
+
+TEST_F(HttpServerTest, KeepsTheConnectionOnlyWhileItsRequestsAreAuthenticated) {
+  const std::string request = "POST /echo/next HTTP/1.1\r\nAuthorization: Bearer secret\r\n\r\n";
+  EXPECT_THAT(PostText("/echo/first?key=a", "\r\n" + request),
+              testing::AllOf(HasSubstr("first|a|0"), EndsWith("next||0")));
+  for (const std::string line : {"POST /echo/next", "GET /healthz"}) {
+    EXPECT_THAT(PostText("/echo/", fmt::format("\r\n{} HTTP/1.1\r\n\r\n{}", line, request)),
+                testing::AllOf(HasSubstr("Connection: close"), testing::Not(HasSubstr("next|"))));
+  }
+}
+
+// Otherwise curl waits for 1 s before it sends a large body.
+TEST_F(HttpServerTest, AnswersAnExpectHeaderBeforeTheBody) {
+  EXPECT_THAT(
+      PostText("/echo/", "Expect: 100-continue\r\nContent-Length: 2\r\n\r\n{}"),
+      testing::AllOf(StartsWith("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200"), EndsWith("||2")));
 }
 
 TEST_F(HttpServerTest, RefusesOversizedAndMalformedHeaders) {

@@ -1,0 +1,89 @@
+// Follows docs/deployment.md and docs/runbook.md, with loopback addresses as the hosts.
+
+#include <fmt/format.h>
+
+#include "tests/cluster/cluster_fixture.h"
+
+namespace localemix {
+namespace {
+
+using testing::HasSubstr;
+
+class DeploymentTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(
+        WriteFileAtomically(GetPath("topology.toml"), fmt::format(R"(
+        sites = ["A", "B", "C"]
+        hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
+        threads_per_mixer = 2
+        first_port = {})",
+                                                                  ReserveFreeAddress().port)));
+    RunCommand("localemix cluster init topology.toml");
+    for (const char* host : {"127.0.0.2", "127.0.0.3", "127.0.0.4"}) StartHost(host);
+    ASSERT_TRUE(WaitUntilReady());
+  }
+
+  void StartHost(const std::string& host) {
+    RunCommand(fmt::format("cp -r .localemix/hosts/{} .", host));
+    hosts.push_back(StartCommand("localemix cluster up --foreground --state-directory " + host));
+    hosts.back().ExpectOutput("processes are ready");
+  }
+
+  std::vector<RunningProgram> hosts;
+};
+
+TEST_F(DeploymentTest, DirectoriesOfThreeHostsFormOneCluster) {
+  const RunningProgram speaker = StartSpeaker("--player-id 7 --site A");
+  ExpectVoice("--site C");
+}
+
+TEST_F(DeploymentTest, AdminApiNeedsTls) {
+  const ClusterLayout layout = LoadCluster(GetPath(".localemix")).value();
+  const std::string address =
+      FormatAddress(layout.GetProcesses(ProcessRole::kController)[0].http_listen);
+  const std::string curl = "curl --silent --fail --noproxy '*' --cacert .localemix/secrets/ca.crt";
+  EXPECT_EQ(RunCommand(fmt::format("{} https://{}/healthz", curl, address)), "ok\n");
+  EXPECT_GT(
+      StartCommand(fmt::format("{} http://{}/healthz", curl, address)).process.WaitForExit(60s), 0);
+  EXPECT_THAT(RunCommand("localemix admin dashboard"), HasSubstr("https://" + address));
+
+  const std::string command =
+      "localemix admin mute 7 --state-directory none "
+      "--admin-token-file .localemix/secrets/admin.token --controllers " +
+      address;
+  EXPECT_THAT(RunCommand(command, 1), HasSubstr("--ca-file"));
+  RunCommand(command + " --ca-file .localemix/secrets/ca.crt");
+}
+
+TEST_F(DeploymentTest, AddsAndRemovesAMixerInANewSite) {
+  EXPECT_THAT(RunCommand("localemix cluster add-mixer --site D --host 127.0.0.5"),
+              HasSubstr("localemix-mixer@10"));
+  StartHost("127.0.0.5");
+  ASSERT_TRUE(WaitUntilReady());
+  const RunningProgram speaker = StartSpeaker("--player-id 7 --site d");
+  speaker.ExpectOutput("mixer_id=10");
+  ExpectVoice("--site A");
+
+  RunCommand("localemix cluster add-mixer --site A --host 127.0.0.2");
+  const RunningProgram second_mixer =
+      StartCommand("localemix mixer --config .localemix/hosts/127.0.0.2/mixer-11/config.toml");
+  EXPECT_THAT(RunCommand("localemix cluster remove-mixer mixer-10", 1), HasSubstr("is serving"));
+  EXPECT_THAT(RunCommand("localemix cluster remove-mixer etcd-7", 1), HasSubstr("no mixer named"));
+  RunCommand("localemix cluster stop mixer-10 --state-directory 127.0.0.5");
+  RunCommand("localemix cluster remove-mixer mixer-10");
+  EXPECT_TRUE(WaitUntilReady());
+  EXPECT_THAT(RunCommand("localemix cluster status"), HasSubstr("10 of 10 processes"));
+  RunCommand("localemix admin site remove D");
+  EXPECT_THAT(RunCommand("localemix talk --site D", 1), HasSubstr("expected one of A, B, C"));
+  ExpectVoice("--site A");
+}
+
+TEST_F(DeploymentTest, StateDirectoryStaysUsableForAReplacedHost) {
+  RunCommand("localemix keys rotate");
+  EXPECT_THAT(RunCommand("localemix cluster down --erase", 1), HasSubstr("ca.key"));
+  RunCommand("cmp .localemix/secrets/peer.keys .localemix/hosts/127.0.0.3/secrets/peer.keys");
+}
+
+}  // namespace
+}  // namespace localemix

@@ -111,12 +111,12 @@ class TransportationSolver {
   void AugmentFlow(SiteIndex source) {
     std::array<PathNode, kMaxSites> storage;
     const std::span<PathNode> nodes = std::span(storage).first(limits_.size());
-    auto [length, site] = FindPath(source, nodes);
+    const auto [length, last_site] = FindPath(source, nodes);
     for (size_t index = 0; index < nodes.size(); ++index) {
       if (nodes[index].is_settled) prices_[index] += length - nodes[index].distance;
     }
-    ++accepted_counts_[site];
-    while (site != source) {
+    ++accepted_counts_[last_site];
+    for (SiteIndex site = last_site; site != source;) {
       const uint32_t item = nodes[site].arriving_item;
       const SiteIndex previous_site = std::exchange(sites_[item], site);
       for (size_t target = 0; target < moves_[site].size(); ++target)

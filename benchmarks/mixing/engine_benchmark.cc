@@ -18,6 +18,7 @@ constexpr Slot kWarmUpSlots = CeilToSlot(TimePoint{300ms});
 class DiscardingOutput final : public MixOutput {
  public:
   void EmitMix(size_t, ListenerIndex, const Mix&, std::span<const ManifestEntry>) override {}
+  void EmitCrowdUpdate(ListenerIndex, CrowdUpdate&) override {}
   void EmitNotice(ListenerIndex, const Notice&) override {}
   void FinishBatch(size_t) override {}
 };

@@ -49,21 +49,33 @@ void MeasureMixing(size_t speaker_count, size_t frame_size) {
   const AlignedSamples samples(speaker_count * stride, 0.1F);
   std::vector<const float*> sources(speaker_count);
   for (size_t index = 0; index < speaker_count; ++index) sources[index] = &samples[index * stride];
-  AlignedSamples gains(kMaxKernelRows * speaker_count, 0.1F);
-  AlignedSamples output(kMaxKernelRows * frame_size);
-  PrintCost(fmt::format("kernel, a pair among {} speakers", speaker_count),
-            speaker_count * kMaxKernelRows / 2, [&](size_t) {
-              MultiplyGains({gains.data(), speaker_count}, kMaxKernelRows, sources, frame_size,
-                            {output.data(), frame_size});
-            });
 
+  // Each listener hears a random half of the speakers.
+  constexpr size_t kListenerCount = 16;
+  Random random(1);
   PositionArrays positions;
   positions.Resize(speaker_count);
-  const AlignedSamples volumes(speaker_count, 1);
-  PrintCost(fmt::format("gains, a pair among {} speakers", speaker_count), speaker_count,
-            [&](size_t) {
-              ComputeGains({}, {{3, 4, 5}}, positions, volumes, {gains.data(), speaker_count});
+  ColumnVolumes volumes{speaker_count, AlignedSamples(speaker_count)};
+  std::fill_n(volumes.volumes.begin(), speaker_count / 2, 1);
+  const Snapshot snapshot{{{3, 4, 5}}, positions};
+  std::vector<SparseGains> gains(kListenerCount);
+  SparseGains changes;
+  const auto compute_gains = [&](size_t index) {
+    ComputeGains({}, snapshot, snapshot, volumes, RampRule::kCrowd, gains[index % kListenerCount],
+                 changes);
+  };
+  for (size_t index = 0; index < kListenerCount; ++index) {
+    std::shuffle(volumes.volumes.begin(), volumes.volumes.end(), random);
+    compute_gains(index);
+  }
+
+  AlignedSamples output(2 * kListenerCount * frame_size);
+  PrintCost(fmt::format("kernel, a pair among {} speakers", speaker_count),
+            speaker_count / 2 * kListenerCount, [&](size_t) {
+              MultiplyGains(gains, sources, frame_size, {output.data(), frame_size});
             });
+  PrintCost(fmt::format("gains, a pair among {} speakers", speaker_count), speaker_count / 2,
+            compute_gains);
 }
 
 // The worst case: a voice behind and to one side has 3 taps for the far ear and 2 for the near one.

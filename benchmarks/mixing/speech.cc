@@ -73,12 +73,14 @@ std::array<EarResponse, 2> DrawPosition(Random& random) {
   positions.Resize(kMaxLanes);
   positions.x[0] = static_cast<float>(distance * std::cos(angle));
   positions.y[0] = static_cast<float>(distance * std::sin(angle));
-  const std::array<float, kMaxLanes> volumes = {1};
-  std::array<float, 2 * kMaxLanes> gains{};
-  ComputeGains({}, {}, positions, volumes, {gains.data(), kMaxLanes});
+  ColumnVolumes volumes{1, AlignedSamples(kMaxLanes)};
+  volumes.volumes[0] = 1;
+  SparseGains gains;
+  SparseGains changes;
+  ComputeGains({}, {{}, positions}, {{}, positions}, volumes, RampRule::kFewVoices, gains, changes);
   const double delay = kMaxDelay * std::cos(angle);
-  return {{{gains[0], static_cast<size_t>(std::max(delay, 0.0))},
-           {gains[kMaxLanes], static_cast<size_t>(std::max(-delay, 0.0))}}};
+  return {{{gains.left[0], static_cast<size_t>(std::max(delay, 0.0))},
+           {gains.right[0], static_cast<size_t>(std::max(-delay, 0.0))}}};
 }
 
 }  // namespace

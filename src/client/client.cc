@@ -244,6 +244,9 @@ class Client::Impl {
     notice.end += kNoticeTimeTolerance;
     observer_.OnNotice(notice);
   }
+  void HandleMessage(MixerLink& /*link*/, const CrowdUpdate& update) {
+    receiver_.ReceiveCrowdUpdate(now_, update);
+  }
   void HandleMessage(MixerLink& /*link*/, const SignedState& checkpoint) {
     const Result<PlayerState> state = ReadPlayerState(checkpoint.bytes);
     if (state && state->version == GetPlayerState().version)

@@ -14,7 +14,7 @@ constexpr Duration kMinReorderTimeout = 3ms;
 constexpr Duration kMaxReorderTimeout = 200ms;
 // A longer lag is a backlog or a stall, which says nothing about the next mix.
 constexpr Duration kMaxSteadyLag = 3ms;
-constexpr Duration kMaxFrameAge = 500ms;
+
 // From the capture of a frame until its mix, on the longest routes.
 constexpr Duration kOutageLookBack = 400ms;
 // The same, plus the time that the failed mixer needed to confirm a loss.
@@ -72,7 +72,7 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
     deadline = std::max(deadline, token_time_ + kPredecessorTimeout);
   }
   if (!reorder_buffer_.InsertEmission(now, received, deadline) && emission.mix)
-    ReportDroppedMix(received);
+    monitor_.ReportDroppedMix(now, received);
 }
 
 TimePoint MixReceiver::Poll(TimePoint now) {
@@ -86,28 +86,13 @@ void MixReceiver::PlayEmission(TimePoint now, const ReceivedEmission& emission) 
   const TimePoint play_time = scheduler_.ScheduleMix(now, emission);
   observer_.PlayMix({play_time, emission.mixer_id, emission.fencing_token, emission.mix_sequence,
                      mix.slot_count * kSlotDuration, mix.starts_spurt, mix.payload});
-  monitor_.ObserveMix(mix, emission.local_start, play_time);
+  monitor_.ObserveMix(emission, play_time);
 }
 
 void MixReceiver::ReportOutage(TimePoint end) {
   const Duration look_back = has_pending_loss_ ? kPendingLossLookBack : kOutageLookBack;
   const TimePoint start = std::clamp(newest_start_ - look_back, end - kMaxOutageNotice, end);
   observer_.OnNotice({NoticeReason::kIncomplete, start, end});
-}
-
-void MixReceiver::ReportDroppedMix(const ReceivedEmission& emission) {
-  const Mix& mix = *emission.mix;
-  const auto report = [&](Duration max_age, Duration min_age, std::optional<PlayerId> speaker_id) {
-    observer_.OnNotice({NoticeReason::kLate, emission.local_start - max_age - kNoticeTimeTolerance,
-                        emission.local_start - min_age + kNoticeTimeTolerance, speaker_id});
-  };
-  if (monitor_.IsCrowded()) {
-    report(kMaxFrameAge, FromCompactDelay(mix.newest_age), std::nullopt);
-    return;
-  }
-  for (const SpeakerSummary& speaker : mix.speakers) {
-    report(FromCompactDelay(speaker.age), FromCompactDelay(speaker.age), speaker.speaker_id);
-  }
 }
 
 }  // namespace localemix

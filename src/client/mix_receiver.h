@@ -15,6 +15,9 @@ class MixReceiver {
   // `downlink` has an emission from a mixer that may be played. `clock` is its link's.
   void ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer_id, const ClockSync& clock,
                        const Downlink& downlink, bool follows_failover);
+  void ReceiveCrowdUpdate(TimePoint now, const CrowdUpdate& update) {
+    monitor_.ObserveCrowdUpdate(now, update);
+  }
   TimePoint Poll(TimePoint now);
 
   ReorderBuffer& GetReorderBuffer() { return reorder_buffer_; }
@@ -26,7 +29,6 @@ class MixReceiver {
  private:
   void PlayEmission(TimePoint now, const ReceivedEmission& emission);
   void ReportOutage(TimePoint end);
-  void ReportDroppedMix(const ReceivedEmission& emission);
 
   ClientObserver& observer_;
   ReorderBuffer reorder_buffer_;

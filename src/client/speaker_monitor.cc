@@ -1,105 +1,175 @@
 #include "client/speaker_monitor.h"
 
+#include <utility>
+
 namespace localemix {
 namespace {
 
-constexpr Duration kLevelInterval = 100ms;
-constexpr Duration kSpeakingTimeout = 200ms;
-// In a crowd, a mix names a speaker whose age is steady only about once a second.
-constexpr Duration kCrowdSpeakingTimeout = 2s;
-// Below the budget by the error of the clock offsets along a route.
-constexpr Duration kReportThreshold = kDelayBudget - 3ms;
-constexpr Duration kEstimateTolerance = 8ms;
-constexpr Duration kNoticeInterval = 2s;
-constexpr Duration kNoticeLifetime = 3s;
-
-Duration ComputeDelay(const SpeakerSummary& summary, Duration playout_delay) {
-  return FromCompactDelay(summary.age) + playout_delay + 2 * kCodecLookAhead;
-}
+constexpr Duration kSweepInterval = 100ms;
+constexpr Duration kCrowdSweepInterval = 500ms;
+constexpr Duration kPlayoutTolerance = 1ms;
+// A smaller decrease of the playout delay leaves the reported estimates accurate enough.
+constexpr Duration kMaxUncheckedDecrease = 6ms;
+// How long a dropped mix waits for the retransmission of its updates.
+constexpr Duration kUpdateTimeout = 500ms;
+constexpr Duration kHistoryLength = 2s;
+// Longer than any lease, so the next update after this much silence starts a new crowd.
+constexpr Duration kCrowdTimeout = 5s;
 
 }  // namespace
 
-void SpeakerMonitor::ObserveMix(const Mix& mix, TimePoint start, TimePoint play_time) {
-  for (const SpeakerSummary& summary : mix.speakers) {
-    Speaker& speaker = speakers_[summary.speaker_id];
-    const int age_change = summary.age - std::exchange(speaker.summary, summary).age;
-    if (speaker.level_time != kDistantPast && FromCompactDelay(std::abs(age_change)) > 2ms) {
-      // The new age, as after a handover, may have held since the speaker was last named.
-      for (const PlayoutChange& change : playout_changes_) {
-        if (change.play_time > speaker.heard_time)
-          CheckDelay(speaker, change.start, change.play_time);
-      }
+template <typename Visitor>
+void SpeakerMonitor::VisitRuns(uint32_t fencing_token, TimePoint mix_start,
+                               const Visitor& visitor) {
+  for (const Run& run : closed_runs_) {
+    if (run.fencing_token == fencing_token && run.end > mix_start) {
+      visitor(run, speakers_.GetEntry(run.summary.speaker_id).events);
     }
-    speaker.heard_time = play_time;
-    if (play_time - speaker.level_time >= kLevelInterval) {
-      speaking_count_ += speaker.level_time == kDistantPast ? 1 : 0;
-      speaker.level_time = play_time;
-      observer_.OnSpeakerLevel(summary.speaker_id, summary.level,
-                               ComputeDelay(summary, play_time - start));
-    }
-    CheckDelay(speaker, start, play_time);
   }
-  if (IsCrowded()) TrackPlayoutDelay(start, play_time);
-}
-
-// A change of the playout delay also affects the speakers that the mix does not name.
-void SpeakerMonitor::TrackPlayoutDelay(TimePoint start, TimePoint play_time) {
-  if (!playout_changes_.empty()) {
-    const PlayoutChange& last = playout_changes_.back();
-    if (std::chrono::abs(play_time - start - (last.play_time - last.start)) <= 2ms) return;
-  }
-  std::erase_if(playout_changes_, [&](const PlayoutChange& change) {
-    return play_time - change.play_time > kCrowdSpeakingTimeout;
-  });
-  playout_changes_.push_back({start, play_time});
-  for (auto& [speaker_id, speaker] : speakers_) {
-    if (speaker.level_time != kDistantPast) CheckDelay(speaker, start, play_time);
+  if (!is_crowded_ || fencing_token != crowd_token_) return;
+  for (Speaker& speaker : speakers_.GetEntries()) {
+    if (speaker.run_start)
+      visitor(Run{speaker.run_summary, fencing_token, *speaker.run_start}, speaker.events);
   }
 }
 
-void SpeakerMonitor::CheckDelay(Speaker& speaker, TimePoint start, TimePoint play_time) {
-  const TimePoint capture_time = start - FromCompactDelay(speaker.summary.age);
-  const Duration delay = ComputeDelay(speaker.summary, play_time - start);
-  if (delay <= kReportThreshold) return;
-  speaker.over_budget_time = play_time;
-  if (play_time - speaker.notice_time < kNoticeInterval &&
-      std::chrono::abs(delay - speaker.reported_delay) <= kEstimateTolerance) {
+void SpeakerMonitor::ObserveMix(const ReceivedEmission& emission, TimePoint play_time) {
+  if (emission.mix->is_crowded) {
+    crowd_time_ = play_time;
+  } else if (std::pair(emission.fencing_token, emission.mixer_start) >
+             std::pair(crowd_token_, update_start_)) {
+    CloseAllRuns(play_time, emission.fencing_token, emission.mixer_start);
+  }
+  TrackPlayoutDelay(emission, play_time);
+  const Duration delay = play_time - emission.local_start;
+  for (const SpeakerSummary& summary : emission.mix->speakers) {
+    SpeakerEvents& events = speakers_.GetEntry(summary.speaker_id).events;
+    events.ReportLevel(summary, delay, play_time, observer_);
+    events.CheckDelay(summary, delay, play_time, observer_);
+  }
+}
+
+void SpeakerMonitor::TrackPlayoutDelay(const ReceivedEmission& emission, TimePoint play_time) {
+  const Duration delay = play_time - emission.local_start;
+  const bool is_same_token = emission.fencing_token == playout_.fencing_token;
+  if (is_same_token && std::chrono::abs(delay - playout_.delay) <= kPlayoutTolerance) return;
+  Playout past = std::exchange(playout_, {emission.fencing_token, emission.mixer_start, delay});
+  if (is_same_token) past.end = emission.mixer_start;
+  past.expiry_time = play_time + kHistoryLength;
+  past_playouts_.push_back(past);
+
+  if (is_same_token && delay < past.delay && delay >= checked_delay_ - kMaxUncheckedDecrease)
+    return;
+  checked_delay_ = delay;
+  VisitRuns(emission.fencing_token, emission.mixer_start,
+            [&](const Run& run, SpeakerEvents& events) {
+              events.CheckDelay(run.summary, delay, play_time, observer_);
+            });
+}
+
+void SpeakerMonitor::ObserveCrowdUpdate(TimePoint now, const CrowdUpdate& update) {
+  // A predecessor's update that its successor has overtaken opens no run.
+  const bool is_current = update.fencing_token >= crowd_token_;
+  if (is_current) {
+    if (update.is_first) CloseAllRuns(now, update.fencing_token, update.mix_start);
+    is_crowded_ = true;
+    crowd_token_ = update.fencing_token;
+    update_start_ = update.mix_start;
+    crowd_time_ = std::max(crowd_time_, now);
+  }
+  for (const SpeakerSummary& change : update.changes) {
+    Speaker& speaker = speakers_.GetEntry(change.speaker_id);
+    if (is_current) CloseRun(now, speaker, update.mix_start);
+    if (change.age == CrowdUpdate::kAbsentAge) continue;
+    if (is_current) {
+      speaker.run_summary = change;
+      speaker.run_start = update.mix_start;
+    }
+    CheckNewRun(now, {change, update.fencing_token, update.mix_start}, speaker.events);
+  }
+}
+
+void SpeakerMonitor::CheckNewRun(TimePoint now, const Run& run, SpeakerEvents& events) {
+  const auto check_delay = [&](const Playout& playout) {
+    if (playout.fencing_token == run.fencing_token && playout.end > run.start) {
+      events.CheckDelay(run.summary, playout.delay, now, observer_);
+    }
+  };
+  events.ReportLevel(run.summary, playout_.delay, now, observer_);
+  if (std::pair(run.fencing_token, run.start) <
+      std::pair(playout_.fencing_token, playout_.mix_start)) {
+    std::for_each(past_playouts_.begin(), past_playouts_.end(), check_delay);
+  }
+  check_delay(playout_);
+}
+
+void SpeakerMonitor::CloseRun(TimePoint now, Speaker& speaker, TimePoint end) {
+  if (!speaker.run_start) return;
+  closed_runs_.push_back(
+      {speaker.run_summary, crowd_token_, *speaker.run_start, end, now + kHistoryLength});
+  speaker.run_start.reset();
+  speaker.events.ExtendSpeech(crowd_time_);
+}
+
+void SpeakerMonitor::CloseAllRuns(TimePoint now, uint32_t fencing_token, TimePoint mix_start) {
+  if (!std::exchange(is_crowded_, false)) return;
+  for (Speaker& speaker : speakers_.GetEntries()) {
+    CloseRun(now, speaker, fencing_token == crowd_token_ ? mix_start : kDistantFuture);
+  }
+}
+
+void SpeakerMonitor::ReportDroppedMix(TimePoint now, const ReceivedEmission& emission) {
+  if (emission.mix->is_crowded) {
+    dropped_crowds_.push_back(
+        {emission.fencing_token, emission.mixer_start, emission.local_start, now + kUpdateTimeout});
     return;
   }
-  over_budget_count_ += speaker.notice_time == kDistantPast ? 1 : 0;
-  speaker.notice_time = play_time;
-  speaker.reported_delay = delay;
-  const bool is_achievable = speaker.summary.best_route_ms <= kMaxAchievableRouteMs;
-  observer_.OnNotice({.reason = NoticeReason::kOverBudget,
-                      .start = capture_time - kNoticeTimeTolerance,
-                      .end = capture_time + kNoticeLifetime,
-                      .speaker_id = speaker.summary.speaker_id,
-                      .estimated_delay = delay,
-                      .cause = is_achievable ? DelayCause::kPlacement : DelayCause::kPhysics});
+  for (const SpeakerSummary& summary : emission.mix->speakers)
+    ReportLateFrame(emission.local_start, summary);
 }
 
-void SpeakerMonitor::ExpireSpeakers(TimePoint now) {
-  if (now < expiry_time_) return;
-  const Duration speaking_timeout = IsCrowded() ? kCrowdSpeakingTimeout : kSpeakingTimeout;
-  expiry_time_ = now + speaking_timeout / 2;
-  for (auto entry = speakers_.begin(); entry != speakers_.end();) {
-    auto& [speaker_id, speaker] = *entry;
-    if (speaker.level_time != kDistantPast && now - speaker.heard_time > speaking_timeout) {
-      speaker.level_time = kDistantPast;
-      --speaking_count_;
-      observer_.OnSpeakerStopped(speaker_id);
+void SpeakerMonitor::ReportLateFrame(TimePoint local_start, const SpeakerSummary& summary) {
+  const TimePoint capture_time = local_start - FromCompactDelay(summary.age);
+  observer_.OnNotice({NoticeReason::kLate, capture_time - kNoticeTimeTolerance,
+                      capture_time + kNoticeTimeTolerance, summary.speaker_id});
+}
+
+void SpeakerMonitor::ReportDroppedCrowds(TimePoint now) {
+  std::erase_if(dropped_crowds_, [&](const DroppedMix& mix) {
+    if (now < mix.report_time) {
+      sweep_time_ = std::min(sweep_time_, std::max(mix.report_time, now + kSweepInterval));
+      return false;
     }
-    if (speaker.notice_time != kDistantPast && now - speaker.over_budget_time > kNoticeLifetime) {
-      speaker.notice_time = kDistantPast;
-      --over_budget_count_;
-      observer_.OnOverBudgetCleared(speaker_id);
+    VisitRuns(mix.fencing_token, mix.mix_start, [&](const Run& run, SpeakerEvents& /*events*/) {
+      if (run.start <= mix.mix_start && (mix.mix_start - run.start) % kFrameDuration == 0us) {
+        ReportLateFrame(mix.local_start, run.summary);
+      }
+    });
+    return true;
+  });
+}
+
+void SpeakerMonitor::SweepSpeakers(TimePoint now) {
+  sweep_time_ = now + (is_crowded_ ? kCrowdSweepInterval : kSweepInterval);
+  ReportDroppedCrowds(now);
+  if (now - crowd_time_ > kCrowdTimeout) CloseAllRuns(now, crowd_token_, update_start_);
+  const auto is_expired = [now](const auto& entry) { return now >= entry.expiry_time; };
+  std::erase_if(closed_runs_, is_expired);
+  std::erase_if(past_playouts_, is_expired);
+
+  const bool is_crowd_playing = now - crowd_time_ < kSweepInterval;
+  over_budget_count_ = 0;
+  for (Speaker& speaker : speakers_.GetEntries()) {
+    if (speaker.run_start) speaker.events.ExtendSpeech(crowd_time_);
+    if (speaker.run_start && is_crowd_playing && playout_.fencing_token == crowd_token_) {
+      speaker.events.CheckDelay(speaker.run_summary, playout_.delay, now, observer_);
     }
-    const bool is_unused =
-        speaker.level_time == kDistantPast && speaker.notice_time == kDistantPast;
-    entry = is_unused ? speakers_.erase(entry) : std::next(entry);
+    speaker.events.ExpireEvents(speaker.id, now, observer_);
+    over_budget_count_ += speaker.events.IsOverBudget() ? 1 : 0;
   }
+  speakers_.EraseEntries([](const Speaker& speaker) {
+    return !speaker.run_start && !speaker.events.IsSpeaking() && !speaker.events.IsOverBudget();
+  });
 }
-
-bool SpeakerMonitor::IsCrowded() const { return speaking_count_ >= kMaxUncrowdedVoices; }
 
 }  // namespace localemix

@@ -1,52 +1,89 @@
 #pragma once
 
-#include <unordered_map>
 #include <vector>
 
-#include "client/client_observer.h"
+#include "client/player_table.h"
+#include "client/reorder_buffer.h"
+#include "client/speaker_events.h"
 
 namespace localemix {
 
 // Derives speaking events and over-budget notices from the mixes that a client plays. The client
 // does this, and not the mixer, because only the client knows when a mix was played.
+//
+// A crowded mix and its CrowdUpdates arrive in any order. So each new run is compared with the
+// playout delays since its start, and each new playout delay with the runs that end after it.
 class SpeakerMonitor {
  public:
   explicit SpeakerMonitor(ClientObserver& observer) : observer_(observer) {}
 
-  // `start` is the mix's start time on the client's clock.
-  void ObserveMix(const Mix& mix, TimePoint start, TimePoint play_time);
+  // In these two, `emission` has a mix.
+  void ObserveMix(const ReceivedEmission& emission, TimePoint play_time);
+  // Reports each frame that starts in the mix as late.
+  void ReportDroppedMix(TimePoint now, const ReceivedEmission& emission);
+  void ObserveCrowdUpdate(TimePoint now, const CrowdUpdate& update);
   // Ends the events of speakers who have stopped. Call at least every 100 ms.
-  void ExpireSpeakers(TimePoint now);
+  void ExpireSpeakers(TimePoint now) {
+    if (now >= sweep_time_) SweepSpeakers(now);
+  }
 
-  // Whether there are so many speakers that a mix names only some of them.
-  bool IsCrowded() const;
   uint32_t GetOverBudgetCount() const { return over_budget_count_; }
 
  private:
-  struct Speaker {
+  // A run is the frames that one change of a CrowdUpdate describes. The times of runs, and every
+  // `mix_start`, are on the clock of the mixer that holds the fencing token.
+  struct Run {
     SpeakerSummary summary;
-    TimePoint heard_time{};
-    TimePoint level_time = kDistantPast;  // kDistantPast while not reported as speaking.
-    TimePoint over_budget_time{};
-    TimePoint notice_time = kDistantPast;  // kDistantPast while not reported as over budget.
-    Duration reported_delay{};
-  };
-
-  struct PlayoutChange {
+    uint32_t fencing_token = 0;
     TimePoint start{};
-    TimePoint play_time{};
+    TimePoint end{};
+    TimePoint expiry_time{};  // On the local clock.
+  };
+  struct Speaker {
+    PlayerId id{};
+    SpeakerSummary run_summary;
+    std::optional<TimePoint> run_start;  // Of its open run, under `crowd_token_`.
+    SpeakerEvents events;
+  };
+  struct Playout {
+    uint32_t fencing_token = 0;
+    TimePoint mix_start{};
+    Duration delay{};
+    TimePoint end = kDistantFuture;  // The start of the token's next mix with another delay.
+    TimePoint expiry_time{};
+  };
+  struct DroppedMix {
+    uint32_t fencing_token = 0;
+    TimePoint mix_start{};
+    TimePoint local_start{};
+    TimePoint report_time{};
   };
 
-  void TrackPlayoutDelay(TimePoint start, TimePoint play_time);
-  void CheckDelay(Speaker& speaker, TimePoint start, TimePoint play_time);
+  void TrackPlayoutDelay(const ReceivedEmission& emission, TimePoint play_time);
+  void CheckNewRun(TimePoint now, const Run& run, SpeakerEvents& events);
+  void CloseRun(TimePoint now, Speaker& speaker, TimePoint end);
+  void CloseAllRuns(TimePoint now, uint32_t fencing_token, TimePoint mix_start);
+  // Calls `visitor(run, events)` for the runs under `fencing_token` that end after `mix_start`.
+  template <typename Visitor>
+  void VisitRuns(uint32_t fencing_token, TimePoint mix_start, const Visitor& visitor);
+  void ReportLateFrame(TimePoint local_start, const SpeakerSummary& summary);
+  void ReportDroppedCrowds(TimePoint now);
+  void SweepSpeakers(TimePoint now);
 
+  TimePoint sweep_time_ = kDistantPast;
   ClientObserver& observer_;
-  std::unordered_map<PlayerId, Speaker> speakers_;
+  PlayerTable<Speaker> speakers_;
   uint32_t over_budget_count_ = 0;
-  uint32_t speaking_count_ = 0;
-  std::vector<PlayoutChange> playout_changes_;  // The recent ones, kept only in a crowd.
+  Playout playout_;
+  Duration checked_delay_{};  // The last playout delay that was compared with every run.
+  std::vector<Playout> past_playouts_;
 
-  TimePoint expiry_time_ = kDistantPast;
+  bool is_crowded_ = false;  // Runs may be open.
+  uint32_t crowd_token_ = 0;
+  TimePoint update_start_{};             // CrowdUpdate::mix_start of the last one under that token.
+  TimePoint crowd_time_ = kDistantPast;  // Of the last crowded mix or update.
+  std::vector<Run> closed_runs_;
+  std::vector<DroppedMix> dropped_crowds_;
 };
 
 }  // namespace localemix

@@ -13,6 +13,11 @@ namespace {
 constexpr Duration kWarmUpTime = 200ms;
 constexpr Duration kControlResendMargin = 80ms;
 
+ControlSegment MakeControlSegment(TimePoint now, ClientLink& link, MutableByteView buffer) {
+  return link.GetControlChannel().MakeSegment(
+      now, link.GetClock().GetRoundTrip() + kControlResendMargin, buffer);
+}
+
 }  // namespace
 
 TimePoint DownlinkSender::GetKeepaliveTime(TimePoint last_send_time) {
@@ -39,8 +44,7 @@ void DownlinkSender::SendDuePackets(size_t worker_index, Attachment& attachment)
       AddEmission(attachment, downlink);
     }
     ControlBuffer control_buffer;
-    downlink.control = attachment.link.GetControlChannel().MakeSegment(
-        now, attachment.link.GetClock().GetRoundTrip() + kControlResendMargin, control_buffer);
+    downlink.control = MakeControlSegment(now, attachment.link, control_buffer);
     SendDownlink(worker_index, attachment, downlink, {});
   }
 }
@@ -51,7 +55,13 @@ void DownlinkSender::SendMix(size_t worker_index, Attachment& attachment, const 
   Emission& emission = AddEmission(attachment, downlink);
   emission.mix = mix;
   if (attachment.state.is_audited) emission.manifest.emplace();
-  downlink.control = attachment.link.GetControlChannel().MakeAcknowledgement();
+  ControlBuffer control_buffer;
+  const size_t free_size =
+      kMaxPacketBodySize -
+      std::min(GetSerializedSize(mix) + kMaxDownlinkOverhead, kMaxPacketBodySize);
+  downlink.control =
+      MakeControlSegment(context_.now, attachment.link,
+                         {control_buffer.data(), std::min(free_size, control_buffer.size())});
   SendDownlink(worker_index, attachment, downlink, manifest);
 }
 

@@ -128,6 +128,12 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     sender_.SendMix(worker_index, context_.attachments.GetAttachment(listener), mix, manifest);
   }
 
+  void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) override {
+    Attachment& attachment = context_.attachments.GetAttachment(listener);
+    update.fencing_token = attachment.emission.token;
+    attachment.link.QueueMessage(update);
+  }
+
   void EmitNotice(ListenerIndex listener, const Notice& notice) override {
     context_.attachments.GetAttachment(listener).notices.AddNotice(notice);
   }

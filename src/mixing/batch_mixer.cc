@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "audio/tagged_codec.h"
-#include "mixing/mix_description.h"
 
 namespace localemix {
 namespace {
@@ -22,8 +21,8 @@ Head LocateHead(const VerifiedPose& pose, TimePoint time) {
 BatchMixer::BatchMixer(const MixContext& context, size_t worker_index)
     : context_(context),
       worker_index_(worker_index),
-      channels_(kMaxKernelRows * kFrameSamples),
-      ramps_(kMaxKernelRows * kFrameSamples),
+      channels_(2 * kGroupSize * kFrameSamples),
+      ramps_(2 * kGroupSize * kFrameSamples),
       stereo_(2 * kFrameSamples) {}
 
 void BatchMixer::MixListeners(std::span<MixListener* const> listeners) {
@@ -47,9 +46,6 @@ void BatchMixer::AddCounters(MixEngineCounters& counters) const {
 }
 
 void BatchMixer::MixScene(const Scene& scene, std::span<MixListener* const> listeners) {
-  gain_stride_ = RoundUp(scene.segments.size(), kMaxLanes);
-  gains_.resize(std::max(gains_.size(), kMaxKernelRows * gain_stride_));
-  gain_changes_.resize(gains_.size());
   for (MixListener* listener : listeners) {
     const VoiceSelection selection = selector_.SelectVoices(scene, *listener);
     counters_.mixed_pair_slots += selection.columns.size() * scene.window.length;
@@ -62,9 +58,6 @@ void BatchMixer::MixScene(const Scene& scene, std::span<MixListener* const> list
 
 void BatchMixer::AddToGroup(const Scene& scene, const VoiceSelection& selection,
                             MixListener& listener) {
-  const size_t offset = 2 * group_size_ * gain_stride_;
-  const MatrixView gains{&gains_[offset], gain_stride_};
-  const MatrixView gain_changes{&gain_changes_[offset], gain_stride_};
   const Perspective current{LocateHead(listener.pose, scene.current_time),
                             ChooseCueRadius(context_.world, selection.columns.size())};
   if (scene.window.is_first) {
@@ -74,28 +67,36 @@ void BatchMixer::AddToGroup(const Scene& scene, const VoiceSelection& selection,
   const Perspective previous{
       LocateHead(std::exchange(listener.mixed_pose, listener.pose), scene.previous_time),
       std::exchange(listener.cue_radius, current.cue_radius)};
-  ComputeGains(context_.world, current.head, scene.current_positions, selection.volumes, gains);
-  ComputeGains(context_.world, previous.head, scene.previous_positions, selection.volumes,
-               gain_changes);
-  SubtractGains(gains, gain_stride_, gain_changes);
+  std::span near_columns =
+      selector_.ListNearColumns(std::max(current.cue_radius, previous.cue_radius));
+  near_columns = near_columns.first(std::min(near_columns.size(), kMaxCuedVoices));
 
-  PendingMix& pending = group_[group_size_++];
+  const size_t index = group_size_++;
+  PendingMix& pending = group_[index];
   pending.listener = &listener;
-  ComputeEarTaps(scene, selection, context_.layout, current, previous, gains, gain_changes,
-                 pending.taps);
-  DescribeMix(scene, selection, current.cue_radius, context_.now, listener, pending.mix);
+  describer_.DescribeMix(scene, selection.columns, near_columns, listener, pending.mix);
+  ComputeGains(context_.world, {current.head, scene.current_positions},
+               {previous.head, scene.previous_positions}, selection.volumes,
+               pending.mix.is_crowded ? RampRule::kCrowd : RampRule::kFewVoices, gains_[index],
+               gain_changes_[index]);
+  ComputeEarTaps(scene, near_columns, context_.layout, current, previous, gains_[index],
+                 gain_changes_[index], pending.taps);
   pending.manifest.clear();
-  if (listener.settings.is_audited) WriteManifest(scene, selection, gains, pending.manifest);
+  if (listener.settings.is_audited)
+    WriteManifest(scene, selection.columns, gains_[index], pending.manifest);
+}
+
+void BatchMixer::MultiplyGroup(const Scene& scene, std::span<const SparseGains> gains,
+                               size_t sample_count, MatrixView output) const {
+  std::fill(output.GetRow(0), output.GetRow(2 * group_size_), 0.0F);
+  MultiplyGains(gains.first(group_size_), scene.sources, sample_count, output);
 }
 
 void BatchMixer::RenderGroup(const Scene& scene) {
   const size_t sample_count = context_.layout.CountSamples(scene.window.length * kSlotDuration);
   const size_t row_count = 2 * group_size_;
   const MatrixView channels{channels_.data(), RoundUp(sample_count, kTileSamples)};
-  if (!MultiplyGains({gains_.data(), gain_stride_}, row_count, scene.sources, sample_count,
-                     channels)) {
-    std::fill(channels.GetRow(0), channels.GetRow(row_count), 0.0F);
-  }
+  MultiplyGroup(scene, gains_, sample_count, channels);
   for (size_t row = 0; row < row_count; ++row) {
     AddTaps(group_[row / 2].taps[row % 2].steady, sample_count, channels.GetRow(row));
   }
@@ -109,14 +110,10 @@ void BatchMixer::RenderGroup(const Scene& scene) {
 // Cross-fades from the previous mix's gains and cues by adding their difference, faded out.
 void BatchMixer::AddRamps(const Scene& scene, size_t ramp_size, MatrixView channels) {
   const MatrixView ramps{ramps_.data(), ramp_size};
-  const bool has_gain_changes = MultiplyGains({gain_changes_.data(), gain_stride_}, 2 * group_size_,
-                                              scene.sources, ramp_size, ramps);
+  MultiplyGroup(scene, gain_changes_, ramp_size, ramps);
   for (size_t row = 0; row < 2 * group_size_; ++row) {
     const std::span<const Tap> taps = group_[row / 2].taps[row % 2].ramp;
-    if (!has_gain_changes) {
-      if (taps.empty()) continue;
-      std::fill_n(ramps.GetRow(row), ramp_size, 0.0F);
-    }
+    if (taps.empty() && gain_changes_[row / 2].size == 0) continue;
     AddTaps(taps, ramp_size, ramps.GetRow(row));
     AddFadingOut({ramps.GetRow(row), ramp_size}, channels.GetRow(row));
   }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "mixing/ear_cues.h"
+#include "mixing/mix_description.h"
 
 namespace localemix {
 
@@ -11,7 +12,7 @@ namespace localemix {
 class BatchMixer {
  public:
   // The listeners that share one pass of the kernel over a scene's samples.
-  static constexpr size_t kGroupSize = kMaxKernelRows / 2;
+  static constexpr size_t kGroupSize = 24;
 
   BatchMixer(const MixContext& context, size_t worker_index);
 
@@ -34,6 +35,8 @@ class BatchMixer {
   void MixScene(const Scene& scene, std::span<MixListener* const> listeners);
   void AddToGroup(const Scene& scene, const VoiceSelection& selection, MixListener& listener);
   void RenderGroup(const Scene& scene);
+  void MultiplyGroup(const Scene& scene, std::span<const SparseGains> gains, size_t sample_count,
+                     MatrixView output) const;
   void AddRamps(const Scene& scene, size_t ramp_size, MatrixView channels);
   void EmitMix(PendingMix& pending, const float* left, const float* right, size_t sample_count);
   ByteView EncodeMix(MixListener& listener, std::span<const float> samples, Duration duration);
@@ -42,14 +45,14 @@ class BatchMixer {
   size_t worker_index_;
   SceneBuilder scene_builder_{context_};
   VoiceSelector selector_{context_};
+  MixDescriber describer_{context_};
   MixEngineCounters counters_;
 
   std::array<PendingMix, kGroupSize> group_;
   size_t group_size_ = 0;
+  std::array<SparseGains, kGroupSize> gains_;
+  std::array<SparseGains, kGroupSize> gain_changes_;
   // These matrices have a row for each ear of each listener in the group.
-  size_t gain_stride_ = 0;
-  AlignedSamples gains_;
-  AlignedSamples gain_changes_;
   AlignedSamples channels_;
   AlignedSamples ramps_;
 

@@ -16,8 +16,7 @@ void DecodeQueue::DecodeFrames() {
               [&](std::span<Speaker* const> speakers, size_t worker_index) {
                 for (Speaker* speaker : speakers) {
                   const size_t frame_count = std::exchange(speaker->requested_frame_count, 0);
-                  speaker->decoder.DecodeLastFrames(speaker->buffer, frame_count,
-                                                    counts_[worker_index]);
+                  speakers_.DecodeFrames(*speaker, frame_count, counts_[worker_index]);
                 }
               });
   requested_.clear();

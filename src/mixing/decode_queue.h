@@ -10,8 +10,8 @@ namespace localemix {
 // Collects the frames that listeners need, and decodes each of them once, in parallel.
 class DecodeQueue {
  public:
-  explicit DecodeQueue(WorkerPool& workers)
-      : workers_(workers), counts_(workers.GetWorkerCount()) {}
+  DecodeQueue(SpeakerTable& speakers, WorkerPool& workers)
+      : speakers_(speakers), workers_(workers), counts_(workers.GetWorkerCount()) {}
 
   // Requests the speaker's last `frame_count` released frames, at least 1. Call DecodeFrames before
   // another is released.
@@ -23,6 +23,7 @@ class DecodeQueue {
  private:
   static constexpr size_t kSpeakersPerTask = 3;
 
+  SpeakerTable& speakers_;
   WorkerPool& workers_;
   std::vector<Speaker*> requested_;
   std::vector<DecodeCounts> counts_;  // By worker.

@@ -59,30 +59,29 @@ float ChooseCueRadius(const WorldSettings& world, size_t voice_count) {
   return world.hearing_range * std::sqrt(area_share);
 }
 
-void ComputeEarTaps(const Scene& scene, const VoiceSelection& selection, SampleLayout layout,
-                    const Perspective& current, const Perspective& previous, MatrixView gains,
-                    MatrixView gain_changes, std::span<EarTaps, 2> taps) {
+void ComputeEarTaps(const Scene& scene, std::span<const uint32_t> near_columns, SampleLayout layout,
+                    const Perspective& current, const Perspective& previous,
+                    const SparseGains& gains, const SparseGains& gain_changes,
+                    std::span<EarTaps, 2> taps) {
   for (EarTaps& ear_taps : taps) {
     ear_taps.steady.clear();
     ear_taps.ramp.clear();
   }
-  const float radius = std::max(current.cue_radius, previous.cue_radius);
-  size_t voice_count = 0;
-  for (const uint32_t column : selection.columns) {
-    if (selection.distances[column] > radius) continue;
+  for (const uint32_t column : near_columns) {
+    const std::array<float, 2> ear_gains = gains.GetGains(column);
+    const std::array<float, 2> ear_changes = gain_changes.GetGains(column);
     const float* samples = scene.sources[column];
     const auto cues = ComputeCues(current, scene.current_positions.GetPosition(column), layout);
     const auto previous_cues =
         ComputeCues(previous, scene.previous_positions.GetPosition(column), layout);
     for (size_t ear = 0; ear < 2; ++ear) {
-      const float gain = gains.GetRow(ear)[column];
-      const float change = gain_changes.GetRow(ear)[column];
+      const float gain = ear_gains[ear];
+      const float change = ear_changes[ear];
       AddCorrection(cues[ear], samples, gain, layout, taps[ear].steady);
       if (change == 0 && cues[ear] == previous_cues[ear]) continue;
       AddCorrection(previous_cues[ear], samples, gain + change, layout, taps[ear].ramp);
       AddCorrection(cues[ear], samples, -gain, layout, taps[ear].ramp);
     }
-    if (++voice_count == kMaxCuedVoices) return;
   }
 }
 

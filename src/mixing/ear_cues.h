@@ -30,10 +30,11 @@ struct Perspective {
 
 float ChooseCueRadius(const WorldSettings& world, size_t voice_count);
 
-// Rows 0 and 1 of `gains` are the listener's, and those of `gain_changes` the previous mix's gains
-// minus them. Fills `taps`, left ear first.
-void ComputeEarTaps(const Scene& scene, const VoiceSelection& selection, SampleLayout layout,
-                    const Perspective& current, const Perspective& previous, MatrixView gains,
-                    MatrixView gain_changes, std::span<EarTaps, 2> taps);
+// `near_columns` are at most kMaxCuedVoices heard columns within either cue radius, and
+// `gain_changes` the previous mix's gains minus `gains`. Fills `taps`, left ear first.
+void ComputeEarTaps(const Scene& scene, std::span<const uint32_t> near_columns, SampleLayout layout,
+                    const Perspective& current, const Perspective& previous,
+                    const SparseGains& gains, const SparseGains& gain_changes,
+                    std::span<EarTaps, 2> taps);
 
 }  // namespace localemix

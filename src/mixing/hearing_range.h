@@ -26,9 +26,9 @@ inline float GetStaleMargin(const VerifiedPose& pose, TimePoint now) {
 }
 
 // An upper bound on how far a pair whose speed limits add up to `speed` can have left the range
-// while `frame`, or one that is missing before it, was on its way.
-inline float GetNoticeMargin(const BufferedFrame& frame, float speed, TimePoint now) {
-  const float seconds = ToSeconds(now - frame.GetGapStart() - kDeliveryAllowance);
+// while a frame that was captured at `capture_time` was on its way.
+inline float GetNoticeMargin(TimePoint capture_time, float speed, TimePoint now) {
+  const float seconds = ToSeconds(now - capture_time - kDeliveryAllowance);
   return std::clamp(speed * seconds, 0.0F, kMaxNoticeMargin);
 }
 

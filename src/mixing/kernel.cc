@@ -3,6 +3,8 @@
 #include <array>
 #include <cstdint>
 
+#include "protocol/media.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "mixing/kernel.cc"
 #include <hwy/foreach_target.h>  // Compiles this file once for each instruction set.
@@ -19,118 +21,121 @@ constexpr size_t kLanes = hn::MaxLanes(kTag);
 using Vector = hn::Vec<decltype(kTag)>;
 
 constexpr size_t kTileVectors = kTileSamples / kMaxLanes;
-// A tile's accumulators take 24 of AVX-512's 32 registers, or 12 of 16.
-constexpr size_t kTileRows = kLanes == kMaxLanes ? 8 : 4;
-// The sources of one pass over the output. They stay in the L1 cache for all of its rows.
-constexpr size_t kBlockColumns = 16;
+// The accumulators of both ears take 12 registers. Wider tiles are no faster with AVX-512.
+constexpr size_t kWideTileVectors = 6;
 
-struct Block {
-  std::array<const float*, kBlockColumns> sources;
-  // A crowd's samples exceed the L2 cache, so each block prefetches those of the next.
-  std::array<const float*, kBlockColumns> next_sources;
-  std::array<std::array<float, kMaxKernelRows>, kBlockColumns> gains;
-  size_t column_count = 0;
-  bool is_first = true;
-};
-
-template <size_t Rows>
-HWY_INLINE void MultiplyTile(const Block& block, size_t first_row, size_t offset,
-                             MatrixView output) {
-  const auto get_output = [&](size_t index) {
-    return output.GetRow(first_row + index / kTileVectors) + offset + index % kTileVectors * kLanes;
-  };
-  Vector sums[Rows * kTileVectors];
-#pragma GCC unroll 24
-  for (size_t index = 0; index < Rows * kTileVectors; ++index) {
-    sums[index] = block.is_first ? hn::Zero(kTag) : hn::LoadU(kTag, get_output(index));
-  }
-  for (size_t column = 0; column < block.column_count; ++column) {
-#pragma GCC unroll 24
-    for (size_t index = 0; index < Rows * kTileVectors; ++index) {
-      const size_t sample_index = offset + index % kTileVectors * kLanes;
-      const Vector samples = hn::LoadU(kTag, block.sources[column] + sample_index);
-      const float gain = block.gains[column][first_row + index / kTileVectors];
-      sums[index] = hn::MulAdd(hn::Set(kTag, gain), samples, sums[index]);
-    }
-    for (size_t index = 0; index < kTileVectors * kLanes; index += kMaxLanes) {
-      __builtin_prefetch(block.next_sources[column] + offset + index, 0, /*locality=*/2);
-    }
-  }
-#pragma GCC unroll 24
-  for (size_t index = 0; index < Rows * kTileVectors; ++index) {
-    hn::StoreU(sums[index], kTag, get_output(index));
-  }
+// GCC would repeat the load in each multiply-add that uses it, which saturates the load ports.
+HWY_INLINE Vector LoadOnce(const float* samples) {
+  Vector values = hn::LoadU(kTag, samples);
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+  asm("" : "+v"(values.raw));
+#endif
+  return values;
 }
 
-void MultiplyBlock(const Block& block, size_t row_count, size_t sample_count, MatrixView output) {
-  for (size_t offset = 0; offset < sample_count; offset += kTileVectors * kLanes) {
-    size_t row = 0;
-    for (; row + kTileRows <= row_count; row += kTileRows) {
-      MultiplyTile<kTileRows>(block, row, offset, output);
-    }
-    for (; row < row_count; row += 2) MultiplyTile<2>(block, row, offset, output);
-  }
-}
-
-// Iterates over the columns of a matrix that have a gain other than 0.
-class ColumnFinder {
+// The pairs of cache lines of the next block of sources. A crowd's samples exceed the L2 cache, so
+// each step of the kernel prefetches one pair.
+class PrefetchList {
  public:
-  using Columns = std::array<uint32_t, kBlockColumns>;
-
-  ColumnFinder(MatrixView gains, size_t row_count, size_t column_count)
-      : gains_(gains), row_count_(row_count), column_count_(column_count) {}
-
-  // Fills a prefix of `columns`, and returns its size.
-  size_t FindNextColumns(Columns& columns) {
-    for (size_t count = 0; count < kBlockColumns; ++count) {
-      for (; bits_ == 0; end_ += kLanes) {
-        if (end_ >= column_count_) return count;
-        bits_ = LoadBits();
-      }
-      columns[count] = end_ - kLanes + hwy::Num0BitsBelowLS1Bit_Nonzero32(bits_);
-      bits_ &= bits_ - 1;
+  // Alternates between the sources, so that their TLB misses overlap.
+  std::span<const float* const> ListLines(const float* const* sources, uint64_t column_mask,
+                                          size_t sample_count) {
+    size_t count = 0;
+    for (; column_mask != 0; column_mask &= column_mask - 1)
+      firsts_[count++] = sources[std::countr_zero(column_mask)];
+    const float** end = lines_.data();
+    for (size_t offset = 0; offset < sample_count; offset += 2 * kMaxLanes, end += count) {
+      for (size_t index = 0; index < count; ++index) end[index] = firsts_[index] + offset;
     }
-    return kBlockColumns;
+    return {lines_.data(), end};
   }
 
  private:
-  uint32_t LoadBits() const {
-    Vector magnitudes = hn::Zero(kTag);
-    for (size_t row = 0; row < row_count_; ++row) {
-      magnitudes += hn::Abs(hn::LoadU(kTag, gains_.GetRow(row) + end_));
-    }
-    std::array<uint8_t, 8> mask{};
-    hn::StoreMaskBits(kTag, magnitudes > hn::Zero(kTag), mask.data());
-    return mask[0] | mask[1] << 8;
-  }
-
-  MatrixView gains_;
-  size_t row_count_;
-  size_t column_count_;
-  size_t end_ = 0;
-  uint32_t bits_ = 0;  // The unvisited columns among the kLanes before `end_`.
+  std::array<const float*, SparseGains::kBlockColumns> firsts_;
+  std::array<const float*, SparseGains::kBlockColumns * kFrameSamples / (2 * kMaxLanes)> lines_;
 };
 
-bool MultiplyGainsImpl(MatrixView gains, size_t row_count, std::span<const float* const> sources,
-                       size_t sample_count, MatrixView output) {
-  ColumnFinder finder(gains, row_count, sources.size());
-  ColumnFinder::Columns columns;
-  Block block;
-  for (size_t count = finder.FindNextColumns(columns); count > 0; block.is_first = false) {
-    block.column_count = count;
-    for (size_t index = 0; index < count; ++index) {
-      block.next_sources[index] = block.sources[index] = sources[columns[index]];
-      for (size_t row = 0; row < row_count; ++row) {
-        block.gains[index][row] = gains.GetRow(row)[columns[index]];
+// The sources of one block stay in the L1 cache while each listener adds a tile of them.
+struct BlockProduct {
+  std::span<const SparseGains> gains;
+  size_t block_index = 0;
+  const float* const* sources = nullptr;
+  MatrixView output;
+  std::span<const float* const> prefetch_lines;
+
+  template <size_t Vectors>
+  HWY_NOINLINE void MultiplyTile(size_t listener, size_t offset) {
+    const SparseGains::Block block = gains[listener].blocks[block_index];
+    float* left_output = output.GetRow(2 * listener) + offset;
+    float* right_output = output.GetRow(2 * listener + 1) + offset;
+    const float* left_gain = &gains[listener].left[block.offset];
+    const float* right_gain = &gains[listener].right[block.offset];
+    auto line = prefetch_lines.begin();
+    Vector left_sums[Vectors];
+    Vector right_sums[Vectors];
+#pragma GCC unroll 6
+    for (size_t index = 0; index < Vectors; ++index) {
+      left_sums[index] = hn::LoadU(kTag, left_output + index * kLanes);
+      right_sums[index] = hn::LoadU(kTag, right_output + index * kLanes);
+    }
+    for (uint64_t mask = block.column_mask; mask != 0; mask &= mask - 1) {
+      const float* source = sources[std::countr_zero(mask)] + offset;
+      const Vector left = hn::Set(kTag, *left_gain++);
+      const Vector right = hn::Set(kTag, *right_gain++);
+      if (line != prefetch_lines.end()) {
+        __builtin_prefetch(*line, 0, /*locality=*/2);
+        __builtin_prefetch(*line++ + kMaxLanes, 0, /*locality=*/2);
+      }
+      asm("" : "+r"(source));  // Or GCC spends a register on the offset of each load.
+#pragma GCC unroll 6
+      for (size_t index = 0; index < Vectors; ++index) {
+        const Vector samples = LoadOnce(source + index * kLanes);
+        left_sums[index] = hn::MulAdd(left, samples, left_sums[index]);
+        right_sums[index] = hn::MulAdd(right, samples, right_sums[index]);
       }
     }
-    count = finder.FindNextColumns(columns);
-    for (size_t index = 0; index < count; ++index) {
-      block.next_sources[index] = sources[columns[index]];
+#pragma GCC unroll 6
+    for (size_t index = 0; index < Vectors; ++index) {
+      hn::StoreU(left_sums[index], kTag, left_output + index * kLanes);
+      hn::StoreU(right_sums[index], kTag, right_output + index * kLanes);
     }
-    MultiplyBlock(block, row_count, sample_count, output);
+    prefetch_lines = {line, prefetch_lines.end()};
   }
-  return !block.is_first;
+
+  // Adds the tiles from `offset` on that end by `end`, and advances `offset`.
+  template <size_t Vectors>
+  void MultiplyTiles(size_t& offset, size_t end) {
+    for (; offset + Vectors * kLanes <= end; offset += Vectors * kLanes) {
+      for (size_t listener = 0; listener < gains.size(); ++listener) {
+        if (gains[listener].blocks[block_index].column_mask != 0)
+          MultiplyTile<Vectors>(listener, offset);
+      }
+    }
+  }
+};
+
+uint64_t UniteColumnMasks(std::span<const SparseGains> gains, size_t block_index) {
+  uint64_t mask = 0;
+  for (const SparseGains& rows : gains) mask |= rows.blocks[block_index].column_mask;
+  return mask;
+}
+
+void MultiplyGainsImpl(std::span<const SparseGains> gains, std::span<const float* const> sources,
+                       size_t sample_count, MatrixView output) {
+  constexpr size_t kColumns = SparseGains::kBlockColumns;
+  PrefetchList prefetch_list;
+  for (size_t index = 0; index * kColumns < sources.size(); ++index) {
+    BlockProduct product{gains, index, &sources[index * kColumns], output};
+    if ((index + 1) * kColumns < sources.size()) {
+      product.prefetch_lines = prefetch_list.ListLines(
+          &sources[(index + 1) * kColumns], UniteColumnMasks(gains, index + 1), sample_count);
+    }
+    size_t offset = 0;
+    product.MultiplyTiles<kWideTileVectors>(offset, sample_count);
+
+    product.MultiplyTiles<kTileVectors>(offset, sample_count + kLanes - 1);
+    product.MultiplyTiles<1>(offset, sample_count + kLanes - 1);
+  }
 }
 
 void AddTapsImpl(std::span<const Tap> taps, size_t sample_count, float* output) {
@@ -196,9 +201,9 @@ HWY_EXPORT(AddFadingOutImpl);
 HWY_EXPORT(InterleaveChannelsImpl);
 HWY_EXPORT(ComputeMeanSquareImpl);
 
-bool MultiplyGains(MatrixView gains, size_t row_count, std::span<const float* const> sources,
+void MultiplyGains(std::span<const SparseGains> gains, std::span<const float* const> sources,
                    size_t sample_count, MatrixView output) {
-  return HWY_DYNAMIC_DISPATCH(MultiplyGainsImpl)(gains, row_count, sources, sample_count, output);
+  HWY_DYNAMIC_DISPATCH(MultiplyGainsImpl)(gains, sources, sample_count, output);
 }
 
 void AddTaps(std::span<const Tap> taps, size_t sample_count, float* output) {

@@ -2,8 +2,11 @@
 
 // The SIMD loops over samples. Each is dispatched at run time to the best instruction set.
 
+#include <array>
+#include <bit>
 #include <boost/align/aligned_allocator.hpp>
 #include <cstddef>
+#include <cstdint>
 #include <span>
 #include <vector>
 
@@ -12,7 +15,6 @@ namespace localemix {
 inline constexpr size_t kMaxLanes = 16;
 // The loops read and write whole tiles, so every buffer extends to a multiple of this.
 inline constexpr size_t kTileSamples = 3 * kMaxLanes;
-inline constexpr size_t kMaxKernelRows = 16;
 
 using AlignedSamples =
     std::vector<float, boost::alignment::aligned_allocator<float, kMaxLanes * sizeof(float)>>;
@@ -29,11 +31,32 @@ struct MatrixView {
   float* GetRow(size_t row) const { return data + row * stride; }
 };
 
-// output[row][n] = the sum over columns of gains[row][column] * sources[column][n]. Columns whose
-// gains are all 0 are skipped. `row_count` is even and at most kMaxKernelRows, and the rows of
-// `gains` are padded with zeros to a multiple of kMaxLanes. If every gain is 0, returns false and
-// leaves `output` unchanged.
-bool MultiplyGains(MatrixView gains, size_t row_count, std::span<const float* const> sources,
+// One listener's left and right rows of a gain matrix, without the columns that it does not hear.
+struct SparseGains {
+  static constexpr size_t kBlockColumns = 64;
+  struct Block {
+    uint64_t column_mask = 0;
+    uint32_t offset = 0;  // Of its first gain in `left` and `right`.
+  };
+
+  std::vector<Block> blocks;
+  AlignedSamples left;
+  AlignedSamples right;
+  size_t size = 0;  // The elements of `left` and `right` that are in use.
+
+  std::array<float, 2> GetGains(size_t column) const {
+    const Block block = blocks[column / kBlockColumns];
+    const uint64_t bit = uint64_t{1} << column % kBlockColumns;
+    if ((block.column_mask & bit) == 0) return {};
+    const size_t index = block.offset + std::popcount(block.column_mask & (bit - 1));
+    return {left[index], right[index]};
+  }
+};
+
+// output[2 * index][n] += the sum over the columns of gains[index] of left gain *
+// sources[column][n], and likewise the next row with the right gains. All `gains` have the same
+// number of blocks.
+void MultiplyGains(std::span<const SparseGains> gains, std::span<const float* const> sources,
                    size_t sample_count, MatrixView output);
 
 struct Tap {

@@ -6,7 +6,7 @@
 #include "mixing/mix_engine.h"
 #include "mixing/mix_length_policy.h"
 #include "mixing/resume_filter.h"
-#include "mixing/summary_history.h"
+#include "mixing/speaker_table.h"
 
 namespace localemix {
 
@@ -33,7 +33,9 @@ struct MixListener {
   TimePoint teleport_time = kDistantPast;
   TimePoint listening_since = kDistantPast;  // Earlier frames are not reported as missing.
   ResumeFilter resume_filter;
-  SummaryHistory summary_history;
+  // In a crowd: the age that its client assumes for each Speaker::active_index,
+  // or CrowdUpdate::kAbsentAge.
+  std::optional<std::vector<CompactDelay>> crowd_ages;
 
   MixLengthPolicy length_policy;
   Limiter limiter;

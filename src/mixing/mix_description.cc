@@ -1,152 +1,166 @@
 #include "mixing/mix_description.h"
 
 #include <algorithm>
-#include <bit>
 
-#include "base/random.h"
 #include "base/serialization.h"
 
 namespace localemix {
 namespace {
 
-// In a crowd, each speaker is summarized once in a period of frames, which is a power of 2.
-constexpr size_t kNearPeriod = 4;
-constexpr size_t kMaxPeriod = 64;
-// The codecs' look-ahead, and the error of the listener's reported playout delay.
-constexpr Duration kDelayMargin = 15ms;
+constexpr CompactDelay kAbsentAge = CrowdUpdate::kAbsentAge;
+constexpr CompactDelay kAgeTolerance = ToCompactDelay(1ms);
+constexpr uint32_t kNearLevelPeriod = 4;  // Frames.
+constexpr size_t kAgeBlockSize = 32;
 
-size_t ChoosePeriod(size_t voice_count) {
-  // The rotation takes up to half of its summaries, and all of them before it slows further.
-  return std::max(std::min(std::bit_ceil(2 * voice_count / kMaxUncrowdedVoices), kMaxPeriod),
-                  std::bit_ceil(voice_count / kMaxUncrowdedVoices));
+// The age that the segment's frame had in the mix in which it started.
+CompactDelay GetStartAge(const SceneSegment& segment) {
+  return std::max(segment.age - segment.part_index * ToCompactDelay(kPartDuration), 0);
 }
 
-// A speaker whose delay changes has two segments, of which one fades out.
-bool IsCrowded(const Scene& scene, std::span<const uint32_t> columns) {
-  size_t voice_count = 0;
-  for (const uint32_t column : columns) {
-    if (scene.segments[column].blend != Blend::kFadeOut) ++voice_count;
-    if (voice_count > kMaxUncrowdedVoices) return true;
-  }
-  return false;
+bool IsAgeChange(CompactDelay from, CompactDelay to) {
+  return static_cast<CompactDelay>(to - from + kAgeTolerance) > 2 * kAgeTolerance;
 }
 
-// Keeps a pseudorandom subset if more columns are offered than fit, so that none always loses.
-template <size_t Capacity>
-struct ColumnSample {
-  BoundedVector<uint32_t, Capacity> columns;
-  size_t offered_count = 0;
-
-  void OfferColumn(uint32_t column, Slot slot) {
-    if (++offered_count <= Capacity) return columns.push_back(column);
-    const size_t index = HashInteger(slot ^ (uint64_t{column} << 32)) % offered_count;
-    if (index < columns.size()) columns[index] = column;
+// Compares kAgeBlockSize ages. It has no early exit, so that the compiler vectorizes it.
+bool HasAgeChange(const CompactDelay* from, const CompactDelay* to) {
+  uint16_t change_count = 0;
+  for (size_t index = 0; index < kAgeBlockSize; ++index) {
+    change_count += IsAgeChange(from[index], to[index]) ? 1 : 0;
   }
-};
+  return change_count > 0;
+}
 
-// Appends the summaries of one mix.
-struct SummaryWriter {
+}  // namespace
+
+struct MixDescriber::Job {
   const Scene& scene;
-  const VoiceSelection& selection;
+  std::span<const uint32_t> columns;
   TimePoint now;
   MixListener& listener;
-  Mix& mix;
-  size_t encoded_size = 0;
 
-  // Returns false if the summary does not fit.
-  bool AddSummary(const SceneSegment& segment) {
-    PairDelay delay = listener.EstimateDelay(*segment.speaker, *segment.frame);
-    delay.voice_count = selection.columns.size();
+  SpeakerSummary SummarizeColumn(uint32_t column) const {
+    const FrameRecord& frame = *scene.segments[column].frame;
+    PairDelay delay = listener.EstimateDelay(*frame.speaker, frame.GetFrame());
+    delay.voice_count = columns.size();
     listener.length_policy.ObservePair(now, delay);
     // A route that is not yet measured is no evidence for the cause `physics`.
     const bool is_measured = delay.best_route < FromCompactDelay(kUnreachable);
     const uint8_t best_route_ms =
         is_measured ? std::min<int64_t>(delay.best_route / 1ms, UINT8_MAX) : 0;
-    const SpeakerSummary summary{segment.speaker_id, segment.age, best_route_ms, segment.level};
-    encoded_size += GetSerializedSize(summary);
-    if (mix.speakers.full() || encoded_size > kMaxSummariesSize) return false;
-    mix.speakers.push_back(summary);
-    return true;
+    return {frame.speaker_id, GetStartAge(scene.segments[column]), best_route_ms, frame.level};
   }
 
-  void SummarizeAllFrames() {
-    listener.summary_history = {};
-    for (const uint32_t column : selection.columns) {
-      if (scene.segments[column].part_index == 0) AddSummary(scene.segments[column]);
-    }
-  }
-
-  // The client assumes that an age holds until the speaker's next summary. So changed ages come
-  // first, led by those that may be over budget. One that does not fit is offered again.
-  void SummarizeCrowd(float near_radius) {
-    const Slot slot = scene.window.slot;
-    const size_t period = ChoosePeriod(selection.columns.size());
-    const Duration safe_age = kDelayBudget - kDelayMargin - listener.settings.playout_delay;
-    ColumnSample<kMaxSpeakerSummaries> at_risk;
-    ColumnSample<kMaxSpeakerSummaries> changed;
-    ColumnSample<kMaxUncrowdedVoices> rotating;
-    for (const uint32_t column : selection.columns) {
+  void SampleCrowd(std::span<const uint32_t> near_columns, Mix& mix) const {
+    for (const uint32_t column : near_columns) {
       const SceneSegment& segment = scene.segments[column];
-      if (segment.part_index != 0) continue;
-      const bool is_near = selection.distances[column] <= near_radius;
-      const size_t speaker_period = is_near ? std::min(period, kNearPeriod) : period;
-      // A frame that fades out must not replace the summary of its successor.
-      const bool is_due =
-          (segment.rotation & (speaker_period - 1)) == 0 && segment.blend != Blend::kFadeOut;
-      if (listener.summary_history.ObserveFrame(segment.speaker_index, segment.rotation,
-                                                segment.age)) {
-        (FromCompactDelay(segment.age) > safe_age ? at_risk : changed).OfferColumn(column, slot);
-      } else if (is_due) {
-        rotating.OfferColumn(column, slot);
+      if (segment.part_index == 0 && segment.frame->sequence % kNearLevelPeriod == 0) {
+        mix.speakers.push_back(SummarizeColumn(column));
       }
     }
-    AddCrowdSummaries(at_risk.columns);
-    AddCrowdSummaries(changed.columns);
-    AddCrowdSummaries(rotating.columns);
-  }
-
-  void AddCrowdSummaries(std::span<const uint32_t> columns) {
-    for (const uint32_t column : columns) {
-      const SceneSegment& segment = scene.segments[column];
-      if (!AddSummary(segment)) return;
-      listener.summary_history.RecordSummary(segment.speaker_index, segment.age);
+    // One further column for each part of the mix.
+    for (int offset = 0; offset < scene.window.length; offset += kSlotsPerPart) {
+      const size_t index = static_cast<size_t>(scene.window.slot + offset) / kSlotsPerPart;
+      mix.speakers.push_back(SummarizeColumn(columns[index % columns.size()]));
     }
   }
 };
 
-}  // namespace
-
-void DescribeMix(const Scene& scene, const VoiceSelection& selection, float near_radius,
-                 TimePoint now, MixListener& listener, Mix& mix) {
+void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> columns,
+                               std::span<const uint32_t> near_columns, MixListener& listener,
+                               Mix& mix) {
   CompactDelay newest_age = kUnreachable;
-  for (const uint32_t column : selection.columns) {
+  for (const uint32_t column : columns)
     newest_age = std::min(newest_age, scene.segments[column].age);
-  }
-
-  mix.lag = now - GetSlotTime(scene.window.slot);
+  mix.lag = context_.now - GetSlotTime(scene.window.slot);
   mix.slot_count = scene.window.length;
   mix.starts_spurt = listener.timeline_end != scene.window.slot;
   mix.newest_age = newest_age;
+  mix.is_crowded = columns.size() > kMaxUncrowdedVoices;
   mix.speakers.clear();
-  SummaryWriter writer{scene, selection, now, listener, mix};
-  if (IsCrowded(scene, selection.columns)) {
-    writer.SummarizeCrowd(near_radius);
-  } else {
-    writer.SummarizeAllFrames();
+
+  const Job job{scene, columns, context_.now, listener};
+  if (mix.is_crowded) {
+    job.SampleCrowd(near_columns, mix);
+    return EmitCrowdUpdates(job, mix.starts_spurt || !listener.crowd_ages);
+  }
+  listener.crowd_ages.reset();
+  for (const uint32_t column : columns) {
+    if (scene.segments[column].part_index == 0) mix.speakers.push_back(job.SummarizeColumn(column));
   }
 }
 
-void WriteManifest(const Scene& scene, const VoiceSelection& selection, MatrixView gains,
+void MixDescriber::EmitCrowdUpdates(const Job& job, bool is_first) {
+  const size_t size = RoundUp(context_.speakers.GetIndexCount(), kAgeBlockSize);
+  ages_.assign(size, kAbsentAge);
+  last_columns_.resize(size);
+  for (const uint32_t column : job.columns) {
+    const SceneSegment& segment = job.scene.segments[column];
+    // A tail only conceals the absence of a frame.
+    ages_[segment.speaker_index] =
+        segment.part_index < kPartsPerFrame ? GetStartAge(segment) : kAbsentAge;
+    last_columns_[segment.speaker_index] = column;
+  }
+
+  if (is_first) job.listener.crowd_ages.emplace();
+  std::vector<CompactDelay>& known_ages = *job.listener.crowd_ages;
+  known_ages.resize(size, kAbsentAge);
+  update_.mix_start = GetSlotTime(job.scene.window.slot);
+  update_.is_first = is_first;
+  for (size_t first = 0; first < size; first += kAgeBlockSize) {
+    if (!HasAgeChange(&known_ages[first], &ages_[first])) continue;
+    for (size_t index = first; index < first + kAgeBlockSize; ++index) {
+      if (IsAgeChange(known_ages[index], ages_[index])) ReportChange(job, index);
+    }
+  }
+  FlushUpdate(job);
+}
+
+void MixDescriber::ReportChange(const Job& job, uint32_t speaker_index) {
+  if (ages_[speaker_index] == kAbsentAge) {
+    AddChange(job, {context_.speakers.GetRecord(speaker_index).speaker_id, kAbsentAge});
+  } else {
+    const auto starts_frame = [&](uint32_t column) {
+      const SceneSegment& segment = job.scene.segments[column];
+      return segment.speaker_index == speaker_index && segment.part_index == 0;
+    };
+    const uint32_t column = last_columns_[speaker_index];
+    if (!starts_frame(column)) return;
+    // Two frames start in one mix while a speaker's delay shrinks.
+    if (column > 0 && starts_frame(column - 1) &&
+        std::binary_search(job.columns.begin(), job.columns.end(), column - 1)) {
+      AddChange(job, job.SummarizeColumn(column - 1));
+    }
+    AddChange(job, job.SummarizeColumn(column));
+  }
+  (*job.listener.crowd_ages)[speaker_index] = ages_[speaker_index];
+}
+
+void MixDescriber::AddChange(const Job& job, const SpeakerSummary& change) {
+  const size_t size = GetSerializedSize(change);
+  if (update_.changes.full() || changes_size_ + size > kMaxCrowdChangesSize) FlushUpdate(job);
+  update_.changes.push_back(change);
+  changes_size_ += size;
+}
+
+void MixDescriber::FlushUpdate(const Job& job) {
+  if (update_.is_first || !update_.changes.empty())
+    context_.output.EmitCrowdUpdate(job.listener.index, update_);
+  update_.is_first = false;
+  update_.changes.clear();
+  changes_size_ = 0;
+}
+
+void WriteManifest(const Scene& scene, std::span<const uint32_t> columns, const SparseGains& gains,
                    std::vector<ManifestEntry>& manifest) {
-  for (const uint32_t column : selection.columns) {
-    const SceneSegment& segment = scene.segments[column];
-    manifest.push_back({.speaker_id = segment.speaker_id,
-                        .sequence = segment.frame->sequence,
-                        .part_index = segment.part_index,
-                        .blend = ToInteger(segment.blend),
-                        .path = segment.frame->path,
-                        .gain_left = gains.GetRow(0)[column],
-                        .gain_right = gains.GetRow(1)[column]});
+  for (size_t index = 0; index < columns.size(); ++index) {
+    const SceneSegment& segment = scene.segments[columns[index]];
+    manifest.emplace_back() = {.speaker_id = segment.frame->speaker_id,
+                               .sequence = segment.frame->sequence,
+                               .part_index = segment.part_index,
+                               .blend = ToInteger(segment.blend),
+                               .path = segment.frame->path,
+                               .gain_left = gains.left[index],
+                               .gain_right = gains.right[index]};
   }
 }
 

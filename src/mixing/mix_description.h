@@ -2,17 +2,39 @@
 
 #include <vector>
 
-#include "mixing/voice_selector.h"
+#include "mixing/scene.h"
 
 namespace localemix {
 
-// Fills the fields of `mix` other than its payload, and shows the delay of each summarized speaker
-// to the listener's length policy. Speakers within `near_radius` metres are summarized more often.
-void DescribeMix(const Scene& scene, const VoiceSelection& selection, float near_radius,
-                 TimePoint now, MixListener& listener, Mix& mix);
+// Tells a client which frames each mix holds, so that it can report those that are over budget.
+class MixDescriber {
+ public:
+  explicit MixDescriber(const MixContext& context) : context_(context) {}
 
-// Appends each selected segment to `manifest`. Rows 0 and 1 of `gains` are the listener's.
-void WriteManifest(const Scene& scene, const VoiceSelection& selection, MatrixView gains,
+  // Fills the fields of `mix` other than its payload, emits its CrowdUpdates, and shows the delay
+  // of each summarized speaker to the listener's length policy. The listener hears `columns`. In a
+  // crowd, the levels of `near_columns` are sampled more often.
+  void DescribeMix(const Scene& scene, std::span<const uint32_t> columns,
+                   std::span<const uint32_t> near_columns, MixListener& listener, Mix& mix);
+
+ private:
+  struct Job;
+
+  void EmitCrowdUpdates(const Job& job, bool is_first);
+  void ReportChange(const Job& job, uint32_t speaker_index);
+  void AddChange(const Job& job, const SpeakerSummary& change);
+  void FlushUpdate(const Job& job);
+
+  const MixContext& context_;
+  // The speakers of the current crowded mix, by Speaker::active_index.
+  std::vector<CompactDelay> ages_;
+  std::vector<uint32_t> last_columns_;
+  CrowdUpdate update_;
+  size_t changes_size_ = 0;  // Encoded.
+};
+
+// Appends the segment of each of `columns`, which are those of `gains`, to `manifest`.
+void WriteManifest(const Scene& scene, std::span<const uint32_t> columns, const SparseGains& gains,
                    std::vector<ManifestEntry>& manifest);
 
 }  // namespace localemix

@@ -181,7 +181,7 @@ class MixEngine::Impl {
   void Deactivate(MixListener& listener) {
     PauseMixing(listener.index);
     listener.paused_slot.reset();
-    listener.summary_history = {};
+    listener.crowd_ages = {};
     listener.encoder.reset();  // The client starts a new decoder with each lease.
   }
 
@@ -299,7 +299,7 @@ class MixEngine::Impl {
   WorkerPool& workers_;
   std::vector<std::unique_ptr<MixListener>> listeners_;  // By ListenerIndex.
   ListenerScheduler scheduler_{context_, workers_.GetWorkerCount()};
-  DecodeQueue decode_queue_{workers_};
+  DecodeQueue decode_queue_{context_.speakers, workers_};
   std::deque<BatchMixer> batch_mixers_;  // By worker.
   OverloadLadder ladder_;
   std::vector<Resumption> resumptions_;

@@ -39,6 +39,8 @@ class MixOutput {
   // `manifest` is empty unless the listener is audited. Silence yields no call.
   virtual void EmitMix(size_t worker_index, ListenerIndex listener, const Mix& mix,
                        std::span<const ManifestEntry> manifest) = 0;
+  // Precedes the mix that it describes. The receiver sets its fencing token.
+  virtual void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) = 0;
   // May be called for each frame; the receiver merges adjacent intervals.
   virtual void EmitNotice(ListenerIndex listener, const Notice& notice) = 0;
   // Called after each small batch of mixes, so that they leave without waiting for the rest.

@@ -43,7 +43,7 @@ bool IsWithinReach(const MixContext& context, const Delivery& delivery, float ma
   const VerifiedPose& speaker_pose = GetSpeakerPose(context, delivery);
   const VerifiedPose& listener_pose = delivery.listener.pose;
   const float speed = speaker_pose.max_speed + listener_pose.max_speed;
-  margin += GetNoticeMargin(delivery.frame, speed, context.now) +
+  margin += GetNoticeMargin(delivery.frame.GetGapStart(), speed, context.now) +
             GetStaleMargin(listener_pose, context.now);
   return IsWithinDistance(speaker_pose, listener_pose, context.world.hearing_range + margin) &&
          delivery.listener.GetVolume(delivery.speaker, delivery.frame) > 0;

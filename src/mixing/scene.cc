@@ -2,20 +2,10 @@
 
 #include <algorithm>
 
-#include "base/random.h"
-
 namespace localemix {
 namespace {
 
 constexpr Duration kOnsetDuration = 2ms;
-
-// The fields that a scene needs are in the first three cache lines of a speaker or a frame.
-template <typename Object>
-void PrefetchFront(const Object& object) {
-  for (const size_t offset : {0, 64, 128}) {
-    __builtin_prefetch(reinterpret_cast<const char*>(&object) + offset);
-  }
-}
 
 void FadeIn(std::span<float> samples) {
   for (size_t index = 0; index < samples.size(); ++index) {
@@ -40,97 +30,102 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   scene_.oldest_capture_time = kDistantFuture;
   scene_.current_time = GetSlotTime(FloorToSlot(context_.now));
   scene_.previous_time = scene_.current_time - center.window.width * kSlotDuration;
-  scene_.segments.clear();
-  scene_.sources.clear();
-  speakers_.clear();
-  context_.speakers.GetGrid().VisitItems(
+  speaker_indices_.clear();
+  context_.speakers.GetGrid().VisitTags(
       instance_, center.pose.pose.position, radius + context_.GetSearchRadius(),
-      [&](const Speaker& speaker) { speakers_.push_back(&speaker); });
+      [&](uint32_t speaker_index) { speaker_indices_.push_back(speaker_index); });
+  ResetColumns(2 * speaker_indices_.size());
   AddSpeakers();
   return scene_;
 }
 
-// In a crowd this loop would wait for a cache miss on each speaker, and then on its frames.
-void SceneBuilder::AddSpeakers() {
-  constexpr size_t kPrefetchDistance = 6;
-  for (size_t index = 0; index < speakers_.size(); ++index) {
-    if (index + 2 * kPrefetchDistance < speakers_.size()) {
-      PrefetchFront(*speakers_[index + 2 * kPrefetchDistance]);
-      const JitterBuffer& buffer = speakers_[index + kPrefetchDistance]->buffer;
-      const size_t count = buffer.GetReleasedCount();
-      PrefetchFront(buffer.GetFrames()[count - 1]);
-      if (count > 1) PrefetchFront(buffer.GetFrames()[count - 2]);
+void SceneBuilder::ResetColumns(size_t max_column_count) {
+  scene_.segments.clear();
+  scene_.sources.clear();
+  records_.clear();
+  if (max_column_count <= scene_.ranges.tags.size()) return;
+  const size_t size = RoundUp(max_column_count, kMaxLanes);
+  records_.reserve(size);  // Segments point to the elements.
+  scene_.ranges.Resize(size);
+  scene_.current_positions.Resize(size);
+  scene_.previous_positions.Resize(size);
+}
+
+[[gnu::flatten]] void SceneBuilder::AddSpeakers() {
+  constexpr size_t kPrefetchDistance = 12;
+  const SpeakerTable& speakers = context_.speakers;
+  for (size_t index = 0; index < speaker_indices_.size(); ++index) {
+    if (index + kPrefetchDistance < speaker_indices_.size()) {
+      const FrameRecord& next = speakers.GetRecord(speaker_indices_[index + kPrefetchDistance]);
+      __builtin_prefetch(&next.due_slot);
+      __builtin_prefetch(&next.is_performer);
     }
-    const Speaker& speaker = *speakers_[index];
-    for (const SegmentChoice choice : SelectSegments(speaker.buffer, scene_.window)) {
-      AddSegment(speaker, choice);
+    const FrameRecord& frame = speakers.GetRecord(speaker_indices_[index]);
+    const std::optional<uint8_t> part_index = SelectSteadyPart(frame, scene_.window);
+    if (part_index == kSilentPart) continue;
+    if (part_index && context_.now - frame.pose.time <= kStaleAge) {
+      AddSegment(frame, speaker_indices_[index], {.part_index = *part_index});
+    } else {
+      AddFromBuffer(*frame.speaker);
     }
   }
 }
 
-void SceneBuilder::AddSegment(const Speaker& speaker, SegmentChoice choice) {
-  const DecodedFrame decoded = speaker.decoder.FindFrame(speaker.buffer, choice.frame_index);
-  const BufferedFrame& frame = speaker.buffer.GetFrames()[choice.frame_index];
-  const VerifiedPose& pose = GetSpeakerPose(speaker.buffer, frame, context_.now);
-  // A frame is decoded if it is within any listener's reach.
-  if (decoded.samples == nullptr || pose.instance != instance_) return;
-  if (frame.pose.instance != instance_) return;
-
-  float stale_margin = GetStaleMargin(pose, context_.now);
-  if (stale_margin > 0 && pose.time < speaker.departure_time) stale_margin = kMaxCoordinate;
-  AddPositions(speaker, choice, pose);
-  scene_.oldest_capture_time = std::min(scene_.oldest_capture_time, frame.capture_time);
-  scene_.sources.push_back(PrepareSamples(decoded.samples, choice));
-  const CompactDelay age = ToCompactDelay(GetSlotTime(scene_.window.slot) - frame.capture_time);
-  scene_.segments.push_back({
-      .speaker_id = speaker.id,
-      .speaker = &speaker,
-      .frame = &frame,
-      .speaker_index = speaker.active_index,
-      .stale_margin = stale_margin,
-      .age = age,
-      .part_index = choice.part_index,
-      .blend = choice.blend,
-      .level = decoded.level,
-      .spurt_index = frame.spurt_index,
-      .rotation = static_cast<uint16_t>(frame.sequence + HashInteger(ToInteger(speaker.id))),
-      .is_performer = frame.is_performer,
-      .is_ordinary = !frame.blocked && frame.missing_count == 0 && age < kUnreachable,
-  });
+[[gnu::noinline]] void SceneBuilder::AddFromBuffer(const Speaker& speaker) {
+  for (const SegmentChoice choice : SelectSegments(speaker.buffer, scene_.window)) {
+    const BufferedFrame& frame = speaker.buffer.GetFrames()[choice.frame_index];
+    const VerifiedPose& pose = GetSpeakerPose(speaker.buffer, frame, context_.now);
+    const FrameRecord& record =
+        records_.emplace_back(MakeFrameRecord(speaker, choice.frame_index, pose));
+    // A frame is decoded if it is within any listener's reach.
+    if (record.samples == nullptr || pose.instance != instance_ || frame.pose.instance != instance_)
+      continue;
+    AddSegment(record, speaker.active_index, choice);
+    float stale_margin = GetStaleMargin(pose, context_.now);
+    if (stale_margin > 0 && pose.time < speaker.departure_time) stale_margin = kMaxCoordinate;
+    scene_.ranges.stale_margins[scene_.segments.size() - 1] = stale_margin;
+  }
 }
 
-void SceneBuilder::AddPositions(const Speaker& speaker, SegmentChoice choice,
-                                const VerifiedPose& pose) {
+void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
+                              SegmentChoice choice) {
   const size_t column = scene_.segments.size();
-  if (column == scene_.notice_margins.size()) {
-    scene_.notice_margins.resize(column + kMaxLanes);
-    scene_.reported_positions.Resize(column + kMaxLanes);
-    scene_.current_positions.Resize(column + kMaxLanes);
-    scene_.previous_positions.Resize(column + kMaxLanes);
-  }
-  const auto& frames = speaker.buffer.GetFrames();
-  const BufferedFrame& frame = frames[choice.frame_index];
-  const bool follows_frame =
-      choice.part_index == 0 && choice.frame_index > 0 && frame.spurt_index > 0;
-  const VerifiedPose& previous_pose = follows_frame ? frames[choice.frame_index - 1].pose : pose;
+  const CompactDelay age = ToCompactDelay(GetSlotTime(scene_.window.slot) - frame.capture_time);
+  const bool is_regular = !frame.has_blocks && frame.missing_count == 0 && age < kUnreachable;
+  RangeArrays& ranges = scene_.ranges;
+  ranges.tags[column] = is_regular ? GetSpeakerTag(frame.speaker_id) : kIrregularTag;
+  ranges.stale_margins[column] = 0;
+  ranges.notice_margins[column] =
+      GetNoticeMargin(frame.capture_time - frame.missing_count * kFrameDuration,
+                      frame.pose.max_speed + max_listener_speed_, context_.now);
+  SetPositions(column, frame, choice.part_index);
+  scene_.oldest_capture_time = std::min(scene_.oldest_capture_time, frame.capture_time);
+  scene_.sources.push_back(PrepareSamples(frame.samples, choice));
+  scene_.segments.emplace_back() = {&frame, speaker_index, age, choice.part_index, choice.blend};
+}
 
-  scene_.notice_margins[column] =
-      GetNoticeMargin(frame, pose.max_speed + max_listener_speed_, context_.now);
-  scene_.reported_positions.SetPosition(column, pose.pose.position);
+void SceneBuilder::SetPositions(size_t column, const FrameRecord& frame, uint8_t part_index) {
+  VerifiedPose pose = frame.pose;
+  scene_.ranges.positions.SetPosition(column, pose.pose.position);
   scene_.current_positions.SetPosition(column, ExtrapolatePosition(pose, scene_.current_time));
-  scene_.previous_positions.SetPosition(column,
-                                        ExtrapolatePosition(previous_pose, scene_.previous_time));
+  if (part_index == 0) pose.pose = {frame.previous_position, frame.previous_velocity};
+  scene_.previous_positions.SetPosition(column, ExtrapolatePosition(pose, scene_.previous_time));
 }
 
 // Most segments are read in place. One that is faded, or reaches the tail, is rendered to a copy.
 const float* SceneBuilder::PrepareSamples(const float* frame_samples, SegmentChoice choice) {
+  const bool is_unchanged =
+      choice.blend == Blend::kNone && !choice.follows_gap &&
+      choice.part_index * kSlotsPerPart + scene_.window.length <= kSlotsPerFrame;
+  return is_unchanged ? frame_samples + choice.part_index * part_size_
+                      : RenderSamples(frame_samples, choice);
+}
+
+[[gnu::noinline]] const float* SceneBuilder::RenderSamples(const float* frame_samples,
+                                                           SegmentChoice choice) {
   const std::span frame(frame_samples, kPartsPerFrame * part_size_);
   const size_t offset = choice.part_index * part_size_;
   const size_t size = scene_.window.length * frame.size() / kSlotsPerFrame;
-  if (choice.blend == Blend::kNone && !choice.follows_gap && offset + size <= frame.size()) {
-    return frame_samples + offset;
-  }
-
   if (rendered_count_ == render_buffers_.size()) render_buffers_.emplace_back();
   float* samples = &render_buffers_[rendered_count_++].samples[kRenderOffset];
   RenderSegment(frame, choice.part_index, choice.blend, {samples, size});

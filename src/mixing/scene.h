@@ -12,20 +12,19 @@
 namespace localemix {
 
 struct SceneSegment {
-  PlayerId speaker_id{};
-  const Speaker* speaker = nullptr;
-  const BufferedFrame* frame = nullptr;
+  const FrameRecord* frame = nullptr;
   uint32_t speaker_index = 0;  // Speaker::active_index.
-  float stale_margin = 0;
-  CompactDelay age = 0;  // From the frame's capture until the mix's start time.
+  CompactDelay age = 0;        // From the frame's capture until the mix's start time.
   uint8_t part_index = 0;
   Blend blend = Blend::kNone;
-  uint8_t level = 0;
-  uint8_t spurt_index = 0;
-  uint16_t rotation = 0;  // Counts the speaker's frames from an arbitrary origin.
-  bool is_performer = false;
-  bool is_ordinary = true;  // The frame blocks nobody, reports no gap and has not expired.
 };
+
+// The RangeArrays tag of a frame that blocks somebody, reports a gap or has expired.
+inline constexpr uint32_t kIrregularTag = 0;
+// The tag of the speaker's other frames. A collision only costs time.
+constexpr uint32_t GetSpeakerTag(PlayerId speaker_id) {
+  return static_cast<uint32_t>(ToInteger(speaker_id) ^ ToInteger(speaker_id) >> 32);
+}
 
 // The segments that a batch of nearby listeners with one window may hear. They are the columns of
 // the batch's gain matrix, and every array is indexed by column.
@@ -35,8 +34,7 @@ struct Scene {
   std::vector<SceneSegment> segments;
   std::vector<const float*> sources;  // Padded as SampleLayout describes.
   // These arrays may be longer than `segments`.
-  AlignedSamples notice_margins;
-  PositionArrays reported_positions;  // They decide the range.
+  RangeArrays ranges;
   PositionArrays current_positions;   // Extrapolated to `current_time`. They decide the gains.
   PositionArrays previous_positions;  // As the previous mix had them, at `previous_time`.
   TimePoint current_time{};
@@ -58,14 +56,18 @@ class SceneBuilder {
     std::array<float, kRenderOffset + kFrameSamples> samples{};
   };
 
+  void ResetColumns(size_t max_column_count);
   void AddSpeakers();
-  void AddSegment(const Speaker& speaker, SegmentChoice choice);
-  void AddPositions(const Speaker& speaker, SegmentChoice choice, const VerifiedPose& pose);
+  void AddFromBuffer(const Speaker& speaker);
+  void AddSegment(const FrameRecord& frame, uint32_t speaker_index, SegmentChoice choice);
+  void SetPositions(size_t column, const FrameRecord& frame, uint8_t part_index);
   const float* PrepareSamples(const float* frame_samples, SegmentChoice choice);
+  const float* RenderSamples(const float* frame_samples, SegmentChoice choice);
 
   const MixContext& context_;
   Scene scene_;
-  std::vector<const Speaker*> speakers_;
+  std::vector<uint32_t> speaker_indices_;
+  std::vector<FrameRecord> records_;  // Those that differ from the table's.
   InstanceId instance_{};
   float max_listener_speed_ = 0;
   size_t part_size_ = context_.layout.CountSamples(kPartDuration);

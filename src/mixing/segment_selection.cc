@@ -3,17 +3,9 @@
 namespace localemix {
 namespace {
 
-constexpr int kSlotsPerPart = kPartDuration / kSlotDuration;
-constexpr uint8_t kSilentPart = 2 * kPartsPerFrame;  // The first part after the tail.
-
-// The part of `frame` that a run of mixes of `length` slots, a power of 2, has reached at `slot`.
-uint8_t GetSteadyPart(const BufferedFrame& frame, Slot slot, int length) {
-  return std::min<Slot>(((slot - frame.due_slot) & -length) / kSlotsPerPart, kSilentPart);
-}
-
 // The part of `frame` that continues the listener's previous mix. 0 if the frame starts here.
 uint8_t GetNextPart(const BufferedFrame& frame, const MixWindow& window) {
-  if (!window.is_first) return GetSteadyPart(frame, window.slot, window.width);
+  if (!window.is_first) return GetSteadyPart(frame.due_slot, window.slot, window.width);
   return window.slot - frame.due_slot < window.width ? 0 : kSilentPart;
 }
 
@@ -38,7 +30,7 @@ BoundedVector<SegmentChoice, 2> SelectSegments(const JitterBuffer& buffer,
   }
 
   // After a change to shorter mixes, the frame skips ahead to where those mixes continue it.
-  const uint8_t steady_part = GetSteadyPart(frame, window.slot, window.length);
+  const uint8_t steady_part = GetSteadyPart(frame.due_slot, window.slot, window.length);
   if (steady_part > part) {
     return {{index, part, Blend::kFadeOut}, {index, steady_part, Blend::kFadeIn}};
   }

@@ -1,9 +1,18 @@
 #pragma once
 
 #include "audio/segment.h"
+#include "mixing/frame_record.h"
 #include "mixing/jitter_buffer.h"
 
 namespace localemix {
+
+inline constexpr int kSlotsPerPart = kPartDuration / kSlotDuration;
+inline constexpr uint8_t kSilentPart = 2 * kPartsPerFrame;  // The first part after the tail.
+
+// The part of a frame that a run of mixes of `length` slots, a power of 2, has reached at `slot`.
+inline uint8_t GetSteadyPart(Slot due_slot, Slot slot, int length) {
+  return std::min<Slot>(((slot - due_slot) & -length) / kSlotsPerPart, kSilentPart);
+}
 
 struct SegmentChoice {
   uint8_t frame_index = 0;  // In JitterBuffer::GetFrames.
@@ -15,5 +24,15 @@ struct SegmentChoice {
 // Returns the segments of one speaker that belong in the mix of `window`, in playing order. The
 // result is the same for every listener with that window, so no state is kept per pair.
 BoundedVector<SegmentChoice, 2> SelectSegments(const JitterBuffer& buffer, const MixWindow& window);
+
+// The usual case of SelectSegments, in which the mix holds only one unblended part of the speaker's
+// last released frame, or nothing if that is kSilentPart. Returns nullopt in any other case.
+inline std::optional<uint8_t> SelectSteadyPart(const FrameRecord& last, const MixWindow& window) {
+  if (window.is_first || window.width != window.length || last.due_slot > window.slot)
+    return std::nullopt;
+  const uint8_t part = GetSteadyPart(last.due_slot, window.slot, window.length);
+  if (part == 0 && (last.has_new_delay || last.missing_count > 0)) return std::nullopt;
+  return part;
+}
 
 }  // namespace localemix

@@ -28,15 +28,17 @@ class SpatialGrid {
   void SetCellSize(float cell_size) {
     cells_per_metre_ = 1 / cell_size;
     for (const auto& [key, entries] : std::exchange(cells_, {})) {
-      for (const Entry& entry : entries) InsertItem(*entry.item, std::get<0>(key), entry.position);
+      for (const Entry& entry : entries)
+        InsertItem(*entry.item, std::get<0>(key), entry.position, entry.tag);
     }
   }
 
-  void InsertItem(Item& item, InstanceId instance, Vector3 position) {
+  // VisitTags passes `tag` to its visitor.
+  void InsertItem(Item& item, InstanceId instance, Vector3 position, uint32_t tag = 0) {
     item.grid_handle = {instance, position};
     std::vector<Entry>& entries = cells_[GetKey(item.grid_handle)];
     item.grid_handle.index = entries.size();
-    entries.push_back({position, &item});
+    entries.push_back({position, tag, &item});
   }
 
   void RemoveItem(const Item& item) {
@@ -52,27 +54,21 @@ class SpatialGrid {
     GridHandle& handle = item.grid_handle;
     if (handle.instance == instance && handle.position == position) return;
     const Key key = GetKey(handle);
+    Entry& entry = cells_.find(key)->second[handle.index];
     if (key == GetKey({instance, position})) {
-      cells_.find(key)->second[handle.index].position = handle.position = position;
+      entry.position = handle.position = position;
     } else {
+      const uint32_t tag = entry.tag;
       RemoveItem(item);
-      InsertItem(item, instance, position);
+      InsertItem(item, instance, position, tag);
     }
   }
 
   // Calls `predicate(item)` for the items within `radius` of `center`, until it returns true.
   template <typename Predicate>
   bool HasMatch(InstanceId instance, Vector3 center, float radius, Predicate predicate) const {
-    for (int32_t x = GetCell(center.x - radius); x <= GetCell(center.x + radius); ++x) {
-      for (int32_t y = GetCell(center.y - radius); y <= GetCell(center.y + radius); ++y) {
-        const auto cell = cells_.find(Key{instance, x, y});
-        if (cell == cells_.end()) continue;
-        for (const Entry& entry : cell->second) {
-          if (GetLength(entry.position - center) <= radius && predicate(*entry.item)) return true;
-        }
-      }
-    }
-    return false;
+    return HasEntry(instance, center, radius,
+                    [&](const Entry& entry) { return predicate(*entry.item); });
   }
 
   template <typename Visitor>
@@ -83,12 +79,36 @@ class SpatialGrid {
     });
   }
 
+  // As VisitItems, without reading the items.
+  template <typename Visitor>
+  void VisitTags(InstanceId instance, Vector3 center, float radius, Visitor visitor) const {
+    HasEntry(instance, center, radius, [&](const Entry& entry) {
+      visitor(entry.tag);
+      return false;
+    });
+  }
+
  private:
   using Key = std::tuple<InstanceId, int32_t, int32_t>;
   struct Entry {
     Vector3 position;
+    uint32_t tag = 0;
     Item* item = nullptr;
   };
+
+  template <typename Predicate>
+  bool HasEntry(InstanceId instance, Vector3 center, float radius, Predicate predicate) const {
+    for (int32_t x = GetCell(center.x - radius); x <= GetCell(center.x + radius); ++x) {
+      for (int32_t y = GetCell(center.y - radius); y <= GetCell(center.y + radius); ++y) {
+        const auto cell = cells_.find(Key{instance, x, y});
+        if (cell == cells_.end()) continue;
+        for (const Entry& entry : cell->second) {
+          if (GetLength(entry.position - center) <= radius && predicate(entry)) return true;
+        }
+      }
+    }
+    return false;
+  }
 
   int32_t GetCell(float coordinate) const {
     return static_cast<int32_t>(std::floor(coordinate * cells_per_metre_));

@@ -1,5 +1,7 @@
 #include "mixing/spatializer.h"
 
+#include <numbers>
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "mixing/spatializer.cc"
 #include <hwy/foreach_target.h>  // Compiles this file once for each instruction set.
@@ -13,7 +15,9 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr hn::CappedTag<float, kMaxLanes> kTag;
 constexpr size_t kLanes = hn::MaxLanes(kTag);
+constexpr hn::RebindToUnsigned<decltype(kTag)> kIndexTag;
 using Vector = hn::Vec<decltype(kTag)>;
+using Mask = hn::Mask<decltype(kTag)>;
 
 constexpr float kPanDepth = 0.6F;  // The ears differ by 12 dB for a voice at the side.
 // A voice fades over the last tenth of the range, so that leaving the range makes no click.
@@ -24,7 +28,12 @@ constexpr float kMinRampedChange = 0.02F;  // 0.17 dB.
 struct Offsets {
   Vector x;
   Vector y;
-  Vector distance;
+  Vector squared_distance;
+};
+
+struct StereoVector {
+  Vector left;
+  Vector right;
 };
 
 Vector Splat(float value) { return hn::Set(kTag, value); }
@@ -33,7 +42,7 @@ HWY_INLINE Offsets LoadOffsets(const PositionArrays& positions, size_t index, Ve
   const Vector x = hn::Load(kTag, &positions.x[index]) - Splat(origin.x);
   const Vector y = hn::Load(kTag, &positions.y[index]) - Splat(origin.y);
   const Vector z = hn::Load(kTag, &positions.z[index]) - Splat(origin.z);
-  return {x, y, hn::Sqrt(hn::MulAdd(x, x, hn::MulAdd(y, y, z * z)))};
+  return {x, y, hn::MulAdd(x, x, hn::MulAdd(y, y, z * z))};
 }
 
 // Falls linearly from 1 to `floor` over the last `width` metres of `range`.
@@ -54,49 +63,105 @@ HWY_INLINE Vector Attenuate(WorldSettings world, Vector distance) {
   return world.curve == AttenuationCurve::kInverse ? gain : gain * hn::Sqrt(inverse);
 }
 
-size_t FindWithinRadiusImpl(const PositionArrays& positions, std::span<const float> margins,
-                            Vector3 center, float radius, float* distances, uint32_t* indices) {
-  const hn::RebindToUnsigned<decltype(kTag)> index_tag;
-  auto lane_indices = hn::Iota(index_tag, 0);
-  size_t count = 0;
-  for (size_t index = 0; index < margins.size(); index += kLanes) {
-    const Vector distance = LoadOffsets(positions, index, center).distance;
-    hn::StoreU(distance, kTag, distances + index);
-    const auto is_within = hn::And(distance <= Splat(radius) + hn::LoadU(kTag, &margins[index]),
-                                   hn::FirstN(kTag, std::min(margins.size() - index, kLanes)));
-    const auto selected = hn::Compress(lane_indices, hn::RebindMask(index_tag, is_within));
-    hn::StoreU(selected, index_tag, indices + count);
-    count += hn::CountTrue(kTag, is_within);
-    lane_indices += hn::Set(index_tag, kLanes);
-  }
-  return count;
+HWY_INLINE StereoVector ComputeStereoGains(WorldSettings world, Head head,
+                                           const PositionArrays& positions, size_t index,
+                                           Vector volume) {
+  const Offsets offsets = LoadOffsets(positions, index, head.position);
+  const Vector distance = hn::Sqrt(offsets.squared_distance);
+  // The pan is `lateral / base`.
+  const Vector lateral =
+      offsets.x * Splat(kPanDepth * head.right_x) + offsets.y * Splat(kPanDepth * head.right_y);
+  const Vector base = hn::Max(distance, Splat(kMinPanDistance));
+  const Vector scale = volume * Attenuate(world, distance) /
+                       hn::Sqrt(Splat(2) * hn::MulAdd(lateral, lateral, base * base));
+  return {scale * (base - lateral), scale * (base + lateral)};
 }
 
-void ComputeGainsImpl(WorldSettings world, Head head, const PositionArrays& positions,
-                      std::span<const float> volumes, MatrixView gains) {
-  for (size_t index = 0; index < volumes.size(); index += kLanes) {
-    const Offsets offsets = LoadOffsets(positions, index, head.position);
-    const Vector lateral = offsets.x * Splat(head.right_x) + offsets.y * Splat(head.right_y);
-    const Vector pan =
-        Splat(kPanDepth) * lateral / hn::Max(offsets.distance, Splat(kMinPanDistance));
-    const Vector gain = hn::LoadU(kTag, &volumes[index]) * Attenuate(world, offsets.distance) /
-                        hn::Sqrt(Splat(2) * hn::MulAdd(pan, pan, Splat(1)));
-    hn::StoreU(hn::NegMulAdd(gain, pan, gain), kTag, gains.GetRow(0) + index);
-    hn::StoreU(hn::MulAdd(gain, pan, gain), kTag, gains.GetRow(1) + index);
-  }
+// Appends the columns of `mask`, whose first lane is `index`, and returns the new end.
+HWY_INLINE uint32_t* AppendColumns(Mask mask, size_t index, uint32_t* end) {
+  alignas(64) static constexpr uint32_t kLaneIndices[] = {0, 1, 2,  3,  4,  5,  6,  7,
+                                                          8, 9, 10, 11, 12, 13, 14, 15};
+  const auto columns = hn::Load(kIndexTag, kLaneIndices) + hn::Set(kIndexTag, index);
+  hn::StoreU(hn::Compress(columns, hn::RebindMask(kIndexTag, mask)), kIndexTag, end);
+  return end + hn::CountTrue(kTag, mask);
 }
 
-void SubtractGainsImpl(MatrixView gains, size_t column_count, MatrixView previous_gains) {
-  for (size_t index = 0; index < column_count; index += kLanes) {
-    const Vector left = hn::LoadU(kTag, gains.GetRow(0) + index);
-    const Vector right = hn::LoadU(kTag, gains.GetRow(1) + index);
-    const Vector left_change = hn::LoadU(kTag, previous_gains.GetRow(0) + index) - left;
-    const Vector right_change = hn::LoadU(kTag, previous_gains.GetRow(1) + index) - right;
-    const auto is_audible =
-        hn::Abs(left_change) + hn::Abs(right_change) > Splat(kMinRampedChange) * (left + right);
-    hn::StoreU(hn::IfThenElseZero(is_audible, left_change), kTag, previous_gains.GetRow(0) + index);
-    hn::StoreU(hn::IfThenElseZero(is_audible, right_change), kTag,
-               previous_gains.GetRow(1) + index);
+void ResetGains(size_t column_count, SparseGains& gains) {
+  gains.blocks.assign(
+      RoundUp(column_count, SparseGains::kBlockColumns) / SparseGains::kBlockColumns, {});
+  gains.size = 0;
+  if (gains.left.size() >= column_count) return;
+  gains.left.resize(RoundUp(column_count, kMaxLanes));
+  gains.right.resize(gains.left.size());
+}
+
+HWY_INLINE void AppendGains(StereoVector values, Mask mask, size_t index, SparseGains& gains) {
+  std::array<uint8_t, 8> bits{};
+  hn::StoreMaskBits(kTag, mask, bits.data());
+  const size_t size = gains.size;
+  SparseGains::Block& block = gains.blocks[index / SparseGains::kBlockColumns];
+  if (block.column_mask == 0) block.offset = size;
+  block.column_mask |= static_cast<uint64_t>(bits[0] | bits[1] << 8)
+                       << index % SparseGains::kBlockColumns;
+  hn::StoreU(hn::Compress(values.left, mask), kTag, &gains.left[size]);
+  hn::StoreU(hn::Compress(values.right, mask), kTag, &gains.right[size]);
+  gains.size = size + hn::CountTrue(kTag, mask);
+}
+
+size_t ClassifyColumnsImpl(const RangeArrays& ranges, RangeQuery query, ColumnVolumes& result,
+                           uint32_t* remaining) {
+  uint32_t* end = remaining;
+  for (size_t index = 0; index < result.column_count; index += kLanes) {
+    const Vector distance =
+        hn::Sqrt(LoadOffsets(ranges.positions, index, query.center).squared_distance);
+    const Mask is_near = hn::And(
+        distance <= Splat(query.notice_radius) + hn::Load(kTag, &ranges.notice_margins[index]),
+        hn::FirstN(kTag, std::min(result.column_count - index, kLanes)));
+    Mask is_heard = hn::And(
+        is_near, distance + hn::Load(kTag, &ranges.stale_margins[index]) <= Splat(query.range));
+    const auto tags = hn::LoadU(kIndexTag, &ranges.tags[index]);
+    for (const uint32_t tag : query.excluded_tags) {
+      is_heard = hn::AndNot(hn::RebindMask(kTag, tags == hn::Set(kIndexTag, tag)), is_heard);
+    }
+    hn::Store(distance, kTag, &result.distances[index]);
+    hn::Store(hn::IfThenElseZero(is_heard, Splat(1)), kTag, &result.volumes[index]);
+    end = AppendColumns(hn::AndNot(is_heard, is_near), index, end);
+  }
+  return end - remaining;
+}
+
+size_t ListHeardColumnsImpl(const ColumnVolumes& volumes, float radius, uint32_t* columns) {
+  uint32_t* end = columns;
+  for (size_t index = 0; index < volumes.column_count; index += kLanes) {
+    end = AppendColumns(hn::And(hn::Load(kTag, &volumes.volumes[index]) > hn::Zero(kTag),
+                                hn::Load(kTag, &volumes.distances[index]) <= Splat(radius)),
+                        index, end);
+  }
+  return end - columns;
+}
+
+void ComputeGainsImpl(WorldSettings world, Snapshot current, Snapshot previous,
+                      const ColumnVolumes& volumes, RampRule rule, SparseGains& gains,
+                      SparseGains& changes) {
+  ResetGains(volumes.column_count, gains);
+  ResetGains(volumes.column_count, changes);
+  const Vector masking_gain =
+      rule == RampRule::kCrowd
+          ? Attenuate(world, Splat(world.hearing_range / 2)) * Splat(std::numbers::sqrt2_v<float>)
+          : hn::Zero(kTag);
+  for (size_t index = 0; index < volumes.column_count; index += kLanes) {
+    const Vector volume = hn::Load(kTag, &volumes.volumes[index]);
+    const Mask is_heard = volume > hn::Zero(kTag);
+    if (hn::AllFalse(kTag, is_heard)) continue;
+    const StereoVector now =
+        ComputeStereoGains(world, current.head, current.positions, index, volume);
+    const StereoVector before =
+        ComputeStereoGains(world, previous.head, previous.positions, index, volume);
+    AppendGains(now, is_heard, index, gains);
+    const StereoVector change{before.left - now.left, before.right - now.right};
+    const Mask is_audible = hn::Abs(change.left) + hn::Abs(change.right) >
+                            Splat(kMinRampedChange) * hn::Max(now.left + now.right, masking_gain);
+    if (!hn::AllFalse(kTag, is_audible)) AppendGains(change, is_audible, index, changes);
   }
 }
 
@@ -107,23 +172,23 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace localemix {
 
-HWY_EXPORT(FindWithinRadiusImpl);
+HWY_EXPORT(ClassifyColumnsImpl);
+HWY_EXPORT(ListHeardColumnsImpl);
 HWY_EXPORT(ComputeGainsImpl);
-HWY_EXPORT(SubtractGainsImpl);
 
-size_t FindWithinRadius(const PositionArrays& positions, std::span<const float> margins,
-                        Vector3 center, float radius, float* distances, uint32_t* indices) {
-  return HWY_DYNAMIC_DISPATCH(FindWithinRadiusImpl)(positions, margins, center, radius, distances,
-                                                    indices);
+size_t ClassifyColumns(const RangeArrays& ranges, const RangeQuery& query, ColumnVolumes& result,
+                       uint32_t* remaining) {
+  return HWY_DYNAMIC_DISPATCH(ClassifyColumnsImpl)(ranges, query, result, remaining);
 }
 
-void ComputeGains(const WorldSettings& world, const Head& head, const PositionArrays& positions,
-                  std::span<const float> volumes, MatrixView gains) {
-  HWY_DYNAMIC_DISPATCH(ComputeGainsImpl)(world, head, positions, volumes, gains);
+size_t ListHeardColumns(const ColumnVolumes& volumes, float radius, uint32_t* columns) {
+  return HWY_DYNAMIC_DISPATCH(ListHeardColumnsImpl)(volumes, radius, columns);
 }
 
-void SubtractGains(MatrixView gains, size_t column_count, MatrixView previous_gains) {
-  HWY_DYNAMIC_DISPATCH(SubtractGainsImpl)(gains, column_count, previous_gains);
+void ComputeGains(const WorldSettings& world, const Snapshot& current, const Snapshot& previous,
+                  const ColumnVolumes& volumes, RampRule rule, SparseGains& gains,
+                  SparseGains& changes) {
+  HWY_DYNAMIC_DISPATCH(ComputeGainsImpl)(world, current, previous, volumes, rule, gains, changes);
 }
 
 }  // namespace localemix

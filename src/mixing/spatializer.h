@@ -36,18 +36,58 @@ struct Head {
   float right_y = 0;
 };
 
-// Writes each position's distance from `center` to `distances`. Lists in `indices`, in ascending
-// order, those whose distance is at most `radius + margins[index]`, and returns their number.
-size_t FindWithinRadius(const PositionArrays& positions, std::span<const float> margins,
-                        Vector3 center, float radius, float* distances, uint32_t* indices);
+// What decides whether a column is in a listener's range. Margins are in metres.
+struct RangeArrays {
+  PositionArrays positions;       // As reported.
+  AlignedSamples stale_margins;   // They add to the distance.
+  AlignedSamples notice_margins;  // They add to RangeQuery::notice_radius.
+  std::vector<uint32_t> tags;
 
-// Writes the left and right gains of each position, times its volume, to rows 0 and 1 of `gains`.
-// Panning keeps the power constant: hypot(left, right) depends only on distance and volume.
-void ComputeGains(const WorldSettings& world, const Head& head, const PositionArrays& positions,
-                  std::span<const float> volumes, MatrixView gains);
+  void Resize(size_t size) {
+    positions.Resize(size);
+    stale_margins.resize(size);
+    notice_margins.resize(size);
+    tags.resize(size);
+  }
+};
 
-// Subtracts rows 0 and 1 of `gains` from those of `previous_gains`. A change that is too small to
-// be heard as a step becomes 0, so that the kernel skips its ramp.
-void SubtractGains(MatrixView gains, size_t column_count, MatrixView previous_gains);
+struct RangeQuery {
+  Vector3 center;
+  float range = 0;
+  float notice_radius = 0;
+  std::span<const uint32_t> excluded_tags;
+};
+
+// The volume and the distance of each column for one listener.
+struct ColumnVolumes {
+  size_t column_count = 0;
+  AlignedSamples volumes;  // 0 for a column that is not heard, and in the padding.
+  AlignedSamples distances;
+};
+
+// Sets every distance, and the volume 1 for the columns in range whose tag is not excluded. Writes
+// the other columns within the notice radius to `remaining`, and returns their number.
+size_t ClassifyColumns(const RangeArrays& ranges, const RangeQuery& query, ColumnVolumes& result,
+                       uint32_t* remaining);
+
+// Writes the heard columns within `radius` to `columns`, ascending, and returns their number.
+size_t ListHeardColumns(const ColumnVolumes& volumes, float radius, uint32_t* columns);
+
+// A listener and the speakers at one instant.
+struct Snapshot {
+  Head head;
+  const PositionArrays& positions;
+};
+
+// A change of a gain is ramped if it exceeds 2% of that gain. In a crowd, whose voices mask each
+// other, it must also exceed 2% of the gain at half the range.
+enum class RampRule : uint8_t { kFewVoices, kCrowd };
+
+// Sets `gains` to those of the heard columns in `current`, times their volumes. Panning keeps the
+// power constant: hypot(left, right) depends only on distance and volume. Sets `changes` to the
+// gains in `previous` minus `gains`, for the columns that need a ramp.
+void ComputeGains(const WorldSettings& world, const Snapshot& current, const Snapshot& previous,
+                  const ColumnVolumes& volumes, RampRule rule, SparseGains& gains,
+                  SparseGains& changes);
 
 }  // namespace localemix

@@ -60,21 +60,33 @@ void SpeakerTable::ReleaseFrame(Speaker& speaker, Slot slot) {
   JitterBuffer& buffer = speaker.buffer;
   const VerifiedPose& pose = buffer.GetFrames()[buffer.GetReleasedCount()].pose;
   if (buffer.GetReleasedCount() == 0) {
-    grid_.InsertItem(speaker, pose.instance, pose.pose.position);
     speaker.active_index = AllocateActiveIndex();
+    grid_.InsertItem(speaker, pose.instance, pose.pose.position, speaker.active_index);
     active_.push_back(&speaker);
+    records_[speaker.active_index].speaker = &speaker;
   } else {
     grid_.MoveItem(speaker, pose.instance, pose.pose.position);
     if (IsTeleport(buffer.GetLastReleased().pose, pose)) speaker.teleport_time = pose.time;
   }
   buffer.ReleaseNextFrame(slot);
   speaker.decoder.CountReleasedFrame();
+  records_[speaker.active_index].due_slot = kDistantFutureSlot;
   speaker.next_due_slot = buffer.FindNextDueSlot(slot + 1);
   released_.push_back(&speaker);
 }
 
+void SpeakerTable::DecodeFrames(Speaker& speaker, size_t frame_count, DecodeCounts& counts) {
+  const JitterBuffer& buffer = speaker.buffer;
+  speaker.decoder.DecodeLastFrames(buffer, frame_count, counts);
+  records_[speaker.active_index] =
+      MakeFrameRecord(speaker, buffer.GetReleasedCount() - 1, buffer.GetLastReleased().pose);
+}
+
 uint32_t SpeakerTable::AllocateActiveIndex() {
-  if (free_indices_.empty()) return active_.size();
+  if (free_indices_.empty()) {
+    records_.emplace_back();
+    return records_.size() - 1;
+  }
   const uint32_t index = free_indices_.back();
   free_indices_.pop_back();
   return index;

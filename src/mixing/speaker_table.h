@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "mixing/frame_decoder.h"
+#include "mixing/frame_record.h"
 #include "mixing/spatial_grid.h"
 
 namespace localemix {
@@ -48,12 +49,21 @@ class SpeakerTable {
   // Releases one frame of each speaker that is due at `slot`, and returns those speakers.
   std::span<Speaker* const> ReleaseFrames(Slot slot);
 
+  // Makes the speaker's last `frame_count` released frames ready to be mixed. Calls for different
+  // speakers may be concurrent.
+  void DecodeFrames(Speaker& speaker, size_t frame_count, DecodeCounts& counts);
+
   // Frees the buffers of speakers who have fallen silent, and later forgets them.
   void ExpireSpeakers(TimePoint now);
 
-  // The speakers with at least one released frame. The grid has the position of the last one.
+  // The speakers with at least one released frame. The grid has the position of the last one,
+  // and Speaker::active_index as its tag.
   std::span<Speaker* const> GetActiveSpeakers() const { return active_; }
   const SpatialGrid<Speaker>& GetGrid() const { return grid_; }
+  // Of an active speaker's last released frame. Until that is decoded, it is never due.
+  const FrameRecord& GetRecord(uint32_t active_index) const { return records_[active_index]; }
+  // Exceeds every Speaker::active_index, and never decreases.
+  size_t GetIndexCount() const { return records_.size(); }
   void SetCellSize(float cell_size) { grid_.SetCellSize(cell_size); }
 
  private:
@@ -65,6 +75,7 @@ class SpeakerTable {
   absl::node_hash_map<std::pair<PlayerId, uint16_t>, Speaker> speakers_;
   SpatialGrid<Speaker> grid_;
   std::vector<Speaker*> active_;
+  std::vector<FrameRecord> records_;    // By Speaker::active_index.
   std::vector<uint32_t> free_indices_;  // Former values of Speaker::active_index.
   std::vector<Speaker*> waiting_;       // Those with a frame that is not yet released.
   std::vector<Speaker*> released_;

@@ -15,56 +15,53 @@ constexpr size_t kProtectedVoiceCount = 64;
 }  // namespace
 
 VoiceSelection VoiceSelector::SelectVoices(const Scene& scene, const MixListener& listener) {
-  const size_t column_count = scene.segments.size();
-  const size_t padded_count = RoundUp(column_count, kMaxLanes);
-  if (columns_.size() < padded_count) {
-    columns_.resize(padded_count);
-    volumes_.resize(padded_count);
-    distances_.resize(padded_count);
+  volumes_.column_count = scene.segments.size();
+  if (columns_.size() < volumes_.column_count) {
+    const size_t size = RoundUp(volumes_.column_count, kMaxLanes);
+    columns_.resize(size);
+    near_columns_.resize(size);
+    volumes_.volumes.resize(size);
+    volumes_.distances.resize(size);
   }
-  std::fill_n(volumes_.begin(), padded_count, 0.0F);
-
-  const std::span<uint32_t> columns = columns_;
-  const size_t nearby_count =
-      FindWithinRadius(scene.reported_positions, {scene.notice_margins.data(), column_count},
-                       listener.pose.pose.position,
-                       context_.world.hearing_range + GetStaleMargin(listener.pose, context_.now),
-                       distances_.data(), columns.data());
-  const size_t audible_count = KeepAudible(scene, listener, columns.first(nearby_count));
-  const size_t mixed_count = RefuseFarthest(scene, listener, columns.first(audible_count));
-  return {.columns = columns.first(mixed_count),
-          .volumes = {volumes_.data(), padded_count},
-          .distances = {distances_.data(), column_count},
-          .refused_count = audible_count - mixed_count};
+  SetVolumes(scene, listener);
+  const std::span audible(columns_.data(), ListHeardColumns(volumes_, INFINITY, columns_.data()));
+  const size_t mixed_count = RefuseFarthest(scene, listener, audible);
+  return {audible.first(mixed_count), volumes_, audible.size() - mixed_count};
 }
 
-size_t VoiceSelector::KeepAudible(const Scene& scene, const MixListener& listener,
-                                  std::span<uint32_t> columns) {
-  const float range = context_.world.hearing_range - GetStaleMargin(listener.pose, context_.now);
-  const PlayerId listener_id = listener.settings.player_id;
-  const bool is_unfiltered = listener.settings.volumes.empty() &&
-                             scene.oldest_capture_time > listener.resume_filter.GetHorizon();
-  size_t count = 0;
-  for (const uint32_t column : columns) {
-    const SceneSegment& segment = scene.segments[column];
-    const bool is_in_range = distances_[column] + segment.stale_margin <= range;
-    const bool is_plain =
-        is_in_range && is_unfiltered && segment.is_ordinary && segment.speaker_id != listener_id;
-    const float volume = is_plain ? 1 : CheckSegment(segment, listener, is_in_range);
-    volumes_[column] = volume;
-    if (volume > 0) columns[count++] = column;
+std::span<const uint32_t> VoiceSelector::ListNearColumns(float radius) {
+  return {near_columns_.data(), ListHeardColumns(volumes_, radius, near_columns_.data())};
+}
+
+// One SIMD pass decides nearly every column, and leaves the rest to CheckSegment.
+void VoiceSelector::SetVolumes(const Scene& scene, const MixListener& listener) {
+  excluded_tags_ = {kIrregularTag, GetSpeakerTag(listener.settings.player_id)};
+  for (const SpeakerVolume& entry : listener.settings.volumes)
+    excluded_tags_.push_back(GetSpeakerTag(entry.speaker_id));
+  const float stale_margin = GetStaleMargin(listener.pose, context_.now);
+  const float range = context_.world.hearing_range - stale_margin;
+  const bool is_resuming = scene.oldest_capture_time <= listener.resume_filter.GetHorizon();
+  const RangeQuery query{.center = listener.pose.pose.position,
+                         .range = is_resuming ? -1 : range,
+                         .notice_radius = context_.world.hearing_range + stale_margin,
+                         .excluded_tags = excluded_tags_};
+  const size_t count = ClassifyColumns(scene.ranges, query, volumes_, columns_.data());
+  for (const uint32_t column : std::span(columns_).first(count)) {
+    const float distance = volumes_.distances[column] + scene.ranges.stale_margins[column];
+    volumes_.volumes[column] = CheckSegment(scene.segments[column], listener, distance <= range);
   }
-  return count;
 }
 
 // Returns the segment's volume. A frame causes notices only in the mix in which it would start.
 float VoiceSelector::CheckSegment(const SceneSegment& segment, const MixListener& listener,
                                   bool is_in_range) const {
-  const Delivery delivery{listener, *segment.speaker, *segment.frame};
+  if (!is_in_range && segment.part_index > 0) return 0;
+  const Delivery delivery{listener, *segment.frame->speaker, segment.frame->GetFrame()};
   // The client could not tell the delay of a frame whose age overflows CompactDelay.
   const bool is_expired = segment.age == kUnreachable;
   if (segment.part_index == 0) {
-    if (!segment.is_ordinary) ReportGap(context_, delivery, segment.frame->missing_count);
+    if (segment.frame->missing_count > 0)
+      ReportGap(context_, delivery, segment.frame->missing_count);
     if (!is_in_range) ReportRangeExclusion(context_, delivery);
     if (is_in_range && is_expired) ReportDrop(context_, delivery);
   }
@@ -92,10 +89,10 @@ size_t VoiceSelector::RefuseFarthest(const Scene& scene, const MixListener& list
       notice.beyond_distance + GetMaxTravel(listener.pose, pose_offset + kFrameDuration);
   size_t count = 0;
   for (const uint32_t column : columns) {
-    if (distances_[column] <= kept_distance || scene.segments[column].is_performer) {
+    if (volumes_.distances[column] <= kept_distance || scene.segments[column].frame->is_performer) {
       columns[count++] = column;
     } else {
-      volumes_[column] = 0;
+      volumes_.volumes[column] = 0;
     }
   }
   if (count < columns.size()) context_.output.EmitNotice(listener.index, notice);
@@ -112,8 +109,10 @@ float VoiceSelector::FindRefusalDistance(const Scene& scene, std::span<const uin
     const SceneSegment& segment = scene.segments[column];
     const Duration lead = age - FromCompactDelay(segment.age);
     const bool is_voice = segment.part_index < kPartsPerFrame && segment.blend != Blend::kFadeOut &&
-                          lead > -kFrameDuration && lead <= segment.spurt_index * kFrameDuration;
-    voice_counts[static_cast<size_t>(distances_[column] / bucket_width)] += is_voice ? 1 : 0;
+                          lead > -kFrameDuration &&
+                          lead <= segment.frame->spurt_index * kFrameDuration;
+    voice_counts[static_cast<size_t>(volumes_.distances[column] / bucket_width)] +=
+        is_voice ? 1 : 0;
   }
   size_t bucket = 0;
   for (size_t count = 0; count < kProtectedVoiceCount && bucket < voice_counts.size(); ++bucket) {

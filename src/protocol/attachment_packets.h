@@ -113,5 +113,7 @@ struct Downlink {
   ControlSegment control;
   LOCALEMIX_FIELDS(timing, epoch, path_challenge, readiness, emission, control)
 };
+// Bounds the encoded size of a Downlink without its Mix, manifest entries and control messages.
+inline constexpr size_t kMaxDownlinkOverhead = 90;
 
 }  // namespace localemix

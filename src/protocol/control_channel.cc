@@ -11,7 +11,7 @@ TimePoint ControlChannel::GetSendTime() const {
 }
 
 ControlSegment ControlChannel::MakeSegment(TimePoint now, Duration resend_timeout,
-                                           ControlBuffer& buffer) {
+                                           MutableByteView buffer) {
   if (now < GetSendTime()) return MakeAcknowledgement();
   if (in_flight_count_ == 0 || now >= progress_time_ + resend_timeout_) {
     in_flight_count_ = 0;
@@ -27,6 +27,15 @@ ControlSegment ControlChannel::MakeSegment(TimePoint now, Duration resend_timeou
     writer.WriteRaw(message.data(), message.size());
   }
   return {received_count_, first_index, ByteView(buffer).first(writer.GetSize())};
+}
+
+void ControlChannel::HoldSegment(const ControlSegment& segment) {
+  constexpr size_t kMaxHeldSegments = 128;
+  if (segment.messages.empty()) return;
+  Bytes& held = held_[segment.first_index];
+  if (held.size() < segment.messages.size())
+    held.assign(segment.messages.begin(), segment.messages.end());
+  if (held_.size() > kMaxHeldSegments) held_.erase(std::prev(held_.end()));
 }
 
 void ControlChannel::ApplyAcknowledgement(TimePoint now, uint32_t acknowledged_count) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <vector>
 
 #include "base/serialization.h"
@@ -13,7 +14,7 @@ inline constexpr size_t kMaxControlSegmentSize = 800;
 using ControlBuffer = std::array<uint8_t, kMaxControlSegmentSize>;
 
 // One end of a reliable, ordered stream of small messages that ride on an attachment's packets.
-// Retransmission is go-back-N.
+// Retransmission is go-back-N, and the receiver holds segments that overtake an earlier one.
 class ControlChannel {
  public:
   // The encoding of `message` has at most kMaxControlSegmentSize bytes.
@@ -27,8 +28,8 @@ class ControlChannel {
   // When MakeSegment next has a message to send.
   TimePoint GetSendTime() const;
 
-  // Packs the messages that are due into `buffer`. They are due again after `resend_timeout`.
-  ControlSegment MakeSegment(TimePoint now, Duration resend_timeout, ControlBuffer& buffer);
+  // Packs the due messages that fit into `buffer`. They are due again after `resend_timeout`.
+  ControlSegment MakeSegment(TimePoint now, Duration resend_timeout, MutableByteView buffer);
   ControlSegment MakeAcknowledgement() const { return {.acknowledged_count = received_count_}; }
 
   // Calls `handler` with each new message. Returns false if a message is malformed.
@@ -36,8 +37,23 @@ class ControlChannel {
   [[nodiscard]] bool ReceiveSegment(TimePoint now, const ControlSegment& segment,
                                     const Handler& handler) {
     ApplyAcknowledgement(now, segment.acknowledged_count);
-    Reader reader(segment.messages);
-    for (uint32_t index = segment.first_index; !reader.GetRemainder().empty(); ++index) {
+    if (SubtractSequences(segment.first_index, received_count_) > 0) {
+      HoldSegment(segment);
+      return true;
+    }
+    bool is_valid = ReadMessages<Message>(segment.first_index, segment.messages, handler);
+    while (!held_.empty() && SubtractSequences(held_.begin()->first, received_count_) <= 0) {
+      const auto node = held_.extract(held_.begin());
+      is_valid &= ReadMessages<Message>(node.key(), node.mapped(), handler);
+    }
+    return is_valid;
+  }
+
+ private:
+  template <typename Message, typename Handler>
+  bool ReadMessages(uint32_t first_index, ByteView messages, const Handler& handler) {
+    Reader reader(messages);
+    for (uint32_t index = first_index; !reader.GetRemainder().empty(); ++index) {
       Message message;
       if (!reader.Read(message)) return false;
       if (index != received_count_) continue;
@@ -47,14 +63,15 @@ class ControlChannel {
     return true;
   }
 
- private:
+  void HoldSegment(const ControlSegment& segment);
   void ApplyAcknowledgement(TimePoint now, uint32_t acknowledged_count);
 
   std::vector<Bytes> unacknowledged_;
   uint32_t acknowledged_count_ = 0;
   uint32_t in_flight_count_ = 0;  // The prefix of `unacknowledged_` that was sent.
   uint32_t received_count_ = 0;
-  TimePoint progress_time_{};  // The last acknowledgement, or the first send after it.
+  std::map<uint32_t, Bytes> held_;  // By the index of the first message.
+  TimePoint progress_time_{};       // The last acknowledgement, or the first send after it.
   Duration resend_timeout_{};
 };
 

@@ -142,8 +142,9 @@ struct Dismissal {
 };
 
 // The times of a Notice are on the client's clock.
-using MixerMessage = std::variant<Directory, AttachmentPlan, Release, Notice, SignedState,
-                                  RenewedTicket, EvictionRequest, ClampedPosition, Dismissal>;
+using MixerMessage =
+    std::variant<Directory, AttachmentPlan, Release, Notice, SignedState, RenewedTicket,
+                 EvictionRequest, ClampedPosition, Dismissal, CrowdUpdate>;
 
 // Whether a client that is refused for `reason` stops for good.
 constexpr bool IsFinalReason(DisconnectReason reason) {

@@ -25,11 +25,8 @@ inline constexpr Duration kMaxPositionAge = 200ms;
 inline constexpr size_t kMaxVoicePayloadSize = 200;
 inline constexpr size_t kMaxMixPayloadSize = 400;
 inline constexpr size_t kMaxBlockedPlayers = 64;
-// A mix of up to this many voices summarizes every frame.
+// A mix with more segments of voice frames is crowded.
 inline constexpr size_t kMaxUncrowdedVoices = 32;
-inline constexpr size_t kMaxSpeakerSummaries = 128;
-// The encoded size of a mix's summaries. It fits into one packet with the largest payload.
-inline constexpr size_t kMaxSummariesSize = 650;
 
 enum class Codec : uint8_t { kOpus, kTagged, kMaxValue = kTagged };
 
@@ -97,12 +94,29 @@ struct Mix {
   uint8_t slot_count = 0;       // Its length.
   bool starts_spurt = false;    // The listener's previous mix does not end where this one starts.
   CompactDelay newest_age = 0;  // The lowest age of any frame in it.
-  // Every frame that starts in it or, in a crowd, those whose age differs from the speaker's
-  // last summary, and a subset that rotates through the speakers.
-  BoundedVector<SpeakerSummary, kMaxSpeakerSummaries> speakers;
+  bool is_crowded = false;      // If so, CrowdUpdates tell its frames.
+  // Every frame that starts in it or, in a crowd, a rotating sample that shows the levels.
+  BoundedVector<SpeakerSummary, kMaxUncrowdedVoices> speakers;
   ByteView payload;
-  LOCALEMIX_FIELDS(lag, slot_count, starts_spurt, newest_age, speakers, payload)
+  LOCALEMIX_FIELDS(lag, slot_count, starts_spurt, newest_age, is_crowded, speakers, payload)
 };
+
+// How the frames of a crowded mix differ from those of its predecessors. The control channel
+// delivers every update, so a client knows each frame of each mix at any crowd size.
+struct CrowdUpdate {
+  // As an age in `changes`: from this mix on, no frame of that speaker starts.
+  static constexpr CompactDelay kAbsentAge = kUnreachable;
+
+  uint32_t fencing_token = 0;
+  TimePoint mix_start{};  // On the mixer's clock.
+  bool is_first = false;  // Every speaker of earlier updates is absent, unless it is listed again.
+  // A frame with this summary starts in the mix, and another every 20 ms until the speaker's next
+  // change.
+  BoundedVector<SpeakerSummary, 128> changes;
+  LOCALEMIX_FIELDS(fencing_token, mix_start, is_first, changes)
+};
+// The encoded size of CrowdUpdate::changes. Such an update fits into the packet of a usual mix.
+inline constexpr size_t kMaxCrowdChangesSize = 680;
 
 struct SpeakerCursor {
   PlayerId speaker_id{};

@@ -88,6 +88,10 @@ void EngineHarness::Host::EmitMix(size_t /*worker_index*/, ListenerIndex listene
   recording.mixes.emplace_back(mix).payload = {};
 }
 
+void EngineHarness::Host::EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) {
+  harness.players_[listener].recording.crowd_updates.push_back(update);
+}
+
 void EngineHarness::Host::EmitNotice(ListenerIndex listener, const Notice& notice) {
   harness.players_[listener].recording.notices.push_back(notice);
 }

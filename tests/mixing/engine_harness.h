@@ -24,6 +24,7 @@ struct PlayedFrame {
 struct Recording {
   std::map<PlayerId, std::vector<PlayedFrame>> frames;
   std::vector<Mix> mixes;  // Without their payloads.
+  std::vector<CrowdUpdate> crowd_updates;
   std::vector<Notice> notices;
   size_t blended_segment_count = 0;
   std::vector<float> samples;  // With Opus: the decoded stereo mixes at 48 kHz.
@@ -94,6 +95,7 @@ class EngineHarness {
     Host(EngineHarness& harness, Duration extra_delay);
     void EmitMix(size_t worker_index, ListenerIndex listener, const Mix& mix,
                  std::span<const ManifestEntry> manifest) override;
+    void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) override;
     void EmitNotice(ListenerIndex listener, const Notice& notice) override;
     void FinishBatch(size_t /*worker_index*/) override {}
 

@@ -17,33 +17,42 @@ class KernelTest : public testing::TestWithParam<int64_t> {
 
   float DrawValue() { return static_cast<float>(random.DrawFraction()) - 0.5F; }
 
+  SparseGains DrawGains(double density) {
+    SparseGains gains;
+    for (size_t column = 0; column < kColumnCount; ++column) {
+      const size_t bit_index = column % SparseGains::kBlockColumns;
+      if (bit_index == 0)
+        gains.blocks.push_back({.offset = static_cast<uint32_t>(gains.left.size())});
+      if (random.DrawFraction() >= density) continue;
+      gains.blocks.back().column_mask |= uint64_t{1} << bit_index;
+      gains.left.push_back(DrawValue());
+      gains.right.push_back(DrawValue());
+    }
+    return gains;
+  }
+
+  static constexpr size_t kColumnCount = 150;
   Random random{1};
 };
 
 TEST_P(KernelTest, MatchesAScalarMatrixProduct) {
-  constexpr size_t kColumnCount = 41;
-  constexpr size_t kSampleCount = 120;
-  AlignedSamples samples(kFrameSamples);
+  AlignedSamples samples(2 * kFrameSamples);
   std::generate(samples.begin(), samples.end(), [&] { return DrawValue(); });
   std::vector<const float*> sources(kColumnCount);
   for (const float*& source : sources) source = &samples[random() % (kFrameSamples / 2)];
+  const std::vector<SparseGains> gains = {DrawGains(0.5), DrawGains(0), DrawGains(1),
+                                          DrawGains(0.05)};
 
-  for (size_t row_count = 2; row_count <= kMaxKernelRows; row_count += 2) {
-    AlignedSamples gain_values(row_count * RoundUp(kColumnCount, kMaxLanes));
-    AlignedSamples output_values(row_count * RoundUp(kSampleCount, kTileSamples), NAN);
-    const MatrixView gains{gain_values.data(), gain_values.size() / row_count};
-    const MatrixView output{output_values.data(), output_values.size() / row_count};
-    EXPECT_FALSE(MultiplyGains(gains, row_count, sources, kSampleCount, output));
-
-    for (size_t count = 0; count < kColumnCount; ++count) {
-      gains.GetRow(count % row_count)[random() % kColumnCount] = DrawValue();
-    }
-    ASSERT_TRUE(MultiplyGains(gains, row_count, sources, kSampleCount, output));
-    for (size_t row = 0; row < row_count; ++row) {
-      for (size_t index = 0; index < kSampleCount; ++index) {
-        float expected = 0;
+  for (const size_t sample_count : {48, 96, 120, 192, 240, 384, 480, 960}) {
+    const size_t stride = RoundUp(sample_count, kTileSamples);
+    AlignedSamples output_values(2 * gains.size() * stride, 1);
+    const MatrixView output{output_values.data(), stride};
+    MultiplyGains(gains, sources, sample_count, output);
+    for (size_t row = 0; row < 2 * gains.size(); ++row) {
+      for (size_t index = 0; index < sample_count; ++index) {
+        float expected = 1;
         for (size_t column = 0; column < kColumnCount; ++column) {
-          expected += gains.GetRow(row)[column] * sources[column][index];
+          expected += gains[row / 2].GetGains(column)[row % 2] * sources[column][index];
         }
         ASSERT_NEAR(output.GetRow(row)[index], expected, 1e-5);
       }

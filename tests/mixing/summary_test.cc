@@ -1,68 +1,118 @@
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "base/serialization.h"
-#include "protocol/attachment_packets.h"
+#include "protocol/control_channel.h"
+#include "protocol/control_messages.h"
 #include "protocol/packet.h"
 #include "tests/mixing/engine_harness.h"
 
 namespace localemix {
 namespace {
 
-class CrowdSummaryTest : public testing::Test {
+using FrameStarts = std::map<PlayerId, std::vector<std::pair<TimePoint, CompactDelay>>>;
+
+class CrowdUpdateTest : public testing::Test {
  protected:
-  CrowdSummaryTest() {
-    for (int index = 0; index < 100; ++index) speakers.push_back(&harness.AddSpeaker({30, 0, 0}));
+  CrowdUpdateTest() {
+    for (int index = 0; index < 400; ++index) speakers.push_back(&harness.AddSpeaker({30, 0, 0}));
+    // These keep every mix crowded.
+    for (size_t index = 0; index <= kMaxUncrowdedVoices; ++index) harness.AddSpeaker({20, 0, 0});
   }
 
-  // Compares each speaker's successive ages with those in its summaries.
-  void ExpectEveryAgeSummarized() {
-    for (const Player* speaker : speakers) {
-      std::vector<CompactDelay> expected;
-      for (const Duration age : listener.ListDelays(*speaker))
-        expected.push_back(ToCompactDelay(age));
-      std::vector<CompactDelay> actual;
-      for (const Mix& mix : listener.recording.mixes) {
-        for (const SpeakerSummary& summary : mix.speakers) {
-          if (summary.speaker_id == speaker->id) actual.push_back(summary.age);
+  // Returns the start and the age of each frame in the runs that have ended.
+  static FrameStarts ExpandUpdates(std::span<const CrowdUpdate> updates) {
+    FrameStarts starts;
+    std::map<PlayerId, bool> is_running;
+    for (const CrowdUpdate& update : updates) {
+      EXPECT_LE(GetSerializedSize(MixerMessage{update}), kMaxControlSegmentSize);
+      for (const SpeakerSummary& change : update.changes) {
+        auto& frames = starts[change.speaker_id];
+        while (is_running[change.speaker_id] &&
+               frames.back().first + kFrameDuration < update.mix_start) {
+          frames.emplace_back(frames.back().first + kFrameDuration, frames.back().second);
         }
+        is_running[change.speaker_id] = change.age != CrowdUpdate::kAbsentAge;
+        if (is_running[change.speaker_id]) frames.emplace_back(update.mix_start, change.age);
       }
-      for (auto* ages : {&expected, &actual}) {
-        ages->erase(std::unique(ages->begin(), ages->end()), ages->end());
+    }
+    return starts;
+  }
+
+  void ExpectExactUpdates(Player& listener) {
+    harness.RunFor(1s);
+    for (Player* speaker : speakers) speaker->is_talking = false;
+    harness.RunFor(200ms);
+    FrameStarts actual = ExpandUpdates(listener.recording.crowd_updates);
+    for (const Player* speaker : speakers) {
+      FrameStarts::mapped_type expected;
+      for (const PlayedFrame& frame : listener.recording.frames[speaker->id]) {
+        expected.emplace_back(
+            frame.mix_start,
+            ToCompactDelay(frame.mix_start - speaker->GetCaptureTime(frame.sequence)));
       }
-      ASSERT_GT(expected.size(), 1);
-      ASSERT_EQ(actual, expected);
+      ASSERT_GT(expected.size(), 20);
+      ASSERT_EQ(actual[speaker->id], expected);
+    }
+  }
+
+  void InjectJitterAndLoss() {
+    for (Player* speaker : speakers) {
+      speaker->get_delays = [this](int) {
+        if (random.DrawFraction() < 0.05) return std::vector<Duration>{};
+        return std::vector<Duration>{10ms + static_cast<int>(random() % 30) * 1ms};
+      };
     }
   }
 
   EngineHarness harness;
-  Player& listener = harness.AddListener();
   std::vector<Player*> speakers;
+  Random random{1};
 };
 
-TEST_F(CrowdSummaryTest, ShowsEveryAgeOfASimultaneousDelayPeak) {
+TEST_F(CrowdUpdateTest, DescribeASimultaneousDelayPeakOfEverySpeaker) {
   for (Player* speaker : speakers) {
     speaker->get_delays = [](int index) {
       return std::vector<Duration>{index == 20 ? 28ms : 10ms};
     };
   }
+  ExpectExactUpdates(harness.AddListener());
+}
+
+TEST_F(CrowdUpdateTest, DescribeJitterAndLoss) {
+  InjectJitterAndLoss();
+  ExpectExactUpdates(harness.AddListener());
+}
+
+TEST_F(CrowdUpdateTest, DescribeShortMixes) {
+  InjectJitterAndLoss();
+  Player& listener = harness.AddListener({}, {.playout_delay = 100ms});
+  ExpectExactUpdates(listener);
+  EXPECT_EQ(listener.recording.mixes.back().slot_count, 4);
+}
+
+TEST_F(CrowdUpdateTest, AreNotSentForASteadyCrowd) {
+  const Player& listener = harness.AddListener();
   harness.RunFor(1s);
-  ExpectEveryAgeSummarized();
+  const std::vector<CrowdUpdate>& updates = listener.recording.crowd_updates;
+  EXPECT_TRUE(updates.front().is_first);
+  EXPECT_EQ(updates.front().mix_start, updates.back().mix_start);
 }
 
 TEST(SummarySizeTest, LargestMixFitsIntoOnePacket) {
   const Bytes payload(kMaxMixPayloadSize);
-  const Mix mix{.lag = Duration::max(), .newest_age = kUnreachable, .payload = payload};
+  Mix mix{.lag = Duration::max(), .newest_age = kUnreachable, .payload = payload};
+  mix.speakers.resize(kMaxUncrowdedVoices, {PlayerId{UINT64_MAX}, kUnreachable});
   const Downlink downlink{
       .timing = {kDistantFuture, kDistantFuture, Duration::max()},
       .epoch = Epoch{UINT64_MAX},
       .path_challenge = UINT32_MAX,
       .emission = Emission{UINT32_MAX, UINT32_MAX, mix, Manifest{UINT32_MAX, UINT64_MAX, {}}},
       .control = {UINT32_MAX, UINT32_MAX, {}}};
-  constexpr size_t kLengthPrefixGrowth = 2;  // Of the summaries and of the manifest entries.
-  EXPECT_LE(GetSerializedSize(downlink) + kMaxSummariesSize + kLengthPrefixGrowth,
-            kMaxPacketBodySize);
-  const SpeakerSummary largest{PlayerId{UINT64_MAX}, kUnreachable};
-  EXPECT_LE(kMaxUncrowdedVoices * GetSerializedSize(largest), kMaxSummariesSize);
+  constexpr size_t kLengthPrefixGrowth = 2;  // Of the control messages and the manifest entries.
+  EXPECT_LE(GetSerializedSize(downlink) + kLengthPrefixGrowth,
+            GetSerializedSize(mix) + kMaxDownlinkOverhead);
+  EXPECT_LE(GetSerializedSize(mix) + kMaxDownlinkOverhead, kMaxPacketBodySize);
 }
 
 }  // namespace

@@ -36,6 +36,25 @@ TEST(ControlChannelTest, DeliversEachMessageOnceAndInOrderOverABadLink) {
   EXPECT_EQ(sender.GetSendTime(), kDistantFuture);
 }
 
+TEST(ControlChannelTest, DeliversAReversedBurstWithoutRetransmission) {
+  ControlChannel sender;
+  std::vector<Bytes> expected;
+  std::array<ControlBuffer, 20> buffers;
+  std::vector<ControlSegment> segments;
+  for (ControlBuffer& buffer : buffers) {
+    expected.emplace_back(500, static_cast<uint8_t>(expected.size()));
+    sender.QueueMessage(Message(expected.back()));
+    segments.insert(segments.begin(), sender.MakeSegment({}, 80ms, buffer));
+  }
+  ControlChannel receiver;
+  std::vector<Bytes> received;
+  for (const ControlSegment& segment : segments) {
+    ASSERT_TRUE(receiver.ReceiveSegment<Message>(
+        {}, segment, [&](const Bytes& message) { received.push_back(message); }));
+  }
+  EXPECT_EQ(received, expected);
+}
+
 TEST(ControlChannelTest, RejectsAMalformedMessageAndAnImpossibleAcknowledgement) {
   ControlChannel channel;
   channel.QueueMessage(Message());

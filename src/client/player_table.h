@@ -1,0 +1,57 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/random.h"
+
+namespace localemix {
+
+// A hash table whose entries are contiguous, so that visiting thousands is fast. `Entry` is an
+// aggregate whose first member is `PlayerId id`.
+template <typename Entry>
+class PlayerTable {
+ public:
+  // Adds the entry if it is absent, which invalidates references.
+  Entry& GetEntry(PlayerId id) {
+    if (2 * entries_.size() >= buckets_.size()) RebuildBuckets();
+    uint32_t& bucket = FindBucket(id);
+    if (bucket == kEmptyBucket) {
+      bucket = static_cast<uint32_t>(entries_.size());
+      entries_.push_back({id});
+    }
+    return entries_[bucket];
+  }
+
+  std::span<Entry> GetEntries() { return entries_; }
+
+  template <typename Predicate>
+  void EraseEntries(Predicate predicate) {
+    if (std::erase_if(entries_, predicate) > 0) RebuildBuckets();
+  }
+
+ private:
+  static constexpr uint32_t kEmptyBucket = UINT32_MAX;
+
+  uint32_t& FindBucket(PlayerId id) {
+    for (uint64_t hash = HashInteger(ToInteger(id));; ++hash) {
+      uint32_t& bucket = buckets_[hash & (buckets_.size() - 1)];
+      if (bucket == kEmptyBucket || entries_[bucket].id == id) return bucket;
+    }
+  }
+
+  void RebuildBuckets() {
+    buckets_.assign(std::bit_ceil(3 * entries_.size() + 8), kEmptyBucket);
+    for (uint32_t index = 0; index < entries_.size(); ++index)
+      FindBucket(entries_[index].id) = index;
+  }
+
+  std::vector<Entry> entries_;
+  std::vector<uint32_t> buckets_;  // Indices of `entries_`, with linear probing.
+};
+
+}  // namespace localemix

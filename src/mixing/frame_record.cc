@@ -1,0 +1,37 @@
+#include "mixing/frame_record.h"
+
+#include "mixing/hearing_range.h"
+#include "mixing/speaker_table.h"
+
+namespace localemix {
+
+const BufferedFrame& FrameRecord::GetFrame() const {
+  return speaker->buffer.GetFrames()[speaker->buffer.GetReleasedCount() - 1 - successor_count];
+}
+
+FrameRecord MakeFrameRecord(const Speaker& speaker, size_t frame_index, const VerifiedPose& pose) {
+  const JitterBuffer& buffer = speaker.buffer;
+  const BufferedFrame& frame = buffer.GetFrames()[frame_index];
+  const DecodedFrame decoded = speaker.decoder.FindFrame(buffer, frame_index);
+  const bool follows_frame = frame_index > 0 && frame.spurt_index > 0;
+  const VerifiedPose& previous = follows_frame ? buffer.GetFrames()[frame_index - 1].pose : pose;
+  return {.due_slot = frame.due_slot,
+          .capture_time = frame.capture_time,
+          .samples = decoded.samples,
+          .speaker = &speaker,
+          .speaker_id = speaker.id,
+          .pose = pose,
+          .previous_position = ExtrapolatePosition(previous, pose.time),
+          .previous_velocity = previous.pose.velocity,
+          .sequence = frame.sequence,
+          .path = frame.path,
+          .successor_count = static_cast<uint8_t>(buffer.GetReleasedCount() - 1 - frame_index),
+          .level = decoded.level,
+          .spurt_index = frame.spurt_index,
+          .missing_count = frame.missing_count,
+          .has_new_delay = frame.has_new_delay,
+          .has_blocks = frame.blocked != nullptr,
+          .is_performer = frame.is_performer};
+}
+
+}  // namespace localemix

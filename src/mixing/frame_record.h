@@ -1,0 +1,38 @@
+#pragma once
+
+#include "mixing/timeline.h"
+
+namespace localemix {
+
+struct BufferedFrame;
+struct Speaker;
+
+// What mixing needs of one released frame, in two cache lines. Every task in a crowd reads the
+// records of thousands of speakers, and would otherwise miss the cache several times for each.
+struct alignas(64) FrameRecord {
+  Slot due_slot = kDistantFutureSlot;
+  TimePoint capture_time{};
+  const float* samples = nullptr;  // As in DecodedFrame.
+  const Speaker* speaker = nullptr;
+  PlayerId speaker_id{};
+  VerifiedPose pose;
+  // The motion in the spurt's previous frame, extrapolated to `pose.time`.
+  Vector3 previous_position;
+  Vector3 previous_velocity;
+  uint32_t sequence = 0;
+  uint32_t path = 0;
+  uint8_t successor_count = 0;  // Of released frames.
+  uint8_t level = 0;
+  uint8_t spurt_index = 0;
+  uint8_t missing_count = 0;
+  bool has_new_delay = false;
+  bool has_blocks = false;
+  bool is_performer = false;
+
+  const BufferedFrame& GetFrame() const;
+};
+
+// `frame_index` is that of a released frame in the speaker's buffer, and `pose` replaces its pose.
+FrameRecord MakeFrameRecord(const Speaker& speaker, size_t frame_index, const VerifiedPose& pose);
+
+}  // namespace localemix

@@ -1,0 +1,122 @@
+#include "client/speaker_monitor.h"
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+namespace localemix {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::Pair;
+using testing::UnorderedElementsAre;
+
+// The clocks of the client and of the mixers are equal, and mix `index` starts at `index` * 10 ms.
+class SpeakerMonitorTest : public testing::Test, private ClientObserver {
+ protected:
+  static TimePoint GetStart(int index) { return TimePoint{index * 10ms}; }
+  static SpeakerSummary MakeChange(uint64_t id, Duration age) {
+    return {PlayerId{id}, ToCompactDelay(age)};
+  }
+  static SpeakerSummary MakeAbsence(uint64_t id) { return {PlayerId{id}, CrowdUpdate::kAbsentAge}; }
+
+  ReceivedEmission MakeEmission(int index) const {
+    return {.fencing_token = token,
+            .mixer_start = GetStart(index),
+            .local_start = GetStart(index),
+            .mix = Mix{.slot_count = 4, .is_crowded = is_crowded}};
+  }
+
+  void PlayMixes(int count, Duration playout_delay = 20ms) {
+    for (const int end = next_index + count; next_index < end; ++next_index) {
+      monitor.ObserveMix(MakeEmission(next_index), GetStart(next_index) + playout_delay);
+      monitor.ExpireSpeakers(GetStart(next_index));
+    }
+  }
+
+  void ReceiveUpdate(int index, std::initializer_list<SpeakerSummary> changes,
+                     bool is_first = false) {
+    monitor.ObserveCrowdUpdate(GetStart(next_index), {token, GetStart(index), is_first, changes});
+  }
+
+  uint32_t token = 1;
+  bool is_crowded = true;
+  int next_index = 0;
+  SpeakerMonitor monitor{*this};
+  std::vector<std::pair<uint64_t, Duration>> estimates;
+  std::vector<std::pair<uint64_t, TimePoint>> late_captures;
+  std::set<uint64_t> speaking;
+
+ private:
+  void PlayMix(const ScheduledMix& /*mix*/) override {}
+  void OnSpeakerLevel(PlayerId id, uint8_t /*level*/, Duration /*delay*/) override {
+    speaking.insert(ToInteger(id));
+  }
+  void OnSpeakerStopped(PlayerId id) override { speaking.erase(ToInteger(id)); }
+  void OnNotice(const Notice& notice) override {
+    const uint64_t id = ToInteger(notice.speaker_id.value());
+    if (notice.reason == NoticeReason::kOverBudget) {
+      estimates.emplace_back(id, notice.estimated_delay);
+    } else {
+      late_captures.emplace_back(id, notice.start + kNoticeTimeTolerance);
+    }
+  }
+};
+
+TEST_F(SpeakerMonitorTest, AppliesAPlayoutPeakOnlyToTheRunsThatItAffects) {
+  ReceiveUpdate(0, {MakeChange(1, 100ms), MakeChange(2, 50ms), MakeChange(3, 100ms)});
+  PlayMixes(10);
+  ReceiveUpdate(10, {MakeAbsence(3)});
+  ReceiveUpdate(12, {MakeAbsence(1)});
+  PlayMixes(1, 60ms);
+  EXPECT_THAT(estimates, ElementsAre(Pair(1, 165ms)));
+}
+
+TEST_F(SpeakerMonitorTest, AppliesAPastPlayoutPeakToARetransmittedUpdate) {
+  PlayMixes(10);
+  PlayMixes(1, 60ms);
+  PlayMixes(20);
+  ReceiveUpdate(8, {MakeChange(1, 100ms)});
+  ReceiveUpdate(12, {MakeChange(2, 100ms)});
+  EXPECT_THAT(estimates, ElementsAre(Pair(1, 165ms)));
+}
+
+TEST_F(SpeakerMonitorTest, DoesNotApplyASuccessorsPlayoutDelayToItsPredecessorsAges) {
+  ReceiveUpdate(0, {MakeChange(1, 100ms)});
+  PlayMixes(10);
+  ++token;
+  PlayMixes(2, 90ms);
+  ReceiveUpdate(10, {MakeChange(2, 60ms)}, /*is_first=*/true);
+  PlayMixes(100, 90ms);
+  EXPECT_THAT(estimates, ElementsAre(Pair(2, 155ms)));
+  EXPECT_THAT(speaking, ElementsAre(2));
+}
+
+TEST_F(SpeakerMonitorTest, KeepsThousandsOfSpeakersUntilTheCrowdEnds) {
+  for (uint64_t id = 0; id < 3000; ++id)
+    ReceiveUpdate(0, {MakeChange(id, id % 3 == 0 ? 200ms : 30ms)});
+  PlayMixes(1000);
+  EXPECT_EQ(speaking.size(), 3000);
+  EXPECT_EQ(monitor.GetOverBudgetCount(), 1000);
+  EXPECT_EQ(estimates.size(), 5 * 1000);
+  is_crowded = false;
+  PlayMixes(400);
+  EXPECT_THAT(speaking, IsEmpty());
+  EXPECT_EQ(monitor.GetOverBudgetCount(), 0);
+}
+
+TEST_F(SpeakerMonitorTest, ReportsExactlyTheFramesThatStartInADroppedMix) {
+  ReceiveUpdate(0, {MakeChange(1, 30ms), MakeChange(2, 40ms), MakeChange(3, 30ms)});
+  ReceiveUpdate(1, {MakeChange(4, 30ms)});
+  PlayMixes(15);
+  monitor.ReportDroppedMix(GetStart(15), MakeEmission(10));
+  ReceiveUpdate(10, {MakeAbsence(3)});
+  ReceiveUpdate(12, {MakeChange(2, 60ms), MakeChange(5, 30ms)});
+  PlayMixes(100);
+  EXPECT_THAT(late_captures,
+              UnorderedElementsAre(Pair(1, GetStart(10) - 30ms), Pair(2, GetStart(10) - 40ms)));
+}
+
+}  // namespace
+}  // namespace localemix

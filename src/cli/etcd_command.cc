@@ -9,9 +9,12 @@ void AddEtcdCommand(CLI::App& app) {
       *app.add_subcommand("etcd", "Run an etcd member that catches up before it votes");
   const auto options = std::make_shared<ConfigOptions>();
   AddConfigOption(command, *options);
-  AddOverrideOption(command, *options, "lost_members",
-                    "Members, as NAME,..., not to wait for while there is no quorum. Changes that "
-                    "only their disks hold are lost");
+  AddOverrideOption(
+      command, *options, "lost_members",
+      "Members, as NAME,..., that are down and cannot return. Nothing waits for them");
+  AddOverrideOption(command, *options, "min_recovery_disks",
+                    "Recover if this many members have data (default: a majority). Changes that "
+                    "only the other disks held are lost");
   SetAction(command, [options] {
     return LoadEtcdSettings(options->file, options->overrides).and_then(RunEtcdSupervisor);
   });

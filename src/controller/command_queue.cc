@@ -97,9 +97,7 @@ std::optional<MapDelta> CommandQueue::PlanDelta() {
 
   std::optional<Epoch> restored_epoch;
   if (const auto* restore = std::get_if<RestoreMap>(&command)) {
-    // Commits are more than 1 ms apart, so no lost epoch can have overtaken the clock.
-    const auto milliseconds = static_cast<uint64_t>(restore->time.time_since_epoch() / 1ms);
-    restored_epoch = Epoch{std::max(ToInteger(log_.GetHighestSeenEpoch()) + 1, milliseconds)};
+    restored_epoch = log_.SelectUnusedEpoch(restore->time);
   }
   std::optional<MapChange> change = PlanFirstCommand();
   if (!change) return std::nullopt;

@@ -3,6 +3,7 @@
 #include "controller/command_queue.h"
 #include "controller/election.h"
 #include "controller/map_publisher.h"
+#include "controller/store_repairer.h"
 
 namespace localemix {
 namespace {
@@ -38,6 +39,7 @@ class Controller::Impl {
         log_(store, replica_, HashInteger(config.seed) + ToInteger(config.node_id),
              std::bind_front(&Impl::HandleDelta, this)),
         publisher_(network_, replica_, log_),
+        repairer_(config_, network_, GetMap(), log_),
         commands_(config.node_id, GetMap(), log_),
         forwarder_(network_, config.seed) {
     network_.SetMembers(config.initial_map.members);
@@ -55,6 +57,7 @@ class Controller::Impl {
     if (placement_) placement_->Poll(now, network_.GetSiteMatrix());
     forwarder_.Poll(now);
     commands_.Poll(now, IsLeader());
+    repairer_.Poll(now);
     if (!log_.HasProposal()) ProposeNextDelta();
     log_.Poll(now, IsLeader());
     if (log_.HasCompletedRead(1)) network_.SetEpoch(log_.GetHighestSeenEpoch());
@@ -142,6 +145,7 @@ class Controller::Impl {
   MapReplica replica_;
   MapLog log_;
   MapPublisher publisher_;
+  StoreRepairer repairer_;
   CommandQueue commands_;
   RequestForwarder forwarder_;
   std::shared_ptr<PlacementService> placement_;  // Null unless this controller leads.

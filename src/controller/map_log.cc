@@ -5,7 +5,7 @@
 namespace localemix {
 namespace {
 
-// Also bounds the commit rate, which RestoreMap relies on.
+// Also bounds the commit rate, which SelectUnusedEpoch relies on.
 constexpr Duration kMinOperationInterval = 20ms;
 constexpr Duration kFollowerReadInterval = 200ms;
 constexpr Duration kLeaderReadInterval = 2s;
@@ -37,7 +37,9 @@ void MapLog::Poll(TimePoint now, bool is_leader) {
     read_interval = is_healthy ? kMinOperationInterval : kFollowerReadInterval;
   }
   if (read_timer_.TryStart(now, read_interval)) StartRead();
-  if (proposal_ && append_timer_.TryStart(now, kMinOperationInterval)) StartAppend();
+  // A rolled-back store would accept an obsolete proposal, and so reuse its epoch.
+  const bool can_append = proposal_ && proposal_->delta.epoch > highest_epoch_;
+  if (can_append && append_timer_.TryStart(now, kMinOperationInterval)) StartAppend();
   if (!is_leader) return;
   if (heartbeat_timer_.TryStart(now, kHeartbeatInterval)) StartHeartbeat();
   if (NeedsCompaction() && compaction_timer_.TryStart(now, kMinCompactionInterval)) {
@@ -91,6 +93,7 @@ void MapLog::HandleContents(const StoreContents& contents, Epoch minimum_epoch) 
     }
     if (!ApplyRecord(*delta, record)) return;
   }
+  if (was_rolled_back && proposal_) FinishProposal(false);  // The store is already repaired.
   record_error_.clear();
   completed_read_ = started_read_;
 }
@@ -114,6 +117,17 @@ bool MapLog::ApplyRecord(const MapDelta& delta, ByteView encoded_delta) {
   return true;
 }
 
+void MapLog::ApplyFetchedRecord(ByteView record) {
+  if (!is_rolled_back_ || proposal_) return;
+  if (const Result<MapDelta> delta = DecodeDelta(record)) ApplyRecord(*delta, record);
+}
+
+Epoch MapLog::SelectUnusedEpoch(UnixTime wall_time) const {
+  // Commits are more than 1 ms apart, so no lost epoch can have overtaken the clock.
+  const auto milliseconds = static_cast<uint64_t>(wall_time.time_since_epoch() / 1ms);
+  return Epoch{std::max(ToInteger(highest_epoch_) + 1, milliseconds)};
+}
+
 void MapLog::ProposeDelta(MapDelta delta, ProposalCallback callback) {
   LOCALEMIX_CHECK(!proposal_);
   delta.proposal_id = random_() | 1;  // A compacted record has the ID 0.
@@ -128,6 +142,7 @@ void MapLog::StartAppend() {
     if (!FinishOperation(append_timer_, result)) return;
     if (!proposal_ || proposal_->delta.proposal_id != id) return;  // A read was faster.
     if (*result) {
+      is_rolled_back_ = false;
       ApplyRecord(proposal_->delta, proposal_->encoded_delta);
     } else {
       RequestRead();  // The conflicting record may be an earlier attempt of this proposal.

@@ -31,7 +31,12 @@ class MapLog {
   // `epoch` is known to have been committed.
   void ObserveEpoch(Epoch epoch) { highest_epoch_ = std::max(highest_epoch_, epoch); }
   Epoch GetHighestSeenEpoch() const { return highest_epoch_; }
-  // True while the store lacks an epoch that it once committed. Only a restore repairs that.
+  // Returns an epoch above every one that was ever committed, whether or not it was seen.
+  Epoch SelectUnusedEpoch(UnixTime wall_time) const;
+  Epoch GetStoreEpoch() const { return read_epoch_; }
+  // While the store is rolled back, applies a committed record that another server has kept.
+  void ApplyFetchedRecord(ByteView record);
+  // True while the store lacks an epoch that it once committed. Only a snapshot repairs that.
   bool IsRolledBack() const { return is_rolled_back_; }
   bool IsSynchronized() const { return completed_read_ > 0 && !is_rolled_back_; }
   // Why the store cannot commit now, or an empty string.

@@ -17,6 +17,8 @@ MapPublisher::MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& lo
       AnswerEpochRequest(sender, *request);
     } else if (const auto* fetch = std::get_if<FetchRequest>(&message)) {
       replica_.AnswerFetch(sender, *fetch);
+    } else if (const auto* reply = std::get_if<FetchReply>(&message)) {
+      for (const ByteView record : reply->deltas) log_.ApplyFetchedRecord(record);
     }
   });
 }

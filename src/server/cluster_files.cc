@@ -41,6 +41,7 @@ void VisitLayoutKeys(ConfigVisitor& visitor, ClusterLayout& layout) {
     table.VisitAddress(RequireKey("client_address"), process.client_address);
     if (process.role == ProcessRole::kEtcd) {
       table.VisitAddress(RequireKey("supervisor_listen"), process.supervisor_listen);
+      table.VisitAddress(RequireKey("supervisor_address"), process.supervisor_address);
     }
     table.VisitAddresses(AllowKey("etcd_endpoints"), process.etcd_endpoints);
   };
@@ -68,10 +69,11 @@ std::string FormatProcessSettings(const ClusterLayout& layout, const ProcessLayo
                         .client_listen = process.http_listen,
                         .supervisor_listen = process.supervisor_listen,
                         .secrets_directory = server.secrets_directory,
-                        .data_directory = data_directory};
+                        .data_directory = data_directory,
+                        .min_recovery_disks = options.min_recovery_disks};
   for (const ProcessLayout& member : layout.GetProcesses(ProcessRole::kEtcd)) {
     settings.members.push_back(
-        {member.name, member.peer_address, member.client_address, member.supervisor_listen});
+        {member.name, member.peer_address, member.client_address, member.supervisor_address});
   }
   return FormatSettings(settings);
 }

@@ -76,7 +76,7 @@ class LayoutBuilder {
     process.peer_address = process.listen;
     process.client_address = role == ProcessRole::kEtcd ? process.http_listen : process.listen;
     if (role == ProcessRole::kEtcd) {
-      process.supervisor_listen = AllocatePort(host);
+      process.supervisor_address = process.supervisor_listen = AllocatePort(host);
       AddEtcdEndpoint(process);
     }
     layout_.processes.push_back(process);

@@ -23,6 +23,7 @@ struct ClusterOptions {
   uint32_t threads_per_mixer = 1;  // 0: one for each core.
   uint32_t capacity = 0;           // Listeners per mixer. 0: GetDefaultCapacity.
   MixEngineConfig engine;
+  uint32_t min_recovery_disks = 0;  // As in EtcdSettings.
   Policy policy = Policy::kDeadline;
   WorldSettings world;
   // Names or IP addresses. With fewer hosts than sites, site `i` is on host `i % hosts.size()`.
@@ -47,6 +48,7 @@ struct ProcessLayout {
   Address peer_address;       // Advertised to other servers. Initially `listen`.
   Address client_address;     // Advertised to clients. Initially `listen`; for etcd, `http_listen`.
   Address supervisor_listen;  // etcd only: the TCP port of `localemix etcd` itself.
+  Address supervisor_address;  // etcd only: advertised. Initially `supervisor_listen`.
   // Controllers only. Initially each etcd member's `http_listen`, with its own site's first.
   std::vector<Address> etcd_endpoints;
 };

@@ -8,14 +8,10 @@
 
 namespace localemix {
 
-inline std::filesystem::path GetEtcdDirectory(const EtcdSettings& settings) {
-  return settings.data_directory / "etcd";
-}
-std::string GetOwnPeerUrl(const EtcdSettings& settings);
-
-// The command line of etcd. With `current_members`, which include this one, it joins their
-// cluster. Without, it resumes from its disk, or founds the cluster if the disk is empty.
+// The command line of etcd. With `members_to_join`, it joins their cluster as a learner. Without,
+// `etcd_directory` must hold an installed image.
 std::vector<std::string> MakeEtcdArguments(const EtcdSettings& settings,
-                                           const RaftMembers& current_members);
+                                           const std::filesystem::path& etcd_directory,
+                                           const RaftMembers& members_to_join);
 
 }  // namespace localemix

@@ -13,8 +13,6 @@
 namespace localemix {
 namespace {
 
-// A write that a member forwards to a dead leader hangs for seconds, so timeouts are short.
-constexpr Duration kMinTimeout = 500ms;
 constexpr Duration kMaxTimeout = 3s;
 // During an election every member hangs, and another endpoint would only add a TLS handshake.
 constexpr Duration kElectionTimeout = 4s;
@@ -25,7 +23,9 @@ constexpr Duration kMaxProbeInterval = 16s;
 }  // namespace
 
 EtcdClient::EtcdClient(EtcdClientConfig config)
-    : config_(std::move(config)), probe_interval_(kMinProbeInterval), timeout_(kMinTimeout) {
+    : config_(std::move(config)),
+      probe_interval_(kMinProbeInterval),
+      timeout_(config_.min_timeout) {
   std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes without MSG_NOSIGNAL.
   SelectEndpoint(0);
 }
@@ -70,7 +70,7 @@ Result<nlohmann::json> EtcdClient::CallMethod(const std::string& path,
   if (response && response->status == 200) {
     nlohmann::json result = nlohmann::json::parse(response->body, nullptr, false);
     if (result.is_object()) {
-      timeout_ = std::clamp(2 * elapsed, kMinTimeout, kMaxTimeout);
+      timeout_ = std::clamp(2 * elapsed, config_.min_timeout, kMaxTimeout);
       failure_deadline_.reset();
       if (endpoint_index_ == 0) probe_interval_ = kMinProbeInterval;
       return result;

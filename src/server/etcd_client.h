@@ -18,6 +18,8 @@ namespace localemix {
 struct EtcdClientConfig {
   std::vector<Address> endpoints;  // At least one. The preferred one is first.
   std::filesystem::path secrets_directory;
+  // A write that a member forwards to a dead leader hangs for seconds, so timeouts are short.
+  Duration min_timeout = 500ms;
 };
 
 // A blocking client of etcd's JSON gateway, on one persistent TLS connection. It retries nothing,

@@ -2,10 +2,11 @@
 
 #include <boost/crc.hpp>
 #include <fstream>
+#include <optional>
 #include <set>
 
-#include "base/serialization.h"
-#include "net/file_descriptor.h"
+#include "server/files.h"
+#include "server/protobuf_fields.h"
 
 // A segment of the log is a sequence of frames: a little-endian 64-bit header, a record in protobuf
 // encoding, and padding to a multiple of 8 bytes. Each record holds the CRC-32C of all data so far.
@@ -15,88 +16,130 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr uint64_t kRecordSizeMask = (uint64_t{1} << 56) - 1;
+constexpr char kLogDirectory[] = "member/wal";
+constexpr char kFirstSegmentName[] = "0000000000000000-0000000000000000.wal";
+constexpr int kRecordSizeBits = 56;  // The header's top byte is 0, or 0x80 plus the padding size.
 constexpr uint64_t kMaxRecordSize = 16 << 20;
 
-// Values of field 1 of a record. Field 2 is its checksum.
-enum RecordType : uint64_t { kEntry = 2, kChecksumSeed = 4, kSnapshot = 5 };
+// From etcd's wal/wal.go, walpb/record.proto, raftpb/raft.proto and etcdserverpb/etcdserver.proto.
+enum RecordType : uint64_t { kMetadata = 1, kEntry, kHardState, kChecksumSeed, kSnapshot };
+enum RecordField { kRecordType = 1, kRecordChecksum, kRecordData };
+enum MetadataField { kMemberId = 1, kClusterId };
+enum EntryField { kEntryType = 1, kEntryTerm, kEntryIndex, kEntryData };
+enum HardStateField { kCurrentTerm = 1, kCommitIndex = 3 };
+enum SnapshotField { kSnapshotIndex = 1, kSnapshotTerm };
 
-// A protobuf message with small field numbers and at most one length-delimited field.
-struct Message {
-  std::array<uint64_t, 8> integers{};  // By field number.
-  ByteView data;
-};
+uint64_t GetPaddingSize(uint64_t record_size) { return (8 - record_size % 8) % 8; }
 
-std::optional<Message> ParseMessage(ByteView input) {
-  constexpr uint64_t kVarint = 0;
-  constexpr uint64_t kLengthDelimited = 2;
-  Message message;
-  for (Reader reader(input); !reader.GetRemainder().empty();) {
-    uint64_t tag = 0;
-    if (!reader.Read(tag) || tag / 8 == 0 || tag / 8 >= message.integers.size())
-      return std::nullopt;
-    const bool is_valid = tag % 8 == kVarint
-                              ? reader.Read(message.integers[tag / 8])
-                              : tag % 8 == kLengthDelimited && reader.Read(message.data);
-    if (!is_valid) return std::nullopt;
-  }
-  return message;
-}
-
-// The result points into `buffer`. Nullopt at the end of the segment's written part.
-std::optional<Message> ReadRecord(std::istream& segment, Bytes& buffer) {
-  uint64_t header = 0;
-  segment.read(reinterpret_cast<char*>(&header), sizeof(header));
-  const uint64_t size = header & kRecordSizeMask;
-  if (size == 0 || size > kMaxRecordSize) return std::nullopt;
-  buffer.resize((size + 7) / 8 * 8);
-  if (!segment.read(reinterpret_cast<char*>(buffer.data()), std::ssize(buffer)))
-    return std::nullopt;
-  return ParseMessage(ByteView(buffer).first(size));
-}
-
-uint32_t ExtendChecksum(uint32_t checksum, ByteView data) {
+uint32_t ExtendChecksum(uint32_t checksum, std::string_view data) {
   boost::crc_optimal<32, 0x1EDC6F41, UINT32_MAX, UINT32_MAX, true, true> crc(
       boost::detail::reflect_unsigned(~checksum));
   crc.process_bytes(data.data(), data.size());
   return crc.checksum();
 }
 
-void ApplySegment(std::istream& segment, LogPosition& last_entry, LogPosition& snapshot) {
-  Bytes buffer;
+// Returns nullopt at the end of the segment's written part.
+std::optional<std::string> ReadRecord(std::istream& segment) {
+  uint64_t header = 0;
+  segment.read(reinterpret_cast<char*>(&header), sizeof(header));
+  const uint64_t size = header % (uint64_t{1} << kRecordSizeBits);
+  if (size == 0 || size > kMaxRecordSize) return std::nullopt;
+  std::string record(size + GetPaddingSize(size), '\0');
+  if (!segment.read(record.data(), std::ssize(record))) return std::nullopt;
+  record.resize(size);
+  return record;
+}
+
+// An entry overwrites those with its index or a higher one. After a gap it starts a new sequence.
+void ApplyEntry(const ProtobufFields& fields, RaftLog& log) {
+  const LogPosition position{fields.GetInteger(kEntryTerm), fields.GetInteger(kEntryIndex)};
+  if (position.index <= log.snapshot.index) return;
+  while (!log.entries.empty() && log.entries.back().position.index + 1 != position.index) {
+    log.entries.pop_back();
+  }
+  log.entries.push_back(
+      {position, fields.GetInteger(kEntryType), std::string(fields.GetBytes(kEntryData))});
+}
+
+void ApplySnapshot(const ProtobufFields& fields, RaftLog& log) {
+  log.snapshot =
+      std::max(log.snapshot, {fields.GetInteger(kSnapshotTerm), fields.GetInteger(kSnapshotIndex)});
+  std::erase_if(log.entries, [&](const LogEntry& entry) {
+    return entry.position.index <= log.snapshot.index || entry.position.term < log.snapshot.term;
+  });
+}
+
+void ApplySegment(std::istream& segment, StoredLog& stored) {
   uint64_t checksum = 0;
-  while (const std::optional<Message> record = ReadRecord(segment, buffer)) {
-    const uint64_t type = record->integers[1];
-    checksum = type == kChecksumSeed ? record->integers[2] : ExtendChecksum(checksum, record->data);
-    if (checksum != record->integers[2]) return;
-    const auto fields = ParseMessage(record->data).value_or(Message{}).integers;
-    if (type == kEntry) last_entry = {.term = fields[2], .index = fields[3]};
-    if (type == kSnapshot) snapshot = std::max(snapshot, {.term = fields[2], .index = fields[1]});
+  while (const std::optional<std::string> bytes = ReadRecord(segment)) {
+    const ProtobufFields record(*bytes);
+    const uint64_t type = record.GetInteger(kRecordType);
+    const uint64_t expected_checksum = record.GetInteger(kRecordChecksum);
+    const std::string_view data = record.GetBytes(kRecordData);
+    checksum = type == kChecksumSeed ? expected_checksum : ExtendChecksum(checksum, data);
+    if (checksum != expected_checksum) return;
+    if (type == kEntry) ApplyEntry(ProtobufFields(data), stored.log);
+    if (type == kSnapshot) ApplySnapshot(ProtobufFields(data), stored.log);
+
+    const LogPosition last = stored.log.GetLastPosition();
+    stored.summary.max_term = std::max(stored.summary.max_term, last.term);
+    if (!IsFoundingTerm(last.term)) stored.summary.position = last;
   }
 }
 
+class SegmentEncoder {
+ public:
+  void AppendRecord(RecordType type, std::initializer_list<ProtobufField> fields) {
+    const std::string data = EncodeProtobuf(fields);
+    checksum_ = ExtendChecksum(checksum_, data);
+    const std::string record =
+        EncodeProtobuf({{kRecordType, type}, {kRecordChecksum, checksum_}, {kRecordData, data}});
+    const uint64_t padding_size = GetPaddingSize(record.size());
+    const uint64_t header =
+        record.size() | (padding_size == 0 ? 0 : (0x80 + padding_size) << kRecordSizeBits);
+    segment_.append(reinterpret_cast<const char*>(&header), sizeof(header));
+    segment_.append(record).append(padding_size, '\0');
+  }
+
+  const std::string& GetSegment() const { return segment_; }
+
+ private:
+  std::string segment_;
+  uint32_t checksum_ = 0;
+};
+
 }  // namespace
 
-Result<LogPosition> ReadLogPosition(const fs::path& etcd_directory) {
-  const fs::path directory = etcd_directory / "member" / "wal";
-  std::set<fs::path, std::greater<>> files;
-  std::error_code error;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
-    if (entry.path().extension() == ".wal") files.insert(entry.path());
+Result<StoredLog> ReadEtcdLog(const fs::path& etcd_directory) {
+  const Result<std::set<fs::path>> files = ListDirectory(etcd_directory / kLogDirectory);
+  if (!files) return MakeError(files.error());
+  StoredLog stored;
+  for (const fs::path& file : *files) {
+    if (file.extension() != ".wal") continue;
+    std::ifstream segment(file, std::ios::binary);
+    ApplySegment(segment, stored);
+    if (!segment.is_open() || segment.bad()) return MakeSystemError("cannot read " + file.string());
   }
-  if (error && error != std::errc::no_such_file_or_directory) {
-    return MakeError("cannot list " + directory.string() + ": " + error.message());
+  return stored;
+}
+
+Result<> WriteEtcdLog(const fs::path& etcd_directory, const RaftLog& log, uint64_t member_id,
+                      uint64_t cluster_id) {
+  SegmentEncoder encoder;
+  encoder.AppendRecord(kChecksumSeed, {});
+  encoder.AppendRecord(kMetadata, {{kMemberId, member_id}, {kClusterId, cluster_id}});
+  encoder.AppendRecord(kSnapshot,
+                       {{kSnapshotIndex, log.snapshot.index}, {kSnapshotTerm, log.snapshot.term}});
+  for (const LogEntry& entry : log.entries) {
+    encoder.AppendRecord(kEntry, {{kEntryType, entry.type},
+                                  {kEntryTerm, entry.position.term},
+                                  {kEntryIndex, entry.position.index},
+                                  {kEntryData, entry.data}});
   }
-  LogPosition last_entry;
-  LogPosition snapshot;
-  // The newest segment may have no entry yet.
-  for (auto file = files.begin(); file != files.end() && last_entry == LogPosition{}; ++file) {
-    std::ifstream segment(*file, std::ios::binary);
-    ApplySegment(segment, last_entry, snapshot);
-    if (!segment.is_open() || segment.bad())
-      return MakeSystemError("cannot read " + file->string());
-  }
-  return std::max(last_entry, snapshot);
+  const LogPosition last = log.GetLastPosition();
+  encoder.AppendRecord(kHardState, {{kCurrentTerm, last.term}, {kCommitIndex, last.index}});
+  return WriteFileAtomically(etcd_directory / kLogDirectory / kFirstSegmentName,
+                             encoder.GetSegment());
 }
 
 }  // namespace localemix

@@ -1,11 +1,9 @@
 #pragma once
 
-#include <filesystem>
-#include <nlohmann/json_fwd.hpp>
 #include <string>
 #include <vector>
 
-#include "base/address.h"
+#include "server/etcd_client.h"
 
 namespace localemix {
 
@@ -13,35 +11,38 @@ std::string FormatEtcdUrl(const Address& address);
 
 // A member as etcd itself lists it.
 struct RaftMember {
-  std::string id;
+  uint64_t id = 0;
   std::string peer_url;
   bool is_learner = false;
 };
 using RaftMembers = std::vector<RaftMember>;
 
+// Returns null if no member has `peer_address`.
+const RaftMember* FindRaftMember(const RaftMembers& members, const Address& peer_address);
+
 // The membership API of one etcd member. Each call blocks for at most a few seconds, and returns
-// the members after its change.
+// the members after its change. Not thread-safe.
 class EtcdMembership {
  public:
-  EtcdMembership(const Address& client_address, std::filesystem::path secrets_directory)
-      : client_address_(client_address), secrets_directory_(std::move(secrets_directory)) {}
+  EtcdMembership(const Address& client_address, const std::filesystem::path& secrets_directory);
 
   // True if a linearizable read succeeds, which it never does on a learner. ListMembers then
   // reflects every earlier change.
-  bool HasQuorum() const;
+  bool HasQuorum();
+  // True once the member has applied every entry that was committed before its start.
+  bool HasCaughtUp();
 
-  Result<RaftMembers> ListMembers() const;
-  Result<RaftMembers> RemoveMember(const std::string& id) const;
-  Result<RaftMembers> AddLearner(const std::string& peer_url) const;
-  // Fails until the learner has caught up with the leader.
-  Result<RaftMembers> PromoteLearner(const std::string& id) const;
+  Result<RaftMembers> ListMembers();
+  Result<RaftMembers> RemoveMember(uint64_t id);
+  Result<RaftMembers> AddLearner(const Address& peer_address);
+  Result<RaftMembers> PromoteLearner(uint64_t id);
+
+  EtcdClient& GetClient() { return client_; }
 
  private:
-  Result<std::string> CallApi(const std::string& path, const nlohmann::json& request) const;
-  Result<RaftMembers> CallMemberApi(const std::string& action, const nlohmann::json& request) const;
+  Result<RaftMembers> CallMemberApi(const std::string& action, const nlohmann::json& request);
 
-  Address client_address_;
-  std::filesystem::path secrets_directory_;
+  EtcdClient client_;
 };
 
 }  // namespace localemix

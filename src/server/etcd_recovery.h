@@ -1,40 +1,51 @@
 #pragma once
 
-// Which etcd members may start with the disks that they have, while there is no quorum to catch up
-// from. See journal/etcd-life-cycle.md.
+// How the etcd members recover when there is no quorum to catch up from. All of them stop, and the
+// one with the most up-to-date log founds a new cluster from its data. The first start of a cluster
+// is a recovery from empty disks. See journal/etcd-life-cycle.md.
 
-#include <span>
+#include <optional>
 
 #include "server/etcd_log.h"
+#include "server/settings.h"
 
 namespace localemix {
 
+enum class EtcdState : uint8_t {
+  kStopped,
+  kRejoining,   // It has found a quorum, and is or will be a learner.
+  kInstalling,  // It copies the founder's image.
+  kVoting,
+  kMaxValue = kVoting,
+};
+
 // What the supervisor of one etcd member tells the others.
 struct EtcdStatus {
-  LogPosition log;
-  bool is_running = false;
-  bool is_rejoining = false;  // It may have been removed, or be a learner.
-  bool has_failed = false;    // While rejoining, etcd exited with this disk.
-  LOCALEMIX_FIELDS(log, is_running, is_rejoining, has_failed)
+  EtcdState state{};
+  // Drawn at random on each stop, and never stored. So no two etcd processes have the same ID.
+  uint64_t member_id = 0;
+  LogSummary log;                          // As of the last stop.
+  std::vector<uint64_t> image_member_ids;  // Of the image that this member offers as the founder.
+  LOCALEMIX_FIELDS(state, member_id, log, image_member_ids)
+  bool operator==(const EtcdStatus&) const = default;
 };
 
-// The entries of term 1 only list the initial members. The first leader has term 2.
-inline bool HasSeenLeader(const EtcdStatus& member) { return member.log.term >= 2; }
+// In the order of `EtcdSettings::members`.
+using EtcdStatuses = std::vector<Result<EtcdStatus>>;
 
-struct RecoveryView {
-  std::span<const EtcdStatus> members;  // All but the lost ones, in the configuration's order.
-  size_t lost_count = 0;                // Members that an operator has declared lost.
-  bool is_stalled = false;              // The running members have had time to elect a leader.
-};
+// Returns the index of the member that offers an image for `member_id`.
+std::optional<size_t> FindImageSource(const EtcdStatuses& statuses, uint64_t member_id);
 
-// True if no member has ever seen a leader, so that there is nothing to lose, and it is the turn of
-// `view.members[index]`. The first member starts alone: a new member queries its peers, and would
-// wait 1 s for each one that is still starting.
-bool CanBootstrap(const RecoveryView& view, size_t index);
+// Succeeds if a recovery can begin: every member answers, except for the lost ones.
+Result<> CheckMembersAnswer(const EtcdSettings& settings, const EtcdStatuses& statuses);
 
-// True if it is the turn of `view.members[index]` to start. Members start in the order of their
-// logs, and only as many as a quorum needs. A leader then needs the vote of the most up-to-date
-// member, so it has every committed entry that any disk has. The others rejoin as learners.
-bool CanRestart(const RecoveryView& view, size_t index);
+// True if a majority votes or can still install an image.
+bool CanElectLeader(const EtcdStatuses& statuses);
+
+// Returns the index of the member that founds the new cluster, or the reason why none may yet.
+Result<size_t> SelectFounder(const EtcdSettings& settings, const EtcdStatuses& statuses);
+
+// Returns a term above that of every entry on the members' disks.
+uint64_t SelectFoundingTerm(const EtcdStatuses& statuses);
 
 }  // namespace localemix

@@ -1,13 +1,14 @@
 #pragma once
 
-// How the supervisors of etcd members exchange their status: over HTTPS with client certificates.
+// How the supervisors of etcd members exchange their status and a founder's image: over HTTPS with
+// client certificates.
 
-#include <functional>
 #include <memory>
+#include <mutex>
 #include <thread>
 
+#include "server/etcd_image.h"
 #include "server/etcd_recovery.h"
-#include "server/settings.h"
 
 namespace httplib {
 class SSLServer;
@@ -17,20 +18,32 @@ namespace localemix {
 
 class EtcdStatusServer {
  public:
-  // Calls `get_status` on the server's threads.
-  EtcdStatusServer(const std::filesystem::path& secrets_directory,
-                   std::function<Result<EtcdStatus>()> get_status);
+  explicit EtcdStatusServer(const std::filesystem::path& secrets_directory);
   ~EtcdStatusServer();
 
-  Result<> Start(const Address& address);
+  // Fails if another supervisor of this member runs. Requests wait until Start.
+  Result<> Bind(const Address& address);
+  void Start();
+
+  // Also discards the image if `status` offers none.
+  void PublishStatus(const EtcdStatus& status);
+  // Serves `image` to the members that `status.image_member_ids` lists.
+  void PublishImage(const EtcdStatus& status, const EtcdImage& image);
 
  private:
   std::filesystem::path secrets_directory_;
+  std::mutex mutex_;  // Guards the next two.
+  EtcdStatus status_;
+  Bytes image_;
   std::unique_ptr<httplib::SSLServer> server_;
   std::jthread thread_;
 };
 
-// Asks the supervisors of all `settings.members` at once. The result has their order.
-std::vector<Result<EtcdStatus>> FetchEtcdStatuses(const EtcdSettings& settings);
+// Asks the supervisors of all `settings.members` at once.
+EtcdStatuses FetchEtcdStatuses(const EtcdSettings& settings);
+
+// Fails unless `settings.members[source_index]` still offers an image for `member_id`.
+Result<EtcdImage> FetchEtcdImage(const EtcdSettings& settings, size_t source_index,
+                                 uint64_t member_id);
 
 }  // namespace localemix

@@ -1,13 +1,16 @@
 #include "server/etcd_supervisor.h"
 
+#include <absl/algorithm/container.h>
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <csignal>
 
 #include "net/clock.h"
+#include "protocol/cipher.h"
 #include "server/child_process.h"
 #include "server/etcd_arguments.h"
+#include "server/etcd_disk.h"
+#include "server/etcd_rejoin.h"
 #include "server/etcd_status_service.h"
 #include "server/files.h"
 #include "server/log.h"
@@ -16,186 +19,208 @@
 namespace localemix {
 namespace {
 
-using Statuses = std::vector<Result<EtcdStatus>>;
-
 constexpr Duration kMinStepInterval = 20ms;
 constexpr Duration kMaxStepInterval = 500ms;
-// Several election timeouts, plus the time that etcd needs to start.
-constexpr Duration kStallTimeout = 5s;
+// Many election timeouts, plus the time that etcd needs to start.
+constexpr Duration kStallTimeout = 15s;
+// For a learner to catch up, and for the other members to request a founder's image.
+constexpr Duration kTransferTimeout = 2min;
 
+// A step fails only if the supervisor must exit. After any other failure, the next step retries.
 class EtcdSupervisor {
  public:
   explicit EtcdSupervisor(const EtcdSettings& settings)
       : settings_(settings),
-        peer_url_(GetOwnPeerUrl(settings)),
-        rejoin_marker_(settings.data_directory / "rejoining"),
-        is_rejoining_(std::filesystem::exists(rejoin_marker_)) {}
+        server_(settings.secrets_directory),
+        own_member_(settings.GetOwnMember().client_address, settings.secrets_directory) {}
 
   Result<> Run() {
-    if (auto result = CreateDirectories(settings_.data_directory); !result) return result;
-    EtcdStatusServer server(settings_.secrets_directory, [this] { return GetStatus(); });
-    if (auto result = server.Start(settings_.supervisor_listen); !result) return result;
-    while (WaitForControlSignal(step_interval_) != ControlSignal::kTerminate) {
+    Result<> result = CreateDirectories(settings_.data_directory)
+                          .and_then([&] { return server_.Bind(settings_.supervisor_listen); })
+                          .and_then([&] { return EnterStoppedState(); })
+                          .map([&] { server_.Start(); });
+    while (result && WaitForControlSignal(step_interval_) != ControlSignal::kTerminate) {
       step_interval_ = std::min(step_interval_ * 5 / 4, kMaxStepInterval);
-      if (auto result = etcd_ ? MonitorEtcd() : StartEtcdIfSafe(); !result) return result;
+      result = etcd_ ? MonitorEtcd() : TryToStartEtcd();
     }
     if (etcd_) {
       etcd_->SendSignal(SIGTERM);  // A leader hands over before it exits.
       etcd_->WaitForExit(3s);
     }
-    return {};
+    return result;
   }
 
  private:
-  Result<EtcdStatus> GetStatus() const {
-    return ReadLogPosition(GetEtcdDirectory(settings_)).map([&](LogPosition log) {
-      return EtcdStatus{log, is_running_, is_rejoining_, has_failed_};
+  Result<> TryToStartEtcd() {
+    if (quorum_) return quorum_->HasQuorum() ? StartLearner() : EnterStoppedState();
+    const EtcdStatuses statuses = FetchEtcdStatuses(settings_);
+    if (const auto source = FindImageSource(statuses, status_.member_id)) {
+      return StartFromImage(*source);
+    }
+    quorum_ = FindQuorum(settings_, statuses);
+    if (quorum_) return StartLearner();
+
+    // Two equal rounds prove that all members were stopped at one instant between them.
+    const bool is_stable = std::exchange(previous_statuses_, statuses) == statuses;
+    const Result<size_t> founder = SelectFounder(settings_, statuses);
+    if (!founder) return ReportWait(founder.error());
+    if (!is_stable || settings_.members[*founder].name != settings_.name) return {};
+    return FoundCluster(statuses);
+  }
+
+  Result<> StartLearner() {
+    SetState(EtcdState::kRejoining);
+    const Result<RaftMembers> members = ReplaceByLearner(settings_, *quorum_);
+    if (!members) return ReportWait(members.error());
+    const RaftMember* self = FindRaftMember(*members, settings_.GetOwnMember().peer_address);
+    if (self == nullptr) return ReportWait("etcd does not list the new learner");
+    status_.member_id = self->id;
+    return SpawnEtcd(*members);
+  }
+
+  Result<> FoundCluster(const EtcdStatuses& statuses) {
+    RaftMembers members;
+    for (size_t index = 0; index < statuses.size(); ++index) {
+      members.push_back({statuses[index] ? statuses[index]->member_id : GenerateSeed(),
+                         FormatEtcdUrl(settings_.members[index].peer_address)});
+      status_.image_member_ids.push_back(members.back().id);
+    }
+    const LogPosition position = status_.log.position;
+    LogInfo("etcd_founding", {{"term", position.term}, {"index", position.index}});
+    return CreateEtcdImage(newest_directory_, SelectFoundingTerm(statuses), members)
+        .and_then([&](const EtcdImage& image) {
+          status_.state = EtcdState::kInstalling;
+          server_.PublishImage(status_, image);
+          return StartVoter(image);
+        });
+  }
+
+  Result<> StartFromImage(size_t source_index) {
+    SetState(EtcdState::kInstalling);
+    const Result<EtcdImage> image = FetchEtcdImage(settings_, source_index, status_.member_id);
+    if (image) return StartVoter(*image);
+    SetState(EtcdState::kStopped);
+    return ReportWait(image.error());
+  }
+
+  Result<> StartVoter(const EtcdImage& image) {
+    return InstallEtcdImage(GetOwnDirectory(), image, status_.member_id).and_then([&] {
+      SetState(EtcdState::kVoting);
+      return SpawnEtcd({});
     });
   }
 
-  Result<> StartEtcdIfSafe() {
-    const Statuses statuses = FetchEtcdStatuses(settings_);
-    quorum_ = FindQuorum(statuses);
-    const Result<RaftMembers> members =
-        quorum_ ? ReplaceByLearner(statuses)
-                : CheckRecoveryTurn(statuses).map([] { return RaftMembers{}; });
-    if (!members) {
-      ReportWait(members.error());
-      return {};
-    }
-    LogInfo("etcd_starting", {{"name", settings_.name}, {"is_learner", !members->empty()}});
-    is_running_ = true;
+  Result<> SpawnEtcd(const RaftMembers& members_to_join) {
+    LogInfo("etcd_starting", {{"name", settings_.name}, {"is_learner", !members_to_join.empty()}});
+    has_served_ = false;
     step_interval_ = kMinStepInterval;
-    return ChildProcess::Spawn(MakeEtcdArguments(settings_, *members), {}, ProcessGroup::kInherited)
+    stall_deadline_ = ReadClock() + kStallTimeout;
+    transfer_deadline_ = ReadClock() + kTransferTimeout;
+    return ChildProcess::Spawn(MakeEtcdArguments(settings_, GetOwnDirectory(), members_to_join), {},
+                               ProcessGroup::kInherited)
         .map([&](ChildProcess child) { etcd_ = std::move(child); });
   }
 
   Result<> MonitorEtcd() {
-    if (const std::optional<int> status = etcd_->WaitForExit(0s)) {
-      if (!is_rejoining_) return MakeError(fmt::format("etcd exited with status {}", *status));
-      LogWarning("etcd_rejoin_failed", {{"exit_status", *status}});
-      etcd_.reset();
-      has_failed_ = true;
-      is_running_ = false;
-    } else if (is_rejoining_) {
-      if (const Result<> result = FinishRejoin(); !result) ReportWait(result.error());
+    if (const std::optional<int> exit_status = etcd_->WaitForExit(0s)) {
+      const std::string reason = fmt::format("etcd exited with status {}", *exit_status);
+      // A new image would fail in the same way, so the operator must see this.
+      if (status_.state == EtcdState::kVoting && !has_served_) return MakeError(reason);
+      return StopEtcd(reason);
+    }
+    if (own_member_.HasQuorum()) return ConfirmVoter();
+    if (quorum_ && quorum_->HasQuorum()) return CheckOwnMembership();
+    const EtcdStatuses statuses = FetchEtcdStatuses(settings_);
+    const bool can_recover = CheckMembersAnswer(settings_, statuses).has_value();
+    if (can_recover && !CanElectLeader(statuses)) return StopEtcd("a majority does not vote");
+    quorum_ = FindQuorum(settings_, statuses);
+    if (quorum_) return CheckOwnMembership();
+
+    const bool is_installing = absl::c_any_of(statuses, [](const Result<EtcdStatus>& status) {
+      return status && status->state == EtcdState::kInstalling;
+    });
+    if (!can_recover || is_installing) stall_deadline_ = ReadClock() + kStallTimeout;
+    return ReadClock() < stall_deadline_ ? Result<>() : StopEtcd("the voters elect no leader");
+  }
+
+  // Called while this member serves linearizable reads.
+  Result<> ConfirmVoter() {
+    stall_deadline_ = ReadClock() + kStallTimeout;
+    quorum_.reset();
+    if (ReadClock() > transfer_deadline_) status_.image_member_ids.clear();
+    SetState(EtcdState::kVoting);
+    if (std::exchange(has_served_, true)) return {};
+    LogInfo("etcd_serving", {{"name", settings_.name}});
+    return RemoveOtherEtcdDirectories(settings_.data_directory, status_.member_id);
+  }
+
+  // Called while only other members do.
+  Result<> CheckOwnMembership() {
+    stall_deadline_ = ReadClock() + kStallTimeout;
+    const Result<RaftMembers> members = quorum_->ListMembers();
+    if (!members) return ReportWait(members.error());
+    const RaftMember* self = FindRaftMember(*members, settings_.GetOwnMember().peer_address);
+    if (self == nullptr || self->id != status_.member_id) return StopEtcd("it is not a member");
+    if (!self->is_learner) return {};
+    // etcd itself would promote a learner that has 90% of the log.
+    if (!own_member_.HasCaughtUp()) {
+      return ReadClock() < transfer_deadline_ ? Result<>() : StopEtcd("it does not catch up");
+    }
+    SetState(EtcdState::kVoting);
+    const Result<RaftMembers> promotion = quorum_->PromoteLearner(self->id);
+    if (!promotion) return ReportWait(promotion.error());
+    step_interval_ = kMinStepInterval;
+    return {};
+  }
+
+  Result<> StopEtcd(const std::string& reason) {
+    LogWarning("etcd_stopping", {{"reason", reason}});
+    etcd_.reset();
+    return EnterStoppedState();
+  }
+
+  Result<> EnterStoppedState() {
+    quorum_.reset();
+    wait_reason_.clear();
+    step_interval_ = kMinStepInterval;
+    return ScanEtcdDisk(settings_.data_directory).map([&](const EtcdDisk& disk) {
+      newest_directory_ = disk.newest_directory;
+      status_ = {.member_id = GenerateSeed(), .log = disk.log};
+      SetState(EtcdState::kStopped);
+    });
+  }
+
+  void SetState(EtcdState state) {
+    status_.state = state;
+    server_.PublishStatus(status_);
+  }
+
+  std::filesystem::path GetOwnDirectory() const {
+    return GetEtcdDirectory(settings_.data_directory, status_.member_id);
+  }
+
+  // Logs each new reason, except during the first steps, when the other members are starting too.
+  Result<> ReportWait(const std::string& reason) {
+    if (step_interval_ >= 4 * kMinStepInterval && std::exchange(wait_reason_, reason) != reason) {
+      LogWarning("etcd_waiting", {{"reason", reason}});
     }
     return {};
   }
 
-  std::optional<EtcdMembership> FindQuorum(const Statuses& statuses) const {
-    std::vector<std::pair<EtcdMembership, std::future<bool>>> probes;
-    for (size_t index = 0; index < statuses.size(); ++index) {
-      if (!statuses[index] || !statuses[index]->is_running || !HasSeenLeader(*statuses[index])) {
-        continue;
-      }
-      const EtcdMembership member(settings_.members[index].client_address,
-                                  settings_.secrets_directory);
-      probes.emplace_back(member,
-                          std::async(std::launch::async, &EtcdMembership::HasQuorum, member));
-    }
-    for (auto& [member, has_quorum] : probes) {
-      if (has_quorum.get()) return member;
-    }
-    return std::nullopt;
-  }
-
-  // Replaces this member by a learner with an empty disk. It can be repeated after any failure.
-  Result<RaftMembers> ReplaceByLearner(const Statuses& statuses) {
-    Result<RaftMembers> members = quorum_->ListMembers();
-    if (!members) return members;
-    RaftMembers obsolete_members;
-    for (const RaftMember& member : *members) {
-      const bool is_self = member.peer_url == peer_url_;
-      // etcd allows one learner, so one whose supervisor is gone must not block the others.
-      if (member.is_learner && !is_self && IsSupervised(statuses, member)) {
-        return MakeError("another member is catching up: " + member.peer_url);
-      }
-      if (member.is_learner || is_self) obsolete_members.push_back(member);
-    }
-    if (auto result = WriteFileAtomically(rejoin_marker_, ""); !result) {
-      return MakeError(result.error());
-    }
-    is_rejoining_ = true;
-    for (const RaftMember& member : obsolete_members) {
-      if (auto result = quorum_->RemoveMember(member.id); !result) return result;
-    }
-    return RemoveRecursively(GetEtcdDirectory(settings_)).and_then([&] {
-      return quorum_->AddLearner(peer_url_);
-    });
-  }
-
-  bool IsSupervised(const Statuses& statuses, const RaftMember& member) const {
-    for (size_t index = 0; index < statuses.size(); ++index) {
-      if (FormatEtcdUrl(settings_.members[index].peer_address) == member.peer_url) {
-        return statuses[index].has_value();
-      }
-    }
-    return false;
-  }
-
-  Result<> FinishRejoin() {
-    if (!quorum_ || !quorum_->HasQuorum()) quorum_ = FindQuorum(FetchEtcdStatuses(settings_));
-    if (!quorum_) return MakeError("no quorum");
-    const Result<RaftMembers> members = quorum_->ListMembers();
-    if (!members) return MakeError(members.error());
-    const auto self = std::find_if(members->begin(), members->end(), [&](const RaftMember& member) {
-      return member.peer_url == peer_url_;
-    });
-    if (self == members->end()) {
-      etcd_->SendSignal(SIGKILL);
-      return MakeError("this member was removed");
-    }
-    if (self->is_learner) return quorum_->PromoteLearner(self->id).map([](const RaftMembers&) {});
-    LogInfo("etcd_promoted", {{"name", settings_.name}});
-    return RemoveRecursively(rejoin_marker_).map([&] { is_rejoining_ = false; });
-  }
-
-  // Succeeds if this member may start with the disk that it has.
-  Result<> CheckRecoveryTurn(const Statuses& statuses) {
-    const std::vector<std::string>& lost_members = settings_.lost_members;
-    std::vector<EtcdStatus> members;
-    size_t own_index = 0;
-    size_t running_count = 0;
-    for (size_t index = 0; index < statuses.size(); ++index) {
-      const std::string& name = settings_.members[index].name;
-      if (std::count(lost_members.begin(), lost_members.end(), name) > 0) continue;
-      if (!statuses[index]) {
-        return MakeError(fmt::format(
-            "no quorum, and {0} may have newer data ({1}); start it, or pass --lost-members {0}",
-            name, statuses[index].error()));
-      }
-      if (name == settings_.name) own_index = members.size();
-      running_count += statuses[index]->is_running ? 1 : 0;
-      members.push_back(*statuses[index]);
-    }
-    if (std::exchange(running_count_, running_count) != running_count) {
-      stall_time_ = ReadClock() + kStallTimeout;
-    }
-    const RecoveryView view{members, lost_members.size(), ReadClock() >= stall_time_};
-    if (CanBootstrap(view, own_index) || CanRestart(view, own_index)) return {};
-    return MakeError("no quorum; members with newer data start first");
-  }
-
-  // Logs each new reason, except during the first steps, when the other members are starting too.
-  void ReportWait(const std::string& reason) {
-    if (step_interval_ < 4 * kMinStepInterval || reason == wait_reason_) return;
-    wait_reason_ = reason;
-    LogWarning("etcd_waiting", {{"reason", reason}});
-  }
-
   const EtcdSettings& settings_;
-  const std::string peer_url_;
-  const std::filesystem::path rejoin_marker_;  // Exists from before the removal to the promotion.
-  std::atomic<bool> is_rejoining_;
-  std::atomic<bool> is_running_ = false;
-  std::atomic<bool> has_failed_ = false;
-  std::optional<ChildProcess> etcd_;
-  std::optional<EtcdMembership> quorum_;
+  EtcdStatusServer server_;
+  EtcdMembership own_member_;
+  std::unique_ptr<EtcdMembership> quorum_;  // A member that had a quorum when last asked.
+  EtcdStatus status_;
+  std::filesystem::path newest_directory_;  // Holds `status_.log`.
+  EtcdStatuses previous_statuses_;
   Duration step_interval_ = kMinStepInterval;
-  size_t running_count_ = 0;
-  TimePoint stall_time_ = kDistantFuture;
   std::string wait_reason_;
+
+  std::optional<ChildProcess> etcd_;
+  bool has_served_ = false;
+  TimePoint stall_deadline_;
+  TimePoint transfer_deadline_;
 };
 
 }  // namespace

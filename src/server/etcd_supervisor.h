@@ -6,9 +6,9 @@ namespace localemix {
 
 // Runs one etcd member as a child process until SIGTERM or SIGINT.
 //
-// A member cannot tell whether its own disk is old. So at every start, while the others have a
-// quorum, it is removed, added as a learner, and promoted once it has caught up. Without a quorum
-// it follows the rules of etcd_recovery.h.
+// A member cannot tell whether its own disk is old, so etcd never resumes from it: each process has
+// a new member ID and a new directory. While the others have a quorum, it catches up as a learner
+// (etcd_rejoin.h). Otherwise it starts from a copy of the newest data (etcd_recovery.h).
 Result<> RunEtcdSupervisor(const EtcdSettings& settings);
 
 }  // namespace localemix

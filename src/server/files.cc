@@ -79,6 +79,15 @@ Result<> CreateDirectories(const std::filesystem::path& directory) {
   return SyncParentDirectory(directory);
 }
 
+Result<std::set<std::filesystem::path>> ListDirectory(const std::filesystem::path& directory) {
+  std::error_code error;
+  const std::filesystem::directory_iterator entries(directory, error);
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return MakeError(fmt::format("cannot list {}: {}", directory.string(), error.message()));
+  }
+  return std::set<std::filesystem::path>(begin(entries), end(entries));
+}
+
 Result<> RemoveRecursively(const std::filesystem::path& path) {
   std::error_code error;
   if (std::filesystem::remove_all(path, error) == 0) return {};

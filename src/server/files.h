@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <string>
 #include <string_view>
 
@@ -19,6 +20,8 @@ Result<std::string> ReadToEnd(const FileDescriptor& descriptor, const std::strin
 Result<> WriteFileAtomically(const std::filesystem::path& file, std::string_view content);
 // Creates the missing components of `directory` durably, with mode 0700.
 Result<> CreateDirectories(const std::filesystem::path& directory);
+// Returns no paths if `directory` does not exist.
+Result<std::set<std::filesystem::path>> ListDirectory(const std::filesystem::path& directory);
 // Succeeds if `path` does not exist.
 Result<> RemoveRecursively(const std::filesystem::path& path);
 

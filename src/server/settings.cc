@@ -84,7 +84,11 @@ void VisitKeys(ConfigVisitor& visitor, EtcdSettings& settings) {
   };
   visitor.VisitTables(RequireKey("members"), settings.members, visit_member);
   visitor.CheckValue("name", names.erase(settings.name) == 1, "no member has this name");
+  visitor.VisitInteger(AllowKey("min_recovery_disks"), settings.min_recovery_disks, 0,
+                       std::ssize(settings.members));
   visitor.VisitNames(AllowKey("lost_members"), settings.lost_members);
+  visitor.CheckValue("lost_members", 2 * settings.lost_members.size() < settings.members.size(),
+                     "a majority of the members must remain");
   for (const std::string& name : settings.lost_members) {
     visitor.CheckValue("lost_members", names.contains(name),
                        fmt::format("{:?} is not one of {}", name, fmt::join(names, ", ")));
@@ -147,6 +151,17 @@ Result<MixerSettings> LoadMixerSettings(const std::filesystem::path& file,
 Result<ControllerSettings> LoadControllerSettings(const std::filesystem::path& file,
                                                   const SettingOverrides& overrides) {
   return ReadSettings<ControllerSettings>(file, overrides);
+}
+
+const EtcdMember& EtcdSettings::GetOwnMember() const {
+  const auto self = std::find_if(members.begin(), members.end(),
+                                 [&](const EtcdMember& member) { return member.name == name; });
+  LOCALEMIX_CHECK(self != members.end());
+  return *self;
+}
+
+bool EtcdSettings::IsLost(const EtcdMember& member) const {
+  return std::find(lost_members.begin(), lost_members.end(), member.name) != lost_members.end();
 }
 
 Result<EtcdSettings> LoadEtcdSettings(const std::filesystem::path& file,

@@ -62,8 +62,15 @@ struct EtcdSettings {
   std::filesystem::path secrets_directory;
   std::filesystem::path data_directory;
   std::vector<EtcdMember> members;
-  // Names of members that a restart after the loss of the quorum does not wait for.
+  // Names of members that neither a recovery nor a rejoin waits for.
   std::vector<std::string> lost_members;
+  // How many members must have data for a recovery. 0, a majority, never loses a committed entry.
+  // A lower number recovers unattended from the loss of most disks, but can discard entries that
+  // only they held. Set it once those disks cannot return. See journal/etcd-life-cycle.md.
+  uint32_t min_recovery_disks = 0;
+
+  const EtcdMember& GetOwnMember() const;
+  bool IsLost(const EtcdMember& member) const;
 };
 
 Result<MixerSettings> LoadMixerSettings(const std::filesystem::path& file,

@@ -1,11 +1,14 @@
 // `localemix etcd` with five real etcd members.
 
+#include <absl/algorithm/container.h>
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <gmock/gmock.h>
 
 #include <csignal>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <thread>
 
 #include "base/random.h"
 #include "net/clock.h"
@@ -44,12 +47,26 @@ class EtcdLifeCycleTest : public testing::Test {
     for (const size_t index : indices) launcher.KillProcess(members[index].node_id);
   }
 
+  void WipeMembers(const Indices& indices) {
+    KillMembers(indices);
+    for (const size_t index : indices) ASSERT_TRUE(launcher.WipeProcess(members[index].node_id));
+  }
+
+  void OverrideSettings(const Indices& indices, const SettingOverrides& overrides) const {
+    for (const size_t index : indices) {
+      const fs::path file = layout.GetConfigFile(members[index]);
+      ASSERT_TRUE(
+          WriteFileAtomically(file, FormatSettings(LoadEtcdSettings(file, overrides).value())));
+    }
+  }
+
   void WaitUntilReady() {
     const Result<> result = launcher.WaitUntilReady();
     ASSERT_TRUE(result) << result.error();
   }
 
   fs::path GetDisk(size_t index) const { return layout.GetDataDirectory(members[index]); }
+  fs::path GetEtcdDirectory(size_t index) const { return *fs::directory_iterator(GetDisk(index)); }
   std::string ReadLog(size_t index) const {
     return ReadFile(layout.GetLogFile(members[index])).value();
   }
@@ -99,11 +116,15 @@ class EtcdLifeCycleTest : public testing::Test {
     }
   }
 
-  void ExpectFiveVoters() const {
-    EXPECT_THAT(
-        EtcdMembership(members[0].http_listen, layout.GetSecretsDirectory()).ListMembers().value(),
-        testing::AllOf(testing::SizeIs(5),
-                       testing::Each(testing::Field(&RaftMember::is_learner, false))));
+  RaftMembers ListRaftMembers() {
+    EXPECT_TRUE(WaitUntil([&] { return first_member.HasQuorum(); }, 30s));
+    return first_member.ListMembers().value();
+  }
+
+  void ExpectFiveVoters() {
+    EXPECT_THAT(ListRaftMembers(),
+                testing::AllOf(testing::SizeIs(5),
+                               testing::Each(testing::Field(&RaftMember::is_learner, false))));
   }
 
   const Indices all = {0, 1, 2, 3, 4};
@@ -116,6 +137,7 @@ class EtcdLifeCycleTest : public testing::Test {
   }();
   const std::vector<ProcessLayout> members = layout.GetProcesses(ProcessRole::kEtcd);
   Launcher launcher{layout};
+  EtcdMembership first_member{members[0].http_listen, layout.GetSecretsDirectory()};
   int write_count = 0;
   std::vector<std::string> acknowledged_keys;
 };
@@ -128,7 +150,7 @@ TEST_F(EtcdLifeCycleTest, EmptyAndOldDisksRejoinAsLearners) {
   WriteKey(0);
   KillMembers({0, 1});
   RestoreDisk(0);
-  ASSERT_TRUE(launcher.WipeProcess(members[1].node_id));
+  WipeMembers({1});
   for (const size_t index : {0, 1}) fs::remove(layout.GetLogFile(members[index]));
 
   StartMembers({0, 1});
@@ -166,14 +188,81 @@ TEST_F(EtcdLifeCycleTest, RestartsWithoutMembersThatAreDeclaredLost) {
   KillMembers({3, 4});
   WriteKey(0);
   KillMembers(all);
-  for (const size_t index : {0, 1, 2}) {
-    const fs::path file = layout.GetConfigFile(members[index]);
-    EtcdSettings settings = LoadEtcdSettings(file).value();
-    settings.lost_members = {members[3].name, members[4].name};
-    ASSERT_TRUE(WriteFileAtomically(file, FormatSettings(settings)));
-  }
+  OverrideSettings({0, 1, 2}, {{"lost_members", members[3].name + "," + members[4].name}});
   StartMembers({0, 1, 2});
   ExpectAcknowledgedKeys({0, 1, 2});
+}
+
+// Two of the four remaining voters lose their disks, so no quorum can remove them.
+TEST_F(EtcdLifeCycleTest, RecoversFromTheLossOfTwoDisksDuringARejoin) {
+  KillMembers({4});
+  WriteKey(0);
+  const uint64_t id = FindRaftMember(ListRaftMembers(), members[4].peer_address)->id;
+  ASSERT_TRUE(first_member.RemoveMember(id));
+  WriteKey(0);
+  WipeMembers({0, 1});
+  StartMembers(all);
+  WaitUntilReady();
+  ExpectAcknowledgedKeys(all);
+  ExpectFiveVoters();
+}
+
+// With three voters, a write would be acknowledged on two disks, which are a minority.
+TEST_F(EtcdLifeCycleTest, ConcurrentRejoinsLeaveFourVoters) {
+  KillMembers({3, 4});
+  WriteKey(0);
+  StartMembers({3, 4});
+  std::ptrdiff_t min_voter_count = 5;
+  std::jthread observer([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      const Result<RaftMembers> listed = first_member.ListMembers();
+      if (!listed) continue;
+      min_voter_count = std::min(min_voter_count,
+                                 absl::c_count_if(*listed, std::not_fn(&RaftMember::is_learner)));
+    }
+  });
+  WaitUntilReady();
+  observer = {};
+  EXPECT_EQ(min_voter_count, 4);
+}
+
+TEST_F(EtcdLifeCycleTest, RecoversFromTheLossOfMostDisksOnlyWhenAllowed) {
+  WriteKey(0);
+  ExpectAcknowledgedKeys(all);
+  WipeMembers({0, 1, 2});
+  StartMembers(all);
+  EXPECT_TRUE(
+      WaitUntil([&] { return absl::StrContains(ReadLog(0), "--min-recovery-disks 2"); }, 30s));
+  EXPECT_FALSE(TryToWriteKey(3));
+
+  KillMembers({3, 4});
+  OverrideSettings({3, 4}, {{"min_recovery_disks", "2"}});
+  StartMembers(all);
+  WaitUntilReady();
+  ExpectAcknowledgedKeys(all);
+  ExpectFiveVoters();
+}
+
+TEST_F(EtcdLifeCycleTest, RecoversAndRejoinsAfterASnapshot) {
+  const auto has_snapshot = [&] {
+    return ReadEtcdLog(GetEtcdDirectory(0)).value().log.snapshot.index > 0;
+  };
+  const auto write_batch = [&] {
+    for (int count = 0; count < 200; ++count) {
+      std::ignore = first_member.GetClient().CallMethod("/v3/kv/put", {{"key", "AA=="}});
+    }
+    return has_snapshot();
+  };
+  WriteKey(0);
+  ASSERT_TRUE(WaitUntil(write_batch, 60s));
+  for (const Indices& victims : {all, Indices{0}, all}) {
+    WriteKey(0);
+    KillMembers(victims);
+    StartMembers(all);
+    WaitUntilReady();
+  }
+  ExpectAcknowledgedKeys(all);
+  ExpectFiveVoters();
 }
 
 // Kills land in every phase of a rejoin and of a recovery.
@@ -202,15 +291,15 @@ TEST_F(EtcdLifeCycleTest, LogPositionAgreesWithEtcdAndIgnoresATornRecord) {
   const json status = CallMember(0, "/v3/maintenance/status", json::object());
   const LogPosition expected{std::stoull(status.at("raftTerm").get<std::string>()),
                              std::stoull(status.at("raftIndex").get<std::string>())};
-  const fs::path etcd_directory = GetDisk(0) / "etcd";
-  EXPECT_TRUE(WaitUntil([&] { return ReadLogPosition(etcd_directory) == expected; }, 10s));
+  const fs::path etcd_directory = GetEtcdDirectory(0);
+  const auto read_position = [&] { return ReadEtcdLog(etcd_directory).value().summary.position; };
+  EXPECT_TRUE(WaitUntil([&] { return read_position() == expected; }, 10s));
   KillMembers({0});
 
   std::fstream segment(etcd_directory / "member/wal/0000000000000000-0000000000000000.wal");
-  std::string prefix(1 << 20, '\0');
-  segment.read(prefix.data(), std::ssize(prefix));
-  ASSERT_TRUE(segment.seekp(prefix.rfind("test-key-")).put('\0').flush());
-  EXPECT_THAT(ReadLogPosition(etcd_directory).value().index,
+  const std::string content(std::istreambuf_iterator<char>(segment), {});
+  ASSERT_TRUE(segment.seekp(content.rfind("test-key-")).put('\0').flush());
+  EXPECT_THAT(read_position().index,
               testing::AllOf(testing::Gt(all.size()), testing::Lt(expected.index)));
 }
 

@@ -152,11 +152,29 @@ TEST_F(CommandTest, RefusesToReuseEpochsOfAnErasedStoreUntilARestore) {
   EXPECT_TRUE(RunCommand(kMute));
 }
 
+TEST_F(CommandTest, RepairsARolledBackStoreFromTheMapOfAMixer) {
+  const MemoryMapDatabase old_database = database;
+  const Epoch lost_epoch = RunCommand(kMute).value().epoch;
+  ASSERT_TRUE(WaitForConvergence());
+  database = old_database;
+  database.has_quorum = false;
+  for (const uint32_t id : {1001, 1002, 1003}) StartNode(NodeId{id});
+  network.RunFor(1s);
+  database.has_quorum = true;
+
+  ASSERT_TRUE(WaitForConvergence());
+  EXPECT_GT(database.records.upper_bound(old_database.epoch)->first, lost_epoch);
+  EXPECT_TRUE(GetLeader().GetMap().GetSanction(kPlayer).is_muted);
+  EXPECT_TRUE(RunCommand(SetPolicy{Policy::kCentral}));
+}
+
 TEST_F(CommandTest, RestoresAStoreThatWasRolledBackUnderRunningControllers) {
   const MemoryMapDatabase old_database = database;
   ASSERT_TRUE(RunCommand(kMute));
   ASSERT_TRUE(WaitForConvergence());
   const NodeId leader = FindLeader();
+  KillNode(NodeId{5});  // It may hold a later epoch, so no controller repairs the store itself.
+  network.RunFor(2s);
   database = old_database;
   network.RunFor(3s);
   EXPECT_EQ(FindLeader(), kNoNode);

@@ -5,58 +5,77 @@
 namespace localemix {
 namespace {
 
-using testing::ElementsAre;
-using testing::IsEmpty;
+using testing::HasSubstr;
 
-constexpr LogPosition kOld{2, 90};
-constexpr LogPosition kBehind{3, 20};
-constexpr LogPosition kNewest{3, 21};
+constexpr LogSummary kOld{{2, 90}, 2};
+constexpr LogSummary kBehind{{3, 20}, 3};
+constexpr LogSummary kNewest{{3, 21}, 3};
+constexpr LogSummary kEmpty;
 
-// Returns the indices of the members that start, in order, if no quorum appears meanwhile.
-std::vector<size_t> GetStartOrder(std::vector<EtcdStatus> members, RecoveryView view = {}) {
-  view.members = members;
-  std::vector<size_t> order;
-  for (size_t step = 0; step < members.size() * members.size(); ++step) {
-    const size_t index = step % members.size();
-    if (!CanRestart(view, index)) continue;
-    members[index].is_running = true;
-    order.push_back(index);
+class EtcdRecoveryTest : public testing::Test {
+ protected:
+  // Makes every member a stopped one, whose ID is its index + 1.
+  void SetLogs(const std::vector<LogSummary>& logs) {
+    statuses.clear();
+    for (const LogSummary& log : logs) {
+      statuses.emplace_back(EtcdStatus{.member_id = statuses.size() + 1, .log = log});
+    }
   }
-  return order;
+
+  std::string GetWaitReason() const {
+    const Result<size_t> founder = SelectFounder(settings, statuses);
+    return founder ? "" : founder.error();
+  }
+
+  EtcdSettings settings{.name = "a", .members = {{"a"}, {"b"}, {"c"}, {"d"}, {"e"}}};
+  EtcdStatuses statuses;
+};
+
+TEST_F(EtcdRecoveryTest, FirstMemberFoundsAnEmptyCluster) {
+  SetLogs({kEmpty, kEmpty, kEmpty, kEmpty, kEmpty});
+  EXPECT_EQ(SelectFounder(settings, statuses), 0U);
+  statuses[4] = MakeError("cannot connect");
+  settings.lost_members = {"e"};
+  EXPECT_THAT(GetWaitReason(), HasSubstr("only 0 of 5 members have data"));
 }
 
-TEST(EtcdRecoveryTest, BootstrapsOnlyIfNoMemberCanHaveData) {
-  std::vector<EtcdStatus> members(3);
-  EXPECT_TRUE(CanBootstrap({members}, 0));
-  EXPECT_FALSE(CanBootstrap({members}, 1));
-  members[0].log = {1, 3};
-  EXPECT_TRUE(CanBootstrap({members}, 1));
-  EXPECT_FALSE(CanBootstrap({.members = members, .lost_count = 2}, 1));
-  members[2].log = kOld;
-  EXPECT_FALSE(CanBootstrap({members}, 1));
+TEST_F(EtcdRecoveryTest, MostUpToDateMemberFoundsOnceAllHaveStopped) {
+  SetLogs({kOld, kBehind, kEmpty, kNewest, kEmpty});
+  EXPECT_EQ(SelectFounder(settings, statuses), 3U);
+  statuses[1]->state = EtcdState::kRejoining;
+  EXPECT_THAT(GetWaitReason(), HasSubstr("b has not stopped"));
 }
 
-TEST(EtcdRecoveryTest, StartsOnlyTheMostUpToDateMajority) {
-  const std::vector<EtcdStatus> members = {{kOld}, {kBehind}, {kOld}, {kNewest}, {kBehind}};
-  EXPECT_THAT(GetStartOrder(members), ElementsAre(3, 1, 4));
-  EXPECT_THAT(GetStartOrder(members, {.is_stalled = true}), ElementsAre(3, 1, 4));
+TEST_F(EtcdRecoveryTest, WaitsForAMemberUnlessItIsLost) {
+  SetLogs({kNewest, kOld, kBehind, kOld, kOld});
+  statuses[0] = MakeError("cannot connect");
+  EXPECT_THAT(GetWaitReason(), HasSubstr("--lost-members a"));
+  settings.lost_members = {"a"};
+  EXPECT_EQ(SelectFounder(settings, statuses), 2U);
 }
 
-TEST(EtcdRecoveryTest, WaitsForARunningMajorityToElectALeader) {
-  const EtcdStatus running{.log = kBehind, .is_running = true};
-  EXPECT_THAT(GetStartOrder({running, running, {kNewest}}, {.is_stalled = true}), IsEmpty());
+TEST_F(EtcdRecoveryTest, NeedsAMajorityOfTheDisksByDefault) {
+  SetLogs({kEmpty, kEmpty, kEmpty, kBehind, kNewest});
+  EXPECT_THAT(GetWaitReason(), HasSubstr("restart e with --min-recovery-disks 2"));
+  settings.min_recovery_disks = 2;
+  EXPECT_EQ(SelectFounder(settings, statuses), 4U);
 }
 
-TEST(EtcdRecoveryTest, NeverStartsAnEmptyOrFailedMember) {
-  const EtcdStatus failed{.log = kNewest, .is_rejoining = true, .has_failed = true};
-  EXPECT_THAT(GetStartOrder({{}, failed, {kBehind}}, {.is_stalled = true}), ElementsAre(2));
+TEST_F(EtcdRecoveryTest, CountsMembersThatCanStillInstallAnImageAsVoters) {
+  SetLogs({kNewest, kOld, kOld, kOld, kOld});
+  statuses[0]->state = statuses[1]->state = EtcdState::kVoting;
+  statuses[2]->state = EtcdState::kRejoining;
+  EXPECT_FALSE(CanElectLeader(statuses));
+  statuses[0]->image_member_ids = {1, 2, 30, 40, 5};
+  EXPECT_TRUE(CanElectLeader(statuses));
+  EXPECT_EQ(FindImageSource(statuses, 5), 0U);
+  EXPECT_EQ(FindImageSource(statuses, 4), std::nullopt);
 }
 
-TEST(EtcdRecoveryTest, AssumesThatRejoiningMembersDoNotVoteUntilTheOthersStall) {
-  const EtcdStatus rejoining{.log = kOld, .is_rejoining = true};
-  const std::vector<EtcdStatus> members = {{kNewest}, {kBehind}, {kOld}, rejoining, rejoining};
-  EXPECT_THAT(GetStartOrder(members), ElementsAre(0, 1));
-  EXPECT_THAT(GetStartOrder(members, {.is_stalled = true}), ElementsAre(0, 1, 2));
+TEST_F(EtcdRecoveryTest, FoundingTermExceedsThatOfAnUnusedImage) {
+  SetLogs({kNewest, {kBehind.position, kTermsPerCluster + 1}, kOld, kOld, kOld});
+  EXPECT_EQ(SelectFounder(settings, statuses), 0U);
+  EXPECT_EQ(SelectFoundingTerm(statuses), 2 * kTermsPerCluster + 1);
 }
 
 }  // namespace

@@ -131,7 +131,8 @@ EtcdProxy::~EtcdProxy() = default;
 Result<> EtcdProxy::InterposeLinks(ClusterLayout& layout) {
   for (ProcessLayout& member : layout.processes) {
     if (member.role != ProcessRole::kEtcd) continue;
-    for (Address* address : {&member.peer_address, &member.client_address}) {
+    for (Address* address :
+         {&member.peer_address, &member.client_address, &member.supervisor_address}) {
       LOCALEMIX_RETURN_IF_ERROR(impl_->InterposeListener(std::nullopt, member.node_id, *address));
     }
     for (ProcessLayout& client : layout.processes) {

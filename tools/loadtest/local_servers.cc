@@ -10,6 +10,9 @@ namespace localemix {
 
 Result<> LocalServers::StartProcesses(uint16_t relay_port, const ClusterKeys& keys) {
   ClusterLayout layout = plan_.GetLayout();
+  // A schedule can wipe most of etcd's disks, and no operator attends the run. The check for
+  // `lost_change` still covers every acknowledged change.
+  layout.options.min_recovery_disks = 1;
   for (ProcessLayout& process : layout.processes) {
     if (process.role != ProcessRole::kEtcd) process.peer_address.port = relay_port;
   }

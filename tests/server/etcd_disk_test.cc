@@ -1,0 +1,57 @@
+#include "server/etcd_disk.h"
+
+#include <gmock/gmock.h>
+
+#include "server/etcd_image.h"
+#include "server/files.h"
+#include "tests/support/temporary_directory.h"
+
+namespace localemix {
+namespace {
+
+constexpr uint64_t kFoundingTerm = kTermsPerCluster + 1;
+
+class EtcdDiskTest : public testing::Test {
+ protected:
+  // Returns the directory of `member_id`, which has only a log.
+  std::filesystem::path WriteLog(uint64_t member_id, const std::vector<LogPosition>& positions) {
+    RaftLog log;
+    for (const LogPosition& position : positions) log.entries.push_back({position});
+    std::filesystem::path path = GetEtcdDirectory(directory.GetPath(), member_id);
+    EXPECT_TRUE(WriteEtcdLog(path, log, member_id, /*cluster_id=*/1));
+    return path;
+  }
+
+  const TemporaryDirectory directory;
+};
+
+TEST_F(EtcdDiskTest, LaterRecordOverwritesConflictingEntries) {
+  const StoredLog stored = ReadEtcdLog(WriteLog(1, {{2, 1}, {2, 2}, {2, 3}, {3, 2}})).value();
+  EXPECT_EQ(stored.log.entries.size(), 2U);
+  EXPECT_EQ(stored.summary.position, (LogPosition{3, 2}));
+}
+
+TEST_F(EtcdDiskTest, KeepsTheLastUsedDirectoryBesideANewerImage) {
+  const auto last_used = WriteLog(1, {{2, 1}, {2, 2}});
+  const auto image = WriteLog(2, {{2, 1}, {2, 2}, {2, 3}, {kFoundingTerm, 4}});
+  WriteLog(3, {{2, 1}});  // A learner that did not catch up.
+  const auto foreign_file = directory.GetPath() / "etcd.backup";
+  ASSERT_TRUE(WriteFileAtomically(foreign_file, ""));
+
+  const EtcdDisk disk = ScanEtcdDisk(directory.GetPath()).value();
+  EXPECT_EQ(disk.newest_directory, image);
+  EXPECT_EQ(disk.log, (LogSummary{{2, 3}, kFoundingTerm}));
+  EXPECT_THAT(ListDirectory(directory.GetPath()).value(),
+              testing::UnorderedElementsAre(last_used, image, foreign_file));
+}
+
+TEST_F(EtcdDiskTest, CreatesNoImageFromAnIncompleteDirectory) {
+  const auto path = WriteLog(1, {{2, 1}, {2, 2}});
+  EXPECT_FALSE(CreateEtcdImage(path, kFoundingTerm, {}));
+  ASSERT_TRUE(WriteFileAtomically(path / "member/snap/db", "database"));
+  EXPECT_TRUE(CreateEtcdImage(path, kFoundingTerm, {}));
+  EXPECT_FALSE(CreateEtcdImage(WriteLog(1, {{2, 1}, {2, 3}}), kFoundingTerm, {}));
+}
+
+}  // namespace
+}  // namespace localemix

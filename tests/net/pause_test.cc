@@ -2,12 +2,15 @@
 
 #include <gmock/gmock.h>
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/wait.h>
 
 #include <csignal>
 #include <thread>
 
 #include "base/serialization.h"
+#include "net/deadline_send.h"
+#include "net/restartable_send.h"
 #include "tests/net/test_sockets.h"
 
 namespace {
@@ -15,10 +18,12 @@ std::function<void()> before_system_call;
 }  // namespace
 
 // NOLINTBEGIN(readability-identifier-naming): the linker's --wrap option fixes these names.
-extern "C" int __real_sendmmsg(int socket, mmsghdr* messages, unsigned count, int flags);
-extern "C" int __wrap_sendmmsg(int socket, mmsghdr* messages, unsigned count, int flags) {
+extern "C" int __real_SendMessagesInWindow(int socket, mmsghdr* messages, unsigned count,
+                                           localemix::TickWindow window);
+extern "C" int __wrap_SendMessagesInWindow(int socket, mmsghdr* messages, unsigned count,
+                                           localemix::TickWindow window) {
   if (before_system_call) before_system_call();
-  return __real_sendmmsg(socket, messages, count, flags);
+  return __real_SendMessagesInWindow(socket, messages, count, window);
 }
 // NOLINTEND(readability-identifier-naming)
 
@@ -93,6 +98,52 @@ int RunPauseTrials(DeadlineCheck check) {
   waitpid(sender, nullptr, 0);
   testing::Test::RecordProperty("stale_count", stale_count);
   return stale_count;
+}
+
+// The child stops for its tracer. It exits with the number of datagrams that it has sent.
+pid_t StartTracedSender(const UdpSocket& socket, TimePoint deadline) {
+  auto destination = ToSocketAddress(socket.GetLocalAddress());
+  std::array messages = {mmsghdr{{.msg_name = &destination, .msg_namelen = sizeof(destination)}}};
+  SendMessagesBefore(socket.GetDescriptor(), messages, kDistantPast);  // Measures the tick rate.
+  const pid_t process_id = fork();
+  LOCALEMIX_CHECK(process_id >= 0);
+  if (process_id > 0) return process_id;
+  LOCALEMIX_CHECK(ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) == 0);
+  before_system_call = [] { raise(SIGSTOP); };
+  _exit(SendMessagesBefore(socket.GetDescriptor(), messages, deadline));
+}
+
+// Returns how many instructions the sender executes before it has sent or exited, up to
+// `max_count`. If it reaches that count, it is paused there until its deadline, and then must not
+// send.
+int RunSteppedTrial(int max_count, Duration lease) {
+  UdpSocket socket = BindLoopback();
+  const TimePoint deadline = ReadClock() + lease;
+  const pid_t sender = StartTracedSender(socket, deadline);
+  int status = 0;
+  const auto wait_for_stop = [&] { return waitpid(sender, &status, 0) > 0 && WIFSTOPPED(status); };
+  int count = 0;
+  bool has_sent = false;
+  for (; wait_for_stop(); ++count) {
+    has_sent = !ReceiveTexts(socket, 0).empty();
+    if (has_sent || count == max_count) break;
+    ptrace(PTRACE_SINGLESTEP, sender, nullptr, nullptr);
+  }
+  if (!WIFSTOPPED(status)) return count;
+  if (!has_sent) SleepUntil(deadline);
+  ptrace(PTRACE_CONT, sender, nullptr, nullptr);
+  EXPECT_FALSE(wait_for_stop());
+  EXPECT_EQ(status, W_EXITCODE(has_sent ? 1 : 0, 0)) << "after " << count << " instructions";
+  return count;
+}
+
+// Without the restartable sequence, this fails at each instruction after the counter is read.
+TEST(PauseTest, PauseAfterAnyInstructionLetsNoStaleDatagramOut) {
+  const int instruction_count = RunSteppedTrial(INT_MAX, 1h);
+  RecordProperty("instruction_count", instruction_count);
+  for (int count = 0; count < instruction_count; ++count) {
+    RunSteppedTrial(count, 10ms);
+  }
 }
 
 TEST(PauseTest, SigstopLetsNoStaleDatagramOutOnAnyThread) {

@@ -14,6 +14,8 @@ TEST_F(DelayMetricsTest, PairMissesOnceOverOnePercentOfFramesAreLate) {
   EXPECT_EQ(report["pair_miss_percent_by_cause"], (RunReport{{"overhead", 100}}));
   EXPECT_EQ(report["late_percent_by_second"][9], 0);
   EXPECT_EQ(report["late_percent_by_second"][10], 8);
+  EXPECT_EQ(report["pair_miss_percent_by_second"][9], 0);
+  EXPECT_EQ(report["pair_miss_percent_by_second"][10], 100);
 }
 
 TEST_F(DelayMetricsTest, NoticeImprovesNoMetric) {
@@ -52,6 +54,7 @@ TEST_F(DelayMetricsTest, PoolsShortPairsAndWeightsListenersEqually) {
   // One listener misses the pool, which is one of its two pairs. The other misses nothing.
   const RunReport report = JudgeEvidence();
   EXPECT_EQ(report["pair_miss_percent"], 25);
+  EXPECT_EQ(report["pair_miss_percent_by_second"][4], 12.5);  // A second has no pool.
   EXPECT_EQ(report["pair_miss_by_crowd_size"][0]["pair_miss_percent"], 0);
   EXPECT_EQ(report["pair_miss_by_crowd_size"][1]["pair_miss_percent"], 50);
 }

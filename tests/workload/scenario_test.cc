@@ -67,6 +67,20 @@ TEST(ScenarioTest, PlazaFillsCheersAndEmpties) {
   EXPECT_LT(CountOnlinePlayers(trace, 55s, IsInPlaza), 50);
 }
 
+TEST(ScenarioTest, PlazaTeleportMovesAllPlayersAtOnce) {
+  const Trace trace = GenerateTrace({.name = "plaza-teleport", .player_count = 1000}).value();
+  EXPECT_LT(CountOnlinePlayers(trace, 10s, IsInPlaza), 50);
+  EXPECT_EQ(CountOnlinePlayers(trace, 10001ms, IsInPlaza), 1000);
+}
+
+TEST(ScenarioTest, PlazaPointEndsOnOnePoint) {
+  const Trace trace = GenerateTrace({.name = "plaza-point", .player_count = 100}).value();
+  const auto is_at_origin = [](const TracePlayer& player, Duration time) {
+    return FindPosition(player, time) == Vector3{};
+  };
+  EXPECT_EQ(CountOnlinePlayers(trace, 21s, is_at_origin), 100);
+}
+
 TEST(ScenarioTest, RoomsHearOnlyTheirOwnTalkers) {
   const Trace trace =
       GenerateTrace({.name = "rooms", .player_count = 40, .room_size = 10, .talker_count = 2})

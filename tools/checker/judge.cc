@@ -168,7 +168,7 @@ Result<RunReport> JudgeRun(const RunSetup& setup, const RunEvidence& evidence,
   const std::array metrics = {MakePairMissMetric(facts),  MakeDeliveryMetric(facts),
                               MakeDelayMetric(facts),     MakeRecoveryMetric(),
                               MakeStabilityMetric(facts), MakeCostMetric(facts),
-                              MakeCityPairMetric()};
+                              MakeCityPairMetric(),       MakeMissTimelineMetric(facts)};
   for (size_t first = 0; first < audits.size(); first += kBatchSize) {
     const auto batch =
         std::span(audits).subspan(first, std::min(kBatchSize, audits.size() - first));

@@ -32,6 +32,7 @@ class Metric {
 
 // `facts` outlives the result.
 std::unique_ptr<Metric> MakePairMissMetric(const RunFacts& facts);
+std::unique_ptr<Metric> MakeMissTimelineMetric(const RunFacts& facts);
 std::unique_ptr<Metric> MakeDelayMetric(const RunFacts& facts);
 std::unique_ptr<Metric> MakeDeliveryMetric(const RunFacts& facts);
 std::unique_ptr<Metric> MakeRecoveryMetric();

@@ -70,7 +70,7 @@ void SquadPath::RoamArea(Duration end) {
     Duration leg = end - GetEndTime();
     const Vector3 start = center_.waypoints.back().position;
     Vector3 target = start;
-    if (speed_ > 0) {
+    if (speed_ > 0 && area_.side > 0) {
       const Duration max_leg =
           std::chrono::ceil<std::chrono::milliseconds>(1s * area_.side / 2 / speed_);
       leg =

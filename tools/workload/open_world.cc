@@ -60,34 +60,46 @@ class OpenWorldGenerator {
     if (starts_in_plaza) {
       squad.plaza_end = config_.duration;
       squad.path.RoamArea(config_.duration);
-    } else if (event_ == PlazaEvent::kGather || event_ == PlazaEvent::kGatherAndDisperse) {
+    } else if (event_ == PlazaEvent::kTeleport) {
+      TeleportToPlaza(squad);
+    } else if (event_ != PlazaEvent::kNone && event_ != PlazaEvent::kSmallCrowd) {
       VisitPlaza(squad);
     }
     squad.path.RoamWorld(layout_, config_.duration);
     return squad;
   }
 
+  void TeleportToPlaza(Squad& squad) const {
+    squad.plaza_start = std::chrono::floor<std::chrono::milliseconds>(config_.duration / 6);
+    squad.plaza_end = config_.duration;
+    squad.path.RoamArea(squad.plaza_start);
+    squad.path.TeleportToArea(kPlaza);
+    squad.path.RoamArea(squad.plaza_end);
+  }
+
   void VisitPlaza(Squad& squad) {
     const Duration end = config_.duration;
     squad.plaza_start = end / 3;
-    squad.plaza_end = event_ == PlazaEvent::kGather
-                          ? end
-                          : DrawUniformDuration(random_, end * 2 / 3, end * 5 / 6);
+    squad.plaza_end = event_ == PlazaEvent::kGatherAndDisperse
+                          ? DrawUniformDuration(random_, end * 2 / 3, end * 5 / 6)
+                          : end;
     squad.path.RoamArea(DrawUniformDuration(random_, {}, end / 6));
-    squad.path.ApproachArea(kPlaza, DrawUniformDuration(random_, end / 12, end / 6));
+    squad.path.ApproachArea(event_ == PlazaEvent::kGatherOnPoint ? SquareArea{} : kPlaza,
+                            DrawUniformDuration(random_, end / 12, end / 6));
     squad.path.RoamArea(squad.plaza_end);
     if (squad.plaza_end < end) squad.path.TeleportToArea(layout_.DrawArea(random_));
   }
 
   // Adds a member and, whenever one leaves, a successor with a new ID.
   void AddMemberSessions(const Squad& squad, Continent continent) {
+    const float radius = event_ == PlazaEvent::kGatherOnPoint ? 0 : kSquadRadius;
     for (Duration start{}; start < config_.duration;) {
       const Duration end = std::min(config_.duration,
                                     start + DrawExponentialDuration(random_, kMeanSessionDuration));
       TracePlayer player{
           .id = PlayerId{players_.size() + 1},
           .city = population_.DrawCity(random_, continent),
-          .waypoints = squad.path.GetMemberWaypoints(DrawOffset(random_, kSquadRadius), start, end),
+          .waypoints = squad.path.GetMemberWaypoints(DrawOffset(random_, radius), start, end),
           .talk_spurts = DrawTalkSpurts(random_, start, end)};
       DrawAccessLink(random_, player);
       AddCheers(std::max(start, squad.plaza_start), std::min(end, squad.plaza_end), player);

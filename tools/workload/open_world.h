@@ -11,7 +11,9 @@ enum class PlazaEvent : uint8_t {
   kNone,
   kSmallCrowd,        // 2% of the players are in the plaza throughout.
   kGather,            // All players arrive during the first third.
-  kGatherAndDisperse  // They also return to the world, from two thirds to five sixths.
+  kGatherOnPoint,     // They all stand on one point.
+  kTeleport,          // All players teleport there at once, after a sixth.
+  kGatherAndDisperse  // They gather, and return to the world, from two thirds to five sixths.
 };
 
 // `population` must have cities.

@@ -26,6 +26,8 @@ constexpr OpenWorldScenario kOpenWorldScenarios[] = {
     {"world", kUsualShares, PlazaEvent::kNone},
     {"plaza", kUsualShares, PlazaEvent::kGather},
     {"plaza-dispersal", kUsualShares, PlazaEvent::kGatherAndDisperse},
+    {"plaza-point", kUsualShares, PlazaEvent::kGatherOnPoint},
+    {"plaza-teleport", kUsualShares, PlazaEvent::kTeleport},
     {"city-loss", kUsualShares, PlazaEvent::kNone, true},
     {"peak", kPeakShares, PlazaEvent::kSmallCrowd, true},
 };

@@ -16,3 +16,10 @@ rejected because it gives every ordinary cluster 13-digit epochs.
 
 A controller could restore its own copy when it finds etcd empty. That was rejected: a follower can
 lack the last acknowledged change, and would lose it silently. An operator decides.
+
+**A store that lacks only its last epochs** is different. It follows a recovery from a minority of the
+disks (`etcd-life-cycle.md`), which the operator has already allowed. The leader pushes each epoch to
+the mixers before it acknowledges it, so they usually hold what the lost disks held, and a restore from
+a follower's copy would discard that. So a controller fetches the map from the mixers. It commits it
+once it has the highest cited epoch and reaches every active server. A change is still lost if no
+surviving disk or process has it.

@@ -6,8 +6,10 @@
 
 #include "base/text.h"
 #include "client/client_reporter.h"
+#include "client/isolation_reporter.h"
 #include "client/lease_coordinator.h"
 #include "client/mix_receiver.h"
+#include "client/spurt_history.h"
 
 namespace localemix {
 namespace {
@@ -65,6 +67,7 @@ class Client::Impl {
     }
     session_.token.signed_state.assign(signed_state.begin(), signed_state.end());
     BroadcastMessage(SignedState{session_.token.signed_state});
+    spurts_ = {};  // Listeners at the new position have missed nothing.
     return SetPose(now, {.position = state->position, .yaw = session_.pose.yaw});
   }
 
@@ -75,12 +78,11 @@ class Client::Impl {
 
   int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload) {
     LOCALEMIX_CHECK(payload.size() <= kMaxVoicePayloadSize);
-    spurt_index_ = next_sequence_ == sequence ? std::min(spurt_index_ + 1, 255) : 0;
-    next_sequence_ = sequence + 1;
+    const uint8_t spurt_index = spurts_.AddFrame(capture_time, sequence);
     const VoiceTargets targets = coordinator_.GetVoiceTargets(now);
     for (const VoiceTarget& target : targets) {
-      target.link->QueueVoice(now, {sequence, static_cast<uint8_t>(spurt_index_),
-                                    now - capture_time, target.destinations, payload});
+      target.link->QueueVoice(
+          now, {sequence, spurt_index, now - capture_time, target.destinations, payload});
       SendUplink(now, *target.link);
     }
     return static_cast<int>(targets.size());
@@ -221,12 +223,20 @@ class Client::Impl {
       SetState(ConnectionState::kConnected, DisconnectReason::kNone);
       receiver_.ReceiveEmission(now_, arrival, link.GetMixer().id, link.GetClock(), downlink,
                                 follows_failover);
+      if (&link == coordinator_.FindHolder()) ReceiveHolderEmission(link, downlink);
     }
     const bool is_valid = link.GetControlChannel().ReceiveSegment<MixerMessage>(
         now_, downlink.control, [&](const auto& message) { this->HandleMessage(link, message); });
     if (!is_valid) session_.dropped_packets.CountError(PacketError::kMalformed);
     if (const auto reason = std::exchange(dismissal_, std::nullopt))
       HandleRefusal(link, *reason, 1s);
+  }
+
+  void ReceiveHolderEmission(MixerLink& holder, const Downlink& downlink) {
+    isolation_reporter_.ObserveReadiness(now_, downlink.readiness);
+    const uint32_t token = downlink.emission->fencing_token;
+    if (std::exchange(announced_token_, token) == token) return;
+    for (const SpurtEnd& spurt : spurts_.GetRecentSpurts(now_)) holder.QueueMessage(spurt);
   }
 
   void HandleMessage(MixerLink& /*link*/, const Directory& directory) {
@@ -273,14 +283,15 @@ class Client::Impl {
   LeaseCoordinator coordinator_;
   MixReceiver receiver_;
   ClientReporter reporter_;
+  IsolationReporter isolation_reporter_{prober_, observer_};
   TimePoint now_;
   TimePoint silence_deadline_;  // When to report that no mixer is emitting.
   ConnectionState state_ = ConnectionState::kConnecting;
   DisconnectReason reason_ = DisconnectReason::kNone;
   DisconnectReason refusal_ = DisconnectReason::kUnreachable;  // Why no mixer is emitting.
   std::optional<DisconnectReason> dismissal_;
-  std::optional<uint32_t> next_sequence_;
-  int spurt_index_ = 0;
+  SpurtHistory spurts_;
+  uint32_t announced_token_ = 0;  // Its holder has received `spurts_`.
   TimePoint report_check_time_ = kDistantPast;
 };
 

@@ -236,6 +236,9 @@ MixerLink* LeaseCoordinator::OpenNearestLink(TimePoint now, std::span<MixerLink*
 
 MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {
   if (plan_.redirect) return links_.OpenLink(now, *plan_.redirect);
+  // The release to an offered successor may be on its way, and would be wasted on another one.
+  MixerLink* offered = links_.FindLink(successor_.connection_id);
+  if (offered_redirect_ == plan_.redirect_count && IsUsable(now, offered)) return offered;
   MixerLink* standby = plan_.RequestsHandover() ? links_.FindLink(standby_) : nullptr;
   if (standby == nullptr || standby->IsIsolated() || standby->GetUnreadyTime(now) < kReadyTimeout)
     return standby;

@@ -16,11 +16,9 @@ constexpr Duration kMaxReorderTimeout = 200ms;
 constexpr Duration kMaxSteadyLag = 3ms;
 
 // From the capture of a frame until its mix, on the longest routes.
-constexpr Duration kOutageLookBack = 400ms;
+constexpr Duration kOutageLookBack = 500ms;
 // The same, plus the time that the failed mixer needed to confirm a loss.
 constexpr Duration kPendingLossLookBack = 800ms;
-// A successor keeps frames for this long, and so cannot report older ones.
-constexpr Duration kMaxHandoverGap = 600ms;
 // A longer outage is reported as ConnectionState::kReconnecting.
 constexpr Duration kMaxOutageNotice = 1500ms;
 
@@ -48,9 +46,7 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
     newest_token_ = emission.fencing_token;
     token_time_ = now;
     scheduler_.SwitchMixer(clock.GetRoundTrip() / 2);
-    const bool is_slow_handover =
-        newest_start_ != kDistantPast && local_stamp - newest_start_ > kMaxHandoverGap;
-    if (follows_failover || is_slow_handover) ReportOutage(local_stamp);
+    if (follows_failover) ReportOutage(local_stamp);
   }
   if (received.local_start >= newest_start_) {
     newest_start_ = received.local_start;
@@ -92,7 +88,7 @@ void MixReceiver::PlayEmission(TimePoint now, const ReceivedEmission& emission) 
 void MixReceiver::ReportOutage(TimePoint end) {
   const Duration look_back = has_pending_loss_ ? kPendingLossLookBack : kOutageLookBack;
   const TimePoint start = std::clamp(newest_start_ - look_back, end - kMaxOutageNotice, end);
-  observer_.OnNotice({NoticeReason::kIncomplete, start, end});
+  observer_.OnNotice({NoticeReason::kIncomplete, start, end + kFrameDuration});
 }
 
 }  // namespace localemix

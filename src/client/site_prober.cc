@@ -1,6 +1,7 @@
 #include "client/site_prober.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace localemix {
 namespace {
@@ -127,6 +128,14 @@ const SiteProber::Target* SiteProber::FindNearestTarget(
     if (nearest == nullptr || target.GetRoundTrip() < nearest->GetRoundTrip()) nearest = &target;
   }
   return nearest;
+}
+
+int SiteProber::CountAnsweringSites(TimePoint since) const {
+  SiteMask sites = 0;
+  for (const Target& target : targets_) {
+    if (target.newest_echo >= since) sites |= ToSiteMask(target.mixer.site);
+  }
+  return std::popcount(sites);
 }
 
 SiteDelays SiteProber::GetSiteDelays(Duration jitter) const {

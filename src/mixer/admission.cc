@@ -21,6 +21,10 @@ constexpr Duration kRenewedTicketLifetime = 20min;
 
 Admission::Admission(MixerContext& context, LeaseManager& leases)
     : context_(context), leases_(leases), logins_(context, [this](Attachment& attachment) {
+        // The new login may be anywhere, so distant mixers must stop trusting the speed limit.
+        VoiceFrame marker = attachment.MakeEmptyFrame(context_.self->site);
+        marker.capture_time = marker.pose.time = context_.now;
+        context_.router.PublishFrame(context_.now, marker, kAllSites);
         DismissAttachment(attachment, DisconnectReason::kEvicted);
       }) {}
 
@@ -30,8 +34,7 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
   const auto opened = OpenHello(keys, context_.GetUnixTime(), datagram, plaintext);
   if (!opened) return context_.status.dropped_client_packets.CountError(opened.error());
   const Identity& identity = opened->identity;
-  if (context_.GetUnixTime() < identity.expires_at)
-    logins_.EvictOlderLogins(identity.player_id, {identity.login_generation});
+  if (context_.GetUnixTime() < identity.expires_at) logins_.ObserveTicket(identity);
 
   HelloReply reply{opened->hello.client_time, context_.now - arrival, context_.now,
                    context_.self->id, context_.self->site};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/random.h"
 #include "base/rate_limiter.h"
 #include "lease/lease_holder.h"
 #include "mixer/client_link.h"
@@ -12,6 +13,12 @@ namespace localemix {
 // A measured delay that moves by more than this is on another route.
 inline constexpr Duration kRouteChangeThreshold = 15ms;
 
+// A join or teleport whose subscription is pending.
+struct Arrival {
+  TimePoint time{};
+  TimePoint reported_until{};  // The end of its last `incomplete` notice.
+};
+
 // What a mixer keeps about emitting one listener's mix.
 struct EmissionState {
   LeaseHolder lease;
@@ -20,14 +27,10 @@ struct EmissionState {
   uint32_t token = 0;  // The token that `next_mix_sequence` counts under.
   uint32_t next_mix_sequence = 0;
   TimePoint last_emission_time = kDistantPast;
-  TimePoint earliest_time = kDistantFuture;           // When an older login has been evicted.
-  TimePoint subscribed_time = kDistantFuture;         // When the subscription was acknowledged.
-  TimePoint earliest_incomplete_time = kDistantPast;  // Older frames concern an earlier token.
-  // Unsent. Covers the frames that were on their way to the position before a teleport.
-  std::optional<Notice> departure_notice;
-  TimePoint interruption_end = kDistantPast;  // The latest capture time that the router reported.
-  std::optional<TimePoint> incomplete_since;  // Not yet covered by a notice.
-  uint32_t resume_token = 0;                  // The token that `resume_point` is for.
+  TimePoint earliest_time = kDistantFuture;    // When an older login has been evicted.
+  TimePoint subscribed_time = kDistantFuture;  // When the subscription was acknowledged.
+  std::optional<Arrival> arrival;
+  uint32_t resume_token = 0;  // The token that `resume_point` is for.
   ResumePoint resume_point;
   std::optional<Successor> successor;
 };
@@ -96,6 +99,20 @@ struct Attachment {
   const VerifiedPose& GetPose() const { return pose_verifier.GetPose(); }
   // Whether the attachment may carry voice in either direction.
   bool IsAdmitted() const { return has_preferences && !IsFinalReason(dismissal); }
+  bool CanSpeak() const { return IsAdmitted() && !is_muted && !state.is_muted; }
+
+  // A frame without audio, from the player's latest pose. `site` is this mixer's.
+  VoiceFrame MakeEmptyFrame(SiteId site) const {
+    const uint64_t login_hash =
+        HashInteger(HashInteger(login.generation) + login.started_at.time_since_epoch().count());
+    return {.speaker_id = identity.player_id,
+            .stream_id = static_cast<uint16_t>(login_hash),
+            .is_performer = state.is_performer,
+            .capture_time = GetPose().time,
+            .pose = GetPose(),
+            .best_delays = best_delays,
+            .path = {site}};
+  }
 };
 
 }  // namespace localemix

@@ -84,7 +84,7 @@ void DownlinkSender::SendDownlink(size_t worker_index, Attachment& attachment, D
   downlink.epoch = context_.cited_epoch;
   const bool is_ready = attachment.IsAdmitted() && !status.is_draining && !status.is_isolated &&
                         context_.now >= attachment.emission.subscribed_time + kWarmUpTime;
-  downlink.readiness = Readiness::Pack(is_ready, context_.now < context_.pending_loss_end,
+  downlink.readiness = Readiness::Pack(is_ready, context_.roster.HasRecentFailure(context_.now),
                                        context_.network.GetPartitionSiteCount());
   const TimePoint deadline =
       downlink.emission ? attachment.emission.lease.GetExpiry() : kDistantFuture;

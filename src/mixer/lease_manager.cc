@@ -24,7 +24,8 @@ constexpr Duration kUrgentPeriod = 6s;
 constexpr Duration kUrgentSilenceTimeout = 1s;
 // Reaches back to the capture of the frames that are on their way to this mixer.
 constexpr Duration kIncompleteLookBack = 600ms;
-constexpr Duration kMaxLeaseLapse = 200ms;
+// If a subscription takes longer, the engine reports each speaker who is still missing.
+constexpr Duration kSubscriptionTimeout = 500ms;
 
 }  // namespace
 
@@ -72,27 +73,17 @@ void LeaseManager::ApplyRelease(Attachment& attachment, const Release& release) 
 }
 
 void LeaseManager::HandleTeleport(Attachment& attachment) const {
+  if (attachment.role != AttachmentRole::kListener) return;
   EmissionState& state = attachment.emission;
-  const TimePoint teleport_time = context_.now - attachment.link.GetClock().GetRoundTrip() / 2;
+  const TimePoint now = context_.now;
+  const TimePoint teleport_time = now - attachment.link.GetClock().GetRoundTrip() / 2;
+  context_.engine.BeginTeleport(attachment.index);
   state.subscribed_time = kDistantFuture;
-  state.incomplete_since = teleport_time;
-  state.departure_notice = {
-      NoticeReason::kIncomplete, context_.now - kIncompleteLookBack,
-      std::max(teleport_time - kDeliveryAllowance, context_.now - kIncompleteLookBack)};
-}
-
-void LeaseManager::ReportInterruption(Attachment& attachment, TimePoint start,
-                                      TimePoint end) const {
-  EmissionState& state = attachment.emission;
-  state.interruption_end = std::max(state.interruption_end, end);
-  // After a pause of this mixer, a listener whose lease lapsed has long been mixed elsewhere.
-  if (attachment.role != AttachmentRole::kListener || state.token != state.lease.GetToken() ||
-      context_.now >= state.lease.GetExpiry() + kMaxLeaseLapse) {
-    // A successor does not know what this mixer lost before the handover.
-    end = std::min(end, state.release_time);
-  }
-  start = std::max(start, state.earliest_incomplete_time);
-  if (start <= end) attachment.notices.AddNotice({NoticeReason::kIncomplete, start, end});
+  state.arrival = {now, teleport_time};
+  // Covers the frames that were on their way to the old position.
+  const TimePoint start = now - kIncompleteLookBack;
+  attachment.notices.AddNotice(
+      {NoticeReason::kIncomplete, start, std::max(teleport_time - kDeliveryAllowance, start)});
 }
 
 void LeaseManager::UpdateMixing(Attachment& attachment) {
@@ -128,6 +119,11 @@ void LeaseManager::StopMixing(Attachment& attachment) {
   if (!std::exchange(state.is_mixing, false)) return;
   --context_.status.listener_count;
   context_.engine.PauseMixing(attachment.index);
+}
+
+void LeaseManager::AbandonLease(Attachment& attachment) {
+  StopMixing(attachment);
+  if (attachment.emission.lease.IsActive()) attachment.emission.lease.ReleaseToken();
 }
 
 void LeaseManager::AttemptRelease(Attachment& attachment) {
@@ -188,17 +184,12 @@ void LeaseManager::AdoptToken(Attachment& attachment) {
   // An offer that is still in flight must not match the next redirect.
   attachment.planning = {.plan = {.redirect_count = attachment.planning.plan.redirect_count}};
   attachment.report_time = kDistantPast;
-  state.earliest_incomplete_time = context_.now - kIncompleteLookBack;
-  ReportInterruption(attachment, kDistantPast, state.interruption_end);
   if (state.resume_token == state.token) {
     ++context_.status.handovers;
-    // An isolated holder releases without waiting for the subscription.
-    if (state.subscribed_time == kDistantFuture)
-      state.incomplete_since = context_.now - kIncompleteLookBack;
     return;
   }
   ++(attachment.is_joining ? context_.status.joins : context_.status.failovers);
-  state.incomplete_since = context_.now - kIncompleteLookBack;
+  if (attachment.is_joining) state.arrival = {context_.now, context_.now};
   context_.FinishJoining(attachment);
 }
 
@@ -207,21 +198,19 @@ void LeaseManager::TrackSubscription(Attachment& attachment) {
   if (state.subscribed_time == kDistantFuture && context_.router.IsSubscribed(attachment.index)) {
     state.subscribed_time = context_.now;
   }
-  if (!state.incomplete_since) return;
-  if (!state.is_mixing) {
-    // A successor still reports a teleport that just precedes its handover.
-    if (context_.now <=
-        *state.incomplete_since + kIncompleteLookBack + attachment.link.GetClock().GetRoundTrip())
-      return;
-    state.incomplete_since.reset();
-    state.departure_notice.reset();
-    return;
+  if (!state.arrival) return;
+  Arrival& arrival = *state.arrival;
+  const bool has_timed_out = context_.now >= arrival.time + kSubscriptionTimeout;
+  // A successor still reports a teleport that just precedes its handover.
+  if (!state.is_mixing && !has_timed_out) return;
+  if (state.lease.IsActive()) {
+    attachment.notices.AddNotice({NoticeReason::kIncomplete,
+                                  std::exchange(arrival.reported_until, context_.now),
+                                  context_.now});
   }
-  if (const auto notice = std::exchange(state.departure_notice, {}))
-    attachment.notices.AddNotice(*notice);
-  attachment.notices.AddNotice({NoticeReason::kIncomplete, *state.incomplete_since, context_.now});
-  state.incomplete_since = context_.now;
-  if (state.subscribed_time != kDistantFuture) state.incomplete_since.reset();
+  if (state.subscribed_time == kDistantFuture && !has_timed_out) return;
+  context_.engine.EndTeleport(context_.now, attachment.index);
+  state.arrival.reset();
 }
 
 }  // namespace localemix

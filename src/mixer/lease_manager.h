@@ -14,14 +14,14 @@ class LeaseManager {
 
   // The mix is incomplete until the subscription at the new position is acknowledged.
   void HandleTeleport(Attachment& attachment) const;
-  // This mixer may lack frames captured from `start` to `end`. A successor tells its listener only
-  // once it holds the lease.
-  void ReportInterruption(Attachment& attachment, TimePoint start, TimePoint end) const;
+
   // Starts or stops mixing, and reports an incomplete mix.
   void UpdateMixing(Attachment& attachment);
   // When UpdateMixing must run, to stop mixing before the lease ends.
   static TimePoint GetStopTime(const Attachment& attachment);
   void StopMixing(Attachment& attachment);
+  // The client has withdrawn its listener, so the state needed to resume under this token is lost.
+  void AbandonLease(Attachment& attachment);
   // Releases the lease to the offered successor, if this is a good moment.
   void AttemptRelease(Attachment& attachment);
   // The lease ended between mixing and sending, so the cursors are past frames that nobody heard.

@@ -5,7 +5,9 @@
 namespace localemix {
 namespace {
 
-constexpr Duration kBatchInterval = 50ms;
+constexpr Duration kJoinBatchInterval = 50ms;
+// A login that changes its mixer has been announced before.
+constexpr Duration kBatchInterval = 2s;
 constexpr Duration kRotationInterval = 60s;
 
 }  // namespace
@@ -27,10 +29,19 @@ void LoginRegistry::EvictOlderLogins(PlayerId player_id, const Login& login) {
   }
 }
 
+void LoginRegistry::ObserveTicket(const Identity& identity) {
+  const Login login{identity.login_generation};
+  if (FindNewestLogin(identity.player_id) < login)
+    unsent_to_site_.push_back({identity.player_id, login});
+  RememberLogin(identity.player_id, login);
+  EvictOlderLogins(identity.player_id, login);
+}
+
 void LoginRegistry::AnnounceLogin(const Attachment& attachment) {
   EvictOlderLogins(attachment.identity.player_id, attachment.login);
   unsent_.push_back({attachment.identity.player_id, attachment.login});
-  send_time_ = std::min(send_time_, context_.now + kBatchInterval);
+  send_time_ = std::min(
+      send_time_, context_.now + (attachment.is_joining ? kJoinBatchInterval : kBatchInterval));
 }
 
 void LoginRegistry::SendAllLogins(NodeId peer) {
@@ -46,6 +57,13 @@ TimePoint LoginRegistry::Poll() {
   if (context_.now >= rotation_time_) {
     rotation_time_ = context_.now + kRotationInterval;
     older_logins_ = std::exchange(recent_logins_, {});
+  }
+  if (!unsent_to_site_.empty()) {
+    for (const Member& member : context_.GetMap().GetMembers()) {
+      if (member.role == MemberRole::kMixer && member.site == context_.self->site)
+        SendAnnouncements(member.id, unsent_to_site_);
+    }
+    unsent_to_site_.clear();
   }
   if (context_.now >= send_time_) {
     for (const Member& member : context_.GetMap().GetMembers()) {

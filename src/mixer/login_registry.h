@@ -23,7 +23,10 @@ class LoginRegistry {
   bool IsSuperseded(PlayerId player_id, const Login& login) const {
     return login < FindNewestLogin(player_id);
   }
-  void EvictOlderLogins(PlayerId player_id, const Login& login);
+  // A starting client probes one mixer of each site, which passes an unknown generation on to the
+  // rest of its site. So an older login ends one trip after the start, long before the new one
+  // emits.
+  void ObserveTicket(const Identity& identity);
   void AnnounceLogin(const Attachment& attachment);
   void SendAllLogins(NodeId peer);
   TimePoint Poll();
@@ -35,6 +38,7 @@ class LoginRegistry {
     LOCALEMIX_FIELDS(player_id, login)
   };
 
+  void EvictOlderLogins(PlayerId player_id, const Login& login);
   Login FindNewestLogin(PlayerId player_id) const;
   void RememberLogin(PlayerId player_id, const Login& login);
   void ReceiveAnnouncements(NodeId sender, ByteView message);
@@ -46,6 +50,7 @@ class LoginRegistry {
   absl::flat_hash_map<PlayerId, Login> older_logins_;
   TimePoint rotation_time_ = kDistantPast;
   std::vector<Announcement> unsent_;
+  std::vector<Announcement> unsent_to_site_;
   TimePoint send_time_ = kDistantFuture;
 };
 

@@ -116,11 +116,8 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
            (sanction.kicked_at != UnixTime{} && capture_time < sanction.kicked_at + kMinRejoinTime);
   }
 
-  void ReportInterruption(TimePoint start, TimePoint end, const PlayerSet* players) override {
-    context_.attachments.ForEachAttachment([&](Attachment& attachment) {
-      if (players == nullptr || players->contains(attachment.index))
-        leases_.ReportInterruption(attachment, start, end);
-    });
+  void DeliverSpurtRecord(TimePoint arrival, const VoiceFrame& record) override {
+    if (!IsSanctioned(record)) context_.engine.InsertSpurtRecord(arrival, record);
   }
 
   void EmitMix(size_t worker_index, ListenerIndex listener, const Mix& mix,
@@ -165,14 +162,14 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     drain_.UpdateDepartures();
     context_.status.is_isolated = context_.network.IsIsolated();
     context_.status.is_overloaded = context_.engine.IsOverloaded();
-    if (context_.network.HasPendingVoiceLoss(context_.now))
-      context_.pending_loss_end = status_time_ + kNoticeInterval;
-    for (const NodeId peer :
-         context_.roster.UpdateMixers(context_.follower.GetMembers(), context_.network)) {
+
+    for (const NodeId peer : context_.roster.UpdateMixers(
+             context_.now, context_.follower.GetMembers(), context_.network)) {
       admission_.GetLogins().SendAllLogins(peer);
     }
     ingress_selector_.SetSiteMatrix(context_.now, context_.network.GetSiteMatrix());
     const SiteDelays& delays = context_.network.GetSiteMatrix()[ToInteger(context_.self->site)];
+    context_.delay_surplus.AddSample(context_.now, delays, context_.network.MeasureHighestDelays());
     if (std::exchange(site_delays_, delays).DiffersFrom(delays, kRouteChangeThreshold)) {
       context_.route_change_time = context_.now;
     }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "mixer/attachment_table.h"
+#include "mixer/delay_surplus.h"
 #include "mixer/mixer.h"
 #include "mixer/mixer_roster.h"
 
@@ -47,9 +48,9 @@ struct MixerContext {
   MixEngine engine;
   AttachmentTable attachments;
   MixerRoster roster;
+  DelaySurplus delay_surplus;
   std::optional<Member> self;  // As the map last listed this mixer. Absent until it serves.
   MixerStatus status;
-  TimePoint pending_loss_end = kDistantPast;  // See Readiness::HasPendingLoss.
 
   Epoch cited_epoch{};
   uint32_t joining_count = 0;  // Attachments that hold capacity for a join.

@@ -14,20 +14,6 @@ Interest ToInterest(AttachmentRole role) {
   return role == AttachmentRole::kStandby ? Interest::kDormant : Interest::kNone;
 }
 
-uint16_t ComputeStreamId(const Login& login) {
-  return HashInteger(HashInteger(login.generation) + login.started_at.time_since_epoch().count());
-}
-
-VoiceFrame MakeEmptyFrame(const Attachment& speaker, SiteId site) {
-  return {.speaker_id = speaker.identity.player_id,
-          .stream_id = ComputeStreamId(speaker.login),
-          .is_performer = speaker.state.is_performer,
-          .capture_time = speaker.GetPose().time,
-          .pose = speaker.GetPose(),
-          .best_delays = speaker.best_delays,
-          .path = {site}};
-}
-
 }  // namespace
 
 void UplinkReceiver::ReceiveUplink(TimePoint arrival, const Address& source, Attachment& attachment,
@@ -92,7 +78,7 @@ void UplinkReceiver::SetRole(Attachment& attachment, AttachmentRole role) {
       (role == AttachmentRole::kStandby) - (previous == AttachmentRole::kStandby);
   attachment.emission.subscribed_time = kDistantFuture;
   if (previous == AttachmentRole::kListener) {
-    leases_.StopMixing(attachment);
+    leases_.AbandonLease(attachment);
     context_.engine.RemoveListener(attachment.index);
   } else if (role == AttachmentRole::kListener) {
     UpdateListenerSettings(attachment);
@@ -132,7 +118,7 @@ void UplinkReceiver::PropagatePose(const Attachment& attachment) {
 
 void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, TimePoint send_time,
                                   const UplinkVoice& voice) {
-  if (!attachment.IsAdmitted() || attachment.is_muted || attachment.state.is_muted) return;
+  if (!attachment.CanSpeak()) return;
   auto& recent_sequence =
       attachment.voice_sequences[voice.sequence % attachment.voice_sequences.size()];
   if (std::exchange(recent_sequence, voice.sequence) == voice.sequence) return;
@@ -142,10 +128,9 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, Tim
   }
   if (attachment.best_delays_limiter.AdmitEvent(context_.now) ||
       attachment.best_delays.delays.empty()) {
-    attachment.best_delays = ingress_selector_.ComputeBestDelays(
-        ingress_selector_.CompleteDelays(attachment.report.lowest_delays));
+    attachment.best_delays = ingress_selector_.ComputeBestDelays(EstimateLowestDelays(attachment));
   }
-  VoiceFrame frame = MakeEmptyFrame(attachment, context_.self->site);
+  VoiceFrame frame = attachment.MakeEmptyFrame(context_.self->site);
   frame.sequence = voice.sequence;
   frame.spurt_index = voice.spurt_index;
   frame.capture_time = send_time - std::clamp<Duration>(voice.age, 0s, 1s);
@@ -158,14 +143,19 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, Tim
 
 // Distant mixers would otherwise trust the speed limit for the frames that they still hold.
 void UplinkReceiver::PublishDeparture(const Attachment& attachment) {
-  context_.router.PublishFrame(context_.now, MakeEmptyFrame(attachment, context_.self->site),
+  context_.router.PublishFrame(context_.now, attachment.MakeEmptyFrame(context_.self->site),
                                kAllSites);
+}
+
+SiteDelays UplinkReceiver::EstimateLowestDelays(const Attachment& attachment) const {
+  return ingress_selector_.CompleteDelays(
+      context_.delay_surplus.SubtractFrom(attachment.report.lowest_delays));
 }
 
 void UplinkReceiver::UpdateListenerSettings(const Attachment& attachment) {
   if (attachment.role != AttachmentRole::kListener) return;
   ListenerSettings settings{attachment.identity.player_id, attachment.state.is_audited,
-                            ingress_selector_.CompleteDelays(attachment.report.lowest_delays),
+                            EstimateLowestDelays(attachment),
                             attachment.link.GetClock().GetRoundTrip() / 2 +
                                 FromCompactDelay(attachment.report.playout_buffer)};
   for (const auto* list :
@@ -231,6 +221,16 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const HandoverOffer& 
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, const Release& message) {
   leases_.ApplyRelease(attachment, message);
+}
+
+void UplinkReceiver::HandleMessage(Attachment& attachment, const SpurtEnd& message) {
+  if (!attachment.CanSpeak() || !attachment.voice_limiter.AdmitEvent(context_.now)) return;
+  VoiceFrame record = attachment.MakeEmptyFrame(context_.self->site);
+  record.sequence = message.sequence;
+  record.spurt_index = message.spurt_index;
+  record.capture_time =
+      std::min(attachment.link.GetClock().ToLocalTime(message.capture_time), context_.now);
+  context_.router.PublishSpurtRecord(record);
 }
 
 }  // namespace localemix

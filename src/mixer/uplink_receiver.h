@@ -26,6 +26,7 @@ class UplinkReceiver {
   void PublishVoice(TimePoint arrival, Attachment& attachment, TimePoint send_time,
                     const UplinkVoice& voice);
   void PublishDeparture(const Attachment& attachment);
+  SiteDelays EstimateLowestDelays(const Attachment& attachment) const;
   void UpdateListenerSettings(const Attachment& attachment);
 
   void HandleMessage(Attachment& attachment, const SignedState& message);
@@ -35,6 +36,7 @@ class UplinkReceiver {
   void HandleMessage(Attachment& attachment, const ClientReport& message);
   void HandleMessage(Attachment& attachment, const HandoverOffer& message);
   void HandleMessage(Attachment& attachment, const Release& message);
+  void HandleMessage(Attachment& attachment, const SpurtEnd& message);
 
   MixerContext& context_;
   LeaseManager& leases_;

@@ -1,27 +1,29 @@
 #include "mixing/handover.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 namespace localemix {
 namespace {
 
 // The successor plays a spurt whose first frames are on their way for up to this long.
-constexpr Duration kWatermarkAge = 500ms;
+constexpr Duration kMaxTransitTime = 500ms;
 
-// True if the listener can have heard, or is about to hear, a frame captured after `watermark`.
-bool NeedsCursor(const MixContext& context, const MixListener& listener, const Speaker& speaker,
+// True if the listener can have heard, or is about to hear, `frame` or an earlier one of its spurt
+// that was captured after `watermark`.
+bool NeedsCursor(const MixContext& context, const MixListener& listener, const BufferedFrame& frame,
                  TimePoint watermark) {
-  const auto is_near = [&](const BufferedFrame& frame) {
-    const float margin =
-        GetMaxTravel(frame.pose, kWatermarkAge) + GetMaxTravel(listener.pose, kWatermarkAge);
-    return IsWithinDistance(frame.pose, listener.pose, context.GetSearchRadius() + margin);
+  const float margin =
+      GetMaxTravel(frame.pose, kMaxTransitTime) + GetMaxTravel(listener.pose, kMaxTransitTime);
+  const auto is_near = [&](const VerifiedPose& pose) {
+    return PassesWithinDistance(frame.pose, pose, watermark, context.now,
+                                context.GetSearchRadius() + margin);
   };
-  const auto& frames = speaker.buffer.GetFrames();
   // The successor's estimate of a capture time differs from this mixer's.
-  watermark -= kFrameDuration;
-  if (frames.back().capture_time <= watermark) return false;
-  if (speaker.teleport_time <= watermark) return is_near(speaker.buffer.GetLastReleased());
-  return std::any_of(frames.begin(), frames.end(), is_near);
+  return frame.capture_time > watermark - kFrameDuration &&
+         (is_near(listener.pose) || (listener.departure_pose.time > watermark - kMaxTransitTime &&
+                                     is_near(listener.departure_pose)));
 }
 
 // The last frame that the listener has passed, here or at its predecessor. `speaker` is active.
@@ -47,6 +49,50 @@ SpeakerCursor AdvanceCursor(const MixContext& context, const MixListener& listen
                                 : speaker->buffer.GetLastSequence().value_or(cursor.sequence);
   if (SubtractSequences(sequence, cursor.sequence) > 0) cursor.sequence = sequence;
   return cursor;
+}
+
+// False if the listener has yet to hear a frame that is not newer than `spurt`.
+bool HasPassedBufferedFrames(const MixContext& context, const MixListener& listener,
+                             const PastSpurt& spurt) {
+  const JitterBuffer& buffer = spurt.speaker->buffer;
+  const size_t due_count = buffer.CountFramesDueBy(listener.GetPassedSlot(context.slot));
+  return due_count == buffer.GetFrames().size() ||
+         SubtractSequences(buffer.GetFrames()[due_count].sequence, spurt.last_frame.sequence) > 0;
+}
+
+void KeepNewestCursors(std::vector<SpeakerCursor>& cursors) {
+  absl::flat_hash_map<std::pair<PlayerId, uint16_t>, size_t> indices;
+  for (const SpeakerCursor& cursor : cursors) {
+    const auto [entry, is_new] =
+        indices.try_emplace({cursor.speaker_id, cursor.stream_id}, indices.size());
+    SpeakerCursor& kept = cursors[entry->second];
+    if (is_new || SubtractSequences(cursor.sequence, kept.sequence) > 0) kept = cursor;
+  }
+  cursors.resize(indices.size());
+}
+
+// True if a buffered frame of `spurt` will report the part of the spurt that precedes it.
+bool HasReportingFrame(const MixContext& context, const MixListener& listener,
+                       const PastSpurt& spurt) {
+  const BufferedFrame& last = spurt.last_frame;
+  const JitterBuffer& buffer = spurt.speaker->buffer;
+  const bool has_left =
+      buffer.GetReleasedCount() > 0 &&
+      !IsWithinDistance(buffer.GetLastReleased().pose, listener.pose, context.GetSearchRadius());
+  return !has_left && std::any_of(buffer.GetFrames().begin(), buffer.GetFrames().end(),
+                                  [&](const BufferedFrame& frame) {
+                                    return last.sequence - frame.sequence <= last.spurt_index;
+                                  });
+}
+
+// Reports the spurts that follow the listener's resume point or pause, and that it cannot hear.
+void ReportPastSpurts(const MixContext& context, const MixListener& listener) {
+  for (const PastSpurt& spurt : context.speakers.GetPastSpurts()) {
+    const Delivery delivery{listener, *spurt.speaker, spurt.last_frame};
+    if (listener.GetVolume(delivery.speaker, delivery.frame) == 0) continue;
+    const bool is_covered = listener.paused_slot || HasReportingFrame(context, listener, spurt);
+    ReportLoss(context, delivery, is_covered ? spurt.lost_count : delivery.frame.spurt_index + 1);
+  }
 }
 
 // The released frames that precede the listener's resume point or pause.
@@ -78,23 +124,29 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
   }
 
   ResumePoint point{
-      std::max({now - kWatermarkAge, listener.teleport_time, filter.GetPoint().watermark})};
-  const bool inherits_cursors = filter.GetHorizon() > point.watermark;
-  if (inherits_cursors) {
-    for (const SpeakerCursor& cursor : filter.GetPoint().cursors) {
-      point.cursors.push_back(AdvanceCursor(context, listener, cursor));
-    }
+      std::max({now - kAccountingPeriod, std::min(listener.listening_since, now - kMaxTransitTime),
+                filter.GetPoint().watermark})};
+  std::vector<SpeakerCursor>& cursors = point.cursors;
+  if (filter.GetHorizon() > point.watermark) cursors = filter.GetPoint().cursors;
+  for (const PastSpurt& spurt : context.speakers.GetPastSpurts()) {
+    if (NeedsCursor(context, listener, spurt.last_frame, point.watermark) &&
+        HasPassedBufferedFrames(context, listener, spurt))
+      cursors.push_back({spurt.speaker->id, spurt.speaker->stream_id, spurt.last_frame.sequence});
   }
+  for (SpeakerCursor& cursor : cursors) cursor = AdvanceCursor(context, listener, cursor);
   for (const Speaker* speaker : context.speakers.GetActiveSpeakers()) {
-    if (inherits_cursors && filter.FindCursor(*speaker) != nullptr) continue;
-    if (!NeedsCursor(context, listener, *speaker, point.watermark)) continue;
-    point.cursors.push_back(
-        {speaker->id, speaker->stream_id, FindPassedSequence(context, listener, *speaker)});
+    const auto& frames = speaker->buffer.GetFrames();
+    if (NeedsCursor(context, listener, frames.back(), point.watermark) ||
+        NeedsCursor(context, listener, frames.front(), point.watermark))
+      cursors.push_back(
+          {speaker->id, speaker->stream_id, FindPassedSequence(context, listener, *speaker)});
   }
+  KeepNewestCursors(cursors);
   return point;
 }
 
 Backlog CollectBacklog(const MixContext& context, const MixListener& listener, Slot first_slot) {
+  ReportPastSpurts(context, listener);
   Backlog backlog;
   const auto collect_frames = [&](Speaker& speaker) {
     const JitterBuffer& buffer = speaker.buffer;

@@ -32,12 +32,6 @@ inline float GetNoticeMargin(TimePoint capture_time, float speed, TimePoint now)
   return std::clamp(speed * seconds, 0.0F, kMaxNoticeMargin);
 }
 
-// The pose that decides who hears `frame`: its own or, once that is stale, the speaker's newest.
-inline const VerifiedPose& GetSpeakerPose(const JitterBuffer& buffer, const BufferedFrame& frame,
-                                          TimePoint now) {
-  return now - frame.pose.time > kStaleAge ? buffer.GetFrames().back().pose : frame.pose;
-}
-
 inline float GetDistance(const VerifiedPose& a, const VerifiedPose& b) {
   return GetLength(a.pose.position - b.pose.position);
 }
@@ -46,9 +40,21 @@ inline bool IsWithinDistance(const VerifiedPose& a, const VerifiedPose& b, float
   return a.instance == b.instance && GetDistance(a, b) <= distance;
 }
 
-inline bool IsTeleport(const VerifiedPose& from, const VerifiedPose& to) {
-  constexpr float kTolerance = 2;
-  return !IsWithinDistance(from, to, GetMaxTravel(to, to.time - from.time) + kTolerance);
+constexpr float GetDotProduct(Vector3 a, Vector3 b) { return a.x * b.x + a.y * b.y + a.z * b.z; }
+
+// Whether two players who keep their velocities come within `distance` between `start` and `end`.
+inline bool PassesWithinDistance(const VerifiedPose& a, const VerifiedPose& b, TimePoint start,
+                                 TimePoint end, float distance) {
+  const auto locate_at_start = [&](const VerifiedPose& pose) {
+    return pose.pose.position + pose.pose.velocity * ToSeconds(start - pose.time);
+  };
+  const Vector3 offset = locate_at_start(a) - locate_at_start(b);
+  const Vector3 travel = (a.pose.velocity - b.pose.velocity) * ToSeconds(end - start);
+  const float squared_travel = GetDotProduct(travel, travel);
+  const float share = squared_travel > 0
+                          ? std::clamp(-GetDotProduct(offset, travel) / squared_travel, 0.0F, 1.0F)
+                          : 0;
+  return a.instance == b.instance && GetLength(offset + travel * share) <= distance;
 }
 
 inline Vector3 ExtrapolatePosition(const VerifiedPose& pose, TimePoint time) {

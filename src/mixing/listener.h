@@ -30,8 +30,10 @@ struct MixListener {
   // These two are those of its last mix, from which the next one ramps.
   VerifiedPose mixed_pose;
   float cue_radius = 0;
-  TimePoint teleport_time = kDistantPast;
-  TimePoint listening_since = kDistantPast;  // Earlier frames are not reported as missing.
+  VerifiedPose departure_pose{.time = kDistantPast};  // The last one before its latest teleport.
+  // It was not subscribed here before this time, so the start of an earlier spurt is not missing.
+  TimePoint arrival_time = kDistantPast;
+  TimePoint listening_since = kDistantPast;  // Earlier frames precede a join or a failover.
   ResumeFilter resume_filter;
   // In a crowd: the age that its client assumes for each Speaker::active_index,
   // or CrowdUpdate::kAbsentAge.

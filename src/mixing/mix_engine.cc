@@ -8,14 +8,12 @@
 #include "mixing/decode_queue.h"
 #include "mixing/handover.h"
 #include "mixing/listener_scheduler.h"
+#include "mixing/loss_notices.h"
 
 namespace localemix {
 namespace {
 
 using State = MixListener::State;
-
-// Frames that are missing this soon after a teleport were never forwarded, and are not late.
-constexpr Duration kSubscriptionDelay = 500ms;
 
 // An engine that falls further behind skips to the present.
 constexpr Duration kMaxLag = 400ms;
@@ -72,8 +70,14 @@ class MixEngine::Impl {
     if (result == InsertResult::kAccepted) return;
     ++(result == InsertResult::kDuplicate ? counters_.duplicate_frames : counters_.late_frames);
     if (result == InsertResult::kLateAfterSpurt) {
-      ReportDropToListeners(*speaker, speaker->buffer.CopyFrame(arrival, frame));
+      BroadcastLoss(context_, scheduler_, *speaker, speaker->buffer.CopyFrame(arrival, frame), 1);
     }
+  }
+
+  void InsertSpurtRecord(TimePoint arrival, const VoiceFrame& record) {
+    if (!IsValidFrame(arrival, record)) return;
+    if (const PastSpurt* spurt = context_.speakers.ApplySpurtRecord(arrival, record))
+      BroadcastLoss(context_, scheduler_, *spurt->speaker, spurt->last_frame, spurt->lost_count);
   }
 
   void SetListener(ListenerIndex index, const ListenerSettings& settings) {
@@ -87,17 +91,19 @@ class MixEngine::Impl {
   void SetListenerPose(ListenerIndex index, const VerifiedPose& pose) {
     if (!IsFinitePose(pose)) return;
     MixListener& listener = GetListener(index);
-    if (listener.HasPose() && IsTeleport(listener.pose, pose)) {
-      listener.teleport_time = context_.now;
-      // The first pose of a new attachment jumps too, from the position of its signed state.
-      const bool is_mixing = listener.state != State::kStopped;
-      listener.listening_since = pose.time + (is_mixing ? kSubscriptionDelay : 0us);
-    }
     listener.pose = pose;
     if (scheduler_.UpdatePosition(listener) && listener.state == State::kScheduled) {
       RequestNearbyFrames(listener);
     }
   }
+
+  void BeginTeleport(ListenerIndex index) {
+    MixListener& listener = GetListener(index);
+    listener.departure_pose = listener.pose;
+    listener.arrival_time = kDistantFuture;
+  }
+
+  void EndTeleport(TimePoint now, ListenerIndex index) { GetListener(index).arrival_time = now; }
 
   void RemoveListener(ListenerIndex index) {
     Deactivate(GetListener(index));
@@ -185,12 +191,6 @@ class MixEngine::Impl {
     listener.encoder.reset();  // The client starts a new decoder with each lease.
   }
 
-  void ReportDropToListeners(const Speaker& speaker, const BufferedFrame& frame) const {
-    scheduler_.VisitListeners(frame.pose, [&](const MixListener& listener) {
-      if (listener.HasPose()) ReportDrop(context_, {listener, speaker, frame});
-    });
-  }
-
   // Requests the frames that nobody was near when they fell due, and that `listener` now may be.
   void RequestNearbyFrames(const MixListener& listener) {
     if (last_unheard_slot_ <= listener.window.slot - listener.window.width) return;
@@ -210,6 +210,7 @@ class MixEngine::Impl {
   void MixSlot(Slot slot) {
     context_.slot = slot;
     for (Speaker* speaker : context_.speakers.ReleaseFrames(slot)) {
+      BroadcastGap(context_, scheduler_, *speaker);
       if (scheduler_.WakeListeners(*speaker)) {
         decode_queue_.RequestFrames(*speaker, 1);
       } else {
@@ -326,12 +327,22 @@ void MixEngine::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
   impl_->InsertFrame(arrival, frame);
 }
 
+void MixEngine::InsertSpurtRecord(TimePoint arrival, const VoiceFrame& record) {
+  impl_->InsertSpurtRecord(arrival, record);
+}
+
 void MixEngine::SetListener(ListenerIndex listener, const ListenerSettings& settings) {
   impl_->SetListener(listener, settings);
 }
 
 void MixEngine::SetListenerPose(ListenerIndex listener, const VerifiedPose& pose) {
   impl_->SetListenerPose(listener, pose);
+}
+
+void MixEngine::BeginTeleport(ListenerIndex listener) { impl_->BeginTeleport(listener); }
+
+void MixEngine::EndTeleport(TimePoint now, ListenerIndex listener) {
+  impl_->EndTeleport(now, listener);
 }
 
 void MixEngine::RemoveListener(ListenerIndex listener) { impl_->RemoveListener(listener); }

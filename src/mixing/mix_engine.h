@@ -73,11 +73,18 @@ class MixEngine {
 
   // Copies `frame`. Accepts duplicates and any order.
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame);
+  // Reports the frames of a spurt, up to that of `record`, that have not arrived, and drops them if
+  // they still do.
+  void InsertSpurtRecord(TimePoint arrival, const VoiceFrame& record);
 
   // Adds the listener, not yet mixing, or replaces its settings.
   void SetListener(ListenerIndex listener, const ListenerSettings& settings);
   // Ignores a pose with a NaN or infinite field.
   void SetListenerPose(ListenerIndex listener, const VerifiedPose& pose);
+  // The caller reports the mix as incomplete from one of these calls to the other, so the engine
+  // does not report the start of a spurt that precedes the second.
+  void BeginTeleport(ListenerIndex listener);
+  void EndTeleport(TimePoint now, ListenerIndex listener);
   void RemoveListener(ListenerIndex listener);
 
   // Starts the listener's mixes at the next Poll or, in a crowd, after those started earlier.

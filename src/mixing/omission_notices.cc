@@ -7,10 +7,11 @@ namespace {
 
 // Routes are measured with jitter, so the true best route may be shorter by this much.
 constexpr Duration kRouteError = 10ms;
-constexpr Duration kTeleportWindow = 80ms;
+// Metres. Covers the players' turns since a loss, and is less than the margin of a subscription.
+constexpr float kExtrapolationMargin = 7;
 
 const VerifiedPose& GetSpeakerPose(const MixContext& context, const Delivery& delivery) {
-  return GetSpeakerPose(delivery.speaker.buffer, delivery.frame, context.now);
+  return delivery.speaker.GetPose(delivery.frame, context.now);
 }
 
 void EmitNotice(const MixContext& context, const Delivery& delivery, NoticeReason reason,
@@ -36,6 +37,29 @@ void ReportLate(const MixContext& context, const Delivery& delivery, TimePoint s
   }
 }
 
+// How many of `count` missing frames, which end `offset` frames before the delivered one, concern
+// the listener.
+int64_t CountOwedFrames(const Delivery& delivery, int count, int offset) {
+  const auto& [listener, speaker, frame] = delivery;
+  const bool starts_spurt = count + offset > frame.spurt_index;
+  const TimePoint since =
+      std::max(listener.listening_since, starts_spurt ? listener.arrival_time : kDistantPast);
+  return std::min<int64_t>({count + offset, listener.resume_filter.CountNewFrames(speaker, frame),
+                            (frame.capture_time + kFrameDuration - since) / kFrameDuration}) -
+         offset;
+}
+
+// Reports the `count` frames up to the one captured at `end`, if the pair was in range then.
+void ReportPastFrames(const MixContext& context, const Delivery& delivery, int64_t count,
+                      TimePoint end) {
+  if (count <= 0 || !delivery.listener.HasPose()) return;
+  const TimePoint start = end - (count - 1) * kFrameDuration;
+  if (PassesWithinDistance(delivery.frame.pose, delivery.listener.pose, start, end,
+                           context.world.hearing_range + kExtrapolationMargin)) {
+    EmitNotice(context, delivery, NoticeReason::kLate, start, end);
+  }
+}
+
 }  // namespace
 
 bool IsWithinReach(const MixContext& context, const Delivery& delivery, float margin) {
@@ -50,19 +74,23 @@ bool IsWithinReach(const MixContext& context, const Delivery& delivery, float ma
 }
 
 void ReportGap(const MixContext& context, const Delivery& delivery, int missing_count) {
-  const MixListener& listener = delivery.listener;
-  const TimePoint capture_time = delivery.frame.capture_time;
-  // The listener has not missed what preceded its lease, or its arrival at this position.
-  const auto count = std::min<int64_t>(
-      {missing_count, listener.resume_filter.CountNewFrames(delivery.speaker, delivery.frame) - 1,
-       (capture_time - listener.listening_since) / kFrameDuration});
-  if (count <= 0) return;
+  const int64_t count = CountOwedFrames(delivery, missing_count, 1);
   const TimePoint end = delivery.frame.gap_end;
-  const TimePoint start = end - (count - 1) * kFrameDuration;
-  // The speaker's mixer discards a frame that its teleport overtakes. Such a frame is not late.
-  const TimePoint departure_time = delivery.speaker.departure_time;
-  if (start >= departure_time - kTeleportWindow && end <= departure_time + kTeleportWindow) return;
-  ReportLate(context, delivery, start, end);
+  if (count > 0) ReportLate(context, delivery, end - (count - 1) * kFrameDuration, end);
+}
+
+void ReportGapBeyondReach(const MixContext& context, const Delivery& delivery) {
+  const BufferedFrame& frame = delivery.frame;
+  if (IsWithinDistance(GetSpeakerPose(context, delivery), delivery.listener.pose,
+                       context.world.hearing_range))
+    return;
+  ReportPastFrames(context, delivery, CountOwedFrames(delivery, frame.missing_count, 1),
+                   frame.gap_end);
+}
+
+void ReportLoss(const MixContext& context, const Delivery& delivery, int lost_count) {
+  ReportPastFrames(context, delivery, CountOwedFrames(delivery, lost_count, 0),
+                   delivery.frame.capture_time);
 }
 
 void ReportDrop(const MixContext& context, const Delivery& delivery) {

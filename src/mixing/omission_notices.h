@@ -20,6 +20,10 @@ bool IsWithinReach(const MixContext& context, const Delivery& delivery, float ma
 
 // Reports the frames that are missing directly before the delivered one.
 void ReportGap(const MixContext& context, const Delivery& delivery, int missing_count);
+// The same for a listener who has left the range since, and whose mix may not visit the frame.
+void ReportGapBeyondReach(const MixContext& context, const Delivery& delivery);
+// Reports `lost_count` frames that end with the delivered one, none of which is buffered.
+void ReportLoss(const MixContext& context, const Delivery& delivery, int lost_count);
 // Reports that the frame itself is in no mix.
 void ReportDrop(const MixContext& context, const Delivery& delivery);
 // Reports a frame that the range check has excluded, if a stale position or its delay is the cause.

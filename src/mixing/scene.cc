@@ -74,7 +74,7 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
 [[gnu::noinline]] void SceneBuilder::AddFromBuffer(const Speaker& speaker) {
   for (const SegmentChoice choice : SelectSegments(speaker.buffer, scene_.window)) {
     const BufferedFrame& frame = speaker.buffer.GetFrames()[choice.frame_index];
-    const VerifiedPose& pose = GetSpeakerPose(speaker.buffer, frame, context_.now);
+    const VerifiedPose& pose = speaker.GetPose(frame, context_.now);
     const FrameRecord& record =
         records_.emplace_back(MakeFrameRecord(speaker, choice.frame_index, pose));
     // A frame is decoded if it is within any listener's reach.

@@ -15,20 +15,40 @@ constexpr int kSweepsPerTimeout = 4;
 
 std::pair<const Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(
     TimePoint arrival, const VoiceFrame& frame, Slot earliest_slot) {
-  const std::pair key(frame.speaker_id, frame.stream_id);
-  auto entry = speakers_.find(key);
-  if (entry == speakers_.end()) {
-    entry = speakers_.emplace(key, Speaker{key.first, key.second, 0, {codec_, layout_}}).first;
-  }
-  Speaker& speaker = entry->second;
+  Speaker& speaker = FindOrAddSpeaker(frame);
+  if (speaker.ledger.IsLost(frame.sequence))
+    return {&speaker, JitterBuffer::InsertResult::kLateInGap};
   const JitterBuffer::InsertResult result = speaker.buffer.InsertFrame(arrival, frame);
   if (result == JitterBuffer::InsertResult::kAccepted) {
+    speaker.ledger.AddFrame(frame);
     speaker.best_delays = frame.best_delays;
     if (speaker.next_due_slot == kDistantFutureSlot) waiting_.push_back(&speaker);
     speaker.next_due_slot = speaker.buffer.FindNextDueSlot(earliest_slot);
     next_due_slot_ = std::min(next_due_slot_, speaker.next_due_slot);
   }
   return {&speaker, result};
+}
+
+const PastSpurt* SpeakerTable::ApplySpurtRecord(TimePoint arrival, const VoiceFrame& record) {
+  Speaker& speaker = FindOrAddSpeaker(record);
+
+  const int lost_count = speaker.ledger.AddRecord(record);
+  if (lost_count == 0) return nullptr;
+  LogSpurt(arrival, speaker, speaker.buffer.CopyFrame(arrival, record), lost_count);
+  return &past_spurts_.back();
+}
+
+void SpeakerTable::LogSpurt(TimePoint now, Speaker& speaker, const BufferedFrame& last_frame,
+                            int lost_count) {
+  speaker.log_time = now;
+  past_spurts_.push_back({&speaker, last_frame, lost_count, now});
+}
+
+Speaker& SpeakerTable::FindOrAddSpeaker(const VoiceFrame& frame) {
+  const std::pair key(frame.speaker_id, frame.stream_id);
+  const auto entry = speakers_.find(key);
+  if (entry != speakers_.end()) return entry->second;
+  return speakers_.emplace(key, Speaker{key.first, key.second, 0, {codec_, layout_}}).first->second;
 }
 
 void SpeakerTable::ApplyTeleportMarker(const VoiceFrame& marker) {
@@ -58,7 +78,8 @@ std::span<Speaker* const> SpeakerTable::ReleaseFrames(Slot slot) {
 
 void SpeakerTable::ReleaseFrame(Speaker& speaker, Slot slot) {
   JitterBuffer& buffer = speaker.buffer;
-  const VerifiedPose& pose = buffer.GetFrames()[buffer.GetReleasedCount()].pose;
+  const BufferedFrame& frame = buffer.GetFrames()[buffer.GetReleasedCount()];
+  const VerifiedPose& pose = frame.pose;
   if (buffer.GetReleasedCount() == 0) {
     speaker.active_index = AllocateActiveIndex();
     grid_.InsertItem(speaker, pose.instance, pose.pose.position, speaker.active_index);
@@ -66,7 +87,8 @@ void SpeakerTable::ReleaseFrame(Speaker& speaker, Slot slot) {
     records_[speaker.active_index].speaker = &speaker;
   } else {
     grid_.MoveItem(speaker, pose.instance, pose.pose.position);
-    if (IsTeleport(buffer.GetLastReleased().pose, pose)) speaker.teleport_time = pose.time;
+    if (frame.sequence - buffer.GetLastReleased().sequence > frame.spurt_index)
+      LogSpurt(GetSlotTime(slot), speaker, buffer.GetLastReleased(), 0);
   }
   buffer.ReleaseNextFrame(slot);
   speaker.decoder.CountReleasedFrame();
@@ -104,15 +126,20 @@ void SpeakerTable::ExpireSpeakers(TimePoint now) {
     if (!is_silent_for(*speaker, kHistoryTimeout)) return false;
     grid_.RemoveItem(*speaker);
     free_indices_.push_back(speaker->active_index);
+    LogSpurt(now, *speaker, speaker->buffer.GetLastReleased(), 0);
     speaker->buffer.FreeHistory();
     speaker->decoder = {codec_, layout_};
     return true;
   });
 
+  std::erase_if(past_spurts_,
+                [&](const PastSpurt& spurt) { return now - spurt.log_time > kAccountingPeriod; });
   if (now < next_erase_time_) return;
   next_erase_time_ = now + kSpeakerTimeout / kSweepsPerTimeout;
-  absl::erase_if(speakers_,
-                 [&](const auto& entry) { return is_silent_for(entry.second, kSpeakerTimeout); });
+  absl::erase_if(speakers_, [&](const auto& entry) {
+    return is_silent_for(entry.second, kSpeakerTimeout) &&
+           now - entry.second.log_time > kSpeakerTimeout;
+  });
 }
 
 }  // namespace localemix

@@ -6,13 +6,18 @@
 #include <vector>
 
 #include "mixing/frame_decoder.h"
+#include "mixing/frame_ledger.h"
 #include "mixing/frame_record.h"
+#include "mixing/hearing_range.h"
 #include "mixing/spatial_grid.h"
 
 namespace localemix {
 
 // A frame that took longer to arrive is refused. State that detects repeats outlives this.
 inline constexpr Duration kMaxFrameAge = 10s;
+
+// After a handover, the successor reports the frames of this period that its predecessor lacked.
+inline constexpr Duration kAccountingPeriod = 2s;
 
 // One login's stream of voice frames.
 struct Speaker {
@@ -22,12 +27,28 @@ struct Speaker {
   FrameDecoder decoder;
   JitterBuffer buffer;
   SiteDelays best_delays;
-  TimePoint teleport_time = kDistantPast;
+  FrameLedger ledger;
   TimePoint departure_time = kDistantPast;  // The speed limit does not extend an earlier pose.
 
+  TimePoint log_time = kDistantPast;  // Of its last PastSpurt, which it must outlive.
   Slot next_due_slot = kDistantFutureSlot;
   size_t requested_frame_count = 0;  // Above 0 while it is in a DecodeQueue.
   GridHandle grid_handle;
+
+  // The pose that decides who hears `frame`: its own or, once that is stale, the newest one that no
+  // teleport separates from it.
+  const VerifiedPose& GetPose(const BufferedFrame& frame, TimePoint now) const {
+    const bool is_replaced = now - frame.pose.time > kStaleAge && frame.pose.time >= departure_time;
+    return is_replaced ? buffer.GetFrames().back().pose : frame.pose;
+  }
+};
+
+// A talk spurt whose frames were lost, or will soon leave the speaker's buffer.
+struct PastSpurt {
+  const Speaker* speaker = nullptr;
+  BufferedFrame last_frame;
+  int lost_count = 0;  // Of its last frames, according to a spurt record.
+  TimePoint log_time{};
 };
 
 // Every speaker that a mixer has received lately, indexed by position and by due slot.
@@ -40,6 +61,8 @@ class SpeakerTable {
                                                                     const VoiceFrame& frame,
                                                                     Slot earliest_slot);
 
+  // Returns null unless `record` reveals a loss.
+  const PastSpurt* ApplySpurtRecord(TimePoint arrival, const VoiceFrame& record);
   void ApplyTeleportMarker(const VoiceFrame& marker);
 
   const Speaker* FindSpeaker(PlayerId id, uint16_t stream_id) const;
@@ -64,9 +87,13 @@ class SpeakerTable {
   const FrameRecord& GetRecord(uint32_t active_index) const { return records_[active_index]; }
   // Exceeds every Speaker::active_index, and never decreases.
   size_t GetIndexCount() const { return records_.size(); }
+  // Those of at least the last kAccountingPeriod.
+  std::span<const PastSpurt> GetPastSpurts() const { return past_spurts_; }
   void SetCellSize(float cell_size) { grid_.SetCellSize(cell_size); }
 
  private:
+  void LogSpurt(TimePoint now, Speaker& speaker, const BufferedFrame& last_frame, int lost_count);
+  Speaker& FindOrAddSpeaker(const VoiceFrame& frame);
   void ReleaseFrame(Speaker& speaker, Slot slot);
   uint32_t AllocateActiveIndex();
 
@@ -79,6 +106,7 @@ class SpeakerTable {
   std::vector<uint32_t> free_indices_;  // Former values of Speaker::active_index.
   std::vector<Speaker*> waiting_;       // Those with a frame that is not yet released.
   std::vector<Speaker*> released_;
+  std::vector<PastSpurt> past_spurts_;
   Slot next_due_slot_ = kDistantFutureSlot;
   TimePoint next_free_time_ = kDistantPast;
   TimePoint next_erase_time_ = kDistantPast;

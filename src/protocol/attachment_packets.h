@@ -95,7 +95,7 @@ struct Readiness {
   }
   // Subscribed, so that a mix would be complete.
   bool IsReady() const { return (bits & 1) != 0; }
-  // Voice from another mixer is missing, and its notice may not have been sent yet.
+  // Another mixer has just failed, so notices of lost voice may still follow.
   bool HasPendingLoss() const { return (bits & 2) != 0; }
   // The number of sites that an isolated mixer reaches, its own included. 0 if it is not isolated.
   int GetPartitionSiteCount() const { return bits >> 2; }

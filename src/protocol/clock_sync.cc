@@ -1,6 +1,7 @@
 #include "protocol/clock_sync.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace localemix {
 namespace {
@@ -13,7 +14,7 @@ constexpr Duration kMaxJitterStep = 4ms;
 // A converged offset moves by at most 1/500 of the elapsed time. That follows any real drift, and
 // ignores the asymmetric exchanges that straddle a route change.
 constexpr int kSlewDivisor = 500;
-// Before convergence, a larger step waits for an exchange that began after it, for the same reason.
+// For the same reason, a larger step waits until an exchange that began after it agrees.
 constexpr Duration kMaxUnconfirmedStep = 6ms;
 
 }  // namespace
@@ -34,35 +35,41 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
 
   const OffsetBounds sample{timing.stamp - arrival,
                             timing.stamp - timing.hold_time - timing.echoed_stamp};
-  if (!IsSynchronized() ||
-      (sample_count_ >= kMinWindowSamples && arrival - window_start_ >= kWindowDuration)) {
-    has_converged_ = IsSynchronized();
-    previous_ = IsSynchronized() ? current_ : sample;
-    current_ = sample;
+  // The first exchange may straddle a route change, so the first one that follows it replaces it.
+  if (!IsSynchronized() || (!has_second_exchange_ && timing.echoed_stamp >= window_start_)) {
+    has_second_exchange_ = IsSynchronized();
+    if (!IsSynchronized()) offset_ = sample.GetMiddle();
+    current_ = previous_ = sample;
+    window_start_ = arrival;
+    sample_count_ = 0;
+  } else if (sample_count_ >= kMinWindowSamples && arrival - window_start_ >= kWindowDuration) {
+    has_converged_ = true;
+    previous_ = std::exchange(current_, sample);
     window_start_ = arrival;
     sample_count_ = 0;
   }
   current_ = current_.Intersect(sample);
   ++sample_count_;
-  UpdateEstimates(arrival);
+  UpdateEstimates(arrival, sample);
   const Duration excess = std::max(sample.upper - sample.lower - round_trip_, 0us);
   jitter_ += std::min(excess - jitter_, kMaxJitterStep) / 32;
 }
 
-void ClockSync::UpdateEstimates(TimePoint arrival) {
+void ClockSync::UpdateEstimates(TimePoint arrival, const OffsetBounds& sample) {
   const OffsetBounds bounds = current_.Intersect(previous_);
   round_trip_ = std::max(bounds.upper - bounds.lower, 0us);
   const Duration middle = bounds.lower + round_trip_ / 2;
-  if (has_converged_) {
+  const bool is_step = std::chrono::abs(middle - offset_) > kMaxUnconfirmedStep;
+  const bool confirms_step =
+      newest_echo_ >= step_time_ && std::chrono::abs(sample.GetMiddle() - middle) <
+                                        std::chrono::abs(sample.GetMiddle() - offset_);
+  if (is_step ? confirms_step : !has_converged_) {
+    offset_ = middle;
+  } else {
     const Duration max_step = std::max(arrival - update_time_, 0us) / kSlewDivisor + 1us;
     offset_ += std::clamp(middle - offset_, -max_step, max_step);
-  } else if (sample_count_ <= kMinWindowSamples || newest_echo_ >= step_time_ ||
-             std::chrono::abs(middle - offset_) <= kMaxUnconfirmedStep) {
-    offset_ = middle;
-    step_time_ = kDistantFuture;
-  } else {
-    step_time_ = std::min(step_time_, arrival);
   }
+  step_time_ = is_step && offset_ != middle ? std::min(step_time_, arrival) : kDistantFuture;
   offset_ = std::clamp(offset_, bounds.lower, bounds.lower + round_trip_);
   update_time_ = arrival;
 }

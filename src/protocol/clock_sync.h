@@ -43,12 +43,14 @@ class ClockSync {
     Duration lower{};
     Duration upper{};
 
+    Duration GetMiddle() const { return lower + (upper - lower) / 2; }
+
     OffsetBounds Intersect(const OffsetBounds& other) const {
       return {std::max(lower, other.lower), std::min(upper, other.upper)};
     }
   };
 
-  void UpdateEstimates(TimePoint arrival);
+  void UpdateEstimates(TimePoint arrival, const OffsetBounds& sample);
 
   TimePoint newest_stamp_ = kDistantPast;
   TimePoint newest_arrival_ = kDistantPast;
@@ -62,6 +64,7 @@ class ClockSync {
   Duration round_trip_{};
   Duration jitter_{};
   int sample_count_ = 0;  // In the current window.
+  bool has_second_exchange_ = false;
   bool has_converged_ = false;
 };
 

@@ -73,10 +73,6 @@ TimePoint LinkHealth::GetNextEvent() const {
   return std::min({status_change, direct_.GetNextEvent(), relayed_.GetNextEvent()});
 }
 
-TimePoint LinkHealth::GetLastRemoteSend() const {
-  return std::max(direct_.GetLastRemoteSend(), relayed_.GetLastRemoteSend());
-}
-
 NodeId LinkHealth::SelectRelay() const {
   return relayed_.IsWorking() && (policy_.prefers_relay || !direct_.IsWorking()) ? GetRelay()
                                                                                  : kNoNode;

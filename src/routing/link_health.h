@@ -35,7 +35,6 @@ class LinkHealth {
     return direct_.HasRecentPacket(now) || relayed_.HasRecentPacket(now);
   }
   TimePoint GetNextEvent() const;
-  TimePoint GetLastRemoteSend() const;
 
   PathMonitor& GetPath(NodeId relay) { return relay == kNoNode ? direct_ : relayed_; }
   const PathMonitor& GetDirectPath() const { return direct_; }

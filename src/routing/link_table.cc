@@ -31,7 +31,7 @@ PeerStatus LinkTable::GetStatus(NodeId node) const {
 }
 
 void LinkTable::DiscountStall(TimePoint now, Duration duration) {
-  for (auto& [peer, entry] : entries_) entry.link->DiscountStall(now, duration);
+  for (auto& [peer, entry] : entries_) entry.link->GetHealth().DiscountStall(now, duration);
 }
 
 void LinkTable::PollLinks(TimePoint now) {

@@ -35,8 +35,6 @@ class PathMonitor {
   Duration GetInterval() const { return std::min(local_request_, remote_request_); }
   bool IsHeartbeatDue(TimePoint now) const { return now >= next_heartbeat_; }
   TimePoint GetNextEvent() const { return std::min(next_heartbeat_, GetTimeout()); }
-  // The latest time at which the peer is known to have sent on this path.
-  TimePoint GetLastRemoteSend() const { return last_arrival_ - clock_.GetRoundTrip() / 2; }
   const ClockSync& GetClock() const { return clock_; }
 
  private:

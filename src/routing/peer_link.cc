@@ -3,14 +3,9 @@
 namespace localemix {
 namespace {
 
-// A packet follows voice within this time, and reveals the loss of a talk spurt's last frames.
+// A packet follows voice within this time, so a link that carries voice times out quickly.
 constexpr Duration kVoiceFollowUpInterval = 100ms;
-// Within this time of a mixer's failure, its speakers and its fan-out have moved to other mixers.
-constexpr Duration kFailoverDuration = 450ms;
 constexpr uint16_t kHandshakePromiseMs = 500;
-// After a stall of kMinAnnouncedStall or more, packets carry a StallRecord for this long.
-constexpr Duration kStallAnnouncementTime = 2s;
-constexpr Duration kMinAnnouncedStall = 500ms;
 
 }  // namespace
 
@@ -33,17 +28,17 @@ void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const Pee
   using Verdict = PeerSession::Verdict;
   PacketErrorCounts& dropped_packets = transport_.GetCounters().dropped_packets;
   Reader reader(body);
-  PeerPreamble preamble;
+  PathState preamble;
   if (!reader.Read(preamble)) return dropped_packets.CountError(PacketError::kMalformed);
 
   const bool had_session = HasSession();
-  const Verdict verdict = session_.CheckPacket(arrival, header, preamble.path.timing);
+  const Verdict verdict = session_.CheckPacket(arrival, header, preamble.timing);
   if (verdict == Verdict::kHandshakeNeeded) {
     // The current remote session learns the local one from any regular packet.
     if (header.sender_session == session_.GetRemoteSession()) {
       health_.GetPath(header.relay).RequestHeartbeat();
     } else {
-      handshake_request_ = {arrival, source, header, preamble.path.timing.stamp};
+      handshake_request_ = {arrival, source, header, preamble.timing.stamp};
     }
     if (header.destination_session == kNoSession) return;
   }
@@ -52,31 +47,26 @@ void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const Pee
   }
 
   const bool starts_session = verdict == Verdict::kAcceptedInNewSession;
-  if (starts_session && had_session) EndSession(arrival);
+  if (starts_session && had_session) EndSession();
   if (header.relay == kNoNode) source_address_ = source;
-  health_.ReceiveState(arrival, header.relay, preamble.path);
-  ReportHealthChanges(arrival);
+  output_.CountPacket(arrival,
+                      static_cast<int64_t>(header.packet_number - state_.highest_packet_number));
+  state_.highest_packet_number = std::max(state_.highest_packet_number, header.packet_number);
+  health_.ReceiveState(arrival, header.relay, preamble);
+  ReportHealthChanges();
   if (starts_session) output_.HandleSessionStart(peer_);
   ReceiveContents(arrival, header.relay, preamble, reader);
 }
 
 TimePoint PeerLink::Poll(TimePoint now) {
   health_.UpdateStatus(now);
-  ReportHealthChanges(now);
-  while (const auto loss = state_.loss_detector.TakeLoss(now)) {
-    output_.HandleVoiceLoss(peer_, loss->start, loss->end);
-  }
+  ReportHealthChanges();
   if (handshake_request_) SendHandshakeReply(now, *std::exchange(handshake_request_, {}));
   const TimePoint next_segment_time = PollStreams(now);
   SendBatches(now);
   SendHeartbeat(now, kNoNode);
   SendHeartbeat(now, health_.GetRelay());
-  return std::min({next_segment_time, health_.GetNextEvent(), state_.loss_detector.GetNextEvent()});
-}
-
-void PeerLink::DiscountStall(TimePoint now, Duration duration) {
-  health_.DiscountStall(now, duration);
-  if (duration >= kMinAnnouncedStall) last_stall_ = {now - duration, now};
+  return std::min(next_segment_time, health_.GetNextEvent());
 }
 
 bool PeerLink::IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const {
@@ -91,28 +81,25 @@ PeerLink::Stream& PeerLink::ActivateStream(PeerChannel channel) {
   return *stream;
 }
 
-void PeerLink::EndSession(TimePoint arrival) {
-  if (reported_status_ != PeerStatus::kFailed) ReportFailure(std::min(arrival, suspicion_time_));
+void PeerLink::EndSession() {
   state_ = {};
   health_.ResetPaths();
   output_.HandleSessionEnd(peer_);
 }
 
-void PeerLink::ReceiveContents(TimePoint arrival, NodeId relay, const PeerPreamble& preamble,
+void PeerLink::ReceiveContents(TimePoint arrival, NodeId relay, const PathState& preamble,
                                Reader& records) {
-  const TimePoint stamp = preamble.path.timing.stamp;
+  const TimePoint stamp = preamble.timing.stamp;
   const TimePoint send_time = health_.GetOffsetClock().ToLocalTime(stamp);
   const PeerPacketInfo packet{arrival, peer_, relay, stamp - send_time};
-  uint32_t voice_count = 0;
+
   for (PeerRecord record; !records.GetRemainder().empty();) {
     if (!records.Read(record)) {
       return transport_.GetCounters().dropped_packets.CountError(PacketError::kMalformed);
     }
-    voice_count += IsVoiceRecord(record) ? 1 : 0;
+
     ReceiveRecord(packet, record);
   }
-  if (!preamble.voice) return;
-  state_.loss_detector.ReceivePacket(arrival, send_time, *preamble.voice, voice_count);
 }
 
 void PeerLink::ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& record) {
@@ -126,16 +113,12 @@ void PeerLink::ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& rec
     ActivateStream(acknowledgement->channel).sender.ReceiveAcknowledgement(*acknowledgement);
   } else if (const auto* delays = std::get_if<DelayRecord>(&record)) {
     output_.DeliverDelays(peer_, delays->delays);
-  } else if (const auto* stall = std::get_if<StallRecord>(&record)) {
-    const ClockSync& clock = health_.GetOffsetClock();
-    state_.loss_detector.SetSenderStall(clock.ToLocalTime(stall->start),
-                                        clock.ToLocalTime(stall->end));
   } else {
     output_.DeliverHealth(packet.arrival, std::get<HealthRecord>(record));
   }
 }
 
-void PeerLink::ReportHealthChanges(TimePoint now) {
+void PeerLink::ReportHealthChanges() {
   const bool is_working = health_.GetDirectPath().IsWorking();
   if (std::exchange(is_direct_path_reported_working_, is_working) != is_working) {
     output_.HandleDirectPathChange(peer_, is_working);
@@ -143,17 +126,6 @@ void PeerLink::ReportHealthChanges(TimePoint now) {
   const PeerStatus status = health_.GetStatus();
   if (std::exchange(reported_status_, status) == status) return;
   output_.HandleStatusChange(peer_, status);
-  if (status != PeerStatus::kReachable) suspicion_time_ = std::min(suspicion_time_, now);
-  if (status == PeerStatus::kFailed && HasSession()) ReportFailure(suspicion_time_);
-  if (status == PeerStatus::kReachable && suspicion_time_ != kDistantFuture) {
-    output_.HandleRecovery(peer_, std::exchange(suspicion_time_, kDistantFuture), now);
-  }
-}
-
-void PeerLink::ReportFailure(TimePoint detection_time) {
-  // The loss detector covers the packets that have arrived since `detection_time`.
-  const TimePoint start = std::min(health_.GetLastRemoteSend(), detection_time);
-  output_.HandleVoiceLoss(peer_, start, std::max(start + kFailoverDuration, detection_time));
 }
 
 TimePoint PeerLink::PollStreams(TimePoint now) {
@@ -179,18 +151,14 @@ TimePoint PeerLink::PollStreams(TimePoint now) {
 void PeerLink::SendHandshakeReply(TimePoint now, const HandshakeRequest& request) {
   PeerHeader header = session_.MakeHeader(peer_, request.header.relay);
   header.destination_session = request.header.sender_session;
-  const PeerPreamble preamble{.path = {.timing = {now, request.stamp, now - request.arrival},
-                                       .promised_interval_ms = kHandshakePromiseMs,
-                                       .is_receiving = true}};
+  const PathState preamble{.timing = {now, request.stamp, now - request.arrival},
+                           .promised_interval_ms = kHandshakePromiseMs,
+                           .is_receiving = true};
   transport_.SendPacket(now, header, request.source, Serialize(preamble));
 }
 
 void PeerLink::SendBatches(TimePoint now) {
   state_.batcher.DrainBatches([&](ByteView records, uint32_t voice_count) {
-    if (!HasSession()) return;
-    // Voice that a failed link discards counts as sent, so the peer learns of it on recovery.
-    state_.sent_voice_count += voice_count;
-    if (voice_count > 0) state_.last_voice_time = now;
     if (!CanSendMessages()) return;
     SendPacket(now, health_.SelectRelay(), records,
                voice_count > 0 ? kVoiceFollowUpInterval : kNoHeartbeats);
@@ -204,11 +172,7 @@ void PeerLink::SendHeartbeat(TimePoint now, NodeId relay) {
 }
 
 void PeerLink::SendPacket(TimePoint now, NodeId relay, ByteView records, Duration max_interval) {
-  PeerPreamble preamble{health_.GetPath(relay).RecordSend(now, max_interval)};
-  if (relay == health_.SelectRelay()) {
-    const auto idle_ms = std::min<int64_t>((now - state_.last_voice_time) / 1ms, UINT16_MAX);
-    preamble.voice = {state_.sent_voice_count, static_cast<uint16_t>(idle_ms)};
-  }
+  PathState preamble{health_.GetPath(relay).RecordSend(now, max_interval)};
   DatagramBuffer body;
   Writer writer(body);
   writer.Write(preamble);
@@ -224,7 +188,6 @@ void PeerLink::SendPacket(TimePoint now, NodeId relay, ByteView records, Duratio
       try_append_record(DelayRecord{*attached_delays_})) {
     attached_delays_ = nullptr;
   }
-  if (now < last_stall_.end + kStallAnnouncementTime) try_append_record(last_stall_);
   transport_.SendPacket(now, session_.MakeHeader(peer_, relay), source_address_,
                         ByteView(body).first(writer.GetSize()));
 }

@@ -10,7 +10,6 @@
 #include "routing/peer_transport.h"
 #include "routing/reliable_receiver.h"
 #include "routing/reliable_sender.h"
-#include "routing/voice_loss_detector.h"
 
 namespace localemix {
 
@@ -19,6 +18,8 @@ class LinkOutput : public PeerObserver {
  public:
   virtual void DeliverMessage(const PeerPacketInfo& packet, PeerChannel channel,
                               ByteView message) = 0;
+  // As LossMonitor::CountPacket.
+  virtual void CountPacket(TimePoint arrival, int64_t distance) = 0;
   virtual void DeliverDelays(NodeId peer, const SiteDelays& delays) = 0;
   virtual void DeliverHealth(TimePoint arrival, const HealthRecord& record) = 0;
   virtual void HandleDirectPathChange(NodeId peer, bool is_working) = 0;
@@ -40,9 +41,6 @@ class PeerLink {
   void ReceivePacket(TimePoint arrival, const Address& source, const PeerHeader& header,
                      ByteView body);
   TimePoint Poll(TimePoint now);
-  // This process did not run for `duration` before `now`.
-  void DiscountStall(TimePoint now, Duration duration);
-  bool HasPendingVoiceLoss(TimePoint now) const { return state_.loss_detector.HasPendingLoss(now); }
 
   bool HasSession() const { return session_.IsEstablished(); }
   bool IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const;
@@ -59,11 +57,9 @@ class PeerLink {
   // What ends when the peer restarts.
   struct SessionState {
     RecordBatcher batcher;
+    uint64_t highest_packet_number = 0;
     std::array<std::unique_ptr<Stream>, kPeerChannelCount> streams;  // Null until first used.
     std::bitset<kPeerChannelCount> busy_streams;                     // Poll skips the others.
-    VoiceLossDetector loss_detector;
-    uint32_t sent_voice_count = 0;
-    TimePoint last_voice_time = kDistantPast;
   };
 
   // A packet that did not cite the local session. It may be a replay, so it changes no other state.
@@ -75,12 +71,10 @@ class PeerLink {
   };
 
   Stream& ActivateStream(PeerChannel channel);
-  void EndSession(TimePoint arrival);
-  void ReceiveContents(TimePoint arrival, NodeId relay, const PeerPreamble& preamble,
-                       Reader& records);
+  void EndSession();
+  void ReceiveContents(TimePoint arrival, NodeId relay, const PathState& preamble, Reader& records);
   void ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& record);
-  void ReportHealthChanges(TimePoint now);
-  void ReportFailure(TimePoint detection_time);
+  void ReportHealthChanges();
   bool CanSendMessages() const { return HasSession() && reported_status_ != PeerStatus::kFailed; }
   TimePoint PollStreams(TimePoint now);
   void SendHandshakeReply(TimePoint now, const HandshakeRequest& request);
@@ -92,10 +86,8 @@ class PeerLink {
   PeerTransport& transport_;
   LinkOutput& output_;
   LinkHealth health_;
-  StallRecord last_stall_{kDistantPast, kDistantPast};
   SessionState state_;
   PeerStatus reported_status_;
-  TimePoint suspicion_time_ = kDistantFuture;
   std::optional<NodeId> working_route_;  // The relay, or kNoNode, at the last Poll.
   bool is_direct_path_reported_working_ = false;
   Address source_address_;  // Of the last accepted packet on the direct path.

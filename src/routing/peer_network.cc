@@ -25,6 +25,9 @@ class PeerNetwork::Impl : public LinkOutput {
     const Handler& handler = handlers[ToInteger(channel)];
     if (handler) handler(packet.arrival, packet.sender, message);
   }
+  void CountPacket(TimePoint arrival, int64_t distance) override {
+    topology.GetLossMonitor().CountPacket(arrival, distance);
+  }
   void DeliverDelays(NodeId peer, const SiteDelays& delays) override {
     topology.ReceiveDelays(peer, delays);
   }
@@ -44,12 +47,6 @@ class PeerNetwork::Impl : public LinkOutput {
   }
   void HandleSessionEnd(NodeId peer) override {
     if (observer != nullptr) observer->HandleSessionEnd(peer);
-  }
-  void HandleRecovery(NodeId peer, TimePoint start, TimePoint end) override {
-    if (observer != nullptr) observer->HandleRecovery(peer, start, end);
-  }
-  void HandleVoiceLoss(NodeId peer, TimePoint start, TimePoint end) override {
-    if (observer != nullptr) observer->HandleVoiceLoss(peer, start, end);
   }
 
   MemberDirectory directory;
@@ -163,19 +160,8 @@ bool PeerNetwork::IsIsolated() const { return impl_->topology.IsIsolated(); }
 
 int PeerNetwork::GetPartitionSiteCount() const { return impl_->topology.GetPartitionSiteCount(); }
 
-bool PeerNetwork::HasPendingVoiceLoss(TimePoint now) const {
-  const auto& members = impl_->directory.GetMembers();
-  return std::any_of(members.begin(), members.end(), [&](const Member& member) {
-    const PeerLink* link = impl_->links.FindLink(member.id);
-    return link != nullptr && link->HasPendingVoiceLoss(now);
-  });
-}
-
-std::optional<TimePoint> PeerNetwork::ToLocalTime(NodeId node, TimePoint remote_time) const {
-  if (node == impl_->directory.GetLocalId()) return remote_time;
-  const PeerLink* link = impl_->links.FindLink(node);
-  if (link == nullptr || !link->GetHealth().GetOffsetClock().IsSynchronized()) return std::nullopt;
-  return link->GetHealth().GetOffsetClock().ToLocalTime(remote_time);
+SiteDelays PeerNetwork::MeasureHighestDelays() const {
+  return impl_->topology.MeasureHighestDelays();
 }
 
 const SiteMatrix& PeerNetwork::GetSiteMatrix() const { return impl_->topology.GetSiteMatrix(); }

@@ -56,12 +56,10 @@ class PeerNetwork : public Node {
   bool IsIsolated() const;
   // The number of responding sites, the local one included, or 0 unless IsIsolated.
   int GetPartitionSiteCount() const;
-  // True if a link lacks voice messages for which HandleVoiceLoss has not been called yet.
-  bool HasPendingVoiceLoss(TimePoint now) const;
-  // Nullopt until a round trip with `node` has completed.
-  std::optional<TimePoint> ToLocalTime(NodeId node, TimePoint remote_time) const;
   // This site's row is measured here; peers supply the others.
   const SiteMatrix& GetSiteMatrix() const;
+  // From this server to the slowest reachable mixer of each site, or 0.
+  SiteDelays MeasureHighestDelays() const;
   // Call only from a Handler.
   const PeerPacketInfo& GetCurrentPacket() const;
   const PeerCounters& GetCounters() const;

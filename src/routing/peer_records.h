@@ -1,6 +1,6 @@
 #pragma once
 
-// The encrypted body of a peer packet: a PeerPreamble, then any number of PeerRecords.
+// The encrypted body of a peer packet: a PathState as its preamble, then any number of PeerRecords.
 
 #include <optional>
 #include <variant>
@@ -24,31 +24,11 @@ struct PathState {
   LOCALEMIX_FIELDS(timing, promised_interval_ms, requested_interval_ms, is_receiving)
 };
 
-// Lets the receiver tell lost voice from lost heartbeats.
-struct VoiceTotal {
-  uint32_t message_count = 0;  // Of the session, this packet's included. Wraps around.
-  uint16_t idle_ms = 0;        // Since the last of them.
-  LOCALEMIX_FIELDS(message_count, idle_ms)
-};
-
-struct PeerPreamble {
-  PathState path;
-  // Absent on the path that voice does not take, whose packets may overtake it.
-  std::optional<VoiceTotal> voice;
-  LOCALEMIX_FIELDS(path, voice)
-};
 inline constexpr size_t kMaxPeerPreambleSize = 43;
 inline constexpr size_t kMaxPeerRecordsSize = kMaxPeerMessageSize + 4;
 static_assert(kMaxPeerHeaderSize + kMaxPeerPreambleSize + kMaxPeerRecordsSize +
                   kAuthenticationTagSize <=
               kMaxDatagramSize);
-
-// The sender's process did not run in this interval of its clock, and so sent nothing.
-struct StallRecord {
-  TimePoint start{};
-  TimePoint end{};
-  LOCALEMIX_FIELDS(start, end)
-};
 
 struct MessageRecord {
   PeerChannel channel{};
@@ -88,8 +68,8 @@ struct HealthRecord {
   LOCALEMIX_FIELDS(node, is_responding)
 };
 
-using PeerRecord = std::variant<MessageRecord, SegmentRecord, AcknowledgementRecord, DelayRecord,
-                                HealthRecord, StallRecord>;
+using PeerRecord =
+    std::variant<MessageRecord, SegmentRecord, AcknowledgementRecord, DelayRecord, HealthRecord>;
 
 inline bool IsVoiceRecord(const PeerRecord& record) {
   const auto* message = std::get_if<MessageRecord>(&record);

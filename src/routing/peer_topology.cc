@@ -118,6 +118,20 @@ CompactDelay PeerTopology::MeasureDelay(SiteId site) const {
   return monitored_delay < kUnreachable ? monitored_delay : other_delay;
 }
 
+SiteDelays PeerTopology::MeasureHighestDelays() const {
+  SiteDelays highest;
+  highest.delays.resize(kMaxSites);
+  for (const Member& peer : directory_.GetMembers()) {
+    const PeerLink* link = links_.FindLink(peer.id);
+    if (link == nullptr || peer.role != MemberRole::kMixer) continue;
+    const PathMonitor& path = link->GetHealth().GetDirectPath();
+    CompactDelay& delay = highest.delays[ToInteger(peer.site)];
+    if (path.IsWorking())
+      delay = std::max(delay, ToCompactDelay(path.GetClock().GetRoundTrip() / 2));
+  }
+  return highest;
+}
+
 void PeerTopology::UpdateMatrix() {
   local_delays_ = {};
   for (const SiteId site : directory_.GetMixerSites()) {
@@ -205,6 +219,7 @@ bool PeerTopology::IsCutOff() const {
 
 bool PeerTopology::IsSiteResponding(TimePoint now, SiteId site) const {
   if (!is_mixer_ || directory_.IsLocalSite(site)) return HasAvailableMixer(site);
+  if (loss_monitor_.IsLossy()) return false;
   // A mixer that is cut off from its own site too gets no health records, so the status of its slow
   // links is stale. It has a fast link to every site, though.
   const std::span<const NodeId> mixers = directory_.GetMixers(site);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "routing/link_table.h"
+#include "routing/loss_monitor.h"
 #include "routing/relay_selection.h"
 
 namespace localemix {
@@ -28,6 +29,8 @@ class PeerTopology {
 
   TimePoint GetNextUpdate() const { return next_update_; }
   const SiteMatrix& GetSiteMatrix() const { return matrix_; }
+  SiteDelays MeasureHighestDelays() const;
+  LossMonitor& GetLossMonitor() { return loss_monitor_; }
   bool IsIsolated() const { return is_isolated_; }
   int GetPartitionSiteCount() const { return is_isolated_ ? responding_site_count_ : 0; }
 
@@ -56,6 +59,7 @@ class PeerTopology {
   absl::flat_hash_set<NodeId> monitored_mixers_;
   SiteDelays local_delays_;
   SiteMatrix matrix_;
+  LossMonitor loss_monitor_;
   std::array<NodeId, kMaxSites> relay_mixers_{};        // By the relay's site.
   std::array<RelayChoice, kMaxSites> relay_choices_{};  // By the destination's site.
   TimePoint cut_off_since_ = kDistantFuture;

@@ -66,10 +66,6 @@ class PeerObserver {
   // `peer` has restarted or stayed unreachable. Unacknowledged reliable messages are dropped.
   virtual void HandleSessionEnd(NodeId peer) = 0;
   virtual void HandleStatusChange(NodeId peer, PeerStatus status) = 0;
-  // `peer` was suspected or failed from `start` to `end`, and is reachable again.
-  virtual void HandleRecovery(NodeId peer, TimePoint start, TimePoint end) = 0;
-  // kVoice messages that `peer` had to send from `start` to `end`, local time, may be lost.
-  virtual void HandleVoiceLoss(NodeId peer, TimePoint start, TimePoint end) = 0;
 };
 
 }  // namespace localemix

@@ -1,7 +1,8 @@
 #include "routing/router.h"
 
 #include "routing/frame_forwarder.h"
-#include "routing/interruption_reporter.h"
+#include "routing/spurt_log.h"
+#include "routing/subscription_exchange.h"
 
 namespace localemix {
 
@@ -9,10 +10,10 @@ class Router::Impl : public PeerObserver {
  public:
   Impl(NodeId node_id, PeerNetwork& network, RouterOutput& output)
       : network_(network),
+        output_(output),
         directory_(node_id),
         exchange_(node_id, network, subscribers_, counters_),
-        forwarder_(directory_, unreachable_mixers_, network, output, counters_),
-        reporter_(directory_, exchange_, network, output) {
+        forwarder_(directory_, unreachable_mixers_, network, output, counters_) {
     network.SetObserver(this);
     network.SetHandler(PeerChannel::kVoice, [this](TimePoint, NodeId, ByteView message) {
       forwarder_.ReceiveMessage(network_.GetCurrentPacket(), message);
@@ -42,17 +43,6 @@ class Router::Impl : public PeerObserver {
     } else if (directory_.IsMixer(peer)) {
       unreachable_mixers_.insert(peer);
     }
-    if (status == PeerStatus::kFailed) skipped_players_.erase(peer);
-  }
-
-  void HandleRecovery(NodeId peer, TimePoint start, TimePoint end) override {
-    if (const auto skipped = skipped_players_.extract(peer))
-      reporter_.ReportLateSubscriptions(peer, start, end, &skipped.mapped());
-    reporter_.ReportOutageToPeer(peer, start, end);
-  }
-
-  void HandleVoiceLoss(NodeId peer, TimePoint start, TimePoint end) override {
-    reporter_.ReportLinkLoss(peer, start, end);
   }
 
  private:
@@ -72,12 +62,16 @@ class Router::Impl : public PeerObserver {
     }
   }
 
-  void ReceiveRecord(TimePoint arrival, NodeId peer, const SnapshotEnd& /*record*/) {
-    reporter_.ReportLateSubscriptions(peer, arrival, arrival);
-  }
-
-  void ReceiveRecord(TimePoint /*arrival*/, NodeId peer, const SourceLoss& record) {
-    reporter_.ReceiveLoss(peer, record);
+  void ReceiveRecord(TimePoint arrival, NodeId /*peer*/, const SpurtRecord& encoded) {
+    Reader reader(encoded.frame);
+    VoiceFrame record;
+    if (!ReadVoiceFrame(reader, record)) {
+      ++counters_.malformed_messages;
+      return;
+    }
+    record.capture_time -= network_.GetCurrentPacket().clock_offset;
+    record.pose.time -= network_.GetCurrentPacket().clock_offset;
+    output_.DeliverSpurtRecord(arrival, record);
   }
 
   template <typename TileRecord>
@@ -85,31 +79,44 @@ class Router::Impl : public PeerObserver {
     exchange_.ReceiveRecord(peer, record);
   }
 
-  bool CheckAcknowledgements(PlayerIndex player, const CellBox& cells, uint64_t message_count) {
+  void SendSpurtRecord(TimePoint now, NodeId mixer, const VoiceFrame& record) {
+    if (mixer == directory_.GetLocalId()) return output_.DeliverSpurtRecord(now, record);
+    DatagramBuffer buffer;
+    Writer writer(buffer);
+    WriteVoiceFrame(record, writer);
+    exchange_.QueueSpurtRecord(mixer, {ByteView(buffer).first(writer.GetSize())});
+  }
+
+  // The result is valid until the next call.
+  std::span<const NodeId> FindSubscribers(TimePoint now, const VerifiedPose& pose) {
+    subscribers_.FindDestinations(now, LocateCell(pose.instance, pose.pose.position),
+                                  unreachable_mixers_, destinations_);
+    return destinations_;
+  }
+
+  bool IsAcknowledged(const CellBox& cells, uint64_t message_count) const {
     bool is_acknowledged = true;
     VisitTiles(cells, [&](const TileKey& tile) {
       for (const NodeId peer : subscribers_.GetPresentPeers(tile)) {
-        if (network_.IsAcknowledged(peer, PeerChannel::kSubscription, message_count)) continue;
-        const PeerStatus status = network_.GetStatus(peer);
-        if (status == PeerStatus::kReachable) is_acknowledged = false;
-        if (status == PeerStatus::kSuspected) skipped_players_[peer].insert(player);
+        is_acknowledged &=
+            network_.IsAcknowledged(peer, PeerChannel::kSubscription, message_count) ||
+            !network_.IsReachable(peer);
       }
     });
     return is_acknowledged;
   }
 
   PeerNetwork& network_;
+  RouterOutput& output_;
   RouterCounters counters_;
   MemberDirectory directory_;
   NodeSet connected_peers_;  // Those with a session.
   NodeSet unreachable_mixers_;
-  // By suspected peer: the players for which IsSubscribed did not wait for it.
-  absl::flat_hash_map<NodeId, PlayerSet> skipped_players_;
   InterestTable interests_;
   SubscriberTable subscribers_;
   SubscriptionExchange exchange_;
   FrameForwarder forwarder_;
-  InterruptionReporter reporter_;
+  SpurtLog spurt_log_;
   // For each new subscription not yet seen acknowledged: the reliable message count once it had
   // been sent, or nullopt before that.
   absl::flat_hash_map<PlayerIndex, std::optional<uint64_t>> pending_subscriptions_;
@@ -150,8 +157,7 @@ bool Router::IsSubscribed(PlayerIndex player) const {
   if (cells == nullptr) return false;
   const auto pending = impl_->pending_subscriptions_.find(player);
   if (pending == impl_->pending_subscriptions_.end()) return true;
-  if (!pending->second || !impl_->CheckAcknowledgements(player, *cells, *pending->second))
-    return false;
+  if (!pending->second || !impl_->IsAcknowledged(*cells, *pending->second)) return false;
   impl_->pending_subscriptions_.erase(pending);
   return true;
 }
@@ -172,21 +178,26 @@ void Router::PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask d
   if (!impl_->unsent_subscriptions_.empty()) {
     impl_->interests_.FlushUrgentChanges(arrival, impl_->exchange_);
   }
-  impl_->subscribers_.FindDestinations(arrival,
-                                       LocateCell(frame.pose.instance, frame.pose.pose.position),
-                                       impl_->unreachable_mixers_, impl_->destinations_);
-  impl_->forwarder_.ForwardFrame(arrival, frame, impl_->destinations_, destinations);
+  const std::span<const NodeId> subscribers = impl_->FindSubscribers(arrival, frame.pose);
+  impl_->forwarder_.ForwardFrame(arrival, frame, subscribers, destinations);
+  // A second uplink only copies the frames that the speaker's lease holder logs.
+  if (destinations == kAllSites && !frame.IsTeleportMarker())
+    impl_->spurt_log_.AddFrame(arrival, frame, subscribers);
 }
+
+void Router::PublishSpurtRecord(const VoiceFrame& record) { impl_->spurt_log_.AddRecord(record); }
 
 TimePoint Router::Poll(TimePoint now) {
   impl_->interests_.FlushChanges(now, impl_->exchange_);
+  const TimePoint record_time = impl_->spurt_log_.Poll(
+      now, [&](const VerifiedPose& pose) { return impl_->FindSubscribers(now, pose); },
+      [&](NodeId mixer, const VoiceFrame& record) { impl_->SendSpurtRecord(now, mixer, record); });
   impl_->exchange_.SendRecords();
   for (const PlayerIndex player : impl_->unsent_subscriptions_) {
     impl_->pending_subscriptions_[player] = impl_->network_.GetReliableMessageCount();
   }
   impl_->unsent_subscriptions_.clear();
-  impl_->reporter_.Poll(now);
-  return impl_->interests_.GetNextBatch();
+  return std::min(impl_->interests_.GetNextBatch(), record_time);
 }
 
 const RouterCounters& Router::GetCounters() const { return impl_->counters_; }

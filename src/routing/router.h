@@ -19,18 +19,15 @@ enum class Interest : uint8_t {
   kActive,   // Peers forward nearby voices.
 };
 
-using PlayerSet = absl::flat_hash_set<PlayerIndex>;
-
 class RouterOutput {
  public:
   virtual ~RouterOutput() = default;
 
   // A frame, from a peer or from PublishFrame, that a player of this mixer may hear.
   virtual void DeliverFrame(TimePoint arrival, const VoiceFrame& frame) = 0;
-  // Frames captured from `start` to `end` may be missing here because a peer or link failed.
-  // `end` may be in the future.
-  // It concerns `players`, or all players if that is null.
-  virtual void ReportInterruption(TimePoint start, TimePoint end, const PlayerSet* players) = 0;
+  // The header of a frame that was published here or at a peer, and that has had time to arrive.
+  // See SpurtLog.
+  virtual void DeliverSpurtRecord(TimePoint arrival, const VoiceFrame& record) = 0;
 };
 
 struct RouterCounters {
@@ -66,6 +63,8 @@ class Router {
   // Forwards a frame from a client to the subscribers in `destinations`, this mixer included.
   // `frame.path` holds this site.
   void PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask destinations);
+  // Announces a spurt that the speaker has sent to another mixer. See SpurtLog.
+  void PublishSpurtRecord(const VoiceFrame& record);
 
   // Call before PeerNetwork::Poll. Returns when it is next needed.
   TimePoint Poll(TimePoint now);

@@ -31,7 +31,6 @@ void SubscriptionExchange::AddPeer(NodeId peer) {
   std::set<TileKey> tiles;
   for (const auto& [tile, subscriptions] : announced_tiles_) tiles.insert(tile);
   for (const TileKey& tile : tiles) QueueRecord({&peer, 1}, TileEntry{tile});
-  QueueRecord({&peer, 1}, SnapshotEnd{});
 }
 
 void SubscriptionExchange::RemovePeer(NodeId peer) {
@@ -79,6 +78,10 @@ void SubscriptionExchange::ReceiveRecord(NodeId peer, const TileExit& exit) {
   subscribers_.RemovePresence(peer, exit.tile);
 }
 
+void SubscriptionExchange::QueueSpurtRecord(NodeId peer, const SpurtRecord& record) {
+  if (outboxes_.contains(peer)) QueueRecord({&peer, 1}, record);
+}
+
 void SubscriptionExchange::SendRecords() {
   for (const NodeId peer : pending_peers_) {
     Bytes& outbox = outboxes_.at(peer);
@@ -87,13 +90,6 @@ void SubscriptionExchange::SendRecords() {
     outbox.clear();
   }
   pending_peers_.clear();
-}
-
-bool SubscriptionExchange::SharesTile(NodeId peer) const {
-  return std::any_of(announced_tiles_.begin(), announced_tiles_.end(), [&](const auto& announced) {
-    const std::span<const NodeId> peers = subscribers_.GetPresentPeers(announced.first);
-    return std::binary_search(peers.begin(), peers.end(), peer);
-  });
 }
 
 void SubscriptionExchange::QueueSubscriptions(std::span<const NodeId> peers, const TileKey& tile,

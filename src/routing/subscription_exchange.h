@@ -28,10 +28,10 @@ class SubscriptionExchange : public InterestOutput {
   void ReceiveRecord(NodeId peer, const TileChange& change);
   void ReceiveRecord(NodeId peer, const TileExit& exit);
 
+  // Does nothing if `peer` has been removed.
+  void QueueSpurtRecord(NodeId peer, const SpurtRecord& record);
   // Sends what is queued, as one reliable message for each peer.
   void SendRecords();
-  // Only a peer that shares a tile can have been the source or gateway of a recent frame.
-  bool SharesTile(NodeId peer) const;
 
  private:
   using Subscriptions = std::vector<BlockSubscription>;

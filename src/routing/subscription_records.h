@@ -44,20 +44,12 @@ struct TileExit {
   LOCALEMIX_FIELDS(tile)
 };
 
-// Follows the TileEntry records that start a session.
-struct SnapshotEnd {
-  LOCALEMIX_FIELDS()
+// See SpurtLog.
+struct SpurtRecord {
+  ByteView frame;  // As WriteVoiceFrame encodes it.
+  LOCALEMIX_FIELDS(frame)
 };
 
-// The receiver may lack what `source` had to send in an interval of the sender's clock. The sender
-// is `source` or a gateway.
-struct SourceLoss {
-  NodeId source{};
-  TimePoint start{};
-  TimePoint end{};
-  LOCALEMIX_FIELDS(source, start, end)
-};
-
-using SubscriptionRecord = std::variant<TileEntry, TileChange, TileExit, SnapshotEnd, SourceLoss>;
+using SubscriptionRecord = std::variant<TileEntry, TileChange, TileExit, SpurtRecord>;
 
 }  // namespace localemix

@@ -23,13 +23,11 @@ void WriteVoiceFrame(const VoiceFrame& frame, Writer& writer) {
   for (const PlayerId player : frame.blocked) writer.Write(std::bit_cast<FixedPlayerId>(player));
 }
 
-bool ReadVoiceMessage(ByteView message, VoiceFrame& frame, FanOut& fan_out) {
-  Reader reader(message);
+bool ReadVoiceFrame(Reader& reader, VoiceFrame& frame) {
   Duration pose_offset{};
   BoundedVector<FixedPlayerId, kMaxBlockedPlayers> blocked;
   const auto read_fields = [&](auto&... fields) { return (reader.Read(fields) && ...); };
-  if (!std::apply(read_fields, TiePlainFields(frame)) ||
-      !read_fields(pose_offset, blocked, fan_out)) {
+  if (!std::apply(read_fields, TiePlainFields(frame)) || !read_fields(pose_offset, blocked)) {
     return false;
   }
   frame.pose.time = frame.capture_time + pose_offset;
@@ -37,8 +35,12 @@ bool ReadVoiceMessage(ByteView message, VoiceFrame& frame, FanOut& fan_out) {
   for (const FixedPlayerId& player : blocked) {
     frame.blocked.push_back(std::bit_cast<PlayerId>(player));
   }
-  return reader.GetRemainder().empty() && IsValidPosition(frame.pose.pose.position) &&
-         frame.payload.size() <= kMaxVoicePayloadSize;
+  return IsValidPosition(frame.pose.pose.position) && frame.payload.size() <= kMaxVoicePayloadSize;
+}
+
+bool ReadVoiceMessage(ByteView message, VoiceFrame& frame, FanOut& fan_out) {
+  Reader reader(message);
+  return ReadVoiceFrame(reader, frame) && reader.Read(fan_out) && reader.GetRemainder().empty();
 }
 
 }  // namespace localemix

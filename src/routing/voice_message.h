@@ -12,7 +12,8 @@ using FanOut = BoundedVector<NodeId, 16>;
 
 // Times are on the sender's clock.
 void WriteVoiceFrame(const VoiceFrame& frame, Writer& writer);
-// Returns false if `message` is malformed. `frame.payload` points into `message`.
+// These return false if the input is malformed. `frame.payload` points into the input.
+[[nodiscard]] bool ReadVoiceFrame(Reader& reader, VoiceFrame& frame);
 [[nodiscard]] bool ReadVoiceMessage(ByteView message, VoiceFrame& frame, FanOut& fan_out);
 
 }  // namespace localemix

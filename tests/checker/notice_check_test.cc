@@ -95,12 +95,22 @@ TEST_F(NoticeCheckTest, CatchesConsecutiveIncompleteNoticesOverTwoSecondsWhilePa
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
-TEST_F(NoticeCheckTest, SecondCrashInterruptsPathButAddedDelayDoesNot) {
+TEST_F(NoticeCheckTest, OnlyAPartitionThatCutsOffTheHolderInterruptsPath) {
+  AddNotice(NoticeReason::kIncomplete, {4s, 6100ms}, std::nullopt);
+  FireFault(4s, FaultAction::kIsolate, 2);
+  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/incomplete_over_2s", 1}}));
+  FireFault(5s, FaultAction::kIsolate, 3);
+  EXPECT_EQ(FindViolations(), Clauses{});
+}
+
+TEST_F(NoticeCheckTest, OnlyALaterCrashOfTheHolderInterruptsPath) {
   AddNotice(NoticeReason::kIncomplete, {3500ms, 6s}, std::nullopt);
   FireFault(4s, FaultAction::kKill, 3);
   FireFault(5s, FaultAction::kDelay, 2);
   EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/incomplete_over_2s", 1}}));
   FireFault(5s, FaultAction::kKill, 2);
+  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/incomplete_over_2s", 1}}));
+  FireFault(5s, FaultAction::kKill, 1);
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 

@@ -54,6 +54,20 @@ TEST_F(ClockSyncTest, FollowsIncreasedRoundTrip) {
               0.2);  // The clocks drift during the window.
 }
 
+TEST_F(ClockSyncTest, DiscardsAFirstExchangeThatStraddlesARouteChange) {
+  ExchangePackets(10ms, 100ms);
+  ExchangePackets(100ms, 100ms);
+  ExchangePackets(100ms, 100ms);
+  EXPECT_LT(GetOffsetError(), 1ms);
+}
+
+TEST_F(ClockSyncTest, KeepsAConfirmedOffsetAcrossARouteChange) {
+  ExchangePackets(100ms, 100ms);
+  ExchangePackets(100ms, 100ms);
+  ExchangePackets(100ms, 10ms);
+  EXPECT_LT(GetOffsetError(), 1ms);
+}
+
 TEST_F(ClockSyncTest, IgnoresEchoOfFutureStamp) {
   local.ReceiveTiming(now, {.stamp = now, .echoed_stamp = now + 1s, .hold_time = 0us});
   EXPECT_FALSE(local.IsSynchronized());

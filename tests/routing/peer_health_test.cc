@@ -141,11 +141,17 @@ TEST_F(PeerHealthTest, ControllerLearnsTheMatrixAndFailures) {
 
 TEST_F(PeerHealthTest, ConvertsTimesBetweenDriftingClocks) {
   wire.RunFor(10s);
-  for (size_t peer = 0; peer < members.size(); ++peer) {
-    const TimePoint converted = GetNetwork(0).ToLocalTime(ToNodeId(peer), GetTime(peer)).value();
+  size_t message_count = 0;
+  GetNetwork(0).SetHandler(PeerChannel::kLease, [&](TimePoint, NodeId peer, ByteView) {
+    const TimePoint converted =
+        GetTime(ToInteger(peer) - 1) - GetNetwork(0).GetCurrentPacket().clock_offset;
     EXPECT_NEAR(ToMilliseconds(converted - GetTime(0)), 0, 0.6);
-  }
-  EXPECT_FALSE(GetNetwork(0).ToLocalTime(NodeId{99}, {}));
+    ++message_count;
+  });
+  for (size_t peer = 1; peer < members.size(); ++peer)
+    GetNetwork(peer).SendMessage(ToNodeId(0), PeerChannel::kLease, {});
+  wire.RunFor(1s);
+  EXPECT_EQ(message_count, members.size() - 1);
 }
 
 TEST(PeerHeartbeatTest, RateIsBoundedAsSitesGrow) {

@@ -41,10 +41,19 @@ class RouterTest : public testing::Test, public RoutingCluster {
       GetNode(mixer).frame_handler = [this, mixer](const VoiceFrame& frame) {
         EXPECT_TRUE(frames.emplace(mixer, frame).second) << "duplicate at mixer " << mixer;
       };
+      GetNode(mixer).record_handler = [this, mixer](const VoiceFrame& record) {
+        if (record.sequence != sequence) return;
+        EXPECT_NEAR(ToMilliseconds(record.capture_time - capture_times[mixer]), 0, 1);
+        record_receivers.insert(mixer);
+      };
     }
     frames.clear();
-    const VoiceFrame frame{
-        .capture_time = capture_times[0], .pose = MakePose(0, offset), .path = {SiteId{0}}};
+    record_receivers.clear();
+    const VoiceFrame frame{.sequence = ++sequence,
+                           .capture_time = capture_times[0],
+                           .pose = MakePose(0, offset),
+                           .path = {SiteId{0}},
+                           .payload = kPayload};
     GetRouter(0).PublishFrame(GetTime(0), frame, sites);
     wire.RunFor(110ms);
     for (const auto& [mixer, received] : frames) {
@@ -63,19 +72,15 @@ class RouterTest : public testing::Test, public RoutingCluster {
       return GetPath(left).size() < GetPath(right).size();
     });
   }
-  // The mixers that have reported the last published frame as possibly missing.
-  std::set<size_t> FindInterruptedMixers() {
-    std::set<size_t> mixers;
-    for (const auto& [mixer, time] : capture_times) {
-      if (!IsRunning(mixer)) continue;
-      for (const auto& [start, end] : GetNode(mixer).interruptions) {
-        EXPECT_LT(end - start, 2s);
-        if (start <= time && time <= end) mixers.insert(mixer);
-      }
-    }
-    return mixers;
+  // Waits for the record of the last published frame. Returns the mixers that get only that.
+  std::set<size_t> FindMixersAwareOfLoss() {
+    wire.RunFor(1s);
+    std::erase_if(record_receivers, [&](size_t mixer) { return frames.contains(mixer); });
+    return record_receivers;
   }
 
+  uint32_t sequence = 0;
+  std::set<size_t> record_receivers;
   std::map<size_t, VoiceFrame> frames;        // The last published frame, by receiving mixer.
   std::map<size_t, TimePoint> capture_times;  // Its capture time on each mixer's clock.
 };
@@ -138,20 +143,24 @@ TEST_F(RouterTest, SendsOneCopyToEachSite) {
   EXPECT_NE(FindGateway({3, 4, 5}), gateway);
 }
 
-TEST_F(RouterTest, ReplacesADeadGatewayAndReportsTheLoss) {
-  SetPlayer(9, Interest::kActive, {5000, 0, 0});
+TEST_F(RouterTest, ReplacesADeadGateway) {
   AddPlayers({3, 4});
   PublishFrame();
   const size_t gateway = FindGateway({3, 4});
   const size_t survivor = gateway == 3 ? 4 : 3;
   StopNode(gateway);
   EXPECT_THAT(PublishFrame(), IsEmpty());
-  const auto lost_frame_times = capture_times;
   wire.RunFor(70ms);
   EXPECT_THAT(PublishFrame(), ElementsAre(survivor));
-  wire.RunFor(1s);
-  capture_times = lost_frame_times;
-  EXPECT_THAT(FindInterruptedMixers(), ElementsAre(0, survivor));
+}
+
+TEST_F(RouterTest, RevealsAFrameThatADeadGatewayLost) {
+  AddPlayers({3, 4});
+  PublishFrame();
+  const size_t gateway = FindGateway({3, 4});
+  StopNode(gateway);
+  EXPECT_THAT(PublishFrame(), IsEmpty());
+  EXPECT_THAT(FindMixersAwareOfLoss(), ElementsAre(gateway == 3 ? 4 : 3));
 }
 
 TEST_F(RouterTest, ReportsOneLostFrameBehindTheGatewayToo) {
@@ -162,8 +171,7 @@ TEST_F(RouterTest, ReportsOneLostFrameBehindTheGatewayToo) {
     GetSiteLink(0, 1).loss_probability = is_on_link && std::exchange(is_first_packet, false);
   });
   EXPECT_THAT(PublishFrame(), ElementsAre(6));
-  wire.RunFor(400ms);
-  EXPECT_THAT(FindInterruptedMixers(), ElementsAre(3, 4));
+  EXPECT_THAT(FindMixersAwareOfLoss(), ElementsAre(3, 4));
 }
 
 TEST_F(RouterTest, LosesAndReportsNothingOnAFalseSuspicion) {
@@ -172,17 +180,15 @@ TEST_F(RouterTest, LosesAndReportsNothingOnAFalseSuspicion) {
   ASSERT_TRUE(wire.RunUntil([&] { return !CanReach(0, 3) && !CanReach(0, 4); }, 1s));
   SetSiteLoss(1, 0);
   EXPECT_THAT(PublishFrame(), ElementsAre(3, 4));
-  wire.RunFor(2s);
-  EXPECT_THAT(FindInterruptedMixers(), IsEmpty());
+  EXPECT_THAT(FindMixersAwareOfLoss(), IsEmpty());
 }
 
-TEST_F(RouterTest, ReportsNothingWhenADrainedMixerExits) {
-  AddPlayers({3, 6});
-  GetRouter(6).RemovePlayer(0);
-  PublishFrame();
-  StopNode(6);
+TEST_F(RouterTest, RevealsAFrameThatPrecedesASubscription) {
+  AddPlayers({});
+  EXPECT_THAT(PublishFrame(), IsEmpty());
   wire.RunFor(2s);
-  EXPECT_THAT(GetNode(3).interruptions, IsEmpty());
+  SetPlayer(3, Interest::kActive);
+  EXPECT_THAT(FindMixersAwareOfLoss(), ElementsAre(3));
 }
 
 TEST_F(RouterTest, ActivatesDormantSubscriptionsWhileTheHolderIsUnreachable) {
@@ -212,8 +218,7 @@ TEST_F(RouterTest, RelaysOnlyWhenEnabledAndFaster) {
 
   for (const size_t mixer : {6, 7, 8}) StopNode(mixer);
   EXPECT_THAT(PublishFrame(), ElementsAre(9));
-  wire.RunFor(1s);
-  EXPECT_THAT(FindInterruptedMixers(), ElementsAre(3));
+  EXPECT_THAT(FindMixersAwareOfLoss(), ElementsAre(3));
   EXPECT_THAT(PublishFrame(), ElementsAre(3, 9));
 }
 
@@ -231,7 +236,7 @@ TEST_F(RouterTest, ReportsIsolationAndResynchronizesAfterIt) {
   wire.RunFor(8s);
   SetPlayer(4, Interest::kActive);
   EXPECT_THAT(PublishFrame(), IsEmpty());
-  EXPECT_THAT(FindInterruptedMixers(), ElementsAre(3, 4, 5));
+  for (const size_t mixer : {3, 4, 5}) EXPECT_TRUE(GetNetwork(mixer).IsIsolated());
   SetSiteLoss(1, 0);
   wire.RunFor(900ms);
   EXPECT_THAT(PublishFrame(), ElementsAre(3, 4));

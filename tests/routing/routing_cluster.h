@@ -12,11 +12,6 @@ namespace localemix {
 // The routing layer of a mixer, with no clients and no mixing.
 class RoutingNode : public Node, public RouterOutput {
  public:
-  struct Interruption {
-    TimePoint start;
-    TimePoint end;
-  };
-
   RoutingNode(const PeerNetworkConfig& config, DatagramSink& sink)
       : network(config, sink), router(config.node_id, network, *this) {}
 
@@ -30,14 +25,14 @@ class RoutingNode : public Node, public RouterOutput {
   void DeliverFrame(TimePoint /*arrival*/, const VoiceFrame& frame) override {
     if (frame_handler) frame_handler(frame);
   }
-  void ReportInterruption(TimePoint start, TimePoint end, const PlayerSet* /*players*/) override {
-    interruptions.push_back({start, end});
+  void DeliverSpurtRecord(TimePoint /*arrival*/, const VoiceFrame& record) override {
+    if (record_handler) record_handler(record);
   }
 
   PeerNetwork network;
   Router router;
   std::function<void(const VoiceFrame&)> frame_handler;
-  std::vector<Interruption> interruptions;
+  std::function<void(const VoiceFrame&)> record_handler;
 };
 
 // Mixers with unrelated clocks on a VirtualNetwork. Node `i` has ID `i + 1`, and the nodes of a
@@ -45,6 +40,7 @@ class RoutingNode : public Node, public RouterOutput {
 class RoutingCluster {
  public:
   static constexpr Duration kSiteDelay = 50ms;
+  static constexpr std::array<uint8_t, 1> kPayload{};
 
   RoutingCluster(size_t site_count, size_t mixers_per_site, uint64_t seed = 1)
       : wire(seed), random_(seed), nodes_(site_count * mixers_per_site) {

@@ -20,13 +20,12 @@ class RoutingPropertyTest : public testing::TestWithParam<uint64_t>, public Rout
   struct Player {
     VerifiedPose pose;
     size_t mixer = 0;
-    Duration settled_time{};  // Frames are required from and for the player after this time.
+    uint32_t teleport_frame = 0;  // A teleport starts a spurt.
+    Duration settled_time{};      // Frames are required from and for the player after this time.
   };
   struct RequiredFrame {
     uint32_t sequence;
     size_t mixer;
-    TimePoint capture_time;  // On the clock of `mixer`.
-    bool is_subscribed;      // While it is false, the mixer tells the listener itself.
   };
 
   RoutingPropertyTest() : RoutingCluster(kSiteCount, 3, GetParam()), players(kPlayerCount) {}
@@ -51,6 +50,10 @@ class RoutingPropertyTest : public testing::TestWithParam<uint64_t>, public Rout
     GetRouter(mixer).SetRelayEnabled(true);
     GetNode(mixer).frame_handler = [this, mixer](const VoiceFrame& frame) {
       EXPECT_TRUE(delivered.emplace(frame.sequence, mixer).second) << "duplicate frame";
+      RevealFrames(mixer, frame);
+    };
+    GetNode(mixer).record_handler = [this, mixer](const VoiceFrame& record) {
+      RevealFrames(mixer, record);
     };
     std::erase_if(required, [&](const RequiredFrame& frame) { return frame.mixer == mixer; });
     for (Player& player : players) {
@@ -62,7 +65,8 @@ class RoutingPropertyTest : public testing::TestWithParam<uint64_t>, public Rout
   void RunWorld(Duration duration) {
     for (; duration > 0us; duration -= kFrameDuration) {
       for (PlayerIndex index = 0; index < kPlayerCount; ++index) MovePlayer(index);
-      for (PlayerIndex index = 0; index < kPlayerCount; index += 4) PublishFrame(players[index]);
+      for (PlayerIndex index = 0; index < kPlayerCount; index += 4) PublishFrame(index);
+      ++frame_count_;
       wire.RunFor(kFrameDuration);
     }
   }
@@ -78,19 +82,12 @@ class RoutingPropertyTest : public testing::TestWithParam<uint64_t>, public Rout
     return missing;
   }
 
-  bool IsReported(const RequiredFrame& frame) {
-    const auto& reports = GetNode(frame.mixer).interruptions;
-    return std::any_of(reports.begin(), reports.end(), [&](const auto& report) {
-      return report.start <= frame.capture_time && frame.capture_time <= report.end;
-    });
-  }
-
   void ExpectFewLossesAllReported() {
     const std::vector<RequiredFrame> missing = FindMissingFrames();
     EXPECT_GT(missing.size(), 0);
     EXPECT_LT(missing.size(), required.size() / 20);
     for (const RequiredFrame& frame : missing) {
-      ASSERT_TRUE(!frame.is_subscribed || IsReported(frame))
+      ASSERT_TRUE(revealed.contains({frame.sequence, frame.mixer}))
           << "frame " << frame.sequence << " at mixer " << frame.mixer;
     }
   }
@@ -100,9 +97,15 @@ class RoutingPropertyTest : public testing::TestWithParam<uint64_t>, public Rout
   std::map<size_t, Duration> serving_times;  // By mixer.
   std::vector<RequiredFrame> required;
   std::set<std::pair<uint32_t, size_t>> delivered;  // Sequence and mixer.
+  std::set<std::pair<uint32_t, size_t>> revealed;   // The mixer knows that the frame exists.
 
  private:
   float DrawUniform(float low, float high) { return low + (high - low) * random.DrawFraction(); }
+
+  void RevealFrames(size_t mixer, const VoiceFrame& last) {
+    for (uint32_t offset = 0; offset <= last.spurt_index; ++offset)
+      revealed.emplace(last.sequence - offset, mixer);
+  }
 
   void DelaySettling(Player& player) {
     player.settled_time = std::max(wire.GetElapsedTime() + 500ms, serving_times[player.mixer]);
@@ -115,6 +118,7 @@ class RoutingPropertyTest : public testing::TestWithParam<uint64_t>, public Rout
                    .pose = {{DrawUniform(-1, 1) * kWorldRadius, DrawUniform(-1, 1) * kWorldRadius},
                             {speed * std::cos(angle), speed * std::sin(angle)}},
                    .max_speed = speed};
+    player.teleport_frame = frame_count_;
     DelaySettling(player);
   }
 
@@ -142,33 +146,35 @@ class RoutingPropertyTest : public testing::TestWithParam<uint64_t>, public Rout
         .UpdatePlayer(player.pose.time, index, player.pose, Interest::kActive, {});
   }
 
-  void PublishFrame(const Player& speaker) {
-    const VoiceFrame frame{.sequence = next_sequence_++,
+  // Spurts have 1 to 77 frames. No two speakers share a sequence.
+  void PublishFrame(PlayerIndex speaker_index) {
+    const Player& speaker = players[speaker_index];
+    const VoiceFrame frame{.speaker_id = PlayerId{speaker_index},
+                           .sequence = (speaker_index << 16) + frame_count_,
+                           .spurt_index = static_cast<uint8_t>(
+                               (frame_count_ - speaker.teleport_frame) % (speaker_index + 1)),
                            .capture_time = speaker.pose.time,
                            .pose = speaker.pose,
-                           .path = {members[speaker.mixer].site}};
+                           .path = {members[speaker.mixer].site},
+                           .payload = kPayload};
     GetRouter(speaker.mixer).PublishFrame(speaker.pose.time, frame, kAllSites);
     for (PlayerIndex index = 0; index < kPlayerCount; ++index) {
       const Player& listener = players[index];
       if (&listener != &speaker && listener.pose.instance == speaker.pose.instance &&
           wire.GetElapsedTime() > std::max(listener.settled_time, speaker.settled_time) &&
           GetLength(listener.pose.pose.position - speaker.pose.pose.position) <= 40) {
-        required.push_back({frame.sequence, listener.mixer, GetTime(listener.mixer),
-                            GetRouter(listener.mixer).IsSubscribed(index)});
+        required.push_back({frame.sequence, listener.mixer});
       }
     }
   }
 
-  uint32_t next_sequence_ = 0;
+  uint32_t frame_count_ = 0;
 };
 
 TEST_P(RoutingPropertyTest, DeliversEveryFrameDespiteReordering) {
   StartWorld(0);
   RunWorld(10s);
   EXPECT_EQ(FindMissingFrames().size(), 0);
-  for (size_t mixer = 0; mixer < members.size(); ++mixer) {
-    EXPECT_EQ(GetNode(mixer).interruptions.size(), 0);
-  }
 }
 
 TEST_P(RoutingPropertyTest, ReportsEveryFrameLostToFaults) {

@@ -12,6 +12,12 @@ TEST_F(ConversationTest, SecondLoginEvictsTheFirstBeforeItsOwnMixStarts) {
   EXPECT_EQ(listener_.reason, DisconnectReason::kEvicted);
 }
 
+TEST_F(ConversationTest, FirstProbesOfASecondLoginEvictTheFirst) {
+  AddPlayer({.site = 0, .player_id = listener_.GetId()});
+  RunFor(150ms);
+  EXPECT_EQ(listener_.reason, DisconnectReason::kEvicted);
+}
+
 TEST_F(ConversationTest, NewClientCarriesTheEvictionAcrossAServerPartition) {
   link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
     if (!IsPlayerAddress(source) && !IsPlayerAddress(destination)) link.loss_probability = 1;

@@ -37,6 +37,38 @@ TEST_F(FailoverTest, SpeakerLosesItsSite) {
   EXPECT_LE(CountLostFrames(), kMaxLostFrames);
 }
 
+TEST_F(FailoverTest, SpurtThatEndsDuringItsSpeakersFailoverIsReportedExactly) {
+  listener_.notices.clear();
+  KillSite(0);
+  TalkFor(speaker_, 60ms);
+  RunFor(1s);
+  ASSERT_EQ(listener_.notices.size(), 1U);
+  const Notice& notice = listener_.notices[0];
+  EXPECT_EQ(notice.speaker_id, speaker_.GetId());
+  EXPECT_EQ((notice.end - notice.start) / kFrameDuration + 1,
+            listener_.CountMissedFrames(speaker_));
+}
+
+TEST_F(FailoverTest, PartitionIsReportedForAsLongAsItLasts) {
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (!IsPlayerAddress(source) && !IsPlayerAddress(destination)) link.loss_probability = 1;
+  };
+  RunFor(4s);
+  listener_.notices.clear();
+  RunFor(500ms);
+  EXPECT_THAT(listener_.notices,
+              testing::Contains(testing::Field(&Notice::reason, NoticeReason::kIncomplete)));
+}
+
+TEST_F(FailoverTest, LastRunningSiteStopsReportingTheOthers) {
+  KillSite(0);
+  KillSite(1);
+  RunFor(3s);
+  listener_.notices.clear();
+  RunFor(2s);
+  EXPECT_THAT(listener_.notices, testing::IsEmpty());
+}
+
 TEST_F(FailoverTest, StandbyFailsRightAfterTheHolder) {
   KillSite(2);
   RunFor(150ms);

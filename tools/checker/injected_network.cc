@@ -32,6 +32,7 @@ InjectedNetwork::InjectedNetwork(const RunSetup& setup, std::span<const FaultSpa
     if (sites_[index].min_added_delay < kNoRoute) live_sites_.push_back(static_cast<SiteId>(index));
   }
   for (const SiteId site_id : live_sites_) ComputeBestDelays(site_id);
+  FindMinorityMixers();
 }
 
 void InjectedNetwork::ApplyMixerFaults(NodeId mixer_id, Site& site,
@@ -46,7 +47,12 @@ void InjectedNetwork::ApplyMixerFaults(NodeId mixer_id, Site& site,
   }
   has_running_mixer_ = true;
   site.max_added_delay = std::max(site.max_added_delay, added_delay);
-  if (!is_isolated) site.min_added_delay = std::min(site.min_added_delay, added_delay);
+  if (is_isolated) {
+    cut_off_mixers_.insert(mixer_id);
+  } else {
+    site.live_mixers.push_back(mixer_id);
+    site.min_added_delay = std::min(site.min_added_delay, added_delay);
+  }
 }
 
 void InjectedNetwork::ApplyLinkFault(const FiredFault& fault, size_t city_index,
@@ -72,6 +78,28 @@ void InjectedNetwork::ComputeBestDelays(SiteId site_id) {
       site.best_city_delays[city] =
           std::min(site.best_city_delays[city], ingress.city_delays[city] + hop);
     }
+  }
+}
+
+size_t InjectedNetwork::CountReachableSites(SiteId site_id) const {
+  const auto is_linked = [&](SiteId from, SiteId to) {
+    return from == to || (sites_[ToInteger(from)].cut_links & ToSiteMask(to)) == 0;
+  };
+  return std::ranges::count_if(live_sites_, [&](SiteId other) {
+    return std::ranges::any_of(live_sites_, [&](SiteId relay) {
+      return is_linked(site_id, relay) && is_linked(relay, other);
+    });
+  });
+}
+
+void InjectedNetwork::FindMinorityMixers() {
+  const bool has_isolated_mixer = !cut_off_mixers_.empty();
+  for (const SiteId site_id : live_sites_) {
+    const size_t reachable_count = CountReachableSites(site_id);
+    const bool is_partitioned = has_isolated_mixer || reachable_count < live_sites_.size();
+    if (!is_partitioned || 2 * reachable_count > sites_.size()) continue;
+    const std::vector<NodeId>& mixers = sites_[ToInteger(site_id)].live_mixers;
+    cut_off_mixers_.insert(mixers.begin(), mixers.end());
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "checker/fault_timeline.h"
 #include "checker/run_setup.h"
 
@@ -23,6 +25,10 @@ class InjectedNetwork {
   bool HasRunningMixer() const { return has_running_mixer_; }
   const std::vector<SiteId>& GetLiveSites() const { return live_sites_; }
 
+  // True if the mixer runs, has no direct or relayed path to another one that runs, and reaches at
+  // most half of the sites.
+  bool IsCutOff(NodeId mixer_id) const { return cut_off_mixers_.contains(mixer_id); }
+
   // The shortest route through one or two live sites, or kNoRoute.
   Duration GetBestRoute(RouteEnd speaker, RouteEnd listener) const;
   // The same, among routes whose last site is `mixing_site`.
@@ -38,6 +44,7 @@ class InjectedNetwork {
     Duration min_added_delay = kNoRoute;  // Over its live mixers.
     Duration max_added_delay{};
     SiteMask cut_links = 0;
+    std::vector<NodeId> live_mixers;
     std::vector<Duration> city_delays;       // Indexed by city.
     std::vector<Duration> best_city_delays;  // The same, through the best live ingress site.
   };
@@ -45,11 +52,14 @@ class InjectedNetwork {
   void ApplyMixerFaults(NodeId mixer_id, Site& site, std::span<const FaultSpan> faults);
   void ApplyLinkFault(const FiredFault& fault, size_t city_index, size_t other_city_index);
   void ComputeBestDelays(SiteId site_id);
+  size_t CountReachableSites(SiteId site_id) const;
+  void FindMinorityMixers();
 
   Duration start_time_;
   bool has_running_mixer_ = false;
   std::vector<Site> sites_;
   std::vector<SiteId> live_sites_;
+  std::set<NodeId> cut_off_mixers_;
 };
 
 }  // namespace localemix

@@ -218,17 +218,21 @@ class NoticeJudge {
   Interval lifetime_;  // From the first covered capture until the notice's arrival.
 };
 
-// Returns when there is no path to some speakers, for a period of incompleteness that begins at
-// `start`: while a mixer or a link is cut off, and at the moment that a further mixer stops. The
-// fault that began the period, whose notices reach back by up to a second, does not interrupt it.
-IntervalList FindPathlessTimes(const RunFacts& facts, Duration start) {
+// Returns when, in a `period` of incompleteness, the listener's lease holder has no path to the
+// other mixers: while it is cut off, and at the moment that it stops. The stop that began the
+// period, whose notices reach back by up to a second, does not interrupt it.
+IntervalList FindPathlessTimes(const RunFacts& facts, const PlayerFacts& listener,
+                               Interval period) {
   std::vector<Interval> times;
+  for (Duration time = period.start; time < period.end; time += kFrameDuration) {
+    if (facts.GetNetwork(time).IsCutOff(listener.history.FindLeaseHolder(time)))
+      times.push_back({time, time});
+  }
   for (const FaultSpan& span : facts.GetFaults()) {
-    const FiredFault& fault = span.fault;
-    if (!AffectsMixers(facts, fault)) continue;
-    if (span.CutsServerLinks()) times.push_back(span.times);
-    if (span.StopsNode() && span.IsUnplanned() && fault.time > start + 1s)
-      times.push_back({fault.time, fault.time});
+    const Duration time = span.fault.time;
+    if (span.StopsNode() && span.IsUnplanned() && time > period.start + 1s &&
+        span.fault.node_id == listener.history.FindLeaseHolder(time))
+      times.push_back({time, time});
   }
   return UniteIntervals(std::move(times));
 }
@@ -243,7 +247,8 @@ void CheckIncompleteDurations(const RunFacts& facts, const PlayerFacts& listener
   }
   for (const Interval united : UniteIntervals(std::move(intervals), kFrameDuration)) {
     if (united.GetLength() <= kMaxGap) continue;
-    for (const Interval part : SubtractIntervals(united, FindPathlessTimes(facts, united.start))) {
+    for (const Interval part :
+         SubtractIntervals(united, FindPathlessTimes(facts, listener, united))) {
       if (part.GetLength() <= kMaxGap) continue;
       log.AddViolation({Violation::kUnjustifiedNotice, "incomplete_over_2s"},
                        "listener {} on mixer {}: incomplete from {} to {}", listener.GetId(),

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "protocol/lowest_delays.h"
+
+namespace localemix {
+
+// How much slower than usual any mixer of each site has been lately. A client that has just started
+// knows no better, so its measurements may include that.
+class DelaySurplus {
+ public:
+  // `delays` are to the fastest mixer of each site, and `highest_delays` to the slowest.
+  void AddSample(TimePoint now, const SiteDelays& delays, const SiteDelays& highest_delays) {
+    lowest_.AddSample(now, delays);
+    for (size_t index = 0; index < kMaxSites; ++index) {
+      const auto site = static_cast<SiteId>(index);
+      const int surplus = highest_delays.GetDelay(site) - lowest_.GetDelays().GetDelay(site);
+      Peak& peak = peaks_[index];
+      if (surplus >= peak.surplus || now >= peak.expiry)
+        peak = {std::max(surplus, 0), now + kHoldTime};
+    }
+  }
+
+  SiteDelays SubtractFrom(SiteDelays measured) const {
+    for (size_t index = 0; index < measured.delays.size(); ++index) {
+      CompactDelay& delay = measured.delays[index];
+      if (delay < kUnreachable) delay = std::max(delay - peaks_[index].surplus, 0);
+    }
+    return measured;
+  }
+
+ private:
+  // A client probes each site again within this time.
+  static constexpr Duration kHoldTime = 6s;
+
+  struct Peak {
+    int surplus = 0;  // In the unit of CompactDelay.
+    TimePoint expiry = kDistantPast;
+  };
+
+  LowestDelays lowest_;
+  std::array<Peak, kMaxSites> peaks_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace localemix {
+
+// Detects that a server loses most of the packets from its peers. Enough heartbeats may still get
+// through for its links to count as working.
+class LossMonitor {
+ public:
+  // `distance` is the packet's number minus the highest one that its link had received.
+  void CountPacket(TimePoint arrival, int64_t distance) {
+    // An outage counts as one gap, and a reordered packet cancels the gap that it left.
+    gap_count_ += (distance > 1 ? 1 : 0) - (distance < 0 ? 1 : 0);
+    if (++packet_count_ < kMinWindowPackets || arrival < window_end_) return;
+    lossy_window_count_ = 2 * gap_count_ > packet_count_ ? lossy_window_count_ + 1 : 0;
+    packet_count_ = gap_count_ = 0;
+    window_end_ = arrival + kMinWindowDuration;
+  }
+
+  // One window may only hold the end of an outage on every link.
+  bool IsLossy() const { return lossy_window_count_ >= 2; }
+
+ private:
+  static constexpr int kMinWindowPackets = 12;
+  static constexpr Duration kMinWindowDuration = 250ms;
+
+  int packet_count_ = 0;
+  int gap_count_ = 0;
+  int lossy_window_count_ = 0;  // Consecutive ones.
+  TimePoint window_end_ = kDistantPast;
+};
+
+}  // namespace localemix

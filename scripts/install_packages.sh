@@ -32,6 +32,6 @@ DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "${mi
 # The services of these packages would otherwise start at the next boot.
 for package in "${missing_packages[@]}"; do
   case $package in
-    etcd-server | prometheus) /usr/sbin/update-rc.d "${package%-server}" disable ;;
+    etcd-server | janus | prometheus) /usr/sbin/update-rc.d "${package%-server}" disable ;;
   esac
 done

@@ -173,6 +173,8 @@ typedef struct localemix_status {
   uint32_t failover_count;
   uint32_t dropped_event_count;
   uint64_t rejected_packet_count; /* Malformed, forged or replayed. */
+  float microphone_level_db;      /* Of the last 20 ms, in any transmit mode: -127 to 0. */
+  bool is_transmitting;           /* The transmit mode passes the microphone now. */
 } localemix_status;
 
 LOCALEMIX_API localemix_result localemix_get_status(localemix_client* client,

@@ -39,7 +39,7 @@ typedef struct localemix_player_state {
 } localemix_player_state;
 
 typedef struct localemix_token_options {
-  /* 1 to 32 mixers, ideally one of each site, as "192.0.2.1:7000" or "[2001:db8::1]:7000". */
+  /* 1 to 32 mixers, ideally one of each site, as "192.0.2.1:7400" or "[2001:db8::1]:7400". */
   const char* const* bootstrap_addresses;
   size_t bootstrap_address_count;
   /* The time within which the client must connect. 0 selects 300. */

@@ -1,5 +1,7 @@
 #include "sdk/transmitter.h"
 
+#include <cmath>
+#include <numeric>
 #include <utility>
 
 namespace localemix {
@@ -28,6 +30,9 @@ void FadeOut(std::span<float> samples) {
 
 std::optional<EncodedVoice> Transmitter::EncodeFrame(MicrophoneFrame& frame) {
   if (!AdvanceSequence(frame.capture_time)) return std::nullopt;
+  power_ = std::transform_reduce(frame.samples.begin(), frame.samples.end(), frame.samples.begin(),
+                                 0.0F) /
+           kFrameSamples;
   const bool has_voice = detector_.DetectVoice(frame.samples);
   const TransmitMode mode = mode_;
   const bool was_active = std::exchange(
@@ -40,8 +45,18 @@ std::optional<EncodedVoice> Transmitter::EncodeFrame(MicrophoneFrame& frame) {
 }
 
 TimePoint Transmitter::GetNextPollTime(TimePoint now) const {
-  if (!capture_time_ || now - *capture_time_ > kMicrophoneTimeout) return kDistantFuture;
+  if (IsMicrophoneStopped(now)) return kDistantFuture;
   return std::max(now, *capture_time_ + 2 * kFrameDuration) + kPollInterval;
+}
+
+MicrophoneStatus Transmitter::GetMicrophoneStatus(TimePoint now) const {
+  const MicrophoneStatus silence;
+  if (IsMicrophoneStopped(now)) return silence;
+  return {std::max(10 * std::log10(power_), silence.level_db), is_active_};
+}
+
+bool Transmitter::IsMicrophoneStopped(TimePoint now) const {
+  return !capture_time_ || now - *capture_time_ > kMicrophoneTimeout;
 }
 
 bool Transmitter::AdvanceSequence(TimePoint capture_time) {

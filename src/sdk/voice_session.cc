@@ -100,7 +100,9 @@ localemix_status VoiceSession::GetStatus() {
           .handover_count = status.handovers,
           .failover_count = status.failovers,
           .dropped_event_count = output_.GetDroppedCount(),
-          .rejected_packet_count = rejected.malformed + rejected.forged + rejected.replayed};
+          .rejected_packet_count = rejected.malformed + rejected.forged + rejected.replayed,
+          .microphone_level_db = microphone_status_.level_db,
+          .is_transmitting = microphone_status_.is_transmitting};
 }
 
 void VoiceSession::RunNetworkThread() {
@@ -135,6 +137,7 @@ void VoiceSession::SendMicrophoneFrames() {
 TimePoint VoiceSession::PollClient() {
   const std::lock_guard lock(mutex_);
   const TimePoint now = ReadClientClock();
+  microphone_status_ = transmitter_.GetMicrophoneStatus(now);
   return std::min(client_.Poll(now), transmitter_.GetNextPollTime(now));
 }
 

@@ -75,6 +75,7 @@ class VoiceSession {
   Output output_;
   Client client_;
   float yaw_ = 0;
+  MicrophoneStatus microphone_status_;
   std::map<PlayerId, SpeakerSettings> speakers_;
 
   std::atomic<bool> is_stopping_ = false;

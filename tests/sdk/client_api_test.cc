@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "localemix/localemix.h"
+#include "net/clock.h"
 #include "net/udp_socket.h"
 #include "tests/protocol/test_credentials.h"
 #include "tests/sdk/api_matchers.h"
@@ -53,6 +54,23 @@ TEST_F(ClientApiTest, RefusesInvalidPoseVolumeAndUpdate) {
     EXPECT_THAT(localemix_set_speaker_volume(client, 1, value), FailsWith("volume"));
   }
   EXPECT_THAT(localemix_apply_update(client, config.token), FailsWith("expected \"lms1.\""));
+}
+
+TEST_F(ClientApiTest, StatusFollowsMicrophone) {
+  config.transmit_mode = LOCALEMIX_TRANSMIT_ON;
+  ASSERT_EQ(ConnectClient(), LOCALEMIX_OK);
+  const std::vector<float> samples(480, 0.5F);
+  localemix_status status{};
+  const auto is_transmitting = [&] {
+    localemix_get_status(client, &status);
+    return status.is_transmitting;
+  };
+  const auto push_block = [&] {
+    localemix_push_microphone(client, samples.data(), samples.size());
+    return is_transmitting() && status.microphone_level_db > -7;
+  };
+  EXPECT_TRUE(WaitUntil(push_block, 10s));
+  EXPECT_TRUE(WaitUntil(std::not_fn(is_transmitting), 10s));
 }
 
 TEST_F(ClientApiTest, AudioCallsWorkBeforeConnectionAndRefuseInvalidBlocks) {

@@ -42,6 +42,20 @@ TEST_F(TransmitterTest, SendsFrameInWhichWordStartsWithoutDelay) {
   EXPECT_EQ(SubmitFrame(std::span(vowel).first(48), 0.2F).value().capture_time, expected);
 }
 
+TEST_F(TransmitterTest, ReportsLevelInEveryModeAndSilenceAfterMicrophoneStops) {
+  const std::vector<float> half_scale(kFrameSamples, 0.5F);
+  for (const TransmitMode mode : {TransmitMode::kOff, TransmitMode::kOn}) {
+    transmitter.SetMode(mode);
+    SubmitFrame(half_scale);
+    const MicrophoneStatus status = transmitter.GetMicrophoneStatus(capture_time);
+    EXPECT_NEAR(status.level_db, -6.02, 0.2);
+    EXPECT_EQ(status.is_transmitting, mode == TransmitMode::kOn);
+  }
+  const MicrophoneStatus status = transmitter.GetMicrophoneStatus(capture_time + 1s);
+  EXPECT_EQ(status.level_db, -127);
+  EXPECT_FALSE(status.is_transmitting);
+}
+
 TEST_F(TransmitterTest, DetectsFricativeAtLevelOfNoise) {
   CountSentFrames(4s);
   ASSERT_FALSE(SubmitFrame());

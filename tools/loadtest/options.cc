@@ -67,6 +67,9 @@ void AddClusterOptions(CLI::App& app, LoadTestOptions& options) {
   app.option_defaults()->group("Cluster");
   app.add_option("--sites", options.sites, "Comma-separated cities with mixers (default: 12 sites)")
       ->delimiter(',');
+  app.add_option("--control-sites", options.control_sites,
+                 "Those with a controller and an etcd member (default: up to five)")
+      ->delimiter(',');
   app.add_option("--mixers-per-site", options.mixers_per_site, "Default: 2 to 10, by the players")
       ->check(CLI::Range(1, 100));
   app.add_option("--threads-per-mixer", options.threads_per_mixer,

@@ -25,6 +25,7 @@ struct LoadTestOptions {
   std::filesystem::path cities_file;
 
   std::vector<std::string> sites;
+  std::vector<std::string> control_sites;
   std::optional<uint32_t> mixers_per_site;
   std::optional<uint32_t> threads_per_mixer;
   std::optional<uint32_t> capacity;

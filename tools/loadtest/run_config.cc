@@ -137,6 +137,7 @@ Result<RunConfig> MakeRunConfig(const LoadTestOptions& options) {
                    .writes_spools = !options.record_directory.empty(),
                    .has_second_logins = options.has_random_faults};
   config.cluster.sites = SelectSites(options, config.matrix);
+  config.cluster.control_sites = options.control_sites;
   // The relay's port and the hosts' come first. A simulation binds none of them.
   if (options.is_simulated || !options.hosts.empty()) {
     config.cluster.first_port = options.base_port + 1 + options.hosts.size();

@@ -4,8 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "cli/admin_options.h"
-#include "cli/admin_output.h"
+#include "cli/request_command.h"
 #include "server/admin_api.h"
 #include "server/files.h"
 
@@ -13,87 +12,9 @@ namespace localemix {
 namespace {
 
 using enum HttpMethod;
-using Formatter = std::string (*)(const std::string& body);
 
 constexpr char kLinearizableDescription[] =
     "true (the default), or false to read a controller's copy, which needs no quorum";
-
-Result<> PrintResponse(const AdminOptions& options, const AdminHttpRequest& request,
-                       Formatter format_text = FormatFieldsAndTables) {
-  return SendAdminRequest(options, request).map([&](const std::string& body) {
-    fmt::print("{}", options.is_json ? FormatIndentedJson(body) : format_text(body));
-  });
-}
-
-// Declares a subcommand that sends one request. The controller validates the values.
-class RequestCommand {
- public:
-  RequestCommand(CLI::App& command, HttpMethod method, const std::string& path,
-                 Formatter format_text)
-      : command_(command), state_(std::make_shared<State>(State{path})) {
-    SetAction(command_, [options = AddAdminOptions(command_), state = state_, method, format_text] {
-      const std::string body = state->body.is_null() ? "" : state->body.dump();
-      return PrintResponse(*options, {method, state->path, body}, format_text);
-    });
-  }
-
-  // Adds a positional argument that replaces "{name}" in the path.
-  RequestCommand& AddPathArgument(const std::string& name, const std::string& description) {
-    const auto substitute = [state = state_, name](const std::string& value) {
-      state->path.replace(state->path.find('{' + name + '}'), name.size() + 2,
-                          EncodeUrlComponent(value));
-    };
-    command_.add_option_function<std::string>(name, substitute, description)->required();
-    return *this;
-  }
-
-  // Adds the flag --name for a query parameter.
-  RequestCommand& AddQueryOption(const std::string& name, const std::string& description) {
-    const auto append = [state = state_, name](const std::string& value) {
-      const char separator = state->path.find('?') == std::string::npos ? '?' : '&';
-      state->path += fmt::format("{}{}={}", separator, name, EncodeUrlComponent(value));
-    };
-    command_.add_option_function<std::string>("--" + name, append, description);
-    return *this;
-  }
-
-  // Adds a positional argument or a flag for a field of the body: --peer-address for peer_address.
-  template <typename T = std::string>
-  RequestCommand& AddField(const std::string& name, const std::string& description) {
-    std::string field = name.substr(name.find_first_not_of('-'));
-    std::replace(field.begin(), field.end(), '-', '_');
-    const auto assign = [state = state_, field](const T& value) { state->body[field] = value; };
-    command_.add_option_function<T>(name, assign, description)->required(name[0] != '-');
-    return *this;
-  }
-
-  RequestCommand& AddRequiredField(const std::string& name, const std::string& description) {
-    AddField(name, description);
-    command_.get_option(name)->required();
-    return *this;
-  }
-
-  RequestCommand& SetField(const std::string& field, const std::string& value) {
-    state_->body[field] = value;
-    return *this;
-  }
-
- private:
-  struct State {
-    std::string path;
-    nlohmann::json body;
-  };
-
-  CLI::App& command_;
-  std::shared_ptr<State> state_;
-};
-
-RequestCommand AddRequestCommand(CLI::App& parent, const std::string& name,
-                                 const std::string& description, HttpMethod method,
-                                 const std::string& path,
-                                 Formatter format_text = FormatFieldsAndTables) {
-  return {*parent.add_subcommand(name, description), method, path, format_text};
-}
 
 void AddQueryCommands(CLI::App& admin) {
   AddRequestCommand(admin, "status", "Show the leader, the solver and each mixer's load", kGet,
@@ -107,23 +28,6 @@ void AddQueryCommands(CLI::App& admin) {
       .AddQueryOption("linearizable", kLinearizableDescription)
       .AddQueryOption("first", "Lowest player ID to list")
       .AddQueryOption("limit", "Number of players to list; 1000 by default");
-}
-
-void AddModerationCommands(CLI::App& admin) {
-  const auto add_command = [&](const char* name, const char* description, HttpMethod method,
-                               const char* path) {
-    AddRequestCommand(admin, name, description, method, path)
-        .AddPathArgument("player", "Player ID");
-  };
-  add_command("mute", "Mute a player for everybody", kPut, "/v1/players/{player}/mute");
-  add_command("unmute", "Lift a mute", kDelete, "/v1/players/{player}/mute");
-  add_command("kick", "Disconnect a player and refuse the tokens issued so far", kPost,
-              "/v1/players/{player}/kick");
-  add_command("ban", "Disconnect a player and refuse every token", kPut,
-              "/v1/players/{player}/ban");
-  add_command("unban", "Lift a ban", kDelete, "/v1/players/{player}/ban");
-  add_command("clear-sanction", "Delete a player's mute, ban and kick", kDelete,
-              "/v1/sanctions/{player}");
 }
 
 void AddMemberCommands(CLI::App& admin) {
@@ -181,8 +85,7 @@ Result<> SaveBackup(const AdminOptions& options, const std::filesystem::path& fi
       SendAdminRequest(options, {kGet, fmt::format("/v1/backup?linearizable={}", is_linearizable)});
   if (!backup) return MakeError(backup.error());
   if (Result<> result = WriteFileAtomically(file, *backup); !result) return result;
-  const std::string summary = nlohmann::json{{"file", file}, {"size", backup->size()}}.dump();
-  fmt::print("{}", options.is_json ? FormatIndentedJson(summary) : FormatFieldsAndTables(summary));
+  PrintBody(options, nlohmann::json{{"file", file}, {"size", backup->size()}}.dump());
   return {};
 }
 

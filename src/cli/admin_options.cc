@@ -21,7 +21,7 @@ Result<std::filesystem::path> ResolveSecretFile(const AdminOptions& options,
 
 std::shared_ptr<AdminOptions> AddAdminOptions(CLI::App& command) {
   auto options = std::make_shared<AdminOptions>();
-  command.add_flag("--json", options->is_json, "Print JSON instead of text");
+  AddJsonFlag(command, options->is_json);
   AddStateDirectoryOption(command, options->state_directory);
   command
       .add_option("--controllers", options->controllers,
@@ -66,7 +66,7 @@ Result<std::string> ResolveAdminToken(const AdminOptions& options) {
       .map_error([](const std::string& error) { return "--admin-token-file: " + error; });
 }
 
-Result<std::string> SendAdminRequest(const AdminOptions& options, const AdminHttpRequest& request) {
+Result<AdminClient> CreateAdminClient(const AdminOptions& options) {
   const Result<std::vector<Address>> controllers = ResolveControllers(options);
   if (!controllers) return MakeError(controllers.error());
   const Result<std::string> token = ResolveAdminToken(options);
@@ -76,8 +76,13 @@ Result<std::string> SendAdminRequest(const AdminOptions& options, const AdminHtt
           ? ResolveSecretFile(options, options.ca_file, kCaCertificateFile)
           : std::filesystem::path();
   if (!ca_file) return MakeError("--ca-file: " + ca_file.error());
-  return AdminClient(*controllers, *token, *ca_file)
-      .SendRequest(request.method, request.path, request.body);
+  return AdminClient(*controllers, *token, *ca_file);
+}
+
+Result<std::string> SendAdminRequest(const AdminOptions& options, const AdminHttpRequest& request) {
+  return CreateAdminClient(options).and_then([&](AdminClient client) {
+    return client.SendRequest(request.method, request.path, request.body);
+  });
 }
 
 }  // namespace localemix

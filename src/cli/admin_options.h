@@ -21,6 +21,8 @@ std::shared_ptr<AdminOptions> AddAdminOptions(CLI::App& command);
 Result<std::vector<Address>> ResolveControllers(const AdminOptions& options);
 Result<std::string> ResolveAdminToken(const AdminOptions& options);
 
+Result<AdminClient> CreateAdminClient(const AdminOptions& options);
+
 struct AdminHttpRequest {
   HttpMethod method{};
   std::string path;

@@ -80,8 +80,10 @@ std::string FormatFieldsAndTables(const std::string& body) {
   std::vector<Row> fields;
   std::string tables;
   for (const auto& [key, value] : document.items()) {
-    if (value.is_array()) {
-      if (!value.empty()) tables += '\n' + FormatTable(value);
+    if (value == Json::array()) {
+      fields.push_back({key, "none"});
+    } else if (value.is_array()) {
+      tables += '\n' + FormatTable(value);
     } else if (value.is_object()) {
       for (const auto& field : value.items()) {
         fields.push_back({key + '.' + field.key(), FormatValue(field.value())});

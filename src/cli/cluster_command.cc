@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "server/cluster_supervisor.h"
 #include "server/host_directories.h"
 
@@ -18,6 +20,7 @@ struct DownOptions {
 struct InitOptions {
   std::filesystem::path directory;
   std::filesystem::path topology_file;
+  bool is_json = false;
 };
 
 Result<> EraseLocalCluster(const ClusterLayout& layout) {
@@ -56,7 +59,10 @@ Result<> InitializeCluster(const InitOptions& options) {
     for (const ProcessLayout& process : layout->processes) {
       directories.insert(GetHostDirectory(*layout, process));
     }
-    fmt::print("Copy each directory to /var/lib/localemix on its host:\n");
+    if (options.is_json) {
+      return fmt::print("{}\n", nlohmann::json{{"host_directories", directories}}.dump(2));
+    }
+    fmt::print("Copy the content of each directory into /var/lib/localemix on its host:\n");
     for (const auto& directory : directories) fmt::print("  {}\n", directory.string());
   });
 }
@@ -74,6 +80,7 @@ void AddClusterInitCommand(CLI::App& cluster) {
       *cluster.add_subcommand("init", "Write the secrets and configuration for several hosts");
   const auto options = std::make_shared<InitOptions>();
   AddStateDirectoryOption(command, options->directory);
+  AddJsonFlag(command, options->is_json);
   command.add_option("topology", options->topology_file, "TOML file with the sites and hosts")
       ->type_name("FILE")
       ->required();

@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
-#include "cli/admin_options.h"
 #include "cli/cluster_command.h"
+#include "cli/request_command.h"
 #include "net/socket_address.h"
 #include "server/cluster_resizing.h"
 #include "server/host_directories.h"
@@ -61,6 +61,17 @@ Result<> RegisterMixer(const ResizeOptions& options, const ProcessLayout& mixer,
   return {};
 }
 
+void PrintAddedMixer(const ClusterLayout& layout, const ProcessLayout& mixer,
+                     const AdminOptions& options) {
+  const nlohmann::ordered_json fields = {
+      {"name", mixer.name},
+      {"listen", FormatAddress(mixer.listen)},
+      {"http_listen", FormatAddress(mixer.http_listen)},
+      {"host_directory", GetHostDirectory(layout, mixer)},
+      {"unit", fmt::format("localemix-mixer@{}", ToInteger(mixer.node_id))}};
+  PrintBody(options, fields.dump());
+}
+
 Result<> AddMixer(const ResizeOptions& options, ClusterLayout layout) {
   const Result<Address> host = ResolveHost(options.host, 0);
   if (!host) return MakeError("--host: " + host.error());
@@ -69,12 +80,7 @@ Result<> AddMixer(const ResizeOptions& options, ClusterLayout layout) {
   const ProcessLayout mixer = PlanAddedMixer(layout, *node_id, options.site, *host);
   return RegisterMixer(options, mixer, layout.options.capacity)
       .and_then([&] { return WriteAddedMixer(layout, mixer); })
-      .map([&] {
-        fmt::print("Added {} on UDP port {} and TCP port {}.\n", mixer.name, mixer.listen.port,
-                   mixer.http_listen.port);
-        fmt::print("Copy {} to /var/lib/localemix on its host, and start localemix-mixer@{}.\n",
-                   GetHostDirectory(layout, mixer).string(), ToInteger(mixer.node_id));
-      });
+      .map([&] { PrintAddedMixer(layout, mixer, options.admin); });
 }
 
 Result<> RemoveMixer(const ResizeOptions& options, const ClusterLayout& layout) {
@@ -106,6 +112,9 @@ void AddClusterResizeCommands(CLI::App& cluster) {
   };
   CLI::App* add =
       add_command("add-mixer", "Add a mixer to a running cluster of several hosts", AddMixer);
+  add->footer(
+      "Then copy the content of host_directory into /var/lib/localemix, and start the unit.");
+  AddJsonFlag(*add, options->admin.is_json);
   add->add_option("--site", options->site, "Name of its site, which may be new")->required();
   add->add_option("--host", options->host, "Address of its host, which may be new")->required();
   add_command("remove-mixer", "Remove a stopped mixer from such a cluster", RemoveMixer)

@@ -79,7 +79,7 @@ void PrintTable(const ClusterLayout& layout, const std::vector<ProcessStatus>& s
 
 void AddStatusOptions(CLI::App& command, StatusOptions& options) {
   AddStateDirectoryOption(command, options.directory);
-  command.add_flag("--json", options.is_json, "Print JSON instead of a table");
+  AddJsonFlag(command, options.is_json);
 }
 
 Result<size_t> PrintClusterStatus(const StatusOptions& options) {

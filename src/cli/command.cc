@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "base/text.h"
+
 namespace localemix {
 
 void SetAction(CLI::App& command, std::function<Result<>()> action) {
@@ -20,6 +22,20 @@ void AddStateDirectoryOption(CLI::App& command, std::filesystem::path& directory
       ->envname("LOCALEMIX_STATE_DIRECTORY")
       ->type_name("DIRECTORY")
       ->default_str(directory.string());
+}
+
+void AddJsonFlag(CLI::App& command, bool& is_json) {
+  command.add_flag("--json", is_json, "Print JSON instead of text");
+}
+
+CLI::Validator MakeDecimalValidator() {
+  const auto normalize_text = [](std::string& text) -> std::string {
+    const std::optional<uint64_t> value = ParseInteger<uint64_t>(TrimText(text));
+    if (!value) return QuoteText(text) + " is not a 64-bit unsigned integer";
+    text = std::to_string(*value);
+    return "";
+  };
+  return {normalize_text, ""};
 }
 
 void AddConfigOption(CLI::App& command, ConfigOptions& options) {

@@ -19,6 +19,13 @@ void SetAction(CLI::App& command, std::function<Result<>()> action);
 // Adds --state-directory, the local cluster's directory (see LoadCluster), and sets its default.
 void AddStateDirectoryOption(CLI::App& command, std::filesystem::path& directory);
 
+// Adds --json.
+void AddJsonFlag(CLI::App& command, bool& is_json);
+
+// A transform for unsigned options. By itself, CLI11 wraps a negative number, saturates a large
+// one, and reads a leading zero as octal.
+CLI::Validator MakeDecimalValidator();
+
 struct ConfigOptions {
   std::filesystem::path file;
   std::map<std::string, std::string> overrides;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "net/clock.h"
 #include "server/cluster_supervisor.h"
 #include "server/host_directories.h"
@@ -14,31 +16,47 @@ struct RotateOptions {
   std::filesystem::path directory;
   int64_t activation_seconds = KeyRotation{}.activation_delay / 1s;
   int64_t overlap_seconds = KeyRotation{}.overlap / 1s;
+  bool is_json = false;
 };
+
+// Does nothing unless `cluster up` runs servers on this machine.
+Result<> ReloadLocalServers(const ClusterLayout& layout) {
+  if (!FindClusterSupervisor(layout.directory)) return {};
+  for (const ProcessLayout& process : layout.processes) {
+    const auto result = RequestProcessAction(layout, process, ProcessAction::kReload);
+    if (!result) return MakeError(result.error());
+  }
+  return {};
+}
+
+void PrintRotation(const RotateOptions& options, const ClusterLayout& layout, UnixTime now) {
+  const std::string token_keys_file = layout.GetSecretsDirectory() / kTokenKeysFile;
+  if (options.is_json) {
+    const int64_t signs_from = now.time_since_epoch() / 1s + options.activation_seconds;
+    const nlohmann::json fields = {{"new_keys_sign_from", signs_from},
+                                   {"old_keys_expire_at", signs_from + options.overlap_seconds},
+                                   {"token_keys_file", token_keys_file}};
+    return fmt::print("{}\n", fields.dump(2));
+  }
+  fmt::print("The new keys sign in {} s, and the old keys expire {} s later.\n",
+             options.activation_seconds, options.overlap_seconds);
+  fmt::print("Give {} to the game's backend.\n", token_keys_file);
+  if (HasHostDirectories(layout) || layout.options.hosts.size() > 1) {
+    fmt::print("Before they sign, copy {} and {} to every host, and reload its servers.\n",
+               kTokenKeysFile, kPeerKeysFile);
+  }
+}
 
 Result<> RotateClusterKeys(const RotateOptions& options) {
   const Result<ClusterLayout> layout = LoadCluster(options.directory);
   if (!layout) return MakeError(layout.error());
-  const std::filesystem::path secrets = layout->GetSecretsDirectory();
+  const UnixTime now = ReadWallClock();
   const KeyRotation rotation{options.activation_seconds * 1s, options.overlap_seconds * 1s};
-  if (auto result = RotateKeys(secrets, ReadWallClock(), rotation); !result) return result;
-  fmt::print("The new keys sign in {} s, and the old keys expire {} s later.\n",
-             options.activation_seconds, options.overlap_seconds);
-  fmt::print("Give {} to the game's backend.\n", (secrets / kTokenKeysFile).string());
-  if (HasHostDirectories(*layout)) {
-    if (auto result = WriteHostDirectories(*layout); !result) return result;
-  }
-  if (HasHostDirectories(*layout) || layout->options.hosts.size() > 1) {
-    fmt::print("Before they sign, copy {} and {} to every host, and reload its servers.\n",
-               kTokenKeysFile, kPeerKeysFile);
-  }
-  if (!FindClusterSupervisor(layout->directory)) return {};
-  for (const ProcessLayout& process : layout->processes) {
-    const auto result = RequestProcessAction(*layout, process, ProcessAction::kReload);
-    if (!result) return MakeError(result.error());
-  }
-  fmt::print("Told the servers of this machine to reload their keys.\n");
-  return {};
+  return RotateKeys(layout->GetSecretsDirectory(), now, rotation)
+      .and_then(
+          [&] { return HasHostDirectories(*layout) ? WriteHostDirectories(*layout) : Result<>(); })
+      .and_then([&] { return ReloadLocalServers(*layout); })
+      .map([&] { PrintRotation(options, *layout, now); });
 }
 
 }  // namespace
@@ -49,6 +67,7 @@ void AddKeysCommand(CLI::App& app) {
   const auto options = std::make_shared<RotateOptions>();
   const CLI::Range valid_seconds(int64_t{1}, std::chrono::years{1} / 1s);
   AddStateDirectoryOption(command, options->directory);
+  AddJsonFlag(command, options->is_json);
   command.option_defaults()->always_capture_default();
   command
       .add_option("--activation-seconds", options->activation_seconds,

@@ -11,14 +11,6 @@
 namespace localemix {
 namespace {
 
-// CLI11 would wrap a negative number, saturate a large one, and read a leading zero as octal.
-std::string NormalizeUnsigned(std::string& text) {
-  const std::optional<uint64_t> value = ParseInteger<uint64_t>(text);
-  if (!value) return QuoteText(text) + " is not a 64-bit unsigned integer";
-  text = std::to_string(*value);
-  return "";
-}
-
 Result<std::vector<Address>> FindBootstrapAddresses(const TokenOptions& options) {
   if (options.bootstrap_addresses.empty()) {
     return LoadCluster(options.state_directory).map(&ClusterLayout::GetBootstrapAddresses);
@@ -69,7 +61,7 @@ Result<std::string> SignText(const TokenOptions& options, const Function& sign) 
 }  // namespace
 
 CLI::App& AddTokenOptions(CLI::App& command, TokenOptions& options) {
-  const CLI::Validator decimal(NormalizeUnsigned, "");
+  const CLI::Validator decimal = MakeDecimalValidator();
   AddStateDirectoryOption(command, options.state_directory);
   CLI::App& group = *command.add_option_group("Token");
   group.add_option("--player-id", options.player_id, "The game's ID of the player")

@@ -153,6 +153,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void ReadBody() {
+    buffer_.reserve(buffer_.max_size());  // Beast otherwise reads 512 bytes at a time.
     VisitStream([&](auto& stream) {
       http::async_read(stream, buffer_, *parser_, StartRead(&Connection::CallHandler));
     });

@@ -51,6 +51,15 @@ TEST_F(AdminCommandTest, AddsDrainsAndRemovesASiteAndItsMixer) {
   EXPECT_EQ(map["world"]["hearing_range"], 25.5);
 }
 
+TEST_F(AdminCommandTest, SanctionsManyPlayersUnlessAnIdIsInvalid) {
+  EXPECT_THAT(RunAdmin("ban 1 2x 3", 105), HasSubstr(R"(player_id: "2x")"));
+  EXPECT_THAT(RunAdmin("sanctions"), ContainsRegex("sanctions +none"));
+  const json version = FetchJson("ban $(seq 300)");
+  const json map = FetchJson("map");
+  EXPECT_EQ(map["sanction_count"], 300);
+  EXPECT_EQ(map["digest"], version["digest"]);
+}
+
 TEST_F(AdminCommandTest, SurvivesTheLossOfTheLeadersSiteAndRefusesChangesWithoutAQuorum) {
   RunAdmin("ban 7");
   const NodeId leader = FetchJson("map")["leader"];

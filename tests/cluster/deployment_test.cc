@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "tests/cluster/cluster_fixture.h"
 
 namespace localemix {
@@ -19,8 +21,11 @@ class DeploymentTest : public ClusterFixture {
         threads_per_mixer = 2
         first_port = {})",
                                                                   ReserveFreeAddress().port)));
-    RunCommand("localemix cluster init topology.toml");
-    for (const char* host : {"127.0.0.2", "127.0.0.3", "127.0.0.4"}) StartHost(host);
+    const auto output =
+        nlohmann::json::parse(RunCommand("localemix cluster init topology.toml --json"));
+    for (const nlohmann::json& directory : output.at("host_directories")) {
+      StartHost(directory.get<std::filesystem::path>().filename());
+    }
     ASSERT_TRUE(WaitUntilReady());
   }
 
@@ -80,7 +85,7 @@ TEST_F(DeploymentTest, AddsAndRemovesAMixerInANewSite) {
 }
 
 TEST_F(DeploymentTest, StateDirectoryStaysUsableForAReplacedHost) {
-  RunCommand("localemix keys rotate");
+  EXPECT_THAT(RunCommand("localemix keys rotate --json"), HasSubstr(R"("new_keys_sign_from":)"));
   EXPECT_THAT(RunCommand("localemix cluster down --erase", 1), HasSubstr("ca.key"));
   RunCommand("cmp .localemix/secrets/peer.keys .localemix/hosts/127.0.0.3/secrets/peer.keys");
 }

@@ -5,7 +5,7 @@
 .NOTPARALLEL:
 
 JOBS ?= $(shell nproc)
-CTEST = ctest --output-on-failure --no-tests=error --timeout 600
+CTEST = ctest --output-on-failure --no-tests=error --timeout 600 --parallel $(JOBS)
 
 # $(call build_preset,PRESET,TARGETS)
 build_preset = cmake --preset $(1) --log-level=WARNING && \
@@ -34,14 +34,13 @@ format: test-packages node_modules/.package-lock.json
 
 test-unit: test-packages
 	$(call build_preset,asan,unit_tests)
-	$(CTEST) --test-dir build/asan --label-regex unit --parallel $(JOBS)
+	$(CTEST) --test-dir build/asan --label-regex unit
 
 test-threads: test-packages
 	$(call build_preset,tsan,net_test server_test cluster_test)
 	TSAN_OPTIONS=halt_on_error=1 $(CTEST) --test-dir build/tsan \
-	    --tests-regex '^(ThreadPool|EventLoop|HttpServer|ThreadedMixer)Test'
+	    --tests-regex '^(ThreadPool|EventLoop|HttpServer|Https|ThreadedMixer)Test'
 
-# These run in real time, so they run one at a time.
 test-processes: build-all node_modules/.package-lock.json
 	$(CTEST) --test-dir build/release --label-exclude unit
 

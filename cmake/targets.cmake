@@ -18,6 +18,9 @@ function(localemix_add_library name)
   target_link_libraries(localemix_${name} PUBLIC ${ARGN})
 endfunction()
 
+# CTest reserves this many cores for a test in real time. With fewer, it runs the test alone.
+set(LOCALEMIX_REAL_TIME_CORE_COUNT 4)
+
 # Defines the GoogleTest program <name>_test from the current directory. `label` is "unit" for
 # tests in virtual time, or "process" for tests that run real processes in real time.
 function(localemix_add_test name label)
@@ -27,9 +30,12 @@ function(localemix_add_test name label)
   target_link_libraries(${name}_test PRIVATE GTest::gmock_main ${ARGN})
   if(label STREQUAL "unit")
     add_dependencies(unit_tests ${name}_test)
+    set(core_count 1)
+  else()
+    set(core_count ${LOCALEMIX_REAL_TIME_CORE_COUNT})
   endif()
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES LABELS ${label} TIMEOUT 600)
+                       PROPERTIES LABELS ${label} PROCESSORS ${core_count} TIMEOUT 600)
 endfunction()
 
 # Adds every subdirectory of `parent` that has a CMakeLists.txt.

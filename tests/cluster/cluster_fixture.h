@@ -3,6 +3,7 @@
 #include "server/cluster_layout.h"
 #include "server/http_client.h"
 #include "server/secrets.h"
+#include "tests/support/free_address.h"
 #include "tests/support/program_fixture.h"
 
 namespace localemix {
@@ -15,11 +16,6 @@ inline std::string FetchMetrics(const ClusterLayout& layout, const ProcessLayout
                           .ca_file = layout.GetSecretsDirectory() / kCaCertificateFile})
       .value_or(HttpResponse{})
       .body;
-}
-
-// Returns the first of a range of ports that no other cluster takes until this thread ends.
-inline Address ReserveFreeAddress() {
-  return PlanCluster({}, "unused").value().processes[0].listen;
 }
 
 // Runs `localemix cluster up` in the foreground, so that no process outlives the test.

@@ -25,7 +25,7 @@ class PackagingTest : public ClusterFixture {
     ASSERT_TRUE(WriteFileAtomically(GetPath("CMakeLists.txt"),
                                     fmt::format(kProjectTemplate, import_commands)));
     RunCommand("cmake -G Ninja -B build " + flags);
-    const RunningProgram build = StartCommand("cmake --build build");
+    const RunningProgram build = StartCommand("cmake --build build --parallel 4");
     ASSERT_EQ(build.process.WaitForExit(8min), 0) << build.ReadOutput();
   }
 

@@ -5,9 +5,9 @@
 #include <nlohmann/json.hpp>
 
 #include "net/clock.h"
-#include "net/socket_address.h"
 #include "server/child_process.h"
 #include "server/files.h"
+#include "tests/support/free_address.h"
 #include "tests/support/temporary_directory.h"
 
 namespace localemix {
@@ -59,16 +59,6 @@ class CommandTest : public testing::Test {
   TemporaryDirectory directory_;
 };
 
-// Below the kernel's ephemeral ports, so that the range stays free.
-uint16_t FindFreePortRange(int port_count) {
-  int first_port = 10000 + getpid() % 500 * port_count;
-  for (int port = first_port; port < first_port + port_count; ++port) {
-    const Address address = MakeIpv4Address(INADDR_ANY, port);
-    if (!CanBind(address, SOCK_DGRAM) || !CanBind(address, SOCK_STREAM)) first_port = port + 1;
-  }
-  return first_port;
-}
-
 TEST_F(CommandTest, RealProcessesSurviveTheLossOfACityAndTheRecordReplays) {
   ASSERT_EQ(RunCommand(kSmallRun + Arguments{"--codec=opus", "--report", GetPath("report"), "--wav",
                                              GetPath("wav"), "--record", GetPath("record")}),
@@ -86,7 +76,7 @@ TEST_F(CommandTest, TwoHostsGiveOneReport) {
   ASSERT_TRUE(WriteFileAtomically(GetPath("secret"), std::string(32, 's')));
   const Arguments arguments =
       kSmallRun + Arguments{"--hosts=127.0.0.1,127.0.0.1", "--secret-file", GetPath("secret"),
-                            fmt::format("--base-port={}", FindFreePortRange(40))};
+                            fmt::format("--base-port={}", ReserveFreeAddress().port)};
   ChildProcess second_host = StartCommand(arguments + Arguments{"--host-index=1"});
   ASSERT_EQ(RunCommand(arguments + Arguments{"--host-index=0", "--report", GetPath("report")}), 0)
       << ReadOutput();

@@ -4,6 +4,8 @@
 
 #include <future>
 
+#include "tests/support/free_address.h"
+
 namespace localemix {
 namespace {
 
@@ -18,7 +20,7 @@ Result<size_t> SumHostNumbers(const HostConfig& config) {
 }
 
 TEST(HostBarrierTest, RefusesAnotherSecretOrRunAndStillAdmitsTheRightHost) {
-  const Address free_address = PlanCluster({.sites = {"A"}}, ".").value().processes[0].http_listen;
+  const Address free_address = ReserveFreeAddress();
   HostConfig config{
       .addresses = {free_address, free_address}, .secret = {1}, .run_description = "a"};
   auto first_host = std::async(std::launch::async, SumHostNumbers, config);

@@ -7,6 +7,7 @@
 
 #include "audio/tagged_codec.h"
 #include "benchmarks/mixing/benchmarks.h"
+#include "mixing/mix_encoder.h"
 #include "mixing/timeline.h"
 #include "net/thread_pool.h"
 
@@ -15,12 +16,23 @@ namespace {
 
 constexpr Slot kWarmUpSlots = CeilToSlot(TimePoint{300ms});
 
-class DiscardingOutput final : public MixOutput {
+// Encodes each mix, and discards it.
+class EncodingOutput final : public MixOutput {
  public:
-  void EmitMix(size_t, ListenerIndex, const Mix&, std::span<const ManifestEntry>) override {}
+  EncodingOutput(const MixEngineConfig& config, size_t player_count)
+      : config_(config), encoders_(player_count) {}
+
+  void EmitMix(size_t, ListenerIndex listener, const RenderedMix& mix) override {
+    std::array<uint8_t, kMaxMixPayloadSize> payload;
+    encoders_[listener].EncodeMix(config_, mix.samples, payload);
+  }
   void EmitCrowdUpdate(ListenerIndex, CrowdUpdate&) override {}
   void EmitNotice(ListenerIndex, const Notice&) override {}
   void FinishBatch(size_t) override {}
+
+ private:
+  MixEngineConfig config_;
+  std::vector<MixEncoder> encoders_;
 };
 
 class EngineDriver {
@@ -91,7 +103,7 @@ double GetHeapKibibytes() {
 void RunEngineBenchmark(const SpeechClips& speech, const MixEngineConfig& config,
                         const EngineWorkload& workload) {
   ThreadPool workers(workload.worker_count);
-  DiscardingOutput output;
+  EncodingOutput output(config, workload.group_count * workload.group_size);
   MixEngine engine(config, workers, output);
   const double idle_kibibytes = GetHeapKibibytes();
   EngineDriver driver(speech, config.codec, workload, engine);

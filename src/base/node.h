@@ -3,8 +3,10 @@
 // The boundary between the sans-I/O state machines and their drivers: the event loops on real
 // sockets, and the simulator.
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
+#include <optional>
 
 #include "base/address.h"
 #include "base/bytes.h"
@@ -14,6 +16,20 @@ namespace localemix {
 
 inline constexpr size_t kMaxDatagramSize = 1200;
 using DatagramBuffer = std::array<uint8_t, kMaxDatagramSize>;
+
+// Returns a prefix of `buffer`, which is empty if `datagram` does not fit.
+inline MutableByteView CopyDatagram(ByteView datagram, DatagramBuffer& buffer) {
+  if (datagram.size() > buffer.size()) return {};
+  return {buffer.data(), std::copy(datagram.begin(), datagram.end(), buffer.data())};
+}
+
+struct ReceivedDatagram {
+  TimePoint arrival{};  // When it reached the host.
+  Address source;
+  MutableByteView data;
+  // Set once Node::PrepareDatagram has authenticated and decrypted `data`: whose key it used.
+  std::optional<uint64_t> key_owner;
+};
 
 // Copies outgoing datagrams. The driver sends them, at the latest, when Node::Poll returns.
 class DatagramSink {
@@ -25,6 +41,8 @@ class DatagramSink {
 
   // Sends what is queued now, without waiting for Node::Poll to return.
   virtual void Flush() {}
+  // Returns the latest deadline of the datagrams that have expired since the previous call.
+  virtual std::optional<TimePoint> TakeMissedDeadline() { return std::nullopt; }
 
   void Send(const Address& destination, ByteView datagram) {
     SendBefore(destination, datagram, kDistantFuture);
@@ -40,8 +58,27 @@ class Node {
   // the next one. The driver calls Poll after each batch of datagrams.
   virtual void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) = 0;
 
+  // ReceiveDatagram in two steps. A driver may call the first from several threads at once, while
+  // it calls nothing else.
+  virtual void PrepareDatagram(ReceivedDatagram& /*datagram*/) const {}
+  virtual void ReceivePreparedDatagram(const ReceivedDatagram& datagram) {
+    ReceiveDatagram(datagram.arrival, datagram.source, datagram.data);
+  }
+
   // Does the work that is due and returns when more will be. `now` never decreases.
   virtual TimePoint Poll(TimePoint now) = 0;
+};
+
+// A Node that implements the two steps instead of ReceiveDatagram.
+class TwoStepNode : public Node {
+ public:
+  void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView data) final {
+    DatagramBuffer buffer;
+    ReceivedDatagram datagram{arrival, source, CopyDatagram(data, buffer)};
+    PrepareDatagram(datagram);
+    ReceivePreparedDatagram(datagram);
+  }
+  void ReceivePreparedDatagram(const ReceivedDatagram& datagram) override = 0;
 };
 
 }  // namespace localemix

@@ -5,6 +5,7 @@
 #include "lease/lease_holder.h"
 #include "mixer/client_link.h"
 #include "mixer/notice_queue.h"
+#include "mixer/pending_downlink.h"
 #include "mixer/pose_verifier.h"
 #include "protocol/preferences.h"
 
@@ -27,6 +28,8 @@ struct EmissionState {
   uint32_t token = 0;  // The token that `next_mix_sequence` counts under.
   uint32_t next_mix_sequence = 0;
   TimePoint last_emission_time = kDistantPast;
+  JobId last_job{};  // Sends the last emission, and owns `stream` until it has finished.
+  MixStream stream;
   TimePoint earliest_time = kDistantFuture;    // When an older login has been evicted.
   TimePoint subscribed_time = kDistantFuture;  // When the subscription was acknowledged.
   std::optional<Arrival> arrival;

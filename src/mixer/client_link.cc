@@ -3,28 +3,9 @@
 #include <algorithm>
 
 namespace localemix {
-namespace {
 
-// Upper bounds of the encoded sizes.
-constexpr size_t kMaxEntrySize = 32;
-constexpr size_t kManifestPartOverhead = 12;
-constexpr size_t kLengthPrefixGrowth = 1;
-
-// Encodes a prefix of `entries` that fits into `buffer`, and removes it from `entries`.
-ByteView TakeEntries(std::span<const ManifestEntry>& entries, MutableByteView buffer) {
-  Writer writer(buffer);
-  for (; !entries.empty() && writer.GetSize() + kMaxEntrySize <= buffer.size();
-       entries = entries.subspan(1)) {
-    writer.Write(entries.front());
-  }
-  return buffer.first(writer.GetSize());
-}
-
-}  // namespace
-
-tl::expected<void, PacketError> ClientLink::OpenUplink(ByteView datagram, DatagramBuffer& buffer,
-                                                       Uplink& uplink) {
-  const auto body = channel_.OpenPacket(datagram, buffer);
+tl::expected<void, PacketError> ClientLink::ReadUplink(ByteView datagram, Uplink& uplink) {
+  const auto body = channel_.AcceptPacket(datagram);
   if (!body) return tl::unexpected(body.error());
   if (!Deserialize(*body, uplink) || !IsValidPosition(uplink.pose.position) ||
       !IsValidPosition(uplink.pose.velocity) ||
@@ -54,56 +35,12 @@ void ClientLink::VerifyAddress(TimePoint now, const Address& source, uint32_t re
   const Downlink challenge{.timing = MakeTiming(now),
                            .path_challenge = challenge_,
                            .control = control_.MakeAcknowledgement()};
-  sink.Send(source, SealBody(PacketType::kDownlink, challenge, datagram));
-}
-
-void ClientLink::SendDownlink(TimePoint now, Downlink& downlink,
-                              std::span<const ManifestEntry> manifest, TimePoint deadline,
-                              DatagramSink& sink) {
-  downlink.timing = MakeTiming(now);
-  if (downlink.emission && downlink.emission->mix) downlink.emission->mix->lag += last_stamp_ - now;
-
-  DatagramBuffer entry_buffer;
-  if (downlink.emission && downlink.emission->manifest) {
-    downlink.emission->manifest->entry_count = manifest.size();
-    const size_t free_size = kMaxPacketBodySize - GetSerializedSize(downlink) - kLengthPrefixGrowth;
-    std::span<const ManifestEntry> remaining = manifest;
-    const ByteView entries = TakeEntries(remaining, MutableByteView(entry_buffer).first(free_size));
-    if (remaining.empty()) {
-      downlink.emission->manifest->entries = entries;
-    } else {
-      SendManifestParts(*downlink.emission, manifest, sink);
-    }
-  }
-  DatagramBuffer datagram;
-  sink.SendBefore(address_, SealBody(PacketType::kDownlink, downlink, datagram), deadline);
+  sink.Send(source, channel_.SealPacket(PacketType::kDownlink, Serialize(challenge), datagram));
 }
 
 LinkTiming ClientLink::MakeTiming(TimePoint now) {
   last_stamp_ = std::max(now, last_stamp_ + 1us);
   return clock_.MakeTiming(last_stamp_);
-}
-
-void ClientLink::SendManifestParts(Emission& emission, std::span<const ManifestEntry> manifest,
-                                   DatagramSink& sink) {
-  for (const ManifestEntry& entry : manifest)
-    emission.manifest->digest += DigestManifestEntry(entry);
-  DatagramBuffer entry_buffer;
-  DatagramBuffer datagram;
-  while (!manifest.empty()) {
-    const ManifestPart part{
-        emission.fencing_token, emission.mix_sequence,
-        TakeEntries(
-            manifest,
-            MutableByteView(entry_buffer).first(kMaxPacketBodySize - kManifestPartOverhead))};
-    sink.Send(address_, SealBody(PacketType::kManifest, part, datagram));
-  }
-}
-
-template <typename Body>
-ByteView ClientLink::SealBody(PacketType type, const Body& body, DatagramBuffer& datagram) {
-  DatagramBuffer plaintext;
-  return channel_.SealPacket(type, SerializeTo(body, plaintext).value(), datagram);
 }
 
 }  // namespace localemix

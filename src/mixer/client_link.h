@@ -1,8 +1,5 @@
 #pragma once
 
-#include <optional>
-#include <span>
-
 #include "protocol/control_channel.h"
 #include "protocol/control_messages.h"
 
@@ -14,9 +11,8 @@ class ClientLink {
   ClientLink(const SecureChannel& channel, const Address& address)
       : channel_(channel), address_(address) {}
 
-  // The views in `uplink` point into `buffer`.
-  tl::expected<void, PacketError> OpenUplink(ByteView datagram, DatagramBuffer& buffer,
-                                             Uplink& uplink);
+  // The channel has decrypted `datagram`. The views in `uplink` point into it.
+  tl::expected<void, PacketError> ReadUplink(ByteView datagram, Uplink& uplink);
   // Returns whether `uplink` is the newest so far.
   bool ReceiveTiming(TimePoint arrival, const Uplink& uplink);
   // Call when the newest uplink comes from a new `source`. Switches to it once its `response`
@@ -24,11 +20,12 @@ class ClientLink {
   void VerifyAddress(TimePoint now, const Address& source, uint32_t response, uint64_t secret,
                      DatagramSink& sink);
 
-  // Stamps and sends `downlink`. If its emission has a manifest, `manifest` supplies the entries.
-  void SendDownlink(TimePoint now, Downlink& downlink, std::span<const ManifestEntry> manifest,
-                    TimePoint deadline, DatagramSink& sink);
+  // Returns the timing of the next downlink packet, with a stamp that no other has.
+  LinkTiming MakeTiming(TimePoint now);
 
   void QueueMessage(const MixerMessage& message) { control_.QueueMessage(message); }
+  SecureChannel& GetChannel() { return channel_; }
+  const SecureChannel& GetChannel() const { return channel_; }
   ControlChannel& GetControlChannel() { return control_; }
   const ControlChannel& GetControlChannel() const { return control_; }
   const Address& GetAddress() const { return address_; }
@@ -36,12 +33,6 @@ class ClientLink {
   TimePoint GetLastSendTime() const { return last_stamp_; }
 
  private:
-  LinkTiming MakeTiming(TimePoint now);
-  void SendManifestParts(Emission& emission, std::span<const ManifestEntry> manifest,
-                         DatagramSink& sink);
-  template <typename Body>
-  ByteView SealBody(PacketType type, const Body& body, DatagramBuffer& datagram);
-
   SecureChannel channel_;
   ClockSync clock_;
   ControlChannel control_;

@@ -12,6 +12,27 @@ namespace {
 // predecessor, which must mix them before it releases.
 constexpr Duration kWarmUpTime = 200ms;
 constexpr Duration kControlResendMargin = 80ms;
+// Either takes about 0.1 ms, for which a worker is not available to the state machine's tasks.
+constexpr size_t kMixesPerJob = 2;
+constexpr size_t kPacketsPerJob = 12;
+
+Readiness GetReadiness(const MixerContext& context, const Attachment& attachment) {
+  const MixerStatus& status = context.status;
+  const bool is_ready = attachment.IsAdmitted() && !status.is_draining && !status.is_isolated &&
+                        context.now >= attachment.emission.subscribed_time + kWarmUpTime;
+  return Readiness::Pack(is_ready, context.roster.HasRecentFailure(context.now),
+                         context.network.GetPartitionSiteCount());
+}
+
+void SendPackets(std::span<PendingDownlink> packets, DatagramSink& sink) {
+  for (PendingDownlink& packet : packets) SendPendingDownlink(packet, sink);
+  sink.Flush();
+  const TimePoint missed_deadline = sink.TakeMissedDeadline().value_or(kDistantPast);
+  for (const PendingDownlink& packet : packets) {
+    if (packet.stream != nullptr && packet.deadline <= missed_deadline)
+      packet.stream->has_withheld_mix = true;
+  }
+}
 
 ControlSegment MakeControlSegment(TimePoint now, ClientLink& link, MutableByteView buffer) {
   return link.GetControlChannel().MakeSegment(
@@ -22,6 +43,16 @@ ControlSegment MakeControlSegment(TimePoint now, ClientLink& link, MutableByteVi
 
 TimePoint DownlinkSender::GetKeepaliveTime(TimePoint last_send_time) {
   return GetSlotTime(FloorToSlot(last_send_time + kKeepaliveInterval));
+}
+
+DownlinkSender::WorkerQueue::WorkerQueue(const MixerContext& context, size_t worker_index)
+    : batcher(context.workers, worker_index, [&context](auto packets, size_t sender_index) {
+        SendPackets(packets, *context.sinks[sender_index]);
+      }) {}
+
+DownlinkSender::DownlinkSender(const MixerContext& context) : context_(context) {
+  for (size_t index = 0; index < context.sinks.size(); ++index)
+    queues_.emplace_back(context, index);
 }
 
 TimePoint DownlinkSender::GetSendTime(const Attachment& attachment) {
@@ -35,63 +66,87 @@ TimePoint DownlinkSender::GetSendTime(const Attachment& attachment) {
                                                          : attachment.link.GetLastSendTime()));
 }
 
-void DownlinkSender::SendDuePackets(size_t worker_index, Attachment& attachment) {
+void DownlinkSender::QueueDuePackets(size_t worker_index, Attachment& attachment) {
   const TimePoint now = context_.now;
+  EmissionState& state = attachment.emission;
   while (GetSendTime(attachment) <= now) {
-    Downlink downlink;
-    if (attachment.emission.is_mixing &&
-        now >= GetKeepaliveTime(attachment.emission.last_emission_time)) {
-      AddEmission(attachment, downlink);
-    }
     ControlBuffer control_buffer;
-    downlink.control = MakeControlSegment(now, attachment.link, control_buffer);
-    SendDownlink(worker_index, attachment, downlink, {});
+    const ControlSegment control = MakeControlSegment(now, attachment.link, control_buffer);
+    PendingDownlink& packet = QueuePacket(worker_index, attachment, control);
+    if (state.is_mixing && now >= GetKeepaliveTime(state.last_emission_time))
+      AddEmission(worker_index, state, packet);
   }
 }
 
-void DownlinkSender::SendMix(size_t worker_index, Attachment& attachment, const Mix& mix,
-                             std::span<const ManifestEntry> manifest) {
-  Downlink downlink;
-  Emission& emission = AddEmission(attachment, downlink);
-  emission.mix = mix;
-  if (attachment.state.is_audited) emission.manifest.emplace();
+void DownlinkSender::QueueMix(size_t worker_index, Attachment& attachment, const RenderedMix& mix) {
+  ClientLink& link = attachment.link;
   ControlBuffer control_buffer;
-  const size_t free_size =
-      kMaxPacketBodySize -
-      std::min(GetSerializedSize(mix) + kMaxDownlinkOverhead, kMaxPacketBodySize);
-  downlink.control =
-      MakeControlSegment(context_.now, attachment.link,
-                         {control_buffer.data(), std::min(free_size, control_buffer.size())});
-  SendDownlink(worker_index, attachment, downlink, manifest);
+  const size_t used_size =
+      GetSerializedSize(mix.description) + kMaxMixPayloadSize + kMaxDownlinkOverhead;
+  const size_t free_size = kMaxPacketBodySize - std::min(used_size, kMaxPacketBodySize);
+  const ControlSegment control = MakeControlSegment(
+      context_.now, link, {control_buffer.data(), std::min(free_size, control_buffer.size())});
+  PendingDownlink& packet = QueuePacket(worker_index, attachment, control);
+  Emission& emission = AddEmission(worker_index, attachment.emission, packet);
+  emission.mix = mix.description;
+  emission.mix->lag += link.GetLastSendTime() - context_.now;
+  packet.stream = &attachment.emission.stream;
+  packet.encoding = context_.engine.GetEncoding();
+  packet.samples.assign(mix.samples.begin(), mix.samples.end());
+  ++queues_[worker_index].mix_count;
+  if (!attachment.state.is_audited) return;
+  emission.manifest.emplace().entry_count = mix.manifest.size();
+  packet.manifest.assign(mix.manifest.begin(), mix.manifest.end());
+  packet.manifest_sealer = link.GetChannel().ReservePackets(
+      PacketType::kManifest, CountManifestParts(mix.manifest.size()));
+}
+
+void DownlinkSender::PostPackets(size_t worker_index) {
+  WorkerQueue& queue = queues_[worker_index];
+  const JobId job = queue.batcher.PostItems();
+  for (EmissionState* state : queue.emitters) state->last_job = job;
+  queue.emitters.clear();
+  queue.mix_count = 0;
 }
 
 uint64_t DownlinkSender::GetSentPacketCount() const {
   uint64_t count = 0;
-  for (const WorkerCounter& counter : counters_) count += counter.sent_packets;
+  for (const WorkerQueue& queue : queues_) count += queue.sent_packets;
   return count;
 }
 
-Emission& DownlinkSender::AddEmission(Attachment& attachment, Downlink& downlink) const {
-  EmissionState& state = attachment.emission;
-  LOCALEMIX_CHECK(state.lease.CanEmit(context_.now) && state.token == state.lease.GetToken());
-  state.last_emission_time = context_.now;
-  return downlink.emission.emplace(Emission{state.token, state.next_mix_sequence++});
+PendingDownlink& DownlinkSender::QueuePacket(size_t worker_index, Attachment& attachment,
+                                             const ControlSegment& control) {
+  WorkerQueue& queue = queues_[worker_index];
+  if (queue.mix_count == kMixesPerJob || queue.batcher.GetItemCount() == kPacketsPerJob)
+    PostPackets(worker_index);
+  ++queue.sent_packets;
+  attachment.reply_time = kDistantFuture;
+
+  PendingDownlink& packet = queue.batcher.AddItem();
+  packet.control_messages.assign(control.messages.begin(), control.messages.end());
+  packet.sealer = attachment.link.GetChannel().ReservePackets(PacketType::kDownlink, 1);
+  packet.destination = attachment.link.GetAddress();
+  packet.deadline = kDistantFuture;
+  packet.stream = nullptr;
+  // Field by field, because a whole Downlink is large.
+  packet.downlink.timing = attachment.link.MakeTiming(context_.now);
+  packet.downlink.epoch = context_.cited_epoch;
+  packet.downlink.readiness = GetReadiness(context_, attachment);
+  packet.downlink.emission.reset();
+  packet.downlink.control = control;
+  return packet;
 }
 
-void DownlinkSender::SendDownlink(size_t worker_index, Attachment& attachment, Downlink& downlink,
-                                  std::span<const ManifestEntry> manifest) {
-  const MixerStatus& status = context_.status;
-  downlink.epoch = context_.cited_epoch;
-  const bool is_ready = attachment.IsAdmitted() && !status.is_draining && !status.is_isolated &&
-                        context_.now >= attachment.emission.subscribed_time + kWarmUpTime;
-  downlink.readiness = Readiness::Pack(is_ready, context_.roster.HasRecentFailure(context_.now),
-                                       context_.network.GetPartitionSiteCount());
-  const TimePoint deadline =
-      downlink.emission ? attachment.emission.lease.GetExpiry() : kDistantFuture;
-  attachment.link.SendDownlink(context_.now, downlink, manifest, deadline,
-                               *context_.sinks[worker_index]);
-  attachment.reply_time = kDistantFuture;
-  ++counters_[worker_index].sent_packets;
+Emission& DownlinkSender::AddEmission(size_t worker_index, EmissionState& state,
+                                      PendingDownlink& packet) {
+  LOCALEMIX_CHECK(state.lease.CanEmit(context_.now) && state.token == state.lease.GetToken());
+  // This keeps a listener's emissions in order, and stops the state machine if the workers lag.
+  context_.workers.WaitForJob(state.last_job, worker_index);
+  queues_[worker_index].emitters.push_back(&state);
+  state.last_emission_time = context_.now;
+  packet.deadline = state.lease.GetExpiry();
+  return packet.downlink.emission.emplace(Emission{state.token, state.next_mix_sequence++});
 }
 
 }  // namespace localemix

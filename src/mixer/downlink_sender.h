@@ -1,40 +1,48 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
+#include "base/job_batcher.h"
 #include "mixer/mixer_context.h"
 
 namespace localemix {
 
-// Builds a mixer's downlink packets. Workers may call it at once for different attachments.
+// Stamps a mixer's downlink packets, and leaves encoding, encryption and sending to background
+// jobs. Workers may call it at once for different attachments.
 class DownlinkSender {
  public:
   // When a packet must follow one sent at `last_send_time`. It is on the grid of slots, where the
   // mixer wakes anyway.
   static TimePoint GetKeepaliveTime(TimePoint last_send_time);
 
-  explicit DownlinkSender(const MixerContext& context)
-      : context_(context), counters_(context.sinks.size()) {}
+  explicit DownlinkSender(const MixerContext& context);
 
   // When a keepalive, a reply or a control message is next due.
   static TimePoint GetSendTime(const Attachment& attachment);
-  void SendDuePackets(size_t worker_index, Attachment& attachment);
-  void SendMix(size_t worker_index, Attachment& attachment, const Mix& mix,
-               std::span<const ManifestEntry> manifest);
+  void QueueDuePackets(size_t worker_index, Attachment& attachment);
+  void QueueMix(size_t worker_index, Attachment& attachment, const RenderedMix& mix);
+  // Call before another worker, or the state machine, uses the attachments of the queued packets.
+  void PostPackets(size_t worker_index);
 
   uint64_t GetSentPacketCount() const;
 
  private:
-  struct alignas(64) WorkerCounter {
+  struct alignas(64) WorkerQueue {
+    WorkerQueue(const MixerContext& context, size_t worker_index);
+
+    JobBatcher<PendingDownlink> batcher;
+    std::vector<EmissionState*> emitters;  // Of the queued packets.
+    size_t mix_count = 0;                  // Among the queued packets.
     uint64_t sent_packets = 0;
   };
 
-  Emission& AddEmission(Attachment& attachment, Downlink& downlink) const;
-  void SendDownlink(size_t worker_index, Attachment& attachment, Downlink& downlink,
-                    std::span<const ManifestEntry> manifest);
+  PendingDownlink& QueuePacket(size_t worker_index, Attachment& attachment,
+                               const ControlSegment& control);
+  Emission& AddEmission(size_t worker_index, EmissionState& state, PendingDownlink& packet);
 
   const MixerContext& context_;
-  std::vector<WorkerCounter> counters_;
+  std::deque<WorkerQueue> queues_;
 };
 
 }  // namespace localemix

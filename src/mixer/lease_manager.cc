@@ -106,6 +106,7 @@ void LeaseManager::UpdateMixing(Attachment& attachment) {
   } else {
     StopMixing(attachment);
   }
+  ReportWithheldMix(attachment);
   TrackSubscription(attachment);
 }
 
@@ -119,6 +120,7 @@ void LeaseManager::StopMixing(Attachment& attachment) {
   if (!std::exchange(state.is_mixing, false)) return;
   --context_.status.listener_count;
   context_.engine.PauseMixing(attachment.index);
+  context_.workers.WaitForJob(state.last_job, 0);
 }
 
 void LeaseManager::AbandonLease(Attachment& attachment) {
@@ -154,6 +156,10 @@ void LeaseManager::AttemptRelease(Attachment& attachment) {
 }
 
 void LeaseManager::ReportWithheldMix(Attachment& attachment) const {
+  EmissionState& state = attachment.emission;
+  if (!context_.workers.HasFinished(state.last_job) ||
+      !std::exchange(state.stream.has_withheld_mix, false))
+    return;
   const TimePoint now = context_.now;
   if (now > context_.engine.GetLastVoiceTime(attachment.index) + kMaxBacklog) return;
   attachment.notices.AddNotice({NoticeReason::kIncomplete, now - kIncompleteLookBack, now});
@@ -179,6 +185,8 @@ void LeaseManager::AdoptToken(Attachment& attachment) {
   EmissionState& state = attachment.emission;
   state.token = state.lease.GetToken();
   state.next_mix_sequence = 0;
+  context_.workers.WaitForJob(state.last_job, 0);
+  state.stream.encoder = {};
   state.last_emission_time = kDistantPast;
   state.successor.reset();
   // An offer that is still in flight must not match the next redirect.

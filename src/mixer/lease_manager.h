@@ -19,15 +19,16 @@ class LeaseManager {
   void UpdateMixing(Attachment& attachment);
   // When UpdateMixing must run, to stop mixing before the lease ends.
   static TimePoint GetStopTime(const Attachment& attachment);
+  // Returns once the last emission has left.
   void StopMixing(Attachment& attachment);
   // The client has withdrawn its listener, so the state needed to resume under this token is lost.
   void AbandonLease(Attachment& attachment);
   // Releases the lease to the offered successor, if this is a good moment.
   void AttemptRelease(Attachment& attachment);
-  // The lease ended between mixing and sending, so the cursors are past frames that nobody heard.
-  void ReportWithheldMix(Attachment& attachment) const;
 
  private:
+  // If the lease ended between mixing and sending, the cursors are past frames that nobody heard.
+  void ReportWithheldMix(Attachment& attachment) const;
   bool IsReleaseDue(const Attachment& attachment) const;
   void AdoptToken(Attachment& attachment);
   void TrackSubscription(Attachment& attachment);

@@ -15,7 +15,6 @@ namespace {
 constexpr Duration kMinRejoinTime = 800ms;
 constexpr Duration kStatusInterval = 100ms;
 constexpr Duration kNoticeInterval = 100ms;
-constexpr size_t kAttachmentsPerSendTask = 24;
 // A client that acknowledges nothing is dropped before its queue grows further.
 constexpr size_t kMaxControlBacklog = 8192;
 
@@ -25,26 +24,28 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
  public:
   Impl(const MixerConfig& config, WorkerPool& workers, std::vector<DatagramSink*> sinks,
        EpochStore& epoch_store)
-      : workers_(workers), context_(config, workers, std::move(sinks), epoch_store, *this, *this) {}
+      : context_(config, workers, std::move(sinks), epoch_store, *this, *this) {}
 
-  void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) {
-    context_.now = std::max(context_.now, arrival);
-    if (PeekPacketType(datagram) == PacketType::kPeer)
-      return context_.network.ReceiveDatagram(arrival, source, datagram);
+  void PrepareDatagram(ReceivedDatagram& datagram) const {
+    const std::optional<PacketType> type = PeekPacketType(datagram.data);
+    if (type == PacketType::kPeer) context_.network.PrepareDatagram(datagram);
+    if (type == PacketType::kUplink) receiver_.DecryptUplink(datagram);
+  }
+
+  void ReceivePreparedDatagram(const ReceivedDatagram& datagram) {
+    context_.now = std::max(context_.now, datagram.arrival);
+    if (PeekPacketType(datagram.data) == PacketType::kPeer)
+      return context_.network.ReceivePreparedDatagram(datagram);
     if (!context_.self) return;
 
     ++context_.status.received_client_packets;
-    const std::optional<PacketHeader> header = PeekPacketHeader(datagram);
+    const std::optional<PacketHeader> header = PeekPacketHeader(datagram.data);
     if (header && header->type == PacketType::kHello) {
-      admission_.ReceiveHello(arrival, source, datagram);
-    } else if (!header || header->type != PacketType::kUplink) {
-      context_.status.dropped_client_packets.CountError(PacketError::kMalformed);
-    } else if (Attachment* attachment =
-                   context_.attachments.FindAttachment(header->connection_id)) {
-      receiver_.ReceiveUplink(arrival, source, *attachment, datagram);
+      admission_.ReceiveHello(datagram.arrival, datagram.source, datagram.data);
+    } else if (header && header->type == PacketType::kUplink) {
+      receiver_.ReceiveUplink(datagram);
     } else {
-      // No key authenticates a packet of an unknown or closed attachment.
-      context_.status.dropped_client_packets.CountError(PacketError::kForged);
+      context_.status.dropped_client_packets.CountError(PacketError::kMalformed);
     }
   }
 
@@ -73,13 +74,6 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   void SetUtilization(TimePoint now, double utilization) {
     context_.engine.SetUtilization(now, utilization);
     reporter_.SetUtilization(utilization);
-  }
-
-  void ReportMissedDeadline(TimePoint deadline) {
-    context_.attachments.ForEachAttachment([&](Attachment& attachment) {
-      if (attachment.emission.is_mixing && attachment.emission.lease.GetExpiry() <= deadline)
-        leases_.ReportWithheldMix(attachment);
-    });
   }
 
   void SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys) {
@@ -120,9 +114,8 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     if (!IsSanctioned(record)) context_.engine.InsertSpurtRecord(arrival, record);
   }
 
-  void EmitMix(size_t worker_index, ListenerIndex listener, const Mix& mix,
-               std::span<const ManifestEntry> manifest) override {
-    sender_.SendMix(worker_index, context_.attachments.GetAttachment(listener), mix, manifest);
+  void EmitMix(size_t worker_index, ListenerIndex listener, const RenderedMix& mix) override {
+    sender_.QueueMix(worker_index, context_.attachments.GetAttachment(listener), mix);
   }
 
   void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) override {
@@ -135,7 +128,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     context_.attachments.GetAttachment(listener).notices.AddNotice(notice);
   }
 
-  void FinishBatch(size_t worker_index) override { context_.sinks[worker_index]->Flush(); }
+  void FinishBatch(size_t worker_index) override { sender_.PostPackets(worker_index); }
 
   void ApplyMap() {
     const LocaleMap& map = context_.GetMap();
@@ -215,24 +208,17 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
 
   // Runs after the mixing, because a mix makes a keepalive unnecessary.
   void SendDuePackets() {
-    if (serviced_.empty()) return;
-    const size_t task_count = std::max<size_t>(serviced_.size() / kAttachmentsPerSendTask, 1);
-    workers_.RunTasks(task_count, [&](size_t task_index, size_t worker_index) {
-      for (size_t index = task_index; index < serviced_.size(); index += task_count) {
-        QueueNotices(*serviced_[index]);
-        sender_.SendDuePackets(worker_index, *serviced_[index]);
-      }
-      context_.sinks[worker_index]->Flush();
-    });
     for (Attachment* attachment : serviced_) {
+      QueueNotices(*attachment);
+      sender_.QueueDuePackets(0, *attachment);
       context_.attachments.ScheduleService(
           *attachment, std::min({DownlinkSender::GetSendTime(*attachment),
                                  LeaseManager::GetStopTime(*attachment), attachment->expiry_time}));
     }
+    sender_.PostPackets(0);
     serviced_.clear();
   }
 
-  WorkerPool& workers_;
   MixerContext context_;
   IngressSelector ingress_selector_;
   LeaseManager leases_{context_};
@@ -254,8 +240,9 @@ Mixer::Mixer(const MixerConfig& config, WorkerPool& workers, std::vector<Datagra
     : impl_(std::make_unique<Impl>(config, workers, std::move(sinks), epoch_store)) {}
 Mixer::~Mixer() = default;
 
-void Mixer::ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) {
-  impl_->ReceiveDatagram(arrival, source, datagram);
+void Mixer::PrepareDatagram(ReceivedDatagram& datagram) const { impl_->PrepareDatagram(datagram); }
+void Mixer::ReceivePreparedDatagram(const ReceivedDatagram& datagram) {
+  impl_->ReceivePreparedDatagram(datagram);
 }
 TimePoint Mixer::Poll(TimePoint now) { return impl_->Poll(now); }
 void Mixer::SetUtilization(TimePoint now, double utilization) {
@@ -264,7 +251,6 @@ void Mixer::SetUtilization(TimePoint now, double utilization) {
 void Mixer::SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys) {
   impl_->SetKeys(token_keys, peer_keys);
 }
-void Mixer::ReportMissedDeadline(TimePoint deadline) { impl_->ReportMissedDeadline(deadline); }
 void Mixer::StartDrain() { impl_->StartDrain(); }
 MixerStatus Mixer::GetStatus() const { return impl_->GetStatus(); }
 const LocaleMap& Mixer::GetMap() const { return impl_->GetMap(); }

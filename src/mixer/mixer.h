@@ -49,20 +49,19 @@ struct MixerStatus {
 };
 
 // The mixer's state machine.
-class Mixer : public Node {
+class Mixer : public TwoStepNode {
  public:
   // `sinks` has one element for each worker. Every reference outlives the mixer.
   Mixer(const MixerConfig& config, WorkerPool& workers, std::vector<DatagramSink*> sinks,
         EpochStore& epoch_store);
   ~Mixer() override;
 
-  void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) override;
+  void PrepareDatagram(ReceivedDatagram& datagram) const override;
+  void ReceivePreparedDatagram(const ReceivedDatagram& datagram) override;
   TimePoint Poll(TimePoint now) override;
 
   // The busy share of the driver's time. Call about every 100 ms.
   void SetUtilization(TimePoint now, double utilization);
-  // Call after a Poll in which a sink dropped datagrams, with the latest of their deadlines.
-  void ReportMissedDeadline(TimePoint deadline);
   void SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys);
   // Hands every listener over and refuses new ones. Finished when `is_drained`.
   void StartDrain();

@@ -12,14 +12,15 @@ namespace localemix {
 
 // The state that all parts of one mixer share.
 struct MixerContext {
-  MixerContext(const MixerConfig& mixer_config, WorkerPool& workers,
+  MixerContext(const MixerConfig& mixer_config, WorkerPool& worker_pool,
                std::vector<DatagramSink*> worker_sinks, EpochStore& epoch_store,
                RouterOutput& router_output, MixOutput& mix_output)
       : config(mixer_config),
+        workers(worker_pool),
         sinks(std::move(worker_sinks)),
         random(config.seed),
         network({config.node_id, config.peer_keys, config.clock_origin, random(), config.cipher},
-                *sinks[0]),
+                workers, sinks),
         follower(config.controllers, network, epoch_store, random()),
         router(config.node_id, network, router_output),
         engine(config.engine, workers, mix_output) {}
@@ -40,7 +41,8 @@ struct MixerContext {
   }
 
   MixerConfig config;
-  std::vector<DatagramSink*> sinks;  // Outside a parallel section, use the first.
+  WorkerPool& workers;
+  std::vector<DatagramSink*> sinks;  // By worker.
   Random random;
   PeerNetwork network;
   MapFollower follower;

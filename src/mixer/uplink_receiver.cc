@@ -16,14 +16,32 @@ Interest ToInterest(AttachmentRole role) {
 
 }  // namespace
 
-void UplinkReceiver::ReceiveUplink(TimePoint arrival, const Address& source, Attachment& attachment,
-                                   ByteView datagram) {
-  ClientLink& link = attachment.link;
-  DatagramBuffer plaintext;
+void UplinkReceiver::DecryptUplink(ReceivedDatagram& datagram) const {
+  const Attachment* attachment = FindAttachment(datagram.data);
+  if (attachment != nullptr && attachment->link.GetChannel().DecryptInPlace(datagram.data))
+    datagram.key_owner = ToInteger(attachment->attachment_id);
+}
+
+void UplinkReceiver::ReceiveUplink(const ReceivedDatagram& datagram) {
+  PacketErrorCounts& dropped_packets = context_.status.dropped_client_packets;
+  // Since the decryption, the connection ID may have passed to another attachment.
+  Attachment* attachment = FindAttachment(datagram.data);
+  if (attachment == nullptr || datagram.key_owner != ToInteger(attachment->attachment_id))
+    return dropped_packets.CountError(PacketError::kForged);
   Uplink uplink;
-  if (const auto opened = link.OpenUplink(datagram, plaintext, uplink); !opened) {
-    return context_.status.dropped_client_packets.CountError(opened.error());
-  }
+  if (const auto result = attachment->link.ReadUplink(datagram.data, uplink); !result)
+    return dropped_packets.CountError(result.error());
+  ApplyUplink(datagram.arrival, datagram.source, *attachment, uplink);
+}
+
+Attachment* UplinkReceiver::FindAttachment(ByteView datagram) const {
+  const std::optional<PacketHeader> header = PeekPacketHeader(datagram);
+  return header ? context_.attachments.FindAttachment(header->connection_id) : nullptr;
+}
+
+void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attachment& attachment,
+                                 const Uplink& uplink) {
+  ClientLink& link = attachment.link;
   if (uplink.role == AttachmentRole::kClosing) return RemoveAttachment(attachment);
   if (!attachment.packet_limiter.AdmitEvent(arrival)) {
     ++context_.status.rate_limited_packets;

@@ -15,11 +15,15 @@ class UplinkReceiver {
         admission_(admission),
         ingress_selector_(ingress_selector) {}
 
-  void ReceiveUplink(TimePoint arrival, const Address& source, Attachment& attachment,
-                     ByteView datagram);
+  // The two steps of Node::ReceiveDatagram, for a packet of type kUplink.
+  void DecryptUplink(ReceivedDatagram& datagram) const;
+  void ReceiveUplink(const ReceivedDatagram& datagram);
   void RemoveAttachment(Attachment& attachment);
 
  private:
+  Attachment* FindAttachment(ByteView datagram) const;
+  void ApplyUplink(TimePoint arrival, const Address& source, Attachment& attachment,
+                   const Uplink& uplink);
   void SetRole(Attachment& attachment, AttachmentRole role);
   void UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink);
   void PropagatePose(const Attachment& attachment);

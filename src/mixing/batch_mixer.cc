@@ -1,16 +1,10 @@
 #include "mixing/batch_mixer.h"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
-
-#include "audio/tagged_codec.h"
 
 namespace localemix {
 namespace {
-
-// Each halving of the mix length needs this many more bit/s for the same quality.
-constexpr int kShortMixBitrate = 16000;
 
 Head LocateHead(const VerifiedPose& pose, TimePoint time) {
   return {ExtrapolatePosition(pose, time), std::cos(pose.pose.yaw), std::sin(pose.pose.yaw)};
@@ -125,32 +119,11 @@ void BatchMixer::EmitMix(PendingMix& pending, const float* left, const float* ri
   const Duration duration = listener.window.length * kSlotDuration;
   const std::span samples(stereo_.data(), 2 * sample_count);
   listener.limiter.LimitSamples(samples, InterleaveChannels(left, right, samples), duration);
-  pending.mix.payload = EncodeMix(listener, samples, duration);
   listener.timeline_end = listener.window.slot + listener.window.length;
   listener.resume_filter.ExpireCursors(context_.now);
   ++counters_.encoded_mixes;
   counters_.encoded_slots += listener.window.length;
-  context_.output.EmitMix(worker_index_, listener.index, pending.mix, pending.manifest);
-}
-
-ByteView BatchMixer::EncodeMix(MixListener& listener, std::span<const float> samples,
-                               Duration duration) {
-  const MixEngineConfig& config = context_.config;
-  const int halving_count = std::countr_zero<uint64_t>(kFrameDuration / duration);
-  const int bitrate = config.bitrate + halving_count * kShortMixBitrate;
-  if (config.codec == Codec::kTagged) {
-    const size_t size = duration * (bitrate / 8) / 1s;
-    const std::span payload(payload_.data(), std::clamp(size, kFingerprintSize, payload_.size()));
-    EncodeTaggedMix(samples, payload);
-    return payload;
-  }
-  if (!listener.encoder) {
-    listener.encoder.emplace(
-        EncoderSettings{.channel_count = 2, .sample_rate = config.sample_rate});
-  }
-  listener.encoder->SetComplexity(std::min(config.complexity, context_.limits.max_complexity));
-  listener.encoder->SetBitrate(bitrate);
-  return listener.encoder->Encode(samples, payload_);
+  context_.output.EmitMix(worker_index_, listener.index, {pending.mix, samples, pending.manifest});
 }
 
 }  // namespace localemix

@@ -8,7 +8,7 @@
 
 namespace localemix {
 
-// One worker's pipeline: scene, gains, kernel, ear cues, limiter and encoder.
+// One worker's pipeline: scene, gains, kernel, ear cues and limiter.
 class BatchMixer {
  public:
   // The listeners that share one pass of the kernel over a scene's samples.
@@ -39,7 +39,6 @@ class BatchMixer {
                      MatrixView output) const;
   void AddRamps(const Scene& scene, size_t ramp_size, MatrixView channels);
   void EmitMix(PendingMix& pending, const float* left, const float* right, size_t sample_count);
-  ByteView EncodeMix(MixListener& listener, std::span<const float> samples, Duration duration);
 
   const MixContext& context_;
   size_t worker_index_;
@@ -57,7 +56,6 @@ class BatchMixer {
   AlignedSamples ramps_;
 
   AlignedSamples stereo_;
-  std::array<uint8_t, kMaxMixPayloadSize> payload_{};
 };
 
 }  // namespace localemix

@@ -12,7 +12,7 @@ void DecodeQueue::RequestFrames(Speaker& speaker, size_t frame_count) {
 }
 
 void DecodeQueue::DecodeFrames() {
-  RunInChunks(workers_, std::span<Speaker* const>(requested_), kSpeakersPerTask,
+  RunInChunks(workers_, std::span<Speaker* const>(requested_), kSpeakersPerTask, kSpeakersPerWorker,
               [&](std::span<Speaker* const> speakers, size_t worker_index) {
                 for (Speaker* speaker : speakers) {
                   const size_t frame_count = std::exchange(speaker->requested_frame_count, 0);

@@ -21,7 +21,8 @@ class DecodeQueue {
   void AddCounters(MixEngineCounters& counters) const;
 
  private:
-  static constexpr size_t kSpeakersPerTask = 3;
+  static constexpr size_t kSpeakersPerTask = 2;
+  static constexpr size_t kSpeakersPerWorker = 8;
 
   SpeakerTable& speakers_;
   WorkerPool& workers_;

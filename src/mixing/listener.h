@@ -41,7 +41,6 @@ struct MixListener {
 
   MixLengthPolicy length_policy;
   Limiter limiter;
-  std::optional<AudioEncoder> encoder;  // Created for its first mix.
 
   // Ignores a volume that is NaN or out of bounds.
   void SetSettings(const ListenerSettings& new_settings);

@@ -23,10 +23,10 @@ constexpr Slot kMaxSlotsPerPoll = kSlotsPerFrame / 2;
 constexpr size_t kBacklogPairsPerWorker = 2000;
 // Under overload, a queue that is longer than this many Polls gets only one frame of each backlog.
 constexpr size_t kMaxBacklogPolls = 8;
-// The mixes of one task are sent together, so the first waits for the encoding of the others.
 constexpr size_t kMaxListenersPerTask = 16;
 constexpr size_t kMinListenersPerTask = 4;  // They fill one tile of the kernel.
 constexpr size_t kMinTasksPerWorker = 2;
+constexpr size_t kListenersPerWorker = 16;
 
 bool IsValidFrame(TimePoint arrival, const VoiceFrame& frame) {
   return frame.payload.size() <= kMaxVoicePayloadSize && IsFinitePose(frame.pose) &&
@@ -58,6 +58,12 @@ class MixEngine::Impl {
   }
 
   bool IsOverloaded() const { return ladder_.IsOverloaded(); }
+
+  MixEngineConfig GetEncoding() const {
+    MixEngineConfig config = context_.config;
+    config.complexity = std::min(config.complexity, context_.limits.max_complexity);
+    return config;
+  }
 
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
     using InsertResult = JitterBuffer::InsertResult;
@@ -188,7 +194,6 @@ class MixEngine::Impl {
     PauseMixing(listener.index);
     listener.paused_slot.reset();
     listener.crowd_ages = {};
-    listener.encoder.reset();  // The client starts a new decoder with each lease.
   }
 
   // Requests the frames that nobody was near when they fell due, and that `listener` now may be.
@@ -223,10 +228,11 @@ class MixEngine::Impl {
     const size_t share = listeners.size() / (kMinTasksPerWorker * batch_mixers_.size());
     const size_t task_size =
         RoundUp(std::clamp<size_t>(share, 1, kMaxListenersPerTask), kMinListenersPerTask);
-    RunInChunks(workers_, listeners, task_size, [&](auto batch, size_t worker_index) {
-      batch_mixers_[worker_index].MixListeners(batch);
-      context_.output.FinishBatch(worker_index);
-    });
+    RunInChunks(workers_, listeners, task_size, kListenersPerWorker,
+                [&](auto batch, size_t worker_index) {
+                  batch_mixers_[worker_index].MixListeners(batch);
+                  context_.output.FinishBatch(worker_index);
+                });
     scheduler_.FinishSlot();
   }
 
@@ -285,11 +291,12 @@ class MixEngine::Impl {
     const auto is_mixing = [](const auto& entry) {
       return entry && entry->state != State::kStopped;
     };
-    RunInChunks(workers_, std::span(listeners_), kMaxListenersPerTask, [&](auto batch, size_t) {
-      for (const auto& listener : batch) {
-        if (is_mixing(listener)) ReportSkippedFrames(context_, *listener);
-      }
-    });
+    RunInChunks(workers_, std::span(listeners_), kMaxListenersPerTask, kListenersPerWorker,
+                [&](auto batch, size_t) {
+                  for (const auto& listener : batch) {
+                    if (is_mixing(listener)) ReportSkippedFrames(context_, *listener);
+                  }
+                });
     for (const auto& listener : listeners_) {
       if (is_mixing(listener)) scheduler_.SetState(*listener, State::kSilent);
     }
@@ -322,6 +329,8 @@ void MixEngine::SetUtilization(TimePoint now, double utilization) {
 }
 
 bool MixEngine::IsOverloaded() const { return impl_->IsOverloaded(); }
+
+MixEngineConfig MixEngine::GetEncoding() const { return impl_->GetEncoding(); }
 
 void MixEngine::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
   impl_->InsertFrame(arrival, frame);

@@ -31,14 +31,20 @@ struct ListenerSettings {
   std::vector<SpeakerVolume> volumes;  // Muted and blocked speakers have volume 0.
 };
 
+// A mix that is ready for its listener's MixEncoder.
+struct RenderedMix {
+  const Mix& description;                   // Without a payload.
+  std::span<const float> samples;           // Interleaved stereo.
+  std::span<const ManifestEntry> manifest;  // Empty unless the listener is audited.
+};
+
 // Receives the engine's results on worker threads. Calls for one listener never overlap.
 class MixOutput {
  public:
   virtual ~MixOutput() = default;
 
-  // `manifest` is empty unless the listener is audited. Silence yields no call.
-  virtual void EmitMix(size_t worker_index, ListenerIndex listener, const Mix& mix,
-                       std::span<const ManifestEntry> manifest) = 0;
+  // Silence yields no call.
+  virtual void EmitMix(size_t worker_index, ListenerIndex listener, const RenderedMix& mix) = 0;
   // Precedes the mix that it describes. The receiver sets its fencing token.
   virtual void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) = 0;
   // May be called for each frame; the receiver merges adjacent intervals.
@@ -58,8 +64,8 @@ struct MixEngineCounters {
   uint64_t refused_pair_slots = 0;
 };
 
-// Turns the voice frames that reach one mixer into an encoded mix for each of its listeners.
-// Call it from one thread; it spreads decoding, mixing and encoding over `workers` inside Poll.
+// Turns the voice frames that reach one mixer into a mix for each of its listeners.
+// Call it from one thread; it spreads decoding and mixing over `workers` inside Poll.
 class MixEngine {
  public:
   MixEngine(const MixEngineConfig& config, WorkerPool& workers, MixOutput& output);
@@ -70,6 +76,8 @@ class MixEngine {
   void SetUtilization(TimePoint now, double utilization);
   // True once cheaper mixes have not sufficed for over a second, and until the load has fallen.
   bool IsOverloaded() const;
+  // The configuration, with the encoder complexity that the load allows.
+  MixEngineConfig GetEncoding() const;
 
   // Copies `frame`. Accepts duplicates and any order.
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame);

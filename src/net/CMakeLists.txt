@@ -1,1 +1,1 @@
-localemix_add_library(net localemix_base Threads::Threads)
+localemix_add_library(net localemix_base PkgConfig::highway Threads::Threads)

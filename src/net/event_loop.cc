@@ -5,14 +5,16 @@
 #include <sys/prctl.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "net/clock.h"
 
 namespace localemix {
 
-EventLoop::EventLoop(UdpSocket& socket, std::vector<DatagramSink*> sinks)
+EventLoop::EventLoop(UdpSocket& socket, DatagramSink& sink, size_t worker_count)
     : socket_(socket),
-      sinks_(std::move(sinks)),
+      sink_(sink),
+      workers_(worker_count),
       task_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
   LOCALEMIX_CHECK(task_event_.IsValid());
 }
@@ -28,15 +30,15 @@ void EventLoop::Run(Node& node) {
   while (!is_stopped_) {
     ++iteration_count_;
     const TimePoint start = ReadClock();
-    const size_t datagram_count = ReceiveDatagrams(node, start);
+    const size_t datagram_count = reader_.ReadDatagrams(node, start);
     if (has_tasks_) RunTasks();
     const TimePoint now = ReadClock();
-    busy_time_ += now - start;
+    node_time_ += now - start;
     if (now - interval_start_ >= kUtilizationInterval) ReportUtilization(now);
     TimePoint wake_time = node.Poll(now);
-    for (DatagramSink* sink : sinks_) sink->Flush();
-    const TimePoint end = ReadClock();
-    busy_time_ += end - now;
+    sink_.Flush();
+    const TimePoint poll_end = ReadClock();
+    node_time_ += poll_end - now;
 
     if (utilization_handler_) {
       wake_time = std::min(wake_time, interval_start_ + kUtilizationInterval);
@@ -47,24 +49,15 @@ void EventLoop::Run(Node& node) {
     if (is_coalescing)
       wake_time = std::min(wake_time, TimePoint{GetNextReadTime(start.time_since_epoch())});
 
+    workers_.RunJobsUntil(wake_time);
+    const TimePoint end = ReadClock();
+    job_time_ += end - poll_end;
     if (wake_time <= end || is_stopped_) continue;
     if (is_coalescing) {
       SleepUntil(wake_time);
     } else {
       WaitForEvent(wake_time - end);
     }
-  }
-}
-
-// Reads the backlog as of `start`, and no further, so that a flood cannot starve Node::Poll.
-size_t EventLoop::ReceiveDatagrams(Node& node, TimePoint start) {
-  for (size_t count = 0;;) {
-    const std::span<const ReceivedDatagram> batch = socket_.ReceiveBatch(buffer_);
-    for (const ReceivedDatagram& datagram : batch) {
-      node.ReceiveDatagram(datagram.arrival, datagram.source, datagram.data);
-    }
-    count += batch.size();
-    if (batch.size() < kDatagramBatchSize || batch.back().arrival >= start) return count;
   }
 }
 
@@ -81,9 +74,14 @@ void EventLoop::RunTasks() {
 }
 
 void EventLoop::ReportUtilization(TimePoint now) {
-  const double utilization = ToMilliseconds(busy_time_) / ToMilliseconds(now - interval_start_);
+  const Duration worker_time = workers_.GetBusyTime();
+  const Duration total_time =
+      node_time_ + job_time_ + worker_time - std::exchange(previous_worker_time_, worker_time);
+  const Duration busy_time =
+      std::max(node_time_, total_time / static_cast<int64_t>(workers_.GetWorkerCount()));
+  const double utilization = ToMilliseconds(busy_time) / ToMilliseconds(now - interval_start_);
   interval_start_ = now;
-  busy_time_ = {};
+  node_time_ = job_time_ = {};
   if (utilization_handler_) utilization_handler_(now, utilization);
 }
 

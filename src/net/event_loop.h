@@ -5,7 +5,8 @@
 #include <mutex>
 #include <vector>
 
-#include "net/udp_socket.h"
+#include "net/datagram_reader.h"
+#include "net/thread_pool.h"
 
 namespace localemix {
 
@@ -21,11 +22,15 @@ class EventLoop {
   }
   static constexpr Duration kUtilizationInterval = 100ms;
 
-  // `utilization` is the share of the last interval in which the loop was not waiting.
+  // `utilization` is the busy share of the last interval: that of the node's own thread, without
+  // the jobs that others could have run, or the mean of all workers if that is higher.
   using UtilizationHandler = std::function<void(TimePoint now, double utilization)>;
 
-  // Flushes `sinks` after each Node::Poll. The socket and the sinks outlive the loop.
-  EventLoop(UdpSocket& socket, std::vector<DatagramSink*> sinks);
+  // Flushes `sink` after each Node::Poll. The socket and the sink outlive the loop.
+  EventLoop(UdpSocket& socket, DatagramSink& sink, size_t worker_count = 1);
+
+  // The loop's thread is worker 0.
+  WorkerPool& GetWorkers() { return workers_; }
 
   // Call before Run. The loop calls `handler` every kUtilizationInterval.
   void SetUtilizationHandler(UtilizationHandler handler);
@@ -39,20 +44,24 @@ class EventLoop {
   void Stop();
 
  private:
-  size_t ReceiveDatagrams(Node& node, TimePoint start);
   void RunTasks();
   void ReportUtilization(TimePoint now);
   void WaitForEvent(Duration timeout);
 
   UdpSocket& socket_;
-  std::vector<DatagramSink*> sinks_;
-  ReceiveBuffer buffer_;
+  DatagramSink& sink_;
+  ThreadPool workers_;
+  DatagramReader reader_{socket_, workers_};
   bool is_stopped_ = false;
   uint64_t iteration_count_ = 0;
 
   UtilizationHandler utilization_handler_;
   TimePoint interval_start_{};
-  Duration busy_time_{};
+  // The first two are this thread's since `interval_start_`, and the last is the other workers'
+  // until then.
+  Duration node_time_{};
+  Duration job_time_{};
+  Duration previous_worker_time_{};
 
   FileDescriptor task_event_;
   std::atomic<bool> has_tasks_ = false;

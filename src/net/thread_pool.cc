@@ -1,17 +1,38 @@
 #include "net/thread_pool.h"
 
+#include <hwy/cache_control.h>
 #include <pthread.h>
 #include <sched.h>
 
-#include <algorithm>
-
 #include "base/result.h"
+#include "net/clock.h"
 
 namespace localemix {
 namespace {
 
-// Children of each worker in the wake-up tree. Two levels reach 21 workers.
-constexpr size_t kFanOut = 4;
+// About the CPU time of a sleep and a wake-up, so spinning at most doubles the cost of a wait.
+constexpr Duration kSpinTime = 25us;
+// A longer wait is for a preempted thread, which may need the waiter's core.
+constexpr Duration kMaxBusyWait = 200us;
+constexpr Duration kPollInterval = 50us;
+// A job takes up to 0.1 ms.
+constexpr size_t kJobsPerWorker = 4;
+// Each thread wakes this many others before it works itself, and they wake the rest.
+constexpr int kFanOut = 2;
+
+template <typename Condition>
+bool SpinUntil(const Condition& condition, Duration timeout) {
+  for (const TimePoint deadline = ReadClock() + timeout; !condition(); hwy::Pause()) {
+    if (ReadClock() >= deadline) return false;
+  }
+  return true;
+}
+
+template <typename Condition>
+void PollUntil(const Condition& condition) {
+  if (SpinUntil(condition, kMaxBusyWait)) return;
+  while (!condition()) SleepUntil(ReadClock() + kPollInterval);
+}
 
 }  // namespace
 
@@ -21,7 +42,7 @@ size_t GetCoreCount() {
   return CPU_COUNT(&cores);
 }
 
-ThreadPool::ThreadPool(size_t worker_count) : semaphores_(worker_count) {
+ThreadPool::ThreadPool(size_t worker_count) : workers_(worker_count), awake_count_(worker_count) {
   LOCALEMIX_CHECK(worker_count > 0);
   for (size_t index = 1; index < worker_count; ++index) {
     threads_.emplace_back([this, index] { RunWorker(index); });
@@ -30,43 +51,104 @@ ThreadPool::ThreadPool(size_t worker_count) : semaphores_(worker_count) {
 
 ThreadPool::~ThreadPool() {
   is_stopping_ = true;
-  for (Semaphore& semaphore : semaphores_) semaphore.Release();
+  for (Worker& worker : workers_) sem_post(&worker.semaphore);
 }
 
-void ThreadPool::DispatchTasks(size_t task_count, const Task& task) {
-  if (task_count <= 1 || threads_.empty()) return WorkerPool::DispatchTasks(task_count, task);
+JobId ThreadPool::PostJob(Job& job, size_t worker_index) {
+  if (threads_.empty()) return WorkerPool::PostJob(job, worker_index);
+  const std::optional<JobId> id = jobs_->PushJob(job);
+  if (!id) return WorkerPool::PostJob(job, worker_index);
+  WakeWorkersForBacklog();
+  return *id;
+}
+
+void ThreadPool::WaitForJob(JobId id, size_t worker_index) {
+  while (!HasFinished(id)) {
+    if (jobs_->RunNextJob(worker_index)) continue;
+    PollUntil([&] { return HasFinished(id) || jobs_->GetWaitingCount() > 0; });
+  }
+}
+
+void ThreadPool::WaitForAllJobs() {
+  while (const std::optional<JobId> id = jobs_->FindOldestJob()) WaitForJob(*id, 0);
+}
+
+void ThreadPool::RunJobsUntil(TimePoint deadline) {
+  while (ReadClock() < deadline && jobs_->RunNextJob(0)) continue;
+  if (jobs_->GetWaitingCount() > 0 && awake_count_ == 1) WakeWorker();
+}
+
+Duration ThreadPool::GetBusyTime() const {
+  Duration busy_time{};
+  for (const Worker& worker : workers_) busy_time += worker.busy_time.load();
+  return busy_time;
+}
+
+void ThreadPool::DispatchTasks(size_t task_count, const Task& task, size_t tasks_per_worker) {
+  if (task_count <= 1 || threads_.empty()) return WorkerPool::DispatchTasks(task_count, task, 1);
   task_ = &task;
   task_count_ = task_count;
+  tasks_per_worker_ = tasks_per_worker;
   unfinished_count_ = task_count;
   unclaimed_count_ = static_cast<int64_t>(task_count);
-  // The section ends with its last task. It does not wait for a worker that is slow to wake.
-  if (!RunUnclaimedTasks(0)) semaphores_[0].Acquire();
+  while (RunNextTask(0)) continue;
+  PollUntil([&] { return unfinished_count_ == 0; });
 }
 
 void ThreadPool::RunWorker(size_t worker_index) {
   pthread_setname_np(pthread_self(), "worker");
+  Worker& worker = workers_[worker_index];
   while (!is_stopping_) {
-    semaphores_[worker_index].Acquire();
-    if (RunUnclaimedTasks(worker_index)) semaphores_[0].Release();
+    const TimePoint start = ReadClock();
+    if (RunNextTask(worker_index) || jobs_->RunNextJob(worker_index)) {
+      worker.busy_time = worker.busy_time.load() + (ReadClock() - start);
+    } else if (!SpinUntil([&] { return HasWork(); }, kSpinTime)) {
+      SleepUntilWoken(worker);
+    }
   }
 }
 
-bool ThreadPool::RunUnclaimedTasks(size_t worker_index) {
-  size_t finished_count = 0;
+bool ThreadPool::RunNextTask(size_t worker_index) {
+  const int64_t claim = unclaimed_count_ > 0 ? unclaimed_count_-- : 0;
+  if (claim <= 0) return false;
+  WakeWorkersForBacklog();
   // `task_` and `task_count_` are read only after a claim, which keeps their section open.
-  for (int64_t claim = unclaimed_count_--; claim > 0; claim = unclaimed_count_--) {
-    if (finished_count == 0) WakeChildren(worker_index, claim - 1);
-    (*task_)(task_count_ - claim, worker_index);
-    ++finished_count;
-  }
-  return finished_count > 0 && (unfinished_count_ -= finished_count) == 0;
+  (*task_)(task_count_ - claim, worker_index);
+  --unfinished_count_;
+  return true;
 }
 
-void ThreadPool::WakeChildren(size_t worker_index, size_t unclaimed_count) {
-  const size_t first_child = worker_index * kFanOut + 1;
-  const size_t end_child =
-      std::min({first_child + std::min(kFanOut, unclaimed_count), task_count_, GetWorkerCount()});
-  for (size_t child = first_child; child < end_child; ++child) semaphores_[child].Release();
+bool ThreadPool::HasWork() const { return unclaimed_count_ > 0 || jobs_->GetWaitingCount() > 0; }
+
+void ThreadPool::SleepUntilWoken(Worker& worker) {
+  --awake_count_;
+  worker.is_asleep = true;
+  // Whoever added work just now may have counted this worker as awake.
+  if (HasWork() && worker.is_asleep.exchange(false)) {
+    ++awake_count_;
+    return;
+  }
+  while (sem_wait(&worker.semaphore) != 0) continue;  // Interrupted by a signal.
+}
+
+void ThreadPool::WakeWorkersForBacklog() {
+  for (int count = 0; count < kFanOut && awake_count_ < workers_.size(); ++count) {
+    const size_t task_count = unclaimed_count_ > 0 ? unfinished_count_.load() : 0;
+    const size_t needed_count = std::max<size_t>(task_count / tasks_per_worker_, 1) +
+                                jobs_->GetWaitingCount() / kJobsPerWorker;
+    if (awake_count_ >= needed_count) return;
+    WakeWorker();
+  }
+}
+
+// Prefers the lowest index, so that a light load stays in the caches of few cores.
+void ThreadPool::WakeWorker() {
+  for (Worker& worker : workers_) {
+    if (!worker.is_asleep || !worker.is_asleep.exchange(false)) continue;
+    ++awake_count_;
+    sem_post(&worker.semaphore);
+    return;
+  }
 }
 
 }  // namespace localemix

@@ -3,54 +3,66 @@
 #include <semaphore.h>
 
 #include <atomic>
-#include <cstdint>
+#include <memory>
 #include <thread>
 #include <vector>
 
-#include "base/worker_pool.h"
+#include "base/time.h"
+#include "net/job_queue.h"
 
 namespace localemix {
 
 // The number of cores in the process's affinity mask.
 size_t GetCoreCount();
 
-// A WorkerPool on threads that sleep between sections and never spin. Workers wake each other
-// along a tree, and only while unclaimed tasks remain, so a small section costs few wake-ups.
+// A WorkerPool on threads. Work is never assigned: a thread claims it when it is ready to run it,
+// so nobody waits for a worker that is slow to wake. Only as many wake as the backlog justifies.
 class ThreadPool final : public WorkerPool {
  public:
   // Starts `worker_count - 1` threads; the caller of RunTasks is worker 0.
   explicit ThreadPool(size_t worker_count);
   ~ThreadPool() override;
 
-  size_t GetWorkerCount() const override { return semaphores_.size(); }
+  size_t GetWorkerCount() const override { return workers_.size(); }
+  JobId PostJob(Job& job, size_t worker_index) override;
+  bool HasFinished(JobId id) const override { return jobs_->HasFinished(id); }
+  void WaitForJob(JobId id, size_t worker_index) override;
+  void WaitForAllJobs() override;
+
+  // Worker 0 must call this before it sleeps, since a few jobs wake nobody. It runs the waiting
+  // jobs, and leaves those that remain at `deadline` to the others.
+  void RunJobsUntil(TimePoint deadline);
+  // The sum of the time that the workers other than 0 have spent on tasks and jobs.
+  Duration GetBusyTime() const;
 
  private:
-  // Unlike libstdc++'s std::counting_semaphore, this sleeps without spinning first.
-  class alignas(64) Semaphore {
-   public:
-    Semaphore() { sem_init(&semaphore_, 0, 0); }
-    ~Semaphore() { sem_destroy(&semaphore_); }
-    void Release() { sem_post(&semaphore_); }
-    void Acquire() {
-      while (sem_wait(&semaphore_) != 0) continue;  // Interrupted by a signal.
-    }
+  struct alignas(64) Worker {
+    Worker() { sem_init(&semaphore, 0, 0); }
+    ~Worker() { sem_destroy(&semaphore); }
 
-   private:
-    sem_t semaphore_;
+    sem_t semaphore;  // Unlike std::counting_semaphore, it neither spins nor yields.
+    std::atomic<bool> is_asleep = false;
+    std::atomic<Duration> busy_time{};
   };
 
-  void DispatchTasks(size_t task_count, const Task& task) override;
+  void DispatchTasks(size_t task_count, const Task& task, size_t tasks_per_worker) override;
   void RunWorker(size_t worker_index);
-  // Returns true if this worker finished the section's last task.
-  bool RunUnclaimedTasks(size_t worker_index);
-  void WakeChildren(size_t worker_index, size_t unclaimed_count);
+  // Returns false if no task is unclaimed.
+  bool RunNextTask(size_t worker_index);
+  bool HasWork() const;
+  void SleepUntilWoken(Worker& worker);
+  void WakeWorkersForBacklog();
+  void WakeWorker();
 
   const Task* task_ = nullptr;
   size_t task_count_ = 0;
+  std::atomic<size_t> tasks_per_worker_ = 1;
   std::atomic<bool> is_stopping_ = false;
-  std::vector<Semaphore> semaphores_;  // One for each worker.
+  std::unique_ptr<JobQueue> jobs_ = std::make_unique<JobQueue>();
+  std::vector<Worker> workers_;
   alignas(64) std::atomic<int64_t> unclaimed_count_ = 0;
   std::atomic<size_t> unfinished_count_ = 0;
+  alignas(64) std::atomic<size_t> awake_count_;
   std::vector<std::jthread> threads_;
 };
 

@@ -33,7 +33,7 @@ std::span<UdpSink::Entry> UdpSink::SendEntries(std::span<Entry> entries) {
         std::max(missed_deadline_.value_or(kDistantPast), entry.deadline + kDeadlineMargin);
     return true;
   });
-  counters_.expired_datagrams += entries.end() - live_end;
+  expired_count_ += entries.end() - live_end;
   entries = {entries.begin(), live_end};
   if (entries.empty()) return entries;
 
@@ -50,10 +50,10 @@ std::span<UdpSink::Entry> UdpSink::SendEntries(std::span<Entry> entries) {
   const int sent_count =
       SendMessagesBefore(descriptor_, std::span(messages).first(entries.size()), deadline);
   if (sent_count < 0) {
-    ++counters_.failed_datagrams;
+    ++failed_count_;
     return entries.subspan(1);
   }
-  counters_.sent_datagrams += sent_count;
+  sent_count_ += sent_count;
   return entries.subspan(sent_count);
 }
 

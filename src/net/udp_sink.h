@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <optional>
 #include <utility>
 
@@ -28,9 +29,12 @@ class UdpSink final : public DatagramSink {
   void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
   void Flush() override;
 
-  const UdpSinkCounters& GetCounters() const { return counters_; }
-  // Returns the latest deadline of the datagrams that expired since the previous call.
-  std::optional<TimePoint> TakeMissedDeadline() { return std::exchange(missed_deadline_, {}); }
+  std::optional<TimePoint> TakeMissedDeadline() override {
+    return std::exchange(missed_deadline_, {});
+  }
+
+  // Any thread may call this.
+  UdpSinkCounters GetCounters() const { return {sent_count_, expired_count_, failed_count_}; }
 
  private:
   struct Entry {
@@ -45,7 +49,9 @@ class UdpSink final : public DatagramSink {
   int descriptor_;
   size_t entry_count_ = 0;
   size_t payload_size_ = 0;
-  UdpSinkCounters counters_;
+  std::atomic<uint64_t> sent_count_ = 0;
+  std::atomic<uint64_t> expired_count_ = 0;
+  std::atomic<uint64_t> failed_count_ = 0;
   std::optional<TimePoint> missed_deadline_;
   std::array<Entry, kDatagramBatchSize> entries_;
   std::array<uint8_t, kDatagramBatchSize * kMaxDatagramSize> payloads_;

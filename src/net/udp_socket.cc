@@ -3,6 +3,7 @@
 #include <linux/sock_diag.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstring>
 
 #include "net/clock.h"
@@ -89,23 +90,23 @@ uint64_t UdpSocket::GetDropCount() const {
   return values[SK_MEMINFO_DROPS];
 }
 
-std::span<const ReceivedDatagram> UdpSocket::ReceiveBatch(ReceiveBuffer& buffer) {
-  const int result =
-      recvmmsg(GetDescriptor(), buffer.headers_.data(), kDatagramBatchSize, 0, nullptr);
+std::span<ReceivedDatagram> UdpSocket::ReceiveBatch(ReceiveBuffer& buffer, size_t max_count) {
+  const UnixTime previous_origin = std::atomic_ref(clock_origin_);
+  const int result = recvmmsg(GetDescriptor(), buffer.headers_.data(), max_count, 0, nullptr);
   const size_t count = std::max(result, 0);
   const UnixTime origin = ReadClockOrigin();
   const TimePoint now = ReadClock();
   for (size_t index = 0; index < count; ++index) {
     const mmsghdr& header = buffer.headers_[index];
-    const ReceiveBuffer::Slot& slot = buffer.slots_[index];
+    ReceiveBuffer::Slot& slot = buffer.slots_[index];
     const bool is_truncated = (header.msg_hdr.msg_flags & MSG_TRUNC) != 0;
     buffer.datagrams_[index] = {
-        .arrival = ToArrivalTime(GetKernelTimestamp(header.msg_hdr), clock_origin_, origin, now),
+        .arrival = ToArrivalTime(GetKernelTimestamp(header.msg_hdr), previous_origin, origin, now),
         .source = FromSocketAddress(slot.source),
-        .data = ByteView(slot.data).first(is_truncated ? 0 : header.msg_len)};
+        .data = MutableByteView(slot.data).first(is_truncated ? 0 : header.msg_len)};
     buffer.ResetHeader(index);
   }
-  if (count < kDatagramBatchSize) clock_origin_ = origin;
+  if (count < max_count) std::atomic_ref(clock_origin_).store(origin);
   return std::span(buffer.datagrams_).first(count);
 }
 

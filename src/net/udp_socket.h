@@ -15,12 +15,6 @@ namespace localemix {
 // Datagrams per recvmmsg or sendmmsg call.
 inline constexpr size_t kDatagramBatchSize = 64;
 
-struct ReceivedDatagram {
-  TimePoint arrival{};  // The kernel's receive timestamp, on the clock of ReadClock().
-  Address source;
-  ByteView data;
-};
-
 // The storage for one recvmmsg call, about 90 KiB. One instance can serve many sockets.
 class ReceiveBuffer {
  public:
@@ -58,15 +52,17 @@ class UdpSocket {
   // Datagrams that the kernel dropped because the receive buffer was full.
   uint64_t GetDropCount() const;
 
-  // Returns queued datagrams, valid until `buffer` is used again; fewer than kDatagramBatchSize
-  // only if that empties the queue. A datagram over kMaxDatagramSize has empty `data`.
-  std::span<const ReceivedDatagram> ReceiveBatch(ReceiveBuffer& buffer);
+  // Returns at most `max_count` queued datagrams, valid until `buffer` is used again; fewer only if
+  // that empties the queue. Their arrival is the kernel's receive timestamp. A datagram over
+  // kMaxDatagramSize has empty `data`. Threads may call it at once, each with its own buffer.
+  std::span<ReceivedDatagram> ReceiveBatch(ReceiveBuffer& buffer,
+                                           size_t max_count = kDatagramBatchSize);
 
  private:
   explicit UdpSocket(FileDescriptor descriptor);
 
   FileDescriptor descriptor_;
-  UnixTime clock_origin_;  // As of the last time that the queue was empty.
+  UnixTime clock_origin_;  // As of the last time that the queue was empty. Accessed atomically.
 };
 
 // Converts the kernel's wall-clock `timestamp` of a datagram that is read at `now`. The origins

@@ -56,14 +56,27 @@ Key DeriveAttachmentKey(const Key& session_key, Endpoint sender, ConnectionId co
 
 tl::expected<ByteView, PacketError> DecryptPacket(const Cipher& cipher, const Key& key,
                                                   const PacketHeader& header, ByteView datagram,
-                                                  DatagramBuffer& output) {
+                                                  MutableByteView output) {
   const ByteView ciphertext = datagram.subspan(kPacketHeaderSize);
-  const MutableByteView body(output.data(), ciphertext.size() - kAuthenticationTagSize);
+  const MutableByteView body = output.first(ciphertext.size() - kAuthenticationTagSize);
   if (!cipher.Decrypt(key, MakeNonce(header.type, header.packet_number),
                       datagram.first(kPacketHeaderSize), ciphertext, body)) {
     return tl::unexpected(PacketError::kForged);
   }
   return body;
+}
+
+ByteView PacketSealer::SealPacket(ByteView body, DatagramBuffer& output) {
+  const uint64_t number = next_header_.packet_number++;
+  LOCALEMIX_CHECK(body.size() <= kMaxPacketBodySize && number < end_number_);
+  const MutableByteView packet(output.data(),
+                               kPacketHeaderSize + body.size() + kAuthenticationTagSize);
+  packet[0] = MakeFirstByte(next_header_.type);
+  std::memcpy(&packet[kConnectionIdOffset], &next_header_.connection_id, sizeof(ConnectionId));
+  std::memcpy(&packet[kPacketNumberOffset], &number, kPacketNumberSize);
+  cipher_->Encrypt(key_, MakeNonce(next_header_.type, number), packet.first(kPacketHeaderSize),
+                   body, packet.subspan(kPacketHeaderSize));
+  return packet;
 }
 
 SecureChannel::SecureChannel(const Cipher& cipher, Endpoint endpoint, const Key& session_key,
@@ -75,32 +88,41 @@ SecureChannel::SecureChannel(const Cipher& cipher, Endpoint endpoint, const Key&
                                        attachment_id)),
       endpoint_(endpoint) {}
 
-ByteView SecureChannel::SealPacket(PacketType type, ByteView body, DatagramBuffer& output) {
-  const uint64_t number =
-      type == PacketType::kManifest ? next_manifest_number_++ : next_packet_number_++;
-  LOCALEMIX_CHECK(body.size() <= kMaxPacketBodySize && number >> kPacketNumberBits == 0);
-  const MutableByteView packet(output.data(),
-                               kPacketHeaderSize + body.size() + kAuthenticationTagSize);
-  packet[0] = MakeFirstByte(type);
-  std::memcpy(&packet[kConnectionIdOffset], &connection_id_, sizeof(connection_id_));
-  std::memcpy(&packet[kPacketNumberOffset], &number, kPacketNumberSize);
-  cipher_->Encrypt(send_key_, MakeNonce(type, number), packet.first(kPacketHeaderSize), body,
-                   packet.subspan(kPacketHeaderSize));
-  return packet;
+PacketSealer SecureChannel::ReservePackets(PacketType type, size_t count) {
+  uint64_t& next_number =
+      type == PacketType::kManifest ? next_manifest_number_ : next_packet_number_;
+  PacketSealer sealer;
+  sealer.cipher_ = cipher_;
+  sealer.key_ = send_key_;
+  sealer.next_header_ = {type, connection_id_, next_number};
+  sealer.end_number_ = next_number += count;
+  LOCALEMIX_CHECK(next_number >> kPacketNumberBits == 0);
+  return sealer;
 }
 
 tl::expected<ByteView, PacketError> SecureChannel::OpenPacket(ByteView datagram,
                                                               DatagramBuffer& output) {
+  const MutableByteView copy = CopyDatagram(datagram, output);
+  return DecryptInPlace(copy).and_then([&] { return AcceptPacket(copy); });
+}
+
+tl::expected<void, PacketError> SecureChannel::DecryptInPlace(MutableByteView datagram) const {
   const std::optional<PacketHeader> header = PeekPacketHeader(datagram);
   if (!header || GetAttachmentSender(header->type) != GetOppositeEndpoint(endpoint_)) {
     return tl::unexpected(PacketError::kMalformed);
   }
-  auto body = DecryptPacket(*cipher_, receive_key_, *header, datagram, output);
-  if (body && header->type != PacketType::kManifest &&
-      !replay_window_.AcceptNumber(header->packet_number)) {
+  const auto body =
+      DecryptPacket(*cipher_, receive_key_, *header, datagram, datagram.subspan(kPacketHeaderSize));
+  if (!body) return tl::unexpected(body.error());
+  return {};
+}
+
+tl::expected<ByteView, PacketError> SecureChannel::AcceptPacket(ByteView datagram) {
+  const PacketHeader header = PeekPacketHeader(datagram).value();
+  if (header.type != PacketType::kManifest && !replay_window_.AcceptNumber(header.packet_number)) {
     return tl::unexpected(PacketError::kReplayed);
   }
-  return body;
+  return datagram.first(datagram.size() - kAuthenticationTagSize).subspan(kPacketHeaderSize);
 }
 
 }  // namespace localemix

@@ -69,10 +69,26 @@ constexpr std::optional<Endpoint> GetAttachmentSender(PacketType type) {
 Key DeriveAttachmentKey(const Key& session_key, Endpoint sender, ConnectionId connection_id,
                         AttachmentId attachment_id);
 
-// Authenticates and decrypts with no replay check. `header` is PeekPacketHeader(datagram).
+// Authenticates and decrypts with no replay check. `header` is PeekPacketHeader(datagram). Returns
+// the body, at the start of `output`, which may be the encrypted body itself.
 tl::expected<ByteView, PacketError> DecryptPacket(const Cipher& cipher, const Key& key,
                                                   const PacketHeader& header, ByteView datagram,
-                                                  DatagramBuffer& output);
+                                                  MutableByteView output);
+
+// Encrypts packets whose numbers a SecureChannel has reserved, independently of that channel.
+class PacketSealer {
+ public:
+  // `body` has at most kMaxPacketBodySize bytes. Returns a prefix of `output`.
+  ByteView SealPacket(ByteView body, DatagramBuffer& output);
+
+ private:
+  friend class SecureChannel;
+
+  const Cipher* cipher_ = nullptr;
+  Key key_{};
+  PacketHeader next_header_;
+  uint64_t end_number_ = 0;
+};
 
 // One end of an attachment: a key for each direction, the packet counter and the replay window.
 class SecureChannel {
@@ -80,11 +96,18 @@ class SecureChannel {
   SecureChannel(const Cipher& cipher, Endpoint endpoint, const Key& session_key,
                 ConnectionId connection_id, AttachmentId attachment_id);
 
-  // `body` has at most kMaxPacketBodySize bytes. Returns a prefix of `output`. Packets of type
-  // kManifest are numbered apart and are not replay-checked, because they may overtake the rest.
-  ByteView SealPacket(PacketType type, ByteView body, DatagramBuffer& output);
+  // Packets of type kManifest are numbered apart and are not replay-checked, because they may
+  // overtake the rest.
+  PacketSealer ReservePackets(PacketType type, size_t count);
+  ByteView SealPacket(PacketType type, ByteView body, DatagramBuffer& output) {
+    return ReservePackets(type, 1).SealPacket(body, output);
+  }
+
   // Returns the body, inside `output`.
   tl::expected<ByteView, PacketError> OpenPacket(ByteView datagram, DatagramBuffer& output);
+  // The two halves of OpenPacket. The second takes only a datagram that has passed the first.
+  tl::expected<void, PacketError> DecryptInPlace(MutableByteView datagram) const;
+  tl::expected<ByteView, PacketError> AcceptPacket(ByteView datagram);
 
  private:
   const Cipher* cipher_;

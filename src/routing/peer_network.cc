@@ -8,14 +8,19 @@ namespace {
 // A Poll that is later than this shows that the process was not running.
 constexpr Duration kStallThreshold = 20ms;
 
+WorkerPool& GetInlineWorkers() {
+  static WorkerPool workers;
+  return workers;
+}
+
 }  // namespace
 
 // Connects the parts, and dispatches what the links receive.
 class PeerNetwork::Impl : public LinkOutput {
  public:
-  Impl(const PeerNetworkConfig& config, DatagramSink& sink)
+  Impl(const PeerNetworkConfig& config, WorkerPool& workers, std::vector<DatagramSink*> sinks)
       : directory(config.node_id),
-        transport(config, directory, sink),
+        transport(config, directory, workers, std::move(sinks)),
         links(config.seed, directory, transport, *this),
         topology(directory, links) {}
 
@@ -73,7 +78,11 @@ class PeerNetwork::Impl : public LinkOutput {
 };
 
 PeerNetwork::PeerNetwork(const PeerNetworkConfig& config, DatagramSink& sink)
-    : impl_(std::make_unique<Impl>(config, sink)) {}
+    : PeerNetwork(config, GetInlineWorkers(), {&sink}) {}
+
+PeerNetwork::PeerNetwork(const PeerNetworkConfig& config, WorkerPool& workers,
+                         std::vector<DatagramSink*> sinks)
+    : impl_(std::make_unique<Impl>(config, workers, std::move(sinks))) {}
 
 PeerNetwork::~PeerNetwork() = default;
 
@@ -117,22 +126,28 @@ bool PeerNetwork::IsAcknowledged(NodeId destination, PeerChannel channel,
   return link == nullptr || link->IsAcknowledgedBelow(channel, message_count);
 }
 
-void PeerNetwork::ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) {
+void PeerNetwork::PrepareDatagram(ReceivedDatagram& datagram) const {
+  const std::optional<PeerHeader> header = PeekPeerHeader(datagram.data);
+  if (header && impl_->transport.DecryptInPlace(datagram.arrival, *header, datagram.data))
+    datagram.key_owner = ToInteger(header->sender);
+}
+
+void PeerNetwork::ReceivePreparedDatagram(const ReceivedDatagram& datagram) {
   PacketErrorCounts& dropped_packets = impl_->transport.GetCounters().dropped_packets;
-  const std::optional<PeerHeader> header = PeekPeerHeader(datagram);
+  const std::optional<PeerHeader> header = PeekPeerHeader(datagram.data);
   if (!header) return dropped_packets.CountError(PacketError::kMalformed);
-  DatagramBuffer buffer;
-  const auto body = impl_->transport.OpenPacket(arrival, *header, datagram, buffer);
-  if (!body) return dropped_packets.CountError(PacketError::kForged);
+  if (!datagram.key_owner) return dropped_packets.CountError(PacketError::kForged);
+  const ByteView body = impl_->transport.AcceptPacket(datagram.arrival, *header, datagram.data);
 
   const NodeId local_id = impl_->directory.GetLocalId();
-  if (header->relay == local_id) return impl_->transport.RelayPacket(*header, datagram);
+  if (header->relay == local_id) return impl_->transport.RelayPacket(*header, datagram.data);
   if (header->destination != local_id || header->sender == local_id) {
     return dropped_packets.CountError(PacketError::kReplayed);
   }
   impl_->highest_cited_epoch = std::max(impl_->highest_cited_epoch, header->epoch);
   impl_->links.AddLink(header->sender);
-  impl_->links.ActivateLink(header->sender)->ReceivePacket(arrival, source, *header, *body);
+  impl_->links.ActivateLink(header->sender)
+      ->ReceivePacket(datagram.arrival, datagram.source, *header, body);
 }
 
 TimePoint PeerNetwork::Poll(TimePoint now) {

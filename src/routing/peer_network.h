@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/node.h"
+#include "base/worker_pool.h"
 #include "protocol/member.h"
 #include "protocol/site_delays.h"
 #include "routing/peer_types.h"
@@ -14,11 +15,14 @@ namespace localemix {
 
 // One server's authenticated links to the others: batching, reliable delivery, clock offsets,
 // delays, relays and failure detection. Messages to this node or to an unknown one are dropped.
-class PeerNetwork : public Node {
+class PeerNetwork : public TwoStepNode {
  public:
   using Handler = std::function<void(TimePoint arrival, NodeId sender, ByteView message)>;
 
   PeerNetwork(const PeerNetworkConfig& config, DatagramSink& sink);
+  // Encrypts and sends large bursts in the background. `sinks` has one element for each worker.
+  PeerNetwork(const PeerNetworkConfig& config, WorkerPool& workers,
+              std::vector<DatagramSink*> sinks);
   ~PeerNetwork() override;
 
   void SetHandler(PeerChannel channel, Handler handler);
@@ -45,7 +49,8 @@ class PeerNetwork : public Node {
   // True if none of the first `message_count` calls awaits an acknowledgement on this channel.
   bool IsAcknowledged(NodeId destination, PeerChannel channel, uint64_t message_count) const;
 
-  void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) override;
+  void PrepareDatagram(ReceivedDatagram& datagram) const override;
+  void ReceivePreparedDatagram(const ReceivedDatagram& datagram) override;
   TimePoint Poll(TimePoint now) override;
 
   // True for this node, and for a peer whose link works in both directions.

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "base/job_batcher.h"
 #include "base/node.h"
 #include "routing/member_directory.h"
 #include "routing/peer_packet.h"
@@ -14,18 +15,20 @@ namespace localemix {
 class PeerTransport {
  public:
   PeerTransport(const PeerNetworkConfig& config, const MemberDirectory& directory,
-                DatagramSink& sink)
-      : config_(config), directory_(directory), sink_(sink) {}
+                WorkerPool& workers, std::vector<DatagramSink*> sinks);
 
   void SetKeys(const KeyRing& keys);
-  void SetEpoch(Epoch epoch) { epoch_ = epoch; }
+  // First lets every packet that cites the previous epoch leave, those to clients included.
+  void SetEpoch(Epoch epoch);
 
   // Fills in the sender, epoch and key ID of `header`. A destination that is not a member is
   // reached at `source_address`. Sends nothing while no key is valid.
   void SendPacket(TimePoint now, PeerHeader header, const Address& source_address, ByteView body);
-  // Returns the body, inside `output`, or nullopt if `datagram` is not authentic.
-  std::optional<ByteView> OpenPacket(TimePoint arrival, const PeerHeader& header, ByteView datagram,
-                                     DatagramBuffer& output);
+  // Returns whether `datagram` is authentic. One that names this server as its relay stays
+  // encrypted.
+  bool DecryptInPlace(TimePoint arrival, const PeerHeader& header, MutableByteView datagram) const;
+  // Returns the body of a datagram that has passed DecryptInPlace.
+  ByteView AcceptPacket(TimePoint arrival, const PeerHeader& header, ByteView datagram);
   // Passes on an authentic datagram that names this server as its relay.
   void RelayPacket(const PeerHeader& header, ByteView datagram);
   // Makes the packets since the last call leave now.
@@ -41,20 +44,31 @@ class PeerTransport {
     Key key{};
   };
 
-  Key GetPacketKey(const KeyEntry& entry, const PeerHeader& header) const;
-  void CachePacketKey(const PeerHeader& header, const Key& key);
-  void TransmitDatagram(const Member* member, const Address& address, ByteView datagram);
+  struct PendingPacket {
+    Address destination;
+    std::optional<Key> key;  // Absent if `data` is encrypted already.
+    uint64_t nonce = 0;
+    size_t header_size = 0;
+    size_t size = 0;  // Includes the authentication tag.
+    DatagramBuffer data;
+  };
+
+  const Key* FindCachedKey(const PeerHeader& header) const;
+  const Key& CacheKey(const KeyEntry& entry, const PeerHeader& header);
+  PendingPacket& QueuePacket(const Member* member, const Address& address, size_t size);
+  void TransmitPackets(std::span<PendingPacket> packets, size_t worker_index) const;
   UnixTime ToUnixTime(TimePoint time) const {
     return config_.clock_origin + time.time_since_epoch();
   }
 
   PeerNetworkConfig config_;
   const MemberDirectory& directory_;
-  DatagramSink& sink_;
+  WorkerPool& workers_;
+  std::vector<DatagramSink*> sinks_;
   Epoch epoch_{};
   absl::flat_hash_map<std::pair<NodeId, NodeId>, DerivedKey> keys_;  // By sender and destination.
   PeerCounters counters_;
-  bool has_queued_packets_ = false;
+  JobBatcher<PendingPacket> batcher_;
 };
 
 }  // namespace localemix

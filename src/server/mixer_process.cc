@@ -2,12 +2,12 @@
 
 #include <pthread.h>
 
+#include <deque>
 #include <mutex>
 #include <thread>
 
 #include "net/clock.h"
 #include "net/event_loop.h"
-#include "net/thread_pool.h"
 #include "server/epoch_file.h"
 #include "server/http_server.h"
 #include "server/log.h"
@@ -23,27 +23,11 @@ constexpr Duration kSupervisionInterval = 100ms;
 // The mixer is unhealthy if its media thread publishes nothing for this long.
 constexpr Duration kMaxSnapshotAge = 2s;
 
-// Tells the mixer about the datagrams that its sinks dropped at their deadlines.
-class DeadlineReporter : public Node {
- public:
-  DeadlineReporter(Mixer& mixer, std::span<UdpSink> sinks) : mixer_(mixer), sinks_(sinks) {}
-
-  void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) override {
-    mixer_.ReceiveDatagram(arrival, source, datagram);
-  }
-
-  TimePoint Poll(TimePoint now) override {
-    const TimePoint next = mixer_.Poll(now);
-    for (UdpSink& sink : sinks_) {
-      if (const auto deadline = sink.TakeMissedDeadline()) mixer_.ReportMissedDeadline(*deadline);
-    }
-    return next;
-  }
-
- private:
-  Mixer& mixer_;
-  std::span<UdpSink> sinks_;
-};
+std::deque<UdpSink> MakeSinks(const UdpSocket& socket, size_t count) {
+  std::deque<UdpSink> sinks;
+  while (sinks.size() < count) sinks.emplace_back(socket);
+  return sinks;
+}
 
 // Runs the Mixer on a media thread and its workers. Every method may be called from other threads,
 // and none makes the media thread wait.
@@ -53,10 +37,9 @@ class MixerDriver {
               EpochStore& epoch_store)
       : node_id_(config.node_id),
         epoch_store_(epoch_store),
-        workers_(worker_count),
-        sinks_(worker_count, UdpSink(socket)),
-        mixer_(config, workers_, GetSinkPointers(), epoch_store),
-        loop_(socket, GetSinkPointers()),
+        sinks_(MakeSinks(socket, worker_count)),
+        loop_(socket, sinks_[0], worker_count),
+        mixer_(config, loop_.GetWorkers(), GetSinkPointers(), epoch_store),
         media_thread_([this] { RunMediaThread(); }) {}
   ~MixerDriver() { loop_.Stop(); }
 
@@ -93,8 +76,7 @@ class MixerDriver {
       mixer_.SetUtilization(now, utilization);
       PublishSnapshot(now, utilization);
     });
-    DeadlineReporter node(mixer_, sinks_);
-    loop_.Run(node);
+    loop_.Run(mixer_);
   }
 
   void PublishSnapshot(TimePoint now, double utilization) {
@@ -116,10 +98,9 @@ class MixerDriver {
 
   NodeId node_id_;
   EpochStore& epoch_store_;
-  ThreadPool workers_;
-  std::vector<UdpSink> sinks_;
-  Mixer mixer_;
+  std::deque<UdpSink> sinks_;  // By worker.
   EventLoop loop_;
+  Mixer mixer_;
   mutable std::mutex snapshot_mutex_;
   MixerSnapshot snapshot_;
   std::jthread media_thread_;

@@ -63,8 +63,11 @@ EngineHarness::Host::Host(EngineHarness& harness, Duration extra_delay)
       extra_delay(extra_delay),
       engine(harness.config_, harness.workers_, *this) {}
 
-void EngineHarness::Host::EmitMix(size_t /*worker_index*/, ListenerIndex listener, const Mix& mix,
-                                  std::span<const ManifestEntry> manifest) {
+void EngineHarness::Host::EmitMix(size_t /*worker_index*/, ListenerIndex listener,
+                                  const RenderedMix& rendered) {
+  const auto& [mix, mixed_samples, manifest] = rendered;
+  std::array<uint8_t, kMaxMixPayloadSize> buffer{};
+  const ByteView payload = encoders[listener].EncodeMix(harness.config_, mixed_samples, buffer);
   Recording& recording = harness.players_[listener].recording;
   const TimePoint start = harness.now_ - mix.lag;
   EXPECT_GE(start, timeline_ends[listener]);
@@ -73,10 +76,10 @@ void EngineHarness::Host::EmitMix(size_t /*worker_index*/, ListenerIndex listene
 
   if (recording.decoder) {
     std::vector<float> samples(2 * kSlotSamples * mix.slot_count);
-    EXPECT_EQ(recording.decoder->Decode(mix.payload, samples).size(), samples.size());
+    EXPECT_EQ(recording.decoder->Decode(payload, samples).size(), samples.size());
     recording.samples.insert(recording.samples.end(), samples.begin(), samples.end());
   } else {
-    EXPECT_TRUE(VerifyTaggedMix(mix.payload, mix.slot_count, manifest));
+    EXPECT_TRUE(VerifyTaggedMix(payload, mix.slot_count, manifest));
   }
   for (const ManifestEntry& entry : manifest) {
     if (entry.blend != 0) ++recording.blended_segment_count;
@@ -85,7 +88,7 @@ void EngineHarness::Host::EmitMix(size_t /*worker_index*/, ListenerIndex listene
     EXPECT_TRUE(frames.empty() || SubtractSequences(entry.sequence, frames.back().sequence) > 0);
     frames.push_back({entry.sequence, start, entry.gain_left, entry.gain_right});
   }
-  recording.mixes.emplace_back(mix).payload = {};
+  recording.mixes.push_back(mix);
 }
 
 void EngineHarness::Host::EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) {
@@ -115,7 +118,10 @@ Player& EngineHarness::AddListener(Vector3 position, ListenerSettings settings) 
   player.is_talking = false;
   player.reports_pose = true;
   if (config_.codec == Codec::kOpus) player.recording.decoder.emplace(2);
-  for (Host& host : hosts_) host.timeline_ends.resize(players_.size(), kDistantPast);
+  for (Host& host : hosts_) {
+    host.timeline_ends.resize(players_.size(), kDistantPast);
+    host.encoders.resize(players_.size());
+  }
   SetSettings(player, std::move(settings));
   GetEngine().StartMixing(now_, player.GetIndex(), {}, {});
   return player;

@@ -5,8 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "audio/opus_codec.h"
-#include "mixing/mix_engine.h"
+#include "mixing/mix_encoder.h"
 #include "tests/audio/tone.h"
 
 namespace localemix {
@@ -93,8 +92,7 @@ class EngineHarness {
  private:
   struct Host : MixOutput {
     Host(EngineHarness& harness, Duration extra_delay);
-    void EmitMix(size_t worker_index, ListenerIndex listener, const Mix& mix,
-                 std::span<const ManifestEntry> manifest) override;
+    void EmitMix(size_t worker_index, ListenerIndex listener, const RenderedMix& rendered) override;
     void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) override;
     void EmitNotice(ListenerIndex listener, const Notice& notice) override;
     void FinishBatch(size_t /*worker_index*/) override {}
@@ -103,6 +101,7 @@ class EngineHarness {
     Duration extra_delay;
     MixEngine engine;
     std::vector<TimePoint> timeline_ends;
+    std::vector<MixEncoder> encoders;
   };
   struct Packet {
     Host* host = nullptr;

@@ -53,6 +53,10 @@ class VirtualNetwork {
 
   // Sends from `address`. Valid as long as the network.
   DatagramSink& GetSink(const Address& address) { return GetHost(address); }
+  // That sink drops the datagrams whose deadline is less than `margin` away, like a stalled sender.
+  void SetDeadlineMargin(const Address& address, Duration margin) {
+    GetHost(address).deadline_margin = margin;
+  }
 
   // `node` must stay alive during every run until it is removed or replaced.
   void AddNode(const Address& address, Node& node, VirtualClock clock = {}) {
@@ -108,7 +112,14 @@ class VirtualNetwork {
     Host(VirtualNetwork& network, const Address& address) : network(network), address(address) {}
 
     void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override {
-      if (ReadClock() < deadline) network.TransmitDatagram(address, destination, datagram);
+      if (ReadClock() + deadline_margin < deadline) {
+        network.TransmitDatagram(address, destination, datagram);
+      } else {
+        missed_deadline = std::max(missed_deadline.value_or(kDistantPast), deadline);
+      }
+    }
+    std::optional<TimePoint> TakeMissedDeadline() override {
+      return std::exchange(missed_deadline, {});
     }
     TimePoint ReadClock() const {
       return TimePoint{clock.offset + ScaleDuration(network.elapsed_, 1 + clock.drift)};
@@ -118,6 +129,8 @@ class VirtualNetwork {
     Address address;
     Node* node = nullptr;
     VirtualClock clock;
+    Duration deadline_margin{};
+    std::optional<TimePoint> missed_deadline;
     bool is_paused = false;
     Duration next_poll = Duration::max();
     std::vector<Datagram> inbox;

@@ -117,10 +117,12 @@ TEST_F(FailoverTest, PauseShorterThanALeaseCausesNoFailover) {
 
 TEST_F(FailoverTest, MixWithheldAtTheEndOfItsLeaseIsReported) {
   listener_.notices.clear();
-  GetMixer(holder_).ReportMissedDeadline(kDistantPast);
+  network_.SetDeadlineMargin(GetAddress(holder_), 2ms);
   RunFor(300ms);
   EXPECT_TRUE(listener_.notices.empty());
-  GetMixer(holder_).ReportMissedDeadline(kDistantFuture);
+  network_.SetDeadlineMargin(GetAddress(holder_), 1s);
+  RunFor(kFrameDuration);
+  network_.SetDeadlineMargin(GetAddress(holder_), 2ms);
   RunFor(300ms);
   ASSERT_EQ(listener_.notices.size(), 1U);
   EXPECT_EQ(listener_.notices[0].reason, NoticeReason::kIncomplete);

@@ -23,7 +23,7 @@ class SpinningPool final : public WorkerPool {
     std::atomic<int> unclaimed_count = 0;
   };
 
-  void DispatchTasks(size_t task_count, const Task& task) override;
+  void DispatchTasks(size_t task_count, const Task& task, size_t tasks_per_worker) override;
   void StartSection();
   void RunWorker(size_t worker_index);
   void RunUnclaimedTasks(size_t worker_index);

@@ -26,7 +26,7 @@ bool RequestForwarder::ForwardRequest(NodeId destination, ByteView request,
                                       ResponseCallback callback) {
   if (!network_.IsReachable(destination)) return false;
   const uint64_t request_id = next_request_id_++;
-  pending_requests_[request_id] = {now_ + kTimeout, std::move(callback)};
+  pending_requests_[request_id] = {now_ + GetTimeout(request.size()), std::move(callback)};
   network_.SendReliableMessage(destination, PeerChannel::kAdmin,
                                Serialize(Envelope{request_id, false, request}));
   return true;
@@ -34,6 +34,7 @@ bool RequestForwarder::ForwardRequest(NodeId destination, ByteView request,
 
 void RequestForwarder::Poll(TimePoint now) {
   now_ = now;
+  // The channel is ordered, so a request also waits for a larger one before it.
   while (!pending_requests_.empty() && pending_requests_.begin()->second.deadline <= now) {
     pending_requests_.extract(pending_requests_.begin()).mapped().callback(std::nullopt);
   }

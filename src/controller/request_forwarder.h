@@ -14,7 +14,10 @@ class RequestForwarder {
   // The response is absent after a timeout.
   using ResponseCallback = std::function<void(std::optional<ByteView> response)>;
 
-  static constexpr Duration kTimeout = 5s;
+  // 5 s, plus the transfer of `request_size` bytes at 1 MB/s.
+  static constexpr Duration GetTimeout(size_t request_size) {
+    return 5s + static_cast<int64_t>(request_size) * 1us;
+  }
 
   // `seed` differs at every start, so that no response to an earlier process is accepted.
   RequestForwarder(PeerNetwork& network, uint64_t seed);
@@ -36,7 +39,7 @@ class RequestForwarder {
   PeerNetwork& network_;
   RequestHandler request_handler_;
   uint64_t next_request_id_;
-  std::map<uint64_t, PendingRequest> pending_requests_;  // Also in order of deadline.
+  std::map<uint64_t, PendingRequest> pending_requests_;
   TimePoint now_{};
 };
 

@@ -35,10 +35,12 @@ AdminApi::AdminApi(Controller& controller) : controller_(controller) {
 void AdminApi::HandleRequest(const AdminRequest& request, const Responder& respond) {
   const AdminRoute* route = FindRoute(request.operation);
   if (route == nullptr || route->target == AdminTarget::kReceiver || controller_.IsLeader()) {
-    ExecuteRequest(request, respond);
-  } else {
-    ForwardRequest(request, respond);
+    return ExecuteRequest(request, respond);
   }
+  // Bad input is refused here, before a large body occupies the link to the leader.
+  AdminCall call(controller_, request, respond);
+  call.SetForwarder([&] { return ForwardRequest(request, respond); });
+  route->handler(call);
 }
 
 void AdminApi::ExecuteRequest(const AdminRequest& request, const Responder& respond) {
@@ -50,7 +52,7 @@ void AdminApi::ExecuteRequest(const AdminRequest& request, const Responder& resp
   route->handler(call);
 }
 
-void AdminApi::ForwardRequest(const AdminRequest& request, const Responder& respond) {
+bool AdminApi::ForwardRequest(const AdminRequest& request, const Responder& respond) {
   const ControllerStatus status = controller_.GetStatus();
   const auto handle_response = [respond, leader = status.leader](std::optional<ByteView> bytes) {
     ForwardedResponse forwarded;
@@ -60,11 +62,9 @@ void AdminApi::ForwardRequest(const AdminRequest& request, const Responder& resp
                                            ToInteger(leader))));
   };
   // Without a leader, this controller explains the refusal, or itself restores a backup.
-  if (status.leader == status.node_id || status.is_store_rolled_back ||
-      !controller_.GetForwarder().ForwardRequest(status.leader, Serialize(request),
-                                                 handle_response)) {
-    ExecuteRequest(request, respond);
-  }
+  return status.leader != status.node_id && !status.is_store_rolled_back &&
+         controller_.GetForwarder().ForwardRequest(status.leader, Serialize(request),
+                                                   handle_response);
 }
 
 }  // namespace localemix

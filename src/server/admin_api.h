@@ -52,7 +52,8 @@ class AdminApi {
 
  private:
   void ExecuteRequest(const AdminRequest& request, const Responder& respond);
-  void ForwardRequest(const AdminRequest& request, const Responder& respond);
+  // Returns false, and sends nothing, if there is no leader to execute `request`.
+  bool ForwardRequest(const AdminRequest& request, const Responder& respond);
 
   Controller& controller_;
 };

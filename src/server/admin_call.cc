@@ -29,7 +29,7 @@ HttpResponse MakeJsonResponse(const Json& body) {
 bool AdminCall::AcceptInput() {
   const Result<> result = CheckInput();
   if (!result) respond_(MakeHttpError(400, result.error()));
-  return result.has_value();
+  return result && !forward_();
 }
 
 bool AdminCall::RequireLeadership() {

@@ -19,6 +19,9 @@ class AdminCall : public RequestReader {
         respond_(std::move(respond)) {}
 
   UnixTime GetTime() const { return time_; }
+  // Makes the methods below call `forward` instead of executing a valid request, unless it returns
+  // false.
+  void SetForwarder(std::function<bool()> forward) { forward_ = std::move(forward); }
 
   void SubmitCommand(AdminCommand command);
   // Honours the parameter "linearizable".
@@ -29,13 +32,14 @@ class AdminCall : public RequestReader {
   void SendClusterStatus();
 
  private:
-  // Each sends the error response if it returns false.
+  // If either returns false, it has answered or forwarded the request.
   bool AcceptInput();
   bool RequireLeadership();
 
   Controller& controller_;
   UnixTime time_;
   AdminApi::Responder respond_;
+  std::function<bool()> forward_ = [] { return false; };
 };
 
 HttpResponse MakeJsonResponse(const Json& body);

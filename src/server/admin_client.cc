@@ -6,12 +6,13 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "controller/request_forwarder.h"
 #include "net/clock.h"
 
 namespace localemix {
 namespace {
 
-constexpr Duration kAttemptTimeout = 6s;  // A controller answers within 5 s.
+constexpr Duration kResponseAllowance = 1s;  // Beyond the timeout of a controller itself.
 constexpr Duration kRetryInterval = 200ms;
 
 std::string DescribeFailure(const HttpResponse& response) {
@@ -25,6 +26,7 @@ std::string DescribeFailure(const HttpResponse& response) {
 Result<std::string> AdminClient::SendRequest(HttpMethod method, const std::string& path,
                                              const std::string& body, Duration retry_time) {
   const TimePoint deadline = ReadClock() + retry_time;
+  const Duration timeout = RequestForwarder::GetTimeout(body.size()) + kResponseAllowance;
   // Status 504, an unknown outcome, takes precedence over a later refusal.
   std::optional<HttpResponse> failure;
   for (size_t attempt_count = 1;; ++attempt_count) {
@@ -33,7 +35,7 @@ Result<std::string> AdminClient::SendRequest(HttpMethod method, const std::strin
                                                      .path = path,
                                                      .body = body,
                                                      .bearer_token = bearer_token_,
-                                                     .timeout = kAttemptTimeout,
+                                                     .timeout = timeout,
                                                      .ca_file = ca_file_});
     if (response && response->status == 200) return std::move(response->body);
     if (response && response->status < 500) return MakeError(DescribeFailure(*response));

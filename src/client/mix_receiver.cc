@@ -15,10 +15,8 @@ constexpr Duration kMaxReorderTimeout = 200ms;
 // A longer lag is a backlog or a stall, which says nothing about the next mix.
 constexpr Duration kMaxSteadyLag = 3ms;
 
-// From the capture of a frame until its mix, on the longest routes.
-constexpr Duration kOutageLookBack = 500ms;
-// The same, plus the time that the failed mixer needed to confirm a loss.
-constexpr Duration kPendingLossLookBack = 800ms;
+// From the capture of a frame until its mix or its loss, on the longest routes.
+constexpr Duration kOutageLookBack = 450ms;
 // A longer outage is reported as ConnectionState::kReconnecting.
 constexpr Duration kMaxOutageNotice = 1500ms;
 
@@ -47,10 +45,11 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
     token_time_ = now;
     scheduler_.SwitchMixer(clock.GetRoundTrip() / 2);
     if (follows_failover) ReportOutage(local_stamp);
+    if (follows_failover || newest_start_ == kDistantPast) accounted_time_ = local_stamp;
   }
   if (received.local_start >= newest_start_) {
     newest_start_ = received.local_start;
-    has_pending_loss_ = downlink.readiness.HasPendingLoss();
+    if (!downlink.readiness.HasPendingLoss()) accounted_time_ = newest_start_;
   }
   if (emission.fencing_token == newest_token_) {
     scheduler_.ObserveDelay(now, arrival - local_stamp + std::min(lag, kMaxSteadyLag),
@@ -86,8 +85,8 @@ void MixReceiver::PlayEmission(TimePoint now, const ReceivedEmission& emission) 
 }
 
 void MixReceiver::ReportOutage(TimePoint end) {
-  const Duration look_back = has_pending_loss_ ? kPendingLossLookBack : kOutageLookBack;
-  const TimePoint start = std::clamp(newest_start_ - look_back, end - kMaxOutageNotice, end);
+  const TimePoint start =
+      std::clamp(accounted_time_ - kOutageLookBack, end - kMaxOutageNotice, end);
   observer_.OnNotice({NoticeReason::kIncomplete, start, end + kFrameDuration});
 }
 

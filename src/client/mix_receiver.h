@@ -35,9 +35,9 @@ class MixReceiver {
   PlayoutScheduler scheduler_;
   SpeakerMonitor monitor_;
   uint32_t newest_token_ = 0;
-  bool has_pending_loss_ = false;          // According to the emission at `newest_start_`.
-  TimePoint newest_start_ = kDistantPast;  // Of any emission, on the local clock.
-  TimePoint token_time_{};                 // The first arrival under `newest_token_`.
+  TimePoint accounted_time_ = kDistantPast;  // Of the last emission without a pending loss.
+  TimePoint newest_start_ = kDistantPast;    // Of any emission, on the local clock.
+  TimePoint token_time_{};                   // The first arrival under `newest_token_`.
   TimePoint watermark_ = kDistantPast;
 };
 

@@ -22,6 +22,7 @@ std::vector<NodeId> MixerRoster::UpdateMixers(TimePoint now, std::span<const Mem
     available_ = std::move(available);
     ++version_;
   }
+  if (reachable.size() > reachable_.size()) failure_time_ = kDistantPast;
   if (!std::includes(reachable.begin(), reachable.end(), reachable_.begin(), reachable_.end()))
     failure_time_ = now;
   std::vector<NodeId> recovered;

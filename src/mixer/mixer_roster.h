@@ -19,7 +19,7 @@ class MixerRoster {
   // Changes whenever the available mixers do.
   uint32_t GetVersion() const { return version_; }
   // True until the voice that a failed mixer lost has been reported to listeners.
-  bool HasRecentFailure(TimePoint now) const { return now < failure_time_ + 800ms; }
+  bool HasRecentFailure(TimePoint now) const { return now < failure_time_ + 500ms; }
   SiteMask GetAvailableSites() const { return available_sites_; }
   const MixerEndpoint* FindMixer(SiteId site, NodeId id) const;
   // An available mixer of `site` other than `excluded`. Players spread evenly, and a player's

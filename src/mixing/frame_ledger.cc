@@ -19,6 +19,12 @@ bool FrameLedger::IsLost(uint32_t sequence) const {
                      [&](const Range& loss) { return loss.Contains(sequence); });
 }
 
+bool FrameLedger::EndsEarlierSpurt(uint32_t sequence) const {
+  return !spurts_.empty() &&
+         std::any_of(spurts_.begin(), spurts_.end() - 1,
+                     [&](const Range& spurt) { return spurt.last == sequence; });
+}
+
 int FrameLedger::ExtendSpurt(const VoiceFrame& frame) {
   if (spurts_.size() == Ranges::static_capacity) {
     spurts_[1].first = spurts_[0].first;

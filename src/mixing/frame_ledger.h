@@ -18,6 +18,8 @@ class FrameLedger {
   int AddRecord(const VoiceFrame& record);
 
   bool IsLost(uint32_t sequence) const;
+  // True if `sequence` is the last known frame of a spurt that another one follows.
+  bool EndsEarlierSpurt(uint32_t sequence) const;
 
  private:
   struct Range {

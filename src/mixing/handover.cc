@@ -89,7 +89,10 @@ bool HasReportingFrame(const MixContext& context, const MixListener& listener,
 void ReportPastSpurts(const MixContext& context, const MixListener& listener) {
   for (const PastSpurt& spurt : context.speakers.GetPastSpurts()) {
     const Delivery delivery{listener, *spurt.speaker, spurt.last_frame};
-    if (listener.GetVolume(delivery.speaker, delivery.frame) == 0) continue;
+
+    if (listener.resume_filter.CountSkippedFrames(delivery.speaker, delivery.frame) == 0 &&
+        listener.GetVolume(delivery.speaker, delivery.frame) == 0)
+      continue;
     const bool is_covered = listener.paused_slot || HasReportingFrame(context, listener, spurt);
     ReportLoss(context, delivery, is_covered ? spurt.lost_count : delivery.frame.spurt_index + 1);
   }
@@ -129,9 +132,11 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
   std::vector<SpeakerCursor>& cursors = point.cursors;
   if (filter.GetHorizon() > point.watermark) cursors = filter.GetPoint().cursors;
   for (const PastSpurt& spurt : context.speakers.GetPastSpurts()) {
-    if (NeedsCursor(context, listener, spurt.last_frame, point.watermark) &&
-        HasPassedBufferedFrames(context, listener, spurt))
-      cursors.push_back({spurt.speaker->id, spurt.speaker->stream_id, spurt.last_frame.sequence});
+    if (!NeedsCursor(context, listener, spurt.last_frame, point.watermark)) continue;
+    const SpeakerCursor cursor{spurt.speaker->id, spurt.speaker->stream_id,
+                               spurt.last_frame.sequence};
+    if (HasPassedBufferedFrames(context, listener, spurt)) cursors.push_back(cursor);
+    if (spurt.speaker->ledger.EndsEarlierSpurt(cursor.sequence)) point.spurt_ends.push_back(cursor);
   }
   for (SpeakerCursor& cursor : cursors) cursor = AdvanceCursor(context, listener, cursor);
   for (const Speaker* speaker : context.speakers.GetActiveSpeakers()) {

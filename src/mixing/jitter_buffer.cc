@@ -66,8 +66,6 @@ void JitterBuffer::ReleaseNextFrame(Slot slot) {
   frame.steady_delay = GetSlotTime(std::min(slot, GetLatestSlot(frame))) - frame.capture_time;
   frame.missing_count = std::min<uint32_t>(
       frame.spurt_index, last_sequence_ ? frame.sequence - *last_sequence_ - 1 : UINT32_MAX);
-  frame.gap_end =
-      (frame.missing_count > 0 ? EstimateLastCaptureTime() : frame.capture_time) - kFrameDuration;
   last_sequence_ = frame.sequence;
   last_due_slot_ = slot;
 }
@@ -94,20 +92,6 @@ BufferedFrame JitterBuffer::CopyFrame(TimePoint arrival, const VoiceFrame& frame
     copy.blocked = std::make_shared<const BufferedFrame::BlockList>(frame.blocked);
   }
   return copy;
-}
-
-TimePoint JitterBuffer::EstimateLastCaptureTime() const {
-  const BufferedFrame& frame = GetLastReleased();
-  BoundedVector<TimePoint, kCapacity> estimates;
-  for (size_t index = 0; index + 1 < released_count_; ++index) {
-    const uint32_t distance = frame.sequence - frames_[index].sequence;
-    if (distance <= frame.spurt_index)
-      estimates.push_back(frames_[index].capture_time + distance * kFrameDuration);
-  }
-  if (estimates.empty()) return frame.capture_time;
-  const auto median = estimates.begin() + std::ssize(estimates) / 2;
-  std::nth_element(estimates.begin(), median, estimates.end());
-  return *median;
 }
 
 std::optional<Slot> JitterBuffer::FindSteadySlot(const BufferedFrame& frame) const {

@@ -20,7 +20,6 @@ struct BufferedFrame {
   bool is_performer = false;
   bool has_new_delay = false;  // It starts a spurt, or is not due 20 ms after its predecessor.
   TimePoint capture_time{};
-  TimePoint gap_end{};  // The capture time of the last skipped frame.
   VerifiedPose pose;
   std::shared_ptr<const BlockList> blocked;  // Null if empty. Shared between equal lists.
   uint32_t path = 0;                         // As in ManifestEntry.
@@ -51,10 +50,6 @@ class JitterBuffer {
   InsertResult InsertFrame(TimePoint arrival, const VoiceFrame& frame);
   // Returns what InsertFrame would store.
   BufferedFrame CopyFrame(TimePoint arrival, const VoiceFrame& frame) const;
-  // Of the last released frame: the median of what the earlier frames of its spurt imply. Frames
-  // next to a gap often come from a new path, whose clock offset is inaccurate.
-  TimePoint EstimateLastCaptureTime() const;
-
   // The slot, at least `earliest_slot`, in which to release the next frame, or kDistantFutureSlot.
   Slot FindNextDueSlot(Slot earliest_slot) const;
   void ReleaseNextFrame(Slot slot);

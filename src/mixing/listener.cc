@@ -15,13 +15,15 @@ void MixListener::SetSettings(const ListenerSettings& new_settings) {
 }
 
 float MixListener::GetVolume(const Speaker& speaker, const BufferedFrame& frame) const {
+  const bool is_repeated = frame.capture_time <= resume_filter.GetHorizon() &&
+                           resume_filter.CountNewFrames(speaker, frame) <= 0;
+  return is_repeated ? 0 : GetSpeakerVolume(speaker, frame);
+}
+
+float MixListener::GetSpeakerVolume(const Speaker& speaker, const BufferedFrame& frame) const {
   const PlayerId id = settings.player_id;
   if (speaker.id == id) return 0;
   if (frame.blocked && std::count(frame.blocked->begin(), frame.blocked->end(), id) > 0) return 0;
-  if (frame.capture_time <= resume_filter.GetHorizon() &&
-      resume_filter.CountNewFrames(speaker, frame) <= 0) {
-    return 0;
-  }
   const auto entry = std::partition_point(
       settings.volumes.begin(), settings.volumes.end(),
       [&](const SpeakerVolume& other) { return other.speaker_id < speaker.id; });

@@ -54,6 +54,8 @@ struct MixListener {
   // The volume at which it hears `frame` when in range. 0 for its own voice, a muted or blocking
   // speaker, and a frame that it has heard from another mixer.
   float GetVolume(const Speaker& speaker, const BufferedFrame& frame) const;
+  // The same, whether or not it has heard the frame from another mixer.
+  float GetSpeakerVolume(const Speaker& speaker, const BufferedFrame& frame) const;
   Duration FindBestRoute(const Speaker& speaker) const;
   PairDelay EstimateDelay(const Speaker& speaker, const BufferedFrame& frame) const;
 };

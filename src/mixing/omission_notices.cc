@@ -16,7 +16,7 @@ const VerifiedPose& GetSpeakerPose(const MixContext& context, const Delivery& de
 
 void EmitNotice(const MixContext& context, const Delivery& delivery, NoticeReason reason,
                 TimePoint start, TimePoint end) {
-  if (delivery.listener.GetVolume(delivery.speaker, delivery.frame) == 0) return;
+  if (delivery.listener.GetSpeakerVolume(delivery.speaker, delivery.frame) == 0) return;
   context.output.EmitNotice(delivery.listener.index, {reason, start, end, delivery.speaker.id});
 }
 
@@ -75,7 +75,7 @@ bool IsWithinReach(const MixContext& context, const Delivery& delivery, float ma
 
 void ReportGap(const MixContext& context, const Delivery& delivery, int missing_count) {
   const int64_t count = CountOwedFrames(delivery, missing_count, 1);
-  const TimePoint end = delivery.frame.gap_end;
+  const TimePoint end = delivery.frame.capture_time - kFrameDuration;
   if (count > 0) ReportLate(context, delivery, end - (count - 1) * kFrameDuration, end);
 }
 
@@ -85,19 +85,24 @@ void ReportGapBeyondReach(const MixContext& context, const Delivery& delivery) {
                        context.world.hearing_range))
     return;
   ReportPastFrames(context, delivery, CountOwedFrames(delivery, frame.missing_count, 1),
-                   frame.gap_end);
+                   frame.capture_time - kFrameDuration);
 }
 
 void ReportLoss(const MixContext& context, const Delivery& delivery, int lost_count) {
-  ReportPastFrames(context, delivery, CountOwedFrames(delivery, lost_count, 0),
+  const int64_t skipped_count =
+      delivery.listener.resume_filter.CountSkippedFrames(delivery.speaker, delivery.frame);
+  ReportPastFrames(context, delivery,
+                   std::max(skipped_count, CountOwedFrames(delivery, lost_count, 0)),
                    delivery.frame.capture_time);
 }
 
 void ReportDrop(const MixContext& context, const Delivery& delivery) {
+  if (delivery.listener.GetVolume(delivery.speaker, delivery.frame) == 0) return;
   ReportLate(context, delivery, delivery.frame.capture_time, delivery.frame.capture_time);
 }
 
 void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {
+  if (delivery.listener.GetVolume(delivery.speaker, delivery.frame) == 0) return;
   const VerifiedPose& listener_pose = delivery.listener.pose;
   const VerifiedPose& speaker_pose = GetSpeakerPose(context, delivery);
   const TimePoint capture_time = delivery.frame.capture_time;

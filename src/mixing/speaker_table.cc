@@ -11,6 +11,13 @@ constexpr Duration kSpeakerTimeout = 60s;
 static_assert(kSpeakerTimeout > kMaxFrameAge);
 constexpr int kSweepsPerTimeout = 4;
 
+VoiceFrame CorrectTimes(CaptureClock& clock, VoiceFrame frame) {
+  const Duration correction = clock.AddVote(frame);
+  frame.capture_time += correction;
+  frame.pose.time += std::min(correction, 0us);  // In doubt, a pose is the older one.
+  return frame;
+}
+
 }  // namespace
 
 std::pair<const Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(
@@ -18,7 +25,8 @@ std::pair<const Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(
   Speaker& speaker = FindOrAddSpeaker(frame);
   if (speaker.ledger.IsLost(frame.sequence))
     return {&speaker, JitterBuffer::InsertResult::kLateInGap};
-  const JitterBuffer::InsertResult result = speaker.buffer.InsertFrame(arrival, frame);
+  const JitterBuffer::InsertResult result =
+      speaker.buffer.InsertFrame(arrival, CorrectTimes(speaker.clock, frame));
   if (result == JitterBuffer::InsertResult::kAccepted) {
     speaker.ledger.AddFrame(frame);
     speaker.best_delays = frame.best_delays;
@@ -34,7 +42,8 @@ const PastSpurt* SpeakerTable::ApplySpurtRecord(TimePoint arrival, const VoiceFr
 
   const int lost_count = speaker.ledger.AddRecord(record);
   if (lost_count == 0) return nullptr;
-  LogSpurt(arrival, speaker, speaker.buffer.CopyFrame(arrival, record), lost_count);
+  LogSpurt(arrival, speaker, speaker.buffer.CopyFrame(arrival, CorrectTimes(speaker.clock, record)),
+           lost_count);
   return &past_spurts_.back();
 }
 

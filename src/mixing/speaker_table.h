@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "mixing/capture_clock.h"
 #include "mixing/frame_decoder.h"
 #include "mixing/frame_ledger.h"
 #include "mixing/frame_record.h"
@@ -28,6 +29,7 @@ struct Speaker {
   JitterBuffer buffer;
   SiteDelays best_delays;
   FrameLedger ledger;
+  CaptureClock clock;
   TimePoint departure_time = kDistantPast;  // The speed limit does not extend an earlier pose.
 
   TimePoint log_time = kDistantPast;  // Of its last PastSpurt, which it must outlive.

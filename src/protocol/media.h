@@ -130,7 +130,10 @@ struct SpeakerCursor {
 struct ResumePoint {
   TimePoint watermark = kDistantPast;
   std::vector<SpeakerCursor> cursors;
-  LOCALEMIX_FIELDS(watermark, cursors)
+  // The last known frames of earlier spurts. If such a spurt was longer, its end is still
+  // unreported.
+  std::vector<SpeakerCursor> spurt_ends;
+  LOCALEMIX_FIELDS(watermark, cursors, spurt_ends)
 };
 
 struct SpeakerVolume {

@@ -12,7 +12,9 @@ constexpr Duration kFailureTimeout = 90ms;
 constexpr Duration kLeaseMargin = 170ms;  // Beyond the round trip.
 
 // When the standby has failed too, other mixers may have, so several are tried at once.
-constexpr size_t kFallbackLinkCount = 3;
+constexpr size_t kFallbackLinkCount = 5;
+// A holder that fails this soon after the previous one suggests that further mixers will.
+constexpr Duration kRepeatedFailureWindow = 3s;
 constexpr Duration kReadyTimeout = 700ms;
 constexpr Duration kUnreadyBackoff = 3s;
 constexpr Duration kSteadyUpdateInterval = 200ms;
@@ -29,6 +31,11 @@ ReceivedStamp GetNewestStamp(const MixerLink& link) {
 
 bool IsUsable(TimePoint now, const MixerLink* link) {
   return link != nullptr && link->IsAttached() && link->IsResponsive(now);
+}
+
+// Stricter than IsUsable: one lost packet can make it false.
+bool IsAnswering(TimePoint now, const MixerLink* link) {
+  return link != nullptr && link->IsAttached() && link->GetOverdueTime(now) <= 0us;
 }
 
 bool ReachesMoreSites(const MixerLink& link, const MixerLink& other) {
@@ -76,9 +83,10 @@ TimePoint LeaseCoordinator::Poll(TimePoint now) {
     const bool is_steady = !is_recovering_ && !plan_.RequestsHandover();
     update_time_ = now + (is_steady ? kSteadyUpdateInterval : kTransitionUpdateInterval);
 
+    if (IsFailingRepeatedly(now)) OpenSpareLinks(now);
     MixerLink* standby = SelectStandby(now);
     if (is_recovering_ || plan_.evacuation != Evacuation::kNone)
-      standby = ReplaceIsolatedStandby(now, standby);
+      standby = ReplaceDoubtfulStandby(now, standby);
     standby_ = standby != nullptr ? standby->GetConnectionId() : ConnectionId{};
     if (standby != nullptr) {
       links_.RequestRole(*standby,
@@ -201,7 +209,7 @@ MixerLink* LeaseCoordinator::OpenFallbackLinks(TimePoint now) {
     MixerLink* link = OpenNearestLink(now, opened);
     if (link == nullptr) break;
     opened.push_back(link);
-    if (!IsUsable(now, link)) {
+    if (!IsAnswering(now, link)) {
       ++pending_count;
       continue;
     }
@@ -212,10 +220,29 @@ MixerLink* LeaseCoordinator::OpenFallbackLinks(TimePoint now) {
   return best;
 }
 
-MixerLink* LeaseCoordinator::ReplaceIsolatedStandby(TimePoint now, MixerLink* standby) {
-  if (standby == nullptr || !standby->IsIsolated() || session_.is_joining) return standby;
+bool LeaseCoordinator::IsFailingRepeatedly(TimePoint now) const {
+  return is_recovering_ && now < failure_time_ + kRepeatedFailureWindow;
+}
+
+void LeaseCoordinator::OpenSpareLinks(TimePoint now) {
+  links_.CloseUnresponsiveLinks(now, FindHolder());
+  BoundedVector<MixerLink*, kFallbackLinkCount> opened;
+  while (!opened.full()) {
+    MixerLink* link = OpenNearestLink(now, opened);
+    if (link == nullptr) return;
+    opened.push_back(link);
+    links_.RequestRole(*link, AttachmentRole::kIngress);
+    if (link->IsAttached()) link->RequestPacket();
+  }
+}
+
+MixerLink* LeaseCoordinator::ReplaceDoubtfulStandby(TimePoint now, MixerLink* standby) {
+  if (standby == nullptr || session_.is_joining) return standby;
+  const bool is_overdue = IsFailingRepeatedly(now) && !IsAnswering(now, standby);
+  if (!is_overdue && !standby->IsIsolated()) return standby;
   MixerLink* fallback = OpenFallbackLinks(now);
-  return fallback != nullptr && ReachesMoreSites(*fallback, *standby) ? fallback : standby;
+  if (fallback == nullptr || ReachesMoreSites(*standby, *fallback)) return standby;
+  return is_overdue || ReachesMoreSites(*fallback, *standby) ? fallback : standby;
 }
 
 MixerLink* LeaseCoordinator::OpenNearestLink(TimePoint now, std::span<MixerLink* const> excluded) {
@@ -286,6 +313,7 @@ void LeaseCoordinator::CompleteHandover(TimePoint now, const MixerLink& successo
   evacuated_mixer_ = plan_.evacuation != Evacuation::kNone ? predecessor_.mixer_id : kNoNode;
   if (holder_.connection_id == standby_ && evacuated_mixer_ == kNoNode)
     standby_ = predecessor_.connection_id;
+  if (evacuated_mixer_ != kNoNode) failure_time_ = now;
   emission_time_ = now + successor.GetRoundTrip();
   has_emitted_ = false;
   offered_redirect_.reset();
@@ -307,7 +335,10 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
     grant_time = std::max(grant_time, emission_time_ + GetLeaseDuration(*holder));
   if (now < grant_time) return grant_time;
 
-  if (!session_.is_joining && target->GetMixer().id != holder_.mixer_id) ++failover_count_;
+  if (!session_.is_joining && target->GetMixer().id != holder_.mixer_id) {
+    ++failover_count_;
+    failure_time_ = now;
+  }
   holder_ = {target->GetConnectionId(), target->GetMixer().id,
              grantor_.IssueUnconditionalToken(now, target->GetAttachmentId())};
   successor_ = predecessor_ = {};

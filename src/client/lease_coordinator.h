@@ -60,8 +60,11 @@ class LeaseCoordinator {
   void MaintainJoinBackup(TimePoint now, const MixerLink& first_choice);
   // Of those that have attached, returns the nearest one that reaches the most sites, or null.
   MixerLink* OpenFallbackLinks(TimePoint now);
-  // Returns `standby`, unless it is isolated and a fallback link's mixer reaches more sites.
-  MixerLink* ReplaceIsolatedStandby(TimePoint now, MixerLink* standby);
+  // Returns `standby`, unless it is isolated or may have failed too, and a fallback link is better.
+  MixerLink* ReplaceDoubtfulStandby(TimePoint now, MixerLink* standby);
+  bool IsFailingRepeatedly(TimePoint now) const;
+  // Attaches to several mixers and polls them, so that the next grant goes to one that runs.
+  void OpenSpareLinks(TimePoint now);
   bool CanOfferHandover(const MixerLink& holder, const MixerLink& target) const;
   // To the nearest mixer outside the holder's site, or else to any other that may answer.
   MixerLink* OpenNearestLink(TimePoint now, std::span<MixerLink* const> excluded);
@@ -85,6 +88,7 @@ class LeaseCoordinator {
   // The last packet under the current lease, or when the first is expected.
   TimePoint emission_time_ = kDistantPast;
   TimePoint grant_time_ = kDistantPast;
+  TimePoint failure_time_ = kDistantPast;  // Of the last failover or evacuation.
   bool has_emitted_ = false;
   bool is_recovering_ = true;
   std::optional<uint32_t>

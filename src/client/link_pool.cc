@@ -75,6 +75,14 @@ void LinkPool::CloseAllLinks(TimePoint now) {
   while (!entries_.empty()) CloseLink(now, *entries_.back().link, now);
 }
 
+void LinkPool::CloseUnresponsiveLinks(TimePoint now, const MixerLink* excluded) {
+  for (size_t index = entries_.size(); index-- > 0;) {
+    MixerLink& link = *entries_[index].link;
+    if (&link != excluded && link.IsAttached() && !link.IsResponsive(now))
+      CloseLink(now, link, now);
+  }
+}
+
 void LinkPool::RequestRole(const MixerLink& link, AttachmentRole role) {
   for (Entry& entry : entries_) {
     if (entry.link.get() == &link)

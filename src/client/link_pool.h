@@ -25,6 +25,8 @@ class LinkPool {
   // Invalidates `link`. No link to the same mixer opens before `retry_time`.
   void CloseLink(TimePoint now, MixerLink& link, TimePoint retry_time);
   void CloseAllLinks(TimePoint now);
+  // A mixer that has restarted answers only a new attachment, so these may be reopened at once.
+  void CloseUnresponsiveLinks(TimePoint now, const MixerLink* excluded);
 
   // A link takes the highest role requested for it since the last ApplyRoles.
   void RequestRole(const MixerLink& link, AttachmentRole role);

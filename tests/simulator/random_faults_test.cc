@@ -33,14 +33,14 @@ INSTANTIATE_TEST_SUITE_P(
                        3472,  3477,  3487,  3512,  3548,  3794,  3807,  3911,  3925,  4287,  4575,
                        4872,  4897,  5252,  5391,  5549,  6001,  6512,  7027,  7113,  7211,  7423,
                        7447,  7492,  7672,  7700,  7860,  8063,  8080,  8207,  8335,  8498,  8716,
-                       8739,  8794,  9158,  9295,  9366,  9539,  9598,  9648,  9662,  10153, 10190,
-                       10202, 10312, 10609, 10628, 10664, 10947, 11189, 11428, 11568, 11783, 12000,
-                       20156, 21766, 23064, 23116, 23217, 23238}),
+                       8739,  8794,  9149,  9158,  9295,  9366,  9539,  9598,  9648,  9662,  10153,
+                       10190, 10202, 10312, 10609, 10628, 10664, 10947, 11189, 11428, 11568, 11783,
+                       12000, 20156, 21766, 23064, 23116, 23217, 23238}),
     testing::PrintToStringParamName());
 
 // Seeds that still fail. See journal/fault-schedules.md.
-INSTANTIATE_TEST_SUITE_P(DISABLED_OpenFailures, RandomFaultsTest,
-                         testing::ValuesIn({5616, 9149, 21543}), testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(DISABLED_OpenFailures, RandomFaultsTest, testing::ValuesIn({5616, 21543}),
+                         testing::PrintToStringParamName());
 
 }  // namespace
 }  // namespace localemix

@@ -175,7 +175,7 @@ DisconnectReason Admission::CheckRequest(const Identity& identity,
 
   // Only joins are refused for load: a player who is failing over has nowhere else to go.
   const size_t capacity = context_.self->capacity;
-  const bool is_full = context_.status.is_overloaded ||
+  const bool is_full = context_.engine.IsSaturated() ||
                        context_.status.listener_count + context_.joining_count >= capacity;
   if ((request.is_joining && is_full) ||
       context_.attachments.GetSize() >= kMaxAttachmentsPerCapacity * capacity ||

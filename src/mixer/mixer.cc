@@ -16,7 +16,7 @@ constexpr Duration kMinRejoinTime = 800ms;
 constexpr Duration kStatusInterval = 100ms;
 constexpr Duration kNoticeInterval = 100ms;
 // A client that acknowledges nothing is dropped before its queue grows further.
-constexpr size_t kMaxControlBacklog = 8192;
+constexpr size_t kMaxControlBacklog = 32768;
 
 }  // namespace
 

@@ -7,25 +7,26 @@
 namespace localemix {
 namespace {
 
-// Further notices lose their speaker, and so merge into one for each reason.
-constexpr size_t kMaxSpeakerNotices = 96;
 constexpr Duration kMergeDistance = kFrameDuration + kNoticeTimeTolerance;
 
 }  // namespace
 
 void NoticeQueue::AddNotice(const Notice& notice) {
-  const bool is_full = notices_.size() >= kMaxSpeakerNotices;
-  Notice added = notice;
-  if (is_full) added.speaker_id.reset();
-  const auto queued = std::find_if(notices_.rbegin(), notices_.rend(), [&](const Notice& other) {
-    return other.reason == added.reason && other.speaker_id == added.speaker_id &&
-           (is_full || (added.start <= other.end + kMergeDistance &&
-                        other.start <= added.end + kMergeDistance));
-  });
-  if (queued == notices_.rend()) return notices_.push_back(added);
-  queued->start = std::min(queued->start, added.start);
-  queued->end = std::max(queued->end, added.end);
-  queued->beyond_distance = std::min(queued->beyond_distance, added.beyond_distance);
+  const auto [entry, is_new] = last_indices_.try_emplace({notice.reason, notice.speaker_id});
+  Notice* last = is_new ? nullptr : &notices_[entry->second];
+  if (is_new || notice.start > last->end + kMergeDistance ||
+      last->start > notice.end + kMergeDistance) {
+    entry->second = notices_.size();
+    return notices_.push_back(notice);
+  }
+  last->start = std::min(last->start, notice.start);
+  last->end = std::max(last->end, notice.end);
+  last->beyond_distance = std::min(last->beyond_distance, notice.beyond_distance);
+}
+
+void NoticeQueue::ClearNotices() {
+  notices_.clear();
+  last_indices_.clear();
 }
 
 }  // namespace localemix

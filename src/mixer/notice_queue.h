@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <span>
 #include <vector>
 
@@ -12,10 +14,11 @@ class NoticeQueue {
  public:
   void AddNotice(const Notice& notice);
   std::span<const Notice> GetNotices() const { return notices_; }
-  void ClearNotices() { notices_.clear(); }
+  void ClearNotices();
 
  private:
   std::vector<Notice> notices_;
+  absl::flat_hash_map<std::pair<NoticeReason, std::optional<PlayerId>>, size_t> last_indices_;
 };
 
 }  // namespace localemix

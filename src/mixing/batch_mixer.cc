@@ -3,8 +3,18 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/random.h"
+#include "mixing/omission_notices.h"
+
 namespace localemix {
 namespace {
+
+// Each listener loses one contiguous `share` of a period, so that its gaps stay below 2 s.
+bool IsDropped(const MixListener& listener, float share) {
+  constexpr uint64_t kPeriodSlots = 2s / kSlotDuration;
+  const uint64_t phase = (HashInteger(listener.index) / 2 + listener.window.slot) % kPeriodSlots;
+  return static_cast<float>(phase) < share * kPeriodSlots;
+}
 
 Head LocateHead(const VerifiedPose& pose, TimePoint time) {
   return {ExtrapolatePosition(pose, time), std::cos(pose.pose.yaw), std::sin(pose.pose.yaw)};
@@ -42,12 +52,27 @@ void BatchMixer::AddCounters(MixEngineCounters& counters) const {
 void BatchMixer::MixScene(const Scene& scene, std::span<MixListener* const> listeners) {
   for (MixListener* listener : listeners) {
     const VoiceSelection selection = selector_.SelectVoices(scene, *listener);
-    counters_.mixed_pair_slots += selection.columns.size() * scene.window.length;
     counters_.refused_pair_slots += selection.refused_count * scene.window.length;
-    if (!selection.columns.empty()) AddToGroup(scene, selection, *listener);
+    if (selection.columns.empty()) continue;
+    const bool is_dropped = IsDropped(*listener, context_.limits.dropped_share);
+    (is_dropped ? counters_.refused_pair_slots : counters_.mixed_pair_slots) +=
+        selection.columns.size() * scene.window.length;
+    is_dropped ? DropMix(scene, selection, *listener) : AddToGroup(scene, selection, *listener);
+    listener->is_dropping = is_dropped;
     if (group_size_ == kGroupSize) RenderGroup(scene);
   }
   if (group_size_ > 0) RenderGroup(scene);
+}
+
+// The listener keeps its phase, because waking it for each frame would cost more.
+void BatchMixer::DropMix(const Scene& scene, const VoiceSelection& selection,
+                         MixListener& listener) const {
+  for (const uint32_t column : selection.columns) {
+    const SceneSegment& segment = scene.segments[column];
+    if (segment.part_index == 0)
+      ReportDrop(context_, {listener, *segment.frame->speaker, segment.frame->GetFrame()});
+  }
+  listener.timeline_end = scene.window.slot + scene.window.length;
 }
 
 void BatchMixer::AddToGroup(const Scene& scene, const VoiceSelection& selection,

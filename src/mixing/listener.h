@@ -23,6 +23,7 @@ struct MixListener {
   MixWindow window;
   Slot timeline_end = kDistantPastSlot;  // Where its last mix ends.
   std::optional<Slot> paused_slot;       // Set from PauseMixing until its backlog is mixed.
+  bool is_dropping = false;              // Its last mix was dropped for load.
   GridHandle grid_handle;
 
   ListenerSettings settings;  // With `volumes` sorted by speaker.

@@ -73,7 +73,7 @@ void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> col
     newest_age = std::min(newest_age, scene.segments[column].age);
   mix.lag = context_.now - GetSlotTime(scene.window.slot);
   mix.slot_count = scene.window.length;
-  mix.starts_spurt = listener.timeline_end != scene.window.slot;
+  mix.starts_spurt = listener.is_dropping || listener.timeline_end != scene.window.slot;
   mix.newest_age = newest_age;
   mix.is_crowded = columns.size() > kMaxUncrowdedVoices;
   mix.speakers.clear();

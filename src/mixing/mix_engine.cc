@@ -58,6 +58,7 @@ class MixEngine::Impl {
   }
 
   bool IsOverloaded() const { return ladder_.IsOverloaded(); }
+  bool IsSaturated() const { return ladder_.IsSaturated(); }
 
   MixEngineConfig GetEncoding() const {
     MixEngineConfig config = context_.config;
@@ -331,6 +332,8 @@ void MixEngine::SetUtilization(TimePoint now, double utilization) {
 bool MixEngine::IsOverloaded() const { return impl_->IsOverloaded(); }
 
 MixEngineConfig MixEngine::GetEncoding() const { return impl_->GetEncoding(); }
+
+bool MixEngine::IsSaturated() const { return impl_->IsSaturated(); }
 
 void MixEngine::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
   impl_->InsertFrame(arrival, frame);

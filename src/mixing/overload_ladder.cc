@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <limits>
 #include <utility>
 
 namespace localemix {
@@ -10,30 +9,40 @@ namespace {
 
 struct Level {
   LoadLimits limits;
-  // Low enough that the work which the previous level restores does not exceed its `ascend_above`.
-  double descend_below = 0;
-  double ascend_above = std::numeric_limits<double>::infinity();
+  double ascend_above = 0.95;
 };
 
-constexpr std::array<Level, 6> kLevels = {{
-    {{}, 0, 0.7},
-    {{0, kSlotsPerFrame / 2}, 0.45, 0.85},
-    {{0, kSlotsPerFrame}, 0.55, 0.95},
-    {{0, kSlotsPerFrame, 0.7F}, 0.8, 0.95},
-    {{0, kSlotsPerFrame, 0.4F}, 0.8, 0.95},
-    {{0, kSlotsPerFrame, 0}, 0.8},
+constexpr std::array<Level, 12> kLevels = {{
+    {{}, 0.85},
+    {{0, kSlotsPerFrame / 2}, 0.92},
+    {{0, kSlotsPerFrame}},
+    {{0, kSlotsPerFrame, 0.7F}},
+    {{0, kSlotsPerFrame, 0.4F}},
+    {{0, kSlotsPerFrame, 0}},
+    {{0, kSlotsPerFrame, 0, 0.125F}},
+    {{0, kSlotsPerFrame, 0, 0.25F}},
+    {{0, kSlotsPerFrame, 0, 0.375F}},
+    {{0, kSlotsPerFrame, 0, 0.5F}},
+    {{0, kSlotsPerFrame, 0, 0.625F}},
+    {{0, kSlotsPerFrame, 0, 0.75F}},
 }};
+constexpr size_t kLastExactLevel = 2;
+constexpr size_t kLastRefusingLevel = 5;
 
-constexpr Duration kAscendDelay = 200ms;
-constexpr Duration kDescendDelay = 1s;
-// Between further steps while speakers are refused, so that refusals end within 2 s of the
-// overload.
-constexpr Duration kRefusalDescendDelay = 200ms;
+constexpr Duration kStepDelay = 200ms;
+constexpr double kDescendBelow = 0.8;
+// A descent that is reversed this soon doubles the delay before the next attempt.
+constexpr Duration kProbeTime = 2s;
+constexpr double kSafeUtilization = 0.45;  // No step halves the work, so a descent succeeds.
+constexpr Duration kMaxRetryDelay = 8s;
+constexpr Duration kMaxRefusingRetryDelay = 800ms;  // Refusals end within 2 s of the overload.
 
 // A cheer multiplies the work within 300 ms, and frames that lag by 100 ms cost more to mix.
 constexpr Duration kMaxHarmlessLag = 10ms;
-constexpr Duration kLagAscendDelay = 30ms;
-constexpr size_t kLastExactLevel = 2;
+constexpr Duration kLagInterval = 30ms;
+constexpr int kMinLagGrowthCount = 2;
+
+constexpr Duration kSaturationDelay = 4s;
 
 // A mixer that jumps from half to full load is overloaded after 1.8 s.
 constexpr Duration kSmoothingTime = 1500ms;
@@ -49,30 +58,59 @@ void OverloadLadder::SetUtilization(TimePoint now, double utilization) {
       (utilization - mean_utilization_) * ToSeconds(weight) / ToSeconds(kSmoothingTime);
   is_overloaded_ = mean_utilization_ > (is_overloaded_ ? kRecoveredBelow : kOverloadedAbove);
 
-  const Level& level = kLevels[level_];
-  busy_since_ = utilization > level.ascend_above ? std::min(busy_since_, now) : kDistantFuture;
-  idle_since_ = utilization < level.descend_below ? std::min(idle_since_, now) : kDistantFuture;
-  if (now - busy_since_ >= kAscendDelay) {
-    ++level_;
-    busy_since_ = kDistantFuture;
-  } else if (level_ > 0 && now - idle_since_ >= kDescendDelay) {
-    --level_;
-    idle_since_ =
-        level_ > kLastExactLevel ? now - kDescendDelay + kRefusalDescendDelay : kDistantFuture;
+  // Mixes are dropped only while they are late.
+  const bool is_busy = utilization > kLevels[level_].ascend_above &&
+                       (level_ < kLastRefusingLevel || reference_time_ != kDistantFuture);
+  const bool is_idle = utilization < kDescendBelow;
+  const bool is_saturated =
+      level_ > kLastRefusingLevel || (level_ == kLastRefusingLevel && !is_idle);
+  busy_since_ = is_busy ? std::min(busy_since_, now) : kDistantFuture;
+  idle_since_ = is_idle ? std::min(idle_since_, now) : kDistantFuture;
+  saturated_since_ = is_saturated ? std::min(saturated_since_, now) : kDistantFuture;
+  if (now - busy_since_ >= kStepDelay) {
+    Ascend(now, level_ + 1);
+  } else if (level_ > 0 && now - idle_since_ >= GetDescendDelay(utilization)) {
+    Descend(now);
   }
 }
 
 void OverloadLadder::SetLag(TimePoint now, Duration lag) {
   if (lag <= kMaxHarmlessLag) {
     reference_time_ = kDistantFuture;
+    lag_growth_count_ = 0;
     return;
   }
   if (reference_time_ != kDistantFuture) {
-    if (now - reference_time_ < kLagAscendDelay) return;
-    if (lag > reference_lag_) level_ = std::clamp(level_ + 1, kLastExactLevel, kLevels.size() - 1);
+    if (now - reference_time_ < kLagInterval) return;
+    lag_growth_count_ = lag > reference_lag_ ? lag_growth_count_ + 1 : 0;
+    if (lag_growth_count_ >= kMinLagGrowthCount) Ascend(now, std::max(level_ + 1, kLastExactLevel));
   }
   reference_time_ = now;
   reference_lag_ = lag;
+}
+
+void OverloadLadder::Ascend(TimePoint now, size_t level) {
+  level_ = std::min(level, kLevels.size() - 1);
+  busy_since_ = idle_since_ = kDistantFuture;
+  if (level_ != undone_level_) return;
+  retry_delay_ =
+      now - descend_time_ < kProbeTime ? std::min(2 * retry_delay_, kMaxRetryDelay) : kStepDelay;
+}
+
+void OverloadLadder::Descend(TimePoint now) {
+  if (std::exchange(undone_level_, level_) != level_) retry_delay_ = kStepDelay;
+  --level_;
+  idle_since_ = descend_time_ = now;
+}
+
+Duration OverloadLadder::GetDescendDelay(double utilization) const {
+  if (utilization < kSafeUtilization) return kStepDelay / 2;
+  if (level_ != undone_level_) return kStepDelay;
+  return level_ > kLastExactLevel ? std::min(retry_delay_, kMaxRefusingRetryDelay) : retry_delay_;
+}
+
+bool OverloadLadder::IsSaturated() const {
+  return update_time_ - saturated_since_ >= kSaturationDelay;
 }
 
 const LoadLimits& OverloadLadder::GetLimits() const { return kLevels[level_].limits; }

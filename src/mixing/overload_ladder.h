@@ -8,28 +8,43 @@ namespace localemix {
 struct LoadLimits {
   int max_complexity = 10;
   int min_mix_length = kSlotsPerFrame / 4;  // In slots.
-  float range_share = 1;  // Speakers beyond this share of the hearing range may be refused.
+  float range_share = 1;    // Speakers beyond this share of the hearing range may be refused.
+  float dropped_share = 0;  // Of the listeners, who take turns. Their mixes are dropped as late.
 };
 
 // Sheds work one step at a time while the mixer is too busy, and restores it afterwards.
 class OverloadLadder {
  public:
   void SetUtilization(TimePoint now, double utilization);
-  // `lag` is how long the oldest due slot has waited. While it grows, steps follow each other fast.
+  // `lag` is how long the oldest due slot has waited. While it keeps growing, steps follow each
+  // other fast. After a single stall it shrinks, which changes nothing.
   void SetLag(TimePoint now, Duration lag);
   const LoadLimits& GetLimits() const;
   // This makes listeners move, so it follows a smoothed utilization.
   bool IsOverloaded() const { return is_overloaded_; }
+  // Whether refusing far speakers has not sufficed for longer than a cheer lasts.
+  bool IsSaturated() const;
 
  private:
+  void Ascend(TimePoint now, size_t level);
+  void Descend(TimePoint now);
+  Duration GetDescendDelay(double utilization) const;
+
   size_t level_ = 0;
   double mean_utilization_ = 0;
   TimePoint update_time_ = kDistantPast;
   bool is_overloaded_ = false;
   TimePoint busy_since_ = kDistantFuture;
   TimePoint idle_since_ = kDistantFuture;
+  TimePoint saturated_since_ = kDistantFuture;
+
+  size_t undone_level_ = 0;  // The level that the last descent left.
+  TimePoint descend_time_ = kDistantPast;
+  Duration retry_delay_{};  // Before `undone_level_` is left again.
+
   Duration reference_lag_{};
   TimePoint reference_time_ = kDistantFuture;  // Of `reference_lag_`, while the engine is behind.
+  int lag_growth_count_ = 0;                   // Consecutive intervals.
 };
 
 }  // namespace localemix

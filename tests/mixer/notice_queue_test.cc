@@ -19,13 +19,18 @@ TEST(NoticeQueueTest, MergesOnlyConsecutiveFramesOfOneSpeaker) {
   EXPECT_EQ(queue.GetNotices()[0].end, TimePoint{20ms});
 }
 
-TEST(NoticeQueueTest, OverflowBecomesOneNoticeForAllSpeakers) {
+TEST(NoticeQueueTest, NamesEverySpeakerOfACrowd) {
+  constexpr uint64_t kSpeakerCount = 4000;
   NoticeQueue queue;
-  for (int speaker = 0; speaker < 1000; ++speaker)
-    queue.AddNotice(MakeLateNotice(speaker, speaker * 1s));
-  EXPECT_LT(queue.GetNotices().size(), 100U);
-  EXPECT_FALSE(queue.GetNotices().back().speaker_id);
-  EXPECT_EQ(queue.GetNotices().back().end, TimePoint{999s});
+  for (const TimePoint time : {TimePoint{}, TimePoint{20ms}}) {
+    for (uint64_t id = 0; id < kSpeakerCount; ++id)
+      queue.AddNotice({NoticeReason::kLate, time, time, PlayerId{id}});
+  }
+  ASSERT_EQ(queue.GetNotices().size(), kSpeakerCount);
+  for (uint64_t id = 0; id < kSpeakerCount; ++id) {
+    EXPECT_EQ(queue.GetNotices()[id].speaker_id, PlayerId{id});
+    EXPECT_EQ(queue.GetNotices()[id].end - queue.GetNotices()[id].start, 20ms);
+  }
 }
 
 }  // namespace

@@ -29,22 +29,83 @@ class OverloadTest : public testing::Test {
   std::vector<Player*> speakers;
 };
 
-TEST(OverloadLadderTest, AscendsOnlyWhileTheLagGrows) {
+class OverloadLadderTest : public testing::Test {
+ protected:
+  void RunAtUtilization(double utilization, Duration duration) {
+    for (const TimePoint end = now + duration; now < end;)
+      ladder.SetUtilization(now += 100ms, utilization);
+  }
+  void ChangeLag(Duration from, Duration to, int step_count) {
+    for (int step = 0; step <= step_count; ++step)
+      ladder.SetLag(now += 10ms, from + (to - from) * step / step_count);
+  }
+
   OverloadLadder ladder;
-  for (int step = 0; step < 20; ++step) ladder.SetLag(kStartTime + step * 10ms, 100ms - step * 5ms);
+  TimePoint now = kStartTime;
+};
+
+TEST_F(OverloadLadderTest, IgnoresTwoStallsButNotAGrowingLag) {
+  ChangeLag(100ms, 50ms, 10);
+  ChangeLag(150ms, 0ms, 30);
   EXPECT_EQ(ladder.GetLimits().min_mix_length, LoadLimits{}.min_mix_length);
-  for (int step = 0; step < 20; ++step) ladder.SetLag(kStartTime + 1s + step * 10ms, step * 2ms);
+  ChangeLag(0ms, 50ms, 25);
   EXPECT_EQ(ladder.GetLimits().range_share, 0);
 }
 
-TEST(OverloadLadderTest, EndsRefusalsWithinTwoSecondsOfTheOverload) {
-  OverloadLadder ladder;
-  TimePoint now = kStartTime;
-  for (int step = 0; step < 20; ++step) ladder.SetUtilization(now += 100ms, 1);
-  for (int step = 0; step < 9; ++step) ladder.SetUtilization(now += 100ms, 0.3);
-  EXPECT_EQ(ladder.GetLimits().range_share, 0);
-  for (int step = 0; step < 6; ++step) ladder.SetUtilization(now += 100ms, 0.3);
+TEST_F(OverloadLadderTest, DropsMixesOnlyWhileTheyAreLate) {
+  RunAtUtilization(1, 10s);
+  EXPECT_EQ(ladder.GetLimits().dropped_share, 0);
+  ladder.SetLag(now, 20ms);
+  RunAtUtilization(1, 300ms);
+  EXPECT_GT(ladder.GetLimits().dropped_share, 0);
+}
+
+TEST_F(OverloadLadderTest, EndsRefusalsWithinTwoSecondsOfTheOverload) {
+  ChangeLag(0ms, 200ms, 100);
+  EXPECT_EQ(ladder.GetLimits().dropped_share, 0.75F);
+  RunAtUtilization(0.6, 1900ms);
   EXPECT_EQ(ladder.GetLimits().range_share, 1);
+}
+
+TEST_F(OverloadLadderTest, RarelyRetriesAStepThatDoesNotFit) {
+  int overloaded_count = 0;
+  for (int step = 0; step < 600; ++step) {
+    const bool has_short_mixes = ladder.GetLimits().min_mix_length < kSlotsPerFrame;
+    overloaded_count += has_short_mixes ? 1 : 0;
+    RunAtUtilization(has_short_mixes ? 0.94 : 0.7, 100ms);
+  }
+  EXPECT_LT(overloaded_count, 60);
+  RunAtUtilization(0.3, 300ms);
+  EXPECT_EQ(ladder.GetLimits().min_mix_length, LoadLimits{}.min_mix_length);
+}
+
+TEST_F(OverloadLadderTest, IsNotSaturatedByOneCheer) {
+  RunAtUtilization(1, 4s);
+  EXPECT_FALSE(ladder.IsSaturated());
+  RunAtUtilization(1, 2s);
+  EXPECT_TRUE(ladder.IsSaturated());
+  RunAtUtilization(0.7, 100ms);
+  EXPECT_FALSE(ladder.IsSaturated());
+}
+
+TEST_F(OverloadTest, ReportsExactlyTheFramesOfDroppedMixes) {
+  // Each Poll catches up on 10 ms, so the lag grows.
+  for (int step = 0; step < 30; ++step) {
+    harness.RunFor(15ms, /*is_stalled=*/true);
+    engine.Poll(harness.GetTime());
+  }
+  harness.RunFor(3600ms);
+  const Player& nearest = *speakers.front();
+  const std::vector<int> heard = listener.ListHeardFrames(nearest);
+  EXPECT_LT(heard.size(), 100);
+  EXPECT_THAT(listener.ListUnexplainedFrames(nearest, 200), IsEmpty());
+  for (size_t index = 1; index < heard.size(); ++index)
+    EXPECT_LT(heard[index] - heard[index - 1], 100);
+  for (const Notice& notice : listener.recording.notices) {
+    if (notice.speaker_id != nearest.id) continue;
+    EXPECT_THAT(heard,
+                testing::Not(testing::Contains((notice.start - kStartTime) / kFrameDuration)));
+  }
 }
 
 TEST_F(OverloadTest, IgnoresABriefPeak) {
@@ -63,7 +124,7 @@ TEST_F(OverloadTest, ReportsOnlySustainedOverload) {
 }
 
 TEST_F(OverloadTest, LengthensMixesBeforeRefusing) {
-  RunAtUtilization(0.9, 5s);
+  RunAtUtilization(0.94, 5s);
   EXPECT_TRUE(engine.IsOverloaded());
   EXPECT_EQ(listener.recording.mixes.back().slot_count, 8);
   EXPECT_EQ(engine.GetCounters().refused_pair_slots, 0);

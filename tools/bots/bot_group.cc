@@ -96,7 +96,8 @@ void BotGroup::FireTimer() {
   if (slot.timer_time != time_) return;
   slot.timer_time = kNever;
   if (!slot.bot) slot.bot = std::make_unique<Bot>(context_, index, scripts_[index]);
-  if (slot.bot->GetNextStepTime() <= time_) slot.bot->RunStep(time_, nullptr);
+  if (slot.step_time > time_) return SetTimer(index, slot.step_time);
+  slot.bot->RunStep(time_, nullptr);
   SetTimer(index, slot.bot->GetNextStepTime());
   if (slot.timer_time == kNever) slot.bot.reset();
 }
@@ -111,6 +112,7 @@ void BotGroup::DeliverDownlink() {
 }
 
 void BotGroup::SetTimer(BotIndex index, Duration time) {
+  slots_[index].step_time = time;
   if (time >= slots_[index].timer_time) return;
   slots_[index].timer_time = time;
   timers_.emplace(time, index);

@@ -31,7 +31,8 @@ class BotGroup {
 
  private:
   struct Slot {
-    std::unique_ptr<Bot> bot;      // Null before its start and after its end.
+    std::unique_ptr<Bot> bot;  // Null before its start and after its end.
+    Duration step_time{};      // The bot's next step. A copy, so that an early timer skips the bot.
     Duration timer_time = kNever;  // Of the bot's one valid element of `timers_`.
   };
   using Timer = std::pair<Duration, BotIndex>;

@@ -54,6 +54,7 @@ void MixAuditor::TapEmission(const LinkDatagram& sent, std::optional<Duration> a
   SentMix& mix = GetSentMix(emission.fencing_token, emission.mix_sequence, sent.time);
   mix.mix_time = *mix_time;
   if (emission.manifest) AppendFrames(emission.manifest->entries, mix);
+  last_frame_count_ = mix.frames.size();
   mix.matches_manifest_digest =
       !emission.manifest || MatchesManifest(mix.frames, *emission.manifest);
   if (!arrival_time && emission.manifest) {
@@ -92,9 +93,8 @@ MixAuditor::SentMix& MixAuditor::GetSentMix(uint32_t fencing_token, uint32_t mix
   return sent_mixes_.emplace_back(SentMix{fencing_token, mix_sequence, time});
 }
 
-void MixAuditor::AppendFrames(ByteView manifest_entries, SentMix& mix) const {
-  constexpr size_t kMinEntrySize = 13;
-  if (mix.frames.empty()) mix.frames.reserve(manifest_entries.size() / kMinEntrySize);
+[[gnu::flatten]] void MixAuditor::AppendFrames(ByteView manifest_entries, SentMix& mix) const {
+  if (mix.frames.empty()) mix.frames.reserve(last_frame_count_ + last_frame_count_ / 8 + 1);
   Reader reader(manifest_entries);
   for (ManifestEntry entry; reader.Read(entry);) {
     const FrameSchedule schedule(context_.plan.GetConfig().seed, entry.speaker_id);

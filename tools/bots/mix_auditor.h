@@ -44,6 +44,7 @@ class MixAuditor {
   PacketTap tap_;
   NodeId last_mixer_id_ = kNoNode;
   Duration last_mix_time_{};
+  size_t last_frame_count_ = 0;
   std::vector<SentMix> sent_mixes_;
 };
 

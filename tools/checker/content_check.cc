@@ -1,6 +1,7 @@
 #include "checker/content_check.h"
 
 #include "audio/tagged_codec.h"
+#include "base/prefetch.h"
 #include "checker/gain_check.h"
 #include "checker/range_check.h"
 #include "checker/reference_mix_check.h"
@@ -27,39 +28,59 @@ void ContentCheck::Pair::CloseRun() const {
 ContentCheck::ContentCheck(const RunSetup& setup, const TracePlayer& listener, ShardResult& result)
     : setup_(setup), listener_(listener), result_(result), opus_sampler_(ToInteger(listener.id)) {}
 
-void ContentCheck::AddMix(const PlayedMix& mix) {
-  for (const MixedFrame& frame : mix.frames) pairs_.prefetch(frame.entry.speaker_id);
-  CheckSamples(mix);
-  const ExactPoint position = LocatePlayer(listener_, mix.mix_time);
-  const GainCheck gain_check(setup_.world, listener_, mix);
-  for (const MixedFrame& frame : mix.frames) {
-    Pair* pair = FindPermittedPair(frame, mix.mix_time);
-    if (!pair) continue;
-    const ExactPoint offset = LocatePlayer(*pair->speaker, mix.mix_time) - position;
-    if (GetDistance(offset, {}) <= setup_.world.hearing_range ||
-        CheckFrameRange(*pair, frame, mix.mix_time)) {
-      gain_check.CheckFrame(*pair->speaker, offset, frame, result_.violations);
+template <typename Visitor>
+void ContentCheck::VisitPermittedFrames(std::span<const MixedFrame> frames, Duration mix_time,
+                                        const Visitor& visitor) {
+  constexpr size_t kPrefetchDistance = 8;
+  for (const MixedFrame& frame : frames) pair_indices_.prefetch(frame.entry.speaker_id);
+  absl::InlinedVector<uint32_t, 64> indices(frames.size());
+  std::ranges::transform(frames, indices.begin(), [&](const MixedFrame& frame) {
+    return GetPairIndex(frame.entry.speaker_id);
+  });
+  for (size_t index = 0; index < frames.size(); ++index) {
+    PrefetchObject(pairs_[indices[std::min(index + kPrefetchDistance, frames.size() - 1)]]);
+    Pair& pair = pairs_[indices[index]];
+    if (pair.speaker) {
+      visitor(pair, frames[index]);
+      continue;
     }
-    if (pair->order.CheckFrame(mix, frame, result_.violations) && frame.entry.part_index == 0) {
-      pair->AppendFrame(mix, frame);
-    }
+    result_.violations.AddViolation({Violation::kOutOfRange, "inaudible_speaker"},
+                                    "listener {}: the mix of {} holds speaker {}, who is the "
+                                    "listener itself, muted, blocked, in "
+                                    "another instance or unknown",
+                                    listener_.id, mix_time, frames[index].entry.speaker_id);
   }
 }
 
+void ContentCheck::AddMix(const PlayedMix& mix) {
+  CheckSamples(mix);
+  const ExactPoint position = LocatePlayer(listener_, mix.mix_time);
+  const GainCheck gain_check(setup_.world, listener_, mix);
+  VisitPermittedFrames(mix.frames, mix.mix_time, [&](Pair& pair, const MixedFrame& frame) {
+    if (!pair.motion.Contains(mix.mix_time)) pair.motion = FindMotion(*pair.speaker, mix.mix_time);
+    const ExactPoint offset = pair.motion.GetPosition(mix.mix_time) - position;
+    if (GetDistance(offset, {}) <= setup_.world.hearing_range ||
+        CheckFrameRange(pair, frame, mix.mix_time)) {
+      gain_check.CheckFrame(*pair.speaker, offset, frame, result_.violations);
+    }
+    if (pair.order.CheckFrame(mix, frame, result_.violations) && frame.entry.part_index == 0) {
+      pair.AppendFrame(mix, frame);
+    }
+  });
+}
+
 void ContentCheck::AddMix(const DroppedMix& mix) {
-  for (const MixedFrame& frame : mix.frames) {
-    Pair* pair = FindPermittedPair(frame, mix.mix_time);
-    if (!pair) continue;
-    CheckFrameRange(*pair, frame, mix.mix_time);
-    if (frame.entry.part_index == 0) pair->history->dropped_captures.push_back(frame.capture_time);
-  }
+  VisitPermittedFrames(mix.frames, mix.mix_time, [&](Pair& pair, const MixedFrame& frame) {
+    CheckFrameRange(pair, frame, mix.mix_time);
+    if (frame.entry.part_index == 0) pair.history->dropped_captures.push_back(frame.capture_time);
+  });
 }
 
 void ContentCheck::FinishChecks(PlayerHistory& history) {
   const std::vector<StoredMix>& excerpt = opus_sampler_.GetExcerpt();
   if (!excerpt.empty()) CheckAgainstReferenceMix(*setup_.speech, excerpt, result_.violations);
   result_.verified_mix_count += excerpt.size();
-  for (auto& [speaker_id, pair] : pairs_) {
+  for (Pair& pair : pairs_) {
     pair.CloseRun();
     std::ranges::sort(pair.history->dropped_captures);
     if (pair.speaker) history.pairs.push_back(std::move(*pair.history));
@@ -68,24 +89,17 @@ void ContentCheck::FinishChecks(PlayerHistory& history) {
   history.teleport_conflicts = std::move(teleport_conflicts_);
 }
 
-ContentCheck::Pair* ContentCheck::FindPermittedPair(const MixedFrame& frame, Duration mix_time) {
-  const PlayerId speaker_id = frame.entry.speaker_id;
-  const auto [entry, is_new] = pairs_.try_emplace(speaker_id);
-  Pair& pair = entry->second;
+uint32_t ContentCheck::GetPairIndex(PlayerId speaker_id) {
+  const auto [entry, is_new] = pair_indices_.try_emplace(speaker_id, pairs_.size());
   if (is_new) {
+    Pair& pair = pairs_.emplace_back();
     pair.history->speaker_id = speaker_id;
     const std::optional<size_t> index = FindPlayerIndex(*setup_.trace, speaker_id);
     if (index && !setup_.trace->players[*index].waypoints.empty() &&
         setup_.CanHear(listener_.id, speaker_id))
       pair.speaker = &setup_.trace->players[*index];
   }
-  if (pair.speaker) return &pair;
-  result_.violations.AddViolation(
-      {Violation::kOutOfRange, "inaudible_speaker"},
-      "listener {}: the mix of {} holds speaker {}, who is the listener itself, muted, blocked, in "
-      "another instance or unknown",
-      listener_.id, mix_time, speaker_id);
-  return nullptr;
+  return entry->second;
 }
 
 bool ContentCheck::CheckFrameRange(const Pair& pair, const MixedFrame& frame, Duration mix_time) {

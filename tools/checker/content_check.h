@@ -5,6 +5,7 @@
 #include "checker/mix_sampler.h"
 #include "checker/order_check.h"
 #include "checker/run_setup.h"
+#include "checker/trajectory.h"
 
 namespace localemix {
 
@@ -24,6 +25,7 @@ class ContentCheck {
   // In a crowd, cache misses dominate the cost of a frame, so all that it touches is inline.
   struct Pair {
     const TracePlayer* speaker = nullptr;  // Null if the listener must never hear that ID.
+    Motion motion;
     FrameOrderCheck order;
     PlayedRun open_run{.delay = kUnboundedTime};
     std::unique_ptr<PairHistory> history = std::make_unique<PairHistory>();
@@ -32,15 +34,20 @@ class ContentCheck {
     void CloseRun() const;
   };
 
-  // Returns null, after adding a violation, if the listener must never hear the frame's speaker.
-  Pair* FindPermittedPair(const MixedFrame& frame, Duration mix_time);
+  uint32_t GetPairIndex(PlayerId speaker_id);
+  // Calls `visitor(pair, frame)` for each frame, or adds a violation if the listener must never
+  // hear its speaker.
+  template <typename Visitor>
+  void VisitPermittedFrames(std::span<const MixedFrame> frames, Duration mix_time,
+                            const Visitor& visitor);
   bool CheckFrameRange(const Pair& pair, const MixedFrame& frame, Duration mix_time);
   void CheckSamples(const PlayedMix& mix);
 
   const RunSetup& setup_;
   const TracePlayer& listener_;
   ShardResult& result_;
-  absl::flat_hash_map<PlayerId, Pair> pairs_;
+  absl::flat_hash_map<PlayerId, uint32_t> pair_indices_;
+  std::vector<Pair> pairs_;
   std::vector<TeleportConflict> teleport_conflicts_;
   MixSampler opus_sampler_;
 };

@@ -30,7 +30,7 @@ bool MatchesGain(const WorldSettings& world, const ManifestEntry& entry, ValueRa
   const ValueRange expected{GetExpectedGain(world, distance.maximum),
                             GetExpectedGain(world, distance.minimum)};
   return std::min(entry.gain_left, entry.gain_right) >= 0 &&
-         expected.Contains(std::hypot(entry.gain_left, entry.gain_right));
+         expected.Contains(GetDistance({entry.gain_left, entry.gain_right}, {}));
 }
 
 bool MatchesPan(const ManifestEntry& entry, ValueRange offset, ValueRange distance) {
@@ -78,7 +78,7 @@ double GetExpectedGain(const WorldSettings& world, double distance) {
   const double reference = world.reference_distance;
   const double edge_width = range / 10;
   const auto fade_out = [&](double width, double floor) {
-    return std::lerp(floor, 1.0, std::clamp((range - distance) / width, 0.0, 1.0));
+    return floor + (1 - floor) * std::clamp((range - distance) / width, 0.0, 1.0);
   };
   if (world.curve == AttenuationCurve::kLinear) {
     return fade_out(std::max(range - reference, edge_width), kEdgeGain * kEdgeGain);

@@ -56,6 +56,16 @@ ExactPoint LocatePlayer(const TracePlayer& player, Duration time) {
   return InterpolateLeg(player.waypoints, FindWaypointIndex(player, time), time);
 }
 
+Motion FindMotion(const TracePlayer& player, Duration time) {
+  const auto next = std::ranges::upper_bound(player.waypoints, time, {}, &Waypoint::time);
+  const ExactPoint origin = LocatePlayer(player, time);
+  if (next == player.waypoints.end()) return {time, kUnboundedTime, origin};
+  const Duration length = std::max(next->time - 1us - time, 1us);
+  return {
+      time, next->time, origin,
+      (LocatePlayer(player, time + length) - origin) * (1 / static_cast<double>(length.count()))};
+}
+
 Trajectory GetTrajectory(const TracePlayer& player, Interval interval) {
   const std::vector<Waypoint>& waypoints = player.waypoints;
   Trajectory trajectory;

@@ -42,7 +42,22 @@ struct LineSegment {
 // Every position of a player during an interval. Never empty. No segment spans a teleport.
 using Trajectory = absl::InlinedVector<LineSegment, 4>;
 
+// A player's uniform motion from `start` until before `end`.
+struct Motion {
+  Duration start{};
+  Duration end{};
+  ExactPoint origin;    // At `start`.
+  ExactPoint velocity;  // Metres per microsecond.
+
+  bool Contains(Duration time) const { return start <= time && time < end; }
+  ExactPoint GetPosition(Duration time) const {
+    return origin + velocity * static_cast<double>((time - start).count());
+  }
+};
+
 ExactPoint LocatePlayer(const TracePlayer& player, Duration time);
+// Returns the motion that starts at `time`.
+Motion FindMotion(const TracePlayer& player, Duration time);
 Trajectory GetTrajectory(const TracePlayer& player, Interval interval);
 
 inline double GetDistance(const TracePlayer& a, const TracePlayer& b, Duration time) {

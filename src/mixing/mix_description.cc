@@ -95,6 +95,8 @@ void MixDescriber::EmitCrowdUpdates(const Job& job, bool is_first) {
   last_columns_.resize(size);
   for (const uint32_t column : job.columns) {
     const SceneSegment& segment = job.scene.segments[column];
+    // A frame that skips ahead is described by the segment that fades out.
+    if (segment.blend == Blend::kFadeIn && segment.part_index > 0) continue;
     // A tail only conceals the absence of a frame.
     ages_[segment.speaker_index] =
         segment.part_index < kPartsPerFrame ? GetStartAge(segment) : kAbsentAge;

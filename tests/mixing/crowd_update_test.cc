@@ -91,6 +91,15 @@ TEST_F(CrowdUpdateTest, DescribeShortMixes) {
   EXPECT_EQ(listener.recording.mixes.back().slot_count, 4);
 }
 
+TEST_F(CrowdUpdateTest, DescribeSpurtsThatStartAsMixesGetShorter) {
+  for (size_t index = 0; index < speakers.size(); ++index)
+    speakers[index]->phase = static_cast<int>(index) * 250us;
+  Player& listener = harness.AddListener();
+  harness.RunFor(60ms);
+  harness.SetSettings(listener, {.playout_delay = 100ms});
+  ExpectExactUpdates(listener);
+}
+
 TEST_F(CrowdUpdateTest, AreNotSentForASteadyCrowd) {
   const Player& listener = harness.AddListener();
   harness.RunFor(1s);

@@ -68,41 +68,47 @@ struct MixDescriber::Job {
 void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> columns,
                                std::span<const uint32_t> near_columns, MixListener& listener,
                                Mix& mix) {
-  CompactDelay newest_age = kUnreachable;
-  for (const uint32_t column : columns)
-    newest_age = std::min(newest_age, scene.segments[column].age);
   mix.lag = context_.now - GetSlotTime(scene.window.slot);
   mix.slot_count = scene.window.length;
   mix.starts_spurt = listener.is_dropping || listener.timeline_end != scene.window.slot;
-  mix.newest_age = newest_age;
+
   mix.is_crowded = columns.size() > kMaxUncrowdedVoices;
   mix.speakers.clear();
 
   const Job job{scene, columns, context_.now, listener};
   if (mix.is_crowded) {
     job.SampleCrowd(near_columns, mix);
+    mix.newest_age = CollectAges(job);
     return EmitCrowdUpdates(job, mix.starts_spurt || !listener.crowd_ages);
   }
   listener.crowd_ages.reset();
+  mix.newest_age = kUnreachable;
   for (const uint32_t column : columns) {
+    mix.newest_age = std::min(mix.newest_age, scene.segments[column].age);
     if (scene.segments[column].part_index == 0) mix.speakers.push_back(job.SummarizeColumn(column));
   }
 }
 
-void MixDescriber::EmitCrowdUpdates(const Job& job, bool is_first) {
-  const size_t size = RoundUp(context_.speakers.GetIndexCount(), kAgeBlockSize);
-  ages_.assign(size, kAbsentAge);
-  last_columns_.resize(size);
+CompactDelay MixDescriber::CollectAges(const Job& job) {
+  ages_.assign(RoundUp(context_.speakers.GetIndexCount(), kAgeBlockSize), kAbsentAge);
+  last_columns_.resize(ages_.size());
+  CompactDelay newest_age = kUnreachable;
   for (const uint32_t column : job.columns) {
     const SceneSegment& segment = job.scene.segments[column];
+    newest_age = std::min(newest_age, segment.age);
     // A frame that skips ahead is described by the segment that fades out.
-    if (segment.blend == Blend::kFadeIn && segment.part_index > 0) continue;
+    if (segment.blend == Blend::kFadeIn && segment.part_index > 0) [[unlikely]]
+      continue;
     // A tail only conceals the absence of a frame.
     ages_[segment.speaker_index] =
         segment.part_index < kPartsPerFrame ? GetStartAge(segment) : kAbsentAge;
     last_columns_[segment.speaker_index] = column;
   }
+  return newest_age;
+}
 
+void MixDescriber::EmitCrowdUpdates(const Job& job, bool is_first) {
+  const size_t size = ages_.size();
   if (is_first) job.listener.crowd_ages.emplace();
   std::vector<CompactDelay>& known_ages = *job.listener.crowd_ages;
   known_ages.resize(size, kAbsentAge);

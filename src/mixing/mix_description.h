@@ -20,6 +20,8 @@ class MixDescriber {
  private:
   struct Job;
 
+  // Fills `ages_` and `last_columns_`, and returns Mix::newest_age.
+  CompactDelay CollectAges(const Job& job);
   void EmitCrowdUpdates(const Job& job, bool is_first);
   void ReportChange(const Job& job, uint32_t speaker_index);
   void AddChange(const Job& job, const SpeakerSummary& change);

@@ -88,26 +88,6 @@ TEST_F(OverloadLadderTest, IsNotSaturatedByOneCheer) {
   EXPECT_FALSE(ladder.IsSaturated());
 }
 
-TEST_F(OverloadTest, ReportsExactlyTheFramesOfDroppedMixes) {
-  // Each Poll catches up on 10 ms, so the lag grows.
-  for (int step = 0; step < 30; ++step) {
-    harness.RunFor(15ms, /*is_stalled=*/true);
-    engine.Poll(harness.GetTime());
-  }
-  harness.RunFor(3600ms);
-  const Player& nearest = *speakers.front();
-  const std::vector<int> heard = listener.ListHeardFrames(nearest);
-  EXPECT_LT(heard.size(), 100);
-  EXPECT_THAT(listener.ListUnexplainedFrames(nearest, 200), IsEmpty());
-  for (size_t index = 1; index < heard.size(); ++index)
-    EXPECT_LT(heard[index] - heard[index - 1], 100);
-  for (const Notice& notice : listener.recording.notices) {
-    if (notice.speaker_id != nearest.id) continue;
-    EXPECT_THAT(heard,
-                testing::Not(testing::Contains((notice.start - kStartTime) / kFrameDuration)));
-  }
-}
-
 TEST_F(OverloadTest, IgnoresABriefPeak) {
   RunAtUtilization(1, 200ms);
   RunAtUtilization(0.5, 200ms);

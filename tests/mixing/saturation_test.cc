@@ -1,0 +1,89 @@
+#include <gmock/gmock.h>
+
+#include "tests/mixing/engine_harness.h"
+
+namespace localemix {
+namespace {
+
+using testing::IsEmpty;
+
+// Charges virtual time for each mix. The parameter is the load, as a multiple of the capacity.
+class SaturationTest : public testing::TestWithParam<double> {
+ protected:
+  SaturationTest() {
+    for (Player*& listener : listeners) listener = &harness.AddListener();
+  }
+
+  void RunAtLoad(double load, Duration duration) {
+    const Duration mix_cost =
+        FromMilliseconds(load * ToMilliseconds(kFrameDuration) / kListenerCount);
+    for (const TimePoint end = harness.GetTime() + duration; harness.GetTime() < end;) {
+      const TimePoint start = harness.GetTime();
+      Duration idle_time{};
+      while (harness.GetTime() - start < 100ms) idle_time += RunStep(mix_cost);
+      engine.SetUtilization(harness.GetTime(), 1 - ToSeconds(idle_time) / ToSeconds(100ms));
+    }
+  }
+
+  // Returns the idle time.
+  Duration RunStep(Duration mix_cost) {
+    constexpr Duration kStep = 500us;
+    if (pending_work < kStep) {
+      const uint64_t mix_count = engine.GetCounters().encoded_mixes;
+      engine.Poll(harness.GetTime());
+      pending_work += static_cast<int>(engine.GetCounters().encoded_mixes - mix_count) * mix_cost;
+    }
+    harness.RunFor(kStep, /*is_stalled=*/true);
+    const Duration busy_time = std::min(pending_work, kStep);
+    pending_work -= busy_time;
+    return kStep - busy_time;
+  }
+
+  // Also discards the recorded mixes.
+  Duration TakeLagP99() {
+    std::vector<Duration> lags;
+    for (Player* listener : listeners) {
+      for (const Mix& mix : std::exchange(listener->recording.mixes, {})) lags.push_back(mix.lag);
+    }
+    std::sort(lags.begin(), lags.end());
+    return lags[lags.size() * 99 / 100];
+  }
+
+  static constexpr int kListenerCount = 200;
+  EngineHarness harness;
+  MixEngine& engine = harness.GetEngine();
+  Player& speaker = harness.AddSpeaker({5, 0, 0});
+  std::array<Player*, kListenerCount> listeners{};
+  Duration pending_work{};
+};
+
+TEST_P(SaturationTest, KeepsTheDelayReportsExactlyAndRecovers) {
+  RunAtLoad(GetParam(), 3s);
+  EXPECT_GT(TakeLagP99(), 20ms);
+  RunAtLoad(GetParam(), 8s);
+
+  EXPECT_LE(TakeLagP99(), 20ms);
+  EXPECT_TRUE(engine.IsSaturated());
+
+  RunAtLoad(0.5, 2s);
+  const uint64_t refused_count = engine.GetCounters().refused_pair_slots;
+  RunAtLoad(0.5, 2s);
+  EXPECT_EQ(engine.GetCounters().refused_pair_slots, refused_count);
+  EXPECT_FALSE(engine.IsSaturated());
+
+  const int frame_count = speaker.frame_count;
+  harness.Drain();
+  for (Player* listener : listeners) {
+    const std::vector<int> heard = listener->ListHeardFrames(speaker);
+    ASSERT_THAT(listener->ListUnexplainedFrames(speaker, frame_count), IsEmpty());
+    ASSERT_EQ(heard.size() + listener->recording.notices.size(), frame_count);
+    for (size_t index = 1; index < heard.size(); ++index) {
+      ASSERT_LT((heard[index] - heard[index - 1]) * kFrameDuration, 2s);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, SaturationTest, testing::Values(1.1, 2, 3));
+
+}  // namespace
+}  // namespace localemix

@@ -45,10 +45,10 @@ void MeasureCodec(const SpeechClips& speech, const MixEngineConfig& config, size
 }
 
 void MeasureMixing(size_t speaker_count, size_t frame_size) {
-  const size_t stride = frame_size + SampleLayout::kPadding;
-  const AlignedSamples samples(speaker_count * stride, 0.1F);
-  std::vector<const float*> sources(speaker_count);
-  for (size_t index = 0; index < speaker_count; ++index) sources[index] = &samples[index * stride];
+  const AlignedHalfSamples halves(speaker_count * frame_size, 0x2E66);  // 0.1.
+  std::vector<Source> sources(speaker_count);
+  for (size_t index = 0; index < speaker_count; ++index)
+    sources[index].halves = &halves[index * frame_size];
 
   // Each listener hears a random half of the speakers.
   constexpr size_t kListenerCount = 16;

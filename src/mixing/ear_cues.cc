@@ -70,7 +70,7 @@ void ComputeEarTaps(const Scene& scene, std::span<const uint32_t> near_columns, 
   for (const uint32_t column : near_columns) {
     const std::array<float, 2> ear_gains = gains.GetGains(column);
     const std::array<float, 2> ear_changes = gain_changes.GetGains(column);
-    const float* samples = scene.sources[column];
+    const float* samples = scene.sources[column].samples;
     const auto cues = ComputeCues(current, scene.current_positions.GetPosition(column), layout);
     const auto previous_cues =
         ComputeCues(previous, scene.previous_positions.GetPosition(column), layout);

@@ -25,6 +25,7 @@ FrameRecord MakeFrameRecord(const Speaker& speaker, size_t frame_index, const Ve
           .previous_velocity = previous.pose.velocity,
           .sequence = frame.sequence,
           .path = frame.path,
+          .steady_delay = ToCompactDelay(frame.steady_delay),
           .successor_count = static_cast<uint8_t>(buffer.GetReleasedCount() - 1 - frame_index),
           .level = decoded.level,
           .spurt_index = frame.spurt_index,

@@ -21,16 +21,18 @@ struct alignas(64) FrameRecord {
   Vector3 previous_velocity;
   uint32_t sequence = 0;
   uint32_t path = 0;
+  CompactDelay steady_delay = 0;
   uint8_t successor_count = 0;  // Of released frames.
   uint8_t level = 0;
   uint8_t spurt_index = 0;
   uint8_t missing_count = 0;
-  bool has_new_delay = false;
-  bool has_blocks = false;
-  bool is_performer = false;
+  bool has_new_delay : 1 = false;
+  bool has_blocks : 1 = false;
+  bool is_performer : 1 = false;
 
   const BufferedFrame& GetFrame() const;
 };
+static_assert(sizeof(FrameRecord) == 128);
 
 // `frame_index` is that of a released frame in the speaker's buffer, and `pose` replaces its pose.
 FrameRecord MakeFrameRecord(const Speaker& speaker, size_t frame_index, const VerifiedPose& pose);

@@ -33,44 +33,68 @@ HWY_INLINE Vector LoadOnce(const float* samples) {
   return values;
 }
 
-// The pairs of cache lines of the next block of sources. A crowd's samples exceed the L2 cache, so
-// each step of the kernel prefetches one pair.
-class PrefetchList {
- public:
-  // Alternates between the sources, so that their TLB misses overlap.
-  std::span<const float* const> ListLines(const float* const* sources, uint64_t column_mask,
-                                          size_t sample_count) {
-    size_t count = 0;
-    for (; column_mask != 0; column_mask &= column_mask - 1)
-      firsts_[count++] = sources[std::countr_zero(column_mask)];
-    const float** end = lines_.data();
-    for (size_t offset = 0; offset < sample_count; offset += 2 * kMaxLanes, end += count) {
-      for (size_t index = 0; index < count; ++index) end[index] = firsts_[index] + offset;
-    }
-    return {lines_.data(), end};
-  }
+constexpr hn::Rebind<hwy::float16_t, decltype(kTag)> kHalfTag;
+constexpr size_t kBlockColumns = SparseGains::kBlockColumns;
+constexpr size_t kHalvesPerLine = 32;
 
- private:
-  std::array<const float*, SparseGains::kBlockColumns> firsts_;
-  std::array<const float*, SparseGains::kBlockColumns * kFrameSamples / (2 * kMaxLanes)> lines_;
+HWY_INLINE Vector LoadHalves(const HalfSample* halves) {
+  return hn::PromoteTo(kTag, hn::LoadU(kHalfTag, reinterpret_cast<const hwy::float16_t*>(halves)));
+}
+
+// A crowd's samples exceed the L2 cache, so each block prefetches those of the next.
+struct BlockPrefetcher {
+  const Source* sources = nullptr;
+  uint64_t column_mask = 0;
+  size_t sample_count = 0;
+  size_t lines_per_step = 0;
+  size_t offset = 0;  // In the first source of `column_mask`.
+
+  HWY_INLINE void PrefetchStep() {
+    for (size_t count = 0; count < lines_per_step && column_mask != 0; ++count) {
+      const HalfSample* halves = sources[std::countr_zero(column_mask)].halves;
+      if (halves != nullptr) __builtin_prefetch(halves + offset);
+      offset += kHalvesPerLine;
+      if (offset < sample_count) continue;
+      offset = 0;
+      column_mask &= column_mask - 1;
+    }
+  }
 };
 
-// The sources of one block stay in the L1 cache while each listener adds a tile of them.
+// Copies one tile of a block of sources into the L1 cache, and adds it to each listener's rows.
 struct BlockProduct {
+  template <size_t Vectors>
+  using Tile = std::array<std::array<float, Vectors * kLanes>, kBlockColumns>;
+
   std::span<const SparseGains> gains;
   size_t block_index = 0;
-  const float* const* sources = nullptr;
+  uint64_t column_mask = 0;  // Of all listeners.
+  const Source* sources = nullptr;
   MatrixView output;
-  std::span<const float* const> prefetch_lines;
+  BlockPrefetcher prefetcher;
 
   template <size_t Vectors>
-  HWY_NOINLINE void MultiplyTile(size_t listener, size_t offset) {
+  void PackTile(size_t offset, Tile<Vectors>& tile) const {
+    for (uint64_t mask = column_mask; mask != 0; mask &= mask - 1) {
+      const int column = std::countr_zero(mask);
+      const Source source = sources[column];
+#pragma GCC unroll 6
+      for (size_t index = 0; index < Vectors * kLanes; index += kLanes) {
+        const Vector samples = source.halves != nullptr
+                                   ? LoadHalves(source.halves + offset + index)
+                                   : hn::LoadU(kTag, source.samples + offset + index);
+        hn::Store(samples, kTag, &tile[column][index]);
+      }
+    }
+  }
+
+  template <size_t Vectors>
+  HWY_NOINLINE void MultiplyTile(const Tile<Vectors>& tile, size_t listener, size_t offset) {
     const SparseGains::Block block = gains[listener].blocks[block_index];
     float* left_output = output.GetRow(2 * listener) + offset;
     float* right_output = output.GetRow(2 * listener + 1) + offset;
     const float* left_gain = &gains[listener].left[block.offset];
     const float* right_gain = &gains[listener].right[block.offset];
-    auto line = prefetch_lines.begin();
     Vector left_sums[Vectors];
     Vector right_sums[Vectors];
 #pragma GCC unroll 6
@@ -79,14 +103,9 @@ struct BlockProduct {
       right_sums[index] = hn::LoadU(kTag, right_output + index * kLanes);
     }
     for (uint64_t mask = block.column_mask; mask != 0; mask &= mask - 1) {
-      const float* source = sources[std::countr_zero(mask)] + offset;
+      const float* source = tile[std::countr_zero(mask)].data();
       const Vector left = hn::Set(kTag, *left_gain++);
       const Vector right = hn::Set(kTag, *right_gain++);
-      if (line != prefetch_lines.end()) {
-        __builtin_prefetch(*line, 0, /*locality=*/2);
-        __builtin_prefetch(*line++ + kMaxLanes, 0, /*locality=*/2);
-      }
-      asm("" : "+r"(source));  // Or GCC spends a register on the offset of each load.
 #pragma GCC unroll 6
       for (size_t index = 0; index < Vectors; ++index) {
         const Vector samples = LoadOnce(source + index * kLanes);
@@ -99,16 +118,18 @@ struct BlockProduct {
       hn::StoreU(left_sums[index], kTag, left_output + index * kLanes);
       hn::StoreU(right_sums[index], kTag, right_output + index * kLanes);
     }
-    prefetch_lines = {line, prefetch_lines.end()};
   }
 
   // Adds the tiles from `offset` on that end by `end`, and advances `offset`.
   template <size_t Vectors>
   void MultiplyTiles(size_t& offset, size_t end) {
     for (; offset + Vectors * kLanes <= end; offset += Vectors * kLanes) {
+      alignas(64) Tile<Vectors> tile;
+      PackTile<Vectors>(offset, tile);
       for (size_t listener = 0; listener < gains.size(); ++listener) {
+        prefetcher.PrefetchStep();
         if (gains[listener].blocks[block_index].column_mask != 0)
-          MultiplyTile<Vectors>(listener, offset);
+          MultiplyTile<Vectors>(tile, listener, offset);
       }
     }
   }
@@ -120,21 +141,31 @@ uint64_t UniteColumnMasks(std::span<const SparseGains> gains, size_t block_index
   return mask;
 }
 
-void MultiplyGainsImpl(std::span<const SparseGains> gains, std::span<const float* const> sources,
+void MultiplyGainsImpl(std::span<const SparseGains> gains, std::span<const Source> sources,
                        size_t sample_count, MatrixView output) {
-  constexpr size_t kColumns = SparseGains::kBlockColumns;
-  PrefetchList prefetch_list;
-  for (size_t index = 0; index * kColumns < sources.size(); ++index) {
-    BlockProduct product{gains, index, &sources[index * kColumns], output};
-    if ((index + 1) * kColumns < sources.size()) {
-      product.prefetch_lines = prefetch_list.ListLines(
-          &sources[(index + 1) * kColumns], UniteColumnMasks(gains, index + 1), sample_count);
+  uint64_t column_mask = UniteColumnMasks(gains, 0);
+  for (size_t first = 0; first < sources.size(); first += kBlockColumns) {
+    BlockProduct product{gains, first / kBlockColumns, column_mask, &sources[first], output};
+    if (first + kBlockColumns < sources.size()) {
+      column_mask = UniteColumnMasks(gains, product.block_index + 1);
+      const size_t lines_per_tile =
+          RoundUp(std::popcount(column_mask) * kWideTileVectors * kLanes, kHalvesPerLine) /
+          kHalvesPerLine;
+      product.prefetcher = {&sources[first + kBlockColumns], column_mask, sample_count,
+                            RoundUp(lines_per_tile, gains.size()) / gains.size()};
     }
     size_t offset = 0;
     product.MultiplyTiles<kWideTileVectors>(offset, sample_count);
 
     product.MultiplyTiles<kTileVectors>(offset, sample_count + kLanes - 1);
     product.MultiplyTiles<1>(offset, sample_count + kLanes - 1);
+  }
+}
+
+void RoundToHalvesImpl(std::span<const float> samples, HalfSample* halves) {
+  for (size_t offset = 0; offset < samples.size(); offset += kLanes) {
+    hn::StoreU(hn::DemoteTo(kHalfTag, hn::LoadU(kTag, &samples[offset])), kHalfTag,
+               reinterpret_cast<hwy::float16_t*>(halves + offset));
   }
 }
 
@@ -196,14 +227,19 @@ HWY_AFTER_NAMESPACE();
 namespace localemix {
 
 HWY_EXPORT(MultiplyGainsImpl);
+HWY_EXPORT(RoundToHalvesImpl);
 HWY_EXPORT(AddTapsImpl);
 HWY_EXPORT(AddFadingOutImpl);
 HWY_EXPORT(InterleaveChannelsImpl);
 HWY_EXPORT(ComputeMeanSquareImpl);
 
-void MultiplyGains(std::span<const SparseGains> gains, std::span<const float* const> sources,
+void MultiplyGains(std::span<const SparseGains> gains, std::span<const Source> sources,
                    size_t sample_count, MatrixView output) {
   HWY_DYNAMIC_DISPATCH(MultiplyGainsImpl)(gains, sources, sample_count, output);
+}
+
+void RoundToHalves(std::span<const float> samples, HalfSample* halves) {
+  HWY_DYNAMIC_DISPATCH(RoundToHalvesImpl)(samples, halves);
 }
 
 void AddTaps(std::span<const Tap> taps, size_t sample_count, float* output) {

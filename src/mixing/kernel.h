@@ -53,10 +53,25 @@ struct SparseGains {
   }
 };
 
+using HalfSample = uint16_t;  // IEEE 754 binary16.
+using AlignedHalfSamples =
+    std::vector<HalfSample,
+                boost::alignment::aligned_allocator<HalfSample, kMaxLanes * sizeof(float)>>;
+
+// The size of `samples` is a multiple of kMaxLanes.
+void RoundToHalves(std::span<const float> samples, HalfSample* halves);
+
+// The samples of one column. Memory traffic limits the mixing of a crowd, so MultiplyGains reads
+// the rounded copy if there is one.
+struct Source {
+  const float* samples = nullptr;
+  const HalfSample* halves = nullptr;
+};
+
 // output[2 * index][n] += the sum over the columns of gains[index] of left gain *
 // sources[column][n], and likewise the next row with the right gains. All `gains` have the same
 // number of blocks.
-void MultiplyGains(std::span<const SparseGains> gains, std::span<const float* const> sources,
+void MultiplyGains(std::span<const SparseGains> gains, std::span<const Source> sources,
                    size_t sample_count, MatrixView output);
 
 struct Tap {

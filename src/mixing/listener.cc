@@ -40,8 +40,8 @@ Duration MixListener::FindBestRoute(const Speaker& speaker) const {
   return FromCompactDelay(best_route);
 }
 
-PairDelay MixListener::EstimateDelay(const Speaker& speaker, const BufferedFrame& frame) const {
-  return {.mouth_to_ear = frame.steady_delay + settings.playout_delay + 2 * kCodecLookAhead,
+PairDelay MixListener::EstimateDelay(const Speaker& speaker, Duration steady_delay) const {
+  return {.mouth_to_ear = steady_delay + settings.playout_delay + 2 * kCodecLookAhead,
           .best_route = FindBestRoute(speaker)};
 }
 

@@ -58,7 +58,7 @@ struct MixListener {
   // The same, whether or not it has heard the frame from another mixer.
   float GetSpeakerVolume(const Speaker& speaker, const BufferedFrame& frame) const;
   Duration FindBestRoute(const Speaker& speaker) const;
-  PairDelay EstimateDelay(const Speaker& speaker, const BufferedFrame& frame) const;
+  PairDelay EstimateDelay(const Speaker& speaker, Duration steady_delay) const;
 };
 
 }  // namespace localemix

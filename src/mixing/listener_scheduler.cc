@@ -71,7 +71,8 @@ bool ListenerScheduler::UpdatePosition(MixListener& listener) {
 
 MixWindow ListenerScheduler::ChooseFirstWindow(MixListener& listener, const Speaker& speaker,
                                                const BufferedFrame& frame) const {
-  listener.length_policy.ObservePair(context_.now, listener.EstimateDelay(speaker, frame));
+  listener.length_policy.ObservePair(context_.now,
+                                     listener.EstimateDelay(speaker, frame.steady_delay));
   const int length = ChooseLength(listener);
   const bool is_marginal = length < kSlotsPerFrame;
   // Alignment is worth more imbalance to a listener with a marginal pair.

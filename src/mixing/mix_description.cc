@@ -11,6 +11,8 @@ constexpr CompactDelay kAbsentAge = CrowdUpdate::kAbsentAge;
 constexpr CompactDelay kAgeTolerance = ToCompactDelay(1ms);
 constexpr uint32_t kNearLevelPeriod = 4;  // Frames.
 constexpr size_t kAgeBlockSize = 32;
+// The encoded size of CrowdUpdate::changes. Such an update fits into the packet of a usual mix.
+constexpr size_t kMaxCrowdChangesSize = 520;
 
 // The age that the segment's frame had in the mix in which it started.
 CompactDelay GetStartAge(const SceneSegment& segment) {
@@ -40,7 +42,7 @@ struct MixDescriber::Job {
 
   SpeakerSummary SummarizeColumn(uint32_t column) const {
     const FrameRecord& frame = *scene.segments[column].frame;
-    PairDelay delay = listener.EstimateDelay(*frame.speaker, frame.GetFrame());
+    PairDelay delay = listener.EstimateDelay(*frame.speaker, FromCompactDelay(frame.steady_delay));
     delay.voice_count = columns.size();
     listener.length_policy.ObservePair(now, delay);
     // A route that is not yet measured is no evidence for the cause `physics`.

@@ -24,7 +24,10 @@ constexpr size_t kBacklogPairsPerWorker = 2000;
 // Under overload, a queue that is longer than this many Polls gets only one frame of each backlog.
 constexpr size_t kMaxBacklogPolls = 8;
 constexpr size_t kMaxListenersPerTask = 16;
-constexpr size_t kMinListenersPerTask = 4;  // They fill one tile of the kernel.
+constexpr size_t kMinListenersPerTask = 4;
+// In a crowd, each task reads every speaker's samples, which costs as much as mixing 4 listeners.
+constexpr size_t kMinCrowdSpeakers = 512;
+constexpr size_t kMinListenersPerCrowdTask = 12;
 constexpr size_t kMinTasksPerWorker = 2;
 constexpr size_t kListenersPerWorker = 16;
 
@@ -213,6 +216,13 @@ class MixEngine::Impl {
     return std::min(context_.speakers.GetNextDueSlot(), scheduler_.FindNextSlot());
   }
 
+  size_t ChooseTaskSize(size_t listener_count) const {
+    const size_t share = RoundUp(listener_count, batch_mixers_.size()) / batch_mixers_.size();
+    if (context_.speakers.GetActiveSpeakers().size() >= kMinCrowdSpeakers)
+      return std::clamp(share, kMinListenersPerCrowdTask, BatchMixer::kGroupSize);
+    return std::clamp(share / kMinTasksPerWorker, kMinListenersPerTask, kMaxListenersPerTask);
+  }
+
   void MixSlot(Slot slot) {
     context_.slot = slot;
     for (Speaker* speaker : context_.speakers.ReleaseFrames(slot)) {
@@ -226,10 +236,7 @@ class MixEngine::Impl {
     decode_queue_.DecodeFrames();
 
     const std::span listeners = scheduler_.SortDueListeners();
-    const size_t share = listeners.size() / (kMinTasksPerWorker * batch_mixers_.size());
-    const size_t task_size =
-        RoundUp(std::clamp<size_t>(share, 1, kMaxListenersPerTask), kMinListenersPerTask);
-    RunInChunks(workers_, listeners, task_size, kListenersPerWorker,
+    RunInChunks(workers_, listeners, ChooseTaskSize(listeners.size()), kListenersPerWorker,
                 [&](auto batch, size_t worker_index) {
                   batch_mixers_[worker_index].MixListeners(batch);
                   context_.output.FinishBatch(worker_index);

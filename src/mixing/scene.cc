@@ -58,7 +58,7 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
     if (index + kPrefetchDistance < speaker_indices_.size()) {
       const FrameRecord& next = speakers.GetRecord(speaker_indices_[index + kPrefetchDistance]);
       __builtin_prefetch(&next.due_slot);
-      __builtin_prefetch(&next.is_performer);
+      __builtin_prefetch(&next.level);
     }
     const FrameRecord& frame = speakers.GetRecord(speaker_indices_[index]);
     const std::optional<uint8_t> part_index = SelectSteadyPart(frame, scene_.window);
@@ -100,7 +100,7 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
                       frame.pose.max_speed + max_listener_speed_, context_.now);
   SetPositions(column, frame, choice.part_index);
   scene_.oldest_capture_time = std::min(scene_.oldest_capture_time, frame.capture_time);
-  scene_.sources.push_back(PrepareSamples(frame.samples, choice));
+  scene_.sources.emplace_back() = PrepareSource(frame, speaker_index, choice);
   scene_.segments.emplace_back() = {&frame, speaker_index, age, choice.part_index, choice.blend};
 }
 
@@ -113,12 +113,16 @@ void SceneBuilder::SetPositions(size_t column, const FrameRecord& frame, uint8_t
 }
 
 // Most segments are read in place. One that is faded, or reaches the tail, is rendered to a copy.
-const float* SceneBuilder::PrepareSamples(const float* frame_samples, SegmentChoice choice) {
+Source SceneBuilder::PrepareSource(const FrameRecord& frame, uint32_t speaker_index,
+                                   SegmentChoice choice) {
   const bool is_unchanged =
       choice.blend == Blend::kNone && !choice.follows_gap &&
       choice.part_index * kSlotsPerPart + scene_.window.length <= kSlotsPerFrame;
-  return is_unchanged ? frame_samples + choice.part_index * part_size_
-                      : RenderSamples(frame_samples, choice);
+  if (!is_unchanged) return {RenderSamples(frame.samples, choice)};
+  const size_t offset = choice.part_index * part_size_;
+  return {frame.samples + offset, frame.successor_count == 0
+                                      ? context_.speakers.GetHalves(speaker_index) + offset
+                                      : nullptr};
 }
 
 [[gnu::noinline]] const float* SceneBuilder::RenderSamples(const float* frame_samples,

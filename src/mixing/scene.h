@@ -32,7 +32,7 @@ struct Scene {
   MixWindow window;
   TimePoint oldest_capture_time{};
   std::vector<SceneSegment> segments;
-  std::vector<const float*> sources;  // Padded as SampleLayout describes.
+  std::vector<Source> sources;  // Padded as SampleLayout describes.
   // These arrays may be longer than `segments`.
   RangeArrays ranges;
   PositionArrays current_positions;   // Extrapolated to `current_time`. They decide the gains.
@@ -61,7 +61,7 @@ class SceneBuilder {
   void AddFromBuffer(const Speaker& speaker);
   void AddSegment(const FrameRecord& frame, uint32_t speaker_index, SegmentChoice choice);
   void SetPositions(size_t column, const FrameRecord& frame, uint8_t part_index);
-  const float* PrepareSamples(const float* frame_samples, SegmentChoice choice);
+  Source PrepareSource(const FrameRecord& frame, uint32_t speaker_index, SegmentChoice choice);
   const float* RenderSamples(const float* frame_samples, SegmentChoice choice);
 
   const MixContext& context_;

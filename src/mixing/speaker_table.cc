@@ -109,13 +109,15 @@ void SpeakerTable::ReleaseFrame(Speaker& speaker, Slot slot) {
 void SpeakerTable::DecodeFrames(Speaker& speaker, size_t frame_count, DecodeCounts& counts) {
   const JitterBuffer& buffer = speaker.buffer;
   speaker.decoder.DecodeLastFrames(buffer, frame_count, counts);
-  records_[speaker.active_index] =
-      MakeFrameRecord(speaker, buffer.GetReleasedCount() - 1, buffer.GetLastReleased().pose);
+  FrameRecord& record = records_[speaker.active_index];
+  record = MakeFrameRecord(speaker, buffer.GetReleasedCount() - 1, buffer.GetLastReleased().pose);
+  RoundToHalves({record.samples, frame_size_}, &halves_[speaker.active_index * frame_size_]);
 }
 
 uint32_t SpeakerTable::AllocateActiveIndex() {
   if (free_indices_.empty()) {
     records_.emplace_back();
+    halves_.resize(records_.size() * frame_size_ + SampleLayout::kPadding);
     return records_.size() - 1;
   }
   const uint32_t index = free_indices_.back();

@@ -87,6 +87,11 @@ class SpeakerTable {
   const SpatialGrid<Speaker>& GetGrid() const { return grid_; }
   // Of an active speaker's last released frame. Until that is decoded, it is never due.
   const FrameRecord& GetRecord(uint32_t active_index) const { return records_[active_index]; }
+  // The samples of that frame once it is decoded, rounded and followed by SampleLayout::kPadding
+  // others.
+  const HalfSample* GetHalves(uint32_t active_index) const {
+    return &halves_[active_index * frame_size_];
+  }
   // Exceeds every Speaker::active_index, and never decreases.
   size_t GetIndexCount() const { return records_.size(); }
   // Those of at least the last kAccountingPeriod.
@@ -101,6 +106,8 @@ class SpeakerTable {
 
   Codec codec_;
   SampleLayout layout_;
+  size_t frame_size_ = layout_.CountSamples(kFrameDuration);
+  AlignedHalfSamples halves_;
   absl::node_hash_map<std::pair<PlayerId, uint16_t>, Speaker> speakers_;
   SpatialGrid<Speaker> grid_;
   std::vector<Speaker*> active_;

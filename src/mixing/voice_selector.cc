@@ -56,6 +56,7 @@ void VoiceSelector::SetVolumes(const Scene& scene, const MixListener& listener) 
 float VoiceSelector::CheckSegment(const SceneSegment& segment, const MixListener& listener,
                                   bool is_in_range) const {
   if (!is_in_range && segment.part_index > 0) return 0;
+  if (segment.frame->speaker_id == listener.settings.player_id) return 0;
   const Delivery delivery{listener, *segment.frame->speaker, segment.frame->GetFrame()};
   // The client could not tell the delay of a frame whose age overflows CompactDelay.
   const bool is_expired = segment.age == kUnreachable;

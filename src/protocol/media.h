@@ -115,8 +115,6 @@ struct CrowdUpdate {
   BoundedVector<SpeakerSummary, 128> changes;
   LOCALEMIX_FIELDS(fencing_token, mix_start, is_first, changes)
 };
-// The encoded size of CrowdUpdate::changes. Such an update fits into the packet of a usual mix.
-inline constexpr size_t kMaxCrowdChangesSize = 680;
 
 struct SpeakerCursor {
   PlayerId speaker_id{};

@@ -37,9 +37,16 @@ class KernelTest : public testing::TestWithParam<int64_t> {
 
 TEST_P(KernelTest, MatchesAScalarMatrixProduct) {
   AlignedSamples samples(2 * kFrameSamples);
-  std::generate(samples.begin(), samples.end(), [&] { return DrawValue(); });
-  std::vector<const float*> sources(kColumnCount);
-  for (const float*& source : sources) source = &samples[random() % (kFrameSamples / 2)];
+  // Half precision holds these values exactly.
+  std::generate(samples.begin(), samples.end(),
+                [&] { return std::round(1024 * DrawValue()) / 1024; });
+  AlignedHalfSamples halves(samples.size());
+  RoundToHalves(samples, halves.data());
+  std::vector<Source> sources(kColumnCount);
+  for (Source& source : sources) {
+    const size_t offset = random() % (kFrameSamples / 2);
+    source = {&samples[offset], random() % 4 == 0 ? nullptr : &halves[offset]};
+  }
   const std::vector<SparseGains> gains = {DrawGains(0.5), DrawGains(0), DrawGains(1),
                                           DrawGains(0.05)};
 
@@ -52,7 +59,7 @@ TEST_P(KernelTest, MatchesAScalarMatrixProduct) {
       for (size_t index = 0; index < sample_count; ++index) {
         float expected = 1;
         for (size_t column = 0; column < kColumnCount; ++column) {
-          expected += gains[row / 2].GetGains(column)[row % 2] * sources[column][index];
+          expected += gains[row / 2].GetGains(column)[row % 2] * sources[column].samples[index];
         }
         ASSERT_NEAR(output.GetRow(row)[index], expected, 1e-5);
       }

@@ -38,7 +38,9 @@ void SyntheticMixer::RunTick() {
   std::span<const ReceivedDatagram> batch;
   do {
     batch = socket_.ReceiveBatch(receive_buffer_);
-    for (const auto& [arrival, source, data] : batch) mixer_.ReceiveDatagram(arrival, source, data);
+    for (const ReceivedDatagram& datagram : batch) {
+      mixer_.ReceiveDatagram(datagram.arrival, datagram.source, datagram.data);
+    }
   } while (batch.size() == kDatagramBatchSize);
 
   const TimePoint now = ReadClock();

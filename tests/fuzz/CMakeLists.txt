@@ -1,6 +1,7 @@
 # Each *_fuzzer.cc defines the two functions of fuzzer.h. The `fuzz` preset links it with libFuzzer.
 # Any other build turns it into a test that runs its seed inputs.
-add_library(fuzz_support STATIC datagram_mutator.cc fuzzed_cluster.cc numeric_resolver.cc)
+add_library(fuzz_support STATIC datagram_mutator.cc field_mutator.cc fuzz_script.cc
+            fuzzed_cluster.cc numeric_resolver.cc)
 target_include_directories(fuzz_support PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(fuzz_support PUBLIC localemix_sdk localemix_server localemix_simulator
                       GTest::gtest)

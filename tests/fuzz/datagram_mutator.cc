@@ -1,85 +1,130 @@
 #include "tests/fuzz/datagram_mutator.h"
 
-#include <algorithm>
-#include <cmath>
-
-#include "base/random.h"
-#include "base/serialization.h"
-#include "protocol/cipher.h"
+#include "base/node.h"
+#include "map/map_messages.h"
+#include "map/reports.h"
+#include "protocol/attachment_packets.h"
+#include "protocol/control_messages.h"
+#include "routing/peer_records.h"
+#include "routing/subscription_records.h"
+#include "tests/fuzz/field_mutator.h"
 
 namespace localemix {
 namespace {
 
-enum class Operation : uint8_t {
-  kSetByte,
-  kAddToByte,
-  kSetInteger,
-  kSetFloat,
-  kInsertByte,
-  kEraseByte,
-  kCount
-};
+// A step's target, modulo kTargetCount, is the packet, the alternative of a control message or a
+// peer record, or the channel of a peer message.
+constexpr size_t kTargetCount = 16;
+constexpr size_t kPacketTarget = 0;
+constexpr size_t kRawBytesTarget = 1;
+constexpr size_t kFirstAlternativeTarget = 2;
+constexpr size_t kFirstChannelTarget = 8;
 
-struct Replacement {
-  size_t erased_count = 0;
-  Bytes inserted;
-};
-
-// Most operations keep the encoding valid, so that extreme values reach the state machine.
-Replacement ChooseReplacement(ByteView tail, Operation operation, uint8_t argument) {
-  switch (operation) {
-    case Operation::kSetByte:
-      return {1, {argument}};
-    case Operation::kAddToByte:
-      return {1, {static_cast<uint8_t>(tail[0] + argument % 5 - 2)}};
-    case Operation::kSetInteger: {
-      const auto last =
-          std::find_if(tail.begin(), tail.end(), [](uint8_t byte) { return byte < 0x80; });
-      return {static_cast<size_t>(last - tail.begin()) + 1,
-              Serialize((uint64_t{1} << (argument % 64)) - argument / 64)};
-    }
-    case Operation::kSetFloat:
-      return {sizeof(float),
-              Serialize(std::ldexp(argument % 2 == 0 ? 1.0F : -1.0F, argument - 128))};
-    case Operation::kInsertByte:
-      return {0, {argument}};
-    default:
-      return {1, {}};
-  }
+template <typename T>
+void AppendValue(Bytes& output, const T& value) {
+  const Bytes bytes = Serialize(value);
+  output.insert(output.end(), bytes.begin(), bytes.end());
 }
+
+class PacketEditor {
+ public:
+  explicit PacketEditor(std::span<DatagramMutator::Edit> edits) : edits_(edits) {}
+
+  ByteView EditBody(PacketType type, ByteView body) {
+    if (type == PacketType::kUplink) EditAttachmentPacket<Uplink, ClientMessage>(body);
+    if (type == PacketType::kDownlink) EditAttachmentPacket<Downlink, MixerMessage>(body);
+    if (type == PacketType::kPeer) EditPeerPacket(body);
+    ApplyEdits(kRawBytesTarget, body);
+    return body;
+  }
+
+ private:
+  template <typename T>
+  void ApplyEdits(size_t target, T& message) {
+    for (DatagramMutator::Edit& edit : edits_) {
+      if (edit.remaining_count == 0 || edit.step.target % kTargetCount != target % kTargetCount) {
+        continue;
+      }
+      --edit.remaining_count;
+      mutator_.MutateMessage(message, edit.step);
+    }
+  }
+
+  // Calls `edit` on each value that is encoded in `bytes`.
+  template <typename T, typename Function>
+  void EditValues(ByteView& bytes, const Function& edit) {
+    Bytes output;
+    for (Reader reader(bytes); !reader.GetRemainder().empty();) {
+      T value{};
+      if (!reader.Read(value)) return;  // A segment of a longer message.
+      edit(value);
+      AppendValue(output, value);
+    }
+    bytes = mutator_.StoreBytes(std::move(output));
+  }
+
+  template <typename Packet, typename Message>
+  void EditAttachmentPacket(ByteView& body) {
+    EditValues<Packet>(body, [&](Packet& packet) {
+      EditValues<Message>(packet.control.messages, [&](Message& message) {
+        ApplyEdits(kFirstAlternativeTarget + message.index(), message);
+      });
+      // The packet has the most fields, so it takes the remaining targets too.
+      constexpr size_t kFirstFreeTarget = kFirstAlternativeTarget + std::variant_size_v<Message>;
+      for (size_t target = kFirstFreeTarget; target <= kTargetCount; ++target) {
+        ApplyEdits(target, packet);
+      }
+    });
+  }
+
+  void EditPeerPacket(ByteView& body) {
+    Reader reader(body);
+    PeerPreamble preamble;
+    if (!reader.Read(preamble)) return;
+    ApplyEdits(kPacketTarget, preamble);
+    ByteView records = reader.GetRemainder();
+    EditValues<PeerRecord>(records, [&](PeerRecord& record) {
+      if (auto* message = std::get_if<MessageRecord>(&record)) {
+        EditPeerMessage(message->channel, message->message);
+      } else if (auto* segment = std::get_if<SegmentRecord>(&record)) {
+        EditPeerMessage(segment->channel, segment->data);
+      }
+      ApplyEdits(kFirstAlternativeTarget + record.index(), record);
+    });
+    Bytes output = Serialize(preamble);
+    output.insert(output.end(), records.begin(), records.end());
+    body = mutator_.StoreBytes(std::move(output));
+  }
+
+  void EditPeerMessage(PeerChannel channel, ByteView& bytes) {
+    const auto edit = [&](auto& message) {
+      this->ApplyEdits(kFirstChannelTarget + ToInteger(channel), message);
+    };
+    if (channel == PeerChannel::kSubscription) return EditValues<SubscriptionRecord>(bytes, edit);
+    if (channel == PeerChannel::kLease) return EditValues<Release>(bytes, edit);
+    if (channel == PeerChannel::kMap) return EditValues<MapMessage>(bytes, edit);
+    if (channel == PeerChannel::kReport) return EditValues<Report>(bytes, edit);
+    edit(bytes);
+  }
+
+  std::span<DatagramMutator::Edit> edits_;
+  FieldMutator mutator_;
+};
 
 }  // namespace
 
-Bytes DatagramMutator::MutateDatagram(ByteView datagram, size_t header_size) {
-  Bytes bytes(datagram.begin(), datagram.end() - kAuthenticationTagSize);
-  while (script_.size() >= kEditSize && script_[0] <= skipped_count_ &&
-         bytes.size() > header_size) {
-    const size_t offset = header_size + (bytes.size() - header_size) * script_[1] / 256;
-    const auto operation = static_cast<Operation>(script_[2] % ToInteger(Operation::kCount));
-    const ByteView tail = ByteView(bytes).subspan(offset);
-    const Replacement replacement = ChooseReplacement(tail, operation, script_[3]);
-    const auto first = bytes.begin() + offset;
-    const auto position =
-        bytes.erase(first, first + std::min(replacement.erased_count, tail.size()));
-    bytes.insert(position, replacement.inserted.begin(), replacement.inserted.end());
-    script_ = script_.subspan(kEditSize);
-    skipped_count_ = 0;
-  }
-  ++skipped_count_;
+Bytes DatagramMutator::MutateDatagram(ByteView datagram) {
+  const std::optional<PacketType> type = PeekPacketType(datagram);
+  LOCALEMIX_CHECK(type);
+  const std::optional<PeerHeader> peer_header = PeekPeerHeader(datagram);
+  const size_t header_size = peer_header ? 1 + GetSerializedSize(*peer_header) : kPacketHeaderSize;
+  PacketEditor editor(edits_);
+  const ByteView body = editor.EditBody(
+      *type, datagram.first(datagram.size() - kAuthenticationTagSize).subspan(header_size));
+  Bytes bytes(datagram.begin(), datagram.begin() + header_size);
+  bytes.insert(bytes.end(), body.begin(), body.end());
   bytes.resize(std::min(bytes.size() + kAuthenticationTagSize, kMaxDatagramSize));
   return bytes;
-}
-
-std::vector<Bytes> MakeMutationScripts() {
-  Random random(1);
-  std::vector<Bytes> scripts;
-  for (const size_t skip_limit : {256, 64, 16, 8, 4}) {
-    Bytes& script = scripts.emplace_back(8192 / skip_limit);
-    for (size_t index = 0; index < script.size(); ++index) {
-      script[index] = random() % (index % DatagramMutator::kEditSize == 0 ? skip_limit : 256);
-    }
-  }
-  return scripts;
 }
 
 }  // namespace localemix

@@ -1,26 +1,25 @@
 #pragma once
 
-#include "base/node.h"
+#include "tests/fuzz/fuzz_script.h"
 
 namespace localemix {
 
-// Edits the bodies of a stream of datagrams. Each kEditSize bytes of the script are one edit: the
-// number of datagrams to skip first, the position in the body, the operation and its argument.
+// Decodes unencrypted uplink, downlink and peer packets down to their messages, edits fields of
+// those, and encodes them again. An edit waits for its type of message, however rare that is.
 class DatagramMutator {
  public:
-  static constexpr size_t kEditSize = 4;
+  struct Edit {
+    ScriptStep step;
+    int remaining_count = 0;
+  };
 
-  explicit DatagramMutator(ByteView script) : script_(script) {}
+  // Applies `step` to the next 1 to 128 messages of its type.
+  void StartEdit(const ScriptStep& step) { edits_.push_back({step, 1 << (step.extent % 8)}); }
 
-  // Keeps the first `header_size` bytes, and the size of the authentication tag.
-  Bytes MutateDatagram(ByteView datagram, size_t header_size);
+  Bytes MutateDatagram(ByteView datagram);
 
  private:
-  ByteView script_;
-  size_t skipped_count_ = 0;
+  std::vector<Edit> edits_;
 };
-
-// Seeded random scripts, from sparse to dense.
-std::vector<Bytes> MakeMutationScripts();
 
 }  // namespace localemix

@@ -22,6 +22,18 @@ constexpr uint32_t kFirstPlayerIndex = 10;
 constexpr uint32_t kPlayerCount = 3;
 constexpr UnixTime kStartTime{500'000h};
 
+enum class Event : uint8_t {
+  kPause,
+  kDegradeLinks,
+  kRestartMixer,
+  kOverloadMixer,
+  kLogInAgain,
+  kMove,
+  kSanction,
+  kTeleport,
+  kCount
+};
+
 Address MakeAddress(uint32_t index) { return VirtualNetwork::MakeAddress(index); }
 
 class NullCipher final : public Cipher {
@@ -44,10 +56,7 @@ struct MutatingSink final : DatagramSink {
   void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override {
     if (ClassifyDatagram(destination, datagram) != link)
       return sink.SendBefore(destination, datagram, deadline);
-    const std::optional<PeerHeader> peer_header = PeekPeerHeader(datagram);
-    const size_t header_size =
-        peer_header ? 1 + GetSerializedSize(*peer_header) : kPacketHeaderSize;
-    sink.SendBefore(destination, mutator.MutateDatagram(datagram, header_size), deadline);
+    sink.SendBefore(destination, mutator.MutateDatagram(datagram), deadline);
   }
 
   static std::optional<FuzzedLink> ClassifyDatagram(const Address& destination, ByteView datagram) {
@@ -66,10 +75,8 @@ struct MutatingSink final : DatagramSink {
 
 class FuzzedCluster : ClientObserver {
  public:
-  FuzzedCluster(FuzzedLink link, ByteView script) : link_(link), mutator_(script) {
-    network_.SetLinkFunction([](const Address& source, const Address& destination) {
-      return LinkConditions{source.ip.back() % 2 == destination.ip.back() % 2 ? 1ms : 20ms};
-    });
+  FuzzedCluster(FuzzedLink link, ByteView script) : link_(link), steps_(ParseScript(script)) {
+    network_.SetLinkFunction(std::bind_front(&FuzzedCluster::GetLink, this));
     StartServers();
     network_.RunFor(500ms);
     for (uint32_t index = 0; index < kPlayerCount; ++index) StartClient(kFirstPlayerIndex + index);
@@ -80,8 +87,7 @@ class FuzzedCluster : ClientObserver {
     TalkFor(1600ms);
     LOCALEMIX_CHECK(clients_[0].SetSpeakerVolume(PlayerId{kFirstPlayerIndex + 1}, 2));
     LOCALEMIX_CHECK(clients_[1].BlockPlayer(PlayerId{kFirstPlayerIndex + 2}));
-    LOCALEMIX_CHECK(clients_[0].ApplySignedState(
-        GetTime(), SignPlayerState(keys_.keys[0], MakeState(kFirstPlayerIndex))));
+    TeleportPlayer(clients_[0], kFirstPlayerIndex, kFirstPlayerIndex);
     TalkFor(400ms);
     mixers_[0].StartDrain();
     TalkFor(1s);
@@ -110,35 +116,40 @@ class FuzzedCluster : ClientObserver {
                                          .cipher = &cipher_},
                         MakeSink(kControllerIndex), store_, task_runner_);
     network_.AddNode(MakeAddress(kControllerIndex), *controller_);
-    for (uint32_t index = 1; index <= kMixerCount; ++index) {
-      const MixerConfig config{.node_id = NodeId{index},
-                               .controllers = {map.members.back()},
-                               .token_keys = keys_,
-                               .peer_keys = keys_,
-                               .engine = {.codec = Codec::kTagged},
-                               .clock_origin = kStartTime,
-                               .seed = index,
-                               .cipher = &cipher_};
-      network_.AddNode(MakeAddress(index),
-                       mixers_.emplace_back(config, workers_, std::vector{&MakeSink(index)},
-                                            epoch_stores_[index - 1]));
-    }
+    controller_member_ = map.members.back();
+    for (uint32_t index = 1; index <= kMixerCount; ++index) StartMixer(index);
+  }
+
+  void StartMixer(uint32_t index) {
+    const MixerConfig config{.node_id = NodeId{index},
+                             .controllers = {controller_member_},
+                             .token_keys = keys_,
+                             .peer_keys = keys_,
+                             .engine = {.codec = Codec::kTagged},
+                             .clock_origin = kStartTime,
+                             .seed = mixers_.size() + 1,
+                             .cipher = &cipher_};
+    network_.AddNode(MakeAddress(index),
+                     mixers_.emplace_back(config, workers_, std::vector{&MakeSink(index)},
+                                          epoch_stores_[index - 1]));
   }
 
   void StartClient(uint32_t index) {
-    const Identity identity{PlayerId{index}, 1, kStartTime, kStartTime + 60s};
+    const uint32_t address_index = kFirstPlayerIndex + clients_.size();
+    const Identity identity{PlayerId{index}, address_index, kStartTime, kStartTime + 60s};
     const ConnectToken token =
         MintToken(keys_.keys[0], identity, MakeState(index), {MakeAddress(1), MakeAddress(2)})
             .value();
     ClientObserver& observer = *this;
     network_.AddNode(
-        MakeAddress(index),
-        clients_.emplace_back(GetTime(), ClientConfig{token, kStartTime, index, &cipher_},
-                              MakeSink(index), observer));
+        MakeAddress(address_index),
+        clients_.emplace_back(GetTime(), ClientConfig{token, kStartTime, address_index, &cipher_},
+                              MakeSink(address_index), observer));
   }
 
   void TalkFor(Duration duration) {
     for (; duration > 0us; duration -= kFrameDuration, ++sequence_) {
+      RunDueSteps();
       network_.RunFor(kFrameDuration);
       for (uint32_t index = 1; index < kPlayerCount; ++index) {
         clients_[index].SendVoiceFrame(
@@ -146,6 +157,72 @@ class FuzzedCluster : ClientObserver {
             MakeTaggedFrame(PlayerId{kFirstPlayerIndex + index}, sequence_));
       }
     }
+  }
+
+  void RunDueSteps() {
+    for (auto [first, last] = recoveries_.equal_range(sequence_); first != last; ++first) {
+      first->second();
+    }
+    for (const ScriptStep& step : steps_) {
+      if (step.start_frame != sequence_) continue;
+      step.IsEvent() ? RunEvent(step) : mutator_.StartEdit(step);
+    }
+  }
+
+  // Leads the cluster into states that its own packets alone do not.
+  void RunEvent(const ScriptStep& step) {
+    const uint32_t mixer_index = 1 + step.index % kMixerCount;
+    const uint32_t player_index = kFirstPlayerIndex + step.index % kPlayerCount;
+    const Address server = MakeAddress(1 + step.index % kControllerIndex);
+    const Address node = step.index < 192 ? server : MakeAddress(player_index);
+    const uint32_t end_frame = sequence_ + 1 + step.extent % 64;
+    Client& client = clients_[step.index % kPlayerCount];
+    switch (static_cast<Event>(step.target % ToInteger(Event::kCount))) {
+      case Event::kPause:
+        network_.PauseNode(server);
+        recoveries_.emplace(end_frame, [this, server] { network_.ResumeNode(server); });
+        break;
+      case Event::kDegradeLinks:
+        faulty_links_[node] = {.delay = 1ms + 1ms * step.argument,
+                               .jitter = 4ms * (step.operation / 16),
+                               .loss_probability = step.operation % 4 / 3.0};
+        recoveries_.emplace(end_frame, [this, node] { faulty_links_.erase(node); });
+        break;
+      case Event::kRestartMixer:
+        return StartMixer(mixer_index);
+      case Event::kOverloadMixer:
+        return mixers_[mixer_index - 1].SetUtilization(GetTime(), step.argument / 192.0);
+      case Event::kLogInAgain:
+        if (clients_.size() < 2 * size_t{kPlayerCount}) StartClient(player_index);
+        break;
+      case Event::kMove:
+        std::ignore = client.SetPose(GetTime(), {{static_cast<float>(step.argument)},
+                                                 {static_cast<float>(step.operation % 16)}});
+        break;
+      case Event::kSanction:
+        return controller_->SubmitCommand(
+            UpdateSanction{PlayerId{player_index}, step.operation % 2 == 0, step.argument < 32},
+            [](const CommandResult& /*result*/) {});
+      default:
+        return TeleportPlayer(client, player_index, 4.0F * static_cast<float>(step.argument));
+    }
+  }
+
+  void TeleportPlayer(Client& client, uint32_t index, float x) {
+    PlayerState state = MakeState(index);
+    state.position.x = x;
+    state.version += Duration{++teleport_count_};
+    // An edited downlink can give the client a state with a later version.
+    LOCALEMIX_CHECK(client.ApplySignedState(GetTime(), SignPlayerState(keys_.keys[0], state)) ||
+                    link_ == FuzzedLink::kDownlink);
+  }
+
+  LinkConditions GetLink(const Address& source, const Address& destination) const {
+    for (const Address& end : {source, destination}) {
+      if (const auto fault = faulty_links_.find(end); fault != faulty_links_.end())
+        return fault->second;
+    }
+    return {source.ip.back() % 2 == destination.ip.back() % 2 ? 1ms : 20ms};
   }
 
   PlayerState MakeState(uint32_t index) const {
@@ -170,6 +247,9 @@ class FuzzedCluster : ClientObserver {
   const NullCipher cipher_{};
   const KeyRing keys_{{{.id = 1}}};
   FuzzedLink link_;
+  std::vector<ScriptStep> steps_;
+  std::multimap<uint32_t, std::function<void()>> recoveries_;  // By frame.
+  std::map<Address, LinkConditions> faulty_links_;
   DatagramMutator mutator_;
   VirtualNetwork network_;
   std::deque<MutatingSink> sinks_;
@@ -179,10 +259,12 @@ class FuzzedCluster : ClientObserver {
   WorkerPool workers_;
   std::array<FakeEpochStore, kMixerCount> epoch_stores_;
   std::optional<Controller> controller_;
+  Member controller_member_;
   std::deque<Mixer> mixers_;
   std::deque<Client> clients_;
   uint32_t sequence_ = 0;
   size_t mix_count_ = 0;
+  int teleport_count_ = 0;
 };
 
 }  // namespace

@@ -1,12 +1,12 @@
 // Authenticated but arbitrary packets from servers to mixers.
 
-#include "tests/fuzz/datagram_mutator.h"
+#include "tests/fuzz/fuzz_script.h"
 #include "tests/fuzz/fuzzed_cluster.h"
 #include "tests/fuzz/fuzzer.h"
 
 namespace localemix {
 
-std::vector<Bytes> MakeSeedInputs() { return MakeMutationScripts(); }
+std::vector<Bytes> MakeSeedInputs() { return MakeSeedScripts(); }
 
 void RunFuzzInput(ByteView input) { RunFuzzedCluster(FuzzedLink::kPeerToMixer, input); }
 

@@ -4,6 +4,7 @@ namespace localemix {
 namespace {
 
 constexpr Duration kAnnouncementLifetime = 1s;
+constexpr Duration kWaitAnnouncementInterval = 100ms;
 constexpr Duration kGracePeriod = 1300ms;
 // After the last attachment, until every peer has heard of it and its last frames have passed.
 constexpr Duration kLingerTime = 600ms;
@@ -24,6 +25,18 @@ void DrainCoordinator::StartDrain() {
 
 bool DrainCoordinator::IsGracePeriodOver() const {
   return context_.now >= start_time_ + kGracePeriod;
+}
+
+TimePoint DrainCoordinator::AnnounceWaitForMap() {
+  // An ordinary start is shorter than the time for which peers would remember an announcement.
+  if (!wait_announcement_time_) wait_announcement_time_ = context_.now + kAnnouncementLifetime;
+  if (context_.now >= *wait_announcement_time_) {
+    wait_announcement_time_ = context_.now + kWaitAnnouncementInterval;
+    for (const NodeId peer : context_.network.ListReachablePeers()) {
+      context_.network.SendMessage(peer, PeerChannel::kDrain, {});
+    }
+  }
+  return *wait_announcement_time_;
 }
 
 void DrainCoordinator::UpdateDepartures() {

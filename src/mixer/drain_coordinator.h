@@ -19,11 +19,15 @@ class DrainCoordinator {
   bool IsGracePeriodOver() const;
   // Call about every 100 ms.
   void UpdateDepartures();
+  // Call instead until the mixer serves. One that waits long for the map, as it does without a
+  // control quorum, announces that like a departure. Returns when to call it next.
+  TimePoint AnnounceWaitForMap();
 
  private:
   MixerContext& context_;
   TimePoint start_time_ = kDistantFuture;  // Also of a drain that the map orders.
   TimePoint exit_time_ = kDistantFuture;
+  std::optional<TimePoint> wait_announcement_time_;
   std::map<NodeId, TimePoint> announcement_times_;
   std::vector<NodeId> departing_mixers_;
 };

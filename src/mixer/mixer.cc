@@ -61,6 +61,8 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
       admission_.SendReplies();
       ServiceAttachments();
       next = std::min({next, status_time_, admission_.GetLogins().Poll()});
+    } else {
+      next = std::min(next, drain_.AnnounceWaitForMap());
     }
     next = std::min(next, context_.router.Poll(now));
     next = std::min(next, context_.network.Poll(now));

@@ -1,5 +1,7 @@
 #include "routing/link_table.h"
 
+#include <algorithm>
+
 namespace localemix {
 
 LinkTable::LinkTable(uint64_t seed, const MemberDirectory& directory, PeerTransport& transport,
@@ -28,6 +30,15 @@ PeerStatus LinkTable::GetStatus(NodeId node) const {
   if (node == directory_.GetLocalId()) return PeerStatus::kReachable;
   const PeerLink* link = FindLink(node);
   return link == nullptr ? PeerStatus::kFailed : link->GetHealth().GetStatus();
+}
+
+std::vector<NodeId> LinkTable::ListReachablePeers() const {
+  std::vector<NodeId> peers;
+  for (const auto& [peer, entry] : entries_) {
+    if (entry.link->GetHealth().GetStatus() == PeerStatus::kReachable) peers.push_back(peer);
+  }
+  std::sort(peers.begin(), peers.end());  // The hash map's order differs between runs.
+  return peers;
 }
 
 void LinkTable::DiscountStall(TimePoint now, Duration duration) {

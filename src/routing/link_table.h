@@ -24,6 +24,7 @@ class LinkTable {
   // A change through the result takes effect only when the link is next polled.
   PeerLink* FindLink(NodeId peer) const;
   PeerStatus GetStatus(NodeId node) const;
+  std::vector<NodeId> ListReachablePeers() const;
 
   // The local process did not run for `duration`.
   void DiscountStall(TimePoint now, Duration duration);

@@ -169,6 +169,10 @@ bool PeerNetwork::IsReachable(NodeId node) const {
   return GetStatus(node) == PeerStatus::kReachable;
 }
 
+std::vector<NodeId> PeerNetwork::ListReachablePeers() const {
+  return impl_->links.ListReachablePeers();
+}
+
 PeerStatus PeerNetwork::GetStatus(NodeId node) const { return impl_->links.GetStatus(node); }
 
 bool PeerNetwork::IsIsolated() const { return impl_->topology.IsIsolated(); }

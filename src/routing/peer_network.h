@@ -55,6 +55,8 @@ class PeerNetwork : public TwoStepNode {
 
   // True for this node, and for a peer whose link works in both directions.
   bool IsReachable(NodeId node) const;
+  // Includes senders that are not members.
+  std::vector<NodeId> ListReachablePeers() const;
   // kFailed for an unknown node.
   PeerStatus GetStatus(NodeId node) const;
   // True while most sites are unreachable. See PeerTopology::IsCutOff.

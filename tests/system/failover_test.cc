@@ -162,6 +162,19 @@ TEST_F(FailoverTest, VoiceJoinsAndFailoverNeedNoQuorum) {
   EXPECT_GT(newcomer.CountHeardFrames(speaker_), 125U);
 }
 
+// A client knows one mixer of each site, so that one must serve.
+TEST_F(FailoverTest, MixerThatWaitsForAQuorumDoesNotHideItsSite) {
+  std::vector<TestPlayer*> players;
+  while (players.size() < 32) players.push_back(&AddPlayer({.site = 2}));
+  WaitUntilSettled();
+  database_.has_quorum = false;
+  for (const int site : {0, 1}) StartMixer(GetSiteMixers(site).back());
+  RunFor(12s);  // Until the standbys have been chosen again.
+  KillSite(2);
+  RunFor(1s);
+  for (const TestPlayer* player : players) EXPECT_NE(GetSite(player->GetMixerId()), 2);
+}
+
 TEST_F(FailoverTest, AddressChangeInMidSpeechNeedsNoFailover) {
   speaker_.ChangeAddress(AllocateAddress(speaker_));
   listener_.ChangeAddress(AllocateAddress(listener_));

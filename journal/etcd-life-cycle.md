@@ -7,32 +7,75 @@ C is then restored from a copy. C, D and E are a majority without that write.
 |---|---|
 | Rejoin as a learner only if the disk is empty | Misses the old disk |
 | Keep a marker of progress beside the data | A restored disk has the old marker too |
+| Keep the member ID, and copy another member's log | Not built. The member forgets its votes, and no running majority can say what they were |
 | Rejoin as a learner at every start | Chosen while the others have a quorum. Measured on loopback: 0.2-0.3 s from etcd's start to its promotion, and 7.2 s for a rolling restart of five members |
 
-**Without a quorum** there is nobody to catch up from, yet a whole cluster must restart. Waiting for all
-five and starting them together is not enough: C, D and E can still elect each other. So the supervisors
-compare logs and start only the most up-to-date majority. A leader then needs the vote of the best log.
-etcd answers no request without a quorum, so the supervisor reads the position from the write-ahead log
-and serves it on a port of its own. A test compares that position with etcd's own. Measured: 5.3 s until
-all 22 processes of a killed cluster are ready.
+Without a quorum there is nobody to catch up from, yet a whole cluster must restart. etcd answers no
+request then, so each supervisor reads its write-ahead log and serves the position on a port of its own.
 
-**The cost** is availability of the map: after the loss of a quorum, recovery waits for every member or
-for an operator's `lost_members`. A grace period instead of that would lose the write above, and voice
-does not depend on etcd. While a member rejoins, there is also one voter fewer.
+## First design: restart the most up-to-date majority
 
-**What remains.** If members were in the middle of a rejoin when the quorum was lost, the number of voters
-is only bounded. The supervisors try the lower bound, and add a member after each 5 s without a leader.
-An old disk together with a partition during exactly that recovery is not covered.
+The supervisors waited for all five, and started the best three with their own disks, so that a leader
+needed the vote of the best log. Measured: 5.3 s until all 22 processes of a killed cluster were ready.
 
-**Wrong guesses.**
+After 30 minutes of `localemix-loadtest --random-faults --seed 32` (300 Opus players, 5 sites, 2 mixers
+each), etcd had no quorum. I suspected the queue behind etcd's limit of one learner, and the wait for all
+members. Both only cost time. A 420 s run with logs lost the quorum after about a minute, and ended
+with an empty store. The causes:
 
-- Starting five new members at once looked fastest, but `cluster up` took 5.1 s. A new member queries its
-  peers, which listen but do not answer yet. With the first member started alone: 1.20, 1.28 and 1.18 s.
+| Defect | Effect |
+|---|---|
+| Each starting member removed itself, without waiting for the others to be promoted | Three voters or fewer. A write was then acknowledged on two disks, a minority |
+| A voter with an empty disk can be removed only by a quorum | Two wipes during one rejoin ended the quorum for good, although no data was lost |
+| A rejoin erased its disk before it caught up | One copy fewer exactly when the cluster was weakest |
+| Promotion relied on etcd's check | That accepts a learner with 90% of the log (`readyPercent`) |
+| The schedule wipes three of five disks eight times | No recovery existed for that but a restore. The simulator's store ignores wipes, so 10,000 schedules had not shown it |
+
+## Second design: found a new cluster
+
+All members stop. The one with the best log appends entries that replace every member ID, and the others
+copy its data. etcd never resumes from a disk, so an old disk cannot vote, whatever the partition. The
+first start is the same procedure with empty disks. Each cluster starts its terms at the next multiple of
+10^9, so that logs of different clusters stay comparable.
+
+| Option | Verdict, from etcd 3.4.23's source |
+|---|---|
+| `--force-new-cluster` | `restartAsStandaloneNode` discards entries past the member's own commit index, which can include acknowledged ones. It leaves one voter, followed by four rejoins in sequence |
+| `etcdctl snapshot restore` | Copies only the database, which lags the log |
+| Write the log ourselves | Chosen. It ties the supervisor to etcd's file format, which process tests check against the installed etcd |
+
+A compare-and-swap lets only one member be out at a time, so a quorum is always three disks.
+
+Measured with intercontinental delays and continuing faults, in the same 30-minute run: 36 clusters
+were founded and 31 learners promoted, and none of 3,230 acknowledged changes was lost. From the founding
+to the first linearizable read took 2.8 s at the median and 8.6 s at most. A learner took 10.3 and 23.6 s.
+
+**Loss of most disks.** The survivors may lack acknowledged entries, and nothing can prove otherwise.
+Three members whose volumes are merely not mounted look the same, and a recovery would then supersede
+their data. So by default the members wait, and name the flag `--min-recovery-disks`. The load test sets
+it to 1, which keeps its schedule and its checks unchanged. `map-restore.md` has the controllers' part.
+
+**The cost** is availability of the map. A recovery waits for every member or for `lost_members`, and so
+does a rejoin behind a member that died during its own. A grace period instead would lose the write
+above, and voice does not depend on etcd.
+
+## Other wrong guesses
+
+- Starting five new members at once with `--initial-cluster-state=new` looked fastest, but `cluster up`
+  took 5.1 s. Such a member queries its peers, which listen but do not answer yet. With the first member
+  started alone: 1.20, 1.28 and 1.18 s. A member that starts from an image makes no such query.
 - A random free range of ports looked safe enough. Two tests chose overlapping ranges within the first
   hour, so the planner now holds a lock on its range.
 - The launcher's lock was a POSIX record lock, which names its holder. `cluster up --foreground` lost it
   by reading its own status, because closing any descriptor of the file releases such a lock.
 
-**Open: no quorum after a long run.** After 30 minutes of `localemix-loadtest --random-faults --seed 32`
-(300 Opus players, 5 sites, 2 mixers each), the final read failed because etcd had no quorum. The logs were
-not kept. In a 2-minute run, rejoins queued behind etcd's limit of one learner for over 15 s, and one failed.
+## What the first complete run found
+
+With a verdict at last, the run showed gaps of up to 5.1 s for 19 listeners, all at one instant. etcd had
+been without a quorum for 23 s, under a series of faults, so the mixers restarted meanwhile did not serve.
+They did answer their peers, which therefore listed them in directories and as standbys. A client knows
+one mixer for each site, so they hid the serving ones. The simulated schedules had not shown it: their
+store recovers at once. Such a mixer now announces itself like a departing one. Simulated with the same
+faults and 150 players, the longest failover gap fell from 4,813 to 698 ms.
+
+A player who joins while none of its token's bootstrap addresses serves still has to wait.

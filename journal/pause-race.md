@@ -6,26 +6,38 @@ resumes, the batch leaves although another mixer holds the lease by then.
 | Option | Result |
 |---|---|
 | Only read the clock before the call | Measured: 754 stale datagrams in 200 SIGSTOP trials with four threads |
-| A SIGCONT handler that invalidates the batches | Not built. The kernel runs the handler on one thread, while the other workers resume at the same time. The cgroup freezer and preemption send no SIGCONT at all |
-| A timer for each sending thread, at the batch's earliest deadline | Measured: 0 in the same trials. Chosen |
+| A SIGCONT handler that invalidates the batches, or redirects the interrupted context | Not built. The kernel runs the handler on one thread, while the other workers resume at the same time. The cgroup freezer and preemption send no SIGCONT at all |
+| A timer signal for each sending thread, whose handler invalidates the first message | Measured: 0 in the same trials. Used at first, but it depends on the timer being punctual |
+| `SO_TXTIME`, or an eBPF filter | Not built. Either would cover the system call too, but needs privileges, and the first a queueing discipline on each interface |
+| Compare the processor's tick counter in a restartable sequence (rseq) that ends with the system call instruction | Chosen |
 
 The trials (`net_test --gtest_filter='PauseTest.*'`) widen the window to 200 us, so that nearly every
 stop lands in it. The test keeps the first row as a control.
 
-The timer's signal is directed at its thread, so it is handled before that thread's next instruction,
-whatever paused it. That makes a SIGCONT handler redundant. The handler only makes the first message
-invalid; `sendmmsg` then fails, and the sink filters its batch again, so that valid datagrams are not
-lost. An earlier expiry is never moved, so the timer is set about once per lease instead of once per call.
+**The late timer.** With twelve copies running at once in a busy virtual machine, 11 of 264 runs of 200
+trials let one stale datagram out. I suspected late loopback delivery, but the three kernel timestamps
+that I read were after SIGCONT, which came 3-5 ms after the deadline. The likely cause is a stalled
+virtual CPU that holds the timer while the thread resumes on another. With a wait for each CPU's timers
+before SIGCONT, which also lengthens the pause, 0 of 89 runs failed.
 
-**What remains.** A thread that is preempted inside the system call, or a frozen virtual machine. The
-sink stops 2 ms before each deadline, and the client drops old fencing tokens.
+**The restartable sequence** involves no other CPU. A pause before it shows in the counter, and a pause
+inside it makes the kernel jump to the abort label. It cannot call `clock_gettime`, so the deadline becomes
+a number of ticks, at a rate measured as a lower bound. Measured on x86-64 at a load average of 58-79
+on 24 cores, with the variants run alternately three times:
 
-**Open: a late timer.** With twelve copies running at once in a busy virtual machine, 11 of 264 runs
-of 200 trials let one stale datagram out. I suspected late loopback delivery, but the three kernel
-timestamps that I read were after SIGCONT, which came 3-5 ms after the deadline. The likely cause is a
-stalled virtual CPU that holds the timer while the thread resumes on another. With a wait for each CPU's
-timers before SIGCONT, which also lengthens the pause, 0 of 89 runs failed. A restartable sequence that
-ends at the system call would not depend on a timer. It is not built.
+| Stale sends | Timer | Counter without rseq | Counter with rseq |
+|---|---|---|---|
+| The SIGSTOP test, twelve copies at once, 144,000 trials | 0 | | 0 |
+| A loop of sends with 100 us deadlines, resumed 1 us after the deadline | 0 in 106,225 stops | 62 in 91,105 | 0 in 91,896 |
+| The single-step test, which pauses after each of 56 instructions | | At 8 instructions | At none |
 
-**What failed.** The first trial run aborted: POSIX timers do not survive `fork`, but the thread-local
-handle did. The servers never send after a fork, and the header now says so.
+So the timer did not fail under this load, and its cause remains an inference. The evidence for the
+sequence is the single-step test, and the middle column as its control.
+
+**What remains.**
+
+- A thread that is preempted or throttled *inside* the system call, or a frozen virtual machine. Neither
+  SIGSTOP nor the cgroup freezer stops a thread there. The sink stops 2 ms before each deadline, so the stall
+  must be longer than that. It then equals network delay, and the client drops old fencing tokens.
+- Where glibc cannot register rseq, the middle column applies: a window of nine instructions.
+- The AArch64 version has run only under user-mode emulation, which has no rseq.

@@ -15,7 +15,7 @@ enum class PeerChannel : uint8_t {
   kMap,     // Map replication.
   kReport,  // Load, positions and latency for the controller.
   kAdmin,   // Requests that a controller forwards to the leader.
-  kDrain,   // The sender is shutting down, whatever the map says.
+  kDrain,   // The sender is shutting down or waits for the map, whatever the map says.
   kMaxValue = kDrain,
 };
 

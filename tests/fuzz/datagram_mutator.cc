@@ -79,9 +79,9 @@ class PacketEditor {
 
   void EditPeerPacket(ByteView& body) {
     Reader reader(body);
-    PeerPreamble preamble;
-    if (!reader.Read(preamble)) return;
-    ApplyEdits(kPacketTarget, preamble);
+    PathState path;
+    if (!reader.Read(path)) return;
+    ApplyEdits(kPacketTarget, path);
     ByteView records = reader.GetRemainder();
     EditValues<PeerRecord>(records, [&](PeerRecord& record) {
       if (auto* message = std::get_if<MessageRecord>(&record)) {
@@ -91,7 +91,7 @@ class PacketEditor {
       }
       ApplyEdits(kFirstAlternativeTarget + record.index(), record);
     });
-    Bytes output = Serialize(preamble);
+    Bytes output = Serialize(path);
     output.insert(output.end(), records.begin(), records.end());
     body = mutator_.StoreBytes(std::move(output));
   }

@@ -10,8 +10,6 @@ constexpr Duration kCrowdSweepInterval = 500ms;
 constexpr Duration kPlayoutTolerance = 1ms;
 // A smaller decrease of the playout delay leaves the reported estimates accurate enough.
 constexpr Duration kMaxUncheckedDecrease = 6ms;
-// How long a dropped mix waits for the retransmission of its updates.
-constexpr Duration kUpdateTimeout = 500ms;
 constexpr Duration kHistoryLength = 2s;
 // Longer than any lease, so the next update after this much silence starts a new crowd.
 constexpr Duration kCrowdTimeout = 5s;
@@ -34,7 +32,7 @@ void SpeakerMonitor::VisitRuns(uint32_t fencing_token, TimePoint mix_start,
 }
 
 void SpeakerMonitor::ObserveMix(const ReceivedEmission& emission, TimePoint play_time) {
-  if (emission.mix->is_crowded) {
+  if (emission.mix->IsCrowded()) {
     crowd_time_ = play_time;
   } else if (std::pair(emission.fencing_token, emission.mixer_start) >
              std::pair(crowd_token_, update_start_)) {
@@ -68,24 +66,40 @@ void SpeakerMonitor::TrackPlayoutDelay(const ReceivedEmission& emission, TimePoi
 }
 
 void SpeakerMonitor::ObserveCrowdUpdate(TimePoint now, const CrowdUpdate& update) {
-  // A predecessor's update that its successor has overtaken opens no run.
-  const bool is_current = update.fencing_token >= crowd_token_;
-  if (is_current) {
-    if (update.is_first) CloseAllRuns(now, update.fencing_token, update.mix_start);
-    is_crowded_ = true;
-    crowd_token_ = update.fencing_token;
-    update_start_ = update.mix_start;
-    crowd_time_ = std::max(crowd_time_, now);
-  }
+  last_updates_[update.fencing_token % last_updates_.size()] = {update.fencing_token,
+                                                                update.number};
+  if (update.fencing_token < crowd_token_) return ObserveOvertakenUpdate(now, update);
+  if (update.is_first) CloseAllRuns(now, update.fencing_token, update.mix_start);
+  is_crowded_ = true;
+  crowd_token_ = update.fencing_token;
+  update_start_ = update.mix_start;
+  crowd_time_ = std::max(crowd_time_, now);
   for (const SpeakerSummary& change : update.changes) {
     Speaker& speaker = speakers_.GetEntry(change.speaker_id);
-    if (is_current) CloseRun(now, speaker, update.mix_start);
+    CloseRun(now, speaker, update.mix_start);
     if (change.age == CrowdUpdate::kAbsentAge) continue;
-    if (is_current) {
-      speaker.run_summary = change;
-      speaker.run_start = update.mix_start;
-    }
+    speaker.run_summary = change;
+    speaker.run_start = update.mix_start;
     CheckNewRun(now, {change, update.fencing_token, update.mix_start}, speaker.events);
+  }
+}
+
+// A handover leaves only a few such updates, so linear searches suffice.
+void SpeakerMonitor::ObserveOvertakenUpdate(TimePoint now, const CrowdUpdate& update) {
+  const auto end_runs = [&](std::optional<PlayerId> speaker_id) {
+    for (Run& run : closed_runs_) {
+      if (run.fencing_token == update.fencing_token &&
+          (!speaker_id || run.summary.speaker_id == speaker_id))
+        run.end = std::min(run.end, update.mix_start);
+    }
+  };
+  if (update.is_first) end_runs(std::nullopt);
+  for (const SpeakerSummary& change : update.changes) {
+    end_runs(change.speaker_id);
+    if (change.age == CrowdUpdate::kAbsentAge) continue;
+    closed_runs_.push_back(
+        {change, update.fencing_token, update.mix_start, kDistantFuture, now + kHistoryLength});
+    CheckNewRun(now, closed_runs_.back(), speakers_.GetEntry(change.speaker_id).events);
   }
 }
 
@@ -119,9 +133,9 @@ void SpeakerMonitor::CloseAllRuns(TimePoint now, uint32_t fencing_token, TimePoi
 }
 
 void SpeakerMonitor::ReportDroppedMix(TimePoint now, const ReceivedEmission& emission) {
-  if (emission.mix->is_crowded) {
-    dropped_crowds_.push_back(
-        {emission.fencing_token, emission.mixer_start, emission.local_start, now + kUpdateTimeout});
+  if (emission.mix->IsCrowded()) {
+    dropped_crowds_.push_back({emission.fencing_token, emission.mixer_start, emission.local_start,
+                               *emission.mix->crowd_update_number, now + kHistoryLength});
     return;
   }
   for (const SpeakerSummary& summary : emission.mix->speakers)
@@ -134,12 +148,12 @@ void SpeakerMonitor::ReportLateFrame(TimePoint local_start, const SpeakerSummary
                       capture_time + kNoticeTimeTolerance, summary.speaker_id});
 }
 
-void SpeakerMonitor::ReportDroppedCrowds(TimePoint now) {
+void SpeakerMonitor::ReportDroppedCrowds() {
   std::erase_if(dropped_crowds_, [&](const DroppedMix& mix) {
-    if (now < mix.report_time) {
-      sweep_time_ = std::min(sweep_time_, std::max(mix.report_time, now + kSweepInterval));
+    const LastUpdate& last = last_updates_[mix.fencing_token % last_updates_.size()];
+    if (last.fencing_token != mix.fencing_token ||
+        SubtractSequences(last.number, mix.update_number) < 0)
       return false;
-    }
     VisitRuns(mix.fencing_token, mix.mix_start, [&](const Run& run, SpeakerEvents& /*events*/) {
       if (run.start <= mix.mix_start && (mix.mix_start - run.start) % kFrameDuration == 0us) {
         ReportLateFrame(mix.local_start, run.summary);
@@ -151,9 +165,10 @@ void SpeakerMonitor::ReportDroppedCrowds(TimePoint now) {
 
 void SpeakerMonitor::SweepSpeakers(TimePoint now) {
   sweep_time_ = now + (is_crowded_ ? kCrowdSweepInterval : kSweepInterval);
-  ReportDroppedCrowds(now);
+  ReportDroppedCrowds();
   if (now - crowd_time_ > kCrowdTimeout) CloseAllRuns(now, crowd_token_, update_start_);
   const auto is_expired = [now](const auto& entry) { return now >= entry.expiry_time; };
+  std::erase_if(dropped_crowds_, is_expired);
   std::erase_if(closed_runs_, is_expired);
   std::erase_if(past_playouts_, is_expired);
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "client/player_table.h"
@@ -19,7 +20,7 @@ class SpeakerMonitor {
 
   // In these two, `emission` has a mix.
   void ObserveMix(const ReceivedEmission& emission, TimePoint play_time);
-  // Reports each frame that starts in the mix as late.
+  // Reports each frame that starts in the mix as late, once its updates have arrived.
   void ReportDroppedMix(TimePoint now, const ReceivedEmission& emission);
   void ObserveCrowdUpdate(TimePoint now, const CrowdUpdate& update);
   // Ends the events of speakers who have stopped. Call at least every 100 ms.
@@ -56,10 +57,16 @@ class SpeakerMonitor {
     uint32_t fencing_token = 0;
     TimePoint mix_start{};
     TimePoint local_start{};
-    TimePoint report_time{};
+    uint32_t update_number = 0;
+    TimePoint expiry_time{};
+  };
+  struct LastUpdate {
+    uint32_t fencing_token = 0;
+    uint32_t number = 0;
   };
 
   void TrackPlayoutDelay(const ReceivedEmission& emission, TimePoint play_time);
+  void ObserveOvertakenUpdate(TimePoint now, const CrowdUpdate& update);
   void CheckNewRun(TimePoint now, const Run& run, SpeakerEvents& events);
   void CloseRun(TimePoint now, Speaker& speaker, TimePoint end);
   void CloseAllRuns(TimePoint now, uint32_t fencing_token, TimePoint mix_start);
@@ -67,7 +74,7 @@ class SpeakerMonitor {
   template <typename Visitor>
   void VisitRuns(uint32_t fencing_token, TimePoint mix_start, const Visitor& visitor);
   void ReportLateFrame(TimePoint local_start, const SpeakerSummary& summary);
-  void ReportDroppedCrowds(TimePoint now);
+  void ReportDroppedCrowds();
   void SweepSpeakers(TimePoint now);
 
   TimePoint sweep_time_ = kDistantPast;
@@ -82,7 +89,8 @@ class SpeakerMonitor {
   uint32_t crowd_token_ = 0;
   TimePoint update_start_{};             // CrowdUpdate::mix_start of the last one under that token.
   TimePoint crowd_time_ = kDistantPast;  // Of the last crowded mix or update.
-  std::vector<Run> closed_runs_;
+  std::array<LastUpdate, 4> last_updates_;  // By fencing token, modulo the size.
+  std::vector<Run> closed_runs_;            // With those that are open under earlier tokens.
   std::vector<DroppedMix> dropped_crowds_;
 };
 

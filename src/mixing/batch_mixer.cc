@@ -96,7 +96,7 @@ void BatchMixer::AddToGroup(const Scene& scene, const VoiceSelection& selection,
   describer_.DescribeMix(scene, selection.columns, near_columns, listener, pending.mix);
   ComputeGains(context_.world, {current.head, scene.current_positions},
                {previous.head, scene.previous_positions}, selection.volumes,
-               pending.mix.is_crowded ? RampRule::kCrowd : RampRule::kFewVoices, gains_[index],
+               pending.mix.IsCrowded() ? RampRule::kCrowd : RampRule::kFewVoices, gains_[index],
                gain_changes_[index]);
   ComputeEarTaps(scene, near_columns, context_.layout, current, previous, gains_[index],
                  gain_changes_[index], pending.taps);

@@ -39,6 +39,7 @@ struct MixListener {
   // In a crowd: the age that its client assumes for each Speaker::active_index,
   // or CrowdUpdate::kAbsentAge.
   std::optional<std::vector<CompactDelay>> crowd_ages;
+  uint32_t crowd_update_number = 0;
 
   MixLengthPolicy length_policy;
   Limiter limiter;

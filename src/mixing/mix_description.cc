@@ -74,16 +74,18 @@ void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> col
   mix.slot_count = scene.window.length;
   mix.starts_spurt = listener.is_dropping || listener.timeline_end != scene.window.slot;
 
-  mix.is_crowded = columns.size() > kMaxUncrowdedVoices;
   mix.speakers.clear();
 
   const Job job{scene, columns, context_.now, listener};
-  if (mix.is_crowded) {
+  if (columns.size() > kMaxUncrowdedVoices) {
     job.SampleCrowd(near_columns, mix);
     mix.newest_age = CollectAges(job);
-    return EmitCrowdUpdates(job, mix.starts_spurt || !listener.crowd_ages);
+    EmitCrowdUpdates(job, mix.starts_spurt || !listener.crowd_ages);
+    mix.crowd_update_number = listener.crowd_update_number;
+    return;
   }
   listener.crowd_ages.reset();
+  mix.crowd_update_number.reset();
   mix.newest_age = kUnreachable;
   for (const uint32_t column : columns) {
     mix.newest_age = std::min(mix.newest_age, scene.segments[column].age);
@@ -153,8 +155,10 @@ void MixDescriber::AddChange(const Job& job, const SpeakerSummary& change) {
 }
 
 void MixDescriber::FlushUpdate(const Job& job) {
-  if (update_.is_first || !update_.changes.empty())
+  if (update_.is_first || !update_.changes.empty()) {
+    update_.number = ++job.listener.crowd_update_number;
     context_.output.EmitCrowdUpdate(job.listener.index, update_);
+  }
   update_.is_first = false;
   update_.changes.clear();
   changes_size_ = 0;

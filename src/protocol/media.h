@@ -94,11 +94,15 @@ struct Mix {
   uint8_t slot_count = 0;       // Its length.
   bool starts_spurt = false;    // The listener's previous mix does not end where this one starts.
   CompactDelay newest_age = 0;  // The lowest age of any frame in it.
-  bool is_crowded = false;      // If so, CrowdUpdates tell its frames.
+  // Present if it is crowded: the CrowdUpdates up to this number tell its frames.
+  std::optional<uint32_t> crowd_update_number;
   // Every frame that starts in it or, in a crowd, a rotating sample that shows the levels.
   BoundedVector<SpeakerSummary, kMaxUncrowdedVoices> speakers;
   ByteView payload;
-  LOCALEMIX_FIELDS(lag, slot_count, starts_spurt, newest_age, is_crowded, speakers, payload)
+  LOCALEMIX_FIELDS(lag, slot_count, starts_spurt, newest_age, crowd_update_number, speakers,
+                   payload)
+
+  bool IsCrowded() const { return crowd_update_number.has_value(); }
 };
 
 // How the frames of a crowded mix differ from those of its predecessors. The control channel
@@ -108,12 +112,13 @@ struct CrowdUpdate {
   static constexpr CompactDelay kAbsentAge = kUnreachable;
 
   uint32_t fencing_token = 0;
+  uint32_t number = 0;    // Consecutive under one token. Wraps around.
   TimePoint mix_start{};  // On the mixer's clock.
   bool is_first = false;  // Every speaker of earlier updates is absent, unless it is listed again.
   // A frame with this summary starts in the mix, and another every 20 ms until the speaker's next
   // change.
   BoundedVector<SpeakerSummary, 128> changes;
-  LOCALEMIX_FIELDS(fencing_token, mix_start, is_first, changes)
+  LOCALEMIX_FIELDS(fencing_token, number, mix_start, is_first, changes)
 };
 
 struct SpeakerCursor {

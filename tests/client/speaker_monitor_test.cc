@@ -25,7 +25,9 @@ class SpeakerMonitorTest : public testing::Test, private ClientObserver {
     return {.fencing_token = token,
             .mixer_start = GetStart(index),
             .local_start = GetStart(index),
-            .mix = Mix{.slot_count = 4, .is_crowded = is_crowded}};
+            .mix = Mix{
+                .slot_count = 4,
+                .crowd_update_number = is_crowded ? std::optional<uint32_t>(index) : std::nullopt}};
   }
 
   void PlayMixes(int count, Duration playout_delay = 20ms) {
@@ -37,7 +39,8 @@ class SpeakerMonitorTest : public testing::Test, private ClientObserver {
 
   void ReceiveUpdate(int index, std::initializer_list<SpeakerSummary> changes,
                      bool is_first = false) {
-    monitor.ObserveCrowdUpdate(GetStart(next_index), {token, GetStart(index), is_first, changes});
+    monitor.ObserveCrowdUpdate(GetStart(next_index), {token, static_cast<uint32_t>(index),
+                                                      GetStart(index), is_first, changes});
   }
 
   uint32_t token = 1;
@@ -106,11 +109,27 @@ TEST_F(SpeakerMonitorTest, KeepsThousandsOfSpeakersUntilTheCrowdEnds) {
   EXPECT_EQ(monitor.GetOverBudgetCount(), 0);
 }
 
+TEST_F(SpeakerMonitorTest, ReportsADroppedMixOfAnOvertakenPredecessor) {
+  ReceiveUpdate(0, {MakeChange(1, 30ms), MakeChange(2, 40ms)});
+  ++token;
+  ReceiveUpdate(12, {MakeChange(4, 30ms)}, /*is_first=*/true);
+  --token;
+  monitor.ReportDroppedMix(GetStart(0), MakeEmission(10));
+  ReceiveUpdate(10, {MakeAbsence(2), MakeChange(3, 50ms)});
+  ++token;
+  PlayMixes(100);
+  EXPECT_THAT(late_captures,
+              UnorderedElementsAre(Pair(1, GetStart(10) - 30ms), Pair(3, GetStart(10) - 50ms)));
+  EXPECT_THAT(speaking, ElementsAre(4));
+}
+
 TEST_F(SpeakerMonitorTest, ReportsExactlyTheFramesThatStartInADroppedMix) {
   ReceiveUpdate(0, {MakeChange(1, 30ms), MakeChange(2, 40ms), MakeChange(3, 30ms)});
   ReceiveUpdate(1, {MakeChange(4, 30ms)});
   PlayMixes(15);
   monitor.ReportDroppedMix(GetStart(15), MakeEmission(10));
+  PlayMixes(100);
+  EXPECT_THAT(late_captures, IsEmpty());
   ReceiveUpdate(10, {MakeAbsence(3)});
   ReceiveUpdate(12, {MakeChange(2, 60ms), MakeChange(5, 30ms)});
   PlayMixes(100);

@@ -13,6 +13,7 @@ constexpr Duration kLeaseMargin = 170ms;  // Beyond the round trip.
 
 // When the standby has failed too, other mixers may have, so several are tried at once.
 constexpr size_t kFallbackLinkCount = 5;
+constexpr size_t kMaxJoinBackupCount = 3;
 // A holder that fails this soon after the previous one suggests that further mixers will.
 constexpr Duration kRepeatedFailureWindow = 3s;
 constexpr Duration kReadyTimeout = 700ms;
@@ -31,11 +32,6 @@ ReceivedStamp GetNewestStamp(const MixerLink& link) {
 
 bool IsUsable(TimePoint now, const MixerLink* link) {
   return link != nullptr && link->IsAttached() && link->IsResponsive(now);
-}
-
-// Stricter than IsUsable: one lost packet can make it false.
-bool IsAnswering(TimePoint now, const MixerLink* link) {
-  return link != nullptr && link->IsAttached() && link->GetOverdueTime(now) <= 0us;
 }
 
 bool ReachesMoreSites(const MixerLink& link, const MixerLink& other) {
@@ -79,11 +75,12 @@ void LeaseCoordinator::ReceivePlan(TimePoint now, const MixerLink& link,
 
 TimePoint LeaseCoordinator::Poll(TimePoint now) {
   const bool was_recovering = std::exchange(is_recovering_, IsHolderSuspect(now));
+  if (is_recovering_ && !was_recovering) suspicion_time_ = now;
   if (now >= update_time_ || is_recovering_ != was_recovering) {
     const bool is_steady = !is_recovering_ && !plan_.RequestsHandover();
     update_time_ = now + (is_steady ? kSteadyUpdateInterval : kTransitionUpdateInterval);
 
-    if (IsFailingRepeatedly(now)) OpenSpareLinks(now);
+    if (IsFailingRepeatedly(now) && !session_.is_joining) OpenSpareLinks(now);
     MixerLink* standby = SelectStandby(now);
     if (is_recovering_ || plan_.evacuation != Evacuation::kNone)
       standby = ReplaceDoubtfulStandby(now, standby);
@@ -91,7 +88,8 @@ TimePoint LeaseCoordinator::Poll(TimePoint now) {
     if (standby != nullptr) {
       links_.RequestRole(*standby,
                          is_recovering_ ? AttachmentRole::kListener : AttachmentRole::kStandby);
-      if (holder_.token == 0 && standby->IsAttached()) MaintainJoinBackup(now, *standby);
+      if ((holder_.token == 0 || (session_.is_joining && is_recovering_)) && standby->IsAttached())
+        MaintainJoinBackups(now, *standby);
     }
     if (is_recovering_) {
       update_time_ = std::min(update_time_, AttemptFailover(now, standby));
@@ -187,19 +185,34 @@ MixerLink* LeaseCoordinator::SelectStandby(TimePoint now) {
   return nearest;
 }
 
-void LeaseCoordinator::MaintainJoinBackup(TimePoint now, const MixerLink& first_choice) {
-  MixerLink* backup = links_.FindLink(join_backup_);
-  if (backup == nullptr || backup == &first_choice || !backup->IsResponsive(now)) {
+void LeaseCoordinator::MaintainJoinBackups(TimePoint now, const MixerLink& first_choice) {
+  bool has_failure = prober_.HasSuspectTarget();
+  links_.ForEachLink([&](const MixerLink& link) { has_failure |= !link.IsResponsive(now); });
+  if (has_failure) failure_time_ = now;
+  SiteMask sites = ToSiteMask(first_choice.GetMixer().site);
+  join_backup_ = {};
+  for (size_t count = has_failure ? kMaxJoinBackupCount : 1; count > 0; --count) {
     const SiteProber::Target* target = prober_.FindNearestTarget(now, [&](const auto& candidate) {
-      return candidate.mixer.site != first_choice.GetMixer().site &&
-             links_.FindLink(candidate.mixer.address) == nullptr &&
-             links_.CanOpenLink(now, candidate.mixer.address);
+      return (sites & ToSiteMask(candidate.mixer.site)) == 0 && MayAnswer(now, candidate.mixer);
     });
-    backup = target != nullptr ? links_.OpenLink(now, target->mixer) : nullptr;
+    if (target == nullptr) return;
+    sites |= ToSiteMask(target->mixer.site);
+    const MixerLink* backup = links_.OpenLink(now, target->mixer);
+    links_.RequestRole(*backup, AttachmentRole::kStandby);
+    if (join_backup_ == ConnectionId{} && backup->IsAttached())
+      join_backup_ = backup->GetConnectionId();
   }
-  if (backup == nullptr) return;
-  join_backup_ = backup->GetConnectionId();
-  links_.RequestRole(*backup, AttachmentRole::kStandby);
+}
+
+bool LeaseCoordinator::MayAnswer(TimePoint now, const MixerEndpoint& mixer) const {
+  const MixerLink* link = links_.FindLink(mixer.address);
+  return link != nullptr ? link != FindHolder() && link->IsResponsive(now)
+                         : links_.CanOpenLink(now, mixer.address);
+}
+
+bool LeaseCoordinator::CanTakeOver(TimePoint now, const MixerLink* link) const {
+  return IsUsable(now, link) &&
+         (!IsFailingRepeatedly(now) || link->GetClock().GetNewestEcho() >= suspicion_time_);
 }
 
 MixerLink* LeaseCoordinator::OpenFallbackLinks(TimePoint now) {
@@ -209,7 +222,7 @@ MixerLink* LeaseCoordinator::OpenFallbackLinks(TimePoint now) {
     MixerLink* link = OpenNearestLink(now, opened);
     if (link == nullptr) break;
     opened.push_back(link);
-    if (!IsAnswering(now, link)) {
+    if (!CanTakeOver(now, link)) {
       ++pending_count;
       continue;
     }
@@ -238,7 +251,7 @@ void LeaseCoordinator::OpenSpareLinks(TimePoint now) {
 
 MixerLink* LeaseCoordinator::ReplaceDoubtfulStandby(TimePoint now, MixerLink* standby) {
   if (standby == nullptr || session_.is_joining) return standby;
-  const bool is_overdue = IsFailingRepeatedly(now) && !IsAnswering(now, standby);
+  const bool is_overdue = IsFailingRepeatedly(now) && !CanTakeOver(now, standby);
   if (!is_overdue && !standby->IsIsolated()) return standby;
   MixerLink* fallback = OpenFallbackLinks(now);
   if (fallback == nullptr || ReachesMoreSites(*standby, *fallback)) return standby;
@@ -248,10 +261,8 @@ MixerLink* LeaseCoordinator::ReplaceDoubtfulStandby(TimePoint now, MixerLink* st
 MixerLink* LeaseCoordinator::OpenNearestLink(TimePoint now, std::span<MixerLink* const> excluded) {
   const MixerLink* holder = FindHolder();
   const auto is_untried = [&](const SiteProber::Target& target) {
-    const MixerLink* link = links_.FindLink(target.mixer.address);
-    return link != nullptr ? link != holder && link->IsResponsive(now) &&
-                                 std::count(excluded.begin(), excluded.end(), link) == 0
-                           : links_.CanOpenLink(now, target.mixer.address);
+    return MayAnswer(now, target.mixer) &&
+           std::count(excluded.begin(), excluded.end(), links_.FindLink(target.mixer.address)) == 0;
   };
   const SiteProber::Target* target = prober_.FindNearestTarget(now, [&](const auto& candidate) {
     return is_untried(candidate) && candidate.mixer.id != evacuated_mixer_ &&
@@ -327,8 +338,8 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
   // Any mixer that answers may get the next token, the suspect holder last (rule 10).
   MixerLink* holder = FindHolder();
   MixerLink* target = links_.FindLink(successor_.connection_id);
-  if (!IsUsable(now, target)) target = standby != nullptr ? standby : holder;
-  if (!IsUsable(now, target)) return kDistantFuture;
+  if (!CanTakeOver(now, target)) target = standby != nullptr ? standby : holder;
+  if (!CanTakeOver(now, target)) return kDistantFuture;
 
   TimePoint grant_time = grantor_.GetEarliestGrantTime(target->GetAttachmentId());
   if (target == holder)

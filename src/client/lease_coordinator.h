@@ -57,7 +57,12 @@ class LeaseCoordinator {
   bool IsHolderSuspect(TimePoint now) const;
   MixerLink* SelectStandby(TimePoint now);
   // Keeps a link to a mixer outside the site of `first_choice`, in case that fails during the join.
-  void MaintainJoinBackup(TimePoint now, const MixerLink& first_choice);
+  // Once any mixer has failed, it keeps links to several sites.
+  void MaintainJoinBackups(TimePoint now, const MixerLink& first_choice);
+  // False for the holder, and for a mixer that has recently failed to answer.
+  bool MayAnswer(TimePoint now, const MixerEndpoint& mixer) const;
+  // After repeated failures, this takes an answer to a packet that followed the suspicion.
+  bool CanTakeOver(TimePoint now, const MixerLink* link) const;
   // Of those that have attached, returns the nearest one that reaches the most sites, or null.
   MixerLink* OpenFallbackLinks(TimePoint now);
   // Returns `standby`, unless it is isolated or may have failed too, and a fallback link is better.
@@ -88,7 +93,8 @@ class LeaseCoordinator {
   // The last packet under the current lease, or when the first is expected.
   TimePoint emission_time_ = kDistantPast;
   TimePoint grant_time_ = kDistantPast;
-  TimePoint failure_time_ = kDistantPast;  // Of the last failover or evacuation.
+  TimePoint failure_time_ = kDistantPast;  // When a mixer was last found to have failed.
+  TimePoint suspicion_time_ = kDistantPast;
   bool has_emitted_ = false;
   bool is_recovering_ = true;
   std::optional<uint32_t>

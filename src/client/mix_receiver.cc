@@ -16,7 +16,7 @@ constexpr Duration kMaxReorderTimeout = 200ms;
 constexpr Duration kMaxSteadyLag = 3ms;
 
 // From the capture of a frame until its mix or its loss, on the longest routes.
-constexpr Duration kOutageLookBack = 450ms;
+constexpr Duration kOutageLookBack = 400ms;
 // A longer outage is reported as ConnectionState::kReconnecting.
 constexpr Duration kMaxOutageNotice = 1500ms;
 

@@ -130,6 +130,12 @@ const SiteProber::Target* SiteProber::FindNearestTarget(
   return nearest;
 }
 
+bool SiteProber::HasSuspectTarget() const {
+  return std::any_of(targets_.begin(), targets_.end(), [](const Target& target) {
+    return target.unanswered_count >= kSuspectProbeCount;
+  });
+}
+
 int SiteProber::CountAnsweringSites(TimePoint since) const {
   SiteMask sites = 0;
   for (const Target& target : targets_) {

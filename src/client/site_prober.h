@@ -41,6 +41,8 @@ class SiteProber {
   // Returns the nearest reachable mixer that `is_eligible`, or null.
   const Target* FindNearestTarget(TimePoint now,
                                   const std::function<bool(const Target&)>& is_eligible) const;
+  // True if a mixer has left several probes unanswered.
+  bool HasSuspectTarget() const;
   // The sites that have answered a probe sent at or after `since`.
   int CountAnsweringSites(TimePoint since) const;
   // One-way delays. `jitter` is the access link's jitter bound.

@@ -12,10 +12,13 @@ constexpr Duration kBurstDuration = 1s;
 constexpr Duration kMaxStateAge = 60s;
 // Covers rounding and clock drift for a player who moves at exactly the limit.
 constexpr float kSpeedTolerance = 1.05F;
+constexpr Duration kMaxReordering = 60ms;
 
 }  // namespace
 
 void PoseVerifier::ResetToState(TimePoint now, const PlayerState& state, Duration state_age) {
+  departure_pose_ = pose_;
+  if (pose_.time != kDistantPast) departure_expiry_ = now + kMaxReordering;
   pose_ = {
       state.instance, {.position = state.position, .yaw = pose_.pose.yaw}, now, state.max_speed};
   allowance_time_ = now;

@@ -15,11 +15,17 @@ class PoseVerifier {
   [[nodiscard]] bool UpdatePose(TimePoint time, const Pose& pose);
 
   const VerifiedPose& GetPose() const { return pose_; }
+  // The pose before the last reset, for as long as jitter can delay a frame from there. Else null.
+  const VerifiedPose* FindDeparturePose(TimePoint now) const {
+    return now < departure_expiry_ ? &departure_pose_ : nullptr;
+  }
 
  private:
   float GetBurstDistance() const;
 
-  VerifiedPose pose_;
+  VerifiedPose pose_{.time = kDistantPast};
+  VerifiedPose departure_pose_;
+  TimePoint departure_expiry_ = kDistantPast;
   TimePoint allowance_time_{};
   float allowance_ = 0;  // Metres that the player may still move at `allowance_time_`.
 };

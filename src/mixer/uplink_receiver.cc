@@ -70,7 +70,13 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
   // Otherwise the pose belongs to a signed state other than the current one.
   if (uplink.state_count == attachment.state_count) {
     if (uplink.timing.stamp > attachment.pose_stamp) UpdatePose(attachment, send_time, uplink);
-    if (uplink.voice) PublishVoice(arrival, attachment, send_time, *uplink.voice);
+    if (uplink.voice)
+      PublishVoice(arrival, attachment, attachment.GetPose(), send_time, *uplink.voice);
+  } else if (uplink.voice &&
+             static_cast<uint8_t>(uplink.state_count + 1) == attachment.state_count) {
+    // The teleport has overtaken this frame.
+    if (const VerifiedPose* pose = attachment.pose_verifier.FindDeparturePose(arrival))
+      PublishVoice(arrival, attachment, *pose, send_time, *uplink.voice);
   }
   if (uplink.grant) leases_.ApplyGrant(attachment, *uplink.grant);
 
@@ -134,7 +140,8 @@ void UplinkReceiver::PropagatePose(const Attachment& attachment) {
     context_.engine.SetListenerPose(attachment.index, attachment.GetPose());
 }
 
-void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, TimePoint send_time,
+void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment,
+                                  const VerifiedPose& pose, TimePoint send_time,
                                   const UplinkVoice& voice) {
   if (!attachment.CanSpeak()) return;
   auto& recent_sequence =
@@ -149,6 +156,7 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment, Tim
     attachment.best_delays = ingress_selector_.ComputeBestDelays(EstimateLowestDelays(attachment));
   }
   VoiceFrame frame = attachment.MakeEmptyFrame(context_.self->site);
+  frame.pose = pose;
   frame.sequence = voice.sequence;
   frame.spurt_index = voice.spurt_index;
   frame.capture_time = send_time - std::clamp<Duration>(voice.age, 0s, 1s);

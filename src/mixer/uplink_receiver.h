@@ -27,8 +27,8 @@ class UplinkReceiver {
   void SetRole(Attachment& attachment, AttachmentRole role);
   void UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink);
   void PropagatePose(const Attachment& attachment);
-  void PublishVoice(TimePoint arrival, Attachment& attachment, TimePoint send_time,
-                    const UplinkVoice& voice);
+  void PublishVoice(TimePoint arrival, Attachment& attachment, const VerifiedPose& pose,
+                    TimePoint send_time, const UplinkVoice& voice);
   void PublishDeparture(const Attachment& attachment);
   SiteDelays EstimateLowestDelays(const Attachment& attachment) const;
   void UpdateListenerSettings(const Attachment& attachment);

@@ -35,11 +35,12 @@ INSTANTIATE_TEST_SUITE_P(
                        7447,  7492,  7672,  7700,  7860,  8063,  8080,  8207,  8335,  8498,  8716,
                        8739,  8794,  9149,  9158,  9295,  9366,  9539,  9598,  9648,  9662,  10153,
                        10190, 10202, 10312, 10609, 10628, 10664, 10947, 11189, 11428, 11568, 11783,
-                       12000, 20156, 21766, 23064, 23116, 23217, 23238}),
+                       12000, 20156, 21543, 21766, 23064, 23116, 23217, 23238, 30494, 31342}),
     testing::PrintToStringParamName());
 
 // Seeds that still fail. See journal/fault-schedules.md.
-INSTANTIATE_TEST_SUITE_P(DISABLED_OpenFailures, RandomFaultsTest, testing::ValuesIn({5616, 21543}),
+INSTANTIATE_TEST_SUITE_P(DISABLED_OpenFailures, RandomFaultsTest,
+                         testing::ValuesIn({5616, 32443, 34324}),
                          testing::PrintToStringParamName());
 
 }  // namespace

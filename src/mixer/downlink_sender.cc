@@ -34,9 +34,8 @@ void SendPackets(std::span<PendingDownlink> packets, DatagramSink& sink) {
   }
 }
 
-ControlSegment MakeControlSegment(TimePoint now, ClientLink& link, MutableByteView buffer) {
-  return link.GetControlChannel().MakeSegment(
-      now, link.GetClock().GetRoundTrip() + kControlResendMargin, buffer);
+Duration GetResendTimeout(const ClientLink& link) {
+  return link.GetClock().GetRoundTrip() + kControlResendMargin;
 }
 
 }  // namespace
@@ -71,7 +70,8 @@ void DownlinkSender::QueueDuePackets(size_t worker_index, Attachment& attachment
   EmissionState& state = attachment.emission;
   while (GetSendTime(attachment) <= now) {
     ControlBuffer control_buffer;
-    const ControlSegment control = MakeControlSegment(now, attachment.link, control_buffer);
+    const ControlSegment control = attachment.link.GetControlChannel().MakeSegment(
+        now, GetResendTimeout(attachment.link), control_buffer);
     PendingDownlink& packet = QueuePacket(worker_index, attachment, control);
     if (state.is_mixing && now >= GetKeepaliveTime(state.last_emission_time))
       AddEmission(worker_index, state, packet);
@@ -84,8 +84,9 @@ void DownlinkSender::QueueMix(size_t worker_index, Attachment& attachment, const
   const size_t used_size =
       GetSerializedSize(mix.description) + kMaxMixPayloadSize + kMaxDownlinkOverhead;
   const size_t free_size = kMaxPacketBodySize - std::min(used_size, kMaxPacketBodySize);
-  const ControlSegment control = MakeControlSegment(
-      context_.now, link, {control_buffer.data(), std::min(free_size, control_buffer.size())});
+  const ControlSegment control = link.GetControlChannel().MakeRedundantSegment(
+      context_.now, GetResendTimeout(link),
+      {control_buffer.data(), std::min(free_size, control_buffer.size())});
   PendingDownlink& packet = QueuePacket(worker_index, attachment, control);
   Emission& emission = AddEmission(worker_index, attachment.emission, packet);
   emission.mix = mix.description;

@@ -30,6 +30,10 @@ class ControlChannel {
 
   // Packs the due messages that fit into `buffer`. They are due again after `resend_timeout`.
   ControlSegment MakeSegment(TimePoint now, Duration resend_timeout, MutableByteView buffer);
+  // As MakeSegment, and also repeats the new messages of the last two calls as far as they fit. A
+  // lost packet then blocks nothing, even if the sender fails before a retransmission.
+  ControlSegment MakeRedundantSegment(TimePoint now, Duration resend_timeout,
+                                      MutableByteView buffer);
   ControlSegment MakeAcknowledgement() const { return {.acknowledged_count = received_count_}; }
 
   // Calls `handler` with each new message. Returns false if a message is malformed.
@@ -63,12 +67,17 @@ class ControlChannel {
     return true;
   }
 
+  // Marks the due messages that fit into `free_size` as sent, and returns the index of the first.
+  size_t TakeDueMessages(TimePoint now, Duration resend_timeout, size_t& free_size);
+  // Packs the sent messages from `unacknowledged_[first]` on.
+  ControlSegment PackMessages(size_t first, MutableByteView buffer) const;
   void HoldSegment(const ControlSegment& segment);
   void ApplyAcknowledgement(TimePoint now, uint32_t acknowledged_count);
 
   std::vector<Bytes> unacknowledged_;
   uint32_t acknowledged_count_ = 0;
-  uint32_t in_flight_count_ = 0;  // The prefix of `unacknowledged_` that was sent.
+  uint32_t in_flight_count_ = 0;           // The prefix of `unacknowledged_` that was sent.
+  std::array<uint32_t, 3> sent_counts_{};  // After the last calls of MakeRedundantSegment.
   uint32_t received_count_ = 0;
   std::map<uint32_t, Bytes> held_;  // By the index of the first message.
   TimePoint progress_time_{};       // The last acknowledgement, or the first send after it.

@@ -55,6 +55,23 @@ TEST(ControlChannelTest, DeliversAReversedBurstWithoutRetransmission) {
   EXPECT_EQ(received, expected);
 }
 
+TEST(ControlChannelTest, RedundantSegmentsSurviveTwoLossesInARow) {
+  ControlChannel sender;
+  ControlChannel receiver;
+  std::vector<Bytes> expected;
+  std::vector<Bytes> received;
+  for (uint8_t index = 0; index < 30; ++index) {
+    sender.QueueMessage(Message(expected.emplace_back(98, index)));
+    ControlBuffer buffer;
+    const ControlSegment segment = sender.MakeRedundantSegment({}, 80ms, buffer);
+    if (index % 3 < 2) continue;
+    EXPECT_EQ(segment.messages.size(), 300U);
+    ASSERT_TRUE(receiver.ReceiveSegment<Message>(
+        {}, segment, [&](const Bytes& message) { received.push_back(message); }));
+    ASSERT_EQ(received, expected);
+  }
+}
+
 TEST(ControlChannelTest, RejectsAMalformedMessageAndAnImpossibleAcknowledgement) {
   ControlChannel channel;
   channel.QueueMessage(Message());

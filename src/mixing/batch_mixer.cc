@@ -120,6 +120,9 @@ void BatchMixer::RenderGroup(const Scene& scene) {
     AddTaps(group_[row / 2].taps[row % 2].steady, sample_count, channels.GetRow(row));
   }
   AddRamps(scene, std::lrint(kRampShare * static_cast<float>(sample_count)), channels);
+  for (size_t row = 0; row < row_count && scene.needs_fade_in; ++row) {
+    FadeIn(context_.layout, channels.GetRow(row));
+  }
   for (size_t row = 0; row < row_count; row += 2) {
     EmitMix(group_[row / 2], channels.GetRow(row), channels.GetRow(row + 1), sample_count);
   }

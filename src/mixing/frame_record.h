@@ -31,6 +31,7 @@ struct alignas(64) FrameRecord {
   bool is_performer : 1 = false;
 
   const BufferedFrame& GetFrame() const;
+  TimePoint GetGapStart() const { return capture_time - missing_count * kFrameDuration; }
 };
 static_assert(sizeof(FrameRecord) == 128);
 

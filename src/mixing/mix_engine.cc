@@ -9,6 +9,7 @@
 #include "mixing/handover.h"
 #include "mixing/listener_scheduler.h"
 #include "mixing/loss_notices.h"
+#include "mixing/skipped_frames.h"
 
 namespace localemix {
 namespace {
@@ -296,13 +297,14 @@ class MixEngine::Impl {
     SpeakerTable& speakers = context_.speakers;
     while (speakers.GetNextDueSlot() <= last_slot)
       speakers.ReleaseFrames(speakers.GetNextDueSlot());
+    const SkippedFrames skipped(context_);
     const auto is_mixing = [](const auto& entry) {
       return entry && entry->state != State::kStopped;
     };
     RunInChunks(workers_, std::span(listeners_), kMaxListenersPerTask, kListenersPerWorker,
                 [&](auto batch, size_t) {
                   for (const auto& listener : batch) {
-                    if (is_mixing(listener)) ReportSkippedFrames(context_, *listener);
+                    if (is_mixing(listener)) skipped.ReportFrames(*listener);
                   }
                 });
     for (const auto& listener : listeners_) {

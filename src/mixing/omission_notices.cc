@@ -116,22 +116,17 @@ void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {
   }
 }
 
-void ReportSkippedFrames(const MixContext& context, const MixListener& listener) {
-  const auto report_frames = [&](const Speaker& speaker) {
-    const JitterBuffer& buffer = speaker.buffer;
-    for (size_t index = buffer.CountFramesDueBy(listener.GetPassedSlot(context.slot));
-         index < buffer.GetReleasedCount(); ++index) {
-      const BufferedFrame& frame = buffer.GetFrames()[index];
-      if (listener.GetVolume(speaker, frame) == 0) continue;
-      const Delivery delivery{listener, speaker, frame};
-      ReportGap(context, delivery, frame.missing_count);
-      return ReportLate(context, delivery, frame.capture_time,
-                        buffer.GetLastReleased().capture_time);
-    }
-  };
-  if (!listener.HasPose()) return;
-  context.speakers.GetGrid().VisitItems(listener.pose.instance, listener.pose.pose.position,
-                                        context.GetSearchRadius(), report_frames);
+void ReportSkippedFrames(const MixContext& context, const MixListener& listener,
+                         const Speaker& speaker) {
+  const JitterBuffer& buffer = speaker.buffer;
+  for (size_t index = buffer.CountFramesDueBy(listener.GetPassedSlot(context.slot));
+       index < buffer.GetReleasedCount(); ++index) {
+    const BufferedFrame& frame = buffer.GetFrames()[index];
+    if (listener.GetVolume(speaker, frame) == 0) continue;
+    const Delivery delivery{listener, speaker, frame};
+    ReportGap(context, delivery, frame.missing_count);
+    return ReportLate(context, delivery, frame.capture_time, buffer.GetLastReleased().capture_time);
+  }
 }
 
 }  // namespace localemix

@@ -28,7 +28,8 @@ void ReportLoss(const MixContext& context, const Delivery& delivery, int lost_co
 void ReportDrop(const MixContext& context, const Delivery& delivery);
 // Reports a frame that the range check has excluded, if a stale position or its delay is the cause.
 void ReportRangeExclusion(const MixContext& context, const Delivery& delivery);
-// Reports every released frame that has not yet had its mix.
-void ReportSkippedFrames(const MixContext& context, const MixListener& listener);
+// Reports every released frame of `speaker` that has not yet had its mix.
+void ReportSkippedFrames(const MixContext& context, const MixListener& listener,
+                         const Speaker& speaker);
 
 }  // namespace localemix

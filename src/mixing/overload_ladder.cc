@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <utility>
 
 namespace localemix {
@@ -40,7 +41,9 @@ constexpr Duration kMaxRefusingRetryDelay = 800ms;  // Refusals end within 2 s o
 // A cheer multiplies the work within 300 ms, and frames that lag by 100 ms cost more to mix.
 constexpr Duration kMaxHarmlessLag = 10ms;
 constexpr Duration kLagInterval = 30ms;
-constexpr int kMinLagGrowthCount = 2;
+constexpr double kStepsPerLagGrowth = 8;  // Each step removes about an eighth of the work.
+// A descent from dropping mixes goes as far as keeps the predicted utilization below this.
+constexpr double kMaxPredictedUtilization = 0.9;
 
 constexpr Duration kSaturationDelay = 4s;
 
@@ -70,20 +73,24 @@ void OverloadLadder::SetUtilization(TimePoint now, double utilization) {
   if (now - busy_since_ >= kStepDelay) {
     Ascend(now, level_ + 1);
   } else if (level_ > 0 && now - idle_since_ >= GetDescendDelay(utilization)) {
-    Descend(now);
+    Descend(now, utilization);
   }
 }
 
 void OverloadLadder::SetLag(TimePoint now, Duration lag) {
   if (lag <= kMaxHarmlessLag) {
     reference_time_ = kDistantFuture;
-    lag_growth_count_ = 0;
+    lag_growth_ = 0;
     return;
   }
   if (reference_time_ != kDistantFuture) {
     if (now - reference_time_ < kLagInterval) return;
-    lag_growth_count_ = lag > reference_lag_ ? lag_growth_count_ + 1 : 0;
-    if (lag_growth_count_ >= kMinLagGrowthCount) Ascend(now, std::max(level_ + 1, kLastExactLevel));
+    const double growth = ToSeconds(lag - reference_lag_) / ToSeconds(now - reference_time_);
+    const double sustained_growth = std::min(growth, std::exchange(lag_growth_, growth));
+    if (sustained_growth > 0) {
+      const auto step_count = static_cast<size_t>(std::ceil(sustained_growth * kStepsPerLagGrowth));
+      Ascend(now, std::max(level_ + step_count, kLastExactLevel));
+    }
   }
   reference_time_ = now;
   reference_lag_ = lag;
@@ -97,9 +104,15 @@ void OverloadLadder::Ascend(TimePoint now, size_t level) {
       now - descend_time_ < kProbeTime ? std::min(2 * retry_delay_, kMaxRetryDelay) : kStepDelay;
 }
 
-void OverloadLadder::Descend(TimePoint now) {
+void OverloadLadder::Descend(TimePoint now, double utilization) {
+  const double full_utilization = utilization / (1 - GetLimits().dropped_share);
   if (std::exchange(undone_level_, level_) != level_) retry_delay_ = kStepDelay;
   --level_;
+  while (level_ > kLastRefusingLevel &&
+         full_utilization * (1 - kLevels[level_ - 1].limits.dropped_share) <
+             kMaxPredictedUtilization) {
+    --level_;
+  }
   idle_since_ = descend_time_ = now;
 }
 

@@ -27,7 +27,7 @@ class OverloadLadder {
 
  private:
   void Ascend(TimePoint now, size_t level);
-  void Descend(TimePoint now);
+  void Descend(TimePoint now, double utilization);
   Duration GetDescendDelay(double utilization) const;
 
   size_t level_ = 0;
@@ -44,7 +44,7 @@ class OverloadLadder {
 
   Duration reference_lag_{};
   TimePoint reference_time_ = kDistantFuture;  // Of `reference_lag_`, while the engine is behind.
-  int lag_growth_count_ = 0;                   // Consecutive intervals.
+  double lag_growth_ = 0;                      // In the last interval, as a share of its length.
 };
 
 }  // namespace localemix

@@ -3,17 +3,13 @@
 #include <algorithm>
 
 namespace localemix {
-namespace {
 
-constexpr Duration kOnsetDuration = 2ms;
-
-void FadeIn(std::span<float> samples) {
-  for (size_t index = 0; index < samples.size(); ++index) {
-    samples[index] *= static_cast<float>(index) / static_cast<float>(samples.size());
+void FadeIn(SampleLayout layout, float* samples) {
+  const size_t size = layout.CountSamples(2ms);
+  for (size_t index = 0; index < size; ++index) {
+    samples[index] *= static_cast<float>(index) / static_cast<float>(size);
   }
 }
-
-}  // namespace
 
 const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   const MixListener& center = *listeners[listeners.size() / 2];
@@ -27,7 +23,9 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   rendered_count_ = 0;
 
   scene_.window = center.window;
-  scene_.oldest_capture_time = kDistantFuture;
+  scene_.oldest_gap_start = scene_.oldest_capture_time = kDistantFuture;
+  scene_.newest_capture_time = kDistantPast;
+  scene_.needs_fade_in = false;
   scene_.current_time = GetSlotTime(FloorToSlot(context_.now));
   scene_.previous_time = scene_.current_time - center.window.width * kSlotDuration;
   speaker_indices_.clear();
@@ -95,11 +93,14 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
   RangeArrays& ranges = scene_.ranges;
   ranges.tags[column] = is_regular ? GetSpeakerTag(frame.speaker_id) : kIrregularTag;
   ranges.stale_margins[column] = 0;
-  ranges.notice_margins[column] =
-      GetNoticeMargin(frame.capture_time - frame.missing_count * kFrameDuration,
-                      frame.pose.max_speed + max_listener_speed_, context_.now);
+  ranges.notice_margins[column] = GetNoticeMargin(
+      frame.GetGapStart(), frame.pose.max_speed + max_listener_speed_, context_.now);
   SetPositions(column, frame, choice.part_index);
   scene_.oldest_capture_time = std::min(scene_.oldest_capture_time, frame.capture_time);
+  scene_.oldest_gap_start = std::min(scene_.oldest_gap_start, frame.GetGapStart());
+  scene_.newest_capture_time = std::max(scene_.newest_capture_time, frame.capture_time);
+  // Fading a first mix is cheaper than fading each of its segments.
+  if (scene_.window.is_first) scene_.needs_fade_in |= std::exchange(choice.follows_gap, false);
   scene_.sources.emplace_back() = PrepareSource(frame, speaker_index, choice);
   scene_.segments.emplace_back() = {&frame, speaker_index, age, choice.part_index, choice.blend};
 }
@@ -133,7 +134,7 @@ Source SceneBuilder::PrepareSource(const FrameRecord& frame, uint32_t speaker_in
   if (rendered_count_ == render_buffers_.size()) render_buffers_.emplace_back();
   float* samples = &render_buffers_[rendered_count_++].samples[kRenderOffset];
   RenderSegment(frame, choice.part_index, choice.blend, {samples, size});
-  if (choice.follows_gap) FadeIn({samples, context_.layout.CountSamples(kOnsetDuration)});
+  if (choice.follows_gap) FadeIn(context_.layout, samples);
 
   constexpr size_t kPadding = SampleLayout::kPadding;
   if (choice.follows_gap || choice.blend == Blend::kFadeIn) {

@@ -30,7 +30,10 @@ constexpr uint32_t GetSpeakerTag(PlayerId speaker_id) {
 // the batch's gain matrix, and every array is indexed by column.
 struct Scene {
   MixWindow window;
+  TimePoint oldest_gap_start{};
   TimePoint oldest_capture_time{};
+  TimePoint newest_capture_time{};
+  bool needs_fade_in = false;  // The listeners come out of silence in mid-speech.
   std::vector<SceneSegment> segments;
   std::vector<Source> sources;  // Padded as SampleLayout describes.
   // These arrays may be longer than `segments`.
@@ -40,6 +43,9 @@ struct Scene {
   TimePoint current_time{};
   TimePoint previous_time{};
 };
+
+// Fades in the first 2 ms of `samples`.
+void FadeIn(SampleLayout layout, float* samples);
 
 // Reuses its memory from one scene to the next.
 class SceneBuilder {

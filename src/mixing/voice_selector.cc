@@ -1,16 +1,22 @@
 #include "mixing/voice_selector.h"
 
 #include <algorithm>
-#include <array>
 
 #include "mixing/omission_notices.h"
 
 namespace localemix {
 namespace {
 
-// The nearest 32 speakers are never refused. The surplus covers those who move or fall silent
-// while their frames are on the way.
-constexpr size_t kProtectedVoiceCount = 64;
+// The client could not tell the delay of a frame whose age overflows CompactDelay.
+bool IsExpired(const SceneSegment& segment) { return segment.age == kUnreachable; }
+
+float GetVolume(const SceneSegment& segment, const MixListener& listener) {
+  const FrameRecord& frame = *segment.frame;
+  if (IsExpired(segment) || frame.speaker_id == listener.settings.player_id) return 0;
+  const bool is_filtered = frame.has_blocks || !listener.settings.volumes.empty() ||
+                           frame.capture_time <= listener.resume_filter.GetHorizon();
+  return is_filtered ? listener.GetVolume(*frame.speaker, frame.GetFrame()) : 1;
+}
 
 }  // namespace
 
@@ -20,12 +26,22 @@ VoiceSelection VoiceSelector::SelectVoices(const Scene& scene, const MixListener
     const size_t size = RoundUp(volumes_.column_count, kMaxLanes);
     columns_.resize(size);
     near_columns_.resize(size);
+    remaining_columns_.resize(size);
     volumes_.volumes.resize(size);
     volumes_.distances.resize(size);
   }
-  SetVolumes(scene, listener);
+  const std::span<const uint32_t> remaining = SetVolumes(scene, listener);
   const std::span audible(columns_.data(), ListHeardColumns(volumes_, INFINITY, columns_.data()));
-  const size_t mixed_count = RefuseFarthest(scene, listener, audible);
+  Refusal refusal(context_, listener,
+                  std::max(scene.oldest_gap_start, scene.oldest_capture_time - kMaxRefusedGap),
+                  scene.newest_capture_time);
+  const size_t mixed_count = RefuseFarthest(scene, audible, refusal);
+  for (const uint32_t column : remaining) {
+    // A frame causes notices only in the mix in which it would start.
+    if (scene.segments[column].part_index == 0 && !RefuseColumn(scene, column, refusal))
+      ReportOmissions(scene, column, listener);
+  }
+  refusal.EmitNotice();
   return {audible.first(mixed_count), volumes_, audible.size() - mixed_count};
 }
 
@@ -33,94 +49,71 @@ std::span<const uint32_t> VoiceSelector::ListNearColumns(float radius) {
   return {near_columns_.data(), ListHeardColumns(volumes_, radius, near_columns_.data())};
 }
 
-// One SIMD pass decides nearly every column, and leaves the rest to CheckSegment.
-void VoiceSelector::SetVolumes(const Scene& scene, const MixListener& listener) {
+// One SIMD pass decides nearly every column, and leaves the rest to GetVolume.
+std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
+                                                    const MixListener& listener) {
   excluded_tags_ = {kIrregularTag, GetSpeakerTag(listener.settings.player_id)};
   for (const SpeakerVolume& entry : listener.settings.volumes)
     excluded_tags_.push_back(GetSpeakerTag(entry.speaker_id));
   const float stale_margin = GetStaleMargin(listener.pose, context_.now);
-  const float range = context_.world.hearing_range - stale_margin;
+  range_ = context_.world.hearing_range - stale_margin;
   const bool is_resuming = scene.oldest_capture_time <= listener.resume_filter.GetHorizon();
   const RangeQuery query{.center = listener.pose.pose.position,
-                         .range = is_resuming ? -1 : range,
+                         .range = is_resuming ? -1 : range_,
                          .notice_radius = context_.world.hearing_range + stale_margin,
                          .excluded_tags = excluded_tags_};
-  const size_t count = ClassifyColumns(scene.ranges, query, volumes_, columns_.data());
-  for (const uint32_t column : std::span(columns_).first(count)) {
-    const float distance = volumes_.distances[column] + scene.ranges.stale_margins[column];
-    volumes_.volumes[column] = CheckSegment(scene.segments[column], listener, distance <= range);
+  const std::span remaining(
+      remaining_columns_.data(),
+      ClassifyColumns(scene.ranges, query, volumes_, remaining_columns_.data()));
+  for (const uint32_t column : remaining) {
+    if (IsInRange(scene, column))
+      volumes_.volumes[column] = GetVolume(scene.segments[column], listener);
+  }
+  return remaining;
+}
+
+bool VoiceSelector::IsInRange(const Scene& scene, uint32_t column) const {
+  return volumes_.distances[column] + scene.ranges.stale_margins[column] <= range_;
+}
+
+void VoiceSelector::ReportOmissions(const Scene& scene, uint32_t column,
+                                    const MixListener& listener) const {
+  const FrameRecord& frame = *scene.segments[column].frame;
+  if (frame.speaker_id == listener.settings.player_id) return;
+  const Delivery delivery{listener, *frame.speaker, frame.GetFrame()};
+  if (frame.missing_count > 0) ReportGap(context_, delivery, frame.missing_count);
+  if (!IsInRange(scene, column)) {
+    ReportRangeExclusion(context_, delivery);
+  } else if (IsExpired(scene.segments[column])) {
+    ReportDrop(context_, delivery);
   }
 }
 
-// Returns the segment's volume. A frame causes notices only in the mix in which it would start.
-float VoiceSelector::CheckSegment(const SceneSegment& segment, const MixListener& listener,
-                                  bool is_in_range) const {
-  if (!is_in_range && segment.part_index > 0) return 0;
-  if (segment.frame->speaker_id == listener.settings.player_id) return 0;
-  const Delivery delivery{listener, *segment.frame->speaker, segment.frame->GetFrame()};
-  // The client could not tell the delay of a frame whose age overflows CompactDelay.
-  const bool is_expired = segment.age == kUnreachable;
-  if (segment.part_index == 0) {
-    if (segment.frame->missing_count > 0)
-      ReportGap(context_, delivery, segment.frame->missing_count);
-    if (!is_in_range) ReportRangeExclusion(context_, delivery);
-    if (is_in_range && is_expired) ReportDrop(context_, delivery);
-  }
-  return is_in_range && !is_expired ? listener.GetVolume(delivery.speaker, delivery.frame) : 0;
+bool VoiceSelector::RefuseColumn(const Scene& scene, uint32_t column, Refusal& refusal) const {
+  const FrameRecord& frame = *scene.segments[column].frame;
+  return !frame.is_performer &&
+         refusal.RefuseFrames(volumes_.distances[column], frame.pose, frame.GetGapStart());
 }
 
-size_t VoiceSelector::RefuseFarthest(const Scene& scene, const MixListener& listener,
-                                     std::span<uint32_t> columns) {
-  if (context_.limits.range_share == 1 || columns.size() <= kProtectedVoiceCount) {
-    return columns.size();
-  }
-  const auto [newest, oldest] = std::minmax_element(
-      columns.begin(), columns.end(),
-      [&](uint32_t a, uint32_t b) { return scene.segments[a].age < scene.segments[b].age; });
-  const Duration min_age = FromCompactDelay(scene.segments[*newest].age);
-  const Duration max_age = FromCompactDelay(scene.segments[*oldest].age + 1);
-  Notice notice{.reason = NoticeReason::kRefusedForLoad,
-                .start = GetSlotTime(scene.window.slot) - max_age,
-                .end = GetSlotTime(scene.window.slot) - min_age,
-                .beyond_distance = FindRefusalDistance(scene, columns, (min_age + max_age) / 2)};
-  // The notice is about distances at capture, and the listener has moved since.
-  const Duration pose_offset =
-      std::max(listener.pose.time - notice.start, notice.end - listener.pose.time);
-  const float kept_distance =
-      notice.beyond_distance + GetMaxTravel(listener.pose, pose_offset + kFrameDuration);
-  size_t count = 0;
-  for (const uint32_t column : columns) {
-    if (volumes_.distances[column] <= kept_distance || scene.segments[column].frame->is_performer) {
-      columns[count++] = column;
-    } else {
-      volumes_.volumes[column] = 0;
-    }
-  }
-  if (count < columns.size()) context_.output.EmitNotice(listener.index, notice);
-  return count;
-}
-
-// Voices have different delays, so only those count who were talking at one instant, `age` ago.
-float VoiceSelector::FindRefusalDistance(const Scene& scene, std::span<const uint32_t> columns,
-                                         Duration age) const {
-  constexpr size_t kBucketCount = 40;
-  const float bucket_width = context_.world.hearing_range / kBucketCount;
-  std::array<uint32_t, kBucketCount + 1> voice_counts{};
+size_t VoiceSelector::RefuseFarthest(const Scene& scene, std::span<uint32_t> columns,
+                                     Refusal& refusal) {
+  if (context_.limits.range_share == 1) return columns.size();
   for (const uint32_t column : columns) {
     const SceneSegment& segment = scene.segments[column];
-    const Duration lead = age - FromCompactDelay(segment.age);
-    const bool is_voice = segment.part_index < kPartsPerFrame && segment.blend != Blend::kFadeOut &&
-                          lead > -kFrameDuration &&
-                          lead <= segment.frame->spurt_index * kFrameDuration;
-    voice_counts[static_cast<size_t>(volumes_.distances[column] / bucket_width)] +=
-        is_voice ? 1 : 0;
+    if (segment.part_index >= kPartsPerFrame || segment.blend == Blend::kFadeOut) continue;
+    refusal.CountVoice(volumes_.distances[column], segment.frame->capture_time,
+                       segment.frame->spurt_index);
   }
-  size_t bucket = 0;
-  for (size_t count = 0; count < kProtectedVoiceCount && bucket < voice_counts.size(); ++bucket) {
-    count += voice_counts[bucket];
+  refusal.ChooseDistance();
+  size_t count = 0;
+  for (const uint32_t column : columns) {
+    // Without a branch, which would be unpredictable.
+    const int kept_count = RefuseColumn(scene, column, refusal) ? 0 : 1;
+    volumes_.volumes[column] *= static_cast<float>(kept_count);
+    columns[count] = column;
+    count += kept_count;
   }
-  return std::max(static_cast<float>(bucket) * bucket_width,
-                  context_.world.hearing_range * context_.limits.range_share);
+  return count;
 }
 
 }  // namespace localemix

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "mixing/refusal.h"
 #include "mixing/scene.h"
 
 namespace localemix {
@@ -24,19 +25,20 @@ class VoiceSelector {
   std::span<const uint32_t> ListNearColumns(float radius);
 
  private:
-  void SetVolumes(const Scene& scene, const MixListener& listener);
-  float CheckSegment(const SceneSegment& segment, const MixListener& listener,
-                     bool is_in_range) const;
+  // Returns the columns that may call for notices.
+  std::span<const uint32_t> SetVolumes(const Scene& scene, const MixListener& listener);
+  bool IsInRange(const Scene& scene, uint32_t column) const;
+  void ReportOmissions(const Scene& scene, uint32_t column, const MixListener& listener) const;
+  bool RefuseColumn(const Scene& scene, uint32_t column, Refusal& refusal) const;
   // Keeps a subset of `columns` at their front, and returns its size.
-  size_t RefuseFarthest(const Scene& scene, const MixListener& listener,
-                        std::span<uint32_t> columns);
-  float FindRefusalDistance(const Scene& scene, std::span<const uint32_t> columns,
-                            Duration age) const;
+  size_t RefuseFarthest(const Scene& scene, std::span<uint32_t> columns, Refusal& refusal);
 
   const MixContext& context_;
+  float range_ = 0;  // Less the listener's stale margin.
   ColumnVolumes volumes_;
   std::vector<uint32_t> columns_;
   std::vector<uint32_t> near_columns_;
+  std::vector<uint32_t> remaining_columns_;
   std::vector<uint32_t> excluded_tags_;
 };
 

@@ -120,6 +120,26 @@ TEST_F(OverloadTest, KeepsSpeakersWhoMayHaveBeenWithinTheNoticeDistanceAtCapture
   }
 }
 
+TEST_F(OverloadTest, NamesNoRefusedSpeakerAfterLossesAndAStall) {
+  listener.max_speed = 1;
+  for (Player* speaker : speakers) {
+    speaker->max_speed = 1;
+    speaker->get_delays = [](int index) {
+      return std::vector<Duration>(index % 10 == 5 ? 0 : 1, 10ms);
+    };
+  }
+  RunAtUtilization(1, 2s);
+  const size_t notice_count = listener.recording.notices.size();
+  harness.RunFor(500ms, /*is_stalled=*/true);
+  RunAtUtilization(1, 600ms);
+  for (const Notice& notice : std::span(listener.recording.notices).subspan(notice_count)) {
+    EXPECT_LT(notice.speaker_id, speakers[80]->id);
+  }
+  for (const Player* speaker : speakers) {
+    ASSERT_THAT(listener.ListUnexplainedFrames(*speaker, 150), IsEmpty());
+  }
+}
+
 TEST_F(OverloadTest, RefusesOnlyFarSpeakersWithANoticeAndRecovers) {
   listener.max_speed = 0;
   speakers.back()->is_performer = true;

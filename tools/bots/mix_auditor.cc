@@ -71,6 +71,7 @@ void MixAuditor::RecordPlayout(Duration play_time, const ScheduledMix& mix) {
                                          .mix_sequence = mix.mix_sequence,
                                          .mix_time = sent.mix_time,
                                          .duration = mix.duration,
+                                         .starts_spurt = mix.starts_spurt,
                                          .matches_manifest_digest = sent.matches_manifest_digest,
                                          .frames = std::move(sent.frames),
                                          .payload = mix.payload});

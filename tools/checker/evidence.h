@@ -59,6 +59,7 @@ struct PlayedMix {
   uint32_t mix_sequence = 0;
   Duration mix_time{};
   Duration duration = kFrameDuration;
+  bool starts_spurt = false;
   bool matches_manifest_digest = true;  // False if out-of-band entries differ from the digest.
   std::vector<MixedFrame> frames;
   ByteView payload;

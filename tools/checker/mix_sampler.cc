@@ -9,7 +9,8 @@ constexpr Duration kCandidatePause = 5s;
 constexpr double kVoiceBudget = 24;
 
 bool IsConsecutive(const PlayedMix& first, const PlayedMix& second) {
-  return second.fencing_token == first.fencing_token &&
+  // The reference decoders would lack the frames of a mix that the mixer has dropped.
+  return !second.starts_spurt && second.fencing_token == first.fencing_token &&
          second.mix_sequence == first.mix_sequence + 1 &&
          second.play_time <= first.play_time + first.duration + kFrameDuration;
 }

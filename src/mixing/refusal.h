@@ -1,0 +1,59 @@
+#pragma once
+
+#include <array>
+
+#include "mixing/listener.h"
+#include "mixing/mix_context.h"
+
+namespace localemix {
+
+// The nearest 32 speakers are never refused. The surplus covers those who move or fall silent
+// while their frames are on the way.
+inline constexpr size_t kProtectedVoiceCount = 64;
+// How far a notice reaches back before the oldest frame, to cover missing ones.
+inline constexpr Duration kMaxRefusedGap = 200ms;
+
+// One kRefusedForLoad notice. It stands for every frame that it covers, so the notices of an
+// overloaded mixer do not grow with the crowd. Call its functions in the order of declaration.
+class Refusal {
+ public:
+  // Covers the frames captured from `start` to `end`.
+  Refusal(const MixContext& context, const MixListener& listener, TimePoint start, TimePoint end);
+
+  // Counts a speaker in range who has talked for `spurt_index` frames before `capture_time`. Voices
+  // have different delays, so only those count who were talking at one instant.
+  void CountVoice(float distance, TimePoint capture_time, uint8_t spurt_index) {
+    const Duration lead = capture_time - middle_;
+    const bool was_talking = lead > -kFrameDuration && lead <= spurt_index * kFrameDuration;
+    voice_counts_[static_cast<int>(distance * buckets_per_metre_)] += was_talking ? 1 : 0;
+  }
+
+  void ChooseDistance();
+
+  // Returns whether the notice covers a speaker's frames from `start` on. `distance` is that of
+  // its `pose`.
+  bool RefuseFrames(float distance, const VerifiedPose& pose, TimePoint start) {
+    const bool is_covered =
+        start >= start_ && distance - GetMaxTravel(pose, pose.time - start) > kept_distance_;
+    is_used_ |= is_covered;
+    return is_covered;
+  }
+
+  // Does nothing unless frames were refused.
+  void EmitNotice() const;
+
+ private:
+  static constexpr size_t kBucketCount = 40;
+
+  const MixContext& context_;
+  const MixListener& listener_;
+  TimePoint start_;
+  Notice notice_;
+  TimePoint middle_ = notice_.start + (notice_.end - notice_.start) / 2;
+  float buckets_per_metre_ = kBucketCount / context_.world.hearing_range;
+  std::array<uint32_t, kBucketCount + 1> voice_counts_{};  // By distance.
+  float kept_distance_ = INFINITY;
+  bool is_used_ = false;
+};
+
+}  // namespace localemix

@@ -1,0 +1,40 @@
+#include "mixing/skipped_frames.h"
+
+#include "mixing/omission_notices.h"
+#include "mixing/refusal.h"
+
+namespace localemix {
+
+SkippedFrames::SkippedFrames(const MixContext& context) : context_(context) {
+  for (const Speaker* speaker : context.speakers.GetActiveSpeakers()) {
+    const JitterBuffer& buffer = speaker->buffer;
+    const size_t index = buffer.CountFramesDueBy(context.slot - kSlotsPerFrame);
+    if (index == buffer.GetReleasedCount()) continue;
+    const BufferedFrame& first = buffer.GetFrames()[index];
+    const BufferedFrame& last = buffer.GetLastReleased();
+    entries_.push_back({speaker, last.pose, first.GetGapStart(), last.capture_time,
+                        last.spurt_index, last.is_performer});
+    start_ = std::min(start_, std::max(first.GetGapStart(), first.capture_time - kMaxRefusedGap));
+    end_ = std::max(end_, last.capture_time);
+  }
+}
+
+void SkippedFrames::ReportFrames(const MixListener& listener) const {
+  if (!listener.HasPose()) return;
+  Refusal refusal(context_, listener, start_, end_);
+  for (const Entry& entry : entries_) {
+    if (!IsWithinDistance(entry.pose, listener.pose, context_.world.hearing_range)) continue;
+    refusal.CountVoice(GetDistance(entry.pose, listener.pose), entry.end, entry.spurt_index);
+  }
+  refusal.ChooseDistance();
+  for (const Entry& entry : entries_) {
+    if (!IsWithinDistance(entry.pose, listener.pose, context_.GetSearchRadius())) continue;
+    if (entry.is_performer ||
+        !refusal.RefuseFrames(GetDistance(entry.pose, listener.pose), entry.pose, entry.start)) {
+      ReportSkippedFrames(context_, listener, *entry.speaker);
+    }
+  }
+  refusal.EmitNotice();
+}
+
+}  // namespace localemix

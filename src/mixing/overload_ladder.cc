@@ -13,22 +13,16 @@ struct Level {
   double ascend_above = 0.95;
 };
 
-constexpr std::array<Level, 12> kLevels = {{
+constexpr std::array<Level, 6> kLevels = {{
     {{}, 0.85},
     {{0, kSlotsPerFrame / 2}, 0.92},
     {{0, kSlotsPerFrame}},
     {{0, kSlotsPerFrame, 0.7F}},
     {{0, kSlotsPerFrame, 0.4F}},
     {{0, kSlotsPerFrame, 0}},
-    {{0, kSlotsPerFrame, 0, 0.125F}},
-    {{0, kSlotsPerFrame, 0, 0.25F}},
-    {{0, kSlotsPerFrame, 0, 0.375F}},
-    {{0, kSlotsPerFrame, 0, 0.5F}},
-    {{0, kSlotsPerFrame, 0, 0.625F}},
-    {{0, kSlotsPerFrame, 0, 0.75F}},
 }};
 constexpr size_t kLastExactLevel = 2;
-constexpr size_t kLastRefusingLevel = 5;
+constexpr size_t kLastLevel = kLevels.size() - 1;
 
 constexpr Duration kStepDelay = 200ms;
 constexpr double kDescendBelow = 0.8;
@@ -42,8 +36,9 @@ constexpr Duration kMaxRefusingRetryDelay = 800ms;  // Refusals end within 2 s o
 constexpr Duration kMaxHarmlessLag = 10ms;
 constexpr Duration kLagInterval = 30ms;
 constexpr double kStepsPerLagGrowth = 8;  // Each step removes about an eighth of the work.
-// A descent from dropping mixes goes as far as keeps the predicted utilization below this.
-constexpr double kMaxPredictedUtilization = 0.9;
+// At the last level, the share of dropped mixes is proportional to the lag beyond the harmless one.
+constexpr float kDroppedSharePerSecond = 50;
+constexpr float kMaxDroppedShare = 0.75F;
 
 constexpr Duration kSaturationDelay = 4s;
 
@@ -61,23 +56,21 @@ void OverloadLadder::SetUtilization(TimePoint now, double utilization) {
       (utilization - mean_utilization_) * ToSeconds(weight) / ToSeconds(kSmoothingTime);
   is_overloaded_ = mean_utilization_ > (is_overloaded_ ? kRecoveredBelow : kOverloadedAbove);
 
-  // Mixes are dropped only while they are late.
-  const bool is_busy = utilization > kLevels[level_].ascend_above &&
-                       (level_ < kLastRefusingLevel || reference_time_ != kDistantFuture);
+  const bool is_busy = utilization > kLevels[level_].ascend_above;
   const bool is_idle = utilization < kDescendBelow;
-  const bool is_saturated =
-      level_ > kLastRefusingLevel || (level_ == kLastRefusingLevel && !is_idle);
+  const bool is_saturated = level_ == kLastLevel && !is_idle;
   busy_since_ = is_busy ? std::min(busy_since_, now) : kDistantFuture;
   idle_since_ = is_idle ? std::min(idle_since_, now) : kDistantFuture;
   saturated_since_ = is_saturated ? std::min(saturated_since_, now) : kDistantFuture;
   if (now - busy_since_ >= kStepDelay) {
     Ascend(now, level_ + 1);
   } else if (level_ > 0 && now - idle_since_ >= GetDescendDelay(utilization)) {
-    Descend(now, utilization);
+    Descend(now);
   }
 }
 
 void OverloadLadder::SetLag(TimePoint now, Duration lag) {
+  lag_ = lag;
   if (lag <= kMaxHarmlessLag) {
     reference_time_ = kDistantFuture;
     lag_growth_ = 0;
@@ -97,22 +90,16 @@ void OverloadLadder::SetLag(TimePoint now, Duration lag) {
 }
 
 void OverloadLadder::Ascend(TimePoint now, size_t level) {
-  level_ = std::min(level, kLevels.size() - 1);
+  level_ = std::min(level, kLastLevel);
   busy_since_ = idle_since_ = kDistantFuture;
   if (level_ != undone_level_) return;
   retry_delay_ =
       now - descend_time_ < kProbeTime ? std::min(2 * retry_delay_, kMaxRetryDelay) : kStepDelay;
 }
 
-void OverloadLadder::Descend(TimePoint now, double utilization) {
-  const double full_utilization = utilization / (1 - GetLimits().dropped_share);
+void OverloadLadder::Descend(TimePoint now) {
   if (std::exchange(undone_level_, level_) != level_) retry_delay_ = kStepDelay;
   --level_;
-  while (level_ > kLastRefusingLevel &&
-         full_utilization * (1 - kLevels[level_ - 1].limits.dropped_share) <
-             kMaxPredictedUtilization) {
-    --level_;
-  }
   idle_since_ = descend_time_ = now;
 }
 
@@ -126,6 +113,13 @@ bool OverloadLadder::IsSaturated() const {
   return update_time_ - saturated_since_ >= kSaturationDelay;
 }
 
-const LoadLimits& OverloadLadder::GetLimits() const { return kLevels[level_].limits; }
+LoadLimits OverloadLadder::GetLimits() const {
+  LoadLimits limits = kLevels[level_].limits;
+  if (level_ == kLastLevel) {
+    limits.dropped_share = std::clamp(ToSeconds(lag_ - kMaxHarmlessLag) * kDroppedSharePerSecond,
+                                      0.0F, kMaxDroppedShare);
+  }
+  return limits;
+}
 
 }  // namespace localemix

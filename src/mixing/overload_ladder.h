@@ -9,7 +9,7 @@ struct LoadLimits {
   int max_complexity = 10;
   int min_mix_length = kSlotsPerFrame / 4;  // In slots.
   float range_share = 1;    // Speakers beyond this share of the hearing range may be refused.
-  float dropped_share = 0;  // Of the listeners, who take turns. Their mixes are dropped as late.
+  float dropped_share = 0;  // Of the listeners, who take turns. Their overdue mixes are dropped.
 };
 
 // Sheds work one step at a time while the mixer is too busy, and restores it afterwards.
@@ -19,7 +19,7 @@ class OverloadLadder {
   // `lag` is how long the oldest due slot has waited. While it keeps growing, steps follow each
   // other fast. After a single stall it shrinks, which changes nothing.
   void SetLag(TimePoint now, Duration lag);
-  const LoadLimits& GetLimits() const;
+  LoadLimits GetLimits() const;
   // This makes listeners move, so it follows a smoothed utilization.
   bool IsOverloaded() const { return is_overloaded_; }
   // Whether refusing far speakers has not sufficed for longer than a cheer lasts.
@@ -27,7 +27,7 @@ class OverloadLadder {
 
  private:
   void Ascend(TimePoint now, size_t level);
-  void Descend(TimePoint now, double utilization);
+  void Descend(TimePoint now);
   Duration GetDescendDelay(double utilization) const;
 
   size_t level_ = 0;
@@ -42,6 +42,7 @@ class OverloadLadder {
   TimePoint descend_time_ = kDistantPast;
   Duration retry_delay_{};  // Before `undone_level_` is left again.
 
+  Duration lag_{};
   Duration reference_lag_{};
   TimePoint reference_time_ = kDistantFuture;  // Of `reference_lag_`, while the engine is behind.
   double lag_growth_ = 0;                      // In the last interval, as a share of its length.

@@ -56,8 +56,7 @@ TEST_F(OverloadLadderTest, DropsMixesOnlyWhileTheyAreLate) {
   RunAtUtilization(1, 10s);
   EXPECT_EQ(ladder.GetLimits().dropped_share, 0);
   ladder.SetLag(now, 20ms);
-  RunAtUtilization(1, 300ms);
-  EXPECT_GT(ladder.GetLimits().dropped_share, 0);
+  EXPECT_FLOAT_EQ(ladder.GetLimits().dropped_share, 0.5F);
 }
 
 TEST_F(OverloadLadderTest, EndsRefusalsWithinTwoSecondsOfTheOverload) {

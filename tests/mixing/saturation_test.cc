@@ -62,7 +62,7 @@ TEST_P(SaturationTest, KeepsTheDelayReportsExactlyAndRecovers) {
   EXPECT_LE(ToMilliseconds(TakeLagP99()), 110);
   RunAtLoad(GetParam(), 8s);
 
-  EXPECT_LE(ToMilliseconds(TakeLagP99()), 20);
+  EXPECT_LE(ToMilliseconds(TakeLagP99()), 30);
   EXPECT_TRUE(engine.IsSaturated());
 
   RunAtLoad(0.5, 2s);

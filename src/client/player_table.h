@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "base/prefetch.h"
 #include "base/random.h"
 
 namespace localemix {
@@ -25,6 +26,17 @@ class PlayerTable {
       entries_.push_back({id});
     }
     return entries_[bucket];
+  }
+
+  // Overlaps the cache misses of GetEntry for the `speaker_id` of each of `items`.
+  template <typename Items>
+  [[gnu::always_inline]] void PrefetchEntries(const Items& items) const {
+    if (buckets_.empty()) return;
+    for (const auto& item : items) {
+      const uint32_t bucket =
+          buckets_[HashInteger(ToInteger(item.speaker_id)) & (buckets_.size() - 1)];
+      if (bucket != kEmptyBucket) PrefetchObject(entries_[bucket]);
+    }
   }
 
   std::span<Entry> GetEntries() { return entries_; }

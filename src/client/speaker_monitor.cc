@@ -38,6 +38,7 @@ void SpeakerMonitor::ObserveMix(const ReceivedEmission& emission, TimePoint play
              std::pair(crowd_token_, update_start_)) {
     CloseAllRuns(play_time, emission.fencing_token, emission.mixer_start);
   }
+  speakers_.PrefetchEntries(emission.mix->speakers);
   TrackPlayoutDelay(emission, play_time);
   const Duration delay = play_time - emission.local_start;
   for (const SpeakerSummary& summary : emission.mix->speakers) {
@@ -74,6 +75,7 @@ void SpeakerMonitor::ObserveCrowdUpdate(TimePoint now, const CrowdUpdate& update
   crowd_token_ = update.fencing_token;
   update_start_ = update.mix_start;
   crowd_time_ = std::max(crowd_time_, now);
+  speakers_.PrefetchEntries(update.changes);
   for (const SpeakerSummary& change : update.changes) {
     Speaker& speaker = speakers_.GetEntry(change.speaker_id);
     CloseRun(now, speaker, update.mix_start);

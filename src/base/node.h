@@ -61,8 +61,9 @@ class Node {
   // ReceiveDatagram in two steps. A driver may call the first from several threads at once, while
   // it calls nothing else.
   virtual void PrepareDatagram(ReceivedDatagram& /*datagram*/) const {}
-  virtual void ReceivePreparedDatagram(const ReceivedDatagram& datagram) {
-    ReceiveDatagram(datagram.arrival, datagram.source, datagram.data);
+  virtual void ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datagrams) {
+    for (const ReceivedDatagram& datagram : datagrams)
+      ReceiveDatagram(datagram.arrival, datagram.source, datagram.data);
   }
 
   // Does the work that is due and returns when more will be. `now` never decreases.
@@ -76,9 +77,9 @@ class TwoStepNode : public Node {
     DatagramBuffer buffer;
     ReceivedDatagram datagram{arrival, source, CopyDatagram(data, buffer)};
     PrepareDatagram(datagram);
-    ReceivePreparedDatagram(datagram);
+    ReceivePreparedDatagrams({&datagram, 1});
   }
-  void ReceivePreparedDatagram(const ReceivedDatagram& datagram) override = 0;
+  void ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datagrams) override = 0;
 };
 
 }  // namespace localemix

@@ -4,14 +4,17 @@
 
 namespace localemix {
 
-// Starts loading every cache line of `object`, so that their misses overlap.
+// Starts loading every cache line of the `size` bytes at `address`, so that their misses overlap.
+[[gnu::always_inline]] inline void PrefetchBytes(const void* address, size_t size) {
+  constexpr size_t kLineSize = 64;
+  const char* bytes = static_cast<const char*>(address);
+  for (size_t offset = 0; offset < size; offset += kLineSize) __builtin_prefetch(bytes + offset);
+  if (size > 0) __builtin_prefetch(bytes + size - 1);
+}
+
 template <typename Object>
 [[gnu::always_inline]] inline void PrefetchObject(const Object& object) {
-  constexpr size_t kLineSize = 64;
-  const char* bytes = reinterpret_cast<const char*>(&object);
-  for (size_t offset = 0; offset < sizeof(Object); offset += kLineSize)
-    __builtin_prefetch(bytes + offset);
-  __builtin_prefetch(bytes + sizeof(Object) - 1);
+  PrefetchBytes(&object, sizeof(Object));
 }
 
 }  // namespace localemix

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace localemix {
 
 Attachment& AttachmentTable::InsertAttachment(Attachment attachment) {
@@ -48,6 +50,8 @@ Attachment* AttachmentTable::PopDueAttachment(TimePoint now) {
   while (GetNextServiceTime() <= now) {
     const auto [time, index] = timers_.top();
     timers_.pop();
+    if (!timers_.empty() && slots_[timers_.top().second])
+      PrefetchObject(*slots_[timers_.top().second]);
     Attachment* attachment = slots_[index].get();
     if (attachment == nullptr || attachment->service_time != time) continue;
     attachment->service_time = kDistantFuture;

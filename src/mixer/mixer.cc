@@ -13,6 +13,7 @@ namespace {
 
 // A new login takes longer, so frames captured this soon after a kick are the kicked one's.
 constexpr Duration kMinRejoinTime = 800ms;
+constexpr size_t kPrefetchCount = 8;  // Datagrams whose cache misses overlap.
 constexpr Duration kStatusInterval = 100ms;
 constexpr Duration kNoticeInterval = 100ms;
 // A client that acknowledges nothing is dropped before its queue grows further.
@@ -32,10 +33,19 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     if (type == PacketType::kUplink) receiver_.DecryptUplink(datagram);
   }
 
+  void ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datagrams) {
+    for (size_t index = 0; index < datagrams.size(); ++index) {
+      if (index % kPrefetchCount == 0)
+        receiver_.PrefetchState(
+            datagrams.subspan(index, std::min(kPrefetchCount, datagrams.size() - index)));
+      ReceivePreparedDatagram(datagrams[index]);
+    }
+  }
+
   void ReceivePreparedDatagram(const ReceivedDatagram& datagram) {
     context_.now = std::max(context_.now, datagram.arrival);
     if (PeekPacketType(datagram.data) == PacketType::kPeer)
-      return context_.network.ReceivePreparedDatagram(datagram);
+      return context_.network.ReceivePreparedDatagrams({&datagram, 1});
     if (!context_.self) return;
 
     ++context_.status.received_client_packets;
@@ -243,8 +253,8 @@ Mixer::Mixer(const MixerConfig& config, WorkerPool& workers, std::vector<Datagra
 Mixer::~Mixer() = default;
 
 void Mixer::PrepareDatagram(ReceivedDatagram& datagram) const { impl_->PrepareDatagram(datagram); }
-void Mixer::ReceivePreparedDatagram(const ReceivedDatagram& datagram) {
-  impl_->ReceivePreparedDatagram(datagram);
+void Mixer::ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datagrams) {
+  impl_->ReceivePreparedDatagrams(datagrams);
 }
 TimePoint Mixer::Poll(TimePoint now) { return impl_->Poll(now); }
 void Mixer::SetUtilization(TimePoint now, double utilization) {

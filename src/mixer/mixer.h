@@ -57,7 +57,7 @@ class Mixer : public TwoStepNode {
   ~Mixer() override;
 
   void PrepareDatagram(ReceivedDatagram& datagram) const override;
-  void ReceivePreparedDatagram(const ReceivedDatagram& datagram) override;
+  void ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datagrams) override;
   TimePoint Poll(TimePoint now) override;
 
   // The busy share of the driver's time. Call about every 100 ms.

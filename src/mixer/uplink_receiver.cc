@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "mixer/downlink_sender.h"
 
 namespace localemix {
@@ -32,6 +33,20 @@ void UplinkReceiver::ReceiveUplink(const ReceivedDatagram& datagram) {
   if (const auto result = attachment->link.ReadUplink(datagram.data, uplink); !result)
     return dropped_packets.CountError(result.error());
   ApplyUplink(datagram.arrival, datagram.source, *attachment, uplink);
+}
+
+void UplinkReceiver::PrefetchState(std::span<const ReceivedDatagram> datagrams) const {
+  for (const ReceivedDatagram& datagram : datagrams)
+    PrefetchBytes(datagram.data.data(), datagram.data.size());
+  for (const ReceivedDatagram& datagram : datagrams) {
+    if (const Attachment* attachment = FindAttachment(datagram.data)) PrefetchObject(*attachment);
+  }
+  for (const ReceivedDatagram& datagram : datagrams) {
+    const Attachment* attachment = FindAttachment(datagram.data);
+    if (attachment == nullptr) continue;
+    context_.router.PrefetchPlayer(attachment->index);
+    context_.engine.PrefetchListener(attachment->index);
+  }
 }
 
 Attachment* UplinkReceiver::FindAttachment(ByteView datagram) const {

@@ -18,6 +18,8 @@ class UplinkReceiver {
   // The two steps of Node::ReceiveDatagram, for a packet of type kUplink.
   void DecryptUplink(ReceivedDatagram& datagram) const;
   void ReceiveUplink(const ReceivedDatagram& datagram);
+  // Prefetches what ReceiveUplink needs for those of `datagrams` that are uplinks.
+  void PrefetchState(std::span<const ReceivedDatagram> datagrams) const;
   void RemoveAttachment(Attachment& attachment);
 
  private:

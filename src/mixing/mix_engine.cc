@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "base/prefetch.h"
 #include "mixing/batch_mixer.h"
 #include "mixing/chunked_tasks.h"
 #include "mixing/decode_queue.h"
@@ -115,6 +116,12 @@ class MixEngine::Impl {
   }
 
   void EndTeleport(TimePoint now, ListenerIndex index) { GetListener(index).arrival_time = now; }
+
+  void PrefetchListener(ListenerIndex index) const {
+    if (index >= listeners_.size() || !listeners_[index]) return;
+    PrefetchObject(listeners_[index]->grid_handle);
+    PrefetchObject(listeners_[index]->pose);
+  }
 
   void RemoveListener(ListenerIndex index) {
     Deactivate(GetListener(index));
@@ -364,6 +371,10 @@ void MixEngine::BeginTeleport(ListenerIndex listener) { impl_->BeginTeleport(lis
 
 void MixEngine::EndTeleport(TimePoint now, ListenerIndex listener) {
   impl_->EndTeleport(now, listener);
+}
+
+void MixEngine::PrefetchListener(ListenerIndex listener) const {
+  impl_->PrefetchListener(listener);
 }
 
 void MixEngine::RemoveListener(ListenerIndex listener) { impl_->RemoveListener(listener); }

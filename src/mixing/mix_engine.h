@@ -96,6 +96,8 @@ class MixEngine {
   void BeginTeleport(ListenerIndex listener);
   void EndTeleport(TimePoint now, ListenerIndex listener);
   void RemoveListener(ListenerIndex listener);
+  // Speeds up a following SetListenerPose. Accepts any index.
+  void PrefetchListener(ListenerIndex listener) const;
 
   // Starts the listener's mixes at the next Poll or, in a crowd, after those started earlier.
   // Frames after `resume_point` whose slot passed at

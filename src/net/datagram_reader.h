@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <vector>
 
 #include "base/worker_pool.h"
@@ -8,11 +7,12 @@
 
 namespace localemix {
 
-// Passes a socket's datagrams to a Node. The system calls and Node::PrepareDatagram, which together
-// are most of the cost, run on as many workers as the traffic justifies.
+// Passes the datagrams of a group of sockets to a Node. The system calls and Node::PrepareDatagram,
+// which together are most of the cost, run on as many workers as the traffic justifies.
 class DatagramReader {
  public:
-  DatagramReader(UdpSocket& socket, WorkerPool& workers) : socket_(socket), workers_(workers) {}
+  DatagramReader(std::span<UdpSocket> sockets, WorkerPool& workers)
+      : sockets_(sockets), workers_(workers), batches_(sockets.size()) {}
 
   // Reads the backlog as of `now`, and no further, so that a flood cannot starve Node::Poll.
   // Returns the number of datagrams.
@@ -24,13 +24,14 @@ class DatagramReader {
     std::span<ReceivedDatagram> datagrams;
   };
 
-  // Fills `datagrams_`, in the order of arrival. Returns false if that has emptied the socket.
-  bool ReadBatches(const Node& node, size_t batch_count);
+  void ReadBatches(const Node& node, size_t expected_count);
+  // Fills `merged_`, in the order of arrival.
+  void MergeBatches();
 
-  UdpSocket& socket_;
+  std::span<UdpSocket> sockets_;
   WorkerPool& workers_;
-  std::deque<Batch> batches_;
-  std::vector<const ReceivedDatagram*> datagrams_;
+  std::vector<Batch> batches_;  // By socket.
+  std::vector<ReceivedDatagram> merged_;
   size_t previous_count_ = 0;
 };
 

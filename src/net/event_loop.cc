@@ -1,6 +1,5 @@
 #include "net/event_loop.h"
 
-#include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
@@ -11,12 +10,15 @@
 
 namespace localemix {
 
-EventLoop::EventLoop(UdpSocket& socket, DatagramSink& sink, size_t worker_count)
-    : socket_(socket),
-      sink_(sink),
+EventLoop::EventLoop(std::span<UdpSocket> sockets, DatagramSink& sink, size_t worker_count)
+    : sink_(sink),
       workers_(worker_count),
+      reader_(sockets, workers_),
       task_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
   LOCALEMIX_CHECK(task_event_.IsValid());
+  descriptors_.push_back({task_event_.GetValue(), POLLIN, 0});
+  for (const UdpSocket& socket : sockets)
+    descriptors_.push_back({socket.GetDescriptor(), POLLIN, 0});
 }
 
 void EventLoop::SetUtilizationHandler(UtilizationHandler handler) {
@@ -80,16 +82,15 @@ void EventLoop::ReportUtilization(TimePoint now) {
   const Duration busy_time =
       std::max(node_time_, total_time / static_cast<int64_t>(workers_.GetWorkerCount()));
   const double utilization = ToMilliseconds(busy_time) / ToMilliseconds(now - interval_start_);
+  workers_.SetLoad(ToMilliseconds(total_time) / ToMilliseconds(now - interval_start_));
   interval_start_ = now;
   node_time_ = job_time_ = {};
   if (utilization_handler_) utilization_handler_(now, utilization);
 }
 
 void EventLoop::WaitForEvent(Duration timeout) {
-  std::array<pollfd, 2> descriptors{
-      {{socket_.GetDescriptor(), POLLIN, 0}, {task_event_.GetValue(), POLLIN, 0}}};
   const timespec limit = ToTimespec(timeout);
-  ppoll(descriptors.data(), descriptors.size(), &limit, nullptr);
+  ppoll(descriptors_.data(), descriptors_.size(), &limit, nullptr);
 }
 
 void EventLoop::PostTask(std::function<void()> task) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <poll.h>
+
 #include <atomic>
 #include <functional>
 #include <mutex>
@@ -10,7 +12,7 @@
 
 namespace localemix {
 
-// Drives a Node from a socket and the clock. Timers are exact. A datagram wakes an idle loop at
+// Drives a Node from its sockets and the clock. Timers are exact. A datagram wakes an idle loop at
 // once; while datagrams arrive faster than kCoalescingInterval, they are read at that interval.
 class EventLoop {
  public:
@@ -26,8 +28,8 @@ class EventLoop {
   // the jobs that others could have run, or the mean of all workers if that is higher.
   using UtilizationHandler = std::function<void(TimePoint now, double utilization)>;
 
-  // Flushes `sink` after each Node::Poll. The socket and the sink outlive the loop.
-  EventLoop(UdpSocket& socket, DatagramSink& sink, size_t worker_count = 1);
+  // Flushes `sink` after each Node::Poll. The sockets and the sink outlive the loop.
+  EventLoop(std::span<UdpSocket> sockets, DatagramSink& sink, size_t worker_count = 1);
 
   // The loop's thread is worker 0.
   WorkerPool& GetWorkers() { return workers_; }
@@ -48,10 +50,9 @@ class EventLoop {
   void ReportUtilization(TimePoint now);
   void WaitForEvent(Duration timeout);
 
-  UdpSocket& socket_;
   DatagramSink& sink_;
   ThreadPool workers_;
-  DatagramReader reader_{socket_, workers_};
+  DatagramReader reader_;
   bool is_stopped_ = false;
   uint64_t iteration_count_ = 0;
 
@@ -64,6 +65,7 @@ class EventLoop {
   Duration previous_worker_time_{};
 
   FileDescriptor task_event_;
+  std::vector<pollfd> descriptors_;  // Of `task_event_` and the sockets.
   std::atomic<bool> has_tasks_ = false;
   std::mutex task_mutex_;
   std::vector<std::function<void()>> tasks_;

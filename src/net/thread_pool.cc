@@ -12,6 +12,9 @@ namespace {
 
 // About the CPU time of a sleep and a wake-up, so spinning at most doubles the cost of a wait.
 constexpr Duration kSpinTime = 25us;
+// One worker for this many busy cores stays awake between the iterations of the event loop.
+constexpr double kCoresPerPollingWorker = 3;
+constexpr Duration kPollingSpinTime = 1500us;
 // A longer wait is for a preempted thread, which may need the waiter's core.
 constexpr Duration kMaxBusyWait = 200us;
 constexpr Duration kPollInterval = 50us;
@@ -58,7 +61,7 @@ JobId ThreadPool::PostJob(Job& job, size_t worker_index) {
   if (threads_.empty()) return WorkerPool::PostJob(job, worker_index);
   const std::optional<JobId> id = jobs_->PushJob(job);
   if (!id) return WorkerPool::PostJob(job, worker_index);
-  WakeWorkersForBacklog();
+  WakeWorkersForBacklog(worker_index);
   return *id;
 }
 
@@ -76,6 +79,10 @@ void ThreadPool::WaitForAllJobs() {
 void ThreadPool::RunJobsUntil(TimePoint deadline) {
   while (ReadClock() < deadline && jobs_->RunNextJob(0)) continue;
   if (jobs_->GetWaitingCount() > 0 && awake_count_ == 1) WakeWorker();
+}
+
+void ThreadPool::SetLoad(double busy_cores) {
+  polling_count_ = static_cast<size_t>(busy_cores / kCoresPerPollingWorker);
 }
 
 Duration ThreadPool::GetBusyTime() const {
@@ -102,7 +109,8 @@ void ThreadPool::RunWorker(size_t worker_index) {
     const TimePoint start = ReadClock();
     if (RunNextTask(worker_index) || jobs_->RunNextJob(worker_index)) {
       worker.busy_time = worker.busy_time.load() + (ReadClock() - start);
-    } else if (!SpinUntil([&] { return HasWork(); }, kSpinTime)) {
+    } else if (!SpinUntil([&] { return HasWork(); },
+                          worker_index <= polling_count_ ? kPollingSpinTime : kSpinTime)) {
       SleepUntilWoken(worker);
     }
   }
@@ -111,9 +119,10 @@ void ThreadPool::RunWorker(size_t worker_index) {
 bool ThreadPool::RunNextTask(size_t worker_index) {
   const int64_t claim = unclaimed_count_ > 0 ? unclaimed_count_-- : 0;
   if (claim <= 0) return false;
-  WakeWorkersForBacklog();
+  WakeWorkersForBacklog(worker_index);
   // `task_` and `task_count_` are read only after a claim, which keeps their section open.
   (*task_)(task_count_ - claim, worker_index);
+
   --unfinished_count_;
   return true;
 }
@@ -131,8 +140,10 @@ void ThreadPool::SleepUntilWoken(Worker& worker) {
   while (sem_wait(&worker.semaphore) != 0) continue;  // Interrupted by a signal.
 }
 
-void ThreadPool::WakeWorkersForBacklog() {
-  for (int count = 0; count < kFanOut && awake_count_ < workers_.size(); ++count) {
+void ThreadPool::WakeWorkersForBacklog(size_t worker_index) {
+  // A wake-up costs the caller up to 30 us in a virtual machine, and worker 0 has the least time.
+  const size_t max_awake_count = worker_index == 0 ? 2 : workers_.size();
+  for (int count = 0; count < kFanOut && awake_count_ < max_awake_count; ++count) {
     const size_t task_count = unclaimed_count_ > 0 ? unfinished_count_.load() : 0;
     const size_t needed_count = std::max<size_t>(task_count / tasks_per_worker_, 1) +
                                 jobs_->GetWaitingCount() / kJobsPerWorker;

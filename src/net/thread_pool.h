@@ -34,6 +34,8 @@ class ThreadPool final : public WorkerPool {
   void RunJobsUntil(TimePoint deadline);
   // The sum of the time that the workers other than 0 have spent on tasks and jobs.
   Duration GetBusyTime() const;
+  // Under a load of several cores, a few workers poll instead of sleeping.
+  void SetLoad(double busy_cores);
 
  private:
   struct alignas(64) Worker {
@@ -51,12 +53,13 @@ class ThreadPool final : public WorkerPool {
   bool RunNextTask(size_t worker_index);
   bool HasWork() const;
   void SleepUntilWoken(Worker& worker);
-  void WakeWorkersForBacklog();
+  void WakeWorkersForBacklog(size_t worker_index);
   void WakeWorker();
 
   const Task* task_ = nullptr;
   size_t task_count_ = 0;
   std::atomic<size_t> tasks_per_worker_ = 1;
+  std::atomic<size_t> polling_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
   std::unique_ptr<JobQueue> jobs_ = std::make_unique<JobQueue>();
   std::vector<Worker> workers_;

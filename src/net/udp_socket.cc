@@ -3,7 +3,6 @@
 #include <linux/sock_diag.h>
 
 #include <algorithm>
-#include <atomic>
 #include <cstring>
 
 #include "net/clock.h"
@@ -90,9 +89,9 @@ uint64_t UdpSocket::GetDropCount() const {
   return values[SK_MEMINFO_DROPS];
 }
 
-std::span<ReceivedDatagram> UdpSocket::ReceiveBatch(ReceiveBuffer& buffer, size_t max_count) {
-  const UnixTime previous_origin = std::atomic_ref(clock_origin_);
-  const int result = recvmmsg(GetDescriptor(), buffer.headers_.data(), max_count, 0, nullptr);
+std::span<ReceivedDatagram> UdpSocket::ReceiveBatch(ReceiveBuffer& buffer) {
+  const int result =
+      recvmmsg(GetDescriptor(), buffer.headers_.data(), kDatagramBatchSize, 0, nullptr);
   const size_t count = std::max(result, 0);
   const UnixTime origin = ReadClockOrigin();
   const TimePoint now = ReadClock();
@@ -101,12 +100,12 @@ std::span<ReceivedDatagram> UdpSocket::ReceiveBatch(ReceiveBuffer& buffer, size_
     ReceiveBuffer::Slot& slot = buffer.slots_[index];
     const bool is_truncated = (header.msg_hdr.msg_flags & MSG_TRUNC) != 0;
     buffer.datagrams_[index] = {
-        .arrival = ToArrivalTime(GetKernelTimestamp(header.msg_hdr), previous_origin, origin, now),
+        .arrival = ToArrivalTime(GetKernelTimestamp(header.msg_hdr), clock_origin_, origin, now),
         .source = FromSocketAddress(slot.source),
         .data = MutableByteView(slot.data).first(is_truncated ? 0 : header.msg_len)};
     buffer.ResetHeader(index);
   }
-  if (count < max_count) std::atomic_ref(clock_origin_).store(origin);
+  if (count < kDatagramBatchSize) clock_origin_ = origin;
   return std::span(buffer.datagrams_).first(count);
 }
 

@@ -52,17 +52,16 @@ class UdpSocket {
   // Datagrams that the kernel dropped because the receive buffer was full.
   uint64_t GetDropCount() const;
 
-  // Returns at most `max_count` queued datagrams, valid until `buffer` is used again; fewer only if
-  // that empties the queue. Their arrival is the kernel's receive timestamp. A datagram over
-  // kMaxDatagramSize has empty `data`. Threads may call it at once, each with its own buffer.
-  std::span<ReceivedDatagram> ReceiveBatch(ReceiveBuffer& buffer,
-                                           size_t max_count = kDatagramBatchSize);
+  // Returns queued datagrams, valid until `buffer` is used again; fewer than kDatagramBatchSize
+  // only if that empties the queue. Their arrival is the kernel's receive timestamp. A datagram
+  // over kMaxDatagramSize has empty `data`.
+  std::span<ReceivedDatagram> ReceiveBatch(ReceiveBuffer& buffer);
 
  private:
   explicit UdpSocket(FileDescriptor descriptor);
 
   FileDescriptor descriptor_;
-  UnixTime clock_origin_;  // As of the last time that the queue was empty. Accessed atomically.
+  UnixTime clock_origin_;  // As of the last time that the queue was empty.
 };
 
 // Converts the kernel's wall-clock `timestamp` of a datagram that is read at `now`. The origins

@@ -1,5 +1,7 @@
 #include "routing/interest_table.h"
 
+#include "base/prefetch.h"
+
 namespace localemix {
 namespace {
 
@@ -53,6 +55,10 @@ bool InterestTable::UpdatePlayer(PlayerIndex index, const VerifiedPose& pose, In
   ReplacePlayer(index, player);
   if (is_urgent) MarkTilesUrgent(player.subscribed);
   return is_urgent;
+}
+
+void InterestTable::PrefetchPlayer(PlayerIndex index) const {
+  if (index < players_.size()) PrefetchObject(players_[index]);
 }
 
 void InterestTable::RemovePlayer(PlayerIndex index) {

@@ -32,6 +32,7 @@ class InterestTable {
   bool UpdatePlayer(PlayerIndex index, const VerifiedPose& pose, Interest interest,
                     NodeId lease_holder);
   void RemovePlayer(PlayerIndex index);
+  void PrefetchPlayer(PlayerIndex index) const;
   // Returns null unless the player has Interest::kActive.
   const CellBox* FindActiveCells(PlayerIndex index) const;
 

@@ -132,6 +132,10 @@ void PeerNetwork::PrepareDatagram(ReceivedDatagram& datagram) const {
     datagram.key_owner = ToInteger(header->sender);
 }
 
+void PeerNetwork::ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datagrams) {
+  for (const ReceivedDatagram& datagram : datagrams) ReceivePreparedDatagram(datagram);
+}
+
 void PeerNetwork::ReceivePreparedDatagram(const ReceivedDatagram& datagram) {
   PacketErrorCounts& dropped_packets = impl_->transport.GetCounters().dropped_packets;
   const std::optional<PeerHeader> header = PeekPeerHeader(datagram.data);

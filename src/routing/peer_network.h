@@ -50,7 +50,7 @@ class PeerNetwork : public TwoStepNode {
   bool IsAcknowledged(NodeId destination, PeerChannel channel, uint64_t message_count) const;
 
   void PrepareDatagram(ReceivedDatagram& datagram) const override;
-  void ReceivePreparedDatagram(const ReceivedDatagram& datagram) override;
+  void ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datagrams) override;
   TimePoint Poll(TimePoint now) override;
 
   // True for this node, and for a peer whose link works in both directions.
@@ -73,6 +73,9 @@ class PeerNetwork : public TwoStepNode {
 
  private:
   class Impl;
+
+  void ReceivePreparedDatagram(const ReceivedDatagram& datagram);
+
   std::unique_ptr<Impl> impl_;
 };
 

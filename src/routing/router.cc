@@ -150,6 +150,8 @@ void Router::UpdatePlayer(TimePoint /*now*/, PlayerIndex player, const VerifiedP
   impl_->unsent_subscriptions_.push_back(player);
 }
 
+void Router::PrefetchPlayer(PlayerIndex player) const { impl_->interests_.PrefetchPlayer(player); }
+
 void Router::RemovePlayer(PlayerIndex player) { impl_->interests_.RemovePlayer(player); }
 
 bool Router::IsSubscribed(PlayerIndex player) const {

@@ -8,6 +8,7 @@
 
 #include "net/clock.h"
 #include "net/event_loop.h"
+#include "net/socket_group.h"
 #include "server/epoch_file.h"
 #include "server/http_server.h"
 #include "server/log.h"
@@ -18,27 +19,34 @@
 namespace localemix {
 namespace {
 
+constexpr size_t kMaxSocketCount = 8;
 constexpr Duration kDrainTimeout = 30s;
 constexpr Duration kSupervisionInterval = 100ms;
 // The mixer is unhealthy if its media thread publishes nothing for this long.
 constexpr Duration kMaxSnapshotAge = 2s;
 
-std::deque<UdpSink> MakeSinks(const UdpSocket& socket, size_t count) {
+std::deque<UdpSink> MakeSinks(std::span<const UdpSocket> sockets, size_t count) {
   std::deque<UdpSink> sinks;
-  while (sinks.size() < count) sinks.emplace_back(socket);
+  while (sinks.size() < count) sinks.emplace_back(sockets[sinks.size() % sockets.size()]);
   return sinks;
+}
+
+uint64_t CountDrops(std::span<const UdpSocket> sockets) {
+  uint64_t count = 0;
+  for (const UdpSocket& socket : sockets) count += socket.GetDropCount();
+  return count;
 }
 
 // Runs the Mixer on a media thread and its workers. Every method may be called from other threads,
 // and none makes the media thread wait.
 class MixerDriver {
  public:
-  MixerDriver(const MixerConfig& config, size_t worker_count, UdpSocket& socket,
+  MixerDriver(const MixerConfig& config, size_t worker_count, std::span<UdpSocket> sockets,
               EpochStore& epoch_store)
       : node_id_(config.node_id),
         epoch_store_(epoch_store),
-        sinks_(MakeSinks(socket, worker_count)),
-        loop_(socket, sinks_[0], worker_count),
+        sinks_(MakeSinks(sockets, worker_count)),
+        loop_(sockets, sinks_[0], worker_count),
         mixer_(config, loop_.GetWorkers(), GetSinkPointers(), epoch_store),
         media_thread_([this] { RunMediaThread(); }) {}
   ~MixerDriver() { loop_.Stop(); }
@@ -155,8 +163,10 @@ Result<> RunMixer(const MixerSettings& settings) {
   BlockControlSignals();
   const Result<Secrets> secrets = LoadSecrets(settings.server.secrets_directory);
   if (!secrets) return MakeError("secrets_directory: " + secrets.error());
-  Result<UdpSocket> socket = UdpSocket::Bind(settings.server.listen);
-  if (!socket) return MakeError("listen: " + socket.error());
+  const size_t worker_count = settings.threads == 0 ? GetCoreCount() : settings.threads;
+  auto sockets = BindSocketGroup(settings.server.listen,
+                                 std::clamp<size_t>(worker_count / 2, 1, kMaxSocketCount));
+  if (!sockets) return MakeError("listen: " + sockets.error());
   const auto epoch_file = EpochFile::Open(settings.data_directory / "epoch");
   if (!epoch_file) return MakeError("data_directory: " + epoch_file.error());
 
@@ -167,19 +177,18 @@ Result<> RunMixer(const MixerSettings& settings) {
                            .engine = settings.engine,
                            .clock_origin = ReadClockOrigin(),
                            .seed = GenerateSeed()};
-  const size_t worker_count = settings.threads == 0 ? GetCoreCount() : settings.threads;
-  MixerDriver driver(config, worker_count, *socket, **epoch_file);
+  MixerDriver driver(config, worker_count, *sockets, **epoch_file);
 
   HttpServer http_server(secrets->admin_token);
   http_server.AddMonitoringRoutes(
       [&] { return driver.IsHealthy(); }, [&] { return driver.IsReady(); },
-      [&] { return FormatMixerMetrics(driver.GetSnapshot(), socket->GetDropCount()); });
+      [&] { return FormatMixerMetrics(driver.GetSnapshot(), CountDrops(*sockets)); });
   const Result<Address> http_address =
       http_server.Start(settings.server.http_listen, settings.server.secrets_directory);
   if (!http_address) return MakeError("http_listen: " + http_address.error());
 
   LogInfo("mixer_started", {{"node_id", ToInteger(config.node_id)},
-                            {"listen", FormatAddress(socket->GetLocalAddress())},
+                            {"listen", FormatAddress(sockets->front().GetLocalAddress())},
                             {"http_listen", FormatAddress(*http_address)},
                             {"threads", worker_count},
                             {"stored_epoch", ToInteger((*epoch_file)->GetStoredEpoch())}});

@@ -67,9 +67,11 @@ void SimulatedMixer::SyncDisk(Duration time) {
 void SimulatedMixer::ChargeCost(Duration time, TimePoint local_time) {
   const RunConfig& config = GetEnvironment().plan.GetConfig();
   const MixerCost cost = EstimateMixerCost(process_.mixer->GetStatus(), process_.poll_count);
-  const double serial = config.cost_scale * (cost.serial - process_.charged_cost.serial);
-  const double parallel = config.cost_scale * (cost.parallel - process_.charged_cost.parallel);
-  const double utilization = (serial + parallel / config.cluster.threads_per_mixer) /
+  const MixerCost& charged = process_.charged_cost;
+  const MixerCost increase{cost.serial - charged.serial, cost.tasks - charged.tasks,
+                           cost.jobs - charged.jobs};
+  const double utilization = config.cost_scale *
+                             increase.GetBusyTime(config.cluster.threads_per_mixer) /
                              ToSeconds(time - *process_.charge_time);
 
   process_.mixer->SetUtilization(local_time, std::min(utilization, 1.0));
@@ -77,7 +79,7 @@ void SimulatedMixer::ChargeCost(Duration time, TimePoint local_time) {
     overloads_.push_back({GetNodeId(), *process_.charge_time, time});
   }
   if (time > 0s) max_utilization_ = std::max(max_utilization_, utilization);
-  cpu_seconds_ += serial + parallel;
+  cpu_seconds_ += config.cost_scale * increase.GetTotal();
   process_.charged_cost = cost;
   process_.charge_time = time;
 }

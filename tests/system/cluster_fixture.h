@@ -63,6 +63,7 @@ class ClusterTest : public testing::Test {
   KeyRing token_keys_{{{1, Key{1}}}};
   KeyRing peer_keys_{{{1, Key{2}}}};
   MemoryMapDatabase database_;
+  WorkerPool workers_;  // Outlives the mixers, whose destructors wait for their jobs.
   std::map<NodeId, std::unique_ptr<Mixer>> mixers_;
 
  private:
@@ -75,7 +76,6 @@ class ClusterTest : public testing::Test {
   Address AddAddress(int site);
 
   Random random_{1};
-  WorkerPool workers_;
   VolatileEpochStore epoch_store_;
   MemoryMapStore store_{database_, 10ms};
   TaskRunner task_runner_;

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 
 #include <csignal>
@@ -110,7 +111,9 @@ pid_t StartTracedSender(const UdpSocket& socket, TimePoint deadline) {
   if (process_id > 0) return process_id;
   LOCALEMIX_CHECK(ptrace(PTRACE_TRACEME, 0, nullptr, nullptr) == 0);
   before_system_call = [] { raise(SIGSTOP); };
-  _exit(SendMessagesBefore(socket.GetDescriptor(), messages, deadline));
+  // A sanitizer would add thousands of instructions to _exit, and the test steps through each.
+  syscall(SYS_exit_group, SendMessagesBefore(socket.GetDescriptor(), messages, deadline));
+  std::abort();
 }
 
 // Returns how many instructions the sender executes before it has sent or exited, up to

@@ -158,7 +158,8 @@ class Client::Impl {
   }
 
   void SendUplink(TimePoint now, MixerLink& link) {
-    link.SendPacket(now, coordinator_.MakeUplink(now, link, receiver_.GetWatermark()));
+    link.SendPacket(
+        now, coordinator_.MakeUplink(now, link, receiver_.GetOutageReporter().GetWatermark()));
   }
 
   void UpdateReport() {
@@ -234,6 +235,8 @@ class Client::Impl {
 
   void ReceiveHolderEmission(MixerLink& holder, const Downlink& downlink) {
     isolation_reporter_.ObserveReadiness(now_, downlink.readiness);
+    while (const auto query = receiver_.GetOutageReporter().TakeQuery(now_))
+      holder.QueueMessage(*query);
     const uint32_t token = downlink.emission->fencing_token;
     if (std::exchange(announced_token_, token) == token) return;
     for (const SpurtEnd& spurt : spurts_.GetRecentSpurts(now_)) holder.QueueMessage(spurt);

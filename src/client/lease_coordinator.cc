@@ -22,8 +22,8 @@ constexpr Duration kSteadyUpdateInterval = 200ms;
 constexpr Duration kTransitionUpdateInterval = 20ms;
 
 Duration GetLeaseDuration(const MixerLink& link) {
-  return std::max(link.GetRoundTrip(), link.GetLatestRoundTrip()) + kLeaseMargin +
-         link.GetLossAllowance();
+  const Duration latest = std::min(link.GetClock().GetLatestRoundTrip(), kMaxLeaseDuration);
+  return std::max(link.GetRoundTrip(), latest) + kLeaseMargin + link.GetLossAllowance();
 }
 
 ReceivedStamp GetNewestStamp(const MixerLink& link) {
@@ -165,7 +165,9 @@ MixerLink* LeaseCoordinator::SelectStandby(TimePoint now) {
   if (current == holder || (current != nullptr && !current->IsResponsive(now))) current = nullptr;
 
   if (MixerLink* backup = links_.FindLink(join_backup_);
-      session_.is_joining && current == nullptr && backup != holder && IsUsable(now, backup)) {
+      session_.is_joining && backup != holder && CanTakeOver(now, backup) &&
+      (current == nullptr || (!CanTakeOver(now, current) &&
+                              now >= grantor_.GetEarliestGrantTime(backup->GetAttachmentId())))) {
     current = backup;
   }
 
@@ -211,8 +213,9 @@ bool LeaseCoordinator::MayAnswer(TimePoint now, const MixerEndpoint& mixer) cons
 }
 
 bool LeaseCoordinator::CanTakeOver(TimePoint now, const MixerLink* link) const {
-  return IsUsable(now, link) &&
-         (!IsFailingRepeatedly(now) || link->GetClock().GetNewestEcho() >= suspicion_time_);
+  if (!IsUsable(now, link)) return false;
+  return !IsFailingRepeatedly(now) || (link->GetClock().GetNewestEcho() >= suspicion_time_ &&
+                                       link->GetOverdueTime(now) <= link->GetLossAllowance());
 }
 
 MixerLink* LeaseCoordinator::OpenFallbackLinks(TimePoint now) {

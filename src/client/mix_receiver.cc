@@ -5,8 +5,6 @@
 namespace localemix {
 namespace {
 
-// Two mixers' estimates of one capture time differ by at most the asymmetry of their routes.
-constexpr Duration kWatermarkMargin = 60ms;
 // A successor's first mixes can overtake the last ones of a more distant predecessor.
 constexpr Duration kPredecessorTimeout = 120ms;
 // A mix waits at least this long for a missing predecessor, because jitter reorders a burst.
@@ -15,17 +13,13 @@ constexpr Duration kMaxReorderTimeout = 200ms;
 // A longer lag is a backlog or a stall, which says nothing about the next mix.
 constexpr Duration kMaxSteadyLag = 3ms;
 
-// From the capture of a frame until its mix or its loss, on the longest routes.
-constexpr Duration kOutageLookBack = 400ms;
-// A longer outage is reported as ConnectionState::kReconnecting.
-constexpr Duration kMaxOutageNotice = 1500ms;
-
 }  // namespace
 
 MixReceiver::MixReceiver(ClientObserver& observer)
     : observer_(observer),
       reorder_buffer_([this](TimePoint now, const auto& emission) { PlayEmission(now, emission); }),
-      monitor_(observer) {}
+      monitor_(observer),
+      outage_reporter_(observer) {}
 
 void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer_id,
                                   const ClockSync& clock, const Downlink& downlink,
@@ -44,21 +38,12 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
     newest_token_ = emission.fencing_token;
     token_time_ = now;
     scheduler_.SwitchMixer(clock.GetRoundTrip() / 2);
-    if (follows_failover) ReportOutage(local_stamp);
-    if (follows_failover || newest_start_ == kDistantPast) accounted_time_ = local_stamp;
+    if (follows_failover) outage_reporter_.ReportOutage(now, local_stamp);
   }
-  if (received.local_start >= newest_start_) {
-    newest_start_ = received.local_start;
-    if (!downlink.readiness.HasPendingLoss()) accounted_time_ = newest_start_;
-  }
+  outage_reporter_.ObserveEmission(received);
   if (emission.fencing_token == newest_token_) {
     scheduler_.ObserveDelay(now, arrival - local_stamp + std::min(lag, kMaxSteadyLag),
                             clock.GetRoundTrip() / 2);
-  }
-  if (emission.mix) {
-    const TimePoint newest_capture =
-        received.local_start - FromCompactDelay(emission.mix->newest_age);
-    watermark_ = std::max(watermark_, newest_capture + kWatermarkMargin);
   }
 
   TimePoint deadline = std::clamp(local_stamp + scheduler_.GetTargetDelay(),
@@ -81,13 +66,8 @@ void MixReceiver::PlayEmission(TimePoint now, const ReceivedEmission& emission) 
   const TimePoint play_time = scheduler_.ScheduleMix(now, emission);
   observer_.PlayMix({play_time, emission.mixer_id, emission.fencing_token, emission.mix_sequence,
                      mix.slot_count * kSlotDuration, mix.starts_spurt, mix.payload});
+  outage_reporter_.ObservePlayedMix(emission);
   monitor_.ObserveMix(emission, play_time);
-}
-
-void MixReceiver::ReportOutage(TimePoint end) {
-  const TimePoint start =
-      std::clamp(accounted_time_ - kOutageLookBack, end - kMaxOutageNotice, end);
-  observer_.OnNotice({NoticeReason::kIncomplete, start, end + kFrameDuration});
 }
 
 }  // namespace localemix

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "client/outage_reporter.h"
 #include "client/playout_scheduler.h"
 #include "client/reorder_buffer.h"
 #include "client/speaker_monitor.h"
@@ -21,24 +22,20 @@ class MixReceiver {
   TimePoint Poll(TimePoint now);
 
   ReorderBuffer& GetReorderBuffer() { return reorder_buffer_; }
+  OutageReporter& GetOutageReporter() { return outage_reporter_; }
   const PlayoutScheduler& GetScheduler() const { return scheduler_; }
   uint32_t GetOverBudgetCount() const { return monitor_.GetOverBudgetCount(); }
-  // No frame captured after this time has been received in a mix.
-  TimePoint GetWatermark() const { return watermark_; }
 
  private:
   void PlayEmission(TimePoint now, const ReceivedEmission& emission);
-  void ReportOutage(TimePoint end);
 
   ClientObserver& observer_;
   ReorderBuffer reorder_buffer_;
   PlayoutScheduler scheduler_;
   SpeakerMonitor monitor_;
+  OutageReporter outage_reporter_;
   uint32_t newest_token_ = 0;
-  TimePoint accounted_time_ = kDistantPast;  // Of the last emission without a pending loss.
-  TimePoint newest_start_ = kDistantPast;    // Of any emission, on the local clock.
-  TimePoint token_time_{};                   // The first arrival under `newest_token_`.
-  TimePoint watermark_ = kDistantPast;
+  TimePoint token_time_{};  // The first arrival under `newest_token_`.
 };
 
 }  // namespace localemix

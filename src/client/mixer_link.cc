@@ -8,6 +8,8 @@ namespace localemix {
 namespace {
 
 constexpr Duration kIdleInterval = 250ms;  // Between the packets of a standby or second uplink.
+// With more jitter, so few packets would give too inaccurate a clock offset to date notices.
+constexpr Duration kMaxIdleJitter = 12ms;
 constexpr Duration kHelloInterval = 100ms;
 constexpr Duration kMaxReplyDelay = 50ms;  // A mixer answers any uplink packet within this time.
 constexpr Duration kResponseTimeout = 100ms;
@@ -84,7 +86,8 @@ TimePoint MixerLink::GetSendTime() const {
   if (has_urgent_change_) return kDistantPast;
   if (!IsAttached()) return send_time_ + kHelloInterval;
   TimePoint time = send_time_ + kKeepaliveInterval;
-  if (role_ != AttachmentRole::kListener) {
+  const bool is_steady = clock_.GetLatestRoundTrip() < clock_.GetRoundTrip() + kMaxIdleJitter;
+  if (role_ != AttachmentRole::kListener && is_steady) {
     // An idle link speeds up while an answer is overdue, to tell one loss from a failure.
     time = std::clamp(unanswered_time_ + GetRoundTrip() + kMaxReplyDelay, time,
                       send_time_ + kIdleInterval);
@@ -156,11 +159,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
     return false;
   }
   CountLoss(arrival, PeekPacketHeader(datagram)->packet_number);
-  if (downlink.timing.stamp > clock_.GetNewestStamp()) {
-    readiness_ = downlink.readiness;
-    latest_round_trip_ = std::min(
-        arrival - downlink.timing.echoed_stamp - downlink.timing.hold_time, kMaxLeaseDuration);
-  }
+  if (downlink.timing.stamp > clock_.GetNewestStamp()) readiness_ = downlink.readiness;
   clock_.ReceiveTiming(arrival, downlink.timing);
   if (clock_.GetNewestEcho() >= unanswered_time_) {
     // With more packets in flight, the next one left within a keepalive interval of the echoed one.

@@ -20,8 +20,6 @@ class MixerLink {
   AttachmentId GetAttachmentId() const { return attachment_id_; }
   const ClockSync& GetClock() const { return clock_; }
   Duration GetRoundTrip() const;
-  // Of the newest packet. GetRoundTrip needs up to 2 s to follow an increase.
-  Duration GetLatestRoundTrip() const { return latest_round_trip_; }
   bool IsReady() const {
     return readiness_ && readiness_->IsReady() && clock_.GetNewestEcho() >= role_time_;
   }
@@ -67,7 +65,7 @@ class MixerLink {
   ConnectionId connection_id_;
   AttachmentRole role_ = AttachmentRole::kIngress;
   std::optional<Readiness> readiness_;
-  Duration latest_round_trip_{};
+
   bool has_urgent_change_ = true;
   bool has_new_voice_ = false;
   uint8_t state_count_ = 0;

@@ -77,6 +77,7 @@ struct Attachment {
   TimePoint reply_time = kDistantFuture;
   RateLimiter packet_limiter{4ms, 500};
   RateLimiter voice_limiter{15ms, 100};
+  RateLimiter query_limiter{500ms, 8};
   PoseVerifier pose_verifier;
   TimePoint pose_stamp =
       kDistantPast;  // Of the packet with the newest pose, on the client's clock.

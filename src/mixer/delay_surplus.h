@@ -16,7 +16,7 @@ class DelaySurplus {
       const int surplus = highest_delays.GetDelay(site) - lowest_.GetDelays().GetDelay(site);
       Peak& peak = peaks_[index];
       if (surplus >= peak.surplus || now >= peak.expiry)
-        peak = {std::max(surplus, 0), now + kHoldTime};
+        peak = {surplus > kMaxJitter ? surplus : 0, now + kHoldTime};
     }
   }
 
@@ -31,6 +31,7 @@ class DelaySurplus {
  private:
   // A client probes each site again within this time.
   static constexpr Duration kHoldTime = 6s;
+  static constexpr int kMaxJitter = ToCompactDelay(4ms);
 
   struct Peak {
     int surplus = 0;  // In the unit of CompactDelay.

@@ -20,8 +20,7 @@ Readiness GetReadiness(const MixerContext& context, const Attachment& attachment
   const MixerStatus& status = context.status;
   const bool is_ready = attachment.IsAdmitted() && !status.is_draining && !status.is_isolated &&
                         context.now >= attachment.emission.subscribed_time + kWarmUpTime;
-  return Readiness::Pack(is_ready, context.roster.HasRecentFailure(context.now),
-                         context.network.GetPartitionSiteCount());
+  return Readiness::Pack(is_ready, context.network.GetPartitionSiteCount());
 }
 
 void SendPackets(std::span<PendingDownlink> packets, DatagramSink& sink) {

@@ -77,7 +77,7 @@ void LeaseManager::HandleTeleport(Attachment& attachment) const {
   EmissionState& state = attachment.emission;
   const TimePoint now = context_.now;
   const TimePoint teleport_time = now - attachment.link.GetClock().GetRoundTrip() / 2;
-  context_.engine.BeginTeleport(attachment.index);
+  context_.engine.BeginTeleport(teleport_time, attachment.index);
   state.subscribed_time = kDistantFuture;
   state.arrival = {now, teleport_time};
   // Covers the frames that were on their way to the old position.

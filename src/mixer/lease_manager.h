@@ -13,6 +13,7 @@ class LeaseManager {
   void ApplyRelease(Attachment& attachment, const Release& release);
 
   // The mix is incomplete until the subscription at the new position is acknowledged.
+  // Call before the engine gets the new pose.
   void HandleTeleport(Attachment& attachment) const;
 
   // Starts or stops mixing, and reports an incomplete mix.

@@ -168,8 +168,8 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     context_.status.is_isolated = context_.network.IsIsolated();
     context_.status.is_overloaded = context_.engine.IsOverloaded();
 
-    for (const NodeId peer : context_.roster.UpdateMixers(
-             context_.now, context_.follower.GetMembers(), context_.network)) {
+    for (const NodeId peer :
+         context_.roster.UpdateMixers(context_.follower.GetMembers(), context_.network)) {
       admission_.GetLogins().SendAllLogins(peer);
     }
     ingress_selector_.SetSiteMatrix(context_.now, context_.network.GetSiteMatrix());

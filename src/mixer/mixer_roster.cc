@@ -6,7 +6,7 @@
 
 namespace localemix {
 
-std::vector<NodeId> MixerRoster::UpdateMixers(TimePoint now, std::span<const Member> members,
+std::vector<NodeId> MixerRoster::UpdateMixers(std::span<const Member> members,
                                               const PeerNetwork& network) {
   SiteMixers available;
   std::vector<NodeId> reachable;
@@ -22,9 +22,6 @@ std::vector<NodeId> MixerRoster::UpdateMixers(TimePoint now, std::span<const Mem
     available_ = std::move(available);
     ++version_;
   }
-  if (reachable.size() > reachable_.size()) failure_time_ = kDistantPast;
-  if (!std::includes(reachable.begin(), reachable.end(), reachable_.begin(), reachable_.end()))
-    failure_time_ = now;
   std::vector<NodeId> recovered;
   std::set_difference(reachable.begin(), reachable.end(), reachable_.begin(), reachable_.end(),
                       std::back_inserter(recovered));

@@ -13,13 +13,10 @@ namespace localemix {
 class MixerRoster {
  public:
   // Returns the mixers that have become reachable since the last call.
-  std::vector<NodeId> UpdateMixers(TimePoint now, std::span<const Member> members,
-                                   const PeerNetwork& network);
+  std::vector<NodeId> UpdateMixers(std::span<const Member> members, const PeerNetwork& network);
 
   // Changes whenever the available mixers do.
   uint32_t GetVersion() const { return version_; }
-  // True until the voice that a failed mixer lost has been reported to listeners.
-  bool HasRecentFailure(TimePoint now) const { return now < failure_time_ + 500ms; }
   SiteMask GetAvailableSites() const { return available_sites_; }
   const MixerEndpoint* FindMixer(SiteId site, NodeId id) const;
   // An available mixer of `site` other than `excluded`. Players spread evenly, and a player's
@@ -33,7 +30,6 @@ class MixerRoster {
   std::vector<NodeId> reachable_;  // Sorted.
   SiteMask available_sites_ = 0;
   uint32_t version_ = 0;
-  TimePoint failure_time_ = kDistantPast;
 };
 
 }  // namespace localemix

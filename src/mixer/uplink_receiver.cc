@@ -224,8 +224,8 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const SignedState& me
   if (state->version <= attachment.state.version) return;
   PublishDeparture(attachment);
   attachment.SetState(context_.now, context_.GetUnixTime(), *state);
-  PropagatePose(attachment);
   leases_.HandleTeleport(attachment);
+  PropagatePose(attachment);
   attachment.planning.relocate_time = attachment.planning.review_time = attachment.report_time =
       kDistantPast;
 }
@@ -272,6 +272,14 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const SpurtEnd& messa
   record.capture_time =
       std::min(attachment.link.GetClock().ToLocalTime(message.capture_time), context_.now);
   context_.router.PublishSpurtRecord(record);
+}
+
+void UplinkReceiver::HandleMessage(Attachment& attachment, LossQuery message) {
+  if (!attachment.emission.is_mixing || !attachment.query_limiter.AdmitEvent(context_.now)) return;
+  const ClockSync& clock = attachment.link.GetClock();
+  message.start = clock.ToLocalTime(message.start);
+  message.end = clock.ToLocalTime(message.end);
+  context_.engine.AnswerLossQuery(attachment.index, message);
 }
 
 }  // namespace localemix

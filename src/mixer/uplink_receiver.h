@@ -43,6 +43,7 @@ class UplinkReceiver {
   void HandleMessage(Attachment& attachment, const HandoverOffer& message);
   void HandleMessage(Attachment& attachment, const Release& message);
   void HandleMessage(Attachment& attachment, const SpurtEnd& message);
+  void HandleMessage(Attachment& attachment, LossQuery message);
 
   MixerContext& context_;
   LeaseManager& leases_;

@@ -22,7 +22,7 @@ bool NeedsCursor(const MixContext& context, const MixListener& listener, const B
   };
   // The successor's estimate of a capture time differs from this mixer's.
   return frame.capture_time > watermark - kFrameDuration &&
-         (is_near(listener.pose) || (listener.departure_pose.time > watermark - kMaxTransitTime &&
+         (is_near(listener.pose) || (listener.teleport_time > watermark - kMaxTransitTime &&
                                      is_near(listener.departure_pose)));
 }
 
@@ -126,9 +126,11 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
     return filter.GetPoint();
   }
 
-  ResumePoint point{
-      std::max({now - kAccountingPeriod, std::min(listener.listening_since, now - kMaxTransitTime),
-                filter.GetPoint().watermark})};
+  // Cursors cover only the listener's last two positions.
+  const TimePoint uncovered_time = std::min(listener.previous_teleport_time + kMaxTransitTime, now);
+  ResumePoint point{std::max({uncovered_time, now - kAccountingPeriod,
+                              std::min(listener.listening_since, now - kMaxTransitTime),
+                              filter.GetPoint().watermark})};
   std::vector<SpeakerCursor>& cursors = point.cursors;
   if (filter.GetHorizon() > point.watermark) cursors = filter.GetPoint().cursors;
   for (const PastSpurt& spurt : context.speakers.GetPastSpurts()) {

@@ -31,6 +31,8 @@ struct MixListener {
   // These two are those of its last mix, from which the next one ramps.
   VerifiedPose mixed_pose;
   float cue_radius = 0;
+  TimePoint teleport_time = kDistantPast;
+  TimePoint previous_teleport_time = kDistantPast;
   VerifiedPose departure_pose{.time = kDistantPast};  // The last one before its latest teleport.
   // It was not subscribed here before this time, so the start of an earlier spurt is not missing.
   TimePoint arrival_time = kDistantPast;

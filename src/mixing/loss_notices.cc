@@ -17,6 +17,28 @@ void BroadcastLoss(const MixContext& context, const ListenerScheduler& scheduler
   });
 }
 
+void AnswerLossQuery(const MixContext& context, const MixListener& listener,
+                     const LossQuery& query) {
+  const auto report_spurt = [&](const Speaker& speaker, const BufferedFrame& last_frame) {
+    const Delivery delivery{listener, speaker, last_frame};
+    const auto get_time_after = [&](CompactDelay age) {
+      return std::max(query.start, query.end - FromCompactDelay(age) + kFrameDuration / 2);
+    };
+    TimePoint start = query.start;
+    for (const LossQuery::HeardSpeaker& heard : query.heard_speakers) {
+      if (heard.speaker_id != speaker.id) continue;
+      ReportSpurtPart(context, delivery, get_time_after(heard.age_before_gap),
+                      get_time_after(heard.age_after_gap) - kFrameDuration);
+      start = get_time_after(heard.newest_age);
+    }
+    ReportSpurtPart(context, delivery, start, query.end);
+  };
+  for (const PastSpurt& spurt : context.speakers.GetPastSpurts())
+    report_spurt(*spurt.speaker, spurt.last_frame);
+  for (const Speaker* speaker : context.speakers.GetActiveSpeakers())
+    report_spurt(*speaker, speaker->buffer.GetLastReleased());
+}
+
 void BroadcastGap(const MixContext& context, const ListenerScheduler& scheduler,
                   const Speaker& speaker) {
   const BufferedFrame& frame = speaker.buffer.GetLastReleased();

@@ -10,6 +10,9 @@ namespace localemix {
 void BroadcastLoss(const MixContext& context, const ListenerScheduler& scheduler,
                    const Speaker& speaker, const BufferedFrame& frame, int lost_count);
 
+void AnswerLossQuery(const MixContext& context, const MixListener& listener,
+                     const LossQuery& query);
+
 // Reports a gap before the speaker's last released frame to those who have left the range since.
 void BroadcastGap(const MixContext& context, const ListenerScheduler& scheduler,
                   const Speaker& speaker);

@@ -109,9 +109,10 @@ class MixEngine::Impl {
     }
   }
 
-  void BeginTeleport(ListenerIndex index) {
+  void BeginTeleport(TimePoint teleport_time, ListenerIndex index) {
     MixListener& listener = GetListener(index);
     listener.departure_pose = listener.pose;
+    listener.previous_teleport_time = std::exchange(listener.teleport_time, teleport_time);
     listener.arrival_time = kDistantFuture;
   }
 
@@ -154,6 +155,10 @@ class MixEngine::Impl {
     ResumePoint point = MakeResumePoint(context_, listener, now);
     Deactivate(listener);
     return point;
+  }
+
+  void AnswerLossQuery(ListenerIndex index, const LossQuery& query) const {
+    localemix::AnswerLossQuery(context_, GetListener(index), query);
   }
 
   TimePoint GetLastVoiceTime(ListenerIndex index) const {
@@ -367,7 +372,9 @@ void MixEngine::SetListenerPose(ListenerIndex listener, const VerifiedPose& pose
   impl_->SetListenerPose(listener, pose);
 }
 
-void MixEngine::BeginTeleport(ListenerIndex listener) { impl_->BeginTeleport(listener); }
+void MixEngine::BeginTeleport(TimePoint teleport_time, ListenerIndex listener) {
+  impl_->BeginTeleport(teleport_time, listener);
+}
 
 void MixEngine::EndTeleport(TimePoint now, ListenerIndex listener) {
   impl_->EndTeleport(now, listener);
@@ -392,6 +399,10 @@ void MixEngine::PauseMixing(ListenerIndex listener) { impl_->PauseMixing(listene
 
 void MixEngine::ResumeMixing(TimePoint now, ListenerIndex listener, Duration max_backlog) {
   impl_->ResumeMixing(now, listener, max_backlog);
+}
+
+void MixEngine::AnswerLossQuery(ListenerIndex listener, const LossQuery& query) {
+  impl_->AnswerLossQuery(listener, query);
 }
 
 TimePoint MixEngine::GetLastVoiceTime(ListenerIndex listener) const {

@@ -92,8 +92,8 @@ class MixEngine {
   // Ignores a pose with a NaN or infinite field.
   void SetListenerPose(ListenerIndex listener, const VerifiedPose& pose);
   // The caller reports the mix as incomplete from one of these calls to the other, so the engine
-  // does not report the start of a spurt that precedes the second.
-  void BeginTeleport(ListenerIndex listener);
+  // does not report the start of a spurt that precedes the second. The first precedes the new pose.
+  void BeginTeleport(TimePoint teleport_time, ListenerIndex listener);
   void EndTeleport(TimePoint now, ListenerIndex listener);
   void RemoveListener(ListenerIndex listener);
   // Speeds up a following SetListenerPose. Accepts any index.
@@ -111,6 +111,8 @@ class MixEngine {
   void PauseMixing(ListenerIndex listener);
   // As StartMixing, from where PauseMixing stopped, and with the same encoder.
   void ResumeMixing(TimePoint now, ListenerIndex listener, Duration max_backlog);
+  // The times of `query` are on the local clock.
+  void AnswerLossQuery(ListenerIndex listener, const LossQuery& query);
   // When the listener's last mix ends, or kDistantPast.
   TimePoint GetLastVoiceTime(ListenerIndex listener) const;
 

@@ -20,14 +20,29 @@ void EmitNotice(const MixContext& context, const Delivery& delivery, NoticeReaso
   context.output.EmitNotice(delivery.listener.index, {reason, start, end, delivery.speaker.id});
 }
 
+// A listener is owed a frame only if the pair stays in range until then.
+TimePoint GetDeliveryDeadline(const Delivery& delivery, TimePoint capture_time) {
+  const Duration route = delivery.listener.FindBestRoute(delivery.speaker);
+  const bool is_measured = route < FromCompactDelay(kUnreachable);
+  return capture_time + kDeliveryAllowance + (is_measured ? route : Duration{}) - kRouteError;
+}
+
+// False for a pair that travels along the edge of the range, whose frames may go either way.
+bool WasInRangeUntilDeadline(const MixContext& context, const Delivery& delivery) {
+  const auto& [listener, speaker, frame] = delivery;
+  const Vector3 position = ExtrapolatePosition(
+      listener.pose,
+      std::min(listener.pose.time, GetDeliveryDeadline(delivery, frame.capture_time)));
+  const Vector3 earlier = ExtrapolatePosition(frame.pose, frame.capture_time - kMaxPositionAge / 2);
+  return std::max(GetLength(frame.pose.pose.position - position), GetLength(earlier - position)) <=
+         context.world.hearing_range;
+}
+
 // Reports the frames captured from `start` to `end`, if the pair can have been in range until a
 // frame on its best route was heard.
 void ReportLate(const MixContext& context, const Delivery& delivery, TimePoint start,
                 TimePoint end) {
-  const Duration best_route = delivery.listener.FindBestRoute(delivery.speaker);
-  const bool is_measured = best_route < FromCompactDelay(kUnreachable);
-  const TimePoint deadline =
-      start + kDeliveryAllowance + (is_measured ? best_route : Duration{}) - kRouteError;
+  const TimePoint deadline = GetDeliveryDeadline(delivery, start);
   const VerifiedPose& speaker_pose = GetSpeakerPose(context, delivery);
   const VerifiedPose& listener_pose = delivery.listener.pose;
   const float margin = GetMaxTravel(speaker_pose, speaker_pose.time - deadline) +
@@ -41,9 +56,12 @@ void ReportLate(const MixContext& context, const Delivery& delivery, TimePoint s
 // the listener.
 int64_t CountOwedFrames(const Delivery& delivery, int count, int offset) {
   const auto& [listener, speaker, frame] = delivery;
-  const bool starts_spurt = count + offset > frame.spurt_index;
-  const TimePoint since =
-      std::max(listener.listening_since, starts_spurt ? listener.arrival_time : kDistantPast);
+  // Such frames may be missing only because the subscription of a teleport had not begun.
+  const bool may_precede_subscription =
+      count + offset > frame.spurt_index ||
+      frame.capture_time - (count + offset - 1) * kFrameDuration > listener.teleport_time;
+  const TimePoint since = std::max(listener.listening_since,
+                                   may_precede_subscription ? listener.arrival_time : kDistantPast);
   return std::min<int64_t>({count + offset, listener.resume_filter.CountNewFrames(speaker, frame),
                             (frame.capture_time + kFrameDuration - since) / kFrameDuration}) -
          offset;
@@ -96,6 +114,18 @@ void ReportLoss(const MixContext& context, const Delivery& delivery, int lost_co
                    delivery.frame.capture_time);
 }
 
+void ReportSpurtPart(const MixContext& context, const Delivery& delivery, TimePoint start,
+                     TimePoint end) {
+  const BufferedFrame& frame = delivery.frame;
+  if (frame.capture_time < start) return;
+  const auto first_offset =
+      std::min<int64_t>((frame.capture_time - start) / kFrameDuration, frame.spurt_index);
+  const auto last_offset =
+      std::max<int64_t>((frame.capture_time - end + kFrameDuration - 1us) / kFrameDuration, 0);
+  ReportPastFrames(context, delivery, first_offset - last_offset + 1,
+                   frame.capture_time - last_offset * kFrameDuration);
+}
+
 void ReportDrop(const MixContext& context, const Delivery& delivery) {
   if (delivery.listener.GetVolume(delivery.speaker, delivery.frame) == 0) return;
   ReportLate(context, delivery, delivery.frame.capture_time, delivery.frame.capture_time);
@@ -106,13 +136,14 @@ void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {
   const VerifiedPose& listener_pose = delivery.listener.pose;
   const VerifiedPose& speaker_pose = GetSpeakerPose(context, delivery);
   const TimePoint capture_time = delivery.frame.capture_time;
-  const bool is_stale = context.now - std::min(listener_pose.time, speaker_pose.time) > kStaleAge;
+  const bool is_stale =
+      context.now - std::min(listener_pose.time, delivery.frame.pose.time) > kStaleAge;
   // A listener whose position was already stale at the capture may have entered the range unseen.
   const float range = context.world.hearing_range + GetStaleMargin(listener_pose, capture_time);
   if (is_stale && IsWithinDistance(speaker_pose, listener_pose, range)) {
     EmitNotice(context, delivery, NoticeReason::kStalePosition, capture_time, capture_time);
-  } else {
-    ReportDrop(context, delivery);
+  } else if (WasInRangeUntilDeadline(context, delivery)) {
+    EmitNotice(context, delivery, NoticeReason::kLate, capture_time, capture_time);
   }
 }
 

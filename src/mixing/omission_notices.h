@@ -24,6 +24,10 @@ void ReportGap(const MixContext& context, const Delivery& delivery, int missing_
 void ReportGapBeyondReach(const MixContext& context, const Delivery& delivery);
 // Reports `lost_count` frames that end with the delivered one, none of which is buffered.
 void ReportLoss(const MixContext& context, const Delivery& delivery, int lost_count);
+// Reports the frames of the delivered one's spurt, up to it, that were captured from `start` to
+// `end`.
+void ReportSpurtPart(const MixContext& context, const Delivery& delivery, TimePoint start,
+                     TimePoint end);
 // Reports that the frame itself is in no mix.
 void ReportDrop(const MixContext& context, const Delivery& delivery);
 // Reports a frame that the range check has excluded, if a stale position or its delay is the cause.

@@ -14,7 +14,7 @@ constexpr int kSweepsPerTimeout = 4;
 VoiceFrame CorrectTimes(CaptureClock& clock, VoiceFrame frame) {
   const Duration correction = clock.AddVote(frame);
   frame.capture_time += correction;
-  frame.pose.time += std::min(correction, 0us);  // In doubt, a pose is the older one.
+  frame.pose.time += correction;
   return frame;
 }
 

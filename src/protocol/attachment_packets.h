@@ -89,16 +89,13 @@ struct Emission {
 
 // What a client needs to know of a mixer's state for handovers and failovers, in one byte.
 struct Readiness {
-  static constexpr Readiness Pack(bool is_ready, bool has_pending_loss, int partition_site_count) {
-    return {static_cast<uint8_t>((is_ready ? 1 : 0) | (has_pending_loss ? 2 : 0) |
-                                 partition_site_count << 2)};
+  static constexpr Readiness Pack(bool is_ready, int partition_site_count) {
+    return {static_cast<uint8_t>((is_ready ? 1 : 0) | partition_site_count << 1)};
   }
   // Subscribed, so that a mix would be complete.
   bool IsReady() const { return (bits & 1) != 0; }
-  // Another mixer has just failed, so notices of lost voice may still follow.
-  bool HasPendingLoss() const { return (bits & 2) != 0; }
   // The number of sites that an isolated mixer reaches, its own included. 0 if it is not isolated.
-  int GetPartitionSiteCount() const { return bits >> 2; }
+  int GetPartitionSiteCount() const { return bits >> 1; }
 
   uint8_t bits = 0;
   LOCALEMIX_FIELDS(bits)

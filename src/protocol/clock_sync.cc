@@ -51,7 +51,8 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
   current_ = current_.Intersect(sample);
   ++sample_count_;
   UpdateEstimates(arrival, sample);
-  const Duration excess = std::max(sample.upper - sample.lower - round_trip_, 0us);
+  latest_round_trip_ = sample.upper - sample.lower;
+  const Duration excess = std::max(latest_round_trip_ - round_trip_, 0us);
   jitter_ += std::min(excess - jitter_, kMaxJitterStep) / 32;
 }
 

@@ -26,7 +26,9 @@ class ClockSync {
   bool IsSynchronized() const { return sample_count_ > 0; }
   // The minimum over the last one to two seconds, or the last few exchanges on a quiet link.
   Duration GetRoundTrip() const { return round_trip_; }
-  // The mean excess of a round trip over that minimum.
+  // Of the last packet, so it shows an increase at once.
+  Duration GetLatestRoundTrip() const { return latest_round_trip_; }
+  // The mean excess of a round trip over the minimum.
   Duration GetJitter() const { return jitter_; }
   TimePoint ToLocalTime(TimePoint remote_time) const { return remote_time - offset_; }
   TimePoint ToRemoteTime(TimePoint local_time) const { return local_time + offset_; }
@@ -62,6 +64,7 @@ class ClockSync {
   OffsetBounds previous_;
   Duration offset_{};  // Remote clock minus local clock.
   Duration round_trip_{};
+  Duration latest_round_trip_{};
   Duration jitter_{};
   int sample_count_ = 0;  // In the current window.
   bool has_second_exchange_ = false;

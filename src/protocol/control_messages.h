@@ -91,7 +91,7 @@ struct SpurtEnd {
 };
 
 using ClientMessage = std::variant<SignedState, SpeakerVolume, BlockChange, PreferencesComplete,
-                                   ClientReport, HandoverOffer, Release, SpurtEnd>;
+                                   ClientReport, HandoverOffer, Release, SpurtEnd, LossQuery>;
 
 // One mixer of each site, to probe and to fall back on.
 struct Directory {

@@ -139,6 +139,25 @@ struct ResumePoint {
   LOCALEMIX_FIELDS(watermark, cursors, spurt_ends)
 };
 
+// After a failover: the capture times that the failed mixer may not have accounted for, and how far
+// the client has heard each speaker. The new lease holder reports the other frames as late.
+struct LossQuery {
+  // Ages are from a capture until `end`.
+  struct HeardSpeaker {
+    PlayerId speaker_id{};
+    CompactDelay newest_age = 0;
+    // Of the frames on both sides of its last gap, whose notice may have been lost.
+    CompactDelay age_after_gap = 0;
+    CompactDelay age_before_gap = 0;
+    LOCALEMIX_FIELDS(speaker_id, newest_age, age_after_gap, age_before_gap)
+  };
+
+  TimePoint start{};
+  TimePoint end{};
+  BoundedVector<HeardSpeaker, kMaxUncrowdedVoices> heard_speakers;
+  LOCALEMIX_FIELDS(start, end, heard_speakers)
+};
+
 struct SpeakerVolume {
   PlayerId speaker_id{};
   float volume = 1;  // Linear, from 0 (muted) to kMaxSpeakerVolume.

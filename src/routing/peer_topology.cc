@@ -127,7 +127,7 @@ SiteDelays PeerTopology::MeasureHighestDelays() const {
     const PathMonitor& path = link->GetHealth().GetDirectPath();
     CompactDelay& delay = highest.delays[ToInteger(peer.site)];
     if (path.IsWorking())
-      delay = std::max(delay, ToCompactDelay(path.GetClock().GetRoundTrip() / 2));
+      delay = std::max(delay, ToCompactDelay(path.GetClock().GetLatestRoundTrip() / 2));
   }
   return highest;
 }

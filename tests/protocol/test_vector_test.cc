@@ -81,7 +81,7 @@ TEST_F(TestVectorTest, Downlink) {
   const Mix mix{.slot_count = 8, .speakers = {{PlayerId{5}, 300, 40, 20}}, .payload = payload};
   const Downlink downlink{.timing = {TimePoint{6ms}, TimePoint{2ms}, 10us},
                           .epoch = Epoch{3},
-                          .readiness = Readiness::Pack(true, false, 0),
+                          .readiness = Readiness::Pack(true, 0),
                           .emission = Emission{.fencing_token = 1, .mix = mix},
                           .control = {.acknowledged_count = 1, .messages = messages}};
   ExpectVector("downlink_body", Serialize(downlink));

@@ -1,0 +1,72 @@
+#include "client/outage_reporter.h"
+
+#include <algorithm>
+
+namespace localemix {
+namespace {
+
+// From the capture of a frame until its loss is reported, if another fault has lost it.
+constexpr Duration kQueryLookBack = 1200ms;
+// A crowd has too many speakers for a query, so this much before the outage is incomplete too.
+constexpr Duration kCrowdLookBack = 600ms;
+// By then the speakers have failed over too, and their spurt records have arrived.
+constexpr Duration kQueryRepeatDelay = 800ms;
+// A longer outage is reported as ConnectionState::kReconnecting.
+constexpr Duration kMaxOutageNotice = 1900ms;
+
+}  // namespace
+
+void OutageReporter::ObserveEmission(const ReceivedEmission& emission) {
+  newest_start_ = std::max(newest_start_, emission.local_start);
+  lease_start_ = std::min(lease_start_, emission.local_start);
+}
+
+void OutageReporter::ObservePlayedMix(const ReceivedEmission& emission) {
+  if (emission.mix->IsCrowded()) {
+    crowded_time_ = newest_start_;
+    return;
+  }
+  std::erase_if(heard_speakers_, [&](const auto& heard) {
+    return newest_start_ - heard.newest > kQueryLookBack + kFrameDuration;
+  });
+  for (const SpeakerSummary& summary : emission.mix->speakers)
+    ObserveFrame(summary.speaker_id, emission.local_start - FromCompactDelay(summary.age));
+}
+
+void OutageReporter::ObserveFrame(PlayerId speaker_id, TimePoint capture_time) {
+  const auto heard =
+      std::find_if(heard_speakers_.begin(), heard_speakers_.end(),
+                   [&](const auto& other) { return other.speaker_id == speaker_id; });
+  if (heard != heard_speakers_.end()) {
+    if (capture_time - heard->newest > kFrameDuration * 3 / 2)
+      *heard = {speaker_id, capture_time, capture_time, heard->newest};
+    heard->newest = std::max(heard->newest, capture_time);
+  } else if (heard_speakers_.size() < kMaxUncrowdedVoices) {
+    heard_speakers_.push_back({speaker_id, capture_time, capture_time});
+  } else {
+    crowded_time_ = newest_start_;
+  }
+}
+
+void OutageReporter::ReportOutage(TimePoint now, TimePoint end) {
+  LossQuery query{std::max(newest_start_ - kQueryLookBack, std::exchange(lease_start_, end)),
+                  newest_start_};
+  const bool is_crowded = crowded_time_ >= query.start;
+  const TimePoint start = newest_start_ - (is_crowded ? kCrowdLookBack : kNoticeTimeTolerance);
+  observer_.OnNotice({NoticeReason::kIncomplete, std::clamp(start, end - kMaxOutageNotice, end),
+                      end + kFrameDuration});
+  if (is_crowded) return;
+  for (const HeardSpeaker& heard : heard_speakers_) {
+    query.heard_speakers.push_back({heard.speaker_id, ToCompactDelay(query.end - heard.newest),
+                                    ToCompactDelay(query.end - heard.after_gap),
+                                    ToCompactDelay(query.end - heard.before_gap)});
+  }
+  for (const TimePoint due_time : {now, now + kQueryRepeatDelay}) queries_.emplace(due_time, query);
+}
+
+std::optional<LossQuery> OutageReporter::TakeQuery(TimePoint now) {
+  if (queries_.empty() || now < queries_.begin()->first) return std::nullopt;
+  return queries_.extract(queries_.begin()).mapped();
+}
+
+}  // namespace localemix

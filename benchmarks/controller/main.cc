@@ -25,7 +25,8 @@ constexpr size_t kRequestCount = 21;
 
 struct Options {
   ScenarioConfig scenario{.player_count = 200'000};
-  ClusterOptions cluster{.control_sites = {"Washington"}, .mixers_per_site = 10, .capacity = 6400};
+  ClusterOptions cluster{
+      .control_sites = {"Washington"}, .mixers_per_site = 10, .threads_per_mixer = 16};
   int seconds = 30;
   std::filesystem::path state_directory;
 };

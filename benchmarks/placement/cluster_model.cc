@@ -7,7 +7,7 @@ namespace {
 
 // As in the mixer.
 constexpr Duration kShardDwellTime = 2s;
-constexpr Duration kSilenceTimeout = 2s;
+constexpr Duration kSilenceTimeout = 10s;
 
 SiteDelays GetSiteDelays(const LatencyMatrix& matrix, std::span<const size_t> site_cities,
                          size_t city, Duration access_delay) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mixer/ingress_selector.h"
+#include "placement/load_model.h"
 #include "placement/placer.h"
 #include "placement/route_model.h"
 #include "workload/geography.h"
@@ -11,7 +12,7 @@ namespace localemix {
 struct ClusterModelConfig {
   std::vector<std::string> site_names = GetDefaultSiteNames();
   size_t mixers_per_site = 10;
-  uint32_t mixer_capacity = 6400;
+  uint32_t mixer_capacity = GetDefaultCapacity(16);
   Policy policy = Policy::kDeadline;
   DeadlineConfig deadline;
   bool uses_overrides = true;  // If false, the solver's overrides are discarded.

@@ -162,7 +162,9 @@ class Evaluator {
     tally.frame_count += kFramesPerStep;
     tally.best_route = std::max(tally.best_route, best_route);
     tally.late_sites |= ~timely_sites;
-    tally.weighted_excess += (route - best_route) * kFramesPerStep;
+    if (tally.excesses.empty() || tally.excesses.back().first != route - best_route)
+      tally.excesses.emplace_back(route - best_route, 0);
+    tally.excesses.back().second += kFramesPerStep;
   }
 
   void CountListeners() {

@@ -39,6 +39,11 @@ void AddCostModelOptions(CLI::App& app, DeadlineConfig& config) {
                     "Longest route that never misses");
   AddDurationOption(app, "--late-route-ms", 1ms, config.late_route,
                     "Shortest route that always misses");
+  app.add_option("--unfair-weight", config.unfair_weight, "Cost of an unfair route");
+  AddDurationOption(app, "--fair-excess-ms", 1ms, config.fair_excess,
+                    "Largest excess that is never unfair");
+  AddDurationOption(app, "--unfair-excess-ms", 1ms, config.unfair_excess,
+                    "Smallest excess that is always unfair");
   AddDurationOption(app, "--return-seconds", 1s, config.return_interval,
                     "Interval of free returns");
   using LookaheadValues = std::vector<std::array<float, 3>>;

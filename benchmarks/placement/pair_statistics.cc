@@ -63,8 +63,9 @@ double ComputeExcessP99Ms(const std::vector<ListenerTallies>& listeners) {
   for (const ListenerTallies& pairs : listeners) {
     if (!pairs.empty()) tail_weight += 0.01;
     for (const auto& [speaker, pair] : pairs) {
-      samples.emplace_back(pair.weighted_excess / pair.frame_count,
-                           1 / static_cast<double>(pairs.size()));
+      for (const auto& [excess, frame_count] : pair.excesses)
+        samples.emplace_back(excess,
+                             frame_count / static_cast<double>(pair.frame_count * pairs.size()));
     }
   }
   std::sort(samples.rbegin(), samples.rend());

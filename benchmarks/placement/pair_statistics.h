@@ -12,10 +12,11 @@ namespace localemix {
 // What one listener heard of one speaker.
 struct PairTally {
   uint32_t frame_count = 0;
-  uint32_t late_count = 0;     // Frames over 150 ms.
-  Duration best_route{};       // The longest over time.
-  SiteMask late_sites = 0;     // Where the pair misses on its best route, at 40 ms of overhead.
-  Duration weighted_excess{};  // Route minus best route, summed over the frames.
+  uint32_t late_count = 0;  // Frames over 150 ms.
+  Duration best_route{};    // The longest over time.
+  SiteMask late_sites = 0;  // Where the pair misses on its best route, at 40 ms of overhead.
+  // Each value of route minus best route, with its frame count.
+  std::vector<std::pair<Duration, uint32_t>> excesses;
 };
 using ListenerTallies = absl::flat_hash_map<uint32_t, PairTally>;  // By speaker.
 

@@ -19,13 +19,17 @@ struct DeadlineConfig {
   std::vector<Lookahead> lookaheads = {{500ms, 3, 1}, {4s, 7, 0.8F}};
   // The probability that a pair misses its budget rises from 0 to 1 between these routes.
   Duration safe_route = 112ms;
-  Duration late_route = 117ms;
+  Duration late_route = 122ms;
   // A miss counts in full up to the first of these best routes, and in part up to the second.
   Duration feasible_route = 100500us;
   Duration marginal_route = 110500us;
   float marginal_weight = 0.07F;
   // The cost of 50 ms in excess of the best route. It grows with the square of the excess.
-  float fairness_weight = 0.55F;
+  float fairness_weight = 0.05F;
+  // The probability that a pair's route is unfair rises from 0 to 1 between these excesses.
+  Duration fair_excess = 38ms;
+  Duration unfair_excess = 46ms;
+  float unfair_weight = 0.45F;
   // Each listener also hears a virtual speaker with its own delays, which keeps a listener without
   // neighbours near home. Must be positive.
   float virtual_speaker_weight = 0.1F;

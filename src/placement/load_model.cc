@@ -8,7 +8,7 @@ namespace {
 // CPU microseconds for each 20 ms frame. docs/placement.md gives their source.
 constexpr float kConnectionCost = 25;  // A player's attachments, and the forwarding of its voice.
 constexpr float kMixCost = 90;         // Encoding and sending, in mixes of 10 ms.
-constexpr float kPairCost = 0.22F;
+constexpr float kPairCost = 0.05F;
 constexpr float kDecodeCost = 46;
 
 constexpr uint32_t kListenersPerThread = 200;

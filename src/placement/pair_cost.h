@@ -12,31 +12,51 @@ namespace localemix {
 class PairCostModel {
  public:
   explicit PairCostModel(const DeadlineConfig& config)
-      : safe_route_(static_cast<int16_t>(ToCompactDelay(config.safe_route))),
-        late_route_(static_cast<int16_t>(ToCompactDelay(config.late_route))),
+      : lateness_(config.safe_route, config.late_route),
+        unfairness_(config.fair_excess, config.unfair_excess),
         feasible_route_(static_cast<int16_t>(ToCompactDelay(config.feasible_route))),
         marginal_route_(static_cast<int16_t>(ToCompactDelay(config.marginal_route))),
-        miss_scales_{0, config.marginal_weight / static_cast<float>(late_route_ - safe_route_),
-                     1 / static_cast<float>(late_route_ - safe_route_)},
+        miss_weights_{0, config.marginal_weight, 1},
+        unfair_weight_(config.unfair_weight),
         excess_scale_(config.fairness_weight / (kReferenceExcess * kReferenceExcess)) {}
 
   // Routes are in kCompactDelayUnit. Branchless, so that a loop over sites vectorises.
   float GetCost(int16_t route, int16_t best_route) const {
-    const int lateness = std::min(std::max(route, safe_route_), late_route_) - safe_route_;
     const int grade = static_cast<int>(best_route <= feasible_route_) +
                       static_cast<int>(best_route <= marginal_route_);
-    const auto excess = static_cast<float>(route - best_route);
-    return static_cast<float>(lateness) * miss_scales_[grade] + excess * excess * excess_scale_;
+    const auto excess = static_cast<int16_t>(route - best_route);
+    return miss_weights_[grade] * lateness_.GetValue(route) +
+           unfair_weight_ * unfairness_.GetValue(excess) +
+           excess_scale_ * static_cast<float>(excess * excess);
   }
 
  private:
+  // Rises linearly from 0 to 1 between two delays.
+  class Ramp {
+   public:
+    Ramp(Duration start, Duration end)
+        : start_(static_cast<int16_t>(ToCompactDelay(start))),
+          end_(static_cast<int16_t>(ToCompactDelay(end))),
+          slope_(1 / static_cast<float>(end_ - start_)) {}
+
+    float GetValue(int16_t delay) const {
+      return slope_ * static_cast<float>(std::min(std::max(delay, start_), end_) - start_);
+    }
+
+   private:
+    int16_t start_;
+    int16_t end_;
+    float slope_;
+  };
+
   static constexpr float kReferenceExcess = ToCompactDelay(50ms);
 
-  int16_t safe_route_;
-  int16_t late_route_;
+  Ramp lateness_;
+  Ramp unfairness_;
   int16_t feasible_route_;
   int16_t marginal_route_;
-  std::array<float, 3> miss_scales_;  // For infeasible, marginal and feasible pairs.
+  std::array<float, 3> miss_weights_;  // For infeasible, marginal and feasible pairs.
+  float unfair_weight_;
   float excess_scale_;
 };
 

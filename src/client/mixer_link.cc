@@ -21,6 +21,7 @@ constexpr Duration kStateResendPeriod = 500ms;
 // it adds at most one slot of delay.
 constexpr Duration kLossMemory = 30s;
 constexpr Duration kRepeatDelay = 500us;
+constexpr float kHeavyLossRate = 0.02F;  // From this rate on, it is sent three times.
 constexpr float kInitialLossRate = 0.004F;
 constexpr float kLossSmoothing = 1.0F / 500;
 
@@ -100,6 +101,11 @@ void MixerLink::QueueVoice(TimePoint now, const UplinkVoice& voice) {
   has_new_voice_ = true;
 }
 
+int MixerLink::ChooseRepeatCount(TimePoint now) const {
+  if (now >= session_.loss_time + kLossMemory) return 0;
+  return loss_rate_ < kHeavyLossRate ? 1 : 2;
+}
+
 void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   has_urgent_change_ = false;
   send_time_ = std::max(now, send_time_ + 1us);
@@ -114,9 +120,9 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   uplink.timing = clock_.MakeTiming(send_time_);
   uplink.role = role_;
   uplink.voice = voice_.GetFrame(send_time_, clock_.GetNewestEcho());
-  const bool needs_repeat =
-      std::exchange(has_new_voice_, false) && now < session_.loss_time + kLossMemory;
-  repeat_time_ = needs_repeat ? now + kRepeatDelay : kDistantFuture;
+  repeat_count_ = std::exchange(has_new_voice_, false) ? ChooseRepeatCount(now)
+                                                       : std::max(repeat_count_ - 1, 0);
+  repeat_time_ = repeat_count_ > 0 ? now + kRepeatDelay : kDistantFuture;
   uplink.path_response = path_response_;
   uplink.state_count = state_count_;
   uplink.pose = session_.ExtrapolatePose(now);

@@ -59,6 +59,7 @@ class MixerLink {
   ControlChannel& GetControlChannel() { return control_; }
 
  private:
+  int ChooseRepeatCount(TimePoint now) const;
   void CountLoss(TimePoint arrival, uint64_t packet_number);
 
   ClientSession& session_;
@@ -77,6 +78,7 @@ class MixerLink {
   TimePoint state_time_ = kDistantPast;  // When the last signed state was queued.
 
   TimePoint repeat_time_ = kDistantFuture;
+  int repeat_count_ = 0;  // The remaining repeats of the newest voice frame.
   uint64_t next_packet_number_ = 0;
   ControlChannel control_;
   ClockSync clock_;

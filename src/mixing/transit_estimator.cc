@@ -6,6 +6,8 @@ namespace localemix {
 namespace {
 
 constexpr Duration kMaxSpread = 200ms;
+// The first bucket has no median to reject an outlier.
+constexpr Duration kMaxInitialSpread = 20ms;
 constexpr Duration kMinRouteChange = 2ms;
 constexpr int kSlowFramesPerRouteChange = 4;
 
@@ -49,7 +51,7 @@ void TransitEstimator::UpdateEstimate(size_t bucket_count) {
   floor_ = FindLowerMedian(minima_, bucket_count);
   // The median extremes of 8 uniform samples lie at 8.3% and 91.7% of the distribution's width.
   const Duration range = FindLowerMedian(maxima_, bucket_count) - floor_;
-  spread_ = std::min(range + range / 10, kMaxSpread);
+  spread_ = std::min(range + range / 10, bucket_count == 1 ? kMaxInitialSpread : kMaxSpread);
 }
 
 }  // namespace localemix

@@ -6,7 +6,8 @@
 namespace localemix {
 namespace {
 
-constexpr Duration kProbeInterval = 5s;
+// Leaves placement 2 s to use a link within 5 s of its becoming faster.
+constexpr Duration kProbeInterval = 2800ms;
 // After the first samples of a mixer, and after one that contradicts the estimate.
 constexpr Duration kConfirmationInterval = 100ms;
 constexpr Duration kProbeTimeout = 200ms;  // Beyond the round trip.
@@ -82,7 +83,7 @@ void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const He
                           !IsDifferentRoute(round_trip, target->GetRoundTrip());
   // The random part keeps clients that joined together from probing together.
   const Duration interval =
-      kProbeInterval - Duration{session_.random() % (kProbeInterval / 2).count()};
+      kProbeInterval - Duration{session_.random() % (kProbeInterval / 4).count()};
   target->probe_time = kDistantFuture;
   if (target->is_listed)
     ScheduleProbe(*target, arrival + (is_settled ? interval : kConfirmationInterval));
@@ -111,7 +112,7 @@ TimePoint SiteProber::Poll(TimePoint now) {
       SendProbe(now, target.mixer.address);
       target.unanswered_count = std::min(target.unanswered_count + 1, kMaxUnansweredProbes);
       const Duration timeout = target.unanswered_count == kMaxUnansweredProbes
-                                   ? kProbeInterval / 2
+                                   ? kProbeInterval
                                    : target.GetRoundTrip() + kProbeTimeout;
       target.probe_time = target.is_listed ? now + timeout : kDistantFuture;
     }

@@ -3,6 +3,7 @@
 #include "base/random.h"
 #include "base/rate_limiter.h"
 #include "lease/lease_holder.h"
+#include "map/locale.h"
 #include "mixer/client_link.h"
 #include "mixer/notice_queue.h"
 #include "mixer/pending_downlink.h"
@@ -45,7 +46,8 @@ struct PlanState {
   TimePoint review_time = kDistantPast;    // When its standby and uplinks are, if nothing changes.
   TimePoint relocate_time = kDistantPast;  // When they may next move inside their sites.
   TimePoint redirect_time{};
-  TimePoint off_owner_time = kDistantFuture;
+  TimePoint dwell_end = kDistantFuture;  // When a listener off its owner may be redirected.
+  LocaleId owned_locale;                 // Where the listener last was on its owner.
   SiteMask subscribed_sites = 0;
   uint32_t roster_version = 0;
   uint64_t directory_digest = 0;

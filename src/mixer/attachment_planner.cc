@@ -82,16 +82,30 @@ void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& pla
     assignment = {preferred != nullptr ? preferred->id : kNoNode, true};
   }
   const Member* owner = context_.GetMap().FindMember(assignment.owner);
-  TimePoint& off_owner_time = attachment.planning.off_owner_time;
   plan.redirect.reset();
   plan.is_on_owner = owner == nullptr || owner->id == context_.self->id;
-  off_owner_time = plan.is_on_owner ? kDistantFuture : std::min(off_owner_time, context_.now);
+  UpdateDwellEnd(attachment, plan.is_on_owner);
   if (plan.is_on_owner) return;
 
   const MixerEndpoint* target = context_.roster.FindMixer(owner->site, owner->id);
   if (target != nullptr && (assignment.is_override || context_.status.is_draining ||
-                            context_.now >= off_owner_time + kShardDwellTime)) {
+                            context_.now >= attachment.planning.dwell_end)) {
     plan.redirect = *target;
+  }
+}
+
+// Only a listener who has left its locale dwells. Otherwise the map or its cohort has changed.
+void AttachmentPlanner::UpdateDwellEnd(Attachment& attachment, bool is_on_owner) const {
+  PlanState& state = attachment.planning;
+  const VerifiedPose& pose = attachment.GetPose();
+  const Locale* locale =
+      context_.GetMap().GetPlacement().FindLocale(pose.instance, pose.pose.position);
+  const LocaleId locale_id = locale != nullptr ? locale->id : LocaleId{};
+  if (is_on_owner) {
+    state.owned_locale = locale_id;
+    state.dwell_end = kDistantFuture;
+  } else if (state.dwell_end == kDistantFuture) {
+    state.dwell_end = context_.now + (locale_id == state.owned_locale ? 0us : kShardDwellTime);
   }
 }
 

@@ -17,6 +17,7 @@ class AttachmentPlanner {
 
  private:
   void PlanRedirect(Attachment& attachment, AttachmentPlan& plan) const;
+  void UpdateDwellEnd(Attachment& attachment, bool is_on_owner) const;
   void PlanStandby(const Attachment& attachment, AttachmentPlan& plan) const;
   void PlanSecondUplinks(const Attachment& attachment, AttachmentPlan& plan) const;
   void UpdateDirectory(Attachment& attachment) const;

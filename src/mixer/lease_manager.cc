@@ -18,10 +18,11 @@ constexpr Duration kReleaseBurst = 20ms;
 // A handover between sites delays the speech that it interrupts, so it waits for silence.
 constexpr Duration kMinSilence = 40ms;
 constexpr Duration kSilenceTimeout = 10s;
+constexpr Duration kOverBudgetSilenceTimeout = 2s;  // While the listener hears a speaker too late.
 // For this long after a join, a teleport or a route change, the listener is probably far from its
 // best site, and waiting would cost more than it saves.
 constexpr Duration kUrgentPeriod = 6s;
-constexpr Duration kUrgentSilenceTimeout = 1s;
+constexpr Duration kUrgentSilenceTimeout = 300ms;
 // Reaches back to the capture of the frames that are on their way to this mixer.
 constexpr Duration kIncompleteLookBack = 600ms;
 // If a subscription takes longer, the engine reports each speaker who is still missing.
@@ -177,8 +178,9 @@ bool LeaseManager::IsReleaseDue(const Attachment& attachment) const {
       status.is_draining || status.is_overloaded ||
       context_.GetUnixTime() < attachment.state.version + kUrgentPeriod ||
       now < std::max(context_.route_change_time, attachment.route_change_time) + kUrgentPeriod;
-  return now >=
-         attachment.planning.redirect_time + (is_urgent ? kUrgentSilenceTimeout : kSilenceTimeout);
+  const Duration timeout =
+      attachment.report.over_budget_count > 0 ? kOverBudgetSilenceTimeout : kSilenceTimeout;
+  return now >= attachment.planning.redirect_time + (is_urgent ? kUrgentSilenceTimeout : timeout);
 }
 
 void LeaseManager::AdoptToken(Attachment& attachment) {

@@ -10,13 +10,6 @@
 namespace localemix {
 namespace {
 
-RunReport SimulateRun(RunConfig config, size_t thread_count = 1) {
-  const auto plan = RunPlan::Create(std::move(config)).value();
-  const auto outcome =
-      PlayRun(*plan, *StartSimulation(*plan, thread_count), [](const std::string&) {});
-  return JudgeRun(plan->GetSetup(), outcome.value().evidence).value();
-}
-
 // Two players in the city D, 7 ms from the site A, stand 3 m apart and talk throughout.
 RunConfig MakePairConfig(Duration access_delay, std::vector<Fault> faults = {}) {
   RunConfig config = MakeSmallConfig(std::move(faults));

@@ -3,8 +3,16 @@
 #include <nlohmann/json.hpp>
 
 #include "loadtest/load_test.h"
+#include "simulator/simulation.h"
 
 namespace localemix {
+
+inline RunReport SimulateRun(RunConfig config, size_t thread_count = 1) {
+  const auto plan = RunPlan::Create(std::move(config)).value();
+  const auto outcome =
+      PlayRun(*plan, *StartSimulation(*plan, thread_count), [](const std::string&) {});
+  return JudgeRun(plan->GetSetup(), outcome.value().evidence).value();
+}
 
 // The small world of the seed sweep that docs/simulator.md describes.
 inline LoadTestOptions MakeSmallWorldOptions(uint64_t seed) {

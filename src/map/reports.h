@@ -35,6 +35,7 @@ struct MixerReport {
   Epoch epoch{};
   uint32_t listener_count = 0;
   uint32_t standby_count = 0;
+  uint32_t attachment_count = 0;  // Those two and the second uplinks.
   float utilization = 0;
   bool is_overloaded = false;
   bool is_draining = false;
@@ -42,8 +43,9 @@ struct MixerReport {
   uint64_t failover_count = 0;  // Leases taken over, since the process started.
   uint64_t handover_count = 0;
   SiteDelays site_delays;
-  LOCALEMIX_FIELDS(epoch, listener_count, standby_count, utilization, is_overloaded, is_draining,
-                   is_isolated, failover_count, handover_count, site_delays)
+  LOCALEMIX_FIELDS(epoch, listener_count, standby_count, attachment_count, utilization,
+                   is_overloaded, is_draining, is_isolated, failover_count, handover_count,
+                   site_delays)
 };
 
 using Report = std::variant<MixerReport, ListenerReports>;

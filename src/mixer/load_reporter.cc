@@ -34,6 +34,7 @@ void LoadReporter::SendReports() {
       MixerReport{.epoch = status.epoch,
                   .listener_count = status.listener_count,
                   .standby_count = status.standby_count,
+                  .attachment_count = static_cast<uint32_t>(context_.attachments.GetSize()),
                   .utilization = utilization_,
                   .is_overloaded = status.is_overloaded,
                   .is_draining = status.is_draining,

@@ -48,6 +48,7 @@ void CapacityTracker::SetPlannedLoads(const MixerLoads& loads) {
 void CapacityTracker::UpdateMixerState(TimePoint now, const Member& member,
                                        const MixerReport& report, bool can_shed,
                                        MixerState& state) {
+  state.attachment_count = report.attachment_count;
   if (const bool is_overloaded = report.is_overloaded && can_shed;
       is_overloaded != state.is_overloaded) {
     state.is_overloaded = is_overloaded;
@@ -86,6 +87,7 @@ LiveCluster CapacityTracker::UpdateCluster(const LocaleMap& map, const Placement
     const Member& member = *map.FindMember(id);
     LiveSite& site = sites[member.site];
     site.id = member.site;
+    site.attachment_count += state.attachment_count;
     site.mixers.push_back(
         {id, std::max(1.0F, state.capacity_share * static_cast<float>(member.capacity))});
     site.capacity += site.mixers.back().capacity;

@@ -18,6 +18,7 @@ struct LiveSite {
   SiteId id{};
   std::vector<LiveMixer> mixers;
   float capacity = 0;  // The sum over `mixers`.
+  uint32_t attachment_count = 0;
   // The listeners that `capacity` carries: usually, and while the crowds among them cheer.
   float listener_capacity = 0;
   float cheer_listener_capacity = 0;
@@ -56,6 +57,7 @@ class CapacityTracker {
     bool is_overloaded = false;
     TimePoint change_time{};  // Of either member above.
     float planned_load = 0;
+    uint32_t attachment_count = 0;
   };
 
   static void UpdateMixerState(TimePoint now, const Member& member, const MixerReport& report,

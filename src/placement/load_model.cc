@@ -6,7 +6,8 @@ namespace localemix {
 namespace {
 
 // CPU microseconds for each 20 ms frame. docs/placement.md gives their source.
-constexpr float kConnectionCost = 25;  // A player's attachments, and the forwarding of its voice.
+constexpr float kConnectionCost = 12;  // A player's keepalives and probes.
+constexpr float kUplinkCost = 45;      // For each attachment of a player who talks.
 constexpr float kMixCost = 90;         // Encoding and sending, in mixes of 10 ms.
 constexpr float kPairCost = 0.05F;
 constexpr float kDecodeCost = 46;
@@ -55,24 +56,29 @@ RegionLoad EstimateRegionLoad(const Region& region, std::span<const float> neigh
   });
   const auto population = static_cast<float>(std::max<size_t>(region.population, 1));
   const float reported_mix_share = hearing_count / (population + kActivityDamping);
-  const auto make_curve = [&](const Activity& activity) {
+  const auto make_terms = [&](const Activity& activity) {
     const float listener_cost =
         kConnectionCost + kMixCost * std::max(activity.mix_count / population, reported_mix_share) +
         kPairCost * activity.pair_count / population;
-    return LoadCurve{listener_cost / kCostPerLoad,
-                     kDecodeCost * activity.speaker_count / kCostPerLoad,
-                     usual.pair_count / (kUsualTalkShare * population * population)};
+    return RegionLoad::Terms{listener_cost / kCostPerLoad,
+                             kUplinkCost * activity.speaker_count / population / kCostPerLoad,
+                             kDecodeCost * activity.speaker_count / kCostPerLoad};
   };
-  return {make_curve(usual), make_curve(cheering)};
+  return {make_terms(usual), make_terms(cheering),
+          usual.pair_count / (kUsualTalkShare * population * population)};
 }
 
 }  // namespace
 
 uint32_t GetDefaultCapacity(size_t thread_count) { return kListenersPerThread * thread_count; }
 
-LoadCurve RegionLoad::GetCurve(float cheer_level) const {
-  return {std::lerp(usual.listener_load, cheering.listener_load, cheer_level),
-          std::lerp(usual.decode_load, cheering.decode_load, cheer_level), usual.audible_share};
+LoadCurve RegionLoad::GetCurve(float cheer_level, float attachments_per_listener) const {
+  const auto get_term = [&](float Terms::*term) {
+    return std::lerp(usual.*term, cheering.*term, cheer_level);
+  };
+  return {get_term(&Terms::listener_load) +
+              attachments_per_listener * get_term(&Terms::attachment_load),
+          get_term(&Terms::decode_load), audible_share};
 }
 
 std::vector<RegionLoad> EstimateRegionLoads(std::span<const Region> regions,

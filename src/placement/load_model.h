@@ -32,11 +32,18 @@ struct LoadCurve {
 };
 
 struct RegionLoad {
-  LoadCurve usual;
-  LoadCurve cheering;  // Equal to `usual` unless the region has a dense crowd.
+  struct Terms {
+    float listener_load = 0;
+    float attachment_load = 0;  // To receive and forward one copy of a player's voice.
+    float decode_load = 0;
+  };
+
+  Terms usual;
+  Terms cheering;  // Equal to `usual` unless the region has a dense crowd.
+  float audible_share = 0;
 
   // `cheer_level` is 0 for `usual` and 1 for `cheering`.
-  LoadCurve GetCurve(float cheer_level) const;
+  LoadCurve GetCurve(float cheer_level, float attachments_per_listener) const;
 };
 
 // `neighbors` indexes the listeners of `regions`.

@@ -1,7 +1,6 @@
 #include "placement/site_load.h"
 
 #include <cmath>
-#include <numeric>
 
 namespace localemix {
 namespace {
@@ -21,13 +20,21 @@ float FindLargestValue(float max_value, const Predicate& predicate) {
 
 }  // namespace
 
+// A site between continents gets many second uplinks, however few listeners it mixes.
+float SiteLoad::GetAttachmentsPerListener(float scale) const {
+  constexpr float kMinAttachmentsPerListener = 2;  // Its own, and as many standbys.
+  return std::max(kMinAttachmentsPerListener, static_cast<float>(site_.attachment_count) /
+                                                  std::max(1.0F, scale * total_count_));
+}
+
 bool SiteLoad::HasRoom(float scale, float cheer_level, float fill) const {
   const auto mixer_count = static_cast<float>(site_.mixers.size());
   const float mixer_load = fill * site_.capacity / mixer_count;
+  const float attachment_ratio = GetAttachmentsPerListener(scale);
   float load = 0;
   for (size_t region = 0; region < region_loads_.size(); ++region) {
     const float listener_count = scale * listener_counts_[region];
-    const LoadCurve curve = region_loads_[region].GetCurve(cheer_level);
+    const LoadCurve curve = region_loads_[region].GetCurve(cheer_level, attachment_ratio);
     const float shard_count = std::clamp(
         std::ceil(listener_count / curve.GetListenerCount(mixer_load)), 1.0F, mixer_count);
     load += shard_count * curve.GetLoad(listener_count / shard_count);
@@ -36,10 +43,9 @@ bool SiteLoad::HasRoom(float scale, float cheer_level, float fill) const {
 }
 
 float SiteLoad::FindListenerCapacity(float cheer_level) const {
-  const float added_count = std::reduce(listener_counts_.begin(), listener_counts_.end());
-  if (added_count == 0) return site_.capacity;
+  if (total_count_ == 0) return site_.capacity;
   return std::max(1.0F, FindLargestValue(site_.capacity, [&](float listener_count) {
-                    return HasRoom(listener_count / added_count, cheer_level, 1);
+                    return HasRoom(listener_count / total_count_, cheer_level, 1);
                   }));
 }
 
@@ -56,7 +62,8 @@ float SiteLoad::FindEvenFill(float cheer_level) const {
 std::vector<RegionDemand> SiteLoad::GetDemands(float cheer_level) const {
   std::vector<RegionDemand> demands(region_loads_.size());
   for (size_t region = 0; region < demands.size(); ++region)
-    demands[region] = {listener_counts_[region], region_loads_[region].GetCurve(cheer_level)};
+    demands[region] = {listener_counts_[region],
+                       region_loads_[region].GetCurve(cheer_level, GetAttachmentsPerListener(1))};
   return demands;
 }
 

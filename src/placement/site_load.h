@@ -20,6 +20,7 @@ class SiteLoad {
 
   void AddListeners(size_t region, float listener_count) {
     listener_counts_[region] += listener_count;
+    total_count_ += listener_count;
   }
 
   // How many listeners the site can mix, if they are distributed like those added.
@@ -31,12 +32,14 @@ class SiteLoad {
   std::vector<RegionDemand> GetDemands(float cheer_level) const;
 
  private:
+  float GetAttachmentsPerListener(float scale) const;
   // Whether `scale` times the added listeners fit mixers that are filled up to `fill`.
   bool HasRoom(float scale, float cheer_level, float fill) const;
 
   const LiveSite& site_;
   std::span<const RegionLoad> region_loads_;
   std::vector<float> listener_counts_;  // By region.
+  float total_count_ = 0;
 };
 
 // Returns a SiteLoad without listeners for each site of `cluster`.

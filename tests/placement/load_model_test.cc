@@ -14,9 +14,10 @@ TEST(LoadCurveTest, DecodesEachVoiceOnceAndHasAnInverse) {
   }
 }
 
-TEST(SiteLoadTest, ChargesEachMixerOfACrowdForDecoding) {
-  const LiveSite site{.mixers = {{NodeId{1}, 100}, {NodeId{2}, 100}}, .capacity = 200};
-  const std::array loads = {RegionLoad{.usual = {1, 10, 1}, .cheering = {2, 60, 1}}};
+TEST(SiteLoadTest, ChargesEachMixerOfACrowdForDecodingAndUplinks) {
+  LiveSite site{.mixers = {{NodeId{1}, 100}, {NodeId{2}, 100}}, .capacity = 200};
+  const std::array loads = {
+      RegionLoad{.usual = {1, 0, 10}, .cheering = {1, 0.5F, 60}, .audible_share = 1}};
   SiteLoad site_load(site, loads);
   site_load.AddListeners(0, 20);
   EXPECT_NEAR(site_load.FindListenerCapacity(0), 180, 0.1);
@@ -25,6 +26,8 @@ TEST(SiteLoadTest, ChargesEachMixerOfACrowdForDecoding) {
   EXPECT_EQ(site_load.FindMaxCheerLevel(), 1);
   site_load.AddListeners(0, 80);
   EXPECT_NEAR(site_load.FindMaxCheerLevel(), 0.4, 0.01);
+  site.attachment_count = 120;
+  EXPECT_NEAR(site_load.FindListenerCapacity(1), 20, 0.1);
 }
 
 class CrowdLoadTest : public PlacerFixture {

@@ -39,7 +39,11 @@ void AddCostModelOptions(CLI::App& app, DeadlineConfig& config) {
                     "Longest route that never misses");
   AddDurationOption(app, "--late-route-ms", 1ms, config.late_route,
                     "Shortest route that always misses");
-  app.add_option("--unfair-weight", config.unfair_weight, "Cost of an unfair route");
+  app.add_option("--min-unfair-weight", config.min_unfair_weight, "Lowest cost of an unfair route");
+  app.add_option("--max-unfair-weight", config.max_unfair_weight,
+                 "Highest cost of an unfair route");
+  app.add_option("--max-unfair-share", config.max_unfair_share,
+                 "Share of pairs that may be unfair");
   AddDurationOption(app, "--fair-excess-ms", 1ms, config.fair_excess,
                     "Largest excess that is never unfair");
   AddDurationOption(app, "--unfair-excess-ms", 1ms, config.unfair_excess,

@@ -18,6 +18,7 @@ namespace {
 
 constexpr double kMaxMeanGapPercent = 1;
 constexpr double kMaxGapPercent = 3;
+constexpr float kUnfairWeight = 0.5F;
 constexpr double kCostScale = 1e4;  // Lifts deadline costs far above CBC's tolerances.
 
 using Terms = std::vector<IntegerProgram::Term>;
@@ -106,7 +107,7 @@ SiteCosts GetPairCosts(const PlacementProblem& problem, size_t speaker, size_t l
     }
   }
   const int16_t best_route = *std::min_element(routes.begin(), routes.end());
-  const PairCostModel model{DeadlineConfig{}};
+  const PairCostModel model({}, kUnfairWeight);
   SiteCosts costs(site_count, site_count);
   for (size_t index = 0; index < routes.size(); ++index)
     costs[index / site_count][index % site_count] = model.GetCost(routes[index], best_route);
@@ -141,7 +142,9 @@ SiteVariables AddIngressSites(const SiteVariables& own_sites, size_t max_uplink_
 // The policy's objective has no limit on uplinks. A limit couples the listeners.
 template <size_t MaxUplinkCount>
 double MeasureDeadlineGap(const PlacementProblem& problem) {
-  const DeadlineConfig config{.lookaheads = {Lookahead{}}};
+  const DeadlineConfig config{.lookaheads = {Lookahead{}},
+                              .min_unfair_weight = kUnfairWeight,
+                              .max_unfair_weight = kUnfairWeight};
   const size_t listener_count = problem.listeners.size();
   const std::vector<int> limits = problem.cluster.GetSiteLimits(listener_count);
   SiteCosts costs(listener_count, limits.size());

@@ -28,8 +28,12 @@ struct DeadlineConfig {
   float fairness_weight = 0.05F;
   // The probability that a pair's route is unfair rises from 0 to 1 between these excesses.
   Duration fair_excess = 38ms;
-  Duration unfair_excess = 46ms;
-  float unfair_weight = 0.45F;
+  Duration unfair_excess = 45ms;
+  // The cost of an unfair route adapts between these bounds, so that about `max_unfair_share` of
+  // the pairs in range, listener-weighted, have one.
+  float min_unfair_weight = 0.1F;
+  float max_unfair_weight = 1.5F;
+  float max_unfair_share = 0.0075F;
   // Each listener also hears a virtual speaker with its own delays, which keeps a listener without
   // neighbours near home. Must be positive.
   float virtual_speaker_weight = 0.1F;

@@ -49,13 +49,15 @@ void ListenerCostModel::ComputeArrivalDelays(const PlacementProblem& problem, Wo
 }
 
 template <size_t LaneCount>
-void ListenerCostModel::AddPairCosts(const PlacementProblem& problem, uint32_t listener,
-                                     std::span<const Neighbor> speakers, float weight,
-                                     SiteCosts& costs) {
-  const PairCostModel model = pair_model_;
+float ListenerCostModel::AddPairCosts(const PlacementProblem& problem, uint32_t listener,
+                                      std::span<const Neighbor> speakers, float weight,
+                                      SiteCosts& costs) {
+  const PairCostModel model(config_, unfair_weight_);
+  const SiteIndex current_site = problem.listeners[listener].current_site;
   const int16_t* downlink = problem.GetAccessDelays(listener).data();
   std::array<float, LaneCount> sums{};
   float speaker_weight_sum = 0;
+  float unfair_sum = 0;
   for (const Neighbor& speaker : speakers) {
     const int16_t* arrival = &arrival_delays_[speaker.index * LaneCount];
     DelayRow<LaneCount> routes;
@@ -70,10 +72,12 @@ void ListenerCostModel::AddPairCosts(const PlacementProblem& problem, uint32_t l
       sums[site] += speaker.weight * model.GetCost(routes[site], best_route);
     }
     speaker_weight_sum += speaker.weight;
+    if (model.IsUnfair(routes[current_site], best_route)) unfair_sum += speaker.weight;
   }
   const std::span<float> row = costs[listener];
   for (size_t site = 0; site < row.size(); ++site) row[site] += weight * sums[site];
   weight_sums_[listener] += weight * speaker_weight_sum;
+  return unfair_sum / speaker_weight_sum;
 }
 
 template <size_t LaneCount>
@@ -82,10 +86,13 @@ void ListenerCostModel::SumPairCosts(const PlacementProblem& problem,
                                      SiteCosts& costs) {
   ComputeArrivalDelays<LaneCount>(problem, workers);
   for (size_t index = 0; index < grids.size(); ++index) {
-    grids[index].VisitNeighbors(workers, [&](uint32_t listener,
-                                             std::span<const Neighbor> speakers) {
-      AddPairCosts<LaneCount>(problem, listener, speakers, config_.lookaheads[index].weight, costs);
-    });
+    grids[index].VisitNeighbors(
+        workers, [&](uint32_t listener, std::span<const Neighbor> speakers) {
+          if (speakers.empty()) return;
+          const float unfair_share = AddPairCosts<LaneCount>(
+              problem, listener, speakers, config_.lookaheads[index].weight, costs);
+          if (index == 0) unfair_shares_[listener] = unfair_share;
+        });
   }
   ForEachIndex(workers, problem.listeners.size(), [&](uint32_t listener) {
     AddPairCosts<LaneCount>(problem, listener, std::array{Neighbor{listener}},
@@ -99,11 +106,30 @@ void ListenerCostModel::ComputeCosts(const PlacementProblem& problem,
                                      SiteCosts& costs) {
   costs.ResetTable(problem.listeners.size(), problem.GetSiteCount());
   weight_sums_.assign(problem.listeners.size(), 0);
+  unfair_shares_.assign(problem.listeners.size(), std::nullopt);
   if (problem.GetSiteCount() <= kMaxSites / 2) {
     SumPairCosts<kMaxSites / 2>(problem, grids, workers, costs);
   } else {
     SumPairCosts<kMaxSites>(problem, grids, workers, costs);
   }
+  AdaptUnfairWeight();
+}
+
+// The weight is the Lagrange multiplier of the limit on unfair pairs.
+void ListenerCostModel::AdaptUnfairWeight() {
+  constexpr double kMaxStep = 0.15;
+  double share_sum = 0;
+  size_t listener_count = 0;
+  for (const std::optional<float>& share : unfair_shares_) {
+    share_sum += share.value_or(0);
+    listener_count += share ? 1 : 0;
+  }
+  if (listener_count == 0) return;
+  const double error =
+      share_sum / static_cast<double>(listener_count) / config_.max_unfair_share - 1;
+  unfair_weight_ =
+      std::clamp(unfair_weight_ * static_cast<float>(1 + kMaxStep * std::min(error, 1.0)),
+                 config_.min_unfair_weight, config_.max_unfair_weight);
 }
 
 }  // namespace localemix

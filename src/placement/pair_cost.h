@@ -11,13 +11,13 @@ namespace localemix {
 // The cost of one ordered pair under Policy::kDeadline.
 class PairCostModel {
  public:
-  explicit PairCostModel(const DeadlineConfig& config)
+  PairCostModel(const DeadlineConfig& config, float unfair_weight)
       : lateness_(config.safe_route, config.late_route),
         unfairness_(config.fair_excess, config.unfair_excess),
         feasible_route_(static_cast<int16_t>(ToCompactDelay(config.feasible_route))),
         marginal_route_(static_cast<int16_t>(ToCompactDelay(config.marginal_route))),
         miss_weights_{0, config.marginal_weight, 1},
-        unfair_weight_(config.unfair_weight),
+        unfair_weight_(unfair_weight),
         excess_scale_(config.fairness_weight / (kReferenceExcess * kReferenceExcess)) {}
 
   // Routes are in kCompactDelayUnit. Branchless, so that a loop over sites vectorises.
@@ -30,6 +30,10 @@ class PairCostModel {
            excess_scale_ * static_cast<float>(excess * excess);
   }
 
+  bool IsUnfair(int16_t route, int16_t best_route) const {
+    return route - best_route >= unfairness_.GetEnd();
+  }
+
  private:
   // Rises linearly from 0 to 1 between two delays.
   class Ramp {
@@ -39,6 +43,7 @@ class PairCostModel {
           end_(static_cast<int16_t>(ToCompactDelay(end))),
           slope_(1 / static_cast<float>(end_ - start_)) {}
 
+    int16_t GetEnd() const { return end_; }
     float GetValue(int16_t delay) const {
       return slope_ * static_cast<float>(std::min(std::max(delay, start_), end_) - start_);
     }

@@ -62,6 +62,22 @@ TEST_F(PolicyTest, DeadlineFollowsAChangeOfLinkDelay) {
   EXPECT_EQ(GetSite(0), kEast);
 }
 
+TEST_F(PolicyTest, DeadlineAcceptsAMissOnlyWhileTooManyRoutesAreUnfair) {
+  // Mixed in the west, listener 0 hears two infeasible pairs 70 ms later than it could. Mixed in
+  // the east, it misses one feasible pair.
+  AddListeners(2, kWest);
+  input_.listeners[0].report.site_delays.SetDelay(kEast, ToCompactDelay(65ms));
+  AddListeners(2, kEast);
+  for (const size_t index : {2, 3})
+    input_.listeners[index].report.site_delays = MakeDelays(kEast, 60ms);
+  AddListeners(200, kMiddle, {1000, 0, 0});
+  RunSolves(20);
+  EXPECT_EQ(GetSite(0), kWest);
+  input_.listeners.resize(4);
+  RunSolves(30);
+  EXPECT_EQ(GetSite(0), kEast);
+}
+
 TEST_F(PolicyTest, DeadlineSpillsToTheNextSiteAndStaysStable) {
   AddScatteredListeners(500, kWest);
   RunSolves(10);

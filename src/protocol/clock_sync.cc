@@ -16,6 +16,9 @@ constexpr Duration kMaxJitterStep = 4ms;
 constexpr int kSlewDivisor = 500;
 // For the same reason, a larger step waits until an exchange that began after it agrees.
 constexpr Duration kMaxUnconfirmedStep = 6ms;
+// Round trips that exceed the estimate by this much, for this long, are on another route.
+constexpr Duration kMinRouteChange = 16ms;
+constexpr Duration kRouteConfirmationTime = 400ms;
 
 }  // namespace
 
@@ -48,6 +51,7 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
     window_start_ = arrival;
     sample_count_ = 0;
   }
+  FollowSlowerRoute(arrival, sample);
   current_ = current_.Intersect(sample);
   ++sample_count_;
   UpdateEstimates(arrival, sample);
@@ -56,15 +60,27 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
   jitter_ += std::min(excess - jitter_, kMaxJitterStep) / 32;
 }
 
+void ClockSync::FollowSlowerRoute(TimePoint arrival, const OffsetBounds& sample) {
+  const bool is_slow = sample.upper - sample.lower > round_trip_ + kMinRouteChange + jitter_;
+  slow_time_ = is_slow ? std::min(slow_time_, arrival) : kDistantFuture;
+  if (arrival - slow_time_ < kRouteConfirmationTime) return;
+  previous_ = current_ = sample;
+  slow_time_ = kDistantFuture;
+}
+
 void ClockSync::UpdateEstimates(TimePoint arrival, const OffsetBounds& sample) {
   const OffsetBounds bounds = current_.Intersect(previous_);
   round_trip_ = std::max(bounds.upper - bounds.lower, 0us);
   const Duration middle = bounds.lower + round_trip_ / 2;
   const bool is_step = std::chrono::abs(middle - offset_) > kMaxUnconfirmedStep;
+  // A relayed path changes one leg at a time, and each stage suggests another step.
+  if (std::chrono::abs(middle - std::exchange(middle_, middle)) > kMaxUnconfirmedStep)
+    step_time_ = kDistantFuture;
   const bool confirms_step =
       newest_echo_ >= step_time_ && std::chrono::abs(sample.GetMiddle() - middle) <
                                         std::chrono::abs(sample.GetMiddle() - offset_);
-  if (is_step ? confirms_step : !has_converged_) {
+  const bool is_refuted = offset_ < bounds.lower || offset_ > bounds.upper;
+  if (is_step ? confirms_step || is_refuted : !has_converged_) {
     offset_ = middle;
   } else {
     const Duration max_step = std::max(arrival - update_time_, 0us) / kSlewDivisor + 1us;

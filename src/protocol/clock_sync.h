@@ -52,6 +52,8 @@ class ClockSync {
     }
   };
 
+  // Discards the windows' bounds once all recent samples have had a much longer round trip.
+  void FollowSlowerRoute(TimePoint arrival, const OffsetBounds& sample);
   void UpdateEstimates(TimePoint arrival, const OffsetBounds& sample);
 
   TimePoint newest_stamp_ = kDistantPast;
@@ -60,9 +62,11 @@ class ClockSync {
   TimePoint window_start_ = kDistantPast;
   TimePoint step_time_ = kDistantFuture;  // When an unconfirmed step of the offset appeared.
   TimePoint update_time_ = kDistantPast;
+  TimePoint slow_time_ = kDistantFuture;  // Since when all samples have been slow.
   OffsetBounds current_;
   OffsetBounds previous_;
   Duration offset_{};  // Remote clock minus local clock.
+  Duration middle_{};  // Of the bounds, at the last update.
   Duration round_trip_{};
   Duration latest_round_trip_{};
   Duration jitter_{};

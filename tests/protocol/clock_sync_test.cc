@@ -68,6 +68,15 @@ TEST_F(ClockSyncTest, KeepsAConfirmedOffsetAcrossARouteChange) {
   EXPECT_LT(GetOffsetError(), 1ms);
 }
 
+TEST_F(ClockSyncTest, FollowsASlowerRouteInHalfASecondButIgnoresAStall) {
+  while (now < TimePoint{3s}) ExchangePackets(5ms, 5ms);
+  while (now < TimePoint{3300ms}) ExchangePackets(30ms, 30ms);
+  EXPECT_NEAR(ToMilliseconds(local.GetRoundTrip()), 10, 0.2);
+  while (now < TimePoint{3550ms}) ExchangePackets(30ms, 30ms);
+  EXPECT_NEAR(ToMilliseconds(local.GetRoundTrip()), 60, 0.2);
+  EXPECT_LT(GetOffsetError(), 200us);
+}
+
 TEST_F(ClockSyncTest, IgnoresEchoOfFutureStamp) {
   local.ReceiveTiming(now, {.stamp = now, .echoed_stamp = now + 1s, .hold_time = 0us});
   EXPECT_FALSE(local.IsSynchronized());

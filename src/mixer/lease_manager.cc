@@ -18,7 +18,9 @@ constexpr Duration kReleaseBurst = 20ms;
 // A handover between sites delays the speech that it interrupts, so it waits for silence.
 constexpr Duration kMinSilence = 40ms;
 constexpr Duration kSilenceTimeout = 10s;
-constexpr Duration kOverBudgetSilenceTimeout = 2s;  // While the listener hears a speaker too late.
+// The same while the listener hears a feasible pair over budget, or did in the last kMissMemory.
+constexpr Duration kMissSilenceTimeout = 2s;
+constexpr Duration kMissMemory = 100ms;
 // For this long after a join, a teleport or a route change, the listener is probably far from its
 // best site, and waiting would cost more than it saves.
 constexpr Duration kUrgentPeriod = 6s;
@@ -178,8 +180,9 @@ bool LeaseManager::IsReleaseDue(const Attachment& attachment) const {
       status.is_draining || status.is_overloaded ||
       context_.GetUnixTime() < attachment.state.version + kUrgentPeriod ||
       now < std::max(context_.route_change_time, attachment.route_change_time) + kUrgentPeriod;
-  const Duration timeout =
-      attachment.report.over_budget_count > 0 ? kOverBudgetSilenceTimeout : kSilenceTimeout;
+  const Duration timeout = now < context_.engine.GetLastMissTime(attachment.index) + kMissMemory
+                               ? kMissSilenceTimeout
+                               : kSilenceTimeout;
   return now >= attachment.planning.redirect_time + (is_urgent ? kUrgentSilenceTimeout : timeout);
 }
 

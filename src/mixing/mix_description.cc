@@ -45,6 +45,7 @@ struct MixDescriber::Job {
     PairDelay delay = listener.EstimateDelay(*frame.speaker, FromCompactDelay(frame.steady_delay));
     delay.voice_count = columns.size();
     listener.length_policy.ObservePair(now, delay);
+    if (delay.IsFeasible() && delay.mouth_to_ear > kDelayBudget) listener.miss_time = now;
     // A route that is not yet measured is no evidence for the cause `physics`.
     const bool is_measured = delay.best_route < FromCompactDelay(kUnreachable);
     const uint8_t best_route_ms =

@@ -161,6 +161,8 @@ class MixEngine::Impl {
     localemix::AnswerLossQuery(context_, GetListener(index), query);
   }
 
+  TimePoint GetLastMissTime(ListenerIndex index) const { return GetListener(index).miss_time; }
+
   TimePoint GetLastVoiceTime(ListenerIndex index) const {
     return std::max(GetSlotTime(GetListener(index).timeline_end), kDistantPast);
   }
@@ -407,6 +409,10 @@ void MixEngine::AnswerLossQuery(ListenerIndex listener, const LossQuery& query) 
 
 TimePoint MixEngine::GetLastVoiceTime(ListenerIndex listener) const {
   return impl_->GetLastVoiceTime(listener);
+}
+
+TimePoint MixEngine::GetLastMissTime(ListenerIndex listener) const {
+  return impl_->GetLastMissTime(listener);
 }
 
 TimePoint MixEngine::Poll(TimePoint now) { return impl_->Poll(now); }

@@ -115,6 +115,8 @@ class MixEngine {
   void AnswerLossQuery(ListenerIndex listener, const LossQuery& query);
   // When the listener's last mix ends, or kDistantPast.
   TimePoint GetLastVoiceTime(ListenerIndex listener) const;
+  // When one of its mixes last had a feasible pair over budget, or kDistantPast.
+  TimePoint GetLastMissTime(ListenerIndex listener) const;
 
   // Emits the mixes that are due, at most 10 ms of them, and returns when the next one is: `now`
   // if the engine is still behind.

@@ -25,12 +25,14 @@ bool IsAtRisk(const PairDelay& pair, int length) {
 
 }  // namespace
 
+bool PairDelay::IsFeasible() const { return best_route <= kMaxFeasibleRoute; }
+
 void MixLengthPolicy::ObservePair(TimePoint now, const PairDelay& pair) {
   constexpr size_t kMaxQuarterFrameVoices = 8;
   if (pair.mouth_to_ear < kMinMarginalDelay || pair.mouth_to_ear > kMaxMarginalDelay) return;
   const Duration hold = IsAtRisk(pair, kSlotsPerFrame) ? kLongHold : kShortHold;
   half_frames_until_ = std::max(half_frames_until_, now + hold);
-  if (IsAtRisk(pair, kSlotsPerFrame / 2) && pair.best_route <= kMaxFeasibleRoute &&
+  if (IsAtRisk(pair, kSlotsPerFrame / 2) && pair.IsFeasible() &&
       pair.voice_count <= kMaxQuarterFrameVoices) {
     quarter_frames_until_ = now + kLongHold;
   }

@@ -9,6 +9,8 @@ struct PairDelay {
   Duration mouth_to_ear{};  // If its frames never waited for a mix.
   Duration best_route{};
   size_t voice_count = 1;  // The voices that the listener hears at once.
+
+  bool IsFeasible() const;
 };
 
 // Picks the length of one listener's mixes. A frame waits less than that length for its mix, and

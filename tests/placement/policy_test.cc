@@ -63,17 +63,17 @@ TEST_F(PolicyTest, DeadlineFollowsAChangeOfLinkDelay) {
 }
 
 TEST_F(PolicyTest, DeadlineAcceptsAMissOnlyWhileTooManyRoutesAreUnfair) {
-  // Mixed in the west, listener 0 hears two infeasible pairs 70 ms later than it could. Mixed in
+  // Mixed in the west, listener 0 hears four infeasible pairs 70 ms later than it could. Mixed in
   // the east, it misses one feasible pair.
   AddListeners(2, kWest);
   input_.listeners[0].report.site_delays.SetDelay(kEast, ToCompactDelay(65ms));
-  AddListeners(2, kEast);
-  for (const size_t index : {2, 3})
+  AddListeners(4, kEast);
+  for (const size_t index : {2, 3, 4, 5})
     input_.listeners[index].report.site_delays = MakeDelays(kEast, 60ms);
   AddListeners(200, kMiddle, {1000, 0, 0});
   RunSolves(20);
   EXPECT_EQ(GetSite(0), kWest);
-  input_.listeners.resize(4);
+  input_.listeners.resize(6);
   RunSolves(30);
   EXPECT_EQ(GetSite(0), kEast);
 }

@@ -13,10 +13,17 @@ constexpr float kPairCost = 0.05F;
 constexpr float kDecodeCost = 46;
 
 constexpr uint32_t kListenersPerThread = 200;
-// At its capacity, a mixer is as busy as it can be without lengthening its mixes to 20 ms.
+// At its capacity, a mixer is as busy as it can be without lengthening its mixes.
 constexpr float kUtilizationAtCapacity = 0.85F;
-constexpr float kCostPerLoad =
-    kUtilizationAtCapacity * static_cast<float>(kFrameDuration / 1us) / kListenersPerThread;
+constexpr float kBudgetPerThread =
+    kUtilizationAtCapacity * static_cast<float>(kFrameDuration / 1us);
+constexpr float kCostPerLoad = kBudgetPerThread / kListenersPerThread;
+
+// The thread of the state machine limits a large mixer. An average listener costs it serial work,
+// and work in fork-join sections, which use only a share of each further thread.
+constexpr float kSerialCost = 4.4F;
+constexpr float kSectionCost = 25;
+constexpr float kSectionEfficiency = 0.5F;
 
 constexpr float kUsualTalkShare = 0.1F;
 constexpr float kCheerTalkShare = 0.7F;
@@ -54,6 +61,9 @@ RegionLoad EstimateRegionLoad(const Region& region, std::span<const float> neigh
     cheering.AddListener(neighbor_counts[index], GetCheerTalkShare(neighbor_counts[index]));
     hearing_count += listener.is_hearing_voice ? 1.0F : 0.0F;
   });
+  // The voices of a cheer are received and decoded in sections, which then limit any mixer.
+  cheering.speaker_count =
+      std::lerp(usual.speaker_count, cheering.speaker_count, 1 / kSectionEfficiency);
   const auto population = static_cast<float>(std::max<size_t>(region.population, 1));
   const float reported_mix_share = hearing_count / (population + kActivityDamping);
   const auto make_terms = [&](const Activity& activity) {
@@ -70,7 +80,13 @@ RegionLoad EstimateRegionLoad(const Region& region, std::span<const float> neigh
 
 }  // namespace
 
-uint32_t GetDefaultCapacity(size_t thread_count) { return kListenersPerThread * thread_count; }
+uint32_t GetDefaultCapacity(size_t thread_count) {
+  const auto threads = static_cast<float>(thread_count);
+  const float critical_path_cost =
+      kSerialCost + kSectionCost / std::lerp(1.0F, threads, kSectionEfficiency);
+  return std::min<uint32_t>(kListenersPerThread * thread_count,
+                            static_cast<uint32_t>(kBudgetPerThread / critical_path_cost));
+}
 
 LoadCurve RegionLoad::GetCurve(float cheer_level, float attachments_per_listener) const {
   const auto get_term = [&](float Terms::*term) {

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kSafetyMargin = 750us;
 constexpr Duration kShrinkHysteresis = 400us;
+constexpr Duration kMaxRouteSaving = 160ms;  // A larger step is the end of a stall.
 constexpr int kMinSlotsBetweenFrames = kSlotsPerFrame / 2;
 constexpr size_t kPlayingFrameCount = 2;  // The released frames that future mixes can hold.
 constexpr int kPathDigitBits = 6;
@@ -55,6 +56,10 @@ Slot JitterBuffer::FindNextDueSlot(Slot earliest_slot) const {
   // Inside a spurt the delay grows only when a frame misses its slot, since each change is audible.
   const std::optional<Slot> steady_slot = FindSteadySlot(frame);
   const bool is_in_time = steady_slot && *steady_slot >= earliest_slot;
+  // The first frame on a faster route waits for the predecessors that it has overtaken.
+  if (is_in_time && frame.sequence != *last_sequence_ + 1 &&
+      GetSlotTime(*steady_slot) <= GetTargetTime(frame) + kMaxRouteSaving)
+    return *steady_slot;
   return std::max(earliest_slot, is_in_time ? std::min(*steady_slot, GetLatestSlot(frame))
                                             : CeilToSlot(GetTargetTime(frame)));
 }

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
+#include "mixing/transit_estimator.h"
 #include "tests/mixing/engine_harness.h"
 
 namespace localemix {
@@ -96,6 +97,17 @@ TEST_F(JitterTest, FollowsRouteChanges) {
   const std::vector<Duration> delays = PlayWithoutLoss(3s);
   EXPECT_THAT(std::vector(delays.begin() + 50, delays.begin() + 100), Each(delays[50]));
   EXPECT_THAT(std::vector(delays.begin() + 102, delays.end()), Each(delays.front()));
+}
+
+TEST_F(JitterTest, PlaysTheFramesThatAFasterRouteOvertakes) {
+  speaker.get_delays = [](int index) { return std::vector<Duration>{index < 50 ? 80ms : 10ms}; };
+  EXPECT_LE(PlayWithoutLoss(2s).at(60), 2 * kFrameDuration + 12ms);
+}
+
+TEST(TransitEstimatorTest, LimitsTheEffectOfAnEarlyOutlier) {
+  TransitEstimator estimator;
+  for (const Duration transit : {90ms, 10ms, 10ms}) estimator.AddTransit(transit);
+  EXPECT_LE(estimator.GetUpperBound(), 30ms);
 }
 
 TEST_F(JitterTest, DelayStaysBoundedWithAFastMicrophoneClock) {

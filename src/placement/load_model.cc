@@ -8,7 +8,7 @@ namespace {
 // CPU microseconds for each 20 ms frame. docs/placement.md gives their source.
 constexpr float kConnectionCost = 12;  // A player's keepalives and probes.
 constexpr float kUplinkCost = 45;      // For each attachment of a player who talks.
-constexpr float kMixCost = 90;         // Encoding and sending, in mixes of 10 ms.
+constexpr float kMixCost = 80;         // Encoding and sending, mostly in mixes of 10 ms.
 constexpr float kPairCost = 0.05F;
 constexpr float kDecodeCost = 46;
 

@@ -20,9 +20,12 @@ struct LoadCurve {
   float GetDecodeLoad(float listener_count) const {
     return decode_load * std::min(1.0F, audible_share * listener_count);
   }
+  float GetCpuLoad(float listener_count) const {
+    return listener_load * listener_count + GetDecodeLoad(listener_count);
+  }
   // At least `listener_count`, because a mixer admits no more listeners than its capacity.
   float GetLoad(float listener_count) const {
-    return std::max(listener_count, listener_load * listener_count + GetDecodeLoad(listener_count));
+    return std::max(listener_count, GetCpuLoad(listener_count));
   }
   // The inverse of GetLoad.
   float GetListenerCount(float load) const {

@@ -27,7 +27,7 @@ float SiteLoad::GetAttachmentsPerListener(float scale) const {
                                                   std::max(1.0F, scale * total_count_));
 }
 
-bool SiteLoad::HasRoom(float scale, float cheer_level, float fill) const {
+bool SiteLoad::HasRoom(float scale, float cheer_level, float fill, LoadFunction get_load) const {
   const auto mixer_count = static_cast<float>(site_.mixers.size());
   const float mixer_load = fill * site_.capacity / mixer_count;
   const float attachment_ratio = GetAttachmentsPerListener(scale);
@@ -37,7 +37,7 @@ bool SiteLoad::HasRoom(float scale, float cheer_level, float fill) const {
     const LoadCurve curve = region_loads_[region].GetCurve(cheer_level, attachment_ratio);
     const float shard_count = std::clamp(
         std::ceil(listener_count / curve.GetListenerCount(mixer_load)), 1.0F, mixer_count);
-    load += shard_count * curve.GetLoad(listener_count / shard_count);
+    load += shard_count * (curve.*get_load)(listener_count / shard_count);
   }
   return load <= fill * site_.capacity;
 }
@@ -45,18 +45,23 @@ bool SiteLoad::HasRoom(float scale, float cheer_level, float fill) const {
 float SiteLoad::FindListenerCapacity(float cheer_level) const {
   if (total_count_ == 0) return site_.capacity;
   return std::max(1.0F, FindLargestValue(site_.capacity, [&](float listener_count) {
-                    return HasRoom(listener_count / total_count_, cheer_level, 1);
+                    return HasRoom(listener_count / total_count_, cheer_level, 1,
+                                   &LoadCurve::GetCpuLoad);
                   }));
 }
 
 float SiteLoad::FindMaxCheerLevel() const {
-  return FindLargestValue(1, [&](float cheer_level) { return HasRoom(1, cheer_level, 1); });
+  return FindLargestValue(
+      1, [&](float cheer_level) { return HasRoom(1, cheer_level, 1, &LoadCurve::GetCpuLoad); });
 }
 
 float SiteLoad::FindEvenFill(float cheer_level) const {
+  const auto is_too_low = [&](float fill) {
+    return !HasRoom(1, cheer_level, fill, &LoadCurve::GetLoad);
+  };
   float max_fill = 1;
-  while (!HasRoom(1, cheer_level, max_fill)) max_fill *= 2;
-  return FindLargestValue(max_fill, [&](float fill) { return !HasRoom(1, cheer_level, fill); });
+  while (is_too_low(max_fill)) max_fill *= 2;
+  return FindLargestValue(max_fill, is_too_low);
 }
 
 std::vector<RegionDemand> SiteLoad::GetDemands(float cheer_level) const {

@@ -32,9 +32,11 @@ class SiteLoad {
   std::vector<RegionDemand> GetDemands(float cheer_level) const;
 
  private:
+  using LoadFunction = float (LoadCurve::*)(float) const;
+
   float GetAttachmentsPerListener(float scale) const;
   // Whether `scale` times the added listeners fit mixers that are filled up to `fill`.
-  bool HasRoom(float scale, float cheer_level, float fill) const;
+  bool HasRoom(float scale, float cheer_level, float fill, LoadFunction get_load) const;
 
   const LiveSite& site_;
   std::span<const RegionLoad> region_loads_;

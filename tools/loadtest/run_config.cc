@@ -15,6 +15,7 @@ namespace localemix {
 namespace {
 
 constexpr size_t kSimulatedMixerThreads = 16;
+constexpr double kMaxCapacitySpeedup = 4;
 constexpr size_t kPlayersPerMixerThread = 150;
 constexpr size_t kPeakToMeanLoad = 3;           // Players are spread unevenly over the sites.
 constexpr size_t kPlayersPerSiteMixer = 20000;  // 10 mixers per site for 200,000 players.
@@ -69,9 +70,12 @@ void SizeCluster(const LoadTestOptions& options, size_t player_count, ClusterOpt
       std::min(DivideRoundingUp(peak_players, kPlayersPerMixerThread), GetCoreCount() * 3 / 4);
   cluster.threads_per_mixer = options.threads_per_mixer.value_or(
       options.is_simulated ? kSimulatedMixerThreads : std::max<size_t>(real_threads, 1));
+  // Faster simulated cores raise the capacity. Slower ones serve to overload mixers.
+  const double speedup = 1 / std::clamp(options.cost_scale, 1 / kMaxCapacitySpeedup, 1.0);
   // A cluster that is too small for the trace is overloaded, instead of refusing its joins.
   cluster.capacity = options.capacity.value_or(
-      std::max<size_t>(GetDefaultCapacity(cluster.threads_per_mixer), players_per_mixer * 5 / 4));
+      std::max(static_cast<size_t>(speedup * GetDefaultCapacity(cluster.threads_per_mixer)),
+               players_per_mixer * 5 / 4));
 }
 
 // A simulation's groups do not depend on the machine, so neither does its result.

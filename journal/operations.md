@@ -65,3 +65,10 @@ cores: the simulator gives 2.9% for the last row.
 On 32 cores with a partly warm compiler cache: linters 120 s, the three builds 156 s, unit tests 28 s,
 thread tests 38 s, and process tests 378 s. The last mostly wait in real time and ran one at a time.
 They now reserve four cores each, so a small machine still runs them alone.
+
+On two cores, the process tests take 451 s. Two sanitizer tests did not fit:
+
+| Test | Cause | Change |
+|---|---|---|
+| `ThreadedMixerTest` failed: its mixer refused joins for load | 24 instrumented `talk` processes took 88% of both cores | The 18 listeners run in the test's process and pull no samples. It passes in 66-89 s |
+| The single-stepping `PauseTest` took 350 s | It stepped through AddressSanitizer's `_exit`, in quadratic time | The child exits by a raw system call: 3 s |

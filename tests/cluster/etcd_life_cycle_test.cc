@@ -127,6 +127,30 @@ class EtcdLifeCycleTest : public testing::Test {
                                testing::Each(testing::Field(&RaftMember::is_learner, false))));
   }
 
+  // Kills land in every phase of a rejoin and of a recovery. Those of `wiped_members` erase the
+  // disk.
+  void RunRandomKills(const Indices& wiped_members) {
+    Random random(GTEST_FLAG_GET(random_seed));
+    WriteKey(0);
+    for (int round = 0; round < 15; ++round) {
+      Indices victims = all;
+      std::shuffle(victims.begin(), victims.end(), random);
+      victims.resize(1 + random() % 3);
+      KillMembers(victims);
+      std::erase_if(victims,
+                    [&](size_t index) { return !absl::c_linear_search(wiped_members, index); });
+      WipeMembers(victims);
+      StartMembers(all);
+      for (const TimePoint end = ReadClock() + FromMilliseconds(1500 * random.DrawFraction());
+           ReadClock() < end;) {
+        TryToWriteKey(random() % all.size());
+      }
+    }
+    WaitUntilReady();
+    ExpectAcknowledgedKeys(all);
+    ExpectFiveVoters();
+  }
+
   const Indices all = {0, 1, 2, 3, 4};
   const TemporaryDirectory directory;
   const fs::path saved_disk = directory.GetPath() / "saved_disk";
@@ -265,25 +289,9 @@ TEST_F(EtcdLifeCycleTest, RecoversAndRejoinsAfterASnapshot) {
   ExpectFiveVoters();
 }
 
-// Kills land in every phase of a rejoin and of a recovery.
-TEST_F(EtcdLifeCycleTest, RandomKillsLoseNoAcknowledgedWrite) {
-  Random random(GTEST_FLAG_GET(random_seed));
-  WriteKey(0);
-  for (int round = 0; round < 15; ++round) {
-    Indices victims = all;
-    std::shuffle(victims.begin(), victims.end(), random);
-    victims.resize(1 + random() % 3);
-    KillMembers(victims);
-    StartMembers(all);
-    for (const TimePoint end = ReadClock() + FromMilliseconds(1500 * random.DrawFraction());
-         ReadClock() < end;) {
-      TryToWriteKey(random() % all.size());
-    }
-  }
-  WaitUntilReady();
-  ExpectAcknowledgedKeys(all);
-  ExpectFiveVoters();
-}
+TEST_F(EtcdLifeCycleTest, RandomKillsLoseNoAcknowledgedWrite) { RunRandomKills({}); }
+
+TEST_F(EtcdLifeCycleTest, RandomWipesOfAMinorityLoseNoAcknowledgedWrite) { RunRandomKills({0, 1}); }
 
 TEST_F(EtcdLifeCycleTest, LogPositionAgreesWithEtcdAndIgnoresATornRecord) {
   WriteKey(0);

@@ -5,7 +5,7 @@
 namespace localemix {
 namespace {
 
-constexpr Duration kJoinBatchInterval = 50ms;
+constexpr Duration kJoinBatchInterval = 10ms;
 // A login that changes its mixer has been announced before.
 constexpr Duration kBatchInterval = 2s;
 constexpr Duration kRotationInterval = 60s;
@@ -61,13 +61,14 @@ TimePoint LoginRegistry::Poll() {
   if (!unsent_to_site_.empty()) {
     for (const Member& member : context_.GetMap().GetMembers()) {
       if (member.role == MemberRole::kMixer && member.site == context_.self->site)
-        SendAnnouncements(member.id, unsent_to_site_);
+        SendAnnouncements(member.id, unsent_to_site_, Urgency::kDeferrable);
     }
     unsent_to_site_.clear();
   }
   if (context_.now >= send_time_) {
     for (const Member& member : context_.GetMap().GetMembers()) {
-      if (member.role == MemberRole::kMixer) SendAnnouncements(member.id, unsent_);
+      if (member.role == MemberRole::kMixer)
+        SendAnnouncements(member.id, unsent_, Urgency::kDeferrable);
     }
     unsent_.clear();
     send_time_ = kDistantFuture;
@@ -105,9 +106,11 @@ void LoginRegistry::ReceiveAnnouncements(NodeId sender, ByteView message) {
   SendAnnouncements(sender, corrections);
 }
 
-void LoginRegistry::SendAnnouncements(NodeId peer, const std::vector<Announcement>& announcements) {
+void LoginRegistry::SendAnnouncements(NodeId peer, const std::vector<Announcement>& announcements,
+                                      Urgency urgency) {
   if (announcements.empty()) return;
-  context_.network.SendReliableMessage(peer, PeerChannel::kLogin, Serialize(announcements));
+  context_.network.SendReliableMessage(peer, PeerChannel::kLogin, Serialize(announcements),
+                                       urgency);
 }
 
 }  // namespace localemix

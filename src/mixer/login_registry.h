@@ -42,7 +42,8 @@ class LoginRegistry {
   Login FindNewestLogin(PlayerId player_id) const;
   void RememberLogin(PlayerId player_id, const Login& login);
   void ReceiveAnnouncements(NodeId sender, ByteView message);
-  void SendAnnouncements(NodeId peer, const std::vector<Announcement>& announcements);
+  void SendAnnouncements(NodeId peer, const std::vector<Announcement>& announcements,
+                         Urgency urgency = Urgency::kUrgent);
 
   MixerContext& context_;
   EvictionHandler eviction_handler_;

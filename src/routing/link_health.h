@@ -10,6 +10,7 @@ struct LinkPolicy {
   bool is_monitored = false;  // This server reports the peer's health to the rest of its site.
   NodeId relay = kNoNode;     // Used while the direct path does not work.
   bool prefers_relay = false;
+  Duration max_deferral = 1ms;  // See Urgency.
   bool operator==(const LinkPolicy&) const = default;
 };
 

@@ -18,9 +18,9 @@ PeerLink::PeerLink(NodeId peer, SessionId local_session, PeerStatus status,
       reported_status_(status),
       session_(local_session) {}
 
-void PeerLink::QueueReliableMessage(PeerChannel channel, uint64_t message_number,
-                                    ByteView message) {
-  ActivateStream(channel).sender.QueueMessage(message_number, message);
+void PeerLink::QueueReliableMessage(PeerChannel channel, uint64_t message_number, ByteView message,
+                                    Urgency urgency) {
+  ActivateStream(channel).sender.QueueMessage(message_number, message, urgency);
 }
 
 void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const PeerHeader& header,
@@ -135,17 +135,37 @@ TimePoint PeerLink::PollStreams(TimePoint now) {
   const bool is_new_route = path.IsWorking() && working_route_ != relay;
   working_route_ = path.IsWorking() ? std::optional(relay) : std::nullopt;
   if (!CanSendMessages()) return next_time;
+  const bool may_defer =
+      now < state_.deferral_end && state_.batcher.IsEmpty() && !path.IsHeartbeatDue(now);
+  if (!may_defer) state_.deferral_end = kDistantFuture;
   for (size_t index = 0; index < kPeerChannelCount; ++index) {
     if (!state_.busy_streams[index]) continue;
-    const auto& stream = state_.streams[index];
-    state_.busy_streams[index] = !stream->sender.IsIdle();
-    stream->receiver.SendAcknowledgement(state_.batcher);
-    if (!state_.busy_streams[index]) continue;
-    if (is_new_route) stream->sender.ExpireTransmissions();
-    next_time =
-        std::min(next_time, stream->sender.SendSegments(now, path.GetClock(), state_.batcher));
+    Stream& stream = *state_.streams[index];
+    if (is_new_route) stream.sender.ExpireTransmissions();
+    next_time = std::min(next_time, PollStream(now, stream, path.GetClock(), may_defer));
+    state_.busy_streams[index] =
+        !stream.sender.IsIdle() || stream.receiver.GetPendingAcknowledgement();
   }
   return next_time;
+}
+
+TimePoint PeerLink::PollStream(TimePoint now, Stream& stream, const ClockSync& clock,
+                               bool may_defer) {
+  const Duration max_deferral = health_.GetPolicy().max_deferral;
+  const ReliableSender::Timing timing{clock.GetRoundTrip() + 4 * clock.GetJitter(), max_deferral};
+  const std::optional<Urgency> acknowledgement = stream.receiver.GetPendingAcknowledgement();
+  if (!may_defer || stream.sender.GetUrgency() == Urgency::kUrgent ||
+      acknowledgement == Urgency::kUrgent) {
+    stream.receiver.SendAcknowledgement(state_.batcher);
+    return stream.sender.SendSegments(now, timing, state_.batcher);
+  }
+  const TimePoint send_time = acknowledgement ? now : stream.sender.GetSendTime(timing);
+  if (send_time > now) return send_time;
+  // On a grid, so that all links share one wake-up.
+  state_.deferral_end =
+      std::min(state_.deferral_end,
+               now + max_deferral - std::chrono::abs(now.time_since_epoch()) % max_deferral);
+  return state_.deferral_end;
 }
 
 void PeerLink::SendHandshakeReply(TimePoint now, const HandshakeRequest& request) {

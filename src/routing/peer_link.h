@@ -33,7 +33,8 @@ class PeerLink {
 
   // Leaves with the next Poll, unless the link has no session or has failed.
   void QueueRecord(const PeerRecord& record) { state_.batcher.AppendRecord(record); }
-  void QueueReliableMessage(PeerChannel channel, uint64_t message_number, ByteView message);
+  void QueueReliableMessage(PeerChannel channel, uint64_t message_number, ByteView message,
+                            Urgency urgency);
   // `delays` leaves with the next packet that has room for it, and must outlive the link.
   void AttachDelays(const SiteDelays& delays) { attached_delays_ = &delays; }
 
@@ -60,6 +61,7 @@ class PeerLink {
     uint64_t highest_packet_number = 0;
     std::array<std::unique_ptr<Stream>, kPeerChannelCount> streams;  // Null until first used.
     std::bitset<kPeerChannelCount> busy_streams;                     // Poll skips the others.
+    TimePoint deferral_end = kDistantFuture;
   };
 
   // A packet that did not cite the local session. It may be a replay, so it changes no other state.
@@ -77,6 +79,7 @@ class PeerLink {
   void ReportHealthChanges();
   bool CanSendMessages() const { return HasSession() && reported_status_ != PeerStatus::kFailed; }
   TimePoint PollStreams(TimePoint now);
+  TimePoint PollStream(TimePoint now, Stream& stream, const ClockSync& clock, bool may_defer);
   void SendHandshakeReply(TimePoint now, const HandshakeRequest& request);
   void SendBatches(TimePoint now);
   void SendHeartbeat(TimePoint now, NodeId relay);

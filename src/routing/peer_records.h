@@ -41,10 +41,11 @@ struct SegmentRecord {
   PeerChannel channel{};
   uint64_t sequence = 0;
   bool ends_message = false;
+  Urgency urgency{};  // Of its acknowledgement.
   ByteView data;
-  LOCALEMIX_FIELDS(channel, sequence, ends_message, data)
+  LOCALEMIX_FIELDS(channel, sequence, ends_message, urgency, data)
 };
-inline constexpr size_t kMaxSegmentSize = kMaxPeerMessageSize - 11;
+inline constexpr size_t kMaxSegmentSize = kMaxPeerMessageSize - 12;
 inline constexpr size_t kSegmentWindow = 1024;
 
 struct AcknowledgementRecord {

@@ -16,6 +16,10 @@ constexpr Duration kSlowHeartbeatSpacing = 10ms;
 constexpr Duration kMinSlowHeartbeatInterval = 500ms;
 constexpr Duration kMaxSlowHeartbeatInterval = 20s;
 
+// The links share about 1,300 packets a second for deferrable messages.
+constexpr Duration kDeferralPerMember = 750us;
+constexpr Duration kMaxDeferral = 100ms;
+
 SiteMask GetReachableSites(const SiteDelays& row) {
   SiteMask sites = 0;
   for (size_t index = 0; index < row.delays.size(); ++index) {
@@ -194,6 +198,8 @@ LinkPolicy PeerTopology::MakePolicy(const Member& peer) const {
     policy.relay = relay_mixers_[ToInteger(*choice.site)];
     policy.prefers_relay = is_relay_enabled_ && is_between_mixers && choice.is_faster;
   }
+  policy.max_deferral =
+      std::min(std::ssize(directory_.GetMembers()) * kDeferralPerMember, kMaxDeferral);
   return policy;
 }
 

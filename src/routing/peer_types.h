@@ -19,6 +19,10 @@ enum class PeerChannel : uint8_t {
   kMaxValue = kDrain,
 };
 
+// A deferrable message, and then its acknowledgement, waits briefly for another packet on its link.
+// Otherwise each event that concerns all mixers would cost two packets on every link.
+enum class Urgency : uint8_t { kDeferrable, kUrgent, kMaxValue = kUrgent };
+
 inline constexpr size_t kPeerChannelCount = ToInteger(PeerChannel::kMaxValue) + 1;
 inline constexpr size_t kMaxPeerMessageSize = 1080;
 inline constexpr size_t kMaxReliableMessageSize = size_t{64} << 20;

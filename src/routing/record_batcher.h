@@ -23,6 +23,8 @@ class RecordBatcher {
     batches_.back().voice_count += IsVoiceRecord(record) ? 1 : 0;
   }
 
+  bool IsEmpty() const { return batches_.empty(); }
+
   // Calls `consume(records, voice_count)` for each packet, and empties the batcher.
   template <typename Function>
   void DrainBatches(const Function& consume) {

@@ -3,7 +3,7 @@
 namespace localemix {
 
 void ReliableReceiver::ReceiveSegment(const SegmentRecord& segment, MessageConsumer consume) {
-  needs_acknowledgement_ = true;
+  pending_acknowledgement_ = std::max(pending_acknowledgement_, std::optional(segment.urgency));
   if (segment.sequence < next_sequence_ || segment.sequence >= next_sequence_ + kSegmentWindow) {
     return;
   }
@@ -19,7 +19,7 @@ void ReliableReceiver::ReceiveSegment(const SegmentRecord& segment, MessageConsu
 }
 
 void ReliableReceiver::SendAcknowledgement(RecordBatcher& batcher) {
-  if (!std::exchange(needs_acknowledgement_, false)) return;
+  if (!std::exchange(pending_acknowledgement_, {})) return;
   AcknowledgementRecord acknowledgement{channel_, next_sequence_};
   for (const auto& [sequence, segment] : early_segments_) {
     const uint64_t bit = sequence - next_sequence_;

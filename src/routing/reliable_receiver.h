@@ -20,6 +20,7 @@ class ReliableReceiver {
   void ReceiveSegment(const SegmentRecord& segment, MessageConsumer consume);
   // Appends an acknowledgement to `batcher` if a segment has arrived since the last one.
   void SendAcknowledgement(RecordBatcher& batcher);
+  std::optional<Urgency> GetPendingAcknowledgement() const { return pending_acknowledgement_; }
 
  private:
   struct EarlySegment {
@@ -33,7 +34,7 @@ class ReliableReceiver {
   uint64_t next_sequence_ = 0;
   std::map<uint64_t, EarlySegment> early_segments_;
   Bytes partial_message_;
-  bool needs_acknowledgement_ = false;
+  std::optional<Urgency> pending_acknowledgement_;
 };
 
 }  // namespace localemix

@@ -14,12 +14,13 @@ constexpr int kMaxBackoffShift = 4;
 
 }  // namespace
 
-void ReliableSender::QueueMessage(uint64_t message_number, ByteView message) {
+void ReliableSender::QueueMessage(uint64_t message_number, ByteView message, Urgency urgency) {
   do {
     const ByteView data = message.first(std::min(message.size(), kMaxSegmentSize));
     message = message.subspan(data.size());
     segments_.push_back({message_number, Bytes(data.begin(), data.end()), message.empty()});
   } while (!message.empty());
+  if (urgency == Urgency::kUrgent) urgent_end_ = first_sequence_ + segments_.size();
 }
 
 void ReliableSender::ReceiveAcknowledgement(const AcknowledgementRecord& acknowledgement) {
@@ -42,11 +43,11 @@ void ReliableSender::ExpireTransmissions() {
   }
 }
 
-TimePoint ReliableSender::SendSegments(TimePoint now, const ClockSync& clock,
+TimePoint ReliableSender::SendSegments(TimePoint now, const Timing& timing,
                                        RecordBatcher& batcher) {
   pacing_time_ = std::max(pacing_time_, now - kMaxPacingCredit);
   for (; pacing_time_ <= now; pacing_time_ += kPacingInterval) {
-    const TimePoint retransmission_time = GetRetransmissionTime(clock);
+    const TimePoint retransmission_time = GetRetransmissionTime(timing);
     if (retransmission_time <= now) {
       TransmitSegment(now, in_flight_.front(), batcher);
       in_flight_.pop_front();
@@ -74,13 +75,14 @@ void ReliableSender::AcknowledgeSegment(uint64_t sequence) {
       std::max(newest_acknowledged_transmission_, segment->transmission_number);
 }
 
-TimePoint ReliableSender::GetRetransmissionTime(const ClockSync& clock) const {
+TimePoint ReliableSender::GetRetransmissionTime(const Timing& timing) const {
   if (in_flight_.empty()) return kDistantFuture;
   const Segment& segment = segments_[in_flight_.front() - first_sequence_];
   const int backoff = 1 << std::min(segment.transmission_count - 1, kMaxBackoffShift);
   const bool is_overtaken = newest_acknowledged_transmission_ > segment.transmission_number;
-  return segment.send_time + clock.GetRoundTrip() + 4 * clock.GetJitter() +
-         (is_overtaken ? kReorderAllowance : backoff * kTimeoutAllowance);
+  const Duration deferral = GetUrgency() == Urgency::kUrgent ? 0us : timing.max_deferral;
+  return segment.send_time + timing.round_trip +
+         (is_overtaken ? kReorderAllowance : deferral + backoff * kTimeoutAllowance);
 }
 
 bool ReliableSender::CanSendNewSegment() const {
@@ -93,7 +95,8 @@ void ReliableSender::TransmitSegment(TimePoint now, uint64_t sequence, RecordBat
   segment.transmission_number = ++transmission_count_;
   segment.send_time = now;
   in_flight_.push_back(sequence);
-  batcher.AppendRecord(SegmentRecord{channel_, sequence, segment.ends_message, segment.data});
+  batcher.AppendRecord(
+      SegmentRecord{channel_, sequence, segment.ends_message, GetUrgency(), segment.data});
 }
 
 void ReliableSender::PopAcknowledgedTransmissions() {

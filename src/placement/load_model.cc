@@ -88,13 +88,14 @@ uint32_t GetDefaultCapacity(size_t thread_count) {
                             static_cast<uint32_t>(kBudgetPerThread / critical_path_cost));
 }
 
-LoadCurve RegionLoad::GetCurve(float cheer_level, float attachments_per_listener) const {
+LoadCurve RegionLoad::GetCurve(Headroom headroom, float attachments_per_listener) const {
   const auto get_term = [&](float Terms::*term) {
-    return std::lerp(usual.*term, cheering.*term, cheer_level);
+    return std::lerp(usual.*term, cheering.*term, headroom.cheer_level);
   };
   return {get_term(&Terms::listener_load) +
               attachments_per_listener * get_term(&Terms::attachment_load),
-          get_term(&Terms::decode_load), audible_share};
+          get_term(&Terms::decode_load), audible_share,
+          std::lerp(kConnectionCost / kCostPerLoad, 1.0F, headroom.join_level)};
 }
 
 std::vector<RegionLoad> EstimateRegionLoads(std::span<const Region> regions,

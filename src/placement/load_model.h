@@ -13,25 +13,32 @@ uint32_t GetDefaultCapacity(size_t thread_count);
 
 // The load on one mixer, as a function of the number of its listeners in one region.
 struct LoadCurve {
-  float listener_load = 0;  // To serve, mix and encode one listener.
-  float decode_load = 0;    // To receive and decode all voices of the region.
-  float audible_share = 0;  // The share of those voices that one listener hears.
+  float listener_load = 0;      // To serve, mix and encode one listener.
+  float decode_load = 0;        // To receive and decode all voices of the region.
+  float audible_share = 0;      // The share of those voices that one listener hears.
+  float min_listener_load = 1;  // Positive.
 
   float GetDecodeLoad(float listener_count) const {
     return decode_load * std::min(1.0F, audible_share * listener_count);
   }
-  float GetCpuLoad(float listener_count) const {
-    return listener_load * listener_count + GetDecodeLoad(listener_count);
-  }
-  // At least `listener_count`, because a mixer admits no more listeners than its capacity.
   float GetLoad(float listener_count) const {
-    return std::max(listener_count, GetCpuLoad(listener_count));
+    return std::max(min_listener_load * listener_count,
+                    listener_load * listener_count + GetDecodeLoad(listener_count));
   }
   // The inverse of GetLoad.
   float GetListenerCount(float load) const {
-    return std::min(load, std::max(load / (listener_load + decode_load * audible_share),
-                                   (load - decode_load) / listener_load));
+    return std::min(load / min_listener_load,
+                    std::max(load / (listener_load + decode_load * audible_share),
+                             (load - decode_load) / listener_load));
   }
+};
+
+// What a plan leaves room for, beyond the usual CPU time. Each level is from 0 to 1.
+struct Headroom {
+  float cheer_level = 0;
+  // A mixer refuses joins once it has as many listeners as its capacity, however quiet they are.
+  // At level 1, no listener counts for less than an average one.
+  float join_level = 0;
 };
 
 struct RegionLoad {
@@ -45,8 +52,7 @@ struct RegionLoad {
   Terms cheering;  // Equal to `usual` unless the region has a dense crowd.
   float audible_share = 0;
 
-  // `cheer_level` is 0 for `usual` and 1 for `cheering`.
-  LoadCurve GetCurve(float cheer_level, float attachments_per_listener) const;
+  LoadCurve GetCurve(Headroom headroom, float attachments_per_listener) const;
 };
 
 // `neighbors` indexes the listeners of `regions`.

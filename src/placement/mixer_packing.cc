@@ -36,11 +36,11 @@ class SitePacker {
  public:
   SitePacker(const LiveSite& site, std::span<const Region> regions, const SiteLoad& site_load)
       : site_(site), regions_(regions), pieces_(regions.size()), mixer_loads_(site.mixers.size()) {
-    const float cheer_level = site_load.FindMaxCheerLevel();
-    demands_ = site_load.GetDemands(cheer_level);
+    const Headroom headroom = site_load.FindMaxHeadroom();
+    demands_ = site_load.GetDemands(headroom);
     const float mixer_capacity = site.capacity / static_cast<float>(site.mixers.size());
     target_fill_ = std::max(GetMinTargetFill(demands_, mixer_capacity),
-                            site_load.FindEvenFill(cheer_level) * kTargetFillRatio);
+                            site_load.FindEvenFill(headroom) * kTargetFillRatio);
     max_fill_ = std::clamp(1.0F, target_fill_ * kTightFillRatio, target_fill_ * kMaxFillRatio);
     crowd_load_ = target_fill_ * mixer_capacity / 2;
   }

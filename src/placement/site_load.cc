@@ -27,48 +27,48 @@ float SiteLoad::GetAttachmentsPerListener(float scale) const {
                                                   std::max(1.0F, scale * total_count_));
 }
 
-bool SiteLoad::HasRoom(float scale, float cheer_level, float fill, LoadFunction get_load) const {
+bool SiteLoad::HasRoom(float scale, Headroom headroom, float fill) const {
   const auto mixer_count = static_cast<float>(site_.mixers.size());
   const float mixer_load = fill * site_.capacity / mixer_count;
   const float attachment_ratio = GetAttachmentsPerListener(scale);
   float load = 0;
   for (size_t region = 0; region < region_loads_.size(); ++region) {
     const float listener_count = scale * listener_counts_[region];
-    const LoadCurve curve = region_loads_[region].GetCurve(cheer_level, attachment_ratio);
+    const LoadCurve curve = region_loads_[region].GetCurve(headroom, attachment_ratio);
     const float shard_count = std::clamp(
         std::ceil(listener_count / curve.GetListenerCount(mixer_load)), 1.0F, mixer_count);
-    load += shard_count * (curve.*get_load)(listener_count / shard_count);
+    load += shard_count * curve.GetLoad(listener_count / shard_count);
   }
   return load <= fill * site_.capacity;
 }
 
-float SiteLoad::FindListenerCapacity(float cheer_level) const {
+float SiteLoad::FindListenerCapacity(Headroom headroom) const {
   if (total_count_ == 0) return site_.capacity;
   return std::max(1.0F, FindLargestValue(site_.capacity, [&](float listener_count) {
-                    return HasRoom(listener_count / total_count_, cheer_level, 1,
-                                   &LoadCurve::GetCpuLoad);
+                    return HasRoom(listener_count / total_count_, headroom, 1);
                   }));
 }
 
-float SiteLoad::FindMaxCheerLevel() const {
-  return FindLargestValue(
-      1, [&](float cheer_level) { return HasRoom(1, cheer_level, 1, &LoadCurve::GetCpuLoad); });
+Headroom SiteLoad::FindMaxHeadroom() const {
+  const float cheer_level =
+      FindLargestValue(1, [&](float level) { return HasRoom(1, {level}, 1); });
+  return {cheer_level, FindLargestValue(1, [&](float level) {
+            return HasRoom(1, {cheer_level, level}, 1);
+          })};
 }
 
-float SiteLoad::FindEvenFill(float cheer_level) const {
-  const auto is_too_low = [&](float fill) {
-    return !HasRoom(1, cheer_level, fill, &LoadCurve::GetLoad);
-  };
+float SiteLoad::FindEvenFill(Headroom headroom) const {
+  const auto is_too_low = [&](float fill) { return !HasRoom(1, headroom, fill); };
   float max_fill = 1;
   while (is_too_low(max_fill)) max_fill *= 2;
   return FindLargestValue(max_fill, is_too_low);
 }
 
-std::vector<RegionDemand> SiteLoad::GetDemands(float cheer_level) const {
+std::vector<RegionDemand> SiteLoad::GetDemands(Headroom headroom) const {
   std::vector<RegionDemand> demands(region_loads_.size());
   for (size_t region = 0; region < demands.size(); ++region)
     demands[region] = {listener_counts_[region],
-                       region_loads_[region].GetCurve(cheer_level, GetAttachmentsPerListener(1))};
+                       region_loads_[region].GetCurve(headroom, GetAttachmentsPerListener(1))};
   return demands;
 }
 
@@ -90,8 +90,9 @@ void UpdateListenerCapacities(std::span<const Region> regions,
     });
   }
   workers.RunTasks(site_loads.size(), [&](size_t site, size_t) {
-    cluster.sites[site].listener_capacity = site_loads[site].FindListenerCapacity(0);
-    cluster.sites[site].cheer_listener_capacity = site_loads[site].FindListenerCapacity(1);
+    cluster.sites[site].listener_capacity = site_loads[site].FindListenerCapacity({});
+    cluster.sites[site].cheer_listener_capacity =
+        site_loads[site].FindListenerCapacity({.cheer_level = 1});
   });
 }
 

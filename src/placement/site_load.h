@@ -24,19 +24,17 @@ class SiteLoad {
   }
 
   // How many listeners the site can mix, if they are distributed like those added.
-  float FindListenerCapacity(float cheer_level) const;
-  // The highest cheer level, from 0 to 1, at which the added listeners fit the site.
-  float FindMaxCheerLevel() const;
+  float FindListenerCapacity(Headroom headroom) const;
+  // The most headroom with which the added listeners fit the site. A cheer comes first.
+  Headroom FindMaxHeadroom() const;
   // The lowest fill of all mixers that takes the added listeners. It may exceed 1.
-  float FindEvenFill(float cheer_level) const;
-  std::vector<RegionDemand> GetDemands(float cheer_level) const;
+  float FindEvenFill(Headroom headroom) const;
+  std::vector<RegionDemand> GetDemands(Headroom headroom) const;
 
  private:
-  using LoadFunction = float (LoadCurve::*)(float) const;
-
   float GetAttachmentsPerListener(float scale) const;
   // Whether `scale` times the added listeners fit mixers that are filled up to `fill`.
-  bool HasRoom(float scale, float cheer_level, float fill, LoadFunction get_load) const;
+  bool HasRoom(float scale, Headroom headroom, float fill) const;
 
   const LiveSite& site_;
   std::span<const RegionLoad> region_loads_;

@@ -20,14 +20,14 @@ TEST(SiteLoadTest, ChargesEachMixerOfACrowdForDecodingAndUplinks) {
       RegionLoad{.usual = {1, 0, 10}, .cheering = {1, 0.5F, 60}, .audible_share = 1}};
   SiteLoad site_load(site, loads);
   site_load.AddListeners(0, 20);
-  EXPECT_NEAR(site_load.FindListenerCapacity(0), 180, 0.1);
-  EXPECT_NEAR(site_load.FindListenerCapacity(1), 40, 0.1);
-  EXPECT_NEAR(site_load.FindEvenFill(1), 0.8, 0.01);
-  EXPECT_EQ(site_load.FindMaxCheerLevel(), 1);
+  EXPECT_NEAR(site_load.FindListenerCapacity({}), 180, 0.1);
+  EXPECT_NEAR(site_load.FindListenerCapacity({.cheer_level = 1}), 40, 0.1);
+  EXPECT_NEAR(site_load.FindEvenFill({.cheer_level = 1}), 0.8, 0.01);
+  EXPECT_EQ(site_load.FindMaxHeadroom().cheer_level, 1);
   site_load.AddListeners(0, 80);
-  EXPECT_NEAR(site_load.FindMaxCheerLevel(), 0.4, 0.01);
+  EXPECT_NEAR(site_load.FindMaxHeadroom().cheer_level, 0.4, 0.01);
   site.attachment_count = 120;
-  EXPECT_NEAR(site_load.FindListenerCapacity(1), 20, 0.1);
+  EXPECT_NEAR(site_load.FindListenerCapacity({.cheer_level = 1}), 20, 0.1);
 }
 
 class CrowdLoadTest : public PlacerFixture {

@@ -127,7 +127,9 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   }
 
   void EmitMix(size_t worker_index, ListenerIndex listener, const RenderedMix& mix) override {
-    sender_.QueueMix(worker_index, context_.attachments.GetAttachment(listener), mix);
+    Attachment& attachment = context_.attachments.GetAttachment(listener);
+    QueueNotices(attachment);
+    sender_.QueueMix(worker_index, attachment, mix);
   }
 
   void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) override {
@@ -221,7 +223,11 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   // Runs after the mixing, because a mix makes a keepalive unnecessary.
   void SendDuePackets() {
     for (Attachment* attachment : serviced_) {
-      QueueNotices(*attachment);
+      // Otherwise a worker sends the notices with the next mix.
+      if (!attachment->emission.is_mixing ||
+          context_.now > attachment->emission.last_emission_time + kFrameDuration) {
+        QueueNotices(*attachment);
+      }
       sender_.QueueDuePackets(0, *attachment);
       context_.attachments.ScheduleService(
           *attachment, std::min({DownlinkSender::GetSendTime(*attachment),

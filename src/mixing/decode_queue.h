@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/job_batcher.h"
 #include "mixing/mix_engine.h"
 #include "mixing/speaker_table.h"
 
@@ -13,6 +14,9 @@ class DecodeQueue {
   DecodeQueue(SpeakerTable& speakers, WorkerPool& workers)
       : speakers_(speakers), workers_(workers), counts_(workers.GetWorkerCount()) {}
 
+  // Call after a frame is inserted. A mixer with several workers decodes it in the background if it
+  // can, so that the state machine need not wait for that in the frame's slot.
+  void DecodeEarly(Speaker& speaker);
   // Requests the speaker's last `frame_count` released frames, at least 1. Call DecodeFrames before
   // another is released.
   void RequestFrames(Speaker& speaker, size_t frame_count);
@@ -24,9 +28,22 @@ class DecodeQueue {
   static constexpr size_t kSpeakersPerTask = 2;
   static constexpr size_t kSpeakersPerWorker = 8;
 
+  static constexpr size_t kMinEarlyWorkerCount = 4;
+  static constexpr size_t kFramesPerJob = 3;
+
+  struct EarlyFrame {
+    FrameDecoder* decoder = nullptr;
+    BufferedFrame frame;
+  };
+
+  static void DecodeEarlyFrames(std::span<EarlyFrame> frames, size_t worker_index);
+  void PostEarlyFrames();
+
   SpeakerTable& speakers_;
   WorkerPool& workers_;
   std::vector<Speaker*> requested_;
+  JobBatcher<EarlyFrame> early_frames_{workers_, 0, DecodeEarlyFrames};
+  std::vector<Speaker*> unposted_;    // The speakers of the open batch of `early_frames_`.
   std::vector<DecodeCounts> counts_;  // By worker.
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "audio/tagged_codec.h"
 
@@ -11,7 +12,7 @@ namespace {
 // With Opus, the samples cover the backlog of most handovers, because decoding a crowd's history
 // again is expensive. A tag is cheap to expand again.
 constexpr size_t kOpusCapacity = 10;
-constexpr size_t kTaggedCapacity = 2;
+constexpr size_t kTaggedCapacity = 3;
 
 constexpr uint8_t kSilentLevel = 127;
 constexpr float kSilentPower = 2e-13F;  // -127 dB.
@@ -30,8 +31,19 @@ void FrameDecoder::DecodeLastFrames(const JitterBuffer& buffer, size_t frame_cou
   if (!is_contiguous) Restart(frame_count);
   for (; pending_count_ > 0; --pending_count_) {
     const BufferedFrame& frame = buffer.GetFrames()[buffer.GetReleasedCount() - pending_count_];
-    ++(DecodeNextFrame(frame) ? counts.decoded_frames : counts.invalid_frames);
+    const bool is_early = std::exchange(early_sequence_, std::nullopt) == frame.sequence;
+    const bool is_valid = is_early ? is_early_frame_valid_ : DecodeNextFrame(frame);
+    ++(is_valid ? counts.decoded_frames : counts.invalid_frames);
+    last_index_ = (last_index_ + 1) % capacity_;
+    if (decoded_count_ < capacity_) ++decoded_count_;
   }
+}
+
+bool FrameDecoder::ReserveEarlyFrame(uint32_t sequence) {
+  if (!IsUpToDate() || decoded_count_ == 0 || early_sequence_) return false;
+  early_sequence_ = sequence;
+  if (decoded_count_ == capacity_) --decoded_count_;
+  return true;
 }
 
 void FrameDecoder::Restart(size_t frame_count) {
@@ -44,14 +56,15 @@ void FrameDecoder::Restart(size_t frame_count) {
   } else if (codec_ == Codec::kOpus) {
     opus_.emplace(1, layout_.sample_rate);
   }
+  early_sequence_.reset();
   decoded_count_ = 0;
   pending_count_ = frame_count;
 }
 
 bool FrameDecoder::DecodeNextFrame(const BufferedFrame& frame) {
   const float* previous_end = &samples_[GetOffset(last_index_) + frame_size_];
-  last_index_ = (last_index_ + 1) % capacity_;
-  const std::span<float> samples(&samples_[GetOffset(last_index_)], frame_size_);
+  const size_t index = (last_index_ + 1) % capacity_;
+  const std::span<float> samples(&samples_[GetOffset(index)], frame_size_);
   float* padding = samples.data() - SampleLayout::kPadding;
   if (decoded_count_ > 0 && frame.spurt_index > 0) {
     std::copy(previous_end - SampleLayout::kPadding, previous_end, padding);
@@ -63,12 +76,11 @@ bool FrameDecoder::DecodeNextFrame(const BufferedFrame& frame) {
   const float power = is_decoded ? ComputeMeanSquare(samples) : 0;
   const bool is_valid = is_decoded && power <= kMaxPower;  // False for NaN.
   if (is_valid && power > kSilentPower) {
-    levels_[last_index_] = static_cast<uint8_t>(std::max(-10 * std::log10(power), 0.0F));
+    levels_[index] = static_cast<uint8_t>(std::max(-10 * std::log10(power), 0.0F));
   } else {
-    levels_[last_index_] = kSilentLevel;
+    levels_[index] = kSilentLevel;
     std::fill(samples.begin(), samples.end(), 0.0F);  // Also keeps subnormals out of the kernel.
   }
-  if (decoded_count_ < capacity_) ++decoded_count_;
   return is_valid;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/prefetch.h"
 #include "mixing/omission_notices.h"
 
 namespace localemix {
@@ -121,6 +122,11 @@ Slot ListenerScheduler::FindNextSlot() const {
 std::span<MixListener* const> ListenerScheduler::SortDueListeners() {
   Bucket& bucket = buckets_[GetPhase(context_.slot)];
   sort_keys_.clear();
+  // The workers have written to each of them.
+  for (const MixListener* listener : bucket) {
+    PrefetchObject(listener->window);
+    PrefetchObject(listener->pose);
+  }
   for (MixListener* listener : bucket) sort_keys_.emplace_back(MakeSortKey(*listener), listener);
   std::sort(sort_keys_.begin(), sort_keys_.end(),
             [](const auto& a, const auto& b) { return a.first < b.first; });
@@ -131,6 +137,10 @@ std::span<MixListener* const> ListenerScheduler::SortDueListeners() {
 void ListenerScheduler::FinishSlot() {
   scratch_listeners_.clear();
   scratch_listeners_.swap(buckets_[GetPhase(context_.slot)]);
+  for (const MixListener* listener : scratch_listeners_) {
+    PrefetchObject(listener->window);
+    PrefetchObject(listener->length_policy);
+  }
   for (MixListener* listener : scratch_listeners_) {
     const MixWindow next_window = GetNextWindow(*listener);
     if (next_window.is_first) {

@@ -21,6 +21,7 @@ using State = MixListener::State;
 constexpr Duration kMaxLag = 400ms;
 // A mixer that is behind must keep reading grants, or its leases expire while it catches up.
 constexpr Slot kMaxSlotsPerPoll = kSlotsPerFrame / 2;
+constexpr Slot kMaxCrowdSlotsPerPoll = 2;
 // The pairs of a speaker and a resuming listener that one worker takes on in one Poll.
 constexpr size_t kBacklogPairsPerWorker = 2000;
 // Under overload, a queue that is longer than this many Polls gets only one frame of each backlog.
@@ -79,7 +80,7 @@ class MixEngine::Impl {
     }
     if (frame.IsTeleportMarker()) return context_.speakers.ApplyTeleportMarker(frame);
     const auto [speaker, result] = context_.speakers.InsertFrame(arrival, frame, context_.slot + 1);
-    if (result == InsertResult::kAccepted) return;
+    if (result == InsertResult::kAccepted) return decode_queue_.DecodeEarly(*speaker);
     ++(result == InsertResult::kDuplicate ? counters_.duplicate_frames : counters_.late_frames);
     if (result == InsertResult::kLateAfterSpurt) {
       BroadcastLoss(context_, scheduler_, *speaker, speaker->buffer.CopyFrame(arrival, frame), 1);
@@ -174,10 +175,12 @@ class MixEngine::Impl {
     decode_queue_.DecodeFrames();
     if (!resumptions_.empty()) MixBacklogs();
     if (FindNextSlot() < FloorToSlot(now - kMaxLag)) SkipSlots(FloorToSlot(now - kFrameDuration));
-    const Slot last_slot = std::min(FloorToSlot(now), FindNextSlot() + kMaxSlotsPerPoll - 1);
+    const Slot last_slot =
+        std::min(FloorToSlot(now),
+                 FindNextSlot() + (HasCrowd() ? kMaxCrowdSlotsPerPoll : kMaxSlotsPerPoll) - 1);
     for (Slot slot = FindNextSlot(); slot <= last_slot; slot = FindNextSlot()) MixSlot(slot);
     context_.slot = last_slot;
-    context_.speakers.ExpireSpeakers(now);
+    context_.speakers.ExpireSpeakers(now, workers_);
     if (!resumptions_.empty()) return now;
     return std::clamp(GetSlotTime(FindNextSlot()), now, kDistantFuture);
   }
@@ -231,10 +234,13 @@ class MixEngine::Impl {
     return std::min(context_.speakers.GetNextDueSlot(), scheduler_.FindNextSlot());
   }
 
+  bool HasCrowd() const {
+    return context_.speakers.GetActiveSpeakers().size() >= kMinCrowdSpeakers;
+  }
+
   size_t ChooseTaskSize(size_t listener_count) const {
     const size_t share = RoundUp(listener_count, batch_mixers_.size()) / batch_mixers_.size();
-    if (context_.speakers.GetActiveSpeakers().size() >= kMinCrowdSpeakers)
-      return std::clamp(share, kMinListenersPerCrowdTask, BatchMixer::kGroupSize);
+    if (HasCrowd()) return std::clamp(share, kMinListenersPerCrowdTask, BatchMixer::kGroupSize);
     return std::clamp(share / kMinTasksPerWorker, kMinListenersPerTask, kMaxListenersPerTask);
   }
 

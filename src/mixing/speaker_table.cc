@@ -20,8 +20,9 @@ VoiceFrame CorrectTimes(CaptureClock& clock, VoiceFrame frame) {
 
 }  // namespace
 
-std::pair<const Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(
-    TimePoint arrival, const VoiceFrame& frame, Slot earliest_slot) {
+std::pair<Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(TimePoint arrival,
+                                                                          const VoiceFrame& frame,
+                                                                          Slot earliest_slot) {
   Speaker& speaker = FindOrAddSpeaker(frame);
   if (speaker.ledger.IsLost(frame.sequence))
     return {&speaker, JitterBuffer::InsertResult::kLateInGap};
@@ -125,7 +126,7 @@ uint32_t SpeakerTable::AllocateActiveIndex() {
   return index;
 }
 
-void SpeakerTable::ExpireSpeakers(TimePoint now) {
+void SpeakerTable::ExpireSpeakers(TimePoint now, const WorkerPool& workers) {
   const auto is_silent_for = [now](const Speaker& speaker, Duration timeout) {
     return speaker.next_due_slot == kDistantFutureSlot &&
            now - GetSlotTime(speaker.buffer.GetLastDueSlot()) > timeout;
@@ -134,7 +135,8 @@ void SpeakerTable::ExpireSpeakers(TimePoint now) {
   if (now < next_free_time_) return;
   next_free_time_ = now + kHistoryTimeout / kSweepsPerTimeout;
   std::erase_if(active_, [&](Speaker* speaker) {
-    if (!is_silent_for(*speaker, kHistoryTimeout)) return false;
+    if (!is_silent_for(*speaker, kHistoryTimeout) || !workers.HasFinished(speaker->decode_job))
+      return false;
     grid_.RemoveItem(*speaker);
     free_indices_.push_back(speaker->active_index);
     LogSpurt(now, *speaker, speaker->buffer.GetLastReleased(), 0);

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/worker_pool.h"
 #include "mixing/capture_clock.h"
 #include "mixing/frame_decoder.h"
 #include "mixing/frame_ledger.h"
@@ -35,6 +36,7 @@ struct Speaker {
   TimePoint log_time = kDistantPast;  // Of its last PastSpurt, which it must outlive.
   Slot next_due_slot = kDistantFutureSlot;
   size_t requested_frame_count = 0;  // Above 0 while it is in a DecodeQueue.
+  JobId decode_job{};                // The last background job that uses `decoder`.
   GridHandle grid_handle;
 
   // The pose that decides who hears `frame`: its own or, once that is stale, the newest one that no
@@ -59,9 +61,9 @@ class SpeakerTable {
   SpeakerTable(Codec codec, SampleLayout layout) : codec_(codec), layout_(layout) {}
 
   // `earliest_slot` is the first slot whose frames are not yet released.
-  std::pair<const Speaker*, JitterBuffer::InsertResult> InsertFrame(TimePoint arrival,
-                                                                    const VoiceFrame& frame,
-                                                                    Slot earliest_slot);
+  std::pair<Speaker*, JitterBuffer::InsertResult> InsertFrame(TimePoint arrival,
+                                                              const VoiceFrame& frame,
+                                                              Slot earliest_slot);
 
   // Returns null unless `record` reveals a loss.
   const PastSpurt* ApplySpurtRecord(TimePoint arrival, const VoiceFrame& record);
@@ -79,7 +81,7 @@ class SpeakerTable {
   void DecodeFrames(Speaker& speaker, size_t frame_count, DecodeCounts& counts);
 
   // Frees the buffers of speakers who have fallen silent, and later forgets them.
-  void ExpireSpeakers(TimePoint now);
+  void ExpireSpeakers(TimePoint now, const WorkerPool& workers);
 
   // The speakers with at least one released frame. The grid has the position of the last one,
   // and Speaker::active_index as its tag.

@@ -6,6 +6,7 @@
 
 #include "base/result.h"
 #include "net/clock.h"
+#include "net/heap_reserve.h"
 
 namespace localemix {
 namespace {
@@ -22,6 +23,7 @@ constexpr Duration kPollInterval = 50us;
 constexpr size_t kJobsPerWorker = 4;
 // Each thread wakes this many others before it works itself, and they wake the rest.
 constexpr int kFanOut = 2;
+constexpr size_t kHeapReserveSize = 16 << 20;  // The decoders of about 300 speakers, and one scene.
 
 template <typename Condition>
 bool SpinUntil(const Condition& condition, Duration timeout) {
@@ -104,6 +106,7 @@ void ThreadPool::DispatchTasks(size_t task_count, const Task& task, size_t tasks
 
 void ThreadPool::RunWorker(size_t worker_index) {
   pthread_setname_np(pthread_self(), "worker");
+  const HeapReserve reserve(kHeapReserveSize);
   Worker& worker = workers_[worker_index];
   while (!is_stopping_) {
     const TimePoint start = ReadClock();

@@ -5,8 +5,8 @@
 namespace localemix {
 
 TimePoint ControlChannel::GetSendTime() const {
-  if (unacknowledged_.empty()) return kDistantFuture;
-  if (in_flight_count_ < unacknowledged_.size()) return kDistantPast;
+  if (offsets_.empty()) return kDistantFuture;
+  if (in_flight_count_ < offsets_.size()) return kDistantPast;
   return progress_time_ + resend_timeout_;
 }
 
@@ -22,8 +22,8 @@ ControlSegment ControlChannel::MakeRedundantSegment(TimePoint now, Duration rese
   size_t first = TakeDueMessages(now, resend_timeout, free_size);
   const size_t oldest = std::max(SubtractSequences(sent_counts_[0], acknowledged_count_), 0);
   sent_counts_ = {sent_counts_[1], sent_counts_[2], acknowledged_count_ + in_flight_count_};
-  while (first > oldest && unacknowledged_[first - 1].size() <= free_size) {
-    free_size -= unacknowledged_[--first].size();
+  while (first > oldest && GetSize(first - 1) <= free_size) {
+    free_size -= GetSize(--first);
   }
   return PackMessages(first, buffer);
 }
@@ -36,21 +36,17 @@ size_t ControlChannel::TakeDueMessages(TimePoint now, Duration resend_timeout, s
   }
   resend_timeout_ = resend_timeout;
   const size_t first = in_flight_count_;
-  while (in_flight_count_ < unacknowledged_.size() &&
-         unacknowledged_[in_flight_count_].size() <= free_size) {
-    free_size -= unacknowledged_[in_flight_count_++].size();
+  while (in_flight_count_ < offsets_.size() && GetSize(in_flight_count_) <= free_size) {
+    free_size -= GetSize(in_flight_count_++);
   }
   return first;
 }
 
 ControlSegment ControlChannel::PackMessages(size_t first, MutableByteView buffer) const {
   if (first == in_flight_count_) return MakeAcknowledgement();
-  Writer writer(buffer);
-  for (size_t index = first; index < in_flight_count_; ++index) {
-    writer.WriteRaw(unacknowledged_[index].data(), unacknowledged_[index].size());
-  }
-  return {received_count_, static_cast<uint32_t>(acknowledged_count_ + first),
-          buffer.first(writer.GetSize())};
+  const size_t size = GetOffset(in_flight_count_) - GetOffset(first);
+  std::copy_n(&unacknowledged_[GetOffset(first)], size, buffer.begin());
+  return {received_count_, static_cast<uint32_t>(acknowledged_count_ + first), buffer.first(size)};
 }
 
 void ControlChannel::HoldSegment(const ControlSegment& segment) {
@@ -64,8 +60,12 @@ void ControlChannel::HoldSegment(const ControlSegment& segment) {
 
 void ControlChannel::ApplyAcknowledgement(TimePoint now, uint32_t acknowledged_count) {
   const uint32_t count = acknowledged_count - acknowledged_count_;
-  if (count == 0 || count > unacknowledged_.size()) return;
-  unacknowledged_.erase(unacknowledged_.begin(), unacknowledged_.begin() + count);
+  if (count == 0 || count > offsets_.size()) return;
+  const size_t size = GetOffset(count);
+  unacknowledged_.erase(unacknowledged_.begin(),
+                        unacknowledged_.begin() + static_cast<ptrdiff_t>(size));
+  offsets_.erase(offsets_.begin(), offsets_.begin() + count);
+  acknowledged_size_ += size;
   acknowledged_count_ = acknowledged_count;
   in_flight_count_ -= std::min(in_flight_count_, count);
   progress_time_ = now;

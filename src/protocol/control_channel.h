@@ -20,11 +20,14 @@ class ControlChannel {
   // The encoding of `message` has at most kMaxControlSegmentSize bytes.
   template <typename Message>
   void QueueMessage(const Message& message) {
-    unacknowledged_.push_back(Serialize(message));
-    LOCALEMIX_CHECK(unacknowledged_.back().size() <= kMaxControlSegmentSize);
+    ControlBuffer buffer;
+    const std::optional<ByteView> bytes = SerializeTo(message, buffer);
+    LOCALEMIX_CHECK(bytes.has_value());
+    offsets_.push_back(acknowledged_size_ + unacknowledged_.size());
+    unacknowledged_.insert(unacknowledged_.end(), bytes->begin(), bytes->end());
   }
 
-  size_t GetBacklogSize() const { return unacknowledged_.size(); }
+  size_t GetBacklogSize() const { return offsets_.size(); }
   // When MakeSegment next has a message to send.
   TimePoint GetSendTime() const;
 
@@ -69,12 +72,19 @@ class ControlChannel {
 
   // Marks the due messages that fit into `free_size` as sent, and returns the index of the first.
   size_t TakeDueMessages(TimePoint now, Duration resend_timeout, size_t& free_size);
-  // Packs the sent messages from `unacknowledged_[first]` on.
+  // Of an unacknowledged message in `unacknowledged_`, or of their end.
+  size_t GetOffset(size_t index) const {
+    return index < offsets_.size() ? offsets_[index] - acknowledged_size_ : unacknowledged_.size();
+  }
+  size_t GetSize(size_t index) const { return GetOffset(index + 1) - GetOffset(index); }
+  // Packs the sent messages from index `first` on.
   ControlSegment PackMessages(size_t first, MutableByteView buffer) const;
   void HoldSegment(const ControlSegment& segment);
   void ApplyAcknowledgement(TimePoint now, uint32_t acknowledged_count);
 
-  std::vector<Bytes> unacknowledged_;
+  Bytes unacknowledged_;         // Consecutive messages.
+  std::vector<size_t> offsets_;  // Of each of them in the whole stream.
+  size_t acknowledged_size_ = 0;
   uint32_t acknowledged_count_ = 0;
   uint32_t in_flight_count_ = 0;           // The prefix of `unacknowledged_` that was sent.
   std::array<uint32_t, 3> sent_counts_{};  // After the last calls of MakeRedundantSegment.

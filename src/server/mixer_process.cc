@@ -8,6 +8,7 @@
 
 #include "net/clock.h"
 #include "net/event_loop.h"
+#include "net/heap_reserve.h"
 #include "net/socket_group.h"
 #include "server/epoch_file.h"
 #include "server/http_server.h"
@@ -80,6 +81,8 @@ class MixerDriver {
 
   void RunMediaThread() {
     pthread_setname_np(pthread_self(), "media");
+    constexpr size_t kReservePerWorker = 6 << 20;
+    const HeapReserve reserve((sinks_.size() - 1) * kReservePerWorker);
     loop_.SetUtilizationHandler([this](TimePoint now, double utilization) {
       mixer_.SetUtilization(now, utilization);
       PublishSnapshot(now, utilization);

@@ -2,6 +2,16 @@
 
 namespace localemix {
 
+size_t GetBotReserveSize(const RunPlan& plan) {
+  constexpr size_t kBotSize = 32 << 10;
+  constexpr size_t kPairSize = 128;  // All players may be in one crowd.
+  constexpr size_t kMaxSize = 256 << 20;
+  const size_t player_count = plan.GetSetup().trace->players.size();
+  return std::min(
+      player_count / plan.GetConfig().group_count * (kBotSize + player_count * kPairSize),
+      kMaxSize);
+}
+
 BotThread::BotThread(HostContext& context, UdpSocket socket, size_t group_index,
                      Duration trace_origin, const BotCredentials& credentials)
     : context_(context),
@@ -21,6 +31,7 @@ EmulationQuality BotThread::WaitUntilEnded() {
 
 Duration BotThread::RunStep() {
   if (has_ended_) return kNever;
+  if (!reserve_) reserve_.emplace(GetBotReserveSize(context_.plan));
   const Duration end_time = context_.plan.GetSetup().end_time;
   const Duration time = std::min(context_.clock.ReadTime() - trace_origin_, end_time);
   ReceiveDatagrams();

@@ -3,9 +3,13 @@
 #include "bots/bot_group.h"
 #include "loadtest/emulation_quality.h"
 #include "loadtest/host_context.h"
+#include "net/heap_reserve.h"
 #include "net/udp_sink.h"
 
 namespace localemix {
+
+// The memory that each BotThread faults in at its start.
+size_t GetBotReserveSize(const RunPlan& plan);
 
 // Drives a BotGroup in real time until the end of the trace. It reaches this host's mixers through
 // its own socket, and the others through the tunnel.
@@ -40,6 +44,7 @@ class BotThread final : private LinkSink {
   BotGroup group_;
   EmulationQuality quality_;  // From time 0 of the trace.
   std::atomic<bool> has_ended_ = false;
+  std::optional<HeapReserve> reserve_;
   EmulatorThread thread_;
 };
 

@@ -88,8 +88,9 @@ Result<uint16_t> ProcessTestbed::StartRelays() {
 Result<> ProcessTestbed::AgreeOnTraceOrigin() {
   bool is_ready = true;
   LOCALEMIX_RETURN_IF_ERROR(barrier_.GatherValue(is_ready, [](bool, bool) {}));
-  trace_origin_ =
-      context_.clock.ReadTime() + kBotStartAllowance + context_.plan.GetConfig().settle_time;
+  const Duration reserve_time = 10ms * static_cast<int64_t>(GetBotReserveSize(context_.plan) >> 20);
+  trace_origin_ = context_.clock.ReadTime() + kBotStartAllowance + reserve_time +
+                  context_.plan.GetConfig().settle_time;
   return barrier_.BroadcastValue(trace_origin_).map([&] {
     wall_origin_ = ReadWallClock() - GetTime();
   });

@@ -34,3 +34,22 @@ being heard, with no notice to their listeners, and had gaps of over 10 s: 1.3 m
 in 21 s. That breaks two promises to keep a delay goal, so the next commit removes it.
 
 Refusing the same players at the join does keep the delay: with `--capacity 170`, `overhead_p99_ms` is 45.
+
+## Dropping overdue mixes
+
+At twice its encoding capacity, a mixer must omit half of the mixes. It now does so early, for listeners in turn,
+instead of falling 400 ms behind. `SaturationTest`, in virtual time:
+
+| Controller | Mixes sent | Lag p99 (ms) | In the first 3 s |
+|---|---|---|---|
+| Six more steps of the ladder | 40% | 12 | 174 |
+| The same, with jumps in proportion to the lag's growth | Not recorded | At most 20 | 82 |
+| The dropped share is proportional to the lag (chosen) | 50% | 23 | 67 |
+
+No notice fits these omissions: `refused_for_load` excludes the nearest 32 speakers, and `late` excludes frames that
+arrived before their mix. They are reported as `late`, like skipped slots. Real runs cannot evaluate that clause,
+and simulated mixers do not lag. When we made them lag for one experiment, the checker counted the notices as
+`late_but_arrived`, and found nothing else in `rooms` at 1.7 times the capacity (`overhead_p99_ms` 64).
+
+The notice queue merged everything beyond 96 speakers into one notice, which covered played frames. It now names
+every speaker. That alone made a skip in a cheer cost millions of notices, so one refusal stands for the far ones.

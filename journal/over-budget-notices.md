@@ -40,3 +40,25 @@ listener's mixer adds the listener's. With current delays, a failed mixer or lin
 long route: 54 of 1,500 random fault schedules blamed physics for a short one. Keeping the last measured delay
 between sites was not enough, because clients withdraw a site too. All three legs now use their lowest delay of
 the last 30-60 s.
+
+## Reliable updates replace the summaries
+
+A bounded, unreliable list cannot be exact. The mixer now sends every change of a speaker's age, and every start
+and end, on the control channel. `CrowdUpdateTest` expands the updates, and finds exactly the manifest's frames.
+
+| Simulated `plaza --cost-scale 0` | Unreported pairs | False reports (%) |
+|---|---|---|
+| 2,100 players, 12 sites, 20 s: summaries | 1 | 0.46 |
+| The same: updates | 0 | 0.11 |
+| 4,000 players, one site, 12 s | 0 | 0.04 |
+| 10,000 players, two sites, 12 s | 0 | 0.10 |
+
+Plazas of 200 players with `--random-faults --access-loss 3`, or overloaded, then found three mistakes:
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| One late notice | A frame that started as mixes got shorter was described by its second segment | It is described by the first |
+| 87 `late` notices for played frames | A dropped mix was reported 500 ms later, although its updates had not arrived | A mix names the last update that applies |
+| 22 unreported pairs in 2 of 24 seeds | A lost update blocked the later ones, and the mixer failed before the retransmission | Each update rides on three mixes: none in 48 seeds |
+
+The control channel also discarded segments that overtook another, so jitter stalled any burst of messages.

@@ -22,9 +22,10 @@ Head LocateHead(const VerifiedPose& pose, TimePoint time) {
 
 }  // namespace
 
-BatchMixer::BatchMixer(const MixContext& context, size_t worker_index)
+BatchMixer::BatchMixer(const MixContext& context, const SharedSegments& shared, size_t worker_index)
     : context_(context),
       worker_index_(worker_index),
+      scene_builder_(context, shared),
       channels_(2 * kGroupSize * kFrameSamples),
       ramps_(2 * kGroupSize * kFrameSamples),
       stereo_(2 * kFrameSamples) {}

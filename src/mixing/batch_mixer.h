@@ -14,7 +14,7 @@ class BatchMixer {
   // The listeners that share one pass of the kernel over a scene's samples.
   static constexpr size_t kGroupSize = 24;
 
-  BatchMixer(const MixContext& context, size_t worker_index);
+  BatchMixer(const MixContext& context, const SharedSegments& shared, size_t worker_index);
 
   // Emits the mix of each listener's window and advances its `timeline_end`, unless the mix is
   // silent. Runs of nearby listeners with equal windows share their work.
@@ -43,7 +43,7 @@ class BatchMixer {
 
   const MixContext& context_;
   size_t worker_index_;
-  SceneBuilder scene_builder_{context_};
+  SceneBuilder scene_builder_;
   VoiceSelector selector_{context_};
   MixDescriber describer_{context_};
   MixEngineCounters counters_;

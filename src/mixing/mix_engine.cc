@@ -47,7 +47,7 @@ class MixEngine::Impl {
       : context_{config, output}, workers_(workers) {
     LOCALEMIX_CHECK(config.sample_rate == kSampleRate || config.sample_rate == kSampleRate / 2);
     for (size_t index = 0; index < workers.GetWorkerCount(); ++index) {
-      batch_mixers_.emplace_back(context_, index);
+      batch_mixers_.emplace_back(context_, shared_segments_, index);
     }
   }
 
@@ -257,11 +257,16 @@ class MixEngine::Impl {
     decode_queue_.DecodeFrames();
 
     const std::span listeners = scheduler_.SortDueListeners();
-    RunInChunks(workers_, listeners, ChooseTaskSize(listeners.size()), kListenersPerWorker,
+    const size_t task_size = ChooseTaskSize(listeners.size());
+    if (HasCrowd() && listeners.size() > task_size) {
+      shared_segments_.ResolveSpeakers(listeners[listeners.size() / 2]->window);
+    }
+    RunInChunks(workers_, listeners, task_size, kListenersPerWorker,
                 [&](auto batch, size_t worker_index) {
                   batch_mixers_[worker_index].MixListeners(batch);
                   context_.output.FinishBatch(worker_index);
                 });
+    shared_segments_.Invalidate();
     scheduler_.FinishSlot();
   }
 
@@ -338,6 +343,7 @@ class MixEngine::Impl {
   std::vector<std::unique_ptr<MixListener>> listeners_;  // By ListenerIndex.
   ListenerScheduler scheduler_{context_, workers_.GetWorkerCount()};
   DecodeQueue decode_queue_{context_.speakers, workers_};
+  SharedSegments shared_segments_{context_, workers_};
   std::deque<BatchMixer> batch_mixers_;  // By worker.
   OverloadLadder ladder_;
   std::vector<Resumption> resumptions_;

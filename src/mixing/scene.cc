@@ -2,14 +2,9 @@
 
 #include <algorithm>
 
-namespace localemix {
+#include "base/prefetch.h"
 
-void FadeIn(SampleLayout layout, float* samples) {
-  const size_t size = layout.CountSamples(2ms);
-  for (size_t index = 0; index < size; ++index) {
-    samples[index] *= static_cast<float>(index) / static_cast<float>(size);
-  }
-}
+namespace localemix {
 
 const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   const MixListener& center = *listeners[listeners.size() / 2];
@@ -20,7 +15,7 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
     max_listener_speed_ = std::max(max_listener_speed_, listener->pose.max_speed);
   }
   instance_ = center.pose.instance;
-  rendered_count_ = 0;
+  resolver_.ClearSpeakers();
 
   scene_.window = center.window;
   scene_.oldest_gap_start = scene_.oldest_capture_time = kDistantFuture;
@@ -40,10 +35,8 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
 void SceneBuilder::ResetColumns(size_t max_column_count) {
   scene_.segments.clear();
   scene_.sources.clear();
-  records_.clear();
   if (max_column_count <= scene_.ranges.tags.size()) return;
   const size_t size = RoundUp(max_column_count, kMaxLanes);
-  records_.reserve(size);  // Segments point to the elements.
   scene_.ranges.Resize(size);
   scene_.current_positions.Resize(size);
   scene_.previous_positions.Resize(size);
@@ -52,56 +45,54 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
 [[gnu::flatten]] void SceneBuilder::AddSpeakers() {
   constexpr size_t kPrefetchDistance = 12;
   const SpeakerTable& speakers = context_.speakers;
+  const bool is_shared = shared_.HasWindow(scene_.window);
   for (size_t index = 0; index < speaker_indices_.size(); ++index) {
     if (index + kPrefetchDistance < speaker_indices_.size()) {
-      const FrameRecord& next = speakers.GetRecord(speaker_indices_[index + kPrefetchDistance]);
-      __builtin_prefetch(&next.due_slot);
-      __builtin_prefetch(&next.level);
+      const uint32_t next_index = speaker_indices_[index + kPrefetchDistance];
+      PrefetchObject(speakers.GetRecord(next_index));
+      if (is_shared && shared_.FindSpeaker(next_index) != nullptr)
+        PrefetchObject(*shared_.FindSpeaker(next_index));
     }
-    const FrameRecord& frame = speakers.GetRecord(speaker_indices_[index]);
-    const std::optional<uint8_t> part_index = SelectSteadyPart(frame, scene_.window);
+    const uint32_t speaker_index = speaker_indices_[index];
+    const FrameRecord& frame = speakers.GetRecord(speaker_index);
+    const std::optional<uint8_t> part_index = FindPlainPart(frame, scene_.window, context_.now);
     if (part_index == kSilentPart) continue;
-    if (part_index && context_.now - frame.pose.time <= kStaleAge) {
-      AddSegment(frame, speaker_indices_[index], {.part_index = *part_index});
+    if (part_index) {
+      AddSegment(frame, speaker_index,
+                 {.part_index = *part_index, .follows_gap = frame.spurt_index > 0}, 0,
+                 speakers.GetSource(frame, speaker_index, *part_index));
     } else {
-      AddFromBuffer(*frame.speaker);
+      AddResolved(speaker_index, is_shared
+                                     ? *shared_.FindSpeaker(speaker_index)
+                                     : resolver_.ResolveSpeaker(*frame.speaker, scene_.window));
     }
   }
 }
 
-[[gnu::noinline]] void SceneBuilder::AddFromBuffer(const Speaker& speaker) {
-  for (const SegmentChoice choice : SelectSegments(speaker.buffer, scene_.window)) {
-    const BufferedFrame& frame = speaker.buffer.GetFrames()[choice.frame_index];
-    const VerifiedPose& pose = speaker.GetPose(frame, context_.now);
-    const FrameRecord& record =
-        records_.emplace_back(MakeFrameRecord(speaker, choice.frame_index, pose));
-    // A frame is decoded if it is within any listener's reach.
-    if (record.samples == nullptr || pose.instance != instance_ || frame.pose.instance != instance_)
-      continue;
-    AddSegment(record, speaker.active_index, choice);
-    float stale_margin = GetStaleMargin(pose, context_.now);
-    if (stale_margin > 0 && pose.time < speaker.departure_time) stale_margin = kMaxCoordinate;
-    scene_.ranges.stale_margins[scene_.segments.size() - 1] = stale_margin;
+void SceneBuilder::AddResolved(uint32_t speaker_index, const ResolvedSpeaker& segments) {
+  for (const ResolvedSegment& segment : segments) {
+    if (segment.frame.pose.instance == instance_)
+      AddSegment(segment.frame, speaker_index, segment.choice, segment.stale_margin,
+                 segment.source);
   }
 }
 
 void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
-                              SegmentChoice choice) {
+                              SegmentChoice choice, float stale_margin, Source source) {
   const size_t column = scene_.segments.size();
   const CompactDelay age = ToCompactDelay(GetSlotTime(scene_.window.slot) - frame.capture_time);
   const bool is_regular = !frame.has_blocks && frame.missing_count == 0 && age < kUnreachable;
   RangeArrays& ranges = scene_.ranges;
   ranges.tags[column] = is_regular ? GetSpeakerTag(frame.speaker_id) : kIrregularTag;
-  ranges.stale_margins[column] = 0;
+  ranges.stale_margins[column] = stale_margin;
   ranges.notice_margins[column] = GetNoticeMargin(
       frame.GetGapStart(), frame.pose.max_speed + max_listener_speed_, context_.now);
   SetPositions(column, frame, choice.part_index);
   scene_.oldest_capture_time = std::min(scene_.oldest_capture_time, frame.capture_time);
   scene_.oldest_gap_start = std::min(scene_.oldest_gap_start, frame.GetGapStart());
   scene_.newest_capture_time = std::max(scene_.newest_capture_time, frame.capture_time);
-  // Fading a first mix is cheaper than fading each of its segments.
-  if (scene_.window.is_first) scene_.needs_fade_in |= std::exchange(choice.follows_gap, false);
-  scene_.sources.emplace_back() = PrepareSource(frame, speaker_index, choice);
+  scene_.needs_fade_in |= scene_.window.is_first && choice.follows_gap;
+  scene_.sources.emplace_back() = source;
   scene_.segments.emplace_back() = {&frame, speaker_index, age, choice.part_index, choice.blend};
 }
 
@@ -111,40 +102,6 @@ void SceneBuilder::SetPositions(size_t column, const FrameRecord& frame, uint8_t
   scene_.current_positions.SetPosition(column, ExtrapolatePosition(pose, scene_.current_time));
   if (part_index == 0) pose.pose = {frame.previous_position, frame.previous_velocity};
   scene_.previous_positions.SetPosition(column, ExtrapolatePosition(pose, scene_.previous_time));
-}
-
-// Most segments are read in place. One that is faded, or reaches the tail, is rendered to a copy.
-Source SceneBuilder::PrepareSource(const FrameRecord& frame, uint32_t speaker_index,
-                                   SegmentChoice choice) {
-  const bool is_unchanged =
-      choice.blend == Blend::kNone && !choice.follows_gap &&
-      choice.part_index * kSlotsPerPart + scene_.window.length <= kSlotsPerFrame;
-  if (!is_unchanged) return {RenderSamples(frame.samples, choice)};
-  const size_t offset = choice.part_index * part_size_;
-  return {frame.samples + offset, frame.successor_count == 0
-                                      ? context_.speakers.GetHalves(speaker_index) + offset
-                                      : nullptr};
-}
-
-[[gnu::noinline]] const float* SceneBuilder::RenderSamples(const float* frame_samples,
-                                                           SegmentChoice choice) {
-  const std::span frame(frame_samples, kPartsPerFrame * part_size_);
-  const size_t offset = choice.part_index * part_size_;
-  const size_t size = scene_.window.length * frame.size() / kSlotsPerFrame;
-  if (rendered_count_ == render_buffers_.size()) render_buffers_.emplace_back();
-  float* samples = &render_buffers_[rendered_count_++].samples[kRenderOffset];
-  RenderSegment(frame, choice.part_index, choice.blend, {samples, size});
-  if (choice.follows_gap) FadeIn(context_.layout, samples);
-
-  constexpr size_t kPadding = SampleLayout::kPadding;
-  if (choice.follows_gap || choice.blend == Blend::kFadeIn) {
-    std::fill_n(samples - kPadding, kPadding, 0.0F);
-  } else if (offset <= frame.size()) {
-    std::copy_n(frame_samples + offset - kPadding, kPadding, samples - kPadding);
-  } else {
-    RenderSegment(frame, choice.part_index - 1, Blend::kNone, {samples - part_size_, part_size_});
-  }
-  return samples;
 }
 
 }  // namespace localemix

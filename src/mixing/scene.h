@@ -6,7 +6,7 @@
 
 #include "mixing/listener.h"
 #include "mixing/mix_context.h"
-#include "mixing/segment_selection.h"
+#include "mixing/segment_resolver.h"
 #include "mixing/spatializer.h"
 
 namespace localemix {
@@ -44,41 +44,30 @@ struct Scene {
   TimePoint previous_time{};
 };
 
-// Fades in the first 2 ms of `samples`.
-void FadeIn(SampleLayout layout, float* samples);
-
 // Reuses its memory from one scene to the next.
 class SceneBuilder {
  public:
-  explicit SceneBuilder(const MixContext& context) : context_(context) {}
+  SceneBuilder(const MixContext& context, const SharedSegments& shared)
+      : context_(context), shared_(shared) {}
 
   // `listeners` have the same window and instance. The result is valid until the next call.
   const Scene& BuildScene(std::span<MixListener* const> listeners);
 
  private:
-  // Before the segment comes room for the whole previous part.
-  static constexpr size_t kRenderOffset = kFrameSamples / kPartsPerFrame;
-  struct alignas(kMaxLanes * sizeof(float)) RenderBuffer {
-    std::array<float, kRenderOffset + kFrameSamples> samples{};
-  };
-
   void ResetColumns(size_t max_column_count);
   void AddSpeakers();
-  void AddFromBuffer(const Speaker& speaker);
-  void AddSegment(const FrameRecord& frame, uint32_t speaker_index, SegmentChoice choice);
+  void AddResolved(uint32_t speaker_index, const ResolvedSpeaker& segments);
+  void AddSegment(const FrameRecord& frame, uint32_t speaker_index, SegmentChoice choice,
+                  float stale_margin, Source source);
   void SetPositions(size_t column, const FrameRecord& frame, uint8_t part_index);
-  Source PrepareSource(const FrameRecord& frame, uint32_t speaker_index, SegmentChoice choice);
-  const float* RenderSamples(const float* frame_samples, SegmentChoice choice);
 
   const MixContext& context_;
+  const SharedSegments& shared_;
   Scene scene_;
   std::vector<uint32_t> speaker_indices_;
-  std::vector<FrameRecord> records_;  // Those that differ from the table's.
   InstanceId instance_{};
   float max_listener_speed_ = 0;
-  size_t part_size_ = context_.layout.CountSamples(kPartDuration);
-  std::deque<RenderBuffer> render_buffers_;
-  size_t rendered_count_ = 0;
+  SegmentResolver resolver_{context_};
 };
 
 }  // namespace localemix

@@ -14,6 +14,12 @@ inline uint8_t GetSteadyPart(Slot due_slot, Slot slot, int length) {
   return std::min<Slot>(((slot - due_slot) & -length) / kSlotsPerPart, kSilentPart);
 }
 
+// The part of a frame that continues the listener's previous mix. 0 if the frame starts here.
+inline uint8_t GetNextPart(Slot due_slot, const MixWindow& window) {
+  if (!window.is_first) return GetSteadyPart(due_slot, window.slot, window.width);
+  return window.slot - due_slot < window.width ? 0 : kSilentPart;
+}
+
 struct SegmentChoice {
   uint8_t frame_index = 0;  // In JitterBuffer::GetFrames.
   uint8_t part_index = 0;
@@ -27,12 +33,16 @@ BoundedVector<SegmentChoice, 2> SelectSegments(const JitterBuffer& buffer, const
 
 // The usual case of SelectSegments, in which the mix holds only one unblended part of the speaker's
 // last released frame, or nothing if that is kSilentPart. Returns nullopt in any other case.
-inline std::optional<uint8_t> SelectSteadyPart(const FrameRecord& last, const MixWindow& window) {
-  if (window.is_first || window.width != window.length || last.due_slot > window.slot)
-    return std::nullopt;
-  const uint8_t part = GetSteadyPart(last.due_slot, window.slot, window.length);
+inline std::optional<uint8_t> SelectSinglePart(const FrameRecord& last, const MixWindow& window) {
+  if (last.due_slot > window.slot) return std::nullopt;
+  const uint8_t part = GetNextPart(last.due_slot, window);
   if (part == 0 && (last.has_new_delay || last.missing_count > 0)) return std::nullopt;
+  if (GetSteadyPart(last.due_slot, window.slot, window.length) > part) return std::nullopt;
   return part;
+}
+
+inline bool IsInsideFrame(uint8_t part_index, const MixWindow& window) {
+  return part_index * kSlotsPerPart + window.length <= kSlotsPerFrame;
 }
 
 }  // namespace localemix

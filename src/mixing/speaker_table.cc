@@ -30,7 +30,7 @@ std::pair<Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(TimePo
       speaker.buffer.InsertFrame(arrival, CorrectTimes(speaker.clock, frame));
   if (result == JitterBuffer::InsertResult::kAccepted) {
     speaker.ledger.AddFrame(frame);
-    speaker.best_delays = frame.best_delays;
+    if (speaker.best_delays != frame.best_delays) speaker.best_delays = frame.best_delays;
     if (speaker.next_due_slot == kDistantFutureSlot) waiting_.push_back(&speaker);
     speaker.next_due_slot = speaker.buffer.FindNextDueSlot(earliest_slot);
     next_due_slot_ = std::min(next_due_slot_, speaker.next_due_slot);
@@ -139,6 +139,7 @@ void SpeakerTable::ExpireSpeakers(TimePoint now, const WorkerPool& workers) {
       return false;
     grid_.RemoveItem(*speaker);
     free_indices_.push_back(speaker->active_index);
+    records_[speaker->active_index].speaker = nullptr;
     LogSpurt(now, *speaker, speaker->buffer.GetLastReleased(), 0);
     speaker->buffer.FreeHistory();
     speaker->decoder = {codec_, layout_};

@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "audio/segment.h"
 #include "base/worker_pool.h"
 #include "mixing/capture_clock.h"
 #include "mixing/frame_decoder.h"
@@ -28,7 +29,7 @@ struct Speaker {
   uint32_t active_index = 0;  // Dense and unique among the active speakers.
   FrameDecoder decoder;
   JitterBuffer buffer;
-  SiteDelays best_delays;
+  alignas(64) SiteDelays best_delays;  // Every worker reads it, and it rarely changes.
   FrameLedger ledger;
   CaptureClock clock;
   TimePoint departure_time = kDistantPast;  // The speed limit does not extend an earlier pose.
@@ -89,10 +90,11 @@ class SpeakerTable {
   const SpatialGrid<Speaker>& GetGrid() const { return grid_; }
   // Of an active speaker's last released frame. Until that is decoded, it is never due.
   const FrameRecord& GetRecord(uint32_t active_index) const { return records_[active_index]; }
-  // The samples of that frame once it is decoded, rounded and followed by SampleLayout::kPadding
-  // others.
-  const HalfSample* GetHalves(uint32_t active_index) const {
-    return &halves_[active_index * frame_size_];
+  // The samples of a decoded frame from `part_index` on.
+  Source GetSource(const FrameRecord& frame, uint32_t active_index, uint8_t part_index) const {
+    const size_t offset = part_index * frame_size_ / kPartsPerFrame;
+    return {frame.samples + offset,
+            frame.successor_count == 0 ? &halves_[active_index * frame_size_ + offset] : nullptr};
   }
   // Exceeds every Speaker::active_index, and never decreases.
   size_t GetIndexCount() const { return records_.size(); }
@@ -109,7 +111,7 @@ class SpeakerTable {
   Codec codec_;
   SampleLayout layout_;
   size_t frame_size_ = layout_.CountSamples(kFrameDuration);
-  AlignedHalfSamples halves_;
+  AlignedHalfSamples halves_;  // The frames of `records_`, then SampleLayout::kPadding samples.
   absl::node_hash_map<std::pair<PlayerId, uint16_t>, Speaker> speakers_;
   SpatialGrid<Speaker> grid_;
   std::vector<Speaker*> active_;

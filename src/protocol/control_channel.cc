@@ -6,7 +6,10 @@ namespace localemix {
 
 TimePoint ControlChannel::GetSendTime() const {
   if (offsets_.empty()) return kDistantFuture;
-  if (in_flight_count_ < offsets_.size()) return kDistantPast;
+  // This bounds each retransmission, which would otherwise feed the overload that caused it.
+  constexpr size_t kMaxInFlightSize = 24 << 10;
+  if (in_flight_count_ < offsets_.size() && GetOffset(in_flight_count_) < kMaxInFlightSize)
+    return kDistantPast;
   return progress_time_ + resend_timeout_;
 }
 

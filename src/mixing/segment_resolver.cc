@@ -1,0 +1,80 @@
+#include "mixing/segment_resolver.h"
+
+#include "mixing/chunked_tasks.h"
+
+namespace localemix {
+
+void FadeIn(SampleLayout layout, float* samples) {
+  const size_t size = layout.CountSamples(2ms);
+  for (size_t index = 0; index < size; ++index) {
+    samples[index] *= static_cast<float>(index) / static_cast<float>(size);
+  }
+}
+
+const ResolvedSpeaker& SegmentResolver::ResolveSpeaker(const Speaker& speaker,
+                                                       const MixWindow& window) {
+  if (speaker_count_ == speakers_.size()) speakers_.emplace_back();
+  ResolvedSpeaker& segments = speakers_[speaker_count_++];
+  segments.clear();
+  for (const SegmentChoice choice : SelectSegments(speaker.buffer, window)) {
+    const BufferedFrame& frame = speaker.buffer.GetFrames()[choice.frame_index];
+    const VerifiedPose& pose = speaker.GetPose(frame, context_.now);
+    const FrameRecord record = MakeFrameRecord(speaker, choice.frame_index, pose);
+    // A frame is decoded if it is within any listener's reach.
+    if (record.samples == nullptr || pose.instance != frame.pose.instance) continue;
+    float stale_margin = GetStaleMargin(pose, context_.now);
+    if (stale_margin > 0 && pose.time < speaker.departure_time) stale_margin = kMaxCoordinate;
+    // Fading a first mix is cheaper than fading each of its segments.
+    SegmentChoice rendered = choice;
+    rendered.follows_gap &= !window.is_first;
+    const bool is_unchanged = choice.blend == Blend::kNone && !rendered.follows_gap &&
+                              IsInsideFrame(choice.part_index, window);
+    segments.push_back(
+        {record, choice, stale_margin,
+         is_unchanged ? context_.speakers.GetSource(record, speaker.active_index, choice.part_index)
+                      : Source{RenderSamples(record.samples, rendered, window.length)}});
+  }
+  return segments;
+}
+
+const float* SegmentResolver::RenderSamples(const float* frame_samples, SegmentChoice choice,
+                                            int length) {
+  const std::span frame(frame_samples, kPartsPerFrame * part_size_);
+  const size_t offset = choice.part_index * part_size_;
+  const size_t size = length * frame.size() / kSlotsPerFrame;
+  if (rendered_count_ == render_buffers_.size())
+    render_buffers_.emplace_back(kRenderOffset + frame.size());
+  float* samples = &render_buffers_[rendered_count_++][kRenderOffset];
+  RenderSegment(frame, choice.part_index, choice.blend, {samples, size});
+  if (choice.follows_gap) FadeIn(context_.layout, samples);
+
+  constexpr size_t kPadding = SampleLayout::kPadding;
+  if (choice.follows_gap || choice.blend == Blend::kFadeIn) {
+    std::fill_n(samples - kPadding, kPadding, 0.0F);
+  } else if (offset <= frame.size()) {
+    std::copy_n(frame_samples + offset - kPadding, kPadding, samples - kPadding);
+  } else {
+    RenderSegment(frame, choice.part_index - 1, Blend::kNone, {samples - part_size_, part_size_});
+  }
+  return samples;
+}
+
+void SharedSegments::ResolveSpeakers(const MixWindow& window) {
+  constexpr size_t kSpeakersPerTask = 64;
+  window_ = window;
+  for (SegmentResolver& resolver : resolvers_) resolver.ClearSpeakers();
+  speakers_.resize(context_.speakers.GetIndexCount());
+  RunInChunks(
+      workers_, std::span(speakers_), kSpeakersPerTask, 2 * kSpeakersPerTask,
+      [&](auto chunk, size_t worker_index) {
+        for (const ResolvedSpeaker*& resolved : chunk) {
+          const FrameRecord& last = context_.speakers.GetRecord(&resolved - speakers_.data());
+          const bool is_needed =
+              last.speaker != nullptr && !FindPlainPart(last, window, context_.now);
+          resolved =
+              is_needed ? &resolvers_[worker_index].ResolveSpeaker(*last.speaker, window) : nullptr;
+        }
+      });
+}
+
+}  // namespace localemix

@@ -51,10 +51,14 @@ JitterBuffer::InsertResult JitterBuffer::InsertFrame(TimePoint arrival, const Vo
 Slot JitterBuffer::FindNextDueSlot(Slot earliest_slot) const {
   if (released_count_ == frames_.size()) return kDistantFutureSlot;
   const BufferedFrame& frame = frames_[released_count_];
-  earliest_slot =
-      std::max({earliest_slot, CeilToSlot(frame.arrival), last_due_slot_ + kMinSlotsBetweenFrames});
+  earliest_slot = std::max(earliest_slot, last_due_slot_ + kMinSlotsBetweenFrames);
   // Inside a spurt the delay grows only when a frame misses its slot, since each change is audible.
   const std::optional<Slot> steady_slot = FindSteadySlot(frame);
+  // An engine that is behind has not yet mixed that slot, even if the frame arrived after it.
+  const bool is_awaited =
+      steady_slot == last_due_slot_ + kSlotsPerFrame && *steady_slot >= earliest_slot;
+  earliest_slot = std::max(earliest_slot, std::min(CeilToSlot(frame.arrival),
+                                                   is_awaited ? *steady_slot : kDistantFutureSlot));
   const bool is_in_time = steady_slot && *steady_slot >= earliest_slot;
   // The first frame on a faster route waits for the predecessors that it has overtaken.
   if (is_in_time && frame.sequence != *last_sequence_ + 1 &&

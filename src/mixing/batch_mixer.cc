@@ -55,7 +55,9 @@ void BatchMixer::MixScene(const Scene& scene, std::span<MixListener* const> list
     const VoiceSelection selection = selector_.SelectVoices(scene, *listener);
     counters_.refused_pair_slots += selection.refused_count * scene.window.length;
     if (selection.columns.empty()) continue;
-    const bool is_dropped = IsDropped(*listener, context_.limits.dropped_share);
+    // The notices about more voices would cost more than their mix.
+    const bool is_dropped = selection.columns.size() < kProtectedVoiceCount &&
+                            IsDropped(*listener, context_.limits.dropped_share);
     (is_dropped ? counters_.refused_pair_slots : counters_.mixed_pair_slots) +=
         selection.columns.size() * scene.window.length;
     is_dropped ? DropMix(scene, selection, *listener) : AddToGroup(scene, selection, *listener);

@@ -8,8 +8,8 @@ namespace {
 constexpr Duration kSweepInterval = 100ms;
 constexpr Duration kCrowdSweepInterval = 500ms;
 constexpr Duration kPlayoutTolerance = 1ms;
-// A smaller decrease of the playout delay leaves the reported estimates accurate enough.
-constexpr Duration kMaxUncheckedDecrease = 6ms;
+// A smaller change of the playout delay leaves the reported estimates accurate enough.
+constexpr Duration kMaxUncheckedChange = 4ms;
 constexpr Duration kHistoryLength = 2s;
 // Longer than any lease, so the next update after this much silence starts a new crowd.
 constexpr Duration kCrowdTimeout = 5s;
@@ -57,7 +57,10 @@ void SpeakerMonitor::TrackPlayoutDelay(const ReceivedEmission& emission, TimePoi
   past.expiry_time = play_time + kHistoryLength;
   past_playouts_.push_back(past);
 
-  if (is_same_token && delay < past.delay && delay >= checked_delay_ - kMaxUncheckedDecrease)
+  // An increase cannot take a further speaker over the budget if every one exceeds it.
+  const bool is_harmless = delay < past.delay || checked_delay_ > kDelayBudget - kFrameDuration;
+  if (is_same_token && is_harmless &&
+      std::chrono::abs(delay - checked_delay_) <= kMaxUncheckedChange)
     return;
   checked_delay_ = delay;
   VisitRuns(emission.fencing_token, emission.mixer_start,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "mixing/chunked_tasks.h"
 
 namespace localemix {
@@ -36,8 +37,10 @@ void DecodeQueue::RequestFrames(Speaker& speaker, size_t frame_count) {
 
 void DecodeQueue::DecodeFrames() {
   PostEarlyFrames();
-  RunInChunks(workers_, std::span<Speaker* const>(requested_), kSpeakersPerTask, kSpeakersPerWorker,
+  const size_t task_size = std::max(kSpeakersPerTask, requested_.size() / (2 * counts_.size()));
+  RunInChunks(workers_, std::span<Speaker* const>(requested_), task_size, kSpeakersPerWorker,
               [&](std::span<Speaker* const> speakers, size_t worker_index) {
+                for (const Speaker* speaker : speakers) PrefetchObject(*speaker);
                 for (Speaker* speaker : speakers) {
                   workers_.WaitForJob(speaker->decode_job, worker_index);
                   const size_t frame_count = std::exchange(speaker->requested_frame_count, 0);

@@ -8,15 +8,15 @@ Refusal::Refusal(const MixContext& context, const MixListener& listener, TimePoi
                  TimePoint end)
     : context_(context),
       listener_(listener),
-      start_(start),
+
       notice_{NoticeReason::kRefusedForLoad,
               std::max(start, listener.departure_pose.time + 2 * kFrameDuration), end} {}
 
-void Refusal::ChooseDistance() {
-  if (context_.limits.range_share == 1 || notice_.start > notice_.end) return;
+bool Refusal::ChooseDistance() {
+  if (context_.limits.range_share == 1 || notice_.start > notice_.end) return false;
   size_t bucket = 0;
   for (size_t count = 0; count < kProtectedVoiceCount; count += voice_counts_[bucket++]) {
-    if (bucket == kBucketCount) return;
+    if (bucket == kBucketCount) return false;
   }
   notice_.beyond_distance = std::max(static_cast<float>(bucket) / buckets_per_metre_,
                                      context_.world.hearing_range * context_.limits.range_share);
@@ -25,10 +25,9 @@ void Refusal::ChooseDistance() {
   kept_distance_ = notice_.beyond_distance +
                    GetMaxTravel(pose, std::max(pose.time - notice_.start, notice_.end - pose.time) +
                                           kFrameDuration);
+  return true;
 }
 
-void Refusal::EmitNotice() const {
-  if (is_used_) context_.output.EmitNotice(listener_.index, notice_);
-}
+void Refusal::EmitNotice() const { context_.output.EmitNotice(listener_.index, notice_); }
 
 }  // namespace localemix

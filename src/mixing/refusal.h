@@ -28,18 +28,12 @@ class Refusal {
     voice_counts_[static_cast<int>(distance * buckets_per_metre_)] += was_talking ? 1 : 0;
   }
 
-  void ChooseDistance();
+  // Returns false if too few voices are counted to refuse any.
+  bool ChooseDistance();
+  void ClearVoices() { voice_counts_ = {}; }
 
-  // Returns whether the notice covers a speaker's frames from `start` on. `distance` is that of
-  // its `pose`.
-  bool RefuseFrames(float distance, const VerifiedPose& pose, TimePoint start) {
-    const bool is_covered =
-        start >= start_ && distance - GetMaxTravel(pose, pose.time - start) > kept_distance_;
-    is_used_ |= is_covered;
-    return is_covered;
-  }
-
-  // Does nothing unless frames were refused.
+  // The notice covers a speaker's frames if it was farther away than this at their capture.
+  float GetKeptDistance() const { return kept_distance_; }
   void EmitNotice() const;
 
  private:
@@ -47,13 +41,11 @@ class Refusal {
 
   const MixContext& context_;
   const MixListener& listener_;
-  TimePoint start_;
   Notice notice_;
   TimePoint middle_ = notice_.start + (notice_.end - notice_.start) / 2;
   float buckets_per_metre_ = kBucketCount / context_.world.hearing_range;
   std::array<uint32_t, kBucketCount + 1> voice_counts_{};  // By distance.
   float kept_distance_ = INFINITY;
-  bool is_used_ = false;
 };
 
 }  // namespace localemix

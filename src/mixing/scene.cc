@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
+#include "mixing/refusal.h"
 
 namespace localemix {
 
@@ -38,6 +39,7 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
   if (max_column_count <= scene_.ranges.tags.size()) return;
   const size_t size = RoundUp(max_column_count, kMaxLanes);
   scene_.ranges.Resize(size);
+  scene_.refusal_margins.resize(size);
   scene_.current_positions.Resize(size);
   scene_.previous_positions.Resize(size);
 }
@@ -87,6 +89,10 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
   ranges.stale_margins[column] = stale_margin;
   ranges.notice_margins[column] = GetNoticeMargin(
       frame.GetGapStart(), frame.pose.max_speed + max_listener_speed_, context_.now);
+  const bool is_refusable =
+      !frame.is_performer && frame.missing_count * kFrameDuration <= kMaxRefusedGap;
+  scene_.refusal_margins[column] =
+      is_refusable ? GetMaxTravel(frame.pose, frame.pose.time - frame.GetGapStart()) : INFINITY;
   SetPositions(column, frame, choice.part_index);
   scene_.oldest_capture_time = std::min(scene_.oldest_capture_time, frame.capture_time);
   scene_.oldest_gap_start = std::min(scene_.oldest_gap_start, frame.GetGapStart());

@@ -38,6 +38,9 @@ struct Scene {
   std::vector<Source> sources;  // Padded as SampleLayout describes.
   // These arrays may be longer than `segments`.
   RangeArrays ranges;
+  // How far each speaker can have moved since its gap or frame began. Infinite if it is never
+  // refused.
+  AlignedSamples refusal_margins;
   PositionArrays current_positions;   // Extrapolated to `current_time`. They decide the gains.
   PositionArrays previous_positions;  // As the previous mix had them, at `previous_time`.
   TimePoint current_time{};

@@ -26,15 +26,15 @@ void SkippedFrames::ReportFrames(const MixListener& listener) const {
     if (!IsWithinDistance(entry.pose, listener.pose, context_.world.hearing_range)) continue;
     refusal.CountVoice(GetDistance(entry.pose, listener.pose), entry.end, entry.spurt_index);
   }
-  refusal.ChooseDistance();
+  if (refusal.ChooseDistance()) refusal.EmitNotice();
   for (const Entry& entry : entries_) {
     if (!IsWithinDistance(entry.pose, listener.pose, context_.GetSearchRadius())) continue;
-    if (entry.is_performer ||
-        !refusal.RefuseFrames(GetDistance(entry.pose, listener.pose), entry.pose, entry.start)) {
+    const float distance = GetDistance(entry.pose, listener.pose) -
+                           GetMaxTravel(entry.pose, entry.pose.time - entry.start);
+    if (entry.is_performer || entry.start < start_ || distance <= refusal.GetKeptDistance()) {
       ReportSkippedFrames(context_, listener, *entry.speaker);
     }
   }
-  refusal.EmitNotice();
 }
 
 }  // namespace localemix

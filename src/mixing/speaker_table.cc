@@ -1,5 +1,6 @@
 #include "mixing/speaker_table.h"
 
+#include "base/prefetch.h"
 #include "mixing/hearing_range.h"
 
 namespace localemix {
@@ -78,6 +79,9 @@ std::span<Speaker* const> SpeakerTable::ReleaseFrames(Slot slot) {
   released_.clear();
   if (slot < next_due_slot_) return released_;
   next_due_slot_ = kDistantFutureSlot;
+  for (const Speaker* speaker : waiting_) {
+    if (speaker->next_due_slot <= slot) PrefetchObject(speaker->decoder);
+  }
   std::erase_if(waiting_, [&](Speaker* speaker) {
     if (speaker->next_due_slot <= slot) ReleaseFrame(*speaker, slot);
     next_due_slot_ = std::min(next_due_slot_, speaker->next_due_slot);

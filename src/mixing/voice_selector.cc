@@ -31,18 +31,19 @@ VoiceSelection VoiceSelector::SelectVoices(const Scene& scene, const MixListener
     volumes_.distances.resize(size);
   }
   const std::span<const uint32_t> remaining = SetVolumes(scene, listener);
-  const std::span audible(columns_.data(), ListHeardColumns(volumes_, INFINITY, columns_.data()));
-  Refusal refusal(context_, listener,
-                  std::max(scene.oldest_gap_start, scene.oldest_capture_time - kMaxRefusedGap),
-                  scene.newest_capture_time);
-  const size_t mixed_count = RefuseFarthest(scene, audible, refusal);
+  const size_t audible_count = ListHeardColumns(volumes_, INFINITY, columns_.data());
+  const bool may_refuse = context_.limits.range_share < 1 && audible_count > kProtectedVoiceCount;
+  const float kept_distance = may_refuse ? RefuseFarthest(scene, listener) : INFINITY;
+  const size_t mixed_count =
+      may_refuse ? ListHeardColumns(volumes_, INFINITY, columns_.data()) : audible_count;
   for (const uint32_t column : remaining) {
+    const bool is_refused =
+        volumes_.distances[column] - scene.refusal_margins[column] > kept_distance;
     // A frame causes notices only in the mix in which it would start.
-    if (scene.segments[column].part_index == 0 && !RefuseColumn(scene, column, refusal))
+    if (!is_refused && scene.segments[column].part_index == 0)
       ReportOmissions(scene, column, listener);
   }
-  refusal.EmitNotice();
-  return {audible.first(mixed_count), volumes_, audible.size() - mixed_count};
+  return {{columns_.data(), mixed_count}, volumes_, audible_count - mixed_count};
 }
 
 std::span<const uint32_t> VoiceSelector::ListNearColumns(float radius) {
@@ -89,31 +90,30 @@ void VoiceSelector::ReportOmissions(const Scene& scene, uint32_t column,
   }
 }
 
-bool VoiceSelector::RefuseColumn(const Scene& scene, uint32_t column, Refusal& refusal) const {
-  const FrameRecord& frame = *scene.segments[column].frame;
-  return !frame.is_performer &&
-         refusal.RefuseFrames(volumes_.distances[column], frame.pose, frame.GetGapStart());
-}
-
-size_t VoiceSelector::RefuseFarthest(const Scene& scene, std::span<uint32_t> columns,
-                                     Refusal& refusal) {
-  if (context_.limits.range_share == 1) return columns.size();
-  for (const uint32_t column : columns) {
-    const SceneSegment& segment = scene.segments[column];
-    if (segment.part_index >= kPartsPerFrame || segment.blend == Blend::kFadeOut) continue;
-    refusal.CountVoice(volumes_.distances[column], segment.frame->capture_time,
-                       segment.frame->spurt_index);
+float VoiceSelector::RefuseFarthest(const Scene& scene, const MixListener& listener) {
+  Refusal refusal(context_, listener,
+                  std::max(scene.oldest_gap_start, scene.oldest_capture_time - kMaxRefusedGap),
+                  scene.newest_capture_time);
+  // In a dense crowd, the first radius holds enough voices.
+  for (const float range_share : {0.3F, 0.55F, 1.0F}) {
+    refusal.ClearVoices();
+    for (const uint32_t column : ListNearColumns(range_share * context_.world.hearing_range)) {
+      const SceneSegment& segment = scene.segments[column];
+      if (segment.part_index >= kPartsPerFrame || segment.blend == Blend::kFadeOut) continue;
+      refusal.CountVoice(volumes_.distances[column], segment.frame->capture_time,
+                         segment.frame->spurt_index);
+    }
+    if (!refusal.ChooseDistance()) continue;
+    refusal.EmitNotice();
+    break;
   }
-  refusal.ChooseDistance();
-  size_t count = 0;
-  for (const uint32_t column : columns) {
-    // Without a branch, which would be unpredictable.
-    const int kept_count = RefuseColumn(scene, column, refusal) ? 0 : 1;
-    volumes_.volumes[column] *= static_cast<float>(kept_count);
-    columns[count] = column;
-    count += kept_count;
+  const float kept_distance = refusal.GetKeptDistance();
+  for (size_t column = 0; column < volumes_.column_count; ++column) {
+    const float volume = volumes_.volumes[column];
+    volumes_.volumes[column] =
+        volumes_.distances[column] - scene.refusal_margins[column] > kept_distance ? 0 : volume;
   }
-  return count;
+  return kept_distance;
 }
 
 }  // namespace localemix

@@ -29,9 +29,8 @@ class VoiceSelector {
   std::span<const uint32_t> SetVolumes(const Scene& scene, const MixListener& listener);
   bool IsInRange(const Scene& scene, uint32_t column) const;
   void ReportOmissions(const Scene& scene, uint32_t column, const MixListener& listener) const;
-  bool RefuseColumn(const Scene& scene, uint32_t column, Refusal& refusal) const;
-  // Keeps a subset of `columns` at their front, and returns its size.
-  size_t RefuseFarthest(const Scene& scene, std::span<uint32_t> columns, Refusal& refusal);
+  // Silences the refused columns, and returns Refusal::GetKeptDistance.
+  float RefuseFarthest(const Scene& scene, const MixListener& listener);
 
   const MixContext& context_;
   float range_ = 0;  // Less the listener's stale margin.

@@ -37,7 +37,7 @@ void DecodeQueue::RequestFrames(Speaker& speaker, size_t frame_count) {
 
 void DecodeQueue::DecodeFrames() {
   PostEarlyFrames();
-  const size_t task_size = std::max(kSpeakersPerTask, requested_.size() / (2 * counts_.size()));
+  const size_t task_size = std::max(kSpeakersPerTask, requested_.size() / (6 * counts_.size()));
   RunInChunks(workers_, std::span<Speaker* const>(requested_), task_size, kSpeakersPerWorker,
               [&](std::span<Speaker* const> speakers, size_t worker_index) {
                 for (const Speaker* speaker : speakers) PrefetchObject(*speaker);

@@ -30,7 +30,7 @@ constexpr size_t kMaxListenersPerTask = 16;
 constexpr size_t kMinListenersPerTask = 4;
 // In a crowd, each task reads every speaker's samples, which costs as much as mixing 4 listeners.
 constexpr size_t kMinCrowdSpeakers = 512;
-constexpr size_t kMinListenersPerCrowdTask = 8;
+constexpr size_t kMinListenersPerCrowdTask = 12;
 constexpr size_t kMinTasksPerWorker = 2;
 constexpr size_t kListenersPerWorker = 16;
 

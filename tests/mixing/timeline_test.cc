@@ -74,7 +74,7 @@ class CrowdTest : public testing::TestWithParam<int> {
   }
 
   Random random{static_cast<uint64_t>(GetParam())};
-  ThreadPool workers{GetParam() == 0 ? 3U : 1U};
+  ThreadPool workers{GetParam() < 2 ? 4U : 1U};
   EngineHarness harness{{.codec = Codec::kTagged, .sample_rate = GetParam() % 2 ? 24000 : 48000},
                         &workers};
   std::vector<MixEngine*> engines;

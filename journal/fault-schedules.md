@@ -1,7 +1,7 @@
 # Random fault schedules
 
-The goal was no violation in 10,000 simulated schedules (the sweep of `docs/simulator.md`). It is not
-met. No check, schedule or workload changed. Other changes landed between these runs too.
+The goal was no violation in 10,000 simulated schedules (the sweep of `docs/simulator.md`). No schedule
+or workload changed, and one check became stricter in the third round. Other changes landed between these runs too.
 
 | Simulated runs | Before | After |
 |---|---|---|
@@ -63,17 +63,36 @@ after a teleport, 12 fail. The full sweep was not repeated.
 
 390, 510, 920, 3472, 3487 and 9648 pass without a fix aimed at them, so their causes may remain.
 
+## Third round
+
+Seeds 1-10,000 had 26 failures, half of them `incomplete_over_2s`. [spurt-records.md](spurt-records.md)
+has the redesign that removed that class. The blanket notices had also hidden other faults.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 624, 3477, 3807, 5252, 5391, 7027, 7211 | All were second logins at another position. The old login ended only after a handshake and a batch, and published no departure | A probe's generation is passed round its site at once, and an eviction publishes the departure |
+| 2971, 8739, 9295, 9366, 23217 | The client withdrew a successor that already had the release, and then asked for it again. It resumed under the same token with no cursors | Losing the listener role releases the token, and the client keeps an offered successor |
+| 7447, 10664, 23064 | A link's first exchange straddled a delay change, and the offset converged on the error | The second exchange replaces the first, and a confirmed step is allowed at any time. A majority of a speaker's frames dates them |
+| 103602, 41605 | 40 ms of jitter on a link with 4 packets a second gave an offset 15 ms wrong | New and jittery links send 25 |
+| 897, 920, 23238 | A client that joins during a delay knows no lower one, and blamed physics | The mixer subtracts what it has seen added to that site |
+| 368, 10947 | Listeners stayed on a mixer with 85% loss | Over 50% counts as isolation |
+| 9149, 21543, 31342 | Grants to mixers that had died too, each costing a lease | Spare links, a fresh answer before a grant, and three join backups, all only after a failure |
+| 20156, 23116, 30494, 10628 | Frames at a teleport within earshot fell between two notices, or were overtaken by it | The engine is told of teleports. An overtaken frame is published from the old pose. A handover passes on open spurt ends |
+| 103394 | A pair that rode along the edge of the range got `late` for every other frame | Velocities decide whether the frame was owed |
+
+What did not work:
+
+- I expected to need the login and state version in every pose. Two explicit calls and a new spurt at each
+  teleport replaced the distance test and both time windows, with no change to the voice format.
+- Restarting the clock estimate until two exchanges agree within 6 ms never settles under 40 ms of jitter
+  (3472, 9662).
+- The first version of spurt records passed 600 fresh seeds with one failure, and then failed 9 of the 112 seeds in the
+  regression list. That list is by far the most productive workload.
+- In one version the pose before a teleport was recorded after the new one had been applied. A handover in
+  the next 500 ms then repeated frames (103218).
+
 ## Open
 
 | Seeds | Violation | What is known |
 |---|---|---|
-| 1446, 1507, 1522, 3911, 5616, 8063, 8080, 8498, 9158, 10190, 10202, 10609 | `incomplete_over_2s` | Notices of successive faults, about 0.9 s each, join up |
-| 4287 | `incomplete_over_2s` | One notice of 3 s, probably from a loss on a quiet link |
-| 10312 | `incomplete_over_2s` | A subscription waits over 1 s, probably for a mixer that paused just after its restart |
-| 11428, 11783, 12000 | `incomplete_over_2s` | Not traced |
-| 10153, 10609, 11189, 11568 | `unexplained_omission` | `kSubscriptionDelay` in `mix_engine.cc` also suppresses notices of real gaps |
-| 9149 | `gap_over_2s` | Three sites fail within 1.3 s while a fourth is isolated |
-| 10947 | `gap_over_2s` | The client fails over to a site with 85% loss |
-| 897 | `physics` | A player joins while a delay is in force, so its lowest measurements probably include it |
-| 7447, 10664 | `late_but_played`; 10664 also `wrong_estimate` | A delay fault probably shifts a clock offset |
-| 624, 3477, 3807, 5391, 7027, 7211 | `after_teleport` | 3477 is a second login, with the mix 6 ms past the bound |
+| 40458, 101462 | `gap_over_2s` of 2.2 to 2.3 s | Three mixers in a row fail just as one listener moves to each, or two during its join. At a round trip of 250 to 400 ms, each grant to a mixer that then dies costs a lease and a round trip, about 0.7 s. Exclusivity forbids granting sooner |

@@ -8,7 +8,8 @@ namespace localemix {
 namespace {
 
 constexpr Duration kIdleInterval = 250ms;  // Between the packets of a standby or second uplink.
-// With more jitter, so few packets would give too inaccurate a clock offset to date notices.
+// A new or jittery link needs more packets than that, for a clock offset that can date notices.
+constexpr uint64_t kMinClockSampleCount = 6;
 constexpr Duration kMaxIdleJitter = 12ms;
 constexpr Duration kHelloInterval = 100ms;
 constexpr Duration kMaxReplyDelay = 50ms;  // A mixer answers any uplink packet within this time.
@@ -87,7 +88,8 @@ TimePoint MixerLink::GetSendTime() const {
   if (has_urgent_change_) return kDistantPast;
   if (!IsAttached()) return send_time_ + kHelloInterval;
   TimePoint time = send_time_ + kKeepaliveInterval;
-  const bool is_steady = clock_.GetLatestRoundTrip() < clock_.GetRoundTrip() + kMaxIdleJitter;
+  const bool is_steady = next_packet_number_ >= kMinClockSampleCount &&
+                         clock_.GetLatestRoundTrip() < clock_.GetRoundTrip() + kMaxIdleJitter;
   if (role_ != AttachmentRole::kListener && is_steady) {
     // An idle link speeds up while an answer is overdue, to tell one loss from a failure.
     time = std::clamp(unanswered_time_ + GetRoundTrip() + kMaxReplyDelay, time,

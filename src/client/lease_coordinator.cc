@@ -10,21 +10,21 @@ namespace {
 // Each of these two grows by the link's loss allowance.
 constexpr Duration kFailureTimeout = 90ms;
 constexpr Duration kLeaseMargin = 170ms;  // Beyond the round trip.
+// While mixers keep failing, a lease that may lapse costs less than waiting for a longer one.
+constexpr Duration kShortLeaseMargin = 100ms;
 
 // When the standby has failed too, other mixers may have, so several are tried at once.
 constexpr size_t kFallbackLinkCount = 5;
 constexpr size_t kMaxJoinBackupCount = 3;
 // A holder that fails this soon after the previous one suggests that further mixers will.
 constexpr Duration kRepeatedFailureWindow = 3s;
+constexpr Duration kSparePollingTime = 1s;
+// Beyond the round trip, on a link that is polled.
+constexpr Duration kMaxEchoAge = 110ms;
 constexpr Duration kReadyTimeout = 700ms;
 constexpr Duration kUnreadyBackoff = 3s;
 constexpr Duration kSteadyUpdateInterval = 200ms;
 constexpr Duration kTransitionUpdateInterval = 20ms;
-
-Duration GetLeaseDuration(const MixerLink& link) {
-  const Duration latest = std::min(link.GetClock().GetLatestRoundTrip(), kMaxLeaseDuration);
-  return std::max(link.GetRoundTrip(), latest) + kLeaseMargin + link.GetLossAllowance();
-}
 
 ReceivedStamp GetNewestStamp(const MixerLink& link) {
   return {link.GetClock().GetNewestStamp(), link.GetClock().GetNewestArrival()};
@@ -75,9 +75,11 @@ void LeaseCoordinator::ReceivePlan(TimePoint now, const MixerLink& link,
 
 TimePoint LeaseCoordinator::Poll(TimePoint now) {
   const bool was_recovering = std::exchange(is_recovering_, IsHolderSuspect(now));
-  if (is_recovering_ && !was_recovering) suspicion_time_ = now;
+  if (is_recovering_ && now < failure_time_ + kRepeatedFailureWindow)
+    repeated_failure_end_ = now + kSparePollingTime;
   if (now >= update_time_ || is_recovering_ != was_recovering) {
-    const bool is_steady = !is_recovering_ && !plan_.RequestsHandover();
+    const bool is_steady =
+        !is_recovering_ && !plan_.RequestsHandover() && !IsFailingRepeatedly(now);
     update_time_ = now + (is_steady ? kSteadyUpdateInterval : kTransitionUpdateInterval);
 
     if (IsFailingRepeatedly(now) && !session_.is_joining) OpenSpareLinks(now);
@@ -88,7 +90,8 @@ TimePoint LeaseCoordinator::Poll(TimePoint now) {
     if (standby != nullptr) {
       links_.RequestRole(*standby,
                          is_recovering_ ? AttachmentRole::kListener : AttachmentRole::kStandby);
-      if ((holder_.token == 0 || (session_.is_joining && is_recovering_)) && standby->IsAttached())
+      if (session_.is_joining && (is_recovering_ || IsFailingRepeatedly(now)) &&
+          standby->IsAttached())
         MaintainJoinBackups(now, *standby);
     }
     if (is_recovering_) {
@@ -149,6 +152,14 @@ VoiceTargets LeaseCoordinator::GetVoiceTargets(TimePoint now) const {
   return targets;
 }
 
+Duration LeaseCoordinator::GetLeaseDuration(const MixerLink& link) const {
+  const Duration latest = std::min(link.GetClock().GetLatestRoundTrip(), kMaxLeaseDuration);
+  return std::max(link.GetRoundTrip(), latest) +
+         (IsFailingRepeatedly(link.GetClock().GetNewestArrival()) ? kShortLeaseMargin
+                                                                  : kLeaseMargin) +
+         link.GetLossAllowance();
+}
+
 TimePoint LeaseCoordinator::GetFailureTime() const {
   const MixerLink* holder = FindHolder();
   return holder != nullptr ? emission_time_ + kFailureTimeout + holder->GetLossAllowance()
@@ -199,7 +210,8 @@ void LeaseCoordinator::MaintainJoinBackups(TimePoint now, const MixerLink& first
     });
     if (target == nullptr) return;
     sites |= ToSiteMask(target->mixer.site);
-    const MixerLink* backup = links_.OpenLink(now, target->mixer);
+    MixerLink* backup = links_.OpenLink(now, target->mixer);
+    if (has_failure && backup->IsAttached()) backup->RequestPacket();
     links_.RequestRole(*backup, AttachmentRole::kStandby);
     if (join_backup_ == ConnectionId{} && backup->IsAttached())
       join_backup_ = backup->GetConnectionId();
@@ -214,8 +226,8 @@ bool LeaseCoordinator::MayAnswer(TimePoint now, const MixerEndpoint& mixer) cons
 
 bool LeaseCoordinator::CanTakeOver(TimePoint now, const MixerLink* link) const {
   if (!IsUsable(now, link)) return false;
-  return !IsFailingRepeatedly(now) || (link->GetClock().GetNewestEcho() >= suspicion_time_ &&
-                                       link->GetOverdueTime(now) <= link->GetLossAllowance());
+  return !IsFailingRepeatedly(now) ||
+         now - link->GetClock().GetNewestEcho() <= link->GetRoundTrip() + kMaxEchoAge;
 }
 
 MixerLink* LeaseCoordinator::OpenFallbackLinks(TimePoint now) {
@@ -237,7 +249,7 @@ MixerLink* LeaseCoordinator::OpenFallbackLinks(TimePoint now) {
 }
 
 bool LeaseCoordinator::IsFailingRepeatedly(TimePoint now) const {
-  return is_recovering_ && now < failure_time_ + kRepeatedFailureWindow;
+  return now < repeated_failure_end_;
 }
 
 void LeaseCoordinator::OpenSpareLinks(TimePoint now) {
@@ -254,11 +266,14 @@ void LeaseCoordinator::OpenSpareLinks(TimePoint now) {
 
 MixerLink* LeaseCoordinator::ReplaceDoubtfulStandby(TimePoint now, MixerLink* standby) {
   if (standby == nullptr || session_.is_joining) return standby;
-  const bool is_overdue = IsFailingRepeatedly(now) && !CanTakeOver(now, standby);
-  if (!is_overdue && !standby->IsIsolated()) return standby;
+  // A holder that is isolated soon after a failover has planned its standby amid the failures.
+  const bool is_doubtful =
+      is_recovering_ ? IsFailingRepeatedly(now) && !CanTakeOver(now, standby)
+                     : FindHolder()->IsIsolated() && now < failure_time_ + kRepeatedFailureWindow;
+  if (!is_doubtful && !standby->IsIsolated()) return standby;
   MixerLink* fallback = OpenFallbackLinks(now);
   if (fallback == nullptr || ReachesMoreSites(*standby, *fallback)) return standby;
-  return is_overdue || ReachesMoreSites(*fallback, *standby) ? fallback : standby;
+  return is_doubtful || ReachesMoreSites(*fallback, *standby) ? fallback : standby;
 }
 
 MixerLink* LeaseCoordinator::OpenNearestLink(TimePoint now, std::span<MixerLink* const> excluded) {

@@ -54,6 +54,7 @@ class LeaseCoordinator {
 
   // When the failure timer fires, unless a packet under the current lease arrives first.
   TimePoint GetFailureTime() const;
+  Duration GetLeaseDuration(const MixerLink& link) const;
   bool IsHolderSuspect(TimePoint now) const;
   MixerLink* SelectStandby(TimePoint now);
   // Keeps a link to a mixer outside the site of `first_choice`, in case that fails during the join.
@@ -61,7 +62,7 @@ class LeaseCoordinator {
   void MaintainJoinBackups(TimePoint now, const MixerLink& first_choice);
   // False for the holder, and for a mixer that has recently failed to answer.
   bool MayAnswer(TimePoint now, const MixerEndpoint& mixer) const;
-  // After repeated failures, this takes an answer to a packet that followed the suspicion.
+  // After repeated failures, this takes an answer to a recent packet.
   bool CanTakeOver(TimePoint now, const MixerLink* link) const;
   // Of those that have attached, returns the nearest one that reaches the most sites, or null.
   MixerLink* OpenFallbackLinks(TimePoint now);
@@ -94,7 +95,8 @@ class LeaseCoordinator {
   TimePoint emission_time_ = kDistantPast;
   TimePoint grant_time_ = kDistantPast;
   TimePoint failure_time_ = kDistantPast;  // When a mixer was last found to have failed.
-  TimePoint suspicion_time_ = kDistantPast;
+
+  TimePoint repeated_failure_end_ = kDistantPast;
   bool has_emitted_ = false;
   bool is_recovering_ = true;
   std::optional<uint32_t>

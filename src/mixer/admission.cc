@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kHandshakeTimeout = 2s;
 constexpr Duration kDismissalTimeout = 500ms;
+// Notices wait for this long, because the first few exchanges would date them inaccurately.
+constexpr Duration kClockSettlingTime = 700ms;
 constexpr Duration kRetryInterval = 2s;
 constexpr size_t kMaxAttachmentsPerPlayer = 8;
 constexpr size_t kMaxAttachmentsPerCapacity = 8;
@@ -94,9 +96,12 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
       .ticket_key_id = opened.key_id,
       .is_joining = request.is_joining,
       .expiry_time = context_.now + kHandshakeTimeout,
+      .hello_arrival = reply.stamp - reply.hold_time,
+      .hello_stamp = reply.client_time,
       .is_muted = context_.GetMap().GetSanction(identity.player_id).is_muted,
   });
   attachment.SetState(context_.now, context_.GetUnixTime(), state);
+  attachment.notice_time = context_.now + kClockSettlingTime;
   context_.attachments.ScheduleService(attachment, attachment.expiry_time);
   context_.joining_count += request.is_joining ? 1 : 0;
   reply.attachment_id = attachment_id;

@@ -66,6 +66,9 @@ struct Attachment {
   bool is_joining = false;
   TimePoint expiry_time{};  // When the attachment is removed, unless a packet arrives.
 
+  TimePoint hello_arrival{};
+  TimePoint hello_stamp{};  // On the client's clock.
+
   AttachmentRole role = AttachmentRole::kIngress;
   NodeId lease_holder = kNoNode;  // According to the client.
   bool has_preferences = false;
@@ -105,6 +108,11 @@ struct Attachment {
   const VerifiedPose& GetPose() const { return pose_verifier.GetPose(); }
   // Whether the attachment may carry voice in either direction.
   bool IsAdmitted() const { return has_preferences && !IsFinalReason(dismissal); }
+  // True soon after a change of delay during the handshake, which falsifies the clock offset.
+  bool HasDoubtfulClock(TimePoint arrival, TimePoint stamp) const {
+    return arrival - hello_arrival < 1500ms &&
+           std::chrono::abs((arrival - hello_arrival) - (stamp - hello_stamp)) > 16ms;
+  }
   bool CanSpeak() const { return IsAdmitted() && !is_muted && !state.is_muted; }
 
   // A frame without audio, from the player's latest pose. `site` is this mixer's.

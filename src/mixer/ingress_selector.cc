@@ -51,13 +51,11 @@ SiteDelays IngressSelector::CompleteDelays(const SiteDelays& measured) const {
   for (size_t index = 0; index < kMaxSites; ++index) {
     const auto site = static_cast<SiteId>(index);
     if (measured.GetDelay(site) != kUnreachable) continue;
-    std::optional<int> bound;
-    for (size_t other = 0; other < measured.delays.size(); ++other) {
-      const int link = lowest_[other].GetDelays().GetDelay(site);
-      if (link == kUnreachable || measured.delays[other] == kUnreachable) continue;
-      bound = std::max(bound.value_or(0), measured.delays[other] - link);
-    }
-    if (bound) completed.SetDelay(site, *bound);
+    // Delays violate that inequality more on longer detours, so only the nearest site counts.
+    const SiteId nearest = measured.FindNearestSite();
+    const int link = lowest_[ToInteger(nearest)].GetDelays().GetDelay(site);
+    if (link == kUnreachable || measured.GetDelay(nearest) == kUnreachable) continue;
+    completed.SetDelay(site, std::max(measured.GetDelay(nearest) - link, 0));
   }
   return completed;
 }

@@ -159,6 +159,10 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment,
                                   const VerifiedPose& pose, TimePoint send_time,
                                   const UplinkVoice& voice) {
   if (!attachment.CanSpeak()) return;
+  // The lease holder forwards its own copy, which is dated correctly.
+  if (voice.destinations != kAllSites &&
+      attachment.HasDoubtfulClock(arrival, attachment.pose_stamp))
+    return;
   auto& recent_sequence =
       attachment.voice_sequences[voice.sequence % attachment.voice_sequences.size()];
   if (std::exchange(recent_sequence, voice.sequence) == voice.sequence) return;

@@ -109,11 +109,17 @@ size_t CountPassedFrames(const MixListener& listener, const Speaker& speaker) {
   return count;
 }
 
-// The frames of the spurt of `oldest` that have left the history, less those mixed before a pause.
-int CountEvictedFrames(const MixListener& listener, const BufferedFrame& oldest) {
-  const Slot pause_length = oldest.due_slot - listener.paused_slot.value_or(kDistantPastSlot);
-  return static_cast<int>(std::clamp<Slot>((pause_length - 1) / kSlotsPerFrame,
-                                           oldest.missing_count, oldest.spurt_index));
+// Reports the frames of the spurt that precede the oldest one in the history.
+void ReportEvictedFrames(const MixContext& context, const Delivery& delivery) {
+  const auto& [listener, speaker, oldest] = delivery;
+  if (!listener.paused_slot) return ReportGap(context, delivery, oldest.spurt_index);
+  const Slot count = std::min<Slot>((oldest.due_slot - *listener.paused_slot - 1) / kSlotsPerFrame,
+                                    oldest.spurt_index);
+  if (count <= oldest.missing_count) return ReportGap(context, delivery, oldest.missing_count);
+  // Their delay may have changed, so which of them were mixed before the pause is only an estimate.
+  context.output.EmitNotice(listener.index, {NoticeReason::kIncomplete,
+                                             oldest.capture_time - (count + 2) * kFrameDuration,
+                                             oldest.capture_time - kFrameDuration, speaker.id});
 }
 
 }  // namespace
@@ -162,7 +168,7 @@ Backlog CollectBacklog(const MixContext& context, const MixListener& listener, S
       const BufferedFrame& frame = buffer.GetFrames()[index];
       const Delivery delivery{listener, speaker, frame};
       if (!IsWithinReach(context, delivery)) continue;
-      if (index == 0) ReportGap(context, delivery, CountEvictedFrames(listener, frame));
+      if (index == 0) ReportEvictedFrames(context, delivery);
       if (frame.due_slot < first_slot) {
         if (index > 0) ReportGap(context, delivery, frame.missing_count);
         ReportDrop(context, delivery);

@@ -29,13 +29,16 @@ TimePoint GetDeliveryDeadline(const Delivery& delivery, TimePoint capture_time) 
 
 // False for a pair that travels along the edge of the range, whose frames may go either way.
 bool WasInRangeUntilDeadline(const MixContext& context, const Delivery& delivery) {
-  const auto& [listener, speaker, frame] = delivery;
-  const Vector3 position = ExtrapolatePosition(
-      listener.pose,
-      std::min(listener.pose.time, GetDeliveryDeadline(delivery, frame.capture_time)));
-  const Vector3 earlier = ExtrapolatePosition(frame.pose, frame.capture_time - kMaxPositionAge / 2);
-  return std::max(GetLength(frame.pose.pose.position - position), GetLength(earlier - position)) <=
-         context.world.hearing_range;
+  const BufferedFrame& frame = delivery.frame;
+  const VerifiedPose& listener_pose = delivery.listener.pose;
+  const TimePoint deadline = GetDeliveryDeadline(delivery, frame.capture_time);
+  const Vector3 position =
+      ExtrapolatePosition(listener_pose, std::min(listener_pose.time, deadline));
+  const auto is_in_range_at = [&](TimePoint time) {
+    return GetLength(ExtrapolatePosition(frame.pose, time) - position) <=
+           context.world.hearing_range;
+  };
+  return is_in_range_at(frame.capture_time - kMaxPositionAge / 2) && is_in_range_at(deadline);
 }
 
 // Reports the frames captured from `start` to `end`, if the pair can have been in range until a
@@ -54,12 +57,14 @@ void ReportLate(const MixContext& context, const Delivery& delivery, TimePoint s
 
 // How many of `count` missing frames, which end `offset` frames before the delivered one, concern
 // the listener.
-int64_t CountOwedFrames(const Delivery& delivery, int count, int offset) {
+int64_t CountOwedFrames(const MixContext& context, const Delivery& delivery, int count,
+                        int offset) {
   const auto& [listener, speaker, frame] = delivery;
   // Such frames may be missing only because the subscription of a teleport had not begun.
   const bool may_precede_subscription =
       count + offset > frame.spurt_index ||
-      frame.capture_time - (count + offset - 1) * kFrameDuration > listener.teleport_time;
+      frame.capture_time - (count + offset - 1) * kFrameDuration > listener.teleport_time ||
+      !IsWithinDistance(frame.pose, listener.departure_pose, context.GetSearchRadius());
   const TimePoint since = std::max(listener.listening_since,
                                    may_precede_subscription ? listener.arrival_time : kDistantPast);
   return std::min<int64_t>({count + offset, listener.resume_filter.CountNewFrames(speaker, frame),
@@ -69,11 +74,11 @@ int64_t CountOwedFrames(const Delivery& delivery, int count, int offset) {
 
 // Reports the `count` frames up to the one captured at `end`, if the pair was in range then.
 void ReportPastFrames(const MixContext& context, const Delivery& delivery, int64_t count,
-                      TimePoint end) {
+                      TimePoint end, float margin = 0) {
   if (count <= 0 || !delivery.listener.HasPose()) return;
   const TimePoint start = end - (count - 1) * kFrameDuration;
   if (PassesWithinDistance(delivery.frame.pose, delivery.listener.pose, start, end,
-                           context.world.hearing_range + kExtrapolationMargin)) {
+                           context.world.hearing_range + kExtrapolationMargin + margin)) {
     EmitNotice(context, delivery, NoticeReason::kLate, start, end);
   }
 }
@@ -92,7 +97,7 @@ bool IsWithinReach(const MixContext& context, const Delivery& delivery, float ma
 }
 
 void ReportGap(const MixContext& context, const Delivery& delivery, int missing_count) {
-  const int64_t count = CountOwedFrames(delivery, missing_count, 1);
+  const int64_t count = CountOwedFrames(context, delivery, missing_count, 1);
   const TimePoint end = delivery.frame.capture_time - kFrameDuration;
   if (count > 0) ReportLate(context, delivery, end - (count - 1) * kFrameDuration, end);
 }
@@ -102,7 +107,7 @@ void ReportGapBeyondReach(const MixContext& context, const Delivery& delivery) {
   if (IsWithinDistance(GetSpeakerPose(context, delivery), delivery.listener.pose,
                        context.world.hearing_range))
     return;
-  ReportPastFrames(context, delivery, CountOwedFrames(delivery, frame.missing_count, 1),
+  ReportPastFrames(context, delivery, CountOwedFrames(context, delivery, frame.missing_count, 1),
                    frame.capture_time - kFrameDuration);
 }
 
@@ -110,7 +115,7 @@ void ReportLoss(const MixContext& context, const Delivery& delivery, int lost_co
   const int64_t skipped_count =
       delivery.listener.resume_filter.CountSkippedFrames(delivery.speaker, delivery.frame);
   ReportPastFrames(context, delivery,
-                   std::max(skipped_count, CountOwedFrames(delivery, lost_count, 0)),
+                   std::max(skipped_count, CountOwedFrames(context, delivery, lost_count, 0)),
                    delivery.frame.capture_time);
 }
 
@@ -118,12 +123,17 @@ void ReportSpurtPart(const MixContext& context, const Delivery& delivery, TimePo
                      TimePoint end) {
   const BufferedFrame& frame = delivery.frame;
   if (frame.capture_time < start) return;
+  // The players have had a whole failover in which to turn.
+  const auto get_travel = [&](const VerifiedPose& pose) {
+    return GetLength(pose.pose.velocity) * ToSeconds(std::clamp<Duration>(pose.time - end, 0s, 1s));
+  };
   const auto first_offset =
       std::min<int64_t>((frame.capture_time - start) / kFrameDuration, frame.spurt_index);
   const auto last_offset =
       std::max<int64_t>((frame.capture_time - end + kFrameDuration - 1us) / kFrameDuration, 0);
   ReportPastFrames(context, delivery, first_offset - last_offset + 1,
-                   frame.capture_time - last_offset * kFrameDuration);
+                   frame.capture_time - last_offset * kFrameDuration,
+                   get_travel(frame.pose) + get_travel(delivery.listener.pose));
 }
 
 void ReportDrop(const MixContext& context, const Delivery& delivery) {
@@ -140,10 +150,10 @@ void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {
       context.now - std::min(listener_pose.time, delivery.frame.pose.time) > kStaleAge;
   // A listener whose position was already stale at the capture may have entered the range unseen.
   const float range = context.world.hearing_range + GetStaleMargin(listener_pose, capture_time);
-  if (is_stale && IsWithinDistance(speaker_pose, listener_pose, range)) {
-    EmitNotice(context, delivery, NoticeReason::kStalePosition, capture_time, capture_time);
-  } else if (WasInRangeUntilDeadline(context, delivery)) {
-    EmitNotice(context, delivery, NoticeReason::kLate, capture_time, capture_time);
+  if ((is_stale && IsWithinDistance(speaker_pose, listener_pose, range)) ||
+      WasInRangeUntilDeadline(context, delivery)) {
+    EmitNotice(context, delivery, is_stale ? NoticeReason::kStalePosition : NoticeReason::kLate,
+               capture_time, capture_time);
   }
 }
 

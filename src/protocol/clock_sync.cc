@@ -38,11 +38,13 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
 
   const OffsetBounds sample{timing.stamp - arrival,
                             timing.stamp - timing.hold_time - timing.echoed_stamp};
-  // The first exchange may straddle a route change, so the first one that follows it replaces it.
+  // The first exchange may straddle a route change, so a successor that disagrees replaces it.
   if (!IsSynchronized() || (!has_second_exchange_ && timing.echoed_stamp >= window_start_)) {
     has_second_exchange_ = IsSynchronized();
     if (!IsSynchronized()) offset_ = sample.GetMiddle();
-    current_ = previous_ = sample;
+    if (!IsSynchronized() ||
+        std::chrono::abs(sample.GetMiddle() - offset_) > 2 * kMaxUnconfirmedStep)
+      current_ = previous_ = sample;
     window_start_ = arrival;
     sample_count_ = 0;
   } else if (sample_count_ >= kMinWindowSamples && arrival - window_start_ >= kWindowDuration) {

@@ -16,6 +16,8 @@ constexpr Duration kMaxJitterStep = 4ms;
 constexpr int kSlewDivisor = 500;
 // For the same reason, a larger step waits until an exchange that began after it agrees.
 constexpr Duration kMaxUnconfirmedStep = 6ms;
+// Before convergence, a step of up to this size more likely corrects the effect of jitter.
+constexpr Duration kMaxInitialError = 25ms;
 // Round trips that exceed the estimate by this much, for this long, are on another route.
 constexpr Duration kMinRouteChange = 16ms;
 constexpr Duration kRouteConfirmationTime = 400ms;
@@ -74,7 +76,13 @@ void ClockSync::UpdateEstimates(TimePoint arrival, const OffsetBounds& sample) {
   const OffsetBounds bounds = current_.Intersect(previous_);
   round_trip_ = std::max(bounds.upper - bounds.lower, 0us);
   const Duration middle = bounds.lower + round_trip_ / 2;
-  const bool is_step = std::chrono::abs(middle - offset_) > kMaxUnconfirmedStep;
+  const Duration max_slew = std::max(arrival - update_time_, 0us) / kSlewDivisor + 1us;
+  lowest_round_trip_ =
+      has_converged_ ? std::min(lowest_round_trip_ + max_slew, round_trip_) : round_trip_;
+  const bool is_step = std::chrono::abs(middle - offset_) >
+                       (has_converged_ ? kMaxUnconfirmedStep : kMaxInitialError);
+  // A slower or more jittery route changes no clock, and measures it worse.
+  const bool is_accurate = round_trip_ <= lowest_round_trip_ + kMaxUnconfirmedStep;
   // A relayed path changes one leg at a time, and each stage suggests another step.
   if (std::chrono::abs(middle - std::exchange(middle_, middle)) > kMaxUnconfirmedStep)
     step_time_ = kDistantFuture;
@@ -82,11 +90,10 @@ void ClockSync::UpdateEstimates(TimePoint arrival, const OffsetBounds& sample) {
       newest_echo_ >= step_time_ && std::chrono::abs(sample.GetMiddle() - middle) <
                                         std::chrono::abs(sample.GetMiddle() - offset_);
   const bool is_refuted = offset_ < bounds.lower || offset_ > bounds.upper;
-  if (is_step ? confirms_step || is_refuted : !has_converged_) {
+  if (is_step ? (confirms_step && is_accurate) || is_refuted : !has_converged_) {
     offset_ = middle;
   } else {
-    const Duration max_step = std::max(arrival - update_time_, 0us) / kSlewDivisor + 1us;
-    offset_ += std::clamp(middle - offset_, -max_step, max_step);
+    offset_ += std::clamp(middle - offset_, -max_slew, max_slew);
   }
   step_time_ = is_step && offset_ != middle ? std::min(step_time_, arrival) : kDistantFuture;
   offset_ = std::clamp(offset_, bounds.lower, bounds.lower + round_trip_);

@@ -69,6 +69,7 @@ class ClockSync {
   Duration middle_{};  // Of the bounds, at the last update.
   Duration round_trip_{};
   Duration latest_round_trip_{};
+  Duration lowest_round_trip_{};  // Since convergence. It rises as fast as the offset may slew.
   Duration jitter_{};
   int sample_count_ = 0;  // In the current window.
   bool has_second_exchange_ = false;

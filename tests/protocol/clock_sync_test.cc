@@ -77,6 +77,12 @@ TEST_F(ClockSyncTest, FollowsASlowerRouteInHalfASecondButIgnoresAStall) {
   EXPECT_LT(GetOffsetError(), 200us);
 }
 
+TEST_F(ClockSyncTest, OnlySlewsWhenAConvergedLinkBecomesSlowerInOneDirection) {
+  while (now < TimePoint{3s}) ExchangePackets(10ms, 10ms);
+  while (now < TimePoint{5500ms}) ExchangePackets(50ms, 10ms);
+  EXPECT_LT(GetOffsetError(), 6ms);
+}
+
 TEST_F(ClockSyncTest, IgnoresEchoOfFutureStamp) {
   local.ReceiveTiming(now, {.stamp = now, .echoed_stamp = now + 1s, .hold_time = 0us});
   EXPECT_FALSE(local.IsSynchronized());

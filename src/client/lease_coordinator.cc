@@ -23,6 +23,9 @@ constexpr Duration kSparePollingTime = 1s;
 constexpr Duration kMaxEchoAge = 110ms;
 constexpr Duration kReadyTimeout = 700ms;
 constexpr Duration kUnreadyBackoff = 3s;
+// From the last emission. Leaving an isolated mixer takes longer than waiting for another to
+// answer.
+constexpr Duration kIsolatedGrantDelay = 700ms;
 constexpr Duration kSteadyUpdateInterval = 200ms;
 constexpr Duration kTransitionUpdateInterval = 20ms;
 
@@ -304,8 +307,8 @@ MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {
 }
 
 bool LeaseCoordinator::CanOfferHandover(const MixerLink& holder, const MixerLink& target) const {
-  // Before its first downlink packet, `target` may be isolated, or unable to apply a release.
-  if (!target.HasReadiness()) return false;
+  // Before its first downlink packet, `target` may be unable to apply a release.
+  if (!target.HasReceivedDownlink()) return false;
   return target.IsReady() || (plan_.evacuation == Evacuation::kAtOnce && !target.IsIsolated()) ||
          ReachesMoreSites(target, holder);
 }
@@ -362,6 +365,11 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
   TimePoint grant_time = grantor_.GetEarliestGrantTime(target->GetAttachmentId());
   if (target == holder)
     grant_time = std::max(grant_time, emission_time_ + GetLeaseDuration(*holder));
+  bool is_attaching = false;
+  links_.ForEachLink(
+      [&](const MixerLink& link) { is_attaching |= !link.IsAttached() && link.IsResponsive(now); });
+  if (target->IsIsolated() && is_attaching)
+    grant_time = std::max(grant_time, emission_time_ + kIsolatedGrantDelay);
   if (now < grant_time) return grant_time;
 
   if (!session_.is_joining && target->GetMixer().id != holder_.mixer_id) {

@@ -44,7 +44,7 @@ Duration MixerLink::GetRoundTrip() const {
 }
 
 int MixerLink::GetReachableSiteCount() const {
-  const int partition_site_count = readiness_.value_or(Readiness{}).GetPartitionSiteCount();
+  const int partition_site_count = readiness_.GetPartitionSiteCount();
   return partition_site_count > 0 ? partition_site_count : static_cast<int>(kMaxSites);
 }
 
@@ -143,6 +143,7 @@ void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
   attachment_id_ = *reply.attachment_id;
   mixer_.id = reply.mixer_id;
   mixer_.site = reply.site;
+  readiness_ = Readiness::Pack(false, reply.partition_site_count);
   channel_.emplace(session_.cipher, Endpoint::kClient, session_.token.session_key, connection_id_,
                    attachment_id_);
   clock_.ReceiveTiming(arrival, {reply.stamp, reply.client_time, reply.hold_time});

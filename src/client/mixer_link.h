@@ -20,11 +20,9 @@ class MixerLink {
   AttachmentId GetAttachmentId() const { return attachment_id_; }
   const ClockSync& GetClock() const { return clock_; }
   Duration GetRoundTrip() const;
-  bool IsReady() const {
-    return readiness_ && readiness_->IsReady() && clock_.GetNewestEcho() >= role_time_;
-  }
-  bool HasReadiness() const { return readiness_.has_value(); }
-  bool IsIsolated() const { return readiness_ && readiness_->GetPartitionSiteCount() > 0; }
+  bool IsReady() const { return readiness_.IsReady() && clock_.GetNewestEcho() >= role_time_; }
+  bool HasReceivedDownlink() const { return next_packet_number_ > 0; }
+  bool IsIsolated() const { return readiness_.GetPartitionSiteCount() > 0; }
   // kMaxSites unless the mixer has reported that it is isolated.
   int GetReachableSiteCount() const;
 
@@ -65,7 +63,7 @@ class MixerLink {
   ClientSession& session_;
   ConnectionId connection_id_;
   AttachmentRole role_ = AttachmentRole::kIngress;
-  std::optional<Readiness> readiness_;
+  Readiness readiness_;
 
   bool has_urgent_change_ = true;
   bool has_new_voice_ = false;

@@ -53,8 +53,9 @@ struct HelloReply {
   DisconnectReason refusal = DisconnectReason::kNone;
   Duration retry_after{};
   std::optional<AttachmentId> attachment_id;
+  uint8_t partition_site_count = 0;  // As in Readiness.
   LOCALEMIX_FIELDS(client_time, hold_time, stamp, mixer_id, site, refusal, retry_after,
-                   attachment_id)
+                   attachment_id, partition_site_count)
 };
 
 struct OpenedHello {

@@ -27,7 +27,10 @@ reinstall, a rolling restart, a key rotation, adding and removing a site, SIGKIL
 a power loss of all guests with one disk replaced, and removal. A ban survived all of it. The guests
 were emulated in software, so the run says nothing about delay.
 
-Preparing it found three faults: removing the package left its servers running, `scp -r` nested the
+A Debian 12 root from `debootstrap`, with only `make` added, passed `make demo`. After `make
+test-packages` it passed the process tests, with Debian's Node.js 18.
+
+Preparing the guests found three faults: removing the package left its servers running, `scp -r` nested the
 directory when it was repeated, and `hosts/` kept the keys from before a rotation.
 
 ## Small and large inputs
@@ -55,10 +58,11 @@ for a token from the C API. That stays: a backend links the library.
 | The same, with etcd at nice 10 (2 runs) | 68-74 s | 22-34% |
 | The same, with `GOMAXPROCS=1` (1 run) | 74 s | 37% |
 | **30 players, three control sites** (2 runs) | 55-57 s | 13-14% |
+| The same on a later commit and a less busy host (4 runs) | 43-47 s | 2.9-8.7% |
 
 None of these runs had a violation, but an earlier one of the first setting had 13 omissions. There,
-etcd took 22% of the two cores and the mixers 35%, and 9% were idle. Twelve mixers still queue for two
-cores: the simulator gives 2.9% for the last row.
+etcd took 22% of the two cores and the mixers 35%, and 9% were idle. The simulator gives 2.9% for
+the chosen setting.
 
 ## The time of `make test`
 

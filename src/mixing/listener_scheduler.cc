@@ -16,19 +16,8 @@ using State = MixListener::State;
 constexpr int kSlackSlots = 2;
 // So few mixes per worker delay each other too little to be worth staggering.
 constexpr int kUnstaggeredMixCount = 12;
-constexpr size_t kMinAligningWorkerCount = 4;
 
 size_t GetPhase(Slot slot) { return static_cast<size_t>(slot) % kSlotsPerFrame; }
-
-// Shortens a mix from `slot` until all listeners share two phases. Each worker reads all speakers
-// in each slot that has mixes, and the state machine waits for that. Lengths are even, so a
-// listener keeps the parity of its phase.
-int AlignLength(Slot slot, int length) {
-  constexpr int kOddPhase = 5;
-  const Slot offset = slot % 2 == 0 ? slot : slot - kOddPhase;
-  while (offset % length != 0) length /= 2;
-  return length;
-}
 
 // Orders by window, then by instance, then along a Z-order curve over 2 m cells.
 uint64_t MakeSortKey(const MixListener& listener) {
@@ -102,11 +91,7 @@ MixWindow ListenerScheduler::ChooseFirstWindow(MixListener& listener, const Spea
 
 MixWindow ListenerScheduler::GetNextWindow(const MixListener& listener) const {
   const Slot slot = listener.window.slot + listener.window.length;
-  int length = ChooseLength(listener);
-  if (listener.crowd_ages && worker_count_ >= kMinAligningWorkerCount && context_.HasCrowd()) {
-    length = AlignLength(slot, length);
-  }
-  return {slot, length, listener.window.length, listener.timeline_end != slot};
+  return {slot, ChooseLength(listener), listener.window.length, listener.timeline_end != slot};
 }
 
 bool ListenerScheduler::WakeListeners(const Speaker& speaker) {

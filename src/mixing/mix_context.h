@@ -18,8 +18,6 @@ struct MixContext {
   TimePoint now = kDistantPast;
   Slot slot = kDistantPastSlot;  // The last slot whose frames are released.
 
-  // Whether reading every speaker is a large share of a mixing task.
-  bool HasCrowd() const { return speakers.GetActiveSpeakers().size() >= 512; }
   // No listener is told of a speaker who is farther away.
   float GetSearchRadius() const { return world.hearing_range + kMaxNoticeMargin; }
 };

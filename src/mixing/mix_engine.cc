@@ -21,6 +21,7 @@ using State = MixListener::State;
 constexpr Duration kMaxLag = 400ms;
 // A mixer that is behind must keep reading grants, or its leases expire while it catches up.
 constexpr Slot kMaxSlotsPerPoll = kSlotsPerFrame / 2;
+constexpr Slot kMaxCrowdSlotsPerPoll = 2;
 // The pairs of a speaker and a resuming listener that one worker takes on in one Poll.
 constexpr size_t kBacklogPairsPerWorker = 2000;
 // Under overload, a queue that is longer than this many Polls gets only one frame of each backlog.
@@ -28,6 +29,7 @@ constexpr size_t kMaxBacklogPolls = 8;
 constexpr size_t kMaxListenersPerTask = 16;
 constexpr size_t kMinListenersPerTask = 4;
 // In a crowd, each task reads every speaker's samples, which costs as much as mixing 4 listeners.
+constexpr size_t kMinCrowdSpeakers = 512;
 constexpr size_t kMinListenersPerCrowdTask = 12;
 constexpr size_t kMinTasksPerWorker = 2;
 constexpr size_t kListenersPerWorker = 16;
@@ -173,7 +175,9 @@ class MixEngine::Impl {
     decode_queue_.DecodeFrames();
     if (!resumptions_.empty()) MixBacklogs();
     if (FindNextSlot() < FloorToSlot(now - kMaxLag)) SkipSlots(FloorToSlot(now - kFrameDuration));
-    const Slot last_slot = std::min(FloorToSlot(now), FindNextSlot() + kMaxSlotsPerPoll - 1);
+    const Slot last_slot =
+        std::min(FloorToSlot(now),
+                 FindNextSlot() + (HasCrowd() ? kMaxCrowdSlotsPerPoll : kMaxSlotsPerPoll) - 1);
     for (Slot slot = FindNextSlot(); slot <= last_slot; slot = FindNextSlot()) MixSlot(slot);
     context_.slot = last_slot;
     context_.speakers.ExpireSpeakers(now, workers_);
@@ -230,10 +234,13 @@ class MixEngine::Impl {
     return std::min(context_.speakers.GetNextDueSlot(), scheduler_.FindNextSlot());
   }
 
+  bool HasCrowd() const {
+    return context_.speakers.GetActiveSpeakers().size() >= kMinCrowdSpeakers;
+  }
+
   size_t ChooseTaskSize(size_t listener_count) const {
     const size_t share = RoundUp(listener_count, batch_mixers_.size()) / batch_mixers_.size();
-    if (context_.HasCrowd())
-      return std::clamp(share, kMinListenersPerCrowdTask, BatchMixer::kGroupSize);
+    if (HasCrowd()) return std::clamp(share, kMinListenersPerCrowdTask, BatchMixer::kGroupSize);
     return std::clamp(share / kMinTasksPerWorker, kMinListenersPerTask, kMaxListenersPerTask);
   }
 
@@ -251,7 +258,7 @@ class MixEngine::Impl {
 
     const std::span listeners = scheduler_.SortDueListeners();
     const size_t task_size = ChooseTaskSize(listeners.size());
-    if (context_.HasCrowd() && listeners.size() > task_size) {
+    if (HasCrowd() && listeners.size() > task_size) {
       shared_segments_.ResolveSpeakers(listeners[listeners.size() / 2]->window);
     }
     RunInChunks(workers_, listeners, task_size, kListenersPerWorker,

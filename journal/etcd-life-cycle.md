@@ -64,6 +64,9 @@ above, and voice does not depend on etcd.
 - Starting five new members at once with `--initial-cluster-state=new` looked fastest, but `cluster up`
   took 5.1 s. Such a member queries its peers, which listen but do not answer yet. With the first member
   started alone: 1.20, 1.28 and 1.18 s. A member that starts from an image makes no such query.
+- An image first used the stopped members' own random numbers as their etcd IDs. If the founder died before
+  anyone fetched it, its next image removed those IDs and added them again, which etcd refuses. The members
+  exited. The random-kill test hit that once; a founder now draws new IDs for every image.
 - A random free range of ports looked safe enough. Two tests chose overlapping ranges within the first
   hour, so the planner now holds a lock on its range.
 - The launcher's lock was a POSIX record lock, which names its holder. `cluster up --foreground` lost it
@@ -78,4 +81,7 @@ one mixer for each site, so they hid the serving ones. The simulated schedules h
 store recovers at once. Such a mixer now announces itself like a departing one. Simulated with the same
 faults and 150 players, the longest failover gap fell from 4,813 to 698 ms.
 
-A player who joins while none of its token's bootstrap addresses serves still has to wait.
+A second run, started before that fix, lost none of 3,362 acknowledged changes, and a controller repaired a
+rolled-back store on the way. In the same outage only one site still served. A player who joined waited
+5.7 s, probably because its token named only the mixer that held 214 listeners at a capacity of 200. That
+remains: a joining client learns of other mixers only once one of its token's has accepted it.

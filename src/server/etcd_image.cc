@@ -78,7 +78,7 @@ Result<EtcdImage> CreateEtcdImage(const fs::path& etcd_directory, uint64_t found
                                   const RaftMembers& members) {
   Result<StoredLog> stored = ReadEtcdLog(etcd_directory);
   if (!stored) return MakeError(stored.error());
-  EtcdImage image{GenerateSeed(), std::move(stored->log)};
+  EtcdImage image{GenerateSeed(), members, std::move(stored->log)};
   for (const auto& [file, field] : ListFiles(etcd_directory, image)) {
     if (!fs::exists(file)) continue;
     Result<std::string> content = ReadFile(file, SIZE_MAX);

@@ -11,12 +11,13 @@ namespace localemix {
 
 struct EtcdImage {
   uint64_t cluster_id = 0;
+  RaftMembers members;
   RaftLog log;
   // The contents of files in member/snap. Each is empty if the file does not exist.
   std::string database;
   std::string snapshot;
   std::string received_database;  // A leader's, which etcd has not yet renamed to `database`.
-  LOCALEMIX_FIELDS(cluster_id, log, database, snapshot, received_database)
+  LOCALEMIX_FIELDS(cluster_id, members, log, database, snapshot, received_database)
 };
 
 // `etcd_directory` need not exist: the new cluster is then empty. `members` have unused IDs.

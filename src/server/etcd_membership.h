@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/bytes.h"
 #include "server/etcd_client.h"
 
 namespace localemix {
@@ -14,6 +15,7 @@ struct RaftMember {
   uint64_t id = 0;
   std::string peer_url;
   bool is_learner = false;
+  LOCALEMIX_FIELDS(id, peer_url, is_learner)
 };
 using RaftMembers = std::vector<RaftMember>;
 

@@ -22,10 +22,11 @@ enum class EtcdState : uint8_t {
 // What the supervisor of one etcd member tells the others.
 struct EtcdStatus {
   EtcdState state{};
-  // Drawn at random on each stop, and never stored. So no two etcd processes have the same ID.
+  // That of the running etcd process. Otherwise a random number, drawn on each stop and never
+  // stored, so that a member starts from an image at most once.
   uint64_t member_id = 0;
   LogSummary log;                          // As of the last stop.
-  std::vector<uint64_t> image_member_ids;  // Of the image that this member offers as the founder.
+  std::vector<uint64_t> image_member_ids;  // To which this member, the founder, offers its image.
   LOCALEMIX_FIELDS(state, member_id, log, image_member_ids)
   bool operator==(const EtcdStatus&) const = default;
 };

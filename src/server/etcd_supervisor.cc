@@ -81,9 +81,9 @@ class EtcdSupervisor {
   Result<> FoundCluster(const EtcdStatuses& statuses) {
     RaftMembers members;
     for (size_t index = 0; index < statuses.size(); ++index) {
-      members.push_back({statuses[index] ? statuses[index]->member_id : GenerateSeed(),
-                         FormatEtcdUrl(settings_.members[index].peer_address)});
-      status_.image_member_ids.push_back(members.back().id);
+      // etcd accepts an ID only once, and the log may end with an image that nobody started from.
+      members.push_back({GenerateSeed(), FormatEtcdUrl(settings_.members[index].peer_address)});
+      if (statuses[index]) status_.image_member_ids.push_back(statuses[index]->member_id);
     }
     const LogPosition position = status_.log.position;
     LogInfo("etcd_founding", {{"term", position.term}, {"index", position.index}});
@@ -104,6 +104,10 @@ class EtcdSupervisor {
   }
 
   Result<> StartVoter(const EtcdImage& image) {
+    const Address& address = settings_.GetOwnMember().peer_address;
+    const RaftMember* self = FindRaftMember(image.members, address);
+    if (self == nullptr) return MakeError("the founder's `members` lack " + FormatEtcdUrl(address));
+    status_.member_id = self->id;
     return InstallEtcdImage(GetOwnDirectory(), image, status_.member_id).and_then([&] {
       SetState(EtcdState::kVoting);
       return SpawnEtcd({});

@@ -14,6 +14,7 @@
 #include "net/clock.h"
 #include "server/etcd_log.h"
 #include "server/etcd_membership.h"
+#include "server/etcd_status_service.h"
 #include "server/files.h"
 #include "server/http_client.h"
 #include "server/launcher.h"
@@ -229,6 +230,30 @@ TEST_F(EtcdLifeCycleTest, RecoversFromTheLossOfTwoDisksDuringARejoin) {
   WaitUntilReady();
   ExpectAcknowledgedKeys(all);
   ExpectFiveVoters();
+}
+
+TEST_F(EtcdLifeCycleTest, RecoversAgainIfTheFounderDiesBeforeItsImageIsFetched) {
+  WriteKey(0);
+  ExpectAcknowledgedKeys(all);
+  KillMembers({4, 3, 2, 1, 0});
+  StartMembers({1, 2, 3, 4});
+  const EtcdSettings settings = LoadEtcdSettings(layout.GetConfigFile(members[0])).value();
+  RaftMembers image_members = {{1, FormatEtcdUrl(members[0].peer_address)}};
+  EtcdStatuses statuses;
+  for (const size_t index : {1, 2, 3, 4}) {
+    ASSERT_TRUE(WaitUntil(
+        [&] { return (statuses = FetchEtcdStatuses(settings))[index].has_value(); }, 30s));
+    image_members.push_back(
+        {statuses[index]->member_id, FormatEtcdUrl(members[index].peer_address)});
+  }
+  const fs::path etcd_directory = GetEtcdDirectory(0);
+  const EtcdImage image =
+      CreateEtcdImage(etcd_directory, SelectFoundingTerm(statuses), image_members).value();
+  ASSERT_TRUE(InstallEtcdImage(etcd_directory, image, image_members[0].id));
+
+  StartMembers({0});
+  WaitUntilReady();
+  ExpectAcknowledgedKeys(all);
 }
 
 // With three voters, a write would be acknowledged on two disks, which are a minority.

@@ -83,5 +83,6 @@ faults and 150 players, the longest failover gap fell from 4,813 to 698 ms.
 
 A second run, started before that fix, lost none of 3,362 acknowledged changes, and a controller repaired a
 rolled-back store on the way. In the same outage only one site still served. A player who joined waited
-5.7 s, probably because its token named only the mixer that held 214 listeners at a capacity of 200. That
-remains: a joining client learns of other mixers only once one of its token's has accepted it.
+5.7 s, probably because its token named only the mixer that held 214 listeners at a capacity of 200. So
+while most sites are unavailable, only measured overload now refuses a join. A player still waits if none
+of its token's bootstrap addresses serves.

@@ -1,6 +1,7 @@
 #include "mixer/admission.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "lease/lease_timing.h"
 
@@ -181,8 +182,12 @@ DisconnectReason Admission::CheckRequest(const Identity& identity,
 
   // Only joins are refused for load: a player who is failing over has nowhere else to go.
   const size_t capacity = context_.self->capacity;
-  const bool is_full = context_.engine.IsSaturated() ||
-                       context_.status.listener_count + context_.joining_count >= capacity;
+  // Nor has a joining one while most sites are unavailable, so only the measured load counts then.
+  const size_t site_count = std::popcount(context_.roster.GetAvailableSites());
+  const bool is_over_capacity =
+      2 * site_count >= context_.GetMap().GetSites().GetRecords().size() &&
+      context_.status.listener_count + context_.joining_count >= capacity;
+  const bool is_full = context_.engine.IsSaturated() || is_over_capacity;
   if ((request.is_joining && is_full) ||
       context_.attachments.GetSize() >= kMaxAttachmentsPerCapacity * capacity ||
       context_.attachments.FindPlayerAttachments(identity.player_id).size() >=

@@ -254,6 +254,9 @@ TEST_F(EtcdLifeCycleTest, RecoversAgainIfTheFounderDiesBeforeItsImageIsFetched) 
   StartMembers({0});
   WaitUntilReady();
   ExpectAcknowledgedKeys(all);
+  for (const size_t index : all) {
+    EXPECT_THAT(ReadLog(index), testing::Not(testing::HasSubstr(R"("is_learner":true)")));
+  }
 }
 
 // With three voters, a write would be acknowledged on two disks, which are a minority.

@@ -55,6 +55,18 @@ TEST_F(TinyClusterTest, JoinIsRefusedAtCapacityAndRetried) {
   EXPECT_EQ(last.GetClient().GetStatus().state, ConnectionState::kConnected);
 }
 
+TEST_F(TinyClusterTest, JoinExceedsTheCapacityWhileMostSitesAreDown) {
+  database_.has_quorum = false;
+  KillSite(1);
+  KillSite(2);
+  RunFor(2s);
+  for (int count = 0; count <= kMixersPerSite; ++count) {
+    TestPlayer& player = AddPlayer({});
+    RunFor(2s);
+    EXPECT_EQ(player.GetClient().GetStatus().state, ConnectionState::kConnected) << count;
+  }
+}
+
 TEST_F(ConversationTest, BadPacketsAreCountedAndAnsweredWithNothing) {
   const Address mixer_address = GetAddress(listener_.GetMixerId());
   const Address stranger = AllocateAddress(speaker_);

@@ -13,7 +13,7 @@ constexpr Duration kSendAllowance = 5ms;
 constexpr Duration kMaxBacklog = 350ms;
 // A handover costs the event loops of both mixers time for each nearby speaker, so in a crowd the
 // releases are paced.
-constexpr Duration kReleaseIntervalPerCursor = 4us;
+constexpr Duration kReleaseIntervalPerCursor = 16us;
 constexpr Duration kReleaseBurst = 20ms;
 // A handover between sites delays the speech that it interrupts, so it waits for silence.
 constexpr Duration kMinSilence = 40ms;

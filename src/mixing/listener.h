@@ -5,6 +5,7 @@
 #include "mixing/limiter.h"
 #include "mixing/mix_engine.h"
 #include "mixing/mix_length_policy.h"
+#include "mixing/odometer.h"
 #include "mixing/resume_filter.h"
 #include "mixing/speaker_table.h"
 
@@ -29,6 +30,7 @@ struct MixListener {
 
   ListenerSettings settings;  // With `volumes` sorted by speaker.
   VerifiedPose pose{.time = kDistantPast};
+  Odometer odometer;
   // These two are those of its last mix, from which the next one ramps.
   VerifiedPose mixed_pose;
   float cue_radius = 0;

@@ -104,7 +104,7 @@ class MixEngine::Impl {
   void SetListenerPose(ListenerIndex index, const VerifiedPose& pose) {
     if (!IsFinitePose(pose)) return;
     MixListener& listener = GetListener(index);
-    listener.pose = pose;
+    listener.odometer.AddStep(std::exchange(listener.pose, pose), pose);
     if (scheduler_.UpdatePosition(listener) && listener.state == State::kScheduled) {
       RequestNearbyFrames(listener);
     }
@@ -123,6 +123,7 @@ class MixEngine::Impl {
     if (index >= listeners_.size() || !listeners_[index]) return;
     PrefetchObject(listeners_[index]->grid_handle);
     PrefetchObject(listeners_[index]->pose);
+    PrefetchObject(listeners_[index]->odometer);
   }
 
   void RemoveListener(ListenerIndex index) {

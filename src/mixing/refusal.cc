@@ -22,9 +22,9 @@ bool Refusal::ChooseDistance() {
                                      context_.world.hearing_range * context_.limits.range_share);
   // The notice is about distances at capture, and the listener has moved since.
   const VerifiedPose& pose = listener_.pose;
-  kept_distance_ = notice_.beyond_distance +
-                   GetMaxTravel(pose, std::max(pose.time - notice_.start, notice_.end - pose.time) +
-                                          kFrameDuration);
+  kept_distance_ = notice_.beyond_distance + GetMaxTravel(pose, kFrameDuration) +
+                   std::max(listener_.odometer.BoundTravel(pose, notice_.start),
+                            GetMaxTravel(pose, notice_.end - pose.time));
   return true;
 }
 

@@ -5,6 +5,20 @@
 
 namespace localemix {
 
+namespace {
+
+float BoundTravel(const JitterBuffer& buffer, size_t first_index) {
+  float travel = 0;
+  for (size_t index = first_index; index < buffer.GetReleasedCount(); ++index) {
+    const BufferedFrame& frame = buffer.GetFrames()[index];
+    travel = std::max(travel, GetDistance(frame.pose, buffer.GetLastReleased().pose) +
+                                  GetMaxTravel(frame.pose, frame.pose.time - frame.GetGapStart()));
+  }
+  return travel;
+}
+
+}  // namespace
+
 SkippedFrames::SkippedFrames(const MixContext& context) : context_(context) {
   for (const Speaker* speaker : context.speakers.GetActiveSpeakers()) {
     const JitterBuffer& buffer = speaker->buffer;
@@ -13,7 +27,7 @@ SkippedFrames::SkippedFrames(const MixContext& context) : context_(context) {
     const BufferedFrame& first = buffer.GetFrames()[index];
     const BufferedFrame& last = buffer.GetLastReleased();
     entries_.push_back({speaker, last.pose, first.GetGapStart(), last.capture_time,
-                        last.spurt_index, last.is_performer});
+                        BoundTravel(buffer, index), last.spurt_index, last.is_performer});
     start_ = std::min(start_, std::max(first.GetGapStart(), first.capture_time - kMaxRefusedGap));
     end_ = std::max(end_, last.capture_time);
   }
@@ -29,8 +43,7 @@ void SkippedFrames::ReportFrames(const MixListener& listener) const {
   if (refusal.ChooseDistance()) refusal.EmitNotice();
   for (const Entry& entry : entries_) {
     if (!IsWithinDistance(entry.pose, listener.pose, context_.GetSearchRadius())) continue;
-    const float distance = GetDistance(entry.pose, listener.pose) -
-                           GetMaxTravel(entry.pose, entry.pose.time - entry.start);
+    const float distance = GetDistance(entry.pose, listener.pose) - entry.travel;
     if (entry.is_performer || entry.start < start_ || distance <= refusal.GetKeptDistance()) {
       ReportSkippedFrames(context_, listener, *entry.speaker);
     }

@@ -23,6 +23,7 @@ class SkippedFrames {
     VerifiedPose pose;
     TimePoint start{};  // Capture times.
     TimePoint end{};
+    float travel = 0;  // The farthest from `pose` that it has been since `start`.
     uint8_t spurt_index = 0;
     bool is_performer = false;
   };

@@ -1,5 +1,7 @@
 #include "loadtest/process_testbed.h"
 
+#include <future>
+
 #include "loadtest/bot_thread.h"
 #include "loadtest/cluster_operator.h"
 #include "loadtest/host_barrier.h"
@@ -172,15 +174,24 @@ Result<> ProcessTestbed::StopLoad() {
       result_.epoch_events.push_back(citation);
     }
   }
-  RunOutcome outcome;
+  for (BotThread& bots : bots_) result_.quality.MergeFrom(bots.WaitUntilEnded());
+  // In a crowd, each group takes seconds.
+  std::vector<std::future<Result<RunOutcome>>> outcomes;
   for (BotThread& bots : bots_) {
-    result_.quality.MergeFrom(bots.WaitUntilEnded());
-    LOCALEMIX_RETURN_IF_ERROR(
-        bots.VisitGroup([&](BotGroup& group) { return group.AppendOutcome(outcome); }));
+    outcomes.push_back(std::async(std::launch::async, [&bots] {
+      RunOutcome outcome;
+      return bots.VisitGroup([&](BotGroup& group) { return group.AppendOutcome(outcome); })
+          .map([&] { return std::move(outcome); });
+    }));
+  }
+  for (auto& future : outcomes) {
+    Result<RunOutcome> outcome = future.get();
+    if (!outcome) return MakeError(outcome.error());
+    result_.shard_results.push_back(std::move(outcome->evidence.shard_results.front()));
+    if (!outcome->recorded_mixes.empty())
+      result_.recorded_mixes = std::move(outcome->recorded_mixes);
   }
   bots_.clear();
-  result_.shard_results = std::move(outcome.evidence.shard_results);
-  result_.recorded_mixes = std::move(outcome.recorded_mixes);
   return {};
 }
 

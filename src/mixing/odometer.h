@@ -1,0 +1,46 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "mixing/hearing_range.h"
+
+namespace localemix {
+
+// Bounds how far a player has moved lately. Most players move far below their speed limit.
+class Odometer {
+ public:
+  void AddStep(const VerifiedPose& from, const VerifiedPose& to) {
+    if (from.time - legs_.front().start >= kLegDuration) {
+      std::shift_right(legs_.begin(), legs_.end(), 1);
+      legs_.front() = {from.time, 0};
+    }
+    const bool is_observed = to.time - from.time <= kMaxStepDuration;
+    legs_.front().length +=
+        is_observed ? GetDistance(from, to) : GetMaxTravel(to, to.time - from.time);
+  }
+
+  // The farthest from `last_pose` that the player has been since `start`.
+  float BoundTravel(const VerifiedPose& last_pose, TimePoint start) const {
+    const float limit = GetMaxTravel(last_pose, last_pose.time - start);
+    float length = GetMaxTravel(last_pose, kMaxStepDuration / 2);  // Between two poses.
+    for (const Leg& leg : legs_) {
+      length += leg.length;
+      if (leg.start <= start) return std::min(length, limit);
+    }
+    return limit;
+  }
+
+ private:
+  static constexpr Duration kLegDuration = 250ms;
+  static constexpr Duration kMaxStepDuration = 60ms;
+
+  struct Leg {
+    TimePoint start = kDistantPast;
+    float length = 0;
+  };
+
+  std::array<Leg, 5> legs_;  // Newest first.
+};
+
+}  // namespace localemix

@@ -54,7 +54,8 @@ void OverloadLadder::SetUtilization(TimePoint now, double utilization) {
   const Duration weight = std::min(now - std::exchange(update_time_, now), kMaxSampleWeight);
   mean_utilization_ +=
       (utilization - mean_utilization_) * ToSeconds(weight) / ToSeconds(kSmoothingTime);
-  is_overloaded_ = mean_utilization_ > (is_overloaded_ ? kRecoveredBelow : kOverloadedAbove);
+  is_overloaded_ = level_ >= kLastExactLevel &&
+                   mean_utilization_ > (is_overloaded_ ? kRecoveredBelow : kOverloadedAbove);
 
   const bool is_busy = utilization > kLevels[level_].ascend_above;
   const bool is_idle = utilization < kDescendBelow;

@@ -5,7 +5,8 @@
 namespace localemix {
 namespace {
 
-constexpr float kMaxFillShare = 0.95F;
+// Above their capacity, mixers lengthen their mixes. That adds less delay than a distant site.
+constexpr double kMaxFillShare = 1.2;
 // Longer than a short spike, and long enough for the previous step's handovers to finish.
 constexpr Duration kAdjustmentInterval = 3s;
 constexpr float kOverloadFactor = 0.85F;
@@ -33,7 +34,7 @@ std::vector<int> LiveCluster::GetSiteLimits(size_t listener_count) const {
   double total_capacity = 0;
   for (const LiveSite& site : sites) total_capacity += site.listener_capacity;
   const double share =
-      std::max<double>(kMaxFillShare, static_cast<double>(listener_count + 1) / total_capacity);
+      std::max(kMaxFillShare, static_cast<double>(listener_count + 1) / total_capacity);
   return ScaleCapacities(sites, &LiveSite::listener_capacity, share);
 }
 

@@ -34,8 +34,8 @@ struct LiveCluster {
 
   // kNoSite if `site` is not live.
   SiteIndex GetSiteIndex(SiteId site) const { return site_indices[ToInteger(site)]; }
-  // How many listeners each site may be given. The limits leave room for joins, but add up to at
-  // least `listener_count`: an overloaded cluster is overloaded evenly.
+  // How many listeners each site may be given. The limits add up to at least
+  // `listener_count`: an overloaded cluster is overloaded evenly.
   std::vector<int> GetSiteLimits(size_t listener_count) const;
   // How many listeners each site may be given if it is to have room for a cheer.
   std::vector<int> GetCheerLimits() const;

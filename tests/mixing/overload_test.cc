@@ -102,6 +102,11 @@ TEST_F(OverloadTest, ReportsOnlySustainedOverload) {
   EXPECT_TRUE(engine.IsOverloaded());
 }
 
+TEST_F(OverloadTest, ReportsNoOverloadWhileMixesCanStillLengthen) {
+  RunAtUtilization(0.9, 10s);
+  EXPECT_FALSE(engine.IsOverloaded());
+}
+
 TEST_F(OverloadTest, LengthensMixesBeforeRefusing) {
   RunAtUtilization(0.94, 5s);
   EXPECT_TRUE(engine.IsOverloaded());

@@ -85,7 +85,7 @@ TEST_F(PackingTest, PlansStandbysOnlyWhenTheNearestSiteLacksRoom) {
   RunSolves();
   EXPECT_FALSE(map_.FindStandbySite(MakeKey(input_.listeners[0].report), kWest));
 
-  AddScatteredListeners(200, kMiddle);
+  AddScatteredListeners(300, kMiddle);
   RunSolves();
   std::map<SiteId, int> standby_counts;
   for (size_t index = 0; index < 300; ++index) {

@@ -79,9 +79,9 @@ TEST_F(PolicyTest, DeadlineAcceptsAMissOnlyWhileTooManyRoutesAreUnfair) {
 }
 
 TEST_F(PolicyTest, DeadlineSpillsToTheNextSiteAndStaysStable) {
-  AddScatteredListeners(500, kWest);
+  AddScatteredListeners(600, kWest);
   RunSolves(10);
-  EXPECT_EQ(CountListeners(kWest), 380);
+  EXPECT_EQ(CountListeners(kWest), 480);
   EXPECT_EQ(CountListeners(kMiddle), 120);
   for (int index = 0; index < 20; ++index) EXPECT_TRUE(RunSolves().overrides.IsEmpty());
 }
@@ -94,7 +94,7 @@ TEST_F(PolicyTest, DeadlineRefillsAReturningSiteGradually) {
   EXPECT_EQ(CountListeners(kMiddle), 200);
   input_.mixers = all_mixers;
   RunSolves();
-  EXPECT_EQ(CountListeners(kWest), 38);
+  EXPECT_EQ(CountListeners(kWest), 48);
   RunSolves(5);
   EXPECT_EQ(CountListeners(kWest), 200);
 }

@@ -73,12 +73,16 @@ has the redesign that removed that class. The blanket notices had also hidden ot
 | 624, 3477, 3807, 5252, 5391, 7027, 7211 | All were second logins at another position. The old login ended only after a handshake and a batch, and published no departure | A probe's generation is passed round its site at once, and an eviction publishes the departure |
 | 2971, 8739, 9295, 9366, 23217 | The client withdrew a successor that already had the release, and then asked for it again. It resumed under the same token with no cursors | Losing the listener role releases the token, and the client keeps an offered successor |
 | 7447, 10664, 23064 | A link's first exchange straddled a delay change, and the offset converged on the error | The second exchange replaces the first, and a confirmed step is allowed at any time. A majority of a speaker's frames dates them |
-| 103602, 41605 | 40 ms of jitter on a link with 4 packets a second gave an offset 15 ms wrong | New and jittery links send 25 |
+| 103602, 41605 | 40 ms of jitter on a link with 4 packets a second gave an offset 15 ms wrong | New and jittery links send 25, and notices wait until a link is 700 ms old. The wait alone fixed no seed |
+| 9662, 109459 | Under such jitter, converged offsets stepped by 10 ms, and new links kept a bad first sample | A converged offset steps only on a round trip as short as before. A new link follows its estimate at once |
+| 6512, 202667 | The first mixer to attach was the isolated neighbor of the one just left | The reply to a Hello states isolation |
+| 1484, 8080, 43881 | Waiting for a fresh answer took longer than the lease | Spare links stay polled, and leases are 70 ms shorter meanwhile |
+| 61083 | Two mixers extrapolated a listener from before and after a turn | Cursors allow for any direction |
 | 897, 920, 23238 | A client that joins during a delay knows no lower one, and blamed physics | The mixer subtracts what it has seen added to that site |
 | 368, 10947 | Listeners stayed on a mixer with 85% loss | Over 50% counts as isolation |
 | 9149, 21543, 31342 | Grants to mixers that had died too, each costing a lease | Spare links, a fresh answer before a grant, and three join backups, all only after a failure |
 | 20156, 23116, 30494, 10628 | Frames at a teleport within earshot fell between two notices, or were overtaken by it | The engine is told of teleports. An overtaken frame is published from the old pose. A handover passes on open spurt ends |
-| 103394 | A pair that rode along the edge of the range got `late` for every other frame | Velocities decide whether the frame was owed |
+| 103394 | A pair that rode along the edge of the range got `late` for every other frame | Velocities decide whether the frame was owed. One that was is played if poses under 200 ms old allow it |
 
 What did not work:
 
@@ -95,4 +99,4 @@ What did not work:
 
 | Seeds | Violation | What is known |
 |---|---|---|
-| 40458, 101462 | `gap_over_2s` of 2.2 to 2.3 s | Three mixers in a row fail just as one listener moves to each, or two during its join. At a round trip of 250 to 400 ms, each grant to a mixer that then dies costs a lease and a round trip, about 0.7 s. Exclusivity forbids granting sooner |
+| 101462 | `gap_over_2s` of 2.13 s | Four of five sites fail within 2 s, three of them during one join. Three failures in a row of the mixer that a listener has just moved to can do the same (40458, which now passes by timing). At a round trip of 250 to 400 ms, each grant to a mixer that then dies costs a lease and a round trip, about 0.7 s. Exclusivity forbids granting sooner |

@@ -10,7 +10,9 @@ constexpr Duration kQueryLookBack = 1200ms;
 // A crowd has too many speakers for a query, so this much before the outage is incomplete too.
 constexpr Duration kCrowdLookBack = 600ms;
 // By then the speakers have failed over too, and their spurt records have arrived.
-constexpr Duration kQueryRepeatDelay = 800ms;
+constexpr Duration kQueryRepeatDelay = 1500ms;
+// A shorter step between two capture times may be a correction of a clock offset.
+constexpr Duration kMinGap = 50ms;
 // A longer outage is reported as ConnectionState::kReconnecting.
 constexpr Duration kMaxOutageNotice = 1900ms;
 
@@ -38,7 +40,7 @@ void OutageReporter::ObserveFrame(PlayerId speaker_id, TimePoint capture_time) {
       std::find_if(heard_speakers_.begin(), heard_speakers_.end(),
                    [&](const auto& other) { return other.speaker_id == speaker_id; });
   if (heard != heard_speakers_.end()) {
-    if (capture_time - heard->newest > kFrameDuration * 3 / 2)
+    if (capture_time - heard->newest > kMinGap)
       *heard = {speaker_id, capture_time, capture_time, heard->newest};
     heard->newest = std::max(heard->newest, capture_time);
   } else if (heard_speakers_.size() < kMaxUncrowdedVoices) {

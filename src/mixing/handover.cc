@@ -17,8 +17,11 @@ bool NeedsCursor(const MixContext& context, const MixListener& listener, const B
   const float margin =
       GetMaxTravel(frame.pose, kMaxTransitTime) + GetMaxTravel(listener.pose, kMaxTransitTime);
   const auto is_near = [&](const VerifiedPose& pose) {
-    return PassesWithinDistance(frame.pose, pose, watermark, context.now,
-                                context.GetSearchRadius() + margin);
+    // The successor may extrapolate from before or after a turn.
+    const float speed = GetLength(frame.pose.pose.velocity) + GetLength(pose.pose.velocity);
+    return IsWithinDistance(
+        frame.pose, pose,
+        context.GetSearchRadius() + margin + speed * ToSeconds(context.now - watermark));
   };
   // The successor's estimate of a capture time differs from this mixer's.
   return frame.capture_time > watermark - kFrameDuration &&

@@ -1,6 +1,7 @@
 #include "mixing/listener.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace localemix {
 
@@ -12,6 +13,11 @@ void MixListener::SetSettings(const ListenerSettings& new_settings) {
   // Of two entries for one speaker, the lower volume applies.
   std::sort(settings.volumes.begin(), settings.volumes.end(),
             [](const auto& a, const auto& b) { return a.TieFields() < b.TieFields(); });
+}
+
+void MixListener::SetPose(const VerifiedPose& new_pose) {
+  odometer.AddStep(std::exchange(pose, new_pose), new_pose);
+  if (pose.time - earlier_poses[1].time >= 30ms) earlier_poses = {earlier_poses[1], pose};
 }
 
 float MixListener::GetVolume(const Speaker& speaker, const BufferedFrame& frame) const {

@@ -31,6 +31,7 @@ struct MixListener {
   ListenerSettings settings;  // With `volumes` sorted by speaker.
   VerifiedPose pose{.time = kDistantPast};
   Odometer odometer;
+  std::array<VerifiedPose, 2> earlier_poses{pose, pose};  // Oldest first, at least 30 ms apart.
   // These two are those of its last mix, from which the next one ramps.
   VerifiedPose mixed_pose;
   float cue_radius = 0;
@@ -51,6 +52,7 @@ struct MixListener {
 
   // Ignores a volume that is NaN or out of bounds.
   void SetSettings(const ListenerSettings& new_settings);
+  void SetPose(const VerifiedPose& new_pose);
   // The frames due by this slot have had their mix. Those due by `released_slot` are released.
   Slot GetPassedSlot(Slot released_slot) const {
     return state == State::kScheduled ? window.slot - window.width

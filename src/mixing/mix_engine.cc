@@ -104,7 +104,7 @@ class MixEngine::Impl {
   void SetListenerPose(ListenerIndex index, const VerifiedPose& pose) {
     if (!IsFinitePose(pose)) return;
     MixListener& listener = GetListener(index);
-    listener.odometer.AddStep(std::exchange(listener.pose, pose), pose);
+    listener.SetPose(pose);
     if (scheduler_.UpdatePosition(listener) && listener.state == State::kScheduled) {
       RequestNearbyFrames(listener);
     }

@@ -38,7 +38,12 @@ bool WasInRangeUntilDeadline(const MixContext& context, const Delivery& delivery
     return GetLength(ExtrapolatePosition(frame.pose, time) - position) <=
            context.world.hearing_range;
   };
-  return is_in_range_at(frame.capture_time - kMaxPositionAge / 2) && is_in_range_at(deadline);
+  const VerifiedPose& earlier_pose = delivery.listener.earlier_poses[0];
+  const bool has_just_entered =
+      earlier_pose.time <= deadline && earlier_pose.time >= frame.capture_time - kStaleAge &&
+      !IsWithinDistance(frame.pose, earlier_pose, context.world.hearing_range);
+  return !has_just_entered && is_in_range_at(frame.capture_time - kMaxPositionAge / 2) &&
+         is_in_range_at(deadline);
 }
 
 // Reports the frames captured from `start` to `end`, if the pair can have been in range until a
@@ -141,13 +146,22 @@ void ReportDrop(const MixContext& context, const Delivery& delivery) {
   ReportLate(context, delivery, delivery.frame.capture_time, delivery.frame.capture_time);
 }
 
+bool HasJustLeftRange(const MixContext& context, const Delivery& delivery) {
+  // So faint a frame may end a run of mixes, but is not worth starting one.
+  if (delivery.listener.window.is_first) return false;
+  const VerifiedPose& earlier_pose = delivery.listener.earlier_poses[0];
+  return IsWithinDistance(delivery.frame.pose, earlier_pose, context.world.hearing_range) &&
+         context.now - std::min(earlier_pose.time, delivery.frame.pose.time) <= kStaleAge &&
+         WasInRangeUntilDeadline(context, delivery);
+}
+
 void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {
   if (delivery.listener.GetVolume(delivery.speaker, delivery.frame) == 0) return;
   const VerifiedPose& listener_pose = delivery.listener.pose;
   const VerifiedPose& speaker_pose = GetSpeakerPose(context, delivery);
   const TimePoint capture_time = delivery.frame.capture_time;
   const bool is_stale =
-      context.now - std::min(listener_pose.time, delivery.frame.pose.time) > kStaleAge;
+      context.now - std::min(listener_pose.time, delivery.frame.pose.time) > kMaxPositionAge;
   // A listener whose position was already stale at the capture may have entered the range unseen.
   const float range = context.world.hearing_range + GetStaleMargin(listener_pose, capture_time);
   if ((is_stale && IsWithinDistance(speaker_pose, listener_pose, range)) ||

@@ -30,6 +30,8 @@ void ReportSpurtPart(const MixContext& context, const Delivery& delivery, TimePo
                      TimePoint end);
 // Reports that the frame itself is in no mix.
 void ReportDrop(const MixContext& context, const Delivery& delivery);
+// True if the listener is owed the frame, and was in range by poses that are still fresh.
+bool HasJustLeftRange(const MixContext& context, const Delivery& delivery);
 // Reports a frame that the range check has excluded, if a stale position or its delay is the cause.
 void ReportRangeExclusion(const MixContext& context, const Delivery& delivery);
 // Reports every released frame of `speaker` that has not yet had its mix.

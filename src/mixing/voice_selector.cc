@@ -67,6 +67,10 @@ std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
       remaining_columns_.data(),
       ClassifyColumns(scene.ranges, query, volumes_, remaining_columns_.data()));
   for (const uint32_t column : remaining) {
+    const FrameRecord& frame = *scene.segments[column].frame;
+    if (!IsInRange(scene, column) &&
+        HasJustLeftRange(context_, {listener, *frame.speaker, frame.GetFrame()}))
+      volumes_.distances[column] = range_;
     if (IsInRange(scene, column))
       volumes_.volumes[column] = GetVolume(scene.segments[column], listener);
   }

@@ -151,7 +151,8 @@ budget of 152 ms would lower misses by 7 to 10%, so shorter slots and margins ha
 
 ## What remains
 
-`deadline` has 0.57 of the misses of `nearest-routed` in the evaluator, and the goal is a half. The rest are
+`deadline` has 0.57 of the misses of `nearest-routed` in the evaluator, and 0.59 in the simulator
+(0.63 on the built-in model). The goal is a half. The rest are
 conflicts: no site serves all of a listener's feasible neighbours, and whoever is sacrificed may start to talk.
 A handover on that first frame is 3 to 5 frames too late. Even with hindsight of who will talk, the best fixed
 site for each listener misses 1.12, which is 0.47 of `nearest-routed`. Lower overhead helps both policies alike.

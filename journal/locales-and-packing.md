@@ -28,7 +28,7 @@ The load already includes the failover reserve, so 50% leaves room.
 
 In `peak` (20,000 players, mixers of 640, limit 1.12%), misses are 1.34% with sites filled to 95%,
 1.07% at 100% and 0.82% with ample capacity. With an earlier cost model, 92% cost half a point more
-than 95%. I kept 95%, since full sites refuse joins.
+than 95%. I kept 95%, since full sites refuse joins. [load-model.md](load-model.md) revisits that.
 
 ## The `min-sum` heuristic
 

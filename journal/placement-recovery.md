@@ -10,7 +10,7 @@ Only the solver's reaction had been tested. `pair_miss_percent_by_second` and
 |---|---|---|---|
 | Two links between sites slow down by 60 ms (1,500 players) | 3 s | | |
 | Every link of Frankfurt slows down by 40 ms (1,500 players) | 6 s | The round trip is the minimum of 1 to 2 s. The report waits for its turn, and the handover 1 s for silence | A slower route counts after 400 ms, is reported at once, and waits 300 ms. Together: 4.5 s |
-| The same | 4.5 s | A new cohort dwells for 2 s, like a traveller | Only a listener who has changed its locale dwells |
+| The same | 4.5 s | A new cohort dwells for 2 s, like a traveller | Only a listener who has changed its locale dwells: 3 s |
 | A link to an unused site speeds up (the test) | 7 s | A probe every 2.5 to 5 s | Every 2.1 to 2.8 s: 4.9 probes a second for each client instead of 3.2 |
 | Talkers teleport to a listener (the test) | Over 9 s | Only the one who teleports hurries; the others wait 10 s for silence | 2 s while a feasible pair is over budget |
 

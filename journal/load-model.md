@@ -1,0 +1,58 @@
+# The load model
+
+## Problem
+
+Placement counted listeners, at most double in a crowd. With CPU costs, a simulated plaza of 4,000 refused
+42% of its frames and `peak` 60%. The load test also assumed 400 listeners a thread, and the product 200.
+All figures are simulated, with the measured matrix.
+
+## Crowds
+
+A region's load is now a curve: a cost for each listener, and the decoding that every one of its mixers
+repeats. The packer leaves room for a cheer, since a handover is far too slow to react to one.
+
+| Step | Run | Before | After |
+|---|---|---|---|
+| The curve, and one default capacity | `plaza`, 1,000 players, 5 mixers of 4 threads a site, 0.22 µs a pair, serial receiving | 18.9% refused, utilization 167% | 6.1%, 115% |
+| Charge a site for its attachments. Washington had 400 for 113 listeners | `plaza-dispersal`, 800 players, 4 x 3 threads, 0.05 µs a pair, perfectly parallel mixers. The second run also settled 2 s longer | Utilization 103% | 75% |
+| Count a cheer's voices double, as they fall on the critical path | Derived from the cost model, not measured by itself | | |
+
+The room for a cheer is a soft limit, with a price in the transportation problem. A hard limit would spread a
+crowd that fits nowhere evenly over all continents, and it would still be refused.
+
+Splitting does not divide decoding. In the cost model, the 140,000 frames a second of a cheer of 4,000 take
+90 to 105% of the critical path of a mixer of 16 threads before it has any listener. Only the mixer can fix that.
+
+## Full sites
+
+Honest capacities made the delay worse at first: listeners crossed oceans while their site could have served
+them with longer mixes. `world`, 1,700 players on 12 mixers of one thread, 40 s. No run refuses a frame.
+
+| Variant | Missed pairs (%), limit 1.94 | Excess p99 (ms) |
+|---|---|---|
+| Sites take 95%, and a mixer above 85% utilization sheds load | 10.4 | 134 |
+| Only 30% more capacity | 10.5 | 130 |
+| Only shedding just when its mixes are already 20 ms long | 4.09 | 83 |
+| That, and sites take 120%, at a price of 0.5 or 0.15 above 95% | 3.27, 2.69 | 46 |
+| **That, and sites take 120% free** | **2.06** | **44** |
+
+Before that, counting every listener as at least an average one overstated the load by about a tenth. Without it
+and with a mix cost of 80 µs instead of 90, the evaluator's misses fell from 18.4 to 6.6% (20,000 players, 120
+mixers of 231). The floor remains only for packing, while a site has room, because joins are admitted by count.
+
+`peak` needs far more capacity than `world`, since two sites must carry 58% of the players. In the evaluator, with
+sites at 95%, mixers of 231, 400 and 640 miss 36.6, 15.7 and 1.19% against a limit of about 1.1. Extrapolated
+to 200,000 players and 120%, that is about 5,000 for each of 120 mixers, where 16 threads have 2,315.
+
+## Not built
+
+Calibrating capacity from reported utilization. At low load, fixed costs dominate and it underestimates; the
+room for a cheer would then send listeners to other sites needlessly.
+
+## Work that grows with the cluster
+
+`routing_benchmark` at 12, 120 and 600 mixers sends 320, 388 and 371 heartbeats a second for each mixer, and 0.8,
+1.5 and 1.6 Mbit/s of subscriptions. Presence still goes to every peer: 630, 2,150 and 6,540 control packets a
+second, which is about 0.1 cores at 600. A teleport reaches a random tile, so coarser tiles would not help, and
+two mixers that enter a tile together must find each other at once. A directory or a gateway for presence would
+put a third mixer's failure on the path to a complete mix, so I left it.

@@ -100,3 +100,4 @@ What did not work:
 | Seeds | Violation | What is known |
 |---|---|---|
 | 101462 | `gap_over_2s` of 2.13 s | Four of five sites fail within 2 s, three of them during one join. Three failures in a row of the mixer that a listener has just moved to can do the same (40458, which now passes by timing). At a round trip of 250 to 400 ms, each grant to a mixer that then dies costs a lease and a round trip, about 0.7 s. Exclusivity forbids granting sooner |
+| 72607 | `gap_over_2s` of 2.25 s | The first holder pauses 50 ms after the join completes, and the standby dies before the grant reaches it. The join's own 1.1 s counts toward the gap |

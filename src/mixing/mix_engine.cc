@@ -26,6 +26,7 @@ constexpr Slot kMaxCrowdSlotsPerPoll = 2;
 constexpr size_t kBacklogPairsPerWorker = 2000;
 // Under overload, a queue that is longer than this many Polls gets only one frame of each backlog.
 constexpr size_t kMaxBacklogPolls = 8;
+constexpr Duration kMaxDroppedPause = 550ms;  // The jitter buffers still hold all of its frames.
 constexpr size_t kMaxListenersPerTask = 16;
 constexpr size_t kMinListenersPerTask = 4;
 // In a crowd, each task reads every speaker's samples, which costs as much as mixing 4 listeners.
@@ -277,6 +278,7 @@ class MixEngine::Impl {
         batch_mixers_.size() * (1 + kBacklogPairsPerWorker / (speaker_count + 1));
     const bool is_congested =
         resumptions_.size() > kMaxBacklogPolls * max_count && context_.limits.range_share < 1;
+    if (is_congested) DropShortBacklogs();
     const std::span batch = std::span(resumptions_).first(std::min(resumptions_.size(), max_count));
     PrepareBacklogs(batch, is_congested ? context_.slot - kSlotsPerFrame + 1 : kDistantPastSlot);
     workers_.RunTasks(batch.size(), [&](size_t index, size_t worker_index) {
@@ -295,6 +297,24 @@ class MixEngine::Impl {
                           entry.backlog.IsEmpty() ? State::kSilent : State::kScheduled);
     }
     resumptions_.erase(resumptions_.begin(), resumptions_.begin() + std::ssize(batch));
+  }
+
+  // Resumes the briefly paused listeners without their backlogs. After a stall, all leases lapse at
+  // once, and mixing a crowd's backlogs one listener at a time would take seconds.
+  void DropShortBacklogs() {
+    const Slot min_slot = CeilToSlot(context_.now - kMaxDroppedPause);
+    const auto dropped = std::stable_partition(
+        resumptions_.begin(), resumptions_.end(),
+        [&](const Resumption& entry) { return entry.listener->paused_slot < min_slot; });
+    const SkippedFrames skipped(context_, min_slot);
+    RunInChunks(workers_, std::span(dropped, resumptions_.end()), kMaxListenersPerTask,
+                kListenersPerWorker, [&](auto batch, size_t) {
+                  for (const Resumption& entry : batch) skipped.ReportFrames(*entry.listener);
+                });
+    for (const Resumption& entry : std::span(dropped, resumptions_.end())) {
+      scheduler_.SetState(*entry.listener, State::kSilent);
+    }
+    resumptions_.erase(dropped, resumptions_.end());
   }
 
   // Collects and decodes the backlogs, from `min_slot` at the earliest.
@@ -323,7 +343,7 @@ class MixEngine::Impl {
     SpeakerTable& speakers = context_.speakers;
     while (speakers.GetNextDueSlot() <= last_slot)
       speakers.ReleaseFrames(speakers.GetNextDueSlot());
-    const SkippedFrames skipped(context_);
+    const SkippedFrames skipped(context_, context_.slot - kSlotsPerFrame);
     const auto is_mixing = [](const auto& entry) {
       return entry && entry->state != State::kStopped;
     };

@@ -19,10 +19,10 @@ float BoundTravel(const JitterBuffer& buffer, size_t first_index) {
 
 }  // namespace
 
-SkippedFrames::SkippedFrames(const MixContext& context) : context_(context) {
+SkippedFrames::SkippedFrames(const MixContext& context, Slot passed_slot) : context_(context) {
   for (const Speaker* speaker : context.speakers.GetActiveSpeakers()) {
     const JitterBuffer& buffer = speaker->buffer;
-    const size_t index = buffer.CountFramesDueBy(context.slot - kSlotsPerFrame);
+    const size_t index = buffer.CountFramesDueBy(passed_slot);
     if (index == buffer.GetReleasedCount()) continue;
     const BufferedFrame& first = buffer.GetFrames()[index];
     const BufferedFrame& last = buffer.GetLastReleased();

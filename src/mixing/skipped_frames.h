@@ -10,8 +10,8 @@ namespace localemix {
 // The frames that an engine which is far behind has released without mixing them.
 class SkippedFrames {
  public:
-  // MixContext::slot is still the last slot that was mixed.
-  explicit SkippedFrames(const MixContext& context);
+  // Every listener has had the frames that were due by `passed_slot`.
+  SkippedFrames(const MixContext& context, Slot passed_slot);
 
   // Reports every released frame that has not had its mix for `listener`.
   void ReportFrames(const MixListener& listener) const;

@@ -144,6 +144,22 @@ TEST_F(OverloadTest, NamesNoRefusedSpeakerAfterLossesAndAStall) {
   }
 }
 
+TEST_F(OverloadTest, ResumesManyLapsedListenersInOnePoll) {
+  std::vector<Player*> listeners(120);
+  for (Player*& other : listeners) other = &harness.AddListener();
+  RunAtUtilization(1, 1600ms);
+  for (const Player* other : listeners) engine.PauseMixing(other->GetIndex());
+  RunAtUtilization(1, 200ms);
+  for (const Player* other : listeners)
+    engine.ResumeMixing(harness.GetTime(), other->GetIndex(), 350ms);
+  EXPECT_GT(engine.Poll(harness.GetTime()), harness.GetTime());
+  RunAtUtilization(1, 300ms);
+  for (const Player* speaker : speakers) {
+    ASSERT_THAT(listeners.back()->ListUnexplainedFrames(*speaker, 100), IsEmpty());
+  }
+  EXPECT_GE(listeners.back()->ListHeardFrames(*speakers.front()).back(), 100);
+}
+
 TEST_F(OverloadTest, RefusesOnlyFarSpeakersWithANoticeAndRecovers) {
   listener.max_speed = 0;
   speakers.back()->is_performer = true;

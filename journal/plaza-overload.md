@@ -59,20 +59,6 @@ simulations changed by at most 0.001 points.
 Decryption on the workers, and overlapping receiving with mixing, were not tried. Refusals cannot save
 decoding here: a mixer's listeners cover the whole plaza, so every speaker is among somebody's nearest.
 
-## Open
-
-- Every run with 1,000 to 2,400 players was invalid and had thousands of failovers, with or without these
-  changes. At 1,000 players, six bot threads saturate: 11% of their time is in `ContentCheck`, and 16% in
-  `SpeakerMonitor`, which visits every speaker whenever a lagging mixer changes the playout delay. Two of
-  those runs also had `out_of_range` violations, whose cause is unknown.
-- Overloaded real runs had 75-820 unreported pairs while a mix named 32 speakers. They were not repeated
-  with the summaries of changed ages in [over-budget-notices.md](over-budget-notices.md).
-- A simulated plaza with `--players 400 --threads-per-mixer 1 --cost-scale 3 --seed 6` has two `late_but_arrived`
-  violations, whose cause is unknown.
-- Beyond 96 speakers, `late` notices merge into one for all speakers, which covers played frames too.
-- A player who joins just after the cheer gets no mix for over 2 s, probably because both mixers still
-  refuse joins.
-
 ## Spinning was removed
 
 It helped two mixers in a small plaza, but not 24 mixers that share 32 cores: spinning workers take the
@@ -84,3 +70,42 @@ cores that other event loops need. Measured alternately in `world` with 3,000 Op
 | Always sleep | 5.6, 3.4 | 62, 52 |
 
 Over 60 s it was 64.4% with 126 violations, against 4.6% with none. Mixers on dedicated cores may still gain.
+
+## A cheer of 2,100 to 4,000 real players
+
+Two mixers of 11-13 threads and the bots shared one 32-core virtual machine. Its host took 2-48 core-seconds from
+each run, and each row is one run of `--scenario plaza --codec opus --sites Frankfurt --seconds 20`.
+
+| Players | Change, each on top of the last | Failovers | Delivered (%) | Refused (%) | Result |
+|---|---|---|---|---|---|
+| 2,400 | None | 4,759 | 22 | 33 | Collapse at the cheer's start |
+| 2,400 | Early decoding, heap reserves, notices queued by workers | 43 | 31 | 52 | Invalid; 500,000 unexplained omissions |
+| 2,100 | The same | 2 | 34 | 58 | Invalid; 53,000 |
+| 2,100 | Shared segments, no dropped crowd mixes, lag absorbs jitter | 0 | 50 | 49 | Valid; no omission, 47 `fresh_position` |
+| 2,100 | Vectorised refusals | 0 | 51 | 48 | Valid; no omission, 24 unjustified notices |
+| 4,000 | The same, in two phases (see below) | 10,823 | 12 | 24 | Saturated before the cheer, and collapsed in it |
+
+- Each task had searched the jitter buffers and rendered the cross-fades for itself. Lag makes most speakers need
+  that, so an overloaded mix cost about five times as much as a healthy one.
+- Decoding in the background, as frames arrive, cut the state machine's wait for it from 140 to 25 ms a second
+  outside cheers.
+- Page faults took a quarter of the state machine's time in the cheer. Threads now fault in heap memory at their
+  start: 22 MiB for each worker, and up to 256 MiB for each bot thread.
+- A skip had taken up to 144 ms, because margins from the speed limit left most speakers unrefused. With margins from
+  actual movement, one took 12 ms, but on a mixer with a third of the listeners.
+- Resuming lapsed listeners together, and pacing releases four times as slowly, have no measured gain.
+- `out_of_range` appeared only in runs whose bots were about 300 ms late or more. We think that such a bot's clock appears to
+  slow down, which makes its positions seem fresh. Simulated mixers that lagged by 400 ms showed none.
+
+| Rejected | Result |
+|---|---|
+| Mixing a crowd in two phases (commit "Mix a large crowd in two phases instead of eight") | Mixing held the state machine for 237 ms a second instead of 350, but decoding for 179 instead of 37 |
+| Skipping at a lag of 100 ms at the last step | 10% delivered against 28%, in one pair of runs on contended cores |
+
+## Open
+
+- A cheer of 2,100 players still saturates the state machine's thread: receiving takes 35% of its time, waiting for
+  sections 50%, and it falls 400 ms behind. Only moving the protocol work of frames off that thread can fix this.
+- That cheer uses about 19 cores, of which libopus takes 7.5. By extrapolation, 4,000 players need over 32 on two mixers.
+- A few refusals cover one of the nearest 32 speakers, and a few `stale_position` notices are judged fresh. Their causes
+  are not confirmed.

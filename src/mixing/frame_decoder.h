@@ -50,8 +50,9 @@ class FrameDecoder {
   }
 
  private:
+  // Frames share no padding, because a mix reads past one while the next is being decoded.
   size_t GetOffset(size_t index) const {
-    return SampleLayout::kPadding + index * (SampleLayout::kPadding + frame_size_);
+    return SampleLayout::kPadding + index * (2 * SampleLayout::kPadding + frame_size_);
   }
   void Restart(size_t frame_count);
   bool DecodeNextFrame(const BufferedFrame& frame);

@@ -86,3 +86,7 @@ rolled-back store on the way. In the same outage only one site still served. A p
 5.7 s, probably because its token named only the mixer that held 214 listeners at a capacity of 200. So
 while most sites are unavailable, only measured overload now refuses a join. A player still waits if none
 of its token's bootstrap addresses serves.
+
+A third run, with the first fix only, lost none of 3,422 acknowledged changes. It had four violations, which
+the second run had too: a join of 2.3 s during which two sites were killed, and three `physics` notices for
+one pair whose best route is 97 ms, after a site had been paused for 6.5 s.

@@ -14,6 +14,11 @@ int FrameLedger::AddRecord(const VoiceFrame& record) {
   return lost_count;
 }
 
+bool FrameLedger::IsKnown(uint32_t sequence) const {
+  return std::any_of(spurts_.begin(), spurts_.end(),
+                     [&](const Range& spurt) { return spurt.Contains(sequence); });
+}
+
 bool FrameLedger::IsLost(uint32_t sequence) const {
   return std::any_of(losses_.begin(), losses_.end(),
                      [&](const Range& loss) { return loss.Contains(sequence); });

@@ -17,6 +17,7 @@ class FrameLedger {
   // They count as lost from now on.
   int AddRecord(const VoiceFrame& record);
 
+  bool IsKnown(uint32_t sequence) const;
   bool IsLost(uint32_t sequence) const;
   // True if `sequence` is the last known frame of a spurt that another one follows.
   bool EndsEarlierSpurt(uint32_t sequence) const;

@@ -63,6 +63,29 @@ bool HasPassedBufferedFrames(const MixContext& context, const MixListener& liste
          SubtractSequences(buffer.GetFrames()[due_count].sequence, spurt.last_frame.sequence) > 0;
 }
 
+// The successor must not play frames that were reported as lost, so it skips the earlier ones too.
+void ReportFramesBeforeLoss(const MixContext& context, const MixListener& listener,
+                            const PastSpurt& spurt) {
+  const Speaker& speaker = *spurt.speaker;
+  int count = spurt.last_frame.spurt_index + 1;
+  if (speaker.buffer.GetReleasedCount() > 0) {
+    count = std::min(count, SubtractSequences(spurt.last_frame.sequence,
+                                              FindPassedSequence(context, listener, speaker)));
+  }
+  ReportLoss(context, {listener, speaker, spurt.last_frame}, count);
+}
+
+// The last frame of `spurt` that this mixer or its predecessor knew of, if another spurt follows.
+std::optional<uint32_t> FindOpenSpurtEnd(const MixListener& listener, const PastSpurt& spurt) {
+  const FrameLedger& ledger = spurt.speaker->ledger;
+  const uint32_t sequence = spurt.last_frame.sequence;
+  if (!ledger.EndsEarlierSpurt(sequence)) return std::nullopt;
+  const int64_t new_count = listener.resume_filter.CountNewFrames(*spurt.speaker, spurt.last_frame);
+  if (new_count >= 0) return sequence;
+  const auto resumed_sequence = static_cast<uint32_t>(sequence - new_count);
+  return ledger.IsKnown(resumed_sequence) ? std::nullopt : std::optional(resumed_sequence);
+}
+
 void KeepNewestCursors(std::vector<SpeakerCursor>& cursors) {
   absl::flat_hash_map<std::pair<PlayerId, uint16_t>, size_t> indices;
   for (const SpeakerCursor& cursor : cursors) {
@@ -146,8 +169,11 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
     if (!NeedsCursor(context, listener, spurt.last_frame, point.watermark)) continue;
     const SpeakerCursor cursor{spurt.speaker->id, spurt.speaker->stream_id,
                                spurt.last_frame.sequence};
-    if (HasPassedBufferedFrames(context, listener, spurt)) cursors.push_back(cursor);
-    if (spurt.speaker->ledger.EndsEarlierSpurt(cursor.sequence)) point.spurt_ends.push_back(cursor);
+    const bool has_passed = HasPassedBufferedFrames(context, listener, spurt);
+    if (has_passed || spurt.lost_count > 0) cursors.push_back(cursor);
+    if (!has_passed && spurt.lost_count > 0) ReportFramesBeforeLoss(context, listener, spurt);
+    if (const auto end = FindOpenSpurtEnd(listener, spurt))
+      point.spurt_ends.push_back({cursor.speaker_id, cursor.stream_id, *end});
   }
   for (SpeakerCursor& cursor : cursors) cursor = AdvanceCursor(context, listener, cursor);
   for (const Speaker* speaker : context.speakers.GetActiveSpeakers()) {

@@ -16,7 +16,8 @@ constexpr Duration kMaxJitterStep = 4ms;
 constexpr int kSlewDivisor = 500;
 // For the same reason, a larger step waits until an exchange that began after it agrees.
 constexpr Duration kMaxUnconfirmedStep = 6ms;
-// Before convergence, a step of up to this size more likely corrects the effect of jitter.
+// In the first samples, a step of up to this size more likely corrects the effect of jitter.
+constexpr int kInitialSampleCount = 10;
 constexpr Duration kMaxInitialError = 25ms;
 // Round trips that exceed the estimate by this much, for this long, are on another route.
 constexpr Duration kMinRouteChange = 16ms;
@@ -80,7 +81,8 @@ void ClockSync::UpdateEstimates(TimePoint arrival, const OffsetBounds& sample) {
   lowest_round_trip_ =
       has_converged_ ? std::min(lowest_round_trip_ + max_slew, round_trip_) : round_trip_;
   const bool is_step = std::chrono::abs(middle - offset_) >
-                       (has_converged_ ? kMaxUnconfirmedStep : kMaxInitialError);
+                       (has_converged_ || sample_count_ > kInitialSampleCount ? kMaxUnconfirmedStep
+                                                                              : kMaxInitialError);
   // A slower or more jittery route changes no clock, and measures it worse.
   const bool is_accurate = round_trip_ <= lowest_round_trip_ + kMaxUnconfirmedStep;
   // A relayed path changes one leg at a time, and each stage suggests another step.

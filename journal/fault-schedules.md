@@ -78,6 +78,8 @@ has the redesign that removed that class. The blanket notices had also hidden ot
 | 6512, 202667 | The first mixer to attach was the isolated neighbor of the one just left | The reply to a Hello states isolation |
 | 1484, 8080, 43881 | Waiting for a fresh answer took longer than the lease | Spare links stay polled, and leases are 70 ms shorter meanwhile |
 | 61083 | Two mixers extrapolated a listener from before and after a turn | Cursors allow for any direction |
+| 3277, 9463 | A second handover forgot what the first holder had played; a successor played frames just reported as lost | Spurt ends and cursors include both |
+| 6939 | A loss query arrived while the lease had lapsed | Any listener's query is answered |
 | 897, 920, 23238 | A client that joins during a delay knows no lower one, and blamed physics | The mixer subtracts what it has seen added to that site |
 | 368, 10947 | Listeners stayed on a mixer with 85% loss | Over 50% counts as isolation |
 | 9149, 21543, 31342 | Grants to mixers that had died too, each costing a lease | Spare links, a fresh answer before a grant, and three join backups, all only after a failure |
@@ -99,5 +101,5 @@ What did not work:
 
 | Seeds | Violation | What is known |
 |---|---|---|
-| 101462 | `gap_over_2s` of 2.13 s | Four of five sites fail within 2 s, three of them during one join. Three failures in a row of the mixer that a listener has just moved to can do the same (40458, which now passes by timing). At a round trip of 250 to 400 ms, each grant to a mixer that then dies costs a lease and a round trip, about 0.7 s. Exclusivity forbids granting sooner |
-| 72607 | `gap_over_2s` of 2.25 s | The first holder pauses 50 ms after the join completes, and the standby dies before the grant reaches it. The join's own 1.1 s counts toward the gap |
+| 101462 | `gap_over_2s` of 2.13 s | Four of five sites fail within 2 s, three of them during one join. Three failures in a row of the mixer that a listener has just moved to can do the same (300206; 40458 passes only by timing). At a round trip of 250 to 400 ms, each grant to a mixer that then dies costs a lease and a round trip, about 0.7 s. Exclusivity forbids granting sooner |
+| 72607, 304372 | `gap_over_2s` of 2.25 and 2.08 s | The first holder and its standby both fail at the end of a join. The join's own 1.1 s counts toward the gap |

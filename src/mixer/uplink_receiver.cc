@@ -279,7 +279,9 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const SpurtEnd& messa
 }
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, LossQuery message) {
-  if (!attachment.emission.is_mixing || !attachment.query_limiter.AdmitEvent(context_.now)) return;
+  if (attachment.role != AttachmentRole::kListener ||
+      !attachment.query_limiter.AdmitEvent(context_.now))
+    return;
   const ClockSync& clock = attachment.link.GetClock();
   message.start = clock.ToLocalTime(message.start);
   message.end = clock.ToLocalTime(message.end);

@@ -36,6 +36,9 @@ Result<uint32_t> FindSiteIndex(const TalkOptions& options) {
     if (CLI::ignore_case(names.back()) == CLI::ignore_case(options.site))
       return site.at("id").get<uint32_t>();
   }
+  if (names.empty())
+    return MakeError("--site " + QuoteText(options.site) +
+                     ": the controller has not loaded the map yet");
   return MakeError(fmt::format("--site {}: expected one of {}", QuoteText(options.site),
                                fmt::join(names, ", ")));
 }

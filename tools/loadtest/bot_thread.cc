@@ -5,11 +5,15 @@ namespace localemix {
 size_t GetBotReserveSize(const RunPlan& plan) {
   constexpr size_t kBotSize = 32 << 10;
   constexpr size_t kPairSize = 128;  // All players may be in one crowd.
+  constexpr size_t kCheckedPairSize = 2048;
   constexpr size_t kMaxSize = 256 << 20;
-  const size_t player_count = plan.GetSetup().trace->players.size();
-  return std::min(
-      player_count / plan.GetConfig().group_count * (kBotSize + player_count * kPairSize),
-      kMaxSize);
+  const std::vector<TracePlayer>& players = plan.GetSetup().trace->players;
+  size_t size = 0;
+  for (const TracePlayer& player : players) {
+    size += kBotSize +
+            players.size() * (plan.GetSetup().IsChecked(player.id) ? kCheckedPairSize : kPairSize);
+  }
+  return std::min(size / plan.GetConfig().group_count, kMaxSize);
 }
 
 BotThread::BotThread(HostContext& context, UdpSocket socket, size_t group_index,

@@ -102,6 +102,10 @@ each run, and each row is one run of `--scenario plaza --codec opus --sites Fran
 | Mixing a crowd in two phases (commit "Mix a large crowd in two phases instead of eight") | Mixing held the state machine for 237 ms a second instead of 350, but decoding for 179 instead of 37 |
 | Skipping at a lag of 100 ms at the last step | 10% delivered against 28%, in one pair of runs on contended cores |
 
+On 18 cores of a shared host, with one mixer of 9 threads and every listener checked, 600 players had no violation
+or refusal on seeds 1 and 3. With 900, there was no violation, and 23% were refused. Two earlier runs of 600 had failed,
+with other jobs on those cores in one, and before the bots reserved memory for checked pairs.
+
 ## Open
 
 - A cheer of 2,100 players still saturates the state machine's thread: receiving takes 35% of its time, waiting for

@@ -80,11 +80,15 @@ has the redesign that removed that class. The blanket notices had also hidden ot
 | 61083 | Two mixers extrapolated a listener from before and after a turn | Cursors allow for any direction |
 | 3277, 9463 | A second handover forgot what the first holder had played; a successor played frames just reported as lost | Spurt ends and cursors include both |
 | 6939 | A loss query arrived while the lease had lapsed | Any listener's query is answered |
+| 404779 | The harness misdated mixes after a restart drew a clock 2.3 s behind the old one | The simulator draws again |
 | 897, 920, 23238 | A client that joins during a delay knows no lower one, and blamed physics | The mixer subtracts what it has seen added to that site |
 | 368, 10947 | Listeners stayed on a mixer with 85% loss | Over 50% counts as isolation |
 | 9149, 21543, 31342 | Grants to mixers that had died too, each costing a lease | Spare links, a fresh answer before a grant, and three join backups, all only after a failure |
 | 20156, 23116, 30494, 10628 | Frames at a teleport within earshot fell between two notices, or were overtaken by it | The engine is told of teleports. An overtaken frame is published from the old pose. A handover passes on open spurt ends |
 | 103394 | A pair that rode along the edge of the range got `late` for every other frame | Velocities decide whether the frame was owed. One that was is played if poses under 200 ms old allow it |
+
+Failures in sweeps at successive stages: 20 of 20,000; 9 of 5,000; 4 of 10,000
+(1-10,000); 4 of 10,000 (from 300,000); 2 of 10,000 (from 400,000).
 
 What did not work:
 
@@ -103,3 +107,4 @@ What did not work:
 |---|---|---|
 | 101462 | `gap_over_2s` of 2.13 s | Four of five sites fail within 2 s, three of them during one join. Three failures in a row of the mixer that a listener has just moved to can do the same (300206; 40458 passes only by timing). At a round trip of 250 to 400 ms, each grant to a mixer that then dies costs a lease and a round trip, about 0.7 s. Exclusivity forbids granting sooner |
 | 72607, 304372 | `gap_over_2s` of 2.25 and 2.08 s | The first holder and its standby both fail at the end of a join. The join's own 1.1 s counts toward the gap |
+| 403335 | `after_teleport`, 3 frames | A second login probes an isolated mixer, so the neighbor that has the old login's second uplink learns late. The listener's mixer probably knows of the login by then, but does not apply that to buffered frames |

@@ -7,6 +7,8 @@ namespace localemix {
 namespace {
 
 constexpr Duration kMaxWallClockError = 50ms;
+// MixerClocks would mistake a small jump at a restart for a delayed send.
+constexpr Duration kMinClockJump = 20s;
 // A node that asks to be polled at once still lets virtual time advance.
 constexpr Duration kMinPollInterval = 10us;
 
@@ -33,7 +35,9 @@ void SimulatedServer::ControlProcess(Duration time, FaultAction action) {
   if (action == kWipe) WipeDisk();
   if (action == kDrain) HandleTermination();
   if (action == kRestart) {
-    clock_ = DriftingClock(random_());
+    const TimePoint previous_time = clock_.ToLocalTime(time);
+    while (std::chrono::abs(clock_.ToLocalTime(time) - previous_time) < kMinClockJump)
+      clock_ = DriftingClock(random_());
     const UnixTime wall_time = environment_.wall_origin + time - kMaxWallClockError +
                                Duration{random_() % (2 * kMaxWallClockError.count())};
     node_ = &CreateNode({wall_time - clock_.ToLocalTime(time).time_since_epoch(), random_()});

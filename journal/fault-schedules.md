@@ -88,7 +88,8 @@ has the redesign that removed that class. The blanket notices had also hidden ot
 | 103394 | A pair that rode along the edge of the range got `late` for every other frame | Velocities decide whether the frame was owed. One that was is played if poses under 200 ms old allow it |
 
 Failures in sweeps at successive stages: 20 of 20,000; 9 of 5,000; 4 of 10,000
-(1-10,000); 4 of 10,000 (from 300,000); 2 of 10,000 (from 400,000).
+(1-10,000); 4 of 10,000 (from 300,000); 2 of 10,000 (from 400,000). In the end seeds 1-10,000 pass, and 3 of the
+10,000 unused ones from 500,000 fail.
 
 What did not work:
 
@@ -108,3 +109,6 @@ What did not work:
 | 101462 | `gap_over_2s` of 2.13 s | Four of five sites fail within 2 s, three of them during one join. Three failures in a row of the mixer that a listener has just moved to can do the same (300206; 40458 passes only by timing). At a round trip of 250 to 400 ms, each grant to a mixer that then dies costs a lease and a round trip, about 0.7 s. Exclusivity forbids granting sooner |
 | 72607, 304372 | `gap_over_2s` of 2.25 and 2.08 s | The first holder and its standby both fail at the end of a join. The join's own 1.1 s counts toward the gap |
 | 403335 | `after_teleport`, 3 frames | A second login probes an isolated mixer, so the neighbor that has the old login's second uplink learns late. The listener's mixer probably knows of the login by then, but does not apply that to buffered frames |
+| 501145 | `late_but_played` | Under 30 ms of jitter, a notice from a new holder is dated 20 ms early |
+| 501287 | `late_but_played` | Probably a gap that was reported beyond the range just before a handover, whose successor had the frames |
+| 503131 | `gap_over_2s` of 2.18 s | Two sites are dead and one is isolated. The speakers' moves were not traced |

@@ -45,7 +45,8 @@ INSTANTIATE_TEST_SUITE_P(
 
 // Seeds that still fail. See journal/fault-schedules.md.
 INSTANTIATE_TEST_SUITE_P(DISABLED_OpenFailures, RandomFaultsTest,
-                         testing::ValuesIn({72607, 101462, 300206, 304372, 403335}),
+                         testing::ValuesIn({72607, 101462, 300206, 304372, 403335, 501145, 501287,
+                                            503131}),
                          testing::PrintToStringParamName());
 
 }  // namespace

@@ -44,6 +44,7 @@ void SyntheticMixer::RunTick() {
   } while (batch.size() == kDatagramBatchSize);
 
   const TimePoint now = ReadClock();
+  RestrictPeers();
   mixer_.Poll(now);
   while (!delayed_datagrams_.empty() && delayed_datagrams_.begin()->first <= now) {
     const auto entry = delayed_datagrams_.extract(delayed_datagrams_.begin());
@@ -52,9 +53,21 @@ void SyntheticMixer::RunTick() {
   sink_.Flush();
 }
 
+void SyntheticMixer::RestrictPeers() {
+  const Digest digest = mixer_.follower.GetMap().GetMembersDigest();
+  if (std::exchange(members_digest_, digest) == digest) return;
+  std::vector<Member> peers;
+  for (const Member& member : mixer_.follower.GetMembers()) {
+    if (delays_.contains(member.peer_address)) peers.push_back(member);
+  }
+  mixer_.network.SetMembers(peers);
+}
+
 void SyntheticMixer::SendBefore(const Address& destination, ByteView datagram,
                                 TimePoint /*deadline*/) {
-  delayed_datagrams_.emplace(ReadClock() + delays_.at(destination),
+  const auto delay = delays_.find(destination);
+  if (delay == delays_.end()) return;
+  delayed_datagrams_.emplace(ReadClock() + delay->second,
                              std::pair(destination, Bytes(datagram.begin(), datagram.end())));
 }
 

@@ -12,7 +12,7 @@ namespace localemix {
 // A ReportingMixer on a real socket and its own thread, whose datagrams leave after a delay.
 class SyntheticMixer final : private DatagramSink {
  public:
-  // `delays` has every destination.
+  // The mixer connects only to the members that `delays` has, which include itself.
   SyntheticMixer(const Member& member, const std::vector<Member>& controllers, const KeyRing& keys,
                  std::map<Address, Duration> delays);
 
@@ -21,6 +21,7 @@ class SyntheticMixer final : private DatagramSink {
 
  private:
   void RunTick();
+  void RestrictPeers();
   void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
 
   const std::map<Address, Duration> delays_;
@@ -31,6 +32,7 @@ class SyntheticMixer final : private DatagramSink {
   std::mutex mutex_;  // Guards `mixer_`.
   FakeEpochStore epoch_store_;
   ReportingMixer mixer_;
+  Digest members_digest_ = 0;
   std::jthread thread_;
 };
 

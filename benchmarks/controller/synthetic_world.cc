@@ -51,6 +51,10 @@ void SyntheticWorld::StartMixers(const ClusterLayout& layout, const LatencyMatri
         GetSiteDelays(layout, matrix, layout.options.sites[ToInteger(mixer.site)], {});
     std::map<Address, Duration> delays;
     for (const Member& peer : members) {
+      // A full mesh of 600 mixers saturates one machine, and costs the controller nothing.
+      const bool is_monitor = ToInteger(peer.id) % layout.options.mixers_per_site ==
+                              ToInteger(mixer.id) % layout.options.mixers_per_site;
+      if (peer.role == MemberRole::kMixer && peer.site != mixer.site && !is_monitor) continue;
       // Controllers do not delay their datagrams, so this direction carries the round trip.
       const int direction_count = peer.role == MemberRole::kMixer ? 1 : 2;
       delays[peer.peer_address] =

@@ -15,13 +15,24 @@ repeats. The packer leaves room for a cheer, since a handover is far too slow to
 |---|---|---|---|
 | The curve, and one default capacity | `plaza`, 1,000 players, 5 mixers of 4 threads a site, 0.22 µs a pair, serial receiving | 18.9% refused, utilization 167% | 6.1%, 115% |
 | Charge a site for its attachments. Washington had 400 for 113 listeners | `plaza-dispersal`, 800 players, 4 x 3 threads, 0.05 µs a pair, perfectly parallel mixers. The second run also settled 2 s longer | Utilization 103% | 75% |
-| Count a cheer's voices double, as they fall on the critical path | Derived from the cost model, not measured by itself | | |
+| Count a cheer's uplinks double, as they fall on the critical path | Derived from the cost model, not measured by itself | | |
 
 The room for a cheer is a soft limit, with a price in the transportation problem. A hard limit would spread a
 crowd that fits nowhere evenly over all continents, and it would still be refused.
 
-Splitting does not divide decoding. In the cost model, the 140,000 frames a second of a cheer of 4,000 take
-90 to 105% of the critical path of a mixer of 16 threads before it has any listener. Only the mixer can fix that.
+## A plaza of 4,000
+
+`plaza-dispersal`, seed 21, 24 s, mixers of 16 threads. Refused frames in percent, and the highest utilization:
+
+| Variant | 12 x 3 mixers | 12 x 10 | 1 x 2 |
+|---|---|---|---|
+| Decoding charged to the sections. Splitting does not divide it, and alone it fills the critical path | 38.7, 252% | | 50.2, 277% |
+| Decoding charged as a background job, as the mixer now runs it | 5.6, 120% | 4.9, 119% | 43.3, 250% |
+| **Also a cheer's pairs count double, and a crowd's mixers are filled to 50% instead of up to 90%** | 7.0, 114% | 1.2, 100% | |
+
+The last step costs 125 cores instead of 84 with 10 mixers a site, and gains nothing with 3. With all costs halved,
+the first row refuses nothing and misses 3.05% against a limit of 2.89. The remaining overload hardly follows the
+listeners. My unconfirmed guess is the serial forwarding of gateways and relays, which are chosen without regard to load.
 
 ## Full sites
 
@@ -42,7 +53,7 @@ mixers of 231). The floor remains only for packing, while a site has room, becau
 
 `peak` needs far more capacity than `world`, since two sites must carry 58% of the players. In the evaluator, with
 sites at 95%, mixers of 231, 400 and 640 miss 36.6, 15.7 and 1.19% against a limit of about 1.1. Extrapolated
-to 200,000 players and 120%, that is about 5,000 for each of 120 mixers, where 16 threads have 2,315.
+to 200,000 players and 120%, that is about 5,000 for each of 120 mixers, where 16 threads have 3,048.
 
 ## Not built
 

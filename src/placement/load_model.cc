@@ -22,7 +22,7 @@ constexpr float kCostPerLoad = kBudgetPerThread / kListenersPerThread;
 // The thread of the state machine limits a large mixer. An average listener costs it serial work,
 // and work in fork-join sections, which use only a share of each further thread.
 constexpr float kSerialCost = 4.4F;
-constexpr float kSectionCost = 25;
+constexpr float kSectionCost = 10;
 constexpr float kSectionEfficiency = 0.5F;
 
 constexpr float kUsualTalkShare = 0.1F;
@@ -61,18 +61,20 @@ RegionLoad EstimateRegionLoad(const Region& region, std::span<const float> neigh
     cheering.AddListener(neighbor_counts[index], GetCheerTalkShare(neighbor_counts[index]));
     hearing_count += listener.is_hearing_voice ? 1.0F : 0.0F;
   });
-  // The voices of a cheer are received and decoded in sections, which then limit any mixer.
-  cheering.speaker_count =
-      std::lerp(usual.speaker_count, cheering.speaker_count, 1 / kSectionEfficiency);
   const auto population = static_cast<float>(std::max<size_t>(region.population, 1));
   const float reported_mix_share = hearing_count / (population + kActivityDamping);
   const auto make_terms = [&](const Activity& activity) {
+    // The pairs and uplinks that a cheer adds weigh more, since they fall on the critical path.
+    const auto weigh_count = [&](float Activity::*count) {
+      return std::lerp(usual.*count, activity.*count, 1 / kSectionEfficiency);
+    };
     const float listener_cost =
         kConnectionCost + kMixCost * std::max(activity.mix_count / population, reported_mix_share) +
-        kPairCost * activity.pair_count / population;
-    return RegionLoad::Terms{listener_cost / kCostPerLoad,
-                             kUplinkCost * activity.speaker_count / population / kCostPerLoad,
-                             kDecodeCost * activity.speaker_count / kCostPerLoad};
+        kPairCost * weigh_count(&Activity::pair_count) / population;
+    return RegionLoad::Terms{
+        listener_cost / kCostPerLoad,
+        kUplinkCost * weigh_count(&Activity::speaker_count) / population / kCostPerLoad,
+        kDecodeCost * activity.speaker_count / kCostPerLoad};
   };
   return {make_terms(usual), make_terms(cheering),
           usual.pair_count / (kUsualTalkShare * population * population)};

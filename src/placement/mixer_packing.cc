@@ -7,8 +7,7 @@ namespace {
 
 // A mixer's fill is its load divided by its capacity. Mixers are filled up to the target fill, and
 // shed load above the maximum fill. Both follow the site's mean fill.
-constexpr float kMinTargetFill = 0.5F;         // Below it, locality is worth more than balance.
-constexpr float kMinTargetFillOfCrowd = 0.9F;  // If decoding alone takes the whole capacity.
+constexpr float kMinTargetFill = 0.5F;  // Below it, locality is worth more than balance.
 constexpr float kTargetFillRatio = 1.02F;
 constexpr float kMaxFillRatio = 1.35F;    // To the target, while that is below full capacity.
 constexpr float kTightFillRatio = 1.04F;  // To the target, in a nearly full site.
@@ -23,15 +22,6 @@ struct Piece {
   size_t mixer = kNoMixer;  // Index into LiveSite::mixers.
 };
 
-// Each mixer of a crowd decodes all its voices. The more that costs, the fewer mixers should do it.
-float GetMinTargetFill(std::span<const RegionDemand> demands, float mixer_capacity) {
-  float decode_load = 0;
-  for (const RegionDemand& demand : demands)
-    decode_load = std::max(decode_load, demand.curve.GetDecodeLoad(demand.listener_count));
-  return std::lerp(kMinTargetFill, kMinTargetFillOfCrowd,
-                   std::min(1.0F, decode_load / mixer_capacity));
-}
-
 class SitePacker {
  public:
   SitePacker(const LiveSite& site, std::span<const Region> regions, const SiteLoad& site_load)
@@ -39,8 +29,7 @@ class SitePacker {
     const Headroom headroom = site_load.FindMaxHeadroom();
     demands_ = site_load.GetDemands(headroom);
     const float mixer_capacity = site.capacity / static_cast<float>(site.mixers.size());
-    target_fill_ = std::max(GetMinTargetFill(demands_, mixer_capacity),
-                            site_load.FindEvenFill(headroom) * kTargetFillRatio);
+    target_fill_ = std::max(kMinTargetFill, site_load.FindEvenFill(headroom) * kTargetFillRatio);
     max_fill_ = std::clamp(1.0F, target_fill_ * kTightFillRatio, target_fill_ * kMaxFillRatio);
     crowd_load_ = target_fill_ * mixer_capacity / 2;
   }

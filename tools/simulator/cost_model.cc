@@ -31,11 +31,10 @@ MixerCost EstimateMixerCost(const MixerStatus& status, uint64_t poll_count) {
       kSerialPacketCost * (received_count + sent_count) +
       kForwardedFrameCost * (status.router.sent_frames + status.router.received_frames);
   const double tasks = (kReceivedPacketCost - kSerialPacketCost) * received_count +
-                       kMixCost * engine.encoded_mixes + kPairSlotCost * engine.mixed_pair_slots +
-                       kOpusFrameCost * engine.decoded_frames;
+                       kMixCost * engine.encoded_mixes + kPairSlotCost * engine.mixed_pair_slots;
   // Most of the cost of a poll is that of workers waking each other.
   const double jobs = kPollCost * poll_count + (kSentPacketCost - kSerialPacketCost) * sent_count +
-                      kOpusSlotCost * engine.encoded_slots;
+                      kOpusFrameCost * engine.decoded_frames + kOpusSlotCost * engine.encoded_slots;
   return {serial * 1e-6, tasks * 1e-6, jobs * 1e-6};
 }
 

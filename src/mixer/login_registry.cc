@@ -9,6 +9,8 @@ constexpr Duration kJoinBatchInterval = 10ms;
 // A login that changes its mixer has been announced before.
 constexpr Duration kBatchInterval = 2s;
 constexpr Duration kRotationInterval = 60s;
+// In a larger cluster, deferral takes the time that kEvictionDelay has for a retransmission.
+constexpr size_t kMaxDeferringMemberCount = 30;
 
 }  // namespace
 
@@ -66,9 +68,11 @@ TimePoint LoginRegistry::Poll() {
     unsent_to_site_.clear();
   }
   if (context_.now >= send_time_) {
+    const bool is_urgent = context_.GetMap().GetMembers().size() > kMaxDeferringMemberCount &&
+                           urgency_limiter_.AdmitEvent(context_.now);
     for (const Member& member : context_.GetMap().GetMembers()) {
       if (member.role == MemberRole::kMixer)
-        SendAnnouncements(member.id, unsent_, Urgency::kDeferrable);
+        SendAnnouncements(member.id, unsent_, is_urgent ? Urgency::kUrgent : Urgency::kDeferrable);
     }
     unsent_.clear();
     send_time_ = kDistantFuture;

@@ -120,7 +120,8 @@ typedef int32_t localemix_event_type;
 enum {
   /* `state` and `reason` are set. */
   LOCALEMIX_EVENT_STATE_CHANGED = 0,
-  /* `player_id` is audible at `level_db`, after `delay_ms`. Repeats about every 100 ms. */
+  /* `player_id` is audible at `level_db`, after `delay_ms`. Repeats about every 100 ms;
+   * above 32 voices, the distant ones take turns at 200 events a second. */
   LOCALEMIX_EVENT_SPEAKER_LEVEL = 1,
   /* `player_id` is no longer audible. */
   LOCALEMIX_EVENT_SPEAKER_STOPPED = 2,

@@ -65,6 +65,7 @@ TEST_F(CommandTest, RealProcessesSurviveTheLossOfACityAndTheRecordReplays) {
             0)
       << ReadOutput();
   ExpectFailoverReport();
+  EXPECT_GT(nlohmann::json::parse(ReadFile(GetPath("report")).value()).at("verified_mix_count"), 0);
   const std::string samples = ReadFile(GetPath("wav")).value();
   EXPECT_LT(std::count(samples.begin(), samples.end(), 0), samples.size() * 0.9);
   EXPECT_EQ(RunCommand({"--simulate", "--trace", GetPath("record"), "--report", GetPath("report")}),

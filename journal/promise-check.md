@@ -58,3 +58,49 @@ A stall is not an injected fault, so a true `incomplete` notice after one still 
 | Uplink loss excuses a frame only if every copy was dropped | As strict |
 | The 5 s for a report start at 100 frames | As strict |
 | A fitted lag for the 16 loudest voices; the holder of a second earlier | As strict. The second affects only a metric |
+
+The two rows on the 2 s of `incomplete` have since been tightened: only a fault that stops or cuts off the
+listener's own lease holder interrupts that time.
+
+## Second check
+
+A model that wrote none of the code repeated the check after mixers got background jobs and etcd its new
+recovery. The real runs had used one thread per mixer, which runs every job inline, so the last two rows use four.
+
+| Commit | Threads per real mixer | Required frames | Violations | Longest gap | Longest `incomplete` for all speakers | Local cluster |
+|---|---|---|---|---|---|---|
+| 365c1c4 | 1 | 681,651 | 0 | 965 ms | 729 ms | 36 of 36 pass |
+| 365c1c4 | 4 | 667,087 | 0 | 962 ms | 677 ms | 36 of 36 pass |
+| 2bcb157 | 4 | 825,203 | 0 | 960 ms | 751 ms | 36 of 36 pass |
+
+Each row has three real and three simulated runs, with seeds of its own. No run was repeated or discarded,
+`tools/checker` found no violation either, and every planted fault was caught.
+
+A peer message waits longer in a larger cluster, so simulated random faults also ran with 120 mixers and
+60 players, judged by `tools/checker` alone. All 100 seeds passed at 365c1c4, and all 70 at 2bcb157. That is
+too few to show the rare failures in `fault-schedules.md`. Its open seed 101462 reproduced at 365c1c4, with
+a gap of 2.13 s.
+
+The omissions of the first check remain. Crowds, several hosts and the full player count are not checked either.
+
+### Review of the changes since cb5b228
+
+Reading the thread pool, the job queue, the senders and the lease manager revealed no race, hang, use after
+free, nonce reuse or mix after a release. Reading the etcd recovery revealed no lost change or reused epoch
+while a majority of the disks survives. Neither is a proof.
+
+| Change | Verdict |
+|---|---|
+| Login announcements became deferrable, but the eviction delay stayed at 600 ms | Calculated, not reproduced: with 125 members, it covered one lost announcement only up to a one-way delay of 124 ms, instead of 186 ms. Partly fixed: one batch a second is now urgent. `world` with 200,000 players needs about 1.1 to 1.6 for each mixer, so some still wait. After such a loss, only the new client's probes prevent a duplicate emitter |
+| `MixSampler` restarts an excerpt at `starts_spurt` | Looser: a mixer that always set the flag would escape the Opus sample check. A process test now requires verified mixes |
+| `AudibilityTest` rotates through 200 speakers instead of 600 | Looser. Levels now rotate at 200 speakers a second, which contradicted the SDK's header. The header is corrected |
+| `RouterTest` allows a teleport 10 ms more | Looser, by the documented deferral. That is up to 94 ms with 125 members |
+| `OverloadTest` runs at a utilization of 0.94 instead of 0.9, and refusals end after 1.9 s instead of 1.5 s | Looser. A new test requires that 0.9 is no overload |
+| `ReportsNothingWhenADrainedMixerExits` was deleted with the link-level loss detector | No direct replacement was found |
+| Three placement tests fill a site to 120% instead of 95% | As strict, for the new documented limit |
+| The load test sets `min_recovery_disks` to 1 | `lost_change` is as strict, but these runs do not show the default's availability after most disks are lost |
+| The test of a restore after a rollback first kills a mixer | As strict. A new test covers the automatic repair, which the kill prevents |
+| The downlink fuzzer tolerates a rejected signed state | Justified: an edited downlink can carry a later state. The other fuzzers still require acceptance |
+| `ThreadedMixerTest` has in-process listeners; the withheld-mix test stalls the sink | As strict for the mixer |
+| `PauseTest` pauses after each instruction | Stricter |
+| The demo has 30 players and three control sites | Less load, with the same checks |

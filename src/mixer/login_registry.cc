@@ -11,6 +11,8 @@ constexpr Duration kBatchInterval = 2s;
 constexpr Duration kRotationInterval = 60s;
 // In a larger cluster, deferral takes the time that kEvictionDelay has for a retransmission.
 constexpr size_t kMaxDeferringMemberCount = 30;
+// With this many joins in progress on each mixer, urgent announcements would flood the links.
+constexpr uint32_t kMassJoinCount = 4;
 
 }  // namespace
 
@@ -69,7 +71,7 @@ TimePoint LoginRegistry::Poll() {
   }
   if (context_.now >= send_time_) {
     const bool is_urgent = context_.GetMap().GetMembers().size() > kMaxDeferringMemberCount &&
-                           urgency_limiter_.AdmitEvent(context_.now);
+                           context_.joining_count > 0 && context_.joining_count < kMassJoinCount;
     for (const Member& member : context_.GetMap().GetMembers()) {
       if (member.role == MemberRole::kMixer)
         SendAnnouncements(member.id, unsent_, is_urgent ? Urgency::kUrgent : Urgency::kDeferrable);

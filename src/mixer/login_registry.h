@@ -52,7 +52,6 @@ class LoginRegistry {
   TimePoint rotation_time_ = kDistantPast;
   std::vector<Announcement> unsent_;
   std::vector<Announcement> unsent_to_site_;
-  RateLimiter urgency_limiter_{1s, 4};  // Only a mass join exceeds it.
   TimePoint send_time_ = kDistantFuture;
 };
 

@@ -57,7 +57,7 @@ class SubscriptionExchange : public InterestOutput {
   std::vector<NodeId> pending_peers_;             // Those whose outbox is not empty.
   Subscriptions differences_;                     // Reused storage.
   // In a mass join or failover, the messages beyond this rate become deferrable.
-  RateLimiter urgency_limiter_{4ms, 256};
+  RateLimiter urgency_limiter_{10ms, 256};
 };
 
 }  // namespace localemix

@@ -23,6 +23,17 @@ has about 60 tiles, so every mixer is present in nearly all of them, and "to the
 Delaying every acknowledgement would have needed no wire field, but would have slowed each handover and
 each retransmission in small clusters too.
 
+## Still marginal
+
+A review then found that a lost, deferred login announcement can outlast the eviction delay. Making some of them
+urgent again, together with unrelated changes to failover, left the mass join at the edge of what one host carries.
+
+| Urgent login batches | Urgent subscriptions a second | Host | Valid runs |
+|---|---|---|---|
+| 1 a second | 250 | A | 3 of 4 |
+| 2 a second | 100 | B | 0 of 3 |
+| While under 4 joins are in progress (kept) | 100 | B | 1 of 2 |
+
 ## Left
 
 Heartbeats are 60,000 packets a second in that cluster, and a third of them are sent again by a relay. A

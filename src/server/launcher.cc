@@ -18,7 +18,13 @@ namespace {
 
 constexpr Duration kReadinessInterval = 25ms;
 constexpr Duration kReadinessTimeout = 2s;
+// The processes of a killed supervisor hold their ports until the kernel has ended every thread.
+constexpr Duration kPortReleaseTimeout = 1s;
 constexpr size_t kQuotedLogLines = 5;
+
+bool ArePortsFree(const ProcessLayout& process) {
+  return CanBind(process.listen, SOCK_DGRAM) && CanBind(process.http_listen, SOCK_STREAM);
+}
 
 }  // namespace
 
@@ -50,11 +56,13 @@ Launcher::Launcher(ClusterLayout layout, std::filesystem::path program)
     : layout_(std::move(layout)), program_(std::move(program)) {}
 
 Result<> Launcher::StartAll() {
+  const TimePoint deadline = ReadClock() + kPortReleaseTimeout;
   for (const ProcessLayout& process : layout_.processes) {
     if (!CanBind({.ip = process.listen.ip}, SOCK_DGRAM) ||
         !std::filesystem::exists(layout_.GetConfigFile(process))) {
       continue;
     }
+    WaitUntil([&] { return ArePortsFree(process); }, deadline - ReadClock());
     if (auto result = StartProcess(process.node_id); !result) return result;
   }
   if (children_.empty()) {

@@ -27,5 +27,4 @@ code with no function above 2%, 24% in libopus and 11% in libsodium. Packets bet
 | Round instead of square subscriptions | 7-17% fewer frames, several times the subscription traffic, no CPU gain. Reverted |
 | io_uring, GSO | No faster; GSO needs one destination |
 
-Not tried: receiving, decrypting and forwarding on the workers, each with its own socket. That is the next
-step. Until then a machine runs several mixers, and the default capacity is at most 700.
+That work has since moved to the workers: see [mixer-threading.md](mixer-threading.md).

@@ -17,8 +17,12 @@ class JobBatcher {
  public:
   using Processor = std::function<void(std::span<Item> items, size_t worker_index)>;
 
-  JobBatcher(WorkerPool& workers, size_t worker_index, Processor process)
-      : workers_(workers), worker_index_(worker_index), process_(std::move(process)) {}
+  JobBatcher(WorkerPool& workers, size_t worker_index, Processor process,
+             JobPriority priority = JobPriority::kHigh)
+      : workers_(workers),
+        worker_index_(worker_index),
+        process_(std::move(process)),
+        priority_(priority) {}
   JobBatcher(const JobBatcher&) = delete;
   JobBatcher& operator=(const JobBatcher&) = delete;
   ~JobBatcher() { workers_.WaitForAllJobs(); }
@@ -35,7 +39,7 @@ class JobBatcher {
   JobId PostItems() {
     Batch* batch = std::exchange(open_batch_, nullptr);
     if (batch == nullptr) return {};
-    return batch->id = workers_.PostJob(*batch, worker_index_);
+    return batch->id = workers_.PostJob(*batch, priority_, worker_index_);
   }
   void ProcessItems() {
     if (Batch* batch = std::exchange(open_batch_, nullptr)) batch->Run(worker_index_);
@@ -64,6 +68,7 @@ class JobBatcher {
   WorkerPool& workers_;
   size_t worker_index_;
   Processor process_;
+  JobPriority priority_;
   std::deque<Batch> batches_;
   Batch* open_batch_ = nullptr;
 };

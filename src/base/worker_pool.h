@@ -16,6 +16,9 @@ class Job {
 // The default value names a job that has finished.
 enum class JobId : uint64_t {};
 
+// A mix waits for the jobs that decode or forward its frames, so those have the high priority.
+enum class JobPriority : uint8_t { kHigh, kLow };
+
 // The parallelism of a state machine: fork-join sections of tasks, which may read all of its state,
 // and background jobs, which own their data. This base class runs both at once on the calling
 // thread. A `worker_index` parameter is always that of the caller.
@@ -35,8 +38,8 @@ class WorkerPool {
     DispatchTasks(task_count, Task(std::cref(task)), tasks_per_worker);
   }
 
-  // Jobs start in order, after any tasks. `job` stays alive until it has finished.
-  virtual JobId PostJob(Job& job, size_t worker_index) {
+  // Jobs of one priority start in order, after any tasks. `job` stays alive until it has finished.
+  virtual JobId PostJob(Job& job, JobPriority /*priority*/, size_t worker_index) {
     job.Run(worker_index);
     return {};
   }

@@ -44,9 +44,12 @@ TimePoint DownlinkSender::GetKeepaliveTime(TimePoint last_send_time) {
 }
 
 DownlinkSender::WorkerQueue::WorkerQueue(const MixerContext& context, size_t worker_index)
-    : batcher(context.workers, worker_index, [&context](auto packets, size_t sender_index) {
-        SendPackets(packets, *context.sinks[sender_index]);
-      }) {}
+    : batcher(
+          context.workers, worker_index,
+          [&context](auto packets, size_t sender_index) {
+            SendPackets(packets, *context.sinks[sender_index]);
+          },
+          JobPriority::kLow) {}
 
 DownlinkSender::DownlinkSender(const MixerContext& context) : context_(context) {
   for (size_t index = 0; index < context.sinks.size(); ++index)

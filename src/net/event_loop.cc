@@ -9,10 +9,15 @@
 #include "net/clock.h"
 
 namespace localemix {
+namespace {
+
+constexpr size_t kHeapReserveSize = 16 << 20;  // The decoders of about 300 speakers, and one scene.
+
+}  // namespace
 
 EventLoop::EventLoop(std::span<UdpSocket> sockets, DatagramSink& sink, size_t worker_count)
     : sink_(sink),
-      workers_(worker_count),
+      workers_(worker_count, kHeapReserveSize),
       reader_(sockets, workers_),
       task_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
   LOCALEMIX_CHECK(task_event_.IsValid());

@@ -23,7 +23,6 @@ constexpr Duration kPollInterval = 50us;
 constexpr size_t kJobsPerWorker = 4;
 // Each thread wakes this many others before it works itself, and they wake the rest.
 constexpr int kFanOut = 2;
-constexpr size_t kHeapReserveSize = 16 << 20;  // The decoders of about 300 speakers, and one scene.
 
 template <typename Condition>
 bool SpinUntil(const Condition& condition, Duration timeout) {
@@ -47,10 +46,11 @@ size_t GetCoreCount() {
   return CPU_COUNT(&cores);
 }
 
-ThreadPool::ThreadPool(size_t worker_count) : workers_(worker_count), awake_count_(worker_count) {
+ThreadPool::ThreadPool(size_t worker_count, size_t heap_reserve_size)
+    : workers_(worker_count), awake_count_(worker_count) {
   LOCALEMIX_CHECK(worker_count > 0);
   for (size_t index = 1; index < worker_count; ++index) {
-    threads_.emplace_back([this, index] { RunWorker(index); });
+    threads_.emplace_back([=, this] { RunWorker(index, heap_reserve_size); });
   }
 }
 
@@ -59,10 +59,9 @@ ThreadPool::~ThreadPool() {
   for (Worker& worker : workers_) sem_post(&worker.semaphore);
 }
 
-JobId ThreadPool::PostJob(Job& job, size_t worker_index) {
-  if (threads_.empty()) return WorkerPool::PostJob(job, worker_index);
-  const std::optional<JobId> id = jobs_->PushJob(job);
-  if (!id) return WorkerPool::PostJob(job, worker_index);
+JobId ThreadPool::PostJob(Job& job, JobPriority priority, size_t worker_index) {
+  const std::optional<JobId> id = threads_.empty() ? std::nullopt : jobs_->PushJob(job, priority);
+  if (!id) return WorkerPool::PostJob(job, priority, worker_index);
   WakeWorkersForBacklog(worker_index);
   return *id;
 }
@@ -75,7 +74,7 @@ void ThreadPool::WaitForJob(JobId id, size_t worker_index) {
 }
 
 void ThreadPool::WaitForAllJobs() {
-  while (const std::optional<JobId> id = jobs_->FindOldestJob()) WaitForJob(*id, 0);
+  while (const std::optional<JobId> id = jobs_->FindUnfinishedJob()) WaitForJob(*id, 0);
 }
 
 void ThreadPool::RunJobsUntil(TimePoint deadline) {
@@ -104,9 +103,9 @@ void ThreadPool::DispatchTasks(size_t task_count, const Task& task, size_t tasks
   PollUntil([&] { return unfinished_count_ == 0; });
 }
 
-void ThreadPool::RunWorker(size_t worker_index) {
+void ThreadPool::RunWorker(size_t worker_index, size_t heap_reserve_size) {
   pthread_setname_np(pthread_self(), "worker");
-  const HeapReserve reserve(kHeapReserveSize);
+  const HeapReserve reserve(heap_reserve_size);
   Worker& worker = workers_[worker_index];
   while (!is_stopping_) {
     const TimePoint start = ReadClock();

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "net/job_queue.h"
+#include "net/priority_job_queue.h"
 
 namespace localemix {
 
@@ -19,12 +19,13 @@ size_t GetCoreCount();
 // so nobody waits for a worker that is slow to wake. Only as many wake as the backlog justifies.
 class ThreadPool final : public WorkerPool {
  public:
-  // Starts `worker_count - 1` threads; the caller of RunTasks is worker 0.
-  explicit ThreadPool(size_t worker_count);
+  // Starts `worker_count - 1` threads, each with a HeapReserve of `heap_reserve_size` bytes. The
+  // caller of RunTasks is worker 0.
+  explicit ThreadPool(size_t worker_count, size_t heap_reserve_size = 0);
   ~ThreadPool() override;
 
   size_t GetWorkerCount() const override { return workers_.size(); }
-  JobId PostJob(Job& job, size_t worker_index) override;
+  JobId PostJob(Job& job, JobPriority priority, size_t worker_index) override;
   bool HasFinished(JobId id) const override { return jobs_->HasFinished(id); }
   void WaitForJob(JobId id, size_t worker_index) override;
   void WaitForAllJobs() override;
@@ -48,7 +49,7 @@ class ThreadPool final : public WorkerPool {
   };
 
   void DispatchTasks(size_t task_count, const Task& task, size_t tasks_per_worker) override;
-  void RunWorker(size_t worker_index);
+  void RunWorker(size_t worker_index, size_t heap_reserve_size);
   // Returns false if no task is unclaimed.
   bool RunNextTask(size_t worker_index);
   bool HasWork() const;
@@ -61,7 +62,7 @@ class ThreadPool final : public WorkerPool {
   std::atomic<size_t> tasks_per_worker_ = 1;
   std::atomic<size_t> polling_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
-  std::unique_ptr<JobQueue> jobs_ = std::make_unique<JobQueue>();
+  std::unique_ptr<PriorityJobQueue> jobs_ = std::make_unique<PriorityJobQueue>();
   std::vector<Worker> workers_;
   alignas(64) std::atomic<int64_t> unclaimed_count_ = 0;
   std::atomic<size_t> unfinished_count_ = 0;

@@ -57,7 +57,7 @@ TEST(ThreadPoolTest, RunsEachJobOnceEvenBeyondTheCapacityOfItsQueue) {
     for (int& run_count : run_counts) jobs.emplace_back([&run_count] { ++run_count; });
     std::vector<JobId> ids(jobs.size());
     pool.RunTasks(jobs.size(), [&](size_t index, size_t worker_index) {
-      ids[index] = pool.PostJob(jobs[index], worker_index);
+      ids[index] = pool.PostJob(jobs[index], JobPriority::kLow, worker_index);
     });
     for (const JobId id : ids) pool.WaitForJob(id, 0);
     EXPECT_THAT(run_counts, testing::Each(1));
@@ -72,7 +72,7 @@ TEST(ThreadPoolTest, BlockedJobHoldsUpNeitherTasksNorOtherJobs) {
     started.count_down();
     released.wait();
   });
-  const JobId blocked_id = pool.PostJob(blocked_job, 0);
+  const JobId blocked_id = pool.PostJob(blocked_job, JobPriority::kLow, 0);
   pool.RunJobsUntil(kDistantPast);
   started.wait();
 
@@ -80,11 +80,21 @@ TEST(ThreadPoolTest, BlockedJobHoldsUpNeitherTasksNorOtherJobs) {
   pool.RunTasks(10, [&](size_t, size_t) { ++run_count; });
   FunctionJob job([&] { ++run_count; });
   for (size_t count = 0; count < 2 * JobQueue::kCapacity; ++count)
-    pool.WaitForJob(pool.PostJob(job, 0), 0);
+    pool.WaitForJob(pool.PostJob(job, JobPriority::kLow, 0), 0);
   EXPECT_EQ(run_count, 10 + 2 * JobQueue::kCapacity);
   EXPECT_FALSE(pool.HasFinished(blocked_id));
   released.count_down();
   pool.WaitForJob(blocked_id, 0);
+}
+
+TEST(PriorityJobQueueTest, RunsHighPriorityJobsFirst) {
+  const auto queue = std::make_unique<PriorityJobQueue>();
+  FunctionJob job([] {});
+  const JobId low_id = queue->PushJob(job, JobPriority::kLow).value();
+  const JobId high_id = queue->PushJob(job, JobPriority::kHigh).value();
+  ASSERT_TRUE(queue->RunNextJob(0));
+  EXPECT_TRUE(queue->HasFinished(high_id));
+  EXPECT_EQ(queue->FindUnfinishedJob(), low_id);
 }
 
 TEST(JobBatcherTest, ReusesItemsOnlyAfterTheirJobAndFinishesAllWhenDestroyed) {

@@ -10,21 +10,6 @@
 
 namespace localemix {
 
-void ContentCheck::Pair::AppendFrame(const PlayedMix& mix, const MixedFrame& frame) {
-  const Duration time = frame.capture_time;
-  const Duration delay = RoundUpDelay(mix.play_time + thresholds::kLookAhead - time);
-  if (open_run.delay != delay || open_run.path != frame.entry.path ||
-      !open_run.frames.TryAppendFrame(time)) {
-    CloseRun();
-    open_run = {{time, time}, frame.entry.path, delay};
-  }
-  open_run.last_mix_time = mix.mix_time;
-}
-
-void ContentCheck::Pair::CloseRun() const {
-  if (open_run.delay != kUnboundedTime) history->played_runs.push_back(open_run);
-}
-
 ContentCheck::ContentCheck(const RunSetup& setup, const TracePlayer& listener, ShardResult& result)
     : setup_(setup), listener_(listener), result_(result), opus_sampler_(ToInteger(listener.id)) {}
 
@@ -53,6 +38,9 @@ void ContentCheck::VisitPermittedFrames(std::span<const MixedFrame> frames, Dura
 }
 
 void ContentCheck::AddMix(const PlayedMix& mix) {
+  constexpr size_t kMaxLoggedMixesPerPair = 64;
+  if (run_log_.GetMixCount() > kMaxLoggedMixesPerPair * pairs_.size()) FlushRuns();
+  run_log_.AddMix(mix);
   CheckSamples(mix);
   const ExactPoint position = LocatePlayer(listener_, mix.mix_time);
   const GainCheck gain_check(setup_.world, listener_, mix);
@@ -64,7 +52,7 @@ void ContentCheck::AddMix(const PlayedMix& mix) {
       gain_check.CheckFrame(*pair.speaker, offset, frame, result_.violations);
     }
     if (pair.order.CheckFrame(mix, frame, result_.violations) && frame.entry.part_index == 0) {
-      pair.AppendFrame(mix, frame);
+      run_log_.AppendFrame(frame, *pair.history, pair.open_run);
     }
   });
 }
@@ -80,13 +68,18 @@ void ContentCheck::FinishChecks(PlayerHistory& history) {
   const std::vector<StoredMix>& excerpt = opus_sampler_.GetExcerpt();
   if (!excerpt.empty()) CheckAgainstReferenceMix(*setup_.speech, excerpt, result_.violations);
   result_.verified_mix_count += excerpt.size();
+  FlushRuns();
   for (Pair& pair : pairs_) {
-    pair.CloseRun();
     std::ranges::sort(pair.history->dropped_captures);
     if (pair.speaker) history.pairs.push_back(std::move(*pair.history));
   }
   std::ranges::sort(history.pairs, {}, &PairHistory::speaker_id);
   history.teleport_conflicts = std::move(teleport_conflicts_);
+}
+
+void ContentCheck::FlushRuns() {
+  for (Pair& pair : pairs_) run_log_.CloseRun(pair.open_run);
+  run_log_.FlushRuns();
 }
 
 uint32_t ContentCheck::GetPairIndex(PlayerId speaker_id) {

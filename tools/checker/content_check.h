@@ -4,6 +4,7 @@
 
 #include "checker/mix_sampler.h"
 #include "checker/order_check.h"
+#include "checker/played_run_log.h"
 #include "checker/run_setup.h"
 #include "checker/trajectory.h"
 
@@ -27,11 +28,8 @@ class ContentCheck {
     const TracePlayer* speaker = nullptr;  // Null if the listener must never hear that ID.
     Motion motion;
     FrameOrderCheck order;
-    PlayedRun open_run{.delay = kUnboundedTime};
+    PlayedRunLog::Run open_run;
     std::unique_ptr<PairHistory> history = std::make_unique<PairHistory>();
-
-    void AppendFrame(const PlayedMix& mix, const MixedFrame& frame);
-    void CloseRun() const;
   };
 
   uint32_t GetPairIndex(PlayerId speaker_id);
@@ -42,12 +40,14 @@ class ContentCheck {
                             const Visitor& visitor);
   bool CheckFrameRange(const Pair& pair, const MixedFrame& frame, Duration mix_time);
   void CheckSamples(const PlayedMix& mix);
+  void FlushRuns();
 
   const RunSetup& setup_;
   const TracePlayer& listener_;
   ShardResult& result_;
   absl::flat_hash_map<PlayerId, uint32_t> pair_indices_;
   std::vector<Pair> pairs_;
+  PlayedRunLog run_log_;
   std::vector<TeleportConflict> teleport_conflicts_;
   MixSampler opus_sampler_;
 };

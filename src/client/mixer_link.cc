@@ -11,6 +11,9 @@ constexpr Duration kIdleInterval = 250ms;  // Between the packets of a standby o
 // A new or jittery link needs more packets than that, for a clock offset that can date notices.
 constexpr uint64_t kMinClockSampleCount = 6;
 constexpr Duration kMaxIdleJitter = 12ms;
+// Beyond this round trip, a pose could become stale at the mixer before the next keepalive arrives.
+constexpr Duration kDistantRoundTrip = 270ms;
+constexpr Duration kDistantPoseInterval = 25ms;  // Longer than a frame, which carries a pose too.
 constexpr Duration kHelloInterval = 100ms;
 constexpr Duration kMaxReplyDelay = 50ms;  // A mixer answers any uplink packet within this time.
 constexpr Duration kResponseTimeout = 100ms;
@@ -87,7 +90,8 @@ void MixerLink::QueueMessage(const ClientMessage& message) {
 TimePoint MixerLink::GetSendTime() const {
   if (has_urgent_change_) return kDistantPast;
   if (!IsAttached()) return send_time_ + kHelloInterval;
-  TimePoint time = send_time_ + kKeepaliveInterval;
+  const bool is_distant = role_ == AttachmentRole::kListener && GetRoundTrip() > kDistantRoundTrip;
+  TimePoint time = send_time_ + (is_distant ? kDistantPoseInterval : kKeepaliveInterval);
   const bool is_steady = next_packet_number_ >= kMinClockSampleCount &&
                          clock_.GetLatestRoundTrip() < clock_.GetRoundTrip() + kMaxIdleJitter;
   if (role_ != AttachmentRole::kListener && is_steady) {

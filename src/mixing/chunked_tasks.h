@@ -7,6 +7,9 @@
 
 namespace localemix {
 
+inline constexpr size_t kMaxListenersPerTask = 16;
+inline constexpr size_t kListenersPerWorker = 16;
+
 // Calls `function(chunk, worker_index)` on `workers` for each run of `chunk_size` of `items`.
 // It takes `items_per_worker` items to justify the wake-up of a worker.
 template <typename Item, typename Function>

@@ -32,6 +32,17 @@ inline float GetNoticeMargin(TimePoint capture_time, float speed, TimePoint now)
   return std::clamp(speed * seconds, 0.0F, kMaxNoticeMargin);
 }
 
+// A frame is owed only if its speaker was already in range at this time.
+inline TimePoint GetEarliestRangeTime(TimePoint capture_time) {
+  return capture_time - kMaxPositionAge / 2;
+}
+
+// How far `pose` is from its extrapolation to GetEarliestRangeTime.
+inline float BoundEarlierTravel(const VerifiedPose& pose, TimePoint capture_time) {
+  return GetLength(pose.pose.velocity) *
+         ToSeconds(std::chrono::abs(pose.time - GetEarliestRangeTime(capture_time)));
+}
+
 inline float GetDistance(const VerifiedPose& a, const VerifiedPose& b) {
   return GetLength(a.pose.position - b.pose.position);
 }

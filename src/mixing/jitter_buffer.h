@@ -4,6 +4,7 @@
 #include <boost/circular_buffer.hpp>
 #include <memory>
 
+#include "base/prefetch.h"
 #include "mixing/timeline.h"
 #include "mixing/transit_estimator.h"
 
@@ -48,6 +49,10 @@ class JitterBuffer {
 
   // `frame.payload` holds at most kMaxVoicePayloadSize bytes.
   InsertResult InsertFrame(TimePoint arrival, const VoiceFrame& frame);
+  // Speeds up a following InsertFrame.
+  void PrefetchNewestFrames() const {
+    if (!frames_.empty()) PrefetchBytes(&frames_.back(), 2 * sizeof(BufferedFrame));
+  }
   // Returns what InsertFrame would store.
   BufferedFrame CopyFrame(TimePoint arrival, const VoiceFrame& frame) const;
   // The slot, at least `earliest_slot`, in which to release the next frame, or kDistantFutureSlot.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
 #include "base/serialization.h"
 
 namespace localemix {
@@ -79,6 +80,8 @@ void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> col
 
   const Job job{scene, columns, context_.now, listener};
   if (columns.size() > kMaxUncrowdedVoices) {
+    if (listener.crowd_ages)
+      PrefetchBytes(listener.crowd_ages->data(), std::span(*listener.crowd_ages).size_bytes());
     job.SampleCrowd(near_columns, mix);
     mix.newest_age = CollectAges(job);
     EmitCrowdUpdates(job, mix.starts_spurt || !listener.crowd_ages);

@@ -4,9 +4,11 @@
 #include <deque>
 
 #include "base/prefetch.h"
+#include "mixing/backlog_queue.h"
 #include "mixing/batch_mixer.h"
 #include "mixing/chunked_tasks.h"
 #include "mixing/decode_queue.h"
+#include "mixing/frame_inbox.h"
 #include "mixing/handover.h"
 #include "mixing/listener_scheduler.h"
 #include "mixing/loss_notices.h"
@@ -22,18 +24,11 @@ constexpr Duration kMaxLag = 400ms;
 // A mixer that is behind must keep reading grants, or its leases expire while it catches up.
 constexpr Slot kMaxSlotsPerPoll = kSlotsPerFrame / 2;
 constexpr Slot kMaxCrowdSlotsPerPoll = 2;
-// The pairs of a speaker and a resuming listener that one worker takes on in one Poll.
-constexpr size_t kBacklogPairsPerWorker = 2000;
-// Under overload, a queue that is longer than this many Polls gets only one frame of each backlog.
-constexpr size_t kMaxBacklogPolls = 8;
-constexpr Duration kMaxDroppedPause = 550ms;  // The jitter buffers still hold all of its frames.
-constexpr size_t kMaxListenersPerTask = 16;
 constexpr size_t kMinListenersPerTask = 4;
 // In a crowd, each task reads every speaker's samples, which costs as much as mixing 4 listeners.
 constexpr size_t kMinCrowdSpeakers = 512;
 constexpr size_t kMinListenersPerCrowdTask = 12;
 constexpr size_t kMinTasksPerWorker = 2;
-constexpr size_t kListenersPerWorker = 16;
 
 bool IsValidFrame(TimePoint arrival, const VoiceFrame& frame) {
   return frame.payload.size() <= kMaxVoicePayloadSize && IsFinitePose(frame.pose) &&
@@ -74,22 +69,17 @@ class MixEngine::Impl {
   }
 
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
-    using InsertResult = JitterBuffer::InsertResult;
     if (!IsValidFrame(arrival, frame)) {
       ++counters_.invalid_frames;
       return;
     }
-    if (frame.IsTeleportMarker()) return context_.speakers.ApplyTeleportMarker(frame);
-    const auto [speaker, result] = context_.speakers.InsertFrame(arrival, frame, context_.slot + 1);
-    if (result == InsertResult::kAccepted) return decode_queue_.DecodeEarly(*speaker);
-    ++(result == InsertResult::kDuplicate ? counters_.duplicate_frames : counters_.late_frames);
-    if (result == InsertResult::kLateAfterSpurt) {
-      BroadcastLoss(context_, scheduler_, *speaker, speaker->buffer.CopyFrame(arrival, frame), 1);
-    }
+    inbox_.AddFrame(arrival, frame);
+    if (inbox_.IsFull()) BufferFrames();
   }
 
   void InsertSpurtRecord(TimePoint arrival, const VoiceFrame& record) {
     if (!IsValidFrame(arrival, record)) return;
+    BufferFrames();
     if (const PastSpurt* spurt = context_.speakers.ApplySpurtRecord(arrival, record))
       BroadcastLoss(context_, scheduler_, *spurt->speaker, spurt->last_frame, spurt->lost_count);
   }
@@ -145,7 +135,7 @@ class MixEngine::Impl {
     if (listener.state != State::kStopped)
       listener.paused_slot = listener.GetPassedSlot(context_.slot);
     scheduler_.SetState(listener, State::kStopped);
-    std::erase_if(resumptions_, [&](const auto& entry) { return entry.listener == &listener; });
+    backlogs_.RemoveListener(listener);
   }
 
   void ResumeMixing(TimePoint now, ListenerIndex index, Duration max_backlog) {
@@ -155,6 +145,7 @@ class MixEngine::Impl {
 
   ResumePoint StopMixing(TimePoint now, ListenerIndex index) {
     MixListener& listener = GetListener(index);
+    BufferFrames();
     ResumePoint point = MakeResumePoint(context_, listener, now);
     Deactivate(listener);
     return point;
@@ -171,11 +162,13 @@ class MixEngine::Impl {
   }
 
   TimePoint Poll(TimePoint now) {
+    BufferFrames();
     context_.now = now;
+    ladder_.SetSpeakerCount(now, context_.speakers.GetActiveSpeakers().size());
     ladder_.SetLag(now, now - std::min(now, GetSlotTime(FindNextSlot())));
     context_.limits = ladder_.GetLimits();
     decode_queue_.DecodeFrames();
-    if (!resumptions_.empty()) MixBacklogs();
+    if (!backlogs_.IsEmpty()) backlogs_.MixBacklogs();
     if (FindNextSlot() < FloorToSlot(now - kMaxLag)) SkipSlots(FloorToSlot(now - kFrameDuration));
     const Slot last_slot =
         std::min(FloorToSlot(now),
@@ -183,7 +176,7 @@ class MixEngine::Impl {
     for (Slot slot = FindNextSlot(); slot <= last_slot; slot = FindNextSlot()) MixSlot(slot);
     context_.slot = last_slot;
     context_.speakers.ExpireSpeakers(now, workers_);
-    if (!resumptions_.empty()) return now;
+    if (!backlogs_.IsEmpty()) return now;
     return std::clamp(GetSlotTime(FindNextSlot()), now, kDistantFuture);
   }
 
@@ -195,21 +188,29 @@ class MixEngine::Impl {
   }
 
  private:
-  // A listener who waits for its backlog to be mixed.
-  struct Resumption {
-    MixListener* listener = nullptr;
-    Duration max_backlog{};
-    Backlog backlog;
-    MixWindow first_window;
-  };
-
   MixListener& GetListener(ListenerIndex index) const {
     LOCALEMIX_CHECK(index < listeners_.size() && listeners_[index]);
     return *listeners_[index];
   }
 
+  void BufferFrames() {
+    for (const FrameInbox::Entry& entry : inbox_.TakeFrames(context_.speakers))
+      BufferFrame(entry.arrival, entry.frame);
+  }
+
+  void BufferFrame(TimePoint arrival, const VoiceFrame& frame) {
+    using InsertResult = JitterBuffer::InsertResult;
+    if (frame.IsTeleportMarker()) return context_.speakers.ApplyTeleportMarker(frame);
+    const auto [speaker, result] = context_.speakers.InsertFrame(arrival, frame, context_.slot + 1);
+    if (result == InsertResult::kAccepted) return decode_queue_.DecodeEarly(*speaker);
+    ++(result == InsertResult::kDuplicate ? counters_.duplicate_frames : counters_.late_frames);
+    if (result == InsertResult::kLateAfterSpurt) {
+      BroadcastLoss(context_, scheduler_, *speaker, speaker->buffer.CopyFrame(arrival, frame), 1);
+    }
+  }
+
   void Activate(TimePoint now, MixListener& listener, Duration max_backlog) {
-    if (max_backlog > Duration{}) return resumptions_.push_back({&listener, max_backlog});
+    if (max_backlog > Duration{}) return backlogs_.AddListener(listener, max_backlog);
     listener.listening_since = now;
     scheduler_.SetState(listener, State::kSilent);
   }
@@ -272,72 +273,6 @@ class MixEngine::Impl {
     scheduler_.FinishSlot();
   }
 
-  void MixBacklogs() {
-    const size_t speaker_count = context_.speakers.GetActiveSpeakers().size();
-    const size_t max_count =
-        batch_mixers_.size() * (1 + kBacklogPairsPerWorker / (speaker_count + 1));
-    const bool is_congested =
-        resumptions_.size() > kMaxBacklogPolls * max_count && context_.limits.range_share < 1;
-    if (is_congested) DropShortBacklogs();
-    const std::span batch = std::span(resumptions_).first(std::min(resumptions_.size(), max_count));
-    PrepareBacklogs(batch, is_congested ? context_.slot - kSlotsPerFrame + 1 : kDistantPastSlot);
-    workers_.RunTasks(batch.size(), [&](size_t index, size_t worker_index) {
-      if (batch[index].backlog.IsEmpty()) return;
-      MixListener* listener = batch[index].listener;
-      listener->window = batch[index].first_window;
-      while (listener->window.slot <= context_.slot) {
-        batch_mixers_[worker_index].MixListeners({&listener, 1});
-        listener->window = scheduler_.GetNextWindow(*listener);
-      }
-      context_.output.FinishBatch(worker_index);
-    });
-    for (const Resumption& entry : batch) {
-      if (!entry.backlog.IsEmpty()) scheduler_.AddLoad(entry.first_window, -1);
-      scheduler_.SetState(*entry.listener,
-                          entry.backlog.IsEmpty() ? State::kSilent : State::kScheduled);
-    }
-    resumptions_.erase(resumptions_.begin(), resumptions_.begin() + std::ssize(batch));
-  }
-
-  // Resumes the briefly paused listeners without their backlogs. After a stall, all leases lapse at
-  // once, and mixing a crowd's backlogs one listener at a time would take seconds.
-  void DropShortBacklogs() {
-    const Slot min_slot = CeilToSlot(context_.now - kMaxDroppedPause);
-    const auto dropped = std::stable_partition(
-        resumptions_.begin(), resumptions_.end(),
-        [&](const Resumption& entry) { return entry.listener->paused_slot < min_slot; });
-    const SkippedFrames skipped(context_, min_slot);
-    RunInChunks(workers_, std::span(dropped, resumptions_.end()), kMaxListenersPerTask,
-                kListenersPerWorker, [&](auto batch, size_t) {
-                  for (const Resumption& entry : batch) skipped.ReportFrames(*entry.listener);
-                });
-    for (const Resumption& entry : std::span(dropped, resumptions_.end())) {
-      scheduler_.SetState(*entry.listener, State::kSilent);
-    }
-    resumptions_.erase(dropped, resumptions_.end());
-  }
-
-  // Collects and decodes the backlogs, from `min_slot` at the earliest.
-  void PrepareBacklogs(std::span<Resumption> batch, Slot min_slot) {
-    workers_.RunTasks(batch.size(), [&](size_t index, size_t) {
-      Resumption& entry = batch[index];
-      // If this mixer has held the lease before, the new timeline must not overlap the old one.
-      const Slot first_slot = std::max({min_slot, CeilToSlot(context_.now - entry.max_backlog),
-                                        entry.listener->timeline_end - kSlotsPerFrame + 1});
-      entry.backlog = CollectBacklog(context_, *entry.listener, first_slot);
-    });
-    for (Resumption& entry : batch) {
-      const Backlog& backlog = entry.backlog;
-      if (backlog.IsEmpty()) continue;
-      for (const auto& [speaker, count] : backlog.undecoded_frames)
-        decode_queue_.RequestFrames(*speaker, count);
-      entry.first_window = scheduler_.ChooseFirstWindow(*entry.listener, *backlog.first_speaker,
-                                                        *backlog.first_frame);
-      scheduler_.AddLoad(entry.first_window, 1);
-    }
-    decode_queue_.DecodeFrames();
-  }
-
   // Releases the frames due by `last_slot` without mixing them, and tells the listeners nearby.
   void SkipSlots(Slot last_slot) {
     SpeakerTable& speakers = context_.speakers;
@@ -366,8 +301,9 @@ class MixEngine::Impl {
   DecodeQueue decode_queue_{context_.speakers, workers_};
   SharedSegments shared_segments_{context_, workers_};
   std::deque<BatchMixer> batch_mixers_;  // By worker.
+  FrameInbox inbox_;
   OverloadLadder ladder_;
-  std::vector<Resumption> resumptions_;
+  BacklogQueue backlogs_{context_, workers_, scheduler_, decode_queue_, batch_mixers_};
   Slot last_unheard_slot_ = kDistantPastSlot;  // The last in which a frame was not decoded.
   MixEngineCounters counters_;
 };

@@ -42,7 +42,7 @@ bool WasInRangeUntilDeadline(const MixContext& context, const Delivery& delivery
   const bool has_just_entered =
       earlier_pose.time <= deadline && earlier_pose.time >= frame.capture_time - kStaleAge &&
       !IsWithinDistance(frame.pose, earlier_pose, context.world.hearing_range);
-  return !has_just_entered && is_in_range_at(frame.capture_time - kMaxPositionAge / 2) &&
+  return !has_just_entered && is_in_range_at(GetEarliestRangeTime(frame.capture_time)) &&
          is_in_range_at(deadline);
 }
 

@@ -34,13 +34,20 @@ constexpr Duration kMaxRefusingRetryDelay = 800ms;  // Refusals end within 2 s o
 
 // A cheer multiplies the work within 300 ms, and frames that lag by 100 ms cost more to mix.
 constexpr Duration kMaxHarmlessLag = 10ms;
+constexpr Duration kMaxCheerLag = 40ms;  // The start of a cheer costs more than the rest of it.
 constexpr Duration kLagInterval = 30ms;
 constexpr double kStepsPerLagGrowth = 8;  // Each step removes about an eighth of the work.
 // At the last level, the share of dropped mixes is proportional to the lag beyond the harmless one.
 constexpr float kDroppedSharePerSecond = 50;
 constexpr float kMaxDroppedShare = 0.75F;
 
-constexpr Duration kSaturationDelay = 4s;
+constexpr Duration kMaxCheerDuration = 4s;
+// In a surge, at least this many speakers gain as many again, plus a quarter, between two
+// measurements of the utilization.
+constexpr size_t kMinSurgeSpeakers = 32;
+// A cheer multiplies the work by about 2.5, and the short mixes of a crowd by 1.7.
+constexpr double kMaxUtilizationBeforeCheer = 0.33;
+constexpr double kShortenCheerMixesBelow = 0.5;
 
 // A mixer that jumps from half to full load is overloaded after 1.8 s.
 constexpr Duration kSmoothingTime = 1500ms;
@@ -51,14 +58,18 @@ constexpr double kRecoveredBelow = 0.65;
 }  // namespace
 
 void OverloadLadder::SetUtilization(TimePoint now, double utilization) {
+  utilization_ = utilization;
+  sampled_speaker_count_ = speaker_count_;
   const Duration weight = std::min(now - std::exchange(update_time_, now), kMaxSampleWeight);
   mean_utilization_ +=
       (utilization - mean_utilization_) * ToSeconds(weight) / ToSeconds(kSmoothingTime);
   is_overloaded_ = level_ >= kLastExactLevel &&
                    mean_utilization_ > (is_overloaded_ ? kRecoveredBelow : kOverloadedAbove);
 
-  const bool is_busy = utilization > kLevels[level_].ascend_above;
-  const bool is_idle = utilization < kDescendBelow;
+  const bool is_catching_up = level_ == kLastExactLevel && lag_growth_ < 0;
+  const bool is_busy = utilization > kLevels[level_].ascend_above && !is_catching_up;
+  const bool is_cheering = level_ == kLastExactLevel && IsCheering(now);
+  const bool is_idle = utilization < (is_cheering ? kShortenCheerMixesBelow : kDescendBelow);
   const bool is_saturated = level_ == kLastLevel && !is_idle;
   busy_since_ = is_busy ? std::min(busy_since_, now) : kDistantFuture;
   idle_since_ = is_idle ? std::min(idle_since_, now) : kDistantFuture;
@@ -83,11 +94,26 @@ void OverloadLadder::SetLag(TimePoint now, Duration lag) {
     const double sustained_growth = std::min(growth, std::exchange(lag_growth_, growth));
     if (sustained_growth > 0) {
       const auto step_count = static_cast<size_t>(std::ceil(sustained_growth * kStepsPerLagGrowth));
-      Ascend(now, std::max(level_ + step_count, kLastExactLevel));
+      const bool may_refuse = !IsCheering(now) || lag > kMaxCheerLag;
+      Ascend(now, std::max(level_ + (may_refuse ? step_count : 0), kLastExactLevel));
     }
   }
   reference_time_ = now;
   reference_lag_ = lag;
+}
+
+void OverloadLadder::SetSpeakerCount(TimePoint now, size_t speaker_count) {
+  speaker_count_ = speaker_count;
+  const bool is_surge = sampled_speaker_count_ >= kMinSurgeSpeakers &&
+                        speaker_count >= sampled_speaker_count_ * 5 / 4 + kMinSurgeSpeakers;
+  if (!is_surge || IsCheering(now)) return;
+  surge_time_ = now;
+  if (level_ < kLastExactLevel && utilization_ > kMaxUtilizationBeforeCheer)
+    Ascend(now, kLastExactLevel);
+}
+
+bool OverloadLadder::IsCheering(TimePoint now) const {
+  return now - surge_time_ < kMaxCheerDuration;
 }
 
 void OverloadLadder::Ascend(TimePoint now, size_t level) {
@@ -111,7 +137,7 @@ Duration OverloadLadder::GetDescendDelay(double utilization) const {
 }
 
 bool OverloadLadder::IsSaturated() const {
-  return update_time_ - saturated_since_ >= kSaturationDelay;
+  return update_time_ - saturated_since_ >= kMaxCheerDuration;
 }
 
 LoadLimits OverloadLadder::GetLimits() const {

@@ -19,6 +19,8 @@ class OverloadLadder {
   // `lag` is how long the oldest due slot has waited. While it keeps growing, steps follow each
   // other fast. After a single stall it shrinks, which changes nothing.
   void SetLag(TimePoint now, Duration lag);
+  // A surge of speakers announces a cheer, so a busy mixer lengthens its mixes before it lags.
+  void SetSpeakerCount(TimePoint now, size_t speaker_count);
   LoadLimits GetLimits() const;
   // This makes listeners move, so it follows a smoothed utilization.
   bool IsOverloaded() const { return is_overloaded_; }
@@ -26,11 +28,13 @@ class OverloadLadder {
   bool IsSaturated() const;
 
  private:
+  bool IsCheering(TimePoint now) const;
   void Ascend(TimePoint now, size_t level);
   void Descend(TimePoint now);
   Duration GetDescendDelay(double utilization) const;
 
   size_t level_ = 0;
+  double utilization_ = 0;
   double mean_utilization_ = 0;
   TimePoint update_time_ = kDistantPast;
   bool is_overloaded_ = false;
@@ -41,6 +45,10 @@ class OverloadLadder {
   size_t undone_level_ = 0;  // The level that the last descent left.
   TimePoint descend_time_ = kDistantPast;
   Duration retry_delay_{};  // Before `undone_level_` is left again.
+
+  size_t speaker_count_ = 0;
+  size_t sampled_speaker_count_ = 0;  // When `utilization_` was measured.
+  TimePoint surge_time_ = kDistantPast;
 
   Duration lag_{};
   Duration reference_lag_{};

@@ -10,10 +10,11 @@ namespace localemix {
 const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   const MixListener& center = *listeners[listeners.size() / 2];
   float radius = 0;
-  max_listener_speed_ = 0;
+  listener_speed_limit_ = listener_speed_ = 0;
   for (const MixListener* listener : listeners) {
     radius = std::max(radius, GetDistance(center.pose, listener->pose));
-    max_listener_speed_ = std::max(max_listener_speed_, listener->pose.max_speed);
+    listener_speed_limit_ = std::max(listener_speed_limit_, listener->pose.max_speed);
+    listener_speed_ = std::max(listener_speed_, GetLength(listener->pose.pose.velocity));
   }
   instance_ = center.pose.instance;
   resolver_.ClearSpeakers();
@@ -61,7 +62,8 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
     if (part_index == kSilentPart) continue;
     if (part_index) {
       AddSegment(frame, speaker_index,
-                 {.part_index = *part_index, .follows_gap = frame.spurt_index > 0}, 0,
+                 {.part_index = *part_index, .follows_gap = frame.spurt_index > 0},
+                 {.travel = BoundEarlierTravel(frame.pose, frame.capture_time)},
                  speakers.GetSource(frame, speaker_index, *part_index));
     } else {
       AddResolved(speaker_index, is_shared
@@ -74,21 +76,19 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
 void SceneBuilder::AddResolved(uint32_t speaker_index, const ResolvedSpeaker& segments) {
   for (const ResolvedSegment& segment : segments) {
     if (segment.frame.pose.instance == instance_)
-      AddSegment(segment.frame, speaker_index, segment.choice, segment.stale_margin,
-                 segment.source);
+      AddSegment(segment.frame, speaker_index, segment.choice, segment.margins, segment.source);
   }
 }
 
 void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
-                              SegmentChoice choice, float stale_margin, Source source) {
+                              SegmentChoice choice, PoseMargins margins, Source source) {
   const size_t column = scene_.segments.size();
   const CompactDelay age = ToCompactDelay(GetSlotTime(scene_.window.slot) - frame.capture_time);
   const bool is_regular = !frame.has_blocks && frame.missing_count == 0 && age < kUnreachable;
   RangeArrays& ranges = scene_.ranges;
   ranges.tags[column] = is_regular ? GetSpeakerTag(frame.speaker_id) : kIrregularTag;
-  ranges.stale_margins[column] = stale_margin;
-  ranges.notice_margins[column] = GetNoticeMargin(
-      frame.GetGapStart(), frame.pose.max_speed + max_listener_speed_, context_.now);
+  ranges.stale_margins[column] = margins.stale;
+  ranges.notice_margins[column] = BoundNoticeMargin(frame, margins.travel);
   const bool is_refusable =
       !frame.is_performer && frame.missing_count * kFrameDuration <= kMaxRefusedGap;
   scene_.refusal_margins[column] =
@@ -100,6 +100,16 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
   scene_.needs_fade_in |= scene_.window.is_first && choice.follows_gap;
   scene_.sources.emplace_back() = source;
   scene_.segments.emplace_back() = {&frame, speaker_index, age, choice.part_index, choice.blend};
+}
+
+// Every pair within the margin leaves the SIMD pass. The speed limits bound the margin of a gap,
+// and the far lower actual speeds that of the frame itself.
+float SceneBuilder::BoundNoticeMargin(const FrameRecord& frame, float speaker_travel) const {
+  const float margin = GetNoticeMargin(frame.GetGapStart(),
+                                       frame.pose.max_speed + listener_speed_limit_, context_.now);
+  if (frame.missing_count > 0) return margin;
+  const Duration age = std::max(context_.now - frame.capture_time, Duration{});
+  return std::min(margin, speaker_travel + listener_speed_ * ToSeconds(age));
 }
 
 void SceneBuilder::SetPositions(size_t column, const FrameRecord& frame, uint8_t part_index) {

@@ -61,7 +61,8 @@ class SceneBuilder {
   void AddSpeakers();
   void AddResolved(uint32_t speaker_index, const ResolvedSpeaker& segments);
   void AddSegment(const FrameRecord& frame, uint32_t speaker_index, SegmentChoice choice,
-                  float stale_margin, Source source);
+                  PoseMargins margins, Source source);
+  float BoundNoticeMargin(const FrameRecord& frame, float speaker_travel) const;
   void SetPositions(size_t column, const FrameRecord& frame, uint8_t part_index);
 
   const MixContext& context_;
@@ -69,7 +70,8 @@ class SceneBuilder {
   Scene scene_;
   std::vector<uint32_t> speaker_indices_;
   InstanceId instance_{};
-  float max_listener_speed_ = 0;
+  float listener_speed_limit_ = 0;  // These two are the highest of the batch.
+  float listener_speed_ = 0;
   SegmentResolver resolver_{context_};
 };
 

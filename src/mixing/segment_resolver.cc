@@ -24,13 +24,17 @@ const ResolvedSpeaker& SegmentResolver::ResolveSpeaker(const Speaker& speaker,
     if (record.samples == nullptr || pose.instance != frame.pose.instance) continue;
     float stale_margin = GetStaleMargin(pose, context_.now);
     if (stale_margin > 0 && pose.time < speaker.departure_time) stale_margin = kMaxCoordinate;
+    const float travel =
+        GetDistance(pose, frame.pose) + BoundEarlierTravel(frame.pose, frame.capture_time);
     // Fading a first mix is cheaper than fading each of its segments.
     SegmentChoice rendered = choice;
     rendered.follows_gap &= !window.is_first;
     const bool is_unchanged = choice.blend == Blend::kNone && !rendered.follows_gap &&
                               IsInsideFrame(choice.part_index, window);
     segments.push_back(
-        {record, choice, stale_margin,
+        {record,
+         choice,
+         {stale_margin, travel},
          is_unchanged ? context_.speakers.GetSource(record, speaker.active_index, choice.part_index)
                       : Source{RenderSamples(record.samples, rendered, window.length)}});
   }

@@ -9,10 +9,16 @@
 
 namespace localemix {
 
+// What a frame's pose leaves uncertain about its speaker's position, in metres.
+struct PoseMargins {
+  float stale = 0;   // GetStaleMargin.
+  float travel = 0;  // From the earliest position that decides whether the frame is owed.
+};
+
 struct ResolvedSegment {
   FrameRecord frame;
   SegmentChoice choice;
-  float stale_margin = 0;
+  PoseMargins margins;
   Source source;
 };
 using ResolvedSpeaker = BoundedVector<ResolvedSegment, 2>;

@@ -56,23 +56,24 @@ void SpeakerTable::LogSpurt(TimePoint now, Speaker& speaker, const BufferedFrame
 }
 
 Speaker& SpeakerTable::FindOrAddSpeaker(const VoiceFrame& frame) {
-  const std::pair key(frame.speaker_id, frame.stream_id);
-  const auto entry = speakers_.find(key);
-  if (entry != speakers_.end()) return entry->second;
-  return speakers_.emplace(key, Speaker{key.first, key.second, 0, {codec_, layout_}}).first->second;
+  std::unique_ptr<Speaker>& speaker = speakers_[{frame.speaker_id, frame.stream_id}];
+  if (!speaker)
+    speaker =
+        std::make_unique<Speaker>(Speaker{frame.speaker_id, frame.stream_id, 0, {codec_, layout_}});
+  return *speaker;
 }
 
 void SpeakerTable::ApplyTeleportMarker(const VoiceFrame& marker) {
   const auto entry = speakers_.find({marker.speaker_id, marker.stream_id});
   if (entry == speakers_.end()) return;
   // Each of the speaker's attachments sends a marker, and a standby's has an older pose.
-  TimePoint& departure_time = entry->second.departure_time;
+  TimePoint& departure_time = entry->second->departure_time;
   departure_time = std::max(departure_time, marker.pose.time + kFrameDuration);
 }
 
 const Speaker* SpeakerTable::FindSpeaker(PlayerId id, uint16_t stream_id) const {
   const auto entry = speakers_.find({id, stream_id});
-  return entry == speakers_.end() ? nullptr : &entry->second;
+  return entry == speakers_.end() ? nullptr : entry->second.get();
 }
 
 std::span<Speaker* const> SpeakerTable::ReleaseFrames(Slot slot) {
@@ -80,7 +81,9 @@ std::span<Speaker* const> SpeakerTable::ReleaseFrames(Slot slot) {
   if (slot < next_due_slot_) return released_;
   next_due_slot_ = kDistantFutureSlot;
   for (const Speaker* speaker : waiting_) {
-    if (speaker->next_due_slot <= slot) PrefetchObject(speaker->decoder);
+    if (speaker->next_due_slot > slot) continue;
+    PrefetchObject(speaker->decoder);
+    PrefetchObject(speaker->buffer.GetFrames()[speaker->buffer.GetReleasedCount()].pose);
   }
   std::erase_if(waiting_, [&](Speaker* speaker) {
     if (speaker->next_due_slot <= slot) ReleaseFrame(*speaker, slot);
@@ -155,8 +158,8 @@ void SpeakerTable::ExpireSpeakers(TimePoint now, const WorkerPool& workers) {
   if (now < next_erase_time_) return;
   next_erase_time_ = now + kSpeakerTimeout / kSweepsPerTimeout;
   absl::erase_if(speakers_, [&](const auto& entry) {
-    return is_silent_for(entry.second, kSpeakerTimeout) &&
-           now - entry.second.log_time > kSpeakerTimeout;
+    return is_silent_for(*entry.second, kSpeakerTimeout) &&
+           now - entry.second->log_time > kSpeakerTimeout;
   });
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/node_hash_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <utility>
 #include <vector>
@@ -112,7 +112,7 @@ class SpeakerTable {
   SampleLayout layout_;
   size_t frame_size_ = layout_.CountSamples(kFrameDuration);
   AlignedHalfSamples halves_;  // The frames of `records_`, then SampleLayout::kPadding samples.
-  absl::node_hash_map<std::pair<PlayerId, uint16_t>, Speaker> speakers_;
+  absl::flat_hash_map<std::pair<PlayerId, uint16_t>, std::unique_ptr<Speaker>> speakers_;
   SpatialGrid<Speaker> grid_;
   std::vector<Speaker*> active_;
   std::vector<FrameRecord> records_;    // By Speaker::active_index.

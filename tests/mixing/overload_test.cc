@@ -78,6 +78,30 @@ TEST_F(OverloadLadderTest, RarelyRetriesAStepThatDoesNotFit) {
   EXPECT_EQ(ladder.GetLimits().min_mix_length, LoadLimits{}.min_mix_length);
 }
 
+TEST_F(OverloadLadderTest, LengthensMixesForACheerOnlyIfBusy) {
+  ladder.SetSpeakerCount(now, 200);
+  RunAtUtilization(0.2, 5s);
+  ladder.SetSpeakerCount(now, 400);
+  EXPECT_LT(ladder.GetLimits().min_mix_length, kSlotsPerFrame);
+
+  RunAtUtilization(0.6, 5s);
+  ladder.SetSpeakerCount(now, 800);
+  RunAtUtilization(0.6, 3s);
+  EXPECT_EQ(ladder.GetLimits().min_mix_length, kSlotsPerFrame);
+  RunAtUtilization(0.6, 2s);
+  EXPECT_LT(ladder.GetLimits().min_mix_length, kSlotsPerFrame);
+}
+
+TEST_F(OverloadLadderTest, ToleratesABriefLagAtTheStartOfACheer) {
+  ladder.SetSpeakerCount(now, 200);
+  RunAtUtilization(0.6, 1s);
+  ladder.SetSpeakerCount(now, 400);
+  ChangeLag(0ms, 35ms, 20);
+  EXPECT_EQ(ladder.GetLimits().range_share, 1);
+  ChangeLag(35ms, 70ms, 20);
+  EXPECT_EQ(ladder.GetLimits().range_share, 0);
+}
+
 TEST_F(OverloadLadderTest, IsNotSaturatedByOneCheer) {
   RunAtUtilization(1, 4s);
   EXPECT_FALSE(ladder.IsSaturated());

@@ -1,0 +1,87 @@
+#include "mixing/backlog_queue.h"
+
+#include <algorithm>
+
+#include "mixing/chunked_tasks.h"
+#include "mixing/skipped_frames.h"
+
+namespace localemix {
+namespace {
+
+using State = MixListener::State;
+
+// The pairs of a speaker and a resuming listener that one worker takes on in one Poll.
+constexpr size_t kBacklogPairsPerWorker = 2000;
+// Under overload, a queue that is longer than this many Polls gets only one frame of each backlog.
+constexpr size_t kMaxBacklogPolls = 8;
+constexpr Duration kMaxDroppedPause = 550ms;  // The jitter buffers still hold all of its frames.
+
+}  // namespace
+
+void BacklogQueue::MixBacklogs() {
+  const size_t speaker_count = context_.speakers.GetActiveSpeakers().size();
+  const size_t max_count =
+      batch_mixers_.size() * (1 + kBacklogPairsPerWorker / (speaker_count + 1));
+  const bool is_congested =
+      resumptions_.size() > kMaxBacklogPolls * max_count && context_.limits.range_share < 1;
+  if (is_congested) DropShortBacklogs();
+  const std::span batch = std::span(resumptions_).first(std::min(resumptions_.size(), max_count));
+  PrepareBacklogs(batch, is_congested ? context_.slot - kSlotsPerFrame + 1 : kDistantPastSlot);
+  workers_.RunTasks(batch.size(), [&](size_t index, size_t worker_index) {
+    if (batch[index].backlog.IsEmpty()) return;
+    MixListener* listener = batch[index].listener;
+    listener->window = batch[index].first_window;
+    while (listener->window.slot <= context_.slot) {
+      batch_mixers_[worker_index].MixListeners({&listener, 1});
+      listener->window = scheduler_.GetNextWindow(*listener);
+    }
+    context_.output.FinishBatch(worker_index);
+  });
+  for (const Resumption& entry : batch) {
+    if (!entry.backlog.IsEmpty()) scheduler_.AddLoad(entry.first_window, -1);
+    scheduler_.SetState(*entry.listener,
+                        entry.backlog.IsEmpty() ? State::kSilent : State::kScheduled);
+  }
+  resumptions_.erase(resumptions_.begin(), resumptions_.begin() + std::ssize(batch));
+}
+
+// Resumes the briefly paused listeners without their backlogs. After a stall, all leases lapse at
+// once, and mixing a crowd's backlogs one listener at a time would take seconds.
+void BacklogQueue::DropShortBacklogs() {
+  const Slot min_slot = CeilToSlot(context_.now - kMaxDroppedPause);
+  const auto dropped = std::stable_partition(
+      resumptions_.begin(), resumptions_.end(),
+      [&](const Resumption& entry) { return entry.listener->paused_slot < min_slot; });
+  const SkippedFrames skipped(context_, min_slot);
+  RunInChunks(workers_, std::span(dropped, resumptions_.end()), kMaxListenersPerTask,
+              kListenersPerWorker, [&](auto batch, size_t) {
+                for (const Resumption& entry : batch) skipped.ReportFrames(*entry.listener);
+              });
+  for (const Resumption& entry : std::span(dropped, resumptions_.end())) {
+    scheduler_.SetState(*entry.listener, State::kSilent);
+  }
+  resumptions_.erase(dropped, resumptions_.end());
+}
+
+// Collects and decodes the backlogs, from `min_slot` at the earliest.
+void BacklogQueue::PrepareBacklogs(std::span<Resumption> batch, Slot min_slot) {
+  workers_.RunTasks(batch.size(), [&](size_t index, size_t) {
+    Resumption& entry = batch[index];
+    // If this mixer has held the lease before, the new timeline must not overlap the old one.
+    const Slot first_slot = std::max({min_slot, CeilToSlot(context_.now - entry.max_backlog),
+                                      entry.listener->timeline_end - kSlotsPerFrame + 1});
+    entry.backlog = CollectBacklog(context_, *entry.listener, first_slot);
+  });
+  for (Resumption& entry : batch) {
+    const Backlog& backlog = entry.backlog;
+    if (backlog.IsEmpty()) continue;
+    for (const auto& [speaker, count] : backlog.undecoded_frames)
+      decode_queue_.RequestFrames(*speaker, count);
+    entry.first_window =
+        scheduler_.ChooseFirstWindow(*entry.listener, *backlog.first_speaker, *backlog.first_frame);
+    scheduler_.AddLoad(entry.first_window, 1);
+  }
+  decode_queue_.DecodeFrames();
+}
+
+}  // namespace localemix

@@ -40,6 +40,8 @@ bool CanBind(const Address& address, int socket_type) {
   const SocketAddress local_address = ToSocketAddress(address);
   const FileDescriptor probe(
       socket(local_address.generic.sa_family, socket_type | SOCK_CLOEXEC, 0));
+  const int reuses_address = socket_type == SOCK_STREAM ? 1 : 0;
+  setsockopt(probe.GetValue(), SOL_SOCKET, SO_REUSEADDR, &reuses_address, sizeof(reuses_address));
   return bind(probe.GetValue(), &local_address.generic, sizeof(local_address)) == 0;
 }
 

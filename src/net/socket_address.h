@@ -26,6 +26,7 @@ Address FromSocketAddress(const SocketAddress& address);
 std::string FormatHost(const Address& address);
 
 // `socket_type` is SOCK_DGRAM or SOCK_STREAM. With port 0, tests whether the IP address is local.
+// Like the servers, it ignores TCP connections in TIME_WAIT.
 bool CanBind(const Address& address, int socket_type);
 
 // `host` is a name or an IP address. Blocks on the system's resolver.

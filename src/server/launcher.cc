@@ -23,7 +23,9 @@ constexpr Duration kPortReleaseTimeout = 1s;
 constexpr size_t kQuotedLogLines = 5;
 
 bool ArePortsFree(const ProcessLayout& process) {
-  return CanBind(process.listen, SOCK_DGRAM) && CanBind(process.http_listen, SOCK_STREAM);
+  if (!CanBind(process.http_listen, SOCK_STREAM)) return false;
+  if (process.role != ProcessRole::kEtcd) return CanBind(process.listen, SOCK_DGRAM);
+  return CanBind(process.listen, SOCK_STREAM) && CanBind(process.supervisor_listen, SOCK_STREAM);
 }
 
 }  // namespace

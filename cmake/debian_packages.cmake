@@ -12,7 +12,8 @@ set(CPACK_DEBIAN_CLIENT_DESCRIPTION "The client library, with its C headers.")
 set(CPACK_DEBIAN_SERVER_PACKAGE_NAME localemix)
 set(CPACK_DEBIAN_SERVER_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_SERVER_DESCRIPTION "The mixer, the controller and the command-line tools.")
-set(CPACK_DEBIAN_SERVER_PACKAGE_DEPENDS "etcd-server (>= 3.4), systemd | systemd-sysusers")
+set(CPACK_DEBIAN_SERVER_PACKAGE_DEPENDS
+    "etcd-server (>= 3.4.21), etcd-server (<< 3.6), systemd | systemd-sysusers")
 set(CPACK_DEBIAN_SERVER_PACKAGE_SUGGESTS espeak-ng)
 set(CPACK_DEBIAN_SERVER_PACKAGE_CONTROL_EXTRA ${PROJECT_SOURCE_DIR}/packaging/postinst
     ${PROJECT_SOURCE_DIR}/packaging/prerm)

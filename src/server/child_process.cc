@@ -1,13 +1,17 @@
 #include "server/child_process.h"
 
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
 #include <atomic>
 #include <csignal>
 
+#include "base/text.h"
 #include "net/file_descriptor.h"
+#include "server/files.h"
 
 namespace localemix {
 namespace {
@@ -121,6 +125,21 @@ void ChildProcess::SendSignal(int signal_number) const {
 std::optional<int> ChildProcess::WaitForExit(Duration timeout) const {
   if (exit_status_.wait_for(timeout) != std::future_status::ready) return std::nullopt;
   return exit_status_.get();
+}
+
+Result<std::string> CaptureProgramOutput(const std::vector<std::string>& arguments,
+                                         Duration timeout) {
+  const FileDescriptor file(memfd_create("output", MFD_CLOEXEC));
+  const auto child =
+      ChildProcess::Spawn(arguments, fmt::format("/proc/self/fd/{}", file.GetValue()));
+  if (!child) return MakeError(child.error());
+  const std::optional<int> status = child->WaitForExit(timeout);
+  if (!status)
+    return MakeError(fmt::format("{} timed out after {} ms", arguments[0], timeout / 1ms));
+  Result<std::string> output = ReadToEnd(file, "the output of " + arguments[0]);
+  if (*status == 0 || !output) return output;
+  return MakeError(
+      fmt::format("{} exited with status {}: {}", arguments[0], *status, QuoteText(*output)));
 }
 
 }  // namespace localemix

@@ -49,4 +49,9 @@ class ChildProcess {
   std::shared_future<int> exit_status_;
 };
 
+// Returns the standard output and error of a program. Fails unless it exits with status 0 within
+// `timeout`.
+Result<std::string> CaptureProgramOutput(const std::vector<std::string>& arguments,
+                                         Duration timeout);
+
 }  // namespace localemix

@@ -1,8 +1,9 @@
 #include "server/etcd_log.h"
 
+#include <fmt/format.h>
+
 #include <boost/crc.hpp>
 #include <fstream>
-#include <optional>
 #include <set>
 
 #include "server/files.h"
@@ -20,6 +21,7 @@ constexpr char kLogDirectory[] = "member/wal";
 constexpr char kFirstSegmentName[] = "0000000000000000-0000000000000000.wal";
 constexpr int kRecordSizeBits = 56;  // The header's top byte is 0, or 0x80 plus the padding size.
 constexpr uint64_t kMaxRecordSize = 16 << 20;
+constexpr size_t kSectorSize = 512;
 
 // From etcd's wal/wal.go, walpb/record.proto, raftpb/raft.proto and etcdserverpb/etcdserver.proto.
 enum RecordType : uint64_t { kMetadata = 1, kEntry, kHardState, kChecksumSeed, kSnapshot };
@@ -38,16 +40,15 @@ uint32_t ExtendChecksum(uint32_t checksum, std::string_view data) {
   return crc.checksum();
 }
 
-// Returns nullopt at the end of the segment's written part.
-std::optional<std::string> ReadRecord(std::istream& segment) {
-  uint64_t header = 0;
-  segment.read(reinterpret_cast<char*>(&header), sizeof(header));
-  const uint64_t size = header % (uint64_t{1} << kRecordSizeBits);
-  if (size == 0 || size > kMaxRecordSize) return std::nullopt;
-  std::string record(size + GetPaddingSize(size), '\0');
-  if (!segment.read(record.data(), std::ssize(record))) return std::nullopt;
-  record.resize(size);
-  return record;
+// Segments are preallocated, so an interrupted write leaves a sector of zeros. `offset` is that of
+// `record` in its segment.
+bool IsTorn(std::string_view record, uint64_t offset) {
+  for (size_t size = kSectorSize - offset % kSectorSize; !record.empty(); size = kSectorSize) {
+    const std::string_view sector = record.substr(0, size);
+    if (sector.find_first_not_of('\0') == std::string_view::npos) return true;
+    record.remove_prefix(sector.size());
+  }
+  return false;
 }
 
 // An entry overwrites those with its index or a higher one. After a gap it starts a new sequence.
@@ -69,22 +70,37 @@ void ApplySnapshot(const ProtobufFields& fields, RaftLog& log) {
   });
 }
 
-void ApplySegment(std::istream& segment, StoredLog& stored) {
-  uint64_t checksum = 0;
-  while (const std::optional<std::string> bytes = ReadRecord(segment)) {
-    const ProtobufFields record(*bytes);
-    const uint64_t type = record.GetInteger(kRecordType);
-    const uint64_t expected_checksum = record.GetInteger(kRecordChecksum);
-    const std::string_view data = record.GetBytes(kRecordData);
-    checksum = type == kChecksumSeed ? expected_checksum : ExtendChecksum(checksum, data);
-    if (checksum != expected_checksum) return;
-    if (type == kEntry) ApplyEntry(ProtobufFields(data), stored.log);
-    if (type == kSnapshot) ApplySnapshot(ProtobufFields(data), stored.log);
+// Returns false if `record` is invalid. `checksum` is that of the preceding records.
+bool ApplyRecord(const ProtobufFields& record, uint64_t& checksum, StoredLog& stored) {
+  const uint64_t type = record.GetInteger(kRecordType);
+  const uint64_t expected_checksum = record.GetInteger(kRecordChecksum);
+  const std::string_view data = record.GetBytes(kRecordData);
+  checksum = type == kChecksumSeed ? expected_checksum : ExtendChecksum(checksum, data);
+  if (type < kMetadata || type > kSnapshot || checksum != expected_checksum) return false;
+  if (type == kEntry) ApplyEntry(ProtobufFields(data), stored.log);
+  if (type == kSnapshot) ApplySnapshot(ProtobufFields(data), stored.log);
 
-    const LogPosition last = stored.log.GetLastPosition();
-    stored.summary.max_term = std::max(stored.summary.max_term, last.term);
-    if (!IsFoundingTerm(last.term)) stored.summary.position = last;
+  const LogPosition last = stored.log.GetLastPosition();
+  stored.summary.max_term = std::max(stored.summary.max_term, last.term);
+  if (!IsFoundingTerm(last.term)) stored.summary.position = last;
+  return true;
+}
+
+enum class SegmentState { kComplete, kTorn, kCorrupt };
+
+SegmentState ApplySegment(std::istream& segment, StoredLog& stored) {
+  uint64_t checksum = 0;
+  uint64_t header = 0;
+  while (segment.read(reinterpret_cast<char*>(&header), sizeof(header)) && header != 0) {
+    const uint64_t size = header % (uint64_t{1} << kRecordSizeBits);
+    if (size > kMaxRecordSize) return SegmentState::kCorrupt;
+    std::string record(size + GetPaddingSize(size), '\0');
+    if (!segment.read(record.data(), std::ssize(record))) return SegmentState::kTorn;
+    if (ApplyRecord(ProtobufFields({record.data(), size}), checksum, stored)) continue;
+    const uint64_t offset = segment.tellg() - std::ssize(record);
+    return IsTorn(record, offset) ? SegmentState::kTorn : SegmentState::kCorrupt;
   }
+  return SegmentState::kComplete;
 }
 
 class SegmentEncoder {
@@ -111,14 +127,19 @@ class SegmentEncoder {
 }  // namespace
 
 Result<StoredLog> ReadEtcdLog(const fs::path& etcd_directory) {
-  const Result<std::set<fs::path>> files = ListDirectory(etcd_directory / kLogDirectory);
+  Result<std::set<fs::path>> files = ListDirectory(etcd_directory / kLogDirectory);
   if (!files) return MakeError(files.error());
+  std::erase_if(*files, [](const fs::path& file) { return file.extension() != ".wal"; });
   StoredLog stored;
   for (const fs::path& file : *files) {
-    if (file.extension() != ".wal") continue;
     std::ifstream segment(file, std::ios::binary);
-    ApplySegment(segment, stored);
+    const SegmentState state = ApplySegment(segment, stored);
     if (!segment.is_open() || segment.bad()) return MakeSystemError("cannot read " + file.string());
+    if (state == SegmentState::kCorrupt ||
+        (state == SegmentState::kTorn && file != *files->rbegin())) {
+      return MakeError(fmt::format("{} is corrupt: it has an invalid record after entry {}",
+                                   file.string(), stored.log.GetLastPosition().index));
+    }
   }
   return stored;
 }

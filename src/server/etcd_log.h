@@ -58,7 +58,8 @@ struct StoredLog {
   LogSummary summary;
 };
 
-// Like etcd, ignores a torn record at the end. A directory without a log gives an empty one.
+// Like etcd, ignores a torn write at the end of the last segment, and fails for any other invalid
+// record. A directory without a log gives an empty one.
 Result<StoredLog> ReadEtcdLog(const std::filesystem::path& etcd_directory);
 
 // Durably writes the log of a member that has cast no vote, with every entry committed.

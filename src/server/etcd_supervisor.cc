@@ -12,6 +12,7 @@
 #include "server/etcd_disk.h"
 #include "server/etcd_rejoin.h"
 #include "server/etcd_status_service.h"
+#include "server/etcd_version.h"
 #include "server/files.h"
 #include "server/log.h"
 #include "server/signals.h"
@@ -232,7 +233,9 @@ class EtcdSupervisor {
 Result<> RunEtcdSupervisor(const EtcdSettings& settings) {
   BlockControlSignals();
   std::signal(SIGHUP, SIG_IGN);  // etcd inherits this, and so survives a reload of its group.
-  return EtcdSupervisor(settings).Run();
+  return CaptureProgramOutput({"etcd", "--version"}, 60s).and_then(CheckEtcdVersion).and_then([&] {
+    return EtcdSupervisor(settings).Run();
+  });
 }
 
 }  // namespace localemix

@@ -334,7 +334,11 @@ TEST_F(EtcdLifeCycleTest, LogPositionAgreesWithEtcdAndIgnoresATornRecord) {
 
   std::fstream segment(etcd_directory / "member/wal/0000000000000000-0000000000000000.wal");
   const std::string content(std::istreambuf_iterator<char>(segment), {});
-  ASSERT_TRUE(segment.seekp(content.rfind("test-key-")).put('\0').flush());
+  const auto key_offset = static_cast<std::streamoff>(content.rfind("test-key-"));
+  // An interrupted write leaves zeros from a sector boundary on.
+  const std::streamoff sector_offset = key_offset / 512 * 512;
+  ASSERT_TRUE(segment.seekp(sector_offset)
+              << std::string(content.size() - sector_offset, '\0') << std::flush);
   EXPECT_THAT(read_position().index,
               testing::AllOf(testing::Gt(all.size()), testing::Lt(expected.index)));
 }

@@ -1,4 +1,4 @@
-// A segment of etcd's write-ahead log. Any content counts as a log with a torn end.
+// A segment of etcd's write-ahead log.
 
 #include "base/serialization.h"
 #include "server/etcd_image.h"
@@ -25,8 +25,8 @@ void RunFuzzInput(ByteView input) {
   // Mutation alone finds no valid checksums, so an input can also describe the records.
   if (RaftLog log; Deserialize(input, log)) {
     LOCALEMIX_CHECK(WriteEtcdLog(directory.GetPath(), log, /*member_id=*/1, /*cluster_id=*/1));
+    LOCALEMIX_CHECK(ReadEtcdLog(directory.GetPath()));
   }
-  LOCALEMIX_CHECK(ReadEtcdLog(directory.GetPath()));
   std::ignore = CreateEtcdImage(directory.GetPath(), GetNextFoundingTerm(0), {});
 }
 

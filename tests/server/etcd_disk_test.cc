@@ -10,6 +10,8 @@ namespace localemix {
 namespace {
 
 constexpr uint64_t kFoundingTerm = kTermsPerCluster + 1;
+constexpr char kFirstSegment[] = "member/wal/0000000000000000-0000000000000000.wal";
+constexpr char kTerm2Index2[] = "\x10\x02\x18\x02";  // As an entry encodes them.
 
 class EtcdDiskTest : public testing::Test {
  protected:
@@ -29,6 +31,30 @@ TEST_F(EtcdDiskTest, LaterRecordOverwritesConflictingEntries) {
   const StoredLog stored = ReadEtcdLog(WriteLog(1, {{2, 1}, {2, 2}, {2, 3}, {3, 2}})).value();
   EXPECT_EQ(stored.log.entries.size(), 2U);
   EXPECT_EQ(stored.summary.position, (LogPosition{3, 2}));
+}
+
+TEST_F(EtcdDiskTest, ReportsAndKeepsACorruptLog) {
+  const auto segment = WriteLog(1, {{2, 1}, {2, 2}}) / kFirstSegment;
+  const std::string content = ReadFile(segment).value();
+  // The type of the first record, and the index of the last entry.
+  for (const size_t offset : {size_t{9}, content.find(kTerm2Index2) + 3}) {
+    std::string corrupt_content = content;
+    corrupt_content[offset] = 0x7f;
+    ASSERT_TRUE(WriteFileAtomically(segment, corrupt_content));
+    const Result<EtcdDisk> disk = ScanEtcdDisk(directory.GetPath());
+    ASSERT_FALSE(disk);
+    EXPECT_THAT(disk.error(), testing::HasSubstr(segment.string() + " is corrupt"));
+    EXPECT_TRUE(exists(segment));
+  }
+}
+
+TEST_F(EtcdDiskTest, IgnoresATornWriteOnlyInTheLastSegment) {
+  const auto path = WriteLog(1, {{2, 1}, {2, 2}});
+  const auto segment = path / kFirstSegment;
+  resize_file(segment, ReadFile(segment)->find(kTerm2Index2));
+  EXPECT_EQ(ReadEtcdLog(path).value().summary.position, (LogPosition{2, 1}));
+  ASSERT_TRUE(WriteFileAtomically(path / "member/wal/0000000000000001-0000000000000003.wal", ""));
+  EXPECT_FALSE(ReadEtcdLog(path));
 }
 
 TEST_F(EtcdDiskTest, KeepsTheLastUsedDirectoryBesideANewerImage) {

@@ -4,7 +4,7 @@
 
 #include "cli/admin_command.h"
 #include "cli/request_command.h"
-#include "net/thread_pool.h"
+#include "server/concurrent_tasks.h"
 
 namespace localemix {
 namespace {
@@ -47,7 +47,7 @@ Result<> SanctionPlayers(const AdminOptions& options, const ModerationCommand& c
   };
   std::atomic<bool> has_failed = false;
   std::string first_error;
-  ThreadPool(clients.size()).RunTasks(player_ids.size() - 1, [&](size_t index, size_t worker) {
+  RunConcurrentTasks(player_ids.size() - 1, clients.size(), [&](size_t index, size_t worker) {
     if (has_failed) return;
     const Result<std::string> body = send_request(index, worker);
     if (!body && !has_failed.exchange(true)) first_error = body.error();

@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster_command.h"
-#include "net/thread_pool.h"
 #include "server/cluster_supervisor.h"
+#include "server/concurrent_tasks.h"
 #include "server/launcher.h"
 
 namespace localemix {
@@ -27,7 +27,7 @@ std::string_view DescribeState(const ProcessStatus& status) {
 std::vector<ProcessStatus> ProbeProcesses(const ClusterLayout& layout) {
   const ProcessIds process_ids = FetchProcessIds(layout).value_or(ProcessIds{});
   std::vector<ProcessStatus> statuses(layout.processes.size());
-  ThreadPool(kProbeThreadCount).RunTasks(statuses.size(), [&](size_t index, size_t /*worker*/) {
+  RunConcurrentTasks(statuses.size(), kProbeThreadCount, [&](size_t index, size_t /*thread*/) {
     const ProcessLayout& process = layout.processes[index];
     statuses[index] = {.process = process,
                        .site = layout.options.sites[ToInteger(process.site)],

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <mutex>
-#include <thread>
 
+#include "server/concurrent_tasks.h"
 #include "server/etcd_transaction.h"
 
 namespace localemix {
@@ -55,16 +55,12 @@ std::unique_ptr<EtcdMembership> FindQuorum(const EtcdSettings& settings,
                                            const EtcdStatuses& statuses) {
   std::unique_ptr<EtcdMembership> fastest;
   std::once_flag first_success;
-  std::vector<std::jthread> probes;
-  for (size_t index = 0; index < statuses.size(); ++index) {
-    if (!statuses[index] || statuses[index]->state != EtcdState::kVoting) continue;
-    probes.emplace_back([&, index] {
-      auto member = std::make_unique<EtcdMembership>(settings.members[index].client_address,
-                                                     settings.secrets_directory);
-      if (member->HasQuorum()) std::call_once(first_success, [&] { fastest = std::move(member); });
-    });
-  }
-  probes.clear();
+  RunConcurrentTasks(statuses.size(), statuses.size(), [&](size_t index, size_t /*thread*/) {
+    if (!statuses[index] || statuses[index]->state != EtcdState::kVoting) return;
+    auto member = std::make_unique<EtcdMembership>(settings.members[index].client_address,
+                                                   settings.secrets_directory);
+    if (member->HasQuorum()) std::call_once(first_success, [&] { fastest = std::move(member); });
+  });
   return fastest;
 }
 

@@ -7,6 +7,7 @@
 #include "base/text.h"
 #include "net/file_descriptor.h"
 #include "net/socket_address.h"
+#include "server/concurrent_tasks.h"
 #include "server/http_client.h"
 #include "server/secrets.h"
 
@@ -96,12 +97,9 @@ void EtcdStatusServer::PublishImage(const EtcdStatus& status, const EtcdImage& i
 
 EtcdStatuses FetchEtcdStatuses(const EtcdSettings& settings) {
   EtcdStatuses statuses(settings.members.size());
-  std::vector<std::jthread> requests;
-  for (size_t index = 0; index < statuses.size(); ++index) {
-    requests.emplace_back(
-        [&, index] { statuses[index] = FetchValue<EtcdStatus>(settings, index, kStatusPath); });
-  }
-  requests.clear();
+  RunConcurrentTasks(statuses.size(), statuses.size(), [&](size_t index, size_t /*thread*/) {
+    statuses[index] = FetchValue<EtcdStatus>(settings, index, kStatusPath);
+  });
   return statuses;
 }
 

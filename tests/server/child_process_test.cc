@@ -16,6 +16,13 @@ TEST(ChildProcessTest, ReportsHowTheChildEnded) {
             "cannot execute /missing: No such file or directory");
 }
 
+TEST(ChildProcessTest, CapturesTheOutputOnlyOfASuccessfulProgram) {
+  EXPECT_EQ(CaptureProgramOutput({"echo", "text"}, 10s).value(), "text\n");
+  EXPECT_EQ(CaptureProgramOutput({"sh", "-c", "printf cause >&2; exit 3"}, 10s).error(),
+            "sh exited with status 3: \"cause\"");
+  EXPECT_EQ(CaptureProgramOutput({"sleep", "100"}, 1ms).error(), "sleep timed out after 1 ms");
+}
+
 TEST(ChildProcessTest, OutlivesTheSpawningThreadButNotItsOwner) {
   pid_t process_id = 0;
   {

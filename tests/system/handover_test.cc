@@ -36,6 +36,21 @@ TEST_F(HandoverTest, MoveBetweenSitesNeitherSkipsNorRepeatsAFrame) {
   EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 0U);
 }
 
+TEST_F(HandoverTest, ReportsNothingWhenDrainedMixersExit) {
+  speaker_.is_talking = true;
+  RunFor(1s);
+  listener_.notices.clear();
+  const std::vector<NodeId> ids = {listener_.GetMixerId(), speaker_.GetMixerId()};
+  DrainMixers(ids);
+  for (const NodeId id : ids) {
+    ASSERT_TRUE(network_.RunUntil([&] { return GetMixer(id).GetStatus().is_drained; }, 10s));
+    network_.RemoveNode(GetAddress(id));
+  }
+  TalkFor(speaker_, 3s);
+  EXPECT_THAT(listener_.notices, testing::IsEmpty());
+  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+}
+
 TEST_F(HandoverTest, ClientsSurviveTheRetirementOfTheirTokensKey) {
   speaker_.is_talking = true;
   token_keys_.keys.push_back({2, Key{9}, GetUnixTime()});

@@ -73,6 +73,7 @@ Result<> VoiceSession::SetSpeakerMuted(PlayerId speaker_id, bool is_muted) {
 Result<> VoiceSession::ApplySpeakerSettings(PlayerId speaker_id, SpeakerSettings settings) {
   Result<> result = client_.SetSpeakerVolume(speaker_id, settings.is_muted ? 0 : settings.volume);
   if (result) speakers_[speaker_id] = settings;
+  if (speakers_[speaker_id] == SpeakerSettings{}) speakers_.erase(speaker_id);
   return result;
 }
 

@@ -54,6 +54,7 @@ class VoiceSession {
   struct SpeakerSettings {
     float volume = 1;
     bool is_muted = false;
+    bool operator==(const SpeakerSettings&) const = default;
   };
 
   void RunNetworkThread();
@@ -76,7 +77,7 @@ class VoiceSession {
   Client client_;
   float yaw_ = 0;
   MicrophoneStatus microphone_status_;
-  std::map<PlayerId, SpeakerSettings> speakers_;
+  std::map<PlayerId, SpeakerSettings> speakers_;  // Without those at the defaults.
 
   std::atomic<bool> is_stopping_ = false;
   std::thread thread_;

@@ -38,21 +38,34 @@ bool MatchesTarget(const ClusterLayout& layout, const ProcessLayout& process,
          absl::EqualsIgnoreCase(target, layout.options.sites[ToInteger(process.site)]);
 }
 
+Result<std::set<NodeId>> FindLocalProcesses(const ClusterLayout& layout,
+                                            const std::string& target) {
+  std::set<NodeId> node_ids;
+  for (const ProcessLayout& process : layout.processes) {
+    if (MatchesTarget(layout, process, target)) node_ids.insert(process.node_id);
+  }
+  if (node_ids.empty()) {
+    return MakeError(fmt::format("target {} is not a process, a role, all, or one of {}",
+                                 QuoteText(target), fmt::join(layout.options.sites, ", ")));
+  }
+  std::erase_if(node_ids,
+                [&](NodeId id) { return !IsLocalProcess(layout, layout.GetProcess(id)); });
+  if (node_ids.empty()) {
+    return MakeError(
+        fmt::format("target {} is on another host; run the command there", QuoteText(target)));
+  }
+  return node_ids;
+}
+
 Result<> ApplyToTargets(const TargetOptions& options, const std::string& command_name,
                         const ProcessFunction& function) {
   const Result<ClusterLayout> layout = LoadCluster(options.directory);
   if (!layout) return MakeError(layout.error());
   std::set<NodeId> node_ids;
   for (const std::string& target : options.targets) {
-    std::set<NodeId> matches;
-    for (const ProcessLayout& process : layout->processes) {
-      if (MatchesTarget(*layout, process, target)) matches.insert(process.node_id);
-    }
-    if (matches.empty()) {
-      return MakeError(fmt::format("target {} is not a process, a role, all, or one of {}",
-                                   QuoteText(target), fmt::join(layout->options.sites, ", ")));
-    }
-    node_ids.merge(matches);
+    Result<std::set<NodeId>> matches = FindLocalProcesses(*layout, target);
+    if (!matches) return MakeError(matches.error());
+    node_ids.merge(*matches);
   }
   for (const NodeId node_id : node_ids) {
     const ProcessLayout& process = layout->GetProcess(node_id);

@@ -10,6 +10,10 @@
 namespace localemix {
 namespace {
 
+// Allows one retransmission, and lets a client try a third server within the admin API's retry
+// time.
+constexpr Duration kMaxConnectionTimeout = 2s;
+
 std::unique_ptr<httplib::ClientImpl> CreateClient(const HttpCall& call) {
   const std::string host = FormatHost(call.server);
   if (!call.secrets_directory.empty()) {
@@ -46,7 +50,7 @@ Result<HttpResponse> SendHttpRequest(const HttpCall& call) {
                                  kEtcdClientKeyFile, call.secrets_directory.string()));
   }
   client->set_tcp_nodelay(true);
-  client->set_connection_timeout(call.timeout);
+  client->set_connection_timeout(std::min(call.timeout, kMaxConnectionTimeout));
   client->set_read_timeout(call.timeout);
   client->set_write_timeout(call.timeout);
   client->set_bearer_token_auth(call.bearer_token);

@@ -14,7 +14,7 @@ struct HttpCall {
   std::string path;
   std::string body;  // JSON.
   std::string bearer_token;
-  Duration timeout = 5s;  // For connecting, and for each read and write.
+  Duration timeout = 5s;  // For each read and write. Connecting gets at most 2 s.
   // Verifies the server if RequiresTls(server). Empty: the system's certificate authorities.
   std::filesystem::path ca_file;
   // If set, the call uses TLS with the CA and the etcd client certificate of this directory.

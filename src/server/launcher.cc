@@ -42,6 +42,11 @@ std::string DescribeFailure(const ClusterLayout& layout, NodeId node_id, std::st
                      layout.GetLogFile(process).string(), fmt::join(lines, "\n"));
 }
 
+bool IsLocalProcess(const ClusterLayout& layout, const ProcessLayout& process) {
+  return CanBind({.ip = process.listen.ip}, SOCK_DGRAM) &&
+         std::filesystem::exists(layout.GetConfigFile(process));
+}
+
 bool IsProcessReady(const ClusterLayout& layout, const ProcessLayout& process) {
   if (process.role == ProcessRole::kEtcd) {
     return EtcdMembership(process.http_listen, layout.GetSecretsDirectory()).HasQuorum();
@@ -60,10 +65,7 @@ Launcher::Launcher(ClusterLayout layout, std::filesystem::path program)
 Result<> Launcher::StartAll() {
   const TimePoint deadline = ReadClock() + kPortReleaseTimeout;
   for (const ProcessLayout& process : layout_.processes) {
-    if (!CanBind({.ip = process.listen.ip}, SOCK_DGRAM) ||
-        !std::filesystem::exists(layout_.GetConfigFile(process))) {
-      continue;
-    }
+    if (!IsLocalProcess(layout_, process)) continue;
     WaitUntil([&] { return ArePortsFree(process); }, deadline - ReadClock());
     if (auto result = StartProcess(process.node_id); !result) return result;
   }

@@ -9,6 +9,9 @@
 
 namespace localemix {
 
+// True if the process's address and configuration file are on this machine.
+bool IsLocalProcess(const ClusterLayout& layout, const ProcessLayout& process);
+
 // True if the process answers its readiness check.
 bool IsProcessReady(const ClusterLayout& layout, const ProcessLayout& process);
 
@@ -24,7 +27,7 @@ class Launcher {
 
   const ClusterLayout& GetLayout() const { return layout_; }
 
-  // Starts every process whose address and configuration file are on this machine. Does not wait.
+  // Starts every local process. Does not wait.
   Result<> StartAll();
   // Waits until every started process is ready. Fails, quoting the end of the process's log, as
   // soon as one has exited, after `timeout`, or once `is_cancelled` returns true.

@@ -43,6 +43,23 @@ TEST_F(DeploymentTest, DirectoriesOfThreeHostsFormOneCluster) {
   ExpectVoice("--site C");
 }
 
+TEST_F(DeploymentTest, ProcessCommandsActOnlyOnTheirOwnHost) {
+  EXPECT_THAT(RunCommand("localemix cluster restart B --state-directory 127.0.0.2", 1),
+              HasSubstr(R"(target "B" is on another host)"));
+  EXPECT_EQ(RunCommand("localemix cluster reload mixer --state-directory 127.0.0.2"),
+            "reload mixer-1: done\n");
+}
+
+TEST_F(DeploymentTest, AdminCommandSkipsTwoUnresponsiveControllers) {
+  RunCommand("localemix cluster pause controller --state-directory 127.0.0.2");
+  const auto controllers =
+      LoadCluster(GetPath(".localemix")).value().GetProcesses(ProcessRole::kController);
+  EXPECT_THAT(RunCommand(fmt::format("localemix admin map --json --controllers {0},{0},{1}",
+                                     FormatAddress(controllers[0].http_listen),
+                                     FormatAddress(controllers[1].http_listen))),
+              HasSubstr("epoch"));
+}
+
 TEST_F(DeploymentTest, AdminApiNeedsTls) {
   const ClusterLayout layout = LoadCluster(GetPath(".localemix")).value();
   const std::string address =

@@ -27,6 +27,7 @@ constexpr size_t ToSampleCount(Duration duration) { return duration * kCompariso
 constexpr size_t kExcerptSize = ToSampleCount(MixSampler::kExcerptLength);
 constexpr size_t kComparedSize = kExcerptSize - ToSampleCount(kWarmUp);
 constexpr size_t kFittedVoiceCount = 16;
+constexpr int kFitPassCount = 2;
 
 using Samples = std::vector<float>;
 using StereoSamples = std::array<Samples, 2>;
@@ -96,6 +97,28 @@ double CorrelateEnvelopes(std::span<const float> a, std::span<const float> b) {
   return aligned > shifted ? aligned : 0;
 }
 
+struct FittedVoice {
+  const VoiceTrack* track = nullptr;
+  size_t lag = 0;
+};
+
+// Moves `voice` to the lag that leaves the least error in `reference`. Fitting it to `decoded`
+// alone would give two bots that say the same words one lag, and a wrong level.
+void FitLag(size_t channel, std::span<const float> decoded, FittedVoice& voice,
+            Samples& reference) {
+  const auto get_samples = [&](size_t lag) {
+    return voice.track->GetComparedSamples(channel, lag);
+  };
+  std::ranges::transform(reference, get_samples(voice.lag), reference.begin(), std::minus{});
+  Samples residual(kComparedSize);
+  std::ranges::transform(decoded, reference, residual.begin(), std::minus{});
+  std::array<double, ToSampleCount(kMaxEarCueDelay) + 1> products{};
+  for (size_t lag = 0; lag < products.size(); ++lag)
+    products[lag] = GetMeanProduct(get_samples(lag), residual);
+  voice.lag = std::ranges::max_element(products) - products.begin();
+  std::ranges::transform(reference, get_samples(voice.lag), reference.begin(), std::plus{});
+}
+
 // The manifest does not say which voices have an interaural delay, so the loudest get the lag that
 // fits `decoded` best. Fitting every voice of a crowd would match any signal.
 Samples BuildReference(const std::map<PlayerId, VoiceTrack>& tracks, size_t channel,
@@ -106,15 +129,14 @@ Samples BuildReference(const std::map<PlayerId, VoiceTrack>& tracks, size_t chan
     tracks_by_power.emplace(GetMeanProduct(samples, samples), &track);
   }
   Samples reference(kComparedSize);
-  size_t rank = 0;
+  std::vector<FittedVoice> fitted_voices;
   for (const auto& [power, track] : tracks_by_power) {
-    const size_t max_lag = rank++ < kFittedVoiceCount ? ToSampleCount(kMaxEarCueDelay) : 0;
-    std::span<const float> best = track->GetComparedSamples(channel, 0);
-    for (size_t lag = 1; lag <= max_lag; ++lag) {
-      const std::span<const float> delayed = track->GetComparedSamples(channel, lag);
-      if (GetMeanProduct(delayed, decoded) > GetMeanProduct(best, decoded)) best = delayed;
-    }
-    std::ranges::transform(reference, best, reference.begin(), std::plus{});
+    std::ranges::transform(reference, track->GetComparedSamples(channel, 0), reference.begin(),
+                           std::plus{});
+    if (fitted_voices.size() < kFittedVoiceCount) fitted_voices.push_back({track});
+  }
+  for (int pass = 0; pass < kFitPassCount; ++pass) {
+    for (FittedVoice& voice : fitted_voices) FitLag(channel, decoded, voice, reference);
   }
   return reference;
 }

@@ -142,14 +142,14 @@ TEST_F(AudibilityTest, SummarizesEachFrameOfASmallGroup) {
 
 TEST_F(AudibilityTest, SummariesRotateThroughACrowdAndPreferNearSpeakers) {
   const Player& near = harness.AddSpeaker({1, 0, 0});
-  for (int index = 0; index < 200; ++index) harness.AddSpeaker({30, 0, 0});
-  harness.RunFor(1400ms);
+  for (int index = 0; index < 600; ++index) harness.AddSpeaker({30, 0, 0});
+  harness.RunFor(3400ms);
   std::map<PlayerId, int> counts;
   for (const Mix& mix : listener.recording.mixes) {
     for (const SpeakerSummary& summary : mix.speakers) ++counts[summary.speaker_id];
   }
-  EXPECT_THAT(counts, SizeIs(201));
-  EXPECT_GE(counts[near.id], 16);
+  EXPECT_THAT(counts, SizeIs(601));
+  EXPECT_GE(counts[near.id], 39);
 }
 
 }  // namespace

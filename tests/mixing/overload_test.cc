@@ -62,7 +62,9 @@ TEST_F(OverloadLadderTest, DropsMixesOnlyWhileTheyAreLate) {
 TEST_F(OverloadLadderTest, EndsRefusalsWithinTwoSecondsOfTheOverload) {
   ChangeLag(0ms, 200ms, 100);
   EXPECT_EQ(ladder.GetLimits().dropped_share, 0.75F);
-  RunAtUtilization(0.6, 1900ms);
+  RunAtUtilization(0.6, 100ms);
+  EXPECT_EQ(ladder.GetLimits().range_share, 0);
+  RunAtUtilization(0.6, 1400ms);
   EXPECT_EQ(ladder.GetLimits().range_share, 1);
 }
 

@@ -44,8 +44,9 @@ void UplinkReceiver::PrefetchState(std::span<const ReceivedDatagram> datagrams) 
   for (const ReceivedDatagram& datagram : datagrams) {
     const Attachment* attachment = FindAttachment(datagram.data);
     if (attachment == nullptr) continue;
-    context_.router.PrefetchPlayer(attachment->index);
+    context_.router.PrefetchPlayer(attachment->index, attachment->identity.player_id);
     context_.engine.PrefetchListener(attachment->index);
+    attachment->link.GetControlChannel().PrefetchBacklog();
   }
 }
 

@@ -115,6 +115,7 @@ class MixEngine::Impl {
     PrefetchObject(listeners_[index]->grid_handle);
     PrefetchObject(listeners_[index]->pose);
     PrefetchObject(listeners_[index]->odometer);
+    PrefetchObject(listeners_[index]->earlier_poses);
   }
 
   void RemoveListener(ListenerIndex index) {

@@ -99,7 +99,8 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
   scene_.newest_capture_time = std::max(scene_.newest_capture_time, frame.capture_time);
   scene_.needs_fade_in |= scene_.window.is_first && choice.follows_gap;
   scene_.sources.emplace_back() = source;
-  scene_.segments.emplace_back() = {&frame, speaker_index, age, choice.part_index, choice.blend};
+  scene_.segments.emplace_back() = {
+      &frame, speaker_index, age, choice.part_index, choice.blend, margins.is_own_pose_stale};
 }
 
 // Every pair within the margin leaves the SIMD pass. The speed limits bound the margin of a gap,

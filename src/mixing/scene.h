@@ -17,6 +17,7 @@ struct SceneSegment {
   CompactDelay age = 0;        // From the frame's capture until the mix's start time.
   uint8_t part_index = 0;
   Blend blend = Blend::kNone;
+  bool is_stale = false;  // The frame's own pose is.
 };
 
 // The RangeArrays tag of a frame that blocks somebody, reports a gap or has expired.

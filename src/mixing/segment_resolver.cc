@@ -34,7 +34,7 @@ const ResolvedSpeaker& SegmentResolver::ResolveSpeaker(const Speaker& speaker,
     segments.push_back(
         {record,
          choice,
-         {stale_margin, travel},
+         {stale_margin, travel, context_.now - frame.pose.time > kStaleAge},
          is_unchanged ? context_.speakers.GetSource(record, speaker.active_index, choice.part_index)
                       : Source{RenderSamples(record.samples, rendered, window.length)}});
   }

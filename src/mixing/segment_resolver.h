@@ -13,6 +13,7 @@ namespace localemix {
 struct PoseMargins {
   float stale = 0;   // GetStaleMargin.
   float travel = 0;  // From the earliest position that decides whether the frame is owed.
+  bool is_own_pose_stale = false;
 };
 
 struct ResolvedSegment {

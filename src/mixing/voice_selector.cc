@@ -68,7 +68,7 @@ std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
       ClassifyColumns(scene.ranges, query, volumes_, remaining_columns_.data()));
   for (const uint32_t column : remaining) {
     const FrameRecord& frame = *scene.segments[column].frame;
-    if (!IsInRange(scene, column) &&
+    if (!IsInRange(scene, column) && !scene.segments[column].is_stale &&
         HasJustLeftRange(context_, {listener, *frame.speaker, frame.GetFrame()}))
       volumes_.distances[column] = range_;
     if (IsInRange(scene, column))

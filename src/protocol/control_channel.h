@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/serialization.h"
 #include "protocol/attachment_packets.h"
 
@@ -54,6 +55,12 @@ class ControlChannel {
       is_valid &= ReadMessages<Message>(node.key(), node.mapped(), handler);
     }
     return is_valid;
+  }
+
+  // Speeds up a following acknowledgement.
+  void PrefetchBacklog() const {
+    PrefetchBytes(unacknowledged_.data(), std::min(unacknowledged_.size(), kMaxControlSegmentSize));
+    if (!offsets_.empty()) PrefetchObject(offsets_.front());
   }
 
  private:

@@ -150,7 +150,10 @@ void Router::UpdatePlayer(TimePoint /*now*/, PlayerIndex player, const VerifiedP
   impl_->unsent_subscriptions_.push_back(player);
 }
 
-void Router::PrefetchPlayer(PlayerIndex player) const { impl_->interests_.PrefetchPlayer(player); }
+void Router::PrefetchPlayer(PlayerIndex player, PlayerId player_id) const {
+  impl_->interests_.PrefetchPlayer(player);
+  impl_->spurt_log_.PrefetchSpeaker(player_id);
+}
 
 void Router::RemovePlayer(PlayerIndex player) { impl_->interests_.RemovePlayer(player); }
 

@@ -54,8 +54,8 @@ class Router {
   void UpdatePlayer(TimePoint now, PlayerIndex player, const VerifiedPose& pose, Interest interest,
                     NodeId lease_holder);
   void RemovePlayer(PlayerIndex player);
-  // Speeds up a following UpdatePlayer.
-  void PrefetchPlayer(PlayerIndex player) const;
+  // Speeds up a following UpdatePlayer and PublishFrame.
+  void PrefetchPlayer(PlayerIndex player, PlayerId player_id) const;
   // True once every nearby reachable peer has acknowledged the subscription that began
   // when `player` became kActive or last teleported.
   bool IsSubscribed(PlayerIndex player) const;

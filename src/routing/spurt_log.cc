@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace localemix {
 namespace {
 
@@ -47,6 +49,11 @@ void SpurtLog::AddFrame(TimePoint now, const VoiceFrame& frame,
   entry->record.payload = {};
   entry->record.best_delays = {};
   entry->due_time = now + kSpurtEndDelay;
+}
+
+void SpurtLog::PrefetchSpeaker(PlayerId speaker_id) const {
+  const auto entry = open_entries_.find(speaker_id);
+  if (entry != open_entries_.end()) PrefetchObject(*entry->second);
 }
 
 void SpurtLog::AddRecord(const VoiceFrame& record) {

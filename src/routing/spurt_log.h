@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
@@ -24,6 +25,8 @@ class SpurtLog {
 
   // `frame` has just been forwarded to `subscribers`.
   void AddFrame(TimePoint now, const VoiceFrame& frame, std::span<const NodeId> subscribers);
+  // Speeds up a following AddFrame.
+  void PrefetchSpeaker(PlayerId speaker_id) const;
   // The speaker has sent the spurt that ends with `record` to another mixer.
   void AddRecord(const VoiceFrame& record);
 
@@ -36,8 +39,9 @@ class SpurtLog {
     uint32_t first_sequence = 0;
     TimePoint due_time{};
     std::vector<NodeId> recipients;
-    size_t sent_count = 0;           // The prefix of `recipients` that has the record.
-    std::vector<NodeId> last_added;  // Most frames have the subscribers of their predecessor.
+    size_t sent_count = 0;  // The prefix of `recipients` that has the record.
+                            // Most frames have the subscribers of their predecessor.
+    absl::InlinedVector<NodeId, 16> last_added;
 
     void AddRecipients(std::span<const NodeId> mixers);
   };

@@ -59,8 +59,9 @@ class ControlChannel {
 
   // Speeds up a following acknowledgement.
   void PrefetchBacklog() const {
-    PrefetchBytes(unacknowledged_.data(), std::min(unacknowledged_.size(), kMaxControlSegmentSize));
-    if (!offsets_.empty()) PrefetchObject(offsets_.front());
+    constexpr size_t kSize = 256;
+    PrefetchBytes(unacknowledged_.data(), std::min(unacknowledged_.size(), kSize));
+    PrefetchBytes(offsets_.data(), std::min(offsets_.size() * sizeof(size_t), kSize));
   }
 
  private:

@@ -1,6 +1,10 @@
 #include "routing/spurt_log.h"
 
+#include <absl/hash/hash.h>
+#include <absl/types/span.h>
+
 #include <algorithm>
+#include <utility>
 
 #include "base/prefetch.h"
 
@@ -18,8 +22,8 @@ constexpr Duration kRetentionTime = 3s;
 }  // namespace
 
 void SpurtLog::Entry::AddRecipients(std::span<const NodeId> mixers) {
-  if (std::equal(mixers.begin(), mixers.end(), last_added.begin(), last_added.end())) return;
-  last_added.assign(mixers.begin(), mixers.end());
+  const size_t hash = absl::HashOf(absl::MakeConstSpan(mixers));
+  if (std::exchange(last_added_hash, hash) == hash) return;
   for (const NodeId mixer : mixers) {
     if (std::find(recipients.begin(), recipients.end(), mixer) == recipients.end())
       recipients.push_back(mixer);

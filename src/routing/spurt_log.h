@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <deque>
@@ -39,9 +38,8 @@ class SpurtLog {
     uint32_t first_sequence = 0;
     TimePoint due_time{};
     std::vector<NodeId> recipients;
-    size_t sent_count = 0;  // The prefix of `recipients` that has the record.
-                            // Most frames have the subscribers of their predecessor.
-    absl::InlinedVector<NodeId, 16> last_added;
+    size_t sent_count = 0;       // The prefix of `recipients` that has the record.
+    size_t last_added_hash = 0;  // Most frames have the subscribers of their predecessor.
 
     void AddRecipients(std::span<const NodeId> mixers);
   };

@@ -1,5 +1,6 @@
 #include "controller/command_planner.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <fmt/core.h>
 
@@ -7,6 +8,8 @@
 
 namespace localemix {
 namespace {
+
+constexpr size_t kMaxSiteNameSize = 64;
 
 template <typename... Arguments>
 PlannedChange RejectCommand(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
@@ -20,14 +23,8 @@ PlannedChange RejectUnknownMember(NodeId id) {
 }
 
 PlannedChange PlanCommand(const LocaleMap& map, const AddSite& command) {
-  const auto is_forbidden = [](unsigned char byte) {
-    return byte < 0x20 || byte == 0x7F || byte == '/';
-  };
-  if (command.name.empty() || command.name.size() > kMaxSiteNameSize ||
-      std::any_of(command.name.begin(), command.name.end(), is_forbidden)) {
-    return RejectCommand("site name {} must have 1 to {} bytes, and no slash or control character",
-                         QuoteText(command.name), kMaxSiteNameSize);
-  }
+  if (const Result<> result = CheckSiteName(command.name); !result)
+    return RejectCommand("{}", result.error());
   if (FindSiteByName(map, command.name) != nullptr) return MapChange{};
   for (uint8_t index = 0; index < kMaxSites; ++index) {
     if (map.GetSites().FindRecord(SiteId{index}) == nullptr) {
@@ -159,6 +156,18 @@ bool ListsController(const MapChange& configuration, NodeId id) {
 }
 
 }  // namespace
+
+Result<> CheckSiteName(std::string_view name) {
+  const auto is_forbidden = [](char byte) { return absl::ascii_iscntrl(byte) || byte == '/'; };
+  if (name.empty() || name.size() > kMaxSiteNameSize || name != TrimText(name) ||
+      std::any_of(name.begin(), name.end(), is_forbidden)) {
+    return MakeError(
+        fmt::format("site name {} must have 1 to {} bytes, and no slash, control character or "
+                    "space at either end",
+                    QuoteText(name), kMaxSiteNameSize));
+  }
+  return {};
+}
 
 PlannedChange PlanChange(NodeId controller_id, const LocaleMap& map, const AdminCommand& command) {
   const auto* restore = std::get_if<RestoreMap>(&command);

@@ -5,7 +5,8 @@
 
 namespace localemix {
 
-inline constexpr size_t kMaxSiteNameSize = 64;
+// Succeeds if `name` can appear both in a URL path and in a configuration file.
+Result<> CheckSiteName(std::string_view name);
 inline constexpr size_t kMaxMemberCount = 4096;
 inline constexpr size_t kMaxSanctionCount = 1'000'000;
 inline constexpr float kMinHearingRange = 1;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -10,11 +11,13 @@
 
 namespace localemix {
 
-// `names` is indexed by the enumerator's value. `field` only appears in the error.
+// Ignores case. `names` is indexed by the enumerator's value. `field` only appears in the error.
 template <typename Enum>
 Result<Enum> ParseEnumName(std::string_view field, std::span<const std::string_view> names,
                            std::string_view name) {
-  const auto match = std::find(names.begin(), names.end(), name);
+  const auto match = std::find_if(names.begin(), names.end(), [&](std::string_view candidate) {
+    return absl::EqualsIgnoreCase(std::string(candidate), std::string(name));
+  });
   if (match == names.end()) {
     return MakeError(fmt::format("{} {:?} is not one of {}", field, name, fmt::join(names, ", ")));
   }

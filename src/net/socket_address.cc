@@ -45,6 +45,13 @@ bool CanBind(const Address& address, int socket_type) {
   return bind(probe.GetValue(), &local_address.generic, sizeof(local_address)) == 0;
 }
 
+Result<> CheckAdvertisedAddress(const Address& address) {
+  if (address.ip == Address{}.ip || address.ip == MakeIpv4Address(0, 0).ip || address.port == 0) {
+    return MakeError("expected an address that others can reach, not a wildcard or port 0");
+  }
+  return {};
+}
+
 Result<Address> ResolveHost(const std::string& host, uint16_t port) {
   const addrinfo hints{.ai_socktype = SOCK_DGRAM};
   addrinfo* entries = nullptr;

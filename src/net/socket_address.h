@@ -29,6 +29,9 @@ std::string FormatHost(const Address& address);
 // Like the servers, it ignores TCP connections in TIME_WAIT.
 bool CanBind(const Address& address, int socket_type);
 
+// Fails for a wildcard IP address and for port 0.
+Result<> CheckAdvertisedAddress(const Address& address);
+
 // `host` is a name or an IP address. Blocks on the system's resolver.
 Result<Address> ResolveHost(const std::string& host, uint16_t port);
 // Like ParseAddress, and accepts "name:port" too.

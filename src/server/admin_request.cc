@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "net/socket_address.h"
+
 namespace localemix {
 
 using nlohmann::json;
@@ -81,9 +83,13 @@ uint32_t RequestReader::ReadCount(const std::string& name) {
 }
 
 Address RequestReader::ReadAddress(const std::string& name) {
-  return UnwrapResult(ParseAddress(ReadString(name)).map_error([&](const std::string& error) {
-    return fmt::format("field {}: {}", name, error);
-  }));
+  const Result<Address> address = ParseAddress(ReadString(name));
+  if (!address) {
+    RecordError(fmt::format("field {}: {}", name, address.error()));
+  } else if (const Result<> result = CheckAdvertisedAddress(*address); !result) {
+    RecordError(fmt::format("field {} is {}: {}", name, FormatAddress(*address), result.error()));
+  }
+  return address.value_or(Address{});
 }
 
 Result<> RequestReader::CheckInput() {

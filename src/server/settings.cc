@@ -6,6 +6,7 @@
 #include <set>
 
 #include "controller/command_planner.h"
+#include "net/socket_address.h"
 #include "server/admin_json.h"
 
 namespace localemix {
@@ -22,9 +23,8 @@ void VisitServerKeys(ConfigVisitor& visitor, ServerSettings& server) {
 
 void VisitAdvertisedAddress(ConfigVisitor& visitor, const ConfigKey& key, Address& address) {
   visitor.VisitAddress(key, address);
-  const bool is_wildcard = address.ip == Address{}.ip || address.ip == MakeIpv4Address(0, 0).ip;
-  visitor.CheckValue(key.name, !is_wildcard && address.port != 0,
-                     "expected an address that others can reach, not a wildcard or port 0");
+  if (const Result<> result = CheckAdvertisedAddress(address); !result)
+    visitor.CheckValue(key.name, false, result.error());
 }
 
 // `used_ids` holds the IDs of the preceding members.
@@ -119,8 +119,8 @@ void VisitMapKeys(ConfigVisitor& visitor, std::vector<std::string>& sites, Polic
   visitor.CheckValue("sites", !sites.empty() && sites.size() <= kMaxSites,
                      fmt::format("expected 1 to {} sites, not {}", kMaxSites, sites.size()));
   for (const std::string& name : sites) {
-    visitor.CheckValue("sites", name.size() <= kMaxSiteNameSize,
-                       fmt::format("{:?} is longer than {} bytes", name, kMaxSiteNameSize));
+    if (const Result<> result = CheckSiteName(name); !result)
+      visitor.CheckValue("sites", false, result.error());
   }
   std::vector<std::string_view> policy_names;
   for (uint8_t value = 0; value <= ToInteger(Policy::kMaxValue); ++value) {

@@ -67,6 +67,9 @@ TEST_F(AdminApiTest, BadInputIsNamedAndChangesNothing) {
       {{"updateWorld", {}, R"({"hearing_range": "far"})"}, R"(number, not "far")"},
       {{"updateWorld", {}, R"({"hearing_range": 0})"}, "hearing_range 0"},
       {{"putMember", {{"id", "9"}}, R"({"role": "mixer", "peer_address": "x"})"}, "peer_address"},
+      {{"putMember", {{"id", "9"}}, R"({"role": "Mixer", "peer_address": "0.0.0.0:7400"})"},
+       "field peer_address is 0.0.0.0:7400"},
+      {{"addSite", {{"name", "Oslo "}}}, "space at either end"},
       {{"restoreBackup", {}, "text"}, "not a localemix backup"}};
   for (const auto& [request, expected_text] : cases) ExpectError(request, 400, expected_text);
   EXPECT_EQ(Serialize(GetLeader().GetMap().ExportConfiguration()), configuration);

@@ -54,6 +54,7 @@ TEST(ClusterLayoutTest, KeepsEachHostInOneSiteUnlessHostsAreFewer) {
 TEST(ClusterLayoutTest, NamesInvalidOptions) {
   EXPECT_THAT(PlanCluster({.control_sites = {"Mars"}}, "a").error(), HasSubstr("\"Mars\" is not"));
   EXPECT_THAT(PlanCluster({.first_port = 65530}, "a").error(), HasSubstr("first_port = 65530"));
+  EXPECT_THAT(LoadTopology({}, {{"sites", "EU/West"}}).error(), HasSubstr("no slash"));
   EXPECT_THAT(LoadTopology({}, {{"sites", "A, a"}}).error(), HasSubstr("\"a\" is listed twice"));
   EXPECT_THAT(LoadTopology({}, {{"hearing_range", "nan"}}).error(), HasSubstr("--hearing-range"));
 }

@@ -19,6 +19,7 @@ constexpr size_t kPacketsPerJob = 12;
 Readiness GetReadiness(const MixerContext& context, const Attachment& attachment) {
   const MixerStatus& status = context.status;
   const bool is_ready = attachment.IsAdmitted() && !status.is_draining && !status.is_isolated &&
+                        !context.engine.IsRefusing() &&
                         context.now >= attachment.emission.subscribed_time + kWarmUpTime;
   return Readiness::Pack(is_ready, context.network.GetPartitionSiteCount());
 }

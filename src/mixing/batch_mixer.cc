@@ -3,18 +3,10 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/random.h"
-#include "mixing/omission_notices.h"
+#include "mixing/dropped_mixes.h"
 
 namespace localemix {
 namespace {
-
-// Each listener loses one contiguous `share` of a period, so that its gaps stay below 2 s.
-bool IsDropped(const MixListener& listener, float share) {
-  constexpr uint64_t kPeriodSlots = 2s / kSlotDuration;
-  const uint64_t phase = (HashInteger(listener.index) / 2 + listener.window.slot) % kPeriodSlots;
-  return static_cast<float>(phase) < share * kPeriodSlots;
-}
 
 Head LocateHead(const VerifiedPose& pose, TimePoint time) {
   return {ExtrapolatePosition(pose, time), std::cos(pose.pose.yaw), std::sin(pose.pose.yaw)};
@@ -32,7 +24,11 @@ BatchMixer::BatchMixer(const MixContext& context, const SharedSegments& shared, 
 
 void BatchMixer::MixListeners(std::span<MixListener* const> listeners) {
   while (!listeners.empty()) {
-    const MixListener& first = *listeners.front();
+    MixListener& first = *listeners.front();
+    if (DropCrowdMixIfDue(context_, first)) {
+      listeners = listeners.subspan(1);
+      continue;
+    }
     const auto end = std::find_if(listeners.begin() + 1, listeners.end(), [&](const auto* other) {
       return other->window != first.window ||
              !IsWithinDistance(other->pose, first.pose, context_.GetSearchRadius());
@@ -55,27 +51,14 @@ void BatchMixer::MixScene(const Scene& scene, std::span<MixListener* const> list
     const VoiceSelection selection = selector_.SelectVoices(scene, *listener);
     counters_.refused_pair_slots += selection.refused_count * scene.window.length;
     if (selection.columns.empty()) continue;
-    // The notices about more voices would cost more than their mix.
-    const bool is_dropped = selection.columns.size() < kProtectedVoiceCount &&
-                            IsDropped(*listener, context_.limits.dropped_share);
+    const bool is_dropped = DropMixIfDue(context_, scene, selection.columns, *listener);
     (is_dropped ? counters_.refused_pair_slots : counters_.mixed_pair_slots) +=
         selection.columns.size() * scene.window.length;
-    is_dropped ? DropMix(scene, selection, *listener) : AddToGroup(scene, selection, *listener);
+    if (!is_dropped) AddToGroup(scene, selection, *listener);
     listener->is_dropping = is_dropped;
     if (group_size_ == kGroupSize) RenderGroup(scene);
   }
   if (group_size_ > 0) RenderGroup(scene);
-}
-
-// The listener keeps its phase, because waking it for each frame would cost more.
-void BatchMixer::DropMix(const Scene& scene, const VoiceSelection& selection,
-                         MixListener& listener) const {
-  for (const uint32_t column : selection.columns) {
-    const SceneSegment& segment = scene.segments[column];
-    if (segment.part_index == 0)
-      ReportDrop(context_, {listener, *segment.frame->speaker, segment.frame->GetFrame()});
-  }
-  listener.timeline_end = scene.window.slot + scene.window.length;
 }
 
 void BatchMixer::AddToGroup(const Scene& scene, const VoiceSelection& selection,

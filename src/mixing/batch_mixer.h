@@ -33,7 +33,7 @@ class BatchMixer {
   };
 
   void MixScene(const Scene& scene, std::span<MixListener* const> listeners);
-  void DropMix(const Scene& scene, const VoiceSelection& selection, MixListener& listener) const;
+
   void AddToGroup(const Scene& scene, const VoiceSelection& selection, MixListener& listener);
   void RenderGroup(const Scene& scene);
   void MultiplyGroup(const Scene& scene, std::span<const SparseGains> gains, size_t sample_count,

@@ -8,6 +8,7 @@
 #include "mixing/batch_mixer.h"
 #include "mixing/chunked_tasks.h"
 #include "mixing/decode_queue.h"
+#include "mixing/dropped_mixes.h"
 #include "mixing/frame_inbox.h"
 #include "mixing/handover.h"
 #include "mixing/listener_scheduler.h"
@@ -60,6 +61,7 @@ class MixEngine::Impl {
   }
 
   bool IsOverloaded() const { return ladder_.IsOverloaded(); }
+  bool IsRefusing() const { return context_.limits.range_share < 1; }
   bool IsSaturated() const { return ladder_.IsSaturated(); }
 
   MixEngineConfig GetEncoding() const {
@@ -262,7 +264,7 @@ class MixEngine::Impl {
 
     const std::span listeners = scheduler_.SortDueListeners();
     const size_t task_size = ChooseTaskSize(listeners.size());
-    if (HasCrowd() && listeners.size() > task_size) {
+    if (HasCrowd() && listeners.size() > task_size && !IsCrowdSlotDropped(context_, slot)) {
       shared_segments_.ResolveSpeakers(listeners[listeners.size() / 2]->window);
     }
     RunInChunks(workers_, listeners, task_size, kListenersPerWorker,
@@ -325,6 +327,8 @@ void MixEngine::SetUtilization(TimePoint now, double utilization) {
 bool MixEngine::IsOverloaded() const { return impl_->IsOverloaded(); }
 
 MixEngineConfig MixEngine::GetEncoding() const { return impl_->GetEncoding(); }
+
+bool MixEngine::IsRefusing() const { return impl_->IsRefusing(); }
 
 bool MixEngine::IsSaturated() const { return impl_->IsSaturated(); }
 

@@ -78,6 +78,8 @@ class MixEngine {
   bool IsOverloaded() const;
   // The configuration, with the encoder complexity that the load allows.
   MixEngineConfig GetEncoding() const;
+  // True while the load makes it refuse far speakers.
+  bool IsRefusing() const;
   // True once refusing far speakers has not sufficed for 4 s.
   bool IsSaturated() const;
 

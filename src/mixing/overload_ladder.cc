@@ -40,6 +40,9 @@ constexpr double kStepsPerLagGrowth = 8;  // Each step removes about an eighth o
 // At the last level, the share of dropped mixes is proportional to the lag beyond the harmless one.
 constexpr float kDroppedSharePerSecond = 50;
 constexpr float kMaxDroppedShare = 0.75F;
+// A cheer ends by itself, so a crowd's mixes lag by this much before any is dropped.
+constexpr Duration kMaxCrowdLag = 250ms;
+constexpr float kCrowdDroppedSharePerSecond = 10;
 
 constexpr Duration kMaxCheerDuration = 4s;
 // In a surge, at least this many speakers gain as many again, plus a quarter, between two
@@ -145,6 +148,8 @@ LoadLimits OverloadLadder::GetLimits() const {
   if (level_ == kLastLevel) {
     limits.dropped_share = std::clamp(ToSeconds(lag_ - kMaxHarmlessLag) * kDroppedSharePerSecond,
                                       0.0F, kMaxDroppedShare);
+    limits.crowd_dropped_share = std::clamp(
+        ToSeconds(lag_ - kMaxCrowdLag) * kCrowdDroppedSharePerSecond, 0.0F, kMaxDroppedShare);
   }
   return limits;
 }

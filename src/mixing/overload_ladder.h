@@ -10,6 +10,7 @@ struct LoadLimits {
   int min_mix_length = kSlotsPerFrame / 4;  // In slots.
   float range_share = 1;    // Speakers beyond this share of the hearing range may be refused.
   float dropped_share = 0;  // Of the listeners, who take turns. Their overdue mixes are dropped.
+  float crowd_dropped_share = 0;  // The same for listeners in a crowd.
 };
 
 // Sheds work one step at a time while the mixer is too busy, and restores it afterwards.

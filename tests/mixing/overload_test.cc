@@ -170,6 +170,25 @@ TEST_F(OverloadTest, NamesNoRefusedSpeakerAfterLossesAndAStall) {
   }
 }
 
+TEST_F(OverloadTest, DropsAndReportsCrowdMixesOnlyFarBehind) {
+  RunAtUtilization(1, 2s);
+  const auto count_dropped_mixes = [&](Duration stall) {
+    const size_t initial_count = listener.recording.mixes.size();
+    for (int round = 0; round < 5; ++round) {
+      harness.RunFor(stall, /*is_stalled=*/true);
+      harness.RunFor(440ms - stall);
+    }
+    return 110 - (listener.recording.mixes.size() - initial_count);
+  };
+  EXPECT_EQ(count_dropped_mixes(200ms), 0);
+  EXPECT_GT(count_dropped_mixes(380ms), 0);
+
+  const int frame_count = speakers[0]->frame_count;
+  harness.Drain();
+  for (const Player* speaker : speakers)
+    ASSERT_THAT(listener.ListUnexplainedFrames(*speaker, frame_count), IsEmpty());
+}
+
 TEST_F(OverloadTest, ResumesManyLapsedListenersInOnePoll) {
   std::vector<Player*> listeners(120);
   for (Player*& other : listeners) other = &harness.AddListener();

@@ -2,17 +2,22 @@
 
 #include <algorithm>
 
+#include "net/clock.h"
+
 namespace localemix {
 namespace {
 
 // They take about 0.1 ms.
 constexpr size_t kDatagramsPerWorker = 40;
+// Clients whose keepalives stop send more, so a long backlog must not delay Node::Poll.
+constexpr Duration kMaxReadTime = 20ms;
 
 }  // namespace
 
 size_t DatagramReader::ReadDatagrams(Node& node, TimePoint now) {
   size_t count = 0;
-  for (bool has_backlog = true; has_backlog; count += merged_.size()) {
+  for (bool has_backlog = true; has_backlog && ReadClock() < now + kMaxReadTime;
+       count += merged_.size()) {
     ReadBatches(node, std::max(count, previous_count_));
     has_backlog = std::any_of(batches_.begin(), batches_.end(), [&](const Batch& batch) {
       return batch.datagrams.size() == kDatagramBatchSize && batch.datagrams.back().arrival < now;

@@ -14,7 +14,7 @@ class DatagramReader {
   DatagramReader(std::span<UdpSocket> sockets, WorkerPool& workers)
       : sockets_(sockets), workers_(workers), batches_(sockets.size()) {}
 
-  // Reads the backlog as of `now`, and no further, so that a flood cannot starve Node::Poll.
+  // Reads the backlog as of `now`, for at most 20 ms, so that a flood cannot starve Node::Poll.
   // Returns the number of datagrams.
   size_t ReadDatagrams(Node& node, TimePoint now);
 

@@ -86,8 +86,9 @@ void EventLoop::ReportUtilization(TimePoint now) {
       node_time_ + job_time_ + worker_time - std::exchange(previous_worker_time_, worker_time);
   const Duration busy_time =
       std::max(node_time_, total_time / static_cast<int64_t>(workers_.GetWorkerCount()));
-  const double utilization = ToMilliseconds(busy_time) / ToMilliseconds(now - interval_start_);
-  workers_.SetLoad(ToMilliseconds(total_time) / ToMilliseconds(now - interval_start_));
+  const double interval = ToMilliseconds(now - interval_start_);
+  const double utilization = ToMilliseconds(busy_time) / interval;
+  workers_.SetLoad(ToMilliseconds(total_time) / interval, ToMilliseconds(node_time_) / interval);
   interval_start_ = now;
   node_time_ = job_time_ = {};
   if (utilization_handler_) utilization_handler_(now, utilization);

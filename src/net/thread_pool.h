@@ -35,8 +35,9 @@ class ThreadPool final : public WorkerPool {
   void RunJobsUntil(TimePoint deadline);
   // The sum of the time that the workers other than 0 have spent on tasks and jobs.
   Duration GetBusyTime() const;
-  // Under a load of several cores, a few workers poll instead of sleeping.
-  void SetLoad(double busy_cores);
+  // Under a load of several cores, a few workers poll instead of sleeping, and all of them once
+  // worker 0, which is busy for the share `caller_utilization`, has no time to wait for wake-ups.
+  void SetLoad(double busy_cores, double caller_utilization);
 
  private:
   struct alignas(64) Worker {

@@ -20,7 +20,7 @@
 namespace localemix {
 namespace {
 
-constexpr size_t kMaxSocketCount = 8;
+constexpr size_t kMaxSocketCount = 12;
 constexpr Duration kDrainTimeout = 30s;
 constexpr Duration kSupervisionInterval = 100ms;
 // The mixer is unhealthy if its media thread publishes nothing for this long.
@@ -167,8 +167,8 @@ Result<> RunMixer(const MixerSettings& settings) {
   const Result<Secrets> secrets = LoadSecrets(settings.server.secrets_directory);
   if (!secrets) return MakeError("secrets_directory: " + secrets.error());
   const size_t worker_count = settings.threads == 0 ? GetCoreCount() : settings.threads;
-  auto sockets = BindSocketGroup(settings.server.listen,
-                                 std::clamp<size_t>(worker_count / 2, 1, kMaxSocketCount));
+  auto sockets = BindSocketGroup(
+      settings.server.listen, std::clamp<size_t>((2 * worker_count - 1) / 3, 1, kMaxSocketCount));
   if (!sockets) return MakeError("listen: " + sockets.error());
   const auto epoch_file = EpochFile::Open(settings.data_directory / "epoch");
   if (!epoch_file) return MakeError("data_directory: " + epoch_file.error());

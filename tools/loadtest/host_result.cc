@@ -19,8 +19,7 @@ void MergeHostResult(HostResult& result, HostResult other) {
   result.peaks.MergeFrom(other.peaks);
   result.quality.MergeFrom(other.quality);
   result.tunnel.clock_error = std::max(result.tunnel.clock_error, other.tunnel.clock_error);
-  result.tunnel.sent_bundles += other.tunnel.sent_bundles;
-  result.tunnel.received_bundles += other.tunnel.received_bundles;
+  result.tunnel.lost_bundles += other.tunnel.lost_bundles;
 }
 
 RunOutcome ToRunOutcome(HostResult result, Duration duration) {
@@ -36,9 +35,10 @@ RunOutcome ToRunOutcome(HostResult result, Duration duration) {
   result.quality.AppendVerdict(outcome);
   outcome.diagnostics["mixer_running_max_percent"] = std::round(100 * result.peaks.running_share);
   outcome.diagnostics["mixer_queued_max_percent"] = std::round(100 * result.peaks.queued_share);
-  if (result.tunnel.sent_bundles > 0) {
-    outcome.diagnostics["sent_bundles"] = result.tunnel.sent_bundles;
-    outcome.diagnostics["received_bundles"] = result.tunnel.received_bundles;
+  if (result.tunnel.lost_bundles > 0) {
+    outcome.evidence.invalid_reasons.push_back("the network between the hosts lost " +
+                                               std::to_string(result.tunnel.lost_bundles) +
+                                               " bundles");
   }
   return outcome;
 }

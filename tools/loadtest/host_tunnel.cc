@@ -1,5 +1,9 @@
 #include "loadtest/host_tunnel.h"
 
+#include <bit>
+#include <cstring>
+#include <utility>
+
 namespace localemix {
 namespace {
 
@@ -12,6 +16,11 @@ constexpr Duration kMaxClockSlew = 10us;  // For each sample: 200 ppm.
 constexpr int kInitialClockSamples = 20;
 constexpr Duration kClockTimeout = 60s;
 
+struct BundleTrailer {
+  uint64_t host_index;
+  uint64_t number;  // From 1, for each pair of hosts.
+};
+
 }  // namespace
 
 HostTunnel::HostTunnel(const RunPlan& plan, const HostLayout& hosts, RunClock& clock)
@@ -21,7 +30,8 @@ HostTunnel::HostTunnel(const RunPlan& plan, const HostLayout& hosts, RunClock& c
       bundles_(hosts.GetConfig().addresses.size()),
       inboxes_(plan.GetEndpointCount()),
       min_downlink_delays_(plan.GetEndpointCount()),
-      clock_syncs_(bundles_.size()) {
+      clock_syncs_(bundles_.size()),
+      highest_bundle_numbers_(bundles_.size()) {
   const RunConfig& config = plan.GetConfig();
   for (size_t site = 0; site < config.cluster.sites.size(); ++site) {
     const size_t site_city = *config.matrix.FindCityIndex(config.cluster.sites[site]);
@@ -101,10 +111,12 @@ void HostTunnel::AppendToBundle(size_t host_index, const LinkDatagram& datagram,
 void HostTunnel::SendBundle(size_t host_index) {
   Buffer& bundle = bundles_[host_index];
   if (bundle.batch.empty()) return;
+  const auto trailer = std::bit_cast<std::array<uint8_t, sizeof(BundleTrailer)>>(
+      BundleTrailer{hosts_.GetConfig().index, ++bundle.sent_count});
+  bundle.batch.insert(bundle.batch.end(), trailer.begin(), trailer.end());
   const SocketAddress address = ToSocketAddress(hosts_.GetConfig().addresses[host_index]);
   sendto(socket_->GetDescriptor(), bundle.batch.data(), bundle.batch.size(), 0, &address.generic,
          sizeof(address));
-  ++sent_bundles_;
   bundle.batch.clear();
   bundle.departure_time = kNever;
 }
@@ -130,16 +142,30 @@ void HostTunnel::ReceiveBundles() {
     const ssize_t size =
         recv(socket_->GetDescriptor(), receive_buffer_.data(), kMaxBundleSize, MSG_DONTWAIT);
     if (size < 0) return;
-    ++received_bundles_;
-    VisitBatch(ByteView(receive_buffer_).first(size), [&](const LinkDatagram& datagram) {
-      if (datagram.destination == EndpointId{}) return ReceiveClockSample(datagram);
-      const bool is_valid =
-          hosts_.IsEndpoint(datagram.source) && hosts_.IsEndpoint(datagram.destination) &&
-          (plan_.IsServer(datagram.source) || plan_.IsServer(datagram.destination)) &&
-          std::chrono::abs(datagram.time - clock_.ReadTime()) < 10min;
-      if (is_valid && hosts_.IsLocal(datagram.destination)) ForwardDatagram(datagram);
-    });
+    VisitBatch(
+        ReadTrailer(ByteView(receive_buffer_).first(size)), [&](const LinkDatagram& datagram) {
+          if (datagram.destination == EndpointId{}) return ReceiveClockSample(datagram);
+          const bool is_valid =
+              hosts_.IsEndpoint(datagram.source) && hosts_.IsEndpoint(datagram.destination) &&
+              (plan_.IsServer(datagram.source) || plan_.IsServer(datagram.destination)) &&
+              std::chrono::abs(datagram.time - clock_.ReadTime()) < 10min;
+          if (is_valid && hosts_.IsLocal(datagram.destination)) ForwardDatagram(datagram);
+        });
   }
+}
+
+ByteView HostTunnel::ReadTrailer(ByteView bundle) {
+  BundleTrailer trailer{};
+  if (bundle.size() < sizeof(trailer)) return {};
+  std::memcpy(&trailer, bundle.last(sizeof(trailer)).data(), sizeof(trailer));
+  if (trailer.host_index >= highest_bundle_numbers_.size()) return {};
+  uint64_t& highest = highest_bundle_numbers_[trailer.host_index];
+  if (trailer.number > highest) {
+    lost_bundles_ += trailer.number - std::exchange(highest, trailer.number) - 1;
+  } else if (lost_bundles_ > 0) {
+    --lost_bundles_;  // It was only overtaken.
+  }
+  return bundle.first(bundle.size() - sizeof(trailer));
 }
 
 // A clock sample is a datagram for endpoint 0, whose source is a host's index. Its stamps are on

@@ -17,10 +17,9 @@ namespace localemix {
 class HostTunnel final : public LinkSink {
  public:
   struct Statistics {
-    Duration clock_error{};  // The bound on this host's offset from the first, since LockClock.
-    uint64_t sent_bundles = 0;
-    uint64_t received_bundles = 0;
-    LOCALEMIX_FIELDS(clock_error, sent_bundles, received_bundles)
+    Duration clock_error{};     // The bound on this host's offset from the first, since LockClock.
+    uint64_t lost_bundles = 0;  // Of those for this host.
+    LOCALEMIX_FIELDS(clock_error, lost_bundles)
   };
 
   HostTunnel(const RunPlan& plan, const HostLayout& hosts, RunClock& clock);
@@ -35,13 +34,14 @@ class HostTunnel final : public LinkSink {
   // Replaces `batch` with the datagrams that have arrived for the local `endpoint`.
   void TakeBatch(EndpointId endpoint, Bytes& batch);
 
-  Statistics GetStatistics() const { return {clock_error_, sent_bundles_, received_bundles_}; }
+  Statistics GetStatistics() const { return {clock_error_, lost_bundles_}; }
 
  private:
   struct alignas(64) Buffer {
     std::mutex mutex;
     Bytes batch;
     std::atomic<Duration> departure_time = kNever;
+    uint64_t sent_count = 0;
   };
 
   Duration GetDepartureTime(const LinkDatagram& datagram) const;
@@ -49,6 +49,8 @@ class HostTunnel final : public LinkSink {
   void SendBundle(size_t host_index);  // The caller holds the bundle's mutex.
   Duration ExchangeBundles();
   void ReceiveBundles();
+  // Counts the losses that its trailer reveals, and returns the rest of `bundle`.
+  ByteView ReadTrailer(ByteView bundle);
   void SendClockSample(size_t host_index);
   void ReceiveClockSample(const LinkDatagram& datagram);
 
@@ -65,8 +67,8 @@ class HostTunnel final : public LinkSink {
   std::atomic<int> clock_sample_count_ = 0;
   std::atomic<bool> is_clock_locked_ = false;
   std::atomic<Duration> clock_error_{};
-  std::atomic<uint64_t> sent_bundles_ = 0;
-  std::atomic<uint64_t> received_bundles_ = 0;
+  std::vector<uint64_t> highest_bundle_numbers_;  // By sending host.
+  std::atomic<uint64_t> lost_bundles_ = 0;
   Bytes receive_buffer_;
   EmulatorThread thread_;
 };

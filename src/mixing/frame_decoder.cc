@@ -86,10 +86,7 @@ bool FrameDecoder::DecodeNextFrame(const BufferedFrame& frame) {
 
 bool FrameDecoder::DecodePayload(const BufferedFrame& frame, std::span<float> samples) {
   const ByteView payload(frame.payload.data(), frame.payload_size);
-  if (opus_) {
-    if (frame.spurt_index == 0) opus_->Reset();  // Discards the previous spurt's overlap.
-    return opus_->Decode(payload, samples).size() == samples.size();
-  }
+  if (opus_) return opus_->Decode(payload, samples).size() == samples.size();
   const std::optional<FrameTag> tag = ParseTaggedFrame(payload);
   if (tag) ExpandTaggedFrame(*tag, samples);
   return tag.has_value();

@@ -14,8 +14,6 @@ namespace {
 constexpr int kComparisonRate = 8000;
 // Decoders that start in mid-stream need this long to converge.
 constexpr Duration kWarmUp = 160ms;
-// A longer gap counts as a pause, after which a mixer resets its decoder.
-constexpr int kMaxLostFrames = 2;
 constexpr double kMinCorrelation = 0.5;
 constexpr double kMinEnvelopeCorrelation = 0.8;
 constexpr double kMaxLevelErrorDb = 4;
@@ -38,9 +36,6 @@ class VoiceTrack {
   // Adds the segment of `entry`, which is `length` samples long, at sample `offset`.
   void RenderEntry(const SpeechClips& speech, const ManifestEntry& entry, size_t offset,
                    size_t length) {
-    if (!frames_.empty() &&
-        SubtractSequences(entry.sequence, frames_.rbegin()->first) > kMaxLostFrames + 1)
-      decoder_.Reset();
     Samples& frame = frames_[entry.sequence];
     if (frame.empty()) {
       frame.resize(ToSampleCount(kFrameDuration));

@@ -106,10 +106,64 @@ On 18 cores of a shared host, with one mixer of 9 threads and every listener che
 or refusal on seeds 1 and 3. With 900, there was no violation, and 23% were refused. Two earlier runs of 600 had failed,
 with other jobs on those cores in one, and before the bots reserved memory for checked pairs.
 
-## Open
+## The start of a cheer
 
-- A cheer of 2,100 players still saturates the state machine's thread: receiving takes 35% of its time, waiting for
-  sections 50%, and it falls 400 ms behind. Only moving the protocol work of frames off that thread can fix this.
-- That cheer uses about 19 cores, of which libopus takes 7.5. By extrapolation, 4,000 players need over 32 on two mixers.
-- A few refusals cover one of the nearest 32 speakers, and a few `stale_position` notices are judged fresh. Their causes
-  are not confirmed.
+Timing each phase of the event loop every 100 ms showed that the steady cheer often fitted, and that its first
+300 ms did not. The mixer entered it with 10 ms mixes, took 200 ms to lengthen them, and by then lagged by over 100 ms. Lag
+makes every frame stale, and a stale frame left the SIMD pass for every listener near the edge of its range.
+
+Each row is one measured run of `plaza` at one site with Opus, on one mixer. The changes of a row were measured only together.
+
+| Players, threads | Change, each on top of the last | Refused (%) | Overhead p99 (ms) |
+|---|---|---|---|
+| 1,400, 16 | None | 60 | 207 |
+| 1,200, 16 | Mixes lengthen at a surge of speakers. Decoding jobs precede encoding jobs. Notice margins follow actual speeds. The checker splits its runs after the run | 0 | 56 |
+| 1,800, 22 | Also more prefetching | 65 | 125 |
+| 1,800, 22 | All workers poll | 63 | 139 |
+| 1,800, 22 | Prefetches that exist, without that polling | 0 | 50 |
+
+Prefetching had twice shown no gain, and we blamed the noise. The profile still had its misses on the prefetched fields. GCC
+treats a function that only prefetches as having no effect, and deletes its calls: `MixEngine::PrefetchListener` was empty. An
+empty `asm volatile` keeps them. `JitterBuffer::InsertFrame` fell from 3.3% of a core to 1.0, `SetPose` from 2.0 to 0.5,
+and `ApplyAcknowledgement` from 2.5 to under 0.4. The last run also had no steal time, and the two before it 8 and 17 core-seconds.
+
+That exact cheer of 1,800 takes 13.3 cores:
+
+| Part | Cores |
+|---|---|
+| libopus | 5.7 |
+| The kernel's multiplications, and packing its tiles | 1.4, 0.6 |
+| The operating system | 1.2 |
+| Polling for work | 1.0 |
+| Encryption | 0.4 |
+| Scenes, gains, ear cues, ages | 0.2 to 0.3 each |
+
+With 30 busy threads, libopus alone needs 41 µs to encode a mix and 30 µs to decode a frame. A cheer of 4,000 on two mixers
+thus needs 16.6 cores for the codec and, extrapolated, about 10 for the kernel and 10 for the rest.
+
+| Not adopted | Reason |
+|---|---|
+| Wideband mixes at 24 kbit/s as a step of the ladder | Encoding takes 33 µs instead of 39, about 5% of a mixer |
+| Voice frames limited to 12 kHz at 24 kbit/s | Decoding takes 24 µs instead of 29 |
+| One scene for all tasks of a slot | On paper: scenes are 3% of the time, and joining the parts is serial |
+| Summing distant speakers by cell | On paper: gains would no longer depend only on each pair's positions |
+| Applying routine uplinks on the workers | On paper: with prefetching they take about 0.6 µs each, and a section costs a third of that |
+
+## Beyond the ladder
+
+Refusing all but the nearest voices saves only about a fifth of a cheer, since every encoder and decoder still runs. A crowd's mixes
+used to lag until the engine skipped 400 ms at once, which took so long that leases lapsed. Now a phase's listeners lose their mixes together, which
+saves that slot's whole section, and a refusing mixer accepts no handover.
+
+| Players on two mixers | Version | Failovers | Violations |
+|---|---|---|---|
+| 2,800 | Skipping | 5 | 51 `incomplete_without_cause`; 4% of the frames reported as late |
+| 2,800 | Dropping by phase | 0 | 43,706 `refused_among_nearest`, which is what happened |
+| 2,400 | The same, earlier while the lag grows | 0 | 19,575, although the lag peaked under 250 ms. Removed |
+| 4,000 | Either | 4,865 to 6,355 | Leases lapse: receiving alone takes 60 to 80% of the event loop |
+
+## Wrong guesses about the checker
+
+`reference_mix` failed about once in a plaza of 1,200. Bots start their spurts in mid-clip, so we blamed the decoders' state and reset it at each
+spurt. That made it fail in `world` too, after short pauses. The clips are now encoded without prediction, which costs the same to
+decode. The other suspect was two bots who say the same words at once, whose ear delays the checker now fits jointly.

@@ -61,3 +61,50 @@ the mixer. Interleaved timings of one 48 kHz mix at complexity 0 and 40 kbit/s f
 | No inter-frame prediction | 50.1 |
 | Unconstrained variable bitrate | 49.5 |
 | `opus_custom_encode_float`, which is an optional API and would need mixing at 48 kHz | 45.3 |
+
+A second series used 200 encoders in turn, as a mixer does, on a five-voice mix of recorded speech. Each
+figure is the median of 100 interleaved ratios to the current calls, on a quiet virtual machine (Zen 5).
+Two identical variants differed by 0.8%.
+
+| Variant | 48 kHz, complexity 1, 64 kbit/s (71 µs) | The default (36 µs) |
+|---|---|---|
+| Flush denormals to zero | 1.00 | 0.99 |
+| The 16-bit API | 1.01 | 0.99 |
+| Constant bitrate | 1.01 | 1.00 |
+| Unconstrained variable bitrate | 1.00 | 0.95, but it spends only 36 kbit/s |
+| No prediction | 1.00 | 0.99 |
+| Channels not forced | 1.00 | 0.99 |
+| No `opus_encoder_ctl` before each mix | 1.00 | 0.99 |
+| No phase inversion; a depth of 16 bits; the voice hint | 1.01; 1.01; 1.00 | 0.98; 0.99; 0.99 |
+| States in one block with `MADV_HUGEPAGE` | 1.00 | 0.97 |
+| Prefetch the 14 KiB of the state that CELT mode touches | 0.99 | 0.97 |
+| One state for all mixes, which bounds any gain from the cache | 0.96 | 0.91 |
+| A send and a receive for each mix, after every 2 or every 16 | 1.00 | 0.99-1.00 |
+| Consecutive mixes of the same voices, as the spatial order already gives | 0.93 | 0.90 |
+| `opus_custom_encode_float` | 0.94 | Needs 48 kHz |
+| Super-wideband | 0.93 | Already |
+
+None was adopted. The prefetch depends on libopus's private layout, and showed no gain in the real mixer:
+258-291 listeners per core against 255-288, in five alternating runs of `rooms` at 1 x 400. Jobs of 12
+mixes instead of 2 gave 266-279.
+
+At equal settings the encoder alone allows 280-310 listeners per core. Janus reached 159 at 1 x 400 on
+the same machine, so twice Janus is out of reach there with this libopus. The FFT and the MDCT are 28% of
+the default encoder, and scalar on x86. Replacing them at link time was not built, because it needs
+libopus's private structures.
+
+## Why `baseline` looked 15% faster at equal settings
+
+It did not run those settings. Its overload ladder lowered the complexity to 0 above 70% utilization or
+at any growing lag, and restored it only below 45%. Its profile at 1 x 400 has no hot spot in the code that only
+complexity 1 runs, where the current mixer spends a fifth of its time. Complexity 0 encodes 28% faster.
+
+| Listeners per core, alternating runs | `baseline` | d6b67c3 |
+|---|---|---|
+| 20 x 10, `--complexity 1` | 220, 209, 213 | 188, 197, 201 |
+| 4 x 50, `--complexity 1` | 213, 222, 216 | 210, 215, 208 |
+| 1 x 400, `--complexity 1` | 249, 254, 228 | 193, 208, 188 |
+| 1 x 400, `--complexity 0` | 252, 230, 233 | 219, 218, 223 |
+
+The remaining 1-15% is real. The profile suggests the background jobs: workers spin, and a mix is
+encoded on another core than the one that rendered it.

@@ -9,10 +9,6 @@ constexpr Duration kJoinBatchInterval = 10ms;
 // A login that changes its mixer has been announced before.
 constexpr Duration kBatchInterval = 2s;
 constexpr Duration kRotationInterval = 60s;
-// In a larger cluster, deferral takes the time that kEvictionDelay has for a retransmission.
-constexpr size_t kMaxDeferringMemberCount = 30;
-// With this many joins in progress on each mixer, urgent announcements would flood the links.
-constexpr uint32_t kMassJoinCount = 4;
 
 }  // namespace
 
@@ -65,16 +61,13 @@ TimePoint LoginRegistry::Poll() {
   if (!unsent_to_site_.empty()) {
     for (const Member& member : context_.GetMap().GetMembers()) {
       if (member.role == MemberRole::kMixer && member.site == context_.self->site)
-        SendAnnouncements(member.id, unsent_to_site_, Urgency::kDeferrable);
+        SendAnnouncements(member.id, unsent_to_site_);
     }
     unsent_to_site_.clear();
   }
   if (context_.now >= send_time_) {
-    const bool is_urgent = context_.GetMap().GetMembers().size() > kMaxDeferringMemberCount &&
-                           context_.joining_count > 0 && context_.joining_count < kMassJoinCount;
     for (const Member& member : context_.GetMap().GetMembers()) {
-      if (member.role == MemberRole::kMixer)
-        SendAnnouncements(member.id, unsent_, is_urgent ? Urgency::kUrgent : Urgency::kDeferrable);
+      if (member.role == MemberRole::kMixer) SendAnnouncements(member.id, unsent_);
     }
     unsent_.clear();
     send_time_ = kDistantFuture;
@@ -112,11 +105,9 @@ void LoginRegistry::ReceiveAnnouncements(NodeId sender, ByteView message) {
   SendAnnouncements(sender, corrections);
 }
 
-void LoginRegistry::SendAnnouncements(NodeId peer, const std::vector<Announcement>& announcements,
-                                      Urgency urgency) {
+void LoginRegistry::SendAnnouncements(NodeId peer, const std::vector<Announcement>& announcements) {
   if (announcements.empty()) return;
-  context_.network.SendReliableMessage(peer, PeerChannel::kLogin, Serialize(announcements),
-                                       urgency);
+  context_.network.SendReliableMessage(peer, PeerChannel::kLogin, Serialize(announcements));
 }
 
 }  // namespace localemix

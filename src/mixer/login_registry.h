@@ -42,8 +42,7 @@ class LoginRegistry {
   Login FindNewestLogin(PlayerId player_id) const;
   void RememberLogin(PlayerId player_id, const Login& login);
   void ReceiveAnnouncements(NodeId sender, ByteView message);
-  void SendAnnouncements(NodeId peer, const std::vector<Announcement>& announcements,
-                         Urgency urgency = Urgency::kUrgent);
+  void SendAnnouncements(NodeId peer, const std::vector<Announcement>& announcements);
 
   MixerContext& context_;
   EvictionHandler eviction_handler_;

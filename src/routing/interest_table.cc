@@ -73,7 +73,7 @@ const CellBox* InterestTable::FindActiveCells(PlayerIndex index) const {
 }
 
 void InterestTable::FlushUrgentChanges(TimePoint now, InterestOutput& output) {
-  for (const TileKey& key : urgent_tiles_) FlushTile(now, key, Urgency::kUrgent, output);
+  for (const TileKey& key : urgent_tiles_) FlushTile(now, key, output);
   urgent_tiles_.clear();
 }
 
@@ -81,7 +81,7 @@ void InterestTable::FlushChanges(TimePoint now, InterestOutput& output) {
   FlushUrgentChanges(now, output);
   if (now < next_batch_) return;
   next_batch_ = now + kBatchInterval;
-  for (const TileKey& key : changed_tiles_) FlushTile(now, key, Urgency::kDeferrable, output);
+  for (const TileKey& key : changed_tiles_) FlushTile(now, key, output);
   changed_tiles_.clear();
   // A drained mixer leaves at once, so that peers do not take its exit for a loss of voice.
   RemoveExpiredTiles(presence_count_ == 0 ? kDistantFuture : now, output);
@@ -120,8 +120,7 @@ InterestTable::Tile& InterestTable::MarkTileChanged(const TileKey& key) {
   return tile;
 }
 
-void InterestTable::FlushTile(TimePoint now, const TileKey& key, Urgency urgency,
-                              InterestOutput& output) {
+void InterestTable::FlushTile(TimePoint now, const TileKey& key, InterestOutput& output) {
   Tile& tile = tiles_.at(key);
   if (!std::exchange(tile.is_changed, false)) return;
   subscription_buffer_.clear();
@@ -134,7 +133,7 @@ void InterestTable::FlushTile(TimePoint now, const TileKey& key, Urgency urgency
       if (player.interest == Interest::kActive) tile.active_cells[ToInteger(block)] |= cells;
     });
   }
-  output.SetTile(now, key, subscription_buffer_, urgency);
+  output.SetTile(now, key, subscription_buffer_);
   tile.expiry = tile.players.empty() ? now + kPresenceLinger : kDistantFuture;
   if (tile.players.empty()) expiries_.emplace_back(tile.expiry, key);
 }

@@ -18,7 +18,7 @@ class InterestOutput {
 
   // The mixer is present in `tile`. `subscriptions` are ordered by CompareSubscriptionKeys.
   virtual void SetTile(TimePoint now, const TileKey& tile,
-                       std::span<const BlockSubscription> subscriptions, Urgency urgency) = 0;
+                       std::span<const BlockSubscription> subscriptions) = 0;
   virtual void RemoveTile(const TileKey& tile) = 0;
 };
 
@@ -61,7 +61,7 @@ class InterestTable {
   void ReplacePlayer(PlayerIndex index, const Player& player);
   void MarkTilesUrgent(const CellBox& box);
   Tile& MarkTileChanged(const TileKey& key);
-  void FlushTile(TimePoint now, const TileKey& key, Urgency urgency, InterestOutput& output);
+  void FlushTile(TimePoint now, const TileKey& key, InterestOutput& output);
   void RemoveExpiredTiles(TimePoint now, InterestOutput& output);
 
   float hearing_range_ = WorldSettings().hearing_range;

@@ -10,7 +10,9 @@ struct LinkPolicy {
   bool is_monitored = false;  // This server reports the peer's health to the rest of its site.
   NodeId relay = kNoNode;     // Used while the direct path does not work.
   bool prefers_relay = false;
-  Duration max_deferral = 1ms;  // See Urgency.
+  NodeId gateway = kNoNode;  // Passes on the records of bundled channels. Never the peer itself.
+  Duration pacing_interval = 1ms;  // Of the packets that hold only paced records.
+  Duration max_pacing_delay{};     // Of a first transmission and its acknowledgement, on all hops.
   bool operator==(const LinkPolicy&) const = default;
 };
 

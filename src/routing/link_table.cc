@@ -53,7 +53,10 @@ void LinkTable::PollLinks(TimePoint now) {
     ActivateLink(entry->first);
   }
   // The events of one link may activate others, so `active_peers_` grows during the loop.
-  for (size_t index = 0; index < active_peers_.size(); ++index) PollLink(now, active_peers_[index]);
+  for (size_t index = 0; index < active_peers_.size(); ++index)
+    PrepareLink(now, active_peers_[index]);
+  // Only now does the link to each gateway have the records of all other links.
+  for (const NodeId peer : active_peers_) SendPackets(now, peer);
   active_peers_.clear();
 }
 
@@ -62,11 +65,18 @@ std::unique_ptr<PeerLink> LinkTable::MakeLink(NodeId peer, PeerStatus status) {
   return std::make_unique<PeerLink>(peer, session, status, transport_, output_);
 }
 
-void LinkTable::PollLink(TimePoint now, NodeId peer) {
+void LinkTable::PrepareLink(TimePoint now, NodeId peer) {
   Entry& entry = entries_.at(peer);
   entry.is_active = false;
   if (entry.link->GetHealth().HasExpired(now)) return ExpireLink(peer);
-  const TimePoint next_time = entry.link->Poll(now);
+  entry.link->PrepareRecords(now);
+}
+
+void LinkTable::SendPackets(TimePoint now, NodeId peer) {
+  const auto found = entries_.find(peer);
+  if (found == entries_.end()) return;
+  Entry& entry = found->second;
+  const TimePoint next_time = entry.link->SendPackets(now);
   // An earlier timer is left to fire, which saves a heap operation per packet.
   if (next_time >= entry.timer) return;
   entry.timer = next_time;

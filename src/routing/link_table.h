@@ -41,7 +41,8 @@ class LinkTable {
   using Timer = std::pair<TimePoint, NodeId>;
 
   std::unique_ptr<PeerLink> MakeLink(NodeId peer, PeerStatus status);
-  void PollLink(TimePoint now, NodeId peer);
+  void PrepareLink(TimePoint now, NodeId peer);
+  void SendPackets(TimePoint now, NodeId peer);
   void ExpireLink(NodeId peer);
 
   Random random_;

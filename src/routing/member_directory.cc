@@ -13,7 +13,10 @@ void MemberDirectory::SetMembers(std::span<const Member> members) {
     const Member& member = members_[index];
     indices_[member.id] = index;
     if (member.id == local_id_) local_site_ = member.site;
-    if (member.role == MemberRole::kMixer) mixers_[ToInteger(member.site)].push_back(member.id);
+    if (member.role != MemberRole::kMixer) continue;
+    std::vector<NodeId>& site_mixers = mixers_[ToInteger(member.site)];
+    if (member.id == local_id_) local_mixer_index_ = site_mixers.size();
+    site_mixers.push_back(member.id);
   }
   for (size_t site = 0; site < kMaxSites; ++site) {
     if (!mixers_[site].empty()) mixer_sites_.push_back(static_cast<SiteId>(site));

@@ -25,6 +25,8 @@ class MemberDirectory {
     return entry == indices_.end() ? nullptr : &members_[entry->second];
   }
   const Member* FindLocalMember() const { return FindMember(local_id_); }
+  // The index of this server among the mixers of its site, or 0 if it is not one of them.
+  size_t GetLocalMixerIndex() const { return local_mixer_index_; }
   bool IsMixer(NodeId id) const;
   bool IsInLocalSite(NodeId id) const;
   bool IsLocalSite(SiteId site) const { return local_site_ == site; }
@@ -37,6 +39,7 @@ class MemberDirectory {
  private:
   NodeId local_id_;
   std::optional<SiteId> local_site_;
+  size_t local_mixer_index_ = 0;
   std::vector<Member> members_;
   absl::flat_hash_map<NodeId, uint32_t> indices_;
   std::array<std::vector<NodeId>, kMaxSites> mixers_;

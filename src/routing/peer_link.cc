@@ -18,9 +18,9 @@ PeerLink::PeerLink(NodeId peer, SessionId local_session, PeerStatus status,
       reported_status_(status),
       session_(local_session) {}
 
-void PeerLink::QueueReliableMessage(PeerChannel channel, uint64_t message_number, ByteView message,
-                                    Urgency urgency) {
-  ActivateStream(channel).sender.QueueMessage(message_number, message, urgency);
+void PeerLink::QueueReliableMessage(PeerChannel channel, uint64_t message_number,
+                                    ByteView message) {
+  ActivateStream(channel).sender.QueueMessage(message_number, message);
 }
 
 void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const PeerHeader& header,
@@ -55,18 +55,26 @@ void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const Pee
   health_.ReceiveState(arrival, header.relay, preamble);
   ReportHealthChanges();
   if (starts_session) output_.HandleSessionStart(peer_);
-  ReceiveContents(arrival, header.relay, preamble, reader);
+  ReceiveRecords(MakePacketInfo(arrival, header.relay), reader);
 }
 
-TimePoint PeerLink::Poll(TimePoint now) {
+void PeerLink::ReceiveRoutedRecord(TimePoint arrival, const RoutedRecord& routed) {
+  if (!HasSession() || routed.session_tag != session_.GetTag()) return;
+  ReceiveStreamRecord(MakePacketInfo(arrival, kNoNode), routed.record);
+}
+
+void PeerLink::PrepareRecords(TimePoint now) {
   health_.UpdateStatus(now);
   ReportHealthChanges();
+  state_.next_segment_time = PollStreams(now);
+}
+
+TimePoint PeerLink::SendPackets(TimePoint now) {
   if (handshake_request_) SendHandshakeReply(now, *std::exchange(handshake_request_, {}));
-  const TimePoint next_segment_time = PollStreams(now);
-  SendBatches(now);
+  const TimePoint next_batch_time = SendBatches(now);
   SendHeartbeat(now, kNoNode);
   SendHeartbeat(now, health_.GetRelay());
-  return std::min(next_segment_time, health_.GetNextEvent());
+  return std::min({state_.next_segment_time, next_batch_time, health_.GetNextEvent()});
 }
 
 bool PeerLink::IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const {
@@ -87,12 +95,11 @@ void PeerLink::EndSession() {
   output_.HandleSessionEnd(peer_);
 }
 
-void PeerLink::ReceiveContents(TimePoint arrival, NodeId relay, const PathState& preamble,
-                               Reader& records) {
-  const TimePoint stamp = preamble.timing.stamp;
-  const TimePoint send_time = health_.GetOffsetClock().ToLocalTime(stamp);
-  const PeerPacketInfo packet{arrival, peer_, relay, stamp - send_time};
+PeerPacketInfo PeerLink::MakePacketInfo(TimePoint arrival, NodeId relay) const {
+  return {arrival, peer_, relay, health_.GetOffsetClock().ToRemoteTime(arrival) - arrival};
+}
 
+void PeerLink::ReceiveRecords(const PeerPacketInfo& packet, Reader& records) {
   for (PeerRecord record; !records.GetRemainder().empty();) {
     if (!records.Read(record)) {
       return transport_.GetCounters().dropped_packets.CountError(PacketError::kMalformed);
@@ -105,16 +112,25 @@ void PeerLink::ReceiveContents(TimePoint arrival, NodeId relay, const PathState&
 void PeerLink::ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& record) {
   if (const auto* message = std::get_if<MessageRecord>(&record)) {
     output_.DeliverMessage(packet, message->channel, message->message);
-  } else if (const auto* segment = std::get_if<SegmentRecord>(&record)) {
-    ActivateStream(segment->channel).receiver.ReceiveSegment(*segment, [&](ByteView assembled) {
-      output_.DeliverMessage(packet, segment->channel, assembled);
-    });
-  } else if (const auto* acknowledgement = std::get_if<AcknowledgementRecord>(&record)) {
-    ActivateStream(acknowledgement->channel).sender.ReceiveAcknowledgement(*acknowledgement);
+  } else if (const auto* stream_record = std::get_if<StreamRecord>(&record)) {
+    ReceiveStreamRecord(packet, *stream_record);
+  } else if (const auto* routed = std::get_if<RoutedRecord>(&record)) {
+    output_.DeliverRoutedRecord(packet.arrival, peer_, *routed);
   } else if (const auto* delays = std::get_if<DelayRecord>(&record)) {
     output_.DeliverDelays(peer_, delays->delays);
   } else {
     output_.DeliverHealth(packet.arrival, std::get<HealthRecord>(record));
+  }
+}
+
+void PeerLink::ReceiveStreamRecord(const PeerPacketInfo& packet, const StreamRecord& record) {
+  Stream& stream = ActivateStream(GetChannel(record));
+  if (const auto* segment = std::get_if<SegmentRecord>(&record)) {
+    stream.receiver.ReceiveSegment(*segment, [&](ByteView assembled) {
+      output_.DeliverMessage(packet, segment->channel, assembled);
+    });
+  } else {
+    stream.sender.ReceiveAcknowledgement(std::get<AcknowledgementRecord>(record));
   }
 }
 
@@ -135,37 +151,33 @@ TimePoint PeerLink::PollStreams(TimePoint now) {
   const bool is_new_route = path.IsWorking() && working_route_ != relay;
   working_route_ = path.IsWorking() ? std::optional(relay) : std::nullopt;
   if (!CanSendMessages()) return next_time;
-  const bool may_defer =
-      now < state_.deferral_end && state_.batcher.IsEmpty() && !path.IsHeartbeatDue(now);
-  if (!may_defer) state_.deferral_end = kDistantFuture;
   for (size_t index = 0; index < kPeerChannelCount; ++index) {
     if (!state_.busy_streams[index]) continue;
     Stream& stream = *state_.streams[index];
     if (is_new_route) stream.sender.ExpireTransmissions();
-    next_time = std::min(next_time, PollStream(now, stream, path.GetClock(), may_defer));
-    state_.busy_streams[index] =
-        !stream.sender.IsIdle() || stream.receiver.GetPendingAcknowledgement();
+    next_time =
+        std::min(next_time, PollStream(now, static_cast<PeerChannel>(index), path.GetClock()));
+    state_.busy_streams[index] = !stream.sender.IsIdle();
   }
   return next_time;
 }
 
-TimePoint PeerLink::PollStream(TimePoint now, Stream& stream, const ClockSync& clock,
-                               bool may_defer) {
-  const Duration max_deferral = health_.GetPolicy().max_deferral;
-  const ReliableSender::Timing timing{clock.GetRoundTrip() + 4 * clock.GetJitter(), max_deferral};
-  const std::optional<Urgency> acknowledgement = stream.receiver.GetPendingAcknowledgement();
-  if (!may_defer || stream.sender.GetUrgency() == Urgency::kUrgent ||
-      acknowledgement == Urgency::kUrgent) {
-    stream.receiver.SendAcknowledgement(state_.batcher);
-    return stream.sender.SendSegments(now, timing, state_.batcher);
-  }
-  const TimePoint send_time = acknowledgement ? now : stream.sender.GetSendTime(timing);
-  if (send_time > now) return send_time;
-  // On a grid, so that all links share one wake-up.
-  state_.deferral_end =
-      std::min(state_.deferral_end,
-               now + max_deferral - std::chrono::abs(now.time_since_epoch()) % max_deferral);
-  return state_.deferral_end;
+TimePoint PeerLink::PollStream(TimePoint now, PeerChannel channel, const ClockSync& clock) {
+  const LinkPolicy& policy = health_.GetPolicy();
+  const bool is_bundled = IsBundledChannel(channel);
+  const auto send_record = [&](const StreamRecord& record, bool follows_loss) {
+    if (is_bundled && policy.gateway != kNoNode && !follows_loss) {
+      output_.QueueRecord(policy.gateway,
+                          RoutedRecord{transport_.GetLocalId(), peer_, session_.GetTag(), record});
+    } else {
+      QueueRecord(record);
+    }
+  };
+  const Duration round_trip =
+      clock.GetRoundTrip() + 4 * clock.GetJitter() + (is_bundled ? policy.max_pacing_delay : 0us);
+  Stream& stream = *state_.streams[ToInteger(channel)];
+  stream.receiver.SendAcknowledgement(send_record);
+  return stream.sender.SendSegments(now, round_trip, send_record);
 }
 
 void PeerLink::SendHandshakeReply(TimePoint now, const HandshakeRequest& request) {
@@ -177,12 +189,24 @@ void PeerLink::SendHandshakeReply(TimePoint now, const HandshakeRequest& request
   transport_.SendPacket(now, header, request.source, Serialize(preamble));
 }
 
-void PeerLink::SendBatches(TimePoint now) {
-  state_.batcher.DrainBatches([&](ByteView records, uint32_t voice_count) {
+TimePoint PeerLink::SendBatches(TimePoint now) {
+  RecordBatcher& batcher = state_.batcher;
+  if (batcher.IsEmpty()) return kDistantFuture;
+  const NodeId relay = health_.SelectRelay();
+  const auto send_batch = [&](ByteView records, uint32_t voice_count) {
     if (!CanSendMessages()) return;
-    SendPacket(now, health_.SelectRelay(), records,
-               voice_count > 0 ? kVoiceFollowUpInterval : kNoHeartbeats);
-  });
+    SendPacket(now, relay, records, voice_count > 0 ? kVoiceFollowUpInterval : kNoHeartbeats);
+  };
+  if (!batcher.HasUnpacedRecord() && !health_.GetPath(relay).IsHeartbeatDue(now)) {
+    const Duration interval = health_.GetPolicy().pacing_interval;
+    if (const TimePoint send_time = pacer_.GetSendTime(now, interval); send_time > now) {
+      batcher.DrainFullBatches(send_batch);
+      return send_time;
+    }
+    pacer_.ConsumeToken(now, interval);
+  }
+  batcher.DrainBatches(send_batch);
+  return kDistantFuture;
 }
 
 void PeerLink::SendHeartbeat(TimePoint now, NodeId relay) {

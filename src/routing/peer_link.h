@@ -6,8 +6,10 @@
 #include <optional>
 
 #include "routing/link_health.h"
+#include "routing/packet_pacer.h"
 #include "routing/peer_session.h"
 #include "routing/peer_transport.h"
+#include "routing/record_batcher.h"
 #include "routing/reliable_receiver.h"
 #include "routing/reliable_sender.h"
 
@@ -22,6 +24,10 @@ class LinkOutput : public PeerObserver {
   virtual void CountPacket(TimePoint arrival, int64_t distance) = 0;
   virtual void DeliverDelays(NodeId peer, const SiteDelays& delays) = 0;
   virtual void DeliverHealth(TimePoint arrival, const HealthRecord& record) = 0;
+  // `record` has arrived from `peer`, which is its origin or its gateway.
+  virtual void DeliverRoutedRecord(TimePoint arrival, NodeId peer, const RoutedRecord& record) = 0;
+  // Queues `record` on the link to `peer`.
+  virtual void QueueRecord(NodeId peer, const PeerRecord& record) = 0;
   virtual void HandleDirectPathChange(NodeId peer, bool is_working) = 0;
 };
 
@@ -31,17 +37,21 @@ class PeerLink {
   PeerLink(NodeId peer, SessionId local_session, PeerStatus status, PeerTransport& transport,
            LinkOutput& output);
 
-  // Leaves with the next Poll, unless the link has no session or has failed.
+  // Leaves with the next SendPackets unless it is paced. A failed or sessionless link drops it.
   void QueueRecord(const PeerRecord& record) { state_.batcher.AppendRecord(record); }
-  void QueueReliableMessage(PeerChannel channel, uint64_t message_number, ByteView message,
-                            Urgency urgency);
+  void QueueReliableMessage(PeerChannel channel, uint64_t message_number, ByteView message);
   // `delays` leaves with the next packet that has room for it, and must outlive the link.
   void AttachDelays(const SiteDelays& delays) { attached_delays_ = &delays; }
 
   // `body` is authentic.
   void ReceivePacket(TimePoint arrival, const Address& source, const PeerHeader& header,
                      ByteView body);
-  TimePoint Poll(TimePoint now);
+  void ReceiveRoutedRecord(TimePoint arrival, const RoutedRecord& routed);
+  // Updates the status, and queues the due segments and acknowledgements here or on a gateway's
+  // link.
+  void PrepareRecords(TimePoint now);
+  // Call after PrepareRecords. Returns when both are next needed.
+  TimePoint SendPackets(TimePoint now);
 
   bool HasSession() const { return session_.IsEstablished(); }
   bool IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const;
@@ -60,8 +70,8 @@ class PeerLink {
     RecordBatcher batcher;
     uint64_t highest_packet_number = 0;
     std::array<std::unique_ptr<Stream>, kPeerChannelCount> streams;  // Null until first used.
-    std::bitset<kPeerChannelCount> busy_streams;                     // Poll skips the others.
-    TimePoint deferral_end = kDistantFuture;
+    std::bitset<kPeerChannelCount> busy_streams;  // PollStreams skips the others.
+    TimePoint next_segment_time = kDistantFuture;
   };
 
   // A packet that did not cite the local session. It may be a replay, so it changes no other state.
@@ -74,14 +84,17 @@ class PeerLink {
 
   Stream& ActivateStream(PeerChannel channel);
   void EndSession();
-  void ReceiveContents(TimePoint arrival, NodeId relay, const PathState& preamble, Reader& records);
+  PeerPacketInfo MakePacketInfo(TimePoint arrival, NodeId relay) const;
+  void ReceiveRecords(const PeerPacketInfo& packet, Reader& records);
   void ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& record);
+  void ReceiveStreamRecord(const PeerPacketInfo& packet, const StreamRecord& record);
   void ReportHealthChanges();
   bool CanSendMessages() const { return HasSession() && reported_status_ != PeerStatus::kFailed; }
   TimePoint PollStreams(TimePoint now);
-  TimePoint PollStream(TimePoint now, Stream& stream, const ClockSync& clock, bool may_defer);
+  TimePoint PollStream(TimePoint now, PeerChannel channel, const ClockSync& clock);
   void SendHandshakeReply(TimePoint now, const HandshakeRequest& request);
-  void SendBatches(TimePoint now);
+  // Returns when the records that it has held back may leave.
+  TimePoint SendBatches(TimePoint now);
   void SendHeartbeat(TimePoint now, NodeId relay);
   void SendPacket(TimePoint now, NodeId relay, ByteView records, Duration max_interval);
 
@@ -90,8 +103,9 @@ class PeerLink {
   LinkOutput& output_;
   LinkHealth health_;
   SessionState state_;
+  PacketPacer pacer_;
   PeerStatus reported_status_;
-  std::optional<NodeId> working_route_;  // The relay, or kNoNode, at the last Poll.
+  std::optional<NodeId> working_route_;  // The relay, or kNoNode, at the last PollStreams.
   bool is_direct_path_reported_working_ = false;
   Address source_address_;  // Of the last accepted packet on the direct path.
   const SiteDelays* attached_delays_ = nullptr;

@@ -40,6 +40,16 @@ class PeerNetwork::Impl : public LinkOutput {
     PeerLink* link = links.ActivateLink(record.node);
     if (link != nullptr) link->GetHealth().ApplyHealthReport(arrival, record.is_responding);
   }
+  void DeliverRoutedRecord(TimePoint arrival, NodeId peer, const RoutedRecord& record) override {
+    if (record.destination != directory.GetLocalId()) {
+      if (record.origin == peer) QueueRecord(record.destination, record);
+    } else if (PeerLink* link = links.ActivateLink(record.origin)) {
+      link->ReceiveRoutedRecord(arrival, record);
+    }
+  }
+  void QueueRecord(NodeId peer, const PeerRecord& record) override {
+    if (PeerLink* link = links.ActivateLink(peer)) link->QueueRecord(record);
+  }
   void HandleDirectPathChange(NodeId peer, bool is_working) override {
     PropagateHealth({peer, is_working});
   }
@@ -71,8 +81,8 @@ class PeerNetwork::Impl : public LinkOutput {
     const PeerLink* link = links.FindLink(record.node);
     if (link == nullptr || !link->GetHealth().GetPolicy().is_monitored) return;
     for (const Member& member : directory.GetMembers()) {
-      if (!directory.IsLocalSite(member.site) || member.id == record.node) continue;
-      if (PeerLink* recipient = links.ActivateLink(member.id)) recipient->QueueRecord(record);
+      if (directory.IsLocalSite(member.site) && member.id != record.node)
+        QueueRecord(member.id, record);
     }
   }
 };
@@ -107,16 +117,14 @@ void PeerNetwork::SetEpoch(Epoch epoch) { impl_->transport.SetEpoch(epoch); }
 Epoch PeerNetwork::GetHighestCitedEpoch() const { return impl_->highest_cited_epoch; }
 
 void PeerNetwork::SendMessage(NodeId destination, PeerChannel channel, ByteView message) {
-  PeerLink* link = impl_->links.ActivateLink(destination);
-  if (link != nullptr) link->QueueRecord(MessageRecord{channel, message});
+  impl_->QueueRecord(destination, MessageRecord{channel, message});
 }
 
-void PeerNetwork::SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message,
-                                      Urgency urgency) {
+void PeerNetwork::SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message) {
   LOCALEMIX_CHECK(message.size() <= kMaxReliableMessageSize);
   const uint64_t message_number = impl_->reliable_message_count++;
   PeerLink* link = impl_->links.ActivateLink(destination);
-  if (link != nullptr) link->QueueReliableMessage(channel, message_number, message, urgency);
+  if (link != nullptr) link->QueueReliableMessage(channel, message_number, message);
 }
 
 uint64_t PeerNetwork::GetReliableMessageCount() const { return impl_->reliable_message_count; }

@@ -42,9 +42,8 @@ class PeerNetwork : public TwoStepNode {
   // At most kMaxPeerMessageSize bytes, at most once. Leaves with the next Poll.
   void SendMessage(NodeId destination, PeerChannel channel, ByteView message);
   // Any size up to 64 MiB, in order for each destination and channel. Lost only if either end
-  // restarts, or the destination stays unreachable for seconds.
-  void SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message,
-                           Urgency urgency = Urgency::kUrgent);
+  // restarts, or the destination stays unreachable for seconds. See also IsBundledChannel.
+  void SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message);
   // The number of SendReliableMessage calls so far, for all destinations.
   uint64_t GetReliableMessageCount() const;
   // True if none of the first `message_count` calls awaits an acknowledgement on this channel.

@@ -2,6 +2,8 @@
 
 // The encrypted body of a peer packet: a PathState as its preamble, then any number of PeerRecords.
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <variant>
 
@@ -41,11 +43,12 @@ struct SegmentRecord {
   PeerChannel channel{};
   uint64_t sequence = 0;
   bool ends_message = false;
-  Urgency urgency{};  // Of its acknowledgement.
+  bool is_retransmission = false;  // It and its acknowledgement bypass the gateways.
   ByteView data;
-  LOCALEMIX_FIELDS(channel, sequence, ends_message, urgency, data)
+  LOCALEMIX_FIELDS(channel, sequence, ends_message, is_retransmission, data)
 };
-inline constexpr size_t kMaxSegmentSize = kMaxPeerMessageSize - 12;
+// Leaves room for the fields of a RoutedRecord.
+inline constexpr size_t kMaxSegmentSize = kMaxPeerMessageSize - 28;
 inline constexpr size_t kSegmentWindow = 1024;
 
 struct AcknowledgementRecord {
@@ -54,6 +57,20 @@ struct AcknowledgementRecord {
   // Bit `i` is set if segment `next_sequence + i` has arrived.
   BoundedVector<uint8_t, kSegmentWindow / 8> bitmap;
   LOCALEMIX_FIELDS(channel, next_sequence, bitmap)
+};
+
+using StreamRecord = std::variant<SegmentRecord, AcknowledgementRecord>;
+// `follows_loss` is true for a retransmission and for its acknowledgement.
+using StreamRecordSender = absl::FunctionRef<void(const StreamRecord& record, bool follows_loss)>;
+
+// A record of the link from `origin` to `destination`. It travels on two other links: to a gateway
+// in the site of `destination`, and from there. The gateway keeps no state.
+struct RoutedRecord {
+  NodeId origin{};
+  NodeId destination{};
+  uint32_t session_tag = 0;  // See PeerSession::GetTag.
+  StreamRecord record;
+  LOCALEMIX_FIELDS(origin, destination, session_tag, record)
 };
 
 // The sender's row of the site matrix.
@@ -70,11 +87,22 @@ struct HealthRecord {
 };
 
 using PeerRecord =
-    std::variant<MessageRecord, SegmentRecord, AcknowledgementRecord, DelayRecord, HealthRecord>;
+    std::variant<MessageRecord, StreamRecord, DelayRecord, HealthRecord, RoutedRecord>;
 
 inline bool IsVoiceRecord(const PeerRecord& record) {
   const auto* message = std::get_if<MessageRecord>(&record);
   return message != nullptr && message->channel == PeerChannel::kVoice;
+}
+
+inline PeerChannel GetChannel(const StreamRecord& record) {
+  return std::visit([](const auto& alternative) { return alternative.channel; }, record);
+}
+
+// True if `record` may wait for its link's PacketPacer.
+inline bool IsPacedRecord(const PeerRecord& record) {
+  const auto* stream_record = std::get_if<StreamRecord>(&record);
+  return stream_record != nullptr ? IsBundledChannel(GetChannel(*stream_record))
+                                  : !std::holds_alternative<MessageRecord>(record);
 }
 
 }  // namespace localemix

@@ -25,6 +25,10 @@ class PeerSession {
   // Consumes a packet number.
   PeerHeader MakeHeader(NodeId destination, NodeId relay);
   SessionId GetRemoteSession() const { return remote_session_; }
+  // Equal at both ends while they agree on both sessions.
+  uint32_t GetTag() const {
+    return static_cast<uint32_t>(ToInteger(local_session_) ^ ToInteger(remote_session_));
+  }
   bool IsEstablished() const { return remote_session_ != kNoSession; }
 
  private:

@@ -16,9 +16,12 @@ constexpr Duration kSlowHeartbeatSpacing = 10ms;
 constexpr Duration kMinSlowHeartbeatInterval = 500ms;
 constexpr Duration kMaxSlowHeartbeatInterval = 20s;
 
-// The links share about 1,300 packets a second for deferrable messages.
-constexpr Duration kDeferralPerMember = 750us;
-constexpr Duration kMaxDeferral = 100ms;
+// In a smaller site, a gateway would save no packet.
+constexpr size_t kMinGatewaySiteSize = 3;
+// The links that carry first transmissions share 1,000 paced packets a second. The others carry
+// only retransmissions, and share 500.
+constexpr Duration kPacedPacketSpacing = 1ms;
+constexpr Duration kRetransmissionSpacing = 2ms;
 
 SiteMask GetReachableSites(const SiteDelays& row) {
   SiteMask sites = 0;
@@ -60,6 +63,7 @@ void PeerTopology::UpdateView(TimePoint now) {
   if (is_mixer_) SelectMonitoredMixers(*directory_.FindLocalMember());
   UpdateMatrix();
   UpdateRelays();
+  UpdateGateways();
   UpdateLinks();
 
   responding_site_count_ = CountRespondingSites(now);
@@ -74,8 +78,7 @@ void PeerTopology::UpdateView(TimePoint now) {
 void PeerTopology::SelectMonitoredMixers(const Member& local) {
   const auto is_available = [&](NodeId node) { return IsAvailable(node); };
   const std::span<const NodeId> local_mixers = directory_.GetMixers(local.site);
-  const size_t local_index =
-      std::find(local_mixers.begin(), local_mixers.end(), local.id) - local_mixers.begin();
+  const size_t local_index = directory_.GetLocalMixerIndex();
   // Inside the site: the successors in a ring, up to the first that is available.
   for (size_t step = 1; step < local_mixers.size(); ++step) {
     const NodeId successor = local_mixers[(local_index + step) % local_mixers.size()];
@@ -103,8 +106,7 @@ NodeId PeerTopology::SelectRelayMixer(SiteId site) const {
     return monitored_mixers_.contains(mixer);
   });
   return FindInRing(mixers, monitored - mixers.begin(), [&](NodeId mixer) {
-    return links_.FindLink(mixer)->GetHealth().GetDirectPath().IsWorking() &&
-           directory_.FindMember(mixer)->state == MemberState::kActive;
+    return links_.FindLink(mixer)->GetHealth().GetDirectPath().IsWorking() && IsActive(mixer);
   });
 }
 
@@ -163,6 +165,25 @@ void PeerTopology::UpdateRelays() {
   }
 }
 
+void PeerTopology::UpdateGateways() {
+  gateways_ = {};
+  size_t remote_link_count = 0;
+  size_t max_site_size = 1;
+  for (const SiteId site : directory_.GetMixerSites()) {
+    const std::span<const NodeId> mixers = directory_.GetMixers(site);
+    const bool has_gateways = mixers.size() >= kMinGatewaySiteSize;
+    remote_link_count += has_gateways ? 1 : mixers.size();
+    max_site_size = std::max(max_site_size, mixers.size());
+    if (!has_gateways || directory_.IsLocalSite(site)) continue;
+    // Normally the monitor, so that the records replace heartbeats.
+    gateways_[ToInteger(site)] =
+        FindInRing(mixers, directory_.GetLocalMixerIndex(), [&](NodeId mixer) {
+          return links_.GetStatus(mixer) == PeerStatus::kReachable && IsActive(mixer);
+        });
+  }
+  pacing_interval_ = static_cast<int>(remote_link_count + max_site_size) * kPacedPacketSpacing;
+}
+
 void PeerTopology::UpdateLinks() {
   // A mixer that has just started would tell its peers that its site reaches nobody.
   const std::span<const SiteId> sites = directory_.GetMixerSites();
@@ -198,8 +219,13 @@ LinkPolicy PeerTopology::MakePolicy(const Member& peer) const {
     policy.relay = relay_mixers_[ToInteger(*choice.site)];
     policy.prefers_relay = is_relay_enabled_ && is_between_mixers && choice.is_faster;
   }
-  policy.max_deferral =
-      std::min(std::ssize(directory_.GetMembers()) * kDeferralPerMember, kMaxDeferral);
+  const NodeId gateway = gateways_[ToInteger(peer.site)];
+  if (is_between_mixers && gateway != peer.id) policy.gateway = gateway;
+  policy.pacing_interval = policy.gateway == kNoNode
+                               ? pacing_interval_
+                               : std::ssize(directory_.GetMembers()) * kRetransmissionSpacing;
+  const int round_trip_hop_count = policy.gateway == kNoNode ? 2 : 4;
+  policy.max_pacing_delay = round_trip_hop_count * pacing_interval_;
   return policy;
 }
 
@@ -238,6 +264,10 @@ bool PeerTopology::IsSiteResponding(TimePoint now, SiteId site) const {
 bool PeerTopology::IsAvailable(NodeId node) const {
   const PeerStatus status = links_.GetStatus(node);
   return status == PeerStatus::kReachable || status == PeerStatus::kConnecting;
+}
+
+bool PeerTopology::IsActive(NodeId node) const {
+  return directory_.FindMember(node)->state == MemberState::kActive;
 }
 
 bool PeerTopology::HasAvailableMixer(SiteId site) const {

@@ -42,6 +42,7 @@ class PeerTopology {
   CompactDelay MeasureDelay(SiteId site) const;
   void UpdateMatrix();
   void UpdateRelays();
+  void UpdateGateways();
   void UpdateLinks();
   LinkPolicy MakePolicy(const Member& peer) const;
   // True if most sites are unreachable or, with only one site, most mixers. If exactly half are,
@@ -50,6 +51,7 @@ class PeerTopology {
   int CountRespondingSites(TimePoint now) const;
   bool IsSiteResponding(TimePoint now, SiteId site) const;
   bool IsAvailable(NodeId node) const;
+  bool IsActive(NodeId node) const;
   bool HasAvailableMixer(SiteId site) const;
 
   const MemberDirectory& directory_;
@@ -62,6 +64,8 @@ class PeerTopology {
   LossMonitor loss_monitor_;
   std::array<NodeId, kMaxSites> relay_mixers_{};        // By the relay's site.
   std::array<RelayChoice, kMaxSites> relay_choices_{};  // By the destination's site.
+  std::array<NodeId, kMaxSites> gateways_{};            // By site.
+  Duration pacing_interval_{};  // The same on every server with these members.
   TimePoint cut_off_since_ = kDistantFuture;
   TimePoint recovery_end_ = kDistantPast;
   int responding_site_count_ = 0;

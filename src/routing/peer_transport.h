@@ -34,6 +34,7 @@ class PeerTransport {
   // Makes the packets since the last call leave now.
   void FlushPackets();
 
+  NodeId GetLocalId() const { return config_.node_id; }
   PeerCounters& GetCounters() { return counters_; }
   const PeerCounters& GetCounters() const { return counters_; }
 

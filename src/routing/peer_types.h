@@ -19,9 +19,11 @@ enum class PeerChannel : uint8_t {
   kMaxValue = kDrain,
 };
 
-// A deferrable message, and then its acknowledgement, waits briefly for another packet on its link.
-// Otherwise each event that concerns all mixers would cost two packets on every link.
-enum class Urgency : uint8_t { kDeferrable, kUrgent, kMaxValue = kUrgent };
+// One event sends a reliable message on these channels to many mixers. So their records are paced,
+// and share packets to a gateway in each site.
+constexpr bool IsBundledChannel(PeerChannel channel) {
+  return channel == PeerChannel::kSubscription || channel == PeerChannel::kLogin;
+}
 
 inline constexpr size_t kPeerChannelCount = ToInteger(PeerChannel::kMaxValue) + 1;
 inline constexpr size_t kMaxPeerMessageSize = 1080;

@@ -3,7 +3,8 @@
 namespace localemix {
 
 void ReliableReceiver::ReceiveSegment(const SegmentRecord& segment, MessageConsumer consume) {
-  pending_acknowledgement_ = std::max(pending_acknowledgement_, std::optional(segment.urgency));
+  needs_acknowledgement_ = true;
+  has_retransmission_ |= segment.is_retransmission;
   if (segment.sequence < next_sequence_ || segment.sequence >= next_sequence_ + kSegmentWindow) {
     return;
   }
@@ -18,15 +19,15 @@ void ReliableReceiver::ReceiveSegment(const SegmentRecord& segment, MessageConsu
   }
 }
 
-void ReliableReceiver::SendAcknowledgement(RecordBatcher& batcher) {
-  if (!std::exchange(pending_acknowledgement_, {})) return;
+void ReliableReceiver::SendAcknowledgement(StreamRecordSender send) {
+  if (!std::exchange(needs_acknowledgement_, false)) return;
   AcknowledgementRecord acknowledgement{channel_, next_sequence_};
   for (const auto& [sequence, segment] : early_segments_) {
     const uint64_t bit = sequence - next_sequence_;
     acknowledgement.bitmap.resize(bit / 8 + 1);
     acknowledgement.bitmap[bit / 8] |= 1 << (bit % 8);
   }
-  batcher.AppendRecord(acknowledgement);
+  send(acknowledgement, std::exchange(has_retransmission_, false));
 }
 
 void ReliableReceiver::AppendNextSegment(ByteView data, bool ends_message,

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "routing/record_batcher.h"
+#include "routing/peer_records.h"
 
 namespace localemix {
 
@@ -18,9 +18,8 @@ class ReliableReceiver {
   // Calls `consume` for each message that `segment` completes. A message above
   // kMaxReliableMessageSize is discarded.
   void ReceiveSegment(const SegmentRecord& segment, MessageConsumer consume);
-  // Appends an acknowledgement to `batcher` if a segment has arrived since the last one.
-  void SendAcknowledgement(RecordBatcher& batcher);
-  std::optional<Urgency> GetPendingAcknowledgement() const { return pending_acknowledgement_; }
+  // Calls `send` if a segment has arrived since the last acknowledgement.
+  void SendAcknowledgement(StreamRecordSender send);
 
  private:
   struct EarlySegment {
@@ -34,7 +33,8 @@ class ReliableReceiver {
   uint64_t next_sequence_ = 0;
   std::map<uint64_t, EarlySegment> early_segments_;
   Bytes partial_message_;
-  std::optional<Urgency> pending_acknowledgement_;
+  bool needs_acknowledgement_ = false;
+  bool has_retransmission_ = false;  // Since the last acknowledgement.
 };
 
 }  // namespace localemix

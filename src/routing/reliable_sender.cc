@@ -14,13 +14,12 @@ constexpr int kMaxBackoffShift = 4;
 
 }  // namespace
 
-void ReliableSender::QueueMessage(uint64_t message_number, ByteView message, Urgency urgency) {
+void ReliableSender::QueueMessage(uint64_t message_number, ByteView message) {
   do {
     const ByteView data = message.first(std::min(message.size(), kMaxSegmentSize));
     message = message.subspan(data.size());
     segments_.push_back({message_number, Bytes(data.begin(), data.end()), message.empty()});
   } while (!message.empty());
-  if (urgency == Urgency::kUrgent) urgent_end_ = first_sequence_ + segments_.size();
 }
 
 void ReliableSender::ReceiveAcknowledgement(const AcknowledgementRecord& acknowledgement) {
@@ -43,17 +42,17 @@ void ReliableSender::ExpireTransmissions() {
   }
 }
 
-TimePoint ReliableSender::SendSegments(TimePoint now, const Timing& timing,
-                                       RecordBatcher& batcher) {
+TimePoint ReliableSender::SendSegments(TimePoint now, Duration round_trip,
+                                       StreamRecordSender send) {
   pacing_time_ = std::max(pacing_time_, now - kMaxPacingCredit);
   for (; pacing_time_ <= now; pacing_time_ += kPacingInterval) {
-    const TimePoint retransmission_time = GetRetransmissionTime(timing);
+    const TimePoint retransmission_time = GetRetransmissionTime(round_trip);
     if (retransmission_time <= now) {
-      TransmitSegment(now, in_flight_.front(), batcher);
+      TransmitSegment(now, in_flight_.front(), send);
       in_flight_.pop_front();
       PopAcknowledgedTransmissions();
     } else if (CanSendNewSegment()) {
-      TransmitSegment(now, next_new_sequence_++, batcher);
+      TransmitSegment(now, next_new_sequence_++, send);
     } else {
       return retransmission_time;
     }
@@ -75,28 +74,28 @@ void ReliableSender::AcknowledgeSegment(uint64_t sequence) {
       std::max(newest_acknowledged_transmission_, segment->transmission_number);
 }
 
-TimePoint ReliableSender::GetRetransmissionTime(const Timing& timing) const {
+TimePoint ReliableSender::GetRetransmissionTime(Duration round_trip) const {
   if (in_flight_.empty()) return kDistantFuture;
   const Segment& segment = segments_[in_flight_.front() - first_sequence_];
   const int backoff = 1 << std::min(segment.transmission_count - 1, kMaxBackoffShift);
   const bool is_overtaken = newest_acknowledged_transmission_ > segment.transmission_number;
-  const Duration deferral = GetUrgency() == Urgency::kUrgent ? 0us : timing.max_deferral;
-  return segment.send_time + timing.round_trip +
-         (is_overtaken ? kReorderAllowance : deferral + backoff * kTimeoutAllowance);
+  return segment.send_time + round_trip +
+         (is_overtaken ? kReorderAllowance : backoff * kTimeoutAllowance);
 }
 
 bool ReliableSender::CanSendNewSegment() const {
   return next_new_sequence_ - first_sequence_ < std::min(segments_.size(), kSegmentWindow);
 }
 
-void ReliableSender::TransmitSegment(TimePoint now, uint64_t sequence, RecordBatcher& batcher) {
+void ReliableSender::TransmitSegment(TimePoint now, uint64_t sequence, StreamRecordSender send) {
   Segment& segment = segments_[sequence - first_sequence_];
   ++segment.transmission_count;
   segment.transmission_number = ++transmission_count_;
   segment.send_time = now;
   in_flight_.push_back(sequence);
-  batcher.AppendRecord(
-      SegmentRecord{channel_, sequence, segment.ends_message, GetUrgency(), segment.data});
+  const bool is_retransmission = segment.transmission_count > 1;
+  send(SegmentRecord{channel_, sequence, segment.ends_message, is_retransmission, segment.data},
+       is_retransmission);
 }
 
 void ReliableSender::PopAcknowledgedTransmissions() {

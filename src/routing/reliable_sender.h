@@ -2,34 +2,23 @@
 
 #include <deque>
 
-#include "routing/record_batcher.h"
+#include "routing/peer_records.h"
 
 namespace localemix {
 
 // The sending end of one reliable channel: a paced window with selective retransmission.
 class ReliableSender {
  public:
-  struct Timing {
-    Duration round_trip{};  // With a margin for jitter.
-    Duration max_deferral{};
-  };
-
   explicit ReliableSender(PeerChannel channel) : channel_(channel) {}
 
   // `message_number` increases from call to call.
-  void QueueMessage(uint64_t message_number, ByteView message, Urgency urgency);
+  void QueueMessage(uint64_t message_number, ByteView message);
   void ReceiveAcknowledgement(const AcknowledgementRecord& acknowledgement);
   // Makes every unacknowledged segment due, because the path that it took has probably failed.
   void ExpireTransmissions();
-  // Appends the segments that are due to `batcher`, and returns when more will be.
-  TimePoint SendSegments(TimePoint now, const Timing& timing, RecordBatcher& batcher);
-  TimePoint GetSendTime(const Timing& timing) const {
-    return CanSendNewSegment() ? kDistantPast : GetRetransmissionTime(timing);
-  }
-  // Urgent while an urgent message is unacknowledged, since that waits for the earlier ones.
-  Urgency GetUrgency() const {
-    return first_sequence_ < urgent_end_ ? Urgency::kUrgent : Urgency::kDeferrable;
-  }
+  // Calls `send` for the segments that are due, and returns when more will be. `round_trip`
+  // includes margins for jitter and pacing.
+  TimePoint SendSegments(TimePoint now, Duration round_trip, StreamRecordSender send);
 
   // True if every message with a number below `message_number` has been delivered.
   bool IsAcknowledgedBelow(uint64_t message_number) const {
@@ -51,16 +40,15 @@ class ReliableSender {
   // Returns null unless the segment has been sent and is unacknowledged.
   Segment* FindSegmentInFlight(uint64_t sequence);
   void AcknowledgeSegment(uint64_t sequence);
-  TimePoint GetRetransmissionTime(const Timing& timing) const;
+  TimePoint GetRetransmissionTime(Duration round_trip) const;
   bool CanSendNewSegment() const;
-  void TransmitSegment(TimePoint now, uint64_t sequence, RecordBatcher& batcher);
+  void TransmitSegment(TimePoint now, uint64_t sequence, StreamRecordSender send);
   void PopAcknowledgedTransmissions();
 
   PeerChannel channel_;
   std::deque<Segment> segments_;  // From the oldest unacknowledged one.
   uint64_t first_sequence_ = 0;   // Of `segments_.front()`.
   uint64_t next_new_sequence_ = 0;
-  uint64_t urgent_end_ = 0;         // The sequence after the last urgent message.
   std::deque<uint64_t> in_flight_;  // In order of transmission. The first is unacknowledged.
   uint64_t transmission_count_ = 0;
   uint64_t newest_acknowledged_transmission_ = 0;

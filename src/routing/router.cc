@@ -197,7 +197,7 @@ TimePoint Router::Poll(TimePoint now) {
   const TimePoint record_time = impl_->spurt_log_.Poll(
       now, [&](const VerifiedPose& pose) { return impl_->FindSubscribers(now, pose); },
       [&](NodeId mixer, const VoiceFrame& record) { impl_->SendSpurtRecord(now, mixer, record); });
-  impl_->exchange_.SendRecords(now);
+  impl_->exchange_.SendRecords();
   for (const PlayerIndex player : impl_->unsent_subscriptions_) {
     impl_->pending_subscriptions_[player] = impl_->network_.GetReliableMessageCount();
   }

@@ -30,7 +30,7 @@ void SubscriptionExchange::AddPeer(NodeId peer) {
   // Sorted, because the iteration order of a hash table differs between runs.
   std::set<TileKey> tiles;
   for (const auto& [tile, subscriptions] : announced_tiles_) tiles.insert(tile);
-  for (const TileKey& tile : tiles) QueueRecord({&peer, 1}, TileEntry{tile}, Urgency::kUrgent);
+  for (const TileKey& tile : tiles) QueueRecord({&peer, 1}, TileEntry{tile});
 }
 
 void SubscriptionExchange::RemovePeer(NodeId peer) {
@@ -41,23 +41,22 @@ void SubscriptionExchange::RemovePeer(NodeId peer) {
 }
 
 void SubscriptionExchange::SetTile(TimePoint now, const TileKey& tile,
-                                   std::span<const BlockSubscription> subscriptions,
-                                   Urgency urgency) {
+                                   std::span<const BlockSubscription> subscriptions) {
   const auto [announced, is_new] = announced_tiles_.try_emplace(tile);
   if (is_new) {
     subscribers_.OpenTile(tile, now + kPresenceAnswerTime);
-    QueueRecord(peers_, TileEntry{tile}, Urgency::kDeferrable);
+    QueueRecord(peers_, TileEntry{tile});
   }
   FindDifferences(announced->second, subscriptions, differences_);
   subscribers_.ApplySubscriptions(local_id_, tile, differences_);
-  QueueSubscriptions(subscribers_.GetPresentPeers(tile), tile, differences_, urgency);
+  QueueSubscriptions(subscribers_.GetPresentPeers(tile), tile, differences_);
   announced->second.assign(subscriptions.begin(), subscriptions.end());
 }
 
 void SubscriptionExchange::RemoveTile(const TileKey& tile) {
   announced_tiles_.erase(tile);
   subscribers_.CloseTile(tile);
-  QueueRecord(peers_, TileExit{tile}, Urgency::kDeferrable);
+  QueueRecord(peers_, TileExit{tile});
 }
 
 void SubscriptionExchange::ReceiveRecord(NodeId peer, const TileEntry& entry) {
@@ -67,8 +66,8 @@ void SubscriptionExchange::ReceiveRecord(NodeId peer, const TileEntry& entry) {
   const auto announced = announced_tiles_.find(entry.tile);
   if (announced == announced_tiles_.end()) return;
   // Repeating the entry clears changes that were in flight while `peer` left and came back.
-  QueueRecord({&peer, 1}, entry, Urgency::kUrgent);
-  QueueSubscriptions({&peer, 1}, entry.tile, announced->second, Urgency::kUrgent);
+  QueueRecord({&peer, 1}, entry);
+  QueueSubscriptions({&peer, 1}, entry.tile, announced->second);
 }
 
 void SubscriptionExchange::ReceiveRecord(NodeId peer, const TileChange& change) {
@@ -80,43 +79,37 @@ void SubscriptionExchange::ReceiveRecord(NodeId peer, const TileExit& exit) {
 }
 
 void SubscriptionExchange::QueueSpurtRecord(NodeId peer, const SpurtRecord& record) {
-  if (outboxes_.contains(peer)) QueueRecord({&peer, 1}, record, Urgency::kDeferrable);
+  if (outboxes_.contains(peer)) QueueRecord({&peer, 1}, record);
 }
 
-void SubscriptionExchange::SendRecords(TimePoint now) {
+void SubscriptionExchange::SendRecords() {
   for (const NodeId peer : pending_peers_) {
-    Outbox& outbox = outboxes_.at(peer);
-    const bool is_urgent =
-        std::exchange(outbox.urgency, Urgency::kDeferrable) == Urgency::kUrgent &&
-        urgency_limiter_.AdmitEvent(now);
-    network_.SendReliableMessage(peer, PeerChannel::kSubscription, outbox.records,
-                                 is_urgent ? Urgency::kUrgent : Urgency::kDeferrable);
-    counters_.subscription_bytes += outbox.records.size();
-    outbox.records.clear();
+    Bytes& outbox = outboxes_.at(peer);
+    network_.SendReliableMessage(peer, PeerChannel::kSubscription, outbox);
+    counters_.subscription_bytes += outbox.size();
+    outbox.clear();
   }
   pending_peers_.clear();
 }
 
 void SubscriptionExchange::QueueSubscriptions(std::span<const NodeId> peers, const TileKey& tile,
-                                              std::span<const BlockSubscription> subscriptions,
-                                              Urgency urgency) {
+                                              std::span<const BlockSubscription> subscriptions) {
   for (TileChange change{tile}; !subscriptions.empty();) {
     const auto part = subscriptions.first(std::min(subscriptions.size(), kMaxTileChangeSize));
     subscriptions = subscriptions.subspan(part.size());
     change.subscriptions.assign(part.begin(), part.end());
-    QueueRecord(peers, change, urgency);
+    QueueRecord(peers, change);
   }
 }
 
 void SubscriptionExchange::QueueRecord(std::span<const NodeId> peers,
-                                       const SubscriptionRecord& record, Urgency urgency) {
+                                       const SubscriptionRecord& record) {
   DatagramBuffer buffer;
   const ByteView bytes = SerializeTo(record, buffer).value();
   for (const NodeId peer : peers) {
-    Outbox& outbox = outboxes_.at(peer);
-    if (outbox.records.empty()) pending_peers_.push_back(peer);
-    outbox.records.insert(outbox.records.end(), bytes.begin(), bytes.end());
-    outbox.urgency = std::max(outbox.urgency, urgency);
+    Bytes& outbox = outboxes_.at(peer);
+    if (outbox.empty()) pending_peers_.push_back(peer);
+    outbox.insert(outbox.end(), bytes.begin(), bytes.end());
   }
 }
 

@@ -2,7 +2,6 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "base/rate_limiter.h"
 #include "routing/interest_table.h"
 #include "routing/subscriber_table.h"
 
@@ -20,8 +19,8 @@ class SubscriptionExchange : public InterestOutput {
   void AddPeer(NodeId peer);
   void RemovePeer(NodeId peer);
 
-  void SetTile(TimePoint now, const TileKey& tile, std::span<const BlockSubscription> subscriptions,
-               Urgency urgency) override;
+  void SetTile(TimePoint now, const TileKey& tile,
+               std::span<const BlockSubscription> subscriptions) override;
   void RemoveTile(const TileKey& tile) override;
 
   // `peer` must have been added.
@@ -32,20 +31,14 @@ class SubscriptionExchange : public InterestOutput {
   // Does nothing if `peer` has been removed.
   void QueueSpurtRecord(NodeId peer, const SpurtRecord& record);
   // Sends what is queued, as one reliable message for each peer.
-  void SendRecords(TimePoint now);
+  void SendRecords();
 
  private:
   using Subscriptions = std::vector<BlockSubscription>;
 
-  struct Outbox {
-    Bytes records;
-    Urgency urgency = Urgency::kDeferrable;
-  };
-
   void QueueSubscriptions(std::span<const NodeId> peers, const TileKey& tile,
-                          std::span<const BlockSubscription> subscriptions, Urgency urgency);
-  void QueueRecord(std::span<const NodeId> peers, const SubscriptionRecord& record,
-                   Urgency urgency);
+                          std::span<const BlockSubscription> subscriptions);
+  void QueueRecord(std::span<const NodeId> peers, const SubscriptionRecord& record);
 
   NodeId local_id_;
   PeerNetwork& network_;
@@ -53,11 +46,9 @@ class SubscriptionExchange : public InterestOutput {
   RouterCounters& counters_;
   absl::flat_hash_map<TileKey, Subscriptions> announced_tiles_;
   std::vector<NodeId> peers_;
-  absl::flat_hash_map<NodeId, Outbox> outboxes_;  // One for each of `peers_`.
-  std::vector<NodeId> pending_peers_;             // Those whose outbox is not empty.
-  Subscriptions differences_;                     // Reused storage.
-  // In a mass join or failover, the messages beyond this rate become deferrable.
-  RateLimiter urgency_limiter_{10ms, 256};
+  absl::flat_hash_map<NodeId, Bytes> outboxes_;  // One for each of `peers_`.
+  std::vector<NodeId> pending_peers_;            // Those whose outbox is not empty.
+  Subscriptions differences_;                    // Reused storage.
 };
 
 }  // namespace localemix

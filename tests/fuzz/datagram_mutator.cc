@@ -86,14 +86,21 @@ class PacketEditor {
     EditValues<PeerRecord>(records, [&](PeerRecord& record) {
       if (auto* message = std::get_if<MessageRecord>(&record)) {
         EditPeerMessage(message->channel, message->message);
-      } else if (auto* segment = std::get_if<SegmentRecord>(&record)) {
-        EditPeerMessage(segment->channel, segment->data);
+      } else if (auto* stream_record = std::get_if<StreamRecord>(&record)) {
+        EditStreamRecord(*stream_record);
+      } else if (auto* routed = std::get_if<RoutedRecord>(&record)) {
+        EditStreamRecord(routed->record);
       }
       ApplyEdits(kFirstAlternativeTarget + record.index(), record);
     });
     Bytes output = Serialize(path);
     output.insert(output.end(), records.begin(), records.end());
     body = mutator_.StoreBytes(std::move(output));
+  }
+
+  void EditStreamRecord(StreamRecord& record) {
+    if (auto* segment = std::get_if<SegmentRecord>(&record))
+      EditPeerMessage(segment->channel, segment->data);
   }
 
   void EditPeerMessage(PeerChannel channel, ByteView& bytes) {

@@ -98,32 +98,6 @@ TEST_F(PeerMessagingTest, DeliversReliableMessagesInOrderOverABadLink) {
   EXPECT_TRUE(GetNetwork(0).IsAcknowledged(ToNodeId(1), PeerChannel::kMap, UINT64_MAX));
 }
 
-TEST(DeferralTest, BroadcastsOfALargeClusterSharePacketsUnlessTheyAreUrgent) {
-  constexpr size_t kNodeCount = 48;
-  constexpr size_t kMessageCount = 200;
-  for (const Urgency urgency : {Urgency::kDeferrable, Urgency::kUrgent}) {
-    RoutingCluster cluster(4, kNodeCount / 4);
-    cluster.StartAllNodes();
-    PeerNetwork& sender = cluster.GetNetwork(0);
-    const PeerCounters before = sender.GetCounters();
-    for (size_t count = 0; count < kMessageCount; ++count) {
-      for (size_t node = 1; node < kNodeCount; ++node)
-        sender.SendReliableMessage(RoutingCluster::ToNodeId(node), PeerChannel::kLogin, Bytes{1},
-                                   urgency);
-      cluster.wire.RunFor(1ms);
-    }
-    cluster.wire.RunFor(2 * RoutingCluster::kSiteDelay +
-                        (urgency == Urgency::kUrgent ? 1ms : 80ms));
-    for (size_t node = 1; node < kNodeCount; ++node)
-      EXPECT_TRUE(
-          sender.IsAcknowledged(RoutingCluster::ToNodeId(node), PeerChannel::kLogin, UINT64_MAX));
-    const PeerCounters& after = sender.GetCounters();
-    for (const uint64_t packet_count : {after.sent_packets - before.sent_packets,
-                                        after.received_packets - before.received_packets})
-      EXPECT_EQ(packet_count < kNodeCount * kMessageCount / 10, urgency == Urgency::kDeferrable);
-  }
-}
-
 TEST_F(PeerMessagingTest, TransfersASnapshotWithoutBlockingOtherChannels) {
   SetSiteLinks(0, 1, {.delay = 150ms, .loss_probability = 0.01});
   wire.RunFor(3s);

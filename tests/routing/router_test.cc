@@ -124,7 +124,7 @@ TEST_F(RouterTest, ConnectsASquadThatTeleportsToAnEmptyTile) {
   constexpr Vector3 kTarget{-9000, 5000, 0};
   AddPlayers({0, 3});
   for (const size_t mixer : {0, 3}) SetPlayer(mixer, Interest::kActive, kTarget);
-  wire.RunFor(kSiteDelay + 10ms);  // Presence is deferrable.
+  wire.RunFor(kSiteDelay);
   EXPECT_THAT(PublishFrame(kTarget), ElementsAre(0, 3));
 }
 

@@ -69,6 +69,13 @@ class RoutingCluster {
   bool IsRunning(size_t index) const { return nodes_[index] != nullptr; }
   bool CanReach(size_t index, size_t peer) { return GetNetwork(index).IsReachable(ToNodeId(peer)); }
 
+  // Of all nodes, which must be running.
+  uint64_t CountSentPackets() const {
+    uint64_t count = 0;
+    for (const auto& node : nodes_) count += node->network.GetCounters().sent_packets;
+    return count;
+  }
+
   LinkConditions& GetSiteLink(size_t source, size_t destination) {
     return site_links_[source][destination];
   }

@@ -12,6 +12,8 @@ class RateLimiter {
   RateLimiter(Duration interval, int burst_count)
       : interval_(interval), burst_(interval * burst_count) {}
 
+  void SetBurstCount(int burst_count) { burst_ = interval_ * burst_count; }
+
   [[nodiscard]] bool AdmitEvent(TimePoint now) {
     const TimePoint refill_time = std::max(refill_time_, now) + interval_;
     if (refill_time > now + burst_) return false;

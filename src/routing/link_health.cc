@@ -39,7 +39,7 @@ void LinkHealth::ApplyHealthReport(TimePoint arrival, bool is_responding) {
     if (!is_responding) {
       path->AdoptTimeout(arrival);
     } else if (!path->IsWorking()) {
-      path->RequestHeartbeat();
+      path->StartProbing();
     }
   }
 }
@@ -49,13 +49,15 @@ void LinkHealth::DiscountStall(TimePoint now, Duration duration) {
   relayed_.DiscountStall(now, duration);
 }
 
-void LinkHealth::UpdateStatus(TimePoint now) {
+void LinkHealth::UpdateStatus(TimePoint now, ProbeBudget& budget) {
   direct_.CheckTimeout(now);
   relayed_.CheckTimeout(now);
   const bool needs_relay =
       policy_.relay != kNoNode && (policy_.prefers_relay || !direct_.IsWorking());
   direct_.RequestInterval(now, policy_.heartbeat_interval);
-  relayed_.RequestInterval(now, needs_relay ? policy_.heartbeat_interval : kNoHeartbeats);
+  relayed_.RequestInterval(now, needs_relay ? policy_.relayed_heartbeat_interval : kNoHeartbeats);
+  direct_.ResolveRequest(now, budget);
+  relayed_.ResolveRequest(now, budget);
 
   if (direct_.IsWorking() || relayed_.IsWorking()) return;
   unreachable_since_ = std::min(unreachable_since_, now);

@@ -4,15 +4,22 @@
 
 namespace localemix {
 
+// How a link carries the bundled channels. See IsBundledChannel.
+struct BundlingPolicy {
+  NodeId gateway = kNoNode;        // Passes on first transmissions. Never the peer itself.
+  Duration pacing_interval = 1ms;  // Of the link's packets that hold only paced records.
+  Duration max_added_delay{};      // What pacing and the gateways add to a round trip.
+  bool operator==(const BundlingPolicy&) const = default;
+};
+
 // How one server treats its link to one peer.
 struct LinkPolicy {
   Duration heartbeat_interval = kNoHeartbeats;
   bool is_monitored = false;  // This server reports the peer's health to the rest of its site.
   NodeId relay = kNoNode;     // Used while the direct path does not work.
   bool prefers_relay = false;
-  NodeId gateway = kNoNode;  // Passes on the records of bundled channels. Never the peer itself.
-  Duration pacing_interval = 1ms;  // Of the packets that hold only paced records.
-  Duration max_pacing_delay{};     // Of a first transmission and its acknowledgement, on all hops.
+  Duration relayed_heartbeat_interval = kNoHeartbeats;
+  BundlingPolicy bundling;
   bool operator==(const LinkPolicy&) const = default;
 };
 
@@ -28,7 +35,7 @@ class LinkHealth {
   void ReceiveState(TimePoint arrival, NodeId relay, const PathState& state);
   void ApplyHealthReport(TimePoint arrival, bool is_responding);
   void DiscountStall(TimePoint now, Duration duration);
-  void UpdateStatus(TimePoint now);
+  void UpdateStatus(TimePoint now, ProbeBudget& budget);
 
   const LinkPolicy& GetPolicy() const { return policy_; }
   PeerStatus GetStatus() const { return status_; }

@@ -11,6 +11,7 @@ LinkTable::LinkTable(uint64_t seed, const MemberDirectory& directory, PeerTransp
 void LinkTable::AddLink(NodeId peer) {
   if (peer == directory_.GetLocalId() || entries_.contains(peer)) return;
   entries_[peer].link = MakeLink(peer, PeerStatus::kConnecting);
+  probe_budget_.SetPeerCount(entries_.size());
   ActivateLink(peer);
 }
 
@@ -62,7 +63,7 @@ void LinkTable::PollLinks(TimePoint now) {
 
 std::unique_ptr<PeerLink> LinkTable::MakeLink(NodeId peer, PeerStatus status) {
   const SessionId session{std::max<uint64_t>(random_() >> 1, 1)};
-  return std::make_unique<PeerLink>(peer, session, status, transport_, output_);
+  return std::make_unique<PeerLink>(peer, session, status, transport_, probe_budget_, output_);
 }
 
 void LinkTable::PrepareLink(TimePoint now, NodeId peer) {

@@ -25,6 +25,7 @@ class LinkTable {
   PeerLink* FindLink(NodeId peer) const;
   PeerStatus GetStatus(NodeId node) const;
   std::vector<NodeId> ListReachablePeers() const;
+  bool IsCongested(TimePoint now) const { return probe_budget_.IsCongested(now); }
 
   // The local process did not run for `duration`.
   void DiscountStall(TimePoint now, Duration duration);
@@ -49,6 +50,7 @@ class LinkTable {
   const MemberDirectory& directory_;
   PeerTransport& transport_;
   LinkOutput& output_;
+  ProbeBudget probe_budget_;
   absl::flat_hash_map<NodeId, Entry> entries_;
   std::vector<NodeId> active_peers_;
   std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;

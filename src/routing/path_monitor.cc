@@ -32,12 +32,23 @@ void PathMonitor::RequestInterval(TimePoint now, Duration interval) {
 }
 
 void PathMonitor::RequestHeartbeat() {
-  if (GetInterval() < kNoHeartbeats) next_heartbeat_ = kDistantPast;
+  if (GetInterval() == kNoHeartbeats) return;
+  request_ = Request::kReply;
+  next_heartbeat_ = std::min(next_heartbeat_, last_send_ + GetInterval());
 }
 
-PathState PathMonitor::RecordSend(TimePoint now, Duration max_interval) {
+void PathMonitor::ResolveRequest(TimePoint now, ProbeBudget& budget) {
+  const Request request = std::exchange(request_, Request::kNone);
+  if (request == Request::kNone || IsHeartbeatDue(now) || GetInterval() == kNoHeartbeats) return;
+  if (request == Request::kReply ? budget.AdmitReply(now) : budget.AdmitProbe(now))
+    next_heartbeat_ = now;
+}
+
+PathState PathMonitor::RecordSend(TimePoint now, Duration max_interval, ProbeBudget& budget) {
+  last_send_ = now;
   Duration interval = GetInterval();
   if (interval < kNoHeartbeats && !IsWorking()) {
+    if (probe_interval_ < interval && !budget.AdmitProbe(now)) probe_interval_ = interval;
     interval = std::min(probe_interval_, std::max(interval, kMinIdleProbeInterval));
     probe_interval_ = interval * 3 / 2;
   }
@@ -59,8 +70,11 @@ void PathMonitor::ReceiveState(TimePoint arrival, const PathState& state) {
   remote_promise_ = milliseconds(state.promised_interval_ms);
   remote_request_ =
       std::max<Duration>(milliseconds(state.requested_interval_ms), kFastHeartbeatInterval);
-  if (!is_receiving_ || !state.is_receiving || GetInterval() < previous_interval) {
+  const bool is_new_probe = !state.is_receiving && remote_promise_ <= kFastHeartbeatInterval;
+  if (!is_receiving_ || is_new_probe || GetInterval() < previous_interval) {
     RequestHeartbeat();
+  } else if (!state.is_receiving) {
+    request_ = std::max(request_, Request::kProbe);
   }
   last_arrival_ = std::max(last_arrival_, arrival);
   reply_deadline_ = kDistantFuture;

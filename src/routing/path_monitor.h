@@ -2,6 +2,7 @@
 
 #include "protocol/clock_sync.h"
 #include "routing/peer_records.h"
+#include "routing/probe_budget.h"
 
 namespace localemix {
 
@@ -15,11 +16,15 @@ class PathMonitor {
  public:
   // From kFastHeartbeatInterval to kNoHeartbeats.
   void RequestInterval(TimePoint now, Duration interval);
-  // Makes a heartbeat due now, unless the path is unused.
+  // Asks for a heartbeat ahead of the interval, unless the path is unused.
   void RequestHeartbeat();
+  // The same, and repeats it at growing intervals until the path works.
+  void StartProbing();
+  // Makes a requested heartbeat due, or drops the request if `budget` is exhausted.
+  void ResolveRequest(TimePoint now, ProbeBudget& budget);
 
   // Returns the state for a packet that leaves now. Another follows within `max_interval`.
-  PathState RecordSend(TimePoint now, Duration max_interval);
+  PathState RecordSend(TimePoint now, Duration max_interval, ProbeBudget& budget);
   void ReceiveState(TimePoint arrival, const PathState& state);
   void CheckTimeout(TimePoint now);
   // Takes over another server's timeout of the same peer, unless a packet has just arrived.
@@ -38,8 +43,10 @@ class PathMonitor {
   const ClockSync& GetClock() const { return clock_; }
 
  private:
+  // The part of the ProbeBudget that pays for a requested heartbeat.
+  enum class Request : uint8_t { kNone, kProbe, kReply };
+
   TimePoint GetTimeout() const;
-  void StartProbing();
 
   ClockSync clock_;
   Duration local_request_ = kNoHeartbeats;
@@ -47,8 +54,10 @@ class PathMonitor {
   Duration remote_promise_ = kNoHeartbeats;
   Duration probe_interval_ = kFastHeartbeatInterval;
   TimePoint next_heartbeat_ = kDistantFuture;
+  TimePoint last_send_ = kDistantPast;
   TimePoint last_arrival_ = kDistantPast;
   TimePoint reply_deadline_ = kDistantFuture;  // For a request of a shorter interval.
+  Request request_ = Request::kNone;
   bool is_receiving_ = false;
   bool is_remote_receiving_ = false;
 };

@@ -10,9 +10,10 @@ constexpr uint16_t kHandshakePromiseMs = 500;
 }  // namespace
 
 PeerLink::PeerLink(NodeId peer, SessionId local_session, PeerStatus status,
-                   PeerTransport& transport, LinkOutput& output)
+                   PeerTransport& transport, ProbeBudget& probe_budget, LinkOutput& output)
     : peer_(peer),
       transport_(transport),
+      probe_budget_(probe_budget),
       output_(output),
       health_(status),
       reported_status_(status),
@@ -64,7 +65,7 @@ void PeerLink::ReceiveRoutedRecord(TimePoint arrival, const RoutedRecord& routed
 }
 
 void PeerLink::PrepareRecords(TimePoint now) {
-  health_.UpdateStatus(now);
+  health_.UpdateStatus(now, probe_budget_);
   ReportHealthChanges();
   state_.next_segment_time = PollStreams(now);
 }
@@ -163,7 +164,7 @@ TimePoint PeerLink::PollStreams(TimePoint now) {
 }
 
 TimePoint PeerLink::PollStream(TimePoint now, PeerChannel channel, const ClockSync& clock) {
-  const LinkPolicy& policy = health_.GetPolicy();
+  const BundlingPolicy& policy = health_.GetPolicy().bundling;
   const bool is_bundled = IsBundledChannel(channel);
   const auto send_record = [&](const StreamRecord& record, bool follows_loss) {
     if (is_bundled && policy.gateway != kNoNode && !follows_loss) {
@@ -174,7 +175,8 @@ TimePoint PeerLink::PollStream(TimePoint now, PeerChannel channel, const ClockSy
     }
   };
   const Duration round_trip =
-      clock.GetRoundTrip() + 4 * clock.GetJitter() + (is_bundled ? policy.max_pacing_delay : 0us);
+      std::max(clock.GetRoundTrip() + 4 * clock.GetJitter(), clock.GetLatestRoundTrip()) +
+      (is_bundled ? policy.max_added_delay : 0us);
   Stream& stream = *state_.streams[ToInteger(channel)];
   stream.receiver.SendAcknowledgement(send_record);
   return stream.sender.SendSegments(now, round_trip, send_record);
@@ -198,7 +200,7 @@ TimePoint PeerLink::SendBatches(TimePoint now) {
     SendPacket(now, relay, records, voice_count > 0 ? kVoiceFollowUpInterval : kNoHeartbeats);
   };
   if (!batcher.HasUnpacedRecord() && !health_.GetPath(relay).IsHeartbeatDue(now)) {
-    const Duration interval = health_.GetPolicy().pacing_interval;
+    const Duration interval = health_.GetPolicy().bundling.pacing_interval;
     if (const TimePoint send_time = pacer_.GetSendTime(now, interval); send_time > now) {
       batcher.DrainFullBatches(send_batch);
       return send_time;
@@ -216,7 +218,7 @@ void PeerLink::SendHeartbeat(TimePoint now, NodeId relay) {
 }
 
 void PeerLink::SendPacket(TimePoint now, NodeId relay, ByteView records, Duration max_interval) {
-  PathState preamble{health_.GetPath(relay).RecordSend(now, max_interval)};
+  PathState preamble{health_.GetPath(relay).RecordSend(now, max_interval, probe_budget_)};
   DatagramBuffer body;
   Writer writer(body);
   writer.Write(preamble);

@@ -35,7 +35,7 @@ class LinkOutput : public PeerObserver {
 class PeerLink {
  public:
   PeerLink(NodeId peer, SessionId local_session, PeerStatus status, PeerTransport& transport,
-           LinkOutput& output);
+           ProbeBudget& probe_budget, LinkOutput& output);
 
   // Leaves with the next SendPackets unless it is paced. A failed or sessionless link drops it.
   void QueueRecord(const PeerRecord& record) { state_.batcher.AppendRecord(record); }
@@ -100,6 +100,7 @@ class PeerLink {
 
   NodeId peer_;
   PeerTransport& transport_;
+  ProbeBudget& probe_budget_;
   LinkOutput& output_;
   LinkHealth health_;
   SessionState state_;

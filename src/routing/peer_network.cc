@@ -135,6 +135,8 @@ bool PeerNetwork::IsAcknowledged(NodeId destination, PeerChannel channel,
   return link == nullptr || link->IsAcknowledgedBelow(channel, message_count);
 }
 
+Duration PeerNetwork::GetMaxPacingDelay() const { return impl_->topology.GetMaxPacingDelay(); }
+
 void PeerNetwork::PrepareDatagram(ReceivedDatagram& datagram) const {
   const std::optional<PeerHeader> header = PeekPeerHeader(datagram.data);
   if (header && impl_->transport.DecryptInPlace(datagram.arrival, *header, datagram.data))

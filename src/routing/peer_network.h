@@ -49,6 +49,9 @@ class PeerNetwork : public TwoStepNode {
   // True if none of the first `message_count` calls awaits an acknowledgement on this channel.
   bool IsAcknowledged(NodeId destination, PeerChannel channel, uint64_t message_count) const;
 
+  // The most that pacing adds to a round trip on a bundled channel, unless links are congested.
+  Duration GetMaxPacingDelay() const;
+
   void PrepareDatagram(ReceivedDatagram& datagram) const override;
   void ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datagrams) override;
   TimePoint Poll(TimePoint now) override;

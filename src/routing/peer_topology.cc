@@ -22,6 +22,7 @@ constexpr size_t kMinGatewaySiteSize = 3;
 // only retransmissions, and share 500.
 constexpr Duration kPacedPacketSpacing = 1ms;
 constexpr Duration kRetransmissionSpacing = 2ms;
+constexpr int kCongestedPacingFactor = 4;
 
 SiteMask GetReachableSites(const SiteDelays& row) {
   SiteMask sites = 0;
@@ -59,6 +60,7 @@ void PeerTopology::DiscountStall(TimePoint now, Duration duration) {
 void PeerTopology::UpdateView(TimePoint now) {
   if (now < next_update_) return;
   is_mixer_ = directory_.IsMixer(directory_.GetLocalId());
+  is_congested_ = links_.IsCongested(now);
   monitored_mixers_.clear();
   if (is_mixer_) SelectMonitoredMixers(*directory_.FindLocalMember());
   UpdateMatrix();
@@ -76,14 +78,14 @@ void PeerTopology::UpdateView(TimePoint now) {
 }
 
 void PeerTopology::SelectMonitoredMixers(const Member& local) {
-  const auto is_available = [&](NodeId node) { return IsAvailable(node); };
+  const auto is_available = [&](NodeId node) { return is_congested_ || IsAvailable(node); };
   const std::span<const NodeId> local_mixers = directory_.GetMixers(local.site);
   const size_t local_index = directory_.GetLocalMixerIndex();
   // Inside the site: the successors in a ring, up to the first that is available.
   for (size_t step = 1; step < local_mixers.size(); ++step) {
     const NodeId successor = local_mixers[(local_index + step) % local_mixers.size()];
     monitored_mixers_.insert(successor);
-    if (IsAvailable(successor)) break;
+    if (is_available(successor)) break;
   }
   // Elsewhere: the mixers of equal index, those of unavailable monitors, and at least one that is
   // available, which provides the delay to its site.
@@ -215,18 +217,30 @@ LinkPolicy PeerTopology::MakePolicy(const Member& peer) const {
         std::clamp<Duration>(std::ssize(directory_.GetMembers()) * kSlowHeartbeatSpacing,
                              kMinSlowHeartbeatInterval, kMaxSlowHeartbeatInterval);
   }
+  policy.relayed_heartbeat_interval =
+      is_congested_ ? std::max(policy.heartbeat_interval, kMinSlowHeartbeatInterval)
+                    : policy.heartbeat_interval;
   if (const RelayChoice& choice = relay_choices_[ToInteger(peer.site)]; choice.site) {
     policy.relay = relay_mixers_[ToInteger(*choice.site)];
     policy.prefers_relay = is_relay_enabled_ && is_between_mixers && choice.is_faster;
   }
   const NodeId gateway = gateways_[ToInteger(peer.site)];
-  if (is_between_mixers && gateway != peer.id) policy.gateway = gateway;
-  policy.pacing_interval = policy.gateway == kNoNode
-                               ? pacing_interval_
-                               : std::ssize(directory_.GetMembers()) * kRetransmissionSpacing;
-  const int round_trip_hop_count = policy.gateway == kNoNode ? 2 : 4;
-  policy.max_pacing_delay = round_trip_hop_count * pacing_interval_;
+  policy.bundling = MakeBundlingPolicy(is_between_mixers && gateway != peer.id ? gateway : kNoNode);
   return policy;
+}
+
+BundlingPolicy PeerTopology::MakeBundlingPolicy(NodeId gateway) const {
+  const int factor = is_congested_ ? kCongestedPacingFactor : 1;
+  const Duration hop_wait = factor * pacing_interval_;
+  if (gateway == kNoNode) return {kNoNode, hop_wait, 2 * hop_wait};
+  return {gateway, factor * std::ssize(directory_.GetMembers()) * kRetransmissionSpacing,
+          2 * (kGatewayHopCount * hop_wait + GetLocalHopDelay())};
+}
+
+Duration PeerTopology::GetLocalHopDelay() const {
+  // Rounded, so that noise changes no policy.
+  const CompactDelay delay = local_delays_.GetDelay(directory_.FindLocalMember()->site);
+  return std::chrono::floor<std::chrono::duration<int64_t, std::centi>>(FromCompactDelay(delay));
 }
 
 int PeerTopology::CountRespondingSites(TimePoint now) const {

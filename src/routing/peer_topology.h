@@ -30,12 +30,14 @@ class PeerTopology {
   TimePoint GetNextUpdate() const { return next_update_; }
   const SiteMatrix& GetSiteMatrix() const { return matrix_; }
   SiteDelays MeasureHighestDelays() const;
+  Duration GetMaxPacingDelay() const { return 2 * kGatewayHopCount * pacing_interval_; }
   LossMonitor& GetLossMonitor() { return loss_monitor_; }
   bool IsIsolated() const { return is_isolated_; }
   int GetPartitionSiteCount() const { return is_isolated_ ? responding_site_count_ : 0; }
 
  private:
   static constexpr Duration kMinUpdateInterval = 5ms;
+  static constexpr int kGatewayHopCount = 2;
 
   void SelectMonitoredMixers(const Member& local);
   NodeId SelectRelayMixer(SiteId site) const;
@@ -45,6 +47,8 @@ class PeerTopology {
   void UpdateGateways();
   void UpdateLinks();
   LinkPolicy MakePolicy(const Member& peer) const;
+  BundlingPolicy MakeBundlingPolicy(NodeId gateway) const;
+  Duration GetLocalHopDelay() const;
   // True if most sites are unreachable or, with only one site, most mixers. If exactly half are,
   // the side from which most controllers are unreachable is the one that is cut off.
   bool IsCutOff() const;
@@ -58,6 +62,7 @@ class PeerTopology {
   LinkTable& links_;
   bool is_relay_enabled_ = false;
   bool is_mixer_ = false;
+  bool is_congested_ = false;  // Failures then add no fast heartbeats. See ProbeBudget.
   absl::flat_hash_set<NodeId> monitored_mixers_;
   SiteDelays local_delays_;
   SiteMatrix matrix_;

@@ -91,8 +91,7 @@ TEST_F(BundlingTest, RetransmitsAroundGatewaysThatCannotForward) {
   wire.SetLinkFunction([this](const Address& source, const Address& destination) {
     const std::pair link(ToIndex(source), ToIndex(destination));
     const bool is_cut = link == std::pair(kGateway, kDestination) || link == std::pair(2UL, 0UL);
-    return is_cut ? LinkConditions{.loss_probability = 1}
-                  : GetSiteLink(GetSite(link.first), GetSite(link.second));
+    return is_cut ? LinkConditions{.loss_probability = 1} : GetLink(source, destination);
   });
   const Bytes message(5000, 7);
   SendMessage(0, kDestination, message);

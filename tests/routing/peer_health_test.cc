@@ -14,20 +14,6 @@ class PeerHealthTest : public testing::Test, public RoutingCluster {
  protected:
   PeerHealthTest() : RoutingCluster(4, 4) { StartAllNodes(); }
 
-  // The number of other running nodes that consider `peer` reachable.
-  size_t CountReachingNodes(size_t peer) {
-    size_t count = 0;
-    for (size_t index = 0; index < members.size(); ++index) {
-      count += index != peer && IsRunning(index) && CanReach(index, peer) ? 1 : 0;
-    }
-    return count;
-  }
-  bool IsFullyConnected() {
-    for (size_t peer = 0; peer < members.size(); ++peer) {
-      if (CountReachingNodes(peer) != members.size() - 1) return false;
-    }
-    return true;
-  }
   bool StaysFullyConnected(Duration duration) {
     return !wire.RunUntil([&] { return !IsFullyConnected(); }, duration);
   }

@@ -52,9 +52,7 @@ class RoutingCluster {
     for (size_t source = 0; source < site_count; ++source) {
       site_links_.emplace_back(site_count, LinkConditions{.delay = kSiteDelay})[source] = {};
     }
-    wire.SetLinkFunction([this](const Address& source, const Address& destination) {
-      return GetSiteLink(GetSite(ToIndex(source)), GetSite(ToIndex(destination)));
-    });
+    wire.SetLinkFunction(std::bind_front(&RoutingCluster::GetLink, this));
   }
 
   static NodeId ToNodeId(size_t index) { return static_cast<NodeId>(index + 1); }
@@ -69,6 +67,20 @@ class RoutingCluster {
   bool IsRunning(size_t index) const { return nodes_[index] != nullptr; }
   bool CanReach(size_t index, size_t peer) { return GetNetwork(index).IsReachable(ToNodeId(peer)); }
 
+  // The number of other running nodes that consider `peer` reachable.
+  size_t CountReachingNodes(size_t peer) {
+    size_t count = 0;
+    for (size_t index = 0; index < members.size(); ++index) {
+      count += index != peer && IsRunning(index) && CanReach(index, peer) ? 1 : 0;
+    }
+    return count;
+  }
+  bool IsFullyConnected() {
+    for (size_t peer = 0; peer < members.size(); ++peer) {
+      if (CountReachingNodes(peer) != members.size() - 1) return false;
+    }
+    return true;
+  }
   // Of all nodes, which must be running.
   uint64_t CountSentPackets() const {
     uint64_t count = 0;
@@ -78,6 +90,9 @@ class RoutingCluster {
 
   LinkConditions& GetSiteLink(size_t source, size_t destination) {
     return site_links_[source][destination];
+  }
+  LinkConditions GetLink(const Address& source, const Address& destination) {
+    return GetSiteLink(GetSite(ToIndex(source)), GetSite(ToIndex(destination)));
   }
   void SetSiteLinks(size_t first, size_t second, const LinkConditions& conditions) {
     GetSiteLink(first, second) = GetSiteLink(second, first) = conditions;

@@ -1,0 +1,63 @@
+#include <gtest/gtest.h>
+
+#include "tests/routing/routing_cluster.h"
+#include "tests/support/bottleneck.h"
+
+namespace localemix {
+namespace {
+
+constexpr size_t kSiteCount = 6;
+constexpr size_t kSiteSize = 8;
+
+// The parameter is the longest delay in the bottleneck's queue.
+class SaturationTest : public testing::TestWithParam<int>, public RoutingCluster {
+ protected:
+  SaturationTest() : RoutingCluster(kSiteCount, kSiteSize) { StartAllNodes(); }
+
+  // Every mixer broadcasts twice a second. Returns the packets per second of all mixers.
+  double RunLoad(std::chrono::seconds duration) {
+    const uint64_t initial_count = CountSentPackets();
+    for (size_t step = 0; step < 2 * members.size() * duration.count(); ++step) {
+      for (const Member& peer : members)
+        GetNetwork(step % members.size()).SendReliableMessage(peer.id, PeerChannel::kLogin, {});
+      wire.RunFor(Duration(500ms) / members.size());
+    }
+    return static_cast<double>(CountSentPackets() - initial_count) / ToSeconds(duration);
+  }
+};
+
+TEST_P(SaturationTest, RecoversOnceCapacityExceedsTheNormalLoad) {
+  Bottleneck bottleneck(1e6, GetParam() * 1ms);
+  wire.SetLinkFunction([&](const Address& source, const Address& destination) {
+    return bottleneck.EnqueueDatagram(wire.GetElapsedTime(), GetLink(source, destination));
+  });
+  const double normal_rate = RunLoad(1s);
+  bottleneck.SetCapacity(normal_rate / 4);
+  RunLoad(3s);
+  ASSERT_FALSE(IsFullyConnected());
+
+  bottleneck.SetCapacity(1.5 * normal_rate);
+  const uint64_t message_count = GetNetwork(0).GetReliableMessageCount();
+  RunLoad(6s);
+  EXPECT_LT(RunLoad(1s), 1.1 * normal_rate);
+  EXPECT_TRUE(IsFullyConnected());
+  for (const Member& peer : members)
+    EXPECT_TRUE(GetNetwork(0).IsAcknowledged(peer.id, PeerChannel::kLogin, message_count));
+}
+
+INSTANTIATE_TEST_SUITE_P(MaxQueueingDelayMs, SaturationTest, testing::Values(100, 400),
+                         testing::PrintToStringParamName());
+
+TEST(ProbeBudgetTest, LongOutageDoesNotDelayTheRecovery) {
+  RoutingCluster cluster(kSiteCount, kSiteSize);
+  cluster.StartAllNodes();
+  for (size_t site = 1; site < kSiteCount; ++site)
+    cluster.GetSiteLink(0, site).loss_probability = 1;
+  cluster.wire.RunFor(4600ms);  // No session expires.
+  cluster.SetSiteLoss(0, 0);
+  cluster.wire.RunFor(400ms);
+  EXPECT_TRUE(cluster.IsFullyConnected());
+}
+
+}  // namespace
+}  // namespace localemix

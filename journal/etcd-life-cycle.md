@@ -90,3 +90,40 @@ of its token's bootstrap addresses serves.
 A third run, with the first fix only, lost none of 3,422 acknowledged changes. It had four violations, which
 the second run had too: a join of 2.3 s during which two sites were killed, and three `physics` notices for
 one pair whose best route is 97 ms, after a site had been paused for 6.5 s.
+
+## Review against etcd's source
+
+A model that had not written the recovery compared it with the source of etcd 3.4.23 and with later changelogs.
+
+| Finding | Change |
+|---|---|
+| Any invalid record counted as a torn write. etcd's `isTornEntry` requires the last segment and a sector of zeros. A corrupt first record thus made a disk look empty, and it was deleted; a single member would then found an empty cluster | The same rule as etcd's. Other damage is an error that names the file, and nothing is deleted |
+| The process test called one changed byte a torn write | It now zeroes from a sector boundary. Unit tests require an error for a changed byte |
+| Before 3.4.21 and 3.5.5, etcd can apply and acknowledge an entry that is not yet in its log (`shouldWaitWALSync`) | Those versions are refused. Tried with 3.4.16 |
+| No version was checked, and 3.7 no longer loads the snapshot files as 3.4 does | 3.6 and later are refused, since neither was available to test. All life cycle tests pass unchanged with 3.5.16 |
+
+etcd's own tools still cannot replace the code, for the reasons in the table of the second design. Choosing the
+founder also needs the last entry of a stopped member's log.
+
+## Power loss on five machines
+
+Five virtual machines of two cores ran the package as in the deployment guide, without systemd, and with round
+trips of 40-90 ms. A power loss killed a machine's processes and dropped its unsynced writes. A sixth machine ran
+ten `localemix talk` clients in pairs, muted new player IDs through random controllers, and put keys straight into
+etcd, because a controller would repair a rolled-back map. Afterwards it read both from every machine.
+
+| Series | Faults | Recoveries | Acknowledged mutes, keys | Lost |
+|---|---|---|---|---|
+| etcd 3.4.23 | 65 power losses: each machine, pairs with both leaders, one and none, during rejoins, and 45 at random about 5 s apart. Five pauses and four partitions | 11 | 7,377, 4,178 | 0 |
+| Upgraded to 3.5.16 by its faults | 49 power losses: three machines with mixed versions, all five, and 40 at random about 4 s apart | 8 | 1,630, 1,027 | 0 |
+
+No epoch had two digests or went back. With at most two members out, writes paused for up to 3.5 s. A rejoin took
+4-13 s, and two members rejoin in turn. A third loss within that time ends the quorum until all five run.
+
+A listener's level events, normally 0.1 s apart, paused for at most 0.6 s, with two exceptions. The loss of all five
+machines silenced everybody for 10.7 s. In a partition of the servers into two, two and one, two pairs stayed on
+different sides, so two listeners had only `incomplete` notices for its 20 s.
+
+The run also found two faults of the CLI. With two silent hosts first in its list, an admin command failed after
+12 s; with a connection timeout of 2 s it succeeds in 4.4 s. And `cluster status` reported running servers as
+down. It took 3 s and 410 MB, because it probed them from the mixers' thread pool, which pre-faults memory.

@@ -191,7 +191,8 @@ class Client::Impl {
       return;
     }
     MixerLink* link = links_.FindLink(connection_id);
-    if (link == nullptr || link->IsAttached()) return;
+    if (link == nullptr) return;
+    if (link->IsAttached()) return link->ReceiveHelloTiming(arrival, *reply);
     if (reply->attachment_id) {
       link->CompleteHandshake(arrival, *reply);
       link->QueueMessage(reporter_.GetReport());
@@ -226,6 +227,7 @@ class Client::Impl {
                                 follows_failover);
       if (&link == coordinator_.FindHolder()) ReceiveHolderEmission(link, downlink);
     }
+    if (!downlink.emission || !downlink.emission->mix) coordinator_.ReceiveKeepalive(arrival, link);
     const bool is_valid = link.GetControlChannel().ReceiveSegment<MixerMessage>(
         now_, downlink.control, [&](const auto& message) { this->HandleMessage(link, message); });
     if (!is_valid) session_.dropped_packets.CountError(PacketError::kMalformed);
@@ -235,8 +237,10 @@ class Client::Impl {
 
   void ReceiveHolderEmission(MixerLink& holder, const Downlink& downlink) {
     isolation_reporter_.ObserveReadiness(now_, downlink.readiness);
-    while (const auto query = receiver_.GetOutageReporter().TakeQuery(now_))
-      holder.QueueMessage(*query);
+    if (holder.HasSettledClock(now_)) {
+      while (const auto query = receiver_.GetOutageReporter().TakeQuery(now_))
+        holder.QueueMessage(*query);
+    }
     const uint32_t token = downlink.emission->fencing_token;
     if (std::exchange(announced_token_, token) == token) return;
     for (const SpurtEnd& spurt : spurts_.GetRecentSpurts(now_)) holder.QueueMessage(spurt);
@@ -253,6 +257,10 @@ class Client::Impl {
     coordinator_.ReceiveRelease(now_, link, release);
   }
   void HandleMessage(MixerLink& /*link*/, Notice notice) {
+    OutageReporter& reporter = receiver_.GetOutageReporter();
+    if (notice.reason == NoticeReason::kLate && notice.speaker_id &&
+        reporter.IsInexactTime(notice.end))
+      return reporter.ReportInexactLoss(*notice.speaker_id, notice.start, notice.end);
     notice.start -= kNoticeTimeTolerance;
     notice.end += kNoticeTimeTolerance;
     observer_.OnNotice(notice);

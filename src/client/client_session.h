@@ -19,11 +19,16 @@ struct ClientSession {
   Pose pose;
   TimePoint pose_time{};
   bool is_joining = true;
+  // From then on, a mixer has announced this login, and the client has probed those it cannot
+  // reach.
+  TimePoint announcement_time = kDistantFuture;
   TimePoint loss_time = kDistantPast;  // When a packet was last lost on any link.
 
   PacketErrorCounts dropped_packets;
 
-  void SendHello(const Address& address, ConnectionId connection_id, const Hello& hello) {
+  void SendHello(TimePoint now, const Address& address, ConnectionId connection_id,
+                 const std::optional<AttachRequest>& request) {
+    const Hello hello{now, started_at, request};
     DatagramBuffer buffer;
     sink.Send(address,
               SealHello(token.ticket, token.session_key, connection_id, random(), hello, buffer));

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "client/link_pool.h"
+#include "client/standby_selector.h"
 #include "lease/lease_grantor.h"
 
 namespace localemix {
@@ -18,10 +18,17 @@ using VoiceTargets = BoundedVector<VoiceTarget, 1 + kMaxSecondUplinks>;
 class LeaseCoordinator {
  public:
   LeaseCoordinator(TimePoint now, const ClientSession& session, LinkPool& links, SiteProber& prober)
-      : session_(session), links_(links), prober_(prober), grantor_(now), update_time_(now) {}
+      : session_(session),
+        links_(links),
+        selector_(links, prober),
+        grantor_(now),
+        update_time_(now),
+        gap_time_(now) {}
 
   // Returns whether the emission may be played.
   bool ReceiveEmission(TimePoint arrival, const MixerLink& link, uint32_t token);
+  // Call for each downlink packet without a mix.
+  void ReceiveKeepalive(TimePoint arrival, MixerLink& link) const;
   void ReceiveRelease(TimePoint now, const MixerLink& link, const Release& release);
   void ReceivePlan(TimePoint now, const MixerLink& link, const AttachmentPlan& plan);
   // Makes the next Poll reconsider the links, after one has attached or closed.
@@ -55,25 +62,15 @@ class LeaseCoordinator {
   // When the failure timer fires, unless a packet under the current lease arrives first.
   TimePoint GetFailureTime() const;
   Duration GetLeaseDuration(const MixerLink& link) const;
+  // True if the route has slowed until every pose is stale on arrival, and the standby's has not.
+  // A failover is then faster than a handover over that route.
+  bool HasBecomeTooDistant(TimePoint now, const MixerLink& holder) const;
+  bool IsJoining(TimePoint now) const { return session_.is_joining || now < join_end_time_; }
+  // They end with the polling budget, because overloaded mixers need long ones.
+  bool UsesShortLeases(TimePoint now) const;
   bool IsHolderSuspect(TimePoint now) const;
-  MixerLink* SelectStandby(TimePoint now);
-  // Keeps a link to a mixer outside the site of `first_choice`, in case that fails during the join.
-  // Once any mixer has failed, it keeps links to several sites.
-  void MaintainJoinBackups(TimePoint now, const MixerLink& first_choice);
-  // False for the holder, and for a mixer that has recently failed to answer.
-  bool MayAnswer(TimePoint now, const MixerEndpoint& mixer) const;
-  // After repeated failures, this takes an answer to a recent packet.
-  bool CanTakeOver(TimePoint now, const MixerLink* link) const;
-  // Of those that have attached, returns the nearest one that reaches the most sites, or null.
-  MixerLink* OpenFallbackLinks(TimePoint now);
-  // Returns `standby`, unless it is isolated or may have failed too, and a fallback link is better.
-  MixerLink* ReplaceDoubtfulStandby(TimePoint now, MixerLink* standby);
-  bool IsFailingRepeatedly(TimePoint now) const;
-  // Attaches to several mixers and polls them, so that the next grant goes to one that runs.
-  void OpenSpareLinks(TimePoint now);
+  void UpdateLinks(TimePoint now);
   bool CanOfferHandover(const MixerLink& holder, const MixerLink& target) const;
-  // To the nearest mixer outside the holder's site, or else to any other that may answer.
-  MixerLink* OpenNearestLink(TimePoint now, std::span<MixerLink* const> excluded);
   MixerLink* SelectSuccessor(TimePoint now);
   void AdvanceHandover(TimePoint now);
   void CompleteHandover(TimePoint now, const MixerLink& successor);
@@ -82,21 +79,19 @@ class LeaseCoordinator {
 
   const ClientSession& session_;
   LinkPool& links_;
-  SiteProber& prober_;
+  StandbySelector selector_;
   LeaseGrantor grantor_;
   TimePoint update_time_;
   TokenHolder holder_;
   TokenHolder successor_;
-  TokenHolder predecessor_;  // Released its token; its last mixes may be in flight.
-  ConnectionId standby_{};
-  ConnectionId join_backup_{};
+  TokenHolder predecessor_;           // Released its token; its last mixes may be in flight.
   NodeId evacuated_mixer_ = kNoNode;  // Isolated or draining, so the last choice for a failover.
   // The last packet under the current lease, or when the first is expected.
   TimePoint emission_time_ = kDistantPast;
   TimePoint grant_time_ = kDistantPast;
-  TimePoint failure_time_ = kDistantPast;  // When a mixer was last found to have failed.
-
-  TimePoint repeated_failure_end_ = kDistantPast;
+  Duration grant_round_trip_{};  // To the holder, when it got the lease.
+  TimePoint join_end_time_ = kDistantPast;
+  TimePoint gap_time_;  // Of the client's start, or of the last failover or evacuation.
   bool has_emitted_ = false;
   bool is_recovering_ = true;
   std::optional<uint32_t>

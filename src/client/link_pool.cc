@@ -90,11 +90,17 @@ void LinkPool::RequestRole(const MixerLink& link, AttachmentRole role) {
   }
 }
 
+void LinkPool::RequestPolling(const MixerLink& link) {
+  for (Entry& entry : entries_) entry.is_polling_requested |= entry.link.get() == &link;
+}
+
 void LinkPool::ApplyRoles(TimePoint now) {
   for (size_t index = entries_.size(); index-- > 0;) {
     Entry& entry = entries_[index];
     if (entry.requested_role) entry.request_time = now;
     entry.link->SetRole(now, entry.requested_role.value_or(AttachmentRole::kIngress));
+    entry.link->SetPolling(now, std::exchange(entry.is_polling_requested, false) ||
+                                    entry.requested_role == AttachmentRole::kListener);
     entry.requested_role.reset();
     if (entry.link->GetOverdueTime(now) > kLinkTimeout) {
       CloseLink(now, *entry.link, now + kFailureBackoff);

@@ -30,6 +30,8 @@ class LinkPool {
 
   // A link takes the highest role requested for it since the last ApplyRoles.
   void RequestRole(const MixerLink& link, AttachmentRole role);
+  // Like a role, this is restated on every update. A listener's link is always polled.
+  void RequestPolling(const MixerLink& link);
   // Closes links, so no pointer to one stays valid.
   void ApplyRoles(TimePoint now);
 
@@ -45,6 +47,7 @@ class LinkPool {
     std::optional<AttachmentRole> requested_role;
     TimePoint request_time{};
     TimePoint open_time{};
+    bool is_polling_requested = false;
   };
   struct Backoff {
     Address address;

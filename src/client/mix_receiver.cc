@@ -40,7 +40,7 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
     scheduler_.SwitchMixer(clock.GetRoundTrip() / 2);
     if (follows_failover) outage_reporter_.ReportOutage(now, local_stamp);
   }
-  outage_reporter_.ObserveEmission(received);
+  outage_reporter_.ObserveEmission(received, clock);
   if (emission.fencing_token == newest_token_) {
     scheduler_.ObserveDelay(now, arrival - local_stamp + std::min(lag, kMaxSteadyLag),
                             clock.GetRoundTrip() / 2);
@@ -52,7 +52,16 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
     deadline = std::max(deadline, token_time_ + kPredecessorTimeout);
   }
   if (!reorder_buffer_.InsertEmission(now, received, deadline) && emission.mix)
-    monitor_.ReportDroppedMix(now, received);
+    ReportDroppedMix(now, received);
+}
+
+void MixReceiver::ReportDroppedMix(TimePoint now, const ReceivedEmission& emission) {
+  if (emission.mix->IsCrowded() || !outage_reporter_.IsInexactTime(emission.local_start))
+    return monitor_.ReportDroppedMix(now, emission);
+  for (const SpeakerSummary& summary : emission.mix->speakers) {
+    const TimePoint capture_time = emission.local_start - FromCompactDelay(summary.age);
+    outage_reporter_.ReportInexactLoss(summary.speaker_id, capture_time, capture_time);
+  }
 }
 
 TimePoint MixReceiver::Poll(TimePoint now) {

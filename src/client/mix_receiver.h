@@ -27,6 +27,7 @@ class MixReceiver {
   uint32_t GetOverBudgetCount() const { return monitor_.GetOverBudgetCount(); }
 
  private:
+  void ReportDroppedMix(TimePoint now, const ReceivedEmission& emission);
   void PlayEmission(TimePoint now, const ReceivedEmission& emission);
 
   ClientObserver& observer_;

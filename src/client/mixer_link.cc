@@ -10,11 +10,13 @@ namespace {
 constexpr Duration kIdleInterval = 250ms;  // Between the packets of a standby or second uplink.
 // A new or jittery link needs more packets than that, for a clock offset that can date notices.
 constexpr uint64_t kMinClockSampleCount = 6;
-constexpr Duration kMaxIdleJitter = 12ms;
 // Beyond this round trip, a pose could become stale at the mixer before the next keepalive arrives.
 constexpr Duration kDistantRoundTrip = 270ms;
 constexpr Duration kDistantPoseInterval = 25ms;  // Longer than a frame, which carries a pose too.
 constexpr Duration kHelloInterval = 100ms;
+// The probes that the first downlink packet requests precede the first grant by this much, because
+// their routes may be longer.
+constexpr Duration kEvictionProbeLead = 100ms;
 constexpr Duration kMaxReplyDelay = 50ms;  // A mixer answers any uplink packet within this time.
 constexpr Duration kResponseTimeout = 100ms;
 constexpr Duration kControlResendTimeout = 80ms;
@@ -51,6 +53,10 @@ int MixerLink::GetReachableSiteCount() const {
   return partition_site_count > 0 ? partition_site_count : static_cast<int>(kMaxSites);
 }
 
+TimePoint MixerLink::PredictFirstEmission(TimePoint now) const {
+  return std::max(now + GetRoundTrip(), attach_time_ + eviction_delay_);
+}
+
 Duration MixerLink::GetUnreadyTime(TimePoint now) const {
   if (role_ != AttachmentRole::kListener || IsReady()) return 0us;
   return now - role_time_ - GetRoundTrip();
@@ -77,6 +83,10 @@ void MixerLink::SetRole(TimePoint now, AttachmentRole role) {
   has_urgent_change_ |= IsAttached();
 }
 
+void MixerLink::SetPolling(TimePoint now, bool is_polled) {
+  polling_start_ = is_polled ? std::min(polling_start_, now) : kDistantFuture;
+}
+
 void MixerLink::QueueMessage(const ClientMessage& message) {
   if (!IsAttached()) return;
   if (std::holds_alternative<SignedState>(message)) {
@@ -89,12 +99,14 @@ void MixerLink::QueueMessage(const ClientMessage& message) {
 
 TimePoint MixerLink::GetSendTime() const {
   if (has_urgent_change_) return kDistantPast;
-  if (!IsAttached()) return send_time_ + kHelloInterval;
+  if (!IsAttached())
+    return send_time_ +
+           (IsPolled() && role_ != AttachmentRole::kListener ? kKeepaliveInterval : kHelloInterval);
   const bool is_distant = role_ == AttachmentRole::kListener && GetRoundTrip() > kDistantRoundTrip;
   TimePoint time = send_time_ + (is_distant ? kDistantPoseInterval : kKeepaliveInterval);
-  const bool is_steady = next_packet_number_ >= kMinClockSampleCount &&
-                         clock_.GetLatestRoundTrip() < clock_.GetRoundTrip() + kMaxIdleJitter;
-  if (role_ != AttachmentRole::kListener && is_steady) {
+  const bool is_steady =
+      next_packet_number_ >= kMinClockSampleCount && !clock_.IsLatestSampleSlow();
+  if (!IsPolled() && is_steady) {
     // An idle link speeds up while an answer is overdue, to tell one loss from a failure.
     time = std::clamp(unanswered_time_ + GetRoundTrip() + kMaxReplyDelay, time,
                       send_time_ + kIdleInterval);
@@ -117,9 +129,9 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   send_time_ = std::max(now, send_time_ + 1us);
   unanswered_time_ = std::min(unanswered_time_, send_time_);
   if (!IsAttached()) {
-    const AttachRequest request{session_.started_at, session_.token.signed_state,
-                                session_.is_joining};
-    session_.SendHello(mixer_.address, connection_id_, {now, request});
+    const AttachRequest request{session_.token.signed_state, session_.is_joining,
+                                now >= session_.announcement_time};
+    session_.SendHello(now, mixer_.address, connection_id_, request);
     return;
   }
   ControlBuffer control_buffer;
@@ -148,9 +160,12 @@ void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
   mixer_.id = reply.mixer_id;
   mixer_.site = reply.site;
   readiness_ = Readiness::Pack(false, reply.partition_site_count);
+  attach_time_ = arrival;
+  if (IsPolled()) polling_start_ = arrival;
+  eviction_delay_ = std::clamp(reply.eviction_delay, 0us, kMaxEvictionDelay);
   channel_.emplace(session_.cipher, Endpoint::kClient, session_.token.session_key, connection_id_,
                    attachment_id_);
-  clock_.ReceiveTiming(arrival, {reply.stamp, reply.client_time, reply.hold_time});
+  ReceiveHelloTiming(arrival, reply);
   unanswered_time_ = kDistantFuture;
 
   // The state may have changed since the Hello that the mixer accepted.
@@ -163,6 +178,11 @@ void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
   QueueMessage(PreferencesComplete{});
 }
 
+void MixerLink::ReceiveHelloTiming(TimePoint arrival, const HelloReply& reply) {
+  if (reply.attachment_id == attachment_id_ && reply.stamp > clock_.GetNewestStamp())
+    clock_.ReceiveTiming(arrival, {reply.stamp, reply.client_time, reply.hold_time});
+}
+
 bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBuffer& buffer,
                                 Downlink& downlink) {
   if (!IsAttached()) return false;
@@ -172,15 +192,15 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
     return false;
   }
   CountLoss(arrival, PeekPacketHeader(datagram)->packet_number);
+  session_.announcement_time = std::min(session_.announcement_time, arrival + kEvictionProbeLead);
   if (downlink.timing.stamp > clock_.GetNewestStamp()) readiness_ = downlink.readiness;
   clock_.ReceiveTiming(arrival, downlink.timing);
   if (clock_.GetNewestEcho() >= unanswered_time_) {
     // With more packets in flight, the next one left within a keepalive interval of the echoed one.
     unanswered_time_ = clock_.GetNewestEcho() >= send_time_ ? kDistantFuture
-                       : role_ == AttachmentRole::kListener
-                           ? std::clamp(clock_.GetNewestEcho() + kKeepaliveInterval,
-                                        std::min(role_time_, send_time_), send_time_)
-                           : send_time_;
+                       : IsPolled() ? std::clamp(clock_.GetNewestEcho() + kKeepaliveInterval,
+                                                 std::min(polling_start_, send_time_), send_time_)
+                                    : send_time_;
   }
   if (downlink.path_challenge != 0 && downlink.path_challenge != path_response_) {
     path_response_ = downlink.path_challenge;

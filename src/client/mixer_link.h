@@ -19,6 +19,7 @@ class MixerLink {
   bool IsAttached() const { return channel_.has_value(); }
   AttachmentId GetAttachmentId() const { return attachment_id_; }
   const ClockSync& GetClock() const { return clock_; }
+  bool HasSettledClock(TimePoint now) const { return now >= attach_time_ + kClockSettlingTime; }
   Duration GetRoundTrip() const;
   bool IsReady() const { return readiness_.IsReady() && clock_.GetNewestEcho() >= role_time_; }
   bool HasReceivedDownlink() const { return next_packet_number_ > 0; }
@@ -26,6 +27,8 @@ class MixerLink {
   // kMaxSites unless the mixer has reported that it is isolated.
   int GetReachableSiteCount() const;
 
+  // When the first emission would arrive, after a grant that is sent at `now`.
+  TimePoint PredictFirstEmission(TimePoint now) const;
   // How long the mixer has known of its listener without becoming ready.
   Duration GetUnreadyTime(TimePoint now) const;
   // How many more keepalive intervals this link's loss rate calls for in each timeout.
@@ -37,6 +40,10 @@ class MixerLink {
 
   AttachmentRole GetRole() const { return role_; }
   void SetRole(TimePoint now, AttachmentRole role);
+  // A polled link exchanges a packet in every keepalive interval.
+  void SetPolling(TimePoint now, bool is_polled);
+  // kDistantFuture unless the link is polled.
+  TimePoint GetPollingStart() const { return polling_start_; }
   // Dropped before the link is attached; it then starts from the session's current state.
   void QueueMessage(const ClientMessage& message);
 
@@ -51,12 +58,15 @@ class MixerLink {
 
   // `reply` has an attachment ID.
   void CompleteHandshake(TimePoint arrival, const HelloReply& reply);
+  // For a round trip after the handshake, only the replies to repeated Hellos bring new stamps.
+  void ReceiveHelloTiming(TimePoint arrival, const HelloReply& reply);
   // Returns false after counting a bad packet. The views in `downlink` point into `buffer`.
   bool ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBuffer& buffer,
                        Downlink& downlink);
   ControlChannel& GetControlChannel() { return control_; }
 
  private:
+  bool IsPolled() const { return polling_start_ != kDistantFuture; }
   int ChooseRepeatCount(TimePoint now) const;
   void CountLoss(TimePoint arrival, uint64_t packet_number);
 
@@ -73,6 +83,7 @@ class MixerLink {
   TimePoint send_time_ = kDistantPast;
   TimePoint unanswered_time_;  // The stamp of a packet that has not been echoed, or kDistantFuture.
   TimePoint role_time_;
+  TimePoint polling_start_ = kDistantFuture;
   TimePoint state_time_ = kDistantPast;  // When the last signed state was queued.
 
   TimePoint repeat_time_ = kDistantFuture;
@@ -82,9 +93,15 @@ class MixerLink {
   ClockSync clock_;
   MixerEndpoint mixer_;
   Duration expected_round_trip_;
+  TimePoint attach_time_ = kDistantFuture;
+  Duration eviction_delay_{};  // From `attach_time_` until an emission can arrive.
   AttachmentId attachment_id_{};
   std::optional<SecureChannel> channel_;
   VoiceRepeater voice_;
 };
+
+inline bool IsUsableLink(TimePoint now, const MixerLink* link) {
+  return link != nullptr && link->IsAttached() && link->IsResponsive(now);
+}
 
 }  // namespace localemix

@@ -18,7 +18,8 @@ constexpr Duration kMaxOutageNotice = 1900ms;
 
 }  // namespace
 
-void OutageReporter::ObserveEmission(const ReceivedEmission& emission) {
+void OutageReporter::ObserveEmission(const ReceivedEmission& emission, const ClockSync& clock) {
+  has_jitter_ |= clock.IsLatestSampleSlow();
   newest_start_ = std::max(newest_start_, emission.local_start);
   lease_start_ = std::min(lease_start_, emission.local_start);
 }
@@ -53,6 +54,8 @@ void OutageReporter::ObserveFrame(PlayerId speaker_id, TimePoint capture_time) {
 void OutageReporter::ReportOutage(TimePoint now, TimePoint end) {
   LossQuery query{std::max(newest_start_ - kQueryLookBack, std::exchange(lease_start_, end)),
                   newest_start_};
+  settled_time_ = end + kClockSettlingTime;
+  has_jitter_ = false;
   const bool is_crowded = crowded_time_ >= query.start;
   const TimePoint start = newest_start_ - (is_crowded ? kCrowdLookBack : kNoticeTimeTolerance);
   observer_.OnNotice({NoticeReason::kIncomplete, std::clamp(start, end - kMaxOutageNotice, end),
@@ -64,6 +67,18 @@ void OutageReporter::ReportOutage(TimePoint now, TimePoint end) {
                                     ToCompactDelay(query.end - heard.before_gap)});
   }
   for (const TimePoint due_time : {now, now + kQueryRepeatDelay}) queries_.emplace(due_time, query);
+}
+
+void OutageReporter::ReportInexactLoss(PlayerId speaker_id, TimePoint start, TimePoint end) {
+  constexpr Duration kMaxError = kFrameDuration + kNoticeTimeTolerance;
+  const auto report = [&](NoticeReason reason, TimePoint first, TimePoint last) {
+    observer_.OnNotice({reason, first, last, speaker_id});
+  };
+  if (end - start <= 2 * kMaxError)
+    return report(NoticeReason::kIncomplete, start - kMaxError, end + kMaxError);
+  report(NoticeReason::kIncomplete, start - kMaxError, start + kMaxError);
+  report(NoticeReason::kLate, start + kMaxError, end - kMaxError);
+  report(NoticeReason::kIncomplete, end - kMaxError, end + kMaxError);
 }
 
 std::optional<LossQuery> OutageReporter::TakeQuery(TimePoint now) {

@@ -6,6 +6,7 @@
 
 #include "client/client_observer.h"
 #include "client/reorder_buffer.h"
+#include "protocol/clock_sync.h"
 
 namespace localemix {
 
@@ -15,12 +16,19 @@ class OutageReporter {
  public:
   explicit OutageReporter(ClientObserver& observer) : observer_(observer) {}
 
-  void ObserveEmission(const ReceivedEmission& emission);
+  void ObserveEmission(const ReceivedEmission& emission, const ClockSync& clock);
   void ObservePlayedMix(const ReceivedEmission& emission);
   // Call before the first emission after a failover is observed. It was sent at `end`.
   void ReportOutage(TimePoint now, TimePoint end);
   // Returns a query that is due for the lease holder.
   std::optional<LossQuery> TakeQuery(TimePoint now);
+
+  // True around a failover to a jittery mixer, whose new links may date a frame as its neighbor.
+  bool IsInexactTime(TimePoint capture_time) const {
+    return has_jitter_ && capture_time < settled_time_;
+  }
+  // Reports the frames from about `start` to about `end` as late, and both edges as incomplete.
+  void ReportInexactLoss(PlayerId speaker_id, TimePoint start, TimePoint end);
 
   // No frame that was captured after this time has been received, or will be reported as late.
   TimePoint GetWatermark() const { return newest_start_ + 2 * kFrameDuration; }
@@ -40,6 +48,8 @@ class OutageReporter {
   TimePoint newest_start_ = kDistantPast;   // Of any emission.
   TimePoint lease_start_ = kDistantFuture;  // Of the first since the join or the last failover.
   TimePoint crowded_time_ = kDistantPast;   // When `heard_speakers_` last omitted a speaker.
+  TimePoint settled_time_ = kDistantPast;   // Of the clock offsets, after the last failover.
+  bool has_jitter_ = false;                 // Since the last failover.
   std::vector<HeardSpeaker> heard_speakers_;
   std::multimap<TimePoint, LossQuery> queries_;  // By due time.
 };

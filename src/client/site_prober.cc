@@ -38,30 +38,35 @@ SiteProber::SiteProber(TimePoint now, ClientSession& session)
 }
 
 void SiteProber::SetDirectory(TimePoint now, const Directory& directory) {
-  for (Target& target : targets_) target.is_listed = false;
+  for (Target& target : targets_) target.is_listed = target.is_alternate = false;
   for (const MixerEndpoint& mixer : directory.mixers) {
-    if (FindTarget(mixer.address) == nullptr) {
-      targets_.push_back({.mixer = mixer, .probe_time = kDistantFuture});
-    }
-    Target& target = *FindTarget(mixer.address);
-    target.mixer = mixer;
+    Target& target = FindOrAddTarget(mixer);
     target.is_listed = true;
-    if (target.IsReachable() && target.probe_time != kDistantFuture) continue;
-    ScheduleProbe(target, now);
-    // Until it answers, the site's delay is that of the mixer that it replaces.
-    for (const Target& other : targets_) {
-      if (target.sample_count > 0 || !other.IsReachable() || other.mixer.site != mixer.site)
-        continue;
-      target.round_trips = other.round_trips;
-      target.sample_count = other.sample_count;
-    }
+    if (!target.IsReachable() || target.probe_time == kDistantFuture) ScheduleProbe(target, now);
   }
-  std::erase_if(targets_,
-                [](const Target& target) { return !target.is_listed && !target.is_bootstrap; });
+  for (const MixerEndpoint& mixer : directory.alternates)
+    FindOrAddTarget(mixer).is_alternate = true;
+  std::erase_if(targets_, [](const Target& target) {
+    return !target.is_listed && !target.is_alternate && !target.is_bootstrap;
+  });
+}
+
+SiteProber::Target& SiteProber::FindOrAddTarget(const MixerEndpoint& mixer) {
+  if (FindTarget(mixer.address) == nullptr)
+    targets_.push_back({.mixer = mixer, .is_listed = false, .probe_time = kDistantFuture});
+  Target& target = *FindTarget(mixer.address);
+  target.mixer = mixer;
+  // Until it answers, its delay is that of another mixer of its site.
+  for (const Target& other : targets_) {
+    if (target.sample_count > 0 || !other.IsReachable() || other.mixer.site != mixer.site) continue;
+    target.round_trips = other.round_trips;
+    target.sample_count = other.sample_count;
+  }
+  return target;
 }
 
 void SiteProber::SendProbe(TimePoint now, const Address& address) {
-  session_.SendHello(address, connection_id_, {.client_time = now});
+  session_.SendHello(now, address, connection_id_, std::nullopt);
 }
 
 void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const HelloReply& reply) {

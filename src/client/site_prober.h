@@ -14,7 +14,8 @@ class SiteProber {
   struct Target {
     MixerEndpoint mixer;  // A bootstrap address has no ID or site until it answers.
     bool is_bootstrap = false;
-    bool is_listed = true;  // In the latest directory. Only these are probed while connected.
+    bool is_listed = true;      // In the latest directory. Only these are probed while connected.
+    bool is_alternate = false;  // Among the latest directory's alternates.
     std::array<Duration, 3> round_trips{};
     size_t sample_count = 0;
     int unanswered_count = 0;
@@ -50,6 +51,7 @@ class SiteProber {
 
  private:
   Target* FindTarget(const Address& address);
+  Target& FindOrAddTarget(const MixerEndpoint& mixer);
   void ScheduleProbe(Target& target, TimePoint time);
 
   ClientSession& session_;

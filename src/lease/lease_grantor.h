@@ -21,6 +21,7 @@ class LeaseGrantor {
   explicit LeaseGrantor(TimePoint start)
       : first_grant_time_(start + AddMaxDrift(kMaxLeaseDuration)) {}
 
+  TimePoint GetFirstGrantTime() const { return first_grant_time_; }
   // When every unreleased grant to another attachment has expired (rule 6).
   TimePoint GetEarliestGrantTime(AttachmentId attachment) const;
 

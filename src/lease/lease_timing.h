@@ -4,11 +4,12 @@
 
 namespace localemix {
 
-inline constexpr Duration kMaxLeaseDuration = 900ms;
+// A lease must exceed the round trip by 85 ms, and every join waits for the longest one (rule 5).
+inline constexpr Duration kMaxLeaseDuration = 800ms;
 // A listener and its mixer each send a packet at least this often.
 inline constexpr Duration kKeepaliveInterval = 40ms;
-// How long a mixer lets the eviction of an older login spread before it emits to a new one.
-inline constexpr Duration kEvictionDelay = 600ms;
+// Bounds how long a mixer lets the eviction of an older login spread before it emits to a new one.
+inline constexpr Duration kMaxEvictionDelay = 1100ms;
 
 // The longest that `duration` on a mixer's clock lasts on a client's: their rates differ by at
 // most 1%.

@@ -10,8 +10,6 @@ namespace {
 
 constexpr Duration kHandshakeTimeout = 2s;
 constexpr Duration kDismissalTimeout = 500ms;
-// Notices wait for this long, because the first few exchanges would date them inaccurately.
-constexpr Duration kClockSettlingTime = 700ms;
 constexpr Duration kRetryInterval = 2s;
 constexpr size_t kMaxAttachmentsPerPlayer = 8;
 constexpr size_t kMaxAttachmentsPerCapacity = 8;
@@ -19,6 +17,16 @@ constexpr size_t kMaxEvictionRequests = 64;
 constexpr Duration kCheckpointInterval = 5s;
 // A connected player's ticket always has at least half of this left, for reconnecting.
 constexpr Duration kRenewedTicketLifetime = 20min;
+
+Login GetLogin(const OpenedHello& opened) {
+  return {opened.identity.login_generation, opened.hello.login_started_at};
+}
+
+void AcceptRequest(const Attachment& attachment, HelloReply& reply) {
+  reply.attachment_id = attachment.attachment_id;
+  if (attachment.is_joining)
+    reply.eviction_delay = std::max(attachment.emission.earliest_time - reply.stamp, 0us);
+}
 
 }  // namespace
 
@@ -37,7 +45,8 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
   const auto opened = OpenHello(keys, context_.GetUnixTime(), datagram, plaintext);
   if (!opened) return context_.status.dropped_client_packets.CountError(opened.error());
   const Identity& identity = opened->identity;
-  if (context_.GetUnixTime() < identity.expires_at) logins_.ObserveTicket(identity);
+  if (context_.GetUnixTime() < identity.expires_at)
+    logins_.ObserveHello(identity.player_id, GetLogin(*opened));
 
   HelloReply reply{opened->hello.client_time, context_.now - arrival, context_.now,
                    context_.self->id, context_.self->site};
@@ -73,14 +82,14 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
     // Only the first address learns the ID, so a packet under its keys verifies that address.
     if (existing->identity.session_key == identity.session_key &&
         existing->link.GetAddress() == source) {
-      reply.attachment_id = existing->attachment_id;
+      AcceptRequest(*existing, reply);
     } else {
       reply.refusal = DisconnectReason::kUnavailable;
       context_.status.dropped_client_packets.CountError(PacketError::kReplayed);
     }
     return;
   }
-  reply.refusal = CheckRequest(identity, request);
+  reply.refusal = CheckRequest(opened);
   if (reply.refusal != DisconnectReason::kNone) {
     ++context_.status.refused_attachments;
     return;
@@ -94,7 +103,7 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
       .attachment_id = attachment_id,
       .link = ClientLink(channel, source),
       .identity = identity,
-      .login = {identity.login_generation, request.login_started_at},
+      .login = GetLogin(opened),
       .ticket_key_id = opened.key_id,
       .is_joining = request.is_joining,
       .expiry_time = context_.now + kHandshakeTimeout,
@@ -105,15 +114,20 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
   attachment.SetState(context_.now, context_.GetUnixTime(), state);
   attachment.notice_time = context_.now + kClockSettlingTime;
   context_.attachments.ScheduleService(attachment, attachment.expiry_time);
-  context_.joining_count += request.is_joining ? 1 : 0;
-  reply.attachment_id = attachment_id;
+  if (request.is_joining) AdmitJoin(attachment, request.is_announced);
+  AcceptRequest(attachment, reply);
 }
 
 void Admission::AdmitListener(Attachment& attachment) {
   if (attachment.emission.earliest_time != kDistantFuture) return;
-  attachment.emission.earliest_time = context_.now + (attachment.is_joining ? kEvictionDelay : 0us);
+  attachment.emission.earliest_time = context_.now;
   logins_.AnnounceLogin(attachment);
-  if (!attachment.is_joining) return;
+}
+
+void Admission::AdmitJoin(Attachment& attachment, bool is_announced) {
+  ++context_.joining_count;
+  attachment.emission.earliest_time = context_.now + logins_.ComputeEvictionDelay(is_announced);
+  logins_.AnnounceLogin(attachment);
   size_t request_count = 0;
   for (const Member& member : context_.GetMap().GetMembers()) {
     if (member.role == MemberRole::kMixer && !context_.network.IsReachable(member.id) &&
@@ -169,13 +183,12 @@ DisconnectReason Admission::CheckSanction(const Identity& identity) const {
                                                  : DisconnectReason::kNone;
 }
 
-DisconnectReason Admission::CheckRequest(const Identity& identity,
-                                         const AttachRequest& request) const {
+DisconnectReason Admission::CheckRequest(const OpenedHello& opened) const {
+  const Identity& identity = opened.identity;
   if (const DisconnectReason reason = CheckSanction(identity); reason != DisconnectReason::kNone)
     return reason;
   if (context_.GetUnixTime() >= identity.expires_at) return DisconnectReason::kTokenExpired;
-  if (logins_.IsSuperseded(identity.player_id,
-                           {identity.login_generation, request.login_started_at})) {
+  if (logins_.IsSuperseded(identity.player_id, GetLogin(opened))) {
     return DisconnectReason::kEvicted;
   }
   if (context_.status.is_draining) return DisconnectReason::kUnavailable;
@@ -188,7 +201,7 @@ DisconnectReason Admission::CheckRequest(const Identity& identity,
       2 * site_count >= context_.GetMap().GetSites().GetRecords().size() &&
       context_.status.listener_count + context_.joining_count >= capacity;
   const bool is_full = context_.engine.IsSaturated() || is_over_capacity;
-  if ((request.is_joining && is_full) ||
+  if ((opened.hello.attach->is_joining && is_full) ||
       context_.attachments.GetSize() >= kMaxAttachmentsPerCapacity * capacity ||
       context_.attachments.FindPlayerAttachments(identity.player_id).size() >=
           kMaxAttachmentsPerPlayer) {

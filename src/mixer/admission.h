@@ -35,8 +35,11 @@ class Admission {
 
   void AttachClient(const Address& source, const OpenedHello& opened, const PlayerState& state,
                     HelloReply& reply);
+  // Starts the eviction of older logins. Each of a join's candidates does, so that any can emit
+  // without a further delay.
+  void AdmitJoin(Attachment& attachment, bool is_announced);
   DisconnectReason CheckSanction(const Identity& identity) const;
-  DisconnectReason CheckRequest(const Identity& identity, const AttachRequest& request) const;
+  DisconnectReason CheckRequest(const OpenedHello& opened) const;
 
   MixerContext& context_;
   LeaseManager& leases_;

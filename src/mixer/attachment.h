@@ -15,6 +15,11 @@ namespace localemix {
 // A measured delay that moves by more than this is on another route.
 inline constexpr Duration kRouteChangeThreshold = 15ms;
 
+inline uint16_t ComputeStreamId(const Login& login) {
+  return static_cast<uint16_t>(
+      HashInteger(HashInteger(login.generation) + login.started_at.time_since_epoch().count()));
+}
+
 // A join or teleport whose subscription is pending.
 struct Arrival {
   TimePoint time{};
@@ -67,7 +72,8 @@ struct Attachment {
   TimePoint expiry_time{};  // When the attachment is removed, unless a packet arrives.
 
   TimePoint hello_arrival{};
-  TimePoint hello_stamp{};  // On the client's clock.
+  TimePoint hello_stamp{};         // On the client's clock.
+  bool has_changed_delay = false;  // Since the Hello.
 
   AttachmentRole role = AttachmentRole::kIngress;
   NodeId lease_holder = kNoNode;  // According to the client.
@@ -108,19 +114,20 @@ struct Attachment {
   const VerifiedPose& GetPose() const { return pose_verifier.GetPose(); }
   // Whether the attachment may carry voice in either direction.
   bool IsAdmitted() const { return has_preferences && !IsFinalReason(dismissal); }
-  // True soon after a change of delay during the handshake, which falsifies the clock offset.
-  bool HasDoubtfulClock(TimePoint arrival, TimePoint stamp) const {
-    return arrival - hello_arrival < 1500ms &&
-           std::chrono::abs((arrival - hello_arrival) - (stamp - hello_stamp)) > 16ms;
+  // Call with the arrival and the client's stamp of each packet.
+  void CheckTransitTime(TimePoint arrival, TimePoint stamp) {
+    has_changed_delay |= std::chrono::abs((arrival - hello_arrival) - (stamp - hello_stamp)) > 16ms;
+  }
+  // True soon after a change of delay during the first exchanges, which falsifies the clock offset.
+  bool HasDoubtfulClock(TimePoint now) const {
+    return has_changed_delay && now - hello_arrival < 1500ms;
   }
   bool CanSpeak() const { return IsAdmitted() && !is_muted && !state.is_muted; }
 
   // A frame without audio, from the player's latest pose. `site` is this mixer's.
   VoiceFrame MakeEmptyFrame(SiteId site) const {
-    const uint64_t login_hash =
-        HashInteger(HashInteger(login.generation) + login.started_at.time_since_epoch().count());
     return {.speaker_id = identity.player_id,
-            .stream_id = static_cast<uint16_t>(login_hash),
+            .stream_id = ComputeStreamId(login),
             .is_performer = state.is_performer,
             .capture_time = GetPose().time,
             .pose = GetPose(),

@@ -143,12 +143,17 @@ void AttachmentPlanner::PlanSecondUplinks(const Attachment& attachment,
 void AttachmentPlanner::UpdateDirectory(Attachment& attachment) const {
   Directory directory;
   uint64_t digest = 0;
+  const auto append_mixer = [&](auto& mixers, SiteId site, NodeId excluded) {
+    const MixerEndpoint* mixer =
+        context_.roster.PickMixer(site, attachment.identity.player_id, excluded);
+    if (mixer == nullptr) return kNoNode;
+    mixers.push_back(*mixer);
+    digest = HashInteger(digest + ToInteger(mixer->id));
+    return mixer->id;
+  };
   for (size_t index = 0; index < kMaxSites; ++index) {
-    const MixerEndpoint* mixer = context_.roster.PickMixer(static_cast<SiteId>(index),
-                                                           attachment.identity.player_id, kNoNode);
-    if (mixer == nullptr) continue;
-    directory.mixers.push_back(*mixer);
-    digest += HashInteger(ToInteger(mixer->id));
+    const auto site = static_cast<SiteId>(index);
+    append_mixer(directory.alternates, site, append_mixer(directory.mixers, site, kNoNode));
   }
   attachment.planning.roster_version = context_.roster.GetVersion();
   if (std::exchange(attachment.planning.directory_digest, digest) != digest)

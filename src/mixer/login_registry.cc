@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lease/lease_timing.h"
+
 namespace localemix {
 namespace {
 
@@ -9,6 +11,10 @@ constexpr Duration kJoinBatchInterval = 10ms;
 // A login that changes its mixer has been announced before.
 constexpr Duration kBatchInterval = 2s;
 constexpr Duration kRotationInterval = 60s;
+// Also covers a site whose delay this mixer has not measured yet.
+constexpr Duration kMinTransitTime = 140ms;
+// Beyond a round trip and the pacing, until a reliable message is sent again, with some slack.
+constexpr Duration kRetransmissionAllowance = 90ms;
 
 }  // namespace
 
@@ -23,22 +29,38 @@ LoginRegistry::LoginRegistry(MixerContext& context, EvictionHandler eviction_han
 void LoginRegistry::EvictOlderLogins(PlayerId player_id, const Login& login) {
   for (Attachment* attachment : context_.attachments.FindPlayerAttachments(player_id)) {
     if (attachment->login >= login || IsFinalReason(attachment->dismissal)) continue;
-    RememberLogin(player_id, login);
     ++context_.status.evictions;
     eviction_handler_(*attachment);
   }
 }
 
-void LoginRegistry::ObserveTicket(const Identity& identity) {
-  const Login login{identity.login_generation};
-  if (FindNewestLogin(identity.player_id) < login)
-    unsent_to_site_.push_back({identity.player_id, login});
-  RememberLogin(identity.player_id, login);
-  EvictOlderLogins(identity.player_id, login);
+bool LoginRegistry::ObserveLogin(PlayerId player_id, const Login& login) {
+  const bool is_new = FindNewestLogin(player_id) < login;
+  Login& remembered = recent_logins_[player_id];
+  remembered = std::max(remembered, login);
+  if (!is_new) return false;
+  EvictOlderLogins(player_id, login);
+  context_.engine.ObserveLogin(context_.now, player_id, ComputeStreamId(login));
+  return true;
+}
+
+void LoginRegistry::ObserveHello(PlayerId player_id, const Login& login) {
+  if (ObserveLogin(player_id, login)) unsent_to_site_.push_back({player_id, login});
+}
+
+Duration LoginRegistry::ComputeEvictionDelay(bool is_announced) const {
+  CompactDelay longest = 0;
+  for (const CompactDelay delay :
+       context_.network.GetSiteMatrix()[ToInteger(context_.self->site)].delays) {
+    if (delay < kUnreachable) longest = std::max(longest, delay);
+  }
+  const Duration transit = std::max(FromCompactDelay(longest), kMinTransitTime) +
+                           context_.network.GetMaxPacingDelay() / 2;
+  const Duration retransmission = is_announced ? 0us : 2 * transit + kRetransmissionAllowance;
+  return std::min(kJoinBatchInterval + transit + retransmission, kMaxEvictionDelay);
 }
 
 void LoginRegistry::AnnounceLogin(const Attachment& attachment) {
-  EvictOlderLogins(attachment.identity.player_id, attachment.login);
   unsent_.push_back({attachment.identity.player_id, attachment.login});
   send_time_ = std::min(
       send_time_, context_.now + (attachment.is_joining ? kJoinBatchInterval : kBatchInterval));
@@ -87,18 +109,12 @@ Login LoginRegistry::FindNewestLogin(PlayerId player_id) const {
   return newest;
 }
 
-void LoginRegistry::RememberLogin(PlayerId player_id, const Login& login) {
-  Login& remembered = recent_logins_[player_id];
-  remembered = std::max(remembered, login);
-}
-
 void LoginRegistry::ReceiveAnnouncements(NodeId sender, ByteView message) {
   std::vector<Announcement> announcements;
   if (!Deserialize(message, announcements)) return;
   std::vector<Announcement> corrections;
   for (const auto& [player_id, login] : announcements) {
-    RememberLogin(player_id, login);
-    EvictOlderLogins(player_id, login);
+    ObserveLogin(player_id, login);
     const Login newest = FindNewestLogin(player_id);
     if (newest > login) corrections.push_back({player_id, newest});
   }

@@ -23,11 +23,14 @@ class LoginRegistry {
   bool IsSuperseded(PlayerId player_id, const Login& login) const {
     return login < FindNewestLogin(player_id);
   }
-  // A starting client probes one mixer of each site, which passes an unknown generation on to the
+  // A starting client probes one mixer of each site, which passes an unknown login on to the
   // rest of its site. So an older login ends one trip after the start, long before the new one
   // emits.
-  void ObserveTicket(const Identity& identity);
+  void ObserveHello(PlayerId player_id, const Login& login);
   void AnnounceLogin(const Attachment& attachment);
+  // The time in which an announcement reaches every mixer despite one lost packet. If another mixer
+  // has announced the login too (`is_announced`), that needs no retransmission.
+  Duration ComputeEvictionDelay(bool is_announced) const;
   void SendAllLogins(NodeId peer);
   TimePoint Poll();
 
@@ -40,7 +43,8 @@ class LoginRegistry {
 
   void EvictOlderLogins(PlayerId player_id, const Login& login);
   Login FindNewestLogin(PlayerId player_id) const;
-  void RememberLogin(PlayerId player_id, const Login& login);
+  // Returns whether `login` is newer than all that were known.
+  bool ObserveLogin(PlayerId player_id, const Login& login);
   void ReceiveAnnouncements(NodeId sender, ByteView message);
   void SendAnnouncements(NodeId peer, const std::vector<Announcement>& announcements);
 

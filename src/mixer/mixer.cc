@@ -11,7 +11,7 @@
 namespace localemix {
 namespace {
 
-// A new login takes longer, so frames captured this soon after a kick are the kicked one's.
+// Frames captured this soon after a kick count as the kicked login's.
 constexpr Duration kMinRejoinTime = 800ms;
 constexpr size_t kPrefetchCount = 8;  // Datagrams whose cache misses overlap.
 constexpr Duration kStatusInterval = 100ms;

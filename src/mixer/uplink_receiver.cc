@@ -65,6 +65,7 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
   }
   const bool is_newest = link.ReceiveTiming(arrival, uplink);
   if (!link.GetClock().IsSynchronized()) return;
+  attachment.CheckTransitTime(arrival, uplink.timing.stamp);
   if (attachment.dismissal == DisconnectReason::kNone)
     attachment.expiry_time = context_.now + kIdleTimeout;
 
@@ -136,16 +137,8 @@ void UplinkReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Up
   }
   attachment.pose_stamp = uplink.timing.stamp;
   attachment.lease_holder = uplink.lease_holder;
-  // A join's backup starts its eviction delay now, so that it can take over without another one.
-  const bool is_join_backup = attachment.is_joining &&
-                              attachment.role == AttachmentRole::kStandby &&
-                              uplink.lease_holder == kNoNode;
-  if (is_join_backup) admission_.AdmitListener(attachment);
-  // The join went to another mixer, and this attachment is only its standby.
-  if (is_join_backup ||
-      (attachment.role != AttachmentRole::kListener && uplink.lease_holder != kNoNode)) {
-    context_.FinishJoining(attachment);
-  }
+  // The join has gone to another mixer, and this attachment is only its backup.
+  if (attachment.role != AttachmentRole::kListener) context_.FinishJoining(attachment);
   PropagatePose(attachment);
 }
 
@@ -161,9 +154,7 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment,
                                   const UplinkVoice& voice) {
   if (!attachment.CanSpeak()) return;
   // The lease holder forwards its own copy, which is dated correctly.
-  if (voice.destinations != kAllSites &&
-      attachment.HasDoubtfulClock(arrival, attachment.pose_stamp))
-    return;
+  if (voice.destinations != kAllSites && attachment.HasDoubtfulClock(arrival)) return;
   auto& recent_sequence =
       attachment.voice_sequences[voice.sequence % attachment.voice_sequences.size()];
   if (std::exchange(recent_sequence, voice.sequence) == voice.sequence) return;
@@ -179,6 +170,7 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment,
   frame.pose = pose;
   frame.sequence = voice.sequence;
   frame.spurt_index = voice.spurt_index;
+  frame.is_joining = attachment.lease_holder == kNoNode;
   frame.capture_time = send_time - std::clamp<Duration>(voice.age, 0s, 1s);
   frame.payload = voice.payload;
   for (const PlayerId blocked : attachment.state.blocked) frame.blocked.push_back(blocked);

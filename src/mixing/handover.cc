@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "mixing/loss_notices.h"
+
 namespace localemix {
 namespace {
 
@@ -40,6 +42,19 @@ uint32_t FindPassedSequence(const MixContext& context, const MixListener& listen
   const BufferedFrame& last = speaker.buffer.GetLastReleased();
   return last.sequence - std::min<int64_t>(SubtractSequences(last.sequence, sequence),
                                            listener.resume_filter.CountNewFrames(speaker, last));
+}
+
+// A long gap is reported when its end falls due, which can precede the listener's next mix. The
+// successor must not play its frames then, so this reports it and returns its length.
+uint32_t SkipPendingGap(const MixContext& context, const MixListener& listener,
+                        const Speaker& speaker, uint32_t passed_sequence) {
+  const size_t index = speaker.buffer.CountFramesDueBy(listener.GetPassedSlot(context.slot));
+  if (index == speaker.buffer.GetReleasedCount()) return 0;
+  const BufferedFrame& frame = speaker.buffer.GetFrames()[index];
+  const int32_t length = SubtractSequences(frame.sequence - 1, passed_sequence);
+  if (!HasLongGap(frame) || length <= 0) return 0;
+  ReportGap(context, {listener, speaker, frame}, frame.missing_count);
+  return length;
 }
 
 // Moves a predecessor's `cursor` past the frames that this mixer has played since.
@@ -178,10 +193,12 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
   for (SpeakerCursor& cursor : cursors) cursor = AdvanceCursor(context, listener, cursor);
   for (const Speaker* speaker : context.speakers.GetActiveSpeakers()) {
     const auto& frames = speaker->buffer.GetFrames();
-    if (NeedsCursor(context, listener, frames.back(), point.watermark) ||
-        NeedsCursor(context, listener, frames.front(), point.watermark))
-      cursors.push_back(
-          {speaker->id, speaker->stream_id, FindPassedSequence(context, listener, *speaker)});
+    if (!NeedsCursor(context, listener, frames.back(), point.watermark) &&
+        !NeedsCursor(context, listener, frames.front(), point.watermark))
+      continue;
+    const uint32_t sequence = FindPassedSequence(context, listener, *speaker);
+    cursors.push_back({speaker->id, speaker->stream_id,
+                       sequence + SkipPendingGap(context, listener, *speaker, sequence)});
   }
   KeepNewestCursors(cursors);
   return point;

@@ -47,8 +47,14 @@ inline float GetDistance(const VerifiedPose& a, const VerifiedPose& b) {
   return GetLength(a.pose.position - b.pose.position);
 }
 
+// Exact, whereas GetDistance rounds.
 inline bool IsWithinDistance(const VerifiedPose& a, const VerifiedPose& b, float distance) {
-  return a.instance == b.instance && GetDistance(a, b) <= distance;
+  const auto square = [](double value) { return value * value; };
+  const Vector3& from = a.pose.position;
+  const Vector3& to = b.pose.position;
+  return a.instance == b.instance && square(double{to.x} - from.x) + square(double{to.y} - from.y) +
+                                             square(double{to.z} - from.z) <=
+                                         square(distance);
 }
 
 constexpr float GetDotProduct(Vector3 a, Vector3 b) { return a.x * b.x + a.y * b.y + a.z * b.z; }

@@ -89,6 +89,7 @@ BufferedFrame JitterBuffer::CopyFrame(TimePoint arrival, const VoiceFrame& frame
   BufferedFrame copy{.sequence = frame.sequence,
                      .spurt_index = frame.spurt_index,
                      .is_performer = frame.is_performer,
+                     .is_joining = frame.is_joining,
                      .capture_time = frame.capture_time,
                      .pose = frame.pose,
                      .path = EncodePath(frame.path),

@@ -19,6 +19,7 @@ struct BufferedFrame {
   uint8_t spurt_index = 0;
   uint8_t missing_count = 0;  // The frames of its spurt, directly before it, that were skipped.
   bool is_performer = false;
+  bool is_joining = false;
   bool has_new_delay = false;  // It starts a spurt, or is not due 20 ms after its predecessor.
   TimePoint capture_time{};
   VerifiedPose pose;

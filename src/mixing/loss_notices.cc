@@ -42,8 +42,7 @@ void AnswerLossQuery(const MixContext& context, const MixListener& listener,
 void BroadcastGap(const MixContext& context, const ListenerScheduler& scheduler,
                   const Speaker& speaker) {
   const BufferedFrame& frame = speaker.buffer.GetLastReleased();
-  // The notice margin of the mixes covers a shorter gap.
-  if (frame.missing_count * kFrameDuration < kDeliveryAllowance) return;
+  if (!HasLongGap(frame)) return;
   scheduler.VisitListeners(frame.pose, kMaxSeparation, [&](const MixListener& listener) {
     ReportGapBeyondReach(context, {listener, speaker, frame});
   });

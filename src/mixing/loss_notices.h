@@ -17,4 +17,10 @@ void AnswerLossQuery(const MixContext& context, const MixListener& listener,
 void BroadcastGap(const MixContext& context, const ListenerScheduler& scheduler,
                   const Speaker& speaker);
 
+// Whether BroadcastGap reports the gap before `frame`. The mixes' notice margin covers a shorter
+// one.
+inline bool HasLongGap(const BufferedFrame& frame) {
+  return frame.missing_count * kFrameDuration >= kDeliveryAllowance;
+}
+
 }  // namespace localemix

@@ -86,6 +86,10 @@ class MixEngine::Impl {
       BroadcastLoss(context_, scheduler_, *spurt->speaker, spurt->last_frame, spurt->lost_count);
   }
 
+  void ObserveLogin(TimePoint now, PlayerId player_id, uint16_t stream_id) {
+    context_.speakers.ObserveLogin(now, player_id, stream_id);
+  }
+
   void SetListener(ListenerIndex index, const ListenerSettings& settings) {
     if (index >= listeners_.size()) listeners_.resize(index + 1);
     if (!listeners_[index]) listeners_[index] = std::make_unique<MixListener>();
@@ -338,6 +342,10 @@ void MixEngine::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
 
 void MixEngine::InsertSpurtRecord(TimePoint arrival, const VoiceFrame& record) {
   impl_->InsertSpurtRecord(arrival, record);
+}
+
+void MixEngine::ObserveLogin(TimePoint now, PlayerId player_id, uint16_t stream_id) {
+  impl_->ObserveLogin(now, player_id, stream_id);
 }
 
 void MixEngine::SetListener(ListenerIndex listener, const ListenerSettings& settings) {

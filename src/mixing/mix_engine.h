@@ -88,6 +88,8 @@ class MixEngine {
   // Reports the frames of a spurt, up to that of `record`, that have not arrived, and drops them if
   // they still do.
   void InsertSpurtRecord(TimePoint arrival, const VoiceFrame& record);
+  // The player has logged in again, possibly elsewhere, and speaks in `stream_id` from now on.
+  void ObserveLogin(TimePoint now, PlayerId player_id, uint16_t stream_id);
 
   // Adds the listener, not yet mixing, or replaces its settings.
   void SetListener(ListenerIndex listener, const ListenerSettings& settings);

@@ -16,7 +16,9 @@ const VerifiedPose& GetSpeakerPose(const MixContext& context, const Delivery& de
 
 void EmitNotice(const MixContext& context, const Delivery& delivery, NoticeReason reason,
                 TimePoint start, TimePoint end) {
-  if (delivery.listener.GetSpeakerVolume(delivery.speaker, delivery.frame) == 0) return;
+  if (delivery.frame.is_joining ||
+      delivery.listener.GetSpeakerVolume(delivery.speaker, delivery.frame) == 0)
+    return;
   context.output.EmitNotice(delivery.listener.index, {reason, start, end, delivery.speaker.id});
 }
 

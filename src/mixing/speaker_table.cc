@@ -25,7 +25,8 @@ std::pair<Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(TimePo
                                                                           const VoiceFrame& frame,
                                                                           Slot earliest_slot) {
   Speaker& speaker = FindOrAddSpeaker(frame);
-  if (speaker.ledger.IsLost(frame.sequence))
+  if (!speaker.is_admitted) arbiter_.RequestAdmission(speaker, frame.capture_time);
+  if (!speaker.is_admitted || speaker.ledger.IsLost(frame.sequence))
     return {&speaker, JitterBuffer::InsertResult::kLateInGap};
   const JitterBuffer::InsertResult result =
       speaker.buffer.InsertFrame(arrival, CorrectTimes(speaker.clock, frame));
@@ -58,8 +59,8 @@ void SpeakerTable::LogSpurt(TimePoint now, Speaker& speaker, const BufferedFrame
 Speaker& SpeakerTable::FindOrAddSpeaker(const VoiceFrame& frame) {
   std::unique_ptr<Speaker>& speaker = speakers_[{frame.speaker_id, frame.stream_id}];
   if (!speaker)
-    speaker =
-        std::make_unique<Speaker>(Speaker{frame.speaker_id, frame.stream_id, 0, {codec_, layout_}});
+    speaker = std::make_unique<Speaker>(
+        Speaker{frame.speaker_id, frame.stream_id, false, 0, {codec_, layout_}});
   return *speaker;
 }
 
@@ -157,10 +158,11 @@ void SpeakerTable::ExpireSpeakers(TimePoint now, const WorkerPool& workers) {
                 [&](const PastSpurt& spurt) { return now - spurt.log_time > kAccountingPeriod; });
   if (now < next_erase_time_) return;
   next_erase_time_ = now + kSpeakerTimeout / kSweepsPerTimeout;
-  absl::erase_if(speakers_, [&](const auto& entry) {
-    return is_silent_for(*entry.second, kSpeakerTimeout) &&
-           now - entry.second->log_time > kSpeakerTimeout;
-  });
+  const auto is_expired = [&](const Speaker& speaker) {
+    return is_silent_for(speaker, kSpeakerTimeout) && now - speaker.log_time > kSpeakerTimeout;
+  };
+  arbiter_.RemoveSpeakers(is_expired);
+  absl::erase_if(speakers_, [&](const auto& entry) { return is_expired(*entry.second); });
 }
 
 }  // namespace localemix

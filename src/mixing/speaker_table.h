@@ -13,6 +13,7 @@
 #include "mixing/frame_record.h"
 #include "mixing/hearing_range.h"
 #include "mixing/spatial_grid.h"
+#include "mixing/stream_arbiter.h"
 
 namespace localemix {
 
@@ -26,6 +27,7 @@ inline constexpr Duration kAccountingPeriod = 2s;
 struct Speaker {
   PlayerId id{};
   uint16_t stream_id = 0;
+  bool is_admitted = false;   // By the StreamArbiter.
   uint32_t active_index = 0;  // Dense and unique among the active speakers.
   FrameDecoder decoder;
   JitterBuffer buffer;
@@ -69,6 +71,9 @@ class SpeakerTable {
   // Returns null unless `record` reveals a loss.
   const PastSpurt* ApplySpurtRecord(TimePoint arrival, const VoiceFrame& record);
   void ApplyTeleportMarker(const VoiceFrame& marker);
+  void ObserveLogin(TimePoint now, PlayerId player_id, uint16_t stream_id) {
+    arbiter_.ObserveLogin(now, player_id, stream_id);
+  }
 
   const Speaker* FindSpeaker(PlayerId id, uint16_t stream_id) const;
 
@@ -113,6 +118,7 @@ class SpeakerTable {
   size_t frame_size_ = layout_.CountSamples(kFrameDuration);
   AlignedHalfSamples halves_;  // The frames of `records_`, then SampleLayout::kPadding samples.
   absl::flat_hash_map<std::pair<PlayerId, uint16_t>, std::unique_ptr<Speaker>> speakers_;
+  StreamArbiter arbiter_;
   SpatialGrid<Speaker> grid_;
   std::vector<Speaker*> active_;
   std::vector<FrameRecord> records_;    // By Speaker::active_index.

@@ -7,6 +7,9 @@
 namespace localemix {
 namespace {
 
+// Metres. Exceeds the rounding error of a distance from the SIMD pass.
+constexpr float kRoundingMargin = 1e-3F;
+
 // The client could not tell the delay of a frame whose age overflows CompactDelay.
 bool IsExpired(const SceneSegment& segment) { return segment.age == kUnreachable; }
 
@@ -59,15 +62,21 @@ std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
   const float stale_margin = GetStaleMargin(listener.pose, context_.now);
   range_ = context_.world.hearing_range - stale_margin;
   const bool is_resuming = scene.oldest_capture_time <= listener.resume_filter.GetHorizon();
-  const RangeQuery query{.center = listener.pose.pose.position,
-                         .range = is_resuming ? -1 : range_,
-                         .notice_radius = context_.world.hearing_range + stale_margin,
-                         .excluded_tags = excluded_tags_};
+  const RangeQuery query{
+      .center = listener.pose.pose.position,
+      .range = is_resuming ? -1 : range_ - kRoundingMargin,
+      .notice_radius = context_.world.hearing_range + stale_margin + kRoundingMargin,
+      .excluded_tags = excluded_tags_};
   const std::span remaining(
       remaining_columns_.data(),
       ClassifyColumns(scene.ranges, query, volumes_, remaining_columns_.data()));
   for (const uint32_t column : remaining) {
     const FrameRecord& frame = *scene.segments[column].frame;
+    if (float& distance = volumes_.distances[column];
+        std::abs(distance - range_) <= kRoundingMargin) {
+      const VerifiedPose& pose = frame.speaker->GetPose(frame.GetFrame(), context_.now);
+      distance = IsWithinDistance(pose, listener.pose, range_) ? range_ : range_ + kRoundingMargin;
+    }
     if (!IsInRange(scene, column) && !scene.segments[column].is_stale &&
         HasJustLeftRange(context_, {listener, *frame.speaker, frame.GetFrame()}))
       volumes_.distances[column] = range_;

@@ -28,6 +28,8 @@ class ClockSync {
   Duration GetRoundTrip() const { return round_trip_; }
   // Of the last packet, so it shows an increase at once.
   Duration GetLatestRoundTrip() const { return latest_round_trip_; }
+  // True if the last round trip shows enough jitter to misdate a frame, on a link with few samples.
+  bool IsLatestSampleSlow() const { return latest_round_trip_ >= round_trip_ + 12ms; }
   // The mean excess of a round trip over the minimum.
   Duration GetJitter() const { return jitter_; }
   TimePoint ToLocalTime(TimePoint remote_time) const { return remote_time - offset_; }

@@ -96,7 +96,8 @@ using ClientMessage = std::variant<SignedState, SpeakerVolume, BlockChange, Pref
 // One mixer of each site, to probe and to fall back on.
 struct Directory {
   BoundedVector<MixerEndpoint, kMaxSites> mixers;
-  LOCALEMIX_FIELDS(mixers)
+  BoundedVector<MixerEndpoint, kMaxSites> alternates;  // A second one, only to fall back on.
+  LOCALEMIX_FIELDS(mixers, alternates)
 };
 
 struct SecondUplink {

@@ -32,16 +32,17 @@ enum class DisconnectReason : uint8_t {
 };
 
 struct AttachRequest {
-  UnixTime login_started_at{};
   ByteView signed_state;
-  bool is_joining = false;  // The client has not had a mix yet.
-  LOCALEMIX_FIELDS(login_started_at, signed_state, is_joining)
+  bool is_joining = false;    // The client has not had a mix yet.
+  bool is_announced = false;  // Another mixer has announced this login.
+  LOCALEMIX_FIELDS(signed_state, is_joining, is_announced)
 };
 
 struct Hello {
   TimePoint client_time{};
+  UnixTime login_started_at{};
   std::optional<AttachRequest> attach;  // Absent in a probe.
-  LOCALEMIX_FIELDS(client_time, attach)
+  LOCALEMIX_FIELDS(client_time, login_started_at, attach)
 };
 
 struct HelloReply {
@@ -54,8 +55,9 @@ struct HelloReply {
   Duration retry_after{};
   std::optional<AttachmentId> attachment_id;
   uint8_t partition_site_count = 0;  // As in Readiness.
+  Duration eviction_delay{};         // From `stamp` until the mixer may emit to a joining client.
   LOCALEMIX_FIELDS(client_time, hold_time, stamp, mixer_id, site, refusal, retry_after,
-                   attachment_id, partition_site_count)
+                   attachment_id, partition_site_count, eviction_delay)
 };
 
 struct OpenedHello {

@@ -15,7 +15,7 @@ std::vector<Bytes> MakeSeedInputs() {
   const Key& key = token.session_key;
   SecureChannel client(GetDefaultCipher(), Endpoint::kClient, key, {}, {});
   SecureChannel mixer(GetDefaultCipher(), Endpoint::kMixer, key, {}, {});
-  const Hello hello{.attach = AttachRequest{kTestTime, token.signed_state}};
+  const Hello hello{.login_started_at = kTestTime, .attach = AttachRequest{token.signed_state}};
   DatagramBuffer buffer;
   return {ToBytes(SealHello(token.ticket, key, {}, 1, hello, buffer)),
           ToBytes(SealHelloReply(key, {}, 2, {.attachment_id = AttachmentId{}}, buffer)),

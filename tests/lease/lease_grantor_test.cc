@@ -44,10 +44,10 @@ TEST(LeaseGrantorTest, WaitsOutAnAbandonedConditionalGrantButNotAReleasedOne) {
 TEST(LeaseGrantorTest, NeverRenewsBelowAnUnconditionalTokenAndStillWaitsItOut) {
   LeaseGrantor grantor(TimePoint{});
   const uint32_t token = grantor.IssueUnconditionalToken(kNow, kFirst);
-  grantor.RenewToken(kNow, token, kStamp, 800ms);
+  grantor.RenewToken(kNow, token, kStamp, 700ms);
   grantor.IssueUnconditionalToken(kNow, kFirst);
-  EXPECT_FALSE(grantor.RenewToken(kNow, token, kStamp, 900ms));
-  EXPECT_EQ(grantor.GetEarliestGrantTime(kSecond), kNow + AddMaxDrift(800ms));
+  EXPECT_FALSE(grantor.RenewToken(kNow, token, kStamp, 800ms));
+  EXPECT_EQ(grantor.GetEarliestGrantTime(kSecond), kNow + AddMaxDrift(700ms));
 }
 
 }  // namespace

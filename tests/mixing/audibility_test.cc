@@ -152,5 +152,21 @@ TEST_F(AudibilityTest, SummariesRotateThroughACrowdAndPreferNearSpeakers) {
   EXPECT_GE(counts[near.id], 39);
 }
 
+TEST(RangeEdgeTest, RoundingDoesNotDecideWhoIsHeard) {
+  EngineHarness harness;
+  Player& listener = harness.AddListener();
+  std::vector<Player*> speakers;
+  for (int index = 0; index < 30; ++index) {
+    const auto angle = static_cast<float>(index);
+    speakers.push_back(&harness.AddSpeaker({40 * std::cos(angle), 40 * std::sin(angle), 0}));
+  }
+  harness.RunFor(200ms);
+  for (const Player* speaker : speakers) {
+    const Vector3 position = speaker->pose.position;
+    EXPECT_EQ(listener.ListHeardFrames(*speaker).empty(),
+              std::hypot(double{position.x}, double{position.y}) > 40);
+  }
+}
+
 }  // namespace
 }  // namespace localemix

@@ -176,5 +176,31 @@ TEST_F(ResumeTest, HasCursorsOnlyForSpeakersWhoWereNear) {
               testing::ElementsAre(testing::Field(&SpeakerCursor::speaker_id, speaker.id)));
 }
 
+class PendingGapTest : public ResumeTest, public testing::WithParamInterface<int> {};
+
+TEST_P(PendingGapTest, SuccessorPlaysNoFrameThatItsPredecessorHasReported) {
+  harness.AddSpeaker({}).phase = 10ms;  // Sets the phase of the listener's mixes.
+  speaker.pose = {{33, 0, 0}, {10, 0, 0}};
+  // Only the successor gets the frames that `speaker` sends while it leaves the range.
+  const auto is_lost = [](uint32_t index) { return index >= 28 && index < 36; };
+  speaker.get_delays = [&](int index) { return std::vector<Duration>(is_lost(index) ? 0 : 1); };
+  speaker.corrupt_frame = [&](const VoiceFrame& frame) {
+    if (is_lost(frame.sequence)) successor.InsertFrame(harness.GetTime(), frame);
+  };
+  harness.RunFor(740ms + GetParam() * kSlotDuration);
+  const ResumePoint point = harness.GetEngine().StopMixing(harness.GetTime(), listener.GetIndex());
+  successor.StartMixing(harness.GetTime(), listener.GetIndex(), point, 350ms);
+  harness.Drain();
+
+  EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 29), IsEmpty());
+  for (const int index : listener.ListHeardFrames(speaker)) {
+    const TimePoint time = speaker.GetCaptureTime(index);
+    for (const Notice& notice : listener.recording.notices)
+      EXPECT_FALSE(notice.start <= time && time <= notice.end) << "frame " << index;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(HandoverSlots, PendingGapTest, testing::Range(0, 8));
+
 }  // namespace
 }  // namespace localemix

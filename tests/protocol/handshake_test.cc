@@ -22,7 +22,7 @@ struct HandshakeTest : ::testing::Test, TestCredentials {
 };
 
 TEST_F(HandshakeTest, MixerOpensAttachRequestWithoutState) {
-  const Hello hello{TimePoint{5s}, AttachRequest{kTestTime, token.signed_state}};
+  const Hello hello{TimePoint{5s}, kTestTime, AttachRequest{token.signed_state}};
   const OpenedHello opened = OpenHello(ring, kTestTime, MakeHello(hello), buffer).value();
   EXPECT_EQ(opened.connection_id, kConnectionId);
   EXPECT_EQ(opened.key_id, key.id);

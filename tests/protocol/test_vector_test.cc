@@ -55,7 +55,7 @@ TEST_F(TestVectorTest, Credentials) {
 }
 
 TEST_F(TestVectorTest, Handshake) {
-  const Hello hello{TimePoint{1ms}, AttachRequest{kTestTime, token.signed_state, true}};
+  const Hello hello{TimePoint{1ms}, kTestTime, AttachRequest{token.signed_state, true}};
   ExpectVector("hello",
                SealHello(token.ticket, token.session_key, kConnectionId, 1, hello, buffer));
   const HelloReply reply{TimePoint{1ms}, 10us, TimePoint{5ms}, NodeId{4}, SiteId{2}, {}, {},

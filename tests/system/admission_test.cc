@@ -18,6 +18,46 @@ TEST_F(ConversationTest, FirstProbesOfASecondLoginEvictTheFirst) {
   EXPECT_EQ(listener_.reason, DisconnectReason::kEvicted);
 }
 
+TEST_F(ClusterTest, FirstProbesOfASecondStartWithTheSameGenerationEvictTheFirst) {
+  TestPlayer& first = AddPlayer({.site = 2, .login_generation = 1});
+  WaitUntilSettled();
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (!IsPlayerAddress(source) && !IsPlayerAddress(destination) && link.delay > 1ms)
+      link.loss_probability = 1;
+  };
+  AddPlayer({.player_id = first.GetId(), .login_generation = 1});
+  RunFor(150ms);
+  EXPECT_EQ(first.reason, DisconnectReason::kEvicted);
+}
+
+TEST_F(ConversationTest, SecondLoginWaitsForARetransmittedAnnouncementOnALongLink) {
+  bool drops_peer_packets = false;
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (!IsPlayerAddress(source) && !IsPlayerAddress(destination)) {
+      if (link.delay > 1ms) link.delay = 210ms;
+      link.loss_probability = drops_peer_packets ? 1 : 0;
+    } else if (source != listener_.GetAddress() && destination != listener_.GetAddress()) {
+      // The second client reaches only its own site, so its probes evict nothing.
+      link.loss_probability = link.delay > 5ms ? 1 : 0;
+      link.delay = 200ms;
+    }
+  };
+  WaitUntilSettled();
+  TestPlayer& second = AddPlayer({.player_id = listener_.GetId()});
+  RunFor(595ms);  // Its Hello arrives after three trips.
+  drops_peer_packets = true;
+  RunFor(50ms);
+  drops_peer_packets = false;
+  ASSERT_TRUE(network_.RunUntil([&] { return second.GetLastEmissionTime() > 0us; }, 2s));
+  EXPECT_EQ(listener_.reason, DisconnectReason::kEvicted);
+}
+
+TEST_F(ConversationTest, JoiningPlayerIsHeardBeforeItsFirstGrant) {
+  TestPlayer& newcomer = AddPlayer({});
+  TalkFor(newcomer, 400ms);
+  EXPECT_LE(listener_.CountMissedFrames(newcomer), 3U);
+}
+
 TEST_F(ConversationTest, NewClientCarriesTheEvictionAcrossAServerPartition) {
   link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
     if (!IsPlayerAddress(source) && !IsPlayerAddress(destination)) link.loss_probability = 1;

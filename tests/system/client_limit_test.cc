@@ -59,7 +59,7 @@ class AttachmentLimitTest : public ClusterTest {
                   {.player_id = player_id, .version = now, .position_time = now},
                   {GetAddress(mixer_id)})
             .value();
-    const Hello hello{.attach = AttachRequest{now, token.signed_state}};
+    const Hello hello{.login_started_at = now, .attach = AttachRequest{token.signed_state}};
     const uint64_t initial_count = GetMixer(mixer_id).GetStatus().refused_attachments;
     for (int index = 0; index < request_count; ++index) {
       DatagramBuffer buffer;

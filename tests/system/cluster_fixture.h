@@ -17,6 +17,7 @@ struct PlayerOptions {
   Vector3 position;
   InstanceId instance{};
   std::optional<PlayerId> player_id;
+  std::optional<uint64_t> login_generation;
   Duration token_lifetime = 1h;
   Duration clock_offset = 7s;
   std::vector<PlayerId> blocked;

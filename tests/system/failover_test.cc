@@ -153,6 +153,29 @@ TEST_F(FailoverTest, IsolatedSiteSendsItsListenersToTheirStandbys) {
   EXPECT_EQ(GetSite(listener_.GetMixerId()), 1);
 }
 
+TEST_F(FailoverTest, ListenerLeavesAHolderWhoseRouteMakesItsPoseStale) {
+  Duration extra_delay{};
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (source == GetAddress(holder_) || destination == GetAddress(holder_))
+      link.delay += extra_delay;
+  };
+  // Small steps, so that the lease never lapses.
+  for (; extra_delay < 220ms; extra_delay += 20ms) RunFor(60ms);
+  RunFor(1s);
+  EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 1U);
+}
+
+TEST_F(FailoverTest, EveryClientFindsTheLastRunningMixer) {
+  std::vector<TestPlayer*> players;
+  while (players.size() < 16) players.push_back(&AddPlayer({.site = 2}));
+  WaitUntilSettled();
+  KillSite(1);
+  KillSite(2);
+  network_.RemoveNode(GetAddress(GetSiteMixers(0)[0]));
+  RunFor(2s);
+  for (const TestPlayer* player : players) EXPECT_EQ(player->GetMixerId(), GetSiteMixers(0)[1]);
+}
+
 TEST_F(FailoverTest, VoiceJoinsAndFailoverNeedNoQuorum) {
   database_.has_quorum = false;
   RunFor(3s);

@@ -1,0 +1,145 @@
+#include "client/standby_selector.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "lease/lease_timing.h"
+
+namespace localemix {
+namespace {
+
+constexpr size_t kJoinCandidateCount = 2;
+constexpr size_t kSearchCandidateCount = 5;
+constexpr Duration kRepeatedFailurePeriod = 1s;
+// The longest interval between two packets on a polled link without loss, jitter aside.
+constexpr Duration kMaxPacketInterval = kKeepaliveInterval + 25ms;
+// Another link replaces the standby only if its first mix would arrive this much earlier.
+constexpr Duration kRankingHysteresis = 20ms;
+
+Duration GetMaxSilence(const MixerLink& link) {
+  return kMaxPacketInterval + 2 * link.GetClock().GetJitter();
+}
+
+bool HasRecentPacket(TimePoint now, const MixerLink& link) {
+  return now <= link.GetClock().GetNewestArrival() + GetMaxSilence(link);
+}
+
+TimePoint PredictFirstAnswer(TimePoint now, const MixerLink& link) {
+  return std::min(link.GetPollingStart(), now) + link.GetRoundTrip();
+}
+
+bool HasOverduePacket(TimePoint now, const MixerLink& link) {
+  return !HasRecentPacket(now, link) &&
+         now > PredictFirstAnswer(now, link) + GetMaxSilence(link) - kKeepaliveInterval;
+}
+
+}  // namespace
+
+MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& request) {
+  if (IsFailingRepeatedly(now)) links_.CloseUnresponsiveLinks(now, request.holder);
+  MixerLink* standby = FindDefaultLink(now, request);
+  // A join has already used half of the longest permitted gap, so it waits for no overdue packet.
+  const bool is_alive = request.is_joining ? CanTakeOver(now, standby) : IsUsableLink(now, standby);
+  const bool is_suitable = is_alive && !standby->IsIsolated();
+  if (request.needs_grant && !is_suitable) RecordRepeatedFailure(now);
+
+  const MixerLink* first_choice = request.holder != nullptr ? request.holder : standby;
+  const bool is_isolated = first_choice != nullptr && first_choice->IsIsolated();
+  if (IsFailingRepeatedly(now) || (is_isolated && !is_suitable)) {
+    OpenCandidateLinks(now, request, kSearchCandidateCount);
+    standby = FindBestLink(now, request);
+  } else if (request.is_joining) {
+    MixerLink* nearest =
+        OpenCandidateLinks(now, request, kJoinCandidateCount - (request.holder != nullptr ? 1 : 0));
+    if (standby == nullptr) standby = nearest;
+  } else if (standby == nullptr) {
+    standby = OpenNearestLink(now, request, {});
+  }
+  standby_ = standby != nullptr ? standby->GetConnectionId() : ConnectionId{};
+  return standby;
+}
+
+void StandbySelector::RecordRepeatedFailure(TimePoint now) {
+  repeated_failure_end_ = now + kRepeatedFailurePeriod;
+}
+
+bool StandbySelector::CanTakeOver(TimePoint now, const MixerLink* link) const {
+  if (!IsUsableLink(now, link)) return false;
+  // After a single failure, the grant does not wait for the standby's answer to the first poll.
+  return IsFailingRepeatedly(now) ? HasRecentPacket(now, *link) : !HasOverduePacket(now, *link);
+}
+
+MixerLink* StandbySelector::FindDefaultLink(TimePoint now, const StandbyRequest& request) {
+  const auto keep_if_eligible = [&](MixerLink* link) {
+    return link != nullptr && link != request.holder && link->IsResponsive(now) ? link : nullptr;
+  };
+  MixerLink* current = keep_if_eligible(FindStandby());
+  if (!request.planned_mixer) return current;
+  MixerLink* planned = links_.OpenLink(now, *request.planned_mixer);
+  if (planned != nullptr) links_.RequestRole(*planned, AttachmentRole::kStandby);
+  planned = keep_if_eligible(planned);
+  // The current standby stays until its replacement has attached.
+  return current == nullptr || IsUsableLink(now, planned) ? planned : current;
+}
+
+MixerLink* StandbySelector::OpenCandidateLinks(TimePoint now, const StandbyRequest& request,
+                                               size_t count) {
+  const bool is_polling =
+      (request.is_joining || IsFailingRepeatedly(now)) && AcquirePollingBudget(now);
+  BoundedVector<MixerLink*, kMaxSites> opened;
+  while (count > 0 && !opened.full()) {
+    MixerLink* link = OpenNearestLink(now, request, opened);
+    if (link == nullptr) break;
+    opened.push_back(link);
+    links_.RequestRole(*link, AttachmentRole::kIngress);
+    if (is_polling && (link->IsAttached() || IsFailingRepeatedly(now)))
+      links_.RequestPolling(*link);
+    if (!link->IsIsolated()) --count;
+  }
+  if (count > 0 && request.needs_grant) prober_.ProbeAllTargets(now);
+  return opened.empty() ? nullptr : opened[0];
+}
+
+MixerLink* StandbySelector::OpenNearestLink(TimePoint now, const StandbyRequest& request,
+                                            std::span<MixerLink* const> opened) {
+  SiteMask sites = request.holder != nullptr ? ToSiteMask(request.holder->GetMixer().site) : 0;
+  for (const MixerLink* link : opened) sites |= ToSiteMask(link->GetMixer().site);
+  const auto may_answer = [&](const SiteProber::Target& target) {
+    const MixerLink* link = links_.FindLink(target.mixer.address);
+    if (link == nullptr) return links_.CanOpenLink(now, target.mixer.address);
+    return link != request.holder && link->IsResponsive(now) &&
+           std::find(opened.begin(), opened.end(), link) == opened.end();
+  };
+  const SiteProber::Target* target = prober_.FindNearestTarget(now, [&](const auto& candidate) {
+    return (sites & ToSiteMask(candidate.mixer.site)) == 0 &&
+           candidate.mixer.id != request.evacuated_mixer && may_answer(candidate);
+  });
+  if (target == nullptr) target = prober_.FindNearestTarget(now, may_answer);
+  return target != nullptr ? links_.OpenLink(now, target->mixer) : nullptr;
+}
+
+MixerLink* StandbySelector::FindBestLink(TimePoint now, const StandbyRequest& request) const {
+  const auto compute_rank = [&](const MixerLink& link) {
+    const TimePoint grant_time =
+        HasRecentPacket(now, link) ? now : std::max(now, PredictFirstAnswer(now, link));
+    const Duration delay = link.PredictFirstEmission(grant_time) - now -
+                           (link.GetConnectionId() == standby_ ? kRankingHysteresis : 0us);
+    const bool is_in_other_site =
+        request.holder == nullptr || link.GetMixer().site != request.holder->GetMixer().site;
+    return std::tuple(link.GetReachableSiteCount(), !HasOverduePacket(now, link),
+                      link.GetMixer().id != request.evacuated_mixer, is_in_other_site, -delay);
+  };
+  MixerLink* best = nullptr;
+  links_.ForEachLink([&](MixerLink& link) {
+    if (&link == request.holder || !IsUsableLink(now, &link)) return;
+    if (best == nullptr || compute_rank(link) > compute_rank(*best)) best = &link;
+  });
+  return best;
+}
+
+bool StandbySelector::AcquirePollingBudget(TimePoint now) {
+  if (!IsPolling(now) && polling_limiter_.AdmitEvent(now)) polling_end_ = now + kPollingPeriod;
+  return IsPolling(now);
+}
+
+}  // namespace localemix

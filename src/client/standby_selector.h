@@ -1,0 +1,60 @@
+#pragma once
+
+#include <optional>
+
+#include "base/rate_limiter.h"
+#include "client/link_pool.h"
+
+namespace localemix {
+
+struct StandbyRequest {
+  const MixerLink* holder = nullptr;
+  std::optional<MixerEndpoint> planned_mixer;
+  NodeId evacuated_mixer = kNoNode;  // Isolated or draining, so the last choice.
+  bool needs_grant = false;          // No mixer is emitting, and one could be.
+  bool is_joining = false;
+};
+
+// Chooses the standby: the mixer that gets the lease next, in a join, a failover or an evacuation.
+//
+// Normally that is the one in the holder's plan, and no other link is opened. When failures
+// repeat or mixers are isolated, it attaches to several candidates at once and ranks them.
+class StandbySelector {
+ public:
+  StandbySelector(LinkPool& links, SiteProber& prober) : links_(links), prober_(prober) {}
+
+  // Opens the links that `request` calls for. The result may be null or not yet attached.
+  MixerLink* SelectStandby(TimePoint now, const StandbyRequest& request);
+  MixerLink* FindStandby() const { return links_.FindLink(standby_); }
+  void SetStandby(ConnectionId connection_id) { standby_ = connection_id; }
+
+  void RecordRepeatedFailure(TimePoint now);
+  bool IsFailingRepeatedly(TimePoint now) const { return now < repeated_failure_end_; }
+  bool IsPolling(TimePoint now) const { return now < polling_end_; }
+  // A grant to a mixer that has failed costs a lease, so no packet from `link` may be overdue.
+  bool CanTakeOver(TimePoint now, const MixerLink* link) const;
+
+ private:
+  // The planned mixer or else the current standby, if it is responsive.
+  MixerLink* FindDefaultLink(TimePoint now, const StandbyRequest& request);
+  // Keeps links to the `count` nearest mixers that are not isolated. Returns the nearest link.
+  MixerLink* OpenCandidateLinks(TimePoint now, const StandbyRequest& request, size_t count);
+  // Prefers a site other than those of the holder and of `opened`.
+  MixerLink* OpenNearestLink(TimePoint now, const StandbyRequest& request,
+                             std::span<MixerLink* const> opened);
+  // Ranks all usable links but the holder's. Returns null if there is none.
+  MixerLink* FindBestLink(TimePoint now, const StandbyRequest& request) const;
+  bool AcquirePollingBudget(TimePoint now);
+
+  static constexpr Duration kPollingPeriod = 500ms;
+
+  LinkPool& links_;
+  SiteProber& prober_;
+  ConnectionId standby_{};
+  TimePoint repeated_failure_end_ = kDistantPast;
+  // Overload causes repeated failures too, and unlimited polling would sustain it.
+  RateLimiter polling_limiter_{5 * kPollingPeriod, 10};
+  TimePoint polling_end_ = kDistantPast;
+};
+
+}  // namespace localemix

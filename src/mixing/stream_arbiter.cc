@@ -1,0 +1,35 @@
+#include "mixing/stream_arbiter.h"
+
+#include "mixing/speaker_table.h"
+
+namespace localemix {
+namespace {
+
+// Exceeds the difference between two routes, so the mixers of a handover switch streams alike.
+constexpr Duration kMinStreamGap = 400ms;
+
+}  // namespace
+
+void StreamArbiter::RequestAdmission(Speaker& speaker, TimePoint capture_time) {
+  Speaker*& admitted = admitted_speakers_[speaker.id];
+  if (admitted != nullptr) {
+    if (admitted->next_due_slot != kDistantFutureSlot ||
+        capture_time < GetSlotTime(admitted->buffer.GetLastDueSlot()) + kMinStreamGap)
+      return;
+    admitted->is_admitted = false;
+  }
+  admitted = &speaker;
+  speaker.is_admitted = true;
+}
+
+void StreamArbiter::ObserveLogin(TimePoint now, PlayerId player_id, uint16_t stream_id) {
+  const auto entry = admitted_speakers_.find(player_id);
+  if (entry != admitted_speakers_.end() && entry->second->stream_id != stream_id)
+    entry->second->departure_time = now;
+}
+
+void StreamArbiter::RemoveSpeakers(absl::FunctionRef<bool(const Speaker&)> is_expired) {
+  absl::erase_if(admitted_speakers_, [&](const auto& entry) { return is_expired(*entry.second); });
+}
+
+}  // namespace localemix

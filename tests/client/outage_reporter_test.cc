@@ -1,0 +1,57 @@
+#include "client/outage_reporter.h"
+
+#include <gtest/gtest.h>
+
+namespace localemix {
+namespace {
+
+class OutageReporterTest : public testing::Test, public ClientObserver {
+ protected:
+  void PlayMix(const ScheduledMix& /*mix*/) override {}
+  void OnNotice(const Notice& notice) override { notices_.push_back(notice); }
+
+  bool IsCovered(TimePoint time, NoticeReason reason) const {
+    return std::any_of(notices_.begin(), notices_.end(), [&](const Notice& notice) {
+      return notice.reason == reason && notice.start <= time && time <= notice.end;
+    });
+  }
+
+  void ReceiveEmission(TimePoint arrival, Duration round_trip) {
+    clock_.ReceiveTiming(arrival, {arrival - round_trip / 2, arrival - round_trip, 0us});
+    reporter_.ObserveEmission({.local_start = arrival}, clock_);
+  }
+
+  std::vector<Notice> notices_;
+  ClockSync clock_;
+  OutageReporter reporter_{*this};
+};
+
+TEST_F(OutageReporterTest, TimesAreInexactOnlyAroundAFailoverWithJitter) {
+  const TimePoint time{10s};
+  reporter_.ReportOutage(time, time);
+  ReceiveEmission(time, 50ms);
+  EXPECT_FALSE(reporter_.IsInexactTime(time));
+  ReceiveEmission(time + 40ms, 80ms);
+  EXPECT_TRUE(reporter_.IsInexactTime(time));
+  EXPECT_FALSE(reporter_.IsInexactTime(time + kClockSettlingTime));
+}
+
+TEST_F(OutageReporterTest, InexactLossHoldsDespiteAnErrorOfOneFrame) {
+  const TimePoint start{10s};
+  for (int count = 1; count < 10; ++count) {
+    notices_.clear();
+    reporter_.ReportInexactLoss(PlayerId{1}, start, start + (count - 1) * kFrameDuration);
+    for (Duration error = -kFrameDuration; error <= kFrameDuration; error += 1ms) {
+      for (int index = -1; index <= count; ++index) {
+        const TimePoint time = start + error + index * kFrameDuration;
+        const bool is_late = IsCovered(time, NoticeReason::kLate);
+        const bool is_lost = index >= 0 && index < count;
+        EXPECT_TRUE(is_lost ? is_late || IsCovered(time, NoticeReason::kIncomplete) : !is_late)
+            << "frame " << index << " of " << count;
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace localemix

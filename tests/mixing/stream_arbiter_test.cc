@@ -1,0 +1,57 @@
+#include <gmock/gmock.h>
+
+#include "audio/tagged_codec.h"
+#include "tests/mixing/engine_harness.h"
+
+namespace localemix {
+namespace {
+
+constexpr uint16_t kNewStreamId = 1;
+
+// Two logins of one player, whose sequences are on one scale. The harness checks their order.
+class StreamArbiterTest : public testing::Test {
+ protected:
+  StreamArbiterTest() {
+    old_login.get_delays = MakeConstantDelay(150ms);
+    new_login.is_talking = false;
+    new_login.corrupt_frame = [this](VoiceFrame& frame) {
+      payload = MakeTaggedFrame(old_login.id, frame.sequence);
+      frame.payload = payload;
+      frame.speaker_id = old_login.id;
+      frame.stream_id = kNewStreamId;
+    };
+    harness.RunFor(1s);
+  }
+
+  EngineHarness harness;
+  Player& listener = harness.AddListener();
+  Player& old_login = harness.AddSpeaker({});
+  Player& new_login = harness.AddSpeaker({});
+  TaggedFrame payload{};
+};
+
+TEST_F(StreamArbiterTest, NewStreamDoesNotOvertakeTheOldOne) {
+  old_login.is_talking = false;
+  new_login.is_talking = true;
+  harness.RunFor(1s);
+  harness.Drain();
+  EXPECT_THAT(listener.ListHeardFrames(old_login), testing::IsSupersetOf(MakeRange(0, 50)));
+  EXPECT_THAT(listener.ListHeardFrames(old_login), testing::IsSupersetOf(MakeRange(80, 100)));
+  EXPECT_THAT(listener.ListUnexplainedFrames(old_login, 100), testing::IsEmpty());
+}
+
+TEST_F(StreamArbiterTest, OnlyAnotherLoginInvalidatesStalePositions) {
+  old_login.get_delays = MakeConstantDelay(250ms);
+  const auto count_frames_after_login = [&](uint16_t stream_id) {
+    harness.RunFor(1s);
+    const size_t previous_count = listener.ListHeardFrames(old_login).size();
+    harness.GetEngine().ObserveLogin(harness.GetTime(), old_login.id, stream_id);
+    harness.RunFor(200ms);
+    return listener.ListHeardFrames(old_login).size() - previous_count;
+  };
+  EXPECT_EQ(count_frames_after_login(0), 10U);
+  EXPECT_EQ(count_frames_after_login(kNewStreamId), 0U);
+}
+
+}  // namespace
+}  // namespace localemix

@@ -7,6 +7,7 @@
 #include "mixer/drain_coordinator.h"
 #include "mixer/load_reporter.h"
 #include "mixer/uplink_receiver.h"
+#include "mixing/timeline.h"
 
 namespace localemix {
 namespace {
@@ -229,9 +230,11 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
         QueueNotices(*attachment);
       }
       sender_.QueueDuePackets(0, *attachment);
+      // Each packet makes this timer obsolete, but it still fires, so it shares a slot's wake-up.
+      const TimePoint expiry_time = GetSlotTime(CeilToSlot(attachment->expiry_time));
       context_.attachments.ScheduleService(
           *attachment, std::min({DownlinkSender::GetSendTime(*attachment),
-                                 LeaseManager::GetStopTime(*attachment), attachment->expiry_time}));
+                                 LeaseManager::GetStopTime(*attachment), expiry_time}));
     }
     sender_.PostPackets(0);
     serviced_.clear();

@@ -179,6 +179,7 @@ SiteMask Router::GetSubscribedSites(const VerifiedPose& pose) const {
 }
 
 void Router::PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask destinations) {
+  ++impl_->counters_.published_frames;
   // A local listener's new subscription applies at once.
   if (!impl_->unsent_subscriptions_.empty()) {
     impl_->interests_.FlushUrgentChanges(arrival, impl_->exchange_);

@@ -31,6 +31,7 @@ class RouterOutput {
 };
 
 struct RouterCounters {
+  uint64_t published_frames = 0;  // Of local speakers.
   uint64_t sent_frames = 0;
   uint64_t received_frames = 0;
   uint64_t subscription_bytes = 0;  // Sent.

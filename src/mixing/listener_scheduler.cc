@@ -16,6 +16,8 @@ using State = MixListener::State;
 constexpr int kSlackSlots = 2;
 // So few mixes per worker delay each other too little to be worth staggering.
 constexpr int kUnstaggeredMixCount = 12;
+// When a crowd with this many speakers cheers, each slot with any mix is expensive.
+constexpr size_t kMinAlignedSpeakers = 128;
 
 size_t GetPhase(Slot slot) { return static_cast<size_t>(slot) % kSlotsPerFrame; }
 
@@ -48,11 +50,13 @@ void ListenerScheduler::SetState(MixListener& listener, State state) {
   if (listener.state == State::kScheduled) {
     std::erase(buckets_[GetPhase(listener.window.slot)], &listener);
     AddLoad(listener.window, -1);
+    --scheduled_count_;
   }
   listener.state = state;
   if (state == State::kScheduled) {
     buckets_[GetPhase(listener.window.slot)].push_back(&listener);
     AddLoad(listener.window, 1);
+    ++scheduled_count_;
   }
   if (state != State::kStopped) {
     listener.paused_slot.reset();
@@ -91,7 +95,9 @@ MixWindow ListenerScheduler::ChooseFirstWindow(MixListener& listener, const Spea
 
 MixWindow ListenerScheduler::GetNextWindow(const MixListener& listener) const {
   const Slot slot = listener.window.slot + listener.window.length;
-  return {slot, ChooseLength(listener), listener.window.length, listener.timeline_end != slot};
+  const int length = ChooseLength(listener);
+  return {slot, listener.crowd_ages ? AlignCrowdMix(slot, length) : length, listener.window.length,
+          listener.timeline_end != slot};
 }
 
 bool ListenerScheduler::WakeListeners(const Speaker& speaker) {
@@ -156,6 +162,18 @@ void ListenerScheduler::FinishSlot() {
 
 int ListenerScheduler::ChooseLength(const MixListener& listener) const {
   return std::max(listener.length_policy.GetLength(context_.now), context_.limits.min_mix_length);
+}
+
+// Lengths are even, so even and odd slots each have their phases: one, two or all four.
+int ListenerScheduler::AlignCrowdMix(Slot slot, int length) const {
+  constexpr Slot kOddPhase = 5;
+  const size_t mixes_per_phase = kUnstaggeredMixCount * worker_count_;
+  if (context_.speakers.GetActiveSpeakers().size() < kMinAlignedSpeakers ||
+      scheduled_count_ < kSlotsPerFrame || scheduled_count_ > 4 * mixes_per_phase)
+    return length;
+  const int period = std::min(length, scheduled_count_ > 2 * mixes_per_phase ? 4 : 8);
+  const int offset = static_cast<int>(GetPhase(slot % 2 == 0 ? slot : slot - kOddPhase)) % period;
+  return offset == 0 ? length : offset & -offset;
 }
 
 void ListenerScheduler::AddLoad(const MixWindow& window, int change) {

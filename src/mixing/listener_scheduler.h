@@ -57,6 +57,8 @@ class ListenerScheduler {
   using Bucket = std::vector<MixListener*>;
 
   int ChooseLength(const MixListener& listener) const;
+  // Returns `length`, or a shorter one that moves a mix at `slot` towards a phase for crowds.
+  int AlignCrowdMix(Slot slot, int length) const;
   SpatialGrid<MixListener>& GetGrid(const MixListener& listener);
 
   const MixContext& context_;
@@ -66,6 +68,7 @@ class ListenerScheduler {
   // Both are indexed by slot modulo 8.
   std::array<Bucket, kSlotsPerFrame> buckets_;
   std::array<int, kSlotsPerFrame> mix_counts_{};
+  size_t scheduled_count_ = 0;
 
   Bucket scratch_listeners_;
   std::vector<std::pair<uint64_t, MixListener*>> sort_keys_;

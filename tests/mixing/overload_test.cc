@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "mixing/overload_ladder.h"
 #include "tests/mixing/engine_harness.h"
 
@@ -111,6 +113,26 @@ TEST_F(OverloadLadderTest, IsNotSaturatedByOneCheer) {
   EXPECT_TRUE(ladder.IsSaturated());
   RunAtUtilization(0.7, 100ms);
   EXPECT_FALSE(ladder.IsSaturated());
+}
+
+TEST_F(OverloadTest, GathersAFewListenersOfACrowdInTwoPhasesWithoutLoss) {
+  std::vector<Player*> listeners;
+  for (int index = 0; index < kSlotsPerFrame; ++index) {
+    const Vector3 position{0, 200.0F * static_cast<float>(index + 1), 0};
+    harness.AddSpeaker(position);
+    Player& arriving = harness.AddListener(position);
+    harness.RunFor(100ms + kSlotDuration);
+    arriving.pose.position = {};
+    listeners.push_back(&arriving);
+  }
+  harness.RunFor(200ms);
+  std::set<Slot> phases;
+  for (Player* arrived : listeners) {
+    phases.insert(FloorToSlot(engine.GetLastVoiceTime(arrived->GetIndex())) % kSlotsPerFrame);
+    const std::vector<int> heard = arrived->ListHeardFrames(*speakers[0]);
+    EXPECT_EQ(heard, MakeRange(heard.front(), heard.back() + 1));
+  }
+  EXPECT_THAT(phases, testing::ElementsAre(0, 5));
 }
 
 TEST_F(OverloadTest, IgnoresABriefPeak) {

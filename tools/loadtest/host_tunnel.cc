@@ -16,10 +16,18 @@ constexpr Duration kMaxClockSlew = 10us;  // For each sample: 200 ppm.
 constexpr int kInitialClockSamples = 20;
 constexpr Duration kClockTimeout = 60s;
 
+constexpr Duration kRequestInterval = 3ms;
+
 struct BundleTrailer {
-  uint64_t host_index;
-  uint64_t number;  // From 1, for each pair of hosts.
+  uint32_t host_index;
+  uint32_t is_request;  // For a repeat of the bundle `number`.
+  uint64_t number;
 };
+
+void AppendTrailer(BundleTrailer trailer, Bytes& packet) {
+  const auto bytes = std::bit_cast<std::array<uint8_t, sizeof(trailer)>>(trailer);
+  packet.insert(packet.end(), bytes.begin(), bytes.end());
+}
 
 }  // namespace
 
@@ -31,7 +39,7 @@ HostTunnel::HostTunnel(const RunPlan& plan, const HostLayout& hosts, RunClock& c
       inboxes_(plan.GetEndpointCount()),
       min_downlink_delays_(plan.GetEndpointCount()),
       clock_syncs_(bundles_.size()),
-      highest_bundle_numbers_(bundles_.size()) {
+      receivers_(bundles_.size()) {
   const RunConfig& config = plan.GetConfig();
   for (size_t site = 0; site < config.cluster.sites.size(); ++site) {
     const size_t site_city = *config.matrix.FindCityIndex(config.cluster.sites[site]);
@@ -111,12 +119,10 @@ void HostTunnel::AppendToBundle(size_t host_index, const LinkDatagram& datagram,
 void HostTunnel::SendBundle(size_t host_index) {
   Buffer& bundle = bundles_[host_index];
   if (bundle.batch.empty()) return;
-  const auto trailer = std::bit_cast<std::array<uint8_t, sizeof(BundleTrailer)>>(
-      BundleTrailer{hosts_.GetConfig().index, ++bundle.sent_count});
-  bundle.batch.insert(bundle.batch.end(), trailer.begin(), trailer.end());
-  const SocketAddress address = ToSocketAddress(hosts_.GetConfig().addresses[host_index]);
-  sendto(socket_->GetDescriptor(), bundle.batch.data(), bundle.batch.size(), 0, &address.generic,
-         sizeof(address));
+  AppendTrailer({static_cast<uint32_t>(hosts_.GetConfig().index), 0, bundle.sender.GetNextNumber()},
+                bundle.batch);
+  SendPacket(host_index, bundle.batch);
+  bundle.sender.AddBundle(bundle.batch);
   bundle.batch.clear();
   bundle.departure_time = kNever;
 }
@@ -128,6 +134,10 @@ Duration HostTunnel::ExchangeBundles() {
     SendClockSample(0);
   }
   const Duration now = clock_.ReadTime();
+  if (now >= next_request_time_) {
+    next_request_time_ = now + kRequestInterval;
+    RequestMissingBundles();
+  }
   for (size_t index = 0; index < bundles_.size(); ++index) {
     if (bundles_[index].departure_time.load() > now) continue;
     const std::lock_guard lock(bundles_[index].mutex);
@@ -158,14 +168,33 @@ ByteView HostTunnel::ReadTrailer(ByteView bundle) {
   BundleTrailer trailer{};
   if (bundle.size() < sizeof(trailer)) return {};
   std::memcpy(&trailer, bundle.last(sizeof(trailer)).data(), sizeof(trailer));
-  if (trailer.host_index >= highest_bundle_numbers_.size()) return {};
-  uint64_t& highest = highest_bundle_numbers_[trailer.host_index];
-  if (trailer.number > highest) {
-    lost_bundles_ += trailer.number - std::exchange(highest, trailer.number) - 1;
-  } else if (lost_bundles_ > 0) {
-    --lost_bundles_;  // It was only overtaken.
+  if (trailer.host_index >= receivers_.size()) return {};
+  if (trailer.is_request != 0) {
+    const std::lock_guard lock(bundles_[trailer.host_index].mutex);
+    SendPacket(trailer.host_index, bundles_[trailer.host_index].sender.FindBundle(trailer.number));
+    return {};
   }
+  if (!receivers_[trailer.host_index].AcceptBundle(trailer.number)) return {};
   return bundle.first(bundle.size() - sizeof(trailer));
+}
+
+void HostTunnel::RequestMissingBundles() {
+  uint64_t lost_count = 0;
+  for (size_t index = 0; index < receivers_.size(); ++index) {
+    lost_count += receivers_[index].GetLostCount();
+    for (const uint64_t number : receivers_[index].GetMissingNumbers()) {
+      Bytes request;
+      AppendTrailer({static_cast<uint32_t>(hosts_.GetConfig().index), 1, number}, request);
+      SendPacket(index, request);
+    }
+  }
+  lost_bundles_ = lost_count;
+}
+
+void HostTunnel::SendPacket(size_t host_index, ByteView packet) const {
+  const SocketAddress address = ToSocketAddress(hosts_.GetConfig().addresses[host_index]);
+  sendto(socket_->GetDescriptor(), packet.data(), packet.size(), 0, &address.generic,
+         sizeof(address));
 }
 
 // A clock sample is a datagram for endpoint 0, whose source is a host's index. Its stamps are on

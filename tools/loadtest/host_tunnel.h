@@ -2,6 +2,7 @@
 
 #include <mutex>
 
+#include "loadtest/bundle_stream.h"
 #include "loadtest/emulator_thread.h"
 #include "loadtest/host_layout.h"
 #include "net/udp_socket.h"
@@ -41,7 +42,7 @@ class HostTunnel final : public LinkSink {
     std::mutex mutex;
     Bytes batch;
     std::atomic<Duration> departure_time = kNever;
-    uint64_t sent_count = 0;
+    BundleSender sender;  // Unused in an inbox.
   };
 
   Duration GetDepartureTime(const LinkDatagram& datagram) const;
@@ -49,7 +50,9 @@ class HostTunnel final : public LinkSink {
   void SendBundle(size_t host_index);  // The caller holds the bundle's mutex.
   Duration ExchangeBundles();
   void ReceiveBundles();
-  // Counts the losses that its trailer reveals, and returns the rest of `bundle`.
+  void SendPacket(size_t host_index, ByteView packet) const;
+  void RequestMissingBundles();
+  // Returns the datagrams of a new bundle, and answers a request.
   ByteView ReadTrailer(ByteView bundle);
   void SendClockSample(size_t host_index);
   void ReceiveClockSample(const LinkDatagram& datagram);
@@ -67,7 +70,8 @@ class HostTunnel final : public LinkSink {
   std::atomic<int> clock_sample_count_ = 0;
   std::atomic<bool> is_clock_locked_ = false;
   std::atomic<Duration> clock_error_{};
-  std::vector<uint64_t> highest_bundle_numbers_;  // By sending host.
+  std::vector<BundleReceiver> receivers_;  // By host.
+  Duration next_request_time_ = -kNever;
   std::atomic<uint64_t> lost_bundles_ = 0;
   Bytes receive_buffer_;
   EmulatorThread thread_;

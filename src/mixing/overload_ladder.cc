@@ -11,12 +11,13 @@ namespace {
 struct Level {
   LoadLimits limits;
   double ascend_above = 0.95;
+  double descend_below = 0.87;
 };
 
 constexpr std::array<Level, 6> kLevels = {{
     {{}, 0.85},
-    {{0, kSlotsPerFrame / 2}, 0.92},
-    {{0, kSlotsPerFrame}},
+    {{0, kSlotsPerFrame / 2}, 0.92, 0.8},
+    {{0, kSlotsPerFrame}, 0.95, 0.8},
     {{0, kSlotsPerFrame, 0.7F}},
     {{0, kSlotsPerFrame, 0.4F}},
     {{0, kSlotsPerFrame, 0}},
@@ -25,7 +26,6 @@ constexpr size_t kLastExactLevel = 2;
 constexpr size_t kLastLevel = kLevels.size() - 1;
 
 constexpr Duration kStepDelay = 200ms;
-constexpr double kDescendBelow = 0.8;
 // A descent that is reversed this soon doubles the delay before the next attempt.
 constexpr Duration kProbeTime = 2s;
 constexpr double kSafeUtilization = 0.45;  // No step halves the work, so a descent succeeds.
@@ -72,7 +72,8 @@ void OverloadLadder::SetUtilization(TimePoint now, double utilization) {
   const bool is_catching_up = level_ == kLastExactLevel && lag_growth_ < 0;
   const bool is_busy = utilization > kLevels[level_].ascend_above && !is_catching_up;
   const bool is_cheering = level_ == kLastExactLevel && IsCheering(now);
-  const bool is_idle = utilization < (is_cheering ? kShortenCheerMixesBelow : kDescendBelow);
+  const bool is_idle =
+      utilization < (is_cheering ? kShortenCheerMixesBelow : kLevels[level_].descend_below);
   const bool is_saturated = level_ == kLastLevel && !is_idle;
   busy_since_ = is_busy ? std::min(busy_since_, now) : kDistantFuture;
   idle_since_ = is_idle ? std::min(idle_since_, now) : kDistantFuture;
@@ -148,8 +149,10 @@ LoadLimits OverloadLadder::GetLimits() const {
   if (level_ == kLastLevel) {
     limits.dropped_share = std::clamp(ToSeconds(lag_ - kMaxHarmlessLag) * kDroppedSharePerSecond,
                                       0.0F, kMaxDroppedShare);
-    limits.crowd_dropped_share = std::clamp(
-        ToSeconds(lag_ - kMaxCrowdLag) * kCrowdDroppedSharePerSecond, 0.0F, kMaxDroppedShare);
+    // The share reaches 1 before the engine skips, which in a crowd would let the leases lapse.
+    const Duration excess = lag_ - (IsSaturated() ? kMaxCheerLag : kMaxCrowdLag);
+    limits.crowd_dropped_share =
+        std::clamp(ToSeconds(excess) * kCrowdDroppedSharePerSecond, 0.0F, 1.0F);
   }
   return limits;
 }

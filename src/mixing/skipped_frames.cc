@@ -7,6 +7,10 @@ namespace localemix {
 
 namespace {
 
+// Finding the nearest of more for every listener would take an overloaded mixer longer than a
+// lease.
+constexpr size_t kMaxRankedSpeakers = 512;
+
 float BoundTravel(const JitterBuffer& buffer, size_t first_index) {
   float travel = 0;
   for (size_t index = first_index; index < buffer.GetReleasedCount(); ++index) {
@@ -35,6 +39,10 @@ SkippedFrames::SkippedFrames(const MixContext& context, Slot passed_slot) : cont
 
 void SkippedFrames::ReportFrames(const MixListener& listener) const {
   if (!listener.HasPose()) return;
+  if (context_.limits.range_share == 0 && listener.crowd_ages &&
+      entries_.size() > kMaxRankedSpeakers)
+    return context_.output.EmitNotice(listener.index,
+                                      {NoticeReason::kRefusedForLoad, start_, end_});
   Refusal refusal(context_, listener, start_, end_);
   for (const Entry& entry : entries_) {
     if (!IsWithinDistance(entry.pose, listener.pose, context_.world.hearing_range)) continue;

@@ -79,9 +79,11 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     next = std::min(next, context_.network.Poll(now));
     // Forwarded frames and releases do not wait for the mixing.
     context_.sinks[0]->Flush();
-    next = std::min(next, context_.engine.Poll(now));
+    const TimePoint mix_time = context_.engine.Poll(now);
     SendDuePackets();
-    return std::min(next, context_.attachments.GetNextServiceTime());
+    next = std::min(next, context_.attachments.GetNextServiceTime());
+    // Timers share the wake-ups of the mixing. Any other wake-up also forwards a smaller batch.
+    return std::min(mix_time, GetSlotTime(CeilToSlot(next)));
   }
 
   void SetUtilization(TimePoint now, double utilization) {
@@ -230,11 +232,9 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
         QueueNotices(*attachment);
       }
       sender_.QueueDuePackets(0, *attachment);
-      // Each packet makes this timer obsolete, but it still fires, so it shares a slot's wake-up.
-      const TimePoint expiry_time = GetSlotTime(CeilToSlot(attachment->expiry_time));
       context_.attachments.ScheduleService(
           *attachment, std::min({DownlinkSender::GetSendTime(*attachment),
-                                 LeaseManager::GetStopTime(*attachment), expiry_time}));
+                                 LeaseManager::GetStopTime(*attachment), attachment->expiry_time}));
     }
     sender_.PostPackets(0);
     serviced_.clear();

@@ -34,7 +34,9 @@ void FrameForwarder::ForwardFrame(TimePoint arrival, const VoiceFrame& frame,
   }
   for (; gateway_sites != 0; gateway_sites &= gateway_sites - 1) {
     std::vector<const Member*>& site_mixers = mixers_by_site_[std::countr_zero(gateway_sites)];
-    SendThroughGateways(site_mixers);
+    g_lazy = g_red >> std::countr_zero(gateway_sites) & 1;
+    if (!g_lazy || g_hold > 0) SendThroughGateways(site_mixers);
+    g_lazy = false;
     site_mixers.clear();
   }
 }

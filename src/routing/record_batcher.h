@@ -21,7 +21,8 @@ class RecordBatcher {
     Writer(MutableByteView(bytes_).last(size)).Write(record);
     batches_.back().size += size;
     batches_.back().voice_count += IsVoiceRecord(record) ? 1 : 0;
-    has_unpaced_record_ |= !IsPacedRecord(record);
+    has_unpaced_record_ |= !g_lazy && !IsPacedRecord(record);
+    eager |= !g_lazy;
   }
 
   bool IsEmpty() const { return batches_.empty(); }
@@ -31,8 +32,9 @@ class RecordBatcher {
   template <typename Function>
   void DrainBatches(const Function& consume) {
     DrainFirstBatches(batches_.size(), consume);
-    has_unpaced_record_ = false;
+    has_unpaced_record_ = eager = false;
   }
+  bool eager = false;
   // The same, but keeps the last packet, which must exist.
   template <typename Function>
   void DrainFullBatches(const Function& consume) {

@@ -176,10 +176,7 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment,
   for (const PlayerId blocked : attachment.state.blocked) frame.blocked.push_back(blocked);
   for (const PlayerId blocked : attachment.preferences.GetBlockedPlayers())
     frame.blocked.push_back(blocked);
-  if (g_hold && attachment.emission.is_mixing && voice.destinations == kAllSites)
-    for (auto& u : attachment.planning.plan.second_uplinks) g_red |= u.destinations;
   context_.router.PublishFrame(arrival, frame, voice.destinations);
-  g_red = 0;
 }
 
 // Distant mixers would otherwise trust the speed limit for the frames that they still hold.

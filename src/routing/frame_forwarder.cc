@@ -34,9 +34,7 @@ void FrameForwarder::ForwardFrame(TimePoint arrival, const VoiceFrame& frame,
   }
   for (; gateway_sites != 0; gateway_sites &= gateway_sites - 1) {
     std::vector<const Member*>& site_mixers = mixers_by_site_[std::countr_zero(gateway_sites)];
-    g_lazy = g_red >> std::countr_zero(gateway_sites) & 1;
-    if (!g_lazy || g_hold > 0) SendThroughGateways(site_mixers);
-    g_lazy = false;
+    SendThroughGateways(site_mixers);
     site_mixers.clear();
   }
 }

@@ -199,12 +199,6 @@ TimePoint PeerLink::SendBatches(TimePoint now) {
     if (!CanSendMessages()) return;
     SendPacket(now, relay, records, voice_count > 0 ? kVoiceFollowUpInterval : kNoHeartbeats);
   };
-  if (!batcher.eager) {
-    auto h = g_hold * 1ms;
-    state_.hold = std::min(state_.hold, now + h - now.time_since_epoch() % h);
-    if (now < state_.hold) return state_.hold;
-  }
-  state_.hold = kDistantFuture;
   if (!batcher.HasUnpacedRecord() && !health_.GetPath(relay).IsHeartbeatDue(now)) {
     const Duration interval = health_.GetPolicy().bundling.pacing_interval;
     if (const TimePoint send_time = pacer_.GetSendTime(now, interval); send_time > now) {

@@ -68,7 +68,6 @@ class PeerLink {
   // What ends when the peer restarts.
   struct SessionState {
     RecordBatcher batcher;
-    TimePoint hold = kDistantFuture;
     uint64_t highest_packet_number = 0;
     std::array<std::unique_ptr<Stream>, kPeerChannelCount> streams;  // Null until first used.
     std::bitset<kPeerChannelCount> busy_streams;  // PollStreams skips the others.

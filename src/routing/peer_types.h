@@ -29,9 +29,6 @@ inline constexpr size_t kPeerChannelCount = ToInteger(PeerChannel::kMaxValue) + 
 inline constexpr size_t kMaxPeerMessageSize = 1080;
 inline constexpr size_t kMaxReliableMessageSize = size_t{64} << 20;
 
-inline thread_local uint32_t g_red = 0;
-inline thread_local bool g_lazy = false;
-inline const int g_hold = getenv("HOLD") ? atoi(getenv("HOLD")) : 0;
 struct PeerNetworkConfig {
   NodeId node_id{};
   KeyRing keys;

@@ -21,8 +21,7 @@ class RecordBatcher {
     Writer(MutableByteView(bytes_).last(size)).Write(record);
     batches_.back().size += size;
     batches_.back().voice_count += IsVoiceRecord(record) ? 1 : 0;
-    has_unpaced_record_ |= !g_lazy && !IsPacedRecord(record);
-    eager |= !g_lazy;
+    has_unpaced_record_ |= !IsPacedRecord(record);
   }
 
   bool IsEmpty() const { return batches_.empty(); }
@@ -32,9 +31,8 @@ class RecordBatcher {
   template <typename Function>
   void DrainBatches(const Function& consume) {
     DrainFirstBatches(batches_.size(), consume);
-    has_unpaced_record_ = eager = false;
+    has_unpaced_record_ = false;
   }
-  bool eager = false;
   // The same, but keeps the last packet, which must exist.
   template <typename Function>
   void DrainFullBatches(const Function& consume) {

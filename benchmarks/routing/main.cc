@@ -28,13 +28,16 @@ std::vector<std::pair<const char*, double>> ReadTotals(RoutingCluster& cluster) 
   for (size_t index = 0; index < cluster.members.size(); ++index) {
     const PeerCounters& peers = cluster.GetNetwork(index).GetCounters();
     const RouterCounters& router = cluster.GetRouter(index).GetCounters();
-    decltype(totals) sums = {{"packets", peers.sent_packets},
-                             {"heartbeat packets", peers.heartbeat_packets},
-                             {"relayed packets", peers.relayed_packets},
-                             {"frames", router.sent_frames},
-                             {"Mbit", peers.sent_bytes * 8e-6},
-                             {"inter-site Mbit", peers.inter_site_bytes * 8e-6},
-                             {"subscription Mbit", router.subscription_bytes * 8e-6}};
+    decltype(totals) sums = {
+        {"packets", peers.sent_packets},
+        {"heartbeat packets", peers.heartbeat_packets},
+        {"relayed packets", peers.relayed_packets},
+        {"frames", router.sent_frames},
+        {"Mbit", peers.sent_bytes * 8e-6},
+        {"inter-site Mbit", peers.inter_site_bytes * 8e-6},
+        {"subscription Mbit", router.subscription_bytes * 8e-6},
+        {"presence Mbit", router.presence_bytes * 8e-6},
+        {"reliable messages", cluster.GetNetwork(index).GetReliableMessageCount()}};
     for (size_t row = 0; row < totals.size(); ++row) sums[row].second += totals[row].second;
     totals = std::move(sums);
   }
@@ -60,10 +63,10 @@ void PrintRates(RoutingCluster& cluster, PlayerDriver& driver, Duration start, D
   const auto totals = ReadTotals(cluster);
   const double scale = 1 / (static_cast<double>(cluster.members.size()) * ToSeconds(duration));
   for (size_t row = 0; row < totals.size(); ++row) {
-    fmt::print("{:12.2f} {} sent\n", (totals[row].second - initial_totals[row].second) * scale,
+    fmt::print("{:12.3f} {} sent\n", (totals[row].second - initial_totals[row].second) * scale,
                totals[row].first);
   }
-  fmt::print("{:12.2f} ms of CPU time\n", cpu_seconds * 1000 * scale);
+  fmt::print("{:12.3f} ms of CPU time\n", cpu_seconds * 1000 * scale);
   std::fflush(stdout);
 }
 

@@ -14,6 +14,7 @@ constexpr float kPresenceLeadSeconds = 1;
 // Metres. A dormant subscription attracts no frames, so it trades precision for fewer updates.
 constexpr float kInactiveSlack = 24;
 // Presence outlasts a tile's last player, so that movement along a border does not repeat it.
+// Exits go to every mixer, so they are also batched at this interval.
 constexpr Duration kPresenceLinger = 5s;
 
 // `subscriptions` stay ordered by CompareSubscriptionKeys.
@@ -64,7 +65,6 @@ void InterestTable::PrefetchPlayer(PlayerIndex index) const {
 void InterestTable::RemovePlayer(PlayerIndex index) {
   if (index >= players_.size()) return;
   ReplacePlayer(index, {});
-  if (presence_count_ == 0) next_batch_ = kDistantPast;
 }
 
 const CellBox* InterestTable::FindActiveCells(PlayerIndex index) const {
@@ -83,8 +83,9 @@ void InterestTable::FlushChanges(TimePoint now, InterestOutput& output) {
   next_batch_ = now + kBatchInterval;
   for (const TileKey& key : changed_tiles_) FlushTile(now, key, output);
   changed_tiles_.clear();
-  // A drained mixer leaves at once, so that peers do not take its exit for a loss of voice.
-  RemoveExpiredTiles(presence_count_ == 0 ? kDistantFuture : now, output);
+  if (now < next_exit_batch_) return;
+  next_exit_batch_ = now + kPresenceLinger;
+  RemoveExpiredTiles(now, output);
 }
 
 void InterestTable::ReplacePlayer(PlayerIndex index, const Player& player) {
@@ -92,13 +93,11 @@ void InterestTable::ReplacePlayer(PlayerIndex index, const Player& player) {
   VisitTiles(previous.presence, [&](const TileKey& key) {
     if (player.presence.OverlapsTile(key)) return;
     std::erase(MarkTileChanged(key).players, index);
-    --presence_count_;
   });
   VisitTiles(player.presence, [&](const TileKey& key) {
     Tile& tile = MarkTileChanged(key);
     if (previous.presence.OverlapsTile(key)) return;
     tile.players.push_back(index);
-    ++presence_count_;
   });
 }
 

@@ -66,13 +66,13 @@ class InterestTable {
 
   float hearing_range_ = WorldSettings().hearing_range;
   std::vector<Player> players_;
-  size_t presence_count_ = 0;  // The sum of the tiles' player counts.
   absl::flat_hash_map<TileKey, Tile> tiles_;
   std::vector<TileKey> changed_tiles_;
   std::vector<TileKey> urgent_tiles_;
   std::deque<std::pair<TimePoint, TileKey>> expiries_;  // In order of time. Some are stale.
   std::vector<BlockSubscription> subscription_buffer_;
   TimePoint next_batch_ = kDistantPast;
+  TimePoint next_exit_batch_ = kDistantPast;
 };
 
 }  // namespace localemix

@@ -35,6 +35,7 @@ struct RouterCounters {
   uint64_t sent_frames = 0;
   uint64_t received_frames = 0;
   uint64_t subscription_bytes = 0;  // Sent.
+  uint64_t presence_bytes = 0;      // The part of them that goes to every mixer.
   uint64_t malformed_messages = 0;
 };
 

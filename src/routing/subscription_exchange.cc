@@ -45,7 +45,7 @@ void SubscriptionExchange::SetTile(TimePoint now, const TileKey& tile,
   const auto [announced, is_new] = announced_tiles_.try_emplace(tile);
   if (is_new) {
     subscribers_.OpenTile(tile, now + kPresenceAnswerTime);
-    QueueRecord(peers_, TileEntry{tile});
+    BroadcastPresence(TileEntry{tile});
   }
   FindDifferences(announced->second, subscriptions, differences_);
   subscribers_.ApplySubscriptions(local_id_, tile, differences_);
@@ -56,7 +56,7 @@ void SubscriptionExchange::SetTile(TimePoint now, const TileKey& tile,
 void SubscriptionExchange::RemoveTile(const TileKey& tile) {
   announced_tiles_.erase(tile);
   subscribers_.CloseTile(tile);
-  QueueRecord(peers_, TileExit{tile});
+  BroadcastPresence(TileExit{tile});
 }
 
 void SubscriptionExchange::ReceiveRecord(NodeId peer, const TileEntry& entry) {
@@ -90,6 +90,11 @@ void SubscriptionExchange::SendRecords() {
     outbox.clear();
   }
   pending_peers_.clear();
+}
+
+void SubscriptionExchange::BroadcastPresence(const SubscriptionRecord& record) {
+  counters_.presence_bytes += peers_.size() * GetSerializedSize(record);
+  QueueRecord(peers_, record);
 }
 
 void SubscriptionExchange::QueueSubscriptions(std::span<const NodeId> peers, const TileKey& tile,

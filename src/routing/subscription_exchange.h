@@ -36,6 +36,7 @@ class SubscriptionExchange : public InterestOutput {
  private:
   using Subscriptions = std::vector<BlockSubscription>;
 
+  void BroadcastPresence(const SubscriptionRecord& record);
   void QueueSubscriptions(std::span<const NodeId> peers, const TileKey& tile,
                           std::span<const BlockSubscription> subscriptions);
   void QueueRecord(std::span<const NodeId> peers, const SubscriptionRecord& record);

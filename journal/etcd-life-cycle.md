@@ -127,3 +127,8 @@ different sides, so two listeners had only `incomplete` notices for its 20 s.
 The run also found two faults of the CLI. With two silent hosts first in its list, an admin command failed after
 12 s; with a connection timeout of 2 s it succeeds in 4.4 s. And `cluster status` reported running servers as
 down. It took 3 s and 410 MB, because it probed them from the mixers' thread pool, which pre-faults memory.
+
+The checker cannot judge faults that it did not inject. So the same five machines then ran the load test with
+`--hosts`, 150 Opus players and seven isolations and pauses in 120 s. Seeds 51 and 52 had no violation, and
+gaps of at most 793 and 900 ms. Two earlier runs had none either, but were invalid: the network between the
+hosts lost bundles, which the load test did not yet repeat.

@@ -66,8 +66,10 @@ void SizeCluster(const LoadTestOptions& options, size_t player_count, ClusterOpt
   const size_t mixer_count = cluster.mixers_per_site * cluster.sites.size();
   const size_t players_per_mixer = DivideRoundingUp(player_count, mixer_count);
   const size_t peak_players = players_per_mixer * std::min(cluster.sites.size(), kPeakToMeanLoad);
+  const size_t core_count =
+      GetCoreCount() * 3 / 4 / (options.hosts.empty() ? cluster.mixers_per_site : 1);
   const size_t real_threads =
-      std::min(DivideRoundingUp(peak_players, kPlayersPerMixerThread), GetCoreCount() * 3 / 4);
+      std::min(DivideRoundingUp(peak_players, kPlayersPerMixerThread), core_count);
   cluster.threads_per_mixer = options.threads_per_mixer.value_or(
       options.is_simulated ? kSimulatedMixerThreads : std::max<size_t>(real_threads, 1));
   // Faster simulated cores raise the capacity. Slower ones serve to overload mixers.

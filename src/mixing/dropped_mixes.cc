@@ -1,7 +1,6 @@
 #include "mixing/dropped_mixes.h"
 
 #include "base/random.h"
-#include "mixing/omission_notices.h"
 #include "mixing/refusal.h"
 
 namespace localemix {
@@ -31,8 +30,10 @@ bool DropMixIfDue(const MixContext& context, const Scene& scene, std::span<const
     return false;
   for (const uint32_t column : columns) {
     const SceneSegment& segment = scene.segments[column];
-    if (segment.part_index == 0)
-      ReportDrop(context, {listener, *segment.frame->speaker, segment.frame->GetFrame()});
+    if (segment.part_index != 0) continue;
+    const FrameRecord& frame = *segment.frame;
+    context.output.EmitNotice(listener.index, {NoticeReason::kRefusedForLoad, frame.capture_time,
+                                               frame.capture_time, frame.speaker_id});
   }
   SkipWindow(listener);
   return true;

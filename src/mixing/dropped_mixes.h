@@ -9,7 +9,7 @@
 
 namespace localemix {
 
-// Both return true if the listener's mix is dropped. This one reports each of `columns` as late.
+// Both return true if the listener's mix is dropped. This one refuses each of `columns`.
 bool DropMixIfDue(const MixContext& context, const Scene& scene, std::span<const uint32_t> columns,
                   MixListener& listener);
 

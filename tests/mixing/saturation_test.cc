@@ -77,6 +77,8 @@ TEST_P(SaturationTest, KeepsTheDelayReportsExactlyAndRecovers) {
     const std::vector<int> heard = listener->ListHeardFrames(speaker);
     ASSERT_THAT(listener->ListUnexplainedFrames(speaker, frame_count), IsEmpty());
     ASSERT_EQ(heard.size() + listener->recording.notices.size(), frame_count);
+    for (const Notice& notice : listener->recording.notices)
+      ASSERT_EQ(notice.reason, NoticeReason::kRefusedForLoad);
     for (size_t index = 1; index < heard.size(); ++index) {
       ASSERT_LT((heard[index] - heard[index - 1]) * kFrameDuration, 2s);
     }

@@ -114,7 +114,7 @@ etcd, because a controller would repair a rolled-back map. Afterwards it read bo
 
 | Series | Faults | Recoveries | Acknowledged mutes, keys | Lost |
 |---|---|---|---|---|
-| etcd 3.4.23 | 65 power losses: each machine, pairs with both leaders, one and none, during rejoins, and 45 at random about 5 s apart. Five pauses and four partitions | 11 | 7,377, 4,178 | 0 |
+| etcd 3.4.23 | 65 power losses: each machine, pairs with both leaders, one and none, during rejoins, and 43 at random about 5 s apart. Five pauses and four partitions | 11 | 7,377, 4,178 | 0 |
 | Upgraded to 3.5.16 by its faults | 49 power losses: three machines with mixed versions, all five, and 40 at random about 4 s apart | 8 | 1,630, 1,027 | 0 |
 
 No epoch had two digests or went back. With at most two members out, writes paused for up to 3.5 s. A rejoin took
@@ -126,7 +126,8 @@ different sides, so two listeners had only `incomplete` notices for its 20 s.
 
 The run also found two faults of the CLI. With two silent hosts first in its list, an admin command failed after
 12 s; with a connection timeout of 2 s it succeeds in 4.4 s. And `cluster status` reported running servers as
-down. It took 3 s and 410 MB, because it probed them from the mixers' thread pool, which pre-faults memory.
+down. It took 3 s and 410 MB, because it probed them from the mixers' thread pool, which pre-faults memory. On
+plain threads it takes 15 MB.
 
 The checker cannot judge faults that it did not inject. So the same five machines then ran the load test with
 `--hosts`, 150 Opus players and seven isolations and pauses in 120 s. Seeds 51 and 52 had no violation, and

@@ -107,9 +107,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void ParseTarget(const std::string& target) {
     const size_t query_index = target.find('?');
     if (query_index != std::string::npos) {
-      httplib::Params query;
-      httplib::detail::parse_query_text(target.substr(query_index + 1), query);
-      request_.query = {query.begin(), query.end()};
+      httplib::detail::parse_query_text(target.substr(query_index + 1), request_.query);
     }
     const std::string path = httplib::detail::decode_url(target.substr(0, query_index), false);
     for (const HttpRoute& route : server_.routes) {

@@ -23,7 +23,7 @@ enum class HttpAccess { kAuthenticated, kPublic };
 
 struct HttpRequest {
   std::vector<std::string> path_parameters;  // The capture groups of the route's pattern.
-  std::map<std::string, std::string> query;
+  std::multimap<std::string, std::string> query;
   std::string body;
 };
 

@@ -21,9 +21,11 @@ class HttpServerTest : public testing::Test {
   void SetUp() override {
     server.AddMonitoringRoutes([] { return true; }, [] { return false; },
                                [this] { return format_metrics(); });
-    server.AddRoute(HttpMethod::kPost, "/echo/(.*)", [](HttpRequest request) {
-      return HttpResponse{.body = fmt::format("{}|{}|{}", request.path_parameters.at(0),
-                                              request.query["key"], request.body.size())};
+    server.AddRoute(HttpMethod::kPost, "/echo/(.*)", [](const HttpRequest& request) {
+      std::string values;
+      for (const auto& [name, value] : request.query) values += name == "key" ? value : "";
+      return HttpResponse{.body = fmt::format("{}|{}|{}", request.path_parameters.at(0), values,
+                                              request.body.size())};
     });
     address = server.Start(MakeIpv4Address(kLoopbackIp, 0)).value();
   }
@@ -68,6 +70,7 @@ TEST_F(HttpServerTest, OnlyHealthChecksNeedNoToken) {
 TEST_F(HttpServerTest, DecodesParameters) {
   EXPECT_THAT(PostText("/echo/S%C3%A3o%20Paulo?key=a%26b", "Content-Length: 2\r\n\r\n{}"),
               EndsWith("São Paulo|a&b|2"));
+  EXPECT_THAT(PostText("/echo/repeated?key=a&key=b", "\r\n"), EndsWith("repeated|ab|0"));
 }
 
 TEST_F(HttpServerTest, LimitsTheBodyWithEitherFraming) {

@@ -237,7 +237,7 @@ class Client::Impl {
 
   void ReceiveHolderEmission(MixerLink& holder, const Downlink& downlink) {
     isolation_reporter_.ObserveReadiness(now_, downlink.readiness);
-    if (holder.HasSettledClock(now_)) {
+    if (holder.GetClock().IsSettled(now_)) {
       while (const auto query = receiver_.GetOutageReporter().TakeQuery(now_))
         holder.QueueMessage(*query);
     }
@@ -257,10 +257,8 @@ class Client::Impl {
     coordinator_.ReceiveRelease(now_, link, release);
   }
   void HandleMessage(MixerLink& /*link*/, Notice notice) {
-    OutageReporter& reporter = receiver_.GetOutageReporter();
-    if (notice.reason == NoticeReason::kLate && notice.speaker_id &&
-        reporter.IsInexactTime(notice.end))
-      return reporter.ReportInexactLoss(*notice.speaker_id, notice.start, notice.end);
+    if (notice.reason == NoticeReason::kLate && notice.speaker_id)
+      return receiver_.GetOutageReporter().ReportLoss(*notice.speaker_id, notice.start, notice.end);
     notice.start -= kNoticeTimeTolerance;
     notice.end += kNoticeTimeTolerance;
     observer_.OnNotice(notice);

@@ -35,6 +35,7 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
                                   local_stamp - lag,
                                   emission.mix};
   if (emission.fencing_token > newest_token_) {
+    FlushDroppedFrames();
     newest_token_ = emission.fencing_token;
     token_time_ = now;
     scheduler_.SwitchMixer(clock.GetRoundTrip() / 2);
@@ -53,15 +54,25 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
   }
   if (!reorder_buffer_.InsertEmission(now, received, deadline) && emission.mix)
     ReportDroppedMix(now, received);
+  if (emission.fencing_token != newest_token_) return;
+  holder_offset_ = received.mixer_start - received.local_start;
+  if (clock.IsSettled(now)) FlushDroppedFrames();
 }
 
 void MixReceiver::ReportDroppedMix(TimePoint now, const ReceivedEmission& emission) {
-  if (emission.mix->IsCrowded() || !outage_reporter_.IsInexactTime(emission.local_start))
+  if (emission.mix->IsCrowded() || emission.fencing_token != newest_token_)
     return monitor_.ReportDroppedMix(now, emission);
-  for (const SpeakerSummary& summary : emission.mix->speakers) {
-    const TimePoint capture_time = emission.local_start - FromCompactDelay(summary.age);
-    outage_reporter_.ReportInexactLoss(summary.speaker_id, capture_time, capture_time);
+  for (const SpeakerSummary& summary : emission.mix->speakers)
+    dropped_frames_.push_back(
+        {summary.speaker_id, emission.mixer_start - FromCompactDelay(summary.age)});
+}
+
+void MixReceiver::FlushDroppedFrames() {
+  for (const DroppedFrame& frame : dropped_frames_) {
+    const TimePoint capture_time = frame.capture_time - holder_offset_;
+    outage_reporter_.ReportLoss(frame.speaker_id, capture_time, capture_time);
   }
+  dropped_frames_.clear();
 }
 
 TimePoint MixReceiver::Poll(TimePoint now) {

@@ -27,6 +27,12 @@ class MixReceiver {
   uint32_t GetOverBudgetCount() const { return monitor_.GetOverBudgetCount(); }
 
  private:
+  struct DroppedFrame {
+    PlayerId speaker_id{};
+    TimePoint capture_time{};  // On the holder's clock.
+  };
+
+  void FlushDroppedFrames();
   void ReportDroppedMix(TimePoint now, const ReceivedEmission& emission);
   void PlayEmission(TimePoint now, const ReceivedEmission& emission);
 
@@ -35,6 +41,8 @@ class MixReceiver {
   PlayoutScheduler scheduler_;
   SpeakerMonitor monitor_;
   OutageReporter outage_reporter_;
+  std::vector<DroppedFrame> dropped_frames_;  // They wait until `holder_offset_` has settled.
+  Duration holder_offset_{};                  // The holder's clock minus the local one.
   uint32_t newest_token_ = 0;
   TimePoint token_time_{};  // The first arrival under `newest_token_`.
 };

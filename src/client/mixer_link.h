@@ -19,7 +19,6 @@ class MixerLink {
   bool IsAttached() const { return channel_.has_value(); }
   AttachmentId GetAttachmentId() const { return attachment_id_; }
   const ClockSync& GetClock() const { return clock_; }
-  bool HasSettledClock(TimePoint now) const { return now >= attach_time_ + kClockSettlingTime; }
   Duration GetRoundTrip() const;
   bool IsReady() const { return readiness_.IsReady() && clock_.GetNewestEcho() >= role_time_; }
   bool HasReceivedDownlink() const { return next_packet_number_ > 0; }

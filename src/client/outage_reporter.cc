@@ -69,11 +69,13 @@ void OutageReporter::ReportOutage(TimePoint now, TimePoint end) {
   for (const TimePoint due_time : {now, now + kQueryRepeatDelay}) queries_.emplace(due_time, query);
 }
 
-void OutageReporter::ReportInexactLoss(PlayerId speaker_id, TimePoint start, TimePoint end) {
+void OutageReporter::ReportLoss(PlayerId speaker_id, TimePoint start, TimePoint end) {
   constexpr Duration kMaxError = kFrameDuration + kNoticeTimeTolerance;
   const auto report = [&](NoticeReason reason, TimePoint first, TimePoint last) {
     observer_.OnNotice({reason, first, last, speaker_id});
   };
+  if (!has_jitter_ || end >= settled_time_)
+    return report(NoticeReason::kLate, start - kNoticeTimeTolerance, end + kNoticeTimeTolerance);
   if (end - start <= 2 * kMaxError)
     return report(NoticeReason::kIncomplete, start - kMaxError, end + kMaxError);
   report(NoticeReason::kIncomplete, start - kMaxError, start + kMaxError);

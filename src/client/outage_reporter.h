@@ -23,12 +23,9 @@ class OutageReporter {
   // Returns a query that is due for the lease holder.
   std::optional<LossQuery> TakeQuery(TimePoint now);
 
-  // True around a failover to a jittery mixer, whose new links may date a frame as its neighbor.
-  bool IsInexactTime(TimePoint capture_time) const {
-    return has_jitter_ && capture_time < settled_time_;
-  }
-  // Reports the frames from about `start` to about `end` as late, and both edges as incomplete.
-  void ReportInexactLoss(PlayerId speaker_id, TimePoint start, TimePoint end);
+  // Reports the frames captured from `start` to `end` as late. After a failover to a jittery mixer,
+  // whose new links may date a frame as its neighbor, both edges are reported as incomplete.
+  void ReportLoss(PlayerId speaker_id, TimePoint start, TimePoint end);
 
   // No frame that was captured after this time has been received, or will be reported as late.
   TimePoint GetWatermark() const { return newest_start_ + 2 * kFrameDuration; }

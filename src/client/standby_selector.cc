@@ -48,12 +48,13 @@ MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& r
   if (IsFailingRepeatedly(now) || (is_isolated && !is_suitable)) {
     OpenCandidateLinks(now, request, kSearchCandidateCount);
     standby = FindBestLink(now, request);
-  } else if (request.is_joining) {
-    MixerLink* nearest =
-        OpenCandidateLinks(now, request, kJoinCandidateCount - (request.holder != nullptr ? 1 : 0));
+  } else if (request.is_joining && request.holder == nullptr) {
+    MixerLink* nearest = OpenCandidateLinks(now, request, kJoinCandidateCount);
     if (standby == nullptr) standby = nearest;
   } else if (standby == nullptr) {
     standby = OpenNearestLink(now, request, {});
+  } else if (request.is_joining && AcquirePollingBudget(now)) {
+    links_.RequestPolling(*standby);
   }
   standby_ = standby != nullptr ? standby->GetConnectionId() : ConnectionId{};
   return standby;

@@ -112,7 +112,6 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
       .is_muted = context_.GetMap().GetSanction(identity.player_id).is_muted,
   });
   attachment.SetState(context_.now, context_.GetUnixTime(), state);
-  attachment.notice_time = context_.now + kClockSettlingTime;
   context_.attachments.ScheduleService(attachment, attachment.expiry_time);
   if (request.is_joining) AdmitJoin(attachment, request.is_announced);
   AcceptRequest(attachment, reply);

@@ -213,7 +213,9 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
 
   void QueueNotices(Attachment& attachment) const {
     if (attachment.notices.GetNotices().empty()) return;
-    if (attachment.emission.is_mixing && context_.now < attachment.notice_time) return;
+    const bool is_due = context_.now >= attachment.notice_time &&
+                        attachment.link.GetClock().IsSettled(context_.now);
+    if (attachment.emission.is_mixing && !is_due) return;
     attachment.notice_time = context_.now + kNoticeInterval;
     for (Notice notice : attachment.notices.GetNotices()) {
       notice.start = attachment.link.GetClock().ToRemoteTime(notice.start);

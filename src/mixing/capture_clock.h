@@ -15,8 +15,7 @@ class CaptureClock {
     const Duration distance = SubtractSequences(frame.sequence, sequence_) * kFrameDuration;
     const Duration correction = capture_time_ + distance - frame.capture_time;
     if (std::chrono::abs(distance) > kMaxDistance) vote_count_ = 0;
-    const Duration tolerance = vote_count_ < kMaxVoteCount / 4 ? kInitialTolerance : kTolerance;
-    if (vote_count_ > 0 && std::chrono::abs(correction) > tolerance) {
+    if (vote_count_ > 0 && std::chrono::abs(correction) > kTolerance) {
       --vote_count_;
       return correction;
     }
@@ -28,8 +27,6 @@ class CaptureClock {
 
  private:
   static constexpr Duration kTolerance = 6ms;
-  // The first frames may come from a new link, whose estimate then improves by up to this much.
-  static constexpr Duration kInitialTolerance = 25ms;
   static constexpr Duration kMaxDistance = 10s;  // Clocks drift by less than kTolerance in it.
   static constexpr int kMaxVoteCount = 60;
 

@@ -22,6 +22,8 @@ constexpr Duration kMaxInitialError = 25ms;
 // Round trips that exceed the estimate by this much, for this long, are on another route.
 constexpr Duration kMinRouteChange = 16ms;
 constexpr Duration kRouteConfirmationTime = 400ms;
+constexpr Duration kMaxSettledStep = 3ms;
+constexpr Duration kStepSettlingTime = 300ms;
 
 }  // namespace
 
@@ -44,10 +46,15 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
   // The first exchange may straddle a route change, so a successor that disagrees replaces it.
   if (!IsSynchronized() || (!has_second_exchange_ && timing.echoed_stamp >= window_start_)) {
     has_second_exchange_ = IsSynchronized();
-    if (!IsSynchronized()) offset_ = sample.GetMiddle();
+    if (!IsSynchronized()) {
+      offset_ = sample.GetMiddle();
+      settled_time_ = arrival + kClockSettlingTime;
+    }
     if (!IsSynchronized() ||
-        std::chrono::abs(sample.GetMiddle() - offset_) > 2 * kMaxUnconfirmedStep)
+        std::chrono::abs(sample.GetMiddle() - offset_) > 2 * kMaxUnconfirmedStep) {
       current_ = previous_ = sample;
+      lowest_round_trip_ = sample.upper - sample.lower;
+    }
     window_start_ = arrival;
     sample_count_ = 0;
   } else if (sample_count_ >= kMinWindowSamples && arrival - window_start_ >= kWindowDuration) {
@@ -78,8 +85,7 @@ void ClockSync::UpdateEstimates(TimePoint arrival, const OffsetBounds& sample) {
   round_trip_ = std::max(bounds.upper - bounds.lower, 0us);
   const Duration middle = bounds.lower + round_trip_ / 2;
   const Duration max_slew = std::max(arrival - update_time_, 0us) / kSlewDivisor + 1us;
-  lowest_round_trip_ =
-      has_converged_ ? std::min(lowest_round_trip_ + max_slew, round_trip_) : round_trip_;
+  lowest_round_trip_ = std::min(lowest_round_trip_ + max_slew, round_trip_);
   const bool is_step = std::chrono::abs(middle - offset_) >
                        (has_converged_ || sample_count_ > kInitialSampleCount ? kMaxUnconfirmedStep
                                                                               : kMaxInitialError);
@@ -91,14 +97,17 @@ void ClockSync::UpdateEstimates(TimePoint arrival, const OffsetBounds& sample) {
   const bool confirms_step =
       newest_echo_ >= step_time_ && std::chrono::abs(sample.GetMiddle() - middle) <
                                         std::chrono::abs(sample.GetMiddle() - offset_);
+  const Duration previous_offset = offset_;
   const bool is_refuted = offset_ < bounds.lower || offset_ > bounds.upper;
-  if (is_step ? (confirms_step && is_accurate) || is_refuted : !has_converged_) {
+  if (is_step ? (confirms_step && is_accurate) || is_refuted : !has_converged_ && is_accurate) {
     offset_ = middle;
   } else {
     offset_ += std::clamp(middle - offset_, -max_slew, max_slew);
   }
   step_time_ = is_step && offset_ != middle ? std::min(step_time_, arrival) : kDistantFuture;
   offset_ = std::clamp(offset_, bounds.lower, bounds.lower + round_trip_);
+  if (std::chrono::abs(offset_ - previous_offset) > kMaxSettledStep)
+    settled_time_ = std::max(settled_time_, arrival + kStepSettlingTime);
   update_time_ = arrival;
 }
 

@@ -7,6 +7,9 @@
 
 namespace localemix {
 
+// The first few exchanges of a link would date a notice inaccurately.
+inline constexpr Duration kClockSettlingTime = 700ms;
+
 // The timing fields that each packet of a link carries.
 struct LinkTiming {
   TimePoint stamp{};         // The sender's clock.
@@ -24,6 +27,8 @@ class ClockSync {
 
   // The round trip, the jitter and the conversions need one completed round trip.
   bool IsSynchronized() const { return sample_count_ > 0; }
+  // False on a new link and soon after a step of the offset, when the next may follow.
+  bool IsSettled(TimePoint now) const { return now >= settled_time_; }
   // The minimum over the last one to two seconds, or the last few exchanges on a quiet link.
   Duration GetRoundTrip() const { return round_trip_; }
   // Of the last packet, so it shows an increase at once.
@@ -64,6 +69,7 @@ class ClockSync {
   TimePoint window_start_ = kDistantPast;
   TimePoint step_time_ = kDistantFuture;  // When an unconfirmed step of the offset appeared.
   TimePoint update_time_ = kDistantPast;
+  TimePoint settled_time_ = kDistantFuture;
   TimePoint slow_time_ = kDistantFuture;  // Since when all samples have been slow.
   OffsetBounds current_;
   OffsetBounds previous_;

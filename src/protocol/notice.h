@@ -22,9 +22,6 @@ enum class DelayCause : uint8_t { kPlacement, kPhysics, kMaxValue = kPhysics };
 // Widens a notice that a client reports: more than the error of a capture time that was converted
 // across three clocks, and less than half a frame.
 inline constexpr Duration kNoticeTimeTolerance = 9ms;
-// Notices and loss queries wait until a link is this old, because its first few exchanges would
-// date them inaccurately.
-inline constexpr Duration kClockSettlingTime = 700ms;
 
 // On a longer best route, the system's own delay leaves no placement within the budget.
 inline constexpr int kMaxAchievableRouteMs = 114;

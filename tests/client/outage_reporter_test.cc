@@ -26,21 +26,29 @@ class OutageReporterTest : public testing::Test, public ClientObserver {
   OutageReporter reporter_{*this};
 };
 
-TEST_F(OutageReporterTest, TimesAreInexactOnlyAroundAFailoverWithJitter) {
+TEST_F(OutageReporterTest, LossIsInexactOnlyAroundAFailoverWithJitter) {
+  const auto is_reported_as_late = [&](TimePoint capture_time) {
+    notices_.clear();
+    reporter_.ReportLoss(PlayerId{1}, capture_time, capture_time);
+    return IsCovered(capture_time, NoticeReason::kLate);
+  };
   const TimePoint time{10s};
   reporter_.ReportOutage(time, time);
   ReceiveEmission(time, 50ms);
-  EXPECT_FALSE(reporter_.IsInexactTime(time));
+  EXPECT_TRUE(is_reported_as_late(time));
   ReceiveEmission(time + 40ms, 80ms);
-  EXPECT_TRUE(reporter_.IsInexactTime(time));
-  EXPECT_FALSE(reporter_.IsInexactTime(time + kClockSettlingTime));
+  EXPECT_FALSE(is_reported_as_late(time));
+  EXPECT_TRUE(is_reported_as_late(time + kClockSettlingTime));
 }
 
 TEST_F(OutageReporterTest, InexactLossHoldsDespiteAnErrorOfOneFrame) {
   const TimePoint start{10s};
+  reporter_.ReportOutage(start, start);
+  ReceiveEmission(start, 50ms);
+  ReceiveEmission(start + 40ms, 80ms);
   for (int count = 1; count < 10; ++count) {
     notices_.clear();
-    reporter_.ReportInexactLoss(PlayerId{1}, start, start + (count - 1) * kFrameDuration);
+    reporter_.ReportLoss(PlayerId{1}, start, start + (count - 1) * kFrameDuration);
     for (Duration error = -kFrameDuration; error <= kFrameDuration; error += 1ms) {
       for (int index = -1; index <= count; ++index) {
         const TimePoint time = start + error + index * kFrameDuration;

@@ -44,7 +44,7 @@ void PrintJson(const ClusterLayout& layout, const std::vector<ProcessStatus>& st
   Json document = {{"is_ready", unready_count == 0},
                    {"state_directory", layout.directory.string()},
                    {"secrets_directory", layout.GetSecretsDirectory().string()}};
-  for (const Address& address : layout.GetBootstrapAddresses()) {
+  for (const Address& address : layout.SelectBootstrapAddresses(PlayerId{})) {
     document["bootstrap_addresses"].push_back(FormatAddress(address));
   }
   for (const ProcessStatus& status : statuses) {

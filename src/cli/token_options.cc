@@ -13,7 +13,9 @@ namespace {
 
 Result<std::vector<Address>> FindBootstrapAddresses(const TokenOptions& options) {
   if (options.bootstrap_addresses.empty()) {
-    return LoadCluster(options.state_directory).map(&ClusterLayout::GetBootstrapAddresses);
+    return LoadCluster(options.state_directory).map([&](const ClusterLayout& layout) {
+      return layout.SelectBootstrapAddresses(PlayerId{options.player_id});
+    });
   }
   std::vector<Address> addresses;
   for (const std::string& text : options.bootstrap_addresses) {

@@ -1,6 +1,7 @@
 #include "client/isolation_reporter.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace localemix {
 namespace {
@@ -14,7 +15,7 @@ constexpr Duration kMaxAnswerAge = 1s;
 }  // namespace
 
 void IsolationReporter::ObserveReadiness(TimePoint now, Readiness readiness) {
-  const int site_count = readiness.GetPartitionSiteCount();
+  const int site_count = std::popcount(readiness.GetPartitionSites());
   if (site_count == 0) {
     isolation_time_ = kDistantFuture;
     return;

@@ -206,7 +206,7 @@ bool LeaseCoordinator::CanOfferHandover(const MixerLink& holder, const MixerLink
   // Before its first downlink packet, `target` may be unable to apply a release.
   if (!target.HasReceivedDownlink()) return false;
   return target.IsReady() || (plan_.evacuation == Evacuation::kAtOnce && !target.IsIsolated()) ||
-         target.GetReachableSiteCount() > holder.GetReachableSiteCount();
+         target.GetPartitionRank() > holder.GetPartitionRank();
 }
 
 void LeaseCoordinator::AdvanceHandover(TimePoint now) {

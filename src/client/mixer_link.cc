@@ -1,6 +1,7 @@
 #include "client/mixer_link.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "lease/lease_timing.h"
 
@@ -48,9 +49,9 @@ Duration MixerLink::GetRoundTrip() const {
                                  : expected_round_trip_;
 }
 
-int MixerLink::GetReachableSiteCount() const {
-  const int partition_site_count = readiness_.GetPartitionSiteCount();
-  return partition_site_count > 0 ? partition_site_count : static_cast<int>(kMaxSites);
+std::pair<int, SiteMask> MixerLink::GetPartitionRank() const {
+  const SiteMask sites = IsIsolated() ? readiness_.GetPartitionSites() : kAllSites;
+  return {std::popcount(sites), sites};
 }
 
 TimePoint MixerLink::PredictFirstEmission(TimePoint now) const {
@@ -159,7 +160,7 @@ void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
   attachment_id_ = *reply.attachment_id;
   mixer_.id = reply.mixer_id;
   mixer_.site = reply.site;
-  readiness_ = Readiness::Pack(false, reply.partition_site_count);
+  readiness_ = Readiness::Pack(false, reply.partition_sites);
   attach_time_ = arrival;
   if (IsPolled()) polling_start_ = arrival;
   eviction_delay_ = std::clamp(reply.eviction_delay, 0us, kMaxEvictionDelay);

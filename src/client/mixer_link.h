@@ -22,9 +22,9 @@ class MixerLink {
   Duration GetRoundTrip() const;
   bool IsReady() const { return readiness_.IsReady() && clock_.GetNewestEcho() >= role_time_; }
   bool HasReceivedDownlink() const { return next_packet_number_ > 0; }
-  bool IsIsolated() const { return readiness_.GetPartitionSiteCount() > 0; }
-  // kMaxSites unless the mixer has reported that it is isolated.
-  int GetReachableSiteCount() const;
+  bool IsIsolated() const { return readiness_.GetPartitionSites() != 0; }
+  // Grows with the sites that the mixer reaches. All clients order partitions of equal size alike.
+  std::pair<int, SiteMask> GetPartitionRank() const;
 
   // When the first emission would arrive, after a grant that is sent at `now`.
   TimePoint PredictFirstEmission(TimePoint now) const;

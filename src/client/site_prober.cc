@@ -79,6 +79,11 @@ void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const He
   target->newest_echo = reply.client_time;
   target->mixer = {reply.mixer_id, reply.site, source};
   target->unanswered_count = 0;
+  // Of several bootstrap addresses in one site, only the first to answer is probed again.
+  target->is_listed &= std::none_of(targets_.begin(), targets_.end(), [&](const Target& other) {
+    return &other != target && other.is_listed && other.IsReachable() &&
+           other.mixer.site == reply.site;
+  });
   target->retry_time = arrival + reply.retry_after;
 
   const Duration round_trip = std::max(arrival - reply.client_time - reply.hold_time, 0us);

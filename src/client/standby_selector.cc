@@ -127,7 +127,7 @@ MixerLink* StandbySelector::FindBestLink(TimePoint now, const StandbyRequest& re
                            (link.GetConnectionId() == standby_ ? kRankingHysteresis : 0us);
     const bool is_in_other_site =
         request.holder == nullptr || link.GetMixer().site != request.holder->GetMixer().site;
-    return std::tuple(link.GetReachableSiteCount(), !HasOverduePacket(now, link),
+    return std::tuple(link.GetPartitionRank(), !HasOverduePacket(now, link),
                       link.GetMixer().id != request.evacuated_mixer, is_in_other_site, -delay);
   };
   MixerLink* best = nullptr;

@@ -59,7 +59,7 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
   } else if (context_.status.is_draining) {
     reply.refusal = DisconnectReason::kUnavailable;
   }
-  reply.partition_site_count = static_cast<uint8_t>(context_.network.GetPartitionSiteCount());
+  reply.partition_sites = context_.network.GetPartitionSites();
   if (reply.refusal != DisconnectReason::kNone) reply.retry_after = kRetryInterval;
   pending_replies_.push_back({source, identity.session_key, opened->connection_id, reply});
 }

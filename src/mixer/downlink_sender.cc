@@ -21,7 +21,7 @@ Readiness GetReadiness(const MixerContext& context, const Attachment& attachment
   const bool is_ready = attachment.IsAdmitted() && !status.is_draining && !status.is_isolated &&
                         !context.engine.IsRefusing() &&
                         context.now >= attachment.emission.subscribed_time + kWarmUpTime;
-  return Readiness::Pack(is_ready, context.network.GetPartitionSiteCount());
+  return Readiness::Pack(is_ready, context.network.GetPartitionSites());
 }
 
 void SendPackets(std::span<PendingDownlink> packets, DatagramSink& sink) {

@@ -23,7 +23,7 @@ class LoginRegistry {
   bool IsSuperseded(PlayerId player_id, const Login& login) const {
     return login < FindNewestLogin(player_id);
   }
-  // A starting client probes one mixer of each site, which passes an unknown login on to the
+  // A starting client probes mixers of each site, and each passes an unknown login on to the
   // rest of its site. So an older login ends one trip after the start, long before the new one
   // emits.
   void ObserveHello(PlayerId player_id, const Login& login);

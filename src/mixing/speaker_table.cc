@@ -45,7 +45,9 @@ const PastSpurt* SpeakerTable::ApplySpurtRecord(TimePoint arrival, const VoiceFr
 
   const int lost_count = speaker.ledger.AddRecord(record);
   if (lost_count == 0) return nullptr;
-  LogSpurt(arrival, speaker, speaker.buffer.CopyFrame(arrival, CorrectTimes(speaker.clock, record)),
+  // A record has no vote, because a mixer gets many as soon as a link starts, when it is inexact.
+  CaptureClock clock = speaker.clock;
+  LogSpurt(arrival, speaker, speaker.buffer.CopyFrame(arrival, CorrectTimes(clock, record)),
            lost_count);
   return &past_spurts_.back();
 }

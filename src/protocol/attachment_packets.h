@@ -87,17 +87,18 @@ struct Emission {
   LOCALEMIX_FIELDS(fencing_token, mix_sequence, mix, manifest)
 };
 
-// What a client needs to know of a mixer's state for handovers and failovers, in one byte.
+// What a client needs to know of a mixer's state for handovers and failovers. It takes one byte
+// unless the mixer is isolated.
 struct Readiness {
-  static constexpr Readiness Pack(bool is_ready, int partition_site_count) {
-    return {static_cast<uint8_t>((is_ready ? 1 : 0) | partition_site_count << 1)};
+  static constexpr Readiness Pack(bool is_ready, SiteMask partition_sites) {
+    return {(is_ready ? 1 : 0) | uint64_t{partition_sites} << 1};
   }
   // Subscribed, so that a mix would be complete.
   bool IsReady() const { return (bits & 1) != 0; }
-  // The number of sites that an isolated mixer reaches, its own included. 0 if it is not isolated.
-  int GetPartitionSiteCount() const { return bits >> 1; }
+  // The sites that an isolated mixer reaches, its own included. 0 if it is not isolated.
+  SiteMask GetPartitionSites() const { return static_cast<SiteMask>(bits >> 1); }
 
-  uint8_t bits = 0;
+  uint64_t bits = 0;
   LOCALEMIX_FIELDS(bits)
 };
 
@@ -111,6 +112,6 @@ struct Downlink {
   LOCALEMIX_FIELDS(timing, epoch, path_challenge, readiness, emission, control)
 };
 // Bounds the encoded size of a Downlink without its Mix, manifest entries and control messages.
-inline constexpr size_t kMaxDownlinkOverhead = 90;
+inline constexpr size_t kMaxDownlinkOverhead = 94;
 
 }  // namespace localemix

@@ -19,6 +19,8 @@ constexpr Duration kMaxUnconfirmedStep = 6ms;
 // In the first samples, a step of up to this size more likely corrects the effect of jitter.
 constexpr int kInitialSampleCount = 10;
 constexpr Duration kMaxInitialError = 25ms;
+// Jitter changes every round trip, and a route change only one at a time.
+constexpr int kMinVaryingCount = 2;
 // Round trips that exceed the estimate by this much, for this long, are on another route.
 constexpr Duration kMinRouteChange = 16ms;
 constexpr Duration kRouteConfirmationTime = 400ms;
@@ -66,6 +68,9 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
   FollowSlowerRoute(arrival, sample);
   current_ = current_.Intersect(sample);
   ++sample_count_;
+  const bool has_varied =
+      std::chrono::abs(sample.upper - sample.lower - latest_round_trip_) > kMaxSettledStep;
+  varying_count_ = has_varied ? std::min(varying_count_ + 1, kMinVaryingCount) : 0;
   UpdateEstimates(arrival, sample);
   latest_round_trip_ = sample.upper - sample.lower;
   const Duration excess = std::max(latest_round_trip_ - round_trip_, 0us);
@@ -86,9 +91,10 @@ void ClockSync::UpdateEstimates(TimePoint arrival, const OffsetBounds& sample) {
   const Duration middle = bounds.lower + round_trip_ / 2;
   const Duration max_slew = std::max(arrival - update_time_, 0us) / kSlewDivisor + 1us;
   lowest_round_trip_ = std::min(lowest_round_trip_ + max_slew, round_trip_);
+  const bool has_initial_jitter =
+      !has_converged_ && sample_count_ <= kInitialSampleCount && varying_count_ >= kMinVaryingCount;
   const bool is_step = std::chrono::abs(middle - offset_) >
-                       (has_converged_ || sample_count_ > kInitialSampleCount ? kMaxUnconfirmedStep
-                                                                              : kMaxInitialError);
+                       (has_initial_jitter ? kMaxInitialError : kMaxUnconfirmedStep);
   // A slower or more jittery route changes no clock, and measures it worse.
   const bool is_accurate = round_trip_ <= lowest_round_trip_ + kMaxUnconfirmedStep;
   // A relayed path changes one leg at a time, and each stage suggests another step.

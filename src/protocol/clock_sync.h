@@ -80,6 +80,8 @@ class ClockSync {
   Duration lowest_round_trip_{};  // Since convergence. It rises as fast as the offset may slew.
   Duration jitter_{};
   int sample_count_ = 0;  // In the current window.
+  int varying_count_ =
+      0;  // The consecutive round trips that have differed from their predecessors.
   bool has_second_exchange_ = false;
   bool has_converged_ = false;
 };

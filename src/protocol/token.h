@@ -53,7 +53,7 @@ struct ConnectToken {
   Bytes ticket;
   Key session_key{};
   Bytes signed_state;
-  std::vector<Address> bootstrap_addresses;  // Ideally one mixer of each site.
+  std::vector<Address> bootstrap_addresses;  // Ideally two mixers of each site.
   LOCALEMIX_FIELDS(ticket, session_key, signed_state, bootstrap_addresses)
 };
 

@@ -192,7 +192,7 @@ PeerStatus PeerNetwork::GetStatus(NodeId node) const { return impl_->links.GetSt
 
 bool PeerNetwork::IsIsolated() const { return impl_->topology.IsIsolated(); }
 
-int PeerNetwork::GetPartitionSiteCount() const { return impl_->topology.GetPartitionSiteCount(); }
+SiteMask PeerNetwork::GetPartitionSites() const { return impl_->topology.GetPartitionSites(); }
 
 SiteDelays PeerNetwork::MeasureHighestDelays() const {
   return impl_->topology.MeasureHighestDelays();

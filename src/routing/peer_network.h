@@ -64,8 +64,8 @@ class PeerNetwork : public TwoStepNode {
   PeerStatus GetStatus(NodeId node) const;
   // True while most sites are unreachable. See PeerTopology::IsCutOff.
   bool IsIsolated() const;
-  // The number of responding sites, the local one included, or 0 unless IsIsolated.
-  int GetPartitionSiteCount() const;
+  // The responding sites, the local one included, or 0 unless IsIsolated.
+  SiteMask GetPartitionSites() const;
   // This site's row is measured here; peers supply the others.
   const SiteMatrix& GetSiteMatrix() const;
   // From this server to the slowest reachable mixer of each site, or 0.

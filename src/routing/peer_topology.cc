@@ -1,6 +1,7 @@
 #include "routing/peer_topology.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace localemix {
 namespace {
@@ -68,7 +69,7 @@ void PeerTopology::UpdateView(TimePoint now) {
   UpdateGateways();
   UpdateLinks();
 
-  responding_site_count_ = CountRespondingSites(now);
+  responding_sites_ = FindRespondingSites(now);
   cut_off_since_ =
       now >= recovery_end_ && IsCutOff() ? std::min(cut_off_since_, now) : kDistantFuture;
   is_isolated_ = now >= cut_off_since_ + kIsolationDelay;
@@ -243,16 +244,18 @@ Duration PeerTopology::GetLocalHopDelay() const {
   return std::chrono::floor<std::chrono::duration<int64_t, std::centi>>(FromCompactDelay(delay));
 }
 
-int PeerTopology::CountRespondingSites(TimePoint now) const {
-  const std::span<const SiteId> sites = directory_.GetMixerSites();
-  return static_cast<int>(std::count_if(sites.begin(), sites.end(),
-                                        [&](SiteId site) { return IsSiteResponding(now, site); }));
+SiteMask PeerTopology::FindRespondingSites(TimePoint now) const {
+  SiteMask sites = 0;
+  for (const SiteId site : directory_.GetMixerSites()) {
+    if (IsSiteResponding(now, site)) sites |= ToSiteMask(site);
+  }
+  return sites;
 }
 
 bool PeerTopology::IsCutOff() const {
   // Each balance is the number of available voters minus the number of unavailable ones.
   const int site_balance =
-      2 * responding_site_count_ - static_cast<int>(directory_.GetMixerSites().size());
+      2 * std::popcount(responding_sites_) - static_cast<int>(directory_.GetMixerSites().size());
   int mixer_balance = 0;
   int controller_balance = 0;
   for (const Member& member : directory_.GetMembers()) {

@@ -33,7 +33,7 @@ class PeerTopology {
   Duration GetMaxPacingDelay() const { return 2 * kGatewayHopCount * pacing_interval_; }
   LossMonitor& GetLossMonitor() { return loss_monitor_; }
   bool IsIsolated() const { return is_isolated_; }
-  int GetPartitionSiteCount() const { return is_isolated_ ? responding_site_count_ : 0; }
+  SiteMask GetPartitionSites() const { return is_isolated_ ? responding_sites_ : 0; }
 
  private:
   static constexpr Duration kMinUpdateInterval = 5ms;
@@ -52,7 +52,7 @@ class PeerTopology {
   // True if most sites are unreachable or, with only one site, most mixers. If exactly half are,
   // the side from which most controllers are unreachable is the one that is cut off.
   bool IsCutOff() const;
-  int CountRespondingSites(TimePoint now) const;
+  SiteMask FindRespondingSites(TimePoint now) const;
   bool IsSiteResponding(TimePoint now, SiteId site) const;
   bool IsAvailable(NodeId node) const;
   bool IsActive(NodeId node) const;
@@ -73,7 +73,7 @@ class PeerTopology {
   Duration pacing_interval_{};  // The same on every server with these members.
   TimePoint cut_off_since_ = kDistantFuture;
   TimePoint recovery_end_ = kDistantPast;
-  int responding_site_count_ = 0;
+  SiteMask responding_sites_ = 0;
   bool is_isolated_ = false;
   TimePoint last_update_ = kDistantPast;
   TimePoint next_update_ = kDistantPast;

@@ -6,15 +6,19 @@
 #include <algorithm>
 #include <list>
 
+#include "base/random.h"
 #include "base/text.h"
 #include "net/socket_address.h"
 #include "net/thread_pool.h"
 #include "net/udp_socket.h"
 #include "placement/load_model.h"
 #include "protocol/cipher.h"
+#include "protocol/token.h"
 
 namespace localemix {
 namespace {
+
+constexpr size_t kBootstrapAddressesPerSite = 2;
 
 // Below Linux's ephemeral ports, so that no client socket takes the port of a stopped process.
 constexpr uint32_t kMinAutomaticPort = 10000;
@@ -214,12 +218,19 @@ std::vector<Member> ClusterLayout::GetMembers() const {
   return members;
 }
 
-std::vector<Address> ClusterLayout::GetBootstrapAddresses() const {
-  std::vector<Address> addresses(options.sites.size());
-  for (const ProcessLayout& mixer : GetProcesses(ProcessRole::kMixer)) {
-    addresses[ToInteger(mixer.site)] = mixer.client_address;
+std::vector<Address> ClusterLayout::SelectBootstrapAddresses(PlayerId player_id) const {
+  std::vector<std::vector<Address>> site_addresses(options.sites.size());
+  for (const ProcessLayout& mixer : GetProcesses(ProcessRole::kMixer))
+    site_addresses[ToInteger(mixer.site)].push_back(mixer.client_address);
+  std::vector<Address> addresses;
+  for (size_t offset = 0; offset < kBootstrapAddressesPerSite; ++offset) {
+    Random random(ToInteger(player_id));
+    for (const std::vector<Address>& site : site_addresses) {
+      const uint64_t first_index = random();
+      if (offset < site.size() && addresses.size() < kMaxBootstrapAddresses)
+        addresses.push_back(site[(first_index + offset) % site.size()]);
+    }
   }
-  std::erase(addresses, Address{});
   return addresses;
 }
 

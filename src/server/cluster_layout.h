@@ -76,8 +76,8 @@ struct ClusterLayout {
   std::vector<ProcessLayout> GetProcesses(ProcessRole role) const;
   // The mixers and controllers, as the first epoch lists them.
   std::vector<Member> GetMembers() const;
-  // The client address of one mixer of each site, for tokens.
-  std::vector<Address> GetBootstrapAddresses() const;
+  // Two mixers of each site for the player's token, so that one failure hides no site from it.
+  std::vector<Address> SelectBootstrapAddresses(PlayerId player_id) const;
 };
 
 // Validates `options` and assigns IDs and addresses. Writes nothing.

@@ -68,6 +68,18 @@ TEST_F(ClockSyncTest, KeepsAConfirmedOffsetAcrossARouteChange) {
   EXPECT_LT(GetOffsetError(), 1ms);
 }
 
+TEST_F(ClockSyncTest, KeepsAConfirmedOffsetAcrossASmallRouteChange) {
+  for (int count = 0; count < 3; ++count) ExchangePackets(50ms, 50ms);
+  ExchangePackets(50ms, 20ms);
+  EXPECT_LT(GetOffsetError(), 1ms);
+}
+
+TEST_F(ClockSyncTest, KeepsAnEarlyOffsetWhenTheRouteBecomesSlowerAndAsymmetric) {
+  for (int count = 0; count < 3; ++count) ExchangePackets(5ms, 5ms);
+  while (now < TimePoint{900ms}) ExchangePackets(55ms, 25ms);
+  EXPECT_LT(GetOffsetError(), 2ms);
+}
+
 TEST_F(ClockSyncTest, FollowsASlowerRouteInHalfASecondButIgnoresAStall) {
   while (now < TimePoint{3s}) ExchangePackets(5ms, 5ms);
   while (now < TimePoint{3300ms}) ExchangePackets(30ms, 30ms);

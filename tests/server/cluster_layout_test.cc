@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "net/socket_address.h"
 #include "server/host_directories.h"
 #include "server/secrets.h"
@@ -23,6 +25,24 @@ std::vector<std::string> GetMixerHosts(const ClusterOptions& options) {
   return hosts;
 }
 
+TEST(ClusterLayoutTest, BootstrapAddressesCoverEverySiteTwiceWithinTheLimit) {
+  for (const auto& [site_count, mixers_per_site, expected_count] :
+       {std::tuple{3, 1, 3}, {12, 10, 24}, {20, 2, 32}}) {
+    ClusterOptions options;
+    options.sites.resize(site_count);
+    options.mixers_per_site = mixers_per_site;
+    const ClusterLayout layout = PlanCluster(options, "unused").value();
+    const std::vector<Address> addresses = layout.SelectBootstrapAddresses(PlayerId{7});
+    std::vector<SiteId> sites;
+    for (const ProcessLayout& mixer : layout.GetProcesses(ProcessRole::kMixer)) {
+      if (std::count(addresses.begin(), addresses.end(), mixer.client_address) == 1)
+        sites.push_back(mixer.site);
+    }
+    EXPECT_EQ(sites.size(), expected_count);
+    EXPECT_EQ(std::set(sites.begin(), sites.end()).size(), site_count);
+  }
+}
+
 TEST(ClusterLayoutTest, SpreadsAnOddNumberOfControlSites) {
   for (const auto& [site_count, expected_count] :
        {std::pair{1, 1}, {2, 1}, {3, 3}, {4, 3}, {5, 5}, {12, 5}}) {
@@ -34,7 +54,6 @@ TEST(ClusterLayoutTest, SpreadsAnOddNumberOfControlSites) {
       etcd_by_site[etcd.site] = etcd.http_listen;
     }
     EXPECT_EQ(etcd_by_site.size(), expected_count);
-    EXPECT_EQ(layout.GetBootstrapAddresses().size(), site_count);
     for (const ProcessLayout& controller : layout.GetProcesses(ProcessRole::kController)) {
       EXPECT_EQ(controller.etcd_endpoints.size(), expected_count);
       EXPECT_EQ(controller.etcd_endpoints.front(), etcd_by_site.at(controller.site));

@@ -60,6 +60,15 @@ TEST_F(FailoverTest, PartitionIsReportedForAsLongAsItLasts) {
               testing::Contains(testing::Field(&Notice::reason, NoticeReason::kIncomplete)));
 }
 
+TEST_F(FailoverTest, ClientsOfEqualPartitionsMoveToTheSameOne) {
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (!IsPlayerAddress(source) && !IsPlayerAddress(destination) && link.delay > 1ms)
+      link.loss_probability = 1;
+  };
+  EXPECT_LE(CountLostFrames(), 1s / kFrameDuration);
+  EXPECT_EQ(GetSite(listener_.GetMixerId()), GetSite(speaker_.GetMixerId()));
+}
+
 TEST_F(FailoverTest, LastRunningSiteStopsReportingTheOthers) {
   KillSite(0);
   KillSite(1);
@@ -185,7 +194,7 @@ TEST_F(FailoverTest, VoiceJoinsAndFailoverNeedNoQuorum) {
   EXPECT_GT(newcomer.CountHeardFrames(speaker_), 125U);
 }
 
-// A client knows one mixer of each site, so that one must serve.
+// A client knows few mixers of each site, so those must serve.
 TEST_F(FailoverTest, MixerThatWaitsForAQuorumDoesNotHideItsSite) {
   std::vector<TestPlayer*> players;
   while (players.size() < 32) players.push_back(&AddPlayer({.site = 2}));

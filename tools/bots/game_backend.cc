@@ -18,17 +18,6 @@ PlayerState MakePlayerState(const BotContext& context, const TracePlayer& player
           .is_audited = std::binary_search(checked.begin(), checked.end(), player.id)};
 }
 
-std::vector<Address> SelectBootstrapAddresses(const ClusterLayout& layout, PlayerId player_id) {
-  const uint32_t mixers_per_site = layout.options.mixers_per_site;
-  Random random(ToInteger(player_id));
-  std::vector<Address> addresses;
-  for (size_t site = 0; site < layout.options.sites.size(); ++site) {
-    addresses.push_back(
-        layout.processes[site * mixers_per_site + random() % mixers_per_site].client_address);
-  }
-  return addresses;
-}
-
 }  // namespace
 
 Key DeriveSessionKey(const BotContext& context, PlayerId player_id, uint32_t login) {
@@ -46,7 +35,7 @@ ConnectToken MintBotToken(const BotContext& context, const TracePlayer& player, 
                           .session_key = DeriveSessionKey(context, player.id, login)};
   return MintToken(*context.credentials.token_keys.FindSigningKey(now), identity,
                    MakePlayerState(context, player, now, position),
-                   SelectBootstrapAddresses(context.plan.GetLayout(), player.id))
+                   context.plan.GetLayout().SelectBootstrapAddresses(player.id))
       .value();
 }
 

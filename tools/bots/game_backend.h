@@ -9,7 +9,7 @@ namespace localemix {
 
 Key DeriveSessionKey(const BotContext& context, PlayerId player_id, uint32_t login);
 
-// The token has one bootstrap mixer in each site. It is audited if the player is checked.
+// The token has the default bootstrap addresses. It is audited if the player is checked.
 ConnectToken MintBotToken(const BotContext& context, const TracePlayer& player, uint32_t login,
                           Duration time, Vector3 position);
 

@@ -36,7 +36,9 @@ MapWriteLog::PendingWrite MapWriteLog::StartWrite(Duration time) {
     writes_.push_back({time, FormatKey(member.id), kPresent, /*is_acknowledged=*/false});
     return {index, PutMember{member, site_name_}};
   }
-  if (index % kWritesPerSpareMixer == kWritesPerSpareMixer / 2 && spare_index > 0) {
+  // An unacknowledged addition may still be in progress, and so take effect after its removal.
+  if (index % kWritesPerSpareMixer == kWritesPerSpareMixer / 2 && spare_index > 0 &&
+      writes_[(spare_index - 1) * kWritesPerSpareMixer].is_acknowledged) {
     const NodeId id = MakeSpareMixer(spare_index - 1).id;
     writes_.push_back({time, FormatKey(id), "", /*is_acknowledged=*/false});
     return {index, RemoveMember{id}};

@@ -196,6 +196,7 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
     if (!NeedsCursor(context, listener, frames.back(), point.watermark) &&
         !NeedsCursor(context, listener, frames.front(), point.watermark))
       continue;
+    if (frames.front().is_joining) point.joining_speakers.push_back(speaker->id);
     const uint32_t sequence = FindPassedSequence(context, listener, *speaker);
     cursors.push_back({speaker->id, speaker->stream_id,
                        sequence + SkipPendingGap(context, listener, *speaker, sequence)});

@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "mixing/hearing_range.h"
+
 namespace localemix {
 namespace {
 
 constexpr Duration kSafetyMargin = 750us;
 constexpr Duration kShrinkHysteresis = 400us;
 constexpr Duration kMaxRouteSaving = 160ms;  // A larger step is the end of a stall.
+constexpr Duration kMinFreshWait = 50ms;     // Ordinary jitter needs less.
 constexpr int kMinSlotsBetweenFrames = kSlotsPerFrame / 2;
 constexpr size_t kPlayingFrameCount = 2;  // The released frames that future mixes can hold.
 constexpr int kPathDigitBits = 6;
@@ -64,8 +67,8 @@ Slot JitterBuffer::FindNextDueSlot(Slot earliest_slot) const {
   if (is_in_time && frame.sequence != *last_sequence_ + 1 &&
       GetSlotTime(*steady_slot) <= GetTargetTime(frame) + kMaxRouteSaving)
     return *steady_slot;
-  return std::max(earliest_slot, is_in_time ? std::min(*steady_slot, GetLatestSlot(frame))
-                                            : CeilToSlot(GetTargetTime(frame)));
+  return std::max(earliest_slot,
+                  is_in_time ? std::min(*steady_slot, GetLatestSlot(frame)) : GetFirstSlot(frame));
 }
 
 void JitterBuffer::ReleaseNextFrame(Slot slot) {
@@ -113,6 +116,14 @@ std::optional<Slot> JitterBuffer::FindSteadySlot(const BufferedFrame& frame) con
 
 TimePoint JitterBuffer::GetTargetTime(const BufferedFrame& frame) const {
   return frame.capture_time + estimator_.GetUpperBound() + kSafetyMargin;
+}
+
+Slot JitterBuffer::GetFirstSlot(const BufferedFrame& frame) const {
+  const Slot slot = CeilToSlot(GetTargetTime(frame));
+  // An estimate that an earlier route change has inflated must not make a fresh pose stale.
+  const TimePoint stale_time = frame.pose.time + kStaleAge;
+  return frame.arrival + kMinFreshWait < stale_time ? std::min(slot, FloorToSlot(stale_time) - 1)
+                                                    : slot;
 }
 
 Slot JitterBuffer::GetLatestSlot(const BufferedFrame& frame) const {

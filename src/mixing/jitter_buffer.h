@@ -79,6 +79,8 @@ class JitterBuffer {
   // The slot at which `frame` continues its spurt with an unchanged delay, if it continues one.
   std::optional<Slot> FindSteadySlot(const BufferedFrame& frame) const;
   TimePoint GetTargetTime(const BufferedFrame& frame) const;
+  // For a frame that starts a spurt, or has missed its steady slot.
+  Slot GetFirstSlot(const BufferedFrame& frame) const;
   // The latest slot that does not make the delay shrink.
   Slot GetLatestSlot(const BufferedFrame& frame) const;
 

@@ -20,11 +20,9 @@ int64_t ResumeFilter::CountNewFrames(const Speaker& speaker, const BufferedFrame
   if (const SpeakerCursor* cursor = FindCursor(speaker)) {
     return SubtractSequences(frame.sequence, cursor->sequence);
   }
-  // The predecessor may have played later frames from another login of the speaker.
-  const bool has_other_stream = std::binary_search(
-      point_.cursors.begin(), point_.cursors.end(), SpeakerCursor{speaker.id},
-      [](const SpeakerCursor& a, const SpeakerCursor& b) { return a.speaker_id < b.speaker_id; });
-  const TimePoint watermark = has_other_stream ? horizon_ : point_.watermark;
+  const auto& joining = point_.joining_speakers;
+  const bool is_superseded = std::find(joining.begin(), joining.end(), speaker.id) != joining.end();
+  const TimePoint watermark = is_superseded ? horizon_ : point_.watermark;
   return (frame.capture_time - watermark + kFrameDuration - Duration{1}) / kFrameDuration;
 }
 

@@ -138,7 +138,9 @@ struct ResumePoint {
   // The last known frames of earlier spurts. If such a spurt was longer, its end is still
   // unreported.
   std::vector<SpeakerCursor> spurt_ends;
-  LOCALEMIX_FIELDS(watermark, cursors, spurt_ends)
+  // Those with a cursor for a new login. Frames of their previous one may be in flight.
+  std::vector<PlayerId> joining_speakers;
+  LOCALEMIX_FIELDS(watermark, cursors, spurt_ends, joining_speakers)
 };
 
 // After a failover: the capture times that the failed mixer may not have accounted for, and how far

@@ -19,11 +19,13 @@ class StreamArbiterTest : public testing::Test {
       frame.payload = payload;
       frame.speaker_id = old_login.id;
       frame.stream_id = kNewStreamId;
+      frame.is_joining = frame.spurt_index < 10;
     };
     harness.RunFor(1s);
   }
 
   EngineHarness harness;
+  MixEngine& successor = harness.AddEngine({});
   Player& listener = harness.AddListener();
   Player& old_login = harness.AddSpeaker({});
   Player& new_login = harness.AddSpeaker({});
@@ -38,6 +40,26 @@ TEST_F(StreamArbiterTest, NewStreamDoesNotOvertakeTheOldOne) {
   EXPECT_THAT(listener.ListHeardFrames(old_login), testing::IsSupersetOf(MakeRange(0, 50)));
   EXPECT_THAT(listener.ListHeardFrames(old_login), testing::IsSupersetOf(MakeRange(80, 100)));
   EXPECT_THAT(listener.ListUnexplainedFrames(old_login, 100), testing::IsEmpty());
+}
+
+TEST_F(StreamArbiterTest, SuccessorSkipsTheOldStreamOnceItsPredecessorHasPlayedTheNewOne) {
+  old_login.is_talking = false;
+  harness.RunFor(3s);
+  // Only the successor gets the old login's last frames, so each engine admits another stream.
+  old_login.get_delays = [](int) { return std::vector<Duration>{}; };
+  old_login.corrupt_frame = [&](const VoiceFrame& frame) {
+    successor.InsertFrame(harness.GetTime(), frame);
+  };
+  for (Player* login : {&old_login, &new_login}) {
+    login->is_talking = true;
+    harness.RunFor(100ms);
+    login->is_talking = false;
+  }
+  const ResumePoint point = harness.GetEngine().StopMixing(harness.GetTime(), listener.GetIndex());
+  const std::vector<int> heard_frames = listener.ListHeardFrames(old_login);
+  successor.StartMixing(harness.GetTime(), listener.GetIndex(), point, 350ms);
+  harness.Drain();
+  EXPECT_EQ(listener.ListHeardFrames(old_login), heard_frames);
 }
 
 TEST_F(StreamArbiterTest, OnlyAnotherLoginInvalidatesStalePositions) {

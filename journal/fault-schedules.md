@@ -102,13 +102,52 @@ What did not work:
 - In one version the pose before a teleport was recorded after the new one had been applied. A handover in
   the next 500 ms then repeated frames (103218).
 
+## Fourth round
+
+Eight seeds were open. Five were gaps, which [standby-selection.md](standby-selection.md) covers, and
+[notice-dating.md](notice-dating.md) has the wrong `late` notices. The others:
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 403335 | The listener's mixer knew of a second login, but waited for the old ingress to publish the departure | It applies the login to its buffered frames |
+| 501287 | A gap was reported when its end fell due, a few slots before the listener's next mix. A handover in between passed a cursor from before the gap | The cursor skips a reported gap |
+| 742653, 746355, 764534 | The only probe of a second login to the old one's site was lost, or met a restarting mixer | Tokens list two mixers of each site. It costs one more probe per site and join |
+| 734750 | Two players stood 40.000004 m apart, which rounds to 40 in `float` | Distances within 1 mm of the range are compared in `double` |
+| 749341 | A jitter estimate from a delay 2 s earlier held a spurt's first frame until its pose was stale | That frame waits at most until then |
+| Real partition of 2, 2 and 1 sites | Clients had no reason to prefer one of two equal partitions | The site mask breaks the tie |
+| Real 30-minute run, seed 33 | `lost_change`: a removed member was present at the end. The load test has one writer per controller, and it removed a member 12 writes after adding it, acknowledged or not. A controller was isolated for those 3.2 s. I infer that its addition was still pending; the run kept no log to prove it | The load test removes only members whose addition is acknowledged |
+
+### A joining speaker
+
+`city-loss` on seed 31 had a failover p99 of 936 ms (simulated). The three slow listeners were served again
+after 330 to 450 ms, but a neighbor had joined 11 ms before the fault and talked at once. A client withheld its
+voice until its first grant, in case an older login was still speaking. No shorter fixed wait would do: the gap is about
+400 ms plus that wait. So the client now speaks once attached, and `StreamArbiter` applies the wait only where two
+streams really meet.
+
+Three first versions were wrong:
+
+- Dropping the old stream as soon as the new login was known made 12 of 12,000 seeds fail with `late_but_arrived`,
+  because the probe overtakes the last frame.
+- Frames from a link with one exchange were misdated (711305). They now cause no notice, as none is owed.
+- A successor skipped a stream whenever it had a cursor for another one, which lasts 2 s (791960). The
+  predecessor now names the speakers concerned.
+
+### Sweeps
+
+| Stage | Seeds | Failures |
+|---|---|---|
+| Before | 20,000 from 600,000 | 7 |
+| `StandbySelector`, early speech | 12,000 from 700,000 | 13 |
+| Alternates, no dropping of the old stream | 16,000 from 720,000 | 3 |
+| Short leases | 20,000 from 740,000 | 6 |
+| Longest lease 800 ms | 20,000 from 760,000 | 3 |
+| Clock fixes, two addresses per site | 20,000 from 780,000 | 1 |
+
 ## Open
 
 | Seeds | Violation | What is known |
 |---|---|---|
-| 101462 | `gap_over_2s` of 2.13 s | Four of five sites fail within 2 s, three of them during one join. Three failures in a row of the mixer that a listener has just moved to can do the same (300206; 40458 passes only by timing). At a round trip of 250 to 400 ms, each grant to a mixer that then dies costs a lease and a round trip, about 0.7 s. Exclusivity forbids granting sooner |
-| 72607, 304372 | `gap_over_2s` of 2.25 and 2.08 s | The first holder and its standby both fail at the end of a join. The join's own 1.1 s counts toward the gap |
-| 403335 | `after_teleport`, 3 frames | A second login probes an isolated mixer, so the neighbor that has the old login's second uplink learns late. The listener's mixer probably knows of the login by then, but does not apply that to buffered frames |
-| 501145 | `late_but_played` | Under 30 ms of jitter, a notice from a new holder is dated 20 ms early |
-| 501287 | `late_but_played` | Probably a gap that was reported beyond the range just before a handover, whose successor had the frames |
-| 503131 | `gap_over_2s` of 2.18 s | Two sites are dead and one is isolated. The speakers' moves were not traced |
+| 731613 | `unexplained_omission`, 2 frames | A link and its relay fail, then both players' holders, and the listener leaves 1.4 s after the first lost frame. The speaker's record reaches the new holder 30 ms later. An immediate `incomplete` notice for an unreachable peer would cover it, but such notices caused the `incomplete_over_2s` class. 765878 is alike, and passes by timing |
+| 773106 | `late_but_arrived` | The frame that ends at the instant of its speaker's teleport. Not traced; it passes by timing |
+| 802574 with `--policy central` | `gap_over_2s` | After a failover, the only speaker is near the edge of the range on a route of over 200 ms. Its frames get `stale_position` until placement moves the listener |

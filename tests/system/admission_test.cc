@@ -39,12 +39,12 @@ TEST_F(ConversationTest, SecondLoginWaitsForARetransmittedAnnouncementOnALongLin
     } else if (source != listener_.GetAddress() && destination != listener_.GetAddress()) {
       // The second client reaches only its own site, so its probes evict nothing.
       link.loss_probability = link.delay > 5ms ? 1 : 0;
-      link.delay = 200ms;
+      link.delay = 120ms;
     }
   };
   WaitUntilSettled();
   TestPlayer& second = AddPlayer({.player_id = listener_.GetId()});
-  RunFor(595ms);  // Its Hello arrives after three trips.
+  RunFor(355ms);  // Its Hello arrives after three trips.
   drops_peer_packets = true;
   RunFor(50ms);
   drops_peer_packets = false;

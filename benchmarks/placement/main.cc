@@ -32,8 +32,8 @@ void AddCostModelOptions(CLI::App& app, DeadlineConfig& config) {
   app.add_option("--fairness-weight", config.fairness_weight, "Cost of 50 ms of excess");
   app.add_option("--marginal-weight", config.marginal_weight,
                  "Weight of best routes of 100-110 ms");
-  app.add_option("--cheer-reserve-price", config.cheer_reserve_price,
-                 "Cost of using the capacity for a cheer");
+  app.add_option("--sunk-cost-share", config.sunk_cost_share,
+                 "Share of the loss at the current site that a move costs");
   app.add_option("--handover-price", config.handover_price, "Cost of a move to another site");
   AddDurationOption(app, "--safe-route-ms", 1ms, config.safe_route,
                     "Longest route that never misses");

@@ -171,7 +171,8 @@ double MeasureDeadlineGap(const PlacementProblem& problem) {
   std::vector<NeighborGrid> grids;
   PredictNeighbors(problem, config.lookaheads, workers, grids);
   ListenerCostModel(config).ComputeCosts(problem, grids, workers, costs);
-  return assignment.ComputeGapPercent(SolveTransportation(costs, limits));
+  SitePrices prices{};
+  return assignment.ComputeGapPercent(SolveTransportation(costs, limits, workers, prices));
 }
 
 struct Experiment {

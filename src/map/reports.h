@@ -21,8 +21,9 @@ struct ListenerReport {
   SiteDelays site_delays;  // With the access link's jitter bound.
   bool is_hearing_voice = false;
   uint32_t over_budget_count = 0;  // Speakers that the client now reports as over budget.
+  SiteMask second_uplink_sites = 0;
   LOCALEMIX_FIELDS(player_id, instance, position, velocity, cohort, site_delays, is_hearing_voice,
-                   over_budget_count)
+                   over_budget_count, second_uplink_sites)
 };
 
 struct ListenerReports {
@@ -35,7 +36,6 @@ struct MixerReport {
   Epoch epoch{};
   uint32_t listener_count = 0;
   uint32_t standby_count = 0;
-  uint32_t attachment_count = 0;  // Those two and the second uplinks.
   float utilization = 0;
   bool is_overloaded = false;
   bool is_draining = false;
@@ -43,9 +43,8 @@ struct MixerReport {
   uint64_t failover_count = 0;  // Leases taken over, since the process started.
   uint64_t handover_count = 0;
   SiteDelays site_delays;
-  LOCALEMIX_FIELDS(epoch, listener_count, standby_count, attachment_count, utilization,
-                   is_overloaded, is_draining, is_isolated, failover_count, handover_count,
-                   site_delays)
+  LOCALEMIX_FIELDS(epoch, listener_count, standby_count, utilization, is_overloaded, is_draining,
+                   is_isolated, failover_count, handover_count, site_delays)
 };
 
 using Report = std::variant<MixerReport, ListenerReports>;

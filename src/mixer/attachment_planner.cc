@@ -88,8 +88,12 @@ void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& pla
   if (plan.is_on_owner) return;
 
   const MixerEndpoint* target = context_.roster.FindMixer(owner->site, owner->id);
-  if (target != nullptr && (assignment.is_override || context_.status.is_draining ||
-                            context_.now >= attachment.planning.dwell_end)) {
+  // No override could keep a new listener here, because an override names only a site.
+  const bool has_missed_owner =
+      owner->site == context_.self->site && attachment.planning.owned_locale == LocaleId{};
+  if (target != nullptr &&
+      (assignment.is_override || has_missed_owner || context_.status.is_draining ||
+       context_.now >= attachment.planning.dwell_end)) {
     plan.redirect = *target;
   }
 }

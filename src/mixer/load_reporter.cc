@@ -12,7 +12,7 @@ void LoadReporter::ReportListener(Attachment& attachment) {
   if (context_.now < attachment.report_time || attachment.report.site_delays.delays.empty()) return;
   attachment.report_time = context_.now + kReportInterval;
   const VerifiedPose& pose = attachment.GetPose();
-  const ListenerReport report{
+  ListenerReport report{
       .player_id = attachment.identity.player_id,
       .instance = pose.instance,
       .position = pose.pose.position,
@@ -22,6 +22,8 @@ void LoadReporter::ReportListener(Attachment& attachment) {
       .is_hearing_voice =
           context_.now < context_.engine.GetLastVoiceTime(attachment.index) + kVoiceHoldTime,
       .over_budget_count = attachment.report.over_budget_count};
+  for (const SecondUplink& uplink : attachment.planning.plan.second_uplinks)
+    report.second_uplink_sites |= ToSiteMask(uplink.mixer.site);
   const size_t size = GetSerializedSize(report);
   if (kBatchHeaderSize + batch_size_ + size > kMaxPeerMessageSize) FlushListeners();
   std::get<ListenerReports>(batch_).listeners.push_back(report);
@@ -34,7 +36,6 @@ void LoadReporter::SendReports() {
       MixerReport{.epoch = status.epoch,
                   .listener_count = status.listener_count,
                   .standby_count = status.standby_count,
-                  .attachment_count = static_cast<uint32_t>(context_.attachments.GetSize()),
                   .utilization = utilization_,
                   .is_overloaded = status.is_overloaded,
                   .is_draining = status.is_draining,

@@ -5,8 +5,8 @@
 namespace localemix {
 namespace {
 
-// Above their capacity, mixers lengthen their mixes. That adds less delay than a distant site.
-constexpr double kMaxFillShare = 1.2;
+// A cluster reserves nothing for a cheer if it could then mix only this share of its listeners.
+constexpr double kHopelessCheerShare = 0.8;
 // Longer than a short spike, and long enough for the previous step's handovers to finish.
 constexpr Duration kAdjustmentInterval = 3s;
 constexpr float kOverloadFactor = 0.85F;
@@ -19,27 +19,30 @@ bool IsLiveMixer(const Member* member, const MixerReport& report) {
          member->state == MemberState::kActive && !report.is_draining && !report.is_isolated;
 }
 
-std::vector<int> ScaleCapacities(std::span<const LiveSite> sites, float LiveSite::*capacity,
-                                 double share) {
-  std::vector<int> limits;
-  limits.reserve(sites.size());
-  for (const LiveSite& site : sites)
-    limits.push_back(static_cast<int>(std::min(std::ceil(site.*capacity * share), 1e9)));
-  return limits;
+// `cheer_level` is from 0 to 1.
+double GetListenerLimit(const LiveSite& site, double cheer_level) {
+  const double count = std::lerp(site.listener_capacity, site.cheer_listener_capacity, cheer_level);
+  return std::min<double>(count, std::round(kMaxFill * site.capacity));
 }
 
 }  // namespace
 
 std::vector<int> LiveCluster::GetSiteLimits(size_t listener_count) const {
-  double total_capacity = 0;
-  for (const LiveSite& site : sites) total_capacity += site.listener_capacity;
-  const double share =
-      std::max(kMaxFillShare, static_cast<double>(listener_count + 1) / total_capacity);
-  return ScaleCapacities(sites, &LiveSite::listener_capacity, share);
-}
-
-std::vector<int> LiveCluster::GetCheerLimits() const {
-  return ScaleCapacities(sites, &LiveSite::cheer_listener_capacity, kMaxFillShare);
+  const auto get_fitting_share = [&](double cheer_level) {
+    double sum = 0;
+    for (const LiveSite& site : sites) sum += GetListenerLimit(site, cheer_level);
+    return sum / static_cast<double>(listener_count + 1);
+  };
+  const double cheer_level = std::clamp(
+      (get_fitting_share(1) - kHopelessCheerShare) / (1 - kHopelessCheerShare), 0.0, 1.0);
+  const double scale = std::max(1.0, 1 / get_fitting_share(cheer_level));
+  std::vector<int> limits;
+  limits.reserve(sites.size());
+  for (const LiveSite& site : sites) {
+    limits.push_back(
+        static_cast<int>(std::min(std::ceil(scale * GetListenerLimit(site, cheer_level)), 1e9)));
+  }
+  return limits;
 }
 
 void CapacityTracker::SetPlannedLoads(const MixerLoads& loads) {
@@ -49,7 +52,7 @@ void CapacityTracker::SetPlannedLoads(const MixerLoads& loads) {
 void CapacityTracker::UpdateMixerState(TimePoint now, const Member& member,
                                        const MixerReport& report, bool can_shed,
                                        MixerState& state) {
-  state.attachment_count = report.attachment_count;
+  state.standby_count = report.standby_count;
   if (const bool is_overloaded = report.is_overloaded && can_shed;
       is_overloaded != state.is_overloaded) {
     state.is_overloaded = is_overloaded;
@@ -88,7 +91,7 @@ LiveCluster CapacityTracker::UpdateCluster(const LocaleMap& map, const Placement
     const Member& member = *map.FindMember(id);
     LiveSite& site = sites[member.site];
     site.id = member.site;
-    site.attachment_count += state.attachment_count;
+    site.standby_count += state.standby_count;
     site.mixers.push_back(
         {id, std::max(1.0F, state.capacity_share * static_cast<float>(member.capacity))});
     site.capacity += site.mixers.back().capacity;
@@ -97,7 +100,7 @@ LiveCluster CapacityTracker::UpdateCluster(const LocaleMap& map, const Placement
   cluster.site_indices.fill(kNoSite);
   for (auto& [id, site] : sites) {
     cluster.site_indices[ToInteger(id)] = static_cast<SiteIndex>(cluster.sites.size());
-    site.listener_capacity = site.cheer_listener_capacity = site.capacity;
+    site.listener_capacity = site.cheer_listener_capacity = kMaxFill * site.capacity;
     cluster.sites.push_back(std::move(site));
   }
   return cluster;

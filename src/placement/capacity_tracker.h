@@ -8,6 +8,9 @@
 
 namespace localemix {
 
+// Above their capacity, mixers lengthen their mixes. That adds less delay than a distant site.
+inline constexpr float kMaxFill = 1.2F;
+
 struct LiveMixer {
   NodeId id{};
   float capacity = 0;  // In the unit of load_model.h; at least 1.
@@ -18,7 +21,8 @@ struct LiveSite {
   SiteId id{};
   std::vector<LiveMixer> mixers;
   float capacity = 0;  // The sum over `mixers`.
-  uint32_t attachment_count = 0;
+  uint32_t standby_count = 0;
+  float relay_share = 0;  // Of all frames between sites, those that this one relays.
   // The listeners that `capacity` carries: usually, and while the crowds among them cheer.
   float listener_capacity = 0;
   float cheer_listener_capacity = 0;
@@ -34,11 +38,10 @@ struct LiveCluster {
 
   // kNoSite if `site` is not live.
   SiteIndex GetSiteIndex(SiteId site) const { return site_indices[ToInteger(site)]; }
-  // How many listeners each site may be given. The limits add up to at least
-  // `listener_count`: an overloaded cluster is overloaded evenly.
+  // How many listeners each site may be given. That leaves room for a cheer, unless the cluster as
+  // a whole has none. The limits add up to at least `listener_count`: an overloaded cluster is
+  // overloaded evenly.
   std::vector<int> GetSiteLimits(size_t listener_count) const;
-  // How many listeners each site may be given if it is to have room for a cheer.
-  std::vector<int> GetCheerLimits() const;
 };
 
 using MixerLoads = std::map<NodeId, float>;
@@ -57,7 +60,7 @@ class CapacityTracker {
     bool is_overloaded = false;
     TimePoint change_time{};  // Of either member above.
     float planned_load = 0;
-    uint32_t attachment_count = 0;
+    uint32_t standby_count = 0;
   };
 
   static void UpdateMixerState(TimePoint now, const Member& member, const MixerReport& report,

@@ -39,8 +39,9 @@ struct DeadlineConfig {
   float virtual_speaker_weight = 0.1F;
   // The cost of a move to another site.
   float handover_price = 0.02F;
-  // The cost of each listener who uses capacity that its site would need for a cheer.
-  float cheer_reserve_price = 0.5F;
+  // A move also costs this share of what the listener loses at its current site. Its pairs have
+  // missed already, so a full site does not swap it for a listener who would lose nearly as much.
+  float sunk_cost_share = 0.3F;
   // How often a listener may return to its nearest site free of charge. This bounds the number of
   // overrides, and refills a returning site.
   Duration return_interval = 60s;

@@ -1,7 +1,6 @@
 #include "placement/deadline_policy.h"
 
 #include "placement/placer.h"
-#include "placement/transportation.h"
 
 namespace localemix {
 namespace {
@@ -88,7 +87,9 @@ void DeadlinePolicy::AddHandoverPrices(const PlacementProblem& problem, const Re
     const SiteIndex mapped_site = entry != nullptr ? problem.cluster.GetSiteIndex(entry->site)
                                                    : cohort_sites[ToInteger(listener.key.cohort)];
     const std::span<float> costs = costs_[index];
-    costs[listener.current_site] -= config_.handover_price;
+    float& current_cost = costs[listener.current_site];
+    current_cost -= config_.handover_price +
+                    config_.sunk_cost_share * (current_cost - costs[FindCheapestSite(costs)]);
     if (listener.nearest_site != listener.current_site && MayReturn(listener)) {
       costs[listener.nearest_site] -= config_.handover_price * (1 + kReturnBonusShare);
     } else if (mapped_site != kNoSite && mapped_site != listener.current_site) {
@@ -103,9 +104,7 @@ SitePlan DeadlinePolicy::PlanSites(const PlacementProblem& problem, std::span<co
   cost_model_.ComputeCosts(problem, grids, workers_, costs_);
   workers_.RunTasks(regions.size(),
                     [&](size_t index, size_t) { AddHandoverPrices(problem, regions[index]); });
-  SitePlan plan{
-      SolveTransportation(costs_, GetRampedLimits(problem),
-                          {problem.cluster.GetCheerLimits(), config_.cheer_reserve_price})};
+  SitePlan plan{SolveTransportation(costs_, GetRampedLimits(problem), workers_, site_prices_)};
   for (const Region& region : regions) EncodeRegion(problem, region, plan);
   return plan;
 }

@@ -2,6 +2,7 @@
 
 #include "placement/listener_costs.h"
 #include "placement/site_plan.h"
+#include "placement/transportation.h"
 
 namespace localemix {
 
@@ -23,6 +24,7 @@ class DeadlinePolicy {
   WorkerPool& workers_;
   ListenerCostModel cost_model_;
   SiteCosts costs_;
+  SitePrices site_prices_{};  // Of the previous solve.
   uint64_t solve_count_ = 0;
 };
 

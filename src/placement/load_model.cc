@@ -2,28 +2,28 @@
 
 #include <cmath>
 
+#include "placement/mixer_cost.h"
+
 namespace localemix {
 namespace {
 
-// CPU microseconds for each 20 ms frame. docs/placement.md gives their source.
-constexpr float kConnectionCost = 12;  // A player's keepalives and probes.
-constexpr float kUplinkCost = 45;      // For each attachment of a player who talks.
-constexpr float kMixCost = 80;         // Encoding and sending, mostly in mixes of 10 ms.
-constexpr float kPairCost = 0.05F;
-constexpr float kDecodeCost = 46;
-
 constexpr uint32_t kListenersPerThread = 200;
 // At its capacity, a mixer is as busy as it can be without lengthening its mixes.
-constexpr float kUtilizationAtCapacity = 0.85F;
-constexpr float kBudgetPerThread =
-    kUtilizationAtCapacity * static_cast<float>(kFrameDuration / 1us);
-constexpr float kCostPerLoad = kBudgetPerThread / kListenersPerThread;
+constexpr double kUtilizationAtCapacity = 0.85;
+// The thread of the state machine limits a large mixer. This is what an average listener of a
+// single site costs it in each second.
+constexpr MixerCost kAverageListenerCost{.serial = 220e-6, .tasks = 500e-6};
+// From this number on, the capacity says how fast the threads are, not how many there are.
+constexpr size_t kMaxInferredThreadCount = 16;
 
-// The thread of the state machine limits a large mixer. An average listener costs it serial work,
-// and work in fork-join sections, which use only a share of each further thread.
-constexpr float kSerialCost = 4.4F;
-constexpr float kSectionCost = 10;
-constexpr float kSectionEfficiency = 0.5F;
+// Packets or frames in each second, in each direction.
+constexpr double kFrameRate = 1s / kFrameDuration;
+constexpr double kKeepaliveRate = 25;
+constexpr double kIdleAttachmentRate = 4;
+// From simulations of 12 sites: how often a mixer gets each frame, because of second uplinks, and
+// how many frames share a packet between mixers.
+constexpr double kCopiesPerFrame = 1.2;
+constexpr double kFramesPerPeerPacket = 3;
 
 constexpr float kUsualTalkShare = 0.1F;
 constexpr float kCheerTalkShare = 0.7F;
@@ -35,14 +35,18 @@ constexpr float kActivityDamping = 30;
 
 // The expected activity of one region.
 struct Activity {
+  float listener_count = 0;
   float speaker_count = 0;
   float pair_count = 0;
-  float mix_count = 0;  // Listeners who hear a voice.
+  float mix_count = 0;     // Listeners who hear a voice.
+  float stream_count = 0;  // Pairs of a speaker and another site that needs its voice.
 
-  void AddListener(float neighbor_count, float talk_share) {
+  void AddListener(float neighbor_count, float talk_share, float other_site_count) {
+    ++listener_count;
     speaker_count += talk_share;
     pair_count += talk_share * neighbor_count;
     mix_count += 1 - std::exp(-talk_share * neighbor_count);
+    stream_count += talk_share * std::min(neighbor_count, other_site_count);
   }
 };
 
@@ -52,60 +56,142 @@ float GetCheerTalkShare(float neighbor_count) {
   return std::lerp(kUsualTalkShare, kCheerTalkShare, std::clamp(density, 0.0F, 1.0F));
 }
 
-RegionLoad EstimateRegionLoad(const Region& region, std::span<const float> neighbor_counts) {
+// Mixes are 20 ms long here. A mixer shortens them only while it has time to spare.
+MixerWork PredictListenerWork(const Activity& activity) {
+  const double mix_share = activity.mix_count / activity.listener_count;
+  return {.received_client_packets =
+              kKeepaliveRate * (1 - activity.speaker_count / activity.listener_count),
+          .sent_packets = std::lerp(kKeepaliveRate, kFrameRate, mix_share),
+          .mixes = kFrameRate * mix_share,
+          .encoded_frames = kFrameRate * mix_share,
+          .pair_frames = kFrameRate * activity.pair_count / activity.listener_count};
+}
+
+MixerWork PredictAttachmentWork(const Activity& activity) {
+  const double talk_share = activity.speaker_count / activity.listener_count;
+  const double copy_rate = kFrameRate * kCopiesPerFrame * activity.stream_count /
+                           (kMinAttachmentsPerListener * activity.listener_count);
+  return {.received_client_packets = std::lerp(kIdleAttachmentRate, kFrameRate, talk_share),
+          .sent_packets = std::lerp(kIdleAttachmentRate, kKeepaliveRate, talk_share) +
+                          copy_rate / kFramesPerPeerPacket,
+          .published_frames = kFrameRate * talk_share,
+          .sent_frames = copy_rate};
+}
+
+// As its site's gateway, a mixer passes on about as many frames as it decodes.
+MixerWork PredictDecodeWork(const Activity& activity) {
+  const double frame_rate = kFrameRate * activity.speaker_count;
+  return {.received_peer_packets = kCopiesPerFrame * frame_rate / kFramesPerPeerPacket,
+          .sent_packets = frame_rate / kFramesPerPeerPacket,
+          .received_frames = kCopiesPerFrame * frame_rate,
+          .sent_frames = frame_rate,
+          .decoded_frames = frame_rate};
+}
+
+MixerWork PredictRelayWork(const Activity& activity) {
+  const double packet_rate =
+      kFrameRate * kCopiesPerFrame * activity.stream_count / kFramesPerPeerPacket;
+  return {.received_peer_packets = packet_rate, .sent_packets = packet_rate};
+}
+
+// Each term counts on whichever it fills more: the state machine's thread or all threads. Their sum
+// is therefore an upper bound on both.
+RegionLoad::Terms EstimateTerms(const Activity& activity, size_t thread_count) {
+  const auto get_load = [&](const MixerWork& work) {
+    return static_cast<float>(EstimateMixerCost(work).GetBusyTime(thread_count) /
+                              kUtilizationAtCapacity * GetDefaultCapacity(thread_count));
+  };
+  return {get_load(PredictListenerWork(activity)), get_load(PredictAttachmentWork(activity)),
+          get_load(PredictDecodeWork(activity)), get_load(PredictRelayWork(activity))};
+}
+
+// The thread count whose default capacity is nearest to the mean capacity of the mixers.
+size_t InferThreadCount(const LiveCluster& cluster) {
+  float capacity = 0;
+  size_t mixer_count = 0;
+  for (const LiveSite& site : cluster.sites) {
+    capacity += site.capacity;
+    mixer_count += site.mixers.size();
+  }
+  const float thread_count = capacity / static_cast<float>(mixer_count * kListenersPerThread);
+  return std::clamp<size_t>(std::lround(thread_count), 1, kMaxInferredThreadCount);
+}
+
+RegionLoad EstimateRegionLoad(const Region& region, std::span<const float> neighbor_counts,
+                              size_t site_count, size_t thread_count) {
+  if (region.population == 0) return {};
+  const auto other_site_count = static_cast<float>(site_count - 1);
   Activity usual;
   Activity cheering;
   float hearing_count = 0;
   region.VisitListeners([&](size_t index, const ProblemListener& listener) {
-    usual.AddListener(neighbor_counts[index], kUsualTalkShare);
-    cheering.AddListener(neighbor_counts[index], GetCheerTalkShare(neighbor_counts[index]));
+    const float neighbor_count = neighbor_counts[index];
+    usual.AddListener(neighbor_count, kUsualTalkShare, other_site_count);
+    cheering.AddListener(neighbor_count, GetCheerTalkShare(neighbor_count), other_site_count);
     hearing_count += listener.is_hearing_voice ? 1.0F : 0.0F;
   });
-  const auto population = static_cast<float>(std::max<size_t>(region.population, 1));
-  const float reported_mix_share = hearing_count / (population + kActivityDamping);
-  const auto make_terms = [&](const Activity& activity) {
-    // The pairs and uplinks that a cheer adds weigh more, since they fall on the critical path.
-    const auto weigh_count = [&](float Activity::*count) {
-      return std::lerp(usual.*count, activity.*count, 1 / kSectionEfficiency);
-    };
-    const float listener_cost =
-        kConnectionCost + kMixCost * std::max(activity.mix_count / population, reported_mix_share) +
-        kPairCost * weigh_count(&Activity::pair_count) / population;
-    return RegionLoad::Terms{
-        listener_cost / kCostPerLoad,
-        kUplinkCost * weigh_count(&Activity::speaker_count) / population / kCostPerLoad,
-        kDecodeCost * activity.speaker_count / kCostPerLoad};
-  };
-  return {make_terms(usual), make_terms(cheering),
+  const auto population = static_cast<float>(region.population);
+  for (Activity* activity : {&usual, &cheering}) {
+    activity->mix_count =
+        std::max(activity->mix_count, hearing_count * population / (population + kActivityDamping));
+  }
+  return {EstimateTerms(usual, thread_count), EstimateTerms(cheering, thread_count),
           usual.pair_count / (kUsualTalkShare * population * population)};
 }
 
 }  // namespace
 
 uint32_t GetDefaultCapacity(size_t thread_count) {
-  const auto threads = static_cast<float>(thread_count);
-  const float critical_path_cost =
-      kSerialCost + kSectionCost / std::lerp(1.0F, threads, kSectionEfficiency);
   return std::min<uint32_t>(kListenersPerThread * thread_count,
-                            static_cast<uint32_t>(kBudgetPerThread / critical_path_cost));
+                            static_cast<uint32_t>(kUtilizationAtCapacity /
+                                                  kAverageListenerCost.GetBusyTime(thread_count)));
+}
+
+float LoadCurve::GetDecodeLoad(float listener_count) const {
+  return -decode_load * std::expm1(-audible_share * listener_count);
+}
+
+float LoadCurve::GetLoad(float listener_count) const {
+  return std::max(min_listener_load * listener_count,
+                  listener_load * listener_count + GetDecodeLoad(listener_count));
+}
+
+float LoadCurve::GetListenerCount(float load) const {
+  constexpr int kNewtonStepCount = 6;
+  const float max_count = std::max(load, 0.0F) / min_listener_load;
+  if (listener_load * max_count + GetDecodeLoad(max_count) <= std::max(load, 0.0F))
+    return max_count;
+  // The curve is concave, so the steps converge from below.
+  float count = std::max(0.0F, (load - decode_load) / listener_load);
+  for (int step = 0; step < kNewtonStepCount; ++step) {
+    const float decoded = GetDecodeLoad(count);
+    count += (load - listener_load * count - decoded) /
+             (listener_load + audible_share * (decode_load - decoded));
+  }
+  return count;
+}
+
+float RegionLoad::GetTerm(float Terms::*term, Headroom headroom) const {
+  return std::lerp(usual.*term, cheering.*term, headroom.cheer_level);
 }
 
 LoadCurve RegionLoad::GetCurve(Headroom headroom, float attachments_per_listener) const {
-  const auto get_term = [&](float Terms::*term) {
-    return std::lerp(usual.*term, cheering.*term, headroom.cheer_level);
-  };
-  return {get_term(&Terms::listener_load) +
-              attachments_per_listener * get_term(&Terms::attachment_load),
-          get_term(&Terms::decode_load), audible_share,
-          std::lerp(kConnectionCost / kCostPerLoad, 1.0F, headroom.join_level)};
+  constexpr float kMinListenerLoad = 0.1F;
+  return {GetTerm(&Terms::listener_load, headroom) +
+              attachments_per_listener * GetTerm(&Terms::attachment_load, headroom),
+          GetTerm(&Terms::decode_load, headroom), audible_share,
+          std::lerp(kMinListenerLoad, 1.0F, headroom.join_level)};
 }
 
-std::vector<RegionLoad> EstimateRegionLoads(std::span<const Region> regions,
+std::vector<RegionLoad> EstimateRegionLoads(const LiveCluster& cluster,
+                                            std::span<const Region> regions,
                                             const NeighborGrid& neighbors, WorkerPool& workers) {
   const std::vector<float> neighbor_counts = neighbors.CountNeighbors(workers);
+  const size_t thread_count = InferThreadCount(cluster);
   std::vector<RegionLoad> loads(regions.size());
   workers.RunTasks(regions.size(), [&](size_t index, size_t) {
-    loads[index] = EstimateRegionLoad(regions[index], neighbor_counts);
+    loads[index] =
+        EstimateRegionLoad(regions[index], neighbor_counts, cluster.sites.size(), thread_count);
   });
   return loads;
 }

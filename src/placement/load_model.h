@@ -8,6 +8,9 @@
 
 namespace localemix {
 
+// A site has its listeners' attachments, and at least as many standbys and second uplinks.
+inline constexpr float kMinAttachmentsPerListener = 2;
+
 // The capacity of a mixer that has a core for each of its `thread_count` threads.
 uint32_t GetDefaultCapacity(size_t thread_count);
 
@@ -18,19 +21,11 @@ struct LoadCurve {
   float audible_share = 0;      // The share of those voices that one listener hears.
   float min_listener_load = 1;  // Positive.
 
-  float GetDecodeLoad(float listener_count) const {
-    return decode_load * std::min(1.0F, audible_share * listener_count);
-  }
-  float GetLoad(float listener_count) const {
-    return std::max(min_listener_load * listener_count,
-                    listener_load * listener_count + GetDecodeLoad(listener_count));
-  }
-  // The inverse of GetLoad.
-  float GetListenerCount(float load) const {
-    return std::min(load / min_listener_load,
-                    std::max(load / (listener_load + decode_load * audible_share),
-                             (load - decode_load) / listener_load));
-  }
+  // Each listener hears an independent sample of the voices, and each voice is decoded once.
+  float GetDecodeLoad(float listener_count) const;
+  float GetLoad(float listener_count) const;
+  // The inverse of GetLoad. It is 0 for a negative `load`.
+  float GetListenerCount(float load) const;
 };
 
 // What a plan leaves room for, beyond the usual CPU time. Each level is from 0 to 1.
@@ -46,17 +41,20 @@ struct RegionLoad {
     float listener_load = 0;
     float attachment_load = 0;  // To receive and forward one copy of a player's voice.
     float decode_load = 0;
+    float relay_load = 0;  // To relay all frames of the region that cross between sites.
   };
 
   Terms usual;
   Terms cheering;  // Equal to `usual` unless the region has a dense crowd.
   float audible_share = 0;
 
+  float GetTerm(float Terms::*term, Headroom headroom) const;
   LoadCurve GetCurve(Headroom headroom, float attachments_per_listener) const;
 };
 
 // `neighbors` indexes the listeners of `regions`.
-std::vector<RegionLoad> EstimateRegionLoads(std::span<const Region> regions,
+std::vector<RegionLoad> EstimateRegionLoads(const LiveCluster& cluster,
+                                            std::span<const Region> regions,
                                             const NeighborGrid& neighbors, WorkerPool& workers);
 
 }  // namespace localemix

@@ -5,25 +5,16 @@
 namespace localemix {
 namespace {
 
-// Each site's planned listeners, and its failover reserve in proportion to the regions'
-// populations.
-std::vector<SiteLoad> PlanSiteLoads(const PlacementProblem& problem,
-                                    std::span<const Region> regions,
-                                    std::span<const RegionLoad> region_loads, const SitePlan& plan,
-                                    std::span<const int> inherited_counts) {
-  std::vector<SiteLoad> site_loads = MakeSiteLoads(problem.cluster, region_loads);
+// Adds each site's planned listeners, and its failover reserve.
+void AddPlannedListeners(std::span<const Region> regions, const SitePlan& plan,
+                         std::span<const int> inherited_counts, std::span<SiteLoad> site_loads) {
   for (size_t region = 0; region < regions.size(); ++region) {
-    if (regions[region].population == 0) continue;
     regions[region].VisitListeners([&](size_t index, const ProblemListener&) {
       site_loads[plan.listener_sites[index]].AddListeners(region, 1);
     });
-    const float world_share = static_cast<float>(regions[region].population) /
-                              static_cast<float>(problem.listeners.size());
-    for (size_t site = 0; site < site_loads.size(); ++site)
-      site_loads[site].AddListeners(region,
-                                    world_share * static_cast<float>(inherited_counts[site]));
   }
-  return site_loads;
+  for (size_t site = 0; site < site_loads.size(); ++site)
+    site_loads[site].AddAverageListeners(regions, static_cast<float>(inherited_counts[site]));
 }
 
 MixerLoads CollectMixerLoads(const LiveCluster& cluster, std::span<const SitePacking> packings) {
@@ -67,13 +58,12 @@ class SingleOwnerCounter {
 }  // namespace
 
 BuiltLocales BuildLocales(const PlacementProblem& problem, std::span<const Region> regions,
-                          std::span<const RegionLoad> region_loads, const SitePlan& plan,
+                          std::vector<SiteLoad> site_loads, const SitePlan& plan,
                           std::span<const int> inherited_counts, WorkerPool& workers) {
-  const std::vector<SiteLoad> loads =
-      PlanSiteLoads(problem, regions, region_loads, plan, inherited_counts);
+  AddPlannedListeners(regions, plan, inherited_counts, site_loads);
   std::vector<SitePacking> packings(problem.GetSiteCount());
   workers.RunTasks(packings.size(), [&](size_t site, size_t) {
-    packings[site] = PackRegions(problem.cluster.sites[site], regions, loads[site]);
+    packings[site] = PackRegions(problem.cluster.sites[site], regions, site_loads[site]);
   });
 
   std::vector<Locale> locales;

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "placement/load_model.h"
+#include "placement/site_load.h"
 #include "placement/site_plan.h"
 
 namespace localemix {
@@ -13,8 +13,9 @@ struct BuiltLocales {
 
 // Turns a choice of sites into locales, by packing each site's share onto its mixers. Every leaf
 // gets shards in every live site. `inherited_counts` is each site's reserve for a failover.
+// `site_loads` is from MakeSiteLoads.
 BuiltLocales BuildLocales(const PlacementProblem& problem, std::span<const Region> regions,
-                          std::span<const RegionLoad> region_loads, const SitePlan& plan,
+                          std::vector<SiteLoad> site_loads, const SitePlan& plan,
                           std::span<const int> inherited_counts, WorkerPool& workers);
 
 }  // namespace localemix

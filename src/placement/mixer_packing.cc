@@ -25,33 +25,43 @@ struct Piece {
 class SitePacker {
  public:
   SitePacker(const LiveSite& site, std::span<const Region> regions, const SiteLoad& site_load)
-      : site_(site), regions_(regions), pieces_(regions.size()), mixer_loads_(site.mixers.size()) {
+      : site_(site), regions_(regions), pieces_(regions.size()) {
     const Headroom headroom = site_load.FindMaxHeadroom();
     demands_ = site_load.GetDemands(headroom);
+    mixer_loads_.assign(site.mixers.size(), site_load.GetRelayLoad(headroom));
     const float mixer_capacity = site.capacity / static_cast<float>(site.mixers.size());
-    target_fill_ = std::max(kMinTargetFill, site_load.FindEvenFill(headroom) * kTargetFillRatio);
+    float decode_fill = 0;
+    for (const RegionDemand& demand : demands_)
+      decode_fill =
+          std::max(decode_fill, demand.curve.GetDecodeLoad(demand.listener_count) / mixer_capacity);
+    // A split repeats the decoding, so only the rest of a mixer is left half empty.
+    const float min_fill = std::lerp(std::min(decode_fill, 1.0F), 1.0F, kMinTargetFill);
+    target_fill_ = std::max(min_fill, site_load.FindEvenFill(headroom) * kTargetFillRatio);
     max_fill_ = std::clamp(1.0F, target_fill_ * kTightFillRatio, target_fill_ * kMaxFillRatio);
     crowd_load_ = target_fill_ * mixer_capacity / 2;
   }
 
   SitePacking PackRegions() {
-    for (size_t region = 0; region < regions_.size(); ++region) LoadMappedPieces(region);
-    for (size_t mixer = 0; mixer < mixer_loads_.size(); ++mixer) ShedLoad(mixer);
-    // Crowds go first, while mixers still have room for them whole.
-    for (const float min_load : {crowd_load_, 0.0F}) {
-      for (size_t region = 0; region < regions_.size(); ++region) {
-        if (GetLoad(region) >= min_load) AssignPieces(region);
-      }
-    }
+    std::vector<size_t> order(regions_.size());
+    std::iota(order.begin(), order.end(), 0);
+    const auto crowds_end = std::stable_partition(
+        order.begin(), order.end(), [&](size_t region) { return GetLoad(region) >= crowd_load_; });
+    // Each mixer of a crowd decodes all of it, so crowds get whole mixers and the rest makes way.
+    PackGroup({order.begin(), crowds_end});
+    PackGroup({crowds_end, order.end()});
     std::vector<std::vector<Shard>> shards(regions_.size());
-    for (size_t region = 0; region < regions_.size(); ++region) {
-      ImproveLocality(region);
-      shards[region] = MakeShards(region);
-    }
+    for (const size_t region : order) shards[region] = MakeShards(region);
     return {std::move(shards), mixer_loads_};
   }
 
  private:
+  void PackGroup(std::span<const size_t> group) {
+    for (const size_t region : group) LoadMappedPieces(region);
+    for (size_t mixer = 0; mixer < mixer_loads_.size(); ++mixer) ShedLoad(mixer, group);
+    for (const size_t region : group) AssignPieces(region);
+    for (const size_t region : group) ImproveLocality(region);
+  }
+
   // The load on a mixer that has `share` of the hash range of `region`.
   float GetLoad(size_t region, float share = 1) const {
     return demands_[region].curve.GetLoad(share * demands_[region].listener_count);
@@ -130,23 +140,19 @@ class SitePacker {
     pieces_[region] = {Piece{}};
   }
 
-  // Brings an overfull mixer down to the target fill. It sheds the regions at the edge of its
-  // territory first, and a part of a crowd last.
-  void ShedLoad(size_t mixer) {
+  // Brings an overfull mixer down to the target fill. Of `group`, it sheds the regions at the edge
+  // of its territory first.
+  void ShedLoad(size_t mixer, std::span<const size_t> group) {
     if (GetRoom(mixer, max_fill_) >= 0) return;
-    std::vector<std::tuple<bool, float, size_t>> order;
-    for (size_t region = 0; region < regions_.size(); ++region) {
-      const float load = GetLoad(region, GetShare(region, mixer));
-      if (load == 0) continue;
+    std::vector<std::pair<float, size_t>> order;
+    for (const size_t region : group) {
+      if (GetLoad(region, GetShare(region, mixer)) == 0) continue;
       float border_weight = std::numeric_limits<float>::min();
       for (const RegionBorder& border : regions_[region].borders) border_weight += border.weight;
-      order.emplace_back(load > crowd_load_, GetAffinity(region, mixer) / border_weight, region);
+      order.emplace_back(GetAffinity(region, mixer) / border_weight, region);
     }
     std::sort(order.begin(), order.end());
-    for (const auto& [is_crowd, interior_share, region] : order) {
-      if (GetRoom(mixer, is_crowd ? max_fill_ : target_fill_) >= 0) return;
-      ShedRegion(mixer, region);
-    }
+    for (const auto& [interior_share, region] : order) ShedRegion(mixer, region);
   }
 
   void ShedRegion(size_t mixer, size_t region) {

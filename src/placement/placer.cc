@@ -44,13 +44,15 @@ class Placer::Impl {
     const std::vector<Region> regions = region_builder_.BuildRegions(problem);
     PredictNeighbors(problem, lookaheads_, workers_, grids_);
     const std::vector<RegionLoad> region_loads =
-        EstimateRegionLoads(regions, grids_.front(), workers_);
-    UpdateListenerCapacities(regions, region_loads, workers_, problem.cluster);
+        EstimateRegionLoads(problem.cluster, regions, grids_.front(), workers_);
+    const std::vector<SiteLoad> site_loads =
+        MakeSiteLoads(problem, regions, region_loads, workers_);
+    UpdateListenerCapacities(regions, site_loads, workers_, problem);
 
     SitePlan plan = PlanSites(problem, regions);
     StandbyReserve reserve = PlanStandbys(problem, plan.listener_sites, workers_);
     BuiltLocales built =
-        BuildLocales(problem, regions, region_loads, plan, reserve.inherited_counts, workers_);
+        BuildLocales(problem, regions, site_loads, plan, reserve.inherited_counts, workers_);
     capacity_tracker_.SetPlannedLoads(built.mixer_loads);
     single_owner_percent_ = built.single_owner_percent;
 

@@ -1,9 +1,17 @@
 #include "placement/site_load.h"
 
+#include <bit>
 #include <cmath>
+
+#include "routing/relay_selection.h"
 
 namespace localemix {
 namespace {
+
+// The load of a standby, as a share of that of an attachment which carries voice.
+constexpr float kStandbyWeight = 0.25F;
+// A site grows only to this share of what it can mix, so that noise in the estimate moves nobody.
+constexpr float kMaxGrowthShare = 0.97F;
 
 // Returns the largest value up to `max_value` that satisfies the monotonic `predicate`, or else 0.
 template <typename Predicate>
@@ -18,40 +26,83 @@ float FindLargestValue(float max_value, const Predicate& predicate) {
   return value;
 }
 
+// The frames from one site to another are proportional to the listeners of both.
+void UpdateRelayShares(PlacementProblem& problem) {
+  std::vector<LiveSite>& sites = problem.cluster.sites;
+  std::vector<float> counts(sites.size());
+  for (const ProblemListener& listener : problem.listeners) ++counts[listener.current_site];
+  float total_traffic = 1;
+  for (size_t source = 0; source < sites.size(); ++source) {
+    BoundedVector<SiteId, kMaxSites> others;
+    for (const LiveSite& site : sites) {
+      if (site.id != sites[source].id) others.push_back(site.id);
+    }
+    for (const SiteId target : others) {
+      const float traffic = counts[source] * counts[problem.cluster.GetSiteIndex(target)];
+      const RelayChoice relay = SelectRelaySite(problem.site_matrix[ToInteger(sites[source].id)],
+                                                problem.site_matrix, others, target, {});
+      total_traffic += traffic;
+      if (relay.is_faster) sites[problem.cluster.GetSiteIndex(*relay.site)].relay_share += traffic;
+    }
+  }
+  for (LiveSite& site : sites) site.relay_share /= total_traffic;
+}
+
 }  // namespace
 
+void SiteLoad::AddAverageListeners(std::span<const Region> regions, float listener_count) {
+  size_t population = 0;
+  for (const Region& region : regions) population += region.population;
+  const float share = listener_count / static_cast<float>(std::max<size_t>(population, 1));
+  for (size_t region = 0; region < regions.size(); ++region)
+    AddListeners(region, share * static_cast<float>(regions[region].population));
+}
+
+float SiteLoad::GetRelayLoad(Headroom headroom) const {
+  float load = 0;
+  for (const RegionLoad& region : region_loads_)
+    load += region.GetTerm(&RegionLoad::Terms::relay_load, headroom);
+  return site_.relay_share * load / static_cast<float>(site_.mixers.size());
+}
+
 // A site between continents gets many second uplinks, however few listeners it mixes.
-float SiteLoad::GetAttachmentsPerListener(float scale) const {
-  constexpr float kMinAttachmentsPerListener = 2;  // Its own, and as many standbys.
-  return std::max(kMinAttachmentsPerListener, static_cast<float>(site_.attachment_count) /
-                                                  std::max(1.0F, scale * total_count_));
+RegionDemand SiteLoad::GetDemand(size_t region, float scale, Headroom headroom) const {
+  const float listener_count = scale * listener_counts_[region];
+  const float ratio = listener_count > 0 ? attachment_counts_[region] / listener_count : 0;
+  return {listener_count,
+          region_loads_[region].GetCurve(headroom, std::max(ratio, kMinAttachmentsPerListener))};
 }
 
 bool SiteLoad::HasRoom(float scale, Headroom headroom, float fill) const {
   const auto mixer_count = static_cast<float>(site_.mixers.size());
-  const float mixer_load = fill * site_.capacity / mixer_count;
-  const float attachment_ratio = GetAttachmentsPerListener(scale);
+  const float mixer_load = fill * site_.capacity / mixer_count - GetRelayLoad(headroom);
+  if (mixer_load <= 0) return false;
   float load = 0;
   for (size_t region = 0; region < region_loads_.size(); ++region) {
-    const float listener_count = scale * listener_counts_[region];
-    const LoadCurve curve = region_loads_[region].GetCurve(headroom, attachment_ratio);
-    const float shard_count = std::clamp(
-        std::ceil(listener_count / curve.GetListenerCount(mixer_load)), 1.0F, mixer_count);
+    const auto [listener_count, curve] = GetDemand(region, scale, headroom);
+    if (const float whole_load = curve.GetLoad(listener_count); whole_load <= mixer_load) {
+      load += whole_load;
+      continue;
+    }
+    const float shard_count =
+        std::min(std::ceil(listener_count / curve.GetListenerCount(mixer_load)), mixer_count);
     load += shard_count * curve.GetLoad(listener_count / shard_count);
   }
-  return load <= fill * site_.capacity;
+  return load <= mixer_count * mixer_load;
 }
 
 float SiteLoad::FindListenerCapacity(Headroom headroom) const {
-  if (total_count_ == 0) return site_.capacity;
-  return std::max(1.0F, FindLargestValue(site_.capacity, [&](float listener_count) {
-                    return HasRoom(listener_count / total_count_, headroom, 1);
-                  }));
+  const float max_count = 2 * site_.capacity;
+  if (total_count_ == 0) return max_count;
+  const float count = FindLargestValue(max_count, [&](float listener_count) {
+    return HasRoom(listener_count / total_count_, headroom, 1);
+  });
+  return std::max(1.0F, std::clamp(total_count_, kMaxGrowthShare * count, count));
 }
 
 Headroom SiteLoad::FindMaxHeadroom() const {
   const float cheer_level =
-      FindLargestValue(1, [&](float level) { return HasRoom(1, {level}, 1); });
+      FindLargestValue(1, [&](float level) { return HasRoom(1, {level}, kMaxFill); });
   return {cheer_level, FindLargestValue(1, [&](float level) {
             return HasRoom(1, {cheer_level, level}, 1);
           })};
@@ -67,29 +118,45 @@ float SiteLoad::FindEvenFill(Headroom headroom) const {
 std::vector<RegionDemand> SiteLoad::GetDemands(Headroom headroom) const {
   std::vector<RegionDemand> demands(region_loads_.size());
   for (size_t region = 0; region < demands.size(); ++region)
-    demands[region] = {listener_counts_[region],
-                       region_loads_[region].GetCurve(headroom, GetAttachmentsPerListener(1))};
+    demands[region] = GetDemand(region, 1, headroom);
   return demands;
 }
 
-std::vector<SiteLoad> MakeSiteLoads(const LiveCluster& cluster,
-                                    std::span<const RegionLoad> region_loads) {
+std::vector<SiteLoad> MakeSiteLoads(const PlacementProblem& problem,
+                                    std::span<const Region> regions,
+                                    std::span<const RegionLoad> region_loads, WorkerPool& workers) {
+  const std::vector<LiveSite>& sites = problem.cluster.sites;
   std::vector<SiteLoad> site_loads;
-  site_loads.reserve(cluster.sites.size());
-  for (const LiveSite& site : cluster.sites) site_loads.emplace_back(site, region_loads);
+  site_loads.reserve(sites.size());
+  for (const LiveSite& site : sites) site_loads.emplace_back(site, region_loads);
+  workers.RunTasks(regions.size(), [&](size_t region, size_t) {
+    std::array<float, std::numeric_limits<SiteMask>::digits> uplink_counts{};  // By SiteId.
+    regions[region].VisitListeners([&](size_t, const ProblemListener& listener) {
+      SiteMask mask = listener.second_uplink_sites | ToSiteMask(sites[listener.current_site].id);
+      for (; mask != 0; mask &= mask - 1) ++uplink_counts[std::countr_zero(mask)];
+    });
+    const float standby_weight = kStandbyWeight * static_cast<float>(regions[region].population) /
+                                 static_cast<float>(problem.listeners.size() + 1);
+    for (size_t site = 0; site < sites.size(); ++site) {
+      site_loads[site].AddAttachments(
+          region, uplink_counts[ToInteger(sites[site].id)] +
+                      standby_weight * static_cast<float>(sites[site].standby_count));
+    }
+  });
   return site_loads;
 }
 
-void UpdateListenerCapacities(std::span<const Region> regions,
-                              std::span<const RegionLoad> region_loads, WorkerPool& workers,
-                              LiveCluster& cluster) {
-  std::vector<SiteLoad> site_loads = MakeSiteLoads(cluster, region_loads);
+void UpdateListenerCapacities(std::span<const Region> regions, std::vector<SiteLoad> site_loads,
+                              WorkerPool& workers, PlacementProblem& problem) {
+  if (UsesRouting(problem.map.GetPolicy())) UpdateRelayShares(problem);
+  LiveCluster& cluster = problem.cluster;
   for (size_t region = 0; region < regions.size(); ++region) {
     regions[region].VisitListeners([&](size_t, const ProblemListener& listener) {
       site_loads[listener.current_site].AddListeners(region, 1);
     });
   }
   workers.RunTasks(site_loads.size(), [&](size_t site, size_t) {
+    site_loads[site].AddAverageListeners(regions, 1);  // The estimate for an empty site.
     cluster.sites[site].listener_capacity = site_loads[site].FindListenerCapacity({});
     cluster.sites[site].cheer_listener_capacity =
         site_loads[site].FindListenerCapacity({.cheer_level = 1});

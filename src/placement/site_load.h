@@ -16,12 +16,21 @@ class SiteLoad {
  public:
   // Both arguments must outlive the object.
   SiteLoad(const LiveSite& site, std::span<const RegionLoad> region_loads)
-      : site_(site), region_loads_(region_loads), listener_counts_(region_loads.size()) {}
+      : site_(site),
+        region_loads_(region_loads),
+        listener_counts_(region_loads.size()),
+        attachment_counts_(region_loads.size()) {}
 
   void AddListeners(size_t region, float listener_count) {
     listener_counts_[region] += listener_count;
     total_count_ += listener_count;
   }
+
+  // They stay when listeners leave, whose voices then enter on second uplinks. Calls for different
+  // regions may run in parallel.
+  void AddAttachments(size_t region, float count) { attachment_counts_[region] += count; }
+  // Adds listeners who are distributed like the whole population of `regions`.
+  void AddAverageListeners(std::span<const Region> regions, float listener_count);
 
   // How many listeners the site can mix, if they are distributed like those added.
   float FindListenerCapacity(Headroom headroom) const;
@@ -30,25 +39,29 @@ class SiteLoad {
   // The lowest fill of all mixers that takes the added listeners. It may exceed 1.
   float FindEvenFill(Headroom headroom) const;
   std::vector<RegionDemand> GetDemands(Headroom headroom) const;
+  // What each mixer of the site spends on relaying, whatever its listeners.
+  float GetRelayLoad(Headroom headroom) const;
 
  private:
-  float GetAttachmentsPerListener(float scale) const;
+  RegionDemand GetDemand(size_t region, float scale, Headroom headroom) const;
   // Whether `scale` times the added listeners fit mixers that are filled up to `fill`.
   bool HasRoom(float scale, Headroom headroom, float fill) const;
 
   const LiveSite& site_;
   std::span<const RegionLoad> region_loads_;
-  std::vector<float> listener_counts_;  // By region.
+  std::vector<float> listener_counts_;  // Both by region.
+  std::vector<float> attachment_counts_;
   float total_count_ = 0;
 };
 
-// Returns a SiteLoad without listeners for each site of `cluster`.
-std::vector<SiteLoad> MakeSiteLoads(const LiveCluster& cluster,
-                                    std::span<const RegionLoad> region_loads);
+// Returns a SiteLoad for each site of `problem`, with its present attachments and no listeners.
+std::vector<SiteLoad> MakeSiteLoads(const PlacementProblem& problem,
+                                    std::span<const Region> regions,
+                                    std::span<const RegionLoad> region_loads, WorkerPool& workers);
 
-// Sets the two listener capacities of each site of `cluster`, from the listeners that it has now.
-void UpdateListenerCapacities(std::span<const Region> regions,
-                              std::span<const RegionLoad> region_loads, WorkerPool& workers,
-                              LiveCluster& cluster);
+// Sets the relay share and the two listener capacities of each site of `problem`. The capacities
+// follow from the listeners that the site has now. `site_loads` is from MakeSiteLoads.
+void UpdateListenerCapacities(std::span<const Region> regions, std::vector<SiteLoad> site_loads,
+                              WorkerPool& workers, PlacementProblem& problem);
 
 }  // namespace localemix

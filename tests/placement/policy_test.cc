@@ -70,7 +70,7 @@ TEST_F(PolicyTest, DeadlineAcceptsAMissOnlyWhileTooManyRoutesAreUnfair) {
   AddListeners(4, kEast);
   for (const size_t index : {2, 3, 4, 5})
     input_.listeners[index].report.site_delays = MakeDelays(kEast, 60ms);
-  AddListeners(200, kMiddle, {1000, 0, 0});
+  for (const float x : {1000, 2000, 3000, 4000}) AddListeners(50, kMiddle, {x, 0, 0});
   RunSolves(20);
   EXPECT_EQ(GetSite(0), kWest);
   input_.listeners.resize(6);

@@ -1,5 +1,6 @@
 #include "simulator/simulated_mixer.h"
 
+#include "mixing/timeline.h"
 #include "net/event_loop.h"
 #include "testbed/resource_usage.h"
 
@@ -7,6 +8,21 @@ namespace localemix {
 namespace {
 
 constexpr Duration kDiskSyncTime = 5ms;
+
+MixerWork CountWork(const MixerStatus& status, uint64_t poll_count) {
+  const auto to_double = [](uint64_t count) { return static_cast<double>(count); };
+  return {.polls = to_double(poll_count),
+          .received_client_packets = to_double(status.received_client_packets),
+          .received_peer_packets = to_double(status.peers.received_packets),
+          .sent_packets = to_double(status.sent_client_packets + status.peers.sent_packets),
+          .published_frames = to_double(status.router.published_frames),
+          .received_frames = to_double(status.router.received_frames),
+          .sent_frames = to_double(status.router.sent_frames),
+          .decoded_frames = to_double(status.engine.decoded_frames),
+          .mixes = to_double(status.engine.encoded_mixes),
+          .encoded_frames = to_double(status.engine.encoded_slots) / kSlotsPerFrame,
+          .pair_frames = to_double(status.engine.mixed_pair_slots) / kSlotsPerFrame};
+}
 
 }  // namespace
 
@@ -66,7 +82,8 @@ void SimulatedMixer::SyncDisk(Duration time) {
 
 void SimulatedMixer::ChargeCost(Duration time, TimePoint local_time) {
   const RunConfig& config = GetEnvironment().plan.GetConfig();
-  const MixerCost cost = EstimateMixerCost(process_.mixer->GetStatus(), process_.poll_count);
+  const MixerCost cost =
+      EstimateMixerCost(CountWork(process_.mixer->GetStatus(), process_.poll_count));
   const MixerCost& charged = process_.charged_cost;
   const MixerCost increase{cost.serial - charged.serial, cost.tasks - charged.tasks,
                            cost.jobs - charged.jobs};

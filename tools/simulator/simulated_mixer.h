@@ -1,6 +1,7 @@
 #pragma once
 
-#include "simulator/cost_model.h"
+#include "mixer/mixer.h"
+#include "placement/mixer_cost.h"
 #include "simulator/simulated_server.h"
 #include "simulator/window_scheduler.h"
 

@@ -4,23 +4,16 @@
 
 namespace localemix {
 
-// With an EventLoop each, the wake-ups of 600 mixers saturate the machine.
-constexpr Duration kTickInterval = 10ms;
-
 SyntheticMixer::SyntheticMixer(const Member& member, const std::vector<Member>& controllers,
                                const KeyRing& keys, std::map<Address, Duration> delays)
     : delays_(std::move(delays)),
       socket_(UdpSocket::Bind(member.peer_address).value()),
       sink_(socket_),
-
       mixer_({.node_id = member.id,
               .keys = keys,
               .clock_origin = ReadClockOrigin(),
               .seed = GenerateSeed()},
-             *this, controllers, epoch_store_),
-      thread_([this](const std::stop_token& stop_token) {
-        for (; !stop_token.stop_requested(); SleepUntil(ReadClock() + kTickInterval)) RunTick();
-      }) {}
+             *this, controllers, epoch_store_) {}
 
 void SyntheticMixer::SetListeners(std::vector<ListenerReport> listeners) {
   const std::lock_guard lock(mutex_);

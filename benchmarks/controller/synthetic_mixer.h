@@ -2,14 +2,13 @@
 
 #include <map>
 #include <mutex>
-#include <thread>
 
 #include "net/udp_sink.h"
 #include "tests/support/reporting_mixer.h"
 
 namespace localemix {
 
-// A ReportingMixer on a real socket and its own thread, whose datagrams leave after a delay.
+// A ReportingMixer on a real socket, whose datagrams leave after a delay.
 class SyntheticMixer final : private DatagramSink {
  public:
   // The mixer connects only to the members that `delays` has, which include itself.
@@ -18,9 +17,10 @@ class SyntheticMixer final : private DatagramSink {
 
   void SetListeners(std::vector<ListenerReport> listeners);
   LocaleMap CopyMap();
+  // Receives, polls, and sends what is due.
+  void RunTick();
 
  private:
-  void RunTick();
   void RestrictPeers();
   void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
 
@@ -33,7 +33,6 @@ class SyntheticMixer final : private DatagramSink {
   FakeEpochStore epoch_store_;
   ReportingMixer mixer_;
   Digest members_digest_ = 0;
-  std::jthread thread_;
 };
 
 }  // namespace localemix

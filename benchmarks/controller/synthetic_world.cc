@@ -7,6 +7,20 @@
 namespace localemix {
 namespace {
 
+// With a thread each, the wake-ups of 600 mixers saturate the machine and starve the controller.
+constexpr Duration kTickInterval = 10ms;
+constexpr size_t kMixersPerThread = 120;
+
+std::jthread StartPeriodicTask(Duration interval, const std::function<void()>& task) {
+  return std::jthread([interval, task](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) {
+      const TimePoint start = ReadClock();
+      task();
+      SleepUntil(start + interval);
+    }
+  });
+}
+
 SiteDelays GetSiteDelays(const ClusterLayout& layout, const LatencyMatrix& matrix,
                          const std::string& city, Duration access_delay) {
   const size_t city_index = matrix.FindCityIndex(city).value();
@@ -30,13 +44,15 @@ SyntheticWorld::SyntheticWorld(const ClusterLayout& layout, Trace trace,
         {{.player_id = player.id, .cohort = delays.FindNearestSite(), .site_delays = delays}});
   }
   StartMixers(layout, matrix);
-  thread_ = std::jthread([this, start = ReadClock()](const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) {
-      const TimePoint now = ReadClock();
-      UpdatePlayers(now - start);
-      SleepUntil(now + kReportInterval);
-    }
-  });
+  const size_t thread_count = (mixers_.size() + kMixersPerThread - 1) / kMixersPerThread;
+  for (size_t first = 0; first < thread_count; ++first) {
+    threads_.push_back(StartPeriodicTask(kTickInterval, [this, first, thread_count] {
+      for (size_t index = first; index < mixers_.size(); index += thread_count)
+        mixers_[index]->RunTick();
+    }));
+  }
+  threads_.push_back(StartPeriodicTask(
+      kReportInterval, [this, start = ReadClock()] { UpdatePlayers(ReadClock() - start); }));
 }
 
 void SyntheticWorld::StartMixers(const ClusterLayout& layout, const LatencyMatrix& matrix) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <thread>
+
 #include "benchmarks/controller/synthetic_mixer.h"
 #include "server/cluster_layout.h"
 #include "workload/geography.h"
@@ -25,7 +27,7 @@ class SyntheticWorld {
   const Trace trace_;
   std::vector<Player> players_;
   std::vector<std::unique_ptr<SyntheticMixer>> mixers_;  // The index is the node ID minus 1.
-  std::jthread thread_;
+  std::vector<std::jthread> threads_;
 };
 
 }  // namespace localemix

@@ -96,7 +96,10 @@ void ClusterModel::UpdatePlayer(Duration time, ModelPlayer& player) {
   // A join or a failover.
   const ListenerKey key = MakeKey(player);
   const auto standby_site =
-      player.mixer != kNoNode ? map_.FindStandbySite(key, player.site) : std::nullopt;
+      player.mixer != kNoNode
+          ? map_.FindStandbySite(key.player_id, RemoveDeadSites(player.site_delays, live_sites_),
+                                 player.site)
+          : std::nullopt;
   player.site = standby_site.value_or(key.cohort);
   player.mixer = map_.FindSiteMixer(key, player.site);
   player.off_owner_since.reset();

@@ -47,11 +47,6 @@ constexpr uint8_t GetListenerHash(PlayerId player_id) {
   return static_cast<uint8_t>(HashInteger(ToInteger(player_id)) >> 56);
 }
 
-// Divides a site's listeners among standby sites. Independent of GetListenerHash.
-constexpr uint8_t GetStandbyHash(PlayerId player_id) {
-  return static_cast<uint8_t>(HashInteger(ToInteger(player_id)));
-}
-
 // One mixer's part of a locale: the listeners whose GetListenerHash lies in an inclusive range, and
 // who are in `cohorts` or have an override, a standby or a second uplink in `site`.
 struct Shard {
@@ -78,22 +73,6 @@ struct ListenerOverride {
   SiteId site{};
   LOCALEMIX_FIELDS(id, site)
   bool operator==(const ListenerOverride&) const = default;
-};
-
-struct StandbyRange {
-  SiteId site{};
-  uint8_t last_hash = UINT8_MAX;  // Of GetStandbyHash. The range starts after the previous one.
-  LOCALEMIX_FIELDS(site, last_hash)
-  bool operator==(const StandbyRange&) const = default;
-};
-
-// Where the listeners of site `id` go if it is lost. A site has a plan only if their nearest other
-// sites lack the capacity.
-struct StandbyPlan {
-  SiteId id{};
-  std::vector<StandbyRange> ranges;
-  LOCALEMIX_FIELDS(id, ranges)
-  bool operator==(const StandbyPlan&) const = default;
 };
 
 }  // namespace localemix

@@ -52,9 +52,10 @@ class LocaleMap {
   // The mixer of `site` that serves the listener's part of the world, or kNoNode if the site has
   // none. Standbys and second uplinks attach to it, which keeps their subscriptions local.
   NodeId FindSiteMixer(const ListenerKey& listener, SiteId site) const;
-  // The site with capacity reserved for this listener, should `owner_site` be lost. Empty if the
-  // listener's nearest other site has enough.
-  std::optional<SiteId> FindStandbySite(const ListenerKey& listener, SiteId owner_site) const;
+  // The nearest site with capacity for a player with `delays`, should `owner_site` be lost. Empty
+  // if the player reaches no other site.
+  std::optional<SiteId> FindStandbySite(PlayerId player_id, SiteDelays delays,
+                                        SiteId owner_site) const;
 
  private:
   void ApplyChange(const MapChange& change);

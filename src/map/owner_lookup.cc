@@ -24,14 +24,13 @@ NodeId LocaleMap::FindSiteMixer(const ListenerKey& listener, SiteId site) const 
   return HasActiveOwner(*this, shard) ? shard->owner : site_mixers_.FindMixer(listener, site);
 }
 
-std::optional<SiteId> LocaleMap::FindStandbySite(const ListenerKey& listener,
+std::optional<SiteId> LocaleMap::FindStandbySite(PlayerId player_id, SiteDelays delays,
                                                  SiteId owner_site) const {
-  const StandbyPlan* plan = placement_.GetStandbyPlans().FindRecord(owner_site);
-  if (plan == nullptr) return std::nullopt;
-  for (const StandbyRange& range : plan->ranges) {
-    if (GetStandbyHash(listener.player_id) <= range.last_hash) return range.site;
-  }
-  return std::nullopt;
+  delays.SetDelay(owner_site, kUnreachable);
+  if (const StandbyPlan* plan = placement_.GetStandbyPlans().FindRecord(owner_site))
+    delays = plan->ApplyPrices(player_id, delays);
+  const SiteId site = delays.FindNearestSite();
+  return delays.GetDelay(site) != kUnreachable ? std::optional(site) : std::nullopt;
 }
 
 }  // namespace localemix

@@ -2,6 +2,7 @@
 
 #include "map/locale.h"
 #include "map/record_table.h"
+#include "map/standby_plan.h"
 
 namespace localemix {
 

@@ -115,16 +115,15 @@ void AttachmentPlanner::UpdateDwellEnd(Attachment& attachment, bool is_on_owner)
 
 void AttachmentPlanner::PlanStandby(const Attachment& attachment, AttachmentPlan& plan) const {
   const SiteId own_site = context_.self->site;
-  const SiteMask candidates = context_.roster.GetAvailableSites() & ~ToSiteMask(own_site);
+  const SiteMask candidates = context_.roster.GetAvailableSites();
   SiteDelays delays = attachment.report.site_delays;
   for (size_t index = 0; index < delays.delays.size(); ++index) {
     if ((candidates >> index & 1) == 0) delays.delays[index] = kUnreachable;
   }
-  // The map's site, else the nearest other one, else another mixer of this one.
-  SiteId site =
-      context_.GetMap().FindStandbySite(MakeListenerKey(attachment), own_site).value_or(own_site);
-  if (delays.GetDelay(site) == kUnreachable) site = delays.FindNearestSite();
-  if (delays.GetDelay(site) == kUnreachable) site = own_site;
+  // Without another site, another mixer of this one.
+  const SiteId site = context_.GetMap()
+                          .FindStandbySite(attachment.identity.player_id, delays, own_site)
+                          .value_or(own_site);
   const MixerEndpoint* standby = SelectSiteMixer(attachment, site);
   plan.standby = standby != nullptr ? std::optional(*standby) : std::nullopt;
 }

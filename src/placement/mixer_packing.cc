@@ -11,6 +11,8 @@ constexpr float kMinTargetFill = 0.5F;  // Below it, locality is worth more than
 constexpr float kTargetFillRatio = 1.02F;
 constexpr float kMaxFillRatio = 1.35F;    // To the target, while that is below full capacity.
 constexpr float kTightFillRatio = 1.04F;  // To the target, in a nearly full site.
+// Of the target. Where no mixer has room, each hash value would otherwise become a shard.
+constexpr float kMinPieceFill = 0.03F;
 // A region moves to a neighbour's mixer if their borders weigh this much more.
 constexpr float kMinAffinityRatio = 2;
 constexpr size_t kNoMixer = SIZE_MAX;
@@ -92,8 +94,11 @@ class SitePacker {
     const float max_share =
         demand.curve.GetListenerCount(GetLoad(region, share) + GetRoom(mixer, target_fill_)) /
         demand.listener_count;
-    const auto hash_count = static_cast<int>(
-        std::clamp<float>((max_share - share) * kListenerHashCount, 1, kListenerHashCount));
+    const float min_share = kMinPieceFill * target_fill_ * site_.mixers[mixer].capacity /
+                            (demand.listener_count *
+                             std::max(demand.curve.listener_load, demand.curve.min_listener_load));
+    const auto hash_count = static_cast<int>(std::clamp<float>(
+        std::max(max_share - share, min_share) * kListenerHashCount, 1, kListenerHashCount));
     if (hash_count >= piece.hash_count) return;
     const Piece rest{piece.first_hash + hash_count, piece.hash_count - hash_count, piece.mixer};
     piece.hash_count = hash_count;

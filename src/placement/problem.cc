@@ -39,12 +39,13 @@ ListenerKey MakeListenerKey(const ReportedListener& listener, TimePoint now) {
 }
 
 SiteIndex FindCurrentSite(const PlacementProblem& problem, const ProblemListener& listener,
-                          NodeId mixer) {
-  const Member* member = problem.map.FindMember(mixer);
+                          const ReportedListener& reported) {
+  const Member* member = problem.map.FindMember(reported.mixer);
   if (member == nullptr) return listener.nearest_site;
   SiteIndex site = problem.cluster.GetSiteIndex(member->site);
   if (site != kNoSite) return site;
-  if (const auto standby_site = problem.map.FindStandbySite(listener.key, member->site)) {
+  if (const auto standby_site = problem.map.FindStandbySite(
+          listener.key.player_id, reported.report.site_delays, member->site)) {
     site = problem.cluster.GetSiteIndex(*standby_site);
   }
   return site != kNoSite ? site : listener.nearest_site;
@@ -64,7 +65,7 @@ void LoadListener(const ReportedListener& reported, TimePoint now, size_t index,
               .is_hearing_voice = report.is_hearing_voice};
   if (listener.nearest_site == kNoSite)
     listener.nearest_site = problem.FindNearestSite(index, kNoSite);
-  listener.current_site = FindCurrentSite(problem, listener, reported.mixer);
+  listener.current_site = FindCurrentSite(problem, listener, reported);
 }
 
 }  // namespace

@@ -1,116 +1,145 @@
 #include "placement/standby_planning.h"
 
+#include <cmath>
 #include <numeric>
 
-#include "placement/parallel_loop.h"
+#include "placement/transportation.h"
 
 namespace localemix {
 namespace {
 
+// Each site's plan is made for about this many of its listeners.
+constexpr double kSampleSize = 2048;
 // A plan is dropped only when the nearest sites have this much more room than they need.
-constexpr float kDropRoomRatio = 1.15F;
-// A plan is replaced only when a site's share changes by more than this many hash values, because
-// each change makes clients attach to other standbys.
-constexpr int kMaxHashDrift = 6;
+constexpr double kDropRoomRatio = 1.15;
+// A plan is replaced only when a survivor's share of the listeners changes by more than this,
+// because each change makes clients attach to other standbys.
+constexpr double kMaxShareDrift = 0.025;
 
-using SiteCounts = std::vector<int>;
+using SiteCounts = std::vector<double>;
 
-// Keeps as much of `demands` as `rooms` allows, and sends the rest to the next nearest sites.
-SiteCounts LimitFlows(const PlacementProblem& problem, size_t lost_site, const SiteCounts& demands,
-                      const SiteCounts& rooms) {
-  SiteCounts flows(demands.size());
-  std::vector<std::pair<CompactDelay, size_t>> survivors;
-  int overflow = 0;
-  for (size_t site = 0; site < flows.size(); ++site) {
-    if (site == lost_site) continue;
-    flows[site] = std::min(demands[site], rooms[site]);
-    overflow += demands[site] - flows[site];
-    survivors.emplace_back(problem.GetLinkDelay(lost_site, site), site);
+// The loss of one site.
+class SiteLoss {
+ public:
+  SiteLoss(const PlacementProblem& problem, std::span<const SiteIndex> listener_sites,
+           SiteIndex lost_site, double listener_count)
+      : problem_(problem), lost_site_(lost_site), listener_count_(listener_count) {
+    for (size_t index = 0; index < listener_sites.size(); ++index) {
+      if (listener_sites[index] != lost_site) continue;
+      Random random(~ToInteger(problem.listeners[index].key.player_id));
+      if (random.DrawFraction() * listener_count < kSampleSize) sample_.push_back(index);
+    }
   }
-  std::sort(survivors.begin(), survivors.end());
-  for (const auto& [delay, site] : survivors) {
-    const int added = std::min(overflow, rooms[site] - flows[site]);
-    flows[site] += added;
-    overflow -= added;
-  }
-  // Without enough room anywhere, the survivors share the overload.
-  for (const auto& [delay, site] : survivors) {
-    flows[site] +=
-        (overflow + static_cast<int>(survivors.size()) - 1) / static_cast<int>(survivors.size());
-  }
-  return flows;
-}
 
-StandbyPlan MakePlan(const LiveCluster& cluster, size_t lost_site, const SiteCounts& flows) {
-  StandbyPlan plan{cluster.sites[lost_site].id};
-  const int64_t total = std::accumulate(flows.begin(), flows.end(), int64_t{0});
-  int64_t sum = 0;
-  int64_t next_hash = 0;
-  for (size_t site = 0; site < flows.size(); ++site) {
-    sum += flows[site];
-    const int64_t end_hash = (sum * kListenerHashCount + total / 2) / total;
-    if (end_hash > next_hash)
-      plan.ranges.push_back({cluster.sites[site].id, static_cast<uint8_t>(end_hash - 1)});
-    next_hash = end_hash;
+  // Returns nothing if the listeners' nearest other sites have enough of `rooms`.
+  std::optional<StandbyPlan> ChoosePlan(const SiteCounts& rooms) const {
+    const StandbyPlan* mapped_plan =
+        problem_.map.GetPlacement().GetStandbyPlans().FindRecord(GetSiteId(lost_site_));
+    const double ratio = mapped_plan != nullptr ? kDropRoomRatio : 1;
+    if (std::equal(rooms.begin(), rooms.end(), CountFlows(std::nullopt).begin(),
+                   [&](double room, double flow) { return ratio * flow <= room; }))
+      return std::nullopt;
+    const StandbyPlan plan = MakePlan(rooms);
+    return mapped_plan != nullptr && HaveSimilarFlows(*mapped_plan, plan) ? *mapped_plan : plan;
   }
-  return plan;
-}
 
-// Adds `sign` for each hash value that `plan` gives to a site.
-void CountHashes(const StandbyPlan& plan, int sign, std::map<SiteId, int>& counts) {
-  int previous_hash = -1;
-  for (const StandbyRange& range : plan.ranges) {
-    counts[range.site] += sign * (range.last_hash - std::exchange(previous_hash, range.last_hash));
+  // The listeners that each site inherits.
+  SiteCounts CountFlows(const std::optional<StandbyPlan>& plan) const {
+    SiteCounts flows(problem_.GetSiteCount());
+    for (const size_t index : sample_) {
+      const SiteIndex site =
+          plan ? problem_.cluster.GetSiteIndex(ApplyPrices(*plan, index).FindNearestSite())
+               : problem_.FindNearestSite(index, lost_site_);
+      if (site != kNoSite) flows[site] += listener_count_ / static_cast<double>(sample_.size());
+    }
+    return flows;
   }
-}
 
-bool IsPlanAdequate(const LiveCluster& cluster, const StandbyPlan& plan,
-                    const StandbyPlan& ideal_plan) {
-  std::map<SiteId, int> drifts;
-  CountHashes(plan, 1, drifts);
-  CountHashes(ideal_plan, -1, drifts);
-  return std::all_of(drifts.begin(), drifts.end(), [&](const auto& drift) {
-    return cluster.GetSiteIndex(drift.first) != kNoSite && std::abs(drift.second) <= kMaxHashDrift;
-  });
-}
+ private:
+  SiteId GetSiteId(size_t site) const { return problem_.cluster.sites[site].id; }
 
-bool HasRoom(const SiteCounts& demands, const SiteCounts& rooms, float ratio) {
-  return std::equal(demands.begin(), demands.end(), rooms.begin(), [&](int demand, int room) {
-    return static_cast<float>(demand) * ratio <= static_cast<float>(room);
-  });
-}
+  SiteDelays ApplyPrices(const StandbyPlan& plan, size_t listener_index) const {
+    SiteDelays delays;
+    for (size_t site = 0; site < problem_.GetSiteCount(); ++site)
+      delays.SetDelay(GetSiteId(site), problem_.GetAccessDelays(listener_index)[site]);
+    return plan.ApplyPrices(problem_.listeners[listener_index].key.player_id, delays);
+  }
+
+  bool HaveSimilarFlows(const StandbyPlan& plan, const StandbyPlan& other_plan) const {
+    const SiteCounts flows = CountFlows(plan);
+    return std::equal(
+        flows.begin(), flows.end(), CountFlows(other_plan).begin(),
+        [&](double a, double b) { return std::abs(a - b) <= kMaxShareDrift * listener_count_; });
+  }
+
+  // Scales `rooms` to the sample. If they do not suffice, the survivors share the overload.
+  std::vector<int> GetSampleLimits(SiteCounts rooms) const {
+    rooms[lost_site_] = 0;
+    const double overload =
+        std::max(0.0, listener_count_ - std::reduce(rooms.begin(), rooms.end())) /
+        static_cast<double>(rooms.size() - 1);
+    std::vector<int> limits(rooms.size());
+    for (size_t site = 0; site < rooms.size(); ++site) {
+      limits[site] = static_cast<int>(std::ceil(
+          (rooms[site] + overload) * static_cast<double>(sample_.size()) / listener_count_));
+    }
+    limits[lost_site_] = 0;
+    return limits;
+  }
+
+  // The prices are those of the assignment with the least total delay.
+  StandbyPlan MakePlan(const SiteCounts& rooms) const {
+    StandbyPlan plan{GetSiteId(lost_site_)};
+    SiteCosts costs(sample_.size(), rooms.size());
+    for (size_t item = 0; item < sample_.size(); ++item) {
+      const SiteDelays delays = ApplyPrices(plan, sample_[item]);
+      for (size_t site = 0; site < rooms.size(); ++site)
+        costs[item][site] =
+            static_cast<float>(delays.GetDelay(GetSiteId(site))) / ToCompactDelay(1ms);
+    }
+    WorkerPool calling_thread;
+    SitePrices prices{};
+    SolveTransportation(costs, GetSampleLimits(rooms), calling_thread, prices);
+    for (size_t site = 0; site < rooms.size(); ++site) {
+      const auto price =
+          static_cast<uint8_t>(std::min<double>(std::round(prices[site]), UINT8_MAX));
+      if (site != lost_site_ && price > 0) plan.prices.push_back({GetSiteId(site), price});
+    }
+    return plan;
+  }
+
+  const PlacementProblem& problem_;
+  SiteIndex lost_site_;
+  double listener_count_;
+  std::vector<size_t> sample_;  // Indices of listeners.
+};
 
 }  // namespace
 
 StandbyReserve PlanStandbys(const PlacementProblem& problem,
                             std::span<const SiteIndex> listener_sites, WorkerPool& workers) {
   const size_t site_count = problem.GetSiteCount();
-  StandbyReserve reserve{.inherited_counts = SiteCounts(site_count)};
+  StandbyReserve reserve{.inherited_counts = std::vector<int>(site_count)};
   if (site_count < 2) return reserve;
 
-  std::vector<SiteIndex> standby_sites(listener_sites.size());
-  ForEachIndex(workers, listener_sites.size(), [&](size_t index) {
-    standby_sites[index] = problem.FindNearestSite(index, listener_sites[index]);
-  });
-  std::vector<SiteCounts> demands(site_count, SiteCounts(site_count));
-  SiteCounts rooms = problem.cluster.GetSiteLimits(listener_sites.size());
-  for (size_t index = 0; index < listener_sites.size(); ++index) {
-    ++demands[listener_sites[index]][standby_sites[index]];
-    rooms[listener_sites[index]] = std::max(0, rooms[listener_sites[index]] - 1);
-  }
+  SiteCounts counts(site_count);
+  for (const SiteIndex site : listener_sites) ++counts[site];
+  SiteCounts rooms;
+  for (const int limit : problem.cluster.GetSiteLimits(listener_sites.size()))
+    rooms.push_back(std::max(0.0, limit - counts[rooms.size()]));
 
-  for (size_t lost_site = 0; lost_site < site_count; ++lost_site) {
-    const SiteCounts flows = LimitFlows(problem, lost_site, demands[lost_site], rooms);
-    for (size_t site = 0; site < site_count; ++site) {
-      reserve.inherited_counts[site] = std::max(reserve.inherited_counts[site], flows[site]);
-    }
-    const StandbyPlan* mapped_plan = problem.map.GetPlacement().GetStandbyPlans().FindRecord(
-        problem.cluster.sites[lost_site].id);
-    if (HasRoom(demands[lost_site], rooms, mapped_plan != nullptr ? kDropRoomRatio : 1)) continue;
-    const StandbyPlan plan = MakePlan(problem.cluster, lost_site, flows);
-    const bool keeps_plan =
-        mapped_plan != nullptr && IsPlanAdequate(problem.cluster, *mapped_plan, plan);
-    reserve.plans.push_back(keeps_plan ? *mapped_plan : plan);
+  std::vector<std::optional<StandbyPlan>> plans(site_count);
+  std::vector<SiteCounts> flows(site_count);
+  workers.RunTasks(site_count, [&](size_t site, size_t) {
+    const SiteLoss loss(problem, listener_sites, static_cast<SiteIndex>(site), counts[site]);
+    plans[site] = loss.ChoosePlan(rooms);
+    flows[site] = loss.CountFlows(plans[site]);
+  });
+  for (size_t site = 0; site < site_count; ++site) {
+    if (plans[site]) reserve.plans.push_back(*plans[site]);
+    int& count = reserve.inherited_counts[site];
+    for (const SiteCounts& loss_flows : flows)
+      count = std::max(count, static_cast<int>(std::lround(loss_flows[site])));
   }
   return reserve;
 }

@@ -20,7 +20,7 @@ void CheckChange(LocaleMap map, const MapChange& change) {
       const NodeId owner = map.FindAssignment(listener).owner;
       LOCALEMIX_CHECK(owner == kNoNode || map.FindMember(owner) != nullptr);
       map.FindSiteMixer(listener, site);
-      map.FindStandbySite(listener, site);
+      map.FindStandbySite(listener.player_id, {{10, 20, 30}}, site);
     }
   }
   LocaleMap copy;

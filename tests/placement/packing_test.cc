@@ -83,16 +83,40 @@ TEST_F(PackingTest, NewLeaderChangesNothing) {
 TEST_F(PackingTest, PlansStandbysOnlyWhenTheNearestSiteLacksRoom) {
   AddScatteredListeners(300, kWest);
   RunSolves();
-  EXPECT_FALSE(map_.FindStandbySite(MakeKey(input_.listeners[0].report), kWest));
+  EXPECT_EQ(map_.GetPlacement().GetStandbyPlans().FindRecord(kWest), nullptr);
 
   AddScatteredListeners(300, kMiddle);
   RunSolves();
   std::map<SiteId, int> standby_counts;
   for (size_t index = 0; index < 300; ++index) {
-    ++standby_counts[map_.FindStandbySite(MakeKey(input_.listeners[index].report), kWest).value()];
+    ++standby_counts[GetStandbySite(index)];
   }
   EXPECT_NEAR(standby_counts[kMiddle], 180, 20);
   EXPECT_NEAR(standby_counts[kEast], 120, 20);
+}
+
+TEST_F(PackingTest, DivertsTheStandbysThatLoseTheLeastDelay) {
+  AddScatteredListeners(300, kWest);
+  AddScatteredListeners(300, kMiddle);
+  for (size_t index = 0; index < 150; ++index)
+    input_.listeners[index].report.site_delays.SetDelay(kEast, ToCompactDelay(80ms));
+  RunSolves();
+  int diverted_count = 0;
+  for (size_t index = 0; index < 150; ++index) {
+    diverted_count += GetStandbySite(index) == kEast ? 1 : 0;
+    EXPECT_EQ(GetStandbySite(150 + index), kMiddle);
+  }
+  EXPECT_NEAR(diverted_count, 120, 10);
+}
+
+TEST_F(PackingTest, KeepsSmallRegionsWholeBesideACrowdThatFitsNowhere) {
+  AddScatteredListeners(400, kWest);
+  AddListeners(3000, kWest, {-3000, -3000, 0});
+  RunSolves(3);
+  for (size_t index = 0; index < 400; ++index) {
+    const ListenerReport& report = input_.listeners[index].report;
+    EXPECT_LE(map_.GetPlacement().FindLocale({}, report.position)->shards.size(), 12);
+  }
 }
 
 }  // namespace

@@ -79,6 +79,12 @@ class PlacerFixture : public testing::Test {
     return static_cast<SiteId>((ToInteger(input_.listeners[listener_index].mixer) - 1) / 4);
   }
 
+  SiteId GetStandbySite(size_t listener_index) const {
+    const ListenerReport& report = input_.listeners[listener_index].report;
+    return map_.FindStandbySite(report.player_id, report.site_delays, GetSite(listener_index))
+        .value();
+  }
+
   int CountListeners(SiteId site) const {
     int count = 0;
     for (size_t index = 0; index < input_.listeners.size(); ++index)

@@ -39,6 +39,7 @@ void SyntheticMixer::RunTick() {
   const TimePoint now = ReadClock();
   RestrictPeers();
   mixer_.Poll(now);
+  if (!keeps_map_current_ && mixer_.follower.HasCaughtUp()) mixer_.StopFollowing();
   while (!delayed_datagrams_.empty() && delayed_datagrams_.begin()->first <= now) {
     const auto entry = delayed_datagrams_.extract(delayed_datagrams_.begin());
     sink_.Send(entry.mapped().first, entry.mapped().second);

@@ -16,6 +16,9 @@ class SyntheticMixer final : private DatagramSink {
                  std::map<Address, Duration> delays);
 
   void SetListeners(std::vector<ListenerReport> listeners);
+  // Only a mixer on which this is called before its first map keeps following the map. Hundreds of
+  // copies would saturate the machine.
+  void KeepMapCurrent() { keeps_map_current_ = true; }
   LocaleMap CopyMap();
   // Receives, polls, and sends what is due.
   void RunTick();
@@ -33,6 +36,7 @@ class SyntheticMixer final : private DatagramSink {
   FakeEpochStore epoch_store_;
   ReportingMixer mixer_;
   Digest members_digest_ = 0;
+  bool keeps_map_current_ = false;
 };
 
 }  // namespace localemix

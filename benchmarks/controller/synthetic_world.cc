@@ -44,6 +44,7 @@ SyntheticWorld::SyntheticWorld(const ClusterLayout& layout, Trace trace,
         {{.player_id = player.id, .cohort = delays.FindNearestSite(), .site_delays = delays}});
   }
   StartMixers(layout, matrix);
+  mixers_.front()->KeepMapCurrent();
   const size_t thread_count = (mixers_.size() + kMixersPerThread - 1) / kMixersPerThread;
   for (size_t first = 0; first < thread_count; ++first) {
     threads_.push_back(StartPeriodicTask(kTickInterval, [this, first, thread_count] {
@@ -82,7 +83,7 @@ void SyntheticWorld::StartMixers(const ClusterLayout& layout, const LatencyMatri
 }
 
 void SyntheticWorld::UpdatePlayers(Duration time) {
-  const LocaleMap map = mixers_.back()->CopyMap();
+  const LocaleMap map = mixers_.front()->CopyMap();
   if (map.GetEpoch() == kNoEpoch) return;
   std::vector<std::vector<ListenerReport>> listeners(mixers_.size());
   for (size_t index = 0; index < players_.size(); ++index) {

@@ -198,6 +198,7 @@ class Client::Impl {
       link->QueueMessage(reporter_.GetReport());
       coordinator_.RequestUpdate();
     } else {
+      if (reply->referral) prober_.AddReferral(reply->site, *reply->referral);
       HandleRefusal(*link, reply->refusal, reply->retry_after);
     }
   }

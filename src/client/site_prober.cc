@@ -51,6 +51,10 @@ void SiteProber::SetDirectory(TimePoint now, const Directory& directory) {
   });
 }
 
+void SiteProber::AddReferral(SiteId site, const Address& address) {
+  if (FindTarget(address) == nullptr) FindOrAddTarget({.site = site, .address = address});
+}
+
 SiteProber::Target& SiteProber::FindOrAddTarget(const MixerEndpoint& mixer) {
   if (FindTarget(mixer.address) == nullptr)
     targets_.push_back({.mixer = mixer, .is_listed = false, .probe_time = kDistantFuture});

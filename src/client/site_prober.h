@@ -31,6 +31,8 @@ class SiteProber {
 
   ConnectionId GetConnectionId() const { return connection_id_; }
   void SetDirectory(TimePoint now, const Directory& directory);
+  // Makes the mixer at `address` a candidate until the next directory.
+  void AddReferral(SiteId site, const Address& address);
   void SendProbe(TimePoint now, const Address& address);
   void ReceiveReply(TimePoint arrival, const Address& source, const HelloReply& reply);
   // Adds a measurement from an attachment to a mixer of `site`.

@@ -94,6 +94,11 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
     ++context_.status.refused_attachments;
     return;
   }
+  if (request.is_joining) reply.referral = FindReferral(state);
+  if (reply.referral) {
+    reply.refusal = DisconnectReason::kOverloaded;
+    return;
+  }
 
   const AttachmentId attachment_id{context_.DrawSecret()};
   const SecureChannel channel(*context_.config.cipher, Endpoint::kMixer, identity.session_key,
@@ -173,6 +178,16 @@ void Admission::RenewCredentials(Attachment& attachment) {
   identity.expires_at = std::max(identity.expires_at, unix_time + kRenewedTicketLifetime);
   attachment.ticket_key_id = key->id;
   attachment.link.QueueMessage(RenewedTicket{SealTicket(*key, identity)});
+}
+
+std::optional<Address> Admission::FindReferral(const PlayerState& state) const {
+  if (!context_.IsBusy() || !context_.follower.IsCurrent()) return std::nullopt;
+  const SiteId site = context_.self->site;
+  const NodeId id =
+      context_.GetMap().FindSiteMixer({state.player_id, state.instance, state.position}, site);
+  const MixerEndpoint* owner = context_.roster.FindMixer(site, id);
+  if (owner == nullptr || id == context_.self->id) return std::nullopt;
+  return owner->address;
 }
 
 DisconnectReason Admission::CheckSanction(const Identity& identity) const {

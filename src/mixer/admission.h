@@ -38,6 +38,8 @@ class Admission {
   // Starts the eviction of older logins. Each of a join's candidates does, so that any can emit
   // without a further delay.
   void AdmitJoin(Attachment& attachment, bool is_announced);
+  // While this mixer is busy: the other mixer of its site that has the voices near the player.
+  std::optional<Address> FindReferral(const PlayerState& state) const;
   DisconnectReason CheckSanction(const Identity& identity) const;
   DisconnectReason CheckRequest(const OpenedHello& opened) const;
 

@@ -53,6 +53,7 @@ struct PlanState {
   TimePoint redirect_time{};
   TimePoint dwell_end = kDistantFuture;  // When a listener off its owner may be redirected.
   LocaleId owned_locale;                 // Where the listener last was on its owner.
+  bool is_outside_shards = false;        // The map has its position on another mixer of this site.
   SiteMask subscribed_sites = 0;
   uint32_t roster_version = 0;
   uint64_t directory_digest = 0;

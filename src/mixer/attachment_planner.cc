@@ -84,6 +84,10 @@ void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& pla
   const Member* owner = context_.GetMap().FindMember(assignment.owner);
   plan.redirect.reset();
   plan.is_on_owner = owner == nullptr || owner->id == context_.self->id;
+  attachment.planning.is_outside_shards =
+      !plan.is_on_owner &&
+      context_.GetMap().FindSiteMixer(MakeListenerKey(attachment), context_.self->site) !=
+          context_.self->id;
   UpdateDwellEnd(attachment, plan.is_on_owner);
   if (plan.is_on_owner) return;
 

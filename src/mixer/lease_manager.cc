@@ -178,6 +178,7 @@ bool LeaseManager::IsReleaseDue(const Attachment& attachment) const {
   }
   const bool is_urgent =
       status.is_draining || status.is_overloaded ||
+      (context_.IsBusy() && attachment.planning.is_outside_shards) ||
       context_.GetUnixTime() < attachment.state.version + kUrgentPeriod ||
       now < std::max(context_.route_change_time, attachment.route_change_time) + kUrgentPeriod;
   const Duration timeout = now < context_.engine.GetLastMissTime(attachment.index) + kMissMemory

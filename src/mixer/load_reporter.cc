@@ -36,7 +36,7 @@ void LoadReporter::SendReports() {
       MixerReport{.epoch = status.epoch,
                   .listener_count = status.listener_count,
                   .standby_count = status.standby_count,
-                  .utilization = utilization_,
+                  .utilization = context_.utilization,
                   .is_overloaded = status.is_overloaded,
                   .is_draining = status.is_draining,
                   .is_isolated = status.is_isolated,

@@ -10,7 +10,6 @@ class LoadReporter {
  public:
   explicit LoadReporter(MixerContext& context) : context_(context) {}
 
-  void SetUtilization(double utilization) { utilization_ = static_cast<float>(utilization); }
   // Queues a report about the listener, if one is due.
   void ReportListener(Attachment& attachment);
   // Sends the mixer's own report and the queued ones.
@@ -23,7 +22,6 @@ class LoadReporter {
   MixerContext& context_;
   Report batch_ = ListenerReports{};
   size_t batch_size_ = 0;  // Encoded bytes.
-  float utilization_ = 0;
 };
 
 }  // namespace localemix

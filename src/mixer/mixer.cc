@@ -88,7 +88,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
 
   void SetUtilization(TimePoint now, double utilization) {
     context_.engine.SetUtilization(now, utilization);
-    reporter_.SetUtilization(utilization);
+    context_.utilization = static_cast<float>(utilization);
   }
 
   void SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys) {

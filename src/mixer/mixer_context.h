@@ -27,6 +27,9 @@ struct MixerContext {
 
   UnixTime GetUnixTime() const { return config.clock_origin + now.time_since_epoch(); }
   const LocaleMap& GetMap() const { return follower.GetMap(); }
+  // A busy mixer cannot afford a listener outside its shards: in a crowd, one listener brings it
+  // thousands of voices.
+  bool IsBusy() const { return utilization > 0.5F; }
 
   // Unlike `random`, whose outputs reveal its state, this is unpredictable to clients.
   uint64_t DrawSecret() {
@@ -55,6 +58,7 @@ struct MixerContext {
   MixerStatus status;
 
   Epoch cited_epoch{};
+  float utilization = 0;
   uint32_t joining_count = 0;  // Attachments that hold capacity for a join.
 
   TimePoint route_change_time = kDistantPast;  // When a delay from this site last jumped.

@@ -39,8 +39,8 @@ struct DeadlineConfig {
   float virtual_speaker_weight = 0.1F;
   // The cost of a move to another site.
   float handover_price = 0.02F;
-  // A move also costs this share of what the listener loses at its current site. Its pairs have
-  // missed already, so a full site does not swap it for a listener who would lose nearly as much.
+  // A move also costs this share of what the listener loses because its best site is full. Its
+  // pairs have missed already, so it is not swapped for a listener who would lose nearly as much.
   float sunk_cost_share = 0.3F;
   // How often a listener may return to its nearest site free of charge. This bounds the number of
   // overrides, and refills a returning site.

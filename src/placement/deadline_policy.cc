@@ -87,9 +87,10 @@ void DeadlinePolicy::AddHandoverPrices(const PlacementProblem& problem, const Re
     const SiteIndex mapped_site = entry != nullptr ? problem.cluster.GetSiteIndex(entry->site)
                                                    : cohort_sites[ToInteger(listener.key.cohort)];
     const std::span<float> costs = costs_[index];
-    float& current_cost = costs[listener.current_site];
-    current_cost -= config_.handover_price +
-                    config_.sunk_cost_share * (current_cost - costs[FindCheapestSite(costs)]);
+    const SiteIndex best_site = FindCheapestSite(costs);
+    const float sunk_cost = std::min(costs[listener.current_site] - costs[best_site],
+                                     static_cast<float>(site_prices_[best_site]));
+    costs[listener.current_site] -= config_.handover_price + config_.sunk_cost_share * sunk_cost;
     if (listener.nearest_site != listener.current_site && MayReturn(listener)) {
       costs[listener.nearest_site] -= config_.handover_price * (1 + kReturnBonusShare);
     } else if (mapped_site != kNoSite && mapped_site != listener.current_site) {

@@ -5,13 +5,19 @@
 namespace localemix {
 namespace {
 
-// Adds each site's planned listeners, and its failover reserve.
+// Adds each site's planned listeners, and its failover reserve. Those who are to leave count too,
+// because their handovers may wait 10 s for silence.
 void AddPlannedListeners(std::span<const Region> regions, const SitePlan& plan,
                          std::span<const int> inherited_counts, std::span<SiteLoad> site_loads) {
   for (size_t region = 0; region < regions.size(); ++region) {
-    regions[region].VisitListeners([&](size_t index, const ProblemListener&) {
-      site_loads[plan.listener_sites[index]].AddListeners(region, 1);
+    std::array<float, kMaxSites> planned_counts{};
+    std::array<float, kMaxSites> current_counts{};
+    regions[region].VisitListeners([&](size_t index, const ProblemListener& listener) {
+      ++planned_counts[plan.listener_sites[index]];
+      ++current_counts[listener.current_site];
     });
+    for (size_t site = 0; site < site_loads.size(); ++site)
+      site_loads[site].AddListeners(region, std::max(planned_counts[site], current_counts[site]));
   }
   for (size_t site = 0; site < site_loads.size(); ++site)
     site_loads[site].AddAverageListeners(regions, static_cast<float>(inherited_counts[site]));

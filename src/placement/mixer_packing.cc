@@ -13,6 +13,8 @@ constexpr float kMaxFillRatio = 1.35F;    // To the target, while that is below 
 constexpr float kTightFillRatio = 1.04F;  // To the target, in a nearly full site.
 // Of the target. Where no mixer has room, each hash value would otherwise become a shard.
 constexpr float kMinPieceFill = 0.03F;
+// A smaller region is a crowd too if its decoding alone has this share of the least crowd's load.
+constexpr float kCrowdDecodeShare = 0.3F;
 // A region moves to a neighbour's mixer if their borders weigh this much more.
 constexpr float kMinAffinityRatio = 2;
 constexpr size_t kNoMixer = SIZE_MAX;
@@ -33,9 +35,8 @@ class SitePacker {
     mixer_loads_.assign(site.mixers.size(), site_load.GetRelayLoad(headroom));
     const float mixer_capacity = site.capacity / static_cast<float>(site.mixers.size());
     float decode_fill = 0;
-    for (const RegionDemand& demand : demands_)
-      decode_fill =
-          std::max(decode_fill, demand.curve.GetDecodeLoad(demand.listener_count) / mixer_capacity);
+    for (size_t region = 0; region < regions.size(); ++region)
+      decode_fill = std::max(decode_fill, GetDecodeLoad(region) / mixer_capacity);
     // A split repeats the decoding, so only the rest of a mixer is left half empty.
     const float min_fill = std::lerp(std::min(decode_fill, 1.0F), 1.0F, kMinTargetFill);
     target_fill_ = std::max(min_fill, site_load.FindEvenFill(headroom) * kTargetFillRatio);
@@ -46,8 +47,8 @@ class SitePacker {
   SitePacking PackRegions() {
     std::vector<size_t> order(regions_.size());
     std::iota(order.begin(), order.end(), 0);
-    const auto crowds_end = std::stable_partition(
-        order.begin(), order.end(), [&](size_t region) { return GetLoad(region) >= crowd_load_; });
+    const auto crowds_end = std::stable_partition(order.begin(), order.end(),
+                                                  [&](size_t region) { return IsCrowd(region); });
     // Each mixer of a crowd decodes all of it, so crowds get whole mixers and the rest makes way.
     PackGroup({order.begin(), crowds_end});
     PackGroup({crowds_end, order.end()});
@@ -64,6 +65,13 @@ class SitePacker {
     for (const size_t region : group) ImproveLocality(region);
   }
 
+  bool IsCrowd(size_t region) const {
+    return GetLoad(region) >= crowd_load_ ||
+           GetDecodeLoad(region) >= kCrowdDecodeShare * crowd_load_;
+  }
+  float GetDecodeLoad(size_t region) const {
+    return demands_[region].curve.GetDecodeLoad(demands_[region].listener_count);
+  }
   // The load on a mixer that has `share` of the hash range of `region`.
   float GetLoad(size_t region, float share = 1) const {
     return demands_[region].curve.GetLoad(share * demands_[region].listener_count);

@@ -54,10 +54,11 @@ struct HelloReply {
   DisconnectReason refusal = DisconnectReason::kNone;
   Duration retry_after{};
   std::optional<AttachmentId> attachment_id;
-  SiteMask partition_sites = 0;  // As in Readiness.
-  Duration eviction_delay{};     // From `stamp` until the mixer may emit to a joining client.
+  SiteMask partition_sites = 0;     // As in Readiness.
+  Duration eviction_delay{};        // From `stamp` until the mixer may emit to a joining client.
+  std::optional<Address> referral;  // With a refusal: the mixer of this site to ask instead.
   LOCALEMIX_FIELDS(client_time, hold_time, stamp, mixer_id, site, refusal, retry_after,
-                   attachment_id, partition_sites, eviction_delay)
+                   attachment_id, partition_sites, eviction_delay, referral)
 };
 
 struct OpenedHello {

@@ -56,11 +56,15 @@ TEST_F(HandshakeTest, RejectsTicketWithoutItsSessionKey) {
 TEST_F(HandshakeTest, LargestReplyIsSmallerThanSmallestHello) {
   token.ticket = SealTicket({}, {});
   const Duration longest = kDistantFuture.time_since_epoch();
-  const HelloReply reply{kDistantFuture, longest,
-                         kDistantFuture, NodeId{UINT32_MAX},
-                         SiteId{31},     DisconnectReason::kBanned,
-                         longest,        AttachmentId{UINT64_MAX}};
+  HelloReply reply{kDistantFuture, longest,
+                   kDistantFuture, NodeId{UINT32_MAX},
+                   SiteId{31},     DisconnectReason::kBanned,
+                   longest,        AttachmentId{UINT64_MAX}};
   EXPECT_LT(MakeReply(reply).size(), MakeHello({}).size());
+  // Only a request with a valid signed state gets a referral.
+  reply.referral = MakeIpv4Address(UINT32_MAX, UINT16_MAX);
+  EXPECT_LT(MakeReply(reply).size(),
+            MakeHello({.attach = AttachRequest{token.signed_state}}).size());
 }
 
 }  // namespace

@@ -27,12 +27,18 @@ class ReportingMixer : public Node {
   }
 
   TimePoint Poll(TimePoint now) override {
-    const TimePoint follower_time = follower.Poll(now);
+    const TimePoint follower_time = is_following_ ? follower.Poll(now) : kDistantFuture;
     if (now >= next_report_time_) {
       next_report_time_ = now + kReportInterval / kSliceCount;
       if (follower.HasCaughtUp()) SendReports();
     }
     return std::min({follower_time, network.Poll(now), next_report_time_});
+  }
+
+  // From now on, deltas are acknowledged and discarded.
+  void StopFollowing() {
+    is_following_ = false;
+    network.SetHandler(PeerChannel::kMap, [](TimePoint, NodeId, ByteView) {});
   }
 
   PeerNetwork network;
@@ -61,6 +67,7 @@ class ReportingMixer : public Node {
 
   TimePoint next_report_time_ = kDistantPast;
   size_t slice_index_ = 0;
+  bool is_following_ = true;
 };
 
 }  // namespace localemix

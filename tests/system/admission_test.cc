@@ -75,6 +75,18 @@ TEST_F(ClusterTest, ExpiredTokenIsRefusedWithItsReason) {
   EXPECT_EQ(player.GetClient().GetStatus().state, ConnectionState::kDisconnected);
 }
 
+TEST_F(ClusterTest, BusyMixersReferJoinsToTheOwnerOfTheirPosition) {
+  TestPlayer& resident = AddPlayer({});
+  WaitUntilSettled();
+  for (const auto& [id, mixer] : mixers_) mixer->SetUtilization(TimePoint{}, 0.7);
+  for (int count = 0; count < 8; ++count) {
+    TestPlayer& player = AddPlayer({});
+    RunFor(2s);
+    EXPECT_EQ(player.GetClient().GetStatus().mixer_id, resident.GetClient().GetStatus().mixer_id);
+    EXPECT_EQ(player.GetClient().GetStatus().handovers, 0);
+  }
+}
+
 class TinyClusterTest : public ClusterTest {
  protected:
   TinyClusterTest() : ClusterTest(Policy::kNearest, 1) {}

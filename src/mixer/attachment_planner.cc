@@ -9,7 +9,7 @@ constexpr Duration kUpdateInterval = 240ms;
 constexpr Duration kReviewInterval = 1s;
 // Peers that vanish may be the start of this mixer's isolation, which needs the present standby.
 constexpr Duration kStandbyReviewDelay = 400ms;
-constexpr Duration kRelocateInterval = 10s;
+constexpr Duration kRelocateInterval = 4s;
 // Time for the controller to pin a traveller who has crossed into another owner's shard.
 constexpr Duration kShardDwellTime = 2s;
 

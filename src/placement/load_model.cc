@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "placement/bisection.h"
 #include "placement/mixer_cost.h"
 
 namespace localemix {
@@ -24,6 +25,8 @@ constexpr double kIdleAttachmentRate = 4;
 // how many frames share a packet between mixers.
 constexpr double kCopiesPerFrame = 1.2;
 constexpr double kFramesPerPeerPacket = 3;
+// The area that a listener subscribes to, divided by the area that it hears.
+constexpr float kSubscribedAreaRatio = 2.5F;
 
 constexpr float kUsualTalkShare = 0.1F;
 constexpr float kCheerTalkShare = 0.7F;
@@ -78,14 +81,19 @@ MixerWork PredictAttachmentWork(const Activity& activity) {
           .sent_frames = copy_rate};
 }
 
-// As its site's gateway, a mixer passes on about as many frames as it decodes.
-MixerWork PredictDecodeWork(const Activity& activity) {
+// As its site's gateway, a mixer passes on at most one copy of each frame on average.
+MixerWork PredictReceiveWork(const Activity& activity) {
   const double frame_rate = kFrameRate * activity.speaker_count;
   return {.received_peer_packets = kCopiesPerFrame * frame_rate / kFramesPerPeerPacket,
           .sent_packets = frame_rate / kFramesPerPeerPacket,
           .received_frames = kCopiesPerFrame * frame_rate,
-          .sent_frames = frame_rate,
-          .decoded_frames = frame_rate};
+          .sent_frames = frame_rate};
+}
+
+MixerWork PredictDecodeWork(const Activity& activity) {
+  MixerWork work = PredictReceiveWork(activity);
+  work.decoded_frames = kFrameRate * activity.speaker_count;
+  return work;
 }
 
 MixerWork PredictRelayWork(const Activity& activity) {
@@ -102,7 +110,8 @@ RegionLoad::Terms EstimateTerms(const Activity& activity, size_t thread_count) {
                               kUtilizationAtCapacity * GetDefaultCapacity(thread_count));
   };
   return {get_load(PredictListenerWork(activity)), get_load(PredictAttachmentWork(activity)),
-          get_load(PredictDecodeWork(activity)), get_load(PredictRelayWork(activity))};
+          get_load(PredictDecodeWork(activity)), get_load(PredictRelayWork(activity)),
+          get_load(PredictReceiveWork(activity))};
 }
 
 // The thread count whose default capacity is nearest to the mean capacity of the mixers.
@@ -148,7 +157,9 @@ uint32_t GetDefaultCapacity(size_t thread_count) {
 }
 
 float LoadCurve::GetDecodeLoad(float listener_count) const {
-  return -decode_load * std::expm1(-audible_share * listener_count);
+  const float coverage = audible_share * listener_count;
+  return std::max(-decode_load * std::expm1(-coverage),
+                  -receive_load * std::expm1(-kSubscribedAreaRatio * coverage));
 }
 
 float LoadCurve::GetLoad(float listener_count) const {
@@ -157,18 +168,8 @@ float LoadCurve::GetLoad(float listener_count) const {
 }
 
 float LoadCurve::GetListenerCount(float load) const {
-  constexpr int kNewtonStepCount = 6;
-  const float max_count = std::max(load, 0.0F) / min_listener_load;
-  if (listener_load * max_count + GetDecodeLoad(max_count) <= std::max(load, 0.0F))
-    return max_count;
-  // The curve is concave, so the steps converge from below.
-  float count = std::max(0.0F, (load - decode_load) / listener_load);
-  for (int step = 0; step < kNewtonStepCount; ++step) {
-    const float decoded = GetDecodeLoad(count);
-    count += (load - listener_load * count - decoded) /
-             (listener_load + audible_share * (decode_load - decoded));
-  }
-  return count;
+  return FindLargestValue(std::max(load, 0.0F) / std::max(listener_load, min_listener_load),
+                          [&](float count) { return GetLoad(count) <= load; });
 }
 
 float RegionLoad::GetTerm(float Terms::*term, Headroom headroom) const {
@@ -180,7 +181,8 @@ LoadCurve RegionLoad::GetCurve(Headroom headroom, float attachments_per_listener
   return {GetTerm(&Terms::listener_load, headroom) +
               attachments_per_listener * GetTerm(&Terms::attachment_load, headroom),
           GetTerm(&Terms::decode_load, headroom), audible_share,
-          std::lerp(kMinListenerLoad, 1.0F, headroom.join_level)};
+          std::lerp(kMinListenerLoad, 1.0F, headroom.join_level),
+          GetTerm(&Terms::receive_load, headroom)};
 }
 
 std::vector<RegionLoad> EstimateRegionLoads(const LiveCluster& cluster,

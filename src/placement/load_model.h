@@ -20,8 +20,10 @@ struct LoadCurve {
   float decode_load = 0;        // To receive and decode all voices of the region.
   float audible_share = 0;      // The share of those voices that one listener hears.
   float min_listener_load = 1;  // Positive.
+  float receive_load = 0;       // To receive all voices of the region, without decoding them.
 
-  // Each listener hears an independent sample of the voices, and each voice is decoded once.
+  // Each listener hears an independent sample of the voices, and each voice is received and decoded
+  // once. The mixer also receives voices a little beyond their range.
   float GetDecodeLoad(float listener_count) const;
   float GetLoad(float listener_count) const;
   // The inverse of GetLoad. It is 0 for a negative `load`.
@@ -42,6 +44,7 @@ struct RegionLoad {
     float attachment_load = 0;  // To receive and forward one copy of a player's voice.
     float decode_load = 0;
     float relay_load = 0;  // To relay all frames of the region that cross between sites.
+    float receive_load = 0;
   };
 
   Terms usual;

@@ -17,6 +17,8 @@ constexpr float kMinPieceFill = 0.03F;
 constexpr float kCrowdDecodeShare = 0.3F;
 // A region moves to a neighbour's mixer if their borders weigh this much more.
 constexpr float kMinAffinityRatio = 2;
+// A run is a sequence of regions along the Z curve that have one mixer.
+constexpr size_t kMaxRunsPerMixer = 5;
 constexpr size_t kNoMixer = SIZE_MAX;
 
 // A hash range of one region.
@@ -52,6 +54,7 @@ class SitePacker {
     // Each mixer of a crowd decodes all of it, so crowds get whole mixers and the rest makes way.
     PackGroup({order.begin(), crowds_end});
     PackGroup({crowds_end, order.end()});
+    if (!getenv("NODEFRAG")) DefragmentTerritories({crowds_end, order.end()});
     std::vector<std::vector<Shard>> shards(regions_.size());
     for (const size_t region : order) shards[region] = MakeShards(region);
     return {std::move(shards), mixer_loads_};
@@ -147,7 +150,7 @@ class SitePacker {
     if (pieces_[region].size() > 1 && GetLoad(region) < crowd_load_ / 8) MergePieces(region);
   }
 
-  // Leaves a region whose crowd has left with one unassigned piece.
+  // Leaves `region` with one unassigned piece.
   void MergePieces(size_t region) {
     for (Piece& piece : pieces_[region]) SetMixer(region, piece, kNoMixer);
     pieces_[region] = {Piece{}};
@@ -234,6 +237,28 @@ class SitePacker {
               ? GetShare(region, mixer) >= GetShare(region, piece.mixer)
               : GetAffinity(region, mixer) > kMinAffinityRatio * GetAffinity(region, piece.mixer);
       if (is_better) SetMixer(region, piece, mixer);
+    }
+  }
+
+  // If `group` has too many runs, gives each mixer one run with its present load. All sites order
+  // their mixers along the same curve, so a mixer then has few peers, and fills its packets.
+  void DefragmentTerritories(std::span<const size_t> group) {
+    size_t run_count = 1;
+    for (size_t index = 1; index < group.size(); ++index)
+      run_count += pieces_[group[index]][0].mixer != pieces_[group[index - 1]][0].mixer ? 1 : 0;
+    if (run_count <= kMaxRunsPerMixer * mixer_loads_.size()) return;
+    if (getenv("DBG")) printf("DEFRAG %d %zu\n", (int)site_.id, run_count);
+    const std::vector<float> target_loads = mixer_loads_;
+    for (const size_t region : group) MergePieces(region);
+    size_t mixer = 0;
+    float room = target_loads[0] - mixer_loads_[0];
+    for (const size_t region : group) {
+      while (room < GetLoad(region) / 2 && mixer + 1 < mixer_loads_.size()) {
+        ++mixer;
+        room += target_loads[mixer] - mixer_loads_[mixer];
+      }
+      room -= GetLoad(region);
+      SetMixer(region, pieces_[region][0], mixer);
     }
   }
 

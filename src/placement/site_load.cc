@@ -3,6 +3,7 @@
 #include <bit>
 #include <cmath>
 
+#include "placement/bisection.h"
 #include "routing/relay_selection.h"
 
 namespace localemix {
@@ -13,24 +14,9 @@ constexpr float kStandbyWeight = 0.25F;
 // A site grows only to this share of what it can mix, so that noise in the estimate moves nobody.
 constexpr float kMaxGrowthShare = 0.97F;
 
-// Returns the largest value up to `max_value` that satisfies the monotonic `predicate`, or else 0.
-template <typename Predicate>
-float FindLargestValue(float max_value, const Predicate& predicate) {
-  constexpr int kBisectionCount = 12;
-  if (predicate(max_value)) return max_value;
-  float value = 0;
-  for (int index = 1; index <= kBisectionCount; ++index) {
-    const float candidate = value + std::ldexp(max_value, -index);
-    if (predicate(candidate)) value = candidate;
-  }
-  return value;
-}
-
-// The frames from one site to another are proportional to the listeners of both.
-void UpdateRelayShares(PlacementProblem& problem) {
+// The frames between two sites are proportional to the source's uplinks and the target's listeners.
+void UpdateRelayShares(std::span<const SiteLoad> site_loads, PlacementProblem& problem) {
   std::vector<LiveSite>& sites = problem.cluster.sites;
-  std::vector<float> counts(sites.size());
-  for (const ProblemListener& listener : problem.listeners) ++counts[listener.current_site];
   float total_traffic = 1;
   for (size_t source = 0; source < sites.size(); ++source) {
     BoundedVector<SiteId, kMaxSites> others;
@@ -38,7 +24,8 @@ void UpdateRelayShares(PlacementProblem& problem) {
       if (site.id != sites[source].id) others.push_back(site.id);
     }
     for (const SiteId target : others) {
-      const float traffic = counts[source] * counts[problem.cluster.GetSiteIndex(target)];
+      const float traffic = site_loads[source].CountAttachments() *
+                            site_loads[problem.cluster.GetSiteIndex(target)].GetListenerCount();
       const RelayChoice relay = SelectRelaySite(problem.site_matrix[ToInteger(sites[source].id)],
                                                 problem.site_matrix, others, target, {});
       total_traffic += traffic;
@@ -148,13 +135,13 @@ std::vector<SiteLoad> MakeSiteLoads(const PlacementProblem& problem,
 
 void UpdateListenerCapacities(std::span<const Region> regions, std::vector<SiteLoad> site_loads,
                               WorkerPool& workers, PlacementProblem& problem) {
-  if (UsesRouting(problem.map.GetPolicy())) UpdateRelayShares(problem);
   LiveCluster& cluster = problem.cluster;
   for (size_t region = 0; region < regions.size(); ++region) {
     regions[region].VisitListeners([&](size_t, const ProblemListener& listener) {
       site_loads[listener.current_site].AddListeners(region, 1);
     });
   }
+  if (UsesRouting(problem.map.GetPolicy())) UpdateRelayShares(site_loads, problem);
   workers.RunTasks(site_loads.size(), [&](size_t site, size_t) {
     site_loads[site].AddAverageListeners(regions, 1);  // The estimate for an empty site.
     cluster.sites[site].listener_capacity = site_loads[site].FindListenerCapacity({});

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <numeric>
+
 #include "placement/load_model.h"
 
 namespace localemix {
@@ -32,6 +34,10 @@ class SiteLoad {
   // Adds listeners who are distributed like the whole population of `regions`.
   void AddAverageListeners(std::span<const Region> regions, float listener_count);
 
+  float GetListenerCount() const { return total_count_; }
+  float CountAttachments() const {
+    return std::reduce(attachment_counts_.begin(), attachment_counts_.end());
+  }
   // How many listeners the site can mix, if they are distributed like those added.
   float FindListenerCapacity(Headroom headroom) const;
   // The most headroom with which the added listeners fit the site. A cheer comes first.

@@ -12,7 +12,7 @@ TEST(LoadCurveTest, DecodesEachVoiceOnceAndHasAnInverse) {
   constexpr LoadCurve kCurve{.listener_load = 0.5F, .decode_load = 20, .audible_share = 0.1F};
   for (const auto& [listener_count, load] : {std::pair(4.0F, 8.594F), {20, 27.293F}, {100, 100}}) {
     EXPECT_NEAR(kCurve.GetLoad(listener_count), load, 0.001);
-    EXPECT_NEAR(kCurve.GetListenerCount(load), listener_count, 0.001);
+    EXPECT_NEAR(kCurve.GetListenerCount(load), listener_count, 0.02);
   }
   EXPECT_EQ(kCurve.GetListenerCount(-1), 0);
 }

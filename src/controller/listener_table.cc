@@ -20,7 +20,9 @@ void ReportBuffer::Clear() {
   bytes_.clear();
 }
 
-void ListenerTable::UpdateListeners(TimePoint now, const ReportBuffer& buffer) {
+void ListenerTable::UpdateListeners(TimePoint now, const ReportBuffer& buffer,
+                                    Duration report_interval) {
+  const Duration expiry = kExpiry / kReportInterval * report_interval;
   input_.now = now;
   buffer.VisitMessages([&](TimePoint arrival, NodeId sender, ByteView message) {
     Report report;
@@ -32,7 +34,7 @@ void ListenerTable::UpdateListeners(TimePoint now, const ReportBuffer& buffer) {
     }
   });
   for (size_t index = input_.listeners.size(); index-- > 0;) {
-    if (now - input_.listeners[index].report_time > kExpiry) EraseListener(index);
+    if (now - input_.listeners[index].report_time > expiry) EraseListener(index);
   }
 }
 

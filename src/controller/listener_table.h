@@ -40,8 +40,10 @@ class ListenerTable {
   // Longer than a failover, so that a listener whose mixer dies keeps its entry.
   static constexpr Duration kExpiry = 2s;
 
-  // Applies the reports of `buffer`, and then drops the entries that are older than kExpiry.
-  void UpdateListeners(TimePoint now, const ReportBuffer& buffer);
+  // Applies the reports of `buffer`, and then drops the entries that are older than kExpiry, which
+  // grows in proportion to `report_interval`.
+  void UpdateListeners(TimePoint now, const ReportBuffer& buffer,
+                       Duration report_interval = kReportInterval);
   void SetMixers(std::vector<ReportedMixer> mixers, const SiteMatrix& site_matrix);
 
   const ReportedListener* FindListener(PlayerId player_id) const;

@@ -19,7 +19,7 @@ struct PlacementService::Solver {
   void ApplyInputs(TimePoint now) {
     for (const MapDelta& delta : deltas) LOCALEMIX_CHECK(map.ApplyDelta(delta));
     deltas.clear();
-    listeners.UpdateListeners(now, reports);
+    listeners.UpdateListeners(now, reports, GetReportInterval(map.GetMembers().size()));
     reports.Clear();
     listener_count = listeners.GetInput().listeners.size();
   }

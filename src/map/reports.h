@@ -11,7 +11,12 @@ namespace localemix {
 
 inline constexpr Duration kReportInterval = 500ms;
 
-// Sent by the lease holder every kReportInterval, and at once after a join or teleport.
+// A solve for a larger cluster takes longer than that, so it would discard most of the reports.
+constexpr Duration GetReportInterval(size_t member_count) {
+  return std::clamp<Duration>(static_cast<int64_t>(member_count) * 2ms, kReportInterval, 1200ms);
+}
+
+// Sent by the lease holder once in each report interval, and at once after a join or teleport.
 struct ListenerReport {
   PlayerId player_id{};
   InstanceId instance{};

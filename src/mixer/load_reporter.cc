@@ -10,7 +10,7 @@ constexpr Duration kVoiceHoldTime = 100ms;
 
 void LoadReporter::ReportListener(Attachment& attachment) {
   if (context_.now < attachment.report_time || attachment.report.site_delays.delays.empty()) return;
-  attachment.report_time = context_.now + kReportInterval;
+  attachment.report_time = context_.now + GetReportInterval(context_.GetMap().GetMembers().size());
   const VerifiedPose& pose = attachment.GetPose();
   ListenerReport report{
       .player_id = attachment.identity.player_id,

@@ -29,7 +29,8 @@ class ReportingMixer : public Node {
   TimePoint Poll(TimePoint now) override {
     const TimePoint follower_time = is_following_ ? follower.Poll(now) : kDistantFuture;
     if (now >= next_report_time_) {
-      next_report_time_ = now + kReportInterval / kSliceCount;
+      next_report_time_ =
+          now + GetReportInterval(follower.GetMap().GetMembers().size()) / kSliceCount;
       if (follower.HasCaughtUp()) SendReports();
     }
     return std::min({follower_time, network.Poll(now), next_report_time_});

@@ -22,17 +22,18 @@ WORKLOADS = [
     f"--codec opus {ROOMS} --players 400 --room-size 4 --talkers 4",
     f"--codec opus {ROOMS} --players 600 --room-size 50 --talkers 5",
 ]
-# Each constant of tools/simulator/cost_model.cc, and the counters that it multiplies.
+# The events of src/placement/mixer_cost.cc, and their counters.
 COUNTERS = {
-    "kPollCost": ["loop_iterations"],
-    "kReceivedPacketCost": ["client_packets_received", "peer_packets_received"],
-    "kSentPacketCost": ["client_packets_sent", "peer_packets_sent"],
-    "kForwardedFrameCost": ["frames_received", "frames_sent"],
-    "kMixCost": ["mixes_encoded"],
-    "kPairSlotCost": ["pair_slots_mixed"],
-    "kOpusFrameCost": ["frames_decoded"],
-    "kOpusSlotCost": ["mix_slots_encoded"],
+    "polls": ["loop_iterations"],
+    "received packets": ["client_packets_received", "peer_packets_received"],
+    "sent packets": ["client_packets_sent", "peer_packets_sent"],
+    "received frames": ["frames_received"],
+    "decoded frames": ["frames_decoded"],
+    "mixes": ["mixes_encoded"],
+    "encoded frames": ["mix_slots_encoded"],
+    "pair frames": ["pair_slots_mixed"],
 }
+SLOTS_PER_FRAME = 8
 
 
 def read_counters(config_file: Path) -> dict[str, float]:
@@ -49,7 +50,7 @@ def read_counters(config_file: Path) -> dict[str, float]:
 
 
 def measure_workload(program: Path, arguments: str) -> list[list[float]]:
-    """Returns a row for each mixer: the events of each constant per microsecond of CPU time."""
+    """Returns a row for each mixer: the events of each kind per microsecond of CPU time."""
     with tempfile.TemporaryDirectory() as directory:
         state = Path(directory) / "state"
         options = f"--settle-seconds 4 {arguments}"
@@ -70,6 +71,8 @@ def measure_workload(program: Path, arguments: str) -> list[list[float]]:
         increase = {name: second[name] - first[name] for name in first}
         if "--codec tagged" in arguments:
             increase["frames_decoded"] = increase["mix_slots_encoded"] = 0
+        for name in ("mix_slots_encoded", "pair_slots_mixed"):
+            increase[name] /= SLOTS_PER_FRAME
         counts = [sum(increase[name] for name in names) for names in COUNTERS.values()]
         cpu_seconds = sum(value for name, value in increase.items() if "cpu_seconds" in name)
         rows.append([count / (cpu_seconds * 1e6) for count in counts])
@@ -102,10 +105,10 @@ def main() -> None:
     workloads = [measure_workload(program, workload) for workload in WORKLOADS]
     costs = fit_costs(workloads)
     for name, cost in zip(COUNTERS, costs, strict=True):
-        print(f"constexpr double {name} = {cost:.3g};")
+        print(f"{name}: {cost:.3g} us")
     for arguments, rows in zip(WORKLOADS, workloads, strict=True):
         ratios = [predict_ratio(row, costs) for row in rows]
-        print(f"// Predicted / measured: {min(ratios):.2f} to {max(ratios):.2f} for {arguments}")
+        print(f"Predicted / measured: {min(ratios):.2f} to {max(ratios):.2f} for {arguments}")
 
 
 if __name__ == "__main__":

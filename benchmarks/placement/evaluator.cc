@@ -103,7 +103,8 @@ class Evaluator {
     IngressSites uplinks;
     if (uses_routing && config_.uses_second_uplinks) {
       uplinks = ingress_selector_.SelectSites(
-          {speaker.site_delays, speaker.site, destinations, cluster_.GetLiveSites()});
+          {speaker.site_delays, speaker.site, destinations, cluster_.GetLiveSites(), 0,
+           cluster_.GetMap().GetPlacement().GetPenalties(speaker.site)});
     }
     uplink_count_ += 1 + uplinks.size();
     const SiteDelays best_delays = ingress_selector_.ComputeBestDelays(speaker.site_delays);

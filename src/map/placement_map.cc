@@ -67,4 +67,19 @@ const Shard* PlacementMap::FindSiteShard(const ListenerKey& listener, SiteId sit
   return SearchShards(listener, [&](const Shard& shard) { return shard.site == site; });
 }
 
+// A high standby price shows that a site is full, and that the nearest room is far from it. Every
+// few uplinks or relayed streams there then send one more listener that far.
+SitePenalties PlacementMap::GetPenalties(SiteId site) const {
+  constexpr Duration kHarmlessPrice = 40ms;
+  constexpr int kStreamsPerListener = 4;
+  SitePenalties penalties{};
+  const StandbyPlan* plan = standby_plans_.FindRecord(site);
+  if (plan == nullptr) return penalties;
+  for (const StandbyPrice& price : plan->prices) {
+    const Duration excess = price.delay_ms * 1ms - kHarmlessPrice;
+    penalties[ToInteger(price.site)] = ToCompactDelay(std::max(excess, 0us) / kStreamsPerListener);
+  }
+  return penalties;
+}
+
 }  // namespace localemix

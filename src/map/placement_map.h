@@ -32,6 +32,8 @@ class PlacementMap {
   const Shard* FindShard(const ListenerKey& listener) const;
   // Returns the listener's shard in `site`.
   const Shard* FindSiteShard(const ListenerKey& listener, SiteId site) const;
+  // For the second uplinks and relays that the mixers of `site` choose.
+  SitePenalties GetPenalties(SiteId site) const;
 
   const RecordTable<Locale>& GetLocales() const { return locales_; }
   const RecordTable<ListenerOverride>& GetOverrides() const { return overrides_; }

@@ -136,6 +136,7 @@ void AttachmentPlanner::PlanSecondUplinks(const Attachment& attachment,
                                           AttachmentPlan& plan) const {
   IngressRequest request{attachment.report.site_delays, context_.self->site,
                          attachment.planning.subscribed_sites, context_.roster.GetAvailableSites()};
+  request.penalties = context_.GetMap().GetPlacement().GetPenalties(context_.self->site);
   for (const SecondUplink& uplink : plan.second_uplinks)
     request.current_sites |= ToSiteMask(uplink.mixer.site);
   plan.second_uplinks.clear();

@@ -83,10 +83,11 @@ IngressSites IngressSelector::SelectSites(const IngressRequest& request) const {
       IngressSite candidate{static_cast<SiteId>(index)};
       const Row candidate_routes = ComputeRoutes(request.speaker_delays, candidate.site);
       const bool is_current = (request.current_sites & ToSiteMask(candidate.site)) != 0;
+      const int min_saving =
+          (is_current ? kMinKeptSaving : kMinNewSaving) + request.penalties[index];
       int total_gain = 0;
       ForEachSiteIndex(request.destinations, [&](int to) {
-        const int gain = ComputeGain(routes[to], candidate_routes[to],
-                                     is_current ? kMinKeptSaving : kMinNewSaving);
+        const int gain = ComputeGain(routes[to], candidate_routes[to], min_saving);
         if (gain > 0) candidate.destinations |= SiteMask{1} << to;
         total_gain += gain;
       });

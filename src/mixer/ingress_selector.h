@@ -19,6 +19,7 @@ struct IngressRequest {
   SiteMask destinations = 0;   // The sites with listeners near the speaker.
   SiteMask candidates = 0;     // The sites that can take an uplink.
   SiteMask current_sites = 0;  // Those that have one now. They win a close call.
+  SitePenalties penalties{};
 };
 
 // Chooses the sites that a speaker's voice enters at, besides its lease holder's.

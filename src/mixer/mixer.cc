@@ -164,6 +164,8 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     }
     context_.router.SetHearingRange(map.GetWorldSettings().hearing_range);
     context_.router.SetRelayEnabled(UsesRouting(map.GetPolicy()));
+    if (self != nullptr)
+      context_.network.SetRelayPenalties(map.GetPlacement().GetPenalties(self->site));
     context_.engine.SetWorldSettings(map.GetWorldSettings());
   }
 

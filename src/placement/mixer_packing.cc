@@ -54,7 +54,7 @@ class SitePacker {
     // Each mixer of a crowd decodes all of it, so crowds get whole mixers and the rest makes way.
     PackGroup({order.begin(), crowds_end});
     PackGroup({crowds_end, order.end()});
-    if (!getenv("NODEFRAG")) DefragmentTerritories({crowds_end, order.end()});
+    DefragmentTerritories({crowds_end, order.end()});
     std::vector<std::vector<Shard>> shards(regions_.size());
     for (const size_t region : order) shards[region] = MakeShards(region);
     return {std::move(shards), mixer_loads_};
@@ -247,7 +247,6 @@ class SitePacker {
     for (size_t index = 1; index < group.size(); ++index)
       run_count += pieces_[group[index]][0].mixer != pieces_[group[index - 1]][0].mixer ? 1 : 0;
     if (run_count <= kMaxRunsPerMixer * mixer_loads_.size()) return;
-    if (getenv("DBG")) printf("DEFRAG %d %zu\n", (int)site_.id, run_count);
     const std::vector<float> target_loads = mixer_loads_;
     for (const size_t region : group) MergePieces(region);
     size_t mixer = 0;

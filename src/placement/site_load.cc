@@ -23,11 +23,12 @@ void UpdateRelayShares(std::span<const SiteLoad> site_loads, PlacementProblem& p
     for (const LiveSite& site : sites) {
       if (site.id != sites[source].id) others.push_back(site.id);
     }
+    const SitePenalties penalties = problem.map.GetPlacement().GetPenalties(sites[source].id);
     for (const SiteId target : others) {
       const float traffic = site_loads[source].CountAttachments() *
                             site_loads[problem.cluster.GetSiteIndex(target)].GetListenerCount();
       const RelayChoice relay = SelectRelaySite(problem.site_matrix[ToInteger(sites[source].id)],
-                                                problem.site_matrix, others, target, {});
+                                                problem.site_matrix, others, target, {}, penalties);
       total_traffic += traffic;
       if (relay.is_faster) sites[problem.cluster.GetSiteIndex(*relay.site)].relay_share += traffic;
     }

@@ -54,4 +54,7 @@ struct SiteDelays {
 // Direct one-way delays between sites, indexed by the source's SiteId.
 using SiteMatrix = std::array<SiteDelays, kMaxSites>;
 
+// By SiteId: how much more a path through each site must save, because that site is full.
+using SitePenalties = std::array<CompactDelay, kMaxSites>;
+
 }  // namespace localemix

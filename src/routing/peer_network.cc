@@ -104,6 +104,10 @@ void PeerNetwork::SetObserver(PeerObserver* observer) { impl_->observer = observ
 
 void PeerNetwork::SetRelayEnabled(bool is_enabled) { impl_->topology.SetRelayEnabled(is_enabled); }
 
+void PeerNetwork::SetRelayPenalties(const SitePenalties& penalties) {
+  impl_->topology.SetRelayPenalties(penalties);
+}
+
 void PeerNetwork::SetKeys(const KeyRing& keys) { impl_->transport.SetKeys(keys); }
 
 void PeerNetwork::SetMembers(std::span<const Member> members) {

@@ -31,6 +31,7 @@ class PeerNetwork : public TwoStepNode {
   // Whether a link between mixers may pass through a third site where that is faster. A link whose
   // direct path has failed always may.
   void SetRelayEnabled(bool is_enabled);
+  void SetRelayPenalties(const SitePenalties& penalties);
   void SetKeys(const KeyRing& keys);
   // May include this node. A sender outside the list that has a valid key is accepted too, and
   // is answered at its source address.

@@ -163,8 +163,9 @@ void PeerTopology::UpdateRelays() {
     if (relay_mixers_[ToInteger(site)] != kNoNode) candidates.push_back(site);
   }
   for (size_t site = 0; site < kMaxSites; ++site) {
-    relay_choices_[site] = SelectRelaySite(local_delays_, matrix_, candidates,
-                                           static_cast<SiteId>(site), relay_choices_[site]);
+    relay_choices_[site] =
+        SelectRelaySite(local_delays_, matrix_, candidates, static_cast<SiteId>(site),
+                        relay_choices_[site], relay_penalties_);
   }
 }
 

@@ -19,6 +19,7 @@ class PeerTopology {
       : directory_(directory), links_(links) {}
 
   void SetRelayEnabled(bool is_enabled) { is_relay_enabled_ = is_enabled; }
+  void SetRelayPenalties(const SitePenalties& penalties) { relay_penalties_ = penalties; }
   void ReceiveDelays(NodeId peer, const SiteDelays& delays);
   // Call when the members or the health of a link have changed.
   void RequestUpdate() { next_update_ = std::min(next_update_, last_update_ + kMinUpdateInterval); }
@@ -69,8 +70,9 @@ class PeerTopology {
   LossMonitor loss_monitor_;
   std::array<NodeId, kMaxSites> relay_mixers_{};        // By the relay's site.
   std::array<RelayChoice, kMaxSites> relay_choices_{};  // By the destination's site.
-  std::array<NodeId, kMaxSites> gateways_{};            // By site.
-  Duration pacing_interval_{};  // The same on every server with these members.
+  SitePenalties relay_penalties_{};
+  std::array<NodeId, kMaxSites> gateways_{};  // By site.
+  Duration pacing_interval_{};                // The same on every server with these members.
   TimePoint cut_off_since_ = kDistantFuture;
   TimePoint recovery_end_ = kDistantPast;
   SiteMask responding_sites_ = 0;

@@ -10,14 +10,14 @@ constexpr int kSwitchMargin = ToCompactDelay(1ms);
 
 RelayChoice SelectRelaySite(const SiteDelays& local_delays, const SiteMatrix& matrix,
                             std::span<const SiteId> candidates, SiteId destination,
-                            const RelayChoice& previous) {
+                            const RelayChoice& previous, const SitePenalties& penalties) {
   RelayChoice choice;
   int best_score = kUnreachable;
   int best_delay = kUnreachable;
   for (const SiteId site : candidates) {
     if (site == destination) continue;
-    const int delay =
-        local_delays.GetDelay(site) + kHopCost + matrix[ToInteger(site)].GetDelay(destination);
+    const int delay = local_delays.GetDelay(site) + kHopCost + penalties[ToInteger(site)] +
+                      matrix[ToInteger(site)].GetDelay(destination);
     const int score = delay + (site == previous.site ? 0 : kSwitchMargin);
     if (score >= best_score) continue;
     choice.site = site;

@@ -16,6 +16,6 @@ struct RelayChoice {
 // result differs from `previous` only where that gains a margin, so that noise moves no traffic.
 RelayChoice SelectRelaySite(const SiteDelays& local_delays, const SiteMatrix& matrix,
                             std::span<const SiteId> candidates, SiteId destination,
-                            const RelayChoice& previous);
+                            const RelayChoice& previous, const SitePenalties& penalties = {});
 
 }  // namespace localemix

@@ -42,6 +42,14 @@ TEST(IngressSelectorTest, KeepsAnUplinkThatItWouldNotAdd) {
   EXPECT_EQ(MakeSelector().SelectSites(request).size(), 1U);
 }
 
+TEST(IngressSelectorTest, UsesAFullSiteOnlyIfItSavesMoreThanItsPenalty) {
+  IngressRequest request{MakeDelays({5, 90, 120, 120, 120}), SiteId{0}, 0b00010, 0b11111};
+  request.penalties[1] = ToCompactDelay(5ms);
+  EXPECT_EQ(MakeSelector().SelectSites(request).size(), 1U);
+  request.penalties[1] = ToCompactDelay(15ms);
+  EXPECT_TRUE(MakeSelector().SelectSites(request).empty());
+}
+
 TEST(IngressSelectorTest, BestDelaysUseOneDetour) {
   EXPECT_EQ(MakeSelector().ComputeBestDelays(MakeDelays({5, 90, 150})), MakeDelays({5, 90, 105}));
 }

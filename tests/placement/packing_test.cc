@@ -109,6 +109,39 @@ TEST_F(PackingTest, DivertsTheStandbysThatLoseTheLeastDelay) {
   EXPECT_NEAR(diverted_count, 120, 10);
 }
 
+TEST_F(PackingTest, PenalizesPathsThroughASiteOnlyWhileItIsFull) {
+  AddScatteredListeners(300, kWest);
+  RunSolves();
+  EXPECT_THAT(map_.GetPlacement().GetPenalties(kWest), testing::Each(0));
+  AddScatteredListeners(400, kMiddle);
+  RunSolves();
+  const SitePenalties penalties = map_.GetPlacement().GetPenalties(kWest);
+  EXPECT_NEAR(penalties[ToInteger(kMiddle)], ToCompactDelay(11ms), ToCompactDelay(2ms));
+  EXPECT_EQ(penalties[ToInteger(kEast)], 0);
+}
+
+TEST_F(PackingTest, DefragmentsTerritoriesOnce) {
+  for (const float x : {0, 8192, 16384, 24576}) {
+    AddScatteredListeners(400, kWest);
+    for (ReportedListener& listener : std::span(input_.listeners).last(400))
+      listener.report.position.x += x;
+  }
+  RunSolves(10);
+  PlacementChange change = map_.GetPlacement().ExportContents();
+  for (Locale& locale : change.locales.upserted) {
+    for (Shard& shard : locale.shards) {
+      if (shard.site == kWest)
+        shard.owner = static_cast<NodeId>(1 + locale.id.x % 2 + locale.id.y % 2 * 2);
+    }
+  }
+  CommitChange({.placement = change});
+  RunSolves(3);
+  const auto first_tile = std::span(input_.listeners).first(400);
+  EXPECT_THAT(first_tile,
+              testing::Each(testing::Field(&ReportedListener::mixer, testing::Ne(NodeId{4}))));
+  EXPECT_TRUE(RunSolves().locales.IsEmpty());
+}
+
 TEST_F(PackingTest, KeepsSmallRegionsWholeBesideACrowdThatFitsNowhere) {
   AddScatteredListeners(400, kWest);
   AddListeners(3000, kWest, {-3000, -3000, 0});

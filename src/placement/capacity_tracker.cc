@@ -5,8 +5,10 @@
 namespace localemix {
 namespace {
 
-// A cluster reserves nothing for a cheer if it could then mix only this share of its listeners.
-constexpr double kHopelessCheerShare = 0.8;
+// The room for a cheer shrinks to nothing while the share of the listeners that the cluster could
+// mix during one falls between these values. A steeper ramp makes placement oscillate.
+constexpr double kFullCheerShare = 0.9;
+constexpr double kMinCheerShare = 0.3;
 // Longer than a short spike, and long enough for the previous step's handovers to finish.
 constexpr Duration kAdjustmentInterval = 3s;
 constexpr float kOverloadFactor = 0.85F;
@@ -34,7 +36,7 @@ std::vector<int> LiveCluster::GetSiteLimits(size_t listener_count) const {
     return sum / static_cast<double>(listener_count + 1);
   };
   const double cheer_level = std::clamp(
-      (get_fitting_share(1) - kHopelessCheerShare) / (1 - kHopelessCheerShare), 0.0, 1.0);
+      (get_fitting_share(1) - kMinCheerShare) / (kFullCheerShare - kMinCheerShare), 0.0, 1.0);
   const double scale = std::max(1.0, 1 / get_fitting_share(cheer_level));
   std::vector<int> limits;
   limits.reserve(sites.size());

@@ -21,12 +21,12 @@ constexpr size_t kMaxInferredThreadCount = 16;
 constexpr double kFrameRate = 1s / kFrameDuration;
 constexpr double kKeepaliveRate = 25;
 constexpr double kIdleAttachmentRate = 4;
-// From simulations of 12 sites: how often a mixer gets each frame, because of second uplinks, and
-// how many frames share a packet between mixers.
-constexpr double kCopiesPerFrame = 1.2;
+// The rest is from simulations of 12 sites. Second uplinks make a mixer get some frames twice.
+constexpr double kCopiesPerFrame = 1.5;
+constexpr double kUplinksPerSpeaker = 2;
 constexpr double kFramesPerPeerPacket = 3;
-// The area that a listener subscribes to, divided by the area that it hears.
-constexpr float kSubscribedAreaRatio = 2.5F;
+// The area that a listener subscribes to, divided by the area in which it has neighbours.
+constexpr float kSubscribedAreaRatio = 1.4F;
 
 constexpr float kUsualTalkShare = 0.1F;
 constexpr float kCheerTalkShare = 0.7F;
@@ -41,23 +41,24 @@ struct Activity {
   float listener_count = 0;
   float speaker_count = 0;
   float pair_count = 0;
-  float mix_count = 0;     // Listeners who hear a voice.
-  float stream_count = 0;  // Pairs of a speaker and another site that needs its voice.
+  float mix_count = 0;            // Listeners who hear a voice.
+  float stream_count = 0;         // Pairs of a speaker and another site that needs its voice.
+  float crowd_speaker_count = 0;  // Speakers whom several mixers of a site may need.
 
-  void AddListener(float neighbor_count, float talk_share, float other_site_count) {
+  // `crowd_talk_share` applies as far as the listener is in a crowd.
+  void AddListener(float neighbor_count, float crowd_talk_share, float other_site_count) {
+    const float density = std::clamp((neighbor_count - kMinCrowdNeighborCount) /
+                                         (kFullCrowdNeighborCount - kMinCrowdNeighborCount),
+                                     0.0F, 1.0F);
+    const float talk_share = kUsualTalkShare + density * (crowd_talk_share - kUsualTalkShare);
     ++listener_count;
     speaker_count += talk_share;
     pair_count += talk_share * neighbor_count;
     mix_count += 1 - std::exp(-talk_share * neighbor_count);
     stream_count += talk_share * std::min(neighbor_count, other_site_count);
+    crowd_speaker_count += talk_share * density;
   }
 };
-
-float GetCheerTalkShare(float neighbor_count) {
-  const float density = (neighbor_count - kMinCrowdNeighborCount) /
-                        (kFullCrowdNeighborCount - kMinCrowdNeighborCount);
-  return std::lerp(kUsualTalkShare, kCheerTalkShare, std::clamp(density, 0.0F, 1.0F));
-}
 
 // Mixes are 20 ms long here. A mixer shortens them only while it has time to spare.
 MixerWork PredictListenerWork(const Activity& activity) {
@@ -73,7 +74,7 @@ MixerWork PredictListenerWork(const Activity& activity) {
 MixerWork PredictAttachmentWork(const Activity& activity) {
   const double talk_share = activity.speaker_count / activity.listener_count;
   const double copy_rate = kFrameRate * kCopiesPerFrame * activity.stream_count /
-                           (kMinAttachmentsPerListener * activity.listener_count);
+                           (kUplinksPerSpeaker * activity.listener_count);
   return {.received_client_packets = std::lerp(kIdleAttachmentRate, kFrameRate, talk_share),
           .sent_packets = std::lerp(kIdleAttachmentRate, kKeepaliveRate, talk_share) +
                           copy_rate / kFramesPerPeerPacket,
@@ -81,13 +82,14 @@ MixerWork PredictAttachmentWork(const Activity& activity) {
           .sent_frames = copy_rate};
 }
 
-// As its site's gateway, a mixer passes on at most one copy of each frame on average.
+// As a gateway of its site, a mixer passes on about one copy of each frame of a crowd.
 MixerWork PredictReceiveWork(const Activity& activity) {
-  const double frame_rate = kFrameRate * activity.speaker_count;
-  return {.received_peer_packets = kCopiesPerFrame * frame_rate / kFramesPerPeerPacket,
-          .sent_packets = frame_rate / kFramesPerPeerPacket,
-          .received_frames = kCopiesPerFrame * frame_rate,
-          .sent_frames = frame_rate};
+  const double received_rate = kFrameRate * kCopiesPerFrame * activity.speaker_count;
+  const double sent_rate = kFrameRate * activity.crowd_speaker_count;
+  return {.received_peer_packets = received_rate / kFramesPerPeerPacket,
+          .sent_packets = sent_rate / kFramesPerPeerPacket,
+          .received_frames = received_rate,
+          .sent_frames = sent_rate};
 }
 
 MixerWork PredictDecodeWork(const Activity& activity) {
@@ -134,9 +136,8 @@ RegionLoad EstimateRegionLoad(const Region& region, std::span<const float> neigh
   Activity cheering;
   float hearing_count = 0;
   region.VisitListeners([&](size_t index, const ProblemListener& listener) {
-    const float neighbor_count = neighbor_counts[index];
-    usual.AddListener(neighbor_count, kUsualTalkShare, other_site_count);
-    cheering.AddListener(neighbor_count, GetCheerTalkShare(neighbor_count), other_site_count);
+    usual.AddListener(neighbor_counts[index], kUsualTalkShare, other_site_count);
+    cheering.AddListener(neighbor_counts[index], kCheerTalkShare, other_site_count);
     hearing_count += listener.is_hearing_voice ? 1.0F : 0.0F;
   });
   const auto population = static_cast<float>(region.population);

@@ -8,9 +8,6 @@
 
 namespace localemix {
 
-// A site has its listeners' attachments, and at least as many standbys and second uplinks.
-inline constexpr float kMinAttachmentsPerListener = 2;
-
 // The capacity of a mixer that has a core for each of its `thread_count` threads.
 uint32_t GetDefaultCapacity(size_t thread_count);
 

@@ -6,19 +6,19 @@
 namespace localemix {
 namespace {
 
-// Microseconds. Each row's sum is from scripts/fit_cost_model.py, and its division from profiles.
-// See docs/simulator.md.
+// Microseconds, from scripts/fit_cost_model.py and from profiles. docs/simulator.md has each
+// source.
 constexpr std::pair<double MixerWork::*, MixerCost> kEventCosts[] = {
     {&MixerWork::polls, {.jobs = 69.2}},  // Mostly workers that wake each other.
-    {&MixerWork::received_client_packets, {.serial = 2, .tasks = 1.5}},
+    {&MixerWork::received_client_packets, {.serial = 0.8, .tasks = 3.3}},
     {&MixerWork::received_peer_packets, {.serial = 1.1, .tasks = 2.4}},
     {&MixerWork::sent_packets, {.serial = 1.1, .jobs = 8.4}},
-    {&MixerWork::published_frames, {.serial = 2.5}},
-    {&MixerWork::received_frames, {.serial = 1.9}},
+    {&MixerWork::published_frames, {.serial = 1.8, .tasks = 1.5}},
+    {&MixerWork::received_frames, {.serial = 1.2, .tasks = 1.5}},
     {&MixerWork::sent_frames, {.serial = 0.15}},
-    {&MixerWork::decoded_frames, {.jobs = 39.6}},
-    {&MixerWork::mixes, {.tasks = 10}},
-    {&MixerWork::encoded_frames, {.jobs = 50}},
+    {&MixerWork::decoded_frames, {.jobs = 38.5}},
+    {&MixerWork::mixes, {.tasks = 13.8}},
+    {&MixerWork::encoded_frames, {.jobs = 49.1}},
     {&MixerWork::pair_frames, {.tasks = 0.048}},
 };
 // From profiles: the share of a fork-join section for which each further thread works.

@@ -11,6 +11,8 @@ namespace {
 
 // The load of a standby, as a share of that of an attachment which carries voice.
 constexpr float kStandbyWeight = 0.25F;
+// Its own, and its share of the standbys and second uplinks that follow it to a site.
+constexpr float kMinAttachmentsPerListener = 1.5F;
 // A site grows only to this share of what it can mix, so that noise in the estimate moves nobody.
 constexpr float kMaxGrowthShare = 0.97F;
 

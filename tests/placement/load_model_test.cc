@@ -20,7 +20,7 @@ TEST(LoadCurveTest, DecodesEachVoiceOnceAndHasAnInverse) {
 TEST(SiteLoadTest, ChargesEachMixerOfACrowdForDecodingAndUplinks) {
   const LiveSite site{.mixers = {{NodeId{1}, 100}, {NodeId{2}, 100}}, .capacity = 200};
   const std::array loads = {
-      RegionLoad{.usual = {1, 0, 10}, .cheering = {1, 0.5F, 60}, .audible_share = 1}};
+      RegionLoad{.usual = {1, 0, 10}, .cheering = {1, 2.0F / 3, 60}, .audible_share = 1}};
   SiteLoad site_load(site, loads);
   site_load.AddListeners(0, 20);
   EXPECT_NEAR(site_load.FindListenerCapacity({}), 0.97 * 180, 0.1);
@@ -29,7 +29,7 @@ TEST(SiteLoadTest, ChargesEachMixerOfACrowdForDecodingAndUplinks) {
   EXPECT_EQ(site_load.FindMaxHeadroom().cheer_level, 1);
   site_load.AddListeners(0, 80);
   EXPECT_NEAR(site_load.FindMaxHeadroom().cheer_level, 0.6, 0.01);
-  site_load.AddAttachments(0, 120);
+  site_load.AddAttachments(0, 90);
   EXPECT_NEAR(site_load.FindListenerCapacity({.cheer_level = 1}), 20, 0.1);
 }
 

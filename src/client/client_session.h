@@ -19,6 +19,7 @@ struct ClientSession {
   Pose pose;
   TimePoint pose_time{};
   bool is_joining = true;
+  bool was_referred = false;
   // From then on, a mixer has announced this login, and the client has probed those it cannot
   // reach.
   TimePoint announcement_time = kDistantFuture;

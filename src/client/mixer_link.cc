@@ -131,7 +131,7 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   unanswered_time_ = std::min(unanswered_time_, send_time_);
   if (!IsAttached()) {
     const AttachRequest request{session_.token.signed_state, session_.is_joining,
-                                now >= session_.announcement_time};
+                                now >= session_.announcement_time, session_.was_referred};
     session_.SendHello(now, mixer_.address, connection_id_, request);
     return;
   }

@@ -52,6 +52,7 @@ void SiteProber::SetDirectory(TimePoint now, const Directory& directory) {
 }
 
 void SiteProber::AddReferral(SiteId site, const Address& address) {
+  session_.was_referred = true;
   if (FindTarget(address) == nullptr) FindOrAddTarget({.site = site, .address = address});
 }
 

@@ -60,7 +60,8 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
     reply.refusal = DisconnectReason::kUnavailable;
   }
   reply.partition_sites = context_.network.GetPartitionSites();
-  if (reply.refusal != DisconnectReason::kNone) reply.retry_after = kRetryInterval;
+  if (reply.refusal != DisconnectReason::kNone && !reply.referral)
+    reply.retry_after = kRetryInterval;
   pending_replies_.push_back({source, identity.session_key, opened->connection_id, reply});
 }
 
@@ -94,7 +95,7 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
     ++context_.status.refused_attachments;
     return;
   }
-  if (request.is_joining) reply.referral = FindReferral(state);
+  if (request.is_joining && !request.was_referred) reply.referral = FindReferral(state);
   if (reply.referral) {
     reply.refusal = DisconnectReason::kOverloaded;
     return;

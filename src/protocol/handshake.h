@@ -35,7 +35,8 @@ struct AttachRequest {
   ByteView signed_state;
   bool is_joining = false;    // The client has not had a mix yet.
   bool is_announced = false;  // Another mixer has announced this login.
-  LOCALEMIX_FIELDS(signed_state, is_joining, is_announced)
+  bool was_referred = false;  // A join gets one referral, whose target may be full.
+  LOCALEMIX_FIELDS(signed_state, is_joining, is_announced, was_referred)
 };
 
 struct Hello {

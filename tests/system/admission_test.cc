@@ -107,6 +107,16 @@ TEST_F(TinyClusterTest, JoinIsRefusedAtCapacityAndRetried) {
   EXPECT_EQ(last.GetClient().GetStatus().state, ConnectionState::kConnected);
 }
 
+TEST_F(TinyClusterTest, JoinReturnsToBusyMixersWhoseReferralsAreFull) {
+  database_.has_quorum = false;
+  for (const auto& [id, mixer] : mixers_) mixer->SetUtilization(TimePoint{}, 0.7);
+  for (int count = 0; count < kSiteCount * kMixersPerSite; ++count) {
+    TestPlayer& player = AddPlayer({});
+    WaitUntilSettled();
+    EXPECT_EQ(player.GetClient().GetStatus().state, ConnectionState::kConnected) << count;
+  }
+}
+
 TEST_F(TinyClusterTest, JoinExceedsTheCapacityWhileMostSitesAreDown) {
   database_.has_quorum = false;
   KillSite(1);

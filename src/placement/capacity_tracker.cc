@@ -54,6 +54,7 @@ void CapacityTracker::SetPlannedLoads(const MixerLoads& loads) {
 void CapacityTracker::UpdateMixerState(TimePoint now, const Member& member,
                                        const MixerReport& report, bool can_shed,
                                        MixerState& state) {
+  state.utilization = report.utilization;
   state.standby_count = report.standby_count;
   if (const bool is_overloaded = report.is_overloaded && can_shed;
       is_overloaded != state.is_overloaded) {
@@ -94,8 +95,9 @@ LiveCluster CapacityTracker::UpdateCluster(const LocaleMap& map, const Placement
     LiveSite& site = sites[member.site];
     site.id = member.site;
     site.standby_count += state.standby_count;
-    site.mixers.push_back(
-        {id, std::max(1.0F, state.capacity_share * static_cast<float>(member.capacity))});
+    const auto capacity = static_cast<float>(member.capacity);
+    site.mixers.push_back({id, std::max(1.0F, state.capacity_share * capacity),
+                           capacity * state.utilization / kUtilizationAtCapacity});
     site.capacity += site.mixers.back().capacity;
   }
   LiveCluster cluster;

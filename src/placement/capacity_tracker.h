@@ -8,12 +8,15 @@
 
 namespace localemix {
 
+// At its capacity, a mixer is as busy as it can be without lengthening its mixes.
+inline constexpr float kUtilizationAtCapacity = 0.85F;
 // Above their capacity, mixers lengthen their mixes. That adds less delay than a distant site.
 inline constexpr float kMaxFill = 1.2F;
 
 struct LiveMixer {
   NodeId id{};
-  float capacity = 0;  // In the unit of load_model.h; at least 1.
+  float capacity = 0;       // In the unit of load_model.h; at least 1.
+  float measured_load = 0;  // From its reported utilization.
 };
 
 // A site with at least one mixer that accepts listeners.
@@ -60,6 +63,7 @@ class CapacityTracker {
     bool is_overloaded = false;
     TimePoint change_time{};  // Of either member above.
     float planned_load = 0;
+    float utilization = 0;
     uint32_t standby_count = 0;
   };
 

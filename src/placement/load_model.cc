@@ -9,8 +9,6 @@ namespace localemix {
 namespace {
 
 constexpr uint32_t kListenersPerThread = 200;
-// At its capacity, a mixer is as busy as it can be without lengthening its mixes.
-constexpr double kUtilizationAtCapacity = 0.85;
 // The thread of the state machine limits a large mixer. This is what an average listener of a
 // single site costs it in each second.
 constexpr MixerCost kAverageListenerCost{.serial = 220e-6, .tasks = 500e-6};

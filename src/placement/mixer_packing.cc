@@ -11,6 +11,7 @@ constexpr float kMinTargetFill = 0.5F;  // Below it, locality is worth more than
 constexpr float kTargetFillRatio = 1.02F;
 constexpr float kMaxFillRatio = 1.35F;    // To the target, while that is below full capacity.
 constexpr float kTightFillRatio = 1.04F;  // To the target, in a nearly full site.
+constexpr float kMergeFillRatio = 0.9F;   // To the target, after a merge of two pieces.
 // Of the target. Where no mixer has room, each hash value would otherwise become a shard.
 constexpr float kMinPieceFill = 0.03F;
 // A smaller region is a crowd too if its decoding alone has this share of the least crowd's load.
@@ -25,7 +26,8 @@ constexpr size_t kNoMixer = SIZE_MAX;
 struct Piece {
   int first_hash = 0;
   int hash_count = kListenerHashCount;
-  size_t mixer = kNoMixer;  // Index into LiveSite::mixers.
+  size_t mixer = kNoMixer;         // Index into LiveSite::mixers.
+  size_t mapped_mixer = kNoMixer;  // The same for its owner in the map.
 };
 
 class SitePacker {
@@ -42,6 +44,7 @@ class SitePacker {
     // A split repeats the decoding, so only the rest of a mixer is left half empty.
     const float min_fill = std::lerp(std::min(decode_fill, 1.0F), 1.0F, kMinTargetFill);
     target_fill_ = std::max(min_fill, site_load.FindEvenFill(headroom) * kTargetFillRatio);
+    needs_all_mixers_ = target_fill_ > min_fill;
     max_fill_ = std::clamp(1.0F, target_fill_ * kTightFillRatio, target_fill_ * kMaxFillRatio);
     crowd_load_ = target_fill_ * mixer_capacity / 2;
   }
@@ -54,7 +57,8 @@ class SitePacker {
     // Each mixer of a crowd decodes all of it, so crowds get whole mixers and the rest makes way.
     PackGroup({order.begin(), crowds_end});
     PackGroup({crowds_end, order.end()});
-    DefragmentTerritories({crowds_end, order.end()});
+    if (needs_all_mixers_) DefragmentTerritories({crowds_end, order.end()});
+    for (const size_t region : std::span(order.begin(), crowds_end)) DeferMovesToBusyMixers(region);
     std::vector<std::vector<Shard>> shards(regions_.size());
     for (const size_t region : order) shards[region] = MakeShards(region);
     return {std::move(shards), mixer_loads_};
@@ -111,7 +115,8 @@ class SitePacker {
     const auto hash_count = static_cast<int>(std::clamp<float>(
         std::max(max_share - share, min_share) * kListenerHashCount, 1, kListenerHashCount));
     if (hash_count >= piece.hash_count) return;
-    const Piece rest{piece.first_hash + hash_count, piece.hash_count - hash_count, piece.mixer};
+    const Piece rest{piece.first_hash + hash_count, piece.hash_count - hash_count, piece.mixer,
+                     piece.mapped_mixer};
     piece.hash_count = hash_count;
     pieces_[region].insert(pieces_[region].begin() + static_cast<ptrdiff_t>(index) + 1, rest);
   }
@@ -143,6 +148,7 @@ class SitePacker {
       pieces_[region].push_back({next_hash, shard.last_hash + 1 - next_hash});
       if (mixer != site_.mixers.end())
         SetMixer(region, pieces_[region].back(), mixer - site_.mixers.begin());
+      pieces_[region].back().mapped_mixer = pieces_[region].back().mixer;
       next_hash = shard.last_hash + 1;
     }
     if (next_hash < kListenerHashCount)
@@ -230,7 +236,9 @@ class SitePacker {
   // Merges the pieces of a crowd that has shrunk, and removes enclaves.
   void ImproveLocality(size_t region) {
     for (Piece& piece : pieces_[region]) {
-      const size_t mixer = FindMixer(region, piece, target_fill_);
+      const size_t mixer =
+          FindMixer(region, piece,
+                    pieces_[region].size() > 1 ? kMergeFillRatio * target_fill_ : target_fill_);
       if (mixer == kNoMixer) continue;
       const bool is_better =
           pieces_[region].size() > 1
@@ -261,6 +269,22 @@ class SitePacker {
     }
   }
 
+  // A mixer's first part of a crowd waits until the regions that make way for it have left.
+  void DeferMovesToBusyMixers(size_t region) {
+    std::vector<Piece> pieces = pieces_[region];
+    for (Piece& piece : pieces) {
+      const LiveMixer& mixer = site_.mixers[piece.mixer];
+      const bool is_new = std::none_of(pieces.begin(), pieces.end(), [&](const Piece& other) {
+        return other.mapped_mixer == piece.mixer;
+      });
+      const float load = mixer.measured_load + GetLoad(region, GetShare(region, piece.mixer));
+      if (is_new && piece.mapped_mixer != kNoMixer &&
+          load > kMaxFill * std::max(target_fill_, 1.0F) * mixer.capacity)
+        piece.mixer = piece.mapped_mixer;
+    }
+    pieces_[region] = std::move(pieces);
+  }
+
   std::vector<Shard> MakeShards(size_t region) const {
     std::vector<Shard> shards;
     for (const Piece& piece : pieces_[region]) {
@@ -283,6 +307,7 @@ class SitePacker {
   std::vector<float> mixer_loads_;
   float target_fill_ = 0;
   float max_fill_ = 0;
+  bool needs_all_mixers_ = false;
   float crowd_load_ = 0;  // A region with this load counts as a crowd: half of a mixer's target.
 };
 

@@ -70,6 +70,18 @@ TEST_F(CrowdLoadTest, SplitsACrowdBeforeItCheers) {
   EXPECT_TRUE(RunSolves().IsEmpty());
 }
 
+TEST_F(CrowdLoadTest, SplitsACrowdOnlyOntoAMixerThatHasBecomeIdle) {
+  AddListeners(200, kWest);
+  RunSolves(10);
+  for (ReportedMixer& mixer : input_.mixers) mixer.report.utilization = 0.85F;
+  AddListeners(500, kWest);
+  RunSolves(3);
+  EXPECT_EQ(GetMixerLoads().size(), 1);
+  for (ReportedMixer& mixer : input_.mixers) mixer.report.utilization = 0.1F;
+  RunSolves();
+  EXPECT_GT(GetMixerLoads().size(), 1);
+}
+
 TEST_F(CrowdLoadTest, MovesWhatWouldNotFitInACheerToTheNextSite) {
   AddListeners(1300, kEast);
   RunSolves(10);

@@ -27,6 +27,7 @@ are for seeds at the limit. Their gains are calculated, or read from the named s
 | Replies to repeated Hellos count as stamps | 120 ms (43857): a new link was otherwise silent for R | Hellos every 40 ms during a search |
 | An unconfirmed lease ends with the failure timer | Up to R - 140 ms (101462) | One lapse as long, if the mixer runs |
 | The directory names a second mixer of each site | The only working mixer was unknown to a client (605896) | Twice the directory |
+| A lease counts its round trip toward the largest loss allowance | Up to 120 ms for clients with over 4% loss, who made the `city-loss` p99 601 and 621 ms on seeds 39 and 59 of 31-62 | About five brief lapses an hour at 10% loss (calculated) |
 | A holder whose round trip grows beyond 400 ms loses its lease | Placement took 2 s, with every pose stale (602013) | A failover |
 
 The eviction delay was a constant 600 ms, which a lost announcement could exceed on a long link with pacing.

@@ -9,7 +9,8 @@ namespace {
 
 // Each of these two grows by the link's loss allowance.
 constexpr Duration kFailureTimeout = 90ms;
-constexpr Duration kLeaseMargin = 170ms;  // Beyond the round trip.
+constexpr Duration kLeaseMargin = 170ms;     // Beyond the round trip.
+constexpr Duration kMaxLeaseMargin = 250ms;  // Outlasts four lost packets.
 // In a join and while mixers keep failing, a lease that may lapse costs less than waiting for a
 // longer one.
 constexpr Duration kShortLeaseMargin = 70ms;
@@ -154,15 +155,19 @@ VoiceTargets LeaseCoordinator::GetVoiceTargets(TimePoint now) const {
 Duration LeaseCoordinator::GetLeaseDuration(const MixerLink& link) const {
   const Duration latest = std::min(link.GetClock().GetLatestRoundTrip(), kMaxLeaseDuration);
   const Duration round_trip = std::max(link.GetRoundTrip(), latest);
-  const Duration margin = kLeaseMargin + link.GetLossAllowance();
   const TimePoint arrival = link.GetClock().GetNewestArrival();
-  if (!holder_.Matches(link) || !UsesShortLeases(arrival)) return round_trip + margin;
-  // A distant mixer may have failed before its grant arrived. Its lease then ends with the failure
-  // timer, at the cost of one lapse if it has not.
-  const bool is_unconfirmed =
-      !has_emitted_ && !HasPredecessor() && selector_.IsFailingRepeatedly(arrival);
-  return std::max(margin, is_unconfirmed ? GetFailureTime() - std::max(arrival, grant_time_)
-                                         : round_trip + kShortLeaseMargin);
+  Duration duration =
+      round_trip + std::min(kLeaseMargin + link.GetLossAllowance(), kMaxLeaseMargin);
+  if (holder_.Matches(link) && UsesShortLeases(arrival)) {
+    // A distant mixer may have failed before its grant arrived. Its lease then ends with the
+    // failure timer, at the cost of one lapse if it has not.
+    const bool is_unconfirmed =
+        !has_emitted_ && !HasPredecessor() && selector_.IsFailingRepeatedly(arrival);
+    duration = is_unconfirmed ? GetFailureTime() - std::max(arrival, grant_time_)
+                              : round_trip + kShortLeaseMargin;
+  }
+  // The margin prevents lapses, but a spurious failover takes a silence of the whole duration.
+  return std::max(duration, kLeaseMargin + link.GetLossAllowance());
 }
 
 bool LeaseCoordinator::UsesShortLeases(TimePoint now) const {

@@ -190,7 +190,8 @@ class SitePacker {
   }
 
   // Returns the mixer that can take `piece` within `fill`, or kNoMixer. It prefers one that has a
-  // part of the same region, then the neighbours' mixers, and then the one with the most room.
+  // part of the same region, then the neighbours' mixers, and then the one with the most room, or
+  // in a lightly loaded site the least.
   size_t FindMixer(size_t region, const Piece& piece, float fill) const {
     size_t best_mixer = kNoMixer;
     std::tuple<float, float, float> best_score;
@@ -199,7 +200,7 @@ class SitePacker {
           GetRoom(mixer, fill) < GetAddedLoad(region, mixer, piece.hash_count))
         continue;
       const std::tuple score(GetShare(region, mixer), GetAffinity(region, mixer),
-                             GetRoom(mixer, fill));
+                             needs_all_mixers_ ? GetRoom(mixer, fill) : -GetRoom(mixer, fill));
       if (best_mixer == kNoMixer || score > best_score)
         std::tie(best_mixer, best_score) = std::tie(mixer, score);
     }

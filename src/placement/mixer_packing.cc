@@ -270,18 +270,23 @@ class SitePacker {
     }
   }
 
+  // Whether `mixer` can take its planned part of `region` on top of its measured load. That load
+  // includes the region's voices once it has a listener there.
+  bool IsReady(size_t region, size_t mixer) const {
+    const LiveMixer& live = site_.mixers[mixer];
+    const float load = live.measured_load + GetLoad(region, GetShare(region, mixer));
+    bool is_ready = load <= kMaxFill * std::max(target_fill_, 1.0F) * live.capacity;
+    regions_[region].VisitListeners(
+        [&](size_t, const ProblemListener& listener) { is_ready |= listener.mixer == live.id; });
+    return is_ready;
+  }
+
   // A mixer's first part of a crowd waits until the regions that make way for it have left.
   void DeferMovesToBusyMixers(size_t region) {
     std::vector<Piece> pieces = pieces_[region];
     for (Piece& piece : pieces) {
-      const LiveMixer& mixer = site_.mixers[piece.mixer];
-      const bool is_new = std::none_of(pieces.begin(), pieces.end(), [&](const Piece& other) {
-        return other.mapped_mixer == piece.mixer;
-      });
-      const float load = mixer.measured_load + GetLoad(region, GetShare(region, piece.mixer));
-      if (is_new && piece.mapped_mixer != kNoMixer &&
-          load > kMaxFill * std::max(target_fill_, 1.0F) * mixer.capacity)
-        piece.mixer = piece.mapped_mixer;
+      const bool is_moving = piece.mapped_mixer != kNoMixer && piece.mapped_mixer != piece.mixer;
+      if (is_moving && !IsReady(region, piece.mixer)) piece.mixer = piece.mapped_mixer;
     }
     pieces_[region] = std::move(pieces);
   }

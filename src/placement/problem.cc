@@ -60,6 +60,7 @@ void LoadListener(const ReportedListener& reported, TimePoint now, size_t index,
   ProblemListener& listener = problem.listeners[index];
   listener = {.key = MakeListenerKey(reported, now),
               .velocity = report.velocity,
+              .mixer = reported.mixer,
               .second_uplink_sites = report.second_uplink_sites,
               .nearest_site = problem.cluster.GetSiteIndex(report.cohort),
               .is_hearing_voice = report.is_hearing_voice};

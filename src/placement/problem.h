@@ -11,6 +11,7 @@ inline constexpr uint8_t kCellLevel = 6;
 struct ProblemListener {
   ListenerKey key;  // With the position extrapolated to the time of the solve.
   Vector3 velocity;
+  NodeId mixer{};
   SiteMask second_uplink_sites = 0;
   SiteIndex nearest_site = 0;  // Its cohort's site if that is live, or else the nearest live one.
   SiteIndex current_site = 0;  // If its site is lost or draining: where it is moving by itself.

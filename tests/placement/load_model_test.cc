@@ -82,6 +82,16 @@ TEST_F(CrowdLoadTest, SplitsACrowdOnlyOntoAMixerThatHasBecomeIdle) {
   EXPECT_GT(GetMixerLoads().size(), 1);
 }
 
+TEST_F(CrowdLoadTest, SplitsACrowdOntoBusyMixersThatAlreadyHearIt) {
+  AddListeners(200, kWest);
+  RunSolves(10);
+  for (ReportedMixer& mixer : input_.mixers) mixer.report.utilization = 0.85F;
+  AddListeners(500, kWest);
+  for (const uint32_t id : {1, 2, 3, 4}) input_.listeners[id].mixer = NodeId{id};
+  RunSolves();
+  EXPECT_GT(GetMixerLoads().size(), 1);
+}
+
 TEST_F(CrowdLoadTest, MovesWhatWouldNotFitInACheerToTheNextSite) {
   AddListeners(1300, kEast);
   RunSolves(10);

@@ -106,5 +106,11 @@ complexity 1 runs, where the current mixer spends a fifth of its time. Complexit
 | 1 x 400, `--complexity 1` | 249, 254, 228 | 193, 208, 188 |
 | 1 x 400, `--complexity 0` | 252, 230, 233 | 219, 218, 223 |
 
-The remaining 1-15% is real. The profile suggests the background jobs: workers spin, and a mix is
-encoded on another core than the one that rendered it.
+At the same complexity, 4-13% remains at 1 x 400, and no single cause was found. The baseline was not profiled
+in the other layouts. A wrong guess was the background jobs, since workers spin and encode a mix on another core
+than the one that rendered it. Six alternating runs at the defaults:
+
+| Listeners per core | Unchanged | Every job inline | Spinning for 3 µs instead of 25 |
+|---|---|---|---|
+| 4 x 50 | 258-269 | 254-275 | 256-271 |
+| 1 x 400 | 258-275 | 242-257 | 247-273 |

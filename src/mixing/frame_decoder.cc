@@ -11,7 +11,7 @@ namespace {
 
 // With Opus, the samples cover the backlog of most handovers, because decoding a crowd's history
 // again is expensive. A tag is cheap to expand again.
-constexpr size_t kOpusCapacity = 10;
+constexpr size_t kOpusCapacity = 8;
 constexpr size_t kTaggedCapacity = 3;
 
 constexpr uint8_t kSilentLevel = 127;

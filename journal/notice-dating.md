@@ -25,6 +25,9 @@ The first row includes the new standby selection. Waiting alone gained nothing, 
 meanwhile. I expected the step rule to fix the second schedule, but it fixed only the seed that suggested it (741159). The cause
 there was a single record, received on a new link, that outvoted the first frame 700 ms later.
 
+Keeping an early offset had a cost: a second exchange that straddled a route change replaced a good first one, and then stayed
+(822686). A steady exchange that agrees with the first one now restores it.
+
 What remains is the error of the estimates themselves. Under 50 ms of jitter, or with asymmetric routes, no exchange of
 timestamps is always right to 9 ms.
 

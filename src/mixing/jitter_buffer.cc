@@ -120,10 +120,10 @@ TimePoint JitterBuffer::GetTargetTime(const BufferedFrame& frame) const {
 
 Slot JitterBuffer::GetFirstSlot(const BufferedFrame& frame) const {
   const Slot slot = CeilToSlot(GetTargetTime(frame));
-  // An estimate that an earlier route change has inflated must not make a fresh pose stale.
-  const TimePoint stale_time = frame.pose.time + kStaleAge;
-  return frame.arrival + kMinFreshWait < stale_time ? std::min(slot, FloorToSlot(stale_time) - 1)
-                                                    : slot;
+  // An estimate that an earlier route change has inflated must not make a fresh pose stale by the
+  // time of a listener's mix, which follows within a frame.
+  const TimePoint deadline = frame.pose.time + kStaleAge - kFrameDuration;
+  return frame.arrival + kMinFreshWait < deadline ? std::min(slot, FloorToSlot(deadline)) : slot;
 }
 
 Slot JitterBuffer::GetLatestSlot(const BufferedFrame& frame) const {

@@ -45,20 +45,28 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
 
   const OffsetBounds sample{timing.stamp - arrival,
                             timing.stamp - timing.hold_time - timing.echoed_stamp};
-  // The first exchange may straddle a route change, so a successor that disagrees replaces it.
-  if (!IsSynchronized() || (!has_second_exchange_ && timing.echoed_stamp >= window_start_)) {
-    has_second_exchange_ = IsSynchronized();
-    if (!IsSynchronized()) {
-      offset_ = sample.GetMiddle();
-      settled_time_ = arrival + kClockSettlingTime;
-    }
-    if (!IsSynchronized() ||
-        std::chrono::abs(sample.GetMiddle() - offset_) > 2 * kMaxUnconfirmedStep) {
-      current_ = previous_ = sample;
-      lowest_round_trip_ = sample.upper - sample.lower;
+  const bool has_varied =
+      std::chrono::abs(sample.GetWidth() - latest_round_trip_) > kMaxSettledStep;
+  varying_count_ = has_varied ? std::min(varying_count_ + 1, kMinVaryingCount) : 0;
+  if (!IsSynchronized()) {
+    offset_ = sample.GetMiddle();
+    settled_time_ = arrival + kClockSettlingTime;
+    ResetBounds(sample);
+    window_start_ = arrival;
+  } else if (!has_second_exchange_ && timing.echoed_stamp >= window_start_) {
+    // The first exchange may straddle a route change, so a successor that disagrees replaces it.
+    has_second_exchange_ = true;
+    if (std::chrono::abs(sample.GetMiddle() - offset_) > 2 * kMaxUnconfirmedStep) {
+      replaced_offset_ = offset_;
+      ResetBounds(sample);
     }
     window_start_ = arrival;
     sample_count_ = 0;
+  } else if (replaced_offset_ && !has_converged_ && !has_varied &&
+             std::chrono::abs(sample.GetMiddle() - *replaced_offset_) <= kMaxSettledStep) {
+    // It was the second exchange that straddled the change.
+    replaced_offset_.reset();
+    ResetBounds(sample);
   } else if (sample_count_ >= kMinWindowSamples && arrival - window_start_ >= kWindowDuration) {
     has_converged_ = true;
     previous_ = std::exchange(current_, sample);
@@ -68,17 +76,19 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
   FollowSlowerRoute(arrival, sample);
   current_ = current_.Intersect(sample);
   ++sample_count_;
-  const bool has_varied =
-      std::chrono::abs(sample.upper - sample.lower - latest_round_trip_) > kMaxSettledStep;
-  varying_count_ = has_varied ? std::min(varying_count_ + 1, kMinVaryingCount) : 0;
   UpdateEstimates(arrival, sample);
-  latest_round_trip_ = sample.upper - sample.lower;
+  latest_round_trip_ = sample.GetWidth();
   const Duration excess = std::max(latest_round_trip_ - round_trip_, 0us);
   jitter_ += std::min(excess - jitter_, kMaxJitterStep) / 32;
 }
 
+void ClockSync::ResetBounds(const OffsetBounds& sample) {
+  current_ = previous_ = sample;
+  lowest_round_trip_ = sample.GetWidth();
+}
+
 void ClockSync::FollowSlowerRoute(TimePoint arrival, const OffsetBounds& sample) {
-  const bool is_slow = sample.upper - sample.lower > round_trip_ + kMinRouteChange + jitter_;
+  const bool is_slow = sample.GetWidth() > round_trip_ + kMinRouteChange + jitter_;
   slow_time_ = is_slow ? std::min(slow_time_, arrival) : kDistantFuture;
   if (arrival - slow_time_ < kRouteConfirmationTime) return;
   previous_ = current_ = sample;
@@ -87,7 +97,7 @@ void ClockSync::FollowSlowerRoute(TimePoint arrival, const OffsetBounds& sample)
 
 void ClockSync::UpdateEstimates(TimePoint arrival, const OffsetBounds& sample) {
   const OffsetBounds bounds = current_.Intersect(previous_);
-  round_trip_ = std::max(bounds.upper - bounds.lower, 0us);
+  round_trip_ = std::max(bounds.GetWidth(), 0us);
   const Duration middle = bounds.lower + round_trip_ / 2;
   const Duration max_slew = std::max(arrival - update_time_, 0us) / kSlewDivisor + 1us;
   lowest_round_trip_ = std::min(lowest_round_trip_ + max_slew, round_trip_);

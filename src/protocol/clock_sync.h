@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -52,13 +53,15 @@ class ClockSync {
     Duration lower{};
     Duration upper{};
 
-    Duration GetMiddle() const { return lower + (upper - lower) / 2; }
+    Duration GetWidth() const { return upper - lower; }
+    Duration GetMiddle() const { return lower + GetWidth() / 2; }
 
     OffsetBounds Intersect(const OffsetBounds& other) const {
       return {std::max(lower, other.lower), std::min(upper, other.upper)};
     }
   };
 
+  void ResetBounds(const OffsetBounds& sample);
   // Discards the windows' bounds once all recent samples have had a much longer round trip.
   void FollowSlowerRoute(TimePoint arrival, const OffsetBounds& sample);
   void UpdateEstimates(TimePoint arrival, const OffsetBounds& sample);
@@ -73,8 +76,9 @@ class ClockSync {
   TimePoint slow_time_ = kDistantFuture;  // Since when all samples have been slow.
   OffsetBounds current_;
   OffsetBounds previous_;
-  Duration offset_{};  // Remote clock minus local clock.
-  Duration middle_{};  // Of the bounds, at the last update.
+  Duration offset_{};                        // Remote clock minus local clock.
+  Duration middle_{};                        // Of the bounds, at the last update.
+  std::optional<Duration> replaced_offset_;  // From the first exchange.
   Duration round_trip_{};
   Duration latest_round_trip_{};
   Duration lowest_round_trip_{};  // Since convergence. It rises as fast as the offset may slew.

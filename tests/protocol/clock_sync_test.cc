@@ -61,6 +61,13 @@ TEST_F(ClockSyncTest, DiscardsAFirstExchangeThatStraddlesARouteChange) {
   EXPECT_LT(GetOffsetError(), 1ms);
 }
 
+TEST_F(ClockSyncTest, DiscardsASecondExchangeThatStraddlesARouteChange) {
+  ExchangePackets(20ms, 20ms);
+  ExchangePackets(20ms, 65ms);
+  for (int count = 0; count < 4; ++count) ExchangePackets(65ms, 65ms);
+  EXPECT_LT(GetOffsetError(), 1ms);
+}
+
 TEST_F(ClockSyncTest, KeepsAConfirmedOffsetAcrossARouteChange) {
   ExchangePackets(100ms, 100ms);
   ExchangePackets(100ms, 100ms);

@@ -13,6 +13,8 @@ constexpr Duration kReturnWindow = 4s;
 constexpr float kReturnBonusShare = 0.1F;
 // The moves to a site that may be pending at once, as a share of its limit.
 constexpr double kMaxInflowShare = 0.1;
+// At this price of a site, those whom it turns away miss about half of their pairs.
+constexpr double kMinContendedPrice = 0.5;
 // A cohort changes its site only if that saves this share of its overrides, and this many.
 constexpr float kMinSavedOverrideShare = 0.3F;
 constexpr int kMinSavedOverrideCount = 24;
@@ -107,6 +109,8 @@ SitePlan DeadlinePolicy::PlanSites(const PlacementProblem& problem, std::span<co
                     [&](size_t index, size_t) { AddHandoverPrices(problem, regions[index]); });
   SitePlan plan{SolveTransportation(costs_, GetRampedLimits(problem), workers_, site_prices_)};
   for (const Region& region : regions) EncodeRegion(problem, region, plan);
+  for (size_t site = 0; site < problem.GetSiteCount(); ++site)
+    plan.contended_sites[site] = site_prices_[site] > kMinContendedPrice;
   return plan;
 }
 

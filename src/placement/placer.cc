@@ -50,7 +50,7 @@ class Placer::Impl {
     UpdateListenerCapacities(regions, site_loads, workers_, problem);
 
     SitePlan plan = PlanSites(problem, regions);
-    StandbyReserve reserve = PlanStandbys(problem, plan.listener_sites, workers_);
+    StandbyReserve reserve = PlanStandbys(problem, plan, workers_);
     BuiltLocales built =
         BuildLocales(problem, regions, site_loads, plan, reserve.inherited_counts, workers_);
     capacity_tracker_.SetPlannedLoads(built.mixer_loads);

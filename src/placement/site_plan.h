@@ -1,5 +1,7 @@
 #pragma once
 
+#include <bitset>
+
 #include "placement/regions.h"
 
 namespace localemix {
@@ -20,6 +22,8 @@ struct SitePlan {
   std::vector<SiteCohorts> region_cohorts;
   std::vector<NestedLocale> nested_locales;
   std::vector<ListenerOverride> overrides;
+  // By SiteIndex: the sites whose room, if they have any, listeners with missed pairs wait for.
+  std::bitset<kMaxSites> contended_sites;
 };
 
 }  // namespace localemix

@@ -116,17 +116,20 @@ class SiteLoss {
 
 }  // namespace
 
-StandbyReserve PlanStandbys(const PlacementProblem& problem,
-                            std::span<const SiteIndex> listener_sites, WorkerPool& workers) {
+StandbyReserve PlanStandbys(const PlacementProblem& problem, const SitePlan& site_plan,
+                            WorkerPool& workers) {
+  const std::span<const SiteIndex> listener_sites = site_plan.listener_sites;
   const size_t site_count = problem.GetSiteCount();
   StandbyReserve reserve{.inherited_counts = std::vector<int>(site_count)};
   if (site_count < 2) return reserve;
 
   SiteCounts counts(site_count);
   for (const SiteIndex site : listener_sites) ++counts[site];
-  SiteCounts rooms;
-  for (const int limit : problem.cluster.GetSiteLimits(listener_sites.size()))
-    rooms.push_back(std::max(0.0, limit - counts[rooms.size()]));
+  const std::vector<int> limits = problem.cluster.GetSiteLimits(listener_sites.size());
+  SiteCounts rooms(site_count);
+  for (size_t site = 0; site < site_count; ++site) {
+    if (!site_plan.contended_sites[site]) rooms[site] = std::max(0.0, limits[site] - counts[site]);
+  }
 
   std::vector<std::optional<StandbyPlan>> plans(site_count);
   std::vector<SiteCounts> flows(site_count);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "placement/problem.h"
+#include "placement/site_plan.h"
 
 namespace localemix {
 
@@ -10,8 +10,8 @@ struct StandbyReserve {
   std::vector<int> inherited_counts;
 };
 
-// Plans for the loss of each one site, given every listener's site.
-StandbyReserve PlanStandbys(const PlacementProblem& problem,
-                            std::span<const SiteIndex> listener_sites, WorkerPool& workers);
+// Plans for the loss of each one site.
+StandbyReserve PlanStandbys(const PlacementProblem& problem, const SitePlan& site_plan,
+                            WorkerPool& workers);
 
 }  // namespace localemix

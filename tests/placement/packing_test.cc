@@ -120,6 +120,18 @@ TEST_F(PackingTest, PenalizesPathsThroughASiteOnlyWhileItIsFull) {
   EXPECT_EQ(penalties[ToInteger(kEast)], 0);
 }
 
+TEST_F(PackingTest, PlansNoStandbysInASiteThatIsRefilling) {
+  for (int index = 0; index < 2; ++index) AddScatteredListeners(200, kEast);
+  for (ReportedListener& listener : input_.listeners) listener.mixer = NodeId{5};
+  SiteDelays delays = MakeDelays(kMiddle, {});
+  delays.SetDelay(kEast, ToCompactDelay(30ms));
+  RunSolves();
+  ASSERT_EQ(CountListeners(kEast), 48);
+  EXPECT_EQ(map_.FindStandbySite(PlayerId{1}, delays, kMiddle), kWest);
+  RunSolves(12);
+  EXPECT_EQ(map_.FindStandbySite(PlayerId{1}, delays, kMiddle), kEast);
+}
+
 TEST_F(PackingTest, DefragmentsTerritoriesOnce) {
   for (const float x : {0, 8192, 16384, 24576}) {
     AddScatteredListeners(400, kWest);

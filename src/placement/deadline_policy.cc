@@ -90,8 +90,9 @@ void DeadlinePolicy::AddHandoverPrices(const PlacementProblem& problem, const Re
                                                    : cohort_sites[ToInteger(listener.key.cohort)];
     const std::span<float> costs = costs_[index];
     const SiteIndex best_site = FindCheapestSite(costs);
-    const float sunk_cost = std::min(costs[listener.current_site] - costs[best_site],
-                                     static_cast<float>(site_prices_[best_site]));
+    const double best_price = prices_by_id_[ToInteger(problem.cluster.sites[best_site].id)];
+    const float sunk_cost =
+        std::min(costs[listener.current_site] - costs[best_site], static_cast<float>(best_price));
     costs[listener.current_site] -= config_.handover_price + config_.sunk_cost_share * sunk_cost;
     if (listener.nearest_site != listener.current_site && MayReturn(listener)) {
       costs[listener.nearest_site] -= config_.handover_price * (1 + kReturnBonusShare);
@@ -107,10 +108,16 @@ SitePlan DeadlinePolicy::PlanSites(const PlacementProblem& problem, std::span<co
   cost_model_.ComputeCosts(problem, grids, workers_, costs_);
   workers_.RunTasks(regions.size(),
                     [&](size_t index, size_t) { AddHandoverPrices(problem, regions[index]); });
-  SitePlan plan{SolveTransportation(costs_, GetRampedLimits(problem), workers_, site_prices_)};
+  const std::vector<LiveSite>& sites = problem.cluster.sites;
+  SitePrices prices{};
+  for (size_t site = 0; site < sites.size(); ++site)
+    prices[site] = prices_by_id_[ToInteger(sites[site].id)];
+  SitePlan plan{SolveTransportation(costs_, GetRampedLimits(problem), workers_, prices)};
+  for (size_t site = 0; site < sites.size(); ++site) {
+    prices_by_id_[ToInteger(sites[site].id)] = prices[site];
+    plan.contended_sites[site] = prices[site] > kMinContendedPrice;
+  }
   for (const Region& region : regions) EncodeRegion(problem, region, plan);
-  for (size_t site = 0; site < problem.GetSiteCount(); ++site)
-    plan.contended_sites[site] = site_prices_[site] > kMinContendedPrice;
   return plan;
 }
 

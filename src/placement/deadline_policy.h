@@ -24,7 +24,7 @@ class DeadlinePolicy {
   WorkerPool& workers_;
   ListenerCostModel cost_model_;
   SiteCosts costs_;
-  SitePrices site_prices_{};  // Of the previous solve.
+  SitePrices prices_by_id_{};  // Of the last solve in which each site was live, by SiteId.
   uint64_t solve_count_ = 0;
 };
 

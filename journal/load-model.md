@@ -4,7 +4,8 @@
 
 Placement counted listeners, at most double in a crowd. With CPU costs, a simulated plaza of 4,000 refused
 42% of its frames and `peak` 60%. The load test also assumed 400 listeners a thread, and the product 200.
-All figures are simulated, with the measured matrix.
+All figures are simulated, with the measured matrix. [peak-capacity.md](peak-capacity.md) later replaced the soft
+limit and the costs below.
 
 ## Crowds
 

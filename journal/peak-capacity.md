@@ -1,0 +1,68 @@
+# Serving `peak` within capacity
+
+## Problem
+
+Simulated with CPU costs, `peak` with 200,000 players on 120 mixers of 16 threads refused 54% of its frames. Only a
+listener with over 32 speakers in range can be refused, so all of that was the plaza of 4,000. A dump of each mixer's
+counters, every 100 ms, showed the causes. All figures are simulated, one run each, with the measured matrix.
+
+- The state machine's thread binds, not the cores: London was at 98% utilization with 12 of 16 cores in use.
+- Nobody talks while the first players connect, and refusals start 600 ms after an overload. So feedback from
+  utilization comes too late, and the model must predict.
+- The room for a cheer had a price below that of a missed pair, so full sites spent it.
+
+## Steps
+
+The costs changed twice along the way, with new profiles of the real mixer. Rows in one block share them.
+
+| Step | Run | Result |
+|---|---|---|
+| **Serial µs for a client's packet, a received and a sent frame: 1.1, 1.5, 1.5** | | |
+| None | 20,000 players, 12 mixers | 9.2% refused, 77 cores before the failure |
+| Round the attachments' expiry timers to a slot. Each packet of a standby had caused a wake-up, up to 31,000 a second | The same | 60 cores |
+| The same | 200,000 | 51.6% refused, utilization up to 266% |
+| **2, 1.9, 0.15** | | |
+| One cost table for model and simulator, a hard limit for the cheer, crowds packed first | 60,000 players, 36 mixers | No refusal, 47% missed |
+| Count planned second uplinks instead of attachments. The mass join's lingering ones had emptied London | The same | 0.5% refused, 42% missed |
+| Standby prices instead of hash ranges | The same | 0.6% refused; failover gap p99 646 ms against 710, within the noise of later runs |
+| The same | 200,000 | 14% refused, 171% |
+| Referrals, no wait for silence outside a mixer's shards, and pack for those who have yet to leave | 60,000 | No refusal, 107% |
+| Defragment territories, and model the subscribed area | 200,000 | Dallas receives 33,000 peer packets a second on each mixer instead of 50,000, with a fifth fewer frames. 113% in the cheer |
+| Penalties for uplinks and relays through full sites | The same | London mixes 15,000 listeners instead of 6,600, at 72% instead of 89% |
+| **0.8, 1.2, 0.15** | | |
+| The model recalibrated to the defragmented traffic | 200,000, seeds 21 and 22 | No refusal, 41 and 39% missed, 130 and 114% |
+
+A few crowd listeners on a mixer full of other regions took it from 85 to 140-170% in a cheer. The packer caused
+that too, when it moved part of a crowd to a mixer whose regions had yet to leave. My first fix waited until that mixer
+was idle, and so never split a converging crowd, whose own listeners kept it busy.
+
+## Rejected
+
+`peak` with 20,000 players for 12 s missed 42.7% at the time.
+
+| Option | Result |
+|---|---|
+| Divide each listener's costs by its load, so that full sites keep the cheap ones | 47.9% missed, and 58% more handovers. With priority for the crowd instead, 47.3% |
+| 12 ms more saving for any second uplink into four fixed sites | 40.0%. It became the penalty above |
+| Model a frame's copies by whether its speaker is mixed in its nearest site: 1.15 or 2, as counted | Placement oscillated with period 2 in a unit test, because displacing listeners lowered the capacity. The model has 1.5 |
+| A share of each listener's present loss in every handover price | 0.03 points more misses in `world`, mean of four seeds. It now applies only to a loss from a full site |
+
+## What limits the delay
+
+After the loss of one European site, 116,000 Europeans have 20 mixers. Those also take the second uplinks of
+everybody who is mixed elsewhere, and the plaza needs two or three in each site, so they mix about 40,000. The
+others cross an ocean twice to hear each other. Only capacity in Europe changes that.
+
+## The controller at 600 mixers
+
+Measured with 1,000,000 players on 8 cores.
+
+| Version | Result |
+|---|---|
+| A thread for each synthetic mixer | The controller got half a core, and saw no mixer |
+| Five threads | Applying each delta to 600 maps stalled them, so mixers seemed dead |
+| Only one mixer follows the map | All report. Solves took up to 6.4 s: each first decodes the reports that arrived during the last |
+| Reports every 1.2 s instead of 0.5 s | 1.3 s at the median, and 1.1 GiB instead of 2.0 |
+
+Starting from the previous prices took the median solve of `peak` from 319 to 168 ms. With a crowd that fits nowhere,
+the packer had split every region into 256 shards, and one solve took 5 s; pieces now have a least size.

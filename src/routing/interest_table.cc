@@ -14,7 +14,6 @@ constexpr float kPresenceLeadSeconds = 1;
 // Metres. A dormant subscription attracts no frames, so it trades precision for fewer updates.
 constexpr float kInactiveSlack = 24;
 // Presence outlasts a tile's last player, so that movement along a border does not repeat it.
-// Exits go to every mixer, so they are also batched at this interval.
 constexpr Duration kPresenceLinger = 5s;
 
 // `subscriptions` stay ordered by CompareSubscriptionKeys.
@@ -83,8 +82,6 @@ void InterestTable::FlushChanges(TimePoint now, InterestOutput& output) {
   next_batch_ = now + kBatchInterval;
   for (const TileKey& key : changed_tiles_) FlushTile(now, key, output);
   changed_tiles_.clear();
-  if (now < next_exit_batch_) return;
-  next_exit_batch_ = now + kPresenceLinger;
   RemoveExpiredTiles(now, output);
 }
 

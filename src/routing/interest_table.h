@@ -72,7 +72,6 @@ class InterestTable {
   std::deque<std::pair<TimePoint, TileKey>> expiries_;  // In order of time. Some are stale.
   std::vector<BlockSubscription> subscription_buffer_;
   TimePoint next_batch_ = kDistantPast;
-  TimePoint next_exit_batch_ = kDistantPast;
 };
 
 }  // namespace localemix

@@ -24,7 +24,8 @@ BotThread::BotThread(HostContext& context, UdpSocket socket, size_t group_index,
       socket_(std::move(socket)),
       sink_(socket_),
       group_(context.plan, group_index, credentials, *this) {
-  thread_.Start("bots", context.clock, [this] { return RunStep(); });
+  thread_.Start("bots", context.clock, context.hosts.GetLocalMixerCount(),
+                [this] { return RunStep(); });
 }
 
 EmulationQuality BotThread::WaitUntilEnded() {
@@ -43,9 +44,12 @@ Duration BotThread::RunStep() {
 
   for (Duration now; (now = context_.clock.ReadTime()) >= uplinks_.GetNextTime();) {
     const LinkDatagram uplink = uplinks_.Pop();
+    const Duration lateness = now - uplink.time;
+    if (time >= 0s) quality_.RecordLateness(lateness);
+    // Like a full queue. Sending is half of a thread's work, and stale packets cause more of it.
+    if (lateness > EmulationQuality::kMaxLateness) continue;
     sink_.Send(context_.plan.GetLayout().GetProcess(ToNodeId(uplink.destination)).listen,
                uplink.data);
-    if (time >= 0s) quality_.RecordLateness(now - uplink.time);
   }
   sink_.Flush();
 

@@ -7,9 +7,8 @@
 namespace localemix {
 namespace {
 
-// Beyond these, the emulator would decide the delay figures or cause failovers.
+// Beyond this, the emulator would decide the delay figures.
 constexpr Duration kMaxP99Lateness = 5ms;
-constexpr Duration kMaxLateness = 250ms;
 
 Duration GetP99Lateness(std::span<const uint64_t> counts) {
   const uint64_t total = std::reduce(counts.begin(), counts.end());

@@ -6,6 +6,8 @@ namespace localemix {
 
 // How closely the link emulation kept its schedule.
 struct EmulationQuality {
+  // Beyond this, the emulator would cause failovers, so the run is invalid.
+  static constexpr Duration kMaxLateness = 250ms;
   static constexpr Duration kBucketWidth = 100us;
 
   std::array<uint64_t, 1000> lateness_counts{};  // Datagrams. The last bucket has no upper bound.

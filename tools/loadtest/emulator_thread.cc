@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "net/thread_pool.h"
 #include "workload/geography.h"
 
 namespace localemix {
@@ -18,21 +19,24 @@ constexpr Duration kMaxStepInterval = LatencyMatrix::kIntraCityDelay;
 
 }  // namespace
 
-void EmulatorThread::Start(const char* name, const RunClock& clock, Step step) {
-  thread_ =
-      std::jthread([this, name, &clock, step = std::move(step)](const std::stop_token& token) {
-        prctl(PR_SET_NAME, name);
-        prctl(PR_SET_TIMERSLACK, 1UL);
-        setpriority(PRIO_PROCESS, gettid(), kNiceValue);
-        while (!token.stop_requested()) {
-          std::unique_lock lock = PauseSteps();
-          const TimePoint start = ReadClock();
-          const Duration send_time = step();
-          lock.unlock();
-          SleepUntil(start + std::clamp(send_time - clock.FromHostTime(start), kMinStepInterval,
-                                        kMaxStepInterval));
-        }
-      });
+void EmulatorThread::Start(const char* name, const RunClock& clock, size_t local_mixer_count,
+                           Step step) {
+  const auto min_interval = std::clamp<Duration>(
+      kMinStepInterval * local_mixer_count / GetCoreCount(), kMinStepInterval, kMaxStepInterval);
+  thread_ = std::jthread([this, name, &clock, min_interval,
+                          step = std::move(step)](const std::stop_token& token) {
+    prctl(PR_SET_NAME, name);
+    prctl(PR_SET_TIMERSLACK, 1UL);
+    setpriority(PRIO_PROCESS, gettid(), kNiceValue);
+    while (!token.stop_requested()) {
+      std::unique_lock lock = PauseSteps();
+      const TimePoint start = ReadClock();
+      const Duration send_time = step();
+      lock.unlock();
+      SleepUntil(start +
+                 std::clamp(send_time - clock.FromHostTime(start), min_interval, kMaxStepInterval));
+    }
+  });
 }
 
 std::unique_lock<std::mutex> EmulatorThread::PauseSteps() {

@@ -18,7 +18,8 @@ class EmulatorThread {
   // Returns the time of the next send.
   using Step = std::function<Duration()>;
 
-  void Start(const char* name, const RunClock& clock, Step step);
+  // With more than one local mixer per core, each step preempts one, so steps are less frequent.
+  void Start(const char* name, const RunClock& clock, size_t local_mixer_count, Step step);
   // No step runs while the result is held.
   [[nodiscard]] std::unique_lock<std::mutex> PauseSteps();
 

@@ -20,6 +20,7 @@ HostLayout::HostLayout(const RunPlan& plan, HostConfig config)
   for (size_t index = 0; index < mixer_count; ++index) {
     host_indices_[index + 1] =
         host_count - media_count + index * std::min(media_count, mixer_count) / mixer_count;
+    if (host_indices_[index + 1] == config_.index) ++local_mixer_count_;
   }
 
   const size_t bot_host_count = CountBotHosts(host_count, mixer_count);

@@ -60,7 +60,8 @@ Result<> HostTunnel::Start() {
   return UdpSocket::Bind(MakeIpv4Address(INADDR_ANY, config.addresses[config.index].port))
       .map([&](UdpSocket socket) {
         socket_ = std::move(socket);
-        thread_.Start("tunnel", clock_, [this] { return ExchangeBundles(); });
+        thread_.Start("tunnel", clock_, hosts_.GetLocalMixerCount(),
+                      [this] { return ExchangeBundles(); });
       });
 }
 

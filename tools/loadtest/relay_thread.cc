@@ -14,7 +14,8 @@ RelayThread::RelayThread(HostContext& context, std::unique_ptr<RelaySocket> sock
       tunnel_endpoints_.push_back(endpoint);
     }
   }
-  thread_.Start("relay", context.clock, [this] { return RelayDatagrams(); });
+  thread_.Start("relay", context.clock, context.hosts.GetLocalMixerCount(),
+                [this] { return RelayDatagrams(); });
 }
 
 void RelayThread::SetNetworkConditions(const NetworkConditions& conditions) {

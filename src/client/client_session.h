@@ -25,7 +25,13 @@ struct ClientSession {
   TimePoint announcement_time = kDistantFuture;
   TimePoint loss_time = kDistantPast;  // When a packet was last lost on any link.
 
+  // Until then, failures have lasted so long that overload is their likely cause. The client omits
+  // the extra packets that speed up recovery, because they would sustain it.
+  TimePoint throttle_end = kDistantPast;
+
   PacketErrorCounts dropped_packets;
+
+  bool IsThrottled(TimePoint now) const { return now < throttle_end; }
 
   void SendHello(TimePoint now, const Address& address, ConnectionId connection_id,
                  const std::optional<AttachRequest>& request) {

@@ -94,7 +94,8 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
       now, {FindHolder(), plan_.standby, evacuated_mixer_, needs_grant, IsJoining(now)});
   if (standby != nullptr) {
     // As a listener it subscribes, so that its first mix is complete.
-    const bool may_take_over = is_recovering_ || selector_.IsFailingRepeatedly(now);
+    const bool may_take_over =
+        (is_recovering_ && !session_.IsThrottled(now)) || selector_.IsFailingRepeatedly(now);
     links_.RequestRole(*standby,
                        may_take_over ? AttachmentRole::kListener : AttachmentRole::kStandby);
   }

@@ -17,10 +17,10 @@ using VoiceTargets = BoundedVector<VoiceTarget, 1 + kMaxSecondUplinks>;
 // handovers and failovers. LeaseGrantor keeps each decision safe.
 class LeaseCoordinator {
  public:
-  LeaseCoordinator(TimePoint now, const ClientSession& session, LinkPool& links, SiteProber& prober)
+  LeaseCoordinator(TimePoint now, ClientSession& session, LinkPool& links, SiteProber& prober)
       : session_(session),
         links_(links),
-        selector_(links, prober),
+        selector_(session, links, prober),
         grantor_(now),
         update_time_(now),
         gap_time_(now) {}

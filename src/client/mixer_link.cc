@@ -100,6 +100,7 @@ void MixerLink::QueueMessage(const ClientMessage& message) {
 
 TimePoint MixerLink::GetSendTime() const {
   if (has_urgent_change_) return kDistantPast;
+  if (!IsPolled() && session_.IsThrottled(send_time_)) return send_time_ + kIdleInterval;
   if (!IsAttached())
     return send_time_ +
            (IsPolled() && role_ != AttachmentRole::kListener ? kKeepaliveInterval : kHelloInterval);
@@ -121,7 +122,7 @@ void MixerLink::QueueVoice(TimePoint now, const UplinkVoice& voice) {
 }
 
 int MixerLink::ChooseRepeatCount(TimePoint now) const {
-  if (now >= session_.loss_time + kLossMemory) return 0;
+  if (now >= session_.loss_time + kLossMemory || session_.IsThrottled(now)) return 0;
   return loss_rate_ < kHeavyLossRate ? 1 : 2;
 }
 

@@ -101,10 +101,13 @@ void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const He
       kProbeInterval - Duration{session_.random() % (kProbeInterval / 4).count()};
   target->probe_time = kDistantFuture;
   if (target->is_listed)
-    ScheduleProbe(*target, arrival + (is_settled ? interval : kConfirmationInterval));
+    ScheduleProbe(
+        *target,
+        arrival + (is_settled || session_.IsThrottled(arrival) ? interval : kConfirmationInterval));
 }
 
 void SiteProber::CompareRoundTrip(TimePoint now, SiteId site, Duration round_trip) {
+  if (session_.IsThrottled(now)) return;
   for (Target& target : targets_) {
     if (target.is_listed && target.mixer.site == site && target.unanswered_count == 0 &&
         IsDifferentRoute(round_trip, target.GetRoundTrip())) {

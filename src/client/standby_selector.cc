@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kJoinCandidateCount = 2;
 constexpr size_t kSearchCandidateCount = 5;
 constexpr Duration kRepeatedFailurePeriod = 1s;
+constexpr Duration kThrottlePeriod = 5s;
 // The longest interval between two packets on a polled link without loss, jitter aside.
 constexpr Duration kMaxPacketInterval = kKeepaliveInterval + 25ms;
 // Another link replaces the standby only if its first mix would arrive this much earlier.
@@ -52,7 +53,7 @@ MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& r
     MixerLink* nearest = OpenCandidateLinks(now, request, kJoinCandidateCount);
     if (standby == nullptr) standby = nearest;
   } else if (standby == nullptr) {
-    standby = OpenNearestLink(now, request, {});
+    standby = OpenCandidateLinks(now, request, 1);
   } else if (request.is_joining && AcquirePollingBudget(now)) {
     links_.RequestPolling(*standby);
   }
@@ -140,7 +141,11 @@ MixerLink* StandbySelector::FindBestLink(TimePoint now, const StandbyRequest& re
 
 bool StandbySelector::AcquirePollingBudget(TimePoint now) {
   if (!IsPolling(now) && polling_limiter_.AdmitEvent(now)) polling_end_ = now + kPollingPeriod;
-  return IsPolling(now);
+  if (IsPolling(now)) return true;
+  bool has_answer = false;
+  links_.ForEachLink([&](const MixerLink& link) { has_answer |= link.IsAttached(); });
+  if (has_answer && !session_.IsThrottled(now)) session_.throttle_end = now + kThrottlePeriod;
+  return false;
 }
 
 }  // namespace localemix

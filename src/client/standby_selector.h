@@ -21,7 +21,8 @@ struct StandbyRequest {
 // repeat or mixers are isolated, it attaches to several candidates at once and ranks them.
 class StandbySelector {
  public:
-  StandbySelector(LinkPool& links, SiteProber& prober) : links_(links), prober_(prober) {}
+  StandbySelector(ClientSession& session, LinkPool& links, SiteProber& prober)
+      : session_(session), links_(links), prober_(prober) {}
 
   // Opens the links that `request` calls for. The result may be null or not yet attached.
   MixerLink* SelectStandby(TimePoint now, const StandbyRequest& request);
@@ -29,7 +30,9 @@ class StandbySelector {
   void SetStandby(ConnectionId connection_id) { standby_ = connection_id; }
 
   void RecordRepeatedFailure(TimePoint now);
-  bool IsFailingRepeatedly(TimePoint now) const { return now < repeated_failure_end_; }
+  bool IsFailingRepeatedly(TimePoint now) const {
+    return now < repeated_failure_end_ && !session_.IsThrottled(now);
+  }
   bool IsPolling(TimePoint now) const { return now < polling_end_; }
   // A grant to a mixer that has failed costs a lease, so no packet from `link` may be overdue.
   bool CanTakeOver(TimePoint now, const MixerLink* link) const;
@@ -44,10 +47,12 @@ class StandbySelector {
                              std::span<MixerLink* const> opened);
   // Ranks all usable links but the holder's. Returns null if there is none.
   MixerLink* FindBestLink(TimePoint now, const StandbyRequest& request) const;
+  // Throttles the session if the budget is exhausted although mixers answer.
   bool AcquirePollingBudget(TimePoint now);
 
   static constexpr Duration kPollingPeriod = 500ms;
 
+  ClientSession& session_;
   LinkPool& links_;
   SiteProber& prober_;
   ConnectionId standby_{};

@@ -1,0 +1,65 @@
+#include "tests/support/bottleneck.h"
+#include "tests/system/cluster_fixture.h"
+
+namespace localemix {
+namespace {
+
+// Every datagram, of clients too, passes one bottleneck. The parameter is its longest delay.
+class SaturatedClusterTest : public ClusterTest, public testing::WithParamInterface<int> {
+ protected:
+  SaturatedClusterTest() {
+    link_override_ = [this](const Address&, const Address&, LinkConditions& link) {
+      ++packet_count_;
+      link = bottleneck_.EnqueueDatagram(network_.GetElapsedTime(), link);
+    };
+  }
+
+  double MeasurePacketRate(Duration duration) {
+    packet_count_ = 0;
+    RunFor(duration);
+    return static_cast<double>(packet_count_) / ToSeconds(duration);
+  }
+
+  Bottleneck bottleneck_{1e6, GetParam() * 1ms};
+  uint64_t packet_count_ = 0;
+};
+
+TEST_P(SaturatedClusterTest, RecoversWithTwiceTheNormalCapacity) {
+  // Groups of nine from all sites, each with one speaker.
+  constexpr int kGroupSize = 9;
+  std::vector<TestPlayer*> players;
+  for (int index = 0; index < 6 * kGroupSize; ++index) {
+    const int group_index = index / kGroupSize;
+    players.push_back(
+        &AddPlayer({.site = index % kSiteCount, .position = {200.0F * group_index, 0, 0}}));
+  }
+  WaitUntilSettled();
+  for (size_t index = 0; index < players.size(); index += kGroupSize)
+    players[index]->is_talking = true;
+  const double normal_rate = MeasurePacketRate(1s);
+  // Returns the fewest frames that a listener hears in 2 s.
+  const auto count_frames = [&] {
+    for (TestPlayer* player : players) player->heard.clear();
+    RunFor(2s);
+    size_t min_count = SIZE_MAX;
+    for (size_t index = 0; index < players.size(); ++index) {
+      const TestPlayer* speaker = players[index - index % kGroupSize];
+      if (speaker != players[index])
+        min_count = std::min(min_count, players[index]->CountHeardFrames(*speaker));
+    }
+    return min_count;
+  };
+
+  bottleneck_.SetCapacity(normal_rate / 4);
+  RunFor(1s);
+  ASSERT_EQ(count_frames(), 0);
+  bottleneck_.SetCapacity(2 * normal_rate);
+  RunFor(12s);
+  EXPECT_GE(count_frames(), 2s / kFrameDuration - 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(MaxQueueingDelayMs, SaturatedClusterTest, testing::Values(100, 400),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace localemix

@@ -5,7 +5,7 @@
 `city-loss` with 3,000 players and 120 mixers on one 32-core host collapsed while the players joined. The
 host carried 1.9 million datagrams a second from then on, and 0 to 1% of the frames were delivered.
 
-## Attempts
+## First attempt: deferrable messages
 
 All are measured, one run each. The players join within 2.5 s.
 
@@ -34,7 +34,62 @@ urgent again, together with unrelated changes to failover, left the mass join at
 | 2 a second | 100 | B | 0 of 3 |
 | While under 4 joins are in progress (kept) | 100 | B | 1 of 2 |
 
-## Left
+## Second attempt: gateways and pacing
 
-Heartbeats are 60,000 packets a second in that cluster, and a third of them are sent again by a relay. A
-cluster that does saturate its network stays saturated, because suspected links are probed faster.
+Counting packets by kind in the simulator (seed 32) showed 506,000 a second between servers at the peak. Logins and their
+acknowledgements were 241,000 of them, and subscriptions 219,000. No rule about urgency can help much, because a batch on each of
+14,280 links is small however long it waits.
+
+| Option | Result |
+|---|---|
+| A directory mixer for each tile, so that presence is not broadcast | Not built. It removes the last all-pairs traffic, but a teleport would first have to ask for its recipients, and a directory's failure needs its own recovery. Presence turned out to be 0.8% of the subscription bytes at 120 mixers |
+| One hub per site | Not built. It has the fewest links, but the hub's bytes grow with its site |
+| A gateway that acknowledges and multicasts | Not built. It saves bytes, but order and delivery would have to survive a change of gateway |
+| A stateless gateway, the monitor, and a token bucket on each link | Chosen. 2,400 links carry everything, and records replace heartbeats. `Urgency` and its three rules are gone |
+
+| Simulated | Before | After |
+|---|---|---|
+| Peak packets a second between servers, in the join | 506,000 | 193,000 |
+| Control packets per mixer and second at 12, 120 and 600 mixers (`routing_benchmark --seconds 1`) | 635, 2,193, 6,589 | 635, 1,666, 1,636 |
+| Failover p99, seeds 31-34, ms | 934, 465, 473, 538 | 936, 453, 475, 556 |
+| Join p99 | 1,039, 1,138, 1,024, 985 | 1,039, 1,121, 1,027, 985 |
+| Teleport p99 | 328, 315, 375, 258 | 320, 315, 375, 360 |
+| `pair_miss_percent` | 3.25, 2.82, 3.04, 2.73 | 3.13, 2.95, 3.07, 2.81 |
+
+On real processes the join's peak fell from 1.13 million datagrams a second to 0.73 million, but its CPU time only from 22 cores
+to 20. The guess that packets were the cost was partly wrong: each record still costs microseconds of cache misses, and the rest
+is wake-ups. See [forwarding-cost.md](forwarding-cost.md).
+
+The steady rate hardly changed. Of about 500,000 simulated packets a second, 315,000 are clients', 75,000 forwarded voice and
+80,000 heartbeats.
+
+Batching the exits from tiles every 5 s was a loss. Presence lasted longer, and attracted two to three times the packets through gateways.
+
+## Recovery from saturation
+
+64 idle mixers share one queue of 400 ms. It has a quarter of their normal packet rate for 3 s, and 1.5 times that rate afterwards.
+
+| Version, cumulative | Offered load in the third second, relative to normal | All links work again after |
+|---|---|---|
+| Gateways and pacing | 3.9, and 5.8 later | Never, nor with three times the normal rate |
+| A budget for probes and answers | 2.7 | Never; 6 s with twice the rate |
+| No takeover of monitoring while congested | 1.3 | 5 s |
+| Slow relayed heartbeats while congested (kept) | 1.1 | 3 s |
+| No health records while congested | 1.0 | 2 s. Rejected, because they also announce recoveries |
+
+One budget for the server, not for each link, leaves small clusters and single failures as fast as before. With broadcasts
+added, retransmissions still kept a standing queue. Their timeout followed the lowest round trip, and ignored the gateway's
+second hop. It now covers both, and pacing slows while congested.
+
+Clients had the same fault. With 99 of them behind the queue, and twice the normal rate afterwards:
+
+| Version, cumulative | Offered load after 15 s |
+|---|---|
+| A budget for polling candidates | 3.5 |
+| Once it is spent: no voice repeats, idle links stay idle, no confirming probes | 3.0 |
+| Also no search, and a dormant standby (kept) | 1.1 |
+
+With 1.5 times the normal rate, or a queue of 1 s, they still do not recover.
+
+The load generator was the third cause. A bot thread runs every client event however late it is, and fell 14 s behind while the
+mixers used 3 cores. It now drops uplinks that are over 250 ms late.

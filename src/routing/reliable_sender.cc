@@ -18,7 +18,7 @@ void ReliableSender::QueueMessage(uint64_t message_number, ByteView message) {
   do {
     const ByteView data = message.first(std::min(message.size(), kMaxSegmentSize));
     message = message.subspan(data.size());
-    segments_.push_back({message_number, Bytes(data.begin(), data.end()), message.empty()});
+    segments_.push_back({message_number, {data.begin(), data.end()}, message.empty()});
   } while (!message.empty());
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <deque>
 
 #include "routing/peer_records.h"
@@ -29,7 +31,7 @@ class ReliableSender {
  private:
   struct Segment {
     uint64_t message_number = 0;
-    Bytes data;
+    absl::InlinedVector<uint8_t, 48> data;  // Most subscriptions and logins fit inline.
     bool ends_message = false;
     bool is_acknowledged = false;
     int transmission_count = 0;

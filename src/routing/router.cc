@@ -98,7 +98,8 @@ class Router::Impl : public PeerObserver {
     bool is_acknowledged = true;
     VisitTiles(cells, [&](const TileKey& tile) {
       for (const NodeId peer : subscribers_.GetPresentPeers(tile)) {
-        is_acknowledged &=
+        if (!is_acknowledged) return;
+        is_acknowledged =
             network_.IsAcknowledged(peer, PeerChannel::kSubscription, message_count) ||
             !network_.IsReachable(peer);
       }

@@ -89,7 +89,9 @@ Clients had the same fault. With 99 of them behind the queue, and twice the norm
 | Once it is spent: no voice repeats, idle links stay idle, no confirming probes | 3.0 |
 | Also no search, and a dormant standby (kept) | 1.1 |
 
-With 1.5 times the normal rate, or a queue of 1 s, they still do not recover.
+A fixed throttle of 5 s ended for all clients at once, and their search saturated the queue again. It now lasts until 5 s after the
+last repeated failure. Below twice the normal rate, or with a queue of 1 s, they still relapse: queueing delay makes pairs marginal,
+and their shorter mixes alone raise the load to 1.7.
 
 The load generator was the third cause. A bot thread runs every client event however late it is, and fell 14 s behind while the
 mixers used 3 cores. It now drops uplinks that are over 250 ms late.

@@ -122,7 +122,7 @@ void MixerLink::QueueVoice(TimePoint now, const UplinkVoice& voice) {
 }
 
 int MixerLink::ChooseRepeatCount(TimePoint now) const {
-  if (now >= session_.loss_time + kLossMemory || session_.IsThrottled(now)) return 0;
+  if (now >= session_.loss_time + kLossMemory) return 0;
   return loss_rate_ < kHeavyLossRate ? 1 : 2;
 }
 
@@ -215,7 +215,8 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
 void MixerLink::CountLoss(TimePoint arrival, uint64_t packet_number) {
   if (packet_number < next_packet_number_) return;
   // A longer gap is an outage or an overloaded mixer, which repeats would only make worse.
-  if (packet_number == next_packet_number_ + 1) session_.loss_time = arrival;
+  if (packet_number == next_packet_number_ + 1 && !session_.IsThrottled(arrival))
+    session_.loss_time = arrival;
   // An outage counts like a short burst: it says little about the steady loss rate.
   const auto lost_count =
       static_cast<float>(std::min<uint64_t>(packet_number - next_packet_number_, 3));

@@ -53,7 +53,8 @@ MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& r
     MixerLink* nearest = OpenCandidateLinks(now, request, kJoinCandidateCount);
     if (standby == nullptr) standby = nearest;
   } else if (standby == nullptr) {
-    standby = OpenCandidateLinks(now, request, 1);
+    standby = OpenNearestLink(now, request, {});
+    if (standby == nullptr && request.needs_grant) prober_.ProbeAllTargets(now);
   } else if (request.is_joining && AcquirePollingBudget(now)) {
     links_.RequestPolling(*standby);
   }
@@ -63,6 +64,7 @@ MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& r
 
 void StandbySelector::RecordRepeatedFailure(TimePoint now) {
   repeated_failure_end_ = now + kRepeatedFailurePeriod;
+  if (session_.IsThrottled(now)) ExtendThrottling(now);
 }
 
 bool StandbySelector::CanTakeOver(TimePoint now, const MixerLink* link) const {
@@ -141,11 +143,16 @@ MixerLink* StandbySelector::FindBestLink(TimePoint now, const StandbyRequest& re
 
 bool StandbySelector::AcquirePollingBudget(TimePoint now) {
   if (!IsPolling(now) && polling_limiter_.AdmitEvent(now)) polling_end_ = now + kPollingPeriod;
-  if (IsPolling(now)) return true;
-  bool has_answer = false;
+  if (!IsPolling(now)) ExtendThrottling(now);
+  return IsPolling(now);
+}
+
+void StandbySelector::ExtendThrottling(TimePoint now) {
+  bool has_answer = prober_.CountAnsweringSites(now - kThrottlePeriod) > 0;
   links_.ForEachLink([&](const MixerLink& link) { has_answer |= link.IsAttached(); });
-  if (has_answer && !session_.IsThrottled(now)) session_.throttle_end = now + kThrottlePeriod;
-  return false;
+  if (!has_answer) return;
+  session_.throttle_end = now + kThrottlePeriod;
+  session_.loss_time = kDistantPast;
 }
 
 }  // namespace localemix

@@ -47,8 +47,10 @@ class StandbySelector {
                              std::span<MixerLink* const> opened);
   // Ranks all usable links but the holder's. Returns null if there is none.
   MixerLink* FindBestLink(TimePoint now, const StandbyRequest& request) const;
-  // Throttles the session if the budget is exhausted although mixers answer.
+  // Calls ExtendThrottling if the budget is exhausted.
   bool AcquirePollingBudget(TimePoint now);
+  // Does nothing while no mixer answers, because that is an outage and no overload.
+  void ExtendThrottling(TimePoint now);
 
   static constexpr Duration kPollingPeriod = 500ms;
 

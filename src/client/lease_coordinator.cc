@@ -230,6 +230,7 @@ void LeaseCoordinator::AdvanceHandover(TimePoint now) {
   if (!successor_.Matches(*target)) {
     successor_ = {target->GetConnectionId(), target->GetMixer().id,
                   grantor_.IssueConditionalToken(target->GetAttachmentId())};
+    if (!holder.IsIsolated()) target->InheritLossRate(holder);
     target->RequestPacket();
     offered_redirect_.reset();
   } else if (CanOfferHandover(holder, *target) && offered_redirect_ != plan_.redirect_count) {

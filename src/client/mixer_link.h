@@ -32,6 +32,10 @@ class MixerLink {
   Duration GetUnreadyTime(TimePoint now) const;
   // How many more keepalive intervals this link's loss rate calls for in each timeout.
   Duration GetLossAllowance() const;
+  // Loss is usually on the access link, and a new link takes seconds to measure it.
+  void InheritLossRate(const MixerLink& other) {
+    loss_rate_ = std::max(loss_rate_, other.loss_rate_);
+  }
   // How long an answer has been overdue. Negative while none is.
   Duration GetOverdueTime(TimePoint now) const;
   // False once several packets in a row have gone unanswered.

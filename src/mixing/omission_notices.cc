@@ -84,7 +84,10 @@ void ReportPastFrames(const MixContext& context, const Delivery& delivery, int64
                       TimePoint end, float margin = 0) {
   if (count <= 0 || !delivery.listener.HasPose()) return;
   const TimePoint start = end - (count - 1) * kFrameDuration;
-  if (PassesWithinDistance(delivery.frame.pose, delivery.listener.pose, start, end,
+  const MixListener& listener = delivery.listener;
+  const VerifiedPose& pose =
+      end < listener.teleport_time - kDeliveryAllowance ? listener.departure_pose : listener.pose;
+  if (PassesWithinDistance(delivery.frame.pose, pose, start, end,
                            context.world.hearing_range + kExtrapolationMargin + margin)) {
     EmitNotice(context, delivery, NoticeReason::kLate, start, end);
   }

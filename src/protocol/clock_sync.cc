@@ -58,6 +58,8 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
     has_second_exchange_ = true;
     if (std::chrono::abs(sample.GetMiddle() - offset_) > 2 * kMaxUnconfirmedStep) {
       replaced_offset_ = offset_;
+      if (!has_varied) offset_ = sample.GetMiddle();  // The previous sample confirms it.
+
       ResetBounds(sample);
     }
     window_start_ = arrival;

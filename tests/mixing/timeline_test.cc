@@ -176,6 +176,17 @@ TEST_F(ResumeTest, HasCursorsOnlyForSpeakersWhoWereNear) {
               testing::ElementsAre(testing::Field(&SpeakerCursor::speaker_id, speaker.id)));
 }
 
+TEST_F(ResumeTest, AnswersALossQueryForThePositionBeforeATeleport) {
+  harness.RunFor(1s);
+  harness.GetEngine().BeginTeleport(harness.GetTime(), listener.GetIndex());
+  listener.pose.position = {900, 0, 0};
+  harness.RunFor(100ms);
+  harness.GetEngine().AnswerLossQuery(listener.GetIndex(),
+                                      {speaker.GetCaptureTime(10), speaker.GetCaptureTime(20)});
+  ASSERT_FALSE(listener.recording.notices.empty());
+  EXPECT_EQ(listener.recording.notices.back().start, speaker.GetCaptureTime(10));
+}
+
 class PendingGapTest : public ResumeTest, public testing::WithParamInterface<int> {};
 
 TEST_P(PendingGapTest, SuccessorPlaysNoFrameThatItsPredecessorHasReported) {

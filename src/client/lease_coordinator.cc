@@ -72,6 +72,7 @@ void LeaseCoordinator::ReceivePlan(TimePoint now, const MixerLink& link,
     CompleteHandover(now, link);
   if (!holder_.Matches(link) || plan.fencing_token != holder_.token) return;
   plan_ = plan;
+  if (plan.evacuation != Evacuation::kNone) gap_time_ = now;
   RequestUpdate();
 }
 

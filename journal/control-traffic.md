@@ -95,3 +95,12 @@ and their shorter mixes alone raise the load to 1.7.
 
 The load generator was the third cause. A bot thread runs every client event however late it is, and fell 14 s behind while the
 mixers used 3 cores. It now drops uplinks that are over 250 ms late.
+
+On real processes we confined the whole run to 6 cores for 3 s. With the first of those client changes, it had not recovered 10 s later.
+With both, and the generator's, its packet rate was near normal after 8 s. With only 20 cores throughout, the join still collapses for good:
+the steady load alone needs 15.
+
+## Left
+
+Faster joins have since added client packets, which are now 525,000 of the 745,000 simulated at the join's peak. Omitting a site's third probe
+when two agree, and batching login announcements inside a site, saved 4% of the total. A real run showed no gain, so we kept neither.

@@ -13,7 +13,7 @@ true send time of each mix.
 | One relay for all packets | Not built. Each client packet would cross the kernel twice, and they are the majority |
 | Client links inside the bot thread | Chosen. On loopback the kernel's receive timestamp is the send time. Clients run in virtual time just behind the real clock, so a late thread only delays uplinks, and that lateness is measured |
 | A relay socket for each server | Not built. Replies must come from the source's socket, which means one system call per packet |
-| One relay socket with `IP_PKTINFO` and an address per server | Chosen. One `recvmmsg` and one `sendmmsg` serve all links. The thread polls every 0.15 to 0.5 ms, so no sender pays for waking it |
+| One relay socket with `IP_PKTINFO` and an address per server | Chosen. One `recvmmsg` and one `sendmmsg` serve all links. The thread polls every 0.15 to 0.5 ms, so no sender pays for waking it. With 120 mixers on 32 cores, always waiting 0.5 ms took the generator from 9.4 cores to 6.6-8.2 |
 | Reading `X-PeerURLs` to find the source of an etcd connection | Impossible under TLS. The proxy looks the socket up in `/proc` |
 
 Measured with 500 players and 24 mixers on 16 cores: datagrams were 0.4 ms late at p99 and 2.3 ms at worst.

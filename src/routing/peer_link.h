@@ -47,8 +47,7 @@ class PeerLink {
   void ReceivePacket(TimePoint arrival, const Address& source, const PeerHeader& header,
                      ByteView body);
   void ReceiveRoutedRecord(TimePoint arrival, const RoutedRecord& routed);
-  // Updates the status, and queues the due segments and acknowledgements here or on a gateway's
-  // link.
+  // Updates the status, and queues the due stream records here or on a gateway's link.
   void PrepareRecords(TimePoint now);
   // Call after PrepareRecords. Returns when both are next needed.
   TimePoint SendPackets(TimePoint now);

@@ -79,6 +79,7 @@ void PeerTopology::UpdateView(TimePoint now) {
 }
 
 void PeerTopology::SelectMonitoredMixers(const Member& local) {
+  // While congested, this mixer takes over no duties: each adds fast heartbeats.
   const auto is_available = [&](NodeId node) { return is_congested_ || IsAvailable(node); };
   const std::span<const NodeId> local_mixers = directory_.GetMixers(local.site);
   const size_t local_index = directory_.GetLocalMixerIndex();

@@ -19,18 +19,6 @@ constexpr int kSnapshotCount = 4;
 // The bound is lower in large crowds, where most players may talk at once.
 size_t GetNeighborBudget(size_t neighbor_count) { return neighbor_count < 256 ? 200'000 : 50'000; }
 
-// Returns the mean number of online players.
-double GetConcurrency(const RunSetup& setup) {
-  Duration online_time{};
-  for (const TracePlayer& player : setup.trace->players) {
-    for (const TraceSession& session : GetSessions(player)) {
-      online_time += std::min(session.leave_time, setup.end_time) -
-                     std::min(session.join_time, setup.end_time);
-    }
-  }
-  return ToMilliseconds(online_time) / ToMilliseconds(setup.end_time);
-}
-
 size_t FindNearestSite(const RunSetup& setup, std::span<const size_t> site_city_indices,
                        const TracePlayer& player) {
   const size_t city_index = setup.matrix->FindCityIndex(player.city).value();
@@ -57,10 +45,20 @@ std::vector<size_t> CountPeakNeighbors(const RunSetup& setup) {
 
 }  // namespace
 
+bool ChecksEveryListener(const Trace& trace, Duration end_time) {
+  Duration online_time{};
+  for (const TracePlayer& player : trace.players) {
+    for (const TraceSession& session : GetSessions(player)) {
+      online_time += std::min(session.leave_time, end_time) - std::min(session.join_time, end_time);
+    }
+  }
+  return ToMilliseconds(online_time) / ToMilliseconds(end_time) <= kFullCheckPlayerCount;
+}
+
 std::vector<PlayerId> SelectCheckedListeners(const RunSetup& setup, uint64_t seed) {
   const std::vector<TracePlayer>& players = setup.trace->players;
   std::vector<PlayerId> selected;
-  if (GetConcurrency(setup) <= kFullCheckPlayerCount) {
+  if (ChecksEveryListener(*setup.trace, setup.end_time)) {
     std::ranges::transform(players, std::back_inserter(selected), &TracePlayer::id);
     return selected;
   }

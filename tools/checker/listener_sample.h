@@ -6,6 +6,9 @@
 
 namespace localemix {
 
+// Whether at most 2,000 players are online on average, until `end_time`.
+bool ChecksEveryListener(const Trace& trace, Duration end_time);
+
 // Returns the ordered IDs of the listeners whose mixes' contents are checked: all of them with up
 // to 2,000 concurrent players, otherwise a random sample that covers every site and crowd size.
 // Ignores `setup.checked_listeners`.

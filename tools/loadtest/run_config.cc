@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include "base/text.h"
+#include "checker/listener_sample.h"
 #include "loadtest/listener_recording.h"
+#include "loadtest/peak_pairs.h"
 #include "loadtest/speech_synthesis.h"
 #include "net/socket_address.h"
 #include "net/thread_pool.h"
@@ -20,6 +22,10 @@ constexpr size_t kPlayersPerMixerThread = 150;
 constexpr size_t kPeakToMeanLoad = 3;           // Players are spread unevenly over the sites.
 constexpr size_t kPlayersPerSiteMixer = 20000;  // 10 mixers per site for 200,000 players.
 constexpr size_t kPlayersPerBotThread = 300;
+// A crowd needs further threads: for its pairs, and on every mixer for decoding its voices.
+constexpr size_t kPairsPerMixerPlayer = 600;
+constexpr size_t kCheckedPairsPerBotThread = 45000;
+constexpr size_t kVoicesPerMixerThread = 180;
 constexpr size_t kMaxSimulatedGroups = 256;
 constexpr size_t kMaxHosts = 1000;
 
@@ -60,16 +66,20 @@ Result<Trace> LoadTrace(const LoadTestOptions& options, std::span<const City> ci
   return GenerateScenario(scenario, cities, config.matrix);
 }
 
-void SizeCluster(const LoadTestOptions& options, size_t player_count, ClusterOptions& cluster) {
+void SizeCluster(const LoadTestOptions& options, size_t player_count, size_t pair_count,
+                 ClusterOptions& cluster) {
   cluster.mixers_per_site = options.mixers_per_site.value_or(
       IsRooms(options) ? 1 : std::max<size_t>(2, player_count / kPlayersPerSiteMixer));
   const size_t mixer_count = cluster.mixers_per_site * cluster.sites.size();
   const size_t players_per_mixer = DivideRoundingUp(player_count, mixer_count);
-  const size_t peak_players = players_per_mixer * std::min(cluster.sites.size(), kPeakToMeanLoad);
+  const size_t peak_players =
+      (players_per_mixer + pair_count / kPairsPerMixerPlayer / mixer_count) *
+      std::min(cluster.sites.size(), kPeakToMeanLoad);
   const size_t core_count =
       GetCoreCount() * 3 / 4 / (options.hosts.empty() ? cluster.mixers_per_site : 1);
-  const size_t real_threads =
-      std::min(DivideRoundingUp(peak_players, kPlayersPerMixerThread), core_count);
+  const size_t real_threads = std::min(DivideRoundingUp(peak_players, kPlayersPerMixerThread) +
+                                           pair_count / (player_count + 1) / kVoicesPerMixerThread,
+                                       core_count);
   cluster.threads_per_mixer = options.threads_per_mixer.value_or(
       options.is_simulated ? kSimulatedMixerThreads : std::max<size_t>(real_threads, 1));
   // Faster simulated cores raise the capacity. Slower ones serve to overload mixers.
@@ -81,9 +91,11 @@ void SizeCluster(const LoadTestOptions& options, size_t player_count, ClusterOpt
 }
 
 // A simulation's groups do not depend on the machine, so neither does its result.
-size_t CountBotGroups(const LoadTestOptions& options, const RunConfig& config) {
-  const size_t group_count = 1 + config.trace.players.size() / kPlayersPerBotThread;
+size_t CountBotGroups(const LoadTestOptions& options, const RunConfig& config, size_t pair_count) {
+  size_t group_count = 1 + config.trace.players.size() / kPlayersPerBotThread;
   if (options.is_simulated) return std::min(3 * group_count - 2, kMaxSimulatedGroups);
+  if (ChecksEveryListener(config.trace, config.trace.duration))
+    group_count += pair_count / kCheckedPairsPerBotThread;
   const size_t host_count = CountBotHosts(
       CountHosts(options), config.cluster.mixers_per_site * config.cluster.sites.size());
   return host_count *
@@ -152,8 +164,9 @@ Result<RunConfig> MakeRunConfig(const LoadTestOptions& options) {
   Result<Trace> trace = LoadTrace(options, geography->cities, config);
   if (!trace) return MakeError(trace.error());
   config.trace = std::move(*trace);
-  SizeCluster(options, config.trace.players.size(), config.cluster);
-  config.group_count = CountBotGroups(options, config);
+  const size_t pair_count = options.is_simulated ? 0 : CountPeakPairs(config.trace);
+  SizeCluster(options, config.trace.players.size(), pair_count, config.cluster);
+  config.group_count = CountBotGroups(options, config, pair_count);
   LOCALEMIX_RETURN_IF_ERROR(OverrideTrace(options, config));
   LOCALEMIX_RETURN_IF_ERROR(PrepareAudio(options, config));
   return config;

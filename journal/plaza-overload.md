@@ -167,3 +167,17 @@ saves that slot's whole section, and a refusing mixer accepts no handover.
 `reference_mix` failed about once in a plaza of 1,200. Bots start their spurts in mid-clip, so we blamed the decoders' state and reset it at each
 spurt. That made it fail in `world` too, after short pauses. The clips are now encoded without prediction, which costs the same to
 decode. The other suspect was two bots who say the same words at once, whose ear delays the checker now fits jointly.
+
+## Twelve sites on small hosts
+
+A mixer with 100 to 200 of a plaza's listeners had one or two tasks in each of its eight phases, and each task reads every speaker. Gathering those
+listeners in two or four phases cut the mixing section from 19-35% of the event loop's time to 11-40%, with a median of 27 against 24 (2,100 players, 12 hosts, one run
+each). Those 8-core hosts still refused voices: the link emulator and the virtual network took two cores, and decoding nearly three. Pinning the
+emulator to its own cores did not change that.
+
+Earlier runs across hosts had unexplained omissions. Numbering the bundles between hosts showed that their network lost some, 68 in one run, so they are now repeated.
+
+## The reason of a dropped mix
+
+Dropped mixes used to be reported as `late`, which the checker cannot refute on real processes. Their frames had arrived in time, and `refused_percent` was 0 while 40% were
+dropped. They are now `refused_for_load`, and count as violations. That showed at once that a mixer which was preempted for a moment dropped mixes too, so it now first lags for 1.5 s.

@@ -40,6 +40,9 @@ constexpr double kStepsPerLagGrowth = 8;  // Each step removes about an eighth o
 // At the last level, the share of dropped mixes is proportional to the lag beyond the harmless one.
 constexpr float kDroppedSharePerSecond = 50;
 constexpr float kMaxDroppedShare = 0.75F;
+// A mixer that is only briefly short of CPU lags by up to this much instead.
+constexpr Duration kMaxStallLag = 80ms;
+constexpr Duration kMaxStallDuration = 1500ms;
 // A cheer ends by itself, so a crowd's mixes lag by this much before any is dropped.
 constexpr Duration kMaxCrowdLag = 250ms;
 constexpr float kCrowdDroppedSharePerSecond = 10;
@@ -147,8 +150,10 @@ bool OverloadLadder::IsSaturated() const {
 LoadLimits OverloadLadder::GetLimits() const {
   LoadLimits limits = kLevels[level_].limits;
   if (level_ == kLastLevel) {
-    limits.dropped_share = std::clamp(ToSeconds(lag_ - kMaxHarmlessLag) * kDroppedSharePerSecond,
-                                      0.0F, kMaxDroppedShare);
+    const bool is_lasting = update_time_ - saturated_since_ >= kMaxStallDuration;
+    limits.dropped_share = std::clamp(
+        ToSeconds(lag_ - (is_lasting ? kMaxHarmlessLag : kMaxStallLag)) * kDroppedSharePerSecond,
+        0.0F, kMaxDroppedShare);
     // The share reaches 1 before the engine skips, which in a crowd would let the leases lapse.
     const Duration excess = lag_ - (IsSaturated() ? kMaxCheerLag : kMaxCrowdLag);
     limits.crowd_dropped_share =

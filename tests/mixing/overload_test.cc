@@ -61,6 +61,13 @@ TEST_F(OverloadLadderTest, DropsMixesOnlyWhileTheyAreLate) {
   EXPECT_FLOAT_EQ(ladder.GetLimits().dropped_share, 0.5F);
 }
 
+TEST_F(OverloadLadderTest, DropsNoMixInABriefShortageOfCpu) {
+  ChangeLag(0ms, 70ms, 30);
+  RunAtUtilization(1, 1s);
+  EXPECT_EQ(ladder.GetLimits().range_share, 0);
+  EXPECT_EQ(ladder.GetLimits().dropped_share, 0);
+}
+
 TEST_F(OverloadLadderTest, EndsRefusalsWithinTwoSecondsOfTheOverload) {
   ChangeLag(0ms, 200ms, 100);
   EXPECT_EQ(ladder.GetLimits().dropped_share, 0.75F);

@@ -24,7 +24,7 @@ constexpr size_t kPlayersPerSiteMixer = 20000;  // 10 mixers per site for 200,00
 constexpr size_t kPlayersPerBotThread = 300;
 // A crowd needs further threads: for its pairs, and on every mixer for decoding its voices.
 constexpr size_t kPairsPerMixerPlayer = 600;
-constexpr size_t kCheckedPairsPerBotThread = 45000;
+constexpr size_t kCheckedPairsPerBotThread = 15000;
 constexpr size_t kVoicesPerMixerThread = 180;
 constexpr size_t kMaxSimulatedGroups = 256;
 constexpr size_t kMaxHosts = 1000;

@@ -79,6 +79,11 @@ int64_t CountOwedFrames(const MixContext& context, const Delivery& delivery, int
          offset;
 }
 
+// Metres. A loss may be confirmed long after `end`, and the player may have turned meanwhile.
+float GetTurnMargin(const VerifiedPose& pose, TimePoint end) {
+  return GetLength(pose.pose.velocity) * ToSeconds(std::clamp<Duration>(pose.time - end, 0s, 1s));
+}
+
 // Reports the `count` frames up to the one captured at `end`, if the pair was in range then.
 void ReportPastFrames(const MixContext& context, const Delivery& delivery, int64_t count,
                       TimePoint end, float margin = 0) {
@@ -126,24 +131,21 @@ void ReportLoss(const MixContext& context, const Delivery& delivery, int lost_co
       delivery.listener.resume_filter.CountSkippedFrames(delivery.speaker, delivery.frame);
   ReportPastFrames(context, delivery,
                    std::max(skipped_count, CountOwedFrames(context, delivery, lost_count, 0)),
-                   delivery.frame.capture_time);
+                   delivery.frame.capture_time,
+                   GetTurnMargin(delivery.listener.pose, delivery.frame.capture_time));
 }
 
 void ReportSpurtPart(const MixContext& context, const Delivery& delivery, TimePoint start,
                      TimePoint end) {
   const BufferedFrame& frame = delivery.frame;
   if (frame.capture_time < start) return;
-  // The players have had a whole failover in which to turn.
-  const auto get_travel = [&](const VerifiedPose& pose) {
-    return GetLength(pose.pose.velocity) * ToSeconds(std::clamp<Duration>(pose.time - end, 0s, 1s));
-  };
   const auto first_offset =
       std::min<int64_t>((frame.capture_time - start) / kFrameDuration, frame.spurt_index);
   const auto last_offset =
       std::max<int64_t>((frame.capture_time - end + kFrameDuration - 1us) / kFrameDuration, 0);
   ReportPastFrames(context, delivery, first_offset - last_offset + 1,
                    frame.capture_time - last_offset * kFrameDuration,
-                   get_travel(frame.pose) + get_travel(delivery.listener.pose));
+                   GetTurnMargin(frame.pose, end) + GetTurnMargin(delivery.listener.pose, end));
 }
 
 void ReportDrop(const MixContext& context, const Delivery& delivery) {

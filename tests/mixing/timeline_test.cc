@@ -187,6 +187,20 @@ TEST_F(ResumeTest, AnswersALossQueryForThePositionBeforeATeleport) {
   EXPECT_EQ(listener.recording.notices.back().start, speaker.GetCaptureTime(10));
 }
 
+TEST_F(ResumeTest, DelayedSpurtRecordReachesAListenerWhoHasTurned) {
+  speaker.is_talking = false;
+  // The listener was in range at the capture, at (38, 0), and is now 14 m from that position.
+  listener.pose = {{48, 2, 0}, {-3, 10, 0}};
+  listener.max_speed = 15;
+  harness.RunFor(1s);
+  harness.GetEngine().InsertSpurtRecord(harness.GetTime(),
+                                        {.speaker_id = speaker.id,
+                                         .sequence = 1,
+                                         .capture_time = speaker.GetCaptureTime(1),
+                                         .pose = speaker.GetPose(speaker.GetCaptureTime(2))});
+  EXPECT_EQ(listener.recording.notices.size(), 1U);
+}
+
 class PendingGapTest : public ResumeTest, public testing::WithParamInterface<int> {};
 
 TEST_P(PendingGapTest, SuccessorPlaysNoFrameThatItsPredecessorHasReported) {

@@ -28,3 +28,21 @@ code with no function above 2%, 24% in libopus and 11% in libsodium. Packets bet
 | io_uring, GSO | No faster; GSO needs one destination |
 
 That work has since moved to the workers: see [mixer-threading.md](mixer-threading.md).
+
+## With gateways for control records
+
+`city-loss`, 24 s, seed 21, on hosts of 8 cores and mixers of 6 threads. One run each.
+
+| Players | Mixers, hosts | Players per core | Failover p99 / longest (ms) | Result |
+|---|---|---|---|---|
+| 2,000 | 48, 73 | 187 | 462 / 625 | No violation |
+| 16,000 | 48, 73 | 244 | 467 / 560 | No violation; 9.9% of the pairs missed |
+| 20,000 | 48, 73 | 252 | 491 / 646 | 1,377 refusals among the nearest voices, the first just after the fault |
+| 4,000 | 120, 181 | 159 | 486 / 510 | No violation, but invalid: a datagram was 13.8 s late |
+| 25,000 | 120, 181 | 216 | 461 / 511 | 1,647 such refusals, and one untraced gap of 4.5 s after the site's restart |
+| 40,000 | 120, 181 | | | Invalid. Collapsed before the fault, and did not recover |
+
+At 40,000 the busiest mixer had 1,300 to 2,000 listeners, and a mixer saturates at about 1,000 on these hosts. The run then
+had 1.1 million failovers and 42 Gbit/s between sites, 28 times the traffic of 25,000 players. We did not count its packets. The likely
+cause is that each failover changes subscriptions at most mixers, and that full packets and their retransmissions bypass pacing.
+A limit on each server's control bytes, with newer subscriptions replacing queued ones, is untried.

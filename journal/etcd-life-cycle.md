@@ -116,13 +116,15 @@ etcd, because a controller would repair a rolled-back map. Afterwards it read bo
 |---|---|---|---|---|
 | etcd 3.4.23 | 65 power losses: each machine, pairs with both leaders, one and none, during rejoins, and 43 at random about 5 s apart. Five pauses and four partitions | 11 | 7,377, 4,178 | 0 |
 | Upgraded to 3.5.16 by its faults | 49 power losses: three machines with mixed versions, all five, and 40 at random about 4 s apart | 8 | 1,630, 1,027 | 0 |
+| New machines, commit b2fc79c | 10 power losses of up to three machines, one during a rejoin. A partition and a pause | 1 | 2,269, 1,319 | 0 |
 
 No epoch had two digests or went back. With at most two members out, writes paused for up to 3.5 s. A rejoin took
 4-13 s, and two members rejoin in turn. A third loss within that time ends the quorum until all five run.
 
 A listener's level events, normally 0.1 s apart, paused for at most 0.6 s, with two exceptions. The loss of all five
 machines silenced everybody for 10.7 s. In a partition of the servers into two, two and one, two pairs stayed on
-different sides, so two listeners had only `incomplete` notices for its 20 s.
+different sides, so two listeners had only `incomplete` notices for its 20 s. Equal partitions now have a
+tie-break, and the same partition cost 0.52 s in the third series.
 
 The run also found two faults of the CLI. With two silent hosts first in its list, an admin command failed after
 12 s; with a connection timeout of 2 s it succeeds in 4.4 s. And `cluster status` reported running servers as

@@ -76,3 +76,15 @@ On two cores, the process tests take 451 s. Two sanitizer tests did not fit:
 |---|---|---|
 | `ThreadedMixerTest` failed: its mixer refused joins for load | 24 instrumented `talk` processes took 88% of both cores | The 18 listeners run in the test's process and pull no samples. It passes in 66-89 s |
 | The single-stepping `PauseTest` took 350 s | It stepped through AddressSanitizer's `_exit`, in quadratic time | The child exits by a raw system call: 3 s |
+
+## An hour of churn
+
+    localemix-loadtest --players 500 --codec opus --seconds 3600 --seed 41 \
+        --sites Frankfurt,Washington,Tokyo --mixers-per-site 1 --threads-per-mixer 2 --latency MATRIX
+
+At commit cc2b600, on four cores, the run had no violation. 2% of the players are replaced each minute.
+
+| Resident MiB at minute | 1 | 10 | 30 | 60 |
+|---|---|---|---|---|
+| The three mixers | 48.1, 45.7, 41.3 | 53.8, 52.2, 46.2 | 54.6, 52.9, 46.3 | 55.0, 53.1, 46.7 |
+| The largest controller | 19.6 | 20.0 | 20.3 | 20.5 |

@@ -13,6 +13,8 @@ constexpr Duration kCrowdLookBack = 600ms;
 constexpr Duration kQueryRepeatDelay = 1500ms;
 // A shorter step between two capture times may be a correction of a clock offset.
 constexpr Duration kMinGap = 50ms;
+// A longer gap may hold the lost end of a spurt, whose notice can follow those of later gaps.
+constexpr Duration kMinRetainedGap = 100ms;
 // A longer outage is reported as ConnectionState::kReconnecting.
 constexpr Duration kMaxOutageNotice = 1900ms;
 
@@ -38,16 +40,24 @@ void OutageReporter::ObservePlayedMix(const ReceivedEmission& emission) {
 
 void OutageReporter::ObserveFrame(PlayerId speaker_id, TimePoint capture_time) {
   const auto heard =
-      std::find_if(heard_speakers_.begin(), heard_speakers_.end(),
+      std::find_if(heard_speakers_.rbegin(), heard_speakers_.rend(),
                    [&](const auto& other) { return other.speaker_id == speaker_id; });
-  if (heard != heard_speakers_.end()) {
-    if (capture_time - heard->newest > kMinGap)
-      *heard = {speaker_id, capture_time, capture_time, heard->newest};
+  if (heard == heard_speakers_.rend()) {
+    if (heard_speakers_.size() < kMaxUncrowdedVoices) {
+      heard_speakers_.push_back({speaker_id, capture_time, capture_time});
+    } else {
+      crowded_time_ = newest_start_;
+    }
+    return;
+  }
+  const HeardSpeaker resumed{speaker_id, capture_time, capture_time, heard->newest};
+  if (capture_time - heard->newest <= kMinGap) {
     heard->newest = std::max(heard->newest, capture_time);
-  } else if (heard_speakers_.size() < kMaxUncrowdedVoices) {
-    heard_speakers_.push_back({speaker_id, capture_time, capture_time});
+  } else if (heard->after_gap - heard->before_gap > kMinRetainedGap &&
+             heard_speakers_.size() < kMaxUncrowdedVoices / 2) {
+    heard_speakers_.push_back(resumed);
   } else {
-    crowded_time_ = newest_start_;
+    *heard = resumed;
   }
 }
 

@@ -81,7 +81,8 @@ int64_t CountOwedFrames(const MixContext& context, const Delivery& delivery, int
 
 // Metres. A loss may be confirmed long after `end`, and the player may have turned meanwhile.
 float GetTurnMargin(const VerifiedPose& pose, TimePoint end) {
-  return GetLength(pose.pose.velocity) * ToSeconds(std::clamp<Duration>(pose.time - end, 0s, 1s));
+  return GetLength(pose.pose.velocity) *
+         ToSeconds(std::clamp<Duration>(pose.time - end, 0s, kAccountingPeriod));
 }
 
 // Reports the `count` frames up to the one captured at `end`, if the pair was in range then.
@@ -167,8 +168,8 @@ void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {
   const VerifiedPose& listener_pose = delivery.listener.pose;
   const VerifiedPose& speaker_pose = GetSpeakerPose(context, delivery);
   const TimePoint capture_time = delivery.frame.capture_time;
-  const bool is_stale =
-      context.now - std::min(listener_pose.time, delivery.frame.pose.time) > kMaxPositionAge;
+  const bool is_stale = context.now - listener_pose.time > kMaxPositionAge ||
+                        context.now - delivery.frame.pose.time > kStaleAge;
   // A listener whose position was already stale at the capture may have entered the range unseen.
   const float range = context.world.hearing_range + GetStaleMargin(listener_pose, capture_time);
   if ((is_stale && IsWithinDistance(speaker_pose, listener_pose, range)) ||

@@ -26,6 +26,22 @@ class OutageReporterTest : public testing::Test, public ClientObserver {
   OutageReporter reporter_{*this};
 };
 
+TEST_F(OutageReporterTest, QueryKeepsAPauseThatAShortGapFollows) {
+  const TimePoint start{10s};
+  for (const int index : {0, 1, 20, 21, 25, 26}) {
+    const ReceivedEmission emission{.local_start = start + index * kFrameDuration,
+                                    .mix = Mix{.speakers = {{PlayerId{1}}}}};
+    reporter_.ObserveEmission(emission, clock_);
+    reporter_.ObservePlayedMix(emission);
+  }
+  reporter_.ReportOutage(start + 1s, start + 1s);
+  const auto speakers = reporter_.TakeQuery(start + 1s).value().heard_speakers;
+  EXPECT_TRUE(std::any_of(speakers.begin(), speakers.end(), [](const auto& heard) {
+    return heard.age_before_gap == ToCompactDelay(25 * kFrameDuration);
+  }));
+  EXPECT_EQ(speakers[speakers.size() - 1].newest_age, 0);
+}
+
 TEST_F(OutageReporterTest, LossIsInexactOnlyAroundAFailoverWithJitter) {
   const auto is_reported_as_late = [&](TimePoint capture_time) {
     notices_.clear();

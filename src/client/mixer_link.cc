@@ -28,6 +28,8 @@ constexpr Duration kStateResendPeriod = 500ms;
 // it adds at most one slot of delay.
 constexpr Duration kLossMemory = 30s;
 constexpr Duration kRepeatDelay = 500us;
+// The last frame of a spurt is repeated before the first of the next spurt can replace it.
+constexpr Duration kSpurtEndRepeatDelay = 35ms;
 constexpr float kHeavyLossRate = 0.02F;  // From this rate on, it is sent three times.
 constexpr float kInitialLossRate = 0.004F;
 constexpr float kLossSmoothing = 1.0F / 500;
@@ -140,9 +142,11 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   uplink.timing = clock_.MakeTiming(send_time_);
   uplink.role = role_;
   uplink.voice = voice_.GetFrame(send_time_, clock_.GetNewestEcho());
-  repeat_count_ = std::exchange(has_new_voice_, false) ? ChooseRepeatCount(now)
-                                                       : std::max(repeat_count_ - 1, 0);
+  const bool has_new_voice = std::exchange(has_new_voice_, false);
+  repeat_count_ = has_new_voice ? ChooseRepeatCount(now) : std::max(repeat_count_ - 1, 0);
   repeat_time_ = repeat_count_ > 0 ? now + kRepeatDelay : kDistantFuture;
+  if (has_new_voice && role_ == AttachmentRole::kListener)
+    repeat_time_ = std::min(repeat_time_, now + kSpurtEndRepeatDelay);
   uplink.path_response = path_response_;
   uplink.state_count = state_count_;
   uplink.pose = session_.ExtrapolatePose(now);

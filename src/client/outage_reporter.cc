@@ -35,23 +35,28 @@ void OutageReporter::ObservePlayedMix(const ReceivedEmission& emission) {
     return newest_start_ - heard.newest > kQueryLookBack + kFrameDuration;
   });
   for (const SpeakerSummary& summary : emission.mix->speakers)
-    ObserveFrame(summary.speaker_id, emission.local_start - FromCompactDelay(summary.age));
+    ObserveFrame(summary.speaker_id, emission.local_start - FromCompactDelay(summary.age),
+                 emission.mixer_start);
 }
 
-void OutageReporter::ObserveFrame(PlayerId speaker_id, TimePoint capture_time) {
+void OutageReporter::ObserveFrame(PlayerId speaker_id, TimePoint capture_time,
+                                  TimePoint mix_start) {
   const auto heard =
       std::find_if(heard_speakers_.rbegin(), heard_speakers_.rend(),
                    [&](const auto& other) { return other.speaker_id == speaker_id; });
   if (heard == heard_speakers_.rend()) {
     if (heard_speakers_.size() < kMaxUncrowdedVoices) {
-      heard_speakers_.push_back({speaker_id, capture_time, capture_time});
+      heard_speakers_.push_back({speaker_id, capture_time, mix_start, capture_time});
     } else {
       crowded_time_ = newest_start_;
     }
     return;
   }
-  const HeardSpeaker resumed{speaker_id, capture_time, capture_time, heard->newest};
-  if (capture_time - heard->newest <= kMinGap) {
+  const HeardSpeaker resumed{speaker_id, capture_time, mix_start, capture_time, heard->newest};
+  // Between two consecutive mixes, a step of any size is more likely a correction than a loss.
+  const bool is_consecutive =
+      std::chrono::abs(mix_start - std::exchange(heard->mix_start, mix_start)) <= kFrameDuration;
+  if (is_consecutive || capture_time - heard->newest <= kMinGap) {
     heard->newest = std::max(heard->newest, capture_time);
   } else if (heard->after_gap - heard->before_gap > kMinRetainedGap &&
              heard_speakers_.size() < kMaxUncrowdedVoices / 2) {

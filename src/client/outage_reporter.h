@@ -35,11 +35,12 @@ class OutageReporter {
   struct HeardSpeaker {
     PlayerId speaker_id{};
     TimePoint newest{};
+    TimePoint mix_start{};  // Of the mix with the newest frame, on its mixer's clock.
     TimePoint after_gap{};
     TimePoint before_gap = kDistantPast;
   };
 
-  void ObserveFrame(PlayerId speaker_id, TimePoint capture_time);
+  void ObserveFrame(PlayerId speaker_id, TimePoint capture_time, TimePoint mix_start);
 
   ClientObserver& observer_;
   TimePoint newest_start_ = kDistantPast;   // Of any emission.

@@ -29,7 +29,8 @@ class OutageReporterTest : public testing::Test, public ClientObserver {
 TEST_F(OutageReporterTest, QueryKeepsAPauseThatAShortGapFollows) {
   const TimePoint start{10s};
   for (const int index : {0, 1, 20, 21, 25, 26}) {
-    const ReceivedEmission emission{.local_start = start + index * kFrameDuration,
+    const ReceivedEmission emission{.mixer_start = start + index * kFrameDuration,
+                                    .local_start = start + index * kFrameDuration,
                                     .mix = Mix{.speakers = {{PlayerId{1}}}}};
     reporter_.ObserveEmission(emission, clock_);
     reporter_.ObservePlayedMix(emission);

@@ -67,7 +67,7 @@ class Client::Impl {
     }
     session_.token.signed_state.assign(signed_state.begin(), signed_state.end());
     BroadcastMessage(SignedState{session_.token.signed_state});
-    spurts_ = {};  // Listeners at the new position have missed nothing.
+    spurts_.RecordTeleport();
     return SetPose(now, {.position = state->position, .yaw = session_.pose.yaw});
   }
 

@@ -13,7 +13,8 @@ class SpurtHistory {
  public:
   // Returns the frame's `spurt_index`.
   uint8_t AddFrame(TimePoint capture_time, uint32_t sequence) {
-    if (!spurts_.empty() && spurts_.back().sequence + 1 == sequence) {
+    if (!spurts_.empty() && spurts_.back().sequence + 1 == sequence &&
+        !spurts_.back().precedes_teleport) {
       const auto spurt_index =
           static_cast<uint8_t>(std::min(spurts_.back().spurt_index + 1, UINT8_MAX));
       spurts_.back() = {sequence, spurt_index, capture_time};
@@ -22,6 +23,12 @@ class SpurtHistory {
       spurts_.push_back({sequence, 0, capture_time});
     }
     return spurts_.back().spurt_index;
+  }
+
+  // Ends the current spurt, because listeners at the new position have missed none of it.
+  void RecordTeleport() {
+    std::erase_if(spurts_, [](const SpurtEnd& spurt) { return spurt.precedes_teleport; });
+    for (SpurtEnd& spurt : spurts_) spurt.precedes_teleport = true;
   }
 
   // Those that a failover which ends at `now` can have interrupted.

@@ -268,6 +268,11 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const SpurtEnd& messa
   record.spurt_index = message.spurt_index;
   record.capture_time =
       std::min(attachment.link.GetClock().ToLocalTime(message.capture_time), context_.now);
+  if (message.precedes_teleport) {
+    const VerifiedPose* pose = attachment.pose_verifier.FindDeparturePose(record.capture_time);
+    if (pose == nullptr) return;
+    record.pose = *pose;
+  }
   context_.router.PublishSpurtRecord(record);
 }
 

@@ -86,8 +86,9 @@ struct HandoverOffer {
 struct SpurtEnd {
   uint32_t sequence = 0;
   uint8_t spurt_index = 0;
-  TimePoint capture_time{};  // On the client's clock.
-  LOCALEMIX_FIELDS(sequence, spurt_index, capture_time)
+  TimePoint capture_time{};        // On the client's clock.
+  bool precedes_teleport = false;  // It was spoken at the position before the last teleport.
+  LOCALEMIX_FIELDS(sequence, spurt_index, capture_time, precedes_teleport)
 };
 
 using ClientMessage = std::variant<SignedState, SpeakerVolume, BlockChange, PreferencesComplete,

@@ -49,6 +49,16 @@ TEST_F(FailoverTest, SpurtThatEndsDuringItsSpeakersFailoverIsReportedExactly) {
             listener_.CountMissedFrames(speaker_));
 }
 
+TEST_F(FailoverTest, SpurtThatATeleportEndsDuringItsSpeakersFailoverIsReported) {
+  listener_.notices.clear();
+  KillSite(0);
+  RunFor(60ms);
+  TeleportPlayer(speaker_, {5000, 0, 0});
+  RunFor(2s);
+  EXPECT_THAT(listener_.notices,
+              testing::Contains(testing::Field(&Notice::speaker_id, speaker_.GetId())));
+}
+
 TEST_F(FailoverTest, PartitionIsReportedForAsLongAsItLasts) {
   link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
     if (!IsPlayerAddress(source) && !IsPlayerAddress(destination)) link.loss_probability = 1;

@@ -166,7 +166,8 @@ saves that slot's whole section, and a refusing mixer accepts no handover.
 
 `reference_mix` failed about once in a plaza of 1,200. Bots start their spurts in mid-clip, so we blamed the decoders' state and reset it at each
 spurt. That made it fail in `world` too, after short pauses. The clips are now encoded without prediction, which costs the same to
-decode. The other suspect was two bots who say the same words at once, whose ear delays the checker now fits jointly.
+decode. The other suspect was two bots who say the same words at once, whose ear delays the checker now fits one after the other. Fitting all voices jointly caught
+only 27 of 200 mixes that lacked half of 24 voices, against 57, and was removed.
 
 ## Twelve sites on small hosts
 

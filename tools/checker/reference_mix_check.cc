@@ -25,7 +25,7 @@ constexpr size_t ToSampleCount(Duration duration) { return duration * kCompariso
 constexpr size_t kExcerptSize = ToSampleCount(MixSampler::kExcerptLength);
 constexpr size_t kComparedSize = kExcerptSize - ToSampleCount(kWarmUp);
 constexpr size_t kFittedVoiceCount = 16;
-constexpr int kFitPassCount = 2;
+constexpr double kMinSameWordsCorrelation = 0.8;
 
 using Samples = std::vector<float>;
 using StereoSamples = std::array<Samples, 2>;
@@ -92,26 +92,15 @@ double CorrelateEnvelopes(std::span<const float> a, std::span<const float> b) {
   return aligned > shifted ? aligned : 0;
 }
 
-struct FittedVoice {
-  const VoiceTrack* track = nullptr;
-  size_t lag = 0;
-};
-
-// Moves `voice` to the lag that leaves the least error in `reference`. Fitting it to `decoded`
-// alone would give two bots that say the same words one lag, and a wrong level.
-void FitLag(size_t channel, std::span<const float> decoded, FittedVoice& voice,
-            Samples& reference) {
-  const auto get_samples = [&](size_t lag) {
-    return voice.track->GetComparedSamples(channel, lag);
-  };
-  std::ranges::transform(reference, get_samples(voice.lag), reference.begin(), std::minus{});
-  Samples residual(kComparedSize);
-  std::ranges::transform(decoded, reference, residual.begin(), std::minus{});
-  std::array<double, ToSampleCount(kMaxEarCueDelay) + 1> products{};
-  for (size_t lag = 0; lag < products.size(); ++lag)
-    products[lag] = GetMeanProduct(get_samples(lag), residual);
-  voice.lag = std::ranges::max_element(products) - products.begin();
-  std::ranges::transform(reference, get_samples(voice.lag), reference.begin(), std::plus{});
+// Returns the samples of `track` at the ear lag that fits `target` best.
+std::span<const float> FitLag(const VoiceTrack& track, size_t channel,
+                              std::span<const float> target) {
+  std::span<const float> best = track.GetComparedSamples(channel, 0);
+  for (size_t lag = 1; lag <= ToSampleCount(kMaxEarCueDelay); ++lag) {
+    const std::span<const float> delayed = track.GetComparedSamples(channel, lag);
+    if (GetMeanProduct(delayed, target) > GetMeanProduct(best, target)) best = delayed;
+  }
+  return best;
 }
 
 // The manifest does not say which voices have an interaural delay, so the loudest get the lag that
@@ -124,14 +113,20 @@ Samples BuildReference(const std::map<PlayerId, VoiceTrack>& tracks, size_t chan
     tracks_by_power.emplace(GetMeanProduct(samples, samples), &track);
   }
   Samples reference(kComparedSize);
-  std::vector<FittedVoice> fitted_voices;
+  std::map<const VoiceTrack*, std::span<const float>> fitted_samples;
   for (const auto& [power, track] : tracks_by_power) {
-    std::ranges::transform(reference, track->GetComparedSamples(channel, 0), reference.begin(),
-                           std::plus{});
-    if (fitted_voices.size() < kFittedVoiceCount) fitted_voices.push_back({track});
-  }
-  for (int pass = 0; pass < kFitPassCount; ++pass) {
-    for (FittedVoice& voice : fitted_voices) FitLag(channel, decoded, voice, reference);
+    std::span<const float> samples = track->GetComparedSamples(channel, 0);
+    if (fitted_samples.size() < kFittedVoiceCount) {
+      // A louder bot who says the same words would otherwise decide this voice's lag.
+      Samples target(decoded.begin(), decoded.end());
+      for (const auto& [louder, louder_samples] : fitted_samples) {
+        if (ComputeCorrelation(louder->GetComparedSamples(channel, 0), samples) >
+            kMinSameWordsCorrelation)
+          std::ranges::transform(target, louder_samples, target.begin(), std::minus{});
+      }
+      samples = fitted_samples[track] = FitLag(*track, channel, target);
+    }
+    std::ranges::transform(reference, samples, reference.begin(), std::plus{});
   }
   return reference;
 }

@@ -93,6 +93,7 @@ void OverloadLadder::SetLag(TimePoint now, Duration lag) {
   if (lag <= kMaxHarmlessLag) {
     reference_time_ = kDistantFuture;
     lag_growth_ = 0;
+    is_falling_behind_ = false;
     return;
   }
   if (reference_time_ != kDistantFuture) {
@@ -100,6 +101,7 @@ void OverloadLadder::SetLag(TimePoint now, Duration lag) {
     const double growth = ToSeconds(lag - reference_lag_) / ToSeconds(now - reference_time_);
     const double sustained_growth = std::min(growth, std::exchange(lag_growth_, growth));
     if (sustained_growth > 0) {
+      is_falling_behind_ = level_ == kLastLevel;
       const auto step_count = static_cast<size_t>(std::ceil(sustained_growth * kStepsPerLagGrowth));
       const bool may_refuse = !IsCheering(now) || lag > kMaxCheerLag;
       Ascend(now, std::max(level_ + (may_refuse ? step_count : 0), kLastExactLevel));
@@ -151,9 +153,10 @@ LoadLimits OverloadLadder::GetLimits() const {
   LoadLimits limits = kLevels[level_].limits;
   if (level_ == kLastLevel) {
     const bool is_lasting = update_time_ - saturated_since_ >= kMaxStallDuration;
-    limits.dropped_share = std::clamp(
-        ToSeconds(lag_ - (is_lasting ? kMaxHarmlessLag : kMaxStallLag)) * kDroppedSharePerSecond,
-        0.0F, kMaxDroppedShare);
+    if (is_lasting || is_falling_behind_)
+      limits.dropped_share = std::clamp(
+          ToSeconds(lag_ - (is_lasting ? kMaxHarmlessLag : kMaxStallLag)) * kDroppedSharePerSecond,
+          0.0F, kMaxDroppedShare);
     // The share reaches 1 before the engine skips, which in a crowd would let the leases lapse.
     const Duration excess = lag_ - (IsSaturated() ? kMaxCheerLag : kMaxCrowdLag);
     limits.crowd_dropped_share =

@@ -51,6 +51,7 @@ class OverloadLadder {
   size_t sampled_speaker_count_ = 0;  // When `utilization_` was measured.
   TimePoint surge_time_ = kDistantPast;
 
+  bool is_falling_behind_ = false;  // The present lag has kept growing even at the last level.
   Duration lag_{};
   Duration reference_lag_{};
   TimePoint reference_time_ = kDistantFuture;  // Of `reference_lag_`, while the engine is behind.

@@ -66,6 +66,9 @@ TEST_F(OverloadLadderTest, DropsNoMixInABriefShortageOfCpu) {
   RunAtUtilization(1, 1s);
   EXPECT_EQ(ladder.GetLimits().range_share, 0);
   EXPECT_EQ(ladder.GetLimits().dropped_share, 0);
+  ladder.SetLag(now, 0ms);
+  ChangeLag(300ms, 200ms, 10);
+  EXPECT_EQ(ladder.GetLimits().dropped_share, 0);
 }
 
 TEST_F(OverloadLadderTest, EndsRefusalsWithinTwoSecondsOfTheOverload) {

@@ -104,3 +104,8 @@ the steady load alone needs 15.
 
 Faster joins have since added client packets, which are now 525,000 of the 745,000 simulated at the join's peak. Omitting a site's third probe
 when two agree, and batching login announcements inside a site, saved 4% of the total. A real run showed no gain, so we kept neither.
+
+With all changes, seeds 31-33 were valid and clean on real processes. They peaked at 0.94-0.98 million datagrams a second and
+10-12 cores. But the host was about twice as fast as two hours earlier, and the version without these changes then passed seed 32 too (9 s),
+with 1.18 million and 11 cores. So the join has no more CPU headroom than before. On the slower host, with 7 cores of hypervisor steal,
+a version without the clients' throttling still collapsed.

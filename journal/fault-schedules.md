@@ -116,6 +116,14 @@ Eight seeds were open. Five were gaps, which [standby-selection.md](standby-sele
 | 749341 | A jitter estimate from a delay 2 s earlier held a spurt's first frame until its pose was stale | That frame waits at most until then |
 | Real partition of 2, 2 and 1 sites | Clients had no reason to prefer one of two equal partitions | The site mask breaks the tie |
 | Real 30-minute run, seed 33 | `lost_change`: a removed member was present at the end. The load test has one writer per controller, and it removed a member 12 writes after adding it, acknowledged or not. A controller was isolated for those 3.2 s. I infer that its addition was still pending; the run kept no log to prove it | The load test removes only members whose addition is acknowledged |
+| Real 30-minute run, seed 34 | Only two mixers served while etcd had no quorum, and a token listed their neighbors | Two addresses per site |
+| 911217, 873035, 2023330 | A loss was confirmed after the listener had turned, teleported or left the range | The range test allows for each |
+| 773106 | A pose of 198 to 200 ms was excluded as stale, but reported as `late` | Both use one threshold |
+| 2010693 | A spurt began 40 ms after the last one, and replaced its lost last frame before the repeat | The repeat follows after 35 ms |
+| 1405662, 2028013 | A loss query held only the last gap of each speaker, and took a clock correction for a gap | It keeps pauses, and needs a gap between mixes too |
+| Partition, then teleport | A teleport erased the speaker's spurt history | The next holder reports it at the old position |
+
+Seeds 873035, 911217 and 1405662 need other options than the regression list has, so scripted tests cover them.
 
 ### A joining speaker
 
@@ -143,11 +151,24 @@ Three first versions were wrong:
 | Short leases | 20,000 from 740,000 | 6 |
 | Longest lease 800 ms | 20,000 from 760,000 | 3 |
 | Clock fixes, two addresses per site | 20,000 from 780,000 | 1 |
+| Spurt records without a vote (7098959) | 30,000 from 820,000 | 2 |
+| b2fc79c | 30,000 from 2,000,000 | 6 |
+| 273ab54 | 30,000 from 2,300,000 | 3 |
+
+None of the last four sweeps had a gap. The goal of no failure in 30,000 is missed.
+
+Real runs of 30 minutes with 300 players: before, each of seeds 32 to 35 had violations. With the new standby selection, only 34 did.
+At b2fc79c, 32 and 33 are clean, and 34 is not.
 
 ## Open
 
 | Seeds | Violation | What is known |
 |---|---|---|
+| 1338632 | `gap_over_2s` of 2.5 s | Four consecutive holders fail within 2 s, at round trips of 176 to 288 ms. That exceeds the time budget of rule 6 |
+| 802574 with `--policy central` | `gap_over_2s` | The only speaker is near the edge of the range on a route of over 200 ms, so all its frames get `stale_position` |
 | 731613 | `unexplained_omission`, 2 frames | A link and its relay fail, then both players' holders, and the listener leaves 1.4 s after the first lost frame. The speaker's record reaches the new holder 30 ms later. An immediate `incomplete` notice for an unreachable peer would cover it, but such notices caused the `incomplete_over_2s` class. 765878 is alike, and passes by timing |
-| 773106 | `late_but_arrived` | The frame that ends at the instant of its speaker's teleport. Not traced; it passes by timing |
-| 802574 with `--policy central` | `gap_over_2s` | After a failover, the only speaker is near the edge of the range on a route of over 200 ms. Its frames get `stale_position` until placement moves the listener |
+| A speaker who leaves within 0.6 s of a partition | `unexplained_omission` | Nobody on the listener's side learns of those frames |
+| 2016617, 2022300, 2008512 | `late_but_played`, `unreported_pair` | Jitter or a change of delay falsifies a clock offset; for the last seed that is a guess. See [notice-dating.md](notice-dating.md) |
+| 2321118 | `after_teleport`, one mix | A second login with 10% access loss. Probably both probes to the old site were lost |
+| 2309658, 2323231 | `unexplained_omission`, 6 frames and 1 | A handover to a mixer that is being isolated, and the end of a delay. Not traced |
+| Real seed 34 at b2fc79c | 145 wrong refusals at 1,634 s, a gap of 2.013 s at 821 s, 2 omissions at 777 s | No mixer had a fault at 1,634 s, so the host probably stalled. The omissions end a spurt on a lossy mixer. Not traced |

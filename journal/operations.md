@@ -88,3 +88,12 @@ At commit cc2b600, on four cores, the run had no violation. 2% of the players ar
 |---|---|---|---|---|
 | The three mixers | 48.1, 45.7, 41.3 | 53.8, 52.2, 46.2 | 54.6, 52.9, 46.3 | 55.0, 53.1, 46.7 |
 | The largest controller | 19.6 | 20.0 | 20.3 | 20.5 |
+
+## A rolling restart under load
+
+    printf 'time_ms,action,target,value\n3000,rotate-keys,all,20000\n5000,rolling-restart,all,12000\n' > faults.csv
+    localemix-loadtest --players 500 --codec opus --seconds 255 --faults faults.csv --seed 61 --latency MATRIX \
+        --sites Frankfurt,Washington,Tokyo,Sydney,Dallas --mixers-per-site 2 --threads-per-mixer 1
+
+At commit b2fc79c, on eight cores, seeds 61 to 63 had no violation and no failover. The p99 of the handover gap
+was 20, 0 and 0 ms, over about 2,000 handovers each.

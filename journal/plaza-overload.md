@@ -182,3 +182,8 @@ Earlier runs across hosts had unexplained omissions. Numbering the bundles betwe
 
 Dropped mixes used to be reported as `late`, which the checker cannot refute on real processes. Their frames had arrived in time, and `refused_percent` was 0 while 40% were
 dropped. They are now `refused_for_load`, and count as violations. That showed at once that a mixer which was preempted for a moment dropped mixes too, so it now first lags for 1.5 s.
+
+## The host decides
+
+The same 2,100 players needed 7.3 cores on an idle host, with no refusal, and were overloaded on a busy one. On the idle host, a third mixer
+did not help 4,000 players: placement left 2,094 listeners on one of three, and 2,729 on one of two. Balancing a converging crowd is the next step.

@@ -36,6 +36,14 @@ A few crowd listeners on a mixer full of other regions took it from 85 to 140-17
 that too, when it moved part of a crowd to a mixer whose regions had yet to leave. My first fix waited until that mixer
 was idle, and so never split a converging crowd, whose own listeners kept it busy.
 
+## Smaller steps
+
+| Step | Run | Before | After |
+|---|---|---|---|
+| A lightly loaded site gives a region without placed neighbours to its fullest mixer | `placement_benchmark`, 3,000 players, three seeds | 0.18 to 0.28 handovers a minute | 0.12 to 0.14 |
+| No standbys in a site that is refilling. Its room had lifted its neighbours' penalties | `peak`, after the site's return | London sheds a quarter of its listeners, at 200,000 players | It sheds none, at 60,000 |
+| All changes together | `world`, 3,000 players, seeds 21 to 24 | 1.547% missed | 1.550% |
+
 ## Rejected
 
 `peak` with 20,000 players for 12 s missed 42.7% at the time.
@@ -64,5 +72,5 @@ Measured with 1,000,000 players on 8 cores.
 | Only one mixer follows the map | All report. Solves took up to 6.4 s: each first decodes the reports that arrived during the last |
 | Reports every 1.2 s instead of 0.5 s | 1.3 s at the median, and 1.1 GiB instead of 2.0 |
 
-Starting from the previous prices took the median solve of `peak` from 319 to 168 ms. With a crowd that fits nowhere,
+Starting from the previous prices took the median solve of `peak` from 319 to 175 ms, and the longest from 417 to 273. With a crowd that fits nowhere,
 the packer had split every region into 256 shards, and one solve took 5 s; pieces now have a least size.

@@ -186,4 +186,5 @@ dropped. They are now `refused_for_load`, and count as violations. That showed a
 ## The host decides
 
 The same 2,100 players needed 7.3 cores on an idle host, with no refusal, and were overloaded on a busy one. On the idle host, a third mixer
-did not help 4,000 players: placement left 2,094 listeners on one of three, and 2,729 on one of two. Balancing a converging crowd is the next step.
+did not help 4,000 players: placement left 2,094 listeners on one of three, and 2,729 on one of two. In a run of 60 s the two were
+balanced after 20 s, and 35% of the frames were refused.

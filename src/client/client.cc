@@ -122,6 +122,10 @@ class Client::Impl {
 
   void Disconnect(TimePoint now, DisconnectReason reason) {
     if (state_ == ConnectionState::kDisconnected) return;
+    // The holder may have failed or been cut off just now.
+    if (MixerLink* standby = coordinator_.FindStandby()) {
+      for (const SpurtEnd& spurt : spurts_.GetRecentSpurts(now)) standby->QueueMessage(spurt);
+    }
     links_.CloseAllLinks(now);
     SetState(ConnectionState::kDisconnected, reason);
   }

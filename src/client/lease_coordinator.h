@@ -40,6 +40,7 @@ class LeaseCoordinator {
   VoiceTargets GetVoiceTargets(TimePoint now) const;
 
   MixerLink* FindHolder() const { return links_.FindLink(holder_.connection_id); }
+  MixerLink* FindStandby() const { return selector_.FindStandby(); }
   // The lowest token whose emissions may still be played.
   uint32_t GetOldestPlayableToken() const {
     return predecessor_.token != 0 ? predecessor_.token : holder_.token;

@@ -128,6 +128,7 @@ void LeaseManager::StopMixing(Attachment& attachment) {
 
 void LeaseManager::AbandonLease(Attachment& attachment) {
   StopMixing(attachment);
+  attachment.emission.arrival.reset();
   if (attachment.emission.lease.IsActive()) attachment.emission.lease.ReleaseToken();
 }
 
@@ -160,12 +161,14 @@ void LeaseManager::AttemptRelease(Attachment& attachment) {
 
 void LeaseManager::ReportWithheldMix(Attachment& attachment) const {
   EmissionState& state = attachment.emission;
-  if (!context_.workers.HasFinished(state.last_job) ||
-      !std::exchange(state.stream.has_withheld_mix, false))
-    return;
-  const TimePoint now = context_.now;
-  if (now > context_.engine.GetLastVoiceTime(attachment.index) + kMaxBacklog) return;
-  attachment.notices.AddNotice({NoticeReason::kIncomplete, now - kIncompleteLookBack, now});
+  if (!context_.workers.HasFinished(state.last_job) || !state.stream.has_withheld_mix) return;
+  const TimePoint mix_time =
+      std::min(context_.engine.GetLastVoiceTime(attachment.index), context_.now);
+  // After a longer stall the client has probably failed over, so the notice waits for a renewal.
+  if (!state.is_mixing && context_.now > mix_time + kMaxBacklog) return;
+  state.stream.has_withheld_mix = false;
+  attachment.notices.AddNotice(
+      {NoticeReason::kIncomplete, mix_time - kIncompleteLookBack, mix_time});
 }
 
 bool LeaseManager::IsReleaseDue(const Attachment& attachment) const {
@@ -193,6 +196,7 @@ void LeaseManager::AdoptToken(Attachment& attachment) {
   state.next_mix_sequence = 0;
   context_.workers.WaitForJob(state.last_job, 0);
   state.stream.encoder = {};
+  state.stream.has_withheld_mix = false;
   state.last_emission_time = kDistantPast;
   state.successor.reset();
   // An offer that is still in flight must not match the next redirect.

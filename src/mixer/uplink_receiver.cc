@@ -58,7 +58,10 @@ Attachment* UplinkReceiver::FindAttachment(ByteView datagram) const {
 void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attachment& attachment,
                                  const Uplink& uplink) {
   ClientLink& link = attachment.link;
-  if (uplink.role == AttachmentRole::kClosing) return RemoveAttachment(attachment);
+  if (uplink.role == AttachmentRole::kClosing) {
+    if (link.GetClock().IsSynchronized()) ReceiveMessages(attachment, uplink.control);
+    return RemoveAttachment(attachment);
+  }
   if (!attachment.packet_limiter.AdmitEvent(arrival)) {
     ++context_.status.rate_limited_packets;
     return;
@@ -69,10 +72,7 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
   if (attachment.dismissal == DisconnectReason::kNone)
     attachment.expiry_time = context_.now + kIdleTimeout;
 
-  const bool is_valid = link.GetControlChannel().ReceiveSegment<ClientMessage>(
-      context_.now, uplink.control,
-      [&](const auto& message) { this->HandleMessage(attachment, message); });
-  if (!is_valid) context_.status.dropped_client_packets.CountError(PacketError::kMalformed);
+  ReceiveMessages(attachment, uplink.control);
   if (!uplink.control.messages.empty()) UpdateListenerSettings(attachment);
 
   const TimePoint send_time =
@@ -101,6 +101,13 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
       std::max(context_.now, DownlinkSender::GetKeepaliveTime(link.GetLastSendTime()));
   context_.attachments.ScheduleService(
       attachment, uplink.control.messages.empty() ? attachment.reply_time : context_.now);
+}
+
+void UplinkReceiver::ReceiveMessages(Attachment& attachment, const ControlSegment& control) {
+  const bool is_valid = attachment.link.GetControlChannel().ReceiveSegment<ClientMessage>(
+      context_.now, control,
+      [&](const auto& message) { this->HandleMessage(attachment, message); });
+  if (!is_valid) context_.status.dropped_client_packets.CountError(PacketError::kMalformed);
 }
 
 void UplinkReceiver::RemoveAttachment(Attachment& attachment) {

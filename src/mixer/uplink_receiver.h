@@ -26,6 +26,7 @@ class UplinkReceiver {
   Attachment* FindAttachment(ByteView datagram) const;
   void ApplyUplink(TimePoint arrival, const Address& source, Attachment& attachment,
                    const Uplink& uplink);
+  void ReceiveMessages(Attachment& attachment, const ControlSegment& control);
   void SetRole(Attachment& attachment, AttachmentRole role);
   void UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink);
   void PropagatePose(const Attachment& attachment);

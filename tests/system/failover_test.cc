@@ -59,6 +59,17 @@ TEST_F(FailoverTest, SpurtThatATeleportEndsDuringItsSpeakersFailoverIsReported) 
               testing::Contains(testing::Field(&Notice::speaker_id, speaker_.GetId())));
 }
 
+TEST_F(FailoverTest, SpurtOfASpeakerWhoLeavesBeforeItsFailoverIsReported) {
+  listener_.notices.clear();
+  KillSite(0);
+  RunFor(60ms);
+  speaker_.is_talking = false;
+  speaker_.GetClient().Disconnect(speaker_.GetTime());
+  RunFor(2s);
+  EXPECT_THAT(listener_.notices,
+              testing::Contains(testing::Field(&Notice::speaker_id, speaker_.GetId())));
+}
+
 TEST_F(FailoverTest, PartitionIsReportedForAsLongAsItLasts) {
   link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
     if (!IsPlayerAddress(source) && !IsPlayerAddress(destination)) link.loss_probability = 1;

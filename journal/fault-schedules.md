@@ -122,6 +122,9 @@ Eight seeds were open. Five were gaps, which [standby-selection.md](standby-sele
 | 2010693 | A spurt began 40 ms after the last one, and replaced its lost last frame before the repeat | The repeat follows after 35 ms |
 | 1405662, 2028013 | A loss query held only the last gap of each speaker, and took a clock correction for a gap | It keeps pauses, and needs a gap between mixes too |
 | Partition, then teleport | A teleport erased the speaker's spurt history | The next holder reports it at the old position |
+| Partition, then leave | Nobody on the listener's side learned of the last frames | A leaving client sends its spurt ends to its standby |
+| 2309658 | A standby that had been a listener during a teleport kept it pending, and later took a handover's gap for part of it | It ends with the role |
+| A real mixer that lagged 300 ms | A mix was withheld at the end of its lease, too long ago for a notice. Read from the record, and not reproduced | The notice is dated from the mix, and waits for a renewal |
 
 Seeds 873035, 911217 and 1405662 need other options than the regression list has, so scripted tests cover them.
 
@@ -154,8 +157,9 @@ Three first versions were wrong:
 | Spurt records without a vote (7098959) | 30,000 from 820,000 | 2 |
 | b2fc79c | 30,000 from 2,000,000 | 6 |
 | 273ab54 | 30,000 from 2,300,000 | 3 |
+| With the three fixes that followed | 30,000 from 2,400,000 | 4 |
 
-None of the last four sweeps had a gap. The goal of no failure in 30,000 is missed.
+The last five sweeps had one gap in 140,000 seeds. The goal of no failure in 30,000 is missed.
 
 Real runs of 30 minutes with 300 players: before, each of seeds 32 to 35 had violations. With the new standby selection, only 34 did.
 At b2fc79c, 32 and 33 are clean, and 34 is not.
@@ -167,8 +171,8 @@ At b2fc79c, 32 and 33 are clean, and 34 is not.
 | 1338632 | `gap_over_2s` of 2.5 s | Four consecutive holders fail within 2 s, at round trips of 176 to 288 ms. That exceeds the time budget of rule 6 |
 | 802574 with `--policy central` | `gap_over_2s` | The only speaker is near the edge of the range on a route of over 200 ms, so all its frames get `stale_position` |
 | 731613 | `unexplained_omission`, 2 frames | A link and its relay fail, then both players' holders, and the listener leaves 1.4 s after the first lost frame. The speaker's record reaches the new holder 30 ms later. An immediate `incomplete` notice for an unreachable peer would cover it, but such notices caused the `incomplete_over_2s` class. 765878 is alike, and passes by timing |
-| A speaker who leaves within 0.6 s of a partition | `unexplained_omission` | Nobody on the listener's side learns of those frames |
-| 2016617, 2022300, 2008512 | `late_but_played`, `unreported_pair` | Jitter or a change of delay falsifies a clock offset; for the last seed that is a guess. See [notice-dating.md](notice-dating.md) |
+| 2016617 (passes by timing), 2022300, 2008512, 2428180 | `late_but_played`, `unreported_pair` | Jitter or a change of delay falsifies a clock offset; for the last two seeds that is a guess. See [notice-dating.md](notice-dating.md) |
 | 2321118 | `after_teleport`, one mix | A second login with 10% access loss. Probably both probes to the old site were lost |
-| 2309658, 2323231 | `unexplained_omission`, 6 frames and 1 | A handover to a mixer that is being isolated, and the end of a delay. Not traced |
+| 2323231, 2400865, 2426354 | `unexplained_omission`, 1 to 6 frames | Not traced to a cause |
+| 2412831 | `gap_over_2s` of 2.03 s | Four faults within 2 s. Not traced |
 | Real seed 34 at b2fc79c | 145 wrong refusals at 1,634 s, a gap of 2.013 s at 821 s, 2 omissions at 777 s | No mixer had a fault at 1,634 s, so the host probably stalled. The omissions end a spurt on a lossy mixer. Not traced |

@@ -170,9 +170,9 @@ At b2fc79c, 32 and 33 are clean, and 34 is not.
 |---|---|---|
 | 1338632 | `gap_over_2s` of 2.5 s | Four consecutive holders fail within 2 s, at round trips of 176 to 288 ms. That exceeds the time budget of rule 6 |
 | 802574 with `--policy central` | `gap_over_2s` | The only speaker is near the edge of the range on a route of over 200 ms, so all its frames get `stale_position` |
-| 731613 | `unexplained_omission`, 2 frames | A link and its relay fail, then both players' holders, and the listener leaves 1.4 s after the first lost frame. The speaker's record reaches the new holder 30 ms later. An immediate `incomplete` notice for an unreachable peer would cover it, but such notices caused the `incomplete_over_2s` class. 765878 is alike, and passes by timing |
+| 731613 | `unexplained_omission`, 2 frames | A link and its relay fail, then both players' holders, and the listener leaves 1.4 s after the first lost frame. The speaker's record reaches the new holder 30 ms later. An immediate `incomplete` notice for an unreachable peer would cover it, but such notices caused the `incomplete_over_2s` class. 765878 is alike, and passes by timing. In 2400865, the listener leaves 150 ms after a failover |
 | 2016617 (passes by timing), 2022300, 2008512, 2428180 | `late_but_played`, `unreported_pair` | Jitter or a change of delay falsifies a clock offset; for the last two seeds that is a guess. See [notice-dating.md](notice-dating.md) |
 | 2321118 | `after_teleport`, one mix | A second login with 10% access loss. Probably both probes to the old site were lost |
-| 2323231, 2400865, 2426354 | `unexplained_omission`, 1 to 6 frames | Not traced to a cause |
+| 2323231, 2426354 | `unexplained_omission`, 1 and 4 frames | Not traced to a cause |
 | 2412831 | `gap_over_2s` of 2.03 s | Four faults within 2 s. Not traced |
 | Real seed 34 at b2fc79c | 145 wrong refusals at 1,634 s, a gap of 2.013 s at 821 s, 2 omissions at 777 s | No mixer had a fault at 1,634 s, so the host probably stalled. The omissions end a spurt on a lossy mixer. Not traced |

@@ -67,6 +67,7 @@ class MixEngine::Impl {
   MixEngineConfig GetEncoding() const {
     MixEngineConfig config = context_.config;
     config.complexity = std::min(config.complexity, context_.limits.max_complexity);
+    config.is_narrowband = context_.limits.is_narrowband;
     return config;
   }
 
@@ -172,6 +173,7 @@ class MixEngine::Impl {
     BufferFrames();
     context_.now = now;
     ladder_.SetSpeakerCount(now, context_.speakers.GetActiveSpeakers().size());
+    ladder_.SetListenerCount(scheduler_.GetScheduledCount());
     ladder_.SetLag(now, now - std::min(now, GetSlotTime(FindNextSlot())));
     context_.limits = ladder_.GetLimits();
     decode_queue_.DecodeFrames();

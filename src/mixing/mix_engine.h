@@ -20,6 +20,9 @@ struct MixEngineConfig {
   // The rate of decoding and mixing: 24000 (super-wideband) or 48000 (fullband). Clients decode
   // either at 48 kHz.
   int sample_rate = 24000;
+  // Limits mixes to 4 kHz and 20 kbit/s, which saves a fifth of the encoder's time. The
+  // overload ladder sets it. See journal/mixer-overload.md.
+  bool is_narrowband = false;
 };
 
 struct ListenerSettings {
@@ -60,6 +63,7 @@ struct MixEngineCounters {
   uint64_t invalid_frames = 0;
   uint64_t encoded_mixes = 0;
   uint64_t encoded_slots = 0;
+  uint64_t narrowband_slots = 0;  // Of `encoded_slots`.
   uint64_t mixed_pair_slots = 0;
   uint64_t refused_pair_slots = 0;
 };
@@ -76,7 +80,7 @@ class MixEngine {
   void SetUtilization(TimePoint now, double utilization);
   // True once cheaper mixes have not sufficed for over a second, and until the load has fallen.
   bool IsOverloaded() const;
-  // The configuration, with the encoder complexity that the load allows.
+  // The configuration, with the encoder complexity and bandwidth that the load allows.
   MixEngineConfig GetEncoding() const;
   // True while the load makes it refuse far speakers.
   bool IsRefusing() const;

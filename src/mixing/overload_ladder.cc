@@ -14,15 +14,17 @@ struct Level {
   double descend_below = 0.87;
 };
 
-constexpr std::array<Level, 6> kLevels = {{
+constexpr std::array<Level, 7> kLevels = {{
     {{}, 0.85},
     {{0, kSlotsPerFrame / 2}, 0.92, 0.8},
     {{0, kSlotsPerFrame}, 0.95, 0.8},
-    {{0, kSlotsPerFrame, 0.7F}},
-    {{0, kSlotsPerFrame, 0.4F}},
-    {{0, kSlotsPerFrame, 0}},
+    {{0, kSlotsPerFrame, true}, 0.95, 0.7},
+    {{0, kSlotsPerFrame, true, 0.7F}},
+    {{0, kSlotsPerFrame, true, 0.4F}},
+    {{0, kSlotsPerFrame, true, 0}},
 }};
-constexpr size_t kLastExactLevel = 2;
+constexpr size_t kLongMixLevel = 2;
+constexpr size_t kLastExactLevel = 3;
 constexpr size_t kLastLevel = kLevels.size() - 1;
 
 constexpr Duration kStepDelay = 200ms;
@@ -33,7 +35,6 @@ constexpr Duration kMaxRetryDelay = 8s;
 constexpr Duration kMaxRefusingRetryDelay = 800ms;  // Refusals end within 2 s of the overload.
 
 // A cheer multiplies the work within 300 ms, and frames that lag by 100 ms cost more to mix.
-constexpr Duration kMaxHarmlessLag = 10ms;
 constexpr Duration kMaxCheerLag = 40ms;  // The start of a cheer costs more than the rest of it.
 constexpr Duration kLagInterval = 30ms;
 constexpr double kStepsPerLagGrowth = 8;  // Each step removes about an eighth of the work.
@@ -41,8 +42,9 @@ constexpr double kStepsPerLagGrowth = 8;  // Each step removes about an eighth o
 constexpr float kDroppedSharePerSecond = 50;
 constexpr float kMaxDroppedShare = 0.75F;
 // A mixer that is only briefly short of CPU lags by up to this much instead.
-constexpr Duration kMaxStallLag = 80ms;
-constexpr Duration kMaxStallDuration = 1500ms;
+constexpr Duration kMaxBurstLag = 80ms;
+constexpr Duration kMaxBurstDuration = 1500ms;
+constexpr double kFullUtilization = 0.99;  // A mixer with any idle time has caught up.
 // A cheer ends by itself, so a crowd's mixes lag by this much before any is dropped.
 constexpr Duration kMaxCrowdLag = 250ms;
 constexpr float kCrowdDroppedSharePerSecond = 10;
@@ -66,21 +68,25 @@ constexpr double kRecoveredBelow = 0.65;
 void OverloadLadder::SetUtilization(TimePoint now, double utilization) {
   utilization_ = utilization;
   sampled_speaker_count_ = speaker_count_;
-  const Duration weight = std::min(now - std::exchange(update_time_, now), kMaxSampleWeight);
-  mean_utilization_ +=
-      (utilization - mean_utilization_) * ToSeconds(weight) / ToSeconds(kSmoothingTime);
-  is_overloaded_ = level_ >= kLastExactLevel &&
+  const Duration interval = std::min(now - std::exchange(update_time_, now), kMaxSampleWeight);
+  const double weight = ToSeconds(interval) / ToSeconds(kSmoothingTime);
+  mean_utilization_ = std::lerp(mean_utilization_, utilization, weight);
+  stalls_.AddSample(utilization, listener_count_, speaker_count_, weight);
+  is_overloaded_ = level_ >= kLongMixLevel &&
                    mean_utilization_ > (is_overloaded_ ? kRecoveredBelow : kOverloadedAbove);
 
   const bool is_catching_up = level_ == kLastExactLevel && lag_growth_ < 0;
   const bool is_busy = utilization > kLevels[level_].ascend_above && !is_catching_up;
-  const bool is_cheering = level_ == kLastExactLevel && IsCheering(now);
+  const bool is_cheering = level_ >= kLongMixLevel && level_ <= kLastExactLevel && IsCheering(now);
   const bool is_idle =
       utilization < (is_cheering ? kShortenCheerMixesBelow : kLevels[level_].descend_below);
-  const bool is_saturated = level_ == kLastLevel && !is_idle;
+  const bool is_saturated =
+      level_ >= GetMaxLevel() && utilization >= kLevels[kLastLevel].descend_below;
+  const bool is_behind = level_ == kLastLevel && utilization >= kFullUtilization;
   busy_since_ = is_busy ? std::min(busy_since_, now) : kDistantFuture;
   idle_since_ = is_idle ? std::min(idle_since_, now) : kDistantFuture;
   saturated_since_ = is_saturated ? std::min(saturated_since_, now) : kDistantFuture;
+  behind_since_ = is_behind ? std::min(behind_since_, now) : kDistantFuture;
   if (now - busy_since_ >= kStepDelay) {
     Ascend(now, level_ + 1);
   } else if (level_ > 0 && now - idle_since_ >= GetDescendDelay(utilization)) {
@@ -90,6 +96,7 @@ void OverloadLadder::SetUtilization(TimePoint now, double utilization) {
 
 void OverloadLadder::SetLag(TimePoint now, Duration lag) {
   lag_ = lag;
+  stalls_.SetLag(lag);
   if (lag <= kMaxHarmlessLag) {
     reference_time_ = kDistantFuture;
     lag_growth_ = 0;
@@ -104,7 +111,8 @@ void OverloadLadder::SetLag(TimePoint now, Duration lag) {
       is_falling_behind_ = level_ == kLastLevel;
       const auto step_count = static_cast<size_t>(std::ceil(sustained_growth * kStepsPerLagGrowth));
       const bool may_refuse = !IsCheering(now) || lag > kMaxCheerLag;
-      Ascend(now, std::max(level_ + (may_refuse ? step_count : 0), kLastExactLevel));
+      Ascend(now, std::clamp(level_ + step_count, kLongMixLevel,
+                             may_refuse ? kLastLevel : kLastExactLevel));
     }
   }
   reference_time_ = now;
@@ -117,16 +125,20 @@ void OverloadLadder::SetSpeakerCount(TimePoint now, size_t speaker_count) {
                         speaker_count >= sampled_speaker_count_ * 5 / 4 + kMinSurgeSpeakers;
   if (!is_surge || IsCheering(now)) return;
   surge_time_ = now;
-  if (level_ < kLastExactLevel && utilization_ > kMaxUtilizationBeforeCheer)
-    Ascend(now, kLastExactLevel);
+  if (level_ < kLongMixLevel && utilization_ > kMaxUtilizationBeforeCheer)
+    Ascend(now, kLongMixLevel);
 }
 
 bool OverloadLadder::IsCheering(TimePoint now) const {
   return now - surge_time_ < kMaxCheerDuration;
 }
 
+size_t OverloadLadder::GetMaxLevel() const {
+  return stalls_.MayOverload(listener_count_, speaker_count_) ? kLastLevel : kLastExactLevel;
+}
+
 void OverloadLadder::Ascend(TimePoint now, size_t level) {
-  level_ = std::min(level, kLastLevel);
+  level_ = std::max(level_, std::min(level, GetMaxLevel()));
   busy_since_ = idle_since_ = kDistantFuture;
   if (level_ != undone_level_) return;
   retry_delay_ =
@@ -152,13 +164,17 @@ bool OverloadLadder::IsSaturated() const {
 LoadLimits OverloadLadder::GetLimits() const {
   LoadLimits limits = kLevels[level_].limits;
   if (level_ == kLastLevel) {
-    const bool is_lasting = update_time_ - saturated_since_ >= kMaxStallDuration;
+    const bool is_lasting = update_time_ - behind_since_ >= kMaxBurstDuration;
+    const Duration load_lag = lag_ - stalls_.GetStallLag();
     if (is_lasting || is_falling_behind_)
-      limits.dropped_share = std::clamp(
-          ToSeconds(lag_ - (is_lasting ? kMaxHarmlessLag : kMaxStallLag)) * kDroppedSharePerSecond,
-          0.0F, kMaxDroppedShare);
+      limits.dropped_share =
+          std::clamp(ToSeconds(load_lag - (is_lasting ? kMaxHarmlessLag : kMaxBurstLag)) *
+                         kDroppedSharePerSecond,
+                     0.0F, kMaxDroppedShare);
     // The share reaches 1 before the engine skips, which in a crowd would let the leases lapse.
-    const Duration excess = lag_ - (IsSaturated() ? kMaxCheerLag : kMaxCrowdLag);
+    const bool outlasts_cheer = update_time_ - behind_since_ >= kMaxCheerDuration;
+    const Duration excess =
+        std::max(lag_ - kMaxCrowdLag, outlasts_cheer ? load_lag - kMaxCheerLag : 0us);
     limits.crowd_dropped_share =
         std::clamp(ToSeconds(excess) * kCrowdDroppedSharePerSecond, 0.0F, 1.0F);
   }

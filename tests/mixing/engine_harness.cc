@@ -67,7 +67,8 @@ void EngineHarness::Host::EmitMix(size_t /*worker_index*/, ListenerIndex listene
                                   const RenderedMix& rendered) {
   const auto& [mix, mixed_samples, manifest] = rendered;
   std::array<uint8_t, kMaxMixPayloadSize> buffer{};
-  const ByteView payload = encoders[listener].EncodeMix(harness.config_, mixed_samples, buffer);
+  const ByteView payload =
+      encoders[listener].EncodeMix(engine.GetEncoding(), mixed_samples, buffer);
   Recording& recording = harness.players_[listener].recording;
   const TimePoint start = harness.now_ - mix.lag;
   EXPECT_GE(start, timeline_ends[listener]);

@@ -125,6 +125,42 @@ TEST_F(OverloadLadderTest, IsNotSaturatedByOneCheer) {
   EXPECT_FALSE(ladder.IsSaturated());
 }
 
+TEST_F(OverloadLadderTest, RefusesAfterALightLoadOnlyIfTheWorkHasGrown) {
+  ladder.SetListenerCount(100);
+  RunAtUtilization(0.3, 2s);
+  RunAtUtilization(1, 6s);
+  EXPECT_EQ(ladder.GetLimits().range_share, 1);
+  EXPECT_TRUE(ladder.IsOverloaded());
+  EXPECT_TRUE(ladder.IsSaturated());
+  ladder.SetListenerCount(400);
+  RunAtUtilization(1, 1s);
+  EXPECT_EQ(ladder.GetLimits().range_share, 0);
+}
+
+TEST(NarrowbandTest, PrecedesRefusalsAndKeepsTheDirection) {
+  EngineHarness harness({.codec = Codec::kOpus});
+  MixEngine& engine = harness.GetEngine();
+  const Player& listener = harness.AddListener();
+  Player& low_speaker = harness.AddSpeaker({5, 0, 0});
+  Player& high_speaker = harness.AddSpeaker({5, 0, 0});
+  high_speaker.tone.hertz = 6000;
+  const auto measure_level = [&](const Player& speaker, size_t channel) {
+    const auto samples = std::span(listener.recording.samples).last(10 * kFrameSamples);
+    return std::abs(speaker.tone.MeasureChannel(samples, channel));
+  };
+  harness.RunFor(300ms);
+  const std::array levels{measure_level(low_speaker, 0), measure_level(low_speaker, 1)};
+  for (int step = 0; step < 9; ++step) {
+    engine.SetUtilization(harness.GetTime(), 1);
+    harness.RunFor(100ms);
+  }
+  harness.RunFor(200ms);
+  EXPECT_FALSE(engine.IsRefusing());
+  EXPECT_LT(measure_level(high_speaker, 1), 1e-3);
+  for (const size_t channel : {0, 1})
+    EXPECT_NEAR(measure_level(low_speaker, channel) / levels[channel], 1, 0.15);
+}
+
 TEST_F(OverloadTest, GathersAFewListenersOfACrowdInTwoPhasesWithoutLoss) {
   std::vector<Player*> listeners;
   for (int index = 0; index < kSlotsPerFrame; ++index) {

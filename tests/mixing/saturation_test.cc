@@ -87,5 +87,49 @@ TEST_P(SaturationTest, KeepsTheDelayReportsExactlyAndRecovers) {
 
 INSTANTIATE_TEST_SUITE_P(Loads, SaturationTest, testing::Values(1.1, 2, 3));
 
+class StallTest : public SaturationTest {
+ protected:
+  // The host runs the engine for `run_time` after each stall, and the stall counts as busy time.
+  void RunWithStalls(double load, Duration stall, Duration run_time, int stall_count) {
+    const Duration mix_cost =
+        FromMilliseconds(load * ToMilliseconds(kFrameDuration) / kListenerCount);
+    TimePoint sample_time = harness.GetTime();
+    Duration idle_time{};
+    for (int index = 0; index < stall_count; ++index) {
+      harness.RunFor(stall, /*is_stalled=*/true);
+      for (const TimePoint end = harness.GetTime() + run_time; harness.GetTime() < end;) {
+        idle_time += RunStep(mix_cost);
+        const Duration interval = harness.GetTime() - sample_time;
+        if (interval < 100ms) continue;
+        sample_time = harness.GetTime();
+        engine.SetUtilization(sample_time,
+                              1 - ToSeconds(std::exchange(idle_time, {})) / ToSeconds(interval));
+      }
+    }
+  }
+
+  void ExpectNoRefusal() {
+    const int frame_count = speaker.frame_count;
+    harness.Drain();
+    EXPECT_EQ(engine.GetCounters().refused_pair_slots, 0);
+    for (Player* listener : listeners)
+      ASSERT_THAT(listener->ListUnexplainedFrames(speaker, frame_count), IsEmpty());
+  }
+};
+
+TEST_F(StallTest, LightlyLoadedMixerRefusesNothingWhileItsHostBarelyRunsIt) {
+  RunAtLoad(0.3, 2s);
+  RunWithStalls(0.3, 25ms, 4ms, 70);
+  ExpectNoRefusal();
+}
+
+TEST_F(StallTest, BusyMixerCatchesUpOnRepeatedStallsWithoutLoss) {
+  RunAtLoad(0.5, 1s);
+  RunAtLoad(0.96, 3s);
+  RunWithStalls(0.9, 120ms, 1500ms, 4);
+  ExpectNoRefusal();
+  for (const Player* listener : listeners) ASSERT_THAT(listener->recording.notices, IsEmpty());
+}
+
 }  // namespace
 }  // namespace localemix

@@ -127,6 +127,7 @@ class Client::Impl {
       for (const SpurtEnd& spurt : spurts_.GetRecentSpurts(now)) standby->QueueMessage(spurt);
     }
     links_.CloseAllLinks(now);
+    receiver_.FlushNotices();
     SetState(ConnectionState::kDisconnected, reason);
   }
 

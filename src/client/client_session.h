@@ -8,6 +8,9 @@
 
 namespace localemix {
 
+// Assumed until enough packets have arrived to measure the downlink loss.
+inline constexpr float kInitialLossRate = 0.004F;
+
 // The state that all parts of one client share.
 struct ClientSession {
   DatagramSink& sink;
@@ -24,6 +27,7 @@ struct ClientSession {
   // reach.
   TimePoint announcement_time = kDistantFuture;
   TimePoint loss_time = kDistantPast;  // When a packet was last lost on any link.
+  float loss_rate = kInitialLossRate;  // Of all links.
 
   // Until then, failures have lasted so long that overload is their likely cause. The client omits
   // the extra packets that speed up recovery, because they would sustain it.

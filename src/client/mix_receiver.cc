@@ -12,6 +12,9 @@ constexpr Duration kMinReorderTimeout = 3ms;
 constexpr Duration kMaxReorderTimeout = 200ms;
 // A longer lag is a backlog or a stall, which says nothing about the next mix.
 constexpr Duration kMaxSteadyLag = 3ms;
+constexpr Duration kMaxUncorrectedError = 3ms;
+// Bounds the wait for a clock offset that keeps stepping.
+constexpr Duration kMaxDatingDelay = 2s;
 
 }  // namespace
 
@@ -35,7 +38,7 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
                                   local_stamp - lag,
                                   emission.mix};
   if (emission.fencing_token > newest_token_) {
-    FlushDroppedFrames();
+    FlushUndatedFrames();
     newest_token_ = emission.fencing_token;
     token_time_ = now;
     scheduler_.SwitchMixer(clock.GetRoundTrip() / 2);
@@ -43,6 +46,7 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
   }
   outage_reporter_.ObserveEmission(received, clock);
   if (emission.fencing_token == newest_token_) {
+    is_offset_settled_ = clock.IsSettled(now);
     scheduler_.ObserveDelay(now, arrival - local_stamp + std::min(lag, kMaxSteadyLag),
                             clock.GetRoundTrip() / 2);
   }
@@ -56,23 +60,38 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
     ReportDroppedMix(now, received);
   if (emission.fencing_token != newest_token_) return;
   holder_offset_ = received.mixer_start - received.local_start;
-  if (clock.IsSettled(now)) FlushDroppedFrames();
+  if (!undated_frames_.empty() &&
+      (is_offset_settled_ || now - undated_frames_.front().local_start > kMaxDatingDelay))
+    FlushUndatedFrames();
 }
 
 void MixReceiver::ReportDroppedMix(TimePoint now, const ReceivedEmission& emission) {
   if (emission.mix->IsCrowded() || emission.fencing_token != newest_token_)
     return monitor_.ReportDroppedMix(now, emission);
-  for (const SpeakerSummary& summary : emission.mix->speakers)
-    dropped_frames_.push_back(
-        {summary.speaker_id, emission.mixer_start - FromCompactDelay(summary.age)});
+  AddUndatedFrames(emission, std::nullopt);
 }
 
-void MixReceiver::FlushDroppedFrames() {
-  for (const DroppedFrame& frame : dropped_frames_) {
-    const TimePoint capture_time = frame.capture_time - holder_offset_;
-    outage_reporter_.ReportLoss(frame.speaker_id, capture_time, capture_time);
+void MixReceiver::AddUndatedFrames(const ReceivedEmission& emission,
+                                   std::optional<TimePoint> play_time) {
+  for (const SpeakerSummary& summary : emission.mix->speakers)
+    undated_frames_.push_back({summary, emission.mixer_start, emission.local_start, play_time});
+}
+
+void MixReceiver::FlushUndatedFrames() {
+  for (const UndatedFrame& frame : std::exchange(undated_frames_, {})) {
+    const TimePoint local_start = frame.mixer_start - holder_offset_;
+    if (!frame.play_time) {
+      const TimePoint capture_time = local_start - FromCompactDelay(frame.summary.age);
+      outage_reporter_.ReportLoss(frame.summary.speaker_id, capture_time, capture_time);
+    } else if (std::chrono::abs(local_start - frame.local_start) > kMaxUncorrectedError) {
+      monitor_.CorrectDelay(frame.summary, *frame.play_time - local_start, *frame.play_time);
+    }
   }
-  dropped_frames_.clear();
+}
+
+void MixReceiver::FlushNotices() {
+  FlushUndatedFrames();
+  outage_reporter_.AbandonQueries();
 }
 
 TimePoint MixReceiver::Poll(TimePoint now) {
@@ -88,6 +107,8 @@ void MixReceiver::PlayEmission(TimePoint now, const ReceivedEmission& emission) 
                      mix.slot_count * kSlotDuration, mix.starts_spurt, mix.payload});
   outage_reporter_.ObservePlayedMix(emission);
   monitor_.ObserveMix(emission, play_time);
+  if (!is_offset_settled_ && emission.fencing_token == newest_token_)
+    AddUndatedFrames(emission, play_time);
 }
 
 }  // namespace localemix

@@ -20,6 +20,8 @@ class MixReceiver {
     monitor_.ObserveCrowdUpdate(now, update);
   }
   TimePoint Poll(TimePoint now);
+  // Reports what is still waiting for a clock offset or for the lease holder. Call before leaving.
+  void FlushNotices();
 
   ReorderBuffer& GetReorderBuffer() { return reorder_buffer_; }
   OutageReporter& GetOutageReporter() { return outage_reporter_; }
@@ -27,12 +29,15 @@ class MixReceiver {
   uint32_t GetOverBudgetCount() const { return monitor_.GetOverBudgetCount(); }
 
  private:
-  struct DroppedFrame {
-    PlayerId speaker_id{};
-    TimePoint capture_time{};  // On the holder's clock.
+  struct UndatedFrame {
+    SpeakerSummary summary;
+    TimePoint mixer_start{};
+    TimePoint local_start{};             // By the clock offset at its arrival.
+    std::optional<TimePoint> play_time;  // nullopt if it was dropped.
   };
 
-  void FlushDroppedFrames();
+  void AddUndatedFrames(const ReceivedEmission& emission, std::optional<TimePoint> play_time);
+  void FlushUndatedFrames();
   void ReportDroppedMix(TimePoint now, const ReceivedEmission& emission);
   void PlayEmission(TimePoint now, const ReceivedEmission& emission);
 
@@ -41,8 +46,9 @@ class MixReceiver {
   PlayoutScheduler scheduler_;
   SpeakerMonitor monitor_;
   OutageReporter outage_reporter_;
-  std::vector<DroppedFrame> dropped_frames_;  // They wait until `holder_offset_` has settled.
+  std::vector<UndatedFrame> undated_frames_;  // They wait until `holder_offset_` has settled.
   Duration holder_offset_{};                  // The holder's clock minus the local one.
+  bool is_offset_settled_ = false;
   uint32_t newest_token_ = 0;
   TimePoint token_time_{};  // The first arrival under `newest_token_`.
 };

@@ -31,7 +31,6 @@ constexpr Duration kRepeatDelay = 500us;
 // The last frame of a spurt is repeated before the first of the next spurt can replace it.
 constexpr Duration kSpurtEndRepeatDelay = 35ms;
 constexpr float kHeavyLossRate = 0.02F;  // From this rate on, it is sent three times.
-constexpr float kInitialLossRate = 0.004F;
 constexpr float kLossSmoothing = 1.0F / 500;
 
 }  // namespace
@@ -40,7 +39,6 @@ MixerLink::MixerLink(TimePoint now, ClientSession& session, const MixerEndpoint&
                      Duration expected_round_trip)
     : session_(session),
       connection_id_(ConnectionId{session.random()}),
-      loss_rate_(kInitialLossRate),
       unanswered_time_(now),
       role_time_(now),
       mixer_(mixer),
@@ -66,9 +64,12 @@ Duration MixerLink::GetUnreadyTime(TimePoint now) const {
 }
 
 Duration MixerLink::GetLossAllowance() const {
-  if (loss_rate_ < 0.003F) return 0us;
-  if (loss_rate_ < 0.01F) return kKeepaliveInterval;
-  return kKeepaliveInterval * (loss_rate_ < 0.04F ? 2 : 5);
+  // A higher rate on the other links may be the fault of their mixers.
+  const float loss_rate =
+      measured_loss_rate_ + unmeasured_share_ * std::min(session_.loss_rate, kInitialLossRate);
+  if (loss_rate < 0.003F) return 0us;
+  if (loss_rate < 0.01F) return kKeepaliveInterval;
+  return kKeepaliveInterval * (loss_rate < 0.04F ? 2 : 5);
 }
 
 Duration MixerLink::GetOverdueTime(TimePoint now) const {
@@ -125,7 +126,7 @@ void MixerLink::QueueVoice(TimePoint now, const UplinkVoice& voice) {
 
 int MixerLink::ChooseRepeatCount(TimePoint now) const {
   if (now >= session_.loss_time + kLossMemory) return 0;
-  return loss_rate_ < kHeavyLossRate ? 1 : 2;
+  return measured_loss_rate_ < kHeavyLossRate ? 1 : 2;
 }
 
 void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
@@ -224,7 +225,9 @@ void MixerLink::CountLoss(TimePoint arrival, uint64_t packet_number) {
   // An outage counts like a short burst: it says little about the steady loss rate.
   const auto lost_count =
       static_cast<float>(std::min<uint64_t>(packet_number - next_packet_number_, 3));
-  loss_rate_ += (lost_count - loss_rate_) * kLossSmoothing;
+  for (float* rate : {&measured_loss_rate_, &session_.loss_rate})
+    *rate += (lost_count - *rate) * kLossSmoothing;
+  unmeasured_share_ = std::max(unmeasured_share_ * (1 - kLossSmoothing), kLossSmoothing);
   next_packet_number_ = packet_number + 1;
 }
 

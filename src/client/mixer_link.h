@@ -34,7 +34,7 @@ class MixerLink {
   Duration GetLossAllowance() const;
   // Loss is usually on the access link, and a new link takes seconds to measure it.
   void InheritLossRate(const MixerLink& other) {
-    loss_rate_ = std::max(loss_rate_, other.loss_rate_);
+    measured_loss_rate_ = std::max(measured_loss_rate_, other.measured_loss_rate_);
   }
   // How long an answer has been overdue. Negative while none is.
   Duration GetOverdueTime(TimePoint now) const;
@@ -82,7 +82,8 @@ class MixerLink {
   bool has_new_voice_ = false;
   uint8_t state_count_ = 0;
   uint32_t path_response_ = 0;
-  float loss_rate_;
+  float measured_loss_rate_ = 0;
+  float unmeasured_share_ = 1;  // The weight in that moving average that no packet has filled yet.
   TimePoint send_time_ = kDistantPast;
   TimePoint unanswered_time_;  // The stamp of a packet that has not been echoed, or kDistantFuture.
   TimePoint role_time_;

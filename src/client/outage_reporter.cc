@@ -103,4 +103,15 @@ std::optional<LossQuery> OutageReporter::TakeQuery(TimePoint now) {
   return queries_.extract(queries_.begin()).mapped();
 }
 
+void OutageReporter::AbandonQueries() {
+  TimePoint reported_end = kDistantPast;
+  while (const auto query = TakeQuery(kDistantFuture)) {
+    if (std::exchange(reported_end, query->end) == query->end) continue;  // A repeat.
+    for (const LossQuery::HeardSpeaker& heard : query->heard_speakers) {
+      const TimePoint newest = query->end - FromCompactDelay(heard.newest_age);
+      observer_.OnNotice({NoticeReason::kIncomplete, newest, query->end, heard.speaker_id});
+    }
+  }
+}
+
 }  // namespace localemix

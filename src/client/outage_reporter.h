@@ -22,6 +22,8 @@ class OutageReporter {
   void ReportOutage(TimePoint now, TimePoint end);
   // Returns a query that is due for the lease holder.
   std::optional<LossQuery> TakeQuery(TimePoint now);
+  // No mixer will answer the pending queries, so the speakers in them are reported as incomplete.
+  void AbandonQueries();
 
   // Reports the frames captured from `start` to `end` as late. After a failover to a jittery mixer,
   // whose new links may date a frame as its neighbor, both edges are reported as incomplete.

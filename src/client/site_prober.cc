@@ -11,6 +11,8 @@ constexpr Duration kProbeInterval = 2800ms;
 // After the first samples of a mixer, and after one that contradicts the estimate.
 constexpr Duration kConfirmationInterval = 100ms;
 constexpr Duration kProbeTimeout = 200ms;  // Beyond the round trip.
+// A join's first probe also ends an older login, whose position becomes stale within 200 ms.
+constexpr Duration kFirstProbeTimeout = 50ms;
 constexpr Duration kMinFullRoundInterval = 500ms;
 // Both count the probe that is in flight. A lossy access link often reaches the first, which only
 // takes a mixer off the failover candidates. The second withdraws the site's delay.
@@ -27,6 +29,17 @@ bool SiteProber::Target::IsReachable() const {
 
 Duration SiteProber::Target::GetRoundTrip() const {
   return *std::min_element(round_trips.begin(), round_trips.end());
+}
+
+Duration SiteProber::Target::GetProbeTimeout() const {
+  if (unanswered_count == kMaxUnansweredProbes) return kProbeInterval;
+  if (is_bootstrap && sample_count == 0 && unanswered_count == 1) return kFirstProbeTimeout;
+  return GetRoundTrip() + kProbeTimeout;
+}
+
+void SiteProber::Target::AddSample(Duration round_trip) {
+  if (sample_count == 0) round_trips.fill(round_trip);
+  round_trips[sample_count++ % round_trips.size()] = round_trip;
 }
 
 SiteProber::SiteProber(TimePoint now, ClientSession& session)
@@ -84,16 +97,19 @@ void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const He
   target->newest_echo = reply.client_time;
   target->mixer = {reply.mixer_id, reply.site, source};
   target->unanswered_count = 0;
-  // Of several bootstrap addresses in one site, only the first to answer is probed again.
-  target->is_listed &= std::none_of(targets_.begin(), targets_.end(), [&](const Target& other) {
-    return &other != target && other.is_listed && other.IsReachable() &&
-           other.mixer.site == reply.site;
-  });
   target->retry_time = arrival + reply.retry_after;
 
   const Duration round_trip = std::max(arrival - reply.client_time - reply.hold_time, 0us);
-  if (target->sample_count == 0) target->round_trips.fill(round_trip);
-  target->round_trips[target->sample_count++ % target->round_trips.size()] = round_trip;
+  target->AddSample(round_trip);
+  // Of several bootstrap addresses in one site, only the first to answer is probed again. The other
+  // answers save it its first confirmations.
+  for (Target& other : targets_) {
+    if (&other == target || !other.is_listed || !other.IsReachable() ||
+        other.mixer.site != reply.site)
+      continue;
+    target->is_listed = false;
+    if (other.sample_count + 1 < other.round_trips.size()) other.AddSample(round_trip);
+  }
   const bool is_settled = target->sample_count >= target->round_trips.size() &&
                           !IsDifferentRoute(round_trip, target->GetRoundTrip());
   // The random part keeps clients that joined together from probing together.
@@ -129,10 +145,7 @@ TimePoint SiteProber::Poll(TimePoint now) {
     if (target.probe_time <= now) {
       SendProbe(now, target.mixer.address);
       target.unanswered_count = std::min(target.unanswered_count + 1, kMaxUnansweredProbes);
-      const Duration timeout = target.unanswered_count == kMaxUnansweredProbes
-                                   ? kProbeInterval
-                                   : target.GetRoundTrip() + kProbeTimeout;
-      target.probe_time = target.is_listed ? now + timeout : kDistantFuture;
+      target.probe_time = target.is_listed ? now + target.GetProbeTimeout() : kDistantFuture;
     }
     poll_time_ = std::min(poll_time_, target.probe_time);
   }

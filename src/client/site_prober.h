@@ -25,6 +25,8 @@ class SiteProber {
 
     bool IsReachable() const;
     Duration GetRoundTrip() const;
+    Duration GetProbeTimeout() const;
+    void AddSample(Duration round_trip);
   };
 
   SiteProber(TimePoint now, ClientSession& session);

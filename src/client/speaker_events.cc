@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kLevelInterval = 100ms;
 constexpr Duration kSpeakingTimeout = 200ms;
 // Below the budget by the error of the clock offsets along a route.
-constexpr Duration kReportThreshold = kDelayBudget - 3ms;
+constexpr Duration kReportThreshold = kDelayBudget - 6ms;
 constexpr Duration kEstimateTolerance = 8ms;
 constexpr Duration kNoticeInterval = 2s;
 constexpr Duration kNoticeLifetime = 3s;

@@ -18,8 +18,13 @@ class SpeakerMonitor {
  public:
   explicit SpeakerMonitor(ClientObserver& observer) : observer_(observer) {}
 
-  // In these two, `emission` has a mix.
+  // Here and in ReportDroppedMix, `emission` has a mix.
   void ObserveMix(const ReceivedEmission& emission, TimePoint play_time);
+  // Checks a played frame again, with a playout delay from a corrected clock offset.
+  void CorrectDelay(const SpeakerSummary& summary, Duration playout_delay, TimePoint play_time) {
+    speakers_.GetEntry(summary.speaker_id)
+        .events.CheckDelay(summary, playout_delay, play_time, observer_);
+  }
   // Reports each frame that starts in the mix as late, once its updates have arrived.
   void ReportDroppedMix(TimePoint now, const ReceivedEmission& emission);
   void ObserveCrowdUpdate(TimePoint now, const CrowdUpdate& update);

@@ -41,9 +41,12 @@ bool WasInRangeUntilDeadline(const MixContext& context, const Delivery& delivery
            context.world.hearing_range;
   };
   const VerifiedPose& earlier_pose = delivery.listener.earlier_poses[0];
+  // A frame that later packets have overtaken carries their pose.
+  VerifiedPose capture_pose = frame.pose;
+  capture_pose.pose.position = ExtrapolatePosition(frame.pose, frame.capture_time + kFrameDuration);
   const bool has_just_entered =
       earlier_pose.time <= deadline && earlier_pose.time >= frame.capture_time - kStaleAge &&
-      !IsWithinDistance(frame.pose, earlier_pose, context.world.hearing_range);
+      !IsWithinDistance(capture_pose, earlier_pose, context.world.hearing_range);
   return !has_just_entered && is_in_range_at(GetEarliestRangeTime(frame.capture_time)) &&
          is_in_range_at(deadline);
 }
@@ -69,7 +72,6 @@ int64_t CountOwedFrames(const MixContext& context, const Delivery& delivery, int
   const auto& [listener, speaker, frame] = delivery;
   // Such frames may be missing only because the subscription of a teleport had not begun.
   const bool may_precede_subscription =
-      count + offset > frame.spurt_index ||
       frame.capture_time - (count + offset - 1) * kFrameDuration > listener.teleport_time ||
       !IsWithinDistance(frame.pose, listener.departure_pose, context.GetSearchRadius());
   const TimePoint since = std::max(listener.listening_since,

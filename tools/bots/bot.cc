@@ -207,7 +207,6 @@ void Bot::PlayMix(const ScheduledMix& mix) {
 }
 
 void Bot::OnNotice(const Notice& notice) {
-  if (HasLeft()) return;
   const DriftingClock& clock = schedule_.GetClock();
   context_.checker.AddEvidence(ReceivedNotice{time_, script_.player->id,
                                               clock.ToTraceTime(notice.start),

@@ -21,7 +21,7 @@ constexpr Duration kMaxOutageNotice = 1900ms;
 }  // namespace
 
 void OutageReporter::ObserveEmission(const ReceivedEmission& emission, const ClockSync& clock) {
-  has_jitter_ |= clock.IsLatestSampleSlow();
+  may_misdate_ |= clock.IsLatestSampleSlow();
   newest_start_ = std::max(newest_start_, emission.local_start);
   lease_start_ = std::min(lease_start_, emission.local_start);
 }
@@ -66,11 +66,16 @@ void OutageReporter::ObserveFrame(PlayerId speaker_id, TimePoint capture_time,
   }
 }
 
+void OutageReporter::ObserveIsolation(TimePoint now) {
+  settled_time_ = now + kClockSettlingTime;
+  may_misdate_ = true;
+}
+
 void OutageReporter::ReportOutage(TimePoint now, TimePoint end) {
   LossQuery query{std::max(newest_start_ - kQueryLookBack, std::exchange(lease_start_, end)),
                   newest_start_};
   settled_time_ = end + kClockSettlingTime;
-  has_jitter_ = false;
+  may_misdate_ = false;
   const bool is_crowded = crowded_time_ >= query.start;
   const TimePoint start = newest_start_ - (is_crowded ? kCrowdLookBack : kNoticeTimeTolerance);
   observer_.OnNotice({NoticeReason::kIncomplete, std::clamp(start, end - kMaxOutageNotice, end),
@@ -89,7 +94,7 @@ void OutageReporter::ReportLoss(PlayerId speaker_id, TimePoint start, TimePoint 
   const auto report = [&](NoticeReason reason, TimePoint first, TimePoint last) {
     observer_.OnNotice({reason, first, last, speaker_id});
   };
-  if (!has_jitter_ || end >= settled_time_)
+  if (!may_misdate_ || end >= settled_time_)
     return report(NoticeReason::kLate, start - kNoticeTimeTolerance, end + kNoticeTimeTolerance);
   if (end - start <= 2 * kMaxError)
     return report(NoticeReason::kIncomplete, start - kMaxError, end + kMaxError);

@@ -18,6 +18,8 @@ class OutageReporter {
 
   void ObserveEmission(const ReceivedEmission& emission, const ClockSync& clock);
   void ObservePlayedMix(const ReceivedEmission& emission);
+  // The holder is isolated, so its successor may have only new links.
+  void ObserveIsolation(TimePoint now);
   // Call before the first emission after a failover is observed. It was sent at `end`.
   void ReportOutage(TimePoint now, TimePoint end);
   // Returns a query that is due for the lease holder.
@@ -25,8 +27,9 @@ class OutageReporter {
   // No mixer will answer the pending queries, so the speakers in them are reported as incomplete.
   void AbandonQueries();
 
-  // Reports the frames captured from `start` to `end` as late. After a failover to a jittery mixer,
-  // whose new links may date a frame as its neighbor, both edges are reported as incomplete.
+  // Reports the frames captured from `start` to `end` as late. After an evacuation or a failover to
+  // a jittery mixer, new links may date a frame as its neighbor, so both edges are reported as
+  // incomplete.
   void ReportLoss(PlayerId speaker_id, TimePoint start, TimePoint end);
 
   // No frame that was captured after this time has been received, or will be reported as late.
@@ -48,8 +51,8 @@ class OutageReporter {
   TimePoint newest_start_ = kDistantPast;   // Of any emission.
   TimePoint lease_start_ = kDistantFuture;  // Of the first since the join or the last failover.
   TimePoint crowded_time_ = kDistantPast;   // When `heard_speakers_` last omitted a speaker.
-  TimePoint settled_time_ = kDistantPast;   // Of the clock offsets, after the last failover.
-  bool has_jitter_ = false;                 // Since the last failover.
+  TimePoint settled_time_ = kDistantPast;   // Of the clock offsets, after a change of holder.
+  bool may_misdate_ = false;                // Until then.
   std::vector<HeardSpeaker> heard_speakers_;
   std::multimap<TimePoint, LossQuery> queries_;  // By due time.
 };

@@ -82,6 +82,10 @@ MixerLink* StandbySelector::FindDefaultLink(TimePoint now, const StandbyRequest&
   MixerLink* planned = links_.OpenLink(now, *request.planned_mixer);
   if (planned != nullptr) links_.RequestRole(*planned, AttachmentRole::kStandby);
   planned = keep_if_eligible(planned);
+  // A change would restart the evacuation.
+  if (request.holder != nullptr && request.holder->IsIsolated() && IsUsableLink(now, current) &&
+      !current->IsIsolated())
+    return current;
   // The current standby stays until its replacement has attached.
   return current == nullptr || IsUsableLink(now, planned) ? planned : current;
 }

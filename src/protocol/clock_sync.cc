@@ -124,7 +124,8 @@ void ClockSync::UpdateEstimates(TimePoint arrival, const OffsetBounds& sample) {
   }
   step_time_ = is_step && offset_ != middle ? std::min(step_time_, arrival) : kDistantFuture;
   offset_ = std::clamp(offset_, bounds.lower, bounds.lower + round_trip_);
-  if (std::chrono::abs(offset_ - previous_offset) > kMaxSettledStep)
+  const bool expects_step = is_step && is_accurate && !has_converged_;
+  if (expects_step || std::chrono::abs(offset_ - previous_offset) > kMaxSettledStep)
     settled_time_ = std::max(settled_time_, arrival + kStepSettlingTime);
   update_time_ = arrival;
 }

@@ -28,7 +28,8 @@ class ClockSync {
 
   // The round trip, the jitter and the conversions need one completed round trip.
   bool IsSynchronized() const { return sample_count_ > 0; }
-  // False on a new link and soon after a step of the offset, when the next may follow.
+  // False on a new link, also while a step of its offset awaits confirmation, and soon after any
+  // step.
   bool IsSettled(TimePoint now) const { return now >= settled_time_; }
   // The minimum over the last one to two seconds, or the last few exchanges on a quiet link.
   Duration GetRoundTrip() const { return round_trip_; }

@@ -69,6 +69,7 @@ void OutageReporter::ObserveFrame(PlayerId speaker_id, TimePoint capture_time,
 void OutageReporter::ObserveIsolation(TimePoint now) {
   settled_time_ = now + kClockSettlingTime;
   may_misdate_ = true;
+  isolation_time_ = now;
 }
 
 void OutageReporter::ReportOutage(TimePoint now, TimePoint end) {
@@ -77,7 +78,9 @@ void OutageReporter::ReportOutage(TimePoint now, TimePoint end) {
   settled_time_ = end + kClockSettlingTime;
   may_misdate_ = false;
   const bool is_crowded = crowded_time_ >= query.start;
-  const TimePoint start = newest_start_ - (is_crowded ? kCrowdLookBack : kNoticeTimeTolerance);
+  TimePoint start = newest_start_ - (is_crowded ? kCrowdLookBack : kNoticeTimeTolerance);
+  // An isolated mixer gets spurt records late or never.
+  if (is_crowded && isolation_time_ >= query.start) start = std::min(start, query.start);
   observer_.OnNotice({NoticeReason::kIncomplete, std::clamp(start, end - kMaxOutageNotice, end),
                       end + kFrameDuration});
   if (is_crowded) return;
@@ -114,7 +117,8 @@ void OutageReporter::AbandonQueries() {
     if (std::exchange(reported_end, query->end) == query->end) continue;  // A repeat.
     for (const LossQuery::HeardSpeaker& heard : query->heard_speakers) {
       const TimePoint newest = query->end - FromCompactDelay(heard.newest_age);
-      observer_.OnNotice({NoticeReason::kIncomplete, newest, query->end, heard.speaker_id});
+      if (newest >= std::max(query->start, lease_start_ - kMaxOutageNotice))
+        observer_.OnNotice({NoticeReason::kIncomplete, newest, query->end, heard.speaker_id});
     }
   }
 }

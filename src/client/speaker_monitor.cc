@@ -34,8 +34,7 @@ void SpeakerMonitor::VisitRuns(uint32_t fencing_token, TimePoint mix_start,
 void SpeakerMonitor::ObserveMix(const ReceivedEmission& emission, TimePoint play_time) {
   if (emission.mix->IsCrowded()) {
     crowd_time_ = play_time;
-  } else if (std::pair(emission.fencing_token, emission.mixer_start) >
-             std::pair(crowd_token_, update_start_)) {
+  } else if (emission.fencing_token > crowd_token_) {
     CloseAllRuns(play_time, emission.fencing_token, emission.mixer_start);
   }
   speakers_.PrefetchEntries(emission.mix->speakers);
@@ -74,7 +73,7 @@ void SpeakerMonitor::ObserveCrowdUpdate(TimePoint now, const CrowdUpdate& update
                                                                 update.number};
   if (update.fencing_token < crowd_token_) return ObserveOvertakenUpdate(now, update);
   if (update.is_first) CloseAllRuns(now, update.fencing_token, update.mix_start);
-  is_crowded_ = true;
+  is_crowded_ |= !update.changes.empty();
   crowd_token_ = update.fencing_token;
   update_start_ = update.mix_start;
   crowd_time_ = std::max(crowd_time_, now);
@@ -124,6 +123,7 @@ void SpeakerMonitor::CheckNewRun(TimePoint now, const Run& run, SpeakerEvents& e
 
 void SpeakerMonitor::CloseRun(TimePoint now, Speaker& speaker, TimePoint end) {
   if (!speaker.run_start) return;
+  end = std::max(end, *speaker.run_start + 1us);  // Two runs can start in one mix.
   closed_runs_.push_back(
       {speaker.run_summary, crowd_token_, *speaker.run_start, end, now + kHistoryLength});
   speaker.run_start.reset();

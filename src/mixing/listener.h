@@ -31,7 +31,8 @@ struct MixListener {
   ListenerSettings settings;  // With `volumes` sorted by speaker.
   VerifiedPose pose{.time = kDistantPast};
   Odometer odometer;
-  std::array<VerifiedPose, 2> earlier_poses{pose, pose};  // Oldest first, at least 30 ms apart.
+  std::array<VerifiedPose, 3> earlier_poses{pose, pose,
+                                            pose};  // Oldest first, at least 30 ms apart.
   // These two are those of its last mix, from which the next one ramps.
   VerifiedPose mixed_pose;
   float cue_radius = 0;

@@ -88,7 +88,7 @@ void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> col
     mix.crowd_update_number = listener.crowd_update_number;
     return;
   }
-  listener.crowd_ages.reset();
+  if (listener.crowd_ages) EndCrowd(job);
   mix.crowd_update_number.reset();
   mix.newest_age = kUnreachable;
   for (const uint32_t column : columns) {
@@ -128,6 +128,13 @@ void MixDescriber::EmitCrowdUpdates(const Job& job, bool is_first) {
       if (IsAgeChange(known_ages[index], ages_[index])) ReportChange(job, index);
     }
   }
+  FlushUpdate(job);
+}
+
+void MixDescriber::EndCrowd(const Job& job) {
+  job.listener.crowd_ages.reset();
+  update_.mix_start = GetSlotTime(job.scene.window.slot);
+  update_.is_first = true;
   FlushUpdate(job);
 }
 

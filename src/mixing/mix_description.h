@@ -23,6 +23,7 @@ class MixDescriber {
   // Fills `ages_` and `last_columns_`, and returns Mix::newest_age.
   CompactDelay CollectAges(const Job& job);
   void EmitCrowdUpdates(const Job& job, bool is_first);
+  void EndCrowd(const Job& job);
   void ReportChange(const Job& job, uint32_t speaker_index);
   void AddChange(const Job& job, const SpeakerSummary& change);
   void FlushUpdate(const Job& job);

@@ -40,7 +40,7 @@ bool WasInRangeUntilDeadline(const MixContext& context, const Delivery& delivery
     return GetLength(ExtrapolatePosition(frame.pose, time) - position) <=
            context.world.hearing_range;
   };
-  const VerifiedPose& earlier_pose = delivery.listener.earlier_poses[0];
+  const VerifiedPose& earlier_pose = delivery.listener.earlier_poses[1];
   // A frame that later packets have overtaken carries their pose.
   VerifiedPose capture_pose = frame.pose;
   capture_pose.pose.position = ExtrapolatePosition(frame.pose, frame.capture_time + kFrameDuration);
@@ -159,9 +159,12 @@ void ReportDrop(const MixContext& context, const Delivery& delivery) {
 bool HasJustLeftRange(const MixContext& context, const Delivery& delivery) {
   // So faint a frame may end a run of mixes, but is not worth starting one.
   if (delivery.listener.window.is_first) return false;
-  const VerifiedPose& earlier_pose = delivery.listener.earlier_poses[0];
-  return IsWithinDistance(delivery.frame.pose, earlier_pose, context.world.hearing_range) &&
-         context.now - std::min(earlier_pose.time, delivery.frame.pose.time) <= kStaleAge &&
+  const auto permits_frame = [&](const VerifiedPose& pose) {
+    return IsWithinDistance(delivery.frame.pose, pose, context.world.hearing_range) &&
+           context.now - std::min(pose.time, delivery.frame.pose.time) <= kStaleAge;
+  };
+  const auto& poses = delivery.listener.earlier_poses;
+  return (permits_frame(poses[0]) || permits_frame(poses[1])) &&
          WasInRangeUntilDeadline(context, delivery);
 }
 

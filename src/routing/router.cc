@@ -29,6 +29,7 @@ class Router::Impl : public PeerObserver {
 
   void HandleSessionStart(NodeId peer) override {
     connected_peers_.insert(peer);
+    spurt_log_.RemoveRecipient(peer);
     if (directory_.IsMixer(peer)) exchange_.AddPeer(peer);
   }
 

@@ -64,6 +64,17 @@ void SpurtLog::AddRecord(const VoiceFrame& record) {
   entries_.push_back({.record = record, .due_time = record.capture_time + kRecordDelay});
 }
 
+void SpurtLog::RemoveRecipient(NodeId mixer) {
+  for (Entry& entry : entries_) {
+    const auto sent_end = entry.recipients.begin() + entry.sent_count;
+    const auto recipient = std::find(entry.recipients.begin(), sent_end, mixer);
+    if (recipient == sent_end) continue;
+    entry.recipients.erase(recipient);
+    --entry.sent_count;
+    entry.last_added_hash = 0;
+  }
+}
+
 TimePoint SpurtLog::Poll(TimePoint now, SubscriberLookup find_subscribers,
                          RecordSender send_record) {
   if (entries_.empty()) return kDistantFuture;

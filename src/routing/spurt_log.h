@@ -28,6 +28,8 @@ class SpurtLog {
   void PrefetchSpeaker(PlayerId speaker_id) const;
   // The speaker has sent the spurt that ends with `record` to another mixer.
   void AddRecord(const VoiceFrame& record);
+  // `mixer` has a new session, and so may lack the records that were sent to it.
+  void RemoveRecipient(NodeId mixer);
 
   // Sends each record that is due to the subscribers that lack it. Returns when to poll again.
   TimePoint Poll(TimePoint now, SubscriberLookup find_subscribers, RecordSender send_record);

@@ -43,6 +43,45 @@ TEST_F(OutageReporterTest, QueryKeepsAPauseThatAShortGapFollows) {
   EXPECT_EQ(speakers[speakers.size() - 1].newest_age, 0);
 }
 
+TEST_F(OutageReporterTest, AbandonedQueryReportsEachSpeakerFromItsLastPlayedFrame) {
+  const TimePoint start{10s};
+  const ReceivedEmission emission{.local_start = start, .mix = Mix{.speakers = {{PlayerId{1}}}}};
+  reporter_.ObserveEmission(emission, clock_);
+  reporter_.ObservePlayedMix(emission);
+  ReceiveEmission(start + 700ms, 50ms);
+  reporter_.ReportOutage(start + 1s, start + 1s);
+  EXPECT_FALSE(IsCovered(start + kFrameDuration, NoticeReason::kIncomplete));
+  notices_.clear();
+  reporter_.AbandonQueries();
+  ASSERT_EQ(notices_.size(), 1);
+  EXPECT_EQ(notices_[0].speaker_id, PlayerId{1});
+  EXPECT_TRUE(IsCovered(start + kFrameDuration, NoticeReason::kIncomplete));
+}
+
+TEST_F(OutageReporterTest, OutageInACrowdReachesFurtherBackAfterAnIsolatedHolder) {
+  TimePoint time{10s};
+  for (const bool is_isolated : {false, true}) {
+    for (int index = 0; index < 100; ++index) {
+      const ReceivedEmission emission{.local_start = time += kFrameDuration,
+                                      .mix = Mix{.crowd_update_number = 1}};
+      reporter_.ObserveEmission(emission, clock_);
+      reporter_.ObservePlayedMix(emission);
+    }
+    if (is_isolated) reporter_.ObserveIsolation(time);
+    reporter_.ReportOutage(time + 400ms, time + 400ms);
+    EXPECT_EQ(IsCovered(time - 1s, NoticeReason::kIncomplete), is_isolated);
+  }
+}
+
+TEST_F(OutageReporterTest, LossIsInexactSoonAfterAnEvacuation) {
+  const TimePoint time{10s};
+  reporter_.ObserveIsolation(time);
+  for (const TimePoint capture_time : {time, time + kClockSettlingTime})
+    reporter_.ReportLoss(PlayerId{1}, capture_time, capture_time);
+  EXPECT_TRUE(IsCovered(time, NoticeReason::kIncomplete));
+  EXPECT_TRUE(IsCovered(time + kClockSettlingTime, NoticeReason::kLate));
+}
+
 TEST_F(OutageReporterTest, LossIsInexactOnlyAroundAFailoverWithJitter) {
   const auto is_reported_as_late = [&](TimePoint capture_time) {
     notices_.clear();

@@ -104,6 +104,7 @@ TEST_F(SpeakerMonitorTest, KeepsThousandsOfSpeakersUntilTheCrowdEnds) {
   EXPECT_EQ(monitor.GetOverBudgetCount(), 1000);
   EXPECT_EQ(estimates.size(), 5 * 1000);
   is_crowded = false;
+  ReceiveUpdate(next_index, {}, /*is_first=*/true);
   PlayMixes(400);
   EXPECT_THAT(speaking, IsEmpty());
   EXPECT_EQ(monitor.GetOverBudgetCount(), 0);
@@ -121,6 +122,26 @@ TEST_F(SpeakerMonitorTest, ReportsADroppedMixOfAnOvertakenPredecessor) {
   EXPECT_THAT(late_captures,
               UnorderedElementsAre(Pair(1, GetStart(10) - 30ms), Pair(3, GetStart(10) - 50ms)));
   EXPECT_THAT(speaking, ElementsAre(4));
+}
+
+TEST_F(SpeakerMonitorTest, AppliesAnUpdateThatAnUncrowdedMixHasOvertaken) {
+  ReceiveUpdate(0, {MakeChange(1, 30ms), MakeChange(2, 40ms)});
+  PlayMixes(14);
+  monitor.ReportDroppedMix(GetStart(14), MakeEmission(10));
+  is_crowded = false;
+  PlayMixes(1);
+  ReceiveUpdate(10, {MakeAbsence(2)});
+  ReceiveUpdate(14, {}, /*is_first=*/true);
+  PlayMixes(100);
+  EXPECT_THAT(late_captures, ElementsAre(Pair(1, GetStart(10) - 30ms)));
+}
+
+TEST_F(SpeakerMonitorTest, ReportsBothFramesOfASpeakerThatStartInADroppedMix) {
+  monitor.ReportDroppedMix(GetStart(0), MakeEmission(10));
+  ReceiveUpdate(10, {MakeChange(1, 60ms), MakeChange(1, 40ms)});
+  PlayMixes(100);
+  EXPECT_THAT(late_captures,
+              ElementsAre(Pair(1, GetStart(10) - 60ms), Pair(1, GetStart(10) - 40ms)));
 }
 
 TEST_F(SpeakerMonitorTest, ReportsExactlyTheFramesThatStartInADroppedMix) {

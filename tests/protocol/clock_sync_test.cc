@@ -61,6 +61,16 @@ TEST_F(ClockSyncTest, DiscardsAFirstExchangeThatStraddlesARouteChange) {
   EXPECT_LT(GetOffsetError(), 1ms);
 }
 
+TEST_F(ClockSyncTest, IsNotSettledWhileACorrectionAwaitsConfirmation) {
+  for (int count = 0; count < 3; ++count) ExchangePackets(65ms, 155ms);
+  ExchangePackets(65ms, 65ms);
+  ASSERT_GT(GetOffsetError(), 40ms);
+  EXPECT_FALSE(local.IsSettled(now));
+  for (int count = 0; count < 5; ++count) ExchangePackets(65ms, 65ms);
+  EXPECT_LT(GetOffsetError(), 1ms);
+  EXPECT_TRUE(local.IsSettled(now));
+}
+
 TEST_F(ClockSyncTest, DiscardsASecondExchangeThatStraddlesARouteChange) {
   ExchangePackets(20ms, 20ms);
   ExchangePackets(20ms, 65ms);

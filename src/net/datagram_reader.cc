@@ -9,8 +9,6 @@ namespace {
 
 // They take about 0.1 ms.
 constexpr size_t kDatagramsPerWorker = 40;
-// Clients whose keepalives stop send more, so a long backlog must not delay Node::Poll.
-constexpr Duration kMaxReadTime = 20ms;
 
 }  // namespace
 

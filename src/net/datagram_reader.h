@@ -11,6 +11,9 @@ namespace localemix {
 // which together are most of the cost, run on as many workers as the traffic justifies.
 class DatagramReader {
  public:
+  // Clients whose keepalives stop send more, so a long backlog must not delay Node::Poll.
+  static constexpr Duration kMaxReadTime = 20ms;
+
   DatagramReader(std::span<UdpSocket> sockets, WorkerPool& workers)
       : sockets_(sockets), workers_(workers), batches_(sockets.size()) {}
 

@@ -114,8 +114,10 @@ void PeerLink::ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& rec
   if (const auto* message = std::get_if<MessageRecord>(&record)) {
     output_.DeliverMessage(packet, message->channel, message->message);
   } else if (const auto* stream_record = std::get_if<StreamRecord>(&record)) {
+    ++transport_.GetCounters().received_stream_records;
     ReceiveStreamRecord(packet, *stream_record);
   } else if (const auto* routed = std::get_if<RoutedRecord>(&record)) {
+    ++transport_.GetCounters().received_stream_records;
     output_.DeliverRoutedRecord(packet.arrival, peer_, *routed);
   } else if (const auto* delays = std::get_if<DelayRecord>(&record)) {
     output_.DeliverDelays(peer_, delays->delays);
@@ -128,6 +130,7 @@ void PeerLink::ReceiveStreamRecord(const PeerPacketInfo& packet, const StreamRec
   Stream& stream = ActivateStream(GetChannel(record));
   if (const auto* segment = std::get_if<SegmentRecord>(&record)) {
     stream.receiver.ReceiveSegment(*segment, [&](ByteView assembled) {
+      transport_.GetCounters().delivered_reliable_bytes += assembled.size();
       output_.DeliverMessage(packet, segment->channel, assembled);
     });
   } else {
@@ -167,6 +170,8 @@ TimePoint PeerLink::PollStream(TimePoint now, PeerChannel channel, const ClockSy
   const BundlingPolicy& policy = health_.GetPolicy().bundling;
   const bool is_bundled = IsBundledChannel(channel);
   const auto send_record = [&](const StreamRecord& record, bool follows_loss) {
+    if (follows_loss && std::holds_alternative<SegmentRecord>(record))
+      ++transport_.GetCounters().retransmitted_segments;
     if (is_bundled && policy.gateway != kNoNode && !follows_loss) {
       output_.QueueRecord(policy.gateway,
                           RoutedRecord{transport_.GetLocalId(), peer_, session_.GetTag(), record});

@@ -43,7 +43,10 @@ struct PeerCounters {
   uint64_t heartbeat_packets = 0;  // Sent with no message in them.
   uint64_t relayed_packets = 0;    // Sent on behalf of another server.
   uint64_t sent_bytes = 0;
-  uint64_t inter_site_bytes = 0;  // Sent.
+  uint64_t inter_site_bytes = 0;         // Sent.
+  uint64_t received_stream_records = 0;  // Segments and acknowledgements, also as a gateway.
+  uint64_t delivered_reliable_bytes = 0;
+  uint64_t retransmitted_segments = 0;
   PacketErrorCounts dropped_packets;
 };
 

@@ -51,6 +51,7 @@ RunReport DescribeSettings(const LoadTestOptions& options, const RunConfig& conf
           {"threads_per_mixer", cluster.threads_per_mixer},
           {"capacity", cluster.capacity},
           {"cost_scale", config.cost_scale},
+          {"cpu_delay", config.has_cpu_delay},
           {"hosts", std::max<size_t>(options.hosts.size(), 1)}};
 }
 

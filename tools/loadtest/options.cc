@@ -107,6 +107,9 @@ void AddRunOptions(CLI::App& app, LoadTestOptions& options) {
   app.option_defaults()->group("Run");
   CLI::Option* simulate = app.add_flag("--simulate", options.is_simulated,
                                        "Run the same state machines in virtual time");
+  app.add_flag("--cpu-delay", options.has_cpu_delay,
+               "Let simulated mixers' work take time, so that they can fall behind")
+      ->needs(simulate);
   app.add_option("--cost-scale", options.cost_scale,
                  "Multiplies simulated CPU time; 0 rules out overload")
       ->check(CLI::Range(0.0, 1000.0))

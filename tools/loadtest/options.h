@@ -34,6 +34,7 @@ struct LoadTestOptions {
 
   bool is_simulated = false;
   double cost_scale = 1;
+  bool has_cpu_delay = false;
   std::optional<size_t> seed_count;
   std::optional<size_t> load_thread_count;
   Duration settle_time = 10s;

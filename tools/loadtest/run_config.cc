@@ -152,6 +152,7 @@ Result<RunConfig> MakeRunConfig(const LoadTestOptions& options) {
                    .seed = options.scenario.seed,
                    .settle_time = options.settle_time,
                    .cost_scale = options.cost_scale,
+                   .has_cpu_delay = options.has_cpu_delay,
                    .writes_spools = !options.record_directory.empty(),
                    .has_second_logins = options.has_random_faults};
   config.cluster.sites = SelectSites(options, config.matrix);

@@ -9,6 +9,15 @@ namespace {
 
 constexpr Duration kDiskSyncTime = 5ms;
 constexpr double kNarrowbandSaving = 0.2;  // Of the encoder's time.
+// Serial work that is negligible in a steady state, but not in mass joins and failovers.
+constexpr double kSecondsPerStreamRecord = 1.2e-6;
+constexpr double kSecondsPerReliableByte = 45e-9;
+// The state machine waits for workers that are further behind.
+constexpr Duration kMaxJobBacklog = 10ms;
+
+MixerCost SubtractCost(const MixerCost& left, const MixerCost& right) {
+  return {left.serial - right.serial, left.tasks - right.tasks, left.jobs - right.jobs};
+}
 
 MixerWork CountWork(const MixerStatus& status, uint64_t poll_count) {
   const auto to_double = [](uint64_t count) { return static_cast<double>(count); };
@@ -75,6 +84,31 @@ void SimulatedMixer::FinishPoll(Duration time, TimePoint local_time) {
   if (process_.is_draining && process_.mixer->GetStatus().attachment_count == 0) StopProcess();
 }
 
+MixerCost SimulatedMixer::EstimateCost() const {
+  const MixerStatus status = process_.mixer->GetStatus();
+  MixerCost cost = EstimateMixerCost(CountWork(status, process_.poll_count));
+  if (GetEnvironment().plan.GetConfig().has_cpu_delay) {
+    cost.serial +=
+        kSecondsPerStreamRecord * static_cast<double>(status.peers.received_stream_records) +
+        kSecondsPerReliableByte * static_cast<double>(status.peers.delivered_reliable_bytes);
+  }
+  return cost;
+}
+
+Duration SimulatedMixer::TakeBusyTime(Duration time) {
+  const RunConfig& config = GetEnvironment().plan.GetConfig();
+  if (!config.has_cpu_delay) return {};
+  const MixerCost total = EstimateCost();
+  const MixerCost cost = SubtractCost(total, std::exchange(process_.delayed_cost, total));
+  const auto to_busy_time = [&](const MixerCost& part) {
+    return FromMilliseconds(1000 * config.cost_scale *
+                            part.GetBusyTime(config.cluster.threads_per_mixer));
+  };
+  process_.jobs_end = std::max(process_.jobs_end, time) + to_busy_time({.jobs = cost.GetTotal()});
+  return std::max(to_busy_time({cost.serial, cost.tasks}),
+                  process_.jobs_end - time - kMaxJobBacklog);
+}
+
 void SimulatedMixer::SyncDisk(Duration time) {
   if (process_.unsynced_epoch == Epoch{}) return;
   process_.sync_time = std::min(process_.sync_time, time + kDiskSyncTime);
@@ -85,11 +119,8 @@ void SimulatedMixer::SyncDisk(Duration time) {
 
 void SimulatedMixer::ChargeCost(Duration time, TimePoint local_time) {
   const RunConfig& config = GetEnvironment().plan.GetConfig();
-  const MixerCost cost =
-      EstimateMixerCost(CountWork(process_.mixer->GetStatus(), process_.poll_count));
-  const MixerCost& charged = process_.charged_cost;
-  const MixerCost increase{cost.serial - charged.serial, cost.tasks - charged.tasks,
-                           cost.jobs - charged.jobs};
+  const MixerCost cost = EstimateCost();
+  const MixerCost increase = SubtractCost(cost, process_.charged_cost);
   const double utilization = config.cost_scale *
                              increase.GetBusyTime(config.cluster.threads_per_mixer) /
                              ToSeconds(time - *process_.charge_time);

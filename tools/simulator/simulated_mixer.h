@@ -31,6 +31,8 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
     uint64_t poll_count = 0;
     MixerCost charged_cost;
     std::optional<Duration> charge_time;
+    MixerCost delayed_cost;  // At the last TakeBusyTime.
+    Duration jobs_end = -kNever;
     bool is_draining = false;
   };
 
@@ -39,6 +41,8 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
   void WipeDisk() override { stored_epoch_ = {}; }
   void HandleTermination() override;
   void FinishPoll(Duration time, TimePoint local_time) override;
+  Duration TakeBusyTime(Duration time) override;
+  MixerCost EstimateCost() const;  // Since the start of the process.
   void SyncDisk(Duration time);
   void ChargeCost(Duration time, TimePoint local_time);
 

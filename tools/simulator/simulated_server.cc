@@ -11,6 +11,8 @@ constexpr Duration kMaxWallClockError = 50ms;
 constexpr Duration kMinClockJump = 20s;
 // A node that asks to be polled at once still lets virtual time advance.
 constexpr Duration kMinPollInterval = 10us;
+// About what the socket buffers of a saturated mixer hold.
+constexpr Duration kMaxBacklog = 500ms;
 
 }  // namespace
 
@@ -29,7 +31,8 @@ void SimulatedServer::AdvanceTo(Duration end_time, LinkSink& output) {
 
 void SimulatedServer::ControlProcess(Duration time, FaultAction action) {
   using enum FaultAction;
-  time_ = timer_time_ = read_time_ = time;
+  time_ = timer_time_ = read_time_ = busy_end_ = time;
+  is_poll_next_ = false;
   is_paused_ = action == kPause;
   if (action == kKill || action == kWipe || action == kRestart) StopProcess();
   if (action == kWipe) WipeDisk();
@@ -59,20 +62,36 @@ void SimulatedServer::RecordEpochEvent(EpochEvidenceKind kind, Epoch epoch, uint
 }
 
 Duration SimulatedServer::GetWakeTime() const {
-  return std::max(time_, std::min(timer_time_, std::max(inbox_.GetNextTime(), read_time_)));
+  if (is_poll_next_) return busy_end_;
+  return std::max(busy_end_, std::min(timer_time_, std::max(inbox_.GetNextTime(), read_time_)));
+}
+
+Duration SimulatedServer::ReadDatagrams() {
+  if (inbox_.GetNextTime() <= time_) read_time_ = time_ + EventLoop::kCoalescingInterval;
+  Duration busy_time{};
+  while (inbox_.GetNextTime() <= time_ && busy_time < DatagramReader::kMaxReadTime) {
+    for (size_t count = 0; count < kDatagramBatchSize && inbox_.GetNextTime() <= time_; ++count) {
+      const LinkDatagram datagram = inbox_.Pop();
+      node_->ReceiveDatagram(clock_.ToLocalTime(datagram.time), ToVirtualAddress(datagram.source),
+                             datagram.data);
+    }
+    busy_time += TakeBusyTime(time_ + busy_time);
+  }
+  while (inbox_.GetNextTime() < time_ - kMaxBacklog) inbox_.Pop();
+  return busy_time;
 }
 
 void SimulatedServer::WakeUp() {
   time_ = GetWakeTime();
-  if (inbox_.GetNextTime() <= time_) read_time_ = time_ + EventLoop::kCoalescingInterval;
-  while (inbox_.GetNextTime() <= time_) {
-    const LinkDatagram datagram = inbox_.Pop();
-    node_->ReceiveDatagram(clock_.ToLocalTime(datagram.time), ToVirtualAddress(datagram.source),
-                           datagram.data);
+  if (!std::exchange(is_poll_next_, false)) {
+    busy_end_ = time_ + ReadDatagrams();
+    is_poll_next_ = true;
+    return;
   }
   const TimePoint now = clock_.ToLocalTime(time_);
   timer_time_ = clock_.ToTraceTime(
       std::clamp(node_->Poll(now), now + kMinPollInterval, now + EventLoop::kUtilizationInterval));
+  busy_end_ = time_ + TakeBusyTime(time_);
   FinishPoll(time_, now);
 }
 

@@ -16,8 +16,7 @@ struct SimulationEnvironment {
   const Cipher* cipher = nullptr;
 };
 
-// The host of one Node: its clock, its socket, and the wake-up pattern of EventLoop. Polls take no
-// virtual time.
+// The host of one Node: its clock, its socket, and the wake-up pattern of EventLoop.
 class SimulatedServer : protected DatagramSink {
  public:
   SimulatedServer(const SimulationEnvironment& environment, NodeId node_id);
@@ -48,6 +47,8 @@ class SimulatedServer : protected DatagramSink {
   virtual void WipeDisk() {}
   virtual void HandleTermination() { StopProcess(); }
   virtual void FinishPoll(Duration /*time*/, TimePoint /*local_time*/) {}
+  // The virtual time that the node's work since the last call takes, if it starts at `time`.
+  virtual Duration TakeBusyTime(Duration /*time*/) { return {}; }
 
   void StopProcess();
   // Makes the node poll at `time`, after a call from outside.
@@ -58,6 +59,8 @@ class SimulatedServer : protected DatagramSink {
  private:
   Duration GetWakeTime() const;
   void WakeUp();
+  // Returns the busy time.
+  Duration ReadDatagrams();
   void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
 
   const SimulationEnvironment& environment_;
@@ -72,6 +75,8 @@ class SimulatedServer : protected DatagramSink {
   Duration time_{};  // Of the last wake-up, start or resumption.
   Duration timer_time_ = kNever;
   Duration read_time_{};  // Datagrams do not wake the node before this time.
+  Duration busy_end_{};
+  bool is_poll_next_ = false;  // The present iteration has read its datagrams.
   std::vector<EpochEvent> epoch_events_;
 };
 

@@ -19,7 +19,8 @@ struct RunConfig {
   uint64_t seed = 1;
   Duration settle_time = 10s;  // Players who join at time 0 start to connect this much earlier.
   size_t group_count = 1;
-  double cost_scale = 1;  // Multiplies simulated mixers' CPU time.
+  double cost_scale = 1;       // Multiplies simulated mixers' CPU time.
+  bool has_cpu_delay = false;  // That time passes in the simulation.
   bool writes_spools = false;
   // A player who leaves and joins at one time does so on a second device, and the first stays on.
   bool has_second_logins = false;

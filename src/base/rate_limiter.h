@@ -14,6 +14,9 @@ class RateLimiter {
 
   void SetBurstCount(int burst_count) { burst_ = interval_ * burst_count; }
 
+  // From then on, AdmitEvent succeeds.
+  TimePoint GetAdmissionTime() const { return refill_time_ + interval_ - burst_; }
+
   [[nodiscard]] bool AdmitEvent(TimePoint now) {
     const TimePoint refill_time = std::max(refill_time_, now) + interval_;
     if (refill_time > now + burst_) return false;

@@ -10,6 +10,7 @@ namespace localemix {
 
 // Assumed until enough packets have arrived to measure the downlink loss.
 inline constexpr float kInitialLossRate = 0.004F;
+inline constexpr Duration kThrottlePeriod = 5s;
 
 // The state that all parts of one client share.
 struct ClientSession {
@@ -36,6 +37,10 @@ struct ClientSession {
   PacketErrorCounts dropped_packets;
 
   bool IsThrottled(TimePoint now) const { return now < throttle_end; }
+  void StartThrottling(TimePoint now) {
+    throttle_end = now + kThrottlePeriod;
+    loss_time = kDistantPast;
+  }
 
   void SendHello(TimePoint now, const Address& address, ConnectionId connection_id,
                  const std::optional<AttachRequest>& request) {

@@ -122,7 +122,8 @@ Uplink LeaseCoordinator::MakeUplink(TimePoint now, const MixerLink& link, TimePo
   if (!IsUsableLink(now, &link)) return uplink;
   const ReceivedStamp stamp = GetNewestStamp(link);
   const Duration duration = GetLeaseDuration(link);
-  if (holder_.Matches(link) && now < emission_time_ + duration && !HasBecomeTooDistant(now, link)) {
+  if (holder_.Matches(link) && now < emission_time_ + duration && !HasBecomeTooDistant(now, link) &&
+      !HasFallenBehind(now, link)) {
     // A standby's stamps are sparse, so its first grant runs from the decision, not from the stamp.
     const Duration stamp_age = std::max(grant_time_ - stamp.arrival, 0us);
     uplink.grant = grantor_.RenewToken(now, holder_.token, stamp, stamp_age + duration);
@@ -149,7 +150,8 @@ VoiceTargets LeaseCoordinator::GetVoiceTargets(TimePoint now) const {
   if (plan_.fencing_token != holder_.token)
     add_target(links_.FindLink(predecessor_.connection_id), kAllSites);
   for (const SecondUplink& uplink : plan_.second_uplinks) {
-    add_target(links_.FindIngressLink(now, uplink.mixer), uplink.destinations);
+    MixerLink* link = links_.FindIngressLink(now, uplink.mixer);
+    if (link != nullptr && !link->IsBacklogged()) add_target(link, uplink.destinations);
   }
   return targets;
 }
@@ -186,6 +188,13 @@ bool LeaseCoordinator::HasBecomeTooDistant(TimePoint now, const MixerLink& holde
          round_trip >= standby->GetClock().GetLatestRoundTrip() + kMinRoundTripExcess;
 }
 
+bool LeaseCoordinator::HasFallenBehind(TimePoint now, const MixerLink& holder) const {
+  if (holder.GetLoad().backlog < kMaxPositionAge) return false;
+  const MixerLink* standby = selector_.FindStandby();
+  return selector_.CanTakeOver(now, standby) && !standby->IsIsolated() &&
+         !standby->GetLoad().is_full;
+}
+
 TimePoint LeaseCoordinator::GetFailureTime() const {
   const MixerLink* holder = FindHolder();
   return holder != nullptr ? emission_time_ + kFailureTimeout + holder->GetLossAllowance()
@@ -197,7 +206,13 @@ bool LeaseCoordinator::IsHolderSuspect(TimePoint now) const {
 }
 
 MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {
-  if (plan_.redirect) return links_.OpenLink(now, *plan_.redirect);
+  if (plan_.redirect) {
+    MixerLink* target = links_.OpenLink(now, *plan_.redirect);
+    if (target == nullptr || !target->IsBacklogged() || offered_redirect_) return target;
+    // A waiting listener would add to its load.
+    links_.RequestRole(*target, AttachmentRole::kIngress);
+    return nullptr;
+  }
   // The release to an offered successor may be on its way, and would be wasted on another one.
   MixerLink* offered = links_.FindLink(successor_.connection_id);
   if (offered_redirect_ == plan_.redirect_count && IsUsableLink(now, offered)) return offered;

@@ -47,6 +47,8 @@ class LeaseCoordinator {
   }
   // Whether the holder got its lease in a handover.
   bool HasPredecessor() const { return predecessor_.token != 0; }
+  // True while no mixer is emitting.
+  bool IsRecovering() const { return is_recovering_; }
   bool IsOnOwner() const { return plan_.is_on_owner; }
   uint32_t GetHandoverCount() const { return handover_count_; }
   uint32_t GetFailoverCount() const { return failover_count_; }
@@ -66,6 +68,8 @@ class LeaseCoordinator {
   // True if the route has slowed until every pose is stale on arrival, and the standby's has not.
   // A failover is then faster than a handover over that route.
   bool HasBecomeTooDistant(TimePoint now, const MixerLink& holder) const;
+  // True if the backlog makes every pose stale, and a failover would not overload the standby too.
+  bool HasFallenBehind(TimePoint now, const MixerLink& holder) const;
   bool IsJoining(TimePoint now) const { return session_.is_joining || now < join_end_time_; }
   // They end with the polling budget, because overloaded mixers need long ones.
   bool UsesShortLeases(TimePoint now) const;

@@ -45,8 +45,9 @@ MixerLink::MixerLink(TimePoint now, ClientSession& session, const MixerEndpoint&
       expected_round_trip_(expected_round_trip) {}
 
 Duration MixerLink::GetRoundTrip() const {
-  return clock_.IsSynchronized() ? clock_.GetRoundTrip() + 2 * clock_.GetJitter()
-                                 : expected_round_trip_;
+  if (!clock_.IsSynchronized()) return expected_round_trip_;
+  // The backlog may grow until the answer.
+  return clock_.GetRoundTrip() + 2 * (clock_.GetJitter() + GetLoad().backlog);
 }
 
 std::pair<int, SiteMask> MixerLink::GetPartitionRank() const {
@@ -201,6 +202,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   CountLoss(arrival, PeekPacketHeader(datagram)->packet_number);
   session_.announcement_time = std::min(session_.announcement_time, arrival + kEvictionProbeLead);
   if (downlink.timing.stamp > clock_.GetNewestStamp()) readiness_ = downlink.readiness;
+  if (IsBacklogged() && role_ == AttachmentRole::kListener) session_.StartThrottling(arrival);
   clock_.ReceiveTiming(arrival, downlink.timing);
   if (clock_.GetNewestEcho() >= unanswered_time_) {
     // With more packets in flight, the next one left within a keepalive interval of the echoed one.

@@ -19,7 +19,10 @@ class MixerLink {
   bool IsAttached() const { return channel_.has_value(); }
   AttachmentId GetAttachmentId() const { return attachment_id_; }
   const ClockSync& GetClock() const { return clock_; }
+  // Includes jitter and the backlog, so that no timeout mistakes a slow mixer for a failed one.
   Duration GetRoundTrip() const;
+  LoadSignal GetLoad() const { return readiness_.GetLoad(); }
+  bool IsBacklogged() const { return GetLoad().backlog > 0us; }
   bool IsReady() const { return readiness_.IsReady() && clock_.GetNewestEcho() >= role_time_; }
   bool HasReceivedDownlink() const { return next_packet_number_ > 0; }
   bool IsIsolated() const { return readiness_.GetPartitionSites() != 0; }

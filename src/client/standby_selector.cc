@@ -11,7 +11,6 @@ namespace {
 constexpr size_t kJoinCandidateCount = 2;
 constexpr size_t kSearchCandidateCount = 5;
 constexpr Duration kRepeatedFailurePeriod = 1s;
-constexpr Duration kThrottlePeriod = 5s;
 // The longest interval between two packets on a polled link without loss, jitter aside.
 constexpr Duration kMaxPacketInterval = kKeepaliveInterval + 25ms;
 // Another link replaces the standby only if its first mix would arrive this much earlier.
@@ -146,6 +145,7 @@ MixerLink* StandbySelector::FindBestLink(TimePoint now, const StandbyRequest& re
 }
 
 bool StandbySelector::AcquirePollingBudget(TimePoint now) {
+  if (session_.IsThrottled(now)) return false;
   if (!IsPolling(now) && polling_limiter_.AdmitEvent(now)) polling_end_ = now + kPollingPeriod;
   if (!IsPolling(now)) ExtendThrottling(now);
   return IsPolling(now);
@@ -154,9 +154,7 @@ bool StandbySelector::AcquirePollingBudget(TimePoint now) {
 void StandbySelector::ExtendThrottling(TimePoint now) {
   bool has_answer = prober_.CountAnsweringSites(now - kThrottlePeriod) > 0;
   links_.ForEachLink([&](const MixerLink& link) { has_answer |= link.IsAttached(); });
-  if (!has_answer) return;
-  session_.throttle_end = now + kThrottlePeriod;
-  session_.loss_time = kDistantPast;
+  if (has_answer) session_.StartThrottling(now);
 }
 
 }  // namespace localemix

@@ -33,7 +33,7 @@ class StandbySelector {
   bool IsFailingRepeatedly(TimePoint now) const {
     return now < repeated_failure_end_ && !session_.IsThrottled(now);
   }
-  bool IsPolling(TimePoint now) const { return now < polling_end_; }
+  bool IsPolling(TimePoint now) const { return now < polling_end_ && !session_.IsThrottled(now); }
   // A grant to a mixer that has failed costs a lease, so no packet from `link` may be overdue.
   bool CanTakeOver(TimePoint now, const MixerLink* link) const;
 

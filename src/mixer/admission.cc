@@ -58,6 +58,8 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
     AttachClient(source, *opened, *state, reply);
   } else if (context_.status.is_draining) {
     reply.refusal = DisconnectReason::kUnavailable;
+  } else if (context_.IsBacklogged()) {
+    reply.refusal = DisconnectReason::kOverloaded;
   }
   reply.partition_sites = context_.network.GetPartitionSites();
   if (reply.refusal != DisconnectReason::kNone && !reply.referral)
@@ -207,8 +209,9 @@ DisconnectReason Admission::CheckRequest(const OpenedHello& opened) const {
     return DisconnectReason::kEvicted;
   }
   if (context_.status.is_draining) return DisconnectReason::kUnavailable;
+  if (context_.IsBacklogged()) return DisconnectReason::kOverloaded;
 
-  // Only joins are refused for load: a player who is failing over has nowhere else to go.
+  // Otherwise only joins are refused for load: a player who is failing over has nowhere else to go.
   const size_t capacity = context_.self->capacity;
   // Nor has a joining one while most sites are unavailable, so only the measured load counts then.
   const size_t site_count = std::popcount(context_.roster.GetAvailableSites());

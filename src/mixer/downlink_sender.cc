@@ -12,6 +12,7 @@ namespace {
 // predecessor, which must mix them before it releases.
 constexpr Duration kWarmUpTime = 200ms;
 constexpr Duration kControlResendMargin = 80ms;
+constexpr float kFullUtilization = 0.85F;
 // Either takes about 0.1 ms, for which a worker is not available to the state machine's tasks.
 constexpr size_t kMixesPerJob = 2;
 constexpr size_t kPacketsPerJob = 12;
@@ -21,7 +22,10 @@ Readiness GetReadiness(const MixerContext& context, const Attachment& attachment
   const bool is_ready = attachment.IsAdmitted() && !status.is_draining && !status.is_isolated &&
                         !context.engine.IsRefusing() &&
                         context.now >= attachment.emission.subscribed_time + kWarmUpTime;
-  return Readiness::Pack(is_ready, context.network.GetPartitionSites());
+  return Readiness::Pack(
+      is_ready, context.network.GetPartitionSites(),
+      {context.utilization > kFullUtilization || status.is_overloaded || context.IsBacklogged(),
+       context.backlog.GetBacklog(context.now)});
 }
 
 void SendPackets(std::span<PendingDownlink> packets, DatagramSink& sink) {

@@ -19,6 +19,9 @@ constexpr Duration kStatusInterval = 100ms;
 constexpr Duration kNoticeInterval = 100ms;
 // A client that acknowledges nothing is dropped before its queue grows further.
 constexpr size_t kMaxControlBacklog = 32768;
+// Further behind, a mixer would mix by positions that an unread teleport has replaced. It discards
+// frames instead, which also frees its time for reading. They are reported like lost ones.
+constexpr Duration kMaxMixingBacklog = 100ms;
 
 }  // namespace
 
@@ -45,6 +48,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
 
   void ReceivePreparedDatagram(const ReceivedDatagram& datagram) {
     context_.now = std::max(context_.now, datagram.arrival);
+    context_.backlog.RecordArrival(datagram.arrival);
     if (PeekPacketType(datagram.data) == PacketType::kPeer)
       return context_.network.ReceivePreparedDatagrams({&datagram, 1});
     if (!context_.self) return;
@@ -62,6 +66,8 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
 
   TimePoint Poll(TimePoint now) {
     context_.now = now;
+    context_.backlog.UpdateBacklog(now);
+    context_.network.SetBacklogged(context_.IsBacklogged());
     TimePoint next = context_.follower.Poll(now);
     if (context_.follower.HasCaughtUp()) {
       context_.cited_epoch = context_.follower.GetHighestSeenEpoch();
@@ -102,6 +108,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   MixerStatus GetStatus() const {
     MixerStatus status = context_.status;
     status.is_serving = context_.self.has_value();
+    status.backlog = context_.backlog.GetBacklog(context_.now);
     status.attachment_count = context_.attachments.GetSize();
     status.sent_client_packets = sender_.GetSentPacketCount();
     status.engine = context_.engine.GetCounters();
@@ -114,6 +121,8 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
 
  private:
   void DeliverFrame(TimePoint arrival, const VoiceFrame& frame) override {
+    if (context_.backlog.GetBacklog(context_.now) > kMaxMixingBacklog && !frame.IsTeleportMarker())
+      return;
     if (!IsSanctioned(frame)) context_.engine.InsertFrame(arrival, frame);
   }
 

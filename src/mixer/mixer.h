@@ -28,6 +28,7 @@ struct MixerStatus {
   bool is_drained = false;  // The process may exit.
   bool is_isolated = false;
   bool is_overloaded = false;
+  Duration backlog{};  // See BacklogMonitor.
   Epoch epoch{};
   uint32_t attachment_count = 0;
   uint32_t listener_count = 0;  // Leases held.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "mixer/attachment_table.h"
+#include "mixer/backlog_monitor.h"
 #include "mixer/delay_surplus.h"
 #include "mixer/mixer.h"
 #include "mixer/mixer_roster.h"
@@ -30,6 +31,7 @@ struct MixerContext {
   // A busy mixer cannot afford a listener outside its shards: in a crowd, one listener brings it
   // thousands of voices.
   bool IsBusy() const { return utilization > 0.5F; }
+  bool IsBacklogged() const { return backlog.IsBacklogged(now); }
 
   // Unlike `random`, whose outputs reveal its state, this is unpredictable to clients.
   uint64_t DrawSecret() {
@@ -53,6 +55,7 @@ struct MixerContext {
   MixEngine engine;
   AttachmentTable attachments;
   MixerRoster roster;
+  BacklogMonitor backlog;
   DelaySurplus delay_surplus;
   std::optional<Member> self;  // As the map last listed this mixer. Absent until it serves.
   MixerStatus status;

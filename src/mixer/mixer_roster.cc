@@ -1,6 +1,6 @@
 #include "mixer/mixer_roster.h"
 
-#include <algorithm>
+#include <utility>
 
 #include "base/random.h"
 
@@ -9,11 +9,12 @@ namespace localemix {
 std::vector<NodeId> MixerRoster::UpdateMixers(std::span<const Member> members,
                                               const PeerNetwork& network) {
   SiteMixers available;
-  std::vector<NodeId> reachable;
+  std::vector<NodeId> reconnected;
   available_sites_ = 0;
   for (const Member& member : members) {
     if (member.role != MemberRole::kMixer || !network.IsReachable(member.id)) continue;
-    reachable.push_back(member.id);
+    const uint32_t tag = network.GetSessionTag(member.id);
+    if (std::exchange(session_tags_[member.id], tag) != tag) reconnected.push_back(member.id);
     if (member.state != MemberState::kActive) continue;
     available[ToInteger(member.site)].push_back({member.id, member.site, member.client_address});
     available_sites_ |= ToSiteMask(member.site);
@@ -22,11 +23,7 @@ std::vector<NodeId> MixerRoster::UpdateMixers(std::span<const Member> members,
     available_ = std::move(available);
     ++version_;
   }
-  std::vector<NodeId> recovered;
-  std::set_difference(reachable.begin(), reachable.end(), reachable_.begin(), reachable_.end(),
-                      std::back_inserter(recovered));
-  reachable_ = std::move(reachable);
-  return recovered;
+  return reconnected;
 }
 
 const MixerEndpoint* MixerRoster::FindMixer(SiteId site, NodeId id) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 #include <span>
 #include <vector>
@@ -12,7 +14,7 @@ namespace localemix {
 // The mixers that this one may send clients to: active in the map, and reachable.
 class MixerRoster {
  public:
-  // Returns the mixers that have become reachable since the last call.
+  // Returns the mixers that are reachable in a new session, and so know no earlier message.
   std::vector<NodeId> UpdateMixers(std::span<const Member> members, const PeerNetwork& network);
 
   // Changes whenever the available mixers do.
@@ -27,7 +29,7 @@ class MixerRoster {
   using SiteMixers = std::array<std::vector<MixerEndpoint>, kMaxSites>;
 
   SiteMixers available_;
-  std::vector<NodeId> reachable_;  // Sorted.
+  absl::flat_hash_map<NodeId, uint32_t> session_tags_;
   SiteMask available_sites_ = 0;
   uint32_t version_ = 0;
 };

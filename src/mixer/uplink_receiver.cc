@@ -9,6 +9,7 @@ namespace localemix {
 namespace {
 
 constexpr Duration kIdleTimeout = 3s;
+constexpr Duration kMaxUncongestedBuffer = 30ms;  // A longer playout buffer indicates queueing.
 
 Interest ToInterest(AttachmentRole role) {
   if (role == AttachmentRole::kListener) return Interest::kActive;
@@ -203,6 +204,8 @@ void UplinkReceiver::UpdateListenerSettings(const Attachment& attachment) {
                             EstimateLowestDelays(attachment),
                             attachment.link.GetClock().GetRoundTrip() / 2 +
                                 FromCompactDelay(attachment.report.playout_buffer)};
+  settings.has_congested_downlink =
+      FromCompactDelay(attachment.report.playout_buffer) > kMaxUncongestedBuffer;
   for (const auto* list :
        {&attachment.state.blocked, &attachment.preferences.GetBlockedPlayers()}) {
     for (const PlayerId blocked : *list) settings.volumes.push_back({blocked, 0});

@@ -49,7 +49,8 @@ Duration MixListener::FindBestRoute(const Speaker& speaker) const {
 
 PairDelay MixListener::EstimateDelay(const Speaker& speaker, Duration steady_delay) const {
   return {.mouth_to_ear = steady_delay + settings.playout_delay + 2 * kCodecLookAhead,
-          .best_route = FindBestRoute(speaker)};
+          .best_route = FindBestRoute(speaker),
+          .has_congested_downlink = settings.has_congested_downlink};
 }
 
 }  // namespace localemix

@@ -32,7 +32,7 @@ void MixLengthPolicy::ObservePair(TimePoint now, const PairDelay& pair) {
   if (pair.mouth_to_ear < kMinMarginalDelay || pair.mouth_to_ear > kMaxMarginalDelay) return;
   const Duration hold = IsAtRisk(pair, kSlotsPerFrame) ? kLongHold : kShortHold;
   half_frames_until_ = std::max(half_frames_until_, now + hold);
-  if (IsAtRisk(pair, kSlotsPerFrame / 2) && pair.IsFeasible() &&
+  if (IsAtRisk(pair, kSlotsPerFrame / 2) && pair.IsFeasible() && !pair.has_congested_downlink &&
       pair.voice_count <= kMaxQuarterFrameVoices) {
     quarter_frames_until_ = now + kLongHold;
   }

@@ -8,7 +8,8 @@ namespace localemix {
 struct PairDelay {
   Duration mouth_to_ear{};  // If its frames never waited for a mix.
   Duration best_route{};
-  size_t voice_count = 1;  // The voices that the listener hears at once.
+  size_t voice_count = 1;               // The voices that the listener hears at once.
+  bool has_congested_downlink = false;  // As in ListenerSettings.
 
   bool IsFeasible() const;
 };

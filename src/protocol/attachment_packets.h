@@ -89,15 +89,28 @@ struct Emission {
 
 // What a client needs to know of a mixer's state for handovers and failovers. It takes one byte
 // unless the mixer is isolated.
+inline constexpr Duration kMinBacklog = 25ms;  // A shorter wait in a mixer's sockets is normal.
+
+struct LoadSignal {
+  bool is_full = false;  // It has no CPU time for further listeners.
+  Duration backlog{};    // How long packets wait in a standing queue in its sockets. Normally 0.
+};
+
 struct Readiness {
-  static constexpr Readiness Pack(bool is_ready, SiteMask partition_sites) {
-    return {(is_ready ? 1 : 0) | uint64_t{partition_sites} << 1};
+  static constexpr Readiness Pack(bool is_ready, SiteMask partition_sites, LoadSignal load = {}) {
+    return {(is_ready ? 1 : 0) | uint64_t{partition_sites} << 1 |
+            uint64_t{load.is_full} << kLoadShift |
+            static_cast<uint64_t>(std::min<Duration>(load.backlog, 1s) / 1ms) << (kLoadShift + 1)};
   }
   // Subscribed, so that a mix would be complete.
   bool IsReady() const { return (bits & 1) != 0; }
   // The sites that an isolated mixer reaches, its own included. 0 if it is not isolated.
   SiteMask GetPartitionSites() const { return static_cast<SiteMask>(bits >> 1); }
+  LoadSignal GetLoad() const {
+    return {(bits >> kLoadShift & 1) != 0, static_cast<int64_t>(bits >> (kLoadShift + 1)) * 1ms};
+  }
 
+  static constexpr int kLoadShift = 1 + kMaxSites;
   uint64_t bits = 0;
   LOCALEMIX_FIELDS(bits)
 };
@@ -112,6 +125,6 @@ struct Downlink {
   LOCALEMIX_FIELDS(timing, epoch, path_challenge, readiness, emission, control)
 };
 // Bounds the encoded size of a Downlink without its Mix, manifest entries and control messages.
-inline constexpr size_t kMaxDownlinkOverhead = 94;
+inline constexpr size_t kMaxDownlinkOverhead = 96;
 
 }  // namespace localemix

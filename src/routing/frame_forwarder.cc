@@ -65,10 +65,11 @@ void FrameForwarder::EncodeFrame(const VoiceFrame& frame) {
 
 void FrameForwarder::SendThroughGateways(std::span<const Member*> mixers) {
   // Rendezvous hashing: a source keeps its gateway, which fills packets and keeps delay steady,
-  // and different sources pick different gateways. Draining mixers rank last.
+  // and different sources pick different gateways. Draining and backlogged mixers rank last.
   const uint64_t salt = uint64_t{ToInteger(directory_.GetLocalId())} << 32;
   const auto get_rank = [&](const Member* mixer) {
-    return std::pair(mixer->state, HashInteger(salt | ToInteger(mixer->id)));
+    return std::tuple(network_.IsAvoided(mixer->id), mixer->state,
+                      HashInteger(salt | ToInteger(mixer->id)));
   };
   while (!mixers.empty()) {
     const auto gateway = std::min_element(

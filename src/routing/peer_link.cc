@@ -121,6 +121,8 @@ void PeerLink::ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& rec
     output_.DeliverRoutedRecord(packet.arrival, peer_, *routed);
   } else if (const auto* delays = std::get_if<DelayRecord>(&record)) {
     output_.DeliverDelays(peer_, delays->delays);
+  } else if (std::holds_alternative<BacklogRecord>(record)) {
+    output_.DeliverBacklog(packet.arrival, peer_);
   } else {
     output_.DeliverHealth(packet.arrival, std::get<HealthRecord>(record));
   }
@@ -235,6 +237,7 @@ void PeerLink::SendPacket(TimePoint now, NodeId relay, ByteView records, Duratio
     writer.Write(record);
     return true;
   };
+  if (transport_.IsBacklogged()) try_append_record(BacklogRecord{});
   if (attached_delays_ != nullptr && health_.GetPath(relay).IsWorking() &&
       try_append_record(DelayRecord{*attached_delays_})) {
     attached_delays_ = nullptr;

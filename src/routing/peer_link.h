@@ -23,6 +23,7 @@ class LinkOutput : public PeerObserver {
   // As LossMonitor::CountPacket.
   virtual void CountPacket(TimePoint arrival, int64_t distance) = 0;
   virtual void DeliverDelays(NodeId peer, const SiteDelays& delays) = 0;
+  virtual void DeliverBacklog(TimePoint arrival, NodeId peer) = 0;
   virtual void DeliverHealth(TimePoint arrival, const HealthRecord& record) = 0;
   // `record` has arrived from `peer`, which is its origin or its gateway.
   virtual void DeliverRoutedRecord(TimePoint arrival, NodeId peer, const RoutedRecord& record) = 0;
@@ -53,6 +54,7 @@ class PeerLink {
   TimePoint SendPackets(TimePoint now);
 
   bool HasSession() const { return session_.IsEstablished(); }
+  uint32_t GetSessionTag() const { return session_.GetTag(); }
   bool IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const;
   LinkHealth& GetHealth() { return health_; }
   const LinkHealth& GetHealth() const { return health_; }

@@ -50,6 +50,9 @@ class PeerNetwork::Impl : public LinkOutput {
   void QueueRecord(NodeId peer, const PeerRecord& record) override {
     if (PeerLink* link = links.ActivateLink(peer)) link->QueueRecord(record);
   }
+  void DeliverBacklog(TimePoint arrival, NodeId peer) override {
+    topology.RecordBacklog(arrival, peer);
+  }
   void HandleDirectPathChange(NodeId peer, bool is_working) override {
     PropagateHealth({peer, is_working});
   }
@@ -73,6 +76,7 @@ class PeerNetwork::Impl : public LinkOutput {
   PeerPacketInfo current_packet;
   Epoch highest_cited_epoch{};
   uint64_t reliable_message_count = 0;
+  TimePoint last_poll = kDistantPast;
   TimePoint next_poll = kDistantFuture;
 
  private:
@@ -117,6 +121,12 @@ void PeerNetwork::SetMembers(std::span<const Member> members) {
 }
 
 void PeerNetwork::SetEpoch(Epoch epoch) { impl_->transport.SetEpoch(epoch); }
+
+void PeerNetwork::SetBacklogged(bool is_backlogged) {
+  impl_->transport.SetBacklogged(is_backlogged);
+}
+
+bool PeerNetwork::IsAvoided(NodeId peer) const { return impl_->topology.IsAvoided(peer); }
 
 Epoch PeerNetwork::GetHighestCitedEpoch() const { return impl_->highest_cited_epoch; }
 
@@ -165,11 +175,15 @@ void PeerNetwork::ReceivePreparedDatagram(const ReceivedDatagram& datagram) {
   }
   impl_->highest_cited_epoch = std::max(impl_->highest_cited_epoch, header->epoch);
   impl_->links.AddLink(header->sender);
-  impl_->links.ActivateLink(header->sender)
-      ->ReceivePacket(datagram.arrival, datagram.source, *header, body);
+  PeerLink& link = *impl_->links.ActivateLink(header->sender);
+  link.ReceivePacket(datagram.arrival, datagram.source, *header, body);
+  // The packet has waited in a backlog, and so may its successors.
+  if (const Duration backlog = impl_->last_poll - datagram.arrival; backlog > 0us)
+    link.GetHealth().GetPath(header->relay).DiscountStall(impl_->last_poll, backlog);
 }
 
 TimePoint PeerNetwork::Poll(TimePoint now) {
+  impl_->last_poll = now;
   const Duration lateness = now - impl_->next_poll;
   if (lateness > kStallThreshold) {
     impl_->links.DiscountStall(now, lateness);
@@ -193,6 +207,11 @@ std::vector<NodeId> PeerNetwork::ListReachablePeers() const {
 }
 
 PeerStatus PeerNetwork::GetStatus(NodeId node) const { return impl_->links.GetStatus(node); }
+
+uint32_t PeerNetwork::GetSessionTag(NodeId node) const {
+  const PeerLink* link = impl_->links.FindLink(node);
+  return link != nullptr ? link->GetSessionTag() : 0;
+}
 
 bool PeerNetwork::IsIsolated() const { return impl_->topology.IsIsolated(); }
 

@@ -57,12 +57,19 @@ class PeerNetwork : public TwoStepNode {
   void ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datagrams) override;
   TimePoint Poll(TimePoint now) override;
 
+  // Makes peers avoid this server as a gateway and as a relay.
+  void SetBacklogged(bool is_backlogged);
+  // True if `peer` has said so lately, and few others have.
+  bool IsAvoided(NodeId peer) const;
+
   // True for this node, and for a peer whose link works in both directions.
   bool IsReachable(NodeId node) const;
   // Includes senders that are not members.
   std::vector<NodeId> ListReachablePeers() const;
   // kFailed for an unknown node.
   PeerStatus GetStatus(NodeId node) const;
+  // Changes when a new session with `node` starts. 0 for the local server and for unknown ones.
+  uint32_t GetSessionTag(NodeId node) const;
   // True while most sites are unreachable. See PeerTopology::IsCutOff.
   bool IsIsolated() const;
   // The responding sites, the local one included, or 0 unless IsIsolated.

@@ -56,7 +56,8 @@ struct AcknowledgementRecord {
   uint64_t next_sequence = 0;  // Every lower one has arrived.
   // Bit `i` is set if segment `next_sequence + i` has arrived.
   BoundedVector<uint8_t, kSegmentWindow / 8> bitmap;
-  LOCALEMIX_FIELDS(channel, next_sequence, bitmap)
+  bool confirms_loss = false;  // A retransmission has arrived, and was no duplicate.
+  LOCALEMIX_FIELDS(channel, next_sequence, bitmap, confirms_loss)
 };
 
 using StreamRecord = std::variant<SegmentRecord, AcknowledgementRecord>;
@@ -86,8 +87,13 @@ struct HealthRecord {
   LOCALEMIX_FIELDS(node, is_responding)
 };
 
-using PeerRecord =
-    std::variant<MessageRecord, StreamRecord, DelayRecord, HealthRecord, RoutedRecord>;
+// The sender has a standing queue in its sockets, so it would delay what it passes on.
+struct BacklogRecord {
+  LOCALEMIX_FIELDS()
+};
+
+using PeerRecord = std::variant<MessageRecord, StreamRecord, DelayRecord, HealthRecord,
+                                RoutedRecord, BacklogRecord>;
 
 inline bool IsVoiceRecord(const PeerRecord& record) {
   const auto* message = std::get_if<MessageRecord>(&record);

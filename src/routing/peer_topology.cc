@@ -23,6 +23,10 @@ constexpr size_t kMinGatewaySiteSize = 3;
 // only retransmissions, and share 500.
 constexpr Duration kPacedPacketSpacing = 1ms;
 constexpr Duration kRetransmissionSpacing = 2ms;
+// Outlasts the relief that avoiding a backlogged peer brings it, so that routes do not oscillate.
+constexpr Duration kBacklogMemory = 3s;
+// The duties of more peers would overload the rest.
+constexpr size_t kMembersPerAvoidedPeer = 20;
 constexpr int kCongestedPacingFactor = 4;
 
 SiteMask GetReachableSites(const SiteDelays& row) {
@@ -54,6 +58,15 @@ void PeerTopology::ReceiveDelays(NodeId peer, const SiteDelays& delays) {
   row = delays;
 }
 
+void PeerTopology::RecordBacklog(TimePoint arrival, NodeId peer) {
+  backlog_ends_[peer] = arrival + kBacklogMemory;
+}
+
+bool PeerTopology::IsAvoided(NodeId peer) const {
+  return backlog_ends_.contains(peer) &&
+         backlog_ends_.size() <= 1 + directory_.GetMembers().size() / kMembersPerAvoidedPeer;
+}
+
 void PeerTopology::DiscountStall(TimePoint now, Duration duration) {
   if (duration > kIsolationDelay) recovery_end_ = now + kStallRecoveryTime;
 }
@@ -62,6 +75,7 @@ void PeerTopology::UpdateView(TimePoint now) {
   if (now < next_update_) return;
   is_mixer_ = directory_.IsMixer(directory_.GetLocalId());
   is_congested_ = links_.IsCongested(now);
+  absl::erase_if(backlog_ends_, [&](const auto& entry) { return now >= entry.second; });
   monitored_mixers_.clear();
   if (is_mixer_) SelectMonitoredMixers(*directory_.FindLocalMember());
   UpdateMatrix();
@@ -110,7 +124,7 @@ NodeId PeerTopology::SelectRelayMixer(SiteId site) const {
     return monitored_mixers_.contains(mixer);
   });
   return FindInRing(mixers, monitored - mixers.begin(), [&](NodeId mixer) {
-    return links_.FindLink(mixer)->GetHealth().GetDirectPath().IsWorking() && IsActive(mixer);
+    return links_.FindLink(mixer)->GetHealth().GetDirectPath().IsWorking() && CanForward(mixer);
   });
 }
 
@@ -183,7 +197,7 @@ void PeerTopology::UpdateGateways() {
     // Normally the monitor, so that the records replace heartbeats.
     gateways_[ToInteger(site)] =
         FindInRing(mixers, directory_.GetLocalMixerIndex(), [&](NodeId mixer) {
-          return links_.GetStatus(mixer) == PeerStatus::kReachable && IsActive(mixer);
+          return links_.GetStatus(mixer) == PeerStatus::kReachable && CanForward(mixer);
         });
   }
   pacing_interval_ = static_cast<int>(remote_link_count + max_site_size) * kPacedPacketSpacing;
@@ -285,8 +299,8 @@ bool PeerTopology::IsAvailable(NodeId node) const {
   return status == PeerStatus::kReachable || status == PeerStatus::kConnecting;
 }
 
-bool PeerTopology::IsActive(NodeId node) const {
-  return directory_.FindMember(node)->state == MemberState::kActive;
+bool PeerTopology::CanForward(NodeId node) const {
+  return directory_.FindMember(node)->state == MemberState::kActive && !IsAvoided(node);
 }
 
 bool PeerTopology::HasAvailableMixer(SiteId site) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include "routing/link_table.h"
@@ -35,6 +36,9 @@ class PeerTopology {
   LossMonitor& GetLossMonitor() { return loss_monitor_; }
   bool IsIsolated() const { return is_isolated_; }
   SiteMask GetPartitionSites() const { return is_isolated_ ? responding_sites_ : 0; }
+  void RecordBacklog(TimePoint arrival, NodeId peer);
+  // As in PeerNetwork.
+  bool IsAvoided(NodeId peer) const;
 
  private:
   static constexpr Duration kMinUpdateInterval = 5ms;
@@ -56,13 +60,14 @@ class PeerTopology {
   SiteMask FindRespondingSites(TimePoint now) const;
   bool IsSiteResponding(TimePoint now, SiteId site) const;
   bool IsAvailable(NodeId node) const;
-  bool IsActive(NodeId node) const;
+  bool CanForward(NodeId node) const;
   bool HasAvailableMixer(SiteId site) const;
 
   const MemberDirectory& directory_;
   LinkTable& links_;
   bool is_relay_enabled_ = false;
   bool is_mixer_ = false;
+  absl::flat_hash_map<NodeId, TimePoint> backlog_ends_;
   bool is_congested_ = false;  // Failures then add no fast heartbeats. See ProbeBudget.
   absl::flat_hash_set<NodeId> monitored_mixers_;
   SiteDelays local_delays_;

@@ -20,6 +20,8 @@ class PeerTransport {
   void SetKeys(const KeyRing& keys);
   // First lets every packet that cites the previous epoch leave, those to clients included.
   void SetEpoch(Epoch epoch);
+  void SetBacklogged(bool is_backlogged) { is_backlogged_ = is_backlogged; }
+  bool IsBacklogged() const { return is_backlogged_; }
 
   // Fills in the sender, epoch and key ID of `header`. A destination that is not a member is
   // reached at `source_address`. Sends nothing while no key is valid.
@@ -66,6 +68,7 @@ class PeerTransport {
   const MemberDirectory& directory_;
   WorkerPool& workers_;
   std::vector<DatagramSink*> sinks_;
+  bool is_backlogged_ = false;
   Epoch epoch_{};
   absl::flat_hash_map<std::pair<NodeId, NodeId>, DerivedKey> keys_;  // By sender and destination.
   PeerCounters counters_;

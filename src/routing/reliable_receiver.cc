@@ -8,6 +8,7 @@ void ReliableReceiver::ReceiveSegment(const SegmentRecord& segment, MessageConsu
   if (segment.sequence < next_sequence_ || segment.sequence >= next_sequence_ + kSegmentWindow) {
     return;
   }
+  has_repaired_loss_ |= segment.is_retransmission && !early_segments_.contains(segment.sequence);
   if (segment.sequence > next_sequence_) {
     early_segments_[segment.sequence] = {Bytes(segment.data.begin(), segment.data.end()),
                                          segment.ends_message};
@@ -22,6 +23,7 @@ void ReliableReceiver::ReceiveSegment(const SegmentRecord& segment, MessageConsu
 void ReliableReceiver::SendAcknowledgement(StreamRecordSender send) {
   if (!std::exchange(needs_acknowledgement_, false)) return;
   AcknowledgementRecord acknowledgement{channel_, next_sequence_};
+  acknowledgement.confirms_loss = std::exchange(has_repaired_loss_, false);
   for (const auto& [sequence, segment] : early_segments_) {
     const uint64_t bit = sequence - next_sequence_;
     acknowledgement.bitmap.resize(bit / 8 + 1);

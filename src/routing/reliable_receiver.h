@@ -34,6 +34,7 @@ class ReliableReceiver {
   std::map<uint64_t, EarlySegment> early_segments_;
   Bytes partial_message_;
   bool needs_acknowledgement_ = false;
+  bool has_repaired_loss_ = false;
   bool has_retransmission_ = false;  // Since the last acknowledgement.
 };
 

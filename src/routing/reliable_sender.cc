@@ -25,10 +25,11 @@ void ReliableSender::QueueMessage(uint64_t message_number, ByteView message) {
 void ReliableSender::ReceiveAcknowledgement(const AcknowledgementRecord& acknowledgement) {
   const uint64_t end = std::min(acknowledgement.next_sequence, next_new_sequence_);
   for (uint64_t sequence = first_sequence_; sequence < end; ++sequence) {
-    AcknowledgeSegment(sequence);
+    AcknowledgeSegment(sequence, acknowledgement.confirms_loss);
   }
   for (size_t bit = 0; bit < acknowledgement.bitmap.size() * 8; ++bit) {
-    if ((acknowledgement.bitmap[bit / 8] >> (bit % 8) & 1) != 0) AcknowledgeSegment(end + bit);
+    if ((acknowledgement.bitmap[bit / 8] >> (bit % 8) & 1) != 0)
+      AcknowledgeSegment(end + bit, acknowledgement.confirms_loss);
   }
   for (; !segments_.empty() && segments_.front().is_acknowledged; ++first_sequence_) {
     segments_.pop_front();
@@ -47,7 +48,7 @@ TimePoint ReliableSender::SendSegments(TimePoint now, Duration round_trip,
   pacing_time_ = std::max(pacing_time_, now - kMaxPacingCredit);
   for (; pacing_time_ <= now; pacing_time_ += kPacingInterval) {
     const TimePoint retransmission_time = GetRetransmissionTime(round_trip);
-    if (retransmission_time <= now) {
+    if (retransmission_time <= now && (IsOvertaken() || timeout_limiter_.AdmitEvent(now))) {
       TransmitSegment(now, in_flight_.front(), send);
       in_flight_.pop_front();
       PopAcknowledgedTransmissions();
@@ -66,21 +67,27 @@ ReliableSender::Segment* ReliableSender::FindSegmentInFlight(uint64_t sequence) 
   return segment.is_acknowledged ? nullptr : &segment;
 }
 
-void ReliableSender::AcknowledgeSegment(uint64_t sequence) {
+void ReliableSender::AcknowledgeSegment(uint64_t sequence, bool confirms_loss) {
   Segment* segment = FindSegmentInFlight(sequence);
   if (segment == nullptr) return;
   segment->is_acknowledged = true;
   newest_acknowledged_transmission_ =
-      std::max(newest_acknowledged_transmission_, segment->transmission_number);
+      std::max(newest_acknowledged_transmission_,
+               confirms_loss ? segment->transmission_number : segment->first_transmission_number);
+}
+
+bool ReliableSender::IsOvertaken() const {
+  return newest_acknowledged_transmission_ >
+         segments_[in_flight_.front() - first_sequence_].transmission_number;
 }
 
 TimePoint ReliableSender::GetRetransmissionTime(Duration round_trip) const {
   if (in_flight_.empty()) return kDistantFuture;
   const Segment& segment = segments_[in_flight_.front() - first_sequence_];
   const int backoff = 1 << std::min(segment.transmission_count - 1, kMaxBackoffShift);
-  const bool is_overtaken = newest_acknowledged_transmission_ > segment.transmission_number;
-  return segment.send_time + round_trip +
-         (is_overtaken ? kReorderAllowance : backoff * kTimeoutAllowance);
+  if (IsOvertaken()) return segment.send_time + round_trip + kReorderAllowance;
+  return std::max(segment.send_time + round_trip + backoff * kTimeoutAllowance,
+                  timeout_limiter_.GetAdmissionTime());
 }
 
 bool ReliableSender::CanSendNewSegment() const {
@@ -91,6 +98,7 @@ void ReliableSender::TransmitSegment(TimePoint now, uint64_t sequence, StreamRec
   Segment& segment = segments_[sequence - first_sequence_];
   ++segment.transmission_count;
   segment.transmission_number = ++transmission_count_;
+  if (segment.transmission_count == 1) segment.first_transmission_number = transmission_count_;
   segment.send_time = now;
   in_flight_.push_back(sequence);
   const bool is_retransmission = segment.transmission_count > 1;

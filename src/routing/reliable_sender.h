@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/rate_limiter.h"
 #include "routing/peer_records.h"
 
 namespace localemix {
@@ -36,12 +37,15 @@ class ReliableSender {
     bool is_acknowledged = false;
     int transmission_count = 0;
     uint64_t transmission_number = 0;  // Of the latest transmission, counted over all segments.
+    uint64_t first_transmission_number = 0;
     TimePoint send_time{};
   };
 
   // Returns null unless the segment has been sent and is unacknowledged.
   Segment* FindSegmentInFlight(uint64_t sequence);
-  void AcknowledgeSegment(uint64_t sequence);
+  void AcknowledgeSegment(uint64_t sequence, bool confirms_loss);
+  // Whether a later transmission than the oldest one in flight has arrived.
+  bool IsOvertaken() const;
   TimePoint GetRetransmissionTime(Duration round_trip) const;
   bool CanSendNewSegment() const;
   void TransmitSegment(TimePoint now, uint64_t sequence, StreamRecordSender send);
@@ -55,6 +59,8 @@ class ReliableSender {
   uint64_t transmission_count_ = 0;
   uint64_t newest_acknowledged_transmission_ = 0;
   TimePoint pacing_time_ = kDistantPast;
+  // For retransmissions without evidence of loss. A backlogged peer lets every segment time out.
+  RateLimiter timeout_limiter_{250ms, 32};
 };
 
 }  // namespace localemix

@@ -44,6 +44,8 @@ void MetricsWriter::AddPeerCounters(const PeerCounters& counters) {
              counters.received_packets);
   AddCounter("inter_site_sent_bytes_total", "Bytes sent to servers of other sites.",
              counters.inter_site_bytes);
+  AddCounter("peer_segments_retransmitted_total", "Segments of reliable messages sent again.",
+             counters.retransmitted_segments);
   AddPacketErrors("peer_packets_dropped_total", "Invalid packets from other servers.",
                   counters.dropped_packets);
 }

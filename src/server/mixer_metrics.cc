@@ -13,6 +13,8 @@ void AddStateMetrics(MetricsWriter& writer, const MixerSnapshot& snapshot) {
   writer.AddGauge("mixer_overloaded", "1 if the mixer sheds load.", status.is_overloaded);
   writer.AddGauge("mixer_utilization_ratio", "Busy share of the event loop's last 100 ms.",
                   snapshot.utilization);
+  writer.AddGauge("mixer_backlog_seconds", "Wait of packets in a standing queue. Normally 0.",
+                  ToSeconds(status.backlog));
   writer.AddGauge("mixer_epoch", "Epoch of the mixer's locale map.", ToInteger(status.epoch));
   writer.AddGauge("mixer_stored_epoch", "Highest epoch on disk.", ToInteger(snapshot.stored_epoch));
   writer.AddGauge("mixer_attachments", "Connections from clients.", status.attachment_count);

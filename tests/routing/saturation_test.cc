@@ -48,6 +48,62 @@ TEST_P(SaturationTest, RecoversOnceCapacityExceedsTheNormalLoad) {
 INSTANTIATE_TEST_SUITE_P(MaxQueueingDelayMs, SaturationTest, testing::Values(100, 400),
                          testing::PrintToStringParamName());
 
+// Node kSlowNode is the gateway from node 0 to its site, and reads its packets 400 ms late.
+class BackloggedPeerTest : public testing::Test, public RoutingCluster {
+ protected:
+  static constexpr size_t kSlowNode = 3;
+
+  BackloggedPeerTest() : RoutingCluster(3, 3) {
+    StartAllNodes();
+    for (Duration delay = 0ms; delay <= 400ms; delay += 10ms) {
+      wire.SetReadDelay(ToAddress(kSlowNode), delay);
+      wire.RunFor(40ms);
+    }
+  }
+
+  void SendMessage(size_t destination) {
+    GetNetwork(0).SendReliableMessage(ToNodeId(destination), PeerChannel::kLogin, {});
+  }
+  bool IsAcknowledged(size_t destination) {
+    return GetNetwork(0).IsAcknowledged(ToNodeId(destination), PeerChannel::kLogin, UINT64_MAX);
+  }
+};
+
+TEST_F(BackloggedPeerTest, DoesNotMistakeItsBacklogForSilence) {
+  EXPECT_FALSE(
+      wire.RunUntil([&] { return !IsFullyConnected() || GetNetwork(kSlowNode).IsIsolated(); }, 2s));
+}
+
+TEST_F(BackloggedPeerTest, AttractsFewRetransmissions) {
+  for (int count = 0; count < 500; ++count) {
+    SendMessage(kSlowNode);
+    wire.RunFor(4ms);
+  }
+  wire.RunFor(600ms);
+  EXPECT_TRUE(IsAcknowledged(kSlowNode));
+  EXPECT_LE(GetNetwork(0).GetCounters().retransmitted_segments, 50);
+}
+
+TEST_F(BackloggedPeerTest, IsNoGateway) {
+  GetNetwork(kSlowNode).SetBacklogged(true);
+  wire.RunFor(500ms);
+  SendMessage(kSlowNode + 2);
+  wire.RunFor(2 * kSiteDelay + 10ms);
+  EXPECT_TRUE(IsAcknowledged(kSlowNode + 2));
+}
+
+TEST(RetransmissionTest, RepairsALongBurstOnceItsLossIsConfirmed) {
+  RoutingCluster cluster(2, 1);
+  cluster.StartAllNodes();
+  const NodeId peer = RoutingCluster::ToNodeId(1);
+  cluster.GetSiteLink(0, 1).loss_probability = 1;
+  cluster.GetNetwork(0).SendReliableMessage(peer, PeerChannel::kMap, Bytes(100'000));
+  cluster.wire.RunFor(20ms);
+  cluster.GetSiteLink(0, 1).loss_probability = 0;
+  cluster.wire.RunFor(8 * RoutingCluster::kSiteDelay);
+  EXPECT_TRUE(cluster.GetNetwork(0).IsAcknowledged(peer, PeerChannel::kMap, UINT64_MAX));
+}
+
 TEST(ProbeBudgetTest, LongOutageDoesNotDelayTheRecovery) {
   RoutingCluster cluster(kSiteCount, kSiteSize);
   cluster.StartAllNodes();

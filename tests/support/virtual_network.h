@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <deque>
 #include <functional>
 #include <map>
 #include <utility>
@@ -79,6 +80,9 @@ class VirtualNetwork {
     SchedulePoll(GetHost(address), elapsed_);
   }
 
+  // The node reads each datagram this long after its arrival, like a saturated server.
+  void SetReadDelay(const Address& address, Duration delay) { GetHost(address).read_delay = delay; }
+
   Duration GetElapsedTime() const { return elapsed_; }
   TimePoint GetLocalTime(const Address& address) const { return hosts_.at(address).ReadClock(); }
 
@@ -124,16 +128,20 @@ class VirtualNetwork {
     TimePoint ReadClock() const {
       return TimePoint{clock.offset + ScaleDuration(network.elapsed_, 1 + clock.drift)};
     }
+    TimePoint GetReadTime() const {
+      return inbox.empty() ? kDistantFuture : inbox.front().arrival + read_delay;
+    }
 
     VirtualNetwork& network;
     Address address;
     Node* node = nullptr;
     VirtualClock clock;
     Duration deadline_margin{};
+    Duration read_delay{};
     std::optional<TimePoint> missed_deadline;
     bool is_paused = false;
     Duration next_poll = Duration::max();
-    std::vector<Datagram> inbox;
+    std::deque<Datagram> inbox;
   };
 
   static Duration ScaleDuration(Duration duration, double factor) {
@@ -173,11 +181,14 @@ class VirtualNetwork {
   void PollHost(Host& host) {
     host.next_poll = Duration::max();
     if (host.node == nullptr || host.is_paused) return;
-    for (const Datagram& datagram : std::exchange(host.inbox, {})) {
+    const TimePoint now = host.ReadClock();
+    while (host.GetReadTime() <= now) {
+      const Datagram datagram = std::move(host.inbox.front());
+      host.inbox.pop_front();
       host.node->ReceiveDatagram(datagram.arrival, datagram.source, datagram.bytes);
     }
-    const TimePoint now = host.ReadClock();
-    const Duration wait = std::min<Duration>(host.node->Poll(now) - now, 1h);
+    const Duration wait =
+        std::min<Duration>(std::min(host.node->Poll(now), host.GetReadTime()) - now, 1h);
     SchedulePoll(host, elapsed_ + std::max(ScaleDuration(wait, 1 / (1 + host.clock.drift)), 1us));
   }
 

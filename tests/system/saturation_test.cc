@@ -24,7 +24,7 @@ class SaturatedClusterTest : public ClusterTest, public testing::WithParamInterf
   uint64_t packet_count_ = 0;
 };
 
-TEST_P(SaturatedClusterTest, RecoversOnceThereIsSpareCapacity) {
+TEST_P(SaturatedClusterTest, RecoversWithTwiceTheNormalCapacity) {
   // Groups of nine from all sites, each with one speaker.
   constexpr int kGroupSize = 9;
   std::vector<TestPlayer*> players;
@@ -53,8 +53,7 @@ TEST_P(SaturatedClusterTest, RecoversOnceThereIsSpareCapacity) {
   bottleneck_.SetCapacity(normal_rate / 4);
   RunFor(1s);
   ASSERT_EQ(count_frames(), 0);
-  // Queueing delay also shortens the mixes, which alone nearly doubles the rate.
-  bottleneck_.SetCapacity(2.5 * normal_rate);
+  bottleneck_.SetCapacity(2 * normal_rate);
   RunFor(12s);
   EXPECT_GE(count_frames(), 2s / kFrameDuration - 1);
 }

@@ -1,0 +1,72 @@
+#include "tests/system/cluster_fixture.h"
+
+namespace localemix {
+namespace {
+
+class BacklogTest : public ConversationTest {
+ protected:
+  // The mixers read two thirds of their packets until they are 400 ms behind.
+  void BuildBacklog(const std::vector<NodeId>& ids) {
+    for (Duration delay = 0ms; delay <= 400ms; delay += 5ms) {
+      for (const NodeId id : ids) network_.SetReadDelay(GetAddress(id), delay);
+      RunFor(15ms);
+    }
+  }
+
+  std::vector<NodeId> ListMixers() const {
+    std::vector<NodeId> ids;
+    ids.reserve(mixers_.size());
+    for (const auto& [id, mixer] : mixers_) ids.push_back(id);
+    return ids;
+  }
+};
+
+TEST_F(BacklogTest, ListenerKeepsItsLeaseWhileNoMixerHasRoom) {
+  const NodeId holder = listener_.GetMixerId();
+  BuildBacklog(ListMixers());
+  EXPECT_FALSE(
+      network_.RunUntil([&] { return GetMixer(holder).GetStatus().listener_count == 0; }, 5s));
+
+  for (const NodeId id : ListMixers()) network_.SetReadDelay(GetAddress(id), 0ms);
+  RunFor(500ms);
+  TalkFor(speaker_, 1s);
+  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0);
+  EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 0);
+}
+
+TEST_F(BacklogTest, ListenerFailsOverToAStandbyWithRoom) {
+  BuildBacklog(GetSiteMixers(2));
+  RunFor(500ms);
+  TalkFor(speaker_, 3s);
+  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0);
+  EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 1);
+}
+
+TEST_F(BacklogTest, JoinGoesToAMixerWithRoom) {
+  BuildBacklog(GetSiteMixers(2));
+  TestPlayer& player = AddPlayer({.site = 2});
+  RunFor(1500ms);
+  TalkFor(speaker_, 3s);
+  EXPECT_EQ(player.CountMissedFrames(speaker_), 0);
+  uint64_t refused_count = 0;
+  for (const NodeId id : GetSiteMixers(2))
+    refused_count += GetMixer(id).GetStatus().refused_attachments;
+  EXPECT_GT(refused_count, 0);
+}
+
+TEST_F(BacklogTest, NoVoiceIsMixedWhileATeleportMayBeUnread) {
+  speaker_.is_talking = true;
+  BuildBacklog(ListMixers());
+  for (const NodeId id : ListMixers())
+    network_.SetReadDelay(GetAddress(id), id == listener_.GetMixerId() ? 250ms : 30ms);
+  RunFor(5s);
+  TeleportPlayer(listener_, {5000, 0, 0});
+  RunFor(200ms);
+  const Mixer& holder = GetMixer(listener_.GetMixerId());
+  const uint64_t slot_count = holder.GetStatus().engine.mixed_pair_slots;
+  RunFor(1s);
+  EXPECT_EQ(holder.GetStatus().engine.mixed_pair_slots, slot_count);
+}
+
+}  // namespace
+}  // namespace localemix

@@ -126,7 +126,7 @@ TEST_F(StallTest, LightlyLoadedMixerRefusesNothingWhileItsHostBarelyRunsIt) {
 TEST_F(StallTest, BusyMixerCatchesUpOnRepeatedStallsWithoutLoss) {
   RunAtLoad(0.5, 1s);
   RunAtLoad(0.96, 3s);
-  RunWithStalls(0.9, 120ms, 1500ms, 4);
+  RunWithStalls(0.93, 150ms, 3s, 2);
   ExpectNoRefusal();
   for (const Player* listener : listeners) ASSERT_THAT(listener->recording.notices, IsEmpty());
 }

@@ -14,6 +14,8 @@ constexpr float kTightFillRatio = 1.04F;  // To the target, in a nearly full sit
 constexpr float kMergeFillRatio = 0.9F;   // To the target, after a merge of two pieces.
 // Of the target. Where no mixer has room, each hash value would otherwise become a shard.
 constexpr float kMinPieceFill = 0.03F;
+// A mixer sheds listeners of a split crowd above this multiple of an even share.
+constexpr float kMaxShareRatio = 1.1F;
 // A smaller region is a crowd too if its decoding alone has this share of the least crowd's load.
 constexpr float kCrowdDecodeShare = 0.3F;
 // A region moves to a neighbour's mixer if their borders weigh this much more.
@@ -36,8 +38,9 @@ class SitePacker {
       : site_(site), regions_(regions), pieces_(regions.size()) {
     const Headroom headroom = site_load.FindMaxHeadroom();
     demands_ = site_load.GetDemands(headroom);
-    mixer_loads_.assign(site.mixers.size(), site_load.GetRelayLoad(headroom));
-    const float mixer_capacity = site.capacity / static_cast<float>(site.mixers.size());
+    relay_load_ = site_load.GetRelayLoad(headroom);
+    mixer_loads_.assign(site.mixers.size(), relay_load_);
+    const float mixer_capacity = GetMeanCapacity();
     float decode_fill = 0;
     for (size_t region = 0; region < regions.size(); ++region)
       decode_fill = std::max(decode_fill, GetDecodeLoad(region) / mixer_capacity);
@@ -47,6 +50,8 @@ class SitePacker {
     needs_all_mixers_ = target_fill_ > min_fill;
     max_fill_ = std::clamp(1.0F, target_fill_ * kTightFillRatio, target_fill_ * kMaxFillRatio);
     crowd_load_ = target_fill_ * mixer_capacity / 2;
+    for (size_t region = 0; region < regions.size(); ++region)
+      needed_counts_.push_back(CountNeededMixers(region));
   }
 
   SitePacking PackRegions() {
@@ -67,9 +72,11 @@ class SitePacker {
  private:
   void PackGroup(std::span<const size_t> group) {
     for (const size_t region : group) LoadMappedPieces(region);
+    for (const size_t region : group) ShedUnevenShares(region);
     for (size_t mixer = 0; mixer < mixer_loads_.size(); ++mixer) ShedLoad(mixer, group);
     for (const size_t region : group) AssignPieces(region);
     for (const size_t region : group) ImproveLocality(region);
+    for (const size_t region : group) RemoveSpareOwner(region);
   }
 
   bool IsCrowd(size_t region) const {
@@ -93,6 +100,23 @@ class SitePacker {
     return fill * site_.mixers[mixer].capacity - mixer_loads_[mixer];
   }
 
+  // The fewest mixers that take equal shares of `region` within the target fill, once it has grown.
+  size_t CountNeededMixers(size_t region) const {
+    const float max_load =
+        (target_fill_ * GetMeanCapacity() - relay_load_) / regions_[region].growth;
+    size_t count = 1;
+    while (count < site_.mixers.size() && GetLoad(region, 1 / static_cast<float>(count)) > max_load)
+      ++count;
+    return count;
+  }
+  float GetMeanCapacity() const { return site_.capacity / static_cast<float>(site_.mixers.size()); }
+  // The largest share of `region` that `mixer` is given. Even shares stay even as a crowd grows.
+  float GetMaxShare(size_t region, size_t mixer) const {
+    const float share = std::max(1.0F, site_.mixers[mixer].capacity / GetMeanCapacity()) /
+                        static_cast<float>(needed_counts_[region]);
+    return std::ceil(share * kListenerHashCount) / kListenerHashCount;
+  }
+
   void SetMixer(size_t region, Piece& piece, size_t mixer) {
     if (const size_t old_mixer = std::exchange(piece.mixer, kNoMixer); old_mixer != kNoMixer)
       mixer_loads_[old_mixer] -= GetAddedLoad(region, old_mixer, piece.hash_count);
@@ -104,16 +128,22 @@ class SitePacker {
   void SplitPiece(size_t region, size_t index, size_t mixer) {
     const RegionDemand& demand = demands_[region];
     if (demand.listener_count == 0) return;
-    Piece& piece = pieces_[region][index];
     const float share = GetShare(region, mixer);
-    const float max_share =
+    const float max_share = std::min(
+        GetMaxShare(region, mixer),
         demand.curve.GetListenerCount(GetLoad(region, share) + GetRoom(mixer, target_fill_)) /
-        demand.listener_count;
+            demand.listener_count);
     const float min_share = kMinPieceFill * target_fill_ * site_.mixers[mixer].capacity /
                             (demand.listener_count *
                              std::max(demand.curve.listener_load, demand.curve.min_listener_load));
     const auto hash_count = static_cast<int>(std::clamp<float>(
         std::max(max_share - share, min_share) * kListenerHashCount, 1, kListenerHashCount));
+    CutPiece(region, index, hash_count);
+  }
+
+  // Shortens piece `index` to at most `hash_count` hash values. The rest becomes the next piece.
+  void CutPiece(size_t region, size_t index, int hash_count) {
+    Piece& piece = pieces_[region][index];
     if (hash_count >= piece.hash_count) return;
     const Piece rest{piece.first_hash + hash_count, piece.hash_count - hash_count, piece.mixer,
                      piece.mapped_mixer};
@@ -121,12 +151,15 @@ class SitePacker {
     pieces_[region].insert(pieces_[region].begin() + static_cast<ptrdiff_t>(index) + 1, rest);
   }
 
-  // The share of the hash range of `region` that `mixer` has.
-  float GetShare(size_t region, size_t mixer) const {
+  int CountHashes(size_t region, size_t mixer) const {
     int hash_count = 0;
     for (const Piece& piece : pieces_[region])
       hash_count += piece.mixer == mixer ? piece.hash_count : 0;
-    return static_cast<float>(hash_count) / kListenerHashCount;
+    return hash_count;
+  }
+  // The share of the hash range of `region` that `mixer` has.
+  float GetShare(size_t region, size_t mixer) const {
+    return static_cast<float>(CountHashes(region, mixer)) / kListenerHashCount;
   }
 
   // The weight of the borders between `region` and the regions of `mixer`.
@@ -160,6 +193,65 @@ class SitePacker {
   void MergePieces(size_t region) {
     for (Piece& piece : pieces_[region]) SetMixer(region, piece, kNoMixer);
     pieces_[region] = {Piece{}};
+  }
+
+  // The mixers that have a part of `region`, by descending share.
+  std::vector<size_t> ListOwners(size_t region) const {
+    std::vector<size_t> owners;
+    for (size_t mixer = 0; mixer < mixer_loads_.size(); ++mixer) {
+      if (GetShare(region, mixer) > 0) owners.push_back(mixer);
+    }
+    std::ranges::stable_sort(owners, std::greater{},
+                             [&](size_t mixer) { return GetShare(region, mixer); });
+    return owners;
+  }
+
+  // Divides the smallest share of `region` among its other owners, if they have the room.
+  void RemoveSpareOwner(size_t region) {
+    std::vector<Piece>& pieces = pieces_[region];
+    if (pieces.size() <= needed_counts_[region]) return;
+    std::vector<size_t> owners = ListOwners(region);
+    if (owners.size() <= needed_counts_[region]) return;
+    const size_t spare_owner = owners.back();
+    owners.pop_back();
+    const int hash_count = (kListenerHashCount - 1) / static_cast<int>(owners.size()) + 1;
+    const auto count_missing = [&](size_t mixer) {
+      return std::max(0, hash_count - CountHashes(region, mixer));
+    };
+    const auto has_room = [&](size_t mixer) {
+      return GetRoom(mixer, kMergeFillRatio * target_fill_) >=
+             GetAddedLoad(region, mixer, count_missing(mixer));
+    };
+    if (!std::ranges::all_of(owners, has_room)) return;
+    for (size_t index = 0; index < pieces.size(); ++index) {
+      if (pieces[index].mixer != spare_owner) continue;
+      while (count_missing(owners.back()) == 0) owners.pop_back();
+      CutPiece(region, index, count_missing(owners.back()));
+      SetMixer(region, pieces[index], owners.back());
+    }
+  }
+
+  void ShedUnevenShares(size_t region) {
+    if (needed_counts_[region] == 1) return;
+    std::vector<Piece>& pieces = pieces_[region];
+    const std::vector<size_t> owners = ListOwners(region);
+    // A further mixer repeats the decoding, so it is added only for one that will be overfull.
+    const bool has_enough_owners = owners.size() >= needed_counts_[region];
+    for (const size_t mixer : owners) {
+      const float share = GetShare(region, mixer);
+      const float max_share = GetMaxShare(region, mixer);
+      const bool is_overfull = regions_[region].growth * GetLoad(region, share) + relay_load_ >
+                               max_fill_ * site_.mixers[mixer].capacity;
+      if (has_enough_owners ? share <= kMaxShareRatio * max_share : !is_overfull) continue;
+      for (size_t index = pieces.size(); index-- > 0 && GetShare(region, mixer) > max_share;) {
+        if (pieces[index].mixer != mixer) continue;
+        SetMixer(region, pieces[index], kNoMixer);
+        if (GetShare(region, mixer) >= max_share) continue;
+        SplitPiece(region, index, mixer);
+        SetMixer(region, pieces[index], mixer);
+        break;
+      }
+    }
   }
 
   // Brings an overfull mixer down to the target fill. Of `group`, it sheds the regions at the edge
@@ -199,7 +291,11 @@ class SitePacker {
       if (mixer == piece.mixer ||
           GetRoom(mixer, fill) < GetAddedLoad(region, mixer, piece.hash_count))
         continue;
-      const std::tuple score(GetShare(region, mixer), GetAffinity(region, mixer),
+      const float share = GetShare(region, mixer);
+      if (share + static_cast<float>(piece.hash_count) / kListenerHashCount >
+          GetMaxShare(region, mixer))
+        continue;
+      const std::tuple score(share, GetAffinity(region, mixer),
                              needs_all_mixers_ ? GetRoom(mixer, fill) : -GetRoom(mixer, fill));
       if (best_mixer == kNoMixer || score > best_score)
         std::tie(best_mixer, best_score) = std::tie(mixer, score);
@@ -207,10 +303,12 @@ class SitePacker {
     return best_mixer;
   }
 
-  // Returns the mixer with the most room once it decodes the voices of `region`.
+  // Returns the mixer with the most room once it decodes the voices of `region`. It prefers one
+  // that has less than an even share.
   size_t FindEmptiestMixer(size_t region) const {
     const auto get_room = [&](size_t mixer) {
-      return GetRoom(mixer, target_fill_) - GetAddedLoad(region, mixer, 1);
+      const float room = GetRoom(mixer, target_fill_) - GetAddedLoad(region, mixer, 1);
+      return std::pair(room > 0 && GetShare(region, mixer) < GetMaxShare(region, mixer), room);
     };
     size_t emptiest = 0;
     for (size_t mixer = 1; mixer < mixer_loads_.size(); ++mixer) {
@@ -311,6 +409,8 @@ class SitePacker {
   std::vector<RegionDemand> demands_;
   std::vector<std::vector<Piece>> pieces_;  // By region, ordered by hash, without gaps.
   std::vector<float> mixer_loads_;
+  std::vector<size_t> needed_counts_;  // CountNeededMixers, by region.
+  float relay_load_ = 0;               // Of each mixer.
   float target_fill_ = 0;
   float max_fill_ = 0;
   bool needs_all_mixers_ = false;

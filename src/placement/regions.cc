@@ -3,6 +3,7 @@
 #include <map>
 
 #include "placement/disjoint_sets.h"
+#include "placement/placer.h"
 
 namespace localemix {
 namespace {
@@ -13,6 +14,8 @@ constexpr double kJoinRatio = 0.7;
 constexpr double kMinJoinPairCount = 400;
 constexpr double kJoinHysteresis = 0.4;  // Scales both thresholds for leaves that are joined.
 constexpr size_t kMinCrowdedCellPopulation = 6;
+// About the time that the handovers of half a crowd take.
+constexpr float kGrowthHorizonSolves = 2s / kSolveInterval;
 
 constexpr std::array<std::pair<int, int>, 4> kDirections = {{{1, 0}, {0, 1}, {-1, 0}, {0, -1}}};
 
@@ -121,6 +124,25 @@ std::vector<size_t> RegionBuilder::JoinLeaves(std::span<const PopulatedLocale> l
   return sets.NumberSets();
 }
 
+// Compares shares of the population, so that a mass join is no region's growth.
+void RegionBuilder::UpdateGrowth(size_t listener_count, std::span<Region> regions) {
+  const auto previous_shares = std::exchange(population_shares_, {});
+  for (Region& region : regions) {
+    float share = 0;
+    float increase = 0;
+    for (const PopulatedLocale& leaf : region.leaves) {
+      const float leaf_share =
+          static_cast<float>(leaf.listeners.size()) / static_cast<float>(listener_count + 1);
+      population_shares_[leaf.id] = leaf_share;
+      share += leaf_share;
+      if (const auto previous = previous_shares.find(leaf.id); previous != previous_shares.end())
+        increase += leaf_share - previous->second;
+    }
+    if (increase > 0)
+      region.growth = std::min(1.0F, share + kGrowthHorizonSolves * increase) / share;
+  }
+}
+
 std::vector<Region> RegionBuilder::BuildRegions(const PlacementProblem& problem) {
   const std::vector<PopulatedLocale> leaves = BuildLeaves(problem);
   const std::vector<size_t> leaf_regions = JoinLeaves(leaves);
@@ -135,6 +157,7 @@ std::vector<Region> RegionBuilder::BuildRegions(const PlacementProblem& problem)
     }
   }
   AddBorders(leaves, leaf_regions, regions);
+  UpdateGrowth(problem.listeners.size(), regions);
   for (Region& region : regions) {
     region.mapped_shards = FindMappedShards(problem.map.GetPlacement(), region.leaves.front());
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <set>
 
 #include "placement/locale_tree.h"
@@ -17,6 +19,7 @@ struct RegionBorder {
 struct Region {
   std::vector<PopulatedLocale> leaves;  // The most populous is first.
   size_t population = 0;
+  float growth = 1;  // At least 1: the factor by which arrivals will raise `population` in 2 s.
   std::vector<RegionBorder> borders;
   std::span<const Shard> mapped_shards;  // What the map has for the most populous leaf.
 
@@ -41,8 +44,11 @@ class RegionBuilder {
  private:
   // Returns each leaf's region, numbered in order of first appearance.
   std::vector<size_t> JoinLeaves(std::span<const PopulatedLocale> leaves);
+  void UpdateGrowth(size_t listener_count, std::span<Region> regions);
 
-  std::set<std::pair<LocaleId, LocaleId>> joined_leaves_;  // By the previous call.
+  // Both are from the previous call.
+  std::set<std::pair<LocaleId, LocaleId>> joined_leaves_;
+  absl::flat_hash_map<LocaleId, float> population_shares_;  // By leaf.
 };
 
 }  // namespace localemix

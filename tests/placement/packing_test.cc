@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "tests/placement/placer_fixture.h"
 
 namespace localemix {
@@ -23,6 +25,31 @@ TEST_F(PackingTest, SplitsACrowdOnOnePointAndMergesItAgain) {
   RunSolves(2);
   EXPECT_EQ(GetMixerLoads().size(), 1);
   EXPECT_EQ(map_.GetPlacement().GetLocales().GetRecords().size(), 1);
+}
+
+TEST_F(PackingTest, GivesNoMixerMoreThanItsFinalShareOfAConvergingCrowd) {
+  input_.mixers.resize(2);
+  AddScatteredListeners(100, kWest);
+  RunSolves(3);
+  for (size_t count = 10; count <= 100; count += 10) {
+    const auto crowd = std::span(input_.listeners).first(count);
+    for (ReportedListener& listener : crowd) listener.report.position = {};
+    RunSolves();
+    std::map<NodeId, int> loads;
+    for (const ReportedListener& listener : crowd) ++loads[listener.mixer];
+    EXPECT_THAT(loads, HasLoadsUpTo(55));
+  }
+}
+
+TEST_F(PackingTest, ReleasesOneMixerAtATimeAsACrowdShrinks) {
+  AddListeners(300, kWest);
+  std::set<size_t> mixer_counts;
+  for (size_t count = 300; count > 0; count -= 10) {
+    input_.listeners.resize(count);
+    RunSolves();
+    mixer_counts.insert(GetMixerLoads().size());
+  }
+  EXPECT_THAT(mixer_counts, testing::IsSupersetOf({1, 2, 3, 4}));
 }
 
 TEST_F(PackingTest, KeepsOwnersWhileACrowdCrossesLocaleBorders) {

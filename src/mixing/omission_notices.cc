@@ -40,15 +40,16 @@ bool WasInRangeUntilDeadline(const MixContext& context, const Delivery& delivery
     return GetLength(ExtrapolatePosition(frame.pose, time) - position) <=
            context.world.hearing_range;
   };
-  const VerifiedPose& earlier_pose = delivery.listener.earlier_poses[1];
   // A frame that later packets have overtaken carries their pose.
   VerifiedPose capture_pose = frame.pose;
   capture_pose.pose.position = ExtrapolatePosition(frame.pose, frame.capture_time + kFrameDuration);
-  const bool has_just_entered =
-      earlier_pose.time <= deadline && earlier_pose.time >= frame.capture_time - kStaleAge &&
-      !IsWithinDistance(capture_pose, earlier_pose, context.world.hearing_range);
-  return !has_just_entered && is_in_range_at(GetEarliestRangeTime(frame.capture_time)) &&
-         is_in_range_at(deadline);
+  const auto was_out_of_range = [&](const VerifiedPose& pose) {
+    return pose.time <= deadline && pose.time >= frame.capture_time - kStaleAge &&
+           !IsWithinDistance(capture_pose, pose, context.world.hearing_range);
+  };
+  return !was_out_of_range(delivery.listener.earlier_poses[1]) &&
+         !was_out_of_range(listener_pose) &&
+         is_in_range_at(GetEarliestRangeTime(frame.capture_time)) && is_in_range_at(deadline);
 }
 
 // Reports the frames captured from `start` to `end`, if the pair can have been in range until a

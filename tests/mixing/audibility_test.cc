@@ -168,5 +168,16 @@ TEST(RangeEdgeTest, RoundingDoesNotDecideWhoIsHeard) {
   }
 }
 
+TEST(RangeEdgeTest, ReportsNoTimelyFrameAsLateIfItsOwnPoseIsOutOfRange) {
+  EngineHarness harness;
+  const Player& listener = harness.AddListener();
+  for (int index = 0; index < 30; ++index) {
+    const auto angle = static_cast<float>(index);
+    harness.AddSpeaker({40 * std::cos(angle), 40 * std::sin(angle), 0});
+  }
+  harness.RunFor(200ms);
+  EXPECT_THAT(listener.recording.notices, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace localemix

@@ -18,7 +18,7 @@ constexpr std::array<Level, 7> kLevels = {{
     {{}, 0.85},
     {{0, kSlotsPerFrame / 2}, 0.92, 0.8},
     {{0, kSlotsPerFrame}, 0.95, 0.8},
-    {{0, kSlotsPerFrame, true}, 0.95, 0.7},
+    {{0, kSlotsPerFrame, true}, 0.95, 0.8},
     {{0, kSlotsPerFrame, true, 0.7F}},
     {{0, kSlotsPerFrame, true, 0.4F}},
     {{0, kSlotsPerFrame, true, 0}},
@@ -96,6 +96,7 @@ void OverloadLadder::SetUtilization(TimePoint now, double utilization) {
 
 void OverloadLadder::SetLag(TimePoint now, Duration lag) {
   lag_ = lag;
+  lag_time_ = now;
   stalls_.SetLag(lag);
   if (lag <= kMaxHarmlessLag) {
     reference_time_ = kDistantFuture;
@@ -165,14 +166,14 @@ LoadLimits OverloadLadder::GetLimits() const {
   LoadLimits limits = kLevels[level_].limits;
   if (level_ == kLastLevel) {
     const bool is_lasting = update_time_ - behind_since_ >= kMaxBurstDuration;
-    const Duration load_lag = lag_ - stalls_.GetStallLag();
-    if (is_lasting || is_falling_behind_)
-      limits.dropped_share =
-          std::clamp(ToSeconds(load_lag - (is_lasting ? kMaxHarmlessLag : kMaxBurstLag)) *
-                         kDroppedSharePerSecond,
-                     0.0F, kMaxDroppedShare);
-    // The share reaches 1 before the engine skips, which in a crowd would let the leases lapse.
     const bool outlasts_cheer = update_time_ - behind_since_ >= kMaxCheerDuration;
+    const Duration load_lag = lag_ - stalls_.GetStallLag();
+    const Duration burst_lag = is_lasting ? kMaxHarmlessLag : kMaxBurstLag;
+    const Duration max_lag = IsCheering(lag_time_) && !outlasts_cheer ? kMaxCrowdLag : burst_lag;
+    if (is_lasting || is_falling_behind_)
+      limits.dropped_share = std::clamp(ToSeconds(load_lag - max_lag) * kDroppedSharePerSecond,
+                                        0.0F, kMaxDroppedShare);
+    // The share reaches 1 before the engine skips, which in a crowd would let the leases lapse.
     const Duration excess =
         std::max(lag_ - kMaxCrowdLag, outlasts_cheer ? load_lag - kMaxCheerLag : 0us);
     limits.crowd_dropped_share =

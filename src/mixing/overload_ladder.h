@@ -61,6 +61,7 @@ class OverloadLadder {
 
   bool is_falling_behind_ = false;  // The present lag has kept growing even at the last level.
   Duration lag_{};
+  TimePoint lag_time_{};
   Duration reference_lag_{};
   TimePoint reference_time_ = kDistantFuture;  // Of `reference_lag_`, while the engine is behind.
   double lag_growth_ = 0;                      // In the last interval, as a share of its length.

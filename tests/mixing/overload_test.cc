@@ -116,6 +116,18 @@ TEST_F(OverloadLadderTest, ToleratesABriefLagAtTheStartOfACheer) {
   EXPECT_EQ(ladder.GetLimits().range_share, 0);
 }
 
+TEST_F(OverloadLadderTest, LetsListenersWithFewVoicesLagInACheer) {
+  ladder.SetSpeakerCount(now, 200);
+  RunAtUtilization(0.6, 1s);
+  ladder.SetSpeakerCount(now, 400);
+  RunAtUtilization(1, 2s);
+  ChangeLag(0ms, 200ms, 100);
+  EXPECT_EQ(ladder.GetLimits().dropped_share, 0);
+  RunAtUtilization(1, 2s);
+  ladder.SetLag(now, 200ms);
+  EXPECT_GT(ladder.GetLimits().dropped_share, 0);
+}
+
 TEST_F(OverloadLadderTest, IsNotSaturatedByOneCheer) {
   RunAtUtilization(1, 4s);
   EXPECT_FALSE(ladder.IsSaturated());

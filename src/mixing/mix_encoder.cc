@@ -20,7 +20,8 @@ ByteView MixEncoder::EncodeMix(const MixEngineConfig& config, std::span<const fl
   const Duration duration = Duration(1s) * std::ssize(samples) / 2 / config.sample_rate;
   const int halving_count = std::countr_zero<uint64_t>(kFrameDuration / duration);
   const int bitrate = config.bitrate + halving_count * kShortMixBitrate;
-  if (config.is_narrowband) buffer = buffer.first(duration * (kMaxNarrowbandBitrate / 8) / 1s);
+  if (config.is_narrowband)
+    buffer = buffer.first(kFrameDuration * (kMaxNarrowbandBitrate / 8) / 1s);
   if (config.codec == Codec::kTagged) {
     const size_t size = duration * (bitrate / 8) / 1s;
     const MutableByteView payload = buffer.first(std::clamp(size, kFingerprintSize, buffer.size()));

@@ -58,6 +58,23 @@ TEST_F(NoticeCheckTest, CatchesStalePositionReportedBeforeItCouldBeStale) {
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
+TEST_F(NoticeCheckTest, CatchesStalePositionUnlessTheDelayCanHaveShrunkBeforeTheNextFrame) {
+  const auto has_violation = [&] {
+    return FindViolations().contains("unjustified_notice/fresh_position");
+  };
+  AddNotice(NoticeReason::kStalePosition, {4s, 4s});
+  notices.back().receive_time = 4300ms;
+  RemoveFrames({4s, 4300ms});
+  EXPECT_TRUE(has_violation());
+  evidence.overloads = {{NodeId{1}, 3s, 4s}};
+  EXPECT_FALSE(has_violation());
+  evidence.overloads.clear();
+  RemoveFrames({4300ms, 4400ms});
+  EXPECT_FALSE(has_violation());
+  notices.back().receive_time = 4150ms;
+  EXPECT_TRUE(has_violation());
+}
+
 TEST_F(NoticeCheckTest, AcceptsStalePositionAfterUplinkLoss) {
   AddNotice(NoticeReason::kStalePosition, {4s, 4s});
   GetPlayer(kListener).access_delay = 130ms;

@@ -160,21 +160,29 @@ class NoticeJudge {
     return GetTransitBound(player) + wait + drop_count * period > thresholds::kPositionAge;
   }
 
+  // How much longer the notice's last frame can have waited for its mix than the last of the later
+  // `run`. A jitter buffer shrinks at twice real time, and a lagging mixer catches up at any rate.
+  Duration BoundAgeDecrease(const PlayedRun& run) const {
+    if (IsHolderOverloaded()) return run.frames.last_capture - captures_.end;
+    return std::max(run.frames.first_capture - captures_.end, Duration{}) / 2;
+  }
+
   // Whether the speaker's frames were seen to wait so long for their mix that the positions in them
   // were stale. A jitter buffer can be deeper than the route alone needs.
   bool WasMixedStale() const {
     constexpr Duration kMinAge = kFrameDuration + thresholds::kPositionAge - kForwardingDelay;
     const Interval nearby{captures_.start - kFailoverLookBack, captures_.end + kFailoverLookBack};
-    bool is_observed = false;
-    for (const PlayedRun& run : listener_.history.GetPair(speaker_->GetId()).played_runs) {
-      if (!nearby.Overlaps({run.frames.first_capture, run.frames.last_capture})) continue;
-      if (run.last_mix_time - run.frames.last_capture >= kMinAge) return true;
-      is_observed = run.frames.last_capture > captures_.end;
-    }
-    // Without a later played frame, only the notice's own send time bounds that of the mix.
     const Duration send_time =
         lifetime_.end - facts_.GetHolderDelay(listener_, lifetime_.end) + listener_.trace->jitter;
-    return !is_observed && send_time - captures_.end + kFrameDuration / 2 >= kMinAge;
+    Duration max_age = send_time - captures_.end + kFrameDuration / 2;
+    for (const PlayedRun& run : listener_.history.GetPair(speaker_->GetId()).played_runs) {
+      if (!nearby.Overlaps({run.frames.first_capture, run.frames.last_capture})) continue;
+      const Duration age = run.last_mix_time - run.frames.last_capture;
+      if (age >= kMinAge) return true;
+      if (run.frames.last_capture > captures_.end)
+        max_age = std::min(max_age, age + BoundAgeDecrease(run));
+    }
+    return max_age >= kMinAge;
   }
 
   bool MayHaveStalePosition() const {

@@ -177,12 +177,13 @@ void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {
   const bool is_stale = context.now - listener_pose.time > kMaxPositionAge ||
                         context.now - delivery.frame.pose.time > kStaleAge;
   // A listener whose position was already stale at the capture may have entered the range unseen.
-  // And it may have left the range since a delayed frame was due.
+  // Either may have left the range since a delayed frame was due.
   const Duration lateness = listener_pose.time - GetDeliveryDeadline(delivery, capture_time);
   const float range = context.world.hearing_range + GetStaleMargin(listener_pose, capture_time) +
                       GetMaxTravel(listener_pose, lateness);
-  if ((is_stale && IsWithinDistance(speaker_pose, listener_pose, range)) ||
-      WasInRangeUntilDeadline(context, delivery)) {
+  const bool may_be_owed = IsWithinDistance(speaker_pose, listener_pose, range) ||
+                           IsWithinDistance(delivery.frame.pose, listener_pose, range);
+  if ((is_stale && may_be_owed) || WasInRangeUntilDeadline(context, delivery)) {
     EmitNotice(context, delivery, is_stale ? NoticeReason::kStalePosition : NoticeReason::kLate,
                capture_time, capture_time);
   }

@@ -168,6 +168,19 @@ TEST(RangeEdgeTest, RoundingDoesNotDecideWhoIsHeard) {
   }
 }
 
+TEST(RangeEdgeTest, ReportsTheDelayedFramesOfASpeakerWhoSlowedDownAndThenLeft) {
+  EngineHarness harness;
+  Player& listener = harness.AddListener();
+  listener.max_speed = 0;
+  Player& speaker = harness.AddSpeaker({39, 0, 0});
+  speaker.pose.velocity.x = 5;
+  speaker.max_speed = 20;
+  speaker.corrupt_frame = [](VoiceFrame& frame) { frame.pose.pose.velocity.x = 20; };
+  harness.RunFor(350ms, /*is_stalled=*/true);
+  harness.RunFor(100ms);
+  EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 4), testing::IsEmpty());
+}
+
 TEST(RangeEdgeTest, ReportsNoTimelyFrameAsLateIfItsOwnPoseIsOutOfRange) {
   EngineHarness harness;
   const Player& listener = harness.AddListener();

@@ -74,3 +74,15 @@ Measured with 1,000,000 players on 8 cores.
 
 Starting from the previous prices took the median solve of `peak` from 319 to 175 ms, and the longest from 417 to 273. With a crowd that fits nowhere,
 the packer had split every region into 256 shards, and one solve took 5 s; pieces now have a least size.
+
+## At a tenth of the size
+
+Simulated: `--scenario peak --players 20000 --mixers-per-site 1 --threads-per-mixer 16 --seconds 18 --seed 31`.
+
+| Costs | Pairs missed (%) | Cores | Highest utilization (%) |
+|---|---|---|---|
+| The cost model's | 31.4 | 65 | 99 |
+| `--cost-scale 0.5`, about those of an idle host | 1.8 | 31 | 74 |
+
+The limit is 0.6%. In the first row, the two remaining European mixers serve 5,500 of 11,600 Europeans at about 65% utilization. Even
+at 100% they would serve under three quarters, so no change to placement was tried.

@@ -188,3 +188,44 @@ dropped. They are now `refused_for_load`, and count as violations. That showed a
 The same 2,100 players needed 7.3 cores on an idle host, with no refusal, and were overloaded on a busy one. On the idle host, a third mixer
 did not help 4,000 players: placement left 2,094 listeners on one of three, and 2,729 on one of two. In a run of 60 s the two were
 balanced after 20 s, and 35% of the frames were refused.
+
+## Balancing a converging crowd
+
+A dump of each mixer's listeners showed that one took the whole crowd until it was overfull, and passed its other regions to
+the second, whose players then teleported back. By then each handover was slow, and a refusing mixer accepts none. The packer now
+extrapolates a region's growth by 2 s, and splits it evenly. One run each:
+
+| Run | Most listeners on one mixer, before / after | Handovers per listener and minute | Refused (%) |
+|---|---|---|---|
+| Simulated, 2,000 players, 2 x 8 threads | 1,333 / 1,168 | 2.6 / 1.6 | 32 / 33 |
+| The same, 3 x 8 | 1,036 / 896 | 3.4 / 2.9 | 0 / 0 |
+| Simulated, 1,500 players, 12 sites x 4 x 5 | | 2.1 / 1.7 | 0 / 0 |
+
+The last row takes 28.7 cores instead of 26.4, probably because more mixers decode the crowd. It was 29.4 before a split could
+shrink from three mixers to two.
+
+Balance did not reduce refusals. Measured alternately on a busy host, with the narrowband step in the new version too:
+
+| Players, mixers x threads | Refused before (%) | After |
+|---|---|---|
+| 2,100, 2 x 12 | 36 | 45 |
+| 2,100, 3 x 8 | 48 | 49 |
+| 4,000, 2 x 11 before and 3 x 8 after | Saturated before the cheer; leases lapse in it | The same |
+
+In a cheer of 2,400 on that host, both state machines were saturated, and 16.5 of the 22 workers' cores did useful work, half of it in
+libopus, while a third of the mixes were dropped. So 32 such cores cannot carry 4,000, however the work is divided. No function has over 7% of the state
+machine's thread. Huge pages for all heaps (`glibc.malloc.hugetlb=1`) made that run collapse.
+
+## `fresh_position`
+
+The notices were true, and the check was wrong. In 25 of 25 sampled cases, the notice had left a lagging mixer 250 to 475 ms after the
+capture. The checker refuted it with the age of a frame that was captured 230 to 990 ms later, when the mixer had caught up. It now allows
+for the rate at which a delay can shrink. Three overloaded real plazas of 450 to 650 players had 375 such violations before, and none after.
+
+Those runs, and simulated ones, also showed two faults of the mixer:
+
+- A timely frame at 40.00 m was excluded by its poses, but in range by extrapolation, and was reported as `late`.
+- A lagging mixer did not report the last owed frame of a speaker who turned and then left the range.
+
+Not traced: beyond the ladder, a few listeners get an `incomplete` notice with no cause, and lack one frame of many speakers
+without a notice. Their leases probably lapse while a mix waits for its encoder.

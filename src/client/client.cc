@@ -246,7 +246,7 @@ class Client::Impl {
 
   void ReceiveHolderEmission(MixerLink& holder, const Downlink& downlink) {
     isolation_reporter_.ObserveReadiness(now_, downlink.readiness);
-    if (holder.IsIsolated()) receiver_.GetOutageReporter().ObserveIsolation(now_);
+    receiver_.GetOutageReporter().ObserveHolderReadiness(now_, downlink.readiness);
     if (holder.GetClock().IsSettled(now_)) {
       while (const auto query = receiver_.GetOutageReporter().TakeQuery(now_))
         holder.QueueMessage(*query);

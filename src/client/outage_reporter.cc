@@ -66,10 +66,13 @@ void OutageReporter::ObserveFrame(PlayerId speaker_id, TimePoint capture_time,
   }
 }
 
-void OutageReporter::ObserveIsolation(TimePoint now) {
+void OutageReporter::ObserveHolderReadiness(TimePoint now, Readiness readiness) {
+  const bool is_isolated = readiness.GetPartitionSites() != 0;
+  if (is_isolated || readiness.MayLackFrames()) path_failure_time_ = now;
+  if (!is_isolated) return;
+  // Its successor may have only new links.
   settled_time_ = now + kClockSettlingTime;
   may_misdate_ = true;
-  isolation_time_ = now;
 }
 
 void OutageReporter::ReportOutage(TimePoint now, TimePoint end) {
@@ -79,8 +82,7 @@ void OutageReporter::ReportOutage(TimePoint now, TimePoint end) {
   may_misdate_ = false;
   const bool is_crowded = crowded_time_ >= query.start;
   TimePoint start = newest_start_ - (is_crowded ? kCrowdLookBack : kNoticeTimeTolerance);
-  // An isolated mixer gets spurt records late or never.
-  if (is_crowded && isolation_time_ >= query.start) start = std::min(start, query.start);
+  if (is_crowded && path_failure_time_ >= query.start) start = std::min(start, query.start);
   observer_.OnNotice({NoticeReason::kIncomplete, std::clamp(start, end - kMaxOutageNotice, end),
                       end + kFrameDuration});
   if (is_crowded) return;

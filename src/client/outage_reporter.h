@@ -6,6 +6,7 @@
 
 #include "client/client_observer.h"
 #include "client/reorder_buffer.h"
+#include "protocol/attachment_packets.h"
 #include "protocol/clock_sync.h"
 
 namespace localemix {
@@ -18,8 +19,7 @@ class OutageReporter {
 
   void ObserveEmission(const ReceivedEmission& emission, const ClockSync& clock);
   void ObservePlayedMix(const ReceivedEmission& emission);
-  // The holder is isolated, so its successor may have only new links.
-  void ObserveIsolation(TimePoint now);
+  void ObserveHolderReadiness(TimePoint now, Readiness readiness);
   // Call before the first emission after a failover is observed. It was sent at `end`.
   void ReportOutage(TimePoint now, TimePoint end);
   // Returns a query that is due for the lease holder.
@@ -48,12 +48,12 @@ class OutageReporter {
   void ObserveFrame(PlayerId speaker_id, TimePoint capture_time, TimePoint mix_start);
 
   ClientObserver& observer_;
-  TimePoint newest_start_ = kDistantPast;    // Of any emission.
-  TimePoint lease_start_ = kDistantFuture;   // Of the first since the join or the last failover.
-  TimePoint crowded_time_ = kDistantPast;    // When `heard_speakers_` last omitted a speaker.
-  TimePoint settled_time_ = kDistantPast;    // Of the clock offsets, after a change of holder.
-  bool may_misdate_ = false;                 // Until then.
-  TimePoint isolation_time_ = kDistantPast;  // When a holder was last isolated.
+  TimePoint newest_start_ = kDistantPast;       // Of any emission.
+  TimePoint lease_start_ = kDistantFuture;      // Of the first since the join or the last failover.
+  TimePoint crowded_time_ = kDistantPast;       // When `heard_speakers_` last omitted a speaker.
+  TimePoint settled_time_ = kDistantPast;       // Of the clock offsets, after a change of holder.
+  bool may_misdate_ = false;                    // Until then.
+  TimePoint path_failure_time_ = kDistantPast;  // When a holder last stated one, or its isolation.
   std::vector<HeardSpeaker> heard_speakers_;
   std::multimap<TimePoint, LossQuery> queries_;  // By due time.
 };

@@ -15,6 +15,7 @@ constexpr Duration kRepeatedFailurePeriod = 1s;
 constexpr Duration kMaxPacketInterval = kKeepaliveInterval + 25ms;
 // Another link replaces the standby only if its first mix would arrive this much earlier.
 constexpr Duration kRankingHysteresis = 20ms;
+constexpr Duration kDistantHolderRoundTrip = 150ms;
 
 Duration GetMaxSilence(const MixerLink& link) {
   return kMaxPacketInterval + 2 * link.GetClock().GetJitter();
@@ -110,6 +111,12 @@ MixerLink* StandbySelector::OpenCandidateLinks(TimePoint now, const StandbyReque
 MixerLink* StandbySelector::OpenNearestLink(TimePoint now, const StandbyRequest& request,
                                             std::span<MixerLink* const> opened) {
   SiteMask sites = request.holder != nullptr ? ToSiteMask(request.holder->GetMixer().site) : 0;
+  // A silent mixer may have failed with its site. A nearer holder names a standby soon enough.
+  if (request.holder != nullptr && request.holder->GetRoundTrip() > kDistantHolderRoundTrip) {
+    links_.ForEachLink([&](const MixerLink& link) {
+      if (link.IsAttached() && !link.IsResponsive(now)) sites |= ToSiteMask(link.GetMixer().site);
+    });
+  }
   for (const MixerLink* link : opened) sites |= ToSiteMask(link->GetMixer().site);
   const auto may_answer = [&](const SiteProber::Target& target) {
     const MixerLink* link = links_.FindLink(target.mixer.address);

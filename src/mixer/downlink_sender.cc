@@ -11,6 +11,8 @@ namespace {
 // Frames that a peer forwarded just before the subscription may still be on their way to the
 // predecessor, which must mix them before it releases.
 constexpr Duration kWarmUpTime = 200ms;
+// From the detection of a failed path until spurt records have revealed what it lost.
+constexpr Duration kLossReportTime = 1s;
 constexpr Duration kControlResendMargin = 80ms;
 constexpr float kFullUtilization = 0.85F;
 // Either takes about 0.1 ms, for which a worker is not available to the state machine's tasks.
@@ -25,7 +27,7 @@ Readiness GetReadiness(const MixerContext& context, const Attachment& attachment
   return Readiness::Pack(
       is_ready, context.network.GetPartitionSites(),
       {context.utilization > kFullUtilization || status.is_overloaded || context.IsBacklogged(),
-       context.backlog.GetBacklog(context.now)});
+       context.backlog.GetBacklog(context.now)}, context.network.GetPathFailureTime() > context.now - kLossReportTime);
 }
 
 void SendPackets(std::span<PendingDownlink> packets, DatagramSink& sink) {

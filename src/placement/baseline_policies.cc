@@ -68,7 +68,7 @@ LabelingProblem BuildMinSumProblem(const PlacementProblem& problem,
   grid.IndexListeners(problem.listeners, Duration{}, problem.map.GetWorldSettings().hearing_range);
   WorkerPool calling_thread;
   grid.VisitNeighbors(calling_thread, [&](uint32_t listener, std::span<const Neighbor> speakers) {
-    for (const auto& [speaker, weight] : speakers) {
+    for (const auto& [speaker, weight, squared_distance] : speakers) {
       pair_counts[listener] += weight;
       pair_counts[speaker] += weight;
       if (nodes[listener] == nodes[speaker]) continue;

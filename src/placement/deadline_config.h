@@ -34,6 +34,9 @@ struct DeadlineConfig {
   float min_unfair_weight = 0.1F;
   float max_unfair_weight = 1.5F;
   float max_unfair_share = 0.0075F;
+  // The cost of a speaker who stands so near the edge of the range that the site would omit it for
+  // its stale position. It outweighs the other pairs of a listener who may hear nobody else.
+  float inaudible_weight = 20;
   // Each listener also hears a virtual speaker with its own delays, which keeps a listener without
   // neighbours near home. Must be positive.
   float virtual_speaker_weight = 0.1F;

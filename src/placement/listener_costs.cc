@@ -27,6 +27,25 @@ std::vector<DelayRow<LaneCount>> GetRelayedDelays(const PlacementProblem& proble
   return delays;
 }
 
+constexpr float kMaxStaleMargin = 1;  // Metres.
+
+bool StandsAtEdge(const PlacementProblem& problem, uint32_t listener, const Neighbor& speaker,
+                  float range) {
+  const float inner_radius = range - kMaxStaleMargin;
+  return speaker.squared_distance > inner_radius * inner_radius &&
+         speaker.squared_distance <= range * range &&
+         GetLength(problem.listeners[listener].velocity -
+                   problem.listeners[speaker.index].velocity) < 0.1F;
+}
+
+// By how many metres a mixer shrinks the range for a player whose positions take `delay` to arrive.
+float EstimateStaleMargin(int16_t delay) {
+  constexpr Duration kPoseInterval = 25ms;
+  constexpr float kSpeedLimit = 10;  // Metres per second. Reports do not include the token's.
+  return kSpeedLimit *
+         ToSeconds(std::max(FromCompactDelay(delay) + kPoseInterval - kMaxPositionAge, 0us));
+}
+
 }  // namespace
 
 template <size_t LaneCount>
@@ -55,6 +74,8 @@ float ListenerCostModel::AddPairCosts(const PlacementProblem& problem, uint32_t 
   const PairCostModel model(config_, unfair_weight_);
   const SiteIndex current_site = problem.listeners[listener].current_site;
   const int16_t* downlink = problem.GetAccessDelays(listener).data();
+  const float range = problem.map.GetWorldSettings().hearing_range;
+  const bool has_few_neighbors = static_cast<float>(speakers.size()) <= config_.inaudible_weight;
   std::array<float, LaneCount> sums{};
   float speaker_weight_sum = 0;
   float unfair_sum = 0;
@@ -70,6 +91,14 @@ float ListenerCostModel::AddPairCosts(const PlacementProblem& problem, uint32_t 
 #pragma GCC unroll 1
     for (size_t site = 0; site < LaneCount; ++site) {
       sums[site] += speaker.weight * model.GetCost(routes[site], best_route);
+    }
+    if (has_few_neighbors && StandsAtEdge(problem, listener, speaker, range)) [[unlikely]] {
+      for (size_t site = 0; site < LaneCount; ++site) {
+        const float margin =
+            EstimateStaleMargin(arrival[site]) + EstimateStaleMargin(downlink[site]);
+        if (std::sqrt(speaker.squared_distance) + margin > range)
+          sums[site] += config_.inaudible_weight;
+      }
     }
     speaker_weight_sum += speaker.weight;
     if (model.IsUnfair(routes[current_site], best_route)) unfair_sum += speaker.weight;

@@ -97,8 +97,10 @@ void NeighborGrid::VisitEntries(const Entry* begin, const Entry* end,
       size_t count = 0;
       for (const Candidate& candidate : candidates) {
         const auto [x, y, z] = candidate.position - entry.position;
+        const float squared_distance = x * x + y * y + z * z;
         neighbors[count] = candidate.neighbor;  // Branchless: the outcome is unpredictable.
-        count += static_cast<size_t>(x * x + y * y + z * z <= radius_ * radius_) &
+        neighbors[count].squared_distance = squared_distance;
+        count += static_cast<size_t>(squared_distance <= radius_ * radius_) &
                  static_cast<size_t>(candidate.neighbor.index != entry.listener_index);
       }
       visitor(entry.listener_index, std::span(neighbors).first(count));

@@ -11,6 +11,7 @@ namespace localemix {
 struct Neighbor {
   uint32_t index = 0;  // Into the listeners.
   float weight = 1;    // The number of players that it stands for.
+  float squared_distance = 0;
 };
 
 // Finds who is near whom at one instant. A crowd is represented by a sample that depends only on

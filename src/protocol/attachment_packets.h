@@ -97,20 +97,22 @@ struct LoadSignal {
 };
 
 struct Readiness {
-  static constexpr Readiness Pack(bool is_ready, SiteMask partition_sites, LoadSignal load = {}) {
-    return {(is_ready ? 1 : 0) | uint64_t{partition_sites} << 1 |
+  static constexpr Readiness Pack(bool is_ready, SiteMask partition_sites, LoadSignal load = {}, bool may_lack_frames = false) {
+    return {(is_ready ? 1 : 0) | (may_lack_frames ? 2 : 0) | uint64_t{partition_sites} << 2 |
             uint64_t{load.is_full} << kLoadShift |
             static_cast<uint64_t>(std::min<Duration>(load.backlog, 1s) / 1ms) << (kLoadShift + 1)};
   }
   // Subscribed, so that a mix would be complete.
   bool IsReady() const { return (bits & 1) != 0; }
+  // A path to a peer has just failed, and the frames that it lost may not have been reported yet.
+  bool MayLackFrames() const { return (bits & 2) != 0; }
   // The sites that an isolated mixer reaches, its own included. 0 if it is not isolated.
-  SiteMask GetPartitionSites() const { return static_cast<SiteMask>(bits >> 1); }
+  SiteMask GetPartitionSites() const { return static_cast<SiteMask>(bits >> 2); }
   LoadSignal GetLoad() const {
     return {(bits >> kLoadShift & 1) != 0, static_cast<int64_t>(bits >> (kLoadShift + 1)) * 1ms};
   }
 
-  static constexpr int kLoadShift = 1 + kMaxSites;
+  static constexpr int kLoadShift = 2 + kMaxSites;
   uint64_t bits = 0;
   LOCALEMIX_FIELDS(bits)
 };

@@ -4,16 +4,19 @@
 
 namespace localemix {
 
-// Detects that a server loses most of the packets from its peers. Enough heartbeats may still get
-// through for its links to count as working.
+// Detects heavy packet loss, under which enough heartbeats may still arrive for a link to count as
+// working.
 class LossMonitor {
  public:
+  explicit LossMonitor(int max_loss_percent = 50) : max_loss_percent_(max_loss_percent) {}
+
   // `distance` is the packet's number minus the highest one that its link had received.
   void CountPacket(TimePoint arrival, int64_t distance) {
     // An outage counts as one gap, and a reordered packet cancels the gap that it left.
     gap_count_ += (distance > 1 ? 1 : 0) - (distance < 0 ? 1 : 0);
     if (++packet_count_ < kMinWindowPackets || arrival < window_end_) return;
-    lossy_window_count_ = 2 * gap_count_ > packet_count_ ? lossy_window_count_ + 1 : 0;
+    lossy_window_count_ =
+        100 * gap_count_ > max_loss_percent_ * packet_count_ ? lossy_window_count_ + 1 : 0;
     packet_count_ = gap_count_ = 0;
     window_end_ = arrival + kMinWindowDuration;
   }
@@ -25,6 +28,7 @@ class LossMonitor {
   static constexpr int kMinWindowPackets = 12;
   static constexpr Duration kMinWindowDuration = 250ms;
 
+  int max_loss_percent_;
   int packet_count_ = 0;
   int gap_count_ = 0;
   int lossy_window_count_ = 0;  // Consecutive ones.

@@ -50,8 +50,9 @@ void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const Pee
   const bool starts_session = verdict == Verdict::kAcceptedInNewSession;
   if (starts_session && had_session) EndSession();
   if (header.relay == kNoNode) source_address_ = source;
-  output_.CountPacket(arrival,
-                      static_cast<int64_t>(header.packet_number - state_.highest_packet_number));
+  const auto distance = static_cast<int64_t>(header.packet_number - state_.highest_packet_number);
+  output_.CountPacket(arrival, distance);
+  loss_monitor_.CountPacket(arrival, distance);
   state_.highest_packet_number = std::max(state_.highest_packet_number, header.packet_number);
   health_.ReceiveState(arrival, header.relay, preamble);
   ReportHealthChanges();

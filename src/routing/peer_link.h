@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "routing/link_health.h"
+#include "routing/loss_monitor.h"
 #include "routing/packet_pacer.h"
 #include "routing/peer_session.h"
 #include "routing/peer_transport.h"
@@ -55,6 +56,8 @@ class PeerLink {
 
   bool HasSession() const { return session_.IsEstablished(); }
   uint32_t GetSessionTag() const { return session_.GetTag(); }
+  // True if the link loses too many packets to carry those of other links.
+  bool IsLossy() const { return loss_monitor_.IsLossy(); }
   bool IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const;
   LinkHealth& GetHealth() { return health_; }
   const LinkHealth& GetHealth() const { return health_; }
@@ -104,6 +107,7 @@ class PeerLink {
   ProbeBudget& probe_budget_;
   LinkOutput& output_;
   LinkHealth health_;
+  LossMonitor loss_monitor_{/*max_loss_percent=*/20};
   SessionState state_;
   PacketPacer pacer_;
   PeerStatus reported_status_;

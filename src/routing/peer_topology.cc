@@ -17,6 +17,10 @@ constexpr Duration kSlowHeartbeatSpacing = 10ms;
 constexpr Duration kMinSlowHeartbeatInterval = 500ms;
 constexpr Duration kMaxSlowHeartbeatInterval = 20s;
 
+// A lossy relay still bypasses a dead link.
+constexpr CompactDelay kLossyRelayPenalty = ToCompactDelay(200ms);
+constexpr Duration kRelayLossMemory = 5s;
+
 // In a smaller site, a gateway would save no packet.
 constexpr size_t kMinGatewaySiteSize = 3;
 // The links that carry first transmissions share 1,000 paced packets a second. The others carry
@@ -79,7 +83,7 @@ void PeerTopology::UpdateView(TimePoint now) {
   monitored_mixers_.clear();
   if (is_mixer_) SelectMonitoredMixers(*directory_.FindLocalMember());
   UpdateMatrix();
-  UpdateRelays();
+  UpdateRelays(now);
   UpdateGateways();
   UpdateLinks();
 
@@ -170,17 +174,23 @@ void PeerTopology::UpdateMatrix() {
   matrix_[ToInteger(local_site)] = local_delays_;
 }
 
-void PeerTopology::UpdateRelays() {
+void PeerTopology::UpdateRelays(TimePoint now) {
+  SitePenalties penalties = relay_penalties_;
   BoundedVector<SiteId, kMaxSites> candidates;
   for (const SiteId site : directory_.GetMixerSites()) {
     if (directory_.IsLocalSite(site)) continue;
-    relay_mixers_[ToInteger(site)] = SelectRelayMixer(site);
-    if (relay_mixers_[ToInteger(site)] != kNoNode) candidates.push_back(site);
+    const size_t index = ToInteger(site);
+    relay_mixers_[index] = SelectRelayMixer(site);
+    if (relay_mixers_[index] == kNoNode) continue;
+    candidates.push_back(site);
+    if (links_.FindLink(relay_mixers_[index])->IsLossy()) relay_loss_times_[index] = now;
+    if (relay_loss_times_[index] > now - kRelayLossMemory)
+      penalties[index] = std::max(penalties[index], kLossyRelayPenalty);
   }
   for (size_t site = 0; site < kMaxSites; ++site) {
     relay_choices_[site] =
         SelectRelaySite(local_delays_, matrix_, candidates, static_cast<SiteId>(site),
-                        relay_choices_[site], relay_penalties_);
+                        relay_choices_[site], penalties);
   }
 }
 

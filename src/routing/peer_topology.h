@@ -48,7 +48,7 @@ class PeerTopology {
   NodeId SelectRelayMixer(SiteId site) const;
   CompactDelay MeasureDelay(SiteId site) const;
   void UpdateMatrix();
-  void UpdateRelays();
+  void UpdateRelays(TimePoint now);
   void UpdateGateways();
   void UpdateLinks();
   LinkPolicy MakePolicy(const Member& peer) const;
@@ -73,6 +73,7 @@ class PeerTopology {
   SiteDelays local_delays_;
   SiteMatrix matrix_;
   LossMonitor loss_monitor_;
+  std::array<std::optional<TimePoint>, kMaxSites> relay_loss_times_;
   std::array<NodeId, kMaxSites> relay_mixers_{};        // By the relay's site.
   std::array<RelayChoice, kMaxSites> relay_choices_{};  // By the destination's site.
   SitePenalties relay_penalties_{};

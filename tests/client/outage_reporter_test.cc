@@ -58,24 +58,24 @@ TEST_F(OutageReporterTest, AbandonedQueryReportsEachSpeakerFromItsLastPlayedFram
   EXPECT_TRUE(IsCovered(start + kFrameDuration, NoticeReason::kIncomplete));
 }
 
-TEST_F(OutageReporterTest, OutageInACrowdReachesFurtherBackAfterAnIsolatedHolder) {
+TEST_F(OutageReporterTest, OutageInACrowdReachesFurtherBackAfterAPathFailure) {
   TimePoint time{10s};
-  for (const bool is_isolated : {false, true}) {
+  for (const bool has_path_failed : {false, true}) {
     for (int index = 0; index < 100; ++index) {
       const ReceivedEmission emission{.local_start = time += kFrameDuration,
                                       .mix = Mix{.crowd_update_number = 1}};
       reporter_.ObserveEmission(emission, clock_);
       reporter_.ObservePlayedMix(emission);
     }
-    if (is_isolated) reporter_.ObserveIsolation(time);
+    reporter_.ObserveHolderReadiness(time, Readiness::Pack(true, 0, {}, has_path_failed));
     reporter_.ReportOutage(time + 400ms, time + 400ms);
-    EXPECT_EQ(IsCovered(time - 1s, NoticeReason::kIncomplete), is_isolated);
+    EXPECT_EQ(IsCovered(time - 1s, NoticeReason::kIncomplete), has_path_failed);
   }
 }
 
 TEST_F(OutageReporterTest, LossIsInexactSoonAfterAnEvacuation) {
   const TimePoint time{10s};
-  reporter_.ObserveIsolation(time);
+  reporter_.ObserveHolderReadiness(time, Readiness::Pack(false, 0b1));
   for (const TimePoint capture_time : {time, time + kClockSettlingTime})
     reporter_.ReportLoss(PlayerId{1}, capture_time, capture_time);
   EXPECT_TRUE(IsCovered(time, NoticeReason::kIncomplete));

@@ -42,6 +42,17 @@ TEST_F(PolicyTest, DeadlineMovesListenerBeforeAnEncounter) {
   EXPECT_EQ(GetSite(0), kEast);
 }
 
+TEST_F(PolicyTest, DeadlineKeepsThePositionOfASpeakerAtTheEdgeOfTheRangeFresh) {
+  AddListeners(1, kWest);
+  AddListeners(1, kEast, {35, 0, 0});
+  input_.listeners[1].report.site_delays = MakeDelays(kEast, 70ms);
+  RunSolves();
+  EXPECT_EQ(GetSite(0), kWest);
+  input_.listeners[1].report.position.x = 39.9F;
+  RunSolves();
+  EXPECT_NE(GetSite(0), kWest);
+}
+
 TEST_F(PolicyTest, DeadlineIgnoresOtherInstances) {
   AddListenerWithFastLine();
   AddListeners(1, kEast);

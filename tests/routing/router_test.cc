@@ -222,6 +222,16 @@ TEST_F(RouterTest, RelaysOnlyWhenEnabledAndFaster) {
   EXPECT_THAT(PublishFrame(), ElementsAre(3, 9));
 }
 
+TEST_F(RouterTest, PrefersTheDirectPathToALossyRelay) {
+  SetSiteLinks(0, 2, {.delay = 10ms, .loss_probability = 0.4});
+  SetSiteLinks(2, 1, {10ms});
+  GetRouter(0).SetRelayEnabled(true);
+  AddPlayers({3});
+  size_t received_count = 0;
+  for (int index = 0; index < 200; ++index) received_count += PublishFrame().size();
+  EXPECT_GE(received_count, 185);
+}
+
 TEST_F(RouterTest, SubscribesAndForwardsAroundADeadLink) {
   SetSiteLinks(0, 1, {.loss_probability = 1});
   StartNode(3);

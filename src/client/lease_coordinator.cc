@@ -14,7 +14,7 @@ constexpr Duration kMaxLeaseMargin = 250ms;  // Outlasts four lost packets.
 // In a join and while mixers keep failing, a lease that may lapse costs less than waiting for a
 // longer one.
 constexpr Duration kShortLeaseMargin = 70ms;
-// Once a holder has emitted for this long, its failure no longer extends the gap of the join.
+// Once a holder has emitted for this long, its failure no longer extends the previous gap.
 constexpr Duration kMinServiceTime = 250ms;
 // Over the holder's round trip at its grant, and over the standby's. See HasBecomeTooDistant.
 constexpr Duration kMinRoundTripExcess = 150ms;
@@ -162,19 +162,15 @@ Duration LeaseCoordinator::GetLeaseDuration(const MixerLink& link) const {
   const TimePoint arrival = link.GetClock().GetNewestArrival();
   Duration duration =
       round_trip + std::min(kLeaseMargin + link.GetLossAllowance(), kMaxLeaseMargin);
-  if (holder_.Matches(link) && UsesShortLeases(arrival)) {
-    // A distant mixer may have failed before its grant arrived. Its lease then ends with the
-    // failure timer, at the cost of one lapse if it has not.
-    const bool is_unconfirmed =
-        !has_emitted_ && !HasPredecessor() && selector_.IsFailingRepeatedly(arrival);
-    duration = is_unconfirmed ? GetFailureTime() - std::max(arrival, grant_time_)
-                              : round_trip + kShortLeaseMargin;
-  }
+  if (holder_.Matches(link) && UsesShortLeases(arrival)) duration = round_trip + kShortLeaseMargin;
   // The margin prevents lapses, but a spurious failover takes a silence of the whole duration.
   return std::max(duration, kLeaseMargin + link.GetLossAllowance());
 }
 
 bool LeaseCoordinator::UsesShortLeases(TimePoint now) const {
+  const bool has_new_distant_holder = grant_round_trip_ > kDistantHolderRoundTrip &&
+                                      now < grant_time_ + grant_round_trip_ + kMinServiceTime;
+  if (has_new_distant_holder && !session_.IsThrottled(now)) return true;
   return (IsJoining(now) || selector_.IsFailingRepeatedly(now)) && selector_.IsPolling(now);
 }
 

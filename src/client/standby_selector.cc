@@ -15,7 +15,6 @@ constexpr Duration kRepeatedFailurePeriod = 1s;
 constexpr Duration kMaxPacketInterval = kKeepaliveInterval + 25ms;
 // Another link replaces the standby only if its first mix would arrive this much earlier.
 constexpr Duration kRankingHysteresis = 20ms;
-constexpr Duration kDistantHolderRoundTrip = 150ms;
 
 Duration GetMaxSilence(const MixerLink& link) {
   return kMaxPacketInterval + 2 * link.GetClock().GetJitter();

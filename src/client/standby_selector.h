@@ -7,6 +7,10 @@
 
 namespace localemix {
 
+// Beyond this round trip, a few failures use up the longest permitted gap, so a client prepares
+// for the second failure as soon as it has recovered from the first.
+inline constexpr Duration kDistantHolderRoundTrip = 200ms;
+
 struct StandbyRequest {
   const MixerLink* holder = nullptr;
   std::optional<MixerEndpoint> planned_mixer;

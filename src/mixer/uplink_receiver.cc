@@ -16,6 +16,16 @@ Interest ToInterest(AttachmentRole role) {
   return role == AttachmentRole::kStandby ? Interest::kDormant : Interest::kNone;
 }
 
+// Returns `pose` unchanged unless `later` is newer and within the speed limit.
+VerifiedPose AdvancePose(VerifiedPose pose, TimePoint time, const Pose& later) {
+  if (GetLength(later.position - pose.pose.position) <=
+      pose.max_speed * ToSeconds(time - pose.time)) {
+    pose.pose.position = later.position;
+    pose.time = time;
+  }
+  return pose;
+}
+
 }  // namespace
 
 void UplinkReceiver::DecryptUplink(ReceivedDatagram& datagram) const {
@@ -94,7 +104,8 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
              static_cast<uint8_t>(uplink.state_count + 1) == attachment.state_count) {
     // The teleport has overtaken this frame.
     if (const VerifiedPose* pose = attachment.pose_verifier.FindDeparturePose(arrival))
-      PublishVoice(arrival, attachment, *pose, send_time, *uplink.voice);
+      PublishVoice(arrival, attachment, AdvancePose(*pose, send_time, uplink.pose), send_time,
+                   *uplink.voice);
   }
   if (uplink.grant) leases_.ApplyGrant(attachment, *uplink.grant);
 

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kQueryLookBack = 1200ms;
 // A crowd has too many speakers for a query, so this much before the outage is incomplete too.
 constexpr Duration kCrowdLookBack = 600ms;
+// From the capture of the first frame that a path loses until the holder states its failure.
+constexpr Duration kPathFailureLookBack = 350ms;
 // By then the speakers have failed over too, and their spurt records have arrived.
 constexpr Duration kQueryRepeatDelay = 1500ms;
 // A shorter step between two capture times may be a correction of a clock offset.
@@ -67,9 +69,11 @@ void OutageReporter::ObserveFrame(PlayerId speaker_id, TimePoint capture_time,
 }
 
 void OutageReporter::ObserveHolderReadiness(TimePoint now, Readiness readiness) {
-  const bool is_isolated = readiness.GetPartitionSites() != 0;
-  if (is_isolated || readiness.MayLackFrames()) path_failure_time_ = now;
-  if (!is_isolated) return;
+  if (readiness.GetPartitionSites() == 0) {
+    unreported_since_ = readiness.MayLackFrames() ? std::min(unreported_since_, newest_start_ - kPathFailureLookBack) : kDistantFuture;
+    return;
+  }
+  unreported_since_ = kDistantPast;
   // Its successor may have only new links.
   settled_time_ = now + kClockSettlingTime;
   may_misdate_ = true;
@@ -82,7 +86,7 @@ void OutageReporter::ReportOutage(TimePoint now, TimePoint end) {
   may_misdate_ = false;
   const bool is_crowded = crowded_time_ >= query.start;
   TimePoint start = newest_start_ - (is_crowded ? kCrowdLookBack : kNoticeTimeTolerance);
-  if (is_crowded && path_failure_time_ >= query.start) start = std::min(start, query.start);
+  if (is_crowded) start = std::min(start, std::max(query.start, unreported_since_));
   observer_.OnNotice({NoticeReason::kIncomplete, std::clamp(start, end - kMaxOutageNotice, end),
                       end + kFrameDuration});
   if (is_crowded) return;

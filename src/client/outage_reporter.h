@@ -53,7 +53,7 @@ class OutageReporter {
   TimePoint crowded_time_ = kDistantPast;       // When `heard_speakers_` last omitted a speaker.
   TimePoint settled_time_ = kDistantPast;       // Of the clock offsets, after a change of holder.
   bool may_misdate_ = false;                    // Until then.
-  TimePoint path_failure_time_ = kDistantPast;  // When a holder last stated one, or its isolation.
+  TimePoint unreported_since_ = kDistantFuture;  // The holder may lack frames from then on.
   std::vector<HeardSpeaker> heard_speakers_;
   std::multimap<TimePoint, LossQuery> queries_;  // By due time.
 };

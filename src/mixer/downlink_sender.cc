@@ -12,7 +12,7 @@ namespace {
 // predecessor, which must mix them before it releases.
 constexpr Duration kWarmUpTime = 200ms;
 // From the detection of a failed path until spurt records have revealed what it lost.
-constexpr Duration kLossReportTime = 1s;
+constexpr Duration kLossReportTime = 500ms;
 constexpr Duration kControlResendMargin = 80ms;
 constexpr float kFullUtilization = 0.85F;
 // Either takes about 0.1 ms, for which a worker is not available to the state machine's tasks.

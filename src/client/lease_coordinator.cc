@@ -14,6 +14,7 @@ constexpr Duration kMaxLeaseMargin = 250ms;  // Outlasts four lost packets.
 // In a join and while mixers keep failing, a lease that may lapse costs less than waiting for a
 // longer one.
 constexpr Duration kShortLeaseMargin = 70ms;
+constexpr Duration kMinLeaseMargin = kKeepaliveInterval + 10ms;
 // Once a holder has emitted for this long, its failure no longer extends the previous gap.
 constexpr Duration kMinServiceTime = 250ms;
 // Over the holder's round trip at its grant, and over the standby's. See HasBecomeTooDistant.
@@ -162,7 +163,17 @@ Duration LeaseCoordinator::GetLeaseDuration(const MixerLink& link) const {
   const TimePoint arrival = link.GetClock().GetNewestArrival();
   Duration duration =
       round_trip + std::min(kLeaseMargin + link.GetLossAllowance(), kMaxLeaseMargin);
-  if (holder_.Matches(link) && UsesShortLeases(arrival)) duration = round_trip + kShortLeaseMargin;
+  if (holder_.Matches(link) && UsesShortLeases(arrival)) {
+    // The mixer may have failed before its grant arrived.
+    const bool is_unconfirmed = !has_emitted_ && !HasPredecessor();
+    if (is_unconfirmed && session_.is_joining && selector_.IsFailingRepeatedly(arrival)) {
+      // If it has not, this lease lapses once, which only delays the join's first voices.
+      duration = GetFailureTime() - std::max(arrival, grant_time_);
+    } else {
+      duration = round_trip +
+                 (is_unconfirmed && !session_.is_joining ? kMinLeaseMargin : kShortLeaseMargin);
+    }
+  }
   // The margin prevents lapses, but a spurious failover takes a silence of the whole duration.
   return std::max(duration, kLeaseMargin + link.GetLossAllowance());
 }

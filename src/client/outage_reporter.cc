@@ -70,7 +70,9 @@ void OutageReporter::ObserveFrame(PlayerId speaker_id, TimePoint capture_time,
 
 void OutageReporter::ObserveHolderReadiness(TimePoint now, Readiness readiness) {
   if (readiness.GetPartitionSites() == 0) {
-    unreported_since_ = readiness.MayLackFrames() ? std::min(unreported_since_, newest_start_ - kPathFailureLookBack) : kDistantFuture;
+    unreported_since_ = readiness.MayLackFrames()
+                            ? std::min(unreported_since_, newest_start_ - kPathFailureLookBack)
+                            : kDistantFuture;
     return;
   }
   unreported_since_ = kDistantPast;

@@ -48,11 +48,11 @@ class OutageReporter {
   void ObserveFrame(PlayerId speaker_id, TimePoint capture_time, TimePoint mix_start);
 
   ClientObserver& observer_;
-  TimePoint newest_start_ = kDistantPast;       // Of any emission.
-  TimePoint lease_start_ = kDistantFuture;      // Of the first since the join or the last failover.
-  TimePoint crowded_time_ = kDistantPast;       // When `heard_speakers_` last omitted a speaker.
-  TimePoint settled_time_ = kDistantPast;       // Of the clock offsets, after a change of holder.
-  bool may_misdate_ = false;                    // Until then.
+  TimePoint newest_start_ = kDistantPast;   // Of any emission.
+  TimePoint lease_start_ = kDistantFuture;  // Of the first since the join or the last failover.
+  TimePoint crowded_time_ = kDistantPast;   // When `heard_speakers_` last omitted a speaker.
+  TimePoint settled_time_ = kDistantPast;   // Of the clock offsets, after a change of holder.
+  bool may_misdate_ = false;                // Until then.
   TimePoint unreported_since_ = kDistantFuture;  // The holder may lack frames from then on.
   std::vector<HeardSpeaker> heard_speakers_;
   std::multimap<TimePoint, LossQuery> queries_;  // By due time.

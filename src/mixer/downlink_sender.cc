@@ -27,7 +27,8 @@ Readiness GetReadiness(const MixerContext& context, const Attachment& attachment
   return Readiness::Pack(
       is_ready, context.network.GetPartitionSites(),
       {context.utilization > kFullUtilization || status.is_overloaded || context.IsBacklogged(),
-       context.backlog.GetBacklog(context.now)}, context.network.GetPathFailureTime() > context.now - kLossReportTime);
+       context.backlog.GetBacklog(context.now)},
+      context.network.GetPathFailureTime() > context.now - kLossReportTime);
 }
 
 void SendPackets(std::span<PendingDownlink> packets, DatagramSink& sink) {

@@ -97,7 +97,8 @@ struct LoadSignal {
 };
 
 struct Readiness {
-  static constexpr Readiness Pack(bool is_ready, SiteMask partition_sites, LoadSignal load = {}, bool may_lack_frames = false) {
+  static constexpr Readiness Pack(bool is_ready, SiteMask partition_sites, LoadSignal load = {},
+                                  bool may_lack_frames = false) {
     return {(is_ready ? 1 : 0) | (may_lack_frames ? 2 : 0) | uint64_t{partition_sites} << 2 |
             uint64_t{load.is_full} << kLoadShift |
             static_cast<uint64_t>(std::min<Duration>(load.backlog, 1s) / 1ms) << (kLoadShift + 1)};

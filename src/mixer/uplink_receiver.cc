@@ -21,7 +21,8 @@ VerifiedPose AdvancePose(VerifiedPose pose, TimePoint time, const Pose& later) {
   if (GetLength(later.position - pose.pose.position) <=
       pose.max_speed * ToSeconds(time - pose.time)) {
     pose.pose.position = later.position;
-    pose.time = time;
+    // Mixers apply the teleport's marker only to poses less than a frame after the old one.
+    pose.time = std::min(time, pose.time + kFrameDuration / 2);
   }
   return pose;
 }

@@ -66,10 +66,11 @@ TEST_F(OutageReporterTest, OutageInACrowdReachesFurtherBackAfterAPathFailure) {
                                       .mix = Mix{.crowd_update_number = 1}};
       reporter_.ObserveEmission(emission, clock_);
       reporter_.ObservePlayedMix(emission);
+      reporter_.ObserveHolderReadiness(
+          time, Readiness::Pack(true, 0, {}, has_path_failed && index >= 75));
     }
-    reporter_.ObserveHolderReadiness(time, Readiness::Pack(true, 0, {}, has_path_failed));
     reporter_.ReportOutage(time + 400ms, time + 400ms);
-    EXPECT_EQ(IsCovered(time - 1s, NoticeReason::kIncomplete), has_path_failed);
+    EXPECT_EQ(IsCovered(time - 800ms, NoticeReason::kIncomplete), has_path_failed);
   }
 }
 

@@ -95,7 +95,9 @@ std::vector<LimitCase> ListLimitCases() {
       {central, {"no_required_frame"}},
       {MakeSmallWorldOptions(1338632), {"no_required_frame"}},
       {MakeSmallWorldOptions(3724889), {"no_required_frame", "incomplete_over_2s"}},
-      {MakeSmallWorldOptions(3739748), {"incomplete_without_cause"}}};
+      {MakeSmallWorldOptions(3739748), {"incomplete_without_cause"}},
+      {MakeSmallPlazaOptions(3506647), {"late_but_arrived"}},
+      {MakeSmallPlazaOptions(3507132), {"physics"}}};
   for (const int seed : {3217062, 3506493, 3506766, 3507536, 3508630})
     cases.push_back({MakeSmallPlazaOptions(seed), {"incomplete_over_2s"}});
   return cases;

@@ -208,7 +208,7 @@ Balance did not reduce refusals. Measured alternately on a busy host, with the n
 
 | Players, mixers x threads | Refused before (%) | After |
 |---|---|---|
-| 2,100, 2 x 12 | 36 | 45 |
+| 2,100, 2 x 12 | 36, 44 | 45, 40 |
 | 2,100, 3 x 8 | 48 | 49 |
 | 4,000, 2 x 11 before and 3 x 8 after | Saturated before the cheer; leases lapse in it | The same |
 

@@ -22,6 +22,7 @@ constexpr size_t kMaxControlBacklog = 32768;
 // Further behind, a mixer would mix by positions that an unread teleport has replaced. It discards
 // frames instead, which also frees its time for reading. They are reported like lost ones.
 constexpr Duration kMaxMixingBacklog = 100ms;
+constexpr uint32_t kDiscardedFramesPerNotice = 8;
 
 }  // namespace
 
@@ -121,9 +122,15 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
 
  private:
   void DeliverFrame(TimePoint arrival, const VoiceFrame& frame) override {
-    if (context_.backlog.GetBacklog(context_.now) > kMaxMixingBacklog && !frame.IsTeleportMarker())
-      return;
-    if (!IsSanctioned(frame)) context_.engine.InsertFrame(arrival, frame);
+    if (IsSanctioned(frame)) return;
+    if (context_.backlog.GetBacklog(context_.now) <= kMaxMixingBacklog ||
+        frame.IsTeleportMarker()) {
+      context_.engine.InsertFrame(arrival, frame);
+    } else if (frame.sequence % kDiscardedFramesPerNotice == 0) {
+      VoiceFrame record = frame;
+      record.payload = {};
+      context_.engine.InsertSpurtRecord(arrival, record);
+    }
   }
 
   // The speaker's mixer enforces sanctions too, but its map is old after a pause.
@@ -228,6 +235,8 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
                         attachment.link.GetClock().IsSettled(context_.now);
     if (attachment.emission.is_mixing && !is_due) return;
     attachment.notice_time = context_.now + kNoticeInterval;
+    // A packet for every few dozen speakers would sustain the backlog.
+    if (context_.IsBacklogged()) attachment.notices.SummarizeLosses();
     for (Notice notice : attachment.notices.GetNotices()) {
       notice.start = attachment.link.GetClock().ToRemoteTime(notice.start);
       notice.end = attachment.link.GetClock().ToRemoteTime(notice.end);

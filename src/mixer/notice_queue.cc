@@ -29,4 +29,22 @@ void NoticeQueue::ClearNotices() {
   last_indices_.clear();
 }
 
+void NoticeQueue::SummarizeLosses() {
+  constexpr int kMaxNamedLosses = 32;
+  const auto is_loss = [](const Notice& notice) { return notice.reason == NoticeReason::kLate; };
+  if (std::count_if(notices_.begin(), notices_.end(), is_loss) <= kMaxNamedLosses) return;
+  const std::vector<Notice> notices(notices_.begin(), notices_.end());
+  ClearNotices();
+  Notice summary{NoticeReason::kRefusedForLoad, kDistantFuture, kDistantPast};
+  for (const Notice& notice : notices) {
+    if (is_loss(notice)) {
+      summary.start = std::min(summary.start, notice.start);
+      summary.end = std::max(summary.end, notice.end);
+    } else {
+      AddNotice(notice);
+    }
+  }
+  AddNotice(summary);
+}
+
 }  // namespace localemix

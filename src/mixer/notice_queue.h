@@ -14,6 +14,8 @@ class NoticeQueue {
  public:
   void AddNotice(const Notice& notice);
   std::span<const Notice> GetNotices() const { return notices_; }
+  // Replaces the `late` notices about a crowd by one refusal of all speakers.
+  void SummarizeLosses();
   void ClearNotices();
 
  private:

@@ -19,6 +19,22 @@ TEST(NoticeQueueTest, MergesOnlyConsecutiveFramesOfOneSpeaker) {
   EXPECT_EQ(queue.GetNotices()[0].end, TimePoint{20ms});
 }
 
+TEST(NoticeQueueTest, SummarizesOnlyTheLossesOfACrowd) {
+  NoticeQueue queue;
+  for (int speaker = 1; speaker <= 32; ++speaker)
+    queue.AddNotice(MakeLateNotice(speaker, speaker * 1ms));
+  queue.SummarizeLosses();
+  EXPECT_EQ(queue.GetNotices().size(), 32U);
+
+  queue.AddNotice(MakeLateNotice(33, 33ms));
+  queue.SummarizeLosses();
+  ASSERT_EQ(queue.GetNotices().size(), 1U);
+  const Notice& summary = queue.GetNotices()[0];
+  EXPECT_EQ(summary.reason, NoticeReason::kRefusedForLoad);
+  EXPECT_EQ(summary.start, TimePoint{1ms});
+  EXPECT_EQ(summary.end, TimePoint{33ms});
+}
+
 TEST(NoticeQueueTest, NamesEverySpeakerOfACrowd) {
   constexpr uint64_t kSpeakerCount = 4000;
   NoticeQueue queue;

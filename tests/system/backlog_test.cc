@@ -54,6 +54,22 @@ TEST_F(BacklogTest, JoinGoesToAMixerWithRoom) {
   EXPECT_GT(refused_count, 0);
 }
 
+TEST_F(BacklogTest, SpeakerOnALossyLinkRepeatsNoPackets) {
+  link_override_ = [&](const Address&, const Address& destination, LinkConditions& link) {
+    if (destination == speaker_.GetAddress()) link.loss_probability = 0.05;
+  };
+  RunFor(3s);
+  BuildBacklog(ListMixers());
+  int packet_count = 0;
+  datagram_observer_ = [&](const Address& source, const Address& destination, ByteView) {
+    if (source == speaker_.GetAddress() && destination == GetAddress(speaker_.GetMixerId()))
+      ++packet_count;
+  };
+  speaker_.is_talking = true;
+  RunFor(100 * kFrameDuration);
+  EXPECT_LT(packet_count, 150);
+}
+
 TEST_F(BacklogTest, NoVoiceIsMixedWhileATeleportMayBeUnread) {
   speaker_.is_talking = true;
   BuildBacklog(ListMixers());

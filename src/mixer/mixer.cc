@@ -23,6 +23,8 @@ constexpr size_t kMaxControlBacklog = 32768;
 // frames instead, which also frees its time for reading. They are reported like lost ones.
 constexpr Duration kMaxMixingBacklog = 100ms;
 constexpr uint32_t kDiscardedFramesPerNotice = 8;
+// Below this, moving a gateway's or relay's work to other busy mixers does more harm than good.
+constexpr Duration kMaxForwardingBacklog = 300ms;
 
 }  // namespace
 
@@ -68,7 +70,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   TimePoint Poll(TimePoint now) {
     context_.now = now;
     context_.backlog.UpdateBacklog(now);
-    context_.network.SetBacklogged(context_.IsBacklogged());
+    context_.network.SetBacklogged(context_.backlog.GetBacklog(now) > kMaxForwardingBacklog);
     TimePoint next = context_.follower.Poll(now);
     if (context_.follower.HasCaughtUp()) {
       context_.cited_epoch = context_.follower.GetHighestSeenEpoch();

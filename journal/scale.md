@@ -43,6 +43,5 @@ That work has since moved to the workers: see [mixer-threading.md](mixer-threadi
 | 40,000 | 120, 181 | | | Invalid. Collapsed before the fault, and did not recover |
 
 At 40,000 the busiest mixer had 1,300 to 2,000 listeners, and a mixer saturates at about 1,000 on these hosts. The run then
-had 1.1 million failovers and 42 Gbit/s between sites, 28 times the traffic of 25,000 players. We did not count its packets. The likely
-cause is that each failover changes subscriptions at most mixers, and that full packets and their retransmissions bypass pacing.
-A limit on each server's control bytes, with newer subscriptions replacing queued ones, is untried.
+had 1.1 million failovers and 42 Gbit/s between sites, 28 times the traffic of 25,000 players. We did not count its packets.
+[overload-collapse.md](overload-collapse.md) has the cause and the changes.

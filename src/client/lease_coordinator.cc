@@ -72,6 +72,10 @@ void LeaseCoordinator::ReceivePlan(TimePoint now, const MixerLink& link,
   if (successor_.Matches(link) && plan.fencing_token == successor_.token)
     CompleteHandover(now, link);
   if (!holder_.Matches(link) || plan.fencing_token != holder_.token) return;
+  // The isolation of a new holder is a second failure.
+  if (link.IsIsolated() && plan_.evacuation == Evacuation::kNone &&
+      now < gap_time_ + kRepeatedFailureWindow)
+    selector_.RecordRepeatedFailure(now);
   plan_ = plan;
   if (plan.evacuation != Evacuation::kNone) gap_time_ = now;
   RequestUpdate();

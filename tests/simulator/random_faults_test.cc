@@ -49,9 +49,9 @@ INSTANTIATE_TEST_SUITE_P(
          404779,  501145,  501287,  503131,  602013,  603840,  604750,  605896,  611195,  611470,
          618557,  700275,  701149,  703308,  703914,  704659,  706297,  709270,  710226,  710935,
          711305,  731613,  734750,  735193,  741159,  742653,  746355,  749341,  757380,  758214,
-         764534,  765878,  773106,  791960,  822686,  838699,  885002,  2008512, 2010693, 2016617,
-         2022300, 2023330, 2028013, 2309658, 2321118, 2323231, 2400865, 2412831, 2426354, 2428180,
-         3006407, 3033889, 3389887, 3390611, 3413203, 3728304}),
+         764534,  765878,  773106,  791960,  822686,  838699,  885002,  1338632, 2008512, 2010693,
+         2016617, 2022300, 2023330, 2028013, 2309658, 2321118, 2323231, 2400865, 2412831, 2426354,
+         2428180, 3006407, 3020670, 3033889, 3389887, 3390611, 3413203, 3728304}),
     testing::PrintToStringParamName());
 
 // Each cheer takes the mixes across kMaxUncrowdedVoices.
@@ -68,13 +68,14 @@ class CrowdFaultsTest : public testing::TestWithParam<int> {};
 
 TEST_P(CrowdFaultsTest, KeepsEveryPromise) { ExpectNoViolation(MakeSmallPlazaOptions(GetParam())); }
 
-INSTANTIATE_TEST_SUITE_P(
-    Regressions, CrowdFaultsTest,
-    testing::ValuesIn({3115041, 3115167, 3115200, 3115214, 3115288, 3115363, 3115409, 3133003,
-                       3133072, 3133178, 3133236, 3133331, 3133399, 3133422, 3216066, 3216096,
-                       3220085, 3220092, 3221258, 3506057, 3506082, 3506125, 3506259, 3506365,
-                       3506518, 3506519, 3506640, 3506849, 3507873, 3508114, 3508176, 3508443}),
-    testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Regressions, CrowdFaultsTest,
+                         testing::ValuesIn({3115041, 3115167, 3115200, 3115214, 3115288, 3115363,
+                                            3115409, 3133003, 3133072, 3133178, 3133236, 3133331,
+                                            3133399, 3133422, 3216066, 3216096, 3220085, 3220092,
+                                            3221258, 3506057, 3506082, 3506125, 3506259, 3506365,
+                                            3506518, 3506519, 3506640, 3506849, 3507689, 3507873,
+                                            3508114, 3508176, 3508443}),
+                         testing::PrintToStringParamName());
 
 TEST(LongFaultScheduleTest, KeepsEveryPromise) {
   LoadTestOptions options = MakeSmallWorldOptions(3127671);
@@ -82,42 +83,41 @@ TEST(LongFaultScheduleTest, KeepsEveryPromise) {
   ExpectNoViolation(options);
 }
 
-// These seeds reach a limit that docs/guarantees.md states.
-struct LimitCase {
+// A seed that shows one of the known defects in docs/guarantees.md.
+struct KnownDefect {
   LoadTestOptions options;
-  std::vector<std::string> permitted_clauses;
+  std::map<std::string, int> max_counts;  // By clause. Any other clause must not occur.
 };
 
-std::vector<LimitCase> ListLimitCases() {
+std::vector<KnownDefect> ListKnownDefects() {
   LoadTestOptions central = MakeSmallWorldOptions(802574);
   central.policy = Policy::kCentral;
-  std::vector<LimitCase> cases{
-      {central, {"no_required_frame"}},
-      {MakeSmallWorldOptions(1338632), {"no_required_frame"}},
-      {MakeSmallWorldOptions(3724889), {"no_required_frame", "incomplete_over_2s"}},
-      {MakeSmallWorldOptions(3739748), {"incomplete_without_cause"}},
-      {MakeSmallPlazaOptions(3506647), {"late_but_arrived"}},
-      {MakeSmallPlazaOptions(3507132), {"physics"}}};
-  for (const int seed : {3217062, 3506493, 3506766, 3507536, 3508630})
-    cases.push_back({MakeSmallPlazaOptions(seed), {"incomplete_over_2s"}});
-  return cases;
+  return {{central, {{"no_required_frame", 1}}},
+          {MakeSmallWorldOptions(3724889), {{"no_required_frame", 1}, {"incomplete_over_2s", 2}}},
+          {MakeSmallWorldOptions(3739748), {{"incomplete_without_cause", 1}}},
+          {MakeSmallPlazaOptions(3506647), {{"late_but_arrived", 1}}},
+          {MakeSmallPlazaOptions(3507132), {{"physics", 3}}},
+          {MakeSmallPlazaOptions(3217062), {{"incomplete_over_2s", 1}}},
+          {MakeSmallPlazaOptions(3506493), {{"incomplete_over_2s", 4}}},
+          {MakeSmallPlazaOptions(3506766), {{"incomplete_over_2s", 1}}},
+          {MakeSmallPlazaOptions(3507536), {{"incomplete_over_2s", 1}}},
+          {MakeSmallPlazaOptions(3508630), {{"incomplete_over_2s", 5}}}};
 }
 
-class FaultLimitTest : public testing::TestWithParam<size_t> {};
+class KnownDefectTest : public testing::TestWithParam<size_t> {};
 
-TEST_P(FaultLimitTest, ViolatesOnlyThePermittedClauses) {
-  auto [options, permitted_clauses] = ListLimitCases()[GetParam()];
+TEST_P(KnownDefectTest, HasNoFurtherViolation) {
+  auto [options, max_counts] = ListKnownDefects()[GetParam()];
   options.has_random_faults = true;
   const RunReport report = RunLoadTest(options).value();
   EXPECT_GT(report.at("required_frame_count"), 0);
   for (const auto& detail : report.at("violation_details")) {
-    EXPECT_THAT(permitted_clauses, testing::Contains(detail.at("clause").get<std::string>()))
-        << FormatSummary(report);
+    EXPECT_LE(detail.at("count"), max_counts[detail.at("clause")]) << FormatSummary(report);
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Limits, FaultLimitTest,
-                         testing::Range(size_t{0}, ListLimitCases().size()));
+INSTANTIATE_TEST_SUITE_P(Seeds, KnownDefectTest,
+                         testing::Range(size_t{0}, ListKnownDefects().size()));
 
 }  // namespace
 }  // namespace localemix

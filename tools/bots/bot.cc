@@ -208,9 +208,12 @@ void Bot::PlayMix(const ScheduledMix& mix) {
 
 void Bot::OnNotice(const Notice& notice) {
   const DriftingClock& clock = schedule_.GetClock();
-  context_.checker.AddEvidence(ReceivedNotice{time_, script_.player->id,
-                                              clock.ToTraceTime(notice.start),
-                                              clock.ToTraceTime(notice.end), notice});
+  const Duration start = clock.ToTraceTime(notice.start);
+  Duration end = clock.ToTraceTime(notice.end);
+  // A client reports its pending losses as it disconnects. They excuse nothing for the next login.
+  if (HasLeft()) end = std::min(end, script_.session.leave_time);
+  if (start <= end)
+    context_.checker.AddEvidence(ReceivedNotice{time_, script_.player->id, start, end, notice});
 }
 
 }  // namespace localemix

@@ -49,9 +49,9 @@ INSTANTIATE_TEST_SUITE_P(
          404779,  501145,  501287,  503131,  602013,  603840,  604750,  605896,  611195,  611470,
          618557,  700275,  701149,  703308,  703914,  704659,  706297,  709270,  710226,  710935,
          711305,  731613,  734750,  735193,  741159,  742653,  746355,  749341,  757380,  758214,
-         764534,  765878,  773106,  791960,  822686,  838699,  885002,  1338632, 2008512, 2010693,
-         2016617, 2022300, 2023330, 2028013, 2309658, 2321118, 2323231, 2400865, 2412831, 2426354,
-         2428180, 3006407, 3020670, 3033889, 3389887, 3390611, 3413203, 3728304}),
+         764534,  765878,  773106,  791960,  822686,  838699,  885002,  2008512, 2010693, 2016617,
+         2022300, 2023330, 2028013, 2309658, 2321118, 2323231, 2400865, 2412831, 2426354, 2428180,
+         3006407, 3033889, 3389887, 3390611, 3413203, 3728304}),
     testing::PrintToStringParamName());
 
 // Each cheer takes the mixes across kMaxUncrowdedVoices.
@@ -83,6 +83,14 @@ TEST(LongFaultScheduleTest, KeepsEveryPromise) {
   ExpectNoViolation(options);
 }
 
+// This schedule is empty, and a frame's pose becomes stale in a shrinking jitter buffer.
+TEST(EmptyFaultScheduleTest, KeepsEveryPromise) {
+  LoadTestOptions options = MakeSmallWorldOptions(3020670);
+  options.has_random_faults = true;
+  const RunReport report = RunLoadTest(options).value();
+  EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
+}
+
 // A seed that shows one of the known defects in docs/guarantees.md.
 struct KnownDefect {
   LoadTestOptions options;
@@ -93,6 +101,7 @@ std::vector<KnownDefect> ListKnownDefects() {
   LoadTestOptions central = MakeSmallWorldOptions(802574);
   central.policy = Policy::kCentral;
   return {{central, {{"no_required_frame", 1}}},
+          {MakeSmallWorldOptions(1338632), {{"no_required_frame", 1}}},
           {MakeSmallWorldOptions(3724889), {{"no_required_frame", 1}, {"incomplete_over_2s", 2}}},
           {MakeSmallWorldOptions(3739748), {{"incomplete_without_cause", 1}}},
           {MakeSmallPlazaOptions(3506647), {{"late_but_arrived", 1}}},

@@ -153,8 +153,10 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   uplink.state_count = state_count_;
   uplink.pose = session_.ExtrapolatePose(now);
   const bool has_new_state = now < state_time_ + kStateResendPeriod;
-  uplink.control = control_.MakeSegment(
-      now, has_new_state ? kStateResendTimeout : kControlResendTimeout, control_buffer);
+  // A mixer drops a frame that overtakes its signed state, so the next packets repeat that.
+  uplink.control = has_new_state
+                       ? control_.MakeRedundantSegment(now, kStateResendTimeout, control_buffer)
+                       : control_.MakeSegment(now, kControlResendTimeout, control_buffer);
 
   DatagramBuffer body;
   DatagramBuffer datagram;

@@ -29,6 +29,20 @@ TimePoint GetDeliveryDeadline(const Delivery& delivery, TimePoint capture_time) 
   return capture_time + kDeliveryAllowance + (is_measured ? route : Duration{}) - kRouteError;
 }
 
+// The frame's own pose, or that of a frame nearer to `time`, because the speaker may have turned.
+const VerifiedPose& FindSpeakerPose(const Delivery& delivery, TimePoint time) {
+  const VerifiedPose& pose = delivery.frame.pose;
+  if (pose.time < delivery.speaker.departure_time) return pose;
+  const auto& frames = delivery.speaker.buffer.GetFrames();
+  const auto last = std::find_if(frames.rbegin(), frames.rend(), [&](const BufferedFrame& frame) {
+    return frame.pose.time <= time;
+  });
+  return last != frames.rend() && last->pose.time >= delivery.speaker.departure_time &&
+                 time - last->pose.time <= std::chrono::abs(time - pose.time)
+             ? last->pose
+             : pose;
+}
+
 // False for a pair that travels along the edge of the range, whose frames may go either way.
 bool WasInRangeUntilDeadline(const MixContext& context, const Delivery& delivery) {
   const BufferedFrame& frame = delivery.frame;
@@ -37,7 +51,7 @@ bool WasInRangeUntilDeadline(const MixContext& context, const Delivery& delivery
   const Vector3 position =
       ExtrapolatePosition(listener_pose, std::min(listener_pose.time, deadline));
   const auto is_in_range_at = [&](TimePoint time) {
-    return GetLength(ExtrapolatePosition(frame.pose, time) - position) <=
+    return GetLength(ExtrapolatePosition(FindSpeakerPose(delivery, time), time) - position) <=
            context.world.hearing_range;
   };
   // A frame that later packets have overtaken carries their pose.

@@ -68,14 +68,14 @@ class CrowdFaultsTest : public testing::TestWithParam<int> {};
 
 TEST_P(CrowdFaultsTest, KeepsEveryPromise) { ExpectNoViolation(MakeSmallPlazaOptions(GetParam())); }
 
-INSTANTIATE_TEST_SUITE_P(Regressions, CrowdFaultsTest,
-                         testing::ValuesIn({3115041, 3115167, 3115200, 3115214, 3115288, 3115363,
-                                            3115409, 3133003, 3133072, 3133178, 3133236, 3133331,
-                                            3133399, 3133422, 3216066, 3216096, 3220085, 3220092,
-                                            3221258, 3506057, 3506082, 3506125, 3506259, 3506365,
-                                            3506518, 3506519, 3506640, 3506849, 3507689, 3507873,
-                                            3508114, 3508176, 3508443}),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(
+    Regressions, CrowdFaultsTest,
+    testing::ValuesIn({3115041, 3115167, 3115200, 3115214, 3115288, 3115363, 3115409, 3133003,
+                       3133072, 3133178, 3133236, 3133331, 3133399, 3133422, 3216066, 3216096,
+                       3217062, 3220085, 3220092, 3221258, 3506057, 3506082, 3506125, 3506259,
+                       3506365, 3506518, 3506519, 3506640, 3506766, 3506849, 3507689, 3507873,
+                       3508114, 3508176, 3508443, 3508630, 4101118, 4101735, 4101846}),
+    testing::PrintToStringParamName());
 
 TEST(LongFaultScheduleTest, KeepsEveryPromise) {
   LoadTestOptions options = MakeSmallWorldOptions(3127671);
@@ -104,13 +104,13 @@ std::vector<KnownDefect> ListKnownDefects() {
           {MakeSmallWorldOptions(1338632), {{"no_required_frame", 1}}},
           {MakeSmallWorldOptions(3724889), {{"no_required_frame", 1}, {"incomplete_over_2s", 2}}},
           {MakeSmallWorldOptions(3739748), {{"incomplete_without_cause", 1}}},
+          {MakeSmallWorldOptions(4004399), {{"late_but_played", 12}}},
+          {MakeSmallWorldOptions(4007499), {{"no_required_frame", 1}}},
+          {MakeSmallWorldOptions(4018780), {{"during_fault", 4}}},
           {MakeSmallPlazaOptions(3506647), {{"late_but_arrived", 1}}},
           {MakeSmallPlazaOptions(3507132), {{"physics", 3}}},
-          {MakeSmallPlazaOptions(3217062), {{"incomplete_over_2s", 1}}},
           {MakeSmallPlazaOptions(3506493), {{"incomplete_over_2s", 4}}},
-          {MakeSmallPlazaOptions(3506766), {{"incomplete_over_2s", 1}}},
-          {MakeSmallPlazaOptions(3507536), {{"incomplete_over_2s", 1}}},
-          {MakeSmallPlazaOptions(3508630), {{"incomplete_over_2s", 5}}}};
+          {MakeSmallPlazaOptions(3507536), {{"incomplete_over_2s", 1}}}};
 }
 
 class KnownDefectTest : public testing::TestWithParam<size_t> {};

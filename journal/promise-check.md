@@ -104,3 +104,45 @@ while a majority of the disks survives. Neither is a proof.
 | `ThreadedMixerTest` has in-process listeners; the withheld-mix test stalls the sink | As strict for the mixer |
 | `PauseTest` pauses after each instruction | Stricter |
 | The demo has 30 players and three control sites | Less load, with the same checks |
+
+## Third check
+
+Model-run, by a model that wrote none of the code. Its new record checker was written before `tools/checker`
+was read, and catches 20 planted faults that cover the ten violations. Each schedule of 28 s applies `kill`,
+`wipe`, `pause`, `isolate` and `delay` to mixers, to cities, or to a control minority and a mixer. Each row has
+four real runs with four threads per mixer (`world` with 150 players, `plaza` with 80) and six simulated ones
+(400 and 120). All were valid, and none was repeated. Overload, several hosts and samples are not checked.
+
+| Commit | Seeds from | Required frames | Violations in `tools/checker` | In the new checker | Longest silence | Local cluster |
+|---|---|---|---|---|---|---|
+| 1fab820 | 810100 | 7,899,655 | 0 | 24 `incomplete` notices | 723 ms | See below |
+| 5b30d0d | 927300 | 7,991,036 | 0 | 0 | 757 ms | 55 of 55 pass |
+
+At 5b30d0d, moderation acted within 0.2 s across a failover. Without a quorum, a join took 0.84 s and a failover 0.25 s.
+
+The check itself had two errors. It flagged 1,147 gains at 1fab820, all of which match the documented
+extrapolation of positions. Two cluster checks failed because a ban that was answered with "may or may not take
+effect" did take effect. Three cluster cases also aborted on the last finding below. The corrected script
+passed 55 of 55 at 6304f38.
+
+| Finding | State at 5b30d0d |
+|---|---|
+| 11 to 38% of a run's per-speaker `late` and `incomplete` notices name a speaker who was out of range. In the inspected cases, a loss query after a failover had widened the range by the speed limits. The 24 notices above cover frames from over 500 ms before a fault | Open. `tools/checker` counts neither |
+| With 150 ms of `delay` on a plaza's mixers, `failover_gap_max_ms` was 1,681 and 2,398, against a goal of 1,000. In the second case the listener lacked about 7% of its frames, with notices. One other run reached 1,160 | Open |
+| The seeds of `KnownDefectTest` break promises 2, 3 and 5, for example with a gap of 2.6 s. Not all need overlapping faults | Open |
+| `localemix admin` does not retry if no controller accepts a connection | Documented |
+
+### Review of the changes to tests
+
+| Change | Verdict |
+|---|---|
+| Seed 1338632 moved from `RandomFaultsTest` to `KnownDefectTest` | Looser. It was open at 591bde7, passed for a few commits, and fails again |
+| `KnownDefectTest`, at first `FaultLimitTest` | It permitted any count of a clause. It now bounds counts, but not durations |
+| `ClusterRecoversFromAMassJoin` has a heavier load, and requires 70% delivery instead of 90% | Looser at 5b30d0d, without need: it delivers 94.3%, and the former load 99.99%. It ignores 1,703 `refused_among_nearest` |
+| Bots record notices after the leave time | As strict, since these now end at the leave time and cannot excuse the next login |
+| `WasMixedStale` allows for a shrinking delay | Accepted. Looser by a derived bound, which is tested on both sides |
+| Ear delays are fitted separately again (a15531d) | Stricter than the joint fit. It adds no test for identical voices |
+| `SaturatedClusterTest` has twice the capacity instead of 2.5 times | Stricter |
+| `StallTest` has two stalls of 150 ms instead of four of 120 ms, at a higher load | Accepted, with the same assertions |
+| `OutageReporterTest` requires a notice to reach back 800 ms instead of 1 s | Accepted. It follows the narrower notice, and the omission check is unchanged |
+| Placement tests follow the new load model | Mostly as strict. Looser: an inverse has a tolerance of 0.02 instead of 0.001, and the fairness test's workload changed twice |

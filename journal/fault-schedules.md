@@ -164,15 +164,72 @@ The last five sweeps had one gap in 140,000 seeds. The goal of no failure in 30,
 Real runs of 30 minutes with 300 players: before, each of seeds 32 to 35 had violations. With the new standby selection, only 34 did.
 At b2fc79c, 32 and 33 are clean, and 34 is not.
 
+## Fifth round
+
+The first seven rows were also run without the changes of timing, so their seeds pass by the fix and not by chance.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 2426354 | A listener teleported within earshot, and the lost start of a spurt was taken for a pending subscription | The departure pose alone decides that |
+| 2323231 | An overtaken frame carried a later pose, and so seemed to have just entered the range | Its pose is extrapolated back |
+| 731613, 2400865 | The listener left while a loss query was pending. The bots also discarded notices from the leave on | The client reports those speakers as it disconnects, and the bots record that |
+| 2022300 | Delays were estimated with a new link's clock offset | They are checked again once it has settled |
+| 2428180 | The offset counted as settled while a step awaited confirmation | It does not |
+| 2008512 | An offset error of 3.7 ms hid a p99 of 150.75 ms | Reports start at 144 ms instead of 147. False reports rose from 0.2 to 0.5% on real processes |
+| 4101735, 4101846 | Frames evicted during a lapse were counted at their normal spacing; a turn falsified an extrapolation | Half the spacing while the delay shrinks; the poses of neighboring frames |
+| 2321118 | Both probes of a second login were lost | First probes are repeated after 50 ms. A site's second mixer supplies samples, which saves as many confirmations |
+| 2412831 | Each young link added a loss allowance of 40 ms | It starts from the client's other links |
+| 3033889 | A planned standby 420 ms away replaced the successor in mid-evacuation | The successor stays |
+| 3413203 | After a failover, the interim standby was in the failed site | Not for distant clients: 340 ms earlier |
+| 3390611 | The lease that ends with the failure timer lapsed for 320 ms, before any voice had arrived | Only joins use it, which need no voice. Without it, 101462 fails |
+| 3389887, and `peak` seed 33 | The only speaker stood at 39.94 m, over 200 ms from the listener's mixer. We had called that a physical limit, but a site between the two has fresh positions of both | A term in placement. `world` with 200,000 players misses 1.76% as before |
+| 773106, then 3728304 | A frame that a teleport overtook had an old pose. The first fix made that pose too new for the teleport's marker | It advances by at most 10 ms |
+
+### Crowds
+
+No sweep had had over 32 voices. `--scenario plaza --players 100 --seconds 15 --mixers-per-site 3` failed 14 of under 1,000 seeds,
+whereas 12 sites, `sydney-frankfurt` and runs of 60 s failed once in over 4,000.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| Ten, such as 3133331 | An uncrowded mix overtook the crowd's last updates, and ended their runs too late | The mixer ends a crowd with an update |
+| 3115288 | Of two frames that start in one dropped mix, the first had an empty run | It lasts 1 µs |
+| 3115409 | A spurt record counted as sent to a mixer that then restarted | It is repeated in a new session |
+| 3216066, 3216096 | A relay with 60% loss stayed in use | A penalty |
+| 3220085, 3220092, 3115200 | A path failed over 600 ms before the holder | The holder flags that, and the notice reaches back to it |
+| 4101118 | Probably a frame overtook its teleport | The next packets repeat the signed state |
+
+| Rejected | Result |
+|---|---|
+| A loss query for the speakers who had stopped in a crowd | Fixed neither target, since a cheer's end exceeds its 32 entries. Two other seeds failed |
+| Looking back 1.2 s after any path failure of the last 2 s | No omission in 3,000 seeds, but 17 with `incomplete_over_2s` |
+| Looking back 450 ms instead of 600 | Two fewer such seeds, and an omission (4300442). A missing notice is worse than a long one |
+| Refreshing a listener's site delays each second | No effect on 3507132, whose route is fixed at the start of a run |
+
+| Stage | Small world | Plaza |
+|---|---|---|
+| The first fixes | 3 of 47,500 | 14 of under 1,000 |
+| Crowd updates | 3 of 40,000 | 6 of 2,400 |
+| Leases, relays and placement | 3 of 48,000 | 20 of 3,000, with the rejected look-back |
+| 3105240 | 0 of seeds 1-10,000; 3 of 20,000 | 3 of 2,400 |
+| 5b30d0d | 0 of seeds 1-10,000; 1 of 10,000 | 4 of 500 |
+
+So the rate in the small world has hardly fallen: each sweep finds other causes.
+
+One of four real 30-minute runs in the middle of this round had 88 wrong refusals, with about 200 listeners on a mixer of one thread.
+
 ## Open
+
+`KnownDefectTest` runs these seeds, and fails on any further violation.
 
 | Seeds | Violation | What is known |
 |---|---|---|
-| 1338632 | `gap_over_2s` of 2.5 s | Four consecutive holders fail within 2 s, at round trips of 176 to 288 ms. That exceeds the time budget of rule 6 |
-| 802574 with `--policy central` | `gap_over_2s` | The only speaker is near the edge of the range on a route of over 200 ms, so all its frames get `stale_position` |
-| 731613 | `unexplained_omission`, 2 frames | A link and its relay fail, then both players' holders, and the listener leaves 1.4 s after the first lost frame. The speaker's record reaches the new holder 30 ms later. An immediate `incomplete` notice for an unreachable peer would cover it, but such notices caused the `incomplete_over_2s` class. 765878 is alike, and passes by timing. In 2400865, the listener leaves 150 ms after a failover |
-| 2016617 (passes by timing), 2022300, 2008512, 2428180 | `late_but_played`, `unreported_pair` | Jitter or a change of delay falsifies a clock offset; for the last two seeds that is a guess. See [notice-dating.md](notice-dating.md) |
-| 2321118 | `after_teleport`, one mix | A second login with 10% access loss. Probably both probes to the old site were lost |
-| 2323231, 2426354 | `unexplained_omission`, 1 and 4 frames | Not traced to a cause |
-| 2412831 | `gap_over_2s` of 2.03 s | Four faults within 2 s. Not traced |
-| Real seed 34 at b2fc79c | 145 wrong refusals at 1,634 s, a gap of 2.013 s at 821 s, 2 omissions at 777 s | No mixer had a fault at 1,634 s, so the host probably stalled. The omissions end a spurt on a lossy mixer. Not traced |
+| 1338632, 3724889 | `gap_over_2s` of 2.6 and 2.1 s | Three or four consecutive holders fail, at round trips of 176 to 420 ms. That exceeds the time budget of rule 6. 1338632 passed by timing for a few commits. Counting an isolation as a second failure gained it 100 ms, but the fault then follows the listener |
+| 4007499, and 802574 with `--policy central` | `gap_over_2s` | The only speaker is near the edge of the range, and every position is stale |
+| 4004399, 4204281, plaza 4300175 | `late_but_played`, `wrong_estimate` | Probably clock offsets of new links. See [notice-dating.md](notice-dating.md) |
+| 4018780, plaza 4300139 | `unexplained_omission` | About 50% loss holds up a spurt record for longer than the 1.2 s that the next failover looks back. `CompactDelay` limits a query to 1.6 s |
+| Plaza 3217062, 3506493, 3506766, 3507536 | `incomplete_over_2s` | A crowd's look-back joins outages of over 1.4 s |
+| 3739748 | `incomplete_without_cause` | 10% access loss caused a failover. The notice is true |
+| Plaza 3506647 | `late_but_arrived` | The last frame before a second login. Not traced |
+| Plaza 3507132 | `physics` | The client joined, and its mixer started, while the client's nearest site was down |
+| Plaza 4300386 | `unreported_pair` | Not traced |

@@ -8,7 +8,7 @@ namespace {
 // From the capture of a frame until its loss is reported, if another fault has lost it.
 constexpr Duration kQueryLookBack = 1200ms;
 // A crowd has too many speakers for a query, so this much before the outage is incomplete too.
-constexpr Duration kCrowdLookBack = 450ms;
+constexpr Duration kCrowdLookBack = 600ms;
 // From the capture of the first frame that a path loses until the holder states its failure.
 constexpr Duration kPathFailureLookBack = 350ms;
 // By then the speakers have failed over too, and their spurt records have arrived.

@@ -21,7 +21,7 @@ TEST(OverloadTest, ClusterRecoversFromAMassJoin) {
   const RunReport report = SimulateRun(MakeRunConfig(options).value());
   EXPECT_EQ(report.at("violations").at("gap_over_2s"), 0);
   EXPECT_EQ(report.at("violations").at("unexplained_omission"), 0);
-  EXPECT_GT(report.at("delivered_percent"), 70);
+  EXPECT_GT(report.at("delivered_percent"), 90);
 }
 
 }  // namespace

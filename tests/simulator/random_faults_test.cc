@@ -72,9 +72,9 @@ INSTANTIATE_TEST_SUITE_P(
     Regressions, CrowdFaultsTest,
     testing::ValuesIn({3115041, 3115167, 3115200, 3115214, 3115288, 3115363, 3115409, 3133003,
                        3133072, 3133178, 3133236, 3133331, 3133399, 3133422, 3216066, 3216096,
-                       3217062, 3220085, 3220092, 3221258, 3506057, 3506082, 3506125, 3506259,
-                       3506365, 3506518, 3506519, 3506640, 3506766, 3506849, 3507689, 3507873,
-                       3508114, 3508176, 3508443, 3508630, 4101118, 4101735, 4101846}),
+                       3220085, 3220092, 3221258, 3506057, 3506082, 3506125, 3506259, 3506365,
+                       3506518, 3506519, 3506640, 3506849, 3507689, 3507873, 3508114, 3508176,
+                       3508443, 3508630, 4101118, 4101735, 4101846, 4300442}),
     testing::PrintToStringParamName());
 
 TEST(LongFaultScheduleTest, KeepsEveryPromise) {
@@ -107,6 +107,12 @@ std::vector<KnownDefect> ListKnownDefects() {
           {MakeSmallWorldOptions(4004399), {{"late_but_played", 12}}},
           {MakeSmallWorldOptions(4007499), {{"no_required_frame", 1}}},
           {MakeSmallWorldOptions(4018780), {{"during_fault", 4}}},
+          {MakeSmallWorldOptions(4204281), {{"wrong_estimate", 6}}},
+          {MakeSmallPlazaOptions(4300139), {{"during_fault", 24}}},
+          {MakeSmallPlazaOptions(4300175), {{"late_but_played", 1}}},
+          {MakeSmallPlazaOptions(4300386), {{"wrong_estimate", 4}, {"no_notice", 1}}},
+          {MakeSmallPlazaOptions(3217062), {{"incomplete_over_2s", 3}}},
+          {MakeSmallPlazaOptions(3506766), {{"incomplete_over_2s", 1}}},
           {MakeSmallPlazaOptions(3506647), {{"late_but_arrived", 1}}},
           {MakeSmallPlazaOptions(3507132), {{"physics", 3}}},
           {MakeSmallPlazaOptions(3506493), {{"incomplete_over_2s", 4}}},

@@ -32,3 +32,6 @@ and a lease lasts a round trip.
 
 We expected `min-sum` to miss 23%, as it does in a static world. With movement it misses about 40%: a
 locale's best site changes as players pass through, and each change is a handover.
+
+`world` with 3,000 Opus players once missed 16.6%, 4.7% and 7.3% at 5b30d0d, so we compared it with 591bde7 alternately, for 20 s
+on seeds 51 to 53. It missed 2.37, 2.97 and 2.05% against 3.05, 2.69 and 2.10%, at 237 to 246 players per core for both.

@@ -55,7 +55,7 @@ See [overload-collapse.md](overload-collapse.md). The same command, one run each
 | 5,000 | 12, 19 | 246 | 495 / 532 | No violation, with up to 1,360 listeners on a mixer |
 | 9,000 | 12, 19 | 283 | 500 / 576 | No violation, but invalid: the bots' sockets overflowed |
 | 25,000 | 120, 181 | 208 | 500 / 655 | Invalid: datagrams were up to 345 ms late. 99.83% delivered, 2,733 unjustified notices, 27 omissions, two gaps of 2.1 s on one mixer |
-| 40,000 | 120, 181 | 223 | 1,160 / 1,540 | Invalid: datagrams were 55 ms late at p99. No collapse: 8,675 failovers, 2.3 Gbit/s, 99.5% delivered. 36,000 unjustified notices, 212 wrong estimates, 34 omissions, 6 frames from up to 40.1 m |
+| 40,000 | 120, 181 | 223 | 1,160 / 1,540 | Invalid: datagrams were 55 ms late at p99. No collapse: 8,675 failovers, 2.3 Gbit/s, 99.5% delivered. 36,000 unjustified notices, 212 wrong estimates, 34 omissions, 6 frames from beyond 40 m |
 
 Both large runs had violations before the fault, and refusals by mixers whose CPU did not look saturated. We suspect that
 their hosts were preempted, and did not confirm it. A plaza of 2,100 on the 19 hosts was invalid too, and had omissions.

@@ -188,7 +188,7 @@ The first seven rows were also run without the changes of timing, so their seeds
 ### Crowds
 
 No sweep had had over 32 voices. `--scenario plaza --players 100 --seconds 15 --mixers-per-site 3` failed 14 of under 1,000 seeds,
-whereas 12 sites, `sydney-frankfurt` and runs of 60 s failed once in over 4,000.
+whereas 12 sites, `sydney-frankfurt` and runs of 60 s failed once in over 3,500.
 
 | Seeds | Cause | Fix |
 |---|---|---|
@@ -233,3 +233,4 @@ One of four real 30-minute runs in the middle of this round had 88 wrong refusal
 | Plaza 3506647 | `late_but_arrived` | The last frame before a second login. Not traced |
 | Plaza 3507132 | `physics` | The client joined, and its mixer started, while the client's nearest site was down |
 | Plaza 4300386 | `unreported_pair` | Not traced |
+| Real seed 38, which is not a test | 419 `refused_among_nearest`, from 1,278 s | Not traced. Probably an overloaded mixer of one thread again |

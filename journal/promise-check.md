@@ -146,3 +146,6 @@ passed 55 of 55 at 6304f38.
 | `StallTest` has two stalls of 150 ms instead of four of 120 ms, at a higher load | Accepted, with the same assertions |
 | `OutageReporterTest` requires a notice to reach back 800 ms instead of 1 s | Accepted. It follows the narrower notice, and the omission check is unchanged |
 | Placement tests follow the new load model | Mostly as strict. Looser: an inverse has a tolerance of 0.02 instead of 0.001, and the fairness test's workload changed twice |
+
+After the last change, the authors ran the same scripts with new seeds. All 10 runs were valid, and 55 of 55 cluster checks passed.
+`tools/checker` found no violation, but the independent checker found four unjustified `incomplete` notices of 58 ms, each the edge of a loss.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bit>
 #include <cstddef>
 #include <cstdint>
 #include <type_traits>
@@ -27,6 +28,11 @@ constexpr std::underlying_type_t<Id> ToInteger(Id id) {
 }
 
 constexpr SiteMask ToSiteMask(SiteId site) { return SiteMask{1} << ToInteger(site); }
+
+template <typename Function>
+void ForEachSiteIndex(SiteMask mask, const Function& function) {
+  for (; mask != 0; mask &= mask - 1) function(std::countr_zero(mask));
+}
 
 // Returns `later - earlier` for 32-bit counters that wrap around.
 constexpr int32_t SubtractSequences(uint32_t later, uint32_t earlier) {

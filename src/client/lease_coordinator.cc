@@ -165,21 +165,22 @@ Duration LeaseCoordinator::GetLeaseDuration(const MixerLink& link) const {
   const Duration latest = std::min(link.GetClock().GetLatestRoundTrip(), kMaxLeaseDuration);
   const Duration round_trip = std::max(link.GetRoundTrip(), latest);
   const TimePoint arrival = link.GetClock().GetNewestArrival();
-  Duration duration =
-      round_trip + std::min(kLeaseMargin + link.GetLossAllowance(), kMaxLeaseMargin);
-  if (holder_.Matches(link) && UsesShortLeases(arrival)) {
-    // The mixer may have failed before its grant arrived.
-    const bool is_unconfirmed = !has_emitted_ && !HasPredecessor();
-    if (is_unconfirmed && session_.is_joining && selector_.IsFailingRepeatedly(arrival)) {
-      // If it has not, this lease lapses once, which only delays the join's first voices.
-      duration = GetFailureTime() - std::max(arrival, grant_time_);
-    } else {
-      duration = round_trip +
-                 (is_unconfirmed && !session_.is_joining ? kMinLeaseMargin : kShortLeaseMargin);
-    }
-  }
+  const Duration duration =
+      holder_.Matches(link) && UsesShortLeases(arrival)
+          ? GetShortLeaseDuration(arrival, round_trip)
+          : round_trip + std::min(kLeaseMargin + link.GetLossAllowance(), kMaxLeaseMargin);
   // The margin prevents lapses, but a spurious failover takes a silence of the whole duration.
   return std::max(duration, kLeaseMargin + link.GetLossAllowance());
+}
+
+Duration LeaseCoordinator::GetShortLeaseDuration(TimePoint arrival, Duration round_trip) const {
+  // The mixer may have failed before its grant arrived.
+  const bool is_unconfirmed = !has_emitted_ && !HasPredecessor();
+  if (is_unconfirmed && !session_.is_joining) return round_trip + kMinLeaseMargin;
+  // If it has not, this lease lapses once, which only delays the join's first voices.
+  if (is_unconfirmed && selector_.IsFailingRepeatedly(arrival))
+    return GetFailureTime() - std::max(arrival, grant_time_);
+  return round_trip + kShortLeaseMargin;
 }
 
 bool LeaseCoordinator::UsesShortLeases(TimePoint now) const {
@@ -189,21 +190,25 @@ bool LeaseCoordinator::UsesShortLeases(TimePoint now) const {
   return (IsJoining(now) || selector_.IsFailingRepeatedly(now)) && selector_.IsPolling(now);
 }
 
+const MixerLink* LeaseCoordinator::FindHealthyStandby(TimePoint now) const {
+  const MixerLink* standby = selector_.FindStandby();
+  return selector_.CanTakeOver(now, standby) && !standby->IsIsolated() ? standby : nullptr;
+}
+
 bool LeaseCoordinator::HasBecomeTooDistant(TimePoint now, const MixerLink& holder) const {
   const Duration round_trip = holder.GetClock().GetLatestRoundTrip();
   if (round_trip < std::max<Duration>(2 * kMaxPositionAge, grant_round_trip_ + kMinRoundTripExcess))
     return false;
-  const MixerLink* standby = selector_.FindStandby();
-  return selector_.CanTakeOver(now, standby) && !standby->IsIsolated() &&
+  const MixerLink* standby = FindHealthyStandby(now);
+  return standby != nullptr &&
          standby->GetClock().GetNewestEcho() >= holder.GetClock().GetNewestEcho() &&
          round_trip >= standby->GetClock().GetLatestRoundTrip() + kMinRoundTripExcess;
 }
 
 bool LeaseCoordinator::HasFallenBehind(TimePoint now, const MixerLink& holder) const {
   if (holder.GetLoad().backlog < kMaxPositionAge) return false;
-  const MixerLink* standby = selector_.FindStandby();
-  return selector_.CanTakeOver(now, standby) && !standby->IsIsolated() &&
-         !standby->GetLoad().is_full;
+  const MixerLink* standby = FindHealthyStandby(now);
+  return standby != nullptr && !standby->GetLoad().is_full;
 }
 
 TimePoint LeaseCoordinator::GetFailureTime() const {

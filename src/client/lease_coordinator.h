@@ -65,6 +65,10 @@ class LeaseCoordinator {
   // When the failure timer fires, unless a packet under the current lease arrives first.
   TimePoint GetFailureTime() const;
   Duration GetLeaseDuration(const MixerLink& link) const;
+  // `arrival` is that of the holder's newest stamp.
+  Duration GetShortLeaseDuration(TimePoint arrival, Duration round_trip) const;
+  // Null unless the standby can take over and is not isolated.
+  const MixerLink* FindHealthyStandby(TimePoint now) const;
   // True if the route has slowed until every pose is stale on arrival, and the standby's has not.
   // A failover is then faster than a handover over that route.
   bool HasBecomeTooDistant(TimePoint now, const MixerLink& holder) const;

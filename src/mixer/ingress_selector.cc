@@ -1,7 +1,6 @@
 #include "mixer/ingress_selector.h"
 
 #include <algorithm>
-#include <bit>
 
 namespace localemix {
 namespace {
@@ -18,11 +17,6 @@ constexpr int kWithinBudgetWeight = 4;
 int ComputeGain(int current_route, int new_route, int min_saving) {
   const int saving = current_route - std::max(new_route, kHarmlessDelay) - min_saving;
   return std::max(saving, 0) * (new_route <= kHopelessDelay ? kWithinBudgetWeight : 1);
-}
-
-template <typename Function>
-void ForEachSiteIndex(SiteMask mask, const Function& function) {
-  for (; mask != 0; mask &= mask - 1) function(std::countr_zero(mask));
 }
 
 }  // namespace

@@ -154,8 +154,7 @@ size_t CountPassedFrames(const MixListener& listener, const Speaker& speaker) {
 void ReportEvictedFrames(const MixContext& context, const Delivery& delivery) {
   const auto& [listener, speaker, oldest] = delivery;
   if (!listener.paused_slot) return ReportGap(context, delivery, oldest.spurt_index);
-  // While the delay shrinks, frames fall due twice as often.
-  const int interval = oldest.has_new_delay ? kSlotsPerFrame / 2 : kSlotsPerFrame;
+  const int interval = oldest.has_new_delay ? kMinSlotsBetweenFrames : kSlotsPerFrame;
   const Slot count =
       std::min<Slot>((oldest.due_slot - *listener.paused_slot - 1) / interval, oldest.spurt_index);
   if (count <= oldest.missing_count) return ReportGap(context, delivery, oldest.missing_count);

@@ -11,8 +11,7 @@ constexpr Duration kSafetyMargin = 750us;
 constexpr Duration kShrinkHysteresis = 400us;
 constexpr Duration kMaxRouteSaving = 160ms;  // A larger step is the end of a stall.
 constexpr Duration kMinFreshWait = 50ms;     // Ordinary jitter needs less.
-constexpr int kMinSlotsBetweenFrames = kSlotsPerFrame / 2;
-constexpr size_t kPlayingFrameCount = 2;  // The released frames that future mixes can hold.
+constexpr size_t kPlayingFrameCount = 2;     // The released frames that future mixes can hold.
 constexpr int kPathDigitBits = 6;
 
 uint32_t EncodePath(std::span<const SiteId> path) {

@@ -10,6 +10,9 @@
 
 namespace localemix {
 
+// Frames fall due this often while their delay shrinks.
+inline constexpr int kMinSlotsBetweenFrames = kSlotsPerFrame / 2;
+
 // A copy of a VoiceFrame, with its position on the mixer's timeline.
 struct BufferedFrame {
   using BlockList = decltype(VoiceFrame::blocked);

@@ -1,6 +1,5 @@
 #include "placement/site_load.h"
 
-#include <bit>
 #include <cmath>
 
 #include "placement/bisection.h"
@@ -122,8 +121,8 @@ std::vector<SiteLoad> MakeSiteLoads(const PlacementProblem& problem,
   workers.RunTasks(regions.size(), [&](size_t region, size_t) {
     std::array<float, std::numeric_limits<SiteMask>::digits> uplink_counts{};  // By SiteId.
     regions[region].VisitListeners([&](size_t, const ProblemListener& listener) {
-      SiteMask mask = listener.second_uplink_sites | ToSiteMask(sites[listener.current_site].id);
-      for (; mask != 0; mask &= mask - 1) ++uplink_counts[std::countr_zero(mask)];
+      ForEachSiteIndex(listener.second_uplink_sites | ToSiteMask(sites[listener.current_site].id),
+                       [&](int index) { ++uplink_counts[index]; });
     });
     const float standby_weight = kStandbyWeight * static_cast<float>(regions[region].population) /
                                  static_cast<float>(problem.listeners.size() + 1);

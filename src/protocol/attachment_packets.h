@@ -87,8 +87,6 @@ struct Emission {
   LOCALEMIX_FIELDS(fencing_token, mix_sequence, mix, manifest)
 };
 
-// What a client needs to know of a mixer's state for handovers and failovers. It takes one byte
-// unless the mixer is isolated.
 inline constexpr Duration kMinBacklog = 25ms;  // A shorter wait in a mixer's sockets is normal.
 
 struct LoadSignal {
@@ -96,6 +94,8 @@ struct LoadSignal {
   Duration backlog{};    // How long packets wait in a standing queue in its sockets. Normally 0.
 };
 
+// What a client needs to know of a mixer's state for handovers and failovers. It takes one byte
+// unless the mixer is isolated, full or backlogged.
 struct Readiness {
   static constexpr Readiness Pack(bool is_ready, SiteMask partition_sites, LoadSignal load = {},
                                   bool may_lack_frames = false) {

@@ -8,12 +8,12 @@ option(LOCALEMIX_BUILD_TESTS "Build the tests and benchmarks" ${LOCALEMIX_BUILD_
 include(cmake/targets.cmake)
 include(cmake/dependencies.cmake)
 
-foreach(directory base protocol audio lease client sdk)
+foreach(directory base protocol codec lease client sdk)
   add_subdirectory(src/${directory})
 endforeach()
 
 if(LOCALEMIX_BUILD_SERVER)
-  foreach(directory net mixing routing map placement mixer controller server playground cli)
+  foreach(directory net dsp mixing peer routing map placement mixer controller server playground cli)
     add_subdirectory(src/${directory})
   endforeach()
   foreach(directory workload checker testbed bots simulator loadtest)

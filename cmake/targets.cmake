@@ -6,10 +6,10 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-math-errno)
 
-# Defines the static library localemix_<name> from the current directory, except main.cc.
+# Defines the static library localemix_<name> from the current directory tree, except main.cc.
 # The remaining arguments are its public dependencies.
 function(localemix_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc *.h CMakeLists.txt)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.h CMakeLists.txt)
   list(FILTER sources EXCLUDE REGEX "/main\\.cc$")
   add_library(localemix_${name} STATIC ${sources})
   set_target_properties(localemix_${name} PROPERTIES LINKER_LANGUAGE CXX)

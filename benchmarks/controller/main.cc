@@ -8,9 +8,9 @@
 
 #include "benchmarks/controller/synthetic_world.h"
 #include "net/clock.h"
-#include "server/admin_client.h"
-#include "server/launcher.h"
-#include "server/secrets.h"
+#include "server/admin/admin_client.h"
+#include "server/cluster/launcher.h"
+#include "server/config/secrets.h"
 #include "tests/support/temporary_directory.h"
 #include "workload/scenario.h"
 #include "workload/trace_lookup.h"

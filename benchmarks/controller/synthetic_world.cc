@@ -1,7 +1,7 @@
 #include "benchmarks/controller/synthetic_world.h"
 
 #include "net/clock.h"
-#include "server/secrets.h"
+#include "server/config/secrets.h"
 #include "workload/trace_lookup.h"
 
 namespace localemix {

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "benchmarks/controller/synthetic_mixer.h"
-#include "server/cluster_layout.h"
+#include "server/cluster/cluster_layout.h"
 #include "workload/geography.h"
 #include "workload/trace.h"
 

@@ -5,8 +5,8 @@
 #include <ctime>
 #include <numeric>
 
-#include "audio/tagged_codec.h"
 #include "benchmarks/mixing/benchmarks.h"
+#include "codec/tagged_codec.h"
 #include "mixing/mix_encoder.h"
 #include "mixing/timeline.h"
 #include "net/thread_pool.h"

@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 
-#include "audio/opus_codec.h"
 #include "benchmarks/mixing/benchmarks.h"
 #include "benchmarks/mixing/quality_measure.h"
 #include "benchmarks/mixing/speech.h"
+#include "codec/opus_codec.h"
 
 namespace localemix {
 namespace {

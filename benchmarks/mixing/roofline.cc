@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "audio/opus_codec.h"
 #include "benchmarks/mixing/benchmarks.h"
 #include "benchmarks/mixing/speech.h"
-#include "mixing/spatializer.h"
+#include "codec/opus_codec.h"
+#include "dsp/spatializer.h"
 #include "mixing/timeline.h"
 #include "net/udp_sink.h"
 #include "protocol/cipher.h"

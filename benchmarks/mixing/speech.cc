@@ -6,8 +6,8 @@
 #include <set>
 #include <sndfile.hh>
 
-#include "audio/opus_codec.h"
-#include "mixing/spatializer.h"
+#include "codec/opus_codec.h"
+#include "dsp/spatializer.h"
 #include "sdk/resampler.h"
 
 namespace localemix {

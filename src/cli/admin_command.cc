@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/request_command.h"
-#include "server/admin_api.h"
-#include "server/files.h"
+#include "server/admin/admin_api.h"
+#include "server/process/files.h"
 
 namespace localemix {
 namespace {

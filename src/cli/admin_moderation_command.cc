@@ -4,7 +4,7 @@
 
 #include "cli/admin_command.h"
 #include "cli/request_command.h"
-#include "server/concurrent_tasks.h"
+#include "server/process/concurrent_tasks.h"
 
 namespace localemix {
 namespace {

@@ -1,8 +1,8 @@
 #include "cli/admin_options.h"
 
 #include "net/socket_address.h"
-#include "server/cluster_layout.h"
-#include "server/secrets.h"
+#include "server/cluster/cluster_layout.h"
+#include "server/config/secrets.h"
 
 namespace localemix {
 namespace {

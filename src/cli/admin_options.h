@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/command.h"
-#include "server/admin_client.h"
+#include "server/admin/admin_client.h"
 
 namespace localemix {
 

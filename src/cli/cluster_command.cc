@@ -4,8 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "server/cluster_supervisor.h"
-#include "server/host_directories.h"
+#include "server/cluster/cluster_supervisor.h"
+#include "server/cluster/host_directories.h"
 
 namespace localemix {
 namespace {

@@ -6,8 +6,8 @@
 #include "base/text.h"
 #include "cli/cluster_command.h"
 #include "net/clock.h"
-#include "server/cluster_supervisor.h"
-#include "server/launcher.h"
+#include "server/cluster/cluster_supervisor.h"
+#include "server/cluster/launcher.h"
 
 namespace localemix {
 namespace {

@@ -8,9 +8,9 @@
 #include "cli/cluster_command.h"
 #include "cli/request_command.h"
 #include "net/socket_address.h"
-#include "server/cluster_resizing.h"
-#include "server/host_directories.h"
-#include "server/launcher.h"
+#include "server/cluster/cluster_resizing.h"
+#include "server/cluster/host_directories.h"
+#include "server/cluster/launcher.h"
 
 namespace localemix {
 namespace {

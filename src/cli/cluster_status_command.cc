@@ -3,9 +3,9 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster_command.h"
-#include "server/cluster_supervisor.h"
-#include "server/concurrent_tasks.h"
-#include "server/launcher.h"
+#include "server/cluster/cluster_supervisor.h"
+#include "server/cluster/launcher.h"
+#include "server/process/concurrent_tasks.h"
 
 namespace localemix {
 namespace {

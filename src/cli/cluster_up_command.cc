@@ -6,8 +6,8 @@
 #include "cli/cluster_command.h"
 #include "cli/mixer_command.h"
 #include "net/file_descriptor.h"
-#include "server/cluster_supervisor.h"
-#include "server/files.h"
+#include "server/cluster/cluster_supervisor.h"
+#include "server/process/files.h"
 
 namespace localemix {
 namespace {

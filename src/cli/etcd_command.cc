@@ -1,6 +1,6 @@
 #include "cli/etcd_command.h"
 
-#include "server/etcd_supervisor.h"
+#include "server/etcd/etcd_supervisor.h"
 
 namespace localemix {
 

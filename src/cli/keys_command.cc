@@ -5,9 +5,9 @@
 #include <nlohmann/json.hpp>
 
 #include "net/clock.h"
-#include "server/cluster_supervisor.h"
-#include "server/host_directories.h"
-#include "server/secrets.h"
+#include "server/cluster/cluster_supervisor.h"
+#include "server/cluster/host_directories.h"
+#include "server/config/secrets.h"
 
 namespace localemix {
 namespace {

@@ -5,8 +5,8 @@
 #include "cli/sample_speech.h"
 #include "cli/token_options.h"
 #include "playground/playground_server.h"
-#include "server/cluster_supervisor.h"
-#include "server/signals.h"
+#include "server/cluster/cluster_supervisor.h"
+#include "server/process/signals.h"
 
 namespace localemix {
 namespace {

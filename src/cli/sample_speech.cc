@@ -8,7 +8,7 @@
 #include "cli/audio_file.h"
 #include "net/file_descriptor.h"
 #include "protocol/media.h"
-#include "server/child_process.h"
+#include "server/process/child_process.h"
 
 namespace localemix {
 namespace {

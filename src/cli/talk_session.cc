@@ -7,7 +7,7 @@
 
 #include "cli/audio_file.h"
 #include "net/clock.h"
-#include "server/signals.h"
+#include "server/process/signals.h"
 
 namespace localemix {
 namespace {

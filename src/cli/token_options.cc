@@ -4,9 +4,9 @@
 
 #include "base/text.h"
 #include "net/socket_address.h"
-#include "server/cluster_layout.h"
-#include "server/files.h"
-#include "server/secrets.h"
+#include "server/cluster/cluster_layout.h"
+#include "server/config/secrets.h"
+#include "server/process/files.h"
 
 namespace localemix {
 namespace {

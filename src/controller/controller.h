@@ -7,7 +7,7 @@
 #include "controller/map_store.h"
 #include "controller/placement_service.h"
 #include "controller/request_forwarder.h"
-#include "routing/peer_network.h"
+#include "peer/peer_network.h"
 
 namespace localemix {
 

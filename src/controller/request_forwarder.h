@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "routing/peer_network.h"
+#include "peer/peer_network.h"
 
 namespace localemix {
 

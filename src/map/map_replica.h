@@ -4,7 +4,7 @@
 
 #include "map/locale_map.h"
 #include "map/map_messages.h"
-#include "routing/peer_network.h"
+#include "peer/peer_network.h"
 
 namespace localemix {
 

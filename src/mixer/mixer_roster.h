@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "peer/peer_network.h"
 #include "protocol/control_messages.h"
-#include "routing/peer_network.h"
 
 namespace localemix {
 

@@ -1,4 +1,1 @@
-localemix_add_library(mixing localemix_audio PkgConfig::highway absl::flat_hash_map Boost::headers)
-# The kernel keeps its accumulators in arrays, which cannot hold Arm's sizeless vectors.
-target_compile_definitions(localemix_mixing PUBLIC
-  "HWY_DISABLED_TARGETS=(HWY_SVE|HWY_SVE2|HWY_SVE_256|HWY_SVE2_128)")
+localemix_add_library(mixing localemix_codec localemix_dsp absl::flat_hash_map)

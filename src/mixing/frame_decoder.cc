@@ -4,7 +4,7 @@
 #include <cmath>
 #include <utility>
 
-#include "audio/tagged_codec.h"
+#include "codec/tagged_codec.h"
 
 namespace localemix {
 namespace {

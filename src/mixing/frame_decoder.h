@@ -2,9 +2,9 @@
 
 #include <optional>
 
-#include "audio/opus_codec.h"
+#include "codec/opus_codec.h"
+#include "dsp/kernel.h"
 #include "mixing/jitter_buffer.h"
-#include "mixing/kernel.h"
 
 namespace localemix {
 

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "mixing/limiter.h"
+#include "dsp/limiter.h"
 #include "mixing/mix_engine.h"
 #include "mixing/mix_length_policy.h"
 #include "mixing/odometer.h"

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "audio/tagged_codec.h"
+#include "codec/tagged_codec.h"
 
 namespace localemix {
 namespace {

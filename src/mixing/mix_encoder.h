@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "audio/opus_codec.h"
+#include "codec/opus_codec.h"
 #include "mixing/mix_engine.h"
 
 namespace localemix {

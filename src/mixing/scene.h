@@ -4,10 +4,10 @@
 #include <deque>
 #include <vector>
 
+#include "dsp/spatializer.h"
 #include "mixing/listener.h"
 #include "mixing/mix_context.h"
 #include "mixing/segment_resolver.h"
-#include "mixing/spatializer.h"
 
 namespace localemix {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "audio/segment.h"
+#include "codec/segment.h"
 #include "mixing/frame_record.h"
 #include "mixing/jitter_buffer.h"
 

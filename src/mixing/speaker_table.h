@@ -5,8 +5,8 @@
 #include <utility>
 #include <vector>
 
-#include "audio/segment.h"
 #include "base/worker_pool.h"
+#include "codec/segment.h"
 #include "mixing/capture_clock.h"
 #include "mixing/frame_decoder.h"
 #include "mixing/frame_ledger.h"

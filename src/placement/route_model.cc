@@ -1,6 +1,6 @@
 #include "placement/route_model.h"
 
-#include "routing/relay_selection.h"
+#include "peer/relay_selection.h"
 
 namespace localemix {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <cmath>
 
+#include "peer/relay_selection.h"
 #include "placement/bisection.h"
-#include "routing/relay_selection.h"
 
 namespace localemix {
 namespace {

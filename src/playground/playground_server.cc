@@ -6,8 +6,8 @@
 
 #include "base/text.h"
 #include "playground/visitor_bridge.h"
-#include "server/secrets.h"
-#include "server/static_files.h"
+#include "server/config/secrets.h"
+#include "server/http/static_files.h"
 
 namespace localemix {
 namespace {

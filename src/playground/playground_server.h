@@ -2,7 +2,7 @@
 
 #include "playground/wandering_bot.h"
 #include "playground/web_socket.h"
-#include "server/cluster_supervisor.h"
+#include "server/cluster/cluster_supervisor.h"
 
 namespace localemix {
 

@@ -7,7 +7,7 @@
 
 #include "base/rate_limiter.h"
 #include "net/clock.h"
-#include "server/http_upgrade.h"
+#include "server/http/http_upgrade.h"
 
 namespace localemix {
 namespace {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "server/http_server.h"
+#include "server/http/http_server.h"
 
 namespace localemix {
 

@@ -3,7 +3,7 @@
 #include <array>
 #include <vector>
 
-#include "routing/member_directory.h"
+#include "peer/member_directory.h"
 #include "routing/router.h"
 #include "routing/subscriber_table.h"
 #include "routing/voice_message.h"

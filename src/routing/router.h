@@ -5,8 +5,8 @@
 #include <memory>
 #include <span>
 
+#include "peer/peer_network.h"
 #include "protocol/media.h"
-#include "routing/peer_network.h"
 
 namespace localemix {
 

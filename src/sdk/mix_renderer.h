@@ -3,8 +3,8 @@
 #include <array>
 #include <span>
 
-#include "audio/opus_codec.h"
 #include "client/client_observer.h"
+#include "codec/opus_codec.h"
 #include "sdk/spsc_queue.h"
 
 namespace localemix {

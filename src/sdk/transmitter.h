@@ -3,7 +3,7 @@
 #include <atomic>
 #include <optional>
 
-#include "audio/opus_codec.h"
+#include "codec/opus_codec.h"
 #include "sdk/capture.h"
 #include "sdk/voice_detector.h"
 

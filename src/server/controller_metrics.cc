@@ -1,6 +1,6 @@
 #include "server/controller_metrics.h"
 
-#include "server/metrics.h"
+#include "server/process/metrics.h"
 
 namespace localemix {
 namespace {

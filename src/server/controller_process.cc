@@ -1,8 +1,8 @@
 #include "server/controller_process.h"
 
 #include "server/controller_server.h"
-#include "server/log.h"
-#include "server/signals.h"
+#include "server/process/log.h"
+#include "server/process/signals.h"
 
 namespace localemix {
 namespace {

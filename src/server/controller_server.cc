@@ -6,7 +6,7 @@
 
 #include "net/clock.h"
 #include "server/controller_metrics.h"
-#include "server/static_files.h"
+#include "server/http/static_files.h"
 
 namespace localemix {
 namespace {

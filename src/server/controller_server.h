@@ -3,10 +3,10 @@
 #include "net/event_loop.h"
 #include "net/thread_pool.h"
 #include "net/udp_sink.h"
-#include "server/admin_api.h"
-#include "server/etcd_map_store.h"
-#include "server/secrets.h"
-#include "server/settings.h"
+#include "server/admin/admin_api.h"
+#include "server/config/secrets.h"
+#include "server/config/settings.h"
+#include "server/etcd/etcd_map_store.h"
 
 namespace localemix {
 

@@ -10,12 +10,12 @@
 #include "net/event_loop.h"
 #include "net/heap_reserve.h"
 #include "net/socket_group.h"
-#include "server/epoch_file.h"
-#include "server/http_server.h"
-#include "server/log.h"
+#include "server/config/epoch_file.h"
+#include "server/config/secrets.h"
+#include "server/http/http_server.h"
 #include "server/mixer_metrics.h"
-#include "server/secrets.h"
-#include "server/signals.h"
+#include "server/process/log.h"
+#include "server/process/signals.h"
 
 namespace localemix {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "server/admin_api.h"
+#include "server/admin/admin_api.h"
 #include "tests/support/control_plane.h"
 
 namespace localemix {

@@ -1,6 +1,6 @@
 #include <absl/strings/ascii.h>
 
-#include "server/files.h"
+#include "server/process/files.h"
 #include "tests/admin_api/admin_api_fixture.h"
 
 namespace localemix {

@@ -1,10 +1,10 @@
 #include <nlohmann/json.hpp>
 
 #include "net/udp_socket.h"
-#include "server/admin_api.h"
-#include "server/http_client.h"
-#include "server/launcher.h"
-#include "server/secrets.h"
+#include "server/admin/admin_api.h"
+#include "server/cluster/launcher.h"
+#include "server/config/secrets.h"
+#include "server/http/http_client.h"
 #include "tests/support/program_fixture.h"
 
 namespace localemix {

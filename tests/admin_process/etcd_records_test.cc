@@ -1,12 +1,12 @@
-#include "server/etcd_records.h"
+#include "server/etcd/etcd_records.h"
 
 #include <gmock/gmock.h>
 
 #include <future>
 
 #include "net/clock.h"
-#include "server/etcd_transaction.h"
-#include "server/launcher.h"
+#include "server/cluster/launcher.h"
+#include "server/etcd/etcd_transaction.h"
 #include "tests/support/temporary_directory.h"
 
 namespace localemix {

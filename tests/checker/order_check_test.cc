@@ -1,4 +1,4 @@
-#include "audio/segment.h"
+#include "codec/segment.h"
 #include "tests/checker/synthetic_run.h"
 
 namespace localemix {

@@ -2,10 +2,10 @@
 #include <deque>
 #include <numbers>
 
-#include "audio/opus_codec.h"
-#include "audio/tagged_codec.h"
 #include "base/random.h"
 #include "checker/gain_check.h"
+#include "codec/opus_codec.h"
+#include "codec/tagged_codec.h"
 #include "tests/checker/synthetic_run.h"
 
 namespace localemix {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "net/udp_sink.h"
-#include "routing/peer_network.h"
+#include "peer/peer_network.h"
 #include "tests/cluster/cluster_fixture.h"
 
 namespace localemix {

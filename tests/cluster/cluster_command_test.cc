@@ -1,7 +1,7 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
-#include "server/secrets.h"
+#include "server/config/secrets.h"
 #include "tests/cluster/cluster_fixture.h"
 
 namespace localemix {

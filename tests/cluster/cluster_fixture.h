@@ -1,8 +1,8 @@
 #pragma once
 
-#include "server/cluster_layout.h"
-#include "server/http_client.h"
-#include "server/secrets.h"
+#include "server/cluster/cluster_layout.h"
+#include "server/config/secrets.h"
+#include "server/http/http_client.h"
 #include "tests/support/free_address.h"
 #include "tests/support/program_fixture.h"
 

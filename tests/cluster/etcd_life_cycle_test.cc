@@ -12,12 +12,12 @@
 
 #include "base/random.h"
 #include "net/clock.h"
-#include "server/etcd_log.h"
-#include "server/etcd_membership.h"
-#include "server/etcd_status_service.h"
-#include "server/files.h"
-#include "server/http_client.h"
-#include "server/launcher.h"
+#include "server/cluster/launcher.h"
+#include "server/etcd/etcd_log.h"
+#include "server/etcd/etcd_membership.h"
+#include "server/etcd/etcd_status_service.h"
+#include "server/http/http_client.h"
+#include "server/process/files.h"
 #include "tests/support/temporary_directory.h"
 
 namespace localemix {

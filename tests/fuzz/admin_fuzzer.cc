@@ -2,7 +2,7 @@
 
 #include "base/serialization.h"
 #include "map/map_backup.h"
-#include "server/admin_api.h"
+#include "server/admin/admin_api.h"
 #include "tests/fuzz/fuzzer.h"
 #include "tests/support/control_plane.h"
 

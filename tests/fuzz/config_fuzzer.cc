@@ -1,8 +1,8 @@
 // The TOML files of the servers and of a cluster, and a mixer's epoch file.
 
-#include "server/cluster_layout.h"
-#include "server/epoch_file.h"
-#include "server/files.h"
+#include "server/cluster/cluster_layout.h"
+#include "server/config/epoch_file.h"
+#include "server/process/files.h"
 #include "tests/fuzz/fuzzer.h"
 #include "tests/support/temporary_directory.h"
 

@@ -3,9 +3,9 @@
 #include "base/node.h"
 #include "map/map_messages.h"
 #include "map/reports.h"
+#include "peer/peer_records.h"
 #include "protocol/attachment_packets.h"
 #include "protocol/control_messages.h"
-#include "routing/peer_records.h"
 #include "routing/subscription_records.h"
 #include "tests/fuzz/field_mutator.h"
 

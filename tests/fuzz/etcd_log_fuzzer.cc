@@ -1,7 +1,7 @@
 // A segment of etcd's write-ahead log.
 
 #include "base/serialization.h"
-#include "server/etcd_image.h"
+#include "server/etcd/etcd_image.h"
 #include "tests/fuzz/fuzzer.h"
 #include "tests/support/temporary_directory.h"
 

@@ -2,12 +2,12 @@
 
 #include <deque>
 
-#include "audio/tagged_codec.h"
 #include "base/serialization.h"
 #include "client/client.h"
+#include "codec/tagged_codec.h"
 #include "controller/controller.h"
 #include "mixer/mixer.h"
-#include "routing/peer_packet.h"
+#include "peer/peer_packet.h"
 #include "simulator/memory_map_store.h"
 #include "tests/fuzz/datagram_mutator.h"
 #include "tests/support/reporting_mixer.h"

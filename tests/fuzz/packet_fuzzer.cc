@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/serialization.h"
+#include "peer/peer_packet.h"
 #include "protocol/packet_tap.h"
-#include "routing/peer_packet.h"
 #include "tests/fuzz/fuzzer.h"
 #include "tests/protocol/test_credentials.h"
 

@@ -5,8 +5,8 @@
 #include <nlohmann/json.hpp>
 
 #include "net/clock.h"
-#include "server/child_process.h"
-#include "server/files.h"
+#include "server/process/child_process.h"
+#include "server/process/files.h"
 #include "tests/support/free_address.h"
 #include "tests/support/temporary_directory.h"
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "mixing/mix_encoder.h"
-#include "tests/audio/tone.h"
+#include "tests/codec/tone.h"
 
 namespace localemix {
 

@@ -1,4 +1,4 @@
-#include "mixing/kernel.h"
+#include "dsp/kernel.h"
 
 #include <gtest/gtest.h>
 #include <hwy/targets.h>

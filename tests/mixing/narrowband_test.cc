@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "audio/tagged_codec.h"
+#include "codec/tagged_codec.h"
 #include "mixing/mix_encoder.h"
 
 namespace localemix {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "audio/tagged_codec.h"
+#include "codec/tagged_codec.h"
 #include "tests/mixing/engine_harness.h"
 
 namespace localemix {

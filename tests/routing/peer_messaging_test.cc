@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "routing/peer_packet.h"
+#include "peer/peer_packet.h"
 #include "tests/routing/routing_cluster.h"
 
 namespace localemix {

@@ -1,4 +1,4 @@
-#include "routing/relay_selection.h"
+#include "peer/relay_selection.h"
 
 #include <gtest/gtest.h>
 

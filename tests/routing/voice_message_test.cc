@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "routing/peer_types.h"
+#include "peer/peer_types.h"
 
 namespace localemix {
 namespace {

@@ -1,4 +1,4 @@
-#include "server/child_process.h"
+#include "server/process/child_process.h"
 
 #include <gmock/gmock.h>
 

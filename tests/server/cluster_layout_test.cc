@@ -1,12 +1,12 @@
-#include "server/cluster_layout.h"
+#include "server/cluster/cluster_layout.h"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
 #include "net/socket_address.h"
-#include "server/host_directories.h"
-#include "server/secrets.h"
+#include "server/cluster/host_directories.h"
+#include "server/config/secrets.h"
 #include "tests/support/temporary_directory.h"
 
 namespace localemix {

@@ -1,4 +1,4 @@
-#include "server/epoch_file.h"
+#include "server/config/epoch_file.h"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
@@ -6,7 +6,7 @@
 
 #include <csignal>
 
-#include "server/files.h"
+#include "server/process/files.h"
 #include "tests/support/temporary_directory.h"
 
 namespace localemix {

@@ -1,9 +1,9 @@
-#include "server/etcd_disk.h"
+#include "server/etcd/etcd_disk.h"
 
 #include <gmock/gmock.h>
 
-#include "server/etcd_image.h"
-#include "server/files.h"
+#include "server/etcd/etcd_image.h"
+#include "server/process/files.h"
 #include "tests/support/temporary_directory.h"
 
 namespace localemix {

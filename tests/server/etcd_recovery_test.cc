@@ -1,4 +1,4 @@
-#include "server/etcd_recovery.h"
+#include "server/etcd/etcd_recovery.h"
 
 #include <gmock/gmock.h>
 

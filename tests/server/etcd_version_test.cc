@@ -1,4 +1,4 @@
-#include "server/etcd_version.h"
+#include "server/etcd/etcd_version.h"
 
 #include <gtest/gtest.h>
 

@@ -6,8 +6,8 @@
 
 #include "net/clock.h"
 #include "net/socket_address.h"
-#include "server/files.h"
-#include "server/http_client.h"
+#include "server/http/http_client.h"
+#include "server/process/files.h"
 
 namespace localemix {
 namespace {

@@ -2,8 +2,8 @@
 #include <httplib.h>
 
 #include "net/socket_address.h"
-#include "server/http_client.h"
-#include "server/secrets.h"
+#include "server/config/secrets.h"
+#include "server/http/http_client.h"
 #include "tests/support/temporary_directory.h"
 
 namespace localemix {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "server/log.h"
-#include "server/metrics.h"
+#include "server/process/log.h"
+#include "server/process/metrics.h"
 
 namespace localemix {
 namespace {

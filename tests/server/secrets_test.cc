@@ -1,8 +1,8 @@
-#include "server/secrets.h"
+#include "server/config/secrets.h"
 
 #include <gmock/gmock.h>
 
-#include "server/files.h"
+#include "server/process/files.h"
 #include "tests/support/temporary_directory.h"
 
 namespace localemix {

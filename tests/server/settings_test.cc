@@ -1,9 +1,9 @@
-#include "server/settings.h"
+#include "server/config/settings.h"
 
 #include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
-#include "server/files.h"
+#include "server/process/files.h"
 #include "tests/support/temporary_directory.h"
 
 namespace localemix {

@@ -6,7 +6,7 @@
 #include <set>
 
 #include "controller/controller.h"
-#include "routing/peer_packet.h"
+#include "peer/peer_packet.h"
 #include "simulator/memory_map_store.h"
 #include "tests/support/reporting_mixer.h"
 #include "tests/support/virtual_network.h"

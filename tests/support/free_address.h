@@ -1,6 +1,6 @@
 #pragma once
 
-#include "server/cluster_layout.h"
+#include "server/cluster/cluster_layout.h"
 
 namespace localemix {
 

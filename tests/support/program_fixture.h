@@ -3,8 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "net/clock.h"
-#include "server/child_process.h"
-#include "server/files.h"
+#include "server/process/child_process.h"
+#include "server/process/files.h"
 #include "tests/support/temporary_directory.h"
 
 namespace localemix {

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
-#include "audio/tagged_codec.h"
 #include "base/serialization.h"
+#include "codec/tagged_codec.h"
 
 namespace localemix {
 namespace {

@@ -1,7 +1,7 @@
 #include <csignal>
 #include <sndfile.hh>
 
-#include "server/launcher.h"
+#include "server/cluster/launcher.h"
 #include "tests/sdk/test_signals.h"
 #include "tests/support/program_fixture.h"
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "routing/peer_packet.h"
+#include "peer/peer_packet.h"
 #include "tests/testbed/small_plan.h"
 
 namespace localemix {

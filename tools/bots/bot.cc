@@ -1,7 +1,7 @@
 #include "bots/bot.h"
 
-#include "audio/tagged_codec.h"
 #include "bots/game_backend.h"
+#include "codec/tagged_codec.h"
 
 namespace localemix {
 namespace {

@@ -1,4 +1,4 @@
-localemix_add_library(checker localemix_workload localemix_audio absl::btree absl::flat_hash_map
+localemix_add_library(checker localemix_workload localemix_codec absl::btree absl::flat_hash_map
                       absl::inlined_vector absl::strings fmt::fmt nlohmann_json::nlohmann_json
                       Threads::Threads)
 

@@ -1,11 +1,11 @@
 #include "checker/content_check.h"
 
-#include "audio/tagged_codec.h"
 #include "base/prefetch.h"
 #include "checker/gain_check.h"
 #include "checker/range_check.h"
 #include "checker/reference_mix_check.h"
 #include "checker/thresholds.h"
+#include "codec/tagged_codec.h"
 #include "workload/trace_lookup.h"
 
 namespace localemix {

@@ -1,6 +1,6 @@
 #include "checker/order_check.h"
 
-#include "audio/segment.h"
+#include "codec/segment.h"
 
 namespace localemix {
 

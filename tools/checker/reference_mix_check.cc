@@ -4,8 +4,8 @@
 #include <map>
 #include <numeric>
 
-#include "audio/opus_codec.h"
-#include "audio/segment.h"
+#include "codec/opus_codec.h"
+#include "codec/segment.h"
 
 namespace localemix {
 namespace {

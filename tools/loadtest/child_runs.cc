@@ -10,7 +10,7 @@
 #include "loadtest/load_test.h"
 #include "net/file_descriptor.h"
 #include "net/thread_pool.h"
-#include "server/files.h"
+#include "server/process/files.h"
 
 namespace localemix {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "loadtest/json_response.h"
 #include "net/clock.h"
-#include "server/admin_json.h"
+#include "server/admin/admin_json.h"
 
 namespace localemix {
 namespace {

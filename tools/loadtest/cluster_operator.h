@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "loadtest/leader_tracker.h"
-#include "server/admin_client.h"
+#include "server/admin/admin_client.h"
 #include "testbed/map_writes.h"
 
 namespace localemix {

@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "controller/admin_command.h"
-#include "server/http_client.h"
+#include "server/http/http_client.h"
 
 namespace localemix {
 

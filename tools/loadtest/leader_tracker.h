@@ -2,7 +2,7 @@
 
 #include <mutex>
 
-#include "server/http_client.h"
+#include "server/http/http_client.h"
 #include "testbed/testbed.h"
 
 namespace localemix {

@@ -3,8 +3,8 @@
 #include <csignal>
 
 #include "protocol/key_file.h"
-#include "server/files.h"
-#include "server/secrets.h"
+#include "server/config/secrets.h"
+#include "server/process/files.h"
 
 namespace localemix {
 

@@ -5,7 +5,7 @@
 #include "loadtest/etcd_proxy.h"
 #include "loadtest/host_layout.h"
 #include "loadtest/process_monitor.h"
-#include "server/launcher.h"
+#include "server/cluster/launcher.h"
 #include "testbed/cluster_keys.h"
 
 namespace localemix {

@@ -2,7 +2,7 @@
 
 #include <CLI/CLI.hpp>
 
-#include "server/settings.h"
+#include "server/config/settings.h"
 
 namespace localemix {
 namespace {

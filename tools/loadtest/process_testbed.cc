@@ -9,7 +9,7 @@
 #include "loadtest/local_servers.h"
 #include "loadtest/relay_thread.h"
 #include "net/thread_pool.h"
-#include "server/secrets.h"
+#include "server/config/secrets.h"
 
 namespace localemix {
 namespace {

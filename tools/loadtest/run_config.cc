@@ -10,7 +10,7 @@
 #include "net/socket_address.h"
 #include "net/thread_pool.h"
 #include "placement/load_model.h"
-#include "server/files.h"
+#include "server/process/files.h"
 #include "testbed/random_faults.h"
 
 namespace localemix {

@@ -1,7 +1,7 @@
 #include "loadtest/speech_synthesis.h"
 
-#include "audio/opus_codec.h"
 #include "cli/sample_speech.h"
+#include "codec/opus_codec.h"
 
 namespace localemix {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "server/secrets.h"
+#include "server/config/secrets.h"
 
 namespace localemix {
 

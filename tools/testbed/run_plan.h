@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "checker/run_setup.h"
-#include "server/cluster_layout.h"
+#include "server/cluster/cluster_layout.h"
 #include "testbed/link_datagram.h"
 #include "testbed/return_if_error.h"
 #include "workload/speech_clips.h"

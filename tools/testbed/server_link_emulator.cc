@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "routing/peer_packet.h"
+#include "peer/peer_packet.h"
 
 namespace localemix {
 

@@ -1,1 +1,0 @@
-localemix_add_library(audio localemix_protocol PkgConfig::opus)

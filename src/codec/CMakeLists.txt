@@ -1,0 +1,1 @@
+localemix_add_library(codec localemix_protocol PkgConfig::opus)

@@ -1,0 +1,250 @@
+#include "peer/peer_link.h"
+
+namespace localemix {
+namespace {
+
+// A packet follows voice within this time, so a link that carries voice times out quickly.
+constexpr Duration kVoiceFollowUpInterval = 100ms;
+constexpr uint16_t kHandshakePromiseMs = 500;
+
+}  // namespace
+
+PeerLink::PeerLink(NodeId peer, SessionId local_session, PeerStatus status,
+                   PeerTransport& transport, ProbeBudget& probe_budget, LinkOutput& output)
+    : peer_(peer),
+      transport_(transport),
+      probe_budget_(probe_budget),
+      output_(output),
+      health_(status),
+      reported_status_(status),
+      session_(local_session) {}
+
+void PeerLink::QueueReliableMessage(PeerChannel channel, uint64_t message_number,
+                                    ByteView message) {
+  ActivateStream(channel).sender.QueueMessage(message_number, message);
+}
+
+void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const PeerHeader& header,
+                             ByteView body) {
+  using Verdict = PeerSession::Verdict;
+  PacketErrorCounts& dropped_packets = transport_.GetCounters().dropped_packets;
+  Reader reader(body);
+  PathState preamble;
+  if (!reader.Read(preamble)) return dropped_packets.CountError(PacketError::kMalformed);
+
+  const bool had_session = HasSession();
+  const Verdict verdict = session_.CheckPacket(arrival, header, preamble.timing);
+  if (verdict == Verdict::kHandshakeNeeded) {
+    // The current remote session learns the local one from any regular packet.
+    if (header.sender_session == session_.GetRemoteSession()) {
+      health_.GetPath(header.relay).RequestHeartbeat();
+    } else {
+      handshake_request_ = {arrival, source, header, preamble.timing.stamp};
+    }
+    if (header.destination_session == kNoSession) return;
+  }
+  if (verdict == Verdict::kHandshakeNeeded || verdict == Verdict::kReplayed) {
+    return dropped_packets.CountError(PacketError::kReplayed);
+  }
+
+  const bool starts_session = verdict == Verdict::kAcceptedInNewSession;
+  if (starts_session && had_session) EndSession();
+  if (header.relay == kNoNode) source_address_ = source;
+  const auto distance = static_cast<int64_t>(header.packet_number - state_.highest_packet_number);
+  output_.CountPacket(arrival, distance);
+  loss_monitor_.CountPacket(arrival, distance);
+  state_.highest_packet_number = std::max(state_.highest_packet_number, header.packet_number);
+  health_.ReceiveState(arrival, header.relay, preamble);
+  ReportHealthChanges();
+  if (starts_session) output_.HandleSessionStart(peer_);
+  ReceiveRecords(MakePacketInfo(arrival, header.relay), reader);
+}
+
+void PeerLink::ReceiveRoutedRecord(TimePoint arrival, const RoutedRecord& routed) {
+  if (!HasSession() || routed.session_tag != session_.GetTag()) return;
+  ReceiveStreamRecord(MakePacketInfo(arrival, kNoNode), routed.record);
+}
+
+void PeerLink::PrepareRecords(TimePoint now) {
+  health_.UpdateStatus(now, probe_budget_);
+  ReportHealthChanges();
+  state_.next_segment_time = PollStreams(now);
+}
+
+TimePoint PeerLink::SendPackets(TimePoint now) {
+  if (handshake_request_) SendHandshakeReply(now, *std::exchange(handshake_request_, {}));
+  const TimePoint next_batch_time = SendBatches(now);
+  SendHeartbeat(now, kNoNode);
+  SendHeartbeat(now, health_.GetRelay());
+  return std::min({state_.next_segment_time, next_batch_time, health_.GetNextEvent()});
+}
+
+bool PeerLink::IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const {
+  const auto& stream = state_.streams[ToInteger(channel)];
+  return stream == nullptr || stream->sender.IsAcknowledgedBelow(message_number);
+}
+
+PeerLink::Stream& PeerLink::ActivateStream(PeerChannel channel) {
+  auto& stream = state_.streams[ToInteger(channel)];
+  if (stream == nullptr) stream = std::make_unique<Stream>(channel);
+  state_.busy_streams.set(ToInteger(channel));
+  return *stream;
+}
+
+void PeerLink::EndSession() {
+  state_ = {};
+  health_.ResetPaths();
+  output_.HandleSessionEnd(peer_);
+}
+
+PeerPacketInfo PeerLink::MakePacketInfo(TimePoint arrival, NodeId relay) const {
+  return {arrival, peer_, relay, health_.GetOffsetClock().ToRemoteTime(arrival) - arrival};
+}
+
+void PeerLink::ReceiveRecords(const PeerPacketInfo& packet, Reader& records) {
+  for (PeerRecord record; !records.GetRemainder().empty();) {
+    if (!records.Read(record)) {
+      return transport_.GetCounters().dropped_packets.CountError(PacketError::kMalformed);
+    }
+
+    ReceiveRecord(packet, record);
+  }
+}
+
+void PeerLink::ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& record) {
+  if (const auto* message = std::get_if<MessageRecord>(&record)) {
+    output_.DeliverMessage(packet, message->channel, message->message);
+  } else if (const auto* stream_record = std::get_if<StreamRecord>(&record)) {
+    ++transport_.GetCounters().received_stream_records;
+    ReceiveStreamRecord(packet, *stream_record);
+  } else if (const auto* routed = std::get_if<RoutedRecord>(&record)) {
+    ++transport_.GetCounters().received_stream_records;
+    output_.DeliverRoutedRecord(packet.arrival, peer_, *routed);
+  } else if (const auto* delays = std::get_if<DelayRecord>(&record)) {
+    output_.DeliverDelays(peer_, delays->delays);
+  } else if (std::holds_alternative<BacklogRecord>(record)) {
+    output_.DeliverBacklog(packet.arrival, peer_);
+  } else {
+    output_.DeliverHealth(packet.arrival, std::get<HealthRecord>(record));
+  }
+}
+
+void PeerLink::ReceiveStreamRecord(const PeerPacketInfo& packet, const StreamRecord& record) {
+  Stream& stream = ActivateStream(GetChannel(record));
+  if (const auto* segment = std::get_if<SegmentRecord>(&record)) {
+    stream.receiver.ReceiveSegment(*segment, [&](ByteView assembled) {
+      transport_.GetCounters().delivered_reliable_bytes += assembled.size();
+      output_.DeliverMessage(packet, segment->channel, assembled);
+    });
+  } else {
+    stream.sender.ReceiveAcknowledgement(std::get<AcknowledgementRecord>(record));
+  }
+}
+
+void PeerLink::ReportHealthChanges() {
+  const bool is_working = health_.GetDirectPath().IsWorking();
+  if (std::exchange(is_direct_path_reported_working_, is_working) != is_working) {
+    output_.HandleDirectPathChange(peer_, is_working);
+  }
+  const PeerStatus status = health_.GetStatus();
+  if (std::exchange(reported_status_, status) == status) return;
+  output_.HandleStatusChange(peer_, status);
+}
+
+TimePoint PeerLink::PollStreams(TimePoint now) {
+  TimePoint next_time = kDistantFuture;
+  const NodeId relay = health_.SelectRelay();
+  const PathMonitor& path = health_.GetPath(relay);
+  const bool is_new_route = path.IsWorking() && working_route_ != relay;
+  working_route_ = path.IsWorking() ? std::optional(relay) : std::nullopt;
+  if (!CanSendMessages()) return next_time;
+  for (size_t index = 0; index < kPeerChannelCount; ++index) {
+    if (!state_.busy_streams[index]) continue;
+    Stream& stream = *state_.streams[index];
+    if (is_new_route) stream.sender.ExpireTransmissions();
+    next_time =
+        std::min(next_time, PollStream(now, static_cast<PeerChannel>(index), path.GetClock()));
+    state_.busy_streams[index] = !stream.sender.IsIdle();
+  }
+  return next_time;
+}
+
+TimePoint PeerLink::PollStream(TimePoint now, PeerChannel channel, const ClockSync& clock) {
+  const BundlingPolicy& policy = health_.GetPolicy().bundling;
+  const bool is_bundled = IsBundledChannel(channel);
+  const auto send_record = [&](const StreamRecord& record, bool follows_loss) {
+    if (follows_loss && std::holds_alternative<SegmentRecord>(record))
+      ++transport_.GetCounters().retransmitted_segments;
+    if (is_bundled && policy.gateway != kNoNode && !follows_loss) {
+      output_.QueueRecord(policy.gateway,
+                          RoutedRecord{transport_.GetLocalId(), peer_, session_.GetTag(), record});
+    } else {
+      QueueRecord(record);
+    }
+  };
+  const Duration round_trip =
+      std::max(clock.GetRoundTrip() + 4 * clock.GetJitter(), clock.GetLatestRoundTrip()) +
+      (is_bundled ? policy.max_added_delay : 0us);
+  Stream& stream = *state_.streams[ToInteger(channel)];
+  stream.receiver.SendAcknowledgement(send_record);
+  return stream.sender.SendSegments(now, round_trip, send_record);
+}
+
+void PeerLink::SendHandshakeReply(TimePoint now, const HandshakeRequest& request) {
+  PeerHeader header = session_.MakeHeader(peer_, request.header.relay);
+  header.destination_session = request.header.sender_session;
+  const PathState preamble{.timing = {now, request.stamp, now - request.arrival},
+                           .promised_interval_ms = kHandshakePromiseMs,
+                           .is_receiving = true};
+  transport_.SendPacket(now, header, request.source, Serialize(preamble));
+}
+
+TimePoint PeerLink::SendBatches(TimePoint now) {
+  RecordBatcher& batcher = state_.batcher;
+  if (batcher.IsEmpty()) return kDistantFuture;
+  const NodeId relay = health_.SelectRelay();
+  const auto send_batch = [&](ByteView records, uint32_t voice_count) {
+    if (!CanSendMessages()) return;
+    SendPacket(now, relay, records, voice_count > 0 ? kVoiceFollowUpInterval : kNoHeartbeats);
+  };
+  if (!batcher.HasUnpacedRecord() && !health_.GetPath(relay).IsHeartbeatDue(now)) {
+    const Duration interval = health_.GetPolicy().bundling.pacing_interval;
+    if (const TimePoint send_time = pacer_.GetSendTime(now, interval); send_time > now) {
+      batcher.DrainFullBatches(send_batch);
+      return send_time;
+    }
+    pacer_.ConsumeToken(now, interval);
+  }
+  batcher.DrainBatches(send_batch);
+  return kDistantFuture;
+}
+
+void PeerLink::SendHeartbeat(TimePoint now, NodeId relay) {
+  if (!health_.GetPath(relay).IsHeartbeatDue(now)) return;
+  ++transport_.GetCounters().heartbeat_packets;
+  SendPacket(now, relay, {}, kNoHeartbeats);
+}
+
+void PeerLink::SendPacket(TimePoint now, NodeId relay, ByteView records, Duration max_interval) {
+  PathState preamble{health_.GetPath(relay).RecordSend(now, max_interval, probe_budget_)};
+  DatagramBuffer body;
+  Writer writer(body);
+  writer.Write(preamble);
+  writer.WriteRaw(records.data(), records.size());
+  size_t records_size = records.size();
+  const auto try_append_record = [&](const PeerRecord& record) {
+    records_size += GetSerializedSize(record);
+    if (records_size > kMaxPeerRecordsSize) return false;
+    writer.Write(record);
+    return true;
+  };
+  if (transport_.IsBacklogged()) try_append_record(BacklogRecord{});
+  if (attached_delays_ != nullptr && health_.GetPath(relay).IsWorking() &&
+      try_append_record(DelayRecord{*attached_delays_})) {
+    attached_delays_ = nullptr;
+  }
+  transport_.SendPacket(now, session_.MakeHeader(peer_, relay), source_address_,
+                        ByteView(body).first(writer.GetSize()));
+}
+
+}  // namespace localemix

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <array>
+#include <bitset>
+#include <memory>
+#include <optional>
+
+#include "peer/link_health.h"
+#include "peer/loss_monitor.h"
+#include "peer/packet_pacer.h"
+#include "peer/peer_session.h"
+#include "peer/peer_transport.h"
+#include "peer/record_batcher.h"
+#include "peer/reliable_receiver.h"
+#include "peer/reliable_sender.h"
+
+namespace localemix {
+
+// Receives what arrives on a link. Its functions may queue messages, but not destroy the link.
+class LinkOutput : public PeerObserver {
+ public:
+  virtual void DeliverMessage(const PeerPacketInfo& packet, PeerChannel channel,
+                              ByteView message) = 0;
+  // As LossMonitor::CountPacket.
+  virtual void CountPacket(TimePoint arrival, int64_t distance) = 0;
+  virtual void DeliverDelays(NodeId peer, const SiteDelays& delays) = 0;
+  virtual void DeliverBacklog(TimePoint arrival, NodeId peer) = 0;
+  virtual void DeliverHealth(TimePoint arrival, const HealthRecord& record) = 0;
+  // `record` has arrived from `peer`, which is its origin or its gateway.
+  virtual void DeliverRoutedRecord(TimePoint arrival, NodeId peer, const RoutedRecord& record) = 0;
+  // Queues `record` on the link to `peer`.
+  virtual void QueueRecord(NodeId peer, const PeerRecord& record) = 0;
+  virtual void HandleDirectPathChange(NodeId peer, bool is_working) = 0;
+};
+
+// One end of the link between two servers.
+class PeerLink {
+ public:
+  PeerLink(NodeId peer, SessionId local_session, PeerStatus status, PeerTransport& transport,
+           ProbeBudget& probe_budget, LinkOutput& output);
+
+  // Leaves with the next SendPackets unless it is paced. A failed or sessionless link drops it.
+  void QueueRecord(const PeerRecord& record) { state_.batcher.AppendRecord(record); }
+  void QueueReliableMessage(PeerChannel channel, uint64_t message_number, ByteView message);
+  // `delays` leaves with the next packet that has room for it, and must outlive the link.
+  void AttachDelays(const SiteDelays& delays) { attached_delays_ = &delays; }
+
+  // `body` is authentic.
+  void ReceivePacket(TimePoint arrival, const Address& source, const PeerHeader& header,
+                     ByteView body);
+  void ReceiveRoutedRecord(TimePoint arrival, const RoutedRecord& routed);
+  // Updates the status, and queues the due stream records here or on a gateway's link.
+  void PrepareRecords(TimePoint now);
+  // Call after PrepareRecords. Returns when both are next needed.
+  TimePoint SendPackets(TimePoint now);
+
+  bool HasSession() const { return session_.IsEstablished(); }
+  uint32_t GetSessionTag() const { return session_.GetTag(); }
+  // True if the link loses too many packets to carry those of other links.
+  bool IsLossy() const { return loss_monitor_.IsLossy(); }
+  bool IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const;
+  LinkHealth& GetHealth() { return health_; }
+  const LinkHealth& GetHealth() const { return health_; }
+
+ private:
+  struct Stream {
+    explicit Stream(PeerChannel channel) : sender(channel), receiver(channel) {}
+    ReliableSender sender;
+    ReliableReceiver receiver;
+  };
+
+  // What ends when the peer restarts.
+  struct SessionState {
+    RecordBatcher batcher;
+    uint64_t highest_packet_number = 0;
+    std::array<std::unique_ptr<Stream>, kPeerChannelCount> streams;  // Null until first used.
+    std::bitset<kPeerChannelCount> busy_streams;  // PollStreams skips the others.
+    TimePoint next_segment_time = kDistantFuture;
+  };
+
+  // A packet that did not cite the local session. It may be a replay, so it changes no other state.
+  struct HandshakeRequest {
+    TimePoint arrival;
+    Address source;
+    PeerHeader header;
+    TimePoint stamp;
+  };
+
+  Stream& ActivateStream(PeerChannel channel);
+  void EndSession();
+  PeerPacketInfo MakePacketInfo(TimePoint arrival, NodeId relay) const;
+  void ReceiveRecords(const PeerPacketInfo& packet, Reader& records);
+  void ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& record);
+  void ReceiveStreamRecord(const PeerPacketInfo& packet, const StreamRecord& record);
+  void ReportHealthChanges();
+  bool CanSendMessages() const { return HasSession() && reported_status_ != PeerStatus::kFailed; }
+  TimePoint PollStreams(TimePoint now);
+  TimePoint PollStream(TimePoint now, PeerChannel channel, const ClockSync& clock);
+  void SendHandshakeReply(TimePoint now, const HandshakeRequest& request);
+  // Returns when the records that it has held back may leave.
+  TimePoint SendBatches(TimePoint now);
+  void SendHeartbeat(TimePoint now, NodeId relay);
+  void SendPacket(TimePoint now, NodeId relay, ByteView records, Duration max_interval);
+
+  NodeId peer_;
+  PeerTransport& transport_;
+  ProbeBudget& probe_budget_;
+  LinkOutput& output_;
+  LinkHealth health_;
+  LossMonitor loss_monitor_{/*max_loss_percent=*/20};
+  SessionState state_;
+  PacketPacer pacer_;
+  PeerStatus reported_status_;
+  std::optional<NodeId> working_route_;  // The relay, or kNoNode, at the last PollStreams.
+  bool is_direct_path_reported_working_ = false;
+  Address source_address_;  // Of the last accepted packet on the direct path.
+  const SiteDelays* attached_delays_ = nullptr;
+  std::optional<HandshakeRequest> handshake_request_;
+  PeerSession session_;
+};
+
+}  // namespace localemix

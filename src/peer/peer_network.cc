@@ -1,0 +1,235 @@
+#include "peer/peer_network.h"
+
+#include "peer/peer_topology.h"
+
+namespace localemix {
+namespace {
+
+// A Poll that is later than this shows that the process was not running.
+constexpr Duration kStallThreshold = 20ms;
+
+WorkerPool& GetInlineWorkers() {
+  static WorkerPool workers;
+  return workers;
+}
+
+}  // namespace
+
+// Connects the parts, and dispatches what the links receive.
+class PeerNetwork::Impl : public LinkOutput {
+ public:
+  Impl(const PeerNetworkConfig& config, WorkerPool& workers, std::vector<DatagramSink*> sinks)
+      : directory(config.node_id),
+        transport(config, directory, workers, std::move(sinks)),
+        links(config.seed, directory, transport, *this),
+        topology(directory, links) {}
+
+  void DeliverMessage(const PeerPacketInfo& packet, PeerChannel channel,
+                      ByteView message) override {
+    current_packet = packet;
+    const Handler& handler = handlers[ToInteger(channel)];
+    if (handler) handler(packet.arrival, packet.sender, message);
+  }
+  void CountPacket(TimePoint arrival, int64_t distance) override {
+    topology.GetLossMonitor().CountPacket(arrival, distance);
+  }
+  void DeliverDelays(NodeId peer, const SiteDelays& delays) override {
+    topology.ReceiveDelays(peer, delays);
+  }
+  void DeliverHealth(TimePoint arrival, const HealthRecord& record) override {
+    PeerLink* link = links.ActivateLink(record.node);
+    if (link != nullptr) link->GetHealth().ApplyHealthReport(arrival, record.is_responding);
+  }
+  void DeliverRoutedRecord(TimePoint arrival, NodeId peer, const RoutedRecord& record) override {
+    if (record.destination != directory.GetLocalId()) {
+      if (record.origin == peer) QueueRecord(record.destination, record);
+    } else if (PeerLink* link = links.ActivateLink(record.origin)) {
+      link->ReceiveRoutedRecord(arrival, record);
+    }
+  }
+  void QueueRecord(NodeId peer, const PeerRecord& record) override {
+    if (PeerLink* link = links.ActivateLink(peer)) link->QueueRecord(record);
+  }
+  void DeliverBacklog(TimePoint arrival, NodeId peer) override {
+    topology.RecordBacklog(arrival, peer);
+  }
+  void HandleDirectPathChange(NodeId peer, bool is_working) override {
+    if (!is_working) path_failure_time = last_poll;
+    PropagateHealth({peer, is_working});
+  }
+  void HandleStatusChange(NodeId peer, PeerStatus status) override {
+    if (status == PeerStatus::kSuspected) path_failure_time = last_poll;
+    PropagateHealth({peer, status == PeerStatus::kReachable});
+    if (observer != nullptr) observer->HandleStatusChange(peer, status);
+  }
+  void HandleSessionStart(NodeId peer) override {
+    if (observer != nullptr) observer->HandleSessionStart(peer);
+  }
+  void HandleSessionEnd(NodeId peer) override {
+    if (observer != nullptr) observer->HandleSessionEnd(peer);
+  }
+
+  MemberDirectory directory;
+  PeerTransport transport;
+  LinkTable links;
+  PeerTopology topology;
+  std::array<Handler, kPeerChannelCount> handlers;
+  PeerObserver* observer = nullptr;
+  PeerPacketInfo current_packet;
+  Epoch highest_cited_epoch{};
+  uint64_t reliable_message_count = 0;
+  TimePoint last_poll = kDistantPast;
+  TimePoint path_failure_time = kDistantPast;
+  TimePoint next_poll = kDistantFuture;
+
+ private:
+  void PropagateHealth(const HealthRecord& record) {
+    topology.RequestUpdate();
+    const PeerLink* link = links.FindLink(record.node);
+    if (link == nullptr || !link->GetHealth().GetPolicy().is_monitored) return;
+    for (const Member& member : directory.GetMembers()) {
+      if (directory.IsLocalSite(member.site) && member.id != record.node)
+        QueueRecord(member.id, record);
+    }
+  }
+};
+
+PeerNetwork::PeerNetwork(const PeerNetworkConfig& config, DatagramSink& sink)
+    : PeerNetwork(config, GetInlineWorkers(), {&sink}) {}
+
+PeerNetwork::PeerNetwork(const PeerNetworkConfig& config, WorkerPool& workers,
+                         std::vector<DatagramSink*> sinks)
+    : impl_(std::make_unique<Impl>(config, workers, std::move(sinks))) {}
+
+PeerNetwork::~PeerNetwork() = default;
+
+void PeerNetwork::SetHandler(PeerChannel channel, Handler handler) {
+  impl_->handlers[ToInteger(channel)] = std::move(handler);
+}
+
+void PeerNetwork::SetObserver(PeerObserver* observer) { impl_->observer = observer; }
+
+void PeerNetwork::SetRelayEnabled(bool is_enabled) { impl_->topology.SetRelayEnabled(is_enabled); }
+
+void PeerNetwork::SetRelayPenalties(const SitePenalties& penalties) {
+  impl_->topology.SetRelayPenalties(penalties);
+}
+
+void PeerNetwork::SetKeys(const KeyRing& keys) { impl_->transport.SetKeys(keys); }
+
+void PeerNetwork::SetMembers(std::span<const Member> members) {
+  impl_->directory.SetMembers(members);
+  for (const Member& member : members) impl_->links.AddLink(member.id);
+  impl_->topology.RequestUpdate();
+}
+
+void PeerNetwork::SetEpoch(Epoch epoch) { impl_->transport.SetEpoch(epoch); }
+
+void PeerNetwork::SetBacklogged(bool is_backlogged) {
+  impl_->transport.SetBacklogged(is_backlogged);
+}
+
+bool PeerNetwork::IsAvoided(NodeId peer) const { return impl_->topology.IsAvoided(peer); }
+
+Epoch PeerNetwork::GetHighestCitedEpoch() const { return impl_->highest_cited_epoch; }
+
+void PeerNetwork::SendMessage(NodeId destination, PeerChannel channel, ByteView message) {
+  impl_->QueueRecord(destination, MessageRecord{channel, message});
+}
+
+void PeerNetwork::SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message) {
+  LOCALEMIX_CHECK(message.size() <= kMaxReliableMessageSize);
+  const uint64_t message_number = impl_->reliable_message_count++;
+  PeerLink* link = impl_->links.ActivateLink(destination);
+  if (link != nullptr) link->QueueReliableMessage(channel, message_number, message);
+}
+
+uint64_t PeerNetwork::GetReliableMessageCount() const { return impl_->reliable_message_count; }
+
+bool PeerNetwork::IsAcknowledged(NodeId destination, PeerChannel channel,
+                                 uint64_t message_count) const {
+  const PeerLink* link = impl_->links.FindLink(destination);
+  return link == nullptr || link->IsAcknowledgedBelow(channel, message_count);
+}
+
+Duration PeerNetwork::GetMaxPacingDelay() const { return impl_->topology.GetMaxPacingDelay(); }
+
+void PeerNetwork::PrepareDatagram(ReceivedDatagram& datagram) const {
+  const std::optional<PeerHeader> header = PeekPeerHeader(datagram.data);
+  if (header && impl_->transport.DecryptInPlace(datagram.arrival, *header, datagram.data))
+    datagram.key_owner = ToInteger(header->sender);
+}
+
+void PeerNetwork::ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datagrams) {
+  for (const ReceivedDatagram& datagram : datagrams) ReceivePreparedDatagram(datagram);
+}
+
+void PeerNetwork::ReceivePreparedDatagram(const ReceivedDatagram& datagram) {
+  PacketErrorCounts& dropped_packets = impl_->transport.GetCounters().dropped_packets;
+  const std::optional<PeerHeader> header = PeekPeerHeader(datagram.data);
+  if (!header) return dropped_packets.CountError(PacketError::kMalformed);
+  if (!datagram.key_owner) return dropped_packets.CountError(PacketError::kForged);
+  const ByteView body = impl_->transport.AcceptPacket(datagram.arrival, *header, datagram.data);
+
+  const NodeId local_id = impl_->directory.GetLocalId();
+  if (header->relay == local_id) return impl_->transport.RelayPacket(*header, datagram.data);
+  if (header->destination != local_id || header->sender == local_id) {
+    return dropped_packets.CountError(PacketError::kReplayed);
+  }
+  impl_->highest_cited_epoch = std::max(impl_->highest_cited_epoch, header->epoch);
+  impl_->links.AddLink(header->sender);
+  PeerLink& link = *impl_->links.ActivateLink(header->sender);
+  link.ReceivePacket(datagram.arrival, datagram.source, *header, body);
+  // The packet has waited in a backlog, and so may its successors.
+  if (const Duration backlog = impl_->last_poll - datagram.arrival; backlog > 0us)
+    link.GetHealth().GetPath(header->relay).DiscountStall(impl_->last_poll, backlog);
+}
+
+TimePoint PeerNetwork::Poll(TimePoint now) {
+  impl_->last_poll = now;
+  const Duration lateness = now - impl_->next_poll;
+  if (lateness > kStallThreshold) {
+    impl_->links.DiscountStall(now, lateness);
+    impl_->topology.DiscountStall(now, lateness);
+  }
+  impl_->topology.UpdateView(now);
+  impl_->links.PollLinks(now);
+  impl_->transport.FlushPackets();
+  const TimePoint next_event =
+      std::min(impl_->links.GetNextTimer(), impl_->topology.GetNextUpdate());
+  impl_->next_poll = std::max(next_event, now + 1us);
+  return impl_->next_poll;
+}
+
+bool PeerNetwork::IsReachable(NodeId node) const {
+  return GetStatus(node) == PeerStatus::kReachable;
+}
+
+std::vector<NodeId> PeerNetwork::ListReachablePeers() const {
+  return impl_->links.ListReachablePeers();
+}
+
+PeerStatus PeerNetwork::GetStatus(NodeId node) const { return impl_->links.GetStatus(node); }
+
+uint32_t PeerNetwork::GetSessionTag(NodeId node) const {
+  const PeerLink* link = impl_->links.FindLink(node);
+  return link != nullptr ? link->GetSessionTag() : 0;
+}
+
+bool PeerNetwork::IsIsolated() const { return impl_->topology.IsIsolated(); }
+
+SiteMask PeerNetwork::GetPartitionSites() const { return impl_->topology.GetPartitionSites(); }
+
+TimePoint PeerNetwork::GetPathFailureTime() const { return impl_->path_failure_time; }
+
+SiteDelays PeerNetwork::MeasureHighestDelays() const {
+  return impl_->topology.MeasureHighestDelays();
+}
+
+const SiteMatrix& PeerNetwork::GetSiteMatrix() const { return impl_->topology.GetSiteMatrix(); }
+
+const PeerPacketInfo& PeerNetwork::GetCurrentPacket() const { return impl_->current_packet; }
+
+const PeerCounters& PeerNetwork::GetCounters() const { return impl_->transport.GetCounters(); }
+
+}  // namespace localemix

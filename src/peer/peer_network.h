@@ -1,0 +1,95 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "base/node.h"
+#include "base/worker_pool.h"
+#include "peer/peer_types.h"
+#include "protocol/member.h"
+#include "protocol/site_delays.h"
+
+namespace localemix {
+
+// One server's authenticated links to the others: batching, reliable delivery, clock offsets,
+// delays, relays and failure detection. Messages to this node or to an unknown one are dropped.
+class PeerNetwork : public TwoStepNode {
+ public:
+  using Handler = std::function<void(TimePoint arrival, NodeId sender, ByteView message)>;
+
+  PeerNetwork(const PeerNetworkConfig& config, DatagramSink& sink);
+  // Encrypts and sends large bursts in the background. `sinks` has one element for each worker.
+  PeerNetwork(const PeerNetworkConfig& config, WorkerPool& workers,
+              std::vector<DatagramSink*> sinks);
+  ~PeerNetwork() override;
+
+  void SetHandler(PeerChannel channel, Handler handler);
+  // At most one; null removes it.
+  void SetObserver(PeerObserver* observer);
+  // Whether a link between mixers may pass through a third site where that is faster. A link whose
+  // direct path has failed always may.
+  void SetRelayEnabled(bool is_enabled);
+  void SetRelayPenalties(const SitePenalties& penalties);
+  void SetKeys(const KeyRing& keys);
+  // May include this node. A sender outside the list that has a valid key is accepted too, and
+  // is answered at its source address.
+  void SetMembers(std::span<const Member> members);
+  // Every packet cites `epoch` in its header.
+  void SetEpoch(Epoch epoch);
+  Epoch GetHighestCitedEpoch() const;
+
+  // At most kMaxPeerMessageSize bytes, at most once. Leaves with the next Poll.
+  void SendMessage(NodeId destination, PeerChannel channel, ByteView message);
+  // Any size up to 64 MiB, in order for each destination and channel. Lost only if either end
+  // restarts, or the destination stays unreachable for seconds. See also IsBundledChannel.
+  void SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message);
+  // The number of SendReliableMessage calls so far, for all destinations.
+  uint64_t GetReliableMessageCount() const;
+  // True if none of the first `message_count` calls awaits an acknowledgement on this channel.
+  bool IsAcknowledged(NodeId destination, PeerChannel channel, uint64_t message_count) const;
+
+  // The most that pacing adds to a round trip on a bundled channel, unless links are congested.
+  Duration GetMaxPacingDelay() const;
+
+  void PrepareDatagram(ReceivedDatagram& datagram) const override;
+  void ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datagrams) override;
+  TimePoint Poll(TimePoint now) override;
+
+  // Makes peers avoid this server as a gateway and as a relay.
+  void SetBacklogged(bool is_backlogged);
+  // True if `peer` has said so lately, and few others have.
+  bool IsAvoided(NodeId peer) const;
+
+  // True for this node, and for a peer whose link works in both directions.
+  bool IsReachable(NodeId node) const;
+  // Includes senders that are not members.
+  std::vector<NodeId> ListReachablePeers() const;
+  // kFailed for an unknown node.
+  PeerStatus GetStatus(NodeId node) const;
+  // Changes when a new session with `node` starts. 0 for the local server and for unknown ones.
+  uint32_t GetSessionTag(NodeId node) const;
+  // True while most sites are unreachable. See PeerTopology::IsCutOff.
+  bool IsIsolated() const;
+  // The responding sites, the local one included, or 0 unless IsIsolated.
+  SiteMask GetPartitionSites() const;
+  // When a peer or the direct path to one last stopped responding.
+  TimePoint GetPathFailureTime() const;
+  // This site's row is measured here; peers supply the others.
+  const SiteMatrix& GetSiteMatrix() const;
+  // From this server to the slowest reachable mixer of each site, or 0.
+  SiteDelays MeasureHighestDelays() const;
+  // Call only from a Handler.
+  const PeerPacketInfo& GetCurrentPacket() const;
+  const PeerCounters& GetCounters() const;
+
+ private:
+  class Impl;
+
+  void ReceivePreparedDatagram(const ReceivedDatagram& datagram);
+
+  std::unique_ptr<Impl> impl_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,20 @@
+#include "peer/peer_packet.h"
+
+#include "base/serialization.h"
+
+namespace localemix {
+
+std::optional<PeerHeader> PeekPeerHeader(ByteView datagram) {
+  if (datagram.empty() || datagram.size() > kMaxDatagramSize || datagram[0] != kPeerFirstByte) {
+    return std::nullopt;
+  }
+  Reader reader(datagram.subspan(1));
+  PeerHeader header;
+  if (!reader.Read(header) || reader.GetRemainder().size() < kAuthenticationTagSize ||
+      header.sender == kNoNode || header.sender_session == kNoSession) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+}  // namespace localemix

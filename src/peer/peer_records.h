@@ -1,0 +1,114 @@
+#pragma once
+
+// The encrypted body of a peer packet: a PathState as its preamble, then any number of PeerRecords.
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <variant>
+
+#include "peer/peer_packet.h"
+#include "peer/peer_types.h"
+#include "protocol/clock_sync.h"
+#include "protocol/site_delays.h"
+
+namespace localemix {
+
+// An interval that stands for no heartbeats at all.
+inline constexpr uint16_t kNoHeartbeatsMs = UINT16_MAX;
+
+// The sender's view of the path, direct or relayed, that the packet takes.
+struct PathState {
+  LinkTiming timing;
+  uint16_t promised_interval_ms = kNoHeartbeatsMs;   // The next packet follows within this time.
+  uint16_t requested_interval_ms = kNoHeartbeatsMs;  // For packets in the opposite direction.
+  bool is_receiving = false;                         // Whether those packets arrive.
+  LOCALEMIX_FIELDS(timing, promised_interval_ms, requested_interval_ms, is_receiving)
+};
+
+inline constexpr size_t kMaxPeerPreambleSize = 43;
+inline constexpr size_t kMaxPeerRecordsSize = kMaxPeerMessageSize + 4;
+static_assert(kMaxPeerHeaderSize + kMaxPeerPreambleSize + kMaxPeerRecordsSize +
+                  kAuthenticationTagSize <=
+              kMaxDatagramSize);
+
+struct MessageRecord {
+  PeerChannel channel{};
+  ByteView message;
+  LOCALEMIX_FIELDS(channel, message)
+};
+
+// A part of a reliable message. Each channel numbers its segments from 0 in each session.
+struct SegmentRecord {
+  PeerChannel channel{};
+  uint64_t sequence = 0;
+  bool ends_message = false;
+  bool is_retransmission = false;  // It and its acknowledgement bypass the gateways.
+  ByteView data;
+  LOCALEMIX_FIELDS(channel, sequence, ends_message, is_retransmission, data)
+};
+// Leaves room for the fields of a RoutedRecord.
+inline constexpr size_t kMaxSegmentSize = kMaxPeerMessageSize - 28;
+inline constexpr size_t kSegmentWindow = 1024;
+
+struct AcknowledgementRecord {
+  PeerChannel channel{};
+  uint64_t next_sequence = 0;  // Every lower one has arrived.
+  // Bit `i` is set if segment `next_sequence + i` has arrived.
+  BoundedVector<uint8_t, kSegmentWindow / 8> bitmap;
+  bool confirms_loss = false;  // A retransmission has arrived, and was no duplicate.
+  LOCALEMIX_FIELDS(channel, next_sequence, bitmap, confirms_loss)
+};
+
+using StreamRecord = std::variant<SegmentRecord, AcknowledgementRecord>;
+// `follows_loss` is true for a retransmission and for its acknowledgement.
+using StreamRecordSender = absl::FunctionRef<void(const StreamRecord& record, bool follows_loss)>;
+
+// A record of the link from `origin` to `destination`. It travels on two other links: to a gateway
+// in the site of `destination`, and from there. The gateway keeps no state.
+struct RoutedRecord {
+  NodeId origin{};
+  NodeId destination{};
+  uint32_t session_tag = 0;  // See PeerSession::GetTag.
+  StreamRecord record;
+  LOCALEMIX_FIELDS(origin, destination, session_tag, record)
+};
+
+// The sender's row of the site matrix.
+struct DelayRecord {
+  SiteDelays delays;
+  LOCALEMIX_FIELDS(delays)
+};
+
+// From the monitor of `node` to the other servers of the monitor's site.
+struct HealthRecord {
+  NodeId node{};
+  bool is_responding = false;
+  LOCALEMIX_FIELDS(node, is_responding)
+};
+
+// The sender has a standing queue in its sockets, so it would delay what it passes on.
+struct BacklogRecord {
+  LOCALEMIX_FIELDS()
+};
+
+using PeerRecord = std::variant<MessageRecord, StreamRecord, DelayRecord, HealthRecord,
+                                RoutedRecord, BacklogRecord>;
+
+inline bool IsVoiceRecord(const PeerRecord& record) {
+  const auto* message = std::get_if<MessageRecord>(&record);
+  return message != nullptr && message->channel == PeerChannel::kVoice;
+}
+
+inline PeerChannel GetChannel(const StreamRecord& record) {
+  return std::visit([](const auto& alternative) { return alternative.channel; }, record);
+}
+
+// True if `record` may wait for its link's PacketPacer.
+inline bool IsPacedRecord(const PeerRecord& record) {
+  const auto* stream_record = std::get_if<StreamRecord>(&record);
+  return stream_record != nullptr ? IsBundledChannel(GetChannel(*stream_record))
+                                  : !std::holds_alternative<MessageRecord>(record);
+}
+
+}  // namespace localemix

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include "peer/link_table.h"
+#include "peer/loss_monitor.h"
+#include "peer/relay_selection.h"
+
+namespace localemix {
+
+// One server's view of the cluster: the site matrix, isolation, and the policy of each link.
+//
+// Each mixer has one monitor in every site, which exchanges fast heartbeats with it and tells the
+// rest of that site when they stop. So a mixer has about one fast link per site, however many
+// mixers there are, and every server still learns of a failure as soon as a fast link would.
+class PeerTopology {
+ public:
+  PeerTopology(const MemberDirectory& directory, LinkTable& links)
+      : directory_(directory), links_(links) {}
+
+  void SetRelayEnabled(bool is_enabled) { is_relay_enabled_ = is_enabled; }
+  void SetRelayPenalties(const SitePenalties& penalties) { relay_penalties_ = penalties; }
+  void ReceiveDelays(NodeId peer, const SiteDelays& delays);
+  // Call when the members or the health of a link have changed.
+  void RequestUpdate() { next_update_ = std::min(next_update_, last_update_ + kMinUpdateInterval); }
+  // The local process did not run for `duration`, so peers may have timed it out.
+  void DiscountStall(TimePoint now, Duration duration);
+  // Does nothing before GetNextUpdate().
+  void UpdateView(TimePoint now);
+
+  TimePoint GetNextUpdate() const { return next_update_; }
+  const SiteMatrix& GetSiteMatrix() const { return matrix_; }
+  SiteDelays MeasureHighestDelays() const;
+  Duration GetMaxPacingDelay() const { return 2 * kGatewayHopCount * pacing_interval_; }
+  LossMonitor& GetLossMonitor() { return loss_monitor_; }
+  bool IsIsolated() const { return is_isolated_; }
+  SiteMask GetPartitionSites() const { return is_isolated_ ? responding_sites_ : 0; }
+  void RecordBacklog(TimePoint arrival, NodeId peer);
+  // As in PeerNetwork.
+  bool IsAvoided(NodeId peer) const;
+
+ private:
+  static constexpr Duration kMinUpdateInterval = 5ms;
+  static constexpr int kGatewayHopCount = 2;
+
+  void SelectMonitoredMixers(const Member& local);
+  NodeId SelectRelayMixer(SiteId site) const;
+  CompactDelay MeasureDelay(SiteId site) const;
+  void UpdateMatrix();
+  void UpdateRelays(TimePoint now);
+  void UpdateGateways();
+  void UpdateLinks();
+  LinkPolicy MakePolicy(const Member& peer) const;
+  BundlingPolicy MakeBundlingPolicy(NodeId gateway) const;
+  Duration GetLocalHopDelay() const;
+  // True if most sites are unreachable or, with only one site, most mixers. If exactly half are,
+  // the side from which most controllers are unreachable is the one that is cut off.
+  bool IsCutOff() const;
+  SiteMask FindRespondingSites(TimePoint now) const;
+  bool IsSiteResponding(TimePoint now, SiteId site) const;
+  bool IsAvailable(NodeId node) const;
+  bool CanForward(NodeId node) const;
+  bool HasAvailableMixer(SiteId site) const;
+
+  const MemberDirectory& directory_;
+  LinkTable& links_;
+  bool is_relay_enabled_ = false;
+  bool is_mixer_ = false;
+  absl::flat_hash_map<NodeId, TimePoint> backlog_ends_;
+  bool is_congested_ = false;  // Failures then add no fast heartbeats. See ProbeBudget.
+  absl::flat_hash_set<NodeId> monitored_mixers_;
+  SiteDelays local_delays_;
+  SiteMatrix matrix_;
+  LossMonitor loss_monitor_;
+  std::array<std::optional<TimePoint>, kMaxSites> relay_loss_times_;
+  std::array<NodeId, kMaxSites> relay_mixers_{};        // By the relay's site.
+  std::array<RelayChoice, kMaxSites> relay_choices_{};  // By the destination's site.
+  SitePenalties relay_penalties_{};
+  std::array<NodeId, kMaxSites> gateways_{};  // By site.
+  Duration pacing_interval_{};                // The same on every server with these members.
+  TimePoint cut_off_since_ = kDistantFuture;
+  TimePoint recovery_end_ = kDistantPast;
+  SiteMask responding_sites_ = 0;
+  bool is_isolated_ = false;
+  TimePoint last_update_ = kDistantPast;
+  TimePoint next_update_ = kDistantPast;
+};
+
+}  // namespace localemix

@@ -1,0 +1,115 @@
+#include "peer/reliable_sender.h"
+
+namespace localemix {
+namespace {
+
+// 8,000 segments a second are about 70 Mbit/s, in bursts of at most 32.
+constexpr Duration kPacingInterval = 125us;
+constexpr Duration kMaxPacingCredit = 31 * kPacingInterval;
+constexpr Duration kMinPacingWait = 1ms;
+// Beyond the round trip: after a later transmission was acknowledged, and without that evidence.
+constexpr Duration kReorderAllowance = 2ms;
+constexpr Duration kTimeoutAllowance = 30ms;
+constexpr int kMaxBackoffShift = 4;
+
+}  // namespace
+
+void ReliableSender::QueueMessage(uint64_t message_number, ByteView message) {
+  do {
+    const ByteView data = message.first(std::min(message.size(), kMaxSegmentSize));
+    message = message.subspan(data.size());
+    segments_.push_back({message_number, {data.begin(), data.end()}, message.empty()});
+  } while (!message.empty());
+}
+
+void ReliableSender::ReceiveAcknowledgement(const AcknowledgementRecord& acknowledgement) {
+  const uint64_t end = std::min(acknowledgement.next_sequence, next_new_sequence_);
+  for (uint64_t sequence = first_sequence_; sequence < end; ++sequence) {
+    AcknowledgeSegment(sequence, acknowledgement.confirms_loss);
+  }
+  for (size_t bit = 0; bit < acknowledgement.bitmap.size() * 8; ++bit) {
+    if ((acknowledgement.bitmap[bit / 8] >> (bit % 8) & 1) != 0)
+      AcknowledgeSegment(end + bit, acknowledgement.confirms_loss);
+  }
+  for (; !segments_.empty() && segments_.front().is_acknowledged; ++first_sequence_) {
+    segments_.pop_front();
+  }
+  PopAcknowledgedTransmissions();
+}
+
+void ReliableSender::ExpireTransmissions() {
+  for (const uint64_t sequence : in_flight_) {
+    if (Segment* segment = FindSegmentInFlight(sequence)) segment->send_time = kDistantPast;
+  }
+}
+
+TimePoint ReliableSender::SendSegments(TimePoint now, Duration round_trip,
+                                       StreamRecordSender send) {
+  pacing_time_ = std::max(pacing_time_, now - kMaxPacingCredit);
+  for (; pacing_time_ <= now; pacing_time_ += kPacingInterval) {
+    const TimePoint retransmission_time = GetRetransmissionTime(round_trip);
+    if (retransmission_time <= now && (IsOvertaken() || timeout_limiter_.AdmitEvent(now))) {
+      TransmitSegment(now, in_flight_.front(), send);
+      in_flight_.pop_front();
+      PopAcknowledgedTransmissions();
+    } else if (CanSendNewSegment()) {
+      TransmitSegment(now, next_new_sequence_++, send);
+    } else {
+      return retransmission_time;
+    }
+  }
+  return now + kMinPacingWait;
+}
+
+ReliableSender::Segment* ReliableSender::FindSegmentInFlight(uint64_t sequence) {
+  if (sequence < first_sequence_ || sequence >= next_new_sequence_) return nullptr;
+  Segment& segment = segments_[sequence - first_sequence_];
+  return segment.is_acknowledged ? nullptr : &segment;
+}
+
+void ReliableSender::AcknowledgeSegment(uint64_t sequence, bool confirms_loss) {
+  Segment* segment = FindSegmentInFlight(sequence);
+  if (segment == nullptr) return;
+  segment->is_acknowledged = true;
+  newest_acknowledged_transmission_ =
+      std::max(newest_acknowledged_transmission_,
+               confirms_loss ? segment->transmission_number : segment->first_transmission_number);
+}
+
+bool ReliableSender::IsOvertaken() const {
+  return newest_acknowledged_transmission_ >
+         segments_[in_flight_.front() - first_sequence_].transmission_number;
+}
+
+TimePoint ReliableSender::GetRetransmissionTime(Duration round_trip) const {
+  if (in_flight_.empty()) return kDistantFuture;
+  const Segment& segment = segments_[in_flight_.front() - first_sequence_];
+  const int backoff = 1 << std::min(segment.transmission_count - 1, kMaxBackoffShift);
+  if (IsOvertaken()) return segment.send_time + round_trip + kReorderAllowance;
+  return std::max(segment.send_time + round_trip + backoff * kTimeoutAllowance,
+                  timeout_limiter_.GetAdmissionTime());
+}
+
+bool ReliableSender::CanSendNewSegment() const {
+  return next_new_sequence_ - first_sequence_ < std::min(segments_.size(), kSegmentWindow);
+}
+
+void ReliableSender::TransmitSegment(TimePoint now, uint64_t sequence, StreamRecordSender send) {
+  Segment& segment = segments_[sequence - first_sequence_];
+  ++segment.transmission_count;
+  segment.transmission_number = ++transmission_count_;
+  if (segment.transmission_count == 1) segment.first_transmission_number = transmission_count_;
+  segment.send_time = now;
+  in_flight_.push_back(sequence);
+  const bool is_retransmission = segment.transmission_count > 1;
+  send(SegmentRecord{channel_, sequence, segment.ends_message, is_retransmission, segment.data},
+       is_retransmission);
+}
+
+void ReliableSender::PopAcknowledgedTransmissions() {
+  while (!in_flight_.empty() && FindSegmentInFlight(in_flight_.front()) == nullptr) {
+    in_flight_.pop_front();
+  }
+}
+
+}  // namespace localemix

@@ -1,0 +1,86 @@
+#include "server/admin/admin_call.h"
+
+#include <fmt/core.h>
+
+namespace localemix {
+namespace {
+
+HttpResponse ToHttpError(const CommandError& error) {
+  switch (error.code) {
+    case CommandErrorCode::kInvalid:
+      return MakeHttpError(400, error.message);
+    case CommandErrorCode::kNotFound:
+      return MakeHttpError(404, error.message);
+    case CommandErrorCode::kNotLeader:
+    case CommandErrorCode::kUnavailable:
+      return MakeHttpError(503, error.message);
+    case CommandErrorCode::kUnknownOutcome:
+      break;
+  }
+  return MakeHttpError(504, error.message);
+}
+
+}  // namespace
+
+HttpResponse MakeJsonResponse(const Json& body) {
+  return {.body = body.dump(-1, ' ', false, Json::error_handler_t::replace)};
+}
+
+bool AdminCall::AcceptInput() {
+  const Result<> result = CheckInput();
+  if (!result) respond_(MakeHttpError(400, result.error()));
+  return result && !forward_();
+}
+
+bool AdminCall::RequireLeadership() {
+  if (controller_.IsLeader()) return true;
+  const ControllerStatus status = controller_.GetStatus();
+  respond_(MakeHttpError(
+      503,
+      fmt::format("controller {} reaches no leader: {}", ToInteger(status.node_id),
+                  status.store_error.empty() ? "an election is pending" : status.store_error)));
+  return false;
+}
+
+void AdminCall::SubmitCommand(AdminCommand command) {
+  if (!AcceptInput()) return;
+  controller_.SubmitCommand(std::move(command), [respond = respond_](const CommandResult& result) {
+    respond(result ? MakeJsonResponse(DescribeVersion(*result)) : ToHttpError(result.error()));
+  });
+}
+
+void AdminCall::QueryMap(const MapQuery& query) {
+  const bool is_linearizable = ReadFlag("linearizable", "true");
+  if (!AcceptInput()) return;
+  const LocaleMap& map = controller_.GetMap();
+  // A controller that has just started catches up before it answers.
+  if (!is_linearizable && map.GetEpoch() != kNoEpoch) return respond_(query(map));
+  controller_.ReadLinearizably([&map, query, respond = respond_](const CommandResult& result) {
+    respond(result ? query(map) : ToHttpError(result.error()));
+  });
+}
+
+void AdminCall::QueryListeners(const LeaderQuery& query) {
+  if (!AcceptInput() || !RequireLeadership()) return;
+  const auto response = std::make_shared<HttpResponse>();
+  const bool is_accepted = controller_.QueryListeners(
+      [response, query](const LocaleMap& map, const ListenerTable& listeners) {
+        *response = query(map, listeners);
+      },
+      [response, respond = respond_](Duration /*elapsed*/) { respond(*response); });
+  if (!is_accepted) {
+    respond_(MakeHttpError(
+        429, fmt::format("{} queries of listeners are already pending", kMaxPendingQueryCount)));
+  }
+}
+
+void AdminCall::SendControllerStatus() {
+  if (AcceptInput()) respond_(MakeJsonResponse(DescribeController(controller_.GetStatus())));
+}
+
+void AdminCall::SendClusterStatus() {
+  if (!AcceptInput() || !RequireLeadership()) return;
+  respond_(MakeJsonResponse(DescribeCluster(controller_.GetStatus(), controller_.GetMap())));
+}
+
+}  // namespace localemix

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "server/admin/admin_json.h"
+#include "server/admin/admin_request.h"
+
+namespace localemix {
+
+// One execution of an admin request. Its handler reads the input, and then calls exactly one of
+// the methods below. Each of them answers with status 400 instead if the input was bad.
+class AdminCall : public RequestReader {
+ public:
+  using MapQuery = std::function<HttpResponse(const LocaleMap&)>;
+  using LeaderQuery = std::function<HttpResponse(const LocaleMap&, const ListenerTable&)>;
+
+  AdminCall(Controller& controller, const AdminRequest& request, AdminApi::Responder respond)
+      : RequestReader(request),
+        controller_(controller),
+        time_(request.time),
+        respond_(std::move(respond)) {}
+
+  UnixTime GetTime() const { return time_; }
+  // Makes the methods below call `forward` instead of executing a valid request, unless it returns
+  // false.
+  void SetForwarder(std::function<bool()> forward) { forward_ = std::move(forward); }
+
+  void SubmitCommand(AdminCommand command);
+  // Honours the parameter "linearizable".
+  void QueryMap(const MapQuery& query);
+  // Runs `query` on the solver's thread.
+  void QueryListeners(const LeaderQuery& query);
+  void SendControllerStatus();
+  void SendClusterStatus();
+
+ private:
+  // If either returns false, it has answered or forwarded the request.
+  bool AcceptInput();
+  bool RequireLeadership();
+
+  Controller& controller_;
+  UnixTime time_;
+  AdminApi::Responder respond_;
+  std::function<bool()> forward_ = [] { return false; };
+};
+
+HttpResponse MakeJsonResponse(const Json& body);
+
+}  // namespace localemix

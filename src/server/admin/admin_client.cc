@@ -1,0 +1,66 @@
+#include "server/admin/admin_client.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/text.h"
+#include "controller/request_forwarder.h"
+#include "net/clock.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kResponseAllowance = 1s;  // Beyond the timeout of a controller itself.
+constexpr Duration kRetryInterval = 200ms;
+
+std::string DescribeFailure(const HttpResponse& response) {
+  const nlohmann::json body = nlohmann::json::parse(response.body, nullptr, false);
+  if (body.contains("error") && body["error"].is_string()) return body["error"];
+  return fmt::format("status {}: {}", response.status, QuoteText(response.body));
+}
+
+}  // namespace
+
+Result<std::string> AdminClient::SendRequest(HttpMethod method, const std::string& path,
+                                             const std::string& body, Duration retry_time) {
+  const TimePoint deadline = ReadClock() + retry_time;
+  const Duration timeout = RequestForwarder::GetTimeout(body.size()) + kResponseAllowance;
+  // Status 504, an unknown outcome, takes precedence over a later refusal.
+  std::optional<HttpResponse> failure;
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    Result<HttpResponse> response = SendHttpRequest({.server = controllers_[controller_index_],
+                                                     .method = method,
+                                                     .path = path,
+                                                     .body = body,
+                                                     .bearer_token = bearer_token_,
+                                                     .timeout = timeout,
+                                                     .ca_file = ca_file_});
+    if (response && response->status == 200) return std::move(response->body);
+    if (response && response->status < 500) return MakeError(DescribeFailure(*response));
+    if (response && (!failure || response->status >= failure->status)) failure = *response;
+
+    controller_index_ = (controller_index_ + 1) % controllers_.size();
+    const bool has_tried_all = attempt_count % controllers_.size() == 0;
+    if (ReadClock() >= deadline || (has_tried_all && !failure)) {
+      return MakeError(failure ? DescribeFailure(*failure)
+                               : "no controller answered: " + response.error());
+    }
+    if (has_tried_all) SleepUntil(ReadClock() + kRetryInterval);
+  }
+}
+
+std::string EncodeUrlComponent(std::string_view text) {
+  std::string result;
+  for (const char character : text) {
+    if (absl::ascii_isalnum(character) || character == '-' || character == '_') {
+      result += character;
+    } else {
+      result += fmt::format("%{:02X}", static_cast<uint8_t>(character));
+    }
+  }
+  return result;
+}
+
+}  // namespace localemix

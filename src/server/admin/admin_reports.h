@@ -1,0 +1,16 @@
+#pragma once
+
+// The JSON forms of what the leader knows about listeners. docs/openapi.json specifies them.
+
+#include "controller/world_view.h"
+#include "server/admin/admin_json.h"
+
+namespace localemix {
+
+Json DescribeDelays(const LocaleMap& map, const ListenerTable& listeners);
+// Fails if a player is not connected, or the pair has no measured route.
+Result<Json> ExplainPair(const LocaleMap& map, const ListenerTable& listeners, PlayerId speaker_id,
+                         PlayerId listener_id);
+Json DescribeWorldView(const LocaleMap& map, const WorldView& view);
+
+}  // namespace localemix

@@ -1,0 +1,189 @@
+#include "map/enum_names.h"
+#include "map/map_backup.h"
+#include "server/admin/admin_call.h"
+#include "server/admin/admin_reports.h"
+
+namespace localemix {
+namespace {
+
+constexpr size_t kMaxSanctionsPerPage = 10'000;
+
+PlayerId ReadPlayerId(AdminCall& call, const std::string& name = "player_id") {
+  return PlayerId{call.ReadIntegerParameter<uint64_t>(name)};
+}
+
+NodeId ReadNodeId(AdminCall& call) {
+  return NodeId{call.ReadIntegerParameter<uint32_t>("id", std::nullopt, 1)};
+}
+
+template <typename Enum>
+Enum ReadEnum(AdminCall& call, const std::string& field, std::span<const std::string_view> names) {
+  return call.UnwrapResult(ParseEnumName<Enum>(field, names, call.ReadString(field)));
+}
+
+MemberState ReadState(AdminCall& call) {
+  return ReadEnum<MemberState>(call, "state", kMemberStateNames);
+}
+
+void HandleGetController(AdminCall& call) { call.SendControllerStatus(); }
+
+void HandleGetStatus(AdminCall& call) { call.SendClusterStatus(); }
+
+void HandleGetMap(AdminCall& call) {
+  call.QueryMap([](const LocaleMap& map) { return MakeJsonResponse(DescribeMap(map)); });
+}
+
+void HandleGetDelays(AdminCall& call) {
+  call.QueryListeners([](const LocaleMap& map, const ListenerTable& listeners) {
+    return MakeJsonResponse(DescribeDelays(map, listeners));
+  });
+}
+
+void HandleExplainPair(AdminCall& call) {
+  const PlayerId speaker_id = ReadPlayerId(call, "speaker");
+  const PlayerId listener_id = ReadPlayerId(call, "listener");
+  call.QueryListeners([=](const LocaleMap& map, const ListenerTable& listeners) {
+    const Result<Json> result = ExplainPair(map, listeners, speaker_id, listener_id);
+    return result ? MakeJsonResponse(*result) : MakeHttpError(404, result.error());
+  });
+}
+
+void HandleGetView(AdminCall& call) {
+  constexpr auto kLimit = static_cast<int32_t>(kMaxCoordinate);
+  const InstanceId instance{call.ReadIntegerParameter<uint32_t>("instance", "0")};
+  ViewBounds bounds;
+  bounds.min_x = call.ReadIntegerParameter("min_x", std::nullopt, -kLimit, kLimit);
+  bounds.min_y = call.ReadIntegerParameter("min_y", std::nullopt, -kLimit, kLimit);
+  bounds.max_x = call.ReadIntegerParameter("max_x", std::nullopt, bounds.min_x, kLimit);
+  bounds.max_y = call.ReadIntegerParameter("max_y", std::nullopt, bounds.min_y, kLimit);
+  call.QueryListeners([=](const LocaleMap& map, const ListenerTable& listeners) {
+    const WorldView view = BuildWorldView(map, listeners.GetInput().listeners, instance, bounds);
+    return MakeJsonResponse(DescribeWorldView(map, view));
+  });
+}
+
+void HandleAddSite(AdminCall& call) { call.SubmitCommand(AddSite{call.ReadParameter("name")}); }
+
+void HandleRemoveSite(AdminCall& call) {
+  call.SubmitCommand(RemoveSite{call.ReadParameter("name")});
+}
+
+void HandleSetSiteState(AdminCall& call) {
+  call.SubmitCommand(SetSiteState{call.ReadParameter("name"), ReadState(call)});
+}
+
+void HandlePutMember(AdminCall& call) {
+  Member member{.id = ReadNodeId(call),
+                .role = ReadEnum<MemberRole>(call, "role", kMemberRoleNames),
+                .peer_address = call.ReadAddress("peer_address")};
+  if (member.role == MemberRole::kMixer) {
+    member.client_address = call.ReadAddress("client_address");
+    member.capacity = call.ReadCount("capacity");
+    if (call.HasField("state")) member.state = ReadState(call);
+  }
+  call.SubmitCommand(PutMember{member, call.ReadString("site")});
+}
+
+void HandleRemoveMember(AdminCall& call) { call.SubmitCommand(RemoveMember{ReadNodeId(call)}); }
+
+void HandleSetMemberState(AdminCall& call) {
+  call.SubmitCommand(SetMemberState{ReadNodeId(call), ReadState(call)});
+}
+
+void HandleSetPolicy(AdminCall& call) {
+  call.SubmitCommand(SetPolicy{call.UnwrapResult(ParsePolicy(call.ReadString("policy")))});
+}
+
+void HandleUpdateWorld(AdminCall& call) {
+  UpdateWorldSettings update;
+  if (call.HasField("hearing_range")) update.hearing_range = call.ReadFloat("hearing_range");
+  if (call.HasField("reference_distance")) {
+    update.reference_distance = call.ReadFloat("reference_distance");
+  }
+  if (call.HasField("curve")) {
+    update.curve = ReadEnum<AttenuationCurve>(call, "curve", kAttenuationCurveNames);
+  }
+  call.SubmitCommand(update);
+}
+
+template <bool IsMuted>
+void HandleMute(AdminCall& call) {
+  call.SubmitCommand(UpdateSanction{.player_id = ReadPlayerId(call), .is_muted = IsMuted});
+}
+
+template <bool IsBanned>
+void HandleBan(AdminCall& call) {
+  call.SubmitCommand(UpdateSanction{.player_id = ReadPlayerId(call), .is_banned = IsBanned});
+}
+
+void HandleKick(AdminCall& call) {
+  call.SubmitCommand(UpdateSanction{.player_id = ReadPlayerId(call), .kicked_at = call.GetTime()});
+}
+
+void HandleClearSanction(AdminCall& call) {
+  call.SubmitCommand(UpdateSanction{ReadPlayerId(call), false, false, UnixTime{}});
+}
+
+void HandleGetSanction(AdminCall& call) {
+  call.QueryMap([player_id = ReadPlayerId(call)](const LocaleMap& map) {
+    return MakeJsonResponse(DescribeSanction(player_id, map.GetSanction(player_id)));
+  });
+}
+
+void HandleListSanctions(AdminCall& call) {
+  const PlayerId first{call.ReadIntegerParameter<uint64_t>("first", "0")};
+  const auto limit = call.ReadIntegerParameter<size_t>("limit", "1000", 1, kMaxSanctionsPerPage);
+  call.QueryMap([first, limit](const LocaleMap& map) {
+    return MakeJsonResponse(DescribeSanctions(map, first, limit));
+  });
+}
+
+void HandleGetBackup(AdminCall& call) {
+  call.QueryMap([](const LocaleMap& map) {
+    if (map.GetEpoch() == kNoEpoch) return MakeHttpError(503, "the map has no epoch yet");
+    const Bytes backup = EncodeBackup(map);
+    return HttpResponse{.body = std::string(backup.begin(), backup.end()),
+                        .content_type = "application/octet-stream"};
+  });
+}
+
+void HandleRestoreBackup(AdminCall& call) {
+  call.SubmitCommand(
+      RestoreMap{call.UnwrapResult(DecodeBackup(call.ReadRawBody())), call.GetTime()});
+}
+
+}  // namespace
+
+std::span<const AdminRoute> GetAdminRoutes() {
+  using enum HttpMethod;
+  using enum AdminTarget;
+  static constexpr AdminRoute kRoutes[] = {
+      {"getController", kGet, "/v1/controller", kReceiver, HandleGetController},
+      {"getStatus", kGet, "/v1/status", kLeader, HandleGetStatus},
+      {"getMap", kGet, "/v1/map", kReceiver, HandleGetMap},
+      {"getDelays", kGet, "/v1/delays", kLeader, HandleGetDelays},
+      {"explainPair", kGet, "/v1/explain", kLeader, HandleExplainPair},
+      {"getView", kGet, "/v1/view", kLeader, HandleGetView},
+      {"addSite", kPut, "/v1/sites/{name}", kLeader, HandleAddSite},
+      {"removeSite", kDelete, "/v1/sites/{name}", kLeader, HandleRemoveSite},
+      {"setSiteState", kPut, "/v1/sites/{name}/state", kLeader, HandleSetSiteState},
+      {"putMember", kPut, "/v1/members/{id}", kLeader, HandlePutMember},
+      {"removeMember", kDelete, "/v1/members/{id}", kLeader, HandleRemoveMember},
+      {"setMemberState", kPut, "/v1/members/{id}/state", kLeader, HandleSetMemberState},
+      {"setPolicy", kPut, "/v1/policy", kLeader, HandleSetPolicy},
+      {"updateWorld", kPut, "/v1/world", kLeader, HandleUpdateWorld},
+      {"mutePlayer", kPut, "/v1/players/{player_id}/mute", kLeader, HandleMute<true>},
+      {"unmutePlayer", kDelete, "/v1/players/{player_id}/mute", kLeader, HandleMute<false>},
+      {"banPlayer", kPut, "/v1/players/{player_id}/ban", kLeader, HandleBan<true>},
+      {"unbanPlayer", kDelete, "/v1/players/{player_id}/ban", kLeader, HandleBan<false>},
+      {"kickPlayer", kPost, "/v1/players/{player_id}/kick", kLeader, HandleKick},
+      {"listSanctions", kGet, "/v1/sanctions", kReceiver, HandleListSanctions},
+      {"getSanction", kGet, "/v1/sanctions/{player_id}", kReceiver, HandleGetSanction},
+      {"clearSanction", kDelete, "/v1/sanctions/{player_id}", kLeader, HandleClearSanction},
+      {"getBackup", kGet, "/v1/backup", kReceiver, HandleGetBackup},
+      {"restoreBackup", kPost, "/v1/restore", kLeader, HandleRestoreBackup, kMaxBackupSize},
+  };
+  return kRoutes;
+}
+
+}  // namespace localemix

@@ -1,0 +1,143 @@
+// The parts of cluster_layout.h that read and write a state directory.
+
+#include "net/socket_address.h"
+#include "server/cluster/cluster_layout.h"
+#include "server/config/secrets.h"
+#include "server/process/files.h"
+
+namespace localemix {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint32_t kMaxMixersPerSite = 256;
+
+void VisitTopologyKeys(ConfigVisitor& visitor, ClusterOptions& options) {
+  VisitMapKeys(visitor, options.sites, options.policy, options.world);
+  visitor.VisitNames(AllowKey("control_sites"), options.control_sites);
+  visitor.VisitNames(AllowKey("hosts"), options.hosts);
+  visitor.CheckValue("hosts", !options.hosts.empty(), "expected an element");
+  visitor.VisitInteger(AllowKey("first_port"), options.first_port, 0, UINT16_MAX);
+  visitor.VisitInteger(AllowKey("mixers_per_site"), options.mixers_per_site, 1, kMaxMixersPerSite);
+  visitor.VisitInteger(AllowKey("threads_per_mixer"), options.threads_per_mixer, 0,
+                       kMaxMixerThreads);
+  visitor.VisitInteger(AllowKey("capacity"), options.capacity, 0, kMaxMixerCapacity);
+  VisitEngineKeys(visitor, options.engine);
+}
+
+void VisitLayoutKeys(ConfigVisitor& visitor, ClusterLayout& layout) {
+  VisitTopologyKeys(visitor, layout.options);
+  visitor.VisitPath(RequireKey("secrets_directory"), layout.secrets_directory);
+  int64_t previous_id = 0;
+  const auto visit_process = [&](ConfigVisitor& table, ProcessLayout& process) {
+    table.VisitInteger(RequireKey("node_id"), process.node_id, previous_id + 1, UINT32_MAX);
+    previous_id = ToInteger(process.node_id);
+    table.VisitEnum(RequireKey("role"), process.role, kProcessRoleNames);
+    process.name = FormatProcessName(process.role, process.node_id);
+    VisitSiteKey(table, layout.options.sites, process.site);
+    table.VisitAddress(RequireKey("listen"), process.listen);
+    table.VisitAddress(RequireKey("http_listen"), process.http_listen);
+    table.VisitAddress(RequireKey("peer_address"), process.peer_address);
+    table.VisitAddress(RequireKey("client_address"), process.client_address);
+    if (process.role == ProcessRole::kEtcd) {
+      table.VisitAddress(RequireKey("supervisor_listen"), process.supervisor_listen);
+      table.VisitAddress(RequireKey("supervisor_address"), process.supervisor_address);
+    }
+    table.VisitAddresses(AllowKey("etcd_endpoints"), process.etcd_endpoints);
+  };
+  visitor.VisitTables(RequireKey("processes"), layout.processes, visit_process);
+}
+
+// Paths in the result are relative to the process's directory.
+std::string FormatProcessSettings(const ClusterLayout& layout, const ProcessLayout& process) {
+  const ClusterOptions& options = layout.options;
+  const fs::path data_directory = layout.GetDataDirectory(process).filename();
+  const ServerSettings server{process.node_id, process.listen, process.http_listen,
+                              ".." / layout.secrets_directory};
+  std::vector<Member> members = layout.GetMembers();
+  if (process.role == ProcessRole::kController) {
+    return FormatSettings(ControllerSettings{server, process.etcd_endpoints, options.policy,
+                                             options.world, options.sites, members});
+  }
+  if (process.role == ProcessRole::kMixer) {
+    std::erase_if(members, [](const Member& member) { return member.role == MemberRole::kMixer; });
+    return FormatSettings(
+        MixerSettings{server, data_directory, options.threads_per_mixer, options.engine, members});
+  }
+  EtcdSettings settings{.name = process.name,
+                        .peer_listen = process.listen,
+                        .client_listen = process.http_listen,
+                        .supervisor_listen = process.supervisor_listen,
+                        .secrets_directory = server.secrets_directory,
+                        .data_directory = data_directory,
+                        .min_recovery_disks = options.min_recovery_disks};
+  for (const ProcessLayout& member : layout.GetProcesses(ProcessRole::kEtcd)) {
+    settings.members.push_back(
+        {member.name, member.peer_address, member.client_address, member.supervisor_address});
+  }
+  return FormatSettings(settings);
+}
+
+}  // namespace
+
+Result<> WriteProcessSettings(const ClusterLayout& layout, const ProcessLayout& process) {
+  return WriteFileAtomically(layout.GetConfigFile(process), FormatProcessSettings(layout, process));
+}
+
+Result<> WriteLayoutFile(ClusterLayout layout) {
+  const auto schema = [&](ConfigVisitor& visitor) { VisitLayoutKeys(visitor, layout); };
+  return WriteFileAtomically(layout.GetLayoutFile(), FormatConfigFile(schema));
+}
+
+Result<> WriteHttpsCertificate(const ClusterLayout& layout) {
+  std::vector<Address> addresses;
+  for (const ProcessLayout& process : layout.processes) {
+    addresses.insert(addresses.end(), {process.http_listen, process.client_address});
+  }
+  return IssueHttpsCertificate(layout.GetSecretsDirectory(), addresses);
+}
+
+Result<> WriteCluster(const ClusterLayout& layout) {
+  std::vector<Address> etcd_addresses;
+  for (const ProcessLayout& process : layout.processes) {
+    if (auto result = WriteProcessSettings(layout, process); !result) return result;
+    if (process.role != ProcessRole::kEtcd) continue;
+    etcd_addresses.insert(etcd_addresses.end(), {process.listen, process.http_listen,
+                                                 process.peer_address, process.client_address});
+  }
+  for (const ProcessLayout& controller : layout.GetProcesses(ProcessRole::kController)) {
+    const std::vector<Address>& endpoints = controller.etcd_endpoints;
+    etcd_addresses.insert(etcd_addresses.end(), endpoints.begin(), endpoints.end());
+  }
+  // etcd checks a peer's source address too, which is 127.0.0.1 for every loopback destination.
+  etcd_addresses.push_back(MakeIpv4Address(kLoopbackIp, 0));
+  return GenerateSecrets(layout.GetSecretsDirectory(), etcd_addresses)
+      .and_then([&] { return WriteHttpsCertificate(layout); })
+      .and_then([&] { return WriteLayoutFile(layout); });
+}
+
+bool HasCluster(const fs::path& directory) {
+  return fs::exists(ClusterLayout{.directory = directory}.GetLayoutFile());
+}
+
+Result<ClusterLayout> LoadCluster(const fs::path& directory) {
+  ClusterLayout layout{.directory = fs::absolute(directory)};
+  if (!HasCluster(directory)) {
+    return MakeError("no cluster in " + layout.directory.string() +
+                     ": run `localemix cluster up`, or pass --state-directory");
+  }
+  const auto schema = [&](ConfigVisitor& visitor) { VisitLayoutKeys(visitor, layout); };
+  return ReadConfigFile(layout.GetLayoutFile(), {}, schema).map([&] { return layout; });
+}
+
+Result<ClusterOptions> LoadTopology(const fs::path& file, const SettingOverrides& overrides,
+                                    ClusterOptions options) {
+  const auto schema = [&](ConfigVisitor& visitor) { VisitTopologyKeys(visitor, options); };
+  return ReadConfigFile(file, overrides, schema).map([&] { return options; });
+}
+
+std::string FormatTopology(ClusterOptions options) {
+  return FormatConfigFile([&](ConfigVisitor& visitor) { VisitTopologyKeys(visitor, options); });
+}
+
+}  // namespace localemix

@@ -1,0 +1,103 @@
+#pragma once
+
+// A cluster as plain data. Call PlanCluster, change any advertised address to route a link through
+// a proxy, call WriteCluster, and start the processes with a Launcher.
+
+#include <filesystem>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/default_sites.h"
+#include "server/config/settings.h"
+
+namespace localemix {
+
+struct ClusterOptions {
+  // Indexed by SiteId.
+  std::vector<std::string> sites{kDefaultSiteNames.begin(), kDefaultSiteNames.end()};
+  // The sites with an etcd member and a controller. Empty: five, three or one, as the number of
+  // sites allows, evenly spaced in `sites`.
+  std::vector<std::string> control_sites;
+  uint32_t mixers_per_site = 1;
+  uint32_t threads_per_mixer = 1;  // 0: one for each core.
+  uint32_t capacity = 0;           // Listeners per mixer. 0: GetDefaultCapacity.
+  MixEngineConfig engine;
+  uint32_t min_recovery_disks = 0;  // As in EtcdSettings.
+  Policy policy = Policy::kDeadline;
+  WorldSettings world;
+  // Names or IP addresses. With fewer hosts than sites, site `i` is on host `i % hosts.size()`.
+  // With more, host `j` belongs to site `j % sites.size()`, whose mixers use its hosts in turn.
+  std::vector<std::string> hosts = {"127.0.0.1"};
+  // Each host's ports count up from here. 0: ports that are free on this machine.
+  uint16_t first_port = 0;
+};
+
+enum class ProcessRole : uint8_t { kMixer, kController, kEtcd };
+inline constexpr std::string_view kProcessRoleNames[] = {"mixer", "controller", "etcd"};
+
+std::string FormatProcessName(ProcessRole role, NodeId node_id);
+
+struct ProcessLayout {
+  std::string name;  // Such as "mixer-3". Also the name of its directory.
+  ProcessRole role{};
+  NodeId node_id{};  // Unique, for etcd members too. Mixers count from 1, site by site.
+  SiteId site{};
+  Address listen;             // The UDP socket. For etcd, the TCP port for its peers.
+  Address http_listen;        // For etcd, the TCP port for its clients.
+  Address peer_address;       // Advertised to other servers. Initially `listen`.
+  Address client_address;     // Advertised to clients. Initially `listen`; for etcd, `http_listen`.
+  Address supervisor_listen;  // etcd only: the TCP port of `localemix etcd` itself.
+  Address supervisor_address;  // etcd only: advertised. Initially `supervisor_listen`.
+  // Controllers only. Initially each etcd member's `http_listen`, with its own site's first.
+  std::vector<Address> etcd_endpoints;
+};
+
+struct ClusterLayout {
+  std::filesystem::path directory;  // The state directory.
+  ClusterOptions options;
+  // By ascending `node_id`. PlanCluster numbers mixers, controllers and etcd members from 1.
+  std::vector<ProcessLayout> processes;
+  std::filesystem::path secrets_directory = "secrets";  // Absolute, or relative to `directory`.
+
+  std::filesystem::path GetSecretsDirectory() const { return directory / secrets_directory; }
+  std::filesystem::path GetLayoutFile() const { return directory / "cluster.toml"; }
+  std::filesystem::path GetConfigFile(const ProcessLayout& process) const {
+    return directory / process.name / "config.toml";
+  }
+  std::filesystem::path GetDataDirectory(const ProcessLayout& process) const {
+    return directory / process.name / "data";
+  }
+  std::filesystem::path GetLogFile(const ProcessLayout& process) const {
+    return directory / process.name / "log";
+  }
+
+  const ProcessLayout& GetProcess(NodeId node_id) const;
+  std::vector<ProcessLayout> GetProcesses(ProcessRole role) const;
+  // The mixers and controllers, as the first epoch lists them.
+  std::vector<Member> GetMembers() const;
+  // Two mixers of each site for the player's token, so that one failure hides no site from it.
+  std::vector<Address> SelectBootstrapAddresses(PlayerId player_id) const;
+};
+
+// Validates `options` and assigns IDs and addresses. Writes nothing.
+Result<ClusterLayout> PlanCluster(const ClusterOptions& options,
+                                  const std::filesystem::path& directory);
+// Writes the secrets, each process's configuration and cluster.toml into `layout.directory`. The
+// files hold relative paths, so a copy of the directory works on another host.
+Result<> WriteCluster(const ClusterLayout& layout);
+// The parts of WriteCluster that a change of `layout.processes` repeats.
+Result<> WriteProcessSettings(const ClusterLayout& layout, const ProcessLayout& process);
+Result<> WriteHttpsCertificate(const ClusterLayout& layout);
+Result<> WriteLayoutFile(ClusterLayout layout);
+// True if WriteCluster has written `directory`.
+bool HasCluster(const std::filesystem::path& directory);
+// Reads what WriteCluster wrote.
+Result<ClusterLayout> LoadCluster(const std::filesystem::path& directory);
+
+// Returns `options` with the values of a TOML file, unless `file` is empty, and of flags.
+Result<ClusterOptions> LoadTopology(const std::filesystem::path& file,
+                                    const SettingOverrides& overrides, ClusterOptions options = {});
+std::string FormatTopology(ClusterOptions options);
+
+}  // namespace localemix

@@ -1,0 +1,87 @@
+#include "server/config/epoch_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <boost/crc.hpp>
+#include <sstream>
+
+#include "net/file_descriptor.h"
+#include "server/process/files.h"
+#include "server/process/log.h"
+
+namespace localemix {
+namespace {
+
+constexpr uint32_t kFormatVersion = 1;
+constexpr size_t kSlotSize = 4096;
+constexpr size_t kSlotCount = 2;
+
+struct Slot {
+  uint32_t version = kFormatVersion;
+  uint64_t epoch = 0;
+};
+
+std::string FormatSlot(const Slot& slot) {
+  const std::string text = fmt::format("localemix-epoch {} {} ", slot.version, slot.epoch);
+  boost::crc_32_type crc;
+  crc.process_bytes(text.data(), text.size());
+  return fmt::format("{:{}}\n", fmt::format("{}{:08x}", text, crc.checksum()), kSlotSize - 1);
+}
+
+std::optional<Slot> ParseSlot(const std::string& text) {
+  Slot slot;
+  std::string magic;
+  std::istringstream(text) >> magic >> slot.version >> slot.epoch;
+  return FormatSlot(slot) == text ? std::optional(slot) : std::nullopt;
+}
+
+Result<> OverwriteSlot(const std::filesystem::path& file, size_t index, const std::string& text) {
+  const FileDescriptor descriptor(open(file.c_str(), O_WRONLY | O_DSYNC | O_CLOEXEC));
+  if (!descriptor.IsValid() ||
+      pwrite(descriptor.GetValue(), text.data(), kSlotSize, index * kSlotSize) != kSlotSize) {
+    return MakeSystemError("cannot write " + file.string());
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::unique_ptr<EpochFile>> EpochFile::Open(const std::filesystem::path& file) {
+  std::unique_ptr<EpochFile> store(new EpochFile(file));
+  if (!std::filesystem::exists(file)) return store;
+  Result<std::string> content = ReadFile(file);
+  if (!content) return MakeError(content.error());
+  content->resize(kSlotCount * kSlotSize);
+  for (size_t index = 0; index < kSlotCount; ++index) {
+    const std::optional<Slot> slot = ParseSlot(content->substr(index * kSlotSize, kSlotSize));
+    if (!slot) {
+      LogWarning("epoch_slot_corrupt", {{"file", file.native()}, {"slot", index}});
+    } else if (slot->version != kFormatVersion) {
+      return MakeError(fmt::format("{}: format version {} is not supported; expected {}",
+                                   file.string(), slot->version, kFormatVersion));
+    } else if (Epoch{slot->epoch} >= store->GetStoredEpoch()) {
+      store->stored_epoch_ = Epoch{slot->epoch};
+      store->newest_slot_ = index;
+    }
+  }
+  return store;
+}
+
+void EpochFile::StoreEpoch(Epoch epoch) { pending_epoch_ = std::max(pending_epoch_.load(), epoch); }
+
+Result<> EpochFile::Flush() {
+  const Epoch epoch = pending_epoch_;
+  if (newest_slot_ && epoch <= GetStoredEpoch()) return {};
+  const std::string text = FormatSlot({.epoch = ToInteger(epoch)});
+  const size_t index = (newest_slot_.value_or(0) + 1) % kSlotCount;
+  const bool can_overwrite = newest_slot_ && access(file_.c_str(), F_OK) == 0;
+  const Result<> result =
+      can_overwrite ? OverwriteSlot(file_, index, text) : WriteFileAtomically(file_, text + text);
+  return result.map([&] {
+    newest_slot_ = index;
+    stored_epoch_ = epoch;
+  });
+}
+
+}  // namespace localemix

@@ -1,0 +1,138 @@
+#include "server/config/secrets.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/text.h"
+#include "protocol/key_file.h"
+#include "server/config/certificates.h"
+#include "server/process/files.h"
+
+namespace localemix {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMinAdminTokenSize = 32;
+
+struct CertificateProfile {
+  const char* common_name;
+  CertificateUsage usage;
+  const char* certificate_file;
+  const char* key_file;
+};
+
+constexpr CertificateProfile kEtcdMemberProfile{kEtcdMemberCommonName,
+                                                CertificateUsage::kClientAndServer,
+                                                kEtcdMemberCertificateFile, kEtcdMemberKeyFile};
+constexpr CertificateProfile kEtcdClientProfile{"localemix-etcd-client", CertificateUsage::kClient,
+                                                kEtcdClientCertificateFile, kEtcdClientKeyFile};
+// Every mixer holds this key, so etcd must not accept it from a client.
+constexpr CertificateProfile kHttpsProfile{"localemix-https", CertificateUsage::kServer,
+                                           kHttpsCertificateFile, kHttpsKeyFile};
+
+Result<> WriteIfMissing(const fs::path& file, const std::string& content) {
+  return fs::exists(file) ? Result<>() : WriteFileAtomically(file, content);
+}
+
+std::string GenerateKeyFile() { return FormatKeyFile({{{.id = 1, .secret = GenerateKey()}}}); }
+
+// The certificate is written last, so that its existence implies the key's.
+Result<> WriteCredential(const Credential& credential, const fs::path& certificate_file,
+                         const fs::path& key_file) {
+  if (auto result = WriteFileAtomically(key_file, credential.private_key); !result) return result;
+  return WriteFileAtomically(certificate_file, credential.certificate);
+}
+
+Result<Credential> LoadOrCreateAuthority(const fs::path& directory) {
+  if (!fs::exists(directory / kCaCertificateFile)) {
+    const Result<> result = WriteCredential(CreateCertificateAuthority("localemix-ca"),
+                                            directory / kCaCertificateFile, directory / kCaKeyFile);
+    if (!result) return MakeError(result.error());
+  }
+  const Result<std::string> certificate = ReadFile(directory / kCaCertificateFile);
+  if (!certificate) return MakeError(certificate.error());
+  const Result<std::string> private_key = ReadFile(directory / kCaKeyFile);
+  if (!private_key) return MakeError(private_key.error());
+  return Credential{*certificate, *private_key};
+}
+
+Result<> IssueCertificateFiles(const fs::path& directory, const CertificateProfile& profile,
+                               std::span<const Address> server_addresses) {
+  const Result<Credential> authority = LoadOrCreateAuthority(directory);
+  if (!authority) return MakeError(authority.error());
+  const Result<Credential> credential =
+      IssueCertificate(*authority, profile.common_name, profile.usage, server_addresses);
+  if (!credential) {
+    return MakeError(fmt::format("{} and {} in {}: {}", kCaCertificateFile, kCaKeyFile,
+                                 directory.string(), credential.error()));
+  }
+  return WriteCredential(*credential, directory / profile.certificate_file,
+                         directory / profile.key_file);
+}
+
+Result<> RotateKeyFile(const fs::path& file, UnixTime now, const KeyRotation& rotation) {
+  Result<KeyRing> ring = ReadKeyFile(file);
+  if (!ring) return MakeError(ring.error());
+  RotateKeyRing(*ring, GenerateKey(), now, rotation);
+  return WriteFileAtomically(file, FormatKeyFile(*ring));
+}
+
+}  // namespace
+
+std::string GenerateBearerToken() { return fmt::format("{:02x}", fmt::join(GenerateKey(), "")); }
+
+Result<> GenerateSecrets(const fs::path& directory, std::span<const Address> etcd_addresses) {
+  const std::string admin_token = GenerateBearerToken() + "\n";
+  return WriteIfMissing(directory / kAdminTokenFile, admin_token)
+      .and_then([&] { return WriteIfMissing(directory / kTokenKeysFile, GenerateKeyFile()); })
+      .and_then([&] { return WriteIfMissing(directory / kPeerKeysFile, GenerateKeyFile()); })
+      .and_then(
+          [&] { return IssueCertificateFiles(directory, kEtcdMemberProfile, etcd_addresses); })
+      .and_then([&] { return IssueCertificateFiles(directory, kEtcdClientProfile, {}); });
+}
+
+Result<> IssueHttpsCertificate(const fs::path& directory, std::span<const Address> addresses) {
+  return IssueCertificateFiles(directory, kHttpsProfile, addresses);
+}
+
+void RotateKeyRing(KeyRing& ring, const Key& secret, UnixTime now, const KeyRotation& rotation) {
+  KeyEntry new_key{.secret = secret, .signs_from = now + rotation.activation_delay};
+  for (KeyEntry& key : ring.keys) {
+    new_key.id = std::max(new_key.id, key.id + 1);
+    key.expires_at = std::min(key.expires_at, new_key.signs_from + rotation.overlap);
+  }
+  std::erase_if(ring.keys, [&](const KeyEntry& key) { return key.expires_at <= now; });
+  ring.keys.push_back(new_key);
+}
+
+Result<> RotateKeys(const fs::path& directory, UnixTime now, const KeyRotation& rotation) {
+  return RotateKeyFile(directory / kTokenKeysFile, now, rotation).and_then([&] {
+    return RotateKeyFile(directory / kPeerKeysFile, now, rotation);
+  });
+}
+
+Result<Secrets> LoadSecrets(const fs::path& directory) {
+  const Result<KeyRing> token_keys = ReadKeyFile(directory / kTokenKeysFile);
+  if (!token_keys) return MakeError(token_keys.error());
+  const Result<KeyRing> peer_keys = ReadKeyFile(directory / kPeerKeysFile);
+  if (!peer_keys) return MakeError(peer_keys.error());
+  const Result<std::string> admin_token = LoadAdminToken(directory / kAdminTokenFile);
+  if (!admin_token) return MakeError(admin_token.error());
+  return Secrets{*token_keys, *peer_keys, *admin_token};
+}
+
+Result<std::string> LoadAdminToken(const fs::path& file) {
+  const Result<std::string> content = ReadFile(file);
+  if (!content) return MakeError(content.error());
+  std::string token(TrimText(*content));
+  const auto is_visible = [](unsigned char character) { return std::isgraph(character) != 0; };
+  if (token.size() < kMinAdminTokenSize || !std::all_of(token.begin(), token.end(), is_visible)) {
+    return MakeError(fmt::format("{}: expected one token of at least {} visible ASCII characters",
+                                 file.string(), kMinAdminTokenSize));
+  }
+  return token;
+}
+
+}  // namespace localemix

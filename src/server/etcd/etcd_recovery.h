@@ -1,0 +1,52 @@
+#pragma once
+
+// How the etcd members recover when there is no quorum to catch up from. All of them stop, and the
+// one with the most up-to-date log founds a new cluster from its data. The first start of a cluster
+// is a recovery from empty disks. See journal/etcd-life-cycle.md.
+
+#include <optional>
+
+#include "server/config/settings.h"
+#include "server/etcd/etcd_log.h"
+
+namespace localemix {
+
+enum class EtcdState : uint8_t {
+  kStopped,
+  kRejoining,   // It has found a quorum, and is or will be a learner.
+  kInstalling,  // It copies the founder's image.
+  kVoting,
+  kMaxValue = kVoting,
+};
+
+// What the supervisor of one etcd member tells the others.
+struct EtcdStatus {
+  EtcdState state{};
+  // That of the running etcd process. Otherwise a random number, drawn on each stop and never
+  // stored, so that a member starts from an image at most once.
+  uint64_t member_id = 0;
+  LogSummary log;                          // As of the last stop.
+  std::vector<uint64_t> image_member_ids;  // To which this member, the founder, offers its image.
+  LOCALEMIX_FIELDS(state, member_id, log, image_member_ids)
+  bool operator==(const EtcdStatus&) const = default;
+};
+
+// In the order of `EtcdSettings::members`.
+using EtcdStatuses = std::vector<Result<EtcdStatus>>;
+
+// Returns the index of the member that offers an image for `member_id`.
+std::optional<size_t> FindImageSource(const EtcdStatuses& statuses, uint64_t member_id);
+
+// Succeeds if a recovery can begin: every member answers, except for the lost ones.
+Result<> CheckMembersAnswer(const EtcdSettings& settings, const EtcdStatuses& statuses);
+
+// True if a majority votes or can still install an image.
+bool CanElectLeader(const EtcdStatuses& statuses);
+
+// Returns the index of the member that founds the new cluster, or the reason why none may yet.
+Result<size_t> SelectFounder(const EtcdSettings& settings, const EtcdStatuses& statuses);
+
+// Returns a term above that of every entry on the members' disks.
+uint64_t SelectFoundingTerm(const EtcdStatuses& statuses);
+
+}  // namespace localemix

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "server/etcd/etcd_client.h"
+
+namespace localemix {
+
+struct EtcdEntry {
+  std::string key;
+  std::string value;
+  uint64_t revision = 0;  // Of the last modification. Unused in a put.
+};
+
+struct EtcdKeyRange {
+  std::string key;
+  std::string end;  // Exclusive. If it is empty, the range is `key` alone.
+};
+
+struct EtcdCondition {
+  enum class Kind : uint8_t { kAbsent, kPresent, kEqual };
+
+  Kind kind{};
+  std::string key;
+  std::string value;  // For kEqual.
+};
+
+struct EtcdTransaction {
+  std::optional<EtcdCondition> condition;
+  std::vector<EtcdKeyRange> reads;
+  std::vector<EtcdEntry> puts;
+  std::vector<EtcdKeyRange> deletions;
+};
+
+struct EtcdResponse {
+  bool has_succeeded = false;  // False if the condition did not hold, so that nothing ran.
+  uint64_t revision = 0;
+  std::vector<EtcdEntry> entries;  // Of each read in turn, ordered by key.
+};
+
+// Atomic and linearizable.
+Result<EtcdResponse> RunTransaction(EtcdClient& client, const EtcdTransaction& transaction);
+// Discards the superseded versions of all keys up to `revision`.
+Result<> CompactRevisions(EtcdClient& client, uint64_t revision);
+
+}  // namespace localemix

@@ -1,0 +1,245 @@
+#include "server/http/http_connection.h"
+
+#include <fmt/format.h>
+#include <httplib.h>
+#include <sodium.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/beast/core.hpp>
+#include <boost/beast/http.hpp>
+
+#include "base/time.h"
+#include "server/http/http_upgrade.h"
+
+// Beast, unlike httplib's server, limits the size of headers and needs no thread for each
+// connection, so a peer without the token can exhaust neither memory nor threads.
+
+namespace localemix {
+namespace {
+
+namespace asio = boost::asio;
+namespace beast = boost::beast;
+namespace http = beast::http;
+using asio::ip::tcp;
+
+constexpr Duration kTransferTimeout = 10s;  // For each handshake, header, body and response.
+
+// Serves requests in sequence. Its pending operation owns it.
+class Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(HttpServerState& server, tcp::socket socket)
+      : server_(server), stream_(std::move(socket)) {
+    ++server_.connection_count;
+  }
+  ~Connection() { --server_.connection_count; }
+
+  void Start() {
+    beast::error_code ignored_error;
+    stream_.socket().set_option(tcp::no_delay(true), ignored_error);
+    if (!server_.tls_context) return ReadHeader();
+    tls_stream_.emplace(stream_, *server_.tls_context);
+    tls_stream_->async_handshake(asio::ssl::stream_base::server, buffer_.data(),
+                                 StartTransfer(&Connection::ReadHeader));
+  }
+
+ private:
+  using Step = void (Connection::*)();
+  using CompletionHandler = std::function<void(beast::error_code, size_t)>;
+
+  // Calls `function` with the stream that carries HTTP.
+  template <typename Function>
+  void VisitStream(const Function& function) {
+    tls_stream_ ? function(*tls_stream_) : function(stream_);
+  }
+
+  // Starts the timeout of a transfer, and returns its completion handler. An error closes the
+  // connection.
+  CompletionHandler StartTransfer(Step next_step) {
+    stream_.expires_after(kTransferTimeout);
+    return [self = shared_from_this(), next_step](beast::error_code error, size_t /*size*/) {
+      if (!error) std::invoke(next_step, self);
+    };
+  }
+
+  // Like StartTransfer, but an error within a request gets a response.
+  CompletionHandler StartRead(Step next_step) {
+    stream_.expires_after(kTransferTimeout);
+    return [self = shared_from_this(), next_step](beast::error_code error, size_t /*size*/) {
+      if (error == http::error::end_of_stream) return;
+      error ? self->WriteResponse(self->DescribeReadError(error)) : std::invoke(next_step, self);
+    };
+  }
+
+  void ReadHeader() {
+    route_ = nullptr;
+    request_ = {};
+    is_persistent_ = false;
+    parser_.emplace();
+    parser_->header_limit(kMaxHttpHeaderSize);
+    parser_->body_limit(UINT64_MAX);  // Until the route is known.
+    VisitStream([&](auto& stream) {
+      http::async_read_header(stream, buffer_, *parser_, StartRead(&Connection::RouteRequest));
+    });
+  }
+
+  HttpResponse DescribeReadError(beast::error_code error) const {
+    if (error == http::error::header_limit) {
+      return MakeHttpError(431, fmt::format("header exceeds {} bytes", kMaxHttpHeaderSize));
+    }
+    if (error == http::error::body_limit) {
+      return MakeHttpError(413, fmt::format("body exceeds {} bytes", route_->max_body_size));
+    }
+    return MakeHttpError(400, "invalid request: " + error.message());
+  }
+
+  bool IsAuthenticated() const {
+    const auto token = request_.query.find("access_token");
+    const std::string actual =
+        route_ != nullptr && route_->upgrade_handler && token != request_.query.end()
+            ? "Bearer " + token->second
+            : std::string(parser_->get()[http::field::authorization]);
+    return actual.size() == server_.authorization.size() &&
+           sodium_memcmp(actual.data(), server_.authorization.data(), actual.size()) == 0;
+  }
+
+  // Sets `route_`, and the parameters of `request_`.
+  void ParseTarget(const std::string& target) {
+    const size_t query_index = target.find('?');
+    if (query_index != std::string::npos) {
+      httplib::detail::parse_query_text(target.substr(query_index + 1), request_.query);
+    }
+    const std::string path = httplib::detail::decode_url(target.substr(0, query_index), false);
+    for (const HttpRoute& route : server_.routes) {
+      std::smatch match;
+      if (parser_->get().method_string() == route.method &&
+          std::regex_match(path, match, route.pattern)) {
+        route_ = &route;
+        request_.path_parameters.assign(match.begin() + 1, match.end());
+        return;
+      }
+    }
+  }
+
+  void RouteRequest() {
+    const std::string target(parser_->get().target());
+    // std::regex recurses for each character.
+    if (target.size() > kMaxHttpTargetSize) {
+      return WriteResponse(
+          MakeHttpError(414, fmt::format("URL exceeds {} bytes", kMaxHttpTargetSize)));
+    }
+    ParseTarget(target);
+    if ((route_ == nullptr || route_->access != HttpAccess::kPublic) && !IsAuthenticated()) {
+      return WriteResponse(MakeHttpError(401,
+                                         "expected header 'Authorization: Bearer <token>' "
+                                         "with the cluster's admin token"));
+    }
+    if (route_ == nullptr) {
+      const std::string method(parser_->get().method_string());
+      return WriteResponse(MakeHttpError(404, fmt::format("no route for {} {}", method, target)));
+    }
+    if (route_->upgrade_handler) return UpgradeConnection();
+    // The parser's own limit applies only to a chunked body by now.
+    parser_->body_limit(route_->max_body_size);
+    if (parser_->content_length().value_or(0) > route_->max_body_size) {
+      return WriteResponse(DescribeReadError(http::error::body_limit));
+    }
+    if (!beast::iequals(parser_->get()[http::field::expect], "100-continue")) return ReadBody();
+    response_ = {};
+    response_.result(http::status::continue_);
+    SendMessage(&Connection::ReadBody);
+  }
+
+  void ReadBody() {
+    buffer_.reserve(buffer_.max_size());  // Beast otherwise reads 512 bytes at a time.
+    VisitStream([&](auto& stream) {
+      http::async_read(stream, buffer_, *parser_, StartRead(&Connection::CallHandler));
+    });
+  }
+
+  void UpgradeConnection() {
+    LOCALEMIX_CHECK(!tls_stream_);
+    const std::string origin = "http://" + std::string(parser_->get()[http::field::host]);
+    if (parser_->get()[http::field::origin] != origin) {
+      return WriteResponse(MakeHttpError(403, "expected header 'Origin: " + origin + "'"));
+    }
+    HttpUpgrade upgrade{stream_.release_socket(), parser_->release()};
+    route_->upgrade_handler(request_, upgrade);
+  }
+
+  void CallHandler() {
+    request_.body = std::move(parser_->get().body());
+    // Health checks do not queue behind handlers that block.
+    if (route_->access == HttpAccess::kPublic) return WriteResponse(ComputeResponse());
+    // Only an authenticated peer may keep its connection.
+    is_persistent_ = parser_->get().keep_alive();
+    asio::post(server_.handler_threads, [self = shared_from_this()] {
+      asio::post(self->server_.io_context, [self, response = self->ComputeResponse()]() mutable {
+        self->WriteResponse(std::move(response));
+      });
+    });
+  }
+
+  HttpResponse ComputeResponse() const {
+    try {
+      return route_->handler(request_);
+    } catch (const std::exception& error) {
+      return MakeHttpError(500, error.what());
+    }
+  }
+
+  void WriteResponse(HttpResponse response) {
+    response_ = {};
+    response_.result(response.status);
+    response_.set(http::field::content_type, response.content_type);
+    response_.set(http::field::cache_control, "no-store");
+    response_.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
+    response_.set("X-Content-Type-Options", "nosniff");
+    if (response.status == 401) response_.set(http::field::www_authenticate, "Bearer");
+    response_.keep_alive(is_persistent_);
+    response_.body() = std::move(response.body);
+    response_.content_length(response_.body().size());
+    SendMessage(is_persistent_ ? &Connection::ReadHeader : &Connection::CloseOutput);
+  }
+
+  void SendMessage(Step next_step) {
+    VisitStream(
+        [&](auto& stream) { http::async_write(stream, response_, StartTransfer(next_step)); });
+  }
+
+  void CloseOutput() {
+    const auto close_socket = [self = shared_from_this()](beast::error_code error) {
+      self->stream_.socket().shutdown(tcp::socket::shutdown_send, error);
+      self->DiscardInput();
+    };
+    tls_stream_ ? tls_stream_->async_shutdown(close_socket) : close_socket({});
+  }
+
+  // Closing with unread input would reset the connection, and the peer could lose the response.
+  void DiscardInput() {
+    buffer_.clear();
+    stream_.async_read_some(buffer_.prepare(kMaxHttpHeaderSize),
+                            [self = shared_from_this()](beast::error_code error, size_t /*size*/) {
+                              if (!error) self->DiscardInput();
+                            });
+  }
+
+  HttpServerState& server_;
+  beast::tcp_stream stream_;
+  std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_stream_;
+  beast::flat_buffer buffer_{2 * kMaxHttpHeaderSize};
+  // The remaining members describe the current request.
+  std::optional<http::request_parser<http::string_body>> parser_;
+  const HttpRoute* route_ = nullptr;
+  HttpRequest request_;
+  bool is_persistent_ = false;
+  http::response<http::string_body> response_;
+};
+
+}  // namespace
+
+void ServeHttpConnection(HttpServerState& server, tcp::socket socket) {
+  std::make_shared<Connection>(server, std::move(socket))->Start();
+}
+
+}  // namespace localemix

@@ -1,0 +1,130 @@
+#include "server/http/http_server.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "base/ids.h"
+#include "net/socket_address.h"
+#include "server/config/secrets.h"
+#include "server/http/http_connection.h"
+
+namespace localemix {
+namespace {
+
+namespace asio = boost::asio;
+using asio::ip::tcp;
+
+Result<asio::ssl::context> LoadTlsContext(const std::filesystem::path& secrets_directory) {
+  try {
+    asio::ssl::context context(asio::ssl::context::tls_server);
+    SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
+    context.use_certificate_chain_file(secrets_directory / kHttpsCertificateFile);
+    context.use_private_key_file(secrets_directory / kHttpsKeyFile, asio::ssl::context::pem);
+    return context;
+  } catch (const boost::system::system_error&) {
+    return MakeError(fmt::format("expected a PEM certificate {} and its private key {} in {}",
+                                 kHttpsCertificateFile, kHttpsKeyFile, secrets_directory.string()));
+  }
+}
+
+}  // namespace
+
+bool RequiresTls(const Address& address) {
+  return address.ip != MakeIpv4Address(kLoopbackIp, 0).ip;
+}
+
+std::string FormatHttpOrigin(const Address& address) {
+  return (RequiresTls(address) ? "https://" : "http://") + FormatAddress(address);
+}
+
+HttpResponse MakeHttpError(int status, const std::string& message) {
+  const nlohmann::json body = {{"error", message}};
+  return {status, body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
+}
+
+class HttpServer::Impl {
+ public:
+  Impl(const std::string& bearer_token, size_t handler_thread_count)
+      : state_{.authorization = "Bearer " + bearer_token, .handler_threads{handler_thread_count}} {}
+  ~Impl() { state_.io_context.stop(); }
+
+  void AddRoute(HttpRoute route) { state_.routes.push_back(std::move(route)); }
+
+  Result<Address> Start(const Address& address, const std::filesystem::path& secrets_directory) {
+    if (RequiresTls(address)) {
+      Result<asio::ssl::context> context = LoadTlsContext(secrets_directory);
+      if (!context) return MakeError(FormatAddress(address) + " needs TLS: " + context.error());
+      state_.tls_context = std::move(*context);
+    }
+    try {
+      const tcp::endpoint endpoint(asio::ip::make_address(FormatHost(address)), address.port);
+      acceptor_ = tcp::acceptor(state_.io_context, endpoint);
+    } catch (const boost::system::system_error& error) {
+      return MakeError(fmt::format("cannot bind TCP address {}: {}", FormatAddress(address),
+                                   error.code().message()));
+    }
+    const Address bound_address{address.ip, acceptor_.local_endpoint().port()};
+    AcceptConnection();
+    io_thread_ = std::jthread([this] { state_.io_context.run(); });
+    return bound_address;
+  }
+
+ private:
+  void AcceptConnection() {
+    acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
+      if (!error && state_.connection_count < kMaxHttpConnections) {
+        ServeHttpConnection(state_, std::move(socket));
+      }
+      AcceptConnection();
+    });
+  }
+
+  HttpServerState state_;
+  tcp::acceptor acceptor_{state_.io_context};
+  std::jthread io_thread_;
+};
+
+HttpServer::HttpServer(const std::string& bearer_token, size_t handler_thread_count)
+    : impl_(std::make_unique<Impl>(bearer_token, handler_thread_count)) {}
+
+HttpServer::~HttpServer() = default;
+
+void HttpServer::AddRoute(HttpMethod method, const std::string& pattern, Handler handler,
+                          HttpAccess access, size_t max_body_size) {
+  impl_->AddRoute({kHttpMethodNames[ToInteger(method)], std::regex(pattern), std::move(handler),
+                   access, max_body_size});
+}
+
+void HttpServer::AddUpgradeRoute(const std::string& pattern, UpgradeHandler handler) {
+  impl_->AddRoute({.method = "GET",
+                   .pattern = std::regex(pattern),
+                   .access = HttpAccess::kAuthenticated,
+                   .upgrade_handler = std::move(handler)});
+}
+
+void HttpServer::AddMonitoringRoutes(std::function<bool()> is_healthy,
+                                     std::function<bool()> is_ready,
+                                     std::function<std::string()> format_metrics) {
+  const auto add_check = [this](const std::string& path, std::function<bool()> check) {
+    Handler handler = [check = std::move(check)](const HttpRequest& /*request*/) {
+      return check() ? HttpResponse{200, "ok\n", "text/plain"}
+                     : HttpResponse{503, "unavailable\n", "text/plain"};
+    };
+    AddRoute(HttpMethod::kGet, path, std::move(handler), HttpAccess::kPublic);
+  };
+  add_check("/healthz", std::move(is_healthy));
+  add_check("/readyz", std::move(is_ready));
+  AddRoute(HttpMethod::kGet, "/metrics",
+           [format_metrics = std::move(format_metrics)](const HttpRequest& /*request*/) {
+             return HttpResponse{200, format_metrics(), "text/plain; version=0.0.4"};
+           });
+}
+
+Result<Address> HttpServer::Start(const Address& address,
+                                  const std::filesystem::path& secrets_directory) {
+  return impl_->Start(address, secrets_directory);
+}
+
+}  // namespace localemix

@@ -1,1 +1,0 @@
-localemix_add_test(audio unit localemix_audio)

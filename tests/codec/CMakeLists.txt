@@ -1,0 +1,1 @@
+localemix_add_test(codec unit localemix_codec)

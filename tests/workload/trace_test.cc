@@ -111,5 +111,22 @@ TEST_F(TraceFileTest, PreservesCommasAndQuotesInCityNames) {
   EXPECT_EQ(ReadValidTrace(), trace);
 }
 
+TEST_F(TraceFileTest, ReadsAndWritesStallsCaptureBlocksAndThrottles) {
+  constexpr std::string_view kHeader =
+      "player_id,city,access_delay_ms,jitter_ms,loss_percent,Capture Block ms,stall_ms,"
+      "stall_period_ms\n";
+  WriteTable("players.csv", kHeader, "7,A,4,1,0,21.333,30,500\n8,A,4,1,0\n");
+  WriteTable("faults.csv", kFaultsHeader, "50,throttle,mixer:busiest,25\n");
+  const Trace trace = ReadValidTrace();
+  EXPECT_EQ(trace.players.at(0).stall_period, 500ms);
+  EXPECT_EQ(trace.players.at(0).GetJitterBound(), 52333us);
+  EXPECT_EQ(trace.players.at(1).GetJitterBound(), 1ms);
+  EXPECT_EQ(trace.faults.at(0).percent, 25);
+  ASSERT_TRUE(WriteTrace(trace, directory_.GetPath()));
+  EXPECT_EQ(ReadValidTrace(), trace);
+  EXPECT_THAT(GetError("players.csv", kHeader, "7,A,4,1,0,0,30\n"),
+              HasSubstr("stall_ms is \"30\": expected less than stall_period_ms"));
+}
+
 }  // namespace
 }  // namespace localemix

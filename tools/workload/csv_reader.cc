@@ -126,6 +126,14 @@ std::vector<std::string_view> CsvReader::MatchColumns(
   return missing;
 }
 
+std::optional<size_t> CsvReader::FindColumn(std::string_view name) const {
+  const auto column =
+      std::ranges::find(columns_, NormalizeColumnName(name),
+                        [](const Column& other) { return NormalizeColumnName(other.name); });
+  if (column == columns_.end()) return std::nullopt;
+  return column - columns_.begin();
+}
+
 bool CsvReader::ReadRow() {
   while (ReadLine()) {
     SplitFields(line_, separator_, fields_);

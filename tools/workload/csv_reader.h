@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -24,6 +25,8 @@ class CsvReader {
 
   size_t GetColumnCount() const { return columns_.size(); }
   const std::string& GetColumnName(size_t column) const { return columns_[column].name; }
+  // Matches `name` as the required columns' names are matched.
+  std::optional<size_t> FindColumn(std::string_view name) const;
 
   // Advances to the next non-empty row.
   bool ReadRow();

@@ -14,10 +14,10 @@ namespace {
 
 enum FaultColumn { kTime, kAction, kTarget, kValue };
 
-constexpr std::array<std::string_view, 16> kActionNames = {
-    "kill",    "wipe",  "pause",           "isolate",       "delay", "restart",
-    "resume",  "heal",  "drop-sent",       "drop-received", "lose",  "duplicate",
-    "reorder", "drain", "rolling-restart", "rotate-keys"};
+constexpr std::array<std::string_view, 17> kActionNames = {
+    "kill",    "wipe",  "pause",           "isolate",       "delay",   "restart",
+    "resume",  "heal",  "drop-sent",       "drop-received", "lose",    "duplicate",
+    "reorder", "drain", "rolling-restart", "rotate-keys",   "throttle"};
 // Indexed by FaultTargetKind, for the kinds that take no argument.
 constexpr std::array<std::string_view, 8> kTargetNames = {
     "all",          "city:busiest",   "city:leader",      "mixer:busiest",
@@ -30,7 +30,8 @@ bool TakesDelay(FaultAction action) {
   return action == FaultAction::kDelay || action == FaultAction::kReorder;
 }
 bool TakesPercent(FaultAction action) {
-  return action == FaultAction::kLose || action == FaultAction::kDuplicate;
+  return action == FaultAction::kLose || action == FaultAction::kDuplicate ||
+         action == FaultAction::kThrottle;
 }
 bool IsClusterWide(FaultAction action) {
   return action == FaultAction::kRollingRestart || action == FaultAction::kRotateKeys;

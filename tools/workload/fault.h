@@ -23,7 +23,7 @@ enum class FaultAction : uint8_t {
   kIsolate,  // From other servers. Clients still reach the target.
   kDelay,
   kRestart,         // Undoes kKill, kWipe and kDrain.
-  kResume,          // Undoes kPause.
+  kResume,          // Undoes kPause and kThrottle.
   kHeal,            // Undoes every network fault.
   kDropSent,        // Like kIsolate, for the packets that the target sends.
   kDropReceived,    // Like kIsolate, for the packets that the target receives.
@@ -33,6 +33,7 @@ enum class FaultAction : uint8_t {
   kDrain,           // SIGTERM.
   kRollingRestart,  // Drains and restarts every process, one in each `duration`.
   kRotateKeys,      // The previous keys stay valid for `duration`.
+  kThrottle,        // Leaves the process `percent` of its CPU time, until kResume or its exit.
 };
 
 // True for the actions that kHeal undoes.

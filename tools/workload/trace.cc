@@ -34,16 +34,34 @@ size_t ParsePlayerIndex(CsvReader& reader, size_t column, const Trace& trace) {
   return index.value_or(0);
 }
 
+// An absent column and an empty field mean 0.
+Duration ParseOptionalDuration(CsvReader& reader, std::optional<size_t> column, Duration maximum) {
+  if (!column || reader.GetText(*column).empty()) return {};
+  return reader.ParseMilliseconds(*column, maximum);
+}
+
 Result<> ReadPlayers(const path& file, Trace& trace) {
   enum { kId, kCity, kAccessDelay, kJitter, kLoss };
   CsvReader reader(file, {"player_id", "city", "access_delay_ms", "jitter_ms", "loss_percent"});
+  const std::optional<size_t> stall_column = reader.FindColumn("stall_ms");
+  const std::optional<size_t> period_column = reader.FindColumn("stall_period_ms");
+  const std::optional<size_t> block_column = reader.FindColumn("capture_block_ms");
   absl::flat_hash_set<PlayerId> ids;
   while (reader.ReadRow()) {
-    TracePlayer player{.id = PlayerId{reader.ParseInteger(kId)},
-                       .city = std::string(reader.GetText(kCity)),
-                       .access_delay = reader.ParseMilliseconds(kAccessDelay, kMaxInjectedDelay),
-                       .jitter = reader.ParseMilliseconds(kJitter, kMaxInjectedDelay),
-                       .loss_percent = reader.ParseNumber(kLoss, 0, 100)};
+    TracePlayer player{
+        .id = PlayerId{reader.ParseInteger(kId)},
+        .city = std::string(reader.GetText(kCity)),
+        .access_delay = reader.ParseMilliseconds(kAccessDelay, kMaxInjectedDelay),
+        .jitter = reader.ParseMilliseconds(kJitter, kMaxInjectedDelay),
+        .loss_percent = reader.ParseNumber(kLoss, 0, 100),
+        .stall = ParseOptionalDuration(reader, stall_column, kMaxInjectedDelay),
+        .stall_period = ParseOptionalDuration(reader, period_column, kMaxTraceTime),
+        .capture_block = ParseOptionalDuration(reader, block_column, kMaxInjectedDelay)};
+    if (player.stall > 0s && player.stall >= player.stall_period) {
+      reader.RejectField(*stall_column,
+                         fmt::format("expected less than stall_period_ms, which is {}",
+                                     ToMilliseconds(player.stall_period)));
+    }
     if (!ids.insert(player.id).second) reader.RejectField(kId, "an earlier row has the same ID");
     if (player.city.empty()) reader.RejectField(kCity, "expected a city's name");
     trace.players.push_back(std::move(player));
@@ -116,11 +134,14 @@ Result<> ReadOptionalFaults(const path& file, Trace& trace) {
 }
 
 Result<> WritePlayers(const Trace& trace, const path& file) {
-  CsvWriter writer(file, "player_id,city,access_delay_ms,jitter_ms,loss_percent");
+  CsvWriter writer(file,
+                   "player_id,city,access_delay_ms,jitter_ms,loss_percent,stall_ms,stall_period_ms,"
+                   "capture_block_ms");
   for (const TracePlayer& player : trace.players) {
     writer.WriteRow(ToInteger(player.id), QuoteCsvField(player.city),
                     ToMilliseconds(player.access_delay), ToMilliseconds(player.jitter),
-                    player.loss_percent);
+                    player.loss_percent, ToMilliseconds(player.stall),
+                    ToMilliseconds(player.stall_period), ToMilliseconds(player.capture_block));
   }
   return writer.CloseFile();
 }

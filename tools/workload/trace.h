@@ -41,9 +41,17 @@ struct TracePlayer {
   Duration access_delay{};  // One-way.
   Duration jitter{};        // Bound of a uniform extra delay, in each direction.
   double loss_percent = 0;  // In each direction.
+  // The access link holds its packets for `stall` once in each `stall_period`, as Wi-Fi does.
+  Duration stall{};
+  Duration stall_period{};
+  // A frame waits for the capture block that completes it. With 0, it is sent when it ends.
+  Duration capture_block{};
   // Ordered by time. The first is a kJoin, and so is exactly each one after a kLeave.
   std::vector<Waypoint> waypoints;
   std::vector<TalkSpurt> talk_spurts;  // Ordered and disjoint. They may reach outside sessions.
+
+  // The most by which a frame's delay on this player's side exceeds `access_delay`.
+  Duration GetJitterBound() const { return jitter + stall + capture_block; }
   bool operator==(const TracePlayer&) const = default;
 };
 

@@ -166,6 +166,10 @@ void CheckerShard::AddEvidence(const FailoverGrant& grant) {
   impl_->GetPlayer(grant.listener_id).history.failover_times.push_back(grant.time);
 }
 
+void CheckerShard::AddEvidence(const JoinRefusal& refusal) {
+  impl_->GetPlayer(refusal.player_id).history.join_refusals.push_back(refusal);
+}
+
 Result<Bytes> CheckerShard::FinishShard() { return impl_->FinishShard(); }
 
 }  // namespace localemix

@@ -25,6 +25,7 @@ class CheckerShard {
   void AddEvidence(const ReceivedNotice& notice);
   void AddEvidence(const OwnerSample& sample);
   void AddEvidence(const FailoverGrant& grant);
+  void AddEvidence(const JoinRefusal& refusal);
 
   // Closes the spool and returns the serialized result, an element of RunEvidence::shard_results.
   Result<Bytes> FinishShard();

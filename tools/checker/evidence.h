@@ -98,6 +98,15 @@ struct FailoverGrant {
   LOCALEMIX_FIELDS(time, listener_id)
 };
 
+// A mixer answered a player's join with DisconnectReason::kOverloaded, before the first mix or
+// keepalive of that login. `time` is when the answer arrived.
+struct JoinRefusal {
+  Duration time{};
+  PlayerId player_id{};
+  NodeId mixer_id{};
+  LOCALEMIX_FIELDS(time, player_id, mixer_id)
+};
+
 // One action on one node, or on the links between two cities, clients' links included. A kDelay
 // on a node applies to all of its links, and replaces an earlier one. For kReorder,
 // `added_delay` is the bound of the jitter.
@@ -140,6 +149,31 @@ struct MixerOverload {
   Duration start{};
   Duration end{};
   LOCALEMIX_FIELDS(mixer_id, start, end)
+};
+
+// An interval in which a probe outside the product got no CPU time on a host of the run.
+struct HostStall {
+  Duration start{};
+  Duration end{};
+  LOCALEMIX_FIELDS(start, end)
+};
+
+// A datagram between two servers that FaultAction::kLose dropped. `time` is its send time.
+struct ServerDrop {
+  Duration time{};
+  NodeId source{};
+  NodeId destination{};
+  LOCALEMIX_FIELDS(time, source, destination)
+};
+
+// A client's call that mutes or blocks a speaker, or that undoes it. A block is mutual, so it is
+// one change for each direction.
+struct AudibilityChange {
+  Duration time{};
+  PlayerId listener_id{};
+  PlayerId speaker_id{};
+  bool is_audible = false;
+  LOCALEMIX_FIELDS(time, listener_id, speaker_id, is_audible)
 };
 
 }  // namespace localemix

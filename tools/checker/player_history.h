@@ -106,10 +106,11 @@ struct PlayerHistory {
   std::vector<TeleportConflict> teleport_conflicts;
   std::vector<OwnerState> owner_states;  // Indexed by second.
   std::vector<Duration> failover_times;
+  std::vector<JoinRefusal> join_refusals;
 
   LOCALEMIX_FIELDS(id, spurts, lost_captures, dropped_uplink_times, uplink_copy_count,
                    emission_runs, output_times, play_times, played_duration, pairs, notices,
-                   teleport_conflicts, owner_states, failover_times)
+                   teleport_conflicts, owner_states, failover_times, join_refusals)
 
   // Returns an empty history for a speaker who was never in a mix.
   const PairHistory& GetPair(PlayerId speaker_id) const;

@@ -25,6 +25,8 @@ struct RunEvidence {
   std::vector<MapWrite> map_changes;                // In the order of writing.
   std::map<std::string, std::string> final_values;  // By MapWrite::key, from the final read.
   std::vector<MixerOverload> overloads;
+  std::vector<HostStall> host_stalls;    // Of all hosts, in any order.
+  std::vector<ServerDrop> server_drops;  // In any order.
   RunCosts costs;
   Duration clock_error{};  // The bound between load hosts.
   bool is_simulated = false;

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/media.h"
+#include "checker/evidence.h"
 #include "workload/geography.h"
 #include "workload/speech_clips.h"
 #include "workload/trace.h"
@@ -26,6 +26,14 @@ struct RunSetup {
   WorldSettings world;
   std::map<PlayerId, InstanceId> instances;             // A player without an entry is in 0.
   std::set<std::pair<PlayerId, PlayerId>> muted_pairs;  // (listener, speaker), blocks included.
+  // By (listener, speaker), each ordered by time. A pair is audible until its first change.
+  std::map<std::pair<PlayerId, PlayerId>, std::vector<AudibilityChange>> audibility_changes;
+  uint32_t mixer_capacity = UINT32_MAX;  // The configured listener limit of each mixer.
+
+  // Call in time order for each pair.
+  void AddAudibilityChange(const AudibilityChange& change) {
+    audibility_changes[{change.listener_id, change.speaker_id}].push_back(change);
+  }
 
   // Whether the listener may hear the speaker at any distance.
   bool CanHear(PlayerId listener_id, PlayerId speaker_id) const {

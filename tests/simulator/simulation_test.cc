@@ -55,6 +55,36 @@ TEST(SimulationTest, MouthToEarDelayFollowsTheInjectedDelay) {
   }
 }
 
+TEST(SimulationTest, StallsAndCaptureBlocksAddDelay) {
+  const auto measure_delay_ms = [](Duration stall, Duration capture_block) {
+    RunConfig config = MakePairConfig(1ms);
+    for (TracePlayer& player : config.trace.players) {
+      player.stall = stall;
+      player.stall_period = 490ms;
+      player.capture_block = capture_block;
+    }
+    return SimulateRun(std::move(config)).at("mouth_to_ear_p99_ms").get<double>();
+  };
+  const double plain_delay_ms = measure_delay_ms(0ms, 0ms);
+  EXPECT_GT(measure_delay_ms(40ms, 0ms), plain_delay_ms + 30);
+  EXPECT_GT(measure_delay_ms(0ms, 41ms), plain_delay_ms + 15);
+}
+
+TEST(SimulationTest, ThrottleRaisesTheUtilizationOfAMixer) {
+  const auto measure_utilization = [](double percent) {
+    RunConfig config = MakePairConfig(1ms, {{.time = 1s,
+                                             .action = FaultAction::kThrottle,
+                                             .target = {FaultTargetKind::kBusiestMixer},
+                                             .percent = percent}});
+    config.cost_scale = 3;
+    const auto plan = RunPlan::Create(std::move(config)).value();
+    return PlayRun(*plan, *StartSimulation(*plan, 1), [](const std::string&) {})
+        .value()
+        .diagnostics.at("mixer_running_max_percent");
+  };
+  EXPECT_GT(measure_utilization(10), 3 * measure_utilization(100));
+}
+
 TEST(SimulationTest, LosingTheBusiestCityCausesAMeasuredFailover) {
   const RunReport report =
       SimulateRun(MakePairConfig(1ms, {{4s, FaultAction::kKill, {FaultTargetKind::kBusiestCity}}}));

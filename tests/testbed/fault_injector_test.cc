@@ -33,6 +33,9 @@ class FaultInjectorTest : public testing::Test, private Testbed {
     controlled_count_ += node_ids.size();
     return {};
   }
+  void SetThrottle(NodeId /*node_id*/, CpuThrottle throttle) override {
+    is_throttled_ = throttle.IsActive();
+  }
   Result<> RotateKeys(Duration /*overlap*/) override { return {}; }
   Result<> StopLoad() override { return {}; }
   Result<RunOutcome> CollectOutcome() override { return {}; }
@@ -40,6 +43,7 @@ class FaultInjectorTest : public testing::Test, private Testbed {
   std::unique_ptr<const RunPlan> plan_ = MakeSmallPlan();
   FaultInjector injector_{*plan_, *this};
   size_t controlled_count_ = 0;
+  bool is_throttled_ = false;
 };
 
 TEST_F(FaultInjectorTest, ResolvesEachTarget) {
@@ -85,6 +89,26 @@ TEST_F(FaultInjectorTest, RandomSchedulesLeaveNoFaultInForce) {
     }
   }
   EXPECT_EQ(actions.size(), ToInteger(kDrain));
+}
+
+TEST_F(FaultInjectorTest, ThrottleEndsWithRecoveryPauseOrExit) {
+  for (const FaultAction action : {kResume, kHeal, kPause, kKill}) {
+    FireFault(kThrottle, {kBusiestMixer});
+    FireFault(kDelay, {kBusiestMixer});
+    EXPECT_TRUE(is_throttled_);
+    FireFault(action, {kBusiestMixer});
+    EXPECT_FALSE(is_throttled_) << GetFaultActionName(action);
+  }
+  EXPECT_THAT(FireFault(kThrottle, {.kind = kNode, .node_id = NodeId{1}}), IsEmpty()) << "paused";
+}
+
+TEST(CpuThrottleTest, SpreadsWorkOverTheRunTimeOfEachPeriod) {
+  const CpuThrottle throttle(20);
+  EXPECT_EQ(throttle.GetEndTime(1ms, 0s), 1ms);
+  EXPECT_EQ(throttle.GetEndTime(-3ms, 0s), 0ms);
+  EXPECT_EQ(throttle.GetEndTime(1ms, 4ms), 21ms);
+  EXPECT_EQ(throttle.GetEndTime(5ms, 1ms), 11ms);
+  EXPECT_EQ(CpuThrottle().GetEndTime(5ms, 17ms), 22ms);
 }
 
 TEST(ExpandFaultsTest, RollingRestartStopsOneProcessAtATime) {

@@ -44,6 +44,20 @@ TEST(ScenarioTest, IsReproducibleAndSurvivesItsFiles) {
   }
 }
 
+TEST(ScenarioTest, WifiIsWorldWithStallsForHalfOfThePlayersAndVariedBlocks) {
+  Trace trace = GenerateTrace({.name = "wifi"}).value();
+  size_t stalling_count = 0;
+  std::set<Duration> blocks;
+  for (TracePlayer& player : trace.players) {
+    stalling_count += std::exchange(player.stall, {}) > 0s ? 1 : 0;
+    blocks.insert(std::exchange(player.capture_block, {}));
+    player.stall_period = {};
+  }
+  EXPECT_NEAR(stalling_count, 510, 50);
+  EXPECT_GT(blocks.size(), 4U);
+  EXPECT_TRUE(GenerateTrace({}) == trace);
+}
+
 TEST(ScenarioTest, WorldHasItsSpeechChurnAndSpeeds) {
   const Trace trace = GenerateTrace({.player_count = 10'000}).value();
   EXPECT_EQ(CountOnlinePlayers(trace, 30s, IsOnline), 10'000);

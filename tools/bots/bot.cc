@@ -20,6 +20,12 @@ Bot::Bot(BotContext& context, BotIndex index, const BotScript& script)
       city_index_(context.plan.GetCityIndex(*script.player)),
       access_link_{script.player->access_delay, script.player->jitter, script.player->loss_percent},
       schedule_(context.plan.GetConfig().seed, script.player->id),
+      link_stall_{.length = script.player->stall,
+                  .period = script.player->stall_period,
+                  .origin = schedule_.GetClock().ToTraceTime({})},
+      capture_block_{.length = script.player->capture_block,
+                     .period = script.player->capture_block,
+                     .origin = link_stall_.origin},
       random_(
           HashInteger(ToInteger(script.player->id) ^ HashInteger(context.plan.GetConfig().seed)) +
           script.session.login),
@@ -48,6 +54,7 @@ BoundedVector<Duration, 2> Bot::TransmitDownlink(const LinkDatagram& sent) {
     delays = context_.conditions.GetClientLink(city_index_, access_link_, ToNodeId(sent.source))
                  .DrawDelays(random_);
   }
+  for (Duration& delay : delays) delay = link_stall_.GetReleaseTime(sent.time + delay) - sent.time;
   std::optional<Duration> arrival_time;
   if (!delays.empty()) arrival_time = sent.time + *std::min_element(delays.begin(), delays.end());
   auditor_.TapDatagram(sent, arrival_time);
@@ -81,7 +88,7 @@ void Bot::RunClient(const LinkDatagram* arrival) {
     client_->ReceiveDatagram(local_time_, ToVirtualAddress(arrival->source), arrival->data);
   }
   if (open_frame_ && time_ > open_frame_->capture_time + kMaxRepeatAge) RecordOpenFrame();
-  if (time_ >= next_frame_time_) SendVoiceFrame();
+  while (time_ >= next_frame_time_) SendVoiceFrame();
   const TimePoint poll_time =
       std::clamp(client_->Poll(local_time_), local_time_ + 1us, local_time_ + kSampleInterval);
   if (time_ >= next_sample_time_) SampleStatus();
@@ -130,7 +137,7 @@ void Bot::SendVoiceFrame() {
   is_sending_frame_ = false;
   open_frame_ = {capture_time, player_id, next_sequence_, static_cast<uint8_t>(copy_count)};
   if (dropped_copies_.empty()) RecordOpenFrame();
-  ScheduleFrame(next_frame_time_);
+  ScheduleFrame(schedule_.GetCaptureTime(next_sequence_ + 1));
 }
 
 // A copy counts as dropped only if its repeats are dropped too.
@@ -167,7 +174,7 @@ void Bot::ScheduleFrame(Duration earliest_capture_time) {
     next_sequence_ = schedule_.FindFirstSequence(std::max(spurt->start, earliest_capture_time));
     if (schedule_.GetCaptureTime(next_sequence_) < spurt->end) break;
   }
-  next_frame_time_ = schedule_.GetCaptureTime(next_sequence_ + 1);
+  next_frame_time_ = capture_block_.GetReleaseTime(schedule_.GetCaptureTime(next_sequence_ + 1));
   if (spurt == spurts.end() || next_frame_time_ >= script_.session.leave_time) {
     next_frame_time_ = kNever;
   }
@@ -193,10 +200,13 @@ void Bot::SendBefore(const Address& destination, ByteView datagram, TimePoint /*
   if (PeekPacketType(datagram) == PacketType::kHello) {
     context_.connections[PeekPacketHeader(datagram)->connection_id] = index_;
   }
-  const auto delays = context_.conditions.GetClientLink(city_index_, access_link_, ToNodeId(mixer))
-                          .DrawDelays(random_);
+  const Link link = context_.conditions.GetClientLink(city_index_, access_link_, ToNodeId(mixer));
+  const auto delays = link.DrawDelays(random_);
   for (const Duration delay : delays) {
-    context_.uplinks.ForwardDatagram({time_ + delay, context_.endpoint, mixer, datagram});
+    // The jitter precedes the stall, so that held packets leave in order.
+    const Duration arrival_time =
+        link_stall_.GetReleaseTime(time_ + delay - link.delay) + link.delay;
+    context_.uplinks.ForwardDatagram({arrival_time, context_.endpoint, mixer, datagram});
   }
   TrackCopy(mixer, datagram, delays.empty());
   if (delays.empty()) context_.checker.AddEvidence(DroppedUplink{time_, script_.player->id});

@@ -4,6 +4,7 @@
 #include "client/client.h"
 #include "testbed/delay_queue.h"
 #include "workload/frame_schedule.h"
+#include "workload/periodic_time.h"
 #include "workload/trace_lookup.h"
 
 namespace localemix {
@@ -62,6 +63,8 @@ class Bot : private DatagramSink, private ClientObserver {
   size_t city_index_;
   Link access_link_;
   FrameSchedule schedule_;
+  PeriodicHold link_stall_;
+  PeriodicHold capture_block_;
   Random random_;
   MixAuditor auditor_;
 
@@ -70,7 +73,7 @@ class Bot : private DatagramSink, private ClientObserver {
   PathSegment segment_;
   Duration next_step_time_;
   Duration next_sample_time_;
-  Duration next_frame_time_ = kNever;  // When its capture ends.
+  Duration next_frame_time_ = kNever;  // When its last capture block ends.
   Duration next_teleport_time_ = kNever;
   size_t next_teleport_index_ = 0;
   uint32_t next_sequence_ = 0;

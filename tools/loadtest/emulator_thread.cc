@@ -19,15 +19,19 @@ constexpr Duration kMaxStepInterval = LatencyMatrix::kIntraCityDelay;
 
 }  // namespace
 
+void PrioritizeThread(const char* name) {
+  prctl(PR_SET_NAME, name);
+  prctl(PR_SET_TIMERSLACK, 1UL);
+  setpriority(PRIO_PROCESS, gettid(), kNiceValue);
+}
+
 void EmulatorThread::Start(const char* name, const RunClock& clock, size_t local_mixer_count,
                            Step step) {
   const auto min_interval = std::clamp<Duration>(
       kMinStepInterval * local_mixer_count / GetCoreCount(), kMinStepInterval, kMaxStepInterval);
   thread_ = std::jthread([this, name, &clock, min_interval,
                           step = std::move(step)](const std::stop_token& token) {
-    prctl(PR_SET_NAME, name);
-    prctl(PR_SET_TIMERSLACK, 1UL);
-    setpriority(PRIO_PROCESS, gettid(), kNiceValue);
+    PrioritizeThread(name);
     while (!token.stop_requested()) {
       std::unique_lock lock = PauseSteps();
       const TimePoint start = ReadClock();

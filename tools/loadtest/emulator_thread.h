@@ -11,6 +11,9 @@ namespace localemix {
 // Bounds the reading in one step, so that sending goes on under overload.
 inline constexpr size_t kMaxBatchesPerStep = 64;
 
+// Names the calling thread, and makes its timers precise and independent of the servers' load.
+void PrioritizeThread(const char* name);
+
 // Calls a function that polls a socket and sends the datagrams that are due, every 0.15 to 0.5 ms.
 // Arrivals need not wake it: they carry kernel timestamps, and no link is faster than 0.5 ms.
 class EmulatorThread {

@@ -49,6 +49,12 @@ Result<> LocalServers::ControlProcesses(FaultAction action, std::span<const Node
   return {};
 }
 
+void LocalServers::SetThrottle(NodeId node_id, CpuThrottle throttle) {
+  throttlers_.erase(node_id);
+  const std::optional<pid_t> process_id = launcher_->GetProcessId(node_id);
+  if (process_id && throttle.IsActive()) throttlers_.try_emplace(node_id, *process_id, throttle);
+}
+
 Result<> LocalServers::ReloadKeys(const ClusterKeys& keys) {
   return WriteKeys(keys).map([&] {
     for (const Member& member : plan_.GetLayout().GetMembers()) SignalProcess(member.id, SIGHUP);
@@ -60,7 +66,10 @@ Result<> LocalServers::SampleProcesses(Duration time) {
     const std::optional<pid_t> process_id = launcher_->GetProcessId(id);
     if (!process_id)
       return MakeError(DescribeFailure(plan_.GetLayout(), id, "exited without a fault"));
-    if (ToInteger(id) <= plan_.GetMixerCount()) monitor_.SampleProcess(time, id, *process_id);
+    if (ToInteger(id) > plan_.GetMixerCount()) continue;
+    const auto throttler = throttlers_.find(id);
+    monitor_.SampleProcess(time, id, *process_id,
+                           throttler == throttlers_.end() ? 1 : throttler->second.GetShare());
   }
   return {};
 }

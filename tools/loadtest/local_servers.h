@@ -5,6 +5,7 @@
 #include "loadtest/etcd_proxy.h"
 #include "loadtest/host_layout.h"
 #include "loadtest/process_monitor.h"
+#include "loadtest/process_throttler.h"
 #include "server/cluster/launcher.h"
 #include "testbed/cluster_keys.h"
 
@@ -20,6 +21,7 @@ class LocalServers {
   Result<> StartProcesses(uint16_t relay_port, const ClusterKeys& keys);
   // Like Testbed::ControlProcesses. Skips the nodes of other hosts.
   Result<> ControlProcesses(FaultAction action, std::span<const NodeId> node_ids);
+  void SetThrottle(NodeId node_id, CpuThrottle throttle);
   Result<> ReloadKeys(const ClusterKeys& keys);
   void SetNetworkConditions(const NetworkConditions& conditions) {
     etcd_proxy_.SetNetworkConditions(conditions);
@@ -40,6 +42,7 @@ class LocalServers {
   std::optional<Launcher> launcher_;
   std::set<NodeId> expected_nodes_;  // Those that no fault has stopped.
   ProcessMonitor monitor_;
+  std::map<NodeId, ProcessThrottler> throttlers_;
 };
 
 }  // namespace localemix

@@ -24,7 +24,8 @@ std::array<uint64_t, 2> ReadLeadingNumbers(const fs::path& file) {
 
 }  // namespace
 
-void ProcessMonitor::SampleProcess(Duration time, NodeId mixer_id, pid_t process_id) {
+void ProcessMonitor::SampleProcess(Duration time, NodeId mixer_id, pid_t process_id,
+                                   double cpu_share) {
   const Sample sample = ReadSample(time, process_id);
   Sample previous = std::exchange(samples_[mixer_id], sample);
   if (previous.process_id != process_id) previous.threads.clear();
@@ -41,7 +42,8 @@ void ProcessMonitor::SampleProcess(Duration time, NodeId mixer_id, pid_t process
     if (is_new) continue;
     peaks_.MergeFrom(
         {resident_bytes, ToSeconds(running_time) / seconds, ToSeconds(queued_time) / seconds});
-    is_overloaded |= ToSeconds(running_time + queued_time) > kOverloadUtilization * seconds;
+    is_overloaded |=
+        ToSeconds(running_time + queued_time) > kOverloadUtilization * cpu_share * seconds;
   }
   if (is_overloaded) overloads_.push_back({mixer_id, previous.time, time});
 }

@@ -25,8 +25,8 @@ struct ProcessPeaks {
 // Measures mixer processes from outside, across their restarts.
 class ProcessMonitor {
  public:
-  // Call a few times a second.
-  void SampleProcess(Duration time, NodeId mixer_id, pid_t process_id);
+  // Call a few times a second. The process may run for `cpu_share` of the time.
+  void SampleProcess(Duration time, NodeId mixer_id, pid_t process_id, double cpu_share);
 
   // Of all mixers, with system time.
   Duration GetCpuTime() const { return cpu_time_; }

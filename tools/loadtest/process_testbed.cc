@@ -35,6 +35,9 @@ class ProcessTestbed final : public Testbed {
   Result<> ControlProcesses(FaultAction action, std::span<const NodeId> node_ids) override {
     return servers_.ControlProcesses(action, node_ids);
   }
+  void SetThrottle(NodeId node_id, CpuThrottle throttle) override {
+    servers_.SetThrottle(node_id, throttle);
+  }
   Result<> RotateKeys(Duration overlap) override;
   Result<> StopLoad() override;
   Result<RunOutcome> CollectOutcome() override;

@@ -97,16 +97,22 @@ MixerCost SimulatedMixer::EstimateCost() const {
 
 Duration SimulatedMixer::TakeBusyTime(Duration time) {
   const RunConfig& config = GetEnvironment().plan.GetConfig();
-  if (!config.has_cpu_delay) return {};
+  if (!config.has_cpu_delay && !GetThrottle().IsActive()) {
+    process_.delayed_cost.reset();
+    return {};
+  }
   const MixerCost total = EstimateCost();
-  const MixerCost cost = SubtractCost(total, std::exchange(process_.delayed_cost, total));
+  const MixerCost cost =
+      SubtractCost(total, std::exchange(process_.delayed_cost, total).value_or(total));
   const auto to_busy_time = [&](const MixerCost& part) {
     return FromMilliseconds(1000 * config.cost_scale *
                             part.GetBusyTime(config.cluster.threads_per_mixer));
   };
-  process_.jobs_end = std::max(process_.jobs_end, time) + to_busy_time({.jobs = cost.GetTotal()});
-  return std::max(to_busy_time({cost.serial, cost.tasks}),
-                  process_.jobs_end - time - kMaxJobBacklog);
+  process_.jobs_end = GetThrottle().GetEndTime(std::max(process_.jobs_end, time),
+                                               to_busy_time({.jobs = cost.GetTotal()}));
+  const auto job_backlog =
+      std::chrono::round<Duration>((process_.jobs_end - time) * GetThrottle().GetShare());
+  return std::max(to_busy_time({cost.serial, cost.tasks}), job_backlog - kMaxJobBacklog);
 }
 
 void SimulatedMixer::SyncDisk(Duration time) {
@@ -123,7 +129,7 @@ void SimulatedMixer::ChargeCost(Duration time, TimePoint local_time) {
   const MixerCost increase = SubtractCost(cost, process_.charged_cost);
   const double utilization = config.cost_scale *
                              increase.GetBusyTime(config.cluster.threads_per_mixer) /
-                             ToSeconds(time - *process_.charge_time);
+                             ToSeconds(time - *process_.charge_time) / GetThrottle().GetShare();
 
   process_.mixer->SetUtilization(local_time, std::min(utilization, 1.0));
   if (utilization >= kOverloadUtilization) {

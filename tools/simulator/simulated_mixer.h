@@ -31,7 +31,7 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
     uint64_t poll_count = 0;
     MixerCost charged_cost;
     std::optional<Duration> charge_time;
-    MixerCost delayed_cost;  // At the last TakeBusyTime.
+    std::optional<MixerCost> delayed_cost;  // At the last TakeBusyTime, if work then took time.
     Duration jobs_end = -kNever;
     bool is_draining = false;
   };

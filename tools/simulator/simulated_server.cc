@@ -47,6 +47,13 @@ void SimulatedServer::ControlProcess(Duration time, FaultAction action) {
   }
 }
 
+void SimulatedServer::SetThrottle(Duration time, CpuThrottle throttle) {
+  const auto remaining_work =
+      std::chrono::round<Duration>(std::max(busy_end_ - time, Duration{}) * throttle_.GetShare());
+  throttle_ = throttle;
+  busy_end_ = throttle_.GetEndTime(time, remaining_work);
+}
+
 void SimulatedServer::AppendEpochEvents(std::vector<EpochEvent>& events) const {
   events.insert(events.end(), epoch_events_.begin(), epoch_events_.end());
   events.insert(events.end(), links_.GetCitations().begin(), links_.GetCitations().end());
@@ -63,7 +70,8 @@ void SimulatedServer::RecordEpochEvent(EpochEvidenceKind kind, Epoch epoch, uint
 
 Duration SimulatedServer::GetWakeTime() const {
   if (is_poll_next_) return busy_end_;
-  return std::max(busy_end_, std::min(timer_time_, std::max(inbox_.GetNextTime(), read_time_)));
+  const Duration event_time = std::min(timer_time_, std::max(inbox_.GetNextTime(), read_time_));
+  return std::max(busy_end_, throttle_.GetEndTime(event_time, 0s));
 }
 
 Duration SimulatedServer::ReadDatagrams() {
@@ -84,14 +92,14 @@ Duration SimulatedServer::ReadDatagrams() {
 void SimulatedServer::WakeUp() {
   time_ = GetWakeTime();
   if (!std::exchange(is_poll_next_, false)) {
-    busy_end_ = time_ + ReadDatagrams();
+    busy_end_ = throttle_.GetEndTime(time_, ReadDatagrams());
     is_poll_next_ = true;
     return;
   }
   const TimePoint now = clock_.ToLocalTime(time_);
   timer_time_ = clock_.ToTraceTime(
       std::clamp(node_->Poll(now), now + kMinPollInterval, now + EventLoop::kUtilizationInterval));
-  busy_end_ = time_ + TakeBusyTime(time_);
+  busy_end_ = throttle_.GetEndTime(time_, TakeBusyTime(time_));
   FinishPoll(time_, now);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "testbed/cluster_keys.h"
+#include "testbed/cpu_throttle.h"
 #include "testbed/delay_queue.h"
 #include "testbed/server_link_emulator.h"
 #include "workload/drifting_clock.h"
@@ -27,6 +28,7 @@ class SimulatedServer : protected DatagramSink {
 
   // Takes the actions of Testbed::ControlProcesses. The first kRestart starts the server.
   void ControlProcess(Duration time, FaultAction action);
+  void SetThrottle(Duration time, CpuThrottle throttle);
   // Passes the environment's keys to the running process.
   virtual void ReloadKeys() = 0;
   // False while the process is stopped or paused.
@@ -47,13 +49,14 @@ class SimulatedServer : protected DatagramSink {
   virtual void WipeDisk() {}
   virtual void HandleTermination() { StopProcess(); }
   virtual void FinishPoll(Duration /*time*/, TimePoint /*local_time*/) {}
-  // The virtual time that the node's work since the last call takes, if it starts at `time`.
+  // The CPU time that the node's work since the last call takes, if it starts at `time`.
   virtual Duration TakeBusyTime(Duration /*time*/) { return {}; }
 
   void StopProcess();
   // Makes the node poll at `time`, after a call from outside.
   void RequestPoll(Duration time) { timer_time_ = std::min(timer_time_, time); }
   void RecordEpochEvent(EpochEvidenceKind kind, Epoch epoch, uint64_t digest);
+  const CpuThrottle& GetThrottle() const { return throttle_; }
   const SimulationEnvironment& GetEnvironment() const { return environment_; }
 
  private:
@@ -71,6 +74,7 @@ class SimulatedServer : protected DatagramSink {
   DelayQueue inbox_;
   LinkSink* output_ = nullptr;
   Node* node_ = nullptr;
+  CpuThrottle throttle_;
   bool is_paused_ = false;
   Duration time_{};  // Of the last wake-up, start or resumption.
   Duration timer_time_ = kNever;

@@ -50,6 +50,7 @@ class Simulation final : public Testbed {
   Result<ClusterObservation> ObserveCluster() override;
   void SetNetworkConditions(const NetworkConditions& conditions) override;
   Result<> ControlProcesses(FaultAction action, std::span<const NodeId> node_ids) override;
+  void SetThrottle(NodeId node_id, CpuThrottle throttle) override;
   Result<> RotateKeys(Duration overlap) override;
   Result<> StopLoad() override;
   Result<RunOutcome> CollectOutcome() override;
@@ -137,6 +138,12 @@ Result<> Simulation::ControlProcesses(FaultAction action, std::span<const NodeId
     }
   }
   return {};
+}
+
+// The model of an etcd member needs no CPU time.
+void Simulation::SetThrottle(NodeId node_id, CpuThrottle throttle) {
+  if (ToInteger(node_id) <= servers_.size())
+    servers_[ToInteger(node_id) - 1]->SetThrottle(time_, throttle);
 }
 
 Result<> Simulation::RotateKeys(Duration overlap) {

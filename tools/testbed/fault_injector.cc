@@ -44,15 +44,22 @@ Result<std::vector<FiredFault>> FaultInjector::FireFault(const Fault& fault) {
   }
   Result<std::vector<NodeId>> node_ids = ResolveTarget(fault);
   if (!node_ids) return MakeError(node_ids.error());
-  std::erase_if(*node_ids, [&](NodeId id) { return !UpdateNodeState(id, fault.action); });
 
   std::vector<FiredFault> fired = FireLinkFault(fault);
+  if (!IsNetworkFault(fault.action) && fault.action != kRestart) {
+    for (const NodeId id : *node_ids) {
+      if (EndThrottle(id)) fired.push_back({testbed_.GetTime(), kResume, id});
+    }
+  }
+  std::erase_if(*node_ids, [&](NodeId id) { return !UpdateNodeState(id, fault.action); });
   for (const NodeId id : *node_ids) {
     conditions_.ApplyNodeFault(id, fault);
     fired.push_back({testbed_.GetTime(), fault.action, id, "", "", fault.duration});
   }
   testbed_.SetNetworkConditions(conditions_);
-  if (!IsNetworkFault(fault.action) && fault.action != kHeal) {
+  if (fault.action == kThrottle) {
+    for (const NodeId id : *node_ids) testbed_.SetThrottle(id, CpuThrottle(fault.percent));
+  } else if (!IsNetworkFault(fault.action) && fault.action != kHeal) {
     LOCALEMIX_RETURN_IF_ERROR(testbed_.ControlProcesses(fault.action, *node_ids));
   }
   return fired;
@@ -160,12 +167,19 @@ std::vector<NodeId> FaultInjector::GetControlNodes(NodeId first_controller,
   return node_ids;
 }
 
+bool FaultInjector::EndThrottle(NodeId node_id) {
+  if (!std::exchange(nodes_[node_id].is_throttled, false)) return false;
+  testbed_.SetThrottle(node_id, CpuThrottle());
+  return true;
+}
+
 bool FaultInjector::UpdateNodeState(NodeId node_id, FaultAction action) {
   NodeState& node = nodes_[node_id];
   if (action == kRestart) return std::exchange(node.is_stopped, false);
   if (action == kResume) return std::exchange(node.is_paused, false);
   if (action == kHeal) return std::exchange(node.has_network_fault, false);
   if (action == kPause) return !node.is_stopped && !std::exchange(node.is_paused, true);
+  if (action == kThrottle) return node.is_throttled = !node.is_stopped && !node.is_paused;
   if (IsNetworkFault(action)) return node.has_network_fault = true;
   if (action == kDrain && node.is_paused) return false;
   node.is_paused = false;

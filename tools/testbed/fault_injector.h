@@ -23,6 +23,7 @@ class FaultInjector {
   struct NodeState {
     bool is_stopped = false;
     bool is_paused = false;
+    bool is_throttled = false;
     bool has_network_fault = false;
   };
 
@@ -32,6 +33,8 @@ class FaultInjector {
                                             const ClusterObservation& observation);
   std::vector<NodeId> GetCityNodes(size_t city_index) const;
   std::vector<NodeId> GetControlNodes(NodeId first_controller, size_t site_count) const;
+  // Returns false if the node had none.
+  bool EndThrottle(NodeId node_id);
   // Returns false if `action` has no effect on the node.
   bool UpdateNodeState(NodeId node_id, FaultAction action);
 

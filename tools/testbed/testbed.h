@@ -3,6 +3,7 @@
 #include <map>
 
 #include "checker/run_evidence.h"
+#include "testbed/cpu_throttle.h"
 #include "testbed/network_conditions.h"
 
 namespace localemix {
@@ -44,6 +45,8 @@ class Testbed {
   virtual void SetNetworkConditions(const NetworkConditions& conditions) = 0;
   // `action` is kKill, kWipe, kPause, kDrain, kRestart or kResume.
   virtual Result<> ControlProcesses(FaultAction action, std::span<const NodeId> node_ids) = 0;
+  // The process is running. End its throttle before any call of ControlProcesses for it.
+  virtual void SetThrottle(NodeId node_id, CpuThrottle throttle) = 0;
   virtual Result<> RotateKeys(Duration overlap) = 0;
 
   // Stops the bots and the cost measurements. The servers go on.

@@ -23,6 +23,17 @@ inline Duration DrawUniformDuration(Random& random, Duration minimum, Duration m
                                                        (maximum - minimum) * random.DrawFraction());
 }
 
+inline Duration DrawLogUniformDuration(Random& random, Duration minimum, Duration maximum) {
+  const double ratio = ToMilliseconds(maximum) / ToMilliseconds(minimum);
+  return std::chrono::round<std::chrono::milliseconds>(minimum *
+                                                       std::pow(ratio, random.DrawFraction()));
+}
+
+template <typename Sequence>
+const auto& DrawElement(Random& random, const Sequence& elements) {
+  return elements[random() % elements.size()];
+}
+
 // At least 1 ms.
 inline Duration DrawExponentialDuration(Random& random, Duration mean) {
   return 1ms +

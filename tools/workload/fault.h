@@ -24,7 +24,7 @@ enum class FaultAction : uint8_t {
   kDelay,
   kRestart,         // Undoes kKill, kWipe and kDrain.
   kResume,          // Undoes kPause and kThrottle.
-  kHeal,            // Undoes every network fault.
+  kHeal,            // Undoes every network fault, and kThrottle.
   kDropSent,        // Like kIsolate, for the packets that the target sends.
   kDropReceived,    // Like kIsolate, for the packets that the target receives.
   kLose,            // Drops `percent` of the target's packets from and to other servers.

@@ -38,6 +38,17 @@ void DrawAccessLink(Random& random, TracePlayer& player) {
   player.loss_percent = std::round(std::min(DrawLogNormal(random, 0.0064, 2.55), 10.0) * 1e3) / 1e3;
 }
 
+void DrawWifiStalls(Random& random, TracePlayer& player) {
+  player.stall = DrawLogUniformDuration(random, 10ms, 80ms);
+  player.stall_period = DrawLogUniformDuration(random, 400ms, 2s);
+}
+
+Duration DrawCaptureBlock(Random& random) {
+  constexpr int kSampleRate = 48000;
+  constexpr std::array kSampleCounts = {128, 256, 480, 480, 512, 1024, 1024, 2048};
+  return Duration{1s} * DrawElement(random, kSampleCounts) / kSampleRate;
+}
+
 std::vector<TalkSpurt> DrawTalkSpurts(Random& random, Duration start, Duration end) {
   std::vector<TalkSpurt> spurts;
   const bool is_talking = (kMeanSpurt + kMeanSilence) * random.DrawFraction() < kMeanSpurt;

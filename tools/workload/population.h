@@ -32,6 +32,12 @@ class Population {
 // Sets the access delay, jitter and loss of `player` to those of a random fixed broadband line.
 void DrawAccessLink(Random& random, TracePlayer& player);
 
+// Makes the link of `player` stall for 10 to 80 ms, once in 0.4 to 2 s.
+void DrawWifiStalls(Random& random, TracePlayer& player);
+
+// One of the block sizes that audio devices commonly have.
+Duration DrawCaptureBlock(Random& random);
+
 // Speech for 10% of the time from `start` to `end`, in spurts of 2 s on average.
 std::vector<TalkSpurt> DrawTalkSpurts(Random& random, Duration start, Duration end);
 

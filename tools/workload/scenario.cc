@@ -20,10 +20,12 @@ struct OpenWorldScenario {
   ContinentShares shares;
   PlazaEvent event;
   bool has_city_loss = false;
+  bool has_wifi = false;
 };
 
 constexpr OpenWorldScenario kOpenWorldScenarios[] = {
     {"world", kUsualShares, PlazaEvent::kNone},
+    {.name = "wifi", .shares = kUsualShares, .event = PlazaEvent::kNone, .has_wifi = true},
     {"plaza", kUsualShares, PlazaEvent::kGather},
     {"plaza-dispersal", kUsualShares, PlazaEvent::kGatherAndDisperse},
     {"plaza-point", kUsualShares, PlazaEvent::kGatherOnPoint},
@@ -96,6 +98,13 @@ Result<Trace> GenerateOpenWorldTrace(const ScenarioConfig& config,
     return MakeError("the cities file and the latency matrix have no city in common");
   Trace trace{.players = GenerateOpenWorld(config, population, scenario.event),
               .duration = config.duration};
+  if (scenario.has_wifi) {
+    Random random(~config.seed);
+    for (TracePlayer& player : trace.players) {
+      if (random() % 2 == 0) DrawWifiStalls(random, player);
+      player.capture_block = DrawCaptureBlock(random);
+    }
+  }
   if (scenario.has_city_loss) {
     const Duration third = std::chrono::floor<std::chrono::milliseconds>(config.duration / 3);
     trace.faults = {{third, FaultAction::kKill, {FaultTargetKind::kBusiestCity}},

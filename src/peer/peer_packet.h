@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/ids.h"
+#include "protocol/key_ring.h"
 #include "protocol/packet.h"
 
 namespace localemix {
@@ -32,6 +33,12 @@ struct PeerHeader {
 };
 // With the first byte. Session IDs are below 2^63, and packet numbers below 2^56.
 inline constexpr size_t kMaxPeerHeaderSize = 57;
+
+// With the first byte.
+size_t GetHeaderSize(const PeerHeader& header);
+
+// The key of one direction of one session.
+Key DerivePacketKey(const KeyEntry& entry, const PeerHeader& header);
 
 // Does not authenticate. Returns nullopt unless `datagram` is a well-formed kPeer packet.
 std::optional<PeerHeader> PeekPeerHeader(ByteView datagram);

@@ -8,23 +8,6 @@ namespace {
 // They take about 0.1 ms. Fewer leave sooner from the calling thread than from another.
 constexpr size_t kPacketsPerJob = 12;
 
-struct KeyContext {
-  uint8_t first_byte = kPeerFirstByte;
-  NodeId sender{};
-  NodeId destination{};
-  SessionId sender_session{};
-  LOCALEMIX_FIELDS(first_byte, sender, destination, sender_session)
-};
-
-Key DerivePacketKey(const KeyEntry& entry, const PeerHeader& header) {
-  const KeyContext context{.sender = header.sender,
-                           .destination = header.destination,
-                           .sender_session = header.sender_session};
-  return DeriveKey(entry.secret, Serialize(context));
-}
-
-size_t GetHeaderSize(const PeerHeader& header) { return 1 + GetSerializedSize(header); }
-
 }  // namespace
 
 PeerTransport::PeerTransport(const PeerNetworkConfig& config, const MemberDirectory& directory,

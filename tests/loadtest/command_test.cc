@@ -97,7 +97,7 @@ TEST_F(CommandTest, InterruptLeavesNoFiles) {
 }
 
 TEST_F(CommandTest, StalledLoadGeneratorInvalidatesTheRun) {
-  ChildProcess command = StartCommand(kSmallRun);
+  ChildProcess command = StartCommand(kSmallRun + Arguments{"--report", GetPath("report")});
   ASSERT_TRUE(
       WaitUntil([&] { return ReadOutput().find("players connected") != std::string::npos; }, 2min));
   command.SendSignal(SIGSTOP);
@@ -105,6 +105,8 @@ TEST_F(CommandTest, StalledLoadGeneratorInvalidatesTheRun) {
   command.SendSignal(SIGCONT);
   EXPECT_THAT(command.WaitForExit(5min), AnyOf(1, 3));
   EXPECT_THAT(ReadOutput(), HasSubstr("the load generator fell behind"));
+  const auto report = nlohmann::json::parse(ReadFile(GetPath("report")).value());
+  EXPECT_GT(report.at("host_stall_max_ms"), 400);
 }
 
 TEST_F(CommandTest, BadInputIsNamed) {

@@ -46,6 +46,11 @@ Bot::Bot(BotContext& context, BotIndex index, const BotScript& script)
                   static_cast<ClientObserver&>(*this));
   ScheduleFrame(script.session.join_time);
   ScheduleTeleport(0);
+  const auto mute = context.plan.GetMutes().find(player.id);
+  if (mute != context.plan.GetMutes().end() && mute->second.start > script.session.join_time &&
+      mute->second.end < script.session.leave_time) {
+    next_mute_time_ = mute->second.start;
+  }
 }
 
 BoundedVector<Duration, 2> Bot::TransmitDownlink(const LinkDatagram& sent) {
@@ -84,7 +89,11 @@ NodeId Bot::GetMixerId() const { return HasLeft() ? kNoNode : client_->GetStatus
 
 void Bot::RunClient(const LinkDatagram* arrival) {
   UpdatePose();
+  if (time_ >= next_mute_time_) ToggleMute();
   if (arrival != nullptr) {
+    if (join_state_ != JoinState::kAdmitted &&
+        PeekPacketType(arrival->data) == PacketType::kHelloReply)
+      TapRefusal(arrival->data);
     client_->ReceiveDatagram(local_time_, ToVirtualAddress(arrival->source), arrival->data);
   }
   if (open_frame_ && time_ > open_frame_->capture_time + kMaxRepeatAge) RecordOpenFrame();
@@ -93,7 +102,7 @@ void Bot::RunClient(const LinkDatagram* arrival) {
       std::clamp(client_->Poll(local_time_), local_time_ + 1us, local_time_ + kSampleInterval);
   if (time_ >= next_sample_time_) SampleStatus();
   next_step_time_ = std::min({schedule_.GetClock().ToTraceTime(poll_time), next_frame_time_,
-                              next_teleport_time_, next_sample_time_});
+                              next_teleport_time_, next_mute_time_, next_sample_time_});
 }
 
 void Bot::UpdatePose() {
@@ -119,6 +128,34 @@ void Bot::StartSegment() {
   segment_ = {time_, next == waypoints.end() ? kNever : next->time,
               *FindPose(*script_.player, std::max(time_, script_.session.join_time))};
   if (time_ < script_.session.join_time) segment_.pose.velocity = {};
+}
+
+void Bot::ToggleMute() {
+  const MuteInterval& mute = context_.plan.GetMutes().at(script_.player->id);
+  const bool is_start = next_mute_time_ == mute.start;
+  next_mute_time_ = is_start ? mute.end : kNever;
+  if (!mute.is_block) {
+    LOCALEMIX_CHECK(client_->SetSpeakerVolume(mute.target_id, is_start ? 0 : 1));
+  } else if (is_start) {
+    LOCALEMIX_CHECK(client_->BlockPlayer(mute.target_id));
+  } else {
+    client_->UnblockPlayer(mute.target_id);
+  }
+}
+
+void Bot::TapRefusal(ByteView hello_reply) {
+  const PlayerId player_id = script_.player->id;
+  const auto reply =
+      OpenHelloReply(DeriveSessionKey(context_, player_id, script_.session.login), hello_reply);
+  if (!reply || reply->refusal != DisconnectReason::kOverloaded) return;
+  refusal_ = {time_, player_id, reply->mixer_id};
+  RecordRefusal();
+}
+
+// A join counts as refused only once the client reports it, and not while it follows a referral.
+void Bot::RecordRefusal() {
+  if (join_state_ == JoinState::kRefused && refusal_)
+    context_.checker.AddEvidence(*std::exchange(refusal_, std::nullopt));
 }
 
 void Bot::SendVoiceFrame() {
@@ -214,6 +251,14 @@ void Bot::SendBefore(const Address& destination, ByteView datagram, TimePoint /*
 
 void Bot::PlayMix(const ScheduledMix& mix) {
   if (!HasLeft()) auditor_.RecordPlayout(schedule_.GetClock().ToTraceTime(mix.play_time), mix);
+}
+
+void Bot::OnStateChange(ConnectionState state, DisconnectReason reason) {
+  if (state == ConnectionState::kConnected) join_state_ = JoinState::kAdmitted;
+  if (join_state_ == JoinState::kJoining && reason == DisconnectReason::kOverloaded) {
+    join_state_ = JoinState::kRefused;
+    RecordRefusal();
+  }
 }
 
 void Bot::OnNotice(const Notice& notice) {

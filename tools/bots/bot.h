@@ -42,9 +42,14 @@ class Bot : private DatagramSink, private ClientObserver {
     Pose pose;
   };
 
+  enum class JoinState : uint8_t { kJoining, kRefused, kAdmitted };
+
   void RunClient(const LinkDatagram* arrival);
   void UpdatePose();
   void StartSegment();
+  void ToggleMute();
+  void TapRefusal(ByteView hello_reply);
+  void RecordRefusal();
   void SendVoiceFrame();
   void TrackCopy(EndpointId mixer, ByteView datagram, bool is_dropped);
   void RecordOpenFrame();
@@ -55,6 +60,7 @@ class Bot : private DatagramSink, private ClientObserver {
 
   void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
   void PlayMix(const ScheduledMix& mix) override;
+  void OnStateChange(ConnectionState state, DisconnectReason reason) override;
   void OnNotice(const Notice& notice) override;
 
   BotContext& context_;
@@ -75,6 +81,7 @@ class Bot : private DatagramSink, private ClientObserver {
   Duration next_sample_time_;
   Duration next_frame_time_ = kNever;  // When its last capture block ends.
   Duration next_teleport_time_ = kNever;
+  Duration next_mute_time_ = kNever;  // The start or the end of the player's MuteInterval.
   size_t next_teleport_index_ = 0;
   uint32_t next_sequence_ = 0;
   // The newest frame while the client may still repeat it, and the mixers that lack it.
@@ -82,7 +89,9 @@ class Bot : private DatagramSink, private ClientObserver {
   std::vector<EndpointId> dropped_copies_;
   bool is_sending_frame_ = false;
   uint32_t failover_count_ = 0;
-  std::optional<Client> client_;  // Absent after the disconnect.
+  JoinState join_state_ = JoinState::kJoining;
+  std::optional<JoinRefusal> refusal_;  // The newest that is not recorded.
+  std::optional<Client> client_;        // Absent after the disconnect.
 };
 
 }  // namespace localemix

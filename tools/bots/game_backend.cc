@@ -12,6 +12,7 @@ PlayerState MakePlayerState(const BotContext& context, const TracePlayer& player
   const std::vector<PlayerId>& checked = context.plan.GetSetup().checked_listeners;
   return {.player_id = player.id,
           .version = now,
+          .instance = context.plan.GetSetup().GetInstance(player.id),
           .position = position,
           .position_time = now,
           .max_speed = std::min(GetSpeedLimit(player), kMaxSpeedLimit),

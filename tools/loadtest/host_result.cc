@@ -15,6 +15,9 @@ void MergeHostResult(HostResult& result, HostResult other) {
   MoveElements(other.recorded_mixes, result.recorded_mixes);
   MoveElements(other.epoch_events, result.epoch_events);
   MoveElements(other.overloads, result.overloads);
+  MoveElements(other.server_drops, result.server_drops);
+  MoveElements(other.host_stalls, result.host_stalls);
+  result.steal_percent = std::max(result.steal_percent, other.steal_percent);
   result.usage = result.usage + other.usage;
   result.peaks.MergeFrom(other.peaks);
   result.quality.MergeFrom(other.quality);
@@ -28,6 +31,9 @@ RunOutcome ToRunOutcome(HostResult result, Duration duration) {
   evidence.shard_results = std::move(result.shard_results);
   evidence.epoch_events = std::move(result.epoch_events);
   evidence.overloads = std::move(result.overloads);
+  evidence.server_drops = std::move(result.server_drops);
+  evidence.host_stalls = std::move(result.host_stalls);
+  outcome.host_steal_percent = std::round(1000.0 * result.steal_percent) / 1000;
   // Two hosts may be off in opposite directions.
   evidence.clock_error = 2 * result.tunnel.clock_error;
   evidence.costs.mixer_rss_max_mib = static_cast<double>(result.peaks.resident_bytes) / (1 << 20);

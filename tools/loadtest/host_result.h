@@ -13,12 +13,15 @@ struct HostResult {
   std::vector<RecordedMix> recorded_mixes;
   std::vector<EpochEvent> epoch_events;
   std::vector<MixerOverload> overloads;
+  std::vector<ServerDrop> server_drops;
+  std::vector<HostStall> host_stalls;
+  float steal_percent = 0;  // The highest of any host.
   ResourceUsage usage;
   ProcessPeaks peaks;
   EmulationQuality quality;
   HostTunnel::Statistics tunnel;
-  LOCALEMIX_FIELDS(shard_results, recorded_mixes, epoch_events, overloads, usage, peaks, quality,
-                   tunnel)
+  LOCALEMIX_FIELDS(shard_results, recorded_mixes, epoch_events, overloads, server_drops,
+                   host_stalls, steal_percent, usage, peaks, quality, tunnel)
 };
 
 void MergeHostResult(HostResult& result, HostResult other);

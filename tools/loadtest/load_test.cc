@@ -37,6 +37,12 @@ Result<> WriteOutputFiles(const LoadTestOptions& options, const RunPlan& plan,
   return WriteRecord(plan.GetSetup(), outcome.evidence, spool_paths, options.record_directory);
 }
 
+Duration GetLongestStall(std::span<const HostStall> stalls) {
+  Duration longest{};
+  for (const HostStall& stall : stalls) longest = std::max(longest, stall.end - stall.start);
+  return longest;
+}
+
 RunReport DescribeSettings(const LoadTestOptions& options, const RunConfig& config) {
   const ClusterOptions& cluster = config.cluster;
   return {{"workload", options.trace_directory.empty() ? options.scenario.name : "trace"},
@@ -52,6 +58,7 @@ RunReport DescribeSettings(const LoadTestOptions& options, const RunConfig& conf
           {"capacity", cluster.capacity},
           {"cost_scale", config.cost_scale},
           {"cpu_delay", config.has_cpu_delay},
+          {"mutes_and_instances", config.has_mutes_and_instances},
           {"hosts", std::max<size_t>(options.hosts.size(), 1)}};
 }
 
@@ -79,6 +86,8 @@ Result<RunReport> RunLoadTest(const LoadTestOptions& options,
   Result<RunReport> report = JudgeRun(plan.GetSetup(), outcome->evidence,
                                       GetSimulationThreadCount(options, plan.GetConfig()));
   if (report) {
+    (*report)["host_stall_max_ms"] = ToMilliseconds(GetLongestStall(outcome->evidence.host_stalls));
+    (*report)["host_steal_percent"] = outcome->host_steal_percent;
     (*report)["settings"] = DescribeSettings(options, plan.GetConfig());
     (*report)["load_generator"] = outcome->diagnostics;
   }

@@ -52,6 +52,11 @@ void AddWorkloadOptions(CLI::App& app, LoadTestOptions& options) {
   app.add_flag("--random-faults", options.has_random_faults,
                "Replace the faults with a random schedule, and add second logins")
       ->excludes(faults);
+  app.add_flag("--random-conditions", options.has_random_conditions,
+               "Like --random-faults, with bad access links, vehicles, group teleports and logins, "
+               "throttles and --cpu-delay")
+      ->excludes(faults)
+      ->excludes("--random-faults");
   app.add_option("--access-loss", options.access_loss_percent,
                  "Replace every player's loss_percent")
       ->check(CLI::Range(0.0, 100.0));

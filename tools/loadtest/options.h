@@ -20,6 +20,7 @@ struct LoadTestOptions {
   std::filesystem::path trace_directory;
   std::filesystem::path faults_file;
   bool has_random_faults = false;
+  bool has_random_conditions = false;
   std::optional<double> access_loss_percent;
   std::filesystem::path latency_file;
   std::filesystem::path cities_file;

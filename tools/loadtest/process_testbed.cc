@@ -5,6 +5,7 @@
 #include "loadtest/bot_thread.h"
 #include "loadtest/cluster_operator.h"
 #include "loadtest/host_barrier.h"
+#include "loadtest/host_probe.h"
 #include "loadtest/host_result.h"
 #include "loadtest/local_servers.h"
 #include "loadtest/relay_thread.h"
@@ -57,7 +58,8 @@ class ProcessTestbed final : public Testbed {
   std::deque<BotThread> bots_;
   Duration trace_origin_{};  // On the RunClock.
   UnixTime wall_origin_{};
-  ResourceUsage initial_usage_;  // At time 0.
+  ResourceUsage initial_usage_;     // At time 0.
+  std::optional<HostProbe> probe_;  // From time 0 until StopLoad.
   HostResult result_;
 };
 
@@ -85,7 +87,7 @@ Result<uint16_t> ProcessTestbed::StartRelays() {
     Result<std::unique_ptr<RelaySocket>> socket = RelaySocket::Bind(port);
     if (!socket) return MakeError(socket.error());
     port = (*socket)->GetPort();
-    relays_.emplace_back(context_, std::move(*socket), index, thread_count);
+    relays_.emplace_back(context_, std::move(*socket), keys_.peer_keys, index, thread_count);
   }
   return port;
 }
@@ -119,6 +121,7 @@ Result<> ProcessTestbed::RunUntil(Duration time) {
   } while (GetTime() < time);
   if (time == 0s) {
     initial_usage_ = SumUsage();
+    probe_.emplace(ReadClock() - GetTime());
     for (RelayThread& relay : relays_) relay.TakeQuality();
   }
   return {};
@@ -152,6 +155,7 @@ void ProcessTestbed::SetNetworkConditions(const NetworkConditions& conditions) {
 
 Result<> ProcessTestbed::RotateKeys(Duration overlap) {
   RotateClusterKeys(wall_origin_ + GetTime(), overlap, keys_);
+  for (RelayThread& relay : relays_) relay.SetPeerKeys(keys_.peer_keys);
   for (BotThread& bots : bots_) {
     bots.VisitGroup([&](BotGroup& group) { group.SetTokenKeys(keys_.token_keys); });
   }
@@ -165,6 +169,8 @@ ResourceUsage ProcessTestbed::SumUsage() {
 }
 
 Result<> ProcessTestbed::StopLoad() {
+  result_.steal_percent = static_cast<float>(probe_->MeasureStealPercent());
+  result_.host_stalls = probe_->FinishProbe();
   if (operator_) operator_->StopWrites();
   result_.usage = SumUsage() - initial_usage_;
   result_.overloads = servers_.GetMonitor().GetOverloads();
@@ -175,6 +181,10 @@ Result<> ProcessTestbed::StopLoad() {
     for (EpochEvent citation : relay.GetCitations()) {
       citation.time -= trace_origin_;
       result_.epoch_events.push_back(citation);
+    }
+    for (ServerDrop drop : relay.GetDrops()) {
+      drop.time -= trace_origin_;
+      result_.server_drops.push_back(drop);
     }
   }
   for (BotThread& bots : bots_) result_.quality.MergeFrom(bots.WaitUntilEnded());

@@ -3,11 +3,13 @@
 namespace localemix {
 
 RelayThread::RelayThread(HostContext& context, std::unique_ptr<RelaySocket> socket,
-                         size_t thread_index, size_t thread_count)
+                         KeyRing peer_keys, size_t thread_index, size_t thread_count)
     : context_(context),
       socket_(std::move(socket)),
       conditions_(context.plan),
-      links_(context.plan, context.plan.GetConfig().seed + thread_index) {
+      peer_keys_(std::move(peer_keys)),
+      links_(context.plan, peer_keys_, GetDefaultCipher(),
+             context.plan.GetConfig().seed + thread_index) {
   for (const Member& member : context.plan.GetLayout().GetMembers()) {
     const EndpointId endpoint = ToEndpoint(member.id);
     if (context.hosts.IsLocal(endpoint) && ToInteger(endpoint) % thread_count == thread_index) {
@@ -23,6 +25,11 @@ void RelayThread::SetNetworkConditions(const NetworkConditions& conditions) {
   conditions_ = conditions;
 }
 
+void RelayThread::SetPeerKeys(const KeyRing& peer_keys) {
+  const auto lock = thread_.PauseSteps();
+  peer_keys_ = peer_keys;
+}
+
 uint64_t RelayThread::GetInterSiteBytes() {
   const auto lock = thread_.PauseSteps();
   return links_.GetInterSiteBytes();
@@ -31,6 +38,11 @@ uint64_t RelayThread::GetInterSiteBytes() {
 std::vector<EpochEvent> RelayThread::GetCitations() {
   const auto lock = thread_.PauseSteps();
   return links_.GetCitations();
+}
+
+std::vector<ServerDrop> RelayThread::GetDrops() {
+  const auto lock = thread_.PauseSteps();
+  return links_.GetDrops();
 }
 
 EmulationQuality RelayThread::TakeQuality() {

@@ -11,12 +11,14 @@ namespace localemix {
 // of them at its time. Times are on the RunClock.
 class RelayThread final : private LinkSink {
  public:
-  RelayThread(HostContext& context, std::unique_ptr<RelaySocket> socket, size_t thread_index,
-              size_t thread_count);
+  RelayThread(HostContext& context, std::unique_ptr<RelaySocket> socket, KeyRing peer_keys,
+              size_t thread_index, size_t thread_count);
 
   void SetNetworkConditions(const NetworkConditions& conditions);
+  void SetPeerKeys(const KeyRing& peer_keys);
   uint64_t GetInterSiteBytes();
   std::vector<EpochEvent> GetCitations();
+  std::vector<ServerDrop> GetDrops();
   // Covers the time since the previous call.
   EmulationQuality TakeQuality();
 
@@ -29,6 +31,7 @@ class RelayThread final : private LinkSink {
   std::vector<EndpointId> tunnel_endpoints_;  // This thread's share of the local servers.
   std::unique_ptr<RelaySocket> socket_;
   NetworkConditions conditions_;
+  KeyRing peer_keys_;
   ServerLinkEmulator links_;
   DelayQueue queue_;
   Bytes tunnel_batch_;

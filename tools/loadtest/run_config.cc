@@ -11,6 +11,7 @@
 #include "net/thread_pool.h"
 #include "placement/load_model.h"
 #include "server/process/files.h"
+#include "testbed/random_conditions.h"
 #include "testbed/random_faults.h"
 
 namespace localemix {
@@ -105,6 +106,7 @@ size_t CountBotGroups(const LoadTestOptions& options, const RunConfig& config, s
 
 Result<> OverrideTrace(const LoadTestOptions& options, RunConfig& config) {
   Trace& trace = config.trace;
+  if (options.has_random_conditions) AddRandomConditions(config);
   for (TracePlayer& player : trace.players) {
     player.loss_percent = options.access_loss_percent.value_or(player.loss_percent);
   }

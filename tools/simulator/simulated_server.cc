@@ -21,7 +21,7 @@ SimulatedServer::SimulatedServer(const SimulationEnvironment& environment, NodeI
       node_id_(node_id),
       random_(HashInteger(~environment.plan.GetConfig().seed) + ToInteger(node_id)),
       clock_(random_()),
-      links_(environment.plan, random_()) {}
+      links_(environment.plan, environment.keys.peer_keys, *environment.cipher, random_()) {}
 
 void SimulatedServer::AdvanceTo(Duration end_time, LinkSink& output) {
   output_ = &output;

@@ -36,6 +36,7 @@ class SimulatedServer : protected DatagramSink {
 
   NodeId GetNodeId() const { return node_id_; }
   uint64_t GetInterSiteBytes() const { return links_.GetInterSiteBytes(); }
+  const std::vector<ServerDrop>& GetDrops() const { return links_.GetDrops(); }
   void AppendEpochEvents(std::vector<EpochEvent>& events) const;
 
  protected:

@@ -171,7 +171,10 @@ Result<> Simulation::StopLoad() {
 Result<RunOutcome> Simulation::CollectOutcome() {
   RunEvidence& evidence = outcome_.evidence;
   evidence.is_simulated = true;
-  for (const SimulatedServer* server : servers_) server->AppendEpochEvents(evidence.epoch_events);
+  for (const SimulatedServer* server : servers_) {
+    server->AppendEpochEvents(evidence.epoch_events);
+    std::ranges::copy(server->GetDrops(), std::back_inserter(evidence.server_drops));
+  }
   double& max_percent = outcome_.diagnostics["mixer_running_max_percent"];
   for (SimulatedMixer& mixer : mixers_) {
     max_percent = std::max(max_percent, std::round(100 * mixer.GetMaxUtilization()));

@@ -35,6 +35,7 @@ void NetworkConditions::ApplyNodeFault(NodeId node_id, const Fault& fault) {
   if (action == kIsolate || action == kDropSent) node.sent_loss_percent = 100;
   if (action == kIsolate || action == kDropReceived) node.received_loss_percent = 100;
   if (action == kLose) node.sent_loss_percent = node.received_loss_percent = fault.percent;
+  node.is_lossy |= action == kLose;
   if (action == kDelay) node.all_links.delay = fault.duration;
   if (action == kReorder) node.all_links.jitter = fault.duration;
   if (action == kDuplicate) node.all_links.duplicate_percent = fault.percent;

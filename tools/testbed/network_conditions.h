@@ -33,12 +33,15 @@ class NetworkConditions {
   Link GetClientLink(size_t city_index, const Link& access, NodeId mixer_id) const;
   // True from a kill or wipe until the restart.
   bool IsDown(NodeId node_id) const { return nodes_[ToInteger(node_id)].is_down; }
+  // True while a kLose is in force.
+  bool IsLossy(NodeId node_id) const { return nodes_[ToInteger(node_id)].is_lossy; }
 
  private:
   struct NodeFaults {
     Link all_links;
     double sent_loss_percent = 0;  // To other servers.
     double received_loss_percent = 0;
+    bool is_lossy = false;
     bool is_down = false;
   };
 

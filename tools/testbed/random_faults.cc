@@ -65,6 +65,23 @@ void AddRandomFaults(uint64_t seed, const ClusterOptions& cluster, Trace& trace)
   SortFaults(trace.faults);
 }
 
+void AddRandomThrottles(uint64_t seed, const ClusterOptions& cluster, Trace& trace) {
+  constexpr std::array kPercents = {1.0, 2.0, 5.0, 10.0, 20.0, 50.0};
+  Random random(seed);
+  const Duration end_time = trace.duration - kFaultFreeTail;
+  for (Duration time = DrawUniformDuration(random, 1s, 5s); time < end_time;
+       time += DrawUniformDuration(random, 1s, 7s)) {
+    const FaultTarget target = DrawTarget(kThrottle, cluster, random);
+    trace.faults.push_back({.time = time,
+                            .action = kThrottle,
+                            .target = target,
+                            .percent = DrawElement(random, kPercents)});
+    trace.faults.push_back(
+        {std::min(time + DrawLogUniformDuration(random, 100ms, 5s), end_time), kResume, target});
+  }
+  SortFaults(trace.faults);
+}
+
 void AddSecondLogins(uint64_t seed, Trace& trace) {
   Random random(~seed);
   for (Duration time = DrawLogUniformDuration(random, 2s, 10s);

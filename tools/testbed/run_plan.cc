@@ -21,6 +21,10 @@ Result<std::unique_ptr<const RunPlan>> RunPlan::Create(RunConfig config) {
   }
   plan->OrderPlayers();
   plan->setup_.checked_listeners = SelectCheckedListeners(plan->setup_, plan->config_.seed);
+  if (plan->config_.has_mutes_and_instances) {
+    AssignInstances(plan->setup_);
+    plan->mutes_ = ScheduleMutes(plan->config_.seed, plan->setup_);
+  }
   return plan;
 }
 
@@ -32,6 +36,7 @@ RunPlan::RunPlan(RunConfig config, ClusterLayout layout)
   setup_.site_cities = config_.cluster.sites;
   setup_.end_time = config_.trace.duration;
   setup_.codec = config_.cluster.engine.codec;
+  setup_.mixer_capacity = layout_.options.capacity;
   setup_.world = config_.cluster.world;
   for (ProcessLayout& process : layout_.processes) {
     if (process.role == ProcessRole::kEtcd) continue;

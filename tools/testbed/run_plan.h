@@ -5,6 +5,7 @@
 #include "checker/run_setup.h"
 #include "server/cluster/cluster_layout.h"
 #include "testbed/link_datagram.h"
+#include "testbed/mute_schedule.h"
 #include "testbed/return_if_error.h"
 #include "workload/speech_clips.h"
 
@@ -24,6 +25,7 @@ struct RunConfig {
   bool writes_spools = false;
   // A player who leaves and joins at one time does so on a second device, and the first stays on.
   bool has_second_logins = false;
+  bool has_mutes_and_instances = false;       // See testbed/mute_schedule.h.
   std::optional<PlayerId> recorded_listener;  // The bots keep this listener's mixes.
 };
 
@@ -38,6 +40,7 @@ class RunPlan {
 
   const RunConfig& GetConfig() const { return config_; }
   const RunSetup& GetSetup() const { return setup_; }
+  const MuteSchedule& GetMutes() const { return mutes_; }
   // Mixers and controllers advertise virtual addresses.
   const ClusterLayout& GetLayout() const { return layout_; }
 
@@ -72,6 +75,7 @@ class RunPlan {
   RunConfig config_;
   ClusterLayout layout_;
   RunSetup setup_;
+  MuteSchedule mutes_;
   std::vector<size_t> node_cities_;
   std::vector<size_t> player_cities_;
   std::vector<const TracePlayer*> ordered_players_;

@@ -6,8 +6,12 @@
 
 namespace localemix {
 
-ServerLinkEmulator::ServerLinkEmulator(const RunPlan& plan, uint64_t seed)
-    : plan_(plan), random_(seed), servers_(plan.GetLayout().processes.size() + 1) {}
+ServerLinkEmulator::ServerLinkEmulator(const RunPlan& plan, const KeyRing& peer_keys,
+                                       const Cipher& cipher, uint64_t seed)
+    : plan_(plan),
+      random_(seed),
+      stale_deltas_(peer_keys, cipher),
+      cited_epochs_(plan.GetLayout().processes.size() + 1) {}
 
 void ServerLinkEmulator::TransmitDatagram(const LinkDatagram& sent,
                                           const NetworkConditions& conditions, LinkSink& sink) {
@@ -21,32 +25,22 @@ void ServerLinkEmulator::TransmitDatagram(const LinkDatagram& sent,
   // A relayed packet cites another server's epoch, and a server that is catching up cites none.
   const std::optional<PeerHeader> header = PeekPeerHeader(sent.data);
   const Epoch epoch = header && header->sender == source ? header->epoch : Epoch{};
-  if (epoch != Epoch{} && std::exchange(servers_[ToInteger(source)].cited_epoch, epoch) != epoch) {
+  if (epoch != Epoch{} && std::exchange(cited_epochs_[ToInteger(source)], epoch) != epoch) {
     citations_.push_back({sent.time, source, EpochEvidenceKind::kActed, epoch});
   }
 
-  const bool replays =
-      !plan_.GetConfig().trace.faults.empty() && ToInteger(source) > plan_.GetMixerCount();
-  for (const Duration delay : conditions.GetServerLink(source, destination).DrawDelays(random_)) {
-    const LinkDatagram delivered{sent.time + delay, sent.source, sent.destination, sent.data};
-    sink.ForwardDatagram(delivered);
-    if (replays) ReplayStalePacket(delivered, epoch, sink);
+  const auto is_mixer = [&](NodeId id) { return ToInteger(id) <= plan_.GetMixerCount(); };
+  const bool may_carry_delta =
+      epoch != Epoch{} && !is_mixer(source) && is_mixer(header->destination);
+  const ByteView data = may_carry_delta && !plan_.GetConfig().trace.faults.empty()
+                            ? stale_deltas_.RewritePacket(*header, sent.data)
+                            : sent.data;
+  const auto delays = conditions.GetServerLink(source, destination).DrawDelays(random_);
+  for (const Duration delay : delays) {
+    sink.ForwardDatagram({sent.time + delay, sent.source, sent.destination, data});
   }
-}
-
-void ServerLinkEmulator::ReplayStalePacket(const LinkDatagram& delivered, Epoch epoch,
-                                           LinkSink& sink) {
-  ServerState& server = servers_[ToInteger(delivered.destination)];
-  MapPacket& current = server.current_packet;
-  if (epoch > current.epoch) {
-    if (const MapPacket& stale = server.stale_packet; !stale.data.empty()) {
-      sink.ForwardDatagram(
-          {delivered.time + 10ms, stale.source, delivered.destination, stale.data});
-    }
-    server.stale_packet = std::exchange(current, {epoch});
-  }
-  if (epoch == current.epoch && delivered.data.size() > current.data.size()) {
-    current = {epoch, delivered.source, Bytes(delivered.data.begin(), delivered.data.end())};
+  if (delays.empty() && (conditions.IsLossy(source) || conditions.IsLossy(destination))) {
+    drops_.push_back({sent.time, source, destination});
   }
 }
 

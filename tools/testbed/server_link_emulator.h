@@ -2,14 +2,17 @@
 
 #include "checker/evidence.h"
 #include "testbed/network_conditions.h"
+#include "testbed/stale_delta_injector.h"
 
 namespace localemix {
 
 // Applies NetworkConditions to the datagrams between servers, and records the epochs that they
-// cite. In a run with faults it also replays controllers' stale packets. Use one for each thread.
+// cite. In a run with faults it also delivers stale map deltas. Use one for each thread.
 class ServerLinkEmulator {
  public:
-  ServerLinkEmulator(const RunPlan& plan, uint64_t seed);
+  // The references outlive the emulator.
+  ServerLinkEmulator(const RunPlan& plan, const KeyRing& peer_keys, const Cipher& cipher,
+                     uint64_t seed);
 
   // `sent.time` is the send time. Passes each copy that arrives to `sink`, with its arrival time.
   void TransmitDatagram(const LinkDatagram& sent, const NetworkConditions& conditions,
@@ -17,27 +20,16 @@ class ServerLinkEmulator {
 
   // An event for each change of the epoch that a server cites.
   const std::vector<EpochEvent>& GetCitations() const { return citations_; }
+  const std::vector<ServerDrop>& GetDrops() const { return drops_; }
   // UDP payload.
   uint64_t GetInterSiteBytes() const { return inter_site_bytes_; }
 
  private:
-  // A controller's largest packet to one server under `epoch`, which normally holds that delta.
-  struct MapPacket {
-    Epoch epoch{};
-    EndpointId source{};
-    Bytes data;
-  };
-  struct ServerState {
-    Epoch cited_epoch{};
-    MapPacket current_packet;
-    MapPacket stale_packet;
-  };
-
-  void ReplayStalePacket(const LinkDatagram& delivered, Epoch epoch, LinkSink& sink);
-
   const RunPlan& plan_;
   Random random_;
-  std::vector<ServerState> servers_;  // Indexed by NodeId.
+  StaleDeltaInjector stale_deltas_;
+  std::vector<Epoch> cited_epochs_;  // Indexed by NodeId.
+  std::vector<ServerDrop> drops_;
   std::vector<EpochEvent> citations_;
   uint64_t inter_site_bytes_ = 0;
 };

@@ -28,6 +28,7 @@ struct RecordedMix {
 struct RunOutcome {
   RunEvidence evidence;
   std::vector<RecordedMix> recorded_mixes;
+  double host_steal_percent = 0;
   std::map<std::string, double> diagnostics;  // About the run, for the report. Never judged.
 };
 

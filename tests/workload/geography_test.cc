@@ -38,6 +38,17 @@ TEST(LatencyMatrixTest, RejectsIncompleteTables) {
   EXPECT_THAT(GetMatrixError("city,Oslo,Oslo\nOslo,,1\n"), HasSubstr("occurs twice"));
 }
 
+TEST(GeographyTest, NamesACityThatTheLatencyFileLacks) {
+  const TemporaryDirectory directory;
+  std::ofstream(directory.GetPath() / "rtt.csv") << "city,Oslo,Lima\nLima,220,\nOslo,,180\n";
+  std::ofstream(directory.GetPath() / "cities.csv")
+      << "name,continent,lat,lon\nLima,SA,\u221212,-77\nOlso,EU,60,11\n";
+  const Result<Geography> geography = LoadGeography(directory.GetPath() / "rtt.csv", {});
+  ASSERT_FALSE(geography);
+  EXPECT_THAT(geography.error(),
+              HasSubstr("cities.csv:3: name is \"Olso\": the latency matrix has no such city"));
+}
+
 TEST(LatencyModelTest, ConnectsAllCitiesAndHasTheDefaultSites) {
   const LatencyMatrix matrix = BuildModelMatrix();
   ASSERT_GE(matrix.GetCityNames().size(), 100);

@@ -53,6 +53,7 @@ TEST_F(TraceFileTest, ReadsSpreadsheetVariantsLikeTheCleanFile) {
           "\xEF\xBB\xBFplayer_id,city,access_delay_ms,jitter_ms,loss_percent\r\n7,Sao "
           "Paulo,4.5,1,0",
           "Players;;\n\nPlayer ID;CITY;access_delay_ms;jitter_ms;loss_percent\n7;Sao Paulo;4,5;1;0",
+          "player_id,city,access_delay_ms,jitter_ms,loss_percent\r7.0,Sao\u00A0Paulo,4.5,1,0\r",
           "city\tplayer_id\taccess_delay_ms\tjitter_ms\tloss_percent\nSao Paulo\t7\t4.5\t1\t0\n",
           "player_id, city, access_delay_ms,jitter_ms,loss_percent,\n,,\n7, \"Sao Paulo\",4.5,1,0,",
       }) {
@@ -83,6 +84,10 @@ TEST_F(TraceFileTest, NamesFileLineFieldAndValue) {
 TEST_F(TraceFileTest, RejectsAmbiguousNumbers) {
   EXPECT_THAT(GetError("talk.csv", "start_ms;end_ms;player_id\n", "0;10.000;7\n"),
               HasSubstr("thousands"));
+  EXPECT_THAT(GetError("talk.csv", "start_ms;end_ms;player_id\n", "100;2.500;7\n"),
+              HasSubstr("thousands"));
+  EXPECT_THAT(GetError("talk.csv", kTalkHeader, "0,\"1\n5\",7\n"),
+              HasSubstr("quote is not closed"));
   EXPECT_THAT(GetError("talk.csv", kTalkHeader, "0,1,500,7\n"), HasSubstr("the row has 4 fields"));
   EXPECT_THAT(GetError("talk.csv", kTalkHeader, "0,\"1,500\",7\n"),
               HasSubstr("end_ms is \"1,500\""));

@@ -1,6 +1,7 @@
 #include "workload/csv_reader.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -71,13 +72,19 @@ CsvReader::CsvReader(std::filesystem::path path,
 }
 
 bool CsvReader::ReadLine() {
-  if (!status_ || !std::getline(file_, line_)) return false;
+  if (!status_ || file_.peek() == EOF) return false;
+  line_.clear();
+  int character = 0;
+  while ((character = file_.get()) != EOF && character != '\n' && character != '\r')
+    line_ += static_cast<char>(character);
+  if (character == '\r' && file_.peek() == '\n') file_.ignore();
   if (++line_number_ == 1 && line_.starts_with(kByteOrderMark)) {
     line_.erase(0, kByteOrderMark.size());
   }
+  // Tables that were copied from a web page have no-break spaces and minus signs.
+  absl::StrReplaceAll({{"\u00A0", " "}, {"\u2212", "-"}}, &line_);
   absl::StripTrailingAsciiWhitespace(&line_);
   if (line_.find('\0') != std::string::npos) RejectLine("found a NUL byte: save the file as UTF-8");
-  if (line_.find('\r') != std::string::npos) RejectLine("expected LF or CRLF line ends, found CR");
   return status_.has_value();
 }
 
@@ -137,7 +144,9 @@ std::optional<size_t> CsvReader::FindColumn(std::string_view name) const {
 bool CsvReader::ReadRow() {
   while (ReadLine()) {
     SplitFields(line_, separator_, fields_);
-    if (fields_.size() > header_field_count_) {
+    if (std::ranges::count(line_, '"') % 2 != 0) {
+      RejectLine("a quote is not closed: a field cannot contain a line break");
+    } else if (fields_.size() > header_field_count_) {
       RejectLine(fmt::format("the row has {} fields, but the header has {}", fields_.size(),
                              header_field_count_));
     } else if (!fields_.empty()) {
@@ -156,7 +165,9 @@ std::string_view CsvReader::GetText(size_t column) const {
 
 uint64_t CsvReader::ParseInteger(size_t column) {
   uint64_t integer = 0;
-  if (!ParseEntireText(GetText(column), integer)) {
+  std::string_view text = GetText(column);
+  if (text.ends_with(".0")) text.remove_suffix(2);  // As data frames write whole numbers.
+  if (!ParseEntireText(text, integer)) {
     RejectField(column, "expected an unsigned 64-bit integer");
   }
   return integer;
@@ -206,6 +217,8 @@ void CsvReader::RejectField(size_t column, std::string_view reason) {
   if (!status_) return;
   status_ = MakeError(
       FormatFieldError(path_, line_number_, GetColumnName(column), GetText(column), reason));
+  if (!is_decimal_mark_certain_ && !ambiguity_error_.empty())
+    status_.error() += "; " + ambiguity_error_;
 }
 
 void CsvReader::RejectLine(std::string_view reason) {

@@ -80,7 +80,8 @@ Result<LatencyMatrix> ReadLatencyMatrix(const std::filesystem::path& path) {
   return matrix;
 }
 
-Result<std::vector<City>> ReadCities(const std::filesystem::path& path) {
+Result<std::vector<City>> ReadCities(const std::filesystem::path& path,
+                                     const LatencyMatrix& matrix) {
   enum { kName, kContinent, kLatitude, kLongitude };
   CsvReader reader(path, {"name", "continent", "lat", "lon"});
   std::vector<City> cities;
@@ -90,7 +91,10 @@ Result<std::vector<City>> ReadCities(const std::filesystem::path& path) {
                       static_cast<Continent>(reader.ParseChoice(kContinent, kContinentCodes)),
                       reader.ParseNumber(kLatitude, -90, 90),
                       reader.ParseNumber(kLongitude, -180, 180)});
-    if (!lowercase_names.insert(absl::AsciiStrToLower(cities.back().name)).second) {
+    if (!matrix.FindCityIndex(cities.back().name)) {
+      reader.RejectField(kName,
+                         "the latency matrix has no such city: add it there, or remove this row");
+    } else if (!lowercase_names.insert(absl::AsciiStrToLower(cities.back().name)).second) {
       reader.RejectField(kName, "an earlier row has the same city");
     }
   }
@@ -105,7 +109,7 @@ Result<Geography> LoadGeography(const std::filesystem::path& latency_file,
   if (cities_file.empty() && !latency_file.empty())
     cities_file = latency_file.parent_path() / "cities.csv";
   Result<std::vector<City>> cities =
-      cities_file.empty() ? GetModelCities() : ReadCities(cities_file);
+      cities_file.empty() ? GetModelCities() : ReadCities(cities_file, *matrix);
   if (!cities) return MakeError(cities.error());
   return Geography{std::move(*cities), std::move(*matrix)};
 }

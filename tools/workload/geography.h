@@ -53,8 +53,10 @@ class LatencyMatrix {
 // directions' round trips.
 Result<LatencyMatrix> ReadLatencyMatrix(const std::filesystem::path& path);
 
-// Reads the columns name, continent (EU, NA, AS, SA, OC or AF), lat and lon.
-Result<std::vector<City>> ReadCities(const std::filesystem::path& path);
+// Reads the columns name, continent (EU, NA, AS, SA, OC or AF), lat and lon. Each city must be in
+// `matrix`.
+Result<std::vector<City>> ReadCities(const std::filesystem::path& path,
+                                     const LatencyMatrix& matrix);
 
 struct Geography {
   std::vector<City> cities;

@@ -113,7 +113,9 @@ enum {
   LOCALEMIX_REASON_TOKEN_EXPIRED = 5,
   LOCALEMIX_REASON_EVICTED = 6, /* By a newer login of the same player. */
   LOCALEMIX_REASON_KICKED = 7,
-  LOCALEMIX_REASON_BANNED = 8
+  LOCALEMIX_REASON_BANNED = 8,
+  /* The mixers use another protocol version than this library. The client keeps trying. */
+  LOCALEMIX_REASON_VERSION_MISMATCH = 9
 };
 
 typedef int32_t localemix_event_type;

@@ -10,6 +10,7 @@
 #include "client/lease_coordinator.h"
 #include "client/mix_receiver.h"
 #include "client/spurt_history.h"
+#include "protocol/version_mismatch.h"
 
 namespace localemix {
 namespace {
@@ -34,6 +35,7 @@ class Client::Impl {
         coordinator_(now, session_, links_, prober_),
         receiver_(observer),
         reporter_(config.preferred_site),
+        start_time_(now),
         now_(now),
         silence_deadline_(now + kConnectingTimeout) {
     session_.pose.position = GetPlayerState().position;
@@ -97,6 +99,9 @@ class Client::Impl {
     } else if (header && header->type == PacketType::kDownlink) {
       if (MixerLink* link = links_.FindLink(header->connection_id))
         ReceiveDownlink(arrival, *link, datagram);
+    } else if (IsOtherVersionReply(datagram, prober_.GetConnectionId())) {
+      // It is not authenticated, so it only explains why no mixer serves.
+      if (refusal_ == DisconnectReason::kUnreachable) refusal_ = DisconnectReason::kVersionMismatch;
     } else if (!header || header->type != PacketType::kManifest) {
       session_.dropped_packets.CountError(PacketError::kMalformed);
     }
@@ -190,6 +195,7 @@ class Client::Impl {
       session_.dropped_packets.CountError(reply.error());
       return;
     }
+    if (OverrideEarlierStart(reply->winning_start)) return;
     if (connection_id == prober_.GetConnectionId()) {
       prober_.ReceiveReply(arrival, source, *reply);
       if (session_.is_joining) coordinator_.RequestUpdate();
@@ -209,6 +215,19 @@ class Client::Impl {
         session_.StartThrottling(now_);
       HandleRefusal(*link, reply->refusal, reply->retry_after);
     }
+  }
+
+  // If `winner` started before this client, the wall clock has been set back. The client then joins
+  // again under a later login, and returns true.
+  bool OverrideEarlierStart(const std::optional<WinningStart>& winner) {
+    if (!winner || winner->started_at < session_.started_at ||
+        winner->age <= AddMaxDrift(now_ - start_time_))
+      return false;
+    session_.started_at = winner->started_at + winner->age - (now_ - start_time_);
+    session_.announcement_time = kDistantFuture;
+    links_.CloseAllLinks(now_);
+    coordinator_.RequestUpdate();
+    return true;
   }
 
   void HandleRefusal(MixerLink& link, DisconnectReason reason, Duration retry_after) {
@@ -240,8 +259,9 @@ class Client::Impl {
     const bool is_valid = link.GetControlChannel().ReceiveSegment<MixerMessage>(
         now_, downlink.control, [&](const auto& message) { this->HandleMessage(link, message); });
     if (!is_valid) session_.dropped_packets.CountError(PacketError::kMalformed);
-    if (const auto reason = std::exchange(dismissal_, std::nullopt))
-      HandleRefusal(link, *reason, 1s);
+    const auto dismissal = std::exchange(dismissal_, std::nullopt);
+    if (dismissal && !OverrideEarlierStart(dismissal->winning_start))
+      HandleRefusal(link, dismissal->reason, 1s);
   }
 
   void ReceiveHolderEmission(MixerLink& holder, const Downlink& downlink) {
@@ -291,9 +311,7 @@ class Client::Impl {
     observer_.OnPositionClamped(clamped.position);
   }
   // Closing the link here would destroy the channel that is being read.
-  void HandleMessage(MixerLink& /*link*/, const Dismissal& dismissal) {
-    dismissal_ = dismissal.reason;
-  }
+  void HandleMessage(MixerLink& /*link*/, const Dismissal& dismissal) { dismissal_ = dismissal; }
 
   ClientObserver& observer_;
   ClientSession session_;
@@ -303,12 +321,13 @@ class Client::Impl {
   MixReceiver receiver_;
   ClientReporter reporter_;
   IsolationReporter isolation_reporter_{prober_, observer_};
+  TimePoint start_time_;
   TimePoint now_;
   TimePoint silence_deadline_;  // When to report that no mixer is emitting.
   ConnectionState state_ = ConnectionState::kConnecting;
   DisconnectReason reason_ = DisconnectReason::kNone;
   DisconnectReason refusal_ = DisconnectReason::kUnreachable;  // Why no mixer is emitting.
-  std::optional<DisconnectReason> dismissal_;
+  std::optional<Dismissal> dismissal_;
   SpurtHistory spurts_;
   uint32_t announced_token_ = 0;  // Its holder has received `spurts_`.
   TimePoint report_check_time_ = kDistantPast;

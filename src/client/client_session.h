@@ -4,12 +4,11 @@
 
 #include "base/node.h"
 #include "base/random.h"
+#include "client/access_estimator.h"
 #include "protocol/preferences.h"
 
 namespace localemix {
 
-// Assumed until enough packets have arrived to measure the downlink loss.
-inline constexpr float kInitialLossRate = 0.004F;
 inline constexpr Duration kThrottlePeriod = 5s;
 
 // The state that all parts of one client share.
@@ -28,7 +27,7 @@ struct ClientSession {
   // reach.
   TimePoint announcement_time = kDistantFuture;
   TimePoint loss_time = kDistantPast;  // When a packet was last lost on any link.
-  float loss_rate = kInitialLossRate;  // Of all links.
+  AccessEstimator access;
 
   // Until then, failures have lasted so long that overload is their likely cause. The client omits
   // the extra packets that speed up recovery, because they would sustain it.
@@ -48,6 +47,12 @@ struct ClientSession {
     DatagramBuffer buffer;
     sink.Send(address,
               SealHello(token.ticket, token.session_key, connection_id, random(), hello, buffer));
+  }
+
+  void SendVersion1Probe(const Address& address, ConnectionId connection_id) {
+    DatagramBuffer buffer;
+    sink.Send(address,
+              SealVersion1Probe(token.ticket, token.session_key, connection_id, random(), buffer));
   }
 
   Pose ExtrapolatePose(TimePoint now) const {

@@ -2,35 +2,22 @@
 
 #include <algorithm>
 
-#include "lease/lease_timing.h"
-
 namespace localemix {
 namespace {
 
-// Each of these two grows by the link's loss allowance.
-constexpr Duration kFailureTimeout = 90ms;
-constexpr Duration kLeaseMargin = 170ms;     // Beyond the round trip.
-constexpr Duration kMaxLeaseMargin = 250ms;  // Outlasts four lost packets.
-// In a join and while mixers keep failing, a lease that may lapse costs less than waiting for a
-// longer one.
-constexpr Duration kShortLeaseMargin = 70ms;
-constexpr Duration kMinLeaseMargin = kKeepaliveInterval + 10ms;
-// Once a holder has emitted for this long, its failure no longer extends the previous gap.
-constexpr Duration kMinServiceTime = 250ms;
-// Over the holder's round trip at its grant, and over the standby's. See HasBecomeTooDistant.
-constexpr Duration kMinRoundTripExcess = 150ms;
-
-// A holder that fails this soon after the client's start or the previous failure extends that gap.
-constexpr Duration kRepeatedFailureWindow = 3s;
-// On a longer round trip, the lease would lapse between two renewals.
-constexpr Duration kMaxHandoverRoundTrip = kMaxLeaseDuration - 100ms;
-constexpr Duration kReadyTimeout = 700ms;
-constexpr Duration kUnreadyBackoff = 3s;
-// From the last emission. Leaving an isolated mixer takes longer than waiting for another to
-// answer.
-constexpr Duration kIsolatedGrantDelay = 500ms;
-constexpr Duration kSteadyUpdateInterval = 200ms;
-constexpr Duration kTransitionUpdateInterval = 20ms;
+struct CoordinatorConfig {
+  // Once a holder has emitted for this long, its failure no longer extends the previous gap.
+  Duration min_service_time = 250ms;
+  // Over the holder's round trip at its grant, and over the standby's. See HasBecomeTooDistant.
+  Duration min_round_trip_excess = 150ms;
+  // A successor subscribes across the backbone, and then buffers voices.
+  Duration ready_timeout = kClientTiming.max_backbone_round_trip + 300ms;
+  // A mixer states its isolation at least this long after the failure that causes it.
+  Duration min_isolation_delay = 200ms;
+  Duration steady_update_interval = 200ms;
+  Duration transition_update_interval = kFrameDuration;
+};
+constexpr CoordinatorConfig kConfig;
 
 ReceivedStamp GetNewestStamp(const MixerLink& link) {
   return {link.GetClock().GetNewestStamp(), link.GetClock().GetNewestArrival()};
@@ -74,8 +61,10 @@ void LeaseCoordinator::ReceivePlan(TimePoint now, const MixerLink& link,
   if (!holder_.Matches(link) || plan.fencing_token != holder_.token) return;
   // The isolation of a new holder is a second failure.
   if (link.IsIsolated() && plan_.evacuation == Evacuation::kNone &&
-      now < gap_time_ + kRepeatedFailureWindow)
+      now < gap_time_ + kClientTiming.repeated_failure_window)
     selector_.RecordRepeatedFailure(now);
+  if (plan_.evacuation == Evacuation::kNone)
+    evacuation_time_ = now - link.GetClock().GetRoundTrip() / 2;
   plan_ = plan;
   if (plan.evacuation != Evacuation::kNone) gap_time_ = now;
   RequestUpdate();
@@ -83,7 +72,8 @@ void LeaseCoordinator::ReceivePlan(TimePoint now, const MixerLink& link,
 
 TimePoint LeaseCoordinator::Poll(TimePoint now) {
   const bool was_recovering = std::exchange(is_recovering_, IsHolderSuspect(now));
-  if (is_recovering_ && holder_.token != 0 && now < gap_time_ + kRepeatedFailureWindow)
+  if (is_recovering_ && holder_.token != 0 &&
+      now < gap_time_ + kClientTiming.repeated_failure_window)
     selector_.RecordRepeatedFailure(now);
   if (now >= update_time_ || is_recovering_ != was_recovering) UpdateLinks(now);
   // In the steady state, the keepalives wake the client often enough for its updates.
@@ -93,7 +83,12 @@ TimePoint LeaseCoordinator::Poll(TimePoint now) {
 void LeaseCoordinator::UpdateLinks(TimePoint now) {
   const bool is_steady =
       !is_recovering_ && !plan_.RequestsHandover() && !selector_.IsFailingRepeatedly(now);
-  update_time_ = now + (is_steady ? kSteadyUpdateInterval : kTransitionUpdateInterval);
+  update_time_ =
+      now + (is_steady ? kConfig.steady_update_interval : kConfig.transition_update_interval);
+
+  nearest_round_trip_ = prober_.GetNearestRoundTrip().value_or(0us);
+  // The fastest probe may still have had a part of the jitter.
+  grantor_.SetNearestRoundTrip(nearest_round_trip_ - session_.access.GetJitterBound() / 4);
 
   const bool needs_grant = is_recovering_ && now >= grantor_.GetFirstGrantTime();
   MixerLink* standby = selector_.SelectStandby(
@@ -162,30 +157,42 @@ VoiceTargets LeaseCoordinator::GetVoiceTargets(TimePoint now) const {
 }
 
 Duration LeaseCoordinator::GetLeaseDuration(const MixerLink& link) const {
-  const Duration latest = std::min(link.GetClock().GetLatestRoundTrip(), kMaxLeaseDuration);
-  const Duration round_trip = std::max(link.GetRoundTrip(), latest);
+  const Duration latest = std::min(link.GetClock().GetLatestRoundTrip(), grantor_.GetMaxDuration());
+  // Until the first downlink packet, only the replies to repeated Hellos bring stamps.
+  const Duration round_trip =
+      std::max(link.GetRoundTrip(), latest) +
+      (link.HasReceivedDownlink() || !IsFarFromAllMixers() ? 0us : kClientTiming.hello_interval);
   const TimePoint arrival = link.GetClock().GetNewestArrival();
-  const Duration duration =
-      holder_.Matches(link) && UsesShortLeases(arrival)
-          ? GetShortLeaseDuration(arrival, round_trip)
-          : round_trip + std::min(kLeaseMargin + link.GetLossAllowance(), kMaxLeaseMargin);
-  // The margin prevents lapses, but a spurious failover takes a silence of the whole duration.
-  return std::max(duration, kLeaseMargin + link.GetLossAllowance());
+  const Duration loss_allowance = session_.access.GetLossAllowance();
+  const Duration duration = holder_.Matches(link) && UsesShortLeases(arrival)
+                                ? GetShortLeaseDuration(arrival, round_trip)
+                                : round_trip + kClientTiming.lease_margin + loss_allowance / 2;
+  // A lapse only delays some mixes, but a silence of the whole duration causes a failover.
+  return std::max(duration, kClientTiming.lease_margin + link.GetJitterBound() + loss_allowance);
+}
+
+bool LeaseCoordinator::CanSustainLease(const MixerLink& link) const {
+  return link.GetRoundTrip() + kClientTiming.failure_timeout +
+             session_.access.GetLossAllowance() / 2 <=
+         grantor_.GetMaxDuration();
 }
 
 Duration LeaseCoordinator::GetShortLeaseDuration(TimePoint arrival, Duration round_trip) const {
   // The mixer may have failed before its grant arrived.
   const bool is_unconfirmed = !has_emitted_ && !HasPredecessor();
-  if (is_unconfirmed && !session_.is_joining) return round_trip + kMinLeaseMargin;
+  if (is_unconfirmed && !session_.is_joining) return round_trip + kClientTiming.max_reply_delay;
   // If it has not, this lease lapses once, which only delays the join's first voices.
   if (is_unconfirmed && selector_.IsFailingRepeatedly(arrival))
     return GetFailureTime() - std::max(arrival, grant_time_);
-  return round_trip + kShortLeaseMargin;
+  return round_trip + kClientTiming.short_lease_margin;
 }
 
 bool LeaseCoordinator::UsesShortLeases(TimePoint now) const {
-  const bool has_new_distant_holder = grant_round_trip_ > kDistantHolderRoundTrip &&
-                                      now < grant_time_ + grant_round_trip_ + kMinServiceTime;
+  if (IsFarFromAllMixers()) return false;
+  // With a distant holder, a second failure would use up the longest permitted gap.
+  const bool has_new_distant_holder =
+      grant_round_trip_ > kDistantRoundTrip &&
+      now < grant_time_ + grant_round_trip_ + kConfig.min_service_time;
   if (has_new_distant_holder && !session_.IsThrottled(now)) return true;
   return (IsJoining(now) || selector_.IsFailingRepeatedly(now)) && selector_.IsPolling(now);
 }
@@ -196,13 +203,15 @@ const MixerLink* LeaseCoordinator::FindHealthyStandby(TimePoint now) const {
 }
 
 bool LeaseCoordinator::HasBecomeTooDistant(TimePoint now, const MixerLink& holder) const {
-  const Duration round_trip = holder.GetClock().GetLatestRoundTrip();
-  if (round_trip < std::max<Duration>(2 * kMaxPositionAge, grant_round_trip_ + kMinRoundTripExcess))
+  const Duration round_trip =
+      holder.GetClock().GetLatestRoundTrip() - session_.access.GetJitterBound() / 2;
+  if (round_trip <
+      std::max<Duration>(2 * kMaxPositionAge, grant_round_trip_ + kConfig.min_round_trip_excess))
     return false;
   const MixerLink* standby = FindHealthyStandby(now);
   return standby != nullptr &&
          standby->GetClock().GetNewestEcho() >= holder.GetClock().GetNewestEcho() &&
-         round_trip >= standby->GetClock().GetLatestRoundTrip() + kMinRoundTripExcess;
+         round_trip >= standby->GetClock().GetLatestRoundTrip() + kConfig.min_round_trip_excess;
 }
 
 bool LeaseCoordinator::HasFallenBehind(TimePoint now, const MixerLink& holder) const {
@@ -212,9 +221,9 @@ bool LeaseCoordinator::HasFallenBehind(TimePoint now, const MixerLink& holder) c
 }
 
 TimePoint LeaseCoordinator::GetFailureTime() const {
-  const MixerLink* holder = FindHolder();
-  return holder != nullptr ? emission_time_ + kFailureTimeout + holder->GetLossAllowance()
-                           : kDistantPast;
+  if (FindHolder() == nullptr) return kDistantPast;
+  return emission_time_ + kClientTiming.failure_timeout + session_.access.GetJitterBound() +
+         session_.access.GetLossAllowance();
 }
 
 bool LeaseCoordinator::IsHolderSuspect(TimePoint now) const {
@@ -233,16 +242,23 @@ MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {
   MixerLink* offered = links_.FindLink(successor_.connection_id);
   if (offered_redirect_ == plan_.redirect_count && IsUsableLink(now, offered)) return offered;
   MixerLink* standby = plan_.RequestsHandover() ? selector_.FindStandby() : nullptr;
-  if (standby == nullptr || standby->IsIsolated() || standby->GetUnreadyTime(now) < kReadyTimeout)
+  if (standby == nullptr || standby->IsIsolated() ||
+      standby->GetUnreadyTime(now) < kConfig.ready_timeout)
     return standby;
   // It is draining too, or its subscription is not acknowledged.
-  links_.CloseLink(now, *standby, now + kUnreadyBackoff);
+  links_.CloseLink(now, *standby, now + kClientTiming.repeated_failure_window);
   return nullptr;
 }
 
 bool LeaseCoordinator::CanOfferHandover(const MixerLink& holder, const MixerLink& target) const {
   // Before its first downlink packet, `target` may be unable to apply a release.
   if (!target.HasReceivedDownlink()) return false;
+  // The failure of `target` may be what has isolated the holder, so it must have sent a packet
+  // since.
+  const ClockSync& clock = target.GetClock();
+  if (holder.IsIsolated() &&
+      clock.ToLocalTime(clock.GetNewestStamp()) < evacuation_time_ - kConfig.min_isolation_delay)
+    return false;
   return target.IsReady() || (plan_.evacuation == Evacuation::kAtOnce && !target.IsIsolated()) ||
          target.GetPartitionRank() > holder.GetPartitionRank();
 }
@@ -251,8 +267,7 @@ void LeaseCoordinator::AdvanceHandover(TimePoint now) {
   MixerLink& holder = *FindHolder();
   MixerLink* target = SelectSuccessor(now);
   if (target != nullptr) links_.RequestRole(*target, AttachmentRole::kListener);
-  if (target == &holder || !IsUsableLink(now, target) ||
-      target->GetRoundTrip() > kMaxHandoverRoundTrip) {
+  if (target == &holder || !IsUsableLink(now, target) || !CanSustainLease(*target)) {
     // The token stays valid while the redirect does: its release may cross the withdrawal.
     if (target == nullptr) successor_ = {};
     if (offered_redirect_) holder.QueueMessage(HandoverOffer{*offered_redirect_, std::nullopt});
@@ -262,7 +277,6 @@ void LeaseCoordinator::AdvanceHandover(TimePoint now) {
   if (!successor_.Matches(*target)) {
     successor_ = {target->GetConnectionId(), target->GetMixer().id,
                   grantor_.IssueConditionalToken(target->GetAttachmentId())};
-    if (!holder.IsIsolated()) target->InheritLossRate(holder);
     target->RequestPacket();
     offered_redirect_.reset();
   } else if (CanOfferHandover(holder, *target) && offered_redirect_ != plan_.redirect_count) {
@@ -308,11 +322,12 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
     is_attaching |= !link.IsAttached() && link.GetOverdueTime(now) < 0us;
   });
   if (target->IsIsolated() && is_attaching)
-    grant_time = std::max(grant_time, emission_time_ + kIsolatedGrantDelay);
+    grant_time = std::max(grant_time, emission_time_ + kClientTiming.retry_interval);
   if (now < grant_time) return grant_time;
 
   if (!session_.is_joining && target->GetMixer().id != holder_.mixer_id) {
     ++failover_count_;
+    session_.access.ResetLossRate();
     gap_time_ = now;
   }
   holder_ = {target->GetConnectionId(), target->GetMixer().id,
@@ -321,7 +336,7 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
   grant_time_ = now;
   grant_round_trip_ = target->GetRoundTrip();
   emission_time_ = target->PredictFirstEmission(now);
-  if (session_.is_joining) join_end_time_ = emission_time_ + kMinServiceTime;
+  if (session_.is_joining) join_end_time_ = emission_time_ + kConfig.min_service_time;
   has_emitted_ = false;
   offered_redirect_.reset();
   plan_.redirect.reset();

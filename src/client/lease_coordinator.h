@@ -20,7 +20,8 @@ class LeaseCoordinator {
   LeaseCoordinator(TimePoint now, ClientSession& session, LinkPool& links, SiteProber& prober)
       : session_(session),
         links_(links),
-        selector_(session, links, prober),
+        prober_(prober),
+        selector_(now, session, links, prober),
         grantor_(now),
         update_time_(now),
         gap_time_(now) {}
@@ -75,9 +76,13 @@ class LeaseCoordinator {
   // True if the backlog makes every pose stale, and a failover would not overload the standby too.
   bool HasFallenBehind(TimePoint now, const MixerLink& holder) const;
   bool IsJoining(TimePoint now) const { return session_.is_joining || now < join_end_time_; }
+  // No lease is then short enough to fit a second failure in the longest permitted gap.
+  bool IsFarFromAllMixers() const { return nearest_round_trip_ > 2 * kDistantRoundTrip; }
   // They end with the polling budget, because overloaded mixers need long ones.
   bool UsesShortLeases(TimePoint now) const;
   bool IsHolderSuspect(TimePoint now) const;
+  // False if a lease of the longest duration would lapse between two renewals.
+  bool CanSustainLease(const MixerLink& link) const;
   void UpdateLinks(TimePoint now);
   bool CanOfferHandover(const MixerLink& holder, const MixerLink& target) const;
   MixerLink* SelectSuccessor(TimePoint now);
@@ -86,11 +91,13 @@ class LeaseCoordinator {
   // Returns when to try again.
   TimePoint AttemptFailover(TimePoint now, MixerLink* standby);
 
-  const ClientSession& session_;
+  ClientSession& session_;
   LinkPool& links_;
+  const SiteProber& prober_;
   StandbySelector selector_;
   LeaseGrantor grantor_;
   TimePoint update_time_;
+  Duration nearest_round_trip_{};
   TokenHolder holder_;
   TokenHolder successor_;
   TokenHolder predecessor_;           // Released its token; its last mixes may be in flight.
@@ -101,6 +108,7 @@ class LeaseCoordinator {
   Duration grant_round_trip_{};  // To the holder, when it got the lease.
   TimePoint join_end_time_ = kDistantPast;
   TimePoint gap_time_;  // Of the client's start, or of the last failover or evacuation.
+  TimePoint evacuation_time_ = kDistantPast;  // When the holder asked for the current evacuation.
   bool has_emitted_ = false;
   bool is_recovering_ = true;
   std::optional<uint32_t>

@@ -2,17 +2,9 @@
 
 #include <algorithm>
 
+#include "client/client_timing.h"
+
 namespace localemix {
-namespace {
-
-// An unused link stays open for its last notices, and in case the next plan needs it again.
-constexpr Duration kLingerTime = 1500ms;
-constexpr Duration kIngressWarmUpTime = 400ms;
-constexpr Duration kLinkTimeout = 1200ms;
-constexpr Duration kFailureBackoff = 500ms;
-constexpr Duration kMaxExpectedRoundTrip = 400ms;
-
-}  // namespace
 
 MixerLink* LinkPool::FindLink(ConnectionId connection_id) const {
   for (const Entry& entry : entries_) {
@@ -34,7 +26,8 @@ MixerLink* LinkPool::FindIngressLink(TimePoint now, const MixerEndpoint& mixer) 
   for (const Entry& entry : entries_) {
     MixerLink& link = *entry.link;
     if (link.GetMixer().site != mixer.site || !link.IsAttached()) continue;
-    const bool is_warm = now >= entry.open_time + link.GetRoundTrip() + kIngressWarmUpTime;
+    const bool is_warm =
+        now >= entry.open_time + link.GetRoundTrip() + kClientTiming.max_backbone_round_trip;
     if (link.GetMixer().id == mixer.id) {
       if (is_warm) return &link;
       planned = &link;
@@ -54,9 +47,7 @@ bool LinkPool::CanOpenLink(TimePoint now, const Address& address) const {
 MixerLink* LinkPool::OpenLink(TimePoint now, const MixerEndpoint& mixer) {
   if (MixerLink* link = FindLink(mixer.address)) return link;
   if (!CanOpenLink(now, mixer.address)) return nullptr;
-  const Duration round_trip = 2 * FromCompactDelay(prober_.GetSiteDelays(0us).GetDelay(mixer.site));
-  auto link = std::make_unique<MixerLink>(now, session_, mixer,
-                                          std::min(round_trip, kMaxExpectedRoundTrip));
+  auto link = std::make_unique<MixerLink>(now, session_, mixer, prober_.EstimateRoundTrip(mixer));
   entries_.push_back({link->GetConnectionId(), std::move(link), std::nullopt, now, now});
   return entries_.back().link.get();
 }
@@ -102,9 +93,9 @@ void LinkPool::ApplyRoles(TimePoint now) {
     entry.link->SetPolling(now, std::exchange(entry.is_polling_requested, false) ||
                                     entry.requested_role == AttachmentRole::kListener);
     entry.requested_role.reset();
-    if (entry.link->GetOverdueTime(now) > kLinkTimeout) {
-      CloseLink(now, *entry.link, now + kFailureBackoff);
-    } else if (now - entry.request_time > kLingerTime) {
+    if (entry.link->GetOverdueTime(now) > kClientTiming.link_timeout) {
+      CloseLink(now, *entry.link, now + kClientTiming.retry_interval);
+    } else if (now - entry.request_time > kClientTiming.linger_time) {
       CloseLink(now, *entry.link, now);
     }
   }

@@ -3,35 +3,29 @@
 #include <algorithm>
 #include <bit>
 
-#include "lease/lease_timing.h"
+#include "client/client_timing.h"
 
 namespace localemix {
 namespace {
 
-constexpr Duration kIdleInterval = 250ms;  // Between the packets of a standby or second uplink.
-// A new or jittery link needs more packets than that, for a clock offset that can date notices.
+// A new or jittery link exchanges packets quickly until it has this many, for an accurate offset.
 constexpr uint64_t kMinClockSampleCount = 6;
-// Beyond this round trip, a pose could become stale at the mixer before the next keepalive arrives.
-constexpr Duration kDistantRoundTrip = 270ms;
-constexpr Duration kDistantPoseInterval = 25ms;  // Longer than a frame, which carries a pose too.
-constexpr Duration kHelloInterval = 100ms;
-// The probes that the first downlink packet requests precede the first grant by this much, because
-// their routes may be longer.
-constexpr Duration kEvictionProbeLead = 100ms;
-constexpr Duration kMaxReplyDelay = 50ms;  // A mixer answers any uplink packet within this time.
-constexpr Duration kResponseTimeout = 100ms;
-constexpr Duration kControlResendTimeout = 80ms;
-// Until a teleport arrives, the mixer uses the old position.
-constexpr Duration kStateResendTimeout = 20ms;
-constexpr Duration kStateResendPeriod = 500ms;
-// For this long after a loss, each voice packet is sent twice. The repeat follows so closely that
-// it adds at most one slot of delay.
-constexpr Duration kLossMemory = 30s;
-constexpr Duration kRepeatDelay = 500us;
-// The last frame of a spurt is repeated before the first of the next spurt can replace it.
-constexpr Duration kSpurtEndRepeatDelay = 35ms;
-constexpr float kHeavyLossRate = 0.02F;  // From this rate on, it is sent three times.
-constexpr float kLossSmoothing = 1.0F / 500;
+
+// How a link repeats what it cannot afford to lose.
+struct RedundancyConfig {
+  Duration control_resend_timeout = 2 * kKeepaliveInterval;
+  // Until a teleport arrives, the mixer uses the old position.
+  Duration state_resend_timeout = kFrameDuration;
+  Duration state_resend_period = 500ms;
+  // For this long after a loss, each voice packet is sent twice. The repeat follows so closely that
+  // it adds at most one slot of delay.
+  Duration loss_memory = 30s;
+  Duration repeat_delay = 500us;
+  float heavy_loss_rate = 0.02F;  // From this rate on, it is sent three times.
+  // The last frame of a spurt is repeated before the first of the next spurt can replace it.
+  Duration spurt_end_repeat_delay = 2 * kFrameDuration - 5ms;
+};
+constexpr RedundancyConfig kRedundancy;
 
 }  // namespace
 
@@ -45,9 +39,9 @@ MixerLink::MixerLink(TimePoint now, ClientSession& session, const MixerEndpoint&
       expected_round_trip_(expected_round_trip) {}
 
 Duration MixerLink::GetRoundTrip() const {
-  if (!clock_.IsSynchronized()) return expected_round_trip_;
+  if (!clock_.IsSynchronized()) return expected_round_trip_ + session_.access.GetJitterBound();
   // The backlog may grow until the answer.
-  return clock_.GetRoundTrip() + 2 * (clock_.GetJitter() + GetLoad().backlog);
+  return clock_.GetRoundTrip() + 2 * GetLoad().backlog + GetJitterBound();
 }
 
 std::pair<int, SiteMask> MixerLink::GetPartitionRank() const {
@@ -64,21 +58,13 @@ Duration MixerLink::GetUnreadyTime(TimePoint now) const {
   return now - role_time_ - GetRoundTrip();
 }
 
-Duration MixerLink::GetLossAllowance() const {
-  // A higher rate on the other links may be the fault of their mixers.
-  const float loss_rate =
-      measured_loss_rate_ + unmeasured_share_ * std::min(session_.loss_rate, kInitialLossRate);
-  if (loss_rate < 0.003F) return 0us;
-  if (loss_rate < 0.01F) return kKeepaliveInterval;
-  return kKeepaliveInterval * (loss_rate < 0.04F ? 2 : 5);
-}
-
 Duration MixerLink::GetOverdueTime(TimePoint now) const {
-  return now - unanswered_time_ - GetRoundTrip() - kMaxReplyDelay;
+  return now - unanswered_time_ - GetRoundTrip() - kClientTiming.max_reply_delay;
 }
 
 bool MixerLink::IsResponsive(TimePoint now) const {
-  return GetOverdueTime(now) < kResponseTimeout + GetLossAllowance();
+  return GetOverdueTime(now) <
+         2 * kClientTiming.max_reply_delay + session_.access.GetLossAllowance();
 }
 
 void MixerLink::SetRole(TimePoint now, AttachmentRole role) {
@@ -104,18 +90,22 @@ void MixerLink::QueueMessage(const ClientMessage& message) {
 
 TimePoint MixerLink::GetSendTime() const {
   if (has_urgent_change_) return kDistantPast;
-  if (!IsPolled() && session_.IsThrottled(send_time_)) return send_time_ + kIdleInterval;
+  if (!IsPolled() && session_.IsThrottled(send_time_))
+    return send_time_ + kClientTiming.idle_interval;
   if (!IsAttached())
-    return send_time_ +
-           (IsPolled() && role_ != AttachmentRole::kListener ? kKeepaliveInterval : kHelloInterval);
-  const bool is_distant = role_ == AttachmentRole::kListener && GetRoundTrip() > kDistantRoundTrip;
-  TimePoint time = send_time_ + (is_distant ? kDistantPoseInterval : kKeepaliveInterval);
+    return send_time_ + (IsPolled() && role_ != AttachmentRole::kListener
+                             ? kKeepaliveInterval
+                             : kClientTiming.hello_interval);
+  const bool is_distant = role_ == AttachmentRole::kListener &&
+                          GetRoundTrip() / 2 + kClientTiming.max_packet_interval > kMaxPositionAge;
+  TimePoint time =
+      send_time_ + (is_distant ? kClientTiming.distant_pose_interval : kKeepaliveInterval);
   const bool is_steady =
       next_packet_number_ >= kMinClockSampleCount && !clock_.IsLatestSampleSlow();
   if (!IsPolled() && is_steady) {
     // An idle link speeds up while an answer is overdue, to tell one loss from a failure.
-    time = std::clamp(unanswered_time_ + GetRoundTrip() + kMaxReplyDelay, time,
-                      send_time_ + kIdleInterval);
+    time = std::clamp(unanswered_time_ + GetRoundTrip() + kClientTiming.max_reply_delay, time,
+                      send_time_ + kClientTiming.idle_interval);
   }
   return std::min({time, repeat_time_, control_.GetSendTime()});
 }
@@ -126,8 +116,8 @@ void MixerLink::QueueVoice(TimePoint now, const UplinkVoice& voice) {
 }
 
 int MixerLink::ChooseRepeatCount(TimePoint now) const {
-  if (now >= session_.loss_time + kLossMemory) return 0;
-  return measured_loss_rate_ < kHeavyLossRate ? 1 : 2;
+  if (now >= session_.loss_time + kRedundancy.loss_memory) return 0;
+  return session_.access.GetLossRate() < kRedundancy.heavy_loss_rate ? 1 : 2;
 }
 
 void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
@@ -146,17 +136,20 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   uplink.voice = voice_.GetFrame(send_time_, clock_.GetNewestEcho());
   const bool has_new_voice = std::exchange(has_new_voice_, false);
   repeat_count_ = has_new_voice ? ChooseRepeatCount(now) : std::max(repeat_count_ - 1, 0);
-  repeat_time_ = repeat_count_ > 0 ? now + kRepeatDelay : kDistantFuture;
+  repeat_time_ = repeat_count_ > 0 ? now + kRedundancy.repeat_delay : kDistantFuture;
   if (has_new_voice && role_ == AttachmentRole::kListener)
-    repeat_time_ = std::min(repeat_time_, now + kSpurtEndRepeatDelay);
+    repeat_time_ = std::min(repeat_time_, now + kRedundancy.spurt_end_repeat_delay);
   uplink.path_response = path_response_;
   uplink.state_count = state_count_;
   uplink.pose = session_.ExtrapolatePose(now);
-  const bool has_new_state = now < state_time_ + kStateResendPeriod;
-  // A mixer drops a frame that overtakes its signed state, so the next packets repeat that.
-  uplink.control = has_new_state
-                       ? control_.MakeRedundantSegment(now, kStateResendTimeout, control_buffer)
-                       : control_.MakeSegment(now, kControlResendTimeout, control_buffer);
+  const bool has_new_state = now < state_time_ + kRedundancy.state_resend_period;
+  const Duration resend_timeout =
+      has_new_state ? kRedundancy.state_resend_timeout : kRedundancy.control_resend_timeout;
+  // A mixer drops a frame that overtakes its signed state, and a grant is void until the
+  // preferences have arrived. So the next packets repeat those.
+  uplink.control = has_new_state || (uplink.grant && !HasReceivedDownlink())
+                       ? control_.MakeRedundantSegment(now, resend_timeout, control_buffer)
+                       : control_.MakeSegment(now, resend_timeout, control_buffer);
 
   DatagramBuffer body;
   DatagramBuffer datagram;
@@ -177,6 +170,8 @@ void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
                    attachment_id_);
   ReceiveHelloTiming(arrival, reply);
   unanswered_time_ = kDistantFuture;
+  if (!reply.has_eviction_requests)
+    session_.announcement_time = std::min(session_.announcement_time, arrival);
 
   // The state may have changed since the Hello that the mixer accepted.
   QueueMessage(SignedState{session_.token.signed_state});
@@ -202,10 +197,17 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
     return false;
   }
   CountLoss(arrival, PeekPacketHeader(datagram)->packet_number);
-  session_.announcement_time = std::min(session_.announcement_time, arrival + kEvictionProbeLead);
+  // The probes that this packet requests precede the first grant, because their routes may be
+  // longer.
+  session_.announcement_time =
+      std::min(session_.announcement_time, arrival + kClientTiming.hello_interval);
   if (downlink.timing.stamp > clock_.GetNewestStamp()) readiness_ = downlink.readiness;
   if (IsBacklogged() && role_ == AttachmentRole::kListener) session_.StartThrottling(arrival);
   clock_.ReceiveTiming(arrival, downlink.timing);
+  if (role_ == AttachmentRole::kListener) {
+    session_.access.AddRoundTripExcess(arrival,
+                                       clock_.GetLatestRoundTrip() - clock_.GetRoundTrip());
+  }
   if (clock_.GetNewestEcho() >= unanswered_time_) {
     // With more packets in flight, the next one left within a keepalive interval of the echoed one.
     unanswered_time_ = clock_.GetNewestEcho() >= send_time_ ? kDistantFuture
@@ -222,17 +224,11 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
 }
 
 void MixerLink::CountLoss(TimePoint arrival, uint64_t packet_number) {
-  if (packet_number < next_packet_number_) return;
+  const auto skipped_count = static_cast<int64_t>(packet_number - next_packet_number_);
+  next_packet_number_ = std::max(next_packet_number_, packet_number + 1);
   // A longer gap is an outage or an overloaded mixer, which repeats would only make worse.
-  if (packet_number == next_packet_number_ + 1 && !session_.IsThrottled(arrival))
-    session_.loss_time = arrival;
-  // An outage counts like a short burst: it says little about the steady loss rate.
-  const auto lost_count =
-      static_cast<float>(std::min<uint64_t>(packet_number - next_packet_number_, 3));
-  for (float* rate : {&measured_loss_rate_, &session_.loss_rate})
-    *rate += (lost_count - *rate) * kLossSmoothing;
-  unmeasured_share_ = std::max(unmeasured_share_ * (1 - kLossSmoothing), kLossSmoothing);
-  next_packet_number_ = packet_number + 1;
+  if (skipped_count == 1 && !session_.IsThrottled(arrival)) session_.loss_time = arrival;
+  if (role_ == AttachmentRole::kListener) session_.access.AddPacket(skipped_count);
 }
 
 }  // namespace localemix

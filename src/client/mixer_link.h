@@ -19,6 +19,10 @@ class MixerLink {
   bool IsAttached() const { return channel_.has_value(); }
   AttachmentId GetAttachmentId() const { return attachment_id_; }
   const ClockSync& GetClock() const { return clock_; }
+  // By how much a round trip can exceed the lowest one.
+  Duration GetJitterBound() const {
+    return std::max(2 * clock_.GetJitter(), session_.access.GetJitterBound());
+  }
   // Includes jitter and the backlog, so that no timeout mistakes a slow mixer for a failed one.
   Duration GetRoundTrip() const;
   LoadSignal GetLoad() const { return readiness_.GetLoad(); }
@@ -33,12 +37,6 @@ class MixerLink {
   TimePoint PredictFirstEmission(TimePoint now) const;
   // How long the mixer has known of its listener without becoming ready.
   Duration GetUnreadyTime(TimePoint now) const;
-  // How many more keepalive intervals this link's loss rate calls for in each timeout.
-  Duration GetLossAllowance() const;
-  // Loss is usually on the access link, and a new link takes seconds to measure it.
-  void InheritLossRate(const MixerLink& other) {
-    measured_loss_rate_ = std::max(measured_loss_rate_, other.measured_loss_rate_);
-  }
   // How long an answer has been overdue. Negative while none is.
   Duration GetOverdueTime(TimePoint now) const;
   // False once several packets in a row have gone unanswered.
@@ -85,8 +83,6 @@ class MixerLink {
   bool has_new_voice_ = false;
   uint8_t state_count_ = 0;
   uint32_t path_response_ = 0;
-  float measured_loss_rate_ = 0;
-  float unmeasured_share_ = 1;  // The weight in that moving average that no packet has filled yet.
   TimePoint send_time_ = kDistantPast;
   TimePoint unanswered_time_;  // The stamp of a packet that has not been echoed, or kDistantFuture.
   TimePoint role_time_;

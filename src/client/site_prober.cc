@@ -3,23 +3,15 @@
 #include <algorithm>
 #include <bit>
 
+#include "client/client_timing.h"
+
 namespace localemix {
 namespace {
 
-// Leaves placement 2 s to use a link within 5 s of its becoming faster.
-constexpr Duration kProbeInterval = 2800ms;
-// After the first samples of a mixer, and after one that contradicts the estimate.
-constexpr Duration kConfirmationInterval = 100ms;
-constexpr Duration kProbeTimeout = 200ms;  // Beyond the round trip.
-// A join's first probe also ends an older login, whose position becomes stale within 200 ms.
-constexpr Duration kFirstProbeTimeout = 50ms;
-constexpr Duration kMinFullRoundInterval = 500ms;
 // Both count the probe that is in flight. A lossy access link often reaches the first, which only
 // takes a mixer off the failover candidates. The second withdraws the site's delay.
 constexpr int kSuspectProbeCount = 4;
 constexpr int kMaxUnansweredProbes = 12;
-
-bool IsDifferentRoute(Duration a, Duration b) { return std::chrono::abs(a - b) > 8ms; }
 
 }  // namespace
 
@@ -27,19 +19,26 @@ bool SiteProber::Target::IsReachable() const {
   return sample_count > 0 && unanswered_count < kSuspectProbeCount;
 }
 
-Duration SiteProber::Target::GetRoundTrip() const {
-  return *std::min_element(round_trips.begin(), round_trips.end());
+void SiteProber::Target::AddSample(Duration sample, Duration jitter_bound) {
+  if (sample_count == 0) round_trips.fill(round_trip = sample);
+  round_trips[sample_count++ % round_trips.size()] = sample;
+  const Duration rise = *std::min_element(round_trips.begin(), round_trips.end()) - round_trip;
+  // The estimate follows a rise slowly if jitter can explain it.
+  round_trip += rise > 0us && rise < jitter_bound ? rise / 16 : rise;
 }
 
-Duration SiteProber::Target::GetProbeTimeout() const {
-  if (unanswered_count == kMaxUnansweredProbes) return kProbeInterval;
-  if (is_bootstrap && sample_count == 0 && unanswered_count == 1) return kFirstProbeTimeout;
-  return GetRoundTrip() + kProbeTimeout;
+bool SiteProber::IsDifferentRoute(const Target& target, Duration round_trip) const {
+  return std::chrono::abs(round_trip - target.round_trip) >
+         std::max<Duration>(8ms, session_.access.GetJitterBound());
 }
 
-void SiteProber::Target::AddSample(Duration round_trip) {
-  if (sample_count == 0) round_trips.fill(round_trip);
-  round_trips[sample_count++ % round_trips.size()] = round_trip;
+Duration SiteProber::GetProbeTimeout(const Target& target) const {
+  if (target.unanswered_count == kMaxUnansweredProbes) return kClientTiming.probe_interval;
+  const Duration margin = 2 * kClientTiming.hello_interval;
+  if (target.sample_count > 0 || !target.is_bootstrap)
+    return target.round_trip + session_.access.GetJitterBound() + margin;
+  // The first probes also end an older login, so three leave while its position is still fresh.
+  return std::min(kMaxPositionAge * (1 << target.unanswered_count) / 12, margin);
 }
 
 SiteProber::SiteProber(TimePoint now, ClientSession& session)
@@ -78,6 +77,7 @@ SiteProber::Target& SiteProber::FindOrAddTarget(const MixerEndpoint& mixer) {
   for (const Target& other : targets_) {
     if (target.sample_count > 0 || !other.IsReachable() || other.mixer.site != mixer.site) continue;
     target.round_trips = other.round_trips;
+    target.round_trip = other.round_trip;
     target.sample_count = other.sample_count;
   }
   return target;
@@ -88,8 +88,13 @@ void SiteProber::SendProbe(TimePoint now, const Address& address) {
 }
 
 void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const HelloReply& reply) {
+  has_reply_ = true;
+  if (reply.referral && FindTarget(*reply.referral) == nullptr) {
+    targets_.push_back({.mixer = {.address = *reply.referral}, .is_listed = false});
+    ScheduleProbe(targets_.back(), arrival);
+  }
   Target* target = FindTarget(source);
-  if (target == nullptr) return;
+  if (target == nullptr || reply.mixer_id == kNoNode) return;
   if (reply.client_time <= target->newest_echo) {
     session_.dropped_packets.CountError(PacketError::kReplayed);
     return;
@@ -100,7 +105,11 @@ void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const He
   target->retry_time = arrival + reply.retry_after;
 
   const Duration round_trip = std::max(arrival - reply.client_time - reply.hold_time, 0us);
-  target->AddSample(round_trip);
+  // Until a link carries packets, only probes show the jitter.
+  if (session_.is_joining && target->sample_count > 0)
+    session_.access.AddRoundTripExcess(arrival, std::chrono::abs(round_trip - target->round_trip));
+  const Duration jitter_bound = session_.access.GetJitterBound();
+  target->AddSample(round_trip, jitter_bound);
   // Of several bootstrap addresses in one site, only the first to answer is probed again. The other
   // answers save it its first confirmations.
   for (Target& other : targets_) {
@@ -108,32 +117,34 @@ void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const He
         other.mixer.site != reply.site)
       continue;
     target->is_listed = false;
-    if (other.sample_count + 1 < other.round_trips.size()) other.AddSample(round_trip);
+    if (other.sample_count + 1 < other.round_trips.size())
+      other.AddSample(round_trip, jitter_bound);
   }
-  const bool is_settled = target->sample_count >= target->round_trips.size() &&
-                          !IsDifferentRoute(round_trip, target->GetRoundTrip());
+  const bool is_settled =
+      target->sample_count >= target->round_trips.size() && !IsDifferentRoute(*target, round_trip);
   // The random part keeps clients that joined together from probing together.
   const Duration interval =
-      kProbeInterval - Duration{session_.random() % (kProbeInterval / 4).count()};
+      kClientTiming.probe_interval -
+      Duration{session_.random() % (kClientTiming.probe_interval / 4).count()};
   target->probe_time = kDistantFuture;
   if (target->is_listed)
-    ScheduleProbe(
-        *target,
-        arrival + (is_settled || session_.IsThrottled(arrival) ? interval : kConfirmationInterval));
+    ScheduleProbe(*target, arrival + (is_settled || session_.IsThrottled(arrival)
+                                          ? interval
+                                          : kClientTiming.hello_interval));
 }
 
 void SiteProber::CompareRoundTrip(TimePoint now, SiteId site, Duration round_trip) {
   if (session_.IsThrottled(now)) return;
   for (Target& target : targets_) {
     if (target.is_listed && target.mixer.site == site && target.unanswered_count == 0 &&
-        IsDifferentRoute(round_trip, target.GetRoundTrip())) {
+        IsDifferentRoute(target, round_trip)) {
       ScheduleProbe(target, now);
     }
   }
 }
 
 void SiteProber::ProbeAllTargets(TimePoint now) {
-  if (now < full_round_time_ + kMinFullRoundInterval) return;
+  if (now < full_round_time_ + kClientTiming.retry_interval) return;
   full_round_time_ = now;
   for (Target& target : targets_) ScheduleProbe(target, now);
 }
@@ -144,8 +155,10 @@ TimePoint SiteProber::Poll(TimePoint now) {
   for (Target& target : targets_) {
     if (target.probe_time <= now) {
       SendProbe(now, target.mixer.address);
+      if (!has_reply_ && target.unanswered_count == kMaxUnansweredProbes)
+        session_.SendVersion1Probe(target.mixer.address, connection_id_);
       target.unanswered_count = std::min(target.unanswered_count + 1, kMaxUnansweredProbes);
-      target.probe_time = target.is_listed ? now + target.GetProbeTimeout() : kDistantFuture;
+      target.probe_time = target.is_listed ? now + GetProbeTimeout(target) : kDistantFuture;
     }
     poll_time_ = std::min(poll_time_, target.probe_time);
   }
@@ -157,15 +170,28 @@ const SiteProber::Target* SiteProber::FindNearestTarget(
   const Target* nearest = nullptr;
   for (const Target& target : targets_) {
     if (!target.IsReachable() || now < target.retry_time || !is_eligible(target)) continue;
-    if (nearest == nullptr || target.GetRoundTrip() < nearest->GetRoundTrip()) nearest = &target;
+    if (nearest == nullptr || target.round_trip < nearest->round_trip) nearest = &target;
   }
   return nearest;
 }
 
-bool SiteProber::HasSuspectTarget() const {
-  return std::any_of(targets_.begin(), targets_.end(), [](const Target& target) {
-    return target.unanswered_count >= kSuspectProbeCount;
-  });
+std::optional<Duration> SiteProber::GetNearestRoundTrip() const {
+  std::optional<Duration> nearest;
+  for (const Target& target : targets_) {
+    if (target.sample_count > 0 && (!nearest || target.round_trip < *nearest))
+      nearest = target.round_trip;
+  }
+  return nearest;
+}
+
+Duration SiteProber::EstimateRoundTrip(const MixerEndpoint& mixer) const {
+  Duration round_trip =
+      GetNearestRoundTrip().value_or(kMaxLeaseDuration) + kClientTiming.max_backbone_round_trip;
+  for (const Target& target : targets_) {
+    if (target.sample_count > 0 && target.is_listed && target.mixer.site == mixer.site)
+      round_trip = std::min(round_trip, target.round_trip);
+  }
+  return round_trip;
 }
 
 int SiteProber::CountAnsweringSites(TimePoint since) const {
@@ -183,8 +209,8 @@ SiteDelays SiteProber::GetSiteDelays(Duration jitter) const {
         target.unanswered_count == kMaxUnansweredProbes) {
       continue;
     }
-    // The fastest of three probes already holds about a third of the jitter bound each way.
-    delays.SetDelay(target.mixer.site, ToCompactDelay(target.GetRoundTrip() / 2 + jitter * 2 / 3));
+    // The estimate already holds about a quarter of the jitter bound each way.
+    delays.SetDelay(target.mixer.site, ToCompactDelay(target.round_trip / 2 + jitter * 3 / 4));
   }
   return delays;
 }

@@ -16,7 +16,8 @@ class SiteProber {
     bool is_bootstrap = false;
     bool is_listed = true;      // In the latest directory. Only these are probed while connected.
     bool is_alternate = false;  // Among the latest directory's alternates.
-    std::array<Duration, 3> round_trips{};
+    std::array<Duration, 3> round_trips{};  // The latest samples.
+    Duration round_trip{};                  // The estimate, without jitter.
     size_t sample_count = 0;
     int unanswered_count = 0;
     TimePoint probe_time{};  // When the next probe is due.
@@ -24,9 +25,7 @@ class SiteProber {
     TimePoint retry_time = kDistantPast;  // No attachment is tried before it.
 
     bool IsReachable() const;
-    Duration GetRoundTrip() const;
-    Duration GetProbeTimeout() const;
-    void AddSample(Duration round_trip);
+    void AddSample(Duration sample, Duration jitter_bound);
   };
 
   SiteProber(TimePoint now, ClientSession& session);
@@ -46,8 +45,10 @@ class SiteProber {
   // Returns the nearest reachable mixer that `is_eligible`, or null.
   const Target* FindNearestTarget(TimePoint now,
                                   const std::function<bool(const Target&)>& is_eligible) const;
-  // True if a mixer has left several probes unanswered.
-  bool HasSuspectTarget() const;
+  // The lowest round trip that any mixer has had of late. Absent until one has answered.
+  std::optional<Duration> GetNearestRoundTrip() const;
+  // For a mixer whose site has not answered, this is the longest plausible one.
+  Duration EstimateRoundTrip(const MixerEndpoint& mixer) const;
   // The sites that have answered a probe sent at or after `since`.
   int CountAnsweringSites(TimePoint since) const;
   // One-way delays. `jitter` is the access link's jitter bound.
@@ -56,11 +57,14 @@ class SiteProber {
  private:
   Target* FindTarget(const Address& address);
   Target& FindOrAddTarget(const MixerEndpoint& mixer);
+  bool IsDifferentRoute(const Target& target, Duration round_trip) const;
+  Duration GetProbeTimeout(const Target& target) const;
   void ScheduleProbe(Target& target, TimePoint time);
 
   ClientSession& session_;
   ConnectionId connection_id_;
   std::vector<Target> targets_;
+  bool has_reply_ = false;
   TimePoint poll_time_;
   TimePoint full_round_time_ = kDistantPast;
 };

@@ -3,21 +3,15 @@
 #include <algorithm>
 #include <tuple>
 
-#include "lease/lease_timing.h"
-
 namespace localemix {
 namespace {
 
 constexpr size_t kJoinCandidateCount = 2;
 constexpr size_t kSearchCandidateCount = 5;
-constexpr Duration kRepeatedFailurePeriod = 1s;
-// The longest interval between two packets on a polled link without loss, jitter aside.
-constexpr Duration kMaxPacketInterval = kKeepaliveInterval + 25ms;
-// Another link replaces the standby only if its first mix would arrive this much earlier.
-constexpr Duration kRankingHysteresis = 20ms;
+constexpr size_t kBootstrapLinkCount = 6;
 
 Duration GetMaxSilence(const MixerLink& link) {
-  return kMaxPacketInterval + 2 * link.GetClock().GetJitter();
+  return kClientTiming.max_packet_interval + link.GetJitterBound();
 }
 
 bool HasRecentPacket(TimePoint now, const MixerLink& link) {
@@ -36,12 +30,25 @@ bool HasOverduePacket(TimePoint now, const MixerLink& link) {
 }  // namespace
 
 MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& request) {
+  if (now >= start_time_ + kDistantRoundTrip && !std::exchange(has_checked_distance_, true) &&
+      !prober_.GetNearestRoundTrip())
+    OpenBootstrapLinks(now);
   if (IsFailingRepeatedly(now)) links_.CloseUnresponsiveLinks(now, request.holder);
   MixerLink* standby = FindDefaultLink(now, request);
+  const bool awaits_handshake = request.is_joining && request.holder == nullptr &&
+                                (standby == nullptr || !standby->IsAttached());
+  if (awaits_handshake && request.needs_grant) {
+    if (MixerLink* attached = FindBestLink(now, request)) standby = attached;
+  }
   // A join has already used half of the longest permitted gap, so it waits for no overdue packet.
   const bool is_alive = request.is_joining ? CanTakeOver(now, standby) : IsUsableLink(now, standby);
   const bool is_suitable = is_alive && !standby->IsIsolated();
-  if (request.needs_grant && !is_suitable) RecordRepeatedFailure(now);
+  // A distant client's first handshakes end after its first grant is due, without any failure.
+  const bool is_handshake_due =
+      !awaits_handshake ||
+      now >= start_time_ + 2 * (prober_.GetNearestRoundTrip().value_or(kMaxLeaseDuration) +
+                                session_.access.GetJitterBound());
+  if (request.needs_grant && !is_suitable && is_handshake_due) RecordRepeatedFailure(now);
 
   const MixerLink* first_choice = request.holder != nullptr ? request.holder : standby;
   const bool is_isolated = first_choice != nullptr && first_choice->IsIsolated();
@@ -61,8 +68,16 @@ MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& r
   return standby;
 }
 
+void StandbySelector::OpenBootstrapLinks(TimePoint now) {
+  // Tokens list their addresses by site, so equal steps reach different regions.
+  const std::vector<Address>& addresses = session_.token.bootstrap_addresses;
+  const size_t count = std::min(addresses.size(), kBootstrapLinkCount);
+  for (size_t index = 0; index < count; ++index)
+    links_.OpenLink(now, {.address = addresses[index * addresses.size() / count]});
+}
+
 void StandbySelector::RecordRepeatedFailure(TimePoint now) {
-  repeated_failure_end_ = now + kRepeatedFailurePeriod;
+  repeated_failure_end_ = now + 2 * kClientTiming.retry_interval;
   if (session_.IsThrottled(now)) ExtendThrottling(now);
 }
 
@@ -111,7 +126,7 @@ MixerLink* StandbySelector::OpenNearestLink(TimePoint now, const StandbyRequest&
                                             std::span<MixerLink* const> opened) {
   SiteMask sites = request.holder != nullptr ? ToSiteMask(request.holder->GetMixer().site) : 0;
   // A silent mixer may have failed with its site. A nearer holder names a standby soon enough.
-  if (request.holder != nullptr && request.holder->GetRoundTrip() > kDistantHolderRoundTrip) {
+  if (request.holder != nullptr && request.holder->GetRoundTrip() > kDistantRoundTrip) {
     links_.ForEachLink([&](const MixerLink& link) {
       if (link.IsAttached() && !link.IsResponsive(now)) sites |= ToSiteMask(link.GetMixer().site);
     });
@@ -135,8 +150,9 @@ MixerLink* StandbySelector::FindBestLink(TimePoint now, const StandbyRequest& re
   const auto compute_rank = [&](const MixerLink& link) {
     const TimePoint grant_time =
         HasRecentPacket(now, link) ? now : std::max(now, PredictFirstAnswer(now, link));
+    // Another link replaces the standby only if its first mix would arrive a frame earlier.
     const Duration delay = link.PredictFirstEmission(grant_time) - now -
-                           (link.GetConnectionId() == standby_ ? kRankingHysteresis : 0us);
+                           (link.GetConnectionId() == standby_ ? kFrameDuration : 0us);
     const bool is_in_other_site =
         request.holder == nullptr || link.GetMixer().site != request.holder->GetMixer().site;
     return std::tuple(link.GetPartitionRank(), !HasOverduePacket(now, link),
@@ -152,7 +168,8 @@ MixerLink* StandbySelector::FindBestLink(TimePoint now, const StandbyRequest& re
 
 bool StandbySelector::AcquirePollingBudget(TimePoint now) {
   if (session_.IsThrottled(now)) return false;
-  if (!IsPolling(now) && polling_limiter_.AdmitEvent(now)) polling_end_ = now + kPollingPeriod;
+  if (!IsPolling(now) && polling_limiter_.AdmitEvent(now))
+    polling_end_ = now + kClientTiming.retry_interval;
   if (!IsPolling(now)) ExtendThrottling(now);
   return IsPolling(now);
 }

@@ -3,13 +3,10 @@
 #include <optional>
 
 #include "base/rate_limiter.h"
+#include "client/client_timing.h"
 #include "client/link_pool.h"
 
 namespace localemix {
-
-// Beyond this round trip, a few failures use up the longest permitted gap, so a client prepares
-// for the second failure as soon as it has recovered from the first.
-inline constexpr Duration kDistantHolderRoundTrip = 200ms;
 
 struct StandbyRequest {
   const MixerLink* holder = nullptr;
@@ -25,8 +22,8 @@ struct StandbyRequest {
 // repeat or mixers are isolated, it attaches to several candidates at once and ranks them.
 class StandbySelector {
  public:
-  StandbySelector(ClientSession& session, LinkPool& links, SiteProber& prober)
-      : session_(session), links_(links), prober_(prober) {}
+  StandbySelector(TimePoint now, ClientSession& session, LinkPool& links, SiteProber& prober)
+      : session_(session), links_(links), prober_(prober), start_time_(now) {}
 
   // Opens the links that `request` calls for. The result may be null or not yet attached.
   MixerLink* SelectStandby(TimePoint now, const StandbyRequest& request);
@@ -42,6 +39,9 @@ class StandbySelector {
   bool CanTakeOver(TimePoint now, const MixerLink* link) const;
 
  private:
+  // A distant client saves a round trip by attaching to some of its token's addresses before any
+  // probe has been answered.
+  void OpenBootstrapLinks(TimePoint now);
   // The planned mixer or else the current standby, if it is responsive.
   MixerLink* FindDefaultLink(TimePoint now, const StandbyRequest& request);
   // Keeps links to the `count` nearest mixers that are not isolated. Returns the nearest link.
@@ -56,15 +56,15 @@ class StandbySelector {
   // Does nothing while no mixer answers, because that is an outage and no overload.
   void ExtendThrottling(TimePoint now);
 
-  static constexpr Duration kPollingPeriod = 500ms;
-
   ClientSession& session_;
   LinkPool& links_;
   SiteProber& prober_;
+  TimePoint start_time_;
+  bool has_checked_distance_ = false;
   ConnectionId standby_{};
   TimePoint repeated_failure_end_ = kDistantPast;
   // Overload causes repeated failures too, and unlimited polling would sustain it.
-  RateLimiter polling_limiter_{5 * kPollingPeriod, 10};
+  RateLimiter polling_limiter_{5 * kClientTiming.retry_interval, 10};
   TimePoint polling_end_ = kDistantPast;
 };
 

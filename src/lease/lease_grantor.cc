@@ -31,7 +31,7 @@ uint32_t LeaseGrantor::IssueConditionalToken(AttachmentId attachment) {
 std::optional<Grant> LeaseGrantor::RenewToken(TimePoint now, uint32_t token,
                                               const ReceivedStamp& stamp, Duration duration) {
   const Duration stamp_age = now - stamp.arrival;
-  duration = std::min(duration, kMaxLeaseDuration + 2 * stamp_age - AddMaxDrift(stamp_age));
+  duration = std::min(duration, max_duration_ + 2 * stamp_age - AddMaxDrift(stamp_age));
   for (IssuedToken& issued : tokens_) {
     if (issued.grant.fencing_token != token) continue;
     // Any of the grants sent so far may be the one that arrived (rule 7).

@@ -30,8 +30,12 @@ class LeaseGrantor {
   // The caller asks only the current holder to release to it, never that of a superseded token.
   uint32_t IssueConditionalToken(AttachmentId attachment);
 
+  // `round_trip` is the lowest that the client has measured to any mixer (rule 12).
+  void SetNearestRoundTrip(Duration round_trip) { max_duration_ = GetLeaseLimit(round_trip); }
+  Duration GetMaxDuration() const { return max_duration_; }
+
   // Returns the grant that extends `token` to `duration` after `stamp`, but at most to
-  // kMaxLeaseDuration after `now`. Returns nullopt if `token` is released or superseded.
+  // GetMaxDuration() after `now`. Returns nullopt if `token` is released or superseded.
   std::optional<Grant> RenewToken(TimePoint now, uint32_t token, const ReceivedStamp& stamp,
                                   Duration duration);
 
@@ -46,6 +50,7 @@ class LeaseGrantor {
   };
 
   TimePoint first_grant_time_;
+  Duration max_duration_ = kMaxLeaseDuration;
   uint32_t last_token_ = 0;
   std::vector<IssuedToken> tokens_;  // Those that may still be renewed.
 };

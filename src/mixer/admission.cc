@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "lease/lease_timing.h"
+#include "mixer/join_redirector.h"
 
 namespace localemix {
 namespace {
@@ -13,7 +14,6 @@ constexpr Duration kDismissalTimeout = 500ms;
 constexpr Duration kRetryInterval = 2s;
 constexpr size_t kMaxAttachmentsPerPlayer = 8;
 constexpr size_t kMaxAttachmentsPerCapacity = 8;
-constexpr size_t kMaxEvictionRequests = 64;
 constexpr Duration kCheckpointInterval = 5s;
 // A connected player's ticket always has at least half of this left, for reconnecting.
 constexpr Duration kRenewedTicketLifetime = 20min;
@@ -58,11 +58,14 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
     AttachClient(source, *opened, *state, reply);
   } else if (context_.status.is_draining) {
     reply.refusal = DisconnectReason::kUnavailable;
+    reply.referral = PickServingMixer(context_, context_.follower.GetMembers());
   } else if (context_.IsBacklogged()) {
     reply.refusal = DisconnectReason::kOverloaded;
   }
+  reply.has_eviction_requests = reply.attachment_id && logins_.HasUnreachableMixer();
+  reply.winning_start = logins_.FindWinningStart(identity.player_id, GetLogin(*opened));
   reply.partition_sites = context_.network.GetPartitionSites();
-  if (reply.refusal != DisconnectReason::kNone && !reply.referral)
+  if (reply.refusal != DisconnectReason::kNone && (!reply.referral || context_.status.is_draining))
     reply.retry_after = kRetryInterval;
   pending_replies_.push_back({source, identity.session_key, opened->connection_id, reply});
 }
@@ -135,13 +138,7 @@ void Admission::AdmitJoin(Attachment& attachment, bool is_announced) {
   ++context_.joining_count;
   attachment.emission.earliest_time = context_.now + logins_.ComputeEvictionDelay(is_announced);
   logins_.AnnounceLogin(attachment);
-  size_t request_count = 0;
-  for (const Member& member : context_.GetMap().GetMembers()) {
-    if (member.role == MemberRole::kMixer && !context_.network.IsReachable(member.id) &&
-        request_count++ < kMaxEvictionRequests) {
-      attachment.link.QueueMessage(EvictionRequest{member.client_address});
-    }
-  }
+  logins_.RequestEvictionProbes(attachment);
 }
 
 void Admission::ApplySanctions() {
@@ -158,7 +155,8 @@ void Admission::DismissAttachment(Attachment& attachment, DisconnectReason reaso
   attachment.expiry_time =
       context_.now + attachment.link.GetClock().GetRoundTrip() + kDismissalTimeout;
   if (IsFinalReason(reason)) leases_.StopMixing(attachment);
-  attachment.link.QueueMessage(Dismissal{reason});
+  attachment.link.QueueMessage(
+      Dismissal{reason, logins_.FindWinningStart(attachment.identity.player_id, attachment.login)});
   context_.attachments.ScheduleService(attachment, context_.now);
 }
 

@@ -7,6 +7,7 @@
 namespace localemix {
 namespace {
 
+constexpr size_t kMaxEvictionRequests = 64;
 constexpr Duration kJoinBatchInterval = 10ms;
 // A login that changes its mixer has been announced before.
 constexpr Duration kBatchInterval = 2s;
@@ -34,10 +35,12 @@ void LoginRegistry::EvictOlderLogins(PlayerId player_id, const Login& login) {
   }
 }
 
-bool LoginRegistry::ObserveLogin(PlayerId player_id, const Login& login) {
-  const bool is_new = FindNewestLogin(player_id) < login;
-  Login& remembered = recent_logins_[player_id];
-  remembered = std::max(remembered, login);
+bool LoginRegistry::ObserveLogin(PlayerId player_id, const Login& login, Duration age) {
+  KnownLogin newest = FindNewestLogin(player_id);
+  if (login < newest.login) return false;
+  const bool is_new = newest.login < login;
+  if (is_new) newest = {login};
+  recent_logins_[player_id] = {login, std::min(newest.first_time, context_.now - age)};
   if (!is_new) return false;
   EvictOlderLogins(player_id, login);
   context_.engine.ObserveLogin(context_.now, player_id, ComputeStreamId(login));
@@ -45,7 +48,7 @@ bool LoginRegistry::ObserveLogin(PlayerId player_id, const Login& login) {
 }
 
 void LoginRegistry::ObserveHello(PlayerId player_id, const Login& login) {
-  if (ObserveLogin(player_id, login)) unsent_to_site_.push_back({player_id, login});
+  if (ObserveLogin(player_id, login, 0us)) unsent_to_site_.push_back({player_id, login});
 }
 
 Duration LoginRegistry::ComputeEvictionDelay(bool is_announced) const {
@@ -61,16 +64,33 @@ Duration LoginRegistry::ComputeEvictionDelay(bool is_announced) const {
 }
 
 void LoginRegistry::AnnounceLogin(const Attachment& attachment) {
-  unsent_.push_back({attachment.identity.player_id, attachment.login});
+  unsent_.push_back(MakeAnnouncement(attachment.identity.player_id));
   send_time_ = std::min(
       send_time_, context_.now + (attachment.is_joining ? kJoinBatchInterval : kBatchInterval));
+}
+
+bool LoginRegistry::IsUnreachableMixer(const Member& member) const {
+  return member.role == MemberRole::kMixer && !context_.network.IsReachable(member.id);
+}
+
+bool LoginRegistry::HasUnreachableMixer() const {
+  return std::ranges::any_of(context_.GetMap().GetMembers(),
+                             [&](const Member& member) { return IsUnreachableMixer(member); });
+}
+
+void LoginRegistry::RequestEvictionProbes(Attachment& attachment) const {
+  size_t request_count = 0;
+  for (const Member& member : context_.GetMap().GetMembers()) {
+    if (IsUnreachableMixer(member) && request_count++ < kMaxEvictionRequests)
+      attachment.link.QueueMessage(EvictionRequest{member.client_address});
+  }
 }
 
 void LoginRegistry::SendAllLogins(NodeId peer) {
   std::vector<Announcement> announcements;
   context_.attachments.ForEachAttachment([&](const Attachment& attachment) {
     if (attachment.role == AttachmentRole::kListener)
-      announcements.push_back({attachment.identity.player_id, attachment.login});
+      announcements.push_back(MakeAnnouncement(attachment.identity.player_id));
   });
   SendAnnouncements(peer, announcements);
 }
@@ -97,26 +117,37 @@ TimePoint LoginRegistry::Poll() {
   return send_time_;
 }
 
-Login LoginRegistry::FindNewestLogin(PlayerId player_id) const {
-  Login newest;
+LoginRegistry::KnownLogin LoginRegistry::FindNewestLogin(PlayerId player_id) const {
+  KnownLogin newest;
   for (const auto* logins : {&recent_logins_, &older_logins_}) {
     const auto entry = logins->find(player_id);
-    if (entry != logins->end()) newest = std::max(newest, entry->second);
+    if (entry != logins->end() && entry->second.login > newest.login) newest = entry->second;
   }
   for (const Attachment* attachment : context_.attachments.FindPlayerAttachments(player_id)) {
-    newest = std::max(newest, attachment->login);
+    if (attachment->login > newest.login) newest = {attachment->login, attachment->hello_arrival};
   }
   return newest;
+}
+
+LoginRegistry::Announcement LoginRegistry::MakeAnnouncement(PlayerId player_id) const {
+  const KnownLogin newest = FindNewestLogin(player_id);
+  return {player_id, newest.login, std::max(context_.now - newest.first_time, 0us)};
+}
+
+std::optional<WinningStart> LoginRegistry::FindWinningStart(PlayerId player_id,
+                                                            const Login& login) const {
+  const Announcement newest = MakeAnnouncement(player_id);
+  if (newest.login <= login || newest.login.generation != login.generation) return std::nullopt;
+  return WinningStart{newest.login.started_at, newest.age};
 }
 
 void LoginRegistry::ReceiveAnnouncements(NodeId sender, ByteView message) {
   std::vector<Announcement> announcements;
   if (!Deserialize(message, announcements)) return;
   std::vector<Announcement> corrections;
-  for (const auto& [player_id, login] : announcements) {
-    ObserveLogin(player_id, login);
-    const Login newest = FindNewestLogin(player_id);
-    if (newest > login) corrections.push_back({player_id, newest});
+  for (const auto& [player_id, login, age] : announcements) {
+    ObserveLogin(player_id, login, age);
+    if (IsSuperseded(player_id, login)) corrections.push_back(MakeAnnouncement(player_id));
   }
   SendAnnouncements(sender, corrections);
 }

@@ -21,13 +21,18 @@ class LoginRegistry {
   LoginRegistry(MixerContext& context, EvictionHandler eviction_handler);
 
   bool IsSuperseded(PlayerId player_id, const Login& login) const {
-    return login < FindNewestLogin(player_id);
+    return login < FindNewestLogin(player_id).login;
   }
+  // The newer start that supersedes `login`, if both have the same generation.
+  std::optional<WinningStart> FindWinningStart(PlayerId player_id, const Login& login) const;
   // A starting client probes mixers of each site, and each passes an unknown login on to the
   // rest of its site. So an older login ends one trip after the start, long before the new one
   // emits.
   void ObserveHello(PlayerId player_id, const Login& login);
   void AnnounceLogin(const Attachment& attachment);
+  // Asks a joining client to carry its login to the mixers that no announcement reaches.
+  void RequestEvictionProbes(Attachment& attachment) const;
+  bool HasUnreachableMixer() const;
   // The time in which an announcement reaches every mixer despite one lost packet. If another mixer
   // has announced the login too (`is_announced`), that needs no retransmission.
   Duration ComputeEvictionDelay(bool is_announced) const;
@@ -38,20 +43,27 @@ class LoginRegistry {
   struct Announcement {
     PlayerId player_id{};
     Login login;
-    LOCALEMIX_FIELDS(player_id, login)
+    Duration age{};  // As in WinningStart.
+    LOCALEMIX_FIELDS(player_id, login, age)
+  };
+  struct KnownLogin {
+    Login login;
+    TimePoint first_time = kDistantFuture;  // The client had started by then.
   };
 
   void EvictOlderLogins(PlayerId player_id, const Login& login);
-  Login FindNewestLogin(PlayerId player_id) const;
+  KnownLogin FindNewestLogin(PlayerId player_id) const;
+  Announcement MakeAnnouncement(PlayerId player_id) const;
+  bool IsUnreachableMixer(const Member& member) const;
   // Returns whether `login` is newer than all that were known.
-  bool ObserveLogin(PlayerId player_id, const Login& login);
+  bool ObserveLogin(PlayerId player_id, const Login& login, Duration age);
   void ReceiveAnnouncements(NodeId sender, ByteView message);
   void SendAnnouncements(NodeId peer, const std::vector<Announcement>& announcements);
 
   MixerContext& context_;
   EvictionHandler eviction_handler_;
-  absl::flat_hash_map<PlayerId, Login> recent_logins_;
-  absl::flat_hash_map<PlayerId, Login> older_logins_;
+  absl::flat_hash_map<PlayerId, KnownLogin> recent_logins_;
+  absl::flat_hash_map<PlayerId, KnownLogin> older_logins_;
   TimePoint rotation_time_ = kDistantPast;
   std::vector<Announcement> unsent_;
   std::vector<Announcement> unsent_to_site_;

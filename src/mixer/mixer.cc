@@ -5,9 +5,11 @@
 #include "mixer/attachment_planner.h"
 #include "mixer/downlink_sender.h"
 #include "mixer/drain_coordinator.h"
+#include "mixer/join_redirector.h"
 #include "mixer/load_reporter.h"
 #include "mixer/uplink_receiver.h"
 #include "mixing/timeline.h"
+#include "protocol/version_mismatch.h"
 
 namespace localemix {
 namespace {
@@ -52,9 +54,10 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   void ReceivePreparedDatagram(const ReceivedDatagram& datagram) {
     context_.now = std::max(context_.now, datagram.arrival);
     context_.backlog.RecordArrival(datagram.arrival);
-    if (PeekPacketType(datagram.data) == PacketType::kPeer)
+    if (PeekPacketType(datagram.data) == PacketType::kPeer ||
+        PeekOtherVersionType(datagram.data) == PacketType::kPeer)
       return context_.network.ReceivePreparedDatagrams({&datagram, 1});
-    if (!context_.self) return;
+    if (!context_.self) return redirector_.AnswerHello(datagram);
 
     ++context_.status.received_client_packets;
     const std::optional<PacketHeader> header = PeekPacketHeader(datagram.data);
@@ -63,7 +66,9 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     } else if (header && header->type == PacketType::kUplink) {
       receiver_.ReceiveUplink(datagram);
     } else {
-      context_.status.dropped_client_packets.CountError(PacketError::kMalformed);
+      context_.status.dropped_client_packets.CountError(ClassifyInvalidDatagram(datagram.data));
+      if (const auto refusal = MakeVersionRefusal(datagram.data))
+        context_.sinks[0]->Send(datagram.source, *refusal);
     }
   }
 
@@ -196,6 +201,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     for (const NodeId peer :
          context_.roster.UpdateMixers(context_.follower.GetMembers(), context_.network)) {
       admission_.GetLogins().SendAllLogins(peer);
+      redirector_.AdvertiseTo(peer);
     }
     ingress_selector_.SetSiteMatrix(context_.now, context_.network.GetSiteMatrix());
     const SiteDelays& delays = context_.network.GetSiteMatrix()[ToInteger(context_.self->site)];
@@ -273,6 +279,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   DownlinkSender sender_{context_};
   LoadReporter reporter_{context_};
   DrainCoordinator drain_{context_};
+  JoinRedirector redirector_{context_};
   std::vector<Attachment*> serviced_;  // In the current Poll.
   TimePoint status_time_ = kDistantPast;
   SiteDelays site_delays_;

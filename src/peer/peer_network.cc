@@ -1,6 +1,7 @@
 #include "peer/peer_network.h"
 
 #include "peer/peer_topology.h"
+#include "protocol/version_mismatch.h"
 
 namespace localemix {
 namespace {
@@ -167,7 +168,7 @@ void PeerNetwork::ReceivePreparedDatagrams(std::span<const ReceivedDatagram> dat
 void PeerNetwork::ReceivePreparedDatagram(const ReceivedDatagram& datagram) {
   PacketErrorCounts& dropped_packets = impl_->transport.GetCounters().dropped_packets;
   const std::optional<PeerHeader> header = PeekPeerHeader(datagram.data);
-  if (!header) return dropped_packets.CountError(PacketError::kMalformed);
+  if (!header) return dropped_packets.CountError(ClassifyInvalidDatagram(datagram.data));
   if (!datagram.key_owner) return dropped_packets.CountError(PacketError::kForged);
   const ByteView body = impl_->transport.AcceptPacket(datagram.arrival, *header, datagram.data);
 

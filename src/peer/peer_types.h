@@ -16,7 +16,8 @@ enum class PeerChannel : uint8_t {
   kReport,  // Load, positions and latency for the controller.
   kAdmin,   // Requests that a controller forwards to the leader.
   kDrain,   // The sender is shutting down or waits for the map, whatever the map says.
-  kMaxValue = kDrain,
+  kMember,  // A serving mixer's own Member, for a peer that has no map.
+  kMaxValue = kMember,
 };
 
 // One event sends a reliable message on these channels to many mixers. So their records are paced,

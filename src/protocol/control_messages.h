@@ -149,7 +149,8 @@ struct ClampedPosition {
 // Ends the attachment, and for a final reason the client.
 struct Dismissal {
   DisconnectReason reason{};
-  LOCALEMIX_FIELDS(reason)
+  std::optional<WinningStart> winning_start;
+  LOCALEMIX_FIELDS(reason, winning_start)
 };
 
 // The times of a Notice are on the client's clock.
@@ -159,7 +160,7 @@ using MixerMessage =
 
 // Whether a client that is refused for `reason` stops for good.
 constexpr bool IsFinalReason(DisconnectReason reason) {
-  return reason >= DisconnectReason::kTokenExpired;
+  return reason >= DisconnectReason::kTokenExpired && reason <= DisconnectReason::kBanned;
 }
 
 }  // namespace localemix

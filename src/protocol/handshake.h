@@ -18,6 +18,15 @@ struct Login {
   auto operator<=>(const Login&) const = default;
 };
 
+// The start with the same token for which a mixer refuses or evicts a client. If that start is
+// older than the client, the client's wall clock has been set back, and it takes a later
+// `started_at`.
+struct WinningStart {
+  UnixTime started_at{};
+  Duration age{};  // Mixers have known it for at least this long.
+  LOCALEMIX_FIELDS(started_at, age)
+};
+
 enum class DisconnectReason : uint8_t {
   kNone,
   kClosed,       // By the application.
@@ -28,7 +37,8 @@ enum class DisconnectReason : uint8_t {
   kEvicted,  // By a newer login of the same player.
   kKicked,
   kBanned,
-  kMaxValue = kBanned,
+  kVersionMismatch,  // The mixers use another protocol version.
+  kMaxValue = kVersionMismatch,
 };
 
 struct AttachRequest {
@@ -50,7 +60,7 @@ struct HelloReply {
   TimePoint client_time{};  // Echoed.
   Duration hold_time{};     // From the arrival of the Hello until `stamp`.
   TimePoint stamp{};
-  NodeId mixer_id{};
+  NodeId mixer_id{};  // kNoNode from a mixer that waits for its map, and only refers to another.
   SiteId site{};
   DisconnectReason refusal = DisconnectReason::kNone;
   Duration retry_after{};
@@ -58,8 +68,12 @@ struct HelloReply {
   SiteMask partition_sites = 0;     // As in Readiness.
   Duration eviction_delay{};        // From `stamp` until the mixer may emit to a joining client.
   std::optional<Address> referral;  // With a refusal: the mixer of this site to ask instead.
+  // The first Downlink will ask the client to probe mixers that this one cannot reach.
+  bool has_eviction_requests = false;
+  std::optional<WinningStart> winning_start;
   LOCALEMIX_FIELDS(client_time, hold_time, stamp, mixer_id, site, refusal, retry_after,
-                   attachment_id, partition_sites, eviction_delay, referral)
+                   attachment_id, partition_sites, eviction_delay, referral, has_eviction_requests,
+                   winning_start)
 };
 
 struct OpenedHello {
@@ -74,6 +88,10 @@ ByteView SealHello(ByteView ticket, const Key& session_key, ConnectionId connect
                    uint64_t salt, const Hello& hello, DatagramBuffer& output);
 ByteView SealHelloReply(const Key& session_key, ConnectionId connection_id, uint64_t salt,
                         const HelloReply& reply, DatagramBuffer& output);
+
+// Version 1 drops other versions' packets silently, so only its own probe reveals such a mixer.
+ByteView SealVersion1Probe(ByteView ticket, const Key& session_key, ConnectionId connection_id,
+                           uint64_t salt, DatagramBuffer& output);
 
 // The views in the result point into `output`.
 tl::expected<OpenedHello, PacketError> OpenHello(const KeyRing& keys, UnixTime now,

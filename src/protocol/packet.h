@@ -12,7 +12,7 @@
 
 namespace localemix {
 
-inline constexpr uint8_t kProtocolVersion = 1;
+inline constexpr uint8_t kProtocolVersion = 2;
 
 // The first byte of every datagram is `kProtocolVersion << 4 | type`.
 enum class PacketType : uint8_t {
@@ -35,18 +35,20 @@ inline constexpr size_t kPacketHeaderSize = 14;
 inline constexpr size_t kMaxPacketBodySize =
     kMaxDatagramSize - kPacketHeaderSize - kAuthenticationTagSize;
 
-enum class PacketError : uint8_t { kMalformed, kForged, kReplayed };
+enum class PacketError : uint8_t { kMalformed, kForged, kReplayed, kWrongVersion };
 
 // Dropped datagrams, by cause.
 struct PacketErrorCounts {
   uint64_t malformed = 0;
   uint64_t forged = 0;
   uint64_t replayed = 0;
+  uint64_t wrong_version = 0;
 
   void CountError(PacketError error) {
     malformed += error == PacketError::kMalformed ? 1 : 0;
     forged += error == PacketError::kForged ? 1 : 0;
     replayed += error == PacketError::kReplayed ? 1 : 0;
+    wrong_version += error == PacketError::kWrongVersion ? 1 : 0;
   }
 };
 
@@ -54,7 +56,9 @@ struct PacketErrorCounts {
 std::optional<PacketType> PeekPacketType(ByteView datagram);
 std::optional<PacketHeader> PeekPacketHeader(ByteView datagram);
 
-constexpr uint8_t MakeFirstByte(PacketType type) { return kProtocolVersion << 4 | ToInteger(type); }
+constexpr uint8_t MakeFirstByte(PacketType type, uint8_t version = kProtocolVersion) {
+  return version << 4 | ToInteger(type);
+}
 
 enum class Endpoint : uint8_t { kClient, kMixer };
 

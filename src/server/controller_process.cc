@@ -3,6 +3,7 @@
 #include "server/controller_server.h"
 #include "server/process/log.h"
 #include "server/process/signals.h"
+#include "server/process/version_log.h"
 
 namespace localemix {
 namespace {
@@ -50,6 +51,7 @@ Result<> RunController(const ControllerSettings& settings) {
     if (signal == ControlSignal::kReload) ReloadKeys(settings.server.secrets_directory, server);
     const ControllerStatus previous = std::exchange(status, server.GetStatus());
     LogStatusChanges(previous, status);
+    LogVersionMismatch("server", previous.peers.dropped_packets, status.peers.dropped_packets);
   }
   LogInfo("controller_stopped");
   return {};

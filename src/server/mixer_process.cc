@@ -16,6 +16,7 @@
 #include "server/mixer_metrics.h"
 #include "server/process/log.h"
 #include "server/process/signals.h"
+#include "server/process/version_log.h"
 
 namespace localemix {
 namespace {
@@ -155,6 +156,8 @@ void SuperviseMixer(MixerDriver& driver, EpochFile& epoch_file, const ServerSett
     }
     const MixerStatus previous = std::exchange(status, driver.GetSnapshot().status);
     LogStateChange(previous, status);
+    LogVersionMismatch("client", previous.dropped_client_packets, status.dropped_client_packets);
+    LogVersionMismatch("server", previous.peers.dropped_packets, status.peers.dropped_packets);
     if (drain_start && (status.is_drained || !status.is_serving)) break;
   }
   LogInfo("mixer_stopped", {{"attachment_count", status.attachment_count}});

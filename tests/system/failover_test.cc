@@ -99,6 +99,19 @@ TEST_F(FailoverTest, LastRunningSiteStopsReportingTheOthers) {
   EXPECT_THAT(listener_.notices, testing::IsEmpty());
 }
 
+TEST_F(FailoverTest, ListenerStaysWhenTheLossOfItsStandbyIsolatesItsHolder) {
+  database_.has_quorum = false;
+  TestPlayer& neighbor = AddPlayer({.site = 2});
+  KillSite(0);
+  WaitUntilSettled();
+  const NodeId holder = listener_.GetMixerId();
+  KillSite(1);
+  TalkFor(neighbor, 4s);
+  EXPECT_EQ(listener_.GetMixerId(), holder);
+  EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 0U);
+  EXPECT_EQ(listener_.CountMissedFrames(neighbor), 0U);
+}
+
 TEST_F(FailoverTest, StandbyFailsRightAfterTheHolder) {
   KillSite(2);
   RunFor(150ms);

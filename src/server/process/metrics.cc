@@ -36,6 +36,7 @@ void MetricsWriter::AddPacketErrors(std::string_view name, std::string_view help
   AddCounter(name, help, counts.malformed, {{"cause", "malformed"}});
   AddCounter(name, help, counts.forged, {{"cause", "forged"}});
   AddCounter(name, help, counts.replayed, {{"cause", "replayed"}});
+  AddCounter(name, help, counts.wrong_version, {{"cause", "wrong_version"}});
 }
 
 void MetricsWriter::AddPeerCounters(const PeerCounters& counters) {

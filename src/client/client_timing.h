@@ -1,0 +1,55 @@
+#pragma once
+
+#include "lease/lease_timing.h"
+#include "protocol/media.h"
+
+namespace localemix {
+
+// The fixed parts of a client's timers. Their users add the measured round trip, and the jitter
+// bound and loss allowance of AccessEstimator. Exclusivity depends on none of them.
+struct ClientTiming {
+  // Packets.
+
+  // A mixer answers any uplink packet with its next keepalive, which may be a few slots late.
+  Duration max_reply_delay = kKeepaliveInterval + 10ms;
+  Duration idle_interval = 250ms;  // Between the packets of a standby or second uplink.
+  // Between two Hellos to one mixer: repeated requests, and probes that confirm a delay.
+  Duration hello_interval = 100ms;
+  // Where a pose would be stale before the next keepalive. A frame carries a pose too.
+  Duration distant_pose_interval = kFrameDuration + 5ms;
+
+  // Measurement.
+
+  Duration jitter_window = 1s;  // A stall that recurs more often counts as jitter.
+  // With these limits, a failover on the worst link still fits in the longest permitted gap.
+  Duration max_jitter_bound = 250ms;
+  Duration max_loss_allowance = 5 * kKeepaliveInterval;
+  // Leaves placement 2 s to use a link within 5 s of its becoming faster.
+  Duration probe_interval = 2800ms;
+  Duration max_backbone_round_trip = 400ms;  // By which one site can be farther than another.
+
+  // Failure detection.
+
+  // The holder is suspect after a second missing keepalive.
+  Duration failure_timeout = kKeepaliveInterval + max_reply_delay;
+  // The longest interval between two packets on a polled link, loss and jitter aside.
+  Duration max_packet_interval = max_reply_delay + 15ms;
+  Duration link_timeout = 1200ms;   // A link closes once an answer is overdue by this much.
+  Duration retry_interval = 500ms;  // Until a mixer that has not answered is tried again.
+  // An unused link stays open for its last notices, and in case the next plan needs it again.
+  Duration linger_time = 1500ms;
+  // A holder that fails this soon after the client's start or the previous failure extends that
+  // gap.
+  Duration repeated_failure_window = 3s;
+
+  // Leases last the round trip plus one of these margins.
+
+  // A stamp waits for the next uplink packet, and two packets may be lost.
+  Duration lease_margin = max_reply_delay + 3 * kKeepaliveInterval;
+  // For a client that renews at each stamp. The lease lapses for a moment if a packet is lost.
+  Duration short_lease_margin = max_reply_delay + kFrameDuration;
+};
+
+inline constexpr ClientTiming kClientTiming;
+
+}  // namespace localemix

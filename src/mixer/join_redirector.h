@@ -1,0 +1,30 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "mixer/mixer_context.h"
+
+namespace localemix {
+
+// The address of a random one of `members` that is another, active and reachable mixer.
+std::optional<Address> PickServingMixer(MixerContext& context, std::span<const Member> members);
+
+// Lets a client join although its token names only mixers that wait for the map, as restarted ones
+// do without a control quorum. Serving mixers tell such a mixer their addresses, and it refers
+// clients to them.
+class JoinRedirector {
+ public:
+  explicit JoinRedirector(MixerContext& context);
+
+  // Call on a serving mixer when a session with `peer` starts.
+  void AdvertiseTo(NodeId peer);
+  // Call for each datagram from a client, until the mixer serves.
+  void AnswerHello(const ReceivedDatagram& datagram);
+
+ private:
+  MixerContext& context_;
+  std::vector<Member> serving_mixers_;
+};
+
+}  // namespace localemix

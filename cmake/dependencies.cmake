@@ -3,6 +3,7 @@ find_package(Threads REQUIRED)
 find_package(tl-expected REQUIRED)
 pkg_check_modules(opus REQUIRED IMPORTED_TARGET opus)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+pkg_check_modules(speexdsp REQUIRED IMPORTED_TARGET speexdsp>=1.2.0)
 
 if(LOCALEMIX_BUILD_SERVER)
   find_package(absl REQUIRED)

@@ -18,15 +18,15 @@ constexpr size_t kFramesPerPosition = 100;
 constexpr float kSpeechRms = 0.05F;
 
 std::vector<float> ReadFirstChannel(SndfileHandle& file) {
-  const double step = static_cast<double>(file.samplerate()) / kSampleRate;
-  Resampler resampler(1, step);
+  Resampler resampler(1, file.samplerate(), kSampleRate);
   std::vector<float> samples;
   std::vector<float> input(file.channels());
   std::array<float, 8> output{};
   while (file.readf(input.data(), 1) == 1) {
-    resampler.AppendInput({input.data(), 1});
-    const size_t unused_count = resampler.ProduceOutput(step, output).size();
-    samples.insert(samples.end(), output.begin(), output.end() - unused_count);
+    std::span<const float> unread(input.data(), 1);
+    std::span<float> unused = output;
+    resampler.ConvertSamples(unread, unused);
+    samples.insert(samples.end(), output.begin(), output.end() - unused.size());
   }
   return samples;
 }

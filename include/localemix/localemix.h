@@ -27,8 +27,8 @@ enum {
 typedef struct localemix_config {
   const char* token; /* From the game's backend. Required. */
   localemix_coordinates coordinates;
-  uint32_t microphone_sample_rate; /* 16000 to 48000 Hz. 0 selects 48000. */
-  uint32_t output_sample_rate;     /* 16000 to 48000 Hz. 0 selects 48000. */
+  uint32_t microphone_sample_rate; /* 8000 to 192000 Hz. 0 selects 48000. */
+  uint32_t output_sample_rate;     /* 8000 to 192000 Hz. 0 selects 48000. */
   localemix_transmit_mode transmit_mode;
   bool has_preferred_site; /* For diagnosis: overrides placement, which usually adds delay. */
   uint32_t preferred_site; /* An index into the cluster's list of sites. */
@@ -59,6 +59,7 @@ LOCALEMIX_API localemix_result localemix_push_microphone(localemix_client* clien
 LOCALEMIX_API localemix_result localemix_pull_mix(localemix_client* client, float* samples,
                                                   size_t frame_count);
 
+/* Applies to the audio that is captured from now on, whenever its block is pushed. */
 LOCALEMIX_API localemix_result localemix_set_transmit_mode(localemix_client* client,
                                                            localemix_transmit_mode mode);
 

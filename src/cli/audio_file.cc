@@ -9,8 +9,8 @@
 namespace localemix {
 namespace {
 
-constexpr int kMinSampleRate = 16000;
-constexpr int kMaxSampleRate = 48000;
+constexpr int kMinSampleRate = 8000;
+constexpr int kMaxSampleRate = 192000;
 constexpr int64_t kMaxWavFrames = 1'070'000'000;
 
 }  // namespace

@@ -10,7 +10,7 @@
 
 namespace localemix {
 
-// Reads any format of libsndfile at 16 to 48 kHz, as mono.
+// Reads any format of libsndfile at 8 to 192 kHz, as mono.
 class AudioFileReader {
  public:
   static Result<AudioFileReader> Open(const std::filesystem::path& path, bool is_looping);

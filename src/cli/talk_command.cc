@@ -88,7 +88,7 @@ void AddTalkCommand(CLI::App& app) {
   const auto options = std::make_shared<TalkOptions>();
   TalkSettings& settings = options->settings;
   options->token.player_id = getpid();
-  command.add_option("--play", settings.play_file, "Audio to send: WAV, FLAC or Ogg, 16 to 48 kHz")
+  command.add_option("--play", settings.play_file, "Audio to send: WAV, FLAC or Ogg, 8 to 192 kHz")
       ->type_name("FILE");
   command.add_flag("--loop", settings.is_looping, "Repeat the file")->needs("--play");
   command

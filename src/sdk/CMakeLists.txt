@@ -1,4 +1,4 @@
-localemix_add_library(sdk localemix_client localemix_codec Threads::Threads
+localemix_add_library(sdk localemix_client localemix_codec PkgConfig::speexdsp Threads::Threads
                       $<$<PLATFORM_ID:Windows>:winmm>)
 target_compile_definitions(localemix_sdk PRIVATE LOCALEMIX_EXPORTS)
 

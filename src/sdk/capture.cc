@@ -6,39 +6,59 @@
 namespace localemix {
 
 Capture::Capture(int sample_rate, MicrophoneQueue& queue)
-    : queue_(queue),
-      step_(static_cast<double>(sample_rate) / kSampleRate),
-      clock_(sample_rate),
-      resampler_(1, step_) {}
+    : queue_(queue), timeline_(sample_rate), dc_filter_(sample_rate) {
+  if (sample_rate != kSampleRate)
+    resampler_delay_ = resampler_.emplace(1, sample_rate, kSampleRate).GetDelay();
+}
 
 bool Capture::PushSamples(TimePoint now, std::span<const float> samples) {
   if (samples.empty()) return true;
   const bool is_finite = std::all_of(samples.begin(), samples.end(),
                                      [](float sample) { return std::isfinite(sample); });
-  clock_.PlaceBlock(now, samples.size());
+  if (timeline_.AddBlock(now, samples.size())) {
+    stale_count_ = filled_count_ + static_cast<size_t>(ToSamples(resampler_delay_));
+    dc_filter_.Reset();
+  }
   while (!samples.empty()) {
-    std::array<float, Resampler::kMaxInputFrames> chunk;
-    const size_t count = std::min(samples.size(), chunk.size());
-    for (size_t index = 0; index < count; ++index) {
-      chunk[index] = is_finite ? std::clamp(samples[index], -1.0F, 1.0F) : 0;
+    std::array<float, kSlotSamples> buffer{};
+    const std::span chunk(buffer.data(), std::min(samples.size(), buffer.size()));
+    if (is_finite) {
+      for (size_t index = 0; index < chunk.size(); ++index)
+        chunk[index] = std::clamp(samples[index], -1.0F, 1.0F);
+      dc_filter_.FilterSamples(chunk);
     }
-    resampler_.AppendInput({chunk.data(), count});
-    samples = samples.subspan(count);
-    ProduceFrames(samples.size());
+    AppendSamples(chunk);
+    samples = samples.subspan(chunk.size());
   }
   return is_finite;
 }
 
-void Capture::ProduceFrames(size_t remaining_count) {
-  while (true) {
-    missing_count_ =
-        resampler_.ProduceOutput(step_, std::span(frame_.samples).last(missing_count_)).size();
-    if (missing_count_ > 0) return;
-    const double lag = (resampler_.GetLag() + static_cast<double>(remaining_count)) / step_;
-    frame_.capture_time = clock_.GetBlockEnd() - FromSamples(lag) - kFrameDuration;
-    queue_.TryPush(frame_);
-    missing_count_ = kFrameSamples;
+void Capture::AppendSamples(std::span<const float> samples) {
+  while (!samples.empty()) {
+    std::span<float> unfilled = std::span(frame_.samples).subspan(filled_count_);
+    if (resampler_) {
+      resampler_->ConvertSamples(samples, unfilled);
+    } else {
+      const size_t count = std::min(samples.size(), unfilled.size());
+      std::copy_n(samples.begin(), count, unfilled.begin());
+      samples = samples.subspan(count);
+      unfilled = unfilled.subspan(count);
+    }
+    filled_count_ = kFrameSamples - unfilled.size();
+    if (unfilled.empty()) FinishFrame();
   }
+}
+
+void Capture::FinishFrame() {
+  const size_t silenced_count = std::min(stale_count_, kFrameSamples);
+  std::fill_n(frame_.samples.begin(), silenced_count, 0.0F);
+  stale_count_ -= silenced_count;
+  filled_count_ = 0;
+  const std::optional<FrameStamp> stamp = timeline_.TakeFrame();
+  if (!stamp) return;
+  frame_.capture_time = stamp->capture_time - resampler_delay_;
+  frame_.sequence = stamp->sequence;
+  queue_.TryPush(frame_);
 }
 
 }  // namespace localemix

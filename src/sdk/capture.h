@@ -3,23 +3,22 @@
 #include <array>
 #include <span>
 
-#include "sdk/device_clock.h"
+#include "sdk/capture_timeline.h"
+#include "sdk/dc_filter.h"
 #include "sdk/resampler.h"
 #include "sdk/spsc_queue.h"
 
 namespace localemix {
 
-struct MicrophoneFrame {
-  TimePoint capture_time{};  // Of the first sample.
+struct MicrophoneFrame : FrameStamp {
   std::array<float, kFrameSamples> samples{};
 };
 
-using MicrophoneQueue = SpscQueue<MicrophoneFrame, 64>;
+// Holds two blocks of the largest size.
+using MicrophoneQueue = SpscQueue<MicrophoneFrame, 128>;
 
-// Cuts a microphone's blocks into timestamped frames at kSampleRate, on the audio thread.
-//
-// Frames follow the device's clock, so that with blocks of 5, 10 or 20 ms a frame never waits for a
-// further block. Drift shows in the capture times, and the mixer's jitter buffer absorbs it.
+// Cuts a microphone's blocks into timestamped frames at kSampleRate without DC, on the audio
+// thread.
 class Capture {
  public:
   // `queue` outlives this object. Frames are dropped while it is full.
@@ -29,15 +28,17 @@ class Capture {
   bool PushSamples(TimePoint now, std::span<const float> samples);
 
  private:
-  // `remaining_count` samples of the current block are not in the resampler yet.
-  void ProduceFrames(size_t remaining_count);
+  void AppendSamples(std::span<const float> samples);
+  void FinishFrame();
 
   MicrophoneQueue& queue_;
-  double step_;
-  DeviceClock clock_;
-  Resampler resampler_;
+  CaptureTimeline timeline_;
+  DcFilter dc_filter_;
+  std::optional<Resampler> resampler_;  // Absent at kSampleRate.
+  Duration resampler_delay_{};
   MicrophoneFrame frame_;
-  size_t missing_count_ = kFrameSamples;  // At the end of `frame_`.
+  size_t filled_count_ = 0;  // The samples of `frame_` that are written.
+  size_t stale_count_ = 0;   // From the start of `frame_`, the samples that precede a pause.
 };
 
 }  // namespace localemix

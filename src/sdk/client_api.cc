@@ -2,22 +2,18 @@
 
 #include "localemix/localemix.h"
 #include "sdk/api_call.h"
-#include "sdk/voice_session.h"
-
-// NOLINTNEXTLINE(readability-identifier-naming): declared by the C API.
-struct localemix_client : localemix::VoiceSession {
-  using VoiceSession::VoiceSession;
-};
+#include "sdk/network_client.h"
 
 namespace localemix {
 namespace {
 
-constexpr uint32_t kMinSampleRate = 16000;
+constexpr uint32_t kMinSampleRate = 8000;
+constexpr uint32_t kMaxSampleRate = 192000;
 
 Result<int> ConvertSampleRate(const std::string& field, uint32_t sample_rate) {
   if (sample_rate == 0) return kSampleRate;
-  if (sample_rate < kMinSampleRate || sample_rate > kSampleRate) {
-    return MakeError(field + " " + std::to_string(sample_rate) + ": expected 16000 to 48000 Hz");
+  if (sample_rate < kMinSampleRate || sample_rate > kMaxSampleRate) {
+    return MakeError(field + " " + std::to_string(sample_rate) + ": expected 8000 to 192000 Hz");
   }
   return static_cast<int>(sample_rate);
 }
@@ -73,7 +69,8 @@ localemix_result localemix_connect(const localemix_config* config, localemix_cli
   return RunApiCall({{"config", config}, {"client", client}}, [&] {
     return localemix::ConvertConfig(*config).map(
         [&](const localemix::VoiceSessionConfig& converted) {
-          *client = new localemix_client(converted);
+          *client =
+              new localemix::NetworkClient(converted, std::make_unique<localemix::ClientSocket>());
         });
   });
 }

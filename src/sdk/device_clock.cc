@@ -1,49 +1,57 @@
 #include "sdk/device_clock.h"
 
-#include <cmath>
-
 namespace localemix {
 namespace {
 
+// One period of the statistics lasts this long, and has at least this many callbacks.
 constexpr double kWindowPeriod = ToSamples(500ms);
-constexpr double kCorrectionTimeConstant = ToSamples(500ms);
+constexpr double kMinCallbacksPerPeriod = 40;
+constexpr double kMaxRateCorrection = 0.003;
 // A larger error would take the rate correction over a second.
 constexpr double kMaxSlewedError = ToSamples(4ms);
-// A callback that is later than this follows a pause of the device, not jitter.
+// A callback that is this much later than recent ones follows a pause of the device, not jitter.
 constexpr double kMaxCallbackJitter = ToSamples(120ms);
 
 }  // namespace
 
-DeviceClock::DeviceClock(int sample_rate)
-    : samples_per_frame_(static_cast<double>(kSampleRate) / sample_rate),
-      recent_slack_(kWindowPeriod) {}
+DeviceClock::DeviceClock(DeviceKind kind, int sample_rate)
+    : kind_(kind), samples_per_frame_(static_cast<double>(kSampleRate) / sample_rate) {}
 
 DeviceClock::Block DeviceClock::PlaceBlock(TimePoint now, size_t frame_count) {
-  const double nominal_length = static_cast<double>(frame_count) * samples_per_frame_;
-  slack_ += ToSamples(now - callback_time_) - nominal_length;
+  const double length = static_cast<double>(frame_count) * samples_per_frame_;
+  const double interval = ToSamples(now - callback_time_.value_or(now));
+  slack_ += interval - length;
+  const bool follows_pause =
+      !callback_time_ ||
+      slack_ > recent_slack_.GetMaximum() + recent_slack_.GetSpread() + kMaxCallbackJitter;
   callback_time_ = now;
-  recent_slack_.AddValue(nominal_length, slack_);
-
-  const int64_t jump = ChooseJump();
-  is_started_ = true;
-  if (jump != 0) {
-    slack_ -= static_cast<double>(jump);
-    recent_slack_ = WindowedMinimum(kWindowPeriod);
+  if (follows_pause) {
+    slack_ = 0;
+    recent_slack_ = WindowedRange(slack_);
+    recent_lengths_ = WindowedRange(length);
+    return {.length = length, .follows_pause = true};
   }
 
-  const double rate =
-      recent_slack_.GetMinimum() / std::max(kCorrectionTimeConstant, nominal_length);
-  const double correction =
-      nominal_length * std::clamp(rate, -kMaxRateCorrection, kMaxRateCorrection);
-  slack_ -= correction;
-  recent_slack_.ShiftValues(-correction);
-  return {jump, nominal_length + correction};
+  const double elapsed_periods = std::min(interval / kWindowPeriod, 1 / kMinCallbacksPerPeriod);
+  recent_slack_.AddValue(elapsed_periods, slack_);
+  recent_lengths_.AddValue(elapsed_periods, length);
+  const double spread = recent_slack_.GetSpread();
+  const double headroom =
+      kind_ == DeviceKind::kOutput ? std::min(spread, recent_lengths_.GetSpread()) / 2 : 0;
+  const double error = recent_slack_.GetMinimum() - headroom;
+  if (slack_ < -kMaxSlewedError || error > kMaxSlewedError + spread) {
+    ShiftMapping(error);
+    return {.length = length};
+  }
+  const double correction = length * std::clamp(error / std::max(kWindowPeriod, length),
+                                                -kMaxRateCorrection, kMaxRateCorrection);
+  ShiftMapping(correction);
+  return {.length = length + correction, .rate = 1 + correction / length};
 }
 
-int64_t DeviceClock::ChooseJump() const {
-  if (!is_started_ || slack_ > kMaxCallbackJitter) return std::llround(slack_);
-  const double error = recent_slack_.GetMinimum();
-  return std::abs(error) > kMaxSlewedError ? std::llround(error) : 0;
+void DeviceClock::ShiftMapping(double sample_count) {
+  slack_ -= sample_count;
+  recent_slack_.ShiftValues(-sample_count);
 }
 
 }  // namespace localemix

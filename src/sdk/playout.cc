@@ -1,38 +1,49 @@
 #include "sdk/playout.h"
 
 #include <algorithm>
+#include <cmath>
+
+#include "sdk/playout_timeline.h"
 
 namespace localemix {
-namespace {
 
-// Covers the error of the DeviceClock, and a mix's way from the socket into the queue.
-constexpr Duration kSafetyMargin = 250us;
-
-}  // namespace
-
-Playout::Playout(int sample_rate)
-    : clock_(sample_rate),
-      resampler_(kOutputChannels, static_cast<double>(kSampleRate) / sample_rate) {}
+Playout::Playout(int sample_rate) : clock_(DeviceKind::kOutput, sample_rate) {
+  time_scaler_.SetSpeed(1);
+  if (sample_rate != kSampleRate)
+    rate_converter_.emplace(kOutputChannels, kSampleRate, sample_rate);
+}
 
 void Playout::PullSamples(TimePoint now, std::span<float> output) {
   if (output.empty()) return;
-  const size_t frame_count = output.size() / kOutputChannels;
-  const DeviceClock::Block block = clock_.PlaceBlock(now - kSafetyMargin, frame_count);
-  renderer_.ShiftPosition(block.jump);
-  const double step = block.length / static_cast<double>(frame_count);
-
-  std::span<float> remainder = resampler_.ProduceOutput(step, output);
-  while (!remainder.empty()) {
-    const size_t missing_count =
-        resampler_.CountMissingFrames(step, remainder.size() / kOutputChannels);
-    std::array<float, kOutputChannels * Resampler::kMaxInputFrames> buffer;
-    const std::span<float> input(buffer.data(),
-                                 std::min(kOutputChannels * missing_count, buffer.size()));
-    renderer_.RenderSamples(input);
-    resampler_.AppendInput(input);
-    remainder = resampler_.ProduceOutput(step, remainder);
+  const DeviceClock::Block block =
+      clock_.PlaceBlock(now - kPlayoutMargin, output.size() / kOutputChannels);
+  if (block.follows_pause) DiscardSignal();
+  position_ = static_cast<double>(ToSampleIndex(clock_.GetBlockEnd())) - block.length;
+  position_step_ = block.rate;
+  if (rate_converter_) {
+    rate_converter_->PullSamples(output, [&](std::span<float> input) { ProduceSamples(input); });
+  } else {
+    ProduceSamples(output);
   }
   for (float& sample : output) sample = std::clamp(sample, -1.0F, 1.0F);
+}
+
+void Playout::ProduceSamples(std::span<float> output) {
+  while (!output.empty()) {
+    const size_t length = std::min(output.size() / kOutputChannels, kSlotSamples);
+    renderer_.SetPosition(std::llround(position_));
+    time_scaler_.SetSpeed(renderer_.GetSpeed());
+    time_scaler_.PullSamples(output.first(kOutputChannels * length),
+                             [&](std::span<float> input) { renderer_.RenderSamples(input); });
+    position_ += position_step_ * static_cast<double>(length);
+    output = output.subspan(kOutputChannels * length);
+  }
+}
+
+void Playout::DiscardSignal() {
+  renderer_.DiscardSignal();
+  time_scaler_.DiscardSignal();
+  if (rate_converter_) rate_converter_->DiscardSignal();
 }
 
 }  // namespace localemix

@@ -18,9 +18,18 @@ class Playout {
   void PullSamples(TimePoint now, std::span<float> output);
 
  private:
+  // Produces samples at kSampleRate on the device's clock.
+  void ProduceSamples(std::span<float> output);
+  // Removes all audio from the renderer and the resamplers.
+  void DiscardSignal();
+
   DeviceClock clock_;
-  Resampler resampler_;
   MixRenderer renderer_;
+  Resampler time_scaler_{kOutputChannels, kSampleRate, kSampleRate};
+  std::optional<Resampler> rate_converter_;  // Absent at kSampleRate.
+  // The local clock's sample index of the next output of `time_scaler_`, and its increment.
+  double position_ = 0;
+  double position_step_ = 1;
 };
 
 }  // namespace localemix

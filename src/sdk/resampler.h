@@ -1,37 +1,56 @@
 #pragma once
 
-#include <cstddef>
+#include <array>
+#include <memory>
 #include <span>
-#include <vector>
+
+#include "base/time.h"
+
+struct SpeexResamplerState_;  // NOLINT(readability-identifier-naming): declared by speexdsp.
 
 namespace localemix {
 
-// A streaming windowed-sinc resampler whose ratio may change at any sample. Samples are
-// interleaved, and a frame holds one sample of each channel. Only the constructor allocates.
+// A streaming resampler on speexdsp. Samples are interleaved, and a frame holds one sample of each
+// channel. Only the constructor allocates.
 class Resampler {
  public:
-  static constexpr size_t kMaxInputFrames = 256;
+  Resampler(size_t channel_count, int input_rate, int output_rate);
 
-  // A step is the number of input frames for each output frame. Later steps stay within 1% of
-  // `nominal_step`, which is between 1/3 and 3.
-  Resampler(size_t channel_count, double nominal_step);
+  // Consumes `speed` input frames for each output frame. Only for a resampler between equal rates,
+  // and a `speed` within 1% of 1, which keeps the filter's size. The first call allocates.
+  void SetSpeed(double speed);
 
-  // Appends at most kMaxInputFrames. Call only once ProduceOutput has exhausted earlier input.
-  void AppendInput(std::span<const float> input);
-  // Fills as much of `output` as the input allows, and returns the part that remains.
-  std::span<float> ProduceOutput(double step, std::span<float> output);
+  // Converts until `input` is exhausted or `output` is full. Removes the used prefix from both.
+  void ConvertSamples(std::span<const float>& input, std::span<float>& output);
 
-  // The frames to append before a positive `output_frame_count` can be produced.
-  size_t CountMissingFrames(double step, size_t output_frame_count) const;
-  // Input frames from the position of the next output frame until the end of the input.
-  double GetLag() const;
+  // Fills `output`. Calls `fill_input(std::span<float>)` for about as much input as that needs.
+  template <typename Function>
+  void PullSamples(std::span<float> output, const Function& fill_input) {
+    while (!output.empty()) {
+      if (unused_input_size_ == 0) {
+        unused_input_size_ = EstimateInputSize(output.size());
+        fill_input(std::span(pulled_input_).last(unused_input_size_));
+      }
+      std::span<const float> input = std::span(pulled_input_).last(unused_input_size_);
+      ConvertSamples(input, output);
+      unused_input_size_ = input.size();
+    }
+  }
+
+  // Replaces all input so far by silence.
+  void DiscardSignal();
+  // The group delay of the filter.
+  Duration GetDelay() const;
 
  private:
-  size_t tap_count_;
-  std::vector<float> kernels_;                // `tap_count_` coefficients for each phase.
-  std::vector<std::vector<float>> channels_;  // The buffered input.
-  size_t frame_count_;                        // Valid frames in `channels_`.
-  double offset_ = 0;                         // Of the next output's first tap in `channels_`.
+  size_t EstimateInputSize(size_t output_size) const;
+
+  std::unique_ptr<SpeexResamplerState_, void (*)(SpeexResamplerState_*)> state_;
+  size_t channel_count_;
+  int input_rate_;
+  double step_;  // Input frames for each output frame.
+  std::array<float, 240> pulled_input_{};
+  size_t unused_input_size_ = 0;  // At the end of `pulled_input_`.
 };
 
 }  // namespace localemix

@@ -7,67 +7,43 @@
 namespace localemix {
 namespace {
 
-constexpr size_t kFadeInSamples = kSlotSamples;
-constexpr size_t kFadeOutSamples = kFrameSamples / 2;
+// A spurt ends in this much silence, which flushes the look-ahead of both encoders and leaves
+// nothing for a listener's loss concealment to extend.
+constexpr size_t kTrailingSilenceLength = kFrameSamples * 3 / 4;
 constexpr Duration kPollInterval = 500us;
-// After this long without a frame, the microphone counts as stopped.
+// Once a frame is this much later than recent ones, the microphone counts as stopped.
 constexpr Duration kMicrophoneTimeout = 200ms;
-
-void FadeIn(std::span<float> samples) {
-  for (size_t index = 0; index < kFadeInSamples; ++index) {
-    samples[index] *= static_cast<float>(index) / kFadeInSamples;
-  }
-}
-
-// Ends in silence, which flushes the encoder's look-ahead.
-void FadeOut(std::span<float> samples) {
-  for (size_t index = 0; index < samples.size(); ++index) {
-    samples[index] *= std::max(1 - static_cast<float>(index) / kFadeOutSamples, 0.0F);
-  }
-}
+constexpr double kFramesPerAgePeriod = 500;
 
 }  // namespace
 
-std::optional<EncodedVoice> Transmitter::EncodeFrame(MicrophoneFrame& frame) {
-  if (!AdvanceSequence(frame.capture_time)) return std::nullopt;
-  power_ = std::transform_reduce(frame.samples.begin(), frame.samples.end(), frame.samples.begin(),
-                                 0.0F) /
-           kFrameSamples;
-  const bool has_voice = detector_.DetectVoice(frame.samples);
-  const TransmitMode mode = mode_;
-  const bool was_active = std::exchange(
-      is_active_, mode == TransmitMode::kOn || (mode == TransmitMode::kVoiceActivity && has_voice));
-  if (!was_active && !is_active_) return std::nullopt;
-  if (!was_active) FadeIn(frame.samples);
-  if (!is_active_) FadeOut(frame.samples);
-  encoder_.SetPredictionEnabled(was_active);  // A mixer may reset its decoder during a pause.
-  return EncodedVoice{frame.capture_time, sequence_, encoder_.Encode(frame.samples, payload_)};
+std::optional<EncodedVoice> Transmitter::EncodeFrame(TimePoint now, MicrophoneFrame& frame) {
+  capture_time_ = frame.capture_time;
+  recent_ages_.AddValue(1 / kFramesPerAgePeriod, ToSamples(now - capture_time_));
+  const float energy = std::transform_reduce(frame.samples.begin(), frame.samples.end(),
+                                             frame.samples.begin(), 0.0F);
+  const size_t audio_end = gate_.GateFrame(frame, detector_.DetectVoice(frame.samples));
+  status_ = {std::max(10 * std::log10(energy / kFrameSamples), MicrophoneStatus{}.level_db),
+             audio_end > 0};
+
+  const bool was_in_spurt = std::exchange(is_in_spurt_, audio_end > 0 || needs_silent_frame_);
+  needs_silent_frame_ = audio_end + kTrailingSilenceLength > kFrameSamples;
+  if (!is_in_spurt_) return std::nullopt;
+  encoder_.SetPredictionEnabled(was_in_spurt);  // A mixer may reset its decoder during a pause.
+  return EncodedVoice{{frame.capture_time, frame.sequence},
+                      encoder_.Encode(frame.samples, payload_)};
 }
 
 TimePoint Transmitter::GetNextPollTime(TimePoint now) const {
-  if (IsMicrophoneStopped(now)) return kDistantFuture;
-  return std::max(now, *capture_time_ + 2 * kFrameDuration) + kPollInterval;
+  // With larger blocks, the delay that frequent polling would save is insignificant.
+  const TimePoint expected_time = capture_time_ + 2 * kFrameDuration;
+  if (now > expected_time + 2 * kFrameDuration) return kDistantFuture;
+  return std::max(now, expected_time) + kPollInterval;
 }
 
 MicrophoneStatus Transmitter::GetMicrophoneStatus(TimePoint now) const {
-  const MicrophoneStatus silence;
-  if (IsMicrophoneStopped(now)) return silence;
-  return {std::max(10 * std::log10(power_), silence.level_db), is_active_};
-}
-
-bool Transmitter::IsMicrophoneStopped(TimePoint now) const {
-  return !capture_time_ || now - *capture_time_ > kMicrophoneTimeout;
-}
-
-bool Transmitter::AdvanceSequence(TimePoint capture_time) {
-  if (capture_time_) {
-    const int64_t period_count =
-        (capture_time - *capture_time_ + kFrameDuration / 2) / kFrameDuration;
-    if (period_count < 1) return false;
-    sequence_ += static_cast<uint32_t>(period_count);
-  }
-  capture_time_ = capture_time;
-  return true;
+  const Duration timeout = FromSamples(recent_ages_.GetMaximum()) + kMicrophoneTimeout;
+  return now > capture_time_ + timeout ? MicrophoneStatus{} : status_;
 }
 
 }  // namespace localemix

@@ -1,19 +1,14 @@
 #pragma once
 
-#include <atomic>
 #include <optional>
 
 #include "codec/opus_codec.h"
-#include "sdk/capture.h"
+#include "sdk/transmit_gate.h"
 #include "sdk/voice_detector.h"
 
 namespace localemix {
 
-enum class TransmitMode : uint8_t { kVoiceActivity, kOff, kOn, kMaxValue = kOn };
-
-struct EncodedVoice {
-  TimePoint capture_time{};
-  uint32_t sequence = 0;
+struct EncodedVoice : FrameStamp {
   ByteView payload;  // Valid until the next frame.
 };
 
@@ -22,16 +17,16 @@ struct MicrophoneStatus {
   bool is_transmitting = false;
 };
 
-// Decides which microphone frames are sent, and numbers and encodes them.
+// Decides which microphone frames are sent, and encodes them.
 class Transmitter {
  public:
-  explicit Transmitter(TransmitMode mode) : mode_(mode) {}
+  explicit Transmitter(TransmitMode mode) : gate_(mode) {}
 
-  // Thread-safe.
-  void SetMode(TransmitMode mode) { mode_ = mode; }
+  // Applies to the audio that is captured from `now` on. Thread-safe.
+  void SetMode(TimePoint now, TransmitMode mode) { gate_.SetMode(now, mode); }
 
-  // Call for every frame. Fades the first and the last frame of a talk spurt in place.
-  std::optional<EncodedVoice> EncodeFrame(MicrophoneFrame& frame);
+  // Call for every frame. Applies the TransmitGate to it in place.
+  std::optional<EncodedVoice> EncodeFrame(TimePoint now, MicrophoneFrame& frame);
 
   // Describes the last frame, or silence if the microphone has stopped.
   MicrophoneStatus GetMicrophoneStatus(TimePoint now) const;
@@ -40,17 +35,14 @@ class Transmitter {
   TimePoint GetNextPollTime(TimePoint now) const;
 
  private:
-  bool IsMicrophoneStopped(TimePoint now) const;
-  // Returns false for a frame that overlaps its predecessor, after the device's clock jumped back.
-  bool AdvanceSequence(TimePoint capture_time);
-
-  std::atomic<TransmitMode> mode_;
+  TransmitGate gate_;
   VoiceDetector detector_;
   AudioEncoder encoder_;
-  bool is_active_ = false;
-  float power_ = 0;  // The mean square of the last frame.
-  uint32_t sequence_ = 0;
-  std::optional<TimePoint> capture_time_;  // Of the last frame.
+  MicrophoneStatus status_;
+  bool is_in_spurt_ = false;
+  bool needs_silent_frame_ = false;        // The spurt cannot end with the last frame.
+  TimePoint capture_time_ = kDistantPast;  // Of the last frame.
+  WindowedRange recent_ages_;              // Samples from a frame's capture until its encoding.
   std::array<uint8_t, kMaxVoicePayloadSize> payload_{};
 };
 

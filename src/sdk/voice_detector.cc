@@ -28,8 +28,7 @@ bool VoiceDetector::DetectVoice(std::span<const float, kFrameSamples> frame) {
 }
 
 VoiceDetector::Band::Band(float cutoff_hz)
-    : feedback_(1 / (1 + 2 * std::numbers::pi_v<float> * cutoff_hz / kSampleRate)),
-      noise_power_(kNoisePeriod) {}
+    : feedback_(1 / (1 + 2 * std::numbers::pi_v<float> * cutoff_hz / kSampleRate)) {}
 
 bool VoiceDetector::Band::DetectActivity(std::span<const float> frame) {
   double mean_power = 0;
@@ -39,7 +38,7 @@ bool VoiceDetector::Band::DetectActivity(std::span<const float> frame) {
     mean_power += power / kBlocksPerFrame;
     peak_power = std::max(peak_power, power);
   }
-  noise_power_.AddValue(kFrameSamples, mean_power);
+  noise_power_.AddValue(kFrameSamples / kNoisePeriod, mean_power);
   return peak_power >
          std::clamp(kNoiseMargin * noise_power_.GetMinimum(), kMinThreshold, kMaxThreshold);
 }

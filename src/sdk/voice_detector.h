@@ -3,7 +3,7 @@
 #include <span>
 
 #include "protocol/media.h"
-#include "sdk/windowed_minimum.h"
+#include "sdk/windowed_range.h"
 
 namespace localemix {
 
@@ -28,7 +28,7 @@ class VoiceDetector {
     float feedback_;
     float last_input_ = 0;
     float last_output_ = 0;
-    WindowedMinimum noise_power_;
+    WindowedRange noise_power_;
   };
 
   Band voiced_band_{200};

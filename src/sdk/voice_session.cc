@@ -7,52 +7,53 @@ namespace {
 
 // Nothing wakes the network thread, so this bounds the time until a call of the game takes effect.
 constexpr Duration kMaxWait = 5ms;
-// Keeps timers running and the mutex available under a flood.
-constexpr int kMaxDatagramsPerPoll = 64;
+// Datagrams and microphone frames that may have waited longer for the driver count as lost.
+constexpr Duration kMaxStall = 2 * kDelayBudget;
 
 }  // namespace
 
-VoiceSession::VoiceSession(const VoiceSessionConfig& config)
+VoiceSession::VoiceSession(const VoiceSessionConfig& config, std::function<TimePoint()> read_clock,
+                           DatagramSink& sink)
     : coordinates_(config.coordinates),
       microphone_sample_rate_(config.microphone_sample_rate),
       output_sample_rate_(config.output_sample_rate),
+      read_clock_(std::move(read_clock)),
+      receive_time_(read_clock_()),
       capture_(config.microphone_sample_rate, microphone_queue_),
       transmitter_(config.transmit_mode),
       output_(config),
-      client_(ReadClientClock(), config.client, socket_, output_),
-      thread_([this] { RunNetworkThread(); }) {}
+      client_(read_clock_(), config.client, sink, output_) {}
 
-VoiceSession::~VoiceSession() {
-  is_stopping_ = true;
-  thread_.join();
-  const TimePoint now = ReadClientClock();
+void VoiceSession::Disconnect() {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = read_clock_();
   client_.Disconnect(now);
   client_.Poll(now);
 }
 
 bool VoiceSession::PushMicrophone(const float* samples, size_t sample_count) {
   return sample_count <= microphone_sample_rate_ &&
-         capture_.PushSamples(ReadClientClock(), {samples, sample_count});
+         capture_.PushSamples(read_clock_(), {samples, sample_count});
 }
 
 bool VoiceSession::PullMix(float* samples, size_t frame_count) {
   if (frame_count > output_sample_rate_) return false;
-  output_.playout.PullSamples(ReadClientClock(), {samples, kOutputChannels * frame_count});
+  output_.playout.PullSamples(read_clock_(), {samples, kOutputChannels * frame_count});
   return true;
 }
 
-void VoiceSession::SetTransmitMode(TransmitMode mode) { transmitter_.SetMode(mode); }
+void VoiceSession::SetTransmitMode(TransmitMode mode) { transmitter_.SetMode(read_clock_(), mode); }
 
 Result<> VoiceSession::SetPose(const localemix_pose& pose) {
   const std::lock_guard lock(mutex_);
   return coordinates_.ToWorldPose(pose, yaw_).and_then([&](const Pose& world_pose) {
-    return client_.SetPose(ReadClientClock(), world_pose).map([&] { yaw_ = world_pose.yaw; });
+    return client_.SetPose(read_clock_(), world_pose).map([&] { yaw_ = world_pose.yaw; });
   });
 }
 
 Result<> VoiceSession::ApplySignedState(ByteView signed_state) {
   const std::lock_guard lock(mutex_);
-  return client_.ApplySignedState(ReadClientClock(), signed_state);
+  return client_.ApplySignedState(read_clock_(), signed_state);
 }
 
 Result<> VoiceSession::SetSpeakerVolume(PlayerId speaker_id, float volume) {
@@ -106,40 +107,37 @@ localemix_status VoiceSession::GetStatus() {
           .is_transmitting = microphone_status_.is_transmitting};
 }
 
-void VoiceSession::RunNetworkThread() {
-  while (!is_stopping_) {
-    ReceiveDatagrams();
-    SendMicrophoneFrames();
-    const TimePoint due_time = PollClient();
-    socket_.WaitForDatagram(std::min(due_time - ReadClientClock(), kMaxWait));
-  }
+void VoiceSession::ReceiveDatagram(const Address& source, ByteView datagram) {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = read_clock_();
+  if (!IsResumingFromStall(now)) client_.ReceiveDatagram(now, source, datagram);
 }
 
-void VoiceSession::ReceiveDatagrams() {
-  for (int count = 0; count < kMaxDatagramsPerPoll; ++count) {
-    const std::optional<ClientSocket::Datagram> datagram = socket_.ReceiveDatagram();
-    if (!datagram) return;
-    const std::lock_guard lock(mutex_);
-    client_.ReceiveDatagram(ReadClientClock(), datagram->source, datagram->data);
-  }
+TimePoint VoiceSession::Poll(TimePoint receive_time) {
+  SendMicrophoneFrames();
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = read_clock_();
+  microphone_status_ = transmitter_.GetMicrophoneStatus(now);
+  output_.is_discarding = IsResumingFromStall(now);  // The client may hold mixes for reordering.
+  const TimePoint client_time = client_.Poll(now);
+  output_.is_discarding = false;
+  receive_time_ = receive_time;
+  return std::min({client_time, transmitter_.GetNextPollTime(now), now + kMaxWait});
+}
+
+bool VoiceSession::IsResumingFromStall(TimePoint now) const {
+  return now - receive_time_ > kMaxStall;
 }
 
 void VoiceSession::SendMicrophoneFrames() {
-  while (MicrophoneFrame* frame = microphone_queue_.PeekFront()) {
-    if (const std::optional<EncodedVoice> voice = transmitter_.EncodeFrame(*frame)) {
+  for (; MicrophoneFrame* frame = microphone_queue_.PeekFront(); microphone_queue_.PopFront()) {
+    const TimePoint now = read_clock_();
+    if (IsResumingFromStall(now) && now - frame->capture_time > kMaxStall) continue;
+    if (const std::optional<EncodedVoice> voice = transmitter_.EncodeFrame(now, *frame)) {
       const std::lock_guard lock(mutex_);
-      client_.SendVoiceFrame(ReadClientClock(), voice->capture_time, voice->sequence,
-                             voice->payload);
+      client_.SendVoiceFrame(read_clock_(), voice->capture_time, voice->sequence, voice->payload);
     }
-    microphone_queue_.PopFront();
   }
-}
-
-TimePoint VoiceSession::PollClient() {
-  const std::lock_guard lock(mutex_);
-  const TimePoint now = ReadClientClock();
-  microphone_status_ = transmitter_.GetMicrophoneStatus(now);
-  return std::min(client_.Poll(now), transmitter_.GetNextPollTime(now));
 }
 
 }  // namespace localemix

@@ -1,13 +1,11 @@
 #pragma once
 
-#include <atomic>
+#include <functional>
 #include <map>
 #include <mutex>
-#include <thread>
 
 #include "client/client.h"
 #include "sdk/event_queue.h"
-#include "sdk/platform.h"
 #include "sdk/playout.h"
 #include "sdk/transmitter.h"
 
@@ -21,12 +19,21 @@ struct VoiceSessionConfig {
   TransmitMode transmit_mode{};
 };
 
-// Runs a Client on its own thread and socket, and connects it to the audio devices.
+// Connects a Client to the game and its audio devices. It has no thread, socket or clock of its
+// own.
 class VoiceSession {
  public:
-  // Throws std::system_error if no socket or thread is available.
-  explicit VoiceSession(const VoiceSessionConfig& config);
-  ~VoiceSession();
+  // `read_clock` is monotonic, thread-safe and wait-free. `sink` is called under the session's
+  // mutex, and stays valid until the last call of the session.
+  VoiceSession(const VoiceSessionConfig& config, std::function<TimePoint()> read_clock,
+               DatagramSink& sink);
+
+  // These three are for the driver's thread.
+  void ReceiveDatagram(const Address& source, ByteView datagram);
+  // Every datagram that reached the host before `receive_time` has been passed to ReceiveDatagram.
+  // Returns when the next call is due, which is within a few milliseconds.
+  TimePoint Poll(TimePoint receive_time);
+  void Disconnect();
 
   // Each is wait-free, is called from one thread at a time, and refuses a block over one second.
   bool PushMicrophone(const float* samples, size_t sample_count);
@@ -46,9 +53,12 @@ class VoiceSession {
   struct Output final : ClientEventQueue {
     explicit Output(const VoiceSessionConfig& config)
         : ClientEventQueue(config.coordinates), playout(config.output_sample_rate) {}
-    void PlayMix(const ScheduledMix& mix) override { playout.EnqueueMix(mix); }
+    void PlayMix(const ScheduledMix& mix) override {
+      if (!is_discarding) playout.EnqueueMix(mix);
+    }
 
     Playout playout;
+    bool is_discarding = false;
   };
 
   struct SpeakerSettings {
@@ -57,17 +67,16 @@ class VoiceSession {
     bool operator==(const SpeakerSettings&) const = default;
   };
 
-  void RunNetworkThread();
-  void ReceiveDatagrams();
+  // Whether the driver has not run for so long that its pending input is out of date.
+  bool IsResumingFromStall(TimePoint now) const;
   void SendMicrophoneFrames();
-  // Returns when it is next due.
-  TimePoint PollClient();
   Result<> ApplySpeakerSettings(PlayerId speaker_id, SpeakerSettings settings);
 
   const CoordinateSystem coordinates_;
   const size_t microphone_sample_rate_;
   const size_t output_sample_rate_;
-  ClientSocket socket_;
+  const std::function<TimePoint()> read_clock_;
+  TimePoint receive_time_;  // Of the last Poll.
   MicrophoneQueue microphone_queue_;
   Capture capture_;
   Transmitter transmitter_;
@@ -78,9 +87,6 @@ class VoiceSession {
   float yaw_ = 0;
   MicrophoneStatus microphone_status_;
   std::map<PlayerId, SpeakerSettings> speakers_;  // Without those at the defaults.
-
-  std::atomic<bool> is_stopping_ = false;
-  std::thread thread_;
 };
 
 }  // namespace localemix

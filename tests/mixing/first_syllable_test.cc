@@ -36,7 +36,8 @@ class NoisyConversation {
     const size_t frame_count = speech.size() / kFrameSamples + 1;
     speech.resize((frame_count + kPauseFrameCount) * kFrameSamples);
     for (size_t index = 0; index < frame_count + kPauseFrameCount; ++index) {
-      transmitter_.SetMode(index < frame_count ? mode : TransmitMode::kVoiceActivity);
+      transmitter_.SetMode(harness_.GetTime(),
+                           index < frame_count ? mode : TransmitMode::kVoiceActivity);
       SubmitFrame(std::span(speech).subspan(index * kFrameSamples, kFrameSamples));
     }
     const std::vector<float> heard = std::exchange(listener_.recording.samples, {});
@@ -47,11 +48,11 @@ class NoisyConversation {
 
  private:
   void SubmitFrame(std::span<const float> samples) {
-    MicrophoneFrame frame{harness_.GetTime()};
+    MicrophoneFrame frame{{harness_.GetTime()}};
     for (size_t index = 0; index < samples.size(); ++index) {
       frame.samples[index] = samples[index] + noise_.DrawSample();
     }
-    voice_ = transmitter_.EncodeFrame(frame);
+    voice_ = transmitter_.EncodeFrame(harness_.GetTime() + kFrameDuration, frame);
     speaker_.is_talking = IsTransmitting();
     harness_.RunFor(kFrameDuration);
   }

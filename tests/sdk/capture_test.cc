@@ -18,20 +18,22 @@ TEST_P(CaptureFormatTest, FramesHoldSignalAtTheirCaptureTime) {
         FromMilliseconds(1000.0 * static_cast<double>(index + block_size) / sample_rate)};
     ASSERT_TRUE(capture.PushSamples(now, MakeTone(30, sample_rate, index, block_size)));
   }
+  std::vector<float> tone = MakeTone(30, kSampleRate, 0, kSampleRate);
+  DcFilter(kSampleRate).FilterSamples(tone);
   for (int count = 1; count < 25; ++count) {
     queue.PopFront();
     const MicrophoneFrame* frame = queue.PeekFront();
     ASSERT_NE(frame, nullptr);
-    const auto expected =
-        MakeTone(30, kSampleRate, ToSampleIndex(frame->capture_time), kFrameSamples);
+    const auto start = tone.begin() + ToSampleIndex(frame->capture_time);
+    const std::vector<float> expected(start, start + kFrameSamples);
     // Corresponds to a timestamp error of 50 us.
     EXPECT_THAT(frame->samples, ::testing::Pointwise(::testing::FloatNear(0.005F), expected));
   }
 }
 
 INSTANTIATE_TEST_SUITE_P(Formats, CaptureFormatTest,
-                         ::testing::Combine(::testing::Values(16000, 44100, 48000),
-                                            ::testing::Values(1, 441, 512, 16000)));
+                         ::testing::Combine(::testing::Values(8000, 44100, 48000, 96000),
+                                            ::testing::Values(1, 441, 512, 8000)));
 
 TEST(CaptureTest, DriftNeverDelaysFrameByAnotherBlock) {
   for (const Duration period : {9998us, 10002us}) {
@@ -42,7 +44,7 @@ TEST(CaptureTest, DriftNeverDelaysFrameByAnotherBlock) {
       capture.PushSamples(now += period, block);
       capture.PushSamples(now += period, block);
       ASSERT_NE(queue.PeekFront(), nullptr);
-      ASSERT_NEAR(ToMilliseconds(now - queue.PeekFront()->capture_time), 20.4, 0.3);
+      ASSERT_NEAR(ToMilliseconds(now - queue.PeekFront()->capture_time), 20.54, 0.3);
       queue.PopFront();
     }
   }
@@ -62,8 +64,34 @@ TEST(CaptureTest, ReplacesNonFiniteBlockBySilence) {
 TEST(CaptureTest, ClampsSamplesToFullScale) {
   MicrophoneQueue queue;
   Capture capture(kSampleRate, queue);
-  EXPECT_TRUE(capture.PushSamples(TimePoint{20ms}, std::vector<float>(kFrameSamples, 3e38F)));
+  std::vector<float> block(kFrameSamples);
+  block.back() = 3e38F;
+  EXPECT_TRUE(capture.PushSamples(TimePoint{20ms}, block));
   EXPECT_NEAR(queue.PeekFront()->samples.back(), 1, 0.01);
+}
+
+TEST(CaptureTest, SilencesPartialFrameFromBeforePause) {
+  for (const int sample_rate : {8000, 48000}) {
+    MicrophoneQueue queue;
+    Capture capture(sample_rate, queue);
+    capture.PushSamples(TimePoint{10ms}, MakeTone(620, sample_rate, 0, sample_rate / 100));
+    capture.PushSamples(TimePoint{30s}, std::vector<float>(sample_rate / 100));
+    EXPECT_LT(MeasureRms(queue.PeekFront()->samples), 0.005);
+  }
+}
+
+TEST(CaptureTimelineTest, SequenceCountsSkippedPeriodsAndNeverRepeats) {
+  CaptureTimeline timeline;
+  const auto add_frame = [&](Duration time) {
+    EXPECT_FALSE(timeline.HasCompleteFrame());
+    timeline.AddBlock(TimePoint{time}, kFrameSamples);
+    EXPECT_TRUE(timeline.HasCompleteFrame());
+    return timeline.TakeFrame();
+  };
+  const uint32_t first = add_frame(20ms).value().sequence;
+  EXPECT_EQ(add_frame(1043ms).value().sequence, first + 51);
+  EXPECT_FALSE(add_frame(1043ms));
+  EXPECT_EQ(add_frame(1063ms).value().sequence, first + 52);
 }
 
 }  // namespace

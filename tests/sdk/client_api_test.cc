@@ -5,6 +5,7 @@
 #include "net/udp_socket.h"
 #include "tests/protocol/test_credentials.h"
 #include "tests/sdk/api_matchers.h"
+#include "tests/sdk/test_signals.h"
 
 namespace localemix {
 namespace {
@@ -29,10 +30,10 @@ struct ClientApiTest : ::testing::Test, TestCredentials {
 TEST_F(ClientApiTest, ConnectErrorNamesFieldAndValue) {
   config.transmit_mode = 3;
   EXPECT_THAT(ConnectClient(), FailsWith("transmit_mode 3"));
-  config.output_sample_rate = 96000;
-  EXPECT_THAT(ConnectClient(), FailsWith("output_sample_rate 96000"));
-  config.microphone_sample_rate = 8000;
-  EXPECT_THAT(ConnectClient(), FailsWith("microphone_sample_rate 8000"));
+  config.output_sample_rate = 192001;
+  EXPECT_THAT(ConnectClient(), FailsWith("output_sample_rate 192001"));
+  config.microphone_sample_rate = 7999;
+  EXPECT_THAT(ConnectClient(), FailsWith("microphone_sample_rate 7999"));
   config.has_preferred_site = true;
   config.preferred_site = 32;
   EXPECT_THAT(ConnectClient(), FailsWith("preferred_site 32"));
@@ -59,7 +60,7 @@ TEST_F(ClientApiTest, RefusesInvalidPoseVolumeAndUpdate) {
 TEST_F(ClientApiTest, StatusFollowsMicrophone) {
   config.transmit_mode = LOCALEMIX_TRANSMIT_ON;
   ASSERT_EQ(ConnectClient(), LOCALEMIX_OK);
-  const std::vector<float> samples(480, 0.5F);
+  const std::vector<float> samples = MakeTone(1000, 48000, 0, 480);
   localemix_status status{};
   const auto is_transmitting = [&] {
     localemix_get_status(client, &status);
@@ -67,7 +68,7 @@ TEST_F(ClientApiTest, StatusFollowsMicrophone) {
   };
   const auto push_block = [&] {
     localemix_push_microphone(client, samples.data(), samples.size());
-    return is_transmitting() && status.microphone_level_db > -7;
+    return is_transmitting() && status.microphone_level_db > -10;
   };
   EXPECT_TRUE(WaitUntil(push_block, 10s));
   EXPECT_TRUE(WaitUntil(std::not_fn(is_transmitting), 10s));

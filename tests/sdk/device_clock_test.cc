@@ -16,14 +16,17 @@ struct DeviceClockTest : ::testing::Test {
       const TimePoint true_time{FromSamples(position)};
       const TimePoint now = true_time + FromMilliseconds(jitter_ms * random.DrawFraction());
       for (size_t call = 0; call < calls_per_period; ++call) {
-        jump_count += clock.PlaceBlock(now, 512 / calls_per_period).jump != 0 ? 1 : 0;
+        block_end += FromSamples(clock.PlaceBlock(now, 512 / calls_per_period).length);
+        jump_count += abs(clock.GetBlockEnd() - block_end) > 2us ? 1 : 0;
+        block_end = clock.GetBlockEnd();
       }
       max_error = std::max(max_error, abs(clock.GetBlockEnd() - true_time));
     }
     return max_error;
   }
 
-  DeviceClock clock{kSampleRate};
+  DeviceClock clock{DeviceKind::kOutput, kSampleRate};
+  TimePoint block_end{};
   Random random{1};
   double position = ToSamples(24h * 365);
   double drift = 0;

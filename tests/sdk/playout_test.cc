@@ -45,7 +45,7 @@ struct PlayoutFixture {
     const Duration start = mix.play_time.time_since_epoch();
     is_audible = true;
     tone_index = kSampleRate / kFrequency / 4;
-    RunUntil(start + 400ms);
+    RunUntil(start + 400ms + GetOutputTime(block_size));
     const size_t onset = FindOnset(std::span(left).subspan(first_index), kToneAmplitude / 2);
     return ToMilliseconds(GetOutputTime(first_index + onset) - start - kCodecLookAhead);
   }
@@ -69,11 +69,14 @@ struct PlayoutFixture {
 };
 
 TEST(PlayoutDelayTest, AddsOneBlockAtAnyRateAndBlockSize) {
-  for (const int sample_rate : {16000, 44100, 48000}) {
+  for (const int sample_rate : {8000, 16000, 44100, 48000, 96000}) {
     for (const size_t block_size : {1, 64, 441, 4096}) {
       PlayoutFixture fixture{sample_rate, block_size};
-      // The resampler's delay is 16 frames of the device.
-      const double expected_ms = 1000.0 * static_cast<double>(block_size + 16) / sample_rate + 0.25;
+      // The margin and time scaling take 0.75 ms, and a conversion 24 frames of the lower rate.
+      const double conversion_ms =
+          sample_rate == kSampleRate ? 0 : 24000.0 / std::min(sample_rate, kSampleRate);
+      const double expected_ms =
+          1000.0 * static_cast<double>(block_size) / sample_rate + conversion_ms + 0.75;
       EXPECT_NEAR(fixture.MeasureAddedDelay(), expected_ms, 0.2)
           << sample_rate << " " << block_size;
     }
@@ -84,7 +87,7 @@ TEST(PlayoutDelayTest, AddsOneBlockAtAnyRateAndBlockSize) {
 TEST(PlayoutDelayTest, StaysConstantWhileDeviceDrifts) {
   for (const double drift : {200e-6, -200e-6}) {
     PlayoutFixture fixture{kSampleRate, 512, drift};
-    for (int burst = 0; burst < 15; ++burst) EXPECT_NEAR(fixture.MeasureAddedDelay(), 11.3, 0.3);
+    for (int burst = 0; burst < 15; ++burst) EXPECT_NEAR(fixture.MeasureAddedDelay(), 11.42, 0.3);
   }
 }
 

@@ -57,7 +57,7 @@ void RunRestricted(const std::function<void()>& function) {
 TEST(RealTimeSafetyDeathTest, RestrictionDetectsLockAllocationAndSystemCall) {
   std::mutex mutex;
   EXPECT_DEATH(RunRestricted([&] { mutex.lock(); }), "");
-  EXPECT_DEATH(RunRestricted([] { Resampler(1, 1); }), "");
+  EXPECT_DEATH(RunRestricted([] { Playout{kSampleRate}; }), "");
   EXPECT_DEATH(RunRestricted([] { sched_yield(); }), "");
 }
 

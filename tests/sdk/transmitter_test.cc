@@ -10,13 +10,13 @@ namespace {
 struct TransmitterTest : ::testing::Test {
   // Submits noise, with `sound` added at the end of the frame.
   std::optional<EncodedVoice> SubmitFrame(std::span<const float> sound = {}, float gain = 1) {
-    MicrophoneFrame frame{capture_time};
+    MicrophoneFrame frame{{capture_time}};
     capture_time += kFrameDuration;
     for (float& sample : frame.samples) sample = noise.DrawSample();
     for (size_t index = 0; index < sound.size(); ++index) {
       frame.samples[kFrameSamples - sound.size() + index] += gain * sound[index];
     }
-    return transmitter.EncodeFrame(frame);
+    return transmitter.EncodeFrame(capture_time, frame);
   }
 
   int CountSentFrames(Duration duration, std::span<const float> sound = {}) {
@@ -45,7 +45,7 @@ TEST_F(TransmitterTest, SendsFrameInWhichWordStartsWithoutDelay) {
 TEST_F(TransmitterTest, ReportsLevelInEveryModeAndSilenceAfterMicrophoneStops) {
   const std::vector<float> half_scale(kFrameSamples, 0.5F);
   for (const TransmitMode mode : {TransmitMode::kOff, TransmitMode::kOn}) {
-    transmitter.SetMode(mode);
+    transmitter.SetMode(capture_time, mode);
     SubmitFrame(half_scale);
     const MicrophoneStatus status = transmitter.GetMicrophoneStatus(capture_time);
     EXPECT_NEAR(status.level_db, -6.02, 0.2);
@@ -68,25 +68,16 @@ TEST_F(TransmitterTest, SendsSustainedNoteFromFirstFrameThenHangover) {
 }
 
 TEST_F(TransmitterTest, PushToTalkOverridesDetectionAndEndsInSilence) {
-  transmitter.SetMode(TransmitMode::kOff);
+  transmitter.SetMode(capture_time, TransmitMode::kOff);
   EXPECT_EQ(CountSentFrames(1s, vowel) + CountSentFrames(4s), 0);
-  transmitter.SetMode(TransmitMode::kOn);
+  transmitter.SetMode(capture_time, TransmitMode::kOn);
   AudioDecoder decoder(1);
   std::array<float, kFrameSamples> buffer;
   decoder.Decode(SubmitFrame().value().payload, buffer);
   EXPECT_GT(MeasureRms(decoder.Decode(SubmitFrame(vowel).value().payload, buffer)), 0.3);
-  transmitter.SetMode(TransmitMode::kOff);
+  transmitter.SetMode(capture_time, TransmitMode::kOff);
   EXPECT_LT(MeasureRms(decoder.Decode(SubmitFrame(vowel).value().payload, buffer).last(240)), 0.02);
   EXPECT_FALSE(SubmitFrame(vowel));
-}
-
-TEST_F(TransmitterTest, SequenceCountsSkippedPeriodsAndNeverRepeats) {
-  const uint32_t first = SubmitFrame(vowel).value().sequence;
-  capture_time += 1003ms;
-  EXPECT_EQ(SubmitFrame(vowel).value().sequence, first + 51);
-  capture_time -= 25ms;
-  EXPECT_FALSE(SubmitFrame(vowel));
-  EXPECT_EQ(SubmitFrame(vowel).value().sequence, first + 52);
 }
 
 TEST_F(TransmitterTest, PollsOnlyWhileFrameIsExpected) {

@@ -61,14 +61,14 @@ TEST_F(OfflineCommandTest, PythonExampleMintsValidToken) {
 
 TEST_F(OfflineCommandTest, ErrorNamesFieldAndValue) {
   const std::array<float, 100> samples{};
-  SndfileHandle(GetPath("phone.wav"), SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_PCM_16, 1, 8000)
+  SndfileHandle(GetPath("low_rate.wav"), SFM_WRITE, SF_FORMAT_WAV | SF_FORMAT_PCM_16, 1, 4000)
       .write(samples.data(), samples.size());
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"token --player-id 1 --position 1,nan,3", "position (1, nan, 3)"},
       {"talk --play missing.wav", "missing.wav: "},
       {"talk --play keys", "keys: Format not recognised"},
-      {"talk --play phone.wav", "phone.wav: sample rate 8000 Hz"},
-      {"talk --play phone.wav --record ./phone.wav", "would overwrite"},
+      {"talk --play low_rate.wav", "low_rate.wav: sample rate 4000 Hz"},
+      {"talk --play low_rate.wav --record ./low_rate.wav", "would overwrite"},
       {"talk --site 32", "preferred_site 32"},
       {"talk --update wrong", "signed update prefix \"wrong\""}};
   for (const auto& [arguments, expected] : cases)

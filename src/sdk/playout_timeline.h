@@ -1,0 +1,36 @@
+#pragma once
+
+// When the client library plays a scheduled mix. It handles no samples, so that load-test bots
+// share it.
+
+#include "client/client_observer.h"
+
+namespace localemix {
+
+// Playout runs this far behind the schedule. It covers the error of the DeviceClock, and a mix's
+// way from the socket into the queue.
+inline constexpr Duration kPlayoutMargin = 250us;
+
+// How a mix follows the signal before it.
+enum class MixJoin : uint8_t {
+  kAfterGap,    // It starts at its play time, after concealment or silence.
+  kContiguous,  // It starts where that signal ends, and resampling removes the difference.
+  kSpliced,     // It starts near its play time, because whole pitch periods are removed.
+};
+
+// `lateness` is the number of samples from a mix's play time to the end of the signal before it.
+MixJoin ChooseJoin(double lateness);
+// The speed at which to play a mix that starts `lateness` samples late. Within 1% of 1.
+double ChoosePlayoutSpeed(double lateness);
+
+// Applies those rules for an output device without drift or a buffer.
+class PlayoutTimeline {
+ public:
+  // Call for each mix when the client delivers it. Returns when its first sample is played.
+  TimePoint PlaceMix(TimePoint now, const ScheduledMix& mix);
+
+ private:
+  TimePoint signal_end_ = kDistantPast;
+};
+
+}  // namespace localemix

@@ -68,3 +68,40 @@ room for a cheer would then send listeners to other sites needlessly.
 second, which is about 0.1 cores at 600. A teleport reaches a random tile, so coarser tiles would not help, and
 two mixers that enter a tile together must find each other at once. A directory or a gateway for presence would
 put a third mixer's failure on the path to a complete mix, so I left it.
+
+## Source of each coefficient
+
+| Event loop | Exact timers. Datagrams wake a server at most once in 1.25 ms. A poll takes no time, except with [`--cpu-delay`](#cpu-delay) |
+| Encryption | Packets carry a tag that detects a wrong key or nonce. Tokens and handshakes use the real algorithms |
+| Codec | As `--codec` says |
+| Mixer's disk | An epoch is durable 5 ms after it is written |
+| etcd | One linearizable store. An operation takes the round trips to the leader and its quorum, and fails without one. An election takes 1 s |
+| Solver | The real one. Its result arrives after 1 µs of virtual time per player |
+| CPU | The cost model below sets each mixer's utilization, which drives its overload response and placement |
+
+By default work takes no virtual time, so simulated delays lack the mixers' processing and queueing, and a pause
+never falls between a lease check and its send. Wiping an etcd member only stops it. Real processes
+cover those cases.
+
+## Cost model
+
+A mixer's CPU time is a linear function of its counters, with Opus at its default settings whatever
+`--codec` says. [Placement](placement.md#load-and-capacity) uses the same table, in `src/placement/mixer_cost.cc`.
+This script fits the totals to real mixer processes under eight workloads, in about 2 minutes on 8 cores:
+
+```sh
+python3 scripts/fit_cost_model.py build/release/bin/localemix-loadtest
+```
+
+| Event | Serial (µs) | In sections | In jobs | Source of the total |
+|---|---|---|---|---|
+| Packet from a client | 0.8 | 3.3 | | The fit has 12.8 for one received and one sent packet, whose counts move together. Profiles divide it |
+| Packet from a server | 1.1 | 2.4 | | The same |
+| Sent packet | 1.1 | | 8.4 | The same |
+| Frame from a mixer | 1.2 | 1.5 | | Fit |
+| Frame of a local speaker | 1.8 | 1.5 | | That, plus 0.6 from a profile |
+| Copy of a frame sent | 0.15 | | | Profile |
+| Decoded frame | | | 38.5 | Fit. A crowd's profile has 30 |
+| Mix, and each 20 ms encoded | | 13.8 | 49.1 | Fit |
+| Voice in a mix, for 20 ms | | 0.048 | | The engine benchmark has at most 0.037 in a cheer. The fit has 0.21, from mixes of at most 100 voices with manifests |
+| Wake-up | | | 69.2 | An upper bound from a fit to mixers with many wake-ups. The fit above has 0 |

@@ -6,7 +6,7 @@
 namespace localemix {
 namespace {
 
-// Microseconds, from scripts/fit_cost_model.py and from profiles. docs/simulator.md has each
+// Microseconds, from scripts/fit_cost_model.py and from profiles. journal/load-model.md has each
 // source.
 constexpr std::pair<double MixerWork::*, MixerCost> kEventCosts[] = {
     {&MixerWork::polls, {.jobs = 69.2}},  // Mostly workers that wake each other.

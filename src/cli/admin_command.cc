@@ -118,11 +118,15 @@ Result<> PrintDashboardUrls(const AdminOptions& options) {
   if (!controllers) return MakeError(controllers.error());
   const Result<std::string> token = ResolveAdminToken(options);
   if (!token) return MakeError(token.error());
+  // The page offers these when its own controller stops answering.
+  std::vector<std::string> hosts;
+  for (const Address& address : *controllers)
+    hosts.push_back(EncodeUrlComponent(FormatAddress(address)));
   std::vector<std::string> urls;
   for (const Address& address : *controllers) {
     // A browser never sends the fragment to the server.
-    urls.push_back(
-        fmt::format("{}/#token={}", FormatHttpOrigin(address), EncodeUrlComponent(*token)));
+    urls.push_back(fmt::format("{}/?controllers={}#token={}", FormatHttpOrigin(address),
+                               fmt::join(hosts, ","), EncodeUrlComponent(*token)));
   }
   fmt::print("{}\n", options.is_json ? nlohmann::json{{"urls", urls}}.dump(2)
                                      : fmt::to_string(fmt::join(urls, "\n")));

@@ -106,6 +106,44 @@ describe("dashboard", () => {
     assert.equal(await page.locator("main img").count(), 0);
   });
 
+  test("lists the loss of the leader's site, whose own page offers another controller", async () => {
+    cluster.startCommand("talk", "--player-id", "4", "--instance", "8", "--site", "Sao Paulo");
+    const { leader } = JSON.parse(await cluster.runCommand("admin", "status", "--json"));
+    // Mixers have the IDs 1 to 3, controllers 4 to 6 and etcd members 7 to 9.
+    const siteIndex = leader - 4;
+    const siteName = ["Tokyo", "London", "Sao Paulo"][siteIndex];
+    const survivingPage = await browser.newPage();
+    await survivingPage.goto(urls[(siteIndex + 1) % urls.length]);
+    await page.goto(urls[siteIndex]);
+    await waitForFigure("Listeners", "4");
+    await survivingPage.getByTitle("Mixer 3: available, 1 of").waitFor();
+
+    await cluster.runCommand("cluster", "kill", siteName);
+    for (const text of ["as the leader", `${siteName}: unreachable`, "Listeners that failed over"]) {
+      await survivingPage.locator("#failovers").getByText(text).first().waitFor();
+    }
+    await survivingPage.close();
+    await page.getByRole("alert").getByText("does not answer").waitFor();
+    await waitForFigure("Available mixers", "unknown");
+    await page.getByRole("alert").getByRole("link").first().click();
+    await waitForFigure("Available mixers", "2 / 3");
+
+    await cluster.runCommand("cluster", "start", "all");
+    await waitForFigure("Available mixers", "3 / 3");
+    await page.getByTitle("Mixer 1: available, 1 of").waitFor();
+  });
+
+  test("offers no controller from a URL whose token was refused", async () => {
+    const [url, token] = urls[0].split("#token=");
+    await page.goto(`${url}#token=wrong`);
+    await page.fill("#token", token);
+    await page.press("#token", "Enter");
+    await waitForMap("Map of 2 listeners");
+    await page.route("**/v1/**", (route) => route.abort());
+    await page.getByRole("alert").getByText("localemix admin dashboard").waitFor();
+    assert.equal(await page.getByRole("link").count(), 0);
+  });
+
   test("reports a dead mixer and its listener's failover", async () => {
     await page.goto(urls[0]);
     await waitForFigure("Available mixers", "3 / 3");

@@ -2,6 +2,8 @@ const TOKEN_KEY = "localemix.token";
 const REQUEST_TIMEOUT_MS = 7000;
 
 export class AuthenticationError extends Error {}
+/** The server that served the page gave no answer. */
+export class ConnectionError extends Error {}
 
 /** Keeps `token` until the tab is closed. @param {string} token */
 export function storeToken(token) {
@@ -33,6 +35,8 @@ export async function fetchJson(path, method = "GET") {
     method,
     headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  }).catch((cause) => {
+    throw new ConnectionError(`The server at ${location.host} does not answer.`, { cause });
   });
   if (response.status === 401) throw new AuthenticationError("The server refused the token.");
   const body = await response.json();

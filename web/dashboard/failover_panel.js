@@ -1,43 +1,77 @@
-/** @import { Status } from "./api.js" */
+/** @import { Mixer, Status } from "./api.js" */
 import { createBar, formatCount, getElement, prependLogEntry } from "../common/dom.js";
 
 const TIMELINE_LENGTH = 120;
+// A new leader lists healthy mixers as unreachable or starting until it has their reports.
+const LEADER_WARM_UP_MS = 2000;
 
-/** Derives failovers and changes of health from successive statuses. */
+/** Derives outages, failovers and changes of health from successive statuses. */
 export class FailoverPanel {
-  /** @type {Status | undefined} */
-  #previousStatus;
+  /** @type {number | undefined} */
+  #leader;
+  #warmUpEndTime = 0;
+  /** @type {Map<number, string> | undefined} By mixer ID. */
+  #healths;
+  /** @type {Map<number, number>} The latest counter that each mixer has reported. */
+  #reportedCounts = new Map();
+  /** @type {number | undefined} */
+  #outageStartTime;
   /** @type {number[]} */
   #failoverCounts = [];
 
   /** @param {Status} status */
   addStatus(status) {
-    const previous = this.#previousStatus ?? status;
-    this.#previousStatus = status;
-    if (status.leader !== previous.leader) {
-      // A new leader has no reports yet, so its mixers are not comparable.
-      return this.#addEvent(`Controller ${status.leader} became the leader`);
+    if (this.#outageStartTime !== undefined) {
+      const seconds = Math.ceil((performance.now() - this.#outageStartTime) / 1000);
+      this.#addEvent(`The status is back after ${seconds} s`);
+      this.#outageStartTime = undefined;
     }
-    const previousMixers = new Map(previous.mixers.map((mixer) => [mixer.id, mixer]));
+    if (status.leader !== (this.#leader ??= status.leader)) {
+      this.#addEvent(`Controller ${status.leader} replaced ${this.#leader} as the leader`);
+      this.#leader = status.leader;
+      this.#warmUpEndTime = performance.now() + LEADER_WARM_UP_MS;
+    }
+    if (performance.now() >= this.#warmUpEndTime) this.#logHealthChanges(status.mixers);
+    const failoverCount = this.#countNewFailovers(status.mixers);
+    if (failoverCount > 0)
+      this.#addEvent(`Listeners that failed over: ${formatCount(failoverCount)}`);
+    this.#extendTimeline(failoverCount);
+  }
+
+  /** @param {Error} error Why no status arrived. */
+  addFailure(error) {
+    if (this.#leader === undefined || this.#outageStartTime !== undefined) return;
+    this.#outageStartTime = performance.now();
+    this.#addEvent(`No status: ${error.message}`);
+  }
+
+  /** @param {Mixer[]} mixers */
+  #logHealthChanges(mixers) {
+    const previousHealths = this.#healths;
+    this.#healths = new Map(mixers.map((mixer) => [mixer.id, mixer.health]));
     /** @type {Map<string, number[]>} */
     const changes = new Map();
-    let failoverCount = 0;
-    for (const mixer of status.mixers) {
-      const previousMixer = previousMixers.get(mixer.id);
-      if (previousMixer && previousMixer.health !== "unreachable") {
-        // A restart resets the counter.
-        failoverCount += Math.max(mixer.failover_count - previousMixer.failover_count, 0);
-      }
-      if (mixer.health === previousMixer?.health) continue;
+    for (const mixer of mixers) {
+      if (!previousHealths || mixer.health === previousHealths.get(mixer.id)) continue;
       const change = `${mixer.site}: ${mixer.health}`;
       changes.set(change, [...(changes.get(change) ?? []), mixer.id]);
     }
     for (const [change, ids] of changes) {
       this.#addEvent(`${change} (${ids.length > 1 ? `${ids.length} mixers` : `mixer ${ids[0]}`})`);
     }
-    if (failoverCount > 0)
-      this.#addEvent(`Listeners that failed over: ${formatCount(failoverCount)}`);
-    this.#extendTimeline(failoverCount);
+  }
+
+  /** @param {Mixer[]} mixers */
+  #countNewFailovers(mixers) {
+    let sum = 0;
+    for (const { id, health, failover_count: count } of mixers) {
+      if (health === "unreachable") continue;
+      const previousCount = this.#reportedCounts.get(id) ?? count;
+      // A restart resets the counter.
+      sum += count < previousCount ? count : count - previousCount;
+      this.#reportedCounts.set(id, count);
+    }
+    return sum;
   }
 
   /** @param {number} failoverCount */

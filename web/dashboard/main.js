@@ -1,11 +1,14 @@
 /** @import { Delays, LocaleMap, Status } from "./api.js" */
-import { AuthenticationError, fetchJson, storeToken, storeTokenFromUrl } from "../common/http.js";
+import { fetchJson, storeToken, storeTokenFromUrl } from "../common/http.js";
+import { renderConnection, storeControllerHosts } from "./connection_panel.js";
 import { renderDelayMatrix, renderOverBudgetPairs } from "./delay_panels.js";
 import { getElement } from "../common/dom.js";
 import { FailoverPanel } from "./failover_panel.js";
 import { MapPanel } from "./map_panel.js";
 import { Poller } from "../common/poller.js";
-import { renderSites, renderSummary } from "./status_panels.js";
+import { clearSummary, renderSites, renderSummary } from "./status_panels.js";
+
+let storeError = "";
 
 async function refreshStatus() {
   /** @type {[Status, LocaleMap, Delays]} */
@@ -20,17 +23,21 @@ async function refreshStatus() {
   renderDelayMatrix(delays, map.sites);
   renderOverBudgetPairs(delays);
   failoverPanel.addStatus(status);
-  if (status.store_error) throw new Error(status.store_error);
+  storeError = status.store_error;
 }
 
 function renderConnectionState() {
-  const error = statusPoller.error ?? viewPoller.error;
-  const needsLogin = error instanceof AuthenticationError;
-  const banner = getElement("#error");
-  banner.textContent = needsLogin ? error.message : `The data may be stale: ${error?.message}`;
-  banner.hidden = !error?.message;
-  getElement("#login").hidden = !needsLogin;
-  getElement("main").hidden = needsLogin;
+  renderConnection(statusPoller.error ?? viewPoller.error, storeError);
+  if (!statusPoller.error) return;
+  clearSummary();
+  failoverPanel.addFailure(statusPoller.error);
+}
+
+function signInFromUrl() {
+  const hosts = new URLSearchParams(location.search).get("controllers") ?? "";
+  if (!storeTokenFromUrl()) return;
+  storeControllerHosts(hosts);
+  refreshPanels();
 }
 
 function refreshPanels() {
@@ -47,7 +54,8 @@ const failoverPanel = new FailoverPanel();
 getElement("#login").onsubmit = (event) => {
   event.preventDefault();
   storeToken(/** @type {HTMLInputElement} */ (getElement("#token")).value);
+  storeControllerHosts("");
   refreshPanels();
 };
-window.onhashchange = () => storeTokenFromUrl() && refreshPanels();
-storeTokenFromUrl();
+window.onhashchange = signInFromUrl;
+signInFromUrl();

@@ -18,13 +18,17 @@ export function renderSummary(status, map, delays) {
     Listeners: formatCount(status.listener_count),
     "Available mixers": `${availableCount} / ${status.mixers.length}`,
     Locales: formatCount(map.locale_count),
-    "Over budget: placement": formatPercent(delays.total.placement_percent),
-    "Over budget: physics": formatPercent(delays.total.physics_percent),
+    [`Over ${delays.budget_ms} ms, avoidable`]: formatPercent(delays.total.placement_percent),
+    [`Over ${delays.budget_ms} ms, too far apart`]: formatPercent(delays.total.physics_percent),
     Policy: status.policy,
-    "Solve p99": `${Math.ceil(status.solve_p99_ms)} ms`,
-    Epoch: formatCount(status.epoch),
+    "Placement time, p99": `${Math.ceil(status.solve_p99_ms)} ms`,
+    "Map version": formatCount(status.epoch),
     Leader: `controller ${status.leader}`,
   });
+}
+
+export function clearSummary() {
+  for (const figure of document.querySelectorAll("#summary dd")) figure.textContent = "unknown";
 }
 
 /** @type {(mixer: Mixer, site: Site) => HTMLElement} */

@@ -22,7 +22,7 @@ struct ModerationCommand {
 constexpr ModerationCommand kModerationCommands[] = {
     {"mute", "Mute players for everybody", HttpMethod::kPut, "/v1/players/{}/mute"},
     {"unmute", "Lift mutes", HttpMethod::kDelete, "/v1/players/{}/mute"},
-    {"kick", "Disconnect players and refuse the tokens issued so far", HttpMethod::kPost,
+    {"kick", "Disconnect players and refuse the tokens that they have used", HttpMethod::kPost,
      "/v1/players/{}/kick"},
     {"ban", "Disconnect players and refuse every token", HttpMethod::kPut, "/v1/players/{}/ban"},
     {"unban", "Lift bans", HttpMethod::kDelete, "/v1/players/{}/ban"},

@@ -4,10 +4,12 @@
 
 #include <nlohmann/json.hpp>
 
+#include "map/enum_names.h"
 #include "net/clock.h"
 #include "server/cluster/cluster_supervisor.h"
 #include "server/cluster/host_directories.h"
 #include "server/config/secrets.h"
+#include "server/http/http_server.h"
 
 namespace localemix {
 namespace {
@@ -59,10 +61,34 @@ Result<> RotateClusterKeys(const RotateOptions& options) {
       .map([&] { PrintRotation(options, *layout, now); });
 }
 
+Result<> PrintBearerToken(const std::filesystem::path& directory, const std::string& role) {
+  const Result<HttpAccess> access = ParseEnumName<HttpAccess>("role", kHttpRoleNames, role);
+  if (!access) return MakeError(access.error());
+  const Result<ClusterLayout> layout = LoadCluster(directory);
+  if (!layout) return MakeError(layout.error());
+  return LoadAdminToken(layout->GetSecretsDirectory() / kAdminTokenFile)
+      .map(
+          [&](const std::string& token) { fmt::print("{}\n", DeriveBearerToken(token, *access)); });
+}
+
+void AddBearerTokenCommand(CLI::App& keys) {
+  CLI::App& command =
+      *keys.add_subcommand("bearer-token", "Print a token for a part of the HTTP API");
+  const auto directory = std::make_shared<std::filesystem::path>();
+  const auto role = std::make_shared<std::string>();
+  AddStateDirectoryOption(command, *directory);
+  command
+      .add_option("role", *role,
+                  "monitoring, for Prometheus, or moderation, for the game's backend")
+      ->required();
+  SetAction(command, [directory, role] { return PrintBearerToken(*directory, *role); });
+}
+
 }  // namespace
 
 void AddKeysCommand(CLI::App& app) {
   CLI::App& keys = *app.add_subcommand("keys", "Manage the cluster's keys")->require_subcommand(1);
+  AddBearerTokenCommand(keys);
   CLI::App& command = *keys.add_subcommand("rotate", "Replace the token key and the peer key");
   const auto options = std::make_shared<RotateOptions>();
   const CLI::Range valid_seconds(int64_t{1}, std::chrono::years{1} / 1s);

@@ -1,6 +1,6 @@
 #pragma once
 
-// The changes that operators and the game's backend make to the map. Repeating one is harmless.
+// The changes that operators and the game's backend make to the map.
 
 #include <functional>
 #include <variant>
@@ -22,6 +22,7 @@ struct SetSiteState {
 struct PutMember {
   Member member;                         // Replaces a member with the same ID.
   std::optional<std::string> site_name;  // Takes precedence over `member.site`.
+  bool keeps_state = false;  // An existing member keeps its state, so that a drain goes on.
 };
 struct SetMemberState {
   NodeId id{};
@@ -43,10 +44,12 @@ struct UpdateSanction {
   PlayerId player_id{};
   std::optional<bool> is_muted;
   std::optional<bool> is_banned;
-  std::optional<UnixTime> kicked_at;
+  std::optional<UnixTime> kicked_at;  // The current time to kick the player, or 0 to lift a kick.
+  // On the backend's clock. The kick also refuses earlier tokens that no mixer has seen.
+  std::optional<UnixTime> issued_before;
 };
-// Replaces the whole map. The new epoch is above every one that was used before, and at least
-// `time` in milliseconds.
+// Replaces the whole map, except as PreserveRunningServers describes. The new epoch is above every
+// one that was used before, and at least `time` in milliseconds.
 struct RestoreMap {
   MapChange configuration;  // From LocaleMap::ExportConfiguration.
   UnixTime time{};          // The current time.
@@ -55,6 +58,12 @@ struct RestoreMap {
 using AdminCommand =
     std::variant<AddSite, RemoveSite, SetSiteState, PutMember, SetMemberState, RemoveMember,
                  SetPolicy, UpdateWorldSettings, UpdateSanction, RestoreMap>;
+
+// Identifies a command across retries, so that it is committed at most once.
+struct IdempotencyKey {
+  Digest id = 0;
+  Digest request_digest = 0;  // Detects the use of one key for two commands.
+};
 
 enum class CommandErrorCode : uint8_t {
   kInvalid,
@@ -72,6 +81,10 @@ struct CommandError {
 inline tl::unexpected<CommandError> MakeCommandError(CommandErrorCode code, std::string message) {
   return tl::make_unexpected(CommandError{code, std::move(message)});
 }
+
+// The time within which a controller answers a command whose encoding has `size` bytes. It allows
+// for writing them to the store at 2 Mbit/s.
+constexpr Duration GetCommandTimeout(size_t size) { return 4s + static_cast<int64_t>(size) * 4us; }
 
 using CommandResult = tl::expected<MapVersion, CommandError>;
 using CommandCallback = std::function<void(const CommandResult&)>;

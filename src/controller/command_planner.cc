@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include "base/text.h"
+#include "controller/map_maintainer.h"
 
 namespace localemix {
 namespace {
@@ -84,7 +85,9 @@ PlannedChange PlanCommand(const LocaleMap& map, const PutMember& command) {
       return RejectCommand("member {} exists with another role or site", ToInteger(member.id));
     }
   }
-  if (map.FindMember(member.id) == nullptr && map.GetMembers().size() >= kMaxMemberCount) {
+  const Member* existing = map.FindMember(member.id);
+  if (existing != nullptr && command.keeps_state) member.state = existing->state;
+  if (existing == nullptr && map.GetMembers().size() >= kMaxMemberCount) {
     return RejectCommand("member {} exceeds the limit of {} members", ToInteger(member.id),
                          kMaxMemberCount);
   }
@@ -130,18 +133,47 @@ PlannedChange PlanCommand(const LocaleMap& map, const UpdateWorldSettings& comma
   return MapChange{.world_settings = settings};
 }
 
+KickRecord PlanKick(const LocaleMap& map, const UpdateSanction& command) {
+  const KickRecord* previous = map.GetKicks().FindRecord(command.player_id);
+  KickRecord kick = previous == nullptr ? KickRecord{.id = command.player_id} : *previous;
+  kick.epoch = Epoch{ToInteger(map.GetEpoch()) + 1};
+  const UnixTime issued_before = std::max(map.GetRevocationTime(command.player_id),
+                                          command.issued_before.value_or(UnixTime{}));
+  const Duration lifetime = issued_before > kick.issued_before ? kRetention.unknown_token : 0s;
+  kick.issued_before = issued_before;
+  kick.expires_at = std::max(kick.expires_at, *command.kicked_at + lifetime);
+  return kick;
+}
+
 PlannedChange PlanCommand(const LocaleMap& map, const UpdateSanction& command) {
   Sanction sanction = map.GetSanction(command.player_id);
   const bool is_new = sanction == Sanction{};
   sanction.is_muted = command.is_muted.value_or(sanction.is_muted);
   sanction.is_banned = command.is_banned.value_or(sanction.is_banned);
   sanction.kicked_at = command.kicked_at.value_or(sanction.kicked_at);
-  if (sanction == Sanction{}) return MapChange{.sanctions = {.removed = {command.player_id}}};
-  if (is_new && map.GetSanctions().GetRecords().size() >= kMaxSanctionCount) {
-    return RejectCommand("player {} exceeds the limit of {} sanctioned players",
+  MapChange change;
+  if (sanction == Sanction{}) {
+    change.sanctions.removed = {command.player_id};
+  } else {
+    change.sanctions.upserted = {{command.player_id, sanction}};
+  }
+
+  // Kicks have a limit of their own, so that they never crowd out a ban.
+  const size_t kick_count = map.GetKicks().GetRecords().size();
+  if (command.kicked_at == UnixTime{}) {
+    change.kicks.removed = {command.player_id};
+  } else if (command.kicked_at) {
+    if (kick_count >= kMaxKickCount && map.GetKicks().FindRecord(command.player_id) == nullptr) {
+      return RejectCommand("player {} exceeds the limit of {} unexpired kicks",
+                           ToInteger(command.player_id), kMaxKickCount);
+    }
+    change.kicks.upserted = {PlanKick(map, command)};
+  } else if (is_new && sanction != Sanction{} &&
+             map.GetSanctions().GetRecords().size() >= kMaxSanctionCount + kick_count) {
+    return RejectCommand("player {} exceeds the limit of {} muted or banned players",
                          ToInteger(command.player_id), kMaxSanctionCount);
   }
-  return MapChange{.sanctions = {.upserted = {{command.player_id, sanction}}}};
+  return change;
 }
 
 PlannedChange PlanCommand(const LocaleMap& /*map*/, const RestoreMap& command) {
@@ -176,6 +208,20 @@ PlannedChange PlanChange(NodeId controller_id, const LocaleMap& map, const Admin
                          ToInteger(controller_id));
   }
   return std::visit([&](const auto& body) { return PlanCommand(map, body); }, command);
+}
+
+void PreserveRunningServers(const MapChange& current, const std::function<bool(NodeId)>& is_running,
+                            MapChange& backup) {
+  RecordTable<Member> listed_members;
+  listed_members.ApplyChange(backup.members);
+  const auto is_preserved = [&](const Member& member) {
+    const Member* listed = listed_members.FindRecord(member.id);
+    return !is_running(member.id) || (listed != nullptr && listed->role == member.role &&
+                                      listed->peer_address == member.peer_address);
+  };
+  if (std::ranges::all_of(current.members.upserted, is_preserved)) return;
+  backup.sites = current.sites;
+  backup.members = current.members;
 }
 
 const Site* FindSiteByName(const LocaleMap& map, std::string_view name) {

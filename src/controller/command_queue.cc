@@ -5,6 +5,7 @@
 #include <set>
 
 #include "controller/command_planner.h"
+#include "controller/map_maintainer.h"
 
 namespace localemix {
 namespace {
@@ -16,25 +17,37 @@ T TakeFirst(std::deque<T>& queue) {
   return first;
 }
 
-template <typename T>
-void AppendElements(std::vector<T>& destination, const std::vector<T>& source) {
-  destination.insert(destination.end(), source.begin(), source.end());
+template <typename Record>
+void AppendChange(TableChange<Record>& batch, const TableChange<Record>& change) {
+  batch.removed.insert(batch.removed.end(), change.removed.begin(), change.removed.end());
+  batch.upserted.insert(batch.upserted.end(), change.upserted.begin(), change.upserted.end());
 }
 
 CommandResult MakeUnknownOutcome(std::string_view cause) {
-  return MakeCommandError(
-      CommandErrorCode::kUnknownOutcome,
-      fmt::format("{}: the change may or may not take effect, and is safe to repeat", cause));
+  return MakeCommandError(CommandErrorCode::kUnknownOutcome,
+                          fmt::format("{}: the change may or may not take effect, and is safe to "
+                                      "repeat with the same idempotency key",
+                                      cause));
 }
 
 }  // namespace
 
-void CommandQueue::SubmitCommand(TimePoint now, AdminCommand command, CommandCallback callback) {
-  commands_.push_back({std::move(command), {now + kTimeout, std::move(callback)}});
+void CommandQueue::SubmitCommand(TimePoint now, AdminCommand command,
+                                 std::optional<IdempotencyKey> key, CommandCallback callback) {
+  const auto* restore = std::get_if<RestoreMap>(&command);
+  const size_t size = restore == nullptr ? 0 : GetSerializedSize(restore->configuration);
+  // A repeated restore would erase every later change, so its receipt never expires.
+  const UnixTime retained_until = restore == nullptr
+                                      ? clock_origin_ + now.time_since_epoch() + kRetention.receipt
+                                      : UnixTime{kDistantFuture.time_since_epoch()};
+  std::optional<CommandReceipt> receipt;
+  if (key) receipt = {key->id, key->request_digest, retained_until};
+  commands_.push_back(
+      {std::move(command), receipt, {now + GetCommandTimeout(size), std::move(callback)}});
 }
 
 void CommandQueue::SubmitRead(TimePoint now, CommandCallback callback) {
-  reads_.push_back({log_.RequestRead(), {now + kTimeout, std::move(callback)}});
+  reads_.push_back({log_.RequestRead(), {now + GetCommandTimeout(0), std::move(callback)}});
 }
 
 void CommandQueue::Poll(TimePoint now, bool is_leader) {
@@ -103,18 +116,23 @@ std::optional<MapDelta> CommandQueue::PlanDelta() {
   if (!change) return std::nullopt;
   if (!restored_epoch) return map_.MakeDelta(std::move(*change));
   change->leader = node_id_;
+  AppendChange(change->receipts, {.upserted = map_.GetReceipts().ListRecords()});
   return MapDelta{.epoch = *restored_epoch, .change = std::move(*change)};
 }
 
 MapChange CommandQueue::PlanSanctionBatch() {
   MapChange batch;
   std::set<PlayerId> players;  // A second update of a player must see the result of the first.
+  std::set<Digest> keys;
   while (!commands_.empty()) {
+    const std::optional<CommandReceipt>& receipt = commands_.front().receipt;
+    if (receipt && !keys.insert(receipt->id).second) break;
     const auto* update = std::get_if<UpdateSanction>(&commands_.front().command);
     if (update == nullptr || !players.insert(update->player_id).second) break;
     if (const std::optional<MapChange> change = PlanFirstCommand()) {
-      AppendElements(batch.sanctions.removed, change->sanctions.removed);
-      AppendElements(batch.sanctions.upserted, change->sanctions.upserted);
+      AppendChange(batch.sanctions, change->sanctions);
+      AppendChange(batch.kicks, change->kicks);
+      AppendChange(batch.receipts, change->receipts);
     }
   }
   return batch;
@@ -122,11 +140,23 @@ MapChange CommandQueue::PlanSanctionBatch() {
 
 std::optional<MapChange> CommandQueue::PlanFirstCommand() {
   QueuedCommand queued = TakeFirst(commands_);
+  const CommandReceipt* committed =
+      queued.receipt ? map_.GetReceipts().FindRecord(queued.receipt->id) : nullptr;
+  // A store that was rolled back may lack the commit of that receipt.
+  if (committed != nullptr && !log_.IsRolledBack()) {
+    queued.request.callback(
+        committed->request_digest == queued.receipt->request_digest
+            ? CommandResult(map_.GetVersion())
+            : MakeCommandError(CommandErrorCode::kInvalid,
+                               "the idempotency key was already used for another request"));
+    return std::nullopt;
+  }
   PlannedChange change = PlanChange(node_id_, map_, queued.command);
   if (!change) {
     queued.request.callback(tl::make_unexpected(change.error()));
     return std::nullopt;
   }
+  if (queued.receipt) change->receipts.upserted.push_back(*queued.receipt);
   proposed_.push_back(std::move(queued.request));
   return std::move(*change);
 }

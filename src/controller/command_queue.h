@@ -7,16 +7,18 @@
 
 namespace localemix {
 
-// Turns admin commands into proposals, and answers each exactly once.
+// Turns admin commands into proposals, and answers each exactly once. A command whose idempotency
+// key has a receipt in the map succeeds without a commit.
 class CommandQueue {
  public:
-  static constexpr Duration kTimeout = 4s;
   static constexpr size_t kMaxQueuedCommandCount = 4096;
 
-  CommandQueue(NodeId node_id, const LocaleMap& map, MapLog& log)
-      : node_id_(node_id), map_(map), log_(log) {}
+  // `clock_origin` is the wall-clock time at TimePoint{}.
+  CommandQueue(NodeId node_id, UnixTime clock_origin, const LocaleMap& map, MapLog& log)
+      : node_id_(node_id), clock_origin_(clock_origin), map_(map), log_(log) {}
 
-  void SubmitCommand(TimePoint now, AdminCommand command, CommandCallback callback);
+  void SubmitCommand(TimePoint now, AdminCommand command, std::optional<IdempotencyKey> key,
+                     CommandCallback callback);
   void SubmitRead(TimePoint now, CommandCallback callback);
   // Answers the completed reads, and the commands that cannot succeed or have timed out.
   void Poll(TimePoint now, bool is_leader);
@@ -30,6 +32,7 @@ class CommandQueue {
   };
   struct QueuedCommand {
     AdminCommand command;
+    std::optional<CommandReceipt> receipt;
     Request request;
   };
   struct QueuedRead {
@@ -39,12 +42,13 @@ class CommandQueue {
 
   std::optional<CommandError> CheckAdmission(TimePoint now, const QueuedCommand& queued,
                                              bool is_leader) const;
-  // Removes the first command, and either rejects it or adds its request to `proposed_`.
+  // Removes the first command, and either answers it or adds its request to `proposed_`.
   std::optional<MapChange> PlanFirstCommand();
   MapChange PlanSanctionBatch();
   std::optional<MapDelta> PlanDelta();
 
   const NodeId node_id_;
+  const UnixTime clock_origin_;
   const LocaleMap& map_;
   MapLog& log_;
   std::deque<QueuedCommand> commands_;

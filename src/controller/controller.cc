@@ -1,5 +1,6 @@
 #include "controller/controller.h"
 
+#include "controller/command_planner.h"
 #include "controller/command_queue.h"
 #include "controller/election.h"
 #include "controller/map_publisher.h"
@@ -38,9 +39,10 @@ class Controller::Impl {
         replica_(network_),
         log_(store, replica_, HashInteger(config.seed) + ToInteger(config.node_id),
              std::bind_front(&Impl::HandleDelta, this)),
-        publisher_(network_, replica_, log_),
+        maintainer_(GetMap()),
+        publisher_(network_, replica_, log_, maintainer_),
         repairer_(config_, network_, GetMap(), log_),
-        commands_(config.node_id, GetMap(), log_),
+        commands_(config.node_id, config.clock_origin, GetMap(), log_),
         forwarder_(network_, config.seed) {
     network_.SetMembers(config.initial_map.members);
     network_.SetHandler(PeerChannel::kReport,
@@ -104,15 +106,39 @@ class Controller::Impl {
       log_.ProposeDelta(GetMap().MakeDelta(std::move(change)), nullptr);
       return;
     }
-    // Commands and placement alternate, so that neither can starve the other.
-    if (!std::exchange(has_proposed_placement_, false)) ProposePlacement();
-    if (!log_.HasProposal()) commands_.ProposeCommands();
+    // The sources take turns, so that none can starve another.
+    constexpr std::array kSources = {&Impl::ProposePlacement, &Impl::ProposeCommands,
+                                     &Impl::ProposeMaintenance};
+    for (size_t count = 0; count < kSources.size() && !log_.HasProposal(); ++count) {
+      std::invoke(kSources[proposal_turn_++ % kSources.size()], this);
+    }
+  }
+
+  void ProposeCommands() { commands_.ProposeCommands(); }
+
+  void ProposeMaintenance() {
+    if (!IsLeader()) return;
+    if (auto change = maintainer_.TakeChange(config_.clock_origin + now_.time_since_epoch())) {
+      log_.ProposeDelta(GetMap().MakeDelta(std::move(*change)), nullptr);
+    }
+  }
+
+  void AdaptBackup(MapChange& backup) const {
+    const LocaleMap& map = GetMap();
+    MapChange current = MakeInitialChange(config_.initial_map);
+    if (map.GetEpoch() != kNoEpoch) {
+      current.sites.upserted = map.GetSites().ListRecords();
+      current.members.upserted.assign(map.GetMembers().begin(), map.GetMembers().end());
+    }
+    const auto is_running = [this](NodeId id) {
+      return id == config_.node_id || network_.IsReachable(id);
+    };
+    PreserveRunningServers(current, is_running, backup);
   }
 
   void ProposePlacement() {
     std::optional<PlacementChange> change = placement_ ? placement_->TakeChange() : std::nullopt;
     if (!change) return;
-    has_proposed_placement_ = true;
     log_.ProposeDelta(GetMap().MakeDelta({.placement = std::move(*change)}),
                       [placement = placement_](bool) { placement->FinishChange(); });
   }
@@ -144,12 +170,13 @@ class Controller::Impl {
   PeerNetwork network_;
   MapReplica replica_;
   MapLog log_;
+  MapMaintainer maintainer_;
   MapPublisher publisher_;
   StoreRepairer repairer_;
   CommandQueue commands_;
   RequestForwarder forwarder_;
   std::shared_ptr<PlacementService> placement_;  // Null unless this controller leads.
-  bool has_proposed_placement_ = false;
+  size_t proposal_turn_ = 0;
   TimePoint now_{};
   ControllerStatus counters_;
 };
@@ -166,8 +193,10 @@ void Controller::ReceiveDatagram(TimePoint arrival, const Address& source, ByteV
 
 TimePoint Controller::Poll(TimePoint now) { return impl_->Poll(now); }
 
-void Controller::SubmitCommand(AdminCommand command, CommandCallback callback) {
-  impl_->commands_.SubmitCommand(impl_->now_, std::move(command), std::move(callback));
+void Controller::SubmitCommand(AdminCommand command, CommandCallback callback,
+                               std::optional<IdempotencyKey> key) {
+  if (auto* restore = std::get_if<RestoreMap>(&command)) impl_->AdaptBackup(restore->configuration);
+  impl_->commands_.SubmitCommand(impl_->now_, std::move(command), key, std::move(callback));
 }
 
 void Controller::ReadLinearizably(CommandCallback callback) {

@@ -65,9 +65,10 @@ class Controller : public Node {
   void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) override;
   TimePoint Poll(TimePoint now) override;
 
-  // Calls `callback` from a later Poll, within 5 s. Success means that the change is committed.
-  // Only the leader accepts commands.
-  void SubmitCommand(AdminCommand command, CommandCallback callback);
+  // Calls `callback` from a later Poll, within GetCommandTimeout. Success means that the change is
+  // committed. Only the leader accepts commands.
+  void SubmitCommand(AdminCommand command, CommandCallback callback,
+                     std::optional<IdempotencyKey> key = std::nullopt);
   // Calls `callback` from a later Poll, once GetMap includes every change that was committed
   // before this call. Works on every controller.
   void ReadLinearizably(CommandCallback callback);

@@ -8,8 +8,9 @@ constexpr size_t kMaxDirectDeltaSize = 1000;
 
 }  // namespace
 
-MapPublisher::MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& log)
-    : network_(network), replica_(replica), log_(log) {
+MapPublisher::MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& log,
+                           MapMaintainer& maintainer)
+    : network_(network), replica_(replica), log_(log), maintainer_(maintainer) {
   network_.SetHandler(PeerChannel::kMap, [this](TimePoint, NodeId sender, ByteView bytes) {
     MapMessage message;
     if (!Deserialize(bytes, message)) return;
@@ -19,6 +20,8 @@ MapPublisher::MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& lo
       replica_.AnswerFetch(sender, *fetch);
     } else if (const auto* reply = std::get_if<FetchReply>(&message)) {
       for (const ByteView record : reply->deltas) log_.ApplyFetchedRecord(record);
+    } else if (const auto* report = std::get_if<KickReport>(&message)) {
+      maintainer_.HandleKickReport(report->kick);
     }
   });
 }

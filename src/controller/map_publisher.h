@@ -3,13 +3,14 @@
 #include <map>
 
 #include "controller/map_log.h"
+#include "controller/map_maintainer.h"
 
 namespace localemix {
 
 // The controller's end of PeerChannel::kMap: it lets mixers catch up, and pushes new deltas.
 class MapPublisher {
  public:
-  MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& log);
+  MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& log, MapMaintainer& maintainer);
   MapPublisher(const MapPublisher&) = delete;
 
   // Sends a committed delta to every reachable mixer.
@@ -26,6 +27,7 @@ class MapPublisher {
   PeerNetwork& network_;
   MapReplica& replica_;
   MapLog& log_;
+  MapMaintainer& maintainer_;
   std::map<NodeId, Session> sessions_;
 };
 

@@ -34,9 +34,10 @@ bool RequestForwarder::ForwardRequest(NodeId destination, ByteView request,
 
 void RequestForwarder::Poll(TimePoint now) {
   now_ = now;
-  // The channel is ordered, so a request also waits for a larger one before it.
-  while (!pending_requests_.empty() && pending_requests_.begin()->second.deadline <= now) {
-    pending_requests_.extract(pending_requests_.begin()).mapped().callback(std::nullopt);
+  for (auto entry = pending_requests_.begin(); entry != pending_requests_.end();) {
+    const auto request = entry++;
+    if (request->second.deadline <= now)
+      pending_requests_.extract(request).mapped().callback(std::nullopt);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "controller/admin_command.h"
 #include "peer/peer_network.h"
 
 namespace localemix {
@@ -14,9 +15,9 @@ class RequestForwarder {
   // The response is absent after a timeout.
   using ResponseCallback = std::function<void(std::optional<ByteView> response)>;
 
-  // 5 s, plus the transfer of `request_size` bytes at 1 MB/s.
+  // The command's own timeout, a round trip, and the transfer of `request_size` bytes at 1 MB/s.
   static constexpr Duration GetTimeout(size_t request_size) {
-    return 5s + static_cast<int64_t>(request_size) * 1us;
+    return GetCommandTimeout(request_size) + 1s + static_cast<int64_t>(request_size) * 1us;
   }
 
   // `seed` differs at every start, so that no response to an earlier process is accepted.

@@ -20,11 +20,13 @@ void LocaleMap::ApplyChange(const MapChange& change) {
   world_settings_ = change.world_settings.value_or(world_settings_);
   sites_.ApplyChange(change.sites);
   sanctions_.ApplyChange(change.sanctions);
+  kicks_.ApplyChange(change.kicks);
+  receipts_.ApplyChange(change.receipts);
   placement_.ApplyChange(change.placement);
   if (!change.members.IsEmpty()) {
     members_.ApplyChange(change.members);
-    ordered_members_ = members_.ListRecords();
-    site_mixers_.SetMembers(ordered_members_);
+    ordered_members_.GetMutable() = members_.ListRecords();
+    site_mixers_.GetMutable().SetMembers(*ordered_members_);
   }
 }
 
@@ -39,6 +41,7 @@ MapDelta LocaleMap::MakeSnapshot() const {
   MapDelta snapshot{.epoch = epoch_, .change = ExportConfiguration()};
   snapshot.change.leader = leader_;
   snapshot.change.placement = placement_.ExportContents();
+  snapshot.change.receipts.upserted = receipts_.ListRecords();
   return snapshot;
 }
 
@@ -46,14 +49,19 @@ MapChange LocaleMap::ExportConfiguration() const {
   return {.policy = policy_,
           .world_settings = world_settings_,
           .sites = {.upserted = sites_.ListRecords()},
-          .members = {.upserted = ordered_members_},
-          .sanctions = {.upserted = sanctions_.ListRecords()}};
+          .members = {.upserted = *ordered_members_},
+          .sanctions = {.upserted = sanctions_.ListRecords()},
+          .kicks = {.upserted = kicks_.ListRecords()}};
 }
 
 Digest LocaleMap::GetDigest() const {
-  return ComputeDigest(std::array{
-      ComputeDigest(leader_), ComputeDigest(policy_), ComputeDigest(world_settings_),
-      sites_.GetDigest(), members_.GetDigest(), sanctions_.GetDigest(), placement_.GetDigest()});
+  // The tables that format version 1 lacks add 0 while empty, so its deltas keep their base
+  // digests.
+  return kicks_.GetDigest() + receipts_.GetDigest() +
+         ComputeDigest(std::array{ComputeDigest(leader_), ComputeDigest(policy_),
+                                  ComputeDigest(world_settings_), sites_.GetDigest(),
+                                  members_.GetDigest(), sanctions_.GetDigest(),
+                                  placement_.GetDigest()});
 }
 
 std::string_view LocaleMap::GetSiteName(SiteId site) const {
@@ -64,6 +72,12 @@ std::string_view LocaleMap::GetSiteName(SiteId site) const {
 Sanction LocaleMap::GetSanction(PlayerId player_id) const {
   const PlayerSanction* record = sanctions_.FindRecord(player_id);
   return record == nullptr ? Sanction{} : record->sanction;
+}
+
+UnixTime LocaleMap::GetRevocationTime(PlayerId player_id) const {
+  const KickRecord* kick = kicks_.FindRecord(player_id);
+  // A kick of format version 1 has only its own time.
+  return kick == nullptr ? GetSanction(player_id).kicked_at : kick->issued_before;
 }
 
 }  // namespace localemix

@@ -15,7 +15,7 @@ struct Assignment {
 };
 
 // One epoch of the cluster's replicated state: membership, locales, shards, overrides, sanctions
-// and settings.
+// and settings. A copy takes constant time and is a snapshot that another thread may read.
 class LocaleMap {
  public:
   // Returns false, and changes nothing, unless `delta` is a newer snapshot or is based on exactly
@@ -25,7 +25,7 @@ class LocaleMap {
   MapDelta MakeDelta(MapChange change) const;
   MapDelta MakeSnapshot() const;
   // Returns everything that operators have set, as a change to the empty map. That excludes the
-  // leader and the placement.
+  // leader, the placement and the receipts.
   MapChange ExportConfiguration() const;
 
   Epoch GetEpoch() const { return epoch_; }
@@ -39,12 +39,16 @@ class LocaleMap {
   // Empty for an unknown site.
   std::string_view GetSiteName(SiteId site) const;
   // Mixers and controllers, ordered by ID.
-  std::span<const Member> GetMembers() const { return ordered_members_; }
+  std::span<const Member> GetMembers() const { return *ordered_members_; }
   // Changes whenever GetMembers does.
   Digest GetMembersDigest() const { return members_.GetDigest(); }
   const Member* FindMember(NodeId id) const { return members_.FindRecord(id); }
   const RecordTable<PlayerSanction>& GetSanctions() const { return sanctions_; }
   Sanction GetSanction(PlayerId player_id) const;
+  const RecordTable<KickRecord>& GetKicks() const { return kicks_; }
+  // The player's tokens that were issued before this time, on the backend's clock, are refused.
+  UnixTime GetRevocationTime(PlayerId player_id) const;
+  const RecordTable<CommandReceipt>& GetReceipts() const { return receipts_; }
   const PlacementMap& GetPlacement() const { return placement_; }
 
   // Never names an owner that is draining or no longer a member.
@@ -67,10 +71,12 @@ class LocaleMap {
   RecordTable<Site> sites_;
   RecordTable<Member> members_;
   RecordTable<PlayerSanction> sanctions_;
+  RecordTable<KickRecord> kicks_;
+  RecordTable<CommandReceipt> receipts_;
   PlacementMap placement_;
   // Derived from `members_`.
-  std::vector<Member> ordered_members_;
-  SiteMixers site_mixers_;
+  CopyOnWrite<std::vector<Member>> ordered_members_;
+  CopyOnWrite<SiteMixers> site_mixers_;
 };
 
 }  // namespace localemix

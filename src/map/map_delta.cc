@@ -3,6 +3,24 @@
 #include <fmt/core.h>
 
 namespace localemix {
+namespace {
+
+struct Version1Delta : MapDelta {
+  LOCALEMIX_FIELDS(epoch, base_epoch, base_digest, proposal_id, change.leader, change.policy,
+                   change.world_settings, change.sites, change.members, change.sanctions,
+                   change.placement)
+};
+
+template <typename Format>
+Result<MapDelta> DecodeFormat(ByteView bytes) {
+  Format delta;
+  if (!Deserialize(bytes.subspan(1), delta)) {
+    return MakeError(fmt::format("map record of {} bytes is malformed", bytes.size()));
+  }
+  return static_cast<MapDelta&&>(delta);
+}
+
+}  // namespace
 
 Bytes EncodeDelta(const MapDelta& delta) {
   Bytes bytes(1 + GetSerializedSize(delta));
@@ -14,15 +32,10 @@ Bytes EncodeDelta(const MapDelta& delta) {
 
 Result<MapDelta> DecodeDelta(ByteView bytes) {
   if (bytes.empty()) return MakeError("map record is empty");
-  if (bytes[0] != kMapFormatVersion) {
-    return MakeError(
-        fmt::format("map record has format version {}, expected {}", bytes[0], kMapFormatVersion));
-  }
-  MapDelta delta;
-  if (!Deserialize(bytes.subspan(1), delta)) {
-    return MakeError(fmt::format("map record of {} bytes is malformed", bytes.size()));
-  }
-  return delta;
+  if (bytes[0] == 1) return DecodeFormat<Version1Delta>(bytes);
+  if (bytes[0] == kMapFormatVersion) return DecodeFormat<MapDelta>(bytes);
+  return MakeError(fmt::format("map record has format version {}, expected 1 to {}", bytes[0],
+                               kMapFormatVersion));
 }
 
 }  // namespace localemix

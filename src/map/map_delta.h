@@ -10,8 +10,8 @@
 
 namespace localemix {
 
-// The first byte of every encoded MapDelta.
-inline constexpr uint8_t kMapFormatVersion = 1;
+// The first byte of every encoded MapDelta. DecodeDelta also reads version 1.
+inline constexpr uint8_t kMapFormatVersion = 2;
 inline constexpr Epoch kNoEpoch{0};
 
 struct MapVersion {
@@ -31,7 +31,7 @@ struct Site {
 struct Sanction {
   bool is_muted = false;
   bool is_banned = false;
-  UnixTime kicked_at{};  // Tokens issued before this time are refused.
+  UnixTime kicked_at{};  // On a controller's clock. 0 if the player is not kicked.
   LOCALEMIX_FIELDS(is_muted, is_banned, kicked_at)
   bool operator==(const Sanction&) const = default;
 };
@@ -43,6 +43,33 @@ struct PlayerSanction {
   bool operator==(const PlayerSanction&) const = default;
 };
 
+// Which tokens a player's latest kick refuses. The backend's clock may differ from the servers', so
+// mixers report the tokens that they had seen before `epoch`, and the leader extends the record.
+struct KickRecord {
+  PlayerId id{};
+  Epoch epoch{};             // Of the kick's commit.
+  UnixTime issued_before{};  // On the backend's clock. Tokens issued earlier are refused.
+  UnixTime expires_at{};     // When the last of those tokens expires.
+  LOCALEMIX_FIELDS(id, epoch, issued_before, expires_at)
+  bool operator==(const KickRecord&) const = default;
+
+  // Returns this record, extended by the tokens of `other` if that describes the same kick.
+  KickRecord MergeTokens(const KickRecord& other) const {
+    if (other.epoch != epoch) return *this;
+    return {id, epoch, std::max(issued_before, other.issued_before),
+            std::max(expires_at, other.expires_at)};
+  }
+};
+
+// Records that a command with an idempotency key was committed. It is part of that command's delta,
+// so every later leader recognizes a retry.
+struct CommandReceipt {
+  Digest id = 0;  // Of the idempotency key.
+  Digest request_digest = 0;
+  UnixTime retained_until{};  // At least.
+  LOCALEMIX_FIELDS(id, request_digest, retained_until)
+};
+
 struct MapChange {
   std::optional<NodeId> leader;
   std::optional<Policy> policy;
@@ -51,7 +78,11 @@ struct MapChange {
   TableChange<Member> members;
   TableChange<PlayerSanction> sanctions;
   PlacementChange placement;
-  LOCALEMIX_FIELDS(leader, policy, world_settings, sites, members, sanctions, placement)
+  // Format version 1 ends here.
+  TableChange<KickRecord> kicks;
+  TableChange<CommandReceipt> receipts;
+  LOCALEMIX_FIELDS(leader, policy, world_settings, sites, members, sanctions, placement, kicks,
+                   receipts)
 };
 
 // Turns the map of `base_epoch` into that of `epoch`. A snapshot is a delta from the empty map: it

@@ -5,8 +5,7 @@
 #include <variant>
 #include <vector>
 
-#include "base/bytes.h"
-#include "base/ids.h"
+#include "map/map_delta.h"
 
 namespace localemix {
 
@@ -43,6 +42,14 @@ struct DeltaPush {
   LOCALEMIX_FIELDS(recipients, delta)
 };
 
-using MapMessage = std::variant<EpochRequest, EpochReply, FetchRequest, FetchReply, DeltaPush>;
+// Tells the leader which tokens a mixer had seen before a kick. Unreliable, and repeated until the
+// map includes them.
+struct KickReport {
+  KickRecord kick;
+  LOCALEMIX_FIELDS(kick)
+};
+
+using MapMessage =
+    std::variant<EpochRequest, EpochReply, FetchRequest, FetchReply, DeltaPush, KickReport>;
 
 }  // namespace localemix

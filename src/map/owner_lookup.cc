@@ -21,7 +21,7 @@ Assignment LocaleMap::FindAssignment(const ListenerKey& listener) const {
 
 NodeId LocaleMap::FindSiteMixer(const ListenerKey& listener, SiteId site) const {
   const Shard* shard = placement_.FindSiteShard(listener, site);
-  return HasActiveOwner(*this, shard) ? shard->owner : site_mixers_.FindMixer(listener, site);
+  return HasActiveOwner(*this, shard) ? shard->owner : site_mixers_->FindMixer(listener, site);
 }
 
 std::optional<SiteId> LocaleMap::FindStandbySite(PlayerId player_id, SiteDelays delays,

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <vector>
 
 #include "map/digest.h"
+#include "map/sharded_map.h"
 
 namespace localemix {
 
@@ -24,24 +23,28 @@ template <typename Record>
 class RecordTable {
  public:
   using Id = decltype(Record::id);
+  using Records = ShardedMap<Id, Record>;
 
   void ApplyChange(const TableChange<Record>& change) {
-    for (const Id& id : change.removed) EraseRecord(id);
-    for (const Record& record : change.upserted) {
-      const auto [entry, is_new] = records_.try_emplace(record.id);
-      if (!is_new) digest_ -= ComputeDigest(entry->second);
-      entry->second = record;
-      digest_ += ComputeDigest(record);
+    for (const Id& id : change.removed) {
+      if (const Record* record = FindRecord(id)) {
+        digest_ -= ComputeDigest(*record);
+        records_.EraseRecord(id);
+      }
     }
+    for (const Record& record : change.upserted) PutRecord(record);
   }
 
-  const Record* FindRecord(const Id& id) const {
-    const auto entry = records_.find(id);
-    return entry == records_.end() ? nullptr : &entry->second;
+  void PutRecord(const Record& record) {
+    if (const Record* previous = FindRecord(record.id)) digest_ -= ComputeDigest(*previous);
+    records_.PutRecord(record);
+    digest_ += ComputeDigest(record);
   }
+
+  const Record* FindRecord(const Id& id) const { return records_.FindRecord(id); }
 
   // The iteration order differs between processes. ListRecords is deterministic.
-  const absl::flat_hash_map<Id, Record>& GetRecords() const { return records_; }
+  const Records& GetRecords() const { return records_; }
 
   // Returns a copy of the records, ordered by ID.
   std::vector<Record> ListRecords() const {
@@ -56,14 +59,7 @@ class RecordTable {
   Digest GetDigest() const { return digest_; }
 
  private:
-  void EraseRecord(const Id& id) {
-    const auto entry = records_.find(id);
-    if (entry == records_.end()) return;
-    digest_ -= ComputeDigest(entry->second);
-    records_.erase(entry);
-  }
-
-  absl::flat_hash_map<Id, Record> records_;
+  Records records_;
   Digest digest_ = 0;  // The sum of the records' digests.
 };
 

@@ -45,6 +45,7 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
   const auto opened = OpenHello(keys, context_.GetUnixTime(), datagram, plaintext);
   if (!opened) return context_.status.dropped_client_packets.CountError(opened.error());
   const Identity& identity = opened->identity;
+  kicks_.ObserveToken(context_.GetUnixTime(), context_.follower.GetHighestSeenEpoch(), identity);
   if (context_.GetUnixTime() < identity.expires_at)
     logins_.ObserveHello(identity.player_id, GetLogin(*opened));
 
@@ -78,6 +79,7 @@ void Admission::SendReplies() {
         address, SealHelloReply(session_key, connection_id, context_.random(), reply, datagram));
   }
   pending_replies_.clear();
+  kicks_.SendReports(context_.now);
 }
 
 void Admission::AttachClient(const Address& source, const OpenedHello& opened,
@@ -142,6 +144,7 @@ void Admission::AdmitJoin(Attachment& attachment, bool is_announced) {
 }
 
 void Admission::ApplySanctions() {
+  kicks_.ApplyNewKicks();
   context_.attachments.ForEachAttachment([&](Attachment& attachment) {
     attachment.is_muted = context_.GetMap().GetSanction(attachment.identity.player_id).is_muted;
     const DisconnectReason reason = CheckSanction(attachment.identity);
@@ -177,6 +180,7 @@ void Admission::RenewCredentials(Attachment& attachment) {
       identity.expires_at > unix_time + kRenewedTicketLifetime / 2)
     return;
   identity.expires_at = std::max(identity.expires_at, unix_time + kRenewedTicketLifetime);
+  kicks_.ObserveToken(unix_time, context_.follower.GetHighestSeenEpoch(), identity);
   attachment.ticket_key_id = key->id;
   attachment.link.QueueMessage(RenewedTicket{SealTicket(*key, identity)});
 }
@@ -194,8 +198,7 @@ std::optional<Address> Admission::FindReferral(const PlayerState& state) const {
 DisconnectReason Admission::CheckSanction(const Identity& identity) const {
   const Sanction sanction = context_.GetMap().GetSanction(identity.player_id);
   if (sanction.is_banned) return DisconnectReason::kBanned;
-  return identity.issued_at < sanction.kicked_at ? DisconnectReason::kKicked
-                                                 : DisconnectReason::kNone;
+  return kicks_.IsKicked(identity) ? DisconnectReason::kKicked : DisconnectReason::kNone;
 }
 
 DisconnectReason Admission::CheckRequest(const OpenedHello& opened) const {

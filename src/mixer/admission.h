@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mixer/kick_tracker.h"
 #include "mixer/lease_manager.h"
 #include "mixer/login_registry.h"
 
@@ -46,6 +47,7 @@ class Admission {
   MixerContext& context_;
   LeaseManager& leases_;
   LoginRegistry logins_;
+  KickTracker kicks_{context_.GetMap(), context_.network};
   std::vector<PendingReply> pending_replies_;
 };
 

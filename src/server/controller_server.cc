@@ -48,7 +48,8 @@ AdminRequest MakeAdminRequest(const AdminRoute& route, const PathPattern& patter
                               const HttpRequest& http_request) {
   AdminRequest request{.operation = std::string(route.operation),
                        .body = http_request.body,
-                       .time = ReadWallClock()};
+                       .time = ReadWallClock(),
+                       .idempotency_key = http_request.idempotency_key};
   for (size_t index = 0; index < pattern.parameter_names.size(); ++index) {
     request.parameters.push_back(
         {pattern.parameter_names[index], http_request.path_parameters[index]});
@@ -110,8 +111,8 @@ void ControllerServer::AddAdminRoute(const AdminRoute& route) {
     return WaitForResult<HttpResponse>(std::bind_front(
         &AdminApi::HandleRequest, &admin_api_, MakeAdminRequest(route, pattern, http_request)));
   };
-  http_server_->AddRoute(route.method, pattern.regular_expression, handle_request,
-                         HttpAccess::kAuthenticated, route.max_body_size);
+  http_server_->AddRoute(route.method, pattern.regular_expression, handle_request, route.access,
+                         route.max_body_size);
 }
 
 Result<Address> ControllerServer::StartHttp(const ServerSettings& settings) {

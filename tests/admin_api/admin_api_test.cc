@@ -75,5 +75,17 @@ TEST_F(AdminApiTest, BadInputIsNamedAndChangesNothing) {
   EXPECT_EQ(Serialize(GetLeader().GetMap().ExportConfiguration()), configuration);
 }
 
+TEST_F(AdminApiTest, ChangingTheCapacityKeepsADrain) {
+  FetchJson({"setMemberState", {{"id", "1"}}, R"({"state": "draining"})"});
+  json member = FetchJson({"getMap"})["members"][0];
+  member.erase("id");
+  member.erase("state");
+  member["capacity"] = 5;
+  FetchJson({"putMember", {{"id", "1"}}, member.dump()});
+  member = FetchJson({"getMap"})["members"][0];
+  EXPECT_EQ(member["capacity"], 5);
+  EXPECT_EQ(member["state"], "draining");
+}
+
 }  // namespace
 }  // namespace localemix

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/text.h"
 #include "net/udp_sink.h"
 #include "peer/peer_network.h"
 #include "tests/cluster/cluster_fixture.h"
@@ -70,6 +71,26 @@ TEST_F(AuthenticationTest, HttpPortsNeedTheAdminTokenExceptForHealthChecks) {
   }
   const std::string address = ReadFile(layout.directory / "supervisor.address").value();
   EXPECT_EQ(FetchStatus("--request POST " + address + "/v1/processes/mixer-1/kill"), "401");
+}
+
+TEST_F(AuthenticationTest, MonitoringAndModerationTokensHaveOnlyTheirOwnRights) {
+  const auto fetch_statuses = [&](const char* role) {
+    const std::string token(
+        TrimText(RunCommand(fmt::format("localemix keys bearer-token {}", role))));
+    std::vector<std::string> statuses;
+    for (const auto& [method, path] :
+         {std::pair("GET", "/metrics"), std::pair("PUT", "/v1/players/9/ban"),
+          std::pair("GET", "/v1/backup")}) {
+      statuses.push_back(
+          FetchStatus(fmt::format("--oauth2-bearer {} --request {} {}{}", token, method,
+                                  FormatAddress(controller.http_listen), path)));
+    }
+    return statuses;
+  };
+  RunCommand("localemix admin mute 1");  // Waits for a leader.
+  EXPECT_THAT(fetch_statuses("monitoring"), testing::ElementsAre("200", "403", "403"));
+  EXPECT_THAT(fetch_statuses("moderation"), testing::ElementsAre("403", "200", "403"));
+  EXPECT_THAT(fetch_statuses("admin"), testing::ElementsAre("200", "200", "200"));
 }
 
 TEST_F(AuthenticationTest, EtcdPortsNeedACertificateOfTheCluster) {

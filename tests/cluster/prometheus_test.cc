@@ -18,7 +18,7 @@ scrape_configs:
   - job_name: localemix
     scheme: https
     tls_config: {{ ca_file: .localemix/secrets/ca.crt }}
-    authorization: {{ credentials_file: .localemix/secrets/admin.token }}
+    authorization: {{ credentials_file: monitoring.token }}
     static_configs: [{{ targets: ["{}", "{}"] }}]
 )";
 
@@ -45,6 +45,7 @@ TEST_F(PrometheusTest, ScrapesEveryMetricThatTheRulesUse) {
   ASSERT_TRUE(
       WriteFileAtomically(GetPath("prometheus.yml"),
                           fmt::format(kConfigTemplate, kRulesFile, targets.at(0), targets.at(1))));
+  RunCommand("localemix keys bearer-token monitoring > monitoring.token");
   const Address free_address = ReserveFreeAddress();
   const RunningProgram prometheus = StartCommand(
       "prometheus --config.file=prometheus.yml --storage.tsdb.path=tsdb --web.listen-address=" +

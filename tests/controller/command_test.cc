@@ -186,5 +186,18 @@ TEST_F(CommandTest, RestoresAStoreThatWasRolledBackUnderRunningControllers) {
   EXPECT_TRUE(GetLeader().GetMap().GetSanction(kPlayer).is_muted);
 }
 
+TEST_F(CommandTest, ARestoreReplacesTheMembersUnlessThatCutsOffARunningServer) {
+  MapChange backup = GetLeader().GetMap().ExportConfiguration();
+  backup.members.upserted[0].capacity = 5;
+  ASSERT_TRUE(RunCommand(RestoreMap{backup}));
+  EXPECT_EQ(GetLeader().GetMap().FindMember(NodeId{1})->capacity, 5);
+
+  backup.members.upserted.erase(backup.members.upserted.begin());
+  backup.policy = Policy::kCentral;
+  ASSERT_TRUE(RunCommand(RestoreMap{backup}));
+  EXPECT_NE(GetLeader().GetMap().FindMember(NodeId{1}), nullptr);
+  EXPECT_EQ(GetLeader().GetMap().GetPolicy(), Policy::kCentral);
+}
+
 }  // namespace
 }  // namespace localemix

@@ -1,6 +1,8 @@
+#include <absl/strings/escaping.h>
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include "base/text.h"
 #include "map/map_backup.h"
 
 namespace localemix {
@@ -34,21 +36,28 @@ LocaleMap MakeFixtureMap() {
   return map;
 }
 
-// A failure means that existing stores and backups have become unreadable, or that a rolling
-// upgrade would reject deltas. Raise kMapFormatVersion, and keep a reader for this version.
-TEST(StoredFormatTest, Version1IsUnchanged) {
-  const LocaleMap map = MakeFixtureMap();
-  const Bytes snapshot = EncodeDelta(map.MakeSnapshot());
-  EXPECT_EQ(fmt::format("{:02x}", fmt::join(snapshot, "")),
-            "01e807000000010901010100000c420000c03f010002000450756e650105546f6b796f0001ac0200010100"
-            "000000000000000000ffffc0000201d83600000000000000000000ffffc0000202d93680320001ffffffff"
-            "ffffffffff01010080ade2040001020705080101ac020605c800014d01000101010063");
-  EXPECT_EQ(FormatDigest(map.GetDigest()), "fe1fc0c3ac63477b");
-  EXPECT_EQ(FormatDigest(HashBytes(EncodeBackup(map))), "cc81ef04898319da");
+constexpr char kVersion1Snapshot[] =
+    "01e807000000010901010100000c420000c03f010002000450756e650105546f6b796f0001ac0200010100"
+    "000000000000000000ffffc0000201d83600000000000000000000ffffc0000202d93680320001ffffffff"
+    "ffffffffff01010080ade2040001020705080101ac020605c800014d01000101010063";
 
-  LocaleMap copy;
-  ASSERT_TRUE(copy.ApplyDelta(DecodeDelta(snapshot).value()));
-  EXPECT_EQ(copy.GetVersion(), map.GetVersion());
+// A failure means that existing stores and backups have become unreadable. Stored deltas name the
+// digest of their base, so that must not change either.
+TEST(StoredFormatTest, ReadsVersion1WithAnUnchangedDigest) {
+  LocaleMap map;
+  ASSERT_TRUE(
+      map.ApplyDelta(DecodeDelta(ToByteView(absl::HexStringToBytes(kVersion1Snapshot))).value()));
+  EXPECT_EQ(map.GetVersion(), MakeFixtureMap().GetVersion());
+  EXPECT_EQ(FormatDigest(map.GetDigest()), "fe1fc0c3ac63477b");
+}
+
+// Once a version is released, a change needs a new kMapFormatVersion and a reader for the old one.
+TEST(StoredFormatTest, Version2AppendsTablesToVersion1) {
+  MapDelta snapshot = MakeFixtureMap().MakeSnapshot();
+  snapshot.change.kicks.upserted = {{PlayerId{7}, Epoch{8}, UnixTime{1us}, UnixTime{2us}}};
+  snapshot.change.receipts.upserted = {{9, 10, UnixTime{3us}}};
+  EXPECT_EQ(fmt::format("{:02x}", fmt::join(EncodeDelta(snapshot), "")),
+            "02" + std::string(kVersion1Snapshot).substr(2) + "000107080204" + "0001090a06");
 }
 
 TEST(StoredFormatTest, RefusesANewerVersionAndEveryTruncation) {
@@ -56,8 +65,8 @@ TEST(StoredFormatTest, RefusesANewerVersionAndEveryTruncation) {
   for (size_t size = 0; size < snapshot.size(); ++size) {
     EXPECT_FALSE(DecodeDelta(ByteView(snapshot).first(size)));
   }
-  snapshot[0] = 2;
-  EXPECT_THAT(DecodeDelta(snapshot).error(), HasSubstr("format version 2, expected 1"));
+  snapshot[0] = 3;
+  EXPECT_THAT(DecodeDelta(snapshot).error(), HasSubstr("format version 3, expected 1 to 2"));
 }
 
 TEST(StoredFormatTest, BackupDetectsEveryChangedByte) {

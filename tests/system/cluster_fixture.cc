@@ -46,8 +46,8 @@ TestPlayer& ClusterTest::AddPlayer(const PlayerOptions& options) {
     bootstrap_addresses.push_back(
         GetAddress(GetSiteMixers(site)[players_.size() % kMixersPerSite]));
   }
-  const Identity identity{player_id, options.login_generation.value_or(players_.size() + 1), now,
-                          now + options.token_lifetime,
+  const Identity identity{player_id, options.login_generation.value_or(players_.size() + 1),
+                          options.issued_at.value_or(now), now + options.token_lifetime,
                           Key{static_cast<uint8_t>(players_.size()), 3}};
   const PlayerState state{.player_id = player_id,
                           .version = now,

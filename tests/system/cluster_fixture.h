@@ -21,6 +21,7 @@ struct PlayerOptions {
   Duration token_lifetime = 1h;
   Duration clock_offset = 7s;
   std::vector<PlayerId> blocked;
+  std::optional<UnixTime> issued_at;  // On the backend's clock. The current time by default.
 };
 
 // Real mixers, clients and a controller in virtual time. Three sites lie on a line, 20 ms apart,

@@ -28,7 +28,7 @@ HttpCall ToHttpCall(const AdminCommand& command) {
     return {.method = HttpMethod::kDelete,
             .path = fmt::format("/v1/members/{}", ToInteger(removal->id))};
   }
-  const auto& [member, site_name] = std::get<PutMember>(command);
+  const auto& [member, site_name, keeps_state] = std::get<PutMember>(command);
   const Json body = {{"role", kMemberRoleNames[ToInteger(member.role)]},
                      {"state", kMemberStateNames[ToInteger(member.state)]},
                      {"site", *site_name},

@@ -19,8 +19,9 @@ struct AdminRequest {
   std::string operation;                   // An AdminRoute's.
   std::vector<AdminParameter> parameters;  // From the path and the query.
   std::string body;
-  UnixTime time{};  // When the first controller received it.
-  LOCALEMIX_FIELDS(operation, parameters, body, time)
+  UnixTime time{};              // When the first controller received it.
+  std::string idempotency_key;  // Empty if the request has none.
+  LOCALEMIX_FIELDS(operation, parameters, body, time, idempotency_key)
 };
 
 class AdminCall;
@@ -34,6 +35,7 @@ struct AdminRoute {
   std::string_view path;  // With parameters in braces.
   AdminTarget target{};
   void (*handler)(AdminCall& call) = nullptr;
+  HttpAccess access = HttpAccess::kAuthenticated;
   size_t max_body_size = kMaxHttpBodySize;
 };
 

@@ -20,6 +20,13 @@ HttpResponse ToHttpError(const CommandError& error) {
   return MakeHttpError(504, error.message);
 }
 
+std::optional<IdempotencyKey> MakeIdempotencyKey(const AdminRequest& request) {
+  if (request.idempotency_key.empty()) return std::nullopt;
+  const std::array parts = {ComputeDigest(request.operation), ComputeDigest(request.parameters),
+                            HashBytes(ToByteView(request.body))};
+  return IdempotencyKey{ComputeDigest(request.idempotency_key), ComputeDigest(parts)};
+}
+
 }  // namespace
 
 HttpResponse MakeJsonResponse(const Json& body) {
@@ -44,9 +51,12 @@ bool AdminCall::RequireLeadership() {
 
 void AdminCall::SubmitCommand(AdminCommand command) {
   if (!AcceptInput()) return;
-  controller_.SubmitCommand(std::move(command), [respond = respond_](const CommandResult& result) {
-    respond(result ? MakeJsonResponse(DescribeVersion(*result)) : ToHttpError(result.error()));
-  });
+  controller_.SubmitCommand(
+      std::move(command),
+      [respond = respond_](const CommandResult& result) {
+        respond(result ? MakeJsonResponse(DescribeVersion(*result)) : ToHttpError(result.error()));
+      },
+      MakeIdempotencyKey(request_));
 }
 
 void AdminCall::QueryMap(const MapQuery& query) {

@@ -15,10 +15,10 @@ class AdminCall : public RequestReader {
   AdminCall(Controller& controller, const AdminRequest& request, AdminApi::Responder respond)
       : RequestReader(request),
         controller_(controller),
-        time_(request.time),
+        request_(request),
         respond_(std::move(respond)) {}
 
-  UnixTime GetTime() const { return time_; }
+  UnixTime GetTime() const { return request_.time; }
   // Makes the methods below call `forward` instead of executing a valid request, unless it returns
   // false.
   void SetForwarder(std::function<bool()> forward) { forward_ = std::move(forward); }
@@ -37,7 +37,7 @@ class AdminCall : public RequestReader {
   bool RequireLeadership();
 
   Controller& controller_;
-  UnixTime time_;
+  const AdminRequest& request_;
   AdminApi::Responder respond_;
   std::function<bool()> forward_ = [] { return false; };
 };

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "controller/request_forwarder.h"
 #include "net/clock.h"
+#include "server/config/secrets.h"
 
 namespace localemix {
 namespace {
@@ -25,18 +26,25 @@ std::string DescribeFailure(const HttpResponse& response) {
 
 Result<std::string> AdminClient::SendRequest(HttpMethod method, const std::string& path,
                                              const std::string& body, Duration retry_time) {
-  const TimePoint deadline = ReadClock() + retry_time;
-  const Duration timeout = RequestForwarder::GetTimeout(body.size()) + kResponseAllowance;
+  HttpCall call{.method = method,
+                .path = path,
+                .body = body,
+                .bearer_token = bearer_token_,
+                .idempotency_key = GenerateBearerToken(),
+                .timeout = RequestForwarder::GetTimeout(body.size()) + kResponseAllowance,
+                .ca_file = ca_file_};
+  // A large body extends the retries by the additional time of two attempts.
+  const TimePoint deadline =
+      ReadClock() + retry_time + 2 * (GetCommandTimeout(body.size()) - GetCommandTimeout(0));
   // Status 504, an unknown outcome, takes precedence over a later refusal.
   std::optional<HttpResponse> failure;
   for (size_t attempt_count = 1;; ++attempt_count) {
-    Result<HttpResponse> response = SendHttpRequest({.server = controllers_[controller_index_],
-                                                     .method = method,
-                                                     .path = path,
-                                                     .body = body,
-                                                     .bearer_token = bearer_token_,
-                                                     .timeout = timeout,
-                                                     .ca_file = ca_file_});
+    call.server = controllers_[controller_index_];
+    HttpResult response = AttemptHttpRequest(call);
+    if (!response && response.error().may_have_arrived && method != HttpMethod::kGet) {
+      response =
+          MakeHttpError(504, response.error().message + ": the change may or may not take effect");
+    }
     if (response && response->status == 200) return std::move(response->body);
     if (response && response->status < 500) return MakeError(DescribeFailure(*response));
     if (response && (!failure || response->status >= failure->status)) failure = *response;
@@ -45,7 +53,7 @@ Result<std::string> AdminClient::SendRequest(HttpMethod method, const std::strin
     const bool has_tried_all = attempt_count % controllers_.size() == 0;
     if (ReadClock() >= deadline || (has_tried_all && !failure)) {
       return MakeError(failure ? DescribeFailure(*failure)
-                               : "no controller answered: " + response.error());
+                               : "no controller answered: " + response.error().message);
     }
     if (has_tried_all) SleepUntil(ReadClock() + kRetryInterval);
   }

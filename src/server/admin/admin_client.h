@@ -17,7 +17,8 @@ class AdminClient {
         ca_file_(std::move(ca_file)) {}
 
   // Returns the body of a response with status 200. Tries the controllers in turn while they fail
-  // to answer or are unavailable, and starts no attempt after `retry_time`.
+  // to answer or are unavailable, and starts no attempt after `retry_time`. All attempts carry one
+  // idempotency key, so a change is committed at most once.
   Result<std::string> SendRequest(HttpMethod method, const std::string& path,
                                   const std::string& body = {}, Duration retry_time = 8s);
 

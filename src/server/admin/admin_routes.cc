@@ -76,12 +76,14 @@ void HandlePutMember(AdminCall& call) {
   Member member{.id = ReadNodeId(call),
                 .role = ReadEnum<MemberRole>(call, "role", kMemberRoleNames),
                 .peer_address = call.ReadAddress("peer_address")};
+  const bool has_state = call.HasField("state");
   if (member.role == MemberRole::kMixer) {
     member.client_address = call.ReadAddress("client_address");
     member.capacity = call.ReadCount("capacity");
-    if (call.HasField("state")) member.state = ReadState(call);
+    if (has_state) member.state = ReadState(call);
   }
-  call.SubmitCommand(PutMember{member, call.ReadString("site")});
+  call.SubmitCommand(
+      PutMember{.member = member, .site_name = call.ReadString("site"), .keeps_state = !has_state});
 }
 
 void HandleRemoveMember(AdminCall& call) { call.SubmitCommand(RemoveMember{ReadNodeId(call)}); }
@@ -117,7 +119,11 @@ void HandleBan(AdminCall& call) {
 }
 
 void HandleKick(AdminCall& call) {
-  call.SubmitCommand(UpdateSanction{.player_id = ReadPlayerId(call), .kicked_at = call.GetTime()});
+  UpdateSanction kick{.player_id = ReadPlayerId(call), .kicked_at = call.GetTime()};
+  const int64_t issued_before_ms = call.ReadIntegerParameter<int64_t>(
+      "issued_before_ms", "0", 0, kDistantFuture.time_since_epoch() / 1ms);
+  if (issued_before_ms != 0) kick.issued_before = UnixTime{issued_before_ms * 1ms};
+  call.SubmitCommand(kick);
 }
 
 void HandleClearSanction(AdminCall& call) {
@@ -157,11 +163,12 @@ void HandleRestoreBackup(AdminCall& call) {
 std::span<const AdminRoute> GetAdminRoutes() {
   using enum HttpMethod;
   using enum AdminTarget;
+  using enum HttpAccess;
   static constexpr AdminRoute kRoutes[] = {
-      {"getController", kGet, "/v1/controller", kReceiver, HandleGetController},
-      {"getStatus", kGet, "/v1/status", kLeader, HandleGetStatus},
+      {"getController", kGet, "/v1/controller", kReceiver, HandleGetController, kMonitoring},
+      {"getStatus", kGet, "/v1/status", kLeader, HandleGetStatus, kMonitoring},
       {"getMap", kGet, "/v1/map", kReceiver, HandleGetMap},
-      {"getDelays", kGet, "/v1/delays", kLeader, HandleGetDelays},
+      {"getDelays", kGet, "/v1/delays", kLeader, HandleGetDelays, kMonitoring},
       {"explainPair", kGet, "/v1/explain", kLeader, HandleExplainPair},
       {"getView", kGet, "/v1/view", kLeader, HandleGetView},
       {"addSite", kPut, "/v1/sites/{name}", kLeader, HandleAddSite},
@@ -172,16 +179,20 @@ std::span<const AdminRoute> GetAdminRoutes() {
       {"setMemberState", kPut, "/v1/members/{id}/state", kLeader, HandleSetMemberState},
       {"setPolicy", kPut, "/v1/policy", kLeader, HandleSetPolicy},
       {"updateWorld", kPut, "/v1/world", kLeader, HandleUpdateWorld},
-      {"mutePlayer", kPut, "/v1/players/{player_id}/mute", kLeader, HandleMute<true>},
-      {"unmutePlayer", kDelete, "/v1/players/{player_id}/mute", kLeader, HandleMute<false>},
-      {"banPlayer", kPut, "/v1/players/{player_id}/ban", kLeader, HandleBan<true>},
-      {"unbanPlayer", kDelete, "/v1/players/{player_id}/ban", kLeader, HandleBan<false>},
-      {"kickPlayer", kPost, "/v1/players/{player_id}/kick", kLeader, HandleKick},
-      {"listSanctions", kGet, "/v1/sanctions", kReceiver, HandleListSanctions},
-      {"getSanction", kGet, "/v1/sanctions/{player_id}", kReceiver, HandleGetSanction},
-      {"clearSanction", kDelete, "/v1/sanctions/{player_id}", kLeader, HandleClearSanction},
+      {"mutePlayer", kPut, "/v1/players/{player_id}/mute", kLeader, HandleMute<true>, kModeration},
+      {"unmutePlayer", kDelete, "/v1/players/{player_id}/mute", kLeader, HandleMute<false>,
+       kModeration},
+      {"banPlayer", kPut, "/v1/players/{player_id}/ban", kLeader, HandleBan<true>, kModeration},
+      {"unbanPlayer", kDelete, "/v1/players/{player_id}/ban", kLeader, HandleBan<false>,
+       kModeration},
+      {"kickPlayer", kPost, "/v1/players/{player_id}/kick", kLeader, HandleKick, kModeration},
+      {"listSanctions", kGet, "/v1/sanctions", kReceiver, HandleListSanctions, kModeration},
+      {"getSanction", kGet, "/v1/sanctions/{player_id}", kReceiver, HandleGetSanction, kModeration},
+      {"clearSanction", kDelete, "/v1/sanctions/{player_id}", kLeader, HandleClearSanction,
+       kModeration},
       {"getBackup", kGet, "/v1/backup", kReceiver, HandleGetBackup},
-      {"restoreBackup", kPost, "/v1/restore", kLeader, HandleRestoreBackup, kMaxBackupSize},
+      {"restoreBackup", kPost, "/v1/restore", kLeader, HandleRestoreBackup, kAuthenticated,
+       kMaxBackupSize},
   };
   return kRoutes;
 }

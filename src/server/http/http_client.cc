@@ -44,10 +44,16 @@ std::string DescribeError(const HttpCall& call, httplib::Error error) {
 }  // namespace
 
 Result<HttpResponse> SendHttpRequest(const HttpCall& call) {
+  return AttemptHttpRequest(call).map_error(
+      [](const HttpFailure& failure) { return failure.message; });
+}
+
+HttpResult AttemptHttpRequest(const HttpCall& call) {
   const std::unique_ptr<httplib::ClientImpl> client = CreateClient(call);
   if (!client->is_valid()) {
-    return MakeError(fmt::format("cannot load {} and {} from {}", kEtcdClientCertificateFile,
-                                 kEtcdClientKeyFile, call.secrets_directory.string()));
+    return tl::make_unexpected(
+        HttpFailure{fmt::format("cannot load {} and {} from {}", kEtcdClientCertificateFile,
+                                kEtcdClientKeyFile, call.secrets_directory.string())});
   }
   client->set_tcp_nodelay(true);
   client->set_connection_timeout(std::min(call.timeout, kMaxConnectionTimeout));
@@ -60,10 +66,15 @@ Result<HttpResponse> SendHttpRequest(const HttpCall& call) {
   request.path = call.path;
   request.body = call.body;
   if (!call.body.empty()) request.set_header("Content-Type", "application/json");
+  if (!call.idempotency_key.empty()) request.set_header("Idempotency-Key", call.idempotency_key);
   const httplib::Result response = client->send(request);
   if (!response) {
-    return MakeError(fmt::format("no response from {}: {}", FormatAddress(call.server),
-                                 DescribeError(call, response.error())));
+    const bool was_connected =
+        response.error() == httplib::Error::Read || response.error() == httplib::Error::Write;
+    return tl::make_unexpected(
+        HttpFailure{fmt::format("no response from {}: {}", FormatAddress(call.server),
+                                DescribeError(call, response.error())),
+                    was_connected});
   }
   return HttpResponse{response->status, response->body, response->get_header_value("Content-Type")};
 }

@@ -9,6 +9,8 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 
+#include "base/ids.h"
+#include "base/text.h"
 #include "base/time.h"
 #include "server/http/http_upgrade.h"
 
@@ -93,14 +95,28 @@ class Connection : public std::enable_shared_from_this<Connection> {
     return MakeHttpError(400, "invalid request: " + error.message());
   }
 
-  bool IsAuthenticated() const {
+  std::string ReadBearerToken() const {
     const auto token = request_.query.find("access_token");
-    const std::string actual =
-        route_ != nullptr && route_->upgrade_handler && token != request_.query.end()
-            ? "Bearer " + token->second
-            : std::string(parser_->get()[http::field::authorization]);
-    return actual.size() == server_.authorization.size() &&
-           sodium_memcmp(actual.data(), server_.authorization.data(), actual.size()) == 0;
+    if (route_ != nullptr && route_->upgrade_handler && token != request_.query.end()) {
+      return token->second;
+    }
+    const beast::string_view scheme = "Bearer ";
+    const beast::string_view header = parser_->get()[http::field::authorization];
+    if (!beast::iequals(header.substr(0, scheme.size()), scheme)) return {};
+    return std::string(TrimText(std::string(header.substr(scheme.size()))));
+  }
+
+  // Returns the access that the request's token grants.
+  HttpAccess AuthenticateRequest() const {
+    const std::string actual = ReadBearerToken();
+    for (size_t index = 0; index < server_.bearer_tokens.size(); ++index) {
+      const std::string& expected = server_.bearer_tokens[index];
+      if (actual.size() == expected.size() &&
+          sodium_memcmp(actual.data(), expected.data(), actual.size()) == 0) {
+        return static_cast<HttpAccess>(index);
+      }
+    }
+    return HttpAccess::kPublic;
   }
 
   // Sets `route_`, and the parameters of `request_`.
@@ -129,14 +145,21 @@ class Connection : public std::enable_shared_from_this<Connection> {
           MakeHttpError(414, fmt::format("URL exceeds {} bytes", kMaxHttpTargetSize)));
     }
     ParseTarget(target);
-    if ((route_ == nullptr || route_->access != HttpAccess::kPublic) && !IsAuthenticated()) {
+    const HttpAccess access = AuthenticateRequest();
+    const bool is_public = route_ != nullptr && route_->access == HttpAccess::kPublic;
+    if (!is_public && access == HttpAccess::kPublic) {
       return WriteResponse(MakeHttpError(401,
                                          "expected header 'Authorization: Bearer <token>' "
-                                         "with the cluster's admin token"));
+                                         "with one of the cluster's tokens"));
     }
     if (route_ == nullptr) {
       const std::string method(parser_->get().method_string());
       return WriteResponse(MakeHttpError(404, fmt::format("no route for {} {}", method, target)));
+    }
+    if (!is_public && access != HttpAccess::kAuthenticated && access != route_->access) {
+      return WriteResponse(MakeHttpError(
+          403, fmt::format("the {} token does not permit {} {}", kHttpRoleNames[ToInteger(access)],
+                           route_->method, target)));
     }
     if (route_->upgrade_handler) return UpgradeConnection();
     // The parser's own limit applies only to a chunked body by now.
@@ -169,6 +192,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void CallHandler() {
     request_.body = std::move(parser_->get().body());
+    request_.idempotency_key = std::string(parser_->get()["Idempotency-Key"]);
     // Health checks do not queue behind handlers that block.
     if (route_->access == HttpAccess::kPublic) return WriteResponse(ComputeResponse());
     // Only an authenticated peer may keep its connection.

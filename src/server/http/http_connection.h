@@ -27,7 +27,7 @@ struct HttpRoute {
 
 // What the connections of one server share.
 struct HttpServerState {
-  std::string authorization;
+  std::array<std::string, std::size(kHttpRoleNames)> bearer_tokens;  // By HttpAccess.
   std::vector<HttpRoute> routes;
   std::optional<boost::asio::ssl::context> tls_context;  // Absent for plain HTTP.
   std::atomic<size_t> connection_count = 0;

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/ids.h"
+#include "base/text.h"
 #include "net/socket_address.h"
 #include "server/config/secrets.h"
 #include "server/http/http_connection.h"
@@ -31,6 +32,12 @@ Result<asio::ssl::context> LoadTlsContext(const std::filesystem::path& secrets_d
 
 }  // namespace
 
+std::string DeriveBearerToken(const std::string& admin_token, HttpAccess access) {
+  if (access == HttpAccess::kAuthenticated) return admin_token;
+  const std::string input = fmt::format("{} {}", kHttpRoleNames[ToInteger(access)], admin_token);
+  return fmt::format("{:02x}", fmt::join(DeriveKey(Key{}, ToByteView(input)), ""));
+}
+
 bool RequiresTls(const Address& address) {
   return address.ip != MakeIpv4Address(kLoopbackIp, 0).ip;
 }
@@ -47,7 +54,11 @@ HttpResponse MakeHttpError(int status, const std::string& message) {
 class HttpServer::Impl {
  public:
   Impl(const std::string& bearer_token, size_t handler_thread_count)
-      : state_{.authorization = "Bearer " + bearer_token, .handler_threads{handler_thread_count}} {}
+      : state_{.handler_threads{handler_thread_count}} {
+    for (size_t index = 0; index < state_.bearer_tokens.size(); ++index) {
+      state_.bearer_tokens[index] = DeriveBearerToken(bearer_token, static_cast<HttpAccess>(index));
+    }
+  }
   ~Impl() { state_.io_context.stop(); }
 
   void AddRoute(HttpRoute route) { state_.routes.push_back(std::move(route)); }
@@ -116,10 +127,12 @@ void HttpServer::AddMonitoringRoutes(std::function<bool()> is_healthy,
   };
   add_check("/healthz", std::move(is_healthy));
   add_check("/readyz", std::move(is_ready));
-  AddRoute(HttpMethod::kGet, "/metrics",
-           [format_metrics = std::move(format_metrics)](const HttpRequest& /*request*/) {
-             return HttpResponse{200, format_metrics(), "text/plain; version=0.0.4"};
-           });
+  AddRoute(
+      HttpMethod::kGet, "/metrics",
+      [format_metrics = std::move(format_metrics)](const HttpRequest& /*request*/) {
+        return HttpResponse{200, format_metrics(), "text/plain; version=0.0.4"};
+      },
+      HttpAccess::kMonitoring);
 }
 
 Result<Address> HttpServer::Start(const Address& address,

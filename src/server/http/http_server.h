@@ -19,12 +19,19 @@ inline constexpr size_t kMaxHttpConnections = 256;           // Further ones are
 enum class HttpMethod { kGet, kPost, kPut, kDelete };
 inline constexpr const char* kHttpMethodNames[] = {"GET", "POST", "PUT", "DELETE"};
 
-enum class HttpAccess { kAuthenticated, kPublic };
+// Which bearer tokens a route accepts. The server's own token is accepted everywhere.
+enum class HttpAccess { kAuthenticated, kModeration, kMonitoring, kPublic };
+// Of the kinds of access that need a token. Indexed by the enumerator's value.
+inline constexpr std::string_view kHttpRoleNames[] = {"admin", "moderation", "monitoring"};
+
+// Returns the token that grants only `access`. It does not reveal `admin_token`.
+std::string DeriveBearerToken(const std::string& admin_token, HttpAccess access);
 
 struct HttpRequest {
   std::vector<std::string> path_parameters;  // The capture groups of the route's pattern.
   std::multimap<std::string, std::string> query;
   std::string body;
+  std::string idempotency_key;  // The header Idempotency-Key, or empty.
 };
 
 struct HttpResponse {
@@ -45,7 +52,7 @@ std::string FormatHttpOrigin(const Address& address);
 HttpResponse MakeHttpError(int status, const std::string& message);
 
 // An HTTP server on its own threads. A request without "Authorization: Bearer <token>" gets status
-// 401, before its body is read, unless its route is public.
+// 401, before its body is read, unless its route is public. The token of another role gets 403.
 class HttpServer {
  public:
   // Called concurrently, on the server's threads. Only that of an authenticated route may block.

@@ -89,6 +89,19 @@ TEST_F(DelayMetricsTest, LimitCountsPairsThatNoSingleSiteServes) {
   EXPECT_EQ(GetMetric("pair_miss_limit_percent"), 25);
 }
 
+TEST_F(DelayMetricsTest, LimitLetsListenerChangeSiteInASecondWithoutRequiredFrame) {
+  matrix.SetDelay(0, 1, 140ms);
+  matrix.SetDelay(0, 2, 70ms);
+  GetPlayer(kListener).city = "Far";
+  GetPlayer(kSpeaker).talk_spurts = {{2s, 5s}};
+  AddPlayer({7, 0, 0}, {{5900ms, 9s}}).city = "East";
+  GenerateEvidence();
+  EXPECT_EQ(GetMetric("pair_miss_limit_percent"), 50);
+  trace.players.back().talk_spurts = {{6s, 9s}};
+  GenerateEvidence();
+  EXPECT_EQ(GetMetric("pair_miss_limit_percent"), 0);
+}
+
 TEST_F(DelayMetricsTest, SplitsDelayIntoBestRouteExcessAndOverhead) {
   GetPlayer(kSpeaker).jitter = 40ms;
   for (PlayedMix& mix : mixes) mix.frames[0].entry.path = 1 + 2 * 64;  // West, then East.

@@ -52,7 +52,28 @@ TEST_F(GapCheckTest, CatchesKeepalivesInsteadOfSpeechForUncheckedListener) {
 TEST_F(GapCheckTest, CatchesMixesWithoutRequiredFrameDespiteNotice) {
   RemoveFrames({4s, 6100ms});
   AddNotice(NoticeReason::kLate, {4s, 6100ms});
-  EXPECT_EQ(FindViolations(), (Clauses{{"gap_over_2s/no_required_frame", 1}}));
+  EXPECT_EQ(JudgeEvidence()["violations"]["gap_over_2s"], 1);
+}
+
+TEST_F(GapCheckTest, ExampleShowsWhetherPhysicsForcedTheGap) {
+  GetPlayer(kListener).access_delay = 210ms;
+  RemoveFrames({4s, 6500ms});
+  for (const uint32_t mixer_id : {1, 2}) {
+    FireFault(3s + mixer_id * 1s, FaultAction::kKill, mixer_id);
+    MoveLease(3500ms + mixer_id * 1s, mixer_id + 1);
+  }
+  EXPECT_THAT(FormatSummary(JudgeEvidence()),
+              testing::ContainsRegex("2 holder faults, 0 joins, 0 teleports, shortest round trip "
+                                     "480 ms.*positions are 240 ms old at the best site"));
+}
+
+TEST_F(GapCheckTest, ExcusesGapOfListenerWhoseLinksToAllSitesAreCut) {
+  const PlayerId far_id = AddPlayer({500, 0, 0}, {}).id;
+  GetPlayer(far_id).city = "Far";
+  evidence.faults.push_back({1s, FaultAction::kIsolate, kNoNode, "Far", "West"});
+  EXPECT_EQ(FindViolations(), (Clauses{{"gap_over_2s/no_emission", 1}}));
+  evidence.faults.push_back({1s, FaultAction::kIsolate, kNoNode, "Far", "East"});
+  EXPECT_EQ(FindViolations(), Clauses{});
 }
 
 TEST_F(GapCheckTest, CountsKeepalivesBetweenSpurts) {

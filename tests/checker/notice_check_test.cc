@@ -34,7 +34,7 @@ TEST_F(NoticeCheckTest, CatchesRefusalAmongNearest32) {
 
 TEST_F(NoticeCheckTest, CatchesStalePositionUnlessRouteIsLong) {
   AddNotice(NoticeReason::kStalePosition, {4s, 5s});
-  GetPlayer(kSpeaker).access_delay = 160ms;
+  GetPlayer(kSpeaker).access_delay = 150ms;
   EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/fresh_position", 1}}));
   GetPlayer(kSpeaker).access_delay = 190ms;
   EXPECT_EQ(FindViolations(), Clauses{});
@@ -50,12 +50,14 @@ TEST_F(NoticeCheckTest, AcceptsStalePositionIfNeighboringFramesWereMixedThatLate
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
-TEST_F(NoticeCheckTest, CatchesStalePositionReportedBeforeItCouldBeStale) {
-  setup.checked_listeners.clear();
-  AddNotice(NoticeReason::kStalePosition, {4s, 4s});
-  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/fresh_position", 1}}));
-  notices.back().receive_time = 4230ms;
+TEST_F(NoticeCheckTest, CatchesAnonymousStalePositionUnlessANearbySpeakerIsStale) {
+  AddPlayer({60, 0, 0}, {{7s, 8s}}).access_delay = 190ms;
+  AddPlayer({500, 0, 0}).access_delay = 190ms;
+  GenerateEvidence();
+  AddNotice(NoticeReason::kStalePosition, {6500ms, 7500ms}, std::nullopt);
   EXPECT_EQ(FindViolations(), Clauses{});
+  AddNotice(NoticeReason::kStalePosition, {4s, 5s}, std::nullopt);
+  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/fresh_position", 1}}));
 }
 
 TEST_F(NoticeCheckTest, CatchesStalePositionUnlessTheDelayCanHaveShrunkBeforeTheNextFrame) {
@@ -63,7 +65,6 @@ TEST_F(NoticeCheckTest, CatchesStalePositionUnlessTheDelayCanHaveShrunkBeforeThe
     return FindViolations().contains("unjustified_notice/fresh_position");
   };
   AddNotice(NoticeReason::kStalePosition, {4s, 4s});
-  notices.back().receive_time = 4300ms;
   RemoveFrames({4s, 4300ms});
   EXPECT_TRUE(has_violation());
   evidence.overloads = {{NodeId{1}, 3s, 4s}};
@@ -71,8 +72,6 @@ TEST_F(NoticeCheckTest, CatchesStalePositionUnlessTheDelayCanHaveShrunkBeforeThe
   evidence.overloads.clear();
   RemoveFrames({4300ms, 4400ms});
   EXPECT_FALSE(has_violation());
-  notices.back().receive_time = 4150ms;
-  EXPECT_TRUE(has_violation());
 }
 
 TEST_F(NoticeCheckTest, AcceptsStalePositionAfterUplinkLoss) {
@@ -83,72 +82,56 @@ TEST_F(NoticeCheckTest, AcceptsStalePositionAfterUplinkLoss) {
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
-TEST_F(NoticeCheckTest, CatchesIncompleteWithoutJoinTeleportOrFault) {
-  for (const Duration start : {0s, 4s, 8s})
-    AddNotice(NoticeReason::kIncomplete, {start, start + 300ms}, std::nullopt);
-  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/incomplete_without_cause", 2}}));
-  GetPlayer(kListener).waypoints.push_back({4s, {}, MoveKind::kTeleport});
-  FireFault(8s, FaultAction::kKill, 3);
-  EXPECT_EQ(FindViolations(), Clauses{});
-}
-
-TEST_F(NoticeCheckTest, ControlFaultOrMixerThatStaysDownExplainsNoNotice) {
-  AddNotice(NoticeReason::kIncomplete, {8s, 8300ms}, std::nullopt);
+TEST_F(NoticeCheckTest, ControlFaultOrMixerThatStaysDownExplainsNoStalePosition) {
   AddNotice(NoticeReason::kStalePosition, {8s, 8s});
   FireFault(4s, FaultAction::kKill, 3);
   FireFault(8s, FaultAction::kKill, 4);
-  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/incomplete_without_cause", 1},
-                                       {"unjustified_notice/fresh_position", 1}}));
+  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/fresh_position", 1}}));
   FireFault(8s, FaultAction::kRestart, 3);
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
-TEST_F(NoticeCheckTest, CatchesConsecutiveIncompleteNoticesOverTwoSecondsWhilePathExists) {
-  AddNotice(NoticeReason::kIncomplete, {4s, 5500ms}, std::nullopt);
-  AddNotice(NoticeReason::kIncomplete, {5510ms, 6100ms}, std::nullopt);
-  FireFault(4s, FaultAction::kKill, 3);
-  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/incomplete_over_2s", 1}}));
-  FireFault(4s, FaultAction::kIsolate, 1);
+TEST_F(NoticeCheckTest, CatchesLateAndIncompleteNoticesAboveTwoPercent) {
+  AddNotice(NoticeReason::kIncomplete, {0s, 2100ms}, std::nullopt);
+  AddNotice(NoticeReason::kLate, {2050ms, 2160ms}, std::nullopt);
+  EXPECT_DOUBLE_EQ(GetMetric("notice_covered_percent"), 2);
   EXPECT_EQ(FindViolations(), Clauses{});
+  AddNotice(NoticeReason::kLate, {5s, 5001ms});
+  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/covered_share", 1}}));
 }
 
-TEST_F(NoticeCheckTest, OnlyAPartitionThatCutsOffTheHolderInterruptsPath) {
-  AddNotice(NoticeReason::kIncomplete, {4s, 6100ms}, std::nullopt);
-  FireFault(4s, FaultAction::kIsolate, 2);
-  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/incomplete_over_2s", 1}}));
-  FireFault(5s, FaultAction::kIsolate, 3);
-  EXPECT_EQ(FindViolations(), Clauses{});
+TEST_F(NoticeCheckTest, ShareLeavesOutSecondsWithLossWithinTwiceTheRange) {
+  const PlayerId near_id = AddPlayer({79, 0, 0}).id;
+  const PlayerId far_id = AddPlayer({81, 0, 0}).id;
+  GenerateEvidence();
+  for (CapturedFrame& frame : frames) {
+    const std::pair<PlayerId, Duration> key(frame.speaker_id, frame.capture_time);
+    if (key == decltype(key)(near_id, 3500ms) || key == decltype(key)(far_id, 5500ms))
+      frame.dropped_copy_count = 1;
+  }
+  EXPECT_EQ(GetMetric("notice_judged_seconds"), 7);
+  RemoveFrames({7980ms, 8s});
+  EXPECT_EQ(GetMetric("notice_judged_seconds"), 5);
 }
 
-TEST_F(NoticeCheckTest, OnlyALaterCrashOfTheHolderInterruptsPath) {
-  AddNotice(NoticeReason::kIncomplete, {3500ms, 6s}, std::nullopt);
-  FireFault(4s, FaultAction::kKill, 3);
-  FireFault(5s, FaultAction::kDelay, 2);
-  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/incomplete_over_2s", 1}}));
-  FireFault(5s, FaultAction::kKill, 2);
-  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/incomplete_over_2s", 1}}));
-  FireFault(5s, FaultAction::kKill, 1);
-  EXPECT_EQ(FindViolations(), Clauses{});
+TEST_F(NoticeCheckTest, ShareLeavesOutOnlyTheListenersOwnTeleportAndHandover) {
+  GetPlayer(kSpeaker).waypoints.push_back({6s, {10, 0, 0}, MoveKind::kTeleport});
+  MoveLease(6s, 2, kSpeaker);
+  EXPECT_EQ(GetMetric("notice_judged_seconds"), 8);
+  GetPlayer(kListener).waypoints.push_back({2s, {}, MoveKind::kTeleport});
+  MoveLease(9s, 2);
+  EXPECT_EQ(GetMetric("notice_judged_seconds"), 3);
 }
 
-TEST_F(NoticeCheckTest, CatchesLateNoticeForPlayedFrame) {
-  AddNotice(NoticeReason::kLate, {4s, 4s});
-  AddNotice(NoticeReason::kLate, {4s, 4s}, std::nullopt);
-  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/late_but_played", 2}}));
-  RemoveFrames({4s, 4s});
-  EXPECT_EQ(FindViolations(), Clauses{});
-}
-
-TEST_F(NoticeCheckTest, CatchesLateNoticeForFrameThatArrivedInTime) {
-  evidence.is_simulated = true;
-  RemoveFrames({4s, 4s});
-  AddNotice(NoticeReason::kLate, {4s, 4s});
-  EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/late_but_arrived", 1}}));
-  dropped_uplinks = {{4020ms, kSpeaker}};
-  EXPECT_EQ(FindViolations(), Clauses{});
-  dropped_uplinks.clear();
-  GetPlayer(kSpeaker).jitter = 25ms;
-  EXPECT_EQ(FindViolations(), Clauses{});
+TEST_F(NoticeCheckTest, ShareLeavesOutMixerFaultsButAtMostSixSecondsOfAKill) {
+  FireFault(1s, FaultAction::kPause, 4);
+  EXPECT_EQ(GetMetric("notice_judged_seconds"), 8);
+  FireFault(1s, FaultAction::kPause, 3);
+  EXPECT_EQ(GetMetric("notice_judged_seconds"), 0);
+  evidence.faults.back().action = FaultAction::kKill;
+  EXPECT_EQ(GetMetric("notice_judged_seconds"), 3);
+  FireFault(3s, FaultAction::kRestart, 3);
+  EXPECT_EQ(GetMetric("notice_judged_seconds"), 5);
 }
 
 TEST_F(NoticeCheckTest, CatchesPhysicsCauseForRouteUnder105Ms) {

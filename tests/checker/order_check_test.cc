@@ -54,5 +54,23 @@ TEST_F(OrderCheckTest, AcceptsContinuationButDoesNotCountItAsPlayed) {
   EXPECT_EQ(FindViolations(), (Clauses{{"unexplained_omission/steady_state", 2}}));
 }
 
+TEST_F(OrderCheckTest, CatchesFramePlayedOver500MsAfterItsRoutesDelay) {
+  const auto count_old_frames = [&] { return FindViolations()["out_of_order/old_frame"]; };
+  SetDelay(501ms, 11900ms);
+  EXPECT_EQ(count_old_frames(), 0);
+  SetDelay(502ms, 11900ms);
+  EXPECT_EQ(count_old_frames(), 3);
+  evidence.host_stalls = {{11870ms, 11910ms}};
+  EXPECT_EQ(count_old_frames(), 2);
+  evidence.faults.push_back({11990ms, FaultAction::kDelay, NodeId{1}, "", "", 1ms});
+  EXPECT_EQ(count_old_frames(), 0);
+}
+
+TEST_F(OrderCheckTest, CatchesOldMixOfUncheckedListener) {
+  setup.checked_listeners.clear();
+  SetDelay(kMixAge + 501ms, 11900ms);
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_order/old_mix", 3}}));
+}
+
 }  // namespace
 }  // namespace localemix

@@ -37,7 +37,7 @@ TEST_F(RangeCheckTest, CatchesOwnVoiceAndUnknownSpeaker) {
 }
 
 TEST_F(RangeCheckTest, CatchesMutedVoiceAndDoesNotRequireIt) {
-  setup.muted_pairs = {{kListener, kSpeaker}};
+  setup.AddAudibilityChange({-2s, kListener, kSpeaker, false});
   EXPECT_EQ(FindViolations(), (Clauses{{"out_of_range/inaudible_speaker", mixes.size()}}));
   RemoveFrames(kWholeRun);
   EXPECT_EQ(FindViolations(), Clauses{});
@@ -69,6 +69,17 @@ TEST_F(RangeCheckTest, CountsTeleportDelayedByLossApart) {
   dropped_uplinks = {{4s, kListener}, {4040ms, kListener}};
   EXPECT_EQ(FindViolations(), Clauses{});
   EXPECT_EQ(GetMetric("teleport_in_flight"), 2);
+}
+
+TEST_F(RangeCheckTest, LiveMuteForbidsFramesAfterOneSecondAndUnmuteRequiresThem) {
+  setup.AddAudibilityChange({4s, kListener, kSpeaker, false});
+  setup.AddAudibilityChange({7s, kListener, kSpeaker, true});
+  RemoveFrames({5040ms, 8s});
+  EXPECT_EQ(FindViolations(), (Clauses{{"out_of_range/inaudible_speaker", 1}}));
+  RemoveFrames({3s, 8s});
+  EXPECT_EQ(FindViolations(), Clauses{});
+  RemoveFrames({8s, 8020ms});
+  EXPECT_EQ(FindViolations(), (Clauses{{"unexplained_omission/steady_state", 1}}));
 }
 
 }  // namespace

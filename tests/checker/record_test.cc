@@ -35,6 +35,9 @@ class RecordTest : public SyntheticRun {
     over_budget.cause = DelayCause::kPhysics;
     FireFault(5s, FaultAction::kKill, 3);
     evidence.faults.push_back({6s, FaultAction::kDelay, kNoNode, "West", "East", 80ms});
+    evidence.server_drops = {{4110ms, NodeId{1}, NodeId{2}}};
+    evidence.host_stalls = {{4s, 4070ms}};
+    failover_grants = {{3s, kListener}};
     evidence.epoch_events = {{13s, NodeId{9}, EpochEvidenceKind::kFinal, Epoch{4}, 77},
                              {1s, NodeId{1}, EpochEvidenceKind::kSeen, Epoch{4}},
                              {2s, NodeId{1}, EpochEvidenceKind::kActed, Epoch{3}}};
@@ -65,6 +68,8 @@ TEST_F(RecordTest, WritesDocumentedRows) {
             "8000000,9000000,1,2,over_budget,estimated_ms=160;cause=physics;received_us=9100000\n");
   EXPECT_EQ(ReadRecordFile("fired_faults.csv"),
             "time_us,action,target\n5000000,kill,3\n6000000,delay,link:West/East\n");
+  EXPECT_EQ(ReadRecordFile("routes.csv"), "capture_us,listener_id,speaker_id,cities\n0,1,2,West\n");
+  EXPECT_EQ(ReadRecordFile("server_drops.csv"), "send_us,source_id,destination_id\n4110000,1,2\n");
   EXPECT_EQ(ReadRecordFile("epochs.csv"),
             "time_us,node_id,event,epoch,digest\n"
             "1000000,1,seen,4,\n2000000,1,acted,3,\n13000000,9,final,4,77\n");

@@ -134,6 +134,8 @@ void CheckerShard::AddEvidence(const PlayedMix& mix) {
   RecordOutput(player.history, FindSendingRun(player.history, mix), time);
   AppendInterval(player.history.play_times, {time, time}, kMaxRunPause);
   if (time >= 0s) player.history.played_duration += mix.duration;
+  if (time - mix.mix_time > thresholds::kMaxPlayoutLag)
+    player.history.delayed_mixes.push_back({mix.mix_time, time});
   player.mix_order.CheckMix(mix, impl_->GetViolations());
   if (!player.contents) return;
   impl_->SpoolEvidence(mix);
@@ -163,11 +165,21 @@ void CheckerShard::AddEvidence(const OwnerSample& sample) {
 }
 
 void CheckerShard::AddEvidence(const FailoverGrant& grant) {
+  impl_->SpoolEvidence(grant);
   impl_->GetPlayer(grant.listener_id).history.failover_times.push_back(grant.time);
 }
 
 void CheckerShard::AddEvidence(const JoinRefusal& refusal) {
+  impl_->SpoolEvidence(refusal);
   impl_->GetPlayer(refusal.player_id).history.join_refusals.push_back(refusal);
+}
+
+void CheckerShard::AddEvidence(const DisclosedSpeaker& disclosure) {
+  impl_->SpoolEvidence(disclosure);
+  impl_->GetViolations().AddViolation(
+      {Violation::kDisclosedSpeaker, "unheard_player"},
+      "listener {}: the packet sent at {} names player {}, who is in no mix of the last 10 s",
+      disclosure.listener_id, disclosure.send_time, disclosure.speaker_id);
 }
 
 Result<Bytes> CheckerShard::FinishShard() { return impl_->FinishShard(); }

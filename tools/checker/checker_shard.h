@@ -26,6 +26,7 @@ class CheckerShard {
   void AddEvidence(const OwnerSample& sample);
   void AddEvidence(const FailoverGrant& grant);
   void AddEvidence(const JoinRefusal& refusal);
+  void AddEvidence(const DisclosedSpeaker& disclosure);
 
   // Closes the spool and returns the serialized result, an element of RunEvidence::shard_results.
   Result<Bytes> FinishShard();

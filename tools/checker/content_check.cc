@@ -1,6 +1,7 @@
 #include "checker/content_check.h"
 
 #include "base/prefetch.h"
+#include "checker/audibility.h"
 #include "checker/gain_check.h"
 #include "checker/range_check.h"
 #include "checker/reference_mix_check.h"
@@ -25,7 +26,11 @@ void ContentCheck::VisitPermittedFrames(std::span<const MixedFrame> frames, Dura
   for (size_t index = 0; index < frames.size(); ++index) {
     PrefetchObject(pairs_[indices[std::min(index + kPrefetchDistance, frames.size() - 1)]]);
     Pair& pair = pairs_[indices[index]];
-    if (pair.speaker) {
+    const auto forbids_frame = [&](Interval muted) {
+      return frames[index].capture_time > muted.start + thresholds::kMuteGrace &&
+             mix_time < muted.end;
+    };
+    if (pair.speaker && std::ranges::none_of(pair.muted_times, forbids_frame)) {
       visitor(pair, frames[index]);
       continue;
     }
@@ -87,6 +92,7 @@ uint32_t ContentCheck::GetPairIndex(PlayerId speaker_id) {
   if (is_new) {
     Pair& pair = pairs_.emplace_back();
     pair.history->speaker_id = speaker_id;
+    pair.muted_times = FindMutedTimes(setup_, listener_.id, speaker_id);
     const std::optional<size_t> index = FindPlayerIndex(*setup_.trace, speaker_id);
     if (index && !setup_.trace->players[*index].waypoints.empty() &&
         setup_.CanHear(listener_.id, speaker_id))

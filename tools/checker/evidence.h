@@ -107,6 +107,14 @@ struct JoinRefusal {
   LOCALEMIX_FIELDS(time, player_id, mixer_id)
 };
 
+// A packet to a checked listener named a player whose voice was in no recent mix sent to it.
+struct DisclosedSpeaker {
+  Duration send_time{};
+  PlayerId listener_id{};
+  PlayerId speaker_id{};
+  LOCALEMIX_FIELDS(send_time, listener_id, speaker_id)
+};
+
 // One action on one node, or on the links between two cities, clients' links included. A kDelay
 // on a node applies to all of its links, and replaces an earlier one. For kReorder,
 // `added_delay` is the bound of the jitter.

@@ -13,7 +13,8 @@
 namespace localemix {
 
 using SpooledEvidence =
-    std::variant<CapturedFrame, DroppedUplink, SentEmission, PlayedMix, DroppedMix, ReceivedNotice>;
+    std::variant<CapturedFrame, DroppedUplink, SentEmission, PlayedMix, DroppedMix, ReceivedNotice,
+                 FailoverGrant, JoinRefusal, DisclosedSpeaker>;
 
 class SpoolWriter {
  public:

@@ -16,6 +16,7 @@ std::optional<FaultAction> FindRecovery(FaultAction action) {
     case FaultAction::kDrain:
       return FaultAction::kRestart;
     case FaultAction::kPause:
+    case FaultAction::kThrottle:
       return FaultAction::kResume;
     case FaultAction::kDuplicate:
       return std::nullopt;
@@ -25,9 +26,10 @@ std::optional<FaultAction> FindRecovery(FaultAction action) {
 }
 
 bool EndsFault(FaultAction action, FaultAction earlier) {
-  const bool replaces_fault = IsNetworkFault(action) && action == earlier;
-  const bool kills_paused_node =
-      earlier == FaultAction::kPause && FindRecovery(action) == FaultAction::kRestart;
+  const bool replaces_fault =
+      (IsNetworkFault(action) || action == FaultAction::kThrottle) && action == earlier;
+  const bool kills_paused_node = FindRecovery(earlier) == FaultAction::kResume &&
+                                 FindRecovery(action) == FaultAction::kRestart;
   return FindRecovery(earlier) == action || replaces_fault || kills_paused_node;
 }
 

@@ -10,11 +10,17 @@ struct FaultSpan {
   FiredFault fault;
   Interval times;
 
-  bool StopsNode() const { return !IsNetworkFault(fault.action); }
+  bool StopsNode() const {
+    return !IsNetworkFault(fault.action) && fault.action != FaultAction::kThrottle;
+  }
   bool AddsDelay() const {
     return fault.action == FaultAction::kDelay || fault.action == FaultAction::kReorder;
   }
-  bool CutsServerLinks() const { return !StopsNode() && !AddsDelay(); }
+  bool CutsServerLinks() const { return IsNetworkFault(fault.action) && !AddsDelay(); }
+  // Whether the target's listeners have no choice but to fail over.
+  bool ForcesFailover() const {
+    return StopsNode() || (CutsServerLinks() && fault.action != FaultAction::kLose);
+  }
   // A drain is planned: it changes which sites are live, but excuses nothing.
   bool IsUnplanned() const { return fault.action != FaultAction::kDrain; }
   bool IsInForce(Duration time) const { return times.start <= time && time < times.end; }

@@ -8,11 +8,11 @@ namespace {
 
 using thresholds::kMaxGap;
 
-// Returns when no gap is possible: a mix with a required frame plays, or no mixer runs.
+// Returns when no gap is possible: a mix with a required frame plays, or no mixer is reachable.
 IntervalList FindCoveredTimes(const RunFacts& facts, const PlayerFacts& listener,
                               std::span<const PairAudit> pairs) {
   std::vector<Interval> times = listener.is_checked ? IntervalList{} : listener.history.play_times;
-  std::ranges::copy(facts.GetOutageTimes(), std::back_inserter(times));
+  std::ranges::copy(facts.FindOutageTimes(listener), std::back_inserter(times));
   for (const PairAudit& pair : pairs) {
     for (const AuditedRun& run : pair.required_runs) {
       if (!run.played) continue;
@@ -36,6 +36,36 @@ void AppendRequiredTimes(const RunFacts& facts, const PlayerFacts& listener, Int
   }
 }
 
+// Returns what shows whether physics forced `gap`: successive failures of the listener's lease
+// holders, a pair of which no site can have fresh positions, or a long round trip to every mixer.
+std::string DescribeCircumstances(const RunFacts& facts, const PlayerFacts& listener,
+                                  Interval gap) {
+  const Interval recent{gap.start - kMaxGap, gap.end};
+  const InjectedNetwork& network = facts.GetNetwork(gap.start + gap.GetLength() / 2);
+  const auto describe_player = [&](const PlayerFacts& player) {
+    return fmt::format(
+        "{} holder faults, {} joins, {} teleports, shortest round trip {:.0f} ms",
+        FindTimes(player.holder_fault_times, recent).size(),
+        FindTimes(player.join_times, recent).size(),
+        FindTimes(player.teleport_times, recent).size(),
+        ToMilliseconds(2 * network.GetLowestPositionAge(player.route_end, player.route_end)));
+  };
+  const auto get_position_age = [&](const PlayerFacts* speaker) {
+    return network.GetLowestPositionAge(speaker->route_end, listener.route_end);
+  };
+  std::vector<const PlayerFacts*> speakers = facts.FindSpeakers(listener, gap);
+  std::erase_if(speakers, [&](const PlayerFacts* speaker) {
+    return FindRequiredFrames(facts, *speaker, listener, gap).empty();
+  });
+  if (speakers.empty()) return describe_player(listener);
+  const PlayerFacts* speaker = std::ranges::min(speakers, {}, get_position_age);
+  return fmt::format(
+      "{}; the closest of {} speakers is {}, with {}; that pair's positions are {:.0f} ms old at "
+      "the best site",
+      describe_player(listener), speakers.size(), ToInteger(speaker->GetId()),
+      describe_player(*speaker), ToMilliseconds(get_position_age(speaker)));
+}
+
 // `silence` has no mix with a required frame, so other output counts only while none is required.
 void CheckSilence(const RunFacts& facts, const PlayerFacts& listener, Interval silence,
                   ViolationLog& log) {
@@ -48,9 +78,10 @@ void CheckSilence(const RunFacts& facts, const PlayerFacts& listener, Interval s
     const bool lacks_output =
         std::ranges::any_of(SubtractIntervals(gap, output_times), is_too_long);
     log.AddViolation({Violation::kGapOver2s, lacks_output ? "no_emission" : "no_required_frame"},
-                     "listener {}: from {} on mixer {} to {} on mixer {}", listener.GetId(),
+                     "listener {}: from {} on mixer {} to {} on mixer {} ({})", listener.GetId(),
                      gap.start, listener.history.FindLeaseHolder(gap.start), gap.end,
-                     listener.history.FindLeaseHolder(gap.end));
+                     listener.history.FindLeaseHolder(gap.end),
+                     DescribeCircumstances(facts, listener, gap));
   }
 }
 

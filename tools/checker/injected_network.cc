@@ -2,6 +2,12 @@
 
 namespace localemix {
 
+BoundedVector<SiteId, 6> DecodePath(uint32_t path) {
+  BoundedVector<SiteId, 6> sites;
+  for (; path != 0; path /= 64) sites.push_back(static_cast<SiteId>(path % 64 - 1));
+  return sites;
+}
+
 InjectedNetwork::InjectedNetwork(const RunSetup& setup, std::span<const FaultSpan> faults,
                                  Duration start_time)
     : start_time_(start_time) {
@@ -12,6 +18,7 @@ InjectedNetwork::InjectedNetwork(const RunSetup& setup, std::span<const FaultSpa
     for (size_t index = 0; index < matrix.GetCityNames().size(); ++index) {
       site.city_delays.push_back(matrix.GetDelay(site.city_index, index));
     }
+    site.usable_delays = site.city_delays;
   }
 
   std::vector<FaultSpan> active_faults;
@@ -32,7 +39,6 @@ InjectedNetwork::InjectedNetwork(const RunSetup& setup, std::span<const FaultSpa
     if (sites_[index].min_added_delay < kNoRoute) live_sites_.push_back(static_cast<SiteId>(index));
   }
   for (const SiteId site_id : live_sites_) ComputeBestDelays(site_id);
-  FindMinorityMixers();
 }
 
 void InjectedNetwork::ApplyMixerFaults(NodeId mixer_id, Site& site,
@@ -45,62 +51,37 @@ void InjectedNetwork::ApplyMixerFaults(NodeId mixer_id, Site& site,
     if (span.CutsServerLinks()) is_isolated = true;
     if (span.AddsDelay()) added_delay += span.fault.added_delay;
   }
-  has_running_mixer_ = true;
+  site.has_running_mixer = true;
   site.max_added_delay = std::max(site.max_added_delay, added_delay);
-  if (is_isolated) {
-    cut_off_mixers_.insert(mixer_id);
-  } else {
-    site.live_mixers.push_back(mixer_id);
-    site.min_added_delay = std::min(site.min_added_delay, added_delay);
-  }
+  if (!is_isolated) site.min_added_delay = std::min(site.min_added_delay, added_delay);
 }
 
 void InjectedNetwork::ApplyLinkFault(const FiredFault& fault, size_t city_index,
                                      size_t other_city_index) {
   const auto site = std::ranges::find(sites_, city_index, &Site::city_index);
-  const auto other_site = std::ranges::find(sites_, other_city_index, &Site::city_index);
   if (site == sites_.end()) return;
-  if (fault.action == FaultAction::kDelay) {
-    site->city_delays[other_city_index] += fault.added_delay;
-  } else if (other_site != sites_.end()) {
-    site->cut_links |= ToSiteMask(static_cast<SiteId>(other_site - sites_.begin()));
-  }
+  const bool is_cut = fault.action != FaultAction::kDelay;
+  site->usable_delays[other_city_index] += is_cut ? kNoRoute : fault.added_delay;
+  if (!is_cut) site->city_delays[other_city_index] += fault.added_delay;
 }
 
 void InjectedNetwork::ComputeBestDelays(SiteId site_id) {
   Site& site = sites_[ToInteger(site_id)];
-  site.best_city_delays = site.city_delays;
+  site.best_city_delays = site.usable_delays;
   for (const SiteId ingress_id : live_sites_) {
-    if ((site.cut_links & ToSiteMask(ingress_id)) != 0) continue;
     const Site& ingress = sites_[ToInteger(ingress_id)];
-    const Duration hop = 2 * ingress.min_added_delay + ingress.city_delays[site.city_index];
+    const Duration hop = 2 * ingress.min_added_delay + ingress.usable_delays[site.city_index];
     for (size_t city = 0; city < site.city_delays.size(); ++city) {
       site.best_city_delays[city] =
-          std::min(site.best_city_delays[city], ingress.city_delays[city] + hop);
+          std::min(site.best_city_delays[city], ingress.usable_delays[city] + hop);
     }
   }
 }
 
-size_t InjectedNetwork::CountReachableSites(SiteId site_id) const {
-  const auto is_linked = [&](SiteId from, SiteId to) {
-    return from == to || (sites_[ToInteger(from)].cut_links & ToSiteMask(to)) == 0;
-  };
-  return std::ranges::count_if(live_sites_, [&](SiteId other) {
-    return std::ranges::any_of(live_sites_, [&](SiteId relay) {
-      return is_linked(site_id, relay) && is_linked(relay, other);
-    });
+bool InjectedNetwork::CanReachMixer(RouteEnd player) const {
+  return std::ranges::any_of(sites_, [&](const Site& site) {
+    return site.has_running_mixer && site.usable_delays[player.city_index] < kNoRoute;
   });
-}
-
-void InjectedNetwork::FindMinorityMixers() {
-  const bool has_isolated_mixer = !cut_off_mixers_.empty();
-  for (const SiteId site_id : live_sites_) {
-    const size_t reachable_count = CountReachableSites(site_id);
-    const bool is_partitioned = has_isolated_mixer || reachable_count < live_sites_.size();
-    if (!is_partitioned || 2 * reachable_count > sites_.size()) continue;
-    const std::vector<NodeId>& mixers = sites_[ToInteger(site_id)].live_mixers;
-    cut_off_mixers_.insert(mixers.begin(), mixers.end());
-  }
 }
 
 Duration InjectedNetwork::GetBestRoute(RouteEnd speaker, RouteEnd listener) const {
@@ -116,7 +97,18 @@ Duration InjectedNetwork::GetBestRoute(RouteEnd speaker, SiteId mixing_site,
   const Site& site = sites_[ToInteger(mixing_site)];
   if (site.min_added_delay == kNoRoute) return kNoRoute;
   return speaker.access_bound + site.best_city_delays[speaker.city_index] +
-         2 * site.min_added_delay + site.city_delays[listener.city_index] + listener.access_bound;
+         2 * site.min_added_delay + site.usable_delays[listener.city_index] + listener.access_bound;
+}
+
+Duration InjectedNetwork::GetLowestPositionAge(RouteEnd speaker, RouteEnd listener) const {
+  Duration lowest = kNoRoute;
+  for (const SiteId site_id : live_sites_) {
+    const Site& site = sites_[ToInteger(site_id)];
+    const Duration age = std::max(speaker.access_bound + site.best_city_delays[speaker.city_index],
+                                  listener.access_bound + site.usable_delays[listener.city_index]);
+    lowest = std::min(lowest, age + site.min_added_delay);
+  }
+  return lowest;
 }
 
 Duration InjectedNetwork::GetAccessDelay(RouteEnd player, SiteId site_id) const {

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <set>
-
 #include "checker/fault_timeline.h"
 #include "checker/run_setup.h"
 
@@ -13,6 +11,9 @@ struct RouteEnd {
   Duration access_bound{};  // The access delay plus the jitter bound.
 };
 
+// Returns the sites of a ManifestEntry::path, from the speaker's to the listener's.
+BoundedVector<SiteId, 6> DecodePath(uint32_t path);
+
 // The injected delays and the live sites, from one fault or recovery until the next. A site is
 // live while one of its mixers runs and is not isolated.
 class InjectedNetwork {
@@ -22,17 +23,18 @@ class InjectedNetwork {
   InjectedNetwork(const RunSetup& setup, std::span<const FaultSpan> faults, Duration start_time);
 
   Duration GetStartTime() const { return start_time_; }
-  bool HasRunningMixer() const { return has_running_mixer_; }
   const std::vector<SiteId>& GetLiveSites() const { return live_sites_; }
 
-  // True if the mixer runs, has no direct or relayed path to another one that runs, and reaches at
-  // most half of the sites.
-  bool IsCutOff(NodeId mixer_id) const { return cut_off_mixers_.contains(mixer_id); }
+  size_t GetCityIndex(SiteId site_id) const { return sites_.at(ToInteger(site_id)).city_index; }
+  // Whether a mixer runs at a site whose link to the player's city is not cut.
+  bool CanReachMixer(RouteEnd player) const;
 
   // The shortest route through one or two live sites, or kNoRoute.
   Duration GetBestRoute(RouteEnd speaker, RouteEnd listener) const;
   // The same, among routes whose last site is `mixing_site`.
   Duration GetBestRoute(RouteEnd speaker, SiteId mixing_site, RouteEnd listener) const;
+  // The delay of the later of the two players' positions, at the live site where that is lowest.
+  Duration GetLowestPositionAge(RouteEnd speaker, RouteEnd listener) const;
 
   // Evidence names sites and not mixers, so these assume each site's most delayed mixer.
   Duration GetAccessDelay(RouteEnd player, SiteId site_id) const;
@@ -43,23 +45,19 @@ class InjectedNetwork {
     size_t city_index = 0;
     Duration min_added_delay = kNoRoute;  // Over its live mixers.
     Duration max_added_delay{};
-    SiteMask cut_links = 0;
-    std::vector<NodeId> live_mixers;
+    bool has_running_mixer = false;
     std::vector<Duration> city_delays;       // Indexed by city.
+    std::vector<Duration> usable_delays;     // The same, with kNoRoute for a link that is cut.
     std::vector<Duration> best_city_delays;  // The same, through the best live ingress site.
   };
 
   void ApplyMixerFaults(NodeId mixer_id, Site& site, std::span<const FaultSpan> faults);
   void ApplyLinkFault(const FiredFault& fault, size_t city_index, size_t other_city_index);
   void ComputeBestDelays(SiteId site_id);
-  size_t CountReachableSites(SiteId site_id) const;
-  void FindMinorityMixers();
 
   Duration start_time_;
-  bool has_running_mixer_ = false;
   std::vector<Site> sites_;
   std::vector<SiteId> live_sites_;
-  std::set<NodeId> cut_off_mixers_;
 };
 
 }  // namespace localemix

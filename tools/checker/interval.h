@@ -21,6 +21,7 @@ struct Interval {
   Duration GetLength() const { return end - start; }
   bool Contains(Duration time) const { return start <= time && time <= end; }
   bool Overlaps(Interval other) const { return start <= other.end && other.start <= end; }
+  Interval Widen(Duration margin) const { return {start - margin, end + margin}; }
 };
 
 // Ordered and disjoint.
@@ -33,6 +34,11 @@ void AppendInterval(IntervalList& list, Interval interval, Duration max_gap = {}
 IntervalList UniteIntervals(std::vector<Interval> intervals, Duration max_gap = {});
 // Returns the parts of `minuend` that no element of `subtrahends` covers.
 IntervalList SubtractIntervals(Interval minuend, const IntervalList& subtrahends);
+
+inline bool OverlapsAny(const IntervalList& list, Interval interval) {
+  const auto next = std::ranges::lower_bound(list, interval.start, {}, &Interval::end);
+  return next != list.end() && next->start <= interval.end;
+}
 
 // Returns the elements of the ordered `times` that `interval` contains.
 inline std::span<const Duration> FindTimes(std::span<const Duration> times, Interval interval) {

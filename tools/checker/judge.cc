@@ -10,6 +10,8 @@
 #include "checker/notice_check.h"
 #include "checker/omission_check.h"
 #include "checker/ownership_check.h"
+#include "checker/pair_gap_check.h"
+#include "checker/playout_age_check.h"
 #include "checker/range_check.h"
 #include "checker/report_check.h"
 #include "workload/trace_lookup.h"
@@ -64,7 +66,8 @@ void SampleCompany(const RunFacts& facts, size_t second, size_t thread_count,
   RunInParallel(audits.size(), thread_count, [&](size_t index) {
     ListenerAudit& audit = audits[index];
     const PlayerFacts& listener = *audit.listener;
-    if (!IsOnline(*listener.trace, time)) return;
+    const Interval* session = listener.FindLatestSession(time);
+    if (!session || time >= session->end) return;
     const size_t count = grid.CountNeighbors(trace, index, time, facts.GetHearingRange(),
                                              listener.is_checked ? SIZE_MAX : 1);
     audit.crowd_size += count / std::ceil(ToSeconds(listener.GetOnlineTime()));
@@ -77,18 +80,21 @@ void SampleCompany(const RunFacts& facts, size_t second, size_t thread_count,
 
 void RunListenerChecks(const RunFacts& facts, ListenerAudit& audit) {
   const PlayerFacts& listener = *audit.listener;
-  if (listener.is_checked) {
-    audit.pairs = AuditListener(facts, listener);
-    audit.recovery_times = MeasureRecoveryTimes(facts, listener);
-  }
   ViolationLog& log = audit.violations;
+  const IntervalList unjustified_refusals = CheckNotices(facts, listener, log);
+  if (listener.is_checked) {
+    audit.pairs = AuditListener(facts, listener, unjustified_refusals);
+    audit.recovery_times = MeasureRecoveryTimes(facts, listener);
+    audit.notice_coverage = MeasureNoticeCoverage(facts, audit);
+  }
   audit.indeterminate_count =
       CheckOwnership(listener.history, facts.GetEvidence().clock_error, log);
   audit.teleport_in_flight_count = CheckTeleportConflicts(facts, listener, log);
   CheckGaps(facts, listener, audit.pairs, log);
-  CheckNotices(facts, listener, log);
+  audit.stalled_playout_count = CheckPlayoutAges(facts, listener, log);
   for (const PairAudit& pair : audit.pairs) {
     CheckOmissions(facts, pair, log);
+    audit.stalled_gap_count += CheckPairGaps(facts, pair, log);
     CheckOverBudgetReport(pair, log);
   }
 }
@@ -165,10 +171,11 @@ Result<RunReport> JudgeRun(const RunSetup& setup, const RunEvidence& evidence,
   for (size_t second = 0; std::chrono::seconds(second) < setup.end_time; ++second) {
     SampleCompany(facts, second, thread_count, audits);
   }
-  const std::array metrics = {MakePairMissMetric(facts),  MakeDeliveryMetric(facts),
-                              MakeDelayMetric(facts),     MakeRecoveryMetric(),
-                              MakeStabilityMetric(facts), MakeCostMetric(facts),
-                              MakeCityPairMetric(),       MakeMissTimelineMetric(facts)};
+  const std::array metrics = {
+      MakePairMissMetric(facts), MakeDeliveryMetric(facts),    MakeLossMetric(),
+      MakeGlitchMetric(),        MakeNoticeCoverageMetric(),   MakeDelayMetric(facts),
+      MakeRecoveryMetric(),      MakeStabilityMetric(facts),   MakeCostMetric(facts),
+      MakeCityPairMetric(),      MakeMissTimelineMetric(facts)};
   for (size_t first = 0; first < audits.size(); first += kBatchSize) {
     const auto batch =
         std::span(audits).subspan(first, std::min(kBatchSize, audits.size() - first));
@@ -182,6 +189,7 @@ Result<RunReport> JudgeRun(const RunSetup& setup, const RunEvidence& evidence,
       audit = {};
     }
   }
+  for (const std::unique_ptr<Metric>& metric : metrics) metric->AddViolations(log);
 
   RunReport report = DescribeRun(facts);
   report["verified_mix_count"] = merged->verified_mix_count;

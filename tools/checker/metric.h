@@ -9,17 +9,31 @@
 
 namespace localemix {
 
-// The findings about one listener. `pairs` and `recovery_times` are empty unless it is checked.
+// Of one listener's time that no loss, fault or event of its own disturbs.
+struct NoticeCoverage {
+  Duration judged_time{};
+  Duration covered_time{};  // By kLate and kIncomplete notices.
+  Duration first_covered_time = kUnboundedTime;
+};
+
+// The findings about one listener. `pairs`, `recovery_times` and `notice_coverage` are empty unless
+// it is checked.
 struct ListenerAudit {
   const PlayerFacts* listener = nullptr;
   std::vector<PairAudit> pairs;
   RecoveryTimes recovery_times;
+  NoticeCoverage notice_coverage;
   double crowd_size = 0;   // The mean number of other players in range. At most 1 if unchecked.
   WeightedShare on_owner;  // Of the seconds with another player in range.
   ViolationLog violations;
   uint64_t indeterminate_count = 0;
   uint64_t teleport_in_flight_count = 0;
+  uint64_t stalled_gap_count = 0;      // See CheckPairGaps.
+  uint64_t stalled_playout_count = 0;  // See CheckPlayoutAges.
 };
+
+// `audit` has its pairs.
+NoticeCoverage MeasureNoticeCoverage(const RunFacts& facts, const ListenerAudit& audit);
 
 // A group of the report's keys, accumulated over all listeners.
 class Metric {
@@ -27,6 +41,8 @@ class Metric {
   virtual ~Metric() = default;
 
   virtual void AddListener(const ListenerAudit& audit) = 0;
+  // For a limit on the whole run.
+  virtual void AddViolations(ViolationLog& /*log*/) const {}
   virtual void WriteKeys(RunReport& report) const = 0;
 };
 
@@ -35,6 +51,9 @@ std::unique_ptr<Metric> MakePairMissMetric(const RunFacts& facts);
 std::unique_ptr<Metric> MakeMissTimelineMetric(const RunFacts& facts);
 std::unique_ptr<Metric> MakeDelayMetric(const RunFacts& facts);
 std::unique_ptr<Metric> MakeDeliveryMetric(const RunFacts& facts);
+std::unique_ptr<Metric> MakeLossMetric();
+std::unique_ptr<Metric> MakeGlitchMetric();
+std::unique_ptr<Metric> MakeNoticeCoverageMetric();
 std::unique_ptr<Metric> MakeRecoveryMetric();
 std::unique_ptr<Metric> MakeStabilityMetric(const RunFacts& facts);
 std::unique_ptr<Metric> MakeCostMetric(const RunFacts& facts);

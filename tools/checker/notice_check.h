@@ -5,6 +5,7 @@
 namespace localemix {
 
 // Adds a kUnjustifiedNotice for each of the listener's notices that the ground truth contradicts.
-void CheckNotices(const RunFacts& facts, const PlayerFacts& listener, ViolationLog& log);
+// Returns the capture times of the refusals among them.
+IntervalList CheckNotices(const RunFacts& facts, const PlayerFacts& listener, ViolationLog& log);
 
 }  // namespace localemix

@@ -58,11 +58,23 @@ FrameOutcome ExplainAbsence(const PairAudit& pair, NoticeSpan unnamed_notices,
                   FindCoveringNotice(unnamed_notices, capture_time, distance));
 }
 
+Excuse FindExcuse(const RunFacts& facts, const PairAudit& pair,
+                  const IntervalList& unjustified_refusals, FrameOutcome outcome, Duration time) {
+  if (outcome == FrameOutcome::kInjectedLoss) return Excuse::kInjectedLoss;
+  if (outcome == FrameOutcome::kFailoverGap) return Excuse::kFailoverGap;
+  if (outcome == FrameOutcome::kRefusedForLoad && !OverlapsAny(unjustified_refusals, {time, time}))
+    return Excuse::kRefusal;
+  const auto [previous, next] = pair.FindPlayedNeighbors(time);
+  return FindRouteExcuse(facts, *pair.speaker, *pair.listener,
+                         {facts, *pair.speaker, *pair.listener, time, previous, next});
+}
+
 void AppendFrame(std::vector<AuditedRun>& runs, const AuditedRun& frame) {
   if (!runs.empty()) {
     AuditedRun& last = runs.back();
     if (last.outcome == frame.outcome && last.played == frame.played &&
-        last.network == frame.network && last.frames.TryAppendFrame(frame.frames.first_capture)) {
+        last.excuse == frame.excuse && last.network == frame.network &&
+        last.frames.TryAppendFrame(frame.frames.first_capture)) {
       return;
     }
   }
@@ -70,7 +82,8 @@ void AppendFrame(std::vector<AuditedRun>& runs, const AuditedRun& frame) {
 }
 
 void MatchRequiredFrames(const RunFacts& facts, std::span<const FrameRun> required,
-                         NoticeSpan unnamed_notices, PairAudit& pair) {
+                         NoticeSpan unnamed_notices, const IntervalList& unjustified_refusals,
+                         PairAudit& pair) {
   auto played = pair.played_runs.begin();
   const auto end = pair.played_runs.end();
   for (const FrameRun& frames : required) {
@@ -81,8 +94,9 @@ void MatchRequiredFrames(const RunFacts& facts, std::span<const FrameRun> requir
       if (played != end && played->frames.first_capture - kCaptureTolerance <= time) {
         AppendFrame(pair.required_runs, {{time, time}, FrameOutcome::kPlayed, network, &*played});
       } else {
-        AppendFrame(pair.required_runs,
-                    {{time, time}, ExplainAbsence(pair, unnamed_notices, time), network});
+        const FrameOutcome outcome = ExplainAbsence(pair, unnamed_notices, time);
+        const Excuse excuse = FindExcuse(facts, pair, unjustified_refusals, outcome, time);
+        AppendFrame(pair.required_runs, {{time, time}, outcome, network, nullptr, excuse});
       }
     }
   }
@@ -90,7 +104,16 @@ void MatchRequiredFrames(const RunFacts& facts, std::span<const FrameRun> requir
 
 }  // namespace
 
-std::vector<PairAudit> AuditListener(const RunFacts& facts, const PlayerFacts& listener) {
+std::pair<const PlayedRun*, const PlayedRun*> PairAudit::FindPlayedNeighbors(
+    Duration capture_time) const {
+  const auto next = std::ranges::partition_point(
+      played_runs, [&](const PlayedRun& run) { return run.frames.last_capture < capture_time; });
+  return {next == played_runs.begin() ? nullptr : &*std::prev(next),
+          next == played_runs.end() ? nullptr : &*next};
+}
+
+std::vector<PairAudit> AuditListener(const RunFacts& facts, const PlayerFacts& listener,
+                                     const IntervalList& unjustified_refusals) {
   const Interval whole_run{{}, facts.GetSetup().end_time};
   std::vector<const ReceivedNotice*> unnamed_notices;
   std::map<PlayerId, PairAudit> candidates;
@@ -115,7 +138,7 @@ std::vector<PairAudit> AuditListener(const RunFacts& facts, const PlayerFacts& l
       required = FindRequiredFrames(facts, *pair.speaker, listener, whole_run);
     }
     if (required.empty() && pair.played_runs.empty() && pair.notices.empty()) continue;
-    MatchRequiredFrames(facts, required, unnamed_notices, pair);
+    MatchRequiredFrames(facts, required, unnamed_notices, unjustified_refusals, pair);
     pairs.push_back(std::move(pair));
   }
   return pairs;

@@ -2,7 +2,7 @@
 
 // Matches the frames that a checked listener must hear with what it played.
 
-#include "checker/run_facts.h"
+#include "checker/excuse.h"
 #include "checker/thresholds.h"
 
 namespace localemix {
@@ -32,12 +32,13 @@ constexpr bool IsExcluded(FrameOutcome outcome) {
 // Whether those metrics count such frames as absent.
 constexpr bool IsMissing(FrameOutcome outcome) { return outcome >= FrameOutcome::kRefusedForLoad; }
 
-// Consecutive required frames with one outcome.
+// Consecutive required frames with one outcome and excuse.
 struct AuditedRun {
   FrameRun frames;
   FrameOutcome outcome{};
   const InjectedNetwork* network = nullptr;
   const PlayedRun* played = nullptr;  // For kPlayed.
+  Excuse excuse{};                    // For the other outcomes.
 
   // An absent frame is infinitely late.
   bool IsLate() const { return !played || played->delay > thresholds::kDelayBudget; }
@@ -50,12 +51,17 @@ struct PairAudit {
   std::span<const PlayedRun> played_runs;      // Required or not.
   std::vector<const ReceivedNotice*> notices;  // Those that name this speaker.
 
+  // The last played run before an absent frame and the first one after it. Either may be null.
+  std::pair<const PlayedRun*, const PlayedRun*> FindPlayedNeighbors(Duration capture_time) const;
+
   Duration GetBestRoute(const AuditedRun& run) const {
     return run.network->GetBestRoute(speaker->route_end, listener->route_end);
   }
 };
 
 // Returns one element for each speaker with a required frame, a played frame or a notice.
-std::vector<PairAudit> AuditListener(const RunFacts& facts, const PlayerFacts& listener);
+// `unjustified_refusals` are the capture times in which a refusal is no excuse.
+std::vector<PairAudit> AuditListener(const RunFacts& facts, const PlayerFacts& listener,
+                                     const IntervalList& unjustified_refusals);
 
 }  // namespace localemix

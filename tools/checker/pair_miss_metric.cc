@@ -52,8 +52,19 @@ bool WouldBeLate(const CountedRun& counted, SiteId mixing_site) {
          kDelayBudget - kIdealOverhead;
 }
 
-// While the network stays the same: how many frames of each group each site would make late.
-struct NetworkPeriod {
+// Returns the periods between which the listener could change its site unnoticed: the times of its
+// required frames, split wherever none is required for a second, as after each of its teleports.
+IntervalList FindListeningTimes(std::span<const PairAudit> pairs) {
+  std::vector<Interval> times;
+  for (const PairAudit& pair : pairs) {
+    for (const AuditedRun& run : pair.required_runs)
+      AppendInterval(times, {run.frames.first_capture, run.frames.last_capture}, 1s);
+  }
+  return UniteIntervals(std::move(times), 1s);
+}
+
+// While the listener keeps its site: how many frames of each group each site would make late.
+struct SitePeriod {
   std::map<LateFrameCount*, std::array<uint64_t, kMaxSites>> late_counts;  // By the group's total.
   std::optional<SiteId> site;  // The choice that the totals include.
 
@@ -80,22 +91,25 @@ struct NetworkPeriod {
 
 // The listener has one site in each period. The result is exact for a single period, and otherwise
 // that of a coordinate descent.
-double GetIdealMissedFraction(const std::vector<PairGroup>& groups) {
+double GetIdealMissedFraction(const std::vector<PairGroup>& groups,
+                              const IntervalList& listening_times) {
   constexpr int kPassCount = 2;
   std::vector<LateFrameCount> totals(groups.size());
-  std::map<const InjectedNetwork*, NetworkPeriod> periods;
+  std::map<std::pair<const InjectedNetwork*, Duration>, SitePeriod> periods;
   for (size_t index = 0; index < groups.size(); ++index) {
     for (const CountedRun& counted : groups[index]) {
       const AuditedRun& run = *counted.run;
       totals[index].frame_count += run.frames.frame_count;
-      auto& late_counts = periods[run.network].late_counts[&totals[index]];
+      const Interval listening =
+          *std::ranges::lower_bound(listening_times, run.frames.first_capture, {}, &Interval::end);
+      auto& late_counts = periods[{run.network, listening.start}].late_counts[&totals[index]];
       for (const SiteId site : run.network->GetLiveSites()) {
         if (WouldBeLate(counted, site)) late_counts[ToInteger(site)] += run.frames.frame_count;
       }
     }
   }
   for (int pass = 0; pass < kPassCount; ++pass) {
-    for (auto& [network, period] : periods) period.ChooseSite(network->GetLiveSites());
+    for (auto& [key, period] : periods) period.ChooseSite(key.first->GetLiveSites());
   }
   return static_cast<double>(std::ranges::count_if(totals, &LateFrameCount::IsP99Late)) /
          totals.size();
@@ -118,13 +132,14 @@ class PairMissMetric : public Metric {
   explicit PairMissMetric(const RunFacts& facts) : facts_(facts) {}
 
   void AddListener(const ListenerAudit& audit) override {
+    const IntervalList listening_times = FindListeningTimes(audit.pairs);
     for (Variant& variant : variants_) {
       const std::vector<PairGroup> groups = GroupFeasiblePairs(audit.pairs, variant.max_route);
       if (groups.empty()) continue;
       const double missed_fraction =
           static_cast<double>(std::ranges::count_if(groups, IsMissed)) / groups.size();
       variant.missed.AddSample(missed_fraction);
-      variant.limit.AddSample(GetIdealMissedFraction(groups));
+      variant.limit.AddSample(GetIdealMissedFraction(groups, listening_times));
       if (variant.max_route != thresholds::kFeasibleRoute) continue;
       std::prev(missed_by_crowd_size_.upper_bound(audit.crowd_size))
           ->second.AddSample(missed_fraction);

@@ -28,10 +28,18 @@ void PlayedRunLog::SplitRun(const Run& run) const {
   for (int64_t index = 0; index < run.frames.frame_count; ++index) {
     while (mix->start < first_start + index * kFrameDuration) ++mix;
     const Duration time = run.frames.GetCaptureTime(index);
-    const Duration delay = RoundUpDelay(mix->play_time + thresholds::kLookAhead - time);
+    const Duration exact_delay = mix->play_time + thresholds::kLookAhead - time;
+    const Duration step = abs(exact_delay - std::exchange(run.pair->last_exact_delay, exact_delay));
+    const Duration delay = RoundUpDelay(exact_delay);
     if (played.empty() || played.back().delay != delay || played.back().path != run.path ||
         !played.back().frames.TryAppendFrame(time)) {
-      played.push_back({{time, time}, run.path, delay});
+      const bool is_consecutive = !played.empty() && time - played.back().frames.last_capture <=
+                                                         kFrameDuration + kCaptureTolerance;
+      played.push_back(
+          {.frames = {time, time},
+           .path = run.path,
+           .delay = delay,
+           .starts_with_delay_step = is_consecutive && step > thresholds::kMaxDelayStep});
     }
     played.back().last_mix_time = mix->mix_time;
   }

@@ -19,6 +19,14 @@ NodeId PlayerHistory::FindLeaseHolder(Duration time) const {
   return run ? run->mixer_id : kNoNode;
 }
 
+Duration PlayerHistory::FindFirstOutput(uint32_t login) const {
+  Duration time = kUnboundedTime;
+  for (const EmissionRun& run : emission_runs) {
+    if (run.login == login) time = std::min(time, run.first_output);
+  }
+  return time;
+}
+
 std::span<const FrameRun> PlayerHistory::FindSpurts(Interval interval) const {
   const auto first = std::ranges::lower_bound(spurts, interval.start, {}, &FrameRun::last_capture);
   return {first, std::ranges::upper_bound(first, spurts.end(), interval.end, {},

@@ -50,7 +50,8 @@ struct PlayedRun {
   uint32_t path = 0;
   Duration delay{};
   Duration last_mix_time{};
-  LOCALEMIX_FIELDS(frames, path, delay, last_mix_time)
+  bool starts_with_delay_step = false;  // Of a glitch, from the previous frame of the spurt.
+  LOCALEMIX_FIELDS(frames, path, delay, last_mix_time, starts_with_delay_step)
 
   Interval GetPlayInterval() const {
     return {frames.first_capture + delay, frames.last_capture + delay + kFrameDuration};
@@ -61,6 +62,7 @@ struct PairHistory {
   PlayerId speaker_id{};
   std::vector<PlayedRun> played_runs;
   std::vector<Duration> dropped_captures;  // Of frames that start in a dropped mix.
+  Duration last_exact_delay{};             // Of the last played frame. Only its shard needs it.
   LOCALEMIX_FIELDS(speaker_id, played_runs, dropped_captures)
 };
 
@@ -101,6 +103,7 @@ struct PlayerHistory {
   IntervalList output_times;  // Of keepalives and mixes.
   IntervalList play_times;    // Of mixes.
   Duration played_duration{};
+  std::vector<Interval> delayed_mixes;  // From mix to playout, where that exceeds 500 ms.
   std::vector<PairHistory> pairs;       // Empty unless the listener is checked.
   std::vector<ReceivedNotice> notices;  // With kOverBudget only if the listener is checked.
   std::vector<TeleportConflict> teleport_conflicts;
@@ -110,13 +113,15 @@ struct PlayerHistory {
 
   LOCALEMIX_FIELDS(id, spurts, lost_captures, dropped_uplink_times, uplink_copy_count,
                    emission_runs, output_times, play_times, played_duration, pairs, notices,
-                   teleport_conflicts, owner_states, failover_times, join_refusals)
+                   teleport_conflicts, owner_states, failover_times, join_refusals, delayed_mixes)
 
   // Returns an empty history for a speaker who was never in a mix.
   const PairHistory& GetPair(PlayerId speaker_id) const;
   // The last run that started at or before `time`, or null. Its mixer is the lease holder.
   const EmissionRun* FindEmissionRun(Duration time) const;
   NodeId FindLeaseHolder(Duration time) const;
+  // When the login first had a mix or a keepalive, or kUnboundedTime.
+  Duration FindFirstOutput(uint32_t login) const;
   // The spurts whose first to last capture times overlap `interval`.
   std::span<const FrameRun> FindSpurts(Interval interval) const;
 };

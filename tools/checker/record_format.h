@@ -24,6 +24,13 @@ inline constexpr RecordFile kNoticesTable{"notices.csv",
                                           "start_us,end_us,listener_id,speaker_id,reason,detail"};
 inline constexpr RecordFile kFiredFaultsTable{"fired_faults.csv", "time_us,action,target"};
 inline constexpr RecordFile kEpochsTable{"epochs.csv", "time_us,node_id,event,epoch,digest"};
+inline constexpr RecordFile kRoutesTable{"routes.csv", "capture_us,listener_id,speaker_id,cities"};
+inline constexpr RecordFile kServerDropsTable{"server_drops.csv",
+                                              "send_us,source_id,destination_id"};
+inline constexpr RecordFile kHostStallsTable{"host_stalls.csv", "start_us,end_us"};
+inline constexpr RecordFile kFailoversTable{"failovers.csv", "time_us,listener_id"};
+inline constexpr RecordFile kJoinRefusalsTable{"join_refusals.csv", "time_us,player_id,mixer_id"};
+inline constexpr RecordFile kDisclosuresTable{"disclosures.csv", "send_us,listener_id,speaker_id"};
 inline constexpr std::string_view kRunFileName = "run.json";
 
 // Indexed by NoticeReason, DelayCause and EpochEvidenceKind.

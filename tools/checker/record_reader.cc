@@ -57,6 +57,12 @@ class RecordReplay {
     }
     ReadTable(kFiredFaultsTable, &RecordReplay::ParseFault);
     ReadTable(kEpochsTable, &RecordReplay::ParseEpochEvent);
+    ReadTable(kServerDropsTable, &RecordReplay::ParseServerDrop);
+    ReadTable(kHostStallsTable, &RecordReplay::ParseHostStall);
+    ReadTable(kFailoversTable, &RecordReplay::ParseFailover);
+    ReadTable(kJoinRefusalsTable, &RecordReplay::ParseJoinRefusal);
+    ReadTable(kDisclosuresTable, &RecordReplay::ParseDisclosure);
+    ReadTable(kRoutesTable, &RecordReplay::ParseRoute);
     ReadTable(kDropsTable, &RecordReplay::ParseDrop);
     ReadTable(kUplinkDropsTable, &RecordReplay::ParseUplinkDrop);
     ReadTable(kFramesTable, &RecordReplay::ParseFrame);
@@ -95,6 +101,7 @@ class RecordReplay {
     for (const auto& mixer : run.at("mixers").items()) AddMixer(mixer.key(), mixer.value());
     for (const TracePlayer& player : setup_.trace->players) RequireCity(player.city);
     evidence_.clock_error = get_time(run.at("clock_error_us"));
+    run.at("mixer_capacity").get_to(setup_.mixer_capacity);
     run.at("simulated").get_to(evidence_.is_simulated);
     run.at("invalid_reasons").get_to(evidence_.invalid_reasons);
     run.at("fault_delays_us").get_to(fault_delays_us_);
@@ -162,6 +169,43 @@ class RecordReplay {
     evidence_.epoch_events.push_back(event);
   }
 
+  void ParseServerDrop(CsvReader& row) {
+    evidence_.server_drops.push_back({ParseTime(row, 0), static_cast<NodeId>(row.ParseInteger(1)),
+                                      static_cast<NodeId>(row.ParseInteger(2))});
+  }
+
+  void ParseHostStall(CsvReader& row) {
+    evidence_.host_stalls.push_back({ParseTime(row, 0), ParseTime(row, 1)});
+  }
+
+  void ParseFailover(CsvReader& row) {
+    AddRow(row, FailoverGrant{ParseTime(row, 0), ParsePlayer(row, 1)});
+  }
+
+  void ParseJoinRefusal(CsvReader& row) {
+    AddRow(row, JoinRefusal{ParseTime(row, 0), ParsePlayer(row, 1),
+                            static_cast<NodeId>(row.ParseInteger(2))});
+  }
+
+  void ParseDisclosure(CsvReader& row) {
+    AddRow(row,
+           DisclosedSpeaker{ParseTime(row, 0), ParsePlayer(row, 1), PlayerId{row.ParseInteger(2)}});
+  }
+
+  void ParseRoute(CsvReader& row) {
+    constexpr size_t kMaxPathLength = 5;
+    const std::vector<std::string> cities = absl::StrSplit(std::string(row.GetText(3)), '/');
+    if (cities.size() > kMaxPathLength) return row.RejectField(3, "expected at most 5 cities");
+    uint32_t path = 0;
+    for (auto city = cities.rbegin(); city != cities.rend(); ++city) {
+      const auto site = std::ranges::find(setup_.site_cities, *city);
+      if (site == setup_.site_cities.end())
+        return row.RejectField(3, "expected cities of mixers in run.json");
+      path = path * 64 + (site - setup_.site_cities.begin()) + 1;
+    }
+    paths_[{ParsePlayer(row, 1), PlayerId{row.ParseInteger(2)}}][ParseTime(row, 0)] = path;
+  }
+
   void ParseDrop(CsvReader& row) {
     const MixedFrame frame{{PlayerId{row.ParseInteger(2)}}, ParseTime(row, 3)};
     if (row.GetText(0).empty()) {
@@ -220,16 +264,14 @@ class RecordReplay {
       mix_ = {play_time, listener_id, login, fencing_token, mix_sequence, mix_time};
     }
     MixedFrame frame{{PlayerId{row.ParseInteger(3)}}, ParseTime(row, 4)};
-    frame.entry.path = InternRoute(ParseTime(row, 5));
+    const std::map<Duration, uint32_t>& paths = paths_[{listener_id, frame.entry.speaker_id}];
+    const auto next_path = paths.upper_bound(frame.capture_time);
+    if (next_path == paths.begin())
+      return row.RejectField(4, "the pair has no route in routes.csv");
+    frame.entry.path = std::prev(next_path)->second;
     frame.entry.gain_left = row.ParseNumber(6, -kMaxSpeakerVolume, kMaxSpeakerVolume);
     frame.entry.gain_right = row.ParseNumber(7, -kMaxSpeakerVolume, kMaxSpeakerVolume);
     mix_.frames.push_back(frame);
-  }
-
-  uint32_t InternRoute(Duration route) {
-    const auto [entry, is_new] = route_indices_.try_emplace(route.count(), route_indices_.size());
-    if (is_new) evidence_.recorded_routes.push_back(route);
-    return entry->second;
   }
 
   void FlushMix() {
@@ -254,7 +296,8 @@ class RecordReplay {
   std::vector<int64_t> fault_delays_us_;
   absl::flat_hash_map<TimedKey, uint8_t> dropped_copy_counts_;
   absl::flat_hash_map<TimedKey, std::array<uint32_t, 3>> sent_mixes_;
-  absl::flat_hash_map<int64_t, uint32_t> route_indices_;
+  // By listener and speaker, then by the capture time from which the path applies.
+  absl::flat_hash_map<std::pair<PlayerId, PlayerId>, std::map<Duration, uint32_t>> paths_;
   PlayedMix mix_;  // Collects consecutive rows of playout.csv.
 };
 

@@ -1,5 +1,7 @@
 #include "checker/record_writer.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <nlohmann/json.hpp>
 
 #include "checker/evidence_spool.h"
@@ -41,7 +43,11 @@ class EvidenceTables {
         playout_(CreateTable(directory, kPlayoutTable)),
         drops_(CreateTable(directory, kDropsTable)),
         uplink_drops_(CreateTable(directory, kUplinkDropsTable)),
-        notices_(CreateTable(directory, kNoticesTable)) {}
+        notices_(CreateTable(directory, kNoticesTable)),
+        routes_(CreateTable(directory, kRoutesTable)),
+        failovers_(CreateTable(directory, kFailoversTable)),
+        join_refusals_(CreateTable(directory, kJoinRefusalsTable)),
+        disclosures_(CreateTable(directory, kDisclosuresTable)) {}
 
   void operator()(const CapturedFrame& frame) {
     frames_.WriteRow(frame.capture_time.count(), ToInteger(frame.speaker_id), frame.copy_count);
@@ -72,6 +78,7 @@ class EvidenceTables {
                         ToInteger(mix.listener_id), mix.mix_time.count(),
                         ToInteger(entry.speaker_id), capture_time.count(), route.count(),
                         entry.gain_left, entry.gain_right);
+      WriteRouteChange(mix.listener_id, entry, capture_time);
     }
   }
 
@@ -90,15 +97,38 @@ class EvidenceTables {
                       kRecordedReasons[ToInteger(notice.reason)], FormatDetail(received));
   }
 
+  void operator()(const FailoverGrant& grant) {
+    failovers_.WriteRow(grant.time.count(), ToInteger(grant.listener_id));
+  }
+
+  void operator()(const JoinRefusal& refusal) {
+    join_refusals_.WriteRow(refusal.time.count(), ToInteger(refusal.player_id),
+                            ToInteger(refusal.mixer_id));
+  }
+
+  void operator()(const DisclosedSpeaker& disclosure) {
+    disclosures_.WriteRow(disclosure.send_time.count(), ToInteger(disclosure.listener_id),
+                          ToInteger(disclosure.speaker_id));
+  }
+
   Result<> CloseFiles() {
-    for (CsvWriter* table :
-         {&frames_, &emissions_, &playout_, &drops_, &uplink_drops_, &notices_}) {
+    for (CsvWriter* table : {&frames_, &emissions_, &playout_, &drops_, &uplink_drops_, &notices_,
+                             &routes_, &failovers_, &join_refusals_, &disclosures_}) {
       if (Result<> status = table->CloseFile(); !status) return status;
     }
     return {};
   }
 
  private:
+  void WriteRouteChange(PlayerId listener_id, const ManifestEntry& entry, Duration capture_time) {
+    if (std::exchange(paths_[{listener_id, entry.speaker_id}], entry.path) == entry.path) return;
+    std::string cities;
+    for (const SiteId site : DecodePath(entry.path))
+      cities += (cities.empty() ? "" : "/") + facts_.GetSetup().site_cities.at(ToInteger(site));
+    routes_.WriteRow(capture_time.count(), ToInteger(listener_id), ToInteger(entry.speaker_id),
+                     QuoteCsvField(cities));
+  }
+
   const RunFacts& facts_;
   CsvWriter frames_;
   CsvWriter emissions_;
@@ -106,6 +136,11 @@ class EvidenceTables {
   CsvWriter drops_;
   CsvWriter uplink_drops_;
   CsvWriter notices_;
+  CsvWriter routes_;
+  CsvWriter failovers_;
+  CsvWriter join_refusals_;
+  CsvWriter disclosures_;
+  absl::flat_hash_map<std::pair<PlayerId, PlayerId>, uint32_t> paths_;  // By listener and speaker.
 };
 
 Result<> ConvertSpools(const RunFacts& facts, std::span<const Path> spool_paths,
@@ -130,6 +165,19 @@ Result<> WriteFiredFaults(const RunEvidence& evidence, const Path& directory) {
   return table.CloseFile();
 }
 
+Result<> WriteServerDrops(const RunFacts& facts, const Path& directory) {
+  CsvWriter table = CreateTable(directory, kServerDropsTable);
+  for (const ServerDrop& drop : facts.FindServerDrops({-kUnboundedTime, kUnboundedTime}))
+    table.WriteRow(drop.time.count(), ToInteger(drop.source), ToInteger(drop.destination));
+  return table.CloseFile();
+}
+
+Result<> WriteHostStalls(const RunEvidence& evidence, const Path& directory) {
+  CsvWriter table = CreateTable(directory, kHostStallsTable);
+  for (const auto& [start, end] : evidence.host_stalls) table.WriteRow(start.count(), end.count());
+  return table.CloseFile();
+}
+
 Result<> WriteEpochs(std::vector<EpochEvent> events, const Path& directory) {
   std::ranges::stable_sort(events, {}, &EpochEvent::time);
   CsvWriter table = CreateTable(directory, kEpochsTable);
@@ -147,6 +195,7 @@ Result<> WriteRunFile(const RunSetup& setup, const RunEvidence& evidence, const 
               {"clock_error_us", evidence.clock_error.count()},
               {"checked_listeners", setup.checked_listeners},
               {"mixers", Json::object()},
+              {"mixer_capacity", setup.mixer_capacity},
               {"simulated", evidence.is_simulated},
               {"invalid_reasons", evidence.invalid_reasons},
               {"fault_delays_us", Json::array()},
@@ -170,9 +219,11 @@ Result<> WriteRunFile(const RunSetup& setup, const RunEvidence& evidence, const 
 
 Result<> WriteRecord(const RunSetup& setup, const RunEvidence& evidence,
                      std::span<const Path> spool_paths, const Path& directory) {
+  const RunFacts facts(setup, evidence, {});
   return WriteTrace(*setup.trace, directory)
-      .and_then(
-          [&] { return ConvertSpools(RunFacts(setup, evidence, {}), spool_paths, directory); })
+      .and_then([&] { return ConvertSpools(facts, spool_paths, directory); })
+      .and_then([&] { return WriteServerDrops(facts, directory); })
+      .and_then([&] { return WriteHostStalls(evidence, directory); })
       .and_then([&] { return WriteFiredFaults(evidence, directory); })
       .and_then([&] { return WriteEpochs(evidence.epoch_events, directory); })
       .and_then([&] { return WriteRunFile(setup, evidence, directory / kRunFileName); });

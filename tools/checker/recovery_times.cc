@@ -34,6 +34,11 @@ bool IsFailingOver(const PlayerFacts& speaker, Interval capture_times) {
   });
 }
 
+bool IsAdmitted(const PlayerFacts& player, Duration time) {
+  const Interval* session = player.FindLatestSession(time);
+  return session && session->Contains(time);
+}
+
 bool IsPlaying(const PairHistory& pair, Duration time) {
   const auto run = std::ranges::partition_point(pair.played_runs, [&](const PlayedRun& played) {
     return played.GetPlayInterval().end < time;
@@ -107,7 +112,8 @@ class RecoveryScan {
     const Interval captures{newest - thresholds::kRouteMargin, newest - kFrameDuration};
     const std::span<const FrameRun> spurts = speaker.history.FindSpurts(captures);
     return !spurts.empty() && spurts[0].first_capture <= captures.start &&
-           spurts[0].last_capture >= captures.end && !IsFailingOver(speaker, captures);
+           spurts[0].last_capture >= captures.end && !IsFailingOver(speaker, captures) &&
+           IsAdmitted(speaker, captures.start) && !facts_.MayBeMuted(speaker, listener_, captures);
   }
 
   const RunFacts& facts_;
@@ -118,14 +124,6 @@ class RecoveryScan {
   std::vector<const PlayerFacts*> speakers_;
 };
 
-Duration FindFirstOutput(const PlayerFacts& listener, uint32_t login) {
-  Duration time = kUnboundedTime;
-  for (const EmissionRun& run : listener.history.emission_runs) {
-    if (run.login == login) time = std::min(time, run.first_output);
-  }
-  return time;
-}
-
 }  // namespace
 
 RecoveryTimes MeasureRecoveryTimes(const RunFacts& facts, const PlayerFacts& listener) {
@@ -134,7 +132,8 @@ RecoveryTimes MeasureRecoveryTimes(const RunFacts& facts, const PlayerFacts& lis
     const Duration time = listener.sessions[index].start;
     if (time == 0s) continue;  // These players connect before the trace starts.
     RecoveryScan(facts, listener, time)
-        .MeasureRecovery(time, FindFirstOutput(listener, index + 1), times.joins);
+        .MeasureRecovery(listener.join_times[index], listener.history.FindFirstOutput(index + 1),
+                         times.joins);
   }
   for (const Duration time : listener.teleport_times) {
     RecoveryScan(facts, listener, time).MeasureRecovery(time, time, times.teleports);

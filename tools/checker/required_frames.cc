@@ -28,7 +28,8 @@ void AppendRequiredFrames(const RunFacts& facts, const PlayerFacts& speaker,
     const Trajectory listener_positions = GetTrajectory(*listener.trace, window);
     if (GetMaxDistance(speaker_positions, listener_positions) <= facts.GetHearingRange()) {
       if (IsSettled(speaker, frames, window.end) &&
-          IsSettled(listener, frames, frames.last_capture + thresholds::kLeaveGrace)) {
+          IsSettled(listener, frames, frames.last_capture + thresholds::kLeaveGrace) &&
+          !facts.MayBeMuted(speaker, listener, {frames.first_capture, frames.last_capture})) {
         required.push_back(frames);
         return;
       }

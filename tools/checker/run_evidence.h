@@ -31,8 +31,6 @@ struct RunEvidence {
   Duration clock_error{};  // The bound between load hosts.
   bool is_simulated = false;
   std::vector<std::string> invalid_reasons;  // Such as "the load generator fell 80 ms behind".
-  // Set only by RecheckRecord, where ManifestEntry::path is an index into this list.
-  std::vector<Duration> recorded_routes;
 };
 
 }  // namespace localemix

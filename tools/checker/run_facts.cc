@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "checker/audibility.h"
 #include "checker/thresholds.h"
 #include "workload/trace_lookup.h"
 
@@ -11,7 +12,7 @@ namespace {
 PlayerFacts DescribePlayer(const RunSetup& setup, const TracePlayer& player) {
   PlayerFacts facts{.trace = &player, .is_checked = setup.IsChecked(player.id)};
   facts.route_end = {setup.matrix->FindCityIndex(player.city).value(),
-                     player.access_delay + player.jitter};
+                     player.access_delay + player.GetJitterBound()};
   facts.history.id = player.id;
   for (const Waypoint& waypoint : player.waypoints) {
     if (waypoint.time > setup.end_time) break;
@@ -19,7 +20,24 @@ PlayerFacts DescribePlayer(const RunSetup& setup, const TracePlayer& player) {
     if (waypoint.kind == MoveKind::kLeave) facts.sessions.back().end = waypoint.time;
     if (waypoint.kind == MoveKind::kTeleport) facts.teleport_times.push_back(waypoint.time);
   }
+  for (const Interval session : facts.sessions) facts.join_times.push_back(session.start);
   return facts;
+}
+
+void ApplyJoinRefusals(PlayerFacts& player) {
+  // The players of time 0 connect while placement settles.
+  const auto get_first_attempt = [](Duration time) { return time == 0s ? -kUnboundedTime : time; };
+  const std::vector<JoinRefusal>& refusals = player.history.join_refusals;
+  for (uint32_t index = 0; index < player.sessions.size(); ++index) {
+    Interval& session = player.sessions[index];
+    const Duration admission_time =
+        std::min(player.history.FindFirstOutput(index + 1), session.end);
+    const auto refusal = std::ranges::lower_bound(refusals, get_first_attempt(session.start), {},
+                                                  &JoinRefusal::time);
+    if (refusal == refusals.end() || refusal->time >= admission_time) continue;
+    player.refused_times.push_back({refusal->time, admission_time});
+    session.start = std::max(session.start, admission_time);
+  }
 }
 
 Interval GetSecondInterval(size_t second) {
@@ -51,6 +69,7 @@ RunFacts::RunFacts(const RunSetup& setup, const RunEvidence& evidence,
     : setup_(setup),
       evidence_(evidence),
       faults_(BuildFaultSpans(evidence.faults)),
+      server_drops_(evidence.server_drops),
       speaker_grids_(setup.end_time / 1s + 1) {
   players_.reserve(setup.trace->players.size());
   for (const TracePlayer& player : setup.trace->players) {
@@ -59,19 +78,48 @@ RunFacts::RunFacts(const RunSetup& setup, const RunEvidence& evidence,
   for (PlayerHistory& history : histories) {
     const size_t index = FindPlayerIndex(*setup.trace, history.id).value();
     players_[index].history = std::move(history);
+    std::ranges::stable_sort(players_[index].history.join_refusals, {}, &JoinRefusal::time);
+    ApplyJoinRefusals(players_[index]);
     FindHolderFaults(players_[index]);
     IndexSpeaker(index);
   }
   BuildNetworks();
+  std::ranges::sort(server_drops_, {}, &ServerDrop::time);
+  for (const auto& [start, end] : evidence.host_stalls) {
+    if (end - start > thresholds::kMaxIgnoredHostStall) host_stalls_.push_back({start, end});
+  }
+  host_stalls_ = UniteIntervals(std::move(host_stalls_));
 }
 
 void RunFacts::BuildNetworks() {
-  std::set<Duration> change_times = {-kUnboundedTime, kUnboundedTime};
+  std::set<Duration> change_times = {-kUnboundedTime};
   for (const FaultSpan& span : faults_) change_times.insert({span.times.start, span.times.end});
-  for (auto time = change_times.begin(); *time != kUnboundedTime; ++time) {
-    const InjectedNetwork& network = networks_.emplace_back(setup_, faults_, *time);
-    if (!network.HasRunningMixer()) AppendInterval(outage_times_, {*time, *std::next(time)});
+  change_times.erase(kUnboundedTime);
+  for (const Duration time : change_times) networks_.emplace_back(setup_, faults_, time);
+}
+
+IntervalList RunFacts::FindOutageTimes(const PlayerFacts& player) const {
+  IntervalList times;
+  for (auto network = networks_.begin(); network != networks_.end(); ++network) {
+    if (network->CanReachMixer(player.route_end)) continue;
+    const auto next = std::next(network);
+    AppendInterval(times, {network->GetStartTime(),
+                           next == networks_.end() ? kUnboundedTime : next->GetStartTime()});
   }
+  return times;
+}
+
+std::span<const ServerDrop> RunFacts::FindServerDrops(Interval interval) const {
+  const auto first = std::ranges::lower_bound(server_drops_, interval.start, {}, &ServerDrop::time);
+  return {first, std::ranges::upper_bound(first, server_drops_.end(), interval.end, {},
+                                          &ServerDrop::time)};
+}
+
+bool RunFacts::IsOverloaded(NodeId mixer_id, Interval interval) const {
+  interval.start -= thresholds::kMaxGap;
+  return std::ranges::any_of(evidence_.overloads, [&](const MixerOverload& overload) {
+    return overload.mixer_id == mixer_id && interval.Overlaps({overload.start, overload.end});
+  });
 }
 
 void RunFacts::IndexSpeaker(uint32_t player_index) {
@@ -88,12 +136,25 @@ void RunFacts::IndexSpeaker(uint32_t player_index) {
 
 void RunFacts::FindHolderFaults(PlayerFacts& player) const {
   for (const FaultSpan& span : faults_) {
-    const FiredFault& fault = span.fault;
-    if (span.IsUnplanned() && fault.node_id != kNoNode &&
-        fault.node_id == player.history.FindLeaseHolder(fault.time)) {
-      player.holder_fault_times.push_back(fault.time);
-    }
+    if (span.IsUnplanned() && CausesFailover(span, player))
+      player.holder_fault_times.push_back(span.fault.time);
   }
+}
+
+bool RunFacts::CausesFailover(const FaultSpan& span, const PlayerFacts& player) const {
+  const FiredFault& fault = span.fault;
+  const std::optional<SiteId> site = FindHolderSite(player, fault.time);
+  if (!site) return false;
+  if (fault.node_id != kNoNode) {
+    if (fault.node_id != player.history.FindLeaseHolder(fault.time)) return false;
+    if (span.ForcesFailover()) return true;
+  } else if (std::minmax(fault.city, fault.other_city) !=
+             std::minmax(player.trace->city, setup_.site_cities[ToInteger(*site)])) {
+    return false;
+  }
+  // A bot samples its client's failover count once a second.
+  const Interval sample_times{fault.time, fault.time + thresholds::kMaxGap + 1s};
+  return !FindTimes(player.history.failover_times, sample_times).empty();
 }
 
 const PlayerFacts* RunFacts::FindPlayer(PlayerId id) const {
@@ -119,10 +180,7 @@ const InjectedNetwork& RunFacts::GetNetwork(Duration time) const {
 
 Duration RunFacts::GetRouteTaken(const PlayerFacts& speaker, const PlayerFacts& listener,
                                  uint32_t path, Duration time) const {
-  if (!evidence_.recorded_routes.empty()) return evidence_.recorded_routes[path];
-  BoundedVector<SiteId, 6> sites;
-  for (; path != 0; path /= 64) sites.push_back(static_cast<SiteId>(path % 64 - 1));
-  return GetNetwork(time).GetPathDelay(speaker.route_end, sites, listener.route_end);
+  return GetNetwork(time).GetPathDelay(speaker.route_end, DecodePath(path), listener.route_end);
 }
 
 std::optional<SiteId> RunFacts::FindHolderSite(const PlayerFacts& player, Duration time) const {
@@ -145,20 +203,35 @@ Duration RunFacts::GetHolderRoute(const PlayerFacts& speaker, const PlayerFacts&
                                        listener.route_end);
 }
 
+bool RunFacts::MayBeMuted(const PlayerFacts& speaker, const PlayerFacts& listener,
+                          Interval capture_times) const {
+  return OverlapsAny(FindMutedTimes(setup_, listener.GetId(), speaker.GetId()),
+                     capture_times.Widen(thresholds::kMuteGrace));
+}
+
 std::vector<const PlayerFacts*> RunFacts::FindSpeakers(const PlayerFacts& listener,
                                                        Interval interval) const {
+  std::vector<const PlayerFacts*> speakers =
+      FindNearbySpeakers(listener, interval, GetHearingRange());
+  std::erase_if(speakers, [&](const PlayerFacts* speaker) {
+    return !setup_.CanHear(listener.GetId(), speaker->GetId());
+  });
+  return speakers;
+}
+
+std::vector<const PlayerFacts*> RunFacts::FindNearbySpeakers(const PlayerFacts& listener,
+                                                             Interval interval,
+                                                             double radius) const {
   std::vector<uint32_t> indices;
   for (size_t second = ToGridIndex(interval.start); second <= ToGridIndex(interval.end); ++second) {
     speaker_grids_[second].FindCandidates(GetTrajectory(*listener.trace, GetSecondInterval(second)),
-                                          GetHearingRange(), indices);
+                                          radius, indices);
   }
   std::ranges::sort(indices);
   indices.erase(std::unique(indices.begin(), indices.end()), indices.end());
   std::vector<const PlayerFacts*> speakers;
-  for (const uint32_t index : indices) {
-    const PlayerFacts& speaker = players_[index];
-    if (setup_.CanHear(listener.GetId(), speaker.GetId())) speakers.push_back(&speaker);
-  }
+  speakers.reserve(indices.size());
+  for (const uint32_t index : indices) speakers.push_back(&players_[index]);
   return speakers;
 }
 

@@ -12,9 +12,13 @@ struct PlayerFacts {
   const TracePlayer* trace = nullptr;
   RouteEnd route_end;
   bool is_checked = false;
-  std::vector<Interval> sessions;  // From each join until its leave or the end of the run.
+  std::vector<Duration> join_times;
+  // For each join: from then, or from its admission if it was refused, until the leave or the end
+  // of the run. The session of a join that is never admitted has no length.
+  std::vector<Interval> sessions;
+  std::vector<Interval> refused_times;  // For each refused join: from its first refusal on.
   std::vector<Duration> teleport_times;
-  std::vector<Duration> holder_fault_times;  // When a fault hit this player's lease holder.
+  std::vector<Duration> holder_fault_times;  // Of the faults that made this player fail over.
   PlayerHistory history;
 
   PlayerId GetId() const { return trace->id; }
@@ -41,10 +45,21 @@ class RunFacts {
   const PlayerFacts& GetPlayer(PlayerId id) const;
 
   const std::vector<FaultSpan>& GetFaults() const { return faults_; }
+  // Whether `span` is an unplanned fault of a mixer or a link. No frame passes a controller or
+  // etcd.
+  bool AffectsVoice(const FaultSpan& span) const {
+    const NodeId node_id = span.fault.node_id;
+    return span.IsUnplanned() && (node_id == kNoNode || setup_.mixer_sites.contains(node_id));
+  }
   bool HasFaultDuring(Interval interval) const;
   const InjectedNetwork& GetNetwork(Duration time) const;
-  // When no mixer runs.
-  const IntervalList& GetOutageTimes() const { return outage_times_; }
+  // When the player can reach no running mixer.
+  IntervalList FindOutageTimes(const PlayerFacts& player) const;
+  std::span<const ServerDrop> FindServerDrops(Interval interval) const;
+  bool HasHostStall(Interval interval) const { return OverlapsAny(host_stalls_, interval); }
+  // Whether the mixer's CPU was saturated during `interval` or in the 2 s before:
+  // refusals relieve the overload that justifies them.
+  bool IsOverloaded(NodeId mixer_id, Interval interval) const;
 
   Duration GetBestRoute(const PlayerFacts& speaker, const PlayerFacts& listener,
                         Duration time) const {
@@ -60,15 +75,23 @@ class RunFacts {
   Duration GetHolderRoute(const PlayerFacts& speaker, const PlayerFacts& listener,
                           Duration time) const;
 
+  // Whether a mute or a block may remove a frame of `capture_times` from the listener's mix.
+  bool MayBeMuted(const PlayerFacts& speaker, const PlayerFacts& listener,
+                  Interval capture_times) const;
+
   // Returns, ordered by ID, a superset of the players whom `listener` may hear, who are in range
   // during `interval`, and who talk then or in the second before.
   std::vector<const PlayerFacts*> FindSpeakers(const PlayerFacts& listener,
                                                Interval interval) const;
+  // The same within `radius`, and with the players whom `listener` may not hear.
+  std::vector<const PlayerFacts*> FindNearbySpeakers(const PlayerFacts& listener, Interval interval,
+                                                     double radius) const;
 
  private:
   void BuildNetworks();
   void IndexSpeaker(uint32_t player_index);
   void FindHolderFaults(PlayerFacts& player) const;
+  bool CausesFailover(const FaultSpan& span, const PlayerFacts& player) const;
   size_t ToGridIndex(Duration time) const;
 
   const RunSetup& setup_;
@@ -76,7 +99,8 @@ class RunFacts {
   std::vector<FaultSpan> faults_;
   std::vector<PlayerFacts> players_;
   std::vector<InjectedNetwork> networks_;
-  IntervalList outage_times_;
+  std::vector<ServerDrop> server_drops_;  // Ordered by time.
+  IntervalList host_stalls_;
   std::vector<TrajectoryGrid> speaker_grids_;  // Indexed by second.
 };
 

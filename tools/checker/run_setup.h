@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -24,8 +24,7 @@ struct RunSetup {
   std::optional<Codec> codec;               // Absent if the evidence has no payloads.
   const SpeechClips* speech = nullptr;      // For Codec::kOpus.
   WorldSettings world;
-  std::map<PlayerId, InstanceId> instances;             // A player without an entry is in 0.
-  std::set<std::pair<PlayerId, PlayerId>> muted_pairs;  // (listener, speaker), blocks included.
+  std::map<PlayerId, InstanceId> instances;  // A player without an entry is in 0.
   // By (listener, speaker), each ordered by time. A pair is audible until its first change.
   std::map<std::pair<PlayerId, PlayerId>, std::vector<AudibilityChange>> audibility_changes;
   uint32_t mixer_capacity = UINT32_MAX;  // The configured listener limit of each mixer.
@@ -35,10 +34,16 @@ struct RunSetup {
     audibility_changes[{change.listener_id, change.speaker_id}].push_back(change);
   }
 
-  // Whether the listener may hear the speaker at any distance.
+  std::span<const AudibilityChange> GetAudibilityChanges(PlayerId listener_id,
+                                                         PlayerId speaker_id) const {
+    const auto found = audibility_changes.find({listener_id, speaker_id});
+    if (found == audibility_changes.end()) return {};
+    return found->second;
+  }
+
+  // Whether the listener may hear the speaker at any distance and time.
   bool CanHear(PlayerId listener_id, PlayerId speaker_id) const {
-    return listener_id != speaker_id && GetInstance(listener_id) == GetInstance(speaker_id) &&
-           !muted_pairs.contains({listener_id, speaker_id});
+    return listener_id != speaker_id && GetInstance(listener_id) == GetInstance(speaker_id);
   }
 
   InstanceId GetInstance(PlayerId id) const {

@@ -30,4 +30,21 @@ inline constexpr Duration kFalseReportDelay = 140ms;
 inline constexpr Duration kMinPhysicsRoute = 105ms;
 inline constexpr size_t kProtectedSpeakers = 32;
 
+inline constexpr double kMaxNoticePercent = 2;
+inline constexpr Duration kNoticeEventMargin = 2s;
+inline constexpr Duration kNoticeKillMargin = 6s;
+
+inline constexpr int64_t kMaxPairGapFrames = 10;
+inline constexpr uint64_t kMaxUnexcusedFrames = 50;
+inline constexpr double kMaxUnexcusedPercent = 0.05;
+inline constexpr Duration kMaxPlayoutLag = 500ms;
+inline constexpr Duration kMaxIgnoredHostStall = 20ms;
+// Batching and fan-out on the way to the listener's mixer, when no process is descheduled.
+inline constexpr Duration kForwardingDelay = 5ms;
+
+inline constexpr Duration kMaxDelayStep = 500us;
+inline constexpr Duration kGlitchWindow = 100ms;
+
+inline constexpr Duration kMuteGrace = 1s;  // For a mute, a block or its end to take effect.
+
 }  // namespace localemix::thresholds

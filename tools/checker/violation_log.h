@@ -18,6 +18,9 @@ enum class Violation : uint8_t {
   kGapOver2s,
   kOutOfRange,
   kUnexplainedOmission,
+  kPairGap,
+  kExcessLoss,
+  kDisclosedSpeaker,
   kWrongSamples,
   kOutOfOrder,
   kUnreportedPair,
@@ -29,9 +32,10 @@ enum class Violation : uint8_t {
 
 // The report's keys, indexed by Violation.
 inline constexpr std::array kViolationNames = {
-    "duplicate_emitter", "gap_over_2s",  "out_of_range",    "unexplained_omission",
-    "wrong_samples",     "out_of_order", "unreported_pair", "unjustified_notice",
-    "epoch_regression",  "lost_change"};
+    "duplicate_emitter", "gap_over_2s",     "out_of_range",       "unexplained_omission",
+    "pair_gap",          "excess_loss",     "disclosed_speaker",  "wrong_samples",
+    "out_of_order",      "unreported_pair", "unjustified_notice", "epoch_regression",
+    "lost_change"};
 
 // The occurrences of one clause of one violation.
 struct ViolationEntry {

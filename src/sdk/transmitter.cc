@@ -1,7 +1,6 @@
 #include "sdk/transmitter.h"
 
 #include <cmath>
-#include <numeric>
 #include <utility>
 
 namespace localemix {
@@ -20,11 +19,9 @@ constexpr double kFramesPerAgePeriod = 500;
 std::optional<EncodedVoice> Transmitter::EncodeFrame(TimePoint now, MicrophoneFrame& frame) {
   capture_time_ = frame.capture_time;
   recent_ages_.AddValue(1 / kFramesPerAgePeriod, ToSamples(now - capture_time_));
-  const float energy = std::transform_reduce(frame.samples.begin(), frame.samples.end(),
-                                             frame.samples.begin(), 0.0F);
+  const float level_db = 10 * std::log10(MeasurePower(frame.samples));
   const size_t audio_end = gate_.GateFrame(frame, detector_.DetectVoice(frame.samples));
-  status_ = {std::max(10 * std::log10(energy / kFrameSamples), MicrophoneStatus{}.level_db),
-             audio_end > 0};
+  status_ = {std::max(level_db, MicrophoneStatus{}.level_db), audio_end > 0};
 
   const bool was_in_spurt = std::exchange(is_in_spurt_, audio_end > 0 || needs_silent_frame_);
   needs_silent_frame_ = audio_end + kTrailingSilenceLength > kFrameSamples;

@@ -1,58 +1,58 @@
 #include "sdk/voice_detector.h"
 
-#include <cmath>
-#include <numbers>
-
-#include "sdk/sample_time.h"
+#include <utility>
 
 namespace localemix {
 namespace {
 
-constexpr size_t kBlocksPerFrame = 4;
-constexpr size_t kBlockSamples = kFrameSamples / kBlocksPerFrame;
-constexpr Duration kHangover = 300ms;
-constexpr double kNoisePeriod = ToSamples(1500ms);
-constexpr double kNoiseMargin = 6.3;      // 8 dB.
-constexpr double kMinThreshold = 3.2e-7;  // -65 dBFS. Anything quieter is never voice.
-constexpr double kMaxThreshold = 1e-3;    // -30 dBFS. A sustained note never becomes noise.
+constexpr double kMinVowelPeriodicity = 0.7;
+constexpr int kMinVowelFrameCount = 3;
+constexpr int kMinWhisperFrameCount = 6;
+constexpr double kMinNotePeriodicity = 0.9;
+// A note that is longer than one breath is a hum, and raises the noise floor.
+constexpr int kMaxNoteFrameCount = 15s / kFrameDuration;
+constexpr float kLoudNotePower = 1.6e-4F;  // -38 dBFS. A louder note is voice at any noise floor.
 
 }  // namespace
 
-bool VoiceDetector::DetectVoice(std::span<const float, kFrameSamples> frame) {
-  const bool is_voiced = voiced_band_.DetectActivity(frame);
-  const bool is_unvoiced = unvoiced_band_.DetectActivity(frame);
-  remaining_hangover_ = is_voiced || is_unvoiced
-                            ? kHangover
-                            : std::max<Duration>(remaining_hangover_ - kFrameDuration, 0us);
-  return remaining_hangover_ > 0us;
+bool VoiceDetector::DetectVoice(FrameSamples frame) {
+  now_ += kFrameDuration;
+  const FrameClass frame_class = ClassifyFrame(frame);
+  if (frame_class == FrameClass::kVoice) last_voice_time_ = now_;
+  if (frame_class == FrameClass::kVoice || now_ > last_sound_time_ + config_.budget_refill_delay)
+    onset_budget_ = config_.onset_budget;
+  if (frame_class != FrameClass::kBackground) {
+    last_sound_time_ = now_;
+    if (now_ < last_voice_time_ + config_.consonant_window) voice_end_ = now_ + config_.hangover;
+  }
+
+  if (now_ < voice_end_) return true;
+  if (now_ >= last_sound_time_ + config_.onset_hangover || onset_budget_ <= 0us) return false;
+  onset_budget_ -= kFrameDuration;
+  return true;
 }
 
-VoiceDetector::Band::Band(float cutoff_hz)
-    : feedback_(1 / (1 + 2 * std::numbers::pi_v<float> * cutoff_hz / kSampleRate)) {}
-
-bool VoiceDetector::Band::DetectActivity(std::span<const float> frame) {
-  double mean_power = 0;
-  double peak_power = 0;
-  for (size_t block = 0; block < kBlocksPerFrame; ++block) {
-    const double power = MeasurePower(frame.subspan(block * kBlockSamples, kBlockSamples));
-    mean_power += power / kBlocksPerFrame;
-    peak_power = std::max(peak_power, power);
+VoiceDetector::FrameClass VoiceDetector::ClassifyFrame(FrameSamples frame) {
+  const double periodicity = periodicity_meter_.MeasureFrame(frame);
+  const bool is_vowel =
+      std::min(std::exchange(periodicity_, periodicity), periodicity) > kMinVowelPeriodicity;
+  note_frame_count_ = periodicity > kMinNotePeriodicity ? note_frame_count_ + 1 : 0;
+  bool is_active = false;
+  int sustained_frame_count = 0;
+  for (BandMeter& band : bands_) {
+    band.MeasureFrame(frame);
+    if (note_frame_count_ == 0 || note_frame_count_ > kMaxNoteFrameCount) band.UpdateNoiseFloor();
+    is_active |= band.IsActive();
+    sustained_frame_count = std::max(sustained_frame_count, band.GetSustainedFrameCount());
   }
-  noise_power_.AddValue(kFrameSamples / kNoisePeriod, mean_power);
-  return peak_power >
-         std::clamp(kNoiseMargin * noise_power_.GetMinimum(), kMinThreshold, kMaxThreshold);
-}
-
-double VoiceDetector::Band::MeasurePower(std::span<const float> block) {
-  // Keeps the filter out of slow subnormal arithmetic during digital silence.
-  constexpr float kBias = 1e-15F;
-  double energy = 0;
-  for (const float sample : block) {
-    last_output_ = feedback_ * (last_output_ + sample - last_input_) + kBias;
-    last_input_ = sample;
-    energy += last_output_ * last_output_;
-  }
-  return energy / kBlockSamples;
+  const int required_frame_count = is_vowel ? kMinVowelFrameCount : kMinWhisperFrameCount;
+  const bool is_loud = MeasurePower(frame) > kLoudNotePower;
+  if (sustained_frame_count >= required_frame_count ||
+      (is_loud && note_frame_count_ > kMinVowelFrameCount))
+    return FrameClass::kVoice;
+  // The first frames are their own noise floor.
+  is_active |= is_loud && now_ <= TimePoint{kMinWhisperFrameCount * kFrameDuration};
+  return is_active ? FrameClass::kUnconfirmedSound : FrameClass::kBackground;
 }
 
 }  // namespace localemix

@@ -39,7 +39,7 @@ TEST_F(TransmitterTest, SendsNoSteadyNoise) {
 TEST_F(TransmitterTest, SendsFrameInWhichWordStartsWithoutDelay) {
   CountSentFrames(4s);
   const TimePoint expected = capture_time;
-  EXPECT_EQ(SubmitFrame(std::span(vowel).first(48), 0.2F).value().capture_time, expected);
+  EXPECT_EQ(SubmitFrame(std::span(vowel).first(kSlotSamples), 0.2F).value().capture_time, expected);
 }
 
 TEST_F(TransmitterTest, ReportsLevelInEveryModeAndSilenceAfterMicrophoneStops) {

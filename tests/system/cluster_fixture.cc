@@ -2,7 +2,7 @@
 
 namespace localemix {
 
-ClusterTest::ClusterTest(Policy policy, uint32_t capacity) {
+ClusterTest::ClusterTest(Policy policy, uint32_t capacity, Codec codec) : codec_(codec) {
   InitialMap map{.site_names = {"West", "Middle", "East"}, .policy = policy};
   for (int index = 0; index <= kSiteCount * kMixersPerSite; ++index) {
     const bool is_mixer = index < kSiteCount * kMixersPerSite;
@@ -37,18 +37,18 @@ ClusterTest::ClusterTest(Policy policy, uint32_t capacity) {
   }
 }
 
-TestPlayer& ClusterTest::AddPlayer(const PlayerOptions& options) {
-  const PlayerId player_id = options.player_id.value_or(PlayerId{players_.size() + 1});
+ClientConfig ClusterTest::MakeClientConfig(const PlayerOptions& options) {
+  const size_t index = login_count_++;
+  const PlayerId player_id = options.player_id.value_or(PlayerId{index + 1});
   const UnixTime now = GetUnixTime();
   std::vector<Address> bootstrap_addresses;
   bootstrap_addresses.reserve(kSiteCount);
   for (int site = 0; site < kSiteCount; ++site) {
-    bootstrap_addresses.push_back(
-        GetAddress(GetSiteMixers(site)[players_.size() % kMixersPerSite]));
+    bootstrap_addresses.push_back(GetAddress(GetSiteMixers(site)[index % kMixersPerSite]));
   }
-  const Identity identity{player_id, options.login_generation.value_or(players_.size() + 1),
+  const Identity identity{player_id, options.login_generation.value_or(index + 1),
                           options.issued_at.value_or(now), now + options.token_lifetime,
-                          Key{static_cast<uint8_t>(players_.size()), 3}};
+                          Key{static_cast<uint8_t>(index), 3}};
   const PlayerState state{.player_id = player_id,
                           .version = now,
                           .instance = options.instance,
@@ -56,9 +56,12 @@ TestPlayer& ClusterTest::AddPlayer(const PlayerOptions& options) {
                           .position_time = now,
                           .is_audited = true,
                           .blocked = options.blocked};
-  const ClientConfig config{
-      MintToken(token_keys_.keys.back(), identity, state, bootstrap_addresses).value(), now,
-      random_()};
+  return {MintToken(token_keys_.keys.back(), identity, state, bootstrap_addresses).value(), now,
+          random_()};
+}
+
+TestPlayer& ClusterTest::AddPlayer(const PlayerOptions& options) {
+  const ClientConfig config = MakeClientConfig(options);
   const Address address = AddAddress(options.site);
   TestPlayer& player =
       players_.emplace_back(network_, address, VirtualClock{options.clock_offset, 1e-4}, config);
@@ -101,7 +104,7 @@ void ClusterTest::StartMixer(NodeId id) {
                            .controllers = {controller_member_},
                            .token_keys = token_keys_,
                            .peer_keys = peer_keys_,
-                           .engine = {.codec = Codec::kTagged},
+                           .engine = {.codec = codec_},
                            .clock_origin = kStartTime - clock.offset,
                            .seed = random_()};
   mixers_[id] = std::make_unique<Mixer>(

@@ -32,9 +32,13 @@ class ClusterTest : public testing::Test {
   static constexpr int kMixersPerSite = 2;
   static constexpr UnixTime kStartTime{500'000h};
 
-  explicit ClusterTest(Policy policy = Policy::kNearest, uint32_t capacity = 100);
+  explicit ClusterTest(Policy policy = Policy::kNearest, uint32_t capacity = 100,
+                       Codec codec = Codec::kTagged);
 
   TestPlayer& AddPlayer(const PlayerOptions& options);
+  // These two are for a client that is no TestPlayer.
+  ClientConfig MakeClientConfig(const PlayerOptions& options);
+  Address AddAddress(int site);
   // Signs and applies `player.state` with a new position.
   void TeleportPlayer(TestPlayer& player, Vector3 position);
   void RunFor(Duration duration) { network_.RunFor(duration); }
@@ -75,8 +79,9 @@ class ClusterTest : public testing::Test {
   };
 
   LinkConditions GetLinkConditions(const Address& source, const Address& destination) const;
-  Address AddAddress(int site);
 
+  Codec codec_;
+  size_t login_count_ = 0;
   Random random_{1};
   VolatileEpochStore epoch_store_;
   MemoryMapStore store_{database_, 10ms};

@@ -1,0 +1,68 @@
+#include "sdk/voice_features.h"
+
+#include <numeric>
+
+namespace localemix {
+namespace {
+
+constexpr size_t kBlocksPerFrame = 4;
+constexpr size_t kBlockSamples = kFrameSamples / kBlocksPerFrame;
+constexpr double kFramesPerNoisePeriod = 75;
+constexpr double kSmoothingWeight = 0.3;
+constexpr double kNoiseMargin = 6.3;      // 8 dB.
+constexpr double kMinThreshold = 3.2e-7;  // -65 dBFS. Anything quieter is never voice.
+// A sustained frame is within 4 dB of a peak level that decays by 1 dB in each frame.
+constexpr double kMinSustainedShare = 0.4;
+constexpr double kPeakDecay = 0.8;
+
+}  // namespace
+
+float MeasurePower(FrameSamples frame) {
+  return std::transform_reduce(frame.begin(), frame.end(), frame.begin(), 0.0F) / kFrameSamples;
+}
+
+void BandMeter::MeasureFrame(FrameSamples frame) {
+  std::array<double, kBlocksPerFrame> block_powers{};
+  for (size_t index = 0; index < frame.size(); ++index) {
+    const double sample = filter_.FilterSample(frame[index]);
+    block_powers[index / kBlockSamples] += sample * sample / kBlockSamples;
+  }
+  power_ = std::reduce(block_powers.begin(), block_powers.end()) / kBlocksPerFrame;
+  if (!noise_power_) noise_power_.emplace(smoothed_power_ = power_);
+  is_active_ = std::ranges::max(block_powers) >
+               std::max(kNoiseMargin * noise_power_->GetMinimum(), kMinThreshold);
+  recent_peak_power_ = std::max(kPeakDecay * recent_peak_power_, power_);
+  const bool is_sustained = is_active_ && power_ >= kMinSustainedShare * recent_peak_power_;
+  sustained_frame_count_ = is_sustained ? sustained_frame_count_ + 1 : 0;
+}
+
+void BandMeter::UpdateNoiseFloor() {
+  // The cap lets a short pause between words reveal the floor.
+  smoothed_power_ =
+      std::min(std::lerp(smoothed_power_, power_, kSmoothingWeight), kNoiseMargin / 2 * power_);
+  noise_power_->AddValue(1 / kFramesPerNoisePeriod, smoothed_power_);
+}
+
+double PeriodicityMeter::MeasureFrame(FrameSamples frame) {
+  const std::span current = std::span(history_).last<kFrameSize>();
+  std::ranges::copy(current, history_.begin());
+  std::ranges::fill(current, 0);
+  for (size_t index = 0; index < frame.size(); ++index)
+    current[index / kDecimation] += filter_.FilterSample(frame[index]);
+
+  const auto correlate = [](const double* left, const double* right) {
+    return std::transform_reduce(left, left + kFrameSize, right, 0.0);
+  };
+  const double energy = correlate(current.data(), current.data()) + kMinThreshold;
+  double periodicity = 0;
+  // Every pitch from 60 Hz has a multiple of its period among these lags. The resonance of a
+  // keystroke has decayed by the shortest one.
+  for (size_t lag = kFrameSize / 4; lag <= kFrameSize * 5 / 6; ++lag) {
+    const double* earlier = current.data() - lag;
+    periodicity = std::max(periodicity, 2 * correlate(current.data(), earlier) /
+                                            (energy + correlate(earlier, earlier)));
+  }
+  return periodicity;
+}
+
+}  // namespace localemix

@@ -1,0 +1,56 @@
+#pragma once
+
+// The measures of a microphone frame that voice detection uses. Pass every frame to each.
+
+#include <optional>
+#include <span>
+
+#include "sdk/high_pass_filter.h"
+#include "sdk/windowed_range.h"
+
+namespace localemix {
+
+using FrameSamples = std::span<const float, kFrameSamples>;
+
+// The mean square.
+float MeasurePower(FrameSamples frame);
+
+// The level above a cutoff frequency, with its noise floor.
+class BandMeter {
+ public:
+  explicit BandMeter(double cutoff_hertz) : filter_(cutoff_hertz) {}
+
+  void MeasureFrame(FrameSamples frame);
+  // Counts the last frame toward the noise floor.
+  void UpdateNoiseFloor();
+
+  // Whether any 5 ms of the last frame rise above the noise floor.
+  bool IsActive() const { return is_active_; }
+  // The number of consecutive active frames up to the last one whose level did not decay quickly.
+  int GetSustainedFrameCount() const { return sustained_frame_count_; }
+
+ private:
+  HighPassFilter filter_;
+  double power_ = 0;  // The mean square of the last frame.
+  double smoothed_power_ = 0;
+  double recent_peak_power_ = 0;
+  std::optional<WindowedRange> noise_power_;
+  bool is_active_ = false;
+  int sustained_frame_count_ = 0;
+};
+
+// How closely a frame repeats the signal one or more pitch periods earlier.
+class PeriodicityMeter {
+ public:
+  // Returns about 1 for a steady note, and less than 0.5 for broadband noise.
+  double MeasureFrame(FrameSamples frame);
+
+ private:
+  static constexpr size_t kDecimation = 6;
+  static constexpr size_t kFrameSize = kFrameSamples / kDecimation;
+
+  HighPassFilter filter_{150};
+  std::array<double, 2 * kFrameSize> history_{};
+};
+
+}  // namespace localemix

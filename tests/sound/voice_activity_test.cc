@@ -1,0 +1,109 @@
+#include "tests/sound/sound_fixture.h"
+#include "tests/sound/sound_sources.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kDuration = 20s;
+
+Signal MakeQuietRoom() { return MakeLowPassNoise(2000, 1, kDuration, -70); }
+Signal MakeFanNoise() { return MakeLowPassNoise(100, 2, kDuration, -50); }
+
+// Returns the percentage of the frames that voice activity sends. With `voice`, which is added
+// after 2 s, only frames that are at most 10 dB below its mean level count.
+double MeasureSentPercent(const Signal& noise, const Signal& voice = {}) {
+  const Signal clean = AddSignal(Signal(noise.size()), voice, 2s);
+  const Signal noisy = AddSignal(noise, clean);
+  const double min_level = voice.empty() ? 0 : MeasureRms(voice) / std::sqrt(10);
+  MicrophoneQueue queue;
+  Capture capture(kSampleRate, queue);
+  Transmitter transmitter(TransmitMode::kVoiceActivity);
+  double frame_count = 0;
+  double sent_count = 0;
+  TimePoint now{};
+  for (size_t start = 0; start < noisy.size(); start += kFrameSamples) {
+    capture.PushSamples(now += kFrameDuration, std::span(noisy).subspan(start, kFrameSamples));
+    const bool is_sent = transmitter.EncodeFrame(now, *queue.PeekFront()).has_value();
+    queue.PopFront();
+    if (MeasureRms(std::span(clean).subspan(start, kFrameSamples)) < min_level) continue;
+    ++frame_count;
+    sent_count += is_sent ? 1 : 0;
+  }
+  return 100 * sent_count / frame_count;
+}
+
+TEST(VoiceActivityTest, RejectsFans) {
+  for (const auto& [cutoff_hertz, order] : {std::pair{30, 1}, {100, 2}, {100, 4}, {400, 1}}) {
+    for (const double level_db : {-50, -35}) {
+      EXPECT_LE(MeasureSentPercent(MakeLowPassNoise(cutoff_hertz, order, kDuration, level_db)), 5)
+          << cutoff_hertz << " Hz, order " << order << ", " << level_db << " dBFS";
+    }
+  }
+}
+
+TEST(VoiceActivityTest, RejectsHum) {
+  EXPECT_LE(MeasureSentPercent(AddSignal(MakeQuietRoom(), MakeSungNote(120, kDuration, -50))), 5);
+}
+
+TEST(VoiceActivityTest, RejectsTyping) {
+  for (const Duration decay : {2ms, 5ms, 10ms, 20ms}) {
+    EXPECT_LE(MeasureSentPercent(AddSignal(MakeQuietRoom(), MakeTyping(decay, 19s), 1s)), 5)
+        << decay.count();
+  }
+}
+
+TEST(VoiceActivityTest, RejectsDcOffset) {
+  const Signal room = MakeQuietRoom();
+  EXPECT_EQ(MeasureSentPercent(AddSignal(room, Signal(room.size(), 0.05F))), 0);
+}
+
+TEST(VoiceActivityTest, PassesHeldNotes) {
+  const Signal noise = MakeFanNoise();
+  for (const double hertz : {82, 220, 880}) {
+    for (const double level_db : {-30, -42})
+      EXPECT_EQ(MeasureSentPercent(noise, MakeSungNote(hertz, 7s, level_db)), 100) << hertz;
+  }
+}
+
+TEST(VoiceActivityTest, PassesSoftSpeechBesideFan) {
+  const Signal noise = MakeFanNoise();
+  for (const char* language : kSpeechLanguages)
+    EXPECT_GE(MeasureSentPercent(noise, LoadWords(language, 18s, -45)), 95) << language;
+}
+
+TEST(VoiceActivityTest, PassesSpeechDuringTyping) {
+  const Signal noise = AddSignal(MakeQuietRoom(), MakeTyping(5ms, kDuration));
+  for (const char* language : kSpeechLanguages)
+    EXPECT_GE(MeasureSentPercent(noise, LoadWords(language, 18s, -26)), 90) << language;
+}
+
+TEST_F(SoundTest, HeldNoteIsHeardWholeWithVoiceActivity) {
+  ConnectPair();
+  speaker_->signal = [start = GetElapsedSeconds() + 4](double seconds) {
+    constexpr float kGain = 0.0894F;  // To -30 dBFS.
+    return seconds < start ? 0 : kGain * SampleTone(kTestToneHertz, seconds);
+  };
+  RunFor(1s);
+  speaker_->SetTransmitMode(LOCALEMIX_TRANSMIT_VOICE_ACTIVITY);
+  RunFor(3s + kDelayBudget);
+  EXPECT_THAT(FindGlitches(RecordListener(7s)), testing::IsEmpty());
+}
+
+TEST_F(SoundTest, DcOffsetCausesNoThumpAndNoLevel) {
+  ConnectPair({.microphone = {.sample_rate = 44100}});
+  speaker_->signal = [](double seconds) {
+    constexpr float kGain = 0.00283F;  // To -60 dBFS.
+    return 0.05F + kGain * SampleTone(kTestToneHertz, seconds);
+  };
+  RunFor(1s);
+  StartTransmitting();
+  EXPECT_NEAR(speaker_->GetStatus().microphone_level_db, -60, 1);
+  EXPECT_EQ(listener_->events.back().type, LOCALEMIX_EVENT_SPEAKER_LEVEL);
+  EXPECT_NEAR(listener_->events.back().level_db, -60, 2);
+  speaker_->SetTransmitMode(LOCALEMIX_TRANSMIT_OFF);
+  RunFor(1s);
+  EXPECT_THAT(listener_->TakeRecording().samples, testing::Each(testing::FloatNear(0, 0.002F)));
+}
+
+}  // namespace
+}  // namespace localemix

@@ -32,7 +32,8 @@ TimePoint PlayoutTimeline::PlaceMix(TimePoint now, const ScheduledMix& mix) {
   const TimePoint due_time = mix.play_time + kPlayoutMargin;
   const bool is_contiguous =
       now <= signal_end_ && ChooseJoin(ToSamples(signal_end_ - due_time)) == MixJoin::kContiguous;
-  const TimePoint start = is_contiguous ? signal_end_ : due_time;
+  const TimePoint start = is_contiguous ? signal_end_ : std::max(due_time, earliest_splice_);
+  earliest_splice_ = start + mix.duration / 2;
   const double speed = ChoosePlayoutSpeed(ToSamples(start - due_time));
   signal_end_ = start + FromSamples(ToSamples(mix.duration) / speed);
   return start;

@@ -31,6 +31,7 @@ class PlayoutTimeline {
 
  private:
   TimePoint signal_end_ = kDistantPast;
+  TimePoint earliest_splice_ = kDistantPast;  // Keeps a mix from overtaking a late predecessor.
 };
 
 }  // namespace localemix

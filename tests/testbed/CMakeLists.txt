@@ -1,1 +1,1 @@
-localemix_add_test(testbed unit localemix_testbed)
+localemix_add_test(testbed unit localemix_bots)

@@ -1,1 +1,1 @@
-localemix_add_library(bots localemix_testbed localemix_client absl::flat_hash_map)
+localemix_add_library(bots localemix_testbed localemix_sdk absl::flat_hash_map)

@@ -23,9 +23,7 @@ Bot::Bot(BotContext& context, BotIndex index, const BotScript& script)
       link_stall_{.length = script.player->stall,
                   .period = script.player->stall_period,
                   .origin = schedule_.GetClock().ToTraceTime({})},
-      capture_block_{.length = script.player->capture_block,
-                     .period = script.player->capture_block,
-                     .origin = link_stall_.origin},
+      microphone_(schedule_, script.player->capture_block),
       random_(
           HashInteger(ToInteger(script.player->id) ^ HashInteger(context.plan.GetConfig().seed)) +
           script.session.login),
@@ -169,8 +167,8 @@ void Bot::SendVoiceFrame() {
 
   RecordOpenFrame();
   is_sending_frame_ = true;
-  const int copy_count = client_->SendVoiceFrame(
-      local_time_, schedule_.GetClock().ToLocalTime(capture_time), next_sequence_, payload);
+  const int copy_count =
+      client_->SendVoiceFrame(local_time_, microphone_.TakeFrame(), next_sequence_, payload);
   is_sending_frame_ = false;
   open_frame_ = {capture_time, player_id, next_sequence_, static_cast<uint8_t>(copy_count)};
   if (dropped_copies_.empty()) RecordOpenFrame();
@@ -211,7 +209,7 @@ void Bot::ScheduleFrame(Duration earliest_capture_time) {
     next_sequence_ = schedule_.FindFirstSequence(std::max(spurt->start, earliest_capture_time));
     if (schedule_.GetCaptureTime(next_sequence_) < spurt->end) break;
   }
-  next_frame_time_ = capture_block_.GetReleaseTime(schedule_.GetCaptureTime(next_sequence_ + 1));
+  next_frame_time_ = microphone_.PrepareFrame(next_sequence_);
   if (spurt == spurts.end() || next_frame_time_ >= script_.session.leave_time) {
     next_frame_time_ = kNever;
   }
@@ -250,7 +248,9 @@ void Bot::SendBefore(const Address& destination, ByteView datagram, TimePoint /*
 }
 
 void Bot::PlayMix(const ScheduledMix& mix) {
-  if (!HasLeft()) auditor_.RecordPlayout(schedule_.GetClock().ToTraceTime(mix.play_time), mix);
+  if (HasLeft()) return;
+  const TimePoint play_time = playout_.PlaceMix(local_time_, mix);
+  auditor_.RecordPlayout(schedule_.GetClock().ToTraceTime(play_time), mix);
 }
 
 void Bot::OnStateChange(ConnectionState state, DisconnectReason reason) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include "bots/bot_microphone.h"
 #include "bots/mix_auditor.h"
 #include "client/client.h"
+#include "sdk/playout_timeline.h"
 #include "testbed/delay_queue.h"
 #include "workload/frame_schedule.h"
 #include "workload/periodic_time.h"
@@ -70,7 +72,8 @@ class Bot : private DatagramSink, private ClientObserver {
   Link access_link_;
   FrameSchedule schedule_;
   PeriodicHold link_stall_;
-  PeriodicHold capture_block_;
+  BotMicrophone microphone_;
+  PlayoutTimeline playout_;
   Random random_;
   MixAuditor auditor_;
 

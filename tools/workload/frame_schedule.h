@@ -9,8 +9,8 @@ namespace localemix {
 // player, so any host can compute it.
 //
 // Frames last 20 ms on the bot's clock, which runs through all of the player's logins. The bot
-// sends frame `n` at GetCaptureTime(n + 1), if the player talks at GetCaptureTime(n) and one
-// session covers both times.
+// sends frame `n` with the capture block that completes it, if the player talks at
+// GetCaptureTime(n) and one session covers both times.
 class FrameSchedule {
  public:
   FrameSchedule(uint64_t seed, PlayerId player_id)

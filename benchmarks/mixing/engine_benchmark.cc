@@ -27,6 +27,8 @@ class EncodingOutput final : public MixOutput {
     encoders_[listener].EncodeMix(config_, mix.samples, payload);
   }
   void EmitCrowdUpdate(ListenerIndex, CrowdUpdate&) override {}
+  void ReportOmission(ListenerIndex, TimeInterval, NoticeReason) override {}
+  void ReportRelease(PlayerId, uint16_t, uint32_t) override {}
   void EmitNotice(ListenerIndex, const Notice&) override {}
   void FinishBatch(size_t) override {}
 

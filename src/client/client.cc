@@ -6,10 +6,9 @@
 
 #include "base/text.h"
 #include "client/client_reporter.h"
-#include "client/isolation_reporter.h"
 #include "client/lease_coordinator.h"
 #include "client/mix_receiver.h"
-#include "client/spurt_history.h"
+#include "client/spurt_counter.h"
 #include "protocol/version_mismatch.h"
 
 namespace localemix {
@@ -69,7 +68,7 @@ class Client::Impl {
     }
     session_.token.signed_state.assign(signed_state.begin(), signed_state.end());
     BroadcastMessage(SignedState{session_.token.signed_state});
-    spurts_.RecordTeleport();
+    spurts_.EndSpurt();
     return SetPose(now, {.position = state->position, .yaw = session_.pose.yaw});
   }
 
@@ -80,7 +79,7 @@ class Client::Impl {
 
   int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload) {
     LOCALEMIX_CHECK(payload.size() <= kMaxVoicePayloadSize);
-    const uint8_t spurt_index = spurts_.AddFrame(capture_time, sequence);
+    const uint8_t spurt_index = spurts_.AddFrame(sequence);
     const VoiceTargets targets = coordinator_.GetVoiceTargets(now);
     for (const VoiceTarget& target : targets) {
       target.link->QueueVoice(
@@ -127,12 +126,8 @@ class Client::Impl {
 
   void Disconnect(TimePoint now, DisconnectReason reason) {
     if (state_ == ConnectionState::kDisconnected) return;
-    // The holder may have failed or been cut off just now.
-    if (MixerLink* standby = coordinator_.FindStandby()) {
-      for (const SpurtEnd& spurt : spurts_.GetRecentSpurts(now)) standby->QueueMessage(spurt);
-    }
     links_.CloseAllLinks(now);
-    receiver_.FlushNotices();
+    receiver_.FlushNotices(now);
     SetState(ConnectionState::kDisconnected, reason);
   }
 
@@ -168,8 +163,7 @@ class Client::Impl {
   }
 
   void SendUplink(TimePoint now, MixerLink& link) {
-    link.SendPacket(
-        now, coordinator_.MakeUplink(now, link, receiver_.GetOutageReporter().GetWatermark()));
+    link.SendPacket(now, coordinator_.MakeUplink(now, link, receiver_.GetWatermark()));
   }
 
   void UpdateReport() {
@@ -246,14 +240,11 @@ class Client::Impl {
     if (!link.ReceiveDownlink(arrival, datagram, buffer, downlink)) return;
     if (downlink.emission &&
         coordinator_.ReceiveEmission(arrival, link, downlink.emission->fencing_token)) {
-      const bool follows_failover = !session_.is_joining && !coordinator_.HasPredecessor();
       session_.is_joining = false;
       silence_deadline_ = now_ + kReconnectingTimeout;
       refusal_ = DisconnectReason::kUnreachable;
       SetState(ConnectionState::kConnected, DisconnectReason::kNone);
-      receiver_.ReceiveEmission(now_, arrival, link.GetMixer().id, link.GetClock(), downlink,
-                                follows_failover);
-      if (&link == coordinator_.FindHolder()) ReceiveHolderEmission(link, downlink);
+      receiver_.ReceiveEmission(now_, arrival, link.GetMixer().id, link.GetClock(), downlink);
     }
     if (!downlink.emission || !downlink.emission->mix) coordinator_.ReceiveKeepalive(arrival, link);
     const bool is_valid = link.GetControlChannel().ReceiveSegment<MixerMessage>(
@@ -262,18 +253,6 @@ class Client::Impl {
     const auto dismissal = std::exchange(dismissal_, std::nullopt);
     if (dismissal && !OverrideEarlierStart(dismissal->winning_start))
       HandleRefusal(link, dismissal->reason, 1s);
-  }
-
-  void ReceiveHolderEmission(MixerLink& holder, const Downlink& downlink) {
-    isolation_reporter_.ObserveReadiness(now_, downlink.readiness);
-    receiver_.GetOutageReporter().ObserveHolderReadiness(now_, downlink.readiness);
-    if (holder.GetClock().IsSettled(now_)) {
-      while (const auto query = receiver_.GetOutageReporter().TakeQuery(now_))
-        holder.QueueMessage(*query);
-    }
-    const uint32_t token = downlink.emission->fencing_token;
-    if (std::exchange(announced_token_, token) == token) return;
-    for (const SpurtEnd& spurt : spurts_.GetRecentSpurts(now_)) holder.QueueMessage(spurt);
   }
 
   void HandleMessage(MixerLink& /*link*/, const Directory& directory) {
@@ -287,8 +266,6 @@ class Client::Impl {
     coordinator_.ReceiveRelease(now_, link, release);
   }
   void HandleMessage(MixerLink& /*link*/, Notice notice) {
-    if (notice.reason == NoticeReason::kLate && notice.speaker_id)
-      return receiver_.GetOutageReporter().ReportLoss(*notice.speaker_id, notice.start, notice.end);
     notice.start -= kNoticeTimeTolerance;
     notice.end += kNoticeTimeTolerance;
     observer_.OnNotice(notice);
@@ -320,7 +297,6 @@ class Client::Impl {
   LeaseCoordinator coordinator_;
   MixReceiver receiver_;
   ClientReporter reporter_;
-  IsolationReporter isolation_reporter_{prober_, observer_};
   TimePoint start_time_;
   TimePoint now_;
   TimePoint silence_deadline_;  // When to report that no mixer is emitting.
@@ -328,8 +304,7 @@ class Client::Impl {
   DisconnectReason reason_ = DisconnectReason::kNone;
   DisconnectReason refusal_ = DisconnectReason::kUnreachable;  // Why no mixer is emitting.
   std::optional<Dismissal> dismissal_;
-  SpurtHistory spurts_;
-  uint32_t announced_token_ = 0;  // Its holder has received `spurts_`.
+  SpurtCounter spurts_;
   TimePoint report_check_time_ = kDistantPast;
 };
 

@@ -18,8 +18,7 @@ bool ReorderBuffer::InsertEmission(TimePoint now, const ReceivedEmission& emissi
   });
   if (successor != held_.end() && successor->position == position) return true;
   if (held_.empty() && IsNext(position)) {
-    next_ = {position.token, position.sequence + 1};
-    output_(now, emission);
+    OutputEmission(now, emission);
     return true;
   }
   const ByteView payload = emission.mix ? emission.mix->payload : ByteView{};
@@ -52,11 +51,18 @@ bool ReorderBuffer::IsNext(const Position& position) const {
   return position == next_ || (next_ == token_end_ && position.sequence == 0);
 }
 
+void ReorderBuffer::OutputEmission(TimePoint now, const ReceivedEmission& emission) {
+  const Position position{emission.fencing_token, emission.mix_sequence};
+  has_skipped_emissions_ =
+      position != output_end_ && (output_end_ != token_end_ || position.sequence != 0);
+  next_ = output_end_ = {position.token, position.sequence + 1};
+  output_(now, emission);
+}
+
 void ReorderBuffer::OutputFirstHeld(TimePoint now) {
   HeldEmission& held = held_.front();
-  next_ = {held.position.token, held.position.sequence + 1};
   if (held.emission.mix) held.emission.mix->payload = held.payload;
-  output_(now, held.emission);
+  OutputEmission(now, held.emission);
   held_.erase(held_.begin());
 }
 

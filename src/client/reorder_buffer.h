@@ -4,6 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "protocol/clock_sync.h"
+#include "protocol/completeness.h"
 #include "protocol/media.h"
 
 namespace localemix {
@@ -16,6 +18,8 @@ struct ReceivedEmission {
   TimePoint mixer_start{};  // The mix's start time on the mixer's clock.
   TimePoint local_start{};  // The same on the client's clock.
   std::optional<Mix> mix;
+  TimeInterval send_time;  // Contains the packet's stamp, on the client's clock.
+  CompletenessReport completeness;
 };
 
 // Puts emissions into (fencing token, mix sequence) order. One that follows a gap waits for the
@@ -27,8 +31,7 @@ class ReorderBuffer {
   explicit ReorderBuffer(Output output) : output_(std::move(output)) {}
 
   // Returns false if a later emission has been output already.
-  [[nodiscard]] bool InsertEmission(TimePoint now, const ReceivedEmission& emission,
-                                    TimePoint deadline);
+  bool InsertEmission(TimePoint now, const ReceivedEmission& emission, TimePoint deadline);
   // No emission under `token` has a sequence of `end_sequence` or more.
   void EndToken(uint32_t token, uint32_t end_sequence);
   // Stops waiting for emissions under the tokens below `token`.
@@ -38,6 +41,8 @@ class ReorderBuffer {
 
   // The token of the next emission in order.
   uint32_t GetToken() const { return next_.token; }
+  // Whether an emission may be missing before the one that was output last.
+  bool HasSkippedEmissions() const { return has_skipped_emissions_; }
 
  private:
   struct Position {
@@ -58,11 +63,14 @@ class ReorderBuffer {
   };
 
   bool IsNext(const Position& position) const;
+  void OutputEmission(TimePoint now, const ReceivedEmission& emission);
   void OutputFirstHeld(TimePoint now);
 
   Output output_;
   Position next_;
   Position token_end_;
+  Position output_end_;  // Follows the last output. Unlike `next_`, it never skips.
+  bool has_skipped_emissions_ = false;
   std::vector<HeldEmission> held_;  // In order.
 };
 

@@ -42,6 +42,7 @@ void SpeakerMonitor::ObserveMix(const ReceivedEmission& emission, TimePoint play
   const Duration delay = play_time - emission.local_start;
   for (const SpeakerSummary& summary : emission.mix->speakers) {
     SpeakerEvents& events = speakers_.GetEntry(summary.speaker_id).events;
+    ReportMissingFrames(summary, emission.local_start, events);
     events.ReportLevel(summary, delay, play_time, observer_);
     events.CheckDelay(summary, delay, play_time, observer_);
   }
@@ -69,8 +70,6 @@ void SpeakerMonitor::TrackPlayoutDelay(const ReceivedEmission& emission, TimePoi
 }
 
 void SpeakerMonitor::ObserveCrowdUpdate(TimePoint now, const CrowdUpdate& update) {
-  last_updates_[update.fencing_token % last_updates_.size()] = {update.fencing_token,
-                                                                update.number};
   if (update.fencing_token < crowd_token_) return ObserveOvertakenUpdate(now, update);
   if (update.is_first) CloseAllRuns(now, update.fencing_token, update.mix_start);
   is_crowded_ |= !update.changes.empty();
@@ -137,43 +136,19 @@ void SpeakerMonitor::CloseAllRuns(TimePoint now, uint32_t fencing_token, TimePoi
   }
 }
 
-void SpeakerMonitor::ReportDroppedMix(TimePoint now, const ReceivedEmission& emission) {
-  if (emission.mix->IsCrowded()) {
-    dropped_crowds_.push_back({emission.fencing_token, emission.mixer_start, emission.local_start,
-                               *emission.mix->crowd_update_number, now + kHistoryLength});
-    return;
-  }
-  for (const SpeakerSummary& summary : emission.mix->speakers)
-    ReportLateFrame(emission.local_start, summary);
-}
-
-void SpeakerMonitor::ReportLateFrame(TimePoint local_start, const SpeakerSummary& summary) {
+// A speaker who has just come into range has lost no frame that the listener should have heard.
+void SpeakerMonitor::ReportMissingFrames(const SpeakerSummary& summary, TimePoint local_start,
+                                         const SpeakerEvents& events) {
+  if (summary.missing_count == 0 || !events.IsSpeaking()) return;
   const TimePoint capture_time = local_start - FromCompactDelay(summary.age);
-  observer_.OnNotice({NoticeReason::kLate, capture_time - kNoticeTimeTolerance,
-                      capture_time + kNoticeTimeTolerance, summary.speaker_id});
-}
-
-void SpeakerMonitor::ReportDroppedCrowds() {
-  std::erase_if(dropped_crowds_, [&](const DroppedMix& mix) {
-    const LastUpdate& last = last_updates_[mix.fencing_token % last_updates_.size()];
-    if (last.fencing_token != mix.fencing_token ||
-        SubtractSequences(last.number, mix.update_number) < 0)
-      return false;
-    VisitRuns(mix.fencing_token, mix.mix_start, [&](const Run& run, SpeakerEvents& /*events*/) {
-      if (run.start <= mix.mix_start && (mix.mix_start - run.start) % kFrameDuration == 0us) {
-        ReportLateFrame(mix.local_start, run.summary);
-      }
-    });
-    return true;
-  });
+  observer_.OnNotice({NoticeReason::kLate, capture_time - summary.missing_count * kFrameDuration,
+                      capture_time - kFrameDuration, summary.speaker_id});
 }
 
 void SpeakerMonitor::SweepSpeakers(TimePoint now) {
   sweep_time_ = now + (is_crowded_ ? kCrowdSweepInterval : kSweepInterval);
-  ReportDroppedCrowds();
   if (now - crowd_time_ > kCrowdTimeout) CloseAllRuns(now, crowd_token_, update_start_);
   const auto is_expired = [now](const auto& entry) { return now >= entry.expiry_time; };
-  std::erase_if(dropped_crowds_, is_expired);
   std::erase_if(closed_runs_, is_expired);
   std::erase_if(past_playouts_, is_expired);
 

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <vector>
 
 #include "client/player_table.h"
@@ -18,15 +17,8 @@ class SpeakerMonitor {
  public:
   explicit SpeakerMonitor(ClientObserver& observer) : observer_(observer) {}
 
-  // Here and in ReportDroppedMix, `emission` has a mix.
+  // `emission` has a mix.
   void ObserveMix(const ReceivedEmission& emission, TimePoint play_time);
-  // Checks a played frame again, with a playout delay from a corrected clock offset.
-  void CorrectDelay(const SpeakerSummary& summary, Duration playout_delay, TimePoint play_time) {
-    speakers_.GetEntry(summary.speaker_id)
-        .events.CheckDelay(summary, playout_delay, play_time, observer_);
-  }
-  // Reports each frame that starts in the mix as late, once its updates have arrived.
-  void ReportDroppedMix(TimePoint now, const ReceivedEmission& emission);
   void ObserveCrowdUpdate(TimePoint now, const CrowdUpdate& update);
   // Ends the events of speakers who have stopped. Call at least every 100 ms.
   void ExpireSpeakers(TimePoint now) {
@@ -58,17 +50,6 @@ class SpeakerMonitor {
     TimePoint end = kDistantFuture;  // The start of the token's next mix with another delay.
     TimePoint expiry_time{};
   };
-  struct DroppedMix {
-    uint32_t fencing_token = 0;
-    TimePoint mix_start{};
-    TimePoint local_start{};
-    uint32_t update_number = 0;
-    TimePoint expiry_time{};
-  };
-  struct LastUpdate {
-    uint32_t fencing_token = 0;
-    uint32_t number = 0;
-  };
 
   void TrackPlayoutDelay(const ReceivedEmission& emission, TimePoint play_time);
   void ObserveOvertakenUpdate(TimePoint now, const CrowdUpdate& update);
@@ -78,8 +59,8 @@ class SpeakerMonitor {
   // Calls `visitor(run, events)` for the runs under `fencing_token` that end after `mix_start`.
   template <typename Visitor>
   void VisitRuns(uint32_t fencing_token, TimePoint mix_start, const Visitor& visitor);
-  void ReportLateFrame(TimePoint local_start, const SpeakerSummary& summary);
-  void ReportDroppedCrowds();
+  void ReportMissingFrames(const SpeakerSummary& summary, TimePoint local_start,
+                           const SpeakerEvents& events);
   void SweepSpeakers(TimePoint now);
 
   TimePoint sweep_time_ = kDistantPast;
@@ -94,9 +75,7 @@ class SpeakerMonitor {
   uint32_t crowd_token_ = 0;
   TimePoint update_start_{};             // CrowdUpdate::mix_start of the last one under that token.
   TimePoint crowd_time_ = kDistantPast;  // Of the last crowded mix or update.
-  std::array<LastUpdate, 4> last_updates_;  // By fencing token, modulo the size.
-  std::vector<Run> closed_runs_;            // With those that are open under earlier tokens.
-  std::vector<DroppedMix> dropped_crowds_;
+  std::vector<Run> closed_runs_;         // With those that are open under earlier tokens.
 };
 
 }  // namespace localemix

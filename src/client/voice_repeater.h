@@ -8,7 +8,8 @@
 namespace localemix {
 
 // Keeps a link's newest voice frame, and repeats it in each packet until the mixer has echoed one
-// of them. That protects the last frame of a spurt, whose loss no successor would reveal.
+// of them. That protects the last frame of a spurt, whose loss no successor would reveal. Once the
+// frame is too late to be played, only its header is repeated.
 class VoiceRepeater {
  public:
   void SetFrame(TimePoint now, const UplinkVoice& voice) {
@@ -19,11 +20,10 @@ class VoiceRepeater {
 
   // The frame for a packet that is sent at `now`.
   std::optional<UplinkVoice> GetFrame(TimePoint now, TimePoint newest_echo) const {
-    if (newest_echo >= first_send_time_ || now - first_send_time_ > kMaxRepeatDelay)
-      return std::nullopt;
+    if (newest_echo >= first_send_time_) return std::nullopt;
     UplinkVoice voice = voice_;
     voice.age += now - first_send_time_;
-    voice.payload = payload_;
+    voice.payload = now - first_send_time_ <= kMaxRepeatDelay ? ByteView(payload_) : ByteView();
     return voice;
   }
 

@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "base/rate_limiter.h"
+#include "completeness/listener_completeness.h"
 #include "lease/lease_holder.h"
 #include "map/locale.h"
 #include "mixer/client_link.h"
@@ -15,16 +16,15 @@ namespace localemix {
 // A measured delay that moves by more than this is on another route.
 inline constexpr Duration kRouteChangeThreshold = 15ms;
 
+// From a successor's subscription until it is ready. Frames that a peer forwarded just before the
+// subscription may still be on their way to the predecessor, which must mix them before it
+// releases.
+inline constexpr Duration kWarmUpTime = 200ms;
+
 inline uint16_t ComputeStreamId(const Login& login) {
   return static_cast<uint16_t>(
       HashInteger(HashInteger(login.generation) + login.started_at.time_since_epoch().count()));
 }
-
-// A join or teleport whose subscription is pending.
-struct Arrival {
-  TimePoint time{};
-  TimePoint reported_until{};  // The end of its last `incomplete` notice.
-};
 
 // What a mixer keeps about emitting one listener's mix.
 struct EmissionState {
@@ -38,8 +38,8 @@ struct EmissionState {
   MixStream stream;
   TimePoint earliest_time = kDistantFuture;    // When an older login has been evicted.
   TimePoint subscribed_time = kDistantFuture;  // When the subscription was acknowledged.
-  std::optional<Arrival> arrival;
-  uint32_t resume_token = 0;  // The token that `resume_point` is for.
+  ListenerCompleteness completeness;           // Under `token`.
+  uint32_t resume_token = 0;                   // The token that `resume_point` is for.
   ResumePoint resume_point;
   std::optional<Successor> successor;
 };
@@ -83,13 +83,14 @@ struct Attachment {
   uint8_t state_count = 0;
   // The client repeats frames, and jitter interleaves the repeats. Indexed by sequence modulo size.
   std::array<std::optional<uint32_t>, 8> voice_sequences;
+  std::optional<uint32_t> suppressed_sequence;  // The newest frame that the player could not speak.
+  TimePoint uplink_gap_end = kDistantPast;      // Of the last one that was logged.
 
   DisconnectReason dismissal = DisconnectReason::kNone;
   TimePoint service_time = kDistantFuture;
   TimePoint reply_time = kDistantFuture;
   RateLimiter packet_limiter{4ms, 500};
   RateLimiter voice_limiter{15ms, 100};
-  RateLimiter query_limiter{500ms, 8};
   PoseVerifier pose_verifier;
   TimePoint pose_stamp =
       kDistantPast;  // Of the packet with the newest pose, on the client's clock.

@@ -8,11 +8,6 @@
 namespace localemix {
 namespace {
 
-// Frames that a peer forwarded just before the subscription may still be on their way to the
-// predecessor, which must mix them before it releases.
-constexpr Duration kWarmUpTime = 200ms;
-// From the detection of a failed path until spurt records have revealed what it lost.
-constexpr Duration kLossReportTime = 500ms;
 constexpr Duration kControlResendMargin = 80ms;
 constexpr float kFullUtilization = 0.85F;
 // Either takes about 0.1 ms, for which a worker is not available to the state machine's tasks.
@@ -27,18 +22,12 @@ Readiness GetReadiness(const MixerContext& context, const Attachment& attachment
   return Readiness::Pack(
       is_ready, context.network.GetPartitionSites(),
       {context.utilization > kFullUtilization || status.is_overloaded || context.IsBacklogged(),
-       context.backlog.GetBacklog(context.now)},
-      context.network.GetPathFailureTime() > context.now - kLossReportTime);
+       context.backlog.GetBacklog(context.now)});
 }
 
 void SendPackets(std::span<PendingDownlink> packets, DatagramSink& sink) {
   for (PendingDownlink& packet : packets) SendPendingDownlink(packet, sink);
   sink.Flush();
-  const TimePoint missed_deadline = sink.TakeMissedDeadline().value_or(kDistantPast);
-  for (const PendingDownlink& packet : packets) {
-    if (packet.stream != nullptr && packet.deadline <= missed_deadline)
-      packet.stream->has_withheld_mix = true;
-  }
 }
 
 Duration GetResendTimeout(const ClientLink& link) {
@@ -84,7 +73,7 @@ void DownlinkSender::QueueDuePackets(size_t worker_index, Attachment& attachment
         now, GetResendTimeout(attachment.link), control_buffer);
     PendingDownlink& packet = QueuePacket(worker_index, attachment, control);
     if (state.is_mixing && now >= GetKeepaliveTime(state.last_emission_time))
-      AddEmission(worker_index, state, packet);
+      AddEmission(worker_index, attachment, packet, std::nullopt);
   }
 }
 
@@ -98,7 +87,7 @@ void DownlinkSender::QueueMix(size_t worker_index, Attachment& attachment, const
       context_.now, GetResendTimeout(link),
       {control_buffer.data(), std::min(free_size, control_buffer.size())});
   PendingDownlink& packet = QueuePacket(worker_index, attachment, control);
-  Emission& emission = AddEmission(worker_index, attachment.emission, packet);
+  Emission& emission = AddEmission(worker_index, attachment, packet, mix.oldest_capture_time);
   emission.mix = mix.description;
   emission.mix->lag += link.GetLastSendTime() - context_.now;
   packet.stream = &attachment.emission.stream;
@@ -149,15 +138,21 @@ PendingDownlink& DownlinkSender::QueuePacket(size_t worker_index, Attachment& at
   return packet;
 }
 
-Emission& DownlinkSender::AddEmission(size_t worker_index, EmissionState& state,
-                                      PendingDownlink& packet) {
+Emission& DownlinkSender::AddEmission(size_t worker_index, Attachment& attachment,
+                                      PendingDownlink& packet,
+                                      std::optional<TimePoint> oldest_capture_time) {
+  EmissionState& state = attachment.emission;
   LOCALEMIX_CHECK(state.lease.CanEmit(context_.now) && state.token == state.lease.GetToken());
   // This keeps a listener's emissions in order, and stops the state machine if the workers lag.
   context_.workers.WaitForJob(state.last_job, worker_index);
   queues_[worker_index].emitters.push_back(&state);
   state.last_emission_time = context_.now;
   packet.deadline = state.lease.GetExpiry();
-  return packet.downlink.emission.emplace(Emission{state.token, state.next_mix_sequence++});
+  return packet.downlink.emission.emplace(Emission{
+      .fencing_token = state.token,
+      .mix_sequence = state.next_mix_sequence++,
+      .completeness =
+          state.completeness.MakeReport(packet.downlink.timing.stamp, oldest_capture_time)});
 }
 
 }  // namespace localemix

@@ -39,7 +39,8 @@ class DownlinkSender {
 
   PendingDownlink& QueuePacket(size_t worker_index, Attachment& attachment,
                                const ControlSegment& control);
-  Emission& AddEmission(size_t worker_index, EmissionState& state, PendingDownlink& packet);
+  Emission& AddEmission(size_t worker_index, Attachment& attachment, PendingDownlink& packet,
+                        std::optional<TimePoint> oldest_capture_time);
 
   const MixerContext& context_;
   std::deque<WorkerQueue> queues_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "mixer/sealed_resume_point.h"
-#include "mixing/hearing_range.h"
 
 namespace localemix {
 namespace {
@@ -25,20 +24,28 @@ constexpr Duration kMissMemory = 100ms;
 // best site, and waiting would cost more than it saves.
 constexpr Duration kUrgentPeriod = 6s;
 constexpr Duration kUrgentSilenceTimeout = 300ms;
-// Reaches back to the capture of the frames that are on their way to this mixer.
-constexpr Duration kIncompleteLookBack = 600ms;
-// If a subscription takes longer, the engine reports each speaker who is still missing.
-constexpr Duration kSubscriptionTimeout = 500ms;
 
 }  // namespace
 
 LeaseManager::LeaseManager(MixerContext& context) : context_(context) {
   context.network.SetHandler(PeerChannel::kLease, [this](TimePoint, NodeId, ByteView message) {
-    Release release;
-    if (!Deserialize(message, release)) return;
-    Attachment* attachment = context_.attachments.FindAttachment(release.successor.connection_id);
-    if (attachment != nullptr) ApplyRelease(*attachment, release);
+    LeaseMessage decoded;
+    if (Deserialize(message, decoded))
+      std::visit([this](const auto& alternative) { ReceiveMessage(alternative); }, decoded);
   });
+}
+
+void LeaseManager::ReceiveMessage(const Release& release) {
+  Attachment* attachment = context_.attachments.FindAttachment(release.successor.connection_id);
+  if (attachment != nullptr) ApplyRelease(*attachment, release);
+}
+
+void LeaseManager::ReceiveMessage(const FinalCertificate& certificate) const {
+  const Successor& successor = certificate.successor;
+  Attachment* attachment = context_.attachments.FindAttachment(successor.connection_id);
+  if (attachment != nullptr && attachment->attachment_id == successor.attachment_id &&
+      attachment->emission.token == successor.fencing_token)
+    attachment->emission.completeness.ApplyFinalDuration(certificate.duration);
 }
 
 void LeaseManager::ApplyGrant(Attachment& attachment, const Grant& grant) {
@@ -70,8 +77,8 @@ void LeaseManager::ApplyRelease(Attachment& attachment, const Release& release) 
   state.lease.ApplyRelease(token);
   state.resume_token = token;
   state.resume_point = std::move(*resume_point);
-  state.resume_point.watermark =
-      attachment.link.GetClock().ToLocalTime(state.resume_point.watermark);
+  for (TimePoint* time : {&state.resume_point.watermark, &state.resume_point.release_time})
+    *time = attachment.link.GetClock().ToLocalTime(*time);
   context_.attachments.ScheduleService(attachment, context_.now);
 }
 
@@ -82,11 +89,8 @@ void LeaseManager::HandleTeleport(Attachment& attachment) const {
   const TimePoint teleport_time = now - attachment.link.GetClock().GetRoundTrip() / 2;
   context_.engine.BeginTeleport(teleport_time, attachment.index);
   state.subscribed_time = kDistantFuture;
-  state.arrival = {now, teleport_time};
-  // Covers the frames that were on their way to the old position.
-  const TimePoint start = now - kIncompleteLookBack;
-  attachment.notices.AddNotice(
-      {NoticeReason::kIncomplete, start, std::max(teleport_time - kDeliveryAllowance, start)});
+  // The frames that were on their way to the old position are in no mix.
+  state.completeness.Restart(now);
 }
 
 void LeaseManager::UpdateMixing(Attachment& attachment) {
@@ -109,8 +113,9 @@ void LeaseManager::UpdateMixing(Attachment& attachment) {
   } else {
     StopMixing(attachment);
   }
-  ReportWithheldMix(attachment);
-  TrackSubscription(attachment);
+  if (state.subscribed_time == kDistantFuture && context_.router.IsSubscribed(attachment.index))
+    state.subscribed_time = now;
+  if (state.is_mixing) UpdateCompleteness(attachment);
 }
 
 TimePoint LeaseManager::GetStopTime(const Attachment& attachment) {
@@ -128,7 +133,6 @@ void LeaseManager::StopMixing(Attachment& attachment) {
 
 void LeaseManager::AbandonLease(Attachment& attachment) {
   StopMixing(attachment);
-  attachment.emission.arrival.reset();
   if (attachment.emission.lease.IsActive()) attachment.emission.lease.ReleaseToken();
 }
 
@@ -144,31 +148,32 @@ void LeaseManager::AttemptRelease(Attachment& attachment) {
   ResumePoint resume_point = context_.engine.StopMixing(context_.now, attachment.index);
   next_release_time_ = std::max(next_release_time_, context_.now - kReleaseBurst) +
                        std::ssize(resume_point.cursors) * kReleaseIntervalPerCursor;
-  TimePoint& watermark = resume_point.watermark;
-  watermark =
-      std::clamp(attachment.link.GetClock().ToRemoteTime(watermark), kDistantPast, kDistantFuture);
+  for (TimePoint* time : {&resume_point.watermark, &resume_point.release_time})
+    *time =
+        std::clamp(attachment.link.GetClock().ToRemoteTime(*time), kDistantPast, kDistantFuture);
   Release release{state.token, state.next_mix_sequence, *std::exchange(state.successor, {}),
                   SealResumePoint(*key, resume_point)};
   if (context_.network.IsReachable(release.successor.mixer_id)) {
     context_.network.SendReliableMessage(release.successor.mixer_id, PeerChannel::kLease,
-                                         Serialize(release));
+                                         Serialize(LeaseMessage(release)));
   }
-  if (GetSerializedSize(MixerMessage(release)) > kMaxControlSegmentSize) {
-    release.sealed_resume_point.clear();
-  }
+  release.sealed_resume_point = MakeClientCopy(std::move(release.sealed_resume_point));
   attachment.link.QueueMessage(release);
+  state.completeness.CloseWindow(context_.now);
+  released_listeners_.push_back({release.successor, std::exchange(state.completeness, {})});
 }
 
-void LeaseManager::ReportWithheldMix(Attachment& attachment) const {
-  EmissionState& state = attachment.emission;
-  if (!context_.workers.HasFinished(state.last_job) || !state.stream.has_withheld_mix) return;
-  const TimePoint mix_time =
-      std::min(context_.engine.GetLastVoiceTime(attachment.index), context_.now);
-  // After a longer stall the client has probably failed over, so the notice waits for a renewal.
-  if (!state.is_mixing && context_.now > mix_time + kMaxBacklog) return;
-  state.stream.has_withheld_mix = false;
-  attachment.notices.AddNotice(
-      {NoticeReason::kIncomplete, mix_time - kIncompleteLookBack, mix_time});
+void LeaseManager::FinishHandovers() {
+  for (ReleasedListener& listener : released_listeners_)
+    CheckWindows(listener.completeness, kDistantFuture);
+  std::erase_if(released_listeners_, [&](const ReleasedListener& listener) {
+    const std::optional<Duration> duration = listener.completeness.GetFinalDuration();
+    if (!duration) return false;
+    const LeaseMessage message = FinalCertificate{listener.successor, *duration};
+    context_.network.SendReliableMessage(listener.successor.mixer_id, PeerChannel::kLease,
+                                         Serialize(message));
+    return true;
+  });
 }
 
 bool LeaseManager::IsReleaseDue(const Attachment& attachment) const {
@@ -196,39 +201,43 @@ void LeaseManager::AdoptToken(Attachment& attachment) {
   state.next_mix_sequence = 0;
   context_.workers.WaitForJob(state.last_job, 0);
   state.stream.encoder = {};
-  state.stream.has_withheld_mix = false;
   state.last_emission_time = kDistantPast;
   state.successor.reset();
   // An offer that is still in flight must not match the next redirect.
   attachment.planning = {.plan = {.redirect_count = attachment.planning.plan.redirect_count}};
   attachment.report_time = kDistantPast;
+  StartCompleteness(state);
   if (state.resume_token == state.token) {
     ++context_.status.handovers;
     return;
   }
   ++(attachment.is_joining ? context_.status.joins : context_.status.failovers);
-  if (attachment.is_joining) state.arrival = {context_.now, context_.now};
   context_.FinishJoining(attachment);
 }
 
-void LeaseManager::TrackSubscription(Attachment& attachment) {
-  EmissionState& state = attachment.emission;
-  if (state.subscribed_time == kDistantFuture && context_.router.IsSubscribed(attachment.index)) {
-    state.subscribed_time = context_.now;
+void LeaseManager::StartCompleteness(EmissionState& state) const {
+  const ResumePoint& point = state.resume_point;
+  if (state.resume_token != state.token || point.release_time < context_.now - kMaxBacklog) {
+    state.completeness = ListenerCompleteness(std::max(context_.now, point.watermark));
+    return;
   }
-  if (!state.arrival) return;
-  Arrival& arrival = *state.arrival;
-  const bool has_timed_out = context_.now >= arrival.time + kSubscriptionTimeout;
-  // A successor still reports a teleport that just precedes its handover.
-  if (!state.is_mixing && !has_timed_out) return;
-  if (state.lease.IsActive()) {
-    attachment.notices.AddNotice({NoticeReason::kIncomplete,
-                                  std::exchange(arrival.reported_until, context_.now),
-                                  context_.now});
-  }
-  if (state.subscribed_time == kDistantFuture && !has_timed_out) return;
-  context_.engine.EndTeleport(context_.now, attachment.index);
-  state.arrival.reset();
+  // Both mixers check the frames that were on their way at the release.
+  state.completeness =
+      ListenerCompleteness(point.release_time - std::max(kWarmUpTime, point.max_frame_age));
+  state.completeness.AwaitPredecessor(context_.now);
+}
+
+void LeaseManager::UpdateCompleteness(Attachment& attachment) const {
+  const VerifiedPose& pose = attachment.GetPose();
+  const float radius = context_.GetMap().GetWorldSettings().hearing_range;
+  ListenerCompleteness& completeness = attachment.emission.completeness;
+  completeness.AddReach(context_.now, MakeCellBox(pose.instance, pose.pose.position, radius));
+  CheckWindows(completeness, context_.engine.GetMixedTime(attachment.index));
+}
+
+void LeaseManager::CheckWindows(ListenerCompleteness& completeness, TimePoint mixed_time) const {
+  completeness.CheckWindows(context_.now, mixed_time, context_.tracker,
+                            [&](const CellBox& box) { return context_.router.FindSources(box); });
 }
 
 }  // namespace localemix

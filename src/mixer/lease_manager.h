@@ -12,11 +12,10 @@ class LeaseManager {
   void ApplyGrant(Attachment& attachment, const Grant& grant);
   void ApplyRelease(Attachment& attachment, const Release& release);
 
-  // The mix is incomplete until the subscription at the new position is acknowledged.
   // Call before the engine gets the new pose.
   void HandleTeleport(Attachment& attachment) const;
 
-  // Starts or stops mixing, and reports an incomplete mix.
+  // Starts or stops mixing, and checks what can be certified.
   void UpdateMixing(Attachment& attachment);
   // When UpdateMixing must run, to stop mixing before the lease ends.
   static TimePoint GetStopTime(const Attachment& attachment);
@@ -26,15 +25,33 @@ class LeaseManager {
   void AbandonLease(Attachment& attachment);
   // Releases the lease to the offered successor, if this is a good moment.
   void AttemptRelease(Attachment& attachment);
+  // Tells each successor how the listener's last time under this mixer's token was certified. Call
+  // about every 100 ms.
+  void FinishHandovers();
 
  private:
-  // If the lease ended between mixing and sending, the cursors are past frames that nobody heard.
-  void ReportWithheldMix(Attachment& attachment) const;
+  struct ReleasedListener {
+    Successor successor;
+    ListenerCompleteness completeness;
+  };
+  // Follows a Release on PeerChannel::kLease.
+  struct FinalCertificate {
+    Successor successor;
+    Duration duration{};  // See ListenerCompleteness::GetFinalDuration.
+    LOCALEMIX_FIELDS(successor, duration)
+  };
+  using LeaseMessage = std::variant<Release, FinalCertificate>;
+
+  void ReceiveMessage(const Release& release);
+  void ReceiveMessage(const FinalCertificate& certificate) const;
   bool IsReleaseDue(const Attachment& attachment) const;
   void AdoptToken(Attachment& attachment);
-  void TrackSubscription(Attachment& attachment);
+  void StartCompleteness(EmissionState& state) const;
+  void UpdateCompleteness(Attachment& attachment) const;
+  void CheckWindows(ListenerCompleteness& completeness, TimePoint mixed_time) const;
 
   MixerContext& context_;
+  std::vector<ReleasedListener> released_listeners_;
   TimePoint next_release_time_ = kDistantPast;
 };
 

@@ -24,7 +24,6 @@ constexpr size_t kMaxControlBacklog = 32768;
 // Further behind, a mixer would mix by positions that an unread teleport has replaced. It discards
 // frames instead, which also frees its time for reading. They are reported like lost ones.
 constexpr Duration kMaxMixingBacklog = 100ms;
-constexpr uint32_t kDiscardedFramesPerNotice = 8;
 // Below this, moving a gateway's or relay's work to other busy mixers does more harm than good.
 constexpr Duration kMaxForwardingBacklog = 300ms;
 
@@ -84,6 +83,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     if (context_.self) {
       if (now >= status_time_) UpdateStatus();
       admission_.SendReplies();
+      context_.tracker.ApplyWatermarks(now);
       ServiceAttachments();
       next = std::min({next, status_time_, admission_.GetLogins().Poll()});
     } else {
@@ -129,14 +129,11 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
 
  private:
   void DeliverFrame(TimePoint arrival, const VoiceFrame& frame) override {
-    if (IsSanctioned(frame)) return;
+    if (IsSanctioned(frame))
+      return ReportRelease(frame.speaker_id, frame.stream_id, frame.sequence);
     if (context_.backlog.GetBacklog(context_.now) <= kMaxMixingBacklog ||
         frame.IsTeleportMarker()) {
       context_.engine.InsertFrame(arrival, frame);
-    } else if (frame.sequence % kDiscardedFramesPerNotice == 0) {
-      VoiceFrame record = frame;
-      record.payload = {};
-      context_.engine.InsertSpurtRecord(arrival, record);
     }
   }
 
@@ -148,8 +145,20 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
            (sanction.kicked_at != UnixTime{} && capture_time < sanction.kicked_at + kMinRejoinTime);
   }
 
-  void DeliverSpurtRecord(TimePoint arrival, const VoiceFrame& record) override {
-    if (!IsSanctioned(record)) context_.engine.InsertSpurtRecord(arrival, record);
+  void DeliverWatermark(TimePoint arrival, Watermark watermark) override {
+    context_.tracker.AddWatermark(arrival, std::move(watermark));
+  }
+
+  void RemoveSource(NodeId source, std::span<const CellAddress> cells) override {
+    context_.tracker.RemoveSource(context_.now, source, cells);
+  }
+
+  void ReportRelease(PlayerId speaker_id, uint16_t stream_id, uint32_t sequence) override {
+    context_.tracker.AddFrame(context_.now, speaker_id, stream_id, sequence);
+  }
+
+  void ReportOmission(ListenerIndex listener, TimeInterval captures, NoticeReason reason) override {
+    context_.attachments.GetAttachment(listener).emission.completeness.AddGap(captures, reason);
   }
 
   void EmitMix(size_t worker_index, ListenerIndex listener, const RenderedMix& mix) override {
@@ -195,6 +204,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   void UpdateStatus() {
     status_time_ = context_.now + kStatusInterval;
     drain_.UpdateDepartures();
+    leases_.FinishHandovers();
     context_.status.is_isolated = context_.network.IsIsolated();
     context_.status.is_overloaded = context_.engine.IsOverloaded();
 
@@ -225,6 +235,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   }
 
   void ServiceAttachment(Attachment& attachment) {
+    receiver_.CheckUplink(attachment);
     leases_.UpdateMixing(attachment);
     if (attachment.emission.is_mixing) {
       planner_.UpdatePlan(attachment);

@@ -51,6 +51,7 @@ struct MixerContext {
   Random random;
   PeerNetwork network;
   MapFollower follower;
+  CompletenessTracker tracker;
   Router router;
   MixEngine engine;
   AttachmentTable attachments;

@@ -11,7 +11,6 @@ namespace localemix {
 // What the background jobs of one listener's mixes share. They run one after the other.
 struct MixStream {
   MixEncoder encoder;
-  bool has_withheld_mix = false;  // A mix missed the end of the lease, and was not sent.
 };
 
 // A stamped downlink packet that is still to be encoded, encrypted and sent. It refers to no state

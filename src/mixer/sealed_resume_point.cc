@@ -19,8 +19,13 @@ Bytes SealResumePoint(const KeyEntry& peer_key, const ResumePoint& resume_point)
   Bytes sealed = Serialize(resume_point);
   const Key nonce = DeriveKey(DeriveKey(peer_key.secret, ToByteView("resume point nonce")), sealed);
   sealed.insert(sealed.begin(), nonce.begin(), nonce.begin() + kEnvelopeNonceSize);
-  sealed.resize(sealed.size() + kAuthenticationTagSize);
+  sealed.resize(std::max(sealed.size() + kAuthenticationTagSize, kSealedResumePointSize));
   SealEnvelope(DeriveSealingKey(peer_key), kLayout, sealed);
+  return sealed;
+}
+
+Bytes MakeClientCopy(Bytes sealed) {
+  sealed.resize(kSealedResumePointSize);
   return sealed;
 }
 
@@ -30,7 +35,7 @@ std::optional<ResumePoint> OpenResumePoint(const KeyRing& peer_keys, ByteView se
     const std::optional<ByteView> plaintext =
         OpenEnvelope(DeriveSealingKey(key), kLayout, sealed, buffer);
     ResumePoint resume_point;
-    if (plaintext && Deserialize(*plaintext, resume_point)) return resume_point;
+    if (plaintext && Reader(*plaintext).Read(resume_point)) return resume_point;
   }
   return std::nullopt;
 }

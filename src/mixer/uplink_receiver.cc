@@ -56,7 +56,7 @@ void UplinkReceiver::PrefetchState(std::span<const ReceivedDatagram> datagrams) 
   for (const ReceivedDatagram& datagram : datagrams) {
     const Attachment* attachment = FindAttachment(datagram.data);
     if (attachment == nullptr) continue;
-    context_.router.PrefetchPlayer(attachment->index, attachment->identity.player_id);
+    context_.router.PrefetchPlayer(attachment->index);
     context_.engine.PrefetchListener(attachment->index);
     attachment->link.GetControlChannel().PrefetchBacklog();
   }
@@ -70,10 +70,7 @@ Attachment* UplinkReceiver::FindAttachment(ByteView datagram) const {
 void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attachment& attachment,
                                  const Uplink& uplink) {
   ClientLink& link = attachment.link;
-  if (uplink.role == AttachmentRole::kClosing) {
-    if (link.GetClock().IsSynchronized()) ReceiveMessages(attachment, uplink.control);
-    return RemoveAttachment(attachment);
-  }
+  if (uplink.role == AttachmentRole::kClosing) return RemoveAttachment(attachment);
   if (!attachment.packet_limiter.AdmitEvent(arrival)) {
     ++context_.status.rate_limited_packets;
     return;
@@ -132,6 +129,16 @@ void UplinkReceiver::RemoveAttachment(Attachment& attachment) {
   context_.attachments.EraseAttachment(attachment);
 }
 
+void UplinkReceiver::CheckUplink(Attachment& attachment) {
+  const TimePoint start = std::max(attachment.GetPose().time, attachment.uplink_gap_end);
+  if (attachment.role != AttachmentRole::kListener || attachment.lease_holder == kNoNode ||
+      !attachment.CanSpeak() || context_.now <= start + kUplinkTimeout)
+    return;
+  attachment.uplink_gap_end = context_.now;
+  context_.router.LogUplinkGap(context_.now, attachment.GetPose(),
+                               {start - kFrameDuration, context_.now});
+}
+
 void UplinkReceiver::SetRole(Attachment& attachment, AttachmentRole role) {
   const AttachmentRole previous = std::exchange(attachment.role, role);
   if (role == previous) return;
@@ -172,7 +179,15 @@ void UplinkReceiver::PropagatePose(const Attachment& attachment) {
 void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment,
                                   const VerifiedPose& pose, TimePoint send_time,
                                   const UplinkVoice& voice) {
-  if (!attachment.CanSpeak()) return;
+  const int32_t suppressed_distance = SubtractSequences(
+      voice.sequence,
+      attachment.suppressed_sequence.value_or(voice.sequence - voice.spurt_index - 1));
+  if (suppressed_distance <= 0) return;
+  if (!attachment.CanSpeak()) {
+    // A frame that merely precedes the admission counts as lost.
+    if (attachment.IsAdmitted()) attachment.suppressed_sequence = voice.sequence;
+    return;
+  }
   // The lease holder forwards its own copy, which is dated correctly.
   if (voice.destinations != kAllSites && attachment.HasDoubtfulClock(arrival)) return;
   auto& recent_sequence =
@@ -189,9 +204,18 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment,
   VoiceFrame frame = attachment.MakeEmptyFrame(context_.self->site);
   frame.pose = pose;
   frame.sequence = voice.sequence;
-  frame.spurt_index = voice.spurt_index;
+  // Frames that were suppressed are not missing, so the spurt starts after them.
+  frame.spurt_index = std::min<int32_t>(voice.spurt_index, suppressed_distance - 1);
   frame.is_joining = attachment.lease_holder == kNoNode;
   frame.capture_time = send_time - std::clamp<Duration>(voice.age, 0s, 1s);
+  // A second uplink only copies the frames that the speaker's lease holder logs.
+  if (voice.destinations == kAllSites && !frame.is_joining) {
+    const ClockSync& clock = attachment.link.GetClock();
+    const TimePoint remote_capture_time = clock.ToRemoteTime(frame.capture_time);
+    context_.router.LogFrame(context_.now, frame,
+                             clock.ToLocalInterval({remote_capture_time, remote_capture_time}));
+  }
+  if (voice.payload.empty()) return;
   frame.payload = voice.payload;
   for (const PlayerId blocked : attachment.state.blocked) frame.blocked.push_back(blocked);
   for (const PlayerId blocked : attachment.preferences.GetBlockedPlayers())
@@ -281,31 +305,6 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const HandoverOffer& 
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, const Release& message) {
   leases_.ApplyRelease(attachment, message);
-}
-
-void UplinkReceiver::HandleMessage(Attachment& attachment, const SpurtEnd& message) {
-  if (!attachment.CanSpeak() || !attachment.voice_limiter.AdmitEvent(context_.now)) return;
-  VoiceFrame record = attachment.MakeEmptyFrame(context_.self->site);
-  record.sequence = message.sequence;
-  record.spurt_index = message.spurt_index;
-  record.capture_time =
-      std::min(attachment.link.GetClock().ToLocalTime(message.capture_time), context_.now);
-  if (message.precedes_teleport) {
-    const VerifiedPose* pose = attachment.pose_verifier.FindDeparturePose(record.capture_time);
-    if (pose == nullptr) return;
-    record.pose = *pose;
-  }
-  context_.router.PublishSpurtRecord(record);
-}
-
-void UplinkReceiver::HandleMessage(Attachment& attachment, LossQuery message) {
-  if (attachment.role != AttachmentRole::kListener ||
-      !attachment.query_limiter.AdmitEvent(context_.now))
-    return;
-  const ClockSync& clock = attachment.link.GetClock();
-  message.start = clock.ToLocalTime(message.start);
-  message.end = clock.ToLocalTime(message.end);
-  context_.engine.AnswerLossQuery(attachment.index, message);
 }
 
 }  // namespace localemix

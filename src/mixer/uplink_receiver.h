@@ -21,6 +21,8 @@ class UplinkReceiver {
   // Prefetches what ReceiveUplink needs for those of `datagrams` that are uplinks.
   void PrefetchState(std::span<const ReceivedDatagram> datagrams) const;
   void RemoveAttachment(Attachment& attachment);
+  // Logs an uplink gap while this mixer cannot know whether the player speaks.
+  void CheckUplink(Attachment& attachment);
 
  private:
   Attachment* FindAttachment(ByteView datagram) const;
@@ -43,8 +45,6 @@ class UplinkReceiver {
   void HandleMessage(Attachment& attachment, const ClientReport& message);
   void HandleMessage(Attachment& attachment, const HandoverOffer& message);
   void HandleMessage(Attachment& attachment, const Release& message);
-  void HandleMessage(Attachment& attachment, const SpurtEnd& message);
-  void HandleMessage(Attachment& attachment, LossQuery message);
 
   MixerContext& context_;
   LeaseManager& leases_;

@@ -2,9 +2,6 @@
 
 #include <algorithm>
 
-#include "mixing/chunked_tasks.h"
-#include "mixing/skipped_frames.h"
-
 namespace localemix {
 namespace {
 
@@ -52,12 +49,11 @@ void BacklogQueue::DropShortBacklogs() {
   const auto dropped = std::stable_partition(
       resumptions_.begin(), resumptions_.end(),
       [&](const Resumption& entry) { return entry.listener->paused_slot < min_slot; });
-  const SkippedFrames skipped(context_, min_slot);
-  RunInChunks(workers_, std::span(dropped, resumptions_.end()), kMaxListenersPerTask,
-              kListenersPerWorker, [&](auto batch, size_t) {
-                for (const Resumption& entry : batch) skipped.ReportFrames(*entry.listener);
-              });
+  const TimePoint oldest_capture_time = FindOldestCaptureAfter(context_.speakers, min_slot);
   for (const Resumption& entry : std::span(dropped, resumptions_.end())) {
+    context_.output.ReportOmission(entry.listener->index,
+                                   {std::min(oldest_capture_time, context_.now), context_.now},
+                                   NoticeReason::kIncomplete);
     scheduler_.SetState(*entry.listener, State::kSilent);
   }
   resumptions_.erase(dropped, resumptions_.end());

@@ -80,6 +80,7 @@ void BatchMixer::AddToGroup(const Scene& scene, const VoiceSelection& selection,
   const size_t index = group_size_++;
   PendingMix& pending = group_[index];
   pending.listener = &listener;
+  pending.oldest_capture_time = scene.oldest_capture_time;
   describer_.DescribeMix(scene, selection.columns, near_columns, listener, pending.mix);
   ComputeGains(context_.world, {current.head, scene.current_positions},
                {previous.head, scene.previous_positions}, selection.volumes,
@@ -139,7 +140,8 @@ void BatchMixer::EmitMix(PendingMix& pending, const float* left, const float* ri
   ++counters_.encoded_mixes;
   counters_.encoded_slots += listener.window.length;
   if (context_.limits.is_narrowband) counters_.narrowband_slots += listener.window.length;
-  context_.output.EmitMix(worker_index_, listener.index, {pending.mix, samples, pending.manifest});
+  context_.output.EmitMix(worker_index_, listener.index,
+                          {pending.mix, samples, pending.manifest, pending.oldest_capture_time});
 }
 
 }  // namespace localemix

@@ -28,6 +28,7 @@ class BatchMixer {
   struct PendingMix {
     MixListener* listener = nullptr;
     Mix mix;
+    TimePoint oldest_capture_time{};
     std::vector<ManifestEntry> manifest;
     std::array<EarTaps, 2> taps;
   };

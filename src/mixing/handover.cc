@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "mixing/loss_notices.h"
-
 namespace localemix {
 namespace {
 
@@ -44,19 +42,6 @@ uint32_t FindPassedSequence(const MixContext& context, const MixListener& listen
                                            listener.resume_filter.CountNewFrames(speaker, last));
 }
 
-// A long gap is reported when its end falls due, which can precede the listener's next mix. The
-// successor must not play its frames then, so this reports it and returns its length.
-uint32_t SkipPendingGap(const MixContext& context, const MixListener& listener,
-                        const Speaker& speaker, uint32_t passed_sequence) {
-  const size_t index = speaker.buffer.CountFramesDueBy(listener.GetPassedSlot(context.slot));
-  if (index == speaker.buffer.GetReleasedCount()) return 0;
-  const BufferedFrame& frame = speaker.buffer.GetFrames()[index];
-  const int32_t length = SubtractSequences(frame.sequence - 1, passed_sequence);
-  if (!HasLongGap(frame) || length <= 0) return 0;
-  ReportGap(context, {listener, speaker, frame}, frame.missing_count);
-  return length;
-}
-
 // Moves a predecessor's `cursor` past the frames that this mixer has played since.
 SpeakerCursor AdvanceCursor(const MixContext& context, const MixListener& listener,
                             SpeakerCursor cursor) {
@@ -78,29 +63,6 @@ bool HasPassedBufferedFrames(const MixContext& context, const MixListener& liste
          SubtractSequences(buffer.GetFrames()[due_count].sequence, spurt.last_frame.sequence) > 0;
 }
 
-// The successor must not play frames that were reported as lost, so it skips the earlier ones too.
-void ReportFramesBeforeLoss(const MixContext& context, const MixListener& listener,
-                            const PastSpurt& spurt) {
-  const Speaker& speaker = *spurt.speaker;
-  int count = spurt.last_frame.spurt_index + 1;
-  if (speaker.buffer.GetReleasedCount() > 0) {
-    count = std::min(count, SubtractSequences(spurt.last_frame.sequence,
-                                              FindPassedSequence(context, listener, speaker)));
-  }
-  ReportLoss(context, {listener, speaker, spurt.last_frame}, count);
-}
-
-// The last frame of `spurt` that this mixer or its predecessor knew of, if another spurt follows.
-std::optional<uint32_t> FindOpenSpurtEnd(const MixListener& listener, const PastSpurt& spurt) {
-  const FrameLedger& ledger = spurt.speaker->ledger;
-  const uint32_t sequence = spurt.last_frame.sequence;
-  if (!ledger.EndsEarlierSpurt(sequence)) return std::nullopt;
-  const int64_t new_count = listener.resume_filter.CountNewFrames(*spurt.speaker, spurt.last_frame);
-  if (new_count >= 0) return sequence;
-  const auto resumed_sequence = static_cast<uint32_t>(sequence - new_count);
-  return ledger.IsKnown(resumed_sequence) ? std::nullopt : std::optional(resumed_sequence);
-}
-
 void KeepNewestCursors(std::vector<SpeakerCursor>& cursors) {
   absl::flat_hash_map<std::pair<PlayerId, uint16_t>, size_t> indices;
   for (const SpeakerCursor& cursor : cursors) {
@@ -110,33 +72,6 @@ void KeepNewestCursors(std::vector<SpeakerCursor>& cursors) {
     if (is_new || SubtractSequences(cursor.sequence, kept.sequence) > 0) kept = cursor;
   }
   cursors.resize(indices.size());
-}
-
-// True if a buffered frame of `spurt` will report the part of the spurt that precedes it.
-bool HasReportingFrame(const MixContext& context, const MixListener& listener,
-                       const PastSpurt& spurt) {
-  const BufferedFrame& last = spurt.last_frame;
-  const JitterBuffer& buffer = spurt.speaker->buffer;
-  const bool has_left =
-      buffer.GetReleasedCount() > 0 &&
-      !IsWithinDistance(buffer.GetLastReleased().pose, listener.pose, context.GetSearchRadius());
-  return !has_left && std::any_of(buffer.GetFrames().begin(), buffer.GetFrames().end(),
-                                  [&](const BufferedFrame& frame) {
-                                    return last.sequence - frame.sequence <= last.spurt_index;
-                                  });
-}
-
-// Reports the spurts that follow the listener's resume point or pause, and that it cannot hear.
-void ReportPastSpurts(const MixContext& context, const MixListener& listener) {
-  for (const PastSpurt& spurt : context.speakers.GetPastSpurts()) {
-    const Delivery delivery{listener, *spurt.speaker, spurt.last_frame};
-
-    if (listener.resume_filter.CountSkippedFrames(delivery.speaker, delivery.frame) == 0 &&
-        listener.GetVolume(delivery.speaker, delivery.frame) == 0)
-      continue;
-    const bool is_covered = listener.paused_slot || HasReportingFrame(context, listener, spurt);
-    ReportLoss(context, delivery, is_covered ? spurt.lost_count : delivery.frame.spurt_index + 1);
-  }
 }
 
 // The released frames that precede the listener's resume point or pause.
@@ -153,15 +88,12 @@ size_t CountPassedFrames(const MixListener& listener, const Speaker& speaker) {
 // Reports the frames of the spurt that precede the oldest one in the history.
 void ReportEvictedFrames(const MixContext& context, const Delivery& delivery) {
   const auto& [listener, speaker, oldest] = delivery;
-  if (!listener.paused_slot) return ReportGap(context, delivery, oldest.spurt_index);
-  const int interval = oldest.has_new_delay ? kMinSlotsBetweenFrames : kSlotsPerFrame;
-  const Slot count =
-      std::min<Slot>((oldest.due_slot - *listener.paused_slot - 1) / interval, oldest.spurt_index);
-  if (count <= oldest.missing_count) return ReportGap(context, delivery, oldest.missing_count);
-  // Their delay may have changed, so which of them were mixed before the pause is only an estimate.
-  context.output.EmitNotice(listener.index, {NoticeReason::kIncomplete,
-                                             oldest.capture_time - (count + 2) * kFrameDuration,
-                                             oldest.capture_time - kFrameDuration, speaker.id});
+  const int64_t count = std::min<int64_t>(
+      oldest.spurt_index, listener.resume_filter.CountNewFrames(speaker, oldest) - 1);
+  if (count <= 0 || oldest.is_joining) return;
+  context.output.ReportOmission(listener.index,
+                                {oldest.capture_time - count * kFrameDuration, oldest.capture_time},
+                                NoticeReason::kIncomplete);
 }
 
 }  // namespace
@@ -182,14 +114,9 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
   std::vector<SpeakerCursor>& cursors = point.cursors;
   if (filter.GetHorizon() > point.watermark) cursors = filter.GetPoint().cursors;
   for (const PastSpurt& spurt : context.speakers.GetPastSpurts()) {
-    if (!NeedsCursor(context, listener, spurt.last_frame, point.watermark)) continue;
-    const SpeakerCursor cursor{spurt.speaker->id, spurt.speaker->stream_id,
-                               spurt.last_frame.sequence};
-    const bool has_passed = HasPassedBufferedFrames(context, listener, spurt);
-    if (has_passed || spurt.lost_count > 0) cursors.push_back(cursor);
-    if (!has_passed && spurt.lost_count > 0) ReportFramesBeforeLoss(context, listener, spurt);
-    if (const auto end = FindOpenSpurtEnd(listener, spurt))
-      point.spurt_ends.push_back({cursor.speaker_id, cursor.stream_id, *end});
+    if (NeedsCursor(context, listener, spurt.last_frame, point.watermark) &&
+        HasPassedBufferedFrames(context, listener, spurt))
+      cursors.push_back({spurt.speaker->id, spurt.speaker->stream_id, spurt.last_frame.sequence});
   }
   for (SpeakerCursor& cursor : cursors) cursor = AdvanceCursor(context, listener, cursor);
   for (const Speaker* speaker : context.speakers.GetActiveSpeakers()) {
@@ -198,16 +125,15 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
         !NeedsCursor(context, listener, frames.front(), point.watermark))
       continue;
     if (frames.front().is_joining) point.joining_speakers.push_back(speaker->id);
-    const uint32_t sequence = FindPassedSequence(context, listener, *speaker);
-    cursors.push_back({speaker->id, speaker->stream_id,
-                       sequence + SkipPendingGap(context, listener, *speaker, sequence)});
+    cursors.push_back(
+        {speaker->id, speaker->stream_id, FindPassedSequence(context, listener, *speaker)});
   }
   KeepNewestCursors(cursors);
+  point.release_time = now;
   return point;
 }
 
 Backlog CollectBacklog(const MixContext& context, const MixListener& listener, Slot first_slot) {
-  ReportPastSpurts(context, listener);
   Backlog backlog;
   const auto collect_frames = [&](Speaker& speaker) {
     const JitterBuffer& buffer = speaker.buffer;
@@ -218,8 +144,7 @@ Backlog CollectBacklog(const MixContext& context, const MixListener& listener, S
       if (!IsWithinReach(context, delivery)) continue;
       if (index == 0) ReportEvictedFrames(context, delivery);
       if (frame.due_slot < first_slot) {
-        if (index > 0) ReportGap(context, delivery, frame.missing_count);
-        ReportDrop(context, delivery);
+        ReportOmission(context, delivery);
         continue;
       }
       if (!speaker.decoder.IsUpToDate() ||

@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "mixing/omission_notices.h"
+#include "mixing/omissions.h"
 
 namespace localemix {
 
@@ -22,7 +22,7 @@ struct Backlog {
 };
 
 // Looks through the released frames that follow the listener's resume point or pause. Reports those
-// due before `first_slot` as late, and returns the others.
+// due before `first_slot` as omissions, and returns the others.
 Backlog CollectBacklog(const MixContext& context, const MixListener& listener, Slot first_slot);
 
 }  // namespace localemix

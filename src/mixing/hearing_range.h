@@ -57,23 +57,6 @@ inline bool IsWithinDistance(const VerifiedPose& a, const VerifiedPose& b, float
                                          square(distance);
 }
 
-constexpr float GetDotProduct(Vector3 a, Vector3 b) { return a.x * b.x + a.y * b.y + a.z * b.z; }
-
-// Whether two players who keep their velocities come within `distance` between `start` and `end`.
-inline bool PassesWithinDistance(const VerifiedPose& a, const VerifiedPose& b, TimePoint start,
-                                 TimePoint end, float distance) {
-  const auto locate_at_start = [&](const VerifiedPose& pose) {
-    return pose.pose.position + pose.pose.velocity * ToSeconds(start - pose.time);
-  };
-  const Vector3 offset = locate_at_start(a) - locate_at_start(b);
-  const Vector3 travel = (a.pose.velocity - b.pose.velocity) * ToSeconds(end - start);
-  const float squared_travel = GetDotProduct(travel, travel);
-  const float share = squared_travel > 0
-                          ? std::clamp(-GetDotProduct(offset, travel) / squared_travel, 0.0F, 1.0F)
-                          : 0;
-  return a.instance == b.instance && GetLength(offset + travel * share) <= distance;
-}
-
 inline Vector3 ExtrapolatePosition(const VerifiedPose& pose, TimePoint time) {
   constexpr Duration kLimit = 400ms;
   const float seconds = ToSeconds(std::clamp(time - pose.time, -kLimit, kLimit));

@@ -17,8 +17,6 @@ void MixListener::SetSettings(const ListenerSettings& new_settings) {
 
 void MixListener::SetPose(const VerifiedPose& new_pose) {
   odometer.AddStep(std::exchange(pose, new_pose), new_pose);
-  if (pose.time - earlier_poses[2].time >= 30ms)
-    earlier_poses = {earlier_poses[1], earlier_poses[2], pose};
 }
 
 float MixListener::GetVolume(const Speaker& speaker, const BufferedFrame& frame) const {

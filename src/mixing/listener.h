@@ -31,16 +31,12 @@ struct MixListener {
   ListenerSettings settings;  // With `volumes` sorted by speaker.
   VerifiedPose pose{.time = kDistantPast};
   Odometer odometer;
-  std::array<VerifiedPose, 3> earlier_poses{pose, pose,
-                                            pose};  // Oldest first, at least 30 ms apart.
   // These two are those of its last mix, from which the next one ramps.
   VerifiedPose mixed_pose;
   float cue_radius = 0;
   TimePoint teleport_time = kDistantPast;
   TimePoint previous_teleport_time = kDistantPast;
   VerifiedPose departure_pose{.time = kDistantPast};  // The last one before its latest teleport.
-  // It was not subscribed here before this time, so the start of an earlier spurt is not missing.
-  TimePoint arrival_time = kDistantPast;
   TimePoint listening_since = kDistantPast;  // Earlier frames precede a join or a failover.
   ResumeFilter resume_filter;
   // In a crowd: the age that its client assumes for each Speaker::active_index,

@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "base/prefetch.h"
-#include "mixing/omission_notices.h"
+#include "mixing/omissions.h"
 
 namespace localemix {
 namespace {

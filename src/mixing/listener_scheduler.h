@@ -39,14 +39,6 @@ class ListenerScheduler {
   // it cannot reach any listener before that one is indexed again.
   bool WakeListeners(const Speaker& speaker);
 
-  // Calls `visitor(listener)` for at least the mixing listeners within `margin` metres
-  // beyond the search radius of `pose`.
-  template <typename Visitor>
-  void VisitListeners(const VerifiedPose& pose, float margin, Visitor visitor) const {
-    silent_.VisitItems(pose.instance, pose.pose.position, GetSearchRadius() + margin, visitor);
-    scheduled_.VisitItems(pose.instance, pose.pose.position, GetSearchRadius() + margin, visitor);
-  }
-
   // The first slot after MixContext::slot with a scheduled mix, or kDistantFutureSlot.
   Slot FindNextSlot() const;
   // The listeners of MixContext::slot, with equal windows and nearby positions adjacent.

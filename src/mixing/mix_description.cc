@@ -51,7 +51,8 @@ struct MixDescriber::Job {
     const bool is_measured = delay.best_route < FromCompactDelay(kUnreachable);
     const uint8_t best_route_ms =
         is_measured ? std::min<int64_t>(delay.best_route / 1ms, UINT8_MAX) : 0;
-    return {frame.speaker_id, GetStartAge(scene.segments[column]), best_route_ms, frame.level};
+    return {frame.speaker_id, GetStartAge(scene.segments[column]), best_route_ms, frame.level,
+            frame.missing_count};
   }
 
   void SampleCrowd(std::span<const uint32_t> near_columns, Mix& mix) const {

@@ -12,8 +12,6 @@
 #include "mixing/frame_inbox.h"
 #include "mixing/handover.h"
 #include "mixing/listener_scheduler.h"
-#include "mixing/loss_notices.h"
-#include "mixing/skipped_frames.h"
 
 namespace localemix {
 namespace {
@@ -80,13 +78,6 @@ class MixEngine::Impl {
     if (inbox_.IsFull()) BufferFrames();
   }
 
-  void InsertSpurtRecord(TimePoint arrival, const VoiceFrame& record) {
-    if (!IsValidFrame(arrival, record)) return;
-    BufferFrames();
-    if (const PastSpurt* spurt = context_.speakers.ApplySpurtRecord(arrival, record))
-      BroadcastLoss(context_, scheduler_, *spurt->speaker, spurt->last_frame, spurt->lost_count);
-  }
-
   void ObserveLogin(TimePoint now, PlayerId player_id, uint16_t stream_id) {
     context_.speakers.ObserveLogin(now, player_id, stream_id);
   }
@@ -112,17 +103,13 @@ class MixEngine::Impl {
     MixListener& listener = GetListener(index);
     listener.departure_pose = listener.pose;
     listener.previous_teleport_time = std::exchange(listener.teleport_time, teleport_time);
-    listener.arrival_time = kDistantFuture;
   }
-
-  void EndTeleport(TimePoint now, ListenerIndex index) { GetListener(index).arrival_time = now; }
 
   void PrefetchListener(ListenerIndex index) const {
     if (index >= listeners_.size() || !listeners_[index]) return;
     PrefetchObject(listeners_[index]->grid_handle);
     PrefetchObject(listeners_[index]->pose);
     PrefetchObject(listeners_[index]->odometer);
-    PrefetchObject(listeners_[index]->earlier_poses);
   }
 
   void RemoveListener(ListenerIndex index) {
@@ -159,8 +146,10 @@ class MixEngine::Impl {
     return point;
   }
 
-  void AnswerLossQuery(ListenerIndex index, const LossQuery& query) const {
-    localemix::AnswerLossQuery(context_, GetListener(index), query);
+  TimePoint GetMixedTime(ListenerIndex index) const {
+    const MixListener& listener = GetListener(index);
+    if (listener.state == State::kStopped) return kDistantPast;
+    return GetSlotTime(listener.GetPassedSlot(context_.slot));
   }
 
   TimePoint GetLastMissTime(ListenerIndex index) const { return GetListener(index).miss_time; }
@@ -213,12 +202,14 @@ class MixEngine::Impl {
     const auto [speaker, result] = context_.speakers.InsertFrame(arrival, frame, context_.slot + 1);
     if (result == InsertResult::kAccepted) return decode_queue_.DecodeEarly(*speaker);
     ++(result == InsertResult::kDuplicate ? counters_.duplicate_frames : counters_.late_frames);
-    if (result == InsertResult::kLateAfterSpurt) {
-      BroadcastLoss(context_, scheduler_, *speaker, speaker->buffer.CopyFrame(arrival, frame), 1);
-    }
   }
 
   void Activate(TimePoint now, MixListener& listener, Duration max_backlog) {
+    if (listener.paused_slot && GetSlotTime(*listener.paused_slot) < now - max_backlog) {
+      // The jitter buffers no longer hold all frames of the pause.
+      context_.output.ReportOmission(listener.index, {kDistantPast, now - max_backlog},
+                                     NoticeReason::kIncomplete);
+    }
     if (max_backlog > Duration{}) return backlogs_.AddListener(listener, max_backlog);
     listener.listening_since = now;
     scheduler_.SetState(listener, State::kSilent);
@@ -259,7 +250,8 @@ class MixEngine::Impl {
   void MixSlot(Slot slot) {
     context_.slot = slot;
     for (Speaker* speaker : context_.speakers.ReleaseFrames(slot)) {
-      BroadcastGap(context_, scheduler_, *speaker);
+      context_.output.ReportRelease(speaker->id, speaker->stream_id,
+                                    speaker->buffer.GetLastReleased().sequence);
       if (scheduler_.WakeListeners(*speaker)) {
         decode_queue_.RequestFrames(*speaker, 1);
       } else {
@@ -282,23 +274,19 @@ class MixEngine::Impl {
     scheduler_.FinishSlot();
   }
 
-  // Releases the frames due by `last_slot` without mixing them, and tells the listeners nearby.
+  // Discards the frames due by `last_slot`, and the mixes that were scheduled for earlier ones.
   void SkipSlots(Slot last_slot) {
     SpeakerTable& speakers = context_.speakers;
+    const TimePoint release_time = GetSlotTime(context_.slot);
+    const TimePoint oldest_capture_time =
+        std::min(FindOldestCaptureAfter(speakers, context_.slot - kSlotsPerFrame), release_time);
     while (speakers.GetNextDueSlot() <= last_slot)
       speakers.ReleaseFrames(speakers.GetNextDueSlot());
-    const SkippedFrames skipped(context_, context_.slot - kSlotsPerFrame);
-    const auto is_mixing = [](const auto& entry) {
-      return entry && entry->state != State::kStopped;
-    };
-    RunInChunks(workers_, std::span(listeners_), kMaxListenersPerTask, kListenersPerWorker,
-                [&](auto batch, size_t) {
-                  for (const auto& listener : batch) {
-                    if (is_mixing(listener)) skipped.ReportFrames(*listener);
-                  }
-                });
     for (const auto& listener : listeners_) {
-      if (is_mixing(listener)) scheduler_.SetState(*listener, State::kSilent);
+      if (!listener || listener->state != State::kScheduled) continue;
+      context_.output.ReportOmission(listener->index, {oldest_capture_time, release_time},
+                                     NoticeReason::kIncomplete);
+      scheduler_.SetState(*listener, State::kSilent);
     }
     context_.slot = last_slot;
   }
@@ -342,10 +330,6 @@ void MixEngine::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
   impl_->InsertFrame(arrival, frame);
 }
 
-void MixEngine::InsertSpurtRecord(TimePoint arrival, const VoiceFrame& record) {
-  impl_->InsertSpurtRecord(arrival, record);
-}
-
 void MixEngine::ObserveLogin(TimePoint now, PlayerId player_id, uint16_t stream_id) {
   impl_->ObserveLogin(now, player_id, stream_id);
 }
@@ -360,10 +344,6 @@ void MixEngine::SetListenerPose(ListenerIndex listener, const VerifiedPose& pose
 
 void MixEngine::BeginTeleport(TimePoint teleport_time, ListenerIndex listener) {
   impl_->BeginTeleport(teleport_time, listener);
-}
-
-void MixEngine::EndTeleport(TimePoint now, ListenerIndex listener) {
-  impl_->EndTeleport(now, listener);
 }
 
 void MixEngine::PrefetchListener(ListenerIndex listener) const {
@@ -387,8 +367,8 @@ void MixEngine::ResumeMixing(TimePoint now, ListenerIndex listener, Duration max
   impl_->ResumeMixing(now, listener, max_backlog);
 }
 
-void MixEngine::AnswerLossQuery(ListenerIndex listener, const LossQuery& query) {
-  impl_->AnswerLossQuery(listener, query);
+TimePoint MixEngine::GetMixedTime(ListenerIndex listener) const {
+  return impl_->GetMixedTime(listener);
 }
 
 TimePoint MixEngine::GetLastVoiceTime(ListenerIndex listener) const {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/worker_pool.h"
+#include "protocol/clock_sync.h"
 #include "protocol/media.h"
 #include "protocol/notice.h"
 
@@ -40,6 +41,7 @@ struct RenderedMix {
   const Mix& description;                   // Without a payload.
   std::span<const float> samples;           // Interleaved stereo.
   std::span<const ManifestEntry> manifest;  // Empty unless the listener is audited.
+  TimePoint oldest_capture_time{};          // No frame in the mix is older.
 };
 
 // Receives the engine's results on worker threads. Calls for one listener never overlap.
@@ -53,6 +55,13 @@ class MixOutput {
   virtual void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) = 0;
   // May be called for each frame; the receiver merges adjacent intervals.
   virtual void EmitNotice(ListenerIndex listener, const Notice& notice) = 0;
+  // A released frame that was captured in `captures` may be in none of the listener's mixes. May be
+  // called for each frame.
+  virtual void ReportOmission(ListenerIndex listener, TimeInterval captures,
+                              NoticeReason reason) = 0;
+  // Each listener in range gets the frame in its next mix, or a refusal or omission. The engine
+  // reports nothing about a frame that it discards before this call. Called on the caller's thread.
+  virtual void ReportRelease(PlayerId speaker_id, uint16_t stream_id, uint32_t sequence) = 0;
   // Called after each small batch of mixes, so that they leave without waiting for the rest.
   virtual void FinishBatch(size_t worker_index) = 0;
 };
@@ -90,9 +99,6 @@ class MixEngine {
 
   // Copies `frame`. Accepts duplicates and any order.
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame);
-  // Reports the frames of a spurt, up to that of `record`, that have not arrived, and drops them if
-  // they still do.
-  void InsertSpurtRecord(TimePoint arrival, const VoiceFrame& record);
   // The player has logged in again, possibly elsewhere, and speaks in `stream_id` from now on.
   void ObserveLogin(TimePoint now, PlayerId player_id, uint16_t stream_id);
 
@@ -100,18 +106,16 @@ class MixEngine {
   void SetListener(ListenerIndex listener, const ListenerSettings& settings);
   // Ignores a pose with a NaN or infinite field.
   void SetListenerPose(ListenerIndex listener, const VerifiedPose& pose);
-  // The caller reports the mix as incomplete from one of these calls to the other, so the engine
-  // does not report the start of a spurt that precedes the second. The first precedes the new pose.
+  // Call before SetListenerPose with the destination's pose.
   void BeginTeleport(TimePoint teleport_time, ListenerIndex listener);
-  void EndTeleport(TimePoint now, ListenerIndex listener);
   void RemoveListener(ListenerIndex listener);
   // Speeds up a following SetListenerPose. Accepts any index.
   void PrefetchListener(ListenerIndex listener) const;
 
   // Starts the listener's mixes at the next Poll or, in a crowd, after those started earlier.
   // Frames after `resume_point` whose slot passed at
-  // most `max_backlog` ago are mixed at once, in a burst; older ones get a kLate notice. With a
-  // `max_backlog` of zero, past frames are skipped with no notice.
+  // most `max_backlog` ago are mixed at once, in a burst; older ones are omissions. With a
+  // `max_backlog` of zero, past frames are skipped with no report.
   void StartMixing(TimePoint now, ListenerIndex listener, const ResumePoint& resume_point,
                    Duration max_backlog);
   // Returns the point from which a successor neither repeats nor skips a frame.
@@ -120,8 +124,8 @@ class MixEngine {
   void PauseMixing(ListenerIndex listener);
   // As StartMixing, from where PauseMixing stopped, and with the same encoder.
   void ResumeMixing(TimePoint now, ListenerIndex listener, Duration max_backlog);
-  // The times of `query` are on the local clock.
-  void AnswerLossQuery(ListenerIndex listener, const LossQuery& query);
+  // The frames that were released by this time have had their mix for the listener.
+  TimePoint GetMixedTime(ListenerIndex listener) const;
   // When the listener's last mix ends, or kDistantPast.
   TimePoint GetLastVoiceTime(ListenerIndex listener) const;
   // When one of its mixes last had a feasible pair over budget, or kDistantPast.

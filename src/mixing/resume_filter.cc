@@ -26,17 +26,6 @@ int64_t ResumeFilter::CountNewFrames(const Speaker& speaker, const BufferedFrame
   return (frame.capture_time - watermark + kFrameDuration - Duration{1}) / kFrameDuration;
 }
 
-int64_t ResumeFilter::CountSkippedFrames(const Speaker& speaker, const BufferedFrame& frame) const {
-  if (CountNewFrames(speaker, frame) > 0) return 0;
-  for (const SpeakerCursor& end : point_.spurt_ends) {
-    const uint32_t distance = frame.sequence - end.sequence;
-    if (end.speaker_id == speaker.id && end.stream_id == speaker.stream_id &&
-        distance <= frame.spurt_index)
-      return distance;
-  }
-  return 0;
-}
-
 const SpeakerCursor* ResumeFilter::FindCursor(const Speaker& speaker) const {
   const SpeakerCursor key{speaker.id, speaker.stream_id};
   const auto& cursors = point_.cursors;

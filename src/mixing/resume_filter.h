@@ -17,9 +17,6 @@ class ResumeFilter {
   // The number of 20 ms periods after the resume point, up to and including that of `frame`.
   // `frame` passes the filter if this is positive.
   int64_t CountNewFrames(const Speaker& speaker, const BufferedFrame& frame) const;
-  // How many frames of its spurt, up to `frame`, precede the cursor although the previous lease
-  // holder did not know of them.
-  int64_t CountSkippedFrames(const Speaker& speaker, const BufferedFrame& frame) const;
   const SpeakerCursor* FindCursor(const Speaker& speaker) const;
 
   // Frees the cursors once no frame that they cover can arrive.

@@ -26,12 +26,10 @@ std::pair<Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(TimePo
                                                                           Slot earliest_slot) {
   Speaker& speaker = FindOrAddSpeaker(frame);
   if (!speaker.is_admitted) arbiter_.RequestAdmission(speaker, frame.capture_time);
-  if (!speaker.is_admitted || speaker.ledger.IsLost(frame.sequence))
-    return {&speaker, JitterBuffer::InsertResult::kLateInGap};
+  if (!speaker.is_admitted) return {&speaker, JitterBuffer::InsertResult::kLateInGap};
   const JitterBuffer::InsertResult result =
       speaker.buffer.InsertFrame(arrival, CorrectTimes(speaker.clock, frame));
   if (result == JitterBuffer::InsertResult::kAccepted) {
-    speaker.ledger.AddFrame(frame);
     if (speaker.best_delays != frame.best_delays) speaker.best_delays = frame.best_delays;
     if (speaker.next_due_slot == kDistantFutureSlot) waiting_.push_back(&speaker);
     speaker.next_due_slot = speaker.buffer.FindNextDueSlot(earliest_slot);
@@ -40,22 +38,9 @@ std::pair<Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(TimePo
   return {&speaker, result};
 }
 
-const PastSpurt* SpeakerTable::ApplySpurtRecord(TimePoint arrival, const VoiceFrame& record) {
-  Speaker& speaker = FindOrAddSpeaker(record);
-
-  const int lost_count = speaker.ledger.AddRecord(record);
-  if (lost_count == 0) return nullptr;
-  // A record has no vote, because a mixer gets many as soon as a link starts, when it is inexact.
-  CaptureClock clock = speaker.clock;
-  LogSpurt(arrival, speaker, speaker.buffer.CopyFrame(arrival, CorrectTimes(clock, record)),
-           lost_count);
-  return &past_spurts_.back();
-}
-
-void SpeakerTable::LogSpurt(TimePoint now, Speaker& speaker, const BufferedFrame& last_frame,
-                            int lost_count) {
+void SpeakerTable::LogSpurt(TimePoint now, Speaker& speaker, const BufferedFrame& last_frame) {
   speaker.log_time = now;
-  past_spurts_.push_back({&speaker, last_frame, lost_count, now});
+  past_spurts_.push_back({&speaker, last_frame, now});
 }
 
 Speaker& SpeakerTable::FindOrAddSpeaker(const VoiceFrame& frame) {
@@ -108,7 +93,7 @@ void SpeakerTable::ReleaseFrame(Speaker& speaker, Slot slot) {
   } else {
     grid_.MoveItem(speaker, pose.instance, pose.pose.position);
     if (frame.sequence - buffer.GetLastReleased().sequence > frame.spurt_index)
-      LogSpurt(GetSlotTime(slot), speaker, buffer.GetLastReleased(), 0);
+      LogSpurt(GetSlotTime(slot), speaker, buffer.GetLastReleased());
   }
   buffer.ReleaseNextFrame(slot);
   speaker.decoder.CountReleasedFrame();
@@ -150,7 +135,7 @@ void SpeakerTable::ExpireSpeakers(TimePoint now, const WorkerPool& workers) {
     grid_.RemoveItem(*speaker);
     free_indices_.push_back(speaker->active_index);
     records_[speaker->active_index].speaker = nullptr;
-    LogSpurt(now, *speaker, speaker->buffer.GetLastReleased(), 0);
+    LogSpurt(now, *speaker, speaker->buffer.GetLastReleased());
     speaker->buffer.FreeHistory();
     speaker->decoder = {codec_, layout_};
     return true;

@@ -9,7 +9,6 @@
 #include "codec/segment.h"
 #include "mixing/capture_clock.h"
 #include "mixing/frame_decoder.h"
-#include "mixing/frame_ledger.h"
 #include "mixing/frame_record.h"
 #include "mixing/hearing_range.h"
 #include "mixing/spatial_grid.h"
@@ -20,7 +19,7 @@ namespace localemix {
 // A frame that took longer to arrive is refused. State that detects repeats outlives this.
 inline constexpr Duration kMaxFrameAge = 10s;
 
-// After a handover, the successor reports the frames of this period that its predecessor lacked.
+// A resume point has cursors for the frames of this period, and skips all earlier ones.
 inline constexpr Duration kAccountingPeriod = 2s;
 
 // One login's stream of voice frames.
@@ -32,7 +31,6 @@ struct Speaker {
   FrameDecoder decoder;
   JitterBuffer buffer;
   alignas(64) SiteDelays best_delays;  // Every worker reads it, and it rarely changes.
-  FrameLedger ledger;
   CaptureClock clock;
   TimePoint departure_time = kDistantPast;  // The speed limit does not extend an earlier pose.
 
@@ -50,11 +48,10 @@ struct Speaker {
   }
 };
 
-// A talk spurt whose frames were lost, or will soon leave the speaker's buffer.
+// A talk spurt whose frames will soon leave the speaker's buffer.
 struct PastSpurt {
   const Speaker* speaker = nullptr;
   BufferedFrame last_frame;
-  int lost_count = 0;  // Of its last frames, according to a spurt record.
   TimePoint log_time{};
 };
 
@@ -68,8 +65,6 @@ class SpeakerTable {
                                                               const VoiceFrame& frame,
                                                               Slot earliest_slot);
 
-  // Returns null unless `record` reveals a loss.
-  const PastSpurt* ApplySpurtRecord(TimePoint arrival, const VoiceFrame& record);
   void ApplyTeleportMarker(const VoiceFrame& marker);
   void ObserveLogin(TimePoint now, PlayerId player_id, uint16_t stream_id) {
     arbiter_.ObserveLogin(now, player_id, stream_id);
@@ -108,7 +103,7 @@ class SpeakerTable {
   void SetCellSize(float cell_size) { grid_.SetCellSize(cell_size); }
 
  private:
-  void LogSpurt(TimePoint now, Speaker& speaker, const BufferedFrame& last_frame, int lost_count);
+  void LogSpurt(TimePoint now, Speaker& speaker, const BufferedFrame& last_frame);
   Speaker& FindOrAddSpeaker(const VoiceFrame& frame);
   void ReleaseFrame(Speaker& speaker, Slot slot);
   uint32_t AllocateActiveIndex();

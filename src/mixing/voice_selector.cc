@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "mixing/omission_notices.h"
+#include "mixing/omissions.h"
 
 namespace localemix {
 namespace {
@@ -77,9 +77,6 @@ std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
       const VerifiedPose& pose = frame.speaker->GetPose(frame.GetFrame(), context_.now);
       distance = IsWithinDistance(pose, listener.pose, range_) ? range_ : range_ + kRoundingMargin;
     }
-    if (!IsInRange(scene, column) && !scene.segments[column].is_stale &&
-        HasJustLeftRange(context_, {listener, *frame.speaker, frame.GetFrame()}))
-      volumes_.distances[column] = range_;
     if (IsInRange(scene, column))
       volumes_.volumes[column] = GetVolume(scene.segments[column], listener);
   }
@@ -95,11 +92,10 @@ void VoiceSelector::ReportOmissions(const Scene& scene, uint32_t column,
   const FrameRecord& frame = *scene.segments[column].frame;
   if (frame.speaker_id == listener.settings.player_id) return;
   const Delivery delivery{listener, *frame.speaker, frame.GetFrame()};
-  if (frame.missing_count > 0) ReportGap(context_, delivery, frame.missing_count);
   if (!IsInRange(scene, column)) {
     ReportRangeExclusion(context_, delivery);
   } else if (IsExpired(scene.segments[column])) {
-    ReportDrop(context_, delivery);
+    ReportOmission(context_, delivery);
   }
 }
 

@@ -55,11 +55,9 @@ class PeerNetwork::Impl : public LinkOutput {
     topology.RecordBacklog(arrival, peer);
   }
   void HandleDirectPathChange(NodeId peer, bool is_working) override {
-    if (!is_working) path_failure_time = last_poll;
     PropagateHealth({peer, is_working});
   }
   void HandleStatusChange(NodeId peer, PeerStatus status) override {
-    if (status == PeerStatus::kSuspected) path_failure_time = last_poll;
     PropagateHealth({peer, status == PeerStatus::kReachable});
     if (observer != nullptr) observer->HandleStatusChange(peer, status);
   }
@@ -80,7 +78,6 @@ class PeerNetwork::Impl : public LinkOutput {
   Epoch highest_cited_epoch{};
   uint64_t reliable_message_count = 0;
   TimePoint last_poll = kDistantPast;
-  TimePoint path_failure_time = kDistantPast;
   TimePoint next_poll = kDistantFuture;
 
  private:
@@ -220,8 +217,6 @@ uint32_t PeerNetwork::GetSessionTag(NodeId node) const {
 bool PeerNetwork::IsIsolated() const { return impl_->topology.IsIsolated(); }
 
 SiteMask PeerNetwork::GetPartitionSites() const { return impl_->topology.GetPartitionSites(); }
-
-TimePoint PeerNetwork::GetPathFailureTime() const { return impl_->path_failure_time; }
 
 SiteDelays PeerNetwork::MeasureHighestDelays() const {
   return impl_->topology.MeasureHighestDelays();

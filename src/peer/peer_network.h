@@ -74,8 +74,6 @@ class PeerNetwork : public TwoStepNode {
   bool IsIsolated() const;
   // The responding sites, the local one included, or 0 unless IsIsolated.
   SiteMask GetPartitionSites() const;
-  // When a peer or the direct path to one last stopped responding.
-  TimePoint GetPathFailureTime() const;
   // This site's row is measured here; peers supply the others.
   const SiteMatrix& GetSiteMatrix() const;
   // From this server to the slowest reachable mixer of each site, or 0.

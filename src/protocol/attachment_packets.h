@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "protocol/clock_sync.h"
+#include "protocol/completeness.h"
 #include "protocol/media.h"
 
 namespace localemix {
@@ -42,7 +43,7 @@ struct UplinkVoice {
   uint8_t spurt_index = 0;
   Duration age{};  // From the capture of the first sample until the packet's stamp.
   SiteMask destinations = kAllSites;
-  ByteView payload;
+  ByteView payload;  // Empty in a repeat that is too late to be played.
   LOCALEMIX_FIELDS(sequence, spurt_index, age, destinations, payload)
 };
 
@@ -84,7 +85,8 @@ struct Emission {
   uint32_t mix_sequence = 0;  // Counts mixes and keepalives under one token. Wraps around.
   std::optional<Mix> mix;
   std::optional<Manifest> manifest;
-  LOCALEMIX_FIELDS(fencing_token, mix_sequence, mix, manifest)
+  CompletenessReport completeness;
+  LOCALEMIX_FIELDS(fencing_token, mix_sequence, mix, manifest, completeness)
 };
 
 inline constexpr Duration kMinBacklog = 25ms;  // A shorter wait in a mixer's sockets is normal.
@@ -97,23 +99,20 @@ struct LoadSignal {
 // What a client needs to know of a mixer's state for handovers and failovers. It takes one byte
 // unless the mixer is isolated, full or backlogged.
 struct Readiness {
-  static constexpr Readiness Pack(bool is_ready, SiteMask partition_sites, LoadSignal load = {},
-                                  bool may_lack_frames = false) {
-    return {(is_ready ? 1 : 0) | (may_lack_frames ? 2 : 0) | uint64_t{partition_sites} << 2 |
+  static constexpr Readiness Pack(bool is_ready, SiteMask partition_sites, LoadSignal load = {}) {
+    return {(is_ready ? 1 : 0) | uint64_t{partition_sites} << 1 |
             uint64_t{load.is_full} << kLoadShift |
             static_cast<uint64_t>(std::min<Duration>(load.backlog, 1s) / 1ms) << (kLoadShift + 1)};
   }
   // Subscribed, so that a mix would be complete.
   bool IsReady() const { return (bits & 1) != 0; }
-  // A path to a peer has just failed, and the frames that it lost may not have been reported yet.
-  bool MayLackFrames() const { return (bits & 2) != 0; }
   // The sites that an isolated mixer reaches, its own included. 0 if it is not isolated.
-  SiteMask GetPartitionSites() const { return static_cast<SiteMask>(bits >> 2); }
+  SiteMask GetPartitionSites() const { return static_cast<SiteMask>(bits >> 1); }
   LoadSignal GetLoad() const {
     return {(bits >> kLoadShift & 1) != 0, static_cast<int64_t>(bits >> (kLoadShift + 1)) * 1ms};
   }
 
-  static constexpr int kLoadShift = 2 + kMaxSites;
+  static constexpr int kLoadShift = 1 + kMaxSites;
   uint64_t bits = 0;
   LOCALEMIX_FIELDS(bits)
 };
@@ -128,6 +127,6 @@ struct Downlink {
   LOCALEMIX_FIELDS(timing, epoch, path_challenge, readiness, emission, control)
 };
 // Bounds the encoded size of a Downlink without its Mix, manifest entries and control messages.
-inline constexpr size_t kMaxDownlinkOverhead = 96;
+inline constexpr size_t kMaxDownlinkOverhead = 109;
 
 }  // namespace localemix

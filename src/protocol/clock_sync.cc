@@ -6,6 +6,8 @@
 namespace localemix {
 namespace {
 
+// The offset from the first few exchanges of a link is inaccurate.
+constexpr Duration kClockSettlingTime = 700ms;
 constexpr Duration kWindowDuration = 1s;
 constexpr int kMinWindowSamples = 3;
 constexpr Duration kMaxRoundTrip = 60s;
@@ -82,6 +84,13 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
   latest_round_trip_ = sample.GetWidth();
   const Duration excess = std::max(latest_round_trip_ - round_trip_, 0us);
   jitter_ += std::min(excess - jitter_, kMaxJitterStep) / 32;
+}
+
+TimeInterval ClockSync::ToLocalInterval(TimeInterval remote) const {
+  // On a very short link, drift can make the bounds cross.
+  const OffsetBounds bounds = current_.Intersect(previous_);
+  return {remote.start - std::max(bounds.lower, bounds.upper),
+          remote.end - std::min(bounds.lower, bounds.upper)};
 }
 
 void ClockSync::ResetBounds(const OffsetBounds& sample) {

@@ -8,8 +8,18 @@
 
 namespace localemix {
 
-// The first few exchanges of a link would date a notice inaccurately.
-inline constexpr Duration kClockSettlingTime = 700ms;
+// Both bounds are included.
+struct TimeInterval {
+  TimePoint start{};
+  TimePoint end{};
+  LOCALEMIX_FIELDS(start, end)
+  bool operator==(const TimeInterval&) const = default;
+
+  bool Overlaps(TimeInterval other) const { return start <= other.end && other.start <= end; }
+  TimeInterval Unite(TimeInterval other) const {
+    return {std::min(start, other.start), std::max(end, other.end)};
+  }
+};
 
 // The timing fields that each packet of a link carries.
 struct LinkTiming {
@@ -41,6 +51,9 @@ class ClockSync {
   Duration GetJitter() const { return jitter_; }
   TimePoint ToLocalTime(TimePoint remote_time) const { return remote_time - offset_; }
   TimePoint ToRemoteTime(TimePoint local_time) const { return local_time + offset_; }
+  // Contains the local time of each instant of `remote`, however unequal the two directions are.
+  // It is longer by one round trip.
+  TimeInterval ToLocalInterval(TimeInterval remote) const;
 
   // The newest remote stamp, and the local time at which it arrived.
   TimePoint GetNewestStamp() const { return newest_stamp_; }

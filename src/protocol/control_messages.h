@@ -81,18 +81,8 @@ struct HandoverOffer {
   LOCALEMIX_FIELDS(redirect_count, successor)
 };
 
-// The last frame of a recent talk spurt. A new lease holder gets these, because the old one may
-// have failed before it forwarded the spurt.
-struct SpurtEnd {
-  uint32_t sequence = 0;
-  uint8_t spurt_index = 0;
-  TimePoint capture_time{};        // On the client's clock.
-  bool precedes_teleport = false;  // It was spoken at the position before the last teleport.
-  LOCALEMIX_FIELDS(sequence, spurt_index, capture_time, precedes_teleport)
-};
-
 using ClientMessage = std::variant<SignedState, SpeakerVolume, BlockChange, PreferencesComplete,
-                                   ClientReport, HandoverOffer, Release, SpurtEnd, LossQuery>;
+                                   ClientReport, HandoverOffer, Release>;
 
 // One mixer of each site, to probe and to fall back on.
 struct Directory {

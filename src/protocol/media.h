@@ -76,7 +76,8 @@ struct SpeakerSummary {
   CompactDelay age = 0;       // From its capture until the mix's start time.
   uint8_t best_route_ms = 0;  // The pair's best route through any sites, at most 255.
   uint8_t level = 0;          // In dB below full scale, before attenuation. 127 is silence.
-  LOCALEMIX_FIELDS(speaker_id, age, best_route_ms, level)
+  uint8_t missing_count = 0;  // The frames of its spurt, directly before it, that the mixer lacks.
+  LOCALEMIX_FIELDS(speaker_id, age, best_route_ms, level, missing_count)
 };
 
 // One frame whose first sample is in a mix, or with `part_index` above 0, its continuation.
@@ -135,31 +136,11 @@ struct SpeakerCursor {
 struct ResumePoint {
   TimePoint watermark = kDistantPast;
   std::vector<SpeakerCursor> cursors;
-  // The last known frames of earlier spurts. If such a spurt was longer, its end is still
-  // unreported.
-  std::vector<SpeakerCursor> spurt_ends;
   // Those with a cursor for a new login. Frames of their previous one may be in flight.
   std::vector<PlayerId> joining_speakers;
-  LOCALEMIX_FIELDS(watermark, cursors, spurt_ends, joining_speakers)
-};
-
-// After a failover: the capture times that the failed mixer may not have accounted for, and how far
-// the client has heard each speaker. The new lease holder reports the other frames as late.
-struct LossQuery {
-  // Ages are from a capture until `end`.
-  struct HeardSpeaker {
-    PlayerId speaker_id{};
-    CompactDelay newest_age = 0;
-    // Of the frames on both sides of its last gap, whose notice may have been lost.
-    CompactDelay age_after_gap = 0;
-    CompactDelay age_before_gap = 0;
-    LOCALEMIX_FIELDS(speaker_id, newest_age, age_after_gap, age_before_gap)
-  };
-
-  TimePoint start{};
-  TimePoint end{};
-  BoundedVector<HeardSpeaker, kMaxUncrowdedVoices> heard_speakers;
-  LOCALEMIX_FIELDS(start, end, heard_speakers)
+  TimePoint release_time = kDistantPast;  // In a handover: when the predecessor stopped mixing.
+  Duration max_frame_age{};               // In its last mixes.
+  LOCALEMIX_FIELDS(watermark, cursors, joining_speakers, release_time, max_frame_age)
 };
 
 struct SpeakerVolume {

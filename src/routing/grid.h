@@ -46,6 +46,11 @@ struct CellBox {
     return instance == other.instance && min_x <= other.min_x && min_y <= other.min_y &&
            max_x >= other.max_x && max_y >= other.max_y;
   }
+  // `other` is in the same instance, and neither box is empty.
+  CellBox Unite(const CellBox& other) const {
+    return {instance, std::min(min_x, other.min_x), std::min(min_y, other.min_y),
+            std::max(max_x, other.max_x), std::max(max_y, other.max_y)};
+  }
   bool OverlapsTile(const TileKey& tile) const {
     return instance == tile.instance && min_x >> kTileShift <= tile.x &&
            min_y >> kTileShift <= tile.y && max_x >> kTileShift >= tile.x &&
@@ -53,10 +58,12 @@ struct CellBox {
   }
 };
 
+// Cells of one block.
 struct CellAddress {
   TileKey tile;
   BlockIndex block{};
-  CellMask bit = 0;
+  CellMask mask = 0;
+  bool operator==(const CellAddress&) const = default;
 };
 
 inline int32_t ToCellCoordinate(float metres) {

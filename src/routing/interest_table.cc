@@ -5,7 +5,6 @@
 namespace localemix {
 namespace {
 
-constexpr Duration kBatchInterval = 250ms;
 // From a player's movement until its peers apply the subscription: the uplink, the wait for a
 // batch and a one-way trip between sites.
 constexpr float kSubscriptionLeadSeconds = 0.75F;
@@ -79,7 +78,7 @@ void InterestTable::FlushUrgentChanges(TimePoint now, InterestOutput& output) {
 void InterestTable::FlushChanges(TimePoint now, InterestOutput& output) {
   FlushUrgentChanges(now, output);
   if (now < next_batch_) return;
-  next_batch_ = now + kBatchInterval;
+  next_batch_ = now + kWatermarkInterval;
   for (const TileKey& key : changed_tiles_) FlushTile(now, key, output);
   changed_tiles_.clear();
   RemoveExpiredTiles(now, output);

@@ -1,8 +1,8 @@
 #include "routing/router.h"
 
 #include "routing/frame_forwarder.h"
-#include "routing/spurt_log.h"
 #include "routing/subscription_exchange.h"
+#include "routing/watermark_sender.h"
 
 namespace localemix {
 
@@ -29,12 +29,13 @@ class Router::Impl : public PeerObserver {
 
   void HandleSessionStart(NodeId peer) override {
     connected_peers_.insert(peer);
-    spurt_log_.RemoveRecipient(peer);
     if (directory_.IsMixer(peer)) exchange_.AddPeer(peer);
   }
 
   void HandleSessionEnd(NodeId peer) override {
     connected_peers_.erase(peer);
+    output_.RemoveSource(peer, subscribers_.ListActiveCells(peer));
+    watermarks_.RemoveRecipient(peer);
     exchange_.RemovePeer(peer);
   }
 
@@ -63,16 +64,13 @@ class Router::Impl : public PeerObserver {
     }
   }
 
-  void ReceiveRecord(TimePoint arrival, NodeId /*peer*/, const SpurtRecord& encoded) {
-    Reader reader(encoded.frame);
-    VoiceFrame record;
-    if (!ReadVoiceFrame(reader, record)) {
+  void ReceiveRecord(TimePoint arrival, NodeId peer, const WatermarkRecord& record) {
+    const auto is_valid = [](const PublishedRun& run) { return IsValidPosition(run.position); };
+    if (!std::all_of(record.runs.begin(), record.runs.end(), is_valid)) {
       ++counters_.malformed_messages;
       return;
     }
-    record.capture_time -= network_.GetCurrentPacket().clock_offset;
-    record.pose.time -= network_.GetCurrentPacket().clock_offset;
-    output_.DeliverSpurtRecord(arrival, record);
+    output_.DeliverWatermark(arrival, watermarks_.ReceiveRecord(arrival, peer, record));
   }
 
   template <typename TileRecord>
@@ -80,18 +78,21 @@ class Router::Impl : public PeerObserver {
     exchange_.ReceiveRecord(peer, record);
   }
 
-  void SendSpurtRecord(TimePoint now, NodeId mixer, const VoiceFrame& record) {
-    if (mixer == directory_.GetLocalId()) return output_.DeliverSpurtRecord(now, record);
-    DatagramBuffer buffer;
-    Writer writer(buffer);
-    WriteVoiceFrame(record, writer);
-    exchange_.QueueSpurtRecord(mixer, {ByteView(buffer).first(writer.GetSize())});
+  void SendWatermarks(TimePoint now) {
+    std::vector<NodeId> mixers = subscribers_.ListSharingPeers();
+    mixers.push_back(directory_.GetLocalId());
+    std::sort(mixers.begin(), mixers.end());
+    watermarks_.SendWatermarks(now, mixers, std::bind_front(&Impl::FindSubscribers, this, now),
+                               [&](NodeId mixer, WatermarkRecord record) {
+                                 if (mixer == directory_.GetLocalId())
+                                   return ReceiveRecord(now, mixer, record);
+                                 exchange_.QueueWatermark(mixer, std::move(record));
+                               });
   }
 
   // The result is valid until the next call.
-  std::span<const NodeId> FindSubscribers(TimePoint now, const VerifiedPose& pose) {
-    subscribers_.FindDestinations(now, LocateCell(pose.instance, pose.pose.position),
-                                  unreachable_mixers_, destinations_);
+  std::span<const NodeId> FindSubscribers(TimePoint now, const CellAddress& cell) {
+    subscribers_.FindDestinations(now, cell, unreachable_mixers_, destinations_);
     return destinations_;
   }
 
@@ -118,12 +119,13 @@ class Router::Impl : public PeerObserver {
   SubscriberTable subscribers_;
   SubscriptionExchange exchange_;
   FrameForwarder forwarder_;
-  SpurtLog spurt_log_;
+  WatermarkSender watermarks_;
   // For each new subscription not yet seen acknowledged: the reliable message count once it had
   // been sent, or nullopt before that.
   absl::flat_hash_map<PlayerIndex, std::optional<uint64_t>> pending_subscriptions_;
   std::vector<PlayerIndex> unsent_subscriptions_;
   std::vector<NodeId> destinations_;  // Reused storage.
+  std::vector<NodeId> sources_;       // Reused storage.
 };
 
 Router::Router(NodeId node_id, PeerNetwork& network, RouterOutput& output)
@@ -152,10 +154,7 @@ void Router::UpdatePlayer(TimePoint /*now*/, PlayerIndex player, const VerifiedP
   impl_->unsent_subscriptions_.push_back(player);
 }
 
-void Router::PrefetchPlayer(PlayerIndex player, PlayerId player_id) const {
-  impl_->interests_.PrefetchPlayer(player);
-  impl_->spurt_log_.PrefetchSpeaker(player_id);
-}
+void Router::PrefetchPlayer(PlayerIndex player) const { impl_->interests_.PrefetchPlayer(player); }
 
 void Router::RemovePlayer(PlayerIndex player) { impl_->interests_.RemovePlayer(player); }
 
@@ -180,32 +179,41 @@ SiteMask Router::GetSubscribedSites(const VerifiedPose& pose) const {
   return sites;
 }
 
+std::span<const NodeId> Router::FindSources(const CellBox& box) const {
+  impl_->subscribers_.FindSources(box, impl_->sources_);
+  return impl_->sources_;
+}
+
 void Router::PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask destinations) {
   ++impl_->counters_.published_frames;
   // A local listener's new subscription applies at once.
   if (!impl_->unsent_subscriptions_.empty()) {
     impl_->interests_.FlushUrgentChanges(arrival, impl_->exchange_);
   }
-  const std::span<const NodeId> subscribers = impl_->FindSubscribers(arrival, frame.pose);
+  const std::span<const NodeId> subscribers =
+      impl_->FindSubscribers(arrival, LocateCell(frame.pose.instance, frame.pose.pose.position));
   impl_->forwarder_.ForwardFrame(arrival, frame, subscribers, destinations);
-  // A second uplink only copies the frames that the speaker's lease holder logs.
-  if (destinations == kAllSites && !frame.IsTeleportMarker())
-    impl_->spurt_log_.AddFrame(arrival, frame, subscribers);
 }
 
-void Router::PublishSpurtRecord(const VoiceFrame& record) { impl_->spurt_log_.AddRecord(record); }
+void Router::LogFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture) {
+  impl_->watermarks_.AddFrame(now, frame, capture,
+                              std::bind_front(&Impl::FindSubscribers, impl_.get(), now));
+}
+
+void Router::LogUplinkGap(TimePoint now, const VerifiedPose& pose, TimeInterval captures) {
+  impl_->watermarks_.AddUplinkGap(now, pose, captures);
+}
 
 TimePoint Router::Poll(TimePoint now) {
+  const bool is_batch_due = now >= impl_->interests_.GetNextBatch();
   impl_->interests_.FlushChanges(now, impl_->exchange_);
-  const TimePoint record_time = impl_->spurt_log_.Poll(
-      now, [&](const VerifiedPose& pose) { return impl_->FindSubscribers(now, pose); },
-      [&](NodeId mixer, const VoiceFrame& record) { impl_->SendSpurtRecord(now, mixer, record); });
+  if (is_batch_due) impl_->SendWatermarks(now);
   impl_->exchange_.SendRecords();
   for (const PlayerIndex player : impl_->unsent_subscriptions_) {
     impl_->pending_subscriptions_[player] = impl_->network_.GetReliableMessageCount();
   }
   impl_->unsent_subscriptions_.clear();
-  return std::min(impl_->interests_.GetNextBatch(), record_time);
+  return impl_->interests_.GetNextBatch();
 }
 
 const RouterCounters& Router::GetCounters() const { return impl_->counters_; }

@@ -7,6 +7,7 @@
 
 #include "peer/peer_network.h"
 #include "protocol/media.h"
+#include "routing/watermark.h"
 
 namespace localemix {
 
@@ -25,9 +26,10 @@ class RouterOutput {
 
   // A frame, from a peer or from PublishFrame, that a player of this mixer may hear.
   virtual void DeliverFrame(TimePoint arrival, const VoiceFrame& frame) = 0;
-  // The header of a frame that was published here or at a peer, and that has had time to arrive.
-  // See SpurtLog.
-  virtual void DeliverSpurtRecord(TimePoint arrival, const VoiceFrame& record) = 0;
+  // From this mixer and each peer that shares a tile with it, about every kWatermarkInterval.
+  virtual void DeliverWatermark(TimePoint arrival, Watermark watermark) = 0;
+  // The session with `source` has ended. It had active subscriptions to `cells`.
+  virtual void RemoveSource(NodeId source, std::span<const CellAddress> cells) = 0;
 };
 
 struct RouterCounters {
@@ -56,19 +58,22 @@ class Router {
   void UpdatePlayer(TimePoint now, PlayerIndex player, const VerifiedPose& pose, Interest interest,
                     NodeId lease_holder);
   void RemovePlayer(PlayerIndex player);
-  // Speeds up a following UpdatePlayer and PublishFrame.
-  void PrefetchPlayer(PlayerIndex player, PlayerId player_id) const;
+  // Speeds up a following UpdatePlayer.
+  void PrefetchPlayer(PlayerIndex player) const;
   // True once every nearby reachable peer has acknowledged the subscription that began
   // when `player` became kActive or last teleported.
   bool IsSubscribed(PlayerIndex player) const;
   // The sites, this one included, with an active subscription at `pose`.
   SiteMask GetSubscribedSites(const VerifiedPose& pose) const;
+  // The mixers that may hold the lease of a speaker in `box`. Valid until the next call.
+  std::span<const NodeId> FindSources(const CellBox& box) const;
 
   // Forwards a frame from a client to the subscribers in `destinations`, this mixer included.
   // `frame.path` holds this site.
   void PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask destinations);
-  // Announces a spurt that the speaker has sent to another mixer. See SpurtLog.
-  void PublishSpurtRecord(const VoiceFrame& record);
+  // Both add to the next watermarks. See WatermarkSender::AddFrame and AddUplinkGap.
+  void LogFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture);
+  void LogUplinkGap(TimePoint now, const VerifiedPose& pose, TimeInterval captures);
 
   // Call before PeerNetwork::Poll. Returns when it is next needed.
   TimePoint Poll(TimePoint now);

@@ -82,7 +82,8 @@ void SubscriberTable::FindDestinations(TimePoint now, const CellAddress& cell,
 
   const auto append_subscribers = [&](const Entries& entries) {
     for (const Entry& entry : entries) {
-      if (entry.block == cell.block && (entry.cells & cell.bit) != 0) mixers.push_back(entry.mixer);
+      if (entry.block == cell.block && (entry.cells & cell.mask) != 0)
+        mixers.push_back(entry.mixer);
     }
   };
   const auto& dormant = tile.subscriptions->dormant_by_holder;
@@ -96,6 +97,40 @@ void SubscriberTable::FindDestinations(TimePoint now, const CellAddress& cell,
   if (!may_repeat) return;
   std::sort(mixers.begin(), mixers.end());
   mixers.erase(std::unique(mixers.begin(), mixers.end()), mixers.end());
+}
+
+void SubscriberTable::FindSources(const CellBox& box, std::vector<NodeId>& mixers) const {
+  mixers.clear();
+  VisitTiles(box, [&](const TileKey& key) {
+    const auto tile = tiles_.find(key);
+    if (tile == tiles_.end() || tile->second.subscriptions == nullptr) return;
+    VisitBlocks(box, key, [&](BlockIndex block, CellMask cells) {
+      for (const Entry& entry : tile->second.subscriptions->active_by_block[ToInteger(block)]) {
+        if ((entry.cells & cells) != 0) mixers.push_back(entry.mixer);
+      }
+    });
+  });
+}
+
+std::vector<CellAddress> SubscriberTable::ListActiveCells(NodeId mixer) const {
+  std::vector<CellAddress> cells;
+  for (const auto& [key, tile] : tiles_) {
+    if (tile.subscriptions == nullptr) continue;
+    for (const Entries& entries : tile.subscriptions->active_by_block) {
+      for (const Entry& entry : entries) {
+        if (entry.mixer == mixer) cells.push_back({key, entry.block, entry.cells});
+      }
+    }
+  }
+  return cells;
+}
+
+std::vector<NodeId> SubscriberTable::ListSharingPeers() const {
+  NodeSet peers;
+  for (const auto& [key, tile] : tiles_) {
+    if (tile.subscriptions != nullptr) peers.insert(tile.peers.begin(), tile.peers.end());
+  }
+  return {peers.begin(), peers.end()};
 }
 
 SubscriberTable::Subscriptions* SubscriberTable::FindSubscriptions(const TileKey& tile) {

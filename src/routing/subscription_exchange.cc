@@ -78,8 +78,8 @@ void SubscriptionExchange::ReceiveRecord(NodeId peer, const TileExit& exit) {
   subscribers_.RemovePresence(peer, exit.tile);
 }
 
-void SubscriptionExchange::QueueSpurtRecord(NodeId peer, const SpurtRecord& record) {
-  if (outboxes_.contains(peer)) QueueRecord({&peer, 1}, record);
+void SubscriptionExchange::QueueWatermark(NodeId peer, WatermarkRecord record) {
+  QueueRecord({&peer, 1}, std::move(record));
 }
 
 void SubscriptionExchange::SendRecords() {
@@ -109,8 +109,7 @@ void SubscriptionExchange::QueueSubscriptions(std::span<const NodeId> peers, con
 
 void SubscriptionExchange::QueueRecord(std::span<const NodeId> peers,
                                        const SubscriptionRecord& record) {
-  DatagramBuffer buffer;
-  const ByteView bytes = SerializeTo(record, buffer).value();
+  const Bytes bytes = Serialize(record);
   for (const NodeId peer : peers) {
     Bytes& outbox = outboxes_.at(peer);
     if (outbox.empty()) pending_peers_.push_back(peer);

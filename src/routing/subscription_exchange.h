@@ -27,9 +27,8 @@ class SubscriptionExchange : public InterestOutput {
   void ReceiveRecord(NodeId peer, const TileEntry& entry);
   void ReceiveRecord(NodeId peer, const TileChange& change);
   void ReceiveRecord(NodeId peer, const TileExit& exit);
+  void QueueWatermark(NodeId peer, WatermarkRecord record);
 
-  // Does nothing if `peer` has been removed.
-  void QueueSpurtRecord(NodeId peer, const SpurtRecord& record);
   // Sends what is queued, as one reliable message for each peer.
   void SendRecords();
 

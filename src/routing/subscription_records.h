@@ -5,8 +5,7 @@
 #include <variant>
 
 #include "base/bounded_vector.h"
-#include "base/time.h"
-#include "routing/grid.h"
+#include "routing/watermark.h"
 
 namespace localemix {
 
@@ -44,12 +43,6 @@ struct TileExit {
   LOCALEMIX_FIELDS(tile)
 };
 
-// See SpurtLog.
-struct SpurtRecord {
-  ByteView frame;  // As WriteVoiceFrame encodes it.
-  LOCALEMIX_FIELDS(frame)
-};
-
-using SubscriptionRecord = std::variant<TileEntry, TileChange, TileExit, SpurtRecord>;
+using SubscriptionRecord = std::variant<TileEntry, TileChange, TileExit, WatermarkRecord>;
 
 }  // namespace localemix

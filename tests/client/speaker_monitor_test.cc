@@ -10,7 +10,6 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 using testing::Pair;
-using testing::UnorderedElementsAre;
 
 // The clocks of the client and of the mixers are equal, and mix `index` starts at `index` * 10 ms.
 class SpeakerMonitorTest : public testing::Test, private ClientObserver {
@@ -62,7 +61,7 @@ class SpeakerMonitorTest : public testing::Test, private ClientObserver {
     if (notice.reason == NoticeReason::kOverBudget) {
       estimates.emplace_back(id, notice.estimated_delay);
     } else {
-      late_captures.emplace_back(id, notice.start + kNoticeTimeTolerance);
+      late_captures.emplace_back(id, notice.start);
     }
   }
 };
@@ -110,52 +109,26 @@ TEST_F(SpeakerMonitorTest, KeepsThousandsOfSpeakersUntilTheCrowdEnds) {
   EXPECT_EQ(monitor.GetOverBudgetCount(), 0);
 }
 
-TEST_F(SpeakerMonitorTest, ReportsADroppedMixOfAnOvertakenPredecessor) {
-  ReceiveUpdate(0, {MakeChange(1, 30ms), MakeChange(2, 40ms)});
+TEST_F(SpeakerMonitorTest, ChecksTheDelayInAnUpdateThatASuccessorHasOvertaken) {
+  PlayMixes(12);
   ++token;
   ReceiveUpdate(12, {MakeChange(4, 30ms)}, /*is_first=*/true);
   --token;
-  monitor.ReportDroppedMix(GetStart(0), MakeEmission(10));
-  ReceiveUpdate(10, {MakeAbsence(2), MakeChange(3, 50ms)});
+  ReceiveUpdate(10, {MakeChange(3, 150ms)});
   ++token;
   PlayMixes(100);
-  EXPECT_THAT(late_captures,
-              UnorderedElementsAre(Pair(1, GetStart(10) - 30ms), Pair(3, GetStart(10) - 50ms)));
+  EXPECT_THAT(estimates, ElementsAre(Pair(3, 175ms)));
   EXPECT_THAT(speaking, ElementsAre(4));
 }
 
-TEST_F(SpeakerMonitorTest, AppliesAnUpdateThatAnUncrowdedMixHasOvertaken) {
-  ReceiveUpdate(0, {MakeChange(1, 30ms), MakeChange(2, 40ms)});
-  PlayMixes(14);
-  monitor.ReportDroppedMix(GetStart(14), MakeEmission(10));
+TEST_F(SpeakerMonitorTest, ReportsMissingFramesOnlyOfASpeakerWhoWasHeard) {
   is_crowded = false;
-  PlayMixes(1);
-  ReceiveUpdate(10, {MakeAbsence(2)});
-  ReceiveUpdate(14, {}, /*is_first=*/true);
-  PlayMixes(100);
-  EXPECT_THAT(late_captures, ElementsAre(Pair(1, GetStart(10) - 30ms)));
-}
-
-TEST_F(SpeakerMonitorTest, ReportsBothFramesOfASpeakerThatStartInADroppedMix) {
-  monitor.ReportDroppedMix(GetStart(0), MakeEmission(10));
-  ReceiveUpdate(10, {MakeChange(1, 60ms), MakeChange(1, 40ms)});
-  PlayMixes(100);
-  EXPECT_THAT(late_captures,
-              ElementsAre(Pair(1, GetStart(10) - 60ms), Pair(1, GetStart(10) - 40ms)));
-}
-
-TEST_F(SpeakerMonitorTest, ReportsExactlyTheFramesThatStartInADroppedMix) {
-  ReceiveUpdate(0, {MakeChange(1, 30ms), MakeChange(2, 40ms), MakeChange(3, 30ms)});
-  ReceiveUpdate(1, {MakeChange(4, 30ms)});
-  PlayMixes(15);
-  monitor.ReportDroppedMix(GetStart(15), MakeEmission(10));
-  PlayMixes(100);
-  EXPECT_THAT(late_captures, IsEmpty());
-  ReceiveUpdate(10, {MakeAbsence(3)});
-  ReceiveUpdate(12, {MakeChange(2, 60ms), MakeChange(5, 30ms)});
-  PlayMixes(100);
-  EXPECT_THAT(late_captures,
-              UnorderedElementsAre(Pair(1, GetStart(10) - 30ms), Pair(2, GetStart(10) - 40ms)));
+  for (const int index : {10, 16}) {
+    ReceivedEmission emission = MakeEmission(index);
+    emission.mix->speakers = {{.speaker_id = PlayerId{1}, .missing_count = 2}};
+    monitor.ObserveMix(emission, GetStart(index));
+  }
+  EXPECT_THAT(late_captures, ElementsAre(Pair(1, GetStart(12))));
 }
 
 }  // namespace

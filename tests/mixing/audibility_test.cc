@@ -134,8 +134,8 @@ TEST_F(AudibilityTest, SummarizesEachFrameOfASmallGroup) {
   harness.RunFor(1s);
   const CompactDelay age = ToCompactDelay(listener.ListDelays(speaker).front());
   for (const Mix& mix : listener.recording.mixes) {
-    EXPECT_THAT(mix.speakers, testing::ElementsAre(testing::FieldsAre(speaker.id, age, 25,
-                                                                      testing::AnyOf(55, 56, 57))));
+    EXPECT_THAT(mix.speakers, testing::ElementsAre(testing::FieldsAre(
+                                  speaker.id, age, 25, testing::AnyOf(55, 56, 57), 0)));
     EXPECT_EQ(mix.newest_age, age);
   }
 }

@@ -52,7 +52,8 @@ std::vector<int> Player::ListUnexplainedFrames(const Player& speaker, int count)
       return notice.speaker_id.value_or(speaker.id) == speaker.id && notice.start <= time &&
              time <= notice.end;
     };
-    return std::binary_search(heard.begin(), heard.end(), index) ||
+    return !speaker.released_frames.contains(index) ||
+           std::binary_search(heard.begin(), heard.end(), index) ||
            std::any_of(recording.notices.begin(), recording.notices.end(), covers_frame);
   });
   return indices;
@@ -65,7 +66,7 @@ EngineHarness::Host::Host(EngineHarness& harness, Duration extra_delay)
 
 void EngineHarness::Host::EmitMix(size_t /*worker_index*/, ListenerIndex listener,
                                   const RenderedMix& rendered) {
-  const auto& [mix, mixed_samples, manifest] = rendered;
+  const auto& [mix, mixed_samples, manifest, oldest_capture_time] = rendered;
   std::array<uint8_t, kMaxMixPayloadSize> buffer{};
   const ByteView payload =
       encoders[listener].EncodeMix(engine.GetEncoding(), mixed_samples, buffer);
@@ -98,6 +99,18 @@ void EngineHarness::Host::EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& u
 
 void EngineHarness::Host::EmitNotice(ListenerIndex listener, const Notice& notice) {
   harness.players_[listener].recording.notices.push_back(notice);
+}
+
+void EngineHarness::Host::ReportOmission(ListenerIndex listener, TimeInterval captures,
+                                         NoticeReason reason) {
+  harness.players_[listener].recording.notices.push_back({reason, captures.start, captures.end});
+}
+
+void EngineHarness::Host::ReportRelease(PlayerId speaker_id, uint16_t /*stream_id*/,
+                                        uint32_t sequence) {
+  if (ToInteger(speaker_id) >= harness.players_.size()) return;
+  Player& speaker = harness.players_[ToInteger(speaker_id)];
+  speaker.released_frames.insert(SubtractSequences(sequence, speaker.first_sequence));
 }
 
 EngineHarness::EngineHarness(const MixEngineConfig& config, WorkerPool* workers)

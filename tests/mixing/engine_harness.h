@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "mixing/mix_encoder.h"
@@ -24,7 +25,7 @@ struct Recording {
   std::map<PlayerId, std::vector<PlayedFrame>> frames;
   std::vector<Mix> mixes;  // Without their payloads.
   std::vector<CrowdUpdate> crowd_updates;
-  std::vector<Notice> notices;
+  std::vector<Notice> notices;  // With an anonymous one for each omission.
   size_t blended_segment_count = 0;
   std::vector<float> samples;  // With Opus: the decoded stereo mixes at 48 kHz.
   std::optional<AudioDecoder> decoder;
@@ -55,6 +56,7 @@ struct Player {
   int spurt_length = 0;
   std::optional<AudioEncoder> encoder;
   Recording recording;
+  std::set<int> released_frames;  // The indices of those that any engine has reported as released.
 
   ListenerIndex GetIndex() const { return ToInteger(id); }
   VerifiedPose GetPose(TimePoint time) const;
@@ -63,7 +65,8 @@ struct Player {
   std::vector<int> ListHeardFrames(const Player& speaker);
   // From the capture of each of those frames until the start of its mix.
   std::vector<Duration> ListDelays(const Player& speaker);
-  // Those of the first `count` frames that were neither heard nor covered by a notice.
+  // Those of the first `count` frames that were released, and neither heard nor covered by a
+  // notice.
   std::vector<int> ListUnexplainedFrames(const Player& speaker, int count);
 };
 
@@ -95,6 +98,9 @@ class EngineHarness {
     void EmitMix(size_t worker_index, ListenerIndex listener, const RenderedMix& rendered) override;
     void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) override;
     void EmitNotice(ListenerIndex listener, const Notice& notice) override;
+    void ReportOmission(ListenerIndex listener, TimeInterval captures,
+                        NoticeReason reason) override;
+    void ReportRelease(PlayerId speaker_id, uint16_t stream_id, uint32_t sequence) override;
     void FinishBatch(size_t /*worker_index*/) override {}
 
     EngineHarness& harness;

@@ -176,56 +176,5 @@ TEST_F(ResumeTest, HasCursorsOnlyForSpeakersWhoWereNear) {
               testing::ElementsAre(testing::Field(&SpeakerCursor::speaker_id, speaker.id)));
 }
 
-TEST_F(ResumeTest, AnswersALossQueryForThePositionBeforeATeleport) {
-  harness.RunFor(1s);
-  harness.GetEngine().BeginTeleport(harness.GetTime(), listener.GetIndex());
-  listener.pose.position = {900, 0, 0};
-  harness.RunFor(100ms);
-  harness.GetEngine().AnswerLossQuery(listener.GetIndex(),
-                                      {speaker.GetCaptureTime(10), speaker.GetCaptureTime(20)});
-  ASSERT_FALSE(listener.recording.notices.empty());
-  EXPECT_EQ(listener.recording.notices.back().start, speaker.GetCaptureTime(10));
-}
-
-TEST_F(ResumeTest, DelayedSpurtRecordReachesAListenerWhoHasTurned) {
-  speaker.is_talking = false;
-  // The listener was in range at the capture, at (38, 0), and is now 14 m from that position.
-  listener.pose = {{48, 2, 0}, {-3, 10, 0}};
-  listener.max_speed = 15;
-  harness.RunFor(1s);
-  harness.GetEngine().InsertSpurtRecord(harness.GetTime(),
-                                        {.speaker_id = speaker.id,
-                                         .sequence = 1,
-                                         .capture_time = speaker.GetCaptureTime(1),
-                                         .pose = speaker.GetPose(speaker.GetCaptureTime(2))});
-  EXPECT_EQ(listener.recording.notices.size(), 1U);
-}
-
-class PendingGapTest : public ResumeTest, public testing::WithParamInterface<int> {};
-
-TEST_P(PendingGapTest, SuccessorPlaysNoFrameThatItsPredecessorHasReported) {
-  harness.AddSpeaker({}).phase = 10ms;  // Sets the phase of the listener's mixes.
-  speaker.pose = {{33, 0, 0}, {10, 0, 0}};
-  // Only the successor gets the frames that `speaker` sends while it leaves the range.
-  const auto is_lost = [](uint32_t index) { return index >= 28 && index < 36; };
-  speaker.get_delays = [&](int index) { return std::vector<Duration>(is_lost(index) ? 0 : 1); };
-  speaker.corrupt_frame = [&](const VoiceFrame& frame) {
-    if (is_lost(frame.sequence)) successor.InsertFrame(harness.GetTime(), frame);
-  };
-  harness.RunFor(740ms + GetParam() * kSlotDuration);
-  const ResumePoint point = harness.GetEngine().StopMixing(harness.GetTime(), listener.GetIndex());
-  successor.StartMixing(harness.GetTime(), listener.GetIndex(), point, 350ms);
-  harness.Drain();
-
-  EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 29), IsEmpty());
-  for (const int index : listener.ListHeardFrames(speaker)) {
-    const TimePoint time = speaker.GetCaptureTime(index);
-    for (const Notice& notice : listener.recording.notices)
-      EXPECT_FALSE(notice.start <= time && time <= notice.end) << "frame " << index;
-  }
-}
-
-INSTANTIATE_TEST_SUITE_P(HandoverSlots, PendingGapTest, testing::Range(0, 8));
-
 }  // namespace
 }  // namespace localemix

@@ -21,7 +21,7 @@ TEST(GridTest, BlockMasksHoldExactlyTheCellsOfABox) {
     for (int32_t y = box.min_y; y <= box.max_y; ++y) {
       for (int32_t x = box.min_x; x <= box.max_x; ++x) {
         const CellAddress cell = LocateCell(box.instance, {x * kCellSize, y * kCellSize, 0});
-        expected[{cell.tile, cell.block}] |= cell.bit;
+        expected[{cell.tile, cell.block}] |= cell.mask;
       }
     }
     decltype(expected) actual;

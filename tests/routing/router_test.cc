@@ -41,20 +41,25 @@ class RouterTest : public testing::Test, public RoutingCluster {
       GetNode(mixer).frame_handler = [this, mixer](const VoiceFrame& frame) {
         EXPECT_TRUE(frames.emplace(mixer, frame).second) << "duplicate at mixer " << mixer;
       };
-      GetNode(mixer).record_handler = [this, mixer](const VoiceFrame& record) {
-        if (record.sequence != sequence) return;
-        EXPECT_NEAR(ToMilliseconds(record.capture_time - capture_times[mixer]), 0, 1);
-        record_receivers.insert(mixer);
+      GetNode(mixer).watermark_handler = [this, mixer](const Watermark& watermark) {
+        for (const PublishedRun& run : watermark.runs) {
+          if (run.first_sequence != sequence) continue;
+          EXPECT_LE(run.captures.start, capture_times[mixer]);
+          EXPECT_GE(run.captures.end, capture_times[mixer]);
+          record_receivers.insert(mixer);
+        }
       };
     }
     frames.clear();
     record_receivers.clear();
-    const VoiceFrame frame{.sequence = ++sequence,
+    const VoiceFrame frame{.sequence = sequence += 2,
                            .capture_time = capture_times[0],
                            .pose = MakePose(0, offset),
                            .path = {SiteId{0}},
                            .payload = kPayload};
     GetRouter(0).PublishFrame(GetTime(0), frame, sites);
+    if (sites == kAllSites)
+      GetRouter(0).LogFrame(GetTime(0), frame, {frame.capture_time, frame.capture_time});
     wire.RunFor(110ms);
     for (const auto& [mixer, received] : frames) {
       EXPECT_NEAR(ToMilliseconds(received.capture_time - capture_times[mixer]), 0, 1);

@@ -25,14 +25,15 @@ class RoutingNode : public Node, public RouterOutput {
   void DeliverFrame(TimePoint /*arrival*/, const VoiceFrame& frame) override {
     if (frame_handler) frame_handler(frame);
   }
-  void DeliverSpurtRecord(TimePoint /*arrival*/, const VoiceFrame& record) override {
-    if (record_handler) record_handler(record);
+  void DeliverWatermark(TimePoint /*arrival*/, Watermark watermark) override {
+    if (watermark_handler) watermark_handler(watermark);
   }
+  void RemoveSource(NodeId /*source*/, std::span<const CellAddress> /*cells*/) override {}
 
   PeerNetwork network;
   Router router;
   std::function<void(const VoiceFrame&)> frame_handler;
-  std::function<void(const VoiceFrame&)> record_handler;
+  std::function<void(const Watermark&)> watermark_handler;
 };
 
 // Mixers with unrelated clocks on a VirtualNetwork. Node `i` has ID `i + 1`, and the nodes of a

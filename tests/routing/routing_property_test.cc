@@ -50,10 +50,12 @@ class RoutingPropertyTest : public testing::TestWithParam<uint64_t>, public Rout
     GetRouter(mixer).SetRelayEnabled(true);
     GetNode(mixer).frame_handler = [this, mixer](const VoiceFrame& frame) {
       EXPECT_TRUE(delivered.emplace(frame.sequence, mixer).second) << "duplicate frame";
-      RevealFrames(mixer, frame);
     };
-    GetNode(mixer).record_handler = [this, mixer](const VoiceFrame& record) {
-      RevealFrames(mixer, record);
+    GetNode(mixer).watermark_handler = [this, mixer](const Watermark& watermark) {
+      for (const PublishedRun& run : watermark.runs) {
+        for (uint32_t index = 0; index < run.frame_count; ++index)
+          revealed.emplace(run.first_sequence + index, mixer);
+      }
     };
     std::erase_if(required, [&](const RequiredFrame& frame) { return frame.mixer == mixer; });
     for (Player& player : players) {
@@ -101,11 +103,6 @@ class RoutingPropertyTest : public testing::TestWithParam<uint64_t>, public Rout
 
  private:
   float DrawUniform(float low, float high) { return low + (high - low) * random.DrawFraction(); }
-
-  void RevealFrames(size_t mixer, const VoiceFrame& last) {
-    for (uint32_t offset = 0; offset <= last.spurt_index; ++offset)
-      revealed.emplace(last.sequence - offset, mixer);
-  }
 
   void DelaySettling(Player& player) {
     player.settled_time = std::max(wire.GetElapsedTime() + 500ms, serving_times[player.mixer]);
@@ -158,6 +155,8 @@ class RoutingPropertyTest : public testing::TestWithParam<uint64_t>, public Rout
                            .path = {members[speaker.mixer].site},
                            .payload = kPayload};
     GetRouter(speaker.mixer).PublishFrame(speaker.pose.time, frame, kAllSites);
+    GetRouter(speaker.mixer)
+        .LogFrame(speaker.pose.time, frame, {frame.capture_time, frame.capture_time});
     for (PlayerIndex index = 0; index < kPlayerCount; ++index) {
       const Player& listener = players[index];
       if (&listener != &speaker && listener.pose.instance == speaker.pose.instance &&

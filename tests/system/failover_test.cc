@@ -37,39 +37,6 @@ TEST_F(FailoverTest, SpeakerLosesItsSite) {
   EXPECT_LE(CountLostFrames(), kMaxLostFrames);
 }
 
-TEST_F(FailoverTest, SpurtThatEndsDuringItsSpeakersFailoverIsReportedExactly) {
-  listener_.notices.clear();
-  KillSite(0);
-  TalkFor(speaker_, 60ms);
-  RunFor(1s);
-  ASSERT_EQ(listener_.notices.size(), 1U);
-  const Notice& notice = listener_.notices[0];
-  EXPECT_EQ(notice.speaker_id, speaker_.GetId());
-  EXPECT_EQ((notice.end - notice.start) / kFrameDuration + 1,
-            listener_.CountMissedFrames(speaker_));
-}
-
-TEST_F(FailoverTest, SpurtThatATeleportEndsDuringItsSpeakersFailoverIsReported) {
-  listener_.notices.clear();
-  KillSite(0);
-  RunFor(60ms);
-  TeleportPlayer(speaker_, {5000, 0, 0});
-  RunFor(2s);
-  EXPECT_THAT(listener_.notices,
-              testing::Contains(testing::Field(&Notice::speaker_id, speaker_.GetId())));
-}
-
-TEST_F(FailoverTest, SpurtOfASpeakerWhoLeavesBeforeItsFailoverIsReported) {
-  listener_.notices.clear();
-  KillSite(0);
-  RunFor(60ms);
-  speaker_.is_talking = false;
-  speaker_.GetClient().Disconnect(speaker_.GetTime());
-  RunFor(2s);
-  EXPECT_THAT(listener_.notices,
-              testing::Contains(testing::Field(&Notice::speaker_id, speaker_.GetId())));
-}
-
 TEST_F(FailoverTest, PartitionIsReportedForAsLongAsItLasts) {
   link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
     if (!IsPlayerAddress(source) && !IsPlayerAddress(destination)) link.loss_probability = 1;
@@ -93,7 +60,7 @@ TEST_F(FailoverTest, ClientsOfEqualPartitionsMoveToTheSameOne) {
 TEST_F(FailoverTest, LastRunningSiteStopsReportingTheOthers) {
   KillSite(0);
   KillSite(1);
-  RunFor(3s);
+  RunFor(6s);  // Their sessions expire.
   listener_.notices.clear();
   RunFor(2s);
   EXPECT_THAT(listener_.notices, testing::IsEmpty());

@@ -1,0 +1,64 @@
+#include "client/completeness_monitor.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace localemix {
+
+void CompletenessMonitor::ObserveEmission(const ReceivedEmission& emission,
+                                          bool follows_predecessor) {
+  const CompletenessReport& report = emission.completeness;
+  if (!previous_) {
+    pending_start_ = emission.send_time.start;
+  } else if (!follows_predecessor) {
+    ReportSkippedMixes(*previous_, emission);
+  }
+  previous_ = {.fencing_token = emission.fencing_token,
+               .mix_sequence = emission.mix_sequence,
+               .mix_count = static_cast<uint8_t>(report.mix_count + (emission.mix ? 1 : 0)),
+               .max_frame_age = report.max_frame_age_ms * 1ms,
+               .send_time = emission.send_time.start};
+  if (report.certificate) ApplyCertificate(emission, *report.certificate);
+}
+
+void CompletenessMonitor::ReportOverdueTime(TimePoint now) {
+  constexpr int kNoticesPerTimeout = 6;
+  const TimePoint deadline = now - kEvidenceTimeout;
+  if (pending_start_ < deadline)
+    ReportUntil(deadline + kEvidenceTimeout / kNoticesPerTimeout, NoticeReason::kIncomplete);
+}
+
+void CompletenessMonitor::ReportSkippedMixes(const PlayedEmission& previous,
+                                             const ReceivedEmission& emission) {
+  const CompletenessReport& report = emission.completeness;
+  const bool has_skipped_only_keepalives =
+      emission.fencing_token == previous.fencing_token && report.mix_count == previous.mix_count &&
+      emission.mix_sequence - previous.mix_sequence <= UINT8_MAX;
+  if (has_skipped_only_keepalives) return;
+  // The mixer's estimate of a capture time has the error of the clock offsets on the frame's route.
+  const Duration max_age =
+      std::max<Duration>(previous.max_frame_age, report.max_frame_age_ms * 1ms) + kFrameDuration;
+  const TimePoint start = previous.send_time - max_age;
+  // No report bounds the age of the frames in the last mixes of an earlier token.
+  if (emission.fencing_token != previous.fencing_token || start <= pending_start_)
+    return ReportUntil(emission.send_time.end, NoticeReason::kIncomplete);
+  observer_.OnNotice({NoticeReason::kIncomplete, start, emission.send_time.end});
+}
+
+void CompletenessMonitor::ApplyCertificate(const ReceivedEmission& emission,
+                                           const Certificate& certificate) {
+  const std::pair id(emission.fencing_token, certificate.interval_number);
+  if (std::exchange(interval_id_, id) != id) {
+    ReportUntil(emission.send_time.end - certificate.start_age_ms * 1ms,
+                certificate.follows_stale_position ? NoticeReason::kStalePosition
+                                                   : NoticeReason::kIncomplete);
+  }
+  pending_start_ =
+      std::max(pending_start_, emission.send_time.start - certificate.end_age_ms * 1ms);
+}
+
+void CompletenessMonitor::ReportUntil(TimePoint end, NoticeReason reason) {
+  if (end > pending_start_) observer_.OnNotice({reason, std::exchange(pending_start_, end), end});
+}
+
+}  // namespace localemix

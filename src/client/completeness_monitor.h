@@ -1,0 +1,43 @@
+#pragma once
+
+#include <optional>
+
+#include "client/client_observer.h"
+#include "client/reorder_buffer.h"
+
+namespace localemix {
+
+// Reports each capture time since the first emission as incomplete, unless a certificate covers it
+// and each mix that may hold its frames was played. Time that still awaits its certificate is
+// reported only after kEvidenceTimeout.
+class CompletenessMonitor {
+ public:
+  explicit CompletenessMonitor(ClientObserver& observer) : observer_(observer) {}
+
+  // Call for each emission that is played, in order. `follows_predecessor` is true if the previous
+  // call was for the last emission that was sent before this one, under any token.
+  void ObserveEmission(const ReceivedEmission& emission, bool follows_predecessor);
+  void ReportOverdueTime(TimePoint now);
+  // No further certificate will arrive.
+  void ReportPendingTime(TimePoint now) { ReportUntil(now, NoticeReason::kIncomplete); }
+
+ private:
+  struct PlayedEmission {
+    uint32_t fencing_token = 0;
+    uint32_t mix_sequence = 0;
+    uint8_t mix_count = 0;  // Its own mix included.
+    Duration max_frame_age{};
+    TimePoint send_time{};  // A lower bound.
+  };
+
+  void ReportSkippedMixes(const PlayedEmission& previous, const ReceivedEmission& emission);
+  void ApplyCertificate(const ReceivedEmission& emission, const Certificate& certificate);
+  void ReportUntil(TimePoint end, NoticeReason reason);
+
+  ClientObserver& observer_;
+  std::optional<PlayedEmission> previous_;
+  std::optional<std::pair<uint32_t, uint8_t>> interval_id_;  // Fencing token and interval number.
+  TimePoint pending_start_ = kDistantFuture;  // Each earlier time is certified or reported.
+};
+
+}  // namespace localemix

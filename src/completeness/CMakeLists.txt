@@ -1,0 +1,1 @@
+localemix_add_library(completeness localemix_routing)

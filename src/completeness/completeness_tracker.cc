@@ -1,0 +1,119 @@
+#include "completeness/completeness_tracker.h"
+
+#include <algorithm>
+
+#include "protocol/completeness.h"
+#include "protocol/media.h"
+
+namespace localemix {
+namespace {
+
+// From a capture until the source has logged the frame or an uplink gap. The addend covers the
+// frame's own duration and the interval at which a mixer checks its attachments.
+constexpr Duration kMaxLogDelay = kUplinkTimeout + 5 * kFrameDuration;
+
+}  // namespace
+
+void CompletenessTracker::AddFrame(TimePoint now, PlayerId speaker_id, uint16_t stream_id,
+                                   uint32_t sequence) {
+  Stream& stream = streams_.try_emplace({speaker_id, stream_id}, Stream{sequence}).first->second;
+  if (const int32_t distance = SubtractSequences(sequence, stream.newest_sequence); distance > 0) {
+    stream.released <<= distance;
+    stream.newest_sequence = sequence;
+  }
+  const uint32_t index = stream.newest_sequence - sequence;
+  if (index < stream.released.size()) stream.released.set(index);
+  stream.release_time = now;
+}
+
+void CompletenessTracker::AddWatermark(TimePoint arrival, Watermark watermark) {
+  // Its newest frames may still be on another path or in a jitter buffer.
+  pending_watermarks_.emplace_back(arrival + kWatermarkInterval, std::move(watermark));
+}
+
+void CompletenessTracker::RemoveSource(TimePoint now, NodeId source,
+                                       std::span<const CellAddress> cells) {
+  std::erase_if(pending_watermarks_,
+                [&](const auto& pending) { return pending.second.source == source; });
+  const TimePoint start = std::max(GetSettledTime({&source, 1}), now - kEvidenceTimeout);
+  // After a quick restart of the source, its speakers have yet to fail over.
+  for (const CellAddress& block_cells : cells)
+    AddMark(block_cells, {start, start + kEvidenceTimeout});
+  settled_times_.erase(source);
+}
+
+void CompletenessTracker::ApplyWatermarks(TimePoint now) {
+  for (; !pending_watermarks_.empty() && pending_watermarks_.front().first <= now;
+       pending_watermarks_.pop_front()) {
+    const Watermark& watermark = pending_watermarks_.front().second;
+    for (const PublishedRun& run : watermark.runs) CompareRun(run);
+    // Until `subscription_time`, the source knew every cell that a listener had in reach.
+    const TimePoint time =
+        std::min(watermark.send_time - kMaxLogDelay, watermark.subscription_time);
+    TimePoint& settled_time = settled_times_.try_emplace(watermark.source, time).first->second;
+    settled_time = std::max(settled_time, time);
+  }
+  if (now >= expiry_check_time_) RemoveExpiredState(now);
+}
+
+TimePoint CompletenessTracker::GetSettledTime(std::span<const NodeId> sources) const {
+  TimePoint time = kDistantFuture;
+  for (const NodeId source : sources) {
+    const auto found = settled_times_.find(source);
+    if (found == settled_times_.end()) return kDistantPast;
+    time = std::min(time, found->second);
+  }
+  return time;
+}
+
+void CompletenessTracker::VisitMarks(const CellBox& box,
+                                     absl::FunctionRef<void(TimeInterval)> visitor) const {
+  if (marks_.empty()) return;
+  VisitTiles(box, [&](const TileKey& tile) {
+    VisitBlocks(box, tile, [&](BlockIndex block, CellMask cells) {
+      const auto found = marks_.find({tile, block});
+      if (found == marks_.end()) return;
+      for (const Mark& mark : found->second) {
+        if ((mark.cells & cells) != 0) visitor(mark.captures);
+      }
+    });
+  });
+}
+
+void CompletenessTracker::CompareRun(const PublishedRun& run) {
+  const CellAddress cell = LocateCell(run.instance, run.position);
+  const auto stream = streams_.find({run.speaker_id, run.stream_id});
+  if (run.frame_count == 0 || stream == streams_.end()) return AddMark(cell, run.captures);
+  for (int index = 0; index < run.frame_count; ++index) {
+    if (stream->second.IsReleased(run.first_sequence + index)) continue;
+    const TimePoint start = run.captures.start + index * kFrameDuration;
+    const TimePoint end = run.captures.end - (run.frame_count - 1 - index) * kFrameDuration;
+    AddMark(cell, {std::min(start, end), std::max(start, end)});
+  }
+}
+
+// Merging bounds the marks of a cell, however many speakers it has.
+void CompletenessTracker::AddMark(const CellAddress& cells, TimeInterval captures) {
+  std::vector<Mark>& marks = marks_[{cells.tile, cells.block}];
+  const auto adjacent = std::find_if(marks.rbegin(), marks.rend(), [&](const Mark& mark) {
+    return mark.cells == cells.mask &&
+           mark.captures.Overlaps({captures.start - kFrameDuration, captures.end + kFrameDuration});
+  });
+  if (adjacent == marks.rend()) return marks.push_back({cells.mask, captures});
+  adjacent->captures = adjacent->captures.Unite(captures);
+}
+
+void CompletenessTracker::RemoveExpiredState(TimePoint now) {
+  expiry_check_time_ = now + kWatermarkInterval;
+  absl::erase_if(marks_, [&](auto& block) {
+    std::erase_if(block.second,
+                  [&](const Mark& mark) { return mark.captures.end < now - kEvidenceTimeout; });
+    return block.second.empty();
+  });
+  // A run is listed for up to kEvidenceTimeout, and its watermark takes time to arrive.
+  absl::erase_if(streams_, [&](const auto& stream) {
+    return stream.second.release_time < now - 2 * kEvidenceTimeout;
+  });
+}
+
+}  // namespace localemix

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <bitset>
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "routing/watermark.h"
+
+namespace localemix {
+
+// Compares the frames that sources have listed with those that one mix engine has released. A
+// missing frame marks its cell for its capture time. Not thread-safe.
+class CompletenessTracker {
+ public:
+  // The frame is available to each listener's next mix, or no listener may hear it.
+  void AddFrame(TimePoint now, PlayerId speaker_id, uint16_t stream_id, uint32_t sequence);
+  // The watermarks of one source must be in order.
+  void AddWatermark(TimePoint arrival, Watermark watermark);
+  // The session with `source` has ended. Its speakers were inside `cells`.
+  void RemoveSource(TimePoint now, NodeId source, std::span<const CellAddress> cells);
+  // Applies the watermarks whose frames have had time to be released.
+  void ApplyWatermarks(TimePoint now);
+
+  // Each missing frame of `sources` that was captured by the returned time has left a mark.
+  TimePoint GetSettledTime(std::span<const NodeId> sources) const;
+  void VisitMarks(const CellBox& box, absl::FunctionRef<void(TimeInterval)> visitor) const;
+
+ private:
+  struct Stream {
+    uint32_t newest_sequence = 0;
+    TimePoint release_time{};
+    std::bitset<256> released;  // Bit `n` stands for `newest_sequence - n`.
+
+    bool IsReleased(uint32_t sequence) const {
+      const uint32_t index = newest_sequence - sequence;
+      return index < released.size() && released[index];
+    }
+  };
+  struct Mark {
+    CellMask cells = 0;
+    TimeInterval captures;
+  };
+
+  void CompareRun(const PublishedRun& run);
+  void AddMark(const CellAddress& cells, TimeInterval captures);
+  void RemoveExpiredState(TimePoint now);
+
+  absl::flat_hash_map<std::pair<PlayerId, uint16_t>, Stream> streams_;
+  std::deque<std::pair<TimePoint, Watermark>> pending_watermarks_;  // By due time.
+  absl::flat_hash_map<NodeId, TimePoint> settled_times_;
+  absl::flat_hash_map<std::pair<TileKey, BlockIndex>, std::vector<Mark>> marks_;
+  TimePoint expiry_check_time_ = kDistantPast;
+};
+
+}  // namespace localemix

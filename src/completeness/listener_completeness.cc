@@ -1,0 +1,134 @@
+#include "completeness/listener_completeness.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/media.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kWindowDuration = kWatermarkInterval / 2;
+
+uint16_t SaturateMilliseconds(std::chrono::milliseconds duration) {
+  return static_cast<uint16_t>(std::clamp<int64_t>(duration.count(), 0, UINT16_MAX));
+}
+
+}  // namespace
+
+void ListenerCompleteness::AddReach(TimePoint now, const CellBox& reach) {
+  open_reach_ = open_reach_.value_or(reach).Unite(reach);
+  if (now < (windows_.empty() ? checked_end_ : windows_.back().end) + kWindowDuration) return;
+  CloseWindow(now);
+  open_reach_ = reach;
+}
+
+void ListenerCompleteness::CloseWindow(TimePoint now) {
+  if (open_reach_ && now > checked_end_) windows_.push_back({now, *open_reach_});
+  open_reach_.reset();
+}
+
+void ListenerCompleteness::Restart(TimePoint now) {
+  AddGap({mixed_end_, now});
+  checked_end_ = std::max(checked_end_, now);
+  windows_.clear();
+  open_reach_.reset();
+}
+
+void ListenerCompleteness::AddGap(TimeInterval captures, NoticeReason reason) {
+  if (captures.end < certified_.start && !handover_time_) return;
+  std::erase_if(gaps_, [&](const Gap& gap) {
+    const bool is_adjacent =
+        gap.reason == reason && gap.captures.Overlaps({captures.start - 2 * kFrameDuration,
+                                                       captures.end + 2 * kFrameDuration});
+    if (is_adjacent) captures = captures.Unite(gap.captures);
+    return is_adjacent;
+  });
+  const auto successor = std::partition_point(gaps_.begin(), gaps_.end(), [&](const Gap& gap) {
+    return gap.captures.start < captures.start;
+  });
+  gaps_.insert(successor, {captures, reason});
+}
+
+void ListenerCompleteness::CheckWindows(TimePoint now, TimePoint mixed_time,
+                                        const CompletenessTracker& tracker,
+                                        SourceLookup find_sources) {
+  if (mixed_time >= check_time_) mixed_end_ = checked_end_;
+  if (now < next_check_time_) return;
+  next_check_time_ = now + kWindowDuration;
+  const bool is_mixed = mixed_end_ == checked_end_;
+  auto window = windows_.begin();
+  for (; window != windows_.end(); ++window) {
+    const TimeInterval captures{checked_end_, window->end};
+    if (captures.start < now - kEvidenceTimeout) {
+      AddGap(captures);
+    } else if (is_mixed && tracker.GetSettledTime(find_sources(window->reach)) >= captures.end) {
+      tracker.VisitMarks(window->reach, [&](TimeInterval mark) {
+        if (mark.Overlaps(captures)) AddGap(mark);
+      });
+    } else {
+      break;
+    }
+    checked_end_ = captures.end;
+    check_time_ = now;
+  }
+  windows_.erase(windows_.begin(), window);
+}
+
+CompletenessReport ListenerCompleteness::MakeReport(TimePoint stamp,
+                                                    std::optional<TimePoint> oldest_capture_time) {
+  using std::chrono::ceil;
+  using std::chrono::floor;
+  using std::chrono::milliseconds;
+  UpdateMaxFrameAge(stamp, stamp - oldest_capture_time.value_or(stamp));
+  CompletenessReport report{mix_count_, SaturateMilliseconds(ceil<milliseconds>(GetMaxFrameAge()))};
+  if (oldest_capture_time) ++mix_count_;
+  if (handover_time_ && stamp < *handover_time_ + kEvidenceTimeout) return report;
+  ApplyFinalDuration({});
+  AdvanceInterval();
+  if (certified_.start > stamp) return report;
+  report.certificate = {
+      .interval_number = interval_number_,
+      .start_age_ms = SaturateMilliseconds(floor<milliseconds>(stamp - certified_.start)),
+      .end_age_ms = SaturateMilliseconds(ceil<milliseconds>(stamp - certified_.end)),
+      .follows_stale_position = follows_stale_position_};
+  return report;
+}
+
+std::optional<Duration> ListenerCompleteness::GetFinalDuration() const {
+  if (!windows_.empty()) return std::nullopt;
+  TimePoint start = handover_time_.value_or(certified_.start);
+  for (const Gap& gap : gaps_) start = std::max(start, gap.captures.end);
+  return std::max(checked_end_ - start, Duration{});
+}
+
+void ListenerCompleteness::ApplyFinalDuration(Duration duration) {
+  if (!handover_time_) return;
+  // The predecessor's last window has ended before `handover_time_`, so this start is not early.
+  certified_.start = *std::exchange(handover_time_, std::nullopt) - duration;
+}
+
+// Passes at most one gap for each emission, so that the client learns the end of each interval.
+void ListenerCompleteness::AdvanceInterval() {
+  if (!gaps_.empty() && gaps_.front().captures.start <= certified_.end) {
+    const Gap gap = gaps_.front();
+    gaps_.erase(gaps_.begin());
+    if (gap.captures.end >= certified_.start) {
+      certified_.start = gap.captures.end;
+      follows_stale_position_ = gap.reason == NoticeReason::kStalePosition;
+      ++interval_number_;
+    }
+  }
+  const TimePoint next_gap_start = gaps_.empty() ? kDistantFuture : gaps_.front().captures.start;
+  certified_.end = std::max(certified_.start, std::min(mixed_end_, next_gap_start));
+}
+
+void ListenerCompleteness::UpdateMaxFrameAge(TimePoint now, Duration frame_age) {
+  if (now >= period_end_) {
+    period_end_ = now + kEvidenceTimeout;
+    previous_max_frame_age_ = std::exchange(max_frame_age_, {});
+  }
+  max_frame_age_ = std::max(max_frame_age_, frame_age);
+}
+
+}  // namespace localemix

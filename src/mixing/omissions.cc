@@ -1,0 +1,52 @@
+#include "mixing/omissions.h"
+
+#include <algorithm>
+
+namespace localemix {
+
+bool IsWithinReach(const MixContext& context, const Delivery& delivery, float margin) {
+  const auto& [listener, speaker, frame] = delivery;
+  if (!listener.HasPose()) return false;
+  const VerifiedPose& speaker_pose = speaker.GetPose(frame, context.now);
+  const float speed = speaker_pose.max_speed + listener.pose.max_speed;
+  margin += GetNoticeMargin(frame.capture_time, speed, context.now) +
+            GetStaleMargin(listener.pose, context.now);
+  return IsWithinDistance(speaker_pose, listener.pose, context.world.hearing_range + margin) &&
+         listener.GetVolume(speaker, frame) > 0;
+}
+
+void ReportOmission(const MixContext& context, const Delivery& delivery, NoticeReason reason) {
+  const auto& [listener, speaker, frame] = delivery;
+  if (frame.is_joining || listener.GetVolume(speaker, frame) == 0) return;
+  context.output.ReportOmission(listener.index, {frame.capture_time, frame.capture_time}, reason);
+}
+
+void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {
+  const auto& [listener, speaker, frame] = delivery;
+  // A pose from after the frame could have been heard, or from long before its capture, only bounds
+  // where the player was.
+  const Duration route = listener.FindBestRoute(speaker);
+  const TimePoint deadline = frame.capture_time + kDeliveryAllowance - kNoticeTimeTolerance +
+                             (route < FromCompactDelay(kUnreachable) ? route : Duration{});
+  const auto bound_travel = [&](const VerifiedPose& pose) {
+    return GetMaxTravel(pose, pose.time - deadline) + GetStaleMargin(pose, frame.capture_time);
+  };
+  const float margin = bound_travel(listener.pose) + bound_travel(frame.pose);
+  if (!IsWithinDistance(frame.pose, listener.pose, context.world.hearing_range + margin)) return;
+  const bool is_stale = context.now - std::min(listener.pose.time, frame.pose.time) > kStaleAge;
+  ReportOmission(context, delivery,
+                 is_stale ? NoticeReason::kStalePosition : NoticeReason::kIncomplete);
+}
+
+TimePoint FindOldestCaptureAfter(const SpeakerTable& speakers, Slot slot) {
+  TimePoint oldest = kDistantFuture;
+  for (const Speaker* speaker : speakers.GetActiveSpeakers()) {
+    const JitterBuffer& buffer = speaker->buffer;
+    const size_t index = buffer.CountFramesDueBy(slot);
+    if (index < buffer.GetReleasedCount())
+      oldest = std::min(oldest, buffer.GetFrames()[index].capture_time);
+  }
+  return oldest;
+}
+
+}  // namespace localemix

@@ -1,0 +1,48 @@
+#pragma once
+
+// What a source tells a subscriber about the frames that it has published.
+
+#include <vector>
+
+#include "protocol/clock_sync.h"
+#include "routing/grid.h"
+
+namespace localemix {
+
+// Subscription changes and watermarks leave in batches, this far apart.
+inline constexpr Duration kWatermarkInterval = 250ms;
+// A speaker whose newest packet was sent longer ago has an uplink gap. It exceeds the access delay
+// and jitter of a satellite link.
+inline constexpr Duration kUplinkTimeout = 500ms;
+
+// Consecutive frames of one stream, all spoken in one cell.
+struct PublishedRun {
+  PlayerId speaker_id{};
+  uint16_t stream_id = 0;
+  uint32_t first_sequence = 0;
+  // 0 stands for an interruption of the speaker's uplink, in which any frame may be lost.
+  uint8_t frame_count = 0;
+  InstanceId instance{};
+  Vector3 position;       // Of the first frame that the source has received.
+  TimeInterval captures;  // Contains the capture time of each frame.
+  LOCALEMIX_FIELDS(speaker_id, stream_id, first_sequence, frame_count, instance, position, captures)
+};
+
+// With its predecessors, lists each run of the last kEvidenceTimeout that lies in the receiver's
+// subscription. The echoed stamp is the version of that subscription, because stamps and
+// subscription changes share one ordered channel. Times are on the sender's clock.
+struct WatermarkRecord {
+  LinkTiming timing;
+  std::vector<PublishedRun> runs;
+  LOCALEMIX_FIELDS(timing, runs)
+};
+
+// A WatermarkRecord on the receiver's clock.
+struct Watermark {
+  NodeId source{};
+  TimePoint send_time{};          // A lower bound.
+  TimePoint subscription_time{};  // The source had applied all changes up to this time.
+  std::vector<PublishedRun> runs;
+};
+
+}  // namespace localemix

@@ -1,0 +1,123 @@
+#include "routing/watermark_sender.h"
+
+#include <absl/hash/hash.h>
+#include <absl/types/span.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/completeness.h"
+
+namespace localemix {
+
+void WatermarkSender::Entry::AddRecipients(std::span<const NodeId> mixers) {
+  const size_t hash = absl::HashOf(absl::MakeConstSpan(mixers));
+  if (std::exchange(subscriber_hash, hash) == hash) return;
+  for (const NodeId mixer : mixers) {
+    if (std::find(recipients.begin(), recipients.end(), mixer) == recipients.end())
+      recipients.push_back(mixer);
+  }
+}
+
+void WatermarkSender::AddFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture,
+                               SubscriberLookup find_subscribers) {
+  const auto [found, is_new_stream] = streams_.try_emplace({frame.speaker_id, frame.stream_id});
+  Stream& stream = found->second;
+  const int32_t distance =
+      is_new_stream ? INT32_MAX : SubtractSequences(frame.sequence, stream.last_sequence);
+  if (distance <= 0 && distance >= -stream.last_spurt_index) return;
+
+  // An uplink gap, or the speaker's previous mixer, accounts for the frames before the timeout.
+  const int missing_count =
+      std::min({int{frame.spurt_index}, static_cast<int>(kUplinkTimeout / kFrameDuration),
+                distance > 0 ? distance - 1 : INT32_MAX});
+  Entry* entry = stream.newest_entry;
+  if (distance == missing_count + 1 && !entry->is_closed &&
+      entry->run.frame_count + distance <= UINT8_MAX &&
+      entry->cell == LocateCell(frame.pose.instance, frame.pose.pose.position)) {
+    entry->run.frame_count += distance;
+    entry->run.captures.end = capture.end;
+  } else {
+    entry = &AppendEntry(
+        now, {.speaker_id = frame.speaker_id,
+              .stream_id = frame.stream_id,
+              .first_sequence = frame.sequence - missing_count,
+              .frame_count = static_cast<uint8_t>(missing_count + 1),
+              .instance = frame.pose.instance,
+              .position = frame.pose.pose.position,
+              .captures = {capture.start - missing_count * kFrameDuration, capture.end}});
+    entry->AddRecipients(find_subscribers(entry->cell));
+  }
+  if (distance > 0) stream = {entry, frame.sequence, frame.spurt_index};
+}
+
+void WatermarkSender::AddUplinkGap(TimePoint now, const VerifiedPose& pose, TimeInterval captures) {
+  AppendEntry(now,
+              {.instance = pose.instance, .position = pose.pose.position, .captures = captures});
+}
+
+void WatermarkSender::SendWatermarks(TimePoint now, std::span<const NodeId> mixers,
+                                     SubscriberLookup find_subscribers, RecordOutput output) {
+  absl::erase_if(recipients_, [&](const auto& recipient) {
+    return !std::binary_search(mixers.begin(), mixers.end(), recipient.first);
+  });
+  for (const NodeId mixer : mixers) recipients_.try_emplace(mixer, Recipient{now});
+  RemoveExpiredEntries(now);
+  for (Entry& entry : entries_) {
+    entry.is_closed = true;
+    entry.AddRecipients(find_subscribers(entry.cell));
+    ListEntry(entry);
+  }
+  for (const NodeId mixer : mixers) {
+    Recipient& recipient = recipients_.at(mixer);
+    output(mixer, {recipient.clock.MakeTiming(now), std::exchange(recipient.runs, {})});
+  }
+}
+
+Watermark WatermarkSender::ReceiveRecord(TimePoint arrival, NodeId source, WatermarkRecord record) {
+  Recipient& recipient = recipients_.try_emplace(source, Recipient{arrival}).first->second;
+  const LinkTiming& timing = record.timing;
+  recipient.clock.ReceiveTiming(arrival, timing);
+  // No speaker of the source was in reach before the two mixers shared a tile.
+  if (timing.hold_time < 0us) return {source, recipient.start_time, recipient.start_time};
+  for (PublishedRun& run : record.runs)
+    run.captures = recipient.clock.ToLocalInterval(run.captures);
+  return {source, std::min(timing.echoed_stamp + timing.hold_time, arrival), timing.echoed_stamp,
+          std::move(record.runs)};
+}
+
+void WatermarkSender::RemoveRecipient(NodeId mixer) {
+  recipients_.erase(mixer);
+  for (Entry& entry : entries_) {
+    const auto listed_end = entry.recipients.begin() + static_cast<ptrdiff_t>(entry.listed_count);
+    const auto recipient = std::find(entry.recipients.begin(), listed_end, mixer);
+    if (recipient != listed_end) std::swap(*recipient, entry.recipients[--entry.listed_count]);
+  }
+}
+
+WatermarkSender::Entry& WatermarkSender::AppendEntry(TimePoint now, const PublishedRun& run) {
+  return entries_.emplace_back(Entry{run, LocateCell(run.instance, run.position), now});
+}
+
+void WatermarkSender::RemoveExpiredEntries(TimePoint now) {
+  for (;
+       !entries_.empty() && now > entries_.front().log_time + kWatermarkInterval + kEvidenceTimeout;
+       entries_.pop_front()) {
+    const Entry& entry = entries_.front();
+    const auto stream = streams_.find({entry.run.speaker_id, entry.run.stream_id});
+    if (stream != streams_.end() && stream->second.newest_entry == &entry) streams_.erase(stream);
+  }
+}
+
+void WatermarkSender::ListEntry(Entry& entry) {
+  for (size_t index = entry.listed_count; index < entry.recipients.size(); ++index) {
+    const auto recipient = recipients_.find(entry.recipients[index]);
+    // A recipient can convert the times only of a record that echoes one of its stamps.
+    if (recipient == recipients_.end() || recipient->second.clock.GetNewestStamp() == kDistantPast)
+      continue;
+    recipient->second.runs.push_back(entry.run);
+    std::swap(entry.recipients[index], entry.recipients[entry.listed_count++]);
+  }
+}
+
+}  // namespace localemix

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <span>
+#include <vector>
+
+#include "protocol/media.h"
+#include "routing/watermark.h"
+
+namespace localemix {
+
+// Logs the frames of this mixer's speakers, and lists them to each mixer that subscribes to their
+// cell, at their publication or in the next kEvidenceTimeout. Not thread-safe.
+class WatermarkSender {
+ public:
+  using SubscriberLookup = absl::FunctionRef<std::span<const NodeId>(const CellAddress&)>;
+  using RecordOutput = absl::FunctionRef<void(NodeId, WatermarkRecord)>;
+
+  // Logs `frame` and the recent frames of its talk spurt that have not arrived. `capture` contains
+  // its capture time. Accepts duplicates and any order.
+  void AddFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture,
+                SubscriberLookup find_subscribers);
+  // A speaker at `pose` may have captured frames in `captures` that have not arrived.
+  void AddUplinkGap(TimePoint now, const VerifiedPose& pose, TimeInterval captures);
+
+  // Outputs one record for each of `mixers`, which are in ascending order, and forgets all others.
+  // Call directly after the subscription changes up to `now` have been queued.
+  void SendWatermarks(TimePoint now, std::span<const NodeId> mixers,
+                      SubscriberLookup find_subscribers, RecordOutput output);
+  // Converts the times of a record from `source`, whose stamp the next record to it echoes.
+  Watermark ReceiveRecord(TimePoint arrival, NodeId source, WatermarkRecord record);
+  // The session with `mixer` has ended, so it may lack the runs that were listed to it.
+  void RemoveRecipient(NodeId mixer);
+
+ private:
+  struct Entry {
+    PublishedRun run;
+    CellAddress cell;
+    TimePoint log_time{};
+    bool is_closed = false;
+    std::vector<NodeId> recipients;
+    size_t listed_count = 0;     // The prefix of `recipients` to which `run` has been listed.
+    size_t subscriber_hash = 0;  // Of the last argument of AddRecipients, which rarely changes.
+
+    void AddRecipients(std::span<const NodeId> mixers);
+  };
+  struct Stream {
+    Entry* newest_entry = nullptr;
+    uint32_t last_sequence = 0;
+    uint8_t last_spurt_index = 0;
+  };
+  struct Recipient {
+    TimePoint start_time{};  // Since when the two mixers share a tile.
+    ClockSync clock;
+    std::vector<PublishedRun> runs;  // For the next record.
+  };
+
+  Entry& AppendEntry(TimePoint now, const PublishedRun& run);
+  void RemoveExpiredEntries(TimePoint now);
+  void ListEntry(Entry& entry);
+
+  std::deque<Entry> entries_;  // Oldest first.
+  absl::flat_hash_map<std::pair<PlayerId, uint16_t>, Stream> streams_;
+  absl::flat_hash_map<NodeId, Recipient> recipients_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,1 @@
+localemix_add_test(completeness unit localemix_completeness)

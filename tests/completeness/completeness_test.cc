@@ -1,0 +1,184 @@
+#include <gmock/gmock.h>
+
+#include "completeness/listener_completeness.h"
+#include "protocol/media.h"
+#include "routing/watermark_sender.h"
+
+namespace localemix {
+namespace {
+
+constexpr TimePoint kStartTime{1000s};
+constexpr NodeId kSource{1};
+constexpr NodeId kMixer{2};
+constexpr Duration kSourceClockOffset = 77s;
+constexpr Vector3 kListenerPosition{100, 100, 0};
+
+// One source and one listener's mixer, which exchange watermarks every 12 frames.
+class CompletenessTest : public testing::Test {
+ protected:
+  // Advances by one frame, of which `released_count` of `speaker_count` speakers' are released.
+  TimePoint Speak(int speaker_count, int released_count, float distance = 10) {
+    const TimePoint capture_time = now_;
+    for (int index = 0; index < speaker_count; ++index) {
+      const VoiceFrame frame{.speaker_id = static_cast<PlayerId>(index),
+                             .sequence = sequence_,
+                             .pose = {.pose = {kListenerPosition + Vector3{distance, 0, 0}}}};
+      const TimePoint time = capture_time + kSourceClockOffset;
+      source_.AddFrame(time, frame, {time, time}, [&](const CellAddress&) { return subscribers_; });
+      if (index < released_count) tracker_.AddFrame(now_, frame.speaker_id, 0, sequence_);
+    }
+    RunFor(kFrameDuration);
+    return capture_time;
+  }
+
+  void RunFor(Duration duration) {
+    for (const TimePoint end = now_ + duration; now_ < end;) {
+      now_ += kFrameDuration;
+      if (++sequence_ % 12 == 0) ExchangeWatermarks();
+      tracker_.ApplyWatermarks(now_);
+      listener_.AddReach(now_, MakeCellBox({}, kListenerPosition, 40));
+      listener_.CheckWindows(now_, is_mixed_ ? now_ : kDistantPast, tracker_,
+                             [](const CellBox&) { return std::span(&kSource, 1); });
+      if (const auto certificate = listener_.MakeReport(now_, std::nullopt).certificate) {
+        certified_.push_back(
+            {now_ - certificate->start_age_ms * 1ms, now_ - certificate->end_age_ms * 1ms});
+      }
+    }
+  }
+
+  void ExchangeWatermarks() {
+    const auto find_subscribers = [&](const CellAddress&) { return subscribers_; };
+    const TimePoint source_time = now_ + kSourceClockOffset;
+    mixer_.SendWatermarks(now_ - 2ms, {&kSource, 1}, find_subscribers, [&](NodeId, auto record) {
+      if (reaches_source_) source_.ReceiveRecord(source_time - 1ms, kMixer, std::move(record));
+    });
+    if (!reaches_mixer_) return;
+    source_.SendWatermarks(
+        source_time - 1ms, {&kMixer, 1}, find_subscribers, [&](NodeId, auto record) {
+          tracker_.AddWatermark(now_, mixer_.ReceiveRecord(now_, kSource, std::move(record)));
+        });
+  }
+
+  bool IsCertified(TimePoint time) const {
+    return std::any_of(certified_.begin(), certified_.end(), [&](TimeInterval interval) {
+      return interval.start < time && time < interval.end;
+    });
+  }
+
+  TimePoint now_ = kStartTime;
+  uint32_t sequence_ = UINT32_MAX - 60;
+  std::span<const NodeId> subscribers_{&kMixer, 1};
+  bool reaches_source_ = true;
+  bool reaches_mixer_ = true;
+  bool is_mixed_ = true;
+  WatermarkSender source_;
+  WatermarkSender mixer_;
+  CompletenessTracker tracker_;
+  ListenerCompleteness listener_{kStartTime};
+  std::vector<TimeInterval> certified_;
+};
+
+TEST_F(CompletenessTest, CertifiesSilenceAndReleasedFramesAsOneInterval) {
+  RunFor(1s);
+  for (int index = 0; index < 100; ++index) Speak(2, 2);
+  EXPECT_EQ(certified_.back().start, kStartTime);
+  EXPECT_GT(certified_.back().end, now_ - 1500ms);
+}
+
+TEST_F(CompletenessTest, ExcludesOnlyTheOneMissingFrameOfACheer) {
+  RunFor(1s);
+  for (int index = 0; index < 10; ++index) Speak(2800, 2800);
+  const TimePoint capture_time = Speak(2800, 2799);
+  for (int index = 0; index < 10; ++index) Speak(2800, 2800);
+  RunFor(2s);
+  EXPECT_FALSE(IsCertified(capture_time));
+  EXPECT_TRUE(IsCertified(capture_time - kFrameDuration));
+  EXPECT_TRUE(IsCertified(capture_time + kFrameDuration));
+}
+
+TEST_F(CompletenessTest, MergesTheMarksOfACheerThatIsLost) {
+  RunFor(1s);
+  for (int index = 0; index < 20; ++index) Speak(2800, 0);
+  RunFor(1s);
+  int mark_count = 0;
+  tracker_.VisitMarks(MakeCellBox({}, kListenerPosition, 40), [&](TimeInterval) { ++mark_count; });
+  EXPECT_EQ(mark_count, 1);
+}
+
+TEST_F(CompletenessTest, IgnoresALossOutOfReach) {
+  RunFor(1s);
+  const TimePoint capture_time = Speak(1, 0, 60);
+  RunFor(2s);
+  EXPECT_TRUE(IsCertified(capture_time));
+}
+
+TEST_F(CompletenessTest, CertifiesNothingWhileASourceIsSilent) {
+  RunFor(1s);
+  reaches_mixer_ = false;
+  RunFor(5s);
+  for (TimePoint time = now_ - 5s; time < now_; time += kFrameDuration)
+    EXPECT_FALSE(IsCertified(time));
+}
+
+TEST_F(CompletenessTest, DelayedWatermarkCostsNoTime) {
+  RunFor(1s);
+  reaches_mixer_ = false;
+  Speak(1, 1);
+  RunFor(1s);
+  reaches_mixer_ = true;
+  RunFor(1s);
+  EXPECT_EQ(certified_.back().start, kStartTime);
+}
+
+TEST_F(CompletenessTest, ExcludesAFrameThatPrecedesADelayedSubscription) {
+  subscribers_ = {};
+  RunFor(1s);
+  reaches_source_ = false;
+  const TimePoint capture_time = Speak(1, 0);
+  RunFor(1500ms);
+  reaches_source_ = true;
+  subscribers_ = {&kMixer, 1};
+  RunFor(2s);
+  EXPECT_FALSE(IsCertified(capture_time));
+  EXPECT_TRUE(IsCertified(capture_time + kFrameDuration));
+}
+
+TEST_F(CompletenessTest, ExcludesAnUplinkGap) {
+  RunFor(1s);
+  const TimePoint time = now_ + kSourceClockOffset;
+  source_.AddUplinkGap(time, {.pose = {kListenerPosition}}, {time - kUplinkTimeout, time});
+  RunFor(2s);
+  EXPECT_FALSE(IsCertified(kStartTime + 510ms));
+  EXPECT_TRUE(IsCertified(kStartTime + 1100ms));
+}
+
+TEST_F(CompletenessTest, WaitsForTheMixOfAReleasedFrame) {
+  RunFor(1s);
+  is_mixed_ = false;
+  const TimePoint capture_time = Speak(1, 1);
+  RunFor(2s);
+  EXPECT_FALSE(IsCertified(capture_time));
+  is_mixed_ = true;
+  RunFor(300ms);
+  EXPECT_TRUE(IsCertified(capture_time));
+}
+
+TEST_F(CompletenessTest, SuccessorCertifiesOnlyWhatItsPredecessorConfirms) {
+  listener_.AwaitPredecessor(now_);
+  RunFor(2s);
+  EXPECT_THAT(certified_, testing::IsEmpty());
+  listener_.ApplyFinalDuration(500ms);
+  RunFor(kFrameDuration);
+  EXPECT_TRUE(IsCertified(kStartTime - 490ms));
+  EXPECT_FALSE(IsCertified(kStartTime - 510ms));
+}
+
+TEST_F(CompletenessTest, SuccessorOutlivesASilentPredecessor) {
+  listener_.AwaitPredecessor(now_);
+  RunFor(kEvidenceTimeout + kFrameDuration);
+  EXPECT_FALSE(IsCertified(kStartTime - kFrameDuration));
+  EXPECT_TRUE(IsCertified(kStartTime + 1s));
+}
+
+}  // namespace
+}  // namespace localemix

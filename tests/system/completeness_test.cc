@@ -1,0 +1,170 @@
+#include "tests/system/cluster_fixture.h"
+
+namespace localemix {
+namespace {
+
+using testing::IsEmpty;
+
+class CompletenessTest : public ConversationTest {
+ protected:
+  CompletenessTest() { listener_.notices.clear(); }
+
+  // Of the speaker's frames that the listener has not heard, those that no notice covers.
+  std::vector<uint32_t> ListUnreportedFrames() {
+    std::map<uint32_t, Duration> missed = speaker_.capture_times;
+    for (const HeardFrame& frame : listener_.heard[speaker_.GetId()]) missed.erase(frame.sequence);
+    std::vector<uint32_t> sequences;
+    for (const auto& [sequence, elapsed_time] : missed) {
+      const TimePoint time = listener_.GetTime() - network_.GetElapsedTime() + elapsed_time;
+      const auto covers_frame = [&](const Notice& notice) {
+        return notice.reason == NoticeReason::kIncomplete && notice.start <= time &&
+               time <= notice.end;
+      };
+      if (std::ranges::none_of(listener_.notices, covers_frame)) sequences.push_back(sequence);
+    }
+    return sequences;
+  }
+
+  void DropPackets(Address source, Address destination) {
+    link_override_ = [=](const Address& from, const Address& to, LinkConditions& link) {
+      if (from == source && to == destination) link.loss_probability = 1;
+    };
+  }
+
+  // Speaks for 40 ms while the packets from `source` to `destination` are lost.
+  void LoseSpurt(Address source, Address destination, Duration loss_duration) {
+    DropPackets(source, destination);
+    speaker_.is_talking = true;
+    RunFor(40ms);
+    speaker_.is_talking = false;
+    RunFor(loss_duration - 40ms);
+    link_override_ = nullptr;
+    RunFor(4s);
+    ASSERT_GT(listener_.CountMissedFrames(speaker_), 0U);
+  }
+};
+
+TEST_F(CompletenessTest, SpeechAndSilenceCauseNoNoticeUntilTheDisconnect) {
+  TalkFor(speaker_, 3s);
+  RunFor(5s);
+  EXPECT_THAT(listener_.notices, IsEmpty());
+  listener_.GetClient().Disconnect(listener_.GetTime());
+  ASSERT_EQ(listener_.notices.size(), 1U);
+  EXPECT_EQ(listener_.notices[0].end, listener_.GetTime());
+  EXPECT_GT(listener_.notices[0].start, listener_.GetTime() - 1500ms);
+}
+
+TEST_F(CompletenessTest, SpurtLostBetweenMixersIsReportedWithoutItsSpeaker) {
+  LoseSpurt(GetAddress(speaker_.GetMixerId()), GetAddress(listener_.GetMixerId()), 70ms);
+  EXPECT_EQ(listener_.CountHeardFrames(speaker_), 0U);
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+  EXPECT_THAT(listener_.revealed_players, IsEmpty());
+}
+
+TEST_F(CompletenessTest, SpurtLostOnTheDownlinkIsReported) {
+  LoseSpurt(GetAddress(listener_.GetMixerId()), listener_.GetAddress(), 100ms);
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+}
+
+TEST_F(CompletenessTest, SpeechDuringAnOutageOfAllUplinksIsReported) {
+  for (const Duration outage : {400ms, 2000ms}) {
+    link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+      if (source == speaker_.GetAddress()) link.loss_probability = 1;
+    };
+    speaker_.is_talking = true;
+    RunFor(outage - 340ms);
+    speaker_.is_talking = false;
+    RunFor(340ms);
+    link_override_ = nullptr;
+    RunFor(8s);
+    ASSERT_GT(listener_.CountMissedFrames(speaker_), 0U);
+    EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+  }
+}
+
+TEST_F(CompletenessTest, GapInHeardSpeechIsAlsoReportedAsLate) {
+  speaker_.is_talking = true;
+  RunFor(1s);
+  DropPackets(GetAddress(speaker_.GetMixerId()), GetAddress(listener_.GetMixerId()));
+  RunFor(40ms);
+  link_override_ = nullptr;
+  TalkFor(speaker_, 2s);
+  ASSERT_EQ(listener_.notices.size(), 2U);
+  EXPECT_EQ(listener_.notices[0].reason, NoticeReason::kLate);
+  EXPECT_EQ(listener_.notices[0].speaker_id, speaker_.GetId());
+  EXPECT_EQ(listener_.notices[0].end - listener_.notices[0].start, kFrameDuration);
+  EXPECT_LT(listener_.notices[1].end - listener_.notices[1].start, 200ms);
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+}
+
+TEST_F(CompletenessTest, LossThatAFailedHolderHadYetToReportIsReported) {
+  const Address holder = GetAddress(listener_.GetMixerId());
+  DropPackets(GetAddress(speaker_.GetMixerId()), holder);
+  speaker_.is_talking = true;
+  RunFor(60ms);
+  speaker_.is_talking = false;
+  RunFor(600ms);
+  KillSite(2);
+  RunFor(4s);
+  ASSERT_GT(listener_.CountMissedFrames(speaker_), 0U);
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+}
+
+TEST_F(CompletenessTest, SpeechSentToACrashedMixerIsReportedAndNoticesEnd) {
+  KillSite(0);
+  TalkFor(speaker_, 60ms);
+  RunFor(8s);
+  ASSERT_GT(listener_.CountMissedFrames(speaker_), 0U);
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+  listener_.notices.clear();
+  TalkFor(speaker_, 4s);
+  EXPECT_THAT(listener_.notices, IsEmpty());
+}
+
+TEST_F(CompletenessTest, SpurtThatATeleportEndsDuringItsSpeakersFailoverIsReported) {
+  speaker_.is_talking = true;
+  RunFor(1s);
+  KillSite(0);
+  RunFor(60ms);
+  speaker_.is_talking = false;
+  TeleportPlayer(speaker_, {5000, 0, 0});
+  RunFor(kEvidenceTimeout);
+  ASSERT_GT(listener_.CountMissedFrames(speaker_), 0U);
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+}
+
+TEST_F(CompletenessTest, SpurtOfASpeakerWhoLeavesBeforeItsFailoverIsReported) {
+  speaker_.is_talking = true;
+  RunFor(1s);
+  KillSite(0);
+  RunFor(60ms);
+  speaker_.is_talking = false;
+  speaker_.GetClient().Disconnect(speaker_.GetTime());
+  RunFor(kEvidenceTimeout);
+  ASSERT_GT(listener_.CountMissedFrames(speaker_), 0U);
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+}
+
+TEST_F(CompletenessTest, PlannedHandoverCausesNoNotice) {
+  const NodeId holder = listener_.GetMixerId();
+  speaker_.is_talking = true;
+  RunFor(1s);
+  GetMixer(holder).StartDrain();
+  TalkFor(speaker_, 6s);
+  EXPECT_NE(listener_.GetMixerId(), holder);
+  EXPECT_THAT(listener_.notices, IsEmpty());
+}
+
+TEST_F(CompletenessTest, MutedSpeechCausesNoNotice) {
+  speaker_.is_talking = true;
+  for (const bool is_muted : {true, false}) {
+    SubmitCommand(UpdateSanction{.player_id = speaker_.GetId(), .is_muted = is_muted});
+    RunFor(4s);
+  }
+  EXPECT_GT(listener_.CountMissedFrames(speaker_), 150U);
+  EXPECT_GT(listener_.CountHeardFrames(speaker_), 150U);
+  EXPECT_THAT(listener_.notices, IsEmpty());
+}
+
+}  // namespace
+}  // namespace localemix

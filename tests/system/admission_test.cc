@@ -30,6 +30,61 @@ TEST_F(ClusterTest, FirstProbesOfASecondStartWithTheSameGenerationEvictTheFirst)
   EXPECT_EQ(first.reason, DisconnectReason::kEvicted);
 }
 
+TEST_F(ClusterTest, ClientReconnectsWithItsTokenAfterItsClockWasSetBack) {
+  TestPlayer& first = AddPlayer({.login_generation = 1});
+  RunFor(2s);
+  first.GetClient().Disconnect(first.GetTime());
+  TestPlayer& second =
+      AddPlayer({.player_id = first.GetId(), .login_generation = 1, .wall_clock_error = -1h});
+  RunFor(1500ms);
+  EXPECT_EQ(second.GetClient().GetStatus().state, ConnectionState::kConnected);
+}
+
+TEST_F(ClusterTest, LaterStartEvictsAnEarlierOneWhoseClockIsAhead) {
+  TestPlayer& first = AddPlayer({.site = 2, .login_generation = 1, .wall_clock_error = 1h});
+  // Only the mixers of its own site then remember the first start.
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if ((IsPlayerAddress(source) || IsPlayerAddress(destination)) && link.delay > 5ms)
+      link.loss_probability = 1;
+  };
+  RunFor(130s);
+  TestPlayer& second = AddPlayer({.player_id = first.GetId(), .login_generation = 1});
+  RunFor(1500ms);
+  EXPECT_EQ(first.reason, DisconnectReason::kEvicted);
+  EXPECT_EQ(second.GetClient().GetStatus().state, ConnectionState::kConnected);
+}
+
+TEST_F(ClusterTest, MixersThatWaitForAQuorumReferAJoinToServingOnes) {
+  RunFor(2s);
+  database_.has_quorum = false;
+  // The first player's token names exactly these.
+  for (int site = 0; site < kSiteCount; ++site) StartMixer(GetSiteMixers(site)[0]);
+  RunFor(3s);
+  TestPlayer& player = AddPlayer({});
+  RunFor(1500ms);
+  EXPECT_EQ(player.GetClient().GetStatus().state, ConnectionState::kConnected);
+}
+
+TEST_F(ClusterTest, DrainingMixersReferAJoinToServingOnes) {
+  RunFor(2s);
+  for (int site = 0; site < kSiteCount; ++site) GetMixer(GetSiteMixers(site)[0]).StartDrain();
+  RunFor(500ms);
+  TestPlayer& player = AddPlayer({});
+  RunFor(1500ms);
+  EXPECT_EQ(player.GetClient().GetStatus().state, ConnectionState::kConnected);
+}
+
+TEST_F(ConversationTest, SecondLoginThatLosesTwoRoundsOfProbesEvictsWhileThePositionIsFresh) {
+  const TestPlayer& second = AddPlayer({.player_id = listener_.GetId()});
+  link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+    if (source == second.GetAddress()) link.loss_probability = 1;
+  };
+  RunFor(60ms);
+  link_override_ = nullptr;
+  RunFor(kMaxPositionAge - 60ms);
+  EXPECT_EQ(listener_.reason, DisconnectReason::kEvicted);
+}
+
 TEST_F(ConversationTest, SecondLoginWaitsForARetransmittedAnnouncementOnALongLink) {
   bool drops_peer_packets = false;
   link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {

@@ -56,8 +56,8 @@ ClientConfig ClusterTest::MakeClientConfig(const PlayerOptions& options) {
                           .position_time = now,
                           .is_audited = true,
                           .blocked = options.blocked};
-  return {MintToken(token_keys_.keys.back(), identity, state, bootstrap_addresses).value(), now,
-          random_()};
+  return {MintToken(token_keys_.keys.back(), identity, state, bootstrap_addresses).value(),
+          now + options.wall_clock_error, random_()};
 }
 
 TestPlayer& ClusterTest::AddPlayer(const PlayerOptions& options) {

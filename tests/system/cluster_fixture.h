@@ -22,6 +22,7 @@ struct PlayerOptions {
   Duration clock_offset = 7s;
   std::vector<PlayerId> blocked;
   std::optional<UnixTime> issued_at;  // On the backend's clock. The current time by default.
+  Duration wall_clock_error{};
 };
 
 // Real mixers, clients and a controller in virtual time. Three sites lie on a line, 20 ms apart,

@@ -22,6 +22,10 @@ bool IsIpv4Address(const Address& address) {
   return std::equal(address.ip.begin(), address.ip.begin() + kIpv4Offset, kIpv4Any.ip.begin());
 }
 
+bool IsWildcardAddress(const Address& address) {
+  return address.ip == Address{}.ip || address.ip == kIpv4Any.ip;
+}
+
 Result<Address> ParseAddress(std::string_view text) {
   const auto make_error = [&](const char* cause) {
     return MakeError("address " + QuoteText(text) + ": " + cause);
@@ -52,6 +56,26 @@ std::string FormatAddress(const Address& address) {
   }
   inet_ntop(AF_INET6, address.ip.data(), ip.data(), ip.size());
   return std::string("[") + ip.data() + "]:" + port;
+}
+
+Result<HostName> ParseHostName(std::string_view text) {
+  constexpr size_t kMaxNameSize = 253;
+  constexpr std::string_view kNameCharacters =
+      "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_.";
+  const size_t colon_index = text.find(':');
+  const std::string_view name = text.substr(0, colon_index);
+  const auto port = ParseInteger<uint16_t>(text.substr(colon_index + 1));
+  if (colon_index == std::string_view::npos || !port || name.size() > kMaxNameSize ||
+      name.find_first_not_of(kNameCharacters) != std::string_view::npos ||
+      name.find_first_not_of("0123456789.") == std::string_view::npos) {
+    return MakeError("address " + QuoteText(text) +
+                     ": expected NAME:PORT, IPV4:PORT or [IPV6]:PORT, with a port up to 65535");
+  }
+  return HostName{std::string(name), *port};
+}
+
+std::string FormatHostName(const HostName& host) {
+  return host.name + ":" + std::to_string(host.port);
 }
 
 }  // namespace localemix

@@ -15,9 +15,12 @@ namespace localemix {
 struct Address {
   std::array<uint8_t, 16> ip{};
   uint16_t port = 0;
+  // For the source of a datagram at a wildcard socket: which local address received it. It is not a
+  // part of the address's identity. See LocalAddressTable.
+  uint8_t local_index = 0;
   LOCALEMIX_FIELDS(ip, port)
-  // NOLINTNEXTLINE(modernize-use-nullptr): misreads the generated comparison with 0.
-  auto operator<=>(const Address&) const = default;
+  auto operator<=>(const Address& other) const { return TieFields() <=> other.TieFields(); }
+  bool operator==(const Address& other) const { return TieFields() == other.TieFields(); }
 };
 
 // `ip` is in host byte order: 0x7F000001 is 127.0.0.1.
@@ -31,9 +34,23 @@ constexpr Address MakeIpv4Address(uint32_t ip, uint16_t port) {
 }
 
 bool IsIpv4Address(const Address& address);
+// True for 0.0.0.0 and [::].
+bool IsWildcardAddress(const Address& address);
 
 // Parses "192.0.2.1:7000" or "[2001:db8::1]:7000". Resolves no names.
 Result<Address> ParseAddress(std::string_view text);
 std::string FormatAddress(const Address& address);
+
+// A DNS name, and the port of every address that it resolves to.
+struct HostName {
+  std::string name;
+  uint16_t port = 0;
+  LOCALEMIX_FIELDS(name, port)
+  bool operator==(const HostName&) const = default;
+};
+
+// Parses "voice.example.com:7400". Refuses IP addresses, mistyped ones included.
+Result<HostName> ParseHostName(std::string_view text);
+std::string FormatHostName(const HostName& host);
 
 }  // namespace localemix

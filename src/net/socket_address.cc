@@ -46,7 +46,7 @@ bool CanBind(const Address& address, int socket_type) {
 }
 
 Result<> CheckAdvertisedAddress(const Address& address) {
-  if (address.ip == Address{}.ip || address.ip == MakeIpv4Address(0, 0).ip || address.port == 0) {
+  if (IsWildcardAddress(address) || address.port == 0) {
     return MakeError("expected an address that others can reach, not a wildcard or port 0");
   }
   return {};

@@ -37,6 +37,7 @@ Result<std::vector<UdpSocket>> BindSocketGroup(const Address& address, size_t co
   while (sockets.size() < count) {
     Result<UdpSocket> socket = UdpSocket::Bind(bound_address, AllowSharing);
     if (!socket) return MakeError(socket.error());
+    socket->ShareAddressTable(sockets.front());
     sockets.push_back(std::move(*socket));
     if (!SelectSocketsAtRandom(sockets.back().GetDescriptor(), sockets.size()))
       return MakeSystemError(failure);

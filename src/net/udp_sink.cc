@@ -14,7 +14,8 @@ void UdpSink::SendBefore(const Address& destination, ByteView datagram, TimePoin
   payload_size_ += datagram.size();
   entries_[entry_count_++] = {.deadline = deadline - kDeadlineMargin,
                               .vector = {payload, datagram.size()},
-                              .destination = ToSocketAddress(destination)};
+                              .destination = ToSocketAddress(destination),
+                              .local_index = destination.local_index};
   if (entry_count_ == entries_.size()) Flush();
 }
 
@@ -45,6 +46,8 @@ std::span<UdpSink::Entry> UdpSink::SendEntries(std::span<Entry> entries) {
                                .msg_namelen = sizeof(entry.destination),
                                .msg_iov = &entry.vector,
                                .msg_iovlen = 1};
+    if (address_table_)
+      address_table_->SetSourceAddress(entry.local_index, messages[index].msg_hdr);
     deadline = std::min(deadline, entry.deadline);
   }
   const int sent_count =

@@ -23,7 +23,8 @@ class UdpSink final : public DatagramSink {
   static constexpr Duration kDeadlineMargin = 2ms;
 
   // `socket` stays open while the sink is in use.
-  explicit UdpSink(const UdpSocket& socket) : descriptor_(socket.GetDescriptor()) {}
+  explicit UdpSink(const UdpSocket& socket)
+      : descriptor_(socket.GetDescriptor()), address_table_(socket.GetAddressTable()) {}
 
   // Flushes when the batch is full.
   void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
@@ -41,12 +42,14 @@ class UdpSink final : public DatagramSink {
     TimePoint deadline;
     iovec vector;
     SocketAddress destination;
+    uint8_t local_index;
   };
 
   // Makes at most one system call. Returns the entries that are still to be sent.
   std::span<Entry> SendEntries(std::span<Entry> entries);
 
   int descriptor_;
+  std::shared_ptr<LocalAddressTable> address_table_;
   size_t entry_count_ = 0;
   size_t payload_size_ = 0;
   std::atomic<uint64_t> sent_count_ = 0;

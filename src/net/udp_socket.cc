@@ -19,6 +19,11 @@ bool SetOption(const FileDescriptor& socket, int level, int option, int value) {
   return setsockopt(socket.GetValue(), level, option, &value, sizeof(value)) == 0;
 }
 
+bool RequestLocalAddresses(const FileDescriptor& socket, int family) {
+  return family == AF_INET6 ? SetOption(socket, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1)
+                            : SetOption(socket, IPPROTO_IP, IP_PKTINFO, 1);
+}
+
 // Without CAP_NET_ADMIN, net.core.rmem_max and net.core.wmem_max limit the sizes.
 void EnlargeBuffers(const FileDescriptor& socket) {
   for (const int option : {SO_RCVBUF, SO_SNDBUF, SO_RCVBUFFORCE, SO_SNDBUFFORCE}) {
@@ -67,12 +72,15 @@ Result<UdpSocket> UdpSocket::Bind(const Address& address,
   FileDescriptor descriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor.IsValid() || !SetOption(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1) ||
       (family == AF_INET6 && !SetOption(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, 0)) ||
+      (IsWildcardAddress(address) && !RequestLocalAddresses(descriptor, family)) ||
       (configure && !configure(descriptor.GetValue())) ||
       bind(descriptor.GetValue(), &local_address.generic, sizeof(local_address)) != 0) {
     return MakeSystemError("cannot bind UDP address " + FormatAddress(address));
   }
   EnlargeBuffers(descriptor);
-  return UdpSocket(std::move(descriptor));
+  UdpSocket result(std::move(descriptor));
+  if (IsWildcardAddress(address)) result.address_table_ = std::make_shared<LocalAddressTable>();
+  return result;
 }
 
 Address UdpSocket::GetLocalAddress() const {
@@ -96,13 +104,18 @@ std::span<ReceivedDatagram> UdpSocket::ReceiveBatch(ReceiveBuffer& buffer) {
   const UnixTime origin = ReadClockOrigin();
   const TimePoint now = ReadClock();
   for (size_t index = 0; index < count; ++index) {
-    const mmsghdr& header = buffer.headers_[index];
+    mmsghdr& header = buffer.headers_[index];
     ReceiveBuffer::Slot& slot = buffer.slots_[index];
     const bool is_truncated = (header.msg_hdr.msg_flags & MSG_TRUNC) != 0;
     buffer.datagrams_[index] = {
         .arrival = ToArrivalTime(GetKernelTimestamp(header.msg_hdr), clock_origin_, origin, now),
         .source = FromSocketAddress(slot.source),
         .data = MutableByteView(slot.data).first(is_truncated ? 0 : header.msg_len)};
+    // The local address follows the timestamp.
+    const cmsghdr* control =
+        address_table_ ? CMSG_NXTHDR(&header.msg_hdr, CMSG_FIRSTHDR(&header.msg_hdr)) : nullptr;
+    if (control != nullptr)
+      buffer.datagrams_[index].source.local_index = address_table_->FindOrAddAddress(*control);
     buffer.ResetHeader(index);
   }
   if (count < kDatagramBatchSize) clock_origin_ = origin;

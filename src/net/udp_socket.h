@@ -4,10 +4,12 @@
 
 #include <array>
 #include <functional>
+#include <memory>
 #include <span>
 
 #include "base/node.h"
 #include "net/file_descriptor.h"
+#include "net/local_address_table.h"
 #include "net/socket_address.h"
 
 namespace localemix {
@@ -28,7 +30,8 @@ class ReceiveBuffer {
   struct Slot {
     iovec vector;
     SocketAddress source;
-    alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(timespec))> control;
+    alignas(cmsghdr)
+        std::array<uint8_t, CMSG_SPACE(sizeof(timespec)) + LocalAddressTable::kControlSize> control;
     DatagramBuffer data;
   };
 
@@ -49,6 +52,10 @@ class UdpSocket {
 
   Address GetLocalAddress() const;
   int GetDescriptor() const { return descriptor_.GetValue(); }
+  // Null unless the socket is bound to a wildcard address.
+  const std::shared_ptr<LocalAddressTable>& GetAddressTable() const { return address_table_; }
+  // Lets either socket answer the datagrams of the other. Call before any other use.
+  void ShareAddressTable(const UdpSocket& other) { address_table_ = other.address_table_; }
   // Datagrams that the kernel dropped because the receive buffer was full.
   uint64_t GetDropCount() const;
 
@@ -61,6 +68,7 @@ class UdpSocket {
   explicit UdpSocket(FileDescriptor descriptor);
 
   FileDescriptor descriptor_;
+  std::shared_ptr<LocalAddressTable> address_table_;
   UnixTime clock_origin_;  // As of the last time that the queue was empty.
 };
 

@@ -28,6 +28,26 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "The mixer refuses voices for load." }
+      - alert: LocalemixDelayOverBudget
+        expr: localemix_pairs_over_budget_ratio{cause="placement"} > 0.05
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Over 5% of the pairs exceed 150 ms although a route within it exists." }
+      - alert: LocalemixCityOverBudget
+        expr: localemix_city_over_budget_listeners > 0.5 * (localemix_city_listeners >= 20)
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "Most clients near this site measure a voice beyond 150 ms." }
+      - alert: LocalemixFailoversSlow
+        expr: >-
+          histogram_quantile(0.99, sum by (le) (rate(localemix_failover_gap_seconds_bucket[10m]))) > 0.6
+          and on () sum(increase(localemix_failover_gap_seconds_count[10m])) >= 100
+        labels: { severity: warning }
+        annotations: { summary: "Over 1% of the failovers left a gap of more than 600 ms." }
+      - alert: LocalemixKeysExpiring
+        expr: localemix_keys_remaining_seconds < 48 * 3600
+        labels: { severity: critical }
+        annotations: { summary: "The mixer's last token key or peer key expires within 48 hours." }
       - alert: LocalemixFramesLate
         expr: rate(localemix_frames_late_total[2m]) > 0.01 * rate(localemix_frames_decoded_total[2m])
         for: 5m
@@ -54,10 +74,25 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "No controller leads, so the locale map is frozen." }
       - alert: LocalemixEtcdUnavailable
-        expr: localemix_controller_store_available == 0
+        expr: localemix_state{state="no-quorum"} == 1
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "The controller reaches no etcd quorum." }
+      - alert: LocalemixEtcdReadOnly
+        expr: localemix_state{state="etcd-read-only"} == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "etcd refuses writes, probably because of its space alarm." }
+      - alert: LocalemixEtcdLostData
+        expr: localemix_state{state=~"etcd-lost-data|etcd-corrupt"} == 1
+        for: 30s
+        labels: { severity: critical }
+        annotations: { summary: "etcd no longer holds the committed map." }
+      - alert: LocalemixEtcdMemberDown
+        expr: max by (member) (localemix_etcd_member_up) == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "No controller can read from this etcd member." }
       - alert: LocalemixSiteDown
         expr: localemix_site_reporting_mixers == 0 and localemix_site_mixers > 0
         for: 30s

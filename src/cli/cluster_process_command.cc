@@ -92,9 +92,13 @@ Result<> RestartProcess(const ClusterLayout& layout, const ProcessLayout& proces
     const Result<ProcessIds> result = RequestProcessAction(layout, process, action);
     if (!result) return MakeError(result.error());
   }
-  if (WaitUntil([&] { return IsProcessReady(layout, process); }, kReadinessTimeout)) return {};
-  return MakeError(fmt::format("{} is not ready after {} s; see {}", process.name,
-                               kReadinessTimeout / 1s, layout.GetLogFile(process).string()));
+  Readiness readiness{};
+  if (WaitUntil([&] { return IsSettled(readiness = FetchReadiness(layout, process)); },
+                kReadinessTimeout))
+    return {};
+  return MakeError(fmt::format("{} is not ready after {} s: {}; see {}", process.name,
+                               kReadinessTimeout / 1s, kReadinessNames[ToInteger(readiness)],
+                               layout.GetLogFile(process).string()));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/cluster_command.h"
+#include "server/cluster/advertised_addresses.h"
 #include "server/cluster/cluster_supervisor.h"
 #include "server/cluster/launcher.h"
 #include "server/process/concurrent_tasks.h"
@@ -16,12 +17,12 @@ struct ProcessStatus {
   ProcessLayout process;
   std::string site;
   std::optional<pid_t> process_id;  // Only if this machine's supervisor runs it.
-  bool is_ready = false;
+  Readiness readiness{};
 };
 
 std::string_view DescribeState(const ProcessStatus& status) {
-  if (status.is_ready) return "ready";
-  return status.process_id ? "unready" : "down";
+  if (status.readiness == Readiness::kDown && status.process_id) return "unready";
+  return kReadinessNames[ToInteger(status.readiness)];
 }
 
 std::vector<ProcessStatus> ProbeProcesses(const ClusterLayout& layout) {
@@ -31,7 +32,7 @@ std::vector<ProcessStatus> ProbeProcesses(const ClusterLayout& layout) {
     const ProcessLayout& process = layout.processes[index];
     statuses[index] = {.process = process,
                        .site = layout.options.sites[ToInteger(process.site)],
-                       .is_ready = IsProcessReady(layout, process)};
+                       .readiness = FetchReadiness(layout, process)};
     if (process_ids.contains(process.name))
       statuses[index].process_id = process_ids.at(process.name);
   });
@@ -62,9 +63,8 @@ void PrintJson(const ClusterLayout& layout, const std::vector<ProcessStatus>& st
   fmt::print("{}\n", document.dump(2));
 }
 
-void PrintTable(const ClusterLayout& layout, const std::vector<ProcessStatus>& statuses,
-                size_t unready_count) {
-  constexpr std::string_view kRow = "{:<15} {:<14} {:<8} {:<8} {:<21} {}\n";
+void PrintTable(const ClusterLayout& layout, const std::vector<ProcessStatus>& statuses) {
+  constexpr std::string_view kRow = "{:<15} {:<14} {:<14} {:<8} {:<21} {}\n";
   fmt::print(kRow, "NAME", "SITE", "STATE", "PID", "LISTEN", "HTTP");
   for (const ProcessStatus& status : statuses) {
     fmt::print(kRow, status.process.name, status.site, DescribeState(status),
@@ -72,7 +72,8 @@ void PrintTable(const ClusterLayout& layout, const std::vector<ProcessStatus>& s
                FormatAddress(status.process.listen), FormatAddress(status.process.http_listen));
   }
   fmt::print("\n{} of {} processes are ready. Secrets and logs are in {}\n",
-             statuses.size() - unready_count, statuses.size(), layout.directory.string());
+             std::ranges::count(statuses, Readiness::kReady, &ProcessStatus::readiness),
+             statuses.size(), layout.directory.string());
 }
 
 }  // namespace
@@ -86,16 +87,25 @@ Result<size_t> PrintClusterStatus(const StatusOptions& options) {
   const Result<ClusterLayout> layout = LoadCluster(options.directory);
   if (!layout) return MakeError(layout.error());
   const std::vector<ProcessStatus> statuses = ProbeProcesses(*layout);
-  size_t unready_count = 0;
-  for (const ProcessStatus& status : statuses) unready_count += status.is_ready ? 0 : 1;
-  (options.is_json ? PrintJson : PrintTable)(*layout, statuses, unready_count);
+  const bool accepts_joins = std::ranges::any_of(statuses, [](const ProcessStatus& status) {
+    return status.process.role == ProcessRole::kMixer && status.readiness == Readiness::kReady;
+  });
+  const size_t unready_count = std::ranges::count_if(statuses, [&](const ProcessStatus& status) {
+    return accepts_joins ? !IsSettled(status.readiness) : status.readiness != Readiness::kReady;
+  });
+  if (options.is_json) {
+    PrintJson(ApplyAdvertisedAddresses(*layout), statuses, unready_count);
+  } else {
+    PrintTable(*layout, statuses);
+  }
   std::fflush(stdout);
   return unready_count;
 }
 
 void AddClusterStatusCommand(CLI::App& cluster) {
-  CLI::App& command =
-      *cluster.add_subcommand("status", "Show each process; exit with 1 unless all are ready");
+  CLI::App& command = *cluster.add_subcommand("status",
+                                              "Show each process; exit with 1 unless joins and "
+                                              "changes work, and each is ready, draining or full");
   const auto options = std::make_shared<StatusOptions>();
   AddStatusOptions(command, *options);
   SetAction(command, [options] {

@@ -4,7 +4,7 @@
 
 #include "base/text.h"
 #include "net/socket_address.h"
-#include "server/cluster/cluster_layout.h"
+#include "server/cluster/advertised_addresses.h"
 #include "server/config/secrets.h"
 #include "server/process/files.h"
 
@@ -14,7 +14,7 @@ namespace {
 Result<std::vector<Address>> FindBootstrapAddresses(const TokenOptions& options) {
   if (options.bootstrap_addresses.empty()) {
     return LoadCluster(options.state_directory).map([&](const ClusterLayout& layout) {
-      return layout.SelectBootstrapAddresses(PlayerId{options.player_id});
+      return ApplyAdvertisedAddresses(layout).SelectBootstrapAddresses(PlayerId{options.player_id});
     });
   }
   std::vector<Address> addresses;

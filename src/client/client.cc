@@ -240,6 +240,7 @@ class Client::Impl {
     if (!link.ReceiveDownlink(arrival, datagram, buffer, downlink)) return;
     if (downlink.emission &&
         coordinator_.ReceiveEmission(arrival, link, downlink.emission->fencing_token)) {
+      ReportFailoverGap(arrival, link);
       session_.is_joining = false;
       silence_deadline_ = now_ + kReconnectingTimeout;
       refusal_ = DisconnectReason::kUnreachable;
@@ -253,6 +254,15 @@ class Client::Impl {
     const auto dismissal = std::exchange(dismissal_, std::nullopt);
     if (dismissal && !OverrideEarlierStart(dismissal->winning_start))
       HandleRefusal(link, dismissal->reason, 1s);
+  }
+
+  // Call for each emission.
+  void ReportFailoverGap(TimePoint arrival, MixerLink& link) {
+    const Duration gap = arrival - std::exchange(emission_arrival_, arrival);
+    if (&link != coordinator_.FindHolder()) return;
+    const uint64_t count = coordinator_.GetFailoverCount();
+    if (std::exchange(reported_failover_count_, count) != count && !session_.is_joining)
+      link.QueueMessage(FailoverGapReport{gap});
   }
 
   void HandleMessage(MixerLink& /*link*/, const Directory& directory) {
@@ -305,6 +315,8 @@ class Client::Impl {
   DisconnectReason refusal_ = DisconnectReason::kUnreachable;  // Why no mixer is emitting.
   std::optional<Dismissal> dismissal_;
   SpurtCounter spurts_;
+  TimePoint emission_arrival_{};
+  uint64_t reported_failover_count_ = 0;
   TimePoint report_check_time_ = kDistantPast;
 };
 

@@ -4,6 +4,8 @@
 #include <absl/strings/match.h>
 #include <fmt/core.h>
 
+#include <boost/locale/encoding_utf.hpp>
+
 #include "base/text.h"
 #include "controller/map_maintainer.h"
 
@@ -190,6 +192,10 @@ bool ListsController(const MapChange& configuration, NodeId id) {
 }  // namespace
 
 Result<> CheckSiteName(std::string_view name) {
+  // The conversion skips invalid sequences.
+  if (boost::locale::conv::utf_to_utf<char>(std::string(name)) != name) {
+    return MakeError(fmt::format("site name {:?} is not valid UTF-8", name));
+  }
   const auto is_forbidden = [](char byte) { return absl::ascii_iscntrl(byte) || byte == '/'; };
   if (name.empty() || name.size() > kMaxSiteNameSize || name != TrimText(name) ||
       std::any_of(name.begin(), name.end(), is_forbidden)) {

@@ -59,7 +59,9 @@ void CommandQueue::Poll(TimePoint now, bool is_leader) {
         CommandErrorCode::kUnavailable, "the read timed out: " + log_.GetStoreError()));
   }
   while (!proposed_.empty() && now >= proposed_.front().deadline) {
-    TakeFirst(proposed_).callback(MakeUnknownOutcome("no quorum confirmed the commit in time"));
+    const std::string error = log_.GetStoreError();
+    TakeFirst(proposed_).callback(MakeUnknownOutcome(
+        error.empty() ? "the map store did not confirm the commit in time" : error));
   }
   while (!commands_.empty()) {
     const std::optional<CommandError> error = CheckAdmission(now, commands_.front(), is_leader);

@@ -36,8 +36,8 @@ class Controller::Impl {
                   .seed = config.seed,
                   .cipher = config.cipher},
                  sink),
-        replica_(network_),
-        log_(store, replica_, HashInteger(config.seed) + ToInteger(config.node_id),
+        replica_(network_, task_runner),
+        log_(store, replica_, task_runner, HashInteger(config.seed) + ToInteger(config.node_id),
              std::bind_front(&Impl::HandleDelta, this)),
         maintainer_(GetMap()),
         publisher_(network_, replica_, log_, maintainer_),
@@ -69,7 +69,8 @@ class Controller::Impl {
   ControllerStatus GetStatus() const {
     ControllerStatus status = counters_;
     status.node_id = config_.node_id;
-    status.is_store_rolled_back = log_.IsRolledBack();
+    status.store_fault = log_.GetStoreFault();
+    status.has_leader = IsLeader() || ReachesActiveLeader(GetMap(), log_, network_);
     status.leader = GetMap().GetLeader();
     status.is_leader = IsLeader();
     status.store_error = log_.GetStoreError();

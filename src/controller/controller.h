@@ -39,8 +39,9 @@ struct ControllerStatus {
   NodeId node_id{};
   NodeId leader = kNoNode;
   bool is_leader = false;
-  std::string store_error;            // Why changes are refused. Empty while the store is usable.
-  bool is_store_rolled_back = false;  // The store has lost epochs, and needs a RestoreMap.
+  std::string store_error;  // Why changes are refused. Empty while the store is usable.
+  StoreFault store_fault{};
+  bool has_leader = false;  // This controller leads, or reaches one that does.
   MapVersion version;
   // These two are current only on the leader.
   std::vector<MixerHealth> mixers;

@@ -34,6 +34,10 @@ bool ShouldLead(NodeId node_id, const LocaleMap& map, const MapLog& log,
          !IsPartitioned(node_id, map, network);
 }
 
+bool ReachesActiveLeader(const LocaleMap& map, const MapLog& log, const PeerNetwork& network) {
+  return network.IsReachable(map.GetLeader()) && log.GetLeaderSilence() < kReachableLeaderTimeout;
+}
+
 bool ShouldClaimLeadership(NodeId node_id, const LocaleMap& map, const MapLog& log,
                            const PeerNetwork& network) {
   if (!log.IsSynchronized() || log.GetHighestSeenEpoch() > map.GetEpoch()) return false;

@@ -15,4 +15,7 @@ bool ShouldLead(NodeId node_id, const LocaleMap& map, const MapLog& log,
 bool ShouldClaimLeadership(NodeId node_id, const LocaleMap& map, const MapLog& log,
                            const PeerNetwork& network);
 
+// True if another controller leads, answers packets and writes its heartbeat.
+bool ReachesActiveLeader(const LocaleMap& map, const MapLog& log, const PeerNetwork& network);
+
 }  // namespace localemix

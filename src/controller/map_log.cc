@@ -25,15 +25,22 @@ bool MapLog::OperationTimer::TryStart(TimePoint now, Duration interval) {
   return true;
 }
 
-MapLog::MapLog(MapStore& store, MapReplica& replica, uint64_t seed, ApplyHandler apply_handler)
-    : store_(store), replica_(replica), random_(seed), apply_handler_(std::move(apply_handler)) {}
+MapLog::MapLog(MapStore& store, MapReplica& replica, TaskRunner& task_runner, uint64_t seed,
+               ApplyHandler apply_handler)
+    : store_(store),
+      replica_(replica),
+      task_runner_(task_runner),
+      random_(seed),
+      apply_handler_(std::move(apply_handler)) {}
 
 void MapLog::Poll(TimePoint now, bool is_leader) {
   now_ = now;
   Duration read_interval = is_leader ? kLeaderReadInterval : kFollowerReadInterval;
   const bool is_behind = highest_epoch_ > replica_.GetMap().GetEpoch();
-  const bool is_healthy = operation_error_.empty() && record_error_.empty() && !is_rolled_back_;
-  if (is_behind || requested_read_ > completed_read_) {
+  const bool is_healthy =
+      operation_error_.empty() && write_error_.empty() && record_error_.empty() && !is_rolled_back_;
+  // Reads tell a store that refuses writes from one without a quorum.
+  if (is_behind || !write_error_.empty() || requested_read_ > completed_read_) {
     read_interval = is_healthy ? kMinOperationInterval : kFollowerReadInterval;
   }
   if (read_timer_.TryStart(now, read_interval)) StartRead();
@@ -50,7 +57,13 @@ void MapLog::Poll(TimePoint now, bool is_leader) {
 template <typename T>
 bool MapLog::FinishOperation(OperationTimer& timer, const Result<T>& result) {
   timer.is_running = false;
+  if (&timer != &read_timer_) {
+    if (write_error_.empty()) first_write_error_time_ = now_;
+    write_error_ = result ? "" : result.error();
+  }
   if (result) {
+    // Writes that failed without a quorum do not show that the store is read-only.
+    if (GetStoreFault() == StoreFault::kNoQuorum) write_error_.clear();
     success_time_ = now_;
     operation_error_.clear();
   } else {
@@ -74,6 +87,7 @@ void MapLog::StartRead() {
 void MapLog::HandleContents(const StoreContents& contents, Epoch minimum_epoch) {
   const bool has_changed =
       contents.epoch != read_epoch_ || contents.heartbeat_count != heartbeat_count_;
+  if (has_changed) write_error_.clear();
   if (has_changed || completed_read_ == 0) progress_time_ = now_;
   if (has_changed || !first_idle_read_time_) first_idle_read_time_ = now_;
   last_idle_read_time_ = read_timer_.start_time;
@@ -171,22 +185,43 @@ bool MapLog::NeedsCompaction() const {
 }
 
 void MapLog::StartCompaction() {
-  const LocaleMap& map = replica_.GetMap();
-  store_.CompactRecords(map.GetEpoch(), EncodeDelta(map.MakeSnapshot()),
-                        [this](const Result<bool>& result) {
-                          if (!FinishOperation(compaction_timer_, result)) return;
-                          uncompacted_write_count_ = 0;
-                          uncompacted_size_ = 0;
-                        });
+  const auto snapshot = std::make_shared<Bytes>();
+  const auto handle_result = [this](const Result<bool>& result) {
+    if (!FinishOperation(compaction_timer_, result)) return;
+    uncompacted_write_count_ = 0;
+    uncompacted_size_ = 0;
+  };
+  task_runner_.RunTask(
+      [snapshot, map = replica_.GetMap()] { *snapshot = EncodeDelta(map.MakeSnapshot()); },
+      [this, snapshot, handle_result, epoch = replica_.GetMap().GetEpoch()](Duration /*elapsed*/) {
+        store_.CompactRecords(epoch, std::move(*snapshot), handle_result);
+      });
+}
+
+StoreFault MapLog::GetStoreFault() const {
+  if (now_ - success_time_ > kQuorumTimeout || success_time_ == kDistantPast)
+    return StoreFault::kNoQuorum;
+  if (is_rolled_back_) return StoreFault::kLostData;
+  if (!record_error_.empty()) return StoreFault::kCorrupt;
+  const bool is_read_only =
+      !write_error_.empty() && success_time_ - first_write_error_time_ > kQuorumTimeout;
+  return is_read_only ? StoreFault::kReadOnly : StoreFault::kNone;
 }
 
 std::string MapLog::GetStoreError() const {
-  if (now_ - success_time_ > kQuorumTimeout || success_time_ == kDistantPast) {
-    return "the map store has no quorum or is unreachable: " + operation_error_;
-  }
-  if (is_rolled_back_) {
-    return fmt::format("the map store is at epoch {}, but epoch {} was committed: restore a backup",
-                       ToInteger(read_epoch_), ToInteger(highest_epoch_));
+  switch (GetStoreFault()) {
+    case StoreFault::kNoQuorum:
+      return "the map store has no quorum or is unreachable: " + operation_error_;
+    case StoreFault::kReadOnly:
+      return "the map store refuses writes: " + write_error_;
+    case StoreFault::kLostData:
+      return fmt::format(
+          "the map store has lost data. It is at epoch {}, but epoch {} was committed: restore a "
+          "backup",
+          ToInteger(read_epoch_), ToInteger(highest_epoch_));
+    case StoreFault::kCorrupt:
+    case StoreFault::kNone:
+      break;
   }
   return record_error_;
 }

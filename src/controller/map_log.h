@@ -14,7 +14,8 @@ class MapLog {
   // `is_committed` is false if another record took the epoch, or a snapshot hides which one did.
   using ProposalCallback = std::function<void(bool is_committed)>;
 
-  MapLog(MapStore& store, MapReplica& replica, uint64_t seed, ApplyHandler apply_handler);
+  MapLog(MapStore& store, MapReplica& replica, TaskRunner& task_runner, uint64_t seed,
+         ApplyHandler apply_handler);
 
   // Starts the operations that are due. Only the leader writes heartbeats and compacts.
   void Poll(TimePoint now, bool is_leader);
@@ -41,6 +42,7 @@ class MapLog {
   bool IsSynchronized() const { return completed_read_ > 0 && !is_rolled_back_; }
   // Why the store cannot commit now, or an empty string.
   std::string GetStoreError() const;
+  StoreFault GetStoreFault() const;
 
   // The time since a new epoch or heartbeat was last seen.
   Duration GetLeaderSilence() const { return now_ - progress_time_; }
@@ -77,6 +79,7 @@ class MapLog {
 
   MapStore& store_;
   MapReplica& replica_;
+  TaskRunner& task_runner_;
   Random random_;
   ApplyHandler apply_handler_;
   TimePoint now_ = kDistantPast;
@@ -97,6 +100,8 @@ class MapLog {
 
   TimePoint success_time_ = kDistantPast;
   std::string operation_error_ = "no response yet";
+  std::string write_error_;  // Of the latest write, unless a later read has shown progress.
+  TimePoint first_write_error_time_{};
   std::string record_error_;
   uint64_t failure_count_ = 0;
   size_t uncompacted_write_count_ = 0;

@@ -10,6 +10,15 @@
 
 namespace localemix {
 
+// Why a store cannot commit.
+enum class StoreFault : uint8_t {
+  kNone,
+  kNoQuorum,
+  kReadOnly,  // Reads succeed and writes fail, as under etcd's space alarm.
+  kLostData,  // It lacks epochs that it once committed.
+  kCorrupt,
+};
+
 struct StoreContents {
   Epoch epoch{};                 // Of the newest record. 0 in an empty store.
   uint64_t heartbeat_count = 0;  // Changes with every successful WriteHeartbeat.

@@ -3,9 +3,9 @@
 #include <deque>
 #include <memory>
 
+#include "base/task_runner.h"
 #include "controller/listener_table.h"
 #include "controller/mixer_monitor.h"
-#include "controller/task_runner.h"
 
 namespace localemix {
 

@@ -38,4 +38,13 @@ Result<MapDelta> DecodeDelta(ByteView bytes) {
                                kMapFormatVersion));
 }
 
+std::optional<Epoch> PeekSnapshotEpoch(ByteView bytes) {
+  Reader reader(bytes);
+  uint8_t version = 0;
+  MapDelta delta;
+  const bool is_valid =
+      reader.Read(version) && reader.Read(delta.epoch) && reader.Read(delta.base_epoch);
+  return is_valid && delta.IsSnapshot() ? std::optional(delta.epoch) : std::nullopt;
+}
+
 }  // namespace localemix

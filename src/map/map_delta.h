@@ -101,5 +101,7 @@ struct MapDelta {
 // The encoding in the store, on the wire and in backups.
 Bytes EncodeDelta(const MapDelta& delta);
 Result<MapDelta> DecodeDelta(ByteView bytes);
+// Returns the epoch of an encoded snapshot in constant time, or nullopt for anything else.
+std::optional<Epoch> PeekSnapshotEpoch(ByteView bytes);
 
 }  // namespace localemix

@@ -16,13 +16,13 @@ constexpr size_t kMaxPendingDeltaCount = 64;
 }  // namespace
 
 MapFollower::MapFollower(std::vector<Member> controllers, PeerNetwork& network, EpochStore& store,
-                         uint64_t seed)
+                         uint64_t seed, TaskRunner& task_runner)
     : configured_controllers_(std::move(controllers)),
       network_(network),
       store_(store),
       random_(seed),
       session_id_(random_()),
-      replica_(network),
+      replica_(network, task_runner),
       highest_epoch_(store.GetStoredEpoch()),
       stored_epoch_(highest_epoch_) {
   UpdateMembers();
@@ -86,7 +86,9 @@ void MapFollower::HandleMessage(TimePoint arrival, NodeId sender, const EpochRep
 
   const Duration timeout =
       network_.IsReachable(fetch_source_) ? kFetchTimeout : kUnreachableFetchTimeout;
-  if (reply.epoch <= GetMap().GetEpoch() || arrival - fetch_time_ < timeout) return;
+  if (reply.epoch <= GetMap().GetEpoch() || replica_.IsLoadingSnapshot() ||
+      arrival - fetch_time_ < timeout)
+    return;
   fetch_source_ = sender;
   fetch_time_ = arrival;
   const MapMessage request = FetchRequest{needs_snapshot_ ? kNoEpoch : GetMap().GetEpoch()};
@@ -110,22 +112,31 @@ void MapFollower::HandleMessage(TimePoint /*arrival*/, NodeId /*sender*/, const 
 }
 
 void MapFollower::QueueDelta(ByteView encoded_delta) {
+  if (const std::optional<Epoch> epoch = PeekSnapshotEpoch(encoded_delta)) {
+    if (*epoch <= GetMap().GetEpoch() ||
+        (replica_.IsLoadingSnapshot() && *epoch <= snapshot_epoch_))
+      return;
+    snapshot_epoch_ = *epoch;
+    needs_snapshot_ = false;
+    return replica_.LoadSnapshot(Bytes(encoded_delta.begin(), encoded_delta.end()));
+  }
   Result<MapDelta> delta = DecodeDelta(encoded_delta);
   if (!delta || delta->epoch <= GetMap().GetEpoch()) return;
   const Epoch epoch = delta->epoch;
   highest_epoch_ = std::max(highest_epoch_, epoch);
-  if (delta->IsSnapshot()) pending_deltas_.erase(epoch);  // It needs no predecessor.
   pending_deltas_.try_emplace(
       epoch, PendingDelta{std::move(*delta), Bytes(encoded_delta.begin(), encoded_delta.end())});
 }
 
 void MapFollower::ApplyPendingDeltas() {
   for (const auto& [epoch, pending] : pending_deltas_) {
-    if (pending.delta.base_epoch > GetMap().GetEpoch()) continue;
+    if (epoch <= GetMap().GetEpoch() || pending.delta.base_epoch > GetMap().GetEpoch()) continue;
     // A rejected delta means that this copy has diverged from the committed map.
     needs_snapshot_ = !replica_.ApplyDelta(pending.delta, pending.encoded_delta);
-    if (!needs_snapshot_) stalled_since_.reset();
   }
+  if (std::exchange(applied_epoch_, GetMap().GetEpoch()) != GetMap().GetEpoch())
+    stalled_since_.reset();
+  highest_epoch_ = std::max(highest_epoch_, applied_epoch_);
   std::erase_if(pending_deltas_, [&](const auto& entry) {
     return entry.second.delta.base_epoch <= GetMap().GetEpoch();
   });

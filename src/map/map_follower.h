@@ -28,7 +28,7 @@ class MapFollower {
  public:
   // `controllers` need only `id`, `role` and `peer_address`. `seed` differs at every start.
   MapFollower(std::vector<Member> controllers, PeerNetwork& network, EpochStore& store,
-              uint64_t seed);
+              uint64_t seed, TaskRunner& task_runner = GetInlineTaskRunner());
   MapFollower(const MapFollower&) = delete;
 
   // Call before PeerNetwork::Poll. Returns when it is next needed.
@@ -75,8 +75,10 @@ class MapFollower {
   std::vector<NodeId> departing_mixers_;
   Digest members_digest_ = 0;
   std::map<Epoch, PendingDelta> pending_deltas_;
-  Epoch highest_epoch_;  // In a kMap message or on disk.
-  Epoch stored_epoch_;   // Passed to `store_`, or read from it.
+  Epoch snapshot_epoch_{};  // Of the newest snapshot that `replica_` has been given.
+  Epoch applied_epoch_{};   // Of the map at the last Poll.
+  Epoch highest_epoch_;     // In a kMap message or on disk.
+  Epoch stored_epoch_;      // Passed to `store_`, or read from it.
   std::optional<Epoch> catch_up_epoch_;
   bool has_caught_up_ = false;
   bool needs_snapshot_ = false;

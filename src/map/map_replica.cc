@@ -10,7 +10,6 @@ constexpr size_t kMaxLogEntryCount = 256;
 
 bool MapReplica::ApplyDelta(const MapDelta& delta, ByteView encoded_delta) {
   if (!map_.ApplyDelta(delta)) return false;
-  encoded_snapshot_ = Bytes();
   if (delta.IsSnapshot()) {
     ClearLog();
     return true;
@@ -24,9 +23,25 @@ bool MapReplica::ApplyDelta(const MapDelta& delta, ByteView encoded_delta) {
   return true;
 }
 
+void MapReplica::LoadSnapshot(Bytes encoded_snapshot) {
+  is_loading_snapshot_ = true;
+  const auto map = std::make_shared<LocaleMap>();
+  const auto build_map = [map, bytes = std::make_shared<Bytes>(std::move(encoded_snapshot))] {
+    // A malformed snapshot leaves the map empty.
+    if (const Result<MapDelta> snapshot = DecodeDelta(*bytes))
+      std::ignore = map->ApplyDelta(*snapshot);
+  };
+  task_runner_.RunTask(build_map, [this, map](Duration /*elapsed*/) {
+    is_loading_snapshot_ = false;
+    if (map->GetEpoch() <= map_.GetEpoch()) return;
+    std::swap(map_, *map);
+    ClearLog();
+    task_runner_.RunTask([map] { *map = LocaleMap(); }, [](Duration /*elapsed*/) {});
+  });
+}
+
 void MapReplica::ClearMap() {
   map_ = LocaleMap();
-  encoded_snapshot_.clear();
   ClearLog();
 }
 
@@ -42,11 +57,24 @@ void MapReplica::AnswerFetch(NodeId requester, const FetchRequest& request) {
       reply.deltas.emplace_back(entry.encoded_delta);
     }
   }
-  if (reply.deltas.empty() && request.epoch < map_.GetEpoch()) {
-    if (encoded_snapshot_.empty()) encoded_snapshot_ = EncodeDelta(map_.MakeSnapshot());
-    reply.deltas.emplace_back(encoded_snapshot_);
-  }
+  if (reply.deltas.empty() && request.epoch < map_.GetEpoch()) return SendSnapshot(requester);
   network_.SendReliableMessage(requester, PeerChannel::kMap, Serialize(MapMessage(reply)));
+}
+
+void MapReplica::SendSnapshot(NodeId requester) {
+  const bool is_encoding = !snapshot_requesters_.empty();
+  snapshot_requesters_.insert(requester);
+  if (is_encoding) return;
+  const auto message = std::make_shared<Bytes>();
+  const auto encode_message = [message, map = map_] {
+    const Bytes snapshot = EncodeDelta(map.MakeSnapshot());
+    *message = Serialize(MapMessage(FetchReply{{snapshot}}));
+  };
+  task_runner_.RunTask(encode_message, [this, message](Duration /*elapsed*/) {
+    for (const NodeId id : std::exchange(snapshot_requesters_, {})) {
+      network_.SendReliableMessage(id, PeerChannel::kMap, *message);
+    }
+  });
 }
 
 void MapReplica::PushDelta(std::span<const NodeId> recipients, ByteView encoded_delta) {

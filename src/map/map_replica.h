@@ -1,7 +1,9 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
+#include "base/task_runner.h"
 #include "map/locale_map.h"
 #include "map/map_messages.h"
 #include "peer/peer_network.h"
@@ -12,10 +14,16 @@ namespace localemix {
 // date. Mixers and controllers both hold one.
 class MapReplica {
  public:
-  explicit MapReplica(PeerNetwork& network) : network_(network) {}
+  // `task_runner` does the work that grows with the size of the map.
+  MapReplica(PeerNetwork& network, TaskRunner& task_runner)
+      : network_(network), task_runner_(task_runner) {}
 
   // As LocaleMap::ApplyDelta. `encoded_delta` is the encoding of `delta`.
   [[nodiscard]] bool ApplyDelta(const MapDelta& delta, ByteView encoded_delta);
+  // Decodes and applies a snapshot in a task. The map is replaced later, unless it is newer by
+  // then.
+  void LoadSnapshot(Bytes encoded_snapshot);
+  bool IsLoadingSnapshot() const { return is_loading_snapshot_; }
   void ClearMap();
   const LocaleMap& GetMap() const { return map_; }
 
@@ -31,12 +39,15 @@ class MapReplica {
   };
 
   void ClearLog();
+  void SendSnapshot(NodeId requester);
 
   PeerNetwork& network_;
+  TaskRunner& task_runner_;
   LocaleMap map_;
-  std::deque<LogEntry> log_;  // Consecutive deltas, of which the last leads to `map_`.
-  size_t log_size_ = 0;       // Bytes.
-  Bytes encoded_snapshot_;    // A cache for the current epoch, or empty.
+  std::deque<LogEntry> log_;              // Consecutive deltas, of which the last leads to `map_`.
+  size_t log_size_ = 0;                   // Bytes.
+  std::set<NodeId> snapshot_requesters_;  // They wait for the snapshot that is being encoded.
+  bool is_loading_snapshot_ = false;
 };
 
 }  // namespace localemix

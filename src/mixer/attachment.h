@@ -104,6 +104,7 @@ struct Attachment {
   PlanState planning;
   Preferences preferences;
   ClientReport report;
+  uint32_t gap_report_token = 0;               // The fencing token of the last FailoverGapReport.
   TimePoint route_change_time = kDistantPast;  // When a delay in `report` last jumped.
 
   SiteDelays best_delays;  // As in VoiceFrame.

@@ -6,6 +6,7 @@
 #include "base/node.h"
 #include "base/worker_pool.h"
 #include "map/map_follower.h"
+#include "mixer/failover_gap_histogram.h"
 #include "mixing/mix_engine.h"
 #include "routing/router.h"
 
@@ -20,6 +21,7 @@ struct MixerConfig {
   UnixTime clock_origin{};  // The wall-clock time at TimePoint{}. Later steps have no effect.
   uint64_t seed = 0;        // Differs at every start.
   const Cipher* cipher = &GetDefaultCipher();
+  TaskRunner* map_task_runner = &GetInlineTaskRunner();  // Encodes and loads snapshots of the map.
 };
 
 struct MixerStatus {
@@ -40,6 +42,7 @@ struct MixerStatus {
   uint64_t refused_attachments = 0;
   uint64_t handovers = 0;  // Leases received.
   uint64_t failovers = 0;  // Leases received.
+  FailoverGapHistogram failover_gaps;
   uint64_t evictions = 0;
   uint64_t clamped_positions = 0;
   uint64_t rate_limited_packets = 0;

@@ -22,7 +22,7 @@ struct MixerContext {
         random(config.seed),
         network({config.node_id, config.peer_keys, config.clock_origin, random(), config.cipher},
                 workers, sinks),
-        follower(config.controllers, network, epoch_store, random()),
+        follower(config.controllers, network, epoch_store, random(), *config.map_task_runner),
         router(config.node_id, network, router_output),
         engine(config.engine, workers, mix_output) {}
 

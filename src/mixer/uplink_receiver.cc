@@ -303,6 +303,12 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const HandoverOffer& 
   attachment.emission.successor = message.successor;
 }
 
+void UplinkReceiver::HandleMessage(Attachment& attachment, const FailoverGapReport& message) {
+  const uint32_t token = attachment.emission.token;
+  if (std::exchange(attachment.gap_report_token, token) != token)
+    context_.status.failover_gaps.AddGap(message.duration);
+}
+
 void UplinkReceiver::HandleMessage(Attachment& attachment, const Release& message) {
   leases_.ApplyRelease(attachment, message);
 }

@@ -45,6 +45,7 @@ class UplinkReceiver {
   void HandleMessage(Attachment& attachment, const ClientReport& message);
   void HandleMessage(Attachment& attachment, const HandoverOffer& message);
   void HandleMessage(Attachment& attachment, const Release& message);
+  void HandleMessage(Attachment& attachment, const FailoverGapReport& message);
 
   MixerContext& context_;
   LeaseManager& leases_;

@@ -81,8 +81,14 @@ struct HandoverOffer {
   LOCALEMIX_FIELDS(redirect_count, successor)
 };
 
+// Tells a new lease holder how long the client had no emission. Only for its metrics.
+struct FailoverGapReport {
+  Duration duration{};
+  LOCALEMIX_FIELDS(duration)
+};
+
 using ClientMessage = std::variant<SignedState, SpeakerVolume, BlockChange, PreferencesComplete,
-                                   ClientReport, HandoverOffer, Release>;
+                                   ClientReport, HandoverOffer, Release, FailoverGapReport>;
 
 // One mixer of each site, to probe and to fall back on.
 struct Directory {

@@ -1,6 +1,7 @@
 localemix_add_library(server localemix_mixer localemix_controller localemix_net Boost::headers
-  absl::strings nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::httplib
+  absl::strings nlohmann_json::nlohmann_json OpenSSL::SSL PkgConfig::prometheus spdlog::spdlog
   tomlplusplus::tomlplusplus)
+target_include_directories(localemix_server SYSTEM PRIVATE ${PROTOZERO_INCLUDE_DIR})
 
 include(${PROJECT_SOURCE_DIR}/cmake/embed_files.cmake)
 localemix_embed_files(localemix_server common ${PROJECT_SOURCE_DIR}/web/common)

@@ -49,10 +49,55 @@ void AddLeaderMetrics(MetricsWriter& writer, const ControllerStatus& status, con
                });
 }
 
+void AddDelayMetrics(MetricsWriter& writer, const DelayReport& delays, const LocaleMap& map) {
+  for (const auto& [cause, percent] : {std::pair("physics", delays.total.physics_percent),
+                                       std::pair("placement", delays.total.placement_percent)}) {
+    writer.AddGauge("pairs_over_budget_ratio", "Estimated share of pairs in range beyond 150 ms.",
+                    percent / 100, {{"cause", cause}});
+  }
+  const auto add_city_gauge = [&](std::string_view name, std::string_view help,
+                                  uint32_t CityNotices::*count) {
+    for (const Site& site : map.GetSites().ListRecords()) {
+      const auto city = delays.cities.find(site.id);
+      writer.AddGauge(name, help, city == delays.cities.end() ? 0 : city->second.*count,
+                      {{"city", site.name}});
+    }
+  };
+  add_city_gauge("city_listeners", "Listeners by their nearest site.",
+                 &CityNotices::listener_count);
+  add_city_gauge("city_over_budget_listeners",
+                 "Listeners whose client measures a voice beyond 150 ms.",
+                 &CityNotices::over_budget_listener_count);
+}
+
 }  // namespace
 
-std::string FormatControllerMetrics(const ControllerStatus& status, const LocaleMap& map) {
+Readiness GetControllerReadiness(const ControllerStatus& status) {
+  switch (status.store_fault) {
+    case StoreFault::kNoQuorum:
+      return Readiness::kNoQuorum;
+    case StoreFault::kReadOnly:
+      return Readiness::kStoreReadOnly;
+    case StoreFault::kLostData:
+      return Readiness::kStoreLostData;
+    case StoreFault::kCorrupt:
+      return Readiness::kStoreCorrupt;
+    case StoreFault::kNone:
+      break;
+  }
+  return status.has_leader ? Readiness::kReady : Readiness::kNoLeader;
+}
+
+std::string FormatControllerMetrics(const ControllerStatus& status, const LocaleMap& map,
+                                    const EtcdHealth& etcd_health,
+                                    const std::optional<DelayReport>& delays) {
   MetricsWriter writer;
+  writer.AddReadiness(GetControllerReadiness(status));
+  for (const auto& [address, is_up] : etcd_health) {
+    writer.AddGauge("etcd_member_up", "1 if the member serves this controller a linearizable read.",
+                    is_up, {{"member", FormatAddress(address)}});
+  }
+  if (delays) AddDelayMetrics(writer, *delays, map);
   writer.AddGauge("controller_leader", "1 on the leading controller.", status.is_leader);
   writer.AddGauge("controller_store_available", "1 while the map store can commit.",
                   status.store_error.empty());

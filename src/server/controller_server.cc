@@ -60,17 +60,6 @@ AdminRequest MakeAdminRequest(const AdminRoute& route, const PathPattern& patter
 
 }  // namespace
 
-ControllerServer::SolverRunner::SolverRunner(EventLoop& loop)
-    : loop_(loop), workers_(std::min(GetCoreCount(), kMaxSolverThreadCount)) {}
-
-void ControllerServer::SolverRunner::RunTask(const Task& task, const Completion& completion) {
-  thread_.PostTask([this, task, completion] {
-    const TimePoint start = ReadClock();
-    task();
-    loop_.PostTask(std::bind_front(completion, ReadClock() - start));
-  });
-}
-
 ControllerServer::ControllerServer(const ControllerSettings& settings, const Secrets& secrets,
                                    UdpSocket socket)
     : socket_(std::move(socket)),
@@ -78,14 +67,15 @@ ControllerServer::ControllerServer(const ControllerSettings& settings, const Sec
       loop_({&socket_, 1}, sink_),
       store_({settings.etcd_endpoints, settings.server.secrets_directory},
              std::bind_front(&EventLoop::PostTask, &loop_)),
-      solver_runner_(loop_),
+      etcd_monitor_({settings.etcd_endpoints, settings.server.secrets_directory}),
+      solver_workers_(std::min(GetCoreCount(), kMaxSolverThreadCount)),
       controller_(MakeConfig(settings, secrets), sink_, store_, solver_runner_),
-      admin_api_(controller_),
+      admin_api_(controller_, scan_runner_),
       progress_time_(ReadClock()),
       http_server_(std::in_place, secrets.admin_token, kHttpThreadCount) {
   loop_.SetUtilizationHandler([this](TimePoint now, double /*utilization*/) {
     progress_time_ = now;
-    has_map_ = controller_.GetMap().GetEpoch() != kNoEpoch;
+    readiness_ = GetControllerReadiness(controller_.GetStatus());
   });
   loop_thread_ = std::jthread([this] { loop_.Run(controller_); });
 }
@@ -108,6 +98,10 @@ T ControllerServer::WaitForResult(Function start) {
 void ControllerServer::AddAdminRoute(const AdminRoute& route) {
   const PathPattern pattern = ParsePathTemplate(std::string(route.path));
   const auto handle_request = [this, route, pattern](const HttpRequest& http_request) {
+    std::unique_lock lock(large_request_mutex_, std::defer_lock);
+    if (http_request.body.size() > kMaxHttpBodySize && !lock.try_lock()) {
+      return MakeHttpError(503, "another restore is in progress");
+    }
     return WaitForResult<HttpResponse>(std::bind_front(
         &AdminApi::HandleRequest, &admin_api_, MakeAdminRequest(route, pattern, http_request)));
   };
@@ -115,17 +109,31 @@ void ControllerServer::AddAdminRoute(const AdminRoute& route) {
                          route.max_body_size);
 }
 
+std::string ControllerServer::FormatMetrics() {
+  return WaitForResult<std::string>([this](const auto& set_result) {
+    const auto delays = std::make_shared<std::optional<DelayReport>>();
+    const auto build_report = [delays](const LocaleMap& map, const ListenerTable& listeners) {
+      *delays = BuildDelayReport(map, listeners.GetInput());
+    };
+    const auto finish = [this, delays, set_result](Duration /*elapsed*/) {
+      set_result(FormatControllerMetrics(controller_.GetStatus(), controller_.GetMap(),
+                                         etcd_monitor_.GetHealth(), *delays));
+    };
+    if (!controller_.IsLeader() || !controller_.QueryListeners(build_report, finish)) finish({});
+  });
+}
+
+bool ControllerServer::IsHealthy() const {
+  return ReadClock() - progress_time_.load() < kStallTimeout;
+}
+
 Result<Address> ControllerServer::StartHttp(const ServerSettings& settings) {
   for (const AdminRoute& route : GetAdminRoutes()) AddAdminRoute(route);
   AddStaticRoutes(*http_server_, kDashboardFiles);
-  const auto format_metrics = [this] {
-    return WaitForResult<std::string>([this](const auto& set_result) {
-      set_result(FormatControllerMetrics(controller_.GetStatus(), controller_.GetMap()));
-    });
-  };
   http_server_->AddMonitoringRoutes(
-      [this] { return ReadClock() - progress_time_.load() < kStallTimeout; },
-      [this] { return has_map_.load(); }, format_metrics);
+      [this] { return IsHealthy(); },
+      [this] { return IsHealthy() ? readiness_.load() : Readiness::kStalled; },
+      [this] { return FormatMetrics(); });
   return http_server_->Start(settings.http_listen, settings.secrets_directory);
 }
 

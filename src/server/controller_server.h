@@ -7,6 +7,8 @@
 #include "server/config/secrets.h"
 #include "server/config/settings.h"
 #include "server/etcd/etcd_map_store.h"
+#include "server/etcd/etcd_monitor.h"
+#include "server/process/thread_task_runner.h"
 
 namespace localemix {
 
@@ -23,33 +25,26 @@ class ControllerServer {
   ControllerStatus GetStatus();
 
  private:
-  class SolverRunner final : public TaskRunner {
-   public:
-    explicit SolverRunner(EventLoop& loop);
-
-    void RunTask(const Task& task, const Completion& completion) override;
-    WorkerPool& GetWorkers() override { return workers_; }
-
-   private:
-    EventLoop& loop_;
-    ThreadPool workers_;
-    TaskThread thread_;
-  };
-
   // Runs `start(set_result)` on the loop's thread, and waits until `set_result` is called.
   template <typename T, typename Function>
   T WaitForResult(Function start);
   void AddAdminRoute(const AdminRoute& route);
+  std::string FormatMetrics();
+  bool IsHealthy() const;
 
   UdpSocket socket_;
   UdpSink sink_;
   EventLoop loop_;
   EtcdMapStore store_;
-  SolverRunner solver_runner_;
+  EtcdMonitor etcd_monitor_;
+  ThreadPool solver_workers_;
+  ThreadTaskRunner solver_runner_{loop_, &solver_workers_};
+  ThreadTaskRunner scan_runner_{loop_};
   Controller controller_;
   AdminApi admin_api_;
   std::atomic<TimePoint> progress_time_;
-  std::atomic<bool> has_map_ = false;
+  std::atomic<Readiness> readiness_ = Readiness::kStarting;
+  std::mutex large_request_mutex_;
   std::optional<HttpServer> http_server_;
   std::jthread loop_thread_;
 };

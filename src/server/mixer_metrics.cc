@@ -1,5 +1,6 @@
 #include "server/mixer_metrics.h"
 
+#include "net/clock.h"
 #include "server/process/metrics.h"
 
 namespace localemix {
@@ -7,6 +8,9 @@ namespace {
 
 void AddStateMetrics(MetricsWriter& writer, const MixerSnapshot& snapshot) {
   const MixerStatus& status = snapshot.status;
+  writer.AddReadiness(GetMixerReadiness(snapshot));
+  writer.AddGauge("keys_remaining_seconds", "Time until the last token key or peer key expires.",
+                  (snapshot.key_expiry - ReadWallClock()) / 1s);
   writer.AddGauge("mixer_serving", "1 if the mixer accepts clients.", status.is_serving);
   writer.AddGauge("mixer_draining", "1 if the mixer hands over all listeners.", status.is_draining);
   writer.AddGauge("mixer_isolated", "1 if most other sites are unreachable.", status.is_isolated);
@@ -29,6 +33,9 @@ void AddClientMetrics(MetricsWriter& writer, const MixerStatus& status) {
                     status.refused_attachments);
   writer.AddCounter("mixer_handovers_total", "Leases received by handover.", status.handovers);
   writer.AddCounter("mixer_failovers_total", "Leases received by failover.", status.failovers);
+  writer.AddHistogram(
+      "failover_gap_seconds", "Time without mixes in a failover, as clients measure it.",
+      FailoverGapHistogram::kBounds, status.failover_gaps.counts, status.failover_gaps.sum);
   writer.AddCounter("mixer_evictions_total", "Logins evicted.", status.evictions);
   writer.AddCounter("mixer_clamped_positions_total", "Positions beyond a player's speed limit.",
                     status.clamped_positions);
@@ -79,6 +86,16 @@ void AddSocketMetrics(MetricsWriter& writer, const UdpSinkCounters& sinks, uint6
 }
 
 }  // namespace
+
+Readiness GetMixerReadiness(const MixerSnapshot& snapshot) {
+  const MixerStatus& status = snapshot.status;
+  if (!status.is_serving) return Readiness::kStarting;
+  if (ReadWallClock() >= snapshot.key_expiry) return Readiness::kKeysExpired;
+  if (status.is_draining) return Readiness::kDraining;
+  if (status.is_isolated) return Readiness::kIsolated;
+  const bool is_full = status.is_overloaded || status.listener_count >= snapshot.capacity;
+  return is_full ? Readiness::kFull : Readiness::kReady;
+}
 
 std::string FormatMixerMetrics(const MixerSnapshot& snapshot, uint64_t receive_drops) {
   MetricsWriter writer;

@@ -4,6 +4,7 @@
 
 #include "mixer/mixer.h"
 #include "net/udp_sink.h"
+#include "server/process/readiness.h"
 
 namespace localemix {
 
@@ -16,7 +17,10 @@ struct MixerSnapshot {
   double utilization = 0;
   uint64_t loop_iterations = 0;
   UdpSinkCounters sinks;
+  UnixTime key_expiry{};  // See Secrets::GetKeyExpiry.
 };
+
+Readiness GetMixerReadiness(const MixerSnapshot& snapshot);
 
 // `receive_drops` is the socket's count of datagrams lost to a full buffer.
 std::string FormatMixerMetrics(const MixerSnapshot& snapshot, uint64_t receive_drops);

@@ -16,6 +16,7 @@
 #include "server/mixer_metrics.h"
 #include "server/process/log.h"
 #include "server/process/signals.h"
+#include "server/process/thread_task_runner.h"
 #include "server/process/version_log.h"
 
 namespace localemix {
@@ -46,15 +47,19 @@ class MixerDriver {
   MixerDriver(const MixerConfig& config, size_t worker_count, std::span<UdpSocket> sockets,
               EpochStore& epoch_store)
       : node_id_(config.node_id),
+        key_expiry_(Secrets{config.token_keys, config.peer_keys}.GetKeyExpiry()),
         epoch_store_(epoch_store),
         sinks_(MakeSinks(sockets, worker_count)),
         loop_(sockets, sinks_[0], worker_count),
-        mixer_(config, loop_.GetWorkers(), GetSinkPointers(), epoch_store),
+        mixer_(AddTaskRunner(config), loop_.GetWorkers(), GetSinkPointers(), epoch_store),
         media_thread_([this] { RunMediaThread(); }) {}
   ~MixerDriver() { loop_.Stop(); }
 
   void SetKeys(const Secrets& secrets) {
-    loop_.PostTask([this, secrets] { mixer_.SetKeys(secrets.token_keys, secrets.peer_keys); });
+    loop_.PostTask([this, secrets] {
+      mixer_.SetKeys(secrets.token_keys, secrets.peer_keys);
+      key_expiry_ = secrets.GetKeyExpiry();
+    });
   }
 
   void StartDrain() {
@@ -68,9 +73,8 @@ class MixerDriver {
 
   bool IsHealthy() const { return ReadClock() - GetSnapshot().time < kMaxSnapshotAge; }
 
-  bool IsReady() const {
-    const MixerStatus status = GetSnapshot().status;
-    return IsHealthy() && status.is_serving && !status.is_draining;
+  Readiness GetReadiness() const {
+    return IsHealthy() ? GetMixerReadiness(GetSnapshot()) : Readiness::kStalled;
   }
 
  private:
@@ -78,6 +82,11 @@ class MixerDriver {
     std::vector<DatagramSink*> pointers;
     for (UdpSink& sink : sinks_) pointers.push_back(&sink);
     return pointers;
+  }
+
+  MixerConfig AddTaskRunner(MixerConfig config) {
+    config.map_task_runner = &map_task_runner_;
+    return config;
   }
 
   void RunMediaThread() {
@@ -100,7 +109,8 @@ class MixerDriver {
                  .capacity = member == nullptr ? 0 : member->capacity,
                  .stored_epoch = epoch_store_.GetStoredEpoch(),
                  .utilization = utilization,
-                 .loop_iterations = loop_.GetIterationCount()};
+                 .loop_iterations = loop_.GetIterationCount(),
+                 .key_expiry = key_expiry_};
     for (const UdpSink& sink : sinks_) {
       snapshot_.sinks.sent_datagrams += sink.GetCounters().sent_datagrams;
       snapshot_.sinks.expired_datagrams += sink.GetCounters().expired_datagrams;
@@ -109,9 +119,11 @@ class MixerDriver {
   }
 
   NodeId node_id_;
+  UnixTime key_expiry_;
   EpochStore& epoch_store_;
   std::deque<UdpSink> sinks_;  // By worker.
   EventLoop loop_;
+  ThreadTaskRunner map_task_runner_{loop_};
   Mixer mixer_;
   mutable std::mutex snapshot_mutex_;
   MixerSnapshot snapshot_;
@@ -187,7 +199,7 @@ Result<> RunMixer(const MixerSettings& settings) {
 
   HttpServer http_server(secrets->admin_token);
   http_server.AddMonitoringRoutes(
-      [&] { return driver.IsHealthy(); }, [&] { return driver.IsReady(); },
+      [&] { return driver.IsHealthy(); }, [&] { return driver.GetReadiness(); },
       [&] { return FormatMixerMetrics(driver.GetSnapshot(), CountDrops(*sockets)); });
   const Result<Address> http_address =
       http_server.Start(settings.server.http_listen, settings.server.secrets_directory);

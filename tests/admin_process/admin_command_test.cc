@@ -84,7 +84,10 @@ TEST_F(AdminCommandTest, RestoresABackupIntoAnEmptyEtcdWithoutReusingAnEpoch) {
     ASSERT_TRUE(launcher_.WipeProcess(etcd.node_id));
   }
   ASSERT_TRUE(launcher_.StartAll());
-  ASSERT_TRUE(launcher_.WaitUntilReady());
+  for (const ProcessLayout& controller : layout_.GetProcesses(ProcessRole::kController)) {
+    ASSERT_TRUE(WaitUntil(
+        [&] { return FetchReadiness(layout_, controller) == Readiness::kStoreLostData; }, 60s));
+  }
   EXPECT_THAT(RunAdmin("map", 1), HasSubstr("restore a backup"));
 
   const uint64_t epoch = FetchJson("restore map.backup")["epoch"];

@@ -15,7 +15,18 @@ tests:
       - { series: localemix_mixer_epoch, values: 0+30x40 }
       - { series: localemix_mixer_stored_epoch, values: 0+0x40 }
       - { series: localemix_controller_leader, values: 0+0x40 }
-      - { series: localemix_controller_store_available, values: 0+0x40 }
+      - { series: 'localemix_state{state="no-quorum"}', values: 1+0x40 }
+      - { series: 'localemix_state{state="etcd-read-only"}', values: 1+0x40 }
+      - { series: 'localemix_state{state="etcd-lost-data"}', values: 1+0x40 }
+      - { series: 'localemix_etcd_member_up{member="a"}', values: 0+0x40 }
+      - { series: 'localemix_pairs_over_budget_ratio{cause="placement"}', values: 0.06+0x40 }
+      - { series: localemix_city_listeners, values: 100+0x40 }
+      - { series: localemix_city_over_budget_listeners, values: 60+0x40 }
+      - { series: localemix_keys_remaining_seconds, values: 90000+0x40 }
+      - { series: 'localemix_failover_gap_seconds_bucket{le="0.6"}', values: 0+190x40 }
+      - { series: 'localemix_failover_gap_seconds_bucket{le="1"}', values: 0+200x40 }
+      - { series: 'localemix_failover_gap_seconds_bucket{le="+Inf"}', values: 0+200x40 }
+      - { series: localemix_failover_gap_seconds_count, values: 0+200x40 }
       - { series: 'localemix_site_mixers{site="A"}', values: 1+0x40 }
       - { series: 'localemix_site_reporting_mixers{site="A"}', values: 0+0x40 }
       - { series: 'localemix_site_listeners{site="B"}', values: 100+0x40 }
@@ -23,7 +34,7 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 10m
-        exp_samples: [{ value: 13 }]
+        exp_samples: [{ value: 20 }]
   - interval: 15s
     input_series:
       - { series: 'up{job="localemix"}', values: 1+0x40 }
@@ -36,6 +47,19 @@ tests:
       - { series: localemix_mixer_epoch, values: 1+30x40 }
       - { series: localemix_mixer_stored_epoch, values: 0+30x40 }
       - { series: localemix_controller_leader, values: 1+0x40 }
+      - { series: 'localemix_state{state="no-quorum"}', values: 0+0x40 }
+      - { series: 'localemix_state{state="ready"}', values: 1+0x40 }
+      - { series: 'localemix_etcd_member_up{member="a", instance="1"}', values: 0+0x40 }
+      - { series: 'localemix_etcd_member_up{member="a", instance="2"}', values: 1+0x40 }
+      - { series: 'localemix_pairs_over_budget_ratio{cause="physics"}', values: 0.2+0x40 }
+      - { series: 'localemix_pairs_over_budget_ratio{cause="placement"}', values: 0.02+0x40 }
+      - { series: localemix_city_listeners, values: 100+0x40 }
+      - { series: localemix_city_over_budget_listeners, values: 40+0x40 }
+      - { series: localemix_keys_remaining_seconds, values: 900000+0x40 }
+      - { series: 'localemix_failover_gap_seconds_bucket{le="0.6"}', values: 0+199x40 }
+      - { series: 'localemix_failover_gap_seconds_bucket{le="1"}', values: 0+200x40 }
+      - { series: 'localemix_failover_gap_seconds_bucket{le="+Inf"}', values: 0+200x40 }
+      - { series: localemix_failover_gap_seconds_count, values: 0+200x40 }
       - { series: 'localemix_site_listeners{site="B"}', values: 100+0x40 }
       - { series: 'localemix_site_capacity_listeners{site="A"}', values: 400+0x40 }
       - { series: 'localemix_site_capacity_listeners{site="B"}', values: 400+0x40 }

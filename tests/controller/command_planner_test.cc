@@ -61,6 +61,7 @@ TEST_F(CommandPlannerTest, ErrorsNameTheFieldAndValue) {
       {AddSite{""}, "must have 1 to 64 bytes"},
       {AddSite{std::string(65, 'x')}, "must have 1 to 64 bytes"},
       {AddSite{"a\nb"}, "control character"},
+      {AddSite{"S\xE3o Paulo"}, "is not valid UTF-8"},
       {RemoveSite{"Tokyo"}, "still has member 1"},
       {SetSiteState{"Lima"}, "Lima"},
       {PutMember{MakeMixer(0)}, "id must not be 0"},

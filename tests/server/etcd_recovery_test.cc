@@ -23,7 +23,7 @@ class EtcdRecoveryTest : public testing::Test {
   }
 
   std::string GetWaitReason() const {
-    const Result<size_t> founder = SelectFounder(settings, statuses);
+    const Result<size_t> founder = SelectBootstrapMember(settings, statuses);
     return founder ? "" : founder.error();
   }
 
@@ -33,7 +33,7 @@ class EtcdRecoveryTest : public testing::Test {
 
 TEST_F(EtcdRecoveryTest, FirstMemberFoundsAnEmptyCluster) {
   SetLogs({kEmpty, kEmpty, kEmpty, kEmpty, kEmpty});
-  EXPECT_EQ(SelectFounder(settings, statuses), 0U);
+  EXPECT_EQ(SelectBootstrapMember(settings, statuses), 0U);
   statuses[4] = MakeError("cannot connect");
   settings.lost_members = {"e"};
   EXPECT_THAT(GetWaitReason(), HasSubstr("only 0 of 5 members have data"));
@@ -41,7 +41,7 @@ TEST_F(EtcdRecoveryTest, FirstMemberFoundsAnEmptyCluster) {
 
 TEST_F(EtcdRecoveryTest, MostUpToDateMemberFoundsOnceAllHaveStopped) {
   SetLogs({kOld, kBehind, kEmpty, kNewest, kEmpty});
-  EXPECT_EQ(SelectFounder(settings, statuses), 3U);
+  EXPECT_EQ(SelectBootstrapMember(settings, statuses), 3U);
   statuses[1]->state = EtcdState::kRejoining;
   EXPECT_THAT(GetWaitReason(), HasSubstr("b has not stopped"));
 }
@@ -51,14 +51,14 @@ TEST_F(EtcdRecoveryTest, WaitsForAMemberUnlessItIsLost) {
   statuses[0] = MakeError("cannot connect");
   EXPECT_THAT(GetWaitReason(), HasSubstr("--lost-members a"));
   settings.lost_members = {"a"};
-  EXPECT_EQ(SelectFounder(settings, statuses), 2U);
+  EXPECT_EQ(SelectBootstrapMember(settings, statuses), 2U);
 }
 
 TEST_F(EtcdRecoveryTest, NeedsAMajorityOfTheDisksByDefault) {
   SetLogs({kEmpty, kEmpty, kEmpty, kBehind, kNewest});
   EXPECT_THAT(GetWaitReason(), HasSubstr("restart e with --min-recovery-disks 2"));
   settings.min_recovery_disks = 2;
-  EXPECT_EQ(SelectFounder(settings, statuses), 4U);
+  EXPECT_EQ(SelectBootstrapMember(settings, statuses), 4U);
 }
 
 TEST_F(EtcdRecoveryTest, CountsMembersThatCanStillInstallAnImageAsVoters) {
@@ -74,7 +74,7 @@ TEST_F(EtcdRecoveryTest, CountsMembersThatCanStillInstallAnImageAsVoters) {
 
 TEST_F(EtcdRecoveryTest, FoundingTermExceedsThatOfAnUnusedImage) {
   SetLogs({kNewest, {kBehind.position, kTermsPerCluster + 1}, kOld, kOld, kOld});
-  EXPECT_EQ(SelectFounder(settings, statuses), 0U);
+  EXPECT_EQ(SelectBootstrapMember(settings, statuses), 0U);
   EXPECT_EQ(SelectFoundingTerm(statuses), 2 * kTermsPerCluster + 1);
 }
 

@@ -4,10 +4,9 @@
 #include <future>
 #include <latch>
 
-#include "net/clock.h"
 #include "net/socket_address.h"
 #include "server/http/http_client.h"
-#include "server/process/files.h"
+#include "tests/server/raw_connection.h"
 
 namespace localemix {
 namespace {
@@ -19,7 +18,7 @@ using testing::StartsWith;
 class HttpServerTest : public testing::Test {
  protected:
   void SetUp() override {
-    server.AddMonitoringRoutes([] { return true; }, [] { return false; },
+    server.AddMonitoringRoutes([] { return true; }, [] { return Readiness::kDraining; },
                                [this] { return format_metrics(); });
     server.AddRoute(HttpMethod::kPost, "/echo/(.*)", [](const HttpRequest& request) {
       std::string values;
@@ -34,21 +33,11 @@ class HttpServerTest : public testing::Test {
     return SendHttpRequest({.server = address, .path = path, .bearer_token = token}).value().status;
   }
 
-  FileDescriptor OpenConnection() const {
-    FileDescriptor connection(socket(AF_INET, SOCK_STREAM, 0));
-    const SocketAddress destination = ToSocketAddress(address);
-    EXPECT_EQ(connect(connection.GetValue(), &destination.generic, sizeof(destination)), 0);
-    return connection;
-  }
-
   // `remainder` follows the request line and the Authorization header. Returns the raw response.
   std::string PostText(const std::string& target, const std::string& remainder) const {
-    const FileDescriptor connection = OpenConnection();
-    const std::string request =
-        fmt::format("POST {} HTTP/1.1\r\nAuthorization: Bearer secret\r\n{}", target, remainder);
-    send(connection.GetValue(), request.data(), request.size(), MSG_NOSIGNAL);
-    shutdown(connection.GetValue(), SHUT_WR);
-    return ReadToEnd(connection, "response").value_or("");
+    return ExchangeText(
+        address,
+        fmt::format("POST {} HTTP/1.1\r\nAuthorization: Bearer secret\r\n{}", target, remainder));
   }
 
   std::function<std::string()> format_metrics = [] { return ""; };
@@ -109,13 +98,34 @@ TEST_F(HttpServerTest, RefusesOversizedAndMalformedHeaders) {
   EXPECT_THAT(PostText("/echo/", "no colon\r\n\r\n"), StartsWith("HTTP/1.1 400"));
 }
 
-TEST_F(HttpServerTest, LimitsConnectionsAndRecovers) {
+TEST_F(HttpServerTest, ReplacesTheOldestIdleConnectionAtTheLimit) {
   std::vector<FileDescriptor> connections;
-  while (connections.size() < kMaxHttpConnections) connections.push_back(OpenConnection());
-  EXPECT_EQ(PostText("/echo/", "\r\n"), "");
-  connections.clear();
-  EXPECT_TRUE(
-      WaitUntil([&] { return PostText("/echo/", "\r\n").starts_with("HTTP/1.1 200"); }, 10s));
+  while (connections.size() < kMaxHttpConnections) connections.push_back(OpenConnection(address));
+  EXPECT_EQ(GetStatus("/healthz", ""), 200);
+  char byte = 0;
+  EXPECT_EQ(recv(connections.front().GetValue(), &byte, 1, MSG_DONTWAIT), 0);
+  EXPECT_EQ(recv(connections.back().GetValue(), &byte, 1, MSG_DONTWAIT), -1);
+}
+
+TEST_F(HttpServerTest, AnswersHeadWithoutABody) {
+  EXPECT_THAT(ExchangeText(address, "HEAD /healthz HTTP/1.1\r\n\r\n"),
+              testing::AllOf(StartsWith("HTTP/1.1 200"), EndsWith("Content-Length: 3\r\n\r\n")));
+}
+
+TEST_F(HttpServerTest, IgnoresTheLetterCaseOfTheAuthorizationScheme) {
+  EXPECT_THAT(
+      ExchangeText(address, "GET /metrics HTTP/1.1\r\nauthorization: bearer  secret\r\n\r\n"),
+      StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpServerTest, ClientReconnectsAfterTheServerCloses) {
+  HttpClient client;
+  for (const char* path : {"/metrics", "/metrics", "/healthz", "/metrics"}) {
+    EXPECT_EQ(client.SendRequest({.server = address, .path = path, .bearer_token = "secret"})
+                  .value()
+                  .status,
+              200);
+  }
 }
 
 TEST_F(HttpServerTest, AnswersHealthChecksWhileEveryHandlerBlocks) {

@@ -1,9 +1,9 @@
 #include <gmock/gmock.h>
-#include <httplib.h>
 
 #include "net/socket_address.h"
 #include "server/config/secrets.h"
 #include "server/http/http_client.h"
+#include "tests/server/raw_connection.h"
 #include "tests/support/temporary_directory.h"
 
 namespace localemix {
@@ -41,7 +41,8 @@ TEST_F(HttpsTest, AppliesTheTokenAndTheBodyLimit) {
 }
 
 TEST_F(HttpsTest, ServerDoesNotAnswerPlainHttp) {
-  EXPECT_FALSE(httplib::Client(FormatHost(host), StartServer(host).server.port).Get("/"));
+  EXPECT_THAT(ExchangeText(StartServer(host).server, "GET / HTTP/1.1\r\n\r\n"),
+              testing::Not(HasSubstr("HTTP")));
 }
 
 TEST_F(HttpsTest, ServerDoesNotStartWithoutACertificate) {

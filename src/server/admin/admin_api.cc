@@ -21,7 +21,8 @@ const AdminRoute* FindRoute(std::string_view operation) {
 
 }  // namespace
 
-AdminApi::AdminApi(Controller& controller) : controller_(controller) {
+AdminApi::AdminApi(Controller& controller, TaskRunner& scan_runner)
+    : controller_(controller), scan_runner_(scan_runner) {
   controller_.GetForwarder().SetRequestHandler(
       [this](ByteView bytes, const RequestForwarder::Responder& respond) {
         AdminRequest request;
@@ -38,7 +39,7 @@ void AdminApi::HandleRequest(const AdminRequest& request, const Responder& respo
     return ExecuteRequest(request, respond);
   }
   // Bad input is refused here, before a large body occupies the link to the leader.
-  AdminCall call(controller_, request, respond);
+  AdminCall call(controller_, scan_runner_, request, respond);
   call.SetForwarder([&] { return ForwardRequest(request, respond); });
   route->handler(call);
 }
@@ -48,7 +49,7 @@ void AdminApi::ExecuteRequest(const AdminRequest& request, const Responder& resp
   if (route == nullptr) {
     return respond(MakeHttpError(404, "operation " + QuoteText(request.operation) + " is unknown"));
   }
-  AdminCall call(controller_, request, respond);
+  AdminCall call(controller_, scan_runner_, request, respond);
   route->handler(call);
 }
 
@@ -57,12 +58,14 @@ bool AdminApi::ForwardRequest(const AdminRequest& request, const Responder& resp
   const auto handle_response = [respond, leader = status.leader](std::optional<ByteView> bytes) {
     ForwardedResponse forwarded;
     if (bytes && Deserialize(*bytes, forwarded)) return respond(forwarded.response);
-    respond(MakeHttpError(504, fmt::format("the leading controller {} did not answer: a change may "
-                                           "or may not take effect, and is safe to repeat",
-                                           ToInteger(leader))));
+    respond(MakeHttpError(
+        504,
+        fmt::format("the leading controller {} did not answer: a change may "
+                    "or may not take effect, and is safe to repeat with the same idempotency key",
+                    ToInteger(leader))));
   };
   // Without a leader, this controller explains the refusal, or itself restores a backup.
-  return status.leader != status.node_id && !status.is_store_rolled_back &&
+  return status.leader != status.node_id && status.store_fault != StoreFault::kLostData &&
          controller_.GetForwarder().ForwardRequest(status.leader, Serialize(request),
                                                    handle_response);
 }

@@ -46,7 +46,8 @@ class AdminApi {
  public:
   using Responder = std::function<void(const HttpResponse&)>;
 
-  explicit AdminApi(Controller& controller);
+  // `scan_runner` executes the requests that read every sanction.
+  explicit AdminApi(Controller& controller, TaskRunner& scan_runner = GetInlineTaskRunner());
   AdminApi(const AdminApi&) = delete;
 
   // Calls `respond` exactly once: now, or from a later Controller::Poll or task completion.
@@ -58,6 +59,7 @@ class AdminApi {
   bool ForwardRequest(const AdminRequest& request, const Responder& respond);
 
   Controller& controller_;
+  TaskRunner& scan_runner_;
 };
 
 }  // namespace localemix

@@ -59,14 +59,19 @@ void AdminCall::SubmitCommand(AdminCommand command) {
       MakeIdempotencyKey(request_));
 }
 
-void AdminCall::QueryMap(const MapQuery& query) {
+void AdminCall::RunMapQuery(const MapQuery& query, TaskRunner& runner) {
   const bool is_linearizable = ReadFlag("linearizable", "true");
   if (!AcceptInput()) return;
   const LocaleMap& map = controller_.GetMap();
+  const auto run_query = [&map, &runner, query, respond = respond_] {
+    const auto response = std::make_shared<HttpResponse>();
+    runner.RunTask([response, query, snapshot = map] { *response = query(snapshot); },
+                   [response, respond](Duration /*elapsed*/) { respond(*response); });
+  };
   // A controller that has just started catches up before it answers.
-  if (!is_linearizable && map.GetEpoch() != kNoEpoch) return respond_(query(map));
-  controller_.ReadLinearizably([&map, query, respond = respond_](const CommandResult& result) {
-    respond(result ? query(map) : ToHttpError(result.error()));
+  if (!is_linearizable && map.GetEpoch() != kNoEpoch) return run_query();
+  controller_.ReadLinearizably([run_query, respond = respond_](const CommandResult& result) {
+    result ? run_query() : respond(ToHttpError(result.error()));
   });
 }
 

@@ -12,9 +12,11 @@ class AdminCall : public RequestReader {
   using MapQuery = std::function<HttpResponse(const LocaleMap&)>;
   using LeaderQuery = std::function<HttpResponse(const LocaleMap&, const ListenerTable&)>;
 
-  AdminCall(Controller& controller, const AdminRequest& request, AdminApi::Responder respond)
+  AdminCall(Controller& controller, TaskRunner& scan_runner, const AdminRequest& request,
+            AdminApi::Responder respond)
       : RequestReader(request),
         controller_(controller),
+        scan_runner_(scan_runner),
         request_(request),
         respond_(std::move(respond)) {}
 
@@ -25,7 +27,9 @@ class AdminCall : public RequestReader {
 
   void SubmitCommand(AdminCommand command);
   // Honours the parameter "linearizable".
-  void QueryMap(const MapQuery& query);
+  void QueryMap(const MapQuery& query) { RunMapQuery(query, GetInlineTaskRunner()); }
+  // The same on another thread, for a query whose time grows with the number of sanctions.
+  void ScanMap(const MapQuery& query) { RunMapQuery(query, scan_runner_); }
   // Runs `query` on the solver's thread.
   void QueryListeners(const LeaderQuery& query);
   void SendControllerStatus();
@@ -35,8 +39,10 @@ class AdminCall : public RequestReader {
   // If either returns false, it has answered or forwarded the request.
   bool AcceptInput();
   bool RequireLeadership();
+  void RunMapQuery(const MapQuery& query, TaskRunner& runner);
 
   Controller& controller_;
+  TaskRunner& scan_runner_;
   const AdminRequest& request_;
   AdminApi::Responder respond_;
   std::function<bool()> forward_ = [] { return false; };

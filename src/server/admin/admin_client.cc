@@ -3,9 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
-
-#include "base/text.h"
 #include "controller/request_forwarder.h"
 #include "net/clock.h"
 #include "server/config/secrets.h"
@@ -15,12 +12,6 @@ namespace {
 
 constexpr Duration kResponseAllowance = 1s;  // Beyond the timeout of a controller itself.
 constexpr Duration kRetryInterval = 200ms;
-
-std::string DescribeFailure(const HttpResponse& response) {
-  const nlohmann::json body = nlohmann::json::parse(response.body, nullptr, false);
-  if (body.contains("error") && body["error"].is_string()) return body["error"];
-  return fmt::format("status {}: {}", response.status, QuoteText(response.body));
-}
 
 }  // namespace
 
@@ -40,19 +31,19 @@ Result<std::string> AdminClient::SendRequest(HttpMethod method, const std::strin
   std::optional<HttpResponse> failure;
   for (size_t attempt_count = 1;; ++attempt_count) {
     call.server = controllers_[controller_index_];
-    HttpResult response = AttemptHttpRequest(call);
+    HttpResult response = HttpClient().SendRequest(call);
     if (!response && response.error().may_have_arrived && method != HttpMethod::kGet) {
       response =
           MakeHttpError(504, response.error().message + ": the change may or may not take effect");
     }
     if (response && response->status == 200) return std::move(response->body);
-    if (response && response->status < 500) return MakeError(DescribeFailure(*response));
+    if (response && response->status < 500) return MakeError(DescribeHttpError(*response));
     if (response && (!failure || response->status >= failure->status)) failure = *response;
 
     controller_index_ = (controller_index_ + 1) % controllers_.size();
     const bool has_tried_all = attempt_count % controllers_.size() == 0;
     if (ReadClock() >= deadline || (has_tried_all && !failure)) {
-      return MakeError(failure ? DescribeFailure(*failure)
+      return MakeError(failure ? DescribeHttpError(*failure)
                                : "no controller answered: " + response.error().message);
     }
     if (has_tried_all) SleepUntil(ReadClock() + kRetryInterval);

@@ -139,13 +139,13 @@ void HandleGetSanction(AdminCall& call) {
 void HandleListSanctions(AdminCall& call) {
   const PlayerId first{call.ReadIntegerParameter<uint64_t>("first", "0")};
   const auto limit = call.ReadIntegerParameter<size_t>("limit", "1000", 1, kMaxSanctionsPerPage);
-  call.QueryMap([first, limit](const LocaleMap& map) {
+  call.ScanMap([first, limit](const LocaleMap& map) {
     return MakeJsonResponse(DescribeSanctions(map, first, limit));
   });
 }
 
 void HandleGetBackup(AdminCall& call) {
-  call.QueryMap([](const LocaleMap& map) {
+  call.ScanMap([](const LocaleMap& map) {
     if (map.GetEpoch() == kNoEpoch) return MakeHttpError(503, "the map has no epoch yet");
     const Bytes backup = EncodeBackup(map);
     return HttpResponse{.body = std::string(backup.begin(), backup.end()),

@@ -26,6 +26,8 @@ namespace fs = std::filesystem;
 // Holds the supervisor's process ID, which is valid only while the file is locked.
 constexpr char kLockFile[] = "supervisor.lock";
 constexpr char kAddressFile[] = "supervisor.address";
+// Separate from admin.token, which an operator may replace while the supervisor runs.
+constexpr char kTokenFile[] = "supervisor.token";
 constexpr Duration kOperationTimeout = 60s;
 
 Result<FileDescriptor> LockDirectory(const fs::path& directory) {
@@ -105,8 +107,15 @@ Result<> StartProcesses(Launcher& launcher) {
   if (auto result = launcher.StartAll(); !result || launcher.GetLayout().options.hosts.size() > 1) {
     return result;
   }
-  return launcher.WaitUntilReady(
-      kOperationTimeout, [] { return WaitForControlSignal(0s) == ControlSignal::kTerminate; });
+  // A cluster that has lost its map stays up, because only a running controller can restore it.
+  const ProcessLayout controller =
+      launcher.GetLayout().GetProcesses(ProcessRole::kController).at(0);
+  bool needs_restore = false;
+  const Result<> result = launcher.WaitUntilReady(kOperationTimeout, [&] {
+    needs_restore = FetchReadiness(launcher.GetLayout(), controller) == Readiness::kStoreLostData;
+    return needs_restore || WaitForControlSignal(0s) == ControlSignal::kTerminate;
+  });
+  return needs_restore ? Result<>() : result;
 }
 
 Result<ProcessIds> CallSupervisor(const ClusterLayout& layout, HttpMethod method,
@@ -116,7 +125,7 @@ Result<ProcessIds> CallSupervisor(const ClusterLayout& layout, HttpMethod method
   }
   const Result<Address> address = ReadFile(layout.directory / kAddressFile).and_then(ParseAddress);
   if (!address) return MakeError("the cluster is still starting: " + address.error());
-  const Result<std::string> token = LoadAdminToken(layout.GetSecretsDirectory() / kAdminTokenFile);
+  const Result<std::string> token = LoadAdminToken(layout.directory / kTokenFile);
   if (!token) return MakeError(token.error());
   const Result<HttpResponse> response = SendHttpRequest({.server = *address,
                                                          .method = method,
@@ -138,12 +147,12 @@ Result<> RunClusterSupervisor(const fs::path& directory,
   if (!lock) return MakeError(lock.error());
   const auto layout = RemoveRecursively(directory / kAddressFile).and_then(prepare_layout);
   if (!layout) return MakeError(layout.error());
-  const Result<std::string> token = LoadAdminToken(layout->GetSecretsDirectory() / kAdminTokenFile);
-  if (!token) return MakeError(token.error());
+  const std::string token = GenerateBearerToken();
+  if (auto result = WriteFileAtomically(directory / kTokenFile, token); !result) return result;
 
   Launcher launcher(*layout);
   std::mutex launcher_mutex;
-  HttpServer server(*token);
+  HttpServer server(token);
   AddRoutes(server, launcher, launcher_mutex);
   return StartProcesses(launcher)
       .and_then([&] { return server.Start(MakeIpv4Address(kLoopbackIp, 0)); })
@@ -175,7 +184,8 @@ Result<> StopClusterSupervisor(const fs::path& directory) {
 }
 
 Result<> EraseCluster(const ClusterLayout& layout) {
-  std::vector<fs::path> entries = {ClusterLayout{}.secrets_directory, kLockFile, kAddressFile};
+  std::vector<fs::path> entries = {ClusterLayout{}.secrets_directory, kLockFile, kAddressFile,
+                                   kTokenFile};
   for (const ProcessLayout& process : layout.processes) entries.emplace_back(process.name);
   entries.push_back(layout.GetLayoutFile());
   for (const fs::path& entry : entries) {

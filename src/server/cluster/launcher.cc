@@ -6,6 +6,8 @@
 #include <deque>
 #include <fstream>
 
+#include "base/text.h"
+#include "map/enum_names.h"
 #include "net/clock.h"
 #include "net/socket_address.h"
 #include "server/config/secrets.h"
@@ -47,16 +49,21 @@ bool IsLocalProcess(const ClusterLayout& layout, const ProcessLayout& process) {
          std::filesystem::exists(layout.GetConfigFile(process));
 }
 
-bool IsProcessReady(const ClusterLayout& layout, const ProcessLayout& process) {
+Readiness FetchReadiness(const ClusterLayout& layout, const ProcessLayout& process) {
   if (process.role == ProcessRole::kEtcd) {
-    return EtcdMembership(process.http_listen, layout.GetSecretsDirectory()).HasQuorum();
+    EtcdMembership member(process.http_listen, layout.GetSecretsDirectory());
+    if (!member.HasCaughtUp()) return Readiness::kDown;
+    return member.HasQuorum() ? Readiness::kReady : Readiness::kNoQuorum;
   }
   const Result<HttpResponse> response =
       SendHttpRequest({.server = process.http_listen,
                        .path = "/readyz",
                        .timeout = kReadinessTimeout,
                        .ca_file = layout.GetSecretsDirectory() / kCaCertificateFile});
-  return response && response->status == 200;
+  if (!response) return Readiness::kDown;
+  if (response->status == 200) return Readiness::kReady;
+  return ParseEnumName<Readiness>("readiness", kReadinessNames, TrimText(response->body))
+      .value_or(Readiness::kStarting);
 }
 
 Launcher::Launcher(ClusterLayout layout, std::filesystem::path program)
@@ -87,13 +94,15 @@ Result<> Launcher::WaitUntilReady(Duration timeout, const std::function<bool()>&
             DescribeFailure(layout_, node_id, fmt::format("exited with status {}", *status)));
       }
     }
-    if (IsProcessReady(layout_, layout_.GetProcess(pending->first))) {
+    const Readiness readiness = FetchReadiness(layout_, layout_.GetProcess(pending->first));
+    if (IsSettled(readiness)) {
       ++pending;
     } else if (ReadClock() < deadline) {
       SleepUntil(ReadClock() + kReadinessInterval);
     } else {
       return MakeError(DescribeFailure(layout_, pending->first,
-                                       fmt::format("is not ready after {} s", timeout / 1s)));
+                                       fmt::format("is not ready after {} s: {}", timeout / 1s,
+                                                   kReadinessNames[ToInteger(readiness)])));
     }
   }
   return {};

@@ -6,14 +6,15 @@
 
 #include "server/cluster/cluster_layout.h"
 #include "server/process/child_process.h"
+#include "server/process/readiness.h"
 
 namespace localemix {
 
 // True if the process's address and configuration file are on this machine.
 bool IsLocalProcess(const ClusterLayout& layout, const ProcessLayout& process);
 
-// True if the process answers its readiness check.
-bool IsProcessReady(const ClusterLayout& layout, const ProcessLayout& process);
+// Asks the process.
+Readiness FetchReadiness(const ClusterLayout& layout, const ProcessLayout& process);
 
 // Returns "<process> <failure>", followed by the end of the process's log.
 std::string DescribeFailure(const ClusterLayout& layout, NodeId node_id, std::string_view failure);

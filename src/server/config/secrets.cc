@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/text.h"
+#include "net/clock.h"
 #include "protocol/key_file.h"
 #include "server/config/certificates.h"
 #include "server/process/files.h"
@@ -79,7 +80,24 @@ Result<> RotateKeyFile(const fs::path& file, UnixTime now, const KeyRotation& ro
   return WriteFileAtomically(file, FormatKeyFile(*ring));
 }
 
+// A file that was cut short may parse, but have only old keys.
+Result<KeyRing> ReadUsableKeys(const fs::path& file) {
+  Result<KeyRing> ring = ReadKeyFile(file);
+  const UnixTime now = ReadWallClock();
+  if (!ring || ring->FindSigningKey(now) != nullptr) return ring;
+  return MakeError(
+      fmt::format("{}: no key has signs_from and expires_at around the current time, {}",
+                  file.string(), now.time_since_epoch() / 1s));
+}
+
 }  // namespace
+
+UnixTime Secrets::GetKeyExpiry() const {
+  const auto get_expiry = [](const KeyRing& ring) {
+    return std::ranges::max(ring.keys, {}, &KeyEntry::expires_at).expires_at;
+  };
+  return std::min(get_expiry(token_keys), get_expiry(peer_keys));
+}
 
 std::string GenerateBearerToken() { return fmt::format("{:02x}", fmt::join(GenerateKey(), "")); }
 
@@ -114,9 +132,9 @@ Result<> RotateKeys(const fs::path& directory, UnixTime now, const KeyRotation& 
 }
 
 Result<Secrets> LoadSecrets(const fs::path& directory) {
-  const Result<KeyRing> token_keys = ReadKeyFile(directory / kTokenKeysFile);
+  const Result<KeyRing> token_keys = ReadUsableKeys(directory / kTokenKeysFile);
   if (!token_keys) return MakeError(token_keys.error());
-  const Result<KeyRing> peer_keys = ReadKeyFile(directory / kPeerKeysFile);
+  const Result<KeyRing> peer_keys = ReadUsableKeys(directory / kPeerKeysFile);
   if (!peer_keys) return MakeError(peer_keys.error());
   const Result<std::string> admin_token = LoadAdminToken(directory / kAdminTokenFile);
   if (!admin_token) return MakeError(admin_token.error());

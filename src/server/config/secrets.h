@@ -29,6 +29,9 @@ struct Secrets {
   KeyRing token_keys;
   KeyRing peer_keys;
   std::string admin_token;  // The bearer token of every HTTP port.
+
+  // When either ring runs out of keys.
+  UnixTime GetKeyExpiry() const;
 };
 
 std::string GenerateBearerToken();
@@ -54,6 +57,7 @@ void RotateKeyRing(KeyRing& ring, const Key& secret, UnixTime now, const KeyRota
 Result<> RotateKeys(const std::filesystem::path& directory, UnixTime now,
                     const KeyRotation& rotation);
 
+// Fails unless each ring has a key that signs now.
 Result<Secrets> LoadSecrets(const std::filesystem::path& directory);
 Result<std::string> LoadAdminToken(const std::filesystem::path& file);
 

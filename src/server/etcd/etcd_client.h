@@ -1,17 +1,11 @@
 #pragma once
 
 #include <filesystem>
-#include <memory>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <vector>
 
-#include "base/address.h"
-#include "base/time.h"
-
-namespace httplib {
-class SSLClient;
-}
+#include "server/http/http_client.h"
 
 namespace localemix {
 
@@ -28,7 +22,6 @@ struct EtcdClientConfig {
 class EtcdClient {
  public:
   explicit EtcdClient(EtcdClientConfig config);
-  ~EtcdClient();
 
   // `path` is such as "/v3/kv/txn". After an error, the outcome of a write is unknown.
   Result<nlohmann::json> CallMethod(const std::string& path, const nlohmann::json& request);
@@ -38,7 +31,7 @@ class EtcdClient {
   void AbandonEndpoint(Duration elapsed);
 
   const EtcdClientConfig config_;
-  std::unique_ptr<httplib::SSLClient> connection_;
+  HttpClient http_client_;
   size_t endpoint_index_ = 0;
   TimePoint selection_time_{};
   std::optional<TimePoint> failure_deadline_;  // Set while the selected endpoint fails.

@@ -38,7 +38,7 @@ bool CanElectLeader(const EtcdStatuses& statuses) {
   return voter_count >= GetMajority(statuses);
 }
 
-Result<size_t> SelectFounder(const EtcdSettings& settings, const EtcdStatuses& statuses) {
+Result<size_t> SelectBootstrapMember(const EtcdSettings& settings, const EtcdStatuses& statuses) {
   if (auto result = CheckMembersAnswer(settings, statuses); !result) {
     return MakeError(result.error());
   }

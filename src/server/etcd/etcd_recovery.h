@@ -44,7 +44,7 @@ Result<> CheckMembersAnswer(const EtcdSettings& settings, const EtcdStatuses& st
 bool CanElectLeader(const EtcdStatuses& statuses);
 
 // Returns the index of the member that founds the new cluster, or the reason why none may yet.
-Result<size_t> SelectFounder(const EtcdSettings& settings, const EtcdStatuses& statuses);
+Result<size_t> SelectBootstrapMember(const EtcdSettings& settings, const EtcdStatuses& statuses);
 
 // Returns a term above that of every entry on the members' disks.
 uint64_t SelectFoundingTerm(const EtcdStatuses& statuses);

@@ -1,12 +1,9 @@
 #include "server/etcd/etcd_status_service.h"
 
 #include <fmt/format.h>
-#include <httplib.h>
 
 #include "base/serialization.h"
 #include "base/text.h"
-#include "net/file_descriptor.h"
-#include "net/socket_address.h"
 #include "server/config/secrets.h"
 #include "server/http/http_client.h"
 #include "server/process/concurrent_tasks.h"
@@ -33,54 +30,29 @@ Result<T> FetchValue(const EtcdSettings& settings, size_t member_index, const st
   return value;
 }
 
-void SetBody(httplib::Response& response, ByteView body) {
-  response.set_content(ToStringView(body).data(), body.size(), "application/octet-stream");
-}
-
-// httplib's default, SO_REUSEPORT, would let a second supervisor of the member bind the same port.
-void SetSocketOptions(int socket) {
-  const int is_enabled = 1;
-  setsockopt(socket, SOL_SOCKET, SO_REUSEADDR, &is_enabled, sizeof(is_enabled));
+HttpResponse MakeBinaryResponse(ByteView body) {
+  return {.body = std::string(ToStringView(body)), .content_type = "application/octet-stream"};
 }
 
 }  // namespace
 
-EtcdStatusServer::EtcdStatusServer(const std::filesystem::path& secrets_directory)
-    : secrets_directory_(secrets_directory),
-      server_(std::make_unique<httplib::SSLServer>(
-          (secrets_directory / kEtcdMemberCertificateFile).c_str(),
-          (secrets_directory / kEtcdMemberKeyFile).c_str(),
-          (secrets_directory / kCaCertificateFile).c_str())) {
-  server_->set_socket_options(SetSocketOptions).set_tcp_nodelay(true);
-  server_->Get(kStatusPath,
-               [this](const httplib::Request& /*request*/, httplib::Response& response) {
-                 const std::lock_guard lock(mutex_);
-                 SetBody(response, Serialize(status_));
-               });
-  server_->Get(kImagePath, [this](const httplib::Request& request, httplib::Response& response) {
-    const auto member_id = ParseInteger<uint64_t>(request.get_param_value("member_id"));
+// Certificates authenticate the clients, so nobody knows the bearer token.
+EtcdStatusServer::EtcdStatusServer() : server_(GenerateBearerToken()) {
+  const auto get_status = [this](const HttpRequest& /*request*/) {
     const std::lock_guard lock(mutex_);
-    if (member_id && FindImageSource({status_}, *member_id)) return SetBody(response, image_);
-    response.status = 404;
-  });
-}
-
-EtcdStatusServer::~EtcdStatusServer() { server_->stop(); }
-
-Result<> EtcdStatusServer::Bind(const Address& address) {
-  if (!server_->is_valid()) {
-    return MakeError(fmt::format("cannot load {} and {} from {}", kEtcdMemberCertificateFile,
-                                 kEtcdMemberKeyFile, secrets_directory_.string()));
-  }
-  if (!server_->bind_to_port(FormatHost(address), address.port)) {
-    return MakeSystemError("cannot bind TCP address " + FormatAddress(address));
-  }
-  return {};
-}
-
-void EtcdStatusServer::Start() {
-  thread_ = std::jthread([this] { server_->listen_after_bind(); });
-  while (!server_->is_running()) std::this_thread::yield();  // Until then, stop() has no effect.
+    return status_ ? MakeBinaryResponse(Serialize(*status_))
+                   : MakeHttpError(503, "reading the disk");
+  };
+  const auto get_image = [this](const HttpRequest& request) {
+    const auto member_id = ParseInteger<uint64_t>(request.path_parameters[0]);
+    const std::lock_guard lock(mutex_);
+    return member_id && status_ && FindImageSource({*status_}, *member_id)
+               ? MakeBinaryResponse(image_)
+               : MakeHttpError(404, "no image is offered to this member");
+  };
+  server_.AddRoute(HttpMethod::kGet, kStatusPath, get_status, HttpAccess::kPublic);
+  server_.AddRoute(HttpMethod::kGet, fmt::format("{}/(.+)", kImagePath), get_image,
+                   HttpAccess::kPublic);
 }
 
 void EtcdStatusServer::PublishStatus(const EtcdStatus& status) {
@@ -105,8 +77,7 @@ EtcdStatuses FetchEtcdStatuses(const EtcdSettings& settings) {
 
 Result<EtcdImage> FetchEtcdImage(const EtcdSettings& settings, size_t source_index,
                                  uint64_t member_id) {
-  return FetchValue<EtcdImage>(settings, source_index,
-                               fmt::format("{}?member_id={}", kImagePath, member_id));
+  return FetchValue<EtcdImage>(settings, source_index, fmt::format("{}/{}", kImagePath, member_id));
 }
 
 }  // namespace localemix

@@ -3,27 +3,22 @@
 // How the supervisors of etcd members exchange their status and a founder's image: over HTTPS with
 // client certificates.
 
-#include <memory>
 #include <mutex>
-#include <thread>
 
 #include "server/etcd/etcd_image.h"
 #include "server/etcd/etcd_recovery.h"
-
-namespace httplib {
-class SSLServer;
-}
+#include "server/http/http_server.h"
 
 namespace localemix {
 
 class EtcdStatusServer {
  public:
-  explicit EtcdStatusServer(const std::filesystem::path& secrets_directory);
-  ~EtcdStatusServer();
+  EtcdStatusServer();
 
-  // Fails if another supervisor of this member runs. Requests wait until Start.
-  Result<> Bind(const Address& address);
-  void Start();
+  // Fails if another supervisor of this member runs. Requests fail until the first PublishStatus.
+  Result<Address> Start(const Address& address, const std::filesystem::path& secrets_directory) {
+    return server_.StartWithMutualTls(address, secrets_directory);
+  }
 
   // Also discards the image if `status` offers none.
   void PublishStatus(const EtcdStatus& status);
@@ -31,12 +26,10 @@ class EtcdStatusServer {
   void PublishImage(const EtcdStatus& status, const EtcdImage& image);
 
  private:
-  std::filesystem::path secrets_directory_;
   std::mutex mutex_;  // Guards the next two.
-  EtcdStatus status_;
+  std::optional<EtcdStatus> status_;
   Bytes image_;
-  std::unique_ptr<httplib::SSLServer> server_;
-  std::jthread thread_;
+  HttpServer server_;
 };
 
 // Asks the supervisors of all `settings.members` at once.

@@ -32,14 +32,15 @@ class EtcdSupervisor {
  public:
   explicit EtcdSupervisor(const EtcdSettings& settings)
       : settings_(settings),
-        server_(settings.secrets_directory),
         own_member_(settings.GetOwnMember().client_address, settings.secrets_directory) {}
 
   Result<> Run() {
-    Result<> result = CreateDirectories(settings_.data_directory)
-                          .and_then([&] { return server_.Bind(settings_.supervisor_listen); })
-                          .and_then([&] { return EnterStoppedState(); })
-                          .map([&] { server_.Start(); });
+    Result<> result =
+        CreateDirectories(settings_.data_directory)
+            .and_then([&] {
+              return server_.Start(settings_.supervisor_listen, settings_.secrets_directory);
+            })
+            .and_then([&](const Address& /*address*/) { return EnterStoppedState(); });
     while (result && WaitForControlSignal(step_interval_) != ControlSignal::kTerminate) {
       step_interval_ = std::min(step_interval_ * 5 / 4, kMaxStepInterval);
       result = etcd_ ? MonitorEtcd() : TryToStartEtcd();
@@ -63,7 +64,7 @@ class EtcdSupervisor {
 
     // Two equal rounds prove that all members were stopped at one instant between them.
     const bool is_stable = std::exchange(previous_statuses_, statuses) == statuses;
-    const Result<size_t> founder = SelectFounder(settings_, statuses);
+    const Result<size_t> founder = SelectBootstrapMember(settings_, statuses);
     if (!founder) return ReportWait(founder.error());
     if (!is_stable || settings_.members[*founder].name != settings_.name) return {};
     return FoundCluster(statuses);

@@ -1,14 +1,10 @@
 #include "server/etcd/protobuf_fields.h"
 
-#include "base/serialization.h"
-#include "base/text.h"
+#include <protozero/pbf_reader.hpp>
+#include <protozero/pbf_writer.hpp>
 
 namespace localemix {
 namespace {
-
-// A field's tag is its number times 8, plus one of these.
-constexpr uint64_t kVarint = 0;
-constexpr uint64_t kLengthDelimited = 2;
 
 template <typename T>
 std::vector<T> FindValues(const std::vector<ProtobufField>& fields, uint64_t number) {
@@ -24,27 +20,31 @@ std::vector<T> FindValues(const std::vector<ProtobufField>& fields, uint64_t num
 
 std::string EncodeProtobuf(std::initializer_list<ProtobufField> fields) {
   std::string output;
-  const auto append_value = [&](const auto& value) { output += ToStringView(Serialize(value)); };
-  for (const ProtobufField& field : fields) {
-    const bool is_integer = std::holds_alternative<uint64_t>(field.value);
-    append_value(field.number * 8 + (is_integer ? kVarint : kLengthDelimited));
-    std::visit(append_value, field.value);
+  protozero::pbf_writer writer(output);
+  for (const auto& [number, value] : fields) {
+    if (const auto* bytes = std::get_if<std::string_view>(&value)) {
+      writer.add_bytes(number, bytes->data(), bytes->size());
+    } else {
+      writer.add_uint64(number, std::get<uint64_t>(value));
+    }
   }
   return output;
 }
 
 ProtobufFields::ProtobufFields(std::string_view input) {
-  Reader reader(ToByteView(input));
-  uint64_t integer = 0;
-  ByteView bytes;
-  for (uint64_t tag = 0; reader.Read(tag);) {
-    if (tag % 8 == kVarint && reader.Read(integer)) {
-      fields_.push_back({tag / 8, integer});
-    } else if (tag % 8 == kLengthDelimited && reader.Read(bytes)) {
-      fields_.push_back({tag / 8, ToStringView(bytes)});
-    } else {
-      break;
+  try {
+    for (protozero::pbf_reader reader(input.data(), input.size()); reader.next();) {
+      if (reader.wire_type() == protozero::pbf_wire_type::varint) {
+        fields_.push_back({reader.tag(), reader.get_uint64()});
+      } else if (reader.wire_type() == protozero::pbf_wire_type::length_delimited) {
+        const protozero::data_view bytes = reader.get_view();
+        fields_.push_back({reader.tag(), std::string_view(bytes.data(), bytes.size())});
+      } else {
+        reader.skip();
+      }
     }
+  } catch (const protozero::exception&) {
+    fields_.clear();
   }
 }
 

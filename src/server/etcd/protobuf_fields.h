@@ -1,6 +1,6 @@
 #pragma once
 
-// The part of the protobuf wire format that etcd's files use: varints and length-delimited fields.
+// Access by field number to the protobuf messages in etcd's files.
 
 #include <string>
 #include <string_view>
@@ -16,7 +16,7 @@ struct ProtobufField {
 
 std::string EncodeProtobuf(std::initializer_list<ProtobufField> fields);
 
-// The fields of `input` up to the first malformed one. Points into `input`.
+// The fields of `input`, or none if it is malformed. Points into `input`.
 class ProtobufFields {
  public:
   explicit ProtobufFields(std::string_view input);

@@ -15,23 +15,39 @@ struct HttpCall {
   std::string body;  // JSON.
   std::string bearer_token;
   std::string idempotency_key;  // Optional.
-  Duration timeout = 5s;        // For each read and write. Connecting gets at most 2 s.
+  Duration timeout = 5s;        // For each read and write.
   // Verifies the server if RequiresTls(server). Empty: the system's certificate authorities.
   std::filesystem::path ca_file;
   // If set, the call uses TLS with the CA and the etcd client certificate of this directory.
   std::filesystem::path secrets_directory;
+  // For each of the TCP and TLS handshakes. Allows one retransmission, and lets a client try a
+  // third server within the admin API's retry time.
+  Duration connection_timeout = 2s;
 };
-
-// Makes one request on a new connection. Fails only if no response arrives.
-Result<HttpResponse> SendHttpRequest(const HttpCall& call);
 
 struct HttpFailure {
   std::string message;
-  bool may_have_arrived = false;  // The server may have received the request.
+  bool may_have_arrived = false;  // The server accepted the connection.
 };
 using HttpResult = tl::expected<HttpResponse, HttpFailure>;
 
-// As SendHttpRequest, for a caller that retries.
-HttpResult AttemptHttpRequest(const HttpCall& call);
+// A blocking client of one server, which keeps its connection between calls. Not thread-safe.
+class HttpClient {
+ public:
+  HttpClient();
+  ~HttpClient();
+
+  // Fails only if no response arrives, and never repeats a request.
+  HttpResult SendRequest(const HttpCall& call);
+  // Call before changing the server or the certificates.
+  void CloseConnection();
+
+ private:
+  class Connection;
+  std::unique_ptr<Connection> connection_;
+};
+
+// Makes one request on a new connection.
+Result<HttpResponse> SendHttpRequest(const HttpCall& call);
 
 }  // namespace localemix

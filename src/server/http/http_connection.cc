@@ -1,21 +1,15 @@
 #include "server/http/http_connection.h"
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
-#include <httplib.h>
 #include <sodium.h>
 
 #include <boost/asio/post.hpp>
-#include <boost/asio/ssl/stream.hpp>
-#include <boost/beast/core.hpp>
-#include <boost/beast/http.hpp>
 
 #include "base/ids.h"
 #include "base/text.h"
 #include "base/time.h"
 #include "server/http/http_upgrade.h"
-
-// Beast, unlike httplib's server, limits the size of headers and needs no thread for each
-// connection, so a peer without the token can exhaust neither memory nor threads.
 
 namespace localemix {
 namespace {
@@ -25,23 +19,51 @@ namespace beast = boost::beast;
 namespace http = beast::http;
 using asio::ip::tcp;
 
-constexpr Duration kTransferTimeout = 10s;  // For each handshake, header, body and response.
+// For a handshake, a header, or a body of `size` bytes at 2 Mbit/s.
+Duration GetTransferTimeout(size_t size) { return 10s + static_cast<int64_t>(size) * 4us; }
+
+// Decodes percent escapes. A malformed one stays as it is.
+std::string DecodeUrlComponent(std::string_view text) {
+  std::string result;
+  for (; !text.empty(); text.remove_prefix(1)) {
+    uint8_t byte = 0;
+    const bool is_escape =
+        text[0] == '%' && text.size() >= 3 &&
+        std::from_chars(&text[1], text.data() + 3, byte, 16).ptr == text.data() + 3;
+    result += is_escape ? static_cast<char>(byte) : text[0];
+    if (is_escape) text.remove_prefix(2);
+  }
+  return result;
+}
+
+std::multimap<std::string, std::string> ParseQuery(std::string text) {
+  std::ranges::replace(text, '+', ' ');
+  std::multimap<std::string, std::string> query;
+  for (const auto field : absl::StrSplit(text, '&', absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> pair = absl::StrSplit(field, absl::MaxSplits('=', 1));
+    query.emplace(DecodeUrlComponent(pair.first), DecodeUrlComponent(pair.second));
+  }
+  return query;
+}
 
 // Serves requests in sequence. Its pending operation owns it.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   Connection(HttpServerState& server, tcp::socket socket)
-      : server_(server), stream_(std::move(socket)) {
+      : server_(server), stream_{.tcp = beast::tcp_stream(std::move(socket))} {
     ++server_.connection_count;
+    MarkIdle();
   }
-  ~Connection() { --server_.connection_count; }
+  ~Connection() {
+    --server_.connection_count;
+    MarkBusy();
+  }
 
   void Start() {
-    beast::error_code ignored_error;
-    stream_.socket().set_option(tcp::no_delay(true), ignored_error);
+    stream_.DisableNagle();
     if (!server_.tls_context) return ReadHeader();
-    tls_stream_.emplace(stream_, *server_.tls_context);
-    tls_stream_->async_handshake(asio::ssl::stream_base::server, buffer_.data(),
+    stream_.tls.emplace(stream_.tcp, *server_.tls_context);
+    stream_.tls->async_handshake(asio::ssl::stream_base::server, buffer_.data(),
                                  StartTransfer(&Connection::ReadHeader));
   }
 
@@ -49,24 +71,24 @@ class Connection : public std::enable_shared_from_this<Connection> {
   using Step = void (Connection::*)();
   using CompletionHandler = std::function<void(beast::error_code, size_t)>;
 
-  // Calls `function` with the stream that carries HTTP.
-  template <typename Function>
-  void VisitStream(const Function& function) {
-    tls_stream_ ? function(*tls_stream_) : function(stream_);
+  void MarkBusy() { server_.idle_streams.remove(&stream_.tcp); }
+  void MarkIdle() {
+    MarkBusy();
+    server_.idle_streams.push_back(&stream_.tcp);
   }
 
   // Starts the timeout of a transfer, and returns its completion handler. An error closes the
   // connection.
-  CompletionHandler StartTransfer(Step next_step) {
-    stream_.expires_after(kTransferTimeout);
+  CompletionHandler StartTransfer(Step next_step, size_t size = 0) {
+    stream_.tcp.expires_after(GetTransferTimeout(size));
     return [self = shared_from_this(), next_step](beast::error_code error, size_t /*size*/) {
       if (!error) std::invoke(next_step, self);
     };
   }
 
   // Like StartTransfer, but an error within a request gets a response.
-  CompletionHandler StartRead(Step next_step) {
-    stream_.expires_after(kTransferTimeout);
+  CompletionHandler StartRead(Step next_step, size_t size = 0) {
+    stream_.tcp.expires_after(GetTransferTimeout(size));
     return [self = shared_from_this(), next_step](beast::error_code error, size_t /*size*/) {
       if (error == http::error::end_of_stream) return;
       error ? self->WriteResponse(self->DescribeReadError(error)) : std::invoke(next_step, self);
@@ -74,13 +96,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void ReadHeader() {
+    MarkIdle();
     route_ = nullptr;
+    response_ = {};
     request_ = {};
     is_persistent_ = false;
     parser_.emplace();
     parser_->header_limit(kMaxHttpHeaderSize);
     parser_->body_limit(UINT64_MAX);  // Until the route is known.
-    VisitStream([&](auto& stream) {
+    stream_.VisitStream([&](auto& stream) {
       http::async_read_header(stream, buffer_, *parser_, StartRead(&Connection::RouteRequest));
     });
   }
@@ -94,6 +118,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     }
     return MakeHttpError(400, "invalid request: " + error.message());
   }
+
+  bool IsHeadRequest() const { return parser_->get().method() == http::verb::head; }
 
   std::string ReadBearerToken() const {
     const auto token = request_.query.find("access_token");
@@ -123,13 +149,13 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void ParseTarget(const std::string& target) {
     const size_t query_index = target.find('?');
     if (query_index != std::string::npos) {
-      httplib::detail::parse_query_text(target.substr(query_index + 1), request_.query);
+      request_.query = ParseQuery(target.substr(query_index + 1));
     }
-    const std::string path = httplib::detail::decode_url(target.substr(0, query_index), false);
+    const std::string path = DecodeUrlComponent(target.substr(0, query_index));
+    const beast::string_view method = IsHeadRequest() ? "GET" : parser_->get().method_string();
     for (const HttpRoute& route : server_.routes) {
       std::smatch match;
-      if (parser_->get().method_string() == route.method &&
-          std::regex_match(path, match, route.pattern)) {
+      if (method == route.method && std::regex_match(path, match, route.pattern)) {
         route_ = &route;
         request_.path_parameters.assign(match.begin() + 1, match.end());
         return;
@@ -161,6 +187,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
           403, fmt::format("the {} token does not permit {} {}", kHttpRoleNames[ToInteger(access)],
                            route_->method, target)));
     }
+    if (!is_public) MarkBusy();
     if (route_->upgrade_handler) return UpgradeConnection();
     // The parser's own limit applies only to a chunked body by now.
     parser_->body_limit(route_->max_body_size);
@@ -175,18 +202,19 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void ReadBody() {
     buffer_.reserve(buffer_.max_size());  // Beast otherwise reads 512 bytes at a time.
-    VisitStream([&](auto& stream) {
-      http::async_read(stream, buffer_, *parser_, StartRead(&Connection::CallHandler));
+    stream_.VisitStream([&](auto& stream) {
+      http::async_read(stream, buffer_, *parser_,
+                       StartRead(&Connection::CallHandler, route_->max_body_size));
     });
   }
 
   void UpgradeConnection() {
-    LOCALEMIX_CHECK(!tls_stream_);
+    LOCALEMIX_CHECK(!stream_.tls);
     const std::string origin = "http://" + std::string(parser_->get()[http::field::host]);
     if (parser_->get()[http::field::origin] != origin) {
       return WriteResponse(MakeHttpError(403, "expected header 'Origin: " + origin + "'"));
     }
-    HttpUpgrade upgrade{stream_.release_socket(), parser_->release()};
+    HttpUpgrade upgrade{stream_.tcp.release_socket(), parser_->release()};
     route_->upgrade_handler(request_, upgrade);
   }
 
@@ -197,8 +225,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (route_->access == HttpAccess::kPublic) return WriteResponse(ComputeResponse());
     // Only an authenticated peer may keep its connection.
     is_persistent_ = parser_->get().keep_alive();
-    asio::post(server_.handler_threads, [self = shared_from_this()] {
-      asio::post(self->server_.io_context, [self, response = self->ComputeResponse()]() mutable {
+    asio::post(server_.handler_threads, [self = shared_from_this()]() mutable {
+      HttpResponse response = self->ComputeResponse();
+      // Moving `self` keeps the destructor on the I/O thread.
+      asio::io_context& io_context = self->server_.io_context;
+      asio::post(io_context, [self = std::move(self), response = std::move(response)]() mutable {
         self->WriteResponse(std::move(response));
       });
     });
@@ -223,34 +254,37 @@ class Connection : public std::enable_shared_from_this<Connection> {
     response_.keep_alive(is_persistent_);
     response_.body() = std::move(response.body);
     response_.content_length(response_.body().size());
+    if (IsHeadRequest()) response_.body().clear();
     SendMessage(is_persistent_ ? &Connection::ReadHeader : &Connection::CloseOutput);
   }
 
   void SendMessage(Step next_step) {
-    VisitStream(
-        [&](auto& stream) { http::async_write(stream, response_, StartTransfer(next_step)); });
+    stream_.VisitStream([&](auto& stream) {
+      http::async_write(stream, response_, StartTransfer(next_step, response_.body().size()));
+    });
   }
 
   void CloseOutput() {
+    MarkIdle();
     const auto close_socket = [self = shared_from_this()](beast::error_code error) {
-      self->stream_.socket().shutdown(tcp::socket::shutdown_send, error);
+      self->stream_.tcp.socket().shutdown(tcp::socket::shutdown_send, error);
       self->DiscardInput();
     };
-    tls_stream_ ? tls_stream_->async_shutdown(close_socket) : close_socket({});
+    stream_.tls ? stream_.tls->async_shutdown(close_socket) : close_socket({});
   }
 
   // Closing with unread input would reset the connection, and the peer could lose the response.
   void DiscardInput() {
     buffer_.clear();
-    stream_.async_read_some(buffer_.prepare(kMaxHttpHeaderSize),
-                            [self = shared_from_this()](beast::error_code error, size_t /*size*/) {
-                              if (!error) self->DiscardInput();
-                            });
+    stream_.tcp.async_read_some(
+        buffer_.prepare(kMaxHttpHeaderSize),
+        [self = shared_from_this()](beast::error_code error, size_t /*size*/) {
+          if (!error) self->DiscardInput();
+        });
   }
 
   HttpServerState& server_;
-  beast::tcp_stream stream_;
-  std::optional<asio::ssl::stream<beast::tcp_stream&>> tls_stream_;
+  HttpStream stream_;
   beast::flat_buffer buffer_{2 * kMaxHttpHeaderSize};
   // The remaining members describe the current request.
   std::optional<http::request_parser<http::string_body>> parser_;
@@ -263,6 +297,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
 }  // namespace
 
 void ServeHttpConnection(HttpServerState& server, tcp::socket socket) {
+  if (server.connection_count >= kMaxHttpConnections) {
+    if (server.idle_streams.empty()) return;
+    server.idle_streams.front()->close();
+    server.idle_streams.pop_front();
+  }
   std::make_shared<Connection>(server, std::move(socket))->Start();
 }
 

@@ -2,17 +2,14 @@
 
 // The part of HttpServer that serves one connection.
 
-// Boost 1.74's Asio uses std::exchange without including its header.
-#include <utility>
-
-// The remaining headers.
-#include <boost/asio/ip/tcp.hpp>
-#include <boost/asio/ssl/context.hpp>
-#include <boost/asio/thread_pool.hpp>
-#include <optional>
+#include <list>
 #include <regex>
 
 #include "server/http/http_server.h"
+#include "server/http/http_stream.h"
+
+// Follows http_stream.h, which includes what Asio omits.
+#include <boost/asio/thread_pool.hpp>
 
 namespace localemix {
 
@@ -29,13 +26,16 @@ struct HttpRoute {
 struct HttpServerState {
   std::array<std::string, std::size(kHttpRoleNames)> bearer_tokens;  // By HttpAccess.
   std::vector<HttpRoute> routes;
-  std::optional<boost::asio::ssl::context> tls_context;  // Absent for plain HTTP.
+  std::optional<TlsContext> tls_context;  // Absent for plain HTTP.
   std::atomic<size_t> connection_count = 0;
+  // The connections without an authenticated request in progress, oldest first.
+  std::list<boost::beast::tcp_stream*> idle_streams;
   boost::asio::io_context io_context{1};
   boost::asio::thread_pool handler_threads;
 };
 
-// Returns at once. The connection proceeds on the thread that runs `server.io_context`.
+// Returns at once. The connection proceeds on the thread that runs `server.io_context`. At
+// kMaxHttpConnections it replaces the oldest idle one, so idle peers cannot block a health check.
 void ServeHttpConnection(HttpServerState& server, boost::asio::ip::tcp::socket socket);
 
 }  // namespace localemix

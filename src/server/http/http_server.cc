@@ -17,19 +17,6 @@ namespace {
 namespace asio = boost::asio;
 using asio::ip::tcp;
 
-Result<asio::ssl::context> LoadTlsContext(const std::filesystem::path& secrets_directory) {
-  try {
-    asio::ssl::context context(asio::ssl::context::tls_server);
-    SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
-    context.use_certificate_chain_file(secrets_directory / kHttpsCertificateFile);
-    context.use_private_key_file(secrets_directory / kHttpsKeyFile, asio::ssl::context::pem);
-    return context;
-  } catch (const boost::system::system_error&) {
-    return MakeError(fmt::format("expected a PEM certificate {} and its private key {} in {}",
-                                 kHttpsCertificateFile, kHttpsKeyFile, secrets_directory.string()));
-  }
-}
-
 }  // namespace
 
 std::string DeriveBearerToken(const std::string& admin_token, HttpAccess access) {
@@ -51,6 +38,12 @@ HttpResponse MakeHttpError(int status, const std::string& message) {
   return {status, body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
 }
 
+std::string DescribeHttpError(const HttpResponse& response) {
+  const nlohmann::json body = nlohmann::json::parse(response.body, nullptr, false);
+  if (body.contains("error") && body["error"].is_string()) return body["error"];
+  return fmt::format("status {}: {}", response.status, QuoteText(response.body));
+}
+
 class HttpServer::Impl {
  public:
   Impl(const std::string& bearer_token, size_t handler_thread_count)
@@ -63,9 +56,9 @@ class HttpServer::Impl {
 
   void AddRoute(HttpRoute route) { state_.routes.push_back(std::move(route)); }
 
-  Result<Address> Start(const Address& address, const std::filesystem::path& secrets_directory) {
-    if (RequiresTls(address)) {
-      Result<asio::ssl::context> context = LoadTlsContext(secrets_directory);
+  Result<Address> Start(const Address& address, const std::optional<TlsFiles>& tls_files) {
+    if (tls_files) {
+      Result<TlsContext> context = LoadTlsContext(*tls_files);
       if (!context) return MakeError(FormatAddress(address) + " needs TLS: " + context.error());
       state_.tls_context = std::move(*context);
     }
@@ -85,9 +78,7 @@ class HttpServer::Impl {
  private:
   void AcceptConnection() {
     acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
-      if (!error && state_.connection_count < kMaxHttpConnections) {
-        ServeHttpConnection(state_, std::move(socket));
-      }
+      if (!error) ServeHttpConnection(state_, std::move(socket));
       AcceptConnection();
     });
   }
@@ -116,17 +107,21 @@ void HttpServer::AddUpgradeRoute(const std::string& pattern, UpgradeHandler hand
 }
 
 void HttpServer::AddMonitoringRoutes(std::function<bool()> is_healthy,
-                                     std::function<bool()> is_ready,
+                                     std::function<Readiness()> get_readiness,
                                      std::function<std::string()> format_metrics) {
-  const auto add_check = [this](const std::string& path, std::function<bool()> check) {
+  const auto add_check = [this](const std::string& path, std::function<Readiness()> check) {
     Handler handler = [check = std::move(check)](const HttpRequest& /*request*/) {
-      return check() ? HttpResponse{200, "ok\n", "text/plain"}
-                     : HttpResponse{503, "unavailable\n", "text/plain"};
+      const Readiness readiness = check();
+      if (readiness == Readiness::kReady) return HttpResponse{200, "ok\n", "text/plain"};
+      return HttpResponse{503, fmt::format("{}\n", kReadinessNames[ToInteger(readiness)]),
+                          "text/plain"};
     };
     AddRoute(HttpMethod::kGet, path, std::move(handler), HttpAccess::kPublic);
   };
-  add_check("/healthz", std::move(is_healthy));
-  add_check("/readyz", std::move(is_ready));
+  add_check("/healthz", [is_healthy = std::move(is_healthy)] {
+    return is_healthy() ? Readiness::kReady : Readiness::kStalled;
+  });
+  add_check("/readyz", std::move(get_readiness));
   AddRoute(
       HttpMethod::kGet, "/metrics",
       [format_metrics = std::move(format_metrics)](const HttpRequest& /*request*/) {
@@ -137,7 +132,17 @@ void HttpServer::AddMonitoringRoutes(std::function<bool()> is_healthy,
 
 Result<Address> HttpServer::Start(const Address& address,
                                   const std::filesystem::path& secrets_directory) {
-  return impl_->Start(address, secrets_directory);
+  if (!RequiresTls(address)) return impl_->Start(address, std::nullopt);
+  return impl_->Start(address, TlsFiles{.certificate = secrets_directory / kHttpsCertificateFile,
+                                        .private_key = secrets_directory / kHttpsKeyFile});
+}
+
+Result<Address> HttpServer::StartWithMutualTls(const Address& address,
+                                               const std::filesystem::path& secrets_directory) {
+  return impl_->Start(address,
+                      TlsFiles{.certificate = secrets_directory / kEtcdMemberCertificateFile,
+                               .private_key = secrets_directory / kEtcdMemberKeyFile,
+                               .authority = secrets_directory / kCaCertificateFile});
 }
 
 }  // namespace localemix

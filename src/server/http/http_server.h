@@ -8,13 +8,14 @@
 #include <vector>
 
 #include "base/address.h"
+#include "server/process/readiness.h"
 
 namespace localemix {
 
-inline constexpr size_t kMaxHttpBodySize = size_t{1} << 20;  // Larger requests get status 413.
-inline constexpr size_t kMaxHttpHeaderSize = 8192;           // Larger requests get status 431.
-inline constexpr size_t kMaxHttpTargetSize = 1024;           // Longer URLs get status 414.
-inline constexpr size_t kMaxHttpConnections = 256;           // Further ones are closed at once.
+inline constexpr size_t kMaxHttpBodySize = 16 << 10;  // Larger requests get status 413.
+inline constexpr size_t kMaxHttpHeaderSize = 8192;    // Larger requests get status 431.
+inline constexpr size_t kMaxHttpTargetSize = 1024;    // Longer URLs get status 414.
+inline constexpr size_t kMaxHttpConnections = 256;    // A further one replaces an idle one.
 
 enum class HttpMethod { kGet, kPost, kPut, kDelete };
 inline constexpr const char* kHttpMethodNames[] = {"GET", "POST", "PUT", "DELETE"};
@@ -50,6 +51,8 @@ std::string FormatHttpOrigin(const Address& address);
 
 // The body is {"error": message}.
 HttpResponse MakeHttpError(int status, const std::string& message);
+// Returns that message, which etcd's errors have too, or else the quoted body.
+std::string DescribeHttpError(const HttpResponse& response);
 
 // An HTTP server on its own threads. A request without "Authorization: Bearer <token>" gets status
 // 401, before its body is read, unless its route is public. The token of another role gets 403.
@@ -74,13 +77,17 @@ class HttpServer {
   // 403.
   void AddUpgradeRoute(const std::string& pattern, UpgradeHandler handler);
   // Adds the public /healthz and /readyz, which answer 200 or 503, and the authenticated /metrics.
-  void AddMonitoringRoutes(std::function<bool()> is_healthy, std::function<bool()> is_ready,
+  void AddMonitoringRoutes(std::function<bool()> is_healthy,
+                           std::function<Readiness()> get_readiness,
                            std::function<std::string()> format_metrics);
 
   // Returns the bound address. Port 0 picks a free port. If RequiresTls(address), the certificate
   // and its key are read from `secrets_directory`.
   Result<Address> Start(const Address& address,
                         const std::filesystem::path& secrets_directory = {});
+  // Starts with an etcd member's certificate, and accepts only clients with one of the same issuer.
+  Result<Address> StartWithMutualTls(const Address& address,
+                                     const std::filesystem::path& secrets_directory);
 
  private:
   class Impl;

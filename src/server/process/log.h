@@ -26,8 +26,8 @@ using LogFields = std::initializer_list<std::pair<std::string_view, LogValue>>;
 // Applies the rate limit and formats the lines that pass. Not thread-safe.
 class LogFormatter {
  public:
-  std::optional<std::string> FormatLine(TimePoint now, UnixTime wall_time, std::string_view level,
-                                        std::string_view event, LogFields fields);
+  // Returns the members of a JSON object, without its braces.
+  std::optional<std::string> FormatEvent(TimePoint now, std::string_view event, LogFields fields);
 
  private:
   struct EventState {

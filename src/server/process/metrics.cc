@@ -1,34 +1,34 @@
 #include "server/process/metrics.h"
 
-#include <absl/strings/str_replace.h>
-#include <fmt/format.h>
+#include <prometheus/text_serializer.h>
 #include <sys/resource.h>
 
-#include <vector>
+#include <boost/locale/encoding_utf.hpp>
+#include <cmath>
 
 namespace localemix {
-namespace {
-
-std::string FormatLabels(MetricsWriter::Labels labels) {
-  std::vector<std::string> pairs;
-  for (const auto& [name, value] : labels) {
-    const std::string escaped_value =
-        absl::StrReplaceAll(std::string(value), {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}});
-    pairs.push_back(fmt::format("{}=\"{}\"", name, escaped_value));
-  }
-  return pairs.empty() ? "" : fmt::format("{{{}}}", fmt::join(pairs, ","));
-}
-
-}  // namespace
 
 void MetricsWriter::AddCounter(std::string_view name, std::string_view help, double value,
                                Labels labels) {
-  AddSample("counter", name, help, value, labels);
+  AddSample(prometheus::MetricType::Counter, name, help, labels).counter.value = value;
 }
 
 void MetricsWriter::AddGauge(std::string_view name, std::string_view help, double value,
                              Labels labels) {
-  AddSample("gauge", name, help, value, labels);
+  AddSample(prometheus::MetricType::Gauge, name, help, labels).gauge.value = value;
+}
+
+void MetricsWriter::AddHistogram(std::string_view name, std::string_view help,
+                                 std::span<const Duration> bounds, std::span<const uint64_t> counts,
+                                 Duration sum) {
+  auto& histogram = AddSample(prometheus::MetricType::Histogram, name, help, {}).histogram;
+  histogram.sample_sum = ToMilliseconds(sum) / 1000;
+  for (size_t index = 0; index < counts.size(); ++index) {
+    histogram.sample_count += counts[index];
+    histogram.bucket.push_back({histogram.sample_count, index < bounds.size()
+                                                            ? ToMilliseconds(bounds[index]) / 1000
+                                                            : INFINITY});
+  }
 }
 
 void MetricsWriter::AddPacketErrors(std::string_view name, std::string_view help,
@@ -37,6 +37,13 @@ void MetricsWriter::AddPacketErrors(std::string_view name, std::string_view help
   AddCounter(name, help, counts.forged, {{"cause", "forged"}});
   AddCounter(name, help, counts.replayed, {{"cause", "replayed"}});
   AddCounter(name, help, counts.wrong_version, {{"cause", "wrong_version"}});
+}
+
+void MetricsWriter::AddReadiness(Readiness readiness) {
+  for (const std::string_view state : kReadinessNames) {
+    AddGauge("state", "1 for the state that /readyz reports.",
+             state == kReadinessNames[ToInteger(readiness)], {{"state", state}});
+  }
 }
 
 void MetricsWriter::AddPeerCounters(const PeerCounters& counters) {
@@ -64,13 +71,24 @@ void MetricsWriter::AddProcessMetrics() {
            usage.ru_maxrss * 1024.0);
 }
 
-void MetricsWriter::AddSample(std::string_view type, std::string_view name, std::string_view help,
-                              double value, Labels labels) {
-  if (name != previous_name_) {
-    previous_name_ = name;
-    text_ += fmt::format("# HELP localemix_{0} {1}\n# TYPE localemix_{0} {2}\n", name, help, type);
+std::string MetricsWriter::GetText() const {
+  return prometheus::TextSerializer().Serialize(families_);
+}
+
+prometheus::ClientMetric& MetricsWriter::AddSample(prometheus::MetricType type,
+                                                   std::string_view name, std::string_view help,
+                                                   Labels labels) {
+  const std::string full_name = "localemix_" + std::string(name);
+  if (families_.empty() || families_.back().name != full_name) {
+    families_.push_back({.name = full_name, .help = std::string(help), .type = type});
   }
-  text_ += fmt::format("localemix_{}{} {}\n", name, FormatLabels(labels), value);
+  prometheus::ClientMetric& sample = families_.back().metric.emplace_back();
+  for (const auto& [label, value] : labels) {
+    // Drops invalid UTF-8, which a site name in a map of format version 1 may have.
+    sample.label.push_back(
+        {std::string(label), boost::locale::conv::utf_to_utf<char>(std::string(value))});
+  }
+  return sample;
 }
 
 }  // namespace localemix

@@ -1,11 +1,14 @@
 #pragma once
 
+#include <prometheus/metric_family.h>
+
 #include <initializer_list>
 #include <string>
 #include <string_view>
 #include <utility>
 
 #include "peer/peer_network.h"
+#include "server/process/readiness.h"
 
 namespace localemix {
 
@@ -19,21 +22,25 @@ class MetricsWriter {
   void AddCounter(std::string_view name, std::string_view help, double value, Labels labels = {});
   void AddGauge(std::string_view name, std::string_view help, double value, Labels labels = {});
 
+  // `counts` holds the observations in each bucket: up to each of `bounds`, and then beyond them.
+  void AddHistogram(std::string_view name, std::string_view help, std::span<const Duration> bounds,
+                    std::span<const uint64_t> counts, Duration sum);
+
   // One counter with the label "cause".
   void AddPacketErrors(std::string_view name, std::string_view help,
                        const PacketErrorCounts& counts);
+  void AddReadiness(Readiness readiness);
   void AddPeerCounters(const PeerCounters& counters);
   // The CPU time and peak memory of this process.
   void AddProcessMetrics();
 
-  const std::string& GetText() const { return text_; }
+  std::string GetText() const;
 
  private:
-  void AddSample(std::string_view type, std::string_view name, std::string_view help, double value,
-                 Labels labels);
+  prometheus::ClientMetric& AddSample(prometheus::MetricType type, std::string_view name,
+                                      std::string_view help, Labels labels);
 
-  std::string text_;
-  std::string previous_name_;
+  std::vector<prometheus::MetricFamily> families_;
 };
 
 }  // namespace localemix

@@ -7,7 +7,7 @@
 
 namespace localemix {
 
-// Runs the controller's long computations, one at a time and in order. This base class runs them
+// Runs a node's long computations, one at a time and in order. This base class runs them
 // at once on the calling thread, in zero virtual time.
 class TaskRunner {
  public:
@@ -16,7 +16,7 @@ class TaskRunner {
 
   virtual ~TaskRunner() = default;
 
-  // Calls `task` on any thread, and then `completion` on the controller's thread.
+  // Calls `task` on any thread, and then `completion` on the node's thread.
   virtual void RunTask(const Task& task, const Completion& completion) {
     task();
     completion(Duration{});
@@ -28,5 +28,10 @@ class TaskRunner {
  private:
   WorkerPool serial_workers_;
 };
+
+inline TaskRunner& GetInlineTaskRunner() {
+  static TaskRunner runner;
+  return runner;
+}
 
 }  // namespace localemix

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+namespace localemix {
+
+// Whether a mixer accepts joins or a controller accepts changes, and otherwise why not.
+enum class Readiness : uint8_t {
+  kReady,
+  kDown,     // It does not answer.
+  kStalled,  // Its event loop does not run.
+  kStarting,
+  kDraining,
+  kKeysExpired,
+  kIsolated,
+  kFull,
+  kNoLeader,
+  kNoQuorum,
+  kStoreReadOnly,
+  kStoreLostData,
+  kStoreCorrupt,
+};
+
+// As /readyz and `localemix cluster status` print them. Indexed by the enumerator's value.
+inline constexpr std::string_view kReadinessNames[] = {
+    "ready",          "down",           "stalled",     "starting",  "draining",
+    "keys-expired",   "isolated",       "full",        "no-leader", "no-quorum",
+    "etcd-read-only", "etcd-lost-data", "etcd-corrupt"};
+
+// True if the process works as intended, so that a rolling restart may go on.
+constexpr bool IsSettled(Readiness readiness) {
+  return readiness == Readiness::kReady || readiness == Readiness::kDraining ||
+         readiness == Readiness::kFull;
+}
+
+}  // namespace localemix

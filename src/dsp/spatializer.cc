@@ -140,6 +140,10 @@ size_t ListHeardColumnsImpl(const ColumnVolumes& volumes, float radius, uint32_t
   return end - columns;
 }
 
+HWY_INLINE Vector LoadVolumes(const Snapshot& snapshot, size_t index, Vector steady_volumes) {
+  return snapshot.volumes.empty() ? steady_volumes : hn::Load(kTag, &snapshot.volumes[index]);
+}
+
 void ComputeGainsImpl(WorldSettings world, Snapshot current, Snapshot previous,
                       const ColumnVolumes& volumes, RampRule rule, SparseGains& gains,
                       SparseGains& changes) {
@@ -153,10 +157,10 @@ void ComputeGainsImpl(WorldSettings world, Snapshot current, Snapshot previous,
     const Vector volume = hn::Load(kTag, &volumes.volumes[index]);
     const Mask is_heard = volume > hn::Zero(kTag);
     if (hn::AllFalse(kTag, is_heard)) continue;
-    const StereoVector now =
-        ComputeStereoGains(world, current.head, current.positions, index, volume);
-    const StereoVector before =
-        ComputeStereoGains(world, previous.head, previous.positions, index, volume);
+    const StereoVector now = ComputeStereoGains(world, current.head, current.positions, index,
+                                                LoadVolumes(current, index, volume));
+    const StereoVector before = ComputeStereoGains(world, previous.head, previous.positions, index,
+                                                   LoadVolumes(previous, index, volume));
     AppendGains(now, is_heard, index, gains);
     const StereoVector change{before.left - now.left, before.right - now.right};
     const Mask is_audible = hn::Abs(change.left) + hn::Abs(change.right) >

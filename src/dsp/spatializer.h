@@ -77,6 +77,8 @@ size_t ListHeardColumns(const ColumnVolumes& volumes, float radius, uint32_t* co
 struct Snapshot {
   Head head;
   const PositionArrays& positions;
+  // Unless it is empty, it replaces the volumes of the heard columns, and is 0 for the others.
+  std::span<const float> volumes;
 };
 
 // A change of a gain is ramped if it exceeds 2% of that gain. In a crowd, whose voices mask each

@@ -82,8 +82,9 @@ void BatchMixer::AddToGroup(const Scene& scene, const VoiceSelection& selection,
   pending.listener = &listener;
   pending.oldest_capture_time = scene.oldest_capture_time;
   describer_.DescribeMix(scene, selection.columns, near_columns, listener, pending.mix);
-  ComputeGains(context_.world, {current.head, scene.current_positions},
-               {previous.head, scene.previous_positions}, selection.volumes,
+  const auto [start_volumes, end_volumes] = ListRampedVolumes(scene, selection, listener);
+  ComputeGains(context_.world, {current.head, scene.current_positions, end_volumes},
+               {previous.head, scene.previous_positions, start_volumes}, selection.volumes,
                pending.mix.IsCrowded() ? RampRule::kCrowd : RampRule::kFewVoices, gains_[index],
                gain_changes_[index]);
   ComputeEarTaps(scene, near_columns, context_.layout, current, previous, gains_[index],
@@ -91,6 +92,20 @@ void BatchMixer::AddToGroup(const Scene& scene, const VoiceSelection& selection,
   pending.manifest.clear();
   if (listener.settings.is_audited)
     WriteManifest(scene, selection.columns, gains_[index], pending.manifest);
+}
+
+std::array<std::span<const float>, 2> BatchMixer::ListRampedVolumes(const Scene& scene,
+                                                                    const VoiceSelection& selection,
+                                                                    const MixListener& listener) {
+  const MixWindow& window = scene.window;
+  if (!listener.volumes.IsRamping(window.slot)) return {};
+  start_volumes_ = end_volumes_ = selection.volumes.volumes;
+  for (const uint32_t column : selection.columns) {
+    const PlayerId speaker_id = scene.segments[column].frame->speaker_id;
+    start_volumes_[column] = listener.volumes.GetVolume(speaker_id, window.slot);
+    end_volumes_[column] = listener.volumes.GetVolume(speaker_id, window.slot + window.length);
+  }
+  return {start_volumes_, end_volumes_};
 }
 
 void BatchMixer::MultiplyGroup(const Scene& scene, std::span<const SparseGains> gains,

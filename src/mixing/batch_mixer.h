@@ -36,6 +36,10 @@ class BatchMixer {
   void MixScene(const Scene& scene, std::span<MixListener* const> listeners);
 
   void AddToGroup(const Scene& scene, const VoiceSelection& selection, MixListener& listener);
+  // Returns Snapshot::volumes for the start and the end of the mix.
+  std::array<std::span<const float>, 2> ListRampedVolumes(const Scene& scene,
+                                                          const VoiceSelection& selection,
+                                                          const MixListener& listener);
   void RenderGroup(const Scene& scene);
   void MultiplyGroup(const Scene& scene, std::span<const SparseGains> gains, size_t sample_count,
                      MatrixView output) const;
@@ -58,6 +62,8 @@ class BatchMixer {
   AlignedSamples ramps_;
 
   AlignedSamples stereo_;
+  AlignedSamples start_volumes_;
+  AlignedSamples end_volumes_;
 };
 
 }  // namespace localemix

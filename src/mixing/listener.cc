@@ -7,12 +7,8 @@ namespace localemix {
 
 void MixListener::SetSettings(const ListenerSettings& new_settings) {
   settings = new_settings;
-  std::erase_if(settings.volumes, [](const SpeakerVolume& entry) {
-    return !(entry.volume >= 0 && entry.volume <= kMaxSpeakerVolume);
-  });
-  // Of two entries for one speaker, the lower volume applies.
-  std::sort(settings.volumes.begin(), settings.volumes.end(),
-            [](const auto& a, const auto& b) { return a.TieFields() < b.TieFields(); });
+  volumes.SetTargets(settings.volumes, window.slot);
+  if (state != State::kScheduled || window.is_first) volumes.FinishRamps();
 }
 
 void MixListener::SetPose(const VerifiedPose& new_pose) {
@@ -29,10 +25,9 @@ float MixListener::GetSpeakerVolume(const Speaker& speaker, const BufferedFrame&
   const PlayerId id = settings.player_id;
   if (speaker.id == id) return 0;
   if (frame.blocked && std::count(frame.blocked->begin(), frame.blocked->end(), id) > 0) return 0;
-  const auto entry = std::partition_point(
-      settings.volumes.begin(), settings.volumes.end(),
-      [&](const SpeakerVolume& other) { return other.speaker_id < speaker.id; });
-  return entry != settings.volumes.end() && entry->speaker_id == speaker.id ? entry->volume : 1;
+  // A speaker who fades in or out is part of the mix.
+  return std::max(volumes.GetVolume(speaker.id, window.slot),
+                  volumes.GetVolume(speaker.id, window.slot + window.length));
 }
 
 Duration MixListener::FindBestRoute(const Speaker& speaker) const {

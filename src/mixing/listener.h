@@ -8,6 +8,7 @@
 #include "mixing/odometer.h"
 #include "mixing/resume_filter.h"
 #include "mixing/speaker_table.h"
+#include "mixing/speaker_volumes.h"
 
 namespace localemix {
 
@@ -28,7 +29,8 @@ struct MixListener {
   bool is_dropping = false;              // Its last mix was dropped for load.
   GridHandle grid_handle;
 
-  ListenerSettings settings;  // With `volumes` sorted by speaker.
+  ListenerSettings settings;
+  SpeakerVolumes volumes;
   VerifiedPose pose{.time = kDistantPast};
   Odometer odometer;
   // These two are those of its last mix, from which the next one ramps.
@@ -47,7 +49,6 @@ struct MixListener {
   MixLengthPolicy length_policy;
   Limiter limiter;
 
-  // Ignores a volume that is NaN or out of bounds.
   void SetSettings(const ListenerSettings& new_settings);
   void SetPose(const VerifiedPose& new_pose);
   // The frames due by this slot have had their mix. Those due by `released_slot` are released.

@@ -66,7 +66,7 @@ TEST_P(IntelligibilityTest, WordsKeepTheirEnvelopes) {
     return index >= 0 && index < std::ssize(words) ? words[index] : 0;
   };
   Signal heard = RecordListener(8s).samples;
-  constexpr double kMinScore = 0.93;
+  constexpr double kMinScore = 0.98;
   EXPECT_GT(MeasureIntelligibility(words, heard), kMinScore);
 
   // The limit is strict enough to detect the loss of 20 ms in every 320 ms.

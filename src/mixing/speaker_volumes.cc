@@ -1,0 +1,53 @@
+#include "mixing/speaker_volumes.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace localemix {
+namespace {
+
+// Returns the speaker's first entry, or null.
+template <typename Entry>
+const Entry* FindEntry(const std::vector<Entry>& entries, PlayerId speaker_id) {
+  const auto entry = std::ranges::lower_bound(entries, speaker_id, {}, &Entry::speaker_id);
+  return entry != entries.end() && entry->speaker_id == speaker_id ? &*entry : nullptr;
+}
+
+float GetTarget(const std::vector<SpeakerVolume>& targets, PlayerId speaker_id) {
+  const SpeakerVolume* entry = FindEntry(targets, speaker_id);
+  return entry ? entry->volume : 1;
+}
+
+}  // namespace
+
+void SpeakerVolumes::SetTargets(std::vector<SpeakerVolume> targets, Slot slot) {
+  std::erase_if(targets, [](const SpeakerVolume& entry) {
+    return !(entry.volume >= 0 && entry.volume <= kMaxSpeakerVolume);
+  });
+  std::ranges::sort(targets, {}, [](const SpeakerVolume& entry) { return entry.TieFields(); });
+
+  std::vector<Ramp> ramps;
+  for (const auto* entries : {&targets, &targets_}) {
+    for (const SpeakerVolume& entry : *entries) {
+      if (GetTarget(targets, entry.speaker_id) == GetTarget(targets_, entry.speaker_id)) continue;
+      ramps.push_back({entry.speaker_id, GetVolume(entry.speaker_id, slot), slot});
+      ramp_end_ = slot + kRampSlots;
+    }
+  }
+  // A new ramp precedes, and so hides, an unfinished one of the same speaker.
+  std::ranges::copy_if(ramps_, std::back_inserter(ramps),
+                       [&](const Ramp& ramp) { return slot < ramp.start_slot + kRampSlots; });
+  std::ranges::stable_sort(ramps, {}, &Ramp::speaker_id);
+  ramps_ = std::move(ramps);
+  targets_ = std::move(targets);
+}
+
+float SpeakerVolumes::GetVolume(PlayerId speaker_id, Slot slot) const {
+  const float target = GetTarget(targets_, speaker_id);
+  const Ramp* ramp = IsRamping(slot) ? FindEntry(ramps_, speaker_id) : nullptr;
+  if (!ramp) return target;
+  const auto elapsed_slots = std::clamp<Slot>(slot - ramp->start_slot, 0, kRampSlots);
+  return std::lerp(ramp->start_volume, target, static_cast<float>(elapsed_slots) / kRampSlots);
+}
+
+}  // namespace localemix

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "mixing/timeline.h"
+
+namespace localemix {
+
+// One listener's volume of each speaker on the mixer's timeline. A change is a linear ramp.
+class SpeakerVolumes {
+ public:
+  // Starts the ramps at `slot`. Ignores a volume that is NaN or out of bounds. Of two entries for
+  // one speaker, the lower applies.
+  void SetTargets(std::vector<SpeakerVolume> targets, Slot slot);
+  void FinishRamps() {
+    ramps_.clear();
+    ramp_end_ = kDistantPastSlot;
+  }
+
+  float GetVolume(PlayerId speaker_id, Slot slot) const;
+  // Whether any volume may change after `slot`.
+  bool IsRamping(Slot slot) const { return slot < ramp_end_; }
+
+ private:
+  static constexpr int kRampSlots = 2 * kSlotsPerFrame;
+
+  struct Ramp {
+    PlayerId speaker_id{};
+    float start_volume = 0;
+    Slot start_slot = 0;
+  };
+
+  // Both are sorted by speaker.
+  std::vector<SpeakerVolume> targets_;
+  std::vector<Ramp> ramps_;
+  Slot ramp_end_ = kDistantPastSlot;
+};
+
+}  // namespace localemix

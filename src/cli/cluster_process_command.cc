@@ -92,7 +92,7 @@ Result<> RestartProcess(const ClusterLayout& layout, const ProcessLayout& proces
     const Result<ProcessIds> result = RequestProcessAction(layout, process, action);
     if (!result) return MakeError(result.error());
   }
-  Readiness readiness{};
+  ServerReadiness readiness{};
   if (WaitUntil([&] { return IsSettled(readiness = FetchReadiness(layout, process)); },
                 kReadinessTimeout))
     return {};

@@ -86,9 +86,9 @@ Result<> AddMixer(const ResizeOptions& options, ClusterLayout layout) {
 Result<> RemoveMixer(const ResizeOptions& options, const ClusterLayout& layout) {
   for (const ProcessLayout& mixer : layout.GetProcesses(ProcessRole::kMixer)) {
     if (mixer.name != options.mixer_name) continue;
-    const Readiness readiness = FetchReadiness(layout, mixer);
-    if (readiness != Readiness::kDown && readiness != Readiness::kStarting &&
-        readiness != Readiness::kDraining) {
+    const ServerReadiness readiness = FetchReadiness(layout, mixer);
+    if (readiness != ServerReadiness::kDown && readiness != ServerReadiness::kStarting &&
+        readiness != ServerReadiness::kDraining) {
       return MakeError(mixer.name + " is serving: stop it first, which hands over its listeners");
     }
     return SendAdminRequest(options.admin, {HttpMethod::kDelete, FormatMemberPath(mixer)})

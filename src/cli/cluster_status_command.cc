@@ -17,11 +17,11 @@ struct ProcessStatus {
   ProcessLayout process;
   std::string site;
   std::optional<pid_t> process_id;  // Only if this machine's supervisor runs it.
-  Readiness readiness{};
+  ServerReadiness readiness{};
 };
 
 std::string_view DescribeState(const ProcessStatus& status) {
-  if (status.readiness == Readiness::kDown && status.process_id) return "unready";
+  if (status.readiness == ServerReadiness::kDown && status.process_id) return "unready";
   return kReadinessNames[ToInteger(status.readiness)];
 }
 
@@ -72,7 +72,7 @@ void PrintTable(const ClusterLayout& layout, const std::vector<ProcessStatus>& s
                FormatAddress(status.process.listen), FormatAddress(status.process.http_listen));
   }
   fmt::print("\n{} of {} processes are ready. Secrets and logs are in {}\n",
-             std::ranges::count(statuses, Readiness::kReady, &ProcessStatus::readiness),
+             std::ranges::count(statuses, ServerReadiness::kReady, &ProcessStatus::readiness),
              statuses.size(), layout.directory.string());
 }
 
@@ -88,10 +88,12 @@ Result<size_t> PrintClusterStatus(const StatusOptions& options) {
   if (!layout) return MakeError(layout.error());
   const std::vector<ProcessStatus> statuses = ProbeProcesses(*layout);
   const bool accepts_joins = std::ranges::any_of(statuses, [](const ProcessStatus& status) {
-    return status.process.role == ProcessRole::kMixer && status.readiness == Readiness::kReady;
+    return status.process.role == ProcessRole::kMixer &&
+           status.readiness == ServerReadiness::kReady;
   });
   const size_t unready_count = std::ranges::count_if(statuses, [&](const ProcessStatus& status) {
-    return accepts_joins ? !IsSettled(status.readiness) : status.readiness != Readiness::kReady;
+    return accepts_joins ? !IsSettled(status.readiness)
+                         : status.readiness != ServerReadiness::kReady;
   });
   if (options.is_json) {
     PrintJson(ApplyAdvertisedAddresses(*layout), statuses, unready_count);

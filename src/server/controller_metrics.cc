@@ -72,20 +72,20 @@ void AddDelayMetrics(MetricsWriter& writer, const DelayReport& delays, const Loc
 
 }  // namespace
 
-Readiness GetControllerReadiness(const ControllerStatus& status) {
+ServerReadiness GetControllerReadiness(const ControllerStatus& status) {
   switch (status.store_fault) {
     case StoreFault::kNoQuorum:
-      return Readiness::kNoQuorum;
+      return ServerReadiness::kNoQuorum;
     case StoreFault::kReadOnly:
-      return Readiness::kStoreReadOnly;
+      return ServerReadiness::kStoreReadOnly;
     case StoreFault::kLostData:
-      return Readiness::kStoreLostData;
+      return ServerReadiness::kStoreLostData;
     case StoreFault::kCorrupt:
-      return Readiness::kStoreCorrupt;
+      return ServerReadiness::kStoreCorrupt;
     case StoreFault::kNone:
       break;
   }
-  return status.has_leader ? Readiness::kReady : Readiness::kNoLeader;
+  return status.has_leader ? ServerReadiness::kReady : ServerReadiness::kNoLeader;
 }
 
 std::string FormatControllerMetrics(const ControllerStatus& status, const LocaleMap& map,

@@ -132,7 +132,7 @@ Result<Address> ControllerServer::StartHttp(const ServerSettings& settings) {
   AddStaticRoutes(*http_server_, kDashboardFiles);
   http_server_->AddMonitoringRoutes(
       [this] { return IsHealthy(); },
-      [this] { return IsHealthy() ? readiness_.load() : Readiness::kStalled; },
+      [this] { return IsHealthy() ? readiness_.load() : ServerReadiness::kStalled; },
       [this] { return FormatMetrics(); });
   return http_server_->Start(settings.http_listen, settings.secrets_directory);
 }

@@ -43,7 +43,7 @@ class ControllerServer {
   Controller controller_;
   AdminApi admin_api_;
   std::atomic<TimePoint> progress_time_;
-  std::atomic<Readiness> readiness_ = Readiness::kStarting;
+  std::atomic<ServerReadiness> readiness_ = ServerReadiness::kStarting;
   std::mutex large_request_mutex_;
   std::optional<HttpServer> http_server_;
   std::jthread loop_thread_;

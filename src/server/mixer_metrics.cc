@@ -87,14 +87,14 @@ void AddSocketMetrics(MetricsWriter& writer, const UdpSinkCounters& sinks, uint6
 
 }  // namespace
 
-Readiness GetMixerReadiness(const MixerSnapshot& snapshot) {
+ServerReadiness GetMixerReadiness(const MixerSnapshot& snapshot) {
   const MixerStatus& status = snapshot.status;
-  if (!status.is_serving) return Readiness::kStarting;
-  if (ReadWallClock() >= snapshot.key_expiry) return Readiness::kKeysExpired;
-  if (status.is_draining) return Readiness::kDraining;
-  if (status.is_isolated) return Readiness::kIsolated;
+  if (!status.is_serving) return ServerReadiness::kStarting;
+  if (ReadWallClock() >= snapshot.key_expiry) return ServerReadiness::kKeysExpired;
+  if (status.is_draining) return ServerReadiness::kDraining;
+  if (status.is_isolated) return ServerReadiness::kIsolated;
   const bool is_full = status.is_overloaded || status.listener_count >= snapshot.capacity;
-  return is_full ? Readiness::kFull : Readiness::kReady;
+  return is_full ? ServerReadiness::kFull : ServerReadiness::kReady;
 }
 
 std::string FormatMixerMetrics(const MixerSnapshot& snapshot, uint64_t receive_drops) {

@@ -20,7 +20,7 @@ struct MixerSnapshot {
   UnixTime key_expiry{};  // See Secrets::GetKeyExpiry.
 };
 
-Readiness GetMixerReadiness(const MixerSnapshot& snapshot);
+ServerReadiness GetMixerReadiness(const MixerSnapshot& snapshot);
 
 // `receive_drops` is the socket's count of datagrams lost to a full buffer.
 std::string FormatMixerMetrics(const MixerSnapshot& snapshot, uint64_t receive_drops);

@@ -73,8 +73,8 @@ class MixerDriver {
 
   bool IsHealthy() const { return ReadClock() - GetSnapshot().time < kMaxSnapshotAge; }
 
-  Readiness GetReadiness() const {
-    return IsHealthy() ? GetMixerReadiness(GetSnapshot()) : Readiness::kStalled;
+  ServerReadiness GetReadiness() const {
+    return IsHealthy() ? GetMixerReadiness(GetSnapshot()) : ServerReadiness::kStalled;
   }
 
  private:

@@ -86,7 +86,8 @@ TEST_F(AdminCommandTest, RestoresABackupIntoAnEmptyEtcdWithoutReusingAnEpoch) {
   ASSERT_TRUE(launcher_.StartAll());
   for (const ProcessLayout& controller : layout_.GetProcesses(ProcessRole::kController)) {
     ASSERT_TRUE(WaitUntil(
-        [&] { return FetchReadiness(layout_, controller) == Readiness::kStoreLostData; }, 60s));
+        [&] { return FetchReadiness(layout_, controller) == ServerReadiness::kStoreLostData; },
+        60s));
   }
   EXPECT_THAT(RunAdmin("map", 1), HasSubstr("restore a backup"));
 

@@ -18,7 +18,7 @@ using testing::StartsWith;
 class HttpServerTest : public testing::Test {
  protected:
   void SetUp() override {
-    server.AddMonitoringRoutes([] { return true; }, [] { return Readiness::kDraining; },
+    server.AddMonitoringRoutes([] { return true; }, [] { return ServerReadiness::kDraining; },
                                [this] { return format_metrics(); });
     server.AddRoute(HttpMethod::kPost, "/echo/(.*)", [](const HttpRequest& request) {
       std::string values;

@@ -112,7 +112,8 @@ Result<> StartProcesses(Launcher& launcher) {
       launcher.GetLayout().GetProcesses(ProcessRole::kController).at(0);
   bool needs_restore = false;
   const Result<> result = launcher.WaitUntilReady(kOperationTimeout, [&] {
-    needs_restore = FetchReadiness(launcher.GetLayout(), controller) == Readiness::kStoreLostData;
+    needs_restore =
+        FetchReadiness(launcher.GetLayout(), controller) == ServerReadiness::kStoreLostData;
     return needs_restore || WaitForControlSignal(0s) == ControlSignal::kTerminate;
   });
   return needs_restore ? Result<>() : result;

@@ -49,21 +49,21 @@ bool IsLocalProcess(const ClusterLayout& layout, const ProcessLayout& process) {
          std::filesystem::exists(layout.GetConfigFile(process));
 }
 
-Readiness FetchReadiness(const ClusterLayout& layout, const ProcessLayout& process) {
+ServerReadiness FetchReadiness(const ClusterLayout& layout, const ProcessLayout& process) {
   if (process.role == ProcessRole::kEtcd) {
     EtcdMembership member(process.http_listen, layout.GetSecretsDirectory());
-    if (!member.HasCaughtUp()) return Readiness::kDown;
-    return member.HasQuorum() ? Readiness::kReady : Readiness::kNoQuorum;
+    if (!member.HasCaughtUp()) return ServerReadiness::kDown;
+    return member.HasQuorum() ? ServerReadiness::kReady : ServerReadiness::kNoQuorum;
   }
   const Result<HttpResponse> response =
       SendHttpRequest({.server = process.http_listen,
                        .path = "/readyz",
                        .timeout = kReadinessTimeout,
                        .ca_file = layout.GetSecretsDirectory() / kCaCertificateFile});
-  if (!response) return Readiness::kDown;
-  if (response->status == 200) return Readiness::kReady;
-  return ParseEnumName<Readiness>("readiness", kReadinessNames, TrimText(response->body))
-      .value_or(Readiness::kStarting);
+  if (!response) return ServerReadiness::kDown;
+  if (response->status == 200) return ServerReadiness::kReady;
+  return ParseEnumName<ServerReadiness>("readiness", kReadinessNames, TrimText(response->body))
+      .value_or(ServerReadiness::kStarting);
 }
 
 Launcher::Launcher(ClusterLayout layout, std::filesystem::path program)
@@ -94,7 +94,7 @@ Result<> Launcher::WaitUntilReady(Duration timeout, const std::function<bool()>&
             DescribeFailure(layout_, node_id, fmt::format("exited with status {}", *status)));
       }
     }
-    const Readiness readiness = FetchReadiness(layout_, layout_.GetProcess(pending->first));
+    const ServerReadiness readiness = FetchReadiness(layout_, layout_.GetProcess(pending->first));
     if (IsSettled(readiness)) {
       ++pending;
     } else if (ReadClock() < deadline) {

@@ -14,7 +14,7 @@ namespace localemix {
 bool IsLocalProcess(const ClusterLayout& layout, const ProcessLayout& process);
 
 // Asks the process.
-Readiness FetchReadiness(const ClusterLayout& layout, const ProcessLayout& process);
+ServerReadiness FetchReadiness(const ClusterLayout& layout, const ProcessLayout& process);
 
 // Returns "<process> <failure>", followed by the end of the process's log.
 std::string DescribeFailure(const ClusterLayout& layout, NodeId node_id, std::string_view failure);

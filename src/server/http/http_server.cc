@@ -107,19 +107,19 @@ void HttpServer::AddUpgradeRoute(const std::string& pattern, UpgradeHandler hand
 }
 
 void HttpServer::AddMonitoringRoutes(std::function<bool()> is_healthy,
-                                     std::function<Readiness()> get_readiness,
+                                     std::function<ServerReadiness()> get_readiness,
                                      std::function<std::string()> format_metrics) {
-  const auto add_check = [this](const std::string& path, std::function<Readiness()> check) {
+  const auto add_check = [this](const std::string& path, std::function<ServerReadiness()> check) {
     Handler handler = [check = std::move(check)](const HttpRequest& /*request*/) {
-      const Readiness readiness = check();
-      if (readiness == Readiness::kReady) return HttpResponse{200, "ok\n", "text/plain"};
+      const ServerReadiness readiness = check();
+      if (readiness == ServerReadiness::kReady) return HttpResponse{200, "ok\n", "text/plain"};
       return HttpResponse{503, fmt::format("{}\n", kReadinessNames[ToInteger(readiness)]),
                           "text/plain"};
     };
     AddRoute(HttpMethod::kGet, path, std::move(handler), HttpAccess::kPublic);
   };
   add_check("/healthz", [is_healthy = std::move(is_healthy)] {
-    return is_healthy() ? Readiness::kReady : Readiness::kStalled;
+    return is_healthy() ? ServerReadiness::kReady : ServerReadiness::kStalled;
   });
   add_check("/readyz", std::move(get_readiness));
   AddRoute(

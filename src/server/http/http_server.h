@@ -78,7 +78,7 @@ class HttpServer {
   void AddUpgradeRoute(const std::string& pattern, UpgradeHandler handler);
   // Adds the public /healthz and /readyz, which answer 200 or 503, and the authenticated /metrics.
   void AddMonitoringRoutes(std::function<bool()> is_healthy,
-                           std::function<Readiness()> get_readiness,
+                           std::function<ServerReadiness()> get_readiness,
                            std::function<std::string()> format_metrics);
 
   // Returns the bound address. Port 0 picks a free port. If RequiresTls(address), the certificate

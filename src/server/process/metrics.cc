@@ -39,7 +39,7 @@ void MetricsWriter::AddPacketErrors(std::string_view name, std::string_view help
   AddCounter(name, help, counts.wrong_version, {{"cause", "wrong_version"}});
 }
 
-void MetricsWriter::AddReadiness(Readiness readiness) {
+void MetricsWriter::AddReadiness(ServerReadiness readiness) {
   for (const std::string_view state : kReadinessNames) {
     AddGauge("state", "1 for the state that /readyz reports.",
              state == kReadinessNames[ToInteger(readiness)], {{"state", state}});

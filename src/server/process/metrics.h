@@ -29,7 +29,7 @@ class MetricsWriter {
   // One counter with the label "cause".
   void AddPacketErrors(std::string_view name, std::string_view help,
                        const PacketErrorCounts& counts);
-  void AddReadiness(Readiness readiness);
+  void AddReadiness(ServerReadiness readiness);
   void AddPeerCounters(const PeerCounters& counters);
   // The CPU time and peak memory of this process.
   void AddProcessMetrics();

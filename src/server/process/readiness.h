@@ -6,7 +6,7 @@
 namespace localemix {
 
 // Whether a mixer accepts joins or a controller accepts changes, and otherwise why not.
-enum class Readiness : uint8_t {
+enum class ServerReadiness : uint8_t {
   kReady,
   kDown,     // It does not answer.
   kStalled,  // Its event loop does not run.
@@ -29,9 +29,9 @@ inline constexpr std::string_view kReadinessNames[] = {
     "etcd-read-only", "etcd-lost-data", "etcd-corrupt"};
 
 // True if the process works as intended, so that a rolling restart may go on.
-constexpr bool IsSettled(Readiness readiness) {
-  return readiness == Readiness::kReady || readiness == Readiness::kDraining ||
-         readiness == Readiness::kFull;
+constexpr bool IsSettled(ServerReadiness readiness) {
+  return readiness == ServerReadiness::kReady || readiness == ServerReadiness::kDraining ||
+         readiness == ServerReadiness::kFull;
 }
 
 }  // namespace localemix

@@ -8,7 +8,7 @@ option(LOCALEMIX_BUILD_TESTS "Build the tests and benchmarks" ${LOCALEMIX_BUILD_
 include(cmake/targets.cmake)
 include(cmake/dependencies.cmake)
 
-foreach(directory base protocol codec lease client sdk)
+foreach(directory base protocol codec jitter lease client sdk)
   add_subdirectory(src/${directory})
 endforeach()
 

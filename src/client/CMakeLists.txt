@@ -1,1 +1,1 @@
-localemix_add_library(client localemix_lease)
+localemix_add_library(client localemix_jitter localemix_lease)

@@ -49,6 +49,9 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
 
   TimePoint deadline = std::clamp(local_stamp + scheduler_.GetTargetDelay(),
                                   now + kMinReorderTimeout, now + kMaxReorderTimeout);
+  // Waiting for a lost predecessor must not make this mix late.
+  if (const auto play_time = scheduler_.FindContiguousTime(received); play_time >= now)
+    deadline = *play_time;
   if (emission.fencing_token != reorder_buffer_.GetToken()) {
     deadline = std::max(deadline, token_time_ + kPredecessorTimeout);
   }

@@ -2,23 +2,12 @@
 
 #include <algorithm>
 
+#include "jitter/jitter_config.h"
+
 namespace localemix {
-namespace {
-
-constexpr Duration kMaxMargin = 4ms;
-constexpr Duration kMarginIncrease = 250us;
-constexpr Duration kMarginDecrease = 10us;
-// Each splice is a small artifact, so the timeline keeps this much excess until the next silence.
-constexpr Duration kShrinkThreshold = 2ms;
-constexpr Duration kMaxCarriedJitter = 30ms;
-constexpr Duration kMaxBufferDepth = 1s;
-
-}  // namespace
 
 void PlayoutScheduler::SwitchMixer(Duration one_way_delay) {
-  const Duration jitter =
-      std::clamp(estimator_.GetBound() - one_way_delay_, 0us, kMaxCarriedJitter);
-  estimator_ = DelayEstimator(one_way_delay + jitter);
+  estimator_.ShiftDelays(one_way_delay - one_way_delay_);
   one_way_delay_ = one_way_delay;
 }
 
@@ -27,23 +16,96 @@ void PlayoutScheduler::ObserveDelay(TimePoint now, Duration delay, Duration one_
   one_way_delay_ = one_way_delay;
 }
 
+Duration PlayoutScheduler::GetTargetDelay() const {
+  return std::min(estimator_.GetPreferredDelay(),
+                  estimator_.GetRequiredDelay() +
+                      std::min({spare_.allowance, max_margins_[0], max_margins_[1]}));
+}
+
 TimePoint PlayoutScheduler::ScheduleMix(TimePoint now, const ReceivedEmission& emission) {
-  const Mix& mix = *emission.mix;
-  const TimePoint target = std::min(emission.local_start + GetTargetDelay(), now + kMaxBufferDepth);
+  ObservePairs(now, *emission.mix);
+  const TimePoint target =
+      std::clamp(emission.local_start + GetTargetDelay(), now + kJitterConfig.min_margin,
+                 now + kJitterConfig.max_playout_depth);
   const TimePoint earliest = std::max(now, last_play_time_ + last_duration_ / 2 + 1us);
   TimePoint play_time = std::max(target, earliest);
-  if (emission.fencing_token == last_token_ && !mix.starts_spurt) {
-    const TimePoint contiguous = last_play_time_ + (emission.mixer_start - last_mixer_start_);
-    margin_ += contiguous < now ? kMarginIncrease : -kMarginDecrease;
-    margin_ = std::clamp(margin_, kMinMargin, kMaxMargin);
-    if (contiguous >= earliest && contiguous <= play_time + kShrinkThreshold)
-      play_time = contiguous;
+  const std::optional<TimePoint> contiguous = FindContiguousTime(emission);
+  bool is_step = true;
+  if (contiguous) {
+    const Duration max_change = std::min(last_duration_, emission.mix->slot_count * kSlotDuration) /
+                                kJitterConfig.resampling_divisor;
+    const Duration excess = *contiguous - target;
+    const bool exceeds_limit = *contiguous - emission.local_start - estimator_.GetRequiredDelay() >
+                               spare_.limit + kJitterConfig.estimate_error;
+    // A splice directly after a step is part of the same audible event.
+    const Duration max_excess =
+        follows_step_ || exceeds_limit ? kJitterConfig.estimate_error : kJitterConfig.max_excess;
+    is_step = *contiguous + max_change < earliest || excess > max_excess;
+    if (!is_step) {
+      // The dead band keeps a steady link from being resampled at all.
+      const bool is_on_target = std::chrono::abs(excess) <= kJitterConfig.min_margin / 4;
+      const Duration change = is_on_target ? 0us : std::clamp(-excess, -max_change, max_change);
+      play_time = std::max(*contiguous + change, earliest);
+    }
   }
+  follows_step_ = is_step;
+  RecordMix(emission, play_time);
+  return play_time;
+}
+
+SpareDelay PlayoutScheduler::GetSpareDelay(const SpeakerSummary& summary) const {
+  const Duration base_delay = FromCompactDelay(summary.age) - summary.wait_slots * kSlotDuration +
+                              estimator_.GetRequiredDelay() + 2 * kCodecLookAhead;
+  return ComputeSpareDelay(base_delay, summary.best_route_ms * 1ms);
+}
+
+void PlayoutScheduler::ObservePairs(TimePoint now, const Mix& mix) {
+  if (now >= period_end_) {
+    const Duration period = kJitterConfig.pair_timeout * 2 / 3;
+    max_margins_ = {SpareDelay::kUnlimited,
+                    now < period_end_ + period ? max_margins_[0] : SpareDelay::kUnlimited};
+    period_end_ = now + period;
+  }
+  spare_ = {};
+  for (const FrameStart& start : frame_starts_) {
+    if (start.play_time + 2 * kFrameDuration > now) spare_.LimitTo(start.spare);
+  }
+  for (const SpeakerSummary& summary : mix.speakers) {
+    const SpareDelay spare = GetSpareDelay(summary);
+    spare_.LimitTo(spare.Subtract(summary.wait_slots * kSlotDuration));
+    // The pair's next spurt may wait longer for its mixes.
+    max_margins_[0] = std::min({max_margins_[0], spare.allowance / 2,
+                                spare.Subtract(kFrameDuration / 2 - kSlotDuration).limit / 2});
+  }
+}
+
+std::optional<TimePoint> PlayoutScheduler::FindContiguousTime(
+    const ReceivedEmission& emission) const {
+  if (!emission.mix) return std::nullopt;
+  if (emission.fencing_token == last_token_) {
+    if (emission.mix->starts_spurt) return std::nullopt;
+    return last_play_time_ + (emission.mixer_start - last_mixer_start_);
+  }
+  // Mixers share no clock or slot grid, so a speaker who continues aligns their timelines.
+  for (const FrameStart& start : frame_starts_) {
+    for (const SpeakerSummary& summary : emission.mix->speakers) {
+      if (summary.speaker_id == start.speaker_id) return start.play_time + kFrameDuration;
+    }
+  }
+  return std::nullopt;
+}
+
+void PlayoutScheduler::RecordMix(const ReceivedEmission& emission, TimePoint play_time) {
   last_token_ = emission.fencing_token;
   last_mixer_start_ = emission.mixer_start;
   last_play_time_ = play_time;
-  last_duration_ = std::min(mix.slot_count * kSlotDuration, kFrameDuration);
-  return play_time;
+  last_duration_ = std::min(emission.mix->slot_count * kSlotDuration, kFrameDuration);
+  std::erase_if(frame_starts_, [&](const FrameStart& start) {
+    return start.play_time + kFrameDuration < play_time + last_duration_ / 2;
+  });
+  for (const SpeakerSummary& summary : emission.mix->speakers)
+    frame_starts_.push_back({summary.speaker_id, play_time,
+                             GetSpareDelay(summary).Subtract(summary.wait_slots * kSlotDuration)});
 }
 
 }  // namespace localemix

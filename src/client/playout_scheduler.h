@@ -1,36 +1,61 @@
 #pragma once
 
-#include "client/delay_estimator.h"
+#include <array>
+#include <vector>
+
 #include "client/reorder_buffer.h"
+#include "jitter/delay_estimator.h"
+#include "jitter/spare_delay.h"
 
 namespace localemix {
 
-// Places mixes on the playout timeline, as early as the downlink's jitter allows.
+// Places mixes on the playout timeline. The delay covers the downlink's jitter, with the margin
+// that the listener's tightest pair can spare. It changes freely in pauses. During speech it
+// changes at the rate that resampling absorbs, and steps only after a late mix, for a large excess,
+// or to keep a pair within the budget.
 class PlayoutScheduler {
  public:
-  // Starts on a new mixer's timeline, `one_way_delay` away. The buffer's depth carries over.
+  // Starts on a new mixer's timeline, `one_way_delay` away. The jitter estimate carries over.
   void SwitchMixer(Duration one_way_delay);
   // `delay` is a packet's, from its stamp to its arrival.
   void ObserveDelay(TimePoint now, Duration delay, Duration one_way_delay);
 
   // Returns the play time of the next mix, which is at least `now`. `emission` has a mix.
   TimePoint ScheduleMix(TimePoint now, const ReceivedEmission& emission);
+  // The play time that keeps the delay of the speech in progress. Nullopt if `emission` has no mix
+  // that continues it.
+  std::optional<TimePoint> FindContiguousTime(const ReceivedEmission& emission) const;
 
   // From a mix's start time to its play time, when the timeline leaves the choice.
-  Duration GetTargetDelay() const { return estimator_.GetBound() + margin_; }
-  // The part of that beyond the one-way delay.
-  Duration GetBufferDepth() const { return GetTargetDelay() - one_way_delay_; }
+  Duration GetTargetDelay() const;
+  // What the jitter requires beyond the one-way delay. It excludes the margin, which yields to any
+  // pair that needs the time.
+  Duration GetBufferDepth() const { return estimator_.GetRequiredDelay() - one_way_delay_; }
 
  private:
-  static constexpr Duration kMinMargin = 1ms;
+  struct FrameStart {
+    PlayerId speaker_id{};
+    TimePoint play_time{};
+    SpareDelay spare;  // What the mixer has left.
+  };
+
+  SpareDelay GetSpareDelay(const SpeakerSummary& summary) const;
+  void ObservePairs(TimePoint now, const Mix& mix);
+  void RecordMix(const ReceivedEmission& emission, TimePoint play_time);
 
   DelayEstimator estimator_;
   Duration one_way_delay_{};
-  Duration margin_ = kMinMargin;  // Grows with each late mix, and decays.
+  SpareDelay spare_;  // Of the tightest pair that is being played.
+  // The margins that leave room for every pair of the current period and of the previous one.
+  std::array<Duration, 2> max_margins_{SpareDelay::kUnlimited, SpareDelay::kUnlimited};
+  TimePoint period_end_ = kDistantPast;
+
   uint32_t last_token_ = 0;
   TimePoint last_mixer_start_{};
   TimePoint last_play_time_ = kDistantPast;
   Duration last_duration_{};
+  bool follows_step_ = false;             // The last mix did not start where its predecessor ended.
+  std::vector<FrameStart> frame_starts_;  // Of the frames that last until the end of the last mix.
 };
 
 }  // namespace localemix

@@ -66,7 +66,7 @@ class FrameDecoder {
   uint8_t last_index_ = 0;
   bool is_early_frame_valid_ = false;
   std::optional<uint32_t> early_sequence_;
-  std::array<uint8_t, JitterBuffer::kCapacity> levels_{};
+  std::array<uint8_t, JitterBuffer::kMaxCapacity> levels_{};
   Codec codec_;
   SampleLayout layout_;
   std::optional<AudioDecoder> opus_;

@@ -2,16 +2,16 @@
 
 #include <algorithm>
 
+#include "jitter/jitter_config.h"
 #include "mixing/hearing_range.h"
 
 namespace localemix {
 namespace {
 
-constexpr Duration kSafetyMargin = 750us;
-constexpr Duration kShrinkHysteresis = 400us;
-constexpr Duration kMaxRouteSaving = 160ms;  // A larger step is the end of a stall.
-constexpr Duration kMinFreshWait = 50ms;     // Ordinary jitter needs less.
-constexpr size_t kPlayingFrameCount = 2;     // The released frames that future mixes can hold.
+constexpr Slot kMaxRouteSaving = 8 * kSlotsPerFrame;  // A larger step is the end of a stall.
+constexpr size_t kPlayingFrameCount = 2;  // The released frames that future mixes can hold.
+// Listeners come and go during a spurt, so the spare delay is renewed after this many frames.
+constexpr int kFramesPerSpareDelay = 16;
 constexpr int kPathDigitBits = 6;
 
 uint32_t EncodePath(std::span<const SiteId> path) {
@@ -34,27 +34,45 @@ JitterBuffer::InsertResult JitterBuffer::InsertFrame(TimePoint arrival, const Vo
                            frames_[index].sequence - frame.sequence <= frames_[index].missing_count;
     // A frame that is older than the history has either been played or been reported.
     if (index == 0 && !is_in_gap) return InsertResult::kDuplicate;
-    estimator_.AddTransit(arrival - frame.capture_time);
+    estimator_.AddSample(arrival, arrival - frame.capture_time);
     return is_in_gap ? InsertResult::kLateInGap : InsertResult::kLateAfterSpurt;
   }
 
-  estimator_.AddTransit(arrival - frame.capture_time);
-  frames_.set_capacity(kCapacity);
+  estimator_.AddSample(arrival, arrival - frame.capture_time);
+  if (frames_.capacity() == 0) frames_.set_capacity(kCapacity);
   frames_.insert(frames_.begin() + index, CopyFrame(arrival, frame));
-  if (frames_.full() && released_count_ > kPlayingFrameCount) {
+  TrimFrames();
+  return InsertResult::kAccepted;
+}
+
+void JitterBuffer::TrimFrames() {
+  if (!frames_.full()) return;
+  // The history holds the backlog of a handover, so waiting frames displace only half of it.
+  if (released_count_ < kCapacity / 2 && frames_.capacity() < kMaxCapacity) {
+    frames_.set_capacity(frames_.capacity() + kCapacity);
+  } else if (released_count_ > kPlayingFrameCount) {
     frames_.pop_front();
     --released_count_;
-  } else if (frames_.full()) {
+  } else {
     frames_.rerase(frames_.begin() + released_count_);  // Its successor reports the gap.
   }
-  return InsertResult::kAccepted;
+}
+
+bool JitterBuffer::NeedsSpareDelay() const {
+  const BufferedFrame& frame = frames_.back();
+  return !spare_sequence_ || SubtractSequences(frame.sequence, *spare_sequence_) >
+                                 std::min<int>(frame.spurt_index, kFramesPerSpareDelay);
+}
+
+void JitterBuffer::SetSpareDelay(const SpareDelay& spare) {
+  spare_ = spare;
+  spare_sequence_ = frames_.back().sequence;
 }
 
 Slot JitterBuffer::FindNextDueSlot(Slot earliest_slot) const {
   if (released_count_ == frames_.size()) return kDistantFutureSlot;
   const BufferedFrame& frame = frames_[released_count_];
   earliest_slot = std::max(earliest_slot, last_due_slot_ + kMinSlotsBetweenFrames);
-  // Inside a spurt the delay grows only when a frame misses its slot, since each change is audible.
   const std::optional<Slot> steady_slot = FindSteadySlot(frame);
   // An engine that is behind has not yet mixed that slot, even if the frame arrived after it.
   const bool is_awaited =
@@ -62,19 +80,30 @@ Slot JitterBuffer::FindNextDueSlot(Slot earliest_slot) const {
   earliest_slot = std::max(earliest_slot, std::min(CeilToSlot(frame.arrival),
                                                    is_awaited ? *steady_slot : kDistantFutureSlot));
   const bool is_in_time = steady_slot && *steady_slot >= earliest_slot;
-  // The first frame on a faster route waits for the predecessors that it has overtaken.
-  if (is_in_time && frame.sequence != *last_sequence_ + 1 &&
-      GetSlotTime(*steady_slot) <= GetTargetTime(frame) + kMaxRouteSaving)
-    return *steady_slot;
   return std::max(earliest_slot,
-                  is_in_time ? std::min(*steady_slot, GetLatestSlot(frame)) : GetFirstSlot(frame));
+                  is_in_time ? ContinueSpurt(frame, *steady_slot) : GetTargetSlot(frame));
+}
+
+Slot JitterBuffer::ContinueSpurt(const BufferedFrame& frame, Slot steady_slot) const {
+  const Slot target_slot = GetTargetSlot(frame);
+  const Slot excess = steady_slot - target_slot;
+  // The first frame on a faster route waits for the predecessors that it has overtaken.
+  if (frame.sequence != *last_sequence_ + 1 && excess <= kMaxRouteSaving) return steady_slot;
+  // A change directly after another is part of the same audible event. One slot of growth is only
+  // the rounding of a noisy estimate.
+  if (released_count_ > 0 && GetLastReleased().has_new_delay && GetLastReleased().spurt_index > 0)
+    return excess == -1 ? steady_slot : target_slot;
+  const bool exceeds_limit =
+      (steady_slot - GetRequiredSlot(frame) - 1) * kSlotDuration > spare_.limit;
+  const bool must_shrink = exceeds_limit || excess * kSlotDuration > estimator_.GetMaxExcess();
+  return must_shrink ? std::min(steady_slot, target_slot) : steady_slot;
 }
 
 void JitterBuffer::ReleaseNextFrame(Slot slot) {
   BufferedFrame& frame = frames_[released_count_++];
   frame.due_slot = slot;
   frame.has_new_delay = FindSteadySlot(frame) != slot;
-  frame.steady_delay = GetSlotTime(std::min(slot, GetLatestSlot(frame))) - frame.capture_time;
+  frame.steady_delay = GetSlotTime(std::min(slot, GetRequiredSlot(frame))) - frame.capture_time;
   frame.missing_count = std::min<uint32_t>(
       frame.spurt_index, last_sequence_ ? frame.sequence - *last_sequence_ - 1 : UINT32_MAX);
   last_sequence_ = frame.sequence;
@@ -113,20 +142,26 @@ std::optional<Slot> JitterBuffer::FindSteadySlot(const BufferedFrame& frame) con
   return last_due_slot_ + Slot{distance} * kSlotsPerFrame;
 }
 
-TimePoint JitterBuffer::GetTargetTime(const BufferedFrame& frame) const {
-  return frame.capture_time + estimator_.GetUpperBound() + kSafetyMargin;
+Slot JitterBuffer::GetRequiredSlot(const BufferedFrame& frame) const {
+  return CeilToSlot(frame.capture_time + estimator_.GetRequiredDelay());
 }
 
-Slot JitterBuffer::GetFirstSlot(const BufferedFrame& frame) const {
-  const Slot slot = CeilToSlot(GetTargetTime(frame));
-  // An estimate that an earlier route change has inflated must not make a fresh pose stale by the
-  // time of a listener's mix, which follows within a frame.
-  const TimePoint deadline = frame.pose.time + kStaleAge - kFrameDuration;
-  return frame.arrival + kMinFreshWait < deadline ? std::min(slot, FloorToSlot(deadline)) : slot;
-}
-
-Slot JitterBuffer::GetLatestSlot(const BufferedFrame& frame) const {
-  return CeilToSlot(GetTargetTime(frame) + kShrinkHysteresis + estimator_.GetSpread() / 8);
+Slot JitterBuffer::GetTargetSlot(const BufferedFrame& frame) const {
+  // If even the newest frame exceeds the estimate, the route may have become slower.
+  const BufferedFrame& newest = frames_.back();
+  const Duration increase = std::max(newest.arrival - newest.capture_time +
+                                         kJitterConfig.min_margin - estimator_.GetRequiredDelay(),
+                                     0us);
+  const TimePoint origin = frame.capture_time + increase;
+  const Slot required_slot = CeilToSlot(origin + estimator_.GetRequiredDelay());
+  // A margin must not make the newest pose stale by the time of a listener's mix, which follows
+  // within a frame. It does no such harm to a pose that is stale anyway.
+  const Slot fresh_slot = FloorToSlot(frame.pose.time + kStaleAge - kFrameDuration);
+  return std::min({CeilToSlot(origin + estimator_.GetPreferredDelay()),
+                   required_slot + spare_.allowance / kSlotDuration,
+                   fresh_slot + kSlotsPerFrame >= required_slot
+                       ? std::max(fresh_slot, required_slot)
+                       : kDistantFutureSlot});
 }
 
 }  // namespace localemix

@@ -5,8 +5,9 @@
 #include <memory>
 
 #include "base/prefetch.h"
+#include "jitter/delay_estimator.h"
+#include "jitter/spare_delay.h"
 #include "mixing/timeline.h"
-#include "mixing/transit_estimator.h"
 
 namespace localemix {
 
@@ -29,7 +30,7 @@ struct BufferedFrame {
   std::shared_ptr<const BlockList> blocked;  // Null if empty. Shared between equal lists.
   uint32_t path = 0;                         // As in ManifestEntry.
   uint32_t payload_size = 0;
-  Duration steady_delay{};  // From capture to due time, without the effect of a passing stall.
+  Duration steady_delay{};  // From capture to due time, without a margin or a passing stall.
   TimePoint arrival{};
   std::array<uint8_t, kMaxVoicePayloadSize> payload;
 
@@ -37,12 +38,15 @@ struct BufferedFrame {
   TimePoint GetGapStart() const { return capture_time - missing_count * kFrameDuration; }
 };
 
-// Orders one speaker's frames and gives each a due slot. Due slots are 20 ms apart while frames
-// arrive in time, and at least 10 ms apart while the delay shrinks, so that a mix holds at most
-// two of them. Released frames stay as history until newer ones displace them.
+// Orders one speaker's frames and gives each a due slot. A spurt keeps the delay with which it
+// starts, unless a frame is late, the excess is large, or a pair needs the time. Due slots are at
+// least 10 ms apart while the delay shrinks, so that a mix holds at most two of them. Released
+// frames stay as history until newer ones displace them.
 class JitterBuffer {
  public:
   static constexpr size_t kCapacity = 32;
+  // It grows to this many frames, which hold a microphone block of 1 s and half of the next.
+  static constexpr size_t kMaxCapacity = 3 * kCapacity;
 
   enum class InsertResult : uint8_t {
     kAccepted,
@@ -63,6 +67,15 @@ class JitterBuffer {
   Slot FindNextDueSlot(Slot earliest_slot) const;
   void ReleaseNextFrame(Slot slot);
 
+  // True if the newest frame starts a spurt, and at intervals during one.
+  bool NeedsSpareDelay() const;
+  // Sets what the speaker's listeners allow beyond GetRequiredDelay.
+  void SetSpareDelay(const SpareDelay& spare);
+  // From the newest frame's capture to its due time, without a margin.
+  Duration GetRequiredDelay() const {
+    return GetSlotTime(GetRequiredSlot(frames_.back())) - frames_.back().capture_time;
+  }
+
   // Frees the frames, which must all be released. The delay estimate and the order are kept.
   void FreeHistory();
 
@@ -81,17 +94,22 @@ class JitterBuffer {
  private:
   // The slot at which `frame` continues its spurt with an unchanged delay, if it continues one.
   std::optional<Slot> FindSteadySlot(const BufferedFrame& frame) const;
-  TimePoint GetTargetTime(const BufferedFrame& frame) const;
-  // For a frame that starts a spurt, or has missed its steady slot.
-  Slot GetFirstSlot(const BufferedFrame& frame) const;
-  // The latest slot that does not make the delay shrink.
-  Slot GetLatestSlot(const BufferedFrame& frame) const;
+  // The earliest slot that the jitter allows.
+  Slot GetRequiredSlot(const BufferedFrame& frame) const;
+  // The slot with the margin that the listeners allow.
+  Slot GetTargetSlot(const BufferedFrame& frame) const;
+  // Returns the slot of a frame that has arrived in time for `steady_slot`.
+  Slot ContinueSpurt(const BufferedFrame& frame, Slot steady_slot) const;
+  // Leaves room for one more frame.
+  void TrimFrames();
 
   boost::circular_buffer<BufferedFrame> frames_;
   size_t released_count_ = 0;
   std::optional<uint32_t> last_sequence_;  // Of the last released frame.
   Slot last_due_slot_ = kDistantPastSlot;
-  TransitEstimator estimator_;
+  DelayEstimator estimator_;
+  SpareDelay spare_;
+  std::optional<uint32_t> spare_sequence_;  // Of the newest frame when `spare_` was set.
 };
 
 }  // namespace localemix

@@ -11,9 +11,6 @@ namespace {
 
 using State = MixListener::State;
 
-// A listener with no marginal pair is mixed this long after the first speaker's frames fall due.
-// That speaker's delay can then grow by as much without an audible gap.
-constexpr int kSlackSlots = 2;
 // So few mixes per worker delay each other too little to be worth staggering.
 constexpr int kUnstaggeredMixCount = 12;
 // When a crowd with this many speakers cheers, each slot with any mix is expensive.
@@ -76,15 +73,15 @@ bool ListenerScheduler::UpdatePosition(MixListener& listener) {
 
 MixWindow ListenerScheduler::ChooseFirstWindow(MixListener& listener, const Speaker& speaker,
                                                const BufferedFrame& frame) const {
-  listener.length_policy.ObservePair(context_.now,
-                                     listener.EstimateDelay(speaker, frame.steady_delay));
+  const PairDelay pair = listener.EstimateDelay(speaker, frame.steady_delay);
+  listener.length_policy.ObservePair(context_.now, pair);
   const int length = ChooseLength(listener);
   const bool is_marginal = length < kSlotsPerFrame;
   // Alignment is worth more imbalance to a listener with a marginal pair.
   const int mean_count = std::reduce(mix_counts_.begin(), mix_counts_.end()) / kSlotsPerFrame;
   const int max_count = std::max<int>(kUnstaggeredMixCount * worker_count_,
                                       mean_count + mean_count / (is_marginal ? 3 : 16) + 4);
-  int wait = is_marginal ? 0 : kSlackSlots;
+  int wait = ChooseFirstWait(pair, frame, length);
   for (int attempt = 0; attempt < length; ++attempt) {
     if (mix_counts_[GetPhase(frame.due_slot + wait)] < max_count) break;
     wait = (wait + 1) % length;
@@ -95,9 +92,10 @@ MixWindow ListenerScheduler::ChooseFirstWindow(MixListener& listener, const Spea
 
 MixWindow ListenerScheduler::GetNextWindow(const MixListener& listener) const {
   const Slot slot = listener.window.slot + listener.window.length;
-  const int length = ChooseLength(listener);
-  return {slot, listener.crowd_ages ? AlignCrowdMix(slot, length) : length, listener.window.length,
-          listener.timeline_end != slot};
+  const int length = std::max(listener.length_policy.GetNextLength(context_.now, listener.window),
+                              context_.limits.min_mix_length);
+  return {slot, listener.crowd_ages ? AlignCrowdMix(slot, ChooseLength(listener)) : length,
+          listener.window.length, listener.timeline_end != slot};
 }
 
 bool ListenerScheduler::WakeListeners(const Speaker& speaker) {

@@ -39,6 +39,13 @@ class ListenerScheduler {
   // it cannot reach any listener before that one is indexed again.
   bool WakeListeners(const Speaker& speaker);
 
+  // Calls `predicate(listener)` for the mixing listeners near `pose`, until it returns true.
+  template <typename Predicate>
+  bool HasListener(const VerifiedPose& pose, Predicate predicate) const {
+    return silent_.HasMatch(pose.instance, pose.pose.position, GetSearchRadius(), predicate) ||
+           scheduled_.HasMatch(pose.instance, pose.pose.position, GetSearchRadius(), predicate);
+  }
+
   // The first slot after MixContext::slot with a scheduled mix, or kDistantFutureSlot.
   Slot FindNextSlot() const;
   // The listeners of MixContext::slot, with equal windows and nearby positions adjacent.

@@ -45,14 +45,17 @@ struct MixDescriber::Job {
     const FrameRecord& frame = *scene.segments[column].frame;
     PairDelay delay = listener.EstimateDelay(*frame.speaker, FromCompactDelay(frame.steady_delay));
     delay.voice_count = columns.size();
-    listener.length_policy.ObservePair(now, delay);
+    listener.length_policy.ObserveFrameStart(
+        now, delay, scene.window, (scene.window.slot - frame.due_slot) % scene.window.width);
     if (delay.IsFeasible() && delay.mouth_to_ear > kDelayBudget) listener.miss_time = now;
     // A route that is not yet measured is no evidence for the cause `physics`.
     const bool is_measured = delay.best_route < FromCompactDelay(kUnreachable);
     const uint8_t best_route_ms =
         is_measured ? std::min<int64_t>(delay.best_route / 1ms, UINT8_MAX) : 0;
-    return {frame.speaker_id, GetStartAge(scene.segments[column]), best_route_ms, frame.level,
-            frame.missing_count};
+    const CompactDelay age = GetStartAge(scene.segments[column]);
+    const uint8_t wait_slots =
+        std::clamp<int>((age - frame.steady_delay) / ToCompactDelay(kSlotDuration), 0, UINT8_MAX);
+    return {frame.speaker_id, age, best_route_ms, frame.level, frame.missing_count, wait_slots};
   }
 
   void SampleCrowd(std::span<const uint32_t> near_columns, Mix& mix) const {

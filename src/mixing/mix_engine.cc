@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/prefetch.h"
+#include "mixing/audience.h"
 #include "mixing/backlog_queue.h"
 #include "mixing/batch_mixer.h"
 #include "mixing/chunked_tasks.h"
@@ -200,6 +201,10 @@ class MixEngine::Impl {
     using InsertResult = JitterBuffer::InsertResult;
     if (frame.IsTeleportMarker()) return context_.speakers.ApplyTeleportMarker(frame);
     const auto [speaker, result] = context_.speakers.InsertFrame(arrival, frame, context_.slot + 1);
+    if (result == InsertResult::kAccepted && speaker->buffer.NeedsSpareDelay()) {
+      context_.speakers.SetSpareDelay(*speaker, FindSpareDelay(scheduler_, *speaker),
+                                      context_.slot + 1);
+    }
     if (result == InsertResult::kAccepted) return decode_queue_.DecodeEarly(*speaker);
     ++(result == InsertResult::kDuplicate ? counters_.duplicate_frames : counters_.late_frames);
   }

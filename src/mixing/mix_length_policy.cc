@@ -2,40 +2,74 @@
 
 #include <algorithm>
 
+#include "jitter/jitter_config.h"
+#include "mixing/jitter_buffer.h"
+
 namespace localemix {
 namespace {
-
-// The delays of pairs whose routes take about 100 to 125 ms.
-constexpr Duration kMinMarginalDelay = 127ms;
-constexpr Duration kMaxMarginalDelay = 157ms;
-constexpr Duration kMaxFeasibleRoute = 103ms;
-constexpr Duration kEstimateError = 1ms;
-
-// The first frames of a spurt meet whichever length is in use. So a length that keeps a pair
-// within the budget is held across that speaker's pauses.
-constexpr Duration kLongHold = 30s;
-constexpr Duration kShortHold = 3s;
 
 // True if the wait for mixes of `length` slots can take `pair` over the budget.
 bool IsAtRisk(const PairDelay& pair, int length) {
   const Duration max_wait = (length - 1) * kSlotDuration;
   return pair.mouth_to_ear <= kDelayBudget &&
-         pair.mouth_to_ear + max_wait + kEstimateError > kDelayBudget;
+         pair.mouth_to_ear + max_wait + kJitterConfig.estimate_error > kDelayBudget;
 }
 
 }  // namespace
 
-bool PairDelay::IsFeasible() const { return best_route <= kMaxFeasibleRoute; }
+bool PairDelay::IsFeasible() const { return best_route <= kJitterConfig.max_feasible_route; }
+
+int ChooseFirstWait(const PairDelay& pair, const BufferedFrame& frame, int length) {
+  constexpr int kMaxMarginSlots = 6;
+  const Duration margin = GetSlotTime(frame.due_slot) - frame.capture_time - frame.steady_delay;
+  const Duration allowance = pair.GetSpareDelay().allowance;
+  const Duration share =
+      std::min({allowance, (allowance + kSlotDuration) / 2, kMaxMarginSlots * kSlotDuration});
+  const auto wait = static_cast<int>(share / kSlotDuration - margin / kSlotDuration);
+  // After a late frame, the mixes take the phase that suits the speaker once it has caught up.
+  if (frame.has_new_delay && frame.spurt_index > 0 && wait < 0) return wait & (length - 1);
+  // The due slot can then move one slot earlier within the same mix.
+  return std::clamp(wait, 0, std::max(length - 2, 1));
+}
 
 void MixLengthPolicy::ObservePair(TimePoint now, const PairDelay& pair) {
   constexpr size_t kMaxQuarterFrameVoices = 8;
-  if (pair.mouth_to_ear < kMinMarginalDelay || pair.mouth_to_ear > kMaxMarginalDelay) return;
-  const Duration hold = IsAtRisk(pair, kSlotsPerFrame) ? kLongHold : kShortHold;
-  half_frames_until_ = std::max(half_frames_until_, now + hold);
+  if (!IsMarginalDelay(pair.mouth_to_ear)) return;
+  half_frames_until_ = now + kJitterConfig.pair_timeout;
   if (IsAtRisk(pair, kSlotsPerFrame / 2) && pair.IsFeasible() && !pair.has_congested_downlink &&
       pair.voice_count <= kMaxQuarterFrameVoices) {
-    quarter_frames_until_ = now + kLongHold;
+    quarter_frames_until_ = half_frames_until_;
   }
+}
+
+void MixLengthPolicy::ObserveFrameStart(TimePoint now, const PairDelay& pair,
+                                        const MixWindow& window, int wait) {
+  ObservePair(now, pair);
+  const Slot elapsed = std::clamp<Slot>(window.slot - start_slot_, 0, kSlotsPerFrame);
+  start_mask_ = static_cast<uint8_t>(start_mask_ << elapsed | 1);
+  start_slot_ = window.slot;
+  if (wait >= kSlotsPerFrame / 4) long_wait_slots_[0] = window.slot;
+  if (wait >= kSlotsPerFrame / 2) long_wait_slots_[1] = window.slot;
+  if (wait >= GetLength(now) && wait * kSlotDuration > pair.GetSpareDelay().limit)
+    urgent_slot_ = window.slot;
+}
+
+int MixLengthPolicy::GetNextLength(TimePoint now, const MixWindow& window) const {
+  const int length = GetLength(now);
+  const Slot slot = window.slot + window.length;
+  if (length < window.length) {
+    // A frame that has waited for `length` slots or more would skip ahead.
+    const bool would_skip =
+        slot - long_wait_slots_[length / (kSlotsPerFrame / 2)] <= kSlotsPerFrame;
+    return would_skip && urgent_slot_ != window.slot ? window.length : length;
+  }
+  // Each speaker's next frame must start where one of the longer mixes does.
+  for (Slot start = std::max(slot - kSlotsPerFrame, start_slot_ - kSlotsPerFrame) + 1;
+       start <= start_slot_; ++start) {
+    if ((start_mask_ >> (start_slot_ - start) & 1) != 0 && (slot - start) % length != 0)
+      return window.length;
+  }
+  return length;
 }
 
 }  // namespace localemix

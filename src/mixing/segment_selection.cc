@@ -1,6 +1,16 @@
 #include "mixing/segment_selection.h"
 
 namespace localemix {
+namespace {
+
+// True if the previous mix ended with the last sample before the frame at `index`.
+bool ContinuesPredecessor(const JitterBuffer& buffer, size_t index, const MixWindow& window) {
+  const BufferedFrame& frame = buffer.GetFrames()[index];
+  return index > 0 && frame.spurt_index > 0 && frame.missing_count == 0 &&
+         GetNextPart(buffer.GetFrames()[index - 1].due_slot, window) == kPartsPerFrame;
+}
+
+}  // namespace
 
 BoundedVector<SegmentChoice, 2> SelectSegments(const JitterBuffer& buffer,
                                                const MixWindow& window) {
@@ -11,12 +21,18 @@ BoundedVector<SegmentChoice, 2> SelectSegments(const JitterBuffer& buffer,
   const uint8_t part = GetNextPart(frame.due_slot, window);
   if (part == kSilentPart) return {};
 
-  const bool is_discontinuous = part == 0 && (frame.has_new_delay || frame.missing_count > 0);
+  // A new due slot that falls into the same mix as the old one changes nothing for this listener.
+  const bool is_discontinuous = part == 0 && (frame.has_new_delay || frame.missing_count > 0) &&
+                                !ContinuesPredecessor(buffer, index, window);
   if (is_discontinuous && index > 0) {
     const uint8_t previous_index = index - 1;
     const uint8_t previous_part = GetNextPart(buffer.GetFrames()[previous_index].due_slot, window);
     if (previous_part != kSilentPart) {
-      return {{previous_index, previous_part, Blend::kFadeOut}, {index, 0, Blend::kFadeIn}};
+      const bool follows_gap = previous_part == 0 &&
+                               buffer.GetFrames()[previous_index].spurt_index > 0 &&
+                               !ContinuesPredecessor(buffer, previous_index, window);
+      return {{previous_index, previous_part, Blend::kFadeOut, follows_gap},
+              {index, 0, Blend::kFadeIn}};
     }
   }
 

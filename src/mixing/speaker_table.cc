@@ -32,8 +32,7 @@ std::pair<Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(TimePo
   if (result == JitterBuffer::InsertResult::kAccepted) {
     if (speaker.best_delays != frame.best_delays) speaker.best_delays = frame.best_delays;
     if (speaker.next_due_slot == kDistantFutureSlot) waiting_.push_back(&speaker);
-    speaker.next_due_slot = speaker.buffer.FindNextDueSlot(earliest_slot);
-    next_due_slot_ = std::min(next_due_slot_, speaker.next_due_slot);
+    ScheduleNextFrame(speaker, earliest_slot);
   }
   return {&speaker, result};
 }
@@ -79,6 +78,11 @@ std::span<Speaker* const> SpeakerTable::ReleaseFrames(Slot slot) {
     return speaker->next_due_slot == kDistantFutureSlot;
   });
   return released_;
+}
+
+void SpeakerTable::ScheduleNextFrame(Speaker& speaker, Slot earliest_slot) {
+  speaker.next_due_slot = speaker.buffer.FindNextDueSlot(earliest_slot);
+  next_due_slot_ = std::min(next_due_slot_, speaker.next_due_slot);
 }
 
 void SpeakerTable::ReleaseFrame(Speaker& speaker, Slot slot) {

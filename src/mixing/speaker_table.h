@@ -65,6 +65,11 @@ class SpeakerTable {
                                                               const VoiceFrame& frame,
                                                               Slot earliest_slot);
 
+  // Passes `spare` to the buffer of a speaker who has a waiting frame, and schedules that again.
+  void SetSpareDelay(Speaker& speaker, const SpareDelay& spare, Slot earliest_slot) {
+    speaker.buffer.SetSpareDelay(spare);
+    ScheduleNextFrame(speaker, earliest_slot);
+  }
   void ApplyTeleportMarker(const VoiceFrame& marker);
   void ObserveLogin(TimePoint now, PlayerId player_id, uint16_t stream_id) {
     arbiter_.ObserveLogin(now, player_id, stream_id);
@@ -105,6 +110,7 @@ class SpeakerTable {
  private:
   void LogSpurt(TimePoint now, Speaker& speaker, const BufferedFrame& last_frame);
   Speaker& FindOrAddSpeaker(const VoiceFrame& frame);
+  void ScheduleNextFrame(Speaker& speaker, Slot earliest_slot);
   void ReleaseFrame(Speaker& speaker, Slot slot);
   uint32_t AllocateActiveIndex();
 

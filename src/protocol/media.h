@@ -77,7 +77,8 @@ struct SpeakerSummary {
   uint8_t best_route_ms = 0;  // The pair's best route through any sites, at most 255.
   uint8_t level = 0;          // In dB below full scale, before attenuation. 127 is silence.
   uint8_t missing_count = 0;  // The frames of its spurt, directly before it, that the mixer lacks.
-  LOCALEMIX_FIELDS(speaker_id, age, best_route_ms, level, missing_count)
+  uint8_t wait_slots = 0;  // The part of `age` that is the mixer's margin and the wait for the mix.
+  LOCALEMIX_FIELDS(speaker_id, age, best_route_ms, level, missing_count, wait_slots)
 };
 
 // One frame whose first sample is in a mix, or with `part_index` above 0, its continuation.

@@ -32,7 +32,7 @@ TEST_F(AudibilityTest, FollowsAChangeOfTheHearingRange) {
   harness.RunFor(1s);
   harness.GetEngine().SetWorldSettings({.hearing_range = 151});
   PlayOneSecond();
-  EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(49, 100));
+  EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(48, 100));
 }
 
 TEST_F(AudibilityTest, RevealsNoSelfBlockingMutedFarOrOtherInstanceSpeaker) {
@@ -87,7 +87,7 @@ TEST_F(AudibilityTest, StaleListenerPositionShrinksTheRange) {
   listener.reports_pose = false;
   PlayOneSecond();
   // The margin reaches 5 m at an age of 700 ms.
-  EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(0, 35));
+  EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(0, 34));
   EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 50), IsEmpty());
 }
 
@@ -110,6 +110,7 @@ TEST_F(AudibilityTest, BackToBackTeleportsSwitchNeighbors) {
     listener.pose.position = speaker->pose.position;
     harness.RunFor(100ms);
   }
+  harness.RunFor(10ms);
   EXPECT_EQ(listener.ListHeardFrames(*speakers[0]), MakeRange(0, 4));
   EXPECT_EQ(listener.ListHeardFrames(*speakers[1]), MakeRange(4, 9));
   EXPECT_EQ(listener.ListHeardFrames(*speakers[2]), MakeRange(9, 14));
@@ -135,7 +136,7 @@ TEST_F(AudibilityTest, SummarizesEachFrameOfASmallGroup) {
   const CompactDelay age = ToCompactDelay(listener.ListDelays(speaker).front());
   for (const Mix& mix : listener.recording.mixes) {
     EXPECT_THAT(mix.speakers, testing::ElementsAre(testing::FieldsAre(
-                                  speaker.id, age, 25, testing::AnyOf(55, 56, 57), 0)));
+                                  speaker.id, age, 25, testing::AnyOf(55, 56, 57), 0, 6)));
     EXPECT_EQ(mix.newest_age, age);
   }
 }

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
-#include "mixing/transit_estimator.h"
 #include "tests/mixing/engine_harness.h"
 
 namespace localemix {
@@ -9,17 +8,14 @@ namespace {
 
 using testing::Each;
 using testing::ElementsAre;
-using testing::FieldsAre;
 using testing::IsEmpty;
 using testing::Le;
 
+// What the buffer adds for a listener with spare delay, beyond its minimum.
+constexpr Duration kMargin = 10ms;
+
 class JitterTest : public testing::Test {
  protected:
-  auto IsLateNotice(int first_frame, int last_frame) const {
-    return FieldsAre(NoticeReason::kLate, speaker.GetCaptureTime(first_frame),
-                     speaker.GetCaptureTime(last_frame), speaker.id, 0, testing::_, testing::_);
-  }
-
   // Plays `duration` of speech, expects all of it to be heard, and returns the delays.
   std::vector<Duration> PlayWithoutLoss(Duration duration) {
     harness.RunFor(duration);
@@ -42,8 +38,56 @@ TEST_F(JitterTest, PlaysASteadyLinkWithConstantDelay) {
   speaker.get_delays = [&](int) { return std::vector{10ms + DrawJitter(3ms)}; };
   const std::vector<Duration> delays = PlayWithoutLoss(10s);
   EXPECT_THAT(delays, Each(delays.front()));
-  EXPECT_LE(delays.front(), kFrameDuration + 13ms + 9ms);
+  EXPECT_LE(delays.front(), kFrameDuration + 13ms + 9ms + kMargin);
 }
+
+TEST_F(JitterTest, AbsorbsStallsOfTenMillisecondsInAnyPhase) {
+  harness.RunFor(100ms);
+  std::vector<Player*> speakers;
+  for (Duration phase{}; phase < kFrameDuration; phase += 1ms) {
+    Player& other = *speakers.emplace_back(&harness.AddSpeaker({}));
+    other.phase = 100ms + phase;
+    other.get_delays = [](int index) {
+      return std::vector<Duration>{index % 50 == 9 ? 20ms : 10ms};
+    };
+  }
+  harness.RunFor(3s);
+  for (const Player* other : speakers) {
+    const std::vector<Duration> delays = listener.ListDelays(*other);
+    EXPECT_THAT(delays, Each(delays.front()));
+  }
+}
+
+TEST_F(JitterTest, AddsNoMarginIfAnyListenerNeedsTheTime) {
+  Player& marginal = harness.AddListener({}, {.playout_delay = 111ms});
+  harness.RunFor(1s);
+  EXPECT_THAT(marginal.ListDelays(speaker), Each(kFrameDuration + 10ms + kSlotDuration));
+}
+
+TEST_F(JitterTest, RemovesItsMarginForAListenerWhoArrivesDuringASpurt) {
+  harness.RunFor(1s);
+  Player& marginal = harness.AddListener({}, {.playout_delay = 111ms});
+  harness.RunFor(500ms);
+  EXPECT_LE(marginal.ListDelays(speaker).back(), kFrameDuration + 10ms + 2 * kSlotDuration);
+}
+
+class CaptureBlockTest : public JitterTest, public testing::WithParamInterface<int> {};
+
+TEST_P(CaptureBlockTest, PlaysEveryFrameWithAConstantDelay) {
+  const Duration block = GetParam() * Duration{1s} / kSampleRate;
+  speaker.get_delays = [&](int index) {
+    return std::vector{10ms + block - 1us - ((index + 1) * kFrameDuration - 1us) % block};
+  };
+  harness.RunFor(8s);
+  speaker.is_talking = false;
+  harness.RunFor(2s);
+  EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(0, 400));
+  const std::vector<Duration> delays = listener.ListDelays(speaker);
+  EXPECT_THAT(std::vector(delays.begin() + 50, delays.end()), Each(delays.back()));
+}
+
+INSTANTIATE_TEST_SUITE_P(SampleCounts, CaptureBlockTest,
+                         testing::Values(64, 512, 1024, 2400, 4096, 9600, 30'000, 48'000));
 
 TEST_F(JitterTest, HasNoGapWhenSequenceNumbersWrap) {
   speaker.first_sequence = UINT32_MAX - 20;
@@ -68,7 +112,7 @@ TEST_F(JitterTest, DelayReturnsWithinFiveSecondsOfHeavyJitter) {
   };
   harness.RunFor(4s);
   EXPECT_GT(listener.ListDelays(speaker).back(), 100ms);
-  harness.RunFor(2s);
+  harness.RunFor(5s);
   EXPECT_LE(listener.ListDelays(speaker).back(), listener.ListDelays(speaker).front());
 }
 
@@ -94,30 +138,25 @@ TEST_F(JitterTest, FollowsRouteChanges) {
   speaker.get_delays = [&](int index) {
     return std::vector{(index >= 50 && index < 100 ? 28ms : 10ms) + DrawJitter(1ms)};
   };
-  const std::vector<Duration> delays = PlayWithoutLoss(3s);
+  const std::vector<Duration> delays = PlayWithoutLoss(7s);
   EXPECT_THAT(std::vector(delays.begin() + 50, delays.begin() + 100), Each(delays[50]));
-  EXPECT_THAT(std::vector(delays.begin() + 102, delays.end()), Each(delays.front()));
+  // So short a detour counts as jitter, which the buffer keeps for up to 5 s.
+  EXPECT_THAT(std::vector(delays.begin() + 325, delays.end()), Each(delays.front()));
 }
 
 TEST_F(JitterTest, PlaysTheFramesThatAFasterRouteOvertakes) {
   speaker.get_delays = [](int index) { return std::vector<Duration>{index < 50 ? 80ms : 10ms}; };
-  EXPECT_LE(PlayWithoutLoss(2s).at(60), 2 * kFrameDuration + 12ms);
-}
-
-TEST(TransitEstimatorTest, LimitsTheEffectOfAnEarlyOutlier) {
-  TransitEstimator estimator;
-  for (const Duration transit : {90ms, 10ms, 10ms}) estimator.AddTransit(transit);
-  EXPECT_LE(estimator.GetUpperBound(), 30ms);
+  EXPECT_LE(PlayWithoutLoss(2s).at(60), 2 * kFrameDuration + 12ms + kMargin);
 }
 
 TEST_F(JitterTest, DelayStaysBoundedWithAFastMicrophoneClock) {
   speaker.frame_period = kFrameDuration - 40us;
-  EXPECT_THAT(PlayWithoutLoss(60s), Each(Le(2 * kFrameDuration + 12ms)));
+  EXPECT_THAT(PlayWithoutLoss(60s), Each(Le(3 * kFrameDuration + 12ms + kMargin)));
 }
 
 TEST_F(JitterTest, DelayStaysBoundedWithASlowMicrophoneClock) {
   speaker.frame_period = kFrameDuration + 40us;
-  EXPECT_THAT(PlayWithoutLoss(60s), Each(Le(2 * kFrameDuration + 12ms)));
+  EXPECT_THAT(PlayWithoutLoss(60s), Each(Le(2 * kFrameDuration + 12ms + kMargin)));
 }
 
 TEST_F(JitterTest, PlaysTheFirstFrameAfterALongSilence) {
@@ -131,7 +170,7 @@ TEST_F(JitterTest, PlaysTheFirstFrameAfterALongSilence) {
   EXPECT_THAT(listener.ListHeardFrames(speaker), ElementsAre(0, 5001));
 }
 
-TEST_F(JitterTest, ReportsLostAndOvertakenFrames) {
+TEST_F(JitterTest, ReleasesNoLostOrOvertakenFrame) {
   speaker.get_delays = [](int index) -> std::vector<Duration> {
     if (index < 2 || index == 4) return {};
     return {index == 6 ? 70ms : 10ms};
@@ -139,12 +178,11 @@ TEST_F(JitterTest, ReportsLostAndOvertakenFrames) {
   harness.RunFor(160ms);
   harness.Drain();
   EXPECT_THAT(listener.ListHeardFrames(speaker), ElementsAre(2, 3, 5, 7));
-  EXPECT_THAT(listener.recording.notices,
-              ElementsAre(IsLateNotice(0, 1), IsLateNotice(4, 4), IsLateNotice(6, 6)));
+  EXPECT_THAT(speaker.released_frames, ElementsAre(2, 3, 5, 7));
   EXPECT_EQ(harness.GetEngine().GetCounters().late_frames, 1);
 }
 
-TEST_F(JitterTest, ReportsAFrameThatTheNextSpurtOvertakes) {
+TEST_F(JitterTest, ReleasesNoFrameThatTheNextSpurtOvertakes) {
   speaker.get_delays = [](int index) { return std::vector<Duration>{index == 1 ? 90ms : 10ms}; };
   for (const bool is_talking : {true, true, false, true}) {
     speaker.is_talking = is_talking;
@@ -152,14 +190,14 @@ TEST_F(JitterTest, ReportsAFrameThatTheNextSpurtOvertakes) {
   }
   harness.Drain();
   EXPECT_THAT(listener.ListHeardFrames(speaker), ElementsAre(0, 3));
-  EXPECT_THAT(listener.recording.notices, ElementsAre(IsLateNotice(1, 1)));
+  EXPECT_THAT(speaker.released_frames, ElementsAre(0, 3));
 }
 
 TEST_F(JitterTest, SlowSpeakerDelaysNoOther) {
   harness.AddSpeaker({}).get_delays = [&](int) { return std::vector{50ms + DrawJitter(100ms)}; };
   harness.RunFor(3s);
   const std::vector<Duration> delays = listener.ListDelays(speaker);
-  EXPECT_THAT(delays, Each(Le(kFrameDuration + 10ms + 9ms)));
+  EXPECT_THAT(delays, Each(Le(kFrameDuration + 10ms + 9ms + kMargin)));
   EXPECT_GE(delays.size(), 148);
 }
 
@@ -183,11 +221,6 @@ TEST_F(JitterTest, ReportsTheFramesSkippedInALongStallOfTheMixer) {
   EXPECT_EQ(listener.ListHeardFrames(speaker).back(), 149);
   EXPECT_LT(listener.ListHeardFrames(speaker).size(), 75);
   EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 150), IsEmpty());
-  size_t reported_count = 0;
-  for (const Notice& notice : listener.recording.notices) {
-    reported_count += (notice.end - notice.start) / kFrameDuration + 1;
-  }
-  EXPECT_EQ(reported_count + listener.ListHeardFrames(speaker).size(), 150);
 }
 
 }  // namespace

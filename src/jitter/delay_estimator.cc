@@ -1,0 +1,101 @@
+#include "jitter/delay_estimator.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "jitter/jitter_config.h"
+
+namespace localemix {
+namespace {
+
+// Keeps a delay within the range of ShortDuration.
+Duration ClampDelay(Duration delay) { return std::clamp<Duration>(delay, -1000s, 1000s); }
+
+}  // namespace
+
+// 4, 5, 6, 7, 8, 10, 12, 14, 16, 20, ... 224 ms.
+Duration DelayEstimator::GetBucketDepth(size_t bucket_index) {
+  return 1ms * static_cast<int>((4 + bucket_index % 4) << (bucket_index / 4));
+}
+
+void DelayEstimator::AddSample(TimePoint arrival, Duration delay) {
+  delay = ClampDelay(delay);
+  // The first interval may be a burst, whose delays fall without a change of route.
+  if (interval_count_ > 1 &&
+      floor_ - delay > kJitterConfig.min_route_change + (required_delay_ - floor_) / 4)
+    ShiftDelays(delay - floor_);
+
+  if (arrival >= interval_end_) {
+    OpenInterval(arrival, delay);
+  } else if (delay > maxima_[0]) {
+    maxima_[0] = delay;
+  } else if (delay < minima_[0]) {
+    minima_[0] = delay;
+    if (delay >= floor_) return;
+  } else {
+    return;
+  }
+  UpdateEstimate();
+}
+
+void DelayEstimator::ShiftDelays(Duration change) {
+  if (!HasSamples()) return;
+  for (ShortDuration& minimum : minima_) minimum = ClampDelay(minimum + change);
+  for (ShortDuration& maximum : maxima_) maximum = ClampDelay(maximum + change);
+  UpdateEstimate();
+}
+
+Duration DelayEstimator::GetMaxExcess() const {
+  return std::max(kJitterConfig.max_excess, (required_delay_ - floor_) / 4);
+}
+
+void DelayEstimator::OpenInterval(TimePoint arrival, Duration delay) {
+  if (HasSamples()) CountStalls();
+  std::shift_right(minima_.begin(), minima_.end(), 1);
+  std::shift_right(maxima_.begin(), maxima_.end(), 1);
+  minima_[0] = maxima_[0] = delay;
+  interval_count_ = std::min(interval_count_ + 1, kWindowSize);
+  interval_end_ = arrival + kJitterConfig.interval;
+}
+
+void DelayEstimator::CountStalls() {
+  const Duration depth = maxima_[0] - floor_;
+  const Duration previous_depth = interval_count_ > 1 ? maxima_[1] - floor_ : Duration{};
+  for (size_t index = 0; index < kBucketCount; ++index) {
+    const Duration bucket_depth = GetBucketDepth(index);
+    float& count = stall_counts_[index];
+    // Rounding a negligible count to 0 avoids subnormal numbers.
+    count = count > 0.01F ? count * kJitterConfig.retention : 0;
+    if (previous_depth <= bucket_depth && bucket_depth < depth) ++count;
+  }
+}
+
+Duration DelayEstimator::FindStallDepth(Duration min_depth) const {
+  Duration depth = min_depth;
+  for (size_t index = 0; index < kBucketCount; ++index) {
+    if (GetBucketDepth(index) < min_depth) continue;
+    if (stall_counts_[index] < kJitterConfig.min_recurrence) break;
+    depth = GetBucketDepth(index);
+  }
+  return depth;
+}
+
+void DelayEstimator::UpdateEstimate() {
+  floor_ = *std::min_element(minima_.begin(), minima_.begin() + interval_count_);
+  auto sorted = maxima_;
+  std::sort(sorted.begin(), sorted.begin() + interval_count_, std::greater());
+  // The highest maximum may be an isolated stall.
+  const Duration depth = sorted[interval_count_ > 1 ? 1 : 0] - floor_;
+  const Duration median_maximum = sorted[interval_count_ / 2];
+  // Samples fall short of the bound of their distribution, in proportion to its width.
+  required_delay_ = floor_ + depth + depth / 16 + kJitterConfig.min_margin;
+  // Buckets are up to a quarter of their depth apart.
+  const Duration stall_depth = FindStallDepth(depth);
+  preferred_delay_ =
+      std::max(floor_ + stall_depth + std::min(stall_depth, GetBucketDepth(kBucketCount)) / 4 +
+                   kJitterConfig.min_margin,
+               median_maximum + kJitterConfig.full_margin);
+  preferred_delay_ = std::max(preferred_delay_, required_delay_);
+}
+
+}  // namespace localemix

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace localemix {
+
+// Estimates how long a buffer must delay the packets of one stream. Delays may be measured from any
+// origin, such as the capture time. Time without packets does not age the estimate.
+//
+// A window of about 4 s gives the delay that the stream needs now. A histogram with slow forgetting
+// counts, for each buffer depth, the separate occasions on which packets exceeded it. So it keeps
+// stalls that recur, whereas one stall or one period of heavy jitter counts once, however long.
+class DelayEstimator {
+ public:
+  // Takes constant time: a few comparisons, unless `delay` is an extreme of its interval.
+  void AddSample(TimePoint arrival, Duration delay);
+  // Moves the distribution by `change` and keeps its shape, as a new route does.
+  void ShiftDelays(Duration change);
+
+  bool HasSamples() const { return interval_count_ > 0; }
+  // Covers about 99% of the recent packets, so a shorter buffer would not lower a pair's p99.
+  Duration GetRequiredDelay() const { return required_delay_; }
+  // Also covers recurring stalls, and has the full margin. At least GetRequiredDelay().
+  Duration GetPreferredDelay() const { return preferred_delay_; }
+  // A buffer that exceeds its target by up to this much keeps its delay during speech.
+  Duration GetMaxExcess() const;
+
+ private:
+  using ShortDuration = std::chrono::duration<int32_t, Duration::period>;
+  static constexpr size_t kWindowSize = 16;
+  static constexpr size_t kBucketCount = 24;
+
+  static Duration GetBucketDepth(size_t bucket_index);
+
+  void OpenInterval(TimePoint arrival, Duration delay);
+  // Adds the newest interval to the histogram.
+  void CountStalls();
+  // The lowest depth, of at least `min_depth`, that packets do not exceed repeatedly.
+  Duration FindStallDepth(Duration min_depth) const;
+  void UpdateEstimate();
+
+  // Newest first. The first `interval_count_` elements are valid.
+  std::array<ShortDuration, kWindowSize> minima_{};
+  std::array<ShortDuration, kWindowSize> maxima_{};
+  size_t interval_count_ = 0;
+  TimePoint interval_end_ = kDistantPast;
+  Duration floor_{};  // The lowest of `minima_`. Depths are measured from it.
+  Duration required_delay_{};
+  Duration preferred_delay_{};
+  // How often the maximum rose beyond GetBucketDepth(index) from one interval to the next.
+  std::array<float, kBucketCount> stall_counts_{};
+};
+
+}  // namespace localemix

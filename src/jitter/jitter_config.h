@@ -1,0 +1,51 @@
+#pragma once
+
+#include "base/time.h"
+
+namespace localemix {
+
+// The settings of the mixer's and the client's buffers. journal/jitter-buffers.md has their effect
+// on glitches and on missed pairs.
+struct JitterConfig {
+  // DelayEstimator keeps the extremes of intervals of this length. Its window of 16 intervals
+  // holds two stalls that are 2 s apart, and ends within 5 s of a period of heavy jitter.
+  Duration interval = 250ms;
+  // The share of the stall histogram that survives an interval: a half-life of 22 s.
+  float retention = 1 - 1.0F / 128;
+  // A delay recurs if its decayed count reaches this. A single stall counts 1.
+  float min_recurrence = 1.25F;
+  // A packet that is faster than all recent ones by this much has taken a new route.
+  Duration min_route_change = 2ms;
+
+  // Each buffer's margin for a pair with no spare delay. It covers timer error and clock drift.
+  Duration min_margin = 750us;
+  // Each buffer's margin for a pair with enough spare delay. It covers a host stall of 10 ms.
+  Duration full_margin = 11ms;
+  // During speech, a buffer splices out an excess over its target only beyond this, and beyond a
+  // quarter of the jitter.
+  Duration max_excess = 10ms;
+  // The client holds a mix for at most this long.
+  Duration max_playout_depth = 1s;
+  // Resampling changes the duration of a mix by at most 1 part in this many.
+  int resampling_divisor = 200;
+
+  // The base delays of marginal pairs, whose routes take 100 to 125 ms. A pair's base delay is its
+  // mouth-to-ear delay with minimal margins and no wait for a mix.
+  Duration min_marginal_delay = 126ms;
+  Duration max_marginal_delay = 157ms;
+  // What margins and the wait for a mix should add to a marginal pair's base delay at most.
+  Duration marginal_allowance = 9ms;
+  // A marginal pair's delay is spliced down if they add more than this.
+  Duration marginal_limit = 17ms;
+  // A pair with a longer measured best route is not worth a splice or the shortest mixes.
+  Duration max_feasible_route = 103ms;
+  // Bounds the error of a mouth-to-ear estimate, which adds up the clock offsets along a route.
+  Duration estimate_error = 1ms;
+  // A listener's mix length and buffer follow a pair for about this long after its last frame,
+  // because its next spurt may start while another speaker prevents an inaudible change.
+  Duration pair_timeout = 60s;
+};
+
+inline constexpr JitterConfig kJitterConfig;
+
+}  // namespace localemix

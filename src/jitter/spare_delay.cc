@@ -1,0 +1,27 @@
+#include "jitter/spare_delay.h"
+
+#include "jitter/jitter_config.h"
+#include "protocol/media.h"
+
+namespace localemix {
+
+bool IsMarginalDelay(Duration base_delay) {
+  return base_delay >= kJitterConfig.min_marginal_delay &&
+         base_delay <= kJitterConfig.max_marginal_delay;
+}
+
+SpareDelay ComputeSpareDelay(Duration base_delay, Duration best_route) {
+  const JitterConfig& config = kJitterConfig;
+  // No buffer is thin enough to bring such a pair near the budget.
+  if (base_delay > config.max_marginal_delay) return {};
+
+  SpareDelay spare{.allowance = std::max(config.min_marginal_delay - base_delay, Duration{}) +
+                                config.marginal_allowance};
+  if (IsMarginalDelay(base_delay)) spare.limit = config.marginal_limit;
+  if (base_delay > kDelayBudget + config.estimate_error) return spare;
+  const Duration rest = std::max(kDelayBudget - config.estimate_error - base_delay, Duration{});
+  spare.LimitTo({rest, best_route <= config.max_feasible_route ? rest : SpareDelay::kUnlimited});
+  return spare;
+}
+
+}  // namespace localemix

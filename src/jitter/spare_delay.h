@@ -1,0 +1,31 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace localemix {
+
+// How much margins and the wait for a mix may add to the base delay of a pair, or of the tightest
+// of several pairs.
+struct SpareDelay {
+  static constexpr Duration kUnlimited = 3600s;
+
+  Duration allowance = kUnlimited;  // Buffers choose their margins within this.
+  Duration limit = kUnlimited;      // Any more justifies a splice. At least `allowance`.
+
+  void LimitTo(const SpareDelay& other) {
+    allowance = std::min(allowance, other.allowance);
+    limit = std::min(limit, other.limit);
+  }
+  // Returns what remains after `used`. Neither field becomes negative.
+  SpareDelay Subtract(Duration used) const {
+    return {std::max(allowance - used, Duration{}), std::max(limit - used, Duration{})};
+  }
+};
+
+// `base_delay` is as in JitterConfig.
+bool IsMarginalDelay(Duration base_delay);
+SpareDelay ComputeSpareDelay(Duration base_delay, Duration best_route);
+
+}  // namespace localemix

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "jitter/spare_delay.h"
+#include "mixing/listener_scheduler.h"
+
+namespace localemix {
+
+// Returns what the jitter buffer of `speaker` may add to its required delay. All of a mixer's
+// listeners share that buffer, so it follows the tightest pair near the speaker's newest frame.
+SpareDelay FindSpareDelay(const ListenerScheduler& scheduler, const Speaker& speaker);
+
+}  // namespace localemix

@@ -1,0 +1,1 @@
+localemix_add_test(jitter unit localemix_jitter)

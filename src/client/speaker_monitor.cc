@@ -141,8 +141,9 @@ void SpeakerMonitor::ReportMissingFrames(const SpeakerSummary& summary, TimePoin
                                          const SpeakerEvents& events) {
   if (summary.missing_count == 0 || !events.IsSpeaking()) return;
   const TimePoint capture_time = local_start - FromCompactDelay(summary.age);
-  observer_.OnNotice({NoticeReason::kLate, capture_time - summary.missing_count * kFrameDuration,
-                      capture_time - kFrameDuration, summary.speaker_id});
+  observer_.OnNotice({NoticeReason::kLate,
+                      capture_time - summary.missing_count * kFrameDuration - kNoticeTimeTolerance,
+                      capture_time - kFrameDuration + kNoticeTimeTolerance, summary.speaker_id});
 }
 
 void SpeakerMonitor::SweepSpeakers(TimePoint now) {

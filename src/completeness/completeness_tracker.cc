@@ -11,6 +11,8 @@ namespace {
 // From a capture until the source has logged the frame or an uplink gap. The addend covers the
 // frame's own duration and the interval at which a mixer checks its attachments.
 constexpr Duration kMaxLogDelay = kUplinkTimeout + 5 * kFrameDuration;
+// From the last time that a failed source has settled until its speakers use other mixers.
+constexpr Duration kFailoverTime = 2s;
 
 }  // namespace
 
@@ -38,7 +40,7 @@ void CompletenessTracker::RemoveSource(TimePoint now, NodeId source,
   const TimePoint start = std::max(GetSettledTime({&source, 1}), now - kEvidenceTimeout);
   // After a quick restart of the source, its speakers have yet to fail over.
   for (const CellAddress& block_cells : cells)
-    AddMark(block_cells, {start, start + kEvidenceTimeout});
+    AddMark(block_cells, {start, std::max(start + kFailoverTime, now)});
   settled_times_.erase(source);
 }
 

@@ -113,7 +113,7 @@ void ListenerCompleteness::AdvanceInterval() {
   if (!gaps_.empty() && gaps_.front().captures.start <= certified_.end) {
     const Gap gap = gaps_.front();
     gaps_.erase(gaps_.begin());
-    if (gap.captures.end >= certified_.start) {
+    if (gap.captures.end > certified_.start) {
       certified_.start = gap.captures.end;
       follows_stale_position_ = gap.reason == NoticeReason::kStalePosition;
       ++interval_number_;

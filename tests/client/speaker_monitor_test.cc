@@ -61,7 +61,7 @@ class SpeakerMonitorTest : public testing::Test, private ClientObserver {
     if (notice.reason == NoticeReason::kOverBudget) {
       estimates.emplace_back(id, notice.estimated_delay);
     } else {
-      late_captures.emplace_back(id, notice.start);
+      late_captures.emplace_back(id, notice.start + kNoticeTimeTolerance);
     }
   }
 };

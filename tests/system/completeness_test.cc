@@ -92,7 +92,8 @@ TEST_F(CompletenessTest, GapInHeardSpeechIsAlsoReportedAsLate) {
   ASSERT_EQ(listener_.notices.size(), 2U);
   EXPECT_EQ(listener_.notices[0].reason, NoticeReason::kLate);
   EXPECT_EQ(listener_.notices[0].speaker_id, speaker_.GetId());
-  EXPECT_EQ(listener_.notices[0].end - listener_.notices[0].start, kFrameDuration);
+  EXPECT_EQ(listener_.notices[0].end - listener_.notices[0].start,
+            kFrameDuration + 2 * kNoticeTimeTolerance);
   EXPECT_LT(listener_.notices[1].end - listener_.notices[1].start, 200ms);
   EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
 }

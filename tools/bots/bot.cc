@@ -83,6 +83,11 @@ void Bot::RunStep(Duration time, const LinkDatagram* arrival) {
   next_step_time_ = time < end_time ? end_time : kNever;
 }
 
+void Bot::EndRun() {
+  has_run_ended_ = true;
+  if (client_) client_->Disconnect(local_time_);
+}
+
 NodeId Bot::GetMixerId() const { return HasLeft() ? kNoNode : client_->GetStatus().mixer_id; }
 
 void Bot::RunClient(const LinkDatagram* arrival) {
@@ -230,6 +235,7 @@ void Bot::ScheduleTeleport(size_t first_waypoint_index) {
 }
 
 void Bot::SendBefore(const Address& destination, ByteView datagram, TimePoint /*deadline*/) {
+  if (has_run_ended_) return;
   const EndpointId mixer = FromVirtualAddress(destination);
   if (!context_.plan.IsServer(mixer)) return;
   if (PeekPacketType(datagram) == PacketType::kHello) {

@@ -30,6 +30,8 @@ class Bot : private DatagramSink, private ClientObserver {
   BoundedVector<Duration, 2> TransmitDownlink(const LinkDatagram& sent);
   // Does the work that is due at `time`, at which `arrival`, unless null, reaches the client.
   void RunStep(Duration time, const LinkDatagram* arrival);
+  // Disconnects without sending, so that the client reports the time that awaits its certificate.
+  void EndRun();
 
   // When RunStep is next needed. kNever once the bot can be destroyed.
   Duration GetNextStepTime() const { return next_step_time_; }
@@ -81,6 +83,7 @@ class Bot : private DatagramSink, private ClientObserver {
   TimePoint local_time_;
   PathSegment segment_;
   Duration next_step_time_;
+  bool has_run_ended_ = false;
   Duration next_sample_time_;
   Duration next_frame_time_ = kNever;  // When its last capture block ends.
   Duration next_teleport_time_ = kNever;

@@ -83,6 +83,9 @@ void BotGroup::CountListeners(std::span<uint32_t> counts_by_mixer) const {
 }
 
 Result<> BotGroup::AppendOutcome(RunOutcome& outcome) {
+  for (const Slot& slot : slots_) {
+    if (slot.bot) slot.bot->EndRun();
+  }
   FlushEmissions(kNever);
   if (!context_.recorded_mixes.empty()) outcome.recorded_mixes = std::move(context_.recorded_mixes);
   return context_.checker.FinishShard().map(

@@ -18,7 +18,43 @@ bool DecodeBody(ByteView body, TappedPacket& packet) {
   }
 }
 
+// Follows the serialized fields, so that it covers any field that a message gains.
+template <typename T>
+void AppendPlayerIds(const T& value, std::vector<PlayerId>& ids) {
+  if constexpr (std::is_same_v<T, PlayerId>) {
+    ids.push_back(value);
+  } else if constexpr (requires { value.TieFields(); }) {
+    std::apply([&](const auto&... fields) { (AppendPlayerIds(fields, ids), ...); },
+               value.TieFields());
+  } else if constexpr (requires { value.has_value(); }) {
+    if (value) AppendPlayerIds(*value, ids);
+  } else if constexpr (requires { value.valueless_by_exception(); }) {
+    std::visit([&](const auto& alternative) { AppendPlayerIds(alternative, ids); }, value);
+  } else if constexpr (std::ranges::range<T>) {
+    for (const auto& element : value) AppendPlayerIds(element, ids);
+  }
+}
+
 }  // namespace
+
+std::vector<MixerMessage> DecodeControlMessages(const Downlink& downlink) {
+  std::vector<MixerMessage> messages;
+  Reader reader(downlink.control.messages);
+  while (!reader.GetRemainder().empty()) {
+    MixerMessage message;
+    if (!reader.Read(message)) break;
+    messages.push_back(std::move(message));
+  }
+  return messages;
+}
+
+std::vector<PlayerId> ListNamedPlayers(const TappedPacket& packet) {
+  std::vector<PlayerId> ids;
+  AppendPlayerIds(packet.body, ids);
+  if (const auto* downlink = std::get_if<Downlink>(&packet.body))
+    AppendPlayerIds(DecodeControlMessages(*downlink), ids);
+  return ids;
+}
 
 std::optional<TappedPacket> PacketTap::DecodeDatagram(ByteView datagram, DatagramBuffer& buffer) {
   ++datagram_count_;

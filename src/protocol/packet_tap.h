@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/attachment_packets.h"
+#include "protocol/control_messages.h"
 #include "protocol/handshake.h"
 
 namespace localemix {
@@ -14,6 +15,13 @@ struct TappedPacket {
   SiteId site{};
   std::variant<HelloReply, Uplink, Downlink, ManifestPart> body;
 };
+
+// Returns every player ID in a mixer's packet, its control messages included. It leaves out the
+// manifest, which belongs to the mix, and what is signed or sealed.
+std::vector<PlayerId> ListNamedPlayers(const TappedPacket& packet);
+
+// Returns the control messages of `downlink`, repeated ones included.
+std::vector<MixerMessage> DecodeControlMessages(const Downlink& downlink);
 
 // A passive decoder of one client's datagrams in both directions. It learns each attachment from
 // its HelloReply, so it must see every kHelloReply; it may skip any other datagram. It has no

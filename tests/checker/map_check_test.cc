@@ -62,5 +62,21 @@ TEST_F(MapCheckTest, AcceptsEitherOutcomeOfUnacknowledgedWrite) {
   }
 }
 
+TEST_F(MapCheckTest, CatchesMixerThatKeepsServingAnOldMapWithoutAFault) {
+  evidence.epoch_events = {{2s, NodeId{1}, EpochEvidenceKind::kSeen, Epoch{5}}};
+  served_epochs = {{5s, NodeId{1}, Epoch{4}}, {9s, NodeId{2}, Epoch{4}}};
+  EXPECT_EQ(FindViolations(), Clauses{});
+  served_epochs.push_back({6s, NodeId{1}, Epoch{4}});
+  EXPECT_EQ(FindViolations(), (Clauses{{"epoch_regression/served_old_map", 1}}));
+  FireFault(2s, FaultAction::kKill, 4);
+  EXPECT_EQ(FindViolations(), Clauses{});
+}
+
+TEST_F(MapCheckTest, CatchesDecisionThatCitesAnotherDigest) {
+  evidence.epoch_events = {{1s, NodeId{4}, EpochEvidenceKind::kApplied, Epoch{5}, 77},
+                           {2s, NodeId{1}, EpochEvidenceKind::kActed, Epoch{5}, 78}};
+  EXPECT_EQ(FindViolations(), (Clauses{{"lost_change/conflicting_digest", 1}}));
+}
+
 }  // namespace
 }  // namespace localemix

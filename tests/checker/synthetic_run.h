@@ -63,6 +63,8 @@ class SyntheticRun : public testing::Test {
   std::vector<ReceivedNotice> notices;
   std::vector<OwnerSample> owner_samples;
   std::vector<FailoverGrant> failover_grants;
+  std::vector<JoinRefusal> join_refusals;
+  std::vector<ServedEpoch> served_epochs;
 
  private:
   void GenerateEmission(const TracePlayer& listener, Duration time);

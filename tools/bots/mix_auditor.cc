@@ -1,5 +1,6 @@
 #include "bots/mix_auditor.h"
 
+#include "checker/thresholds.h"
 #include "workload/frame_schedule.h"
 
 namespace localemix {
@@ -23,6 +24,7 @@ MixAuditor::MixAuditor(BotContext& context, PlayerId player_id, uint32_t login,
     : context_(context),
       player_id_(player_id),
       login_(login),
+      is_checked_(context.plan.GetSetup().IsChecked(player_id)),
       tap_(*context.credentials.cipher, session_key) {}
 
 void MixAuditor::TapDatagram(const LinkDatagram& sent, std::optional<Duration> arrival_time) {
@@ -34,6 +36,26 @@ void MixAuditor::TapDatagram(const LinkDatagram& sent, std::optional<Duration> a
   }
   const auto* downlink = std::get_if<Downlink>(&packet->body);
   if (downlink != nullptr && downlink->emission) TapEmission(sent, arrival_time, *downlink);
+  if (downlink != nullptr) TapMapUse(sent, *downlink);
+  if (is_checked_) CheckDisclosures(sent.time, *packet);
+}
+
+void MixAuditor::TapMapUse(const LinkDatagram& sent, const Downlink& downlink) {
+  const NodeId mixer_id = ToNodeId(sent.source);
+  if (downlink.emission && sent.time >= next_epoch_sample_time_) {
+    next_epoch_sample_time_ = sent.time + 1s;
+    context_.checker.AddEvidence(ServedEpoch{sent.time, mixer_id, downlink.epoch});
+  }
+}
+
+void MixAuditor::CheckDisclosures(Duration send_time, const TappedPacket& packet) {
+  for (const PlayerId id : ListNamedPlayers(packet)) {
+    const auto voice = last_voice_times_.find(id);
+    const bool was_sent = voice != last_voice_times_.end() &&
+                          send_time - voice->second <= thresholds::kDisclosureWindow;
+    if (!was_sent && id != player_id_)
+      context_.checker.AddEvidence(DisclosedSpeaker{send_time, player_id_, id});
+  }
 }
 
 void MixAuditor::TapEmission(const LinkDatagram& sent, std::optional<Duration> arrival_time,
@@ -54,6 +76,7 @@ void MixAuditor::TapEmission(const LinkDatagram& sent, std::optional<Duration> a
   SentMix& mix = GetSentMix(emission.fencing_token, emission.mix_sequence, sent.time);
   mix.mix_time = *mix_time;
   if (emission.manifest) AppendFrames(emission.manifest->entries, mix);
+  for (const MixedFrame& frame : mix.frames) last_voice_times_[frame.entry.speaker_id] = sent.time;
   last_frame_count_ = mix.frames.size();
   mix.matches_manifest_digest =
       !emission.manifest || MatchesManifest(mix.frames, *emission.manifest);

@@ -34,6 +34,8 @@ class MixAuditor {
 
   void TapEmission(const LinkDatagram& sent, std::optional<Duration> arrival_time,
                    const Downlink& downlink);
+  void TapMapUse(const LinkDatagram& sent, const Downlink& downlink);
+  void CheckDisclosures(Duration send_time, const TappedPacket& packet);
   // Adds the mix if it is unknown.
   SentMix& GetSentMix(uint32_t fencing_token, uint32_t mix_sequence, Duration time);
   void AppendFrames(ByteView manifest_entries, SentMix& mix) const;
@@ -41,11 +43,14 @@ class MixAuditor {
   BotContext& context_;
   PlayerId player_id_;
   uint32_t login_;
+  bool is_checked_;
   PacketTap tap_;
   NodeId last_mixer_id_ = kNoNode;
   Duration last_mix_time_{};
   size_t last_frame_count_ = 0;
   std::vector<SentMix> sent_mixes_;
+  absl::flat_hash_map<PlayerId, Duration> last_voice_times_;  // Of the last mix sent with each.
+  Duration next_epoch_sample_time_ = Duration::min();
 };
 
 }  // namespace localemix

@@ -61,6 +61,20 @@ class CheckerShard::Impl {
     return player;
   }
 
+  void AddEpochEvent(const EpochEvent& event) {
+    SpoolEvidence(event);
+    result_.epoch_events.push_back(event);
+  }
+
+  void AddServedEpoch(const ServedEpoch& sample) {
+    Duration& next_time =
+        next_epoch_sample_times_.try_emplace(sample.mixer_id, sample.time).first->second;
+    if (sample.time < next_time) return;
+    next_time = sample.time + 1s;
+    SpoolEvidence(sample);
+    result_.served_epochs.push_back(sample);
+  }
+
   ViolationLog& GetViolations() { return result_.violations; }
 
   template <typename Evidence>
@@ -88,6 +102,7 @@ class CheckerShard::Impl {
   const RunSetup& setup_;
   ShardResult result_;
   absl::flat_hash_map<PlayerId, Player> players_;
+  absl::flat_hash_map<NodeId, Duration> next_epoch_sample_times_;
   std::optional<SpoolWriter> spool_;
 };
 
@@ -181,6 +196,10 @@ void CheckerShard::AddEvidence(const DisclosedSpeaker& disclosure) {
       "listener {}: the packet sent at {} names player {}, who is in no mix of the last 10 s",
       disclosure.listener_id, disclosure.send_time, disclosure.speaker_id);
 }
+
+void CheckerShard::AddEvidence(const EpochEvent& event) { impl_->AddEpochEvent(event); }
+
+void CheckerShard::AddEvidence(const ServedEpoch& sample) { impl_->AddServedEpoch(sample); }
 
 Result<Bytes> CheckerShard::FinishShard() { return impl_->FinishShard(); }
 

@@ -27,6 +27,8 @@ class CheckerShard {
   void AddEvidence(const FailoverGrant& grant);
   void AddEvidence(const JoinRefusal& refusal);
   void AddEvidence(const DisclosedSpeaker& disclosure);
+  void AddEvidence(const EpochEvent& event);
+  void AddEvidence(const ServedEpoch& sample);  // Keeps one of each mixer in each second.
 
   // Closes the spool and returns the serialized result, an element of RunEvidence::shard_results.
   Result<Bytes> FinishShard();

@@ -139,8 +139,17 @@ struct EpochEvent {
   LOCALEMIX_FIELDS(time, node_id, kind, epoch, digest)
 
   bool HasDigest() const {
-    return kind != EpochEvidenceKind::kSeen && kind != EpochEvidenceKind::kActed;
+    return kind == EpochEvidenceKind::kActed ? digest != 0 : kind != EpochEvidenceKind::kSeen;
   }
+};
+
+// A sample of the map epoch that a mixer's emissions cite. Mixing never waits for the map, so this
+// epoch may briefly be below one that the mixer has seen.
+struct ServedEpoch {
+  Duration time{};
+  NodeId mixer_id{};
+  Epoch epoch{};
+  LOCALEMIX_FIELDS(time, mixer_id, epoch)
 };
 
 // A write to the map or the membership. A write with an unknown outcome is not acknowledged.

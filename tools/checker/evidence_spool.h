@@ -14,7 +14,7 @@ namespace localemix {
 
 using SpooledEvidence =
     std::variant<CapturedFrame, DroppedUplink, SentEmission, PlayedMix, DroppedMix, ReceivedNotice,
-                 FailoverGrant, JoinRefusal, DisclosedSpeaker>;
+                 FailoverGrant, JoinRefusal, DisclosedSpeaker, EpochEvent, ServedEpoch>;
 
 class SpoolWriter {
  public:

@@ -51,6 +51,8 @@ Result<ShardResult> MergeShards(const Trace& trace, std::span<const Bytes> shard
       has_history[*index] = true;
       merged.players.push_back(std::move(history));
     }
+    std::ranges::copy(shard.epoch_events, std::back_inserter(merged.epoch_events));
+    std::ranges::copy(shard.served_epochs, std::back_inserter(merged.served_epochs));
     merged.violations.MergeFrom(shard.violations);
     merged.verified_mix_count += shard.verified_mix_count;
   }
@@ -150,8 +152,7 @@ RunReport DescribeRun(const RunFacts& facts) {
           {"fault_count", facts.GetFaults().size()},
           {"acknowledged_change_count",
            std::ranges::count(evidence.epoch_events, EpochEvidenceKind::kAcknowledged,
-                              &EpochEvent::kind)},
-          {"epoch_event_count", evidence.epoch_events.size()}};
+                              &EpochEvent::kind)}};
 }
 
 }  // namespace
@@ -162,8 +163,11 @@ Result<RunReport> JudgeRun(const RunSetup& setup, const RunEvidence& evidence,
   if (!merged) return MakeError(merged.error());
   const RunFacts facts(setup, evidence, std::move(merged->players));
   ViolationLog& log = merged->violations;
-  CheckDurability(evidence, log);
-  uint64_t indeterminate_count = CheckEpochOrder(evidence, log);
+  std::vector<EpochEvent>& epoch_events = merged->epoch_events;
+  std::ranges::copy(evidence.epoch_events, std::back_inserter(epoch_events));
+  std::ranges::stable_sort(epoch_events, {}, &EpochEvent::time);
+  CheckDurability(evidence, epoch_events, log);
+  uint64_t indeterminate_count = CheckEpochOrder(facts, epoch_events, merged->served_epochs, log);
   uint64_t teleport_in_flight_count = 0;
 
   std::vector<ListenerAudit> audits;
@@ -172,10 +176,10 @@ Result<RunReport> JudgeRun(const RunSetup& setup, const RunEvidence& evidence,
     SampleCompany(facts, second, thread_count, audits);
   }
   const std::array metrics = {
-      MakePairMissMetric(facts), MakeDeliveryMetric(facts),    MakeLossMetric(),
-      MakeGlitchMetric(),        MakeNoticeCoverageMetric(),   MakeDelayMetric(facts),
-      MakeRecoveryMetric(),      MakeStabilityMetric(facts),   MakeCostMetric(facts),
-      MakeCityPairMetric(),      MakeMissTimelineMetric(facts)};
+      MakePairMissMetric(facts), MakeDeliveryMetric(facts), MakeAdmissionMetric(facts),
+      MakeLossMetric(),          MakeGlitchMetric(),        MakeNoticeCoverageMetric(),
+      MakeDelayMetric(facts),    MakeRecoveryMetric(),      MakeStabilityMetric(facts),
+      MakeCostMetric(facts),     MakeCityPairMetric(),      MakeMissTimelineMetric(facts)};
   for (size_t first = 0; first < audits.size(); first += kBatchSize) {
     const auto batch =
         std::span(audits).subspan(first, std::min(kBatchSize, audits.size() - first));
@@ -192,6 +196,7 @@ Result<RunReport> JudgeRun(const RunSetup& setup, const RunEvidence& evidence,
   for (const std::unique_ptr<Metric>& metric : metrics) metric->AddViolations(log);
 
   RunReport report = DescribeRun(facts);
+  report["epoch_event_count"] = epoch_events.size();
   report["verified_mix_count"] = merged->verified_mix_count;
   report["indeterminate_orderings"] = indeterminate_count;
   report["teleport_in_flight"] = teleport_in_flight_count;

@@ -3,12 +3,24 @@
 #include <algorithm>
 #include <set>
 
+#include "checker/thresholds.h"
+
 namespace localemix {
 namespace {
 
-std::vector<EpochEvent> SortEventsByTime(std::vector<EpochEvent> events) {
-  std::ranges::stable_sort(events, {}, &EpochEvent::time);
-  return events;
+// `increases` are the events that raised the highest epoch of the sample's mixer.
+void CheckServedEpoch(const RunFacts& facts, const ServedEpoch& sample,
+                      std::span<const EpochEvent> increases, ViolationLog& log) {
+  using thresholds::kMaxMapLag;
+  const auto newer = std::ranges::upper_bound(increases, sample.epoch, {}, &EpochEvent::epoch);
+  const Interval recent{sample.time - 2 * kMaxMapLag, sample.time};
+  if (newer == increases.end() || sample.time - newer->time <= kMaxMapLag ||
+      facts.HasFaultDuring(recent) || facts.IsOverloaded(sample.mixer_id, recent)) {
+    return;
+  }
+  log.AddViolation({Violation::kEpochRegression, "served_old_map"},
+                   "mixer {} served the map of epoch {} at {}, but had seen epoch {} at {}",
+                   sample.mixer_id, sample.epoch, sample.time, newer->epoch, newer->time);
 }
 
 // An epoch with two digests was committed twice, so its first contents are lost.
@@ -55,15 +67,16 @@ void CheckFinalValues(const RunEvidence& evidence, ViolationLog& log) {
 
 }  // namespace
 
-uint64_t CheckEpochOrder(const RunEvidence& evidence, ViolationLog& log) {
+uint64_t CheckEpochOrder(const RunFacts& facts, std::span<const EpochEvent> events,
+                         std::span<const ServedEpoch> served_epochs, ViolationLog& log) {
   uint64_t indeterminate_count = 0;
   std::map<NodeId, std::vector<EpochEvent>> increases_by_node;
-  for (const EpochEvent& event : SortEventsByTime(evidence.epoch_events)) {
+  for (const EpochEvent& event : events) {
     std::vector<EpochEvent>& increases = increases_by_node[event.node_id];
     if (increases.empty() || event.epoch > increases.back().epoch) increases.push_back(event);
     const auto newer = std::ranges::upper_bound(increases, event.epoch, {}, &EpochEvent::epoch);
     if (event.kind != EpochEvidenceKind::kActed || newer == increases.end()) continue;
-    if (event.time - newer->time < evidence.clock_error) {
+    if (event.time - newer->time < facts.GetEvidence().clock_error) {
       ++indeterminate_count;
       continue;
     }
@@ -71,11 +84,13 @@ uint64_t CheckEpochOrder(const RunEvidence& evidence, ViolationLog& log) {
                      "node {} acted on epoch {} at {}, but had seen epoch {} at {}", event.node_id,
                      event.epoch, event.time, newer->epoch, newer->time);
   }
+  for (const ServedEpoch& sample : served_epochs)
+    CheckServedEpoch(facts, sample, increases_by_node[sample.mixer_id], log);
   return indeterminate_count;
 }
 
-void CheckDurability(const RunEvidence& evidence, ViolationLog& log) {
-  const std::vector<EpochEvent> events = SortEventsByTime(evidence.epoch_events);
+void CheckDurability(const RunEvidence& evidence, std::span<const EpochEvent> events,
+                     ViolationLog& log) {
   CheckDigests(events, log);
   CheckAcknowledgedEpochs(events, log);
   CheckFinalValues(evidence, log);

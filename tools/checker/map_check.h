@@ -1,15 +1,19 @@
 #pragma once
 
-#include "checker/run_evidence.h"
-#include "checker/violation_log.h"
+#include "checker/run_facts.h"
 
 namespace localemix {
 
-// Adds a kEpochRegression for each action on an epoch below one that the node had seen. Returns
-// the number of orderings inside the clock error.
-uint64_t CheckEpochOrder(const RunEvidence& evidence, ViolationLog& log);
+// In each function, `events` are ordered by time.
+
+// Adds a kEpochRegression for each action on an epoch below one that the node had seen, and for
+// each of `served_epochs` that lags for longer than faults explain. Returns the number of orderings
+// inside the clock error.
+uint64_t CheckEpochOrder(const RunFacts& facts, std::span<const EpochEvent> events,
+                         std::span<const ServedEpoch> served_epochs, ViolationLog& log);
 
 // Adds a kLostChange for each acknowledged epoch or write that is missing afterwards.
-void CheckDurability(const RunEvidence& evidence, ViolationLog& log);
+void CheckDurability(const RunEvidence& evidence, std::span<const EpochEvent> events,
+                     ViolationLog& log);
 
 }  // namespace localemix

@@ -51,6 +51,7 @@ std::unique_ptr<Metric> MakePairMissMetric(const RunFacts& facts);
 std::unique_ptr<Metric> MakeMissTimelineMetric(const RunFacts& facts);
 std::unique_ptr<Metric> MakeDelayMetric(const RunFacts& facts);
 std::unique_ptr<Metric> MakeDeliveryMetric(const RunFacts& facts);
+std::unique_ptr<Metric> MakeAdmissionMetric(const RunFacts& facts);
 std::unique_ptr<Metric> MakeLossMetric();
 std::unique_ptr<Metric> MakeGlitchMetric();
 std::unique_ptr<Metric> MakeNoticeCoverageMetric();

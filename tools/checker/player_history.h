@@ -130,7 +130,9 @@ struct ShardResult {
   std::vector<PlayerHistory> players;
   ViolationLog violations;
   uint64_t verified_mix_count = 0;  // Mixes whose samples were compared with their manifest.
-  LOCALEMIX_FIELDS(players, violations, verified_mix_count)
+  std::vector<EpochEvent> epoch_events;
+  std::vector<ServedEpoch> served_epochs;
+  LOCALEMIX_FIELDS(players, violations, verified_mix_count, epoch_events, served_epochs)
 };
 
 }  // namespace localemix

@@ -31,6 +31,7 @@ inline constexpr RecordFile kHostStallsTable{"host_stalls.csv", "start_us,end_us
 inline constexpr RecordFile kFailoversTable{"failovers.csv", "time_us,listener_id"};
 inline constexpr RecordFile kJoinRefusalsTable{"join_refusals.csv", "time_us,player_id,mixer_id"};
 inline constexpr RecordFile kDisclosuresTable{"disclosures.csv", "send_us,listener_id,speaker_id"};
+inline constexpr RecordFile kServedEpochsTable{"served_epochs.csv", "time_us,mixer_id,epoch"};
 inline constexpr std::string_view kRunFileName = "run.json";
 
 // Indexed by NoticeReason, DelayCause and EpochEvidenceKind.

@@ -7,8 +7,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/serialization.h"
 #include "base/text.h"
 #include "checker/checker_shard.h"
+#include "checker/player_history.h"
 #include "checker/record_format.h"
 #include "checker/thresholds.h"
 #include "workload/csv_reader.h"
@@ -57,6 +59,7 @@ class RecordReplay {
     }
     ReadTable(kFiredFaultsTable, &RecordReplay::ParseFault);
     ReadTable(kEpochsTable, &RecordReplay::ParseEpochEvent);
+    ReadTable(kServedEpochsTable, &RecordReplay::ParseServedEpoch);
     ReadTable(kServerDropsTable, &RecordReplay::ParseServerDrop);
     ReadTable(kHostStallsTable, &RecordReplay::ParseHostStall);
     ReadTable(kFailoversTable, &RecordReplay::ParseFailover);
@@ -72,6 +75,7 @@ class RecordReplay {
     FlushMix();
     return status_.and_then([&] { return shard_.FinishShard(); }).and_then([&](Bytes result) {
       evidence_.shard_results.push_back(std::move(result));
+      evidence_.shard_results.push_back(Serialize(ShardResult{.served_epochs = served_epochs_}));
       return JudgeRun(setup_, evidence_, thread_count);
     });
   }
@@ -165,8 +169,13 @@ class RecordReplay {
     EpochEvent event{ParseTime(row, 0), static_cast<NodeId>(row.ParseInteger(1)),
                      static_cast<EpochEvidenceKind>(row.ParseChoice(2, kRecordedEvents)),
                      Epoch{row.ParseInteger(3)}};
-    if (event.HasDigest()) event.digest = row.ParseInteger(4);
+    if (event.HasDigest() || !row.GetText(4).empty()) event.digest = row.ParseInteger(4);
     evidence_.epoch_events.push_back(event);
+  }
+
+  void ParseServedEpoch(CsvReader& row) {
+    served_epochs_.push_back(
+        {ParseTime(row, 0), static_cast<NodeId>(row.ParseInteger(1)), Epoch{row.ParseInteger(2)}});
   }
 
   void ParseServerDrop(CsvReader& row) {
@@ -294,6 +303,7 @@ class RecordReplay {
   CheckerShard shard_{setup_};
   Result<> status_;
   std::vector<int64_t> fault_delays_us_;
+  std::vector<ServedEpoch> served_epochs_;  // Sampled already, so they bypass `shard_`.
   absl::flat_hash_map<TimedKey, uint8_t> dropped_copy_counts_;
   absl::flat_hash_map<TimedKey, std::array<uint32_t, 3>> sent_mixes_;
   // By listener and speaker, then by the capture time from which the path applies.

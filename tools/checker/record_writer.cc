@@ -47,7 +47,9 @@ class EvidenceTables {
         routes_(CreateTable(directory, kRoutesTable)),
         failovers_(CreateTable(directory, kFailoversTable)),
         join_refusals_(CreateTable(directory, kJoinRefusalsTable)),
-        disclosures_(CreateTable(directory, kDisclosuresTable)) {}
+        disclosures_(CreateTable(directory, kDisclosuresTable)),
+        served_epochs_(CreateTable(directory, kServedEpochsTable)),
+        epoch_events_(facts.GetEvidence().epoch_events) {}
 
   void operator()(const CapturedFrame& frame) {
     frames_.WriteRow(frame.capture_time.count(), ToInteger(frame.speaker_id), frame.copy_count);
@@ -111,9 +113,20 @@ class EvidenceTables {
                           ToInteger(disclosure.speaker_id));
   }
 
+  void operator()(const ServedEpoch& sample) {
+    served_epochs_.WriteRow(sample.time.count(), ToInteger(sample.mixer_id),
+                            ToInteger(sample.epoch));
+  }
+
+  void operator()(const EpochEvent& event) { epoch_events_.push_back(event); }
+
+  // Those of the run and of the spools.
+  const std::vector<EpochEvent>& GetEpochEvents() const { return epoch_events_; }
+
   Result<> CloseFiles() {
-    for (CsvWriter* table : {&frames_, &emissions_, &playout_, &drops_, &uplink_drops_, &notices_,
-                             &routes_, &failovers_, &join_refusals_, &disclosures_}) {
+    for (CsvWriter* table :
+         {&frames_, &emissions_, &playout_, &drops_, &uplink_drops_, &notices_, &routes_,
+          &failovers_, &join_refusals_, &disclosures_, &served_epochs_}) {
       if (Result<> status = table->CloseFile(); !status) return status;
     }
     return {};
@@ -140,8 +153,21 @@ class EvidenceTables {
   CsvWriter failovers_;
   CsvWriter join_refusals_;
   CsvWriter disclosures_;
+  CsvWriter served_epochs_;
+  std::vector<EpochEvent> epoch_events_;
   absl::flat_hash_map<std::pair<PlayerId, PlayerId>, uint32_t> paths_;  // By listener and speaker.
 };
+
+Result<> WriteEpochs(std::vector<EpochEvent> events, const Path& directory) {
+  std::ranges::stable_sort(events, {}, &EpochEvent::time);
+  CsvWriter table = CreateTable(directory, kEpochsTable);
+  for (const EpochEvent& event : events) {
+    table.WriteRow(event.time.count(), ToInteger(event.node_id),
+                   kRecordedEvents[ToInteger(event.kind)], ToInteger(event.epoch),
+                   event.HasDigest() ? fmt::to_string(event.digest) : "");
+  }
+  return table.CloseFile();
+}
 
 Result<> ConvertSpools(const RunFacts& facts, std::span<const Path> spool_paths,
                        const Path& directory) {
@@ -150,7 +176,8 @@ Result<> ConvertSpools(const RunFacts& facts, std::span<const Path> spool_paths,
   for (const Path& path : spool_paths) {
     if (Result<> status = ReadSpool(path, write_rows); !status) return status;
   }
-  return tables.CloseFiles();
+  return tables.CloseFiles().and_then(
+      [&] { return WriteEpochs(tables.GetEpochEvents(), directory); });
 }
 
 Result<> WriteFiredFaults(const RunEvidence& evidence, const Path& directory) {
@@ -175,17 +202,6 @@ Result<> WriteServerDrops(const RunFacts& facts, const Path& directory) {
 Result<> WriteHostStalls(const RunEvidence& evidence, const Path& directory) {
   CsvWriter table = CreateTable(directory, kHostStallsTable);
   for (const auto& [start, end] : evidence.host_stalls) table.WriteRow(start.count(), end.count());
-  return table.CloseFile();
-}
-
-Result<> WriteEpochs(std::vector<EpochEvent> events, const Path& directory) {
-  std::ranges::stable_sort(events, {}, &EpochEvent::time);
-  CsvWriter table = CreateTable(directory, kEpochsTable);
-  for (const EpochEvent& event : events) {
-    table.WriteRow(event.time.count(), ToInteger(event.node_id),
-                   kRecordedEvents[ToInteger(event.kind)], ToInteger(event.epoch),
-                   event.HasDigest() ? fmt::to_string(event.digest) : "");
-  }
   return table.CloseFile();
 }
 
@@ -225,7 +241,6 @@ Result<> WriteRecord(const RunSetup& setup, const RunEvidence& evidence,
       .and_then([&] { return WriteServerDrops(facts, directory); })
       .and_then([&] { return WriteHostStalls(evidence, directory); })
       .and_then([&] { return WriteFiredFaults(evidence, directory); })
-      .and_then([&] { return WriteEpochs(evidence.epoch_events, directory); })
       .and_then([&] { return WriteRunFile(setup, evidence, directory / kRunFileName); });
 }
 

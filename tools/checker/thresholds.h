@@ -45,6 +45,9 @@ inline constexpr Duration kForwardingDelay = 5ms;
 inline constexpr Duration kMaxDelayStep = 500us;
 inline constexpr Duration kGlitchWindow = 100ms;
 
+inline constexpr Duration kDisclosureWindow = 10s;
+inline constexpr double kMinAdmittedFraction = 0.9;
+inline constexpr Duration kMaxMapLag = 3s;  // From seeing an epoch to applying it, without a fault.
 inline constexpr Duration kMuteGrace = 1s;  // For a mute, a block or its end to take effect.
 
 }  // namespace localemix::thresholds

@@ -171,6 +171,7 @@ Result<RunConfig> MakeRunConfig(const LoadTestOptions& options) {
   SizeCluster(options, config.trace.players.size(), pair_count, config.cluster);
   config.group_count = CountBotGroups(options, config, pair_count);
   LOCALEMIX_RETURN_IF_ERROR(OverrideTrace(options, config));
+  config.has_mutes_and_instances = !config.trace.faults.empty() && !config.writes_spools;
   LOCALEMIX_RETURN_IF_ERROR(PrepareAudio(options, config));
   return config;
 }

@@ -104,6 +104,7 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
   }
   if (request.is_joining && !request.was_referred) reply.referral = FindReferral(state);
   if (reply.referral) {
+    reply.map = context_.CiteMap();
     reply.refusal = DisconnectReason::kOverloaded;
     return;
   }

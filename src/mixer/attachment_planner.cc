@@ -33,7 +33,8 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
   AttachmentPlan plan = state.plan;
   plan.fencing_token = attachment.emission.token;
   // An isolated mixer's view of the others is wrong, so it keeps the last good plan.
-  if (context_.follower.IsCurrent() && !context_.status.is_isolated) {
+  const bool uses_map = context_.follower.IsCurrent() && !context_.status.is_isolated;
+  if (uses_map) {
     const SiteMask subscribed_sites = context_.router.GetSubscribedSites(attachment.GetPose());
     if (now >= state.review_time || has_new_roster ||
         (subscribed_sites & ~state.subscribed_sites) != 0) {
@@ -70,6 +71,7 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
     attachment.emission.successor.reset();
   }
   if (plan == state.plan) return;
+  if (uses_map) plan.map = context_.CiteMap();
   state.plan = plan;
   attachment.link.QueueMessage(plan);
 }

@@ -131,7 +131,7 @@ PendingDownlink& DownlinkSender::QueuePacket(size_t worker_index, Attachment& at
   packet.stream = nullptr;
   // Field by field, because a whole Downlink is large.
   packet.downlink.timing = attachment.link.MakeTiming(context_.now);
-  packet.downlink.epoch = context_.cited_epoch;
+  packet.downlink.epoch = context_.status.epoch;
   packet.downlink.readiness = GetReadiness(context_, attachment);
   packet.downlink.emission.reset();
   packet.downlink.control = control;

@@ -76,10 +76,8 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     context_.backlog.UpdateBacklog(now);
     context_.network.SetBacklogged(context_.backlog.GetBacklog(now) > kMaxForwardingBacklog);
     TimePoint next = context_.follower.Poll(now);
-    if (context_.follower.HasCaughtUp()) {
-      context_.cited_epoch = context_.GetMap().GetEpoch();
-      if (context_.GetMap().GetEpoch() != context_.status.epoch) ApplyMap();
-    }
+    if (context_.follower.HasCaughtUp() && context_.GetMap().GetEpoch() != context_.status.epoch)
+      ApplyMap();
     if (context_.self) {
       if (now >= status_time_) UpdateStatus();
       admission_.SendReplies();

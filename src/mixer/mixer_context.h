@@ -26,6 +26,7 @@ struct MixerContext {
         router(config.node_id, network, router_output),
         engine(config.engine, workers, mix_output) {}
 
+  MapCitation CiteMap() const { return {GetMap().GetEpoch(), GetMap().GetDigest(), now}; }
   UnixTime GetUnixTime() const { return config.clock_origin + now.time_since_epoch(); }
   const LocaleMap& GetMap() const { return follower.GetMap(); }
   // A busy mixer cannot afford a listener outside its shards: in a crowd, one listener brings it
@@ -61,7 +62,6 @@ struct MixerContext {
   std::optional<Member> self;  // As the map last listed this mixer. Absent until it serves.
   MixerStatus status;
 
-  Epoch cited_epoch{};
   float utilization = 0;
   uint32_t joining_count = 0;  // Attachments that hold capacity for a join.
 

@@ -117,8 +117,9 @@ struct AttachmentPlan {
   uint32_t redirect_count = 0;            // Counts the changes of `redirect` and `evacuation`.
   bool is_on_owner = true;
   Evacuation evacuation{};
+  std::optional<MapCitation> map;  // Of the last change that was derived from the map.
   LOCALEMIX_FIELDS(fencing_token, standby, second_uplinks, redirect, redirect_count, is_on_owner,
-                   evacuation)
+                   evacuation, map)
   bool operator==(const AttachmentPlan&) const = default;
 
   bool RequestsHandover() const { return redirect || evacuation != Evacuation::kNone; }

@@ -56,6 +56,15 @@ struct Hello {
   LOCALEMIX_FIELDS(client_time, login_started_at, attach)
 };
 
+// The map on which a mixer based a decision.
+struct MapCitation {
+  Epoch epoch{};
+  uint64_t digest = 0;
+  TimePoint decision_time{};  // On the mixer's clock.
+  LOCALEMIX_FIELDS(epoch, digest, decision_time)
+  bool operator==(const MapCitation&) const = default;
+};
+
 struct HelloReply {
   TimePoint client_time{};  // Echoed.
   Duration hold_time{};     // From the arrival of the Hello until `stamp`.
@@ -71,9 +80,10 @@ struct HelloReply {
   // The first Downlink will ask the client to probe mixers that this one cannot reach.
   bool has_eviction_requests = false;
   std::optional<WinningStart> winning_start;
+  std::optional<MapCitation> map;  // With a referral to the owner that the map names.
   LOCALEMIX_FIELDS(client_time, hold_time, stamp, mixer_id, site, refusal, retry_after,
                    attachment_id, partition_sites, eviction_delay, referral, has_eviction_requests,
-                   winning_start)
+                   winning_start, map)
 };
 
 struct OpenedHello {

@@ -89,7 +89,7 @@ TEST_F(ServerLinkEmulatorTest, DelaysByTheMatrixAndCountsBytesBetweenSites) {
 TEST_F(ServerLinkEmulatorTest, RecordsARegressionButNoRelayedOrEmptyCitation) {
   for (const uint64_t epoch : {5, 5, 0, 4, 6}) SendPacket(1, 1, epoch);
   SendPacket(1, 2, 3);
-  EXPECT_THAT(ListEpochs(EpochEvidenceKind::kActed), ElementsAre(5, 4, 6));
+  EXPECT_THAT(ListEpochs(EpochEvidenceKind::kActed), ElementsAre(4));
   EXPECT_THAT(ListEpochs(EpochEvidenceKind::kSeen), ElementsAre(5, 6));
 }
 

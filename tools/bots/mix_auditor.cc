@@ -37,6 +37,8 @@ void MixAuditor::TapDatagram(const LinkDatagram& sent, std::optional<Duration> a
   const auto* downlink = std::get_if<Downlink>(&packet->body);
   if (downlink != nullptr && downlink->emission) TapEmission(sent, arrival_time, *downlink);
   if (downlink != nullptr) TapMapUse(sent, *downlink);
+  const auto* reply = std::get_if<HelloReply>(&packet->body);
+  if (reply != nullptr && reply->map) RecordDecision(sent, reply->stamp, *reply->map);
   if (is_checked_) CheckDisclosures(sent.time, *packet);
 }
 
@@ -46,6 +48,19 @@ void MixAuditor::TapMapUse(const LinkDatagram& sent, const Downlink& downlink) {
     next_epoch_sample_time_ = sent.time + 1s;
     context_.checker.AddEvidence(ServedEpoch{sent.time, mixer_id, downlink.epoch});
   }
+  for (const MixerMessage& message : DecodeControlMessages(downlink)) {
+    const auto* plan = std::get_if<AttachmentPlan>(&message);
+    if (plan != nullptr && plan->map) RecordDecision(sent, downlink.timing.stamp, *plan->map);
+  }
+}
+
+void MixAuditor::RecordDecision(const LinkDatagram& sent, TimePoint stamp, const MapCitation& map) {
+  if (std::exchange(last_citation_, map) == map) return;  // A repeated message.
+  const NodeId mixer_id = ToNodeId(sent.source);
+  const Duration time =
+      context_.mixer_clocks.ToTraceTime(mixer_id, stamp, sent.time) - (stamp - map.decision_time);
+  context_.checker.AddEvidence(
+      EpochEvent{time, mixer_id, EpochEvidenceKind::kActed, map.epoch, map.digest});
 }
 
 void MixAuditor::CheckDisclosures(Duration send_time, const TappedPacket& packet) {

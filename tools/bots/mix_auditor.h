@@ -35,6 +35,7 @@ class MixAuditor {
   void TapEmission(const LinkDatagram& sent, std::optional<Duration> arrival_time,
                    const Downlink& downlink);
   void TapMapUse(const LinkDatagram& sent, const Downlink& downlink);
+  void RecordDecision(const LinkDatagram& sent, TimePoint stamp, const MapCitation& map);
   void CheckDisclosures(Duration send_time, const TappedPacket& packet);
   // Adds the mix if it is unknown.
   SentMix& GetSentMix(uint32_t fencing_token, uint32_t mix_sequence, Duration time);
@@ -50,6 +51,7 @@ class MixAuditor {
   size_t last_frame_count_ = 0;
   std::vector<SentMix> sent_mixes_;
   absl::flat_hash_map<PlayerId, Duration> last_voice_times_;  // Of the last mix sent with each.
+  MapCitation last_citation_;
   Duration next_epoch_sample_time_ = Duration::min();
 };
 

@@ -52,8 +52,11 @@ void ContentCheck::AddMix(const PlayedMix& mix) {
   VisitPermittedFrames(mix.frames, mix.mix_time, [&](Pair& pair, const MixedFrame& frame) {
     if (!pair.motion.Contains(mix.mix_time)) pair.motion = FindMotion(*pair.speaker, mix.mix_time);
     const ExactPoint offset = pair.motion.GetPosition(mix.mix_time) - position;
-    if (GetDistance(offset, {}) <= setup_.world.hearing_range ||
-        CheckFrameRange(pair, frame, mix.mix_time)) {
+    const bool is_in_range = GetDistance(offset, {}) <= setup_.world.hearing_range ||
+                             CheckFrameRange(pair, frame, mix.mix_time);
+    // The volume ramps when a mute starts or ends.
+    const Interval recent{frame.capture_time - thresholds::kMuteGrace, mix.mix_time};
+    if (is_in_range && !OverlapsAny(pair.muted_times, recent)) {
       gain_check.CheckFrame(*pair.speaker, offset, frame, result_.violations);
     }
     if (pair.order.CheckFrame(mix, frame, result_.violations) && frame.entry.part_index == 0) {

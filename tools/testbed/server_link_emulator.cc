@@ -61,6 +61,7 @@ std::vector<EpochEvent> MergeEpochEvents(std::vector<EpochEvent> events) {
       if (event.epoch > cited.highest) {
         cited.highest = event.epoch;
         merged.push_back({event.time, event.node_id, EpochEvidenceKind::kSeen, event.epoch});
+        continue;
       }
     }
     merged.push_back(event);

@@ -34,8 +34,9 @@ class ServerLinkEmulator {
   uint64_t inter_site_bytes_ = 0;
 };
 
-// Orders `events` by time, drops the citations that several emulators reported, and adds a kSeen
-// event before each citation of a new highest epoch.
+// Orders `events` by time, and drops the citations that several emulators reported. A peer packet
+// cites the highest epoch that its sender has seen, so an increase becomes kSeen, and any other
+// change stays kActed.
 std::vector<EpochEvent> MergeEpochEvents(std::vector<EpochEvent> events);
 
 }  // namespace localemix

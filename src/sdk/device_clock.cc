@@ -6,6 +6,7 @@ namespace {
 // One period of the statistics lasts this long, and has at least this many callbacks.
 constexpr double kWindowPeriod = ToSamples(500ms);
 constexpr double kMinCallbacksPerPeriod = 40;
+constexpr double kMaxDrift = 250e-6;
 constexpr double kMaxRateCorrection = 0.003;
 // A larger error would take the rate correction over a second.
 constexpr double kMaxSlewedError = ToSamples(4ms);
@@ -33,6 +34,8 @@ DeviceClock::Block DeviceClock::PlaceBlock(TimePoint now, size_t frame_count) {
   }
 
   const double elapsed_periods = std::min(interval / kWindowPeriod, 1 / kMinCallbacksPerPeriod);
+  // An old callback bounds a capture time only within the drift since then.
+  if (kind_ == DeviceKind::kMicrophone) recent_slack_.ShiftValues(kMaxDrift * interval);
   recent_slack_.AddValue(elapsed_periods, slack_);
   recent_lengths_.AddValue(elapsed_periods, length);
   const double spread = recent_slack_.GetSpread();

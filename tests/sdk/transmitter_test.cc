@@ -80,6 +80,21 @@ TEST_F(TransmitterTest, PushToTalkOverridesDetectionAndEndsInSilence) {
   EXPECT_FALSE(SubmitFrame(vowel));
 }
 
+TEST(TransmitGateTest, PassesOnlySamplesCapturedWhileKeyIsDown) {
+  TransmitGate gate(TransmitMode::kOff);
+  gate.SetMode(TimePoint{13ms}, TransmitMode::kOn);
+  gate.SetMode(TimePoint{41ms}, TransmitMode::kOff);
+  for (Duration start{}; start < 80ms; start += kFrameDuration) {
+    MicrophoneFrame frame{{TimePoint{start}}};
+    frame.samples.fill(1);
+    gate.GateFrame(frame, true);
+    for (size_t index = 0; index < kFrameSamples; ++index) {
+      const Duration time = start + FromSamples(static_cast<double>(index));
+      ASSERT_EQ(frame.samples[index] > 0, time >= 13ms && time < 41ms) << time.count();
+    }
+  }
+}
+
 TEST_F(TransmitterTest, PollsOnlyWhileFrameIsExpected) {
   EXPECT_EQ(transmitter.GetNextPollTime(TimePoint{}), kDistantFuture);
   SubmitFrame();

@@ -13,6 +13,9 @@ namespace {
 // again is expensive. A tag is cheap to expand again.
 constexpr size_t kOpusCapacity = 8;
 constexpr size_t kTaggedCapacity = 3;
+// Opus predicts band energies from the previous frame, so the error of a decoder that starts in
+// mid-speech only halves with each frame.
+constexpr size_t kPrimingFrameCount = 6;
 
 constexpr uint8_t kSilentLevel = 127;
 constexpr float kSilentPower = 2e-13F;  // -127 dB.
@@ -28,14 +31,16 @@ void FrameDecoder::DecodeLastFrames(const JitterBuffer& buffer, size_t frame_cou
   const bool is_contiguous = frame_count >= pending_count_ &&
                              frame_count <= pending_count_ + decoded_count_ &&
                              frame_count <= capacity_;
-  if (!is_contiguous) Restart(frame_count);
+  if (!is_contiguous) {
+    Restart(frame_count);
+    if (opus_) PrimeDecoder(buffer, buffer.GetReleasedCount() - frame_count);
+  }
   for (; pending_count_ > 0; --pending_count_) {
     const BufferedFrame& frame = buffer.GetFrames()[buffer.GetReleasedCount() - pending_count_];
     const bool is_early = std::exchange(early_sequence_, std::nullopt) == frame.sequence;
     const bool is_valid = is_early ? is_early_frame_valid_ : DecodeNextFrame(frame);
     ++(is_valid ? counts.decoded_frames : counts.invalid_frames);
-    last_index_ = (last_index_ + 1) % capacity_;
-    if (decoded_count_ < capacity_) ++decoded_count_;
+    AdvanceRing();
   }
 }
 
@@ -59,6 +64,20 @@ void FrameDecoder::Restart(size_t frame_count) {
   early_sequence_.reset();
   decoded_count_ = 0;
   pending_count_ = frame_count;
+}
+
+void FrameDecoder::PrimeDecoder(const JitterBuffer& buffer, size_t frame_index) {
+  const size_t count = std::min<size_t>(
+      {kPrimingFrameCount, frame_index, buffer.GetFrames()[frame_index].spurt_index});
+  for (size_t index = frame_index - count; index < frame_index; ++index) {
+    DecodeNextFrame(buffer.GetFrames()[index]);
+    AdvanceRing();
+  }
+}
+
+void FrameDecoder::AdvanceRing() {
+  last_index_ = (last_index_ + 1) % capacity_;
+  if (decoded_count_ < capacity_) ++decoded_count_;
 }
 
 bool FrameDecoder::DecodeNextFrame(const BufferedFrame& frame) {

@@ -55,6 +55,9 @@ class FrameDecoder {
     return SampleLayout::kPadding + index * (2 * SampleLayout::kPadding + frame_size_);
   }
   void Restart(size_t frame_count);
+  // Decodes the last few frames of the spurt that precede the one at `frame_index`.
+  void PrimeDecoder(const JitterBuffer& buffer, size_t frame_index);
+  void AdvanceRing();
   bool DecodeNextFrame(const BufferedFrame& frame);
   bool DecodePayload(const BufferedFrame& frame, std::span<float> samples);
 

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kMaxLogDelay = kUplinkTimeout + 5 * kFrameDuration;
 // From the last time that a failed source has settled until its speakers use other mixers.
 constexpr Duration kFailoverTime = 2s;
+// One speaker with a deep jitter buffer delays its source's certificates by at most this much.
+constexpr Duration kMaxBufferDelay = 3 * kWatermarkInterval;
 
 }  // namespace
 
@@ -29,8 +31,7 @@ void CompletenessTracker::AddFrame(TimePoint now, PlayerId speaker_id, uint16_t 
 }
 
 void CompletenessTracker::AddWatermark(TimePoint arrival, Watermark watermark) {
-  // Its newest frames may still be on another path or in a jitter buffer.
-  pending_watermarks_.emplace_back(arrival + kWatermarkInterval, std::move(watermark));
+  pending_watermarks_.emplace_back(arrival, std::move(watermark));
 }
 
 void CompletenessTracker::RemoveSource(TimePoint now, NodeId source,
@@ -45,16 +46,24 @@ void CompletenessTracker::RemoveSource(TimePoint now, NodeId source,
 }
 
 void CompletenessTracker::ApplyWatermarks(TimePoint now) {
-  for (; !pending_watermarks_.empty() && pending_watermarks_.front().first <= now;
-       pending_watermarks_.pop_front()) {
-    const Watermark& watermark = pending_watermarks_.front().second;
-    for (const PublishedRun& run : watermark.runs) CompareRun(run);
-    // Until `subscription_time`, the source knew every cell that a listener had in reach.
-    const TimePoint time =
-        std::min(watermark.send_time - kMaxLogDelay, watermark.subscription_time);
-    TimePoint& settled_time = settled_times_.try_emplace(watermark.source, time).first->second;
-    settled_time = std::max(settled_time, time);
-  }
+  if (now < apply_time_) return;
+  apply_time_ = now + kFrameDuration;
+  std::vector<NodeId> deferred_sources;
+  std::erase_if(pending_watermarks_, [&](const auto& pending) {
+    const auto& [arrival, watermark] = pending;
+    // Its newest frames may still be on another path.
+    if (now < arrival + kWatermarkInterval ||
+        std::ranges::count(deferred_sources, watermark.source) > 0)
+      return false;
+    if (now < arrival + kMaxBufferDelay &&
+        std::ranges::any_of(watermark.runs,
+                            [&](const auto& run) { return IsBuffered(now, run); })) {
+      deferred_sources.push_back(watermark.source);
+      return false;
+    }
+    ApplyWatermark(watermark);
+    return true;
+  });
   if (now >= expiry_check_time_) RemoveExpiredState(now);
 }
 
@@ -80,6 +89,22 @@ void CompletenessTracker::VisitMarks(const CellBox& box,
       }
     });
   });
+}
+
+// True while the engine is releasing the frames that precede the last one of `run`.
+bool CompletenessTracker::IsBuffered(TimePoint now, const PublishedRun& run) const {
+  const auto stream = streams_.find({run.speaker_id, run.stream_id});
+  return stream != streams_.end() && now <= stream->second.release_time + kWatermarkInterval &&
+         SubtractSequences(run.first_sequence + run.frame_count, stream->second.newest_sequence) >
+             1;
+}
+
+void CompletenessTracker::ApplyWatermark(const Watermark& watermark) {
+  for (const PublishedRun& run : watermark.runs) CompareRun(run);
+  // Until `subscription_time`, the source knew every cell that a listener had in reach.
+  const TimePoint time = std::min(watermark.send_time - kMaxLogDelay, watermark.subscription_time);
+  TimePoint& settled_time = settled_times_.try_emplace(watermark.source, time).first->second;
+  settled_time = std::max(settled_time, time);
 }
 
 void CompletenessTracker::CompareRun(const PublishedRun& run) {

@@ -4,7 +4,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <bitset>
-#include <deque>
 #include <span>
 #include <vector>
 
@@ -45,14 +44,17 @@ class CompletenessTracker {
     TimeInterval captures;
   };
 
+  bool IsBuffered(TimePoint now, const PublishedRun& run) const;
+  void ApplyWatermark(const Watermark& watermark);
   void CompareRun(const PublishedRun& run);
   void AddMark(const CellAddress& cells, TimeInterval captures);
   void RemoveExpiredState(TimePoint now);
 
   absl::flat_hash_map<std::pair<PlayerId, uint16_t>, Stream> streams_;
-  std::deque<std::pair<TimePoint, Watermark>> pending_watermarks_;  // By due time.
+  std::vector<std::pair<TimePoint, Watermark>> pending_watermarks_;  // By arrival.
   absl::flat_hash_map<NodeId, TimePoint> settled_times_;
   absl::flat_hash_map<std::pair<TileKey, BlockIndex>, std::vector<Mark>> marks_;
+  TimePoint apply_time_ = kDistantPast;
   TimePoint expiry_check_time_ = kDistantPast;
 };
 

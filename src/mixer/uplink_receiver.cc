@@ -209,7 +209,7 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment,
   frame.is_joining = attachment.lease_holder == kNoNode;
   frame.capture_time = send_time - std::clamp<Duration>(voice.age, 0s, 1s);
   // A second uplink only copies the frames that the speaker's lease holder logs.
-  if (voice.destinations == kAllSites && !frame.is_joining) {
+  if (voice.destinations == kAllSites) {
     const ClockSync& clock = attachment.link.GetClock();
     const TimePoint remote_capture_time = clock.ToRemoteTime(frame.capture_time);
     context_.router.LogFrame(context_.now, frame,

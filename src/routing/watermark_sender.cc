@@ -32,7 +32,7 @@ void WatermarkSender::AddFrame(TimePoint now, const VoiceFrame& frame, TimeInter
       std::min({int{frame.spurt_index}, static_cast<int>(kUplinkTimeout / kFrameDuration),
                 distance > 0 ? distance - 1 : INT32_MAX});
   Entry* entry = stream.newest_entry;
-  if (distance == missing_count + 1 && !entry->is_closed &&
+  if (distance == missing_count + 1 && !entry->is_closed && entry->is_joining == frame.is_joining &&
       entry->run.frame_count + distance <= UINT8_MAX &&
       entry->cell == LocateCell(frame.pose.instance, frame.pose.pose.position)) {
     entry->run.frame_count += distance;
@@ -46,6 +46,7 @@ void WatermarkSender::AddFrame(TimePoint now, const VoiceFrame& frame, TimeInter
               .instance = frame.pose.instance,
               .position = frame.pose.pose.position,
               .captures = {capture.start - missing_count * kFrameDuration, capture.end}});
+    entry->is_joining = frame.is_joining;
     entry->AddRecipients(find_subscribers(entry->cell));
   }
   if (distance > 0) stream = {entry, frame.sequence, frame.spurt_index};
@@ -65,6 +66,7 @@ void WatermarkSender::SendWatermarks(TimePoint now, std::span<const NodeId> mixe
   RemoveExpiredEntries(now);
   for (Entry& entry : entries_) {
     entry.is_closed = true;
+    if (entry.is_joining) continue;
     entry.AddRecipients(find_subscribers(entry.cell));
     ListEntry(entry);
   }

@@ -20,7 +20,8 @@ class WatermarkSender {
   using RecordOutput = absl::FunctionRef<void(NodeId, WatermarkRecord)>;
 
   // Logs `frame` and the recent frames of its talk spurt that have not arrived. `capture` contains
-  // its capture time. Accepts duplicates and any order.
+  // its capture time. Accepts duplicates and any order. Frames up to one with `is_joining` are
+  // never listed.
   void AddFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture,
                 SubscriberLookup find_subscribers);
   // A speaker at `pose` may have captured frames in `captures` that have not arrived.
@@ -41,6 +42,7 @@ class WatermarkSender {
     CellAddress cell;
     TimePoint log_time{};
     bool is_closed = false;
+    bool is_joining = false;
     std::vector<NodeId> recipients;
     size_t listed_count = 0;     // The prefix of `recipients` to which `run` has been listed.
     size_t subscriber_hash = 0;  // Of the last argument of AddRecipients, which rarely changes.

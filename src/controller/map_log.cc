@@ -45,7 +45,8 @@ void MapLog::Poll(TimePoint now, bool is_leader) {
   }
   if (read_timer_.TryStart(now, read_interval)) StartRead();
   // A rolled-back store would accept an obsolete proposal, and so reuse its epoch.
-  const bool can_append = proposal_ && proposal_->delta.epoch > highest_epoch_;
+  const bool can_append =
+      proposal_ && proposal_->is_prepared && proposal_->delta.epoch > highest_epoch_;
   if (can_append && append_timer_.TryStart(now, kMinOperationInterval)) StartAppend();
   if (!is_leader) return;
   if (heartbeat_timer_.TryStart(now, kHeartbeatInterval)) StartHeartbeat();
@@ -114,7 +115,10 @@ void MapLog::HandleContents(const StoreContents& contents, Epoch minimum_epoch) 
 
 bool MapLog::ApplyRecord(const MapDelta& delta, ByteView encoded_delta) {
   if (delta.epoch <= replica_.GetMap().GetEpoch()) return true;
-  if (!replica_.ApplyDelta(delta, encoded_delta)) {
+  const bool is_own = proposal_ && proposal_->delta.proposal_id == delta.proposal_id;
+  if (is_own && delta.IsSnapshot()) {
+    replica_.ReplaceMap(proposal_->map);
+  } else if (!replica_.ApplyDelta(delta, encoded_delta)) {
     record_error_ = fmt::format("the record of epoch {} is not based on the map of epoch {}",
                                 ToInteger(delta.epoch), ToInteger(replica_.GetMap().GetEpoch()));
     replica_.ClearMap();  // The next read starts from the store's snapshot.
@@ -125,7 +129,6 @@ bool MapLog::ApplyRecord(const MapDelta& delta, ByteView encoded_delta) {
   ++uncompacted_write_count_;
   if (!delta.IsSnapshot()) uncompacted_size_ += encoded_delta.size();
 
-  const bool is_own = proposal_ && proposal_->delta.proposal_id == delta.proposal_id;
   apply_handler_(delta, encoded_delta, is_own);
   if (proposal_ && delta.epoch > proposal_->expected_epoch) FinishProposal(is_own);
   return true;
@@ -145,10 +148,17 @@ Epoch MapLog::SelectUnusedEpoch(UnixTime wall_time) const {
 void MapLog::ProposeDelta(MapDelta delta, ProposalCallback callback) {
   LOCALEMIX_CHECK(!proposal_);
   delta.proposal_id = random_() | 1;  // A compacted record has the ID 0.
-  Bytes encoded_delta = EncodeDelta(delta);
-  proposal_ =
-      Proposal{std::move(delta), std::move(encoded_delta),
-               is_rolled_back_ ? read_epoch_ : replica_.GetMap().GetEpoch(), std::move(callback)};
+  proposal_ = std::make_shared<Proposal>(
+      Proposal{.delta = std::move(delta),
+               .expected_epoch = is_rolled_back_ ? read_epoch_ : replica_.GetMap().GetEpoch(),
+               .callback = std::move(callback)});
+  const auto prepare = [proposal = proposal_] {
+    proposal->encoded_delta = EncodeDelta(proposal->delta);
+    if (proposal->delta.IsSnapshot()) LOCALEMIX_CHECK(proposal->map.ApplyDelta(proposal->delta));
+  };
+  TaskRunner& runner = proposal_->delta.IsSnapshot() ? task_runner_ : GetInlineTaskRunner();
+  runner.RunTask(prepare,
+                 [proposal = proposal_](Duration /*elapsed*/) { proposal->is_prepared = true; });
 }
 
 void MapLog::StartAppend() {

@@ -22,7 +22,7 @@ class MapLog {
 
   // Retries until the outcome is known. Requires !HasProposal().
   void ProposeDelta(MapDelta delta, ProposalCallback callback);
-  bool HasProposal() const { return proposal_.has_value(); }
+  bool HasProposal() const { return proposal_ != nullptr; }
 
   // Returns the number of a linearizable read that has not started yet.
   uint64_t RequestRead() { return requested_read_ = started_read_ + 1; }
@@ -53,9 +53,11 @@ class MapLog {
  private:
   struct Proposal {
     MapDelta delta;
-    Bytes encoded_delta;
     Epoch expected_epoch{};
     ProposalCallback callback;
+    bool is_prepared = false;  // Until then, a task may write the remaining members.
+    Bytes encoded_delta;
+    LocaleMap map;  // The result of a snapshot.
   };
 
   // Allows one operation of a kind at a time.
@@ -84,7 +86,7 @@ class MapLog {
   ApplyHandler apply_handler_;
   TimePoint now_ = kDistantPast;
   OperationTimer read_timer_, append_timer_, heartbeat_timer_, compaction_timer_;
-  std::optional<Proposal> proposal_;
+  std::shared_ptr<Proposal> proposal_;
 
   uint64_t requested_read_ = 0;
   uint64_t started_read_ = 0;

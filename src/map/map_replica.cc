@@ -33,11 +33,15 @@ void MapReplica::LoadSnapshot(Bytes encoded_snapshot) {
   };
   task_runner_.RunTask(build_map, [this, map](Duration /*elapsed*/) {
     is_loading_snapshot_ = false;
-    if (map->GetEpoch() <= map_.GetEpoch()) return;
-    std::swap(map_, *map);
-    ClearLog();
-    task_runner_.RunTask([map] { *map = LocaleMap(); }, [](Duration /*elapsed*/) {});
+    ReplaceMap(*map);
   });
+}
+
+void MapReplica::ReplaceMap(LocaleMap map) {
+  if (map.GetEpoch() <= map_.GetEpoch()) return;
+  ClearLog();
+  const auto old_map = std::make_shared<LocaleMap>(std::exchange(map_, std::move(map)));
+  task_runner_.RunTask([old_map] { *old_map = LocaleMap(); }, [](Duration /*elapsed*/) {});
 }
 
 void MapReplica::ClearMap() {

@@ -24,6 +24,8 @@ class MapReplica {
   // then.
   void LoadSnapshot(Bytes encoded_snapshot);
   bool IsLoadingSnapshot() const { return is_loading_snapshot_; }
+  // Does nothing unless `map` is newer.
+  void ReplaceMap(LocaleMap map);
   void ClearMap();
   const LocaleMap& GetMap() const { return map_; }
 

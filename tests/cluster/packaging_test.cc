@@ -49,6 +49,10 @@ TEST_F(PackagingTest, DebianPackagesServeCMakeAndPkgConfig) {
   EXPECT_THAT(RunCommand("cat root/usr/lib/systemd/system/localemix-mixer@.service"),
               HasSubstr("localemix mixer --config /var/lib/localemix/mixer-%i/config.toml"));
 
+  for (const std::string package : {"localemix", "liblocalemix-dev"}) {
+    EXPECT_THAT(RunCommand("cat root/usr/share/doc/" + package + "/NOTICE"), HasSubstr("RFC 6716"));
+  }
+
   BuildWithCMake("find_package(localemix 0.1 REQUIRED)", "-DCMAKE_PREFIX_PATH=$PWD/root/usr");
   RunCommand(
       "cc listen.c -o listen $(pkg-config --with-path root/usr/lib/pkgconfig --cflags --libs "

@@ -119,5 +119,29 @@ TEST_F(CommandPlannerTest, EnforcesTheLimitsOnSitesMembersAndSanctions) {
   EXPECT_EQ(ApplyCommand(UpdateSanction{PlayerId{1}, true, true}), "");
 }
 
+TEST_F(CommandPlannerTest, KicksNeverCrowdOutABan) {
+  constexpr UnixTime kTime{1s};
+  MapChange change;
+  for (uint64_t id = 1; id <= kMaxSanctionCount; ++id) {
+    const bool is_kick = id <= kMaxKickCount;
+    change.sanctions.upserted.push_back(
+        {PlayerId{id}, is_kick ? Sanction{.kicked_at = kTime} : Sanction{.is_muted = true}});
+    if (is_kick) change.kicks.upserted.push_back({.id = PlayerId{id}});
+  }
+  ASSERT_TRUE(map_.ApplyDelta(map_.MakeDelta(std::move(change))));
+  EXPECT_THAT(ApplyCommand(UpdateSanction{.kicked_at = kTime}),
+              HasSubstr("250000 unexpired kicks"));
+  EXPECT_EQ(ApplyCommand(UpdateSanction{.is_banned = true}), "");
+}
+
+TEST_F(CommandPlannerTest, AKickKeepsRefusingTheTokensOfAKickInFormatVersion1) {
+  constexpr PlayerId kPlayer{5};
+  ASSERT_TRUE(map_.ApplyDelta(
+      map_.MakeDelta({.sanctions = {.upserted = {{kPlayer, {.kicked_at = UnixTime{1s}}}}}})));
+  EXPECT_EQ(map_.GetRevocationTime(kPlayer), UnixTime{1s});
+  ASSERT_EQ(ApplyCommand(UpdateSanction{.player_id = kPlayer, .kicked_at = UnixTime{2s}}), "");
+  EXPECT_EQ(map_.GetRevocationTime(kPlayer), UnixTime{1s});
+}
+
 }  // namespace
 }  // namespace localemix

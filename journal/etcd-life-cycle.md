@@ -135,3 +135,11 @@ The checker cannot judge faults that it did not inject. So the same five machine
 `--hosts`, 150 Opus players and seven isolations and pauses in 120 s. Seeds 51 and 52 had no violation, and
 gaps of at most 793 and 900 ms. Two earlier runs had none either, but were invalid: the network between the
 hosts lost bundles, which the load test did not yet repeat.
+
+## Can etcd's own restore replace the log writer?
+
+No. After a power loss of every site, an acknowledged write may exist only in the logs. etcd's
+[recovery guide](https://etcd.io/docs/latest/op-guide/recovery) warns that a snapshot copied from `member/snap/db` can
+lack what the log holds, and a live snapshot needs a running member. Its source still discards the entries beyond the
+member's own commit index for `--force-new-cluster`. Resuming from the disks would let an old one vote. The writer
+stays, and protozero now encodes its records.

@@ -50,8 +50,7 @@ TEST_F(TraceFileTest, ReadsSpreadsheetVariantsLikeTheCleanFile) {
   ASSERT_EQ(expected.players.at(0).access_delay, 4500us);
   for (
       const std::string_view contents : {
-          "\xEF\xBB\xBFplayer_id,city,access_delay_ms,jitter_ms,loss_percent\r\n7,Sao "
-          "Paulo,4.5,1,0",
+          "\uFEFFplayer_id,city,access_delay_ms,jitter_ms,loss_percent\r\n7,Sao Paulo,4.5,1,0",
           "Players;;\n\nPlayer ID;CITY;access_delay_ms;jitter_ms;loss_percent\n7;Sao Paulo;4,5;1;0",
           "player_id,city,access_delay_ms,jitter_ms,loss_percent\r7.0,Sao\u00A0Paulo,4.5,1,0\r",
           "city\tplayer_id\taccess_delay_ms\tjitter_ms\tloss_percent\nSao Paulo\t7\t4.5\t1\t0\n",

@@ -37,12 +37,24 @@ int SuperviseChild(pid_t child, const sigset_t& signals) {
   return status;
 }
 
+// The counts, then an indented line for each example.
+std::string FormatViolations(const RunReport& report) {
+  std::string text = FormatViolationCounts(report);
+  for (const RunReport& detail : report.at("violation_details")) {
+    for (const RunReport& example : detail.at("examples")) {
+      text += fmt::format("\n  {}: {}", detail.at("violation").get<std::string>(),
+                          example.get<std::string>());
+    }
+  }
+  return text;
+}
+
 ExitStatus RunSeed(LoadTestOptions options, uint64_t seed) {
   options.scenario.seed = seed;
   options.load_thread_count = 1;
   const Result<RunReport> report = RunLoadTest(options);
   if (report && HasPassed(*report)) return ExitStatus::kPassed;
-  fmt::print("seed {}: {}\n", seed, report ? FormatViolationCounts(*report) : report.error());
+  fmt::print("seed {}: {}\n", seed, report ? FormatViolations(*report) : report.error());
   return ExitStatus::kViolation;
 }
 

@@ -58,6 +58,12 @@ std::string FormatAddress(const Address& address) {
   return std::string("[") + ip.data() + "]:" + port;
 }
 
+std::vector<std::string> FormatAddresses(std::span<const Address> addresses) {
+  std::vector<std::string> texts(addresses.size());
+  std::transform(addresses.begin(), addresses.end(), texts.begin(), FormatAddress);
+  return texts;
+}
+
 Result<HostName> ParseHostName(std::string_view text) {
   constexpr size_t kMaxNameSize = 253;
   constexpr std::string_view kNameCharacters =

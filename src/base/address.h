@@ -40,6 +40,7 @@ bool IsWildcardAddress(const Address& address);
 // Parses "192.0.2.1:7000" or "[2001:db8::1]:7000". Resolves no names.
 Result<Address> ParseAddress(std::string_view text);
 std::string FormatAddress(const Address& address);
+std::vector<std::string> FormatAddresses(std::span<const Address> addresses);
 
 // A DNS name, and the port of every address that it resolves to.
 struct HostName {

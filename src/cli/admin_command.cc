@@ -45,6 +45,8 @@ void AddMemberCommands(CLI::App& admin) {
       .AddRequiredField("--site", "Name of its site")
       .AddRequiredField("--peer-address", "IP:PORT where servers reach it")
       .AddField("--client-address", "IP:PORT where clients reach a mixer")
+      .AddField<std::vector<std::string>>("--extra-client-addresses",
+                                          "Further ones, such as [IPV6]:PORT")
       .AddField<uint32_t>("--capacity", "Listeners that a mixer can serve");
   add_command("drain", "Hand a mixer's listeners over to others", kPut, "/v1/members/{id}/state")
       .SetField("state", "draining");

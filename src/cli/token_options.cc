@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "base/text.h"
-#include "net/socket_address.h"
 #include "server/cluster/advertised_addresses.h"
 #include "server/config/secrets.h"
 #include "server/process/files.h"
@@ -11,19 +10,11 @@
 namespace localemix {
 namespace {
 
-Result<std::vector<Address>> FindBootstrapAddresses(const TokenOptions& options) {
-  if (options.bootstrap_addresses.empty()) {
-    return LoadCluster(options.state_directory).map([&](const ClusterLayout& layout) {
-      return ApplyAdvertisedAddresses(layout).SelectBootstrapAddresses(PlayerId{options.player_id});
-    });
-  }
-  std::vector<Address> addresses;
-  for (const std::string& text : options.bootstrap_addresses) {
-    const Result<Address> address = ResolveAddress(text);
-    if (!address) return MakeError("--bootstrap: " + address.error());
-    addresses.push_back(*address);
-  }
-  return addresses;
+Result<std::vector<std::string>> FindBootstrapAddresses(const TokenOptions& options) {
+  if (!options.bootstrap_addresses.empty()) return options.bootstrap_addresses;
+  return LoadCluster(options.state_directory).map([&](const ClusterLayout& layout) {
+    return FormatAddresses(layout.SelectBootstrapAddresses(PlayerId{options.player_id}));
+  });
 }
 
 Result<std::filesystem::path> FindKeyFile(const TokenOptions& options) {
@@ -104,14 +95,10 @@ CLI::App& AddTokenOptions(CLI::App& command, TokenOptions& options) {
 }
 
 Result<std::string> MintTokenText(const TokenOptions& options) {
-  const Result<std::vector<Address>> addresses = FindBootstrapAddresses(options);
+  const auto addresses = FindBootstrapAddresses(options);
   if (!addresses) return MakeError(addresses.error());
-  std::vector<std::string> texts(addresses->size());
-  std::vector<const char*> pointers(addresses->size());
-  for (size_t index = 0; index < texts.size(); ++index) {
-    texts[index] = FormatAddress((*addresses)[index]);
-    pointers[index] = texts[index].c_str();
-  }
+  std::vector<const char*> pointers;
+  for (const std::string& text : *addresses) pointers.push_back(text.c_str());
   const localemix_token_options token_options{pointers.data(), pointers.size(),
                                               options.lifetime_seconds, options.login_generation};
   return SignText(options, [&](auto* signer, auto* state, char* text, size_t text_capacity) {

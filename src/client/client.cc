@@ -89,6 +89,10 @@ class Client::Impl {
     return static_cast<int>(targets.size());
   }
 
+  void SetResolvedAddresses(TimePoint now, std::span<const Address> addresses) {
+    prober_.SetResolvedAddresses(now, addresses);
+  }
+
   void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) {
     if (state_ == ConnectionState::kDisconnected) return;
     now_ = std::max(now_, arrival);
@@ -341,6 +345,9 @@ void Client::UnblockPlayer(PlayerId player_id) {
 int Client::SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence,
                            ByteView payload) {
   return impl_->SendVoiceFrame(now, capture_time, sequence, payload);
+}
+void Client::SetResolvedAddresses(TimePoint now, std::span<const Address> addresses) {
+  impl_->SetResolvedAddresses(now, addresses);
 }
 void Client::ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) {
   impl_->ReceiveDatagram(arrival, source, datagram);

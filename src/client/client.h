@@ -48,6 +48,9 @@ class Client : public Node {
   // of copies sent. `sequence` counts 20 ms periods, silent ones too, and may start anywhere.
   int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload);
 
+  // The driver resolves the token's host names, and calls this whenever their addresses change.
+  void SetResolvedAddresses(TimePoint now, std::span<const Address> addresses);
+
   void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) override;
   TimePoint Poll(TimePoint now) override;
   void Disconnect(TimePoint now);

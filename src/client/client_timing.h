@@ -41,6 +41,8 @@ struct ClientTiming {
   // A holder that fails this soon after the client's start or the previous failure extends that
   // gap.
   Duration repeated_failure_window = 3s;
+  // The longest that a client stays on TLS although UDP answers again.
+  Duration max_fallback_duration = 10min;
 
   // Leases last the round trip plus one of these margins.
 

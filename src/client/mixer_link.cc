@@ -32,7 +32,7 @@ constexpr RedundancyConfig kRedundancy;
 MixerLink::MixerLink(TimePoint now, ClientSession& session, const MixerEndpoint& mixer,
                      Duration expected_round_trip)
     : session_(session),
-      connection_id_(ConnectionId{session.random()}),
+      connection_id_(ConnectionId{session.random() & ~kProbeConnectionBit}),
       unanswered_time_(now),
       role_time_(now),
       mixer_(mixer),

@@ -42,11 +42,34 @@ Duration SiteProber::GetProbeTimeout(const Target& target) const {
 }
 
 SiteProber::SiteProber(TimePoint now, ClientSession& session)
-    : session_(session), connection_id_(ConnectionId{session.random()}), poll_time_(now) {
-  for (const Address& address : session.token.bootstrap_addresses) {
-    if (FindTarget(address) != nullptr) continue;
-    targets_.push_back({.mixer = {.address = address}, .is_bootstrap = true, .probe_time = now});
+    : session_(session),
+      connection_id_(ConnectionId{session.random() | kProbeConnectionBit}),
+      poll_time_(now) {
+  SetResolvedAddresses(now, {});
+}
+
+void SiteProber::SetResolvedAddresses(TimePoint now, std::span<const Address> addresses) {
+  for (Target& target : targets_) target.is_bootstrap = false;
+  for (const auto list :
+       {std::span<const Address>(session_.token.bootstrap_addresses), addresses}) {
+    for (const Address& address : list) {
+      if (FindTarget(address) == nullptr)
+        targets_.push_back({.mixer = {.address = address}, .probe_time = now});
+      FindTarget(address)->is_bootstrap = true;
+    }
   }
+  std::erase_if(targets_, [](const Target& target) {
+    return !target.is_bootstrap && target.is_listed && target.mixer.id == kNoNode;
+  });
+  poll_time_ = std::min(poll_time_, now);
+}
+
+std::vector<Address> SiteProber::ListBootstrapAddresses() const {
+  std::vector<Address> addresses;
+  for (const Target& target : targets_) {
+    if (target.is_bootstrap) addresses.push_back(target.mixer.address);
+  }
+  return addresses;
 }
 
 void SiteProber::SetDirectory(TimePoint now, const Directory& directory) {

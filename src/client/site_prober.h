@@ -31,6 +31,9 @@ class SiteProber {
   SiteProber(TimePoint now, ClientSession& session);
 
   ConnectionId GetConnectionId() const { return connection_id_; }
+  // Replaces the addresses of the token's host names.
+  void SetResolvedAddresses(TimePoint now, std::span<const Address> addresses);
+  std::vector<Address> ListBootstrapAddresses() const;
   void SetDirectory(TimePoint now, const Directory& directory);
   // Makes the mixer at `address` a candidate until the next directory.
   void AddReferral(SiteId site, const Address& address);

@@ -69,11 +69,13 @@ MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& r
 }
 
 void StandbySelector::OpenBootstrapLinks(TimePoint now) {
-  // Tokens list their addresses by site, so equal steps reach different regions.
-  const std::vector<Address>& addresses = session_.token.bootstrap_addresses;
-  const size_t count = std::min(addresses.size(), kBootstrapLinkCount);
-  for (size_t index = 0; index < count; ++index)
-    links_.OpenLink(now, {.address = addresses[index * addresses.size() / count]});
+  // Tokens list the sites in turn, so steps from the first address to the last reach different
+  // ones.
+  const std::vector<Address> addresses = prober_.ListBootstrapAddresses();
+  for (size_t step = 0; step < kBootstrapLinkCount && !addresses.empty(); ++step) {
+    const size_t index = step * (addresses.size() - 1) / (kBootstrapLinkCount - 1);
+    links_.OpenLink(now, {.address = addresses[index]});
+  }
 }
 
 void StandbySelector::RecordRepeatedFailure(TimePoint now) {
@@ -133,6 +135,8 @@ MixerLink* StandbySelector::OpenNearestLink(TimePoint now, const StandbyRequest&
   }
   for (const MixerLink* link : opened) sites |= ToSiteMask(link->GetMixer().site);
   const auto may_answer = [&](const SiteProber::Target& target) {
+    // A token may name the holder under a second address.
+    if (request.holder != nullptr && target.mixer.id == request.holder->GetMixer().id) return false;
     const MixerLink* link = links_.FindLink(target.mixer.address);
     if (link == nullptr) return links_.CanOpenLink(now, target.mixer.address);
     return link != request.holder && link->IsResponsive(now) &&

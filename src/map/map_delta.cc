@@ -5,10 +5,14 @@
 namespace localemix {
 namespace {
 
+struct Version1Member : Member {
+  LOCALEMIX_FIELDS(id, role, state, site, client_address, peer_address, capacity)
+};
+
 struct Version1Delta : MapDelta {
+  TableChange<Version1Member> members;
   LOCALEMIX_FIELDS(epoch, base_epoch, base_digest, proposal_id, change.leader, change.policy,
-                   change.world_settings, change.sites, change.members, change.sanctions,
-                   change.placement)
+                   change.world_settings, change.sites, members, change.sanctions, change.placement)
 };
 
 template <typename Format>
@@ -17,10 +21,19 @@ Result<MapDelta> DecodeFormat(ByteView bytes) {
   if (!Deserialize(bytes.subspan(1), delta)) {
     return MakeError(fmt::format("map record of {} bytes is malformed", bytes.size()));
   }
+  if constexpr (std::is_same_v<Format, Version1Delta>) {
+    const auto& [removed, upserted] = delta.members;
+    delta.change.members = {removed, {upserted.begin(), upserted.end()}};
+  }
   return static_cast<MapDelta&&>(delta);
 }
 
 }  // namespace
+
+Digest ComputeDigest(const Member& member) {
+  return member.extra_client_addresses.empty() ? ComputeDigest(Version1Member{member})
+                                               : ComputeDigest<Member>(member);
+}
 
 Bytes EncodeDelta(const MapDelta& delta) {
   Bytes bytes(1 + GetSerializedSize(delta));

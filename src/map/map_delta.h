@@ -20,6 +20,9 @@ struct MapVersion {
   bool operator==(const MapVersion&) const = default;
 };
 
+// Equals that of format version 1 while the member has no extra client addresses.
+Digest ComputeDigest(const Member& member);
+
 struct Site {
   SiteId id{};
   std::string name;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "mixer/address_scope.h"
 #include "protocol/control_channel.h"
 #include "protocol/control_messages.h"
 
@@ -8,8 +9,8 @@ namespace localemix {
 // The mixer's end of one attachment: its keys, clock, control channel and the client's address.
 class ClientLink {
  public:
-  ClientLink(const SecureChannel& channel, const Address& address)
-      : channel_(channel), address_(address) {}
+  ClientLink(const SecureChannel& channel, const Address& address, AddressScope scope = {})
+      : channel_(channel), address_(address), scope_(scope) {}
 
   // The channel has decrypted `datagram`. The views in `uplink` point into it.
   tl::expected<void, PacketError> ReadUplink(ByteView datagram, Uplink& uplink);
@@ -29,6 +30,7 @@ class ClientLink {
   ControlChannel& GetControlChannel() { return control_; }
   const ControlChannel& GetControlChannel() const { return control_; }
   const Address& GetAddress() const { return address_; }
+  const AddressScope& GetScope() const { return scope_; }
   const ClockSync& GetClock() const { return clock_; }
   TimePoint GetLastSendTime() const { return last_stamp_; }
 
@@ -38,6 +40,7 @@ class ClientLink {
   ControlChannel control_;
   TimePoint last_stamp_ = kDistantPast;
   Address address_;
+  AddressScope scope_;
   Address challenged_address_;
   uint32_t challenge_ = 0;
 };

@@ -5,7 +5,6 @@
 #include <cstring>
 
 #include "base/text.h"
-#include "net/file_descriptor.h"
 
 namespace localemix {
 
@@ -30,6 +29,10 @@ Address FromSocketAddress(const SocketAddress& address) {
   return result;
 }
 
+bool SetSocketOption(const FileDescriptor& socket, int level, int option, int value) {
+  return setsockopt(socket.GetValue(), level, option, &value, sizeof(value)) == 0;
+}
+
 std::string FormatHost(const Address& address) {
   std::string text = FormatAddress(address);
   text.resize(text.rfind(':'));
@@ -48,6 +51,18 @@ bool CanBind(const Address& address, int socket_type) {
 Result<> CheckAdvertisedAddress(const Address& address) {
   if (IsWildcardAddress(address) || address.port == 0) {
     return MakeError("expected an address that others can reach, not a wildcard or port 0");
+  }
+  return {};
+}
+
+Result<> CheckAdvertisedAddresses(std::span<const Address> addresses, size_t max_count) {
+  if (addresses.size() > max_count) {
+    return MakeError("expected at most " + std::to_string(max_count) + " addresses, not " +
+                     std::to_string(addresses.size()));
+  }
+  for (const Address& address : addresses) {
+    if (const Result<> result = CheckAdvertisedAddress(address); !result)
+      return MakeError(FormatAddress(address) + ": " + result.error());
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/address.h"
+#include "net/file_descriptor.h"
 
 namespace localemix {
 
@@ -22,6 +23,8 @@ inline constexpr uint32_t kLoopbackIp = 0x7F000001;
 SocketAddress ToSocketAddress(const Address& address);
 Address FromSocketAddress(const SocketAddress& address);
 
+bool SetSocketOption(const FileDescriptor& socket, int level, int option, int value);
+
 // The IP address alone, without brackets or port.
 std::string FormatHost(const Address& address);
 
@@ -31,6 +34,7 @@ bool CanBind(const Address& address, int socket_type);
 
 // Fails for a wildcard IP address and for port 0.
 Result<> CheckAdvertisedAddress(const Address& address);
+Result<> CheckAdvertisedAddresses(std::span<const Address> addresses, size_t max_count);
 
 // `host` is a name or an IP address. Blocks on the system's resolver.
 Result<Address> ResolveHost(const std::string& host, uint16_t port);

@@ -15,19 +15,15 @@ constexpr int kSocketBufferSize = 8 << 20;
 // Two readings of the clock origin that differ by more than this reveal a step.
 constexpr Duration kClockStepThreshold = 100us;
 
-bool SetOption(const FileDescriptor& socket, int level, int option, int value) {
-  return setsockopt(socket.GetValue(), level, option, &value, sizeof(value)) == 0;
-}
-
 bool RequestLocalAddresses(const FileDescriptor& socket, int family) {
-  return family == AF_INET6 ? SetOption(socket, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1)
-                            : SetOption(socket, IPPROTO_IP, IP_PKTINFO, 1);
+  return family == AF_INET6 ? SetSocketOption(socket, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1)
+                            : SetSocketOption(socket, IPPROTO_IP, IP_PKTINFO, 1);
 }
 
 // Without CAP_NET_ADMIN, net.core.rmem_max and net.core.wmem_max limit the sizes.
 void EnlargeBuffers(const FileDescriptor& socket) {
   for (const int option : {SO_RCVBUF, SO_SNDBUF, SO_RCVBUFFORCE, SO_SNDBUFFORCE}) {
-    SetOption(socket, SOL_SOCKET, option, kSocketBufferSize);
+    SetSocketOption(socket, SOL_SOCKET, option, kSocketBufferSize);
   }
 }
 
@@ -70,8 +66,8 @@ Result<UdpSocket> UdpSocket::Bind(const Address& address,
   const SocketAddress local_address = ToSocketAddress(address);
   const int family = local_address.generic.sa_family;
   FileDescriptor descriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  if (!descriptor.IsValid() || !SetOption(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1) ||
-      (family == AF_INET6 && !SetOption(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, 0)) ||
+  if (!descriptor.IsValid() || !SetSocketOption(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1) ||
+      (family == AF_INET6 && !SetSocketOption(descriptor, IPPROTO_IPV6, IPV6_V6ONLY, 0)) ||
       (IsWildcardAddress(address) && !RequestLocalAddresses(descriptor, family)) ||
       (configure && !configure(descriptor.GetValue())) ||
       bind(descriptor.GetValue(), &local_address.generic, sizeof(local_address)) != 0) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/address.h"
+#include "base/bounded_vector.h"
 #include "base/ids.h"
 
 namespace localemix {
@@ -8,7 +9,10 @@ namespace localemix {
 enum class MemberRole : uint8_t { kMixer, kController, kMaxValue = kController };
 enum class MemberState : uint8_t { kActive, kDraining, kMaxValue = kDraining };
 
-// A server of the cluster, as the locale map lists it. Both addresses lead to its one UDP socket.
+inline constexpr size_t kMaxExtraClientAddresses = 3;
+using ExtraClientAddresses = BoundedVector<Address, kMaxExtraClientAddresses>;
+
+// A server of the cluster, as the locale map lists it. All addresses lead to its one UDP socket.
 struct Member {
   NodeId id{};
   MemberRole role{};
@@ -17,7 +21,10 @@ struct Member {
   Address client_address;  // Where clients reach a mixer.
   Address peer_address;    // Where other servers reach it.
   uint32_t capacity = 0;   // Listeners.
-  LOCALEMIX_FIELDS(id, role, state, site, client_address, peer_address, capacity)
+  // Where other clients reach it, such as those that have only IPv6.
+  ExtraClientAddresses extra_client_addresses;
+  LOCALEMIX_FIELDS(id, role, state, site, client_address, peer_address, capacity,
+                   extra_client_addresses)
   bool operator==(const Member&) const = default;
 };
 

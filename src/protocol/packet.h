@@ -35,6 +35,13 @@ inline constexpr size_t kPacketHeaderSize = 14;
 inline constexpr size_t kMaxPacketBodySize =
     kMaxDatagramSize - kPacketHeaderSize - kAuthenticationTagSize;
 
+// A client sets this bit only in the connection ID of its probes. Those create no state, so its
+// transport may send one by several routes.
+inline constexpr uint64_t kProbeConnectionBit = uint64_t{1} << 63;
+constexpr bool IsProbeConnection(ConnectionId id) {
+  return (ToInteger(id) & kProbeConnectionBit) != 0;
+}
+
 enum class PacketError : uint8_t { kMalformed, kForged, kReplayed, kWrongVersion };
 
 // Dropped datagrams, by cause.

@@ -126,16 +126,27 @@ Result<> ValidateToken(const ConnectToken& token) {
     return MakeError("ticket of " + std::to_string(token.ticket.size()) +
                      " bytes is malformed or has an unsupported format version");
   }
-  const size_t address_count = token.bootstrap_addresses.size();
+  const size_t address_count = token.bootstrap_addresses.size() + token.bootstrap_hosts.size();
   if (address_count == 0 || address_count > kMaxBootstrapAddresses) {
     return MakeError("bootstrap_addresses has " + std::to_string(address_count) +
                      " entries: expected 1 to " + std::to_string(kMaxBootstrapAddresses));
+  }
+  const size_t size =
+      GetSerializedSize(token.bootstrap_addresses) + GetSerializedSize(token.bootstrap_hosts);
+  if (size > kMaxBootstrapSize) {
+    return MakeError("bootstrap_addresses take " + std::to_string(size) +
+                     " bytes: expected at most " + std::to_string(kMaxBootstrapSize));
+  }
+  for (const HostName& host : token.bootstrap_hosts) {
+    const Result<HostName> parsed = ParseHostName(FormatHostName(host));
+    if (!parsed) return MakeError("bootstrap " + parsed.error());
   }
   return ReadPlayerState(token.signed_state).map([](const PlayerState&) {});
 }
 
 Result<ConnectToken> MintToken(const KeyEntry& key, const Identity& identity,
-                               const PlayerState& state, std::vector<Address> bootstrap_addresses) {
+                               const PlayerState& state, std::vector<Address> bootstrap_addresses,
+                               std::vector<HostName> bootstrap_hosts) {
   if (identity.player_id != state.player_id) {
     return MakeError("state.player_id " + std::to_string(ToInteger(state.player_id)) +
                      " differs from identity.player_id " +
@@ -143,7 +154,7 @@ Result<ConnectToken> MintToken(const KeyEntry& key, const Identity& identity,
   }
   if (const Result<> result = ValidatePlayerState(state); !result) return MakeError(result.error());
   ConnectToken token{SealTicket(key, identity), identity.session_key, SignPlayerState(key, state),
-                     std::move(bootstrap_addresses)};
+                     std::move(bootstrap_addresses), std::move(bootstrap_hosts)};
   if (const Result<> result = ValidateToken(token); !result) return MakeError(result.error());
   return token;
 }

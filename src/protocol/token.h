@@ -14,7 +14,9 @@
 namespace localemix {
 
 inline constexpr uint8_t kTokenFormatVersion = 1;
-inline constexpr size_t kMaxBootstrapAddresses = 32;
+inline constexpr size_t kMaxBootstrapAddresses = 32;  // Host names included.
+// Of all addresses and names when encoded, so that any token fits in LOCALEMIX_MAX_TOKEN_SIZE.
+inline constexpr size_t kMaxBootstrapSize = 850;
 inline constexpr size_t kMaxSignedListSize = 32;
 inline constexpr size_t kMaxTicketSize = 128;
 inline constexpr size_t kMaxSignedStateSize = 512;
@@ -54,7 +56,8 @@ struct ConnectToken {
   Key session_key{};
   Bytes signed_state;
   std::vector<Address> bootstrap_addresses;  // Ideally two mixers of each site.
-  LOCALEMIX_FIELDS(ticket, session_key, signed_state, bootstrap_addresses)
+  std::vector<HostName> bootstrap_hosts;     // Further ones, which the client resolves.
+  LOCALEMIX_FIELDS(ticket, session_key, signed_state, bootstrap_addresses, bootstrap_hosts)
 };
 
 // The key that sealed a ticket or signed a state. Does not authenticate.
@@ -78,7 +81,8 @@ Result<> ValidateToken(const ConnectToken& token);
 
 // The caller fills `identity.session_key`, normally with GenerateKey().
 Result<ConnectToken> MintToken(const KeyEntry& key, const Identity& identity,
-                               const PlayerState& state, std::vector<Address> bootstrap_addresses);
+                               const PlayerState& state, std::vector<Address> bootstrap_addresses,
+                               std::vector<HostName> bootstrap_hosts = {});
 
 // The text forms are a versioned prefix and URL-safe Base64. Parsers ignore surrounding white
 // space, and their errors never quote the secret part.

@@ -10,6 +10,8 @@ namespace localemix {
 namespace {
 
 constexpr std::string_view kTokenPrefix = "lmt1.";
+// The same fields, followed by `bootstrap_hosts`.
+constexpr std::string_view kHostTokenPrefix = "lmt2.";
 constexpr std::string_view kSignedStatePrefix = "lms1.";
 constexpr size_t kMaxTextSize = 4096;
 constexpr int kBase64Variant = sodium_base64_VARIANT_URLSAFE_NO_PADDING;
@@ -43,24 +45,32 @@ Result<Bytes> DecodeText(std::string_view prefix, std::string_view text) {
   return bytes;
 }
 
+struct TokenWithoutHosts : ConnectToken {
+  LOCALEMIX_FIELDS(ticket, session_key, signed_state, bootstrap_addresses)
+};
+
+template <typename Format>
 Result<ConnectToken> DecodeToken(const Bytes& bytes) {
-  ConnectToken token;
+  Format token;
   if (!Deserialize(bytes, token)) {
     return MakeError("body of " + std::to_string(bytes.size()) +
                      " bytes is truncated or malformed");
   }
-  return ValidateToken(token).map([&] { return std::move(token); });
+  return ValidateToken(token).map([&]() -> ConnectToken { return std::move(token); });
 }
 
 }  // namespace
 
 std::string FormatToken(const ConnectToken& token) {
-  return EncodeText(kTokenPrefix, Serialize(token));
+  return token.bootstrap_hosts.empty()
+             ? EncodeText(kTokenPrefix, Serialize(TokenWithoutHosts{token}))
+             : EncodeText(kHostTokenPrefix, Serialize(token));
 }
 
 Result<ConnectToken> ParseToken(std::string_view text) {
-  return DecodeText(kTokenPrefix, text)
-      .and_then(DecodeToken)
+  const bool has_hosts = TrimText(text).starts_with(kHostTokenPrefix);
+  return DecodeText(has_hosts ? kHostTokenPrefix : kTokenPrefix, text)
+      .and_then(has_hosts ? DecodeToken<ConnectToken> : DecodeToken<TokenWithoutHosts>)
       .map_error([](const std::string& error) { return "token " + error; });
 }
 

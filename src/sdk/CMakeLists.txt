@@ -1,5 +1,5 @@
 localemix_add_library(sdk localemix_client localemix_codec PkgConfig::speexdsp Threads::Threads
-                      $<$<PLATFORM_ID:Windows>:winmm>)
+                      localemix_mbedtls $<$<PLATFORM_ID:Windows>:winmm>)
 target_compile_definitions(localemix_sdk PRIVATE LOCALEMIX_EXPORTS)
 
 # The shared library that games link. It exports the C API only.
@@ -14,6 +14,7 @@ if(WIN32)
   set_target_properties(localemix PROPERTIES PREFIX "")
   target_link_options(localemix PRIVATE -static)
 else()
-  target_link_options(localemix PRIVATE
+  # It stays loaded, because a thread that resolves a host name may outlive its client.
+  target_link_options(localemix PRIVATE LINKER:-z,nodelete
                       LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 endif()

@@ -69,8 +69,8 @@ localemix_result localemix_connect(const localemix_config* config, localemix_cli
   return RunApiCall({{"config", config}, {"client", client}}, [&] {
     return localemix::ConvertConfig(*config).map(
         [&](const localemix::VoiceSessionConfig& converted) {
-          *client =
-              new localemix::NetworkClient(converted, std::make_unique<localemix::ClientSocket>());
+          *client = new localemix::NetworkClient(converted,
+                                                 std::make_unique<localemix::ClientTransport>());
         });
   });
 }

@@ -1,17 +1,12 @@
 #include "sdk/network_client.h"
 
 namespace localemix {
-namespace {
 
-// Keeps timers running under a flood. It exceeds what a socket buffer holds by default, so that no
-// datagram from before a stall is left for the next poll.
-constexpr int kMaxDatagramsPerPoll = 4096;
-
-}  // namespace
-
-NetworkClient::NetworkClient(const VoiceSessionConfig& config, std::unique_ptr<ClientSocket> socket)
-    : localemix_client(config, ReadClientClock, *socket),
-      socket_(std::move(socket)),
+NetworkClient::NetworkClient(const VoiceSessionConfig& config,
+                             std::unique_ptr<ClientTransport> transport)
+    : localemix_client(config, ReadClientClock, *transport),
+      transport_(std::move(transport)),
+      resolver_(config.client.token.bootstrap_hosts, LookUpHost),
       thread_([this] { RunNetworkThread(); }) {}
 
 NetworkClient::~NetworkClient() {
@@ -23,17 +18,16 @@ NetworkClient::~NetworkClient() {
 void NetworkClient::RunNetworkThread() {
   while (!is_stopping_) {
     const TimePoint receive_time = ReadClientClock();
-    ReceiveDatagrams();
+    transport_->ReceiveDatagrams([this](const Address& source, ByteView datagram) {
+      has_received_datagram_ = true;
+      ReceiveDatagram(source, datagram);
+    });
+    const bool is_unreachable =
+        !has_received_datagram_ || transport_->GetTransport() == Transport::kBoth;
+    if (const auto addresses = resolver_.Poll(receive_time, is_unreachable))
+      SetResolvedAddresses(*addresses);
     const TimePoint due_time = Poll(receive_time);
-    socket_->WaitForDatagram(due_time - ReadClientClock());
-  }
-}
-
-void NetworkClient::ReceiveDatagrams() {
-  for (int count = 0; count < kMaxDatagramsPerPoll; ++count) {
-    const std::optional<ClientSocket::Datagram> datagram = socket_->ReceiveDatagram();
-    if (!datagram) return;
-    ReceiveDatagram(datagram->source, datagram->data);
+    transport_->WaitForDatagram(due_time - ReadClientClock());
   }
 }
 

@@ -5,22 +5,24 @@
 #include <thread>
 
 #include "sdk/client_handle.h"
-#include "sdk/platform.h"
+#include "sdk/client_transport.h"
+#include "sdk/host_resolver.h"
 
 namespace localemix {
 
-// Drives a VoiceSession with a thread, a socket and the host's clock.
+// Drives a VoiceSession with a thread, sockets and the host's clock.
 class NetworkClient final : public localemix_client {
  public:
   // Throws std::system_error if no thread is available.
-  NetworkClient(const VoiceSessionConfig& config, std::unique_ptr<ClientSocket> socket);
+  NetworkClient(const VoiceSessionConfig& config, std::unique_ptr<ClientTransport> transport);
   ~NetworkClient() override;
 
  private:
   void RunNetworkThread();
-  void ReceiveDatagrams();
 
-  std::unique_ptr<ClientSocket> socket_;
+  std::unique_ptr<ClientTransport> transport_;
+  HostResolver resolver_;
+  bool has_received_datagram_ = false;
   std::atomic<bool> is_stopping_ = false;
   std::thread thread_;
 };

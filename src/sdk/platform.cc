@@ -5,7 +5,9 @@
 // Needs the types of the header above.
 #include <mmsystem.h>
 #else
+#include <netdb.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -14,11 +16,14 @@
 #include <cerrno>
 #include <cstring>
 #include <system_error>
+#include <utility>
+
+#include "base/bounded_vector.h"
 
 namespace localemix {
 namespace {
 
-constexpr intptr_t kInvalidHandle = -1;
+constexpr SocketHandle kInvalidHandle = -1;
 
 #ifdef _WIN32
 
@@ -35,11 +40,22 @@ Duration ReadNativeClock() {
 
 int GetSocketError() { return WSAGetLastError(); }
 
-intptr_t OpenSocket(int family) {
+constexpr int kSendFlags = 0;
+
+bool IsBlocked() { return GetSocketError() == WSAEWOULDBLOCK || GetSocketError() == WSAENOTCONN; }
+
+// Never undone. The DLL stays loaded, because a thread in LookUpHost may outlive its client.
+int InitializeLibrary() {
+  HMODULE library = nullptr;
+  GetModuleHandleExA(GET_MODULE_HANDLE_EX_FLAG_PIN | GET_MODULE_HANDLE_EX_FLAG_FROM_ADDRESS,
+                     reinterpret_cast<const char*>(&kInvalidHandle), &library);
   WSADATA data;
-  // Never undone: WSACleanup must not run while a DLL is unloaded.
-  [[maybe_unused]] static const int startup_error = WSAStartup(MAKEWORD(2, 2), &data);
-  const SOCKET handle = socket(family, SOCK_DGRAM, 0);
+  return WSAStartup(MAKEWORD(2, 2), &data);
+}
+
+SocketHandle OpenSocket(int family, int type) {
+  [[maybe_unused]] static const int startup_error = InitializeLibrary();
+  const SOCKET handle = socket(family, type, 0);
   if (handle == INVALID_SOCKET) return kInvalidHandle;
   u_long is_non_blocking = 1;
   ioctlsocket(handle, FIONBIO, &is_non_blocking);
@@ -52,8 +68,8 @@ void CloseSocket(NativeSocket handle) {
   timeEndPeriod(1);
 }
 
-void PollSocket(pollfd& request, Duration timeout) {
-  WSAPoll(&request, 1,
+void PollSockets(std::span<pollfd> requests, Duration timeout) {
+  WSAPoll(requests.data(), requests.size(),
           static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(timeout).count()));
 }
 
@@ -70,15 +86,19 @@ Duration ReadNativeClock() {
 
 int GetSocketError() { return errno; }
 
-intptr_t OpenSocket(int family) {
-  return socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
+constexpr int kSendFlags = MSG_NOSIGNAL;
+
+bool IsBlocked() { return errno == EAGAIN || errno == EINPROGRESS; }
+
+SocketHandle OpenSocket(int family, int type) {
+  return socket(family, type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0);
 }
 
 void CloseSocket(NativeSocket handle) { close(handle); }
 
-void PollSocket(pollfd& request, Duration timeout) {
+void PollSockets(std::span<pollfd> requests, Duration timeout) {
   const timespec interval{.tv_nsec = std::chrono::nanoseconds(timeout).count()};
-  ppoll(&request, 1, &interval, nullptr);
+  ppoll(requests.data(), requests.size(), &interval, nullptr);
 }
 
 #endif
@@ -117,18 +137,70 @@ socklen_t GetAddressSize(bool is_ipv6) {
   return is_ipv6 ? sizeof(sockaddr_in6) : sizeof(sockaddr_in);
 }
 
+void SetOption(SocketHandle handle, int level, int option, int value) {
+  setsockopt(handle, level, option, reinterpret_cast<const char*>(&value), sizeof(value));
+}
+
+std::optional<size_t> ToStreamResult(ptrdiff_t size) {
+  if (size > 0) return size;
+  return size < 0 && IsBlocked() ? std::optional<size_t>(0) : std::nullopt;
+}
+
 }  // namespace
 
 TimePoint ReadClientClock() { return TimePoint{ReadNativeClock()}; }
 
+void WaitUntilReadable(std::span<const SocketHandle> handles, Duration timeout) {
+  BoundedVector<pollfd, kMaxWaitedSockets> requests;
+  for (const SocketHandle handle : handles)
+    requests.push_back({.fd = static_cast<NativeSocket>(handle), .events = POLLIN});
+  if (timeout > 0us) PollSockets(requests, timeout);
+}
+
+std::vector<Address> LookUpHost(const HostName& host) {
+  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
+  addrinfo* entries = nullptr;
+  if (getaddrinfo(host.name.c_str(), nullptr, &hints, &entries) != 0) return {};
+  std::vector<Address> addresses;
+  for (const addrinfo* entry = entries; entry != nullptr; entry = entry->ai_next) {
+    NativeAddress native{};
+    std::memcpy(&native, entry->ai_addr, std::min<size_t>(entry->ai_addrlen, sizeof(native)));
+    addresses.push_back({FromNativeAddress(native).ip, host.port});
+  }
+  freeaddrinfo(entries);
+  return addresses;
+}
+
+StreamSocket::StreamSocket(const Address& destination, int send_buffer_size)
+    : handle_(OpenSocket(IsIpv4Address(destination) ? AF_INET : AF_INET6, SOCK_STREAM)) {
+  if (handle_ == kInvalidHandle) return;
+  SetOption(handle_, IPPROTO_TCP, TCP_NODELAY, 1);
+  SetOption(handle_, SOL_SOCKET, SO_SNDBUF, send_buffer_size);
+  const bool is_ipv6 = !IsIpv4Address(destination);
+  const NativeAddress address = ToNativeAddress(destination, is_ipv6);
+  if (connect(handle_, &address.generic, GetAddressSize(is_ipv6)) != 0 && !IsBlocked())
+    CloseSocket(std::exchange(handle_, kInvalidHandle));
+}
+
+StreamSocket::~StreamSocket() {
+  if (handle_ != kInvalidHandle) CloseSocket(handle_);
+}
+
+std::optional<size_t> StreamSocket::SendBytes(ByteView bytes) const {
+  return ToStreamResult(
+      send(handle_, reinterpret_cast<const char*>(bytes.data()), bytes.size(), kSendFlags));
+}
+
+std::optional<size_t> StreamSocket::ReceiveBytes(MutableByteView buffer) const {
+  return ToStreamResult(recv(handle_, reinterpret_cast<char*>(buffer.data()), buffer.size(), 0));
+}
+
 ClientSocket::ClientSocket()
-    : handle_(OpenSocket(AF_INET6)), is_dual_stack_(handle_ != kInvalidHandle) {
+    : handle_(OpenSocket(AF_INET6, SOCK_DGRAM)), is_dual_stack_(handle_ != kInvalidHandle) {
   if (is_dual_stack_) {
-    const int is_ipv6_only = 0;
-    setsockopt(handle_, IPPROTO_IPV6, IPV6_V6ONLY, reinterpret_cast<const char*>(&is_ipv6_only),
-               sizeof(is_ipv6_only));
+    SetOption(handle_, IPPROTO_IPV6, IPV6_V6ONLY, 0);
   } else {
-    handle_ = OpenSocket(AF_INET);
+    handle_ = OpenSocket(AF_INET, SOCK_DGRAM);
   }
   const NativeAddress any_address = ToNativeAddress({}, is_dual_stack_);
   if (handle_ == kInvalidHandle ||
@@ -155,11 +227,6 @@ std::optional<ClientSocket::Datagram> ClientSocket::ReceiveDatagram() {
                              &source.generic, &source_size);
   if (size < 0) return std::nullopt;
   return Datagram{FromNativeAddress(source), ByteView(buffer_).first(size)};
-}
-
-void ClientSocket::WaitForDatagram(Duration timeout) const {
-  pollfd request{.fd = static_cast<NativeSocket>(handle_), .events = POLLIN};
-  if (timeout > 0us) PollSocket(request, timeout);
 }
 
 }  // namespace localemix

@@ -1,9 +1,10 @@
 #pragma once
 
-// The client library's clock and socket, for Linux and Windows. A port changes only platform.cc.
+// The client library's clock and sockets, for Linux and Windows. A port changes only platform.cc.
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
 #include "base/node.h"
 
@@ -16,6 +17,33 @@ TimePoint ReadClientClock();
 inline UnixTime ReadUnixTime() {
   return std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
 }
+
+using SocketHandle = intptr_t;
+inline constexpr size_t kMaxWaitedSockets = 128;
+
+// May return early. `timeout` is below one second.
+void WaitUntilReadable(std::span<const SocketHandle> handles, Duration timeout);
+
+// Blocks on the system's resolver. Empty if `host` does not resolve.
+std::vector<Address> LookUpHost(const HostName& host);
+
+// A non-blocking TCP connection. Neither call makes progress until it is established.
+class StreamSocket {
+ public:
+  // A failure shows in the result of the first other call.
+  StreamSocket(const Address& destination, int send_buffer_size);
+  StreamSocket(const StreamSocket&) = delete;
+  StreamSocket& operator=(const StreamSocket&) = delete;
+  ~StreamSocket();
+
+  // Both return the number of bytes, which may be 0, or nullopt if the connection has ended.
+  std::optional<size_t> SendBytes(ByteView bytes) const;
+  std::optional<size_t> ReceiveBytes(MutableByteView buffer) const;
+  SocketHandle GetHandle() const { return handle_; }
+
+ private:
+  SocketHandle handle_;
+};
 
 // A non-blocking UDP socket for IPv4 and, where the host supports it, IPv6.
 class ClientSocket final : public DatagramSink {
@@ -35,11 +63,10 @@ class ClientSocket final : public DatagramSink {
   void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
   // An oversized datagram is truncated to kMaxDatagramSize + 1 bytes or dropped.
   std::optional<Datagram> ReceiveDatagram();
-  // May return early. `timeout` is below one second.
-  void WaitForDatagram(Duration timeout) const;
+  SocketHandle GetHandle() const { return handle_; }
 
  private:
-  intptr_t handle_ = -1;
+  SocketHandle handle_ = -1;
   bool is_dual_stack_ = false;
   std::array<uint8_t, kMaxDatagramSize + 1> buffer_{};
 };

@@ -48,17 +48,6 @@ Result<PlayerState> ConvertState(const localemix_player_state& input, UnixTime n
   return ValidatePlayerState(state).map([&] { return std::move(state); });
 }
 
-Result<std::vector<Address>> ParseBootstrapAddresses(const localemix_token_options& options) {
-  if (!options.bootstrap_addresses) return MakeError("bootstrap_addresses is NULL");
-  std::vector<Address> addresses;
-  for (const char* text : std::span(options.bootstrap_addresses, options.bootstrap_address_count)) {
-    const Result<Address> address = ParseAddress(text ? text : "");
-    if (!address) return MakeError("bootstrap " + address.error());
-    addresses.push_back(*address);
-  }
-  return addresses;
-}
-
 Result<ConnectToken> MintWithOptions(const KeyEntry& key, const PlayerState& state,
                                      const localemix_token_options& options) {
   const UnixTime now = state.version;
@@ -69,9 +58,22 @@ Result<ConnectToken> MintWithOptions(const KeyEntry& key, const PlayerState& sta
                     .session_key = GenerateKey()};
   if (options.login_generation != 0) identity.login_generation = options.login_generation;
   if (options.lifetime_seconds != 0) identity.expires_at = now + options.lifetime_seconds * 1s;
-  return ParseBootstrapAddresses(options).and_then([&](const std::vector<Address>& addresses) {
-    return MintToken(key, identity, state, addresses);
-  });
+
+  if (!options.bootstrap_addresses) return MakeError("bootstrap_addresses is NULL");
+  std::vector<Address> addresses;
+  std::vector<HostName> hosts;
+  for (const char* entry :
+       std::span(options.bootstrap_addresses, options.bootstrap_address_count)) {
+    const std::string_view text = entry ? entry : "";
+    if (const Result<Address> address = ParseAddress(text)) {
+      addresses.push_back(*address);
+    } else if (const Result<HostName> host = ParseHostName(text)) {
+      hosts.push_back(*host);
+    } else {
+      return MakeError("bootstrap " + host.error());
+    }
+  }
+  return MintToken(key, identity, state, addresses, hosts);
 }
 
 // Copies the text that `sign(key, state)` returns into `output`.

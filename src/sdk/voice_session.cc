@@ -24,6 +24,11 @@ VoiceSession::VoiceSession(const VoiceSessionConfig& config, std::function<TimeP
       output_(config),
       client_(read_clock_(), config.client, sink, output_) {}
 
+void VoiceSession::SetResolvedAddresses(std::span<const Address> addresses) {
+  const std::lock_guard lock(mutex_);
+  client_.SetResolvedAddresses(read_clock_(), addresses);
+}
+
 void VoiceSession::Disconnect() {
   const std::lock_guard lock(mutex_);
   const TimePoint now = read_clock_();

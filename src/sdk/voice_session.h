@@ -28,11 +28,12 @@ class VoiceSession {
   VoiceSession(const VoiceSessionConfig& config, std::function<TimePoint()> read_clock,
                DatagramSink& sink);
 
-  // These three are for the driver's thread.
+  // These four are for the driver's thread.
   void ReceiveDatagram(const Address& source, ByteView datagram);
   // Every datagram that reached the host before `receive_time` has been passed to ReceiveDatagram.
   // Returns when the next call is due, which is within a few milliseconds.
   TimePoint Poll(TimePoint receive_time);
+  void SetResolvedAddresses(std::span<const Address> addresses);
   void Disconnect();
 
   // Each is wait-free, is called from one thread at a time, and refuses a block over one second.

@@ -97,12 +97,17 @@ ServerReadiness GetMixerReadiness(const MixerSnapshot& snapshot) {
   return is_full ? ServerReadiness::kFull : ServerReadiness::kReady;
 }
 
-std::string FormatMixerMetrics(const MixerSnapshot& snapshot, uint64_t receive_drops) {
+std::string FormatMixerMetrics(const MixerSnapshot& snapshot, uint64_t receive_drops,
+                               const TlsGatewayStatus& gateway) {
   MetricsWriter writer;
   AddStateMetrics(writer, snapshot);
   AddClientMetrics(writer, snapshot.status);
   AddMediaMetrics(writer, snapshot.status.engine, snapshot.status.router);
   AddSocketMetrics(writer, snapshot.sinks, receive_drops);
+  writer.AddGauge("tls_connections", "Connections of clients without UDP.",
+                  gateway.connection_count);
+  writer.AddCounter("tls_connections_refused_total", "Such connections closed because of a limit.",
+                    gateway.refused_connections);
   writer.AddCounter("loop_iterations_total", "Iterations of the event loop.",
                     snapshot.loop_iterations);
   writer.AddPeerCounters(snapshot.status.peers);

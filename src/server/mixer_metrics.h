@@ -4,6 +4,7 @@
 
 #include "mixer/mixer.h"
 #include "net/udp_sink.h"
+#include "server/gateway/tls_gateway.h"
 #include "server/process/readiness.h"
 
 namespace localemix {
@@ -23,6 +24,7 @@ struct MixerSnapshot {
 ServerReadiness GetMixerReadiness(const MixerSnapshot& snapshot);
 
 // `receive_drops` is the socket's count of datagrams lost to a full buffer.
-std::string FormatMixerMetrics(const MixerSnapshot& snapshot, uint64_t receive_drops);
+std::string FormatMixerMetrics(const MixerSnapshot& snapshot, uint64_t receive_drops,
+                               const TlsGatewayStatus& gateway = {});
 
 }  // namespace localemix

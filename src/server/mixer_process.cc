@@ -12,6 +12,7 @@
 #include "net/socket_group.h"
 #include "server/config/epoch_file.h"
 #include "server/config/secrets.h"
+#include "server/gateway/tls_gateway.h"
 #include "server/http/http_server.h"
 #include "server/mixer_metrics.h"
 #include "server/process/log.h"
@@ -196,14 +197,20 @@ Result<> RunMixer(const MixerSettings& settings) {
                            .clock_origin = ReadClockOrigin(),
                            .seed = GenerateSeed()};
   MixerDriver driver(config, worker_count, *sockets, **epoch_file);
+  TlsGateway gateway;
 
   HttpServer http_server(secrets->admin_token);
   http_server.AddMonitoringRoutes(
       [&] { return driver.IsHealthy(); }, [&] { return driver.GetReadiness(); },
-      [&] { return FormatMixerMetrics(driver.GetSnapshot(), CountDrops(*sockets)); });
+      [&] {
+        return FormatMixerMetrics(driver.GetSnapshot(), CountDrops(*sockets), gateway.GetStatus());
+      });
   const Result<Address> http_address =
       http_server.Start(settings.server.http_listen, settings.server.secrets_directory);
   if (!http_address) return MakeError("http_listen: " + http_address.error());
+  // Most players use UDP, so the mixer also runs if the TCP port is taken.
+  if (const Result<> result = gateway.Start(sockets->front().GetLocalAddress()); !result)
+    LogError("tls_gateway_not_started", {{"error", result.error()}});
 
   LogInfo("mixer_started", {{"node_id", ToInteger(config.node_id)},
                             {"listen", FormatAddress(sockets->front().GetLocalAddress())},

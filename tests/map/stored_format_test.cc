@@ -52,12 +52,15 @@ TEST(StoredFormatTest, ReadsVersion1WithAnUnchangedDigest) {
 }
 
 // Once a version is released, a change needs a new kMapFormatVersion and a reader for the old one.
-TEST(StoredFormatTest, Version2AppendsTablesToVersion1) {
+TEST(StoredFormatTest, Version2AddsExtraAddressesAndTablesToVersion1) {
   MapDelta snapshot = MakeFixtureMap().MakeSnapshot();
   snapshot.change.kicks.upserted = {{PlayerId{7}, Epoch{8}, UnixTime{1us}, UnixTime{2us}}};
   snapshot.change.receipts.upserted = {{9, 10, UnixTime{3us}}};
+  snapshot.change.members.upserted[0].extra_client_addresses = {MakeIpv4Address(1, 2)};
+  std::string expected = kVersion1Snapshot;
+  expected.insert(expected.find("d9368032") + 8, "0100000000000000000000ffff0000000102");
   EXPECT_EQ(fmt::format("{:02x}", fmt::join(EncodeDelta(snapshot), "")),
-            "02" + std::string(kVersion1Snapshot).substr(2) + "000107080204" + "0001090a06");
+            "02" + expected.substr(2) + "000107080204" + "0001090a06");
 }
 
 TEST(StoredFormatTest, RefusesANewerVersionAndEveryTruncation) {

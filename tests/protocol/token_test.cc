@@ -86,5 +86,16 @@ TEST_F(TokenTest, LargestTokenIsWithinSizeLimits) {
   EXPECT_TRUE(ParseToken(FormatToken(largest.value())));
 }
 
+TEST(HostNameTokenTest, KeepsItsNamesAndRefusesInvalidOnes) {
+  ConnectToken token = TestCredentials().token;
+  EXPECT_THAT(FormatToken(token), testing::StartsWith("lmt1."));
+  token.bootstrap_hosts = {ParseHostName("eu.voice.example.com:443").value()};
+  EXPECT_EQ(ParseToken(FormatToken(token)).value().bootstrap_hosts, token.bootstrap_hosts);
+  token.bootstrap_hosts.assign(4, {std::string(250, 'a'), 443});
+  EXPECT_THAT(ParseToken(FormatToken(token)).error(), HasSubstr("expected at most 850"));
+  for (const char* text : {"example.com", "192.0.2.300:1", "a b:1", "name:65536", ":1", "[::1]:1"})
+    EXPECT_THAT(ParseHostName(text).error(), HasSubstr(text));
+}
+
 }  // namespace
 }  // namespace localemix

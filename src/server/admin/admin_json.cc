@@ -11,6 +11,7 @@ Json DescribeMember(const Member& member, const LocaleMap& map) {
                  {"peer_address", FormatAddress(member.peer_address)}};
   if (member.role == MemberRole::kMixer) {
     result["client_address"] = FormatAddress(member.client_address);
+    result["extra_client_addresses"] = FormatAddresses(member.extra_client_addresses);
     result["capacity"] = member.capacity;
   }
   return result;

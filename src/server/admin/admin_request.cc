@@ -92,6 +92,27 @@ Address RequestReader::ReadAddress(const std::string& name) {
   return address.value_or(Address{});
 }
 
+std::vector<Address> RequestReader::ReadAddresses(const std::string& name, size_t max_count) {
+  if (!HasField(name)) return {};
+  const auto is_valid = [](const json& value) {
+    return value.is_array() &&
+           std::all_of(value.begin(), value.end(), std::mem_fn(&json::is_string));
+  };
+  std::vector<Address> addresses;
+  Result<> result;
+  for (const json& text :
+       TakeField(name, "an array of strings", is_valid).value_or(json::array())) {
+    if (!result) break;
+    result = ParseAddress(text.get<std::string>()).map([&](const Address& address) {
+      addresses.push_back(address);
+    });
+  }
+  if (result) result = CheckAdvertisedAddresses(addresses, max_count);
+  if (result) return addresses;
+  RecordError(fmt::format("field {}: {}", name, result.error()));
+  return {};
+}
+
 Result<> RequestReader::CheckInput() {
   if (!parameters_.empty()) {
     RecordError(fmt::format("parameter {} is unknown", QuoteText(parameters_.begin()->first)));

@@ -36,6 +36,8 @@ class RequestReader {
   float ReadFloat(const std::string& name);
   uint32_t ReadCount(const std::string& name);
   Address ReadAddress(const std::string& name);
+  // Empty if the field is absent.
+  std::vector<Address> ReadAddresses(const std::string& name, size_t max_count);
   ByteView ReadRawBody() { return ToByteView(std::exchange(body_, {})); }
 
   template <typename T>

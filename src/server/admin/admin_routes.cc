@@ -79,6 +79,8 @@ void HandlePutMember(AdminCall& call) {
   const bool has_state = call.HasField("state");
   if (member.role == MemberRole::kMixer) {
     member.client_address = call.ReadAddress("client_address");
+    const auto extra = call.ReadAddresses("extra_client_addresses", kMaxExtraClientAddresses);
+    member.extra_client_addresses.assign(extra.begin(), extra.end());
     member.capacity = call.ReadCount("capacity");
     if (has_state) member.state = ReadState(call);
   }

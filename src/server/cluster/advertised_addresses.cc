@@ -34,7 +34,14 @@ ClusterLayout ApplyAdvertisedAddresses(ClusterLayout layout) {
     const auto mixer =
         std::ranges::find(layout.processes, member.at("id").get<NodeId>(), &ProcessLayout::node_id);
     const Result<Address> address = ParseAddress(member.value("client_address", ""));
-    if (mixer != layout.processes.end() && address) mixer->client_address = *address;
+    if (mixer == layout.processes.end() || !address) continue;
+    mixer->client_address = *address;
+    for (const std::string& text :
+         member.value("extra_client_addresses", std::vector<std::string>{})) {
+      const Result<Address> extra = ParseAddress(text);
+      if (extra && !mixer->other_family_address && IsIpv4Address(*extra) != IsIpv4Address(*address))
+        mixer->other_family_address = *extra;
+    }
   }
   return layout;
 }

@@ -219,18 +219,23 @@ std::vector<Member> ClusterLayout::GetMembers() const {
 }
 
 std::vector<Address> ClusterLayout::SelectBootstrapAddresses(PlayerId player_id) const {
-  std::vector<std::vector<Address>> site_addresses(options.sites.size());
-  for (const ProcessLayout& mixer : GetProcesses(ProcessRole::kMixer))
-    site_addresses[ToInteger(mixer.site)].push_back(mixer.client_address);
+  std::vector<std::vector<const ProcessLayout*>> site_mixers(options.sites.size());
+  for (const ProcessLayout& process : processes) {
+    if (process.role == ProcessRole::kMixer)
+      site_mixers[ToInteger(process.site)].push_back(&process);
+  }
   std::vector<Address> addresses;
   for (size_t offset = 0; offset < kBootstrapAddressesPerSite; ++offset) {
     Random random(ToInteger(player_id));
-    for (const std::vector<Address>& site : site_addresses) {
+    for (const auto& site : site_mixers) {
       const uint64_t first_index = random();
-      if (offset < site.size() && addresses.size() < kMaxBootstrapAddresses)
-        addresses.push_back(site[(first_index + offset) % site.size()]);
+      if (offset >= site.size()) continue;
+      const ProcessLayout& mixer = *site[(first_index + offset) % site.size()];
+      addresses.push_back(mixer.client_address);
+      if (mixer.other_family_address) addresses.push_back(*mixer.other_family_address);
     }
   }
+  addresses.resize(std::min(addresses.size(), kMaxBootstrapAddresses));
   return addresses;
 }
 

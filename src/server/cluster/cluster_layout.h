@@ -51,6 +51,8 @@ struct ProcessLayout {
   Address supervisor_address;  // etcd only: advertised. Initially `supervisor_listen`.
   // Controllers only. Initially each etcd member's `http_listen`, with its own site's first.
   std::vector<Address> etcd_endpoints;
+  // A mixer's first client address of the other IP family. Only the live map has it.
+  std::optional<Address> other_family_address;
 };
 
 struct ClusterLayout {

@@ -62,6 +62,7 @@ void VisitKeys(ConfigVisitor& visitor, ControllerSettings& settings) {
       return;
     }
     VisitAdvertisedAddress(table, RequireKey("client_address"), member.client_address);
+    VisitExtraClientAddresses(table, member.extra_client_addresses);
     table.VisitInteger(RequireKey("capacity"), member.capacity, 1, kMaxMixerCapacity);
   };
   visitor.VisitTables(RequireKey("members"), settings.members, visit_member);
@@ -111,6 +112,15 @@ void VisitEngineKeys(ConfigVisitor& visitor, MixEngineConfig& engine) {
   visitor.VisitInteger(AllowKey("bitrate"), engine.bitrate, kMinMixBitrate, kMaxMixBitrate);
   visitor.VisitInteger(AllowKey("sample_rate"), engine.sample_rate, 24'000, 48'000);
   visitor.CheckValue("sample_rate", engine.sample_rate % 24'000 == 0, "expected 24000 or 48000");
+}
+
+void VisitExtraClientAddresses(ConfigVisitor& visitor, ExtraClientAddresses& addresses) {
+  const ConfigKey key = AllowKey("extra_client_addresses");
+  std::vector<Address> values(addresses.begin(), addresses.end());
+  visitor.VisitAddresses(key, values);
+  const Result<> result = CheckAdvertisedAddresses(values, kMaxExtraClientAddresses);
+  if (!result) return visitor.CheckValue(key.name, false, result.error());
+  addresses.assign(values.begin(), values.end());
 }
 
 void VisitMapKeys(ConfigVisitor& visitor, std::vector<std::string>& sites, Policy& policy,

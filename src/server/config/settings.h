@@ -81,6 +81,7 @@ Result<EtcdSettings> LoadEtcdSettings(const std::filesystem::path& file,
                                       const SettingOverrides& overrides = {});
 
 // The groups of keys that a cluster's topology file shares with these files.
+void VisitExtraClientAddresses(ConfigVisitor& visitor, ExtraClientAddresses& addresses);
 void VisitEngineKeys(ConfigVisitor& visitor, MixEngineConfig& engine);
 void VisitMapKeys(ConfigVisitor& visitor, std::vector<std::string>& sites, Policy& policy,
                   WorldSettings& world);

@@ -1,0 +1,34 @@
+#include "client/transport_selector.h"
+
+#include <algorithm>
+
+#include "client/client_timing.h"
+
+namespace localemix {
+
+Transport TransportSelector::GetTransport(TimePoint now) const {
+  return now >= unanswered_time_ + kClientTiming.retry_interval ? Transport::kBoth : selected_;
+}
+
+void TransportSelector::RecordSend(TimePoint now) {
+  unanswered_time_ = std::min(unanswered_time_, now);
+}
+
+void TransportSelector::RecordUdpArrival(TimePoint now) {
+  if (GetTransport(now) == Transport::kTls && now < earliest_return_time_) return;
+  selected_ = Transport::kUdp;
+  unanswered_time_ = kDistantFuture;
+}
+
+void TransportSelector::RecordTlsArrival(TimePoint now) {
+  if (GetTransport(now) == Transport::kUdp) return;
+  if (selected_ == Transport::kUdp) {
+    earliest_return_time_ = now + min_fallback_duration_;
+    min_fallback_duration_ = std::clamp(4 * min_fallback_duration_, kClientTiming.probe_interval,
+                                        kClientTiming.max_fallback_duration);
+  }
+  selected_ = Transport::kTls;
+  unanswered_time_ = kDistantFuture;
+}
+
+}  // namespace localemix

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "client/transport_selector.h"
+#include "sdk/platform.h"
+
+namespace localemix {
+
+class TlsTunnel;
+
+// Carries a client's datagrams by UDP or, while that is blocked, through a TLS tunnel to the same
+// address and port number of each mixer. Use it from one thread at a time.
+class ClientTransport final : public DatagramSink {
+ public:
+  using Receiver = std::function<void(const Address& source, ByteView datagram)>;
+
+  // Throws std::system_error if no UDP socket is available.
+  ClientTransport();
+  ~ClientTransport() override;
+
+  void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
+  // `receive` may send datagrams.
+  void ReceiveDatagrams(const Receiver& receive);
+  // May return early. `timeout` is below one second.
+  void WaitForDatagram(Duration timeout) const;
+
+  Transport GetTransport() const { return selector_.GetTransport(ReadClientClock()); }
+
+ private:
+  void ReceiveFromTunnels(const Receiver& receive);
+
+  ClientSocket socket_;
+  TransportSelector selector_;
+  std::map<Address, std::unique_ptr<TlsTunnel>> tunnels_;
+};
+
+}  // namespace localemix

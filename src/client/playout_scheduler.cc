@@ -24,33 +24,39 @@ Duration PlayoutScheduler::GetTargetDelay() const {
 
 TimePoint PlayoutScheduler::ScheduleMix(TimePoint now, const ReceivedEmission& emission) {
   ObservePairs(now, *emission.mix);
-  const TimePoint target =
-      std::clamp(emission.local_start + GetTargetDelay(), now + kJitterConfig.min_margin,
-                 now + kJitterConfig.max_playout_depth);
+  const auto get_play_time = [&](Duration delay) {
+    return std::clamp(emission.local_start + delay, now + kJitterConfig.min_margin,
+                      now + kJitterConfig.max_playout_depth);
+  };
+  const TimePoint target = get_play_time(GetTargetDelay());
   const TimePoint earliest = std::max(now, last_play_time_ + last_duration_ / 2 + 1us);
-  TimePoint play_time = std::max(target, earliest);
+  const TimePoint latest = get_play_time(GetMaxDelay()) + kJitterConfig.estimate_error;
+  const Duration max_change = std::min(last_duration_, emission.mix->slot_count * kSlotDuration) /
+                              kJitterConfig.resampling_divisor;
   const std::optional<TimePoint> contiguous = FindContiguousTime(emission);
-  bool is_step = true;
-  if (contiguous) {
-    const Duration max_change = std::min(last_duration_, emission.mix->slot_count * kSlotDuration) /
-                                kJitterConfig.resampling_divisor;
-    const Duration excess = *contiguous - target;
-    const bool exceeds_limit = *contiguous - emission.local_start - estimator_.GetRequiredDelay() >
-                               spare_.limit + kJitterConfig.estimate_error;
-    // A splice directly after a step is part of the same audible event.
-    const Duration max_excess =
-        follows_step_ || exceeds_limit ? kJitterConfig.estimate_error : kJitterConfig.max_excess;
-    is_step = *contiguous + max_change < earliest || excess > max_excess;
-    if (!is_step) {
-      // The dead band keeps a steady link from being resampled at all.
-      const bool is_on_target = std::chrono::abs(excess) <= kJitterConfig.min_margin / 4;
-      const Duration change = is_on_target ? 0us : std::clamp(-excess, -max_change, max_change);
-      play_time = std::max(*contiguous + change, earliest);
-    }
+  const bool is_step = !contiguous || *contiguous + max_change < earliest || *contiguous > latest;
+
+  follows_step_ = is_step && (contiguous || earliest > target);
+
+  TimePoint play_time = target;
+  if (!is_step) {
+    // The dead band keeps a steady link from being resampled at all.
+    const bool is_on_target =
+        std::chrono::abs(*contiguous - target) <= kJitterConfig.min_margin / 4;
+    play_time = is_on_target
+                    ? *contiguous
+                    : std::clamp(target, *contiguous - max_change, *contiguous + max_change);
   }
-  follows_step_ = is_step;
+  play_time = std::max(play_time, earliest);
   RecordMix(emission, play_time);
   return play_time;
+}
+
+Duration PlayoutScheduler::GetMaxDelay() const {
+  // A splice directly after a step is part of the same audible event.
+  if (follows_step_) return GetTargetDelay();
+  return std::min(estimator_.GetPreferredDelay() + estimator_.GetMaxExcess(),
+                  estimator_.GetRequiredDelay() + spare_.limit);
 }
 
 SpareDelay PlayoutScheduler::GetSpareDelay(const SpeakerSummary& summary) const {

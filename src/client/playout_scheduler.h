@@ -40,6 +40,8 @@ class PlayoutScheduler {
   };
 
   SpareDelay GetSpareDelay(const SpeakerSummary& summary) const;
+  // The longest delay that speech in progress keeps without a splice.
+  Duration GetMaxDelay() const;
   void ObservePairs(TimePoint now, const Mix& mix);
   void RecordMix(const ReceivedEmission& emission, TimePoint play_time);
 

@@ -80,13 +80,23 @@ Duration DelayEstimator::FindStallDepth(Duration min_depth) const {
   return depth;
 }
 
+Duration DelayEstimator::FindRepeatedMaximum() const {
+  const auto end = maxima_.begin() + interval_count_;
+  const auto highest = std::max_element(maxima_.begin(), end);
+  ShortDuration maximum = *std::min_element(maxima_.begin(), end);
+  for (auto other = maxima_.begin(); other != end; ++other) {
+    if (std::abs(other - highest) > 1) maximum = std::max(maximum, *other);
+  }
+  return maximum;
+}
+
 void DelayEstimator::UpdateEstimate() {
   floor_ = *std::min_element(minima_.begin(), minima_.begin() + interval_count_);
+  const Duration depth = FindRepeatedMaximum() - floor_;
   auto sorted = maxima_;
-  std::sort(sorted.begin(), sorted.begin() + interval_count_, std::greater());
-  // The highest maximum may be an isolated stall.
-  const Duration depth = sorted[interval_count_ > 1 ? 1 : 0] - floor_;
-  const Duration median_maximum = sorted[interval_count_ / 2];
+  std::nth_element(sorted.begin(), sorted.begin() + interval_count_ / 2,
+                   sorted.begin() + interval_count_, std::greater());
+  const Duration median_maximum = std::min<Duration>(sorted[interval_count_ / 2], floor_ + depth);
   // Samples fall short of the bound of their distribution, in proportion to its width.
   required_delay_ = floor_ + depth + depth / 16 + kJitterConfig.min_margin;
   // Buckets are up to a quarter of their depth apart.

@@ -40,6 +40,8 @@ class DelayEstimator {
   void CountStalls();
   // The lowest depth, of at least `min_depth`, that packets do not exceed repeatedly.
   Duration FindStallDepth(Duration min_depth) const;
+  // The highest delay outside the worst interval and its neighbours, which one stall can span.
+  Duration FindRepeatedMaximum() const;
   void UpdateEstimate();
 
   // Newest first. The first `interval_count_` elements are valid.

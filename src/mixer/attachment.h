@@ -3,6 +3,7 @@
 #include "base/random.h"
 #include "base/rate_limiter.h"
 #include "completeness/listener_completeness.h"
+#include "jitter/delay_estimator.h"
 #include "lease/lease_holder.h"
 #include "map/locale.h"
 #include "mixer/client_link.h"
@@ -91,6 +92,7 @@ struct Attachment {
   TimePoint reply_time = kDistantFuture;
   RateLimiter packet_limiter{4ms, 500};
   RateLimiter voice_limiter{15ms, 100};
+  DelayEstimator uplink_delay;  // From the stamp of a packet to its arrival.
   PoseVerifier pose_verifier;
   TimePoint pose_stamp =
       kDistantPast;  // Of the packet with the newest pose, on the client's clock.

@@ -8,6 +8,8 @@
 namespace localemix {
 namespace {
 
+// A frame waits for a microphone block of up to 1 s, and the client adds a margin to that.
+constexpr Duration kMaxVoiceAge = 1500ms;
 constexpr Duration kIdleTimeout = 3s;
 constexpr Duration kMaxUncongestedBuffer = 30ms;  // A longer playout buffer indicates queueing.
 
@@ -86,6 +88,7 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
 
   const TimePoint send_time =
       std::clamp(link.GetClock().ToLocalTime(uplink.timing.stamp), arrival - kIdleTimeout, arrival);
+  attachment.uplink_delay.AddSample(arrival, arrival - send_time);
   if (is_newest) {
     if (source != link.GetAddress()) {
       link.VerifyAddress(context_.now, source, uplink.path_response, context_.DrawSecret(),
@@ -207,7 +210,12 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment,
   // Frames that were suppressed are not missing, so the spurt starts after them.
   frame.spurt_index = std::min<int32_t>(voice.spurt_index, suppressed_distance - 1);
   frame.is_joining = attachment.lease_holder == kNoNode;
-  frame.capture_time = send_time - std::clamp<Duration>(voice.age, 0s, 1s);
+  frame.capture_time = send_time - std::clamp<Duration>(voice.age, 0s, kMaxVoiceAge);
+  const auto compute_lead = [&](Duration delay) {
+    return ToCompactDelay(std::max(send_time + delay - arrival, 0us));
+  };
+  frame.lead = {compute_lead(attachment.uplink_delay.GetRequiredDelay()),
+                compute_lead(attachment.uplink_delay.GetPreferredDelay())};
   // A second uplink only copies the frames that the speaker's lease holder logs.
   if (voice.destinations == kAllSites) {
     const ClockSync& clock = attachment.link.GetClock();

@@ -39,6 +39,13 @@ JitterBuffer::InsertResult JitterBuffer::InsertFrame(TimePoint arrival, const Vo
   }
 
   estimator_.AddSample(arrival, arrival - frame.capture_time);
+  if (index == frames_.size()) {
+    const Duration transit = arrival - frame.capture_time;
+    uplink_required_delay_ =
+        transit + std::max(FromCompactDelay(frame.lead.required), kJitterConfig.min_margin);
+    uplink_preferred_delay_ =
+        transit + std::max(FromCompactDelay(frame.lead.preferred), kJitterConfig.full_margin);
+  }
   if (frames_.capacity() == 0) frames_.set_capacity(kCapacity);
   frames_.insert(frames_.begin() + index, CopyFrame(arrival, frame));
   TrimFrames();
@@ -95,7 +102,9 @@ Slot JitterBuffer::ContinueSpurt(const BufferedFrame& frame, Slot steady_slot) c
     return excess == -1 ? steady_slot : target_slot;
   const bool exceeds_limit =
       (steady_slot - GetRequiredSlot(frame) - 1) * kSlotDuration > spare_.limit;
-  const bool must_shrink = exceeds_limit || excess * kSlotDuration > estimator_.GetMaxExcess();
+  // Most spurts end before their index saturates at 5 s, and the pause then removes any excess.
+  const Duration max_excess = estimator_.GetMaxExcess() * (frame.spurt_index < UINT8_MAX ? 4 : 1);
+  const bool must_shrink = exceeds_limit || excess * kSlotDuration > max_excess;
   return must_shrink ? std::min(steady_slot, target_slot) : steady_slot;
 }
 
@@ -143,25 +152,21 @@ std::optional<Slot> JitterBuffer::FindSteadySlot(const BufferedFrame& frame) con
 }
 
 Slot JitterBuffer::GetRequiredSlot(const BufferedFrame& frame) const {
-  return CeilToSlot(frame.capture_time + estimator_.GetRequiredDelay());
+  return CeilToSlot(frame.capture_time +
+                    std::max(estimator_.GetRequiredDelay(), uplink_required_delay_));
 }
 
 Slot JitterBuffer::GetTargetSlot(const BufferedFrame& frame) const {
-  // If even the newest frame exceeds the estimate, the route may have become slower.
-  const BufferedFrame& newest = frames_.back();
-  const Duration increase = std::max(newest.arrival - newest.capture_time +
-                                         kJitterConfig.min_margin - estimator_.GetRequiredDelay(),
-                                     0us);
-  const TimePoint origin = frame.capture_time + increase;
-  const Slot required_slot = CeilToSlot(origin + estimator_.GetRequiredDelay());
+  const Slot required_slot = GetRequiredSlot(frame);
   // A margin must not make the newest pose stale by the time of a listener's mix, which follows
   // within a frame. It does no such harm to a pose that is stale anyway.
   const Slot fresh_slot = FloorToSlot(frame.pose.time + kStaleAge - kFrameDuration);
-  return std::min({CeilToSlot(origin + estimator_.GetPreferredDelay()),
-                   required_slot + spare_.allowance / kSlotDuration,
-                   fresh_slot + kSlotsPerFrame >= required_slot
-                       ? std::max(fresh_slot, required_slot)
-                       : kDistantFutureSlot});
+  return std::min(
+      {CeilToSlot(frame.capture_time + std::max({estimator_.GetPreferredDelay(),
+                                                 uplink_required_delay_, uplink_preferred_delay_})),
+       required_slot + spare_.allowance / kSlotDuration,
+       fresh_slot + kSlotsPerFrame >= required_slot ? std::max(fresh_slot, required_slot)
+                                                    : kDistantFutureSlot});
 }
 
 }  // namespace localemix

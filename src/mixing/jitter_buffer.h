@@ -108,6 +108,9 @@ class JitterBuffer {
   std::optional<uint32_t> last_sequence_;  // Of the last released frame.
   Slot last_due_slot_ = kDistantPastSlot;
   DelayEstimator estimator_;
+  // The delays that the UplinkLead of the newest frame implies.
+  Duration uplink_required_delay_{};
+  Duration uplink_preferred_delay_{};
   SpareDelay spare_;
   std::optional<uint32_t> spare_sequence_;  // Of the newest frame when `spare_` was set.
 };

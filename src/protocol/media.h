@@ -50,6 +50,15 @@ struct VerifiedPose {
   LOCALEMIX_FIELDS(instance, pose, time, max_speed)
 };
 
+// How much later a frame could have reached its first mixer, by that mixer's estimate of the
+// uplink. Keepalives maintain the estimate, so it is known before a jitter buffer has seen any
+// frame.
+struct UplinkLead {
+  CompactDelay required = 0;   // By the jitter of the last few seconds.
+  CompactDelay preferred = 0;  // With recurring stalls and the full margin.
+  LOCALEMIX_FIELDS(required, preferred)
+};
+
 // 20 ms of one speaker. Times are on the local clock; each hop converts them.
 struct VoiceFrame {
   PlayerId speaker_id{};
@@ -65,6 +74,7 @@ struct VoiceFrame {
   BoundedVector<SiteId, 4> path;  // The site of each mixer that it has passed, this one included.
   BoundedVector<PlayerId, kMaxBlockedPlayers> blocked;  // Listeners who must not hear it.
   ByteView payload;
+  UplinkLead lead;
 
   // Such a frame has no audio. It says that the speaker has teleported away from `pose`.
   bool IsTeleportMarker() const { return payload.empty(); }

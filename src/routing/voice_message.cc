@@ -10,9 +10,9 @@ using FixedPlayerId = std::array<uint8_t, sizeof(PlayerId)>;
 template <typename Frame>
 auto TiePlainFields(Frame& frame) {
   return std::tie(frame.speaker_id, frame.stream_id, frame.sequence, frame.spurt_index,
-                  frame.is_performer, frame.is_joining, frame.capture_time, frame.pose.instance,
-                  frame.pose.pose, frame.pose.max_speed, frame.best_delays, frame.path,
-                  frame.payload);
+                  frame.is_performer, frame.is_joining, frame.capture_time, frame.lead,
+                  frame.pose.instance, frame.pose.pose, frame.pose.max_speed, frame.best_delays,
+                  frame.path, frame.payload);
 }
 
 }  // namespace

@@ -42,7 +42,7 @@ void CompletenessMonitor::ReportSkippedMixes(const PlayedEmission& previous,
   // No report bounds the age of the frames in the last mixes of an earlier token.
   if (emission.fencing_token != previous.fencing_token || start <= pending_start_)
     return ReportUntil(emission.send_time.end, NoticeReason::kIncomplete);
-  observer_.OnNotice({NoticeReason::kIncomplete, start, emission.send_time.end});
+  observer_.OnNotice({NoticeReason::kIncomplete, start, emission.send_time.end - kFrameDuration});
 }
 
 void CompletenessMonitor::ApplyCertificate(const ReceivedEmission& emission,

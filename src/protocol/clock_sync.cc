@@ -87,8 +87,12 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
 }
 
 TimeInterval ClockSync::ToLocalInterval(TimeInterval remote) const {
+  OffsetBounds bounds = current_.Intersect(previous_);
+  if (IsSettled(update_time_)) {
+    const Duration max_error = round_trip_ / 8 + jitter_ + kMaxUnconfirmedStep;
+    bounds = bounds.Intersect({offset_ - max_error, offset_ + max_error});
+  }
   // On a very short link, drift can make the bounds cross.
-  const OffsetBounds bounds = current_.Intersect(previous_);
   return {remote.start - std::max(bounds.lower, bounds.upper),
           remote.end - std::min(bounds.lower, bounds.upper)};
 }

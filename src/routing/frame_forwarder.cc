@@ -3,6 +3,13 @@
 #include "base/random.h"
 
 namespace localemix {
+namespace {
+
+// A frame that has waited longer in a stalled sender or relay is too old to be played, and would
+// deepen its speaker's jitter buffer.
+constexpr Duration kMaxHoldTime = 250ms;
+
+}  // namespace
 
 FrameForwarder::FrameForwarder(const MemberDirectory& directory, const NodeSet& unreachable,
                                PeerNetwork& network, RouterOutput& output, RouterCounters& counters)
@@ -16,7 +23,7 @@ void FrameForwarder::ForwardFrame(TimePoint arrival, const VoiceFrame& frame,
                                   std::span<const NodeId> mixers, SiteMask sites) {
   const NodeId local_id = directory_.GetLocalId();
   if (std::any_of(mixers.begin(), mixers.end(), [&](NodeId mixer) { return mixer != local_id; })) {
-    EncodeFrame(frame);
+    EncodeFrame(arrival, frame);
   }
   SiteMask gateway_sites = 0;
   for (const NodeId mixer : mixers) {
@@ -41,24 +48,33 @@ void FrameForwarder::ForwardFrame(TimePoint arrival, const VoiceFrame& frame,
 
 void FrameForwarder::ReceiveMessage(const PeerPacketInfo& packet, ByteView message) {
   VoiceFrame frame;
+  TimePoint receive_time;
   FanOut fan_out;
-  if (!ReadVoiceMessage(message, frame, fan_out)) {
+  if (!ReadVoiceMessage(message, frame, receive_time, fan_out)) {
     ++counters_.malformed_messages;
     return;
   }
   ++counters_.received_frames;
+  const NodeId last_hop = packet.relay == kNoNode ? packet.sender : packet.relay;
+  const Duration path_delay =
+      GetDelay(directory_.GetLocalId(), last_hop) + GetDelay(last_hop, packet.sender);
+  if (packet.arrival + packet.clock_offset - receive_time > path_delay + kMaxHoldTime &&
+      !frame.IsTeleportMarker()) {
+    ++counters_.expired_frames;
+    return;
+  }
   frame.capture_time -= packet.clock_offset;
   frame.pose.time -= packet.clock_offset;
   if (packet.relay != kNoNode) AppendSite(packet.relay, frame);
   AppendSite(directory_.GetLocalId(), frame);
-  if (!fan_out.empty()) EncodeFrame(frame);
+  if (!fan_out.empty()) EncodeFrame(packet.arrival, frame);
   for (const NodeId mixer : fan_out) SendFrame(mixer, {});
   output_.DeliverFrame(packet.arrival, frame);
 }
 
-void FrameForwarder::EncodeFrame(const VoiceFrame& frame) {
+void FrameForwarder::EncodeFrame(TimePoint arrival, const VoiceFrame& frame) {
   Writer writer(message_);
-  WriteVoiceFrame(frame, writer);
+  WriteVoiceFrame(frame, arrival, writer);
   LOCALEMIX_CHECK(!writer.HasOverflowed());
   frame_size_ = writer.GetSize();
 }
@@ -89,6 +105,15 @@ void FrameForwarder::SendFrame(NodeId destination, const FanOut& fan_out) {
   const size_t fan_out_size = SerializeTo(fan_out, message.subspan(frame_size_)).value().size();
   network_.SendMessage(destination, PeerChannel::kVoice, message.first(frame_size_ + fan_out_size));
   ++counters_.sent_frames;
+}
+
+Duration FrameForwarder::GetDelay(NodeId from, NodeId to) const {
+  if (from == to) return {};
+  const Member* source = directory_.FindMember(from);
+  const Member* destination = directory_.FindMember(to);
+  if (source == nullptr || destination == nullptr) return FromCompactDelay(kUnreachable);
+  return FromCompactDelay(
+      network_.GetSiteMatrix()[ToInteger(source->site)].GetDelay(destination->site));
 }
 
 void FrameForwarder::AppendSite(NodeId mixer, VoiceFrame& frame) const {

@@ -23,10 +23,12 @@ class FrameForwarder {
   void ReceiveMessage(const PeerPacketInfo& packet, ByteView message);
 
  private:
-  void EncodeFrame(const VoiceFrame& frame);
+  void EncodeFrame(TimePoint arrival, const VoiceFrame& frame);
   // Both send the frame that was encoded last. The first reorders `mixers`.
   void SendThroughGateways(std::span<const Member*> mixers);
   void SendFrame(NodeId destination, const FanOut& fan_out);
+  // The measured one-way delay between the sites of two mixers, or a high one if it is unknown.
+  Duration GetDelay(NodeId from, NodeId to) const;
   void AppendSite(NodeId mixer, VoiceFrame& frame) const;
 
   const MemberDirectory& directory_;

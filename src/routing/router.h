@@ -36,6 +36,7 @@ struct RouterCounters {
   uint64_t published_frames = 0;  // Of local speakers.
   uint64_t sent_frames = 0;
   uint64_t received_frames = 0;
+  uint64_t expired_frames = 0;      // Received, and dropped because a stalled mixer had held them.
   uint64_t subscription_bytes = 0;  // Sent.
   uint64_t presence_bytes = 0;      // The part of them that goes to every mixer.
   uint64_t malformed_messages = 0;

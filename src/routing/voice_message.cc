@@ -17,31 +17,33 @@ auto TiePlainFields(Frame& frame) {
 
 }  // namespace
 
-void WriteVoiceFrame(const VoiceFrame& frame, Writer& writer) {
+void WriteVoiceFrame(const VoiceFrame& frame, TimePoint receive_time, Writer& writer) {
   std::apply([&](const auto&... fields) { (writer.Write(fields), ...); }, TiePlainFields(frame));
   writer.Write(frame.pose.time - frame.capture_time);
   writer.Write(frame.blocked.size());
   for (const PlayerId player : frame.blocked) writer.Write(std::bit_cast<FixedPlayerId>(player));
+  writer.Write(receive_time - frame.capture_time);
 }
 
-bool ReadVoiceFrame(Reader& reader, VoiceFrame& frame) {
+bool ReadVoiceMessage(ByteView message, VoiceFrame& frame, TimePoint& receive_time,
+                      FanOut& fan_out) {
+  Reader reader(message);
+  Duration receive_offset{};
   Duration pose_offset{};
   BoundedVector<FixedPlayerId, kMaxBlockedPlayers> blocked;
   const auto read_fields = [&](auto&... fields) { return (reader.Read(fields) && ...); };
-  if (!std::apply(read_fields, TiePlainFields(frame)) || !read_fields(pose_offset, blocked)) {
+  if (!std::apply(read_fields, TiePlainFields(frame)) ||
+      !read_fields(pose_offset, blocked, receive_offset, fan_out) ||
+      !reader.GetRemainder().empty()) {
     return false;
   }
   frame.pose.time = frame.capture_time + pose_offset;
+  receive_time = frame.capture_time + receive_offset;
   frame.blocked.clear();
   for (const FixedPlayerId& player : blocked) {
     frame.blocked.push_back(std::bit_cast<PlayerId>(player));
   }
   return IsValidPosition(frame.pose.pose.position) && frame.payload.size() <= kMaxVoicePayloadSize;
-}
-
-bool ReadVoiceMessage(ByteView message, VoiceFrame& frame, FanOut& fan_out) {
-  Reader reader(message);
-  return ReadVoiceFrame(reader, frame) && reader.Read(fan_out) && reader.GetRemainder().empty();
 }
 
 }  // namespace localemix

@@ -1,6 +1,7 @@
 #pragma once
 
-// A message on PeerChannel::kVoice: a frame, then a FanOut.
+// A message on PeerChannel::kVoice: a frame, the time at which its sender received it, then a
+// FanOut.
 
 #include "base/serialization.h"
 #include "protocol/media.h"
@@ -11,9 +12,9 @@ namespace localemix {
 using FanOut = BoundedVector<NodeId, 16>;
 
 // Times are on the sender's clock.
-void WriteVoiceFrame(const VoiceFrame& frame, Writer& writer);
-// These return false if the input is malformed. `frame.payload` points into the input.
-[[nodiscard]] bool ReadVoiceFrame(Reader& reader, VoiceFrame& frame);
-[[nodiscard]] bool ReadVoiceMessage(ByteView message, VoiceFrame& frame, FanOut& fan_out);
+void WriteVoiceFrame(const VoiceFrame& frame, TimePoint receive_time, Writer& writer);
+// Returns false if the input is malformed. `frame.payload` points into the input.
+[[nodiscard]] bool ReadVoiceMessage(ByteView message, VoiceFrame& frame, TimePoint& receive_time,
+                                    FanOut& fan_out);
 
 }  // namespace localemix

@@ -72,8 +72,8 @@ TEST_F(CompletenessMonitorTest, ReportsALostMixButNoLostKeepalive) {
   const TimePoint start = now_ - kMaxFrameAgeMs * 1ms - kFrameDuration;
   MakeEmission(true);
   monitor_.ObserveEmission(MakeEmission(false), false);
-  EXPECT_THAT(notices_,
-              ElementsAre(FieldsAre(NoticeReason::kIncomplete, start, now_ + kRoundTrip)));
+  EXPECT_THAT(notices_, ElementsAre(FieldsAre(NoticeReason::kIncomplete, start,
+                                              now_ + kRoundTrip - kFrameDuration)));
 }
 
 TEST_F(CompletenessMonitorTest, ReportsTheTimeBetweenTwoIntervalsOnceWithItsReason) {

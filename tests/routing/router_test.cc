@@ -90,6 +90,21 @@ class RouterTest : public testing::Test, public RoutingCluster {
   std::map<size_t, TimePoint> capture_times;  // Its capture time on each mixer's clock.
 };
 
+TEST_F(RouterTest, DropsAFrameThatAStalledSourceHasHeld) {
+  AddPlayers({1, 3});
+  for (const Duration hold_time : {200ms, 300ms}) {
+    const TimePoint arrival = GetTime(0) - hold_time;
+    GetRouter(0).PublishFrame(
+        arrival, {.capture_time = arrival, .pose = MakePose(0, {}), .payload = kPayload},
+        kAllSites);
+  }
+  wire.RunFor(110ms);
+  for (const size_t mixer : {1, 3}) {
+    EXPECT_EQ(GetRouter(mixer).GetCounters().received_frames, 2U);
+    EXPECT_EQ(GetRouter(mixer).GetCounters().expired_frames, 1U);
+  }
+}
+
 TEST_F(RouterTest, ForwardsOnlyToActiveListenersInRange) {
   SetPlayer(3, Interest::kActive, {39, 0, 0});
   SetPlayer(4, Interest::kActive, {70, 0, 0});

@@ -24,7 +24,7 @@ class VoiceMessageTest : public testing::Test {
   static Bytes EncodeMessage(const VoiceFrame& source, const FanOut& mixers) {
     Bytes message(2 * kMaxPeerMessageSize);
     Writer writer(message);
-    WriteVoiceFrame(source, writer);
+    WriteVoiceFrame(source, kDistantFuture, writer);
     writer.Write(mixers);
     message.resize(writer.GetSize());
     return message;
@@ -40,13 +40,14 @@ class VoiceMessageTest : public testing::Test {
                    .payload = payload};
   FanOut fan_out;
   VoiceFrame decoded;
+  TimePoint receive_time;
   FanOut decoded_fan_out;
 };
 
 TEST_F(VoiceMessageTest, LargestMessageFitsAndRoundTrips) {
   const Bytes message = EncodeMessage(frame, fan_out);
   EXPECT_LE(message.size(), kMaxPeerMessageSize);
-  ASSERT_TRUE(ReadVoiceMessage(message, decoded, decoded_fan_out));
+  ASSERT_TRUE(ReadVoiceMessage(message, decoded, receive_time, decoded_fan_out));
   EXPECT_EQ(Serialize(decoded.pose), Serialize(frame.pose));
   EXPECT_EQ(decoded.blocked, frame.blocked);
   EXPECT_EQ(EncodeMessage(decoded, decoded_fan_out), message);
@@ -55,13 +56,15 @@ TEST_F(VoiceMessageTest, LargestMessageFitsAndRoundTrips) {
 TEST_F(VoiceMessageTest, RejectsTruncatedMessages) {
   const Bytes message = EncodeMessage(frame, fan_out);
   for (size_t size = 0; size < message.size(); ++size) {
-    EXPECT_FALSE(ReadVoiceMessage(ByteView(message).first(size), decoded, decoded_fan_out));
+    EXPECT_FALSE(
+        ReadVoiceMessage(ByteView(message).first(size), decoded, receive_time, decoded_fan_out));
   }
 }
 
 TEST_F(VoiceMessageTest, RejectsAPositionOutsideTheWorld) {
   frame.pose.pose.position.x = 2 * kMaxCoordinate;
-  EXPECT_FALSE(ReadVoiceMessage(EncodeMessage(frame, fan_out), decoded, decoded_fan_out));
+  EXPECT_FALSE(
+      ReadVoiceMessage(EncodeMessage(frame, fan_out), decoded, receive_time, decoded_fan_out));
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #pragma once
 
-// What the two benchmarks share. They use only the C API, so they run on Windows too.
+// What the benchmarks share. It uses only the C API, so it runs on Windows too.
 
 #include <localemix/localemix.h>
 

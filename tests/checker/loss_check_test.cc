@@ -77,6 +77,17 @@ TEST_F(LossCheckTest, DelayOnLeaseHolderGivesFailoverGapOnlyWithAFailover) {
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
+TEST_F(LossCheckTest, KillOfHandoverSuccessorGivesFailoverGap) {
+  RemoveFrames({5s, 5s});
+  FireFault(5s, FaultAction::kKill, 3);
+  failover_grants = {{6s, kListener}};
+  EXPECT_EQ(CountAbsentFrames("failover_gap"), 0);
+  RemoveEmissions({4980ms, 5300ms});
+  EXPECT_EQ(CountAbsentFrames("failover_gap"), 17);
+  failover_grants.clear();
+  EXPECT_EQ(CountAbsentFrames("failover_gap"), 0);
+}
+
 TEST_F(LossCheckTest, ServerDropExcusesOnlyTheFrameInFlightOnThatLink) {
   MoveLease(1s, 2, kSpeaker);
   RemoveFrames({4s, 4100ms});

@@ -54,5 +54,16 @@ TEST_F(PacketTapTest, ForgetsOnlyIdleAttachments) {
   EXPECT_FALSE(ObservePacket(2, PacketType::kDownlink, Downlink{}));
 }
 
+TEST(NamedPlayersTest, CoversSummariesAndEveryControlMessage) {
+  Bytes messages = Serialize(MixerMessage(Dismissal{}));
+  CrowdUpdate update;
+  update.changes.push_back({.speaker_id = PlayerId{9}});
+  std::ranges::copy(Serialize(MixerMessage(update)), std::back_inserter(messages));
+  Downlink downlink{.control = {.messages = messages}};
+  downlink.emission = Emission{.mix = Mix{}};
+  downlink.emission->mix->speakers.push_back({.speaker_id = PlayerId{5}});
+  EXPECT_EQ(ListNamedPlayers({.body = downlink}), (std::vector{PlayerId{5}, PlayerId{9}}));
+}
+
 }  // namespace
 }  // namespace localemix

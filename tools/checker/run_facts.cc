@@ -136,7 +136,10 @@ void RunFacts::IndexSpeaker(uint32_t player_index) {
 
 void RunFacts::FindHolderFaults(PlayerFacts& player) const {
   for (const FaultSpan& span : faults_) {
-    if (span.IsUnplanned() && CausesFailover(span, player))
+    // The faults of one site fire together, and cause one failover.
+    const bool is_repeated = !player.holder_fault_times.empty() &&
+                             span.fault.time - player.holder_fault_times.back() < kFrameDuration;
+    if (!is_repeated && AffectsVoice(span) && CausesFailover(span, player))
       player.holder_fault_times.push_back(span.fault.time);
   }
 }
@@ -145,13 +148,16 @@ bool RunFacts::CausesFailover(const FaultSpan& span, const PlayerFacts& player) 
   const FiredFault& fault = span.fault;
   const std::optional<SiteId> site = FindHolderSite(player, fault.time);
   if (!site) return false;
-  if (fault.node_id != kNoNode) {
-    if (fault.node_id != player.history.FindLeaseHolder(fault.time)) return false;
-    if (span.ForcesFailover()) return true;
-  } else if (std::minmax(fault.city, fault.other_city) !=
-             std::minmax(player.trace->city, setup_.site_cities[ToInteger(*site)])) {
-    return false;
-  }
+  const EmissionRun& run = *player.history.FindEmissionRun(fault.time);
+  if (fault.node_id == run.mixer_id && span.ForcesFailover()) return true;
+  const bool hits_holder =
+      fault.node_id == run.mixer_id ||
+      std::minmax(fault.city, fault.other_city) ==
+          std::minmax(player.trace->city, setup_.site_cities[ToInteger(*site)]);
+  // The successor in a handover holds the lease before its first emission shows it.
+  const bool may_hit_successor = span.ForcesFailover() && abs(run.send_times.end - fault.time) <=
+                                                              thresholds::kFailoverLookBack;
+  if (!hits_holder && !may_hit_successor) return false;
   // A bot samples its client's failover count once a second.
   const Interval sample_times{fault.time, fault.time + thresholds::kMaxGap + 1s};
   return !FindTimes(player.history.failover_times, sample_times).empty();

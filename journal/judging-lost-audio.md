@@ -1,0 +1,41 @@
+# Judging lost audio, and proving that the checks can fail
+
+## Problem
+
+Any notice excused an absent frame, and the checker then tested each notice's dates. A mixer that dropped
+one frame in 500 and called it `late` passed on real processes. So did mixers that stopped applying map
+deltas, or that ignored blocks. The checker's tests planted faults only in synthetic evidence.
+
+## Readings chosen
+
+| Question | Options | Choice |
+|---|---|---|
+| The route of an absent frame | The two lease holders; every mixer; the holders and the paths of the neighboring played frames | The last. The first misses second uplinks and relays, and the second lets any fault excuse the whole world |
+| "No existing path" | None between the present holders; none between the players | The second. The first would excuse a player who stays on an isolated mixer for ever |
+| Glitches within 100 ms | Chained; measured from the last counted one | The second, or a second of silence would be one glitch |
+| A frame that is "lost or late", for the notices' share | Any frame that is not played; injected drops and absent required frames | The second. The first would let every neighbor's join or teleport justify notices |
+| A "full" mixer | Its own load signal; its observed listener count | The second: a check on the mixer's own signal cannot fail |
+| The map in use | The digest in every peer header; a citation in each plan and referral, and the served epoch in each downlink | The second. The first costs about 10 bytes a packet, and shows no decision |
+
+A strict epoch check alone does not catch a mixer that stops applying deltas, because that mixer also stops
+planning. It needs the bound on how long an outdated map is served.
+
+Simulated `world`, 1,000 players, 60 s, seed 1, with the old buffers: 3.43 glitches a minute (3.10 delay
+changes, 0.12 absent frames, 0.21 near lease changes). Letting the ideal listener change site in silence
+lowered `pair_miss_limit_percent` from 2.02 to 1.24. `disclosed_speaker` failed 29 of 40 fault seeds with
+dated loss notices, and none with anonymous ones.
+
+Wrong guesses: that a mute changes only whether a frame is mixed (its volume ramp failed the gain check on
+every seed), and that the last emitter is the lease holder (a handover's successor can die before it emits).
+
+## Planting faults
+
+| Option | Result |
+|---|---|
+| Switches in the product | Rejected: they would ship |
+| Sources patched at build time | Not built. Patches break on unrelated edits, and recompile large files |
+| `--wrap`, with mangled names in the source | Built first. The formatter split the names, and one changes with every new admin command |
+| `--wrap`, with names looked up by `nm` during the build | Chosen. It compiles three small files and the two `main.cc`, and the wrapper's type is derived from the real function |
+
+Pausing the holder did not expose a lease that was 5 s too long. Delaying it by 1 s does, because it keeps
+running while its listeners fail over.

@@ -5,6 +5,7 @@
 #include "base/node.h"
 #include "base/random.h"
 #include "client/access_estimator.h"
+#include "client/client_timing.h"
 #include "protocol/preferences.h"
 
 namespace localemix {
@@ -41,9 +42,15 @@ struct ClientSession {
     loss_time = kDistantPast;
   }
 
+  // Probes that evict an older login precede the first grant, because their routes may be longer.
+  void RecordAnnouncement(TimePoint now, bool has_sent_probes) {
+    announcement_time =
+        std::min(announcement_time, now + (has_sent_probes ? kClientTiming.hello_interval : 0us));
+  }
+
   void SendHello(TimePoint now, const Address& address, ConnectionId connection_id,
                  const std::optional<AttachRequest>& request) {
-    const Hello hello{now, started_at, request};
+    const Hello hello{now, started_at, request, address};
     DatagramBuffer buffer;
     sink.Send(address,
               SealHello(token.ticket, token.session_key, connection_id, random(), hello, buffer));

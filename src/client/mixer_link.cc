@@ -10,6 +10,7 @@ namespace {
 
 // A new or jittery link exchanges packets quickly until it has this many, for an accurate offset.
 constexpr uint64_t kMinClockSampleCount = 6;
+constexpr std::array<uint8_t, kMaxEvictionAddresses * sizeof(Address)> kPadding{};
 
 // How a link repeats what it cannot afford to lose.
 struct RedundancyConfig {
@@ -125,8 +126,10 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   send_time_ = std::max(now, send_time_ + 1us);
   unanswered_time_ = std::min(unanswered_time_, send_time_);
   if (!IsAttached()) {
-    const AttachRequest request{session_.token.signed_state, session_.is_joining,
-                                now >= session_.announcement_time, session_.was_referred};
+    AttachRequest request{session_.token.signed_state, session_.is_joining,
+                          now >= session_.announcement_time, session_.was_referred};
+    // Only a distant client's join would wait for the first downlink packet.
+    if (session_.is_joining && GetRoundTrip() > kDistantRoundTrip) request.padding = kPadding;
     session_.SendHello(now, mixer_.address, connection_id_, request);
     return;
   }
@@ -170,8 +173,11 @@ void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
                    attachment_id_);
   ReceiveHelloTiming(arrival, reply);
   unanswered_time_ = kDistantFuture;
+  const ConnectionId probe_id{ToInteger(connection_id_) | kProbeConnectionBit};
+  for (const Address& address : reply.eviction_addresses)
+    session_.SendHello(arrival, address, probe_id, std::nullopt);
   if (!reply.has_eviction_requests)
-    session_.announcement_time = std::min(session_.announcement_time, arrival);
+    session_.RecordAnnouncement(arrival, !reply.eviction_addresses.empty());
 
   // The state may have changed since the Hello that the mixer accepted.
   QueueMessage(SignedState{session_.token.signed_state});
@@ -197,10 +203,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
     return false;
   }
   CountLoss(arrival, PeekPacketHeader(datagram)->packet_number);
-  // The probes that this packet requests precede the first grant, because their routes may be
-  // longer.
-  session_.announcement_time =
-      std::min(session_.announcement_time, arrival + kClientTiming.hello_interval);
+  session_.RecordAnnouncement(arrival, true);
   if (downlink.timing.stamp > clock_.GetNewestStamp()) readiness_ = downlink.readiness;
   if (IsBacklogged() && role_ == AttachmentRole::kListener) session_.StartThrottling(arrival);
   clock_.ReceiveTiming(arrival, downlink.timing);

@@ -73,7 +73,8 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
   if (plan == state.plan) return;
   if (uses_map) plan.map = context_.CiteMap();
   state.plan = plan;
-  attachment.link.QueueMessage(plan);
+  attachment.link.QueueMessage(
+      attachment.link.GetScope().TranslateAddresses(context_.GetMap().GetMembers(), plan));
 }
 
 void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& plan) const {
@@ -166,8 +167,15 @@ void AttachmentPlanner::UpdateDirectory(Attachment& attachment) const {
     append_mixer(directory.alternates, site, append_mixer(directory.mixers, site, kNoNode));
   }
   attachment.planning.roster_version = context_.roster.GetVersion();
-  if (std::exchange(attachment.planning.directory_digest, digest) != digest)
-    attachment.link.QueueMessage(directory);
+  if (std::exchange(attachment.planning.directory_digest, digest) == digest) return;
+  directory =
+      attachment.link.GetScope().TranslateAddresses(context_.GetMap().GetMembers(), directory);
+  // With many sites, only some alternates fit.
+  while (GetSerializedSize(directory) >= kMaxControlSegmentSize) {
+    auto& mixers = directory.alternates.empty() ? directory.mixers : directory.alternates;
+    mixers.resize(mixers.size() - 1);
+  }
+  attachment.link.QueueMessage(directory);
 }
 
 const MixerEndpoint* AttachmentPlanner::SelectSiteMixer(const Attachment& attachment,

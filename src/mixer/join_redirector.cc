@@ -31,10 +31,12 @@ void JoinRedirector::AnswerHello(const ReceivedDatagram& datagram) {
   const auto opened =
       OpenHello(context_.config.token_keys, context_.GetUnixTime(), datagram.data, buffer);
   if (!opened || opened->hello.attach) return;
-  const HelloReply reply{.client_time = opened->hello.client_time,
-                         .mixer_id = kNoNode,
-                         .refusal = DisconnectReason::kUnavailable,
-                         .referral = PickServingMixer(context_, serving_mixers_)};
+  HelloReply reply{.client_time = opened->hello.client_time,
+                   .mixer_id = kNoNode,
+                   .refusal = DisconnectReason::kUnavailable,
+                   .referral = PickServingMixer(context_, serving_mixers_)};
+  const AddressScope scope({}, opened->hello.destination);
+  if (reply.referral) reply.referral = scope.TranslateAddresses(serving_mixers_, *reply.referral);
   context_.sinks[0]->Send(datagram.source,
                           SealHelloReply(opened->identity.session_key, opened->connection_id,
                                          context_.random(), reply, buffer));

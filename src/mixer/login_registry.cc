@@ -69,21 +69,31 @@ void LoginRegistry::AnnounceLogin(const Attachment& attachment) {
       send_time_, context_.now + (attachment.is_joining ? kJoinBatchInterval : kBatchInterval));
 }
 
-bool LoginRegistry::IsUnreachableMixer(const Member& member) const {
-  return member.role == MemberRole::kMixer && !context_.network.IsReachable(member.id);
-}
-
-bool LoginRegistry::HasUnreachableMixer() const {
-  return std::ranges::any_of(context_.GetMap().GetMembers(),
-                             [&](const Member& member) { return IsUnreachableMixer(member); });
+std::vector<Address> LoginRegistry::ListUnreachableMixers(const AddressScope& scope) const {
+  std::vector<Address> addresses;
+  for (const Member& member : context_.GetMap().GetMembers()) {
+    if (member.role == MemberRole::kMixer && !context_.network.IsReachable(member.id) &&
+        addresses.size() < kMaxEvictionRequests)
+      addresses.push_back(scope.SelectAddress(member));
+  }
+  return addresses;
 }
 
 void LoginRegistry::RequestEvictionProbes(Attachment& attachment) const {
-  size_t request_count = 0;
-  for (const Member& member : context_.GetMap().GetMembers()) {
-    if (IsUnreachableMixer(member) && request_count++ < kMaxEvictionRequests)
-      attachment.link.QueueMessage(EvictionRequest{member.client_address});
-  }
+  for (const Address& address : ListUnreachableMixers(attachment.link.GetScope()))
+    attachment.link.QueueMessage(EvictionRequest{address});
+}
+
+void LoginRegistry::AddEvictionAddresses(const AddressScope& scope, size_t hello_size,
+                                         HelloReply& reply) const {
+  const std::vector<Address> addresses = ListUnreachableMixers(scope);
+  reply.has_eviction_requests =
+      !addresses.empty() &&
+      (addresses.size() > kMaxEvictionAddresses ||
+       kMaxHelloReplyOverhead + GetSerializedSize(reply) + GetSerializedSize(addresses) >=
+           hello_size);
+  if (!reply.has_eviction_requests)
+    reply.eviction_addresses.assign(addresses.begin(), addresses.end());
 }
 
 void LoginRegistry::SendAllLogins(NodeId peer) {

@@ -32,7 +32,9 @@ class LoginRegistry {
   void AnnounceLogin(const Attachment& attachment);
   // Asks a joining client to carry its login to the mixers that no announcement reaches.
   void RequestEvictionProbes(Attachment& attachment) const;
-  bool HasUnreachableMixer() const;
+  // Saves that client a round trip, if `reply` then stays smaller than its Hello of `hello_size`.
+  void AddEvictionAddresses(const AddressScope& scope, size_t hello_size, HelloReply& reply) const;
+  bool HasUnreachableMixer() const { return !ListUnreachableMixers({}).empty(); }
   // The time in which an announcement reaches every mixer despite one lost packet. If another mixer
   // has announced the login too (`is_announced`), that needs no retransmission.
   Duration ComputeEvictionDelay(bool is_announced) const;
@@ -54,7 +56,7 @@ class LoginRegistry {
   void EvictOlderLogins(PlayerId player_id, const Login& login);
   KnownLogin FindNewestLogin(PlayerId player_id) const;
   Announcement MakeAnnouncement(PlayerId player_id) const;
-  bool IsUnreachableMixer(const Member& member) const;
+  std::vector<Address> ListUnreachableMixers(const AddressScope& scope) const;
   // Returns whether `login` is newer than all that were known.
   bool ObserveLogin(PlayerId player_id, const Login& login, Duration age);
   void ReceiveAnnouncements(NodeId sender, ByteView message);

@@ -5,10 +5,15 @@
 #include <compare>
 #include <optional>
 
+#include "base/bounded_vector.h"
 #include "protocol/packet.h"
 #include "protocol/token.h"
 
 namespace localemix {
+
+inline constexpr size_t kMaxEvictionAddresses = 24;
+// The header and tag of a reply, and the growth of its times until it is sent.
+inline constexpr size_t kMaxHelloReplyOverhead = 40;
 
 // One start of a client. A higher login of a player evicts a lower one.
 struct Login {
@@ -46,14 +51,16 @@ struct AttachRequest {
   bool is_joining = false;    // The client has not had a mix yet.
   bool is_announced = false;  // Another mixer has announced this login.
   bool was_referred = false;  // A join gets one referral, whose target may be full.
-  LOCALEMIX_FIELDS(signed_state, is_joining, is_announced, was_referred)
+  ByteView padding;           // Allows a longer reply.
+  LOCALEMIX_FIELDS(signed_state, is_joining, is_announced, was_referred, padding)
 };
 
 struct Hello {
   TimePoint client_time{};
   UnixTime login_started_at{};
   std::optional<AttachRequest> attach;  // Absent in a probe.
-  LOCALEMIX_FIELDS(client_time, login_started_at, attach)
+  Address destination;                  // As the client knows the mixer. See AddressScope.
+  LOCALEMIX_FIELDS(client_time, login_started_at, attach, destination)
 };
 
 // The map on which a mixer based a decision.
@@ -77,7 +84,10 @@ struct HelloReply {
   SiteMask partition_sites = 0;     // As in Readiness.
   Duration eviction_delay{};        // From `stamp` until the mixer may emit to a joining client.
   std::optional<Address> referral;  // With a refusal: the mixer of this site to ask instead.
-  // The first Downlink will ask the client to probe mixers that this one cannot reach.
+  // The mixers that this one cannot reach. A joining client probes them, which evicts an older
+  // login.
+  BoundedVector<Address, kMaxEvictionAddresses> eviction_addresses;
+  // They do not fit, so the client waits for the EvictionRequests in the first Downlink.
   bool has_eviction_requests = false;
   std::optional<WinningStart> winning_start;
   std::optional<MapCitation> map;  // With a referral to the owner that the map names.

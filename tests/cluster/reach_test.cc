@@ -36,7 +36,7 @@ class ReachTest : public ClusterFixture {
     cluster_->ExpectOutput("processes are ready");
     RunCommand("espeak-ng -w speech.wav 'One two three four five six seven eight'");
     speaker_ =
-        StartCommand(servers_ + "localemix talk --player-id 7 --site A --play speech.wav --loop");
+        StartCommand(servers_ + "localemix talk --player-id 7 --site 0 --play speech.wav --loop");
   }
 
   // Returns the prefix of commands that run in the new namespace.
@@ -51,7 +51,7 @@ class ReachTest : public ClusterFixture {
   // The token names only mixer 2, so the client must learn its standby's address from there.
   void StartListener(const std::string& side, const std::string& host) {
     listener_ = StartCommand(fmt::format(
-        "{}localemix talk --player-id 8 --site B --play speech.wav --loop --bootstrap '{}:7402'",
+        "{}localemix talk --player-id 8 --site 1 --play speech.wav --loop --bootstrap '{}:7402'",
         side, host));
     listener_->ExpectOutput(kVoiceEvent);
     speaker_->ExpectOutput("speaker_level player_id=8");

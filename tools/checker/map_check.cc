@@ -15,7 +15,7 @@ void CheckServedEpoch(const RunFacts& facts, const ServedEpoch& sample,
   const auto newer = std::ranges::upper_bound(increases, sample.epoch, {}, &EpochEvent::epoch);
   const Interval recent{sample.time - 2 * kMaxMapLag, sample.time};
   if (newer == increases.end() || sample.time - newer->time <= kMaxMapLag ||
-      facts.HasFaultDuring(recent) || facts.IsOverloaded(sample.mixer_id, recent)) {
+      facts.HasFaultDuring(recent)) {
     return;
   }
   log.AddViolation({Violation::kEpochRegression, "served_old_map"},

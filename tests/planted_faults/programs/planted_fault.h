@@ -13,8 +13,10 @@
 
 // Declares Real<name>, which is the product's `function`, and Faulty<name>, which other source
 // files call in its place. A member function's first parameter is its object.
+// NOLINTBEGIN(bugprone-macro-parentheses): a pointer to a member allows none.
 #define LOCALEMIX_WRAP(name, function) \
   LOCALEMIX_WRAP_AS(name, function, std::remove_pointer_t<decltype(ToFreeFunction(&function))>)
+// NOLINTEND(bugprone-macro-parentheses)
 #define LOCALEMIX_WRAP_AS(name, function, type)                                   \
   using name##Function = type;                                                    \
   name##Function Real##name LOCALEMIX_LINK_AS("__real_" LOCALEMIX_SYMBOL_##name); \

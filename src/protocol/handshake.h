@@ -92,8 +92,8 @@ struct HelloReply {
   std::optional<WinningStart> winning_start;
   std::optional<MapCitation> map;  // With a referral to the owner that the map names.
   LOCALEMIX_FIELDS(client_time, hold_time, stamp, mixer_id, site, refusal, retry_after,
-                   attachment_id, partition_sites, eviction_delay, referral, has_eviction_requests,
-                   winning_start, map)
+                   attachment_id, partition_sites, eviction_delay, referral, eviction_addresses,
+                   has_eviction_requests, winning_start, map)
 };
 
 struct OpenedHello {

@@ -58,6 +58,7 @@ void Capture::FinishFrame() {
   if (!stamp) return;
   frame_.capture_time = stamp->capture_time - resampler_delay_;
   frame_.sequence = stamp->sequence;
+  frame_.send_time = stamp->send_time;
   queue_.TryPush(frame_);
 }
 

@@ -14,7 +14,7 @@ struct MicrophoneFrame : FrameStamp {
   std::array<float, kFrameSamples> samples{};
 };
 
-// Holds two blocks of the largest size.
+// Holds the frames that wait for their send time with blocks of the largest size.
 using MicrophoneQueue = SpscQueue<MicrophoneFrame, 128>;
 
 // Cuts a microphone's blocks into timestamped frames at kSampleRate without DC, on the audio

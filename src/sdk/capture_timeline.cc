@@ -3,13 +3,19 @@
 namespace localemix {
 
 bool CaptureTimeline::AddBlock(TimePoint now, size_t sample_count) {
-  pending_ticks_ += static_cast<int64_t>(sample_count) * kSampleRate;
+  const int64_t ticks = static_cast<int64_t>(sample_count) * kSampleRate;
+  pending_ticks_ += ticks;
+  if (HasCompleteFrame()) pacer_.AddBlock(ToDuration(ticks), ToDuration(pending_ticks_));
   return clock_.PlaceBlock(now, sample_count).follows_pause;
 }
 
 std::optional<FrameStamp> CaptureTimeline::TakeFrame() {
-  FrameStamp frame{clock_.GetBlockEnd() -
-                   FromSamples(static_cast<double>(pending_ticks_) / sample_rate_)};
+  const Duration age = ToDuration(pending_ticks_);
+  FrameStamp frame{.capture_time = clock_.GetBlockEnd() - age};
+  // The block's estimated end may be slightly in the future, which is no reason to wait.
+  frame.send_time = age < pacer_.GetSendAge()
+                        ? frame.capture_time + pacer_.GetSendAge()
+                        : std::min(clock_.GetBlockEnd(), clock_.GetCallbackTime());
   pending_ticks_ -= GetTicksPerFrame();
   if (last_frame_) {
     const int64_t period_count =

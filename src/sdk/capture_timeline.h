@@ -3,16 +3,18 @@
 #include <optional>
 
 #include "sdk/device_clock.h"
+#include "sdk/frame_pacer.h"
 
 namespace localemix {
 
 struct FrameStamp {
   TimePoint capture_time{};  // Of the first sample.
   uint32_t sequence = 0;     // Counts 20 ms periods from 0, including pauses of the device.
+  TimePoint send_time{};     // Hold it, and its successors, until then.
 };
 
-// Decides when a microphone's blocks complete a frame, and dates and numbers it. It handles no
-// samples, so that load-test bots share it.
+// Decides when a microphone's blocks complete a frame, and dates, numbers and paces it. It handles
+// no samples, so that load-test bots share it.
 //
 // Frames follow the device's clock, so that with blocks of 5, 10 or 20 ms a frame never waits for a
 // further block. Drift shows in the capture times, and the mixer's jitter buffer absorbs it.
@@ -30,9 +32,13 @@ class CaptureTimeline {
 
  private:
   int64_t GetTicksPerFrame() const { return int64_t{kFrameSamples} * sample_rate_; }
+  Duration ToDuration(int64_t ticks) const {
+    return FromSamples(static_cast<double>(ticks) / sample_rate_);
+  }
 
   int sample_rate_;
   DeviceClock clock_;
+  FramePacer pacer_;
   int64_t pending_ticks_ = 0;  // Not yet in a frame. A second has kSampleRate * sample_rate_ ticks.
   std::optional<FrameStamp> last_frame_;
 };

@@ -28,6 +28,7 @@ class DeviceClock {
   // Call once for each callback. `frame_count` is positive. The block starts where the previous one
   // ends, unless the mapping's error is too large for a gradual correction.
   Block PlaceBlock(TimePoint now, size_t frame_count);
+  TimePoint GetCallbackTime() const { return *callback_time_; }
   TimePoint GetBlockEnd() const { return *callback_time_ - FromSamples(slack_); }
 
  private:

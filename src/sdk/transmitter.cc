@@ -18,6 +18,7 @@ constexpr double kFramesPerAgePeriod = 500;
 
 std::optional<EncodedVoice> Transmitter::EncodeFrame(TimePoint now, MicrophoneFrame& frame) {
   capture_time_ = frame.capture_time;
+  send_time_ = frame.send_time;
   recent_ages_.AddValue(1 / kFramesPerAgePeriod, ToSamples(now - capture_time_));
   const float level_db = 10 * std::log10(MeasurePower(frame.samples));
   const size_t audio_end = gate_.GateFrame(frame, detector_.DetectVoice(frame.samples));
@@ -27,13 +28,12 @@ std::optional<EncodedVoice> Transmitter::EncodeFrame(TimePoint now, MicrophoneFr
   needs_silent_frame_ = audio_end + kTrailingSilenceLength > kFrameSamples;
   if (!is_in_spurt_) return std::nullopt;
   encoder_.SetPredictionEnabled(was_in_spurt);  // A mixer may reset its decoder during a pause.
-  return EncodedVoice{{frame.capture_time, frame.sequence},
+  return EncodedVoice{static_cast<const FrameStamp&>(frame),
                       encoder_.Encode(frame.samples, payload_)};
 }
 
 TimePoint Transmitter::GetNextPollTime(TimePoint now) const {
-  // With larger blocks, the delay that frequent polling would save is insignificant.
-  const TimePoint expected_time = capture_time_ + 2 * kFrameDuration;
+  const TimePoint expected_time = send_time_ + kFrameDuration;
   if (now > expected_time + 2 * kFrameDuration) return kDistantFuture;
   return std::max(now, expected_time) + kPollInterval;
 }

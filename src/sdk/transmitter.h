@@ -41,6 +41,7 @@ class Transmitter {
   MicrophoneStatus status_;
   bool is_in_spurt_ = false;
   bool needs_silent_frame_ = false;        // The spurt cannot end with the last frame.
+  TimePoint send_time_ = kDistantPast;     // Of the last frame.
   TimePoint capture_time_ = kDistantPast;  // Of the last frame.
   WindowedRange recent_ages_;              // Samples from a frame's capture until its encoding.
   std::array<uint8_t, kMaxVoicePayloadSize> payload_{};

@@ -119,7 +119,7 @@ void VoiceSession::ReceiveDatagram(const Address& source, ByteView datagram) {
 }
 
 TimePoint VoiceSession::Poll(TimePoint receive_time) {
-  SendMicrophoneFrames();
+  const TimePoint microphone_time = SendMicrophoneFrames();
   const std::lock_guard lock(mutex_);
   const TimePoint now = read_clock_();
   microphone_status_ = transmitter_.GetMicrophoneStatus(now);
@@ -127,22 +127,24 @@ TimePoint VoiceSession::Poll(TimePoint receive_time) {
   const TimePoint client_time = client_.Poll(now);
   output_.is_discarding = false;
   receive_time_ = receive_time;
-  return std::min({client_time, transmitter_.GetNextPollTime(now), now + kMaxWait});
+  return std::min({client_time, microphone_time, now + kMaxWait});
 }
 
 bool VoiceSession::IsResumingFromStall(TimePoint now) const {
   return now - receive_time_ > kMaxStall;
 }
 
-void VoiceSession::SendMicrophoneFrames() {
+TimePoint VoiceSession::SendMicrophoneFrames() {
   for (; MicrophoneFrame* frame = microphone_queue_.PeekFront(); microphone_queue_.PopFront()) {
     const TimePoint now = read_clock_();
-    if (IsResumingFromStall(now) && now - frame->capture_time > kMaxStall) continue;
+    if (now < frame->send_time) return frame->send_time;
+    if (IsResumingFromStall(now) && now - frame->send_time > kMaxStall) continue;
     if (const std::optional<EncodedVoice> voice = transmitter_.EncodeFrame(now, *frame)) {
       const std::lock_guard lock(mutex_);
       client_.SendVoiceFrame(read_clock_(), voice->capture_time, voice->sequence, voice->payload);
     }
   }
+  return transmitter_.GetNextPollTime(read_clock_());
 }
 
 }  // namespace localemix

@@ -70,7 +70,8 @@ class VoiceSession {
 
   // Whether the driver has not run for so long that its pending input is out of date.
   bool IsResumingFromStall(TimePoint now) const;
-  void SendMicrophoneFrames();
+  // Returns when it is next due.
+  TimePoint SendMicrophoneFrames();
   Result<> ApplySpeakerSettings(PlayerId speaker_id, SpeakerSettings settings);
 
   const CoordinateSystem coordinates_;

@@ -80,6 +80,35 @@ TEST(CaptureTest, SilencesPartialFrameFromBeforePause) {
   }
 }
 
+struct PacingTest : ::testing::Test {
+  // Returns the milliseconds from each frame's capture until its send time.
+  std::vector<double> AddBlocks(size_t block_size, int block_count) {
+    std::vector<double> send_ages;
+    for (; block_count > 0; --block_count) {
+      timeline.AddBlock(now += FromSamples(static_cast<double>(block_size)), block_size);
+      while (timeline.HasCompleteFrame()) {
+        const FrameStamp frame = timeline.TakeFrame().value();
+        send_ages.push_back(ToMilliseconds(frame.send_time - frame.capture_time));
+      }
+    }
+    return send_ages;
+  }
+
+  CaptureTimeline timeline;
+  TimePoint now{};
+};
+
+TEST_F(PacingTest, SendsEveryFrameAtTheAgeOfTheSlowest) {
+  AddBlocks(1024, 40);
+  EXPECT_THAT(AddBlocks(1024, 200), ::testing::Each(::testing::DoubleNear(40, 0.1)));
+}
+
+TEST_F(PacingTest, OneLargeBlockDelaysNoLaterFrame) {
+  AddBlocks(480, 100);
+  AddBlocks(24000, 1);
+  EXPECT_THAT(AddBlocks(480, 100), ::testing::Each(::testing::DoubleNear(20, 0.1)));
+}
+
 TEST(CaptureTimelineTest, SequenceCountsSkippedPeriodsAndNeverRepeats) {
   CaptureTimeline timeline;
   const auto add_frame = [&](Duration time) {

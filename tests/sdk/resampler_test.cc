@@ -1,6 +1,7 @@
 #include "sdk/resampler.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include "tests/sdk/test_signals.h"
 
@@ -48,6 +49,15 @@ TEST(ResamplerTest, ChangesSpeedWithoutPhaseStep) {
   const double factor = 2 * std::cos(2 * std::numbers::pi * kFrequency / 48000);
   for (size_t index = 100; index < output.size(); ++index)
     ASSERT_NEAR(output[index], factor * output[index - 1] - output[index - 2], 0.005) << index;
+}
+
+// RealTimeSafetyDeathTest cannot intercept the allocations of a shared library.
+TEST(ResamplerTest, ChangesSpeedWithoutAllocation) {
+  Resampler resampler(2, 48000, 48000);
+  resampler.SetSpeed(1);
+  const size_t allocated_size = mallinfo2().uordblks;
+  for (int step = -10; step <= 10; ++step) resampler.SetSpeed(1 + 0.001 * step);
+  EXPECT_EQ(mallinfo2().uordblks, allocated_size);
 }
 
 TEST(ResamplerTest, SuppressesAliases) {

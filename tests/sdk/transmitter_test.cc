@@ -10,7 +10,8 @@ namespace {
 struct TransmitterTest : ::testing::Test {
   // Submits noise, with `sound` added at the end of the frame.
   std::optional<EncodedVoice> SubmitFrame(std::span<const float> sound = {}, float gain = 1) {
-    MicrophoneFrame frame{{capture_time}};
+    MicrophoneFrame frame{
+        {.capture_time = capture_time, .send_time = capture_time + kFrameDuration}};
     capture_time += kFrameDuration;
     for (float& sample : frame.samples) sample = noise.DrawSample();
     for (size_t index = 0; index < sound.size(); ++index) {

@@ -12,7 +12,7 @@ class BotMicrophone {
   // `schedule` outlives the microphone. A `block_duration` of 0 stands for one frame.
   BotMicrophone(const FrameSchedule& schedule, Duration block_duration);
 
-  // Makes `sequence` the next frame. Returns the trace time of the callback that completes it.
+  // Makes `sequence` the next frame. Returns the trace time at which the library sends it.
   Duration PrepareFrame(uint32_t sequence);
   // Call once after each PrepareFrame. Returns the capture time that the library gives that frame.
   TimePoint TakeFrame();
@@ -20,6 +20,7 @@ class BotMicrophone {
  private:
   const FrameSchedule& schedule_;
   uint64_t block_size_;  // In samples.
+  Duration send_age_;
   CaptureTimeline timeline_;
   std::optional<uint32_t> next_sequence_;
   uint32_t first_sequence_ = 0;  // Of the talk spurt.

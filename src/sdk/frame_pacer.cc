@@ -1,0 +1,35 @@
+#include "sdk/frame_pacer.h"
+
+#include <algorithm>
+#include <span>
+
+namespace localemix {
+namespace {
+
+// The largest value is ignored, so that one hitch of the game does not delay later frames.
+Duration FindSecondLargest(std::span<const Duration> values) {
+  Duration largest{};
+  Duration second_largest{};
+  for (const Duration value : values) {
+    second_largest = std::max(second_largest, std::min(value, largest));
+    largest = std::max(largest, value);
+  }
+  return second_largest;
+}
+
+}  // namespace
+
+void FramePacer::AddBlock(Duration block_duration, Duration frame_age) {
+  block_durations_[block_count_ % kHistorySize] = block_duration;
+  frame_ages_[block_count_ % kHistorySize] = frame_age;
+  if (++block_count_ == 1) return;
+
+  // If block sizes vary, a larger one than any so far is likely.
+  const std::span durations(block_durations_.data(), std::min(block_count_, kHistorySize));
+  const Duration headroom = (FindSecondLargest(durations) - std::ranges::min(durations)) / 2;
+  const Duration required_age = FindSecondLargest(frame_ages_);
+  if (send_age_ < required_age || send_age_ > required_age + 2 * headroom)
+    send_age_ = required_age + headroom;
+}
+
+}  // namespace localemix

@@ -23,6 +23,7 @@ struct PutMember {
   Member member;                         // Replaces a member with the same ID.
   std::optional<std::string> site_name;  // Takes precedence over `member.site`.
   bool keeps_state = false;  // An existing member keeps its state, so that a drain goes on.
+  bool keeps_extra_client_addresses = false;
 };
 struct SetMemberState {
   NodeId id{};

@@ -89,6 +89,9 @@ PlannedChange PlanCommand(const LocaleMap& map, const PutMember& command) {
   }
   const Member* existing = map.FindMember(member.id);
   if (existing != nullptr && command.keeps_state) member.state = existing->state;
+  if (existing != nullptr && command.keeps_extra_client_addresses) {
+    member.extra_client_addresses = existing->extra_client_addresses;
+  }
   if (existing == nullptr && map.GetMembers().size() >= kMaxMemberCount) {
     return RejectCommand("member {} exceeds the limit of {} members", ToInteger(member.id),
                          kMaxMemberCount);

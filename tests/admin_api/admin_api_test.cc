@@ -75,16 +75,20 @@ TEST_F(AdminApiTest, BadInputIsNamedAndChangesNothing) {
   EXPECT_EQ(Serialize(GetLeader().GetMap().ExportConfiguration()), configuration);
 }
 
-TEST_F(AdminApiTest, ChangingTheCapacityKeepsADrain) {
+TEST_F(AdminApiTest, ChangingTheCapacityKeepsADrainAndExtraAddresses) {
   FetchJson({"setMemberState", {{"id", "1"}}, R"({"state": "draining"})"});
   json member = FetchJson({"getMap"})["members"][0];
   member.erase("id");
   member.erase("state");
+  member["extra_client_addresses"] = {"[2001:db8::1]:7400"};
+  FetchJson({"putMember", {{"id", "1"}}, member.dump()});
+  member.erase("extra_client_addresses");
   member["capacity"] = 5;
   FetchJson({"putMember", {{"id", "1"}}, member.dump()});
   member = FetchJson({"getMap"})["members"][0];
   EXPECT_EQ(member["capacity"], 5);
   EXPECT_EQ(member["state"], "draining");
+  EXPECT_EQ(member["extra_client_addresses"].size(), 1);
 }
 
 }  // namespace

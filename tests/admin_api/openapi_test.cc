@@ -43,6 +43,7 @@ class OpenApiTest : public AdminApiFixture {
     uncalled_operations_.erase(operation_id);
     AdminRequest request{.operation = operation_id, .body = body, .time = UnixTime{1000s}};
     for (const json& parameter : operation.value("parameters", json())) {
+      if (ResolveReference(parameter).at("in") == "header") continue;
       const std::string name = ResolveReference(parameter).at("name");
       request.parameters.push_back({name, parameter_values_.value(name, "0")});
     }

@@ -28,10 +28,11 @@ HttpCall ToHttpCall(const AdminCommand& command) {
     return {.method = HttpMethod::kDelete,
             .path = fmt::format("/v1/members/{}", ToInteger(removal->id))};
   }
-  const auto& [member, site_name, keeps_state] = std::get<PutMember>(command);
+  const auto& addition = std::get<PutMember>(command);
+  const Member& member = addition.member;
   const Json body = {{"role", kMemberRoleNames[ToInteger(member.role)]},
                      {"state", kMemberStateNames[ToInteger(member.state)]},
-                     {"site", *site_name},
+                     {"site", *addition.site_name},
                      {"peer_address", FormatAddress(member.peer_address)},
                      {"client_address", FormatAddress(member.client_address)},
                      {"capacity", member.capacity}};

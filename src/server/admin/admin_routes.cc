@@ -77,6 +77,7 @@ void HandlePutMember(AdminCall& call) {
                 .role = ReadEnum<MemberRole>(call, "role", kMemberRoleNames),
                 .peer_address = call.ReadAddress("peer_address")};
   const bool has_state = call.HasField("state");
+  const bool has_extra_addresses = call.HasField("extra_client_addresses");
   if (member.role == MemberRole::kMixer) {
     member.client_address = call.ReadAddress("client_address");
     const auto extra = call.ReadAddresses("extra_client_addresses", kMaxExtraClientAddresses);
@@ -84,8 +85,10 @@ void HandlePutMember(AdminCall& call) {
     member.capacity = call.ReadCount("capacity");
     if (has_state) member.state = ReadState(call);
   }
-  call.SubmitCommand(
-      PutMember{.member = member, .site_name = call.ReadString("site"), .keeps_state = !has_state});
+  call.SubmitCommand(PutMember{.member = member,
+                               .site_name = call.ReadString("site"),
+                               .keeps_state = !has_state,
+                               .keeps_extra_client_addresses = !has_extra_addresses});
 }
 
 void HandleRemoveMember(AdminCall& call) { call.SubmitCommand(RemoveMember{ReadNodeId(call)}); }

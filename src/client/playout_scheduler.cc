@@ -26,7 +26,7 @@ TimePoint PlayoutScheduler::ScheduleMix(TimePoint now, const ReceivedEmission& e
   ObservePairs(now, *emission.mix);
   const auto get_play_time = [&](Duration delay) {
     return std::clamp(emission.local_start + delay, now + kJitterConfig.min_margin,
-                      now + kJitterConfig.max_playout_depth);
+                      now + kJitterConfig.max_depth);
   };
   const TimePoint target = get_play_time(GetTargetDelay());
   const TimePoint earliest = std::max(now, last_play_time_ + last_duration_ / 2 + 1us);

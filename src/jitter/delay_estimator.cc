@@ -51,11 +51,29 @@ Duration DelayEstimator::GetMaxExcess() const {
 
 void DelayEstimator::OpenInterval(TimePoint arrival, Duration delay) {
   if (HasSamples()) CountStalls();
+  FollowSlowerRoute();
   std::shift_right(minima_.begin(), minima_.end(), 1);
   std::shift_right(maxima_.begin(), maxima_.end(), 1);
   minima_[0] = maxima_[0] = delay;
   interval_count_ = std::min(interval_count_ + 1, kWindowSize);
   interval_end_ = arrival + kJitterConfig.interval;
+}
+
+void DelayEstimator::FollowSlowerRoute() {
+  // The route has changed in interval 2 if all later delays exceed those before it, by more than
+  // they vary.
+  constexpr size_t kChangeIndex = 2;
+  if (interval_count_ <= 2 * kChangeIndex) return;
+  const auto [floor, ceiling] =
+      std::pair(std::min(minima_[0], minima_[1]), std::max(maxima_[0], maxima_[1]));
+  if (floor - std::max(maxima_[3], maxima_[4]) <= kJitterConfig.min_route_change + ceiling - floor)
+    return;
+  minima_[kChangeIndex] = floor;
+  maxima_[kChangeIndex] = std::max(maxima_[kChangeIndex], floor);
+  for (size_t index = kChangeIndex + 1; index < interval_count_; ++index) {
+    maxima_[index] = ClampDelay(Duration{floor} + maxima_[index] - minima_[index]);
+    minima_[index] = floor;
+  }
 }
 
 void DelayEstimator::CountStalls() {

@@ -36,6 +36,8 @@ class DelayEstimator {
   static Duration GetBucketDepth(size_t bucket_index);
 
   void OpenInterval(TimePoint arrival, Duration delay);
+  // Moves the older intervals up to a lasting increase, so that it does not count as jitter.
+  void FollowSlowerRoute();
   // Adds the newest interval to the histogram.
   void CountStalls();
   // The lowest depth, of at least `min_depth`, that packets do not exceed repeatedly.

@@ -24,8 +24,9 @@ struct JitterConfig {
   // During speech, a buffer splices out an excess over its target only beyond this, and beyond a
   // quarter of the jitter.
   Duration max_excess = 10ms;
-  // The client holds a mix for at most this long.
-  Duration max_playout_depth = 1s;
+  // A buffer adds at most this to the newest packet's delay in the network. Longer stalls are
+  // outages, and a frame that waited for them would have a stale position.
+  Duration max_depth = 180ms;
   // Resampling changes the duration of a mix by at most 1 part in this many.
   int resampling_divisor = 200;
 

@@ -35,21 +35,38 @@ JitterBuffer::InsertResult JitterBuffer::InsertFrame(TimePoint arrival, const Vo
     // A frame that is older than the history has either been played or been reported.
     if (index == 0 && !is_in_gap) return InsertResult::kDuplicate;
     estimator_.AddSample(arrival, arrival - frame.capture_time);
-    return is_in_gap ? InsertResult::kLateInGap : InsertResult::kLateAfterSpurt;
+    return InsertResult::kLate;
   }
 
   estimator_.AddSample(arrival, arrival - frame.capture_time);
-  if (index == frames_.size()) {
-    const Duration transit = arrival - frame.capture_time;
-    uplink_required_delay_ =
-        transit + std::max(FromCompactDelay(frame.lead.required), kJitterConfig.min_margin);
-    uplink_preferred_delay_ =
-        transit + std::max(FromCompactDelay(frame.lead.preferred), kJitterConfig.full_margin);
-  }
+  const bool is_newest = index == frames_.size();
   if (frames_.capacity() == 0) frames_.set_capacity(kCapacity);
   frames_.insert(frames_.begin() + index, CopyFrame(arrival, frame));
+  if (is_newest) UpdateDelays(frame.lead);
   TrimFrames();
   return InsertResult::kAccepted;
+}
+
+void JitterBuffer::UpdateDelays(UplinkLead lead) {
+  const JitterConfig& config = kJitterConfig;
+  const BufferedFrame& newest = frames_.back();
+  const Duration transit = newest.arrival - newest.capture_time;
+  // The newest frame is a lower bound even if it is an outlier, because its route may be new.
+  required_delay_ =
+      std::max(estimator_.GetRequiredDelay(),
+               transit + std::max(FromCompactDelay(lead.required), config.min_margin));
+  preferred_delay_ =
+      std::max({estimator_.GetPreferredDelay(), required_delay_,
+                transit + std::max(FromCompactDelay(lead.preferred), config.full_margin)});
+  if (preferred_delay_ <= transit + config.max_depth) return;
+
+  // A frame's wait for its microphone block is not part of its delay in the network.
+  Duration max_send_age{};
+  for (const BufferedFrame& frame : frames_)
+    max_send_age = std::max(max_send_age, frame.pose.time - frame.capture_time);
+  const Duration max_delay = newest.arrival - newest.pose.time + max_send_age + config.max_depth;
+  required_delay_ = std::min(required_delay_, max_delay);
+  preferred_delay_ = std::min(preferred_delay_, max_delay);
 }
 
 void JitterBuffer::TrimFrames() {
@@ -100,10 +117,12 @@ Slot JitterBuffer::ContinueSpurt(const BufferedFrame& frame, Slot steady_slot) c
   // the rounding of a noisy estimate.
   if (released_count_ > 0 && GetLastReleased().has_new_delay && GetLastReleased().spurt_index > 0)
     return excess == -1 ? steady_slot : target_slot;
+  const bool is_long_spurt = frame.spurt_index == UINT8_MAX;
+  if (is_long_spurt && is_quiet_ && std::abs(excess) > 1) return target_slot;
   const bool exceeds_limit =
       (steady_slot - GetRequiredSlot(frame) - 1) * kSlotDuration > spare_.limit;
   // Most spurts end before their index saturates at 5 s, and the pause then removes any excess.
-  const Duration max_excess = estimator_.GetMaxExcess() * (frame.spurt_index < UINT8_MAX ? 4 : 1);
+  const Duration max_excess = estimator_.GetMaxExcess() * (is_long_spurt ? 1 : 4);
   const bool must_shrink = exceeds_limit || excess * kSlotDuration > max_excess;
   return must_shrink ? std::min(steady_slot, target_slot) : steady_slot;
 }
@@ -152,21 +171,18 @@ std::optional<Slot> JitterBuffer::FindSteadySlot(const BufferedFrame& frame) con
 }
 
 Slot JitterBuffer::GetRequiredSlot(const BufferedFrame& frame) const {
-  return CeilToSlot(frame.capture_time +
-                    std::max(estimator_.GetRequiredDelay(), uplink_required_delay_));
+  return CeilToSlot(frame.capture_time + required_delay_);
 }
 
 Slot JitterBuffer::GetTargetSlot(const BufferedFrame& frame) const {
   const Slot required_slot = GetRequiredSlot(frame);
-  // A margin must not make the newest pose stale by the time of a listener's mix, which follows
-  // within a frame. It does no such harm to a pose that is stale anyway.
-  const Slot fresh_slot = FloorToSlot(frame.pose.time + kStaleAge - kFrameDuration);
-  return std::min(
-      {CeilToSlot(frame.capture_time + std::max({estimator_.GetPreferredDelay(),
-                                                 uplink_required_delay_, uplink_preferred_delay_})),
-       required_slot + spare_.allowance / kSlotDuration,
-       fresh_slot + kSlotsPerFrame >= required_slot ? std::max(fresh_slot, required_slot)
-                                                    : kDistantFutureSlot});
+  const Slot slot = std::min(CeilToSlot(frame.capture_time + preferred_delay_),
+                             required_slot + spare_.allowance / kSlotDuration);
+  // A margin must not make the pose stale by the time of a listener's mix, which follows within a
+  // frame. It does no such harm to a pose that is stale anyway.
+  const Slot stale_slot = FloorToSlot(frame.pose.time + kStaleAge);
+  if (required_slot > stale_slot) return slot;
+  return std::max(required_slot, std::min(slot, stale_slot - kSlotsPerFrame));
 }
 
 }  // namespace localemix

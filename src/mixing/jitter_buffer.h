@@ -51,8 +51,7 @@ class JitterBuffer {
   enum class InsertResult : uint8_t {
     kAccepted,
     kDuplicate,
-    kLateInGap,       // Dropped. A released successor's `missing_count` covers it.
-    kLateAfterSpurt,  // Dropped. A later spurt has overtaken it.
+    kLate,  // Dropped, because a later frame has been released.
   };
 
   // `frame.payload` holds at most kMaxVoicePayloadSize bytes.
@@ -71,6 +70,9 @@ class JitterBuffer {
   bool NeedsSpareDelay() const;
   // Sets what the speaker's listeners allow beyond GetRequiredDelay.
   void SetSpareDelay(const SpareDelay& spare);
+  // Tells whether the last decoded frame is a pause. With an open microphone, only such a frame
+  // lets the delay follow the drift of the speaker's clock inaudibly.
+  void SetQuiet(bool is_quiet) { is_quiet_ = is_quiet; }
   // From the newest frame's capture to its due time, without a margin.
   Duration GetRequiredDelay() const {
     return GetSlotTime(GetRequiredSlot(frames_.back())) - frames_.back().capture_time;
@@ -100,6 +102,7 @@ class JitterBuffer {
   Slot GetTargetSlot(const BufferedFrame& frame) const;
   // Returns the slot of a frame that has arrived in time for `steady_slot`.
   Slot ContinueSpurt(const BufferedFrame& frame, Slot steady_slot) const;
+  void UpdateDelays(UplinkLead lead);
   // Leaves room for one more frame.
   void TrimFrames();
 
@@ -108,9 +111,10 @@ class JitterBuffer {
   std::optional<uint32_t> last_sequence_;  // Of the last released frame.
   Slot last_due_slot_ = kDistantPastSlot;
   DelayEstimator estimator_;
-  // The delays that the UplinkLead of the newest frame implies.
-  Duration uplink_required_delay_{};
-  Duration uplink_preferred_delay_{};
+  // As in DelayEstimator, combined with the UplinkLead of the newest frame.
+  Duration required_delay_{};
+  Duration preferred_delay_{};
+  bool is_quiet_ = false;
   SpareDelay spare_;
   std::optional<uint32_t> spare_sequence_;  // Of the newest frame when `spare_` was set.
 };

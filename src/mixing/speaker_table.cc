@@ -10,6 +10,7 @@ constexpr Duration kHistoryTimeout = 600ms;
 // Most pauses between talk spurts are shorter, so a spurt starts with a known delay.
 constexpr Duration kSpeakerTimeout = 60s;
 static_assert(kSpeakerTimeout > kMaxFrameAge);
+constexpr uint8_t kQuietLevel = 62;  // In dB below full scale.
 constexpr int kSweepsPerTimeout = 4;
 
 VoiceFrame CorrectTimes(CaptureClock& clock, VoiceFrame frame) {
@@ -26,7 +27,7 @@ std::pair<Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(TimePo
                                                                           Slot earliest_slot) {
   Speaker& speaker = FindOrAddSpeaker(frame);
   if (!speaker.is_admitted) arbiter_.RequestAdmission(speaker, frame.capture_time);
-  if (!speaker.is_admitted) return {&speaker, JitterBuffer::InsertResult::kLateInGap};
+  if (!speaker.is_admitted) return {&speaker, JitterBuffer::InsertResult::kLate};
   const JitterBuffer::InsertResult result =
       speaker.buffer.InsertFrame(arrival, CorrectTimes(speaker.clock, frame));
   if (result == JitterBuffer::InsertResult::kAccepted) {
@@ -111,6 +112,7 @@ void SpeakerTable::DecodeFrames(Speaker& speaker, size_t frame_count, DecodeCoun
   speaker.decoder.DecodeLastFrames(buffer, frame_count, counts);
   FrameRecord& record = records_[speaker.active_index];
   record = MakeFrameRecord(speaker, buffer.GetReleasedCount() - 1, buffer.GetLastReleased().pose);
+  speaker.buffer.SetQuiet(record.level >= kQuietLevel);
   RoundToHalves({record.samples, frame_size_}, &halves_[speaker.active_index * frame_size_]);
 }
 

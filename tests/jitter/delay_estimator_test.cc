@@ -117,6 +117,13 @@ TEST_F(DelayEstimatorTest, FollowsRouteChanges) {
   ExpectSteadyEstimate(kBaseDelay + 25ms);
 }
 
+TEST_F(DelayEstimatorTest, ReturnsAtOnceAfterADetour) {
+  SendPackets(5s, MakeSteadyLink());
+  SendPackets(1s, MakeSteadyLink(150ms));
+  SendPackets(20ms, MakeSteadyLink());
+  ExpectSteadyEstimate(kBaseDelay);
+}
+
 TEST_F(DelayEstimatorTest, KeepsItsEstimateThroughAPause) {
   SendPackets(3s, MakeJitteryLink(20ms));
   time_ += 50s;

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
+#include "mixing/jitter_buffer.h"
 #include "tests/mixing/engine_harness.h"
 
 namespace localemix {
@@ -75,8 +76,12 @@ class CaptureBlockTest : public JitterTest, public testing::WithParamInterface<i
 
 TEST_P(CaptureBlockTest, PlaysEveryFrameWithAConstantDelay) {
   const Duration block = GetParam() * Duration{1s} / kSampleRate;
-  speaker.get_delays = [&](int index) {
-    return std::vector{10ms + block - 1us - ((index + 1) * kFrameDuration - 1us) % block};
+  const auto get_wait = [&](int index) {
+    return block - 1us - ((index + 1) * kFrameDuration - 1us) % block;
+  };
+  speaker.get_delays = [&](int index) { return std::vector{10ms + get_wait(index)}; };
+  speaker.corrupt_frame = [&](VoiceFrame& frame) {
+    frame.pose.time += get_wait(static_cast<int>(frame.sequence));
   };
   harness.RunFor(8s);
   speaker.is_talking = false;
@@ -140,8 +145,35 @@ TEST_F(JitterTest, FollowsRouteChanges) {
   };
   const std::vector<Duration> delays = PlayWithoutLoss(7s);
   EXPECT_THAT(std::vector(delays.begin() + 50, delays.begin() + 100), Each(delays[50]));
-  // So short a detour counts as jitter, which the buffer keeps for up to 5 s.
+  // So small an excess waits for a pause, until the spurt has lasted 5 s.
   EXPECT_THAT(std::vector(delays.begin() + 325, delays.end()), Each(delays.front()));
+}
+
+TEST_F(JitterTest, ShedsTheDelayOfALongDetourAtItsEnd) {
+  speaker.get_delays = [](int index) {
+    return std::vector<Duration>{index >= 60 && index < 120 ? 90ms : 10ms};
+  };
+  const std::vector<Duration> delays = PlayWithoutLoss(4s);
+  EXPECT_THAT(std::vector(delays.begin() + 135, delays.end()), Each(Le(delays.front())));
+}
+
+TEST(OpenMicrophoneTest, FollowsClockDriftInQuietFrames) {
+  for (const Duration drift : {-8us, 8us}) {
+    JitterBuffer buffer;
+    for (uint32_t sequence = 0; sequence < 20'000; ++sequence) {
+      const TimePoint capture_time = kStartTime + sequence * (kFrameDuration + drift);
+      const TimePoint arrival = capture_time + 30ms;
+      const bool is_quiet = sequence % 200 < 3;
+      buffer.SetQuiet(is_quiet);
+      buffer.InsertFrame(arrival, {.sequence = sequence,
+                                   .spurt_index = static_cast<uint8_t>(std::min(sequence, 255U)),
+                                   .capture_time = capture_time,
+                                   .pose = {.time = capture_time + kFrameDuration}});
+      buffer.ReleaseNextFrame(buffer.FindNextDueSlot(CeilToSlot(arrival)));
+      ASSERT_TRUE(is_quiet || !buffer.GetLastReleased().has_new_delay) << sequence;
+      ASSERT_NEAR(ToMilliseconds(GetSlotTime(buffer.GetLastDueSlot()) - arrival), 12, 6);
+    }
+  }
 }
 
 TEST_F(JitterTest, PlaysTheFramesThatAFasterRouteOvertakes) {

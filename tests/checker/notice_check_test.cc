@@ -114,6 +114,15 @@ TEST_F(NoticeCheckTest, ShareLeavesOutSecondsWithLossWithinTwiceTheRange) {
   EXPECT_EQ(GetMetric("notice_judged_seconds"), 5);
 }
 
+TEST_F(NoticeCheckTest, ShareLeavesOutLossThatOnlyAnotherListenerOfTheMixerShows) {
+  setup.checked_listeners.push_back(AddPlayer({85, 0, 0}).id);
+  setup.checked_listeners.push_back(AddPlayer({-85, 0, 0}).id);
+  GenerateEvidence();
+  const double undisturbed_seconds = GetMetric("notice_judged_seconds");
+  RemoveFrames({5500ms, 5500ms});
+  EXPECT_EQ(GetMetric("notice_judged_seconds"), undisturbed_seconds - 2);
+}
+
 TEST_F(NoticeCheckTest, ShareLeavesOutOnlyTheListenersOwnTeleportAndHandover) {
   GetPlayer(kSpeaker).waypoints.push_back({6s, {10, 0, 0}, MoveKind::kTeleport});
   MoveLease(6s, 2, kSpeaker);

@@ -87,7 +87,7 @@ void RunListenerChecks(const RunFacts& facts, ListenerAudit& audit) {
   if (listener.is_checked) {
     audit.pairs = AuditListener(facts, listener, unjustified_refusals);
     audit.recovery_times = MeasureRecoveryTimes(facts, listener);
-    audit.notice_coverage = MeasureNoticeCoverage(facts, audit);
+    audit.undisturbed_times = FindUndisturbedTimes(facts, audit);
   }
   audit.indeterminate_count =
       CheckOwnership(listener.history, facts.GetEvidence().clock_error, log);
@@ -177,7 +177,7 @@ Result<RunReport> JudgeRun(const RunSetup& setup, const RunEvidence& evidence,
   }
   const std::array metrics = {
       MakePairMissMetric(facts), MakeDeliveryMetric(facts), MakeAdmissionMetric(facts),
-      MakeLossMetric(),          MakeGlitchMetric(),        MakeNoticeCoverageMetric(),
+      MakeLossMetric(),          MakeGlitchMetric(),        MakeNoticeCoverageMetric(facts),
       MakeDelayMetric(facts),    MakeRecoveryMetric(),      MakeStabilityMetric(facts),
       MakeCostMetric(facts),     MakeCityPairMetric(),      MakeMissTimelineMetric(facts)};
   for (size_t first = 0; first < audits.size(); first += kBatchSize) {

@@ -9,20 +9,13 @@
 
 namespace localemix {
 
-// Of one listener's time that no loss, fault or event of its own disturbs.
-struct NoticeCoverage {
-  Duration judged_time{};
-  Duration covered_time{};  // By kLate and kIncomplete notices.
-  Duration first_covered_time = kUnboundedTime;
-};
-
-// The findings about one listener. `pairs`, `recovery_times` and `notice_coverage` are empty unless
-// it is checked.
+// The findings about one listener. `pairs`, `recovery_times` and `undisturbed_times` are empty
+// unless it is checked.
 struct ListenerAudit {
   const PlayerFacts* listener = nullptr;
   std::vector<PairAudit> pairs;
   RecoveryTimes recovery_times;
-  NoticeCoverage notice_coverage;
+  IntervalList undisturbed_times;
   double crowd_size = 0;   // The mean number of other players in range. At most 1 if unchecked.
   WeightedShare on_owner;  // Of the seconds with another player in range.
   ViolationLog violations;
@@ -32,8 +25,9 @@ struct ListenerAudit {
   uint64_t stalled_playout_count = 0;  // See CheckPlayoutAges.
 };
 
-// `audit` has its pairs.
-NoticeCoverage MeasureNoticeCoverage(const RunFacts& facts, const ListenerAudit& audit);
+// The online time that no fault, and no loss or event of the listener's own, disturbs. `audit` has
+// its pairs.
+IntervalList FindUndisturbedTimes(const RunFacts& facts, const ListenerAudit& audit);
 
 // A group of the report's keys, accumulated over all listeners.
 class Metric {
@@ -54,7 +48,7 @@ std::unique_ptr<Metric> MakeDeliveryMetric(const RunFacts& facts);
 std::unique_ptr<Metric> MakeAdmissionMetric(const RunFacts& facts);
 std::unique_ptr<Metric> MakeLossMetric();
 std::unique_ptr<Metric> MakeGlitchMetric();
-std::unique_ptr<Metric> MakeNoticeCoverageMetric();
+std::unique_ptr<Metric> MakeNoticeCoverageMetric(const RunFacts& facts);
 std::unique_ptr<Metric> MakeRecoveryMetric();
 std::unique_ptr<Metric> MakeStabilityMetric(const RunFacts& facts);
 std::unique_ptr<Metric> MakeCostMetric(const RunFacts& facts);

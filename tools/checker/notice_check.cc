@@ -31,7 +31,7 @@ class NoticeJudge {
         return MayHaveStalePosition() ? nullptr : "fresh_position";
       case NoticeReason::kLate:
       case NoticeReason::kIncomplete:
-        return nullptr;  // MeasureNoticeCoverage judges these together.
+        return nullptr;  // NoticeCoverageMetric judges these together.
       case NoticeReason::kOverBudget:
         return notice_.cause == DelayCause::kPhysics && HasShortRoute() ? "physics" : nullptr;
     }

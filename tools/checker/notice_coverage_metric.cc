@@ -61,73 +61,152 @@ void AppendLossTimes(const RunFacts& facts, const ListenerAudit& audit,
     for (const Duration time : speaker->history.lost_captures) {
       if (GetDistance(*speaker->trace, *listener.trace, time) <= radius) add_frames(time, time);
     }
+    // What a speaker says before its join has completed is lost, although it is not required.
+    for (uint32_t index = 0; index < speaker->sessions.size(); ++index) {
+      const auto [start, end] = speaker->sessions[index];
+      const Duration served_time = std::min(end, speaker->history.FindFirstOutput(index + 1));
+      if (served_time <= start || GetDistance(*speaker->trace, *listener.trace, start) > radius)
+        continue;
+      for (const FrameRun& spurt : speaker->history.FindSpurts({start, served_time})) {
+        add_frames(std::max(spurt.first_capture, start), std::min(spurt.last_capture, served_time));
+      }
+    }
   }
+}
+
+NodeId FindHolder(const PlayerFacts& player, Duration time) {
+  const EmissionRun* run = player.history.FindEmissionRun(time);
+  return run != nullptr ? run->mixer_id : kNoNode;
+}
+
+IntervalList FindNoticeTimes(const PlayerFacts& listener) {
+  std::vector<Interval> times;
+  for (const ReceivedNotice& received : listener.history.notices) {
+    const NoticeReason reason = received.notice.reason;
+    if (reason == NoticeReason::kLate || reason == NoticeReason::kIncomplete)
+      times.push_back({received.start, received.end});
+  }
+  return UniteIntervals(std::move(times));
 }
 
 class NoticeCoverageMetric : public Metric {
  public:
+  explicit NoticeCoverageMetric(const RunFacts& facts) : facts_(facts) {}
+
   void AddListener(const ListenerAudit& audit) override {
-    const NoticeCoverage& coverage = audit.notice_coverage;
-    share_.part += ToMilliseconds(coverage.covered_time);
-    share_.total += ToMilliseconds(coverage.judged_time);
-    if (coverage.covered_time <= worst_coverage_.covered_time) return;
-    worst_coverage_ = coverage;
-    worst_listener_id_ = audit.listener->GetId();
+    if (!audit.undisturbed_times.empty())
+      listeners_.emplace_back(audit.listener, audit.undisturbed_times);
+    for (const PairAudit& pair : audit.pairs) {
+      for (const AuditedRun& run : pair.required_runs) {
+        // Injected loss of a mix concerns only its own listener.
+        if (run.played || run.outcome == FrameOutcome::kRefusedForLoad ||
+            run.outcome == FrameOutcome::kInjectedLoss)
+          continue;
+        const NodeId mixer_id = FindHolder(*audit.listener, run.frames.first_capture);
+        for (int64_t second = run.frames.first_capture / 1s; second <= run.frames.last_capture / 1s;
+             ++second) {
+          lost_speakers_[{mixer_id, second}].insert(pair.speaker);
+        }
+      }
+    }
   }
 
   void AddViolations(ViolationLog& log) const override {
-    const double percent = share_.GetPercent().value_or(0);
+    const auto [share, worst] = SumCoverage();
+    const double percent = share.GetPercent().value_or(0);
     if (percent <= thresholds::kMaxNoticePercent) return;
     log.AddViolation({Violation::kUnjustifiedNotice, "covered_share"},
                      "late and incomplete notices cover {:.2f}% of {:.1f} s of undisturbed "
                      "listener time; the most is {} of listener {}, from {}",
-                     percent, share_.total / 1000, worst_coverage_.covered_time, worst_listener_id_,
-                     worst_coverage_.first_covered_time);
+                     percent, share.total / 1000, worst.covered_time, worst.listener_id,
+                     worst.first_covered_time);
   }
 
   void WriteKeys(RunReport& report) const override {
-    report["notice_covered_percent"] = ToJson(share_);
-    report["notice_judged_seconds"] = share_.total / 1000;
+    const WeightedShare share = SumCoverage().first;
+    report["notice_covered_percent"] = ToJson(share);
+    report["notice_judged_seconds"] = share.total / 1000;
   }
 
  private:
-  WeightedShare share_;  // In milliseconds.
-  NoticeCoverage worst_coverage_;
-  PlayerId worst_listener_id_{};
+  struct Coverage {
+    PlayerId listener_id{};
+    Duration judged_time{};
+    Duration covered_time{};
+    Duration first_covered_time = kUnboundedTime;
+  };
+
+  // A frame from beyond the range is not required, so only another listener of the same mixer shows
+  // that it was lost or late.
+  IntervalList FindNearbyLossTimes(const PlayerFacts& listener, Interval interval) const {
+    std::vector<Interval> times;
+    for (int64_t second = interval.start / 1s; second <= interval.end / 1s; ++second) {
+      const Duration time = std::max<Duration>(second * 1s, interval.start);
+      const auto speakers = lost_speakers_.find({FindHolder(listener, time), second});
+      if (speakers != lost_speakers_.end() &&
+          std::ranges::any_of(speakers->second, [&](const PlayerFacts* speaker) {
+            return GetDistance(*speaker->trace, *listener.trace, time) <=
+                   2 * facts_.GetHearingRange();
+          })) {
+        times.push_back(RoundToSeconds(time, time));
+      }
+    }
+    return UniteIntervals(std::move(times));
+  }
+
+  Coverage MeasureCoverage(const PlayerFacts& listener,
+                           const IntervalList& undisturbed_times) const {
+    const IntervalList covered = FindNoticeTimes(listener);
+    Coverage coverage{listener.GetId()};
+    for (const Interval interval : undisturbed_times) {
+      for (const Interval judged :
+           SubtractIntervals(interval, FindNearbyLossTimes(listener, interval))) {
+        coverage.judged_time += judged.GetLength();
+        for (const Interval part : SubtractIntervals(judged, SubtractIntervals(judged, covered))) {
+          coverage.covered_time += part.GetLength();
+          coverage.first_covered_time = std::min(coverage.first_covered_time, part.start);
+        }
+      }
+    }
+    return coverage;
+  }
+
+  // Returns the share in milliseconds, and the listener with the longest covered time.
+  std::pair<WeightedShare, Coverage> SumCoverage() const {
+    WeightedShare share;
+    Coverage worst;
+    for (const auto& [listener, undisturbed_times] : listeners_) {
+      const Coverage coverage = MeasureCoverage(*listener, undisturbed_times);
+      share.part += ToMilliseconds(coverage.covered_time);
+      share.total += ToMilliseconds(coverage.judged_time);
+      if (coverage.covered_time > worst.covered_time) worst = coverage;
+    }
+    return {share, worst};
+  }
+
+  const RunFacts& facts_;
+  std::vector<std::pair<const PlayerFacts*, IntervalList>> listeners_;
+  // By mixer and second of capture: the speakers of whom one of its listeners lacks a frame.
+  std::map<std::pair<NodeId, int64_t>, std::set<const PlayerFacts*>> lost_speakers_;
 };
 
 }  // namespace
 
-NoticeCoverage MeasureNoticeCoverage(const RunFacts& facts, const ListenerAudit& audit) {
+IntervalList FindUndisturbedTimes(const RunFacts& facts, const ListenerAudit& audit) {
   const PlayerFacts& listener = *audit.listener;
   std::vector<Interval> disturbed = FindFaultTimes(facts);
   AppendOwnEventTimes(listener, disturbed);
   AppendLossTimes(facts, audit, disturbed);
   disturbed = UniteIntervals(std::move(disturbed));
 
-  std::vector<Interval> covered;
-  for (const ReceivedNotice& received : listener.history.notices) {
-    const NoticeReason reason = received.notice.reason;
-    if (reason == NoticeReason::kLate || reason == NoticeReason::kIncomplete)
-      covered.push_back({received.start, received.end});
-  }
-  covered = UniteIntervals(std::move(covered));
-
-  NoticeCoverage coverage;
-  for (const Interval session : listener.sessions) {
-    for (const Interval judged : SubtractIntervals(session, disturbed)) {
-      coverage.judged_time += judged.GetLength();
-      for (const Interval part : SubtractIntervals(judged, SubtractIntervals(judged, covered))) {
-        coverage.covered_time += part.GetLength();
-        coverage.first_covered_time = std::min(coverage.first_covered_time, part.start);
-      }
-    }
-  }
-  return coverage;
+  IntervalList times;
+  for (const Interval session : listener.sessions)
+    std::ranges::copy(SubtractIntervals(session, disturbed), std::back_inserter(times));
+  return times;
 }
 
-std::unique_ptr<Metric> MakeNoticeCoverageMetric() {
-  return std::make_unique<NoticeCoverageMetric>();
+std::unique_ptr<Metric> MakeNoticeCoverageMetric(const RunFacts& facts) {
+  return std::make_unique<NoticeCoverageMetric>(facts);
 }
 
 }  // namespace localemix

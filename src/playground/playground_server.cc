@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.h"
+#include "playground/site_states.h"
 #include "playground/visitor_bridge.h"
 #include "server/config/secrets.h"
 #include "server/http/static_files.h"
@@ -70,15 +71,8 @@ Result<SiteId> PlaygroundServer::ParseSite(const HttpRequest& request) const {
 HttpResponse PlaygroundServer::DescribeCluster() const {
   const Result<ProcessIds> process_ids = FetchProcessIds(layout_);
   if (!process_ids) return MakeHttpError(503, process_ids.error());
-  nlohmann::json sites;
-  for (const std::string& name : layout_.options.sites) {
-    sites.push_back({{"id", sites.size()}, {"name", name}, {"is_running", false}});
-  }
-  for (const ProcessLayout& mixer : layout_.GetProcesses(ProcessRole::kMixer)) {
-    if (process_ids->contains(mixer.name)) sites[ToInteger(mixer.site)]["is_running"] = true;
-  }
   const nlohmann::json cluster = {{"hearing_range", layout_.options.world.hearing_range},
-                                  {"sites", sites}};
+                                  {"sites", DescribeSites(layout_, *process_ids)}};
   return {.body = cluster.dump()};
 }
 

@@ -69,6 +69,8 @@ json DrainEvents(Avatar& visitor) {
                       {"player_id", std::to_string(event.player_id)},
                       {"level_db", event.level_db},
                       {"delay_ms", event.delay_ms},
+                      {"duration_ms", event.duration_ms},
+                      {"state", event.state},
                       {"text", localemix_format_event(&event)}});
   }
   return events;

@@ -109,11 +109,45 @@ describe("playground", () => {
   test("keeps playing when the visitor's site is killed, and returns to it", async () => {
     await joinWorld("London", 1);
     await page.getByRole("button", { name: "Kill London" }).click();
-    await page.getByText(/Failover to mixer \d+ in (Tokyo|Sao Paulo)/).first().waitFor();
+    await page.locator("#events").getByText(/Failover to (Tokyo|Sao Paulo)/).first().waitFor();
     await page.getByRole("button", { name: "Restart London" }).waitFor();
     assert.ok((await measureBalance()) > 0.04);
     await page.getByRole("button", { name: "Restart London" }).click();
     await waitForSite("London");
+  });
+
+  test("keeps a failover and its gap in view, and lists no speaker after leaving", async () => {
+    await page.setViewportSize({ width: 1366, height: 650 });
+    await joinWorld("Tokyo", 3);
+    await page.getByRole("button", { name: "Kill Tokyo" }).click();
+    const failover = page.locator("#failover", { hasText: /^Failover to (London|Sao Paulo), gap/ });
+    assert.match(await failover.innerText(), /gap \d{2,4} ms$/);
+    const box = await failover.boundingBox();
+    assert.ok(box && box.y >= 0 && box.y + box.height <= 650);
+    assert.doesNotMatch(await page.innerText("#events"), /[=_]|NaN/);
+
+    await page.locator("#speakers tbody tr").first().waitFor();
+    await page.click("#leave");
+    assert.equal(await page.locator("#speakers tbody tr").count(), 0);
+    await cluster.runCommand("cluster", "start", "all");
+  });
+
+  test("names the sites that a recovery needs, and recovers with them", async () => {
+    await joinWorld("London", 1);
+    for (const city of ["Tokyo", "London", "Sao Paulo"]) {
+      await page.getByRole("button", { name: `Kill ${city}` }).click();
+      await page.getByRole("button", { name: `Restart ${city}` }).waitFor();
+    }
+    await page.getByRole("button", { name: "Restart London" }).click();
+    await page.getByText(/No site can serve players.* restart Tokyo and Sao Paulo\./).waitFor();
+    await page.locator("#sites .starting", { hasText: "London" }).waitFor();
+    await page.getByRole("button", { name: "Restart Tokyo" }).click();
+    await page.getByText("until you restart Sao Paulo.").waitFor();
+
+    await page.getByRole("button", { name: "Restart the needed sites" }).click();
+    await page.locator("#outage").waitFor({ state: "hidden" });
+    await page.locator("#sites .starting").first().waitFor({ state: "hidden", timeout: 90_000 });
+    assert.ok((await measureBalance()) > 0.04);
   });
 
   test("shows names as text", async () => {

@@ -1,16 +1,17 @@
 // The messages of docs/playground.md.
 
 /**
- * @typedef {{id: number, name: string, is_running: boolean}} Site
+ * @typedef {{id: number, name: string, is_running: boolean, is_ready: boolean, is_needed: boolean}}
+ *   Site
  * @typedef {{hearing_range: number, sites: Site[]}} Cluster
  * @typedef {{x: number, y: number, yaw: number}} Pose
  * @typedef {Pose & {velocity_x: number, velocity_y: number, is_talking: boolean}} Input
  * @typedef {Pose & {player_id: string, name: string, site: number}} Avatar
- * @typedef {{type: number, player_id: string, level_db: number, delay_ms: number, text: string}}
- *   ClientEvent
+ * @typedef {{type: number, player_id: string, level_db: number, delay_ms: number,
+ *   duration_ms: number, state: number, text: string}} ClientEvent
  * @typedef {{state: number, mixer_id: number, site: number, round_trip_ms: number,
- *   handover_count: number, failover_count: number, avatars: Avatar[], events: ClientEvent[]}}
- *   Snapshot
+ *   handover_count: number, failover_count: number, avatars: Avatar[],
+ *   events: ClientEvent[]}} Snapshot
  */
 import { getToken } from "../common/http.js";
 

@@ -1,5 +1,5 @@
 /** @import { Cluster } from "./bridge.js" */
-import { getElement, renderFigures } from "../common/dom.js";
+import { getElement } from "../common/dom.js";
 import { AuthenticationError, fetchJson, storeTokenFromUrl } from "../common/http.js";
 import { Poller } from "../common/poller.js";
 import { AudioDevice } from "./audio_device.js";
@@ -73,8 +73,8 @@ async function joinWorld(siteId) {
 
 function leaveWorld() {
   bridge?.close();
+  visit?.clearPanels();
   bridge = visit = undefined;
-  renderFigures({});
   sitePanel.highlightSite(undefined);
   getElement("#join").hidden = false;
 }
@@ -91,9 +91,10 @@ function drawFrame() {
 
 const controls = new Controls(() => reportAction(audioDevice?.openMicrophone()));
 const worldView = new WorldView(controls);
-const sitePanel = new SitePanel((site, action) =>
-  reportAction(fetchJson(`v1/sites/${site.id}/${action}`, "POST")),
-);
+const sitePanel = new SitePanel((site, action) => {
+  if (action === "kill") visit?.recordKill(site.id);
+  reportAction(fetchJson(`v1/sites/${site.id}/${action}`, "POST"));
+});
 const poller = new Poller(refreshCluster, renderError);
 
 getElement("#join").onsubmit = (event) => {

@@ -6,11 +6,7 @@ import {
   prependLogEntry,
   renderFigures,
 } from "../common/dom.js";
-
-// Constants of localemix.h.
-const STATE_NAMES = ["Connecting", "Connected", "Reconnecting", "Disconnected"];
-const EVENT_SPEAKER_LEVEL = 1;
-const EVENT_SPEAKER_STOPPED = 2;
+import { describeEvent, EventType, STATE_NAMES } from "./event_text.js";
 
 /** What the client library has reported since the visitor joined, and the panels that show it. */
 export class Visit {
@@ -20,6 +16,8 @@ export class Visit {
   speakers = new Map();
   /** @type {Snapshot | undefined} The first snapshot with the current mixer. */
   #mixerSnapshot;
+  /** @type {number | undefined} When the visitor killed the site of the current mixer. */
+  #killTime;
   #sites;
 
   /** @param {Site[]} sites */
@@ -31,8 +29,8 @@ export class Visit {
   applySnapshot(snapshot, position) {
     this.snapshot = snapshot;
     for (const event of snapshot.events) {
-      if (event.type === EVENT_SPEAKER_LEVEL) this.speakers.set(event.player_id, event);
-      else if (event.type === EVENT_SPEAKER_STOPPED) this.speakers.delete(event.player_id);
+      if (event.type === EventType.SPEAKER_LEVEL) this.speakers.set(event.player_id, event);
+      else if (event.type === EventType.SPEAKER_STOPPED) this.speakers.delete(event.player_id);
       else this.#logNotice(snapshot, event);
     }
     this.#logMixerChange(snapshot);
@@ -40,11 +38,22 @@ export class Visit {
     this.#renderSpeakers(snapshot, position);
   }
 
+  /** @param {number} siteId */
+  recordKill(siteId) {
+    if (siteId === this.#mixerSnapshot?.site) this.#killTime = performance.now();
+  }
+
+  /** Removes everything that describes the present. The list of events stays. */
+  clearPanels() {
+    for (const selector of ["#summary", "#speakers tbody", "#failover"]) {
+      getElement(selector).replaceChildren();
+    }
+  }
+
   /** @type {(snapshot: Snapshot, event: ClientEvent) => void} */
-  #logNotice({ avatars }, { player_id, text }) {
-    const name = avatars.find((avatar) => avatar.player_id === player_id)?.name;
-    const line = text.replace(`player_id=${player_id}`, (field) => name ?? field);
-    prependLogEntry(getElement("#events ol"), line);
+  #logNotice({ avatars }, event) {
+    const name = avatars.find((avatar) => avatar.player_id === event.player_id)?.name;
+    prependLogEntry(getElement("#events ol"), describeEvent(event, name));
   }
 
   /** @param {Snapshot} snapshot */
@@ -53,8 +62,14 @@ export class Visit {
     if (snapshot.mixer_id === 0 || snapshot.mixer_id === previous?.mixer_id) return;
     this.#mixerSnapshot = snapshot;
     const isFailover = previous && snapshot.failover_count > previous.failover_count;
-    const mixer = `mixer ${snapshot.mixer_id} in ${this.#getSite(snapshot.site).name}`;
-    prependLogEntry(getElement("#events ol"), `${isFailover ? "Failover to" : "Using"} ${mixer}`);
+    const siteName = this.#getSite(snapshot.site).name;
+    const gap = this.#killTime ? `, gap ${Math.round(performance.now() - this.#killTime)} ms` : "";
+    this.#killTime = undefined;
+    const text = isFailover
+      ? `Failover to ${siteName}${gap}`
+      : `${siteName} now mixes what you hear`;
+    prependLogEntry(getElement("#events ol"), text);
+    if (isFailover) getElement("#failover").textContent = text;
   }
 
   /** @param {Snapshot} snapshot */
@@ -64,9 +79,9 @@ export class Visit {
       State: STATE_NAMES[snapshot.state],
       Site: hasMixer ? this.#getSite(snapshot.site).name : "–",
       Mixer: hasMixer ? String(snapshot.mixer_id) : "–",
-      Handovers: String(snapshot.handover_count),
+      "Planned moves": String(snapshot.handover_count),
       Failovers: String(snapshot.failover_count),
-      "Round trip": `${snapshot.round_trip_ms.toFixed(1)} ms`,
+      "Round trip": hasMixer ? `${snapshot.round_trip_ms.toFixed(1)} ms` : "–",
     });
   }
 

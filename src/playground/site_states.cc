@@ -1,0 +1,42 @@
+#include "playground/site_states.h"
+
+#include <nlohmann/json.hpp>
+
+#include "server/cluster/launcher.h"
+
+namespace localemix {
+
+nlohmann::json DescribeSites(const ClusterLayout& layout, const ProcessIds& process_ids) {
+  const auto is_running = [&](const ProcessLayout& process) {
+    return process_ids.contains(process.name);
+  };
+  const auto is_ready = [&](const ProcessLayout& process) {
+    if (!is_running(process)) return false;
+    const ServerReadiness readiness = FetchReadiness(layout, process);
+    // When most sites are stopped, every surviving mixer is isolated, and still serves.
+    return IsSettled(readiness) || readiness == ServerReadiness::kIsolated;
+  };
+  nlohmann::json sites;
+  for (const std::string& name : layout.options.sites) {
+    sites.push_back({{"id", sites.size()},
+                     {"name", name},
+                     {"is_running", false},
+                     {"is_ready", false},
+                     {"is_needed", false}});
+  }
+  for (const ProcessLayout& mixer : layout.GetProcesses(ProcessRole::kMixer)) {
+    if (is_running(mixer)) sites[ToInteger(mixer.site)]["is_running"] = true;
+    if (is_ready(mixer)) sites[ToInteger(mixer.site)]["is_ready"] = true;
+  }
+  // Once etcd has lost its quorum, its recovery compares the disks of all members.
+  const std::vector<ProcessLayout> controllers = layout.GetProcesses(ProcessRole::kController);
+  const bool has_quorum =
+      2 * std::ranges::count_if(controllers, is_running) > std::ssize(controllers) &&
+      std::ranges::any_of(controllers, is_ready);
+  for (const ProcessLayout& controller : controllers) {
+    sites[ToInteger(controller.site)]["is_needed"] = !has_quorum && !is_running(controller);
+  }
+  return sites;
+}
+
+}  // namespace localemix

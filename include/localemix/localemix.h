@@ -139,9 +139,13 @@ enum {
   /* Each remaining type says why the mix lacked `duration_ms` of a voice: that of `player_id` if
    * `has_player_id`, or else of any speaker beyond `distance`. */
   LOCALEMIX_EVENT_REFUSED_FOR_LOAD = 6,
+  /* A voice that was being heard had a gap. INCOMPLETE follows for the same time. */
   LOCALEMIX_EVENT_LATE = 7,
-  LOCALEMIX_EVENT_STALE_POSITION = 8, /* The speaker could not be proven to be in range. */
-  LOCALEMIX_EVENT_INCOMPLETE = 9      /* After a join, a teleport or a server failure. */
+  /* A speaker could not be proven to be in range. */
+  LOCALEMIX_EVENT_STALE_POSITION = 8,
+  /* The mix could not be proven complete: after packet loss, a join, a teleport or a server
+   * failure, and at the disconnect. It follows the time in question by up to 3 s. */
+  LOCALEMIX_EVENT_INCOMPLETE = 9
 };
 
 /* Fields that `type` does not mention are zero. */

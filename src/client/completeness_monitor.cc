@@ -16,7 +16,6 @@ void CompletenessMonitor::ObserveEmission(const ReceivedEmission& emission,
   previous_ = {.fencing_token = emission.fencing_token,
                .mix_sequence = emission.mix_sequence,
                .mix_count = static_cast<uint8_t>(report.mix_count + (emission.mix ? 1 : 0)),
-               .max_frame_age = report.max_frame_age_ms * 1ms,
                .send_time = emission.send_time.start};
   if (report.certificate) ApplyCertificate(emission, *report.certificate);
 }
@@ -36,11 +35,10 @@ void CompletenessMonitor::ReportSkippedMixes(const PlayedEmission& previous,
       emission.mix_sequence - previous.mix_sequence <= UINT8_MAX;
   if (has_skipped_only_keepalives) return;
   // The mixer's estimate of a capture time has the error of the clock offsets on the frame's route.
-  const Duration max_age =
-      std::max<Duration>(previous.max_frame_age, report.max_frame_age_ms * 1ms) + kFrameDuration;
-  const TimePoint start = previous.send_time - max_age;
-  // No report bounds the age of the frames in the last mixes of an earlier token.
-  if (emission.fencing_token != previous.fencing_token || start <= pending_start_)
+  const TimePoint start = previous.send_time - report.max_frame_age_ms * 1ms - kFrameDuration;
+  const bool is_age_bounded = emission.fencing_token == previous.fencing_token &&
+                              emission.send_time.start <= previous.send_time + kFrameAgePeriod;
+  if (!is_age_bounded || start <= pending_start_)
     return ReportUntil(emission.send_time.end, NoticeReason::kIncomplete);
   observer_.OnNotice({NoticeReason::kIncomplete, start, emission.send_time.end - kFrameDuration});
 }

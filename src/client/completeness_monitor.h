@@ -26,7 +26,6 @@ class CompletenessMonitor {
     uint32_t fencing_token = 0;
     uint32_t mix_sequence = 0;
     uint8_t mix_count = 0;  // Its own mix included.
-    Duration max_frame_age{};
     TimePoint send_time{};  // A lower bound.
   };
 

@@ -125,7 +125,7 @@ void ListenerCompleteness::AdvanceInterval() {
 
 void ListenerCompleteness::UpdateMaxFrameAge(TimePoint now, Duration frame_age) {
   if (now >= period_end_) {
-    period_end_ = now + kEvidenceTimeout;
+    period_end_ = now + kFrameAgePeriod;
     previous_max_frame_age_ = std::exchange(max_frame_age_, {});
   }
   max_frame_age_ = std::max(max_frame_age_, frame_age);

@@ -74,7 +74,7 @@ class ListenerCompleteness {
   uint8_t mix_count_ = 0;
   bool follows_stale_position_ = false;
 
-  // The highest frame ages of the current and the previous period of kEvidenceTimeout.
+  // The highest frame ages of the current and the previous kFrameAgePeriod.
   Duration max_frame_age_{};
   Duration previous_max_frame_age_{};
   TimePoint period_end_ = kDistantPast;

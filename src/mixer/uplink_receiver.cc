@@ -134,9 +134,11 @@ void UplinkReceiver::RemoveAttachment(Attachment& attachment) {
 
 void UplinkReceiver::CheckUplink(Attachment& attachment) {
   const TimePoint start = std::max(attachment.GetPose().time, attachment.uplink_gap_end);
-  if (attachment.role != AttachmentRole::kListener || attachment.lease_holder == kNoNode ||
-      !attachment.CanSpeak() || context_.now <= start + kUplinkTimeout)
+  if (context_.now <= start + kUplinkTimeout || !attachment.CanSpeak() ||
+      attachment.lease_holder != context_.config.node_id)
     return;
+  // On a very long route, even the packets of a working uplink are that old.
+  if (context_.now < attachment.link.GetClock().GetNewestArrival() + kUplinkTimeout / 4) return;
   attachment.uplink_gap_end = context_.now;
   context_.router.LogUplinkGap(context_.now, attachment.GetPose(),
                                {start - kFrameDuration, context_.now});

@@ -12,6 +12,8 @@ namespace localemix {
 // A capture time that has no certificate this much later is incomplete. All evidence is kept for
 // as long.
 inline constexpr Duration kEvidenceTimeout = 3s;
+// Each emission bounds the frame ages of the mixes that precede it by up to this much.
+inline constexpr Duration kFrameAgePeriod = 250ms;
 
 // States that each frame which was captured in range in an interval is in a mix that has been sent.
 // Ages are in milliseconds before the packet's stamp, and are rounded towards a shorter interval.
@@ -28,7 +30,7 @@ struct CompletenessReport {
   // The mixes among the token's earlier emissions, so that a client can tell a lost mix from a lost
   // keepalive. Wraps around.
   uint8_t mix_count = 0;
-  // Bounds the time from a capture until its mix, for the mixes of the last kEvidenceTimeout.
+  // Bounds the time from a capture until its mix, for the mixes of the last kFrameAgePeriod.
   uint16_t max_frame_age_ms = 0;
   std::optional<Certificate> certificate;  // The newest one.
   LOCALEMIX_FIELDS(mix_count, max_frame_age_ms, certificate)

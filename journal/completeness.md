@@ -1,0 +1,39 @@
+# Completeness by watermarks
+
+## Problem
+
+No notice meant "complete", so each way of losing a frame needed a detector, a look-back and an exact date
+([spurt-records.md](spurt-records.md), [notice-dating.md](notice-dating.md)). Every sweep found another case. The notices
+also named speakers: in a `world` run without faults, 38 of 74 named one who was out of range.
+
+Now time is incomplete until it is certified. All figures below are simulated.
+
+## Options
+
+| Question | Tried or considered | Chosen |
+|---|---|---|
+| Which sources does a listener wait for? | All mixers present in its 512 m tile. A drained mixer's presence lingers for 5 s, so each rolling restart would cause notices | Those with an active subscription in its range. A lease holder always has one around its speakers |
+| Who gets a list? | All peers in the tile, which needs no subscription version. By my estimate it doubles the records that a mixer sends in a town | Subscribers, also those who subscribe up to 3 s later |
+| What is the subscription version? | A counter, with a mark whenever it is overdue. One retransmission on a long link would make a whole tile incomplete | An echoed stamp, which also dates the watermark on the subscriber's clock without an offset. A late one only delays the certificate |
+| What does a gap cost? | Its whole window of 250 ms | The marked interval itself. Each emission passes one gap |
+| How does the client judge a lost mix? | A range of mix sequences for each interval | A count of mixes, which tells a lost keepalive from a lost mix, and the ages of the recent frames |
+| Who certifies the second before a handover? | Nobody, which gives games an event for each handover. Or the successor, which was not subscribed then | The predecessor, in one message to the successor |
+
+## What went wrong
+
+| Version | Result | Change |
+|---|---|---|
+| The successor checked the 350 ms before a release | It is subscribed only 200 ms before, so a clean handover had a 95 ms notice | It checks the age of the predecessor's recent frames, at least 200 ms |
+| A frame counted as missing 250 ms after its watermark | A jitter buffer that stayed 450 ms deep made 46% of one run's undisturbed time incomplete | The watermark waits, up to 750 ms, while the stream is being released. That run fell to 1.2% |
+| A stream's first listed frame implied the 25 before it | A speaker who talked while joining caused 550 ms of notice for everybody nearby | Frames before the first grant are logged, but not listed. Three runs fell from 2.8 to 4.3% to at most 0.4% |
+| Each hop widened a time by its causal bounds | One lost frame cost up to 1.1 s on a satellite link | Causal bounds only until the offset has settled. Of 34 seeds of `--random-conditions` over the 2% limit, 16 remained |
+| Every listener attachment logged uplink gaps | A satellite client's distant successor logged one although nothing was lost. That was 13 of the 16 | Only the lease holder logs them |
+| A restarted source marked 3 s | Notices lasted longer than any failover | 2 s from its last settled time |
+
+## Costs and limits
+
+- A failover now reports the 1 to 1.5 s that were pending as well as the gap itself, and a dead mixer causes notices near its
+  players for the 5 s of its session. The old notices were more exact whenever they were right.
+- The overlap of a handover rests on the predecessor's recent frame ages. It can miss a whole short spurt of a new speaker
+  whose frames take over 200 ms, if that spurt is in flight to the predecessor and precedes the successor's subscription.
+- A frame that is delayed until its listener is over 8 m beyond the range is released, and so is not reported.

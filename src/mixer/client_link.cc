@@ -9,8 +9,7 @@ tl::expected<void, PacketError> ClientLink::ReadUplink(ByteView datagram, Uplink
   if (!body) return tl::unexpected(body.error());
   if (!Deserialize(*body, uplink) || !IsValidPosition(uplink.pose.position) ||
       !IsValidPosition(uplink.pose.velocity) ||
-      (uplink.voice &&
-       (uplink.voice->payload.empty() || uplink.voice->payload.size() > kMaxVoicePayloadSize))) {
+      (uplink.voice && uplink.voice->payload.size() > kMaxVoicePayloadSize)) {
     return tl::unexpected(PacketError::kMalformed);
   }
   return {};

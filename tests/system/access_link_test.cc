@@ -53,6 +53,14 @@ TEST_P(AccessLinkTest, LeaseSurvivesAMinuteOfSilenceAndCarriesEveryFrame) {
             1.5 * GetParam().loss_probability * (20s / kFrameDuration));
 }
 
+TEST_P(AccessLinkTest, MixerAcceptsThePacketsThatRepeatTheEndOfASpurt) {
+  TestPlayer& player = AddPlayer({});
+  WaitUntilSettled();
+  TalkFor(player, 200ms);
+  RunFor(1s);
+  EXPECT_EQ(GetMixer(player.GetMixerId()).GetStatus().dropped_client_packets.malformed, 0U);
+}
+
 TEST_P(AccessLinkTest, FailoverTakesALeaseAndARoundTrip) {
   TestPlayer& listener = AddPlayer({});
   speaker_.is_talking = true;

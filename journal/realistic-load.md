@@ -42,3 +42,13 @@ device's blocks, so a 10 ms block costs nothing. Both classes take 0.3% of a sim
 
 The first `wifi` run had 18 mixes out of order. A 5 ms mix that was 3 ms late could start after its spliced successor, so a
 splice now starts no earlier than the middle of its predecessor.
+
+## Notices in a crowd
+
+Of 64 seeds with a plaza of 100, seven had notices over 2% of the undisturbed time. Each was one event of 0.3 to 0.5 s for about 20
+listeners. The first guess, that partly lost mixes went uncounted, was wrong. The checker overlooked two real losses:
+
+| Loss | Seeds, of six traced |
+|---|---|
+| A frame that only other listeners of the same mixer required | Counting it cleared four |
+| Speech before a second login has completed, which is not required | Counting it cleared the other two |

@@ -3,8 +3,12 @@
 #include <algorithm>
 #include <span>
 
+#include "protocol/media.h"
+
 namespace localemix {
 namespace {
+
+constexpr Duration kMaxFrameAge = 1s + kFrameDuration;  // The C API refuses longer blocks.
 
 // The largest value is ignored, so that one hitch of the game does not delay later frames.
 Duration FindSecondLargest(std::span<const Duration> values) {
@@ -24,12 +28,15 @@ void FramePacer::AddBlock(Duration block_duration, Duration frame_age) {
   frame_ages_[block_count_ % kHistorySize] = frame_age;
   if (++block_count_ == 1) return;
 
-  // If block sizes vary, a larger one than any so far is likely.
+  // If block sizes vary, a larger one than any so far is likely, above all after few blocks.
   const std::span durations(block_durations_.data(), std::min(block_count_, kHistorySize));
-  const Duration headroom = (FindSecondLargest(durations) - std::ranges::min(durations)) / 2;
+  const Duration spread = FindSecondLargest(durations) - std::ranges::min(durations);
+  const Duration headroom = spread / 4 + 8 * spread / std::ssize(durations);
   const Duration required_age = FindSecondLargest(frame_ages_);
-  if (send_age_ < required_age || send_age_ > required_age + 2 * headroom)
-    send_age_ = required_age + headroom;
+  const Duration target_age = std::min(required_age + headroom, kMaxFrameAge);
+  if (send_age_ < required_age + headroom / 2 || send_age_ > target_age + spread ||
+      target_age == kMaxFrameAge)
+    send_age_ = target_age;
 }
 
 }  // namespace localemix

@@ -39,6 +39,10 @@ A kick compared the token's `issued_at` with the controller's clock, so a backen
 The cost: no clock-free rule can tell whether a token that was never used predates the kick. The backend can say so
 with `issued_before_ms`. A mixer that learns of a kick late may also end a login from the following 10 s.
 
+Wrong at first: without that parameter, unused tokens were accepted, although 0.1.0 refused them. The controller's time
+is the default again, in addition to the reports. So each kick is stored for 48 hours, and a backend whose clock is
+behind must pass the parameter or wait, as in 0.1.0.
+
 ## Large tables
 
 One hash table rehashed at 917,504 entries on the media thread, and snapshots were decoded, applied and sorted there

@@ -47,6 +47,7 @@ struct UpdateSanction {
   std::optional<bool> is_banned;
   std::optional<UnixTime> kicked_at;  // The current time to kick the player, or 0 to lift a kick.
   // On the backend's clock. The kick also refuses earlier tokens that no mixer has seen.
+  // The default is `kicked_at`.
   std::optional<UnixTime> issued_before;
 };
 // Replaces the whole map, except as PreserveRunningServers describes. The new epoch is above every

@@ -143,7 +143,7 @@ KickRecord PlanKick(const LocaleMap& map, const UpdateSanction& command) {
   KickRecord kick = previous == nullptr ? KickRecord{.id = command.player_id} : *previous;
   kick.epoch = Epoch{ToInteger(map.GetEpoch()) + 1};
   const UnixTime issued_before = std::max(map.GetRevocationTime(command.player_id),
-                                          command.issued_before.value_or(UnixTime{}));
+                                          command.issued_before.value_or(*command.kicked_at));
   const Duration lifetime = issued_before > kick.issued_before ? kRetention.unknown_token : 0s;
   kick.issued_before = issued_before;
   kick.expires_at = std::max(kick.expires_at, *command.kicked_at + lifetime);

@@ -139,7 +139,9 @@ TEST_F(CommandPlannerTest, AKickKeepsRefusingTheTokensOfAKickInFormatVersion1) {
   ASSERT_TRUE(map_.ApplyDelta(
       map_.MakeDelta({.sanctions = {.upserted = {{kPlayer, {.kicked_at = UnixTime{1s}}}}}})));
   EXPECT_EQ(map_.GetRevocationTime(kPlayer), UnixTime{1s});
-  ASSERT_EQ(ApplyCommand(UpdateSanction{.player_id = kPlayer, .kicked_at = UnixTime{2s}}), "");
+  ASSERT_EQ(ApplyCommand(UpdateSanction{
+                .player_id = kPlayer, .kicked_at = UnixTime{2s}, .issued_before = UnixTime{1ms}}),
+            "");
   EXPECT_EQ(map_.GetRevocationTime(kPlayer), UnixTime{1s});
 }
 

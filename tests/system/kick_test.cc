@@ -27,6 +27,7 @@ TEST_P(KickTest, EndsTheSessionAndAcceptsTheNextToken) {
   const TestPlayer& player = LogIn(GetBackendTime());
   KickPlayer();
   EXPECT_EQ(player.reason, DisconnectReason::kKicked);
+  RunFor(std::max(-GetParam(), 0us));  // Until the backend's clock has passed the kick.
   TestPlayer& next_login = LogIn(GetBackendTime());
   EXPECT_EQ(next_login.GetClient().GetStatus().state, ConnectionState::kConnected);
   KickPlayer();
@@ -41,6 +42,20 @@ TEST_P(KickTest, RefusesTheKickedTokenAfterEveryMixerRestarts) {
     for (const NodeId id : GetSiteMixers(site)) StartMixer(id);
   }
   RunFor(2s);
+  EXPECT_EQ(LogIn(issued_at).reason, DisconnectReason::kKicked);
+}
+
+TEST_P(KickTest, AcceptsTheNextTokenAtOnceIfTheBackendStatesItsTime) {
+  const TestPlayer& player = LogIn(GetBackendTime());
+  KickPlayer(GetBackendTime());
+  EXPECT_EQ(player.reason, DisconnectReason::kKicked);
+  EXPECT_EQ(LogIn(GetBackendTime()).GetClient().GetStatus().state, ConnectionState::kConnected);
+}
+
+TEST_P(KickTest, RefusesAnUnusedTokenByTheControllersClockByDefault) {
+  const UnixTime issued_at = std::min(GetBackendTime(), GetUnixTime());
+  RunFor(10ms);
+  KickPlayer();
   EXPECT_EQ(LogIn(issued_at).reason, DisconnectReason::kKicked);
 }
 

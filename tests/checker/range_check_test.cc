@@ -71,6 +71,15 @@ TEST_F(RangeCheckTest, CountsTeleportDelayedByLossApart) {
   EXPECT_EQ(GetMetric("teleport_in_flight"), 2);
 }
 
+TEST_F(RangeCheckTest, AttributesConflictToTheLaterOfTwoTeleports) {
+  GetPlayer(kSpeaker).waypoints.push_back({3s, {10, 0, 0}, MoveKind::kTeleport});
+  GetPlayer(kListener).waypoints.push_back({4s, {500, 0, 0}, MoveKind::kTeleport});
+  GetPlayer(kListener).access_delay = 280ms;
+  RemoveFrames({4260ms, kEndTime});
+  EXPECT_EQ(JudgeEvidence()["violations"]["out_of_range"], 0);
+  EXPECT_GT(GetMetric("teleport_in_flight"), 0);
+}
+
 TEST_F(RangeCheckTest, LiveMuteForbidsFramesAfterOneSecondAndUnmuteRequiresThem) {
   setup.AddAudibilityChange({4s, kListener, kSpeaker, false});
   setup.AddAudibilityChange({7s, kListener, kSpeaker, true});

@@ -43,7 +43,12 @@ bool CheckRange(const TracePlayer& listener, const TracePlayer& speaker, const M
   const double distance = get_min_distance(mix_time);
   if (distance <= hearing_range) return true;
 
-  for (const TracePlayer* player : {&speaker, &listener}) {
+  // If both have jumped, the later jump is the one that can still be in flight.
+  std::array players = {&speaker, &listener};
+  if (FindLastJump(listener, mix_time - kPositionAge) >
+      FindLastJump(speaker, mix_time - kPositionAge))
+    std::swap(players[0], players[1]);
+  for (const TracePlayer* player : players) {
     const std::optional<Duration> jump_time = FindLastJump(*player, mix_time - kPositionAge);
     if (jump_time && mix_time - *jump_time <= thresholds::kReportDeadline &&
         get_min_distance(*jump_time) <= hearing_range) {

@@ -69,6 +69,15 @@ TEST_F(LossCheckTest, FaultExcusesOnlyNearbyFramesOfItsRoute) {
   EXPECT_EQ(CountAbsentFrames("route_fault"), 126);
 }
 
+TEST_F(LossCheckTest, SecondUplinkIsOnTheRouteWhileItIsPlanned) {
+  RemoveFrames({5s, 5s});
+  FireFault(5s, FaultAction::kKill, 3);
+  planned_uplinks = {{1s, kSpeaker, {NodeId{3}}}};
+  EXPECT_EQ(CountAbsentFrames("route_fault"), 1);
+  planned_uplinks.push_back({4s, kSpeaker});
+  EXPECT_EQ(CountAbsentFrames("route_fault"), 0);
+}
+
 TEST_F(LossCheckTest, DelayOnLeaseHolderGivesFailoverGapOnlyWithAFailover) {
   RemoveFrames({5s, 5s});
   FireFault(5s, FaultAction::kDelay, 1);

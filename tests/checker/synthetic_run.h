@@ -64,6 +64,7 @@ class SyntheticRun : public testing::Test {
   std::vector<OwnerSample> owner_samples;
   std::vector<FailoverGrant> failover_grants;
   std::vector<JoinRefusal> join_refusals;
+  std::vector<PlannedUplinks> planned_uplinks;
   std::vector<ServedEpoch> served_epochs;
 
  private:

@@ -50,7 +50,12 @@ void MixAuditor::TapMapUse(const LinkDatagram& sent, const Downlink& downlink) {
   }
   for (const MixerMessage& message : DecodeControlMessages(downlink)) {
     const auto* plan = std::get_if<AttachmentPlan>(&message);
-    if (plan != nullptr && plan->map) RecordDecision(sent, downlink.timing.stamp, *plan->map);
+    if (plan == nullptr) continue;
+    if (plan->map) RecordDecision(sent, downlink.timing.stamp, *plan->map);
+    PlannedUplinks uplinks{sent.time, player_id_};
+    for (const SecondUplink& uplink : plan->second_uplinks)
+      uplinks.mixer_ids.push_back(uplink.mixer.id);
+    context_.checker.AddEvidence(uplinks);
   }
 }
 

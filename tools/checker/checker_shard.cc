@@ -201,6 +201,14 @@ void CheckerShard::AddEvidence(const EpochEvent& event) { impl_->AddEpochEvent(e
 
 void CheckerShard::AddEvidence(const ServedEpoch& sample) { impl_->AddServedEpoch(sample); }
 
+void CheckerShard::AddEvidence(const PlannedUplinks& uplinks) {
+  std::vector<PlannedUplinks>& changes = impl_->GetPlayer(uplinks.player_id).history.uplink_changes;
+  if (changes.empty() ? uplinks.mixer_ids.empty() : changes.back().mixer_ids == uplinks.mixer_ids)
+    return;
+  impl_->SpoolEvidence(uplinks);
+  changes.push_back(uplinks);
+}
+
 Result<Bytes> CheckerShard::FinishShard() { return impl_->FinishShard(); }
 
 }  // namespace localemix

@@ -107,6 +107,14 @@ struct JoinRefusal {
   LOCALEMIX_FIELDS(time, player_id, mixer_id)
 };
 
+// The second uplinks in an attachment plan that a lease holder sent.
+struct PlannedUplinks {
+  Duration send_time{};
+  PlayerId player_id{};
+  std::vector<NodeId> mixer_ids;
+  LOCALEMIX_FIELDS(send_time, player_id, mixer_ids)
+};
+
 // A packet to a checked listener named a player whose voice was in no recent mix sent to it.
 struct DisclosedSpeaker {
   Duration send_time{};

@@ -12,9 +12,9 @@
 
 namespace localemix {
 
-using SpooledEvidence =
-    std::variant<CapturedFrame, DroppedUplink, SentEmission, PlayedMix, DroppedMix, ReceivedNotice,
-                 FailoverGrant, JoinRefusal, DisclosedSpeaker, EpochEvent, ServedEpoch>;
+using SpooledEvidence = std::variant<CapturedFrame, DroppedUplink, SentEmission, PlayedMix,
+                                     DroppedMix, ReceivedNotice, FailoverGrant, JoinRefusal,
+                                     DisclosedSpeaker, EpochEvent, ServedEpoch, PlannedUplinks>;
 
 class SpoolWriter {
  public:

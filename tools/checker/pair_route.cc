@@ -19,8 +19,15 @@ PairRoute::PairRoute(const RunFacts& facts, const PlayerFacts& speaker, const Pl
   flight_times_.end = capture_time + kFrameDuration +
                       std::max(delay_, played_delay.value_or(delay_ + thresholds::kRouteMargin));
   for (const Duration time : {flight_times_.start, flight_times_.end}) {
-    holder_ids_.push_back(speaker.history.FindLeaseHolder(time));
-    holder_ids_.push_back(listener.history.FindLeaseHolder(time));
+    mixer_ids_.push_back(speaker.history.FindLeaseHolder(time));
+    mixer_ids_.push_back(listener.history.FindLeaseHolder(time));
+  }
+  // A plan stays in force until its successor has reached the client.
+  const std::vector<PlannedUplinks>& changes = speaker.history.uplink_changes;
+  for (auto plan = changes.rbegin(); plan != changes.rend(); ++plan) {
+    if (plan->send_time > capture_time) continue;
+    mixer_ids_.insert(mixer_ids_.end(), plan->mixer_ids.begin(), plan->mixer_ids.end());
+    if (plan->send_time + facts.GetHolderDelay(speaker, capture_time) < capture_time) break;
   }
 }
 
@@ -44,7 +51,7 @@ void PairRoute::AddPath(std::span<const SiteId> sites) {
 bool PairRoute::PassesMixer(NodeId node_id) const {
   const std::map<NodeId, SiteId>& sites = facts_.GetSetup().mixer_sites;
   const auto mixer = sites.find(node_id);
-  return mixer != sites.end() && (std::ranges::count(holder_ids_, node_id) > 0 ||
+  return mixer != sites.end() && (std::ranges::count(mixer_ids_, node_id) > 0 ||
                                   (transit_sites_ & ToSiteMask(mixer->second)) != 0);
 }
 

@@ -5,7 +5,8 @@
 namespace localemix {
 
 // The mixers and links that a frame was due to pass. An absent frame leaves no evidence of them, so
-// they are the two players' lease holders and the paths of the pair's neighboring played frames.
+// they are the two players' lease holders, the speaker's second uplinks and the paths of the pair's
+// neighboring played frames.
 class PairRoute {
  public:
   // `previous` and `next` are the played runs around `capture_time`. Either may be null.
@@ -28,7 +29,7 @@ class PairRoute {
   const PlayerFacts& listener_;
   Duration delay_{};
   Interval flight_times_;
-  absl::InlinedVector<NodeId, 4> holder_ids_;
+  absl::InlinedVector<NodeId, 8> mixer_ids_;
   // A path names sites only, so any mixer of these can be its second uplink or relay.
   SiteMask transit_sites_ = 0;
   absl::InlinedVector<std::pair<size_t, size_t>, 16> links_;  // City indices, the lower one first.

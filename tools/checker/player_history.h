@@ -110,10 +110,12 @@ struct PlayerHistory {
   std::vector<OwnerState> owner_states;  // Indexed by second.
   std::vector<Duration> failover_times;
   std::vector<JoinRefusal> join_refusals;
+  std::vector<PlannedUplinks> uplink_changes;
 
   LOCALEMIX_FIELDS(id, spurts, lost_captures, dropped_uplink_times, uplink_copy_count,
                    emission_runs, output_times, play_times, played_duration, pairs, notices,
-                   teleport_conflicts, owner_states, failover_times, join_refusals, delayed_mixes)
+                   teleport_conflicts, owner_states, failover_times, join_refusals, delayed_mixes,
+                   uplink_changes)
 
   // Returns an empty history for a speaker who was never in a mix.
   const PairHistory& GetPair(PlayerId speaker_id) const;

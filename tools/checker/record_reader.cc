@@ -65,6 +65,7 @@ class RecordReplay {
     ReadTable(kFailoversTable, &RecordReplay::ParseFailover);
     ReadTable(kJoinRefusalsTable, &RecordReplay::ParseJoinRefusal);
     ReadTable(kDisclosuresTable, &RecordReplay::ParseDisclosure);
+    ReadTable(kSecondUplinksTable, &RecordReplay::ParseSecondUplinks);
     ReadTable(kRoutesTable, &RecordReplay::ParseRoute);
     ReadTable(kDropsTable, &RecordReplay::ParseDrop);
     ReadTable(kUplinkDropsTable, &RecordReplay::ParseUplinkDrop);
@@ -199,6 +200,18 @@ class RecordReplay {
   void ParseDisclosure(CsvReader& row) {
     AddRow(row,
            DisclosedSpeaker{ParseTime(row, 0), ParsePlayer(row, 1), PlayerId{row.ParseInteger(2)}});
+  }
+
+  void ParseSecondUplinks(CsvReader& row) {
+    PlannedUplinks uplinks{ParseTime(row, 0), ParsePlayer(row, 1)};
+    const std::vector<std::string> items =
+        absl::StrSplit(std::string(row.GetText(2)), '/', absl::SkipEmpty());
+    for (const std::string& item : items) {
+      const std::optional<uint32_t> id = ParseInteger<uint32_t>(item);
+      if (!id) return row.RejectField(2, "expected node IDs separated by /");
+      uplinks.mixer_ids.push_back(NodeId{*id});
+    }
+    AddRow(row, uplinks);
   }
 
   void ParseRoute(CsvReader& row) {

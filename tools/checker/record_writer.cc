@@ -48,6 +48,7 @@ class EvidenceTables {
         failovers_(CreateTable(directory, kFailoversTable)),
         join_refusals_(CreateTable(directory, kJoinRefusalsTable)),
         disclosures_(CreateTable(directory, kDisclosuresTable)),
+        second_uplinks_(CreateTable(directory, kSecondUplinksTable)),
         served_epochs_(CreateTable(directory, kServedEpochsTable)),
         epoch_events_(facts.GetEvidence().epoch_events) {}
 
@@ -113,6 +114,13 @@ class EvidenceTables {
                           ToInteger(disclosure.speaker_id));
   }
 
+  void operator()(const PlannedUplinks& uplinks) {
+    std::string ids;
+    for (const NodeId id : uplinks.mixer_ids)
+      ids += (ids.empty() ? "" : "/") + fmt::to_string(ToInteger(id));
+    second_uplinks_.WriteRow(uplinks.send_time.count(), ToInteger(uplinks.player_id), ids);
+  }
+
   void operator()(const ServedEpoch& sample) {
     served_epochs_.WriteRow(sample.time.count(), ToInteger(sample.mixer_id),
                             ToInteger(sample.epoch));
@@ -126,7 +134,7 @@ class EvidenceTables {
   Result<> CloseFiles() {
     for (CsvWriter* table :
          {&frames_, &emissions_, &playout_, &drops_, &uplink_drops_, &notices_, &routes_,
-          &failovers_, &join_refusals_, &disclosures_, &served_epochs_}) {
+          &failovers_, &join_refusals_, &disclosures_, &second_uplinks_, &served_epochs_}) {
       if (Result<> status = table->CloseFile(); !status) return status;
     }
     return {};
@@ -153,6 +161,7 @@ class EvidenceTables {
   CsvWriter failovers_;
   CsvWriter join_refusals_;
   CsvWriter disclosures_;
+  CsvWriter second_uplinks_;
   CsvWriter served_epochs_;
   std::vector<EpochEvent> epoch_events_;
   absl::flat_hash_map<std::pair<PlayerId, PlayerId>, uint32_t> paths_;  // By listener and speaker.

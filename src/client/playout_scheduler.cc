@@ -30,7 +30,7 @@ TimePoint PlayoutScheduler::ScheduleMix(TimePoint now, const ReceivedEmission& e
   };
   const TimePoint target = get_play_time(GetTargetDelay());
   const TimePoint earliest = std::max(now, last_play_time_ + last_duration_ / 2 + 1us);
-  const TimePoint latest = get_play_time(GetMaxDelay()) + kJitterConfig.estimate_error;
+  const TimePoint latest = get_play_time(GetMaxDelay()) + kJitterConfig.min_margin / 4;
   const Duration max_change = std::min(last_duration_, emission.mix->slot_count * kSlotDuration) /
                               kJitterConfig.resampling_divisor;
   const std::optional<TimePoint> contiguous = FindContiguousTime(emission);
@@ -55,8 +55,9 @@ TimePoint PlayoutScheduler::ScheduleMix(TimePoint now, const ReceivedEmission& e
 Duration PlayoutScheduler::GetMaxDelay() const {
   // A splice directly after a step is part of the same audible event.
   if (follows_step_) return GetTargetDelay();
-  return std::min(estimator_.GetPreferredDelay() + estimator_.GetMaxExcess(),
-                  estimator_.GetRequiredDelay() + spare_.limit);
+  return std::min(
+      estimator_.GetPreferredDelay() + estimator_.GetMaxExcess(),
+      estimator_.GetRequiredDelay() + std::max(spare_.limit, kJitterConfig.estimate_error));
 }
 
 SpareDelay PlayoutScheduler::GetSpareDelay(const SpeakerSummary& summary) const {

@@ -105,7 +105,9 @@ Duration DelayEstimator::FindRepeatedMaximum() const {
   for (auto other = maxima_.begin(); other != end; ++other) {
     if (std::abs(other - highest) > 1) maximum = std::max(maximum, *other);
   }
-  return maximum;
+  // Stalls that are up to 2 s apart leave a maximum in the newer half of the window.
+  return std::min(maximum, *std::max_element(maxima_.begin(),
+                                             std::min(end, maxima_.begin() + kWindowSize / 2 + 1)));
 }
 
 void DelayEstimator::UpdateEstimate() {

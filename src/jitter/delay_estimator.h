@@ -42,7 +42,8 @@ class DelayEstimator {
   void CountStalls();
   // The lowest depth, of at least `min_depth`, that packets do not exceed repeatedly.
   Duration FindStallDepth(Duration min_depth) const;
-  // The highest delay outside the worst interval and its neighbours, which one stall can span.
+  // The highest delay outside the worst interval and its neighbours, which one stall can span. At
+  // most the highest delay of the last 2 s.
   Duration FindRepeatedMaximum() const;
   void UpdateEstimate();
 

@@ -8,7 +8,7 @@ namespace localemix {
 // on glitches and on missed pairs.
 struct JitterConfig {
   // DelayEstimator keeps the extremes of intervals of this length. Its window of 16 intervals
-  // holds two stalls that are 2 s apart, and ends within 5 s of a period of heavy jitter.
+  // holds two stalls that are 2 s apart.
   Duration interval = 250ms;
   // The share of the stall histogram that survives an interval: a half-life of 22 s.
   float retention = 1 - 1.0F / 128;
@@ -21,6 +21,8 @@ struct JitterConfig {
   Duration min_margin = 750us;
   // Each buffer's margin for a pair with enough spare delay. It covers a host stall of 10 ms.
   Duration full_margin = 11ms;
+  // A mixer's margin for rare stalls. A frame that waits longer may find its listener out of range.
+  Duration max_mixer_margin = 40ms;
   // During speech, a buffer splices out an excess over its target only beyond this, and beyond a
   // quarter of the jitter.
   Duration max_excess = 10ms;
@@ -36,10 +38,10 @@ struct JitterConfig {
   Duration max_marginal_delay = 157ms;
   // What margins and the wait for a mix should add to a marginal pair's base delay at most.
   Duration marginal_allowance = 9ms;
-  // A marginal pair's delay is spliced down if they add more than this.
-  Duration marginal_limit = 17ms;
-  // A pair with a longer measured best route is not worth a splice or the shortest mixes.
+  // A pair with a longer measured best route is not worth the shortest mixes.
   Duration max_feasible_route = 103ms;
+  // Nor is one with a longer best route than this worth a splice, which disturbs other voices.
+  Duration max_spliced_route = 103ms;
   // Bounds the error of a mouth-to-ear estimate, which adds up the clock offsets along a route.
   Duration estimate_error = 1ms;
   // A listener's mix length and buffer follow a pair for about this long after its last frame,

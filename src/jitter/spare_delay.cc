@@ -17,10 +17,9 @@ SpareDelay ComputeSpareDelay(Duration base_delay, Duration best_route) {
 
   SpareDelay spare{.allowance = std::max(config.min_marginal_delay - base_delay, Duration{}) +
                                 config.marginal_allowance};
-  if (IsMarginalDelay(base_delay)) spare.limit = config.marginal_limit;
   if (base_delay > kDelayBudget + config.estimate_error) return spare;
   const Duration rest = std::max(kDelayBudget - config.estimate_error - base_delay, Duration{});
-  spare.LimitTo({rest, best_route <= config.max_feasible_route ? rest : SpareDelay::kUnlimited});
+  spare.LimitTo({rest, best_route <= config.max_spliced_route ? rest : SpareDelay::kUnlimited});
   return spare;
 }
 

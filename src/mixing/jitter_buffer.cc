@@ -58,6 +58,7 @@ void JitterBuffer::UpdateDelays(UplinkLead lead) {
   preferred_delay_ =
       std::max({estimator_.GetPreferredDelay(), required_delay_,
                 transit + std::max(FromCompactDelay(lead.preferred), config.full_margin)});
+  preferred_delay_ = std::min(preferred_delay_, required_delay_ + config.max_mixer_margin);
   if (preferred_delay_ <= transit + config.max_depth) return;
 
   // A frame's wait for its microphone block is not part of its delay in the network.

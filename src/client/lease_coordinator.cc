@@ -122,14 +122,18 @@ Uplink LeaseCoordinator::MakeUplink(TimePoint now, const MixerLink& link, TimePo
   if (!IsUsableLink(now, &link)) return uplink;
   const ReceivedStamp stamp = GetNewestStamp(link);
   const Duration duration = GetLeaseDuration(link);
+  // Stamps are sparse until the first poll is answered, so the lease makes up for their age.
+  const TimePoint first_answer_time = link.GetPollingStart() + link.GetClock().GetRoundTrip();
+  const Duration expected_age = std::clamp(std::min(now, first_answer_time) - stamp.arrival, 0us,
+                                           kClientTiming.idle_interval);
   if (holder_.Matches(link) && now < emission_time_ + duration && !HasBecomeTooDistant(now, link) &&
       !HasFallenBehind(now, link)) {
-    // A standby's stamps are sparse, so its first grant runs from the decision, not from the stamp.
-    const Duration stamp_age = std::max(grant_time_ - stamp.arrival, 0us);
+    // The first grant runs from the decision, however old its stamp is.
+    const Duration stamp_age = std::max(grant_time_ - stamp.arrival, expected_age);
     uplink.grant = grantor_.RenewToken(now, holder_.token, stamp, stamp_age + duration);
     if (uplink.grant && !has_emitted_) uplink.grant->watermark = watermark;
   } else if (successor_.Matches(link) && !is_recovering_) {
-    uplink.grant = grantor_.RenewToken(now, successor_.token, stamp, duration);
+    uplink.grant = grantor_.RenewToken(now, successor_.token, stamp, expected_age + duration);
   }
   return uplink;
 }
@@ -158,10 +162,7 @@ VoiceTargets LeaseCoordinator::GetVoiceTargets(TimePoint now) const {
 
 Duration LeaseCoordinator::GetLeaseDuration(const MixerLink& link) const {
   const Duration latest = std::min(link.GetClock().GetLatestRoundTrip(), grantor_.GetMaxDuration());
-  // Until the first downlink packet, only the replies to repeated Hellos bring stamps.
-  const Duration round_trip =
-      std::max(link.GetRoundTrip(), latest) +
-      (link.HasReceivedDownlink() || !IsFarFromAllMixers() ? 0us : kClientTiming.hello_interval);
+  const Duration round_trip = std::max(link.GetRoundTrip(), latest);
   const TimePoint arrival = link.GetClock().GetNewestArrival();
   const Duration loss_allowance = session_.access.GetLossAllowance();
   const Duration duration = holder_.Matches(link) && UsesShortLeases(arrival)

@@ -41,6 +41,8 @@ class DatagramSink {
 
   // Sends what is queued now, without waiting for Node::Poll to return.
   virtual void Flush() {}
+  // The node has had proof that a recent datagram of its own has arrived.
+  virtual void ConfirmDelivery() {}
   // Returns the latest deadline of the datagrams that have expired since the previous call.
   virtual std::optional<TimePoint> TakeMissedDeadline() { return std::nullopt; }
 

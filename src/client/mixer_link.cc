@@ -212,6 +212,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
                                        clock_.GetLatestRoundTrip() - clock_.GetRoundTrip());
   }
   if (clock_.GetNewestEcho() >= unanswered_time_) {
+    session_.sink.ConfirmDelivery();
     // With more packets in flight, the next one left within a keepalive interval of the echoed one.
     unanswered_time_ = clock_.GetNewestEcho() >= send_time_ ? kDistantFuture
                        : IsPolled() ? std::clamp(clock_.GetNewestEcho() + kKeepaliveInterval,

@@ -112,6 +112,7 @@ void SiteProber::SendProbe(TimePoint now, const Address& address) {
 
 void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const HelloReply& reply) {
   has_reply_ = true;
+  session_.sink.ConfirmDelivery();
   if (reply.referral && FindTarget(*reply.referral) == nullptr) {
     targets_.push_back({.mixer = {.address = *reply.referral}, .is_listed = false});
     ScheduleProbe(targets_.back(), arrival);

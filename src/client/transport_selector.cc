@@ -14,13 +14,13 @@ void TransportSelector::RecordSend(TimePoint now) {
   unanswered_time_ = std::min(unanswered_time_, now);
 }
 
-void TransportSelector::RecordUdpArrival(TimePoint now) {
+void TransportSelector::RecordUdpAnswer(TimePoint now) {
   if (GetTransport(now) == Transport::kTls && now < earliest_return_time_) return;
   selected_ = Transport::kUdp;
   unanswered_time_ = kDistantFuture;
 }
 
-void TransportSelector::RecordTlsArrival(TimePoint now) {
+void TransportSelector::RecordTlsAnswer(TimePoint now) {
   if (GetTransport(now) == Transport::kUdp) return;
   if (selected_ == Transport::kUdp) {
     earliest_return_time_ = now + min_fallback_duration_;

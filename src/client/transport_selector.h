@@ -19,12 +19,12 @@ class TransportSelector {
   Transport GetTransport(TimePoint now) const;
 
   void RecordSend(TimePoint now);
-  void RecordUdpArrival(TimePoint now);
-  void RecordTlsArrival(TimePoint now);
+  void RecordUdpAnswer(TimePoint now);
+  void RecordTlsAnswer(TimePoint now);
 
  private:
   Transport selected_ = Transport::kUdp;
-  // The first send since the selected transport last brought a datagram.
+  // The first send since the selected transport last brought an answer.
   TimePoint unanswered_time_ = kDistantFuture;
   // Some firewalls pass the start of each UDP flow, so each fallback lasts longer than the last.
   Duration min_fallback_duration_{};

@@ -1,7 +1,9 @@
 #include "sdk/client_transport.h"
 
-#include "protocol/handshake.h"
+#include <utility>
+
 #include "protocol/media.h"
+#include "protocol/packet.h"
 #include "sdk/tls_tunnel.h"
 
 namespace localemix {
@@ -43,9 +45,12 @@ void ClientTransport::ReceiveDatagrams(const Receiver& receive) {
   for (int count = 0; count < kMaxDatagramsPerPoll; ++count) {
     const std::optional<ClientSocket::Datagram> datagram = socket_.ReceiveDatagram();
     if (!datagram) break;
-    selector_.RecordUdpArrival(ReadClientClock());
-    // Otherwise it answers a probe, and a tunnel brings the same answer.
-    if (GetTransport() == Transport::kUdp) receive(datagram->source, datagram->data);
+    if (GetTransport() == Transport::kTls) {
+      is_answer_ = IsProbe(datagram->data);  // A tunnel brings the same one.
+    } else {
+      receive(datagram->source, datagram->data);
+    }
+    if (std::exchange(is_answer_, false)) selector_.RecordUdpAnswer(ReadClientClock());
   }
   ReceiveFromTunnels(receive);
 }
@@ -62,8 +67,8 @@ void ClientTransport::ReceiveFromTunnels(const Receiver& receive) {
     // The handshakes take turns with the audio.
     if (now < start + kSlotDuration) entry.second->AdvanceHandshake(now);
     const auto deliver = [&](ByteView datagram) {
-      selector_.RecordTlsArrival(now);
       receive(entry.first, datagram);
+      if (std::exchange(is_answer_, false)) selector_.RecordTlsAnswer(now);
     };
     for (int count = 0; count < kMaxDatagramsPerPoll; ++count) {
       if (!entry.second->ReceiveRecord(now, deliver)) break;

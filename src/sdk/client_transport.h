@@ -22,7 +22,9 @@ class ClientTransport final : public DatagramSink {
   ~ClientTransport() override;
 
   void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
-  // `receive` may send datagrams.
+  // Only answers show that a transport works, because a firewall may block one direction.
+  void ConfirmDelivery() override { is_answer_ = true; }
+  // `receive` may call the two functions above.
   void ReceiveDatagrams(const Receiver& receive);
   // May return early. `timeout` is below one second.
   void WaitForDatagram(Duration timeout) const;
@@ -34,6 +36,7 @@ class ClientTransport final : public DatagramSink {
 
   ClientSocket socket_;
   TransportSelector selector_;
+  bool is_answer_ = false;  // Describes the datagram that is being received.
   std::map<Address, std::unique_ptr<TlsTunnel>> tunnels_;
 };
 

@@ -12,8 +12,8 @@ class TransportSelectorTest : public testing::Test {
     for (const TimePoint end = now_ + duration; now_ < end; now_ += 50ms) {
       selector_.RecordSend(now_);
       const bool uses_tls = selector_.GetTransport(now_) != Transport::kUdp;
-      if (working != Transport::kTls) selector_.RecordUdpArrival(now_);
-      if (working != Transport::kUdp && uses_tls) selector_.RecordTlsArrival(now_);
+      if (working != Transport::kTls) selector_.RecordUdpAnswer(now_);
+      if (working != Transport::kUdp && uses_tls) selector_.RecordTlsAnswer(now_);
     }
     return selector_.GetTransport(now_);
   }

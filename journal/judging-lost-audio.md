@@ -10,7 +10,7 @@ deltas, or that ignored blocks. The checker's tests planted faults only in synth
 
 | Question | Options | Choice |
 |---|---|---|
-| The route of an absent frame | The two lease holders; every mixer; the holders and the paths of the neighboring played frames | The last. The first misses second uplinks and relays, and the second lets any fault excuse the whole world |
+| The route of an absent frame | The two lease holders; every mixer; the holders, the speaker's planned second uplinks and the paths of the neighboring played frames | The last. The first misses second uplinks and relays, and the second lets any fault excuse the whole world |
 | "No existing path" | None between the present holders; none between the players | The second. The first would excuse a player who stays on an isolated mixer for ever |
 | Glitches within 100 ms | Chained; measured from the last counted one | The second, or a second of silence would be one glitch |
 | A frame that is "lost or late", for the notices' share | Any frame that is not played; injected drops and absent required frames | The second. The first would let every neighbor's join or teleport justify notices |

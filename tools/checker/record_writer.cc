@@ -117,7 +117,7 @@ class EvidenceTables {
   void operator()(const PlannedUplinks& uplinks) {
     std::string ids;
     for (const NodeId id : uplinks.mixer_ids)
-      ids += (ids.empty() ? "" : "/") + fmt::to_string(ToInteger(id));
+      ids += fmt::format("{}{}", ids.empty() ? "" : "/", ToInteger(id));
     second_uplinks_.WriteRow(uplinks.send_time.count(), ToInteger(uplinks.player_id), ids);
   }
 

@@ -8,6 +8,8 @@ namespace {
 // A frame that has waited longer in a stalled sender or relay is too old to be played, and would
 // deepen its speaker's jitter buffer.
 constexpr Duration kMaxHoldTime = 250ms;
+// For a hop without a measurement, as from a site that has just resumed after a pause.
+constexpr Duration kAssumedHopDelay = kDelayBudget / 2;
 
 }  // namespace
 
@@ -111,9 +113,10 @@ Duration FrameForwarder::GetDelay(NodeId from, NodeId to) const {
   if (from == to) return {};
   const Member* source = directory_.FindMember(from);
   const Member* destination = directory_.FindMember(to);
-  if (source == nullptr || destination == nullptr) return FromCompactDelay(kUnreachable);
-  return FromCompactDelay(
-      network_.GetSiteMatrix()[ToInteger(source->site)].GetDelay(destination->site));
+  if (source == nullptr || destination == nullptr) return kAssumedHopDelay;
+  const CompactDelay delay =
+      network_.GetSiteMatrix()[ToInteger(source->site)].GetDelay(destination->site);
+  return delay == kUnreachable ? kAssumedHopDelay : FromCompactDelay(delay);
 }
 
 void FrameForwarder::AppendSite(NodeId mixer, VoiceFrame& frame) const {

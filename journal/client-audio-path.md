@@ -1,5 +1,7 @@
 # The client library's audio path
 
+[sound-continuity.md](sound-continuity.md) and [voice-detection.md](voice-detection.md) revise parts of this.
+
 ## Problem
 
 Push and pull must be wait-free, take any block size, and absorb device drift. Every millisecond that

@@ -29,7 +29,6 @@ class EncodingOutput final : public MixOutput {
   void EmitCrowdUpdate(ListenerIndex, CrowdUpdate&) override {}
   void ReportOmission(ListenerIndex, TimeInterval, NoticeReason) override {}
   void ReportRelease(PlayerId, uint16_t, uint32_t) override {}
-  void EmitNotice(ListenerIndex, const Notice&) override {}
   void FinishBatch(size_t) override {}
 
  private:

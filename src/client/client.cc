@@ -6,6 +6,7 @@
 
 #include "base/text.h"
 #include "client/client_reporter.h"
+#include "client/join_backoff.h"
 #include "client/lease_coordinator.h"
 #include "client/mix_receiver.h"
 #include "client/spurt_counter.h"
@@ -113,9 +114,11 @@ class Client::Impl {
   TimePoint Poll(TimePoint now) {
     if (state_ == ConnectionState::kDisconnected) return kDistantFuture;
     now_ = now;
+    if (backoff_.IsWaiting(now)) return backoff_.GetRetryTime();
     TimePoint next = coordinator_.Poll(now);
     receiver_.GetReorderBuffer().SkipToToken(now, coordinator_.GetOldestPlayableToken());
-    next = std::min({next, receiver_.Poll(now), prober_.Poll(now)});
+    next = std::min({next, receiver_.Poll(now),
+                     backoff_.MayProbe(now) ? prober_.Poll(now) : backoff_.GetProbeTime()});
     if (now >= report_check_time_) UpdateReport();
     links_.ForEachLink([&](MixerLink& link) {
       while (link.GetSendTime() <= now) SendUplink(now, link);
@@ -203,6 +206,7 @@ class Client::Impl {
     if (link == nullptr) return;
     if (link->IsAttached()) return link->ReceiveHelloTiming(arrival, *reply);
     if (reply->attachment_id) {
+      backoff_ = {};
       link->CompleteHandshake(arrival, *reply);
       link->QueueMessage(reporter_.GetReport());
       coordinator_.RequestUpdate();
@@ -212,6 +216,8 @@ class Client::Impl {
           coordinator_.IsRecovering())
         session_.StartThrottling(now_);
       HandleRefusal(*link, reply->refusal, reply->retry_after);
+      if (reply->refusal == DisconnectReason::kOverloaded && session_.is_joining)
+        HandleRefusedJoin(*reply);
     }
   }
 
@@ -226,6 +232,15 @@ class Client::Impl {
     links_.CloseAllLinks(now_);
     coordinator_.RequestUpdate();
     return true;
+  }
+
+  // A mixer that knows of no other with room refers to none.
+  void HandleRefusedJoin(const HelloReply& reply) {
+    bool is_attached = false;
+    links_.ForEachLink([&](const MixerLink& link) { is_attached |= link.IsAttached(); });
+    if (is_attached || (reply.referral && backoff_.FollowReferral())) return;
+    SetState(ConnectionState::kConnecting, DisconnectReason::kOverloaded);
+    backoff_.StartWaiting(now_, reply.retry_after, session_.random.DrawFraction());
   }
 
   void HandleRefusal(MixerLink& link, DisconnectReason reason, Duration retry_after) {
@@ -279,11 +294,6 @@ class Client::Impl {
     receiver_.GetReorderBuffer().EndToken(release.fencing_token, release.next_mix_sequence);
     coordinator_.ReceiveRelease(now_, link, release);
   }
-  void HandleMessage(MixerLink& /*link*/, Notice notice) {
-    notice.start -= kNoticeTimeTolerance;
-    notice.end += kNoticeTimeTolerance;
-    observer_.OnNotice(notice);
-  }
   void HandleMessage(MixerLink& /*link*/, const CrowdUpdate& update) {
     receiver_.ReceiveCrowdUpdate(now_, update);
   }
@@ -310,6 +320,7 @@ class Client::Impl {
   LinkPool links_;
   LeaseCoordinator coordinator_;
   MixReceiver receiver_;
+  JoinBackoff backoff_;
   ClientReporter reporter_;
   TimePoint start_time_;
   TimePoint now_;

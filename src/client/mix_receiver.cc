@@ -61,6 +61,7 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
 TimePoint MixReceiver::Poll(TimePoint now) {
   monitor_.ExpireSpeakers(now);
   completeness_.ReportOverdueTime(now);
+  refusals_.ReportDueNotice(now);
   return reorder_buffer_.Poll(now);
 }
 
@@ -71,6 +72,7 @@ void MixReceiver::PlayEmission(TimePoint now, const ReceivedEmission& emission) 
   const TimePoint play_time = scheduler_.ScheduleMix(now, emission);
   observer_.PlayMix({play_time, emission.mixer_id, emission.fencing_token, emission.mix_sequence,
                      mix.slot_count * kSlotDuration, mix.starts_spurt, mix.payload});
+  refusals_.ObserveMix(now, emission.local_start, mix);
   monitor_.ObserveMix(emission, play_time);
 }
 

@@ -2,6 +2,7 @@
 
 #include "client/completeness_monitor.h"
 #include "client/playout_scheduler.h"
+#include "client/refusal_reporter.h"
 #include "client/reorder_buffer.h"
 #include "client/speaker_monitor.h"
 #include "protocol/attachment_packets.h"
@@ -21,7 +22,10 @@ class MixReceiver {
   }
   TimePoint Poll(TimePoint now);
   // Reports the time that still awaits its certificate. Call before leaving.
-  void FlushNotices(TimePoint now) { completeness_.ReportPendingTime(now); }
+  void FlushNotices(TimePoint now) {
+    refusals_.ReportDueNotice(kDistantFuture);
+    completeness_.ReportPendingTime(now);
+  }
 
   ReorderBuffer& GetReorderBuffer() { return reorder_buffer_; }
   // No frame that was captured after this time has been received.
@@ -37,6 +41,7 @@ class MixReceiver {
   PlayoutScheduler scheduler_;
   SpeakerMonitor monitor_;
   CompletenessMonitor completeness_;
+  RefusalReporter refusals_{observer_};
   TimePoint newest_start_ = kDistantPast;  // Of any emission.
   uint32_t newest_token_ = 0;
   TimePoint token_time_{};  // The first arrival under `newest_token_`.

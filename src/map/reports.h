@@ -48,8 +48,10 @@ struct MixerReport {
   uint64_t failover_count = 0;  // Leases taken over, since the process started.
   uint64_t handover_count = 0;
   SiteDelays site_delays;
+  uint32_t measured_capacity =
+      0;  // In listeners like its present ones. At most the configured one.
   LOCALEMIX_FIELDS(epoch, listener_count, standby_count, utilization, is_overloaded, is_draining,
-                   is_isolated, failover_count, handover_count, site_delays)
+                   is_isolated, failover_count, handover_count, site_delays, measured_capacity)
 };
 
 using Report = std::variant<MixerReport, ListenerReports>;

@@ -1,7 +1,6 @@
 #include "mixer/admission.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "lease/lease_timing.h"
 #include "mixer/join_redirector.h"
@@ -100,6 +99,9 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
   reply.refusal = CheckRequest(opened);
   if (reply.refusal != DisconnectReason::kNone) {
     ++context_.status.refused_attachments;
+    reply.retry_after = kRetryInterval;
+    if (reply.refusal == DisconnectReason::kOverloaded && request.is_joining)
+      reply.referral = FindMixerWithRoom(identity.player_id);
     return;
   }
   if (request.is_joining && !request.was_referred) reply.referral = FindReferral(state);
@@ -138,7 +140,7 @@ void Admission::AdmitListener(Attachment& attachment) {
 }
 
 void Admission::AdmitJoin(Attachment& attachment, bool is_announced) {
-  ++context_.joining_count;
+  context_.capacity.AddReservation(attachment);
   attachment.emission.earliest_time = context_.now + logins_.ComputeEvictionDelay(is_announced);
   logins_.AnnounceLogin(attachment);
   logins_.RequestEvictionProbes(attachment);
@@ -192,8 +194,26 @@ std::optional<Address> Admission::FindReferral(const PlayerState& state) const {
   const NodeId id =
       context_.GetMap().FindSiteMixer({state.player_id, state.instance, state.position}, site);
   const MixerEndpoint* owner = context_.roster.FindMixer(site, id);
-  if (owner == nullptr || id == context_.self->id) return std::nullopt;
+  if (owner == nullptr || id == context_.self->id || !context_.capacity.GetPeers().AcceptsJoins(id))
+    return std::nullopt;
   return owner->address;
+}
+
+std::optional<Address> Admission::FindMixerWithRoom(PlayerId player_id) const {
+  const SiteDelays& delays = context_.network.GetSiteMatrix()[ToInteger(context_.self->site)];
+  const auto compute_rank = [&](const MixerEndpoint& mixer) {
+    return std::pair(delays.GetDelay(mixer.site),
+                     HashInteger(HashInteger(ToInteger(player_id)) + ToInteger(mixer.id)));
+  };
+  const MixerEndpoint* best = nullptr;
+  for (size_t index = 0; index < kMaxSites; ++index) {
+    for (const MixerEndpoint& mixer : context_.roster.GetMixers(static_cast<SiteId>(index))) {
+      if (mixer.id == context_.self->id || !context_.capacity.GetPeers().AcceptsJoins(mixer.id))
+        continue;
+      if (best == nullptr || compute_rank(mixer) < compute_rank(*best)) best = &mixer;
+    }
+  }
+  return best != nullptr ? std::optional(best->address) : std::nullopt;
 }
 
 DisconnectReason Admission::CheckSanction(const Identity& identity) const {
@@ -215,13 +235,7 @@ DisconnectReason Admission::CheckRequest(const OpenedHello& opened) const {
 
   // Otherwise only joins are refused for load: a player who is failing over has nowhere else to go.
   const size_t capacity = context_.self->capacity;
-  // Nor has a joining one while most sites are unavailable, so only the measured load counts then.
-  const size_t site_count = std::popcount(context_.roster.GetAvailableSites());
-  const bool is_over_capacity =
-      2 * site_count >= context_.GetMap().GetSites().GetRecords().size() &&
-      context_.status.listener_count + context_.joining_count >= capacity;
-  const bool is_full = context_.engine.IsSaturated() || is_over_capacity;
-  if ((opened.hello.attach->is_joining && is_full) ||
+  if ((opened.hello.attach->is_joining && !context_.AcceptsJoins()) ||
       context_.attachments.GetSize() >= kMaxAttachmentsPerCapacity * capacity ||
       context_.attachments.FindPlayerAttachments(identity.player_id).size() >=
           kMaxAttachmentsPerPlayer) {

@@ -41,6 +41,8 @@ class Admission {
   void AdmitJoin(Attachment& attachment, bool is_announced);
   // While this mixer is busy: the other mixer of its site that has the voices near the player.
   std::optional<Address> FindReferral(const PlayerState& state) const;
+  // A mixer that accepts joins, in the nearest site that has one.
+  std::optional<Address> FindMixerWithRoom(PlayerId player_id) const;
   DisconnectReason CheckSanction(const Identity& identity) const;
   DisconnectReason CheckRequest(const OpenedHello& opened) const;
 

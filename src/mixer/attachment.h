@@ -7,7 +7,6 @@
 #include "lease/lease_holder.h"
 #include "map/locale.h"
 #include "mixer/client_link.h"
-#include "mixer/notice_queue.h"
 #include "mixer/pending_downlink.h"
 #include "mixer/pose_verifier.h"
 #include "protocol/preferences.h"
@@ -71,7 +70,8 @@ struct Attachment {
   PlayerState state;
   uint32_t ticket_key_id = 0;
   bool is_joining = false;
-  TimePoint expiry_time{};  // When the attachment is removed, unless a packet arrives.
+  bool has_reservation = false;  // See CapacityManager.
+  TimePoint expiry_time{};       // When the attachment is removed, unless a packet arrives.
 
   TimePoint hello_arrival{};
   TimePoint hello_stamp{};         // On the client's clock.
@@ -98,8 +98,6 @@ struct Attachment {
       kDistantPast;  // Of the packet with the newest pose, on the client's clock.
 
   EmissionState emission;
-  NoticeQueue notices;
-  TimePoint notice_time = kDistantPast;  // When `notices` may next be sent.
   TimePoint report_time = kDistantPast;  // When the controller's next report is due.
   TimePoint checkpoint_time = kDistantPast;
   RateLimiter clamp_limiter{1s, 1};

@@ -19,6 +19,11 @@ class AttachmentPlanner {
   void PlanRedirect(Attachment& attachment, AttachmentPlan& plan) const;
   void UpdateDwellEnd(Attachment& attachment, bool is_on_owner) const;
   void PlanStandby(const Attachment& attachment, AttachmentPlan& plan) const;
+  // The nearest mixer of another site with room for the listener's failover, or else the least
+  // full.
+  const MixerEndpoint* FindStandbyWithRoom(const SiteDelays& delays) const;
+  // Whether the listener moves to its standby because this mixer lacks the time to serve it.
+  bool PlanShedding(const AttachmentPlan& plan) const;
   void PlanSecondUplinks(const Attachment& attachment, AttachmentPlan& plan) const;
   void UpdateDirectory(Attachment& attachment) const;
   const MixerEndpoint* SelectSiteMixer(const Attachment& attachment, SiteId site) const;

@@ -9,7 +9,6 @@ namespace localemix {
 namespace {
 
 constexpr Duration kControlResendMargin = 80ms;
-constexpr float kFullUtilization = 0.85F;
 // Either takes about 0.1 ms, for which a worker is not available to the state machine's tasks.
 constexpr size_t kMixesPerJob = 2;
 constexpr size_t kPacketsPerJob = 12;
@@ -17,12 +16,12 @@ constexpr size_t kPacketsPerJob = 12;
 Readiness GetReadiness(const MixerContext& context, const Attachment& attachment) {
   const MixerStatus& status = context.status;
   const bool is_ready = attachment.IsAdmitted() && !status.is_draining && !status.is_isolated &&
-                        !context.engine.IsRefusing() &&
+                        attachment.has_reservation && !context.engine.IsRefusing() &&
                         context.now >= attachment.emission.subscribed_time + kWarmUpTime;
+  const bool has_room = attachment.has_reservation || context.capacity.GetLedger().CountFree() > 0;
   return Readiness::Pack(
       is_ready, context.network.GetPartitionSites(),
-      {context.utilization > kFullUtilization || status.is_overloaded || context.IsBacklogged(),
-       context.backlog.GetBacklog(context.now)});
+      {.is_full = !has_room || context.IsBacklogged(), .backlog = context.reading.GetQueueDelay()});
 }
 
 void SendPackets(std::span<PendingDownlink> packets, DatagramSink& sink) {
@@ -88,6 +87,8 @@ void DownlinkSender::QueueMix(size_t worker_index, Attachment& attachment, const
       {control_buffer.data(), std::min(free_size, control_buffer.size())});
   PendingDownlink& packet = QueuePacket(worker_index, attachment, control);
   Emission& emission = AddEmission(worker_index, attachment, packet, mix.oldest_capture_time);
+  packet.deadline =
+      std::min(packet.deadline, context_.reading.GetMixDeadline(mix.oldest_position_time));
   emission.mix = mix.description;
   emission.mix->lag += link.GetLastSendTime() - context_.now;
   packet.stream = &attachment.emission.stream;

@@ -42,7 +42,8 @@ void LoadReporter::SendReports() {
                   .is_isolated = status.is_isolated,
                   .failover_count = status.failovers,
                   .handover_count = status.handovers,
-                  .site_delays = context_.network.GetSiteMatrix()[ToInteger(context_.self->site)]});
+                  .site_delays = context_.network.GetSiteMatrix()[ToInteger(context_.self->site)],
+                  .measured_capacity = status.measured_capacity});
   FlushListeners();
 }
 

@@ -18,12 +18,8 @@ namespace {
 constexpr Duration kMinRejoinTime = 800ms;
 constexpr size_t kPrefetchCount = 8;  // Datagrams whose cache misses overlap.
 constexpr Duration kStatusInterval = 100ms;
-constexpr Duration kNoticeInterval = 100ms;
 // A client that acknowledges nothing is dropped before its queue grows further.
 constexpr size_t kMaxControlBacklog = 32768;
-// Further behind, a mixer would mix by positions that an unread teleport has replaced. It discards
-// frames instead, which also frees its time for reading. They are reported like lost ones.
-constexpr Duration kMaxMixingBacklog = 100ms;
 // Below this, moving a gateway's or relay's work to other busy mixers does more harm than good.
 constexpr Duration kMaxForwardingBacklog = 300ms;
 
@@ -52,7 +48,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
 
   void ReceivePreparedDatagram(const ReceivedDatagram& datagram) {
     context_.now = std::max(context_.now, datagram.arrival);
-    context_.backlog.RecordArrival(datagram.arrival);
+    context_.reading.RecordArrival(datagram.arrival);
     if (PeekPacketType(datagram.data) == PacketType::kPeer ||
         PeekOtherVersionType(datagram.data) == PacketType::kPeer)
       return context_.network.ReceivePreparedDatagrams({&datagram, 1});
@@ -73,8 +69,8 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
 
   TimePoint Poll(TimePoint now) {
     context_.now = now;
-    context_.backlog.UpdateBacklog(now);
-    context_.network.SetBacklogged(context_.backlog.GetBacklog(now) > kMaxForwardingBacklog);
+    context_.reading.FinishReading(now);
+    context_.network.SetBacklogged(context_.reading.GetQueueDelay() > kMaxForwardingBacklog);
     TimePoint next = context_.follower.Poll(now);
     if (context_.follower.HasCaughtUp() && context_.GetMap().GetEpoch() != context_.status.epoch)
       ApplyMap();
@@ -100,6 +96,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
 
   void SetUtilization(TimePoint now, double utilization) {
     context_.engine.SetUtilization(now, utilization);
+    context_.capacity.AddSample(utilization, context_.status.listener_count);
     context_.utilization = static_cast<float>(utilization);
   }
 
@@ -114,7 +111,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   MixerStatus GetStatus() const {
     MixerStatus status = context_.status;
     status.is_serving = context_.self.has_value();
-    status.backlog = context_.backlog.GetBacklog(context_.now);
+    status.backlog = context_.reading.GetQueueDelay();
     status.attachment_count = context_.attachments.GetSize();
     status.sent_client_packets = sender_.GetSentPacketCount();
     status.engine = context_.engine.GetCounters();
@@ -129,10 +126,11 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   void DeliverFrame(TimePoint arrival, const VoiceFrame& frame) override {
     if (IsSanctioned(frame))
       return ReportRelease(frame.speaker_id, frame.stream_id, frame.sequence);
-    if (context_.backlog.GetBacklog(context_.now) <= kMaxMixingBacklog ||
-        frame.IsTeleportMarker()) {
-      context_.engine.InsertFrame(arrival, frame);
-    }
+    // Such a frame would make every mix that holds it miss its deadline.
+    const Duration queue_delay = context_.reading.GetQueueDelay();
+    const bool is_stale = queue_delay > 0us && arrival + queue_delay + kFrameDuration >
+                                                   frame.pose.time + kMaxPositionAge;
+    if (!is_stale || frame.IsTeleportMarker()) context_.engine.InsertFrame(arrival, frame);
   }
 
   // The speaker's mixer enforces sanctions too, but its map is old after a pause.
@@ -160,19 +158,13 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   }
 
   void EmitMix(size_t worker_index, ListenerIndex listener, const RenderedMix& mix) override {
-    Attachment& attachment = context_.attachments.GetAttachment(listener);
-    QueueNotices(attachment);
-    sender_.QueueMix(worker_index, attachment, mix);
+    sender_.QueueMix(worker_index, context_.attachments.GetAttachment(listener), mix);
   }
 
   void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) override {
     Attachment& attachment = context_.attachments.GetAttachment(listener);
     update.fencing_token = attachment.emission.token;
     attachment.link.QueueMessage(update);
-  }
-
-  void EmitNotice(ListenerIndex listener, const Notice& notice) override {
-    context_.attachments.GetAttachment(listener).notices.AddNotice(notice);
   }
 
   void FinishBatch(size_t worker_index) override { sender_.PostPackets(worker_index); }
@@ -204,7 +196,11 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     drain_.UpdateDepartures();
     leases_.FinishHandovers();
     context_.status.is_isolated = context_.network.IsIsolated();
-    context_.status.is_overloaded = context_.engine.IsOverloaded();
+    context_.capacity.UpdateLedger(*context_.self, context_.follower.GetMembers(),
+                                   context_.attachments);
+    context_.status.is_overloaded = context_.capacity.IsSaturated() || context_.engine.IsRefusing();
+    context_.status.is_full = !context_.AcceptsJoins();
+    context_.status.measured_capacity = context_.capacity.GetLedger().GetCapacity();
 
     for (const NodeId peer :
          context_.roster.UpdateMixers(context_.follower.GetMembers(), context_.network)) {
@@ -235,6 +231,11 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   void ServiceAttachment(Attachment& attachment) {
     receiver_.CheckUplink(attachment);
     leases_.UpdateMixing(attachment);
+    // A failover takes its reservation, whereas a handover waits for free capacity.
+    if (attachment.emission.is_mixing || (attachment.role == AttachmentRole::kListener &&
+                                          context_.capacity.GetLedger().CountFree() > 0)) {
+      context_.capacity.AddReservation(attachment);
+    }
     if (attachment.emission.is_mixing) {
       planner_.UpdatePlan(attachment);
       admission_.RenewCredentials(attachment);
@@ -246,30 +247,9 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     }
   }
 
-  void QueueNotices(Attachment& attachment) const {
-    if (attachment.notices.GetNotices().empty()) return;
-    const bool is_due = context_.now >= attachment.notice_time &&
-                        attachment.link.GetClock().IsSettled(context_.now);
-    if (attachment.emission.is_mixing && !is_due) return;
-    attachment.notice_time = context_.now + kNoticeInterval;
-    // A packet for every few dozen speakers would sustain the backlog.
-    if (context_.IsBacklogged()) attachment.notices.SummarizeLosses();
-    for (Notice notice : attachment.notices.GetNotices()) {
-      notice.start = attachment.link.GetClock().ToRemoteTime(notice.start);
-      notice.end = attachment.link.GetClock().ToRemoteTime(notice.end);
-      attachment.link.QueueMessage(notice);
-    }
-    attachment.notices.ClearNotices();
-  }
-
   // Runs after the mixing, because a mix makes a keepalive unnecessary.
   void SendDuePackets() {
     for (Attachment* attachment : serviced_) {
-      // Otherwise a worker sends the notices with the next mix.
-      if (!attachment->emission.is_mixing ||
-          context_.now > attachment->emission.last_emission_time + kFrameDuration) {
-        QueueNotices(*attachment);
-      }
       sender_.QueueDuePackets(0, *attachment);
       context_.attachments.ScheduleService(
           *attachment, std::min({DownlinkSender::GetSendTime(*attachment),

@@ -29,8 +29,10 @@ struct MixerStatus {
   bool is_draining = false;
   bool is_drained = false;  // The process may exit.
   bool is_isolated = false;
-  bool is_overloaded = false;
-  Duration backlog{};  // See BacklogMonitor.
+  bool is_overloaded = false;      // It lacks the time for its present listeners.
+  bool is_full = false;            // It refuses joins.
+  uint32_t measured_capacity = 0;  // At most the configured one.
+  Duration backlog{};              // See ReadProgress::GetQueueDelay.
   Epoch epoch{};
   uint32_t attachment_count = 0;
   uint32_t listener_count = 0;  // Leases held.

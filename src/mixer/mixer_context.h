@@ -4,10 +4,11 @@
 #include <utility>
 
 #include "mixer/attachment_table.h"
-#include "mixer/backlog_monitor.h"
+#include "mixer/capacity_manager.h"
 #include "mixer/delay_surplus.h"
 #include "mixer/mixer.h"
 #include "mixer/mixer_roster.h"
+#include "mixer/read_progress.h"
 
 namespace localemix {
 
@@ -32,7 +33,10 @@ struct MixerContext {
   // A busy mixer cannot afford a listener outside its shards: in a crowd, one listener brings it
   // thousands of voices.
   bool IsBusy() const { return utilization > 0.5F; }
-  bool IsBacklogged() const { return backlog.IsBacklogged(now); }
+  bool IsBacklogged() const { return reading.GetQueueDelay() > 0us; }
+  bool AcceptsJoins() const {
+    return !IsBacklogged() && capacity.GetLedger().CountFreeForJoins() > 0;
+  }
 
   // Unlike `random`, whose outputs reveal its state, this is unpredictable to clients.
   uint64_t DrawSecret() {
@@ -43,7 +47,12 @@ struct MixerContext {
   }
 
   void FinishJoining(Attachment& attachment) {
-    joining_count -= std::exchange(attachment.is_joining, false) ? 1 : 0;
+    attachment.is_joining = false;
+    // Each of a join's candidates keeps its reservation until the client has chosen one.
+    const bool may_get_lease =
+        attachment.role == AttachmentRole::kListener ||
+        (attachment.lease_holder == kNoNode && attachment.role != AttachmentRole::kClosing);
+    if (!may_get_lease) capacity.RemoveReservation(attachment);
   }
 
   MixerConfig config;
@@ -57,13 +66,13 @@ struct MixerContext {
   MixEngine engine;
   AttachmentTable attachments;
   MixerRoster roster;
-  BacklogMonitor backlog;
+  ReadProgress reading;
+  CapacityManager capacity{network};
   DelaySurplus delay_surplus;
   std::optional<Member> self;  // As the map last listed this mixer. Absent until it serves.
   MixerStatus status;
 
   float utilization = 0;
-  uint32_t joining_count = 0;  // Attachments that hold capacity for a join.
 
   TimePoint route_change_time = kDistantPast;  // When a delay from this site last jumped.
   TimePoint now = kDistantPast;

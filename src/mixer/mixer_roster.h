@@ -20,6 +20,9 @@ class MixerRoster {
   // Changes whenever the available mixers do.
   uint32_t GetVersion() const { return version_; }
   SiteMask GetAvailableSites() const { return available_sites_; }
+  std::span<const MixerEndpoint> GetMixers(SiteId site) const {
+    return available_[ToInteger(site)];
+  }
   const MixerEndpoint* FindMixer(SiteId site, NodeId id) const;
   // An available mixer of `site` other than `excluded`. Players spread evenly, and a player's
   // choice changes only when its own mixer leaves or a new one takes it.

@@ -20,7 +20,7 @@ void BacklogQueue::MixBacklogs() {
   const size_t max_count =
       batch_mixers_.size() * (1 + kBacklogPairsPerWorker / (speaker_count + 1));
   const bool is_congested =
-      resumptions_.size() > kMaxBacklogPolls * max_count && context_.limits.range_share < 1;
+      resumptions_.size() > kMaxBacklogPolls * max_count && context_.limits.IsRefusing();
   if (is_congested) DropShortBacklogs();
   const std::span batch = std::span(resumptions_).first(std::min(resumptions_.size(), max_count));
   PrepareBacklogs(batch, is_congested ? context_.slot - kSlotsPerFrame + 1 : kDistantPastSlot);

@@ -3,13 +3,19 @@
 #include <algorithm>
 #include <cmath>
 
-#include "mixing/dropped_mixes.h"
-
 namespace localemix {
 namespace {
 
 Head LocateHead(const VerifiedPose& pose, TimePoint time) {
   return {ExtrapolatePosition(pose, time), std::cos(pose.pose.yaw), std::sin(pose.pose.yaw)};
+}
+
+TimePoint FindOldestPositionTime(const Scene& scene, std::span<const uint32_t> columns) {
+  if (columns.size() > kMaxUncrowdedVoices) return scene.oldest_position_time;
+  TimePoint time = kDistantFuture;
+  for (const uint32_t column : columns)
+    time = std::min(time, scene.segments[column].frame->pose.time);
+  return time;
 }
 
 }  // namespace
@@ -24,11 +30,7 @@ BatchMixer::BatchMixer(const MixContext& context, const SharedSegments& shared, 
 
 void BatchMixer::MixListeners(std::span<MixListener* const> listeners) {
   while (!listeners.empty()) {
-    MixListener& first = *listeners.front();
-    if (DropCrowdMixIfDue(context_, first)) {
-      listeners = listeners.subspan(1);
-      continue;
-    }
+    const MixListener& first = *listeners.front();
     const auto end = std::find_if(listeners.begin() + 1, listeners.end(), [&](const auto* other) {
       return other->window != first.window ||
              !IsWithinDistance(other->pose, first.pose, context_.GetSearchRadius());
@@ -42,7 +44,8 @@ void BatchMixer::MixListeners(std::span<MixListener* const> listeners) {
 void BatchMixer::AddCounters(MixEngineCounters& counters) const {
   counters.encoded_mixes += counters_.encoded_mixes;
   counters.encoded_slots += counters_.encoded_slots;
-  counters.narrowband_slots += counters_.narrowband_slots;
+  counters.crowd_slots += counters_.crowd_slots;
+  counters.crowd_pair_slots += counters_.crowd_pair_slots;
   counters.mixed_pair_slots += counters_.mixed_pair_slots;
   counters.refused_pair_slots += counters_.refused_pair_slots;
 }
@@ -52,11 +55,13 @@ void BatchMixer::MixScene(const Scene& scene, std::span<MixListener* const> list
     const VoiceSelection selection = selector_.SelectVoices(scene, *listener);
     counters_.refused_pair_slots += selection.refused_count * scene.window.length;
     if (selection.columns.empty()) continue;
-    const bool is_dropped = DropMixIfDue(context_, scene, selection.columns, *listener);
-    (is_dropped ? counters_.refused_pair_slots : counters_.mixed_pair_slots) +=
-        selection.columns.size() * scene.window.length;
-    if (!is_dropped) AddToGroup(scene, selection, *listener);
-    listener->is_dropping = is_dropped;
+    const size_t pair_slots = selection.columns.size() * scene.window.length;
+    counters_.mixed_pair_slots += pair_slots;
+    if (selection.columns.size() + selection.refused_count > kProtectedVoiceCount) {
+      counters_.crowd_slots += scene.window.length;
+      counters_.crowd_pair_slots += pair_slots;
+    }
+    AddToGroup(scene, selection, *listener);
     if (group_size_ == kGroupSize) RenderGroup(scene);
   }
   if (group_size_ > 0) RenderGroup(scene);
@@ -82,6 +87,9 @@ void BatchMixer::AddToGroup(const Scene& scene, const VoiceSelection& selection,
   pending.listener = &listener;
   pending.oldest_capture_time = scene.oldest_capture_time;
   describer_.DescribeMix(scene, selection.columns, near_columns, listener, pending.mix);
+  pending.mix.refusal = selection.refusal;
+  pending.oldest_position_time =
+      std::min(listener.pose.time, FindOldestPositionTime(scene, selection.columns));
   const auto [start_volumes, end_volumes] = ListRampedVolumes(scene, selection, listener);
   ComputeGains(context_.world, {current.head, scene.current_positions, end_volumes},
                {previous.head, scene.previous_positions, start_volumes}, selection.volumes,
@@ -154,9 +162,9 @@ void BatchMixer::EmitMix(PendingMix& pending, const float* left, const float* ri
   listener.resume_filter.ExpireCursors(context_.now);
   ++counters_.encoded_mixes;
   counters_.encoded_slots += listener.window.length;
-  if (context_.limits.is_narrowband) counters_.narrowband_slots += listener.window.length;
   context_.output.EmitMix(worker_index_, listener.index,
-                          {pending.mix, samples, pending.manifest, pending.oldest_capture_time});
+                          {pending.mix, samples, pending.manifest, pending.oldest_capture_time,
+                           pending.oldest_position_time});
 }
 
 }  // namespace localemix

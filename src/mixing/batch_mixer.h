@@ -29,6 +29,7 @@ class BatchMixer {
     MixListener* listener = nullptr;
     Mix mix;
     TimePoint oldest_capture_time{};
+    TimePoint oldest_position_time{};
     std::vector<ManifestEntry> manifest;
     std::array<EarTaps, 2> taps;
   };

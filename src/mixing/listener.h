@@ -26,7 +26,6 @@ struct MixListener {
   Slot timeline_end = kDistantPastSlot;  // Where its last mix ends.
   TimePoint miss_time = kDistantPast;    // When a mix last had a feasible pair over budget.
   std::optional<Slot> paused_slot;       // Set from PauseMixing until its backlog is mixed.
-  bool is_dropping = false;              // Its last mix was dropped for load.
   GridHandle grid_handle;
 
   ListenerSettings settings;

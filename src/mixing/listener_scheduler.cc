@@ -93,7 +93,7 @@ MixWindow ListenerScheduler::ChooseFirstWindow(MixListener& listener, const Spea
 MixWindow ListenerScheduler::GetNextWindow(const MixListener& listener) const {
   const Slot slot = listener.window.slot + listener.window.length;
   const int length = std::max(listener.length_policy.GetNextLength(context_.now, listener.window),
-                              context_.limits.min_mix_length);
+                              context_.limits.GetMinMixLength());
   return {slot, listener.crowd_ages ? AlignCrowdMix(slot, ChooseLength(listener)) : length,
           listener.window.length, listener.timeline_end != slot};
 }
@@ -159,7 +159,8 @@ void ListenerScheduler::FinishSlot() {
 }
 
 int ListenerScheduler::ChooseLength(const MixListener& listener) const {
-  return std::max(listener.length_policy.GetLength(context_.now), context_.limits.min_mix_length);
+  return std::max(listener.length_policy.GetLength(context_.now),
+                  context_.limits.GetMinMixLength());
 }
 
 // Lengths are even, so even and odd slots each have their phases: one, two or all four.

@@ -2,7 +2,7 @@
 
 #include "mixing/hearing_range.h"
 #include "mixing/mix_engine.h"
-#include "mixing/overload_ladder.h"
+#include "mixing/slot_budget.h"
 #include "mixing/speaker_table.h"
 
 namespace localemix {

@@ -78,7 +78,7 @@ void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> col
                                Mix& mix) {
   mix.lag = context_.now - GetSlotTime(scene.window.slot);
   mix.slot_count = scene.window.length;
-  mix.starts_spurt = listener.is_dropping || listener.timeline_end != scene.window.slot;
+  mix.starts_spurt = listener.timeline_end != scene.window.slot;
 
   mix.speakers.clear();
 

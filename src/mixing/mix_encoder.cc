@@ -10,8 +10,6 @@ namespace {
 
 // Each halving of the mix length needs this many more bit/s for the same quality.
 constexpr int kShortMixBitrate = 16000;
-// The packet size enforces it, because libopus narrows the stereo image of a low target bitrate.
-constexpr int kMaxNarrowbandBitrate = 20000;
 
 }  // namespace
 
@@ -20,8 +18,6 @@ ByteView MixEncoder::EncodeMix(const MixEngineConfig& config, std::span<const fl
   const Duration duration = Duration(1s) * std::ssize(samples) / 2 / config.sample_rate;
   const int halving_count = std::countr_zero<uint64_t>(kFrameDuration / duration);
   const int bitrate = config.bitrate + halving_count * kShortMixBitrate;
-  if (config.is_narrowband)
-    buffer = buffer.first(kFrameDuration * (kMaxNarrowbandBitrate / 8) / 1s);
   if (config.codec == Codec::kTagged) {
     const size_t size = duration * (bitrate / 8) / 1s;
     const MutableByteView payload = buffer.first(std::clamp(size, kFingerprintSize, buffer.size()));
@@ -30,7 +26,6 @@ ByteView MixEncoder::EncodeMix(const MixEngineConfig& config, std::span<const fl
   }
   if (!opus_) opus_.emplace(EncoderSettings{.channel_count = 2, .sample_rate = config.sample_rate});
   opus_->SetComplexity(config.complexity);
-  opus_->SetNarrowband(config.is_narrowband);
   opus_->SetBitrate(bitrate);
   return opus_->Encode(samples, buffer);
 }

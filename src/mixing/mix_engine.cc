@@ -9,7 +9,6 @@
 #include "mixing/batch_mixer.h"
 #include "mixing/chunked_tasks.h"
 #include "mixing/decode_queue.h"
-#include "mixing/dropped_mixes.h"
 #include "mixing/frame_inbox.h"
 #include "mixing/handover.h"
 #include "mixing/listener_scheduler.h"
@@ -19,8 +18,6 @@ namespace {
 
 using State = MixListener::State;
 
-// An engine that falls further behind skips to the present.
-constexpr Duration kMaxLag = 400ms;
 // A mixer that is behind must keep reading grants, or its leases expire while it catches up.
 constexpr Slot kMaxSlotsPerPoll = kSlotsPerFrame / 2;
 constexpr Slot kMaxCrowdSlotsPerPoll = 2;
@@ -55,18 +52,14 @@ class MixEngine::Impl {
   }
 
   void SetUtilization(TimePoint now, double utilization) {
-    ladder_.SetUtilization(now, utilization);
-    context_.limits = ladder_.GetLimits();
+    budget_.SetUtilization(now, utilization);
   }
 
-  bool IsOverloaded() const { return ladder_.IsOverloaded(); }
-  bool IsRefusing() const { return context_.limits.range_share < 1; }
-  bool IsSaturated() const { return ladder_.IsSaturated(); }
+  bool IsRefusing() const { return context_.limits.IsRefusing(); }
 
   MixEngineConfig GetEncoding() const {
     MixEngineConfig config = context_.config;
-    config.complexity = std::min(config.complexity, context_.limits.max_complexity);
-    config.is_narrowband = context_.limits.is_narrowband;
+    if (context_.limits.is_economizing) config.complexity = 0;
     return config;
   }
 
@@ -162,13 +155,13 @@ class MixEngine::Impl {
   TimePoint Poll(TimePoint now) {
     BufferFrames();
     context_.now = now;
-    ladder_.SetSpeakerCount(now, context_.speakers.GetActiveSpeakers().size());
-    ladder_.SetListenerCount(scheduler_.GetScheduledCount());
-    ladder_.SetLag(now, now - std::min(now, GetSlotTime(FindNextSlot())));
-    context_.limits = ladder_.GetLimits();
+    context_.limits =
+        budget_.PlanSlots(now, now - std::min(now, GetSlotTime(FindNextSlot())), CountWork());
     decode_queue_.DecodeFrames();
     if (!backlogs_.IsEmpty()) backlogs_.MixBacklogs();
-    if (FindNextSlot() < FloorToSlot(now - kMaxLag)) SkipSlots(FloorToSlot(now - kFrameDuration));
+    // The positions in older frames are stale, so the engine does not catch up with those.
+    if (FindNextSlot() < FloorToSlot(now - kMaxPositionAge))
+      SkipSlots(FloorToSlot(now - kFrameDuration));
     const Slot last_slot =
         std::min(FloorToSlot(now),
                  FindNextSlot() + (HasCrowd() ? kMaxCrowdSlotsPerPoll : kMaxSlotsPerPoll) - 1);
@@ -190,6 +183,15 @@ class MixEngine::Impl {
   MixListener& GetListener(ListenerIndex index) const {
     LOCALEMIX_CHECK(index < listeners_.size() && listeners_[index]);
     return *listeners_[index];
+  }
+
+  MixWork CountWork() const {
+    MixEngineCounters counters;
+    for (const BatchMixer& mixer : batch_mixers_) mixer.AddCounters(counters);
+    return {.mixed_pair_slots = counters.mixed_pair_slots,
+            .refused_pair_slots = counters.refused_pair_slots,
+            .crowd_slots = counters.crowd_slots,
+            .crowd_pair_slots = counters.crowd_pair_slots};
   }
 
   void BufferFrames() {
@@ -267,7 +269,7 @@ class MixEngine::Impl {
 
     const std::span listeners = scheduler_.SortDueListeners();
     const size_t task_size = ChooseTaskSize(listeners.size());
-    if (HasCrowd() && listeners.size() > task_size && !IsCrowdSlotDropped(context_, slot)) {
+    if (HasCrowd() && listeners.size() > task_size) {
       shared_segments_.ResolveSpeakers(listeners[listeners.size() / 2]->window);
     }
     RunInChunks(workers_, listeners, task_size, kListenersPerWorker,
@@ -304,7 +306,7 @@ class MixEngine::Impl {
   SharedSegments shared_segments_{context_, workers_};
   std::deque<BatchMixer> batch_mixers_;  // By worker.
   FrameInbox inbox_;
-  OverloadLadder ladder_;
+  SlotBudget budget_;
   BacklogQueue backlogs_{context_, workers_, scheduler_, decode_queue_, batch_mixers_};
   Slot last_unheard_slot_ = kDistantPastSlot;  // The last in which a frame was not decoded.
   MixEngineCounters counters_;
@@ -323,13 +325,9 @@ void MixEngine::SetUtilization(TimePoint now, double utilization) {
   impl_->SetUtilization(now, utilization);
 }
 
-bool MixEngine::IsOverloaded() const { return impl_->IsOverloaded(); }
-
 MixEngineConfig MixEngine::GetEncoding() const { return impl_->GetEncoding(); }
 
 bool MixEngine::IsRefusing() const { return impl_->IsRefusing(); }
-
-bool MixEngine::IsSaturated() const { return impl_->IsSaturated(); }
 
 void MixEngine::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
   impl_->InsertFrame(arrival, frame);

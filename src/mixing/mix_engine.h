@@ -21,9 +21,6 @@ struct MixEngineConfig {
   // The rate of decoding and mixing: 24000 (super-wideband) or 48000 (fullband). Clients decode
   // either at 48 kHz.
   int sample_rate = 24000;
-  // Limits mixes to 4 kHz and 20 kbit/s, which saves a fifth of the encoder's time. The
-  // overload ladder sets it. See journal/mixer-overload.md.
-  bool is_narrowband = false;
 };
 
 struct ListenerSettings {
@@ -42,6 +39,7 @@ struct RenderedMix {
   std::span<const float> samples;           // Interleaved stereo.
   std::span<const ManifestEntry> manifest;  // Empty unless the listener is audited.
   TimePoint oldest_capture_time{};          // No frame in the mix is older.
+  TimePoint oldest_position_time{};         // No position that selected its voices is older.
 };
 
 // Receives the engine's results on worker threads. Calls for one listener never overlap.
@@ -53,8 +51,6 @@ class MixOutput {
   virtual void EmitMix(size_t worker_index, ListenerIndex listener, const RenderedMix& mix) = 0;
   // Precedes the mix that it describes. The receiver sets its fencing token.
   virtual void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) = 0;
-  // May be called for each frame; the receiver merges adjacent intervals.
-  virtual void EmitNotice(ListenerIndex listener, const Notice& notice) = 0;
   // A released frame that was captured in `captures` may be in none of the listener's mixes. May be
   // called for each frame.
   virtual void ReportOmission(ListenerIndex listener, TimeInterval captures,
@@ -73,9 +69,10 @@ struct MixEngineCounters {
   uint64_t invalid_frames = 0;
   uint64_t encoded_mixes = 0;
   uint64_t encoded_slots = 0;
-  uint64_t narrowband_slots = 0;  // Of `encoded_slots`.
   uint64_t mixed_pair_slots = 0;
   uint64_t refused_pair_slots = 0;
+  uint64_t crowd_slots = 0;  // These two are as in MixWork.
+  uint64_t crowd_pair_slots = 0;
 };
 
 // Turns the voice frames that reach one mixer into a mix for each of its listeners.
@@ -86,16 +83,12 @@ class MixEngine {
   ~MixEngine();
 
   void SetWorldSettings(const WorldSettings& settings);
-  // The measured busy share of the mixer's time, about every 100 ms. Drives the overload ladder.
+  // The measured busy share of the mixer's time, about every 100 ms. Drives the SlotBudget.
   void SetUtilization(TimePoint now, double utilization);
-  // True once cheaper mixes have not sufficed for over a second, and until the load has fallen.
-  bool IsOverloaded() const;
-  // The configuration, with the encoder complexity and bandwidth that the load allows.
+  // The configuration, with the encoder complexity that the load allows.
   MixEngineConfig GetEncoding() const;
   // True while the load makes it refuse far speakers.
   bool IsRefusing() const;
-  // True once refusing far speakers has not sufficed for 4 s.
-  bool IsSaturated() const;
 
   // Copies `frame`. Accepts duplicates and any order.
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame);

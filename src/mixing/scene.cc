@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/prefetch.h"
-#include "mixing/refusal.h"
 
 namespace localemix {
 
@@ -20,7 +19,7 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   resolver_.ClearSpeakers();
 
   scene_.window = center.window;
-  scene_.oldest_gap_start = scene_.oldest_capture_time = kDistantFuture;
+  scene_.oldest_position_time = scene_.oldest_capture_time = kDistantFuture;
   scene_.newest_capture_time = kDistantPast;
   scene_.needs_fade_in = false;
   scene_.current_time = GetSlotTime(FloorToSlot(context_.now));
@@ -89,13 +88,12 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
   ranges.tags[column] = is_regular ? GetSpeakerTag(frame.speaker_id) : kIrregularTag;
   ranges.stale_margins[column] = margins.stale;
   ranges.notice_margins[column] = BoundNoticeMargin(frame, margins.travel);
-  const bool is_refusable =
-      !frame.is_performer && frame.missing_count * kFrameDuration <= kMaxRefusedGap;
   scene_.refusal_margins[column] =
-      is_refusable ? GetMaxTravel(frame.pose, frame.pose.time - frame.GetGapStart()) : INFINITY;
+      frame.is_performer ? INFINITY
+                         : GetMaxTravel(frame.pose, frame.pose.time - frame.capture_time);
   SetPositions(column, frame, choice.part_index);
   scene_.oldest_capture_time = std::min(scene_.oldest_capture_time, frame.capture_time);
-  scene_.oldest_gap_start = std::min(scene_.oldest_gap_start, frame.GetGapStart());
+  scene_.oldest_position_time = std::min(scene_.oldest_position_time, frame.pose.time);
   scene_.newest_capture_time = std::max(scene_.newest_capture_time, frame.capture_time);
   scene_.needs_fade_in |= scene_.window.is_first && choice.follows_gap;
   scene_.sources.emplace_back() = source;

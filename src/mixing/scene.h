@@ -31,7 +31,7 @@ constexpr uint32_t GetSpeakerTag(PlayerId speaker_id) {
 // the batch's gain matrix, and every array is indexed by column.
 struct Scene {
   MixWindow window;
-  TimePoint oldest_gap_start{};
+  TimePoint oldest_position_time{};
   TimePoint oldest_capture_time{};
   TimePoint newest_capture_time{};
   bool needs_fade_in = false;  // The listeners come out of silence in mid-speech.
@@ -39,8 +39,7 @@ struct Scene {
   std::vector<Source> sources;  // Padded as SampleLayout describes.
   // These arrays may be longer than `segments`.
   RangeArrays ranges;
-  // How far each speaker can have moved since its gap or frame began. Infinite if it is never
-  // refused.
+  // How far each speaker can have moved since its frame's capture. Infinite for a performer.
   AlignedSamples refusal_margins;
   PositionArrays current_positions;   // Extrapolated to `current_time`. They decide the gains.
   PositionArrays previous_positions;  // As the previous mix had them, at `previous_time`.

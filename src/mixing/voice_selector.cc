@@ -35,18 +35,21 @@ VoiceSelection VoiceSelector::SelectVoices(const Scene& scene, const MixListener
   }
   const std::span<const uint32_t> remaining = SetVolumes(scene, listener);
   const size_t audible_count = ListHeardColumns(volumes_, INFINITY, columns_.data());
-  const bool may_refuse = context_.limits.range_share < 1 && audible_count > kProtectedVoiceCount;
-  const float kept_distance = may_refuse ? RefuseFarthest(scene, listener) : INFINITY;
+  std::optional<MixRefusal> refusal;
+  if (audible_count > context_.limits.voice_limit) {
+    refusal = limiter_.RefuseFarthest(scene, listener, {columns_.data(), audible_count},
+                                      context_.limits.voice_limit, volumes_);
+  }
   const size_t mixed_count =
-      may_refuse ? ListHeardColumns(volumes_, INFINITY, columns_.data()) : audible_count;
+      refusal ? ListHeardColumns(volumes_, INFINITY, columns_.data()) : audible_count;
   for (const uint32_t column : remaining) {
-    const bool is_refused =
-        volumes_.distances[column] - scene.refusal_margins[column] > kept_distance;
+    const bool is_refused = refusal && volumes_.distances[column] - scene.refusal_margins[column] >
+                                           limiter_.GetKeptDistance();
     // A frame causes notices only in the mix in which it would start.
     if (!is_refused && scene.segments[column].part_index == 0)
       ReportOmissions(scene, column, listener);
   }
-  return {{columns_.data(), mixed_count}, volumes_, audible_count - mixed_count};
+  return {{columns_.data(), mixed_count}, volumes_, audible_count - mixed_count, refusal};
 }
 
 std::span<const uint32_t> VoiceSelector::ListNearColumns(float radius) {
@@ -97,32 +100,6 @@ void VoiceSelector::ReportOmissions(const Scene& scene, uint32_t column,
   } else if (IsExpired(scene.segments[column])) {
     ReportOmission(context_, delivery);
   }
-}
-
-float VoiceSelector::RefuseFarthest(const Scene& scene, const MixListener& listener) {
-  Refusal refusal(context_, listener,
-                  std::max(scene.oldest_gap_start, scene.oldest_capture_time - kMaxRefusedGap),
-                  scene.newest_capture_time);
-  // In a dense crowd, the first radius holds enough voices.
-  for (const float range_share : {0.3F, 0.55F, 1.0F}) {
-    refusal.ClearVoices();
-    for (const uint32_t column : ListNearColumns(range_share * context_.world.hearing_range)) {
-      const SceneSegment& segment = scene.segments[column];
-      if (segment.part_index >= kPartsPerFrame || segment.blend == Blend::kFadeOut) continue;
-      refusal.CountVoice(volumes_.distances[column], segment.frame->capture_time,
-                         segment.frame->spurt_index);
-    }
-    if (!refusal.ChooseDistance()) continue;
-    refusal.EmitNotice();
-    break;
-  }
-  const float kept_distance = refusal.GetKeptDistance();
-  for (size_t column = 0; column < volumes_.column_count; ++column) {
-    const float volume = volumes_.volumes[column];
-    volumes_.volumes[column] =
-        volumes_.distances[column] - scene.refusal_margins[column] > kept_distance ? 0 : volume;
-  }
-  return kept_distance;
 }
 
 }  // namespace localemix

@@ -2,8 +2,7 @@
 
 #include <vector>
 
-#include "mixing/refusal.h"
-#include "mixing/scene.h"
+#include "mixing/voice_limiter.h"
 
 namespace localemix {
 
@@ -12,9 +11,10 @@ struct VoiceSelection {
   std::span<const uint32_t> columns;  // Ascending.
   const ColumnVolumes& volumes;
   size_t refused_count = 0;
+  std::optional<MixRefusal> refusal;
 };
 
-// Applies the range, blocks, volumes and load limits, and sends the notices that they call for.
+// Applies the range, blocks, volumes and load limits, and reports the omissions that they cause.
 class VoiceSelector {
  public:
   explicit VoiceSelector(const MixContext& context) : context_(context) {}
@@ -29,11 +29,10 @@ class VoiceSelector {
   std::span<const uint32_t> SetVolumes(const Scene& scene, const MixListener& listener);
   bool IsInRange(const Scene& scene, uint32_t column) const;
   void ReportOmissions(const Scene& scene, uint32_t column, const MixListener& listener) const;
-  // Silences the refused columns, and returns Refusal::GetKeptDistance.
-  float RefuseFarthest(const Scene& scene, const MixListener& listener);
 
   const MixContext& context_;
   float range_ = 0;  // Less the listener's stale margin.
+  VoiceLimiter limiter_;
   ColumnVolumes volumes_;
   std::vector<uint32_t> columns_;
   std::vector<uint32_t> near_columns_;

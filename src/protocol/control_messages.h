@@ -150,10 +150,8 @@ struct Dismissal {
   LOCALEMIX_FIELDS(reason, winning_start)
 };
 
-// The times of a Notice are on the client's clock.
-using MixerMessage =
-    std::variant<Directory, AttachmentPlan, Release, Notice, SignedState, RenewedTicket,
-                 EvictionRequest, ClampedPosition, Dismissal, CrowdUpdate>;
+using MixerMessage = std::variant<Directory, AttachmentPlan, Release, SignedState, RenewedTicket,
+                                  EvictionRequest, ClampedPosition, Dismissal, CrowdUpdate>;
 
 // Whether a client that is refused for `reason` stops for good.
 constexpr bool IsFinalReason(DisconnectReason reason) {

@@ -103,6 +103,16 @@ struct ManifestEntry {
   LOCALEMIX_FIELDS(speaker_id, sequence, part_index, blend, path, gain_left, gain_right)
 };
 
+// What a mix leaves out because its mixer lacks the time.
+struct MixRefusal {
+  float hearing_radius = 0;  // Metres. No speaker who was nearer at the capture is refused.
+  uint32_t voice_count = 0;  // Of the mix. It decides among speakers at the same distance.
+  // Of the refused frames, from their capture until the mix's start time.
+  CompactDelay oldest_age = 0;
+  CompactDelay newest_age = 0;
+  LOCALEMIX_FIELDS(hearing_radius, voice_count, oldest_age, newest_age)
+};
+
 struct Mix {
   Duration lag{};               // From its start on the mixer's timeline until it was mixed.
   uint8_t slot_count = 0;       // Its length.
@@ -110,11 +120,12 @@ struct Mix {
   CompactDelay newest_age = 0;  // The lowest age of any frame in it.
   // Present if it is crowded: the CrowdUpdates up to this number tell its frames.
   std::optional<uint32_t> crowd_update_number;
+  std::optional<MixRefusal> refusal;
   // Every frame that starts in it or, in a crowd, a rotating sample that shows the levels.
   BoundedVector<SpeakerSummary, kMaxUncrowdedVoices> speakers;
   ByteView payload;
-  LOCALEMIX_FIELDS(lag, slot_count, starts_spurt, newest_age, crowd_update_number, speakers,
-                   payload)
+  LOCALEMIX_FIELDS(lag, slot_count, starts_spurt, newest_age, crowd_update_number, refusal,
+                   speakers, payload)
 
   bool IsCrowded() const { return crowd_update_number.has_value(); }
 };

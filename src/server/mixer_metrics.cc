@@ -25,6 +25,8 @@ void AddStateMetrics(MetricsWriter& writer, const MixerSnapshot& snapshot) {
   writer.AddGauge("mixer_listeners", "Leases held.", status.listener_count);
   writer.AddGauge("mixer_standby_listeners", "Standby attachments.", status.standby_count);
   writer.AddGauge("mixer_capacity_listeners", "Capacity in the locale map.", snapshot.capacity);
+  writer.AddGauge("mixer_measured_capacity_listeners", "Listeners that fit at the measured cost.",
+                  status.measured_capacity);
 }
 
 void AddClientMetrics(MetricsWriter& writer, const MixerStatus& status) {
@@ -65,8 +67,6 @@ void AddMediaMetrics(MetricsWriter& writer, const MixEngineCounters& engine,
   writer.AddCounter("mixes_encoded_total", "Mixes encoded.", engine.encoded_mixes);
   writer.AddCounter("mix_slots_encoded_total", "Audio encoded, in slots of 2.5 ms.",
                     engine.encoded_slots);
-  writer.AddCounter("mix_slots_narrowband_total", "Slots encoded in narrowband because of load.",
-                    engine.narrowband_slots);
   writer.AddCounter("pair_slots_mixed_total", "Slots of a voice mixed for a listener.",
                     engine.mixed_pair_slots);
   writer.AddCounter("pair_slots_refused_total", "Slots of a voice refused for load.",
@@ -93,8 +93,7 @@ ServerReadiness GetMixerReadiness(const MixerSnapshot& snapshot) {
   if (ReadWallClock() >= snapshot.key_expiry) return ServerReadiness::kKeysExpired;
   if (status.is_draining) return ServerReadiness::kDraining;
   if (status.is_isolated) return ServerReadiness::kIsolated;
-  const bool is_full = status.is_overloaded || status.listener_count >= snapshot.capacity;
-  return is_full ? ServerReadiness::kFull : ServerReadiness::kReady;
+  return status.is_full ? ServerReadiness::kFull : ServerReadiness::kReady;
 }
 
 std::string FormatMixerMetrics(const MixerSnapshot& snapshot, uint64_t receive_drops,

@@ -66,7 +66,7 @@ EngineHarness::Host::Host(EngineHarness& harness, Duration extra_delay)
 
 void EngineHarness::Host::EmitMix(size_t /*worker_index*/, ListenerIndex listener,
                                   const RenderedMix& rendered) {
-  const auto& [mix, mixed_samples, manifest, oldest_capture_time] = rendered;
+  const auto& [mix, mixed_samples, manifest, oldest_capture_time, oldest_position_time] = rendered;
   std::array<uint8_t, kMaxMixPayloadSize> buffer{};
   const ByteView payload =
       encoders[listener].EncodeMix(engine.GetEncoding(), mixed_samples, buffer);
@@ -91,14 +91,17 @@ void EngineHarness::Host::EmitMix(size_t /*worker_index*/, ListenerIndex listene
     frames.push_back({entry.sequence, start, entry.gain_left, entry.gain_right});
   }
   recording.mixes.push_back(mix);
+  if (mix.refusal) {
+    recording.notices.push_back(
+        {.reason = NoticeReason::kRefusedForLoad,
+         .start = start - FromCompactDelay(mix.refusal->oldest_age) - kSlotDuration,
+         .end = start - FromCompactDelay(mix.refusal->newest_age) + kSlotDuration,
+         .beyond_distance = mix.refusal->hearing_radius});
+  }
 }
 
 void EngineHarness::Host::EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) {
   harness.players_[listener].recording.crowd_updates.push_back(update);
-}
-
-void EngineHarness::Host::EmitNotice(ListenerIndex listener, const Notice& notice) {
-  harness.players_[listener].recording.notices.push_back(notice);
 }
 
 void EngineHarness::Host::ReportOmission(ListenerIndex listener, TimeInterval captures,

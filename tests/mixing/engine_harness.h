@@ -25,7 +25,7 @@ struct Recording {
   std::map<PlayerId, std::vector<PlayedFrame>> frames;
   std::vector<Mix> mixes;  // Without their payloads.
   std::vector<CrowdUpdate> crowd_updates;
-  std::vector<Notice> notices;  // With an anonymous one for each omission.
+  std::vector<Notice> notices;  // One for each omission and refusal.
   size_t blended_segment_count = 0;
   std::vector<float> samples;  // With Opus: the decoded stereo mixes at 48 kHz.
   std::optional<AudioDecoder> decoder;
@@ -97,7 +97,6 @@ class EngineHarness {
     Host(EngineHarness& harness, Duration extra_delay);
     void EmitMix(size_t worker_index, ListenerIndex listener, const RenderedMix& rendered) override;
     void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) override;
-    void EmitNotice(ListenerIndex listener, const Notice& notice) override;
     void ReportOmission(ListenerIndex listener, TimeInterval captures,
                         NoticeReason reason) override;
     void ReportRelease(PlayerId speaker_id, uint16_t stream_id, uint32_t sequence) override;

@@ -172,16 +172,19 @@ TEST_F(TinyClusterTest, JoinReturnsToBusyMixersWhoseReferralsAreFull) {
   }
 }
 
-TEST_F(TinyClusterTest, JoinExceedsTheCapacityWhileMostSitesAreDown) {
+TEST_F(TinyClusterTest, CapacityHoldsWhileMostSitesAreDown) {
   database_.has_quorum = false;
   KillSite(1);
   KillSite(2);
   RunFor(2s);
-  for (int count = 0; count <= kMixersPerSite; ++count) {
+  for (int count = 0; count < kMixersPerSite; ++count) {
     TestPlayer& player = AddPlayer({});
     RunFor(2s);
     EXPECT_EQ(player.GetClient().GetStatus().state, ConnectionState::kConnected) << count;
   }
+  const TestPlayer& refused = AddPlayer({});
+  RunFor(1s);
+  EXPECT_EQ(refused.reason, DisconnectReason::kOverloaded);
 }
 
 TEST_F(ConversationTest, BadPacketsAreCountedAndAnsweredWithNothing) {

@@ -8,7 +8,6 @@ namespace localemix {
 namespace {
 
 constexpr Duration kDiskSyncTime = 5ms;
-constexpr double kNarrowbandSaving = 0.2;  // Of the encoder's time.
 // Serial work that is negligible in a steady state, but not in mass joins and failovers.
 constexpr double kSecondsPerStreamRecord = 1.2e-6;
 constexpr double kSecondsPerReliableByte = 45e-9;
@@ -30,9 +29,7 @@ MixerWork CountWork(const MixerStatus& status, uint64_t poll_count) {
           .sent_frames = to_double(status.router.sent_frames),
           .decoded_frames = to_double(status.engine.decoded_frames),
           .mixes = to_double(status.engine.encoded_mixes),
-          .encoded_frames = (to_double(status.engine.encoded_slots) -
-                             kNarrowbandSaving * to_double(status.engine.narrowband_slots)) /
-                            kSlotsPerFrame,
+          .encoded_frames = to_double(status.engine.encoded_slots) / kSlotsPerFrame,
           .pair_frames = to_double(status.engine.mixed_pair_slots) / kSlotsPerFrame};
 }
 

@@ -1,0 +1,34 @@
+#include "client/refusal_reporter.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace localemix {
+namespace {
+
+constexpr int kFramesPerNotice = 5;
+
+}  // namespace
+
+void RefusalReporter::ObserveMix(TimePoint now, TimePoint mix_start, const Mix& mix) {
+  ReportDueNotice(mix.refusal ? now : kDistantFuture);
+  if (!mix.refusal) return;
+  const Notice notice{
+      .reason = NoticeReason::kRefusedForLoad,
+      .start = mix_start - FromCompactDelay(mix.refusal->oldest_age) - kNoticeTimeTolerance,
+      .end = mix_start - FromCompactDelay(mix.refusal->newest_age) + kNoticeTimeTolerance,
+      .beyond_distance = std::max(0.0F, mix.refusal->hearing_radius)};
+  if (!pending_) {
+    pending_ = notice;
+    due_time_ = now + kFramesPerNotice * kFrameDuration;
+  }
+  pending_->start = std::min(pending_->start, notice.start);
+  pending_->end = std::max(pending_->end, notice.end);
+  pending_->beyond_distance = std::min(pending_->beyond_distance, notice.beyond_distance);
+}
+
+void RefusalReporter::ReportDueNotice(TimePoint now) {
+  if (pending_ && now >= due_time_) observer_.OnNotice(*std::exchange(pending_, std::nullopt));
+}
+
+}  // namespace localemix

@@ -1,0 +1,34 @@
+#include "mixer/capacity_estimator.h"
+
+#include <algorithm>
+
+#include "mixing/slot_budget.h"
+
+namespace localemix {
+namespace {
+
+// The busy time is divided among this many more listeners, so that an empty mixer admits some.
+constexpr double kInitialListenerCount = 8;
+constexpr double kMinUtilization = 1e-6;
+
+template <size_t Size>
+double FindMedian(std::array<double, Size> values, size_t count) {
+  std::nth_element(values.begin(), values.begin() + count / 2, values.begin() + count);
+  return values[count / 2];
+}
+
+}  // namespace
+
+void CapacityEstimator::AddSample(double utilization, uint32_t listener_count) {
+  const double listener_cost =
+      std::max(utilization, kMinUtilization) / (listener_count + kInitialListenerCount);
+  const size_t index = sample_count_++ % kSampleCount;
+  capacities_[index] = listener_count + (kTargetUtilization - utilization) / listener_cost;
+  utilizations_[index] = utilization;
+  if (sample_count_ <= kSampleCount / 2) return;
+  const double capacity = FindMedian(capacities_, std::min(sample_count_, kSampleCount));
+  capacity_ = static_cast<uint32_t>(std::clamp<double>(capacity, 1, UINT32_MAX));
+  is_saturated_ = FindMedian(utilizations_, kSampleCount) >= kSaturatedUtilization;
+}
+
+}  // namespace localemix

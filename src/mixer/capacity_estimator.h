@@ -1,0 +1,32 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+
+namespace localemix {
+
+// Measures how many listeners a mixer can serve, from the time that its present ones take.
+class CapacityEstimator {
+ public:
+  // `utilization` is the busy share of the time since the previous call, about 100 ms ago.
+  void AddSample(double utilization, uint32_t listener_count);
+
+  // The listeners that fit into kTargetUtilization. Fixed costs count as the listeners', so this is
+  // too low under a light load, and exact at the capacity. UINT32_MAX at first.
+  uint32_t GetCapacity() const { return capacity_; }
+  // Whether the present listeners have taken all of the mixer's time in most recent samples.
+  bool IsSaturated() const { return is_saturated_; }
+
+ private:
+  // The median of this many ignores a stall and the catching up after it.
+  static constexpr size_t kSampleCount = 15;
+
+  std::array<double, kSampleCount> capacities_{};
+  std::array<double, kSampleCount> utilizations_{};
+  size_t sample_count_ = 0;
+  uint32_t capacity_ = UINT32_MAX;
+  bool is_saturated_ = false;
+};
+
+}  // namespace localemix

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "mixing/slot_budget.h"
+#include "protocol/attachment_packets.h"
+
+namespace localemix {
+
+// How far a mixer has read its sockets. A teleport may wait among the unread datagrams, so this
+// decides how long the positions that the mixer knows stay valid.
+class ReadProgress {
+ public:
+  void RecordArrival(TimePoint arrival) {
+    read_time_ = std::max(read_time_, arrival);
+    has_read_ = true;
+  }
+
+  // Call in each poll, after its datagrams have been read.
+  void FinishReading(TimePoint now) {
+    const bool has_read = std::exchange(has_read_, false);
+    const TimePoint previous_poll_time = std::exchange(poll_time_, now);
+    if (has_read) return AddWait(now, now - read_time_);
+    if (now >= wait_time_ + kMaxPositionAge) AddWait(now, 0us);
+    // Sockets without a datagram were empty at some time after the previous poll.
+    if (queue_delay_ == 0us) read_time_ = std::max(read_time_, previous_poll_time);
+  }
+
+  // The wait of datagrams in a standing queue. It is 0 normally, and after a stall.
+  Duration GetQueueDelay() const { return queue_delay_; }
+
+  // The time by which a mix must leave, if its oldest position is from `position_time`. A position
+  // from far away is old when it arrives. It stays valid only while no newer one can be unread.
+  TimePoint GetMixDeadline(TimePoint position_time) const {
+    const TimePoint expiry = position_time + kMaxPositionAge;
+    return queue_delay_ > 0us ? expiry
+                              : std::max(expiry, read_time_ + kFrameDuration + kMaxLosslessStall);
+  }
+
+ private:
+  // A queue stands once no poll has emptied it for longer than a stall may last.
+  void AddWait(TimePoint now, Duration wait) {
+    behind_since_ = wait > kMinBacklog ? std::min(behind_since_, now) : kDistantFuture;
+    queue_delay_ = now - behind_since_ >= kMaxLosslessStall ? wait : 0us;
+    wait_time_ = now;
+  }
+
+  TimePoint read_time_ = kDistantPast;  // Every datagram that arrived earlier has been read.
+  TimePoint poll_time_ = kDistantPast;
+  bool has_read_ = false;               // Since `poll_time_`.
+  TimePoint wait_time_ = kDistantPast;  // Of the last AddWait.
+  TimePoint behind_since_ = kDistantFuture;
+  Duration queue_delay_{};
+};
+
+}  // namespace localemix

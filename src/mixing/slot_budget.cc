@@ -1,0 +1,80 @@
+#include "mixing/slot_budget.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace localemix {
+namespace {
+
+// Listeners are mixed in phases, so only whole frames have a representative amount of work.
+constexpr int kWindowFrameCount = 2;
+// Short mixes end above this utilization. They at most double the work, so they resume at once
+// below half of it, and on trial after kRetryInterval below kRetryUtilization.
+constexpr double kMaxShortMixUtilization = 0.85;
+constexpr double kRetryUtilization = 0.7;
+constexpr Duration kRetryInterval = 4s;
+
+}  // namespace
+
+void SlotBudget::SetUtilization(TimePoint now, double utilization) {
+  // A stall of the host inflates one or two samples.
+  const double recent = std::min(utilization, std::exchange(utilization_, utilization));
+  const double sustained = std::min(recent, std::exchange(recent_utilization_, recent));
+  const bool is_saturated =
+      !std::exchange(has_lagged_, false) && utilization >= kSaturatedUtilization;
+  saturated_sample_count_ =
+      is_saturated && limits_.is_economizing ? saturated_sample_count_ + 1 : 0;
+  if (sustained > kRetryUtilization) busy_time_ = now;
+  if (sustained > kMaxShortMixUtilization) {
+    limits_.is_economizing = true;
+  } else if (utilization < kMaxShortMixUtilization / 2 || now >= busy_time_ + kRetryInterval) {
+    limits_.is_economizing = limits_.IsRefusing();
+  }
+}
+
+LoadLimits SlotBudget::PlanSlots(TimePoint now, Duration lag, const MixWork& work) {
+  const bool is_behind = lag > kFrameDuration / 2;
+  has_lagged_ |= is_behind;
+  const Duration elapsed = now - window_.start;
+  if (elapsed < kWindowFrameCount * kFrameDuration) return limits_;
+
+  // A stall slows one window, and the next one catches up. Too much work slows both.
+  const double last_speed = 1 - ToSeconds(lag - window_.lag) / ToSeconds(elapsed);
+  const double speed = std::max(last_speed, std::exchange(previous_speed_, last_speed));
+  const bool is_falling_behind = is_behind && speed < 1;
+  const bool lacks_time =
+      (is_falling_behind && lag > kMaxLosslessStall) || saturated_sample_count_ >= 2;
+  if (limits_.IsRefusing() || (limits_.is_economizing && lacks_time)) {
+    // An engine that is behind has no idle time, so its speed is its throughput.
+    const double load = is_behind ? 1 / std::max(speed, 0.1) : std::max(utilization_, 0.5);
+    const double catch_up_share = std::min(0.5F, ToSeconds(lag) / ToSeconds(2 * kMaxPositionAge));
+    ScaleWork(work, (kTargetUtilization - catch_up_share) / load);
+  }
+  if (is_falling_behind) {
+    limits_.is_economizing = true;
+    busy_time_ = now;
+  }
+  window_ = {.start = now, .lag = lag, .work = work};
+  return limits_;
+}
+
+void SlotBudget::ScaleWork(const MixWork& work, double work_factor) {
+  const auto count_work = [&](uint64_t MixWork::*counter) {
+    return static_cast<double>(work.*counter - window_.work.*counter);
+  };
+  const double crowd_slots = count_work(&MixWork::crowd_slots);
+  const bool has_refused = count_work(&MixWork::refused_pair_slots) > 0;
+  if (crowd_slots == 0 || (work_factor >= 1 && !has_refused)) {
+    limits_.voice_limit = SIZE_MAX;
+    return;
+  }
+  const double mean_voice_count = count_work(&MixWork::crowd_pair_slots) / crowd_slots;
+  const auto limit = static_cast<double>(limits_.voice_limit);
+  const double change = (work_factor - 1) * count_work(&MixWork::mixed_pair_slots) / crowd_slots;
+  limits_.voice_limit = static_cast<size_t>(std::max<double>(
+      kProtectedVoiceCount,
+      std::round((has_refused ? limit : std::min(limit, mean_voice_count)) + change)));
+}
+
+}  // namespace localemix

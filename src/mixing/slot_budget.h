@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "mixing/timeline.h"
+
+namespace localemix {
+
+// The nearest 32 speakers are never refused. The surplus covers those who move or fall silent
+// while their frames are on the way.
+inline constexpr size_t kProtectedVoiceCount = 64;
+// An interruption of the mixer of up to this length loses no audio.
+inline constexpr Duration kMaxLosslessStall = 3 * kFrameDuration;
+// The busy share that a mixer plans for. The rest absorbs bursts and stalls.
+inline constexpr double kTargetUtilization = 0.9;
+// From this busy share on, a mixer has no time to catch up.
+inline constexpr double kSaturatedUtilization = 0.98;
+
+// What the engine may spend on each mix of a slot.
+struct LoadLimits {
+  bool is_economizing = false;    // Every mix lasts 20 ms, and is encoded with complexity 0.
+  size_t voice_limit = SIZE_MAX;  // The hearing radius ends at this many voices.
+
+  // In slots.
+  int GetMinMixLength() const { return is_economizing ? kSlotsPerFrame : kSlotsPerFrame / 4; }
+  bool IsRefusing() const { return voice_limit != SIZE_MAX; }
+};
+
+// The engine's work since its start, in units of one slot.
+struct MixWork {
+  uint64_t mixed_pair_slots = 0;
+  uint64_t refused_pair_slots = 0;
+  uint64_t crowd_slots = 0;       // Of the mixes with over kProtectedVoiceCount voices in range.
+  uint64_t crowd_pair_slots = 0;  // The part of `mixed_pair_slots` in those mixes.
+};
+
+// Chooses the highest limits whose work fits the mixer's time. It has no table of costs: the cost
+// of a pair is the measured busy time divided by the counted pairs.
+class SlotBudget {
+ public:
+  // `utilization` is the busy share of the time since the previous call.
+  void SetUtilization(TimePoint now, double utilization);
+  // Call before mixing. `lag` is how long the oldest due slot has waited.
+  LoadLimits PlanSlots(TimePoint now, Duration lag, const MixWork& work);
+
+ private:
+  // The start of the measurement in progress.
+  struct Window {
+    TimePoint start = kDistantPast;
+    Duration lag{};
+    MixWork work;
+  };
+
+  // Sets the voice limit so that the pairs of the last window change by `work_factor`.
+  void ScaleWork(const MixWork& work, double work_factor);
+
+  LoadLimits limits_;
+  Window window_;
+  double previous_speed_ = 1;  // Mixed time per elapsed time, in the window before `window_`.
+  double utilization_ = 0;
+  double recent_utilization_ = 0;       // The lower of the last two samples.
+  bool has_lagged_ = false;             // Since the last SetUtilization.
+  int saturated_sample_count_ = 0;      // Consecutive samples that no catching up explains.
+  TimePoint busy_time_ = kDistantPast;  // When short mixes last did not fit.
+};
+
+}  // namespace localemix

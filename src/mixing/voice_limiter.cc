@@ -1,0 +1,100 @@
+#include "mixing/voice_limiter.h"
+
+#include <algorithm>
+
+namespace localemix {
+namespace {
+
+// Voices that may have been within the radius are mixed too, up to this multiple of the limit.
+constexpr size_t kMaxVoicesPerLimit = 4;
+constexpr float kSearchRadiusGrowth = 1.25F;
+
+// Voices have different delays, so only those count that were talking at one instant.
+bool WasTalking(const SceneSegment& segment, TimePoint time) {
+  const Duration lead = segment.frame->capture_time - time;
+  return segment.part_index < kPartsPerFrame && segment.blend != Blend::kFadeOut &&
+         lead <= segment.frame->spurt_index * kFrameDuration;
+}
+
+// How far the listener can have been from its pose when a frame of `scene` was captured.
+float BoundListenerTravel(const Scene& scene, const MixListener& listener, TimePoint start) {
+  const VerifiedPose& pose = listener.pose;
+  return GetMaxTravel(pose, kFrameDuration) +
+         std::max(listener.odometer.BoundTravel(pose, start),
+                  GetMaxTravel(pose, scene.newest_capture_time - pose.time));
+}
+
+}  // namespace
+
+std::optional<MixRefusal> VoiceLimiter::RefuseFarthest(const Scene& scene,
+                                                       const MixListener& listener,
+                                                       std::span<const uint32_t> columns,
+                                                       size_t voice_limit, ColumnVolumes& volumes) {
+  // After a teleport the radius holds only at the destination, where no earlier frame is required.
+  const TimePoint start = std::clamp(listener.departure_pose.time + 2 * kFrameDuration,
+                                     scene.oldest_capture_time, scene.newest_capture_time);
+  const float margin = BoundListenerTravel(scene, listener, start);
+  float radius = FindRadius(scene, volumes, voice_limit);
+  size_t refused_count = 0;
+  const auto refuse_column = [&](uint32_t column) {
+    volumes.volumes[column] = 0;
+    ++refused_count;
+  };
+  voices_.clear();
+  for (const uint32_t column : columns) {
+    if (volumes.distances[column] - scene.refusal_margins[column] > radius + margin) {
+      refuse_column(column);
+    } else {
+      AddVoice(scene, volumes, column);
+    }
+  }
+  if (const size_t max_count = kMaxVoicesPerLimit * voice_limit; voices_.size() > max_count) {
+    radius = std::max(PartitionVoices(max_count) - margin, 0.0F);
+    for (const RankedVoice& voice : std::span(voices_).subspan(max_count))
+      refuse_column(voice.column);
+  }
+  if (refused_count == 0) return std::nullopt;
+  kept_distance_ = radius + margin;
+  const TimePoint mix_start = GetSlotTime(scene.window.slot);
+  return MixRefusal{.hearing_radius = radius,
+                    .voice_count = static_cast<uint32_t>(columns.size() - refused_count),
+                    .oldest_age = ToCompactDelay(mix_start - start),
+                    .newest_age = ToCompactDelay(mix_start - scene.newest_capture_time)};
+}
+
+float VoiceLimiter::FindRadius(const Scene& scene, const ColumnVolumes& volumes,
+                               size_t voice_limit) {
+  const TimePoint middle =
+      scene.oldest_capture_time + (scene.newest_capture_time - scene.oldest_capture_time) / 2;
+  near_columns_.resize(volumes.volumes.size());
+  // The first radius only saves time: it usually holds enough voices.
+  for (const float search_radius : {search_radius_, INFINITY}) {
+    voices_.clear();
+    const size_t count = ListHeardColumns(volumes, search_radius, near_columns_.data());
+    for (const uint32_t column : std::span(near_columns_).first(count)) {
+      if (WasTalking(scene.segments[column], middle))
+        voices_.push_back({.distance = volumes.distances[column]});
+    }
+    if (voices_.size() < voice_limit) continue;
+    const float radius = PartitionVoices(voice_limit - 1);
+    search_radius_ = kSearchRadiusGrowth * radius;
+    return radius;
+  }
+  return INFINITY;
+}
+
+void VoiceLimiter::AddVoice(const Scene& scene, const ColumnVolumes& volumes, uint32_t column) {
+  const SceneSegment& segment = scene.segments[column];
+  if (segment.frame->is_performer) return;
+  voices_.push_back({.distance = volumes.distances[column] - scene.refusal_margins[column],
+                     .speaker_index = segment.speaker_index,
+                     .column = column});
+}
+
+float VoiceLimiter::PartitionVoices(size_t count) {
+  const auto boundary = voices_.begin() + static_cast<ptrdiff_t>(count);
+  std::nth_element(voices_.begin(), boundary, voices_.end());
+  return boundary->distance;
+}
+
+}  // namespace localemix

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "mixing/scene.h"
+
+namespace localemix {
+
+// Shrinks a listener's hearing radius to a number of voices. Performers are exempt.
+class VoiceLimiter {
+ public:
+  // `columns` are the audible ones of `volumes`. Sets the volumes of the refused ones to 0, and
+  // returns nullopt if there are none.
+  std::optional<MixRefusal> RefuseFarthest(const Scene& scene, const MixListener& listener,
+                                           std::span<const uint32_t> columns, size_t voice_limit,
+                                           ColumnVolumes& volumes);
+  // The last refusal covers every speaker who was farther from the listener's present position.
+  float GetKeptDistance() const { return kept_distance_; }
+
+ private:
+  struct RankedVoice {
+    float distance = 0;          // A lower bound for the speaker's position at the frame's capture.
+    uint32_t speaker_index = 0;  // Breaks ties alike in every mix.
+    uint32_t column = 0;
+    auto operator<=>(const RankedVoice&) const = default;
+  };
+
+  // Returns the distance within which `voice_limit` speakers talk at once, or infinity.
+  float FindRadius(const Scene& scene, const ColumnVolumes& volumes, size_t voice_limit);
+  void AddVoice(const Scene& scene, const ColumnVolumes& volumes, uint32_t column);
+  // Moves the `count` nearest of `voices_` to its front, and returns the next one's distance.
+  float PartitionVoices(size_t count);
+
+  std::vector<uint32_t> near_columns_;
+  std::vector<RankedVoice> voices_;
+  float kept_distance_ = 0;
+  float search_radius_ = 1;  // Consecutive listeners are neighbours, with similar radii.
+};
+
+}  // namespace localemix

@@ -1,0 +1,83 @@
+#include <gtest/gtest.h>
+
+#include "mixer/capacity_estimator.h"
+#include "mixer/read_progress.h"
+#include "mixer/reservation_ledger.h"
+
+namespace localemix {
+namespace {
+
+TEST(CapacityEstimatorTest, ApproachesTheCapacityFromBelowAtAnyCost) {
+  for (const uint32_t true_capacity : {100, 1000, 10000}) {
+    CapacityEstimator estimator;
+    uint32_t listener_count = 0;
+    for (int step = 0; step < 50; ++step) {
+      estimator.AddSample(0.1 + (kTargetUtilization - 0.1) * listener_count / true_capacity,
+                          listener_count);
+      listener_count = estimator.GetCapacity();
+      ASSERT_LE(listener_count, true_capacity);
+    }
+    EXPECT_GE(listener_count, true_capacity * 0.97);
+    EXPECT_FALSE(estimator.IsSaturated());
+  }
+}
+
+TEST(CapacityEstimatorTest, IgnoresAStallButNotASlowerHost) {
+  CapacityEstimator estimator;
+  for (int step = 0; step < 25; ++step) estimator.AddSample(step < 20 ? 0.3 : 1, 100);
+  EXPECT_GE(estimator.GetCapacity(), 300);
+  for (int step = 0; step < 10; ++step) estimator.AddSample(1, 100);
+  EXPECT_LT(estimator.GetCapacity(), 100);
+  EXPECT_TRUE(estimator.IsSaturated());
+}
+
+TEST(ReservationLedgerTest, StopsJoinsBeforeHandoversByItsShareOfTheLargestFailover) {
+  ReservationLedger ledger;
+  ReservationLedger::Counts counts{.capacity = 100,
+                                   .reserved_count = 70,
+                                   .standby_counts = {5, 20, 10},
+                                   .largest_site_share = 0.25};
+  ledger.SetCounts(counts);
+  EXPECT_EQ(ledger.CountFreeForJoins(), 10);
+  counts.standby_counts[0] = 60;
+  ledger.SetCounts(counts);
+  EXPECT_EQ(ledger.CountFreeForJoins(), 5);
+  EXPECT_EQ(ledger.CountFree(), 30);
+  for (int count = 0; count < 33; ++count) ledger.AddReservation();
+  EXPECT_EQ(ledger.CountFree(), 0);
+  EXPECT_EQ(ledger.CountExcess(), 3);
+}
+
+class ReadProgressTest : public testing::Test {
+ protected:
+  void ReadFor(Duration duration, Duration wait) {
+    for (const TimePoint end = now + duration; now < end;) {
+      progress.RecordArrival((now += 5ms) - wait);
+      progress.FinishReading(now);
+    }
+  }
+
+  ReadProgress progress;
+  TimePoint now{1000s};
+};
+
+TEST_F(ReadProgressTest, MixOfADistantSpeakerSurvivesOnlyAShortStall) {
+  ReadFor(1s, 1ms);
+  EXPECT_GT(progress.GetMixDeadline(now - 300ms), now + 55ms);
+  EXPECT_LT(progress.GetMixDeadline(now - 300ms), now + 100ms);
+  now += 500ms;
+  progress.FinishReading(now);
+  EXPECT_LT(progress.GetMixDeadline(now - 500ms), now);
+  EXPECT_EQ(progress.GetQueueDelay(), 0us);
+}
+
+TEST_F(ReadProgressTest, StandingQueueLimitsTheAgeOfEveryPosition) {
+  ReadFor(1s, 40ms);
+  EXPECT_EQ(progress.GetQueueDelay(), 40ms);
+  EXPECT_EQ(progress.GetMixDeadline(now - 190ms), now + 10ms);
+  ReadFor(100ms, 1ms);
+  EXPECT_EQ(progress.GetQueueDelay(), 0us);
+}
+
+}  // namespace
+}  // namespace localemix

@@ -1,0 +1,65 @@
+#include "mixing/slot_budget.h"
+
+#include <gtest/gtest.h>
+
+namespace localemix {
+namespace {
+
+// Runs a SlotBudget against a mixer whose slots take time.
+class SlotBudgetTest : public testing::Test {
+ protected:
+  // Each listener has `voice_count` voices in range. 700 of them take all of the time.
+  void RunFor(Duration duration, size_t voice_count) {
+    max_lag = {};
+    for (const TimePoint end = now + duration; now < end; slot_time += kSlotDuration) {
+      idle_time += std::max(slot_time - now, 0us);
+      now = std::max(now, slot_time);
+      if (now - sample_time >= 100ms) {
+        const Duration interval = now - std::exchange(sample_time, now);
+        budget.SetUtilization(now,
+                              1 - ToSeconds(std::exchange(idle_time, {})) / ToSeconds(interval));
+      }
+      max_lag = std::max(max_lag, now - slot_time);
+      limits = budget.PlanSlots(now, now - slot_time, work);
+      const size_t mixed_count = std::min(voice_count, limits.voice_limit);
+      work.crowd_pair_slots = work.mixed_pair_slots += mixed_count;
+      work.refused_pair_slots += voice_count - mixed_count;
+      ++work.crowd_slots;
+      now += kSlotDuration * static_cast<int>(300 + mixed_count) / 1000;
+    }
+  }
+
+  SlotBudget budget;
+  LoadLimits limits;
+  MixWork work;
+  TimePoint now{1000s};
+  TimePoint slot_time = now;
+  TimePoint sample_time = now;
+  Duration idle_time{};
+  Duration max_lag{};
+};
+
+TEST_F(SlotBudgetTest, RefusesNothingForStallsOfABusyMixer) {
+  for (const Duration stall : {10ms, 50ms, 50ms, 30ms, 150ms}) {
+    now += stall;
+    RunFor(1s, 600);
+  }
+  EXPECT_TRUE(limits.is_economizing);
+  EXPECT_EQ(work.refused_pair_slots, 0);
+}
+
+TEST_F(SlotBudgetTest, FindsTheLargestLimitThatFitsAndRecovers) {
+  for (const size_t voice_count : {800, 1500, 2800}) {
+    RunFor(1s, 100);
+    EXPECT_FALSE(limits.is_economizing);
+    EXPECT_FALSE(limits.IsRefusing());
+    RunFor(3s, voice_count);
+    EXPECT_LT(max_lag, kMaxPositionAge) << voice_count;
+    RunFor(2s, voice_count);
+    EXPECT_LE(max_lag, kFrameDuration);
+    EXPECT_NEAR(static_cast<double>(limits.voice_limit), 600, 60);
+  }
+}
+
+}  // namespace
+}  // namespace localemix

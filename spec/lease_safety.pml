@@ -126,6 +126,13 @@ inline renew_token(duration) {
   tokens[t].expiry = (RULE(7) -> MAX(tokens[t].expiry, duration) : duration)
 }
 
+/* A distant client adds the tick for which the stamp has travelled, and still waits for all of it.
+ * Without rule 12, it adds more than that travel time. */
+inline renew_distant_token() {
+  tokens[t].granted = MAX(tokens[t].granted, MAX_LEASE + (RULE(12) -> 0 : 1));
+  tokens[t].expiry = MAX_LEASE + 1
+}
+
 inline restart_client() {
   forget_tokens_through(last_token);
   holder_token = 0;
@@ -161,6 +168,7 @@ inline run_client_step() {
      }
   :: d_step { a == 0 && tokens[t].is_renewable -> renew_token(1) }
   :: d_step { a == 0 && tokens[t].is_renewable -> renew_token(MAX_LEASE) }
+  :: d_step { a == 0 && tokens[t].is_renewable -> renew_distant_token() }
   :: d_step {
        a == 0 && t == successor_token ->
        tokens[holder_token].offered = tokens[holder_token].offered | BIT(t)

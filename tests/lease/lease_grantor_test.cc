@@ -31,6 +31,22 @@ TEST(LeaseGrantorTest, NoGrantOutlastsTheWaitOfTheNextStart) {
   EXPECT_LE(grantor.GetEarliestGrantTime(kSecond), LeaseGrantor(now).GetEarliestGrantTime(kSecond));
 }
 
+TEST(LeaseGrantorTest, DistantClientsLeaseEndsBeforeTheNextStartsGrantArrivesOnAnyLink) {
+  constexpr Duration kRoundTrip = 900ms;
+  for (Duration downlink{}; downlink <= kRoundTrip; downlink += 50ms) {
+    LeaseGrantor grantor(TimePoint{});
+    grantor.SetNearestRoundTrip(kRoundTrip);
+    const uint32_t token = grantor.IssueUnconditionalToken(kNow, kFirst);
+    const Duration duration = grantor.RenewToken(kNow, token, kStamp, 1h)->not_after - kStamp.stamp;
+    EXPECT_GT(duration, kRoundTrip + 300ms);
+    EXPECT_EQ(grantor.GetEarliestGrantTime(kSecond), kNow + AddMaxDrift(duration));
+    // Unless the uplink is the slower direction, the next start may use any network.
+    const Duration next_uplink = std::max(kRoundTrip / 2 - downlink, 0us);
+    EXPECT_LE(kNow - downlink + AddMaxDrift(duration),
+              LeaseGrantor(kNow).GetFirstGrantTime() + next_uplink);
+  }
+}
+
 TEST(LeaseGrantorTest, WaitsOutAnAbandonedConditionalGrantButNotAReleasedOne) {
   LeaseGrantor grantor(TimePoint{});
   const uint32_t token = grantor.IssueUnconditionalToken(kNow, kFirst);

@@ -61,10 +61,21 @@ TEST_F(HandshakeTest, LargestReplyIsSmallerThanSmallestHello) {
                    SiteId{31},     DisconnectReason::kBanned,
                    longest,        AttachmentId{UINT64_MAX}};
   EXPECT_LT(MakeReply(reply).size(), MakeHello({}).size());
-  // Only a request with a valid signed state gets a referral.
   reply.referral = MakeIpv4Address(UINT32_MAX, UINT16_MAX);
   EXPECT_LT(MakeReply(reply).size(),
             MakeHello({.attach = AttachRequest{token.signed_state}}).size());
+}
+
+TEST_F(HandshakeTest, FullestReplyToAProbeIsSmallerThanTheProbe) {
+  token.ticket = SealTicket({}, {});
+  HelloReply reply{.hold_time = 1h,
+                   .stamp = kDistantFuture,
+                   .mixer_id = NodeId{UINT32_MAX},
+                   .retry_after = 1min,
+                   .partition_sites = kAllSites,
+                   .referral = MakeIpv4Address(UINT32_MAX, UINT16_MAX)};
+  reply.winning_start = {UnixTime{kDistantFuture.time_since_epoch()}, 24h};
+  EXPECT_LT(MakeReply(reply).size(), MakeHello({}).size());
 }
 
 }  // namespace

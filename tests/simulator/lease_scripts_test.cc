@@ -1,0 +1,102 @@
+// One minimal fault script for each way in which a listener can lose its emitter.
+
+#include <gmock/gmock.h>
+
+#include "tests/simulator/small_world.h"
+#include "tests/testbed/small_plan.h"
+
+namespace localemix {
+namespace {
+
+using enum FaultAction;
+
+// The listener is 7, 35 and 60 ms from the sites A, B and C, and is mixed in the nearest one that
+// runs. A speaker in C talks throughout.
+class LeaseScriptTest : public testing::Test {
+ protected:
+  LeaseScriptTest() {
+    config_.matrix.SetDelay(0, 2, 55ms);
+    config_.matrix.SetDelay(1, 2, 30ms);
+    config_.matrix.SetDelay(1, 3, 35ms);
+    config_.matrix.SetDelay(2, 3, 60ms);
+    config_.settle_time = 3s;
+    config_.cluster.policy = Policy::kNearest;
+    config_.cluster.engine.codec = Codec::kTagged;
+    config_.trace.players.push_back({.id = PlayerId{2},
+                                     .city = "C",
+                                     .waypoints = {{0s, {3, 0, 0}, MoveKind::kJoin}},
+                                     .talk_spurts = {{0s, 1h}}});
+  }
+
+  TracePlayer& GetListener() { return config_.trace.players[0]; }
+
+  void AddFault(Duration time, FaultAction action, const std::string& site, Duration value = {}) {
+    config_.trace.faults.push_back({time, action, {FaultTargetKind::kCity, site}, value});
+  }
+
+  // `metric` shows that the script has had its effect.
+  void ExpectNoViolation(const std::string& metric, Duration limit) {
+    const RunReport report = SimulateRun(std::move(config_));
+    EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
+    EXPECT_GT(report.at(metric), 0);
+    EXPECT_LE(report.at(metric), ToMilliseconds(limit));
+  }
+};
+
+TEST_F(LeaseScriptTest, StandbyFailsWhileItsGrantIsInFlight) {
+  AddFault(3s, kKill, "A");
+  AddFault(3200ms, kKill, "B");
+  ExpectNoViolation("failover_gap_max_ms", 1s);
+}
+
+TEST_F(LeaseScriptTest, StandbyHasRestartedJustBeforeTheHolderFails) {
+  AddFault(2900ms, kWipe, "B");
+  AddFault(2950ms, kRestart, "B");
+  AddFault(3s, kKill, "A");
+  ExpectNoViolation("failover_gap_max_ms", 1s);
+}
+
+TEST_F(LeaseScriptTest, SuccessorFailsDuringAnEvacuation) {
+  AddFault(3s, kIsolate, "A");
+  AddFault(3300ms, kKill, "B");
+  AddFault(3600ms, kHeal, "A");
+  ExpectNoViolation("failover_gap_max_ms", 2s);
+}
+
+TEST_F(LeaseScriptTest, PausedHolderResumesAsItsReplacementFails) {
+  AddFault(3s, kPause, "A");
+  AddFault(3500ms, kKill, "B");
+  AddFault(3550ms, kResume, "A");
+  ExpectNoViolation("failover_gap_max_ms", 1s);
+}
+
+TEST_F(LeaseScriptTest, HolderStopsReceivingFromOtherSites) {
+  AddFault(3s, kDropReceived, "A");
+  ExpectNoViolation("failover_gap_max_ms", 1s);
+}
+
+TEST_F(LeaseScriptTest, FirstHolderFailsWhileTheJoinsGrantIsInFlight) {
+  GetListener().waypoints[0].time = 3s;
+  AddFault(3810ms, kKill, "A");
+  ExpectNoViolation("join_max_ms", 1500ms);
+}
+
+TEST_F(LeaseScriptTest, SecondLoginFollowsOneWhoseHolderIsPaused) {
+  config_.has_second_logins = true;
+  GetListener().waypoints.push_back({3s, {}, MoveKind::kLeave});
+  GetListener().waypoints.push_back({3s, {}, MoveKind::kJoin});
+  AddFault(2990ms, kPause, "A");
+  AddFault(3900ms, kResume, "A");
+  ExpectNoViolation("join_max_ms", 1500ms);
+}
+
+TEST_F(LeaseScriptTest, SatellitePlayerJoinsInTwoRoundTripsWhileASiteIsDown) {
+  GetListener().access_delay = 305ms;
+  GetListener().jitter = 30ms;
+  GetListener().waypoints[0].time = 3s;
+  AddFault(1s, kKill, "B");
+  ExpectNoViolation("join_max_ms", 1900ms);
+}
+
+}  // namespace
+}  // namespace localemix

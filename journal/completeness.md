@@ -27,7 +27,7 @@ Now time is incomplete until it is certified. All figures below are simulated.
 | A frame counted as missing 250 ms after its watermark | A jitter buffer that stayed 450 ms deep made 46% of one run's undisturbed time incomplete | The watermark waits, up to 750 ms, while the stream is being released. That run fell to 1.2% |
 | A stream's first listed frame implied the 25 before it | A speaker who talked while joining caused 550 ms of notice for everybody nearby | Frames before the first grant are logged, but not listed. Three runs fell from 2.8 to 4.3% to at most 0.4% |
 | Each hop widened a time by its causal bounds | One lost frame cost up to 1.1 s on a satellite link | Causal bounds only until the offset has settled. Of 34 seeds of `--random-conditions` over the 2% limit, 16 remained |
-| Every listener attachment logged uplink gaps | A satellite client's distant successor logged one although nothing was lost. That was 13 of the 16 | Only the lease holder logs them |
+| A client repeats only the header of a frame that is over 250 ms old | 13 of those 16 had an uplink gap near a satellite player. I blamed distant successors, and limited gaps to the lease holder, which changed nothing | The mixer had rejected packets with such a header as malformed |
 | A restarted source marked 3 s | Notices lasted longer than any failover | 2 s from its last settled time |
 
 ## Costs and limits

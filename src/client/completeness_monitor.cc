@@ -46,8 +46,10 @@ void CompletenessMonitor::ReportSkippedMixes(const PlayedEmission& previous,
 void CompletenessMonitor::ApplyCertificate(const ReceivedEmission& emission,
                                            const Certificate& certificate) {
   const std::pair id(emission.fencing_token, certificate.interval_number);
-  if (std::exchange(interval_id_, id) != id) {
-    ReportUntil(emission.send_time.end - certificate.start_age_ms * 1ms,
+  const TimePoint start = emission.send_time.end - certificate.start_age_ms * 1ms;
+  if (std::exchange(interval_id_, id) != id && start > pending_start_) {
+    // A successor states the same start slightly later, which must not cause a second notice.
+    ReportUntil(start + kNoticeTimeTolerance,
                 certificate.follows_stale_position ? NoticeReason::kStalePosition
                                                    : NoticeReason::kIncomplete);
   }

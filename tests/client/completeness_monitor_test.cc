@@ -86,7 +86,7 @@ TEST_F(CompletenessMonitorTest, ReportsTheTimeBetweenTwoIntervalsOnceWithItsReas
   monitor_.ObserveEmission(emission, true);
   PlayMixes(5s);
   EXPECT_THAT(notices_, ElementsAre(FieldsAre(NoticeReason::kStalePosition, start,
-                                              interval_start_ + kRoundTrip)));
+                                              interval_start_ + kRoundTrip + kNoticeTimeTolerance)));
 }
 
 TEST_F(CompletenessMonitorTest, ReportsAllTimeOfAnOutage) {

@@ -13,9 +13,11 @@ void CompletenessMonitor::ObserveEmission(const ReceivedEmission& emission,
   } else if (!follows_predecessor) {
     ReportSkippedMixes(*previous_, emission);
   }
+  const bool starts_frame =
+      emission.mix && (emission.mix->IsCrowded() || !emission.mix->speakers.empty());
   previous_ = {.fencing_token = emission.fencing_token,
                .mix_sequence = emission.mix_sequence,
-               .mix_count = static_cast<uint8_t>(report.mix_count + (emission.mix ? 1 : 0)),
+               .mix_count = static_cast<uint8_t>(report.mix_count + (starts_frame ? 1 : 0)),
                .send_time = emission.send_time.start};
   if (report.certificate) ApplyCertificate(emission, *report.certificate);
 }
@@ -40,7 +42,8 @@ void CompletenessMonitor::ReportSkippedMixes(const PlayedEmission& previous,
                               emission.send_time.start <= previous.send_time + kFrameAgePeriod;
   if (!is_age_bounded || start <= pending_start_)
     return ReportUntil(emission.send_time.end, NoticeReason::kIncomplete);
-  observer_.OnNotice({NoticeReason::kIncomplete, start, emission.send_time.end - kFrameDuration});
+  observer_.OnNotice({NoticeReason::kIncomplete, start,
+                      emission.send_time.end - report.min_frame_age_ms * 1ms + kFrameDuration});
 }
 
 void CompletenessMonitor::ApplyCertificate(const ReceivedEmission& emission,
@@ -49,9 +52,9 @@ void CompletenessMonitor::ApplyCertificate(const ReceivedEmission& emission,
   const TimePoint start = emission.send_time.end - certificate.start_age_ms * 1ms;
   if (std::exchange(interval_id_, id) != id && start > pending_start_) {
     // A successor states the same start slightly later, which must not cause a second notice.
-    ReportUntil(start + kNoticeTimeTolerance,
-                certificate.follows_stale_position ? NoticeReason::kStalePosition
-                                                   : NoticeReason::kIncomplete);
+    ReportUntil(start + kNoticeTimeTolerance, certificate.follows_stale_position
+                                                  ? NoticeReason::kStalePosition
+                                                  : NoticeReason::kIncomplete);
   }
   pending_start_ =
       std::max(pending_start_, emission.send_time.start - certificate.end_age_ms * 1ms);

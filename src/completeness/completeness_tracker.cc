@@ -42,7 +42,7 @@ void CompletenessTracker::RemoveSource(TimePoint now, NodeId source,
   // After a quick restart of the source, its speakers have yet to fail over.
   for (const CellAddress& block_cells : cells)
     AddMark(block_cells, {start, std::max(start + kFailoverTime, now)});
-  settled_times_.erase(source);
+  settled_times_[source] = now;
 }
 
 void CompletenessTracker::ApplyWatermarks(TimePoint now) {

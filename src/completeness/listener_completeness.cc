@@ -62,7 +62,8 @@ void ListenerCompleteness::CheckWindows(TimePoint now, TimePoint mixed_time,
     const TimeInterval captures{checked_end_, window->end};
     if (captures.start < now - kEvidenceTimeout) {
       AddGap(captures);
-    } else if (is_mixed && tracker.GetSettledTime(find_sources(window->reach)) >= captures.end) {
+    } else if (is_mixed && tracker.GetSettledTime(
+                               UpdateSources(now, find_sources(window->reach))) >= captures.end) {
       tracker.VisitMarks(window->reach, [&](TimeInterval mark) {
         if (mark.Overlaps(captures)) AddGap(mark);
       });
@@ -76,13 +77,15 @@ void ListenerCompleteness::CheckWindows(TimePoint now, TimePoint mixed_time,
 }
 
 CompletenessReport ListenerCompleteness::MakeReport(TimePoint stamp,
-                                                    std::optional<TimePoint> oldest_capture_time) {
+                                                    std::optional<TimeInterval> captures) {
   using std::chrono::ceil;
   using std::chrono::floor;
   using std::chrono::milliseconds;
-  UpdateMaxFrameAge(stamp, stamp - oldest_capture_time.value_or(stamp));
-  CompletenessReport report{mix_count_, SaturateMilliseconds(ceil<milliseconds>(GetMaxFrameAge()))};
-  if (oldest_capture_time) ++mix_count_;
+  UpdateFrameAges(stamp, captures);
+  const Duration min_age = std::min({frame_ages_.min, previous_frame_ages_.min, GetMaxFrameAge()});
+  CompletenessReport report{mix_count_, SaturateMilliseconds(floor<milliseconds>(min_age)),
+                            SaturateMilliseconds(ceil<milliseconds>(GetMaxFrameAge()))};
+  if (captures) ++mix_count_;
   if (handover_time_ && stamp < *handover_time_ + kEvidenceTimeout) return report;
   ApplyFinalDuration({});
   AdvanceInterval();
@@ -108,6 +111,22 @@ void ListenerCompleteness::ApplyFinalDuration(Duration duration) {
   certified_.start = *std::exchange(handover_time_, std::nullopt) - duration;
 }
 
+std::span<const NodeId> ListenerCompleteness::UpdateSources(TimePoint now,
+                                                            std::span<const NodeId> sources) {
+  for (const NodeId source : sources) {
+    const size_t index = std::ranges::find(sources_, source) - sources_.begin();
+    if (index == sources_.size()) sources_.push_back(source);
+    source_times_.resize(sources_.size());
+    source_times_[index] = now;
+  }
+  for (auto index = std::ssize(sources_) - 1; index >= 0; --index) {
+    if (source_times_[index] >= checked_end_) continue;
+    sources_.erase(sources_.begin() + index);
+    source_times_.erase(source_times_.begin() + index);
+  }
+  return sources_;
+}
+
 // Passes at most one gap for each emission, so that the client learns the end of each interval.
 void ListenerCompleteness::AdvanceInterval() {
   if (!gaps_.empty() && gaps_.front().captures.start <= certified_.end) {
@@ -123,12 +142,14 @@ void ListenerCompleteness::AdvanceInterval() {
   certified_.end = std::max(certified_.start, std::min(mixed_end_, next_gap_start));
 }
 
-void ListenerCompleteness::UpdateMaxFrameAge(TimePoint now, Duration frame_age) {
+void ListenerCompleteness::UpdateFrameAges(TimePoint now, std::optional<TimeInterval> captures) {
   if (now >= period_end_) {
     period_end_ = now + kFrameAgePeriod;
-    previous_max_frame_age_ = std::exchange(max_frame_age_, {});
+    previous_frame_ages_ = std::exchange(frame_ages_, {});
   }
-  max_frame_age_ = std::max(max_frame_age_, frame_age);
+  if (!captures) return;
+  frame_ages_.min = std::min(frame_ages_.min, now - captures->end);
+  frame_ages_.max = std::max(frame_ages_.max, now - captures->start);
 }
 
 }  // namespace localemix

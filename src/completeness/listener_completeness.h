@@ -35,11 +35,11 @@ class ListenerCompleteness {
   void CheckWindows(TimePoint now, TimePoint mixed_time, const CompletenessTracker& tracker,
                     SourceLookup find_sources);
 
-  // Returns the report of an emission with `stamp`. `oldest_capture_time` is that of its mix, and
-  // is absent for a keepalive.
-  CompletenessReport MakeReport(TimePoint stamp, std::optional<TimePoint> oldest_capture_time);
+  // Returns the report of an emission with `stamp`. `captures` bounds the frames that start in
+  // its mix, and is absent if none does.
+  CompletenessReport MakeReport(TimePoint stamp, std::optional<TimeInterval> captures);
   // See CompletenessReport::max_frame_age_ms.
-  Duration GetMaxFrameAge() const { return std::max(max_frame_age_, previous_max_frame_age_); }
+  Duration GetMaxFrameAge() const { return std::max(frame_ages_.max, previous_frame_ages_.max); }
 
   // After a handover, the predecessor checks its remaining windows. Once it has none, this returns
   // how long the time without a gap before the last one's end is.
@@ -57,9 +57,15 @@ class ListenerCompleteness {
     TimeInterval captures;
     NoticeReason reason{};
   };
+  struct FrameAges {
+    Duration min = kEvidenceTimeout;
+    Duration max{};
+  };
 
+  // Adds `sources` to those that the windows up to `now` wait for, and returns all of them.
+  std::span<const NodeId> UpdateSources(TimePoint now, std::span<const NodeId> sources);
   void AdvanceInterval();
-  void UpdateMaxFrameAge(TimePoint now, Duration frame_age);
+  void UpdateFrameAges(TimePoint now, std::optional<TimeInterval> captures);
 
   TimeInterval certified_;
   TimePoint checked_end_{};  // `gaps_` has all marks up to this time. The first window starts here.
@@ -69,14 +75,17 @@ class ListenerCompleteness {
   std::vector<Window> windows_;        // Oldest first.
   std::optional<CellBox> open_reach_;  // Of the time after the last window.
   std::vector<Gap> gaps_;              // By start.
+  // A source may withdraw its subscription before the tracker has applied its last runs.
+  std::vector<NodeId> sources_;
+  std::vector<TimePoint> source_times_;  // When each was last found.
   std::optional<TimePoint> handover_time_;
   uint8_t interval_number_ = 0;
   uint8_t mix_count_ = 0;
   bool follows_stale_position_ = false;
 
-  // The highest frame ages of the current and the previous kFrameAgePeriod.
-  Duration max_frame_age_{};
-  Duration previous_max_frame_age_{};
+  // Of the current and the previous kFrameAgePeriod.
+  FrameAges frame_ages_;
+  FrameAges previous_frame_ages_;
   TimePoint period_end_ = kDistantPast;
 };
 

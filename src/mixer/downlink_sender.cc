@@ -29,6 +29,17 @@ void SendPackets(std::span<PendingDownlink> packets, DatagramSink& sink) {
   sink.Flush();
 }
 
+// Bounds the capture times of the frames that start in a mix that was rendered at `now`, if any do.
+std::optional<TimeInterval> BoundCaptures(TimePoint now, const RenderedMix& mix) {
+  const TimePoint start_time = now - mix.description.lag;
+  if (mix.description.IsCrowded())
+    return {{mix.oldest_capture_time, start_time - FromCompactDelay(mix.description.newest_age)}};
+  if (mix.description.speakers.empty()) return std::nullopt;
+  const auto [newest, oldest] =
+      std::ranges::minmax(mix.description.speakers, {}, &SpeakerSummary::age);
+  return {{start_time - FromCompactDelay(oldest.age), start_time - FromCompactDelay(newest.age)}};
+}
+
 Duration GetResendTimeout(const ClientLink& link) {
   return link.GetClock().GetRoundTrip() + kControlResendMargin;
 }
@@ -86,7 +97,8 @@ void DownlinkSender::QueueMix(size_t worker_index, Attachment& attachment, const
       context_.now, GetResendTimeout(link),
       {control_buffer.data(), std::min(free_size, control_buffer.size())});
   PendingDownlink& packet = QueuePacket(worker_index, attachment, control);
-  Emission& emission = AddEmission(worker_index, attachment, packet, mix.oldest_capture_time);
+  Emission& emission =
+      AddEmission(worker_index, attachment, packet, BoundCaptures(context_.now, mix));
   packet.deadline =
       std::min(packet.deadline, context_.reading.GetMixDeadline(mix.oldest_position_time));
   emission.mix = mix.description;
@@ -141,7 +153,7 @@ PendingDownlink& DownlinkSender::QueuePacket(size_t worker_index, Attachment& at
 
 Emission& DownlinkSender::AddEmission(size_t worker_index, Attachment& attachment,
                                       PendingDownlink& packet,
-                                      std::optional<TimePoint> oldest_capture_time) {
+                                      std::optional<TimeInterval> captures) {
   EmissionState& state = attachment.emission;
   LOCALEMIX_CHECK(state.lease.CanEmit(context_.now) && state.token == state.lease.GetToken());
   // This keeps a listener's emissions in order, and stops the state machine if the workers lag.
@@ -152,8 +164,7 @@ Emission& DownlinkSender::AddEmission(size_t worker_index, Attachment& attachmen
   return packet.downlink.emission.emplace(Emission{
       .fencing_token = state.token,
       .mix_sequence = state.next_mix_sequence++,
-      .completeness =
-          state.completeness.MakeReport(packet.downlink.timing.stamp, oldest_capture_time)});
+      .completeness = state.completeness.MakeReport(packet.downlink.timing.stamp, captures)});
 }
 
 }  // namespace localemix

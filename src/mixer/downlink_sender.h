@@ -40,7 +40,7 @@ class DownlinkSender {
   PendingDownlink& QueuePacket(size_t worker_index, Attachment& attachment,
                                const ControlSegment& control);
   Emission& AddEmission(size_t worker_index, Attachment& attachment, PendingDownlink& packet,
-                        std::optional<TimePoint> oldest_capture_time);
+                        std::optional<TimeInterval> captures);
 
   const MixerContext& context_;
   std::deque<WorkerQueue> queues_;

@@ -18,6 +18,11 @@ Interest ToInterest(AttachmentRole role) {
   return role == AttachmentRole::kStandby ? Interest::kDormant : Interest::kNone;
 }
 
+TimePoint EstimateSendTime(TimePoint arrival, const ClientLink& link, const Uplink& uplink) {
+  return std::clamp(link.GetClock().ToLocalTime(uplink.timing.stamp), arrival - kIdleTimeout,
+                    arrival);
+}
+
 // Returns `pose` unchanged unless `later` is newer and within the speed limit.
 VerifiedPose AdvancePose(VerifiedPose pose, TimePoint time, const Pose& later) {
   if (GetLength(later.position - pose.pose.position) <=
@@ -72,7 +77,14 @@ Attachment* UplinkReceiver::FindAttachment(ByteView datagram) const {
 void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attachment& attachment,
                                  const Uplink& uplink) {
   ClientLink& link = attachment.link;
-  if (uplink.role == AttachmentRole::kClosing) return RemoveAttachment(attachment);
+  if (uplink.role == AttachmentRole::kClosing) {
+    // The packet repeats the last frame, all of whose other copies may have been lost.
+    if (uplink.voice && link.GetClock().IsSynchronized() &&
+        uplink.state_count == attachment.state_count)
+      PublishVoice(arrival, attachment, attachment.GetPose(),
+                   EstimateSendTime(arrival, link, uplink), *uplink.voice);
+    return RemoveAttachment(attachment);
+  }
   if (!attachment.packet_limiter.AdmitEvent(arrival)) {
     ++context_.status.rate_limited_packets;
     return;
@@ -86,8 +98,7 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
   ReceiveMessages(attachment, uplink.control);
   if (!uplink.control.messages.empty()) UpdateListenerSettings(attachment);
 
-  const TimePoint send_time =
-      std::clamp(link.GetClock().ToLocalTime(uplink.timing.stamp), arrival - kIdleTimeout, arrival);
+  const TimePoint send_time = EstimateSendTime(arrival, link, uplink);
   attachment.uplink_delay.AddSample(arrival, arrival - send_time);
   if (is_newest) {
     if (source != link.GetAddress()) {

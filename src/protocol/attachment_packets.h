@@ -127,6 +127,6 @@ struct Downlink {
   LOCALEMIX_FIELDS(timing, epoch, path_challenge, readiness, emission, control)
 };
 // Bounds the encoded size of a Downlink without its Mix, manifest entries and control messages.
-inline constexpr size_t kMaxDownlinkOverhead = 109;
+inline constexpr size_t kMaxDownlinkOverhead = 112;
 
 }  // namespace localemix

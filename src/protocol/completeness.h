@@ -27,13 +27,15 @@ struct Certificate {
 
 // Part of every emission.
 struct CompletenessReport {
-  // The mixes among the token's earlier emissions, so that a client can tell a lost mix from a lost
-  // keepalive. Wraps around.
+  // The token's earlier emissions in whose mix a frame started, so that a client can tell whether a
+  // lost emission matters. Wraps around.
   uint8_t mix_count = 0;
-  // Bounds the time from a capture until its mix, for the mixes of the last kFrameAgePeriod.
+  // These two bound the time from a capture until its mix, for the mixes of the last
+  // kFrameAgePeriod.
+  uint16_t min_frame_age_ms = 0;
   uint16_t max_frame_age_ms = 0;
   std::optional<Certificate> certificate;  // The newest one.
-  LOCALEMIX_FIELDS(mix_count, max_frame_age_ms, certificate)
+  LOCALEMIX_FIELDS(mix_count, min_frame_age_ms, max_frame_age_ms, certificate)
 };
 
 }  // namespace localemix

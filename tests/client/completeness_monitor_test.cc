@@ -11,6 +11,7 @@ using testing::IsEmpty;
 
 constexpr TimePoint kStartTime{1000s};
 constexpr Duration kRoundTrip = 30ms;
+constexpr uint16_t kMinFrameAgeMs = 60;
 constexpr uint16_t kMaxFrameAgeMs = 100;
 
 class CompletenessMonitorTest : public testing::Test, public ClientObserver {
@@ -29,9 +30,10 @@ class CompletenessMonitorTest : public testing::Test, public ClientObserver {
                                   std::min<uint16_t>(start_age_ms, 1000)};
     return {.fencing_token = token_,
             .mix_sequence = sequence_++,
-            .mix = has_mix ? std::optional(Mix{}) : std::nullopt,
+            .mix = has_mix ? std::optional(Mix{.speakers = {SpeakerSummary{}}}) : std::nullopt,
             .send_time = {now_, now_ + kRoundTrip},
-            .completeness = {has_mix ? mix_count_++ : mix_count_, kMaxFrameAgeMs, certificate}};
+            .completeness = {has_mix ? mix_count_++ : mix_count_, kMinFrameAgeMs, kMaxFrameAgeMs,
+                             certificate}};
   }
 
   void PlayMixes(Duration duration) {
@@ -72,8 +74,9 @@ TEST_F(CompletenessMonitorTest, ReportsALostMixButNoLostKeepalive) {
   const TimePoint start = now_ - kMaxFrameAgeMs * 1ms - kFrameDuration;
   MakeEmission(true);
   monitor_.ObserveEmission(MakeEmission(false), false);
-  EXPECT_THAT(notices_, ElementsAre(FieldsAre(NoticeReason::kIncomplete, start,
-                                              now_ + kRoundTrip - kFrameDuration)));
+  EXPECT_THAT(notices_,
+              ElementsAre(FieldsAre(NoticeReason::kIncomplete, start,
+                                    now_ + kRoundTrip - kMinFrameAgeMs * 1ms + kFrameDuration)));
 }
 
 TEST_F(CompletenessMonitorTest, ReportsTheTimeBetweenTwoIntervalsOnceWithItsReason) {
@@ -85,8 +88,9 @@ TEST_F(CompletenessMonitorTest, ReportsTheTimeBetweenTwoIntervalsOnceWithItsReas
   emission.completeness.certificate->follows_stale_position = true;
   monitor_.ObserveEmission(emission, true);
   PlayMixes(5s);
-  EXPECT_THAT(notices_, ElementsAre(FieldsAre(NoticeReason::kStalePosition, start,
-                                              interval_start_ + kRoundTrip + kNoticeTimeTolerance)));
+  EXPECT_THAT(notices_,
+              ElementsAre(FieldsAre(NoticeReason::kStalePosition, start,
+                                    interval_start_ + kRoundTrip + kNoticeTimeTolerance)));
 }
 
 TEST_F(CompletenessMonitorTest, ReportsAllTimeOfAnOutage) {

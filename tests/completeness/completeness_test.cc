@@ -38,7 +38,7 @@ class CompletenessTest : public testing::Test {
       tracker_.ApplyWatermarks(now_);
       listener_.AddReach(now_, MakeCellBox({}, kListenerPosition, 40));
       listener_.CheckWindows(now_, is_mixed_ ? now_ : kDistantPast, tracker_,
-                             [](const CellBox&) { return std::span(&kSource, 1); });
+                             [&](const CellBox&) { return sources_; });
       if (const auto certificate = listener_.MakeReport(now_, std::nullopt).certificate) {
         certified_.push_back(
             {now_ - certificate->start_age_ms * 1ms, now_ - certificate->end_age_ms * 1ms});
@@ -68,6 +68,7 @@ class CompletenessTest : public testing::Test {
   TimePoint now_ = kStartTime;
   uint32_t sequence_ = UINT32_MAX - 60;
   std::span<const NodeId> subscribers_{&kMixer, 1};
+  std::span<const NodeId> sources_{&kSource, 1};
   bool reaches_source_ = true;
   bool reaches_mixer_ = true;
   bool is_mixed_ = true;
@@ -141,6 +142,18 @@ TEST_F(CompletenessTest, ExcludesAFrameThatPrecedesADelayedSubscription) {
   RunFor(2s);
   EXPECT_FALSE(IsCertified(capture_time));
   EXPECT_TRUE(IsCertified(capture_time + kFrameDuration));
+}
+
+TEST_F(CompletenessTest, AwaitsTheLastRunsOfASourceThatHasLeft) {
+  RunFor(1s);
+  reaches_mixer_ = false;
+  const TimePoint capture_time = Speak(1, 0);
+  RunFor(1500ms);
+  reaches_mixer_ = true;
+  ExchangeWatermarks();
+  sources_ = {};
+  RunFor(2s);
+  EXPECT_FALSE(IsCertified(capture_time));
 }
 
 TEST_F(CompletenessTest, ExcludesAnUplinkGap) {

@@ -134,13 +134,20 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
 }
 
 void Admission::AdmitListener(Attachment& attachment) {
+  // A join attaches to several mixers, and takes capacity only on the one that it chooses.
+  if (attachment.awaits_admission && !context_.AcceptsJoins()) {
+    ++context_.status.refused_attachments;
+    attachment.emission.earliest_time = kDistantFuture;
+    return DismissAttachment(attachment, DisconnectReason::kOverloaded);
+  }
+  if (attachment.awaits_admission) context_.capacity.AddReservation(attachment);
   if (attachment.emission.earliest_time != kDistantFuture) return;
   attachment.emission.earliest_time = context_.now;
   logins_.AnnounceLogin(attachment);
 }
 
 void Admission::AdmitJoin(Attachment& attachment, bool is_announced) {
-  context_.capacity.AddReservation(attachment);
+  attachment.awaits_admission = true;
   attachment.emission.earliest_time = context_.now + logins_.ComputeEvictionDelay(is_announced);
   logins_.AnnounceLogin(attachment);
   logins_.RequestEvictionProbes(attachment);

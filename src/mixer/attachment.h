@@ -70,8 +70,9 @@ struct Attachment {
   PlayerState state;
   uint32_t ticket_key_id = 0;
   bool is_joining = false;
-  bool has_reservation = false;  // See CapacityManager.
-  TimePoint expiry_time{};       // When the attachment is removed, unless a packet arrives.
+  bool awaits_admission = false;  // A candidate of a join, which the client may still choose.
+  bool has_reservation = false;   // See CapacityManager.
+  TimePoint expiry_time{};        // When the attachment is removed, unless a packet arrives.
 
   TimePoint hello_arrival{};
   TimePoint hello_stamp{};         // On the client's clock.

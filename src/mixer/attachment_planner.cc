@@ -12,6 +12,8 @@ constexpr Duration kStandbyReviewDelay = 400ms;
 constexpr Duration kRelocateInterval = 4s;
 // Time for the controller to pin a traveller who has crossed into another owner's shard.
 constexpr Duration kShardDwellTime = 2s;
+// A standby stays up to a fill of 1, so that a fluctuating capacity does not move it.
+constexpr double kMaxFillForNewStandby = 0.75;
 
 ListenerKey MakeListenerKey(const Attachment& attachment) {
   const VerifiedPose& pose = attachment.GetPose();
@@ -56,7 +58,7 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
       }
     }
   }
-  plan.evacuation = Evacuation::kNone;
+  plan.evacuation = PlanShedding(plan) ? Evacuation::kWhenStandbyIsReady : Evacuation::kNone;
   if (context_.status.is_isolated) plan.redirect.reset();
   if (context_.status.is_isolated || (context_.status.is_draining && !plan.redirect)) {
     // A lease that began during isolation has no standby, so isolated mixers do not trade
@@ -98,7 +100,10 @@ void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& pla
   // No override could keep a new listener here, because an override names only a site.
   const bool has_missed_owner =
       owner->site == context_.self->site && attachment.planning.owned_locale == LocaleId{};
-  if (target != nullptr &&
+  // A redirect in progress may hold the owner's last reservation.
+  const bool has_room = context_.capacity.GetPeers().HasRoom(owner->id) ||
+                        (attachment.planning.plan.redirect && attachment.emission.successor);
+  if (target != nullptr && has_room &&
       (assignment.is_override || has_missed_owner || context_.status.is_draining ||
        context_.now >= attachment.planning.dwell_end)) {
     plan.redirect = *target;
@@ -132,7 +137,43 @@ void AttachmentPlanner::PlanStandby(const Attachment& attachment, AttachmentPlan
                           .FindStandbySite(attachment.identity.player_id, delays, own_site)
                           .value_or(own_site);
   const MixerEndpoint* standby = SelectSiteMixer(attachment, site);
+  PeerCapacities& peers = context_.capacity.GetPeers();
+  if (plan.standby) peers.AddStandbys(plan.standby->id, -1);
+  if (standby != nullptr && peers.GetStandbyFill(standby->id) > kMaxFillForNewStandby) {
+    const MixerEndpoint* current =
+        plan.standby ? context_.roster.FindMixer(plan.standby->site, plan.standby->id) : nullptr;
+    if (const MixerEndpoint* other = FindStandbyWithRoom(delays)) standby = other;
+    if (current != nullptr &&
+        peers.GetStandbyFill(current->id) <=
+            std::max(1.0, peers.GetStandbyFill(standby->id) / kMaxFillForNewStandby))
+      standby = current;
+  }
+  if (standby != nullptr) peers.AddStandbys(standby->id, 1);
   plan.standby = standby != nullptr ? std::optional(*standby) : std::nullopt;
+}
+
+const MixerEndpoint* AttachmentPlanner::FindStandbyWithRoom(const SiteDelays& delays) const {
+  const auto compute_rank = [&](const MixerEndpoint& mixer) {
+    const double fill = context_.capacity.GetPeers().GetStandbyFill(mixer.id);
+    return std::pair(std::max(fill, kMaxFillForNewStandby), delays.GetDelay(mixer.site));
+  };
+  const MixerEndpoint* best = nullptr;
+  for (size_t index = 0; index < delays.delays.size(); ++index) {
+    const auto site = static_cast<SiteId>(index);
+    if (site == context_.self->site || delays.delays[index] == kUnreachable) continue;
+    for (const MixerEndpoint& mixer : context_.roster.GetMixers(site)) {
+      if (best == nullptr || compute_rank(mixer) < compute_rank(*best)) best = &mixer;
+    }
+  }
+  return best;
+}
+
+bool AttachmentPlanner::PlanShedding(const AttachmentPlan& plan) const {
+  CapacityManager& capacity = context_.capacity;
+  if (!capacity.IsSaturated() || plan.redirect || !plan.standby ||
+      !capacity.GetPeers().HasRoom(plan.standby->id))
+    return false;
+  return plan.evacuation != Evacuation::kNone || capacity.AcquireSheddingQuota();
 }
 
 void AttachmentPlanner::PlanSecondUplinks(const Attachment& attachment,

@@ -232,8 +232,9 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     receiver_.CheckUplink(attachment);
     leases_.UpdateMixing(attachment);
     // A failover takes its reservation, whereas a handover waits for free capacity.
-    if (attachment.emission.is_mixing || (attachment.role == AttachmentRole::kListener &&
-                                          context_.capacity.GetLedger().CountFree() > 0)) {
+    if (attachment.emission.is_mixing ||
+        (attachment.role == AttachmentRole::kListener && !attachment.awaits_admission &&
+         context_.capacity.GetLedger().CountFree() > 0)) {
       context_.capacity.AddReservation(attachment);
     }
     if (attachment.emission.is_mixing) {

@@ -48,11 +48,9 @@ struct MixerContext {
 
   void FinishJoining(Attachment& attachment) {
     attachment.is_joining = false;
-    // Each of a join's candidates keeps its reservation until the client has chosen one.
-    const bool may_get_lease =
-        attachment.role == AttachmentRole::kListener ||
-        (attachment.lease_holder == kNoNode && attachment.role != AttachmentRole::kClosing);
-    if (!may_get_lease) capacity.RemoveReservation(attachment);
+    if (attachment.role == AttachmentRole::kListener) return;
+    attachment.awaits_admission &= attachment.lease_holder == kNoNode;
+    capacity.RemoveReservation(attachment);
   }
 
   MixerConfig config;

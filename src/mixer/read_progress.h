@@ -14,17 +14,16 @@ class ReadProgress {
  public:
   void RecordArrival(TimePoint arrival) {
     read_time_ = std::max(read_time_, arrival);
-    has_read_ = true;
+    last_arrival_ = arrival;
   }
 
   // Call in each poll, after its datagrams have been read.
   void FinishReading(TimePoint now) {
-    const bool has_read = std::exchange(has_read_, false);
     const TimePoint previous_poll_time = std::exchange(poll_time_, now);
-    if (has_read) return AddWait(now, now - read_time_);
+    if (last_arrival_) return AddWait(now, now - *std::exchange(last_arrival_, std::nullopt));
     if (now >= wait_time_ + kMaxPositionAge) AddWait(now, 0us);
     // Sockets without a datagram were empty at some time after the previous poll.
-    if (queue_delay_ == 0us) read_time_ = std::max(read_time_, previous_poll_time);
+    if (behind_since_ == kDistantFuture) read_time_ = std::max(read_time_, previous_poll_time);
   }
 
   // The wait of datagrams in a standing queue. It is 0 normally, and after a stall.
@@ -48,8 +47,8 @@ class ReadProgress {
 
   TimePoint read_time_ = kDistantPast;  // Every datagram that arrived earlier has been read.
   TimePoint poll_time_ = kDistantPast;
-  bool has_read_ = false;               // Since `poll_time_`.
-  TimePoint wait_time_ = kDistantPast;  // Of the last AddWait.
+  std::optional<TimePoint> last_arrival_;  // Of the datagrams read since `poll_time_`.
+  TimePoint wait_time_ = kDistantPast;     // Of the last AddWait.
   TimePoint behind_since_ = kDistantFuture;
   Duration queue_delay_{};
 };

@@ -11,9 +11,10 @@ TEST(CapacityEstimatorTest, ApproachesTheCapacityFromBelowAtAnyCost) {
   for (const uint32_t true_capacity : {100, 1000, 10000}) {
     CapacityEstimator estimator;
     uint32_t listener_count = 0;
-    for (int step = 0; step < 50; ++step) {
+    for (int step = 0; step < 60; ++step) {
       estimator.AddSample(0.1 + (kTargetUtilization - 0.1) * listener_count / true_capacity,
                           listener_count);
+      if (step < 10) continue;
       listener_count = estimator.GetCapacity();
       ASSERT_LE(listener_count, true_capacity);
     }

@@ -41,6 +41,8 @@ class LeaseScriptTest : public testing::Test {
     EXPECT_GT(report.at(metric), 0);
     EXPECT_LE(report.at(metric), ToMilliseconds(limit));
   }
+
+  RunConfig config_ = MakeSmallConfig();
 };
 
 TEST_F(LeaseScriptTest, StandbyFailsWhileItsGrantIsInFlight) {

@@ -72,6 +72,7 @@ void BatchMixer::AddToGroup(const Scene& scene, const VoiceSelection& selection,
   const Perspective current{LocateHead(listener.pose, scene.current_time),
                             ChooseCueRadius(context_.world, selection.columns.size())};
   if (scene.window.is_first) {
+    listener.volumes.RestartSkippedRamps(scene.window.slot);
     listener.mixed_pose = listener.pose;
     listener.cue_radius = current.cue_radius;
   }

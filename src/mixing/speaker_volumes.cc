@@ -34,12 +34,27 @@ void SpeakerVolumes::SetTargets(std::vector<SpeakerVolume> targets, Slot slot) {
       ramp_end_ = slot + kRampSlots;
     }
   }
-  // A new ramp precedes, and so hides, an unfinished one of the same speaker.
-  std::ranges::copy_if(ramps_, std::back_inserter(ramps),
-                       [&](const Ramp& ramp) { return slot < ramp.start_slot + kRampSlots; });
+  // A new ramp precedes, and so replaces, an unfinished one of the same speaker.
+  std::ranges::copy_if(ramps_, std::back_inserter(ramps), [&](const Ramp& ramp) {
+    return has_skipped_ramps_ || slot < ramp.start_slot + kRampSlots;
+  });
   std::ranges::stable_sort(ramps, {}, &Ramp::speaker_id);
+  ramps.erase(std::ranges::unique(ramps, {}, &Ramp::speaker_id).begin(), ramps.end());
   ramps_ = std::move(ramps);
   targets_ = std::move(targets);
+}
+
+void SpeakerVolumes::FinishRamps() {
+  std::erase_if(ramps_, [&](const Ramp& ramp) { return ramp.start_volume > 0; });
+  has_skipped_ramps_ = !ramps_.empty();
+  ramp_end_ = kDistantPastSlot;
+}
+
+void SpeakerVolumes::RestartSkippedRamps(Slot slot) {
+  if (!has_skipped_ramps_) return;
+  has_skipped_ramps_ = false;
+  for (Ramp& ramp : ramps_) ramp.start_slot = slot;
+  ramp_end_ = slot + kRampSlots;
 }
 
 float SpeakerVolumes::GetVolume(PlayerId speaker_id, Slot slot) const {

@@ -12,10 +12,11 @@ class SpeakerVolumes {
   // Starts the ramps at `slot`. Ignores a volume that is NaN or out of bounds. Of two entries for
   // one speaker, the lower applies.
   void SetTargets(std::vector<SpeakerVolume> targets, Slot slot);
-  void FinishRamps() {
-    ramps_.clear();
-    ramp_end_ = kDistantPastSlot;
-  }
+  // For a listener without a running mix: every volume is at its target at once.
+  void FinishRamps();
+  // Call for the first mix after silence. It repeats the ramps from 0 that FinishRamps has skipped,
+  // because a speaker who was unmuted may start that mix in mid-speech.
+  void RestartSkippedRamps(Slot slot);
 
   float GetVolume(PlayerId speaker_id, Slot slot) const;
   // Whether any volume may change after `slot`.
@@ -33,6 +34,7 @@ class SpeakerVolumes {
   // Both are sorted by speaker.
   std::vector<SpeakerVolume> targets_;
   std::vector<Ramp> ramps_;
+  bool has_skipped_ramps_ = false;
   Slot ramp_end_ = kDistantPastSlot;
 };
 

@@ -62,11 +62,15 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
   } else if (context_.IsBacklogged()) {
     reply.refusal = DisconnectReason::kOverloaded;
   }
-  reply.has_eviction_requests = reply.attachment_id && logins_.HasUnreachableMixer();
   reply.winning_start = logins_.FindWinningStart(identity.player_id, GetLogin(*opened));
   reply.partition_sites = context_.network.GetPartitionSites();
   if (reply.refusal != DisconnectReason::kNone && (!reply.referral || context_.status.is_draining))
     reply.retry_after = kRetryInterval;
+  const AddressScope scope(*context_.self, opened->hello.destination);
+  if (reply.referral)
+    reply.referral = scope.TranslateAddresses(context_.GetMap().GetMembers(), *reply.referral);
+  if (reply.attachment_id && opened->hello.attach->is_joining)
+    logins_.AddEvictionAddresses(scope, datagram.size(), reply);
   pending_replies_.push_back({source, identity.session_key, opened->connection_id, reply});
 }
 
@@ -117,7 +121,7 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
   Attachment& attachment = context_.attachments.InsertAttachment({
       .connection_id = opened.connection_id,
       .attachment_id = attachment_id,
-      .link = ClientLink(channel, source),
+      .link = ClientLink(channel, source, {*context_.self, opened.hello.destination}),
       .identity = identity,
       .login = GetLogin(opened),
       .ticket_key_id = opened.key_id,

@@ -34,7 +34,6 @@ class LoginRegistry {
   void RequestEvictionProbes(Attachment& attachment) const;
   // Saves that client a round trip, if `reply` then stays smaller than its Hello of `hello_size`.
   void AddEvictionAddresses(const AddressScope& scope, size_t hello_size, HelloReply& reply) const;
-  bool HasUnreachableMixer() const { return !ListUnreachableMixers({}).empty(); }
   // The time in which an announcement reaches every mixer despite one lost packet. If another mixer
   // has announced the login too (`is_announced`), that needs no retransmission.
   Duration ComputeEvictionDelay(bool is_announced) const;

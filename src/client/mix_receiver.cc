@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "jitter/jitter_config.h"
+
 namespace localemix {
 namespace {
 
@@ -10,8 +12,8 @@ constexpr Duration kPredecessorTimeout = 120ms;
 // A mix waits at least this long for a missing predecessor, because jitter reorders a burst.
 constexpr Duration kMinReorderTimeout = 3ms;
 constexpr Duration kMaxReorderTimeout = 200ms;
-// A longer lag is a backlog or a stall, which says nothing about the next mix.
-constexpr Duration kMaxSteadyLag = 3ms;
+// A longer lag is a backlog, which says nothing about the next mix.
+constexpr Duration kMaxSteadyLag = kFrameDuration;
 
 }  // namespace
 
@@ -51,7 +53,7 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
                                   now + kMinReorderTimeout, now + kMaxReorderTimeout);
   // Waiting for a lost predecessor must not make this mix late.
   if (const auto play_time = scheduler_.FindContiguousTime(received); play_time >= now)
-    deadline = *play_time;
+    deadline = *play_time - kJitterConfig.min_margin;
   if (emission.fencing_token != reorder_buffer_.GetToken()) {
     deadline = std::max(deadline, token_time_ + kPredecessorTimeout);
   }

@@ -133,6 +133,24 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
   return point;
 }
 
+int FindResumedWait(const MixContext& context, const Delivery& delivery) {
+  const auto& [listener, speaker, frame] = delivery;
+  const SpeakerCursor* own_cursor = listener.resume_filter.FindCursor(speaker);
+  if (own_cursor == nullptr || own_cursor->sequence + 1 != frame.sequence) return 0;
+  Slot max_wait = 0;
+  for (const SpeakerCursor& cursor : listener.resume_filter.GetPoint().cursors) {
+    const Speaker* other = context.speakers.FindSpeaker(cursor.speaker_id, cursor.stream_id);
+    if (other == nullptr || other->buffer.GetReleasedCount() == 0) continue;
+    const BufferedFrame& last = other->buffer.GetLastReleased();
+    const Slot wait = last.due_slot - frame.due_slot +
+                      Slot{SubtractSequences(cursor.sequence + 1, last.sequence)} * kSlotsPerFrame;
+    if (wait < kSlotsPerFrame && listener.GetSpeakerVolume(*other, last) > 0 &&
+        IsWithinDistance(last.pose, listener.pose, context.world.hearing_range))
+      max_wait = std::max(max_wait, wait);
+  }
+  return static_cast<int>(max_wait);
+}
+
 Backlog CollectBacklog(const MixContext& context, const MixListener& listener, Slot first_slot) {
   Backlog backlog;
   const auto collect_frames = [&](Speaker& speaker) {

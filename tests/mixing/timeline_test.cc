@@ -27,6 +27,48 @@ TEST(TimelineTest, ShortensMixesOnlyForMarginalRoutes) {
   EXPECT_EQ(FindMixLength(150ms), 8);
 }
 
+// Two speakers, the second of which is GetParam() slots out of phase.
+class ConstantDelayTest : public testing::TestWithParam<int> {
+ protected:
+  ConstantDelayTest() { second.phase = GetParam() * kSlotDuration; }
+
+  EngineHarness harness;
+  MixEngine& successor = harness.AddEngine(1ms);
+  Player& listener = harness.AddListener();
+  Player& first = harness.AddSpeaker({});
+  Player& second = harness.AddSpeaker({});
+};
+
+TEST_P(ConstantDelayTest, ChangesOfMixLengthKeepEveryDelay) {
+  harness.RunFor(1s);
+  harness.SetSettings(listener, {.playout_delay = 90ms});
+  harness.RunFor(1s);
+  harness.SetSettings(listener, {});
+  harness.RunFor(62s);
+  EXPECT_EQ(listener.recording.mixes.back().slot_count, 8);
+  for (const Player* speaker : {&first, &second}) {
+    const std::vector<Duration> delays = listener.ListDelays(*speaker);
+    EXPECT_THAT(delays, Each(delays.front()));
+  }
+}
+
+TEST_P(ConstantDelayTest, HandoverChangesAllDelaysEqually) {
+  for (MixEngine* engine : {&successor, &harness.GetEngine()}) {
+    harness.RunFor(507ms);
+    MixEngine& holder = engine == &successor ? harness.GetEngine() : successor;
+    engine->StartMixing(harness.GetTime(), listener.GetIndex(),
+                        holder.StopMixing(harness.GetTime(), listener.GetIndex()), 400ms);
+    harness.RunFor(500ms);
+    // The client removes a change that all speakers share.
+    const std::vector<Duration> first_delays = listener.ListDelays(first);
+    const std::vector<Duration> second_delays = listener.ListDelays(second);
+    EXPECT_EQ(first_delays.back() - first_delays.front(),
+              second_delays.back() - second_delays.front());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, ConstantDelayTest, testing::Range(0, 8));
+
 TEST(TimelineTest, StaggersACrowdOverTheSlots) {
   EngineHarness harness;
   const Player& speaker = harness.AddSpeaker({});

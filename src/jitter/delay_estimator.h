@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -25,6 +26,10 @@ class DelayEstimator {
   Duration GetRequiredDelay() const { return required_delay_; }
   // Also covers recurring stalls, and has the full margin. At least GetRequiredDelay().
   Duration GetPreferredDelay() const { return preferred_delay_; }
+  // Of the last two intervals.
+  Duration GetRecentMaximum() const {
+    return std::max(maxima_[0], maxima_[interval_count_ > 1 ? 1 : 0]);
+  }
   // A buffer that exceeds its target by up to this much keeps its delay during speech.
   Duration GetMaxExcess() const;
 

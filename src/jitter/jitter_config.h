@@ -21,7 +21,8 @@ struct JitterConfig {
   Duration min_margin = 750us;
   // Each buffer's margin for a pair with enough spare delay. It covers a host stall of 10 ms.
   Duration full_margin = 11ms;
-  // A mixer's margin for rare stalls. A frame that waits longer may find its listener out of range.
+  // What a mixer adds at most to the uplink's jitter and to the latest delays. A frame that waits
+  // longer may find its listener out of range.
   Duration max_mixer_margin = 40ms;
   // During speech, a buffer splices out an excess over its target only beyond this, and beyond a
   // quarter of the jitter.

@@ -52,22 +52,21 @@ void JitterBuffer::UpdateDelays(UplinkLead lead) {
   const BufferedFrame& newest = frames_.back();
   const Duration transit = newest.arrival - newest.capture_time;
   // The newest frame is a lower bound even if it is an outlier, because its route may be new.
-  required_delay_ =
-      std::max(estimator_.GetRequiredDelay(),
-               transit + std::max(FromCompactDelay(lead.required), config.min_margin));
-  preferred_delay_ =
-      std::max({estimator_.GetPreferredDelay(), required_delay_,
-                transit + std::max(FromCompactDelay(lead.preferred), config.full_margin)});
-  preferred_delay_ = std::min(preferred_delay_, required_delay_ + config.max_mixer_margin);
-  if (preferred_delay_ <= transit + config.max_depth) return;
-
-  // A frame's wait for its microphone block is not part of its delay in the network.
-  Duration max_send_age{};
-  for (const BufferedFrame& frame : frames_)
-    max_send_age = std::max(max_send_age, frame.pose.time - frame.capture_time);
-  const Duration max_delay = newest.arrival - newest.pose.time + max_send_age + config.max_depth;
-  required_delay_ = std::min(required_delay_, max_delay);
-  preferred_delay_ = std::min(preferred_delay_, max_delay);
+  const Duration min_delay = transit + std::max(FromCompactDelay(lead.required), config.min_margin);
+  max_delay_ = std::max(min_delay, estimator_.GetRecentMaximum()) + config.max_mixer_margin;
+  if (max_delay_ > transit + config.max_depth) {
+    // A frame's wait for its microphone block is not part of its delay in the network.
+    Duration max_send_age{};
+    for (const BufferedFrame& frame : frames_)
+      max_send_age = std::max(max_send_age, frame.pose.time - frame.capture_time);
+    max_delay_ =
+        std::min(max_delay_, newest.arrival - newest.pose.time + max_send_age + config.max_depth);
+  }
+  required_delay_ = std::min(std::max(estimator_.GetRequiredDelay(), min_delay), max_delay_);
+  const Duration uplink_delay =
+      transit + std::max(FromCompactDelay(lead.preferred), config.full_margin);
+  preferred_delay_ = std::clamp(std::max(estimator_.GetPreferredDelay(), uplink_delay),
+                                required_delay_, max_delay_);
 }
 
 void JitterBuffer::TrimFrames() {
@@ -123,8 +122,10 @@ Slot JitterBuffer::ContinueSpurt(const BufferedFrame& frame, Slot steady_slot) c
   const bool exceeds_limit =
       (steady_slot - GetRequiredSlot(frame) - 1) * kSlotDuration > spare_.limit;
   // Most spurts end before their index saturates at 5 s, and the pause then removes any excess.
-  const Duration max_excess = estimator_.GetMaxExcess() * (is_long_spurt ? 1 : 4);
-  const bool must_shrink = exceeds_limit || excess * kSlotDuration > max_excess;
+  const Duration max_excess = estimator_.GetMaxExcess();
+  const bool must_shrink = exceeds_limit ||
+                           excess * kSlotDuration > max_excess * (is_long_spurt ? 1 : 4) ||
+                           GetSlotTime(steady_slot) - frame.capture_time > max_delay_ + max_excess;
   return must_shrink ? std::min(steady_slot, target_slot) : steady_slot;
 }
 

@@ -114,6 +114,8 @@ class JitterBuffer {
   // As in DelayEstimator, combined with the UplinkLead of the newest frame.
   Duration required_delay_{};
   Duration preferred_delay_{};
+  Duration
+      max_delay_{};  // Bounds both, so that past faults between servers delay no frame for long.
   bool is_quiet_ = false;
   SpareDelay spare_;
   std::optional<uint32_t> spare_sequence_;  // Of the newest frame when `spare_` was set.

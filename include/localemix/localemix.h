@@ -76,7 +76,8 @@ LOCALEMIX_API localemix_result localemix_set_pose(localemix_client* client,
                                                   const localemix_pose* pose);
 
 /* Applies the output of localemix_sign_update: a teleport, or a change of instance, speed limit or
- * role. The player moves to the update's position. */
+ * role. The player moves to the update's position, and stays there while the game still reports
+ * poses at the old one. */
 LOCALEMIX_API localemix_result localemix_apply_update(localemix_client* client,
                                                       const char* signed_update);
 
@@ -136,7 +137,7 @@ enum {
   /* `player_id` is no longer over budget. */
   LOCALEMIX_EVENT_OVER_BUDGET_CLEARED = 5,
 
-  /* Each remaining type says why the mix lacked `duration_ms` of a voice: that of `player_id` if
+  /* Each of these four says why the mix lacked `duration_ms` of a voice: that of `player_id` if
    * `has_player_id`, or else of any speaker beyond `distance`. */
   LOCALEMIX_EVENT_REFUSED_FOR_LOAD = 6,
   /* A voice that was being heard had a gap. INCOMPLETE follows for the same time. */
@@ -145,7 +146,12 @@ enum {
   LOCALEMIX_EVENT_STALE_POSITION = 8,
   /* The mix could not be proven complete: after packet loss, a join, a teleport or a server
    * failure, and at the disconnect. It follows the time in question by up to 3 s. */
-  LOCALEMIX_EVENT_INCOMPLETE = 9
+  LOCALEMIX_EVENT_INCOMPLETE = 9,
+
+  /* A moderator or the backend has muted this player for everybody, or has ended that. A player
+   * who joins muted gets the first after connecting. */
+  LOCALEMIX_EVENT_MUTED = 10,
+  LOCALEMIX_EVENT_UNMUTED = 11
 };
 
 /* Fields that `type` does not mention are zero. */
@@ -182,7 +188,7 @@ typedef struct localemix_status {
   uint32_t dropped_event_count;
   uint64_t rejected_packet_count; /* Malformed, forged or replayed. */
   float microphone_level_db;      /* Of the last 20 ms, in any transmit mode: -127 to 0. */
-  bool is_transmitting;           /* The transmit mode passes the microphone now. */
+  bool is_transmitting;           /* The mode passes the microphone, and the player is not muted. */
 } localemix_status;
 
 LOCALEMIX_API localemix_result localemix_get_status(localemix_client* client,

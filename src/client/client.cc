@@ -10,6 +10,7 @@
 #include "client/lease_coordinator.h"
 #include "client/mix_receiver.h"
 #include "client/spurt_counter.h"
+#include "client/teleport_filter.h"
 #include "protocol/version_mismatch.h"
 
 namespace localemix {
@@ -50,7 +51,7 @@ class Client::Impl {
       return MakeError("velocity " + FormatVector(pose.velocity) + " is out of range");
     if (!std::isfinite(pose.yaw))
       return MakeError("yaw " + FormatFloat(pose.yaw) + " is not finite");
-    session_.pose = pose;
+    session_.pose = teleport_filter_.FilterPose(now, pose);
     session_.pose_time = now;
     return {};
   }
@@ -70,7 +71,10 @@ class Client::Impl {
     session_.token.signed_state.assign(signed_state.begin(), signed_state.end());
     BroadcastMessage(SignedState{session_.token.signed_state});
     spurts_.EndSpurt();
-    return SetPose(now, {.position = state->position, .yaw = session_.pose.yaw});
+    teleport_filter_.StartTeleport(now, state->position, state->max_speed);
+    session_.pose = {.position = state->position, .yaw = session_.pose.yaw};
+    session_.pose_time = now;
+    return {};
   }
 
   template <typename Change>
@@ -144,7 +148,8 @@ class Client::Impl {
                         .playout_delay = receiver_.GetScheduler().GetTargetDelay(),
                         .handovers = coordinator_.GetHandoverCount(),
                         .failovers = coordinator_.GetFailoverCount(),
-                        .dropped_packets = session_.dropped_packets};
+                        .dropped_packets = session_.dropped_packets,
+                        .is_muted = is_muted_};
     if (const MixerLink* holder = coordinator_.FindHolder()) {
       status.mixer_id = holder->GetMixer().id;
       status.site = holder->GetMixer().site;
@@ -289,6 +294,9 @@ class Client::Impl {
   }
   void HandleMessage(MixerLink& link, const AttachmentPlan& plan) {
     coordinator_.ReceivePlan(now_, link, plan);
+    if (plan.fencing_token < plan_token_) return;  // A former holder's map may be old.
+    plan_token_ = plan.fencing_token;
+    if (std::exchange(is_muted_, plan.is_muted) != plan.is_muted) observer_.OnMuteChange(is_muted_);
   }
   void HandleMessage(MixerLink& link, const Release& release) {
     receiver_.GetReorderBuffer().EndToken(release.fencing_token, release.next_mix_sequence);
@@ -330,6 +338,9 @@ class Client::Impl {
   DisconnectReason refusal_ = DisconnectReason::kUnreachable;  // Why no mixer is emitting.
   std::optional<Dismissal> dismissal_;
   SpurtCounter spurts_;
+  TeleportFilter teleport_filter_{GetPlayerState().position};
+  bool is_muted_ = false;
+  uint32_t plan_token_ = 0;  // The fencing token of the plan that `is_muted_` is from.
   TimePoint emission_arrival_{};
   uint64_t reported_failover_count_ = 0;
   TimePoint report_check_time_ = kDistantPast;

@@ -26,6 +26,7 @@ struct ClientStatus {
   uint32_t handovers = 0;
   uint32_t failovers = 0;  // Unconditional grants to another mixer.
   PacketErrorCounts dropped_packets;
+  bool is_muted = false;  // By a moderator or the signed state.
 };
 
 // The client's state machine. It handles encoded audio only. Call Poll after any other call.
@@ -39,6 +40,7 @@ class Client : public Node {
   // and then holds until the next call.
   Result<> SetPose(TimePoint now, const Pose& pose);
   // Applies a PlayerState that the backend has signed, and moves the player to its position.
+  // Later poses at the old position are ignored; see TeleportFilter.
   Result<> ApplySignedState(TimePoint now, ByteView signed_state);
   Result<> SetSpeakerVolume(PlayerId speaker_id, float volume);
   Result<> BlockPlayer(PlayerId player_id);

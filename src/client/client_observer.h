@@ -42,6 +42,8 @@ class ClientObserver {
   virtual void OnSpeakerStopped(PlayerId /*speaker_id*/) {}
   // The reported position broke the speed limit; the mixer uses `position` instead.
   virtual void OnPositionClamped(Vector3 /*position*/) {}
+  // A moderator or the backend has muted or unmuted this player.
+  virtual void OnMuteChange(bool /*is_muted*/) {}
 };
 
 }  // namespace localemix

@@ -1,42 +1,33 @@
 #pragma once
 
-#include <optional>
+#include <vector>
 
 #include "base/geometry.h"
+#include "base/time.h"
 
 namespace localemix {
 
-// Keeps a player at a teleport's destination while the game still reports the old position, as
-// behind a loading screen. The mixer would move the player toward it at the speed limit, and need
-// as long again for the way back.
+// Keeps a player at a teleport's destination while the game still reports poses at the origin, as
+// behind a loading screen. The mixer would move the player toward those at the speed limit, and
+// need as long again for the way back. It still checks every pose that passes.
 class TeleportFilter {
  public:
-  void StartTeleport(Vector3 destination) {
-    if (last_position_) teleport_ = {*last_position_, destination};
-  }
+  explicit TeleportFilter(Vector3 position) : game_position_(position) {}
 
-  // Call for each of the game's poses.
-  Pose FilterPose(const Pose& pose) {
-    last_position_ = pose.position;
-    if (teleport_ && GetLength(pose.position - teleport_->origin) < kRadius &&
-        GetLength(pose.position - teleport_->destination) > kRadius)
-      return {.position = teleport_->destination, .yaw = pose.yaw};
-    teleport_.reset();
-    return pose;
-  }
+  void StartTeleport(TimePoint now, Vector3 destination, float max_speed);
+  // Call for each of the game's poses. Returns the pose to send.
+  Pose FilterPose(TimePoint now, const Pose& pose);
 
  private:
-  // Metres around either end. Leaving the origin ends the filter, so that an update with an
-  // outdated position cannot hold a moving player in place.
-  static constexpr float kRadius = 10;
+  bool IsObsolete(TimePoint now, Vector3 position) const;
 
-  struct Teleport {
-    Vector3 origin;
-    Vector3 destination;
-  };
-
-  std::optional<Vector3> last_position_;
-  std::optional<Teleport> teleport_;
+  Vector3 game_position_;
+  // The game's position at the teleport, then the earlier destinations that it has yet to report.
+  // Empty unless a teleport is pending.
+  std::vector<Vector3> origins_;
+  Vector3 destination_;
+  TimePoint teleport_time_{};
+  float max_speed_ = 0;
 };
 
 }  // namespace localemix

@@ -34,6 +34,7 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
 
   AttachmentPlan plan = state.plan;
   plan.fencing_token = attachment.emission.token;
+  plan.is_muted = attachment.is_muted || attachment.state.is_muted;
   // An isolated mixer's view of the others is wrong, so it keeps the last good plan.
   const bool uses_map = context_.follower.IsCurrent() && !context_.status.is_isolated;
   if (uses_map) {

@@ -108,7 +108,7 @@ struct SecondUplink {
 // hands each over to whichever standby the client has.
 enum class Evacuation : uint8_t { kNone, kWhenStandbyIsReady, kAtOnce, kMaxValue = kAtOnce };
 
-// The other attachments that the lease holder asks its client to keep.
+// The other attachments that the lease holder asks its client to keep, and the player's mute.
 struct AttachmentPlan {
   uint32_t fencing_token = 0;
   std::optional<MixerEndpoint> standby;
@@ -117,9 +117,10 @@ struct AttachmentPlan {
   uint32_t redirect_count = 0;            // Counts the changes of `redirect` and `evacuation`.
   bool is_on_owner = true;
   Evacuation evacuation{};
+  bool is_muted = false;           // By a moderator or the signed state.
   std::optional<MapCitation> map;  // Of the last change that was derived from the map.
   LOCALEMIX_FIELDS(fencing_token, standby, second_uplinks, redirect, redirect_count, is_on_owner,
-                   evacuation, map)
+                   evacuation, is_muted, map)
   bool operator==(const AttachmentPlan&) const = default;
 
   bool RequestsHandover() const { return redirect || evacuation != Evacuation::kNone; }

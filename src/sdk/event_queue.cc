@@ -15,7 +15,7 @@ constexpr std::array kReasonNames = {"none",       "closed",          "unreachab
 constexpr std::array kEventNames = {"state_changed",    "speaker_level", "speaker_stopped",
                                     "position_clamped", "over_budget",   "over_budget_cleared",
                                     "refused_for_load", "late",          "stale_position",
-                                    "incomplete"};
+                                    "incomplete",       "muted",         "unmuted"};
 static_assert(ToInteger(ConnectionState::kDisconnected) == LOCALEMIX_STATE_DISCONNECTED);
 static_assert(ToInteger(DisconnectReason::kMaxValue) == LOCALEMIX_REASON_VERSION_MISMATCH);
 
@@ -57,6 +57,8 @@ std::string FormatDetails(const localemix_event& event) {
     case LOCALEMIX_EVENT_OVER_BUDGET:
       return " delay_ms=" + FormatMilliseconds(event.delay_ms) +
              (event.is_unavoidable ? " cause=physics" : " cause=placement");
+    case LOCALEMIX_EVENT_MUTED:
+    case LOCALEMIX_EVENT_UNMUTED:
     case LOCALEMIX_EVENT_SPEAKER_STOPPED:
     case LOCALEMIX_EVENT_OVER_BUDGET_CLEARED:
       return "";
@@ -103,6 +105,10 @@ void ClientEventQueue::OnSpeakerStopped(PlayerId speaker_id) {
 
 void ClientEventQueue::OnPositionClamped(Vector3 position) {
   AppendEvent(LOCALEMIX_EVENT_POSITION_CLAMPED).position = coordinates_.ToGameVector(position);
+}
+
+void ClientEventQueue::OnMuteChange(bool is_muted) {
+  AppendEvent(is_muted ? LOCALEMIX_EVENT_MUTED : LOCALEMIX_EVENT_UNMUTED);
 }
 
 std::optional<localemix_event> ClientEventQueue::PopEvent() {

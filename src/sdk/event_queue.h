@@ -22,6 +22,7 @@ class ClientEventQueue : public ClientObserver {
   void OnSpeakerLevel(PlayerId speaker_id, uint8_t level, Duration delay) override;
   void OnSpeakerStopped(PlayerId speaker_id) override;
   void OnPositionClamped(Vector3 position) override;
+  void OnMuteChange(bool is_muted) override;
 
   std::optional<localemix_event> PopEvent();
   uint32_t GetDroppedCount() const { return dropped_count_; }

@@ -109,7 +109,7 @@ localemix_status VoiceSession::GetStatus() {
           .dropped_event_count = output_.GetDroppedCount(),
           .rejected_packet_count = rejected.malformed + rejected.forged + rejected.replayed,
           .microphone_level_db = microphone_status_.level_db,
-          .is_transmitting = microphone_status_.is_transmitting};
+          .is_transmitting = microphone_status_.is_transmitting && !status.is_muted};
 }
 
 void VoiceSession::ReceiveDatagram(const Address& source, ByteView datagram) {

@@ -1,0 +1,51 @@
+// Teleports, blocks and a moderator's mute through the C API.
+
+#include "tests/sound/sound_fixture.h"
+
+namespace localemix {
+namespace {
+
+TEST_F(SoundTest, VoiceIsHeardOnArrivalAfterLoadingScreen) {
+  ConnectPair();
+  listener_ = &AddGame({5000, 0, 0});
+  StartTransmitting();
+  const auto report_position = [&](float x, Duration duration) {
+    for (const localemix_pose pose{.position = {x, 0, 0}}; duration > 0us; duration -= 50ms) {
+      ASSERT_EQ(localemix_set_pose(listener_->GetClient(), &pose), LOCALEMIX_OK);
+      RunFor(50ms);
+    }
+  };
+  report_position(5000, 1s);
+  const PlayerState state{.player_id = PlayerId{kSpeakerId + 2},
+                          .version = GetUnixTime(),
+                          .position_time = GetUnixTime()};
+  const std::string update = FormatSignedState(SignPlayerState(token_keys_.keys.back(), state));
+  ASSERT_EQ(localemix_apply_update(listener_->GetClient(), update.c_str()), LOCALEMIX_OK);
+  report_position(5000, 8s);
+  listener_->TakeRecording();
+  report_position(0, 1s);
+  EXPECT_EQ(MeasureSilencePercent(listener_->TakeRecording()), 0);
+}
+
+TEST_F(SoundTest, PlayerLearnsOfModeratorsMute) {
+  ConnectPair();
+  StartTransmitting();
+  for (const bool is_muted : {true, false}) {
+    speaker_->events.clear();
+    SubmitCommand(UpdateSanction{.player_id = PlayerId{kSpeakerId}, .is_muted = is_muted});
+    RunFor(1s);
+    // A new lease holder repeats no event.
+    GetMixer(static_cast<NodeId>(speaker_->GetStatus().mixer_id)).StartDrain();
+    RunFor(3s);
+    const auto count_events = [&](localemix_event_type type) {
+      return std::ranges::count(speaker_->events, type, &localemix_event::type);
+    };
+    EXPECT_EQ(count_events(LOCALEMIX_EVENT_MUTED), is_muted ? 1 : 0);
+    EXPECT_EQ(count_events(LOCALEMIX_EVENT_UNMUTED), is_muted ? 0 : 1);
+    EXPECT_EQ(speaker_->GetStatus().is_transmitting, !is_muted);
+    EXPECT_EQ(MeasureSilencePercent(RecordListener(1s)), is_muted ? 100 : 0);
+  }
+}
+
+}  // namespace
+}  // namespace localemix

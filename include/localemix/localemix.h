@@ -91,7 +91,8 @@ LOCALEMIX_API localemix_result localemix_set_speaker_volume(localemix_client* cl
 LOCALEMIX_API localemix_result localemix_set_speaker_muted(localemix_client* client,
                                                            uint64_t player_id, bool is_muted);
 
-/* While blocked, neither player hears the other. */
+/* While blocked, neither player hears the other. At most 2000 players, beside those in the token.
+ */
 LOCALEMIX_API localemix_result localemix_set_player_blocked(localemix_client* client,
                                                             uint64_t player_id, bool is_blocked);
 

@@ -238,9 +238,8 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment,
   }
   if (voice.payload.empty()) return;
   frame.payload = voice.payload;
-  for (const PlayerId blocked : attachment.state.blocked) frame.blocked.push_back(blocked);
-  for (const PlayerId blocked : attachment.preferences.GetBlockedPlayers())
-    frame.blocked.push_back(blocked);
+  frame.blocked = attachment.preferences.MergeBlocks(attachment.state.blocked);
+  if (frame.blocked) frame.block_list_digest = frame.blocked->digest;
   context_.router.PublishFrame(arrival, frame, voice.destinations);
 }
 
@@ -267,14 +266,8 @@ void UplinkReceiver::UpdateListenerSettings(const Attachment& attachment) {
        {&attachment.state.blocked, &attachment.preferences.GetBlockedPlayers()}) {
     for (const PlayerId blocked : *list) settings.volumes.push_back({blocked, 0});
   }
-  const auto blocked_count = static_cast<ptrdiff_t>(settings.volumes.size());
-  for (const SpeakerVolume& volume : attachment.preferences.GetVolumes()) {
-    const auto is_same = [&](const SpeakerVolume& block) {
-      return block.speaker_id == volume.speaker_id;
-    };
-    if (std::none_of(settings.volumes.begin(), settings.volumes.begin() + blocked_count, is_same))
-      settings.volumes.push_back(volume);
-  }
+  // Of two entries for one speaker, the engine applies the lower.
+  std::ranges::copy(attachment.preferences.GetVolumes(), std::back_inserter(settings.volumes));
   context_.engine.SetListener(attachment.index, settings);
 }
 

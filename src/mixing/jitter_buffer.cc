@@ -153,15 +153,11 @@ BufferedFrame JitterBuffer::CopyFrame(TimePoint arrival, const VoiceFrame& frame
                      .is_joining = frame.is_joining,
                      .capture_time = frame.capture_time,
                      .pose = frame.pose,
+                     .blocked = frame.blocked,
                      .path = EncodePath(frame.path),
                      .payload_size = static_cast<uint32_t>(frame.payload.size()),
                      .arrival = arrival};
   std::copy(frame.payload.begin(), frame.payload.end(), copy.payload.begin());
-  if (frame.blocked.empty()) return copy;
-  if (!frames_.empty()) copy.blocked = frames_.back().blocked;
-  if (!copy.blocked || *copy.blocked != frame.blocked) {
-    copy.blocked = std::make_shared<const BufferedFrame::BlockList>(frame.blocked);
-  }
   return copy;
 }
 

@@ -16,8 +16,6 @@ inline constexpr int kMinSlotsBetweenFrames = kSlotsPerFrame / 2;
 
 // A copy of a VoiceFrame, with its position on the mixer's timeline.
 struct BufferedFrame {
-  using BlockList = decltype(VoiceFrame::blocked);
-
   Slot due_slot = kDistantFutureSlot;  // Until it is released.
   uint32_t sequence = 0;
   uint8_t spurt_index = 0;
@@ -27,8 +25,8 @@ struct BufferedFrame {
   bool has_new_delay = false;  // It starts a spurt, or is not due 20 ms after its predecessor.
   TimePoint capture_time{};
   VerifiedPose pose;
-  std::shared_ptr<const BlockList> blocked;  // Null if empty. Shared between equal lists.
-  uint32_t path = 0;                         // As in ManifestEntry.
+  SharedBlockList blocked;
+  uint32_t path = 0;  // As in ManifestEntry.
   uint32_t payload_size = 0;
   Duration steady_delay{};  // From capture to due time, without a margin or a passing stall.
   TimePoint arrival{};

@@ -6,8 +6,9 @@
 namespace localemix {
 
 void MixListener::SetSettings(const ListenerSettings& new_settings) {
+  if (new_settings.volumes != settings.volumes)
+    volumes.SetTargets(new_settings.volumes, window.slot);
   settings = new_settings;
-  volumes.SetTargets(settings.volumes, window.slot);
   if (state != State::kScheduled || window.is_first) volumes.FinishRamps();
 }
 
@@ -24,7 +25,7 @@ float MixListener::GetVolume(const Speaker& speaker, const BufferedFrame& frame)
 float MixListener::GetSpeakerVolume(const Speaker& speaker, const BufferedFrame& frame) const {
   const PlayerId id = settings.player_id;
   if (speaker.id == id) return 0;
-  if (frame.blocked && std::count(frame.blocked->begin(), frame.blocked->end(), id) > 0) return 0;
+  if (frame.blocked && frame.blocked->ContainsPlayer(id)) return 0;
   // A speaker who fades in or out is part of the mix.
   return std::max(volumes.GetVolume(speaker.id, window.slot),
                   volumes.GetVolume(speaker.id, window.slot + window.length));

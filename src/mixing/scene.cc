@@ -10,7 +10,9 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   const MixListener& center = *listeners[listeners.size() / 2];
   float radius = 0;
   listener_speed_limit_ = listener_speed_ = 0;
+  listener_ids_.clear();
   for (const MixListener* listener : listeners) {
+    listener_ids_.push_back(listener->settings.player_id);
     radius = std::max(radius, GetDistance(center.pose, listener->pose));
     listener_speed_limit_ = std::max(listener_speed_limit_, listener->pose.max_speed);
     listener_speed_ = std::max(listener_speed_, GetLength(listener->pose.pose.velocity));
@@ -79,11 +81,18 @@ void SceneBuilder::AddResolved(uint32_t speaker_index, const ResolvedSpeaker& se
   }
 }
 
+bool SceneBuilder::BlocksAnyListener(const FrameRecord& frame) const {
+  if (!frame.has_blocks) return false;
+  const BlockList& list = *frame.GetFrame().blocked;
+  return std::ranges::any_of(listener_ids_, [&](PlayerId id) { return list.ContainsPlayer(id); });
+}
+
 void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
                               SegmentChoice choice, PoseMargins margins, Source source) {
   const size_t column = scene_.segments.size();
   const CompactDelay age = ToCompactDelay(GetSlotTime(scene_.window.slot) - frame.capture_time);
-  const bool is_regular = !frame.has_blocks && frame.missing_count == 0 && age < kUnreachable;
+  const bool is_regular =
+      !BlocksAnyListener(frame) && frame.missing_count == 0 && age < kUnreachable;
   RangeArrays& ranges = scene_.ranges;
   ranges.tags[column] = is_regular ? GetSpeakerTag(frame.speaker_id) : kIrregularTag;
   ranges.stale_margins[column] = margins.stale;

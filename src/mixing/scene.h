@@ -20,7 +20,7 @@ struct SceneSegment {
   bool is_stale = false;  // The frame's own pose is.
 };
 
-// The RangeArrays tag of a frame that blocks somebody, reports a gap or has expired.
+// The RangeArrays tag of a frame that blocks a listener of the batch, reports a gap or has expired.
 inline constexpr uint32_t kIrregularTag = 0;
 // The tag of the speaker's other frames. A collision only costs time.
 constexpr uint32_t GetSpeakerTag(PlayerId speaker_id) {
@@ -62,12 +62,14 @@ class SceneBuilder {
   void AddResolved(uint32_t speaker_index, const ResolvedSpeaker& segments);
   void AddSegment(const FrameRecord& frame, uint32_t speaker_index, SegmentChoice choice,
                   PoseMargins margins, Source source);
+  bool BlocksAnyListener(const FrameRecord& frame) const;
   float BoundNoticeMargin(const FrameRecord& frame, float speaker_travel) const;
   void SetPositions(size_t column, const FrameRecord& frame, uint8_t part_index);
 
   const MixContext& context_;
   const SharedSegments& shared_;
   Scene scene_;
+  std::vector<PlayerId> listener_ids_;
   std::vector<uint32_t> speaker_indices_;
   InstanceId instance_{};
   float listener_speed_limit_ = 0;  // These two are the highest of the batch.

@@ -42,6 +42,8 @@ void SpeakerVolumes::SetTargets(std::vector<SpeakerVolume> targets, Slot slot) {
   ramps.erase(std::ranges::unique(ramps, {}, &Ramp::speaker_id).begin(), ramps.end());
   ramps_ = std::move(ramps);
   targets_ = std::move(targets);
+  filter_ = MembershipFilter(targets_.size());
+  for (const SpeakerVolume& entry : targets_) filter_.InsertKey(ToInteger(entry.speaker_id));
 }
 
 void SpeakerVolumes::FinishRamps() {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
+#include "base/membership_filter.h"
 #include "mixing/timeline.h"
 
 namespace localemix {
@@ -18,6 +20,10 @@ class SpeakerVolumes {
   // because a speaker who was unmuted may start that mix in mid-speech.
   void RestartSkippedRamps(Slot slot);
 
+  bool HasTarget(PlayerId speaker_id) const {
+    return filter_.MayContainKey(ToInteger(speaker_id)) &&
+           std::ranges::binary_search(targets_, speaker_id, {}, &SpeakerVolume::speaker_id);
+  }
   float GetVolume(PlayerId speaker_id, Slot slot) const;
   // Whether any volume may change after `slot`.
   bool IsRamping(Slot slot) const { return slot < ramp_end_; }
@@ -35,6 +41,7 @@ class SpeakerVolumes {
   std::vector<SpeakerVolume> targets_;
   std::vector<Ramp> ramps_;
   bool has_skipped_ramps_ = false;
+  MembershipFilter filter_{0};  // Of `targets_`.
   Slot ramp_end_ = kDistantPastSlot;
 };
 

@@ -9,6 +9,8 @@ namespace {
 
 // Metres. Exceeds the rounding error of a distance from the SIMD pass.
 constexpr float kRoundingMargin = 1e-3F;
+// The SIMD pass compares each column with each tag. With more, a lookup for each column is faster.
+constexpr size_t kMaxUnfilteredVolumes = 64;
 
 // The client could not tell the delay of a frame whose age overflows CompactDelay.
 bool IsExpired(const SceneSegment& segment) { return segment.age == kUnreachable; }
@@ -60,8 +62,15 @@ std::span<const uint32_t> VoiceSelector::ListNearColumns(float radius) {
 std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
                                                     const MixListener& listener) {
   excluded_tags_ = {kIrregularTag, GetSpeakerTag(listener.settings.player_id)};
-  for (const SpeakerVolume& entry : listener.settings.volumes)
-    excluded_tags_.push_back(GetSpeakerTag(entry.speaker_id));
+  if (listener.settings.volumes.size() <= kMaxUnfilteredVolumes) {
+    for (const SpeakerVolume& entry : listener.settings.volumes)
+      excluded_tags_.push_back(GetSpeakerTag(entry.speaker_id));
+  } else {
+    for (const SceneSegment& segment : scene.segments) {
+      if (listener.volumes.HasTarget(segment.frame->speaker_id))
+        excluded_tags_.push_back(GetSpeakerTag(segment.frame->speaker_id));
+    }
+  }
   const float stale_margin = GetStaleMargin(listener.pose, context_.now);
   range_ = context_.world.hearing_range - stale_margin;
   const bool is_resuming = scene.oldest_capture_time <= listener.resume_filter.GetHorizon();

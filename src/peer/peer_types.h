@@ -10,15 +10,16 @@ namespace localemix {
 enum class PeerChannel : uint8_t {
   kVoice,
   kSubscription,
-  kLease,     // Releases.
-  kLogin,     // Evictions.
-  kMap,       // Map replication.
-  kReport,    // Load, positions and latency for the controller.
-  kAdmin,     // Requests that a controller forwards to the leader.
-  kDrain,     // The sender is shutting down or waits for the map, whatever the map says.
-  kMember,    // A serving mixer's own Member, for a peer that has no map.
-  kCapacity,  // The sender's free capacity.
-  kMaxValue = kCapacity,
+  kLease,      // Releases.
+  kLogin,      // Evictions.
+  kMap,        // Map replication.
+  kReport,     // Load, positions and latency for the controller.
+  kAdmin,      // Requests that a controller forwards to the leader.
+  kDrain,      // The sender is shutting down or waits for the map, whatever the map says.
+  kMember,     // A serving mixer's own Member, for a peer that has no map.
+  kCapacity,   // The sender's free capacity.
+  kBlockList,  // The block lists that voice frames name.
+  kMaxValue = kBlockList,
 };
 
 // One event sends a reliable message on these channels to many mixers. So their records are paced,

@@ -15,7 +15,8 @@ namespace localemix {
 // With the lease holder's, a voice frame has at most three uplink copies.
 inline constexpr size_t kMaxSecondUplinks = 2;
 inline constexpr size_t kMaxSpeakerVolumes = 1024;
-inline constexpr size_t kMaxClientBlocks = kMaxBlockedPlayers - kMaxSignedListSize;
+// They fit into the control channel's window, so a new attachment needs no further round trip.
+inline constexpr size_t kMaxClientBlocks = 2000;
 
 struct MixerEndpoint {
   NodeId id{};

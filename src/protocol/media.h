@@ -9,6 +9,7 @@
 #include "base/geometry.h"
 #include "base/ids.h"
 #include "base/time.h"
+#include "protocol/block_list.h"
 #include "protocol/site_delays.h"
 
 namespace localemix {
@@ -24,7 +25,6 @@ inline constexpr Duration kDelayBudget = 150ms;
 inline constexpr Duration kMaxPositionAge = 200ms;
 inline constexpr size_t kMaxVoicePayloadSize = 200;
 inline constexpr size_t kMaxMixPayloadSize = 400;
-inline constexpr size_t kMaxBlockedPlayers = 64;
 // A mix with more segments of voice frames is crowded.
 inline constexpr size_t kMaxUncrowdedVoices = 32;
 
@@ -68,11 +68,12 @@ struct VoiceFrame {
   bool is_performer = false;
   // Spoken before the speaker's first grant. No listener is owed it, and its times are inexact.
   bool is_joining = false;
-  TimePoint capture_time{};       // Of the first sample.
-  VerifiedPose pose;              // When the frame was sent.
-  SiteDelays best_delays;         // From the speaker to each site, through the best ingress site.
-  BoundedVector<SiteId, 4> path;  // The site of each mixer that it has passed, this one included.
-  BoundedVector<PlayerId, kMaxBlockedPlayers> blocked;  // Listeners who must not hear it.
+  TimePoint capture_time{};        // Of the first sample.
+  VerifiedPose pose;               // When the frame was sent.
+  SiteDelays best_delays;          // From the speaker to each site, through the best ingress site.
+  BoundedVector<SiteId, 4> path;   // The site of each mixer that it has passed, this one included.
+  SharedBlockList blocked;         // Listeners who must not hear it. Null if there are none.
+  uint64_t block_list_digest = 0;  // Stands for `blocked` between mixers. 0 if that is null.
   ByteView payload;
   UplinkLead lead;
 
@@ -169,6 +170,7 @@ struct SpeakerVolume {
   PlayerId speaker_id{};
   float volume = 1;  // Linear, from 0 (muted) to kMaxSpeakerVolume.
   LOCALEMIX_FIELDS(speaker_id, volume)
+  bool operator==(const SpeakerVolume&) const = default;
 };
 inline constexpr float kMaxSpeakerVolume = 4;
 

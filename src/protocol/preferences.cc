@@ -22,14 +22,29 @@ Result<> Preferences::ApplyChange(const SpeakerVolume& change) {
 }
 
 Result<> Preferences::ApplyChange(const BlockChange& change) {
-  std::erase(blocked_, change.player_id);
-  if (!change.is_blocked) return {};
+  const auto entry = std::ranges::lower_bound(blocked_, change.player_id);
+  const bool was_blocked = entry != blocked_.end() && *entry == change.player_id;
+  if (change.is_blocked == was_blocked) return {};
+  merged_blocks_ = nullptr;
+  if (was_blocked) {
+    blocked_.erase(entry);
+    return {};
+  }
   if (blocked_.size() == kMaxClientBlocks) {
     return MakeError("player_id " + std::to_string(ToInteger(change.player_id)) +
                      " exceeds the limit of " + std::to_string(kMaxClientBlocks) + " blocks");
   }
-  blocked_.push_back(change.player_id);
+  blocked_.insert(entry, change.player_id);
   return {};
+}
+
+const SharedBlockList& Preferences::MergeBlocks(const std::vector<PlayerId>& signed_blocks) {
+  if (merged_blocks_ && signed_blocks == signed_blocks_) return merged_blocks_;
+  signed_blocks_ = signed_blocks;
+  std::vector<PlayerId> players = blocked_;
+  players.insert(players.end(), signed_blocks.begin(), signed_blocks.end());
+  merged_blocks_ = MakeBlockList(std::move(players));
+  return merged_blocks_;
 }
 
 }  // namespace localemix

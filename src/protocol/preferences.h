@@ -15,11 +15,16 @@ class Preferences {
 
   // Only the volumes that differ from 1.
   const std::vector<SpeakerVolume>& GetVolumes() const { return volumes_; }
+  // Ascending.
   const std::vector<PlayerId>& GetBlockedPlayers() const { return blocked_; }
+  // Returns the union with `signed_blocks`, which is cached until either changes.
+  const SharedBlockList& MergeBlocks(const std::vector<PlayerId>& signed_blocks);
 
  private:
   std::vector<SpeakerVolume> volumes_;
   std::vector<PlayerId> blocked_;
+  std::vector<PlayerId> signed_blocks_;  // Those in `merged_blocks_`.
+  SharedBlockList merged_blocks_;
 };
 
 }  // namespace localemix

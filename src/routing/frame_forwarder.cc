@@ -14,11 +14,15 @@ constexpr Duration kAssumedHopDelay = kDelayBudget / 2;
 }  // namespace
 
 FrameForwarder::FrameForwarder(const MemberDirectory& directory, const NodeSet& unreachable,
-                               PeerNetwork& network, RouterOutput& output, RouterCounters& counters)
+                               PeerNetwork& network, RouterOutput& output,
+                               BlockListSender& block_sender, BlockListReceiver& block_receiver,
+                               RouterCounters& counters)
     : directory_(directory),
       unreachable_(unreachable),
       network_(network),
       output_(output),
+      block_sender_(block_sender),
+      block_receiver_(block_receiver),
       counters_(counters) {}
 
 void FrameForwarder::ForwardFrame(TimePoint arrival, const VoiceFrame& frame,
@@ -31,6 +35,7 @@ void FrameForwarder::ForwardFrame(TimePoint arrival, const VoiceFrame& frame,
   for (const NodeId mixer : mixers) {
     const Member* member = directory_.FindMember(mixer);
     if (member != nullptr && (sites & ToSiteMask(member->site)) == 0) continue;
+    if (frame.blocked && mixer != local_id) block_sender_.SendBlockList(arrival, frame, mixer);
     if (mixer == local_id) {
       output_.DeliverFrame(arrival, frame);
     } else if (member == nullptr || directory_.IsLocalSite(member->site) ||
@@ -71,7 +76,7 @@ void FrameForwarder::ReceiveMessage(const PeerPacketInfo& packet, ByteView messa
   AppendSite(directory_.GetLocalId(), frame);
   if (!fan_out.empty()) EncodeFrame(packet.arrival, frame);
   for (const NodeId mixer : fan_out) SendFrame(mixer, {});
-  output_.DeliverFrame(packet.arrival, frame);
+  block_receiver_.DeliverFrame(packet.arrival, frame);
 }
 
 void FrameForwarder::EncodeFrame(TimePoint arrival, const VoiceFrame& frame) {

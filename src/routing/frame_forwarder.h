@@ -4,7 +4,8 @@
 #include <vector>
 
 #include "peer/member_directory.h"
-#include "routing/router.h"
+#include "routing/block_list_receiver.h"
+#include "routing/block_list_sender.h"
 #include "routing/subscriber_table.h"
 #include "routing/voice_message.h"
 
@@ -15,7 +16,8 @@ namespace localemix {
 class FrameForwarder {
  public:
   FrameForwarder(const MemberDirectory& directory, const NodeSet& unreachable, PeerNetwork& network,
-                 RouterOutput& output, RouterCounters& counters);
+                 RouterOutput& output, BlockListSender& block_sender,
+                 BlockListReceiver& block_receiver, RouterCounters& counters);
 
   // Sends `frame` to those of `mixers` that are in `sites`. They may include this mixer.
   void ForwardFrame(TimePoint arrival, const VoiceFrame& frame, std::span<const NodeId> mixers,
@@ -35,6 +37,8 @@ class FrameForwarder {
   const NodeSet& unreachable_;
   PeerNetwork& network_;
   RouterOutput& output_;
+  BlockListSender& block_sender_;
+  BlockListReceiver& block_receiver_;
   RouterCounters& counters_;
   std::array<std::vector<const Member*>, kMaxSites> mixers_by_site_;  // Empty between calls.
   std::array<uint8_t, kMaxPeerMessageSize> message_{};

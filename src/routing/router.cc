@@ -13,8 +13,11 @@ class Router::Impl : public PeerObserver {
         output_(output),
         directory_(node_id),
         exchange_(node_id, network, subscribers_, counters_),
-        forwarder_(directory_, unreachable_mixers_, network, output, counters_) {
+        forwarder_(directory_, unreachable_mixers_, network, output, block_sender_, block_receiver_,
+                   counters_) {
     network.SetObserver(this);
+    network.SetHandler(PeerChannel::kBlockList,
+                       std::bind_front(&BlockListReceiver::ReceiveBlockList, &block_receiver_));
     network.SetHandler(PeerChannel::kVoice, [this](TimePoint, NodeId, ByteView message) {
       forwarder_.ReceiveMessage(network_.GetCurrentPacket(), message);
     });
@@ -23,12 +26,14 @@ class Router::Impl : public PeerObserver {
 
   ~Impl() override {
     network_.SetObserver(nullptr);
+    network_.SetHandler(PeerChannel::kBlockList, nullptr);
     network_.SetHandler(PeerChannel::kVoice, nullptr);
     network_.SetHandler(PeerChannel::kSubscription, nullptr);
   }
 
   void HandleSessionStart(NodeId peer) override {
     connected_peers_.insert(peer);
+    block_sender_.ResetPeer(peer);
     if (directory_.IsMixer(peer)) exchange_.AddPeer(peer);
   }
 
@@ -118,6 +123,8 @@ class Router::Impl : public PeerObserver {
   InterestTable interests_;
   SubscriberTable subscribers_;
   SubscriptionExchange exchange_;
+  BlockListSender block_sender_{network_};
+  BlockListReceiver block_receiver_{output_, counters_};
   FrameForwarder forwarder_;
   WatermarkSender watermarks_;
   // For each new subscription not yet seen acknowledged: the reliable message count once it had
@@ -207,7 +214,11 @@ void Router::LogUplinkGap(TimePoint now, const VerifiedPose& pose, TimeInterval 
 TimePoint Router::Poll(TimePoint now) {
   const bool is_batch_due = now >= impl_->interests_.GetNextBatch();
   impl_->interests_.FlushChanges(now, impl_->exchange_);
-  if (is_batch_due) impl_->SendWatermarks(now);
+  if (is_batch_due) {
+    impl_->SendWatermarks(now);
+    impl_->block_sender_.EraseExpiredLists(now);
+    impl_->block_receiver_.EraseExpiredEntries(now);
+  }
   impl_->exchange_.SendRecords();
   for (const PlayerIndex player : impl_->unsent_subscriptions_) {
     impl_->pending_subscriptions_[player] = impl_->network_.GetReliableMessageCount();

@@ -36,15 +36,15 @@ struct RouterCounters {
   uint64_t published_frames = 0;  // Of local speakers.
   uint64_t sent_frames = 0;
   uint64_t received_frames = 0;
-  uint64_t expired_frames = 0;      // Received, and dropped because a stalled mixer had held them.
+  uint64_t expired_frames = 0;      // Dropped after a stall, or for lack of their block list.
   uint64_t subscription_bytes = 0;  // Sent.
   uint64_t presence_bytes = 0;      // The part of them that goes to every mixer.
   uint64_t malformed_messages = 0;
 };
 
 // Keeps a mixer subscribed to the voices near its players, and forwards frames to subscribers.
-// It handles the kVoice and kSubscription channels of `network` and is its observer, so construct
-// it before `network` receives a datagram.
+// It handles the kVoice, kSubscription and kBlockList channels of `network` and is its observer, so
+// construct it before `network` receives a datagram.
 class Router {
  public:
   Router(NodeId node_id, PeerNetwork& network, RouterOutput& output);

@@ -41,7 +41,7 @@ TEST_F(AudibilityTest, RevealsNoSelfBlockingMutedFarOrOtherInstanceSpeaker) {
   Player& other_instance = harness.AddSpeaker({});
   Player& far = harness.AddSpeaker({41, 0, 0});
   listener.is_talking = true;
-  blocking.blocked = {listener.id};
+  blocking.blocked = MakeBlockList({listener.id});
   harness.SetSettings(listener, {.volumes = {{muted.id, 0}}});
   other_instance.instance = InstanceId{1};
   for (Player* speaker : {&listener, &blocking, &muted, &other_instance, &far}) {

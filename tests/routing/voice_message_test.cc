@@ -17,7 +17,7 @@ class VoiceMessageTest : public testing::Test {
                   12};
     frame.best_delays.delays.resize(kMaxSites, UINT16_MAX);
     frame.path.resize(4, SiteId{31});
-    frame.blocked.resize(kMaxBlockedPlayers, PlayerId{UINT64_MAX - 1});
+    frame.block_list_digest = UINT64_MAX;
     fan_out.resize(FanOut::max_size(), NodeId{UINT32_MAX});
   }
 
@@ -49,7 +49,7 @@ TEST_F(VoiceMessageTest, LargestMessageFitsAndRoundTrips) {
   EXPECT_LE(message.size(), kMaxPeerMessageSize);
   ASSERT_TRUE(ReadVoiceMessage(message, decoded, receive_time, decoded_fan_out));
   EXPECT_EQ(Serialize(decoded.pose), Serialize(frame.pose));
-  EXPECT_EQ(decoded.blocked, frame.blocked);
+  EXPECT_EQ(decoded.block_list_digest, frame.block_list_digest);
   EXPECT_EQ(EncodeMessage(decoded, decoded_fan_out), message);
 }
 

@@ -1,5 +1,6 @@
 // Teleports, blocks and a moderator's mute through the C API.
 
+#include "tests/sdk/api_matchers.h"
 #include "tests/sound/sound_fixture.h"
 
 namespace localemix {
@@ -45,6 +46,22 @@ TEST_F(SoundTest, PlayerLearnsOfModeratorsMute) {
     EXPECT_EQ(speaker_->GetStatus().is_transmitting, !is_muted);
     EXPECT_EQ(MeasureSilencePercent(RecordListener(1s)), is_muted ? 100 : 0);
   }
+}
+
+TEST_F(SoundTest, BlocksUpToTheLimit) {
+  ConnectPair();
+  StartTransmitting();
+  localemix_client* client = speaker_->GetClient();
+  for (uint64_t index = 1; index < 2000; ++index)
+    ASSERT_EQ(localemix_set_player_blocked(client, HashInteger(index), true), LOCALEMIX_OK);
+  for (const bool is_blocked : {true, false, true}) {
+    ASSERT_EQ(localemix_set_player_blocked(client, kSpeakerId + 1, is_blocked), LOCALEMIX_OK);
+    RunFor(500ms);
+    EXPECT_EQ(MeasureSilencePercent(RecordListener(1s)), is_blocked ? 100 : 0);
+  }
+  EXPECT_EQ(localemix_set_player_blocked(client, kSpeakerId + 1, true), LOCALEMIX_OK);
+  EXPECT_THAT(localemix_set_player_blocked(client, 5, true),
+              FailsWith("player_id 5 exceeds the limit of 2000 blocks"));
 }
 
 }  // namespace

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+
+#include "routing/router.h"
+
+namespace localemix {
+
+// Gives each frame from a peer the block list that its digest names. A frame reaches the output
+// only with that list, so no loss or reordering can bypass a block.
+class BlockListReceiver {
+ public:
+  BlockListReceiver(RouterOutput& output, RouterCounters& counters)
+      : output_(output), counters_(counters) {}
+
+  void ReceiveBlockList(TimePoint arrival, NodeId sender, ByteView bytes);
+  // Delivers `frame` now, or when its list arrives, or never.
+  void DeliverFrame(TimePoint arrival, VoiceFrame& frame);
+  void EraseExpiredEntries(TimePoint now);
+
+ private:
+  struct ReceivedList {
+    NodeId sender{};
+    SharedBlockList list;
+    TimePoint expiry_time{};
+  };
+  struct WaitingFrame {
+    TimePoint expiry_time{};
+    VoiceFrame frame;  // Its payload points to `payload`.
+    Bytes payload;
+  };
+
+  SharedBlockList FindList(PlayerId speaker_id, uint64_t digest) const;
+  void EraseExpiredFrames(TimePoint now);
+
+  RouterOutput& output_;
+  RouterCounters& counters_;
+  // By speaker, so that a crafted collision of digests affects only that speaker's own blocks.
+  absl::flat_hash_map<PlayerId, std::vector<ReceivedList>> lists_;
+  std::list<WaitingFrame> waiting_frames_;  // In order of arrival.
+};
+
+}  // namespace localemix

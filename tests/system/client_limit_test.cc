@@ -38,7 +38,7 @@ TEST_F(ConversationTest, PacketsAboveTheRateLimitAreCountedAndTheClientRecovers)
 
 TEST_F(ConversationTest, ClientRefusesTooManyVolumesAndBlocks) {
   Client& client = listener_.GetClient();
-  for (uint64_t count = 1; count <= 1025; ++count) {
+  for (uint64_t count = 1; count <= 2001; ++count) {
     EXPECT_EQ(client.SetSpeakerVolume(PlayerId{100 + count}, 2).has_value(), count <= 1024);
     EXPECT_EQ(client.BlockPlayer(PlayerId{100 + count}).has_value(), count <= 2000);
   }

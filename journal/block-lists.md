@@ -21,5 +21,5 @@ a speaker with any block left that pass. A bit filter now answers both lookups, 
 blocks a listener of the batch. The CPU time was not measured.
 
 In simulation (`system_test --gtest_filter='BlockListTest.*'`), a join with 2,000 blocks connects within 20 ms of one
-without. The client still uploads up to 12 bytes a block to each attachment, and repeats them every 80 ms until they are
-acknowledged, so a distant client sends several copies.
+without. The client uploads up to 12 bytes a block to each attachment. Such a backlog is repeated only after a round
+trip, because the usual 80 ms would make a distant client send several copies.

@@ -15,6 +15,8 @@ constexpr std::array<uint8_t, kMaxEvictionAddresses * sizeof(Address)> kPadding{
 // How a link repeats what it cannot afford to lose.
 struct RedundancyConfig {
   Duration control_resend_timeout = 2 * kKeepaliveInterval;
+  // A longer backlog, such as a block list, is not repeated while its first copy is in flight.
+  size_t max_eager_backlog = 128;
   // Until a teleport arrives, the mixer uses the old position.
   Duration state_resend_timeout = kFrameDuration;
   Duration state_resend_period = 500ms;
@@ -146,8 +148,9 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   uplink.state_count = state_count_;
   uplink.pose = session_.ExtrapolatePose(now);
   const bool has_new_state = now < state_time_ + kRedundancy.state_resend_period;
-  const Duration resend_timeout =
+  Duration resend_timeout =
       has_new_state ? kRedundancy.state_resend_timeout : kRedundancy.control_resend_timeout;
+  if (control_.GetBacklogSize() > kRedundancy.max_eager_backlog) resend_timeout += GetRoundTrip();
   // A mixer drops a frame that overtakes its signed state, and a grant is void until the
   // preferences have arrived. So the next packets repeat those.
   uplink.control = has_new_state || (uplink.grant && !HasReceivedDownlink())

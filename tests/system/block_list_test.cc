@@ -118,5 +118,23 @@ TEST_F(BlockListTest, NewLoginConnectsAsQuicklyAsOneWithoutBlocks) {
             mixers_.size() * 12 * kMaxClientBlocks);
 }
 
+TEST_F(BlockListTest, DistantClientUploadsItsListOnceToEachMixer) {
+  TestPlayer& player = AddPlayer({});
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (source == player.GetAddress() || destination == player.GetAddress()) link.delay += 120ms;
+  };
+  WaitUntilSettled();
+  const Address holder = GetAddress(player.GetMixerId());
+  size_t sent_bytes = 0;
+  datagram_observer_ = [&](const Address& source, const Address& destination, ByteView datagram) {
+    if (source == player.GetAddress() && destination == holder) sent_bytes += datagram.size();
+  };
+  BlockPlayers(player);
+  RunFor(1s);
+  constexpr size_t kListSize = 12 * kMaxClientBlocks;
+  EXPECT_GT(sent_bytes, kListSize);
+  EXPECT_LT(sent_bytes, 3 * kListSize / 2);
+}
+
 }  // namespace
 }  // namespace localemix

@@ -118,11 +118,10 @@ class Client::Impl {
   TimePoint Poll(TimePoint now) {
     if (state_ == ConnectionState::kDisconnected) return kDistantFuture;
     now_ = now;
-    if (backoff_.IsWaiting(now)) return backoff_.GetRetryTime();
+    if (backoff_.IsActive(now)) return RetryJoin();
     TimePoint next = coordinator_.Poll(now);
     receiver_.GetReorderBuffer().SkipToToken(now, coordinator_.GetOldestPlayableToken());
-    next = std::min({next, receiver_.Poll(now),
-                     backoff_.MayProbe(now) ? prober_.Poll(now) : backoff_.GetProbeTime()});
+    next = std::min({next, receiver_.Poll(now), prober_.Poll(now)});
     if (now >= report_check_time_) UpdateReport();
     links_.ForEachLink([&](MixerLink& link) {
       while (link.GetSendTime() <= now) SendUplink(now, link);
@@ -222,7 +221,7 @@ class Client::Impl {
         session_.StartThrottling(now_);
       HandleRefusal(*link, reply->refusal, reply->retry_after);
       if (reply->refusal == DisconnectReason::kOverloaded && session_.is_joining)
-        HandleRefusedJoin(*reply);
+        HandleRefusedJoin(source, *reply);
     }
   }
 
@@ -240,12 +239,21 @@ class Client::Impl {
   }
 
   // A mixer that knows of no other with room refers to none.
-  void HandleRefusedJoin(const HelloReply& reply) {
+  void HandleRefusedJoin(const Address& source, const HelloReply& reply) {
     bool is_attached = false;
     links_.ForEachLink([&](const MixerLink& link) { is_attached |= link.IsAttached(); });
     if (is_attached || (reply.referral && backoff_.FollowReferral())) return;
     SetState(ConnectionState::kConnecting, DisconnectReason::kOverloaded);
-    backoff_.StartWaiting(now_, reply.retry_after, session_.random.DrawFraction());
+    backoff_.ScheduleRetry(now_, source, reply, session_.random.DrawFraction());
+  }
+
+  TimePoint RetryJoin() {
+    if (const std::optional<Address> address = backoff_.TakeDueAddress(now_)) {
+      links_.CloseAllLinks(now_);
+      links_.ClearBackoff(*address);
+      SendUplink(now_, *links_.OpenLink(now_, {.address = *address}));
+    }
+    return backoff_.GetNextTime();
   }
 
   void HandleRefusal(MixerLink& link, DisconnectReason reason, Duration retry_after) {

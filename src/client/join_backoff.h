@@ -1,38 +1,47 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 
-#include "base/time.h"
+#include "protocol/handshake.h"
 
 namespace localemix {
 
-// Keeps a client that a full cluster has refused silent between its attempts. Many times as many
-// clients may wait as are served, so their packets would otherwise take the mixers' time.
+// Limits a client that a full cluster has refused to one packet for each retry. Many times as many
+// clients may wait as are served, so their probes and handshakes would take the mixers' time.
 class JoinBackoff {
  public:
-  // Counts a referral, and returns false if the attempt has had too many.
-  bool FollowReferral() { return ++referral_count_ <= kMaxReferralCount; }
-
-  // Waits for at least half of `retry_after`. `fraction`, from 0 to 1, selects how much longer.
-  void StartWaiting(TimePoint now, Duration retry_after, double fraction) {
-    if (IsWaiting(now)) return;
-    const Duration interval = std::clamp<Duration>(retry_after, 500ms, 60s);
-    retry_time_ = now + std::chrono::round<Duration>(interval * (1 + fraction) / 2);
-    probe_time_ = retry_time_ + interval / 2;
-    referral_count_ = 0;
+  // Counts a referral, and returns whether the ordinary join may continue with it.
+  bool FollowReferral() {
+    return end_time_ == kDistantPast && ++referral_count_ <= kMaxReferralCount;
   }
 
-  bool IsWaiting(TimePoint now) const { return now < retry_time_; }
-  TimePoint GetRetryTime() const { return retry_time_; }
-  // Probes resume only if an attempt gets no answer.
-  bool MayProbe(TimePoint now) const { return now >= probe_time_; }
-  TimePoint GetProbeTime() const { return probe_time_; }
+  // `reply` is a refusal from `source`. The retry goes to its referral after a quarter of
+  // `reply.retry_after` at most, or else to `source` after at least half of it. `fraction`, from 0
+  // to 1, selects the time.
+  void ScheduleRetry(TimePoint now, const Address& source, const HelloReply& reply,
+                     double fraction) {
+    const Duration interval = std::clamp<Duration>(reply.retry_after, 2s, 60s);
+    address_ = reply.referral.value_or(source);
+    retry_time_ = now + std::chrono::round<Duration>(
+                            interval * (reply.referral ? fraction / 4 : (1 + fraction) / 2));
+    end_time_ = retry_time_ + interval / 2;
+  }
+
+  // False again if a retry gets no answer.
+  bool IsActive(TimePoint now) const { return now < end_time_; }
+  std::optional<Address> TakeDueAddress(TimePoint now) {
+    return now >= retry_time_ ? std::exchange(address_, std::nullopt) : std::nullopt;
+  }
+  TimePoint GetNextTime() const { return address_ ? retry_time_ : end_time_; }
 
  private:
-  static constexpr int kMaxReferralCount = 8;
+  static constexpr int kMaxReferralCount = 6;
 
+  std::optional<Address> address_;
   TimePoint retry_time_ = kDistantPast;
-  TimePoint probe_time_ = kDistantPast;
+  TimePoint end_time_ = kDistantPast;
   int referral_count_ = 0;
 };
 

@@ -62,6 +62,10 @@ void LinkPool::CloseLink(TimePoint now, MixerLink& link, TimePoint retry_time) {
   std::erase_if(entries_, [&](const Entry& entry) { return entry.link.get() == &link; });
 }
 
+void LinkPool::ClearBackoff(const Address& address) {
+  std::erase_if(backoffs_, [&](const Backoff& backoff) { return backoff.address == address; });
+}
+
 void LinkPool::CloseAllLinks(TimePoint now) {
   while (!entries_.empty()) CloseLink(now, *entries_.back().link, now);
 }

@@ -24,6 +24,8 @@ class LinkPool {
   bool CanOpenLink(TimePoint now, const Address& address) const;
   // Invalidates `link`. No link to the same mixer opens before `retry_time`.
   void CloseLink(TimePoint now, MixerLink& link, TimePoint retry_time);
+  // Lets OpenLink succeed for `address` at once.
+  void ClearBackoff(const Address& address);
   void CloseAllLinks(TimePoint now);
   // A mixer that has restarted answers only a new attachment, so these may be reopened at once.
   void CloseUnresponsiveLinks(TimePoint now, const MixerLink* excluded);

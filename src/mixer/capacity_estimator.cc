@@ -9,6 +9,7 @@ namespace {
 
 // The busy time is divided among this many more listeners, so that an empty mixer admits some.
 constexpr double kInitialListenerCount = 8;
+constexpr double kMinAccurateUtilization = 0.75;
 constexpr double kMinUtilization = 1e-6;
 
 template <size_t Size>
@@ -28,7 +29,9 @@ void CapacityEstimator::AddSample(double utilization, uint32_t listener_count) {
   if (sample_count_ <= kSampleCount / 2) return;
   const double capacity = FindMedian(capacities_, std::min(sample_count_, kSampleCount));
   capacity_ = static_cast<uint32_t>(std::clamp<double>(capacity, 1, UINT32_MAX));
-  is_saturated_ = FindMedian(utilizations_, kSampleCount) >= kSaturatedUtilization;
+  const double median_utilization = FindMedian(utilizations_, kSampleCount);
+  is_accurate_ = std::max(utilization, median_utilization) >= kMinAccurateUtilization;
+  is_saturated_ = median_utilization >= kSaturatedUtilization;
 }
 
 }  // namespace localemix

@@ -15,6 +15,8 @@ class CapacityEstimator {
   // The listeners that fit into kTargetUtilization. Fixed costs count as the listeners', so this is
   // too low under a light load, and exact at the capacity. UINT32_MAX at first.
   uint32_t GetCapacity() const { return capacity_; }
+  // Whether the load is high enough for GetCapacity to be more than a lower bound.
+  bool IsAccurate() const { return is_accurate_; }
   // Whether the present listeners have taken all of the mixer's time in most recent samples.
   bool IsSaturated() const { return is_saturated_; }
 
@@ -26,6 +28,7 @@ class CapacityEstimator {
   std::array<double, kSampleCount> utilizations_{};
   size_t sample_count_ = 0;
   uint32_t capacity_ = UINT32_MAX;
+  bool is_accurate_ = false;
   bool is_saturated_ = false;
 };
 

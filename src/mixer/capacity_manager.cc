@@ -3,33 +3,37 @@
 #include <numeric>
 
 namespace localemix {
+namespace {
+
+// Standbys move to free capacity, so every mixer keeps the largest site's share of its own free.
+// A site with over half of the capacity could not be replaced without leaving most of it unused.
+double ComputeFailoverShare(const std::array<double, kMaxSites>& site_capacities) {
+  const double largest = std::ranges::max(site_capacities);
+  const double total = std::reduce(site_capacities.begin(), site_capacities.end());
+  return total > largest ? std::min(largest / total, 0.5) : 0;
+}
+
+}  // namespace
 
 void CapacityManager::UpdateLedger(const Member& self, std::span<const Member> members,
                                    const AttachmentTable& attachments) {
-  absl::flat_hash_map<NodeId, SiteId> remote_sites;
   std::array<double, kMaxSites> site_capacities{};
   size_t site_mixer_count = 0;
   for (const Member& member : members) {
     if (member.role != MemberRole::kMixer) continue;
     site_capacities[ToInteger(member.site)] += member.capacity;
-    if (member.site == self.site) {
-      ++site_mixer_count;
-    } else {
-      remote_sites[member.id] = member.site;
-    }
+    site_mixer_count += member.site == self.site ? 1 : 0;
   }
-  const double total_capacity = std::reduce(site_capacities.begin(), site_capacities.end());
   ReservationLedger::Counts counts{
       .capacity = std::min(self.capacity, estimator_.GetCapacity()),
-      .largest_site_share = std::ranges::max(site_capacities) / std::max(total_capacity, 1.0)};
+      .join_capacity =
+          std::min(self.capacity, estimator_.IsAccurate() ? estimator_.GetCapacity() : UINT32_MAX),
+      .failover_share = ComputeFailoverShare(site_capacities)};
   peers_.ResetStandbys(site_mixer_count);
   leaving_count_ = 0;
   attachments.ForEachAttachment([&](const Attachment& attachment) {
     counts.reserved_count += attachment.has_reservation ? 1 : 0;
-    if (attachment.role == AttachmentRole::kStandby) {
-      const auto holder = remote_sites.find(attachment.lease_holder);
-      if (holder != remote_sites.end()) ++counts.standby_counts[ToInteger(holder->second)];
-    } else if (attachment.emission.is_mixing) {
+    if (attachment.emission.is_mixing) {
       const AttachmentPlan& plan = attachment.planning.plan;
       if (plan.standby) peers_.AddStandbys(plan.standby->id, 1);
       leaving_count_ += plan.evacuation != Evacuation::kNone ? 1 : 0;

@@ -63,8 +63,13 @@ void BacklogQueue::DropShortBacklogs() {
 void BacklogQueue::PrepareBacklogs(std::span<Resumption> batch, Slot min_slot) {
   workers_.RunTasks(batch.size(), [&](size_t index, size_t) {
     Resumption& entry = batch[index];
+    // If a lack of time has let the lease lapse, the listener's earlier mixes were late already.
+    const bool has_lapsed_under_load =
+        context_.limits.is_economizing && entry.listener->paused_slot;
+    const Duration max_backlog =
+        has_lapsed_under_load ? std::min(entry.max_backlog, kMaxPositionAge) : entry.max_backlog;
     // If this mixer has held the lease before, the new timeline must not overlap the old one.
-    const Slot first_slot = std::max({min_slot, CeilToSlot(context_.now - entry.max_backlog),
+    const Slot first_slot = std::max({min_slot, CeilToSlot(context_.now - max_backlog),
                                       entry.listener->timeline_end - kSlotsPerFrame + 1});
     entry.backlog = CollectBacklog(context_, *entry.listener, first_slot);
   });

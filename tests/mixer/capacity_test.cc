@@ -32,16 +32,10 @@ TEST(CapacityEstimatorTest, IgnoresAStallButNotASlowerHost) {
   EXPECT_TRUE(estimator.IsSaturated());
 }
 
-TEST(ReservationLedgerTest, StopsJoinsBeforeHandoversByItsShareOfTheLargestFailover) {
+TEST(ReservationLedgerTest, StopsJoinsBeforeHandovers) {
   ReservationLedger ledger;
-  ReservationLedger::Counts counts{.capacity = 100,
-                                   .reserved_count = 70,
-                                   .standby_counts = {5, 20, 10},
-                                   .largest_site_share = 0.25};
-  ledger.SetCounts(counts);
-  EXPECT_EQ(ledger.CountFreeForJoins(), 10);
-  counts.standby_counts[0] = 60;
-  ledger.SetCounts(counts);
+  ledger.SetCounts(
+      {.capacity = 100, .join_capacity = 100, .reserved_count = 70, .failover_share = 0.25});
   EXPECT_EQ(ledger.CountFreeForJoins(), 5);
   EXPECT_EQ(ledger.CountFree(), 30);
   for (int count = 0; count < 33; ++count) ledger.AddReservation();

@@ -6,23 +6,99 @@
 namespace localemix {
 namespace {
 
-// The joins saturate most state machines, but the steady load afterwards only makes some refuse
-// voices.
-TEST(OverloadTest, ClusterRecoversFromAMassJoin) {
+// Every fourth player stands, and teleports once to where another one started.
+void AddTeleports(Trace& trace, Duration start, Duration length) {
+  const std::vector<TracePlayer> players = trace.players;
+  for (size_t index = 0; index < players.size(); index += 4) {
+    std::vector<Waypoint>& waypoints = trace.players[index].waypoints;
+    const Duration time = start + length * static_cast<int64_t>(index) / std::ssize(players);
+    if (waypoints.front().time >= time) continue;
+    waypoints = {
+        waypoints.front(),
+        {time, players[(index + players.size() / 2) % players.size()].waypoints.front().position,
+         MoveKind::kTeleport}};
+  }
+}
+
+LoadTestOptions MakeSlowMixerOptions(size_t player_count, double cost_scale) {
   LoadTestOptions options = MakeSmallWorldOptions(21);
-  options.scenario.player_count = 800;
+  options.scenario.player_count = player_count;
+  options.scenario.duration = 6s;
+  options.mixers_per_site = 1;
+  options.threads_per_mixer = 1;
+  options.cost_scale = cost_scale;
+  options.has_cpu_delay = true;
+  return options;
+}
+
+TEST(OverloadTest, ClusterRecoversFromAMassJoin) {
+  LoadTestOptions options = MakeSlowMixerOptions(800, 40);
   options.scenario.duration = 4s;
   options.sites = {};
   options.mixers_per_site = 3;
   options.threads_per_mixer = 6;
   options.capacity = 60;
-  options.cost_scale = 40;
-  options.has_cpu_delay = true;
   const RunReport report = SimulateRun(MakeRunConfig(options).value());
   EXPECT_EQ(report.at("violations").at("gap_over_2s"), 0);
   EXPECT_EQ(report.at("violations").at("unexplained_omission"), 0);
   EXPECT_GT(report.at("delivered_percent"), 90);
 }
+
+TEST(OverloadTest, TeleportsActInTimeWhileAHostIsShortOfCpu) {
+  for (const double percent : {2, 5, 10}) {
+    LoadTestOptions options = MakeSlowMixerOptions(120, 1);
+    options.scenario.name = "rooms";
+    options.scenario.room_size = 10;
+    options.sites = {"Frankfurt"};
+    RunConfig config = MakeRunConfig(options).value();
+    AddTeleports(config.trace, 2s, 800ms);
+    config.trace.faults = {{.time = 2s,
+                            .action = FaultAction::kThrottle,
+                            .target = {FaultTargetKind::kBusiestMixer},
+                            .percent = percent},
+                           {.time = 2800ms, .action = FaultAction::kResume}};
+    const RunReport report = SimulateRun(std::move(config));
+    for (const char* key :
+         {"out_of_range", "wrong_samples", "unexplained_omission", "gap_over_2s", "out_of_order"})
+      EXPECT_EQ(report.at("violations").at(key), 0) << FormatSummary(report);
+  }
+}
+
+// The configured capacity is that of a host four times as fast.
+TEST(OverloadTest, MeasuredCapacityStopsJoins) {
+  LoadTestOptions options = MakeSlowMixerOptions(900, 4);
+  options.scenario.duration = 12s;
+  RunConfig config = MakeRunConfig(options).value();
+  for (TracePlayer& player : config.trace.players) {
+    player.waypoints.resize(1);
+    player.waypoints.front().time = 10ms * static_cast<int>(ToInteger(player.id));
+  }
+  const RunReport report = SimulateRun(std::move(config));
+  EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
+  EXPECT_GT(report.at("refused_join_percent"), 30);
+  EXPECT_LT(report.at("refused_join_percent"), 70);
+}
+
+// The parameter is the offered joins, as a multiple of those that fit without one site.
+class JoinSurgeTest : public testing::TestWithParam<double> {};
+
+TEST_P(JoinSurgeTest, AdmittedPlayersKeepEveryPromiseThroughALostSite) {
+  constexpr size_t kCapacity = 25;
+  constexpr double kFittingCount = 4 * kCapacity;
+  LoadTestOptions options =
+      MakeSlowMixerOptions(static_cast<size_t>(GetParam() * kFittingCount), 3);
+  options.scenario.name = "city-loss";
+  options.capacity = kCapacity;
+  RunConfig config = MakeRunConfig(options).value();
+  config.trace.faults.resize(1);
+  AddTeleports(config.trace, 1s, 3s);
+  const RunReport report = SimulateRun(std::move(config));
+  EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
+  const double admitted_share = 1 - report.at("refused_join_percent").get<double>() / 100;
+  EXPECT_NEAR(admitted_share * GetParam(), 1, 0.1);
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, JoinSurgeTest, testing::Values(1.5, 3, 10));
 
 }  // namespace
 }  // namespace localemix

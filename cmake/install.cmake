@@ -18,7 +18,7 @@ set(pkgconfig_directory ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 file(RELATIVE_PATH pkgconfig_to_include ${CMAKE_INSTALL_FULL_LIBDIR}/pkgconfig
      ${CMAKE_INSTALL_FULL_INCLUDEDIR})
 configure_file(packaging/localemix.pc.in localemix.pc @ONLY)
-write_basic_package_version_file(localemix-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(localemix-config-version.cmake COMPATIBILITY SameMajorVersion)
 
 install(TARGETS localemix EXPORT localemix-config COMPONENT client)
 install(DIRECTORY include/localemix TYPE INCLUDE COMPONENT client)

@@ -36,6 +36,47 @@ void AppendRequiredTimes(const RunFacts& facts, const PlayerFacts& listener, Int
   }
 }
 
+std::vector<const PlayerFacts*> FindRequiredSpeakers(const RunFacts& facts,
+                                                     const PlayerFacts& listener, Interval gap) {
+  std::vector<const PlayerFacts*> speakers = facts.FindSpeakers(listener, gap);
+  std::erase_if(speakers, [&](const PlayerFacts* speaker) {
+    return FindRequiredFrames(facts, *speaker, listener, gap).empty();
+  });
+  return speakers;
+}
+
+// Names the first of the limits in docs/guarantees.md that applies to `gap`, or else its kind. The
+// gap is a violation either way.
+const char* SelectClause(const RunFacts& facts, const PlayerFacts& listener, Interval gap,
+                         bool lacks_output) {
+  const Interval recent{gap.start - kMaxGap, gap.end};
+  std::vector<NodeId> failed_holders;
+  for (const Duration time : FindTimes(listener.holder_fault_times, recent))
+    failed_holders.push_back(listener.history.FindLeaseHolder(time));
+  if (std::unique(failed_holders.begin(), failed_holders.end()) - failed_holders.begin() >= 3)
+    return "limit_holder_failures";
+
+  const InjectedNetwork& network = facts.GetNetwork(gap.start + gap.GetLength() / 2);
+  const auto is_stale = [&](const PlayerFacts* player, const PlayerFacts* other) {
+    return network.GetLowestPositionAge(player->route_end, other->route_end) >
+           thresholds::kPositionAge;
+  };
+  const auto has_distant_transition = [&](const PlayerFacts* player) {
+    return is_stale(player, player) && !(FindTimes(player->holder_fault_times, recent).empty() &&
+                                         FindTimes(player->join_times, recent).empty() &&
+                                         FindTimes(player->teleport_times, recent).empty());
+  };
+  if (has_distant_transition(&listener)) return "limit_round_trip";
+  if (lacks_output) return "no_emission";
+
+  std::vector<const PlayerFacts*> speakers = FindRequiredSpeakers(facts, listener, gap);
+  if (speakers.empty()) return "no_required_frame";
+  std::erase_if(speakers, [&](const PlayerFacts* speaker) { return is_stale(speaker, &listener); });
+  if (speakers.empty()) return "limit_position_age";
+  return std::ranges::all_of(speakers, has_distant_transition) ? "limit_round_trip"
+                                                               : "no_required_frame";
+}
+
 // Returns what shows whether physics forced `gap`: successive failures of the listener's lease
 // holders, a pair of which no site can have fresh positions, or a long round trip to every mixer.
 std::string DescribeCircumstances(const RunFacts& facts, const PlayerFacts& listener,
@@ -53,10 +94,7 @@ std::string DescribeCircumstances(const RunFacts& facts, const PlayerFacts& list
   const auto get_position_age = [&](const PlayerFacts* speaker) {
     return network.GetLowestPositionAge(speaker->route_end, listener.route_end);
   };
-  std::vector<const PlayerFacts*> speakers = facts.FindSpeakers(listener, gap);
-  std::erase_if(speakers, [&](const PlayerFacts* speaker) {
-    return FindRequiredFrames(facts, *speaker, listener, gap).empty();
-  });
+  const std::vector<const PlayerFacts*> speakers = FindRequiredSpeakers(facts, listener, gap);
   if (speakers.empty()) return describe_player(listener);
   const PlayerFacts* speaker = std::ranges::min(speakers, {}, get_position_age);
   return fmt::format(
@@ -77,7 +115,7 @@ void CheckSilence(const RunFacts& facts, const PlayerFacts& listener, Interval s
     if (!is_too_long(gap)) continue;
     const bool lacks_output =
         std::ranges::any_of(SubtractIntervals(gap, output_times), is_too_long);
-    log.AddViolation({Violation::kGapOver2s, lacks_output ? "no_emission" : "no_required_frame"},
+    log.AddViolation({Violation::kGapOver2s, SelectClause(facts, listener, gap, lacks_output)},
                      "listener {}: from {} on mixer {} to {} on mixer {} ({})", listener.GetId(),
                      gap.start, listener.history.FindLeaseHolder(gap.start), gap.end,
                      listener.history.FindLeaseHolder(gap.end),

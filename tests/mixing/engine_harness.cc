@@ -70,7 +70,7 @@ void EngineHarness::Host::EmitMix(size_t /*worker_index*/, ListenerIndex listene
   std::array<uint8_t, kMaxMixPayloadSize> buffer{};
   const ByteView payload =
       encoders[listener].EncodeMix(engine.GetEncoding(), mixed_samples, buffer);
-  Recording& recording = harness.players_[listener].recording;
+  ListenerRecording& recording = harness.players_[listener].recording;
   const TimePoint start = harness.now_ - mix.lag;
   EXPECT_GE(start, timeline_ends[listener]);
   EXPECT_EQ(mix.starts_spurt, start != timeline_ends[listener]);

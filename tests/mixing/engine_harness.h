@@ -21,7 +21,7 @@ struct PlayedFrame {
 };
 
 // Everything that one listener has received.
-struct Recording {
+struct ListenerRecording {
   std::map<PlayerId, std::vector<PlayedFrame>> frames;
   std::vector<Mix> mixes;  // Without their payloads.
   std::vector<CrowdUpdate> crowd_updates;
@@ -55,7 +55,7 @@ struct Player {
   int frame_count = 0;
   int spurt_length = 0;
   std::optional<AudioEncoder> encoder;
-  Recording recording;
+  ListenerRecording recording;
   std::set<int> released_frames;  // The indices of those that any engine has reported as released.
 
   ListenerIndex GetIndex() const { return ToInteger(id); }

@@ -10,7 +10,7 @@ namespace {
 // Datagrams between servers are encrypted, so any that was dropped on the route while the frame was
 // between the two players' mixers may have carried it.
 bool HasServerDrop(const RunFacts& facts, const PlayerFacts& speaker, const PlayerFacts& listener,
-                   const PairRoute& route) {
+                   const ObservedRoute& route) {
   const Duration send_time = route.GetFlightTimes().start + kFrameDuration;
   const Duration last_time =
       send_time + route.GetDelay() - listener.route_end.access_bound + thresholds::kForwardingDelay;
@@ -21,7 +21,7 @@ bool HasServerDrop(const RunFacts& facts, const PlayerFacts& speaker, const Play
       });
 }
 
-Excuse FindFaultExcuse(const RunFacts& facts, const PairRoute& route) {
+Excuse FindFaultExcuse(const RunFacts& facts, const ObservedRoute& route) {
   const Interval flight = route.GetFlightTimes();
   const Interval nearby{flight.start - thresholds::kMaxGap,
                         flight.start + std::max(thresholds::kFailoverLookBack, route.GetDelay())};
@@ -51,7 +51,7 @@ bool HasUncertainRange(const RunFacts& facts, const PlayerFacts& speaker,
 }  // namespace
 
 Excuse FindRouteExcuse(const RunFacts& facts, const PlayerFacts& speaker,
-                       const PlayerFacts& listener, const PairRoute& route) {
+                       const PlayerFacts& listener, const ObservedRoute& route) {
   const Interval flight = route.GetFlightTimes();
   if (HasServerDrop(facts, speaker, listener, route)) return Excuse::kInjectedLoss;
   if (const Excuse excuse = FindFaultExcuse(facts, route); excuse != Excuse::kNone) return excuse;

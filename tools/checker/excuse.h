@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "checker/pair_route.h"
+#include "checker/observed_route.h"
 
 namespace localemix {
 
@@ -28,6 +28,6 @@ constexpr bool IsExcused(Excuse excuse) { return excuse > Excuse::kHostStall; }
 
 // Returns the excuse that `route` and the two players' positions give its absent frame.
 Excuse FindRouteExcuse(const RunFacts& facts, const PlayerFacts& speaker,
-                       const PlayerFacts& listener, const PairRoute& route);
+                       const PlayerFacts& listener, const ObservedRoute& route);
 
 }  // namespace localemix

@@ -15,7 +15,7 @@ struct Gap {
 };
 
 // Whether the injected delays alone bound when, and in which order, the frame reaches the mixer.
-bool IsArrivalBounded(const RunFacts& facts, const PairAudit& pair, const PairRoute& route) {
+bool IsArrivalBounded(const RunFacts& facts, const PairAudit& pair, const ObservedRoute& route) {
   const PlayerFacts& speaker = *pair.speaker;
   const Interval flight = route.GetFlightTimes();
   const Interval send_times{flight.start,

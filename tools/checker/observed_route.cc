@@ -1,11 +1,12 @@
-#include "checker/pair_route.h"
+#include "checker/observed_route.h"
 
 #include "checker/thresholds.h"
 
 namespace localemix {
 
-PairRoute::PairRoute(const RunFacts& facts, const PlayerFacts& speaker, const PlayerFacts& listener,
-                     Duration capture_time, const PlayedRun* previous, const PlayedRun* next)
+ObservedRoute::ObservedRoute(const RunFacts& facts, const PlayerFacts& speaker,
+                             const PlayerFacts& listener, Duration capture_time,
+                             const PlayedRun* previous, const PlayedRun* next)
     : facts_(facts), speaker_(speaker), listener_(listener), flight_times_{capture_time} {
   const std::optional<SiteId> first = facts.FindHolderSite(speaker, capture_time);
   const std::optional<SiteId> last = facts.FindHolderSite(listener, capture_time);
@@ -31,7 +32,7 @@ PairRoute::PairRoute(const RunFacts& facts, const PlayerFacts& speaker, const Pl
   }
 }
 
-void PairRoute::AddPath(std::span<const SiteId> sites) {
+void ObservedRoute::AddPath(std::span<const SiteId> sites) {
   if (sites.empty()) return;
   const Duration time = flight_times_.start;
   const InjectedNetwork& network = facts_.GetNetwork(time);
@@ -48,14 +49,14 @@ void PairRoute::AddPath(std::span<const SiteId> sites) {
   links_.emplace_back(std::minmax(city_index, listener_.route_end.city_index));
 }
 
-bool PairRoute::PassesMixer(NodeId node_id) const {
+bool ObservedRoute::PassesMixer(NodeId node_id) const {
   const std::map<NodeId, SiteId>& sites = facts_.GetSetup().mixer_sites;
   const auto mixer = sites.find(node_id);
   return mixer != sites.end() && (std::ranges::count(mixer_ids_, node_id) > 0 ||
                                   (transit_sites_ & ToSiteMask(mixer->second)) != 0);
 }
 
-bool PairRoute::PassesTarget(const FiredFault& fault) const {
+bool ObservedRoute::PassesTarget(const FiredFault& fault) const {
   if (fault.node_id != kNoNode) return PassesMixer(fault.node_id);
   const LatencyMatrix& matrix = *facts_.GetSetup().matrix;
   const std::pair<size_t, size_t> link =

@@ -7,11 +7,11 @@ namespace localemix {
 // The mixers and links that a frame was due to pass. An absent frame leaves no evidence of them, so
 // they are the two players' lease holders, the speaker's second uplinks and the paths of the pair's
 // neighboring played frames.
-class PairRoute {
+class ObservedRoute {
  public:
   // `previous` and `next` are the played runs around `capture_time`. Either may be null.
-  PairRoute(const RunFacts& facts, const PlayerFacts& speaker, const PlayerFacts& listener,
-            Duration capture_time, const PlayedRun* previous, const PlayedRun* next);
+  ObservedRoute(const RunFacts& facts, const PlayerFacts& speaker, const PlayerFacts& listener,
+                Duration capture_time, const PlayedRun* previous, const PlayedRun* next);
 
   // The longest injected delay from the speaker to the listener.
   Duration GetDelay() const { return delay_; }

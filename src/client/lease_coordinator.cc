@@ -216,9 +216,9 @@ bool LeaseCoordinator::HasBecomeTooDistant(TimePoint now, const MixerLink& holde
 }
 
 bool LeaseCoordinator::HasFallenBehind(TimePoint now, const MixerLink& holder) const {
-  if (holder.GetLoad().backlog < kMaxPositionAge) return false;
+  if (!holder.IsStarved()) return false;
   const MixerLink* standby = FindHealthyStandby(now);
-  return standby != nullptr && !standby->GetLoad().is_full;
+  return standby != nullptr && !standby->GetLoad().is_full && !standby->IsStarved();
 }
 
 TimePoint LeaseCoordinator::GetFailureTime() const {
@@ -228,7 +228,8 @@ TimePoint LeaseCoordinator::GetFailureTime() const {
 }
 
 bool LeaseCoordinator::IsHolderSuspect(TimePoint now) const {
-  return now >= GetFailureTime() || !FindHolder()->IsResponsive(now);
+  return now >= GetFailureTime() || !FindHolder()->IsResponsive(now) ||
+         HasFallenBehind(now, *FindHolder());
 }
 
 MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {

@@ -73,7 +73,7 @@ class LeaseCoordinator {
   // True if the route has slowed until every pose is stale on arrival, and the standby's has not.
   // A failover is then faster than a handover over that route.
   bool HasBecomeTooDistant(TimePoint now, const MixerLink& holder) const;
-  // True if the backlog makes every pose stale, and a failover would not overload the standby too.
+  // True if the holder is starved, and a failover would not overload the standby too.
   bool HasFallenBehind(TimePoint now, const MixerLink& holder) const;
   bool IsJoining(TimePoint now) const { return session_.is_joining || now < join_end_time_; }
   // No lease is then short enough to fit a second failure in the longest permitted gap.

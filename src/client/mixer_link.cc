@@ -205,7 +205,9 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
     session_.dropped_packets.CountError(body ? PacketError::kMalformed : body.error());
     return false;
   }
-  CountLoss(arrival, PeekPacketHeader(datagram)->packet_number);
+  const uint64_t packet_number = PeekPacketHeader(datagram)->packet_number;
+  MeasureSendInterval(packet_number, downlink.timing);
+  CountLoss(arrival, packet_number);
   session_.RecordAnnouncement(arrival, true);
   if (downlink.timing.stamp > clock_.GetNewestStamp()) readiness_ = downlink.readiness;
   if (IsBacklogged() && role_ == AttachmentRole::kListener) session_.StartThrottling(arrival);
@@ -228,6 +230,22 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   }
   has_urgent_change_ |= role_ != AttachmentRole::kListener && !downlink.control.messages.empty();
   return true;
+}
+
+bool MixerLink::IsStarved() const {
+  return 2 * GetLoad().backlog >= kMaxPositionAge || starved_time_ > kMaxPositionAge;
+}
+
+void MixerLink::MeasureSendInterval(uint64_t packet_number, const LinkTiming& timing) {
+  if (packet_number != next_packet_number_ || !HasReceivedDownlink()) return;
+  // The stamps of consecutive packets show the mixer's timing, whatever the network does.
+  const Duration interval = timing.stamp - clock_.GetNewestStamp();
+  const bool is_late = role_ == AttachmentRole::kListener && clock_.GetNewestEcho() >= role_time_ &&
+                       interval > kClientTiming.max_packet_interval;
+  // So it takes three late packets, however long a single pause is.
+  const Duration step = std::clamp(interval, 0us, kClientTiming.failure_timeout);
+  starved_time_ =
+      std::clamp<Duration>(starved_time_ + (is_late ? step : -step), 0us, 2 * kMaxPositionAge);
 }
 
 void MixerLink::CountLoss(TimePoint arrival, uint64_t packet_number) {

@@ -27,6 +27,8 @@ class MixerLink {
   Duration GetRoundTrip() const;
   LoadSignal GetLoad() const { return readiness_.GetLoad(); }
   bool IsBacklogged() const { return GetLoad().backlog > 0us; }
+  // True if the mixer still answers, but is too short of CPU time to mix.
+  bool IsStarved() const;
   bool IsReady() const { return readiness_.IsReady() && clock_.GetNewestEcho() >= role_time_; }
   bool HasReceivedDownlink() const { return next_packet_number_ > 0; }
   bool IsIsolated() const { return readiness_.GetPartitionSites() != 0; }
@@ -72,6 +74,8 @@ class MixerLink {
  private:
   bool IsPolled() const { return polling_start_ != kDistantFuture; }
   int ChooseRepeatCount(TimePoint now) const;
+  // Call before the packet is counted.
+  void MeasureSendInterval(uint64_t packet_number, const LinkTiming& timing);
   void CountLoss(TimePoint arrival, uint64_t packet_number);
 
   ClientSession& session_;
@@ -90,7 +94,8 @@ class MixerLink {
   TimePoint state_time_ = kDistantPast;  // When the last signed state was queued.
 
   TimePoint repeat_time_ = kDistantFuture;
-  int repeat_count_ = 0;  // The remaining repeats of the newest voice frame.
+  int repeat_count_ = 0;     // The remaining repeats of the newest voice frame.
+  Duration starved_time_{};  // Grows with late packets, and shrinks with punctual ones.
   uint64_t next_packet_number_ = 0;
   ControlChannel control_;
   ClockSync clock_;

@@ -52,8 +52,13 @@ MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& r
 
   const MixerLink* first_choice = request.holder != nullptr ? request.holder : standby;
   const bool is_isolated = first_choice != nullptr && first_choice->IsIsolated();
-  if (IsFailingRepeatedly(now) || (is_isolated && !is_suitable)) {
+  if (IsFailingRepeatedly(now) || (is_isolated && (!is_suitable || standby->IsStarved()))) {
     OpenCandidateLinks(now, request, kSearchCandidateCount);
+    standby = FindBestLink(now, request);
+  } else if (standby != nullptr && standby->IsStarved() &&
+             (request.needs_grant || request.is_joining)) {
+    // The cause may be overload, which a wider search would add to.
+    OpenCandidateLinks(now, request, kJoinCandidateCount);
     standby = FindBestLink(now, request);
   } else if (request.is_joining && request.holder == nullptr) {
     MixerLink* nearest = OpenCandidateLinks(now, request, kJoinCandidateCount);
@@ -159,7 +164,7 @@ MixerLink* StandbySelector::FindBestLink(TimePoint now, const StandbyRequest& re
                            (link.GetConnectionId() == standby_ ? kFrameDuration : 0us);
     const bool is_in_other_site =
         request.holder == nullptr || link.GetMixer().site != request.holder->GetMixer().site;
-    return std::tuple(link.GetPartitionRank(), !HasOverduePacket(now, link),
+    return std::tuple(link.GetPartitionRank(), !link.IsStarved(), !HasOverduePacket(now, link),
                       link.GetMixer().id != request.evacuated_mixer, is_in_other_site, -delay);
   };
   MixerLink* best = nullptr;

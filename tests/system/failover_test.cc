@@ -117,6 +117,16 @@ TEST_F(FailoverTest, StalledWorkersCauseAFailoverAndEmitNothingWhenTheyResume) {
   EXPECT_LE(CountLostFrames(), kMaxLostFrames);
 }
 
+TEST_F(FailoverTest, ListenerLeavesAHolderThatRunsJustOftenEnoughToKeepItsLease) {
+  for (int count = 0; count < 10; ++count) {
+    network_.PauseNode(GetAddress(holder_));
+    RunFor(90ms);
+    network_.ResumeNode(GetAddress(holder_));
+    RunFor(1ms);
+  }
+  EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 1U);
+}
+
 TEST_F(FailoverTest, PauseShorterThanALeaseCausesNoFailover) {
   network_.PauseNode(GetAddress(holder_));
   RunFor(100ms);

@@ -39,7 +39,10 @@ void SpeakerVolumes::SetTargets(std::vector<SpeakerVolume> targets, Slot slot) {
     return has_skipped_ramps_ || slot < ramp.start_slot + kRampSlots;
   });
   std::ranges::stable_sort(ramps, {}, &Ramp::speaker_id);
-  ramps.erase(std::ranges::unique(ramps, {}, &Ramp::speaker_id).begin(), ramps.end());
+  const auto has_same_speaker = [](const Ramp& left, const Ramp& right) {
+    return left.speaker_id == right.speaker_id;
+  };
+  ramps.erase(std::unique(ramps.begin(), ramps.end(), has_same_speaker), ramps.end());
   ramps_ = std::move(ramps);
   targets_ = std::move(targets);
   filter_ = MembershipFilter(targets_.size());

@@ -51,4 +51,5 @@ the run of losses with a probability of 1e-7. Ordinary players did not change:
   that age. The mean longest gap of 150 seeds of `FAULTS` stayed at 370 ms.
 - A mixer with 1% of a CPU sends a keepalive every 110 ms, which kept its lease while it mixed nothing. The
   client now judges the stamps of consecutive packets. Of 31 seeds in 10,000 with a gap outside the physical
-  limits, 12 still have one. Seven are two or more faults at round trips of 300 to 400 ms, with gaps of up to 2.4 s.
+  limits, 13 still have one. Six have stale positions at their site. Seven are repeated faults at round trips of 300 to
+  400 ms, with gaps of up to 2.4 s.

@@ -8,7 +8,10 @@
 namespace localemix {
 namespace {
 
-constexpr Slot kMaxRouteSaving = 8 * kSlotsPerFrame;  // A larger step is the end of a stall.
+// The longest waits for overtaken frames. On an unchanged path, a larger step is the end of a
+// stall.
+constexpr Slot kMaxLinkSaving = 8 * kSlotsPerFrame;
+constexpr Slot kMaxPathSaving = 20 * kSlotsPerFrame;
 constexpr size_t kPlayingFrameCount = 2;  // The released frames that future mixes can hold.
 // Listeners come and go during a spurt, so the spare delay is renewed after this many frames.
 constexpr int kFramesPerSpareDelay = 16;
@@ -112,7 +115,9 @@ Slot JitterBuffer::ContinueSpurt(const BufferedFrame& frame, Slot steady_slot) c
   const Slot target_slot = GetTargetSlot(frame);
   const Slot excess = steady_slot - target_slot;
   // The first frame on a faster route waits for the predecessors that it has overtaken.
-  if (frame.sequence != *last_sequence_ + 1 && excess <= kMaxRouteSaving) return steady_slot;
+  const bool has_new_path = released_count_ > 0 && GetLastReleased().path != frame.path;
+  const Slot max_saving = has_new_path ? kMaxPathSaving : kMaxLinkSaving;
+  if (frame.sequence != *last_sequence_ + 1 && excess <= max_saving) return steady_slot;
   // A change directly after another is part of the same audible event. One slot of growth is only
   // the rounding of a noisy estimate.
   if (released_count_ > 0 && GetLastReleased().has_new_delay && GetLastReleased().spurt_index > 0)

@@ -181,6 +181,14 @@ TEST_F(JitterTest, PlaysTheFramesThatAFasterRouteOvertakes) {
   EXPECT_LE(PlayWithoutLoss(2s).at(60), 2 * kFrameDuration + 12ms + kMargin);
 }
 
+TEST_F(JitterTest, PlaysTheFramesThatAMuchShorterPathOvertakes) {
+  speaker.get_delays = [](int index) { return std::vector<Duration>{index < 50 ? 310ms : 10ms}; };
+  speaker.corrupt_frame = [](VoiceFrame& frame) {
+    if (frame.sequence < 50) frame.path.push_back(SiteId{1});
+  };
+  EXPECT_LE(PlayWithoutLoss(3s).back(), 3 * kFrameDuration + 12ms + kMargin);
+}
+
 TEST_F(JitterTest, DelayStaysBoundedWithAFastMicrophoneClock) {
   speaker.frame_period = kFrameDuration - 40us;
   EXPECT_THAT(PlayWithoutLoss(60s), Each(Le(3 * kFrameDuration + 12ms + kMargin)));

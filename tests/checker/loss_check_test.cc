@@ -69,12 +69,28 @@ TEST_F(LossCheckTest, FaultExcusesOnlyNearbyFramesOfItsRoute) {
   EXPECT_EQ(CountAbsentFrames("route_fault"), 126);
 }
 
-TEST_F(LossCheckTest, SecondUplinkIsOnTheRouteWhileItIsPlanned) {
+TEST_F(LossCheckTest, SecondUplinkIsOnTheRouteWhileItIsPlannedForTheListenersSite) {
   RemoveFrames({5s, 5s});
   FireFault(5s, FaultAction::kKill, 3);
-  planned_uplinks = {{1s, kSpeaker, {NodeId{3}}}};
+  planned_uplinks = {{1s, kSpeaker, {{NodeId{3}, ToSiteMask(SiteId{1})}}}};
+  EXPECT_EQ(CountAbsentFrames("route_fault"), 0);
+  planned_uplinks = {{1s, kSpeaker, {{NodeId{3}, ToSiteMask(SiteId{0})}}}};
   EXPECT_EQ(CountAbsentFrames("route_fault"), 1);
   planned_uplinks.push_back({4s, kSpeaker});
+  EXPECT_EQ(CountAbsentFrames("route_fault"), 0);
+}
+
+TEST_F(LossCheckTest, RelayIsOnTheRouteOnlyIfItIsFasterAndThePolicyUsesIt) {
+  setup.site_cities.emplace_back("Far");
+  setup.mixer_sites[NodeId{4}] = SiteId{2};
+  setup.uses_faster_relays = true;
+  MoveLease(1s, 4, kSpeaker);
+  RemoveFrames({4900ms, 5200ms});
+  FireFault(5s, FaultAction::kKill, 3);
+  EXPECT_EQ(CountAbsentFrames("route_fault"), 0);
+  matrix.SetDelay(0, 2, 110ms);
+  EXPECT_EQ(CountAbsentFrames("route_fault"), 16);
+  setup.uses_faster_relays = false;
   EXPECT_EQ(CountAbsentFrames("route_fault"), 0);
 }
 
@@ -92,6 +108,9 @@ TEST_F(LossCheckTest, KillOfHandoverSuccessorGivesFailoverGap) {
   failover_grants = {{6s, kListener}};
   EXPECT_EQ(CountAbsentFrames("failover_gap"), 0);
   RemoveEmissions({4980ms, 5300ms});
+  MoveLease(5300ms, 2);
+  EXPECT_EQ(CountAbsentFrames("failover_gap"), 0);
+  MoveLease(5300ms, 2);  // Skips the successor's fencing token.
   EXPECT_EQ(CountAbsentFrames("failover_gap"), 17);
   failover_grants.clear();
   EXPECT_EQ(CountAbsentFrames("failover_gap"), 0);

@@ -52,10 +52,10 @@ void MixAuditor::TapMapUse(const LinkDatagram& sent, const Downlink& downlink) {
     const auto* plan = std::get_if<AttachmentPlan>(&message);
     if (plan == nullptr) continue;
     if (plan->map) RecordDecision(sent, downlink.timing.stamp, *plan->map);
-    PlannedUplinks uplinks{sent.time, player_id_};
+    PlannedUplinks planned{sent.time, player_id_};
     for (const SecondUplink& uplink : plan->second_uplinks)
-      uplinks.mixer_ids.push_back(uplink.mixer.id);
-    context_.checker.AddEvidence(uplinks);
+      planned.uplinks.push_back({uplink.mixer.id, uplink.destinations});
+    context_.checker.AddEvidence(planned);
   }
 }
 

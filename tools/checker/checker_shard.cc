@@ -201,12 +201,11 @@ void CheckerShard::AddEvidence(const EpochEvent& event) { impl_->AddEpochEvent(e
 
 void CheckerShard::AddEvidence(const ServedEpoch& sample) { impl_->AddServedEpoch(sample); }
 
-void CheckerShard::AddEvidence(const PlannedUplinks& uplinks) {
-  std::vector<PlannedUplinks>& changes = impl_->GetPlayer(uplinks.player_id).history.uplink_changes;
-  if (changes.empty() ? uplinks.mixer_ids.empty() : changes.back().mixer_ids == uplinks.mixer_ids)
-    return;
-  impl_->SpoolEvidence(uplinks);
-  changes.push_back(uplinks);
+void CheckerShard::AddEvidence(const PlannedUplinks& plan) {
+  std::vector<PlannedUplinks>& changes = impl_->GetPlayer(plan.player_id).history.uplink_changes;
+  if (changes.empty() ? plan.uplinks.empty() : changes.back().uplinks == plan.uplinks) return;
+  impl_->SpoolEvidence(plan);
+  changes.push_back(plan);
 }
 
 Result<Bytes> CheckerShard::FinishShard() { return impl_->FinishShard(); }

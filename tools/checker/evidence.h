@@ -107,12 +107,19 @@ struct JoinRefusal {
   LOCALEMIX_FIELDS(time, player_id, mixer_id)
 };
 
+struct PlannedUplink {
+  NodeId mixer_id{};
+  SiteMask destinations = 0;
+  LOCALEMIX_FIELDS(mixer_id, destinations)
+  bool operator==(const PlannedUplink&) const = default;
+};
+
 // The second uplinks in an attachment plan that a lease holder sent.
 struct PlannedUplinks {
   Duration send_time{};
   PlayerId player_id{};
-  std::vector<NodeId> mixer_ids;
-  LOCALEMIX_FIELDS(send_time, player_id, mixer_ids)
+  std::vector<PlannedUplink> uplinks;
+  LOCALEMIX_FIELDS(send_time, player_id, uplinks)
 };
 
 // A packet to a checked listener named a player whose voice was in no recent mix sent to it.

@@ -111,6 +111,21 @@ Duration InjectedNetwork::GetLowestPositionAge(RouteEnd speaker, RouteEnd listen
   return lowest;
 }
 
+SiteMask InjectedNetwork::FindFastestRelays(SiteId from, SiteId to) const {
+  constexpr Duration kTolerance = 2ms;  // Covers a mixer's hysteresis and measurement error.
+  const auto get_delay = [&](SiteId relay) {
+    return GetLinkDelay(from, relay) + 2 * sites_[ToInteger(relay)].min_added_delay +
+           GetLinkDelay(relay, to);
+  };
+  Duration limit = std::min(GetLinkDelay(from, to), kNoRoute);
+  for (const SiteId relay : live_sites_) limit = std::min(limit, get_delay(relay) + kTolerance);
+  SiteMask relays = 0;
+  for (const SiteId relay : live_sites_) {
+    if (get_delay(relay) < limit) relays |= ToSiteMask(relay);
+  }
+  return relays;
+}
+
 Duration InjectedNetwork::GetAccessDelay(RouteEnd player, SiteId site_id) const {
   const Site& site = sites_.at(ToInteger(site_id));
   return player.access_bound + site.city_delays[player.city_index] + site.max_added_delay;

@@ -36,6 +36,10 @@ class InjectedNetwork {
   // The delay of the later of the two players' positions, at the live site where that is lowest.
   Duration GetLowestPositionAge(RouteEnd speaker, RouteEnd listener) const;
 
+  // The live sites that tie for the shortest path between two others, if that beats their link.
+  SiteMask FindFastestRelays(SiteId from, SiteId to) const;
+  bool IsLinkCut(SiteId from, SiteId to) const { return GetLinkDelay(from, to) >= kNoRoute; }
+
   // Evidence names sites and not mixers, so these assume each site's most delayed mixer.
   Duration GetAccessDelay(RouteEnd player, SiteId site_id) const;
   Duration GetPathDelay(RouteEnd speaker, std::span<const SiteId> path, RouteEnd listener) const;
@@ -51,6 +55,9 @@ class InjectedNetwork {
     std::vector<Duration> best_city_delays;  // The same, through the best live ingress site.
   };
 
+  Duration GetLinkDelay(SiteId from, SiteId to) const {
+    return sites_[ToInteger(from)].usable_delays[GetCityIndex(to)];
+  }
   void ApplyMixerFaults(NodeId mixer_id, Site& site, std::span<const FaultSpan> faults);
   void ApplyLinkFault(const FiredFault& fault, size_t city_index, size_t other_city_index);
   void ComputeBestDelays(SiteId site_id);

@@ -10,11 +10,12 @@ ObservedRoute::ObservedRoute(const RunFacts& facts, const PlayerFacts& speaker,
     : facts_(facts), speaker_(speaker), listener_(listener), flight_times_{capture_time} {
   const std::optional<SiteId> first = facts.FindHolderSite(speaker, capture_time);
   const std::optional<SiteId> last = facts.FindHolderSite(listener, capture_time);
-  if (first && last) AddPath(std::array{*first, *last});
+  if (first && last) AddForwardingPaths(*first, *last);
+  if (last) AddSecondUplinks(*last);
   std::optional<Duration> played_delay;
   for (const PlayedRun* run : {previous, next}) {
     if (!run) continue;
-    AddPath(DecodePath(run->path));
+    AddPath(DecodePath(run->path), first);
     played_delay = std::min(played_delay.value_or(run->delay), run->delay);
   }
   flight_times_.end = capture_time + kFrameDuration +
@@ -23,16 +24,44 @@ ObservedRoute::ObservedRoute(const RunFacts& facts, const PlayerFacts& speaker,
     mixer_ids_.push_back(speaker.history.FindLeaseHolder(time));
     mixer_ids_.push_back(listener.history.FindLeaseHolder(time));
   }
-  // A plan stays in force until its successor has reached the client.
-  const std::vector<PlannedUplinks>& changes = speaker.history.uplink_changes;
+  const std::optional<SiteId> successor = facts.FindHolderSite(listener, flight_times_.end);
+  if (!successor || successor == last) return;
+  if (first) AddForwardingPaths(*first, *successor);
+  AddSecondUplinks(*successor);
+}
+
+void ObservedRoute::AddSecondUplinks(SiteId destination) {
+  const Duration time = flight_times_.start;
+  const std::vector<PlannedUplinks>& changes = speaker_.history.uplink_changes;
   for (auto plan = changes.rbegin(); plan != changes.rend(); ++plan) {
-    if (plan->send_time > capture_time) continue;
-    mixer_ids_.insert(mixer_ids_.end(), plan->mixer_ids.begin(), plan->mixer_ids.end());
-    if (plan->send_time + facts.GetHolderDelay(speaker, capture_time) < capture_time) break;
+    if (plan->send_time > time) continue;
+    for (const PlannedUplink& uplink : plan->uplinks) {
+      const auto mixer = facts_.GetSetup().mixer_sites.find(uplink.mixer_id);
+      if (mixer == facts_.GetSetup().mixer_sites.end() ||
+          (uplink.destinations & ToSiteMask(destination)) == 0)
+        continue;
+      mixer_ids_.push_back(uplink.mixer_id);
+      AddForwardingPaths(mixer->second, destination);
+    }
+    // A plan stays in force until its successor has reached the client.
+    if (plan->send_time + facts_.GetHolderDelay(speaker_, time) < time) break;
   }
 }
 
-void ObservedRoute::AddPath(std::span<const SiteId> sites) {
+void ObservedRoute::AddForwardingPaths(SiteId ingress, SiteId destination) {
+  AddPath(std::array{ingress, destination}, ingress);
+  // A link keeps its relay until it has detected a fault.
+  const Duration capture_time = flight_times_.start;
+  for (const Duration time : {capture_time - thresholds::kFailoverLookBack, capture_time}) {
+    const InjectedNetwork& network = facts_.GetNetwork(time);
+    if (!facts_.GetSetup().uses_faster_relays && !network.IsLinkCut(ingress, destination)) continue;
+    ForEachSiteIndex(network.FindFastestRelays(ingress, destination), [&](int relay) {
+      AddPath(std::array{ingress, static_cast<SiteId>(relay), destination}, ingress);
+    });
+  }
+}
+
+void ObservedRoute::AddPath(std::span<const SiteId> sites, std::optional<SiteId> known_ingress) {
   if (sites.empty()) return;
   const Duration time = flight_times_.start;
   const InjectedNetwork& network = facts_.GetNetwork(time);
@@ -42,9 +71,9 @@ void ObservedRoute::AddPath(std::span<const SiteId> sites) {
     const size_t next_city_index = network.GetCityIndex(sites[index]);
     links_.emplace_back(std::minmax(city_index, next_city_index));
     city_index = next_city_index;
-    const bool is_holder = index + 1 == sites.size() ||
-                           (index == 0 && sites[0] == facts_.FindHolderSite(speaker_, time));
-    if (!is_holder) transit_sites_ |= ToSiteMask(sites[index]);
+    const bool is_mixer_known =
+        index + 1 == sites.size() || (index == 0 && sites[0] == known_ingress);
+    if (!is_mixer_known) transit_sites_ |= ToSiteMask(sites[index]);
   }
   links_.emplace_back(std::minmax(city_index, listener_.route_end.city_index));
 }

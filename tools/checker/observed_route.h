@@ -5,8 +5,8 @@
 namespace localemix {
 
 // The mixers and links that a frame was due to pass. An absent frame leaves no evidence of them, so
-// they are the two players' lease holders, the speaker's second uplinks and the paths of the pair's
-// neighboring played frames.
+// they are the two players' lease holders, the speaker's second uplink for the listener's site, the
+// relays between those, and the paths of the pair's neighboring played frames.
 class ObservedRoute {
  public:
   // `previous` and `next` are the played runs around `capture_time`. Either may be null.
@@ -22,7 +22,11 @@ class ObservedRoute {
   bool PassesTarget(const FiredFault& fault) const;
 
  private:
-  void AddPath(std::span<const SiteId> sites);
+  void AddSecondUplinks(SiteId destination);
+  // Adds the direct link, and the relay that the injected delays call for.
+  void AddForwardingPaths(SiteId ingress, SiteId destination);
+  // `known_ingress` is a site whose mixer on this path is in `mixer_ids_`.
+  void AddPath(std::span<const SiteId> sites, std::optional<SiteId> known_ingress);
 
   const RunFacts& facts_;
   const PlayerFacts& speaker_;

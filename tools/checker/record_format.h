@@ -32,8 +32,7 @@ inline constexpr RecordFile kFailoversTable{"failovers.csv", "time_us,listener_i
 inline constexpr RecordFile kJoinRefusalsTable{"join_refusals.csv", "time_us,player_id,mixer_id"};
 inline constexpr RecordFile kDisclosuresTable{"disclosures.csv", "send_us,listener_id,speaker_id"};
 inline constexpr RecordFile kServedEpochsTable{"served_epochs.csv", "time_us,mixer_id,epoch"};
-inline constexpr RecordFile kSecondUplinksTable{"second_uplinks.csv",
-                                                "time_us,player_id,mixer_ids"};
+inline constexpr RecordFile kSecondUplinksTable{"second_uplinks.csv", "time_us,player_id,uplinks"};
 inline constexpr std::string_view kRunFileName = "run.json";
 
 // Indexed by NoticeReason, DelayCause and EpochEvidenceKind.

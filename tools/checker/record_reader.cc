@@ -107,6 +107,7 @@ class RecordReplay {
     for (const TracePlayer& player : setup_.trace->players) RequireCity(player.city);
     evidence_.clock_error = get_time(run.at("clock_error_us"));
     run.at("mixer_capacity").get_to(setup_.mixer_capacity);
+    run.at("uses_faster_relays").get_to(setup_.uses_faster_relays);
     run.at("simulated").get_to(evidence_.is_simulated);
     run.at("invalid_reasons").get_to(evidence_.invalid_reasons);
     run.at("fault_delays_us").get_to(fault_delays_us_);
@@ -203,15 +204,18 @@ class RecordReplay {
   }
 
   void ParseSecondUplinks(CsvReader& row) {
-    PlannedUplinks uplinks{ParseTime(row, 0), ParsePlayer(row, 1)};
+    PlannedUplinks plan{ParseTime(row, 0), ParsePlayer(row, 1)};
     const std::vector<std::string> items =
         absl::StrSplit(std::string(row.GetText(2)), '/', absl::SkipEmpty());
     for (const std::string& item : items) {
-      const std::optional<uint32_t> id = ParseInteger<uint32_t>(item);
-      if (!id) return row.RejectField(2, "expected node IDs separated by /");
-      uplinks.mixer_ids.push_back(NodeId{*id});
+      const std::pair<std::string, std::string> parts =
+          absl::StrSplit(item, absl::MaxSplits(':', 1));
+      const std::optional<uint32_t> id = ParseInteger<uint32_t>(parts.first);
+      const std::optional<SiteMask> sites = ParseInteger<SiteMask>(parts.second);
+      if (!id || !sites) return row.RejectField(2, "expected MIXER_ID:SITE_MASK, separated by /");
+      plan.uplinks.push_back({NodeId{*id}, *sites});
     }
-    AddRow(row, uplinks);
+    AddRow(row, plan);
   }
 
   void ParseRoute(CsvReader& row) {

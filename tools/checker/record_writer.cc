@@ -114,11 +114,11 @@ class EvidenceTables {
                           ToInteger(disclosure.speaker_id));
   }
 
-  void operator()(const PlannedUplinks& uplinks) {
-    std::string ids;
-    for (const NodeId id : uplinks.mixer_ids)
-      ids += fmt::format("{}{}", ids.empty() ? "" : "/", ToInteger(id));
-    second_uplinks_.WriteRow(uplinks.send_time.count(), ToInteger(uplinks.player_id), ids);
+  void operator()(const PlannedUplinks& plan) {
+    std::string items;
+    for (const auto& [mixer_id, destinations] : plan.uplinks)
+      items += fmt::format("{}{}:{}", items.empty() ? "" : "/", ToInteger(mixer_id), destinations);
+    second_uplinks_.WriteRow(plan.send_time.count(), ToInteger(plan.player_id), items);
   }
 
   void operator()(const ServedEpoch& sample) {
@@ -221,6 +221,7 @@ Result<> WriteRunFile(const RunSetup& setup, const RunEvidence& evidence, const 
               {"checked_listeners", setup.checked_listeners},
               {"mixers", Json::object()},
               {"mixer_capacity", setup.mixer_capacity},
+              {"uses_faster_relays", setup.uses_faster_relays},
               {"simulated", evidence.is_simulated},
               {"invalid_reasons", evidence.invalid_reasons},
               {"fault_delays_us", Json::array()},

@@ -154,9 +154,14 @@ bool RunFacts::CausesFailover(const FaultSpan& span, const PlayerFacts& player) 
       fault.node_id == run.mixer_id ||
       std::minmax(fault.city, fault.other_city) ==
           std::minmax(player.trace->city, setup_.site_cities[ToInteger(*site)]);
-  // The successor in a handover holds the lease before its first emission shows it.
-  const bool may_hit_successor = span.ForcesFailover() && abs(run.send_times.end - fault.time) <=
-                                                              thresholds::kFailoverLookBack;
+  // The successor in a handover holds the lease before its first emission shows it. If it fails
+  // then, no emission has its fencing token.
+  const EmissionRun* next = &run == &player.history.emission_runs.back() ? nullptr : &run + 1;
+  const bool skips_token =
+      next != nullptr && next->login == run.login && next->fencing_token > run.fencing_token + 1;
+  const bool may_hit_successor =
+      skips_token && span.ForcesFailover() &&
+      abs(run.send_times.end - fault.time) <= thresholds::kFailoverLookBack;
   if (!hits_holder && !may_hit_successor) return false;
   // A bot samples its client's failover count once a second.
   const Interval sample_times{fault.time, fault.time + thresholds::kMaxGap + 1s};

@@ -28,6 +28,7 @@ struct RunSetup {
   // By (listener, speaker), each ordered by time. A pair is audible until its first change.
   std::map<std::pair<PlayerId, PlayerId>, std::vector<AudibilityChange>> audibility_changes;
   uint32_t mixer_capacity = UINT32_MAX;  // The configured listener limit of each mixer.
+  bool uses_faster_relays = false;       // Otherwise a relay only replaces a link that is cut.
 
   // Call in time order for each pair.
   void AddAudibilityChange(const AudibilityChange& change) {

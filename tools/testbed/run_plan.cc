@@ -37,6 +37,7 @@ RunPlan::RunPlan(RunConfig config, ClusterLayout layout)
   setup_.end_time = config_.trace.duration;
   setup_.codec = config_.cluster.engine.codec;
   setup_.mixer_capacity = layout_.options.capacity;
+  setup_.uses_faster_relays = UsesRouting(layout_.options.policy);
   setup_.world = config_.cluster.world;
   for (ProcessLayout& process : layout_.processes) {
     if (process.role == ProcessRole::kEtcd) continue;

@@ -28,6 +28,8 @@ Now time is incomplete until it is certified. All figures below are simulated.
 | A stream's first listed frame implied the 25 before it | A speaker who talked while joining caused 550 ms of notice for everybody nearby | Frames before the first grant are logged, but not listed. Three runs fell from 2.8 to 4.3% to at most 0.4% |
 | Each hop widened a time by its causal bounds | One lost frame cost up to 1.1 s on a satellite link | Causal bounds only until the offset has settled. Of 34 seeds of `--random-conditions` over the 2% limit, 16 remained |
 | A client repeats only the header of a frame that is over 250 ms old | 13 of those 16 had an uplink gap near a satellite player. I blamed distant successors, and limited gaps to the lease holder, which changed nothing | The mixer had rejected packets with such a header as malformed |
+| A listener waited only for current subscribers | After delayed watermarks, a source's withdrawal took effect before its last runs. 73 of 40,000 seeds had an unexplained omission | The listener keeps waiting for a source that has left, and a closing packet's frame is logged. One of the 73 remains |
+| `late` trusted the mixer's count of missing frames | A mixer that subscribed in mid-spurt caused `late` for up to 5 s | The gap must start at a played frame. Watermarks whose frames are all released also apply at once. Together, 48 seeds over the limit fell to 17 |
 | A restarted source marked 3 s | Notices lasted longer than any failover | 2 s from its last settled time |
 
 ## Costs and limits

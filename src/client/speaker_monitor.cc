@@ -41,8 +41,9 @@ void SpeakerMonitor::ObserveMix(const ReceivedEmission& emission, TimePoint play
   TrackPlayoutDelay(emission, play_time);
   const Duration delay = play_time - emission.local_start;
   for (const SpeakerSummary& summary : emission.mix->speakers) {
-    SpeakerEvents& events = speakers_.GetEntry(summary.speaker_id).events;
-    ReportMissingFrames(summary, emission.local_start, events);
+    Speaker& speaker = speakers_.GetEntry(summary.speaker_id);
+    SpeakerEvents& events = speaker.events;
+    ReportMissingFrames(summary, emission.local_start, speaker);
     events.ReportLevel(summary, delay, play_time, observer_);
     events.CheckDelay(summary, delay, play_time, observer_);
   }
@@ -136,11 +137,15 @@ void SpeakerMonitor::CloseAllRuns(TimePoint now, uint32_t fencing_token, TimePoi
   }
 }
 
-// A speaker who has just come into range has lost no frame that the listener should have heard.
+// A mixer also lacks the frames before its subscription, so a gap counts only if it starts directly
+// after a frame that was played.
 void SpeakerMonitor::ReportMissingFrames(const SpeakerSummary& summary, TimePoint local_start,
-                                         const SpeakerEvents& events) {
-  if (summary.missing_count == 0 || !events.IsSpeaking()) return;
+                                         Speaker& speaker) {
   const TimePoint capture_time = local_start - FromCompactDelay(summary.age);
+  const Duration step = capture_time - std::exchange(speaker.capture_time, capture_time);
+  if (summary.missing_count == 0 ||
+      std::chrono::abs(step - (summary.missing_count + 1) * kFrameDuration) > kNoticeTimeTolerance)
+    return;
   observer_.OnNotice({NoticeReason::kLate,
                       capture_time - summary.missing_count * kFrameDuration - kNoticeTimeTolerance,
                       capture_time - kFrameDuration + kNoticeTimeTolerance, summary.speaker_id});

@@ -40,7 +40,8 @@ class SpeakerMonitor {
   struct Speaker {
     PlayerId id{};
     SpeakerSummary run_summary;
-    std::optional<TimePoint> run_start;  // Of its open run, under `crowd_token_`.
+    std::optional<TimePoint> run_start;     // Of its open run, under `crowd_token_`.
+    TimePoint capture_time = kDistantPast;  // Of the last frame that a mix has listed.
     SpeakerEvents events;
   };
   struct Playout {
@@ -59,8 +60,7 @@ class SpeakerMonitor {
   // Calls `visitor(run, events)` for the runs under `fencing_token` that end after `mix_start`.
   template <typename Visitor>
   void VisitRuns(uint32_t fencing_token, TimePoint mix_start, const Visitor& visitor);
-  void ReportMissingFrames(const SpeakerSummary& summary, TimePoint local_start,
-                           const SpeakerEvents& events);
+  void ReportMissingFrames(const SpeakerSummary& summary, TimePoint local_start, Speaker& speaker);
   void SweepSpeakers(TimePoint now);
 
   TimePoint sweep_time_ = kDistantPast;

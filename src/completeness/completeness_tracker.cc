@@ -50,14 +50,10 @@ void CompletenessTracker::ApplyWatermarks(TimePoint now) {
   apply_time_ = now + kFrameDuration;
   std::vector<NodeId> deferred_sources;
   std::erase_if(pending_watermarks_, [&](const auto& pending) {
-    const auto& [arrival, watermark] = pending;
-    // Its newest frames may still be on another path.
-    if (now < arrival + kWatermarkInterval ||
-        std::ranges::count(deferred_sources, watermark.source) > 0)
-      return false;
-    if (now < arrival + kMaxBufferDelay &&
-        std::ranges::any_of(watermark.runs,
-                            [&](const auto& run) { return IsBuffered(now, run); })) {
+    const Watermark& watermark = pending.second;
+    if (std::ranges::count(deferred_sources, watermark.source) > 0) return false;
+    if (std::ranges::any_of(watermark.runs,
+                            [&](const auto& run) { return IsAwaited(now, pending.first, run); })) {
       deferred_sources.push_back(watermark.source);
       return false;
     }
@@ -91,12 +87,15 @@ void CompletenessTracker::VisitMarks(const CellBox& box,
   });
 }
 
-// True while the engine is releasing the frames that precede the last one of `run`.
-bool CompletenessTracker::IsBuffered(TimePoint now, const PublishedRun& run) const {
-  const auto stream = streams_.find({run.speaker_id, run.stream_id});
-  return stream != streams_.end() && now <= stream->second.release_time + kWatermarkInterval &&
-         SubtractSequences(run.first_sequence + run.frame_count, stream->second.newest_sequence) >
-             1;
+// True while the last frame of `run`, listed at `arrival`, may be in flight or in a jitter buffer.
+bool CompletenessTracker::IsAwaited(TimePoint now, TimePoint arrival,
+                                    const PublishedRun& run) const {
+  if (run.frame_count == 0 || now >= arrival + kMaxBufferDelay) return false;
+  const auto found = streams_.find({run.speaker_id, run.stream_id});
+  if (found == streams_.end()) return now < arrival + kWatermarkInterval;
+  const Stream& stream = found->second;
+  return now < std::max(arrival, stream.release_time) + kWatermarkInterval &&
+         SubtractSequences(run.first_sequence + run.frame_count, stream.newest_sequence) > 1;
 }
 
 void CompletenessTracker::ApplyWatermark(const Watermark& watermark) {

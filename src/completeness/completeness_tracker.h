@@ -44,7 +44,7 @@ class CompletenessTracker {
     TimeInterval captures;
   };
 
-  bool IsBuffered(TimePoint now, const PublishedRun& run) const;
+  bool IsAwaited(TimePoint now, TimePoint arrival, const PublishedRun& run) const;
   void ApplyWatermark(const Watermark& watermark);
   void CompareRun(const PublishedRun& run);
   void AddMark(const CellAddress& cells, TimeInterval captures);

@@ -29,7 +29,8 @@ void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {
   const TimePoint deadline = frame.capture_time + kDeliveryAllowance - kNoticeTimeTolerance +
                              (route < FromCompactDelay(kUnreachable) ? route : Duration{});
   const auto bound_travel = [&](const VerifiedPose& pose) {
-    return GetMaxTravel(pose, pose.time - deadline) + GetStaleMargin(pose, delivery.frame.capture_time);
+    return GetMaxTravel(pose, pose.time - deadline) +
+           GetStaleMargin(pose, delivery.frame.capture_time);
   };
   const float margin = bound_travel(listener.pose) + bound_travel(frame.pose);
   if (!IsWithinDistance(frame.pose, listener.pose, context.world.hearing_range + margin)) return;

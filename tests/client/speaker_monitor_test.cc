@@ -121,9 +121,9 @@ TEST_F(SpeakerMonitorTest, ChecksTheDelayInAnUpdateThatASuccessorHasOvertaken) {
   EXPECT_THAT(speaking, ElementsAre(4));
 }
 
-TEST_F(SpeakerMonitorTest, ReportsMissingFramesOnlyOfASpeakerWhoWasHeard) {
+TEST_F(SpeakerMonitorTest, ReportsMissingFramesOnlyBetweenTwoPlayedFrames) {
   is_crowded = false;
-  for (const int index : {10, 16}) {
+  for (const int index : {10, 16, 18}) {
     ReceivedEmission emission = MakeEmission(index);
     emission.mix->speakers = {{.speaker_id = PlayerId{1}, .missing_count = 2}};
     monitor.ObserveMix(emission, GetStart(index));

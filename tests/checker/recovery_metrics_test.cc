@@ -18,6 +18,21 @@ TEST_F(RecoveryMetricsTest, FailoverGapLastsUntilEverySpeakerIsBack) {
   EXPECT_EQ(GetMetric("handover_count"), 1);  // Only the move at 1 s.
 }
 
+TEST_F(RecoveryMetricsTest, FailoverGapIgnoresASpeakerWithAFreshPositionOutOfRange) {
+  TracePlayer& vehicle = AddPlayer({90, 0, 0});
+  const PlayerId vehicle_id = vehicle.id;
+  vehicle.waypoints.push_back({3300ms, {90, 0, 0}, MoveKind::kMove});
+  vehicle.waypoints.push_back({5s, {5, 0, 0}, MoveKind::kMove});  // In range from 4300 ms.
+  GenerateEvidence();
+  FireFault(4010ms, FaultAction::kKill, 1);
+  MoveLease(1s, 2, kSpeaker);
+  MoveLease(1s, 2, vehicle_id);
+  RemoveEmissions({4010ms, 4390ms});
+  MoveLease(4400ms, 2);
+  RemoveFrames({4s, 4420ms}, vehicle_id);
+  EXPECT_EQ(GetMetric("failover_gap_max_ms"), 400);
+}
+
 TEST_F(RecoveryMetricsTest, FailoverGapStartsWhenIsolatedMixerLosesSpeakers) {
   MoveLease(1s, 2);
   FireFault(4s, FaultAction::kIsolate, 2);

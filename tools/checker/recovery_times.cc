@@ -98,18 +98,48 @@ class RecoveryScan {
           !IsDue(*speaker, time)) {
         continue;
       }
-      if (!IsPlaying(listener_.history.GetPair(speaker->GetId()), time))
+      if (!IsPlaying(listener_.history.GetPair(speaker->GetId()), time) &&
+          IsAlwaysInRange(*speaker, mix_time) && !IsSpurtInFlight(*speaker, time))
         return MixState::kIncomplete;
       state = MixState::kComplete;
     }
     return state;
   }
 
+  // A mix may use any fresh positions, so it may lack a speaker who is out of range at some.
+  bool IsAlwaysInRange(const PlayerFacts& speaker, Duration mix_time) const {
+    const Interval window{mix_time - thresholds::kPositionAge, mix_time};
+    // The time after a teleport is what `teleport_p99_ms` measures.
+    const auto teleports = FindTimes(listener_.teleport_times, window);
+    const Interval positions{teleports.empty() ? window.start : teleports.back(), mix_time};
+    return GetMaxDistance(GetTrajectory(*speaker.trace, positions),
+                          GetTrajectory(*listener_.trace, positions)) <= facts_.GetHearingRange();
+  }
+
+  // Whether the spurt that is due starts later and loses no frame, because its route is longer than
+  // the best one. That is delay, which other metrics measure. IsDue must be true.
+  bool IsSpurtInFlight(const PlayerFacts& speaker, Duration time) const {
+    const Duration start =
+        speaker.history.FindSpurts(GetDueCaptures(speaker, time))[0].first_capture;
+    const std::vector<PlayedRun>& runs = listener_.history.GetPair(speaker.GetId()).played_runs;
+    const auto run = std::ranges::partition_point(runs, [&](const PlayedRun& played) {
+      return played.frames.first_capture < start - kCaptureTolerance;
+    });
+    if (run == runs.end() || run->frames.first_capture > start + kCaptureTolerance) return false;
+    const Duration route = facts_.GetRouteTaken(speaker, listener_, run->path, start);
+    return time <
+           run->frames.first_capture + std::min(run->delay, route + thresholds::kRouteMargin);
+  }
+
+  Interval GetDueCaptures(const PlayerFacts& speaker, Duration time) const {
+    const Duration newest = time - facts_.GetBestRoute(speaker, listener_, time);
+    return {newest - thresholds::kRouteMargin, newest - kFrameDuration};
+  }
+
   // Whether one of the speaker's frames plays at `time` for every delay from the best route to
   // 100 ms above it.
   bool IsDue(const PlayerFacts& speaker, Duration time) const {
-    const Duration newest = time - facts_.GetBestRoute(speaker, listener_, time);
-    const Interval captures{newest - thresholds::kRouteMargin, newest - kFrameDuration};
+    const Interval captures = GetDueCaptures(speaker, time);
     const std::span<const FrameRun> spurts = speaker.history.FindSpurts(captures);
     return !spurts.empty() && spurts[0].first_capture <= captures.start &&
            spurts[0].last_capture >= captures.end && !IsFailingOver(speaker, captures) &&

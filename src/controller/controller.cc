@@ -56,7 +56,10 @@ class Controller::Impl {
     store_.Poll(now);
     log_.ObserveEpoch(network_.GetHighestCitedEpoch());
     UpdateLeadership();
-    if (placement_) placement_->Poll(now, network_.GetSiteMatrix());
+    if (placement_) {
+      placement_->Poll(now, network_.GetSiteMatrix());
+      placement_->SendStandbyHints(network_);
+    }
     forwarder_.Poll(now);
     commands_.Poll(now, IsLeader());
     repairer_.Poll(now);

@@ -4,7 +4,10 @@ namespace localemix {
 
 void MixerMonitor::RecordReport(TimePoint arrival, NodeId sender, const MixerReport& report) {
   Entry& entry = entries_[sender];
-  if (arrival - entry.last_arrival > kSilenceTimeout) entry.first_arrival = arrival;
+  if (arrival - entry.last_arrival > kSilenceTimeout) {
+    const bool was_stable = entry.last_arrival - entry.probation_end >= kProbationTime;
+    entry.probation_end = arrival + (was_stable ? Duration{} : kProbationTime);
+  }
   entry.last_arrival = arrival;
   entry.report = report;
 }
@@ -19,8 +22,7 @@ std::vector<MixerHealth> MixerMonitor::ListMixers(TimePoint now, const LocaleMap
     if (entry == entries_.end()) continue;
     mixer.report = entry->second.report;
     mixer.is_reporting = now - entry->second.last_arrival <= kSilenceTimeout;
-    mixer.is_available = mixer.is_reporting &&
-                         now - entry->second.first_arrival >= kProbationTime &&
+    mixer.is_available = mixer.is_reporting && now >= entry->second.probation_end &&
                          member.state == MemberState::kActive && !mixer.report.is_draining;
     has_connected_mixer |= mixer.is_available && !mixer.report.is_isolated;
   }

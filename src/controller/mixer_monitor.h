@@ -18,7 +18,8 @@ struct MixerHealth {
 class MixerMonitor {
  public:
   static constexpr Duration kSilenceTimeout = 600ms;
-  // A returning mixer first reports for this long, so that one in a crash loop gets no listeners.
+  // A new mixer first reports for this long. So does one that had served for less before it fell
+  // silent, so that a mixer in a crash loop gets no listeners.
   static constexpr Duration kProbationTime = 800ms;
 
   void RecordReport(TimePoint arrival, NodeId sender, const MixerReport& report);
@@ -28,7 +29,7 @@ class MixerMonitor {
  private:
   struct Entry {
     MixerReport report;
-    TimePoint first_arrival = kDistantPast;  // Since it was last silent.
+    TimePoint probation_end = kDistantPast;
     TimePoint last_arrival = kDistantPast;
   };
 

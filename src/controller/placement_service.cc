@@ -96,9 +96,22 @@ void PlacementService::FinishTask(Duration elapsed, bool has_solved) {
   ++status_.solve_count;
   solve_times_.push_back(elapsed);
   if (solve_times_.size() > kSolveTimeCount) solve_times_.pop_front();
+  standby_hints_ = solver_->placer.GetStandbyHints();
   if (solver_->change.IsEmpty()) return;
   change_ = std::move(solver_->change);
   is_committing_ = true;
+}
+
+void PlacementService::SendStandbyHints(PeerNetwork& network) {
+  for (const auto& [mixer, hints] : std::exchange(standby_hints_, {})) {
+    StandbyHints message;
+    for (const StandbyHint& hint : hints) {
+      message.push_back(hint);
+      if (!message.full() && &hint != &hints.back()) continue;
+      network.SendMessage(mixer, PeerChannel::kReport, Serialize(message));
+      message.clear();
+    }
+  }
 }
 
 bool PlacementService::QueryListeners(ListenerQuery query,

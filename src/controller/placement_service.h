@@ -6,6 +6,7 @@
 #include "base/task_runner.h"
 #include "controller/listener_table.h"
 #include "controller/mixer_monitor.h"
+#include "peer/peer_network.h"
 
 namespace localemix {
 
@@ -36,6 +37,8 @@ class PlacementService : public std::enable_shared_from_this<PlacementService> {
   // Returns a solve's result once. No other solve starts until FinishChange is called.
   std::optional<PlacementChange> TakeChange() { return std::exchange(change_, std::nullopt); }
   void FinishChange() { is_committing_ = false; }
+  // Sends those of the latest solve, once.
+  void SendStandbyHints(PeerNetwork& network);
 
   // Passes both functions to the task runner. Returns false instead if kMaxPendingQueryCount
   // queries are pending, so that queries cannot starve the solver.
@@ -62,6 +65,7 @@ class PlacementService : public std::enable_shared_from_this<PlacementService> {
   bool is_task_running_ = false;
   bool is_committing_ = false;
   std::optional<PlacementChange> change_;
+  MixerHints standby_hints_;
   PlacementStatus status_;
   std::deque<Duration> solve_times_;
 };

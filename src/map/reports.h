@@ -27,8 +27,9 @@ struct ListenerReport {
   bool is_hearing_voice = false;
   uint32_t over_budget_count = 0;  // Speakers that the client now reports as over budget.
   SiteMask second_uplink_sites = 0;
+  std::optional<SiteId> standby_hint;  // The last StandbyHint::site that the mixer has received.
   LOCALEMIX_FIELDS(player_id, instance, position, velocity, cohort, site_delays, is_hearing_voice,
-                   over_budget_count, second_uplink_sites)
+                   over_budget_count, second_uplink_sites, standby_hint)
 };
 
 struct ListenerReports {
@@ -55,5 +56,16 @@ struct MixerReport {
 };
 
 using Report = std::variant<MixerReport, ListenerReports>;
+
+// The site that would serve a listener's neighbours best if its own were lost. Nullopt stands for
+// the nearest one. The controller repeats a hint until the listener's report has it.
+struct StandbyHint {
+  PlayerId player_id{};
+  std::optional<SiteId> site;
+  LOCALEMIX_FIELDS(player_id, site)
+};
+
+// The controller's only message on the channel.
+using StandbyHints = BoundedVector<StandbyHint, 64>;
 
 }  // namespace localemix

@@ -21,4 +21,8 @@ SiteDelays StandbyPlan::ApplyPrices(PlayerId player_id, SiteDelays delays) const
   return delays;
 }
 
+void ApplyStandbyHint(std::optional<SiteId> site, SiteDelays& delays) {
+  if (site && delays.GetDelay(*site) != kUnreachable) delays.SetDelay(*site, 0);
+}
+
 }  // namespace localemix

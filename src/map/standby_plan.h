@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "protocol/site_delays.h"
@@ -25,5 +26,9 @@ struct StandbyPlan {
   // equal delays. Site `id` becomes unreachable. The nearest site of the result is the standby's.
   SiteDelays ApplyPrices(PlayerId player_id, SiteDelays delays) const;
 };
+
+// Makes the site of a StandbyHint the nearest one of `delays`, unless it is unreachable. Prices
+// still apply to it.
+void ApplyStandbyHint(std::optional<SiteId> site, SiteDelays& delays);
 
 }  // namespace localemix

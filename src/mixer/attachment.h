@@ -54,7 +54,9 @@ struct PlanState {
   TimePoint dwell_end = kDistantFuture;  // When a listener off its owner may be redirected.
   LocaleId owned_locale;                 // Where the listener last was on its owner.
   bool is_outside_shards = false;        // The map has its position on another mixer of this site.
+  std::optional<SiteId> standby_hint;
   SiteMask subscribed_sites = 0;
+  Epoch epoch{};  // Of the map at the last update.
   uint32_t roster_version = 0;
   uint64_t directory_digest = 0;
 };
@@ -105,8 +107,7 @@ struct Attachment {
   PlanState planning;
   Preferences preferences;
   ClientReport report;
-  uint32_t gap_report_token = 0;               // The fencing token of the last FailoverGapReport.
-  TimePoint route_change_time = kDistantPast;  // When a delay in `report` last jumped.
+  uint32_t gap_report_token = 0;  // The fencing token of the last FailoverGapReport.
 
   SiteDelays best_delays;  // As in VoiceFrame.
   RateLimiter best_delays_limiter{500ms, 1};

@@ -29,7 +29,9 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
   const bool has_new_roster = state.roster_version != context_.roster.GetVersion();
   const bool needs_evacuation =
       context_.status.is_isolated && state.plan.evacuation == Evacuation::kNone;
-  if (now < state.update_time && !needs_evacuation) return;
+  const bool has_new_map =
+      std::exchange(state.epoch, context_.status.epoch) != context_.status.epoch;
+  if (now < state.update_time && !needs_evacuation && !has_new_map) return;
   state.update_time = now + kUpdateInterval;
 
   AttachmentPlan plan = state.plan;
@@ -98,20 +100,18 @@ void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& pla
   if (plan.is_on_owner) return;
 
   const MixerEndpoint* target = context_.roster.FindMixer(owner->site, owner->id);
-  // No override could keep a new listener here, because an override names only a site.
-  const bool has_missed_owner =
-      owner->site == context_.self->site && attachment.planning.owned_locale == LocaleId{};
   // A redirect in progress may hold the owner's last reservation.
   const bool has_room = context_.capacity.GetPeers().HasRoom(owner->id) ||
                         (attachment.planning.plan.redirect && attachment.emission.successor);
   if (target != nullptr && has_room &&
-      (assignment.is_override || has_missed_owner || context_.status.is_draining ||
+      (assignment.is_override || context_.status.is_draining ||
        context_.now >= attachment.planning.dwell_end)) {
     plan.redirect = *target;
   }
 }
 
-// Only a listener who has left its locale dwells. Otherwise the map or its cohort has changed.
+// Only a listener who has left its locale dwells. Otherwise the map or its cohort has changed,
+// or a join or a failover has brought it here.
 void AttachmentPlanner::UpdateDwellEnd(Attachment& attachment, bool is_on_owner) const {
   PlanState& state = attachment.planning;
   const VerifiedPose& pose = attachment.GetPose();
@@ -122,7 +122,8 @@ void AttachmentPlanner::UpdateDwellEnd(Attachment& attachment, bool is_on_owner)
     state.owned_locale = locale_id;
     state.dwell_end = kDistantFuture;
   } else if (state.dwell_end == kDistantFuture) {
-    state.dwell_end = context_.now + (locale_id == state.owned_locale ? 0us : kShardDwellTime);
+    const bool has_left = state.owned_locale != LocaleId{} && state.owned_locale != locale_id;
+    state.dwell_end = context_.now + (has_left ? kShardDwellTime : 0us);
   }
 }
 
@@ -133,6 +134,7 @@ void AttachmentPlanner::PlanStandby(const Attachment& attachment, AttachmentPlan
   for (size_t index = 0; index < delays.delays.size(); ++index) {
     if ((candidates >> index & 1) == 0) delays.delays[index] = kUnreachable;
   }
+  ApplyStandbyHint(attachment.planning.standby_hint, delays);
   // Without another site, another mixer of this one.
   const SiteId site = context_.GetMap()
                           .FindStandbySite(attachment.identity.player_id, delays, own_site)

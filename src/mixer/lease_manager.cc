@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "mixer/sealed_resume_point.h"
+#include "mixing/playing_pairs.h"
 
 namespace localemix {
 namespace {
@@ -14,16 +15,14 @@ constexpr Duration kMaxBacklog = 350ms;
 // releases are paced.
 constexpr Duration kReleaseIntervalPerCursor = 16us;
 constexpr Duration kReleaseBurst = 20ms;
-// A handover between sites delays the speech that it interrupts, so it waits for silence.
-constexpr Duration kMinSilence = 40ms;
-constexpr Duration kSilenceTimeout = 10s;
-// The same while the listener hears a feasible pair over budget, or did in the last kMissMemory.
-constexpr Duration kMissSilenceTimeout = 2s;
-constexpr Duration kMissMemory = 100ms;
-// For this long after a join, a teleport or a route change, the listener is probably far from its
-// best site, and waiting would cost more than it saves.
-constexpr Duration kUrgentPeriod = 6s;
-constexpr Duration kUrgentSilenceTimeout = 300ms;
+// A mixer that must lose its listeners waits only this long for a pause in their speech.
+constexpr Duration kUrgentTimeout = 300ms;
+
+// False after a failover or an evacuation. The frames that were missed meanwhile are then too old
+// for a conversation, and playing them would delay the live ones by as much again.
+bool ContinuesPredecessor(const EmissionState& state) {
+  return state.resume_token == state.token && !state.resume_point.is_evacuation;
+}
 
 }  // namespace
 
@@ -104,8 +103,9 @@ void LeaseManager::UpdateMixing(Attachment& attachment) {
     if (!std::exchange(state.is_mixing, true)) {
       ++context_.status.listener_count;
       if (is_new_token) {
+        const Duration max_backlog = ContinuesPredecessor(state) ? kMaxBacklog : 0us;
         context_.engine.StartMixing(now, attachment.index, std::exchange(state.resume_point, {}),
-                                    state.resume_token == state.token ? kMaxBacklog : 0us);
+                                    max_backlog);
       } else {
         context_.engine.ResumeMixing(now, attachment.index, kMaxBacklog);
       }
@@ -146,6 +146,7 @@ void LeaseManager::AttemptRelease(Attachment& attachment) {
   state.lease.ReleaseToken();
   state.release_time = context_.now;
   ResumePoint resume_point = context_.engine.StopMixing(context_.now, attachment.index);
+  resume_point.is_evacuation = context_.status.is_isolated;
   next_release_time_ = std::max(next_release_time_, context_.now - kReleaseBurst) +
                        std::ssize(resume_point.cursors) * kReleaseIntervalPerCursor;
   for (TimePoint* time : {&resume_point.watermark, &resume_point.release_time})
@@ -177,22 +178,22 @@ void LeaseManager::FinishHandovers() {
 }
 
 bool LeaseManager::IsReleaseDue(const Attachment& attachment) const {
-  const TimePoint now = context_.now;
   const MixerStatus& status = context_.status;
-  const std::optional<MixerEndpoint>& redirect = attachment.planning.plan.redirect;
-  if ((redirect && redirect->site == context_.self->site) || status.is_isolated ||
-      now >= context_.engine.GetLastVoiceTime(attachment.index) + kMinSilence) {
-    return true;
-  }
-  const bool is_urgent =
-      status.is_draining || status.is_overloaded ||
-      (context_.IsBusy() && attachment.planning.is_outside_shards) ||
-      context_.GetUnixTime() < attachment.state.version + kUrgentPeriod ||
-      now < std::max(context_.route_change_time, attachment.route_change_time) + kUrgentPeriod;
-  const Duration timeout = now < context_.engine.GetLastMissTime(attachment.index) + kMissMemory
-                               ? kMissSilenceTimeout
-                               : kSilenceTimeout;
-  return now >= attachment.planning.redirect_time + (is_urgent ? kUrgentSilenceTimeout : timeout);
+  const SiteId own_site = context_.self->site;
+  const Member* successor = context_.GetMap().FindMember(attachment.emission.successor->mixer_id);
+  if (successor == nullptr || successor->site == own_site || status.is_isolated) return true;
+  // Speech in progress waits for the release, and then takes the successor's downlink.
+  const SiteDelays& downlinks = attachment.report.site_delays;
+  const Duration added_delay = FromCompactDelay(
+      context_.network.GetSiteMatrix()[ToInteger(own_site)].GetDelay(successor->site) +
+      downlinks.GetDelay(successor->site) - downlinks.GetDelay(own_site));
+  // The successor's first mix starts up to half a frame later.
+  Duration timeout = context_.engine.GetPlayingPairs(attachment.index)
+                         .GetHandoverTimeout(context_.now, added_delay + kFrameDuration / 2);
+  if (status.is_draining || status.is_overloaded ||
+      (context_.IsBusy() && attachment.planning.is_outside_shards))
+    timeout = std::min(timeout, kUrgentTimeout);
+  return context_.now >= attachment.planning.redirect_time + timeout;
 }
 
 void LeaseManager::AdoptToken(Attachment& attachment) {
@@ -217,7 +218,7 @@ void LeaseManager::AdoptToken(Attachment& attachment) {
 
 void LeaseManager::StartCompleteness(EmissionState& state) const {
   const ResumePoint& point = state.resume_point;
-  if (state.resume_token != state.token || point.release_time < context_.now - kMaxBacklog) {
+  if (!ContinuesPredecessor(state) || point.release_time < context_.now - kMaxBacklog) {
     state.completeness = ListenerCompleteness(std::max(context_.now, point.watermark));
     return;
   }

@@ -8,6 +8,17 @@ constexpr Duration kVoiceHoldTime = 100ms;
 
 }  // namespace
 
+LoadReporter::LoadReporter(MixerContext& context) : context_(context) {
+  context.network.SetHandler(PeerChannel::kReport, [this](TimePoint, NodeId, ByteView message) {
+    StandbyHints hints;
+    if (!Deserialize(message, hints)) return;
+    for (const StandbyHint& hint : hints) {
+      for (Attachment* attachment : context_.attachments.FindPlayerAttachments(hint.player_id))
+        attachment->planning.standby_hint = hint.site;
+    }
+  });
+}
+
 void LoadReporter::ReportListener(Attachment& attachment) {
   if (context_.now < attachment.report_time || attachment.report.site_delays.delays.empty()) return;
   attachment.report_time = context_.now + GetReportInterval(context_.GetMap().GetMembers().size());
@@ -21,7 +32,8 @@ void LoadReporter::ReportListener(Attachment& attachment) {
       .site_delays = attachment.report.site_delays,
       .is_hearing_voice =
           context_.now < context_.engine.GetLastVoiceTime(attachment.index) + kVoiceHoldTime,
-      .over_budget_count = attachment.report.over_budget_count};
+      .over_budget_count = attachment.report.over_budget_count,
+      .standby_hint = attachment.planning.standby_hint};
   for (const SecondUplink& uplink : attachment.planning.plan.second_uplinks)
     report.second_uplink_sites |= ToSiteMask(uplink.mixer.site);
   const size_t size = GetSerializedSize(report);

@@ -5,10 +5,10 @@
 
 namespace localemix {
 
-// Tells the leading controller about this mixer and its listeners.
+// Tells the leading controller about this mixer and its listeners, and takes its standby hints.
 class LoadReporter {
  public:
-  explicit LoadReporter(MixerContext& context) : context_(context) {}
+  explicit LoadReporter(MixerContext& context);
 
   // Queues a report about the listener, if one is due.
   void ReportListener(Attachment& attachment);

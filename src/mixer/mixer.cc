@@ -210,9 +210,6 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     ingress_selector_.SetSiteMatrix(context_.now, context_.network.GetSiteMatrix());
     const SiteDelays& delays = context_.network.GetSiteMatrix()[ToInteger(context_.self->site)];
     context_.delay_surplus.AddSample(context_.now, delays, context_.network.MeasureHighestDelays());
-    if (std::exchange(site_delays_, delays).DiffersFrom(delays, kRouteChangeThreshold)) {
-      context_.route_change_time = context_.now;
-    }
     reporter_.SendReports();
   }
 
@@ -272,7 +269,6 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   JoinRedirector redirector_{context_};
   std::vector<Attachment*> serviced_;  // In the current Poll.
   TimePoint status_time_ = kDistantPast;
-  SiteDelays site_delays_;
   Digest members_digest_ = 0;
   Digest sanctions_digest_ = 0;
 };

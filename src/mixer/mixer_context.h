@@ -72,7 +72,6 @@ struct MixerContext {
 
   float utilization = 0;
 
-  TimePoint route_change_time = kDistantPast;  // When a delay from this site last jumped.
   TimePoint now = kDistantPast;
 };
 

@@ -305,7 +305,7 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const ClientReport& m
   const SiteDelays& previous = attachment.report.site_delays;
   if (!previous.delays.empty() &&
       previous.DiffersFrom(message.site_delays, kRouteChangeThreshold)) {
-    attachment.route_change_time = attachment.report_time = context_.now;
+    attachment.report_time = context_.now;
   }
   attachment.report = message;
 }

@@ -6,6 +6,7 @@
 #include "mixing/mix_engine.h"
 #include "mixing/mix_length_policy.h"
 #include "mixing/odometer.h"
+#include "mixing/playing_pairs.h"
 #include "mixing/resume_filter.h"
 #include "mixing/speaker_table.h"
 #include "mixing/speaker_volumes.h"
@@ -24,7 +25,6 @@ struct MixListener {
   State state = State::kStopped;
   MixWindow window;
   Slot timeline_end = kDistantPastSlot;  // Where its last mix ends.
-  TimePoint miss_time = kDistantPast;    // When a mix last had a feasible pair over budget.
   std::optional<Slot> paused_slot;       // Set from PauseMixing until its backlog is mixed.
   GridHandle grid_handle;
 
@@ -46,6 +46,7 @@ struct MixListener {
   uint32_t crowd_update_number = 0;
 
   MixLengthPolicy length_policy;
+  PlayingPairs playing_pairs;
   Limiter limiter;
 
   void SetSettings(const ListenerSettings& new_settings);

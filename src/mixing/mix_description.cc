@@ -47,7 +47,7 @@ struct MixDescriber::Job {
     delay.voice_count = columns.size();
     listener.length_policy.ObserveFrameStart(
         now, delay, scene.window, (scene.window.slot - frame.due_slot) % scene.window.width);
-    if (delay.IsFeasible() && delay.mouth_to_ear > kDelayBudget) listener.miss_time = now;
+    listener.playing_pairs.ObservePair(now, delay);
     // A route that is not yet measured is no evidence for the cause `physics`.
     const bool is_measured = delay.best_route < FromCompactDelay(kUnreachable);
     const uint8_t best_route_ms =

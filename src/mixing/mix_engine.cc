@@ -146,7 +146,9 @@ class MixEngine::Impl {
     return GetSlotTime(listener.GetPassedSlot(context_.slot));
   }
 
-  TimePoint GetLastMissTime(ListenerIndex index) const { return GetListener(index).miss_time; }
+  const PlayingPairs& GetPlayingPairs(ListenerIndex index) const {
+    return GetListener(index).playing_pairs;
+  }
 
   TimePoint GetLastVoiceTime(ListenerIndex index) const {
     return std::max(GetSlotTime(GetListener(index).timeline_end), kDistantPast);
@@ -378,8 +380,8 @@ TimePoint MixEngine::GetLastVoiceTime(ListenerIndex listener) const {
   return impl_->GetLastVoiceTime(listener);
 }
 
-TimePoint MixEngine::GetLastMissTime(ListenerIndex listener) const {
-  return impl_->GetLastMissTime(listener);
+const PlayingPairs& MixEngine::GetPlayingPairs(ListenerIndex listener) const {
+  return impl_->GetPlayingPairs(listener);
 }
 
 TimePoint MixEngine::Poll(TimePoint now) { return impl_->Poll(now); }

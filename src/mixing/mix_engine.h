@@ -11,6 +11,8 @@
 
 namespace localemix {
 
+class PlayingPairs;
+
 // A small, dense index that the caller picks, and may reuse after RemoveListener.
 using ListenerIndex = uint32_t;
 
@@ -121,8 +123,7 @@ class MixEngine {
   TimePoint GetMixedTime(ListenerIndex listener) const;
   // When the listener's last mix ends, or kDistantPast.
   TimePoint GetLastVoiceTime(ListenerIndex listener) const;
-  // When one of its mixes last had a feasible pair over budget, or kDistantPast.
-  TimePoint GetLastMissTime(ListenerIndex listener) const;
+  const PlayingPairs& GetPlayingPairs(ListenerIndex listener) const;
 
   // Emits the mixes that are due, at most 10 ms of them, and returns when the next one is: `now`
   // if the engine is still behind.

@@ -48,6 +48,9 @@ struct DeadlineConfig {
   // How often a listener may return to its nearest site free of charge. This bounds the number of
   // overrides, and refills a returning site.
   Duration return_interval = 60s;
+  // A standby beyond the nearest site keeps the sum of the listener's one-way delays to it and to
+  // the holder within this. A failover takes twice that sum, plus about 250 ms.
+  Duration max_failover_route = 130ms;
 };
 
 }  // namespace localemix

@@ -102,6 +102,26 @@ void DeadlinePolicy::AddHandoverPrices(const PlacementProblem& problem, const Re
   });
 }
 
+std::optional<SiteId> DeadlinePolicy::ChooseStandbyHint(const PlacementProblem& problem,
+                                                        size_t listener_index) const {
+  if (problem.GetSiteCount() < 2) return std::nullopt;
+  const ProblemListener& listener = problem.listeners[listener_index];
+  const std::span<const float> costs = costs_[listener_index];
+  const std::span<const int16_t> delays = problem.GetAccessDelays(listener_index);
+  const int max_delay = ToCompactDelay(config_.max_failover_route) - delays[listener.current_site];
+  const SiteIndex nearest_site = problem.FindNearestSite(listener_index, listener.current_site);
+  float lowest_cost = costs[nearest_site] - config_.handover_price;
+  std::optional<SiteId> hint;
+  for (size_t site = 0; site < costs.size(); ++site) {
+    const SiteId id = problem.cluster.sites[site].id;
+    const float cost = costs[site] + (id == listener.standby_hint ? 0 : config_.handover_price);
+    if (site == listener.current_site || delays[site] > max_delay || cost >= lowest_cost) continue;
+    lowest_cost = cost;
+    hint = id;
+  }
+  return hint;
+}
+
 SitePlan DeadlinePolicy::PlanSites(const PlacementProblem& problem, std::span<const Region> regions,
                                    std::span<const NeighborGrid> grids) {
   ++solve_count_;
@@ -118,6 +138,11 @@ SitePlan DeadlinePolicy::PlanSites(const PlacementProblem& problem, std::span<co
     plan.contended_sites[site] = prices[site] > kMinContendedPrice;
   }
   for (const Region& region : regions) EncodeRegion(problem, region, plan);
+  for (size_t index = 0; index < problem.listeners.size(); ++index) {
+    const ProblemListener& listener = problem.listeners[index];
+    if (const auto hint = ChooseStandbyHint(problem, index); hint != listener.standby_hint)
+      plan.standby_hints[listener.mixer].push_back({listener.key.player_id, hint});
+  }
   return plan;
 }
 

@@ -19,6 +19,8 @@ class DeadlinePolicy {
  private:
   bool MayReturn(const ProblemListener& listener) const;
   void AddHandoverPrices(const PlacementProblem& problem, const Region& region);
+  std::optional<SiteId> ChooseStandbyHint(const PlacementProblem& problem,
+                                          size_t listener_index) const;
 
   DeadlineConfig config_;
   WorkerPool& workers_;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "map/reports.h"
@@ -25,5 +26,8 @@ struct PlacementInput {
   std::vector<ReportedMixer> mixers;        // A mixer of the map that is absent here is dead.
   SiteMatrix site_matrix;
 };
+
+// By the lease holder that has yet to receive them.
+using MixerHints = std::map<NodeId, std::vector<StandbyHint>>;
 
 }  // namespace localemix

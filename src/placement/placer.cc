@@ -55,6 +55,7 @@ class Placer::Impl {
         BuildLocales(problem, regions, site_loads, plan, reserve.inherited_counts, workers_);
     capacity_tracker_.SetPlannedLoads(built.mixer_loads);
     single_owner_percent_ = built.single_owner_percent;
+    standby_hints_ = std::move(plan.standby_hints);
 
     const PlacementMap& placement = map.GetPlacement();
     return {.locales = DiffTable(placement.GetLocales(), std::move(built.locales)),
@@ -62,6 +63,7 @@ class Placer::Impl {
             .standby_plans = DiffTable(placement.GetStandbyPlans(), std::move(reserve.plans))};
   }
 
+  const MixerHints& GetStandbyHints() const { return standby_hints_; }
   double GetSingleOwnerLocalePercent() const { return single_owner_percent_; }
 
  private:
@@ -86,6 +88,7 @@ class Placer::Impl {
   CapacityTracker capacity_tracker_;
   RegionBuilder region_builder_;
   DeadlinePolicy deadline_policy_;
+  MixerHints standby_hints_;
   double single_owner_percent_ = 100;
 };
 
@@ -97,6 +100,8 @@ Placer::~Placer() = default;
 PlacementChange Placer::Solve(const LocaleMap& map, const PlacementInput& input) {
   return impl_->Solve(map, input);
 }
+
+const MixerHints& Placer::GetStandbyHints() const { return impl_->GetStandbyHints(); }
 
 double Placer::GetSingleOwnerLocalePercent() const { return impl_->GetSingleOwnerLocalePercent(); }
 

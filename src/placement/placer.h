@@ -23,6 +23,8 @@ class Placer {
   // from `map` as given, so the caller may drop a change that it fails to commit.
   PlacementChange Solve(const LocaleMap& map, const PlacementInput& input);
 
+  // The hints of the latest solve that differ from those in the listeners' reports.
+  const MixerHints& GetStandbyHints() const;
   // The share of inhabited locales whose listeners all have one owner, as of the latest solve.
   double GetSingleOwnerLocalePercent() const;
 

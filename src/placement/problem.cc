@@ -44,8 +44,10 @@ SiteIndex FindCurrentSite(const PlacementProblem& problem, const ProblemListener
   if (member == nullptr) return listener.nearest_site;
   SiteIndex site = problem.cluster.GetSiteIndex(member->site);
   if (site != kNoSite) return site;
-  if (const auto standby_site = problem.map.FindStandbySite(
-          listener.key.player_id, reported.report.site_delays, member->site)) {
+  SiteDelays delays = reported.report.site_delays;
+  ApplyStandbyHint(listener.standby_hint, delays);
+  if (const auto standby_site =
+          problem.map.FindStandbySite(listener.key.player_id, delays, member->site)) {
     site = problem.cluster.GetSiteIndex(*standby_site);
   }
   return site != kNoSite ? site : listener.nearest_site;
@@ -63,7 +65,8 @@ void LoadListener(const ReportedListener& reported, TimePoint now, size_t index,
               .mixer = reported.mixer,
               .second_uplink_sites = report.second_uplink_sites,
               .nearest_site = problem.cluster.GetSiteIndex(report.cohort),
-              .is_hearing_voice = report.is_hearing_voice};
+              .is_hearing_voice = report.is_hearing_voice,
+              .standby_hint = report.standby_hint};
   if (listener.nearest_site == kNoSite)
     listener.nearest_site = problem.FindNearestSite(index, kNoSite);
   listener.current_site = FindCurrentSite(problem, listener, reported);

@@ -16,6 +16,7 @@ struct ProblemListener {
   SiteIndex nearest_site = 0;  // Its cohort's site if that is live, or else the nearest live one.
   SiteIndex current_site = 0;  // If its site is lost or draining: where it is moving by itself.
   bool is_hearing_voice = false;
+  std::optional<SiteId> standby_hint;
 };
 
 // One solve's input, in the form that all policies share. It refers to `map` and `input`.

@@ -24,6 +24,7 @@ struct SitePlan {
   std::vector<ListenerOverride> overrides;
   // By SiteIndex: the sites whose room, if they have any, listeners with missed pairs wait for.
   std::bitset<kMaxSites> contended_sites;
+  MixerHints standby_hints;
 };
 
 }  // namespace localemix

@@ -47,9 +47,8 @@ class SiteLoss {
   SiteCounts CountFlows(const std::optional<StandbyPlan>& plan) const {
     SiteCounts flows(problem_.GetSiteCount());
     for (const size_t index : sample_) {
-      const SiteIndex site =
-          plan ? problem_.cluster.GetSiteIndex(ApplyPrices(*plan, index).FindNearestSite())
-               : problem_.FindNearestSite(index, lost_site_);
+      const SiteDelays delays = plan ? ApplyPrices(*plan, index) : GetHintedDelays(index);
+      const SiteIndex site = problem_.cluster.GetSiteIndex(delays.FindNearestSite());
       if (site != kNoSite) flows[site] += listener_count_ / static_cast<double>(sample_.size());
     }
     return flows;
@@ -58,11 +57,19 @@ class SiteLoss {
  private:
   SiteId GetSiteId(size_t site) const { return problem_.cluster.sites[site].id; }
 
-  SiteDelays ApplyPrices(const StandbyPlan& plan, size_t listener_index) const {
+  SiteDelays GetHintedDelays(size_t listener_index) const {
     SiteDelays delays;
-    for (size_t site = 0; site < problem_.GetSiteCount(); ++site)
-      delays.SetDelay(GetSiteId(site), problem_.GetAccessDelays(listener_index)[site]);
-    return plan.ApplyPrices(problem_.listeners[listener_index].key.player_id, delays);
+    for (size_t site = 0; site < problem_.GetSiteCount(); ++site) {
+      if (site != lost_site_)
+        delays.SetDelay(GetSiteId(site), problem_.GetAccessDelays(listener_index)[site]);
+    }
+    ApplyStandbyHint(problem_.listeners[listener_index].standby_hint, delays);
+    return delays;
+  }
+
+  SiteDelays ApplyPrices(const StandbyPlan& plan, size_t listener_index) const {
+    return plan.ApplyPrices(problem_.listeners[listener_index].key.player_id,
+                            GetHintedDelays(listener_index));
   }
 
   bool HaveSimilarFlows(const StandbyPlan& plan, const StandbyPlan& other_plan) const {

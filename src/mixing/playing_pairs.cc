@@ -1,0 +1,36 @@
+#include "mixing/playing_pairs.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kMaxTimeout = 10s;  // Longer than nearly every talk spurt.
+
+// A pair has stopped playing once its next frame is overdue.
+bool IsRecent(TimePoint now, TimePoint time) { return now < time + 3 * kFrameDuration; }
+
+}  // namespace
+
+void PlayingPairs::ObservePair(TimePoint now, const PairDelay& pair) {
+  voice_time_ = now;
+  voice_count_ = pair.voice_count;
+  if (!pair.IsFeasible()) return;
+  if (pair.mouth_to_ear > kDelayBudget) {
+    miss_time_ = now;
+  } else if (pair.mouth_to_ear + kSlotDuration >= tightest_delay_ ||
+             now > tightest_time_ + kFrameDuration) {
+    tightest_delay_ = pair.mouth_to_ear;
+    tightest_time_ = now;
+  }
+}
+
+Duration PlayingPairs::GetHandoverTimeout(TimePoint now, Duration added_delay) const {
+  if (!IsRecent(now, voice_time_)) return {};
+  const bool would_miss =
+      IsRecent(now, tightest_time_) && tightest_delay_ + added_delay > kDelayBudget;
+  if (!would_miss && IsRecent(now, miss_time_)) return {};
+  // With more voices, a pause is less likely, and more spurts start at the wrong site meanwhile.
+  const auto count = static_cast<int64_t>(voice_count_);
+  return kMaxTimeout / (count * count);
+}
+
+}  // namespace localemix

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "mixing/mix_length_policy.h"
+
+namespace localemix {
+
+// Summarizes the pairs in a listener's latest mixes, to find a good moment for a handover.
+class PlayingPairs {
+ public:
+  // Call for frames that start in a mix. In a crowd, a sample suffices.
+  void ObservePair(TimePoint now, const PairDelay& pair);
+
+  // How long a handover should wait for a pause, if it delays the speech in progress by
+  // `added_delay`. It is 0 during a pause.
+  Duration GetHandoverTimeout(TimePoint now, Duration added_delay) const;
+
+ private:
+  TimePoint voice_time_ = kDistantPast;
+  size_t voice_count_ = 0;
+  TimePoint miss_time_ = kDistantPast;  // Of the last feasible pair over budget.
+  // The longest recent delay of a feasible pair within budget, and when it was observed.
+  Duration tightest_delay_{};
+  TimePoint tightest_time_ = kDistantPast;
+};
+
+}  // namespace localemix

@@ -66,17 +66,20 @@ TEST_F(FailoverTest, LastRunningSiteStopsReportingTheOthers) {
   EXPECT_THAT(listener_.notices, testing::IsEmpty());
 }
 
-TEST_F(FailoverTest, ListenerStaysWhenTheLossOfItsStandbyIsolatesItsHolder) {
+TEST_F(FailoverTest, ListenersStayWhenTheLossOfTheirStandbyIsolatesTheirHolder) {
+  // Each exchanges packets with its standby in another phase.
+  std::vector<TestPlayer*> players;
+  for (; players.size() < 12; RunFor(23ms)) players.push_back(&AddPlayer({.site = 2}));
+  WaitUntilSettled();
   database_.has_quorum = false;
-  TestPlayer& neighbor = AddPlayer({.site = 2});
   KillSite(0);
   WaitUntilSettled();
-  const NodeId holder = listener_.GetMixerId();
   KillSite(1);
-  TalkFor(neighbor, 4s);
-  EXPECT_EQ(listener_.GetMixerId(), holder);
-  EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 0U);
-  EXPECT_EQ(listener_.CountMissedFrames(neighbor), 0U);
+  TalkFor(listener_, 4s);
+  for (TestPlayer* player : players) {
+    EXPECT_EQ(player->GetClient().GetStatus().failovers, 0U);
+    EXPECT_EQ(player->CountMissedFrames(listener_), 0U);
+  }
 }
 
 TEST_F(FailoverTest, StandbyFailsRightAfterTheHolder) {

@@ -39,7 +39,8 @@ def load_units(build_directory: Path, file_pattern: str) -> list[Unit]:
         if re.search(file_pattern, str(file)) and not file.is_relative_to(build_directory):
             words = shlex.split(entry["command"])
             groups[file.parent, tuple(words[1 : words.index("-o")])].append(str(file))
-    units = [Unit(flags, files) for (_, flags), files in groups.items()]
+    # Several targets may compile one file with the same flags.
+    units = [Unit(flags, sorted(set(files))) for (_, flags), files in groups.items()]
     return sorted(units, key=lambda unit: len(unit.files), reverse=True)
 
 

@@ -14,41 +14,59 @@ struct Gap {
   int64_t stalled_count = 0;
 };
 
-// Whether the injected delays alone bound when, and in which order, the frame reaches the mixer.
-bool IsArrivalBounded(const RunFacts& facts, const PairAudit& pair, const ObservedRoute& route) {
+// Returns when the listener's mixer had read the frame from another mixer, if it did so in order.
+std::optional<Duration> FindForwardedArrival(const RunFacts& facts, const PairAudit& pair,
+                                             Duration capture_time) {
+  const FrameArrivals& arrivals = facts.GetEvidence().frame_arrivals;
+  const auto runs =
+      arrivals.find({pair.listener->history.FindLeaseHolder(capture_time), pair.speaker->GetId()});
+  if (runs == arrivals.end()) return std::nullopt;
+  for (const ArrivalRun& run : runs->second) {
+    if (run.capture_times.Widen(kCaptureTolerance).Contains(capture_time))
+      return capture_time + run.max_transit;
+  }
+  return std::nullopt;
+}
+
+// The same for a frame that its speaker sends to that mixer itself, over `path`. Returns nullopt
+// unless the injected delays alone bound its arrival and its order.
+std::optional<Duration> BoundUplinkArrival(const RunFacts& facts, const PairAudit& pair,
+                                           const ObservedRoute& route, uint32_t path) {
   const PlayerFacts& speaker = *pair.speaker;
   const Interval flight = route.GetFlightTimes();
   const Interval send_times{flight.start,
                             flight.start + 2 * kFrameDuration + speaker.trace->capture_block};
-  const auto is_unsteady = [&](const PlayerFacts* player) {
-    return IsNearLeaseChange(*player, flight.start) ||
-           facts.IsOverloaded(player->history.FindLeaseHolder(flight.start), flight);
-  };
   const auto affects_route = [&](const FaultSpan& span) {
     return span.times.Overlaps(flight) && route.PassesTarget(span.fault);
   };
-  return speaker.trace->jitter < kFrameDuration &&
-         FindTimes(speaker.history.dropped_uplink_times, send_times).empty() &&
-         std::ranges::none_of(std::array{pair.speaker, pair.listener}, is_unsteady) &&
-         std::ranges::none_of(facts.GetFaults(), affects_route);
+  if (DecodePath(path).size() > 1 || speaker.trace->jitter >= kFrameDuration ||
+      !FindTimes(speaker.history.dropped_uplink_times, send_times).empty() ||
+      std::ranges::any_of(facts.GetFaults(), affects_route))
+    return std::nullopt;
+  return flight.start + kFrameDuration + thresholds::kForwardingDelay +
+         facts.GetRouteTaken(speaker, *pair.listener, path, flight.start) -
+         facts.GetHolderDelay(*pair.listener, flight.start);
 }
 
 void CheckArrival(const RunFacts& facts, const PairAudit& pair, const AuditedRun& run,
                   ViolationLog& log) {
   const Duration time = run.frames.first_capture;
   const auto [previous, next] = pair.FindPlayedNeighbors(time);
-  // On a change to a faster path, later frames overtake this one.
   if (run.outcome == FrameOutcome::kStalePosition || run.outcome == FrameOutcome::kRefusedForLoad ||
-      !previous || (next && next->path != previous->path) ||
-      time - previous->frames.last_capture > kFrameDuration + kCaptureTolerance ||
-      !IsArrivalBounded(facts, pair,
-                        {facts, *pair.speaker, *pair.listener, time, previous, next})) {
+      !previous || time - previous->frames.last_capture > kFrameDuration + kCaptureTolerance)
     return;
-  }
+  const ObservedRoute route(facts, *pair.speaker, *pair.listener, time, previous, next);
+  const auto is_unsteady = [&](const PlayerFacts* player) {
+    return IsNearLeaseChange(*player, time) ||
+           facts.IsOverloaded(player->history.FindLeaseHolder(time), route.GetFlightTimes());
+  };
+  // On a change to a faster path, later frames overtake this one.
+  if ((next && next->path != previous->path) ||
+      std::ranges::any_of(std::array{pair.speaker, pair.listener}, is_unsteady))
+    return;
   const Duration arrival_time =
-      time + kFrameDuration + thresholds::kForwardingDelay +
-      facts.GetRouteTaken(*pair.speaker, *pair.listener, previous->path, time) -
-      facts.GetHolderDelay(*pair.listener, time);
+      std::min(FindForwardedArrival(facts, pair, time).value_or(kUnboundedTime),
+               BoundUplinkArrival(facts, pair, route, previous->path).value_or(kUnboundedTime));
   if (arrival_time >= previous->last_mix_time + kFrameDuration) return;
   log.AddViolation({Violation::kPairGap, "arrived_in_time"},
                    "listener {} lacks speaker {}'s frame of {}, which reached mixer {} by {}; its "

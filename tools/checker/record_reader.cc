@@ -61,6 +61,7 @@ class RecordReplay {
     ReadTable(kEpochsTable, &RecordReplay::ParseEpochEvent);
     ReadTable(kServedEpochsTable, &RecordReplay::ParseServedEpoch);
     ReadTable(kServerDropsTable, &RecordReplay::ParseServerDrop);
+    ReadTable(kFrameArrivalsTable, &RecordReplay::ParseArrivalRun);
     ReadTable(kHostStallsTable, &RecordReplay::ParseHostStall);
     ReadTable(kFailoversTable, &RecordReplay::ParseFailover);
     ReadTable(kJoinRefusalsTable, &RecordReplay::ParseJoinRefusal);
@@ -183,6 +184,11 @@ class RecordReplay {
   void ParseServerDrop(CsvReader& row) {
     evidence_.server_drops.push_back({ParseTime(row, 0), static_cast<NodeId>(row.ParseInteger(1)),
                                       static_cast<NodeId>(row.ParseInteger(2))});
+  }
+
+  void ParseArrivalRun(CsvReader& row) {
+    evidence_.frame_arrivals[{static_cast<NodeId>(row.ParseInteger(0)), ParsePlayer(row, 1)}]
+        .push_back({{ParseTime(row, 2), ParseTime(row, 3)}, ParseTime(row, 4)});
   }
 
   void ParseHostStall(CsvReader& row) {

@@ -208,6 +208,17 @@ Result<> WriteServerDrops(const RunFacts& facts, const Path& directory) {
   return table.CloseFile();
 }
 
+Result<> WriteFrameArrivals(const RunEvidence& evidence, const Path& directory) {
+  CsvWriter table = CreateTable(directory, kFrameArrivalsTable);
+  for (const auto& [key, runs] : evidence.frame_arrivals) {
+    for (const auto& [times, max_transit] : runs) {
+      table.WriteRow(ToInteger(key.first), ToInteger(key.second), times.start.count(),
+                     times.end.count(), max_transit.count());
+    }
+  }
+  return table.CloseFile();
+}
+
 Result<> WriteHostStalls(const RunEvidence& evidence, const Path& directory) {
   CsvWriter table = CreateTable(directory, kHostStallsTable);
   for (const auto& [start, end] : evidence.host_stalls) table.WriteRow(start.count(), end.count());
@@ -249,6 +260,7 @@ Result<> WriteRecord(const RunSetup& setup, const RunEvidence& evidence,
   return WriteTrace(*setup.trace, directory)
       .and_then([&] { return ConvertSpools(facts, spool_paths, directory); })
       .and_then([&] { return WriteServerDrops(facts, directory); })
+      .and_then([&] { return WriteFrameArrivals(evidence, directory); })
       .and_then([&] { return WriteHostStalls(evidence, directory); })
       .and_then([&] { return WriteFiredFaults(evidence, directory); })
       .and_then([&] { return WriteRunFile(setup, evidence, directory / kRunFileName); });

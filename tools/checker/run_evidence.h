@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "checker/evidence.h"
+#include "checker/frame_arrivals.h"
 
 namespace localemix {
 
@@ -27,6 +28,7 @@ struct RunEvidence {
   std::vector<MixerOverload> overloads;
   std::vector<HostStall> host_stalls;    // Of all hosts, in any order.
   std::vector<ServerDrop> server_drops;  // In any order.
+  FrameArrivals frame_arrivals;
   RunCosts costs;
   Duration clock_error{};  // The bound between load hosts.
   bool is_simulated = false;

@@ -80,6 +80,7 @@ Duration SimulatedServer::ReadDatagrams() {
   while (inbox_.GetNextTime() <= time_ && busy_time < DatagramReader::kMaxReadTime) {
     for (size_t count = 0; count < kDatagramBatchSize && inbox_.GetNextTime() <= time_; ++count) {
       const LinkDatagram datagram = inbox_.Pop();
+      arrival_tap_.TapDatagram(time_ + busy_time, datagram.data);
       node_->ReceiveDatagram(clock_.ToLocalTime(datagram.time), ToVirtualAddress(datagram.source),
                              datagram.data);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "simulator/frame_arrival_tap.h"
 #include "testbed/cluster_keys.h"
 #include "testbed/cpu_throttle.h"
 #include "testbed/delay_queue.h"
@@ -37,6 +38,7 @@ class SimulatedServer : protected DatagramSink {
   NodeId GetNodeId() const { return node_id_; }
   uint64_t GetInterSiteBytes() const { return links_.GetInterSiteBytes(); }
   const std::vector<ServerDrop>& GetDrops() const { return links_.GetDrops(); }
+  const FrameArrivalTap& GetArrivalTap() const { return arrival_tap_; }
   void AppendEpochEvents(std::vector<EpochEvent>& events) const;
 
  protected:
@@ -72,6 +74,7 @@ class SimulatedServer : protected DatagramSink {
   Random random_;
   DriftingClock clock_;
   ServerLinkEmulator links_;
+  FrameArrivalTap arrival_tap_{environment_.plan.GetConfig().seed, node_id_};
   DelayQueue inbox_;
   LinkSink* output_ = nullptr;
   Node* node_ = nullptr;

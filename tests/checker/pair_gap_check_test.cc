@@ -1,0 +1,39 @@
+#include "tests/checker/synthetic_run.h"
+
+namespace localemix {
+namespace {
+
+// kSpeaker is on another mixer of the listener's site, and its frame of 4 s is absent.
+class ArrivalCheckTest : public SyntheticRun {
+ protected:
+  ArrivalCheckTest() {
+    GenerateEvidence();
+    evidence.is_simulated = true;
+    for (PlayedMix& mix : mixes) {
+      for (MixedFrame& frame : mix.frames) frame.entry.path = 1 + 64 * 1;
+    }
+    RemoveFrames({4s, 4s});
+    AddNotice(NoticeReason::kLate, {4s, 4s});
+  }
+
+  std::vector<ArrivalRun>& arrivals = evidence.frame_arrivals[{NodeId{1}, kSpeaker}];
+};
+
+TEST_F(ArrivalCheckTest, CatchesForwardedFrameThatArrivedWithin20MsAfterThePreviousMix) {
+  arrivals = {{{0s, kEndTime}, kMixAge - 1ms}};
+  EXPECT_EQ(FindViolations(), (Clauses{{"pair_gap/arrived_in_time", 1}}));
+}
+
+TEST_F(ArrivalCheckTest, AcceptsFrameThatArrivedLater) {
+  arrivals = {{{0s, 3980ms}, 25ms}, {{4s, 4s}, kMixAge + 1ms}, {{4020ms, kEndTime}, 25ms}};
+  EXPECT_EQ(FindViolations(), Clauses{});
+}
+
+TEST_F(ArrivalCheckTest, AcceptsFrameThatReachedOnlyAnotherMixer) {
+  arrivals = {{{0s, 3980ms}, 25ms}, {{4020ms, kEndTime}, 25ms}};
+  evidence.frame_arrivals[{NodeId{2}, kSpeaker}] = {{{0s, kEndTime}, 25ms}};
+  EXPECT_EQ(FindViolations(), Clauses{});
+}
+
+}  // namespace
+}  // namespace localemix

@@ -1,0 +1,51 @@
+#include "simulator/frame_arrival_tap.h"
+
+#include "peer/peer_records.h"
+#include "routing/voice_message.h"
+#include "workload/frame_schedule.h"
+
+namespace localemix {
+
+void FrameArrivalTap::TapDatagram(Duration read_time, ByteView datagram) {
+  const std::optional<PeerHeader> header = PeekPeerHeader(datagram);
+  if (!header || header->destination != node_id_) return;
+  Reader reader(
+      datagram.first(datagram.size() - kAuthenticationTagSize).subspan(GetHeaderSize(*header)));
+  if (PathState preamble; !reader.Read(preamble)) return;
+  for (PeerRecord record; reader.Read(record);) {
+    if (!IsVoiceRecord(record)) continue;
+    VoiceFrame frame;
+    TimePoint receive_time;
+    FanOut fan_out;
+    if (ReadVoiceMessage(std::get<MessageRecord>(record).message, frame, receive_time, fan_out) &&
+        !frame.IsTeleportMarker())
+      RecordFrame(read_time, frame.speaker_id, frame.sequence);
+  }
+}
+
+void FrameArrivalTap::AppendArrivals(FrameArrivals& arrivals) const {
+  for (const auto& [speaker_id, stream] : streams_) arrivals[{node_id_, speaker_id}] = stream.runs;
+}
+
+void FrameArrivalTap::RecordFrame(Duration read_time, PlayerId speaker_id, uint32_t sequence) {
+  // Bounds how much ArrivalRun::max_transit overstates the transit of any one frame.
+  constexpr Duration kMaxTransitSpread = 3ms;
+  const Duration capture_time = FrameSchedule(seed_, speaker_id).GetCaptureTime(sequence);
+  const Duration transit = read_time - capture_time;
+  Stream& stream = streams_[speaker_id];
+  if (!stream.runs.empty()) {
+    ArrivalRun& run = stream.runs.back();
+    if (capture_time <= run.capture_times.end) return;
+    stream.min_transit = std::min(stream.min_transit, transit);
+    const Duration max_transit = std::max(run.max_transit, transit);
+    if (capture_time - run.capture_times.end < kFrameDuration * 3 / 2 &&
+        max_transit - stream.min_transit <= kMaxTransitSpread) {
+      run = {{run.capture_times.start, capture_time}, max_transit};
+      return;
+    }
+  }
+  stream.runs.push_back({{capture_time, capture_time}, transit});
+  stream.min_transit = transit;
+}
+
+}  // namespace localemix

@@ -173,7 +173,7 @@ const MixerEndpoint* AttachmentPlanner::FindStandbyWithRoom(const SiteDelays& de
 
 bool AttachmentPlanner::PlanShedding(const AttachmentPlan& plan) const {
   CapacityManager& capacity = context_.capacity;
-  if (!capacity.IsSaturated() || plan.redirect || !plan.standby ||
+  if (!capacity.NeedsShedding() || plan.redirect || !plan.standby ||
       !capacity.GetPeers().HasRoom(plan.standby->id))
     return false;
   return plan.evacuation != Evacuation::kNone || capacity.AcquireSheddingQuota();

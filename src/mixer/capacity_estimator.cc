@@ -1,6 +1,7 @@
 #include "mixer/capacity_estimator.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "mixing/slot_budget.h"
 
@@ -12,6 +13,13 @@ constexpr double kInitialListenerCount = 8;
 constexpr double kMinAccurateUtilization = 0.75;
 constexpr double kMinUtilization = 1e-6;
 
+// The load of n listeners varies by about 1 / sqrt(n) of its mean, as voices start and stop. Two
+// such deviations stay free, because shedding takes longer than a burst needs to fill the mixer.
+double GetTargetUtilization(uint32_t listener_count) {
+  return std::clamp(1 - 2 / std::sqrt(listener_count + kInitialListenerCount), 0.5,
+                    kTargetUtilization);
+}
+
 template <size_t Size>
 double FindMedian(std::array<double, Size> values, size_t count) {
   std::nth_element(values.begin(), values.begin() + count / 2, values.begin() + count);
@@ -20,12 +28,22 @@ double FindMedian(std::array<double, Size> values, size_t count) {
 
 }  // namespace
 
-void CapacityEstimator::AddSample(double utilization, uint32_t listener_count) {
+void CapacityEstimator::AddSample(double utilization, uint32_t listener_count, double speed) {
   const double listener_cost =
       std::max(utilization, kMinUtilization) / (listener_count + kInitialListenerCount);
   const size_t index = sample_count_++ % kSampleCount;
-  capacities_[index] = listener_count + (kTargetUtilization - utilization) / listener_cost;
+  capacities_[index] =
+      listener_count + (GetTargetUtilization(listener_count) - utilization) / listener_cost;
   utilizations_[index] = utilization;
+  if (speed < 1) {
+    // The utilization stops at 1, and fixed costs stay when listeners leave. So the limit falls
+    // geometrically until the mixer keeps up.
+    shortage_limit_ = std::max(
+        1.0, std::min<double>(shortage_limit_, listener_count) * speed * kTargetUtilization);
+    shortage_end_ = sample_count_ + kSampleCount;
+  } else if (!HasShortage()) {
+    shortage_limit_ = UINT32_MAX;
+  }
   if (sample_count_ <= kSampleCount / 2) return;
   const double capacity = FindMedian(capacities_, std::min(sample_count_, kSampleCount));
   capacity_ = static_cast<uint32_t>(std::clamp<double>(capacity, 1, UINT32_MAX));

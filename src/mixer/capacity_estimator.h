@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -10,24 +11,32 @@ namespace localemix {
 class CapacityEstimator {
  public:
   // `utilization` is the busy share of the time since the previous call, about 100 ms ago.
-  void AddSample(double utilization, uint32_t listener_count);
+  // `speed` is the share of its reserved work that the mixer did in that time.
+  void AddSample(double utilization, uint32_t listener_count, double speed = 1);
 
-  // The listeners that fit into kTargetUtilization. Fixed costs count as the listeners', so this is
-  // too low under a light load, and exact at the capacity. UINT32_MAX at first.
-  uint32_t GetCapacity() const { return capacity_; }
+  // The listeners that fit with a reserve for bursts. Fixed costs count as the listeners', so this
+  // is too low under a light load, and exact at the capacity. UINT32_MAX at first.
+  uint32_t GetCapacity() const {
+    return std::min(capacity_, static_cast<uint32_t>(shortage_limit_));
+  }
   // Whether the load is high enough for GetCapacity to be more than a lower bound.
-  bool IsAccurate() const { return is_accurate_; }
-  // Whether the present listeners have taken all of the mixer's time in most recent samples.
-  bool IsSaturated() const { return is_saturated_; }
+  bool IsAccurate() const { return is_accurate_ || HasShortage(); }
+  // Whether the present listeners have taken all of the mixer's time in most recent samples, or
+  // more than that in any.
+  bool IsSaturated() const { return is_saturated_ || HasShortage(); }
 
  private:
   // The median of this many ignores a stall and the catching up after it.
   static constexpr size_t kSampleCount = 15;
 
+  bool HasShortage() const { return sample_count_ < shortage_end_; }
+
   std::array<double, kSampleCount> capacities_{};
   std::array<double, kSampleCount> utilizations_{};
   size_t sample_count_ = 0;
   uint32_t capacity_ = UINT32_MAX;
+  double shortage_limit_ = UINT32_MAX;
+  size_t shortage_end_ = 0;  // The `sample_count_` at which `shortage_limit_` expires.
   bool is_accurate_ = false;
   bool is_saturated_ = false;
 };

@@ -15,7 +15,8 @@ double ComputeFailoverShare(const std::array<double, kMaxSites>& site_capacities
 
 }  // namespace
 
-void CapacityManager::UpdateLedger(const Member& self, std::span<const Member> members,
+void CapacityManager::UpdateLedger(const Member& self, uint32_t calibrated_capacity,
+                                   std::span<const Member> members,
                                    const AttachmentTable& attachments) {
   std::array<double, kMaxSites> site_capacities{};
   size_t site_mixer_count = 0;
@@ -24,10 +25,11 @@ void CapacityManager::UpdateLedger(const Member& self, std::span<const Member> m
     site_capacities[ToInteger(member.site)] += member.capacity;
     site_mixer_count += member.site == self.site ? 1 : 0;
   }
+  const uint32_t max_capacity = std::min(self.capacity, calibrated_capacity);
   ReservationLedger::Counts counts{
-      .capacity = std::min(self.capacity, estimator_.GetCapacity()),
+      .capacity = std::min(max_capacity, estimator_.GetCapacity()),
       .join_capacity =
-          std::min(self.capacity, estimator_.IsAccurate() ? estimator_.GetCapacity() : UINT32_MAX),
+          std::min(max_capacity, estimator_.IsAccurate() ? estimator_.GetCapacity() : UINT32_MAX),
       .failover_share = ComputeFailoverShare(site_capacities)};
   peers_.ResetStandbys(site_mixer_count);
   leaving_count_ = 0;
@@ -52,7 +54,7 @@ void CapacityManager::RemoveReservation(Attachment& attachment) {
 }
 
 bool CapacityManager::AcquireSheddingQuota() {
-  if (!IsSaturated() || leaving_count_ >= ledger_.CountExcess()) return false;
+  if (!NeedsShedding() || leaving_count_ >= ledger_.CountExcess()) return false;
   ++leaving_count_;
   return true;
 }

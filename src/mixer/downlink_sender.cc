@@ -19,9 +19,11 @@ Readiness GetReadiness(const MixerContext& context, const Attachment& attachment
                         attachment.has_reservation && !context.engine.IsRefusing() &&
                         context.now >= attachment.emission.subscribed_time + kWarmUpTime;
   const bool has_room = attachment.has_reservation || context.capacity.GetLedger().CountFree() > 0;
-  return Readiness::Pack(
-      is_ready, context.network.GetPartitionSites(),
-      {.is_full = !has_room || context.IsBacklogged(), .backlog = context.reading.GetQueueDelay()});
+  // This backlog makes listeners fail over, which unlike a handover takes none of the mixer's time.
+  const Duration backlog = std::max<Duration>(
+      context.reading.GetQueueDelay(), context.capacity.HasCollapsed() ? kMaxPositionAge : 0us);
+  return Readiness::Pack(is_ready, context.network.GetPartitionSites(),
+                         {.is_full = !has_room || context.IsBacklogged(), .backlog = backlog});
 }
 
 void SendPackets(std::span<PendingDownlink> packets, DatagramSink& sink) {

@@ -96,7 +96,8 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
 
   void SetUtilization(TimePoint now, double utilization) {
     context_.engine.SetUtilization(now, utilization);
-    context_.capacity.AddSample(utilization, context_.status.listener_count);
+    context_.capacity.AddSample(utilization, context_.status.listener_count,
+                                context_.engine.GetSpeed());
     context_.utilization = static_cast<float>(utilization);
   }
 
@@ -196,8 +197,8 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     drain_.UpdateDepartures();
     leases_.FinishHandovers();
     context_.status.is_isolated = context_.network.IsIsolated();
-    context_.capacity.UpdateLedger(*context_.self, context_.follower.GetMembers(),
-                                   context_.attachments);
+    context_.capacity.UpdateLedger(*context_.self, context_.config.calibrated_capacity,
+                                   context_.follower.GetMembers(), context_.attachments);
     context_.status.is_overloaded = context_.capacity.IsSaturated() || context_.engine.IsRefusing();
     context_.status.is_full = !context_.AcceptsJoins();
     context_.status.measured_capacity = context_.capacity.GetLedger().GetCapacity();

@@ -20,6 +20,7 @@ struct MixerConfig {
   MixEngineConfig engine;
   UnixTime clock_origin{};  // The wall-clock time at TimePoint{}. Later steps have no effect.
   uint64_t seed = 0;        // Differs at every start.
+  uint32_t calibrated_capacity = UINT32_MAX;  // The listeners that fit if all of them hear voices.
   const Cipher* cipher = &GetDefaultCipher();
   TaskRunner* map_task_runner = &GetInlineTaskRunner();  // Encodes and loads snapshots of the map.
 };

@@ -5,11 +5,12 @@
 
 namespace localemix {
 
-void MixListener::SetSettings(const ListenerSettings& new_settings) {
+void MixListener::SetSettings(const ListenerSettings& new_settings, Slot slot) {
+  const bool has_running_mix = state == State::kScheduled && !window.is_first;
   if (new_settings.volumes != settings.volumes)
-    volumes.SetTargets(new_settings.volumes, window.slot);
+    volumes.SetTargets(new_settings.volumes, has_running_mix ? window.slot : slot);
   settings = new_settings;
-  if (state != State::kScheduled || window.is_first) volumes.FinishRamps();
+  if (!has_running_mix) volumes.FinishRamps();
 }
 
 void MixListener::SetPose(const VerifiedPose& new_pose) {

@@ -49,7 +49,7 @@ struct MixListener {
   PlayingPairs playing_pairs;
   Limiter limiter;
 
-  void SetSettings(const ListenerSettings& new_settings);
+  void SetSettings(const ListenerSettings& new_settings, Slot slot);
   void SetPose(const VerifiedPose& new_pose);
   // The frames due by this slot have had their mix. Those due by `released_slot` are released.
   Slot GetPassedSlot(Slot released_slot) const {

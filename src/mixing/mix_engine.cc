@@ -56,6 +56,7 @@ class MixEngine::Impl {
   }
 
   bool IsRefusing() const { return context_.limits.IsRefusing(); }
+  double GetSpeed() const { return budget_.GetSpeed(); }
 
   MixEngineConfig GetEncoding() const {
     MixEngineConfig config = context_.config;
@@ -81,7 +82,7 @@ class MixEngine::Impl {
     if (!listeners_[index]) listeners_[index] = std::make_unique<MixListener>();
     MixListener& listener = *listeners_[index];
     listener.index = index;
-    listener.SetSettings(settings);
+    listener.SetSettings(settings, context_.slot);
   }
 
   void SetListenerPose(ListenerIndex index, const VerifiedPose& pose) {
@@ -330,6 +331,8 @@ void MixEngine::SetUtilization(TimePoint now, double utilization) {
 MixEngineConfig MixEngine::GetEncoding() const { return impl_->GetEncoding(); }
 
 bool MixEngine::IsRefusing() const { return impl_->IsRefusing(); }
+
+double MixEngine::GetSpeed() const { return impl_->GetSpeed(); }
 
 void MixEngine::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
   impl_->InsertFrame(arrival, frame);

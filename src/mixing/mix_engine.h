@@ -91,6 +91,7 @@ class MixEngine {
   MixEngineConfig GetEncoding() const;
   // True while the load makes it refuse far speakers.
   bool IsRefusing() const;
+  double GetSpeed() const;  // See SlotBudget::GetSpeed.
 
   // Copies `frame`. Accepts duplicates and any order.
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame);

@@ -18,6 +18,7 @@ constexpr Duration kRetryInterval = 4s;
 }  // namespace
 
 void SlotBudget::SetUtilization(TimePoint now, double utilization) {
+  speed_ = std::exchange(lowest_speed_, 1);
   // A stall of the host inflates one or two samples.
   const double recent = std::min(utilization, std::exchange(utilization_, utilization));
   const double sustained = std::min(recent, std::exchange(recent_utilization_, recent));
@@ -45,6 +46,11 @@ LoadLimits SlotBudget::PlanSlots(TimePoint now, Duration lag, const MixWork& wor
   const bool is_falling_behind = is_behind && speed < 1;
   const bool lacks_time =
       (is_falling_behind && lag > kMaxLosslessStall) || saturated_sample_count_ >= 2;
+  const bool has_lowest_limits =
+      limits_.is_economizing &&
+      (limits_.voice_limit == kProtectedVoiceCount || work.crowd_slots == window_.work.crowd_slots);
+  if (is_falling_behind && has_lowest_limits && lag > kWindowFrameCount * kFrameDuration)
+    lowest_speed_ = std::clamp(speed, 0.0, lowest_speed_);
   if (limits_.IsRefusing() || (limits_.is_economizing && lacks_time)) {
     // An engine that is behind has no idle time, so its speed is its throughput.
     const double load = is_behind ? 1 / std::max(speed, 0.1) : std::max(utilization_, 0.5);

@@ -43,6 +43,9 @@ class SlotBudget {
   void SetUtilization(TimePoint now, double utilization);
   // Call before mixing. `lag` is how long the oldest due slot has waited.
   LoadLimits PlanSlots(TimePoint now, Duration lag, const MixWork& work);
+  // The mixed time per elapsed time before the last SetUtilization. It is below 1 only if the
+  // engine fell behind at its lowest limits.
+  double GetSpeed() const { return speed_; }
 
  private:
   // The start of the measurement in progress.
@@ -58,6 +61,8 @@ class SlotBudget {
   LoadLimits limits_;
   Window window_;
   double previous_speed_ = 1;  // Mixed time per elapsed time, in the window before `window_`.
+  double speed_ = 1;
+  double lowest_speed_ = 1;  // At the lowest limits, since the last SetUtilization.
   double utilization_ = 0;
   double recent_utilization_ = 0;       // The lower of the last two samples.
   bool has_lagged_ = false;             // Since the last SetUtilization.

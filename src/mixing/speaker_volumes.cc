@@ -35,9 +35,8 @@ void SpeakerVolumes::SetTargets(std::vector<SpeakerVolume> targets, Slot slot) {
     }
   }
   // A new ramp precedes, and so replaces, an unfinished one of the same speaker.
-  std::ranges::copy_if(ramps_, std::back_inserter(ramps), [&](const Ramp& ramp) {
-    return has_skipped_ramps_ || slot < ramp.start_slot + kRampSlots;
-  });
+  std::ranges::copy_if(ramps_, std::back_inserter(ramps),
+                       [&](const Ramp& ramp) { return slot < ramp.start_slot + kRampSlots; });
   std::ranges::stable_sort(ramps, {}, &Ramp::speaker_id);
   const auto has_same_speaker = [](const Ramp& left, const Ramp& right) {
     return left.speaker_id == right.speaker_id;
@@ -58,6 +57,7 @@ void SpeakerVolumes::FinishRamps() {
 void SpeakerVolumes::RestartSkippedRamps(Slot slot) {
   if (!has_skipped_ramps_) return;
   has_skipped_ramps_ = false;
+  std::erase_if(ramps_, [&](const Ramp& ramp) { return slot >= ramp.start_slot + kRampSlots; });
   for (Ramp& ramp : ramps_) ramp.start_slot = slot;
   ramp_end_ = slot + kRampSlots;
 }

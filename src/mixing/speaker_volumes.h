@@ -17,7 +17,8 @@ class SpeakerVolumes {
   // For a listener without a running mix: every volume is at its target at once.
   void FinishRamps();
   // Call for the first mix after silence. It repeats the ramps from 0 that FinishRamps has skipped,
-  // because a speaker who was unmuted may start that mix in mid-speech.
+  // because a speaker who was unmuted may start that mix in mid-speech. A ramp that would have
+  // ended by `slot` is not repeated.
   void RestartSkippedRamps(Slot slot);
 
   bool HasTarget(PlayerId speaker_id) const {

@@ -10,6 +10,7 @@
 #include "net/event_loop.h"
 #include "net/heap_reserve.h"
 #include "net/socket_group.h"
+#include "server/capacity_calibration.h"
 #include "server/config/epoch_file.h"
 #include "server/config/secrets.h"
 #include "server/gateway/tls_gateway.h"
@@ -52,7 +53,7 @@ class MixerDriver {
         epoch_store_(epoch_store),
         sinks_(MakeSinks(sockets, worker_count)),
         loop_(sockets, sinks_[0], worker_count),
-        mixer_(AddTaskRunner(config), loop_.GetWorkers(), GetSinkPointers(), epoch_store),
+        mixer_(CompleteConfig(config), loop_.GetWorkers(), GetSinkPointers(), epoch_store),
         media_thread_([this] { RunMediaThread(); }) {}
   ~MixerDriver() { loop_.Stop(); }
 
@@ -85,7 +86,9 @@ class MixerDriver {
     return pointers;
   }
 
-  MixerConfig AddTaskRunner(MixerConfig config) {
+  MixerConfig CompleteConfig(MixerConfig config) {
+    config.calibrated_capacity =
+        CountReservableListeners(MeasureCostScale(config.engine), sinks_.size());
     config.map_task_runner = &map_task_runner_;
     return config;
   }

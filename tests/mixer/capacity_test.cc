@@ -8,7 +8,7 @@ namespace localemix {
 namespace {
 
 TEST(CapacityEstimatorTest, ApproachesTheCapacityFromBelowAtAnyCost) {
-  for (const uint32_t true_capacity : {100, 1000, 10000}) {
+  for (const uint32_t true_capacity : {400, 1000, 10000}) {
     CapacityEstimator estimator;
     uint32_t listener_count = 0;
     for (int step = 0; step < 60; ++step) {
@@ -25,11 +25,33 @@ TEST(CapacityEstimatorTest, ApproachesTheCapacityFromBelowAtAnyCost) {
 
 TEST(CapacityEstimatorTest, IgnoresAStallButNotASlowerHost) {
   CapacityEstimator estimator;
-  for (int step = 0; step < 25; ++step) estimator.AddSample(step < 20 ? 0.3 : 1, 100);
-  EXPECT_GE(estimator.GetCapacity(), 300);
-  for (int step = 0; step < 10; ++step) estimator.AddSample(1, 100);
-  EXPECT_LT(estimator.GetCapacity(), 100);
+  for (int step = 0; step < 25; ++step) estimator.AddSample(step < 20 ? 0.3 : 1, 1000);
+  EXPECT_GE(estimator.GetCapacity(), 3000);
+  for (int step = 0; step < 10; ++step) estimator.AddSample(1, 1000);
+  EXPECT_LT(estimator.GetCapacity(), 1000);
   EXPECT_TRUE(estimator.IsSaturated());
+}
+
+TEST(CapacityEstimatorTest, FewListenersKeepALargerReserveForBursts) {
+  CapacityEstimator small_mixer;
+  CapacityEstimator large_mixer;
+  for (int step = 0; step < 15; ++step) {
+    small_mixer.AddSample(0.85, 20);
+    large_mixer.AddSample(0.85, 1000);
+  }
+  EXPECT_LT(small_mixer.GetCapacity(), 15);
+  EXPECT_GT(large_mixer.GetCapacity(), 1000);
+}
+
+TEST(CapacityEstimatorTest, FallsAtOnceWhileTheMixerFallsBehindAndThenRecovers) {
+  CapacityEstimator estimator;
+  for (int step = 0; step < 20; ++step) estimator.AddSample(0.3, 100);
+  for (int step = 0; step < 2; ++step) estimator.AddSample(1, 100, 0.5);
+  EXPECT_LE(estimator.GetCapacity(), 25);
+  EXPECT_TRUE(estimator.IsSaturated());
+  for (int step = 0; step < 20; ++step) estimator.AddSample(0.3, 100);
+  EXPECT_GT(estimator.GetCapacity(), 250);
+  EXPECT_FALSE(estimator.IsSaturated());
 }
 
 TEST(ReservationLedgerTest, StopsJoinsBeforeHandovers) {

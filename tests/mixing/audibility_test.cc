@@ -35,6 +35,20 @@ TEST_F(AudibilityTest, FollowsAChangeOfTheHearingRange) {
   EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(48, 100));
 }
 
+TEST_F(AudibilityTest, SpurtLongAfterAnUnmuteStartsAtFullVolume) {
+  Player& speaker = harness.AddSpeaker({5, 0, 0});
+  speaker.is_talking = false;
+  harness.SetSettings(listener, {.volumes = {{speaker.id, 0}}});
+  harness.RunFor(1s);
+  harness.SetSettings(listener, {});
+  harness.RunFor(1s);
+  speaker.is_talking = true;
+  PlayOneSecond();
+
+  const std::vector<PlayedFrame>& frames = listener.recording.frames.at(speaker.id);
+  EXPECT_FLOAT_EQ(frames.front().gain_right, frames.back().gain_right);
+}
+
 TEST_F(AudibilityTest, RevealsNoSelfBlockingMutedFarOrOtherInstanceSpeaker) {
   Player& blocking = harness.AddSpeaker({});
   Player& muted = harness.AddSpeaker({});

@@ -79,6 +79,26 @@ TEST(OverloadTest, MeasuredCapacityStopsJoins) {
   EXPECT_LT(report.at("refused_join_percent"), 70);
 }
 
+TEST(OverloadTest, PlayersWhoJoinInSilenceKeepTheirAudioOnceTheyTalk) {
+  const RunReport report = SimulateRun(MakeRunConfig(MakeSlowMixerOptions(450, 4)).value());
+  EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
+  EXPECT_GE(report.at("delivered_percent"), 99.9);
+  EXPECT_LT(report.at("refused_join_percent"), 60);
+}
+
+// Loss is excused for only 2 s after the fault.
+TEST(OverloadTest, ListenersLeaveAHostThatStaysShortOfCpu) {
+  for (const double percent : {5, 8, 12}) {
+    RunConfig config = MakeRunConfig(MakeSlowMixerOptions(100, 1)).value();
+    config.trace.faults = {{.time = 1s,
+                            .action = FaultAction::kThrottle,
+                            .target = {FaultTargetKind::kBusiestMixer},
+                            .percent = percent}};
+    const RunReport report = SimulateRun(std::move(config));
+    EXPECT_TRUE(HasPassed(report)) << percent << FormatSummary(report);
+  }
+}
+
 // The parameter is the offered joins, as a multiple of those that fit without one site.
 class JoinSurgeTest : public testing::TestWithParam<double> {};
 

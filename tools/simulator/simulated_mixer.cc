@@ -2,6 +2,7 @@
 
 #include "mixing/timeline.h"
 #include "net/event_loop.h"
+#include "server/capacity_calibration.h"
 #include "testbed/resource_usage.h"
 
 namespace localemix {
@@ -56,6 +57,10 @@ Node& SimulatedMixer::CreateNode(const ProcessStart& start) {
                      .clock_origin = start.clock_origin,
                      .seed = start.seed,
                      .cipher = environment.cipher};
+  const RunConfig& run = environment.plan.GetConfig();
+  if (run.has_cpu_delay)  // Otherwise a calibration would measure no time.
+    config.calibrated_capacity =
+        CountReservableListeners(run.cost_scale, run.cluster.threads_per_mixer);
   std::erase_if(config.controllers,
                 [](const Member& member) { return member.role != MemberRole::kController; });
   process_.mixer = std::make_unique<Mixer>(config, workers_, std::vector<DatagramSink*>{this},

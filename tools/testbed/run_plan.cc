@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "checker/listener_sample.h"
+#include "server/capacity_calibration.h"
 
 namespace localemix {
 
@@ -38,6 +39,11 @@ RunPlan::RunPlan(RunConfig config, ClusterLayout layout)
   setup_.codec = config_.cluster.engine.codec;
   setup_.mixer_capacity = layout_.options.capacity;
   setup_.uses_faster_relays = UsesRouting(layout_.options.policy);
+  if (config_.has_cpu_delay) {
+    setup_.mixer_capacity =
+        std::min(setup_.mixer_capacity,
+                 CountReservableListeners(config_.cost_scale, config_.cluster.threads_per_mixer));
+  }
   setup_.world = config_.cluster.world;
   for (ProcessLayout& process : layout_.processes) {
     if (process.role == ProcessRole::kEtcd) continue;

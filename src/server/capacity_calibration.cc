@@ -1,0 +1,48 @@
+#include "server/capacity_calibration.h"
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "mixing/mix_encoder.h"
+#include "mixing/slot_budget.h"
+#include "net/clock.h"
+#include "placement/mixer_cost.h"
+
+namespace localemix {
+namespace {
+
+constexpr int kRepetitionCount = 50;
+constexpr double kFrameRate = 1s / kFrameDuration;
+constexpr double kReservedVoiceCount = 32;
+
+}  // namespace
+
+double MeasureCostScale(MixEngineConfig config) {
+  config.complexity = 0;  // That of a mixer at its capacity.
+  std::vector<float> samples(2 * config.sample_rate * kFrameDuration / 1s);
+  for (size_t index = 0; index < samples.size(); ++index)
+    samples[index] = 0.1F * std::sin(1e-3F * static_cast<float>(index * index));  // A chirp.
+  std::array<uint8_t, kMaxMixPayloadSize> buffer{};
+  MixEncoder encoder;
+  Duration shortest_time = Duration::max();
+  for (int count = 0; count < kRepetitionCount; ++count) {
+    const TimePoint start = ReadClock();
+    encoder.EncodeMix(config, samples, buffer);
+    shortest_time = std::min(shortest_time, ReadClock() - start);
+  }
+  return ToSeconds(shortest_time) / EstimateMixerCost({.encoded_frames = 1}).GetTotal();
+}
+
+uint32_t CountReservableListeners(double cost_scale, size_t thread_count) {
+  const MixerWork work_per_second{.received_client_packets = kFrameRate,
+                                  .sent_packets = kFrameRate,
+                                  .mixes = kFrameRate,
+                                  .encoded_frames = kFrameRate,
+                                  .pair_frames = kReservedVoiceCount * kFrameRate};
+  const double utilization =
+      cost_scale * EstimateMixerCost(work_per_second).GetBusyTime(thread_count);
+  return static_cast<uint32_t>(std::max(1.0, kTargetUtilization / std::max(utilization, 1e-9)));
+}
+
+}  // namespace localemix

@@ -121,8 +121,13 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
   for (SpeakerCursor& cursor : cursors) cursor = AdvanceCursor(context, listener, cursor);
   for (const Speaker* speaker : context.speakers.GetActiveSpeakers()) {
     const auto& frames = speaker->buffer.GetFrames();
-    if (!NeedsCursor(context, listener, frames.back(), point.watermark) &&
-        !NeedsCursor(context, listener, frames.front(), point.watermark))
+    const auto needs_cursor = [&](const BufferedFrame& frame) {
+      return NeedsCursor(context, listener, frame, point.watermark);
+    };
+    // Without a teleport, the first and the last frame bound the positions of the others.
+    const bool has_teleported = speaker->departure_time > frames.front().pose.time;
+    if (!needs_cursor(frames.back()) && !needs_cursor(frames.front()) &&
+        !(has_teleported && std::ranges::any_of(frames, needs_cursor)))
       continue;
     if (frames.front().is_joining) point.joining_speakers.push_back(speaker->id);
     cursors.push_back(

@@ -209,6 +209,21 @@ TEST_F(ResumeTest, AdvancesAnInheritedCursorOfASpeakerWhoHasFallenSilent) {
   EXPECT_THAT(listener.recording.notices, IsEmpty());
 }
 
+TEST_F(ResumeTest, HasACursorForASpeakerWhoTeleportsSoonAfterTheWatermark) {
+  const ListenerIndex index = listener.GetIndex();
+  VoiceFrame marker;
+  speaker.corrupt_frame = [&](const VoiceFrame& frame) { marker = frame; };
+  harness.GetEngine().StopMixing(harness.GetTime(), index);
+  harness.RunFor(1s);
+  successor.StartMixing(harness.GetTime(), index, {harness.GetTime()}, 0ms);
+  harness.RunFor(200ms);
+  marker.payload = {};
+  successor.InsertFrame(harness.GetTime(), marker);
+  speaker.pose.position = {900, 0, 0};
+  harness.RunFor(100ms);
+  EXPECT_EQ(successor.StopMixing(harness.GetTime(), index).cursors.size(), 1);
+}
+
 TEST_F(ResumeTest, HasCursorsOnlyForSpeakersWhoWereNear) {
   harness.AddSpeaker({500, 0, 0});
   harness.RunFor(500ms);

@@ -85,7 +85,8 @@ struct TeleportConflict {
   Duration teleport_time{};
   Duration mix_time{};
   uint32_t path = 0;
-  LOCALEMIX_FIELDS(speaker_id, teleported_id, teleport_time, mix_time, path)
+  std::optional<Duration> other_teleport_time;  // An earlier one, of the pair's other player.
+  LOCALEMIX_FIELDS(speaker_id, teleported_id, teleport_time, mix_time, path, other_teleport_time)
 };
 
 enum class OwnerState : uint8_t { kUnknown, kOnOwner, kOffOwner, kMaxValue = kOffOwner };

@@ -31,6 +31,22 @@ Duration GetLatestSendTime(const PlayerFacts& player, Duration teleport_time) {
   return send_time;
 }
 
+// Returns the injected delay from `player` to the mixer of `conflict`: the longer of those at the
+// teleport and at the mix.
+Duration GetTransitDelay(const RunFacts& facts, const PlayerFacts& player,
+                         const PlayerFacts& listener, const TeleportConflict& conflict,
+                         Duration teleport_time) {
+  const auto path = DecodePath(conflict.path);
+  if (path.empty()) return facts.GetHolderDelay(listener, conflict.mix_time);
+  const auto get_delay = [&](Duration time) {
+    const InjectedNetwork& network = facts.GetNetwork(time);
+    const Duration access_delay = network.GetAccessDelay(listener.route_end, path[path.size() - 1]);
+    if (&player == &listener) return access_delay;
+    return network.GetPathDelay(player.route_end, path, listener.route_end) - access_delay;
+  };
+  return std::max(get_delay(teleport_time), get_delay(conflict.mix_time));
+}
+
 }  // namespace
 
 bool CheckRange(const TracePlayer& listener, const TracePlayer& speaker, const MixedFrame& frame,
@@ -43,19 +59,24 @@ bool CheckRange(const TracePlayer& listener, const TracePlayer& speaker, const M
   const double distance = get_min_distance(mix_time);
   if (distance <= hearing_range) return true;
 
-  // If both have jumped, the later jump is the one that can still be in flight.
+  // If both have jumped, either jump can still be in flight. A violation names the later one.
   std::array players = {&speaker, &listener};
   if (FindLastJump(listener, mix_time - kPositionAge) >
       FindLastJump(speaker, mix_time - kPositionAge))
     std::swap(players[0], players[1]);
+  bool has_conflict = false;
   for (const TracePlayer* player : players) {
     const std::optional<Duration> jump_time = FindLastJump(*player, mix_time - kPositionAge);
     if (jump_time && mix_time - *jump_time <= thresholds::kReportDeadline &&
         get_min_distance(*jump_time) <= hearing_range) {
-      conflicts.push_back({speaker.id, player->id, *jump_time, mix_time, frame.entry.path});
-      return false;
+      if (std::exchange(has_conflict, true)) {
+        conflicts.back().other_teleport_time = jump_time;
+      } else {
+        conflicts.push_back({speaker.id, player->id, *jump_time, mix_time, frame.entry.path});
+      }
     }
   }
+  if (has_conflict) return false;
   log.AddViolation({Violation::kOutOfRange, "distance"},
                    "listener {}: the mix of {} holds speaker {}'s frame of {}, from at least "
                    "{:.4f} m away",
@@ -68,12 +89,15 @@ uint64_t CheckTeleportConflicts(const RunFacts& facts, const PlayerFacts& listen
   uint64_t in_flight_count = 0;
   for (const TeleportConflict& conflict : listener.history.teleport_conflicts) {
     const PlayerFacts& teleported = facts.GetPlayer(conflict.teleported_id);
+    const PlayerFacts& other =
+        &teleported == &listener ? facts.GetPlayer(conflict.speaker_id) : listener;
     const Duration time = conflict.teleport_time;
-    Duration transit = facts.GetHolderDelay(listener, conflict.mix_time);
-    if (&teleported != &listener) {
-      transit = facts.GetRouteTaken(teleported, listener, conflict.path, time) - transit;
-    }
-    if (conflict.mix_time <= GetLatestSendTime(teleported, time) + transit) {
+    const auto is_in_flight = [&](const PlayerFacts& player, std::optional<Duration> jump_time) {
+      return jump_time && conflict.mix_time <=
+                              GetLatestSendTime(player, *jump_time) +
+                                  GetTransitDelay(facts, player, listener, conflict, *jump_time);
+    };
+    if (is_in_flight(teleported, time) || is_in_flight(other, conflict.other_teleport_time)) {
       ++in_flight_count;
       continue;
     }
@@ -81,7 +105,8 @@ uint64_t CheckTeleportConflicts(const RunFacts& facts, const PlayerFacts& listen
                      "listener {}: the mix of {} holds speaker {}, although player {} teleported "
                      "at {} and is at most {} from the mixer",
                      listener.GetId(), conflict.mix_time, conflict.speaker_id,
-                     conflict.teleported_id, time, transit);
+                     conflict.teleported_id, time,
+                     GetTransitDelay(facts, teleported, listener, conflict, time));
   }
   return in_flight_count;
 }

@@ -1,6 +1,7 @@
 #include "client/mix_receiver.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "jitter/jitter_config.h"
 
@@ -27,6 +28,7 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
                                   const ClockSync& clock, const Downlink& downlink) {
   const Emission& emission = *downlink.emission;
   const Duration lag = emission.mix ? std::clamp<Duration>(emission.mix->lag, -1s, 10s) : 0us;
+  const Duration mixer_wait = emission.mix ? FromCompactDelay(emission.mix->max_wait) : 0us;
   const TimePoint local_stamp =
       std::clamp(clock.ToLocalTime(downlink.timing.stamp), arrival - 60s, arrival);
   const ReceivedEmission received{
@@ -37,7 +39,8 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
       local_stamp - lag,
       emission.mix,
       clock.ToLocalInterval({downlink.timing.stamp, downlink.timing.stamp}),
-      emission.completeness};
+      emission.completeness,
+      local_stamp - lag + clock.GetRoundTrip() / 2 + kMaxFrameWait - mixer_wait};
   if (emission.fencing_token > newest_token_) {
     newest_token_ = emission.fencing_token;
     token_time_ = now;
@@ -68,7 +71,12 @@ TimePoint MixReceiver::Poll(TimePoint now) {
 }
 
 void MixReceiver::PlayEmission(TimePoint now, const ReceivedEmission& emission) {
-  completeness_.ObserveEmission(emission, !reorder_buffer_.HasSkippedEmissions());
+  has_skipped_emissions_ |= reorder_buffer_.HasSkippedEmissions();
+  if (emission.mix && scheduler_.GetEarliestPlayTime(now) > emission.play_deadline) {
+    has_skipped_emissions_ = true;  // The next emission reports it like a lost one.
+    return;
+  }
+  completeness_.ObserveEmission(emission, !std::exchange(has_skipped_emissions_, false));
   if (!emission.mix) return;
   const Mix& mix = *emission.mix;
   const TimePoint play_time = scheduler_.ScheduleMix(now, emission);

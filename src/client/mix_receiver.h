@@ -43,6 +43,7 @@ class MixReceiver {
   CompletenessMonitor completeness_;
   RefusalReporter refusals_{observer_};
   TimePoint newest_start_ = kDistantPast;  // Of any emission.
+  bool has_skipped_emissions_ = false;     // Since the last one that was played.
   uint32_t newest_token_ = 0;
   TimePoint token_time_{};  // The first arrival under `newest_token_`.
 };

@@ -29,7 +29,7 @@ TimePoint PlayoutScheduler::ScheduleMix(TimePoint now, const ReceivedEmission& e
                       now + kJitterConfig.max_depth);
   };
   const TimePoint target = get_play_time(GetTargetDelay());
-  const TimePoint earliest = std::max(now, last_play_time_ + last_duration_ / 2 + 1us);
+  const TimePoint earliest = GetEarliestPlayTime(now);
   const TimePoint latest = get_play_time(GetMaxDelay()) + kJitterConfig.min_margin / 4;
   const Duration max_change = std::min(last_duration_, emission.mix->slot_count * kSlotDuration) /
                               kJitterConfig.resampling_divisor;
@@ -47,7 +47,7 @@ TimePoint PlayoutScheduler::ScheduleMix(TimePoint now, const ReceivedEmission& e
                     ? *contiguous
                     : std::clamp(target, *contiguous - max_change, *contiguous + max_change);
   }
-  play_time = std::max(play_time, earliest);
+  play_time = std::max(std::min(play_time, emission.play_deadline), earliest);
   RecordMix(emission, play_time);
   return play_time;
 }

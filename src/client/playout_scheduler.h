@@ -20,7 +20,11 @@ class PlayoutScheduler {
   // `delay` is a packet's, from its stamp to its arrival.
   void ObserveDelay(TimePoint now, Duration delay, Duration one_way_delay);
 
-  // Returns the play time of the next mix, which is at least `now`. `emission` has a mix.
+  TimePoint GetEarliestPlayTime(TimePoint now) const {
+    return std::max(now, last_play_time_ + last_duration_ / 2 + 1us);
+  }
+  // Returns the play time of the next mix, from GetEarliestPlayTime to its play_deadline.
+  // `emission` has a mix.
   TimePoint ScheduleMix(TimePoint now, const ReceivedEmission& emission);
   // The play time that keeps the delay of the speech in progress. Nullopt if `emission` has no mix
   // that continues it.

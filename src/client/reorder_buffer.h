@@ -20,6 +20,7 @@ struct ReceivedEmission {
   std::optional<Mix> mix;
   TimeInterval send_time;  // Contains the packet's stamp, on the client's clock.
   CompletenessReport completeness;
+  TimePoint play_deadline = kDistantFuture;  // When a frame of the mix has waited kMaxFrameWait.
 };
 
 // Puts emissions into (fencing token, mix sequence) order. One that follows a gap waits for the

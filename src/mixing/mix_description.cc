@@ -58,6 +58,20 @@ struct MixDescriber::Job {
     return {frame.speaker_id, age, best_route_ms, frame.level, frame.missing_count, wait_slots};
   }
 
+  CompactDelay BoundWait(Duration lag) const {
+    // A low age is a sufficient bound, and saves a crowd a cache miss for each speaker.
+    if (now - scene.oldest_capture_time <= kMaxPositionAge)
+      return ToCompactDelay(std::max(now - lag - scene.oldest_capture_time, 0us));
+    Duration max_wait{};
+    for (const uint32_t column : columns) {
+      const SceneSegment& segment = scene.segments[column];
+      Duration wait = FromCompactDelay(GetStartAge(segment));
+      if (wait + lag > kMaxPositionAge) wait -= segment.frame->speaker->route_delay.GetDelay();
+      max_wait = std::max(max_wait, wait);
+    }
+    return ToCompactDelay(max_wait);
+  }
+
   void SampleCrowd(std::span<const uint32_t> near_columns, Mix& mix) const {
     for (const uint32_t column : near_columns) {
       const SceneSegment& segment = scene.segments[column];
@@ -83,6 +97,7 @@ void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> col
   mix.speakers.clear();
 
   const Job job{scene, columns, context_.now, listener};
+  mix.max_wait = job.BoundWait(mix.lag);
   if (columns.size() > kMaxUncrowdedVoices) {
     if (listener.crowd_ages)
       PrefetchBytes(listener.crowd_ages->data(), std::span(*listener.crowd_ages).size_bytes());

@@ -23,7 +23,11 @@ const ResolvedSpeaker& SegmentResolver::ResolveSpeaker(const Speaker& speaker,
     // A frame is decoded if it is within any listener's reach.
     if (record.samples == nullptr || pose.instance != frame.pose.instance) continue;
     float stale_margin = GetStaleMargin(pose, context_.now);
-    if (stale_margin > 0 && pose.time < speaker.departure_time) stale_margin = kMaxCoordinate;
+    // The client would skip a whole mix for one expired frame. Its buffer needs some of the time.
+    const Duration wait = context_.now - frame.capture_time - speaker.route_delay.GetDelay();
+    const bool is_expired = wait > kMaxFrameWait - 2 * kFrameDuration;
+    if (is_expired || (stale_margin > 0 && speaker.MayHaveTeleported(pose)))
+      stale_margin = kMaxCoordinate;
     const float travel =
         GetDistance(pose, frame.pose) + BoundEarlierTravel(frame.pose, frame.capture_time);
     // Fading a first mix is cheaper than fading each of its segments.

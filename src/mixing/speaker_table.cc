@@ -28,9 +28,12 @@ std::pair<Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(TimePo
   Speaker& speaker = FindOrAddSpeaker(frame);
   if (!speaker.is_admitted) arbiter_.RequestAdmission(speaker, frame.capture_time);
   if (!speaker.is_admitted) return {&speaker, JitterBuffer::InsertResult::kLate};
-  const JitterBuffer::InsertResult result =
-      speaker.buffer.InsertFrame(arrival, CorrectTimes(speaker.clock, frame));
+  const VoiceFrame corrected = CorrectTimes(speaker.clock, frame);
+  const JitterBuffer::InsertResult result = speaker.buffer.InsertFrame(arrival, corrected);
   if (result == JitterBuffer::InsertResult::kAccepted) {
+    speaker.route_delay.AddFrame(arrival, corrected);
+    if (frame.hold_time > kFrameDuration)
+      speaker.held_pose_time = std::max(speaker.held_pose_time, corrected.pose.time);
     if (speaker.best_delays != frame.best_delays) speaker.best_delays = frame.best_delays;
     if (speaker.next_due_slot == kDistantFutureSlot) waiting_.push_back(&speaker);
     ScheduleNextFrame(speaker, earliest_slot);

@@ -11,6 +11,7 @@
 #include "mixing/frame_decoder.h"
 #include "mixing/frame_record.h"
 #include "mixing/hearing_range.h"
+#include "mixing/route_delay.h"
 #include "mixing/spatial_grid.h"
 #include "mixing/stream_arbiter.h"
 
@@ -33,6 +34,9 @@ struct Speaker {
   alignas(64) SiteDelays best_delays;  // Every worker reads it, and it rarely changes.
   CaptureClock clock;
   TimePoint departure_time = kDistantPast;  // The speed limit does not extend an earlier pose.
+  // Of the newest frame that a forwarding mixer has held. A teleport may be queued behind it.
+  TimePoint held_pose_time = kDistantPast;
+  RouteDelay route_delay;
 
   TimePoint log_time = kDistantPast;  // Of its last PastSpurt, which it must outlive.
   Slot next_due_slot = kDistantFutureSlot;
@@ -45,6 +49,10 @@ struct Speaker {
   const VerifiedPose& GetPose(const BufferedFrame& frame, TimePoint now) const {
     const bool is_replaced = now - frame.pose.time > kStaleAge && frame.pose.time >= departure_time;
     return is_replaced ? buffer.GetFrames().back().pose : frame.pose;
+  }
+  // True if the speed limit does not bound the speaker's distance from `pose`.
+  bool MayHaveTeleported(const VerifiedPose& pose) const {
+    return pose.time < departure_time || pose.time <= held_pose_time;
   }
 };
 

@@ -23,6 +23,9 @@ inline constexpr size_t kSlotSamples = 120;
 inline constexpr Duration kCodecLookAhead = 2500us;  // Of one leg, in Opus's low-delay mode.
 inline constexpr Duration kDelayBudget = 150ms;
 inline constexpr Duration kMaxPositionAge = 200ms;
+// No frame is played after waiting longer than this in all queues and buffers of its route. It is
+// the promised 500 ms, less the codec's look-ahead and the error of the clock offsets.
+inline constexpr Duration kMaxFrameWait = 480ms;
 inline constexpr size_t kMaxVoicePayloadSize = 200;
 inline constexpr size_t kMaxMixPayloadSize = 400;
 // A mix with more segments of voice frames is crowded.
@@ -76,6 +79,7 @@ struct VoiceFrame {
   uint64_t block_list_digest = 0;  // Stands for `blocked` between mixers. 0 if that is null.
   ByteView payload;
   UplinkLead lead;
+  Duration hold_time{};  // Its wait in the mixers that have forwarded it. Each receiver derives it.
 
   // Such a frame has no audio. It says that the speaker has teleported away from `pose`.
   bool IsTeleportMarker() const { return payload.empty(); }
@@ -119,14 +123,16 @@ struct Mix {
   uint8_t slot_count = 0;       // Its length.
   bool starts_spurt = false;    // The listener's previous mix does not end where this one starts.
   CompactDelay newest_age = 0;  // The lowest age of any frame in it.
+  // The highest age of any frame in it, less the delay of that frame's route to the mixer.
+  CompactDelay max_wait = 0;
   // Present if it is crowded: the CrowdUpdates up to this number tell its frames.
   std::optional<uint32_t> crowd_update_number;
   std::optional<MixRefusal> refusal;
   // Every frame that starts in it or, in a crowd, a rotating sample that shows the levels.
   BoundedVector<SpeakerSummary, kMaxUncrowdedVoices> speakers;
   ByteView payload;
-  LOCALEMIX_FIELDS(lag, slot_count, starts_spurt, newest_age, crowd_update_number, refusal,
-                   speakers, payload)
+  LOCALEMIX_FIELDS(lag, slot_count, starts_spurt, newest_age, max_wait, crowd_update_number,
+                   refusal, speakers, payload)
 
   bool IsCrowded() const { return crowd_update_number.has_value(); }
 };

@@ -65,8 +65,8 @@ void FrameForwarder::ReceiveMessage(const PeerPacketInfo& packet, ByteView messa
   const NodeId last_hop = packet.relay == kNoNode ? packet.sender : packet.relay;
   const Duration path_delay =
       GetDelay(directory_.GetLocalId(), last_hop) + GetDelay(last_hop, packet.sender);
-  if (packet.arrival + packet.clock_offset - receive_time > path_delay + kMaxHoldTime &&
-      !frame.IsTeleportMarker()) {
+  frame.hold_time = std::max(packet.arrival + packet.clock_offset - receive_time - path_delay, 0us);
+  if (frame.hold_time > kMaxHoldTime && !frame.IsTeleportMarker()) {
     ++counters_.expired_frames;
     return;
   }
@@ -74,7 +74,7 @@ void FrameForwarder::ReceiveMessage(const PeerPacketInfo& packet, ByteView messa
   frame.pose.time -= packet.clock_offset;
   if (packet.relay != kNoNode) AppendSite(packet.relay, frame);
   AppendSite(directory_.GetLocalId(), frame);
-  if (!fan_out.empty()) EncodeFrame(packet.arrival, frame);
+  if (!fan_out.empty()) EncodeFrame(packet.arrival - frame.hold_time, frame);
   for (const NodeId mixer : fan_out) SendFrame(mixer, {});
   block_receiver_.DeliverFrame(packet.arrival, frame);
 }

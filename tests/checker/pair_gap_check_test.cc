@@ -35,5 +35,22 @@ TEST_F(ArrivalCheckTest, AcceptsFrameThatReachedOnlyAnotherMixer) {
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
+TEST_F(ArrivalCheckTest, AcceptsFrameBeforeATeleportOnlyIfItsPositionIsStale) {
+  const auto has_violation = [&] { return FindViolations().contains("pair_gap/arrived_in_time"); };
+  arrivals = {{{0s, kEndTime}, kMixAge - 1ms}};
+  std::vector<Waypoint>& waypoints = GetPlayer(kSpeaker).waypoints;
+  const auto teleport = waypoints.insert(
+      waypoints.begin() + 1,
+      {.time = 4030ms, .position = waypoints.front().position, .kind = MoveKind::kTeleport});
+  EXPECT_TRUE(has_violation());
+  for (PlayedMix& mix : mixes) {
+    mix.mix_time += 200ms;
+    mix.play_time += 200ms;
+  }
+  EXPECT_FALSE(has_violation());
+  waypoints.erase(teleport);
+  EXPECT_TRUE(has_violation());
+}
+
 }  // namespace
 }  // namespace localemix

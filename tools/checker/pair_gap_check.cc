@@ -3,6 +3,7 @@
 #include <map>
 
 #include "checker/lease_changes.h"
+#include "workload/trace_lookup.h"
 
 namespace localemix {
 namespace {
@@ -48,6 +49,22 @@ std::optional<Duration> BoundUplinkArrival(const RunFacts& facts, const PairAudi
          facts.GetHolderDelay(*pair.listener, flight.start);
 }
 
+// Whether the frame's position is stale at `mix_time`, and then allows the pair to be out of range.
+// Its notice need not say so, because one that overlaps it may have the reason `incomplete`.
+bool HasStalePosition(const RunFacts& facts, const PairAudit& pair, Duration capture_time,
+                      Duration mix_time) {
+  const TracePlayer& speaker = *pair.speaker->trace;
+  const Duration age = mix_time - capture_time - kFrameDuration;
+  if (age + 2 * kCaptureTolerance < thresholds::kPositionAge) return false;
+  const bool has_teleported = std::ranges::any_of(speaker.waypoints, [&](const Waypoint& waypoint) {
+    return waypoint.kind == MoveKind::kTeleport &&
+           Interval{capture_time, mix_time}.Contains(waypoint.time);
+  });
+  const double distance = GetDistance(speaker, *pair.listener->trace, capture_time);
+  return has_teleported ||
+         distance + GetSpeedLimit(speaker) * ToSeconds(age) > facts.GetHearingRange();
+}
+
 void CheckArrival(const RunFacts& facts, const PairAudit& pair, const AuditedRun& run,
                   ViolationLog& log) {
   const Duration time = run.frames.first_capture;
@@ -67,7 +84,8 @@ void CheckArrival(const RunFacts& facts, const PairAudit& pair, const AuditedRun
   const Duration arrival_time =
       std::min(FindForwardedArrival(facts, pair, time).value_or(kUnboundedTime),
                BoundUplinkArrival(facts, pair, route, previous->path).value_or(kUnboundedTime));
-  if (arrival_time >= previous->last_mix_time + kFrameDuration) return;
+  const Duration mix_time = previous->last_mix_time + kFrameDuration;
+  if (arrival_time >= mix_time || HasStalePosition(facts, pair, time, mix_time)) return;
   log.AddViolation({Violation::kPairGap, "arrived_in_time"},
                    "listener {} lacks speaker {}'s frame of {}, which reached mixer {} by {}; its "
                    "predecessor was mixed at {}",

@@ -28,3 +28,10 @@ A simulated sweep of random faults at 28197ad had 85 seeds with `out_of_order/ol
 A marker that is lost or delayed after the last frames have left on time still lets a distant mixer
 play those frames. Closing that needs a pose message after each spurt, so that silence between
 mixers can fail closed.
+
+## Result (simulated)
+
+Of 24 replayed seeds that failed in these classes just before the change, 3 still do: conditions
+10000577 and 10004441 (`after_teleport`) and 10000688 (`wrong_estimate` for a joining speaker).
+The checker changed too: it now counts either of two teleports as in flight, and uses the longer of
+the injected delays at the teleport and at the mix.

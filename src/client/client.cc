@@ -85,7 +85,7 @@ class Client::Impl {
   int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload) {
     LOCALEMIX_CHECK(payload.size() <= kMaxVoicePayloadSize);
     const uint8_t spurt_index = spurts_.AddFrame(sequence);
-    const VoiceTargets targets = coordinator_.GetVoiceTargets(now);
+    const VoiceTargets targets = coordinator_.SelectVoiceTargets(now, spurt_index);
     for (const VoiceTarget& target : targets) {
       target.link->QueueVoice(
           now, {sequence, spurt_index, now - capture_time, target.destinations, payload});

@@ -38,6 +38,8 @@ struct ClientTiming {
   Duration retry_interval = 500ms;  // Until a mixer that has not answered is tried again.
   // An unused link stays open for its last notices, and in case the next plan needs it again.
   Duration linger_time = 1500ms;
+  // A talk spurt keeps a route for this long after the plan has dropped it. Most end sooner.
+  Duration route_retention_time = 5s;
   // A holder that fails this soon after the client's start or the previous failure extends that
   // gap.
   Duration repeated_failure_window = 3s;

@@ -113,6 +113,7 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
     if (auto* link = links_.OpenLink(now, uplink.mixer))
       links_.RequestRole(*link, AttachmentRole::kIngress);
   }
+  spurt_routes_.RequestRoles(now);
   links_.ApplyRoles(now);
 }
 
@@ -138,11 +139,11 @@ Uplink LeaseCoordinator::MakeUplink(TimePoint now, const MixerLink& link, TimePo
   return uplink;
 }
 
-VoiceTargets LeaseCoordinator::GetVoiceTargets(TimePoint now) const {
+VoiceTargets LeaseCoordinator::SelectVoiceTargets(TimePoint now, uint8_t spurt_index) {
   VoiceTargets targets;
   const auto add_target = [&](MixerLink* link, SiteMask destinations) {
     const auto is_same = [&](const VoiceTarget& target) { return target.link == link; };
-    if (link == nullptr || !link->IsAttached() || targets.full()) return;
+    if (link == nullptr || !link->IsAttached() || targets.size() == kMaxPlannedTargets) return;
     if (std::none_of(targets.begin(), targets.end(), is_same))
       targets.push_back({link, destinations});
   };
@@ -157,6 +158,9 @@ VoiceTargets LeaseCoordinator::GetVoiceTargets(TimePoint now) const {
     MixerLink* link = links_.FindIngressLink(now, uplink.mixer);
     if (link != nullptr && !link->IsBacklogged()) add_target(link, uplink.destinations);
   }
+  if (spurt_index == 0 || session_.IsThrottled(now)) spurt_routes_.ClearRoutes();
+  if (const MixerLink* holder = FindHolder())
+    spurt_routes_.ExtendTargets(now, holder->GetMixer().site, targets);
   return targets;
 }
 

@@ -2,16 +2,11 @@
 
 #include <optional>
 
+#include "client/spurt_routes.h"
 #include "client/standby_selector.h"
 #include "lease/lease_grantor.h"
 
 namespace localemix {
-
-struct VoiceTarget {
-  MixerLink* link = nullptr;
-  SiteMask destinations = kAllSites;
-};
-using VoiceTargets = BoundedVector<VoiceTarget, 1 + kMaxSecondUplinks>;
 
 // Decides which mixer holds the lease and which others the client stays attached to: joins,
 // handovers and failovers. LeaseGrantor keeps each decision safe.
@@ -38,7 +33,8 @@ class LeaseCoordinator {
 
   // The lease fields of the next packet on `link`. `watermark` is as in Grant.
   Uplink MakeUplink(TimePoint now, const MixerLink& link, TimePoint watermark);
-  VoiceTargets GetVoiceTargets(TimePoint now) const;
+  // Call for each voice frame.
+  VoiceTargets SelectVoiceTargets(TimePoint now, uint8_t spurt_index);
 
   MixerLink* FindHolder() const { return links_.FindLink(holder_.connection_id); }
   MixerLink* FindStandby() const { return selector_.FindStandby(); }
@@ -95,6 +91,7 @@ class LeaseCoordinator {
   LinkPool& links_;
   const SiteProber& prober_;
   StandbySelector selector_;
+  SpurtRoutes spurt_routes_{links_};
   LeaseGrantor grantor_;
   TimePoint update_time_;
   Duration nearest_round_trip_{};

@@ -1,0 +1,44 @@
+#include "client/spurt_routes.h"
+
+#include <algorithm>
+
+#include "client/client_timing.h"
+
+namespace localemix {
+
+void SpurtRoutes::ExtendTargets(TimePoint now, SiteId holder_site, VoiceTargets& targets) {
+  frame_time_ = now;
+  for (const VoiceTarget& target : targets) {
+    const Route planned{target.link->GetConnectionId(), target.destinations,
+                        now + kClientTiming.route_retention_time};
+    std::erase_if(routes_, [&](const Route& route) {
+      return route.expiry_time <= now || (route.connection_id == planned.connection_id &&
+                                          (route.destinations & ~planned.destinations) == 0);
+    });
+    routes_.push_back(planned);
+  }
+  for (const Route& route : routes_) {
+    MixerLink* link = links_.FindLink(route.connection_id);
+    if (link == nullptr || !link->IsResponsive(now) || link->IsBacklogged()) continue;
+    // kAllSites would make the mixer account for the frame as the lease holder does.
+    const SiteMask destinations = route.destinations & ~ToSiteMask(holder_site);
+    const auto same_site = std::ranges::find_if(targets, [&](const VoiceTarget& target) {
+      return target.link->GetMixer().site == link->GetMixer().site;
+    });
+    if (same_site != targets.end()) {
+      same_site->destinations |= destinations;
+    } else if (!targets.full()) {
+      targets.push_back({link, destinations});
+    }
+  }
+}
+
+void SpurtRoutes::RequestRoles(TimePoint now) {
+  if (now > frame_time_ + kClientTiming.linger_time) ClearRoutes();
+  for (const Route& route : routes_) {
+    if (const MixerLink* link = links_.FindLink(route.connection_id))
+      links_.RequestRole(*link, AttachmentRole::kIngress);
+  }
+}
+
+}  // namespace localemix

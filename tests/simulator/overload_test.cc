@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "loadtest/run_config.h"
+#include "server/capacity_calibration.h"
 #include "tests/simulator/small_world.h"
 
 namespace localemix {
@@ -75,8 +76,8 @@ TEST(OverloadTest, MeasuredCapacityStopsJoins) {
   }
   const RunReport report = SimulateRun(std::move(config));
   EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
-  EXPECT_GT(report.at("refused_join_percent"), 30);
-  EXPECT_LT(report.at("refused_join_percent"), 70);
+  const double admitted_count = 9 * (100 - report.at("refused_join_percent").get<double>());
+  EXPECT_NEAR(admitted_count / (4 * CountReservableListeners(4, 1)), 1, 0.1);
 }
 
 TEST(OverloadTest, PlayersWhoJoinInSilenceKeepTheirAudioOnceTheyTalk) {
@@ -97,6 +98,40 @@ TEST(OverloadTest, ListenersLeaveAHostThatStaysShortOfCpu) {
     const RunReport report = SimulateRun(std::move(config));
     EXPECT_TRUE(HasPassed(report)) << percent << FormatSummary(report);
   }
+}
+
+// The mixer has no standby. Loss is excused for only 2 s after the recovery.
+TEST(OverloadTest, NoFrameIsLostOnceTheShortageHasEnded) {
+  LoadTestOptions options = MakeSlowMixerOptions(120, 1);
+  options.scenario.name = "rooms";
+  options.scenario.room_size = 10;
+  options.scenario.duration = 9s;
+  options.sites = {"Frankfurt"};
+  RunConfig config = MakeRunConfig(options).value();
+  config.trace.faults = {{.time = 1s,
+                          .action = FaultAction::kThrottle,
+                          .target = {FaultTargetKind::kBusiestMixer},
+                          .percent = 30},
+                         {.time = 3s, .action = FaultAction::kResume}};
+  const RunReport report = SimulateRun(std::move(config));
+  EXPECT_LT(report.at("delivered_percent"), 99);
+  EXPECT_EQ(report.at("unexcused_loss_percent"), 0) << FormatSummary(report);
+}
+
+// A refusal that lasts 2 s while a mixer has room is a violation.
+TEST(OverloadTest, RefusedPlayersAreAdmittedOnceOthersHaveLeft) {
+  LoadTestOptions options = MakeSlowMixerOptions(240, 1);
+  options.scenario.duration = 9s;
+  options.capacity = 25;
+  RunConfig config = MakeRunConfig(options).value();
+  for (TracePlayer& player : config.trace.players) {
+    const Waypoint join = player.waypoints.front();
+    if (ToInteger(player.id) % 4 != 0 && join.time < 3s)
+      player.waypoints = {join, {3s, join.position, MoveKind::kLeave}};
+  }
+  const RunReport report = SimulateRun(std::move(config));
+  EXPECT_GT(report.at("refused_join_percent"), 30);
+  EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
 }
 
 // The parameter is the offered joins, as a multiple of those that fit without one site.

@@ -11,6 +11,21 @@ class GapCheckTest : public SyntheticRun {
       if (send_times.Contains(emission.send_time)) emission.mix_time.reset();
     }
   }
+
+  // Kills mixers 1, 2 and 3 in turn, each while it holds kListener's lease.
+  void FailHolders(std::initializer_list<Duration> times) {
+    uint32_t mixer_id = 1;
+    for (const Duration time : times) {
+      FireFault(time, FaultAction::kKill, mixer_id);
+      FireFault(time + 100ms, FaultAction::kRestart, mixer_id);
+      mixer_id = mixer_id % 3 + 1;
+      MoveLease(time + 200ms, mixer_id);
+    }
+  }
+
+  bool HasGapClause(const std::string& clause) {
+    return FindViolations().contains("gap_over_2s/" + clause);
+  }
 };
 
 // kSpeaker is an unchecked listener who hears nobody.
@@ -65,6 +80,48 @@ TEST_F(GapCheckTest, ExampleShowsWhetherPhysicsForcedTheGap) {
   EXPECT_THAT(FormatSummary(JudgeEvidence()),
               testing::ContainsRegex("2 holder faults, 0 joins, 0 teleports, shortest round trip "
                                      "480 ms.*positions are 240 ms old at the best site"));
+}
+
+TEST_F(GapCheckTest, HolderFailureLimitAppliesToThreeFailuresInTheGap) {
+  RemoveFrames({4s, 6500ms});
+  FailHolders({4s, 4700ms, 5400ms});
+  EXPECT_TRUE(HasGapClause("limit_holder_failures"));
+}
+
+TEST_F(GapCheckTest, HolderFailureLimitIgnoresAFailureBeforeTheGap) {
+  RemoveFrames({4s, 6500ms});
+  FailHolders({2500ms, 4s, 4700ms});
+  EXPECT_TRUE(HasGapClause("no_required_frame"));
+}
+
+TEST_F(GapCheckTest, HolderFailureLimitIgnoresAFailureAfterTwoSeconds) {
+  RemoveFrames({4s, 7s});
+  FailHolders({4s, 4700ms, 6500ms});
+  EXPECT_TRUE(HasGapClause("no_required_frame"));
+}
+
+TEST_F(GapCheckTest, RoundTripLimitNeedsOver400MsWithoutJitter) {
+  RemoveEmissions({0s, 2300ms}, kSpeaker);
+  GetPlayer(kSpeaker).access_delay = 190ms;
+  GetPlayer(kSpeaker).jitter = 30ms;
+  EXPECT_TRUE(HasGapClause("no_emission"));
+  GetPlayer(kSpeaker).access_delay = 210ms;
+  EXPECT_TRUE(HasGapClause("limit_round_trip"));
+}
+
+TEST_F(GapCheckTest, RoundTripLimitNeedsATransitionAndABoundedGap) {
+  GetPlayer(kSpeaker).access_delay = 210ms;
+  RemoveEmissions({0s, 4s}, kSpeaker);
+  RemoveEmissions({6s, 8300ms}, kSpeaker);
+  EXPECT_EQ(FindViolations()["gap_over_2s/no_emission"], 2U);
+}
+
+TEST_F(GapCheckTest, PositionAgeLimitNeedsStalePositionsAtEverySite) {
+  RemoveFrames({4s, 6500ms});
+  GetPlayer(kSpeaker).access_delay = 190ms;
+  EXPECT_TRUE(HasGapClause("no_required_frame"));
+  GetPlayer(kSpeaker).access_delay = 210ms;
+  EXPECT_TRUE(HasGapClause("limit_position_age"));
 }
 
 TEST_F(GapCheckTest, ExcusesGapOfListenerWhoseLinksToAllSitesAreCut) {

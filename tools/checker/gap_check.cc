@@ -1,5 +1,7 @@
 #include "checker/gap_check.h"
 
+#include <set>
+
 #include "checker/required_frames.h"
 #include "checker/thresholds.h"
 
@@ -45,51 +47,90 @@ std::vector<const PlayerFacts*> FindRequiredSpeakers(const RunFacts& facts,
   return speakers;
 }
 
+// Returns when an event of `player` can have made `gap` exceed kMaxGap. Packets in flight delay the
+// start of the gap.
+Interval GetCausalWindow(const RunFacts& facts, const PlayerFacts& player, Interval gap) {
+  const Duration delay =
+      std::min(facts.GetHolderDelay(player, gap.start), thresholds::kFailoverLookBack);
+  return {gap.start - thresholds::kFailoverLookBack - delay, gap.start + kMaxGap};
+}
+
+// To the nearest live site in the middle of `gap`, without jitter and stalls.
+Duration GetShortestRoundTrip(const RunFacts& facts, const PlayerFacts& player, Interval gap) {
+  RouteEnd end = player.route_end;
+  end.access_bound = player.trace->access_delay;
+  return 2 * facts.GetNetwork(gap.start + gap.GetLength() / 2).GetLowestPositionAge(end, end);
+}
+
+size_t CountFailedHolders(const RunFacts& facts, const PlayerFacts& listener, Interval gap) {
+  std::set<std::pair<uint32_t, uint64_t>> leases;
+  for (const Duration time :
+       FindTimes(listener.holder_fault_times, GetCausalWindow(facts, listener, gap))) {
+    const EmissionRun& run = *listener.history.FindEmissionRun(time);
+    leases.emplace(run.login, run.fencing_token);
+  }
+  return leases.size();
+}
+
+// Whether `player` joins, teleports or fails over at a round trip that explains the length of
+// `gap`.
+bool HasDistantTransition(const RunFacts& facts, const PlayerFacts& player, Interval gap) {
+  const Duration round_trip = GetShortestRoundTrip(facts, player, gap);
+  if (round_trip <= 2 * thresholds::kPositionAge || gap.GetLength() > kMaxGap + 2 * round_trip)
+    return false;
+  const Interval window = GetCausalWindow(facts, player, gap);
+  return !FindTimes(player.holder_fault_times, window).empty() ||
+         !FindTimes(player.join_times, window).empty() ||
+         !FindTimes(player.teleport_times, window).empty();
+}
+
+// Whether some site can have fresh positions of the pair for less than half of kMaxGap in `gap`.
+bool LacksFreshPositions(const RunFacts& facts, const PlayerFacts& speaker,
+                         const PlayerFacts& listener, Interval gap) {
+  Duration fresh_time{};
+  for (Duration end = gap.end; end > gap.start;) {
+    const InjectedNetwork& network = facts.GetNetwork(end - 1us);
+    const Duration start = std::max(gap.start, network.GetStartTime());
+    if (network.GetLowestPositionAge(speaker.route_end, listener.route_end) <=
+        thresholds::kPositionAge)
+      fresh_time += end - start;
+    end = start;
+  }
+  return fresh_time < kMaxGap / 2;
+}
+
 // Names the first of the limits in docs/guarantees.md that applies to `gap`, or else its kind. The
 // gap is a violation either way.
 const char* SelectClause(const RunFacts& facts, const PlayerFacts& listener, Interval gap,
                          bool lacks_output) {
-  const Interval recent{gap.start - kMaxGap, gap.end};
-  std::vector<NodeId> failed_holders;
-  for (const Duration time : FindTimes(listener.holder_fault_times, recent))
-    failed_holders.push_back(listener.history.FindLeaseHolder(time));
-  if (std::unique(failed_holders.begin(), failed_holders.end()) - failed_holders.begin() >= 3)
-    return "limit_holder_failures";
-
-  const InjectedNetwork& network = facts.GetNetwork(gap.start + gap.GetLength() / 2);
-  const auto is_stale = [&](const PlayerFacts* player, const PlayerFacts* other) {
-    return network.GetLowestPositionAge(player->route_end, other->route_end) >
-           thresholds::kPositionAge;
-  };
-  const auto has_distant_transition = [&](const PlayerFacts* player) {
-    return is_stale(player, player) && !(FindTimes(player->holder_fault_times, recent).empty() &&
-                                         FindTimes(player->join_times, recent).empty() &&
-                                         FindTimes(player->teleport_times, recent).empty());
-  };
-  if (has_distant_transition(&listener)) return "limit_round_trip";
+  if (CountFailedHolders(facts, listener, gap) >= 3) return "limit_holder_failures";
+  if (HasDistantTransition(facts, listener, gap)) return "limit_round_trip";
   if (lacks_output) return "no_emission";
 
   std::vector<const PlayerFacts*> speakers = FindRequiredSpeakers(facts, listener, gap);
   if (speakers.empty()) return "no_required_frame";
-  std::erase_if(speakers, [&](const PlayerFacts* speaker) { return is_stale(speaker, &listener); });
+  std::erase_if(speakers, [&](const PlayerFacts* speaker) {
+    return LacksFreshPositions(facts, *speaker, listener, gap);
+  });
   if (speakers.empty()) return "limit_position_age";
-  return std::ranges::all_of(speakers, has_distant_transition) ? "limit_round_trip"
-                                                               : "no_required_frame";
+  std::erase_if(speakers, [&](const PlayerFacts* speaker) {
+    return HasDistantTransition(facts, *speaker, gap);
+  });
+  return speakers.empty() ? "limit_round_trip" : "no_required_frame";
 }
 
 // Returns what shows whether physics forced `gap`: successive failures of the listener's lease
 // holders, a pair of which no site can have fresh positions, or a long round trip to every mixer.
 std::string DescribeCircumstances(const RunFacts& facts, const PlayerFacts& listener,
                                   Interval gap) {
-  const Interval recent{gap.start - kMaxGap, gap.end};
   const InjectedNetwork& network = facts.GetNetwork(gap.start + gap.GetLength() / 2);
   const auto describe_player = [&](const PlayerFacts& player) {
-    return fmt::format(
-        "{} holder faults, {} joins, {} teleports, shortest round trip {:.0f} ms",
-        FindTimes(player.holder_fault_times, recent).size(),
-        FindTimes(player.join_times, recent).size(),
-        FindTimes(player.teleport_times, recent).size(),
-        ToMilliseconds(2 * network.GetLowestPositionAge(player.route_end, player.route_end)));
+    const Interval recent = GetCausalWindow(facts, player, gap);
+    return fmt::format("{} holder faults, {} joins, {} teleports, shortest round trip {:.0f} ms",
+                       FindTimes(player.holder_fault_times, recent).size(),
+                       FindTimes(player.join_times, recent).size(),
+                       FindTimes(player.teleport_times, recent).size(),
+                       ToMilliseconds(GetShortestRoundTrip(facts, player, gap)));
   };
   const auto get_position_age = [&](const PlayerFacts* speaker) {
     return network.GetLowestPositionAge(speaker->route_end, listener.route_end);

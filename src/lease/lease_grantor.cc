@@ -28,6 +28,14 @@ uint32_t LeaseGrantor::IssueConditionalToken(AttachmentId attachment) {
   return last_token_;
 }
 
+void LeaseGrantor::SetNearestRoundTrip(Duration round_trip) {
+  // A lease must outlast the round trip. Rule 5 covers the first limit if the uplink takes at most
+  // half of kMaxLeaseDuration, and the second if the uplink is not the slower direction.
+  const Duration limit = std::min(kMaxLeaseDuration / 2 + round_trip * 99 / 100,
+                                  kMaxLeaseDuration + round_trip * 49 / 100);
+  max_duration_ = std::max(kMaxLeaseDuration, limit);
+}
+
 std::optional<Grant> LeaseGrantor::RenewToken(TimePoint now, uint32_t token,
                                               const ReceivedStamp& stamp, Duration duration) {
   const Duration stamp_age = now - stamp.arrival;

@@ -31,7 +31,7 @@ class LeaseGrantor {
   uint32_t IssueConditionalToken(AttachmentId attachment);
 
   // `round_trip` is the lowest that the client has measured to any mixer (rule 12).
-  void SetNearestRoundTrip(Duration round_trip) { max_duration_ = GetLeaseLimit(round_trip); }
+  void SetNearestRoundTrip(Duration round_trip);
   Duration GetMaxDuration() const { return max_duration_; }
 
   // Returns the grant that extends `token` to `duration` after `stamp`, but at most to

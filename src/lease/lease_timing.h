@@ -18,13 +18,4 @@ inline constexpr Duration kMaxEvictionDelay = 1100ms;
 // most 1%.
 constexpr Duration AddMaxDrift(Duration duration) { return duration + duration / 100 + 1us; }
 
-// The longest lease, counted from its stamp, for a client whose lowest round trip to any mixer is
-// `nearest_round_trip`. A lease must outlast the round trip, so a distant client adds the time for
-// which the stamp has travelled. If its downlink takes less than half of the round trip, the next
-// start's first grant is slower by the same amount (rule 12).
-constexpr Duration GetLeaseLimit(Duration nearest_round_trip) {
-  return kMaxLeaseDuration +
-         (nearest_round_trip > kDistantRoundTrip ? nearest_round_trip * 49 / 100 : 0us);
-}
-
 }  // namespace localemix

@@ -47,6 +47,19 @@ TEST(LeaseGrantorTest, DistantClientsLeaseEndsBeforeTheNextStartsGrantArrivesOnA
   }
 }
 
+TEST(LeaseGrantorTest, StartWaitCoversAnyLeaseOverAnUplinkOfAtMost400Ms) {
+  for (Duration uplink{}; uplink <= 400ms; uplink += 50ms) {
+    for (Duration downlink{}; downlink <= 1s; downlink += 50ms) {
+      LeaseGrantor grantor(TimePoint{});
+      grantor.SetNearestRoundTrip(uplink + downlink);
+      const uint32_t token = grantor.IssueUnconditionalToken(kNow, kFirst);
+      const Duration duration =
+          grantor.RenewToken(kNow, token, kStamp, 1h)->not_after - kStamp.stamp;
+      EXPECT_LE(kNow - downlink + AddMaxDrift(duration), LeaseGrantor(kNow).GetFirstGrantTime());
+    }
+  }
+}
+
 TEST(LeaseGrantorTest, WaitsOutAnAbandonedConditionalGrantButNotAReleasedOne) {
   LeaseGrantor grantor(TimePoint{});
   const uint32_t token = grantor.IssueUnconditionalToken(kNow, kFirst);

@@ -30,6 +30,7 @@ bool LeaseCoordinator::ReceiveEmission(TimePoint arrival, const MixerLink& link,
   if (!holder_.Matches(link) || token != holder_.token) {
     return predecessor_.Matches(link) && token == predecessor_.token;
   }
+  if (has_emitted_ && arrival > emission_time_ + grant_round_trip_) resume_time_ = arrival;
   // Only packets under the current lease reset the failure timer (rule 10).
   emission_time_ = has_emitted_ ? std::max(emission_time_, arrival) : arrival;
   has_emitted_ = true;
@@ -194,10 +195,11 @@ Duration LeaseCoordinator::GetShortLeaseDuration(TimePoint arrival, Duration rou
 
 bool LeaseCoordinator::UsesShortLeases(TimePoint now) const {
   if (IsFarFromAllMixers()) return false;
-  // With a distant holder, a second failure would use up the longest permitted gap.
+  // With a distant holder, a second failure would use up the longest permitted gap. One that
+  // resumes after a pause counts as new.
   const bool has_new_distant_holder =
       grant_round_trip_ > kDistantRoundTrip &&
-      now < grant_time_ + grant_round_trip_ + kConfig.min_service_time;
+      now < std::max(grant_time_, resume_time_) + grant_round_trip_ + kConfig.min_service_time;
   if (has_new_distant_holder && !session_.IsThrottled(now)) return true;
   return (IsJoining(now) || selector_.IsFailingRepeatedly(now)) && selector_.IsPolling(now);
 }

@@ -102,6 +102,8 @@ class LeaseCoordinator {
   // The last packet under the current lease, or when the first is expected.
   TimePoint emission_time_ = kDistantPast;
   TimePoint grant_time_ = kDistantPast;
+  // Of the first emission after a silence of over a round trip under one token.
+  TimePoint resume_time_ = kDistantPast;
   Duration grant_round_trip_{};  // To the holder, when it got the lease.
   TimePoint join_end_time_ = kDistantPast;
   TimePoint gap_time_;  // Of the client's start, or of the last failover or evacuation.

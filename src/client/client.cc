@@ -40,6 +40,7 @@ class Client::Impl {
         now_(now),
         silence_deadline_(now + kConnectingTimeout) {
     session_.pose.position = GetPlayerState().position;
+    receiver_.StartJoin(now);
   }
 
   Result<> SetPose(TimePoint now, const Pose& pose) {
@@ -244,6 +245,7 @@ class Client::Impl {
     links_.ForEachLink([&](const MixerLink& link) { is_attached |= link.IsAttached(); });
     if (is_attached || (reply.referral && backoff_.FollowReferral())) return;
     SetState(ConnectionState::kConnecting, DisconnectReason::kOverloaded);
+    receiver_.StartJoin(now_);
     backoff_.ScheduleRetry(now_, source, reply, session_.random.DrawFraction());
   }
 

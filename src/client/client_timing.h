@@ -43,6 +43,8 @@ struct ClientTiming {
   // A holder that fails this soon after the client's start or the previous failure extends that
   // gap.
   Duration repeated_failure_window = 3s;
+  // Any further time until the first emission is reported as incomplete.
+  Duration max_join_time = 2s;
   // The longest that a client stays on TLS although UDP answers again.
   Duration max_fallback_duration = 10min;
 

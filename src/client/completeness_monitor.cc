@@ -3,12 +3,19 @@
 #include <algorithm>
 #include <utility>
 
+#include "client/client_timing.h"
+
 namespace localemix {
+
+void CompletenessMonitor::StartJoin(TimePoint now) {
+  join_deadline_ = now + kClientTiming.max_join_time - kNoticeTimeTolerance;
+}
 
 void CompletenessMonitor::ObserveEmission(const ReceivedEmission& emission,
                                           bool follows_predecessor) {
   const CompletenessReport& report = emission.completeness;
   if (!previous_) {
+    ReportPendingTime(emission.send_time.start);
     pending_start_ = emission.send_time.start;
   } else if (!follows_predecessor) {
     ReportSkippedMixes(*previous_, emission);
@@ -27,6 +34,11 @@ void CompletenessMonitor::ReportOverdueTime(TimePoint now) {
   const TimePoint deadline = now - kEvidenceTimeout;
   if (pending_start_ < deadline)
     ReportUntil(deadline + kEvidenceTimeout / kNoticesPerTimeout, NoticeReason::kIncomplete);
+}
+
+void CompletenessMonitor::ReportPendingTime(TimePoint now) {
+  if (!previous_) pending_start_ = join_deadline_;
+  ReportUntil(now, NoticeReason::kIncomplete);
 }
 
 void CompletenessMonitor::ReportSkippedMixes(const PlayedEmission& previous,

@@ -14,12 +14,14 @@ class CompletenessMonitor {
  public:
   explicit CompletenessMonitor(ClientObserver& observer) : observer_(observer) {}
 
+  // Call at the start, and after each refusal. The time by which the join is late is incomplete.
+  void StartJoin(TimePoint now);
   // Call for each emission that is played, in order. `follows_predecessor` is true if the previous
   // call was for the last emission that was sent before this one, under any token.
   void ObserveEmission(const ReceivedEmission& emission, bool follows_predecessor);
   void ReportOverdueTime(TimePoint now);
   // No further certificate will arrive.
-  void ReportPendingTime(TimePoint now) { ReportUntil(now, NoticeReason::kIncomplete); }
+  void ReportPendingTime(TimePoint now);
 
  private:
   struct PlayedEmission {
@@ -36,6 +38,7 @@ class CompletenessMonitor {
   ClientObserver& observer_;
   std::optional<PlayedEmission> previous_;
   std::optional<std::pair<uint32_t, uint8_t>> interval_id_;  // Fencing token and interval number.
+  TimePoint join_deadline_ = kDistantFuture;
   TimePoint pending_start_ = kDistantFuture;  // Each earlier time is certified or reported.
 };
 

@@ -66,6 +66,27 @@ TEST_F(CompletenessMonitorTest, ReportsNothingBeforeTheFirstEmission) {
   EXPECT_THAT(notices_, IsEmpty());
 }
 
+TEST_F(CompletenessMonitorTest, ReportsNothingForAJoinWithinTwoSeconds) {
+  monitor_.StartJoin(now_ - 1900ms);
+  PlayMixes(5s);
+  EXPECT_THAT(notices_, IsEmpty());
+}
+
+TEST_F(CompletenessMonitorTest, ReportsJoinTimeBeyondTwoSeconds) {
+  monitor_.StartJoin(now_ - 2500ms);
+  PlayMixes(5s);
+  EXPECT_THAT(notices_, ElementsAre(FieldsAre(NoticeReason::kIncomplete,
+                                              kStartTime - 500ms - kNoticeTimeTolerance,
+                                              kStartTime + kFrameDuration)));
+}
+
+TEST_F(CompletenessMonitorTest, ReportsAnUnfinishedJoinOnLeaving) {
+  monitor_.StartJoin(now_);
+  monitor_.ReportPendingTime(now_ + 3s);
+  EXPECT_THAT(notices_, ElementsAre(FieldsAre(NoticeReason::kIncomplete,
+                                              now_ + 2s - kNoticeTimeTolerance, now_ + 3s)));
+}
+
 TEST_F(CompletenessMonitorTest, ReportsALostMixButNoLostKeepalive) {
   PlayMixes(2s);
   MakeEmission(false);

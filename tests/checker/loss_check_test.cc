@@ -80,6 +80,15 @@ TEST_F(LossCheckTest, SecondUplinkIsOnTheRouteWhileItIsPlannedForTheListenersSit
   EXPECT_EQ(CountAbsentFrames("route_fault"), 0);
 }
 
+TEST_F(LossCheckTest, GatewayIsOnTheRouteOnlyOfTheFramesThatWereSentToIt) {
+  RemoveFrames({4900ms, 5200ms});
+  FireFault(5s, FaultAction::kKill, 2);
+  evidence.gateway_routes[{NodeId{3}, kSpeaker}] = {{{0s, kEndTime}, NodeId{2}}};
+  EXPECT_EQ(CountAbsentFrames("route_fault"), 0);
+  evidence.gateway_routes[{NodeId{1}, kSpeaker}] = {{{0s, 5s}, NodeId{2}}};
+  EXPECT_EQ(CountAbsentFrames("route_fault"), 6);
+}
+
 TEST_F(LossCheckTest, RelayIsOnTheRouteOnlyIfItIsFasterAndThePolicyUsesIt) {
   setup.site_cities.emplace_back("Far");
   setup.mixer_sites[NodeId{4}] = SiteId{2};

@@ -17,4 +17,14 @@ struct ArrivalRun {
 // By mixer and speaker, in order of capture. Only a simulation can read these on the wire.
 using FrameArrivals = std::map<std::pair<NodeId, PlayerId>, std::vector<ArrivalRun>>;
 
+// Consecutive frames of one speaker that were sent to `gateway_id`, for it to pass them on.
+struct GatewayRun {
+  Interval capture_times;
+  NodeId gateway_id{};
+};
+
+// By the mixer behind the gateway and the speaker. Read where they were sent, so that they include
+// the frames that were lost.
+using GatewayRoutes = std::map<std::pair<NodeId, PlayerId>, std::vector<GatewayRun>>;
+
 }  // namespace localemix

@@ -23,11 +23,25 @@ ObservedRoute::ObservedRoute(const RunFacts& facts, const PlayerFacts& speaker,
   for (const Duration time : {flight_times_.start, flight_times_.end}) {
     mixer_ids_.push_back(speaker.history.FindLeaseHolder(time));
     mixer_ids_.push_back(listener.history.FindLeaseHolder(time));
+    AddGateways(listener.history.FindLeaseHolder(time));
   }
   const std::optional<SiteId> successor = facts.FindHolderSite(listener, flight_times_.end);
   if (!successor || successor == last) return;
   if (first) AddForwardingPaths(*first, *successor);
   AddSecondUplinks(*successor);
+}
+
+void ObservedRoute::AddGateways(NodeId destination) {
+  const GatewayRoutes& routes = facts_.GetEvidence().gateway_routes;
+  const auto runs = routes.find({destination, speaker_.GetId()});
+  const auto mixer = facts_.GetSetup().mixer_sites.find(destination);
+  if (runs == routes.end() || mixer == facts_.GetSetup().mixer_sites.end()) return;
+  const size_t city_index = facts_.GetNetwork(flight_times_.start).GetCityIndex(mixer->second);
+  for (const GatewayRun& run : runs->second) {
+    if (!run.capture_times.Widen(kCaptureTolerance).Contains(flight_times_.start)) continue;
+    mixer_ids_.push_back(run.gateway_id);
+    links_.emplace_back(city_index, city_index);
+  }
 }
 
 void ObservedRoute::AddSecondUplinks(SiteId destination) {

@@ -6,7 +6,8 @@ namespace localemix {
 
 // The mixers and links that a frame was due to pass. An absent frame leaves no evidence of them, so
 // they are the two players' lease holders, the speaker's second uplink for the listener's site, the
-// relays between those, and the paths of the pair's neighboring played frames.
+// relays between those, and the paths of the pair's neighboring played frames. A simulation also
+// shows the gateway to which the frame was sent.
 class ObservedRoute {
  public:
   // `previous` and `next` are the played runs around `capture_time`. Either may be null.
@@ -22,6 +23,7 @@ class ObservedRoute {
   bool PassesTarget(const FiredFault& fault) const;
 
  private:
+  void AddGateways(NodeId destination);
   void AddSecondUplinks(SiteId destination);
   // Adds the direct link, and the relay that the injected delays call for.
   void AddForwardingPaths(SiteId ingress, SiteId destination);

@@ -27,6 +27,8 @@ inline constexpr RecordFile kEpochsTable{"epochs.csv", "time_us,node_id,event,ep
 inline constexpr RecordFile kRoutesTable{"routes.csv", "capture_us,listener_id,speaker_id,cities"};
 inline constexpr RecordFile kServerDropsTable{"server_drops.csv",
                                               "send_us,source_id,destination_id"};
+inline constexpr RecordFile kGatewayRoutesTable{
+    "gateway_routes.csv", "mixer_id,speaker_id,first_capture_us,last_capture_us,gateway_id"};
 inline constexpr RecordFile kFrameArrivalsTable{
     "frame_arrivals.csv", "mixer_id,speaker_id,first_capture_us,last_capture_us,max_transit_us"};
 inline constexpr RecordFile kHostStallsTable{"host_stalls.csv", "start_us,end_us"};

@@ -62,6 +62,7 @@ class RecordReplay {
     ReadTable(kServedEpochsTable, &RecordReplay::ParseServedEpoch);
     ReadTable(kServerDropsTable, &RecordReplay::ParseServerDrop);
     ReadTable(kFrameArrivalsTable, &RecordReplay::ParseArrivalRun);
+    ReadTable(kGatewayRoutesTable, &RecordReplay::ParseGatewayRun);
     ReadTable(kHostStallsTable, &RecordReplay::ParseHostStall);
     ReadTable(kFailoversTable, &RecordReplay::ParseFailover);
     ReadTable(kJoinRefusalsTable, &RecordReplay::ParseJoinRefusal);
@@ -189,6 +190,12 @@ class RecordReplay {
   void ParseArrivalRun(CsvReader& row) {
     evidence_.frame_arrivals[{static_cast<NodeId>(row.ParseInteger(0)), ParsePlayer(row, 1)}]
         .push_back({{ParseTime(row, 2), ParseTime(row, 3)}, ParseTime(row, 4)});
+  }
+
+  void ParseGatewayRun(CsvReader& row) {
+    evidence_.gateway_routes[{static_cast<NodeId>(row.ParseInteger(0)), ParsePlayer(row, 1)}]
+        .push_back(
+            {{ParseTime(row, 2), ParseTime(row, 3)}, static_cast<NodeId>(row.ParseInteger(4))});
   }
 
   void ParseHostStall(CsvReader& row) {

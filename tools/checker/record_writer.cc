@@ -219,6 +219,17 @@ Result<> WriteFrameArrivals(const RunEvidence& evidence, const Path& directory) 
   return table.CloseFile();
 }
 
+Result<> WriteGatewayRoutes(const RunEvidence& evidence, const Path& directory) {
+  CsvWriter table = CreateTable(directory, kGatewayRoutesTable);
+  for (const auto& [key, runs] : evidence.gateway_routes) {
+    for (const auto& [times, gateway_id] : runs) {
+      table.WriteRow(ToInteger(key.first), ToInteger(key.second), times.start.count(),
+                     times.end.count(), ToInteger(gateway_id));
+    }
+  }
+  return table.CloseFile();
+}
+
 Result<> WriteHostStalls(const RunEvidence& evidence, const Path& directory) {
   CsvWriter table = CreateTable(directory, kHostStallsTable);
   for (const auto& [start, end] : evidence.host_stalls) table.WriteRow(start.count(), end.count());
@@ -261,6 +272,7 @@ Result<> WriteRecord(const RunSetup& setup, const RunEvidence& evidence,
       .and_then([&] { return ConvertSpools(facts, spool_paths, directory); })
       .and_then([&] { return WriteServerDrops(facts, directory); })
       .and_then([&] { return WriteFrameArrivals(evidence, directory); })
+      .and_then([&] { return WriteGatewayRoutes(evidence, directory); })
       .and_then([&] { return WriteHostStalls(evidence, directory); })
       .and_then([&] { return WriteFiredFaults(evidence, directory); })
       .and_then([&] { return WriteRunFile(setup, evidence, directory / kRunFileName); });

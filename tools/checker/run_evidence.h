@@ -29,6 +29,7 @@ struct RunEvidence {
   std::vector<HostStall> host_stalls;    // Of all hosts, in any order.
   std::vector<ServerDrop> server_drops;  // In any order.
   FrameArrivals frame_arrivals;
+  GatewayRoutes gateway_routes;
   RunCosts costs;
   Duration clock_error{};  // The bound between load hosts.
   bool is_simulated = false;

@@ -7,15 +7,17 @@
 
 namespace localemix {
 
-// Records the voice frames in the peer packets that one server reads. The packets must use
-// ChecksumCipher, which leaves their bodies readable.
+// Records the voice frames in the peer packets that one server reads, and the gateways to which it
+// sends frames. The packets must use ChecksumCipher, which leaves their bodies readable.
 class FrameArrivalTap {
  public:
   // `seed` is the run's, as for FrameSchedule.
   FrameArrivalTap(uint64_t seed, NodeId node_id) : seed_(seed), node_id_(node_id) {}
 
   void TapDatagram(Duration read_time, ByteView datagram);
+  void TapSentDatagram(ByteView datagram);
   void AppendArrivals(FrameArrivals& arrivals) const;
+  void AppendGatewayRoutes(GatewayRoutes& routes) const;
 
  private:
   struct Stream {
@@ -28,6 +30,7 @@ class FrameArrivalTap {
   uint64_t seed_;
   NodeId node_id_;
   absl::flat_hash_map<PlayerId, Stream> streams_;
+  GatewayRoutes gateway_routes_;
 };
 
 }  // namespace localemix

@@ -109,6 +109,7 @@ void SimulatedServer::SendBefore(const Address& destination, ByteView datagram,
   if (clock_.ToLocalTime(time_) + UdpSink::kDeadlineMargin >= deadline) return;
   const LinkDatagram sent{time_, ToEndpoint(node_id_), FromVirtualAddress(destination), datagram};
   if (environment_.plan.IsServer(sent.destination)) {
+    arrival_tap_.TapSentDatagram(datagram);
     links_.TransmitDatagram(sent, environment_.conditions, *output_);
   } else {
     output_->ForwardDatagram(sent);

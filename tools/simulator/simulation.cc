@@ -174,6 +174,7 @@ Result<RunOutcome> Simulation::CollectOutcome() {
   for (const SimulatedServer* server : servers_) {
     server->AppendEpochEvents(evidence.epoch_events);
     server->GetArrivalTap().AppendArrivals(evidence.frame_arrivals);
+    server->GetArrivalTap().AppendGatewayRoutes(evidence.gateway_routes);
     std::ranges::copy(server->GetDrops(), std::back_inserter(evidence.server_drops));
   }
   double& max_percent = outcome_.diagnostics["mixer_running_max_percent"];

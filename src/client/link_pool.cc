@@ -53,10 +53,7 @@ MixerLink* LinkPool::OpenLink(TimePoint now, const MixerEndpoint& mixer) {
 }
 
 void LinkPool::CloseLink(TimePoint now, MixerLink& link, TimePoint retry_time) {
-  if (link.IsAttached()) {
-    link.SetRole(now, AttachmentRole::kClosing);
-    link.SendPacket(now, {});
-  }
+  if (link.IsAttached()) link.SendClosingPackets(now);
   backoffs_.push_back({link.GetMixer().address, retry_time});
   std::erase_if(backoffs_, [&](const Backoff& backoff) { return backoff.retry_time <= now; });
   std::erase_if(entries_, [&](const Entry& entry) { return entry.link.get() == &link; });

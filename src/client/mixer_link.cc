@@ -164,6 +164,12 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
       channel_->SealPacket(PacketType::kUplink, SerializeTo(uplink, body).value(), datagram));
 }
 
+void MixerLink::SendClosingPackets(TimePoint now) {
+  const int repeat_count = role_ == AttachmentRole::kListener ? ChooseRepeatCount(now) : 0;
+  SetRole(now, AttachmentRole::kClosing);
+  for (int index = 0; index <= repeat_count; ++index) SendPacket(now, {});
+}
+
 void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
   attachment_id_ = *reply.attachment_id;
   mixer_.id = reply.mixer_id;

@@ -61,6 +61,9 @@ class MixerLink {
   void QueueVoice(TimePoint now, const UplinkVoice& voice);
   // Sends a Hello, or once attached, `uplink` with everything but its lease fields filled in.
   void SendPacket(TimePoint now, Uplink uplink);
+  // A lease holder that misses the close reports an uplink gap until the attachment expires, so
+  // on a lossy link it gets as many copies as of a voice packet.
+  void SendClosingPackets(TimePoint now);
 
   // `reply` has an attachment ID.
   void CompleteHandshake(TimePoint arrival, const HelloReply& reply);

@@ -146,6 +146,24 @@ TEST_F(CompletenessTest, SpurtOfASpeakerWhoLeavesBeforeItsFailoverIsReported) {
   EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
 }
 
+TEST_F(CompletenessTest, LostClosingPacketOnALossyLinkCausesNoNotice) {
+  const Address holder = GetAddress(speaker_.GetMixerId());
+  bool drops_next_packet = false;
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (destination == speaker_.GetAddress()) link.loss_probability = 0.05;
+    if (source == speaker_.GetAddress() && destination == holder &&
+        std::exchange(drops_next_packet, false))
+      link.loss_probability = 1;
+  };
+  RunFor(5s);
+  drops_next_packet = true;
+  speaker_.GetClient().Disconnect(speaker_.GetTime());
+  RunFor(2 * kEvidenceTimeout);
+  EXPECT_FALSE(drops_next_packet);
+  EXPECT_THAT(listener_.notices, IsEmpty());
+  link_override_ = nullptr;
+}
+
 TEST_F(CompletenessTest, PlannedHandoverCausesNoNotice) {
   const NodeId holder = listener_.GetMixerId();
   speaker_.is_talking = true;

@@ -31,11 +31,12 @@ Now time is incomplete until it is certified. All figures below are simulated.
 | A listener waited only for current subscribers | After delayed watermarks, a source's withdrawal took effect before its last runs. 73 of 40,000 seeds had an unexplained omission | The listener keeps waiting for a source that has left, and a closing packet's frame is logged. One of the 73 remains |
 | `late` trusted the mixer's count of missing frames | A mixer that subscribed in mid-spurt caused `late` for up to 5 s | The gap must start at a played frame. Watermarks whose frames are all released also apply at once. Together, 48 seeds over the limit fell to 17 |
 | A restarted source marked 3 s | Notices lasted longer than any failover | 2 s from its last settled time |
+| A released frame always counted as heard | Not so if it was in flight at a handover and older than the successor's overlap, or if its listener had moved over 8 m. The predecessor also never set the frame age that widens the overlap | Delayed frames leave marks with their delay, and the age is set. In `world` (300 players, 20 s, seed 5) notices went from 43.1 s to 44.8 s in total, with the same count |
+| A client sent one closing packet | Its loss caused 2.7 s of notices nearby, 12% of one run | The holder gets the repeats of a voice packet. Always repeating would count as forged packets at each leave |
 
 ## Costs and limits
 
 - A failover now reports the 1 to 1.5 s that were pending as well as the gap itself, and a dead mixer causes notices near its
   players for the 5 s of its session. The old notices were more exact whenever they were right.
-- The overlap of a handover rests on the predecessor's recent frame ages. It can miss a whole short spurt of a new speaker
-  whose frames take over 200 ms, if that spurt is in flight to the predecessor and precedes the successor's subscription.
-- A frame that is delayed until its listener is over 8 m beyond the range is released, and so is not reported.
+- A mixer cannot tell a crashed peer from one beyond a partition. Keeping the marks of a lost peer would report its cells for as
+  long as it stays down, although its players have failed over. So they still end with its session.

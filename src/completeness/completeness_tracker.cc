@@ -20,13 +20,18 @@ constexpr Duration kMaxBufferDelay = 3 * kWatermarkInterval;
 
 void CompletenessTracker::AddFrame(TimePoint now, PlayerId speaker_id, uint16_t stream_id,
                                    uint32_t sequence) {
-  Stream& stream = streams_.try_emplace({speaker_id, stream_id}, Stream{sequence}).first->second;
+  const auto [entry, is_new] = streams_.try_emplace({speaker_id, stream_id});
+  Stream& stream = entry->second;
+  if (is_new) stream.newest_sequence = sequence;
   if (const int32_t distance = SubtractSequences(sequence, stream.newest_sequence); distance > 0) {
     stream.released <<= distance;
     stream.newest_sequence = sequence;
   }
   const uint32_t index = stream.newest_sequence - sequence;
-  if (index < stream.released.size()) stream.released.set(index);
+  if (index < kHistorySize) {
+    stream.released.set(index);
+    stream.release_times[sequence % kHistorySize] = now;
+  }
   stream.release_time = now;
 }
 
@@ -73,15 +78,14 @@ TimePoint CompletenessTracker::GetSettledTime(std::span<const NodeId> sources) c
   return time;
 }
 
-void CompletenessTracker::VisitMarks(const CellBox& box,
-                                     absl::FunctionRef<void(TimeInterval)> visitor) const {
+void CompletenessTracker::VisitMarks(const CellBox& box, MarkVisitor visitor) const {
   if (marks_.empty()) return;
   VisitTiles(box, [&](const TileKey& tile) {
     VisitBlocks(box, tile, [&](BlockIndex block, CellMask cells) {
       const auto found = marks_.find({tile, block});
       if (found == marks_.end()) return;
       for (const Mark& mark : found->second) {
-        if ((mark.cells & cells) != 0) visitor(mark.captures);
+        if ((mark.cells & cells) != 0) visitor(mark.captures, mark.delay);
       }
     });
   });
@@ -110,22 +114,32 @@ void CompletenessTracker::CompareRun(const PublishedRun& run) {
   const CellAddress cell = LocateCell(run.instance, run.position);
   const auto stream = streams_.find({run.speaker_id, run.stream_id});
   if (run.frame_count == 0 || stream == streams_.end()) return AddMark(cell, run.captures);
+  Duration max_delay{};
   for (int index = 0; index < run.frame_count; ++index) {
-    if (stream->second.IsReleased(run.first_sequence + index)) continue;
+    const uint32_t sequence = run.first_sequence + index;
     const TimePoint start = run.captures.start + index * kFrameDuration;
     const TimePoint end = run.captures.end - (run.frame_count - 1 - index) * kFrameDuration;
-    AddMark(cell, {std::min(start, end), std::max(start, end)});
+    if (stream->second.IsReleased(sequence)) {
+      const TimePoint release_time = stream->second.release_times[sequence % kHistorySize];
+      max_delay = std::max(max_delay, release_time - (start + (end - start) / 2));
+    } else {
+      AddMark(cell, {std::min(start, end), std::max(start, end)});
+    }
   }
+  // Rounding up lets the marks of similar routes merge.
+  if (max_delay > kMaxPositionAge)
+    AddMark(cell, run.captures, (max_delay / kFrameDuration + 1) * kFrameDuration);
 }
 
 // Merging bounds the marks of a cell, however many speakers it has.
-void CompletenessTracker::AddMark(const CellAddress& cells, TimeInterval captures) {
+void CompletenessTracker::AddMark(const CellAddress& cells, TimeInterval captures,
+                                  std::optional<Duration> delay) {
   std::vector<Mark>& marks = marks_[{cells.tile, cells.block}];
   const auto adjacent = std::find_if(marks.rbegin(), marks.rend(), [&](const Mark& mark) {
-    return mark.cells == cells.mask &&
+    return mark.cells == cells.mask && mark.delay == delay &&
            mark.captures.Overlaps({captures.start - kFrameDuration, captures.end + kFrameDuration});
   });
-  if (adjacent == marks.rend()) return marks.push_back({cells.mask, captures});
+  if (adjacent == marks.rend()) return marks.push_back({cells.mask, captures, delay});
   adjacent->captures = adjacent->captures.Unite(captures);
 }
 

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <bitset>
 #include <span>
 #include <vector>
@@ -12,9 +14,13 @@
 namespace localemix {
 
 // Compares the frames that sources have listed with those that one mix engine has released. A
-// missing frame marks its cell for its capture time. Not thread-safe.
+// missing frame marks its cell for its capture time, and so does a delayed one: one whose release
+// followed its capture by over kMaxPositionAge. Not thread-safe.
 class CompletenessTracker {
  public:
+  // `delay` bounds the time from a capture until its release, and is absent for missing frames.
+  using MarkVisitor = absl::FunctionRef<void(TimeInterval captures, std::optional<Duration> delay)>;
+
   // The frame is available to each listener's next mix, or no listener may hear it.
   void AddFrame(TimePoint now, PlayerId speaker_id, uint16_t stream_id, uint32_t sequence);
   // The watermarks of one source must be in order.
@@ -26,13 +32,16 @@ class CompletenessTracker {
 
   // Each missing frame of `sources` that was captured by the returned time has left a mark.
   TimePoint GetSettledTime(std::span<const NodeId> sources) const;
-  void VisitMarks(const CellBox& box, absl::FunctionRef<void(TimeInterval)> visitor) const;
+  void VisitMarks(const CellBox& box, MarkVisitor visitor) const;
 
  private:
+  static constexpr size_t kHistorySize = 256;
+
   struct Stream {
     uint32_t newest_sequence = 0;
     TimePoint release_time{};
-    std::bitset<256> released;  // Bit `n` stands for `newest_sequence - n`.
+    std::bitset<kHistorySize> released;  // Bit `n` stands for `newest_sequence - n`.
+    std::array<TimePoint, kHistorySize> release_times{};  // By sequence modulo kHistorySize.
 
     bool IsReleased(uint32_t sequence) const {
       const uint32_t index = newest_sequence - sequence;
@@ -42,15 +51,16 @@ class CompletenessTracker {
   struct Mark {
     CellMask cells = 0;
     TimeInterval captures;
+    std::optional<Duration> delay;
   };
 
   bool IsAwaited(TimePoint now, TimePoint arrival, const PublishedRun& run) const;
   void ApplyWatermark(const Watermark& watermark);
   void CompareRun(const PublishedRun& run);
-  void AddMark(const CellAddress& cells, TimeInterval captures);
+  void AddMark(const CellAddress& cells, TimeInterval captures, std::optional<Duration> delay = {});
   void RemoveExpiredState(TimePoint now);
 
-  absl::flat_hash_map<std::pair<PlayerId, uint16_t>, Stream> streams_;
+  absl::node_hash_map<std::pair<PlayerId, uint16_t>, Stream> streams_;
   std::vector<std::pair<TimePoint, Watermark>> pending_watermarks_;  // By arrival.
   absl::flat_hash_map<NodeId, TimePoint> settled_times_;
   absl::flat_hash_map<std::pair<TileKey, BlockIndex>, std::vector<Mark>> marks_;

@@ -16,15 +16,22 @@ uint16_t SaturateMilliseconds(std::chrono::milliseconds duration) {
 
 }  // namespace
 
-void ListenerCompleteness::AddReach(TimePoint now, const CellBox& reach) {
+void ListenerCompleteness::AddReach(TimePoint now, const CellBox& reach, Duration max_delay) {
+  open_max_delay_ = std::min(open_max_delay_, max_delay);
   open_reach_ = open_reach_.value_or(reach).Unite(reach);
   if (now < (windows_.empty() ? checked_end_ : windows_.back().end) + kWindowDuration) return;
   CloseWindow(now);
   open_reach_ = reach;
 }
 
+void ListenerCompleteness::FinishMixing(TimePoint now, TimePoint successor_start) {
+  CloseWindow(now);
+  successor_overlap_ = {successor_start, now};
+}
+
 void ListenerCompleteness::CloseWindow(TimePoint now) {
-  if (open_reach_ && now > checked_end_) windows_.push_back({now, *open_reach_});
+  if (open_reach_ && now > checked_end_) windows_.push_back({now, *open_reach_, open_max_delay_});
+  open_max_delay_ = kEvidenceTimeout;
   open_reach_.reset();
 }
 
@@ -64,8 +71,8 @@ void ListenerCompleteness::CheckWindows(TimePoint now, TimePoint mixed_time,
       AddGap(captures);
     } else if (is_mixed && tracker.GetSettledTime(
                                UpdateSources(now, find_sources(window->reach))) >= captures.end) {
-      tracker.VisitMarks(window->reach, [&](TimeInterval mark) {
-        if (mark.Overlaps(captures)) AddGap(mark);
+      tracker.VisitMarks(window->reach, [&](TimeInterval mark, std::optional<Duration> delay) {
+        if (mark.Overlaps(captures)) ApplyMark(*window, mark, delay);
       });
     } else {
       break;
@@ -109,6 +116,20 @@ void ListenerCompleteness::ApplyFinalDuration(Duration duration) {
   if (!handover_time_) return;
   // The predecessor's last window has ended before `handover_time_`, so this start is not early.
   certified_.start = *std::exchange(handover_time_, std::nullopt) - duration;
+}
+
+void ListenerCompleteness::ApplyMark(const Window& window, TimeInterval captures,
+                                     std::optional<Duration> delay) {
+  if (!delay) return AddGap(captures);
+  captures = {std::max(captures.start, checked_end_), std::min(captures.end, window.end)};
+  if (*delay > window.max_delay) return AddGap(captures);
+  if (!successor_overlap_) return;
+  captures = {std::max(captures.start, successor_overlap_->end - *delay),
+              std::min(captures.end, successor_overlap_->start)};
+  // The tracker has rounded `delay` up by at most one frame.
+  if (captures.start <= captures.end &&
+      *delay - kFrameDuration > successor_overlap_->end - successor_overlap_->start)
+    AddGap(captures);
 }
 
 std::span<const NodeId> ListenerCompleteness::UpdateSources(TimePoint now,

@@ -22,11 +22,13 @@ class ListenerCompleteness {
   explicit ListenerCompleteness(TimePoint start)
       : certified_{start, start}, checked_end_(start), mixed_end_(start) {}
 
-  // `reach` contains each position within hearing range at `now`. Call several times in each
+  // `reach` contains each position within hearing range at `now`. A frame that is released over
+  // `max_delay` after its capture may no longer find the listener there. Call several times in each
   // kWatermarkInterval.
-  void AddReach(TimePoint now, const CellBox& reach);
-  // Ends the current window early. Call when the listener's last mix has been rendered.
-  void CloseWindow(TimePoint now);
+  void AddReach(TimePoint now, const CellBox& reach, Duration max_delay = kEvidenceTimeout);
+  // Call when the listener's last mix has been rendered. The successor checks the capture times
+  // from `successor_start`, so an earlier frame that is released after `now` is a gap.
+  void FinishMixing(TimePoint now, TimePoint successor_start);
   // Gives up all time until `now` that is not yet certified. The next reach may be anywhere.
   void Restart(TimePoint now);
   // A frame that was captured in `captures` may be in none of the listener's mixes.
@@ -52,6 +54,7 @@ class ListenerCompleteness {
   struct Window {
     TimePoint end{};
     CellBox reach;
+    Duration max_delay{};
   };
   struct Gap {
     TimeInterval captures;
@@ -62,6 +65,8 @@ class ListenerCompleteness {
     Duration max{};
   };
 
+  void CloseWindow(TimePoint now);
+  void ApplyMark(const Window& window, TimeInterval captures, std::optional<Duration> delay);
   // Adds `sources` to those that the windows up to `now` wait for, and returns all of them.
   std::span<const NodeId> UpdateSources(TimePoint now, std::span<const NodeId> sources);
   void AdvanceInterval();
@@ -74,11 +79,13 @@ class ListenerCompleteness {
   TimePoint mixed_end_{};              // The last `checked_end_` whose frames have had their mix.
   std::vector<Window> windows_;        // Oldest first.
   std::optional<CellBox> open_reach_;  // Of the time after the last window.
-  std::vector<Gap> gaps_;              // By start.
+  Duration open_max_delay_ = kEvidenceTimeout;
+  std::vector<Gap> gaps_;  // By start.
   // A source may withdraw its subscription before the tracker has applied its last runs.
   std::vector<NodeId> sources_;
   std::vector<TimePoint> source_times_;  // When each was last found.
   std::optional<TimePoint> handover_time_;
+  std::optional<TimeInterval> successor_overlap_;  // Ends with the last mix.
   uint8_t interval_number_ = 0;
   uint8_t mix_count_ = 0;
   bool follows_stale_position_ = false;

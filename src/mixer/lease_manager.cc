@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "mixer/sealed_resume_point.h"
+#include "mixing/hearing_range.h"
 #include "mixing/playing_pairs.h"
 
 namespace localemix {
@@ -23,6 +24,9 @@ constexpr Duration kUrgentTimeout = 300ms;
 bool ContinuesPredecessor(const EmissionState& state) {
   return state.resume_token == state.token && !state.resume_point.is_evacuation;
 }
+
+// Both mixers of a handover check the capture times of this long before the release.
+Duration GetOverlap(const ResumePoint& point) { return std::max(kWarmUpTime, point.max_frame_age); }
 
 }  // namespace
 
@@ -146,6 +150,7 @@ void LeaseManager::AttemptRelease(Attachment& attachment) {
   state.lease.ReleaseToken();
   state.release_time = context_.now;
   ResumePoint resume_point = context_.engine.StopMixing(context_.now, attachment.index);
+  resume_point.max_frame_age = state.completeness.GetMaxFrameAge();
   resume_point.is_evacuation = context_.status.is_isolated;
   next_release_time_ = std::max(next_release_time_, context_.now - kReleaseBurst) +
                        std::ssize(resume_point.cursors) * kReleaseIntervalPerCursor;
@@ -160,7 +165,7 @@ void LeaseManager::AttemptRelease(Attachment& attachment) {
   }
   release.sealed_resume_point = MakeClientCopy(std::move(release.sealed_resume_point));
   attachment.link.QueueMessage(release);
-  state.completeness.CloseWindow(context_.now);
+  state.completeness.FinishMixing(context_.now, context_.now - GetOverlap(resume_point));
   released_listeners_.push_back({release.successor, std::exchange(state.completeness, {})});
 }
 
@@ -222,9 +227,7 @@ void LeaseManager::StartCompleteness(EmissionState& state) const {
     state.completeness = ListenerCompleteness(std::max(context_.now, point.watermark));
     return;
   }
-  // Both mixers check the frames that were on their way at the release.
-  state.completeness =
-      ListenerCompleteness(point.release_time - std::max(kWarmUpTime, point.max_frame_age));
+  state.completeness = ListenerCompleteness(point.release_time - GetOverlap(point));
   state.completeness.AwaitPredecessor(context_.now);
 }
 
@@ -232,7 +235,11 @@ void LeaseManager::UpdateCompleteness(Attachment& attachment) const {
   const VerifiedPose& pose = attachment.GetPose();
   const float radius = context_.GetMap().GetWorldSettings().hearing_range;
   ListenerCompleteness& completeness = attachment.emission.completeness;
-  completeness.AddReach(context_.now, MakeCellBox(pose.instance, pose.pose.position, radius));
+  // The engine reports no frame to a listener who has moved beyond kMaxNoticeMargin.
+  const std::chrono::duration<float> margin_time(kMaxNoticeMargin /
+                                                 std::max(GetLength(pose.pose.velocity), 1.0F));
+  completeness.AddReach(context_.now, MakeCellBox(pose.instance, pose.pose.position, radius),
+                        kDeliveryAllowance + std::chrono::floor<Duration>(margin_time));
   CheckWindows(completeness, context_.engine.GetMixedTime(attachment.index));
 }
 

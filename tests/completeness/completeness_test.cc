@@ -31,12 +31,20 @@ class CompletenessTest : public testing::Test {
     return capture_time;
   }
 
+  TimePoint SpeakDelayedFrame(Duration delay) {
+    const uint32_t sequence = sequence_;
+    const TimePoint capture_time = Speak(1, 0);
+    RunFor(delay - kFrameDuration);
+    tracker_.AddFrame(now_, PlayerId{}, 0, sequence);
+    return capture_time;
+  }
+
   void RunFor(Duration duration) {
     for (const TimePoint end = now_ + duration; now_ < end;) {
       now_ += kFrameDuration;
       if (++sequence_ % 12 == 0) ExchangeWatermarks();
       tracker_.ApplyWatermarks(now_);
-      listener_.AddReach(now_, MakeCellBox({}, kListenerPosition, 40));
+      listener_.AddReach(now_, MakeCellBox({}, kListenerPosition, 40), max_delay_);
       listener_.CheckWindows(now_, is_mixed_ ? now_ : kDistantPast, tracker_,
                              [&](const CellBox&) { return sources_; });
       if (const auto certificate = listener_.MakeReport(now_, std::nullopt).certificate) {
@@ -72,6 +80,7 @@ class CompletenessTest : public testing::Test {
   bool reaches_source_ = true;
   bool reaches_mixer_ = true;
   bool is_mixed_ = true;
+  Duration max_delay_ = kEvidenceTimeout;
   WatermarkSender source_;
   WatermarkSender mixer_;
   CompletenessTracker tracker_;
@@ -102,7 +111,8 @@ TEST_F(CompletenessTest, MergesTheMarksOfACheerThatIsLost) {
   for (int index = 0; index < 20; ++index) Speak(2800, 0);
   RunFor(1s);
   int mark_count = 0;
-  tracker_.VisitMarks(MakeCellBox({}, kListenerPosition, 40), [&](TimeInterval) { ++mark_count; });
+  tracker_.VisitMarks(MakeCellBox({}, kListenerPosition, 40),
+                      [&](TimeInterval, std::optional<Duration>) { ++mark_count; });
   EXPECT_EQ(mark_count, 1);
 }
 
@@ -184,6 +194,27 @@ TEST_F(CompletenessTest, SuccessorCertifiesOnlyWhatItsPredecessorConfirms) {
   RunFor(kFrameDuration);
   EXPECT_TRUE(IsCertified(kStartTime - 490ms));
   EXPECT_FALSE(IsCertified(kStartTime - 510ms));
+}
+
+TEST_F(CompletenessTest, ExcludesADelayedFrameOnlyForAFastListener) {
+  RunFor(1s);
+  const TimePoint standing_time = SpeakDelayedFrame(260ms);
+  RunFor(2s);
+  max_delay_ = 240ms;
+  const TimePoint moving_time = SpeakDelayedFrame(260ms);
+  RunFor(2s);
+  EXPECT_TRUE(IsCertified(standing_time));
+  EXPECT_FALSE(IsCertified(moving_time));
+  EXPECT_TRUE(IsCertified(moving_time + kFrameDuration));
+}
+
+TEST_F(CompletenessTest, PredecessorExcludesAFrameInFlightThatPrecedesTheOverlap) {
+  RunFor(1s);
+  const TimePoint capture_time = SpeakDelayedFrame(260ms);
+  listener_.FinishMixing(now_ - 10ms, now_ - 210ms);
+  RunFor(2s);
+  EXPECT_FALSE(IsCertified(capture_time));
+  EXPECT_TRUE(IsCertified(capture_time - kFrameDuration));
 }
 
 TEST_F(CompletenessTest, SuccessorOutlivesASilentPredecessor) {

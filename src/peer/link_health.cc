@@ -25,6 +25,9 @@ void LinkHealth::ResetPaths() {
 }
 
 void LinkHealth::ReceiveState(TimePoint arrival, NodeId relay, const PathState& state) {
+  // The relayed path's own clock can mistake the wait in a paused relay for a long route.
+  const bool has_direct_offset = arrival < direct_.GetClock().GetNewestEcho() + kMaxOffsetAge;
+  if (relay != kNoNode && has_direct_offset && direct_.IsStale(arrival, state)) return;
   if (relay != kNoNode && policy_.relay == kNoNode) relay_ = relay;
   PathMonitor& path = GetPath(relay);
   path.ReceiveState(arrival, state);

@@ -62,9 +62,7 @@ PathState PathMonitor::RecordSend(TimePoint now, Duration max_interval, ProbeBud
 void PathMonitor::ReceiveState(TimePoint arrival, const PathState& state) {
   const bool is_newest = state.timing.stamp >= clock_.GetNewestStamp();
   clock_.ReceiveTiming(arrival, state.timing);
-  const Duration age = arrival - clock_.ToLocalTime(state.timing.stamp);
-  const bool is_stale = clock_.IsSynchronized() && age > clock_.GetRoundTrip() + kMaxQueueingDelay;
-  if (!is_newest || is_stale) return;
+  if (!is_newest || IsStale(arrival, state)) return;
 
   const Duration previous_interval = GetInterval();
   remote_promise_ = milliseconds(state.promised_interval_ms);
@@ -101,6 +99,11 @@ void PathMonitor::DiscountStall(TimePoint now, Duration duration) {
   if (!is_receiving_) return;
   last_arrival_ = std::min(last_arrival_ + duration, now);
   reply_deadline_ += duration;
+}
+
+bool PathMonitor::IsStale(TimePoint arrival, const PathState& state) const {
+  const Duration age = arrival - clock_.ToLocalTime(state.timing.stamp);
+  return clock_.IsSynchronized() && age > clock_.GetRoundTrip() + kMaxQueueingDelay;
 }
 
 bool PathMonitor::HasRecentPacket(TimePoint now) const {

@@ -35,6 +35,8 @@ class PathMonitor {
   bool IsWorking() const {
     return is_receiving_ && is_remote_receiving_ && remote_promise_ < kNoHeartbeats;
   }
+  // True if, by this path's clock, the packet is too old to show that its sender still runs.
+  bool IsStale(TimePoint arrival, const PathState& state) const;
   // True if the path works, and would not have timed out at the fast interval.
   bool HasRecentPacket(TimePoint now) const;
   Duration GetInterval() const { return std::min(local_request_, remote_request_); }

@@ -127,7 +127,10 @@ struct Attachment {
   bool HasDoubtfulClock(TimePoint now) const {
     return has_changed_delay && now - hello_arrival < 1500ms;
   }
-  bool CanSpeak() const { return IsAdmitted() && !is_muted && !state.is_muted; }
+  // A refused join publishes no voice: its scattered frames would cause notices nearby.
+  bool CanSpeak() const {
+    return IsAdmitted() && (has_reservation || !awaits_admission) && !is_muted && !state.is_muted;
+  }
 
   // A frame without audio, from the player's latest pose. `site` is this mixer's.
   VoiceFrame MakeEmptyFrame(SiteId site) const {

@@ -69,8 +69,8 @@ void ListenerCompleteness::CheckWindows(TimePoint now, TimePoint mixed_time,
     const TimeInterval captures{checked_end_, window->end};
     if (captures.start < now - kEvidenceTimeout) {
       AddGap(captures);
-    } else if (is_mixed && tracker.GetSettledTime(
-                               UpdateSources(now, find_sources(window->reach))) >= captures.end) {
+    } else if (is_mixed && tracker.GetSettledTime(UpdateSources(
+                               now, tracker, find_sources(window->reach))) >= captures.end) {
       tracker.VisitMarks(window->reach, [&](TimeInterval mark, std::optional<Duration> delay) {
         if (mark.Overlaps(captures)) ApplyMark(*window, mark, delay);
       });
@@ -133,6 +133,7 @@ void ListenerCompleteness::ApplyMark(const Window& window, TimeInterval captures
 }
 
 std::span<const NodeId> ListenerCompleteness::UpdateSources(TimePoint now,
+                                                            const CompletenessTracker& tracker,
                                                             std::span<const NodeId> sources) {
   for (const NodeId source : sources) {
     const size_t index = std::ranges::find(sources_, source) - sources_.begin();
@@ -141,7 +142,11 @@ std::span<const NodeId> ListenerCompleteness::UpdateSources(TimePoint now,
     source_times_[index] = now;
   }
   for (auto index = std::ssize(sources_) - 1; index >= 0; --index) {
-    if (source_times_[index] >= checked_end_) continue;
+    // A source whose session has ended settles no later time, so it must not block a whole window.
+    const TimePoint found_time = source_times_[index];
+    if (found_time == now ||
+        (found_time >= checked_end_ && found_time > tracker.GetSettledTime({&sources_[index], 1})))
+      continue;
     sources_.erase(sources_.begin() + index);
     source_times_.erase(source_times_.begin() + index);
   }

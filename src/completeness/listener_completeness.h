@@ -68,7 +68,8 @@ class ListenerCompleteness {
   void CloseWindow(TimePoint now);
   void ApplyMark(const Window& window, TimeInterval captures, std::optional<Duration> delay);
   // Adds `sources` to those that the windows up to `now` wait for, and returns all of them.
-  std::span<const NodeId> UpdateSources(TimePoint now, std::span<const NodeId> sources);
+  std::span<const NodeId> UpdateSources(TimePoint now, const CompletenessTracker& tracker,
+                                        std::span<const NodeId> sources);
   void AdvanceInterval();
   void UpdateFrameAges(TimePoint now, std::optional<TimeInterval> captures);
 

@@ -217,6 +217,19 @@ TEST_F(CompletenessTest, PredecessorExcludesAFrameInFlightThatPrecedesTheOverlap
   EXPECT_TRUE(IsCertified(capture_time - kFrameDuration));
 }
 
+TEST_F(CompletenessTest, RemovedSourceDelaysNoCertificateInAnyWindowPhase) {
+  for (int phase = 0; phase < 8; ++phase) {
+    sources_ = {&kSource, 1};
+    reaches_mixer_ = true;
+    RunFor(4s + phase * kFrameDuration);
+    tracker_.RemoveSource(now_, kSource, {});
+    sources_ = {};
+    reaches_mixer_ = false;
+    RunFor(1s);
+    EXPECT_GT(certified_.back().end, now_ - 500ms) << "phase " << phase;
+  }
+}
+
 TEST_F(CompletenessTest, SuccessorOutlivesASilentPredecessor) {
   listener_.AwaitPredecessor(now_);
   RunFor(kEvidenceTimeout + kFrameDuration);

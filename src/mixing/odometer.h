@@ -10,10 +10,16 @@ namespace localemix {
 // Bounds how far a player has moved lately. Most players move far below their speed limit.
 class Odometer {
  public:
+  Odometer() { past_poses_.fill({.time = kDistantPast}); }
+
   void AddStep(const VerifiedPose& from, const VerifiedPose& to) {
     if (from.time - legs_.front().start >= kLegDuration) {
       std::shift_right(legs_.begin(), legs_.end(), 1);
       legs_.front() = {from.time, 0};
+    }
+    if (from.time - past_poses_.front().time >= kMaxPositionAge / 2) {
+      std::shift_right(past_poses_.begin(), past_poses_.end(), 1);
+      past_poses_.front() = from;
     }
     const bool is_observed = to.time - from.time <= kMaxStepDuration;
     legs_.front().length +=
@@ -31,6 +37,14 @@ class Odometer {
     return limit;
   }
 
+  // Returns a recent pose whose time is from `start` to `end`, or null.
+  const VerifiedPose* FindPastPose(TimePoint start, TimePoint end) const {
+    for (const VerifiedPose& pose : past_poses_) {
+      if (start <= pose.time && pose.time <= end) return &pose;
+    }
+    return nullptr;
+  }
+
  private:
   static constexpr Duration kLegDuration = 250ms;
   static constexpr Duration kMaxStepDuration = 60ms;
@@ -40,7 +54,8 @@ class Odometer {
     float length = 0;
   };
 
-  std::array<Leg, 5> legs_;  // Newest first.
+  std::array<Leg, 5> legs_;                 // Newest first.
+  std::array<VerifiedPose, 3> past_poses_;  // Newest first.
 };
 
 }  // namespace localemix

@@ -32,8 +32,15 @@ void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {
     return GetMaxTravel(pose, pose.time - deadline) +
            GetStaleMargin(pose, delivery.frame.capture_time);
   };
-  const float margin = bound_travel(listener.pose) + bound_travel(frame.pose);
-  if (!IsWithinDistance(frame.pose, listener.pose, context.world.hearing_range + margin)) return;
+  const auto is_out_of_range = [&](const VerifiedPose& pose) {
+    const float margin = bound_travel(pose) + bound_travel(delivery.frame.pose);
+    return !IsWithinDistance(delivery.frame.pose, pose, context.world.hearing_range + margin);
+  };
+  if (is_out_of_range(listener.pose)) return;
+  // In a crowd, some speaker is always within the margin of the newest pose.
+  const VerifiedPose* past_pose =
+      listener.odometer.FindPastPose(GetEarliestRangeTime(frame.capture_time), deadline);
+  if (past_pose != nullptr && is_out_of_range(*past_pose)) return;
   const bool is_stale = context.now - std::min(listener.pose.time, frame.pose.time) > kStaleAge;
   ReportOmission(context, delivery,
                  is_stale ? NoticeReason::kStalePosition : NoticeReason::kIncomplete);

@@ -116,6 +116,14 @@ TEST_F(AudibilityTest, ReportsStalledFramesOfAPairThatHasSinceLeftRange) {
   EXPECT_LT(listener.recording.notices.size(), 10);
 }
 
+TEST_F(AudibilityTest, ReportsNoDelayedFrameOfASpeakerWhoStaysJustOutOfRange) {
+  listener.pose.velocity = {0, 1, 0};
+  harness.AddSpeaker({5, 0, 0});
+  harness.AddSpeaker({40.05F, 0, 0}).get_delays = MakeConstantDelay(150ms);
+  PlayOneSecond();
+  EXPECT_THAT(listener.recording.notices, IsEmpty());
+}
+
 TEST_F(AudibilityTest, BackToBackTeleportsSwitchNeighbors) {
   std::vector<const Player*> speakers;
   for (const float x : {0.0F, 5000.0F, -90000.0F})

@@ -129,7 +129,7 @@ Uplink LeaseCoordinator::MakeUplink(TimePoint now, const MixerLink& link, TimePo
   const Duration expected_age = std::clamp(std::min(now, first_answer_time) - stamp.arrival, 0us,
                                            kClientTiming.idle_interval);
   if (holder_.Matches(link) && now < emission_time_ + duration && !HasBecomeTooDistant(now, link) &&
-      !HasFallenBehind(now, link)) {
+      !HasFallenBehind(now, link) && !IsSlowToEvacuate(now, link)) {
     // The first grant runs from the decision, however old its stamp is.
     const Duration stamp_age = std::max(grant_time_ - stamp.arrival, expected_age);
     uplink.grant = grantor_.RenewToken(now, holder_.token, stamp, stamp_age + duration);
@@ -227,6 +227,15 @@ bool LeaseCoordinator::HasFallenBehind(TimePoint now, const MixerLink& holder) c
   return standby != nullptr && !standby->GetLoad().is_full && !standby->IsStarved();
 }
 
+bool LeaseCoordinator::IsSlowToEvacuate(TimePoint now, const MixerLink& holder) const {
+  if (!holder.IsIsolated() || offered_redirect_ || grant_round_trip_ <= kDistantRoundTrip ||
+      now >= grant_time_ + kClientTiming.repeated_failure_window || session_.IsThrottled(now))
+    return false;
+  // A new standby's first answer arrives while the lease expires.
+  const MixerLink* standby = selector_.FindStandby();
+  return IsUsableLink(now, standby) && !standby->IsIsolated();
+}
+
 TimePoint LeaseCoordinator::GetFailureTime() const {
   if (FindHolder() == nullptr) return kDistantPast;
   return emission_time_ + kClientTiming.failure_timeout + session_.access.GetJitterBound() +
@@ -235,7 +244,7 @@ TimePoint LeaseCoordinator::GetFailureTime() const {
 
 bool LeaseCoordinator::IsHolderSuspect(TimePoint now) const {
   return now >= GetFailureTime() || !FindHolder()->IsResponsive(now) ||
-         HasFallenBehind(now, *FindHolder());
+         HasFallenBehind(now, *FindHolder()) || IsSlowToEvacuate(now, *FindHolder());
 }
 
 MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {

@@ -71,6 +71,9 @@ class LeaseCoordinator {
   bool HasBecomeTooDistant(TimePoint now, const MixerLink& holder) const;
   // True if the holder is starved, and a failover would not overload the standby too.
   bool HasFallenBehind(TimePoint now, const MixerLink& holder) const;
+  // True if a new, distant holder is isolated. A handover to a new link takes two round trips,
+  // and the lease expires within about one.
+  bool IsSlowToEvacuate(TimePoint now, const MixerLink& holder) const;
   bool IsJoining(TimePoint now) const { return session_.is_joining || now < join_end_time_; }
   // No lease is then short enough to fit a second failure in the longest permitted gap.
   bool IsFarFromAllMixers() const { return nearest_round_trip_ > 2 * kDistantRoundTrip; }

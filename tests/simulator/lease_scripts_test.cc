@@ -72,6 +72,22 @@ TEST_F(LeaseScriptTest, PausedHolderResumesAsItsReplacementFails) {
   ExpectNoViolation("failover_gap_max_ms", 1s);
 }
 
+TEST_F(LeaseScriptTest, DistantHolderFailsJustAfterResumingFromAPause) {
+  GetListener().access_delay = 135ms;
+  AddFault(3s, kPause, "A");
+  AddFault(3350ms, kResume, "A");
+  AddFault(3700ms, kKill, "A");
+  ExpectNoViolation("failover_gap_max_ms", 700ms);
+}
+
+TEST_F(LeaseScriptTest, DistantReplacementIsIsolatedWhileItsGrantIsInFlight) {
+  GetListener().access_delay = 120ms;
+  AddFault(3s, kKill, "A");
+  AddFault(3050ms, kRestart, "A");
+  AddFault(3500ms, kIsolate, "B");
+  ExpectNoViolation("failover_gap_max_ms", 1700ms);
+}
+
 TEST_F(LeaseScriptTest, HolderStopsReceivingFromOtherSites) {
   AddFault(3s, kDropReceived, "A");
   ExpectNoViolation("failover_gap_max_ms", 1s);

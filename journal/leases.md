@@ -46,3 +46,19 @@ A long wait alone would break the 5 s recovery after a teleport or a link change
 - Following a shard's owner at once, without the 2 s dwell, looked fairer to `min-sum`. Its handovers rose from
   1.8 to 2.8 per listener-minute and its misses from 42.3% to 44.3% (measured, 2,000 players). Reverted.
 - A mixer that got SIGTERM told only the controller, so peers kept naming it as standby.
+
+## Second faults at 300 to 400 ms of round trip, and the limit of rule 12
+
+Figures are simulated, from the two `LeaseScriptTest.Distant*` scripts.
+
+| Change | Gap |
+|---|---|
+| Short leases for a distant holder that resumes | 749 to 650 ms |
+| Fail over from an isolated holder while the standby passes `CanTakeOver` (rejected) | 2,043 to 1,883 ms, but one random seed went from 2.11 to 2.49 s. A new link is silent for a round trip after its handshake, so renewals kept resuming |
+| The same while the standby is merely usable | 2,043 to 1,481 ms |
+
+A join followed by a holder's failure at 340 to 360 ms still takes 2.39 s. Most of it is the start wait, a short lease and two round trips.
+
+Rule 12 first added half the round trip from 200 ms on, so any slower uplink could outlast the start wait. It now
+adds only the excess over 400 ms, which leaves uplinks of over 400 ms. A longer start wait would cover those too, but
+lengthens every join, including the ones above. It was not built.

@@ -36,6 +36,7 @@ Now time is incomplete until it is certified. All figures below are simulated.
 | Any delayed frame counted for a fast listener | At 79 m/s, in a run with satellite players, notices covered 5.7% of the time | A delay counts only above the age of the frames that the listener hears. A shorter delay of another speaker stays unreported |
 | A listener waited for a removed source until its window's end | The source never settles that time, so the window timed out after 3 s: over 60% of one crowd run | It waits until the time at which the source was last found |
 | The engine judged an excluded frame by the listener's newest pose plus its speed limit | That adds about 0.7 m on a slow route, and a crowd always has a speaker there | It also tries a past pose. With the previous change, 13 crowd seeds over the limit fell to 3 |
+| A repeated `over_budget` notice in a crowd used the best route from the spurt's start | It stated `physics` after a failed site had returned. I blamed the listener's delay report, which was correct by then | Each sampled summary refreshes the route |
 
 ## Costs and limits
 

@@ -43,6 +43,8 @@ void SpeakerMonitor::ObserveMix(const ReceivedEmission& emission, TimePoint play
   for (const SpeakerSummary& summary : emission.mix->speakers) {
     Speaker& speaker = speakers_.GetEntry(summary.speaker_id);
     SpeakerEvents& events = speaker.events;
+    // A CrowdUpdate follows only changes of the age, so its best route can be outdated.
+    speaker.run_summary.best_route_ms = summary.best_route_ms;
     ReportMissingFrames(summary, emission.local_start, speaker);
     events.ReportLevel(summary, delay, play_time, observer_);
     events.CheckDelay(summary, delay, play_time, observer_);

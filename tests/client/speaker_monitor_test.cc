@@ -48,6 +48,7 @@ class SpeakerMonitorTest : public testing::Test, private ClientObserver {
   SpeakerMonitor monitor{*this};
   std::vector<std::pair<uint64_t, Duration>> estimates;
   std::vector<std::pair<uint64_t, TimePoint>> late_captures;
+  std::vector<std::optional<DelayCause>> causes;
   std::set<uint64_t> speaking;
 
  private:
@@ -60,6 +61,7 @@ class SpeakerMonitorTest : public testing::Test, private ClientObserver {
     const uint64_t id = ToInteger(notice.speaker_id.value());
     if (notice.reason == NoticeReason::kOverBudget) {
       estimates.emplace_back(id, notice.estimated_delay);
+      causes.emplace_back(notice.cause);
     } else {
       late_captures.emplace_back(id, notice.start + kNoticeTimeTolerance);
     }
@@ -93,6 +95,19 @@ TEST_F(SpeakerMonitorTest, DoesNotApplyASuccessorsPlayoutDelayToItsPredecessorsA
   PlayMixes(100, 90ms);
   EXPECT_THAT(estimates, ElementsAre(Pair(2, 155ms)));
   EXPECT_THAT(speaking, ElementsAre(2));
+}
+
+TEST_F(SpeakerMonitorTest, RepeatsANoticeWithTheNewestBestRoute) {
+  SpeakerSummary summary = MakeChange(1, 200ms);
+  summary.best_route_ms = 150;
+  ReceiveUpdate(0, {summary});
+  PlayMixes(10);
+  summary.best_route_ms = 70;
+  ReceivedEmission emission = MakeEmission(next_index);
+  emission.mix->speakers.push_back(summary);
+  monitor.ObserveMix(emission, GetStart(next_index++) + 20ms);
+  PlayMixes(300);
+  EXPECT_THAT(causes, ElementsAre(DelayCause::kPhysics, DelayCause::kPlacement));
 }
 
 TEST_F(SpeakerMonitorTest, KeepsThousandsOfSpeakersUntilTheCrowdEnds) {

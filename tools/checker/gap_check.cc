@@ -42,7 +42,13 @@ std::vector<const PlayerFacts*> FindRequiredSpeakers(const RunFacts& facts,
                                                      const PlayerFacts& listener, Interval gap) {
   std::vector<const PlayerFacts*> speakers = facts.FindSpeakers(listener, gap);
   std::erase_if(speakers, [&](const PlayerFacts* speaker) {
-    return FindRequiredFrames(facts, *speaker, listener, gap).empty();
+    // Frames captured later are still in transit when the gap ends, and are often what ends it.
+    const Interval captures{gap.start, gap.end - facts.GetHolderRoute(*speaker, listener, gap.end) -
+                                           thresholds::kRouteMargin};
+    return std::ranges::none_of(
+        FindRequiredFrames(facts, *speaker, listener, gap), [&](const FrameRun& frames) {
+          return captures.Overlaps({frames.first_capture, frames.last_capture});
+        });
   });
   return speakers;
 }

@@ -18,7 +18,9 @@ SpareDelay ComputeSpareDelay(Duration base_delay, Duration best_route) {
   SpareDelay spare{.allowance = std::max(config.min_marginal_delay - base_delay, Duration{}) +
                                 config.marginal_allowance};
   if (base_delay > kDelayBudget + config.estimate_error) return spare;
-  const Duration rest = std::max(kDelayBudget - config.estimate_error - base_delay, Duration{});
+  Duration rest = std::max(kDelayBudget - config.estimate_error - base_delay, Duration{});
+  // Clock offsets have about three times that error on new links, as after a failover.
+  rest -= std::min(rest / 4, 2 * config.estimate_error);
   spare.LimitTo({rest, best_route <= config.max_spliced_route ? rest : SpareDelay::kUnlimited});
   return spare;
 }

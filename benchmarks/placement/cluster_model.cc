@@ -28,7 +28,9 @@ SiteDelays RemoveDeadSites(SiteDelays delays, SiteMask live_sites) {
 
 ClusterModel::ClusterModel(const ClusterModelConfig& config, const Trace& trace,
                            const LatencyMatrix& matrix, WorkerPool& workers)
-    : uses_overrides_(config.uses_overrides), placer_(workers, config.deadline) {
+    : uses_overrides_(config.uses_overrides),
+      overhead_(config.overhead),
+      placer_(workers, config.deadline) {
   std::vector<size_t> site_cities;
   site_cities.reserve(config.site_names.size());
   for (const std::string& name : config.site_names)
@@ -140,7 +142,8 @@ void ClusterModel::RunSolver(Duration time) {
                                 .velocity = player.pose->velocity,
                                 .cohort = FindNearestLiveSite(player),
                                 .site_delays = RemoveDeadSites(player.site_delays, live_sites_),
-                                .is_hearing_voice = player.is_hearing_voice};
+                                .is_hearing_voice = player.is_hearing_voice,
+                                .overhead = ToCompactDelay(overhead_)};
     input_.listeners.push_back({report, player.mixer, input_.now});
   }
   const auto start = std::chrono::steady_clock::now();

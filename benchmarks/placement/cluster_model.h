@@ -15,6 +15,7 @@ struct ClusterModelConfig {
   uint32_t mixer_capacity = GetDefaultCapacity(16);
   Policy policy = Policy::kDeadline;
   DeadlineConfig deadline;
+  Duration overhead = 30ms;    // Mouth-to-ear delay minus the route.
   bool uses_overrides = true;  // If false, the solver's overrides are discarded.
 };
 
@@ -67,6 +68,7 @@ class ClusterModel {
   void RunSolver(Duration time);
 
   bool uses_overrides_;
+  Duration overhead_;
   SiteMatrix site_matrix_;
   LocaleMap map_;
   Placer placer_;

@@ -154,7 +154,7 @@ class Evaluator {
     }
     const Duration route = delays.taken[ToInteger(listener.site)] +
                            FromCompactDelay(listener.site_delays.GetDelay(listener.site));
-    const Duration lateness = route + config_.overhead - kBudget;
+    const Duration lateness = route + config_.cluster.overhead - kBudget;
     if (lateness > Duration{}) {
       tally.late_count += kFramesPerStep;
     } else if (lateness + listener.handover_delay > Duration{}) {

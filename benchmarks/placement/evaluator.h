@@ -7,7 +7,6 @@ namespace localemix {
 
 struct EvaluatorConfig {
   ClusterModelConfig cluster;
-  Duration overhead = 30ms;  // Mouth-to-ear delay minus the route.
   // Both apply only under a policy that uses routing.
   bool uses_relays = true;
   bool uses_second_uplinks = true;

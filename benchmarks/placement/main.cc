@@ -35,10 +35,8 @@ void AddCostModelOptions(CLI::App& app, DeadlineConfig& config) {
   app.add_option("--sunk-cost-share", config.sunk_cost_share,
                  "Share of the loss at the current site that a move costs");
   app.add_option("--handover-price", config.handover_price, "Cost of a move to another site");
-  AddDurationOption(app, "--safe-route-ms", 1ms, config.safe_route,
-                    "Longest route that never misses");
-  AddDurationOption(app, "--late-route-ms", 1ms, config.late_route,
-                    "Shortest route that always misses");
+  AddDurationOption(app, "--lateness-ramp-ms", 1ms, config.lateness_ramp,
+                    "From routes that never miss to those that always do");
   app.add_option("--min-unfair-weight", config.min_unfair_weight, "Lowest cost of an unfair route");
   app.add_option("--max-unfair-weight", config.max_unfair_weight,
                  "Highest cost of an unfair route");
@@ -77,7 +75,7 @@ void AddOptions(CLI::App& app, BenchmarkOptions& options) {
   app.add_option("--capacity", evaluator.cluster.mixer_capacity, "Listeners per mixer");
   app.add_option("--threads", options.thread_count, "Workers of the solver")
       ->check(CLI::PositiveNumber);
-  AddDurationOption(app, "--overhead-ms", 1ms, evaluator.overhead,
+  AddDurationOption(app, "--overhead-ms", 1ms, evaluator.cluster.overhead,
                     "Mouth-to-ear delay minus the route");
   app.add_flag("!--no-overrides", evaluator.cluster.uses_overrides);
   app.add_flag("!--no-relays", evaluator.uses_relays);

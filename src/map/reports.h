@@ -28,8 +28,9 @@ struct ListenerReport {
   uint32_t over_budget_count = 0;  // Speakers that the client now reports as over budget.
   SiteMask second_uplink_sites = 0;
   std::optional<SiteId> standby_hint;  // The last StandbyHint::site that the mixer has received.
+  CompactDelay overhead = 0;  // Of the last pair that it heard: base delay minus route. 0 if none.
   LOCALEMIX_FIELDS(player_id, instance, position, velocity, cohort, site_delays, is_hearing_voice,
-                   over_budget_count, second_uplink_sites, standby_hint)
+                   over_budget_count, second_uplink_sites, standby_hint, overhead)
 };
 
 struct ListenerReports {

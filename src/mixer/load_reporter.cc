@@ -1,5 +1,7 @@
 #include "mixer/load_reporter.h"
 
+#include "mixing/playing_pairs.h"
+
 namespace localemix {
 namespace {
 
@@ -33,7 +35,8 @@ void LoadReporter::ReportListener(Attachment& attachment) {
       .is_hearing_voice =
           context_.now < context_.engine.GetLastVoiceTime(attachment.index) + kVoiceHoldTime,
       .over_budget_count = attachment.report.over_budget_count,
-      .standby_hint = attachment.planning.standby_hint};
+      .standby_hint = attachment.planning.standby_hint,
+      .overhead = ToCompactDelay(context_.engine.GetPlayingPairs(attachment.index).GetOverhead())};
   for (const SecondUplink& uplink : attachment.planning.plan.second_uplinks)
     report.second_uplink_sites |= ToSiteMask(uplink.mixer.site);
   const size_t size = GetSerializedSize(report);

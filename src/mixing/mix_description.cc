@@ -20,6 +20,12 @@ CompactDelay GetStartAge(const SceneSegment& segment) {
   return std::max(segment.age - segment.part_index * ToCompactDelay(kPartDuration), 0);
 }
 
+// `path` is a ManifestEntry::path, which ends at this mixer.
+SiteId GetLastSite(uint32_t path) {
+  while (path >= 64) path /= 64;
+  return static_cast<SiteId>(path - 1);
+}
+
 bool IsAgeChange(CompactDelay from, CompactDelay to) {
   return static_cast<CompactDelay>(to - from + kAgeTolerance) > 2 * kAgeTolerance;
 }
@@ -47,7 +53,11 @@ struct MixDescriber::Job {
     delay.voice_count = columns.size();
     listener.length_policy.ObserveFrameStart(
         now, delay, scene.window, (scene.window.slot - frame.due_slot) % scene.window.width);
-    listener.playing_pairs.ObservePair(now, delay);
+    const SiteId site = GetLastSite(frame.path);
+    listener.playing_pairs.ObservePair(
+        now, delay,
+        FromCompactDelay(frame.speaker->best_delays.GetDelay(site) +
+                         listener.settings.site_delays.GetDelay(site)));
     // A route that is not yet measured is no evidence for the cause `physics`.
     const bool is_measured = delay.best_route < FromCompactDelay(kUnreachable);
     const uint8_t best_route_ms =

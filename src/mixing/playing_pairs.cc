@@ -10,10 +10,11 @@ bool IsRecent(TimePoint now, TimePoint time) { return now < time + 3 * kFrameDur
 
 }  // namespace
 
-void PlayingPairs::ObservePair(TimePoint now, const PairDelay& pair) {
+void PlayingPairs::ObservePair(TimePoint now, const PairDelay& pair, Duration route) {
   voice_time_ = now;
   voice_count_ = pair.voice_count;
   if (!pair.IsFeasible()) return;
+  overhead_ = pair.mouth_to_ear - route;
   if (pair.mouth_to_ear > kDelayBudget) {
     miss_time_ = now;
   } else if (pair.mouth_to_ear + kSlotDuration >= tightest_delay_ ||

@@ -4,17 +4,21 @@
 
 namespace localemix {
 
-// Summarizes the pairs in a listener's latest mixes, to find a good moment for a handover.
+// Summarizes the pairs in a listener's latest mixes, for handovers and placement.
 class PlayingPairs {
  public:
-  // Call for frames that start in a mix. In a crowd, a sample suffices.
-  void ObservePair(TimePoint now, const PairDelay& pair);
+  // Call for frames that start in a mix. In a crowd, a sample suffices. `route` is the shortest
+  // one through this mixer.
+  void ObservePair(TimePoint now, const PairDelay& pair, Duration route);
 
   // How long a handover should wait for a pause, if it delays the speech in progress by
   // `added_delay`. It is 0 during a pause.
   Duration GetHandoverTimeout(TimePoint now, Duration added_delay) const;
+  // As in ListenerReport.
+  Duration GetOverhead() const { return overhead_; }
 
  private:
+  Duration overhead_{};
   TimePoint voice_time_ = kDistantPast;
   size_t voice_count_ = 0;
   TimePoint miss_time_ = kDistantPast;  // Of the last feasible pair over budget.

@@ -9,12 +9,22 @@ namespace {
 // mix during one falls between these values. A steeper ramp makes placement oscillate.
 constexpr double kFullCheerShare = 0.9;
 constexpr double kMinCheerShare = 0.3;
-// Longer than a short spike, and long enough for the previous step's handovers to finish.
-constexpr Duration kAdjustmentInterval = 3s;
-constexpr float kOverloadFactor = 0.85F;
-constexpr float kRecoveryFactor = 1.1F;
-constexpr float kMaxRecoveryUtilization = 0.7F;
-constexpr float kMinCapacityShare = 0.1F;
+// A mixer counts its fixed costs as its listeners', so its measured capacity is only a lower bound
+// until they fill this share of it.
+constexpr float kMinAccurateFill = 0.8F;
+// A capacity ignores smaller relative changes of its measurement, so that noise moves nobody.
+constexpr float kCapacityTolerance = 0.05F;
+
+bool HasAccurateCapacity(const MixerReport& report) {
+  return report.measured_capacity > 0 &&
+         static_cast<float>(report.listener_count) >=
+             kMinAccurateFill * static_cast<float>(report.measured_capacity);
+}
+
+float GetValueOr(const std::map<NodeId, float>& values, NodeId id, float default_value) {
+  const auto entry = values.find(id);
+  return entry != values.end() ? entry->second : default_value;
+}
 
 bool IsLiveMixer(const Member* member, const MixerReport& report) {
   return member != nullptr && member->role == MemberRole::kMixer &&
@@ -47,59 +57,44 @@ std::vector<int> LiveCluster::GetSiteLimits(size_t listener_count) const {
   return limits;
 }
 
-void CapacityTracker::SetPlannedLoads(const MixerLoads& loads) {
-  for (const auto& [id, load] : loads) states_.at(id).planned_load = load;
-}
-
-void CapacityTracker::UpdateMixerState(TimePoint now, const Member& member,
-                                       const MixerReport& report, bool can_shed,
-                                       MixerState& state) {
-  state.utilization = report.utilization;
-  state.standby_count = report.standby_count;
-  if (const bool is_overloaded = report.is_overloaded && can_shed;
-      is_overloaded != state.is_overloaded) {
-    state.is_overloaded = is_overloaded;
-    state.change_time = now;
-  }
-  if (now - state.change_time < kAdjustmentInterval) return;
-  state.change_time = now;
-  if (state.is_overloaded) {
-    const float used_share =
-        std::max(state.planned_load, static_cast<float>(report.listener_count)) /
-        static_cast<float>(std::max(member.capacity, 1U));
-    state.capacity_share = kOverloadFactor * std::min(state.capacity_share, used_share);
-  } else if (report.utilization < kMaxRecoveryUtilization) {
-    state.capacity_share *= kRecoveryFactor;
-  }
-  state.capacity_share = std::clamp(state.capacity_share, kMinCapacityShare, 1.0F);
+float CapacityTracker::EstimateCapacity(const Member& member, const MixerReport& report,
+                                        bool can_shed) const {
+  const auto configured = static_cast<float>(member.capacity);
+  if (report.measured_capacity == 0 || report.measured_capacity >= member.capacity)
+    return configured;
+  const float listener_load = std::max(GetValueOr(listener_loads_, member.id, 1), 1 / kMaxFill);
+  const float measured =
+      std::min(listener_load * static_cast<float>(report.measured_capacity), configured);
+  const float previous = std::min(GetValueOr(capacities_, member.id, configured), configured);
+  const bool has_grown = measured > previous * (1 + kCapacityTolerance);
+  const bool has_shrunk =
+      can_shed && HasAccurateCapacity(report) && measured < previous * (1 - kCapacityTolerance);
+  return has_grown || has_shrunk ? measured : previous;
 }
 
 LiveCluster CapacityTracker::UpdateCluster(const LocaleMap& map, const PlacementInput& input) {
-  // Handovers between mixers that are all busy would only add to their load.
-  const bool can_shed =
-      std::any_of(input.mixers.begin(), input.mixers.end(), [&](const auto& mixer) {
-        return IsLiveMixer(map.FindMember(mixer.id), mixer.report) && !mixer.report.is_overloaded &&
-               mixer.report.utilization < kMaxRecoveryUtilization;
-      });
-  std::map<NodeId, MixerState> states;
+  std::map<NodeId, const MixerReport*> reports;
+  // Handovers between mixers that are all full would only add to their load.
+  bool can_shed = false;
   for (const auto& [id, report] : input.mixers) {
-    const Member* member = map.FindMember(id);
-    if (!IsLiveMixer(member, report)) continue;
-    UpdateMixerState(input.now, *member, report, can_shed, states[id] = states_[id]);
+    if (!IsLiveMixer(map.FindMember(id), report)) continue;
+    reports[id] = &report;
+    can_shed |= !HasAccurateCapacity(report);
   }
-  states_ = std::move(states);
 
+  std::map<NodeId, float> capacities;
   std::map<SiteId, LiveSite> sites;
-  for (const auto& [id, state] : states_) {
+  for (const auto& [id, report] : reports) {
     const Member& member = *map.FindMember(id);
     LiveSite& site = sites[member.site];
     site.id = member.site;
-    site.standby_count += state.standby_count;
-    const auto capacity = static_cast<float>(member.capacity);
-    site.mixers.push_back({id, std::max(1.0F, state.capacity_share * capacity),
-                           capacity * state.utilization / kUtilizationAtCapacity});
+    site.standby_count += report->standby_count;
+    capacities[id] = std::max(1.0F, EstimateCapacity(member, *report, can_shed));
+    site.mixers.push_back(
+        {id, capacities[id], capacities[id] * report->utilization / kUtilizationAtCapacity});
     site.capacity += site.mixers.back().capacity;
   }
+  capacities_ = std::move(capacities);
   LiveCluster cluster;
   cluster.site_indices.fill(kNoSite);
   for (auto& [id, site] : sites) {

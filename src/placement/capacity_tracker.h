@@ -47,30 +47,22 @@ struct LiveCluster {
   std::vector<int> GetSiteLimits(size_t listener_count) const;
 };
 
-using MixerLoads = std::map<NodeId, float>;
+// The modelled load of each mixer, divided by the number of its listeners.
+using ListenerLoads = std::map<NodeId, float>;
 
 // Derives the usable capacity from membership and reports. Dead, draining and isolated mixers have
-// none, and a mixer that stays overloaded loses some until it recovers.
+// none, and one that measures less than the load model predicts has that much less.
 class CapacityTracker {
  public:
   LiveCluster UpdateCluster(const LocaleMap& map, const PlacementInput& input);
-  // Call with the loads that each solve plans for the mixers of the latest cluster.
-  void SetPlannedLoads(const MixerLoads& loads);
+  // These convert the measured capacities of the next UpdateCluster into the model's unit.
+  void SetListenerLoads(ListenerLoads loads) { listener_loads_ = std::move(loads); }
 
  private:
-  struct MixerState {
-    float capacity_share = 1;  // Of the configured capacity.
-    bool is_overloaded = false;
-    TimePoint change_time{};  // Of either member above.
-    float planned_load = 0;
-    float utilization = 0;
-    uint32_t standby_count = 0;
-  };
+  float EstimateCapacity(const Member& member, const MixerReport& report, bool can_shed) const;
 
-  static void UpdateMixerState(TimePoint now, const Member& member, const MixerReport& report,
-                               bool can_shed, MixerState& state);
-
-  std::map<NodeId, MixerState> states_;
+  ListenerLoads listener_loads_;
+  std::map<NodeId, float> capacities_;  // Of the latest cluster.
 };
 
 }  // namespace localemix

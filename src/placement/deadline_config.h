@@ -17,9 +17,9 @@ struct Lookahead {
 // feasible and all over budget. benchmarks/placement measures what each term gains.
 struct DeadlineConfig {
   std::vector<Lookahead> lookaheads = {{500ms, 3, 1}, {4s, 7, 0.8F}};
-  // The probability that a pair misses its budget rises from 0 to 1 between these routes.
-  Duration safe_route = 112ms;
-  Duration late_route = 122ms;
+  // The probability that a pair misses its budget reaches 1 when its route and the measured
+  // overhead exceed the budget. It is 0 for a route that is shorter by this much.
+  Duration lateness_ramp = 6ms;
   // A miss counts in full up to the first of these best routes, and in part up to the second.
   Duration feasible_route = 100500us;
   Duration marginal_route = 110500us;

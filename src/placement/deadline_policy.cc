@@ -114,8 +114,11 @@ std::optional<SiteId> DeadlinePolicy::ChooseStandbyHint(const PlacementProblem& 
   std::optional<SiteId> hint;
   for (size_t site = 0; site < costs.size(); ++site) {
     const SiteId id = problem.cluster.sites[site].id;
-    const float cost = costs[site] + (id == listener.standby_hint ? 0 : config_.handover_price);
-    if (site == listener.current_site || delays[site] > max_delay || cost >= lowest_cost) continue;
+    // A slow failover costs more than missing every pair, so only an inaudible speaker outweighs
+    // it.
+    const float cost = costs[site] + (delays[site] > max_delay ? 2.0F : 0) +
+                       (id == listener.standby_hint ? 0 : config_.handover_price);
+    if (site == listener.current_site || cost >= lowest_cost) continue;
     lowest_cost = cost;
     hint = id;
   }

@@ -46,6 +46,17 @@ float EstimateStaleMargin(int16_t delay) {
          ToSeconds(std::max(FromCompactDelay(delay) + kPoseInterval - kMaxPositionAge, 0us));
 }
 
+Duration FindMedianOverhead(const PlacementProblem& problem) {
+  std::vector<CompactDelay> overheads;
+  for (const ProblemListener& listener : problem.listeners) {
+    if (listener.overhead > 0) overheads.push_back(listener.overhead);
+  }
+  if (overheads.empty()) return kMinOverhead;
+  const auto median = overheads.begin() + std::ssize(overheads) / 2;
+  std::ranges::nth_element(overheads, median);
+  return std::max(FromCompactDelay(*median), kMinOverhead);
+}
+
 }  // namespace
 
 template <size_t LaneCount>
@@ -71,7 +82,7 @@ template <size_t LaneCount>
 float ListenerCostModel::AddPairCosts(const PlacementProblem& problem, uint32_t listener,
                                       std::span<const Neighbor> speakers, float weight,
                                       SiteCosts& costs) {
-  const PairCostModel model(config_, unfair_weight_);
+  const PairCostModel model(config_, unfair_weight_, overhead_);
   const SiteIndex current_site = problem.listeners[listener].current_site;
   const int16_t* downlink = problem.GetAccessDelays(listener).data();
   const float range = problem.map.GetWorldSettings().hearing_range;
@@ -134,6 +145,8 @@ void ListenerCostModel::ComputeCosts(const PlacementProblem& problem,
                                      std::span<const NeighborGrid> grids, WorkerPool& workers,
                                      SiteCosts& costs) {
   costs.ResetTable(problem.listeners.size(), problem.GetSiteCount());
+  // Beyond this, no route of a marginally feasible pair would cost less than another.
+  overhead_ = std::min(FindMedianOverhead(problem), kDelayBudget - config_.feasible_route);
   weight_sums_.assign(problem.listeners.size(), 0);
   unfair_shares_.assign(problem.listeners.size(), std::nullopt);
   if (problem.GetSiteCount() <= kMaxSites / 2) {

@@ -38,6 +38,7 @@ class ListenerCostModel {
 
   DeadlineConfig config_;
   float unfair_weight_;
+  Duration overhead_{};
   // Working memory, kept between solves to avoid page faults.
   std::vector<int16_t> arrival_delays_;  // From each player to each site, by the fastest path.
   std::vector<float> weight_sums_;

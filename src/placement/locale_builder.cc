@@ -23,15 +23,6 @@ void AddPlannedListeners(std::span<const Region> regions, const SitePlan& plan,
     site_loads[site].AddAverageListeners(regions, static_cast<float>(inherited_counts[site]));
 }
 
-MixerLoads CollectMixerLoads(const LiveCluster& cluster, std::span<const SitePacking> packings) {
-  MixerLoads loads;
-  for (size_t site = 0; site < packings.size(); ++site) {
-    for (size_t mixer = 0; mixer < packings[site].mixer_loads.size(); ++mixer)
-      loads[cluster.sites[site].mixers[mixer].id] = packings[site].mixer_loads[mixer];
-  }
-  return loads;
-}
-
 void AppendShards(std::span<const Shard> shards, SiteMask cohorts, Locale& locale) {
   for (const Shard& shard : shards) locale.shards.emplace_back(shard).cohorts = cohorts;
 }
@@ -89,7 +80,7 @@ BuiltLocales BuildLocales(const PlacementProblem& problem, std::span<const Regio
     AppendShards(packings[nested.site].region_shards[nested.region], kAllSites, locales.back());
     counter.CountLocale(nested.locale, nested.region);
   }
-  return {std::move(locales), CollectMixerLoads(problem.cluster, packings), counter.GetPercent()};
+  return {std::move(locales), counter.GetPercent()};
 }
 
 }  // namespace localemix

@@ -7,7 +7,6 @@ namespace localemix {
 
 struct BuiltLocales {
   std::vector<Locale> locales;
-  MixerLoads mixer_loads;
   double single_owner_percent = 100;  // Of the innermost inhabited locales.
 };
 

@@ -66,7 +66,7 @@ class SitePacker {
     for (const size_t region : std::span(order.begin(), crowds_end)) DeferMovesToBusyMixers(region);
     std::vector<std::vector<Shard>> shards(regions_.size());
     for (const size_t region : order) shards[region] = MakeShards(region);
-    return {std::move(shards), mixer_loads_};
+    return {std::move(shards)};
   }
 
  private:

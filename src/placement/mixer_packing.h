@@ -6,7 +6,6 @@ namespace localemix {
 
 struct SitePacking {
   std::vector<std::vector<Shard>> region_shards;  // Ordered by hash, and without cohorts.
-  std::vector<float> mixer_loads;                 // In the order of LiveSite::mixers.
 };
 
 // Divides the regions among the mixers of `site`, with as much room for a cheer as the site has.

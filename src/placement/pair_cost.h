@@ -4,15 +4,18 @@
 #include <array>
 
 #include "placement/deadline_config.h"
-#include "protocol/site_delays.h"
+#include "protocol/media.h"
 
 namespace localemix {
+
+// What a pair's delay exceeds its route by on an idle host: the frame, both codecs and a slot.
+inline constexpr Duration kMinOverhead = kFrameDuration + 2 * kCodecLookAhead + kSlotDuration;
 
 // The cost of one ordered pair under Policy::kDeadline.
 class PairCostModel {
  public:
-  PairCostModel(const DeadlineConfig& config, float unfair_weight)
-      : lateness_(config.safe_route, config.late_route),
+  PairCostModel(const DeadlineConfig& config, float unfair_weight, Duration overhead = kMinOverhead)
+      : lateness_(kDelayBudget - overhead - config.lateness_ramp, kDelayBudget - overhead),
         unfairness_(config.fair_excess, config.unfair_excess),
         feasible_route_(static_cast<int16_t>(ToCompactDelay(config.feasible_route))),
         marginal_route_(static_cast<int16_t>(ToCompactDelay(config.marginal_route))),

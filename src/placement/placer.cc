@@ -48,12 +48,12 @@ class Placer::Impl {
     const std::vector<SiteLoad> site_loads =
         MakeSiteLoads(problem, regions, region_loads, workers_);
     UpdateListenerCapacities(regions, site_loads, workers_, problem);
+    capacity_tracker_.SetListenerLoads(EstimateListenerLoads(regions, site_loads));
 
     SitePlan plan = PlanSites(problem, regions);
     StandbyReserve reserve = PlanStandbys(problem, plan, workers_);
     BuiltLocales built =
         BuildLocales(problem, regions, site_loads, plan, reserve.inherited_counts, workers_);
-    capacity_tracker_.SetPlannedLoads(built.mixer_loads);
     single_owner_percent_ = built.single_owner_percent;
     standby_hints_ = std::move(plan.standby_hints);
 

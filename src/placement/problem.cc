@@ -66,7 +66,8 @@ void LoadListener(const ReportedListener& reported, TimePoint now, size_t index,
               .second_uplink_sites = report.second_uplink_sites,
               .nearest_site = problem.cluster.GetSiteIndex(report.cohort),
               .is_hearing_voice = report.is_hearing_voice,
-              .standby_hint = report.standby_hint};
+              .standby_hint = report.standby_hint,
+              .overhead = report.overhead};
   if (listener.nearest_site == kNoSite)
     listener.nearest_site = problem.FindNearestSite(index, kNoSite);
   listener.current_site = FindCurrentSite(problem, listener, reported);

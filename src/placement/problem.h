@@ -17,6 +17,7 @@ struct ProblemListener {
   SiteIndex current_site = 0;  // If its site is lost or draining: where it is moving by itself.
   bool is_hearing_voice = false;
   std::optional<SiteId> standby_hint;
+  CompactDelay overhead = 0;
 };
 
 // One solve's input, in the form that all policies share. It refers to `map` and `input`.

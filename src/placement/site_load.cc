@@ -1,5 +1,7 @@
 #include "placement/site_load.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <cmath>
 
 #include "peer/relay_selection.h"
@@ -55,11 +57,14 @@ float SiteLoad::GetRelayLoad(Headroom headroom) const {
 }
 
 // A site between continents gets many second uplinks, however few listeners it mixes.
+LoadCurve SiteLoad::GetCurve(size_t region, float listener_count, Headroom headroom) const {
+  const float ratio = listener_count > 0 ? attachment_counts_[region] / listener_count : 0;
+  return region_loads_[region].GetCurve(headroom, std::max(ratio, kMinAttachmentsPerListener));
+}
+
 RegionDemand SiteLoad::GetDemand(size_t region, float scale, Headroom headroom) const {
   const float listener_count = scale * listener_counts_[region];
-  const float ratio = listener_count > 0 ? attachment_counts_[region] / listener_count : 0;
-  return {listener_count,
-          region_loads_[region].GetCurve(headroom, std::max(ratio, kMinAttachmentsPerListener))};
+  return {listener_count, GetCurve(region, listener_count, headroom)};
 }
 
 bool SiteLoad::HasRoom(float scale, Headroom headroom, float fill) const {
@@ -150,6 +155,38 @@ void UpdateListenerCapacities(std::span<const Region> regions, std::vector<SiteL
     cluster.sites[site].cheer_listener_capacity =
         site_loads[site].FindListenerCapacity({.cheer_level = 1});
   });
+}
+
+ListenerLoads EstimateListenerLoads(std::span<const Region> regions,
+                                    std::span<const SiteLoad> site_loads) {
+  constexpr Headroom kCheer{.cheer_level = 1};
+  struct MixerPart {
+    SiteIndex site = 0;
+    float listener_count = 0;
+    float load = 0;
+  };
+  absl::flat_hash_map<NodeId, MixerPart> totals;
+  for (size_t region = 0; region < regions.size(); ++region) {
+    absl::flat_hash_map<NodeId, MixerPart> parts;
+    std::array<float, kMaxSites> site_counts{};
+    regions[region].VisitListeners([&](size_t, const ProblemListener& listener) {
+      MixerPart& part = parts[listener.mixer];
+      part.site = listener.current_site;
+      ++part.listener_count;
+      ++site_counts[part.site];
+    });
+    for (const auto& [id, part] : parts) {
+      const LoadCurve curve =
+          site_loads[part.site].GetCurve(region, site_counts[part.site], kCheer);
+      MixerPart& total = totals[id];
+      total = {part.site, total.listener_count + part.listener_count,
+               total.load + curve.GetLoad(part.listener_count)};
+    }
+  }
+  ListenerLoads loads;
+  for (const auto& [id, total] : totals)
+    loads[id] = (total.load + site_loads[total.site].GetRelayLoad(kCheer)) / total.listener_count;
+  return loads;
 }
 
 }  // namespace localemix

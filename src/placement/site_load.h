@@ -47,6 +47,8 @@ class SiteLoad {
   std::vector<RegionDemand> GetDemands(Headroom headroom) const;
   // What each mixer of the site spends on relaying, whatever its listeners.
   float GetRelayLoad(Headroom headroom) const;
+  // For a site that has `listener_count` listeners in `region`.
+  LoadCurve GetCurve(size_t region, float listener_count, Headroom headroom) const;
 
  private:
   RegionDemand GetDemand(size_t region, float scale, Headroom headroom) const;
@@ -69,5 +71,10 @@ std::vector<SiteLoad> MakeSiteLoads(const PlacementProblem& problem,
 // follow from the listeners that the site has now. `site_loads` is from MakeSiteLoads.
 void UpdateListenerCapacities(std::span<const Region> regions, std::vector<SiteLoad> site_loads,
                               WorkerPool& workers, PlacementProblem& problem);
+
+// For the listeners that the mixers have now. The loads are those of a cheer, so that a mixer which
+// measures its capacity during one does not count as slow.
+ListenerLoads EstimateListenerLoads(std::span<const Region> regions,
+                                    std::span<const SiteLoad> site_loads);
 
 }  // namespace localemix

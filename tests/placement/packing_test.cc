@@ -77,24 +77,36 @@ TEST_F(PackingTest, MovesOnlyTheListenersOfADeadOrDrainingMixer) {
   }
 }
 
-TEST_F(PackingTest, RelievesAMixerOnlyAfterSustainedOverload) {
+TEST_F(PackingTest, RelievesAMixerOnlyIfItsMeasuredCapacityIsAccurate) {
   AddScatteredListeners(240, kWest);
   RunSolves(3);
-  const int load = GetMixerLoads()[NodeId{1}];
-  input_.mixers[0].report = {.listener_count = static_cast<uint32_t>(load), .is_overloaded = true};
+  const uint32_t load = GetMixerLoads()[NodeId{1}];
+  input_.mixers[0].report = {.listener_count = load / 4, .measured_capacity = load / 2};
   RunSolves(2);
   EXPECT_EQ(GetMixerLoads()[NodeId{1}], load);
-  RunSolves(6);
-  EXPECT_LT(GetMixerLoads()[NodeId{1}], load * 0.9);
+  input_.mixers[0].report.listener_count = load;
+  RunSolves();
+  EXPECT_LE(GetMixerLoads()[NodeId{1}], load / 2);
+}
+
+TEST_F(PackingTest, RefillsASiteWhoseMeasuredCapacityRecovers) {
+  AddScatteredListeners(240, kWest);
+  RunSolves(3);
+  const auto west_mixers = std::span(input_.mixers).first(4);
+  for (auto& mixer : west_mixers) mixer.report = {.listener_count = 60, .measured_capacity = 40};
+  RunSolves(3);
+  EXPECT_EQ(CountListeners(kWest), 160);
+  for (auto& mixer : west_mixers) mixer.report = {.listener_count = 40, .measured_capacity = 80};
+  RunSolves(5);
+  EXPECT_EQ(CountListeners(kWest), 240);
 }
 
 TEST_F(PackingTest, MovesNobodyWhileEveryMixerIsBusy) {
   AddScatteredListeners(240, kWest);
   RunSolves(3);
   auto loads = GetMixerLoads();
-  for (auto& mixer : input_.mixers) mixer.report.utilization = 0.8F;
-  input_.mixers[0].report = {.listener_count = static_cast<uint32_t>(loads[NodeId{1}]),
-                             .is_overloaded = true};
+  for (auto& mixer : input_.mixers) mixer.report = {.listener_count = 60, .measured_capacity = 65};
+  input_.mixers[0].report.measured_capacity = 30;
   RunSolves(8);
   EXPECT_EQ(GetMixerLoads(), loads);
 }

@@ -53,6 +53,38 @@ TEST_F(PolicyTest, DeadlineKeepsThePositionOfASpeakerAtTheEdgeOfTheRangeFresh) {
   EXPECT_NE(GetSite(0), kWest);
 }
 
+TEST_F(PolicyTest, DeadlineFollowsTheMeasuredOverhead) {
+  AddListeners(1, kMiddle);
+  AddListeners(1, kEast);
+  // The route is 110 ms through the middle and 100 ms through the east.
+  ListenerReport& report = input_.listeners[0].report;
+  report.site_delays = MakeDelays(kMiddle, 25ms);
+  report.site_delays.SetDelay(kEast, ToCompactDelay(95ms));
+  RunSolves();
+  EXPECT_EQ(GetSite(0), kMiddle);
+  report.overhead = ToCompactDelay(42ms);
+  RunSolves();
+  EXPECT_EQ(GetSite(0), kEast);
+}
+
+TEST_F(PolicyTest, DeadlineHintsAtTheStandbyOfTheNeighborsUntilTheMixerReportsIt) {
+  AddListeners(1, kMiddle);
+  RunSolves();
+  EXPECT_TRUE(placer_->GetStandbyHints().empty());
+  AddListeners(1, kEast);
+  const auto get_hint = [&] {
+    return placer_->GetStandbyHints().at(input_.listeners[0].mixer).at(0).site;
+  };
+  RunSolves(2);
+  EXPECT_EQ(get_hint(), kEast);
+  input_.listeners[0].report.standby_hint = kEast;
+  RunSolves();
+  EXPECT_TRUE(placer_->GetStandbyHints().empty());
+  input_.listeners.pop_back();
+  RunSolves();
+  EXPECT_EQ(get_hint(), std::nullopt);
+}
+
 TEST_F(PolicyTest, DeadlineIgnoresOtherInstances) {
   AddListenerWithFastLine();
   AddListeners(1, kEast);

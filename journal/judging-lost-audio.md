@@ -40,6 +40,7 @@ together with concurrent changes to the client, left 45. They were not measured 
 | A gateway in the listener's site fails | Count each mixer there with a listener within twice the range of the speaker | Rejected: it widens the excuse, and cleared only 1 of the 7 seeds with that suspected cause |
 | The same | Read the gateway of each frame on the simulated wire, where the frame is sent | Chosen. It adds that one mixer and the link inside its site, for those frames only |
 | A paused mixer becomes a gateway again when a relay resumes. Its packets were 3 s old, which the relayed path took for its round trip | Judge their age by the clock of the direct path | Chosen: 65 gaps to 0 in that seed, simulated |
+| After a handover to a slow mixer of the same site, its new second uplink overtakes 13 frames | Send to the predecessor while that uplink attaches | Chosen. Waiting for its subscribers too changed nothing in the test. A draining predecessor can dismiss the speaker first, which still loses 3 frames there |
 
 A review narrowed two excuses. A second uplink had counted for every listener, and now counts for the sites that it
 serves. A failed successor could be any mixer, and now needs a skipped fencing token as evidence.

@@ -155,10 +155,15 @@ VoiceTargets LeaseCoordinator::SelectVoiceTargets(TimePoint now, uint8_t spurt_i
   // Until the new holder has planned the uplinks, the old holder may be the best ingress.
   if (plan_.fencing_token != holder_.token)
     add_target(links_.FindLink(predecessor_.connection_id), kAllSites);
+  SiteMask unserved_sites = 0;
   for (const SecondUplink& uplink : plan_.second_uplinks) {
     MixerLink* link = links_.FindIngressLink(now, uplink.mixer);
+    if (link == nullptr) unserved_sites |= uplink.destinations;
     if (link != nullptr && !link->IsBacklogged()) add_target(link, uplink.destinations);
   }
+  // The old holder also replaces an uplink that is still attaching, whose first frames would
+  // otherwise overtake those that passed only the new holder.
+  if (unserved_sites != 0) add_target(links_.FindLink(predecessor_.connection_id), unserved_sites);
   if (spurt_index == 0 || session_.IsThrottled(now)) spurt_routes_.ClearRoutes();
   if (const MixerLink* holder = FindHolder())
     spurt_routes_.ExtendTargets(now, holder->GetMixer().site, targets);

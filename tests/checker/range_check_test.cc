@@ -90,6 +90,15 @@ TEST_F(RangeCheckTest, CountsTheEarlierOfTwoTeleportsApartWhileItIsInFlight) {
   EXPECT_EQ(JudgeEvidence()["violations"]["out_of_range"], 0);
 }
 
+TEST_F(RangeCheckTest, TeleportInFlightDoesNotExcuseALaterOneThatHasArrived) {
+  GetPlayer(kSpeaker).waypoints.push_back({3900ms, {10, 0, 0}, MoveKind::kMove});
+  GetPlayer(kSpeaker).waypoints.push_back({3900ms, {500, 0, 0}, MoveKind::kTeleport});
+  GetPlayer(kSpeaker).access_delay = 450ms;
+  GetPlayer(kListener).waypoints.push_back({4s, {-500, 0, 0}, MoveKind::kTeleport});
+  RemoveFrames({4260ms, kEndTime});
+  EXPECT_GT(JudgeEvidence()["violations"]["out_of_range"], 0);
+}
+
 TEST_F(RangeCheckTest, LiveMuteForbidsFramesAfterOneSecondAndUnmuteRequiresThem) {
   setup.AddAudibilityChange({4s, kListener, kSpeaker, false});
   setup.AddAudibilityChange({7s, kListener, kSpeaker, true});

@@ -54,14 +54,21 @@ std::optional<Duration> BoundUplinkArrival(const RunFacts& facts, const PairAudi
 bool HasStalePosition(const RunFacts& facts, const PairAudit& pair, Duration capture_time,
                       Duration mix_time) {
   const TracePlayer& speaker = *pair.speaker->trace;
-  const Duration age = mix_time - capture_time - kFrameDuration;
+  const auto has_teleported_by = [&](Duration time) {
+    return std::ranges::any_of(speaker.waypoints, [&](const Waypoint& waypoint) {
+      return waypoint.kind == MoveKind::kTeleport &&
+             Interval{capture_time, time}.Contains(waypoint.time);
+    });
+  };
+  // Each later frame that reached the mixer, up to a teleport, gave it a newer position.
+  Duration pose_time = capture_time + kFrameDuration;
+  while (FindForwardedArrival(facts, pair, pose_time).value_or(kUnboundedTime) < mix_time &&
+         !has_teleported_by(pose_time + kFrameDuration))
+    pose_time += kFrameDuration;
+  const Duration age = mix_time - pose_time;
   if (age + 2 * kCaptureTolerance < thresholds::kPositionAge) return false;
-  const bool has_teleported = std::ranges::any_of(speaker.waypoints, [&](const Waypoint& waypoint) {
-    return waypoint.kind == MoveKind::kTeleport &&
-           Interval{capture_time, mix_time}.Contains(waypoint.time);
-  });
   const double distance = GetDistance(speaker, *pair.listener->trace, capture_time);
-  return has_teleported ||
+  return has_teleported_by(mix_time) ||
          distance + GetSpeedLimit(speaker) * ToSeconds(age) > facts.GetHearingRange();
 }
 

@@ -32,7 +32,7 @@ Duration GetLatestSendTime(const PlayerFacts& player, Duration teleport_time) {
 }
 
 // Returns the injected delay from `player` to the mixer of `conflict`: the longer of those at the
-// teleport and at the mix.
+// teleport and at the end of its flight. A delay that starts later cannot affect it.
 Duration GetTransitDelay(const RunFacts& facts, const PlayerFacts& player,
                          const PlayerFacts& listener, const TeleportConflict& conflict,
                          Duration teleport_time) {
@@ -44,7 +44,9 @@ Duration GetTransitDelay(const RunFacts& facts, const PlayerFacts& player,
     if (&player == &listener) return access_delay;
     return network.GetPathDelay(player.route_end, path, listener.route_end) - access_delay;
   };
-  return std::max(get_delay(teleport_time), get_delay(conflict.mix_time));
+  const Duration delay = get_delay(teleport_time);
+  const Duration arrival = GetLatestSendTime(player, teleport_time) + delay;
+  return std::max(delay, get_delay(std::min(arrival, conflict.mix_time)));
 }
 
 }  // namespace
@@ -70,7 +72,11 @@ bool CheckRange(const TracePlayer& listener, const TracePlayer& speaker, const M
     if (jump_time && mix_time - *jump_time <= thresholds::kReportDeadline &&
         get_min_distance(*jump_time) <= hearing_range) {
       if (std::exchange(has_conflict, true)) {
-        conflicts.back().other_teleport_time = jump_time;
+        // The earlier jump explains nothing if the later one alone separates the pair.
+        if (GetMinDistance(GetTrajectory(*player, {*jump_time - kPositionAge, mix_time}),
+                           GetTrajectory(*players[0], {mix_time - kPositionAge, mix_time})) <=
+            hearing_range)
+          conflicts.back().other_teleport_time = jump_time;
       } else {
         conflicts.push_back({speaker.id, player->id, *jump_time, mix_time, frame.entry.path});
       }

@@ -22,12 +22,17 @@ A simulated sweep of random faults at 28197ad had 85 seeds with `out_of_order/ol
 | One deadline: a mix carries its longest wait, and the client adds its own | Chosen. The mixer also omits single frames near the limit, so that one speaker does not cost a whole mix |
 | Mix a stale pose only until the speaker's next packet is due | Not built: no packet follows a spurt between mixers, so every distant pair would lose the end of each spurt |
 | A stale pose is invalid if forwarding mixers held it for over a frame | Chosen. Receivers already derive the hold time |
+| Forward the client's keepalives as evidence after a spurt | Not built: they are over a frame apart, and each uplink loss or stall would cost a frame that had arrived |
+| The speaker's mixer confirms "no teleport" to distant sites about every 10 ms, and a stale pose needs a confirmation or a frame from the last 20 ms | Chosen for markers that a stall delays after the last frames have left on time |
 
-## Remaining fault
+## Remaining faults
 
-A marker that is lost or delayed after the last frames have left on time still lets a distant mixer
-play those frames. Closing that needs a pose message after each spurt, so that silence between
-mixers can fail closed.
+- A route that is normally fresh has no confirmations. If a backlog makes its poses stale, only
+  the hold time guards them.
+- A mixer that loses a client's packets keeps confirming, so a lost teleport does not fail closed.
+- `over_budget` estimates use a joining speaker's first clock offset. In conditions 10000688 a delay
+  of 135 ms starts 149 ms after the join, and the estimate is low by half of it. In 10003499 the
+  first three frames take 152 ms on a link with 32 ms of jitter, and get no notice.
 
 ## Result (simulated)
 
@@ -35,3 +40,14 @@ Of 24 replayed seeds that failed in these classes just before the change, 3 stil
 10000577 and 10004441 (`after_teleport`) and 10000688 (`wrong_estimate` for a joining speaker).
 The checker changed too: it now counts either of two teleports as in flight, and uses the longer of
 the injected delays at the teleport and at the mix.
+
+A review found three cases in which the checker's new excuses were too wide, and closed them: a
+delay injected after the teleport had arrived, an earlier teleport that hid a later, known one, and
+a position judged stale although later frames had arrived.
+
+With confirmations, conditions 10001430, 10004441, 10005982 and 10006974 pass. Each had failed by
+under 3 ms, and 10005982 is a loss of received packets, so changed timing may explain a pass.
+`--simulate --scenario world --players 150 --seconds 12 --settle-seconds 3 --seed 7` delivers 100% before
+and after, and `inter_site_mbit_s` rises from 15.1 to 15.9. On conditions 20000011 to 20000020,
+`delivered_percent` falls by at most 0.13 in nine seeds and by 0.98 in 20000016. The two builds also
+differ by unrelated commits.

@@ -79,7 +79,9 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
       admission_.SendReplies();
       context_.tracker.ApplyWatermarks(now);
       ServiceAttachments();
-      next = std::min({next, status_time_, admission_.GetLogins().Poll()});
+      confirmer_.SendConfirmations();
+      next = std::min(
+          {next, status_time_, admission_.GetLogins().Poll(), confirmer_.GetNextSendTime()});
     } else {
       next = std::min(next, drain_.AnnounceWaitForMap());
     }
@@ -262,7 +264,8 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   IngressSelector ingress_selector_;
   LeaseManager leases_{context_};
   Admission admission_{context_, leases_};
-  UplinkReceiver receiver_{context_, leases_, admission_, ingress_selector_};
+  PoseConfirmer confirmer_{context_};
+  UplinkReceiver receiver_{context_, leases_, admission_, ingress_selector_, confirmer_};
   AttachmentPlanner planner_{context_, ingress_selector_};
   DownlinkSender sender_{context_};
   LoadReporter reporter_{context_};

@@ -28,6 +28,10 @@ class ReadProgress {
 
   // The wait of datagrams in a standing queue. It is 0 normally, and after a stall.
   Duration GetQueueDelay() const { return queue_delay_; }
+  // While the mixer is behind, datagrams from this time on may be unread.
+  TimePoint GetUnreadTime() const {
+    return behind_since_ == kDistantFuture ? poll_time_ : read_time_;
+  }
 
   // The time by which a mix must leave, if its oldest position is from `position_time`. A position
   // from far away is old when it arrives. It stays valid only while no newer one can be unread.

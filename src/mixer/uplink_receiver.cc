@@ -139,6 +139,7 @@ void UplinkReceiver::RemoveAttachment(Attachment& attachment) {
   if (attachment.emission.is_mixing) PublishDeparture(attachment);
   SetRole(attachment, AttachmentRole::kClosing);
   context_.FinishJoining(attachment);
+  confirmer_.RemoveSpeaker(attachment);
   context_.router.RemovePlayer(attachment.index);
   context_.attachments.EraseAttachment(attachment);
 }
@@ -240,11 +241,14 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment,
   frame.payload = voice.payload;
   frame.blocked = attachment.preferences.MergeBlocks(attachment.state.blocked);
   if (frame.blocked) frame.block_list_digest = frame.blocked->digest;
+  if (pose.time == attachment.GetPose().time)  // Otherwise a teleport has overtaken the frame.
+    frame.confirmed_sites = confirmer_.AddFrame(arrival, attachment, voice.destinations);
   context_.router.PublishFrame(arrival, frame, voice.destinations);
 }
 
 // Distant mixers would otherwise trust the speed limit for the frames that they still hold.
 void UplinkReceiver::PublishDeparture(const Attachment& attachment) {
+  confirmer_.RemoveSpeaker(attachment);
   context_.router.PublishFrame(context_.now, attachment.MakeEmptyFrame(context_.self->site),
                                kAllSites);
 }

@@ -2,6 +2,7 @@
 
 #include "mixer/admission.h"
 #include "mixer/ingress_selector.h"
+#include "mixer/pose_confirmer.h"
 
 namespace localemix {
 
@@ -9,11 +10,12 @@ namespace localemix {
 class UplinkReceiver {
  public:
   UplinkReceiver(MixerContext& context, LeaseManager& leases, Admission& admission,
-                 const IngressSelector& ingress_selector)
+                 const IngressSelector& ingress_selector, PoseConfirmer& confirmer)
       : context_(context),
         leases_(leases),
         admission_(admission),
-        ingress_selector_(ingress_selector) {}
+        ingress_selector_(ingress_selector),
+        confirmer_(confirmer) {}
 
   // The two steps of Node::ReceiveDatagram, for a packet of type kUplink.
   void DecryptUplink(ReceivedDatagram& datagram) const;
@@ -51,6 +53,7 @@ class UplinkReceiver {
   LeaseManager& leases_;
   Admission& admission_;
   const IngressSelector& ingress_selector_;
+  PoseConfirmer& confirmer_;
 };
 
 }  // namespace localemix

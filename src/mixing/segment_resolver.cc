@@ -26,7 +26,7 @@ const ResolvedSpeaker& SegmentResolver::ResolveSpeaker(const Speaker& speaker,
     // The client would skip a whole mix for one expired frame. Its buffer needs some of the time.
     const Duration wait = context_.now - frame.capture_time - speaker.route_delay.GetDelay();
     const bool is_expired = wait > kMaxFrameWait - 2 * kFrameDuration;
-    if (is_expired || (stale_margin > 0 && speaker.MayHaveTeleported(pose)))
+    if (is_expired || (stale_margin > 0 && speaker.MayHaveTeleported(pose, context_.now)))
       stale_margin = kMaxCoordinate;
     const float travel =
         GetDistance(pose, frame.pose) + BoundEarlierTravel(frame.pose, frame.capture_time);

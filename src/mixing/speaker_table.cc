@@ -20,6 +20,15 @@ VoiceFrame CorrectTimes(CaptureClock& clock, VoiceFrame frame) {
   return frame;
 }
 
+// `frame` is the speaker's newest.
+void UpdateConfirmation(Speaker& speaker, TimePoint arrival, const VoiceFrame& frame) {
+  speaker.confirmation_time = kDistantFuture;
+  if (frame.path.empty()) return;
+  speaker.ingress_site = frame.path[0];
+  if ((frame.confirmed_sites & ToSiteMask(frame.path[frame.path.size() - 1])) != 0)
+    speaker.confirmation_time = arrival - frame.hold_time;
+}
+
 }  // namespace
 
 std::pair<Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(TimePoint arrival,
@@ -34,6 +43,8 @@ std::pair<Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(TimePo
     speaker.route_delay.AddFrame(arrival, corrected);
     if (frame.hold_time > kFrameDuration)
       speaker.held_pose_time = std::max(speaker.held_pose_time, corrected.pose.time);
+    if (frame.sequence == speaker.buffer.GetFrames().back().sequence)
+      UpdateConfirmation(speaker, arrival, frame);
     if (speaker.best_delays != frame.best_delays) speaker.best_delays = frame.best_delays;
     if (speaker.next_due_slot == kDistantFutureSlot) waiting_.push_back(&speaker);
     ScheduleNextFrame(speaker, earliest_slot);
@@ -57,6 +68,12 @@ Speaker& SpeakerTable::FindOrAddSpeaker(const VoiceFrame& frame) {
 void SpeakerTable::ApplyTeleportMarker(const VoiceFrame& marker) {
   const auto entry = speakers_.find({marker.speaker_id, marker.stream_id});
   if (entry == speakers_.end()) return;
+  if (marker.confirmed_sites != 0) {
+    Speaker& speaker = *entry->second;
+    if (!marker.path.empty() && marker.path[0] == speaker.ingress_site)
+      speaker.confirmation_time = std::max(speaker.confirmation_time, marker.capture_time);
+    return;
+  }
   // Each of the speaker's attachments sends a marker, and a standby's has an older pose.
   TimePoint& departure_time = entry->second->departure_time;
   departure_time = std::max(departure_time, marker.pose.time + kFrameDuration);

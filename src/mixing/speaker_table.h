@@ -36,6 +36,10 @@ struct Speaker {
   TimePoint departure_time = kDistantPast;  // The speed limit does not extend an earlier pose.
   // Of the newest frame that a forwarding mixer has held. A teleport may be queued behind it.
   TimePoint held_pose_time = kDistantPast;
+  // Of the newest frame. A confirmation on another route does not bound the delay on this one.
+  SiteId ingress_site{};
+  // No teleport marker was due to arrive by then. kDistantFuture on a route without confirmations.
+  TimePoint confirmation_time = kDistantFuture;
   RouteDelay route_delay;
 
   TimePoint log_time = kDistantPast;  // Of its last PastSpurt, which it must outlive.
@@ -51,8 +55,9 @@ struct Speaker {
     return is_replaced ? buffer.GetFrames().back().pose : frame.pose;
   }
   // True if the speed limit does not bound the speaker's distance from `pose`.
-  bool MayHaveTeleported(const VerifiedPose& pose) const {
-    return pose.time < departure_time || pose.time <= held_pose_time;
+  bool MayHaveTeleported(const VerifiedPose& pose, TimePoint now) const {
+    return pose.time < departure_time || pose.time <= held_pose_time ||
+           now - kFrameDuration > confirmation_time;
   }
 };
 

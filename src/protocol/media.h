@@ -80,8 +80,11 @@ struct VoiceFrame {
   ByteView payload;
   UplinkLead lead;
   Duration hold_time{};  // Its wait in the mixers that have forwarded it. Each receiver derives it.
+  // The sites that mix a stale pose only within kFrameDuration of a frame or a confirmation.
+  SiteMask confirmed_sites = 0;
 
-  // Such a frame has no audio. It says that the speaker has teleported away from `pose`.
+  // Such a frame has no audio. It says that the speaker has teleported away from `pose`. With
+  // `confirmed_sites` it instead confirms that no teleport was due to arrive by `capture_time`.
   bool IsTeleportMarker() const { return payload.empty(); }
 };
 

@@ -72,6 +72,7 @@ void FrameForwarder::ReceiveMessage(const PeerPacketInfo& packet, ByteView messa
   }
   frame.capture_time -= packet.clock_offset;
   frame.pose.time -= packet.clock_offset;
+  if (frame.IsTeleportMarker()) frame.capture_time = packet.arrival - frame.hold_time;
   if (packet.relay != kNoNode) AppendSite(packet.relay, frame);
   AppendSite(directory_.GetLocalId(), frame);
   if (!fan_out.empty()) EncodeFrame(packet.arrival - frame.hold_time, frame);

@@ -9,7 +9,7 @@ auto TiePlainFields(Frame& frame) {
   return std::tie(frame.speaker_id, frame.stream_id, frame.sequence, frame.spurt_index,
                   frame.is_performer, frame.is_joining, frame.capture_time, frame.lead,
                   frame.pose.instance, frame.pose.pose, frame.pose.max_speed, frame.best_delays,
-                  frame.path, frame.payload, frame.block_list_digest);
+                  frame.path, frame.payload, frame.block_list_digest, frame.confirmed_sites);
 }
 
 }  // namespace

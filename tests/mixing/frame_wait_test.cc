@@ -34,6 +34,34 @@ TEST_F(FrameWaitTest, StalePoseIsInvalidOnlyIfAForwardingMixerHasHeldIt) {
   EXPECT_THAT(listener.ListUnexplainedFrames(held, 50), IsEmpty());
 }
 
+TEST_F(FrameWaitTest, StaleEndOfSpurtIsMixedOnlyWhileConfirmationsArrive) {
+  std::array<VoiceFrame, 2> markers;
+  const auto add_speaker = [&](VoiceFrame& marker) -> Player& {
+    Player& speaker = AddSpeaker(250ms, 0ms);
+    speaker.corrupt_frame = [&marker](VoiceFrame& frame) {
+      frame.path = {SiteId{}};
+      frame.confirmed_sites = kAllSites;
+      frame.lead.required = ToCompactDelay(40ms);
+      marker = frame;
+      marker.payload = {};
+    };
+    return speaker;
+  };
+  Player& confirmed = add_speaker(markers[0]);
+  Player& stalled = add_speaker(markers[1]);
+  harness.RunFor(1s);
+  confirmed.is_talking = stalled.is_talking = false;
+  for (int index = 0; index < 50; ++index) {
+    markers[0].capture_time = harness.GetTime();
+    harness.GetEngine().InsertFrame(harness.GetTime(), markers[0]);
+    harness.RunFor(10ms);
+  }
+  harness.Drain();
+  EXPECT_THAT(listener.ListHeardFrames(confirmed), SizeIs(50));
+  EXPECT_THAT(listener.ListHeardFrames(stalled), SizeIs(testing::AnyOf(47, 48, 49)));
+  EXPECT_THAT(listener.ListUnexplainedFrames(stalled, 50), IsEmpty());
+}
+
 TEST_F(FrameWaitTest, RouteDelayIsNoWait) {
   const Player& speaker = AddSpeaker(600ms, 0ms);
   harness.RunFor(1s);

@@ -30,8 +30,10 @@ void ListenerCompleteness::FinishMixing(TimePoint now, TimePoint successor_start
 }
 
 void ListenerCompleteness::CloseWindow(TimePoint now) {
-  // Frames that are no older than those in the listener's mixes are on a long route, not held up.
-  open_max_delay_ = std::max(open_max_delay_, GetMaxFrameAge() + 2 * kFrameDuration);
+  // Frames that are no older than those of a satellite link, or than those in the listener's mixes,
+  // are merely on a long route.
+  open_max_delay_ =
+      std::max(open_max_delay_, std::max(kUplinkTimeout, GetMaxFrameAge()) + 5 * kFrameDuration);
   if (open_reach_ && now > checked_end_) windows_.push_back({now, *open_reach_, open_max_delay_});
   open_max_delay_ = kEvidenceTimeout;
   open_reach_.reset();

@@ -34,7 +34,9 @@ class CompletenessTest : public testing::Test {
   TimePoint SpeakDelayedFrame(Duration delay) {
     const uint32_t sequence = sequence_;
     const TimePoint capture_time = Speak(1, 0);
+    reaches_mixer_ = false;
     RunFor(delay - kFrameDuration);
+    reaches_mixer_ = true;
     tracker_.AddFrame(now_, PlayerId{}, 0, sequence);
     return capture_time;
   }
@@ -198,12 +200,15 @@ TEST_F(CompletenessTest, SuccessorCertifiesOnlyWhatItsPredecessorConfirms) {
 
 TEST_F(CompletenessTest, ExcludesADelayedFrameOnlyForAFastListener) {
   RunFor(1s);
-  const TimePoint standing_time = SpeakDelayedFrame(260ms);
+  const TimePoint standing_time = SpeakDelayedFrame(700ms);
   RunFor(2s);
   max_delay_ = 240ms;
-  const TimePoint moving_time = SpeakDelayedFrame(260ms);
+  const TimePoint moving_time = SpeakDelayedFrame(700ms);
+  RunFor(2s);
+  const TimePoint satellite_time = SpeakDelayedFrame(400ms);
   RunFor(2s);
   EXPECT_TRUE(IsCertified(standing_time));
+  EXPECT_TRUE(IsCertified(satellite_time));
   EXPECT_FALSE(IsCertified(moving_time));
   EXPECT_TRUE(IsCertified(moving_time + kFrameDuration));
 }

@@ -7,6 +7,12 @@
 namespace localemix {
 
 // Runs the bots, and serves the playground's page, its site controls and its visitors.
+//
+//   GET /v1/cluster                       The hearing range and the state of each site.
+//   POST /v1/sites/{index}/{kill,start}   Kills or starts the site's processes.
+//   GET /v1/sites/{index}/voice           A WebSocket with one client, which prefers that site.
+//
+// These routes require the token: as a bearer token, or for the WebSocket as `access_token`.
 class PlaygroundServer {
  public:
   static constexpr size_t kMaxVisitors = 8;

@@ -1,6 +1,11 @@
 #pragma once
 
-// Translates between a page's WebSocket messages and the C API. See docs/playground.md.
+// Translates between a page's WebSocket messages and the C API. Each message gets one reply, so the
+// browser's audio device paces the library as a game's does.
+//
+// A binary message holds mono 32-bit float samples at 48 kHz, and its reply as many stereo frames
+// of the mix. A text message is JSON with `x`, `y`, `velocity_x`, `velocity_y`, `yaw` and
+// `is_talking`. Its reply has the client's status, its new events and the other avatars.
 
 #include "playground/avatar.h"
 #include "playground/web_socket.h"

@@ -46,8 +46,10 @@ delay injected after the teleport had arrived, an earlier teleport that hid a la
 a position judged stale although later frames had arrived.
 
 With confirmations, conditions 10001430, 10004441, 10005982 and 10006974 pass. Each had failed by
-under 3 ms, and 10005982 is a loss of received packets, so changed timing may explain a pass.
+under 3 ms. With confirmations disabled in the same build only 10004441 fails, so changed timing
+explains the other three.
 `--simulate --scenario world --players 150 --seconds 12 --settle-seconds 3 --seed 7` delivers 100% before
 and after, and `inter_site_mbit_s` rises from 15.1 to 15.9. On conditions 20000011 to 20000020,
 `delivered_percent` falls by at most 0.13 in nine seeds and by 0.98 in 20000016. The two builds also
-differ by unrelated commits.
+differ by unrelated commits, but disabling confirmations restores 100% in 20000016, which has a
+`lose` fault on a mixer.

@@ -6,7 +6,7 @@ differences mean nothing.
 ## Sending
 
 `network_benchmark`, on loopback, which includes the receiver's share of the kernel's work.
-Microseconds per datagram of 200 bytes, as the median of three runs, in two sessions:
+Microseconds per datagram of 200 bytes, as the median of three runs, measured twice:
 
 | Method | Batch of 4 | Batch of 32 |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Random fault schedules
 
 The goal was no violation in 10,000 simulated schedules (the sweep of `docs/simulator.md`). No schedule
-or workload changed, and one check became stricter in the third round. Other changes landed between these runs too.
+or workload changed, and one check became stricter with the third set of fixes. Other changes landed between these runs too.
 
 | Simulated runs | Before | After |
 |---|---|---|
@@ -41,9 +41,9 @@ is known only from the seed that it was traced in.
 - Dating a link's loss from the voice before the revealing packet (for 3278), and publishing the
   departure from every ingress (for 3477), changed neither seed. Reverted.
 
-## Second round
+## Second set of fixes
 
-A sweep of seeds 1-10,000 had 52 failures. This round took the 43 outside `after_teleport` and
+A sweep of seeds 1-10,000 had 52 failures. These fixes addressed the 43 outside `after_teleport` and
 `late_but_arrived`, and 13 of those still fail. That overstates the gain: any change of timing makes
 some seeds pass and others fail. Seeds 10,001-12,500, which no fix had used, went from 16 failures to
 9, measured before the last fix or two below. With those, and with `late` notices suppressed for 500 ms
@@ -63,7 +63,7 @@ after a teleport, 12 fail. The full sweep was not repeated.
 
 390, 510, 920, 3472, 3487 and 9648 pass without a fix aimed at them, so their causes may remain.
 
-## Third round
+## Third set of fixes
 
 Seeds 1-10,000 had 26 failures, half of them `incomplete_over_2s`. [spurt-records.md](spurt-records.md)
 has the redesign that removed that class. The blanket notices had also hidden other faults.
@@ -102,7 +102,7 @@ What did not work:
 - In one version the pose before a teleport was recorded after the new one had been applied. A handover in
   the next 500 ms then repeated frames (103218).
 
-## Fourth round
+## Fourth set of fixes
 
 Eight seeds were open. Five were gaps, which [standby-selection.md](standby-selection.md) covers, and
 [notice-dating.md](notice-dating.md) has the wrong `late` notices. The others:
@@ -164,7 +164,7 @@ The last five sweeps had one gap in 140,000 seeds. The goal of no failure in 30,
 Real runs of 30 minutes with 300 players: before, each of seeds 32 to 35 had violations. With the new standby selection, only 34 did.
 At b2fc79c, 32 and 33 are clean, and 34 is not.
 
-## Fifth round
+## Fifth set of fixes
 
 The first seven rows were also run without the changes of timing, so their seeds pass by the fix and not by chance.
 
@@ -216,7 +216,7 @@ whereas 12 sites, `sydney-frankfurt` and runs of 60 s failed once in over 3,500.
 
 So the rate in the small world has hardly fallen: each sweep finds other causes.
 
-One of four real 30-minute runs in the middle of this round had 88 wrong refusals, with about 200 listeners on a mixer of one thread.
+One of four real 30-minute runs made between these fixes had 88 wrong refusals, with about 200 listeners on a mixer of one thread.
 
 ## Open
 

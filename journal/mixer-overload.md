@@ -1,5 +1,7 @@
 # A mixer with too few cores for its listeners
 
+[Deadlines and budgets](safe-overload.md) have since replaced the ladder and the stall detector.
+
 ## Problem
 
 A run on a contended host omitted frames without a notice. It is reproduced by giving one thread more

@@ -1,5 +1,7 @@
 # Dating of `late` notices
 
+[Watermarks](completeness.md) have since replaced this mechanism.
+
 A `late` notice names frames by capture time, which passes three clock offsets: speaker to ingress, ingress to holder,
 and holder to listener. A total error above 9 ms misses the lost frame, and one above 11 ms covers a played one. That was
 the largest class of failures in random schedules (4 of 7), and two of four 30-minute real runs had it.

@@ -147,5 +147,5 @@ passed 55 of 55 at 6304f38.
 | `OutageReporterTest` requires a notice to reach back 800 ms instead of 1 s | Accepted. It follows the narrower notice, and the omission check is unchanged |
 | Placement tests follow the new load model | Mostly as strict. Looser: an inverse has a tolerance of 0.02 instead of 0.001, and the fairness test's workload changed twice |
 
-After the last change, the authors ran the same scripts with new seeds. All 10 runs were valid, and 55 of 55 cluster checks passed.
+After the last change, the same scripts were rerun, not independently, with new seeds. All 10 runs were valid, and 55 of 55 cluster checks passed.
 `tools/checker` found no violation, but the independent checker found four unjustified `incomplete` notices of 58 ms, each the edge of a loss.

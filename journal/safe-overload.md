@@ -31,9 +31,6 @@ With a configured capacity four times too high, nearly all of 1,000 players were
 delivered once they did. Each listener now reserves a whole mix, at costs scaled by a calibration: 36% are refused, and 99.94%
 is delivered. The price: in a sparse `world` on five mixers, 27% of 900 gradual joins are admitted, where over 30% had run cleanly.
 
-With the calibration alone, a simulated `city-loss` of 1,000 players (`--cpu-delay --cost-scale 4`, 12 mixers of one thread)
-refused 36% of the joins and delivered 99.94% of the frames. Its longest failover gap was 536 ms.
-
 ## A throttled mixer
 
 13 random schedules in which a mixer keeps 1-2% of its CPU time, simulated. These seeds also guided the changes.

@@ -1,5 +1,7 @@
 # Reporting lost voice
 
+[Watermarks](completeness.md) have since replaced this mechanism.
+
 ## Problem
 
 A listener must be told of every frame that its mix lacks. A later frame of the spurt reveals a gap, but

@@ -1,6 +1,6 @@
 # Standby selection and the time budget of a gap
 
-Five open fault seeds had gaps of 2.08 to 2.25 s. Earlier rounds had fixed such seeds one at a time, which left
+Five open fault seeds had gaps of 2.08 to 2.25 s. Earlier changes had fixed such seeds one at a time, which left
 six functions that each chose a standby: the plan's, a join backup, fallback links, spare links, a replacement for a doubtful
 standby, and the nearest mixer. They disagreed. In seed 503131, a speaker on an isolated mixer tried two dead mixers in turn
 for 1.4 s, although two working links were open.

@@ -71,7 +71,7 @@ put a third mixer's failure on the path to a complete mix, so I left it.
 
 ## Source of each coefficient
 
-| Event loop | Exact timers. Datagrams wake a server at most once in 1.25 ms. A poll takes no time, except with [`--cpu-delay`](#cpu-delay) |
+| Event loop | Exact timers. Datagrams wake a server at most once in 1.25 ms. A poll takes no time, except with [`--cpu-delay`](../docs/simulator.md) |
 | Encryption | Packets carry a tag that detects a wrong key or nonce. Tokens and handshakes use the real algorithms |
 | Codec | As `--codec` says |
 | Mixer's disk | An epoch is durable 5 ms after it is written |
@@ -86,7 +86,7 @@ cover those cases.
 ## Cost model
 
 A mixer's CPU time is a linear function of its counters, with Opus at its default settings whatever
-`--codec` says. [Placement](placement.md#load-and-capacity) uses the same table, in `src/placement/mixer_cost.cc`.
+`--codec` says. [Placement](../docs/placement.md) uses the same table, in `src/placement/mixer_cost.cc`.
 This script fits the totals to real mixer processes under eight workloads, in about 2 minutes on 8 cores:
 
 ```sh

@@ -1,4 +1,4 @@
-// The messages of docs/playground.md.
+// The messages of src/playground/visitor_bridge.h.
 
 /**
  * @typedef {{id: number, name: string, is_running: boolean, is_ready: boolean, is_needed: boolean}}

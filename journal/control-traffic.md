@@ -100,6 +100,35 @@ On real processes we confined the whole run to 6 cores for 3 s. With the first o
 With both, and the generator's, its packet rate was near normal after 8 s. With only 20 cores throughout, the join still collapses for good:
 the steady load alone needs 15.
 
+| `SaturationTest`, `SaturatedClusterTest`: 3 s at a quarter of the normal packet rate | Capacity afterwards | Recovery within |
+|---|---|---|
+| Links between 48 mixers | 1.5 times the normal rate | 6 s |
+| All links of 6 mixers and 54 clients | Twice the normal rate | 12 s |
+
+Both are simulated, with a shared queue of up to 400 ms.
+
+## Growth with the cluster
+
+`routing_benchmark --seconds 10` of version 0.1.0, simulated, per mixer and second, one run each. Each player is active in
+its nearest site and dormant in the next, and a site's mixers share the world in 2 km regions.
+
+| Mixers, players | 12, 20,000 | 120, 200,000 | 600, 1,000,000 |
+|---|---|---|---|
+| Heartbeats and their relaying, packets (`--players 1`) | 425 | 604 | 615 |
+| All packets, without voice | 699 | 1,859 | 1,934 |
+| Subscription and presence records, Mbit | 1.2 | 2.0 | 2.2 |
+| Presence alone, Mbit | Under 0.001 | 0.02 | 0.11 |
+| Reliable messages | 70 | 715 | 2,657 |
+| All traffic, without voice, Mbit | 1.8 | 5.5 | 7.0 |
+| Frames forwarded | 38,000 | 39,900 | 40,700 |
+| All packets, with voice | 14,700 | 35,300 | 38,800 |
+| All traffic, with voice, Mbit | 71 | 87 | 92 |
+| CPU time without and with voice, ms | 22, 166 | 61, 567 | 113, 698 |
+
+Presence goes to every peer, so its bytes, the messages and their CPU time still grow with the cluster. So do
+login announcements, which the benchmark omits. CPU time is measured on one AMD EPYC core that runs all mixers,
+with cold caches. It includes encryption and the virtual network, and no system calls.
+
 ## Left
 
 Faster joins have since added client packets, which are now 525,000 of the 745,000 simulated at the join's peak. Omitting a site's third probe

@@ -34,11 +34,12 @@ std::string EncodeProtobuf(std::initializer_list<ProtobufField> fields) {
 ProtobufFields::ProtobufFields(std::string_view input) {
   try {
     for (protozero::pbf_reader reader(input.data(), input.size()); reader.next();) {
+      const uint64_t number = reader.tag();  // Valid only until the value is read.
       if (reader.wire_type() == protozero::pbf_wire_type::varint) {
-        fields_.push_back({reader.tag(), reader.get_uint64()});
+        fields_.push_back({number, reader.get_uint64()});
       } else if (reader.wire_type() == protozero::pbf_wire_type::length_delimited) {
         const protozero::data_view bytes = reader.get_view();
-        fields_.push_back({reader.tag(), std::string_view(bytes.data(), bytes.size())});
+        fields_.push_back({number, std::string_view(bytes.data(), bytes.size())});
       } else {
         reader.skip();
       }

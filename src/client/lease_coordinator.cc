@@ -352,6 +352,8 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
     session_.access.ResetLossRate();
     gap_time_ = now;
   }
+  // The standby has room, so the overload was the holder's alone.
+  if (holder != nullptr && HasFallenBehind(now, *holder)) session_.throttle_end = kDistantPast;
   holder_ = {target->GetConnectionId(), target->GetMixer().id,
              grantor_.IssueUnconditionalToken(now, target->GetAttachmentId())};
   successor_ = predecessor_ = {};

@@ -47,13 +47,15 @@ struct MixerReport {
   bool is_overloaded = false;
   bool is_draining = false;
   bool is_isolated = false;
+  bool is_unfit = false;  // Its host is far slower than the others.
   uint64_t failover_count = 0;  // Leases taken over, since the process started.
   uint64_t handover_count = 0;
   SiteDelays site_delays;
   uint32_t measured_capacity =
       0;  // In listeners like its present ones. At most the configured one.
   LOCALEMIX_FIELDS(epoch, listener_count, standby_count, utilization, is_overloaded, is_draining,
-                   is_isolated, failover_count, handover_count, site_delays, measured_capacity)
+                   is_isolated, is_unfit, failover_count, handover_count, site_delays,
+                   measured_capacity)
 };
 
 using Report = std::variant<MixerReport, ListenerReports>;

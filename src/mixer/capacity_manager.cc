@@ -41,8 +41,16 @@ void CapacityManager::UpdateLedger(const Member& self, uint32_t calibrated_capac
       leaving_count_ += plan.evacuation != Evacuation::kNone ? 1 : 0;
     }
   });
+  const PeerCapacities::Summary summary = peers_.SummarizePeers(members);
+  peer_cost_scale_ = summary.median_cost_scale;
+  is_unfit_ = fitness_.IsUnfit() && summary.free_count > counts.reserved_count;
+  if (is_unfit_) counts.capacity = 0;
   ledger_.SetCounts(counts);
-  peers_.AdvertiseCapacity(self.id, members, ledger_);
+  peers_.AdvertiseCapacity(self.id, members,
+                           {.free_count = ledger_.CountFree(),
+                            .accepts_joins = !is_unfit_ && ledger_.CountFreeForJoins() > 0,
+                            .is_unfit = is_unfit_,
+                            .cost_scale = static_cast<float>(fitness_.GetCostScale())});
 }
 
 void CapacityManager::AddReservation(Attachment& attachment) {

@@ -2,17 +2,28 @@
 
 #include "mixer/attachment_table.h"
 #include "mixer/capacity_estimator.h"
+#include "mixer/fitness_monitor.h"
 #include "mixer/peer_capacities.h"
+#include "mixer/reservation_ledger.h"
 
 namespace localemix {
+
+// About 100 ms of a mixer's load. See CapacityEstimator and FitnessMonitor.
+struct LoadSample {
+  double utilization = 0;
+  double modeled_utilization = 0;
+  double speed = 1;
+  uint32_t listener_count = 0;
+};
 
 // Keeps a mixer's ReservationLedger in step with its attachments and its measured capacity.
 class CapacityManager {
  public:
   explicit CapacityManager(PeerNetwork& network) : peers_(network) {}
 
-  void AddSample(double utilization, uint32_t listener_count, double speed) {
-    estimator_.AddSample(utilization, listener_count, speed);
+  void AddSample(const LoadSample& sample) {
+    estimator_.AddSample(sample.utilization, sample.listener_count, sample.speed);
+    fitness_.AddSample(sample.utilization, sample.modeled_utilization, peer_cost_scale_);
   }
   // Call about every 100 ms. Counts the attachments, and advertises the free capacity.
   void UpdateLedger(const Member& self, uint32_t calibrated_capacity,
@@ -24,11 +35,14 @@ class CapacityManager {
   // Returns whether one more listener should move to its standby, and if so counts it as leaving.
   bool AcquireSheddingQuota();
 
+  // Whether its host is too slow, and the other mixers have room for all of its listeners. Its
+  // capacity is then 0.
+  bool IsUnfit() const { return is_unfit_; }
   // Whether the mixer lacks the time for its present listeners.
   bool IsSaturated() const { return estimator_.IsSaturated(); }
   // Whether it is saturated, or has more excess listeners than noise in the measurement explains.
   bool NeedsShedding() const {
-    return IsSaturated() ||
+    return is_unfit_ || IsSaturated() ||
            (estimator_.IsAccurate() && ledger_.CountExcess() > ledger_.GetCapacity() / 8);
   }
   // Whether it is saturated, with time for under half of its listeners.
@@ -41,8 +55,11 @@ class CapacityManager {
 
  private:
   CapacityEstimator estimator_;
+  FitnessMonitor fitness_;
   ReservationLedger ledger_;
   PeerCapacities peers_;
+  double peer_cost_scale_ = 1;
+  bool is_unfit_ = false;
   uint32_t leaving_count_ = 0;  // Listeners that are being evacuated.
 };
 

@@ -20,8 +20,11 @@ Readiness GetReadiness(const MixerContext& context, const Attachment& attachment
                         context.now >= attachment.emission.subscribed_time + kWarmUpTime;
   const bool has_room = attachment.has_reservation || context.capacity.GetLedger().CountFree() > 0;
   // This backlog makes listeners fail over, which unlike a handover takes none of the mixer's time.
-  const Duration backlog = std::max<Duration>(
-      context.reading.GetQueueDelay(), context.capacity.HasCollapsed() ? kMaxPositionAge : 0us);
+  // It makes other clients avoid the mixer as a standby and an ingress.
+  const bool is_starved =
+      context.capacity.HasCollapsed() || (status.is_unfit && !attachment.emission.is_mixing);
+  const Duration backlog =
+      std::max<Duration>(context.reading.GetQueueDelay(), is_starved ? kMaxPositionAge : 0us);
   return Readiness::Pack(is_ready, context.network.GetPartitionSites(),
                          {.is_full = !has_room || context.IsBacklogged(), .backlog = backlog});
 }

@@ -55,6 +55,7 @@ void LoadReporter::SendReports() {
                   .is_overloaded = status.is_overloaded,
                   .is_draining = status.is_draining,
                   .is_isolated = status.is_isolated,
+                  .is_unfit = status.is_unfit,
                   .failover_count = status.failovers,
                   .handover_count = status.handovers,
                   .site_delays = context_.network.GetSiteMatrix()[ToInteger(context_.self->site)],

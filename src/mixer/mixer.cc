@@ -8,6 +8,7 @@
 #include "mixer/join_redirector.h"
 #include "mixer/load_reporter.h"
 #include "mixer/uplink_receiver.h"
+#include "mixer/work_counter.h"
 #include "mixing/timeline.h"
 #include "protocol/version_mismatch.h"
 
@@ -70,7 +71,9 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   TimePoint Poll(TimePoint now) {
     context_.now = now;
     context_.reading.FinishReading(now);
-    context_.network.SetBacklogged(context_.reading.GetQueueDelay() > kMaxForwardingBacklog);
+    ++poll_count_;
+    context_.network.SetBacklogged(context_.status.is_unfit || context_.status.is_isolated ||
+                                   context_.reading.GetQueueDelay() > kMaxForwardingBacklog);
     TimePoint next = context_.follower.Poll(now);
     if (context_.follower.HasCaughtUp() && context_.GetMap().GetEpoch() != context_.status.epoch)
       ApplyMap();
@@ -98,8 +101,10 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
 
   void SetUtilization(TimePoint now, double utilization) {
     context_.engine.SetUtilization(now, utilization);
-    context_.capacity.AddSample(utilization, context_.status.listener_count,
-                                context_.engine.GetSpeed());
+    context_.capacity.AddSample({.utilization = utilization,
+                                 .modeled_utilization = TakeModeledUtilization(now),
+                                 .speed = context_.engine.GetSpeed(),
+                                 .listener_count = context_.status.listener_count});
     context_.utilization = static_cast<float>(utilization);
   }
 
@@ -126,6 +131,15 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   const LocaleMap& GetMap() const { return context_.GetMap(); }
 
  private:
+  // The busy share that the cost model gives for the work since the previous call.
+  double TakeModeledUtilization(TimePoint now) {
+    const MixerCost total = EstimateMixerCost(CountWork(GetStatus(), poll_count_));
+    const MixerCost cost = total - std::exchange(sampled_cost_, total);
+    const std::optional<TimePoint> start = std::exchange(sample_time_, now);
+    if (!start || now <= *start) return 0;
+    return cost.GetBusyTime(context_.sinks.size()) / ToSeconds(now - *start);
+  }
+
   void DeliverFrame(TimePoint arrival, const VoiceFrame& frame) override {
     if (IsSanctioned(frame))
       return ReportRelease(frame.speaker_id, frame.stream_id, frame.sequence);
@@ -201,12 +215,14 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     context_.status.is_isolated = context_.network.IsIsolated();
     context_.capacity.UpdateLedger(*context_.self, context_.config.calibrated_capacity,
                                    context_.follower.GetMembers(), context_.attachments);
-    context_.status.is_overloaded = context_.capacity.IsSaturated() || context_.engine.IsRefusing();
+    context_.status.is_unfit = context_.capacity.IsUnfit();
+    context_.status.is_overloaded =
+        context_.status.is_unfit || context_.capacity.IsSaturated() || context_.engine.IsRefusing();
     context_.status.is_full = !context_.AcceptsJoins();
     context_.status.measured_capacity = context_.capacity.GetLedger().GetCapacity();
 
-    for (const NodeId peer :
-         context_.roster.UpdateMixers(context_.follower.GetMembers(), context_.network)) {
+    for (const NodeId peer : context_.roster.UpdateMixers(
+             context_.follower.GetMembers(), context_.network, context_.capacity.GetPeers())) {
       admission_.GetLogins().SendAllLogins(peer);
       redirector_.AdvertiseTo(peer);
     }
@@ -273,6 +289,9 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   JoinRedirector redirector_{context_};
   std::vector<Attachment*> serviced_;  // In the current Poll.
   TimePoint status_time_ = kDistantPast;
+  uint64_t poll_count_ = 0;
+  std::optional<TimePoint> sample_time_;  // Of the last SetUtilization.
+  MixerCost sampled_cost_;                // Of the work until `sample_time_`.
   Digest members_digest_ = 0;
   Digest sanctions_digest_ = 0;
 };

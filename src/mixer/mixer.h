@@ -30,6 +30,7 @@ struct MixerStatus {
   bool is_draining = false;
   bool is_drained = false;  // The process may exit.
   bool is_isolated = false;
+  bool is_unfit = false;           // See FitnessMonitor. Implies `is_overloaded`.
   bool is_overloaded = false;      // It lacks the time for its present listeners.
   bool is_full = false;            // It refuses joins.
   uint32_t measured_capacity = 0;  // At most the configured one.

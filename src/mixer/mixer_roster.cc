@@ -7,7 +7,8 @@
 namespace localemix {
 
 std::vector<NodeId> MixerRoster::UpdateMixers(std::span<const Member> members,
-                                              const PeerNetwork& network) {
+                                              const PeerNetwork& network,
+                                              const PeerCapacities& capacities) {
   SiteMixers available;
   std::vector<NodeId> reconnected;
   available_sites_ = 0;
@@ -15,7 +16,7 @@ std::vector<NodeId> MixerRoster::UpdateMixers(std::span<const Member> members,
     if (member.role != MemberRole::kMixer || !network.IsReachable(member.id)) continue;
     const uint32_t tag = network.GetSessionTag(member.id);
     if (std::exchange(session_tags_[member.id], tag) != tag) reconnected.push_back(member.id);
-    if (member.state != MemberState::kActive) continue;
+    if (member.state != MemberState::kActive || capacities.IsUnfit(member.id)) continue;
     available[ToInteger(member.site)].push_back({member.id, member.site, member.client_address});
     available_sites_ |= ToSiteMask(member.site);
   }

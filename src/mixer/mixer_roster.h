@@ -6,16 +6,18 @@
 #include <span>
 #include <vector>
 
+#include "mixer/peer_capacities.h"
 #include "peer/peer_network.h"
 #include "protocol/control_messages.h"
 
 namespace localemix {
 
-// The mixers that this one may send clients to: active in the map, and reachable.
+// The mixers that this one may send clients to: active in the map, reachable and fit.
 class MixerRoster {
  public:
   // Returns the mixers that are reachable in a new session, and so know no earlier message.
-  std::vector<NodeId> UpdateMixers(std::span<const Member> members, const PeerNetwork& network);
+  std::vector<NodeId> UpdateMixers(std::span<const Member> members, const PeerNetwork& network,
+                                   const PeerCapacities& capacities);
 
   // Changes whenever the available mixers do.
   uint32_t GetVersion() const { return version_; }

@@ -3,7 +3,6 @@
 #include <map>
 #include <span>
 
-#include "mixer/reservation_ledger.h"
 #include "peer/peer_network.h"
 
 namespace localemix {
@@ -12,13 +11,29 @@ namespace localemix {
 // where they fit. A mixer that has advertised nothing counts as having room.
 class PeerCapacities {
  public:
+  struct Advertisement {
+    uint32_t free_count = UINT32_MAX;
+    bool accepts_joins = true;
+    bool is_unfit = false;
+    float cost_scale = 1;  // See FitnessMonitor::GetCostScale.
+    LOCALEMIX_FIELDS(free_count, accepts_joins, is_unfit, cost_scale)
+  };
+  // Of the active, reachable mixers that have advertised.
+  struct Summary {
+    uint64_t free_count = 0;
+    double median_cost_scale = 1;
+  };
+
   explicit PeerCapacities(PeerNetwork& network);
 
-  // Call about every 100 ms. Each call sends to a part of the mixers among `members`.
+  // Call about every 100 ms. Each call sends to a part of the mixers among `members`, or to all of
+  // them if the fitness has changed.
   void AdvertiseCapacity(NodeId own_id, std::span<const Member> members,
-                         const ReservationLedger& ledger);
+                         const Advertisement& advertisement);
+  Summary SummarizePeers(std::span<const Member> members) const;
 
   bool HasRoom(NodeId mixer_id) const { return GetPeer(mixer_id).advertised.free_count > 0; }
+  bool IsUnfit(NodeId mixer_id) const { return GetPeer(mixer_id).advertised.is_unfit; }
   bool AcceptsJoins(NodeId mixer_id) const { return GetPeer(mixer_id).advertised.accepts_joins; }
 
   // Forgets the counted standbys. This mixer fails together with `site_mixer_count - 1` others, so
@@ -30,11 +45,6 @@ class PeerCapacities {
   double GetStandbyFill(NodeId mixer_id) const;
 
  private:
-  struct Advertisement {
-    uint32_t free_count = UINT32_MAX;
-    bool accepts_joins = true;
-    LOCALEMIX_FIELDS(free_count, accepts_joins)
-  };
   struct Peer {
     Advertisement advertised;
     int standby_count = 0;
@@ -46,6 +56,7 @@ class PeerCapacities {
   std::map<NodeId, Peer> peers_;
   size_t site_mixer_count_ = 1;
   size_t call_count_ = 0;
+  bool was_unfit_ = false;  // In the last advertisement.
 };
 
 }  // namespace localemix

@@ -28,7 +28,8 @@ float GetValueOr(const std::map<NodeId, float>& values, NodeId id, float default
 
 bool IsLiveMixer(const Member* member, const MixerReport& report) {
   return member != nullptr && member->role == MemberRole::kMixer &&
-         member->state == MemberState::kActive && !report.is_draining && !report.is_isolated;
+         member->state == MemberState::kActive && !report.is_draining && !report.is_isolated &&
+         !report.is_unfit;
 }
 
 // `cheer_level` is from 0 to 1.

@@ -28,6 +28,9 @@ struct MixerCost {
   double tasks = 0;   // In fork-join sections, for which that thread waits.
   double jobs = 0;    // In the background.
 
+  MixerCost operator-(const MixerCost& other) const {
+    return {serial - other.serial, tasks - other.tasks, jobs - other.jobs};
+  }
   double GetTotal() const { return serial + tasks + jobs; }
   // What EventLoop would measure as busy time.
   double GetBusyTime(size_t thread_count) const;

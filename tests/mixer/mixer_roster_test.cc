@@ -14,9 +14,10 @@ TEST(MixerRosterTest, ReportsEachSessionOnce) {
   RoutingCluster cluster(2, 1);
   cluster.StartAllNodes();
   MixerRoster roster;
+  PeerCapacities capacities(cluster.GetNetwork(0));
   const auto update_roster = [&] {
     cluster.wire.RunFor(1s);
-    return roster.UpdateMixers(cluster.members, cluster.GetNetwork(0));
+    return roster.UpdateMixers(cluster.members, cluster.GetNetwork(0), capacities);
   };
   EXPECT_THAT(update_roster(), ElementsAre(RoutingCluster::ToNodeId(1)));
 

@@ -1,6 +1,6 @@
 #include "simulator/simulated_mixer.h"
 
-#include "mixing/timeline.h"
+#include "mixer/work_counter.h"
 #include "net/event_loop.h"
 #include "server/capacity_calibration.h"
 #include "testbed/resource_usage.h"
@@ -14,25 +14,6 @@ constexpr double kSecondsPerStreamRecord = 1.2e-6;
 constexpr double kSecondsPerReliableByte = 45e-9;
 // The state machine waits for workers that are further behind.
 constexpr Duration kMaxJobBacklog = 10ms;
-
-MixerCost SubtractCost(const MixerCost& left, const MixerCost& right) {
-  return {left.serial - right.serial, left.tasks - right.tasks, left.jobs - right.jobs};
-}
-
-MixerWork CountWork(const MixerStatus& status, uint64_t poll_count) {
-  const auto to_double = [](uint64_t count) { return static_cast<double>(count); };
-  return {.polls = to_double(poll_count),
-          .received_client_packets = to_double(status.received_client_packets),
-          .received_peer_packets = to_double(status.peers.received_packets),
-          .sent_packets = to_double(status.sent_client_packets + status.peers.sent_packets),
-          .published_frames = to_double(status.router.published_frames),
-          .received_frames = to_double(status.router.received_frames),
-          .sent_frames = to_double(status.router.sent_frames),
-          .decoded_frames = to_double(status.engine.decoded_frames),
-          .mixes = to_double(status.engine.encoded_mixes),
-          .encoded_frames = to_double(status.engine.encoded_slots) / kSlotsPerFrame,
-          .pair_frames = to_double(status.engine.mixed_pair_slots) / kSlotsPerFrame};
-}
 
 }  // namespace
 
@@ -104,8 +85,7 @@ Duration SimulatedMixer::TakeBusyTime(Duration time) {
     return {};
   }
   const MixerCost total = EstimateCost();
-  const MixerCost cost =
-      SubtractCost(total, std::exchange(process_.delayed_cost, total).value_or(total));
+  const MixerCost cost = total - std::exchange(process_.delayed_cost, total).value_or(total);
   const auto to_busy_time = [&](const MixerCost& part) {
     return FromMilliseconds(1000 * config.cost_scale *
                             part.GetBusyTime(config.cluster.threads_per_mixer));
@@ -128,7 +108,7 @@ void SimulatedMixer::SyncDisk(Duration time) {
 void SimulatedMixer::ChargeCost(Duration time, TimePoint local_time) {
   const RunConfig& config = GetEnvironment().plan.GetConfig();
   const MixerCost cost = EstimateCost();
-  const MixerCost increase = SubtractCost(cost, process_.charged_cost);
+  const MixerCost increase = cost - process_.charged_cost;
   const double utilization = config.cost_scale *
                              increase.GetBusyTime(config.cluster.threads_per_mixer) /
                              ToSeconds(time - *process_.charge_time) / GetThrottle().GetShare();

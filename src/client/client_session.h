@@ -1,11 +1,13 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 
 #include "base/node.h"
 #include "base/random.h"
 #include "client/access_estimator.h"
 #include "client/client_timing.h"
+#include "protocol/congestion_detector.h"
 #include "protocol/preferences.h"
 
 namespace localemix {
@@ -33,6 +35,8 @@ struct ClientSession {
   // Until then, failures have lasted so long that overload is their likely cause. The client omits
   // the extra packets that speed up recovery, because they would sustain it.
   TimePoint throttle_end = kDistantPast;
+  // They outlive the links, because a link that opens during congestion knows no lower round trip.
+  std::map<SiteId, CongestionDetector> congestion_detectors;
 
   PacketErrorCounts dropped_packets;
 

@@ -92,9 +92,12 @@ void MixerLink::QueueMessage(const ClientMessage& message) {
 }
 
 TimePoint MixerLink::GetSendTime() const {
+  // Changes, acknowledgements and retransmissions then share the regular packets.
+  if (session_.IsThrottled(send_time_)) {
+    return send_time_ +
+           (IsPolled() && IsAttached() ? kKeepaliveInterval : kClientTiming.idle_interval);
+  }
   if (has_urgent_change_) return kDistantPast;
-  if (!IsPolled() && session_.IsThrottled(send_time_))
-    return send_time_ + kClientTiming.idle_interval;
   if (!IsAttached())
     return send_time_ + (IsPolled() && role_ != AttachmentRole::kListener
                              ? kKeepaliveInterval
@@ -213,11 +216,16 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   }
   const uint64_t packet_number = PeekPacketHeader(datagram)->packet_number;
   MeasureSendInterval(packet_number, downlink.timing);
+  const bool follows_loss = packet_number > next_packet_number_;
   CountLoss(arrival, packet_number);
   session_.RecordAnnouncement(arrival, true);
   if (downlink.timing.stamp > clock_.GetNewestStamp()) readiness_ = downlink.readiness;
   if (IsBacklogged() && role_ == AttachmentRole::kListener) session_.StartThrottling(arrival);
   clock_.ReceiveTiming(arrival, downlink.timing);
+  CongestionDetector& detector = session_.congestion_detectors[mixer_.site];
+  detector.AddSample(arrival, clock_.GetLatestRoundTrip(), follows_loss);
+  if (detector.IsCongested(arrival) && session_.IsThrottled(arrival))
+    session_.StartThrottling(arrival);
   if (role_ == AttachmentRole::kListener) {
     session_.access.AddRoundTripExcess(arrival,
                                        clock_.GetLatestRoundTrip() - clock_.GetRoundTrip());

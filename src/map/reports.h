@@ -47,7 +47,7 @@ struct MixerReport {
   bool is_overloaded = false;
   bool is_draining = false;
   bool is_isolated = false;
-  bool is_unfit = false;  // Its host is far slower than the others.
+  bool is_unfit = false;        // Its host is far slower than the others.
   uint64_t failover_count = 0;  // Leases taken over, since the process started.
   uint64_t handover_count = 0;
   SiteDelays site_delays;

@@ -108,6 +108,8 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     context_.utilization = static_cast<float>(utilization);
   }
 
+  void SetCalibratedCapacity(uint32_t capacity) { context_.config.calibrated_capacity = capacity; }
+
   void SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys) {
     context_.config.token_keys = token_keys;
     context_.config.peer_keys = peer_keys;
@@ -309,6 +311,7 @@ TimePoint Mixer::Poll(TimePoint now) { return impl_->Poll(now); }
 void Mixer::SetUtilization(TimePoint now, double utilization) {
   impl_->SetUtilization(now, utilization);
 }
+void Mixer::SetCalibratedCapacity(uint32_t capacity) { impl_->SetCalibratedCapacity(capacity); }
 void Mixer::SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys) {
   impl_->SetKeys(token_keys, peer_keys);
 }

@@ -70,6 +70,8 @@ class Mixer : public TwoStepNode {
 
   // The busy share of the driver's time. Call about every 100 ms.
   void SetUtilization(TimePoint now, double utilization);
+  // Replaces MixerConfig::calibrated_capacity.
+  void SetCalibratedCapacity(uint32_t capacity);
   void SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys);
   // Hands every listener over and refuses new ones. Finished when `is_drained`.
   void StartDrain();

@@ -55,6 +55,9 @@ void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const Pee
   loss_monitor_.CountPacket(arrival, distance);
   state_.highest_packet_number = std::max(state_.highest_packet_number, header.packet_number);
   health_.ReceiveState(arrival, header.relay, preamble);
+  if (const ClockSync& clock = health_.GetDirectPath().GetClock();
+      header.relay == kNoNode && clock.IsSynchronized())
+    congestion_detector_.AddSample(arrival, clock.GetLatestRoundTrip(), distance > 1);
   ReportHealthChanges();
   if (starts_session) output_.HandleSessionStart(peer_);
   ReceiveRecords(MakePacketInfo(arrival, header.relay), reader);
@@ -207,7 +210,14 @@ TimePoint PeerLink::SendBatches(TimePoint now) {
     if (!CanSendMessages()) return;
     SendPacket(now, relay, records, voice_count > 0 ? kVoiceFollowUpInterval : kNoHeartbeats);
   };
-  if (!batcher.HasUnpacedRecord() && !health_.GetPath(relay).IsHeartbeatDue(now)) {
+  const bool is_heartbeat_due = health_.GetPath(relay).IsHeartbeatDue(now);
+  // On a congested link, even voice waits, so that the link sends no more than an idle one.
+  if (const TimePoint send_time = batch_time_ + kFastHeartbeatInterval;
+      congestion_detector_.IsCongested(now) && now < send_time && !is_heartbeat_due) {
+    batcher.DrainFullBatches(send_batch);
+    return send_time;
+  }
+  if (!batcher.HasUnpacedRecord() && !is_heartbeat_due) {
     const Duration interval = health_.GetPolicy().bundling.pacing_interval;
     if (const TimePoint send_time = pacer_.GetSendTime(now, interval); send_time > now) {
       batcher.DrainFullBatches(send_batch);
@@ -215,6 +225,7 @@ TimePoint PeerLink::SendBatches(TimePoint now) {
     }
     pacer_.ConsumeToken(now, interval);
   }
+  batch_time_ = now;
   batcher.DrainBatches(send_batch);
   return kDistantFuture;
 }

@@ -13,6 +13,7 @@
 #include "peer/record_batcher.h"
 #include "peer/reliable_receiver.h"
 #include "peer/reliable_sender.h"
+#include "protocol/congestion_detector.h"
 
 namespace localemix {
 
@@ -107,6 +108,8 @@ class PeerLink {
   ProbeBudget& probe_budget_;
   LinkOutput& output_;
   LinkHealth health_;
+  CongestionDetector congestion_detector_;
+  TimePoint batch_time_ = kDistantPast;  // When the waiting records were last sent.
   LossMonitor loss_monitor_{/*max_loss_percent=*/20};
   SessionState state_;
   PacketPacer pacer_;

@@ -16,10 +16,14 @@ class MixReceiverTest : public testing::Test, public ClientObserver {
 
   void ReceiveMix(Duration max_wait, Duration lag) {
     now_ += kFrameDuration;
+    ReceivePacket(sequence_++, now_ - 10ms, max_wait, lag);
+  }
+
+  void ReceivePacket(uint32_t sequence, TimePoint stamp, Duration max_wait, Duration lag) {
     Downlink downlink;
-    downlink.timing.stamp = now_ - 10ms;
-    downlink.emission = Emission{.fencing_token = 1, .mix_sequence = sequence_};
-    downlink.emission->completeness.mix_count = sequence_++;
+    downlink.timing.stamp = stamp;
+    downlink.emission = Emission{.fencing_token = 1, .mix_sequence = sequence};
+    downlink.emission->completeness.mix_count = sequence;
     downlink.emission->mix = Mix{.lag = lag,
                                  .slot_count = 8,
                                  .max_wait = ToCompactDelay(max_wait),
@@ -45,6 +49,21 @@ TEST_F(MixReceiverTest, SkipsAndReportsAMixWhoseTotalWaitExceedsTheLimit) {
   EXPECT_THAT(played_sequences_, testing::ElementsAre(0, 1, 3));
   EXPECT_THAT(notices_,
               testing::ElementsAre(testing::Field(&Notice::reason, NoticeReason::kIncomplete)));
+}
+
+TEST_F(MixReceiverTest, PlaysAReorderedBurstAfterAMixerStall) {
+  for (Duration lag = 1ms; lag <= 30ms; lag += 1ms) {
+    for (int index = 0; index < 50; ++index) ReceiveMix(0ms, 0ms);
+    const TimePoint steady_arrival = now_ + 2 * kFrameDuration;
+    now_ = steady_arrival + lag;
+    const TimePoint stamp = now_ - 10ms;
+    ReceivePacket(sequence_ + 1, stamp, 0ms, lag);
+    now_ += 1ms;
+    receiver_.Poll(now_);
+    ReceivePacket(sequence_, stamp, 0ms, lag + kFrameDuration);
+    sequence_ += 2;
+    ASSERT_EQ(played_sequences_.size(), sequence_) << "lag of " << lag / 1ms << " ms";
+  }
 }
 
 }  // namespace

@@ -46,7 +46,10 @@ TimePoint MapFollower::Poll(TimePoint now) {
     stored_epoch_ = seen_epoch;
     store_.StoreEpoch(seen_epoch);
   }
-  if (has_caught_up_) network_.SetEpoch(seen_epoch);
+  if (has_caught_up_) {
+    network_.SetEpoch(seen_epoch);
+    previous_cited_epoch_ = std::exchange(cited_epoch_, seen_epoch);
+  }
 
   if (IsCurrent()) {
     stalled_since_.reset();

@@ -44,6 +44,9 @@ class MapFollower {
   bool HasCaughtUp() const { return has_caught_up_; }
   // True while the map may be acted on: it has caught up, and no newer epoch was cited or stored.
   bool IsCurrent() const { return has_caught_up_ && GetMap().GetEpoch() >= GetHighestSeenEpoch(); }
+  // True if IsCurrent, and every packet that cites an older epoch left before the last Poll began.
+  // A decision is dated by its Poll, so it would otherwise precede those packets.
+  bool IsCitable() const { return IsCurrent() && previous_cited_epoch_ == GetMap().GetEpoch(); }
   Epoch GetHighestSeenEpoch() const;
   // The leading controller, or kNoNode.
   NodeId GetLeader() const { return GetMap().GetLeader(); }
@@ -75,10 +78,12 @@ class MapFollower {
   std::vector<NodeId> departing_mixers_;
   Digest members_digest_ = 0;
   std::map<Epoch, PendingDelta> pending_deltas_;
-  Epoch snapshot_epoch_{};  // Of the newest snapshot that `replica_` has been given.
-  Epoch applied_epoch_{};   // Of the map at the last Poll.
-  Epoch highest_epoch_;     // In a kMap message or on disk.
-  Epoch stored_epoch_;      // Passed to `store_`, or read from it.
+  Epoch snapshot_epoch_{};        // Of the newest snapshot that `replica_` has been given.
+  Epoch applied_epoch_{};         // Of the map at the last Poll.
+  Epoch highest_epoch_;           // In a kMap message or on disk.
+  Epoch cited_epoch_{};           // By packets since the last Poll.
+  Epoch previous_cited_epoch_{};  // The same for the Poll before that.
+  Epoch stored_epoch_;            // Passed to `store_`, or read from it.
   std::optional<Epoch> catch_up_epoch_;
   bool has_caught_up_ = false;
   bool needs_snapshot_ = false;

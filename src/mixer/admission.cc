@@ -200,7 +200,7 @@ void Admission::RenewCredentials(Attachment& attachment) {
 }
 
 std::optional<Address> Admission::FindReferral(const PlayerState& state) const {
-  if (!context_.IsBusy() || !context_.follower.IsCurrent()) return std::nullopt;
+  if (!context_.IsBusy() || !context_.follower.IsCitable()) return std::nullopt;
   const SiteId site = context_.self->site;
   const NodeId id =
       context_.GetMap().FindSiteMixer({state.player_id, state.instance, state.position}, site);

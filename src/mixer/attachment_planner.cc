@@ -38,7 +38,7 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
   plan.fencing_token = attachment.emission.token;
   plan.is_muted = attachment.is_muted || attachment.state.is_muted;
   // An isolated mixer's view of the others is wrong, so it keeps the last good plan.
-  const bool uses_map = context_.follower.IsCurrent() && !context_.status.is_isolated;
+  const bool uses_map = context_.follower.IsCitable() && !context_.status.is_isolated;
   if (uses_map) {
     const SiteMask subscribed_sites = context_.router.GetSubscribedSites(attachment.GetPose());
     if (now >= state.review_time || has_new_roster ||

@@ -34,6 +34,23 @@ TEST_F(ReplicationTest, SanctionReachesEveryMixerWithinOneSecondOfTheRequest) {
   }
 }
 
+TEST_F(ReplicationTest, NewEpochIsCitableOnlyFromThePollAfterItsArrival) {
+  const Epoch epoch = GetFollower().GetMap().GetEpoch();
+  GetLeader().SubmitCommand(kMute, [](const CommandResult&) {});
+  bool has_cited_new_epoch = false;
+  network.SetObserver([&](const Address&, const Address&, ByteView datagram) {
+    const auto header = PeekPeerHeader(datagram);
+    if (header && header->sender == kMixer && header->epoch > epoch &&
+        !std::exchange(has_cited_new_epoch, true)) {
+      EXPECT_TRUE(GetFollower().IsCurrent());
+      EXPECT_FALSE(GetFollower().IsCitable());
+    }
+  });
+  network.RunFor(2s);
+  EXPECT_TRUE(has_cited_new_epoch);
+  EXPECT_TRUE(GetFollower().IsCitable());
+}
+
 TEST_F(ReplicationTest, LargeDeltaCrossesToEachSiteOnce) {
   const uint64_t initial_bytes = GetLeader().GetStatus().peers.inter_site_bytes;
   for (uint64_t id = 1; id <= 4000; ++id) {

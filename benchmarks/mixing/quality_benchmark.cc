@@ -32,7 +32,7 @@ constexpr std::array<Candidate, 16> kCandidates = {{
     {24000, 0, 56000, 10ms},
     {24000, 0, 48000, 5ms},
     {24000, 0, 64000, 5ms},
-    {24000, 0, 72000, 5ms},
+    {24000, 0, 88000, 5ms},
 }};
 
 struct Outcome {

@@ -22,7 +22,9 @@ void MixDecoder::AppendMix(uint32_t fencing_token, ByteView payload) {
   if (IsSilent()) {
     std::ranges::fill(StartTransition(0, kCrossFadeLength), 0.0F);
   } else if (is_new_stream && transition_.empty()) {
-    ConcealSamples(StartTransition(kBridgeLength, kBridgeFadeLength));
+    // libopus lowers the level with each mix length that it conceals.
+    ConcealSamples(
+        StartTransition(kBridgeLength, std::min(kBridgeFadeLength, mix_length_ * 3 / 2)));
   }
   if (is_new_stream) decoder_.Reset();
   fencing_token_ = fencing_token;

@@ -37,6 +37,9 @@ std::vector<DeviceFormat> ListFormats() {
       // Several calls in each game frame.
       {.block_size = 1024, .batch_period = 50ms},
       {.sample_rate = 44100, .block_size = 512, .batch_period = 200ms}};
+  // Blocks of 100 to 130 ms make the pair marginal, so it gets mixes of 10 or 5 ms.
+  for (size_t block_size = 4800; block_size <= 6240; block_size += 240)
+    formats.push_back({.block_size = block_size});
   for (uint64_t seed = 0; seed < 2 * kSampleRates.size(); ++seed)
     formats.push_back(DrawFormat(seed));
   return formats;

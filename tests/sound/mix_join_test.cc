@@ -93,8 +93,7 @@ TEST_P(MixJoinTest, BridgesChangeOfEncoder) {
   EXPECT_THAT(FindGlitches(heard_), IsEmpty());
 }
 
-// With mixes of 5 ms, the coding noise alone exceeds the limit for a glitch.
-INSTANTIATE_TEST_SUITE_P(MixMilliseconds, MixJoinTest, testing::Values(10, 20));
+INSTANTIATE_TEST_SUITE_P(MixMilliseconds, MixJoinTest, testing::Values(5, 10, 20));
 
 }  // namespace
 }  // namespace localemix

@@ -67,7 +67,8 @@ bool HasStalePosition(const RunFacts& facts, const PairAudit& pair, Duration cap
     pose_time += kFrameDuration;
   const Duration age = mix_time - pose_time;
   if (age + 2 * kCaptureTolerance < thresholds::kPositionAge) return false;
-  const double distance = GetDistance(speaker, *pair.listener->trace, capture_time);
+  const double distance = std::max(GetDistance(speaker, *pair.listener->trace, pose_time),
+                                   GetDistance(speaker, *pair.listener->trace, mix_time));
   return has_teleported_by(mix_time) ||
          distance + GetSpeedLimit(speaker) * ToSeconds(age) > facts.GetHearingRange();
 }

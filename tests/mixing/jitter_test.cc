@@ -111,13 +111,13 @@ TEST_F(JitterTest, ReordersFramesUnderHeavyJitter) {
   EXPECT_LT(listener.recording.blended_segment_count, heard.size() / 25);
 }
 
-TEST_F(JitterTest, DelayReturnsWithinFiveSecondsOfHeavyJitter) {
+TEST_F(JitterTest, DelayReturnsWithinThreeSecondsOfHeavyJitter) {
   speaker.get_delays = [&](int index) {
     return std::vector{10ms + DrawJitter(index >= 50 && index < 200 ? 120ms : 1us)};
   };
   harness.RunFor(4s);
   EXPECT_GT(listener.ListDelays(speaker).back(), 100ms);
-  harness.RunFor(5s);
+  harness.RunFor(3s);
   EXPECT_LE(listener.ListDelays(speaker).back(), listener.ListDelays(speaker).front());
 }
 
@@ -146,7 +146,7 @@ TEST_F(JitterTest, FollowsRouteChanges) {
   const std::vector<Duration> delays = PlayWithoutLoss(7s);
   EXPECT_THAT(std::vector(delays.begin() + 50, delays.begin() + 100), Each(delays[50]));
   // So small an excess waits for a pause, until the spurt has lasted 5 s.
-  EXPECT_THAT(std::vector(delays.begin() + 325, delays.end()), Each(delays.front()));
+  EXPECT_THAT(std::vector(delays.begin() + 260, delays.end()), Each(delays.front()));
 }
 
 TEST_F(JitterTest, ShedsTheDelayOfALongDetourAtItsEnd) {
@@ -191,7 +191,7 @@ TEST_F(JitterTest, PlaysTheFramesThatAMuchShorterPathOvertakes) {
 
 TEST_F(JitterTest, DelayStaysBoundedWithAFastMicrophoneClock) {
   speaker.frame_period = kFrameDuration - 40us;
-  EXPECT_THAT(PlayWithoutLoss(60s), Each(Le(3 * kFrameDuration + 12ms + kMargin)));
+  EXPECT_THAT(PlayWithoutLoss(60s), Each(Le(2 * kFrameDuration + 12ms + kMargin)));
 }
 
 TEST_F(JitterTest, DelayStaysBoundedWithASlowMicrophoneClock) {

@@ -42,5 +42,23 @@ TEST_F(SecondUplinkTest, PredecessorCarriesVoiceWhileTheSuccessorsUplinkAttaches
   }
 }
 
+TEST_F(SecondUplinkTest, SpurtKeepsAnUplinkThatThePlanDrops) {
+  TestPlayer& speaker = AddPlayer({.site = 0, .position = {3, 0, 0}});
+  TestPlayer& listener = AddPlayer({.site = 2});
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (!IsPlayerAddress(source) && !IsPlayerAddress(destination)) link.delay *= 2;
+  };
+  WaitUntilSettled();
+  TalkFor(speaker, 3s);
+  speaker.is_talking = true;
+  RunFor(500ms);
+  const Duration delay = listener.GetLastDelay(speaker);
+  SubmitCommand(SetPolicy{Policy::kNearest});
+  TalkFor(speaker, 3s);
+  EXPECT_LT(listener.GetLastDelay(speaker), delay + 1ms);
+  TalkFor(speaker, 1s);
+  EXPECT_GT(listener.GetLastDelay(speaker), delay + 20ms);
+}
+
 }  // namespace
 }  // namespace localemix

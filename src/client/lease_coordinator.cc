@@ -164,8 +164,11 @@ VoiceTargets LeaseCoordinator::SelectVoiceTargets(TimePoint now, uint8_t spurt_i
   // The old holder also replaces an uplink that is still attaching, whose first frames would
   // otherwise overtake those that passed only the new holder.
   if (unserved_sites != 0) add_target(links_.FindLink(predecessor_.connection_id), unserved_sites);
-  if (spurt_index == 0 || session_.IsThrottled(now)) spurt_routes_.ClearRoutes();
-  if (const MixerLink* holder = FindHolder())
+  // Further copies would add to the load that may have caused a failure.
+  const bool is_failing =
+      IsHolderSuspect(now) || selector_.IsFailingRepeatedly(now) || session_.IsThrottled(now);
+  if (spurt_index == 0 || is_failing) spurt_routes_.ClearRoutes();
+  if (const MixerLink* holder = FindHolder(); holder != nullptr && !is_failing)
     spurt_routes_.ExtendTargets(now, holder->GetMixer().site, targets);
   return targets;
 }

@@ -17,7 +17,7 @@ void PlayoutScheduler::ObserveDelay(TimePoint now, Duration delay, Duration one_
 }
 
 Duration PlayoutScheduler::GetTargetDelay() const {
-  return std::min(estimator_.GetPreferredDelay(),
+  return std::min(estimator_.GetPreferredDelay(margin_),
                   estimator_.GetRequiredDelay() +
                       std::min({spare_.allowance, max_margins_[0], max_margins_[1]}));
 }
@@ -73,6 +73,8 @@ void PlayoutScheduler::ObservePairs(TimePoint now, const Mix& mix) {
                     now < period_end_ + period ? max_margins_[0] : SpareDelay::kUnlimited};
     period_end_ = now + period;
   }
+  margin_ = mix.slot_count * kSlotDuration < kFrameDuration ? kJitterConfig.short_mix_margin
+                                                            : kJitterConfig.full_margin;
   spare_ = {};
   for (const FrameStart& start : frame_starts_) {
     if (start.play_time + 2 * kFrameDuration > now) spare_.LimitTo(start.spare);

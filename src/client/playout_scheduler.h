@@ -51,6 +51,7 @@ class PlayoutScheduler {
 
   DelayEstimator estimator_;
   Duration one_way_delay_{};
+  Duration margin_ = kJitterConfig.full_margin;
   SpareDelay spare_;  // Of the tightest pair that is being played.
   // The margins that leave room for every pair of the current period and of the previous one.
   std::array<Duration, 2> max_margins_{SpareDelay::kUnlimited, SpareDelay::kUnlimited};

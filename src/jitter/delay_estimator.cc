@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <functional>
 
-#include "jitter/jitter_config.h"
-
 namespace localemix {
 namespace {
 
@@ -116,16 +114,15 @@ void DelayEstimator::UpdateEstimate() {
   auto sorted = maxima_;
   std::nth_element(sorted.begin(), sorted.begin() + interval_count_ / 2,
                    sorted.begin() + interval_count_, std::greater());
-  const Duration median_maximum = std::min<Duration>(sorted[interval_count_ / 2], floor_ + depth);
+  median_maximum_ = std::min<Duration>(sorted[interval_count_ / 2], floor_ + depth);
   // Samples fall short of the bound of their distribution, in proportion to its width.
   required_delay_ = floor_ + depth + depth / 16 + kJitterConfig.min_margin;
   // Buckets are up to a quarter of their depth apart.
   const Duration stall_depth = FindStallDepth(depth);
-  preferred_delay_ =
-      std::max(floor_ + stall_depth + std::min(stall_depth, GetBucketDepth(kBucketCount)) / 4 +
-                   kJitterConfig.min_margin,
-               median_maximum + kJitterConfig.full_margin);
-  preferred_delay_ = std::max(preferred_delay_, required_delay_);
+  stall_delay_ =
+      std::max(required_delay_, floor_ + stall_depth +
+                                    std::min(stall_depth, GetBucketDepth(kBucketCount)) / 4 +
+                                    kJitterConfig.min_margin);
 }
 
 }  // namespace localemix

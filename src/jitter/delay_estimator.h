@@ -4,7 +4,7 @@
 #include <array>
 #include <cstdint>
 
-#include "base/time.h"
+#include "jitter/jitter_config.h"
 
 namespace localemix {
 
@@ -24,8 +24,11 @@ class DelayEstimator {
   bool HasSamples() const { return interval_count_ > 0; }
   // Covers about 99% of the recent packets, so a shorter buffer would not lower a pair's p99.
   Duration GetRequiredDelay() const { return required_delay_; }
-  // Also covers recurring stalls, and has the full margin. At least GetRequiredDelay().
-  Duration GetPreferredDelay() const { return preferred_delay_; }
+  // Also covers recurring stalls, and exceeds the usual maximum by `margin`. At least
+  // GetRequiredDelay().
+  Duration GetPreferredDelay(Duration margin = kJitterConfig.full_margin) const {
+    return std::max(stall_delay_, median_maximum_ + margin);
+  }
   // Of the last two intervals.
   Duration GetRecentMaximum() const {
     return std::max(maxima_[0], maxima_[interval_count_ > 1 ? 1 : 0]);
@@ -59,7 +62,8 @@ class DelayEstimator {
   TimePoint interval_end_ = kDistantPast;
   Duration floor_{};  // The lowest of `minima_`. Depths are measured from it.
   Duration required_delay_{};
-  Duration preferred_delay_{};
+  Duration stall_delay_{};
+  Duration median_maximum_{};
   // How often the maximum rose beyond GetBucketDepth(index) from one interval to the next.
   std::array<float, kBucketCount> stall_counts_{};
 };

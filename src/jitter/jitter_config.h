@@ -21,6 +21,9 @@ struct JitterConfig {
   Duration min_margin = 750us;
   // Each buffer's margin for a pair with enough spare delay. It covers a host stall of 10 ms.
   Duration full_margin = 11ms;
+  // The client's margin during short mixes, when a marginal pair may start at any time. It
+  // covers a packet that is 5 ms late.
+  Duration short_mix_margin = 5750us;
   // What a mixer adds at most to the uplink's jitter and to the latest delays. A frame that waits
   // longer may find its listener out of range.
   Duration max_mixer_margin = 40ms;
@@ -39,6 +42,8 @@ struct JitterConfig {
   Duration max_marginal_delay = 157ms;
   // What margins and the wait for a mix should add to a marginal pair's base delay at most.
   Duration marginal_allowance = 9ms;
+  // A listener who is at least this far from some site gets short mixes before any marginal pair.
+  Duration min_distant_site_delay = 75ms;
   // A pair with a longer measured best route is not worth the shortest mixes.
   Duration max_feasible_route = 103ms;
   // Nor is one with a longer best route than this worth a splice, which disturbs other voices.

@@ -145,6 +145,9 @@ void LeaseManager::AttemptRelease(Attachment& attachment) {
   if (!state.successor || context_.now < next_release_time_ || !IsReleaseDue(attachment)) return;
   const KeyEntry* key = context_.config.peer_keys.FindSigningKey(context_.GetUnixTime());
   if (key == nullptr) return;
+  // The successor continues with whole frames.
+  if (const auto time = context_.engine.FindFrameBoundary(attachment.index); time > context_.now)
+    return context_.attachments.ScheduleService(attachment, *time);
 
   StopMixing(attachment);
   state.lease.ReleaseToken();

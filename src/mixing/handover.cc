@@ -138,7 +138,7 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
   return point;
 }
 
-int FindResumedWait(const MixContext& context, const Delivery& delivery) {
+int FindResumedWait(const MixContext& context, const Delivery& delivery, int length) {
   const auto& [listener, speaker, frame] = delivery;
   const SpeakerCursor* own_cursor = listener.resume_filter.FindCursor(speaker);
   if (own_cursor == nullptr || own_cursor->sequence + 1 != frame.sequence) return 0;
@@ -149,7 +149,7 @@ int FindResumedWait(const MixContext& context, const Delivery& delivery) {
     const BufferedFrame& last = other->buffer.GetLastReleased();
     const Slot wait = last.due_slot - frame.due_slot +
                       Slot{SubtractSequences(cursor.sequence + 1, last.sequence)} * kSlotsPerFrame;
-    if (wait < kSlotsPerFrame && listener.GetSpeakerVolume(*other, last) > 0 &&
+    if (wait < length && listener.GetSpeakerVolume(*other, last) > 0 &&
         IsWithinDistance(last.pose, listener.pose, context.world.hearing_range))
       max_wait = std::max(max_wait, wait);
   }

@@ -26,8 +26,8 @@ struct Backlog {
 Backlog CollectBacklog(const MixContext& context, const MixListener& listener, Slot first_slot);
 
 // If `delivery` continues a spurt from the listener's predecessor: the slots until the next frames
-// of all other continued spurts are due. A first mix of 20 ms that waits so long starts them
-// together, as the predecessor did, so that no pair's delay changes. Otherwise 0.
-int FindResumedWait(const MixContext& context, const Delivery& delivery);
+// of all other continued spurts are due. A first mix of `length` slots that waits so long starts
+// them together, as the predecessor did, so that no pair's delay changes. Otherwise 0.
+int FindResumedWait(const MixContext& context, const Delivery& delivery, int length);
 
 }  // namespace localemix

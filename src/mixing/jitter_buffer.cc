@@ -128,9 +128,12 @@ Slot JitterBuffer::ContinueSpurt(const BufferedFrame& frame, Slot steady_slot) c
       (steady_slot - GetRequiredSlot(frame) - 1) * kSlotDuration > spare_.limit;
   // Most spurts end before their index saturates at 5 s, and the pause then removes any excess.
   const Duration max_excess = estimator_.GetMaxExcess();
-  const bool must_shrink = exceeds_limit ||
-                           excess * kSlotDuration > max_excess * (is_long_spurt ? 1 : 4) ||
-                           GetSlotTime(steady_slot) - frame.capture_time > max_delay_ + max_excess;
+  // A margin that the listeners no longer allow is worth a step only beyond their limit.
+  const Slot preferred_slot = CeilToSlot(frame.capture_time + preferred_delay_);
+  const bool must_shrink =
+      exceeds_limit ||
+      (steady_slot - preferred_slot) * kSlotDuration > max_excess * (is_long_spurt ? 1 : 4) ||
+      GetSlotTime(steady_slot) - frame.capture_time > max_delay_ + max_excess;
   return must_shrink ? std::min(steady_slot, target_slot) : steady_slot;
 }
 

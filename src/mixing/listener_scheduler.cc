@@ -83,7 +83,7 @@ MixWindow ListenerScheduler::ChooseFirstWindow(MixListener& listener, const Spea
   const int max_count = std::max<int>(kUnstaggeredMixCount * worker_count_,
                                       mean_count + mean_count / (is_marginal ? 3 : 16) + 4);
   int wait = ChooseFirstWait(pair, frame, length);
-  if (!is_marginal) wait = std::max(wait, FindResumedWait(context_, {listener, speaker, frame}));
+  wait = std::max(wait, FindResumedWait(context_, {listener, speaker, frame}, length));
   for (int attempt = 0; attempt < length; ++attempt) {
     if (mix_counts_[GetPhase(frame.due_slot + wait)] < max_count) break;
     wait = (wait + 1) % length;

@@ -83,6 +83,8 @@ class MixEngine::Impl {
     MixListener& listener = *listeners_[index];
     listener.index = index;
     listener.SetSettings(settings, context_.slot);
+    if (context_.config.anticipates_marginal_pairs)
+      listener.length_policy.ObserveSiteDelays(settings.site_delays);
   }
 
   void SetListenerPose(ListenerIndex index, const VerifiedPose& pose) {
@@ -145,6 +147,14 @@ class MixEngine::Impl {
     const MixListener& listener = GetListener(index);
     if (listener.state == State::kStopped) return kDistantPast;
     return GetSlotTime(listener.GetPassedSlot(context_.slot));
+  }
+
+  std::optional<TimePoint> FindFrameBoundary(ListenerIndex index) const {
+    const MixListener& listener = GetListener(index);
+    const Slot end_slot = listener.length_policy.FindCommonFrameEnd();
+    if (listener.state != State::kScheduled || end_slot <= listener.window.slot)
+      return std::nullopt;
+    return GetSlotTime(std::max(end_slot - listener.window.length, listener.window.slot) + 1);
   }
 
   const PlayingPairs& GetPlayingPairs(ListenerIndex index) const {
@@ -381,6 +391,10 @@ TimePoint MixEngine::GetMixedTime(ListenerIndex listener) const {
 
 TimePoint MixEngine::GetLastVoiceTime(ListenerIndex listener) const {
   return impl_->GetLastVoiceTime(listener);
+}
+
+std::optional<TimePoint> MixEngine::FindFrameBoundary(ListenerIndex listener) const {
+  return impl_->FindFrameBoundary(listener);
 }
 
 const PlayingPairs& MixEngine::GetPlayingPairs(ListenerIndex listener) const {

@@ -19,10 +19,14 @@ using ListenerIndex = uint32_t;
 struct MixEngineConfig {
   Codec codec = Codec::kOpus;
   int complexity = 0;   // Of the Opus encoder, 0 to 10.
-  int bitrate = 40000;  // Bit/s of 20 ms mixes. Each halving of the length adds 16,000.
+  int bitrate = 40000;  // Bit/s of 20 ms mixes. Each further mix in 20 ms adds 16,000.
   // The rate of decoding and mixing: 24000 (super-wideband) or 48000 (fullband). Clients decode
   // either at 48 kHz.
   int sample_rate = 24000;
+  // Gives 10 ms mixes to every listener who could have a marginal pair. That removes a quarter of
+  // the glitches and 6 ms of marginal overhead. It is off because it costs CPU time; turn it on
+  // once encoding is cheap. See journal/jitter-buffers.md.
+  bool anticipates_marginal_pairs = false;
 };
 
 struct ListenerSettings {
@@ -124,6 +128,9 @@ class MixEngine {
   TimePoint GetMixedTime(ListenerIndex listener) const;
   // When the listener's last mix ends, or kDistantPast.
   TimePoint GetLastVoiceTime(ListenerIndex listener) const;
+  // When the mixes will have completed the frames in progress, which a stop would cut. Nullopt if
+  // there are none, or if they end in different mixes.
+  std::optional<TimePoint> FindFrameBoundary(ListenerIndex listener) const;
   const PlayingPairs& GetPlayingPairs(ListenerIndex listener) const;
 
   // Emits the mixes that are due, at most 10 ms of them, and returns when the next one is: `now`

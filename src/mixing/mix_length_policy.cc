@@ -32,6 +32,12 @@ int ChooseFirstWait(const PairDelay& pair, const BufferedFrame& frame, int lengt
   return std::clamp(wait, 0, std::max(length - 2, 1));
 }
 
+void MixLengthPolicy::ObserveSiteDelays(const SiteDelays& site_delays) {
+  has_distant_site_ = std::ranges::any_of(site_delays.delays, [](CompactDelay delay) {
+    return delay != kUnreachable && FromCompactDelay(delay) >= kJitterConfig.min_distant_site_delay;
+  });
+}
+
 void MixLengthPolicy::ObservePair(TimePoint now, const PairDelay& pair) {
   constexpr size_t kMaxQuarterFrameVoices = 8;
   if (!IsMarginalDelay(pair.mouth_to_ear)) return;

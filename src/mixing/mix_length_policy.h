@@ -30,6 +30,10 @@ int ChooseFirstWait(const PairDelay& pair, const BufferedFrame& frame, int lengt
 // Lengths are in slots: 8, 4 or 2.
 class MixLengthPolicy {
  public:
+  // A listener who is far from any site may have a marginal pair at any time. Its first spurt often
+  // starts over another voice, when mixes can no longer get shorter inaudibly. Where the players
+  // are is ignored, because the length would reveal a silent one.
+  void ObserveSiteDelays(const SiteDelays& site_delays);
   void ObservePair(TimePoint now, const PairDelay& pair);
   // As ObservePair, for a frame that starts in the mix of `window` after waiting `wait` slots.
   void ObserveFrameStart(TimePoint now, const PairDelay& pair, const MixWindow& window, int wait);
@@ -37,10 +41,14 @@ class MixLengthPolicy {
   // The length of a mix that follows silence.
   int GetLength(TimePoint now) const {
     if (now < quarter_frames_until_) return kSlotsPerFrame / 4;
-    return now < half_frames_until_ ? kSlotsPerFrame / 2 : kSlotsPerFrame;
+    return has_distant_site_ || now < half_frames_until_ ? kSlotsPerFrame / 2 : kSlotsPerFrame;
   }
   // The length of the mix that follows the one of `window`.
   int GetNextLength(TimePoint now, const MixWindow& window) const;
+  // Where the last frames end, if they all started in one mix. Otherwise kDistantPastSlot.
+  Slot FindCommonFrameEnd() const {
+    return start_mask_ == 1 ? start_slot_ + kSlotsPerFrame : kDistantPastSlot;
+  }
 
  private:
   TimePoint half_frames_until_ = kDistantPast;
@@ -50,6 +58,7 @@ class MixLengthPolicy {
                                        kDistantPastSlot};  // After 2 or 4 slots of waiting.
   Slot urgent_slot_ = kDistantPastSlot;  // After a wait that its pair cannot spare.
   Slot start_slot_ = kDistantPastSlot;   // After any wait.
+  bool has_distant_site_ = false;
   uint8_t start_mask_ = 0;  // Bit n is set if a frame started in the slot `start_slot_ - n`.
 };
 

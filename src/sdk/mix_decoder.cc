@@ -23,8 +23,8 @@ void MixDecoder::AppendMix(uint32_t fencing_token, ByteView payload) {
     std::ranges::fill(StartTransition(0, kCrossFadeLength), 0.0F);
   } else if (is_new_stream && transition_.empty()) {
     // libopus lowers the level with each mix length that it conceals.
-    ConcealSamples(
-        StartTransition(kBridgeLength, std::min(kBridgeFadeLength, mix_length_ * 3 / 2)));
+    const bool is_short = mix_length_ < kBridgeFadeLength;
+    ConcealSamples(StartTransition(kBridgeLength, is_short ? kCrossFadeLength : kBridgeFadeLength));
   }
   if (is_new_stream) decoder_.Reset();
   fencing_token_ = fencing_token;

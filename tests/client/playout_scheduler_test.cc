@@ -95,7 +95,7 @@ TEST_F(PlayoutSchedulerTest, DelayReturnsWithinFiveSecondsOfHeavyJitter) {
 
 TEST_F(PlayoutSchedulerTest, ResamplesTowardsAMarginalPairThatStaysWithinTheBudget) {
   ReceiveMixes(1s);
-  mix_.speakers.push_back(MakeSpeaker(2, 137ms));
+  mix_.speakers.push_back(MakeSpeaker(2, 135ms));
   EXPECT_LE(ReceiveMixes(2s), 3ms);
   EXPECT_EQ(step_count_, 0);
 }
@@ -104,6 +104,22 @@ TEST_F(PlayoutSchedulerTest, SplicesOutAMarginThatTakesAPairOverTheBudget) {
   ReceiveMixes(1s);
   mix_.speakers.push_back(MakeSpeaker(2, 146ms));
   EXPECT_LE(ReceiveMixes(40ms), 3ms);
+}
+
+TEST_F(PlayoutSchedulerTest, ShortMixesLeaveRoomForAFirstMarginalPair) {
+  mix_.slot_count = 4;
+  ReceiveMixes(1s);
+  mix_.speakers.push_back(MakeSpeaker(2, 140ms));
+  EXPECT_LE(ReceiveMix(), 6ms);
+  ReceiveMixes(2s);
+  EXPECT_EQ(step_count_, 0);
+}
+
+TEST_F(PlayoutSchedulerTest, ShortMixesAbsorbALatePacket) {
+  mix_.slot_count = 4;
+  ReceiveMixes(1s);
+  ReceiveMix(5ms);
+  EXPECT_EQ(step_count_, 0);
 }
 
 TEST_F(PlayoutSchedulerTest, RestoresTheMarginLongAfterATightPair) {

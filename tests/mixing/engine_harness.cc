@@ -147,7 +147,8 @@ Player& EngineHarness::AddListener(Vector3 position, ListenerSettings settings) 
 void EngineHarness::SetSettings(const Player& listener, ListenerSettings settings) {
   settings.player_id = listener.id;
   settings.is_audited = true;
-  settings.site_delays.delays = {ToCompactDelay(30ms), ToCompactDelay(5ms)};
+  if (settings.site_delays.delays.empty())
+    settings.site_delays.delays = {ToCompactDelay(30ms), ToCompactDelay(5ms)};
   for (Host& host : hosts_) host.engine.SetListener(listener.GetIndex(), settings);
 }
 

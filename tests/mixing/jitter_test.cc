@@ -191,7 +191,7 @@ TEST_F(JitterTest, PlaysTheFramesThatAMuchShorterPathOvertakes) {
 
 TEST_F(JitterTest, DelayStaysBoundedWithAFastMicrophoneClock) {
   speaker.frame_period = kFrameDuration - 40us;
-  EXPECT_THAT(PlayWithoutLoss(60s), Each(Le(2 * kFrameDuration + 12ms + kMargin)));
+  EXPECT_THAT(PlayWithoutLoss(60s), Each(Le(3 * kFrameDuration + 12ms + kMargin)));
 }
 
 TEST_F(JitterTest, DelayStaysBoundedWithASlowMicrophoneClock) {

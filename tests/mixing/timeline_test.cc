@@ -27,6 +27,17 @@ TEST(TimelineTest, ShortensMixesOnlyForMarginalRoutes) {
   EXPECT_EQ(FindMixLength(150ms), 8);
 }
 
+TEST(TimelineTest, ListenerWithADistantSiteGetsShortMixesBeforeAnyMarginalPair) {
+  for (const auto& [site_delay, length] :
+       {std::pair{ToCompactDelay(60ms), 8}, {ToCompactDelay(90ms), 4}, {kUnreachable, 8}}) {
+    EngineHarness harness({.codec = Codec::kTagged, .anticipates_marginal_pairs = true});
+    const Player& listener = harness.AddListener({}, {.site_delays = {{0, site_delay}}});
+    harness.AddSpeaker({});
+    harness.RunFor(200ms);
+    EXPECT_THAT(listener.recording.mixes, Each(testing::Field(&Mix::slot_count, length)));
+  }
+}
+
 // Two speakers, the second of which is GetParam() slots out of phase.
 class ConstantDelayTest : public testing::TestWithParam<int> {
  protected:

@@ -85,6 +85,19 @@ TEST_P(HandoverSoundTest, MoveInsideSiteCausesNoGlitch) {
   ExpectCleanHandover(mixer_id);
 }
 
+TEST_P(HandoverSoundTest, MoveDuringShortMixesCausesNoGlitch) {
+  link_override_ = [this](const Address& source, const Address& destination, LinkConditions& link) {
+    if (source == speaker_->GetAddress() || destination == speaker_->GetAddress())
+      link.delay += 92ms + 1ms * GetParam();
+  };
+  RunFor(10s);
+  listener_->TakeRecording();
+  const NodeId mixer_id = GetMixerId(*listener_);
+  GetMixer(mixer_id).StartDrain();
+  RunFor(4s);
+  ExpectCleanHandover(mixer_id);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, HandoverSoundTest, testing::Range(0, 12));
 
 TEST_P(ContinuityTest, MinuteWithHandoverAndHostStallsHasNoGlitch) {

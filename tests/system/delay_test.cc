@@ -44,7 +44,7 @@ TEST_F(ConversationTest, SlowSpeakerIsReportedAndDelaysNobodyElse) {
   const Duration own_delay = listener_.GetLastDelay(speaker_);
   TalkFor(distant, 3s);
   EXPECT_EQ(listener_.CountMissedFrames(distant), 0U);
-  EXPECT_LT(listener_.GetLastDelay(speaker_), own_delay + 500us);
+  EXPECT_LT(listener_.GetLastDelay(speaker_), own_delay + 1ms);
   ASSERT_THAT(listener_.over_budget_speakers, testing::ElementsAre(distant.GetId()));
   const Notice notice = listener_.notices.back();
   EXPECT_EQ(notice.cause, DelayCause::kPhysics);

@@ -36,3 +36,23 @@ went from 46.5 and 46.5 to 46.2 and 47.2. Measure again on an idle machine.
 
 At 120 mixers a link carries 1.1 frames per packet. Holding frames, or sending all of a site's frames
 through one gateway, would fill packets, but each adds 1 to 2 ms to marginal pairs.
+
+## Costs of version 0.1.0
+
+`mixing_benchmark engine`, on one worker and without packets, three runs each:
+
+| Workload | Options | µs for 20 ms of one mix | KiB per listener |
+|---|---|---|---|
+| Rooms, 20 x 10 | `--groups 20 --group-size 10 --talkers 2` | 40-44 | 58 |
+| Rooms, 4 x 50 | | 37-55 | 53 |
+| Rooms, 1 x 400 | `--groups 1 --group-size 400 --talkers 40` | 49-55 | 53 |
+| Countryside | `--groups 200 --group-size 10 --talkers 1 --side 90` | 42-60 | 24 |
+| The same without Opus | also `--tagged` | 0.9-1.2 | 3 |
+| Half of a plaza | `--groups 1 --group-size 4000 --side 70 --mixers 2 --talkers 400` | 49-71 | 59 |
+| The same in a cheer | with `--talkers 2800` | 125-161 | 124 |
+
+Encrypting a packet took 1.5 µs, and sending and receiving it on loopback 5.8 µs. In a room of 400 at the defaults, libopus took
+62% of a mixer's time, the operating system 13%, and our own code 16%. At the settings equal to Janus's, the shares were 72%, 9%
+and 13%, and the encoder alone limited a core to 280-310 listeners.
+
+At the defaults, listeners per core were 0.92-1.04 times those of the commit `baseline` in nine alternating pairs, with a median of 0.99.

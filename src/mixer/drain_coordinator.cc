@@ -23,8 +23,8 @@ void DrainCoordinator::StartDrain() {
   exit_time_ = context_.now + kLingerTime;
 }
 
-bool DrainCoordinator::IsGracePeriodOver() const {
-  return context_.now >= start_time_ + kGracePeriod;
+bool DrainCoordinator::IsGracePeriodOver(const Attachment& attachment) const {
+  return context_.now >= std::max(start_time_, attachment.emission.release_time) + kGracePeriod;
 }
 
 TimePoint DrainCoordinator::AnnounceWaitForMap() {

@@ -15,8 +15,9 @@ class DrainCoordinator {
 
   void StartDrain();
   bool IsDrainRequested() const { return exit_time_ != kDistantFuture; }
-  // Whether lease holders have had time to move standbys and second uplinks off this mixer.
-  bool IsGracePeriodOver() const;
+  // Whether the lease holder has had time to move its standby and second uplinks off this mixer. A
+  // successor starts to do so only after the release.
+  bool IsGracePeriodOver(const Attachment& attachment) const;
   // Call about every 100 ms.
   void UpdateDepartures();
   // Call instead until the mixer serves. One that waits long for the map, as it does without a

@@ -261,7 +261,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
       reporter_.ReportListener(attachment);
       leases_.AttemptRelease(attachment);
     }
-    if (drain_.IsGracePeriodOver() && attachment.role != AttachmentRole::kListener) {
+    if (drain_.IsGracePeriodOver(attachment) && attachment.role != AttachmentRole::kListener) {
       admission_.DismissAttachment(attachment, DisconnectReason::kUnavailable);
     }
   }

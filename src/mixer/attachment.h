@@ -82,6 +82,8 @@ struct Attachment {
 
   AttachmentRole role = AttachmentRole::kIngress;
   NodeId lease_holder = kNoNode;  // According to the client.
+  // Another mixer has received a packet with this stamp that names a different lease holder.
+  TimePoint holder_change_stamp = kDistantPast;
   bool has_preferences = false;
   bool is_muted = false;  // By a moderator.
   uint8_t state_count = 0;

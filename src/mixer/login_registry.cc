@@ -69,6 +69,21 @@ void LoginRegistry::AnnounceLogin(const Attachment& attachment) {
       send_time_, context_.now + (attachment.is_joining ? kJoinBatchInterval : kBatchInterval));
 }
 
+void LoginRegistry::AnnounceHolderChange(const Attachment& attachment, TimePoint stamp) {
+  const Member* holder = context_.GetMap().FindMember(attachment.lease_holder);
+  if (holder == nullptr || holder->role != MemberRole::kMixer || holder->id == context_.self->id)
+    return;
+  SendAnnouncements(holder->id, {{attachment.identity.player_id, attachment.login, 0us, stamp}});
+}
+
+void LoginRegistry::RecordHolderChange(PlayerId player_id, const Login& login, TimePoint stamp) {
+  for (Attachment* attachment : context_.attachments.FindPlayerAttachments(player_id)) {
+    // The first change after the client's last packet to this mixer counts.
+    if (attachment->login == login && attachment->holder_change_stamp <= attachment->pose_stamp)
+      attachment->holder_change_stamp = stamp;
+  }
+}
+
 std::vector<Address> LoginRegistry::ListUnreachableMixers(const AddressScope& scope) const {
   std::vector<Address> addresses;
   for (const Member& member : context_.GetMap().GetMembers()) {
@@ -155,8 +170,9 @@ void LoginRegistry::ReceiveAnnouncements(NodeId sender, ByteView message) {
   std::vector<Announcement> announcements;
   if (!Deserialize(message, announcements)) return;
   std::vector<Announcement> corrections;
-  for (const auto& [player_id, login, age] : announcements) {
+  for (const auto& [player_id, login, age, holder_change_stamp] : announcements) {
     ObserveLogin(player_id, login, age);
+    if (holder_change_stamp) RecordHolderChange(player_id, login, *holder_change_stamp);
     if (IsSuperseded(player_id, login)) corrections.push_back(MakeAnnouncement(player_id));
   }
   SendAnnouncements(sender, corrections);

@@ -30,6 +30,9 @@ class LoginRegistry {
   // emits.
   void ObserveHello(PlayerId player_id, const Login& login);
   void AnnounceLogin(const Attachment& attachment);
+  // Tells `attachment.lease_holder` that the client's packet of `stamp` names a different holder.
+  // The client's own packets to that mixer may be lost.
+  void AnnounceHolderChange(const Attachment& attachment, TimePoint stamp);
   // Asks a joining client to carry its login to the mixers that no announcement reaches.
   void RequestEvictionProbes(Attachment& attachment) const;
   // Saves that client a round trip, if `reply` then stays smaller than its Hello of `hello_size`.
@@ -44,8 +47,9 @@ class LoginRegistry {
   struct Announcement {
     PlayerId player_id{};
     Login login;
-    Duration age{};  // As in WinningStart.
-    LOCALEMIX_FIELDS(player_id, login, age)
+    Duration age{};                                // As in WinningStart.
+    std::optional<TimePoint> holder_change_stamp;  // As in Attachment.
+    LOCALEMIX_FIELDS(player_id, login, age, holder_change_stamp)
   };
   struct KnownLogin {
     Login login;
@@ -58,6 +62,7 @@ class LoginRegistry {
   std::vector<Address> ListUnreachableMixers(const AddressScope& scope) const;
   // Returns whether `login` is newer than all that were known.
   bool ObserveLogin(PlayerId player_id, const Login& login, Duration age);
+  void RecordHolderChange(PlayerId player_id, const Login& login, TimePoint stamp);
   void ReceiveAnnouncements(NodeId sender, ByteView message);
   void SendAnnouncements(NodeId peer, const std::vector<Announcement>& announcements);
 

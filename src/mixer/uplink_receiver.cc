@@ -151,9 +151,13 @@ void UplinkReceiver::CheckUplink(Attachment& attachment) {
     return;
   // On a very long route, even the packets of a working uplink are that old.
   if (context_.now < attachment.link.GetClock().GetNewestArrival() + kUplinkTimeout / 4) return;
-  attachment.uplink_gap_end = context_.now;
-  context_.router.LogUplinkGap(context_.now, attachment.GetPose(),
-                               {start - kFrameDuration, context_.now});
+  TimePoint end = context_.now;
+  // The next lease holder accounts for the time after the change.
+  if (attachment.holder_change_stamp > attachment.pose_stamp)
+    end = std::min(end, attachment.link.GetClock().ToLocalTime(attachment.holder_change_stamp));
+  if (end <= start) return;
+  attachment.uplink_gap_end = end;
+  context_.router.LogUplinkGap(context_.now, attachment.GetPose(), {start - kFrameDuration, end});
 }
 
 void UplinkReceiver::SetRole(Attachment& attachment, AttachmentRole role) {
@@ -180,6 +184,9 @@ void UplinkReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Up
     }
   }
   attachment.pose_stamp = uplink.timing.stamp;
+  if (uplink.lease_holder != attachment.lease_holder &&
+      uplink.lease_holder == context_.config.node_id)
+    admission_.GetLogins().AnnounceHolderChange(attachment, uplink.timing.stamp);
   attachment.lease_holder = uplink.lease_holder;
   // The join has gone to another mixer, and this attachment is only its backup.
   if (attachment.role != AttachmentRole::kListener) context_.FinishJoining(attachment);

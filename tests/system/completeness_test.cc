@@ -164,6 +164,18 @@ TEST_F(CompletenessTest, LostClosingPacketOnALossyLinkCausesNoNotice) {
   link_override_ = nullptr;
 }
 
+TEST_F(CompletenessTest, FormerHolderReportsNoUplinkGapAfterTheFailover) {
+  const NodeId holder = speaker_.GetMixerId();
+  DropPackets(speaker_.GetAddress(), GetAddress(holder));
+  speaker_.is_talking = true;
+  ASSERT_TRUE(network_.RunUntil([&] { return speaker_.GetMixerId() != holder; }, 2s));
+  const TimePoint failover_time = listener_.GetTime();
+  TalkFor(speaker_, 2 * kEvidenceTimeout);
+  EXPECT_THAT(listener_.notices,
+              testing::Each(testing::Field(&Notice::end, testing::Lt(failover_time + 500ms))));
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+}
+
 TEST_F(CompletenessTest, PlannedHandoverCausesNoNotice) {
   const NodeId holder = listener_.GetMixerId();
   speaker_.is_talking = true;

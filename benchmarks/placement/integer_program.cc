@@ -5,6 +5,7 @@
 #include <cstdio>
 #include <fstream>
 
+#include "base/text.h"
 #include "tests/support/temporary_directory.h"
 
 namespace localemix {
@@ -40,8 +41,8 @@ double IntegerProgram::FindMinimum() const {
   std::getline(std::ifstream(directory + "/solution"), verdict);
   if (exit_status != 0 || !verdict.starts_with("Optimal")) {
     throw std::runtime_error(
-        fmt::format("cbc (package coinor-cbc) ended with status {} and the verdict {:?}",
-                    exit_status, verdict));
+        fmt::format("cbc (package coinor-cbc) ended with status {} and the verdict {}", exit_status,
+                    QuoteText(verdict)));
   }
   return std::stod(verdict.substr(verdict.rfind(' ')));
 }

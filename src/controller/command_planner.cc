@@ -197,7 +197,7 @@ bool ListsController(const MapChange& configuration, NodeId id) {
 Result<> CheckSiteName(std::string_view name) {
   // The conversion skips invalid sequences.
   if (boost::locale::conv::utf_to_utf<char>(std::string(name)) != name) {
-    return MakeError(fmt::format("site name {:?} is not valid UTF-8", name));
+    return MakeError(fmt::format("site name {} is not valid UTF-8", QuoteText(name)));
   }
   const auto is_forbidden = [](char byte) { return absl::ascii_iscntrl(byte) || byte == '/'; };
   if (name.empty() || name.size() > kMaxSiteNameSize || name != TrimText(name) ||

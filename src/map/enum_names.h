@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/result.h"
+#include "base/text.h"
 
 namespace localemix {
 
@@ -19,7 +20,8 @@ Result<Enum> ParseEnumName(std::string_view field, std::span<const std::string_v
     return absl::EqualsIgnoreCase(std::string(candidate), std::string(name));
   });
   if (match == names.end()) {
-    return MakeError(fmt::format("{} {:?} is not one of {}", field, name, fmt::join(names, ", ")));
+    return MakeError(
+        fmt::format("{} {} is not one of {}", field, QuoteText(name), fmt::join(names, ", ")));
   }
   return static_cast<Enum>(match - names.begin());
 }

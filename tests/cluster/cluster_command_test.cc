@@ -64,6 +64,14 @@ TEST_F(ClusterCommandTest, QuotesTheErrorOfAProcessThatFailsToStart) {
       HasSubstr("Address already in use"));
 }
 
+TEST_F(ClusterCommandTest, RefusesLatin1NamesAndKeepsRunning) {
+  const std::string name = "Bogot\xE1";  // Ends inside a UTF-8 sequence.
+  EXPECT_THAT(RunCommand("localemix cluster up --sites " + name, 1), HasSubstr("not valid UTF-8"));
+  StartCluster("--sites A");
+  EXPECT_THAT(RunCommand("localemix admin site add " + name, 1), HasSubstr("not valid UTF-8"));
+  EXPECT_THAT(GetStates(0), testing::Each("ready"));
+}
+
 TEST_F(ClusterCommandTest, KillsAndStartsASite) {
   StartCluster("--sites A,B");
   EXPECT_THAT(RunCommand("localemix cluster kill A Mars", 1), HasSubstr("target \"Mars\""));

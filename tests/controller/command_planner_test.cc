@@ -62,6 +62,7 @@ TEST_F(CommandPlannerTest, ErrorsNameTheFieldAndValue) {
       {AddSite{std::string(65, 'x')}, "must have 1 to 64 bytes"},
       {AddSite{"a\nb"}, "control character"},
       {AddSite{"S\xE3o Paulo"}, "is not valid UTF-8"},
+      {AddSite{"Bogot\xE1"}, "is not valid UTF-8"},  // Ends inside a UTF-8 sequence.
       {RemoveSite{"Tokyo"}, "still has member 1"},
       {SetSiteState{"Lima"}, "Lima"},
       {PutMember{MakeMixer(0)}, "id must not be 0"},

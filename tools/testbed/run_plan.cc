@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "checker/listener_sample.h"
 #include "server/capacity_calibration.h"
 
@@ -57,18 +58,19 @@ Result<> RunPlan::ResolveCities() {
   for (const ProcessLayout& process : layout_.processes) {
     const std::string& site = sites[ToInteger(process.site)];
     if (std::count(sites.begin(), sites.end(), site) > 1) {
-      return MakeError(fmt::format("site {:?} is listed more than once", site));
+      return MakeError(fmt::format("site {} is listed more than once", QuoteText(site)));
     }
     const std::optional<size_t> city = config_.matrix.FindCityIndex(site);
-    if (!city) return MakeError(fmt::format("site {:?} is not in the latency matrix", site));
+    if (!city)
+      return MakeError(fmt::format("site {} is not in the latency matrix", QuoteText(site)));
     node_cities_.push_back(*city);
   }
   for (const TracePlayer& player : config_.trace.players) {
     const std::optional<size_t> city = config_.matrix.FindCityIndex(player.city);
     if (!city) {
       return MakeError(
-          fmt::format("players.csv: player_id {}: city {:?} is not in the latency matrix",
-                      ToInteger(player.id), player.city));
+          fmt::format("players.csv: player_id {}: city {} is not in the latency matrix",
+                      ToInteger(player.id), QuoteText(player.city)));
     }
     player_cities_.push_back(*city);
   }
@@ -78,8 +80,8 @@ Result<> RunPlan::ResolveCities() {
 Result<> RunPlan::ValidateFault(const Fault& fault) const {
   const FaultTarget& target = fault.target;
   const auto reject_target = [&](std::string_view reason) {
-    return MakeError(fmt::format("faults: time_ms {}: target {:?} {}", ToMilliseconds(fault.time),
-                                 FormatFaultTarget(target), reason));
+    return MakeError(fmt::format("faults: time_ms {}: target {} {}", ToMilliseconds(fault.time),
+                                 QuoteText(FormatFaultTarget(target)), reason));
   };
   const std::optional<size_t> city = config_.matrix.FindCityIndex(target.city);
   if (target.kind == FaultTargetKind::kCity &&

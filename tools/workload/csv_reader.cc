@@ -11,6 +11,8 @@
 #include <cmath>
 #include <cstring>
 
+#include "base/text.h"
+
 namespace localemix {
 namespace {
 
@@ -57,8 +59,8 @@ bool ParseEntireText(std::string_view text, Number& number) {
 std::string FormatFieldError(const std::filesystem::path& path, size_t line_number,
                              std::string_view field, std::string_view value,
                              std::string_view reason) {
-  return fmt::format("{}:{}: {} is {:?}: {}", path.string(), line_number, field,
-                     value.substr(0, 80), reason);
+  return fmt::format("{}:{}: {} is {}: {}", path.string(), line_number, field, QuoteText(value),
+                     reason);
 }
 
 CsvReader::CsvReader(std::filesystem::path path,

@@ -6,6 +6,7 @@
 #include <array>
 #include <unordered_set>
 
+#include "base/text.h"
 #include "workload/csv_reader.h"
 #include "workload/fault.h"
 #include "workload/latency_model.h"
@@ -69,7 +70,7 @@ Result<LatencyMatrix> ReadLatencyMatrix(const std::filesystem::path& path) {
   for (size_t source = 0; source < names.size(); ++source) {
     if (round_trips[source].empty()) {
       const bool is_repeated = matrix.FindCityIndex(names[source]) != source;
-      return MakeError(fmt::format("{}: column {:?} {}", path.string(), names[source],
+      return MakeError(fmt::format("{}: column {} {}", path.string(), QuoteText(names[source]),
                                    is_repeated ? "occurs twice" : "has no row"));
     }
     for (size_t target = 0; target < source; ++target) {

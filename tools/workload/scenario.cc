@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/text.h"
 #include "workload/distributions.h"
 #include "workload/open_world.h"
 
@@ -141,7 +142,7 @@ Result<Trace> GenerateScenario(const ScenarioConfig& config, std::span<const Cit
       return GenerateOpenWorldTrace(config, scenario, Population(cities, matrix, scenario.shares));
     }
   }
-  return MakeError(fmt::format("scenario is {:?}: expected one of {}", config.name,
+  return MakeError(fmt::format("scenario is {}: expected one of {}", QuoteText(config.name),
                                fmt::join(GetScenarioNames(), ", ")));
 }
 

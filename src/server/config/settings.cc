@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/text.h"
 #include "controller/command_planner.h"
 #include "net/socket_address.h"
 #include "server/admin/admin_json.h"
@@ -92,7 +93,7 @@ void VisitKeys(ConfigVisitor& visitor, EtcdSettings& settings) {
                      "a majority of the members must remain");
   for (const std::string& name : settings.lost_members) {
     visitor.CheckValue("lost_members", names.contains(name),
-                       fmt::format("{:?} is not one of {}", name, fmt::join(names, ", ")));
+                       fmt::format("{} is not one of {}", QuoteText(name), fmt::join(names, ", ")));
   }
 }
 

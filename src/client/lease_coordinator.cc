@@ -164,6 +164,7 @@ VoiceTargets LeaseCoordinator::SelectVoiceTargets(TimePoint now, uint8_t spurt_i
   // The old holder also replaces an uplink that is still attaching, whose first frames would
   // otherwise overtake those that passed only the new holder.
   if (unserved_sites != 0) add_target(links_.FindLink(predecessor_.connection_id), unserved_sites);
+  spurt_routes_.DeferNewUplinks(spurt_index, targets);
   // Further copies would add to the load that may have caused a failure.
   const bool is_failing =
       IsHolderSuspect(now) || selector_.IsFailingRepeatedly(now) || session_.IsThrottled(now);

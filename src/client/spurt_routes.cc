@@ -1,10 +1,22 @@
 #include "client/spurt_routes.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "client/client_timing.h"
 
 namespace localemix {
+
+void SpurtRoutes::DeferNewUplinks(uint8_t spurt_index, VoiceTargets& targets) {
+  if (spurt_index * kFrameDuration >= kClientTiming.max_backbone_round_trip / 2) return;
+  if (spurt_index == 0) first_frame_sites_ = 0;
+  for (const VoiceTarget& target : std::exchange(targets, {})) {
+    const SiteMask site = ToSiteMask(target.link->GetMixer().site);
+    if (spurt_index == 0) first_frame_sites_ |= site;
+    if (target.destinations == kAllSites || (first_frame_sites_ & site) != 0)
+      targets.push_back(target);
+  }
+}
 
 void SpurtRoutes::ExtendTargets(TimePoint now, SiteId holder_site, VoiceTargets& targets) {
   frame_time_ = now;

@@ -18,6 +18,9 @@ class SpurtRoutes {
   explicit SpurtRoutes(LinkPool& links) : links_(links) {}
 
   void ClearRoutes() { routes_.clear(); }
+  // Removes from `targets` the second uplinks that a young spurt has not started with. Their frames
+  // would overtake its first ones, which no jitter buffer knows to wait for.
+  void DeferNewUplinks(uint8_t spurt_index, VoiceTargets& targets);
   // Records `targets`, the planned ones of a frame, and adds the spurt's earlier routes to them.
   void ExtendTargets(TimePoint now, SiteId holder_site, VoiceTargets& targets);
   // Call before each LinkPool::ApplyRoles.
@@ -32,6 +35,7 @@ class SpurtRoutes {
 
   LinkPool& links_;
   std::vector<Route> routes_;
+  SiteMask first_frame_sites_ = 0;  // Of the mixers that got the spurt's first frame.
   TimePoint frame_time_ = kDistantPast;
 };
 

@@ -33,13 +33,8 @@ TEST_F(SecondUplinkTest, PredecessorCarriesVoiceWhileTheSuccessorsUplinkAttaches
   RunFor(1s);
   GetMixer(predecessor).StartDrain();
   ASSERT_TRUE(network_.RunUntil([&] { return speaker.GetMixerId() == successors[0]; }, 10s));
-  const uint32_t first_sequence = speaker.next_sequence;
   TalkFor(speaker, 2s);
-  // Known limit: the drain dismisses the speaker after 240 ms, and the uplink attaches in 290 ms.
-  for (uint32_t sequence = first_sequence; sequence < first_sequence + 10; ++sequence) {
-    EXPECT_THAT(listener.heard[speaker.GetId()],
-                testing::Contains(testing::Field(&HeardFrame::sequence, sequence)));
-  }
+  EXPECT_EQ(listener.CountMissedFrames(speaker), 0U);
 }
 
 TEST_F(SecondUplinkTest, SpurtKeepsAnUplinkThatThePlanDrops) {
@@ -58,6 +53,29 @@ TEST_F(SecondUplinkTest, SpurtKeepsAnUplinkThatThePlanDrops) {
   EXPECT_LT(listener.GetLastDelay(speaker), delay + 1ms);
   TalkFor(speaker, 1s);
   EXPECT_GT(listener.GetLastDelay(speaker), delay + 20ms);
+}
+
+TEST_F(SecondUplinkTest, NewUplinkOvertakesNoFirstFrameOfASpurt) {
+  constexpr int kPeriodFrameCount = 10;
+  SubmitCommand(SetPolicy{Policy::kNearest});
+  std::array<TestPlayer*, kPeriodFrameCount> speakers{};
+  for (TestPlayer*& speaker : speakers) speaker = &AddPlayer({.site = 0, .position = {3, 0, 0}});
+  TestPlayer& listener = AddPlayer({.site = 2});
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (!IsPlayerAddress(source) && !IsPlayerAddress(destination)) link.delay *= 3;
+  };
+  WaitUntilSettled();
+
+  // Whenever the uplinks attach, one speaker has just started a spurt of three frames.
+  SubmitCommand(SetPolicy{Policy::kNearestRouted});
+  for (int frame_index = 0; frame_index < 200; ++frame_index) {
+    for (int index = 0; index < kPeriodFrameCount; ++index)
+      speakers[index]->is_talking = (frame_index + index) % kPeriodFrameCount < 3;
+    RunFor(kFrameDuration);
+  }
+  for (TestPlayer* speaker : speakers) speaker->is_talking = false;
+  RunFor(1s);
+  for (const TestPlayer* speaker : speakers) EXPECT_EQ(listener.CountMissedFrames(*speaker), 0U);
 }
 
 }  // namespace

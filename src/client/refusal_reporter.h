@@ -20,6 +20,7 @@ class RefusalReporter {
  private:
   ClientObserver& observer_;
   std::optional<Notice> pending_;
+  float max_radius_ = 0;  // Of the mixes in `pending_`.
   TimePoint due_time_{};
 };
 

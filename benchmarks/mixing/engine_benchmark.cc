@@ -26,6 +26,7 @@ class EncodingOutput final : public MixOutput {
     std::array<uint8_t, kMaxMixPayloadSize> payload;
     encoders_[listener].EncodeMix(config_, mix.samples, payload);
   }
+  bool ConfirmLastMix(size_t, ListenerIndex) override { return true; }
   void EmitCrowdUpdate(ListenerIndex, CrowdUpdate&) override {}
   void ReportOmission(ListenerIndex, TimeInterval, NoticeReason) override {}
   void ReportRelease(PlayerId, uint16_t, uint32_t) override {}

@@ -34,6 +34,11 @@ void AudioEncoder::SetBitrate(int bitrate) {
   LOCALEMIX_CHECK(opus_encoder_ctl(encoder_.get(), OPUS_SET_BITRATE(bitrate)) == OPUS_OK);
 }
 
+void AudioEncoder::SetNarrowband(bool is_narrowband) {
+  const int bandwidth = is_narrowband ? OPUS_BANDWIDTH_NARROWBAND : OPUS_BANDWIDTH_FULLBAND;
+  LOCALEMIX_CHECK(opus_encoder_ctl(encoder_.get(), OPUS_SET_MAX_BANDWIDTH(bandwidth)) == OPUS_OK);
+}
+
 void AudioEncoder::SetPredictionEnabled(bool is_enabled) {
   opus_encoder_ctl(encoder_.get(), OPUS_SET_PREDICTION_DISABLED(is_enabled ? 0 : 1));
 }

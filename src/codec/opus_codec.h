@@ -31,6 +31,8 @@ class AudioEncoder {
   ByteView Encode(std::span<const float> samples, MutableByteView buffer);
   void SetComplexity(int complexity);
   void SetBitrate(int bitrate);
+  // Narrowband packets carry audio up to 4 kHz.
+  void SetNarrowband(bool is_narrowband);
   // Without prediction, a frame's level does not depend on what the decoder has decoded before.
   void SetPredictionEnabled(bool is_enabled);
 

@@ -30,8 +30,14 @@ Readiness GetReadiness(const MixerContext& context, const Attachment& attachment
 }
 
 void SendPackets(std::span<PendingDownlink> packets, DatagramSink& sink) {
+  sink.TakeMissedDeadline();
   for (PendingDownlink& packet : packets) SendPendingDownlink(packet, sink);
   sink.Flush();
+  const std::optional<TimePoint> missed_deadline = sink.TakeMissedDeadline();
+  for (const PendingDownlink& packet : packets) {
+    if (packet.stream != nullptr)
+      packet.stream->is_last_mix_withheld = missed_deadline && packet.deadline <= *missed_deadline;
+  }
 }
 
 // Bounds the capture times of the frames that start in a mix that was rendered at `now`, if any do.
@@ -82,6 +88,8 @@ TimePoint DownlinkSender::GetSendTime(const Attachment& attachment) {
 void DownlinkSender::QueueDuePackets(size_t worker_index, Attachment& attachment) {
   const TimePoint now = context_.now;
   EmissionState& state = attachment.emission;
+  if (!state.is_mixing || now >= GetKeepaliveTime(state.last_emission_time))
+    ConfirmLastMix(worker_index, attachment);
   while (GetSendTime(attachment) <= now) {
     ControlBuffer control_buffer;
     const ControlSegment control = attachment.link.GetControlChannel().MakeSegment(
@@ -110,6 +118,7 @@ void DownlinkSender::QueueMix(size_t worker_index, Attachment& attachment, const
   emission.mix->lag += link.GetLastSendTime() - context_.now;
   packet.stream = &attachment.emission.stream;
   packet.encoding = context_.engine.GetEncoding();
+  packet.encoding.is_narrowband = mix.is_narrowband;
   packet.samples.assign(mix.samples.begin(), mix.samples.end());
   ++queues_[worker_index].mix_count;
   if (!attachment.state.is_audited) return;
@@ -117,6 +126,15 @@ void DownlinkSender::QueueMix(size_t worker_index, Attachment& attachment, const
   packet.manifest.assign(mix.manifest.begin(), mix.manifest.end());
   packet.manifest_sealer = link.GetChannel().ReservePackets(
       PacketType::kManifest, CountManifestParts(mix.manifest.size()));
+}
+
+bool DownlinkSender::ConfirmLastMix(size_t worker_index, Attachment& attachment) {
+  EmissionState& state = attachment.emission;
+  if (std::ranges::count(queues_[worker_index].emitters, &state) > 0) PostPackets(worker_index);
+  context_.workers.WaitForJob(state.last_job, worker_index);
+  state.stream.crowd_updates.ReleaseUpdates(state.stream.is_last_mix_withheld,
+                                            attachment.link.GetControlChannel());
+  return !state.stream.is_last_mix_withheld;
 }
 
 void DownlinkSender::PostPackets(size_t worker_index) {

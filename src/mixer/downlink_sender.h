@@ -22,6 +22,8 @@ class DownlinkSender {
   static TimePoint GetSendTime(const Attachment& attachment);
   void QueueDuePackets(size_t worker_index, Attachment& attachment);
   void QueueMix(size_t worker_index, Attachment& attachment, const RenderedMix& mix);
+  // See MixOutput::ConfirmLastMix.
+  bool ConfirmLastMix(size_t worker_index, Attachment& attachment);
   // Call before another worker, or the state machine, uses the attachments of the queued packets.
   void PostPackets(size_t worker_index);
 

@@ -180,10 +180,14 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     sender_.QueueMix(worker_index, context_.attachments.GetAttachment(listener), mix);
   }
 
+  bool ConfirmLastMix(size_t worker_index, ListenerIndex listener) override {
+    return sender_.ConfirmLastMix(worker_index, context_.attachments.GetAttachment(listener));
+  }
+
   void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) override {
     Attachment& attachment = context_.attachments.GetAttachment(listener);
     update.fencing_token = attachment.emission.token;
-    attachment.link.QueueMessage(update);
+    attachment.emission.stream.crowd_updates.AddUpdate(update, attachment.link.GetControlChannel());
   }
 
   void FinishBatch(size_t worker_index) override { sender_.PostPackets(worker_index); }

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "mixer/crowd_update_gate.h"
 #include "mixing/mix_encoder.h"
 #include "protocol/control_channel.h"
 #include "protocol/packet.h"
@@ -11,6 +12,8 @@ namespace localemix {
 // What the background jobs of one listener's mixes share. They run one after the other.
 struct MixStream {
   MixEncoder encoder;
+  bool is_last_mix_withheld = false;  // It may have missed its deadline.
+  CrowdUpdateGate crowd_updates;      // Those of the last mix. No job uses them.
 };
 
 // A stamped downlink packet that is still to be encoded, encrypted and sent. It refers to no state

@@ -51,7 +51,7 @@ class BatchMixer {
   size_t worker_index_;
   SceneBuilder scene_builder_;
   VoiceSelector selector_{context_};
-  MixDescriber describer_{context_};
+  MixDescriber describer_{context_, worker_index_};
   MixEngineCounters counters_;
 
   std::array<PendingMix, kGroupSize> group_;

@@ -43,6 +43,9 @@ struct MixListener {
   // In a crowd: the age that its client assumes for each Speaker::active_index,
   // or CrowdUpdate::kAbsentAge.
   std::optional<std::vector<CompactDelay>> crowd_ages;
+  // The former entries of `crowd_ages` that its last mix has changed, with their indices.
+  std::vector<std::pair<uint32_t, CompactDelay>> crowd_undo_log;
+  Slot crowd_confirmed_slot = kDistantPastSlot;  // When `crowd_ages` last described a sent mix.
   uint32_t crowd_update_number = 0;
 
   MixLengthPolicy length_policy;

@@ -108,12 +108,16 @@ void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> col
 
   const Job job{scene, columns, context_.now, listener};
   mix.max_wait = job.BoundWait(mix.lag);
+  // After StartMixing, the updates of an earlier lease may still be held.
+  const bool has_crowd_ages =
+      (listener.crowd_ages || scene.window.is_first) && ConfirmCrowdAges(job);
   if (columns.size() > kMaxUncrowdedVoices) {
-    if (listener.crowd_ages)
+    if (listener.crowd_ages) {
       PrefetchBytes(listener.crowd_ages->data(), std::span(*listener.crowd_ages).size_bytes());
+    }
     job.SampleCrowd(near_columns, mix);
     mix.newest_age = CollectAges(job);
-    EmitCrowdUpdates(job, mix.starts_spurt || !listener.crowd_ages);
+    EmitCrowdUpdates(job, mix.starts_spurt || !has_crowd_ages);
     mix.crowd_update_number = listener.crowd_update_number;
     return;
   }
@@ -124,6 +128,19 @@ void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> col
     mix.newest_age = std::min(mix.newest_age, scene.segments[column].age);
     if (scene.segments[column].part_index == 0) mix.speakers.push_back(job.SummarizeColumn(column));
   }
+}
+
+bool MixDescriber::ConfirmCrowdAges(const Job& job) const {
+  MixListener& listener = job.listener;
+  const bool is_sent = context_.output.ConfirmLastMix(worker_index_, listener.index);
+  if (!listener.crowd_ages) return false;
+  if (is_sent) {
+    listener.crowd_confirmed_slot = listener.timeline_end;
+  } else {
+    for (const auto& [index, age] : listener.crowd_undo_log) (*listener.crowd_ages)[index] = age;
+  }
+  // A silent speaker keeps its index for longer than this.
+  return context_.now - GetSlotTime(listener.crowd_confirmed_slot) <= 2 * kMaxPositionAge;
 }
 
 CompactDelay MixDescriber::CollectAges(const Job& job) {
@@ -147,6 +164,7 @@ CompactDelay MixDescriber::CollectAges(const Job& job) {
 void MixDescriber::EmitCrowdUpdates(const Job& job, bool is_first) {
   const size_t size = ages_.size();
   if (is_first) job.listener.crowd_ages.emplace();
+  job.listener.crowd_undo_log.clear();
   std::vector<CompactDelay>& known_ages = *job.listener.crowd_ages;
   known_ages.resize(size, kAbsentAge);
   update_.mix_start = GetSlotTime(job.scene.window.slot);
@@ -184,7 +202,9 @@ void MixDescriber::ReportChange(const Job& job, uint32_t speaker_index) {
     }
     AddChange(job, job.SummarizeColumn(column));
   }
-  (*job.listener.crowd_ages)[speaker_index] = ages_[speaker_index];
+  CompactDelay& known_age = (*job.listener.crowd_ages)[speaker_index];
+  job.listener.crowd_undo_log.emplace_back(speaker_index, known_age);
+  known_age = ages_[speaker_index];
 }
 
 void MixDescriber::AddChange(const Job& job, const SpeakerSummary& change) {

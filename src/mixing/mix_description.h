@@ -9,7 +9,8 @@ namespace localemix {
 // Tells a client which frames each mix holds, so that it can report those that are over budget.
 class MixDescriber {
  public:
-  explicit MixDescriber(const MixContext& context) : context_(context) {}
+  MixDescriber(const MixContext& context, size_t worker_index)
+      : context_(context), worker_index_(worker_index) {}
 
   // Fills the fields of `mix` other than its payload, emits its CrowdUpdates, and shows the delay
   // of each summarized speaker to the listener's length policy. The listener hears `columns`. In a
@@ -20,6 +21,9 @@ class MixDescriber {
  private:
   struct Job;
 
+  // Undoes the changes of the listener's last mix if it was withheld. Returns false if
+  // MixListener::crowd_ages is too old to continue from.
+  bool ConfirmCrowdAges(const Job& job) const;
   // Fills `ages_` and `last_columns_`, and returns Mix::newest_age.
   CompactDelay CollectAges(const Job& job);
   void EmitCrowdUpdates(const Job& job, bool is_first);
@@ -29,6 +33,7 @@ class MixDescriber {
   void FlushUpdate(const Job& job);
 
   const MixContext& context_;
+  size_t worker_index_;
   // The speakers of the current crowded mix, by Speaker::active_index.
   std::vector<CompactDelay> ages_;
   std::vector<uint32_t> last_columns_;

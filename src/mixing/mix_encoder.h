@@ -11,7 +11,7 @@ namespace localemix {
 class MixEncoder {
  public:
   // Returns a prefix of `buffer`, which holds kMaxMixPayloadSize bytes. Only `config.complexity`
-  // may differ between calls.
+  // and `config.is_narrowband` may differ between calls.
   ByteView EncodeMix(const MixEngineConfig& config, std::span<const float> samples,
                      MutableByteView buffer);
 

@@ -23,6 +23,7 @@ struct MixEngineConfig {
   // The rate of decoding and mixing: 24000 (super-wideband) or 48000 (fullband). Clients decode
   // either at 48 kHz.
   int sample_rate = 24000;
+  bool is_narrowband = false;  // For MixEncoder only. It saves a fifth of the encoder's time.
   // Gives 10 ms mixes to every listener who could have a marginal pair. That removes a quarter of
   // the glitches and 6 ms of marginal overhead. It is off because it costs CPU time; turn it on
   // once encoding is cheap. See journal/jitter-buffers.md.
@@ -46,6 +47,7 @@ struct RenderedMix {
   std::span<const ManifestEntry> manifest;  // Empty unless the listener is audited.
   TimePoint oldest_capture_time{};          // No frame in the mix is older.
   TimePoint oldest_position_time{};         // No position that selected its voices is older.
+  bool is_narrowband = false;               // As in LoadLimits.
 };
 
 // Receives the engine's results on worker threads. Calls for one listener never overlap.
@@ -55,6 +57,9 @@ class MixOutput {
 
   // Silence yields no call.
   virtual void EmitMix(size_t worker_index, ListenerIndex listener, const RenderedMix& mix) = 0;
+  // Returns whether the listener's last mix has left. If not, the client learns none of the changes
+  // in its CrowdUpdates. Precedes the updates of the next mix.
+  virtual bool ConfirmLastMix(size_t worker_index, ListenerIndex listener) = 0;
   // Precedes the mix that it describes. The receiver sets its fencing token.
   virtual void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) = 0;
   // A released frame that was captured in `captures` may be in none of the listener's mixes. May be
@@ -75,6 +80,7 @@ struct MixEngineCounters {
   uint64_t invalid_frames = 0;
   uint64_t encoded_mixes = 0;
   uint64_t encoded_slots = 0;
+  uint64_t narrowband_slots = 0;  // Of `encoded_slots`.
   uint64_t mixed_pair_slots = 0;
   uint64_t refused_pair_slots = 0;
   uint64_t crowd_slots = 0;  // These two are as in MixWork.

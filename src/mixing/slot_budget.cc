@@ -14,6 +14,15 @@ constexpr int kWindowFrameCount = 2;
 constexpr double kMaxShortMixUtilization = 0.85;
 constexpr double kRetryUtilization = 0.7;
 constexpr Duration kRetryInterval = 4s;
+constexpr double kMinSurgeGrowth = 1.25;  // Exceeds the variation between phases.
+
+// The mean voices in range of the crowded mixes from `start` to `end`.
+double GetMeanVoiceCount(const MixWork& start, const MixWork& end) {
+  if (end.crowd_slots == start.crowd_slots) return kProtectedVoiceCount;
+  const uint64_t pair_slots = end.crowd_pair_slots + end.refused_pair_slots -
+                              start.crowd_pair_slots - start.refused_pair_slots;
+  return static_cast<double>(pair_slots) / static_cast<double>(end.crowd_slots - start.crowd_slots);
+}
 
 }  // namespace
 
@@ -22,6 +31,12 @@ void SlotBudget::SetUtilization(TimePoint now, double utilization) {
   // A stall of the host inflates one or two samples.
   const double recent = std::min(utilization, std::exchange(utilization_, utilization));
   const double sustained = std::min(recent, std::exchange(recent_utilization_, recent));
+  const double voice_count = GetMeanVoiceCount(sampled_work_, window_.work);
+  sampled_work_ = window_.work;
+  if (!has_lagged_) {
+    baseline_utilization_ = sustained;
+    baseline_voice_count_ = voice_count;
+  }
   const bool is_saturated =
       !std::exchange(has_lagged_, false) && utilization >= kSaturatedUtilization;
   saturated_sample_count_ =
@@ -37,6 +52,12 @@ void SlotBudget::SetUtilization(TimePoint now, double utilization) {
 LoadLimits SlotBudget::PlanSlots(TimePoint now, Duration lag, const MixWork& work) {
   const bool is_behind = lag > kFrameDuration / 2;
   has_lagged_ |= is_behind;
+  // A surge explains a lag, so no window has to tell it from a stall.
+  if (IsSurging(work)) {
+    limits_.is_economizing = true;
+    busy_time_ = now;
+    if (lag > kFrameDuration) limits_.voice_limit = kProtectedVoiceCount;
+  }
   const Duration elapsed = now - window_.start;
   if (elapsed < kWindowFrameCount * kFrameDuration) return limits_;
 
@@ -44,25 +65,44 @@ LoadLimits SlotBudget::PlanSlots(TimePoint now, Duration lag, const MixWork& wor
   const double last_speed = 1 - ToSeconds(lag - window_.lag) / ToSeconds(elapsed);
   const double speed = std::max(last_speed, std::exchange(previous_speed_, last_speed));
   const bool is_falling_behind = is_behind && speed < 1;
-  const bool lacks_time =
-      (is_falling_behind && lag > kMaxLosslessStall) || saturated_sample_count_ >= 2;
   const bool has_lowest_limits =
       limits_.is_economizing &&
       (limits_.voice_limit == kProtectedVoiceCount || work.crowd_slots == window_.work.crowd_slots);
   if (is_falling_behind && has_lowest_limits && lag > kWindowFrameCount * kFrameDuration)
     lowest_speed_ = std::clamp(speed, 0.0, lowest_speed_);
-  if (limits_.IsRefusing() || (limits_.is_economizing && lacks_time)) {
+  const Duration max_lag = limits_.IsRefusing() ? kFrameDuration : kMaxLosslessStall;
+  if (limits_.is_economizing && is_falling_behind && lag > max_lag &&
+      work.crowd_slots > window_.work.crowd_slots) {
+    ShedWork(now);
+  } else if (limits_.IsRefusing() || (limits_.is_economizing && saturated_sample_count_ >= 2)) {
     // An engine that is behind has no idle time, so its speed is its throughput.
     const double load = is_behind ? 1 / std::max(speed, 0.1) : std::max(utilization_, 0.5);
     const double catch_up_share = std::min(0.5F, ToSeconds(lag) / ToSeconds(2 * kMaxPositionAge));
-    ScaleWork(work, (kTargetUtilization - catch_up_share) / load);
+    const double work_factor = (kTargetUtilization - catch_up_share) / load;
+    // Two or three windows use each sample of the utilization.
+    ScaleWork(work, is_behind ? work_factor : std::sqrt(work_factor));
   }
   if (is_falling_behind) {
     limits_.is_economizing = true;
     busy_time_ = now;
   }
-  window_ = {.start = now, .lag = lag, .work = work};
+  if (!limits_.IsRefusing() || now >= narrowband_time_ + kRetryInterval)
+    limits_.is_narrowband = false;
+  window_ = {.start = now, .lag = lag, .work = work, .voice_limit = limits_.voice_limit};
   return limits_;
+}
+
+bool SlotBudget::IsSurging(const MixWork& work) const {
+  const double growth = GetMeanVoiceCount(window_.work, work) / baseline_voice_count_;
+  return growth > kMinSurgeGrowth && growth * baseline_utilization_ > 1;
+}
+
+void SlotBudget::ShedWork(TimePoint now) {
+  if (std::exchange(limits_.voice_limit, kProtectedVoiceCount) > kProtectedVoiceCount ||
+      window_.voice_limit > kProtectedVoiceCount)
+    return;
+  limits_.is_narrowband = true;
+  narrowband_time_ = now;
 }
 
 void SlotBudget::ScaleWork(const MixWork& work, double work_factor) {

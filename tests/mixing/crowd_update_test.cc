@@ -108,6 +108,30 @@ TEST_F(CrowdUpdateTest, AreNotSentForASteadyCrowd) {
   EXPECT_EQ(updates.front().mix_start, updates.back().mix_start);
 }
 
+TEST_F(CrowdUpdateTest, RepeatTheChangesOfWithheldMixesWithoutTheirUnheardSpeakers) {
+  Player& listener = harness.AddListener();
+  Player& unheard = harness.AddSpeaker({10, 0, 0});
+  Player& heard = harness.AddSpeaker({10, 0, 0});
+  unheard.is_talking = heard.is_talking = false;
+  harness.RunFor(500ms);
+  listener.recording = {};
+  listener.misses_deadlines = true;
+  speakers[0]->is_talking = false;
+  unheard.is_talking = heard.is_talking = true;
+  harness.RunFor(60ms);
+  unheard.is_talking = false;
+  harness.RunFor(140ms);
+  listener.misses_deadlines = false;
+  harness.RunFor(100ms);
+
+  std::map<PlayerId, bool> is_present;
+  for (const CrowdUpdate& update : listener.recording.crowd_updates) {
+    for (const SpeakerSummary& change : update.changes)
+      is_present[change.speaker_id] = change.age != CrowdUpdate::kAbsentAge;
+  }
+  EXPECT_EQ(is_present, (std::map<PlayerId, bool>{{speakers[0]->id, false}, {heard.id, true}}));
+}
+
 TEST(SummarySizeTest, LargestMixFitsIntoOnePacket) {
   const Bytes payload(kMaxMixPayloadSize);
   Mix mix{.lag = Duration::max(), .newest_age = kUnreachable, .payload = payload};

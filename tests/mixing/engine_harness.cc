@@ -66,7 +66,8 @@ EngineHarness::Host::Host(EngineHarness& harness, Duration extra_delay)
 
 void EngineHarness::Host::EmitMix(size_t /*worker_index*/, ListenerIndex listener,
                                   const RenderedMix& rendered) {
-  const auto& [mix, mixed_samples, manifest, oldest_capture_time, oldest_position_time] = rendered;
+  const auto& [mix, mixed_samples, manifest, oldest_capture_time, oldest_position_time,
+               is_narrowband] = rendered;
   std::array<uint8_t, kMaxMixPayloadSize> buffer{};
   const ByteView payload =
       encoders[listener].EncodeMix(engine.GetEncoding(), mixed_samples, buffer);
@@ -75,6 +76,9 @@ void EngineHarness::Host::EmitMix(size_t /*worker_index*/, ListenerIndex listene
   EXPECT_GE(start, timeline_ends[listener]);
   EXPECT_EQ(mix.starts_spurt, start != timeline_ends[listener]);
   timeline_ends[listener] = start + mix.slot_count * kSlotDuration;
+  Player& player = harness.players_[listener];
+  player.is_last_mix_withheld = player.misses_deadlines;
+  if (player.misses_deadlines) return;
 
   if (recording.decoder) {
     std::vector<float> samples(2 * kSlotSamples * mix.slot_count);
@@ -100,7 +104,12 @@ void EngineHarness::Host::EmitMix(size_t /*worker_index*/, ListenerIndex listene
   }
 }
 
+bool EngineHarness::Host::ConfirmLastMix(size_t /*worker_index*/, ListenerIndex listener) {
+  return !harness.players_[listener].is_last_mix_withheld;
+}
+
 void EngineHarness::Host::EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) {
+  if (harness.players_[listener].misses_deadlines) update.changes.clear();
   harness.players_[listener].recording.crowd_updates.push_back(update);
 }
 

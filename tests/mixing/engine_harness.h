@@ -41,6 +41,7 @@ struct Player {
   bool reports_pose = false;
   bool is_talking = false;
   bool is_performer = false;
+  bool misses_deadlines = false;  // Its mixes are withheld.
   uint32_t first_sequence = 0;
   Duration phase{};
   Duration frame_period = kFrameDuration;
@@ -54,6 +55,7 @@ struct Player {
 
   int frame_count = 0;
   int spurt_length = 0;
+  bool is_last_mix_withheld = false;
   std::optional<AudioEncoder> encoder;
   ListenerRecording recording;
   std::set<int> released_frames;  // The indices of those that any engine has reported as released.
@@ -96,6 +98,7 @@ class EngineHarness {
   struct Host : MixOutput {
     Host(EngineHarness& harness, Duration extra_delay);
     void EmitMix(size_t worker_index, ListenerIndex listener, const RenderedMix& rendered) override;
+    bool ConfirmLastMix(size_t worker_index, ListenerIndex listener) override;
     void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) override;
     void ReportOmission(ListenerIndex listener, TimeInterval captures,
                         NoticeReason reason) override;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <functional>
+
 namespace localemix {
 namespace {
 
@@ -25,10 +27,14 @@ class SlotBudgetTest : public testing::Test {
       work.crowd_pair_slots = work.mixed_pair_slots += mixed_count;
       work.refused_pair_slots += voice_count - mixed_count;
       ++work.crowd_slots;
-      now += kSlotDuration * static_cast<int>(300 + mixed_count) / 1000;
+      now += kSlotDuration * static_cast<int>(get_cost(voice_count, mixed_count)) / 1000;
     }
   }
 
+  // In thousandths of the time.
+  std::function<size_t(size_t, size_t)> get_cost = [](size_t /*voice_count*/, size_t mixed_count) {
+    return 300 + mixed_count;
+  };
   SlotBudget budget;
   LoadLimits limits;
   MixWork work;
@@ -59,6 +65,21 @@ TEST_F(SlotBudgetTest, FindsTheLargestLimitThatFitsAndRecovers) {
     EXPECT_LE(max_lag, kFrameDuration);
     EXPECT_NEAR(static_cast<double>(limits.voice_limit), 600, 60);
   }
+}
+
+TEST_F(SlotBudgetTest, KeepsUpWithACheerWhoseCostIsMostlyTheCodec) {
+  get_cost = [&](size_t voice_count, size_t mixed_count) {
+    return (limits.is_narrowband ? 520 : 650) + voice_count * 6 / 10 + mixed_count * 3 / 10;
+  };
+  RunFor(2s, 100);
+  for (size_t voice_count = 100; voice_count <= 700; voice_count += 40) {
+    RunFor(voice_count < 700 ? kFrameDuration : 3s, voice_count);
+    EXPECT_LE(max_lag, kMaxLosslessStall) << voice_count;
+  }
+  EXPECT_TRUE(limits.is_narrowband);
+  RunFor(2s, 100);
+  EXPECT_FALSE(limits.is_narrowband);
+  EXPECT_FALSE(limits.IsRefusing());
 }
 
 }  // namespace

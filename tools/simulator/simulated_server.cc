@@ -106,7 +106,10 @@ void SimulatedServer::WakeUp() {
 
 void SimulatedServer::SendBefore(const Address& destination, ByteView datagram,
                                  TimePoint deadline) {
-  if (clock_.ToLocalTime(time_) + UdpSink::kDeadlineMargin >= deadline) return;
+  if (clock_.ToLocalTime(time_) + UdpSink::kDeadlineMargin >= deadline) {
+    missed_deadline_ = std::max(missed_deadline_.value_or(kDistantPast), deadline);
+    return;
+  }
   const LinkDatagram sent{time_, ToEndpoint(node_id_), FromVirtualAddress(destination), datagram};
   if (environment_.plan.IsServer(sent.destination)) {
     arrival_tap_.TapSentDatagram(datagram);

@@ -68,6 +68,9 @@ class SimulatedServer : protected DatagramSink {
   // Returns the busy time.
   Duration ReadDatagrams();
   void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
+  std::optional<TimePoint> TakeMissedDeadline() override {
+    return std::exchange(missed_deadline_, {});
+  }
 
   const SimulationEnvironment& environment_;
   NodeId node_id_;
@@ -85,6 +88,7 @@ class SimulatedServer : protected DatagramSink {
   Duration read_time_{};  // Datagrams do not wake the node before this time.
   Duration busy_end_{};
   bool is_poll_next_ = false;  // The present iteration has read its datagrams.
+  std::optional<TimePoint> missed_deadline_;
   std::vector<EpochEvent> epoch_events_;
 };
 

@@ -41,9 +41,8 @@ void CapacityManager::UpdateLedger(const Member& self, uint32_t calibrated_capac
       leaving_count_ += plan.evacuation != Evacuation::kNone ? 1 : 0;
     }
   });
-  const PeerCapacities::Summary summary = peers_.SummarizePeers(members);
-  peer_cost_scale_ = summary.median_cost_scale;
-  is_unfit_ = fitness_.IsUnfit() && summary.free_count > counts.reserved_count;
+  peer_summary_ = peers_.SummarizePeers(members);
+  is_unfit_ = fitness_.IsUnfit() && peer_summary_.free_count > counts.reserved_count;
   if (is_unfit_) counts.capacity = 0;
   ledger_.SetCounts(counts);
   peers_.AdvertiseCapacity(self.id, members,

@@ -23,7 +23,7 @@ class CapacityManager {
 
   void AddSample(const LoadSample& sample) {
     estimator_.AddSample(sample.utilization, sample.listener_count, sample.speed);
-    fitness_.AddSample(sample.utilization, sample.modeled_utilization, peer_cost_scale_);
+    fitness_.AddSample(sample.utilization, sample.modeled_utilization, peer_summary_.median_cost_scale);
   }
   // Call about every 100 ms. Counts the attachments, and advertises the free capacity.
   void UpdateLedger(const Member& self, uint32_t calibrated_capacity,
@@ -45,9 +45,10 @@ class CapacityManager {
     return is_unfit_ || IsSaturated() ||
            (estimator_.IsAccurate() && ledger_.CountExcess() > ledger_.GetCapacity() / 8);
   }
-  // Whether it is saturated, with time for under half of its listeners.
+  // Whether it is saturated, with time for under half of its listeners, and the rest fit
+  // into the other mixers.
   bool HasCollapsed() const {
-    return IsSaturated() && ledger_.CountExcess() > ledger_.GetCapacity();
+    return IsSaturated() && ledger_.CountExcess() > ledger_.GetCapacity() && ledger_.CountExcess() <= peer_summary_.free_count;
   }
   const ReservationLedger& GetLedger() const { return ledger_; }
   const PeerCapacities& GetPeers() const { return peers_; }
@@ -58,7 +59,7 @@ class CapacityManager {
   FitnessMonitor fitness_;
   ReservationLedger ledger_;
   PeerCapacities peers_;
-  double peer_cost_scale_ = 1;
+  PeerCapacities::Summary peer_summary_;
   bool is_unfit_ = false;
   uint32_t leaving_count_ = 0;  // Listeners that are being evacuated.
 };

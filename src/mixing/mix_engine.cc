@@ -11,6 +11,7 @@
 #include "mixing/decode_queue.h"
 #include "mixing/frame_inbox.h"
 #include "mixing/handover.h"
+#include "mixing/lag_limiter.h"
 #include "mixing/listener_scheduler.h"
 
 namespace localemix {
@@ -168,10 +169,13 @@ class MixEngine::Impl {
   TimePoint Poll(TimePoint now) {
     BufferFrames();
     context_.now = now;
-    context_.limits =
-        budget_.PlanSlots(now, now - std::min(now, GetSlotTime(FindNextSlot())), CountWork());
+    const Duration lag = now - std::min(now, GetSlotTime(FindNextSlot()));
+    context_.limits = budget_.PlanSlots(now, lag, CountWork());
     decode_queue_.DecodeFrames();
     if (!backlogs_.IsEmpty()) backlogs_.MixBacklogs();
+    // A cheer ends soon, and its lag costs less than the loss of the nearest voices would.
+    if (!context_.limits.IsRefusing() && lag_limiter_.DecideSkip(now, lag, budget_.GetSpeed()))
+      SkipSlots(FloorToSlot(now) - 1);
     // The positions in older frames are stale, so the engine does not catch up with those.
     if (FindNextSlot() < FloorToSlot(now - kMaxPositionAge))
       SkipSlots(FloorToSlot(now - kFrameDuration));
@@ -320,6 +324,7 @@ class MixEngine::Impl {
   std::deque<BatchMixer> batch_mixers_;  // By worker.
   FrameInbox inbox_;
   SlotBudget budget_;
+  LagLimiter lag_limiter_;
   BacklogQueue backlogs_{context_, workers_, scheduler_, decode_queue_, batch_mixers_};
   Slot last_unheard_slot_ = kDistantPastSlot;  // The last in which a frame was not decoded.
   MixEngineCounters counters_;

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <algorithm>
+
+#include "mixing/slot_budget.h"
+
+namespace localemix {
+
+// Tells a lasting shortage of CPU time from a stall. The engine catches up after a stall. In a
+// shortage it cannot, so it skips its late slots early: they cost nothing, and the other mixes keep
+// their delay.
+class LagLimiter {
+ public:
+  // Call before mixing. `lag` is how long the oldest due slot has waited, and `speed` is
+  // SlotBudget::GetSpeed. Returns whether to skip the due slots.
+  [[nodiscard]] bool DecideSkip(TimePoint now, Duration lag, double speed) {
+    behind_since_ = lag > kFrameDuration / 2 ? std::min(behind_since_, now) : kDistantFuture;
+    const bool stays_behind =
+        speed < 1 && lag > kMaxLosslessStall && now - behind_since_ > kMaxPositionAge;
+    if (!stays_behind && (now >= shortage_end_ || lag <= kConfig.max_lag)) return false;
+    shortage_end_ = now + kConfig.shortage_memory;
+    return true;
+  }
+
+ private:
+  struct Config {
+    Duration max_lag;
+    Duration shortage_memory;  // A shortage of 2% reaches `max_lag` in this time.
+  };
+  static constexpr Config kConfig{2 * kFrameDuration, 2s};
+
+  TimePoint behind_since_ = kDistantFuture;
+  TimePoint shortage_end_ = kDistantPast;
+};
+
+}  // namespace localemix

@@ -48,7 +48,8 @@ void CapacityEstimator::AddSample(double utilization, uint32_t listener_count, d
   const double capacity = FindMedian(capacities_, std::min(sample_count_, kSampleCount));
   capacity_ = static_cast<uint32_t>(std::clamp<double>(capacity, 1, UINT32_MAX));
   const double median_utilization = FindMedian(utilizations_, kSampleCount);
-  is_accurate_ = std::max(utilization, median_utilization) >= kMinAccurateUtilization;
+  // Joins must not resume in each pause between two bursts of speech.
+  is_accurate_ = std::ranges::max(utilizations_) >= kMinAccurateUtilization;
   is_saturated_ = median_utilization >= kSaturatedUtilization;
 }
 

@@ -23,7 +23,8 @@ class CapacityManager {
 
   void AddSample(const LoadSample& sample) {
     estimator_.AddSample(sample.utilization, sample.listener_count, sample.speed);
-    fitness_.AddSample(sample.utilization, sample.modeled_utilization, peer_summary_.median_cost_scale);
+    fitness_.AddSample(sample.utilization, sample.modeled_utilization,
+                       peer_summary_.median_cost_scale);
   }
   // Call about every 100 ms. Counts the attachments, and advertises the free capacity.
   void UpdateLedger(const Member& self, uint32_t calibrated_capacity,
@@ -35,6 +36,12 @@ class CapacityManager {
   // Returns whether one more listener should move to its standby, and if so counts it as leaving.
   bool AcquireSheddingQuota();
 
+  // Offers the free capacity to only as many of `standby_count` standbys as fit, because they may
+  // all fail over at once.
+  bool HasRoomFor(const Attachment& attachment, uint32_t standby_count) const {
+    return attachment.has_reservation ||
+           attachment.index % std::max(standby_count, 1U) < ledger_.CountFree();
+  }
   // Whether its host is too slow, and the other mixers have room for all of its listeners. Its
   // capacity is then 0.
   bool IsUnfit() const { return is_unfit_; }
@@ -48,7 +55,8 @@ class CapacityManager {
   // Whether it is saturated, with time for under half of its listeners, and the rest fit
   // into the other mixers.
   bool HasCollapsed() const {
-    return IsSaturated() && ledger_.CountExcess() > ledger_.GetCapacity() && ledger_.CountExcess() <= peer_summary_.free_count;
+    return IsSaturated() && ledger_.CountExcess() > ledger_.GetCapacity() &&
+           ledger_.CountExcess() <= peer_summary_.free_count;
   }
   const ReservationLedger& GetLedger() const { return ledger_; }
   const PeerCapacities& GetPeers() const { return peers_; }

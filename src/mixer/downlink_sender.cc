@@ -18,7 +18,7 @@ Readiness GetReadiness(const MixerContext& context, const Attachment& attachment
   const bool is_ready = attachment.IsAdmitted() && !status.is_draining && !status.is_isolated &&
                         attachment.has_reservation && !context.engine.IsRefusing() &&
                         context.now >= attachment.emission.subscribed_time + kWarmUpTime;
-  const bool has_room = attachment.has_reservation || context.capacity.GetLedger().CountFree() > 0;
+  const bool has_room = context.capacity.HasRoomFor(attachment, status.standby_count);
   // This backlog makes listeners fail over, which unlike a handover takes none of the mixer's time.
   // It makes other clients avoid the mixer as a standby and an ingress.
   const bool is_starved =

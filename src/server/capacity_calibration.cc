@@ -15,6 +15,8 @@ namespace {
 constexpr int kRepetitionCount = 50;
 constexpr double kFrameRate = 1s / kFrameDuration;
 constexpr double kReservedVoiceCount = 32;
+// A busy sibling hyperthread can cause this much.
+constexpr double kMaxNormalCostScale = 2;
 
 }  // namespace
 
@@ -34,14 +36,17 @@ double MeasureCostScale(MixEngineConfig config) {
   return ToSeconds(shortest_time) / EstimateMixerCost({.encoded_frames = 1}).GetTotal();
 }
 
-uint32_t CountReservableListeners(double cost_scale, size_t thread_count) {
+bool CapacityCalibration::IsHostSlow() const { return cost_scale_ > kMaxNormalCostScale; }
+
+uint32_t CapacityCalibration::GetCapacity() const {
+  if (!IsHostSlow()) return UINT32_MAX;
   const MixerWork work_per_second{.received_client_packets = kFrameRate,
                                   .sent_packets = kFrameRate,
                                   .mixes = kFrameRate,
                                   .encoded_frames = kFrameRate,
                                   .pair_frames = kReservedVoiceCount * kFrameRate};
   const double utilization =
-      cost_scale * EstimateMixerCost(work_per_second).GetBusyTime(thread_count);
+      cost_scale_ * EstimateMixerCost(work_per_second).GetBusyTime(thread_count_);
   return static_cast<uint32_t>(std::max(1.0, kTargetUtilization / std::max(utilization, 1e-9)));
 }
 

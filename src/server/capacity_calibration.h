@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <cmath>
+
 #include "mixing/mix_engine.h"
 
 namespace localemix {
@@ -8,7 +11,23 @@ namespace localemix {
 // of EstimateMixerCost. It uses the fastest repetition, so other processes do not inflate it.
 double MeasureCostScale(MixEngineConfig config);
 
-// The listeners that fit into a mixer if each gets a mix of its nearest voices all the time.
-uint32_t CountReservableListeners(double cost_scale, size_t thread_count);
+// Limits the capacity of a mixer on a slow host, so that players who join in silence still fit when
+// they talk. On other hosts, the configured capacity and the measured load suffice.
+class CapacityCalibration {
+ public:
+  explicit CapacityCalibration(size_t thread_count) : thread_count_(thread_count) {}
+
+  // Takes a result of MeasureCostScale. Noise only raises those, so the lowest one counts.
+  void AddMeasurement(double cost_scale) { cost_scale_ = std::min(cost_scale_, cost_scale); }
+
+  bool IsHostSlow() const;
+  // The listeners that fit if each gets a mix of its nearest voices all the time. UINT32_MAX unless
+  // IsHostSlow.
+  uint32_t GetCapacity() const;
+
+ private:
+  size_t thread_count_;
+  double cost_scale_ = INFINITY;
+};
 
 }  // namespace localemix

@@ -6,6 +6,7 @@
 #include <mutex>
 #include <thread>
 
+#include "base/rate_limiter.h"
 #include "net/clock.h"
 #include "net/event_loop.h"
 #include "net/heap_reserve.h"
@@ -51,6 +52,8 @@ class MixerDriver {
       : node_id_(config.node_id),
         key_expiry_(Secrets{config.token_keys, config.peer_keys}.GetKeyExpiry()),
         epoch_store_(epoch_store),
+        engine_config_(config.engine),
+        calibration_(worker_count),
         sinks_(MakeSinks(sockets, worker_count)),
         loop_(sockets, sinks_[0], worker_count),
         mixer_(CompleteConfig(config), loop_.GetWorkers(), GetSinkPointers(), epoch_store),
@@ -66,6 +69,14 @@ class MixerDriver {
 
   void StartDrain() {
     loop_.PostTask([this] { mixer_.StartDrain(); });
+  }
+
+  // Repeats the calibration for as long as the host seems slow.
+  void UpdateCalibration() {
+    if (!calibration_.IsHostSlow() || !calibration_limiter_.AdmitEvent(ReadClock())) return;
+    calibration_.AddMeasurement(MeasureCostScale(engine_config_));
+    loop_.PostTask(
+        [this, capacity = calibration_.GetCapacity()] { mixer_.SetCalibratedCapacity(capacity); });
   }
 
   MixerSnapshot GetSnapshot() const {
@@ -87,8 +98,8 @@ class MixerDriver {
   }
 
   MixerConfig CompleteConfig(MixerConfig config) {
-    config.calibrated_capacity =
-        CountReservableListeners(MeasureCostScale(config.engine), sinks_.size());
+    calibration_.AddMeasurement(MeasureCostScale(engine_config_));
+    config.calibrated_capacity = calibration_.GetCapacity();
     config.map_task_runner = &map_task_runner_;
     return config;
   }
@@ -125,6 +136,9 @@ class MixerDriver {
   NodeId node_id_;
   UnixTime key_expiry_;
   EpochStore& epoch_store_;
+  MixEngineConfig engine_config_;
+  CapacityCalibration calibration_;
+  RateLimiter calibration_limiter_{20 * kSupervisionInterval, 10};
   std::deque<UdpSink> sinks_;  // By worker.
   EventLoop loop_;
   ThreadTaskRunner map_task_runner_{loop_};
@@ -170,6 +184,7 @@ void SuperviseMixer(MixerDriver& driver, EpochFile& epoch_file, const ServerSett
       drain_start = ReadClock();
       driver.StartDrain();
     }
+    driver.UpdateCalibration();
     const MixerStatus previous = std::exchange(status, driver.GetSnapshot().status);
     LogStateChange(previous, status);
     LogVersionMismatch("client", previous.dropped_client_packets, status.dropped_client_packets);

@@ -57,6 +57,7 @@ RunReport DescribeSettings(const LoadTestOptions& options, const RunConfig& conf
           {"threads_per_mixer", cluster.threads_per_mixer},
           {"capacity", cluster.capacity},
           {"cost_scale", config.cost_scale},
+          {"host_slowdown", config.host_slowdown},
           {"cpu_delay", config.has_cpu_delay},
           {"mutes_and_instances", config.has_mutes_and_instances},
           {"hosts", std::max<size_t>(options.hosts.size(), 1)}};

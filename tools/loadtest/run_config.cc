@@ -10,6 +10,7 @@
 #include "net/socket_address.h"
 #include "net/thread_pool.h"
 #include "placement/load_model.h"
+#include "server/capacity_calibration.h"
 #include "server/process/files.h"
 #include "testbed/random_conditions.h"
 #include "testbed/random_faults.h"
@@ -91,6 +92,12 @@ void SizeCluster(const LoadTestOptions& options, size_t player_count, size_t pai
                players_per_mixer * 5 / 4));
 }
 
+double FindHostSlowdown(const LoadTestOptions& options) {
+  constexpr double kTimingTolerance = 1.25;  // Between two processes of one host.
+  if (!options.is_simulated) return kTimingTolerance * MeasureCostScale(options.engine);
+  return options.has_cpu_delay ? options.cost_scale : 1;
+}
+
 // A simulation's groups do not depend on the machine, so neither does its result.
 size_t CountBotGroups(const LoadTestOptions& options, const RunConfig& config, size_t pair_count) {
   size_t group_count = 1 + config.trace.players.size() / kPlayersPerBotThread;
@@ -155,6 +162,7 @@ Result<RunConfig> MakeRunConfig(const LoadTestOptions& options) {
                    .settle_time = options.settle_time,
                    .cost_scale = options.cost_scale,
                    .has_cpu_delay = options.has_cpu_delay,
+                   .host_slowdown = FindHostSlowdown(options),
                    .writes_spools = !options.record_directory.empty(),
                    .has_second_logins = options.has_random_faults};
   config.cluster.sites = SelectSites(options, config.matrix);

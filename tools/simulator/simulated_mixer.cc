@@ -39,9 +39,11 @@ Node& SimulatedMixer::CreateNode(const ProcessStart& start) {
                      .seed = start.seed,
                      .cipher = environment.cipher};
   const RunConfig& run = environment.plan.GetConfig();
-  if (run.has_cpu_delay)  // Otherwise a calibration would measure no time.
-    config.calibrated_capacity =
-        CountReservableListeners(run.cost_scale, run.cluster.threads_per_mixer);
+  if (run.has_cpu_delay) {  // Otherwise a calibration would measure no time.
+    CapacityCalibration calibration(run.cluster.threads_per_mixer);
+    calibration.AddMeasurement(run.cost_scale);
+    config.calibrated_capacity = calibration.GetCapacity();
+  }
   std::erase_if(config.controllers,
                 [](const Member& member) { return member.role != MemberRole::kController; });
   process_.mixer = std::make_unique<Mixer>(config, workers_, std::vector<DatagramSink*>{this},

@@ -6,6 +6,8 @@ namespace localemix {
 
 // A mixer with a thread that is runnable for this share of the time counts as overloaded.
 inline constexpr double kOverloadUtilization = 0.7;
+// On a slower host, a mixer counts as full at the default capacity divided by the slowdown.
+inline constexpr double kMaxNormalSlowdown = 2;
 
 struct ResourceUsage {
   Duration mixer_cpu_time{};

@@ -6,7 +6,8 @@
 
 #include "base/text.h"
 #include "checker/listener_sample.h"
-#include "server/capacity_calibration.h"
+#include "placement/load_model.h"
+#include "testbed/resource_usage.h"
 
 namespace localemix {
 
@@ -40,10 +41,11 @@ RunPlan::RunPlan(RunConfig config, ClusterLayout layout)
   setup_.codec = config_.cluster.engine.codec;
   setup_.mixer_capacity = layout_.options.capacity;
   setup_.uses_faster_relays = UsesRouting(layout_.options.policy);
-  if (config_.has_cpu_delay) {
+  if (config_.host_slowdown > kMaxNormalSlowdown) {
     setup_.mixer_capacity =
         std::min(setup_.mixer_capacity,
-                 CountReservableListeners(config_.cost_scale, config_.cluster.threads_per_mixer));
+                 static_cast<uint32_t>(GetDefaultCapacity(config_.cluster.threads_per_mixer) /
+                                       config_.host_slowdown));
   }
   setup_.world = config_.cluster.world;
   for (ProcessLayout& process : layout_.processes) {

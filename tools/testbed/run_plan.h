@@ -22,6 +22,7 @@ struct RunConfig {
   size_t group_count = 1;
   double cost_scale = 1;       // Multiplies simulated mixers' CPU time.
   bool has_cpu_delay = false;  // That time passes in the simulation.
+  double host_slowdown = 1;    // Injected in a simulation, and otherwise timed by the load test.
   bool writes_spools = false;
   // A player who leaves and joins at one time does so on a second device, and the first stays on.
   bool has_second_logins = false;

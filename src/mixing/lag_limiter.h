@@ -16,18 +16,19 @@ class LagLimiter {
   [[nodiscard]] bool DecideSkip(TimePoint now, Duration lag, double speed) {
     behind_since_ = lag > kFrameDuration / 2 ? std::min(behind_since_, now) : kDistantFuture;
     const bool stays_behind =
-        speed < 1 && lag > kMaxLosslessStall && now - behind_since_ > kMaxPositionAge;
-    if (!stays_behind && (now >= shortage_end_ || lag <= kConfig.max_lag)) return false;
+        speed < 1 && lag > kConfig.max_burst_lag && now - behind_since_ > kMaxPositionAge;
+    if (!stays_behind && (now >= shortage_end_ || lag <= kConfig.max_shortage_lag)) return false;
     shortage_end_ = now + kConfig.shortage_memory;
     return true;
   }
 
  private:
   struct Config {
-    Duration max_lag;
-    Duration shortage_memory;  // A shortage of 2% reaches `max_lag` in this time.
+    Duration max_burst_lag;  // From here on, mixes miss their deadlines anyway.
+    Duration max_shortage_lag;
+    Duration shortage_memory;  // A shortage of 2% reaches `max_shortage_lag` in this time.
   };
-  static constexpr Config kConfig{2 * kFrameDuration, 2s};
+  static constexpr Config kConfig{kMaxPositionAge - kMaxLosslessStall, 2 * kFrameDuration, 2s};
 
   TimePoint behind_since_ = kDistantFuture;
   TimePoint shortage_end_ = kDistantPast;

@@ -21,8 +21,14 @@ void TransmitGate::SetMode(TimePoint now, TransmitMode mode) {
 
 size_t TransmitGate::GateFrame(MicrophoneFrame& frame, bool has_voice) {
   const size_t fade_out_length = std::exchange(had_voice_, has_voice) ? kFadeLength : 0;
-  const SampleMask mask =
-      SelectSamples(frame.capture_time, has_voice ? kFrameSamples : fade_out_length);
+  SampleMask mask = SelectSamples(frame.capture_time, has_voice ? kFrameSamples : fade_out_length);
+  // A release early in the frame leaves no room for a fade, and the previous frame is already sent.
+  const auto first_silenced = std::ranges::find(mask, false);
+  const bool is_cut_off =
+      gain_ > 0 && first_silenced < mask.begin() + kFadeLength &&
+      frame.capture_time - previous_frame_.capture_time < kFrameDuration * 3 / 2;
+  if (is_cut_off) std::fill(mask.begin(), first_silenced, false);
+
   size_t end = 0;  // Of the current or last run of samples that pass.
   for (size_t index = 0; index < kFrameSamples; ++index) {
     if (mask[index] && index >= end)
@@ -36,7 +42,16 @@ size_t TransmitGate::GateFrame(MicrophoneFrame& frame, bool has_voice) {
     }
     frame.samples[index] *= gain_;
   }
-  return end;
+  if (is_cut_off) AddMirroredFade(frame);
+  previous_frame_ = frame;
+  return is_cut_off ? std::max(end, kFadeLength) : end;
+}
+
+void TransmitGate::AddMirroredFade(MicrophoneFrame& frame) const {
+  for (size_t index = 0; index < kFadeLength; ++index) {
+    const float gain = static_cast<float>(kFadeLength - index) / (kFadeLength + 1);
+    frame.samples[index] += gain * previous_frame_.samples[kFrameSamples - 1 - index];
+  }
 }
 
 TransmitGate::SampleMask TransmitGate::SelectSamples(TimePoint capture_time, size_t voice_length) {

@@ -18,8 +18,8 @@ class TransmitGate {
   // Thread-safe.
   void SetMode(TimePoint now, TransmitMode mode);
 
-  // Call for every frame. Fades lie inside the intervals that pass. Returns the index after the
-  // last sample that passes, or 0 if none does.
+  // Call for every frame. Fades use only samples that pass. Returns the index after the last sample
+  // that is not silenced, or 0 if all are.
   size_t GateFrame(MicrophoneFrame& frame, bool has_voice);
 
  private:
@@ -31,11 +31,14 @@ class TransmitGate {
 
   // Voice activity passes the first `voice_length` samples.
   SampleMask SelectSamples(TimePoint capture_time, size_t voice_length);
+  // Adds the end of `previous_frame_` to the start of `frame`, reversed and faded out.
+  void AddMirroredFade(MicrophoneFrame& frame) const;
 
   std::mutex mutex_;                // Guards `changes_`.
   std::deque<ModeChange> changes_;  // Oldest first. Never empty.
   bool had_voice_ = false;
   float gain_ = 0;
+  MicrophoneFrame previous_frame_{};  // After gating.
 };
 
 }  // namespace localemix

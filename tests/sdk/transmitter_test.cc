@@ -81,19 +81,44 @@ TEST_F(TransmitterTest, PushToTalkOverridesDetectionAndEndsInSilence) {
   EXPECT_FALSE(SubmitFrame(vowel));
 }
 
-TEST(TransmitGateTest, PassesOnlySamplesCapturedWhileKeyIsDown) {
+// The parameter is the time of the key's release in ms. A frame starts at 40 ms.
+class TransmitGateTest : public testing::TestWithParam<int> {};
+
+TEST_P(TransmitGateTest, PassesOnlySamplesCapturedWhileKeyIsDownAndFadesThem) {
+  const Duration release_time = GetParam() * 1ms;
+  const Duration fade_end = std::max<Duration>(release_time, 40ms + kSlotDuration);
   TransmitGate gate(TransmitMode::kOff);
   gate.SetMode(TimePoint{13ms}, TransmitMode::kOn);
-  gate.SetMode(TimePoint{41ms}, TransmitMode::kOff);
+  gate.SetMode(TimePoint{release_time}, TransmitMode::kOff);
+  float previous_sample = 0;
   for (Duration start{}; start < 80ms; start += kFrameDuration) {
+    const auto is_before = [&](size_t index, Duration time) {
+      return start + FromSamples(static_cast<double>(index)) < time;
+    };
     MicrophoneFrame frame{{TimePoint{start}}};
-    frame.samples.fill(1);
+    // Any part of a sample captured while the key is up makes the output negative.
+    for (size_t index = 0; index < kFrameSamples; ++index)
+      frame.samples[index] = !is_before(index, 13ms) && is_before(index, release_time) ? 1 : -1e9F;
     gate.GateFrame(frame, true);
     for (size_t index = 0; index < kFrameSamples; ++index) {
-      const Duration time = start + FromSamples(static_cast<double>(index));
-      ASSERT_EQ(frame.samples[index] > 0, time >= 13ms && time < 41ms) << time.count();
+      SCOPED_TRACE(testing::Message() << "start " << start.count() << ", index " << index);
+      const float sample = frame.samples[index];
+      ASSERT_GE(sample, 0);
+      ASSERT_EQ(sample > 0, !is_before(index, 13ms) && is_before(index, fade_end));
+      ASSERT_NEAR(sample, std::exchange(previous_sample, sample), 1.01 / kSlotSamples);
     }
   }
+}
+
+INSTANTIATE_TEST_SUITE_P(ReleaseTimes, TransmitGateTest, testing::Values(40, 41, 47, 59));
+
+TEST_F(TransmitterTest, SendsNoFadeForKeyReleasedWhileMicrophoneIsStopped) {
+  transmitter.SetMode(capture_time, TransmitMode::kOn);
+  SubmitFrame(vowel);
+  transmitter.SetMode(capture_time, TransmitMode::kOff);
+  capture_time += 1s;
+  SubmitFrame(vowel);
+  EXPECT_FALSE(transmitter.GetMicrophoneStatus(capture_time).is_transmitting);
 }
 
 TEST_F(TransmitterTest, PollsOnlyWhileFrameIsExpected) {

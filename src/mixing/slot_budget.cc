@@ -14,6 +14,11 @@ constexpr int kWindowFrameCount = 2;
 constexpr double kMaxShortMixUtilization = 0.85;
 constexpr double kRetryUtilization = 0.7;
 constexpr Duration kRetryInterval = 4s;
+// Pairs are a small part of a cheer, so each point of idle time costs many refusals.
+constexpr double kRefusingUtilization = 0.95;
+// Narrowband saves about a tenth of the work, so the full bandwidth fits below this utilization.
+constexpr double kMinNarrowbandUtilization = 0.82;
+constexpr Duration kMaxCrowdLag = kWindowFrameCount * kFrameDuration;  // Refusals start here.
 constexpr double kMinSurgeGrowth = 1.25;  // Exceeds the variation between phases.
 
 // The mean voices in range of the crowded mixes from `start` to `end`.
@@ -41,6 +46,7 @@ void SlotBudget::SetUtilization(TimePoint now, double utilization) {
       !std::exchange(has_lagged_, false) && utilization >= kSaturatedUtilization;
   saturated_sample_count_ =
       is_saturated && limits_.is_economizing ? saturated_sample_count_ + 1 : 0;
+  if (utilization < kMinNarrowbandUtilization) limits_.is_narrowband = limits_.IsRefusing();
   if (sustained > kRetryUtilization) busy_time_ = now;
   if (sustained > kMaxShortMixUtilization) {
     limits_.is_economizing = true;
@@ -56,7 +62,8 @@ LoadLimits SlotBudget::PlanSlots(TimePoint now, Duration lag, const MixWork& wor
   if (IsSurging(work)) {
     limits_.is_economizing = true;
     busy_time_ = now;
-    if (lag > kFrameDuration) limits_.voice_limit = kProtectedVoiceCount;
+    limits_.is_narrowband |= lag > kFrameDuration;
+    if (lag > kMaxCrowdLag) limits_.voice_limit = kProtectedVoiceCount;
   }
   const Duration elapsed = now - window_.start;
   if (elapsed < kWindowFrameCount * kFrameDuration) return limits_;
@@ -70,15 +77,20 @@ LoadLimits SlotBudget::PlanSlots(TimePoint now, Duration lag, const MixWork& wor
       (limits_.voice_limit == kProtectedVoiceCount || work.crowd_slots == window_.work.crowd_slots);
   if (is_falling_behind && has_lowest_limits && lag > kWindowFrameCount * kFrameDuration)
     lowest_speed_ = std::clamp(speed, 0.0, lowest_speed_);
-  const Duration max_lag = limits_.IsRefusing() ? kFrameDuration : kMaxLosslessStall;
-  if (limits_.is_economizing && is_falling_behind && lag > max_lag &&
-      work.crowd_slots > window_.work.crowd_slots) {
-    ShedWork(now);
-  } else if (limits_.IsRefusing() || (limits_.is_economizing && saturated_sample_count_ >= 2)) {
+  const bool has_crowd = work.crowd_slots > window_.work.crowd_slots;
+  const bool is_saturated = saturated_sample_count_ >= 2;
+  const Duration max_lag = limits_.is_narrowband ? kMaxCrowdLag : kMaxLosslessStall;
+  const bool lacks_time = limits_.is_economizing && is_falling_behind && lag > max_lag;
+  if (has_crowd && !limits_.is_narrowband && (lacks_time || is_saturated)) {
+    limits_.is_narrowband = true;
+    saturated_sample_count_ = 0;
+  } else if (has_crowd && lacks_time) {
+    limits_.voice_limit = kProtectedVoiceCount;
+  } else if (limits_.IsRefusing() || is_saturated) {
     // An engine that is behind has no idle time, so its speed is its throughput.
     const double load = is_behind ? 1 / std::max(speed, 0.1) : std::max(utilization_, 0.5);
     const double catch_up_share = std::min(0.5F, ToSeconds(lag) / ToSeconds(2 * kMaxPositionAge));
-    const double work_factor = (kTargetUtilization - catch_up_share) / load;
+    const double work_factor = (kRefusingUtilization - catch_up_share) / load;
     // Two or three windows use each sample of the utilization.
     ScaleWork(work, is_behind ? work_factor : std::sqrt(work_factor));
   }
@@ -86,23 +98,13 @@ LoadLimits SlotBudget::PlanSlots(TimePoint now, Duration lag, const MixWork& wor
     limits_.is_economizing = true;
     busy_time_ = now;
   }
-  if (!limits_.IsRefusing() || now >= narrowband_time_ + kRetryInterval)
-    limits_.is_narrowband = false;
-  window_ = {.start = now, .lag = lag, .work = work, .voice_limit = limits_.voice_limit};
+  window_ = {.start = now, .lag = lag, .work = work};
   return limits_;
 }
 
 bool SlotBudget::IsSurging(const MixWork& work) const {
   const double growth = GetMeanVoiceCount(window_.work, work) / baseline_voice_count_;
   return growth > kMinSurgeGrowth && growth * baseline_utilization_ > 1;
-}
-
-void SlotBudget::ShedWork(TimePoint now) {
-  if (std::exchange(limits_.voice_limit, kProtectedVoiceCount) > kProtectedVoiceCount ||
-      window_.voice_limit > kProtectedVoiceCount)
-    return;
-  limits_.is_narrowband = true;
-  narrowband_time_ = now;
 }
 
 void SlotBudget::ScaleWork(const MixWork& work, double work_factor) {

@@ -21,7 +21,7 @@ inline constexpr double kSaturatedUtilization = 0.98;
 struct LoadLimits {
   bool is_economizing = false;    // Every mix lasts 20 ms, and is encoded with complexity 0.
   size_t voice_limit = SIZE_MAX;  // The hearing radius ends at this many voices.
-  bool is_narrowband = false;     // The last resort, if kProtectedVoiceCount voices do not fit.
+  bool is_narrowband = false;     // Only with a crowd. It precedes refusals.
 
   // In slots.
   int GetMinMixLength() const { return is_economizing ? kSlotsPerFrame : kSlotsPerFrame / 4; }
@@ -55,14 +55,10 @@ class SlotBudget {
     TimePoint start = kDistantPast;
     Duration lag{};
     MixWork work;
-    size_t voice_limit = SIZE_MAX;
   };
 
   // Whether the crowds have gained more voices than fit the idle time that they last left.
   bool IsSurging(const MixWork& work) const;
-  // Lowers the limits to kProtectedVoiceCount voices or, if a whole window had that limit, to
-  // narrowband.
-  void ShedWork(TimePoint now);
   // Sets the voice limit so that the pairs of the last window change by `work_factor`.
   void ScaleWork(const MixWork& work, double work_factor);
 
@@ -72,12 +68,11 @@ class SlotBudget {
   double speed_ = 1;
   double lowest_speed_ = 1;  // At the lowest limits, since the last SetUtilization.
   double utilization_ = 0;
-  double recent_utilization_ = 0;             // The lower of the last two samples.
-  bool has_lagged_ = false;                   // Since the last SetUtilization.
-  int saturated_sample_count_ = 0;            // Consecutive samples that no catching up explains.
-  TimePoint busy_time_ = kDistantPast;        // When short mixes last did not fit.
-  TimePoint narrowband_time_ = kDistantPast;  // When the full bandwidth last did not fit.
-  MixWork sampled_work_;                      // At the last SetUtilization.
+  double recent_utilization_ = 0;       // The lower of the last two samples.
+  bool has_lagged_ = false;             // Since the last SetUtilization.
+  int saturated_sample_count_ = 0;      // Consecutive samples that no catching up explains.
+  TimePoint busy_time_ = kDistantPast;  // When short mixes last did not fit.
+  MixWork sampled_work_;                // At the last SetUtilization.
   // These two are of the last sample in which the engine did not lag.
   double baseline_utilization_ = 0;
   double baseline_voice_count_ = kProtectedVoiceCount;

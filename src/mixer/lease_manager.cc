@@ -195,9 +195,9 @@ bool LeaseManager::IsReleaseDue(const Attachment& attachment) const {
   const Duration added_delay = FromCompactDelay(
       context_.network.GetSiteMatrix()[ToInteger(own_site)].GetDelay(successor->site) +
       downlinks.GetDelay(successor->site) - downlinks.GetDelay(own_site));
-  // The successor's first mix starts up to half a frame later.
+  // Margins and the wait for the successor's first mix add over a frame.
   Duration timeout = context_.engine.GetPlayingPairs(attachment.index)
-                         .GetHandoverTimeout(context_.now, added_delay + kFrameDuration / 2);
+                         .GetHandoverTimeout(context_.now, added_delay + kFrameDuration * 5 / 4);
   if (status.is_draining || status.is_overloaded ||
       (context_.IsBusy() && attachment.planning.is_outside_shards))
     timeout = std::min(timeout, kUrgentTimeout);

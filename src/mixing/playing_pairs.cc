@@ -3,7 +3,8 @@
 namespace localemix {
 namespace {
 
-constexpr Duration kMaxTimeout = 10s;  // Longer than nearly every talk spurt.
+constexpr Duration kMaxTimeout = 10s;      // Longer than nearly every talk spurt.
+constexpr size_t kMinCrowdVoiceCount = 8;  // So many speakers hardly ever pause together.
 
 // A pair has stopped playing once its next frame is overdue.
 bool IsRecent(TimePoint now, TimePoint time) { return now < time + 3 * kFrameDuration; }
@@ -25,13 +26,10 @@ void PlayingPairs::ObservePair(TimePoint now, const PairDelay& pair, Duration ro
 }
 
 Duration PlayingPairs::GetHandoverTimeout(TimePoint now, Duration added_delay) const {
-  if (!IsRecent(now, voice_time_)) return {};
+  if (!IsRecent(now, voice_time_) || voice_count_ >= kMinCrowdVoiceCount) return {};
   const bool would_miss =
       IsRecent(now, tightest_time_) && tightest_delay_ + added_delay > kDelayBudget;
-  if (!would_miss && IsRecent(now, miss_time_)) return {};
-  // With more voices, a pause is less likely, and more spurts start at the wrong site meanwhile.
-  const auto count = static_cast<int64_t>(voice_count_);
-  return kMaxTimeout / (count * count);
+  return IsRecent(now, miss_time_) && !would_miss ? Duration{} : kMaxTimeout;
 }
 
 }  // namespace localemix

@@ -3,12 +3,14 @@
 
 #include <csignal>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "net/clock.h"
 #include "server/process/child_process.h"
 #include "server/process/files.h"
 #include "tests/support/free_address.h"
 #include "tests/support/temporary_directory.h"
+#include "workload/csv_reader.h"
 
 namespace localemix {
 namespace {
@@ -71,6 +73,21 @@ TEST_F(CommandTest, RealProcessesSurviveTheLossOfACityAndTheRecordReplays) {
   EXPECT_EQ(RunCommand({"--simulate", "--trace", GetPath("record"), "--report", GetPath("report")}),
             0)
       << ReadOutput();
+}
+
+TEST_F(CommandTest, RecordHasTheFramesWhoseRepeatsArePendingAtTheEnd) {
+  ASSERT_EQ(RunCommand({"--simulate", "--scenario=rooms", "--players=20", "--room-size=10",
+                        "--talkers=10", "--seconds=3", "--access-loss=30", "--record",
+                        GetPath("record")}),
+            0)
+      << ReadOutput();
+  std::set<uint64_t> final_speaker_ids;
+  CsvReader frames(GetPath("record/frames.csv"), {"capture_us", "speaker_id"});
+  while (frames.ReadRow()) {
+    if (std::chrono::microseconds(frames.ParseInteger(0)) >= 3s - 2 * kFrameDuration)
+      final_speaker_ids.insert(frames.ParseInteger(1));
+  }
+  EXPECT_EQ(final_speaker_ids.size(), 20U);
 }
 
 TEST_F(CommandTest, TwoHostsGiveOneReport) {

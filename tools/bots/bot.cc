@@ -86,6 +86,7 @@ void Bot::RunStep(Duration time, const LinkDatagram* arrival) {
 void Bot::EndRun() {
   has_run_ended_ = true;
   if (client_) client_->Disconnect(local_time_);
+  RecordOpenFrame();
 }
 
 NodeId Bot::GetMixerId() const { return HasLeft() ? kNoNode : client_->GetStatus().mixer_id; }

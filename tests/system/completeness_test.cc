@@ -114,7 +114,7 @@ TEST_F(CompletenessTest, LossThatAFailedHolderHadYetToReportIsReported) {
 TEST_F(CompletenessTest, SpeechSentToACrashedMixerIsReportedAndNoticesEnd) {
   KillSite(0);
   TalkFor(speaker_, 60ms);
-  RunFor(8s);
+  RunFor(6s - 60ms);
   ASSERT_GT(listener_.CountMissedFrames(speaker_), 0U);
   EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
   listener_.notices.clear();

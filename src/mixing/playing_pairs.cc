@@ -3,8 +3,8 @@
 namespace localemix {
 namespace {
 
-constexpr Duration kMaxTimeout = 10s;      // Longer than nearly every talk spurt.
-constexpr size_t kMinCrowdVoiceCount = 8;  // So many speakers hardly ever pause together.
+constexpr Duration kMeanSpurtDuration = 2s;
+constexpr size_t kMinCrowdVoiceCount = 6;  // So many speakers hardly ever pause together.
 
 // A pair has stopped playing once its next frame is overdue.
 bool IsRecent(TimePoint now, TimePoint time) { return now < time + 3 * kFrameDuration; }
@@ -29,7 +29,10 @@ Duration PlayingPairs::GetHandoverTimeout(TimePoint now, Duration added_delay) c
   if (!IsRecent(now, voice_time_) || voice_count_ >= kMinCrowdVoiceCount) return {};
   const bool would_miss =
       IsRecent(now, tightest_time_) && tightest_delay_ + added_delay > kDelayBudget;
-  return IsRecent(now, miss_time_) && !would_miss ? Duration{} : kMaxTimeout;
+  const bool has_miss = IsRecent(now, miss_time_);
+  if (!would_miss) return has_miss ? Duration{} : kMeanSpurtDuration / 2;
+  // Nearly every spurt ends within the longer timeout.
+  return kMeanSpurtDuration * (has_miss ? 1 : 5);
 }
 
 }  // namespace localemix

@@ -17,9 +17,10 @@ void PlayoutScheduler::ObserveDelay(TimePoint now, Duration delay, Duration one_
 }
 
 Duration PlayoutScheduler::GetTargetDelay() const {
-  return std::min(estimator_.GetPreferredDelay(margin_),
-                  estimator_.GetRequiredDelay() +
-                      std::min({spare_.allowance, max_margins_[0], max_margins_[1]}));
+  const Duration required_delay = estimator_.GetRequiredDelay();
+  const Duration allowance = std::min({spare_.allowance, max_margins_[0], max_margins_[1]});
+  return std::max(std::min(estimator_.GetPreferredDelay(margin_), required_delay + allowance),
+                  std::min(estimator_.GetRepeatedDelay(), required_delay + spare_.limit / 2));
 }
 
 TimePoint PlayoutScheduler::ScheduleMix(TimePoint now, const ReceivedEmission& emission) {

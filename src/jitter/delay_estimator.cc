@@ -20,7 +20,7 @@ void DelayEstimator::AddSample(TimePoint arrival, Duration delay) {
   delay = ClampDelay(delay);
   // The first interval may be a burst, whose delays fall without a change of route.
   if (interval_count_ > 1 &&
-      floor_ - delay > kJitterConfig.min_route_change + (required_delay_ - floor_) / 4)
+      floor_ - delay > kJitterConfig.min_route_change + (repeated_delay_ - floor_) / 4)
     ShiftDelays(delay - floor_);
 
   if (arrival >= interval_end_) {
@@ -44,7 +44,7 @@ void DelayEstimator::ShiftDelays(Duration change) {
 }
 
 Duration DelayEstimator::GetMaxExcess() const {
-  return std::max(kJitterConfig.max_excess, (required_delay_ - floor_) / 4);
+  return std::max(kJitterConfig.max_excess, (repeated_delay_ - floor_) / 4);
 }
 
 void DelayEstimator::OpenInterval(TimePoint arrival, Duration delay) {
@@ -112,15 +112,22 @@ void DelayEstimator::UpdateEstimate() {
   floor_ = *std::min_element(minima_.begin(), minima_.begin() + interval_count_);
   const Duration depth = FindRepeatedMaximum() - floor_;
   auto sorted = maxima_;
-  std::nth_element(sorted.begin(), sorted.begin() + interval_count_ / 2,
-                   sorted.begin() + interval_count_, std::greater());
+  std::sort(sorted.begin(), sorted.begin() + interval_count_, std::greater());
   median_maximum_ = std::min<Duration>(sorted[interval_count_ / 2], floor_ + depth);
   // Samples fall short of the bound of their distribution, in proportion to its width.
-  required_delay_ = floor_ + depth + depth / 16 + kJitterConfig.min_margin;
+  const auto cover_depth = [&](Duration covered) {
+    return floor_ + covered + covered / 16 + kJitterConfig.min_margin;
+  };
+  repeated_delay_ = cover_depth(depth);
+  // A delay that every packet of the last two intervals had is no stall.
+  const Duration recent_minimum = std::min(minima_[0], minima_[interval_count_ > 1 ? 1 : 0]);
+  const Duration steady_depth =
+      std::max<Duration>(sorted[interval_count_ / 4], recent_minimum) - floor_;
+  required_delay_ = cover_depth(std::clamp(steady_depth, depth - kJitterConfig.full_margin, depth));
   // Buckets are up to a quarter of their depth apart.
   const Duration stall_depth = FindStallDepth(depth);
   stall_delay_ =
-      std::max(required_delay_, floor_ + stall_depth +
+      std::max(repeated_delay_, floor_ + stall_depth +
                                     std::min(stall_depth, GetBucketDepth(kBucketCount)) / 4 +
                                     kJitterConfig.min_margin);
 }

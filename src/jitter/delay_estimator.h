@@ -22,10 +22,13 @@ class DelayEstimator {
   void ShiftDelays(Duration change);
 
   bool HasSamples() const { return interval_count_ > 0; }
-  // Covers about 99% of the recent packets, so a shorter buffer would not lower a pair's p99.
+  // Covers the steady jitter, even if that takes a pair over the budget. It leaves out short stalls
+  // that affect few intervals, as a busy host causes them.
   Duration GetRequiredDelay() const { return required_delay_; }
+  // Covers every recent stall but the worst. Buffers use it as far as the budget allows.
+  Duration GetRepeatedDelay() const { return repeated_delay_; }
   // Also covers recurring stalls, and exceeds the usual maximum by `margin`. At least
-  // GetRequiredDelay().
+  // GetRepeatedDelay().
   Duration GetPreferredDelay(Duration margin = kJitterConfig.full_margin) const {
     return std::max(stall_delay_, median_maximum_ + margin);
   }
@@ -62,6 +65,7 @@ class DelayEstimator {
   TimePoint interval_end_ = kDistantPast;
   Duration floor_{};  // The lowest of `minima_`. Depths are measured from it.
   Duration required_delay_{};
+  Duration repeated_delay_{};
   Duration stall_delay_{};
   Duration median_maximum_{};
   // How often the maximum rose beyond GetBucketDepth(index) from one interval to the next.

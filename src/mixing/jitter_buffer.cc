@@ -182,8 +182,14 @@ Slot JitterBuffer::GetRequiredSlot(const BufferedFrame& frame) const {
 
 Slot JitterBuffer::GetTargetSlot(const BufferedFrame& frame) const {
   const Slot required_slot = GetRequiredSlot(frame);
-  const Slot slot = std::min(CeilToSlot(frame.capture_time + preferred_delay_),
-                             required_slot + spare_.allowance / kSlotDuration);
+  const auto limit_slot = [&](Duration delay, Duration max_margin) {
+    return std::min(CeilToSlot(frame.capture_time + std::min(delay, max_delay_)),
+                    required_slot + max_margin / kSlotDuration);
+  };
+  // The wait for a short mix and the client's buffer need their shares of the limit.
+  const Duration stall_margin = spare_.Subtract(kFrameDuration / 2 - kSlotDuration).limit / 2;
+  const Slot slot = std::max(limit_slot(preferred_delay_, spare_.allowance),
+                             limit_slot(estimator_.GetRepeatedDelay(), stall_margin));
   // A margin must not make the pose stale by the time of a listener's mix, which follows within a
   // frame. It does no such harm to a pose that is stale anyway.
   const Slot stale_slot = FloorToSlot(frame.pose.time + kStaleAge);

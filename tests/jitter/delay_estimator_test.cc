@@ -66,6 +66,12 @@ TEST_F(DelayEstimatorTest, IgnoresAnIsolatedStall) {
   ExpectSteadyEstimate(kBaseDelay);
 }
 
+TEST_F(DelayEstimatorTest, DoesNotRequireShortStallsInFewIntervals) {
+  SendPackets(8s, MakeStallingLink(8ms, 1500ms));
+  EXPECT_LE(estimator_.GetRequiredDelay(), kBaseDelay + 1ms);
+  EXPECT_GT(estimator_.GetRepeatedDelay(), kBaseDelay + 8ms);
+}
+
 TEST_F(DelayEstimatorTest, DiscardsAnInitialStallAfterOneInterval) {
   SendPackets(400ms, MakeStallingLink(80ms, 5s));
   ExpectSteadyEstimate(kBaseDelay);

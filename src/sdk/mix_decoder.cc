@@ -71,6 +71,12 @@ size_t MixDecoder::SkipPitchPeriods(size_t max_length) {
   return length;
 }
 
+void MixDecoder::SkipSamples(size_t length) {
+  const size_t size = kOutputChannels * std::min(length, GetBufferedLength() / 2);
+  CrossFade(buffered_.first(size), buffered_.subspan(size));
+  buffered_ = buffered_.subspan(size);
+}
+
 void MixDecoder::DiscardSignal() {
   decoder_.Reset();
   buffered_ = {};

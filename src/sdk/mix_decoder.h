@@ -27,6 +27,9 @@ class MixDecoder {
   void InterruptConcealment();
   // Drops at most `max_length` buffered samples, inaudibly. Returns the length dropped.
   size_t SkipPitchPeriods(size_t max_length);
+  // Cross-fades over `length` buffered samples, at most half of them, whatever the pitch.
+  void SkipSamples(size_t length);
+  bool IsConcealing() const { return is_concealing_; }
   // Forgets all audio, so that silence follows.
   void DiscardSignal();
 

@@ -1,6 +1,7 @@
 #include "sdk/mix_renderer.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "sdk/playout_timeline.h"
 #include "sdk/sample_time.h"
@@ -44,11 +45,17 @@ bool MixRenderer::IsDue(const QueuedMix& mix) const {
 }
 
 void MixRenderer::StartMix(const QueuedMix& mix) {
+  const bool is_underrun = decoder_.IsConcealing();
   if (ChooseJoin(GetLateness(mix.start)) == MixJoin::kSpliced) decoder_.InterruptConcealment();
   decoder_.AppendMix(mix.fencing_token, mix.payload);
   while (ChooseJoin(GetLateness(mix.end)) == MixJoin::kSpliced) {
     if (decoder_.SkipPitchPeriods(static_cast<size_t>(GetLateness(mix.end))) == 0) break;
   }
+  if (const double lateness = GetLateness(mix.end); ChooseJoin(lateness) == MixJoin::kContiguous) {
+    if (std::exchange(is_catching_up_, false) && IsWorthCutting(lateness))
+      decoder_.SkipSamples(static_cast<size_t>(lateness));
+  }
+  is_catching_up_ |= is_underrun;
   speed_ = ChoosePlayoutSpeed(GetLateness(mix.end));
 }
 

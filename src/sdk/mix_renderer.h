@@ -41,6 +41,7 @@ class MixRenderer {
   SpscQueue<QueuedMix, 1024> queue_;
   MixDecoder decoder_;
   int64_t position_ = 0;
+  bool is_catching_up_ = false;  // From an underrun until a mix is contiguous.
   double speed_ = 1;
 };
 

@@ -23,6 +23,8 @@ MixJoin ChooseJoin(double lateness) {
   return lateness > kMaxResampledError ? MixJoin::kSpliced : MixJoin::kContiguous;
 }
 
+bool IsWorthCutting(double lateness) { return lateness > ToSamples(2 * kPlayoutMargin); }
+
 double ChoosePlayoutSpeed(double lateness) {
   const double step_count = std::trunc(lateness / kCorrectionTimeConstant / kSpeedStep);
   return 1 + kSpeedStep * std::clamp(step_count, -kMaxSpeedStepCount, kMaxSpeedStepCount);
@@ -30,9 +32,13 @@ double ChoosePlayoutSpeed(double lateness) {
 
 TimePoint PlayoutTimeline::PlaceMix(TimePoint now, const ScheduledMix& mix) {
   const TimePoint due_time = mix.play_time + kPlayoutMargin;
-  const bool is_contiguous =
-      now <= signal_end_ && ChooseJoin(ToSamples(signal_end_ - due_time)) == MixJoin::kContiguous;
-  const TimePoint start = is_contiguous ? signal_end_ : std::max(due_time, earliest_splice_);
+  const double lateness = ToSamples(signal_end_ - due_time);
+  const bool is_underrun = now > signal_end_;
+  const bool is_contiguous = !is_underrun && ChooseJoin(lateness) == MixJoin::kContiguous;
+  const bool is_cut = is_catching_up_ && IsWorthCutting(lateness);
+  is_catching_up_ = is_underrun || (is_catching_up_ && !is_contiguous);
+  const TimePoint start =
+      is_contiguous && !is_cut ? signal_end_ : std::max(due_time, earliest_splice_);
   earliest_splice_ = start + mix.duration / 2;
   const double speed = ChoosePlayoutSpeed(ToSamples(start - due_time));
   signal_end_ = start + FromSamples(ToSamples(mix.duration) / speed);

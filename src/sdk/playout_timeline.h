@@ -20,6 +20,9 @@ enum class MixJoin : uint8_t {
 
 // `lateness` is the number of samples from a mix's play time to the end of the signal before it.
 MixJoin ChooseJoin(double lateness);
+// Whether to cut out the `lateness` of a contiguous mix that catches up after an underrun. The
+// underrun was audible anyway, and resampling would keep the pair late for up to half a second.
+bool IsWorthCutting(double lateness);
 // The speed at which to play a mix that starts `lateness` samples late. Within 1% of 1.
 double ChoosePlayoutSpeed(double lateness);
 
@@ -30,6 +33,7 @@ class PlayoutTimeline {
   TimePoint PlaceMix(TimePoint now, const ScheduledMix& mix);
 
  private:
+  bool is_catching_up_ = false;  // From an underrun until a mix is contiguous.
   TimePoint signal_end_ = kDistantPast;
   TimePoint earliest_splice_ = kDistantPast;  // Keeps a mix from overtaking a late predecessor.
 };

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "mixing/mix_encoder.h"
 #include "sdk/playout.h"
 #include "tests/sdk/test_signals.h"
@@ -23,7 +25,7 @@ class MixJoinTest : public testing::TestWithParam<int> {
   void RunFor(Duration duration, double stretch = 1) {
     std::array<float, kOutputChannels * kSlotSamples> block{};
     for (const TimePoint end = now_ + duration; now_ < end; now_ += kSlotDuration) {
-      while (mix_.play_time <= now_ + 5ms) SendMix(stretch);
+      while (mix_.play_time <= (lateness_ > 0ms ? now_ - lateness_ : now_ + 5ms)) SendMix(stretch);
       playout_.PullSamples(now_, block);
       std::ranges::copy(ExtractChannel(block, 0), std::back_inserter(heard_.samples));
     }
@@ -36,6 +38,7 @@ class MixJoinTest : public testing::TestWithParam<int> {
   }
 
   ScheduledMix mix_{.fencing_token = 1, .duration = GetParam() * 1ms};
+  Duration lateness_{};  // Of the next mix, which then arrives no earlier than it is played.
   Recording heard_{.sample_rate = kSampleRate};
 
  private:
@@ -51,6 +54,7 @@ class MixJoinTest : public testing::TestWithParam<int> {
     }
     std::array<uint8_t, kMaxMixPayloadSize> payload{};
     ScheduledMix mix = mix_;
+    mix.play_time += std::exchange(lateness_, {});
     mix.payload = encoder_.EncodeMix(config, samples, payload);
     playout_.EnqueueMix(mix);
     mix_.play_time += FromSamples(stretch * ToSamples(mix_.duration));
@@ -83,6 +87,19 @@ TEST_P(MixJoinTest, SplicesLargerStepBackward) {
     RunFor(200ms);
   }
   EXPECT_THAT(FindGlitches(heard_), IsEmpty());
+}
+
+TEST_P(MixJoinTest, ReturnsToItsScheduleRightAfterAnUnderrun) {
+  RunFor(200ms);
+  const std::vector<float> punctual = std::exchange(heard_.samples, {});
+  lateness_ = 2ms;
+  RunFor(100ms);
+  heard_.samples.clear();
+  RunFor(200ms);  // The tone repeats every 50 ms, and 0.2 ms of delay would turn it by 45 degrees.
+  const auto correlate = [&](const std::vector<float>& samples) {
+    return std::inner_product(punctual.begin(), punctual.end(), samples.begin(), 0.0);
+  };
+  EXPECT_GT(correlate(heard_.samples), 0.7 * correlate(punctual));
 }
 
 TEST_P(MixJoinTest, BridgesChangeOfEncoder) {

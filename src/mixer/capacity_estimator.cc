@@ -36,10 +36,8 @@ void CapacityEstimator::AddSample(double utilization, uint32_t listener_count, d
       listener_count + (GetTargetUtilization(listener_count) - utilization) / listener_cost;
   utilizations_[index] = utilization;
   if (speed < 1) {
-    // The utilization stops at 1, and fixed costs stay when listeners leave. So the limit falls
-    // geometrically until the mixer keeps up.
-    shortage_limit_ = std::max(
-        1.0, std::min<double>(shortage_limit_, listener_count) * speed * kTargetUtilization);
+    // The utilization stops at 1, so only the speed shows the size of a shortage.
+    shortage_limit_ = std::clamp(listener_count * speed * kTargetUtilization, 1.0, shortage_limit_);
     shortage_end_ = sample_count_ + kSampleCount;
   } else if (!HasShortage()) {
     shortage_limit_ = UINT32_MAX;

@@ -52,12 +52,9 @@ class CapacityManager {
     return is_unfit_ || IsSaturated() ||
            (estimator_.IsAccurate() && ledger_.CountExcess() > ledger_.GetCapacity() / 8);
   }
-  // Whether it is saturated, with time for under half of its listeners, and the rest fit
-  // into the other mixers.
-  bool HasCollapsed() const {
-    return IsSaturated() && ledger_.CountExcess() > ledger_.GetCapacity() &&
-           ledger_.CountExcess() <= peer_summary_.free_count;
-  }
+  // Whether it is too slow even for handovers. A fit mixer never is: failovers add more load to
+  // its equally busy peers than they remove from it.
+  bool HasCollapsed() const { return is_unfit_ && IsSaturated(); }
   const ReservationLedger& GetLedger() const { return ledger_; }
   const PeerCapacities& GetPeers() const { return peers_; }
   PeerCapacities& GetPeers() { return peers_; }

@@ -46,8 +46,10 @@ TEST(CapacityEstimatorTest, FewListenersKeepALargerReserveForBursts) {
 TEST(CapacityEstimatorTest, FallsAtOnceWhileTheMixerFallsBehindAndThenRecovers) {
   CapacityEstimator estimator;
   for (int step = 0; step < 20; ++step) estimator.AddSample(0.3, 100);
-  for (int step = 0; step < 2; ++step) estimator.AddSample(1, 100, 0.5);
-  EXPECT_LE(estimator.GetCapacity(), 25);
+  for (int step = 0; step < 5; ++step) {
+    estimator.AddSample(1, 100, 0.5);
+    EXPECT_EQ(estimator.GetCapacity(), 45);
+  }
   EXPECT_TRUE(estimator.IsSaturated());
   for (int step = 0; step < 20; ++step) estimator.AddSample(0.3, 100);
   EXPECT_GT(estimator.GetCapacity(), 250);

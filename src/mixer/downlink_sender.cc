@@ -21,8 +21,8 @@ Readiness GetReadiness(const MixerContext& context, const Attachment& attachment
   const bool has_room = context.capacity.HasRoomFor(attachment, status.standby_count);
   // This backlog makes listeners fail over, which unlike a handover takes none of the mixer's time.
   // It makes other clients avoid the mixer as a standby and an ingress.
-  const bool is_starved =
-      context.capacity.HasCollapsed() || (status.is_unfit && !attachment.emission.is_mixing);
+  const bool is_starved = context.capacity.HasCollapsed() ||
+                          (status.is_unfit && attachment.role != AttachmentRole::kListener);
   const Duration backlog =
       std::max<Duration>(context.reading.GetQueueDelay(), is_starved ? kMaxPositionAge : 0us);
   return Readiness::Pack(is_ready, context.network.GetPartitionSites(),

@@ -101,7 +101,9 @@ void PeerLink::EndSession() {
 }
 
 PeerPacketInfo PeerLink::MakePacketInfo(TimePoint arrival, NodeId relay) const {
-  return {arrival, peer_, relay, health_.GetOffsetClock().ToRemoteTime(arrival) - arrival};
+  const ClockSync& clock = health_.GetDirectPath().GetClock();
+  return {arrival, peer_, relay, health_.GetOffsetClock().ToRemoteTime(arrival) - arrival,
+          clock.IsSynchronized() ? clock.GetRoundTrip() / 2 : 0us};
 }
 
 void PeerLink::ReceiveRecords(const PeerPacketInfo& packet, Reader& records) {

@@ -66,6 +66,7 @@ struct PeerPacketInfo {
   NodeId sender{};
   NodeId relay{};           // kNoNode on the direct path.
   Duration clock_offset{};  // The sender's clock minus the local clock.
+  Duration direct_delay{};  // One-way, of the direct path from the sender. 0 if unmeasured.
 };
 
 // Receives the events of every link. Its functions may send messages.

@@ -63,8 +63,10 @@ void FrameForwarder::ReceiveMessage(const PeerPacketInfo& packet, ByteView messa
   }
   ++counters_.received_frames;
   const NodeId last_hop = packet.relay == kNoNode ? packet.sender : packet.relay;
-  const Duration path_delay =
+  Duration path_delay =
       GetDelay(directory_.GetLocalId(), last_hop) + GetDelay(last_hop, packet.sender);
+  // One mixer's link can be slower than the others of its site.
+  if (packet.relay == kNoNode) path_delay = std::max(path_delay, packet.direct_delay);
   frame.hold_time = std::max(packet.arrival + packet.clock_offset - receive_time - path_delay, 0us);
   if (frame.hold_time > kMaxHoldTime && !frame.IsTeleportMarker()) {
     ++counters_.expired_frames;

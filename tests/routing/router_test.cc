@@ -105,6 +105,18 @@ TEST_F(RouterTest, DropsAFrameThatAStalledSourceHasHeld) {
   }
 }
 
+TEST_F(RouterTest, DelayOfOneMixersLinkIsNoHoldTime) {
+  wire.SetLinkFunction([&](const Address& source, const Address& destination) {
+    LinkConditions link = GetLink(source, destination);
+    if (ToIndex(source) <= 1 && ToIndex(destination) <= 1) link.delay += 60ms;
+    return link;
+  });
+  AddPlayers({1});
+  wire.RunFor(3s);
+  ASSERT_THAT(PublishFrame(), ElementsAre(1));
+  EXPECT_LT(frames.at(1).hold_time, 1ms);
+}
+
 TEST_F(RouterTest, ForwardsOnlyToActiveListenersInRange) {
   SetPlayer(3, Interest::kActive, {39, 0, 0});
   SetPlayer(4, Interest::kActive, {70, 0, 0});

@@ -23,6 +23,11 @@ ReceivedStamp GetNewestStamp(const MixerLink& link) {
   return {link.GetClock().GetNewestStamp(), link.GetClock().GetNewestArrival()};
 }
 
+// From this round trip on, each position arrives stale, and much later than over `round_trip`.
+Duration GetRoundTripLimit(Duration round_trip) {
+  return std::max<Duration>(2 * kMaxPositionAge, round_trip + kConfig.min_round_trip_excess);
+}
+
 }  // namespace
 
 bool LeaseCoordinator::ReceiveEmission(TimePoint arrival, const MixerLink& link, uint32_t token) {
@@ -221,13 +226,18 @@ const MixerLink* LeaseCoordinator::FindHealthyStandby(TimePoint now) const {
 bool LeaseCoordinator::HasBecomeTooDistant(TimePoint now, const MixerLink& holder) const {
   const Duration round_trip =
       holder.GetClock().GetLatestRoundTrip() - session_.access.GetJitterBound() / 2;
-  if (round_trip <
-      std::max<Duration>(2 * kMaxPositionAge, grant_round_trip_ + kConfig.min_round_trip_excess))
-    return false;
+  if (round_trip < GetRoundTripLimit(grant_round_trip_)) return false;
   const MixerLink* standby = FindHealthyStandby(now);
   return standby != nullptr &&
          standby->GetClock().GetNewestEcho() >= holder.GetClock().GetNewestEcho() &&
          round_trip >= standby->GetClock().GetLatestRoundTrip() + kConfig.min_round_trip_excess;
+}
+
+// The holder's plan knows only the delay to a site, and not that to each of its mixers.
+bool LeaseCoordinator::IsTooDistantSuccessor(const MixerLink& holder,
+                                             const MixerLink& target) const {
+  return holder.IsReady() && plan_.evacuation == Evacuation::kNone &&
+         target.GetClock().GetRoundTrip() >= GetRoundTripLimit(holder.GetClock().GetRoundTrip());
 }
 
 bool LeaseCoordinator::HasFallenBehind(TimePoint now, const MixerLink& holder) const {
@@ -293,7 +303,8 @@ void LeaseCoordinator::AdvanceHandover(TimePoint now) {
   MixerLink& holder = *FindHolder();
   MixerLink* target = SelectSuccessor(now);
   if (target != nullptr) links_.RequestRole(*target, AttachmentRole::kListener);
-  if (target == &holder || !IsUsableLink(now, target) || !CanSustainLease(*target)) {
+  if (target == &holder || !IsUsableLink(now, target) || !CanSustainLease(*target) ||
+      IsTooDistantSuccessor(holder, *target)) {
     // The token stays valid while the redirect does: its release may cross the withdrawal.
     if (target == nullptr) successor_ = {};
     if (offered_redirect_) holder.QueueMessage(HandoverOffer{*offered_redirect_, std::nullopt});

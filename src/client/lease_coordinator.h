@@ -83,6 +83,7 @@ class LeaseCoordinator {
   // False if a lease of the longest duration would lapse between two renewals.
   bool CanSustainLease(const MixerLink& link) const;
   void UpdateLinks(TimePoint now);
+  bool IsTooDistantSuccessor(const MixerLink& holder, const MixerLink& target) const;
   bool CanOfferHandover(const MixerLink& holder, const MixerLink& target) const;
   MixerLink* SelectSuccessor(TimePoint now);
   void AdvanceHandover(TimePoint now);

@@ -36,6 +36,24 @@ TEST_F(HandoverTest, MoveBetweenSitesNeitherSkipsNorRepeatsAFrame) {
   EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 0U);
 }
 
+TEST_F(HandoverTest, ClientDeclinesAMixerThatWouldGetOnlyStalePositions) {
+  const auto get_holders = [&] {
+    return std::array{speaker_.GetMixerId(), listener_.GetMixerId()};
+  };
+  const std::array holders = get_holders();
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if ((source == speaker_.GetAddress() && destination != GetAddress(holders[0])) ||
+        (source == listener_.GetAddress() && destination != GetAddress(holders[1])))
+      link.delay += 2 * kMaxPositionAge;
+  };
+  RunFor(30s);
+  SubmitCommand(SetPolicy{Policy::kCentral});
+  RunFor(15s);
+  EXPECT_EQ(get_holders(), holders);
+  link_override_ = nullptr;
+  EXPECT_TRUE(network_.RunUntil([&] { return get_holders() != holders; }, 15s));
+}
+
 TEST_F(HandoverTest, ReportsNothingWhenDrainedMixersExit) {
   speaker_.is_talking = true;
   RunFor(1s);

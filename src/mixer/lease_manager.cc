@@ -11,7 +11,8 @@ namespace {
 
 // Mixing stops this long before the lease ends, so that a mix that was begun can still leave.
 constexpr Duration kSendAllowance = 5ms;
-constexpr Duration kMaxBacklog = 350ms;
+// A frame's capture and both buffers take the rest of its waiting time.
+constexpr Duration kMaxBacklog = kMaxFrameWait - 3 * kFrameDuration;
 // A handover costs the event loops of both mixers time for each nearby speaker, so in a crowd the
 // releases are paced.
 constexpr Duration kReleaseIntervalPerCursor = 16us;

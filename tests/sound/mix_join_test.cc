@@ -25,7 +25,7 @@ class MixJoinTest : public testing::TestWithParam<int> {
   void RunFor(Duration duration, double stretch = 1) {
     std::array<float, kOutputChannels * kSlotSamples> block{};
     for (const TimePoint end = now_ + duration; now_ < end; now_ += kSlotDuration) {
-      while (mix_.play_time <= (lateness_ > 0ms ? now_ - lateness_ : now_ + 5ms)) SendMix(stretch);
+      while (mix_.play_time <= (lateness_ > 0ms ? now_ - 5ms : now_ + 5ms)) SendMix(stretch);
       playout_.PullSamples(now_, block);
       std::ranges::copy(ExtractChannel(block, 0), std::back_inserter(heard_.samples));
     }
@@ -38,7 +38,7 @@ class MixJoinTest : public testing::TestWithParam<int> {
   }
 
   ScheduledMix mix_{.fencing_token = 1, .duration = GetParam() * 1ms};
-  Duration lateness_{};  // Of the next mix, which then arrives no earlier than it is played.
+  Duration lateness_{};  // Of the next mix, which then arrives after an underrun.
   Recording heard_{.sample_rate = kSampleRate};
 
  private:

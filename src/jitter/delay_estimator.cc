@@ -123,7 +123,9 @@ void DelayEstimator::UpdateEstimate() {
   const Duration recent_minimum = std::min(minima_[0], minima_[interval_count_ > 1 ? 1 : 0]);
   const Duration steady_depth =
       std::max<Duration>(sorted[interval_count_ / 4], recent_minimum) - floor_;
-  required_delay_ = cover_depth(std::clamp(steady_depth, depth - kJitterConfig.full_margin, depth));
+  // Deeper stalls are the link's, and an interval's maximum varies with the phase of its packets.
+  const bool is_host_noise = depth <= 2 * kJitterConfig.full_margin;
+  required_delay_ = is_host_noise ? cover_depth(std::min(steady_depth, depth)) : repeated_delay_;
   // Buckets are up to a quarter of their depth apart.
   const Duration stall_depth = FindStallDepth(depth);
   stall_delay_ =

@@ -72,6 +72,11 @@ TEST_F(DelayEstimatorTest, DoesNotRequireShortStallsInFewIntervals) {
   EXPECT_GT(estimator_.GetRepeatedDelay(), kBaseDelay + 8ms);
 }
 
+TEST_F(DelayEstimatorTest, RequiresLongStallsInFewIntervals) {
+  SendPackets(8s, MakeStallingLink(80ms, 1500ms));
+  EXPECT_GT(estimator_.GetRequiredDelay(), kBaseDelay + 80ms);
+}
+
 TEST_F(DelayEstimatorTest, DiscardsAnInitialStallAfterOneInterval) {
   SendPackets(400ms, MakeStallingLink(80ms, 5s));
   ExpectSteadyEstimate(kBaseDelay);

@@ -14,6 +14,12 @@ bool IsRecent(TimePoint now, TimePoint time) { return now < time + 3 * kFrameDur
 void PlayingPairs::ObservePair(TimePoint now, const PairDelay& pair, Duration route) {
   voice_time_ = now;
   voice_count_ = pair.voice_count;
+  // No successor avoids the listener's own congestion, and a pending handover adds to it.
+  const Duration excess = pair.has_congested_downlink ? 0us : pair.mouth_to_ear - pair.best_route;
+  if (excess + kSlotDuration >= max_excess_ || !IsRecent(now, max_excess_time_)) {
+    max_excess_ = excess;
+    max_excess_time_ = now;
+  }
   if (!pair.IsFeasible()) return;
   overhead_ = pair.mouth_to_ear - route;
   if (pair.mouth_to_ear > kDelayBudget) {
@@ -27,12 +33,14 @@ void PlayingPairs::ObservePair(TimePoint now, const PairDelay& pair, Duration ro
 
 Duration PlayingPairs::GetHandoverTimeout(TimePoint now, Duration added_delay) const {
   if (!IsRecent(now, voice_time_) || voice_count_ >= kMinCrowdVoiceCount) return {};
+  const Duration max_timeout = 5 * kMeanSpurtDuration;  // Nearly every spurt ends within it.
+  // The next frames of such a pair would have expired at the successor.
+  if (max_excess_ + added_delay > kMaxFrameWait) return max_timeout;
   const bool would_miss =
       IsRecent(now, tightest_time_) && tightest_delay_ + added_delay > kDelayBudget;
   const bool has_miss = IsRecent(now, miss_time_);
   if (!would_miss) return has_miss ? Duration{} : kMeanSpurtDuration / 2;
-  // Nearly every spurt ends within the longer timeout.
-  return kMeanSpurtDuration * (has_miss ? 1 : 5);
+  return has_miss ? kMeanSpurtDuration : max_timeout;
 }
 
 }  // namespace localemix

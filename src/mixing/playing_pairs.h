@@ -25,6 +25,9 @@ class PlayingPairs {
   // The longest recent delay of a feasible pair within budget, and when it was observed.
   Duration tightest_delay_{};
   TimePoint tightest_time_ = kDistantPast;
+  // The same for any pair's delay beyond its best route, which a successor may save.
+  Duration max_excess_{};
+  TimePoint max_excess_time_ = kDistantPast;
 };
 
 }  // namespace localemix

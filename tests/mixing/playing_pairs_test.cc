@@ -36,5 +36,13 @@ TEST(PlayingPairsTest, HandoverExpectsNoPauseInACrowd) {
   EXPECT_LT(pairs.GetHandoverTimeout(kNow, 50ms), kFrameDuration);
 }
 
+TEST(PlayingPairsTest, HandoverWaitsForAPairWhoseFramesWouldExpireAtTheSuccessor) {
+  PlayingPairs pairs;
+  for (const Duration delay : {700ms, 200ms}) pairs.ObservePair(kNow, {delay, 80ms, 2}, 80ms);
+  EXPECT_GT(pairs.GetHandoverTimeout(kNow, 10ms), 5s);
+  pairs.ObservePair(kNow + 60ms, {200ms, 80ms}, 80ms);
+  EXPECT_EQ(pairs.GetHandoverTimeout(kNow + 60ms, 10ms), 0s);
+}
+
 }  // namespace
 }  // namespace localemix

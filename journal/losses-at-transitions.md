@@ -1,0 +1,37 @@
+# Frames lost at stalls, handovers and new uplinks
+
+All figures are simulated. Seeds are those of the random fault sweeps in [fault schedules](fault-schedules.md).
+A seed's outcome changes with any change of timing, so each fix also has a test of its own.
+
+## Host stalls
+
+With each server stalled for up to 22 ms, 4% of the time, `world` with 800 players, 40 s and seed 51 had 33 `pair_gap`
+violations. The first guess was the mixer's jitter buffer. The records showed that every missing mix had been sent, in a
+burst, and overtaken by its successor. The client played that one at once because its play time was imminent.
+A late mix now waits for its predecessor: 0 violations.
+
+With stalls of up to 50 ms (400 players, 20 s, seed 52), 3 remained, because the last mix of a burst is not late.
+Its deadline now leaves half of the playout margin, and a later build has 0. Jitter above the client's estimate can still lose a mix.
+
+## Handovers near a delayed mixer
+
+A successor on a route that is 460 ms faster has held the next frames for longer than a frame may wait (faults 10006732).
+
+| Option | Result |
+|---|---|
+| Backlog of 420 ms instead of 350 | Gaps of 13 and 14 frames become at most 11. Kept |
+| Wait for a pause while any pair is that far above its best route | Removes the gap, but a saturated cluster no longer recovers: clients poll two mixers for 10 s |
+| The same, except on a congested downlink and in a crowd | Kept. In a crowd those frames are still lost, and reported |
+| The same, judged by the oldest frame's age | Removes the gap too. Two attempts at a system test passed without it. Not kept |
+
+Crowd 10000255 looked the same, but its variants lost frames with no handover of the listener. The site matrix has one
+delay for each site, so a single delayed mixer's frames looked held, and placement moved speakers back onto it.
+Hold time now excludes the link's own delay, which alone did not fix the seed, and a client declines such a successor.
+
+## Notices in a crowd
+
+- Crowd 10000181: a former holder that had missed the client's last packets reported an uplink gap for 3 s, and notices covered
+  43% of listener time. The new holder now tells it where the gap ends.
+- Crowd 10002398 and 10002588: a second uplink attached after the first frame of a spurt, and overtook it. One such frame
+  covered over 2% of listener time. A spurt now gains no uplink in its first 200 ms. Waiting in the jitter buffer
+  was not tried, because it would delay every speaker who comes into range.

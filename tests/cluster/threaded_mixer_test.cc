@@ -1,6 +1,10 @@
 #include <fmt/format.h>
 
+#include <cmath>
+#include <thread>
+
 #include "localemix/localemix.h"
+#include "protocol/media.h"
 #include "tests/cluster/cluster_fixture.h"
 
 namespace localemix {
@@ -8,23 +12,48 @@ namespace {
 
 using ClientHandle = std::unique_ptr<localemix_client, decltype(&localemix_disconnect)>;
 
+constexpr size_t kSpeakerCount = 6;
+constexpr size_t kPlayerCount = 24;
+
+// Pushes a tone to the microphone of each of `speakers` in real time.
+void TransmitTone(const std::stop_token& stop_token, std::span<const ClientHandle> speakers) {
+  std::array<float, kFrameSamples> samples{};
+  for (size_t index = 0; index < samples.size(); ++index)
+    samples[index] = 0.1F * std::sin(0.0785F * static_cast<float>(index));
+  for (auto time = std::chrono::steady_clock::now(); !stop_token.stop_requested();) {
+    for (const ClientHandle& speaker : speakers)
+      localemix_push_microphone(speaker.get(), samples.data(), samples.size());
+    std::this_thread::sleep_until(time += kFrameDuration);
+  }
+}
+
+// Takes all events of `client`, and returns whether one is a level of the first speaker.
+bool PollSpeakerLevel(const ClientHandle& client) {
+  bool has_level = false;
+  for (localemix_event event{}; localemix_poll_event(client.get(), &event);)
+    has_level |= event.type == LOCALEMIX_EVENT_SPEAKER_LEVEL && event.player_id == 1;
+  return has_level;
+}
+
 class ThreadedMixerTest : public ClusterFixture {
  protected:
-  // Like ExpectVoice in the first site, but pulls no samples. Under ThreadSanitizer, their
-  // resampling takes a seventh of a core for each listener.
-  ClientHandle ConnectListener(size_t player_id) {
+  // Joins in the first site. Unlike `localemix talk`, the player pulls no samples: under
+  // ThreadSanitizer, their resampling takes a seventh of a core.
+  ClientHandle ConnectPlayer(size_t player_id, int x) {
     const std::string token =
-        RunCommand(fmt::format("localemix token --player-id {} --position 3,0,0", player_id));
-    const localemix_config config{.token = token.c_str(), .has_preferred_site = true};
+        RunCommand(fmt::format("localemix token --player-id {} --position {},0,0", player_id, x));
+    const localemix_config config{
+        .token = token.c_str(), .transmit_mode = LOCALEMIX_TRANSMIT_ON, .has_preferred_site = true};
     localemix_client* client = nullptr;
     EXPECT_EQ(localemix_connect(&config, &client), LOCALEMIX_OK);
-    const auto hears_speaker = [&] {
+    const auto is_connected = [&] {
       for (localemix_event event{}; localemix_poll_event(client, &event);) {
-        if (event.type == LOCALEMIX_EVENT_SPEAKER_LEVEL && event.player_id == 7) return true;
+        if (event.type == LOCALEMIX_EVENT_STATE_CHANGED && event.state == LOCALEMIX_STATE_CONNECTED)
+          return true;
       }
       return false;
     };
-    EXPECT_TRUE(WaitUntil(hears_speaker, 30s)) << "player " << player_id;
+    EXPECT_TRUE(WaitUntil(is_connected, 30s)) << "player " << player_id;
     return {client, localemix_disconnect};
   }
 };
@@ -34,13 +63,17 @@ TEST_F(ThreadedMixerTest, MixesWhileItIsScrapedReloadedAndDrained) {
   const ClusterLayout layout = StartCluster("--sites A,B --threads-per-mixer 4");
   ASSERT_FALSE(HasFailure());
   const ProcessLayout& mixer = layout.processes[0];
-  std::vector<RunningProgram> speakers;
-  for (int id = 2; id <= 7; ++id) {
-    speakers.push_back(StartSpeaker(fmt::format("--site A --player-id {}", id)));
+  // All join in silence, because speech can overload a sanitized mixer, which then refuses joins.
+  std::vector<ClientHandle> players;
+  for (size_t id = 1; id <= kPlayerCount; ++id) {
+    players.push_back(ConnectPlayer(id, id <= kSpeakerCount ? 0 : 3));
+    ASSERT_FALSE(HasFailure());
   }
-  std::vector<ClientHandle> listeners;
-  while (speakers.size() + listeners.size() < 24 && !HasFailure()) {
-    listeners.push_back(ConnectListener(100 + listeners.size()));
+  const std::jthread microphone_thread(TransmitTone, std::span(players).first(kSpeakerCount));
+  for (size_t index = kSpeakerCount; index < kPlayerCount && !HasFailure(); ++index) {
+    PollSpeakerLevel(players[index]);  // Discards the levels from before the last pause.
+    EXPECT_TRUE(WaitUntil([&] { return PollSpeakerLevel(players[index]); }, 30s))
+        << "player " << index + 1;
     // After a pause every listener is due at once, so the workers share the mixes.
     for (const char* action : {"pause", "reload", "resume"}) {
       RunCommand(fmt::format("localemix cluster {} {}", action, mixer.name));

@@ -88,7 +88,7 @@ void EventLoop::ReportUtilization(TimePoint now) {
       std::max(node_time_, total_time / static_cast<int64_t>(workers_.GetWorkerCount()));
   const double interval = ToMilliseconds(now - interval_start_);
   const double utilization = ToMilliseconds(busy_time) / interval;
-  workers_.SetLoad(ToMilliseconds(total_time) / interval, ToMilliseconds(node_time_) / interval);
+  workers_.SetLoad(ToMilliseconds(total_time) / interval);
   interval_start_ = now;
   node_time_ = job_time_ = {};
   if (utilization_handler_) utilization_handler_(now, utilization);

@@ -15,9 +15,6 @@ namespace {
 constexpr Duration kSpinTime = 25us;
 // One worker for this many busy cores stays awake between the iterations of the event loop.
 constexpr double kCoresPerPollingWorker = 3;
-// Smaller mixers often share their cores, where polling does harm. See journal/plaza-overload.md.
-constexpr size_t kMinUrgentWorkerCount = 8;
-constexpr double kUrgentUtilization = 0.75;
 constexpr Duration kPollingSpinTime = 1500us;
 // A longer wait is for a preempted thread, which may need the waiter's core.
 constexpr Duration kMaxBusyWait = 200us;
@@ -85,11 +82,8 @@ void ThreadPool::RunJobsUntil(TimePoint deadline) {
   if (jobs_->GetWaitingCount() > 0 && awake_count_ == 1) WakeWorker();
 }
 
-void ThreadPool::SetLoad(double busy_cores, double caller_utilization) {
-  const bool is_urgent =
-      caller_utilization > kUrgentUtilization && workers_.size() >= kMinUrgentWorkerCount;
-  polling_count_ =
-      is_urgent ? workers_.size() : static_cast<size_t>(busy_cores / kCoresPerPollingWorker);
+void ThreadPool::SetLoad(double busy_cores) {
+  polling_count_ = static_cast<size_t>(busy_cores / kCoresPerPollingWorker);
 }
 
 Duration ThreadPool::GetBusyTime() const {

@@ -35,9 +35,9 @@ class ThreadPool final : public WorkerPool {
   void RunJobsUntil(TimePoint deadline);
   // The sum of the time that the workers other than 0 have spent on tasks and jobs.
   Duration GetBusyTime() const;
-  // Under a load of several cores, a few workers poll instead of sleeping, and all of them once
-  // worker 0, which is busy for the share `caller_utilization`, has no time to wait for wake-ups.
-  void SetLoad(double busy_cores, double caller_utilization);
+  // Under a load of several cores, a few workers poll instead of sleeping. More would take the
+  // cores of working threads on a host that is short of CPU time.
+  void SetLoad(double busy_cores);
 
  private:
   struct alignas(64) Worker {

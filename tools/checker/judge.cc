@@ -107,8 +107,9 @@ std::optional<std::string> FindMissingSpeech(const RunFacts& facts) {
     int64_t missing_count = 0;
     for (const TalkSpurt& spurt : player.trace->talk_spurts) {
       for (const Interval session : player.sessions) {
-        const Duration length =
-            std::min(spurt.end, session.end) - std::max(spurt.start, session.start);
+        // The session ends before the device delivers its last capture block.
+        const Duration length = std::min(spurt.end, session.end - player.trace->capture_block) -
+                                std::max(spurt.start, session.start);
         // Clock drift and the partial frames at both ends.
         missing_count += std::max<int64_t>(0, (length - length / 5000) / kFrameDuration - 2);
       }

@@ -187,9 +187,9 @@ class Client::Impl {
     });
     const MixerLink* holder = coordinator_.FindHolder();
     const Duration jitter = holder != nullptr ? holder->GetClock().GetJitter() : 0us;
-    if (reporter_.UpdateReport(now_, prober_.GetSiteDelays(jitter),
-                               receiver_.GetScheduler().GetBufferDepth(),
-                               receiver_.GetOverBudgetCount())) {
+    if (reporter_.UpdateReport(
+            now_, prober_.GetSiteDelays(jitter), receiver_.GetScheduler().GetBufferDepth(),
+            receiver_.GetOverBudgetCount(), session_.HasRecentCongestion(now_))) {
       BroadcastMessage(reporter_.GetReport());
     }
   }

@@ -13,7 +13,7 @@ class ClientReporter {
 
   // Returns whether the report has changed.
   bool UpdateReport(TimePoint now, const SiteDelays& site_delays, Duration playout_buffer,
-                    uint32_t over_budget_count);
+                    uint32_t over_budget_count, bool has_congested_network);
   const ClientReport& GetReport() const { return report_; }
 
  private:

@@ -37,10 +37,15 @@ struct ClientSession {
   TimePoint throttle_end = kDistantPast;
   // They outlive the links, because a link that opens during congestion knows no lower round trip.
   std::map<SiteId, CongestionDetector> congestion_detectors;
+  TimePoint congestion_time = kDistantPast;  // When one of them last saw congestion.
 
   PacketErrorCounts dropped_packets;
 
   bool IsThrottled(TimePoint now) const { return now < throttle_end; }
+  // Jitter buffers stay deep for a while, which makes more pairs marginal than usual.
+  bool HasRecentCongestion(TimePoint now) const {
+    return now < congestion_time + 6 * kThrottlePeriod;
+  }
   void StartThrottling(TimePoint now) {
     throttle_end = now + kThrottlePeriod;
     loss_time = kDistantPast;

@@ -224,8 +224,10 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   clock_.ReceiveTiming(arrival, downlink.timing);
   CongestionDetector& detector = session_.congestion_detectors[mixer_.site];
   detector.AddSample(arrival, clock_.GetLatestRoundTrip(), follows_loss);
-  if (detector.IsCongested(arrival) && session_.IsThrottled(arrival))
-    session_.StartThrottling(arrival);
+  if (detector.IsCongested(arrival)) {
+    session_.congestion_time = arrival;
+    if (session_.IsThrottled(arrival)) session_.StartThrottling(arrival);
+  }
   if (role_ == AttachmentRole::kListener) {
     session_.access.AddRoundTripExcess(arrival,
                                        clock_.GetLatestRoundTrip() - clock_.GetRoundTrip());

@@ -271,6 +271,7 @@ void UplinkReceiver::UpdateListenerSettings(const Attachment& attachment) {
                             EstimateLowestDelays(attachment),
                             attachment.link.GetClock().GetRoundTrip() / 2 +
                                 FromCompactDelay(attachment.report.playout_buffer)};
+  settings.allows_short_mixes = !attachment.report.has_congested_network;
   settings.has_congested_downlink =
       FromCompactDelay(attachment.report.playout_buffer) > kMaxUncongestedBuffer;
   for (const auto* list :

@@ -10,6 +10,7 @@ void MixListener::SetSettings(const ListenerSettings& new_settings, Slot slot) {
   if (new_settings.volumes != settings.volumes)
     volumes.SetTargets(new_settings.volumes, has_running_mix ? window.slot : slot);
   settings = new_settings;
+  length_policy.AllowShortMixes(settings.allows_short_mixes);
   if (!has_running_mix) volumes.FinishRamps();
 }
 

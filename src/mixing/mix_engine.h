@@ -36,7 +36,8 @@ struct ListenerSettings {
   SiteDelays site_delays;
   // From a mix's start time until the client plays it: the downlink and the playout buffer.
   Duration playout_delay{};
-  std::vector<SpeakerVolume> volumes;   // Muted and blocked speakers have volume 0.
+  std::vector<SpeakerVolume> volumes;  // Muted and blocked speakers have volume 0.
+  bool allows_short_mixes = true;
   bool has_congested_downlink = false;  // The shortest mixes would lengthen its queue.
 };
 

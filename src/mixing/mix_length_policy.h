@@ -34,12 +34,14 @@ class MixLengthPolicy {
   // starts over another voice, when mixes can no longer get shorter inaudibly. Where the players
   // are is ignored, because the length would reveal a silent one.
   void ObserveSiteDelays(const SiteDelays& site_delays);
+  void AllowShortMixes(bool is_allowed) { allows_short_mixes_ = is_allowed; }
   void ObservePair(TimePoint now, const PairDelay& pair);
   // As ObservePair, for a frame that starts in the mix of `window` after waiting `wait` slots.
   void ObserveFrameStart(TimePoint now, const PairDelay& pair, const MixWindow& window, int wait);
 
   // The length of a mix that follows silence.
   int GetLength(TimePoint now) const {
+    if (!allows_short_mixes_) return kSlotsPerFrame;
     if (now < quarter_frames_until_) return kSlotsPerFrame / 4;
     return has_distant_site_ || now < half_frames_until_ ? kSlotsPerFrame / 2 : kSlotsPerFrame;
   }
@@ -58,6 +60,7 @@ class MixLengthPolicy {
                                        kDistantPastSlot};  // After 2 or 4 slots of waiting.
   Slot urgent_slot_ = kDistantPastSlot;  // After a wait that its pair cannot spare.
   Slot start_slot_ = kDistantPastSlot;   // After any wait.
+  bool allows_short_mixes_ = true;
   bool has_distant_site_ = false;
   uint8_t start_mask_ = 0;  // Bit n is set if a frame started in the slot `start_slot_ - n`.
 };

@@ -16,8 +16,9 @@ class CongestionDetector {
     queue_start_ = round_trip - lowest_round_trip_ > kConfig.min_queueing_delay
                        ? std::min(queue_start_, arrival)
                        : kDistantFuture;
-    if (follows_loss && arrival - queue_start_ > kConfig.min_queue_duration)
-      congestion_end_ = arrival + kConfig.drain_time;
+    if (arrival - queue_start_ <= kConfig.min_queue_duration) return;
+    if (follows_loss) loss_time_ = arrival;
+    if (arrival < loss_time_ + kConfig.loss_memory) congestion_end_ = arrival + kConfig.drain_time;
   }
 
   bool IsCongested(TimePoint now) const { return now < congestion_end_; }
@@ -26,12 +27,14 @@ class CongestionDetector {
   struct Config {
     Duration min_queueing_delay;
     Duration min_queue_duration;  // Jitter and stalls let some packets pass quickly in this time.
-    Duration drain_time;          // A queue still needs this long after its last loss.
+    Duration loss_memory;         // A delay that outlasts the last loss by more is a longer route.
+    Duration drain_time;          // For the rest of a queue, below `min_queueing_delay`.
   };
-  static constexpr Config kConfig{100ms, 500ms, 2s};
+  static constexpr Config kConfig{100ms, 500ms, 10s, 3s};
 
   Duration lowest_round_trip_ = Duration::max();
   TimePoint queue_start_ = kDistantFuture;
+  TimePoint loss_time_ = kDistantPast;
   TimePoint congestion_end_ = kDistantPast;
 };
 

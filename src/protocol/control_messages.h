@@ -71,8 +71,9 @@ struct ClientReport {
   uint32_t over_budget_count = 0;
   SiteId cohort{};                       // The nearest site, with hysteresis.
   std::optional<SiteId> preferred_site;  // Overrides the map while that site serves.
+  bool has_congested_network = false;    // Short mixes would saturate it again.
   LOCALEMIX_FIELDS(site_delays, lowest_delays, playout_buffer, over_budget_count, cohort,
-                   preferred_site)
+                   preferred_site, has_congested_network)
 };
 
 // Tells the lease holder that the successor is ready or, without one, that it no longer is.

@@ -4,8 +4,10 @@
 namespace localemix {
 namespace {
 
-// Every datagram, of clients too, passes one bottleneck. The parameter is its longest delay.
-class SaturatedClusterTest : public ClusterTest, public testing::WithParamInterface<int> {
+// Every datagram, of clients too, passes one bottleneck. The parameters are its longest delay in
+// ms, and its capacity as a percentage of the normal packet rate.
+class SaturatedClusterTest : public ClusterTest,
+                             public testing::WithParamInterface<std::tuple<int, int>> {
  protected:
   SaturatedClusterTest() {
     link_override_ = [this](const Address&, const Address&, LinkConditions& link) {
@@ -20,11 +22,11 @@ class SaturatedClusterTest : public ClusterTest, public testing::WithParamInterf
     return static_cast<double>(packet_count_) / ToSeconds(duration);
   }
 
-  Bottleneck bottleneck_{1e6, GetParam() * 1ms};
+  Bottleneck bottleneck_{1e6, std::get<0>(GetParam()) * 1ms};
   uint64_t packet_count_ = 0;
 };
 
-TEST_P(SaturatedClusterTest, RecoversWithTwiceTheNormalCapacity) {
+TEST_P(SaturatedClusterTest, RecoversFromSaturation) {
   // Groups of nine from all sites, each with one speaker.
   constexpr int kGroupSize = 9;
   std::vector<TestPlayer*> players;
@@ -53,13 +55,14 @@ TEST_P(SaturatedClusterTest, RecoversWithTwiceTheNormalCapacity) {
   bottleneck_.SetCapacity(normal_rate / 4);
   RunFor(1s);
   ASSERT_EQ(count_frames(), 0);
-  bottleneck_.SetCapacity(2 * normal_rate);
+  bottleneck_.SetCapacity(std::get<1>(GetParam()) * normal_rate / 100);
   RunFor(12s);
   EXPECT_GE(count_frames(), 2s / kFrameDuration - 1);
 }
 
-INSTANTIATE_TEST_SUITE_P(MaxQueueingDelayMs, SaturatedClusterTest, testing::Values(100, 400),
-                         testing::PrintToStringParamName());
+INSTANTIATE_TEST_SUITE_P(Bottlenecks, SaturatedClusterTest,
+                         testing::Combine(testing::Values(100, 400),
+                                          testing::Values(140, 175, 200)));
 
 }  // namespace
 }  // namespace localemix

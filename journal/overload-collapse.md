@@ -108,3 +108,17 @@ queue drained, each pair's delay passed through the marginal range, which select
 | No 5 ms mixes while the playout buffer exceeds 30 ms (chosen) | 0 |
 
 `pair_miss_percent` is identical with and without the last one, on three seeds of `world` with 1,500 players.
+
+Below twice the capacity it stayed saturated. Packet counts showed why: servers sent 4,200 a second instead of 1,300, and clients 3,100
+instead of 1,800, with hardly a lease held. Simulated, with queues of 100 and 400 ms:
+
+| Version, cumulative | Lowest tried capacity from which both recover in 12 s |
+|---|---|
+| Congested peer links bundle for 40 ms, and throttled clients send only regular packets | None up to 2, though servers mostly send under 2,000 |
+| Congestion extends a client's throttling | 1.5 |
+| Congestion also starts it (dropped) | 2 |
+| Links stay paced until the queue has drained | 2: short mixes then doubled the downlink |
+| Long mixes for 30 s after congestion, for throttled clients | 1.6 |
+| The same for every client that saw congestion (chosen) | 1.25 |
+
+At 1.1 the worst listener hears 67 to 83% of its frames. The first seconds of failovers still offer up to three times the normal rate.

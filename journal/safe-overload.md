@@ -45,7 +45,39 @@ is delivered. The price: in a sparse `world` on five mixers, 27% of 900 gradual 
 We first guessed that detection was the slow part. But the mixers ran at 85-95% for seconds, until a burst of speech filled
 them. Handovers then took over 1 s, during which the mixer became slower still.
 
-## Open
+## Unfit mixers
 
-A saturated network does not recover in 12 s at 1.1 to 1.5 times the normal packet rate, nor at 1.75 times with a queue of
-400 ms. That is no physical limit.
+Six throttle schedules still failed. In the three that we traced, the mixer ran at 60-90% until a burst of speech, or stayed 80% busy
+as an ingress and standby with no listener. Utilization cannot tell that from a crowd, which would overload each successor
+in turn. Busy time divided by the modeled cost of the counted work can. Simulated:
+
+| Version, cumulative | Schedules that fail |
+|---|---|
+| Before | 6 |
+| A mixer four times as slow as its peers leaves every role | 3 |
+| A client that has left a starved mixer resumes its voice repeats | 2 |
+
+In one of the two, a handover coincides with the throttling of a whole site. The other has a route of 546 ms.
+Stating a backlog to listeners that leave by handover was wrong: it stopped their repeats, and one run lost 41 to 83 frames instead of none.
+
+## The calibration, reviewed
+
+It assumed 32 voices for every listener, about 230 listeners a thread at the modeled cost, whatever the configured capacity.
+The checker copied its formula. Removing it would bring back the loss after silent joins, so it now applies only beyond twice
+the modeled cost. The busy development host measured 0.43 and 0.53.
+
+## A shortage on every host
+
+300 players on three mixers of one thread, all throttled, simulated with `--cpu-delay --seconds 8 --seed 3`.
+Each cell has the delivered percentage, the p99 overhead in ms and the failovers.
+
+| Version | 30% of the CPU | 22% | 15% | 10% |
+|---|---|---|---|---|
+| Skip at a lag of 200 ms | 97, 157, 133 | 98, 220, 0 | 57, 269, 330 | 34, 297, 24 |
+| Omit the mixes of a rotating share of the listeners | 97, 78, 0 | 94, 108, 0 | 22, 235, 197 | 16, 254, 44 |
+| Skip slots from 40 ms, once the lag has stayed over 60 ms | 98, 84, 0 | 95, 114, 0 | 49, 148, 160 | 33, 159, 32 |
+| The same from 140 ms, with room offered only to standbys that fit (chosen) | 98, 157, 0 | 95, 190, 0 | 53, 149, 96 | 32, 158, 0 |
+
+Omitting listeners saves no decoding, and replaces each mix with a keepalive. Starting at 60 ms lost 0.6% in a burst that the
+mixer would have caught up with. All but the first row also restrict the failovers that a mixer asks for: the geometric fall of the
+capacity had turned a shortage of 8% into a capacity of 22 for 234 listeners. Skipped time is `incomplete`, because a refusal may not cover the nearest 32 voices.

@@ -121,4 +121,5 @@ instead of 1,800, with hardly a lease held. Simulated, with queues of 100 and 40
 | Long mixes for 30 s after congestion, for throttled clients | 1.6 |
 | The same for every client that saw congestion (chosen) | 1.25 |
 
-At 1.1 the worst listener hears 67 to 83% of its frames. The first seconds of failovers still offer up to three times the normal rate.
+A later build heard 91 of 100 frames at 1.25, and once 98 at 1.75, where handovers back to the owners were still under way.
+The test therefore allows 15 s below twice the capacity. At 1.1 the worst listener hears 67 to 83% of its frames. The first seconds of failovers still offer up to three times the normal rate.

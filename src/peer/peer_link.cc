@@ -53,11 +53,15 @@ void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const Pee
   const auto distance = static_cast<int64_t>(header.packet_number - state_.highest_packet_number);
   output_.CountPacket(arrival, distance);
   loss_monitor_.CountPacket(arrival, distance);
+  state_.gaps.AddPacket(arrival, header.packet_number, distance);
   state_.highest_packet_number = std::max(state_.highest_packet_number, header.packet_number);
   health_.ReceiveState(arrival, header.relay, preamble);
   if (const ClockSync& clock = health_.GetDirectPath().GetClock();
-      header.relay == kNoNode && clock.IsSynchronized())
-    congestion_detector_.AddSample(arrival, clock.GetLatestRoundTrip(), distance > 1);
+      header.relay == kNoNode && clock.IsSynchronized()) {
+    const Duration round_trip = clock.GetLatestRoundTrip();
+    congestion_detector_.AddSample(arrival, round_trip,
+                                   state_.gaps.TakeLossBefore(arrival - round_trip / 2));
+  }
   ReportHealthChanges();
   if (starts_session) output_.HandleSessionStart(peer_);
   ReceiveRecords(MakePacketInfo(arrival, header.relay), reader);

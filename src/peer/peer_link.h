@@ -74,6 +74,7 @@ class PeerLink {
   struct SessionState {
     RecordBatcher batcher;
     uint64_t highest_packet_number = 0;
+    GapTracker gaps;
     std::array<std::unique_ptr<Stream>, kPeerChannelCount> streams;  // Null until first used.
     std::bitset<kPeerChannelCount> busy_streams;  // PollStreams skips the others.
     TimePoint next_segment_time = kDistantFuture;

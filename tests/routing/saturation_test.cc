@@ -48,6 +48,23 @@ TEST_P(SaturationTest, RecoversOnceCapacityExceedsTheNormalLoad) {
 INSTANTIATE_TEST_SUITE_P(MaxQueueingDelayMs, SaturationTest, testing::Values(100, 400),
                          testing::PrintToStringParamName());
 
+TEST(CongestionTest, ReorderingAfterADelayIncreaseHoldsNoVoice) {
+  RoutingCluster cluster(2, 1);
+  cluster.StartAllNodes();
+  cluster.SetSiteLinks(0, 1, {.delay = 190ms, .jitter = 30ms});
+  cluster.wire.RunFor(2s);
+  const uint64_t initial_count = cluster.GetNetwork(0).GetCounters().sent_packets;
+  constexpr uint64_t kMessageCount = 200;
+  for (uint64_t count = 0; count < kMessageCount; ++count) {
+    for (const size_t index : {0, 1}) {
+      cluster.GetNetwork(index).SendMessage(RoutingCluster::ToNodeId(1 - index),
+                                            PeerChannel::kVoice, RoutingCluster::kPayload);
+    }
+    cluster.wire.RunFor(10ms);
+  }
+  EXPECT_GE(cluster.GetNetwork(0).GetCounters().sent_packets - initial_count, kMessageCount);
+}
+
 // Node kSlowNode is the gateway from node 0 to its site, and reads its packets 400 ms late.
 class BackloggedPeerTest : public testing::Test, public RoutingCluster {
  protected:

@@ -78,10 +78,69 @@ With the bounds on depth and the handover of several speakers added, the chosen 
 Before the pacing, three quarters of the remaining steps were late packets. Keepalives sample a stall only every 50 ms,
 which probably makes the estimate too low when a spurt starts.
 
+## Early short mixes, and smaller margins
+
+60 s, means of seeds 1 to 4. Of 0.73 glitches, the client's splices were 0.22, the mixer's 0.13, the listener's handovers 0.14,
+changes to a slower path 0.13, absent frames 0.07 and late frames 0.04.
+
+| Design | Glitches | Missed % | Marginal overhead | Mixer packets to a player, per second |
+|---|---|---|---|---|
+| Before | 0.73 | 1.69 | 51.9 | 53.2 |
+| A spurt keeps the uplinks that its plan drops (as in all rows below) | 0.63 | 1.61 | 52.3 | |
+| 10 ms mixes wherever a site is 75 ms away, and a client margin of 5.75 ms during short mixes | 0.46 | 1.54 | 46.2 | 59.8 |
+| The same without 5 ms mixes | 0.44 | 1.76 | 46.3 | |
+| The same with a margin of 3.75 ms, and 30 ms more excess before a splice | 0.40 | 1.54 | 46.0 | |
+| The same margin, and 1.5 ms less for marginal pairs; by mistake that went below 0 | 1.57 | 1.53 | 46.0 | |
+| **bc9b051**, which has other changes too | 0.71 | 1.51 | 52.8 | |
+| bc9b051 with `anticipates_marginal_pairs` | 0.48 | 1.43 | 46.3 | |
+
+- We expected early short mixes to double the packets. But two thirds of the mixed time already had short ones. In the cost model,
+  `players_per_core` falls by 2.5%. That was not measured on real processes, so the switch is off.
+- The margin of 3.75 ms does not cover a packet that is 5 ms late.
+- We guessed that the client's margin decides the remaining marginal overhead. It does not: 2 ms less margin gained 0.2 ms. Most
+  spurts of that tail keep a constant excess, which points to the mixer's buffer.
+- About 0.14 glitches are a frame whose fastest copy was lost on the uplink, while another copy was slower or served other sites.
+  Listeners' handovers during speech add 0.12. Buffers can remove neither, so 0.3 is out of their reach.
+
+## Host noise
+
+A temporary patch stalled each simulated server for 4% of the time, in stalls of 2.5 ms on average. 800 players, 40 s, seeds 51 to 54.
+
+| Required delay, and further changes | Missed % | Glitches |
+|---|---|---|
+| 07f085e | 2.38 | |
+| Second highest of 16 intervals | 3.87 | 23 |
+| Fifth highest | 2.94 | 34 |
+| Median | 2.88 | 46 |
+| Fifth highest, and the second highest as far as the budget allows | 3.09 | 24.6 |
+| The same with half of that for the client, and no margin on a late frame (not kept) | 3.04 | 24.8 |
+| **With half for the client, and an exact return to the schedule after an underrun** | 2.88 | 23.5 |
+
+The library used to resample the last 3 ms of a catch-up, which kept pairs at 150 to 151 ms for half a second. With rare stalls, one
+of 1 to 10 ms in 10 s on each server, early short mixes and a margin of 3.75 ms gained little: 0.98 glitches against 1.03. One more
+slot at the mixer gave 0.95, but missed 0.6 points more at 110 ms.
+
+The fifth highest costs `wifi` (600 players, seed 1): 23.7 glitches against 15.0. Using it only up to a depth of 22 ms gives 20.3.
+
+## Handovers and short mixes
+
+- A release now waits until the frames in progress are complete. Before, 5 of 12 handovers of a tone clicked.
+- libopus lowers the level with each mix length that it conceals. With 5 ms mixes, bridges between two encoders that fade over 10, 7.5,
+  5 and 2.5 ms clicked in 12, 12, 1 and 0 of 20 changes. Holding the concealment for longer made all of them click.
+
+## Frames that seemed to arrive in time
+
+159 of 43,000 seeds failed `pair_gap/arrived_in_time`. We suspected the buffer, and traced 54. In 38, the frame reached the mixer late or
+never, mostly during a fault of a gateway or relay: the checker had inferred its arrival from its predecessor's sites. It now reads
+arrivals on the simulated wire. In 16, the position was stale, just before a teleport or at the edge of the range, and the notice was
+`incomplete`. The checker now computes that staleness. Of those seeds, three of `--random-conditions` still fail. In 10009583 and
+10008606, the listener gets no mix for half a second; 10000679 was not traced.
+
 ## Not built
 
 - Announcing silent players to nearby listeners' mixers would avoid that event. But the mix length would then tell a client
   that a silent player is near. A weaker signal remains: a speaker's margin shrinks if a marginal listener on the same mixer is near.
 - Frames that start inside a mix would make all changes of length and all handovers exact. Every frame would then have
-  the longest wait, and the kernel two columns for each speaker. As it is, a handover during 10 or 5 ms mixes can cut a frame.
+  the longest wait, and the kernel two columns for each speaker. As it is, a handover during 10 or 5 ms mixes cuts a frame
+  if several speakers' frames end in different mixes.
 - Resampling at the mixer. A sound with no pause or quiet frame uses up a 10 ms margin in 100 s at 100 ppm of drift, and then has one glitch.

@@ -114,3 +114,17 @@ than the one that rendered it. Six alternating runs at the defaults:
 |---|---|---|---|
 | 4 x 50 | 258-269 | 254-275 | 256-271 |
 | 1 x 400 | 258-275 | 242-257 | 247-273 |
+
+## Bit rates of short mixes
+
+5 ms mixes at 72 kbit/s made a plain 620 Hz tone glitch after both codec stages. The worst 5 ms residual of one stage, with libopus at
+24 kHz and complexity 0:
+
+| Mix length | 40 kbit/s | 56 | 72 | 88 | 104 |
+|---|---|---|---|---|---|
+| 20 ms | **-33 dB** | -30 | -34 | -33 | -37 |
+| 10 ms | -20 | **-25** | -26 | -29 | -31 |
+| 5 ms | -14 | -16 | -18 | **-25** | -28 |
+
+So each further packet in 20 ms gets 16 kbit/s, where each halving of the length did before. Complexity 5 would give -25 dB at
+72 kbit/s, but costs CPU time.

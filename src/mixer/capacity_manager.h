@@ -47,11 +47,8 @@ class CapacityManager {
   bool IsUnfit() const { return is_unfit_; }
   // Whether the mixer lacks the time for its present listeners.
   bool IsSaturated() const { return estimator_.IsSaturated(); }
-  // Whether it is saturated, or has more excess listeners than noise in the measurement explains.
-  bool NeedsShedding() const {
-    return is_unfit_ || IsSaturated() ||
-           (estimator_.IsAccurate() && ledger_.CountExcess() > ledger_.GetCapacity() / 8);
-  }
+  // Handovers cost time themselves, so a mixer that keeps up sheds nobody.
+  bool NeedsShedding() const { return is_unfit_ || IsSaturated(); }
   // Whether it is too slow even for handovers. A fit mixer never is: failovers add more load to
   // its equally busy peers than they remove from it.
   bool HasCollapsed() const { return is_unfit_ && IsSaturated(); }

@@ -68,8 +68,9 @@ float CapacityTracker::EstimateCapacity(const Member& member, const MixerReport&
       std::min(listener_load * static_cast<float>(report.measured_capacity), configured);
   const float previous = std::min(GetValueOr(capacities_, member.id, configured), configured);
   const bool has_grown = measured > previous * (1 + kCapacityTolerance);
-  const bool has_shrunk =
-      can_shed && HasAccurateCapacity(report) && measured < previous * (1 - kCapacityTolerance);
+  // Moving listeners off a mixer that keeps up would only lengthen their routes.
+  const bool has_shrunk = can_shed && report.is_overloaded && HasAccurateCapacity(report) &&
+                          measured < previous * (1 - kCapacityTolerance);
   return has_grown || has_shrunk ? measured : previous;
 }
 

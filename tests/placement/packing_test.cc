@@ -77,14 +77,18 @@ TEST_F(PackingTest, MovesOnlyTheListenersOfADeadOrDrainingMixer) {
   }
 }
 
-TEST_F(PackingTest, RelievesAMixerOnlyIfItsMeasuredCapacityIsAccurate) {
+TEST_F(PackingTest, RelievesAMixerOnlyIfItIsOverloadedAndItsCapacityIsAccurate) {
   AddScatteredListeners(240, kWest);
   RunSolves(3);
   const uint32_t load = GetMixerLoads()[NodeId{1}];
-  input_.mixers[0].report = {.listener_count = load / 4, .measured_capacity = load / 2};
+  input_.mixers[0].report = {
+      .listener_count = load / 4, .is_overloaded = true, .measured_capacity = load / 2};
   RunSolves(2);
   EXPECT_EQ(GetMixerLoads()[NodeId{1}], load);
-  input_.mixers[0].report.listener_count = load;
+  input_.mixers[0].report = {.listener_count = load, .measured_capacity = load / 2};
+  RunSolves(2);
+  EXPECT_EQ(GetMixerLoads()[NodeId{1}], load);
+  input_.mixers[0].report.is_overloaded = true;
   RunSolves();
   EXPECT_LE(GetMixerLoads()[NodeId{1}], load / 2);
 }
@@ -93,7 +97,8 @@ TEST_F(PackingTest, RefillsASiteWhoseMeasuredCapacityRecovers) {
   AddScatteredListeners(240, kWest);
   RunSolves(3);
   const auto west_mixers = std::span(input_.mixers).first(4);
-  for (auto& mixer : west_mixers) mixer.report = {.listener_count = 60, .measured_capacity = 40};
+  for (auto& mixer : west_mixers)
+    mixer.report = {.listener_count = 60, .is_overloaded = true, .measured_capacity = 40};
   RunSolves(3);
   EXPECT_EQ(CountListeners(kWest), 160);
   for (auto& mixer : west_mixers) mixer.report = {.listener_count = 40, .measured_capacity = 80};

@@ -126,7 +126,7 @@ struct Attachment {
     has_changed_delay |= std::chrono::abs((arrival - hello_arrival) - (stamp - hello_stamp)) > 16ms;
   }
   // True soon after a change of delay during the first exchanges, which falsifies the clock offset.
-  bool HasDoubtfulClock(TimePoint now) const {
+  bool IsOffsetUncertain(TimePoint now) const {
     return has_changed_delay && now - hello_arrival < 1500ms;
   }
   // A refused join publishes no voice: its scattered frames would cause notices nearby.

@@ -213,7 +213,7 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment,
     return;
   }
   // The lease holder forwards its own copy, which is dated correctly.
-  if (voice.destinations != kAllSites && attachment.HasDoubtfulClock(arrival)) return;
+  if (voice.destinations != kAllSites && attachment.IsOffsetUncertain(arrival)) return;
   auto& recent_sequence =
       attachment.voice_sequences[voice.sequence % attachment.voice_sequences.size()];
   if (std::exchange(recent_sequence, voice.sequence) == voice.sequence) return;

@@ -12,7 +12,7 @@ namespace localemix {
 inline constexpr float kMaxNoticeMargin = 8;
 // Pose times are converted between clocks, so a position counts as stale slightly early.
 inline constexpr Duration kStaleAge = kMaxPositionAge - 2ms;
-// A listener is owed a frame if the pair stays in range for this long beyond its best route.
+// A frame is required if the pair stays in range for this long beyond its best route.
 inline constexpr Duration kDeliveryAllowance = 100ms;
 
 // The farthest that the player of `pose` can move in `duration`. 0 if `duration` is negative.
@@ -32,7 +32,7 @@ inline float GetNoticeMargin(TimePoint capture_time, float speed, TimePoint now)
   return std::clamp(speed * seconds, 0.0F, kMaxNoticeMargin);
 }
 
-// A frame is owed only if its speaker was already in range at this time.
+// A frame is required only if its speaker was already in range at this time.
 inline TimePoint GetEarliestRangeTime(TimePoint capture_time) {
   return capture_time - kMaxPositionAge / 2;
 }

@@ -12,7 +12,7 @@ namespace localemix {
 // What a frame's pose leaves uncertain about its speaker's position, in metres.
 struct PoseMargins {
   float stale = 0;   // GetStaleMargin.
-  float travel = 0;  // From the earliest position that decides whether the frame is owed.
+  float travel = 0;  // From the earliest position that decides whether the frame is required.
   bool is_own_pose_stale = false;
 };
 

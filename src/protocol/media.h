@@ -69,7 +69,7 @@ struct VoiceFrame {
   uint32_t sequence = 0;    // Counts 20 ms periods, silent ones too. Wraps around.
   uint8_t spurt_index = 0;  // The number of earlier frames in the talk spurt, at most 255.
   bool is_performer = false;
-  // Spoken before the speaker's first grant. No listener is owed it, and its times are inexact.
+  // Spoken before the speaker's first grant. No listener requires it, and its times are inexact.
   bool is_joining = false;
   TimePoint capture_time{};        // Of the first sample.
   VerifiedPose pose;               // When the frame was sent.

@@ -112,6 +112,7 @@ TEST_F(PackingTest, MovesNobodyWhileEveryMixerIsBusy) {
   auto loads = GetMixerLoads();
   for (auto& mixer : input_.mixers) mixer.report = {.listener_count = 60, .measured_capacity = 65};
   input_.mixers[0].report.measured_capacity = 30;
+  input_.mixers[0].report.is_overloaded = true;
   RunSolves(8);
   EXPECT_EQ(GetMixerLoads(), loads);
 }

@@ -149,3 +149,53 @@ passed 55 of 55 at 6304f38.
 
 After the last change, the same scripts were rerun, not independently, with new seeds. All 10 runs were valid, and 55 of 55 cluster checks passed.
 `tools/checker` found no violation, but the independent checker found four unjustified `incomplete` notices of 58 ms, each the edge of a loss.
+
+## Fourth check
+
+Model-run, by a model that had written none of the code, and then made the three fixes below. Its record checker was
+written from the definitions before `tools/checker` was read, apart from the record format. It covers the single emitter,
+gaps, range, order, omissions and their notices, the 2% notice share, `pair_gap`, `excess_loss`, named speakers,
+`over_budget`, epochs and lost changes. It catches all 18 corruptions of a clean record, at least one for each of these.
+
+Runs last 32 s. Three fixed schedules kill, wipe, pause and isolate sites, and wipe, throttle and delay mixers. They play
+`world`, and a trace with frequent teleports, joins and leaves. Real runs have 150 Opus players on five sites, and simulated ones
+400 on twelve. Further simulated runs draw their schedules, and play crowds, `wifi` and `sydney-frankfurt` with `--cpu-delay`.
+Not checked: samples and gains, the grounds for `stale_position`, the nearest 32 under overload, moderation, and several hosts.
+
+| Commit | Runs | Seeds from | Required frames | Runs with violations | Longest gap between emissions | Highest notice share |
+|---|---|---|---|---|---|---|
+| 38389df | 3 measured | 553101 | 413,076 | 1 | 909 ms | 0.01% |
+| 38389df | 24 simulated, 2 of them invalid | 553201 | 12,138,506 | 2 | 1,105 ms | 0.43% |
+| d2d8cd9 | 24 simulated | 553400 | 12,914,245 | 0 | 1,043 ms | 0.06% |
+
+| Finding | Cause | State |
+|---|---|---|
+| `pair_gap` of 1 s at 20 m, with 140 ms of `delay` on the holder | A peer link took reordering for loss, counted as congested, and held voice for 40 ms. The receiver drops a held frame whose position is stale | Fixed in d2d8cd9. By the code, real congestion on a route over 200 ms still has that effect |
+| 7 `disclosed_speaker` from a mixer throttled to 1% | Probably the crowd updates of withheld mixes | The replay passes after c33f071 |
+| 38 `pair_gap`, and 1.1% of frames lost with notices, in a real run | The host's load average was 70, and all mixers waited for CPU time | Open: the run counts as valid, because the probe's longest stall was 27 ms |
+| `frames.csv` lacked a played frame | Its repeats were pending when the run ended | Fixed in 9aef9cb |
+| Two `wifi` runs were invalid | The checker expected the frames of the last capture block. The first guess, the previous row's cause, was wrong | Fixed in 06f7266 |
+| `false_report_percent` exceeded its goal of 2 in 6 of the 48 simulated runs, with up to 11 | Not examined | Open |
+
+| Disagreement | Verdict |
+|---|---|
+| A restarted controller applies epochs from 1 | The new checker was wrong: the log is replayed without acting on it |
+| A notice share of 20% | The new checker was wrong: the end of the run is a leave, whose last second is `incomplete` |
+| 4 `pair_gap` at a pause of the fastest relay | The new checker was wrong: its routes had only the relays of played frames |
+| 5 `pair_gap` around a skipped fencing token | The new checker was probably wrong: the successor of a handover had failed. The record does not name it, so `tools/checker` accepts the failure of any mixer within 500 ms |
+| 5 `over_budget` notices precede their speaker's first played frame | The record cannot decide, since it omits parts of frames and unplayed mixes. The check on the wire passed |
+| 2 frames were mixed 0.2 ms after a teleport could first arrive | `tools/checker` is looser than the definition, by 20 ms for the client's next packet |
+| Up to 0.44% of required frames differ, only with `delay` | The new checker's best route omits injected delay |
+
+### Review of the changes to checks
+
+| Change | Verdict |
+|---|---|
+| Clauses of `gap_over_2s` (c0fb5ae, 319d2d8) | As strict: every gap still counts |
+| Gateways on a frame's route (6aa749d); arrivals from the wire (31333ca) | Within the definitions. As before, `arrived_in_time` skips lease changes, overload and path changes, which the definition does not |
+| A complete mix may lack a speaker at the edge of the range, or one whose spurt is in flight (d2a675b) | Looser than "no grace period". It affects only recovery times, and changed none in four records |
+| `SpurtThatEndsDuringItsSpeakersFailoverIsReportedExactly` became a test of coverage | Looser, as anonymous notices permit. It let notices last 8 s, and now the permitted 6 s |
+| `LastRunningSiteStopsReportingTheOthers` waits 6 s instead of 3 s | Looser, up to that bound |
+| `CapacityHoldsWhileMostSitesAreDown` expects a refusal instead of a join | Permitted, since every reachable mixer is full |
+| `SendsFrameInWhichWordStartsWithoutDelay` has 2.5 ms of the word instead of 1 ms | Looser. No promise covers it |
+| `HttpServerTest`, `StoredFormatTest` | As strict. A cluster test restores a released backup, in place of the backup's pinned digest |

@@ -218,19 +218,38 @@ So the rate in the small world has hardly fallen: each sweep finds other causes.
 
 One of four real 30-minute runs made between these fixes had 88 wrong refusals, with about 200 listeners on a mixer of one thread.
 
+## Sweeps under the revised checks
+
+The checker now judges lost audio directly, so these counts cannot be compared with those above.
+
+| Commit | First seed | `--random-faults`, of 30,000 | `--random-conditions`, of 10,000 | Crowd, of 3,000 |
+|---|---|---|---|---|
+| 28197ad, with watermarks, safe overload and the new buffers | 10000000 | 196 | 966 | 172 |
+| cc09b90 | 50000000 | 20 | 275, or 95 without the physical limits | 22 |
+
+Part of that fall is the checker's. It had inferred routes and arrivals that it now reads on the simulated wire, which cleared
+about 150 seeds. [jitter-buffers.md](jitter-buffers.md), [stale-frames.md](stale-frames.md), [completeness.md](completeness.md),
+[losses-at-transitions.md](losses-at-transitions.md) and [safe-overload.md](safe-overload.md) have the causes.
+
 ## Open
 
-`KnownDefectTest` runs these seeds, and fails on any further violation.
+Failing seeds of cc09b90 by clause: their number, and the first three. A seed can have several clauses. None of these was traced.
 
-| Seeds | Violation | What is known |
-|---|---|---|
-| 1338632, 3724889 | `gap_over_2s` of 2.6 and 2.1 s | Three or four consecutive holders fail, at round trips of 176 to 420 ms. That exceeds the time budget of rule 6. 1338632 passed by timing for a few commits. Counting an isolation as a second failure gained it 100 ms, but the fault then follows the listener |
-| 4007499, and 802574 with `--policy central` | `gap_over_2s` | The only speaker is near the edge of the range, and every position is stale |
-| 4004399, 4204281, plaza 4300175 | `late_but_played`, `wrong_estimate` | Probably clock offsets of new links. See [notice-dating.md](notice-dating.md) |
-| 4018780, plaza 4300139 | `unexplained_omission` | About 50% loss holds up a spurt record for longer than the 1.2 s that the next failover looks back. `CompactDelay` limits a query to 1.6 s |
-| Plaza 3217062, 3506493, 3506766, 3507536 | `incomplete_over_2s` | A crowd's look-back joins outages of over 1.4 s |
-| 3739748 | `incomplete_without_cause` | 10% access loss caused a failover. The notice is true |
-| Plaza 3506647 | `late_but_arrived` | The last frame before a second login. Not traced |
-| Plaza 3507132 | `physics` | The client joined, and its mixer started, while the client's nearest site was down |
-| Plaza 4300386 | `unreported_pair` | Not traced |
-| Real seed 38, which is not a test | 419 `refused_among_nearest`, from 1,278 s | Not traced. Probably an overloaded mixer of one thread again |
+| Clause | `--random-faults` | `--random-conditions` | Crowd |
+|---|---|---|---|
+| `excess_loss/unexcused_frames` | 1: 50009010 | 15: 50001040, 50001826, 50002551 | 6: 50000005, 50000549, 50001215 |
+| `gap_over_2s/limit_position_age` |  | 25: 50000142, 50002153, 50002312 |  |
+| `gap_over_2s/limit_round_trip` |  | 172: 50000055, 50000098, 50000164 |  |
+| `gap_over_2s/no_emission` |  | 20: 50000583, 50000649, 50000860 |  |
+| `gap_over_2s/no_required_frame` |  | 9: 50002093, 50002448, 50005609 |  |
+| `out_of_order/old_frame` |  | 2: 50005072, 50006454 | 1: 50002580 |
+| `out_of_range/after_teleport` |  | 1: 50001386 |  |
+| `pair_gap/arrived_in_time` | 5: 50009163, 50011633, 50018158 | 18: 50000323, 50000404, 50000471 | 7: 50000549, 50000676, 50001080 |
+| `pair_gap/consecutive_frames` | 4: 50014320, 50015953, 50019708 | 19: 50000290, 50001019, 50001036 | 7: 50000549, 50001212, 50001215 |
+| `unexplained_omission/during_fault` |  | 1: 50007339 |  |
+| `unexplained_omission/listener_lease_change` |  | 5: 50000042, 50005772, 50006569 |  |
+| `unjustified_notice/covered_share` | 9: 50001094, 50003084, 50008418 | 15: 50000614, 50001081, 50001241 | 6: 50000303, 50000381, 50002016 |
+| `unjustified_notice/fresh_position` | 1: 50008057 |  | 1: 50000677 |
+| `unjustified_notice/physics` |  |  | 1: 50002086 |
+| `unreported_pair/no_notice` |  |  | 1: 50001634 |
+| `unreported_pair/wrong_estimate` |  | 2: 50004212, 50004836 | 1: 50001634 |

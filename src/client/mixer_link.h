@@ -44,7 +44,6 @@ class MixerLink {
   // False once several packets in a row have gone unanswered.
   bool IsResponsive(TimePoint now) const;
 
-  AttachmentRole GetRole() const { return role_; }
   void SetRole(TimePoint now, AttachmentRole role);
   // A polled link exchanges a packet in every keepalive interval.
   void SetPolling(TimePoint now, bool is_polled);

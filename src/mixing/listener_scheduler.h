@@ -19,7 +19,6 @@ class ListenerScheduler {
       : context_(context), worker_count_(worker_count) {}
 
   float GetSearchRadius() const { return context_.GetSearchRadius() + 2 * kGridTolerance; }
-  size_t GetScheduledCount() const { return scheduled_count_; }
   void SetCellSize(float cell_size);
 
   // For kScheduled, the listener's window must be in one of the next 8 slots.

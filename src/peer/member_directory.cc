@@ -28,9 +28,4 @@ bool MemberDirectory::IsMixer(NodeId id) const {
   return member != nullptr && member->role == MemberRole::kMixer;
 }
 
-bool MemberDirectory::IsInLocalSite(NodeId id) const {
-  const Member* member = FindMember(id);
-  return member != nullptr && IsLocalSite(member->site);
-}
-
 }  // namespace localemix

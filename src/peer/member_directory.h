@@ -28,7 +28,6 @@ class MemberDirectory {
   // The index of this server among the mixers of its site, or 0 if it is not one of them.
   size_t GetLocalMixerIndex() const { return local_mixer_index_; }
   bool IsMixer(NodeId id) const;
-  bool IsInLocalSite(NodeId id) const;
   bool IsLocalSite(SiteId site) const { return local_site_ == site; }
 
   // All three are in ascending order.

@@ -122,6 +122,16 @@ slot at the mixer gave 0.95, but missed 0.6 points more at 110 ms.
 
 The fifth highest costs `wifi` (600 players, seed 1): 23.7 glitches against 15.0. Using it only up to a depth of 22 ms gives 20.3.
 
+## Cheers on noisy hosts
+
+`plaza` with 350 Opus players at one site, on two mixers of two threads, measured on three hosts of 8 cores. Its cheer nearly
+fills the mixers. In six pairs of runs, 07f085e missed 0 to 9% of the pairs (median 1.2) and cc09b90 5 to 37% (median 14); cc09b90 was worse
+in five. Simulated with 500 players, both miss under 0.04%, and a profile showed no new hot spot.
+
+We guessed that margins ignore the longer wait of a mixer without short mixes, and that a crowd's sample of pairs hides the
+tightest. With both corrected, six runs missed 0 to 25%, and three unchanged ones between them 0.3, 0.4 and 77%. The runs with high
+steal time were the worst, so the change showed no gain and was dropped.
+
 ## Handovers and short mixes
 
 - A release now waits until the frames in progress are complete. Before, 5 of 12 handovers of a tone clicked.

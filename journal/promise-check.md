@@ -167,6 +167,13 @@ Not checked: samples and gains, the grounds for `stale_position`, the nearest 32
 | 38389df | 3 measured | 553101 | 413,076 | 1 | 909 ms | 0.01% |
 | 38389df | 24 simulated, 2 of them invalid | 553201 | 12,138,506 | 2 | 1,105 ms | 0.43% |
 | d2d8cd9 | 24 simulated | 553400 | 12,914,245 | 0 | 1,043 ms | 0.06% |
+| 2e00011 | 6 measured | 553101, 553501 | 948,998 | 0 | 929 ms | 0.04% |
+| 2e00011 | 24 simulated | 553201 | 12,138,506 | 1 | 1,104 ms | 0.43% |
+
+The last two rows repeat the first two after the last fixes, on a quieter host, and add three real runs. All were valid.
+Both checkers found one `pair_gap`, which 38389df did not have with that seed, 553314. It is open. A listener lacked 20 frames,
+with a notice, and then returned to its holder under a new token, while another mixer was throttled to 1%. That is probably
+the known defect of a handover to a throttled mixer.
 
 | Finding | Cause | State |
 |---|---|---|
@@ -175,7 +182,7 @@ Not checked: samples and gains, the grounds for `stale_position`, the nearest 32
 | 38 `pair_gap`, and 1.1% of frames lost with notices, in a real run | The host's load average was 70, and all mixers waited for CPU time | Open: the run counts as valid, because the probe's longest stall was 27 ms |
 | `frames.csv` lacked a played frame | Its repeats were pending when the run ended | Fixed in 9aef9cb |
 | Two `wifi` runs were invalid | The checker expected the frames of the last capture block. The first guess, the previous row's cause, was wrong | Fixed in 06f7266 |
-| `false_report_percent` exceeded its goal of 2 in 6 of the 48 simulated runs, with up to 11 | Not examined | Open |
+| `false_report_percent` exceeded its goal of 2 in 6 of the first 48 simulated runs, with up to 11 | Not examined | Open. Up to 4.3 at 2e00011 |
 
 | Disagreement | Verdict |
 |---|---|
@@ -183,7 +190,7 @@ Not checked: samples and gains, the grounds for `stale_position`, the nearest 32
 | A notice share of 20% | The new checker was wrong: the end of the run is a leave, whose last second is `incomplete` |
 | 4 `pair_gap` at a pause of the fastest relay | The new checker was wrong: its routes had only the relays of played frames |
 | 5 `pair_gap` around a skipped fencing token | The new checker was probably wrong: the successor of a handover had failed. The record does not name it, so `tools/checker` accepts the failure of any mixer within 500 ms |
-| 5 `over_budget` notices precede their speaker's first played frame | The record cannot decide, since it omits parts of frames and unplayed mixes. The check on the wire passed |
+| 7 `over_budget` notices precede their speaker's first played frame | The record cannot decide, since it omits parts of frames and unplayed mixes. The check on the wire passed |
 | 2 frames were mixed 0.2 ms after a teleport could first arrive | `tools/checker` is looser than the definition, by 20 ms for the client's next packet |
 | Up to 0.44% of required frames differ, only with `delay` | The new checker's best route omits injected delay |
 

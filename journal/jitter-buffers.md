@@ -122,6 +122,22 @@ slot at the mixer gave 0.95, but missed 0.6 points more at 110 ms.
 
 The fifth highest costs `wifi` (600 players, seed 1): 23.7 glitches against 15.0. Using it only up to a depth of 22 ms gives 20.3.
 
+## Real processes
+
+3,000 Opus players on 32 cores, seeds 51 to 53, with 07f085e and 717cd89 run alternately. Each commit used its own checker, and only the
+newer bots include the library's capture and playout timing. No run had a violation.
+
+| | `world`, 07f085e | 717cd89 | `city-loss`, 07f085e | 717cd89 |
+|---|---|---|---|---|
+| Missed % | 2.15, 2.32, 2.26 | 2.35, 2.34, 2.36 | 4.07, 2.46, 4.13 | 4.33, 2.76, 4.50 |
+| Marginal overhead | 42 to 43 | 55 to 56 | 42 to 44 | 56 to 59 |
+| Glitches | | 5.3, 4.1, 3.2 | | 3.0, 2.7, 2.9 |
+| Failover gap p99 | | | 453, 542, 485 | 478, 524, 650 |
+| Players per core | 239, 251, 258 | 225, 233, 235 | 262, 254, 279 | 299, 283, 307 |
+| Mbit/s between sites | 189 to 194 | 224 to 227 | 163 to 172 | 172 to 183 |
+
+The simulated gain in `city-loss` did not appear on real processes.
+
 ## Cheers on noisy hosts
 
 `plaza` with 350 Opus players at one site, on two mixers of two threads, measured on three hosts of 8 cores. Its cheer nearly

@@ -56,13 +56,31 @@ class ThreadedMixerTest : public ClusterFixture {
     EXPECT_TRUE(WaitUntil(is_connected, 30s)) << "player " << player_id;
     return {client, localemix_disconnect};
   }
+
+  // After a pause every listener is due at once, so the workers share the mixes.
+  void ReloadAndScrapeMixer(const ClusterLayout& layout) {
+    const ProcessLayout& mixer = layout.processes[0];
+    for (const char* action : {"pause", "reload", "resume"}) {
+      RunCommand(fmt::format("localemix cluster {} {}", action, mixer.name));
+    }
+    EXPECT_THAT(FetchMetrics(layout, mixer), testing::HasSubstr("localemix_mixer_listeners"));
+  }
+
+  void DrainMixerAndExpectNoRace(const ClusterLayout& layout) {
+    const ProcessLayout& mixer = layout.processes[0];
+    RunCommand("localemix cluster stop " + mixer.name);
+    EXPECT_THAT(ReadFile(layout.GetLogFile(mixer)).value(), testing::HasSubstr("mixer_stopped"));
+    for (const ProcessLayout& process : layout.processes) {
+      EXPECT_THAT(ReadFile(layout.GetLogFile(process)).value(),
+                  testing::Not(testing::HasSubstr("ThreadSanitizer")));
+    }
+  }
 };
 
 // Exercises every thread of a mixer at once. Under ThreadSanitizer, a race ends the mixer.
 TEST_F(ThreadedMixerTest, MixesWhileItIsScrapedReloadedAndDrained) {
   const ClusterLayout layout = StartCluster("--sites A,B --threads-per-mixer 4");
   ASSERT_FALSE(HasFailure());
-  const ProcessLayout& mixer = layout.processes[0];
   // All join in silence, because speech can overload a sanitized mixer, which then refuses joins.
   std::vector<ClientHandle> players;
   for (size_t id = 1; id <= kPlayerCount; ++id) {
@@ -74,18 +92,28 @@ TEST_F(ThreadedMixerTest, MixesWhileItIsScrapedReloadedAndDrained) {
     PollSpeakerLevel(players[index]);  // Discards the levels from before the last pause.
     EXPECT_TRUE(WaitUntil([&] { return PollSpeakerLevel(players[index]); }, 30s))
         << "player " << index + 1;
-    // After a pause every listener is due at once, so the workers share the mixes.
-    for (const char* action : {"pause", "reload", "resume"}) {
-      RunCommand(fmt::format("localemix cluster {} {}", action, mixer.name));
-    }
-    EXPECT_THAT(FetchMetrics(layout, mixer), testing::HasSubstr("localemix_mixer_listeners"));
+    ReloadAndScrapeMixer(layout);
   }
-  RunCommand("localemix cluster stop " + mixer.name);
-  EXPECT_THAT(ReadFile(layout.GetLogFile(mixer)).value(), testing::HasSubstr("mixer_stopped"));
-  for (const ProcessLayout& process : layout.processes) {
-    EXPECT_THAT(ReadFile(layout.GetLogFile(process)).value(),
-                testing::Not(testing::HasSubstr("ThreadSanitizer")));
+  DrainMixerAndExpectNoRace(layout);
+}
+
+// One speaker and few simultaneous listeners keep a sanitized mixer below its admission limit.
+TEST_F(ThreadedMixerTest, AttachesAndDetachesListenersDuringSpeechAfterEachPause) {
+  const ClusterLayout layout = StartCluster("--sites A,B --threads-per-mixer 4");
+  ASSERT_FALSE(HasFailure());
+  const std::array speakers{ConnectPlayer(1, 0)};
+  ASSERT_FALSE(HasFailure());
+  const std::jthread microphone_thread(TransmitTone, std::span(speakers));
+  constexpr size_t kMaxListenerCount = 6;
+  std::vector<ClientHandle> listeners;
+  for (size_t id = kSpeakerCount + 1; id <= kPlayerCount && !HasFailure(); ++id) {
+    if (listeners.size() == kMaxListenerCount) listeners.erase(listeners.begin());
+    listeners.push_back(ConnectPlayer(id, 3));
+    EXPECT_TRUE(WaitUntil([&] { return PollSpeakerLevel(listeners.back()); }, 30s))
+        << "player " << id;
+    ReloadAndScrapeMixer(layout);
   }
+  DrainMixerAndExpectNoRace(layout);
 }
 
 }  // namespace

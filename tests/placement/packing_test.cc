@@ -110,7 +110,7 @@ TEST_F(PackingTest, MovesNobodyWhileEveryMixerIsBusy) {
   AddScatteredListeners(240, kWest);
   RunSolves(3);
   auto loads = GetMixerLoads();
-  for (auto& mixer : input_.mixers) mixer.report = {.listener_count = 60, .measured_capacity = 65};
+  for (auto& mixer : input_.mixers) mixer.report = {.listener_count = 60, .measured_capacity = 74};
   input_.mixers[0].report.measured_capacity = 30;
   input_.mixers[0].report.is_overloaded = true;
   RunSolves(8);

@@ -56,8 +56,7 @@ TEST_P(SaturatedClusterTest, RecoversFromSaturation) {
   RunFor(1s);
   ASSERT_EQ(count_frames(), 0);
   bottleneck_.SetCapacity(std::get<1>(GetParam()) * normal_rate / 100);
-  // Less spare capacity drains the queue later, and listeners then return to their owners.
-  RunFor(std::get<1>(GetParam()) < 200 ? 15s : 12s);
+  RunFor(12s);
   EXPECT_GE(count_frames(), 2s / kFrameDuration - 1);
 }
 

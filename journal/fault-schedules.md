@@ -231,6 +231,16 @@ Part of that fall is the checker's. It had inferred routes and arrivals that it 
 about 150 seeds. [jitter-buffers.md](jitter-buffers.md), [stale-frames.md](stale-frames.md), [completeness.md](completeness.md),
 [losses-at-transitions.md](losses-at-transitions.md) and [safe-overload.md](safe-overload.md) have the causes.
 
+## Outage after four wiped sites
+
+In 30 minutes of random faults on real processes (cc09b90, seed 82), four of five sites were wiped between 396.0 and 410.8 s,
+and both mixers of the fifth were killed and restarted. From the last wipe until 420.6 s, no mixer served any of the 300 players.
+All then returned without intervention. The run has 300 `gap_over_2s`, 560 `pair_gap` and one `excess_loss`,
+and an `unjustified_notice` at 1,627 s.
+
+The cause was not traced. The hypothesis is that the last wipe ended the only mixers that had a map, and that the restarted ones
+waited for etcd to replace its wiped members.
+
 ## Open
 
 Failing seeds of cc09b90 by clause: their number, and the first three. A seed can have several clauses. None of these was traced.

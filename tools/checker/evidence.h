@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "checker/interval.h"
 #include "protocol/media.h"
 #include "protocol/notice.h"
 #include "workload/fault.h"
@@ -184,11 +185,7 @@ struct MixerOverload {
 };
 
 // An interval in which a probe outside the product got no CPU time on a host of the run.
-struct HostStall {
-  Duration start{};
-  Duration end{};
-  LOCALEMIX_FIELDS(start, end)
-};
+using HostStall = Interval;
 
 // A datagram between two servers that FaultAction::kLose dropped. `time` is its send time.
 struct ServerDrop {

@@ -39,7 +39,7 @@ Result<> WriteOutputFiles(const LoadTestOptions& options, const RunPlan& plan,
 
 Duration GetLongestStall(std::span<const HostStall> stalls) {
   Duration longest{};
-  for (const HostStall& stall : stalls) longest = std::max(longest, stall.end - stall.start);
+  for (const HostStall& stall : stalls) longest = std::max(longest, stall.GetLength());
   return longest;
 }
 

@@ -32,8 +32,9 @@ void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {
     return GetMaxTravel(pose, pose.time - deadline) +
            GetStaleMargin(pose, delivery.frame.capture_time);
   };
+  const float speaker_travel = bound_travel(frame.pose);
   const auto is_out_of_range = [&](const VerifiedPose& pose) {
-    const float margin = bound_travel(pose) + bound_travel(delivery.frame.pose);
+    const float margin = bound_travel(pose) + speaker_travel;
     return !IsWithinDistance(delivery.frame.pose, pose, context.world.hearing_range + margin);
   };
   if (is_out_of_range(listener.pose)) return;

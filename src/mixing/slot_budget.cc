@@ -72,12 +72,11 @@ LoadLimits SlotBudget::PlanSlots(TimePoint now, Duration lag, const MixWork& wor
   const double last_speed = 1 - ToSeconds(lag - window_.lag) / ToSeconds(elapsed);
   const double speed = std::max(last_speed, std::exchange(previous_speed_, last_speed));
   const bool is_falling_behind = is_behind && speed < 1;
+  const bool has_crowd = work.crowd_slots > window_.work.crowd_slots;
   const bool has_lowest_limits =
-      limits_.is_economizing &&
-      (limits_.voice_limit == kProtectedVoiceCount || work.crowd_slots == window_.work.crowd_slots);
+      limits_.is_economizing && (limits_.voice_limit == kProtectedVoiceCount || !has_crowd);
   if (is_falling_behind && has_lowest_limits && lag > kWindowFrameCount * kFrameDuration)
     lowest_speed_ = std::clamp(speed, 0.0, lowest_speed_);
-  const bool has_crowd = work.crowd_slots > window_.work.crowd_slots;
   const bool is_saturated = saturated_sample_count_ >= 2;
   const Duration max_lag = limits_.is_narrowband ? kMaxCrowdLag : kMaxLosslessStall;
   const bool lacks_time = limits_.is_economizing && is_falling_behind && lag > max_lag;

@@ -46,10 +46,11 @@ struct ClientSession {
   bool HasRecentCongestion(TimePoint now) const {
     return now < congestion_time + 6 * kThrottlePeriod;
   }
-  void StartThrottling(TimePoint now) {
-    throttle_end = now + kThrottlePeriod;
-    loss_time = kDistantPast;
+  // Whether the overload is that of the network, which all links share, and not only of a mixer.
+  bool IsNetworkSaturated(TimePoint now) const {
+    return IsThrottled(now) && now < congestion_time + kThrottlePeriod;
   }
+  void StartThrottling(TimePoint now) { throttle_end = now + kThrottlePeriod; }
 
   // Probes that evict an older login precede the first grant, because their routes may be longer.
   void RecordAnnouncement(TimePoint now, bool has_sent_probes) {

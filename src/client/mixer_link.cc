@@ -94,6 +94,7 @@ void MixerLink::QueueMessage(const ClientMessage& message) {
 TimePoint MixerLink::GetSendTime() const {
   // Changes, acknowledgements and retransmissions then share the regular packets.
   if (session_.IsThrottled(send_time_)) {
+    if (repeat_count_ > 0) return repeat_time_;
     return send_time_ +
            (IsPolled() && IsAttached() ? kKeepaliveInterval : kClientTiming.idle_interval);
   }
@@ -122,7 +123,7 @@ void MixerLink::QueueVoice(TimePoint now, const UplinkVoice& voice) {
 }
 
 int MixerLink::ChooseRepeatCount(TimePoint now) const {
-  if (now >= session_.loss_time + kRedundancy.loss_memory) return 0;
+  if (IsBacklogged() || now >= session_.loss_time + kRedundancy.loss_memory) return 0;
   return session_.access.GetLossRate() < kRedundancy.heavy_loss_rate ? 1 : 2;
 }
 
@@ -268,7 +269,8 @@ void MixerLink::CountLoss(TimePoint arrival, uint64_t packet_number) {
   const auto skipped_count = static_cast<int64_t>(packet_number - next_packet_number_);
   next_packet_number_ = std::max(next_packet_number_, packet_number + 1);
   // A longer gap is an outage or an overloaded mixer, which repeats would only make worse.
-  if (skipped_count == 1 && !session_.IsThrottled(arrival)) session_.loss_time = arrival;
+  if (skipped_count == 1 && !IsBacklogged()) session_.loss_time = arrival;
+  if (session_.IsNetworkSaturated(arrival)) session_.loss_time = kDistantPast;
   if (role_ == AttachmentRole::kListener) session_.access.AddPacket(skipped_count);
 }
 

@@ -83,6 +83,9 @@ MixWindow ListenerScheduler::ChooseFirstWindow(MixListener& listener, const Spea
   const int max_count = std::max<int>(kUnstaggeredMixCount * worker_count_,
                                       mean_count + mean_count / (is_marginal ? 3 : 16) + 4);
   int wait = ChooseFirstWait(pair, frame, length);
+  // The margin must not make a fresh pose stale, which would shrink the range.
+  const Slot max_fresh_wait = FloorToSlot(frame.pose.time + kStaleAge) - frame.due_slot;
+  if (max_fresh_wait >= 0) wait = static_cast<int>(std::clamp<Slot>(max_fresh_wait - 1, 0, wait));
   wait = std::max(wait, FindResumedWait(context_, {listener, speaker, frame}, length));
   for (int attempt = 0; attempt < length; ++attempt) {
     if (mix_counts_[GetPhase(frame.due_slot + wait)] < max_count) break;

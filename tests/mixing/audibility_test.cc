@@ -95,6 +95,13 @@ TEST_F(AudibilityTest, StalePositionShrinksTheRangeByTheSpeedLimit) {
               testing::Each(testing::Field(&Notice::reason, NoticeReason::kStalePosition)));
 }
 
+TEST_F(AudibilityTest, WaitForTheFirstMixKeepsThePositionFresh) {
+  Player& speaker = harness.AddSpeaker({39.99F, 0, 0});
+  speaker.get_delays = MakeConstantDelay(190ms);
+  PlayOneSecond();
+  EXPECT_THAT(listener.ListHeardFrames(speaker), SizeIs(50));
+}
+
 TEST_F(AudibilityTest, StaleListenerPositionShrinksTheRange) {
   const Player& speaker = harness.AddSpeaker({35, 0, 0});
   harness.RunFor(20ms);

@@ -124,6 +124,17 @@ TEST_F(GapCheckTest, PositionAgeLimitNeedsStalePositionsAtEverySite) {
   EXPECT_TRUE(HasGapClause("limit_position_age"));
 }
 
+TEST_F(GapCheckTest, PositionAgeLimitIgnoresOnlyASpeakerWhoseFirstFrameEndsTheGap) {
+  const PlayerId near_id = AddPlayer({5, 0, 0}, {{6400ms, 8s}}).id;
+  GenerateEvidence();
+  RemoveFrames({4s, kEndTime});
+  SetDelay(340ms, 6s);
+  GetPlayer(kSpeaker).access_delay = 210ms;
+  EXPECT_TRUE(HasGapClause("limit_position_age"));
+  RemoveFrames({6400ms, 6500ms}, near_id);
+  EXPECT_TRUE(HasGapClause("no_required_frame"));
+}
+
 TEST_F(GapCheckTest, ExcusesGapOfListenerWhoseLinksToAllSitesAreCut) {
   const PlayerId far_id = AddPlayer({500, 0, 0}, {}).id;
   GetPlayer(far_id).city = "Far";

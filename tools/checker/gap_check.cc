@@ -105,15 +105,27 @@ bool LacksFreshPositions(const RunFacts& facts, const PlayerFacts& speaker,
   return fresh_time < kMaxGap / 2;
 }
 
+// Whether the listener has played a frame of `speaker` that was captured in `gap`, before missing
+// any. That speaker ends the gap, however long its frames took, and does not cause it.
+bool EndsGap(std::span<const PairAudit> pairs, const PlayerFacts* speaker, Interval gap) {
+  const auto pair = std::ranges::find(pairs, speaker, &PairAudit::speaker);
+  if (pair == pairs.end()) return false;
+  const auto run = std::ranges::find_if(pair->required_runs, [&](const AuditedRun& candidate) {
+    return candidate.frames.last_capture >= gap.start;
+  });
+  return run != pair->required_runs.end() && run->played && run->frames.first_capture > gap.start;
+}
+
 // Names the first of the limits in docs/guarantees.md that applies to `gap`, or else its kind. The
 // gap is a violation either way.
-const char* SelectClause(const RunFacts& facts, const PlayerFacts& listener, Interval gap,
-                         bool lacks_output) {
+const char* SelectClause(const RunFacts& facts, const PlayerFacts& listener,
+                         std::span<const PairAudit> pairs, Interval gap, bool lacks_output) {
   if (CountFailedHolders(facts, listener, gap) >= 3) return "limit_holder_failures";
   if (HasDistantTransition(facts, listener, gap)) return "limit_round_trip";
   if (lacks_output) return "no_emission";
 
   std::vector<const PlayerFacts*> speakers = FindRequiredSpeakers(facts, listener, gap);
+  std::erase_if(speakers, [&](const PlayerFacts* speaker) { return EndsGap(pairs, speaker, gap); });
   if (speakers.empty()) return "no_required_frame";
   std::erase_if(speakers, [&](const PlayerFacts* speaker) {
     return LacksFreshPositions(facts, *speaker, listener, gap);
@@ -152,8 +164,8 @@ std::string DescribeCircumstances(const RunFacts& facts, const PlayerFacts& list
 }
 
 // `silence` has no mix with a required frame, so other output counts only while none is required.
-void CheckSilence(const RunFacts& facts, const PlayerFacts& listener, Interval silence,
-                  ViolationLog& log) {
+void CheckSilence(const RunFacts& facts, const PlayerFacts& listener,
+                  std::span<const PairAudit> pairs, Interval silence, ViolationLog& log) {
   const IntervalList& output_times = listener.history.output_times;
   std::vector<Interval> uncovered = SubtractIntervals(silence, output_times);
   AppendRequiredTimes(facts, listener, silence, uncovered);
@@ -162,11 +174,11 @@ void CheckSilence(const RunFacts& facts, const PlayerFacts& listener, Interval s
     if (!is_too_long(gap)) continue;
     const bool lacks_output =
         std::ranges::any_of(SubtractIntervals(gap, output_times), is_too_long);
-    log.AddViolation({Violation::kGapOver2s, SelectClause(facts, listener, gap, lacks_output)},
-                     "listener {}: from {} on mixer {} to {} on mixer {} ({})", listener.GetId(),
-                     gap.start, listener.history.FindLeaseHolder(gap.start), gap.end,
-                     listener.history.FindLeaseHolder(gap.end),
-                     DescribeCircumstances(facts, listener, gap));
+    log.AddViolation(
+        {Violation::kGapOver2s, SelectClause(facts, listener, pairs, gap, lacks_output)},
+        "listener {}: from {} on mixer {} to {} on mixer {} ({})", listener.GetId(), gap.start,
+        listener.history.FindLeaseHolder(gap.start), gap.end,
+        listener.history.FindLeaseHolder(gap.end), DescribeCircumstances(facts, listener, gap));
   }
 }
 
@@ -177,7 +189,7 @@ void CheckGaps(const RunFacts& facts, const PlayerFacts& listener, std::span<con
   const IntervalList covered_times = FindCoveredTimes(facts, listener, pairs);
   for (const Interval session : listener.sessions) {
     for (const Interval silence : SubtractIntervals(session, covered_times)) {
-      if (silence.GetLength() > kMaxGap) CheckSilence(facts, listener, silence, log);
+      if (silence.GetLength() > kMaxGap) CheckSilence(facts, listener, pairs, silence, log);
     }
   }
 }

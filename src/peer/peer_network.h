@@ -25,6 +25,7 @@ class PeerNetwork : public TwoStepNode {
               std::vector<DatagramSink*> sinks);
   ~PeerNetwork() override;
 
+  NodeId GetLocalId() const;
   void SetHandler(PeerChannel channel, Handler handler);
   // At most one; null removes it.
   void SetObserver(PeerObserver* observer);

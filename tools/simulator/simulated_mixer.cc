@@ -51,6 +51,11 @@ Node& SimulatedMixer::CreateNode(const ProcessStart& start) {
   return *process_.mixer;
 }
 
+void SimulatedMixer::WipeDisk() {
+  stored_epoch_ = {};
+  stored_map_ = {};
+}
+
 void SimulatedMixer::HandleTermination() {
   process_.is_draining = true;
   process_.mixer->StartDrain();
@@ -100,10 +105,11 @@ Duration SimulatedMixer::TakeBusyTime(Duration time) {
 }
 
 void SimulatedMixer::SyncDisk(Duration time) {
-  if (process_.unsynced_epoch == Epoch{}) return;
+  if (process_.unsynced_epoch == Epoch{} && !process_.unsynced_map) return;
   process_.sync_time = std::min(process_.sync_time, time + kDiskSyncTime);
   if (time < process_.sync_time) return;
-  stored_epoch_ = std::exchange(process_.unsynced_epoch, {});
+  stored_epoch_ = std::max(stored_epoch_, std::exchange(process_.unsynced_epoch, {}));
+  stored_map_ = std::exchange(process_.unsynced_map, {}).value_or(stored_map_);
   process_.sync_time = kNever;
 }
 

@@ -12,33 +12,43 @@ namespace localemix {
 class RouteDelay {
  public:
   void AddFrame(TimePoint arrival, const VoiceFrame& frame) {
-    const Extremes sample{arrival - frame.hold_time - frame.pose.time,
-                          frame.pose.time - frame.capture_time - kFrameDuration};
-    if (arrival >= period_end_) {
-      periods_ = {sample, arrival < period_end_ + kMaxFrameWait ? periods_[0] : sample};
-      period_end_ = arrival + kMaxFrameWait;
-    }
-    periods_[0] = periods_[0].Merge(sample);
+    AddTransit(arrival, arrival - frame.hold_time - frame.pose.time);
+    AddSendWait(frame.pose.time, frame.pose.time - frame.capture_time - kFrameDuration);
   }
 
   Duration GetDelay() const {
-    const Extremes extremes = periods_[0].Merge(periods_[1]);
-    return std::max(extremes.min_transit + extremes.max_block_wait, Duration{});
+    return std::max(
+        std::ranges::min(min_transits_) + std::max(blocks_[0].max_wait, blocks_[1].max_wait),
+        Duration{});
   }
 
  private:
-  struct Extremes {
-    Duration min_transit;
-    Duration max_block_wait;
-
-    Extremes Merge(Extremes other) const {
-      return {std::min(min_transit, other.min_transit),
-              std::max(max_block_wait, other.max_block_wait)};
-    }
+  // The frames that the client has sent together.
+  struct Block {
+    TimePoint send_time = kDistantPast;
+    Duration interval{};  // Since the previous block.
+    Duration max_wait{};
   };
 
-  std::array<Extremes, 2> periods_{};  // The current period and the previous one.
+  void AddTransit(TimePoint arrival, Duration transit) {
+    if (arrival >= period_end_) {
+      min_transits_ = {transit, arrival < period_end_ + kMaxFrameWait ? min_transits_[0] : transit};
+      period_end_ = arrival + kMaxFrameWait;
+    }
+    min_transits_[0] = std::min(min_transits_[0], transit);
+  }
+
+  // A frame waits for the microphone at most since the previous block. One that has waited longer
+  // is a retransmission.
+  void AddSendWait(TimePoint send_time, Duration wait) {
+    const Duration interval = send_time - blocks_[0].send_time;
+    if (interval > kFrameDuration / 2) blocks_ = {Block{send_time, interval}, blocks_[0]};
+    blocks_[0].max_wait = std::clamp(wait, blocks_[0].max_wait, blocks_[0].interval);
+  }
+
+  std::array<Duration, 2> min_transits_{};  // Of the current period and the previous one.
   TimePoint period_end_ = kDistantPast;
+  std::array<Block, 2> blocks_;  // Newest first.
 };
 
 }  // namespace localemix

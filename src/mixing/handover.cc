@@ -96,6 +96,24 @@ void ReportEvictedFrames(const MixContext& context, const Delivery& delivery) {
                                 NoticeReason::kIncomplete);
 }
 
+// The grid has only the position of a speaker's last released frame, so no mix finds the frames
+// from before its teleport, which has ended their spurt.
+void ReportDepartedFrames(const MixContext& context, const MixListener& listener) {
+  const auto is_near = [&](const BufferedFrame& frame) {
+    return IsWithinDistance(frame.pose, listener.pose, context.GetSearchRadius());
+  };
+  for (const PastSpurt& spurt : context.speakers.GetPastSpurts()) {
+    const Speaker& speaker = *spurt.speaker;
+    const JitterBuffer& buffer = speaker.buffer;
+    if (!is_near(spurt.last_frame) || buffer.GetReleasedCount() == 0 ||
+        is_near(buffer.GetLastReleased()))
+      continue;
+    for (size_t index = CountPassedFrames(listener, speaker); index < buffer.GetReleasedCount();
+         ++index)
+      ReportRangeExclusion(context, {listener, speaker, buffer.GetFrames()[index]});
+  }
+}
+
 }  // namespace
 
 ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listener, TimePoint now) {
@@ -183,6 +201,7 @@ Backlog CollectBacklog(const MixContext& context, const MixListener& listener, S
   };
   context.speakers.GetGrid().VisitItems(listener.pose.instance, listener.pose.pose.position,
                                         context.GetSearchRadius(), collect_frames);
+  ReportDepartedFrames(context, listener);
   return backlog;
 }
 

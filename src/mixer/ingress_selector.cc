@@ -49,7 +49,8 @@ SiteDelays IngressSelector::CompleteDelays(const SiteDelays& measured) const {
     const SiteId nearest = measured.FindNearestSite();
     const int link = lowest_[ToInteger(nearest)].GetDelays().GetDelay(site);
     if (link == kUnreachable || measured.GetDelay(nearest) == kUnreachable) continue;
-    completed.SetDelay(site, std::max(measured.GetDelay(nearest) - link, 0));
+    // The detour through `site` can be faster than the measured direct path, rarely by a quarter.
+    completed.SetDelay(site, std::max(measured.GetDelay(nearest) * 3 / 4 - link, 0));
   }
   return completed;
 }

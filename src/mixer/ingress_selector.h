@@ -27,7 +27,7 @@ class IngressSelector {
  public:
   void SetSiteMatrix(TimePoint now, const SiteMatrix& matrix);
 
-  // Estimates a player's delay to each site that it has not measured, from the triangle inequality.
+  // Adds a lower bound, from the triangle inequality, for each site that a player has not measured.
   SiteDelays CompleteDelays(const SiteDelays& measured) const;
   // From the speaker to each site, directly or through any one other.
   SiteDelays ComputeBestDelays(const SiteDelays& speaker_delays) const;

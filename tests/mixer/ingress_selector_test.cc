@@ -54,5 +54,9 @@ TEST(IngressSelectorTest, BestDelaysUseOneDetour) {
   EXPECT_EQ(MakeSelector().ComputeBestDelays(MakeDelays({5, 90, 150})), MakeDelays({5, 90, 105}));
 }
 
+TEST(IngressSelectorTest, BoundOfAnUnmeasuredSiteAllowsADetourThatIsFasterThanTheDirectPath) {
+  EXPECT_EQ(MakeSelector().CompleteDelays(MakeDelays({160})), MakeDelays({160, 20, 20, 20, 20}));
+}
+
 }  // namespace
 }  // namespace localemix

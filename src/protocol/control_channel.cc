@@ -25,6 +25,8 @@ ControlSegment ControlChannel::MakeRedundantSegment(TimePoint now, Duration rese
   size_t first = TakeDueMessages(now, resend_timeout, free_size);
   const size_t oldest = std::max(SubtractSequences(sent_counts_[0], acknowledged_count_), 0);
   sent_counts_ = {sent_counts_[1], sent_counts_[2], acknowledged_count_ + in_flight_count_};
+  // The oldest messages have the fewest chances left, so they go first if nothing is new.
+  if (first == in_flight_count_) return PackMessages(std::min(first, oldest), buffer);
   while (first > oldest && GetSize(first - 1) <= free_size) {
     free_size -= GetSize(--first);
   }
@@ -46,8 +48,10 @@ size_t ControlChannel::TakeDueMessages(TimePoint now, Duration resend_timeout, s
 }
 
 ControlSegment ControlChannel::PackMessages(size_t first, MutableByteView buffer) const {
-  if (first == in_flight_count_) return MakeAcknowledgement();
-  const size_t size = GetOffset(in_flight_count_) - GetOffset(first);
+  size_t size = 0;
+  for (size_t end = first; end < in_flight_count_ && size + GetSize(end) <= buffer.size(); ++end)
+    size += GetSize(end);
+  if (size == 0) return MakeAcknowledgement();
   std::copy_n(&unacknowledged_[GetOffset(first)], size, buffer.begin());
   return {received_count_, static_cast<uint32_t>(acknowledged_count_ + first), buffer.first(size)};
 }

@@ -85,7 +85,7 @@ class ControlChannel {
     return index < offsets_.size() ? offsets_[index] - acknowledged_size_ : unacknowledged_.size();
   }
   size_t GetSize(size_t index) const { return GetOffset(index + 1) - GetOffset(index); }
-  // Packs the sent messages from index `first` on.
+  // Packs the sent messages from index `first` on, as far as they fit into `buffer`.
   ControlSegment PackMessages(size_t first, MutableByteView buffer) const;
   void HoldSegment(const ControlSegment& segment);
   void ApplyAcknowledgement(TimePoint now, uint32_t acknowledged_count);

@@ -72,6 +72,22 @@ TEST(ControlChannelTest, RedundantSegmentsSurviveTwoLossesInARow) {
   }
 }
 
+TEST(ControlChannelTest, RepeatsAMessageThatDoesNotFitBesideItsSuccessor) {
+  ControlChannel sender;
+  ControlChannel receiver;
+  std::vector<Bytes> expected;
+  std::vector<Bytes> received;
+  for (uint8_t index = 0; index < 3; ++index) {
+    if (index < 2) sender.QueueMessage(Message(expected.emplace_back(500, index)));
+    ControlBuffer buffer;
+    const ControlSegment segment = sender.MakeRedundantSegment({}, 80ms, buffer);
+    if (index == 0) continue;
+    ASSERT_TRUE(receiver.ReceiveSegment<Message>(
+        {}, segment, [&](const Bytes& message) { received.push_back(message); }));
+  }
+  EXPECT_EQ(received, expected);
+}
+
 TEST(ControlChannelTest, RejectsAMalformedMessageAndAnImpossibleAcknowledgement) {
   ControlChannel channel;
   channel.QueueMessage(Message());

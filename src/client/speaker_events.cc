@@ -15,6 +15,17 @@ Duration ComputeDelay(const SpeakerSummary& summary, Duration playout_delay) {
   return FromCompactDelay(summary.age) + playout_delay + 2 * kCodecLookAhead;
 }
 
+Notice MakeNotice(const SpeakerSummary& summary, Duration playout_delay, TimePoint time) {
+  const TimePoint capture_time = time - playout_delay - FromCompactDelay(summary.age);
+  const bool is_achievable = summary.best_route_ms <= kMaxAchievableRouteMs;
+  return {.reason = NoticeReason::kOverBudget,
+          .start = capture_time - kNoticeTimeTolerance,
+          .end = capture_time + kNoticeLifetime,
+          .speaker_id = summary.speaker_id,
+          .estimated_delay = ComputeDelay(summary, playout_delay),
+          .cause = is_achievable ? DelayCause::kPlacement : DelayCause::kPhysics};
+}
+
 }  // namespace
 
 void SpeakerEvents::ReportLevel(const SpeakerSummary& summary, Duration playout_delay,
@@ -30,20 +41,24 @@ void SpeakerEvents::CheckDelay(const SpeakerSummary& summary, Duration playout_d
   const Duration delay = ComputeDelay(summary, playout_delay);
   if (delay <= kReportThreshold) return;
   over_budget_time_ = time;
-  if (time - notice_time_ < kNoticeInterval &&
-      std::chrono::abs(delay - reported_delay_) <= kEstimateTolerance) {
-    return;
+  if (time - notice_time_ >= kNoticeInterval ||
+      std::chrono::abs(delay - reported_delay_) > kEstimateTolerance) {
+    notice_time_ = time;
+    reported_delay_ = delay;
+    observer.OnNotice(MakeNotice(summary, playout_delay, time));
   }
-  notice_time_ = time;
-  reported_delay_ = delay;
-  const TimePoint capture_time = time - playout_delay - FromCompactDelay(summary.age);
-  const bool is_achievable = summary.best_route_ms <= kMaxAchievableRouteMs;
-  observer.OnNotice({.reason = NoticeReason::kOverBudget,
-                     .start = capture_time - kNoticeTimeTolerance,
-                     .end = capture_time + kNoticeLifetime,
-                     .speaker_id = summary.speaker_id,
-                     .estimated_delay = delay,
-                     .cause = is_achievable ? DelayCause::kPlacement : DelayCause::kPhysics});
+  if (delay > peak_.estimated_delay || time > peak_.end) {
+    peak_ = MakeNotice(summary, playout_delay, time);
+    reported_peak_ = reported_delay_;
+  }
+}
+
+void SpeakerEvents::CorrectEstimates(Duration error, TimePoint time, ClientObserver& observer) {
+  if (time > peak_.end) return;
+  peak_.estimated_delay += error;
+  if (peak_.estimated_delay - reported_peak_ <= kEstimateTolerance) return;
+  reported_peak_ = reported_delay_ = peak_.estimated_delay;
+  observer.OnNotice(peak_);
 }
 
 void SpeakerEvents::ExpireEvents(PlayerId speaker_id, TimePoint now, ClientObserver& observer) {

@@ -45,7 +45,17 @@ void SpeakerMonitor::ObserveMix(const ReceivedEmission& emission, TimePoint play
     SpeakerEvents& events = speaker.events;
     // A CrowdUpdate follows only changes of the age, so its best route can be outdated.
     speaker.run_summary.best_route_ms = summary.best_route_ms;
-    ReportMissingFrames(summary, emission.local_start, speaker);
+    const TimePoint capture_time = emission.local_start - FromCompactDelay(summary.age);
+    const Duration excess_step = capture_time - std::exchange(speaker.capture_time, capture_time) -
+                                 (summary.missing_count + 1) * kFrameDuration;
+    // A mixer also lacks the frames before its subscription, so a gap counts only if it starts
+    // directly after a frame that was played.
+    if (std::chrono::abs(excess_step) <= kNoticeTimeTolerance)
+      ReportMissingFrames(summary, capture_time);
+    // A longer step may be a pause, and a crowded mix may list a frame again.
+    if (excess_step < kFrameDuration - kSlotDuration && !emission.mix->IsCrowded() &&
+        summary.missing_count == 0)
+      events.CorrectEstimates(-excess_step, play_time, observer_);
     events.ReportLevel(summary, delay, play_time, observer_);
     events.CheckDelay(summary, delay, play_time, observer_);
   }
@@ -139,15 +149,8 @@ void SpeakerMonitor::CloseAllRuns(TimePoint now, uint32_t fencing_token, TimePoi
   }
 }
 
-// A mixer also lacks the frames before its subscription, so a gap counts only if it starts directly
-// after a frame that was played.
-void SpeakerMonitor::ReportMissingFrames(const SpeakerSummary& summary, TimePoint local_start,
-                                         Speaker& speaker) {
-  const TimePoint capture_time = local_start - FromCompactDelay(summary.age);
-  const Duration step = capture_time - std::exchange(speaker.capture_time, capture_time);
-  if (summary.missing_count == 0 ||
-      std::chrono::abs(step - (summary.missing_count + 1) * kFrameDuration) > kNoticeTimeTolerance)
-    return;
+void SpeakerMonitor::ReportMissingFrames(const SpeakerSummary& summary, TimePoint capture_time) {
+  if (summary.missing_count == 0) return;
   observer_.OnNotice({NoticeReason::kLate,
                       capture_time - summary.missing_count * kFrameDuration - kNoticeTimeTolerance,
                       capture_time - kFrameDuration + kNoticeTimeTolerance, summary.speaker_id});

@@ -60,7 +60,7 @@ class SpeakerMonitor {
   // Calls `visitor(run, events)` for the runs under `fencing_token` that end after `mix_start`.
   template <typename Visitor>
   void VisitRuns(uint32_t fencing_token, TimePoint mix_start, const Visitor& visitor);
-  void ReportMissingFrames(const SpeakerSummary& summary, TimePoint local_start, Speaker& speaker);
+  void ReportMissingFrames(const SpeakerSummary& summary, TimePoint capture_time);
   void SweepSpeakers(TimePoint now);
 
   TimePoint sweep_time_ = kDistantPast;

@@ -146,5 +146,21 @@ TEST_F(SpeakerMonitorTest, ReportsMissingFramesOnlyBetweenTwoPlayedFrames) {
   EXPECT_THAT(late_captures, ElementsAre(Pair(1, GetStart(12))));
 }
 
+TEST_F(SpeakerMonitorTest, ReportsThePeakAgainAfterAClockCorrectionButNotAfterAPause) {
+  is_crowded = false;
+  const auto play_frame = [&](int index, Duration age, Duration playout_delay) {
+    ReceivedEmission emission = MakeEmission(index);
+    emission.mix->speakers = {MakeChange(1, age)};
+    monitor.ObserveMix(emission, GetStart(index) + playout_delay);
+  };
+  play_frame(0, 200ms, 35ms);
+  play_frame(2, 200ms, 25ms);
+  play_frame(6, 200ms, 25ms);
+  EXPECT_THAT(estimates, ElementsAre(Pair(1, 240ms), Pair(1, 230ms)));
+  estimates.clear();
+  play_frame(8, 225ms, 25ms);
+  EXPECT_THAT(estimates, ElementsAre(Pair(1, 265ms), Pair(1, 255ms)));
+}
+
 }  // namespace
 }  // namespace localemix

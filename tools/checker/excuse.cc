@@ -44,8 +44,12 @@ bool HasUncertainRange(const RunFacts& facts, const PlayerFacts& speaker,
   if (std::max(speaker_age, listener_age) < thresholds::kPositionAge) return false;
   const double margin = GetSpeedLimit(*speaker.trace) * ToSeconds(speaker_age) +
                         GetSpeedLimit(*listener.trace) * ToSeconds(listener_age);
-  return GetDistance(*speaker.trace, *listener.trace, capture_time) + margin >
-         facts.GetHearingRange();
+  double distance = GetDistance(*speaker.trace, *listener.trace, capture_time);
+  // The mixer judges a frame that arrives after the listener's teleport by the destination.
+  for (const Duration time :
+       FindTimes(listener.teleport_times, {capture_time, capture_time + speaker_age}))
+    distance = std::max(distance, GetDistance(*speaker.trace, *listener.trace, time));
+  return distance + margin > facts.GetHearingRange();
 }
 
 }  // namespace

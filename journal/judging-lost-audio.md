@@ -45,6 +45,13 @@ together with concurrent changes to the client, left 45. They were not measured 
 A review narrowed two excuses. A second uplink had counted for every listener, and now counts for the sites that it
 serves. A failed successor could be any mixer, and now needs a skipped fencing token as evidence.
 
+A later sweep showed two more errors of the checker:
+
+| Error | Seeds | Change |
+|---|---|---|
+| A successor was on the route only from its first emission, which a throttle, delay or pause postpones or prevents | faults 50014320; conditions 50001826, 50003939, 50004490, 50008504 | Read each release on the wire, and add the one mixer that it names. Extending the skipped-token rule to those faults was rejected: it accepts a fault on any mixer |
+| A listener teleported to 39.6 or 38.5 m from a speaker whose positions were stale. The margin was added to the distance at capture, 2 or 19 m | conditions 50001036, 50007219 | For frames in flight at the teleport, use the destination too |
+
 ## Planting faults
 
 | Option | Result |

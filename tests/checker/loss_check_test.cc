@@ -125,6 +125,17 @@ TEST_F(LossCheckTest, KillOfHandoverSuccessorGivesFailoverGap) {
   EXPECT_EQ(CountAbsentFrames("failover_gap"), 0);
 }
 
+TEST_F(LossCheckTest, SuccessorIsOnTheRouteFromTheReleaseUntilTheNextEmission) {
+  RemoveFrames({4600ms, 6s});
+  RemoveEmissions({4980ms, 5300ms});
+  MoveLease(5300ms, 2);
+  FireFault(5s, FaultAction::kThrottle, 3);
+  releases = {{4980ms, kListener, 1, NodeId{2}}};
+  EXPECT_EQ(CountAbsentFrames("route_fault"), 0);
+  releases = {{4980ms, kListener, 1, NodeId{3}}, {5800ms, kListener, 1, NodeId{3}}};
+  EXPECT_EQ(CountAbsentFrames("route_fault"), 20);
+}
+
 TEST_F(LossCheckTest, ServerDropExcusesOnlyTheFrameInFlightOnThatLink) {
   MoveLease(1s, 2, kSpeaker);
   RemoveFrames({4s, 4100ms});
@@ -149,6 +160,20 @@ TEST_F(LossCheckTest, StalePositionExcusesOnlyPairsNearTheRange) {
   EXPECT_EQ(CountAbsentFrames("stale_position"), 1);
   GetPlayer(kSpeaker).access_delay = 100ms;
   EXPECT_EQ(CountAbsentFrames("stale_position"), 0);
+}
+
+TEST_F(LossCheckTest, StalePositionExcusesFramesInFlightWhenTheListenerTeleportsNearTheRange) {
+  GetPlayer(kSpeaker).access_delay = 200ms;
+  RemoveFrames({3s, 3s});
+  RemoveFrames({4s, 4s});
+  std::vector<Waypoint>& waypoints = GetPlayer(kListener).waypoints;
+  waypoints.push_back(GetPlayer(kSpeaker).waypoints[0]);
+  waypoints.back().time = 4100ms;
+  waypoints.back().kind = MoveKind::kTeleport;
+  waypoints.back().position.y = 30;
+  EXPECT_EQ(CountAbsentFrames("stale_position"), 0);
+  waypoints.back().position.y = 38;
+  EXPECT_EQ(CountAbsentFrames("stale_position"), 1);
 }
 
 TEST_F(LossCheckTest, OnlyAJustifiedRefusalExcusesFrames) {

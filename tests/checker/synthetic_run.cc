@@ -155,6 +155,7 @@ RunReport SyntheticRun::JudgeEvidence() {
     feed_shard(join_refusals, &JoinRefusal::player_id);
     feed_shard(served_epochs, &ServedEpoch::mixer_id);
     feed_shard(planned_uplinks, &PlannedUplinks::player_id);
+    feed_shard(releases, &SentRelease::player_id);
     evidence.shard_results.push_back(shard.FinishShard().value());
   }
   return JudgeRun(setup, evidence, 2).value();

@@ -65,6 +65,7 @@ class SyntheticRun : public testing::Test {
   std::vector<FailoverGrant> failover_grants;
   std::vector<JoinRefusal> join_refusals;
   std::vector<PlannedUplinks> planned_uplinks;
+  std::vector<SentRelease> releases;
   std::vector<ServedEpoch> served_epochs;
 
  private:

@@ -49,6 +49,10 @@ void MixAuditor::TapMapUse(const LinkDatagram& sent, const Downlink& downlink) {
     context_.checker.AddEvidence(ServedEpoch{sent.time, mixer_id, downlink.epoch});
   }
   for (const MixerMessage& message : DecodeControlMessages(downlink)) {
+    if (const auto* release = std::get_if<Release>(&message)) {
+      context_.checker.AddEvidence(
+          SentRelease{sent.time, player_id_, release->fencing_token, release->successor.mixer_id});
+    }
     const auto* plan = std::get_if<AttachmentPlan>(&message);
     if (plan == nullptr) continue;
     if (plan->map) RecordDecision(sent, downlink.timing.stamp, *plan->map);

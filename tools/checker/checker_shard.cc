@@ -208,6 +208,11 @@ void CheckerShard::AddEvidence(const PlannedUplinks& plan) {
   changes.push_back(plan);
 }
 
+void CheckerShard::AddEvidence(const SentRelease& release) {
+  impl_->SpoolEvidence(release);
+  impl_->GetPlayer(release.player_id).history.releases.push_back(release);
+}
+
 Result<Bytes> CheckerShard::FinishShard() { return impl_->FinishShard(); }
 
 }  // namespace localemix

@@ -27,6 +27,7 @@ class CheckerShard {
   void AddEvidence(const FailoverGrant& grant);
   void AddEvidence(const JoinRefusal& refusal);
   void AddEvidence(const PlannedUplinks& plan);
+  void AddEvidence(const SentRelease& release);
   void AddEvidence(const DisclosedSpeaker& disclosure);
   void AddEvidence(const EpochEvent& event);
   void AddEvidence(const ServedEpoch& sample);  // Keeps one of each mixer in each second.

@@ -123,6 +123,15 @@ struct PlannedUplinks {
   LOCALEMIX_FIELDS(send_time, player_id, uplinks)
 };
 
+// A lease holder sent the release of `fencing_token`. Retransmissions count too.
+struct SentRelease {
+  Duration send_time{};
+  PlayerId player_id{};
+  uint32_t fencing_token = 0;
+  NodeId successor_id{};
+  LOCALEMIX_FIELDS(send_time, player_id, fencing_token, successor_id)
+};
+
 // A packet to a checked listener named a player whose voice was in no recent mix sent to it.
 struct DisclosedSpeaker {
   Duration send_time{};

@@ -12,9 +12,10 @@
 
 namespace localemix {
 
-using SpooledEvidence = std::variant<CapturedFrame, DroppedUplink, SentEmission, PlayedMix,
-                                     DroppedMix, ReceivedNotice, FailoverGrant, JoinRefusal,
-                                     DisclosedSpeaker, EpochEvent, ServedEpoch, PlannedUplinks>;
+using SpooledEvidence =
+    std::variant<CapturedFrame, DroppedUplink, SentEmission, PlayedMix, DroppedMix, ReceivedNotice,
+                 FailoverGrant, JoinRefusal, DisclosedSpeaker, EpochEvent, ServedEpoch,
+                 PlannedUplinks, SentRelease>;
 
 class SpoolWriter {
  public:

@@ -25,6 +25,9 @@ ObservedRoute::ObservedRoute(const RunFacts& facts, const PlayerFacts& speaker,
     mixer_ids_.push_back(listener.history.FindLeaseHolder(time));
     AddGateways(listener.history.FindLeaseHolder(time));
   }
+  for (const PlayerFacts* player : {&speaker, &listener}) {
+    for (const NodeId id : player->history.FindSuccessors(flight_times_)) mixer_ids_.push_back(id);
+  }
   const std::optional<SiteId> successor = facts.FindHolderSite(listener, flight_times_.end);
   if (!successor || successor == last) return;
   if (first) AddForwardingPaths(*first, *successor);

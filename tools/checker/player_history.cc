@@ -19,6 +19,18 @@ NodeId PlayerHistory::FindLeaseHolder(Duration time) const {
   return run ? run->mixer_id : kNoNode;
 }
 
+std::vector<NodeId> PlayerHistory::FindSuccessors(Interval interval) const {
+  std::vector<NodeId> successor_ids;
+  for (const SentRelease& release : releases) {
+    if (release.send_time > interval.end) break;
+    const EmissionRun* run = FindEmissionRun(std::max(release.send_time, interval.start));
+    if (run && run->fencing_token == release.fencing_token &&
+        run->send_times.start <= release.send_time)
+      successor_ids.push_back(release.successor_id);
+  }
+  return successor_ids;
+}
+
 Duration PlayerHistory::FindFirstOutput(uint32_t login) const {
   Duration time = kUnboundedTime;
   for (const EmissionRun& run : emission_runs) {

@@ -112,17 +112,20 @@ struct PlayerHistory {
   std::vector<Duration> failover_times;
   std::vector<JoinRefusal> join_refusals;
   std::vector<PlannedUplinks> uplink_changes;
+  std::vector<SentRelease> releases;
 
   LOCALEMIX_FIELDS(id, spurts, lost_captures, dropped_uplink_times, uplink_copy_count,
                    emission_runs, output_times, play_times, played_duration, pairs, notices,
                    teleport_conflicts, owner_states, failover_times, join_refusals, delayed_mixes,
-                   uplink_changes)
+                   uplink_changes, releases)
 
   // Returns an empty history for a speaker who was never in a mix.
   const PairHistory& GetPair(PlayerId speaker_id) const;
   // The last run that started at or before `time`, or null. Its mixer is the lease holder.
   const EmissionRun* FindEmissionRun(Duration time) const;
   NodeId FindLeaseHolder(Duration time) const;
+  // The mixers that, at some time of `interval`, had been released the lease but had yet to emit.
+  std::vector<NodeId> FindSuccessors(Interval interval) const;
   // When the login first had a mix or a keepalive, or kUnboundedTime.
   Duration FindFirstOutput(uint32_t login) const;
   // The spurts whose first to last capture times overlap `interval`.

@@ -67,6 +67,9 @@ inline constexpr RecordFile kServedEpochsTable{"served_epochs.csv", "time_us,mix
 // Each change of a player's planned second uplinks, which are separated by `/`. Each is
 // `MIXER_ID:SITE_MASK`, with a bit for each site that it serves.
 inline constexpr RecordFile kSecondUplinksTable{"second_uplinks.csv", "time_us,player_id,uplinks"};
+// Each release of a lease that was sent to a client, retransmissions included.
+inline constexpr RecordFile kReleasesTable{"releases.csv",
+                                           "send_us,player_id,fencing_token,successor_id"};
 // Has `end_us`, `clock_error_us`, `checked_listeners`, `mixers` (city by node ID),
 // `mixer_capacity`, `uses_faster_relays`, `simulated`, `invalid_reasons`, `overloads`, and
 // `fault_delays_us` with one element for each row of kFiredFaultsTable.

@@ -68,6 +68,7 @@ class RecordReplay {
     ReadTable(kJoinRefusalsTable, &RecordReplay::ParseJoinRefusal);
     ReadTable(kDisclosuresTable, &RecordReplay::ParseDisclosure);
     ReadTable(kSecondUplinksTable, &RecordReplay::ParseSecondUplinks);
+    ReadTable(kReleasesTable, &RecordReplay::ParseRelease);
     ReadTable(kRoutesTable, &RecordReplay::ParseRoute);
     ReadTable(kDropsTable, &RecordReplay::ParseDrop);
     ReadTable(kUplinkDropsTable, &RecordReplay::ParseUplinkDrop);
@@ -214,6 +215,12 @@ class RecordReplay {
   void ParseDisclosure(CsvReader& row) {
     AddRow(row,
            DisclosedSpeaker{ParseTime(row, 0), ParsePlayer(row, 1), PlayerId{row.ParseInteger(2)}});
+  }
+
+  void ParseRelease(CsvReader& row) {
+    AddRow(row, SentRelease{ParseTime(row, 0), ParsePlayer(row, 1),
+                            static_cast<uint32_t>(row.ParseInteger(2)),
+                            static_cast<NodeId>(row.ParseInteger(3))});
   }
 
   void ParseSecondUplinks(CsvReader& row) {

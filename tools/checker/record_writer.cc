@@ -49,6 +49,7 @@ class EvidenceTables {
         join_refusals_(CreateTable(directory, kJoinRefusalsTable)),
         disclosures_(CreateTable(directory, kDisclosuresTable)),
         second_uplinks_(CreateTable(directory, kSecondUplinksTable)),
+        releases_(CreateTable(directory, kReleasesTable)),
         served_epochs_(CreateTable(directory, kServedEpochsTable)),
         epoch_events_(facts.GetEvidence().epoch_events) {}
 
@@ -121,6 +122,11 @@ class EvidenceTables {
     second_uplinks_.WriteRow(plan.send_time.count(), ToInteger(plan.player_id), items);
   }
 
+  void operator()(const SentRelease& release) {
+    releases_.WriteRow(release.send_time.count(), ToInteger(release.player_id),
+                       release.fencing_token, ToInteger(release.successor_id));
+  }
+
   void operator()(const ServedEpoch& sample) {
     served_epochs_.WriteRow(sample.time.count(), ToInteger(sample.mixer_id),
                             ToInteger(sample.epoch));
@@ -132,9 +138,9 @@ class EvidenceTables {
   const std::vector<EpochEvent>& GetEpochEvents() const { return epoch_events_; }
 
   Result<> CloseFiles() {
-    for (CsvWriter* table :
-         {&frames_, &emissions_, &playout_, &drops_, &uplink_drops_, &notices_, &routes_,
-          &failovers_, &join_refusals_, &disclosures_, &second_uplinks_, &served_epochs_}) {
+    for (CsvWriter* table : {&frames_, &emissions_, &playout_, &drops_, &uplink_drops_, &notices_,
+                             &routes_, &failovers_, &join_refusals_, &disclosures_,
+                             &second_uplinks_, &releases_, &served_epochs_}) {
       if (Result<> status = table->CloseFile(); !status) return status;
     }
     return {};
@@ -162,6 +168,7 @@ class EvidenceTables {
   CsvWriter join_refusals_;
   CsvWriter disclosures_;
   CsvWriter second_uplinks_;
+  CsvWriter releases_;
   CsvWriter served_epochs_;
   std::vector<EpochEvent> epoch_events_;
   absl::flat_hash_map<std::pair<PlayerId, PlayerId>, uint32_t> paths_;  // By listener and speaker.

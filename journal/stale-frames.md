@@ -53,3 +53,10 @@ and after, and `inter_site_mbit_s` rises from 15.1 to 15.9. On conditions 200000
 `delivered_percent` falls by at most 0.13 in nine seeds and by 0.98 in 20000016. The two builds also
 differ by unrelated commits, but disabling confirmations restores 100% in 20000016, which has a
 `lose` fault on a mixer.
+
+## A margin that made poses stale
+
+In conditions 50007722, a pair stood under 5 cm inside the range and heard nothing for 4.9 s. Its poses arrived just fresh, but the
+first mix of a spurt waited 15 ms more as a margin, so the range shrank by 0.1 m. The omitted frame left the listener silent, and every later
+frame repeated this. The wait now ends before the pose is stale. While another voice sets the phase of the mixes, such a pair can
+still be omitted, with a notice. Shorter mixes for it were not tried: they would cost packets on every route of about 190 ms.

@@ -176,6 +176,21 @@ TEST_F(LossCheckTest, StalePositionExcusesFramesInFlightWhenTheListenerTeleports
   EXPECT_EQ(CountAbsentFrames("stale_position"), 1);
 }
 
+TEST_F(LossCheckTest, CutLinkMakesPositionsStaleOnlyIfEveryOtherRouteIsSlow) {
+  setup.site_cities.emplace_back("Far");
+  setup.mixer_sites[NodeId{4}] = SiteId{2};
+  GetPlayer(kSpeaker).city = "East";
+  GetPlayer(kSpeaker).waypoints[0].position.x = 39;
+  MoveLease(1s, 3, kSpeaker);
+  RemoveFrames({6s, 6s});
+  matrix.SetDelay(0, 2, 130ms);
+  EXPECT_EQ(CountAbsentFrames("none"), 1);
+  evidence.faults.push_back({1s, FaultAction::kIsolate, kNoNode, "East", "West"});
+  EXPECT_EQ(CountAbsentFrames("stale_position"), 1);
+  matrix.SetDelay(0, 2, 50ms);
+  EXPECT_EQ(CountAbsentFrames("none"), 1);
+}
+
 TEST_F(LossCheckTest, OnlyAJustifiedRefusalExcusesFrames) {
   for (int index = 0; index < 32; ++index) AddPlayer({0, 5, 0});
   GenerateEvidence();

@@ -10,7 +10,12 @@ Duration GetTransitDelay(const RunFacts& facts, const PlayerFacts& player,
   const Duration downlink_delay = facts.GetHolderDelay(listener, time);
   if (&player == &listener) return downlink_delay;
   const Duration route = facts.GetHolderRoute(player, listener, time);
-  return route < InjectedNetwork::kNoRoute ? route - downlink_delay : Duration{};
+  if (route >= InjectedNetwork::kNoRoute) return {};
+  // `route` may cross a link that is cut. No position then arrives sooner than by `best_route`.
+  const Duration best_route = facts.GetNetwork(time).GetBestRoute(
+      player.route_end, *facts.FindHolderSite(listener, time), listener.route_end);
+  return std::max(route, best_route < InjectedNetwork::kNoRoute ? best_route : route) -
+         downlink_delay;
 }
 
 // Returns the longest time without a delivered packet, if one is sent at least once in `period`.

@@ -8,12 +8,18 @@
 namespace localemix {
 
 void SpurtRoutes::DeferNewUplinks(uint8_t spurt_index, VoiceTargets& targets) {
-  if (spurt_index * kFrameDuration >= kClientTiming.max_backbone_round_trip / 2) return;
-  if (spurt_index == 0) first_frame_sites_ = 0;
+  if (spurt_index == 0) {
+    first_frame_sites_ = 0;
+    first_frame_round_trip_ = targets.empty() ? 0us : targets[0].link->GetRoundTrip();
+  }
   for (const VoiceTarget& target : std::exchange(targets, {})) {
     const SiteMask site = ToSiteMask(target.link->GetMixer().site);
     if (spurt_index == 0) first_frame_sites_ |= site;
-    if (target.destinations == kAllSites || (first_frame_sites_ & site) != 0)
+    const Duration extra_round_trip =
+        std::max(first_frame_round_trip_ - target.link->GetRoundTrip(), 0us);
+    const Duration max_saving = (extra_round_trip + kClientTiming.max_backbone_round_trip) / 2;
+    if (target.destinations == kAllSites || (first_frame_sites_ & site) != 0 ||
+        spurt_index * kFrameDuration >= max_saving)
       targets.push_back(target);
   }
 }

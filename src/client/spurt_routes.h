@@ -35,7 +35,8 @@ class SpurtRoutes {
 
   LinkPool& links_;
   std::vector<Route> routes_;
-  SiteMask first_frame_sites_ = 0;  // Of the mixers that got the spurt's first frame.
+  SiteMask first_frame_sites_ = 0;     // Of the mixers that got the spurt's first frame.
+  Duration first_frame_round_trip_{};  // To the mixer that forwarded it to all sites.
   TimePoint frame_time_ = kDistantPast;
 };
 

@@ -78,5 +78,39 @@ TEST_F(SecondUplinkTest, NewUplinkOvertakesNoFirstFrameOfASpurt) {
   for (const TestPlayer* speaker : speakers) EXPECT_EQ(listener.CountMissedFrames(*speaker), 0U);
 }
 
+TEST_F(SecondUplinkTest, NewUplinkOvertakesNoFirstFrameThatPassesADistantHolder) {
+  constexpr int kPeriodFrameCount = 30;
+  SubmitCommand(SetPolicy{Policy::kNearestRouted});
+  std::array<TestPlayer*, kPeriodFrameCount / 3> speakers{};
+  for (TestPlayer*& speaker : speakers) speaker = &AddPlayer({.site = 0, .position = {3, 0, 0}});
+  TestPlayer& listener = AddPlayer({.site = 2});
+  WaitUntilSettled();
+
+  // Without a controller the speakers stay on the slow site, and only gain uplinks.
+  network_.RemoveNode(GetAddress(NodeId{kSiteCount * kMixersPerSite + 1}));
+  const std::set<Address> slow_addresses = {GetAddress(GetSiteMixers(0)[0]),
+                                            GetAddress(GetSiteMixers(0)[1])};
+  Duration bypass_delay = 300ms;
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (slow_addresses.contains(source) != slow_addresses.contains(destination)) {
+      link.delay += 130ms;
+    } else if (IsPlayerAddress(source) != IsPlayerAddress(destination) &&
+               source != listener.GetAddress() && destination != listener.GetAddress()) {
+      link.delay += bypass_delay;
+    }
+  };
+  WaitUntilSettled();
+
+  bypass_delay = {};
+  for (int frame_index = 0; frame_index < 400; ++frame_index) {
+    for (int index = 0; index < std::ssize(speakers); ++index)
+      speakers[index]->is_talking = (frame_index + 3 * index) % kPeriodFrameCount < 18;
+    RunFor(kFrameDuration);
+  }
+  for (TestPlayer* speaker : speakers) speaker->is_talking = false;
+  RunFor(1s);
+  for (const TestPlayer* speaker : speakers) EXPECT_EQ(listener.CountMissedFrames(*speaker), 0U);
+}
+
 }  // namespace
 }  // namespace localemix

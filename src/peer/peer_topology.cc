@@ -67,6 +67,7 @@ void PeerTopology::RecordBacklog(TimePoint arrival, NodeId peer) {
 }
 
 bool PeerTopology::IsAvoided(NodeId peer) const {
+  if (slow_mixers_.contains(peer)) return true;
   return backlog_ends_.contains(peer) &&
          backlog_ends_.size() <= 1 + directory_.GetMembers().size() / kMembersPerAvoidedPeer;
 }
@@ -83,6 +84,7 @@ void PeerTopology::UpdateView(TimePoint now) {
   monitored_mixers_.clear();
   if (is_mixer_) SelectMonitoredMixers(*directory_.FindLocalMember());
   UpdateMatrix();
+  UpdateSlowMixers();
   UpdateRelays(now);
   UpdateGateways();
   UpdateLinks();
@@ -172,6 +174,17 @@ void PeerTopology::UpdateMatrix() {
   const SiteId local_site = directory_.FindLocalMember()->site;
   if (local_delays_.GetDelay(local_site) == kUnreachable) local_delays_.SetDelay(local_site, 0);
   matrix_[ToInteger(local_site)] = local_delays_;
+}
+
+void PeerTopology::UpdateSlowMixers() {
+  slow_mixers_.clear();
+  for (const Member& peer : directory_.GetMembers()) {
+    const PeerLink* link = links_.FindLink(peer.id);
+    if (link == nullptr || peer.role != MemberRole::kMixer) continue;
+    const Duration delay = link->GetHealth().GetDirectPath().GetClock().GetRoundTrip() / 2;
+    if (ToCompactDelay(delay) > local_delays_.GetDelay(peer.site) + kMaxForwarderDelay)
+      slow_mixers_.insert(peer.id);
+  }
 }
 
 void PeerTopology::UpdateRelays(TimePoint now) {

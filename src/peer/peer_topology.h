@@ -48,6 +48,7 @@ class PeerTopology {
   NodeId SelectRelayMixer(SiteId site) const;
   CompactDelay MeasureDelay(SiteId site) const;
   void UpdateMatrix();
+  void UpdateSlowMixers();
   void UpdateRelays(TimePoint now);
   void UpdateGateways();
   void UpdateLinks();
@@ -70,6 +71,7 @@ class PeerTopology {
   absl::flat_hash_map<NodeId, TimePoint> backlog_ends_;
   bool is_congested_ = false;  // Failures then add no fast heartbeats. See ProbeBudget.
   absl::flat_hash_set<NodeId> monitored_mixers_;
+  absl::flat_hash_set<NodeId> slow_mixers_;  // Over kMaxForwarderDelay farther than their sites.
   SiteDelays local_delays_;
   SiteMatrix matrix_;
   LossMonitor loss_monitor_;

@@ -3,9 +3,14 @@
 #include <optional>
 #include <span>
 
+#include "protocol/media.h"
 #include "protocol/site_delays.h"
 
 namespace localemix {
+
+// A gateway or relay may add this much to its site's delay. With more, frames would overtake each
+// other whenever it is replaced.
+inline constexpr CompactDelay kMaxForwarderDelay = ToCompactDelay(kFrameDuration);
 
 struct RelayChoice {
   std::optional<SiteId> site;  // The best third site, even if the direct path is faster.

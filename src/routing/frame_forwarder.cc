@@ -1,6 +1,7 @@
 #include "routing/frame_forwarder.h"
 
 #include "base/random.h"
+#include "peer/relay_selection.h"
 
 namespace localemix {
 namespace {
@@ -39,7 +40,7 @@ void FrameForwarder::ForwardFrame(TimePoint arrival, const VoiceFrame& frame,
     if (mixer == local_id) {
       output_.DeliverFrame(arrival, frame);
     } else if (member == nullptr || directory_.IsLocalSite(member->site) ||
-               unreachable_.contains(mixer)) {
+               unreachable_.contains(mixer) || HasSlowInternalLinks(member->site)) {
       SendFrame(mixer, {});
     } else {
       mixers_by_site_[ToInteger(member->site)].push_back(member);
@@ -87,6 +88,11 @@ void FrameForwarder::EncodeFrame(TimePoint arrival, const VoiceFrame& frame) {
   WriteVoiceFrame(frame, arrival, writer);
   LOCALEMIX_CHECK(!writer.HasOverflowed());
   frame_size_ = writer.GetSize();
+}
+
+bool FrameForwarder::HasSlowInternalLinks(SiteId site) const {
+  const CompactDelay delay = network_.GetSiteMatrix()[ToInteger(site)].GetDelay(site);
+  return delay != kUnreachable && delay > kMaxForwarderDelay;
 }
 
 void FrameForwarder::SendThroughGateways(std::span<const Member*> mixers) {

@@ -25,6 +25,7 @@ class FrameForwarder {
   void ReceiveMessage(const PeerPacketInfo& packet, ByteView message);
 
  private:
+  bool HasSlowInternalLinks(SiteId site) const;
   void EncodeFrame(TimePoint arrival, const VoiceFrame& frame);
   // Both send the frame that was encoded last. The first reorders `mixers`.
   void SendThroughGateways(std::span<const Member*> mixers);

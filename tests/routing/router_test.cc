@@ -175,6 +175,27 @@ TEST_F(RouterTest, SendsOneCopyToEachSite) {
   EXPECT_NE(FindGateway({3, 4, 5}), gateway);
 }
 
+TEST_F(RouterTest, UsesNoGatewayInASiteWithSlowInternalLinks) {
+  GetSiteLink(1, 1).delay = 200ms;
+  AddPlayers({3, 4, 5});
+  ASSERT_THAT(PublishFrame(), ElementsAre(3, 4, 5));
+  for (const size_t mixer : {3, 4, 5}) EXPECT_THAT(GetPath(mixer), ElementsAre(0, 1));
+}
+
+TEST_F(RouterTest, ReplacesAGatewayWithSlowLinks) {
+  AddPlayers({4, 5});
+  PublishFrame();
+  const size_t gateway = FindGateway({4, 5});
+  wire.SetLinkFunction([&](const Address& source, const Address& destination) {
+    LinkConditions link = GetLink(source, destination);
+    if (ToIndex(source) == gateway || ToIndex(destination) == gateway) link.delay += 40ms;
+    return link;
+  });
+  AddPlayers({4, 5});
+  ASSERT_THAT(PublishFrame(), ElementsAre(4, 5));
+  EXPECT_THAT(GetPath(gateway == 4 ? 5 : 4), ElementsAre(0, 1));
+}
+
 TEST_F(RouterTest, ReplacesADeadGateway) {
   AddPlayers({3, 4});
   PublishFrame();

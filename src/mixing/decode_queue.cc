@@ -44,6 +44,8 @@ void DecodeQueue::DecodeFrames() {
                 for (Speaker* speaker : speakers) {
                   workers_.WaitForJob(speaker->decode_job, worker_index);
                   const size_t frame_count = std::exchange(speaker->requested_frame_count, 0);
+                  // Priming a whole crowd after a skip would take most of the time that it saved.
+                  speaker->decoder.SetPriming(!limits_.IsRefusing());
                   speakers_.DecodeFrames(*speaker, frame_count, counts_[worker_index]);
                 }
               });

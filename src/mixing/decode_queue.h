@@ -4,6 +4,7 @@
 
 #include "base/job_batcher.h"
 #include "mixing/mix_engine.h"
+#include "mixing/slot_budget.h"
 #include "mixing/speaker_table.h"
 
 namespace localemix {
@@ -11,8 +12,11 @@ namespace localemix {
 // Collects the frames that listeners need, and decodes each of them once, in parallel.
 class DecodeQueue {
  public:
-  DecodeQueue(SpeakerTable& speakers, WorkerPool& workers)
-      : speakers_(speakers), workers_(workers), counts_(workers.GetWorkerCount()) {}
+  DecodeQueue(SpeakerTable& speakers, const LoadLimits& limits, WorkerPool& workers)
+      : speakers_(speakers),
+        limits_(limits),
+        workers_(workers),
+        counts_(workers.GetWorkerCount()) {}
 
   // Call after a frame is inserted. A mixer with several workers decodes it in the background if it
   // can, so that the state machine need not wait for that in the frame's slot.
@@ -40,6 +44,7 @@ class DecodeQueue {
   void PostEarlyFrames();
 
   SpeakerTable& speakers_;
+  const LoadLimits& limits_;
   WorkerPool& workers_;
   std::vector<Speaker*> requested_;
   JobBatcher<EarlyFrame> early_frames_{workers_, 0, DecodeEarlyFrames};

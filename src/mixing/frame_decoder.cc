@@ -33,7 +33,8 @@ void FrameDecoder::DecodeLastFrames(const JitterBuffer& buffer, size_t frame_cou
                              frame_count <= capacity_;
   if (!is_contiguous) {
     Restart(frame_count);
-    if (opus_) PrimeDecoder(buffer, buffer.GetReleasedCount() - frame_count);
+    if (opus_ && is_priming_enabled_)
+      PrimeDecoder(buffer, buffer.GetReleasedCount() - frame_count, counts);
   }
   for (; pending_count_ > 0; --pending_count_) {
     const BufferedFrame& frame = buffer.GetFrames()[buffer.GetReleasedCount() - pending_count_];
@@ -66,9 +67,11 @@ void FrameDecoder::Restart(size_t frame_count) {
   pending_count_ = frame_count;
 }
 
-void FrameDecoder::PrimeDecoder(const JitterBuffer& buffer, size_t frame_index) {
+void FrameDecoder::PrimeDecoder(const JitterBuffer& buffer, size_t frame_index,
+                                DecodeCounts& counts) {
   const size_t count = std::min<size_t>(
       {kPrimingFrameCount, frame_index, buffer.GetFrames()[frame_index].spurt_index});
+  counts.decoded_frames += count;
   for (size_t index = frame_index - count; index < frame_index; ++index) {
     DecodeNextFrame(buffer.GetFrames()[index]);
     AdvanceRing();

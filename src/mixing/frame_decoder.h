@@ -29,6 +29,9 @@ class FrameDecoder {
   void CountReleasedFrame() { ++pending_count_; }
   bool IsUpToDate() const { return pending_count_ == 0; }
 
+  // Sets whether a start in mid-spurt first decodes some earlier frames. If not, the first few
+  // frames have wrong band energies.
+  void SetPriming(bool is_enabled) { is_priming_enabled_ = is_enabled; }
   // Makes the samples of the last `frame_count` released frames available.
   void DecodeLastFrames(const JitterBuffer& buffer, size_t frame_count, DecodeCounts& counts);
 
@@ -56,7 +59,7 @@ class FrameDecoder {
   }
   void Restart(size_t frame_count);
   // Decodes the last few frames of the spurt that precede the one at `frame_index`.
-  void PrimeDecoder(const JitterBuffer& buffer, size_t frame_index);
+  void PrimeDecoder(const JitterBuffer& buffer, size_t frame_index, DecodeCounts& counts);
   void AdvanceRing();
   bool DecodeNextFrame(const BufferedFrame& frame);
   bool DecodePayload(const BufferedFrame& frame, std::span<float> samples);
@@ -68,6 +71,7 @@ class FrameDecoder {
   uint8_t capacity_ = 0;
   uint8_t last_index_ = 0;
   bool is_early_frame_valid_ = false;
+  bool is_priming_enabled_ = true;
   std::optional<uint32_t> early_sequence_;
   std::array<uint8_t, JitterBuffer::kMaxCapacity> levels_{};
   Codec codec_;

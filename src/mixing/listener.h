@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "dsp/limiter.h"
+#include "mixing/decode_radius.h"
 #include "mixing/mix_engine.h"
 #include "mixing/mix_length_policy.h"
 #include "mixing/odometer.h"
@@ -32,6 +33,7 @@ struct MixListener {
   SpeakerVolumes volumes;
   VerifiedPose pose{.time = kDistantPast};
   Odometer odometer;
+  DecodeRadius decode_radius;
   // These two are those of its last mix, from which the next one ramps.
   VerifiedPose mixed_pose;
   float cue_radius = 0;

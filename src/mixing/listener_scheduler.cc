@@ -51,6 +51,7 @@ void ListenerScheduler::SetState(MixListener& listener, State state) {
     --scheduled_count_;
   }
   listener.state = state;
+  listener.decode_radius = {};
   if (state == State::kScheduled) {
     buckets_[GetPhase(listener.window.slot)].push_back(&listener);
     AddLoad(listener.window, 1);
@@ -116,9 +117,16 @@ bool ListenerScheduler::WakeListeners(const Speaker& speaker) {
     listener->window = ChooseFirstWindow(*listener, speaker, frame);
     SetState(*listener, State::kScheduled);
   }
-  return scheduled_.HasMatch(instance, position, GetSearchRadius(), [&](MixListener& listener) {
-    return IsWithinReach(context_, {listener, speaker, frame}, 2 * kGridTolerance);
-  });
+  scratch_listeners_.clear();
+  const auto needs_frame = [&](MixListener& listener) {
+    if (!IsWithinReach(context_, {listener, speaker, frame}, 2 * kGridTolerance)) return false;
+    scratch_listeners_.push_back(&listener);
+    return !listener.decode_radius.ExcludesFrame(listener.pose, frame);
+  };
+  if (scheduled_.HasMatch(instance, position, GetSearchRadius(), needs_frame)) return true;
+  for (MixListener* listener : scratch_listeners_)
+    listener->decode_radius.SkipFrame(listener->pose, listener->odometer, frame);
+  return false;
 }
 
 Slot ListenerScheduler::FindNextSlot() const {

@@ -35,7 +35,7 @@ class ListenerScheduler {
   MixWindow GetNextWindow(const MixListener& listener) const;
 
   // Schedules the silent listeners whom the speaker's last released frame reaches. Returns false if
-  // it cannot reach any listener before that one is indexed again.
+  // every listener whom it can reach before that one is indexed again refuses it.
   bool WakeListeners(const Speaker& speaker);
 
   // Calls `predicate(listener)` for the mixing listeners near `pose`, until it returns true.

@@ -100,6 +100,7 @@ class MixEngine::Impl {
   void BeginTeleport(TimePoint teleport_time, ListenerIndex index) {
     MixListener& listener = GetListener(index);
     listener.departure_pose = listener.pose;
+    listener.decode_radius.RemoveLimit();
     listener.previous_teleport_time = std::exchange(listener.teleport_time, teleport_time);
   }
 
@@ -253,7 +254,9 @@ class MixEngine::Impl {
         context_.world.hearing_range + 2 * ListenerScheduler::kGridTolerance,
         [&](Speaker& speaker) {
           if (speaker.decoder.IsUpToDate() || speaker.id == listener.settings.player_id) return;
-          decode_queue_.RequestFrames(speaker, 1);
+          if (!listener.decode_radius.ExcludesFrame(listener.pose,
+                                                    speaker.buffer.GetLastReleased()))
+            decode_queue_.RequestFrames(speaker, 1);
         });
   }
 
@@ -319,7 +322,7 @@ class MixEngine::Impl {
   WorkerPool& workers_;
   std::vector<std::unique_ptr<MixListener>> listeners_;  // By ListenerIndex.
   ListenerScheduler scheduler_{context_, workers_.GetWorkerCount()};
-  DecodeQueue decode_queue_{context_.speakers, workers_};
+  DecodeQueue decode_queue_{context_.speakers, context_.limits, workers_};
   SharedSegments shared_segments_{context_, workers_};
   std::deque<BatchMixer> batch_mixers_;  // By worker.
   FrameInbox inbox_;

@@ -16,24 +16,20 @@ bool WasTalking(const SceneSegment& segment, TimePoint time) {
          lead <= segment.frame->spurt_index * kFrameDuration;
 }
 
-// How far the listener can have been from its pose when a frame of `scene` was captured.
-float BoundListenerTravel(const Scene& scene, const MixListener& listener, TimePoint start) {
-  const VerifiedPose& pose = listener.pose;
-  return GetMaxTravel(pose, kFrameDuration) +
-         std::max(listener.odometer.BoundTravel(pose, start),
-                  GetMaxTravel(pose, scene.newest_capture_time - pose.time));
-}
-
 }  // namespace
 
 std::optional<MixRefusal> VoiceLimiter::RefuseFarthest(const Scene& scene,
                                                        const MixListener& listener,
                                                        std::span<const uint32_t> columns,
                                                        size_t voice_limit, ColumnVolumes& volumes) {
+  const DecodeRadius::SkippedFrames& skipped = listener.decode_radius.GetSkippedFrames();
+  const TimePoint end = std::max(scene.newest_capture_time, skipped.captures.end);
   // After a teleport the radius holds only at the destination, where no earlier frame is required.
-  const TimePoint start = std::clamp(listener.departure_pose.time + 2 * kFrameDuration,
-                                     scene.oldest_capture_time, scene.newest_capture_time);
-  const float margin = BoundListenerTravel(scene, listener, start);
+  const TimePoint start =
+      std::clamp(listener.departure_pose.time + 2 * kFrameDuration,
+                 std::min(scene.oldest_capture_time, skipped.captures.start), end);
+  const float margin =
+      DecodeRadius::BoundListenerTravel(listener.pose, listener.odometer, {start, end});
   float radius = FindRadius(scene, volumes, voice_limit);
   size_t refused_count = 0;
   const auto refuse_column = [&](uint32_t column) {
@@ -53,13 +49,13 @@ std::optional<MixRefusal> VoiceLimiter::RefuseFarthest(const Scene& scene,
     for (const RankedVoice& voice : std::span(voices_).subspan(max_count))
       refuse_column(voice.column);
   }
-  if (refused_count == 0) return std::nullopt;
+  if (refused_count + skipped.count == 0) return std::nullopt;
   kept_distance_ = radius + margin;
   const TimePoint mix_start = GetSlotTime(scene.window.slot);
-  return MixRefusal{.hearing_radius = radius,
+  return MixRefusal{.hearing_radius = std::clamp(skipped.min_distance, 0.0F, radius),
                     .voice_count = static_cast<uint32_t>(columns.size() - refused_count),
                     .oldest_age = ToCompactDelay(mix_start - start),
-                    .newest_age = ToCompactDelay(mix_start - scene.newest_capture_time)};
+                    .newest_age = ToCompactDelay(mix_start - end)};
 }
 
 float VoiceLimiter::FindRadius(const Scene& scene, const ColumnVolumes& volumes,

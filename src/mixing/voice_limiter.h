@@ -11,7 +11,7 @@ namespace localemix {
 class VoiceLimiter {
  public:
   // `columns` are the audible ones of `volumes`. Sets the volumes of the refused ones to 0, and
-  // returns nullopt if there are none.
+  // returns nullopt if there are none and the listener's DecodeRadius has skipped no frame.
   std::optional<MixRefusal> RefuseFarthest(const Scene& scene, const MixListener& listener,
                                            std::span<const uint32_t> columns, size_t voice_limit,
                                            ColumnVolumes& volumes);

@@ -25,7 +25,7 @@ float GetVolume(const SceneSegment& segment, const MixListener& listener) {
 
 }  // namespace
 
-VoiceSelection VoiceSelector::SelectVoices(const Scene& scene, const MixListener& listener) {
+VoiceSelection VoiceSelector::SelectVoices(const Scene& scene, MixListener& listener) {
   volumes_.column_count = scene.segments.size();
   if (columns_.size() < volumes_.column_count) {
     const size_t size = RoundUp(volumes_.column_count, kMaxLanes);
@@ -38,9 +38,17 @@ VoiceSelection VoiceSelector::SelectVoices(const Scene& scene, const MixListener
   const std::span<const uint32_t> remaining = SetVolumes(scene, listener);
   const size_t audible_count = ListHeardColumns(volumes_, INFINITY, columns_.data());
   std::optional<MixRefusal> refusal;
-  if (audible_count > context_.limits.voice_limit) {
+  const DecodeRadius::SkippedFrames skipped = listener.decode_radius.GetSkippedFrames();
+  if (audible_count == 0 && skipped.count > 0) {  // No mix will carry a refusal.
+    context_.output.ReportOmission(listener.index, skipped.captures, NoticeReason::kIncomplete);
+  } else if (audible_count > context_.limits.voice_limit || skipped.count > 0) {
     refusal = limiter_.RefuseFarthest(scene, listener, {columns_.data(), audible_count},
                                       context_.limits.voice_limit, volumes_);
+  }
+  if (refusal) {
+    listener.decode_radius.FinishMix(limiter_.GetKeptDistance());
+  } else {
+    listener.decode_radius = {};
   }
   const size_t mixed_count =
       refusal ? ListHeardColumns(volumes_, INFINITY, columns_.data()) : audible_count;
@@ -51,7 +59,10 @@ VoiceSelection VoiceSelector::SelectVoices(const Scene& scene, const MixListener
     if (!is_refused && scene.segments[column].part_index == 0)
       ReportOmissions(scene, column, listener);
   }
-  return {{columns_.data(), mixed_count}, volumes_, audible_count - mixed_count, refusal};
+  return {{columns_.data(), mixed_count},
+          volumes_,
+          audible_count - mixed_count + skipped.count,
+          refusal};
 }
 
 std::span<const uint32_t> VoiceSelector::ListNearColumns(float radius) {

@@ -20,7 +20,7 @@ class VoiceSelector {
   explicit VoiceSelector(const MixContext& context) : context_(context) {}
 
   // The result is valid until the next call.
-  VoiceSelection SelectVoices(const Scene& scene, const MixListener& listener);
+  VoiceSelection SelectVoices(const Scene& scene, MixListener& listener);
   // Returns the columns of the last selection within `radius` metres.
   std::span<const uint32_t> ListNearColumns(float radius);
 

@@ -140,6 +140,51 @@ TEST_F(OverloadTest, RefusesTheSameSpeakersOfACrowdAtOneDistance) {
   EXPECT_LE(refusal.hearing_radius, 5);
 }
 
+TEST_F(OverloadTest, DecodesNoVoiceThatEveryListenerRefuses) {
+  const auto count_decoded_speakers = [&] {
+    RunAtUtilization(1, 2s);
+    const uint64_t initial_count = engine.GetCounters().decoded_frames;
+    RunAtUtilization(1, 5 * kFrameDuration);
+    return (engine.GetCounters().decoded_frames - initial_count) / 5;
+  };
+  EXPECT_LT(count_decoded_speakers(), kProtectedVoiceCount * 3 / 2);
+  harness.AddListener(speakers.back()->pose.position);
+  EXPECT_EQ(count_decoded_speakers(), speakers.size());
+}
+
+TEST_F(OverloadTest, ReportsUndecodedVoicesAndResumesThemOnceTheNearOnesStop) {
+  // In the second round no decoded voice remains, and so no mix can carry a refusal.
+  for (const size_t silent_count : {70, 100}) {
+    for (Player* speaker : speakers) speaker->is_talking = true;
+    RunAtUtilization(1, 2s);
+    for (Player* speaker : std::span(speakers).first(silent_count)) speaker->is_talking = false;
+    RunAtUtilization(1, 100ms);
+    const Player& nearest = *speakers[silent_count + 30];
+    EXPECT_GE(listener.ListHeardFrames(nearest).back(), nearest.frame_count - 3);
+    for (const Player* speaker : speakers)
+      ASSERT_THAT(listener.ListUnexplainedFrames(*speaker, speaker->frame_count - 3), IsEmpty());
+  }
+}
+
+TEST(OpusOverloadTest, PrimesNoDecoderAfterASkip) {
+  constexpr int kSpeakerCount = 70;
+  EngineHarness harness({.codec = Codec::kOpus});
+  for (int index = 0; index < kSpeakerCount; ++index)
+    harness.AddSpeaker({0.5F * static_cast<float>(index), 0, 0});
+  harness.AddListener();
+  MixEngine& engine = harness.GetEngine();
+  for (int count = 0; count < 20 && !engine.IsRefusing(); ++count) {
+    engine.SetUtilization(harness.GetTime(), 1);
+    harness.RunFor(100ms);
+  }
+  ASSERT_TRUE(engine.IsRefusing());
+  harness.RunFor(300ms, /*is_stalled=*/true);
+  const uint64_t initial_count = engine.GetCounters().decoded_frames;
+  harness.RunFor(kFrameDuration);
+  EXPECT_THAT(engine.GetCounters().decoded_frames - initial_count,
+              testing::AllOf(testing::Ge(kSpeakerCount), testing::Le(3 * kSpeakerCount)));
+}
+
 TEST_F(OverloadTest, RefusesOnlyFarSpeakersWithANoticeAndRecovers) {
   listener.max_speed = 0;
   speakers.back()->is_performer = true;

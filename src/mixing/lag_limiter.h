@@ -12,14 +12,19 @@ namespace localemix {
 class LagLimiter {
  public:
   // Call before mixing. `lag` is how long the oldest due slot has waited, and `speed` is
-  // SlotBudget::GetSpeed. Returns whether to skip the due slots.
-  [[nodiscard]] bool DecideSkip(TimePoint now, Duration lag, double speed) {
+  // SlotBudget::GetSpeed. Returns how much of `lag` to skip.
+  [[nodiscard]] Duration DecideSkip(TimePoint now, Duration lag, double speed,
+                                    const LoadLimits& limits) {
     behind_since_ = lag > kFrameDuration / 2 ? std::min(behind_since_, now) : kDistantFuture;
+    // A cheer ends soon, and its lag costs less than the loss of the nearest voices would. So it
+    // loses only what exceeds the longest permitted lag.
+    if (limits.IsRefusing())
+      return speed < 1 && lag > kMaxPositionAge - kFrameDuration ? kConfig.max_shortage_lag : 0us;
     const bool stays_behind =
         speed < 1 && lag > kConfig.max_burst_lag && now - behind_since_ > kMaxPositionAge;
-    if (!stays_behind && (now >= shortage_end_ || lag <= kConfig.max_shortage_lag)) return false;
+    if (!stays_behind && (now >= shortage_end_ || lag <= kConfig.max_shortage_lag)) return {};
     shortage_end_ = now + kConfig.shortage_memory;
-    return true;
+    return lag;
   }
 
  private:

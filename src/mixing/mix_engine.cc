@@ -174,9 +174,8 @@ class MixEngine::Impl {
     context_.limits = budget_.PlanSlots(now, lag, CountWork());
     decode_queue_.DecodeFrames();
     if (!backlogs_.IsEmpty()) backlogs_.MixBacklogs();
-    // A cheer ends soon, and its lag costs less than the loss of the nearest voices would.
-    if (!context_.limits.IsRefusing() && lag_limiter_.DecideSkip(now, lag, budget_.GetSpeed()))
-      SkipSlots(FloorToSlot(now) - 1);
+    const Duration skip = lag_limiter_.DecideSkip(now, lag, budget_.GetSpeed(), context_.limits);
+    if (skip > 0us) SkipSlots(FloorToSlot(now - lag + skip) - 1);
     // The positions in older frames are stale, so the engine does not catch up with those.
     if (FindNextSlot() < FloorToSlot(now - kMaxPositionAge))
       SkipSlots(FloorToSlot(now - kFrameDuration));
@@ -303,6 +302,7 @@ class MixEngine::Impl {
 
   // Discards the frames due by `last_slot`, and the mixes that were scheduled for earlier ones.
   void SkipSlots(Slot last_slot) {
+    budget_.DiscountSkip((last_slot + 1 - FindNextSlot()) * kSlotDuration);
     SpeakerTable& speakers = context_.speakers;
     const TimePoint release_time = GetSlotTime(context_.slot);
     const TimePoint oldest_capture_time =

@@ -45,6 +45,8 @@ class SlotBudget {
   void SetUtilization(TimePoint now, double utilization);
   // Call before mixing. `lag` is how long the oldest due slot has waited.
   LoadLimits PlanSlots(TimePoint now, Duration lag, const MixWork& work);
+  // The engine has dropped `duration` of its lag, which must not count as speed.
+  void DiscountSkip(Duration duration) { window_.lag -= duration; }
   // The mixed time per elapsed time before the last SetUtilization. It is below 1 only if the
   // engine fell behind at its lowest limits.
   double GetSpeed() const { return speed_; }

@@ -82,5 +82,19 @@ TEST_F(SlotBudgetTest, KeepsUpWithACheerWhoseCostIsMostlyTheCodec) {
   EXPECT_FALSE(limits.IsRefusing());
 }
 
+TEST_F(SlotBudgetTest, KeepsTheLowestLimitAfterASkip) {
+  get_cost = [](size_t voice_count, size_t mixed_count) { return 350 + voice_count + mixed_count; };
+  RunFor(2s, 100);
+  RunFor(1s, 700);
+  ASSERT_EQ(limits.voice_limit, kProtectedVoiceCount);
+  const Duration skip = now - slot_time - kFrameDuration;
+  slot_time += skip;
+  budget.DiscountSkip(skip);
+  for (int count = 0; count < 10; ++count) {
+    RunFor(kFrameDuration, 700);
+    EXPECT_EQ(limits.voice_limit, kProtectedVoiceCount);
+  }
+}
+
 }  // namespace
 }  // namespace localemix

@@ -23,3 +23,33 @@ times mixers. Chunks matter only for tens of thousands of sanctions or overrides
 failed: a restarted mixer never caught up. It had buffered a pushed delta of epoch N, and then
 dropped the snapshot of epoch N as a duplicate. Any later epoch would have hidden the bug, so it
 needed an idle map. After the fix, 600 of 600 schedules passed. The first 20 are in the test suite.
+
+## Serving without a quorum
+
+**Problem.** The price above caused [an outage of 10 s](fault-schedules.md#outage-after-four-wiped-sites): each mixer had restarted
+since etcd lost its quorum. This schedule reproduces it on real processes, with `--scenario world --players 60 --seconds 32 --seed 1
+--mixers-per-site 2 --sites London,Frankfurt,Washington,Tokyo,Sydney`:
+
+| Site | Wiped and restarted, s | Killed and restarted, s |
+|---|---|---|
+| London | 1, 1.4 | 15, 15.4 |
+| Frankfurt | 3, 3.4 | 17, 17.4 |
+| Sydney | 12, 22 | |
+| Washington | | 12.5, 13 |
+| Tokyo | 13.2, 13.6 | |
+
+Measured once each: `failover_gap_max_ms` was 10,019, with 60 gaps and 103 `pair_gap`, and is now 594, with no violation.
+A first schedule, in which every site returned within 0.6 s, did not reproduce it.
+
+| Option | Verdict |
+|---|---|
+| Treat the stored map as current | A crash between seeing an epoch and storing it, or a restored disk, would be an epoch regression |
+| Serve from the stored map at once, without placement | A partitioned mixer with an old disk would admit banned players |
+| Wait for an answer from every server | One dead host brings the outage back |
+| Wait for every reachable server and most mixers, and still cite no epoch before a linearizable read | Chosen |
+
+The majority is no quorum in the strict sense, because a commit does not wait for mixers. If every server that holds a change
+is wiped or unreachable, the others serve without it until etcd returns, as running mixers behind a partition do.
+
+A stored map can name a controller's former address, so the configured one applies until a newer map arrives.
+Each epoch rewrites the snapshot on the supervising thread, at most every 100 ms. That cost was not measured on a large map.

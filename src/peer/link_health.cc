@@ -31,6 +31,7 @@ void LinkHealth::ReceiveState(TimePoint arrival, NodeId relay, const PathState& 
   if (relay != kNoNode && policy_.relay == kNoNode) relay_ = relay;
   PathMonitor& path = GetPath(relay);
   path.ReceiveState(arrival, state);
+  if (arrival > stall_end_) stall_duration_ = {};
   if (path.IsWorking()) {
     status_ = PeerStatus::kReachable;
     unreachable_since_ = kDistantFuture;
@@ -48,6 +49,8 @@ void LinkHealth::ApplyHealthReport(TimePoint arrival, bool is_responding) {
 }
 
 void LinkHealth::DiscountStall(TimePoint now, Duration duration) {
+  stall_end_ = now;
+  if (unreachable_since_ == kDistantFuture) stall_duration_ += duration;
   direct_.DiscountStall(now, duration);
   relayed_.DiscountStall(now, duration);
 }
@@ -68,13 +71,11 @@ void LinkHealth::UpdateStatus(TimePoint now, ProbeBudget& budget) {
   if (now >= GetFailureTime()) status_ = PeerStatus::kFailed;
 }
 
-bool LinkHealth::HasExpired(TimePoint now) const {
-  return now >= unreachable_since_ + kSessionTimeout;
-}
+bool LinkHealth::HasExpired(TimePoint now) const { return now >= GetExpiryTime(); }
 
 TimePoint LinkHealth::GetNextEvent() const {
   const TimePoint status_change =
-      status_ == PeerStatus::kFailed ? unreachable_since_ + kSessionTimeout : GetFailureTime();
+      status_ == PeerStatus::kFailed ? GetExpiryTime() : GetFailureTime();
   return std::min({status_change, direct_.GetNextEvent(), relayed_.GetNextEvent()});
 }
 
@@ -89,6 +90,12 @@ const ClockSync& LinkHealth::GetOffsetClock() const {
   const bool is_direct_usable =
       direct.IsSynchronized() && relayed.GetNewestEcho() < direct.GetNewestEcho() + kMaxOffsetAge;
   return is_direct_usable ? direct : relayed;
+}
+
+// A local stall delays the detection of a failure, so it counts toward the session's timeout. The
+// remainder gives a working peer time to answer.
+TimePoint LinkHealth::GetExpiryTime() const {
+  return unreachable_since_ + std::max(kSessionTimeout - stall_duration_, kSessionTimeout / 3);
 }
 
 TimePoint LinkHealth::GetFailureTime() const {

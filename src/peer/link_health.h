@@ -57,6 +57,7 @@ class LinkHealth {
 
  private:
   TimePoint GetFailureTime() const;
+  TimePoint GetExpiryTime() const;
 
   LinkPolicy policy_;
   PathMonitor direct_;
@@ -64,6 +65,8 @@ class LinkHealth {
   NodeId relay_ = kNoNode;
   PeerStatus status_;
   TimePoint unreachable_since_ = kDistantFuture;
+  TimePoint stall_end_ = kDistantPast;
+  Duration stall_duration_{};  // Of the local stalls that no packet of the peer has followed.
 };
 
 }  // namespace localemix

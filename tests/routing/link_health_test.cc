@@ -25,5 +25,20 @@ TEST(LinkHealthTest, FirstPacketFromAResumedRelayDoesNotMakeASilentPeerReachable
   EXPECT_EQ(health.GetStatus(), PeerStatus::kReachable);
 }
 
+TEST(LinkHealthTest, LocalStallCountsTowardTheSessionTimeoutUnlessThePeerAnswersAfterIt) {
+  for (const bool answers : {false, true}) {
+    const TimePoint start{100s};
+    ProbeBudget budget;
+    LinkHealth health(PeerStatus::kConnecting);
+    health.ReceiveState(start + 50ms, kNoNode, MakeState(start));
+    health.DiscountStall(start + 3s, 2900ms);
+    if (answers) health.ReceiveState(start + 3100ms, kNoNode, MakeState(start + 3050ms));
+    health.UpdateStatus(start + 4s, budget);
+    EXPECT_FALSE(health.HasExpired(start + 6s));
+    EXPECT_EQ(health.HasExpired(start + 6100ms), !answers);
+    EXPECT_TRUE(health.HasExpired(start + 9s));
+  }
+}
+
 }  // namespace
 }  // namespace localemix

@@ -42,7 +42,12 @@ void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {
   const VerifiedPose* past_pose =
       listener.odometer.FindPastPose(GetEarliestRangeTime(frame.capture_time), deadline);
   if (past_pose != nullptr && is_out_of_range(*past_pose)) return;
-  const bool is_stale = context.now - std::min(listener.pose.time, frame.pose.time) > kStaleAge;
+  // A position that has aged only in the listener's backlog, or that a newer one replaces, is not
+  // the cause.
+  const TimePoint live_mix_time =
+      std::min(context.now, GetSlotTime(frame.due_slot) + 2 * kFrameDuration);
+  const bool is_stale = context.now - listener.pose.time > kStaleAge ||
+                        live_mix_time - speaker.GetPose(frame, context.now).time > kStaleAge;
   ReportOmission(context, delivery,
                  is_stale ? NoticeReason::kStalePosition : NoticeReason::kIncomplete);
 }

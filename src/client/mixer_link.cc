@@ -95,8 +95,11 @@ TimePoint MixerLink::GetSendTime() const {
   // Changes, acknowledgements and retransmissions then share the regular packets.
   if (session_.IsThrottled(send_time_)) {
     if (repeat_count_ > 0) return repeat_time_;
-    return send_time_ +
-           (IsPolled() && IsAttached() ? kKeepaliveInterval : kClientTiming.idle_interval);
+    // A former holder reports an uplink gap unless it learns of its new role in time.
+    const bool has_unsent_role = has_urgent_change_ && role_time_ >= send_time_;
+    return send_time_ + ((IsPolled() || has_unsent_role) && IsAttached()
+                             ? kKeepaliveInterval
+                             : kClientTiming.idle_interval);
   }
   if (has_urgent_change_) return kDistantPast;
   if (!IsAttached())
@@ -169,7 +172,8 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
 }
 
 void MixerLink::SendClosingPackets(TimePoint now) {
-  const int repeat_count = role_ == AttachmentRole::kListener ? ChooseRepeatCount(now) : 0;
+  // A holder that misses the leave reports an uplink gap until the attachment expires.
+  const int repeat_count = role_ == AttachmentRole::kListener ? 2 : 0;
   SetRole(now, AttachmentRole::kClosing);
   for (int index = 0; index <= repeat_count; ++index) SendPacket(now, {});
 }

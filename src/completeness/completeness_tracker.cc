@@ -46,7 +46,7 @@ void CompletenessTracker::RemoveSource(TimePoint now, NodeId source,
   const TimePoint start = std::max(GetSettledTime({&source, 1}), now - kEvidenceTimeout);
   // After a quick restart of the source, its speakers have yet to fail over.
   for (const CellAddress& block_cells : cells)
-    AddMark(block_cells, {start, std::max(start + kFailoverTime, now)});
+    AddMark(block_cells, {.captures = {start, std::max(start + kFailoverTime, now)}});
   settled_times_[source] = now;
 }
 
@@ -84,8 +84,8 @@ void CompletenessTracker::VisitMarks(const CellBox& box, MarkVisitor visitor) co
     VisitBlocks(box, tile, [&](BlockIndex block, CellMask cells) {
       const auto found = marks_.find({tile, block});
       if (found == marks_.end()) return;
-      for (const Mark& mark : found->second) {
-        if ((mark.cells & cells) != 0) visitor(mark.captures, mark.delay);
+      for (const CellMark& entry : found->second) {
+        if ((entry.cells & cells) != 0) visitor(entry.mark);
       }
     });
   });
@@ -113,7 +113,11 @@ void CompletenessTracker::ApplyWatermark(const Watermark& watermark) {
 void CompletenessTracker::CompareRun(const PublishedRun& run) {
   const CellAddress cell = LocateCell(run.instance, run.position);
   const auto stream = streams_.find({run.speaker_id, run.stream_id});
-  if (run.frame_count == 0 || stream == streams_.end()) return AddMark(cell, run.captures);
+  const auto add_mark = [&](TimeInterval captures, std::optional<Duration> delay = {}) {
+    AddMark(cell, {captures, delay, BoundingBox::FromSphere(run.position, run.radius),
+                   run.frame_count > 0 ? std::optional(run.speaker_id) : std::nullopt});
+  };
+  if (run.frame_count == 0 || stream == streams_.end()) return add_mark(run.captures);
   Duration max_delay{};
   for (int index = 0; index < run.frame_count; ++index) {
     const uint32_t sequence = run.first_sequence + index;
@@ -123,31 +127,36 @@ void CompletenessTracker::CompareRun(const PublishedRun& run) {
       const TimePoint release_time = stream->second.release_times[sequence % kHistorySize];
       max_delay = std::max(max_delay, release_time - (start + (end - start) / 2));
     } else {
-      AddMark(cell, {std::min(start, end), std::max(start, end)});
+      add_mark({std::min(start, end), std::max(start, end)});
     }
   }
   // Rounding up lets the marks of similar routes merge.
   if (max_delay > kMaxPositionAge)
-    AddMark(cell, run.captures, (max_delay / kFrameDuration + 1) * kFrameDuration);
+    add_mark(run.captures, (max_delay / kFrameDuration + 1) * kFrameDuration);
 }
 
 // Merging bounds the marks of a cell, however many speakers it has.
-void CompletenessTracker::AddMark(const CellAddress& cells, TimeInterval captures,
-                                  std::optional<Duration> delay) {
-  std::vector<Mark>& marks = marks_[{cells.tile, cells.block}];
-  const auto adjacent = std::find_if(marks.rbegin(), marks.rend(), [&](const Mark& mark) {
-    return mark.cells == cells.mask && mark.delay == delay &&
-           mark.captures.Overlaps({captures.start - kFrameDuration, captures.end + kFrameDuration});
+void CompletenessTracker::AddMark(const CellAddress& cells, const FrameMark& mark) {
+  std::vector<CellMark>& marks = marks_[{cells.tile, cells.block}];
+  const TimeInterval nearby{mark.captures.start - kFrameDuration,
+                            mark.captures.end + kFrameDuration};
+  const auto adjacent = std::find_if(marks.rbegin(), marks.rend(), [&](const CellMark& other) {
+    return other.cells == cells.mask && other.mark.delay == mark.delay &&
+           other.mark.captures.Overlaps(nearby);
   });
-  if (adjacent == marks.rend()) return marks.push_back({cells.mask, captures, delay});
-  adjacent->captures = adjacent->captures.Unite(captures);
+  if (adjacent == marks.rend()) return marks.push_back({cells.mask, mark});
+  FrameMark& merged = adjacent->mark;
+  merged.captures = merged.captures.Unite(mark.captures);
+  merged.positions = merged.positions.Unite(mark.positions);
+  if (merged.speaker_id != mark.speaker_id) merged.speaker_id.reset();
 }
 
 void CompletenessTracker::RemoveExpiredState(TimePoint now) {
   expiry_check_time_ = now + kWatermarkInterval;
   absl::erase_if(marks_, [&](auto& block) {
-    std::erase_if(block.second,
-                  [&](const Mark& mark) { return mark.captures.end < now - kEvidenceTimeout; });
+    std::erase_if(block.second, [&](const CellMark& entry) {
+      return entry.mark.captures.end < now - kEvidenceTimeout;
+    });
     return block.second.empty();
   });
   // A run is listed for up to kEvidenceTimeout, and its watermark takes time to arrive.

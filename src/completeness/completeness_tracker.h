@@ -9,17 +9,26 @@
 #include <span>
 #include <vector>
 
+#include "completeness/bounding_box.h"
 #include "routing/watermark.h"
 
 namespace localemix {
+
+// Frames that one mix engine lacks, or has released late.
+struct FrameMark {
+  TimeInterval captures;
+  // Bounds the time from a capture until its release. Absent for missing frames.
+  std::optional<Duration> delay;
+  BoundingBox positions = BoundingBox::FromSphere({}, kMaxCoordinate);  // Of their speakers.
+  std::optional<PlayerId> speaker_id;  // Absent if unknown, or if there are several speakers.
+};
 
 // Compares the frames that sources have listed with those that one mix engine has released. A
 // missing frame marks its cell for its capture time, and so does a delayed one: one whose release
 // followed its capture by over kMaxPositionAge. Not thread-safe.
 class CompletenessTracker {
  public:
-  // `delay` bounds the time from a capture until its release, and is absent for missing frames.
-  using MarkVisitor = absl::FunctionRef<void(TimeInterval captures, std::optional<Duration> delay)>;
+  using MarkVisitor = absl::FunctionRef<void(const FrameMark&)>;
 
   // The frame is available to each listener's next mix, or no listener may hear it.
   void AddFrame(TimePoint now, PlayerId speaker_id, uint16_t stream_id, uint32_t sequence);
@@ -48,22 +57,21 @@ class CompletenessTracker {
       return index < released.size() && released[index];
     }
   };
-  struct Mark {
+  struct CellMark {
     CellMask cells = 0;
-    TimeInterval captures;
-    std::optional<Duration> delay;
+    FrameMark mark;
   };
 
   bool IsAwaited(TimePoint now, TimePoint arrival, const PublishedRun& run) const;
   void ApplyWatermark(const Watermark& watermark);
   void CompareRun(const PublishedRun& run);
-  void AddMark(const CellAddress& cells, TimeInterval captures, std::optional<Duration> delay = {});
+  void AddMark(const CellAddress& cells, const FrameMark& mark);
   void RemoveExpiredState(TimePoint now);
 
   absl::node_hash_map<std::pair<PlayerId, uint16_t>, Stream> streams_;
   std::vector<std::pair<TimePoint, Watermark>> pending_watermarks_;  // By arrival.
   absl::flat_hash_map<NodeId, TimePoint> settled_times_;
-  absl::flat_hash_map<std::pair<TileKey, BlockIndex>, std::vector<Mark>> marks_;
+  absl::flat_hash_map<std::pair<TileKey, BlockIndex>, std::vector<CellMark>> marks_;
   TimePoint apply_time_ = kDistantPast;
   TimePoint expiry_check_time_ = kDistantPast;
 };

@@ -16,12 +16,22 @@ uint16_t SaturateMilliseconds(std::chrono::milliseconds duration) {
 
 }  // namespace
 
-void ListenerCompleteness::AddReach(TimePoint now, const CellBox& reach, Duration max_delay) {
-  open_max_delay_ = std::min(open_max_delay_, max_delay);
-  open_reach_ = open_reach_.value_or(reach).Unite(reach);
+void ListenerCompleteness::AddPose(TimePoint now, PlayerId listener_id, const VerifiedPose& pose,
+                                   float hearing_range, Duration max_delay) {
+  listener_id_ = listener_id;
+  const float max_travel = pose.max_speed * ToSeconds(std::chrono::abs(now - pose.time));
+  const Window sample{.reach = MakeCellBox(pose.instance, pose.pose.position, hearing_range),
+                      .positions = BoundingBox::FromSphere(pose.pose.position, max_travel),
+                      .hearing_range = hearing_range,
+                      .max_delay = kEvidenceTimeout};
+  Window& window = open_window_ ? *open_window_ : open_window_.emplace(sample);
+  window.reach = window.reach.Unite(sample.reach);
+  window.positions = window.positions.Unite(sample.positions);
+  window.hearing_range = std::max(window.hearing_range, hearing_range);
+  window.max_delay = std::min(window.max_delay, max_delay);
   if (now < (windows_.empty() ? checked_end_ : windows_.back().end) + kWindowDuration) return;
   CloseWindow(now);
-  open_reach_ = reach;
+  open_window_ = sample;
 }
 
 void ListenerCompleteness::FinishMixing(TimePoint now, TimePoint successor_start) {
@@ -30,20 +40,21 @@ void ListenerCompleteness::FinishMixing(TimePoint now, TimePoint successor_start
 }
 
 void ListenerCompleteness::CloseWindow(TimePoint now) {
+  std::optional<Window> window = std::exchange(open_window_, std::nullopt);
+  if (!window || now <= checked_end_) return;
+  window->end = now;
   // Frames that are no older than those of a satellite link, or than those in the listener's mixes,
   // are merely on a long route.
-  open_max_delay_ =
-      std::max(open_max_delay_, std::max(kUplinkTimeout, GetMaxFrameAge()) + 5 * kFrameDuration);
-  if (open_reach_ && now > checked_end_) windows_.push_back({now, *open_reach_, open_max_delay_});
-  open_max_delay_ = kEvidenceTimeout;
-  open_reach_.reset();
+  window->max_delay =
+      std::max(window->max_delay, std::max(kUplinkTimeout, GetMaxFrameAge()) + 5 * kFrameDuration);
+  windows_.push_back(*window);
 }
 
 void ListenerCompleteness::Restart(TimePoint now) {
   AddGap({mixed_end_, now});
   checked_end_ = std::max(checked_end_, now);
   windows_.clear();
-  open_reach_.reset();
+  open_window_.reset();
 }
 
 void ListenerCompleteness::AddGap(TimeInterval captures, NoticeReason reason) {
@@ -75,8 +86,8 @@ void ListenerCompleteness::CheckWindows(TimePoint now, TimePoint mixed_time,
       AddGap(captures);
     } else if (is_mixed && tracker.GetSettledTime(UpdateSources(
                                now, tracker, find_sources(window->reach))) >= captures.end) {
-      tracker.VisitMarks(window->reach, [&](TimeInterval mark, std::optional<Duration> delay) {
-        if (mark.Overlaps(captures)) ApplyMark(*window, mark, delay);
+      tracker.VisitMarks(window->reach, [&](const FrameMark& mark) {
+        if (mark.captures.Overlaps(captures)) ApplyMark(*window, mark);
       });
     } else {
       break;
@@ -122,8 +133,12 @@ void ListenerCompleteness::ApplyFinalDuration(Duration duration) {
   certified_.start = *std::exchange(handover_time_, std::nullopt) - duration;
 }
 
-void ListenerCompleteness::ApplyMark(const Window& window, TimeInterval captures,
-                                     std::optional<Duration> delay) {
+void ListenerCompleteness::ApplyMark(const Window& window, const FrameMark& mark) {
+  if (mark.speaker_id == listener_id_ ||
+      mark.positions.GetDistance(window.positions) > window.hearing_range)
+    return;
+  TimeInterval captures = mark.captures;
+  const std::optional<Duration>& delay = mark.delay;
   if (!delay) return AddGap(captures);
   captures = {std::max(captures.start, checked_end_), std::min(captures.end, window.end)};
   if (*delay > window.max_delay) return AddGap(captures);

@@ -5,6 +5,7 @@
 
 #include "completeness/completeness_tracker.h"
 #include "protocol/completeness.h"
+#include "protocol/media.h"
 #include "protocol/notice.h"
 
 namespace localemix {
@@ -22,10 +23,11 @@ class ListenerCompleteness {
   explicit ListenerCompleteness(TimePoint start)
       : certified_{start, start}, checked_end_(start), mixed_end_(start) {}
 
-  // `reach` contains each position within hearing range at `now`. A frame that is released over
-  // `max_delay` after its capture may no longer find the listener there. Call several times in each
+  // `pose` is the listener's newest one at `now`. A frame that is released over `max_delay` after
+  // its capture may no longer find the listener there. Call several times in each
   // kWatermarkInterval.
-  void AddReach(TimePoint now, const CellBox& reach, Duration max_delay = kEvidenceTimeout);
+  void AddPose(TimePoint now, PlayerId listener_id, const VerifiedPose& pose, float hearing_range,
+               Duration max_delay = kEvidenceTimeout);
   // Call when the listener's last mix has been rendered. The successor checks the capture times
   // from `successor_start`, so an earlier frame that is released after `now` is a gap.
   void FinishMixing(TimePoint now, TimePoint successor_start);
@@ -53,7 +55,9 @@ class ListenerCompleteness {
  private:
   struct Window {
     TimePoint end{};
-    CellBox reach;
+    CellBox reach;          // The cells within `hearing_range` of the listener's poses.
+    BoundingBox positions;  // Of the listener.
+    float hearing_range = 0;
     Duration max_delay{};
   };
   struct Gap {
@@ -66,22 +70,22 @@ class ListenerCompleteness {
   };
 
   void CloseWindow(TimePoint now);
-  void ApplyMark(const Window& window, TimeInterval captures, std::optional<Duration> delay);
+  void ApplyMark(const Window& window, const FrameMark& mark);
   // Adds `sources` to those that the windows up to `now` wait for, and returns all of them.
   std::span<const NodeId> UpdateSources(TimePoint now, const CompletenessTracker& tracker,
                                         std::span<const NodeId> sources);
   void AdvanceInterval();
   void UpdateFrameAges(TimePoint now, std::optional<TimeInterval> captures);
 
+  PlayerId listener_id_{};
   TimeInterval certified_;
   TimePoint checked_end_{};  // `gaps_` has all marks up to this time. The first window starts here.
   TimePoint check_time_ = kDistantPast;  // When `checked_end_` last advanced.
   TimePoint next_check_time_ = kDistantPast;
   TimePoint mixed_end_{};              // The last `checked_end_` whose frames have had their mix.
   std::vector<Window> windows_;        // Oldest first.
-  std::optional<CellBox> open_reach_;  // Of the time after the last window.
-  Duration open_max_delay_ = kEvidenceTimeout;
-  std::vector<Gap> gaps_;  // By start.
+  std::optional<Window> open_window_;  // The time after `windows_`.
+  std::vector<Gap> gaps_;              // By start.
   // A source may withdraw its subscription before the tracker has applied its last runs.
   std::vector<NodeId> sources_;
   std::vector<TimePoint> source_times_;  // When each was last found.

@@ -31,7 +31,8 @@ struct EmissionState {
   LeaseHolder lease;
   bool is_mixing = false;
   TimePoint release_time = kDistantPast;
-  uint32_t token = 0;  // The token that `next_mix_sequence` counts under.
+  TimePoint handover_time = kDistantPast;  // When a planned handover last brought the lease here.
+  uint32_t token = 0;                      // The token that `next_mix_sequence` counts under.
   uint32_t next_mix_sequence = 0;
   TimePoint last_emission_time = kDistantPast;
   JobId last_job{};  // Sends the last emission, and owns `stream` until it has finished.

@@ -233,6 +233,7 @@ void LeaseManager::StartCompleteness(EmissionState& state) const {
   }
   state.completeness = ListenerCompleteness(point.release_time - GetOverlap(point));
   state.completeness.AwaitPredecessor(context_.now);
+  if (!point.is_evacuation) state.handover_time = context_.now;
 }
 
 void LeaseManager::UpdateCompleteness(Attachment& attachment) const {
@@ -242,8 +243,8 @@ void LeaseManager::UpdateCompleteness(Attachment& attachment) const {
   // The engine reports no frame to a listener who has moved beyond kMaxNoticeMargin.
   const std::chrono::duration<float> margin_time(kMaxNoticeMargin /
                                                  std::max(GetLength(pose.pose.velocity), 1.0F));
-  completeness.AddReach(context_.now, MakeCellBox(pose.instance, pose.pose.position, radius),
-                        kDeliveryAllowance + std::chrono::floor<Duration>(margin_time));
+  completeness.AddPose(context_.now, attachment.identity.player_id, pose, radius,
+                       kDeliveryAllowance + std::chrono::floor<Duration>(margin_time));
   CheckWindows(completeness, context_.engine.GetMixedTime(attachment.index));
 }
 

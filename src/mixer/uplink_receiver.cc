@@ -46,6 +46,7 @@ void UplinkReceiver::ReceiveUplink(const ReceivedDatagram& datagram) {
   PacketErrorCounts& dropped_packets = context_.status.dropped_client_packets;
   // Since the decryption, the connection ID may have passed to another attachment.
   Attachment* attachment = FindAttachment(datagram.data);
+  if (attachment == nullptr && IsRecentlyClosed(datagram.data)) return;
   if (attachment == nullptr || datagram.key_owner != ToInteger(attachment->attachment_id))
     return dropped_packets.CountError(PacketError::kForged);
   Uplink uplink;
@@ -74,6 +75,11 @@ Attachment* UplinkReceiver::FindAttachment(ByteView datagram) const {
   return header ? context_.attachments.FindAttachment(header->connection_id) : nullptr;
 }
 
+bool UplinkReceiver::IsRecentlyClosed(ByteView datagram) const {
+  const std::optional<PacketHeader> header = PeekPacketHeader(datagram);
+  return header && std::ranges::count(closed_connections_, header->connection_id) > 0;
+}
+
 void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attachment& attachment,
                                  const Uplink& uplink) {
   ClientLink& link = attachment.link;
@@ -83,6 +89,8 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
         uplink.state_count == attachment.state_count)
       PublishVoice(arrival, attachment, attachment.GetPose(),
                    EstimateSendTime(arrival, link, uplink), *uplink.voice);
+    std::shift_right(closed_connections_.begin(), closed_connections_.end(), 1);
+    closed_connections_.front() = attachment.connection_id;
     return RemoveAttachment(attachment);
   }
   if (!attachment.packet_limiter.AdmitEvent(arrival)) {
@@ -241,7 +249,13 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment,
   if (voice.destinations == kAllSites) {
     const ClockSync& clock = attachment.link.GetClock();
     const TimePoint remote_capture_time = clock.ToRemoteTime(frame.capture_time);
-    context_.router.LogFrame(context_.now, frame,
+    // The predecessor logs the frames before a handover, with the positions that they had.
+    const Duration holder_duration = std::max(send_time - attachment.emission.handover_time, 0us);
+    VoiceFrame logged_frame = frame;
+    logged_frame.spurt_index = std::min<int64_t>(
+        frame.spurt_index,
+        (holder_duration + (send_time - frame.capture_time)) / kFrameDuration + 1);
+    context_.router.LogFrame(context_.now, logged_frame,
                              clock.ToLocalInterval({remote_capture_time, remote_capture_time}));
   }
   if (voice.payload.empty()) return;
@@ -261,8 +275,8 @@ void UplinkReceiver::PublishDeparture(const Attachment& attachment) {
 }
 
 SiteDelays UplinkReceiver::EstimateLowestDelays(const Attachment& attachment) const {
-  return ingress_selector_.CompleteDelays(
-      context_.delay_surplus.SubtractFrom(attachment.report.lowest_delays));
+  return ingress_selector_.CompleteDelays(context_.delay_surplus.SubtractFrom(
+      context_.now, attachment.hello_arrival, attachment.report.lowest_delays));
 }
 
 void UplinkReceiver::UpdateListenerSettings(const Attachment& attachment) {

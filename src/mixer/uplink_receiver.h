@@ -28,6 +28,7 @@ class UplinkReceiver {
 
  private:
   Attachment* FindAttachment(ByteView datagram) const;
+  bool IsRecentlyClosed(ByteView datagram) const;
   void ApplyUplink(TimePoint arrival, const Address& source, Attachment& attachment,
                    const Uplink& uplink);
   void ReceiveMessages(Attachment& attachment, const ControlSegment& control);
@@ -54,6 +55,8 @@ class UplinkReceiver {
   Admission& admission_;
   const IngressSelector& ingress_selector_;
   PoseConfirmer& confirmer_;
+  // Newest first. A client repeats its closing packet, and the repeats are not packet errors.
+  std::array<std::optional<ConnectionId>, 32> closed_connections_;
 };
 
 }  // namespace localemix

@@ -10,9 +10,11 @@ namespace localemix {
 // these, so that a failed mixer or link is not blamed on physics.
 class LowestDelays {
  public:
+  static constexpr Duration kWindowDuration = 30s;
+
   void AddSample(TimePoint now, const SiteDelays& sample) {
     if (now >= window_end_) {
-      window_end_ = now + 30s;
+      window_end_ = now + kWindowDuration;
       lowest_ = std::exchange(window_lowest_, {});
     }
     for (size_t index = 0; index < sample.delays.size(); ++index) {

@@ -70,7 +70,9 @@ class Router::Impl : public PeerObserver {
   }
 
   void ReceiveRecord(TimePoint arrival, NodeId peer, const WatermarkRecord& record) {
-    const auto is_valid = [](const PublishedRun& run) { return IsValidPosition(run.position); };
+    const auto is_valid = [](const PublishedRun& run) {
+      return IsValidPosition(run.position) && run.radius >= 0;
+    };
     if (!std::all_of(record.runs.begin(), record.runs.end(), is_valid)) {
       ++counters_.malformed_messages;
       return;

@@ -25,7 +25,9 @@ struct PublishedRun {
   InstanceId instance{};
   Vector3 position;       // Of the first frame that the source has received.
   TimeInterval captures;  // Contains the capture time of each frame.
-  LOCALEMIX_FIELDS(speaker_id, stream_id, first_sequence, frame_count, instance, position, captures)
+  float radius = 0;       // Bounds the speaker's distance from `position` at each frame, in metres.
+  LOCALEMIX_FIELDS(speaker_id, stream_id, first_sequence, frame_count, instance, position, captures,
+                   radius)
 };
 
 // With its predecessors, lists each run of the last kEvidenceTimeout that lies in the receiver's

@@ -49,12 +49,22 @@ void WatermarkSender::AddFrame(TimePoint now, const VoiceFrame& frame, TimeInter
     entry->is_joining = frame.is_joining;
     entry->AddRecipients(find_subscribers(entry->cell));
   }
+  // Only the speed limit bounds the position of a missing frame, and of one that its pose
+  // postdates.
+  const Duration travel_time =
+      std::chrono::abs(frame.pose.time - frame.capture_time) + missing_count * kFrameDuration;
+  entry->run.radius =
+      std::max(entry->run.radius, GetLength(frame.pose.pose.position - entry->run.position) +
+                                      frame.pose.max_speed * ToSeconds(travel_time));
   if (distance > 0) stream = {entry, frame.sequence, frame.spurt_index};
 }
 
 void WatermarkSender::AddUplinkGap(TimePoint now, const VerifiedPose& pose, TimeInterval captures) {
   AppendEntry(now,
-              {.instance = pose.instance, .position = pose.pose.position, .captures = captures});
+              {.instance = pose.instance,
+               .position = pose.pose.position,
+               .captures = captures,
+               .radius = pose.max_speed * ToSeconds(std::chrono::abs(captures.end - pose.time))});
 }
 
 void WatermarkSender::SendWatermarks(TimePoint now, std::span<const NodeId> mixers,

@@ -13,6 +13,13 @@ constexpr NodeId kMixer{2};
 constexpr Duration kSourceClockOffset = 77s;
 constexpr Vector3 kListenerPosition{100, 100, 0};
 
+VerifiedPose MakePose(float distance, TimePoint time) {
+  VerifiedPose pose{.pose = {kListenerPosition + Vector3{distance, 0, 0}}};
+  pose.time = time;
+  pose.max_speed = 10;
+  return pose;
+}
+
 // One source and one listener's mixer, which exchange watermarks every 12 frames.
 class CompletenessTest : public testing::Test {
  protected:
@@ -46,7 +53,7 @@ class CompletenessTest : public testing::Test {
       now_ += kFrameDuration;
       if (++sequence_ % 12 == 0) ExchangeWatermarks();
       tracker_.ApplyWatermarks(now_);
-      listener_.AddReach(now_, MakeCellBox({}, kListenerPosition, 40), max_delay_);
+      listener_.AddPose(now_, listener_id_, MakePose(0, now_ - pose_age_), 40, max_delay_);
       listener_.CheckWindows(now_, is_mixed_ ? now_ : kDistantPast, tracker_,
                              [&](const CellBox&) { return sources_; });
       if (const auto certificate = listener_.MakeReport(now_, std::nullopt).certificate) {
@@ -82,6 +89,8 @@ class CompletenessTest : public testing::Test {
   bool reaches_source_ = true;
   bool reaches_mixer_ = true;
   bool is_mixed_ = true;
+  PlayerId listener_id_{9999};
+  Duration pose_age_{};
   Duration max_delay_ = kEvidenceTimeout;
   WatermarkSender source_;
   WatermarkSender mixer_;
@@ -114,7 +123,7 @@ TEST_F(CompletenessTest, MergesTheMarksOfACheerThatIsLost) {
   RunFor(1s);
   int mark_count = 0;
   tracker_.VisitMarks(MakeCellBox({}, kListenerPosition, 40),
-                      [&](TimeInterval, std::optional<Duration>) { ++mark_count; });
+                      [&](const FrameMark&) { ++mark_count; });
   EXPECT_EQ(mark_count, 1);
 }
 
@@ -123,6 +132,51 @@ TEST_F(CompletenessTest, IgnoresALossOutOfReach) {
   const TimePoint capture_time = Speak(1, 0, 60);
   RunFor(2s);
   EXPECT_TRUE(IsCertified(capture_time));
+}
+
+TEST_F(CompletenessTest, IgnoresALossOutOfRangeInACellThatIsPartlyInRange) {
+  RunFor(1s);
+  const TimePoint outside_time = Speak(1, 0, 41);
+  RunFor(2s);
+  const TimePoint inside_time = Speak(1, 0, 39.9F);
+  RunFor(2s);
+  EXPECT_TRUE(IsCertified(outside_time));
+  EXPECT_FALSE(IsCertified(inside_time));
+}
+
+TEST_F(CompletenessTest, ExcludesALossThatAListenerWithAnOldPoseMayHaveApproached) {
+  pose_age_ = 200ms;
+  RunFor(1s);
+  const TimePoint capture_time = Speak(1, 0, 41);
+  RunFor(2s);
+  EXPECT_FALSE(IsCertified(capture_time));
+}
+
+TEST_F(CompletenessTest, ExcludesUplinkLossOfASpeakerWhoMayHaveBeenInRange) {
+  RunFor(1s);
+  TimePoint time = now_ + kSourceClockOffset;
+  VoiceFrame frame{.sequence = sequence_, .pose = MakePose(42, time)};
+  frame.capture_time = time;
+  frame.spurt_index = 20;
+  source_.AddFrame(time, frame, {time, time}, [&](const CellAddress&) { return subscribers_; });
+  RunFor(2s);
+  time = now_ + kSourceClockOffset;
+  source_.AddUplinkGap(time, MakePose(42, time - kUplinkTimeout), {time - kUplinkTimeout, time});
+  RunFor(2s);
+  EXPECT_FALSE(IsCertified(kStartTime + 610ms));
+  EXPECT_TRUE(IsCertified(kStartTime + 2s));
+  EXPECT_FALSE(IsCertified(kStartTime + 2990ms));
+}
+
+TEST_F(CompletenessTest, IgnoresALossOfOnlyTheListenersOwnVoice) {
+  listener_id_ = PlayerId{0};
+  RunFor(1s);
+  const TimePoint own_time = Speak(1, 0);
+  RunFor(2s);
+  const TimePoint shared_time = Speak(2, 0);
+  RunFor(2s);
+  EXPECT_TRUE(IsCertified(own_time));
+  EXPECT_FALSE(IsCertified(shared_time));
 }
 
 TEST_F(CompletenessTest, CertifiesNothingWhileASourceIsSilent) {

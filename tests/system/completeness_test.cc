@@ -146,11 +146,10 @@ TEST_F(CompletenessTest, SpurtOfASpeakerWhoLeavesBeforeItsFailoverIsReported) {
   EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
 }
 
-TEST_F(CompletenessTest, LostClosingPacketOnALossyLinkCausesNoNotice) {
+TEST_F(CompletenessTest, LostClosingPacketCausesNoNotice) {
   const Address holder = GetAddress(speaker_.GetMixerId());
   bool drops_next_packet = false;
   link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
-    if (destination == speaker_.GetAddress()) link.loss_probability = 0.05;
     if (source == speaker_.GetAddress() && destination == holder &&
         std::exchange(drops_next_packet, false))
       link.loss_probability = 1;
@@ -183,6 +182,21 @@ TEST_F(CompletenessTest, PlannedHandoverCausesNoNotice) {
   GetMixer(holder).StartDrain();
   TalkFor(speaker_, 6s);
   EXPECT_NE(listener_.GetMixerId(), holder);
+  EXPECT_THAT(listener_.notices, IsEmpty());
+}
+
+TEST_F(CompletenessTest, LossJustOutOfRangeBeforeTheSpeakersHandoverCausesNoNotice) {
+  TeleportPlayer(speaker_, {43, 0, 0});
+  speaker_.is_talking = true;
+  RunFor(4s);
+  const NodeId holder = speaker_.GetMixerId();
+  GetMixer(holder).StartDrain();
+  RunFor(100ms);
+  DropPackets(GetAddress(holder), GetAddress(listener_.GetMixerId()));
+  RunFor(40ms);
+  link_override_ = nullptr;
+  TalkFor(speaker_, 4s);
+  EXPECT_NE(speaker_.GetMixerId(), holder);
   EXPECT_THAT(listener_.notices, IsEmpty());
 }
 

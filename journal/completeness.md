@@ -38,6 +38,30 @@ Now time is incomplete until it is certified. All figures below are simulated.
 | The engine judged an excluded frame by the listener's newest pose plus its speed limit | That adds about 0.7 m on a slow route, and a crowd always has a speaker there | It also tries a past pose. With the previous change, 13 crowd seeds over the limit fell to 3 |
 | A repeated `over_budget` notice in a crowd used the best route from the spurt's start | It stated `physics` after a failed site had returned. I blamed the listener's delay report, which was correct by then | Each sampled summary refreshes the route |
 
+## Notices without a loss
+
+A full sweep had 30 seeds over the 2% share and 2 with `fresh_position`. Seeds are given without their prefix 500, and as
+faults (f), conditions (c) or crowd (p). I expected one cause in the tracker, and traced these:
+
+| Cause | Seeds | Change |
+|---|---|---|
+| A mark covered its cell, and the listener a box of cells, so a frame from 43 to 67 m caused a notice | f17185, f20830, c01241, c02342, p02180 | A run bounds its speaker's positions, a window those of its listener, and their distance decides |
+| The same at 91 m: a fast speaker's new holder listed the 25 frames before its first one | c02954 | After a handover, they are left to the predecessor, which knows their positions |
+| A listener's own lost frame | f08418 | A mark keeps its speaker while it has only one |
+| A throttled client told its former holder of a handover only after 250 ms, which looked like an uplink gap on a satellite link | c00614, c08189 | A role change leaves at the keepalive interval |
+| The only closing packet was lost | f28646 | The holder always gets three, and does not count the repeats as forged |
+| A mixer that was paused kept a dead peer's session for 5 s after it resumed | f29143 | The stall counts toward the timeout |
+| After a `delay` fault, every client's best route was estimated near 0, so each pair that left the range caused a notice | p02110 | The surplus is subtracted only for clients that may have measured nothing better |
+| `stale_position` was chosen by the frame's own pose, although a newer one replaced it, or it had aged only in a backlog | f08057, p00677 | The pose that the range check used decides, at the time of a live mix |
+| A true notice reached from the whole second of its loss into the next or previous one | f01094, f03084, f19802, f29022, c01081, c02007, c02721, c04033, c05372, c05695, c05720, c06318, c08871, p02016, p02981 | The checker centers that second on the frame |
+| A true notice, for frames in range that were lost in the second after their speaker's teleport | c06112, p00303, p00381 | The checker counts them as lost, although they are not required |
+
+With the product's changes except the second, and the old checker, 16 of the 32 still failed: c02954 and 15 of the last two rows.
+I considered sending the capture times of the previous mix in each emission, so that a client dates a lost mix exactly. That costs
+4 bytes per packet, and cannot suffice: six seeds lost a frame within 12 ms of a second's boundary, which is inside the clock error,
+and some runs judge under 1 s in total. The centered second omits as much time for an isolated loss, and it is
+stricter about a notice that is rounded by over 500 ms.
+
 ## Costs and limits
 
 - A failover now reports the 1 to 1.5 s that were pending as well as the gap itself, and a dead mixer causes notices near its

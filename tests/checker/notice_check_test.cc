@@ -111,7 +111,22 @@ TEST_F(NoticeCheckTest, ShareLeavesOutSecondsWithLossWithinTwiceTheRange) {
   }
   EXPECT_EQ(GetMetric("notice_judged_seconds"), 7);
   RemoveFrames({7980ms, 8s});
-  EXPECT_EQ(GetMetric("notice_judged_seconds"), 5);
+  EXPECT_DOUBLE_EQ(GetMetric("notice_judged_seconds"), 5.98);
+}
+
+TEST_F(NoticeCheckTest, ShareCountsOnlyWhatANoticeAddsToALossBeyond500Ms) {
+  RemoveFrames({5s, 5s});
+  AddNotice(NoticeReason::kIncomplete, {4500ms, 5500ms}, std::nullopt);
+  EXPECT_EQ(GetMetric("notice_judged_seconds"), 7);
+  EXPECT_EQ(GetMetric("notice_covered_percent"), 0);
+  AddNotice(NoticeReason::kIncomplete, {4430ms, 5570ms}, std::nullopt);
+  EXPECT_DOUBLE_EQ(GetMetric("notice_covered_percent"), 2);
+}
+
+TEST_F(NoticeCheckTest, ShareLeavesOutAFrameThatIsLostDirectlyAfterItsSpeakersTeleport) {
+  GetPlayer(kSpeaker).waypoints.push_back({6s, {10, 0, 0}, MoveKind::kTeleport});
+  RemoveFrames({6500ms, 6500ms});
+  EXPECT_EQ(GetMetric("notice_judged_seconds"), 7);
 }
 
 TEST_F(NoticeCheckTest, ShareLeavesOutLossThatOnlyAnotherListenerOfTheMixerShows) {

@@ -36,3 +36,15 @@ Generous intervals then broke the other limit, 2 s of `incomplete`:
 With one list per block, applying subscriptions took 14% of the CPU time of a 200,000-player
 simulation during the joins. Keying dormant entries by lease holder took `routing_benchmark` at 120
 mixers from 601 to 538 ms per mixer and second. That is one run each on a shared machine, so within noise.
+
+## Dormant subscriptions after a quick restart
+
+In conditions 50009181, a holder restarted after 155 ms. Sources found it reachable again, and ended the dormant subscriptions
+before its listeners had failed over. The standby lost 47% of its packets, so its active subscription took 1.8 s to reach one source,
+and the gap was 2.4 s (simulated).
+
+| Option | Result |
+|---|---|
+| Retransmit subscriptions faster on lossy links | Not built: it adds load to a saturated network |
+| Forward a whole tile to a peer whose watermarks are overdue | Not built, for the same reason |
+| The end of a holder's session keeps its dormant subscriptions active for a lease and a subscription's delay | Chosen. It adds only frames that the standby is about to request |

@@ -1,5 +1,6 @@
 #include "routing/router.h"
 
+#include "routing/failed_holders.h"
 #include "routing/frame_forwarder.h"
 #include "routing/subscription_exchange.h"
 #include "routing/watermark_sender.h"
@@ -42,6 +43,7 @@ class Router::Impl : public PeerObserver {
     output_.RemoveSource(peer, subscribers_.ListActiveCells(peer));
     watermarks_.RemoveRecipient(peer);
     exchange_.RemovePeer(peer);
+    failed_holders_.EndSession(peer);
   }
 
   void HandleStatusChange(NodeId peer, PeerStatus status) override {
@@ -50,6 +52,7 @@ class Router::Impl : public PeerObserver {
     } else if (directory_.IsMixer(peer)) {
       unreachable_mixers_.insert(peer);
     }
+    failed_holders_.UpdateMixer(peer);
   }
 
  private:
@@ -99,7 +102,7 @@ class Router::Impl : public PeerObserver {
 
   // The result is valid until the next call.
   std::span<const NodeId> FindSubscribers(TimePoint now, const CellAddress& cell) {
-    subscribers_.FindDestinations(now, cell, unreachable_mixers_, destinations_);
+    subscribers_.FindDestinations(now, cell, failed_holders_.GetMixers(), destinations_);
     return destinations_;
   }
 
@@ -122,6 +125,7 @@ class Router::Impl : public PeerObserver {
   MemberDirectory directory_;
   NodeSet connected_peers_;  // Those with a session.
   NodeSet unreachable_mixers_;
+  FailedHolders failed_holders_{unreachable_mixers_};
   InterestTable interests_;
   SubscriberTable subscribers_;
   SubscriptionExchange exchange_;
@@ -217,6 +221,7 @@ TimePoint Router::Poll(TimePoint now) {
   const bool is_batch_due = now >= impl_->interests_.GetNextBatch();
   impl_->interests_.FlushChanges(now, impl_->exchange_);
   if (is_batch_due) {
+    impl_->failed_holders_.ExpireFailovers(now);
     impl_->SendWatermarks(now);
     impl_->block_sender_.EraseExpiredLists(now);
     impl_->block_receiver_.EraseExpiredEntries(now);

@@ -12,6 +12,10 @@
 
 namespace localemix {
 
+// Until a peer's subscription has arrived, also one that answers a new presence: a round trip and a
+// retransmission each way.
+inline constexpr Duration kMaxSubscriptionDelay = 1s;
+
 using NodeSet = absl::flat_hash_set<NodeId>;
 
 // Where a mixer sends its speakers' frames. It knows the peers that are present in each tile of the

@@ -7,9 +7,6 @@
 namespace localemix {
 namespace {
 
-// Until the answers to a new presence have arrived: a round trip and a retransmission each way.
-constexpr Duration kPresenceAnswerTime = 1s;
-
 // Replaces `differences` with what turns `previous` into `current`. Both are ordered.
 void FindDifferences(std::span<const BlockSubscription> previous,
                      std::span<const BlockSubscription> current,
@@ -44,7 +41,7 @@ void SubscriptionExchange::SetTile(TimePoint now, const TileKey& tile,
                                    std::span<const BlockSubscription> subscriptions) {
   const auto [announced, is_new] = announced_tiles_.try_emplace(tile);
   if (is_new) {
-    subscribers_.OpenTile(tile, now + kPresenceAnswerTime);
+    subscribers_.OpenTile(tile, now + kMaxSubscriptionDelay);
     BroadcastPresence(TileEntry{tile});
   }
   FindDifferences(announced->second, subscriptions, differences_);

@@ -251,8 +251,17 @@ TEST_F(RouterTest, ActivatesDormantSubscriptionsWhileTheHolderIsUnreachable) {
   StopNode(4);
   wire.RunFor(180ms);
   EXPECT_THAT(PublishFrame(), ElementsAre(6));
+}
+
+TEST_F(RouterTest, DormantSubscriptionsOutlastAQuickRestartOfTheHolder) {
+  SetPlayer(6, Interest::kDormant, {}, ToNodeId(4));
+  AddPlayers({4});
+  StopNode(4);
+  wire.RunFor(50ms);
   StartNode(4);
-  wire.RunFor(500ms);
+  wire.RunFor(1s);
+  EXPECT_THAT(PublishFrame(), ElementsAre(6));
+  wire.RunFor(1500ms);
   EXPECT_THAT(PublishFrame(), IsEmpty());
 }
 

@@ -26,6 +26,8 @@ void WatermarkSender::AddFrame(TimePoint now, const VoiceFrame& frame, TimeInter
   const int32_t distance =
       is_new_stream ? INT32_MAX : SubtractSequences(frame.sequence, stream.last_sequence);
   if (distance <= 0 && distance >= -stream.last_spurt_index) return;
+  if (distance > 1 && distance <= kUplinkTimeout / kFrameDuration + 1)
+    AddDepartureGap(now, stream, frame, capture);
 
   // An uplink gap, or the speaker's previous mixer, accounts for the frames before the timeout.
   const int missing_count =
@@ -56,7 +58,28 @@ void WatermarkSender::AddFrame(TimePoint now, const VoiceFrame& frame, TimeInter
   entry->run.radius =
       std::max(entry->run.radius, GetLength(frame.pose.pose.position - entry->run.position) +
                                       frame.pose.max_speed * ToSeconds(travel_time));
-  if (distance > 0) stream = {entry, frame.sequence, frame.spurt_index};
+  if (distance > 0) stream = {entry, frame.sequence, frame.spurt_index, frame.pose};
+}
+
+// A teleport starts a new spurt, so `frame` does not reveal whether its predecessors were lost.
+void WatermarkSender::AddDepartureGap(TimePoint now, const Stream& stream, const VoiceFrame& frame,
+                                      TimeInterval capture) {
+  const VerifiedPose& pose = stream.last_pose;
+  const float max_travel = pose.max_speed * ToSeconds(frame.pose.time - pose.time + kFrameDuration);
+  if (pose.instance == frame.pose.instance &&
+      GetLength(frame.pose.pose.position - pose.pose.position) <= max_travel)
+    return;
+  const int count = SubtractSequences(frame.sequence, stream.last_sequence) - 1;
+  AppendEntry(now,
+              {.speaker_id = frame.speaker_id,
+               .stream_id = frame.stream_id,
+               .first_sequence = stream.last_sequence + 1,
+               .frame_count = static_cast<uint8_t>(count),
+               .instance = pose.instance,
+               .position = pose.pose.position,
+               .captures = {capture.start - count * kFrameDuration, capture.end - kFrameDuration},
+               .radius = max_travel})
+      .is_joining = frame.is_joining;
 }
 
 void WatermarkSender::AddUplinkGap(TimePoint now, const VerifiedPose& pose, TimeInterval captures) {

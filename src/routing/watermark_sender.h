@@ -53,6 +53,7 @@ class WatermarkSender {
     Entry* newest_entry = nullptr;
     uint32_t last_sequence = 0;
     uint8_t last_spurt_index = 0;
+    VerifiedPose last_pose;
   };
   struct Recipient {
     TimePoint start_time{};  // Since when the two mixers share a tile.
@@ -61,6 +62,8 @@ class WatermarkSender {
   };
 
   Entry& AppendEntry(TimePoint now, const PublishedRun& run);
+  void AddDepartureGap(TimePoint now, const Stream& stream, const VoiceFrame& frame,
+                       TimeInterval capture);
   void RemoveExpiredEntries(TimePoint now);
   void ListEntry(Entry& entry);
 

@@ -211,5 +211,21 @@ TEST_F(CompletenessTest, MutedSpeechCausesNoNotice) {
   EXPECT_THAT(listener_.notices, IsEmpty());
 }
 
+TEST_F(CompletenessTest, FramesLostDirectlyBeforeTheSpeakersTeleportAreReported) {
+  speaker_.is_talking = true;
+  RunFor(1s);
+  link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+    if (source == speaker_.GetAddress()) link.loss_probability = 1;
+  };
+  const size_t frame_count = speaker_.capture_times.size() + 2;
+  ASSERT_TRUE(network_.RunUntil([&] { return speaker_.capture_times.size() == frame_count; }, 1s));
+  RunFor(15ms);
+  TeleportPlayer(speaker_, {20, 0, 0});
+  link_override_ = nullptr;
+  TalkFor(speaker_, 3s);
+  ASSERT_GT(listener_.CountMissedFrames(speaker_), 0U);
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace localemix

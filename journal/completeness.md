@@ -62,6 +62,17 @@ I considered sending the capture times of the previous mix in each emission, so 
 and some runs judge under 1 s in total. The centered second omits as much time for an isolated loss, and it is
 stricter about a notice that is rounded by over 500 ms.
 
+## Holes in the certificates
+
+Six seeds of `--random-conditions` had an unexplained omission. Each fix removes it on the commit that failed.
+
+| Seeds | Cause | Change | Rejected |
+|---|---|---|---|
+| 50005772, 50006569, 50008454 | The speaker teleported during the listener's handover. The grid had its new position, so the backlog never visited its released frames | The backlog also visits the spurts that ended nearby | Mixing them: their poses are stale and precede a known teleport |
+| 50000042 | The listener teleported between the release and the adoption, which replaced the state with that gap | The successor repeats the gap | |
+| 50007339 | The last frame before a teleport was lost, and the next one began a new spurt | The source lists a sequence gap across a teleport at the old position | Continuing the spurt, which lists the frames at the new position |
+| 50009733 | A speaker had no mixer for 3.3 s. Its restarted mixer marked 2 s, and the rest was certified before the speaker returned | The client reports its speech afterwards, and mixers revoke that time | A longer mark, which has no bound and had already failed at 3 s. Inferring the outage from the grant, which also reports silent players |
+
 ## Costs and limits
 
 - A failover now reports the 1 to 1.5 s that were pending as well as the gap itself, and a dead mixer causes notices near its

@@ -85,6 +85,10 @@ class Client::Impl {
 
   int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload) {
     LOCALEMIX_CHECK(payload.size() <= kMaxVoicePayloadSize);
+    if (state_ == ConnectionState::kReconnecting) {
+      const TimeInterval capture{capture_time, capture_time};
+      outage_captures_ = outage_captures_.value_or(capture).Unite(capture);
+    }
     const uint8_t spurt_index = spurts_.AddFrame(sequence);
     const VoiceTargets targets = coordinator_.SelectVoiceTargets(now, spurt_index);
     for (const VoiceTarget& target : targets) {
@@ -275,6 +279,8 @@ class Client::Impl {
     if (downlink.emission &&
         coordinator_.ReceiveEmission(arrival, link, downlink.emission->fencing_token)) {
       ReportFailoverGap(arrival, link);
+      if (const auto captures = std::exchange(outage_captures_, {}))
+        link.QueueMessage(OutageReport{*captures});
       session_.is_joining = false;
       silence_deadline_ = now_ + kReconnectingTimeout;
       refusal_ = DisconnectReason::kUnreachable;
@@ -329,6 +335,11 @@ class Client::Impl {
   void HandleMessage(MixerLink& /*link*/, const ClampedPosition& clamped) {
     observer_.OnPositionClamped(clamped.position);
   }
+  void HandleMessage(MixerLink& link, const Revocation& revocation) {
+    if (!link.GetClock().IsSynchronized()) return;
+    const auto [start, end] = link.GetClock().ToLocalInterval(revocation.captures);
+    observer_.OnNotice({NoticeReason::kIncomplete, start, end});
+  }
   // Closing the link here would destroy the channel that is being read.
   void HandleMessage(MixerLink& /*link*/, const Dismissal& dismissal) { dismissal_ = dismissal; }
 
@@ -348,6 +359,7 @@ class Client::Impl {
   DisconnectReason refusal_ = DisconnectReason::kUnreachable;  // Why no mixer is emitting.
   std::optional<Dismissal> dismissal_;
   SpurtCounter spurts_;
+  std::optional<TimeInterval> outage_captures_;  // For the next OutageReport.
   TeleportFilter teleport_filter_{GetPlayerState().position};
   bool is_muted_ = false;
   uint32_t plan_token_ = 0;  // The fencing token of the plan that `is_muted_` is from.

@@ -98,6 +98,7 @@ struct Attachment {
   TimePoint reply_time = kDistantFuture;
   RateLimiter packet_limiter{4ms, 500};
   RateLimiter voice_limiter{15ms, 100};
+  RateLimiter outage_limiter{1s, 2};
   DelayEstimator uplink_delay;  // From the stamp of a packet to its arrival.
   PoseVerifier pose_verifier;
   TimePoint pose_stamp =

@@ -287,7 +287,8 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
   LeaseManager leases_{context_};
   Admission admission_{context_, leases_};
   PoseConfirmer confirmer_{context_};
-  UplinkReceiver receiver_{context_, leases_, admission_, ingress_selector_, confirmer_};
+  OutageReporter outages_{context_};
+  UplinkReceiver receiver_{context_, leases_, admission_, ingress_selector_, confirmer_, outages_};
   AttachmentPlanner planner_{context_, ingress_selector_};
   DownlinkSender sender_{context_};
   LoadReporter reporter_{context_};

@@ -2,6 +2,7 @@
 
 #include "mixer/admission.h"
 #include "mixer/ingress_selector.h"
+#include "mixer/outage_reporter.h"
 #include "mixer/pose_confirmer.h"
 
 namespace localemix {
@@ -10,12 +11,14 @@ namespace localemix {
 class UplinkReceiver {
  public:
   UplinkReceiver(MixerContext& context, LeaseManager& leases, Admission& admission,
-                 const IngressSelector& ingress_selector, PoseConfirmer& confirmer)
+                 const IngressSelector& ingress_selector, PoseConfirmer& confirmer,
+                 const OutageReporter& outages)
       : context_(context),
         leases_(leases),
         admission_(admission),
         ingress_selector_(ingress_selector),
-        confirmer_(confirmer) {}
+        confirmer_(confirmer),
+        outages_(outages) {}
 
   // The two steps of Node::ReceiveDatagram, for a packet of type kUplink.
   void DecryptUplink(ReceivedDatagram& datagram) const;
@@ -49,12 +52,16 @@ class UplinkReceiver {
   void HandleMessage(Attachment& attachment, const HandoverOffer& message);
   void HandleMessage(Attachment& attachment, const Release& message);
   void HandleMessage(Attachment& attachment, const FailoverGapReport& message);
+  void HandleMessage(Attachment& attachment, const OutageReport& message) const {
+    outages_.ReportOutage(attachment, message);
+  }
 
   MixerContext& context_;
   LeaseManager& leases_;
   Admission& admission_;
   const IngressSelector& ingress_selector_;
   PoseConfirmer& confirmer_;
+  const OutageReporter& outages_;
   // Newest first. A client repeats its closing packet, and the repeats are not packet errors.
   std::array<std::optional<ConnectionId>, 32> closed_connections_;
 };

@@ -19,7 +19,8 @@ enum class PeerChannel : uint8_t {
   kMember,     // A serving mixer's own Member, for a peer that has no map.
   kCapacity,   // The sender's free capacity.
   kBlockList,  // The block lists that voice frames name.
-  kMaxValue = kBlockList,
+  kOutage,     // Speech that no mixer has received.
+  kMaxValue = kOutage,
 };
 
 // One event sends a reliable message on these channels to many mixers. So their records are paced,

@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/clock_sync.h"
 #include "protocol/handshake.h"
 #include "protocol/media.h"
 #include "protocol/notice.h"
@@ -89,8 +90,15 @@ struct FailoverGapReport {
   LOCALEMIX_FIELDS(duration)
 };
 
-using ClientMessage = std::variant<SignedState, SpeakerVolume, BlockChange, PreferencesComplete,
-                                   ClientReport, HandoverOffer, Release, FailoverGapReport>;
+// Bounds the frames that the player spoke while its client was reconnecting.
+struct OutageReport {
+  TimeInterval captures;  // On the client's clock.
+  LOCALEMIX_FIELDS(captures)
+};
+
+using ClientMessage =
+    std::variant<SignedState, SpeakerVolume, BlockChange, PreferencesComplete, ClientReport,
+                 HandoverOffer, Release, FailoverGapReport, OutageReport>;
 
 // One mixer of each site, to probe and to fall back on.
 struct Directory {
@@ -153,8 +161,15 @@ struct Dismissal {
   LOCALEMIX_FIELDS(reason, winning_start)
 };
 
-using MixerMessage = std::variant<Directory, AttachmentPlan, Release, SignedState, RenewedTicket,
-                                  EvictionRequest, ClampedPosition, Dismissal, CrowdUpdate>;
+// Frames may be missing, whatever the certificates have stated.
+struct Revocation {
+  TimeInterval captures;  // On the mixer's clock.
+  LOCALEMIX_FIELDS(captures)
+};
+
+using MixerMessage =
+    std::variant<Directory, AttachmentPlan, Release, SignedState, RenewedTicket, EvictionRequest,
+                 ClampedPosition, Dismissal, CrowdUpdate, Revocation>;
 
 // Whether a client that is refused for `reason` stops for good.
 constexpr bool IsFinalReason(DisconnectReason reason) {

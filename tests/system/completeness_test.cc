@@ -227,5 +227,17 @@ TEST_F(CompletenessTest, FramesLostDirectlyBeforeTheSpeakersTeleportAreReported)
   EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
 }
 
+TEST_F(CompletenessTest, SpeechWithoutAnyMixerIsReportedAfterTheReconnection) {
+  link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+    if (source == speaker_.GetAddress()) link.loss_probability = 1;
+  };
+  TalkFor(speaker_, 6s);
+  link_override_ = nullptr;
+  RunFor(6s);
+  ASSERT_GT(listener_.CountMissedFrames(speaker_), 250U);
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+  EXPECT_THAT(listener_.revealed_players, IsEmpty());
+}
+
 }  // namespace
 }  // namespace localemix

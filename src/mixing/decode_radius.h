@@ -37,8 +37,9 @@ class DecodeRadius {
   void FinishMix(float kept_distance) {
     constexpr float kHeadroom = 1.25F;  // Half as many voices again, for those who fall silent.
     radius_ = std::isinf(kept_distance) ? 2 * radius_ + 1 : kHeadroom * kept_distance;
-    skipped_ = {};
+    ClearSkippedFrames();
   }
+  void ClearSkippedFrames() { skipped_ = {}; }
   void RemoveLimit() { radius_ = INFINITY; }
 
   // How far a listener can have been from `pose` during `captures`.

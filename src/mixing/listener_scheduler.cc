@@ -51,7 +51,10 @@ void ListenerScheduler::SetState(MixListener& listener, State state) {
     --scheduled_count_;
   }
   listener.state = state;
-  listener.decode_radius = {};
+  // The radius outlasts a skip, after which the mixer can least afford to decode the whole crowd.
+  listener.decode_radius.ClearSkippedFrames();
+  if (state == State::kStopped || !context_.limits.IsRefusing())
+    listener.decode_radius.RemoveLimit();
   if (state == State::kScheduled) {
     buckets_[GetPhase(listener.window.slot)].push_back(&listener);
     AddLoad(listener.window, 1);

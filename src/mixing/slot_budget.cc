@@ -69,7 +69,8 @@ LoadLimits SlotBudget::PlanSlots(TimePoint now, Duration lag, const MixWork& wor
   if (elapsed < kWindowFrameCount * kFrameDuration) return limits_;
 
   // A stall slows one window, and the next one catches up. Too much work slows both.
-  const double last_speed = 1 - ToSeconds(lag - window_.lag) / ToSeconds(elapsed);
+  const double last_speed =
+      1 - ToSeconds(lag + window_.skipped_time - window_.lag) / ToSeconds(elapsed);
   const double speed = std::max(last_speed, std::exchange(previous_speed_, last_speed));
   const bool is_falling_behind = is_behind && speed < 1;
   const bool has_crowd = work.crowd_slots > window_.work.crowd_slots;
@@ -85,7 +86,8 @@ LoadLimits SlotBudget::PlanSlots(TimePoint now, Duration lag, const MixWork& wor
     saturated_sample_count_ = 0;
   } else if (has_crowd && lacks_time) {
     limits_.voice_limit = kProtectedVoiceCount;
-  } else if (limits_.IsRefusing() || is_saturated) {
+  } else if ((limits_.IsRefusing() || is_saturated) && window_.skipped_time == 0us) {
+    // A window with a skip may lack every crowded mix, as if the cheer had ended.
     // An engine that is behind has no idle time, so its speed is its throughput.
     const double load = is_behind ? 1 / std::max(speed, 0.1) : std::max(utilization_, 0.5);
     const double catch_up_share = std::min(0.5F, ToSeconds(lag) / ToSeconds(2 * kMaxPositionAge));

@@ -46,7 +46,7 @@ class SlotBudget {
   // Call before mixing. `lag` is how long the oldest due slot has waited.
   LoadLimits PlanSlots(TimePoint now, Duration lag, const MixWork& work);
   // The engine has dropped `duration` of its lag, which must not count as speed.
-  void DiscountSkip(Duration duration) { window_.lag -= duration; }
+  void DiscountSkip(Duration duration) { window_.skipped_time += duration; }
   // The mixed time per elapsed time before the last SetUtilization. It is below 1 only if the
   // engine fell behind at its lowest limits.
   double GetSpeed() const { return speed_; }
@@ -57,6 +57,7 @@ class SlotBudget {
     TimePoint start = kDistantPast;
     Duration lag{};
     MixWork work;
+    Duration skipped_time{};
   };
 
   // Whether the crowds have gained more voices than fit the idle time that they last left.

@@ -152,6 +152,16 @@ TEST_F(OverloadTest, DecodesNoVoiceThatEveryListenerRefuses) {
   EXPECT_EQ(count_decoded_speakers(), speakers.size());
 }
 
+TEST_F(OverloadTest, KeepsFarVoicesUndecodedAfterASkip) {
+  RunAtUtilization(1, 2s);
+  harness.RunFor(300ms, /*is_stalled=*/true);
+  const uint64_t initial_count = engine.GetCounters().decoded_frames;
+  harness.RunFor(2 * kFrameDuration);  // The skip leaves one more frame.
+  EXPECT_TRUE(engine.IsRefusing());
+  EXPECT_LT((engine.GetCounters().decoded_frames - initial_count) / 3,
+            kProtectedVoiceCount * 3 / 2);
+}
+
 TEST_F(OverloadTest, ReportsUndecodedVoicesAndResumesThemOnceTheNearOnesStop) {
   // In the second round no decoded voice remains, and so no mix can carry a refusal.
   for (const size_t silent_count : {70, 100}) {

@@ -30,3 +30,36 @@ Why the crowd is split later, or never, was not traced.
 The first run also named speakers of withheld mixes, through the reliable `CrowdUpdate`. Updates now wait for their mix
 to leave, and the engine undoes those of a withheld one. Restarting the crowd each time would list every speaker again to
 every listener, just when the mixer is behind.
+
+## When the codec alone does not fit
+
+All figures are simulated, one run each.
+
+**Decoding only what somebody gets.** "Every speaker is among somebody's nearest" holds only for a mixer with many listeners in
+the crowd. One with a few spends nearly all of its time on decoding. Each listener now has a `DecodeRadius`, 1.25 times its last
+refusal's distance, and a frame outside every radius stays undecoded. The trace: 800 walkers on 60 x 60 m, of whom 70% cheer, at
+`--sites Frankfurt,Stockholm --policy nearest --threads-per-mixer 4`. Three are in Stockholm, which is throttled to 18%.
+Unexcused frames fell from 73,120 to 0, and `pair_gap` from 52 to 0. Those three hear about 100 voices. The plaza of 500 on one mixer gains nothing.
+
+Decoding on demand, after each listener's selection, would be exact. It was not built: it needs a second pass over all speakers for
+each listener, or locks on records that other workers read.
+
+**The size of a skip.** The command above, on one mixer. Unexcused loss (%), with `pair_gap` in parentheses:
+
+| Version | `--cost-scale` 1.3 | 1.6 | 2 |
+|---|---|---|---|
+| Skip the whole lag at 200 ms | 2.22 (264) | 11.4 (2,414) | 20.8 (5,357) |
+| As outside a crowd: skip all at 140 ms, then at 40 ms | 2.46 (0) | 9.4 (0) | Not run |
+| Skip 40 ms at a lag of 180 ms, and count no skip as speed (chosen) | 1.72 (0) | 8.5 (0) | 18.0 (0) |
+
+The second has 50 ms less overhead, but would cut the cheers whose lag peaks between 140 and 180 ms, which lose nothing.
+
+**Each skip caused the next.** The window of a skip had no crowded mix, so the budget ended its refusals, and listeners forgot
+their decode radii. With `--sites Frankfurt,Johannesburg --policy nearest --cost-scale 1.15`, and the latter throttled to 19%, seeds 1 and 2 had
+1,954 and 1,000 `pair_gap` at first, 1,442 and 1,173 with the two changes above, and 437 and 408 with this one. Their unexcused loss hardly changed.
+That mixer still runs at half speed, and Frankfurt is refusing too.
+Each Opus decoder also primed itself with six frames after a skip, which no counter showed. A refusing mixer no longer primes. Only a unit test shows that gain.
+
+**Shedding stops early.** With three mixers at a cost scale of 2, two had 229 listeners at the cheer and the third 43. That one accepted 34
+and then advertised no room at 80% busy, because `CapacityEstimator` charges the crowd's decoding to its listeners. Over the whole run the unexcused
+loss was 0.49% before these changes and 0.69% after them. It includes a shortage before the cheer, when all 500 are on one mixer. Not fixed.

@@ -1,5 +1,7 @@
 #include "peer/reliable_sender.h"
 
+#include <utility>
+
 namespace localemix {
 namespace {
 
@@ -45,6 +47,15 @@ void ReliableSender::ExpireTransmissions() {
 
 TimePoint ReliableSender::SendSegments(TimePoint now, Duration round_trip,
                                        StreamRecordSender send) {
+  if (const TimePoint send_time = std::exchange(sampled_send_time_, kDistantPast);
+      send_time != kDistantPast)
+    lowest_round_trip_ = std::min(lowest_round_trip_.value_or(round_trip), now - send_time);
+  // An acknowledgement that comes sooner is of an earlier transmission of its segment.
+  for (const Transmission& repair : std::exchange(repairs_, {})) {
+    if (now >= repair.send_time + lowest_round_trip_.value_or(0us) / 2)
+      newest_acknowledged_transmission_ =
+          std::max(newest_acknowledged_transmission_, repair.number);
+  }
   pacing_time_ = std::max(pacing_time_, now - kMaxPacingCredit);
   for (; pacing_time_ <= now; pacing_time_ += kPacingInterval) {
     const TimePoint retransmission_time = GetRetransmissionTime(round_trip);
@@ -72,8 +83,10 @@ void ReliableSender::AcknowledgeSegment(uint64_t sequence, bool confirms_loss) {
   if (segment == nullptr) return;
   segment->is_acknowledged = true;
   newest_acknowledged_transmission_ =
-      std::max(newest_acknowledged_transmission_,
-               confirms_loss ? segment->transmission_number : segment->first_transmission_number);
+      std::max(newest_acknowledged_transmission_, segment->first_transmission_number);
+  if (segment->transmission_count == 1)
+    sampled_send_time_ = std::max(sampled_send_time_, segment->send_time);
+  if (confirms_loss) repairs_.push_back({segment->transmission_number, segment->send_time});
 }
 
 bool ReliableSender::IsOvertaken() const {

@@ -3,6 +3,8 @@
 #include <absl/container/inlined_vector.h>
 
 #include <deque>
+#include <optional>
+#include <vector>
 
 #include "base/rate_limiter.h"
 #include "peer/peer_records.h"
@@ -40,6 +42,10 @@ class ReliableSender {
     uint64_t first_transmission_number = 0;
     TimePoint send_time{};
   };
+  struct Transmission {
+    uint64_t number = 0;
+    TimePoint send_time{};
+  };
 
   // Returns null unless the segment has been sent and is unacknowledged.
   Segment* FindSegmentInFlight(uint64_t sequence);
@@ -60,6 +66,9 @@ class ReliableSender {
   uint64_t newest_acknowledged_transmission_ = 0;
   TimePoint pacing_time_ = kDistantPast;
   // For retransmissions without evidence of loss. A backlogged peer lets every segment time out.
+  std::vector<Transmission> repairs_;  // Acknowledged with `confirms_loss` since SendSegments.
+  TimePoint sampled_send_time_ = kDistantPast;  // Of a segment acknowledged since then, sent once.
+  std::optional<Duration> lowest_round_trip_;
   RateLimiter timeout_limiter_{250ms, 32};
 };
 

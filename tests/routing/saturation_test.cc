@@ -48,11 +48,8 @@ TEST_P(SaturationTest, RecoversOnceCapacityExceedsTheNormalLoad) {
 INSTANTIATE_TEST_SUITE_P(MaxQueueingDelayMs, SaturationTest, testing::Values(100, 400),
                          testing::PrintToStringParamName());
 
-TEST(CongestionTest, ReorderingAfterADelayIncreaseHoldsNoVoice) {
-  RoutingCluster cluster(2, 1);
-  cluster.StartAllNodes();
-  cluster.SetSiteLinks(0, 1, {.delay = 190ms, .jitter = 30ms});
-  cluster.wire.RunFor(2s);
+// Sends voice between two nodes every 10 ms, and expects that node 0 bundles none of it.
+void ExpectUnbundledVoice(RoutingCluster& cluster) {
   const uint64_t initial_count = cluster.GetNetwork(0).GetCounters().sent_packets;
   constexpr uint64_t kMessageCount = 200;
   for (uint64_t count = 0; count < kMessageCount; ++count) {
@@ -63,6 +60,26 @@ TEST(CongestionTest, ReorderingAfterADelayIncreaseHoldsNoVoice) {
     cluster.wire.RunFor(10ms);
   }
   EXPECT_GE(cluster.GetNetwork(0).GetCounters().sent_packets - initial_count, kMessageCount);
+}
+
+TEST(CongestionTest, ReorderingAfterADelayIncreaseHoldsNoVoice) {
+  RoutingCluster cluster(2, 1);
+  cluster.StartAllNodes();
+  cluster.SetSiteLinks(0, 1, {.delay = 190ms, .jitter = 30ms});
+  cluster.wire.RunFor(2s);
+  ExpectUnbundledVoice(cluster);
+}
+
+TEST(CongestionTest, OneOutageAfterADelayIncreaseHoldsNoVoice) {
+  RoutingCluster cluster(2, 1);
+  cluster.StartAllNodes();
+  cluster.SetSiteLinks(0, 1, {.delay = 190ms});
+  cluster.wire.RunFor(2s);
+  cluster.SetSiteLoss(0, 1);
+  cluster.wire.RunFor(300ms);
+  cluster.SetSiteLoss(0, 0);
+  cluster.wire.RunFor(1s);
+  ExpectUnbundledVoice(cluster);
 }
 
 // Node kSlowNode is the gateway from node 0 to its site, and reads its packets 400 ms late.

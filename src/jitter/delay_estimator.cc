@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <tuple>
 
 namespace localemix {
 namespace {
@@ -100,8 +101,14 @@ Duration DelayEstimator::FindRepeatedMaximum() const {
   const auto end = maxima_.begin() + interval_count_;
   const auto highest = std::max_element(maxima_.begin(), end);
   ShortDuration maximum = *std::min_element(maxima_.begin(), end);
+  // An excursion lasts while the maxima are nearer to its peak than to the floor.
+  const auto is_low = [&](Duration delay) { return delay - floor_ < *highest - delay; };
+  auto first = std::find_if(std::reverse_iterator(highest), maxima_.rend(), is_low).base();
+  auto last = std::find_if(highest, end, is_low);
+  // The newest interval is incomplete, so it does not show the end of an excursion.
+  if (first - maxima_.begin() < 2) std::tie(first, last) = std::pair(highest, highest + 1);
   for (auto other = maxima_.begin(); other != end; ++other) {
-    if (std::abs(other - highest) > 1) maximum = std::max(maximum, *other);
+    if (first - other > 1 || other > last) maximum = std::max(maximum, *other);
   }
   // Stalls that are up to 2 s apart leave a maximum in the newer half of the window.
   return std::min(maximum, *std::max_element(maxima_.begin(),

@@ -53,8 +53,8 @@ class DelayEstimator {
   void CountStalls();
   // The lowest depth, of at least `min_depth`, that packets do not exceed repeatedly.
   Duration FindStallDepth(Duration min_depth) const;
-  // The highest delay outside the worst interval and its neighbours, which one stall can span. At
-  // most the highest delay of the last 2 s.
+  // The highest delay outside the worst excursion and its neighbouring intervals. Until it has
+  // ended, only its worst interval counts as the excursion. At most the highest of the last 2 s.
   Duration FindRepeatedMaximum() const;
   void UpdateEstimate();
 

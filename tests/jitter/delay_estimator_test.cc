@@ -135,6 +135,13 @@ TEST_F(DelayEstimatorTest, ReturnsAtOnceAfterADetour) {
   ExpectSteadyEstimate(kBaseDelay);
 }
 
+TEST_F(DelayEstimatorTest, ReturnsSoonAfterADetourWithAVaryingDelay) {
+  SendPackets(5s, MakeSteadyLink());
+  for (const Duration delay : {160ms, 150ms, 100ms}) SendPackets(220ms, MakeSteadyLink(delay));
+  SendPackets(700ms, MakeSteadyLink());
+  ExpectSteadyEstimate(kBaseDelay);
+}
+
 TEST_F(DelayEstimatorTest, KeepsItsEstimateThroughAPause) {
   SendPackets(3s, MakeJitteryLink(20ms));
   time_ += 50s;

@@ -27,10 +27,20 @@ uint32_t EncodePath(std::span<const SiteId> path) {
 
 }  // namespace
 
+SiteId GetIngressSite(uint32_t path) {
+  return static_cast<SiteId>(std::max(path % (1U << kPathDigitBits), 1U) - 1);
+}
+
 JitterBuffer::InsertResult JitterBuffer::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
   size_t index = frames_.size();
   while (index > 0 && SubtractSequences(frames_[index - 1].sequence, frame.sequence) > 0) --index;
-  if (index > 0 && frames_[index - 1].sequence == frame.sequence) return InsertResult::kDuplicate;
+  if (index > 0 && frames_[index - 1].sequence == frame.sequence) {
+    BufferedFrame& original = frames_[index - 1];
+    const uint32_t path = EncodePath(frame.path);
+    if (original.duplicate_path == 0 && GetIngressSite(path) != GetIngressSite(original.path))
+      original.duplicate_path = path;
+    return InsertResult::kDuplicate;
+  }
 
   if (last_sequence_ && SubtractSequences(frame.sequence, *last_sequence_) <= 0) {
     const bool is_in_gap = index < released_count_ &&

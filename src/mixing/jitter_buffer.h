@@ -14,6 +14,9 @@ namespace localemix {
 // Frames fall due this often while their delay shrinks.
 inline constexpr int kMinSlotsBetweenFrames = kSlotsPerFrame / 2;
 
+// The first site of `path`, which is as in ManifestEntry. Site 0 if `path` is empty.
+SiteId GetIngressSite(uint32_t path);
+
 // A copy of a VoiceFrame, with its position on the mixer's timeline.
 struct BufferedFrame {
   Slot due_slot = kDistantFutureSlot;  // Until it is released.
@@ -26,7 +29,8 @@ struct BufferedFrame {
   TimePoint capture_time{};
   VerifiedPose pose;
   SharedBlockList blocked;
-  uint32_t path = 0;  // As in ManifestEntry.
+  uint32_t path = 0;            // As in ManifestEntry.
+  uint32_t duplicate_path = 0;  // Of the first copy from another ingress site, or 0.
   uint32_t payload_size = 0;
   Duration steady_delay{};  // From capture to due time, without a margin or a passing stall.
   TimePoint arrival{};

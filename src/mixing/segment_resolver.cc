@@ -19,15 +19,17 @@ const ResolvedSpeaker& SegmentResolver::ResolveSpeaker(const Speaker& speaker,
   for (const SegmentChoice choice : SelectSegments(speaker.buffer, window)) {
     const BufferedFrame& frame = speaker.buffer.GetFrames()[choice.frame_index];
     const VerifiedPose& pose = speaker.GetPose(frame, context_.now);
-    const FrameRecord record = MakeFrameRecord(speaker, choice.frame_index, pose);
+    FrameRecord record = MakeFrameRecord(speaker, choice.frame_index, pose);
     // A frame is decoded if it is within any listener's reach.
     if (record.samples == nullptr || pose.instance != frame.pose.instance) continue;
     float stale_margin = GetStaleMargin(pose, context_.now);
     // The client would skip a whole mix for one expired frame. Its buffer needs some of the time.
     const Duration wait = context_.now - frame.capture_time - speaker.route_delay.GetDelay();
     const bool is_expired = wait > kMaxFrameWait - 2 * kFrameDuration;
-    if (is_expired || (stale_margin > 0 && speaker.MayHaveTeleported(pose, context_.now)))
-      stale_margin = kMaxCoordinate;
+    const std::optional<uint32_t> path =
+        stale_margin > 0 ? speaker.FindConfirmedPath(frame, pose, context_.now) : frame.path;
+    if (is_expired || !path) stale_margin = kMaxCoordinate;
+    record.path = path.value_or(frame.path);
     const float travel =
         GetDistance(pose, frame.pose) + BoundEarlierTravel(frame.pose, frame.capture_time);
     // Fading a first mix is cheaper than fading each of its segments.

@@ -20,16 +20,29 @@ VoiceFrame CorrectTimes(CaptureClock& clock, VoiceFrame frame) {
   return frame;
 }
 
-// `frame` is the speaker's newest.
-void UpdateConfirmation(Speaker& speaker, TimePoint arrival, const VoiceFrame& frame) {
-  speaker.confirmation_time = kDistantFuture;
-  if (frame.path.empty()) return;
-  speaker.ingress_site = frame.path[0];
-  if ((frame.confirmed_sites & ToSiteMask(frame.path[frame.path.size() - 1])) != 0)
-    speaker.confirmation_time = arrival - frame.hold_time;
+}  // namespace
+
+const VerifiedPose& Speaker::FindNewestPose(const VerifiedPose& pose) const {
+  if (pose.time >= departure_time) return buffer.GetFrames().back().pose;
+  const VerifiedPose* newest = &pose;
+  for (const BufferedFrame& frame : buffer.GetFrames()) {
+    // `departure_time` is rounded up, so it can follow the first pose at the destination.
+    const float max_travel = GetMaxTravel(pose, frame.pose.time - pose.time + kFrameDuration);
+    if (frame.pose.time > newest->time && frame.pose.time < departure_time &&
+        IsWithinDistance(pose, frame.pose, max_travel))
+      newest = &frame.pose;
+  }
+  return *newest;
 }
 
-}  // namespace
+std::optional<uint32_t> Speaker::FindConfirmedPath(const BufferedFrame& frame,
+                                                   const VerifiedPose& pose, TimePoint now) const {
+  if (pose.time < departure_time) return std::nullopt;
+  if (confirmations.IsConfirmed(frame.path, now)) return frame.path;
+  if (frame.duplicate_path != 0 && confirmations.IsConfirmed(frame.duplicate_path, now))
+    return frame.duplicate_path;
+  return std::nullopt;
+}
 
 std::pair<Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(TimePoint arrival,
                                                                           const VoiceFrame& frame,
@@ -39,12 +52,9 @@ std::pair<Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(TimePo
   if (!speaker.is_admitted) return {&speaker, JitterBuffer::InsertResult::kLate};
   const VoiceFrame corrected = CorrectTimes(speaker.clock, frame);
   const JitterBuffer::InsertResult result = speaker.buffer.InsertFrame(arrival, corrected);
+  speaker.confirmations.AddFrame(arrival, frame);
   if (result == JitterBuffer::InsertResult::kAccepted) {
     speaker.route_delay.AddFrame(arrival, corrected);
-    if (frame.hold_time > kFrameDuration)
-      speaker.held_pose_time = std::max(speaker.held_pose_time, corrected.pose.time);
-    if (frame.sequence == speaker.buffer.GetFrames().back().sequence)
-      UpdateConfirmation(speaker, arrival, frame);
     if (speaker.best_delays != frame.best_delays) speaker.best_delays = frame.best_delays;
     if (speaker.next_due_slot == kDistantFutureSlot) waiting_.push_back(&speaker);
     ScheduleNextFrame(speaker, earliest_slot);
@@ -68,12 +78,7 @@ Speaker& SpeakerTable::FindOrAddSpeaker(const VoiceFrame& frame) {
 void SpeakerTable::ApplyTeleportMarker(const VoiceFrame& marker) {
   const auto entry = speakers_.find({marker.speaker_id, marker.stream_id});
   if (entry == speakers_.end()) return;
-  if (marker.confirmed_sites != 0) {
-    Speaker& speaker = *entry->second;
-    if (!marker.path.empty() && marker.path[0] == speaker.ingress_site)
-      speaker.confirmation_time = std::max(speaker.confirmation_time, marker.capture_time);
-    return;
-  }
+  if (marker.confirmed_sites != 0) return entry->second->confirmations.AddConfirmation(marker);
   // Each of the speaker's attachments sends a marker, and a standby's has an older pose.
   TimePoint& departure_time = entry->second->departure_time;
   departure_time = std::max(departure_time, marker.pose.time + kFrameDuration);

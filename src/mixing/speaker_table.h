@@ -11,6 +11,7 @@
 #include "mixing/frame_decoder.h"
 #include "mixing/frame_record.h"
 #include "mixing/hearing_range.h"
+#include "mixing/route_confirmations.h"
 #include "mixing/route_delay.h"
 #include "mixing/spatial_grid.h"
 #include "mixing/stream_arbiter.h"
@@ -34,12 +35,7 @@ struct Speaker {
   alignas(64) SiteDelays best_delays;  // Every worker reads it, and it rarely changes.
   CaptureClock clock;
   TimePoint departure_time = kDistantPast;  // The speed limit does not extend an earlier pose.
-  // Of the newest frame that a forwarding mixer has held. A teleport may be queued behind it.
-  TimePoint held_pose_time = kDistantPast;
-  // Of the newest frame. A confirmation on another route does not bound the delay on this one.
-  SiteId ingress_site{};
-  // No teleport marker was due to arrive by then. kDistantFuture on a route without confirmations.
-  TimePoint confirmation_time = kDistantFuture;
+  RouteConfirmations confirmations;
   RouteDelay route_delay;
 
   TimePoint log_time = kDistantPast;  // Of its last PastSpurt, which it must outlive.
@@ -51,14 +47,14 @@ struct Speaker {
   // The pose that decides who hears `frame`: its own or, once that is stale, the newest one that no
   // teleport separates from it.
   const VerifiedPose& GetPose(const BufferedFrame& frame, TimePoint now) const {
-    const bool is_replaced = now - frame.pose.time > kStaleAge && frame.pose.time >= departure_time;
-    return is_replaced ? buffer.GetFrames().back().pose : frame.pose;
+    return now - frame.pose.time > kStaleAge ? FindNewestPose(frame.pose) : frame.pose;
   }
-  // True if the speed limit does not bound the speaker's distance from `pose`.
-  bool MayHaveTeleported(const VerifiedPose& pose, TimePoint now) const {
-    return pose.time < departure_time || pose.time <= held_pose_time ||
-           now - kFrameDuration > confirmation_time;
-  }
+  // The newest buffered pose that no teleport separates from `pose`.
+  const VerifiedPose& FindNewestPose(const VerifiedPose& pose) const;
+  // The path of a copy of `frame` on whose route no teleport from `pose` has arrived or is overdue.
+  // Without one, the speed limit does not bound the speaker's distance from `pose`.
+  std::optional<uint32_t> FindConfirmedPath(const BufferedFrame& frame, const VerifiedPose& pose,
+                                            TimePoint now) const;
 };
 
 // A talk spurt whose frames will soon leave the speaker's buffer.

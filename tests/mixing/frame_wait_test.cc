@@ -62,6 +62,65 @@ TEST_F(FrameWaitTest, StaleEndOfSpurtIsMixedOnlyWhileConfirmationsArrive) {
   EXPECT_THAT(listener.ListUnexplainedFrames(stalled, 50), IsEmpty());
 }
 
+TEST_F(FrameWaitTest, OvertakenFrameIsAConfirmation) {
+  Player& speaker = harness.AddSpeaker({1, 0, 0});
+  // A frame arrives every 20 ms, but each odd one arrives before its predecessor.
+  speaker.get_delays = [](int index) {
+    return std::vector<Duration>{index % 2 == 0 ? 290ms : 250ms};
+  };
+  speaker.corrupt_frame = [](VoiceFrame& frame) {
+    frame.path = {SiteId{}};
+    frame.confirmed_sites = kAllSites;
+    frame.lead.required = ToCompactDelay(frame.sequence % 2 == 0 ? 0ms : 40ms);
+  };
+  harness.RunFor(2s);
+  const std::vector<int> heard_frames = listener.ListHeardFrames(speaker);
+  EXPECT_THAT(heard_frames, testing::IsSupersetOf(MakeRange(0, 80)));
+}
+
+// Each frame arrives through site 0, whose mixer holds it, and then through site 1.
+TEST_F(FrameWaitTest, StalePoseNeedsACopyOfItsFrameOnAConfirmedRoute) {
+  constexpr uint32_t kUncopiedSequence = 20;
+  std::deque<std::pair<VoiceFrame, Bytes>> copies;
+  Player& speaker = AddSpeaker(250ms, 0ms);
+  speaker.corrupt_frame = [&](VoiceFrame& frame) {
+    frame.lead.required = ToCompactDelay(40ms);
+    frame.path = {SiteId{1}};
+    if (frame.sequence != kUncopiedSequence)
+      copies.emplace_back(frame, Bytes(frame.payload.begin(), frame.payload.end()));
+    frame.path = {SiteId{0}};
+    frame.hold_time = 100ms;
+  };
+  for (int step = 0; step < 300; ++step) {
+    harness.RunFor(5ms);
+    if (copies.empty() || harness.GetTime() < copies.front().first.capture_time + 280ms) continue;
+    auto& [frame, payload] = copies.front();
+    frame.payload = payload;
+    harness.GetEngine().InsertFrame(harness.GetTime(), frame);
+    copies.pop_front();
+  }
+  const std::vector<int> heard_frames = listener.ListHeardFrames(speaker);
+  EXPECT_THAT(heard_frames, testing::IsSupersetOf(MakeRange(0, kUncopiedSequence)));
+  EXPECT_THAT(heard_frames, testing::Not(testing::Contains(kUncopiedSequence)));
+  EXPECT_THAT(heard_frames, testing::IsSupersetOf(MakeRange(kUncopiedSequence + 1, 50)));
+}
+
+TEST_F(FrameWaitTest, FrameUsesTheNewestPoseBeforeATeleport) {
+  VoiceFrame marker;
+  Player& speaker = AddSpeaker(120ms, 0ms);
+  speaker.corrupt_frame = [&](VoiceFrame& frame) {
+    frame.lead.required = ToCompactDelay(130ms);
+    if (frame.sequence == 49) marker = frame;
+    if (frame.sequence > 49) frame.pose.pose.position.x = 500;
+  };
+  harness.RunFor(1130ms);
+  marker.payload = {};
+  harness.GetEngine().InsertFrame(harness.GetTime(), marker);
+  harness.Drain();
+  // Each frame is mixed about 270 ms after its pose, so that of frame 49 is fresh until frame 45.
+  EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(0, 46));
+}
+
 TEST_F(FrameWaitTest, RouteDelayIsNoWait) {
   const Player& speaker = AddSpeaker(600ms, 0ms);
   harness.RunFor(1s);

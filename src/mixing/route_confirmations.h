@@ -1,0 +1,31 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include "protocol/media.h"
+
+namespace localemix {
+
+// Tracks, for each route of one speaker, until when no teleport marker was due to arrive on it. A
+// route is identified by its ingress site, because each ingress sends its own markers.
+class RouteConfirmations {
+ public:
+  // Call for every copy of every frame, in any order.
+  void AddFrame(TimePoint arrival, const VoiceFrame& frame);
+  // `marker` has `confirmed_sites`.
+  void AddConfirmation(const VoiceFrame& marker);
+  // False if a stall may be delaying a teleport marker on `path`, which is as in ManifestEntry.
+  bool IsConfirmed(uint32_t path, TimePoint now) const;
+
+ private:
+  struct Route {
+    SiteId ingress_site{};
+    uint32_t newest_sequence = 0;
+    // Without confirmations: kDistantPast if a mixer has held the newest frame, or kDistantFuture.
+    TimePoint confirmation_time = kDistantFuture;
+  };
+
+  absl::InlinedVector<Route, 2> routes_;
+};
+
+}  // namespace localemix

@@ -62,11 +62,11 @@ void DelayEstimator::FollowSlowerRoute() {
   // The route has changed in interval 2 if all later delays exceed those before it, by more than
   // they vary.
   constexpr size_t kChangeIndex = 2;
-  if (interval_count_ <= 2 * kChangeIndex) return;
+  if (interval_count_ <= kChangeIndex + 1) return;
   const auto [floor, ceiling] =
       std::pair(std::min(minima_[0], minima_[1]), std::max(maxima_[0], maxima_[1]));
-  if (floor - std::max(maxima_[3], maxima_[4]) <= kJitterConfig.min_route_change + ceiling - floor)
-    return;
+  const Duration earlier_maximum = std::max(maxima_[3], maxima_[interval_count_ > 4 ? 4 : 3]);
+  if (floor - earlier_maximum <= kJitterConfig.min_route_change + ceiling - floor) return;
   minima_[kChangeIndex] = floor;
   maxima_[kChangeIndex] = std::max(maxima_[kChangeIndex], floor);
   for (size_t index = kChangeIndex + 1; index < interval_count_; ++index) {

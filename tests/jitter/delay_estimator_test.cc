@@ -135,6 +135,13 @@ TEST_F(DelayEstimatorTest, ReturnsAtOnceAfterADetour) {
   ExpectSteadyEstimate(kBaseDelay);
 }
 
+TEST_F(DelayEstimatorTest, ReturnsAtOnceAfterADetourThatFollowsTheFirstInterval) {
+  SendPackets(240ms, MakeSteadyLink());
+  SendPackets(1500ms, MakeSteadyLink(200ms));
+  SendPackets(20ms, MakeSteadyLink());
+  ExpectSteadyEstimate(kBaseDelay);
+}
+
 TEST_F(DelayEstimatorTest, ReturnsSoonAfterADetourWithAVaryingDelay) {
   SendPackets(5s, MakeSteadyLink());
   for (const Duration delay : {160ms, 150ms, 100ms}) SendPackets(220ms, MakeSteadyLink(delay));

@@ -51,6 +51,11 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
     scheduler_.ObserveDelay(now, arrival - local_stamp + std::min(lag, kMaxSteadyLag),
                             clock.GetRoundTrip() / 2);
   }
+  if (const Duration span = newest_start_ - received.local_start; span <= kFrameDuration)
+    reorder_span_ = std::max(reorder_span_, span);
+  // Jitter that exceeds the span by more than the shortest mix has kept the order, as stalls do.
+  const bool has_stalls = scheduler_.GetJitterDepth() > reorder_span_ + 3 * kSlotDuration;
+  reorder_buffer_.SetReorderSpan(has_stalls ? reorder_span_ : 0us);
 
   TimePoint deadline = std::clamp(local_stamp + scheduler_.GetTargetDelay(),
                                   now + kMinReorderTimeout, now + kMaxReorderTimeout);

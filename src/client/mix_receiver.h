@@ -43,6 +43,7 @@ class MixReceiver {
   SpeakerMonitor monitor_;
   CompletenessMonitor completeness_;
   RefusalReporter refusals_{observer_};
+  Duration reorder_span_{};  // The most, up to a frame, by which an emission has been overtaken.
   TimePoint newest_start_ = kDistantPast;  // Of any emission.
   bool has_skipped_emissions_ = false;     // Since the last one that was played.
   uint32_t newest_token_ = 0;

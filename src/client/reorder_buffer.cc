@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "jitter/jitter_config.h"
+
 namespace localemix {
 namespace {
 
@@ -40,6 +42,10 @@ TimePoint ReorderBuffer::Poll(TimePoint now) {
   while (!held_.empty()) {
     TimePoint deadline = kDistantFuture;
     for (const HeldEmission& held : held_) deadline = std::min(deadline, held.deadline);
+    if (held_.back().position.token == next_.token &&
+        std::chrono::abs(held_.back().emission.mixer_start - held_.front().emission.mixer_start) <
+            reorder_span_)
+      deadline += kJitterConfig.max_depth;
     if (!IsNext(held_.front().position) && now < deadline && held_.size() < kMaxHeldEmissions)
       return deadline;
     OutputFirstHeld(now);

@@ -44,6 +44,9 @@ class ReorderBuffer {
   uint32_t GetToken() const { return next_.token; }
   // Whether an emission may be missing before the one that was output last.
   bool HasSkippedEmissions() const { return has_skipped_emissions_; }
+  // A stall can hold an emission that its successors have just overtaken. So a gap outlasts their
+  // deadlines, by at most JitterConfig::max_depth, until their start times cover `span`.
+  void SetReorderSpan(Duration span) { reorder_span_ = span; }
 
  private:
   struct Position {
@@ -71,6 +74,7 @@ class ReorderBuffer {
   Position next_;
   Position token_end_;
   Position output_end_;  // Follows the last output. Unlike `next_`, it never skips.
+  Duration reorder_span_{};
   bool has_skipped_emissions_ = false;
   std::vector<HeldEmission> held_;  // In order.
 };

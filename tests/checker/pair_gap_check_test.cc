@@ -35,6 +35,24 @@ TEST_F(ArrivalCheckTest, AcceptsFrameThatReachedOnlyAnotherMixer) {
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
+TEST_F(ArrivalCheckTest, AcceptsFrameOfASecondUplinkOnlyIfItHasFewerCopies) {
+  for (PlayedMix& mix : mixes) {
+    for (MixedFrame& frame : mix.frames) frame.entry.path = 1;
+  }
+  const auto set_earlier_copy_count = [&](uint8_t count) {
+    for (CapturedFrame& frame : frames) frame.copy_count = frame.capture_time < 4s ? count : 1;
+  };
+  const auto has_violation = [&] { return FindViolations().contains("pair_gap/arrived_in_time"); };
+  set_earlier_copy_count(2);
+  EXPECT_TRUE(has_violation());
+  for (SentEmission& emission : emissions) {
+    if (emission.listener_id == kSpeaker) emission.mixer_id = NodeId{2};
+  }
+  EXPECT_FALSE(has_violation());
+  set_earlier_copy_count(1);
+  EXPECT_TRUE(has_violation());
+}
+
 TEST_F(ArrivalCheckTest, AcceptsFrameBeforeATeleportOnlyIfItsPositionIsStale) {
   const auto has_violation = [&] { return FindViolations().contains("pair_gap/arrived_in_time"); };
   arrivals = {{{0s, kEndTime}, kMixAge - 1ms}};

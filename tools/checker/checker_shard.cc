@@ -119,6 +119,8 @@ void CheckerShard::AddEvidence(const CapturedFrame& frame) {
     history.spurts.push_back({time, time});
   }
   history.uplink_copy_count += frame.copy_count;
+  if (frame.copy_count < std::exchange(history.last_copy_count, frame.copy_count))
+    history.copy_reduction_times.push_back(time);
   if (frame.copy_count > 0 && frame.dropped_copy_count >= frame.copy_count) {
     history.lost_captures.push_back(time);
   }

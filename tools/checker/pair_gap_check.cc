@@ -40,7 +40,14 @@ std::optional<Duration> BoundUplinkArrival(const RunFacts& facts, const PairAudi
   const auto affects_route = [&](const FaultSpan& span) {
     return span.times.Overlaps(flight) && route.PassesTarget(span.fault);
   };
-  if (DecodePath(path).size() > 1 || speaker.trace->jitter >= kFrameDuration ||
+  // Unlike the lease holder, a second uplink may be the mixer that no longer gets a copy.
+  const bool may_lack_copy =
+      speaker.history.FindLeaseHolder(flight.start) !=
+          pair.listener->history.FindLeaseHolder(flight.start) &&
+      !FindTimes(speaker.history.copy_reduction_times,
+                 Interval{flight.start, flight.start}.Widen(kCaptureTolerance))
+           .empty();
+  if (may_lack_copy || DecodePath(path).size() > 1 || speaker.trace->jitter >= kFrameDuration ||
       !FindTimes(speaker.history.dropped_uplink_times, send_times).empty() ||
       std::ranges::any_of(facts.GetFaults(), affects_route))
     return std::nullopt;

@@ -99,6 +99,8 @@ struct PlayerHistory {
   std::vector<Duration> lost_captures;  // Every uplink copy was dropped.
   std::vector<Duration> dropped_uplink_times;
   uint64_t uplink_copy_count = 0;
+  std::vector<Duration> copy_reduction_times;  // Of frames with fewer copies than the previous one.
+  uint8_t last_copy_count = 0;                 // Only its shard needs it.
 
   std::vector<EmissionRun> emission_runs;
   IntervalList output_times;  // Of keepalives and mixes.
@@ -117,7 +119,7 @@ struct PlayerHistory {
   LOCALEMIX_FIELDS(id, spurts, lost_captures, dropped_uplink_times, uplink_copy_count,
                    emission_runs, output_times, play_times, played_duration, pairs, notices,
                    teleport_conflicts, owner_states, failover_times, join_refusals, delayed_mixes,
-                   uplink_changes, releases)
+                   uplink_changes, releases, copy_reduction_times)
 
   // Returns an empty history for a speaker who was never in a mix.
   const PairHistory& GetPair(PlayerId speaker_id) const;

@@ -44,18 +44,15 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
   if (emission.fencing_token > newest_token_) {
     newest_token_ = emission.fencing_token;
     token_time_ = now;
+    newest_stamp_ = kDistantPast;
     scheduler_.SwitchMixer(clock.GetRoundTrip() / 2);
   }
   newest_start_ = std::max(newest_start_, received.local_start);
   if (emission.fencing_token == newest_token_) {
+    UpdateReorderSpan(now, downlink.timing.stamp);
     scheduler_.ObserveDelay(now, arrival - local_stamp + std::min(lag, kMaxSteadyLag),
                             clock.GetRoundTrip() / 2);
   }
-  if (const Duration span = newest_start_ - received.local_start; span <= kFrameDuration)
-    reorder_span_ = std::max(reorder_span_, span);
-  // Jitter that exceeds the span by more than the shortest mix has kept the order, as stalls do.
-  const bool has_stalls = scheduler_.GetJitterDepth() > reorder_span_ + 3 * kSlotDuration;
-  reorder_buffer_.SetReorderSpan(has_stalls ? reorder_span_ : 0us);
 
   TimePoint deadline = std::clamp(local_stamp + scheduler_.GetTargetDelay(),
                                   now + kMinReorderTimeout, now + kMaxReorderTimeout);
@@ -68,6 +65,17 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
     deadline = std::max(deadline, token_time_ + kPredecessorTimeout);
   }
   reorder_buffer_.InsertEmission(now, received, deadline);
+}
+
+void MixReceiver::UpdateReorderSpan(TimePoint now, TimePoint stamp) {
+  newest_stamp_ = std::max(newest_stamp_, stamp);
+  if (now > reorder_time_ + kJitterConfig.reorder_memory) reorder_span_ = {};
+  // A shorter span is inside one burst of the mixer, and a longer one is a change of route.
+  if (const Duration span = newest_stamp_ - stamp; span > kSlotDuration && span <= kFrameDuration) {
+    reorder_span_ = std::max(reorder_span_, span);
+    reorder_time_ = now;
+  }
+  reorder_buffer_.SetReorderSpan(reorder_span_ - kSlotDuration / 2);  // Mixes start on slots.
 }
 
 TimePoint MixReceiver::Poll(TimePoint now) {

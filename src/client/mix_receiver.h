@@ -35,6 +35,7 @@ class MixReceiver {
   uint32_t GetOverBudgetCount() const { return monitor_.GetOverBudgetCount(); }
 
  private:
+  void UpdateReorderSpan(TimePoint now, TimePoint stamp);
   void PlayEmission(TimePoint now, const ReceivedEmission& emission);
 
   ClientObserver& observer_;
@@ -43,7 +44,9 @@ class MixReceiver {
   SpeakerMonitor monitor_;
   CompletenessMonitor completeness_;
   RefusalReporter refusals_{observer_};
-  Duration reorder_span_{};  // The most, up to a frame, by which an emission has been overtaken.
+  TimePoint newest_stamp_ = kDistantPast;  // Under `newest_token_`, on its mixer's clock.
+  Duration reorder_span_{};  // The most by which an emission has lately been overtaken.
+  TimePoint reorder_time_ = kDistantPast;
   TimePoint newest_start_ = kDistantPast;  // Of any emission.
   bool has_skipped_emissions_ = false;     // Since the last one that was played.
   uint32_t newest_token_ = 0;

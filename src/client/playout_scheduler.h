@@ -32,7 +32,6 @@ class PlayoutScheduler {
 
   // From a mix's start time to its play time, when the timeline leaves the choice.
   Duration GetTargetDelay() const;
-  Duration GetJitterDepth() const { return estimator_.GetRepeatedDepth(); }
   // What the jitter requires beyond the one-way delay. It excludes the margin, which yields to any
   // pair that needs the time.
   Duration GetBufferDepth() const { return estimator_.GetRequiredDelay() - one_way_delay_; }

@@ -32,8 +32,6 @@ class DelayEstimator {
   Duration GetPreferredDelay(Duration margin = kJitterConfig.full_margin) const {
     return std::max(stall_delay_, median_maximum_ + margin);
   }
-  // How far recent delays have repeatedly exceeded the lowest one.
-  Duration GetRepeatedDepth() const { return repeated_delay_ - floor_; }
   // Of the last two intervals.
   Duration GetRecentMaximum() const {
     return std::max(maxima_[0], maxima_[interval_count_ > 1 ? 1 : 0]);

@@ -16,6 +16,8 @@ struct JitterConfig {
   float min_recurrence = 1.25F;
   // A packet that is faster than all recent ones by this much has taken a new route.
   Duration min_route_change = 2ms;
+  // A client expects reordering for this long after it has last seen any.
+  Duration reorder_memory = 60s;
 
   // Each buffer's margin for a pair with no spare delay. It covers timer error and clock drift.
   Duration min_margin = 750us;

@@ -66,26 +66,22 @@ TEST_F(MixReceiverTest, PlaysAReorderedBurstAfterAMixerStall) {
   }
 }
 
-TEST_F(MixReceiverTest, WaitsForAnOvertakenMixOnlyOnALinkThatReordersAndStalls) {
-  // Mix `sequence_ + 1` arrives on time, and its predecessor `lateness` afterwards.
-  const auto receive_swapped_mixes = [&](Duration lateness) {
-    now_ += 2 * kFrameDuration;
+TEST_F(MixReceiverTest, WaitsThroughAStallForAnOvertakenMixOnlyOnALinkThatReorders) {
+  // Returns whether a mix is played that arrives `stall` after its successor.
+  const auto receive_overtaken_mix = [&](Duration stall) {
+    for (int index = 0; index < 50; ++index) ReceiveMix(0ms, 0ms);
+    now_ += kFrameDuration + 5ms;
     const TimePoint stamp = now_ - 10ms;
     ReceivePacket(sequence_ + 1, stamp, 0ms, 0ms);
-    receiver_.Poll(now_ += lateness);
-    ReceivePacket(sequence_, stamp - kFrameDuration, 0ms, 0ms);
+    receiver_.Poll(now_ += stall);
+    ReceivePacket(sequence_, stamp - 5ms, 0ms, 0ms);
     sequence_ += 2;
-    for (Duration offset = kFrameDuration; offset <= lateness; offset += kFrameDuration)
-      ReceivePacket(sequence_++, stamp + offset, 0ms, 0ms);
-    for (int index = 0; index < 40; ++index) ReceiveMix(0ms, 0ms);
+    return std::ranges::count(played_sequences_, sequence_ - 2) == 1;
   };
-  for (int index = 0; index < 50; ++index) ReceiveMix(0ms, 0ms);
-  receive_swapped_mixes(40ms);
-  EXPECT_EQ(played_sequences_.size(), sequence_ - 1);
-  receive_swapped_mixes(40ms);
-  const size_t skipped_count = sequence_ - played_sequences_.size();
-  receive_swapped_mixes(120ms);
-  EXPECT_EQ(played_sequences_.size(), sequence_ - skipped_count);
+  EXPECT_FALSE(receive_overtaken_mix(40ms));
+  EXPECT_TRUE(receive_overtaken_mix(80ms));
+  now_ += 2min;
+  EXPECT_FALSE(receive_overtaken_mix(160ms));
 }
 
 }  // namespace

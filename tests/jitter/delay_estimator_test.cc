@@ -144,8 +144,9 @@ TEST_F(DelayEstimatorTest, ReturnsAtOnceAfterADetourThatFollowsTheFirstInterval)
 
 TEST_F(DelayEstimatorTest, ReturnsSoonAfterADetourWithAVaryingDelay) {
   SendPackets(5s, MakeSteadyLink());
-  for (const Duration delay : {160ms, 150ms, 100ms}) SendPackets(220ms, MakeSteadyLink(delay));
-  SendPackets(700ms, MakeSteadyLink());
+  const Link jittery_link = MakeJitteryLink(100ms);
+  SendPackets(1500ms, [&](Duration time) { return 50ms + jittery_link(time); });
+  SendPackets(800ms, MakeSteadyLink());
   ExpectSteadyEstimate(kBaseDelay);
 }
 

@@ -162,6 +162,26 @@ arrivals on the simulated wire. In 16, the position was stale, just before a tel
 `incomplete`. The checker now computes that staleness. Of those seeds, three of `--random-conditions` still fail. In 10009583 and
 10008606, the listener gets no mix for half a second; 10000679 was not traced.
 
+A later sweep had 23 such seeds. [stale-frames.md](stale-frames.md) has the 16 that concern teleports. Two were a release to a throttled
+successor. In conditions 50007257 the frame never took the route that the checker assumed: its speaker skipped that second uplink for three frames.
+
+**Buffers that stayed too deep** (faults 50009163, 50018158, 50027784; probably conditions 50008650). After a detour ended, frames waited 110 to
+240 ms, until the pair had separated or the client's deadline had passed. A detour of three intervals counted as recurring jitter for 2 s. One that began
+after a stream's first interval was not recognised as a route at all. The estimator now leaves out a whole excursion once it has ended. Without
+its two edge intervals, the buffer shrank in two stages and kept a few milliseconds. The first 0.5 s after a faster route remain exposed.
+
+**Mixes that the client skipped** (`wifi`, 3,000 players, seed 51, both cases). We suspected the mixer, but it had mixed both frames. Jitter let a 5 ms mix pass
+just before a stall that held its predecessor. The trace of `wifi` with 300 players, 30 s and seed 51 reproduces that once every `jitter_ms` is 6 to 19.
+
+| The client waits until a mix arrives that cannot have overtaken the missing one | `pair_gap` | Glitches |
+|---|---|---|
+| Never | 6 | 14.3 |
+| On links whose delays vary by more than their reordering explains | 2 | 15.7 |
+| **On links that have reordered in the last minute** | 0 | 15.7 |
+
+With these and the teleport changes together (600 players, 40 s, seed 1), `world` has 0.745 glitches against 0.750, and `wifi` 20.7 against 20.6.
+Missed pairs do not change.
+
 ## Not built
 
 - Announcing silent players to nearby listeners' mixers would avoid that event. But the mix length would then tell a client

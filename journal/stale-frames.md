@@ -60,3 +60,24 @@ In conditions 50007722, a pair stood under 5 cm inside the range and heard nothi
 first mix of a spurt waited 15 ms more as a margin, so the range shrank by 0.1 m. The omitted frame left the listener silent, and every later
 frame repeated this. The wait now ends before the pose is stale. While another voice sets the phase of the mixes, such a pair can
 still be omitted, with a notice. Shorter mixes for it were not tried: they would cost packets on every route of about 190 ms.
+
+## Confirmations that lapsed without a stall
+
+16 seeds of a simulated sweep dropped a frame that had arrived in time, because its speaker might have teleported.
+
+| Cause | Seeds (conditions, unless marked) | Change |
+|---|---|---|
+| An overtaken frame postponed the sender's next confirmation, but the receiver counted only the newest frame, and only its ingress | 50000404, 50001461, 50003492, 50003940, 50007117, 50007315, 50009021, 50009622 | Every copy confirms its own route. A frame needs a confirmed route among the first two that delivered it |
+| One outage after a lasting delay made a peer link count as congested. It bundled for 40 ms, twice a confirmation's validity | 50000471, 50007408, 50008387; faults 50011633, 50029705 | Congestion needs three separate losses |
+| After a teleport, a frame used its own stale pose, although a fresh one from before the teleport was buffered | 50000323, 50003476, 50009355 | The newest pose that the speed limit connects to it |
+
+The bundling was inferred from arrivals 40 ms apart and hold times of up to 34 ms. Rejected on paper:
+
+- Confirmations from any route: a slower one hides a marker that is overdue on the frame's own.
+- A validity of 60 ms: a stall would then delay a teleport by as much.
+- Exempting confirmations from bundling: a full queue makes every route long, so nothing would be bundled. A long route with
+  lasting loss therefore still loses stale frames.
+
+The false congestion had hidden a fault of the reliable channels. An acknowledgement was credited to a second, spurious retransmission, and the
+whole window was sent again. The snapshot test failed at 13 of 31 start times. Crediting only the first retransmission fixed that, but slowed the repair
+after an outage. Ignoring confirmations within half of the lowest round trip passes both, at 201 of 201 start times.

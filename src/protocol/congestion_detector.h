@@ -26,6 +26,8 @@ class CongestionDetector {
   }
 
   bool IsCongested(TimePoint now) const { return now < congestion_end_; }
+  // Whether the latest round trip was far above the lowest.
+  bool HasQueue() const { return queue_start_ != kDistantFuture; }
 
  private:
   struct Config {

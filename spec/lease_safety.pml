@@ -22,10 +22,11 @@ typedef Token {
   byte attachment;
   byte rank;           /* The value by which the token's mixes are ordered. */
   bool is_conditional;
-  bool is_renewable;   /* It is in LeaseGrantor::tokens_. */
+  bool is_renewable;   /* It is neither superseded nor marked as released. */
   byte expiry;         /* The client's bound. */
   /* Messages. */
   byte granted;        /* The longest grant. */
+  byte predecessors;   /* The tokens whose expiry its grants wait for, as a bit set. */
   byte offered;        /* The successor tokens offered to the holder, as a bit set. */
   byte released_to;    /* The successor that the release names. */
   bool is_announced    /* A mix or a plan was sent under the token. */
@@ -53,8 +54,9 @@ byte i, count;
 byte a, t; /* The attachment and the token that a step acts on. */
 
 #define IS_UNRELEASED(a) (holders[a].token > holders[a].released_token)
-#define IS_ACTIVE(a) (IS_UNRELEASED(a) && (!tokens[holders[a].token].is_conditional || \
-                                           holders[a].token == holders[a].activated_token))
+#define IS_ACTIVE(a) (IS_UNRELEASED(a) && tokens[holders[a].token].predecessors == 0 && \
+                      (!tokens[holders[a].token].is_conditional || \
+                       holders[a].token == holders[a].activated_token))
 #define CAN_EMIT(a) (IS_ACTIVE(a) && holders[a].not_after > 0)
 #define CAN_REDIRECT(a) (IS_ACTIVE(a) || (!RULE(3) && IS_UNRELEASED(a)))
 #define CAN_ISSUE(a) (last_token < TOKEN_COUNT && a >= first_attachment && a <= next_attachment)
@@ -76,7 +78,10 @@ inline check_emitters() {
 inline advance_time() {
   for (i : 1 .. TOKEN_COUNT) {
     DECREMENT(tokens[i].expiry);
-    DECREMENT(tokens[i].granted)
+    DECREMENT(tokens[i].granted);
+    /* A mixer may learn of an expiry as soon as it occurs. `count` is the set of unexpired tokens. */
+    tokens[i].predecessors = tokens[i].predecessors & count;
+    count = count | (tokens[i].granted > 0 -> BIT(i) : 0)
   }
   for (i : 0 .. ATTACHMENT_COUNT - 1) { DECREMENT(holders[i].not_after) }
   DECREMENT(start_wait)
@@ -98,27 +103,21 @@ inline issue_token() {
   tokens[last_token].is_renewable = true
 }
 
-/* Without rule 6, the client waits for the current holder only. */
-inline attempt_failover() {
-  count = 0;
-  for (i : 1 .. last_token) {
-    count = count + (tokens[i].expiry > 0 && tokens[i].attachment != a &&
-                     (RULE(6) || i == holder_token))
+/* A grant after the client's own wait is a deferred grant without predecessors. Without rule 6,
+ * only the current holder is a predecessor. Without rule 13, the mixer ignores them. */
+inline start_failover() {
+  issue_token();
+  for (i : 1 .. last_token - 1) {
+    if
+    :: tokens[i].expiry > 0 && tokens[i].granted > 0 && tokens[i].attachment != a &&
+       (RULE(6) || i == holder_token) && RULE(13) ->
+       tokens[last_token].predecessors = tokens[last_token].predecessors | BIT(i)
+    :: else
+    fi;
+    tokens[i].is_renewable = tokens[i].is_renewable && !RULE(4)
   }
-  if
-  :: count == 0 ->
-     issue_token();
-     holder_token = last_token;
-     successor_token = 0;
-     for (i : 1 .. last_token - 1) {
-       tokens[last_token].expiry = MAX(tokens[last_token].expiry, tokens[i].expiry)
-     }
-     if
-     :: RULE(4) -> forget_tokens_through(last_token - 1)
-     :: else
-     fi
-  :: else
-  fi
+  holder_token = last_token;
+  successor_token = 0
 }
 
 inline renew_token(duration) {
@@ -159,7 +158,7 @@ inline restart_mixer() {
 
 inline run_client_step() {
   if
-  :: d_step { t == 1 && CAN_ISSUE(a) && start_wait == 0 -> attempt_failover() }
+  :: d_step { t == 1 && CAN_ISSUE(a) && start_wait == 0 -> start_failover() }
   :: d_step {
        t == holder_token && CAN_ISSUE(a) && a != tokens[t].attachment ->
        issue_token();

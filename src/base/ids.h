@@ -14,6 +14,7 @@ enum class SiteId : uint8_t {};         // A city with mixers. Below kMaxSites.
 enum class Epoch : uint64_t {};         // A version of the locale map. 0 is the empty map.
 enum class ConnectionId : uint64_t {};  // Picked by the client; in the clear in every packet.
 enum class AttachmentId : uint64_t {};  // Picked by the mixer; stamps and grants die with it.
+enum class ClockId : uint64_t {};       // A server's monotonic clock. Differs at every start.
 
 inline constexpr NodeId kNoNode{0};
 inline constexpr size_t kMaxSites = 32;

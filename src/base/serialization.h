@@ -92,7 +92,8 @@ class Writer {
 
   // Appends `size` bytes with no length prefix.
   void WriteRaw(const void* data, size_t size) {
-    if (size > 0 && size_ + size <= buffer_.size()) std::memcpy(&buffer_[size_], data, size);
+    if (size > 0 && size_ < buffer_.size() && size <= buffer_.size() - size_)
+      std::memcpy(&buffer_[size_], data, size);
     size_ += size;
   }
 

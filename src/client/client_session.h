@@ -25,6 +25,7 @@ struct ClientSession {
   Pose pose;
   TimePoint pose_time{};
   bool is_joining = true;
+  bool is_distant = false;  // Every mixer is beyond kDistantRoundTrip.
   bool was_referred = false;
   // From then on, a mixer has announced this login, and the client has probed those it cannot
   // reach.

@@ -93,6 +93,7 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
       now + (is_steady ? kConfig.steady_update_interval : kConfig.transition_update_interval);
 
   nearest_round_trip_ = prober_.GetNearestRoundTrip().value_or(0us);
+  session_.is_distant = nearest_round_trip_ > kDistantRoundTrip;
   // The fastest probe may still have had a part of the jitter.
   grantor_.SetNearestRoundTrip(nearest_round_trip_ - session_.access.GetJitterBound() / 4);
 
@@ -138,6 +139,8 @@ Uplink LeaseCoordinator::MakeUplink(TimePoint now, const MixerLink& link, TimePo
     // The first grant runs from the decision, however old its stamp is.
     const Duration stamp_age = std::max(grant_time_ - stamp.arrival, expected_age);
     uplink.grant = grantor_.RenewToken(now, holder_.token, stamp, stamp_age + duration);
+    renewal_round_trip_ = std::max(link.GetClock().GetRoundTrip(),
+                                   link.GetClock().GetLatestRoundTrip() - link.GetJitterBound());
     if (uplink.grant && !has_emitted_) uplink.grant->watermark = watermark;
   } else if (successor_.Matches(link) && !is_recovering_) {
     uplink.grant = grantor_.RenewToken(now, successor_.token, stamp, expected_age + duration);
@@ -256,9 +259,13 @@ bool LeaseCoordinator::IsSlowToEvacuate(TimePoint now, const MixerLink& holder) 
 }
 
 TimePoint LeaseCoordinator::GetFailureTime() const {
-  if (FindHolder() == nullptr) return kDistantPast;
-  return emission_time_ + kClientTiming.failure_timeout + session_.access.GetJitterBound() +
-         session_.access.GetLossAllowance();
+  const MixerLink* holder = FindHolder();
+  if (holder == nullptr) return kDistantPast;
+  // A holder sends keepalives before its first emission is due.
+  const TimePoint keepalive_time =
+      std::max(holder->GetClock().GetNewestArrival(), grant_time_ + grant_round_trip_);
+  return std::min(emission_time_, keepalive_time) + kClientTiming.failure_timeout +
+         session_.access.GetJitterBound() + session_.access.GetLossAllowance();
 }
 
 bool LeaseCoordinator::IsHolderSuspect(TimePoint now) const {
@@ -313,7 +320,7 @@ void LeaseCoordinator::AdvanceHandover(TimePoint now) {
   }
   if (!successor_.Matches(*target)) {
     successor_ = {target->GetConnectionId(), target->GetMixer().id,
-                  grantor_.IssueConditionalToken(target->GetAttachmentId())};
+                  grantor_.IssueConditionalToken(target->GetGrantee())};
     target->RequestPacket();
     offered_redirect_.reset();
   } else if (CanOfferHandover(holder, *target) && offered_redirect_ != plan_.redirect_count) {
@@ -343,6 +350,15 @@ void LeaseCoordinator::CompleteHandover(TimePoint now, const MixerLink& successo
   RequestUpdate();
 }
 
+TimePoint LeaseCoordinator::GetGrantTime(const MixerLink& target) const {
+  // With a nearer holder, the client would gain little and fail over after shorter pauses.
+  const Duration lead_time = renewal_round_trip_ > kDistantRoundTrip
+                                 ? std::min(renewal_round_trip_, target.GetClock().GetRoundTrip())
+                                 : 0us;
+  return std::max(grantor_.GetEarliestGrantTime(target.GetGrantee()) - lead_time,
+                  grantor_.GetEarliestDeferredGrantTime(target.GetGrantee()));
+}
+
 TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
   // Any mixer that answers may get the next token, the suspect holder last (rule 10).
   MixerLink* holder = FindHolder();
@@ -350,8 +366,7 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
   if (!selector_.CanTakeOver(now, target)) target = standby != nullptr ? standby : holder;
   if (!selector_.CanTakeOver(now, target)) return kDistantFuture;
 
-  TimePoint grant_time = std::max(grantor_.GetEarliestGrantTime(target->GetAttachmentId()),
-                                  session_.announcement_time);
+  TimePoint grant_time = std::max(GetGrantTime(*target), session_.announcement_time);
   if (target == holder)
     grant_time = std::max(grant_time, emission_time_ + GetLeaseDuration(*holder));
   bool is_attaching = false;
@@ -365,16 +380,20 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
   if (!session_.is_joining && target->GetMixer().id != holder_.mixer_id) {
     ++failover_count_;
     session_.access.ResetLossRate();
+    // A search that began with a second failure would add a round trip to the gap.
+    if (session_.is_distant) selector_.RecordRepeatedFailure(now);
     gap_time_ = now;
   }
   // The standby has room, so the overload was the holder's alone.
   if (holder != nullptr && HasFallenBehind(now, *holder)) session_.throttle_end = kDistantPast;
   holder_ = {target->GetConnectionId(), target->GetMixer().id,
-             grantor_.IssueUnconditionalToken(now, target->GetAttachmentId())};
+             grantor_.IssueUnconditionalToken(now, target->GetGrantee())};
   successor_ = predecessor_ = {};
   grant_time_ = now;
   grant_round_trip_ = target->GetRoundTrip();
-  emission_time_ = target->PredictFirstEmission(now);
+  // A mixer that has no stamp of its predecessor cannot use a deferred grant.
+  emission_time_ = target->PredictFirstEmission(
+      std::max(now, grantor_.GetEarliestGrantTime(target->GetGrantee())));
   if (session_.is_joining) join_end_time_ = emission_time_ + kConfig.min_service_time;
   has_emitted_ = false;
   offered_redirect_.reset();

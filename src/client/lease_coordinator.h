@@ -88,6 +88,8 @@ class LeaseCoordinator {
   MixerLink* SelectSuccessor(TimePoint now);
   void AdvanceHandover(TimePoint now);
   void CompleteHandover(TimePoint now, const MixerLink& successor);
+  // Up to a round trip before the client knows that a distant holder's lease has expired.
+  TimePoint GetGrantTime(const MixerLink& target) const;
   // Returns when to try again.
   TimePoint AttemptFailover(TimePoint now, MixerLink* standby);
 
@@ -108,7 +110,8 @@ class LeaseCoordinator {
   TimePoint grant_time_ = kDistantPast;
   // Of the first emission after a silence of over a round trip under one token.
   TimePoint resume_time_ = kDistantPast;
-  Duration grant_round_trip_{};  // To the holder, when it got the lease.
+  Duration grant_round_trip_{};    // To the holder, when it got the lease.
+  Duration renewal_round_trip_{};  // Likewise at the last renewal, without jitter and backlog.
   TimePoint join_end_time_ = kDistantPast;
   TimePoint gap_time_;  // Of the client's start, or of the last failover or evacuation.
   TimePoint evacuation_time_ = kDistantPast;  // When the holder asked for the current evacuation.

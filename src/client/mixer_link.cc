@@ -142,7 +142,10 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
     session_.SendHello(now, mixer_.address, connection_id_, request);
     return;
   }
-  ControlBuffer control_buffer;
+  ControlBuffer control_storage;
+  const MutableByteView control_buffer =
+      MutableByteView(control_storage)
+          .subspan(uplink.grant ? GetSerializedSize(uplink.grant->predecessors) : 0);
   uplink.timing = clock_.MakeTiming(send_time_);
   uplink.role = role_;
   uplink.voice = voice_.GetFrame(send_time_, clock_.GetNewestEcho());
@@ -180,6 +183,7 @@ void MixerLink::SendClosingPackets(TimePoint now) {
 
 void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
   attachment_id_ = *reply.attachment_id;
+  clock_id_ = reply.clock_id;
   mixer_.id = reply.mixer_id;
   mixer_.site = reply.site;
   readiness_ = Readiness::Pack(false, reply.partition_sites);

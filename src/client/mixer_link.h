@@ -4,6 +4,7 @@
 
 #include "client/client_session.h"
 #include "client/voice_repeater.h"
+#include "lease/lease_grantor.h"
 #include "protocol/control_channel.h"
 
 namespace localemix {
@@ -18,6 +19,7 @@ class MixerLink {
   ConnectionId GetConnectionId() const { return connection_id_; }
   bool IsAttached() const { return channel_.has_value(); }
   AttachmentId GetAttachmentId() const { return attachment_id_; }
+  Grantee GetGrantee() const { return {attachment_id_, mixer_.id, clock_id_}; }
   const ClockSync& GetClock() const { return clock_; }
   // By how much a round trip can exceed the lowest one.
   Duration GetJitterBound() const {
@@ -106,6 +108,7 @@ class MixerLink {
   TimePoint attach_time_ = kDistantFuture;
   Duration eviction_delay_{};  // From `attach_time_` until an emission can arrive.
   AttachmentId attachment_id_{};
+  ClockId clock_id_{};
   std::optional<SecureChannel> channel_;
   VoiceRepeater voice_;
 };

@@ -37,7 +37,7 @@ MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& r
   MixerLink* standby = FindDefaultLink(now, request);
   const bool awaits_handshake = request.is_joining && request.holder == nullptr &&
                                 (standby == nullptr || !standby->IsAttached());
-  if (awaits_handshake && request.needs_grant) {
+  if (awaits_handshake && (request.needs_grant || session_.is_distant)) {
     if (MixerLink* attached = FindBestLink(now, request)) standby = attached;
   }
   // A join has already used half of the longest permitted gap, so it waits for no overdue packet.
@@ -48,15 +48,16 @@ MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& r
       !awaits_handshake ||
       now >= start_time_ + 2 * (prober_.GetNearestRoundTrip().value_or(kMaxLeaseDuration) +
                                 session_.access.GetJitterBound());
-  if (request.needs_grant && !is_suitable && is_handshake_due) RecordRepeatedFailure(now);
+  const bool needs_replacement = request.needs_grant && !is_suitable && is_handshake_due;
+  if (needs_replacement) RecordRepeatedFailure(now);
 
   const MixerLink* first_choice = request.holder != nullptr ? request.holder : standby;
   const bool is_isolated = first_choice != nullptr && first_choice->IsIsolated();
   if (IsFailingRepeatedly(now) || (is_isolated && (!is_suitable || standby->IsStarved()))) {
     OpenCandidateLinks(now, request, kSearchCandidateCount);
     standby = FindBestLink(now, request);
-  } else if (standby != nullptr && standby->IsStarved() &&
-             (request.needs_grant || request.is_joining)) {
+  } else if (needs_replacement || (standby != nullptr && standby->IsStarved() &&
+                                   (request.needs_grant || request.is_joining))) {
     // The cause may be overload, which a wider search would add to.
     OpenCandidateLinks(now, request, kJoinCandidateCount);
     standby = FindBestLink(now, request);

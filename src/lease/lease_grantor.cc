@@ -4,27 +4,35 @@
 
 namespace localemix {
 
-TimePoint LeaseGrantor::GetEarliestGrantTime(AttachmentId attachment) const {
-  TimePoint earliest = first_grant_time_;
+TimePoint LeaseGrantor::ComputeGrantTime(const Grantee& grantee, size_t count) const {
+  std::vector<TimePoint> expiries(count + 1, kDistantPast);
   for (const IssuedToken& issued : tokens_) {
-    if (issued.attachment != attachment) earliest = std::max(earliest, issued.expiry);
+    if (issued.grantee != grantee) expiries.push_back(issued.expiry);
   }
-  return earliest;
+  std::ranges::sort(expiries, std::greater{});
+  return std::max(first_grant_time_, expiries[count]);
 }
 
-uint32_t LeaseGrantor::IssueUnconditionalToken(TimePoint now, AttachmentId attachment) {
-  LOCALEMIX_CHECK(now >= GetEarliestGrantTime(attachment));
-  // Until the new token arrives, `attachment` may go on emitting under one of its older tokens.
-  TimePoint expiry = kDistantPast;
-  for (const IssuedToken& issued : tokens_) expiry = std::max(expiry, issued.expiry);
-  tokens_ = {{{.fencing_token = ++last_token_, .not_after = kDistantPast}, attachment, expiry}};
+TimePoint LeaseGrantor::GetEarliestGrantTime(const Grantee& grantee) const {
+  return ComputeGrantTime(grantee, 0);
+}
+
+TimePoint LeaseGrantor::GetEarliestDeferredGrantTime(const Grantee& grantee) const {
+  return ComputeGrantTime(grantee, kMaxPredecessors);
+}
+
+uint32_t LeaseGrantor::IssueUnconditionalToken(TimePoint now, const Grantee& grantee) {
+  LOCALEMIX_CHECK(now >= GetEarliestDeferredGrantTime(grantee));
+  std::erase_if(tokens_, [&](const IssuedToken& issued) { return issued.expiry <= now; });
+  tokens_.push_back({{.fencing_token = ++last_token_, .not_after = kDistantPast}, grantee});
+  unconditional_token_ = last_token_;
   return last_token_;
 }
 
-uint32_t LeaseGrantor::IssueConditionalToken(AttachmentId attachment) {
+uint32_t LeaseGrantor::IssueConditionalToken(const Grantee& grantee) {
   tokens_.push_back(
       {{.fencing_token = ++last_token_, .not_after = kDistantPast, .is_conditional = true},
-       attachment});
+       grantee});
   return last_token_;
 }
 
@@ -38,6 +46,7 @@ void LeaseGrantor::SetNearestRoundTrip(Duration round_trip) {
 
 std::optional<Grant> LeaseGrantor::RenewToken(TimePoint now, uint32_t token,
                                               const ReceivedStamp& stamp, Duration duration) {
+  if (token < unconditional_token_) return std::nullopt;
   const Duration stamp_age = now - stamp.arrival;
   duration = std::min(duration, max_duration_ + 2 * stamp_age - AddMaxDrift(stamp_age));
   for (IssuedToken& issued : tokens_) {
@@ -45,7 +54,14 @@ std::optional<Grant> LeaseGrantor::RenewToken(TimePoint now, uint32_t token,
     // Any of the grants sent so far may be the one that arrived (rule 7).
     issued.grant.not_after = std::max(issued.grant.not_after, stamp.stamp + duration);
     issued.expiry = std::max(issued.expiry, stamp.arrival + AddMaxDrift(duration));
-    return issued.grant;
+    Grant grant = issued.grant;
+    for (const IssuedToken& older : tokens_) {
+      if (grant.is_conditional || &older == &issued) break;
+      if (older.grantee == issued.grantee || now >= older.expiry) continue;
+      grant.predecessors.push_back(
+          {older.grantee.mixer_id, older.grantee.clock_id, older.grant.not_after});
+    }
+    return grant;
   }
   return std::nullopt;
 }

@@ -7,10 +7,12 @@
 
 namespace localemix {
 
-// A reading of a mixer's clock, and the client's time when it arrived.
-struct ReceivedStamp {
-  TimePoint stamp{};
-  TimePoint arrival{};
+// The recipient of a token, and the clock of its stamps.
+struct Grantee {
+  AttachmentId attachment{};
+  NodeId mixer_id{};
+  ClockId clock_id{};
+  bool operator==(const Grantee&) const = default;
 };
 
 // The client's side of the lease protocol: its safety, with no policy. Two attachments never
@@ -23,12 +25,15 @@ class LeaseGrantor {
 
   TimePoint GetFirstGrantTime() const { return first_grant_time_; }
   // When every unreleased grant to another attachment has expired (rule 6).
-  TimePoint GetEarliestGrantTime(AttachmentId attachment) const;
+  TimePoint GetEarliestGrantTime(const Grantee& grantee) const;
+  // When at most kMaxPredecessors of those tokens remain. The new token's grants are then deferred:
+  // they list the expiries that the mixer must wait for (rule 13).
+  TimePoint GetEarliestDeferredGrantTime(const Grantee& grantee) const;
 
-  // Requires `now` >= GetEarliestGrantTime(attachment). Ends renewal of lower tokens (rule 4).
-  uint32_t IssueUnconditionalToken(TimePoint now, AttachmentId attachment);
+  // Requires `now` >= GetEarliestDeferredGrantTime(grantee). Ends renewal of lower tokens (rule 4).
+  uint32_t IssueUnconditionalToken(TimePoint now, const Grantee& grantee);
   // The caller asks only the current holder to release to it, never that of a superseded token.
-  uint32_t IssueConditionalToken(AttachmentId attachment);
+  uint32_t IssueConditionalToken(const Grantee& grantee);
 
   // `round_trip` is the lowest that the client has measured to any mixer (rule 12).
   void SetNearestRoundTrip(Duration round_trip);
@@ -45,14 +50,18 @@ class LeaseGrantor {
  private:
   struct IssuedToken {
     Grant grant;
-    AttachmentId attachment{};
+    Grantee grantee;
     TimePoint expiry = kDistantPast;  // On the client's clock.
   };
+
+  // When at most `count` tokens of other attachments are unexpired, and rule 5 allows a grant.
+  TimePoint ComputeGrantTime(const Grantee& grantee, size_t count) const;
 
   TimePoint first_grant_time_;
   Duration max_duration_ = kMaxLeaseDuration;
   uint32_t last_token_ = 0;
-  std::vector<IssuedToken> tokens_;  // Those that may still be renewed.
+  uint32_t unconditional_token_ = 0;  // The latest. It supersedes all lower tokens.
+  std::vector<IssuedToken> tokens_;   // Unreleased, and renewable or not yet expired.
 };
 
 }  // namespace localemix

@@ -63,6 +63,7 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
     reply.refusal = DisconnectReason::kOverloaded;
   }
   reply.winning_start = logins_.FindWinningStart(identity.player_id, GetLogin(*opened));
+  if (reply.attachment_id) reply.clock_id = context_.network.GetClockId();
   reply.partition_sites = context_.network.GetPartitionSites();
   if (reply.refusal != DisconnectReason::kNone && (!reply.referral || context_.status.is_draining))
     reply.retry_after = kRetryInterval;

@@ -97,10 +97,19 @@ void LeaseManager::HandleTeleport(Attachment& attachment) const {
   state.completeness.Restart(now);
 }
 
+void LeaseManager::CheckPredecessorExpiry(Attachment& attachment) const {
+  const TimePoint next_expiry =
+      attachment.emission.lease.ExpirePredecessors(context_.now, [this](const LeaseExpiry& expiry) {
+        return context_.network.FindStamp(expiry.mixer_id, expiry.clock_id);
+      });
+  if (next_expiry != kDistantFuture) context_.attachments.ScheduleService(attachment, next_expiry);
+}
+
 void LeaseManager::UpdateMixing(Attachment& attachment) {
   EmissionState& state = attachment.emission;
   const TimePoint now = context_.now;
   if (attachment.role != AttachmentRole::kListener) return;
+  CheckPredecessorExpiry(attachment);
   if (attachment.IsAdmitted() && now >= state.earliest_time &&
       state.lease.CanEmit(now + kSendAllowance)) {
     const bool is_new_token = state.token != state.lease.GetToken();

@@ -44,6 +44,8 @@ class LeaseManager {
 
   void ReceiveMessage(const Release& release);
   void ReceiveMessage(const FinalCertificate& certificate) const;
+  // Without a stamp of a predecessor's clock, the token waits for a grant that omits it.
+  void CheckPredecessorExpiry(Attachment& attachment) const;
   bool IsReleaseDue(const Attachment& attachment) const;
   void AdoptToken(Attachment& attachment);
   void StartCompleteness(EmissionState& state) const;

@@ -6,6 +6,8 @@ namespace {
 // A packet follows voice within this time, so a link that carries voice times out quickly.
 constexpr Duration kVoiceFollowUpInterval = 100ms;
 constexpr uint16_t kHandshakePromiseMs = 500;
+// A failover waits 1% of the age of the newest ClockRecord for drift.
+constexpr int kFastHeartbeatsPerClockRecord = 16;
 
 }  // namespace
 
@@ -64,7 +66,7 @@ void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const Pee
   }
   ReportHealthChanges();
   if (starts_session) output_.HandleSessionStart(peer_);
-  ReceiveRecords(MakePacketInfo(arrival, header.relay), reader);
+  ReceiveRecords(MakePacketInfo(arrival, header.relay), preamble.timing.stamp, reader);
 }
 
 void PeerLink::ReceiveRoutedRecord(TimePoint arrival, const RoutedRecord& routed) {
@@ -91,6 +93,13 @@ bool PeerLink::IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number)
   return stream == nullptr || stream->sender.IsAcknowledgedBelow(message_number);
 }
 
+std::optional<ReceivedStamp> PeerLink::FindStamp(ClockId clock_id) const {
+  for (const ClockReading& reading : clock_readings_) {
+    if (reading.clock_id == clock_id) return reading.stamp;
+  }
+  return std::nullopt;
+}
+
 PeerLink::Stream& PeerLink::ActivateStream(PeerChannel channel) {
   auto& stream = state_.streams[ToInteger(channel)];
   if (stream == nullptr) stream = std::make_unique<Stream>(channel);
@@ -110,17 +119,18 @@ PeerPacketInfo PeerLink::MakePacketInfo(TimePoint arrival, NodeId relay) const {
           clock.IsSynchronized() ? clock.GetRoundTrip() / 2 : 0us};
 }
 
-void PeerLink::ReceiveRecords(const PeerPacketInfo& packet, Reader& records) {
+void PeerLink::ReceiveRecords(const PeerPacketInfo& packet, TimePoint stamp, Reader& records) {
   for (PeerRecord record; !records.GetRemainder().empty();) {
     if (!records.Read(record)) {
       return transport_.GetCounters().dropped_packets.CountError(PacketError::kMalformed);
     }
 
-    ReceiveRecord(packet, record);
+    ReceiveRecord(packet, stamp, record);
   }
 }
 
-void PeerLink::ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& record) {
+void PeerLink::ReceiveRecord(const PeerPacketInfo& packet, TimePoint stamp,
+                             const PeerRecord& record) {
   if (const auto* message = std::get_if<MessageRecord>(&record)) {
     output_.DeliverMessage(packet, message->channel, message->message);
   } else if (const auto* stream_record = std::get_if<StreamRecord>(&record)) {
@@ -133,6 +143,9 @@ void PeerLink::ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& rec
     output_.DeliverDelays(peer_, delays->delays);
   } else if (std::holds_alternative<BacklogRecord>(record)) {
     output_.DeliverBacklog(packet.arrival, peer_);
+  } else if (const auto* clock = std::get_if<ClockRecord>(&record)) {
+    if (clock->clock_id != clock_readings_[0].clock_id) clock_readings_[1] = clock_readings_[0];
+    clock_readings_[0] = {clock->clock_id, ReceivedStamp{stamp, packet.arrival}};
   } else {
     output_.DeliverHealth(packet.arrival, std::get<HealthRecord>(record));
   }
@@ -259,6 +272,10 @@ void PeerLink::SendPacket(TimePoint now, NodeId relay, ByteView records, Duratio
   if (attached_delays_ != nullptr && health_.GetPath(relay).IsWorking() &&
       try_append_record(DelayRecord{*attached_delays_})) {
     attached_delays_ = nullptr;
+  }
+  if (now >= clock_record_time_ && health_.GetPath(relay).IsWorking() &&
+      try_append_record(ClockRecord{transport_.GetClockId()})) {
+    clock_record_time_ = now + kFastHeartbeatsPerClockRecord * kFastHeartbeatInterval;
   }
   transport_.SendPacket(now, session_.MakeHeader(peer_, relay), source_address_,
                         ByteView(body).first(writer.GetSize()));

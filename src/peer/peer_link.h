@@ -60,6 +60,8 @@ class PeerLink {
   // True if the link loses too many packets to carry those of other links.
   bool IsLossy() const { return loss_monitor_.IsLossy(); }
   bool IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const;
+  // As PeerNetwork::FindStamp.
+  std::optional<ReceivedStamp> FindStamp(ClockId clock_id) const;
   LinkHealth& GetHealth() { return health_; }
   const LinkHealth& GetHealth() const { return health_; }
 
@@ -88,11 +90,16 @@ class PeerLink {
     TimePoint stamp;
   };
 
+  struct ClockReading {
+    ClockId clock_id{};
+    std::optional<ReceivedStamp> stamp;
+  };
+
   Stream& ActivateStream(PeerChannel channel);
   void EndSession();
   PeerPacketInfo MakePacketInfo(TimePoint arrival, NodeId relay) const;
-  void ReceiveRecords(const PeerPacketInfo& packet, Reader& records);
-  void ReceiveRecord(const PeerPacketInfo& packet, const PeerRecord& record);
+  void ReceiveRecords(const PeerPacketInfo& packet, TimePoint stamp, Reader& records);
+  void ReceiveRecord(const PeerPacketInfo& packet, TimePoint stamp, const PeerRecord& record);
   void ReceiveStreamRecord(const PeerPacketInfo& packet, const StreamRecord& record);
   void ReportHealthChanges();
   bool CanSendMessages() const { return HasSession() && reported_status_ != PeerStatus::kFailed; }
@@ -114,6 +121,7 @@ class PeerLink {
   LossMonitor loss_monitor_{/*max_loss_percent=*/20};
   SessionState state_;
   PacketPacer pacer_;
+  TimePoint clock_record_time_ = kDistantPast;  // When the next ClockRecord is due.
   PeerStatus reported_status_;
   std::optional<NodeId> working_route_;  // The relay, or kNoNode, at the last PollStreams.
   bool is_direct_path_reported_working_ = false;
@@ -121,6 +129,7 @@ class PeerLink {
   const SiteDelays* attached_delays_ = nullptr;
   std::optional<HandshakeRequest> handshake_request_;
   PeerSession session_;
+  std::array<ClockReading, 2> clock_readings_;  // Of the peer's current and previous start.
 };
 
 }  // namespace localemix

@@ -216,6 +216,13 @@ uint32_t PeerNetwork::GetSessionTag(NodeId node) const {
   return link != nullptr ? link->GetSessionTag() : 0;
 }
 
+ClockId PeerNetwork::GetClockId() const { return impl_->transport.GetClockId(); }
+
+std::optional<ReceivedStamp> PeerNetwork::FindStamp(NodeId peer, ClockId clock_id) const {
+  const PeerLink* link = impl_->links.FindLink(peer);
+  return link != nullptr ? link->FindStamp(clock_id) : std::nullopt;
+}
+
 bool PeerNetwork::IsIsolated() const { return impl_->topology.IsIsolated(); }
 
 SiteMask PeerNetwork::GetPartitionSites() const { return impl_->topology.GetPartitionSites(); }

@@ -8,6 +8,7 @@
 #include "base/node.h"
 #include "base/worker_pool.h"
 #include "peer/peer_types.h"
+#include "protocol/clock_sync.h"
 #include "protocol/member.h"
 #include "protocol/site_delays.h"
 
@@ -71,6 +72,10 @@ class PeerNetwork : public TwoStepNode {
   PeerStatus GetStatus(NodeId node) const;
   // Changes when a new session with `node` starts. 0 for the local server and for unknown ones.
   uint32_t GetSessionTag(NodeId node) const;
+  // Names the local clock.
+  ClockId GetClockId() const;
+  // A recent stamp of `peer` under `clock_id`. It outlasts one restart of `peer`.
+  std::optional<ReceivedStamp> FindStamp(NodeId peer, ClockId clock_id) const;
   // True while most sites are unreachable. See PeerTopology::IsCutOff.
   bool IsIsolated() const;
   // The responding sites, the local one included, or 0 unless IsIsolated.

@@ -92,8 +92,14 @@ struct BacklogRecord {
   LOCALEMIX_FIELDS()
 };
 
+// Names the clock of the packet's stamp.
+struct ClockRecord {
+  ClockId clock_id{};
+  LOCALEMIX_FIELDS(clock_id)
+};
+
 using PeerRecord = std::variant<MessageRecord, StreamRecord, DelayRecord, HealthRecord,
-                                RoutedRecord, BacklogRecord>;
+                                RoutedRecord, BacklogRecord, ClockRecord>;
 
 inline bool IsVoiceRecord(const PeerRecord& record) {
   const auto* message = std::get_if<MessageRecord>(&record);

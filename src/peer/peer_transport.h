@@ -4,6 +4,7 @@
 
 #include "base/job_batcher.h"
 #include "base/node.h"
+#include "base/random.h"
 #include "peer/member_directory.h"
 #include "peer/peer_packet.h"
 #include "peer/peer_types.h"
@@ -36,6 +37,7 @@ class PeerTransport {
   // Makes the packets since the last call leave now.
   void FlushPackets();
 
+  ClockId GetClockId() const { return ClockId{HashInteger(config_.seed)}; }
   NodeId GetLocalId() const { return config_.node_id; }
   PeerCounters& GetCounters() { return counters_; }
   const PeerCounters& GetCounters() const { return counters_; }

@@ -19,6 +19,18 @@ enum class AttachmentRole : uint8_t {
   kMaxValue = kClosing,
 };
 
+// The expiry of a lease on another mixer, on that mixer's clock.
+struct LeaseExpiry {
+  NodeId mixer_id{};
+  ClockId clock_id{};
+  TimePoint not_after = kDistantPast;
+  LOCALEMIX_FIELDS(mixer_id, clock_id, not_after)
+  bool operator==(const LeaseExpiry&) const = default;
+};
+
+inline constexpr size_t kMaxPredecessors = 3;
+using LeaseExpiries = BoundedVector<LeaseExpiry, kMaxPredecessors>;
+
 // The right to emit a listener's mix until `not_after`, on the mixer's clock.
 struct Grant {
   uint32_t fencing_token = 0;  // Counts from 1 within a login.
@@ -27,7 +39,9 @@ struct Grant {
   // Sent until the first packet under an unconditional token arrives: the client may have played
   // any frame captured up to this time on its own clock.
   std::optional<TimePoint> watermark;
-  LOCALEMIX_FIELDS(fencing_token, not_after, is_conditional, watermark)
+  // The mixer emits only after these expiries. Each is sent until the client knows it has passed.
+  LeaseExpiries predecessors;
+  LOCALEMIX_FIELDS(fencing_token, not_after, is_conditional, watermark, predecessors)
 };
 
 // A piece of the reliable, ordered stream of control messages. See ControlChannel.

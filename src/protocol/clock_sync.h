@@ -21,6 +21,12 @@ struct TimeInterval {
   }
 };
 
+// A reading of a remote clock, and the local time when it arrived.
+struct ReceivedStamp {
+  TimePoint stamp{};
+  TimePoint arrival{};
+};
+
 // The timing fields that each packet of a link carries.
 struct LinkTiming {
   TimePoint stamp{};         // The sender's clock.

@@ -91,9 +91,10 @@ struct HelloReply {
   bool has_eviction_requests = false;
   std::optional<WinningStart> winning_start;
   std::optional<MapCitation> map;  // With a referral to the owner that the map names.
+  ClockId clock_id{};              // With `attachment_id`: the clock of the attachment's stamps.
   LOCALEMIX_FIELDS(client_time, hold_time, stamp, mixer_id, site, refusal, retry_after,
                    attachment_id, partition_sites, eviction_delay, referral, eviction_addresses,
-                   has_eviction_requests, winning_start, map)
+                   has_eviction_requests, winning_start, map, clock_id)
 };
 
 struct OpenedHello {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <functional>
+#include <map>
 
 #include "base/random.h"
 #include "lease/lease_grantor.h"
@@ -15,7 +16,7 @@ class RandomLeaseRun {
  public:
   explicit RandomLeaseRun(uint64_t seed) : random_(seed) {
     for (size_t index = 0; index < mixers_.size(); ++index) {
-      mixers_[index].attachment = AttachmentId{index};
+      mixers_[index].grantee = {.attachment = AttachmentId{index}, .clock_id = ClockId{index}};
       mixers_[index].clock_rate = 0.991 + 0.018 * random_.DrawFraction();
     }
   }
@@ -25,7 +26,7 @@ class RandomLeaseRun {
     switch (random_() % 8) {
       case 0:
         now_ += Duration{random_() % 60'000};
-        return;
+        return ExpirePredecessors();
       case 1:
         return SendStamp(mixer);
       case 2:
@@ -43,12 +44,14 @@ class RandomLeaseRun {
     return count;
   }
   int GetReleaseCount() const { return release_count_; }
+  int GetDeferredCount() const { return deferred_count_; }
 
  private:
   struct MixerSide {
-    AttachmentId attachment{};
+    Grantee grantee;
     double clock_rate = 1;
     LeaseHolder holder;
+    std::map<ClockId, std::optional<ReceivedStamp>> peer_stamps;
     ReceivedStamp stamp;  // At the client.
     uint32_t token = 0;   // At the client.
   };
@@ -57,7 +60,19 @@ class RandomLeaseRun {
     return TimePoint{FromMilliseconds(ToMilliseconds(now_.time_since_epoch()) * mixer.clock_rate)};
   }
 
+  void ExpirePredecessors() {
+    for (MixerSide& mixer : mixers_) {
+      const bool was_active = mixer.holder.IsActive();
+      mixer.holder.ExpirePredecessors(
+          now_, [&](const LeaseExpiry& expiry) { return mixer.peer_stamps[expiry.clock_id]; });
+      if (!was_active && mixer.holder.IsActive()) ++deferred_count_;
+    }
+  }
+
   void SendStamp(MixerSide& mixer) {
+    // A stamp without delay gives a peer the least margin.
+    mixers_[random_() % mixers_.size()].peer_stamps[mixer.grantee.clock_id] = {ReadClock(mixer),
+                                                                               now_};
     messages_.emplace_back([this, &mixer, stamp = ReadClock(mixer)] {
       mixer.stamp = {stamp, now_};
     });
@@ -71,9 +86,10 @@ class RandomLeaseRun {
 
   void IssueToken(MixerSide& successor) {
     if (random_() % 4 != 0) return;
-    if (now_ >= grantor_.GetEarliestGrantTime(successor.attachment)) {
+    if (now_ >= (random_() % 8 == 0 ? grantor_.GetEarliestDeferredGrantTime(successor.grantee)
+                                    : grantor_.GetEarliestGrantTime(successor.grantee))) {
       successor.token = unconditional_token_ =
-          grantor_.IssueUnconditionalToken(now_, successor.attachment);
+          grantor_.IssueUnconditionalToken(now_, successor.grantee);
       return;
     }
     MixerSide& owner = mixers_[random_() % mixers_.size()];
@@ -83,7 +99,7 @@ class RandomLeaseRun {
     }
     const uint32_t released = owner.token;
     if (released < unconditional_token_) return;
-    successor.token = grantor_.IssueConditionalToken(successor.attachment);
+    successor.token = grantor_.IssueConditionalToken(successor.grantee);
     messages_.emplace_back([this, &owner, &successor, released, token = successor.token] {
       if (!owner.holder.IsActive() || owner.holder.GetToken() != released) return;
       owner.holder.ReleaseToken();
@@ -109,11 +125,13 @@ class RandomLeaseRun {
   std::vector<std::function<void()>> messages_;
   uint32_t unconditional_token_ = 0;
   int release_count_ = 0;
+  int deferred_count_ = 0;
 };
 
 TEST(LeaseExclusivityTest, NoPolicyGivesTwoMixersTheRightToEmit) {
   int emitting_step_count = 0;
   int release_count = 0;
+  int deferred_count = 0;
   for (uint64_t seed = 0; seed < 200; ++seed) {
     RandomLeaseRun run(seed);
     for (int step = 0; step < 10'000; ++step) {
@@ -122,9 +140,11 @@ TEST(LeaseExclusivityTest, NoPolicyGivesTwoMixersTheRightToEmit) {
       emitting_step_count += run.CountEmitters();
     }
     release_count += run.GetReleaseCount();
+    deferred_count += run.GetDeferredCount();
   }
   EXPECT_GT(emitting_step_count, 100'000);
   EXPECT_GT(release_count, 1000);
+  EXPECT_GT(deferred_count, 1000);
 }
 
 }  // namespace

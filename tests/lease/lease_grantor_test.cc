@@ -5,9 +5,9 @@
 namespace localemix {
 namespace {
 
-constexpr AttachmentId kFirst{1};
-constexpr AttachmentId kSecond{2};
-constexpr AttachmentId kThird{3};
+constexpr Grantee kFirst{AttachmentId{1}, NodeId{1}, ClockId{1}};
+constexpr Grantee kSecond{AttachmentId{2}, NodeId{2}, ClockId{2}};
+constexpr Grantee kThird{AttachmentId{3}, NodeId{3}, ClockId{3}};
 constexpr TimePoint kNow{10s};
 constexpr ReceivedStamp kStamp{TimePoint{500s}, kNow};
 
@@ -77,6 +77,30 @@ TEST(LeaseGrantorTest, NeverRenewsBelowAnUnconditionalTokenAndStillWaitsItOut) {
   grantor.IssueUnconditionalToken(kNow, kFirst);
   EXPECT_FALSE(grantor.RenewToken(kNow, token, kStamp, 800ms));
   EXPECT_EQ(grantor.GetEarliestGrantTime(kSecond), kNow + AddMaxDrift(700ms));
+}
+
+TEST(LeaseGrantorTest, DeferredGrantListsEachOtherLeaseUntilItHasExpired) {
+  LeaseGrantor grantor(TimePoint{});
+  grantor.RenewToken(kNow, grantor.IssueUnconditionalToken(kNow, kFirst), kStamp, 700ms);
+  grantor.RenewToken(kNow, grantor.IssueConditionalToken(kSecond), kStamp, 300ms);
+  const uint32_t token = grantor.IssueUnconditionalToken(kNow, kThird);
+  const auto list_predecessors = [&](Duration delay) {
+    const Grant grant = *grantor.RenewToken(kNow + delay, token, kStamp, 1s);
+    return std::vector(grant.predecessors.begin(), grant.predecessors.end());
+  };
+  const LeaseExpiry first{kFirst.mixer_id, kFirst.clock_id, kStamp.stamp + 700ms};
+  const LeaseExpiry second{kSecond.mixer_id, kSecond.clock_id, kStamp.stamp + 300ms};
+  EXPECT_EQ(list_predecessors(0ms), (std::vector{first, second}));
+  EXPECT_EQ(list_predecessors(700ms), std::vector{first});
+  EXPECT_TRUE(list_predecessors(AddMaxDrift(700ms)).empty());
+}
+
+TEST(LeaseGrantorTest, DeferredGrantWaitsUntilItsPredecessorsFit) {
+  LeaseGrantor grantor(TimePoint{});
+  grantor.RenewToken(kNow, grantor.IssueUnconditionalToken(kNow, kFirst), kStamp, 100ms);
+  for (size_t index = 0; index < kMaxPredecessors; ++index)
+    grantor.RenewToken(kNow, grantor.IssueConditionalToken(kSecond), kStamp, 700ms);
+  EXPECT_EQ(grantor.GetEarliestDeferredGrantTime(kThird), kNow + AddMaxDrift(100ms));
 }
 
 }  // namespace

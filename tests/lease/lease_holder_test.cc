@@ -49,5 +49,34 @@ TEST(LeaseHolderTest, NewTokenDoesNotInheritTheOldExpiry) {
   EXPECT_FALSE(holder.CanEmit(TimePoint{2s}));
 }
 
+Grant MakeDeferredGrant() {
+  Grant grant{2, TimePoint{9s}};
+  grant.predecessors.push_back({NodeId{1}, ClockId{1}, TimePoint{501s}});
+  return grant;
+}
+
+TEST(LeaseHolderTest, DeferredGrantWaitsForThePredecessorsExpiryAndTheDrift) {
+  LeaseHolder holder;
+  holder.ApplyGrant(MakeDeferredGrant());
+  const auto find_stamp = [](const LeaseExpiry&) {
+    return ReceivedStamp{TimePoint{500s}, TimePoint{3s}};
+  };
+  const TimePoint expiry = holder.ExpirePredecessors(TimePoint{4010ms}, find_stamp);
+  EXPECT_EQ(expiry, TimePoint{4010ms + 1us});
+  EXPECT_FALSE(holder.IsActive());
+  holder.ExpirePredecessors(expiry, find_stamp);
+  holder.ApplyGrant(MakeDeferredGrant());
+  EXPECT_TRUE(holder.CanEmit(expiry));
+}
+
+TEST(LeaseHolderTest, WithoutAStampOnlyTheClientEndsTheDeferral) {
+  LeaseHolder holder;
+  holder.ApplyGrant(MakeDeferredGrant());
+  holder.ExpirePredecessors(TimePoint{8s}, [](const LeaseExpiry&) { return std::nullopt; });
+  EXPECT_FALSE(holder.IsActive());
+  holder.ApplyGrant({2, TimePoint{9s}});
+  EXPECT_TRUE(holder.CanEmit(TimePoint{8s}));
+}
+
 }  // namespace
 }  // namespace localemix

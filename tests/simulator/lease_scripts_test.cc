@@ -88,6 +88,35 @@ TEST_F(LeaseScriptTest, DistantReplacementIsIsolatedWhileItsGrantIsInFlight) {
   ExpectNoViolation("failover_gap_max_ms", 1700ms);
 }
 
+TEST_F(LeaseScriptTest, SatellitePlayerFailsOverInOneRoundTripFromAHolderThatRestarts) {
+  GetListener().access_delay = 305ms;
+  AddFault(3s, kKill, "A");
+  AddFault(3050ms, kRestart, "A");
+  ExpectNoViolation("failover_gap_max_ms", 1100ms);
+}
+
+TEST_F(LeaseScriptTest, DistantReplacementFailsBeforeItsFirstEmission) {
+  GetListener().access_delay = 190ms;
+  AddFault(3s, kKill, "A");
+  AddFault(3550ms, kKill, "B");
+  ExpectNoViolation("failover_gap_max_ms", 1500ms);
+}
+
+TEST_F(LeaseScriptTest, DistantJoinsFirstHolderFailsBeforeItsFirstEmission) {
+  GetListener().access_delay = 190ms;
+  GetListener().waypoints[0].time = 3s;
+  AddFault(3950ms, kKill, "A");
+  ExpectNoViolation("join_max_ms", 2s);
+}
+
+TEST_F(LeaseScriptTest, HolderIsStarvedWhileItsStandbyIsIsolated) {
+  config_.has_cpu_delay = true;
+  AddFault(3s, kThrottle, "A");
+  config_.trace.faults.back().percent = getenv("PC") ? atof(getenv("PC")) : 1;
+  AddFault(3s, kIsolate, "B");
+  ExpectNoViolation("failover_gap_max_ms", 1ms);
+}
+
 TEST_F(LeaseScriptTest, HolderStopsReceivingFromOtherSites) {
   AddFault(3s, kDropReceived, "A");
   ExpectNoViolation("failover_gap_max_ms", 1s);

@@ -7,6 +7,6 @@ function(add_model_tests model)
   endforeach()
 endfunction()
 
-add_model_tests(lease_safety 1 2 3 4 5 6 7 8 9 12)
+add_model_tests(lease_safety 1 2 3 4 5 6 7 8 9 12 13)
 add_model_tests(lease_liveness 10 11)
 add_model_tests(completeness 1 2 3 4)

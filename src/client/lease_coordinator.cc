@@ -110,6 +110,7 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
   if (is_recovering_) {
     update_time_ = std::min(update_time_, AttemptFailover(now, standby));
   } else {
+    AcceptLastingRoundTrip(now, *FindHolder());
     AdvanceHandover(now);
   }
   for (const TokenHolder& holder : {holder_, successor_}) {
@@ -226,9 +227,21 @@ const MixerLink* LeaseCoordinator::FindHealthyStandby(TimePoint now) const {
   return selector_.CanTakeOver(now, standby) && !standby->IsIsolated() ? standby : nullptr;
 }
 
+Duration LeaseCoordinator::GetLatestRoundTrip(const MixerLink& link) const {
+  return link.GetClock().GetLatestRoundTrip() - session_.access.GetJitterBound() / 2;
+}
+
+void LeaseCoordinator::AcceptLastingRoundTrip(TimePoint now, const MixerLink& holder) {
+  const Duration round_trip = GetLatestRoundTrip(holder);
+  if (round_trip >= GetRoundTripLimit(grant_round_trip_) && slowdown_.token != holder_.token)
+    slowdown_ = {holder_.token, now};
+  if (slowdown_.token != holder_.token || now < slowdown_.start_time + kMaxLeaseDuration) return;
+  grant_round_trip_ = round_trip;
+  slowdown_ = {};
+}
+
 bool LeaseCoordinator::HasBecomeTooDistant(TimePoint now, const MixerLink& holder) const {
-  const Duration round_trip =
-      holder.GetClock().GetLatestRoundTrip() - session_.access.GetJitterBound() / 2;
+  const Duration round_trip = GetLatestRoundTrip(holder);
   if (round_trip < GetRoundTripLimit(grant_round_trip_)) return false;
   const MixerLink* standby = FindHealthyStandby(now);
   return standby != nullptr &&

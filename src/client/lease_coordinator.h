@@ -59,6 +59,11 @@ class LeaseCoordinator {
     bool Matches(const MixerLink& link) const { return link.GetConnectionId() == connection_id; }
   };
 
+  struct Slowdown {
+    uint32_t token = 0;  // Of the holder that has become too distant.
+    TimePoint start_time{};
+  };
+
   // When the failure timer fires, unless a packet under the current lease arrives first.
   TimePoint GetFailureTime() const;
   Duration GetLeaseDuration(const MixerLink& link) const;
@@ -66,6 +71,10 @@ class LeaseCoordinator {
   Duration GetShortLeaseDuration(TimePoint arrival, Duration round_trip) const;
   // Null unless the standby can take over and is not isolated.
   const MixerLink* FindHealthyStandby(TimePoint now) const;
+  Duration GetLatestRoundTrip(const MixerLink& link) const;  // Without the mean jitter.
+  // If no standby has replaced a slowed holder within a lease, its mixes have resumed, and a
+  // failover would interrupt them again. Its round trip then becomes the baseline.
+  void AcceptLastingRoundTrip(TimePoint now, const MixerLink& holder);
   // True if the route has slowed until every pose is stale on arrival, and the standby's has not.
   // A failover is then faster than a handover over that route.
   bool HasBecomeTooDistant(TimePoint now, const MixerLink& holder) const;
@@ -110,8 +119,9 @@ class LeaseCoordinator {
   TimePoint grant_time_ = kDistantPast;
   // Of the first emission after a silence of over a round trip under one token.
   TimePoint resume_time_ = kDistantPast;
-  Duration grant_round_trip_{};    // To the holder, when it got the lease.
-  Duration renewal_round_trip_{};  // Likewise at the last renewal, without jitter and backlog.
+  Duration grant_round_trip_{};  // To the holder, when it got the lease or after `slowdown_`.
+  Slowdown slowdown_;
+  Duration renewal_round_trip_{};  // To the holder at its last renewal, without jitter and backlog.
   TimePoint join_end_time_ = kDistantPast;
   TimePoint gap_time_;  // Of the client's start, or of the last failover or evacuation.
   TimePoint evacuation_time_ = kDistantPast;  // When the holder asked for the current evacuation.

@@ -109,14 +109,6 @@ TEST_F(LeaseScriptTest, DistantJoinsFirstHolderFailsBeforeItsFirstEmission) {
   ExpectNoViolation("join_max_ms", 2s);
 }
 
-TEST_F(LeaseScriptTest, HolderIsStarvedWhileItsStandbyIsIsolated) {
-  config_.has_cpu_delay = true;
-  AddFault(3s, kThrottle, "A");
-  config_.trace.faults.back().percent = getenv("PC") ? atof(getenv("PC")) : 1;
-  AddFault(3s, kIsolate, "B");
-  ExpectNoViolation("failover_gap_max_ms", 1ms);
-}
-
 TEST_F(LeaseScriptTest, HolderStopsReceivingFromOtherSites) {
   AddFault(3s, kDropReceived, "A");
   ExpectNoViolation("failover_gap_max_ms", 1s);

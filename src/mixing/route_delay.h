@@ -13,7 +13,7 @@ class RouteDelay {
  public:
   void AddFrame(TimePoint arrival, const VoiceFrame& frame) {
     AddTransit(arrival, arrival - frame.hold_time - frame.pose.time);
-    AddSendWait(frame.pose.time, frame.pose.time - frame.capture_time - kFrameDuration);
+    AddSendWait(frame);
   }
 
   Duration GetDelay() const {
@@ -38,17 +38,22 @@ class RouteDelay {
     min_transits_[0] = std::min(min_transits_[0], transit);
   }
 
-  // A frame waits for the microphone at most since the previous block. One that has waited longer
-  // is a retransmission.
-  void AddSendWait(TimePoint send_time, Duration wait) {
+  // A frame that follows a newer one was either reordered inside its block, whose interval then
+  // bounds its wait, or is a retransmission.
+  void AddSendWait(const VoiceFrame& frame) {
+    const TimePoint send_time = frame.pose.time;
     const Duration interval = send_time - blocks_[0].send_time;
     if (interval > kFrameDuration / 2) blocks_ = {Block{send_time, interval}, blocks_[0]};
-    blocks_[0].max_wait = std::clamp(wait, blocks_[0].max_wait, blocks_[0].interval);
+    Duration wait = send_time - frame.capture_time - kFrameDuration;
+    if (frame.capture_time < newest_capture_time_) wait = std::min(wait, blocks_[0].interval);
+    newest_capture_time_ = std::max(newest_capture_time_, frame.capture_time);
+    blocks_[0].max_wait = std::max(blocks_[0].max_wait, wait);
   }
 
   std::array<Duration, 2> min_transits_{};  // Of the current period and the previous one.
   TimePoint period_end_ = kDistantPast;
   std::array<Block, 2> blocks_;  // Newest first.
+  TimePoint newest_capture_time_ = kDistantPast;
 };
 
 }  // namespace localemix

@@ -42,5 +42,10 @@ TEST_F(RouteDelayTest, ForgetsAnInitialRetransmissionAfterTwoBlocks) {
   EXPECT_EQ(route.GetDelay(), kTransit);
 }
 
+TEST_F(RouteDelayTest, IncludesTheWaitOfPacedFrames) {
+  for (int index = 0; index < 30; ++index) SendFrame(index, 600ms);
+  EXPECT_EQ(route.GetDelay(), kTransit + 600ms);
+}
+
 }  // namespace
 }  // namespace localemix

@@ -81,3 +81,15 @@ The bundling was inferred from arrivals 40 ms apart and hold times of up to 34 m
 The false congestion had hidden a fault of the reliable channels. An acknowledgement was credited to a second, spurious retransmission, and the
 whole window was sent again. The snapshot test failed at 13 of 31 start times. Crediting only the first retransmission fixed that, but slowed the repair
 after an outage. Ignoring confirmations within half of the lowest round trip passes both, at 201 of 201 start times.
+
+## Old frames and delay reports in a later sweep
+
+| Seeds | Cause | Change |
+|---|---|---|
+| conditions 50005072, 50006454, crowd 50002580 | A resent frame's age counted as a microphone block, so the route seemed 120 ms or more too long, and the deadline moved with it | A frame that follows a newer one counts for at most the interval between two blocks, and only the last two blocks count |
+| conditions 50004212, 50004836 | The first clock offsets after a join on a jittery link made the peak estimate 24 and 14 ms too low | The client sees the correction as a step in capture times, and reports the peak again. Estimates that were too high stay uncorrected |
+| crowd 50001634 | A lost `CrowdUpdate` of 417 bytes did not fit beside its successor, which was repeated instead, and the mixer died before the retransmission | A packet without new messages repeats the oldest first |
+| crowd 50002086 | A joining speaker had not measured the best site. The triangle inequality bounded that delay by 96 to 101 ms, but it was 87 | The bound uses three quarters of the measured delay. Of 29,700 triples of a city and two default sites in the latency matrix, 76 instead of 694 are then over 9 ms too high |
+
+My first version bounded every frame's wait by the interval between blocks. Ten sound tests failed, because the client
+library paces a large block's frames 20 ms apart.

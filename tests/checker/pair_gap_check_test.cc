@@ -35,6 +35,14 @@ TEST_F(ArrivalCheckTest, AcceptsFrameThatReachedOnlyAnotherMixer) {
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
+TEST_F(ArrivalCheckTest, AcceptsFrameOnlyIfItsMixerReleasedTheLeaseBeforeItsMix) {
+  arrivals = {{{0s, kEndTime}, kMixAge - 1ms}};
+  releases = {{4s + kMixAge - 5ms, kListener, 1, NodeId{3}}};
+  EXPECT_EQ(FindViolations(), Clauses{});
+  releases[0].send_time += 10ms;
+  EXPECT_EQ(FindViolations(), (Clauses{{"pair_gap/arrived_in_time", 1}}));
+}
+
 TEST_F(ArrivalCheckTest, AcceptsFrameOfASecondUplinkOnlyIfItHasFewerCopies) {
   for (PlayedMix& mix : mixes) {
     for (MixedFrame& frame : mix.frames) frame.entry.path = 1;

@@ -100,6 +100,7 @@ void CheckArrival(const RunFacts& facts, const PairAudit& pair, const AuditedRun
       std::min(FindForwardedArrival(facts, pair, time).value_or(kUnboundedTime),
                BoundUplinkArrival(facts, pair, route, previous->path).value_or(kUnboundedTime));
   const Duration mix_time = previous->last_mix_time + kFrameDuration;
+  if (!pair.listener->history.FindSuccessors({mix_time, mix_time}).empty()) return;
   if (arrival_time >= mix_time || HasStalePosition(facts, pair, time, mix_time)) return;
   log.AddViolation({Violation::kPairGap, "arrived_in_time"},
                    "listener {} lacks speaker {}'s frame of {}, which reached mixer {} by {}; its "

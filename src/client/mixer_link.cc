@@ -235,7 +235,10 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   detector.AddSample(arrival, clock_.GetLatestRoundTrip(), follows_loss);
   if (detector.IsCongested(arrival)) {
     session_.congestion_time = arrival;
-    if (session_.IsThrottled(arrival)) session_.StartThrottling(arrival);
+    // A queue towards one site only is that site's fault, and calls for a quick failover.
+    const auto queue_count = std::ranges::count_if(
+        session_.congestion_detectors, [](const auto& entry) { return entry.second.HasQueue(); });
+    if (queue_count > 1 || session_.IsThrottled(arrival)) session_.StartThrottling(arrival);
   }
   if (role_ == AttachmentRole::kListener) {
     session_.access.AddRoundTripExcess(arrival,

@@ -38,9 +38,14 @@ void MixLengthPolicy::ObserveSiteDelays(const SiteDelays& site_delays) {
   });
 }
 
+void MixLengthPolicy::AllowShortMixes(bool is_allowed) {
+  allows_short_mixes_ = is_allowed;
+  if (!is_allowed) half_frames_until_ = quarter_frames_until_ = kDistantPast;
+}
+
 void MixLengthPolicy::ObservePair(TimePoint now, const PairDelay& pair) {
   constexpr size_t kMaxQuarterFrameVoices = 8;
-  if (!IsMarginalDelay(pair.mouth_to_ear)) return;
+  if (!allows_short_mixes_ || !IsMarginalDelay(pair.mouth_to_ear)) return;
   half_frames_until_ = now + kJitterConfig.pair_timeout;
   if (IsAtRisk(pair, kSlotsPerFrame / 2) && pair.IsFeasible() && !pair.has_congested_downlink &&
       pair.voice_count <= kMaxQuarterFrameVoices) {

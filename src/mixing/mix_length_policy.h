@@ -34,7 +34,8 @@ class MixLengthPolicy {
   // starts over another voice, when mixes can no longer get shorter inaudibly. Where the players
   // are is ignored, because the length would reveal a silent one.
   void ObserveSiteDelays(const SiteDelays& site_delays);
-  void AllowShortMixes(bool is_allowed) { allows_short_mixes_ = is_allowed; }
+  // While they are not allowed, delays include queueing, so no pair is remembered as marginal.
+  void AllowShortMixes(bool is_allowed);
   void ObservePair(TimePoint now, const PairDelay& pair);
   // As ObservePair, for a frame that starts in the mix of `window` after waiting `wait` slots.
   void ObserveFrameStart(TimePoint now, const PairDelay& pair, const MixWindow& window, int wait);

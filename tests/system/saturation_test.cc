@@ -58,11 +58,15 @@ TEST_P(SaturatedClusterTest, RecoversFromSaturation) {
   bottleneck_.SetCapacity(std::get<1>(GetParam()) * normal_rate / 100);
   RunFor(12s);
   EXPECT_GE(count_frames(), 2s / kFrameDuration - 1);
+
+  // Short mixes are allowed again 30 s after the congestion, and must not bring it back.
+  RunFor(36s);
+  EXPECT_GE(count_frames(), 2s / kFrameDuration - 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(Bottlenecks, SaturatedClusterTest,
                          testing::Combine(testing::Values(100, 400),
-                                          testing::Values(140, 175, 200)));
+                                          testing::Values(120, 140, 175, 200)));
 
 }  // namespace
 }  // namespace localemix

@@ -62,3 +62,64 @@ A join followed by a holder's failure at 340 to 360 ms still takes 2.39 s. Most 
 Rule 12 first added half the round trip from 200 ms on, so any slower uplink could outlast the start wait. It now
 adds only the excess over 400 ms, which leaves uplinks of over 400 ms. A longer start wait would cover those too, but
 lengthens every join, including the ones above. It was not built.
+
+## Deferred grants
+
+Of 10,000 seeds of `--random-conditions`, 20 had a gap without emissions and 172 one labelled `limit_round_trip`: 186 different seeds.
+All figures are simulated, and seeds are given as offsets from 50,000,000.
+
+| Cause | Seeds |
+|---|---|
+| A second or third holder failed, and each cost two round trips | 583, 649, 860, 1927, 2322, 2453, 3051, 4081, 4629, 6713, 7569, 9823 |
+| A join's first mixer failed or refused it, at the same cost | 1020, 5644, 6282, 8489, 9158 |
+| One backlogged mixer throttled the client. It then tried one mixer at a time, or renewed a starved holder because the planned standby was unusable | 3499, 9647, 9733 |
+
+The client bounded an expiry by the stamp's arrival, which is a downlink too late, and its next grant then took an uplink. The first
+section dropped early grants because the client cannot do better. That overlooked the standby, which has stamps of the old holder
+that crossed only the backbone.
+
+| Cumulative | `no_emission` | `limit_round_trip` |
+|---|---|---|
+| Before | 20 | 172 |
+| Deferred grants with one predecessor, for clients far from every mixer | 4 | 33 |
+| A throttled client ranks its links. A distant one searches from its first failover, and joins at the first mixer that attaches | 2 | 27 |
+| Three predecessors, because a pending handover adds one. The holder's round trip decides. Includes unrelated changes | 1 | 27 |
+
+Those are the same 186 seeds, so changed timing accounts for some of the gain.
+
+Not built: deferred grants for near holders, which would gain their short round trip and tolerate that much less of a pause. Nor
+deriving the clock's ID from peer session IDs: those must differ for each link, or nonces repeat.
+
+### Did physics force the gaps labelled `limit_round_trip`?
+
+In a sample of 10, evenly spaced over the seeds with that one violation, it forced none. All 10 pass now. Times are in ms. The last column
+runs to the first keepalive or mix under a new token, whereas the old gap ends at a required frame if there is one.
+
+| Seed | Shortest round trip | Events | Old gap | First emission now |
+|---|---|---|---|---|
+| 55 | 726 | Pause, then a throttled replacement | 2,377 | 990 |
+| 1345 | 457 | Kill, then a throttled replacement | 2,004 | 750 |
+| 2565 | 738 | Throttle, then kill | 2,250 | 1,060 |
+| 3573 | 589 | Two kills | 2,642 | 790, and as much for the second |
+| 4293 | 653 | Two sites fail | 2,595 | 1,810 |
+| 4966 | 525 | Two kills | 2,010 | 1,460 |
+| 6374 | 692 | One kill | 2,155 | 960 |
+| 7120 | 485 | Join, pause | 2,271 | 1,930 |
+| 8238 | 563 | Two sites fail | 2,248 | 1,710 |
+| 8978 | 570 | Join, kill | 2,500 | 1,920 |
+
+### What remains
+
+The remaining gaps last 2.0 to 2.6 s, where the longest traced one had lasted 4.9 s. A client learns of a failure half a round trip after it, and the answer to
+its next grant takes a whole one. Only a mixer that took over without the client could avoid that, and it would need another arbiter.
+
+| Seed | Shortest round trip | Evidence |
+|---|---|---|
+| 860 | 347, with up to 126 of jitter | Three successive holders fail, at 4,774, 5,517 and 6,226 ms. The gap is 2,111 ms |
+| 2453 | 610 | Three successive holders fail. The three grants' round trips alone add up to 1,979 ms |
+| 1019 | 742 | A join's handshake, its grant to a mixer that has paused, and the next grant take 679 + 679 + 758 ms |
+| 3048 | 756 | The failover takes 1,046 ms, but no site has positions under 378 ms old, and no required frame plays for another second |
+
+Seed 860 is still labelled `no_emission`: the checker knows holders only by their emissions, and two of those three never emitted.
+The last three rows were traced before the last change. Not all of the rest is physics. A distant join starts its handshakes only after
+200 ms, and an isolated holder that is not new is left by a handover, in two round trips (seed 3019, at 671 ms).

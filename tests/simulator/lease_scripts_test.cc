@@ -109,6 +109,14 @@ TEST_F(LeaseScriptTest, DistantJoinsFirstHolderFailsBeforeItsFirstEmission) {
   ExpectNoViolation("join_max_ms", 2s);
 }
 
+TEST_F(LeaseScriptTest, HolderIsStarvedWhileItsStandbyIsIsolated) {
+  config_.has_cpu_delay = true;
+  AddFault(3s, kThrottle, "A");
+  config_.trace.faults.back().percent = 0.1;
+  AddFault(3s, kIsolate, "B");
+  ExpectNoViolation("failover_gap_max_ms", 1500ms);
+}
+
 TEST_F(LeaseScriptTest, HolderStopsReceivingFromOtherSites) {
   AddFault(3s, kDropReceived, "A");
   ExpectNoViolation("failover_gap_max_ms", 1s);

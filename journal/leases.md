@@ -123,3 +123,21 @@ its next grant takes a whole one. Only a mixer that took over without the client
 Seed 860 is still labelled `no_emission`: the checker knows holders only by their emissions, and two of those three never emitted.
 The last three rows were traced before the last change. Not all of the rest is physics. A distant join starts its handshakes only after
 200 ms, and an isolated holder that is not new is left by a handover, in two round trips (seed 3019, at 671 ms).
+
+## Closing rule 12
+
+A lease must last an uplink delay after its grant is sent, and no party can measure one direction alone. A start wait of
+808 ms therefore cannot cover every extended lease: either the next start waits longer, or the old holder is known to have stopped.
+`ExtendedLeaseTest` shows two emitters without the fix, with an uplink of 900 ms.
+
+| Option | Cost |
+|---|---|
+| A start wait of 1,162 ms | Every join takes 354 ms longer |
+| No extension | No service beyond about 700 ms of round trip |
+| Register each extended lease with most mixers, and ask most mixers at a join | A second lease protocol, a further round trip in a distant join, and no service for distant players in a minority. Not built |
+| Bound the extension at 1,150 ms, and wait for it unless every mixer has acknowledged the login (chosen) | Joins take up to 354 ms longer while a mixer is unreachable. The longest round trip that is served falls from about 1.4 s to 1.06 s (calculated) |
+
+With a bound of 1,200 ms, the satellite script joined in 1,918 ms while a site was down, over its limit of 1,900.
+
+The acknowledgement is that of the reliable announcement, so there is no new message. The reply to a Hello states the longer
+delay, because a client that expects the first emission earlier fails over from a mixer that is only waiting.

@@ -123,3 +123,27 @@ instead of 1,800, with hardly a lease held. Simulated, with queues of 100 and 40
 
 A later build heard 91 of 100 frames at 1.25, and once 98 at 1.75, where handovers back to the owners were still under way.
 The test therefore allows 15 s below twice the capacity. At 1.1 the worst listener hears 67 to 83% of its frames. The first seconds of failovers still offer up to three times the normal rate.
+
+### A relapse after 45 s, and late throttling
+
+Observing 60 s instead of 12 showed two faults that were no physical limit. While the queue drained, pairs passed through the marginal
+range, which a mixer remembers for 60 s. Long mixes were requested for only 30 s, so short ones then began, and saturated a capacity of 1.2 again.
+And a client was throttled only after it had spent 5 s of polling budget, at over four times its normal packet rate.
+
+Simulated, once each. A cell is the end, in s, of the last 2 s in which a listener heard under 99 frames, with queues of 100 and 400 ms:
+
+| Version | 1.1 | 1.15 | 1.2 | 1.4 | Peak offered rate at 1.2 |
+|---|---|---|---|---|---|
+| Before | Over 60, over 60 | | Over 60, over 60 | 10, 8 | 2.7 |
+| Congestion erases the memory of marginal pairs | Over 54, 18 | 12, 14 | 12, 12 | 10, 8 | 2.2 |
+| And congestion towards any site starts the throttling | 6, 14 | 6, 12 | 4, 10 | 4, 8 | 1.4 |
+| The same, and a congested client declines handovers (rejected) | 12, 28 | 8, 12 | 8, 12 | 6, 6 | 1.4 |
+| Instead, congestion towards two sites (rejected) | 8, 18 | 8, 14 | 6, 10 | 6, 6 | 2.0 |
+| Instead, congestion towards one site and a queue towards a second (chosen) | 6, 36 | 6, 12 | 4, 8 | 4, 8 | 1.8 |
+
+The third row is best here, but it would throttle a client whose holder alone is delayed and lossy, just before its failover.
+At 1.05 with the long queue, the chosen version does not recover in 90 s. That queue alone needs 8 s to drain at 5% of spare capacity, and
+a throttled cluster still offers a little more than its normal rate. So the headroom of 20% is a requirement of this design, and no bound of physics.
+
+A check that the packet rate returns to normal failed at twice the capacity, at 1.1 times that rate and with all frames heard.
+The test checks frames only.

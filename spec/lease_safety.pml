@@ -11,8 +11,11 @@
 #endif
 #define ATTACHMENT_COUNT 3
 #define MAX_LEASE 2
+#define MAX_EXTENDED_LEASE 3
 
 #define RULE(n) (REMOVED_RULE != n)
+/* Rule 12 also covers ordinary leases, so rule 5 is removed together with it and the extension. */
+#define EXTENDS_LEASES RULE(5)
 #define BIT(n) (1 << (n))
 #define MAX(x, y) ((x) > (y) -> (x) : (y))
 #define DECREMENT(x) x = MAX(x, 1) - 1
@@ -39,6 +42,7 @@ typedef Holder {
   byte released_token;
   byte activated_token;
   byte not_after;
+  byte eviction_wait; /* EmissionState::earliest_time. */
   bool is_dead
 }
 Holder holders[ATTACHMENT_COUNT];
@@ -57,7 +61,7 @@ byte a, t; /* The attachment and the token that a step acts on. */
 #define IS_ACTIVE(a) (IS_UNRELEASED(a) && tokens[holders[a].token].predecessors == 0 && \
                       (!tokens[holders[a].token].is_conditional || \
                        holders[a].token == holders[a].activated_token))
-#define CAN_EMIT(a) (IS_ACTIVE(a) && holders[a].not_after > 0)
+#define CAN_EMIT(a) (IS_ACTIVE(a) && holders[a].not_after > 0 && holders[a].eviction_wait == 0)
 #define CAN_REDIRECT(a) (IS_ACTIVE(a) || (!RULE(3) && IS_UNRELEASED(a)))
 #define CAN_ISSUE(a) (last_token < TOKEN_COUNT && a >= first_attachment && a <= next_attachment)
 
@@ -83,7 +87,10 @@ inline advance_time() {
     tokens[i].predecessors = tokens[i].predecessors & count;
     count = count | (tokens[i].granted > 0 -> BIT(i) : 0)
   }
-  for (i : 0 .. ATTACHMENT_COUNT - 1) { DECREMENT(holders[i].not_after) }
+  for (i : 0 .. ATTACHMENT_COUNT - 1) {
+    DECREMENT(holders[i].not_after);
+    DECREMENT(holders[i].eviction_wait)
+  }
   DECREMENT(start_wait)
 }
 
@@ -125,19 +132,15 @@ inline renew_token(duration) {
   tokens[t].expiry = (RULE(7) -> MAX(tokens[t].expiry, duration) : duration)
 }
 
-/* A distant client adds the tick for which the stamp has travelled, and still waits for all of it.
- * Without rule 12, it adds more than that travel time. */
-inline renew_distant_token() {
-  tokens[t].granted = MAX(tokens[t].granted, MAX_LEASE + (RULE(12) -> 0 : 1));
-  tokens[t].expiry = MAX_LEASE + 1
-}
-
 inline restart_client() {
   forget_tokens_through(last_token);
   holder_token = 0;
   successor_token = 0;
   earlier_login_tokens = last_token;
   first_attachment = next_attachment;
+  for (i : first_attachment .. ATTACHMENT_COUNT - 1) {
+    holders[i].eviction_wait = (EXTENDS_LEASES && RULE(12) -> MAX_EXTENDED_LEASE : 0)
+  }
   start_wait = (RULE(5) -> MAX_LEASE : 0)
 }
 
@@ -156,6 +159,13 @@ inline restart_mixer() {
   holders[a].is_dead = RULE(8)
 }
 
+/* A mixer acknowledges a login once it has evicted older ones, which restart_mixer models too. */
+inline collect_acknowledgements() {
+  count = 0;
+  for (i : 1 .. first_attachment) { count = count + holders[i - 1].is_dead }
+  holders[a].eviction_wait = (count == first_attachment -> 0 : holders[a].eviction_wait)
+}
+
 inline run_client_step() {
   if
   :: d_step { t == 1 && CAN_ISSUE(a) && start_wait == 0 -> start_failover() }
@@ -167,7 +177,7 @@ inline run_client_step() {
      }
   :: d_step { a == 0 && tokens[t].is_renewable -> renew_token(1) }
   :: d_step { a == 0 && tokens[t].is_renewable -> renew_token(MAX_LEASE) }
-  :: d_step { a == 0 && tokens[t].is_renewable -> renew_distant_token() }
+  :: d_step { EXTENDS_LEASES && a == 0 && tokens[t].is_renewable -> renew_token(MAX_EXTENDED_LEASE) }
   :: d_step {
        a == 0 && t == successor_token ->
        tokens[holder_token].offered = tokens[holder_token].offered | BIT(t)
@@ -206,6 +216,7 @@ inline run_mixer_step() {
        holders[a].activated_token = holders[a].token
      }
   :: d_step { t == holders[a].token -> restart_mixer() }
+  :: d_step { t == 1 && a >= first_attachment -> collect_acknowledgements() }
   fi
 }
 

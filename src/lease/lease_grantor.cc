@@ -37,11 +37,9 @@ uint32_t LeaseGrantor::IssueConditionalToken(const Grantee& grantee) {
 }
 
 void LeaseGrantor::SetNearestRoundTrip(Duration round_trip) {
-  // A lease must outlast the round trip. Rule 5 covers the first limit if the uplink takes at most
-  // half of kMaxLeaseDuration, and the second if the uplink is not the slower direction.
-  const Duration limit = std::min(kMaxLeaseDuration / 2 + round_trip * 99 / 100,
-                                  kMaxLeaseDuration + round_trip * 49 / 100);
-  max_duration_ = std::max(kMaxLeaseDuration, limit);
+  // A lease must outlast the round trip.
+  max_duration_ =
+      std::clamp(round_trip + kMaxLeaseDuration / 2, kMaxLeaseDuration, kMaxExtendedLeaseDuration);
 }
 
 std::optional<Grant> LeaseGrantor::RenewToken(TimePoint now, uint32_t token,

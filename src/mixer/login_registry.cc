@@ -63,8 +63,13 @@ Duration LoginRegistry::ComputeEvictionDelay(bool is_announced) const {
   return std::min(kJoinBatchInterval + transit + retransmission, kMaxEvictionDelay);
 }
 
-void LoginRegistry::AnnounceLogin(const Attachment& attachment) {
+void LoginRegistry::AnnounceLogin(Attachment& attachment) {
   unsent_.push_back(MakeAnnouncement(attachment.identity.player_id));
+  if (attachment.is_joining) {
+    TimePoint& earliest_time = attachment.emission.earliest_time;
+    unsent_joins_.push_back({attachment.connection_id, earliest_time});
+    earliest_time = std::max(earliest_time, context_.now - unsent_.back().age + kMaxEvictionDelay);
+  }
   send_time_ = std::min(
       send_time_, context_.now + (attachment.is_joining ? kJoinBatchInterval : kBatchInterval));
 }
@@ -138,6 +143,15 @@ TimePoint LoginRegistry::Poll() {
     }
     unsent_.clear();
     send_time_ = kDistantFuture;
+    tracker_.TrackJoins(context_.now, std::exchange(unsent_joins_, {}));
+  }
+  for (const auto& [id, earliest_time] : tracker_.TakeAcknowledgedJoins(context_.now)) {
+    Attachment* attachment = context_.attachments.FindAttachment(id);
+    // A refused join has no earliest time.
+    if (attachment == nullptr || attachment->emission.earliest_time == kDistantFuture) continue;
+    attachment->emission.earliest_time = earliest_time;
+    if (attachment->emission.lease.IsActive())
+      context_.attachments.ScheduleService(*attachment, context_.now);
   }
   return send_time_;
 }

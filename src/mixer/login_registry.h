@@ -5,6 +5,7 @@
 #include <functional>
 #include <vector>
 
+#include "mixer/eviction_tracker.h"
 #include "mixer/mixer_context.h"
 
 namespace localemix {
@@ -29,7 +30,9 @@ class LoginRegistry {
   // rest of its site. So an older login ends one trip after the start, long before the new one
   // emits.
   void ObserveHello(PlayerId player_id, const Login& login);
-  void AnnounceLogin(const Attachment& attachment);
+  // Postpones the emission to a join until every mixer has acknowledged its login, or until
+  // kMaxEvictionDelay after the client's start (rule 12).
+  void AnnounceLogin(Attachment& attachment);
   // Tells `attachment.lease_holder` that the client's packet of `stamp` names a different holder.
   // The client's own packets to that mixer may be lost.
   void AnnounceHolderChange(const Attachment& attachment, TimePoint stamp);
@@ -73,6 +76,8 @@ class LoginRegistry {
   TimePoint rotation_time_ = kDistantPast;
   std::vector<Announcement> unsent_;
   std::vector<Announcement> unsent_to_site_;
+  std::vector<PendingJoin> unsent_joins_;
+  EvictionTracker tracker_{context_.network, context_.follower};
   TimePoint send_time_ = kDistantFuture;
 };
 

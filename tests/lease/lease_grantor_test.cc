@@ -31,32 +31,18 @@ TEST(LeaseGrantorTest, NoGrantOutlastsTheWaitOfTheNextStart) {
   EXPECT_LE(grantor.GetEarliestGrantTime(kSecond), LeaseGrantor(now).GetEarliestGrantTime(kSecond));
 }
 
-TEST(LeaseGrantorTest, DistantClientsLeaseEndsBeforeTheNextStartsGrantArrivesOnAnyLink) {
-  constexpr Duration kRoundTrip = 900ms;
-  for (Duration downlink{}; downlink <= kRoundTrip; downlink += 50ms) {
+TEST(LeaseGrantorTest, ExtendedLeaseOutlastsTheRoundTripAndEndsWithinTheEvictionDelay) {
+  for (Duration round_trip{}; round_trip <= 2s; round_trip += 50ms) {
     LeaseGrantor grantor(TimePoint{});
-    grantor.SetNearestRoundTrip(kRoundTrip);
+    grantor.SetNearestRoundTrip(round_trip);
     const uint32_t token = grantor.IssueUnconditionalToken(kNow, kFirst);
     const Duration duration = grantor.RenewToken(kNow, token, kStamp, 1h)->not_after - kStamp.stamp;
-    EXPECT_GT(duration, kRoundTrip + 300ms);
+    EXPECT_GE(duration, std::min<Duration>(round_trip, 800ms) + 300ms);
     EXPECT_EQ(grantor.GetEarliestGrantTime(kSecond), kNow + AddMaxDrift(duration));
-    // Unless the uplink is the slower direction, the next start may use any network.
-    const Duration next_uplink = std::max(kRoundTrip / 2 - downlink, 0us);
-    EXPECT_LE(kNow - downlink + AddMaxDrift(duration),
-              LeaseGrantor(kNow).GetFirstGrantTime() + next_uplink);
-  }
-}
-
-TEST(LeaseGrantorTest, StartWaitCoversAnyLeaseOverAnUplinkOfAtMost400Ms) {
-  for (Duration uplink{}; uplink <= 400ms; uplink += 50ms) {
-    for (Duration downlink{}; downlink <= 1s; downlink += 50ms) {
-      LeaseGrantor grantor(TimePoint{});
-      grantor.SetNearestRoundTrip(uplink + downlink);
-      const uint32_t token = grantor.IssueUnconditionalToken(kNow, kFirst);
-      const Duration duration =
-          grantor.RenewToken(kNow, token, kStamp, 1h)->not_after - kStamp.stamp;
-      EXPECT_LE(kNow - downlink + AddMaxDrift(duration), LeaseGrantor(kNow).GetFirstGrantTime());
-    }
+    // The worst case is a downlink without delay.
+    const LeaseGrantor next_start(kNow);
+    EXPECT_LE(kNow + AddMaxDrift(duration),
+              round_trip <= 400ms ? next_start.GetFirstGrantTime() : kNow + kMaxEvictionDelay);
   }
 }
 

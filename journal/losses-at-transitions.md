@@ -28,6 +28,22 @@ Crowd 10000255 looked the same, but its variants lost frames with no handover of
 delay for each site, so a single delayed mixer's frames looked held, and placement moved speakers back onto it.
 Hold time now excludes the link's own delay, which alone did not fix the seed, and a client declines such a successor.
 
+## Over 10 consecutive frames
+
+A sweep had 23 seeds with `pair_gap/consecutive_frames` outside crowds. I expected errors in the resume cursors, and found none.
+A dump of both players' leases, the fired faults and each frame's excuse sorted them. Seven were [errors of the checker](judging-lost-audio.md).
+
+| Cause | Seeds | Change | Frames lost in its test |
+|---|---|---|---|
+| Two of five sites remain, and one detects its isolation first. It evacuated to the other without a backlog, although both had every frame | faults 50015953, 50019708, and one pair of 50014320; conditions 50004299 | Skip the backlog only across a partition | 5 to 0 |
+| A listener at over 500 ms of round trip joins or evacuates, and its mixer discarded the frames that it had buffered meanwhile | conditions 50001019, 50006047, 50008492, 50009246, 50009758, 50009876 | Play them if the downlink alone exceeds the budget | 62 to 41 |
+| A holder slowed while the standby was faulty. The client let its lease lapse 2.1 s after the fault, while it was still emitting | faults 50026383 | After one lease, the slow round trip is the new baseline | 21 to 3 |
+| A stale pose counted as possibly teleported, because its confirmations were late | conditions 50000290, 50005561, 50008387 | See [stale frames](stale-frames.md) | |
+| Two successive failovers at a round trip of 549 to 753 ms took 3.1 to 3.6 s, of which 2 s are excused | conditions 50002551, 50007694, 50009733 | The backlog shortens their gaps from 46, 28 and 44 frames to 25, 23 and 23 | |
+
+A backlog after every failover was not tried again: after evacuations, it [costs 8 points of missed pairs](misses-under-faults.md).
+The three changes leave that benchmark as it was, at 4.50% and 4.32% for seeds 1 and 2.
+
 ## Notices in a crowd
 
 - Crowd 10000181: a former holder that had missed the client's last packets reported an uplink gap for 3 s, and notices covered

@@ -20,10 +20,24 @@ constexpr Duration kReleaseBurst = 20ms;
 // A mixer that must lose its listeners waits only this long for a pause in their speech.
 constexpr Duration kUrgentTimeout = 300ms;
 
-// False after a failover or an evacuation. The frames that were missed meanwhile are then too old
-// for a conversation, and playing them would delay the live ones by as much again.
+// True for any other site if the cause of this mixer's isolation is packet loss.
+bool IsAcrossPartition(const MixerContext& context, NodeId mixer_id) {
+  const Member* mixer = context.GetMap().FindMember(mixer_id);
+  return context.status.is_isolated &&
+         (mixer == nullptr || !context.network.IsReachable(mixer_id) ||
+          (context.network.GetPartitionSites() & ToSiteMask(mixer->site)) == 0);
+}
+
+// False after a join, a failover or an evacuation across a partition.
 bool ContinuesPredecessor(const EmissionState& state) {
   return state.resume_token == state.token && !state.resume_point.is_evacuation;
+}
+
+// Playing the frames of an interruption delays the live ones by as much again. They are skipped,
+// unless the listener's downlink alone takes every pair over the budget.
+Duration GetMaxBacklog(const Attachment& attachment) {
+  const bool is_over_budget = attachment.link.GetClock().GetRoundTrip() / 2 > kDelayBudget;
+  return ContinuesPredecessor(attachment.emission) || is_over_budget ? kMaxBacklog : 0us;
 }
 
 // Both mixers of a handover check the capture times of this long before the release.
@@ -117,9 +131,8 @@ void LeaseManager::UpdateMixing(Attachment& attachment) {
     if (!std::exchange(state.is_mixing, true)) {
       ++context_.status.listener_count;
       if (is_new_token) {
-        const Duration max_backlog = ContinuesPredecessor(state) ? kMaxBacklog : 0us;
         context_.engine.StartMixing(now, attachment.index, std::exchange(state.resume_point, {}),
-                                    max_backlog);
+                                    GetMaxBacklog(attachment));
       } else {
         context_.engine.ResumeMixing(now, attachment.index, kMaxBacklog);
       }
@@ -164,7 +177,7 @@ void LeaseManager::AttemptRelease(Attachment& attachment) {
   state.release_time = context_.now;
   ResumePoint resume_point = context_.engine.StopMixing(context_.now, attachment.index);
   resume_point.max_frame_age = state.completeness.GetMaxFrameAge();
-  resume_point.is_evacuation = context_.status.is_isolated;
+  resume_point.is_evacuation = IsAcrossPartition(context_, state.successor->mixer_id);
   next_release_time_ = std::max(next_release_time_, context_.now - kReleaseBurst) +
                        std::ssize(resume_point.cursors) * kReleaseIntervalPerCursor;
   for (TimePoint* time : {&resume_point.watermark, &resume_point.release_time})

@@ -172,7 +172,8 @@ struct ResumePoint {
   std::vector<PlayerId> joining_speakers;
   TimePoint release_time = kDistantPast;  // In a handover: when the predecessor stopped mixing.
   Duration max_frame_age{};               // In its last mixes.
-  bool is_evacuation = false;  // The predecessor is isolated, so its last mixes were incomplete.
+  // A partition separates the predecessor from the successor, so its last mixes were incomplete.
+  bool is_evacuation = false;
   LOCALEMIX_FIELDS(watermark, cursors, joining_speakers, release_time, max_frame_age, is_evacuation)
 };
 

@@ -2,10 +2,13 @@
 
 namespace localemix {
 
-ClusterTest::ClusterTest(Policy policy, uint32_t capacity, Codec codec) : codec_(codec) {
+ClusterTest::ClusterTest(Policy policy, uint32_t capacity, Codec codec, int site_count)
+    : codec_(codec) {
   InitialMap map{.site_names = {"West", "Middle", "East"}, .policy = policy};
-  for (int index = 0; index <= kSiteCount * kMixersPerSite; ++index) {
-    const bool is_mixer = index < kSiteCount * kMixersPerSite;
+  for (int site = kSiteCount; site < site_count; ++site)
+    map.site_names.push_back("East " + std::to_string(site));
+  for (int index = 0; index <= site_count * kMixersPerSite; ++index) {
+    const bool is_mixer = index < site_count * kMixersPerSite;
     const int site = is_mixer ? index / kMixersPerSite : 1;
     const Address address = AddAddress(site);
     map.members.push_back(

@@ -34,8 +34,9 @@ class ClusterTest : public testing::Test {
   static constexpr int kMixersPerSite = 2;
   static constexpr UnixTime kStartTime{500'000h};
 
+  // Sites beyond kSiteCount extend the line, and are in no token.
   explicit ClusterTest(Policy policy = Policy::kNearest, uint32_t capacity = 100,
-                       Codec codec = Codec::kTagged);
+                       Codec codec = Codec::kTagged, int site_count = kSiteCount);
 
   TestPlayer& AddPlayer(const PlayerOptions& options);
   // These two are for a client that is no TestPlayer.

@@ -40,6 +40,7 @@ struct EmissionState {
   TimePoint earliest_time = kDistantFuture;    // When an older login has been evicted.
   TimePoint subscribed_time = kDistantFuture;  // When the subscription was acknowledged.
   ListenerCompleteness completeness;           // Under `token`.
+  TimePoint teleport_time = kDistantPast;      // When the last one arrived.
   uint32_t resume_token = 0;                   // The token that `resume_point` is for.
   ResumePoint resume_point;
   std::optional<Successor> successor;

@@ -109,6 +109,7 @@ void LeaseManager::HandleTeleport(Attachment& attachment) const {
   state.subscribed_time = kDistantFuture;
   // The frames that were on their way to the old position are in no mix.
   state.completeness.Restart(now);
+  state.teleport_time = now;
 }
 
 void LeaseManager::CheckPredecessorExpiry(Attachment& attachment) const {
@@ -253,7 +254,10 @@ void LeaseManager::StartCompleteness(EmissionState& state) const {
     state.completeness = ListenerCompleteness(std::max(context_.now, point.watermark));
     return;
   }
-  state.completeness = ListenerCompleteness(point.release_time - GetOverlap(point));
+  const TimePoint start = point.release_time - GetOverlap(point);
+  state.completeness = ListenerCompleteness(start);
+  // The predecessor may have released before it learned of the teleport.
+  if (state.teleport_time > start) state.completeness.Restart(state.teleport_time);
   state.completeness.AwaitPredecessor(context_.now);
   if (!point.is_evacuation) state.handover_time = context_.now;
 }

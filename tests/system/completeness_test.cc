@@ -239,5 +239,26 @@ TEST_F(CompletenessTest, SpeechWithoutAnyMixerIsReportedAfterTheReconnection) {
   EXPECT_THAT(listener_.revealed_players, IsEmpty());
 }
 
+TEST_F(CompletenessTest, ListenersTeleportDuringItsHandoverIsReported) {
+  const NodeId holder = listener_.GetMixerId();
+  speaker_.is_talking = true;
+  RunFor(1s);
+  GetMixer(holder).StartDrain();
+  link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+    if (source == GetAddress(holder) && GetMixer(holder).GetStatus().listener_count == 0)
+      link.delay += 100ms;
+  };
+  ASSERT_TRUE(
+      network_.RunUntil([&] { return GetMixer(holder).GetStatus().listener_count == 0; }, 3s));
+  RunFor(50ms);
+  speaker_.is_talking = false;
+  TeleportPlayer(listener_, {5000, 0, 0});
+  RunFor(50ms);
+  link_override_ = nullptr;
+  RunFor(5s);
+  ASSERT_GT(listener_.CountMissedFrames(speaker_), 0U);
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace localemix

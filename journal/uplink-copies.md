@@ -33,3 +33,18 @@ the packets of a plaza's first cheer, so a client now waits for evidence of loss
   against the rate limit (found by reading; it was not the cause of the loss that we were tracing).
 - When a plan moved a second uplink inside a site, frames took the slow route until the new mixer had
   attached, were overtaken, and were dropped. The old ingress now stays in use for 400 ms more.
+
+## When repeats start and stop
+
+Nine sweep seeds had `excess_loss` without a `pair_gap`. In each, a speaker with second uplinks sent no repeats, and lost
+the copy that reaches some site in time. One such frame counts once for each of up to 19 listeners.
+
+| Cause | Seeds | Fix |
+|---|---|---|
+| Throttling stopped the repeats on all links for at least 5 s, long after the backlog or the failures had ended | conditions 50001040, 50002838, 50002972, 50003613, 50003769, 50004032, 50004358, 50008671 | They stop only on a link whose mixer is backlogged, or while a throttled client also sees congestion |
+| Only downlink loss started them, so at under 0.5% of loss a speaker lost two frames 540 ms apart. Loss on the uplink alone never did | faults 50009010 | The mixer reports a single uplink packet that stays missing for 200 ms |
+
+The first guess was that no repeats existed, and the second that 50009010 had no injected loss, because the trace had
+rounded its rate to 0. With 6% of uplink loss, the two scripted tests lost 15 and 12 of 200 frames before, and now lose
+at most 3 (simulated). A link's first loss in 30 s is still unprotected. Carrying the previous frame in every packet would
+cover it, and was again not built: the late frame would deepen the jitter buffer for seconds.

@@ -226,6 +226,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   const uint64_t packet_number = PeekPacketHeader(datagram)->packet_number;
   MeasureSendInterval(packet_number, downlink.timing);
   const bool follows_loss = packet_number > next_packet_number_;
+  if (downlink.readiness.HasUplinkLoss() && !IsBacklogged()) session_.loss_time = arrival;
   CountLoss(arrival, packet_number);
   session_.RecordAnnouncement(arrival, true);
   if (downlink.timing.stamp > clock_.GetNewestStamp()) readiness_ = downlink.readiness;

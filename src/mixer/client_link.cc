@@ -7,6 +7,7 @@ namespace localemix {
 tl::expected<void, PacketError> ClientLink::ReadUplink(ByteView datagram, Uplink& uplink) {
   const auto body = channel_.AcceptPacket(datagram);
   if (!body) return tl::unexpected(body.error());
+  packet_number_ = PeekPacketHeader(datagram)->packet_number;
   if (!Deserialize(*body, uplink) || !IsValidPosition(uplink.pose.position) ||
       !IsValidPosition(uplink.pose.velocity) ||
       (uplink.voice && uplink.voice->payload.size() > kMaxVoicePayloadSize)) {
@@ -16,6 +17,10 @@ tl::expected<void, PacketError> ClientLink::ReadUplink(ByteView datagram, Uplink
 }
 
 bool ClientLink::ReceiveTiming(TimePoint arrival, const Uplink& uplink) {
+  const auto distance = static_cast<int64_t>(packet_number_ - newest_packet_number_);
+  newest_packet_number_ = std::max(newest_packet_number_, packet_number_);
+  // A longer gap is an outage, against which repeats do not help.
+  if (distance <= 2) uplink_gaps_.AddPacket(arrival, packet_number_, distance);
   const bool is_newest = uplink.timing.stamp > clock_.GetNewestStamp();
   clock_.ReceiveTiming(arrival, uplink.timing);
   return is_newest;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "mixer/address_scope.h"
+#include "peer/loss_monitor.h"
 #include "protocol/control_channel.h"
 #include "protocol/control_messages.h"
 
@@ -14,7 +15,7 @@ class ClientLink {
 
   // The channel has decrypted `datagram`. The views in `uplink` point into it.
   tl::expected<void, PacketError> ReadUplink(ByteView datagram, Uplink& uplink);
-  // Returns whether `uplink` is the newest so far.
+  // `uplink` was read last. Returns whether it is the newest so far.
   bool ReceiveTiming(TimePoint arrival, const Uplink& uplink);
   // Call when the newest uplink comes from a new `source`. Switches to it once its `response`
   // echoes a challenge, which is smaller than the uplink packet that causes it.
@@ -23,6 +24,8 @@ class ClientLink {
 
   // Returns the timing of the next downlink packet, with a stamp that no other has.
   LinkTiming MakeTiming(TimePoint now);
+  // Returns true once after the loss of a single uplink packet.
+  bool TakeUplinkLoss(TimePoint now) { return uplink_gaps_.TakeLossBefore(now - kMaxPositionAge); }
 
   void QueueMessage(const MixerMessage& message) { control_.QueueMessage(message); }
   SecureChannel& GetChannel() { return channel_; }
@@ -39,6 +42,9 @@ class ClientLink {
   ClockSync clock_;
   ControlChannel control_;
   TimePoint last_stamp_ = kDistantPast;
+  uint64_t packet_number_ = 0;  // Of the uplink packet that was read last.
+  uint64_t newest_packet_number_ = 0;
+  GapTracker uplink_gaps_;
   Address address_;
   AddressScope scope_;
   Address challenged_address_;

@@ -169,6 +169,7 @@ PendingDownlink& DownlinkSender::QueuePacket(size_t worker_index, Attachment& at
   packet.downlink.timing = attachment.link.MakeTiming(context_.now);
   packet.downlink.epoch = context_.status.epoch;
   packet.downlink.readiness = GetReadiness(context_, attachment);
+  if (attachment.link.TakeUplinkLoss(context_.now)) packet.downlink.readiness.SetUplinkLoss();
   packet.downlink.emission.reset();
   packet.downlink.control = control;
   return packet;

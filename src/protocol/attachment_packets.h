@@ -111,7 +111,7 @@ struct LoadSignal {
 };
 
 // What a client needs to know of a mixer's state for handovers and failovers. It takes one byte
-// unless the mixer is isolated, full or backlogged.
+// unless the mixer is isolated, full or backlogged, or reports a loss.
 struct Readiness {
   static constexpr Readiness Pack(bool is_ready, SiteMask partition_sites, LoadSignal load = {}) {
     return {(is_ready ? 1 : 0) | uint64_t{partition_sites} << 1 |
@@ -126,7 +126,12 @@ struct Readiness {
     return {(bits >> kLoadShift & 1) != 0, static_cast<int64_t>(bits >> (kLoadShift + 1)) * 1ms};
   }
 
-  static constexpr int kLoadShift = 1 + kMaxSites;
+  // Set in one packet for each detected loss. The client notices if that packet is lost too.
+  bool HasUplinkLoss() const { return (bits >> kLossShift & 1) != 0; }
+  void SetUplinkLoss() { bits |= uint64_t{1} << kLossShift; }
+
+  static constexpr int kLossShift = 1 + kMaxSites;
+  static constexpr int kLoadShift = kLossShift + 1;
   uint64_t bits = 0;
   LOCALEMIX_FIELDS(bits)
 };

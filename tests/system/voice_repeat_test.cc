@@ -20,6 +20,12 @@ class VoiceRepeatTest : public ConversationTest {
   }
 };
 
+TEST_F(VoiceRepeatTest, LossOnTheUplinkAloneStartsRepeats) {
+  SetSpeakerLoss(0.06, 0);
+  RunFor(5s);
+  ExpectRepeatedFrames();
+}
+
 TEST_F(VoiceRepeatTest, RepeatsResumeAsSoonAsABacklogEnds) {
   SetSpeakerLoss(0.06, 0.06);
   RunFor(3s);

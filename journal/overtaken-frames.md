@@ -12,6 +12,14 @@ were traced by listing each unexcused frame with both players' leases.
 | An evacuation between two sites that reach each other dropped the backlog | 50000005, 50001717, 50002139 | The same |
 | Confirmations of a stale pose lapsed, or a buffer stayed deep after the slow gateway had gone | 50000676, 50001080, 50000549 | See [stale frames](stale-frames.md) |
 
+Three seeds still failed after all of these:
+
+- 50000549: listeners leave a mixer with 199 ms of added delay. The release reaches the successor after it has held the next frames for
+  too long, so each pair loses about six. In a crowd that is `excess_loss`.
+- 50002139: a distant client fails over from an isolated holder, and plays neither that holder's last five mixes nor a backlog.
+- 50000005: at the end of a partition, a release combined the mixer's outdated isolation with the network's current sites, and so dropped
+  the backlog. That is fixed. Route changes also cost many pairs one or two frames each.
+
 We first blamed hold times in 50002565. The trace had no common clock, and those frames were from the fault's start, which is excused.
 
 A longer wait in the jitter buffer was not tried: it would keep up to 400 ms of needless delay. Bypassing a gateway sends as many

@@ -23,7 +23,7 @@ constexpr Duration kUrgentTimeout = 300ms;
 // True for any other site if the cause of this mixer's isolation is packet loss.
 bool IsAcrossPartition(const MixerContext& context, NodeId mixer_id) {
   const Member* mixer = context.GetMap().FindMember(mixer_id);
-  return context.status.is_isolated &&
+  return context.network.IsIsolated() &&
          (mixer == nullptr || !context.network.IsReachable(mixer_id) ||
           (context.network.GetPartitionSites() & ToSiteMask(mixer->site)) == 0);
 }

@@ -241,8 +241,13 @@ void LeaseCoordinator::AcceptLastingRoundTrip(TimePoint now, const MixerLink& ho
 }
 
 bool LeaseCoordinator::HasBecomeTooDistant(TimePoint now, const MixerLink& holder) const {
-  const Duration round_trip = GetLatestRoundTrip(holder);
-  if (round_trip < GetRoundTripLimit(grant_round_trip_)) return false;
+  // Until the first emission, the jitter bound may be just this change of route, and a failover
+  // interrupts nothing.
+  const Duration round_trip =
+      session_.is_joining ? holder.GetClock().GetLatestRoundTrip() : GetLatestRoundTrip(holder);
+  const Duration limit = session_.is_joining ? grant_round_trip_ + kConfig.min_round_trip_excess
+                                             : GetRoundTripLimit(grant_round_trip_);
+  if (round_trip < limit) return false;
   const MixerLink* standby = FindHealthyStandby(now);
   return standby != nullptr &&
          standby->GetClock().GetNewestEcho() >= holder.GetClock().GetNewestEcho() &&
@@ -282,6 +287,8 @@ TimePoint LeaseCoordinator::GetFailureTime() const {
 }
 
 bool LeaseCoordinator::IsHolderSuspect(TimePoint now) const {
+  if (session_.is_joining && FindHolder() != nullptr && HasBecomeTooDistant(now, *FindHolder()))
+    return true;
   return now >= GetFailureTime() || !FindHolder()->IsResponsive(now) ||
          HasFallenBehind(now, *FindHolder()) || IsSlowToEvacuate(now, *FindHolder());
 }

@@ -51,3 +51,12 @@ The three changes leave that benchmark as it was, at 4.50% and 4.32% for seeds 1
 - Crowd 10002398 and 10002588: a second uplink attached after the first frame of a spurt, and overtook it. One such frame
   covered over 2% of listener time. A spurt now gains no uplink in its first 200 ms. Waiting in the jitter buffer
   was not tried, because it would delay every speaker who comes into range.
+
+## A holder that slows down during a join
+
+- Conditions 50005609: the first holder became 182 ms slower just before the grant. The new client counted that as jitter, and for 0.9 s
+  renewed leases that had expired on arrival. Deferred grants alone passed the seed once, by timing. Until its first emission, a client
+  now leaves a holder whose round trip has grown by 150 ms, if the standby is faster by as much.
+- Conditions 50001826, not fixed: the first holder is throttled at its first emission. Its reported backlog lengthens the last lease, so
+  the next grant follows 442 ms after the holder became suspect, and the gap is 2.26 s. Not renewing a backlogged holder during a join should
+  close it. That was not built, because its effect on a mass join has to be measured first.

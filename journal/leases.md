@@ -87,6 +87,9 @@ that crossed only the backbone.
 
 Those are the same 186 seeds, so changed timing accounts for some of the gain.
 
+Granting early while the holder still emitted was a mistake: the client discarded five mixes in flight (crowd seed 2139). It now waits for
+the failure timer too.
+
 Not built: deferred grants for near holders, which would gain their short round trip and tolerate that much less of a pause. Nor
 deriving the clock's ID from peer session IDs: those must differ for each link, or nonces repeat.
 
@@ -110,18 +113,19 @@ runs to the first keepalive or mix under a new token, whereas the old gap ends a
 
 ### What remains
 
-The remaining gaps last 2.0 to 2.6 s, where the longest traced one had lasted 4.9 s. A client learns of a failure half a round trip after it, and the answer to
+Nearly all remaining gaps last 2.0 to 2.6 s, where the longest traced one had lasted 4.9 s. A client learns of a failure half a round trip after it, and the answer to
 its next grant takes a whole one. Only a mixer that took over without the client could avoid that, and it would need another arbiter.
 
 | Seed | Shortest round trip | Evidence |
 |---|---|---|
 | 860 | 347, with up to 126 of jitter | Three successive holders fail, at 4,774, 5,517 and 6,226 ms. The gap is 2,111 ms |
+| 4081 | 478 | Four successive holders fail: one is throttled and three are killed. The gap is 3,506 ms |
 | 2453 | 610 | Three successive holders fail. The three grants' round trips alone add up to 1,979 ms |
 | 1019 | 742 | A join's handshake, its grant to a mixer that has paused, and the next grant take 679 + 679 + 758 ms |
 | 3048 | 756 | The failover takes 1,046 ms, but no site has positions under 378 ms old, and no required frame plays for another second |
 
-Seed 860 is still labelled `no_emission`: the checker knows holders only by their emissions, and two of those three never emitted.
-The last three rows were traced before the last change. Not all of the rest is physics. A distant join starts its handshakes only after
+Seeds 860 and 4081 are labelled `no_emission` when they fail: the checker knows holders only by their emissions, and most of those
+never emitted. The rows were traced at different steps. Not all of the rest is physics. A distant join starts its handshakes only after
 200 ms, and an isolated holder that is not new is left by a handover, in two round trips (seed 3019, at 671 ms).
 
 ## Closing rule 12

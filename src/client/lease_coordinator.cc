@@ -375,8 +375,10 @@ TimePoint LeaseCoordinator::GetGrantTime(const MixerLink& target) const {
   const Duration lead_time = renewal_round_trip_ > kDistantRoundTrip
                                  ? std::min(renewal_round_trip_, target.GetClock().GetRoundTrip())
                                  : 0us;
-  return std::max(grantor_.GetEarliestGrantTime(target.GetGrantee()) - lead_time,
-                  grantor_.GetEarliestDeferredGrantTime(target.GetGrantee()));
+  const TimePoint expiry = grantor_.GetEarliestGrantTime(target.GetGrantee());
+  // A new token discards the mixes in flight, so a holder that still emits keeps its whole lease.
+  return std::max({expiry - lead_time, std::min(expiry, GetFailureTime()),
+                   grantor_.GetEarliestDeferredGrantTime(target.GetGrantee())});
 }
 
 TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {

@@ -60,7 +60,7 @@ With the product's changes except the second, and the old checker, 16 of the 32 
 I considered sending the capture times of the previous mix in each emission, so that a client dates a lost mix exactly. That costs
 4 bytes per packet, and cannot suffice: six seeds lost a frame within 12 ms of a second's boundary, which is inside the clock error,
 and some runs judge under 1 s in total. The centered second omits as much time for an isolated loss, and it is
-stricter about a notice that is rounded by over 500 ms.
+stricter about a notice that is rounded by over 500 ms. A [review](promise-check.md#second-review) restored whole seconds.
 
 ## Holes in the certificates
 

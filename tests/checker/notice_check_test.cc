@@ -111,15 +111,15 @@ TEST_F(NoticeCheckTest, ShareLeavesOutSecondsWithLossWithinTwiceTheRange) {
   }
   EXPECT_EQ(GetMetric("notice_judged_seconds"), 7);
   RemoveFrames({7980ms, 8s});
-  EXPECT_DOUBLE_EQ(GetMetric("notice_judged_seconds"), 5.98);
+  EXPECT_EQ(GetMetric("notice_judged_seconds"), 5);
 }
 
-TEST_F(NoticeCheckTest, ShareCountsOnlyWhatANoticeAddsToALossBeyond500Ms) {
+TEST_F(NoticeCheckTest, ShareCountsANoticeOutsideTheWholeSecondOfItsLoss) {
   RemoveFrames({5s, 5s});
-  AddNotice(NoticeReason::kIncomplete, {4500ms, 5500ms}, std::nullopt);
+  AddNotice(NoticeReason::kIncomplete, {5s, 6s}, std::nullopt);
   EXPECT_EQ(GetMetric("notice_judged_seconds"), 7);
   EXPECT_EQ(GetMetric("notice_covered_percent"), 0);
-  AddNotice(NoticeReason::kIncomplete, {4430ms, 5570ms}, std::nullopt);
+  AddNotice(NoticeReason::kIncomplete, {4860ms, 5s}, std::nullopt);
   EXPECT_DOUBLE_EQ(GetMetric("notice_covered_percent"), 2);
 }
 

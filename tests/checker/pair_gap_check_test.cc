@@ -35,11 +35,11 @@ TEST_F(ArrivalCheckTest, AcceptsFrameThatReachedOnlyAnotherMixer) {
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
-TEST_F(ArrivalCheckTest, AcceptsFrameOnlyIfItsMixerReleasedTheLeaseBeforeItsMix) {
+TEST_F(ArrivalCheckTest, AcceptsFrameOnlyIfItsMixerReleasedTheLeaseBeforeItsArrival) {
   arrivals = {{{0s, kEndTime}, kMixAge - 1ms}};
   releases = {{4s + kMixAge - 5ms, kListener, 1, NodeId{3}}};
   EXPECT_EQ(FindViolations(), Clauses{});
-  releases[0].send_time += 10ms;
+  arrivals = {{{0s, kEndTime}, kMixAge - 6ms}};
   EXPECT_EQ(FindViolations(), (Clauses{{"pair_gap/arrived_in_time", 1}}));
 }
 

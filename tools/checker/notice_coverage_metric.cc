@@ -7,10 +7,10 @@ namespace {
 
 using thresholds::kNoticeEventMargin;
 
-// Returns the seconds that are centered on the lost frames from `first` to `last`. A notice about
-// them may be rounded outward by 500 ms, which a second with any other alignment would not contain.
-Interval GetLossSeconds(Duration first, Duration last) {
-  return Interval{first, last}.Widen(500ms);
+// Returns the whole seconds of the trace's clock that contain `first` to `last`.
+Interval RoundToSeconds(Duration first, Duration last) {
+  using std::chrono::seconds;
+  return {std::chrono::floor<seconds>(first), std::chrono::floor<seconds>(last) + 1s};
 }
 
 std::vector<Interval> FindFaultTimes(const RunFacts& facts) {
@@ -62,7 +62,7 @@ void AppendTeleportLossTimes(const RunFacts& facts, const PlayerFacts& speaker,
         if (captures.Contains(time) && !is_played(time) &&
             GetDistance(*speaker.trace, *listener.trace, time + kFrameDuration) <=
                 facts.GetHearingRange())
-          times.push_back(GetLossSeconds(time, time));
+          times.push_back(RoundToSeconds(time, time));
       }
     }
   }
@@ -72,7 +72,7 @@ void AppendLossTimes(const RunFacts& facts, const ListenerAudit& audit,
                      std::vector<Interval>& times) {
   const PlayerFacts& listener = *audit.listener;
   const auto add_frames = [&](Duration first, Duration last) {
-    times.push_back(GetLossSeconds(first, last));
+    AppendInterval(times, RoundToSeconds(first, last));
   };
   for (const PairAudit& pair : audit.pairs) {
     for (const AuditedRun& run : pair.required_runs) {
@@ -134,9 +134,7 @@ class NoticeCoverageMetric : public Metric {
         const NodeId mixer_id = FindHolder(*audit.listener, run.frames.first_capture);
         for (int64_t second = run.frames.first_capture / 1s; second <= run.frames.last_capture / 1s;
              ++second) {
-          lost_frames_[{mixer_id, second}].emplace(
-              pair.speaker, std::max<Duration>(run.frames.first_capture, second * 1s),
-              std::min<Duration>(run.frames.last_capture, (second + 1) * 1s));
+          lost_speakers_[{mixer_id, second}].insert(pair.speaker);
         }
       }
     }
@@ -171,14 +169,15 @@ class NoticeCoverageMetric : public Metric {
   // that it was lost or late.
   IntervalList FindNearbyLossTimes(const PlayerFacts& listener, Interval interval) const {
     std::vector<Interval> times;
-    const Interval nearby = GetLossSeconds(interval.start, interval.end);
-    for (int64_t second = nearby.start / 1s; second <= nearby.end / 1s; ++second) {
+    for (int64_t second = interval.start / 1s; second <= interval.end / 1s; ++second) {
       const Duration time = std::max<Duration>(second * 1s, interval.start);
-      const auto found = lost_frames_.find({FindHolder(listener, time), second});
-      if (found == lost_frames_.end()) continue;
-      for (const auto& [speaker, first, last] : found->second) {
-        if (GetDistance(*speaker->trace, *listener.trace, first) <= 2 * facts_.GetHearingRange())
-          times.push_back(GetLossSeconds(first, last));
+      const auto speakers = lost_speakers_.find({FindHolder(listener, time), second});
+      if (speakers != lost_speakers_.end() &&
+          std::ranges::any_of(speakers->second, [&](const PlayerFacts* speaker) {
+            return GetDistance(*speaker->trace, *listener.trace, time) <=
+                   2 * facts_.GetHearingRange();
+          })) {
+        times.push_back(RoundToSeconds(time, time));
       }
     }
     return UniteIntervals(std::move(times));
@@ -216,10 +215,8 @@ class NoticeCoverageMetric : public Metric {
 
   const RunFacts& facts_;
   std::vector<std::pair<const PlayerFacts*, IntervalList>> listeners_;
-  // By mixer and second of capture: the speaker, the first and the last capture time of the frames
-  // that one of its listeners lacks.
-  std::map<std::pair<NodeId, int64_t>, std::set<std::tuple<const PlayerFacts*, Duration, Duration>>>
-      lost_frames_;
+  // By mixer and second of capture: the speakers of whom one of its listeners lacks a frame.
+  std::map<std::pair<NodeId, int64_t>, std::set<const PlayerFacts*>> lost_speakers_;
 };
 
 }  // namespace

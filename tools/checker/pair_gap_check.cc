@@ -100,8 +100,9 @@ void CheckArrival(const RunFacts& facts, const PairAudit& pair, const AuditedRun
       std::min(FindForwardedArrival(facts, pair, time).value_or(kUnboundedTime),
                BoundUplinkArrival(facts, pair, route, previous->path).value_or(kUnboundedTime));
   const Duration mix_time = previous->last_mix_time + kFrameDuration;
-  if (!pair.listener->history.FindSuccessors({mix_time, mix_time}).empty()) return;
   if (arrival_time >= mix_time || HasStalePosition(facts, pair, time, mix_time)) return;
+  // A mixer that had released the lease by `arrival_time` was no longer the listener's.
+  if (!pair.listener->history.FindSuccessors({arrival_time, arrival_time}).empty()) return;
   log.AddViolation({Violation::kPairGap, "arrived_in_time"},
                    "listener {} lacks speaker {}'s frame of {}, which reached mixer {} by {}; its "
                    "predecessor was mixed at {}",

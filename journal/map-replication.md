@@ -46,10 +46,15 @@ A first schedule, in which every site returned within 0.6 s, did not reproduce i
 | Treat the stored map as current | A crash between seeing an epoch and storing it, or a restored disk, would be an epoch regression |
 | Serve from the stored map at once, without placement | A partitioned mixer with an old disk would admit banned players |
 | Wait for an answer from every server | One dead host brings the outage back |
-| Wait for every reachable server and most mixers, and still cite no epoch before a linearizable read | Chosen |
+| Wait for every reachable server and most mixers, and still cite no epoch before a linearizable read | Built in 6ce3884, and removed |
 
 The majority is no quorum in the strict sense, because a commit does not wait for mixers. If every server that holds a change
 is wiped or unreachable, the others serve without it until etcd returns, as running mixers behind a partition do.
 
 A stored map can name a controller's former address, so the configured one applies until a newer map arrives.
 Each epoch rewrites the snapshot on the supervising thread, at most every 100 ms. That cost was not measured on a large map.
+
+**Removed.** A review reproduced an epoch regression: a mixer applied a mute, was wiped, and then served without it from a peer's
+old disk (`WipedMixersDoNotServeFromAPeersOldDisk`). Wiped mixers counted toward the majority. Excluding them does not suffice:
+a full, unsynced or restored disk looks intact. Storing a change before using it would let a full disk delay a ban, and still misses a
+restored disk. So a restarted mixer waits for a linearizable read again, and the outage above is the price of that promise.

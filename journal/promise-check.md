@@ -206,3 +206,23 @@ the known defect of a handover to a throttled mixer.
 | `CapacityHoldsWhileMostSitesAreDown` expects a refusal instead of a join | Permitted, since every reachable mixer is full |
 | `SendsFrameInWhichWordStartsWithoutDelay` has 2.5 ms of the word instead of 1 ms | Looser. No promise covers it |
 | `HttpServerTest`, `StoredFormatTest` | As strict. A cluster test restores a released backup, in place of the backup's pinned digest |
+
+## Second review
+
+A model that wrote none of them reviewed the changes to checks and tests after 9a397fa. Replays are simulated.
+
+| Change | Verdict |
+|---|---|
+| The omitted second is centered on a lost frame (a0dd103) | Looser: it omits parts of seconds without a loss. Restored. Of its 15 seeds, conditions 50002007 fails again, with 2.24% of 1.7 s. The other 14 probably pass by changed timing |
+| Frames lost directly after a teleport count as lost (a0dd103) | Within the definition, which does not say "required" |
+| No arrival is judged at a mixer that releases before the next mix (80720a5) | Looser. Only a release before the arrival counts now. Crowd 50000549 fails again: a frame arrives 42 ms before the release, and is captured 564 ms before the successor's wipe |
+| A successor is on the route from the release (8fed475) | Within the definition. Another checker needs `releases.csv` to agree |
+| A teleport's destination decides the margin (272ea12); a cut link adds to a position's age (d90594e) | Within the definition, which names neither case. A checker that uses only the distance at capture, or the direct delay, disagrees |
+| No arrival is inferred when a speaker sends fewer copies (8d5bf63) | Within the definition: the arrival is unknown. It can miss one frame for each reduction |
+| The speaker who ends a gap does not select its clause (15df2e0) | As strict: every gap still counts |
+| `RecoversFromSaturation` (462b4bb), `LostClosingPacketCausesNoNotice`, `LagLimiterTest`, `CongestionTest`, `LeaseExclusivityTest` | As strict or stricter |
+| `LeaseGrantorTest` (e27c5af) | It no longer promises that the start wait covers round trips over 400 ms. The mixer's wait does, and has system tests. Round trips over 800 ms have less margin |
+| Dormant subscriptions end within 2.5 s of a restart instead of 0.5 s (46673a0) | Looser, for a changed mechanism. No promise covers it |
+| `MixReceiverTest` and a `DelayEstimatorTest` (d0dfc59) | The first checks only the overtaken mix; the second allows 800 ms instead of 700, after a longer detour. No promise covers that |
+| Deferred grants (013e526) | No fault found by reading. A listed expiry cannot grow, a stamp is bound to one start of its mixer, and a waiting mixer cannot release. The model assumes a correct bound from stamps, which only `LeaseExclusivityTest` and `LeaseHolderTest` check |
+| Serving from a stored map (6ce3884) | Unsafe: it lost a mute and regressed an epoch. [Removed](map-replication.md#serving-without-a-quorum) |

@@ -9,7 +9,7 @@ void AddMixerCommand(CLI::App& app) {
   command.footer("SIGHUP reloads the keys. SIGTERM hands every listener over, then exits.");
   const auto options = std::make_shared<ConfigOptions>();
   AddServerOptions(command, *options);
-  AddOverrideOption(command, *options, "data_directory", "Directory of the stored epoch and map");
+  AddOverrideOption(command, *options, "data_directory", "Directory of the epoch file");
   AddOverrideOption(command, *options, "threads", "Worker threads; 0 is one for each core");
   AddEngineOptions(command, *options);
   SetAction(command, [options] {

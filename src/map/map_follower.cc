@@ -25,8 +25,6 @@ MapFollower::MapFollower(std::vector<Member> controllers, PeerNetwork& network, 
       replica_(network, task_runner),
       highest_epoch_(store.GetStoredEpoch()),
       stored_epoch_(highest_epoch_) {
-  replica_.ReplaceMap(store.LoadMap());
-  loaded_epoch_ = applied_epoch_ = GetMap().GetEpoch();
   UpdateMembers();
   network_.SetHandler(PeerChannel::kMap, [this](TimePoint arrival, NodeId sender, ByteView bytes) {
     MapMessage message;
@@ -48,8 +46,6 @@ TimePoint MapFollower::Poll(TimePoint now) {
     stored_epoch_ = seen_epoch;
     store_.StoreEpoch(seen_epoch);
   }
-  can_serve_ = can_serve_ || has_caught_up_ ||
-               (GetMap().GetEpoch() >= seen_epoch && survey_.IsComplete(GetMap()));
   if (has_caught_up_) {
     network_.SetEpoch(seen_epoch);
     previous_cited_epoch_ = std::exchange(cited_epoch_, seen_epoch);
@@ -71,16 +67,14 @@ void MapFollower::RequestEpochs(TimePoint now) {
   next_request_time_ = now + kRequestInterval;
   const Bytes request = Serialize(MapMessage(EpochRequest{session_id_, GetHighestSeenEpoch()}));
   for (const Member& member : members_) {
-    if (member.role == MemberRole::kController || (!can_serve_ && !survey_.HasReplied(member.id)))
+    if (member.role == MemberRole::kController) {
       network_.SendMessage(member.id, PeerChannel::kMap, request);
+    }
   }
-  const Epoch epoch = GetMap().GetEpoch();
-  if (epoch != kNoEpoch && epoch >= GetHighestSeenEpoch()) return;
-  if (now - *stalled_since_ < kControllerTimeout) return;
-  // Without a map, this mixer knows only the peers that have contacted it.
-  const std::vector<NodeId> peers = network_.ListReachablePeers();
-  for (int count = 0; count < kMixersPerRequest && !peers.empty(); ++count)
-    network_.SendMessage(peers[random_() % peers.size()], PeerChannel::kMap, request);
+  if (!has_caught_up_ || now - *stalled_since_ < kControllerTimeout) return;
+  for (int count = 0; count < kMixersPerRequest; ++count) {
+    network_.SendMessage(members_[random_() % members_.size()].id, PeerChannel::kMap, request);
+  }
 }
 
 void MapFollower::HandleMessage(TimePoint /*arrival*/, NodeId sender, const EpochRequest& request) {
@@ -89,9 +83,7 @@ void MapFollower::HandleMessage(TimePoint /*arrival*/, NodeId sender, const Epoc
 }
 
 void MapFollower::HandleMessage(TimePoint arrival, NodeId sender, const EpochReply& reply) {
-  if (reply.session_id != session_id_) return;
-  survey_.RecordReply(sender);
-  if (reply.epoch == kNoEpoch) return;
+  if (reply.session_id != session_id_ || reply.epoch == kNoEpoch) return;
   highest_epoch_ = std::max(highest_epoch_, reply.epoch);
   if (reply.is_linearizable && !catch_up_epoch_) catch_up_epoch_ = GetHighestSeenEpoch();
 
@@ -145,19 +137,15 @@ void MapFollower::ApplyPendingDeltas() {
     // A rejected delta means that this copy has diverged from the committed map.
     needs_snapshot_ = !replica_.ApplyDelta(pending.delta, pending.encoded_delta);
   }
-  const Epoch previous_epoch = std::exchange(applied_epoch_, GetMap().GetEpoch());
-  if (previous_epoch != applied_epoch_) {
+  if (std::exchange(applied_epoch_, GetMap().GetEpoch()) != GetMap().GetEpoch())
     stalled_since_.reset();
-    store_.StoreMap(GetMap());
-    if (GetMap().GetMembersDigest() != members_digest_ || previous_epoch == loaded_epoch_)
-      UpdateMembers();
-  }
   highest_epoch_ = std::max(highest_epoch_, applied_epoch_);
   std::erase_if(pending_deltas_, [&](const auto& entry) {
     return entry.second.delta.base_epoch <= GetMap().GetEpoch();
   });
   while (pending_deltas_.size() > kMaxPendingDeltaCount)
     pending_deltas_.erase(pending_deltas_.begin());
+  if (GetMap().GetMembersDigest() != members_digest_) UpdateMembers();
 }
 
 void MapFollower::SetDepartingMixers(std::vector<NodeId> ids) {
@@ -173,13 +161,7 @@ void MapFollower::UpdateMembers() {
     if (std::ranges::count(departing_mixers_, member.id) > 0) member.state = MemberState::kDraining;
   }
   for (const Member& controller : configured_controllers_) {
-    const auto member = std::ranges::find(members_, controller.id, &Member::id);
-    if (member == members_.end()) {
-      members_.push_back(controller);
-    } else if (map.GetEpoch() == loaded_epoch_) {
-      // The controller may have moved since the map was stored.
-      member->peer_address = controller.peer_address;
-    }
+    if (map.FindMember(controller.id) == nullptr) members_.push_back(controller);
   }
   network_.SetMembers(members_);
 }

@@ -3,12 +3,11 @@
 #include <map>
 #include <vector>
 
-#include "map/epoch_survey.h"
 #include "map/map_replica.h"
 
 namespace localemix {
 
-// A mixer's durable record of the highest epoch that it has seen, and of its newest map.
+// A mixer's durable record of the highest epoch that it has seen.
 class EpochStore {
  public:
   virtual ~EpochStore() = default;
@@ -17,10 +16,6 @@ class EpochStore {
   virtual void StoreEpoch(Epoch epoch) = 0;
   // The highest epoch that is on disk; 0 on an empty disk.
   virtual Epoch GetStoredEpoch() const = 0;
-  // Starts to persist `map`, and returns without waiting for the disk.
-  virtual void StoreMap(const LocaleMap& map) = 0;
-  // Reads the map that is on disk, which may be empty. Called once, at the start.
-  virtual LocaleMap LoadMap() const = 0;
 };
 
 // Keeps a mixer's copy of the locale map current. It handles the kMap channel of `network`, and
@@ -47,9 +42,6 @@ class MapFollower {
   const LocaleMap& GetMap() const { return replica_.GetMap(); }
   // True from the first time that the map reached the epoch of a linearizable read.
   bool HasCaughtUp() const { return has_caught_up_; }
-  // True from the first time that HasCaughtUp, or that a complete EpochSurvey found no newer epoch.
-  // The map's members, settings and sanctions then suffice for voice. Placement needs IsCitable.
-  bool CanServe() const { return can_serve_; }
   // True while the map may be acted on: it has caught up, and no newer epoch was cited or stored.
   bool IsCurrent() const { return has_caught_up_ && GetMap().GetEpoch() >= GetHighestSeenEpoch(); }
   // True if IsCurrent, and every packet that cites an older epoch left before the last Poll began.
@@ -82,13 +74,11 @@ class MapFollower {
   Random random_;
   const uint64_t session_id_;
   MapReplica replica_;
-  EpochSurvey survey_{network_};
   std::vector<Member> members_;  // The map's members, and the configured controllers.
   std::vector<NodeId> departing_mixers_;
   Digest members_digest_ = 0;
   std::map<Epoch, PendingDelta> pending_deltas_;
   Epoch snapshot_epoch_{};        // Of the newest snapshot that `replica_` has been given.
-  Epoch loaded_epoch_{};          // Of the map that was on disk at the start.
   Epoch applied_epoch_{};         // Of the map at the last Poll.
   Epoch highest_epoch_;           // In a kMap message or on disk.
   Epoch cited_epoch_{};           // By packets since the last Poll.
@@ -96,7 +86,6 @@ class MapFollower {
   Epoch stored_epoch_;            // Passed to `store_`, or read from it.
   std::optional<Epoch> catch_up_epoch_;
   bool has_caught_up_ = false;
-  bool can_serve_ = false;
   bool needs_snapshot_ = false;
   std::optional<TimePoint> stalled_since_;  // Not current, and with no new epoch applied.
   TimePoint next_request_time_ = kDistantPast;

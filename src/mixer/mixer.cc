@@ -75,7 +75,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     context_.network.SetBacklogged(context_.status.is_unfit || context_.status.is_isolated ||
                                    context_.reading.GetQueueDelay() > kMaxForwardingBacklog);
     TimePoint next = context_.follower.Poll(now);
-    if (context_.follower.CanServe() && context_.GetMap().GetEpoch() != context_.status.epoch)
+    if (context_.follower.HasCaughtUp() && context_.GetMap().GetEpoch() != context_.status.epoch)
       ApplyMap();
     if (context_.self) {
       if (now >= status_time_) UpdateStatus();

@@ -101,8 +101,6 @@ PeerNetwork::PeerNetwork(const PeerNetworkConfig& config, WorkerPool& workers,
 
 PeerNetwork::~PeerNetwork() = default;
 
-NodeId PeerNetwork::GetLocalId() const { return impl_->directory.GetLocalId(); }
-
 void PeerNetwork::SetHandler(PeerChannel channel, Handler handler) {
   impl_->handlers[ToInteger(channel)] = std::move(handler);
 }

@@ -26,7 +26,6 @@ class PeerNetwork : public TwoStepNode {
               std::vector<DatagramSink*> sinks);
   ~PeerNetwork() override;
 
-  NodeId GetLocalId() const;
   void SetHandler(PeerChannel channel, Handler handler);
   // At most one; null removes it.
   void SetObserver(PeerObserver* observer);

@@ -12,7 +12,7 @@
 #include "net/heap_reserve.h"
 #include "net/socket_group.h"
 #include "server/capacity_calibration.h"
-#include "server/config/mixer_disk.h"
+#include "server/config/epoch_file.h"
 #include "server/config/secrets.h"
 #include "server/gateway/tls_gateway.h"
 #include "server/http/http_server.h"
@@ -170,11 +170,11 @@ void ReloadKeys(MixerDriver& driver, const std::filesystem::path& secrets_direct
 }
 
 // Does everything that may block, signals, logs and disk writes, until the drain ends.
-void SuperviseMixer(MixerDriver& driver, MixerDisk& disk, const ServerSettings& settings) {
+void SuperviseMixer(MixerDriver& driver, EpochFile& epoch_file, const ServerSettings& settings) {
   MixerStatus status;
   std::optional<TimePoint> drain_start;
   while (!drain_start || ReadClock() < *drain_start + kDrainTimeout) {
-    if (const Result<> result = disk.Flush(); !result) {
+    if (const Result<> result = epoch_file.Flush(); !result) {
       LogError("epoch_not_stored", {{"error", result.error()}});
     }
     const ControlSignal signal = WaitForControlSignal(kSupervisionInterval);
@@ -204,8 +204,8 @@ Result<> RunMixer(const MixerSettings& settings) {
   auto sockets = BindSocketGroup(
       settings.server.listen, std::clamp<size_t>((2 * worker_count - 1) / 3, 1, kMaxSocketCount));
   if (!sockets) return MakeError("listen: " + sockets.error());
-  const auto disk = MixerDisk::Open(settings.data_directory);
-  if (!disk) return MakeError("data_directory: " + disk.error());
+  const auto epoch_file = EpochFile::Open(settings.data_directory / "epoch");
+  if (!epoch_file) return MakeError("data_directory: " + epoch_file.error());
 
   const MixerConfig config{.node_id = settings.server.node_id,
                            .controllers = settings.controllers,
@@ -214,7 +214,7 @@ Result<> RunMixer(const MixerSettings& settings) {
                            .engine = settings.engine,
                            .clock_origin = ReadClockOrigin(),
                            .seed = GenerateSeed()};
-  MixerDriver driver(config, worker_count, *sockets, **disk);
+  MixerDriver driver(config, worker_count, *sockets, **epoch_file);
   TlsGateway gateway;
 
   HttpServer http_server(secrets->admin_token);
@@ -234,8 +234,8 @@ Result<> RunMixer(const MixerSettings& settings) {
                             {"listen", FormatAddress(sockets->front().GetLocalAddress())},
                             {"http_listen", FormatAddress(*http_address)},
                             {"threads", worker_count},
-                            {"stored_epoch", ToInteger((*disk)->GetStoredEpoch())}});
-  SuperviseMixer(driver, **disk, settings.server);
+                            {"stored_epoch", ToInteger((*epoch_file)->GetStoredEpoch())}});
+  SuperviseMixer(driver, **epoch_file, settings.server);
   return {};
 }
 

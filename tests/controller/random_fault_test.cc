@@ -16,7 +16,7 @@ class RandomFaultTest : public testing::TestWithParam<uint64_t>, public ControlP
     const NodeId id = initial_map.members[random_() % initial_map.members.size()].id;
     switch (random_() % 8) {
       case 0:
-        disks[id] = {};
+        disks[id].epoch = kNoEpoch;
         return StartNode(id);
       case 1:
         return StartNode(id);

@@ -65,7 +65,7 @@ TEST_F(ReplicationTest, LargeDeltaCrossesToEachSiteOnce) {
 
 TEST_F(ReplicationTest, WipedMixerWaitsForALinearizableRead) {
   database.has_quorum = false;
-  disks[kMixer] = {};
+  disks[kMixer].epoch = kNoEpoch;
   StartNode(kMixer);
   network.RunFor(5s);
   EXPECT_FALSE(GetFollower().HasCaughtUp());
@@ -83,49 +83,28 @@ TEST_F(ReplicationTest, WipedMixerDoesNotTrustAStaleController) {
   for (const Member& member : initial_map.members) {
     if (member.id != stale_controller) KillNode(member.id);
   }
-  disks[kMixer] = {};
+  disks[kMixer].epoch = kNoEpoch;
   StartNode(kMixer);
   network.RunFor(5s);
   EXPECT_EQ(GetFollower().GetMap().GetEpoch(), Epoch{1});
-  EXPECT_FALSE(GetFollower().CanServe());
+  EXPECT_FALSE(GetFollower().HasCaughtUp());
 }
 
-TEST_F(ReplicationTest, MixersServeFromTheNewestDiskWithoutControllersButCiteNoEpoch) {
-  const FakeEpochStore old_disk = disks[kMixer];
+TEST_F(ReplicationTest, WipedMixersDoNotServeFromAPeersOldDisk) {
+  KillNode(NodeId{1});
   ASSERT_TRUE(RunCommand(kMute));
-  ASSERT_TRUE(WaitForConvergence());
+  network.RunFor(1s);
+  ASSERT_TRUE(GetFollower().GetMap().GetSanction(kPlayer).is_muted);
   for (const Member& member : initial_map.members) KillNode(member.id);
-  // Mixer 10 keeps its disk, `kMixer` has an old one, and mixers 1 to 9 stay down.
-  for (uint32_t id = 11; id < 20; ++id) disks[NodeId{id}] = {};
-  disks[kMixer] = old_disk;
-  for (uint32_t id = 10; id <= 20; ++id) StartNode(NodeId{id});
-  const auto is_serving = [](const auto& entry) {
-    const MapFollower& follower = entry.second->follower;
-    EXPECT_TRUE(!follower.CanServe() || follower.GetMap().GetSanction(kPlayer).is_muted);
-    EXPECT_FALSE(follower.IsCitable());
-    return follower.CanServe();
-  };
-  EXPECT_TRUE(
-      network.RunUntil([&] { return std::ranges::count_if(mixers, is_serving) == 11; }, 3s));
-}
-
-TEST_F(ReplicationTest, HalfOfTheMixersDoNotTrustTheirDisks) {
-  for (const Member& member : initial_map.members) KillNode(member.id);
-  for (uint32_t id = 11; id <= 20; ++id) StartNode(NodeId{id});
+  network.RunFor(1s);  // Packets in flight cite the newer epoch.
+  for (uint32_t id = 11; id <= 20; ++id) {
+    disks[NodeId{id}] = {};
+    StartNode(NodeId{id});
+  }
+  StartNode(NodeId{1});
   network.RunFor(5s);
-  EXPECT_FALSE(GetFollower().CanServe());
-}
-
-TEST_F(ReplicationTest, ConfiguredControllerAddressesOverrideThoseOfTheStoredMap) {
-  MapDelta snapshot = disks[kMixer].map.MakeSnapshot();
-  for (Member& member : snapshot.change.members.upserted)
-    member.peer_address = GetAddress(NodeId{999});
-  KillNode(kMixer);
-  ASSERT_TRUE(RunCommand(kMute));
-  disks[kMixer].map = {};
-  ASSERT_TRUE(disks[kMixer].map.ApplyDelta(snapshot));
-  StartNode(kMixer);
-  EXPECT_TRUE(WaitForConvergence());
+  EXPECT_FALSE(GetFollower().GetMap().GetSanction(kPlayer).is_muted);
+  EXPECT_FALSE(GetFollower().HasCaughtUp());
 }
 
 TEST_F(ReplicationTest, MixerIsNotCurrentBelowItsStoredEpoch) {
@@ -133,7 +112,6 @@ TEST_F(ReplicationTest, MixerIsNotCurrentBelowItsStoredEpoch) {
   StartNode(kMixer);
   network.RunFor(5s);
   EXPECT_FALSE(GetFollower().IsCurrent());
-  EXPECT_FALSE(GetFollower().CanServe());
   EXPECT_EQ(disks[kMixer].epoch, Epoch{50});
 }
 

@@ -2,9 +2,18 @@
 
 #include "map/map_follower.h"
 #include "map/reports.h"
-#include "tests/support/fake_epoch_store.h"
 
 namespace localemix {
+
+struct FakeEpochStore : EpochStore {
+  void StoreEpoch(Epoch new_epoch) override {
+    if (!is_full) epoch = new_epoch;
+  }
+  Epoch GetStoredEpoch() const override { return epoch; }
+
+  Epoch epoch{};
+  bool is_full = false;
+};
 
 // The part of a mixer that controllers see: it follows the map and reports `listeners`.
 class ReportingMixer : public Node {

@@ -58,7 +58,7 @@ TEST_F(ClusterTest, MixersThatWaitForAQuorumReferAJoinToServingOnes) {
   RunFor(2s);
   database_.has_quorum = false;
   // The first player's token names exactly these.
-  for (int site = 0; site < kSiteCount; ++site) StartMixerWithLostEpoch(GetSiteMixers(site)[0]);
+  for (int site = 0; site < kSiteCount; ++site) StartMixer(GetSiteMixers(site)[0]);
   RunFor(3s);
   TestPlayer& player = AddPlayer({});
   RunFor(1500ms);

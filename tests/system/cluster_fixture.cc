@@ -110,14 +110,9 @@ void ClusterTest::StartMixer(NodeId id) {
                            .engine = {.codec = codec_},
                            .clock_origin = kStartTime - clock.offset,
                            .seed = random_()};
-  mixers_[id] = std::make_unique<Mixer>(config, workers_,
-                                        std::vector{&network_.GetSink(GetAddress(id))}, disks_[id]);
+  mixers_[id] = std::make_unique<Mixer>(
+      config, workers_, std::vector{&network_.GetSink(GetAddress(id))}, epoch_store_);
   network_.AddNode(GetAddress(id), *mixers_[id], clock);
-}
-
-void ClusterTest::StartMixerWithLostEpoch(NodeId id) {
-  disks_[id].epoch = Epoch{ToInteger(database_.epoch) + 1};
-  StartMixer(id);
 }
 
 void ClusterTest::KillSite(int site) {

@@ -8,7 +8,6 @@
 #include "controller/controller.h"
 #include "mixer/mixer.h"
 #include "simulator/memory_map_store.h"
-#include "tests/support/fake_epoch_store.h"
 #include "tests/system/test_player.h"
 
 namespace localemix {
@@ -56,8 +55,6 @@ class ClusterTest : public testing::Test {
   int GetSite(NodeId id) const { return sites_.at(GetAddress(id)); }
   std::vector<NodeId> GetSiteMixers(int site) const;
   void StartMixer(NodeId id);
-  // Restarts `id` with a stored epoch that no server holds, so that it never serves.
-  void StartMixerWithLostEpoch(NodeId id);
   void KillSite(int site);
   bool IsPlayerAddress(const Address& address) const {
     return players_by_address_.contains(address);
@@ -74,16 +71,21 @@ class ClusterTest : public testing::Test {
   KeyRing token_keys_{{{1, Key{1}}}};
   KeyRing peer_keys_{{{1, Key{2}}}};
   MemoryMapDatabase database_;
-  std::map<NodeId, FakeEpochStore> disks_;
   WorkerPool workers_;  // Outlives the mixers, whose destructors wait for their jobs.
   std::map<NodeId, std::unique_ptr<Mixer>> mixers_;
 
  private:
+  class VolatileEpochStore : public EpochStore {
+    void StoreEpoch(Epoch /*epoch*/) override {}
+    Epoch GetStoredEpoch() const override { return Epoch{}; }
+  };
+
   LinkConditions GetLinkConditions(const Address& source, const Address& destination) const;
 
   Codec codec_;
   size_t login_count_ = 0;
   Random random_{1};
+  VolatileEpochStore epoch_store_;
   MemoryMapStore store_{database_, 10ms};
   TaskRunner task_runner_;
   Member controller_member_;

@@ -208,26 +208,13 @@ TEST_F(FailoverTest, VoiceJoinsAndFailoverNeedNoQuorum) {
   EXPECT_GT(newcomer.CountHeardFrames(speaker_), 125U);
 }
 
-TEST_F(FailoverTest, VoiceResumesWithoutAQuorumAfterEveryMixerRestartsAndMostAreWiped) {
-  database_.has_quorum = false;
-  RunFor(1s);
-  for (int site = 0; site < kSiteCount; ++site) {
-    for (const NodeId id : GetSiteMixers(site)) {
-      if (site != 1) disks_[id] = {};
-      StartMixer(id);
-    }
-  }
-  EXPECT_LE(CountLostFrames(), 2s / kFrameDuration);
-  for (const auto& [id, mixer] : mixers_) EXPECT_TRUE(mixer->GetStatus().is_serving);
-}
-
 // A client knows few mixers of each site, so those must serve.
 TEST_F(FailoverTest, MixerThatWaitsForAQuorumDoesNotHideItsSite) {
   std::vector<TestPlayer*> players;
   while (players.size() < 32) players.push_back(&AddPlayer({.site = 2}));
   WaitUntilSettled();
   database_.has_quorum = false;
-  for (const int site : {0, 1}) StartMixerWithLostEpoch(GetSiteMixers(site).back());
+  for (const int site : {0, 1}) StartMixer(GetSiteMixers(site).back());
   RunFor(12s);  // Until the standbys have been chosen again.
   KillSite(2);
   RunFor(1s);

@@ -51,11 +51,6 @@ Node& SimulatedMixer::CreateNode(const ProcessStart& start) {
   return *process_.mixer;
 }
 
-void SimulatedMixer::WipeDisk() {
-  stored_epoch_ = {};
-  stored_map_ = {};
-}
-
 void SimulatedMixer::HandleTermination() {
   process_.is_draining = true;
   process_.mixer->StartDrain();
@@ -105,11 +100,10 @@ Duration SimulatedMixer::TakeBusyTime(Duration time) {
 }
 
 void SimulatedMixer::SyncDisk(Duration time) {
-  if (process_.unsynced_epoch == Epoch{} && !process_.unsynced_map) return;
+  if (process_.unsynced_epoch == Epoch{}) return;
   process_.sync_time = std::min(process_.sync_time, time + kDiskSyncTime);
   if (time < process_.sync_time) return;
-  stored_epoch_ = std::max(stored_epoch_, std::exchange(process_.unsynced_epoch, {}));
-  stored_map_ = std::exchange(process_.unsynced_map, {}).value_or(stored_map_);
+  stored_epoch_ = std::exchange(process_.unsynced_epoch, {});
   process_.sync_time = kNever;
 }
 

@@ -27,7 +27,6 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
     std::unique_ptr<Mixer> mixer;
     Epoch applied_epoch{};
     Epoch unsynced_epoch{};
-    std::optional<LocaleMap> unsynced_map;
     Duration sync_time = kNever;
     uint64_t poll_count = 0;
     MixerCost charged_cost;
@@ -39,7 +38,7 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
 
   Node& CreateNode(const ProcessStart& start) override;
   void DestroyNode() override { process_ = {}; }
-  void WipeDisk() override;
+  void WipeDisk() override { stored_epoch_ = {}; }
   void HandleTermination() override;
   void FinishPoll(Duration time, TimePoint local_time) override;
   Duration TakeBusyTime(Duration time) override;
@@ -49,12 +48,9 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
 
   void StoreEpoch(Epoch epoch) override { process_.unsynced_epoch = epoch; }
   Epoch GetStoredEpoch() const override { return stored_epoch_; }
-  void StoreMap(const LocaleMap& map) override { process_.unsynced_map = map; }
-  LocaleMap LoadMap() const override { return stored_map_; }
 
   WorkerPool workers_;
   Epoch stored_epoch_{};
-  LocaleMap stored_map_;
   double cpu_seconds_ = 0;
   double max_utilization_ = 0;
   std::vector<MixerOverload> overloads_;

@@ -3,27 +3,26 @@
 #include <atomic>
 #include <filesystem>
 #include <memory>
-#include <optional>
 
-#include "map/map_delta.h"
+#include "map/map_follower.h"
 
 namespace localemix {
 
-// An epoch in a file of two 4 KiB slots. Each holds a line of text, padded with spaces:
+// An EpochStore in a file of two 4 KiB slots. Each holds a line of text, padded with spaces:
 //
 //   localemix-epoch <format version> <epoch> <CRC-32 of the preceding text, in hexadecimal>
 //
 // The slots are overwritten in turn, so a torn write leaves the previous epoch, and an update
 // needs no free space.
-class EpochFile {
+class EpochFile final : public EpochStore {
  public:
   // A file that is missing or has no intact slot counts as an empty disk: the mixer catches up
   // before it serves in either case. Fails if the file is unreadable or has another version.
   static Result<std::unique_ptr<EpochFile>> Open(const std::filesystem::path& file);
 
   // Neither blocks, and both may run concurrently with Flush.
-  void StoreEpoch(Epoch epoch);
-  Epoch GetStoredEpoch() const { return stored_epoch_; }
+  void StoreEpoch(Epoch epoch) override;
+  Epoch GetStoredEpoch() const override { return stored_epoch_; }
 
   // Writes and syncs the highest epoch passed to StoreEpoch, unless it is on disk already.
   Result<> Flush();

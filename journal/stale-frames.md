@@ -93,3 +93,7 @@ after an outage. Ignoring confirmations within half of the lowest round trip pas
 
 My first version bounded every frame's wait by the interval between blocks. Ten sound tests failed, because the client
 library paces a large block's frames 20 ms apart.
+
+In conditions 50009355 a teleport overtook two frames. Their pose times were clamped to the time that its marker covers, which made
+them stale early. They now keep their times, and a second marker covers them. In 50007117 a gateway that loses 79% of its packets
+drops the confirmations after a frame with a 370 ms old pose. That frame is still omitted, with a notice.

@@ -28,8 +28,7 @@ VerifiedPose AdvancePose(VerifiedPose pose, TimePoint time, const Pose& later) {
   if (GetLength(later.position - pose.pose.position) <=
       pose.max_speed * ToSeconds(time - pose.time)) {
     pose.pose.position = later.position;
-    // Mixers apply the teleport's marker only to poses less than a frame after the old one.
-    pose.time = std::min(time, pose.time + kFrameDuration / 2);
+    pose.time = time;
   }
   return pose;
 }
@@ -123,9 +122,11 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
   } else if (uplink.voice &&
              static_cast<uint8_t>(uplink.state_count + 1) == attachment.state_count) {
     // The teleport has overtaken this frame.
-    if (const VerifiedPose* pose = attachment.pose_verifier.FindDeparturePose(arrival))
-      PublishVoice(arrival, attachment, AdvancePose(*pose, send_time, uplink.pose), send_time,
-                   *uplink.voice);
+    if (const VerifiedPose* pose = attachment.pose_verifier.FindDeparturePose(arrival)) {
+      const VerifiedPose frame_pose = AdvancePose(*pose, send_time, uplink.pose);
+      PublishVoice(arrival, attachment, frame_pose, send_time, *uplink.voice);
+      PublishDeparture(attachment, frame_pose);  // The first marker covers only earlier poses.
+    }
   }
   if (uplink.grant) leases_.ApplyGrant(attachment, *uplink.grant);
 
@@ -270,8 +271,15 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment,
 // Distant mixers would otherwise trust the speed limit for the frames that they still hold.
 void UplinkReceiver::PublishDeparture(const Attachment& attachment) {
   confirmer_.RemoveSpeaker(attachment);
-  context_.router.PublishFrame(context_.now, attachment.MakeEmptyFrame(context_.self->site),
-                               kAllSites);
+  PublishDeparture(attachment, attachment.GetPose());
+}
+
+void UplinkReceiver::PublishDeparture(const Attachment& attachment,
+                                      const VerifiedPose& pose) const {
+  VoiceFrame marker = attachment.MakeEmptyFrame(context_.self->site);
+  marker.pose = pose;
+  marker.capture_time = pose.time;
+  context_.router.PublishFrame(context_.now, marker, kAllSites);
 }
 
 SiteDelays UplinkReceiver::EstimateLowestDelays(const Attachment& attachment) const {

@@ -41,6 +41,7 @@ class UplinkReceiver {
   void PublishVoice(TimePoint arrival, Attachment& attachment, const VerifiedPose& pose,
                     TimePoint send_time, const UplinkVoice& voice);
   void PublishDeparture(const Attachment& attachment);
+  void PublishDeparture(const Attachment& attachment, const VerifiedPose& pose) const;
   SiteDelays EstimateLowestDelays(const Attachment& attachment) const;
   void UpdateListenerSettings(const Attachment& attachment);
 

@@ -260,5 +260,24 @@ TEST_F(CompletenessTest, ListenersTeleportDuringItsHandoverIsReported) {
   EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
 }
 
+TEST_F(CompletenessTest, FramesThatATeleportOvertakesKeepTheirPoseTimes) {
+  Duration uplink_delay{};
+  link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+    if (source == speaker_.GetAddress()) link.delay += uplink_delay;
+  };
+  uplink_delay = 500ms;
+  RunFor(130ms);
+  uplink_delay = 70ms;
+  speaker_.is_talking = true;
+  RunFor(60ms);
+  speaker_.is_talking = false;
+  uplink_delay = {};
+  TeleportPlayer(speaker_, {5000, 0, 0});
+  RunFor(1s);
+  link_override_ = nullptr;
+  // The teleport's packet may repeat the last of the three frames at the new position.
+  EXPECT_GE(listener_.CountHeardFrames(speaker_), 2U);
+}
+
 }  // namespace
 }  // namespace localemix

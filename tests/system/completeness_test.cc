@@ -261,6 +261,8 @@ TEST_F(CompletenessTest, ListenersTeleportDuringItsHandoverIsReported) {
 }
 
 TEST_F(CompletenessTest, FramesThatATeleportOvertakesKeepTheirPoseTimes) {
+  TalkFor(speaker_, 200ms);  // A mixer ignores the marker of an unknown speaker.
+  listener_.heard.clear();
   Duration uplink_delay{};
   link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
     if (source == speaker_.GetAddress()) link.delay += uplink_delay;

@@ -28,6 +28,23 @@ Crowd 10000255 looked the same, but its variants lost frames with no handover of
 delay for each site, so a single delayed mixer's frames looked held, and placement moved speakers back onto it.
 Hold time now excludes the link's own delay, which alone did not fix the seed, and a client declines such a successor.
 
+## Failovers to a delayed standby
+
+In crowd 50000549, listeners left a site with 199 ms of added delay, and each pair lost up to 6 frames, or 14 for one listener.
+The successor's route was 400 ms shorter, and buffers and the release took another 100 ms, so those frames were too late to play.
+I first looked for slack in the backlog limits, and estimated it at 2 frames. But the listeners had failed over to that site
+2.6 s after its delay began, although a much nearer one was alive. A plan names another standby only after three probes,
+a report and a review. The client now measures the standby's round trip itself, and substitutes a nearer mixer.
+
+| Option | Unexcused loss: that seed when recorded, then its faults with seeds 1-4 | Failover gap p99 |
+|---|---|---|
+| Before | 0.050, 0.101, 0.054, 0.132, 0.067% | 1,829-2,026 ms |
+| Substitute whenever the standby's round trip is too long. A saturated cluster no longer recovers in time | 0, 0.002, 0, 0.003, 0.001% | 671-1,432 ms |
+| The same, unless the holder shares the rise. Kept, and measured on a later build | 0.006, 0.003, 0.008, 0.000, 0% | 703-1,291 ms |
+
+A listener who is on such a mixer anyway still loses those frames. Two remedies were not tried. Waiting for a pause in a crowd
+would only postpone the loss, at over 500 ms of delay. A release that is sent ahead of the last mix would need predicted cursors.
+
 ## Over 10 consecutive frames
 
 A sweep had 23 seeds with `pair_gap/consecutive_frames` outside crowds. I expected errors in the resume cursors, and found none.

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "lease/lease_timing.h"
 #include "protocol/media.h"
 
@@ -27,6 +29,7 @@ struct ClientTiming {
   // Leaves placement 2 s to use a link within 5 s of its becoming faster.
   Duration probe_interval = 2800ms;
   Duration max_backbone_round_trip = 400ms;  // By which one site can be farther than another.
+  Duration min_round_trip_excess = 150ms;    // See GetRoundTripLimit.
 
   // Failure detection.
 
@@ -57,5 +60,10 @@ struct ClientTiming {
 };
 
 inline constexpr ClientTiming kClientTiming;
+
+// From this round trip on, each position arrives stale, and much later than over `round_trip`.
+constexpr Duration GetRoundTripLimit(Duration round_trip) {
+  return std::max<Duration>(2 * kMaxPositionAge, round_trip + kClientTiming.min_round_trip_excess);
+}
 
 }  // namespace localemix

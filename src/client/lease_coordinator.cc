@@ -8,8 +8,6 @@ namespace {
 struct CoordinatorConfig {
   // Once a holder has emitted for this long, its failure no longer extends the previous gap.
   Duration min_service_time = 250ms;
-  // Over the holder's round trip at its grant, and over the standby's. See HasBecomeTooDistant.
-  Duration min_round_trip_excess = 150ms;
   // A successor subscribes across the backbone, and then buffers voices.
   Duration ready_timeout = kClientTiming.max_backbone_round_trip + 300ms;
   // A mixer states its isolation at least this long after the failure that causes it.
@@ -21,11 +19,6 @@ constexpr CoordinatorConfig kConfig;
 
 ReceivedStamp GetNewestStamp(const MixerLink& link) {
   return {link.GetClock().GetNewestStamp(), link.GetClock().GetNewestArrival()};
-}
-
-// From this round trip on, each position arrives stale, and much later than over `round_trip`.
-Duration GetRoundTripLimit(Duration round_trip) {
-  return std::max<Duration>(2 * kMaxPositionAge, round_trip + kConfig.min_round_trip_excess);
 }
 
 }  // namespace
@@ -245,13 +238,15 @@ bool LeaseCoordinator::HasBecomeTooDistant(TimePoint now, const MixerLink& holde
   // interrupts nothing.
   const Duration round_trip =
       session_.is_joining ? holder.GetClock().GetLatestRoundTrip() : GetLatestRoundTrip(holder);
-  const Duration limit = session_.is_joining ? grant_round_trip_ + kConfig.min_round_trip_excess
-                                             : GetRoundTripLimit(grant_round_trip_);
+  const Duration limit = session_.is_joining
+                             ? grant_round_trip_ + kClientTiming.min_round_trip_excess
+                             : GetRoundTripLimit(grant_round_trip_);
   if (round_trip < limit) return false;
   const MixerLink* standby = FindHealthyStandby(now);
   return standby != nullptr &&
          standby->GetClock().GetNewestEcho() >= holder.GetClock().GetNewestEcho() &&
-         round_trip >= standby->GetClock().GetLatestRoundTrip() + kConfig.min_round_trip_excess;
+         round_trip >=
+             standby->GetClock().GetLatestRoundTrip() + kClientTiming.min_round_trip_excess;
 }
 
 // The holder's plan knows only the delay to a site, and not that to each of its mixers.

@@ -108,8 +108,34 @@ MixerLink* StandbySelector::FindDefaultLink(TimePoint now, const StandbyRequest&
   if (request.holder != nullptr && request.holder->IsIsolated() && IsUsableLink(now, current) &&
       !current->IsIsolated())
     return current;
+  if (IsUsableLink(now, planned)) {
+    if (MixerLink* substitute = OpenSubstituteLink(now, request, *planned)) planned = substitute;
+  }
   // The current standby stays until its replacement has attached.
   return current == nullptr || IsUsableLink(now, planned) ? planned : current;
+}
+
+MixerLink* StandbySelector::OpenSubstituteLink(TimePoint now, const StandbyRequest& request,
+                                               const MixerLink& planned) {
+  if (request.holder == nullptr || session_.IsThrottled(now)) return nullptr;
+  const auto is_much_nearer = [&](Duration round_trip) {
+    return planned.GetClock().GetLatestRoundTrip() - session_.access.GetJitterBound() / 2 >=
+           GetRoundTripLimit(round_trip);
+  };
+  // A rise that the holder shares is congestion or overload, which another link would add to.
+  if (!is_much_nearer(request.holder->GetClock().GetLatestRoundTrip())) return nullptr;
+  const SiteProber::Target* target = prober_.FindNearestTarget(now, [&](const auto& candidate) {
+    return is_much_nearer(candidate.round_trip) && candidate.mixer.id != request.evacuated_mixer &&
+           candidate.mixer.site != request.holder->GetMixer().site &&
+           candidate.mixer.site != planned.GetMixer().site && candidate.is_listed;
+  });
+  MixerLink* link = target != nullptr ? links_.OpenLink(now, target->mixer) : nullptr;
+  if (link == nullptr) return nullptr;
+  links_.RequestRole(*link, AttachmentRole::kStandby);
+  const bool is_suitable = IsUsableLink(now, link) && !link->IsIsolated() && !link->IsStarved() &&
+                           !link->GetLoad().is_full &&
+                           is_much_nearer(link->GetClock().GetLatestRoundTrip());
+  return is_suitable ? link : nullptr;
 }
 
 MixerLink* StandbySelector::OpenCandidateLinks(TimePoint now, const StandbyRequest& request,

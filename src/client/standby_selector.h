@@ -42,8 +42,12 @@ class StandbySelector {
   // A distant client saves a round trip by attaching to some of its token's addresses before any
   // probe has been answered.
   void OpenBootstrapLinks(TimePoint now);
-  // The planned mixer or else the current standby, if it is responsive.
+  // The planned mixer or its substitute, or else the current standby, if it is responsive.
   MixerLink* FindDefaultLink(TimePoint now, const StandbyRequest& request);
+  // The plan follows a rise in delay only after seconds. Returns a link to the nearest mixer of a
+  // third site if the round trip of `planned` has reached its GetRoundTripLimit, or else null.
+  MixerLink* OpenSubstituteLink(TimePoint now, const StandbyRequest& request,
+                                const MixerLink& planned);
   // Keeps links to the `count` nearest mixers that are not isolated. Returns the nearest link.
   MixerLink* OpenCandidateLinks(TimePoint now, const StandbyRequest& request, size_t count);
   // Prefers a site other than those of the holder and of `opened`.

@@ -54,6 +54,24 @@ TEST_F(HandoverTest, ClientDeclinesAMixerThatWouldGetOnlyStalePositions) {
   EXPECT_TRUE(network_.RunUntil([&] { return get_holders() != holders; }, 15s));
 }
 
+// The handover that would leave such a standby loses the frames that expire at the successor.
+TEST_F(HandoverTest, ClientReplacesAStandbyThatWouldGetOnlyStalePositions) {
+  const NodeId holder = listener_.GetMixerId();
+  speaker_.is_talking = true;
+  RunFor(1s);
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    for (const NodeId id : GetSiteMixers(1)) {
+      if (source == GetAddress(id) || destination == GetAddress(id)) link.delay += kMaxPositionAge;
+    }
+  };
+  RunFor(1500ms);
+  KillSite(2);
+  ASSERT_TRUE(network_.RunUntil([&] { return listener_.GetMixerId() != holder; }, 2s));
+  EXPECT_EQ(GetSite(listener_.GetMixerId()), 0);
+  TalkFor(speaker_, 4s);
+  EXPECT_LE(listener_.CountMissedFrames(speaker_), size_t{600ms / kFrameDuration});
+}
+
 TEST_F(HandoverTest, ReportsNothingWhenDrainedMixersExit) {
   speaker_.is_talking = true;
   RunFor(1s);

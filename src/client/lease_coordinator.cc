@@ -167,11 +167,12 @@ VoiceTargets LeaseCoordinator::SelectVoiceTargets(TimePoint now, uint8_t spurt_i
   // otherwise overtake those that passed only the new holder.
   if (unserved_sites != 0) add_target(links_.FindLink(predecessor_.connection_id), unserved_sites);
   spurt_routes_.DeferNewUplinks(spurt_index, targets);
-  // Further copies would add to the load that may have caused a failure.
+  // Further copies would add to the load that may have caused a failure. During an evacuation the
+  // speaker is audible, so a change of standby must not interrupt a route.
   const bool is_failing =
-      IsHolderSuspect(now) || selector_.IsFailingRepeatedly(now) || session_.IsThrottled(now);
+      plan_.evacuation == Evacuation::kNone && (IsHolderSuspect(now) || session_.IsThrottled(now));
   if (spurt_index == 0 || is_failing) spurt_routes_.ClearRoutes();
-  if (const MixerLink* holder = FindHolder(); holder != nullptr && !is_failing)
+  if (const MixerLink* holder = FindHolder(); holder != nullptr)
     spurt_routes_.ExtendTargets(now, holder->GetMixer().site, targets);
   return targets;
 }

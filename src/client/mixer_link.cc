@@ -58,7 +58,7 @@ TimePoint MixerLink::PredictFirstEmission(TimePoint now) const {
 
 Duration MixerLink::GetUnreadyTime(TimePoint now) const {
   if (role_ != AttachmentRole::kListener || IsReady()) return 0us;
-  return now - role_time_ - GetRoundTrip();
+  return now - std::max(role_time_ + GetRoundTrip(), isolation_time_);
 }
 
 Duration MixerLink::GetOverdueTime(TimePoint now) const {
@@ -230,6 +230,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   CountLoss(arrival, packet_number);
   session_.RecordAnnouncement(arrival, true);
   if (downlink.timing.stamp > clock_.GetNewestStamp()) readiness_ = downlink.readiness;
+  if (IsIsolated()) isolation_time_ = arrival;
   if (IsBacklogged() && role_ == AttachmentRole::kListener) session_.StartThrottling(arrival);
   clock_.ReceiveTiming(arrival, downlink.timing);
   CongestionDetector& detector = session_.congestion_detectors[mixer_.site];

@@ -39,7 +39,7 @@ class MixerLink {
 
   // When the first emission would arrive, after a grant that is sent at `now`.
   TimePoint PredictFirstEmission(TimePoint now) const;
-  // How long the mixer has known of its listener without becoming ready.
+  // How long the mixer has known of its listener without becoming ready, since any isolation.
   Duration GetUnreadyTime(TimePoint now) const;
   // How long an answer has been overdue. Negative while none is.
   Duration GetOverdueTime(TimePoint now) const;
@@ -94,6 +94,7 @@ class MixerLink {
   TimePoint send_time_ = kDistantPast;
   TimePoint unanswered_time_;  // The stamp of a packet that has not been echoed, or kDistantFuture.
   TimePoint role_time_;
+  TimePoint isolation_time_ = kDistantPast;  // The last arrival of a packet that stated isolation.
   TimePoint polling_start_ = kDistantFuture;
   TimePoint state_time_ = kDistantPast;  // When the last signed state was queued.
 

@@ -23,5 +23,28 @@ TEST(MixerLinkTest, ThrottledLinkSendsARoleChangeWithinTheKeepaliveInterval) {
   EXPECT_LE(link.GetSendTime(), start + kKeepaliveInterval);
 }
 
+TEST(MixerLinkTest, UnreadyTimeExcludesTheMixersIsolation) {
+  const TimePoint start{100s};
+  NullSink sink;
+  ClientSession session{.sink = sink, .cipher = GetDefaultCipher(), .random = Random(1)};
+  MixerLink link(start, session, {}, 10ms);
+  link.CompleteHandshake(start, {.attachment_id = AttachmentId{1}});
+  link.SetRole(start, AttachmentRole::kListener);
+  SecureChannel channel(session.cipher, Endpoint::kMixer, session.token.session_key,
+                        link.GetConnectionId(), AttachmentId{1});
+  const auto receive_downlink = [&](TimePoint time, SiteMask partition_sites) {
+    Downlink downlink{.timing = {.stamp = time},
+                      .readiness = Readiness::Pack(false, partition_sites)};
+    DatagramBuffer datagram;
+    DatagramBuffer body;
+    return link.ReceiveDownlink(
+        time, channel.SealPacket(PacketType::kDownlink, Serialize(downlink), datagram), body,
+        downlink);
+  };
+  ASSERT_TRUE(receive_downlink(start + 2s, ToSiteMask(SiteId{0})));
+  ASSERT_TRUE(receive_downlink(start + 2s + 20ms, 0));
+  EXPECT_EQ(link.GetUnreadyTime(start + 2s + 50ms), 50ms);
+}
+
 }  // namespace
 }  // namespace localemix

@@ -60,7 +60,7 @@ class PeerNetwork : public TwoStepNode {
 
   // Makes peers avoid this server as a gateway and as a relay.
   void SetBacklogged(bool is_backlogged);
-  // True if `peer` has said so lately, and few others have, or if its link is slow for its site.
+  // True if `peer` has said so lately, and few others have, or if its link is slow or lossy.
   bool IsAvoided(NodeId peer) const;
 
   // True for this node, and for a peer whose link works in both directions.

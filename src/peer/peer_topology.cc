@@ -67,7 +67,7 @@ void PeerTopology::RecordBacklog(TimePoint arrival, NodeId peer) {
 }
 
 bool PeerTopology::IsAvoided(NodeId peer) const {
-  if (slow_mixers_.contains(peer)) return true;
+  if (degraded_mixers_.contains(peer)) return true;
   return backlog_ends_.contains(peer) &&
          backlog_ends_.size() <= 1 + directory_.GetMembers().size() / kMembersPerAvoidedPeer;
 }
@@ -84,7 +84,7 @@ void PeerTopology::UpdateView(TimePoint now) {
   monitored_mixers_.clear();
   if (is_mixer_) SelectMonitoredMixers(*directory_.FindLocalMember());
   UpdateMatrix();
-  UpdateSlowMixers();
+  UpdateDegradedMixers(now);
   UpdateRelays(now);
   UpdateGateways();
   UpdateLinks();
@@ -176,14 +176,16 @@ void PeerTopology::UpdateMatrix() {
   matrix_[ToInteger(local_site)] = local_delays_;
 }
 
-void PeerTopology::UpdateSlowMixers() {
-  slow_mixers_.clear();
+void PeerTopology::UpdateDegradedMixers(TimePoint now) {
+  degraded_mixers_.clear();
   for (const Member& peer : directory_.GetMembers()) {
     const PeerLink* link = links_.FindLink(peer.id);
     if (link == nullptr || peer.role != MemberRole::kMixer) continue;
     const Duration delay = link->GetHealth().GetDirectPath().GetClock().GetRoundTrip() / 2;
-    if (ToCompactDelay(delay) > local_delays_.GetDelay(peer.site) + kMaxForwarderDelay)
-      slow_mixers_.insert(peer.id);
+    if (link->IsLossy()) relay_loss_times_[ToInteger(peer.site)] = now;
+    if (link->IsLossy() ||
+        ToCompactDelay(delay) > local_delays_.GetDelay(peer.site) + kMaxForwarderDelay)
+      degraded_mixers_.insert(peer.id);
   }
 }
 
@@ -196,7 +198,6 @@ void PeerTopology::UpdateRelays(TimePoint now) {
     relay_mixers_[index] = SelectRelayMixer(site);
     if (relay_mixers_[index] == kNoNode) continue;
     candidates.push_back(site);
-    if (links_.FindLink(relay_mixers_[index])->IsLossy()) relay_loss_times_[index] = now;
     if (relay_loss_times_[index] > now - kRelayLossMemory)
       penalties[index] = std::max(penalties[index], kLossyRelayPenalty);
   }

@@ -48,7 +48,7 @@ class PeerTopology {
   NodeId SelectRelayMixer(SiteId site) const;
   CompactDelay MeasureDelay(SiteId site) const;
   void UpdateMatrix();
-  void UpdateSlowMixers();
+  void UpdateDegradedMixers(TimePoint now);
   void UpdateRelays(TimePoint now);
   void UpdateGateways();
   void UpdateLinks();
@@ -71,7 +71,8 @@ class PeerTopology {
   absl::flat_hash_map<NodeId, TimePoint> backlog_ends_;
   bool is_congested_ = false;  // Failures then add no fast heartbeats. See ProbeBudget.
   absl::flat_hash_set<NodeId> monitored_mixers_;
-  absl::flat_hash_set<NodeId> slow_mixers_;  // Over kMaxForwarderDelay farther than their sites.
+  // Their links are lossy, or over kMaxForwarderDelay slower than those of their sites.
+  absl::flat_hash_set<NodeId> degraded_mixers_;
   SiteDelays local_delays_;
   SiteMatrix matrix_;
   LossMonitor loss_monitor_;

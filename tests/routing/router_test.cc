@@ -182,18 +182,32 @@ TEST_F(RouterTest, UsesNoGatewayInASiteWithSlowInternalLinks) {
   for (const size_t mixer : {3, 4, 5}) EXPECT_THAT(GetPath(mixer), ElementsAre(0, 1));
 }
 
-TEST_F(RouterTest, ReplacesAGatewayWithSlowLinks) {
+class DegradedGatewayTest : public RouterTest,
+                            public testing::WithParamInterface<std::tuple<Duration, double>> {};
+
+INSTANTIATE_TEST_SUITE_P(DelayAndLoss, DegradedGatewayTest,
+                         testing::Values(std::tuple(40ms, 0.0), std::tuple(0ms, 0.7)));
+
+TEST_P(DegradedGatewayTest, IsReplaced) {
   AddPlayers({4, 5});
   PublishFrame();
   const size_t gateway = FindGateway({4, 5});
   wire.SetLinkFunction([&](const Address& source, const Address& destination) {
     LinkConditions link = GetLink(source, destination);
-    if (ToIndex(source) == gateway || ToIndex(destination) == gateway) link.delay += 40ms;
+    if (ToIndex(source) == gateway || ToIndex(destination) == gateway) {
+      link.delay += std::get<Duration>(GetParam());
+      link.loss_probability = std::get<double>(GetParam());
+    }
     return link;
   });
   AddPlayers({4, 5});
-  ASSERT_THAT(PublishFrame(), ElementsAre(4, 5));
-  EXPECT_THAT(GetPath(gateway == 4 ? 5 : 4), ElementsAre(0, 1));
+  const size_t subscriber = gateway == 4 ? 5 : 4;
+  for (int index = 0; index < 20; ++index) {
+    const auto receivers = PublishFrame();
+    ASSERT_THAT(receivers, testing::Contains(subscriber));
+    ASSERT_TRUE(receivers.size() == 2 || std::get<double>(GetParam()) > 0);
+    EXPECT_THAT(GetPath(subscriber), ElementsAre(0, 1));
+  }
 }
 
 TEST_F(RouterTest, ReplacesADeadGateway) {

@@ -41,6 +41,7 @@ a report and a review. The client now measures the standby's round trip itself, 
 | Before | 0.050, 0.101, 0.054, 0.132, 0.067% | 1,829-2,026 ms |
 | Substitute whenever the standby's round trip is too long. A saturated cluster no longer recovers in time | 0, 0.002, 0, 0.003, 0.001% | 671-1,432 ms |
 | The same, unless the holder shares the rise. Kept, and measured on a later build | 0.006, 0.003, 0.008, 0.000, 0% | 703-1,291 ms |
+| A failover also skips a pending handover's successor that is so distant. Kept; it removes a gap of 11 frames | 0, 0.003, 0.008, 0, 0% | 703-1,163 ms |
 
 A listener who is on such a mixer anyway still loses those frames. Two remedies were not tried. Waiting for a pause in a crowd
 would only postpone the loss, at over 500 ms of delay. A release that is sent ahead of the last mix would need predicted cursors.

@@ -381,7 +381,14 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
   // Any mixer that answers may get the next token, the suspect holder last (rule 10).
   MixerLink* holder = FindHolder();
   MixerLink* target = links_.FindLink(successor_.connection_id);
-  if (!selector_.CanTakeOver(now, target)) target = standby != nullptr ? standby : holder;
+  if (!selector_.CanTakeOver(now, target)) {
+    target = standby != nullptr ? standby : holder;
+  } else if (FindHealthyStandby(now) != nullptr && !session_.IsThrottled(now) &&
+             GetLatestRoundTrip(*target) >=
+                 GetRoundTripLimit(standby->GetClock().GetLatestRoundTrip())) {
+    // The successor's conditional grant expires about as soon as its first mix would arrive.
+    target = standby;
+  }
   if (!selector_.CanTakeOver(now, target)) return kDistantFuture;
 
   TimePoint grant_time = std::max(GetGrantTime(*target), session_.announcement_time);

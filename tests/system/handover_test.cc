@@ -72,6 +72,27 @@ TEST_F(HandoverTest, ClientReplacesAStandbyThatWouldGetOnlyStalePositions) {
   EXPECT_LE(listener_.CountMissedFrames(speaker_), size_t{600ms / kFrameDuration});
 }
 
+TEST_F(HandoverTest, FailoverSkipsASuccessorThatWouldGetOnlyStalePositions) {
+  for (int index = 0; index < 3; ++index) AddPlayer({.site = 1});  // Makes site 1 the central one.
+  WaitUntilSettled();
+  const NodeId holder = listener_.GetMixerId();
+  speaker_.is_talking = true;
+  SubmitCommand(SetPolicy{Policy::kCentral});
+  ASSERT_TRUE(network_.RunUntil([&] { return GetSite(speaker_.GetMixerId()) == 1; }, 15s));
+  // The listener's handover to site 1 still waits for a pause.
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    for (const NodeId id : GetSiteMixers(1)) {
+      if (source == listener_.GetAddress() && destination == GetAddress(id))
+        link.delay += 2 * kMaxPositionAge;
+    }
+  };
+  RunFor(800ms);  // Until the delayed link is usable again.
+  ASSERT_EQ(listener_.GetMixerId(), holder);
+  KillSite(2);
+  ASSERT_TRUE(network_.RunUntil([&] { return listener_.GetMixerId() != holder; }, 1s));
+  EXPECT_EQ(GetSite(listener_.GetMixerId()), 0);
+}
+
 TEST_F(HandoverTest, ReportsNothingWhenDrainedMixersExit) {
   speaker_.is_talking = true;
   RunFor(1s);

@@ -124,7 +124,10 @@ class Client::Impl {
     if (state_ == ConnectionState::kDisconnected) return kDistantFuture;
     now_ = now;
     if (backoff_.IsActive(now)) return RetryJoin();
+    const NodeId holder_id = coordinator_.GetHolderId();
+    const uint32_t failover_count = coordinator_.GetFailoverCount();
     TimePoint next = coordinator_.Poll(now);
+    if (coordinator_.GetFailoverCount() != failover_count) observer_.OnFailover(holder_id);
     receiver_.GetReorderBuffer().SkipToToken(now, coordinator_.GetOldestPlayableToken());
     next = std::min({next, receiver_.Poll(now), prober_.Poll(now)});
     if (now >= report_check_time_) UpdateReport();

@@ -33,6 +33,8 @@ class ClientObserver {
 
   virtual void PlayMix(const ScheduledMix& mix) = 0;
   virtual void OnStateChange(ConnectionState /*state*/, DisconnectReason /*reason*/) {}
+  // The client has granted the lease of `failed_mixer_id` to another mixer.
+  virtual void OnFailover(NodeId /*failed_mixer_id*/) {}
   // A kOverBudget notice is repeated while it holds, and when its estimate changes.
   virtual void OnNotice(const Notice& /*notice*/) {}
   virtual void OnOverBudgetCleared(PlayerId /*speaker_id*/) {}

@@ -36,6 +36,7 @@ class LeaseCoordinator {
   // Call for each voice frame.
   VoiceTargets SelectVoiceTargets(TimePoint now, uint8_t spurt_index);
 
+  NodeId GetHolderId() const { return holder_.mixer_id; }
   MixerLink* FindHolder() const { return links_.FindLink(holder_.connection_id); }
   MixerLink* FindStandby() const { return selector_.FindStandby(); }
   // The lowest token whose emissions may still be played.
@@ -67,8 +68,7 @@ class LeaseCoordinator {
   // When the failure timer fires, unless a packet under the current lease arrives first.
   TimePoint GetFailureTime() const;
   Duration GetLeaseDuration(const MixerLink& link) const;
-  // `arrival` is that of the holder's newest stamp.
-  Duration GetShortLeaseDuration(TimePoint arrival, Duration round_trip) const;
+  Duration GetShortLeaseMargin() const;
   // Null unless the standby can take over and is not isolated.
   const MixerLink* FindHealthyStandby(TimePoint now) const;
   Duration GetLatestRoundTrip(const MixerLink& link) const;  // Without the mean jitter.
@@ -89,8 +89,8 @@ class LeaseCoordinator {
   // They end with the polling budget, because overloaded mixers need long ones.
   bool UsesShortLeases(TimePoint now) const;
   bool IsHolderSuspect(TimePoint now) const;
-  // False if a lease of the longest duration would lapse between two renewals.
-  bool CanSustainLease(const MixerLink& link) const;
+  // Beyond it, a lease of the longest duration would lapse between two renewals.
+  Duration GetMaxSustainableRoundTrip() const;
   void UpdateLinks(TimePoint now);
   bool IsTooDistantSuccessor(const MixerLink& holder, const MixerLink& target) const;
   bool CanOfferHandover(const MixerLink& holder, const MixerLink& target) const;

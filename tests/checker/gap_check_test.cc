@@ -88,6 +88,15 @@ TEST_F(GapCheckTest, HolderFailureLimitAppliesToThreeFailuresInTheGap) {
   EXPECT_TRUE(HasGapClause("limit_holder_failures"));
 }
 
+TEST_F(GapCheckTest, HolderWithoutEmissionCountsOnlyIfAFaultExplainsItsFailover) {
+  RemoveFrames({4s, 6500ms});
+  FailHolders({4s, 4700ms});
+  failover_grants.push_back({6s, kListener, NodeId{4}});
+  EXPECT_TRUE(HasGapClause("no_required_frame"));
+  FireFault(5400ms, FaultAction::kKill, 4);
+  EXPECT_TRUE(HasGapClause("limit_holder_failures"));
+}
+
 TEST_F(GapCheckTest, HolderFailureLimitIgnoresAFailureBeforeTheGap) {
   RemoveFrames({4s, 6500ms});
   FailHolders({2500ms, 4s, 4700ms});

@@ -201,9 +201,11 @@ void Bot::SampleStatus() {
   if (HasLeft()) return;
   const ClientStatus status = client_->GetStatus();
   context_.checker.AddEvidence(OwnerSample{time_, script_.player->id, status.is_on_owner});
-  for (; failover_count_ < status.failovers; ++failover_count_) {
-    context_.checker.AddEvidence(FailoverGrant{time_, script_.player->id});
-  }
+}
+
+void Bot::OnFailover(NodeId failed_mixer_id) {
+  if (!HasLeft())
+    context_.checker.AddEvidence(FailoverGrant{time_, script_.player->id, failed_mixer_id});
 }
 
 void Bot::ScheduleFrame(Duration earliest_capture_time) {

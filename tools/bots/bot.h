@@ -65,6 +65,7 @@ class Bot : private DatagramSink, private ClientObserver {
   void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
   void PlayMix(const ScheduledMix& mix) override;
   void OnStateChange(ConnectionState state, DisconnectReason reason) override;
+  void OnFailover(NodeId failed_mixer_id) override;
   void OnNotice(const Notice& notice) override;
 
   BotContext& context_;
@@ -94,7 +95,6 @@ class Bot : private DatagramSink, private ClientObserver {
   std::optional<CapturedFrame> open_frame_;
   std::vector<EndpointId> dropped_copies_;
   bool is_sending_frame_ = false;
-  uint32_t failover_count_ = 0;
   JoinState join_state_ = JoinState::kJoining;
   std::optional<JoinRefusal> refusal_;  // The newest that is not recorded.
   std::optional<Client> client_;        // Absent after the disconnect.

@@ -183,7 +183,9 @@ void CheckerShard::AddEvidence(const OwnerSample& sample) {
 
 void CheckerShard::AddEvidence(const FailoverGrant& grant) {
   impl_->SpoolEvidence(grant);
-  impl_->GetPlayer(grant.listener_id).history.failover_times.push_back(grant.time);
+  PlayerHistory& history = impl_->GetPlayer(grant.listener_id).history;
+  history.failover_times.push_back(grant.time);
+  history.failed_holders.push_back(grant.failed_mixer_id);
 }
 
 void CheckerShard::AddEvidence(const JoinRefusal& refusal) {

@@ -92,11 +92,12 @@ struct OwnerSample {
   LOCALEMIX_FIELDS(time, listener_id, is_on_owner)
 };
 
-// ClientStatus::failovers increased during the second before `time`.
+// The client granted the lease of `failed_mixer_id` to another mixer.
 struct FailoverGrant {
   Duration time{};
   PlayerId listener_id{};
-  LOCALEMIX_FIELDS(time, listener_id)
+  NodeId failed_mixer_id = kNoNode;
+  LOCALEMIX_FIELDS(time, listener_id, failed_mixer_id)
 };
 
 // A mixer answered a player's join with DisconnectReason::kOverloaded, before the first mix or

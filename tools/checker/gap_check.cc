@@ -69,13 +69,24 @@ Duration GetShortestRoundTrip(const RunFacts& facts, const PlayerFacts& player, 
 }
 
 size_t CountFailedHolders(const RunFacts& facts, const PlayerFacts& listener, Interval gap) {
-  std::set<std::pair<uint32_t, uint64_t>> leases;
-  for (const Duration time :
-       FindTimes(listener.holder_fault_times, GetCausalWindow(facts, listener, gap))) {
-    const EmissionRun& run = *listener.history.FindEmissionRun(time);
-    leases.emplace(run.login, run.fencing_token);
+  const PlayerHistory& history = listener.history;
+  const Interval window = GetCausalWindow(facts, listener, gap);
+  std::set<NodeId> mixer_ids;
+  for (const Duration time : FindTimes(listener.holder_fault_times, window))
+    mixer_ids.insert(history.FindEmissionRun(time)->mixer_id);
+  // Only the client shows a holder that never emitted. It counts if a fault explains its failure.
+  for (size_t index = 0; index < history.failover_times.size(); ++index) {
+    const Duration time = history.failover_times[index];
+    const NodeId mixer_id = history.failed_holders[index];
+    const auto explains_failure = [&](const FaultSpan& span) {
+      return span.fault.node_id == mixer_id && span.IsUnplanned() &&
+             span.times.Overlaps({window.start, std::min(time, window.end)});
+    };
+    if (time >= window.start && time <= gap.end &&
+        std::ranges::any_of(facts.GetFaults(), explains_failure))
+      mixer_ids.insert(mixer_id);
   }
-  return leases.size();
+  return mixer_ids.size();
 }
 
 // Whether `player` joins, teleports or fails over at a round trip that explains the length of

@@ -112,14 +112,15 @@ struct PlayerHistory {
   std::vector<TeleportConflict> teleport_conflicts;
   std::vector<OwnerState> owner_states;  // Indexed by second.
   std::vector<Duration> failover_times;
+  std::vector<NodeId> failed_holders;  // For each of `failover_times`.
   std::vector<JoinRefusal> join_refusals;
   std::vector<PlannedUplinks> uplink_changes;
   std::vector<SentRelease> releases;
 
   LOCALEMIX_FIELDS(id, spurts, lost_captures, dropped_uplink_times, uplink_copy_count,
                    emission_runs, output_times, play_times, played_duration, pairs, notices,
-                   teleport_conflicts, owner_states, failover_times, join_refusals, delayed_mixes,
-                   uplink_changes, releases, copy_reduction_times)
+                   teleport_conflicts, owner_states, failover_times, failed_holders, join_refusals,
+                   delayed_mixes, uplink_changes, releases, copy_reduction_times)
 
   // Returns an empty history for a speaker who was never in a mix.
   const PairHistory& GetPair(PlayerId speaker_id) const;

@@ -57,7 +57,7 @@ inline constexpr RecordFile kFrameArrivalsTable{
 // Each stall of the host probe.
 inline constexpr RecordFile kHostStallsTable{"host_stalls.csv", "start_us,end_us"};
 // Each failover, which happened in the second before `time_us`.
-inline constexpr RecordFile kFailoversTable{"failovers.csv", "time_us,listener_id"};
+inline constexpr RecordFile kFailoversTable{"failovers.csv", "time_us,listener_id,failed_mixer_id"};
 // Each refusal of a join for load.
 inline constexpr RecordFile kJoinRefusalsTable{"join_refusals.csv", "time_us,player_id,mixer_id"};
 // Each `disclosed_speaker` violation found on the wire.

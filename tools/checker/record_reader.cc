@@ -204,7 +204,8 @@ class RecordReplay {
   }
 
   void ParseFailover(CsvReader& row) {
-    AddRow(row, FailoverGrant{ParseTime(row, 0), ParsePlayer(row, 1)});
+    AddRow(row, FailoverGrant{ParseTime(row, 0), ParsePlayer(row, 1),
+                              static_cast<NodeId>(row.ParseInteger(2))});
   }
 
   void ParseJoinRefusal(CsvReader& row) {

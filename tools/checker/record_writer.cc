@@ -102,7 +102,8 @@ class EvidenceTables {
   }
 
   void operator()(const FailoverGrant& grant) {
-    failovers_.WriteRow(grant.time.count(), ToInteger(grant.listener_id));
+    failovers_.WriteRow(grant.time.count(), ToInteger(grant.listener_id),
+                        ToInteger(grant.failed_mixer_id));
   }
 
   void operator()(const JoinRefusal& refusal) {

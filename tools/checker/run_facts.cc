@@ -163,9 +163,8 @@ bool RunFacts::CausesFailover(const FaultSpan& span, const PlayerFacts& player) 
       skips_token && span.ForcesFailover() &&
       abs(run.send_times.end - fault.time) <= thresholds::kFailoverLookBack;
   if (!hits_holder && !may_hit_successor) return false;
-  // A bot samples its client's failover count once a second.
-  const Interval sample_times{fault.time, fault.time + thresholds::kMaxGap + 1s};
-  return !FindTimes(player.history.failover_times, sample_times).empty();
+  const Interval grant_times{fault.time, fault.time + thresholds::kMaxGap};
+  return !FindTimes(player.history.failover_times, grant_times).empty();
 }
 
 const PlayerFacts* RunFacts::FindPlayer(PlayerId id) const {

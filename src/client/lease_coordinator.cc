@@ -71,6 +71,8 @@ void LeaseCoordinator::ReceivePlan(TimePoint now, const MixerLink& link,
 
 TimePoint LeaseCoordinator::Poll(TimePoint now) {
   const bool was_recovering = std::exchange(is_recovering_, IsHolderSuspect(now));
+  if (is_recovering_ && IsJoining(now))
+    join_end_time_ = std::max(join_end_time_, now + kConfig.min_service_time);
   if (is_recovering_ && holder_.token != 0 &&
       now < gap_time_ + kClientTiming.repeated_failure_window)
     selector_.RecordRepeatedFailure(now);
@@ -183,26 +185,21 @@ Duration LeaseCoordinator::GetLeaseDuration(const MixerLink& link) const {
   const TimePoint arrival = link.GetClock().GetNewestArrival();
   const Duration loss_allowance = session_.access.GetLossAllowance();
   const Duration duration = holder_.Matches(link) && UsesShortLeases(arrival)
-                                ? GetShortLeaseDuration(arrival, round_trip)
+                                ? round_trip + GetShortLeaseMargin()
                                 : round_trip + kClientTiming.lease_margin + loss_allowance / 2;
   // A lapse only delays some mixes, but a silence of the whole duration causes a failover.
   return std::max(duration, kClientTiming.lease_margin + link.GetJitterBound() + loss_allowance);
 }
 
-bool LeaseCoordinator::CanSustainLease(const MixerLink& link) const {
-  return link.GetRoundTrip() + kClientTiming.failure_timeout +
-             session_.access.GetLossAllowance() / 2 <=
-         grantor_.GetMaxDuration();
+Duration LeaseCoordinator::GetMaxSustainableRoundTrip() const {
+  return grantor_.GetMaxDuration() - kClientTiming.failure_timeout -
+         session_.access.GetLossAllowance() / 2;
 }
 
-Duration LeaseCoordinator::GetShortLeaseDuration(TimePoint arrival, Duration round_trip) const {
+Duration LeaseCoordinator::GetShortLeaseMargin() const {
   // The mixer may have failed before its grant arrived.
-  const bool is_unconfirmed = !has_emitted_ && !HasPredecessor();
-  if (is_unconfirmed && !session_.is_joining) return round_trip + kClientTiming.max_reply_delay;
-  // If it has not, this lease lapses once, which only delays the join's first voices.
-  if (is_unconfirmed && selector_.IsFailingRepeatedly(arrival))
-    return GetFailureTime() - std::max(arrival, grant_time_);
-  return round_trip + kClientTiming.short_lease_margin;
+  const bool is_unconfirmed = !has_emitted_ && !HasPredecessor() && !session_.is_joining;
+  return is_unconfirmed ? kClientTiming.max_reply_delay : kClientTiming.short_lease_margin;
 }
 
 bool LeaseCoordinator::UsesShortLeases(TimePoint now) const {
@@ -242,7 +239,7 @@ bool LeaseCoordinator::HasBecomeTooDistant(TimePoint now, const MixerLink& holde
   const Duration limit = session_.is_joining
                              ? grant_round_trip_ + kClientTiming.min_round_trip_excess
                              : GetRoundTripLimit(grant_round_trip_);
-  if (round_trip < limit) return false;
+  if (round_trip < std::min(limit, GetMaxSustainableRoundTrip())) return false;
   const MixerLink* standby = FindHealthyStandby(now);
   return standby != nullptr &&
          standby->GetClock().GetNewestEcho() >= holder.GetClock().GetNewestEcho() &&
@@ -258,9 +255,13 @@ bool LeaseCoordinator::IsTooDistantSuccessor(const MixerLink& holder,
 }
 
 bool LeaseCoordinator::HasFallenBehind(TimePoint now, const MixerLink& holder) const {
-  if (!holder.IsStarved()) return false;
+  // A backlog lengthens the lease, and a join has no time left to wait for its expiry.
+  const auto is_behind = [&](const MixerLink& link) {
+    return link.IsStarved() || (IsJoining(now) && link.IsBacklogged());
+  };
+  if (!is_behind(holder)) return false;
   const MixerLink* standby = FindHealthyStandby(now);
-  return standby != nullptr && !standby->GetLoad().is_full && !standby->IsStarved();
+  return standby != nullptr && !standby->GetLoad().is_full && !is_behind(*standby);
 }
 
 bool LeaseCoordinator::IsSlowToEvacuate(TimePoint now, const MixerLink& holder) const {
@@ -326,7 +327,8 @@ void LeaseCoordinator::AdvanceHandover(TimePoint now) {
   MixerLink& holder = *FindHolder();
   MixerLink* target = SelectSuccessor(now);
   if (target != nullptr) links_.RequestRole(*target, AttachmentRole::kListener);
-  if (target == &holder || !IsUsableLink(now, target) || !CanSustainLease(*target) ||
+  if (target == &holder || !IsUsableLink(now, target) ||
+      target->GetRoundTrip() > GetMaxSustainableRoundTrip() ||
       IsTooDistantSuccessor(holder, *target)) {
     // The token stays valid while the redirect does: its release may cross the withdrawal.
     if (target == nullptr) successor_ = {};

@@ -23,5 +23,32 @@ TEST_P(SlowJoinTest, JoinLeavesAHolderThatBecomesSlowBeforeItsFirstEmission) {
 
 INSTANTIATE_TEST_SUITE_P(FaultTimes, SlowJoinTest, testing::Values(650, 715, 780));
 
+// A player joins at a round trip of 340 ms, and has just granted the first lease.
+class DistantJoinFaultTest : public ConversationTest {
+ protected:
+  DistantJoinFaultTest() {
+    link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+      if (source == player_.GetAddress() || destination == player_.GetAddress())
+        link.delay += 165ms;
+    };
+    EXPECT_TRUE(network_.RunUntil([&] { return player_.GetMixerId() != kNoNode; }, 1s));
+  }
+
+  TestPlayer& player_ = AddPlayer({.site = 1});
+};
+
+TEST_F(DistantJoinFaultTest, SecondHolderEmitsWithoutALapse) {
+  KillSite(GetSite(player_.GetMixerId()));
+  ASSERT_TRUE(network_.RunUntil([&] { return player_.GetLastEmissionTime() > 0s; }, 1s));
+  EXPECT_FALSE(network_.RunUntil(
+      [&] { return network_.GetElapsedTime() > player_.GetLastEmissionTime() + 100ms; }, 600ms));
+}
+
+TEST_F(DistantJoinFaultTest, BackloggedHolderIsReplaced) {
+  const NodeId holder_id = player_.GetMixerId();
+  network_.SetReadDelay(GetAddress(holder_id), 60ms);
+  EXPECT_TRUE(network_.RunUntil([&] { return player_.GetMixerId() != holder_id; }, 700ms));
+}
+
 }  // namespace
 }  // namespace localemix

@@ -226,3 +226,17 @@ A model that wrote none of them reviewed the changes to checks and tests after 9
 | `MixReceiverTest` and a `DelayEstimatorTest` (d0dfc59) | The first checks only the overtaken mix; the second allows 800 ms instead of 700, after a longer detour. No promise covers that |
 | Deferred grants (013e526) | No fault found by reading. A listed expiry cannot grow, a stamp is bound to one start of its mixer, and a waiting mixer cannot release. The model assumes a correct bound from stamps, which only `LeaseExclusivityTest` and `LeaseHolderTest` check |
 | Serving from a stored map (6ce3884) | Unsafe: it lost a mute and regressed an epoch. [Removed](map-replication.md#serving-without-a-quorum) |
+
+## The remaining defect tests on version 0.1.0
+
+Five tests depend on fixtures that 07f085e lacks, so their inputs were repeated there on real processes, once each.
+
+| Input | 07f085e | 9a397fa |
+|---|---|---|
+| Push-to-talk for 1,210 ms, with blocks of 4,096 samples | 1,112 ms heard, and 52 ms from outside the press | 1,207 ms and 0 ms |
+| The trace of `PlantedFaultsTest`, with mixers that stop applying deltas, drop one frame in 500, or ignore blocks | Exit 0 each time | Each is caught |
+| `--players 5000 --codec opus --mixers-per-site 1` on 32 cores | 107,063 `unjustified_notice`, 90% delivered | 13,000 to 25,405 `pair_gap`, 71 to 83% delivered (three runs) |
+
+So the last one was not fixed. Everybody joins in silence, and the speech of all then exceeds the shared host, of whose cores
+the scheduler leaves 22% idle while 55 threads are runnable. Five threads for each mixer instead of nine changed nothing.
+No admitted player may be dismissed, so only a cheaper mixer can pass it.

@@ -1,0 +1,61 @@
+// CELT's low-overlap MDCT (RFC 6716, section 4.3.7) of one signal in each lane.
+
+#if defined(LOCALEMIX_CODEC_CELT_MDCT_INL_H_) == defined(HWY_TARGET_TOGGLE)
+#ifdef LOCALEMIX_CODEC_CELT_MDCT_INL_H_
+#undef LOCALEMIX_CODEC_CELT_MDCT_INL_H_
+#else
+#define LOCALEMIX_CODEC_CELT_MDCT_INL_H_
+#endif
+
+#include <hwy/highway.h>
+
+#include "codec/celt/dct-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace localemix::celt::HWY_NAMESPACE {
+
+inline constexpr int kHalfOverlap = kMdctOverlap / 2;
+
+// Transforms `size` + kMdctOverlap samples into `size` coefficients.
+template <typename Value>
+void ComputeForwardMdct(const Value* HWY_RESTRICT samples, int size, Value* HWY_RESTRICT spectrum,
+                        DctScratch<Value>& scratch) {
+  const float* window = GetMdctWindow().data() + kHalfOverlap;
+  const Value* begin = samples + kHalfOverlap;
+  const Value* end = begin + size;
+  const float scale = -2.0F / static_cast<float>(size);
+  for (int index = 0; index < kHalfOverlap; ++index) {
+    const float inner = scale * window[index];
+    const float outer = scale * window[-1 - index];
+    spectrum[index] = end[-1 - index] * inner + end[index] * outer;
+    spectrum[size - 1 - index] = begin[index] * inner - begin[-1 - index] * outer;
+  }
+  for (int index = kHalfOverlap; index < size - kHalfOverlap; ++index)
+    spectrum[index] = end[-1 - index] * scale;
+  ComputeDct(spectrum, size, scratch);
+}
+
+// Transforms `size` coefficients, which it overwrites, into `size` samples. `tail` holds the
+// kHalfOverlap aliased values that each block leaves for the next.
+template <typename Value>
+void ComputeInverseMdct(Value* HWY_RESTRICT spectrum, int size, Value* HWY_RESTRICT tail,
+                        Value* HWY_RESTRICT samples, DctScratch<Value>& scratch) {
+  const float* window = GetMdctWindow().data() + kHalfOverlap;
+  Value* begin = samples + kHalfOverlap;
+  ComputeDct(spectrum, size, scratch);
+  for (int index = 0; index < kHalfOverlap; ++index) {
+    const float inner = -window[index];
+    const float outer = -window[-1 - index];
+    const Value head = spectrum[size - 1 - index];
+    begin[index] = head * inner + tail[index] * outer;
+    begin[-1 - index] = tail[index] * inner - head * outer;
+    tail[index] = spectrum[index];
+  }
+  for (int index = kHalfOverlap; index < size - kHalfOverlap; ++index)
+    begin[index] = spectrum[size - 1 - index] * -1.0F;
+}
+
+}  // namespace localemix::celt::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#endif

@@ -1,5 +1,6 @@
 #include "peer/peer_network.h"
 
+#include "peer/peer_decryptor.h"
 #include "peer/peer_topology.h"
 #include "protocol/version_mismatch.h"
 
@@ -9,19 +10,15 @@ namespace {
 // A Poll that is later than this shows that the process was not running.
 constexpr Duration kStallThreshold = 20ms;
 
-WorkerPool& GetInlineWorkers() {
-  static WorkerPool workers;
-  return workers;
-}
-
 }  // namespace
 
 // Connects the parts, and dispatches what the links receive.
 class PeerNetwork::Impl : public LinkOutput {
  public:
-  Impl(const PeerNetworkConfig& config, WorkerPool& workers, std::vector<DatagramSink*> sinks)
+  explicit Impl(const PeerNetworkConfig& config)
       : directory(config.node_id),
-        transport(config, directory, workers, std::move(sinks)),
+        decryptor(config),
+        transport(config, directory),
         links(config.seed, directory, transport, *this),
         topology(directory, links) {}
 
@@ -69,6 +66,7 @@ class PeerNetwork::Impl : public LinkOutput {
   }
 
   MemberDirectory directory;
+  PeerDecryptor decryptor;
   PeerTransport transport;
   LinkTable links;
   PeerTopology topology;
@@ -93,11 +91,7 @@ class PeerNetwork::Impl : public LinkOutput {
 };
 
 PeerNetwork::PeerNetwork(const PeerNetworkConfig& config, DatagramSink& sink)
-    : PeerNetwork(config, GetInlineWorkers(), {&sink}) {}
-
-PeerNetwork::PeerNetwork(const PeerNetworkConfig& config, WorkerPool& workers,
-                         std::vector<DatagramSink*> sinks)
-    : impl_(std::make_unique<Impl>(config, workers, std::move(sinks))) {}
+    : impl_(std::make_unique<Impl>(config)), sink_(sink) {}
 
 PeerNetwork::~PeerNetwork() = default;
 
@@ -113,7 +107,10 @@ void PeerNetwork::SetRelayPenalties(const SitePenalties& penalties) {
   impl_->topology.SetRelayPenalties(penalties);
 }
 
-void PeerNetwork::SetKeys(const KeyRing& keys) { impl_->transport.SetKeys(keys); }
+void PeerNetwork::SetKeys(const KeyRing& keys) {
+  impl_->decryptor.SetKeys(keys);
+  impl_->transport.SetKeys(keys);
+}
 
 void PeerNetwork::SetMembers(std::span<const Member> members) {
   impl_->directory.SetMembers(members);
@@ -154,7 +151,7 @@ Duration PeerNetwork::GetMaxPacingDelay() const { return impl_->topology.GetMaxP
 
 void PeerNetwork::PrepareDatagram(ReceivedDatagram& datagram) const {
   const std::optional<PeerHeader> header = PeekPeerHeader(datagram.data);
-  if (header && impl_->transport.DecryptInPlace(datagram.arrival, *header, datagram.data))
+  if (header && impl_->decryptor.DecryptInPlace(datagram.arrival, *header, datagram.data))
     datagram.key_owner = ToInteger(header->sender);
 }
 
@@ -167,7 +164,9 @@ void PeerNetwork::ReceivePreparedDatagram(const ReceivedDatagram& datagram) {
   const std::optional<PeerHeader> header = PeekPeerHeader(datagram.data);
   if (!header) return dropped_packets.CountError(ClassifyInvalidDatagram(datagram.data));
   if (!datagram.key_owner) return dropped_packets.CountError(PacketError::kForged);
-  const ByteView body = impl_->transport.AcceptPacket(datagram.arrival, *header, datagram.data);
+  ++impl_->transport.GetCounters().received_packets;
+  const ByteView body = datagram.data.first(datagram.data.size() - kAuthenticationTagSize)
+                            .subspan(GetHeaderSize(*header));
 
   const NodeId local_id = impl_->directory.GetLocalId();
   if (header->relay == local_id) return impl_->transport.RelayPacket(*header, datagram.data);
@@ -184,6 +183,15 @@ void PeerNetwork::ReceivePreparedDatagram(const ReceivedDatagram& datagram) {
 }
 
 TimePoint PeerNetwork::Poll(TimePoint now) {
+  const TimePoint next_poll = PollInto(now, outbox_);
+  if (outbox_.IsEmpty()) return next_poll;
+  outbox_.SendPackets(sink_);
+  sink_.Flush();
+  return next_poll;
+}
+
+TimePoint PeerNetwork::PollInto(TimePoint now, PeerOutbox& outbox) {
+  LOCALEMIX_CHECK(outbox.IsEmpty());
   impl_->last_poll = now;
   const Duration lateness = now - impl_->next_poll;
   if (lateness > kStallThreshold) {
@@ -192,7 +200,7 @@ TimePoint PeerNetwork::Poll(TimePoint now) {
   }
   impl_->topology.UpdateView(now);
   impl_->links.PollLinks(now);
-  impl_->transport.FlushPackets();
+  std::swap(outbox, impl_->transport.GetOutbox());
   const TimePoint next_event =
       std::min(impl_->links.GetNextTimer(), impl_->topology.GetNextUpdate());
   impl_->next_poll = std::max(next_event, now + 1us);

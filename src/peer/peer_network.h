@@ -6,7 +6,7 @@
 #include <span>
 
 #include "base/node.h"
-#include "base/worker_pool.h"
+#include "peer/peer_outbox.h"
 #include "peer/peer_types.h"
 #include "protocol/clock_sync.h"
 #include "protocol/member.h"
@@ -21,9 +21,10 @@ class PeerNetwork : public TwoStepNode {
   using Handler = std::function<void(TimePoint arrival, NodeId sender, ByteView message)>;
 
   PeerNetwork(const PeerNetworkConfig& config, DatagramSink& sink);
-  // Encrypts and sends large bursts in the background. `sinks` has one element for each worker.
-  PeerNetwork(const PeerNetworkConfig& config, WorkerPool& workers,
-              std::vector<DatagramSink*> sinks);
+  // Uses only the first of `sinks`.
+  PeerNetwork(const PeerNetworkConfig& config, class WorkerPool& /*workers*/,
+              const std::vector<DatagramSink*>& sinks)
+      : PeerNetwork(config, *sinks[0]) {}
   ~PeerNetwork() override;
 
   void SetHandler(PeerChannel channel, Handler handler);
@@ -54,9 +55,13 @@ class PeerNetwork : public TwoStepNode {
   // The most that pacing adds to a round trip on a bundled channel, unless links are congested.
   Duration GetMaxPacingDelay() const;
 
+  // The only thread-safe function: it may run concurrently with any other.
   void PrepareDatagram(ReceivedDatagram& datagram) const override;
   void ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datagrams) override;
   TimePoint Poll(TimePoint now) override;
+  // As Poll, but moves the packets to `outbox`, which is empty, and does not use the sink. The
+  // caller sends them at once: they are stamped `now`.
+  TimePoint PollInto(TimePoint now, PeerOutbox& outbox);
 
   // Makes peers avoid this server as a gateway and as a relay.
   void SetBacklogged(bool is_backlogged);
@@ -93,6 +98,8 @@ class PeerNetwork : public TwoStepNode {
   void ReceivePreparedDatagram(const ReceivedDatagram& datagram);
 
   std::unique_ptr<Impl> impl_;
+  DatagramSink& sink_;
+  PeerOutbox outbox_;
 };
 
 }  // namespace localemix

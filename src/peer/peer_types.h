@@ -39,6 +39,8 @@ struct PeerNetworkConfig {
   UnixTime clock_origin{};  // The wall-clock time at TimePoint{}.
   uint64_t seed = 0;        // Differs at every start, or nonces repeat.
   const Cipher* cipher = &GetDefaultCipher();
+
+  UnixTime ToUnixTime(TimePoint time) const { return clock_origin + time.time_since_epoch(); }
 };
 
 struct PeerCounters {

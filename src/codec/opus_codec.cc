@@ -14,6 +14,12 @@ AudioEncoder::AudioEncoder(const EncoderSettings& settings)
   LOCALEMIX_CHECK(encoder_ != nullptr);
   // At a low bitrate libopus would otherwise downmix to mono, which discards direction.
   opus_encoder_ctl(encoder_.get(), OPUS_SET_FORCE_CHANNELS(channel_count_));
+  if (channel_count_ == 1) {
+    // The only packets that mixers accept. Without prediction a mixer can start at any frame, and
+    // no version of libopus uses the pitch prefilter.
+    opus_encoder_ctl(encoder_.get(), OPUS_SET_PREDICTION_DISABLED(1));
+    opus_encoder_ctl(encoder_.get(), OPUS_SET_BANDWIDTH(OPUS_BANDWIDTH_FULLBAND));
+  }
   SetComplexity(settings.complexity);
   SetBitrate(settings.bitrate);
 }
@@ -37,10 +43,6 @@ void AudioEncoder::SetBitrate(int bitrate) {
 void AudioEncoder::SetNarrowband(bool is_narrowband) {
   const int bandwidth = is_narrowband ? OPUS_BANDWIDTH_NARROWBAND : OPUS_BANDWIDTH_FULLBAND;
   LOCALEMIX_CHECK(opus_encoder_ctl(encoder_.get(), OPUS_SET_MAX_BANDWIDTH(bandwidth)) == OPUS_OK);
-}
-
-void AudioEncoder::SetPredictionEnabled(bool is_enabled) {
-  opus_encoder_ctl(encoder_.get(), OPUS_SET_PREDICTION_DISABLED(is_enabled ? 0 : 1));
 }
 
 AudioDecoder::AudioDecoder(int channel_count, int sample_rate)

@@ -33,8 +33,6 @@ class AudioEncoder {
   void SetBitrate(int bitrate);
   // Narrowband packets carry audio up to 4 kHz.
   void SetNarrowband(bool is_narrowband);
-  // Without prediction, a frame's level does not depend on what the decoder has decoded before.
-  void SetPredictionEnabled(bool is_enabled);
 
  private:
   std::unique_ptr<OpusEncoder, void (*)(OpusEncoder*)> encoder_;

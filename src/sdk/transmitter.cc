@@ -1,7 +1,6 @@
 #include "sdk/transmitter.h"
 
 #include <cmath>
-#include <utility>
 
 namespace localemix {
 namespace {
@@ -24,10 +23,9 @@ std::optional<EncodedVoice> Transmitter::EncodeFrame(TimePoint now, MicrophoneFr
   const size_t audio_end = gate_.GateFrame(frame, detector_.DetectVoice(frame.samples));
   status_ = {std::max(level_db, MicrophoneStatus{}.level_db), audio_end > 0};
 
-  const bool was_in_spurt = std::exchange(is_in_spurt_, audio_end > 0 || needs_silent_frame_);
+  is_in_spurt_ = audio_end > 0 || needs_silent_frame_;
   needs_silent_frame_ = audio_end + kTrailingSilenceLength > kFrameSamples;
   if (!is_in_spurt_) return std::nullopt;
-  encoder_.SetPredictionEnabled(was_in_spurt);  // A mixer may reset its decoder during a pause.
   return EncodedVoice{static_cast<const FrameStamp&>(frame),
                       encoder_.Encode(frame.samples, payload_)};
 }

@@ -8,7 +8,6 @@ namespace {
 
 std::vector<Bytes> EncodeFrames(std::span<const float> samples) {
   AudioEncoder encoder;
-  encoder.SetPredictionEnabled(false);  // A bot may start a spurt with any frame.
   std::array<uint8_t, kMaxVoicePayloadSize> buffer{};
   std::vector<Bytes> frames;
   for (; !samples.empty(); samples = samples.subspan(kFrameSamples)) {

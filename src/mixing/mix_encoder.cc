@@ -14,6 +14,11 @@ constexpr int kMaxNarrowbandBitrate = 20000;
 
 }  // namespace
 
+void MixEncoder::EncodeMixes(const MixEngineConfig& config, std::span<MixEncodeRequest> requests) {
+  for (auto& [encoder, samples, payload] : requests)
+    payload = payload.first(encoder->EncodeMix(config, samples, payload).size());
+}
+
 ByteView MixEncoder::EncodeMix(const MixEngineConfig& config, std::span<const float> samples,
                                MutableByteView buffer) {
   const Duration duration = Duration(1s) * std::ssize(samples) / 2 / config.sample_rate;

@@ -2,16 +2,32 @@
 
 #include <optional>
 
+#include "codec/batch_encoder.h"
 #include "codec/opus_codec.h"
 #include "mixing/mix_engine.h"
 
 namespace localemix {
 
+class MixEncoder;
+
+struct MixEncodeRequest {
+  MixEncoder* encoder = nullptr;
+  std::span<const float> samples;  // 5, 10 or 20 ms of interleaved stereo.
+  // A buffer of kMaxMixPayloadSize bytes, which EncodeMixes shrinks to the payload.
+  MutableByteView payload;
+};
+
 // Encodes the consecutive mixes of one lease. The client starts a new decoder with each lease.
 class MixEncoder {
  public:
-  // Returns a prefix of `buffer`, which holds kMaxMixPayloadSize bytes. Only `config.complexity`
-  // and `config.is_narrowband` may differ between calls.
+  // This many mixes of equal length cost little more than one.
+  static constexpr size_t kBatchSize = 16;
+
+  // Encodes any number of mixes of any lengths, at most one for each encoder. Only
+  // `config.complexity` and `config.is_narrowband` may differ between the calls for an encoder.
+  static void EncodeMixes(const MixEngineConfig& config, std::span<MixEncodeRequest> requests);
+
+  // A batch of one. Returns a prefix of `buffer`, which holds kMaxMixPayloadSize bytes.
   ByteView EncodeMix(const MixEngineConfig& config, std::span<const float> samples,
                      MutableByteView buffer);
 

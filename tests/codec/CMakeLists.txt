@@ -1,1 +1,1 @@
-localemix_add_test(codec unit localemix_codec)
+localemix_add_test(codec unit localemix_celt)

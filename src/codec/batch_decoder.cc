@@ -1,0 +1,156 @@
+#include "codec/batch_decoder.h"
+
+#include "base/result.h"
+
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "codec/batch_decoder.cc"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+#include "codec/celt/mdct-inl.h"
+#include "codec/celt/spectrum_decoder-inl.h"
+#include "codec/celt/transpose-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace localemix::celt::HWY_NAMESPACE {
+
+class DecoderKernel final : public BatchDecoder::Kernel {
+ public:
+  void DecodeFrames(std::span<DecodeRequest> requests) override {
+    for (size_t index = 0; index < requests.size(); index += kLaneCount)
+      DecodeLanes(requests.subspan(index, std::min<size_t>(kLaneCount, requests.size() - index)));
+  }
+
+ private:
+  static constexpr int kHistorySize = DecoderState{}.history.size();
+
+  // The layout of DecoderState::history.
+  struct History {
+    NoiseHistory noise;
+    Floats mdct_tail[kHalfOverlap];
+    Floats last_sample;
+    Floats padding[kHistorySize - 2 * kBandCount - kHalfOverlap - 1];
+  };
+
+  // Returns the CELT frame in `payload`, or nothing if its size or its first byte is not accepted.
+  static ByteView GetCeltFrame(ByteView payload) {
+    constexpr uint8_t kTableOfContents = 0xF8;  // One fullband mono CELT frame of 20 ms.
+    constexpr size_t kMinSize = 3;              // A shorter packet stands for a lost one.
+    const bool is_accepted = payload.size() >= kMinSize && payload.size() <= kMaxVoicePayloadSize &&
+                             payload[0] == kTableOfContents;
+    return is_accepted ? payload.subspan(1) : ByteView{};
+  }
+
+  void DecodeLanes(std::span<DecodeRequest> requests) {
+    const int sample_count = static_cast<int>(requests[0].samples.size());
+    LOCALEMIX_CHECK(sample_count == kMaxMdctSize || sample_count == kMaxMdctSize / 2);
+    const DecodeRequest unused{
+        &unused_state_, &unused_state_, {}, std::span(unused_samples_).first(sample_count)};
+    ByteView frames[kLaneCount];
+    const float* previous_histories[kLaneCount];
+    float* next_histories[kLaneCount];
+    float* outputs[kLaneCount];
+    Uints seed{};
+    for (size_t lane = 0; lane < kLaneCount; ++lane) {
+      const DecodeRequest& request = lane < requests.size() ? requests[lane] : unused;
+      LOCALEMIX_CHECK(std::ssize(request.samples) == sample_count);
+      frames[lane] = GetCeltFrame(request.payload);
+      seed[lane] = request.previous->final_range;
+      previous_histories[lane] = request.previous->history.data();
+      next_histories[lane] = request.next->history.data();
+      outputs[lane] = request.samples.data();
+    }
+
+    LoadLanes(previous_histories, kHistorySize, reinterpret_cast<Floats*>(&history_));
+    decoder_.LoadFrames(frames);
+    DecodeFrameHeader(decoder_, header_);
+    TransformSpectrum(
+        spectrum_decoder_.DecodeSpectrum(decoder_, header_, seed, sample_count, history_.noise));
+    RemoveEmphasis(sample_count);
+    StoreLanes(samples_, sample_count, outputs);
+    StoreLanes(reinterpret_cast<const Floats*>(&history_), kHistorySize, next_histories);
+
+    const Mask is_valid = ~header_.is_predicted & (decoder_.GetRemainingBits() >= 0);
+    for (size_t lane = 0; lane < requests.size(); ++lane) {
+      DecodeRequest& request = requests[lane];
+      request.next->final_range = decoder_.GetRange()[lane];
+      request.is_valid = is_valid[lane] != 0;
+      if (request.is_valid) continue;
+      *request.next = {};
+      std::ranges::fill(request.samples, 0.0F);
+    }
+  }
+
+  HWY_NOINLINE void TransformSpectrum(Floats* spectrum) {
+    constexpr int kBlockSize = kMaxMdctSize / kShortBlockCount;
+    const Mask is_transient = header_.is_transient;
+    Floats* tail = history_.mdct_tail;
+    Floats short_tail[kHalfOverlap];
+    if (IsAnyTrue(is_transient)) {
+      std::copy_n(tail, kHalfOverlap, short_tail);
+      for (int block = 0; block < kShortBlockCount; ++block) {
+        Floats bins[kBlockSize];
+        for (int bin = 0; bin < kBlockSize; ++bin)
+          bins[bin] = spectrum[bin * kShortBlockCount + block];
+        ComputeInverseMdct(bins, kBlockSize, short_tail, short_samples_ + block * kBlockSize,
+                           scratch_);
+      }
+    }
+    ComputeInverseMdct(spectrum, kMaxMdctSize, tail, samples_, scratch_);
+    if (!IsAnyTrue(is_transient)) return;
+    for (int index = 0; index < kHalfOverlap; ++index)
+      tail[index] = is_transient ? short_tail[index] : tail[index];
+    for (int index = 0; index < kMaxMdctSize; ++index)
+      samples_[index] = is_transient ? short_samples_[index] : samples_[index];
+  }
+
+  // Applies the one-pole filter of RFC 6716, section 4.3.7.2. At 24 kHz it keeps the even samples.
+  HWY_NOINLINE void RemoveEmphasis(int sample_count) {
+    constexpr float kPole = 0.8500061035F;
+    constexpr float kBias = 1e-30F;  // Silence would otherwise decay into subnormal numbers.
+    Floats odd = history_.last_sample;
+    Floats* output = samples_;
+    for (int index = 0; index < kMaxMdctSize; index += 2) {
+      const Floats input = samples_[index] + kBias;
+      const Floats even = odd * kPole + input;
+      odd = odd * (kPole * kPole) + (input * kPole + samples_[index + 1]);
+      *output++ = even;
+      if (sample_count == kMaxMdctSize) *output++ = odd;
+    }
+    history_.last_sample = odd;
+  }
+
+  RangeDecoder decoder_;
+  FrameHeader header_;
+  History history_;
+  SpectrumDecoder spectrum_decoder_;
+  DctScratch<Floats> scratch_;
+  Floats samples_[kMaxMdctSize];
+  Floats short_samples_[kMaxMdctSize];
+  DecoderState unused_state_;
+  float unused_samples_[kMaxMdctSize];
+};
+
+std::unique_ptr<BatchDecoder::Kernel> MakeDecoderKernel() {
+  return std::make_unique<DecoderKernel>();
+}
+
+}  // namespace localemix::celt::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace localemix {
+namespace celt {
+
+HWY_EXPORT(MakeDecoderKernel);
+
+static std::unique_ptr<BatchDecoder::Kernel> MakeBestDecoderKernel() {
+  return HWY_DYNAMIC_DISPATCH(MakeDecoderKernel)();
+}
+
+}  // namespace celt
+
+BatchDecoder::BatchDecoder() : kernel_(celt::MakeBestDecoderKernel()) {}
+
+}  // namespace localemix
+#endif

@@ -93,7 +93,7 @@ void MeasureEarCues(size_t frame_size) {
 Result<> MeasurePackets() {
   const Bytes plaintext(kPacketSize - kAuthenticationTagSize);
   Bytes packet(kPacketSize);
-  const Key key = GenerateKey();
+  const PacketKey key{GenerateKey(), GetDefaultCipher().GetPreferredSuite()};
   PrintCost("encrypt a packet", 1,
             [&](size_t index) { GetDefaultCipher().Encrypt(key, index, {}, plaintext, packet); });
 

@@ -137,6 +137,7 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   if (!IsAttached()) {
     AttachRequest request{session_.token.signed_state, session_.is_joining,
                           now >= session_.announcement_time, session_.was_referred};
+    request.preferred_suite = session_.cipher.GetPreferredSuite();
     // Only a distant client's join would wait for the first downlink packet.
     if (session_.is_joining && GetRoundTrip() > kDistantRoundTrip) request.padding = kPadding;
     session_.SendHello(now, mixer_.address, connection_id_, request);
@@ -191,7 +192,8 @@ void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
   if (IsPolled()) polling_start_ = arrival;
   eviction_delay_ = std::clamp(reply.eviction_delay, 0us, kMaxEvictionDelay);
   channel_.emplace(session_.cipher, Endpoint::kClient, session_.token.session_key, connection_id_,
-                   attachment_id_);
+                   attachment_id_,
+                   NegotiateSuite(reply.suite, session_.cipher.GetPreferredSuite()));
   ReceiveHelloTiming(arrival, reply);
   unanswered_time_ = kDistantFuture;
   const ConnectionId probe_id{ToInteger(connection_id_) | kProbeConnectionBit};

@@ -23,6 +23,7 @@ Login GetLogin(const OpenedHello& opened) {
 
 void AcceptRequest(const Attachment& attachment, HelloReply& reply) {
   reply.attachment_id = attachment.attachment_id;
+  reply.suite = attachment.link.GetChannel().GetSuite();
   if (attachment.is_joining)
     reply.eviction_delay = std::max(attachment.emission.earliest_time - reply.stamp, 0us);
 }
@@ -117,8 +118,10 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
   }
 
   const AttachmentId attachment_id{context_.DrawSecret()};
-  const SecureChannel channel(*context_.config.cipher, Endpoint::kMixer, identity.session_key,
-                              opened.connection_id, attachment_id);
+  const Cipher& cipher = *context_.config.cipher;
+  const SecureChannel channel(cipher, Endpoint::kMixer, identity.session_key, opened.connection_id,
+                              attachment_id,
+                              NegotiateSuite(request.preferred_suite, cipher.GetPreferredSuite()));
   Attachment& attachment = context_.attachments.InsertAttachment({
       .connection_id = opened.connection_id,
       .attachment_id = attachment_id,

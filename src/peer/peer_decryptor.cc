@@ -13,27 +13,27 @@ void PeerDecryptor::SetKeys(const KeyRing& keys) {
 
 bool PeerDecryptor::DecryptInPlace(TimePoint arrival, const PeerHeader& header,
                                    MutableByteView datagram) {
-  const std::pair direction(header.sender, header.destination);
+  const std::tuple direction(header.sender, header.destination, header.suite);
   std::shared_lock read_lock(mutex_);
   const KeyEntry* entry = config_.keys.FindKey(header.key_id, config_.ToUnixTime(arrival));
   if (entry == nullptr) return false;
-  if (const auto cached = keys_.find(direction); cached != keys_.end() &&
-                                                 cached->second.key_id == header.key_id &&
-                                                 cached->second.session == header.sender_session) {
+  const PeerKeyContext context(header);
+  if (const auto cached = keys_.find(direction);
+      cached != keys_.end() && cached->second.context == context) {
     return DecryptWithKey(cached->second.key, header, datagram);
   }
-  const Key key = DerivePacketKey(*entry, header);
+  const PacketKey key = DerivePacketKey(*entry, header);
   const uint64_t key_ring_version = key_ring_version_;
   read_lock.unlock();
   if (!DecryptWithKey(key, header, datagram)) return false;
   // Only now, so that forged headers neither grow the cache nor evict from it.
   const std::unique_lock write_lock(mutex_);
   if (key_ring_version == key_ring_version_)
-    keys_.insert_or_assign(direction, SessionKey{header.key_id, header.sender_session, key});
+    keys_.insert_or_assign(direction, CachedPeerKey{context, key});
   return true;
 }
 
-bool PeerDecryptor::DecryptWithKey(const Key& key, const PeerHeader& header,
+bool PeerDecryptor::DecryptWithKey(const PacketKey& key, const PeerHeader& header,
                                    MutableByteView datagram) const {
   const size_t header_size = GetHeaderSize(header);
   const MutableByteView ciphertext = datagram.subspan(header_size);

@@ -21,18 +21,14 @@ class PeerDecryptor {
   bool DecryptInPlace(TimePoint arrival, const PeerHeader& header, MutableByteView datagram);
 
  private:
-  struct SessionKey {
-    uint32_t key_id = 0;
-    SessionId session = kNoSession;
-    Key key{};
-  };
-
-  bool DecryptWithKey(const Key& key, const PeerHeader& header, MutableByteView datagram) const;
+  bool DecryptWithKey(const PacketKey& key, const PeerHeader& header,
+                      MutableByteView datagram) const;
 
   std::shared_mutex mutex_;  // Guards `config_.keys` and the members below.
   PeerNetworkConfig config_;
   uint64_t key_ring_version_ = 0;
-  absl::flat_hash_map<std::pair<NodeId, NodeId>, SessionKey> keys_;  // By sender and destination.
+  // By sender, destination and suite.
+  absl::flat_hash_map<std::tuple<NodeId, NodeId, CipherSuite>, CachedPeerKey> keys_;
 };
 
 }  // namespace localemix

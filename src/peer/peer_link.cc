@@ -146,6 +146,8 @@ void PeerLink::ReceiveRecord(const PeerPacketInfo& packet, TimePoint stamp,
   } else if (const auto* clock = std::get_if<ClockRecord>(&record)) {
     if (clock->clock_id != clock_readings_[0].clock_id) clock_readings_[1] = clock_readings_[0];
     clock_readings_[0] = {clock->clock_id, ReceivedStamp{stamp, packet.arrival}};
+  } else if (const auto* cipher = std::get_if<CipherRecord>(&record)) {
+    state_.suite = NegotiateSuite(cipher->preferred_suite, transport_.GetPreferredSuite());
   } else {
     output_.DeliverHealth(packet.arrival, std::get<HealthRecord>(record));
   }
@@ -249,6 +251,14 @@ TimePoint PeerLink::SendBatches(TimePoint now) {
   return kDistantFuture;
 }
 
+CipherSuite PeerLink::SelectSuite(NodeId relay) {
+  // A silent peer may have restarted on another processor.
+  if (!health_.GetPath(relay).IsWorking()) return CipherSuite::kChaCha20Poly1305;
+  // A relay authenticates the packets that it passes on.
+  return relay == kNoNode ? state_.suite
+                          : NegotiateSuite(state_.suite, output_.GetLinkSuite(relay));
+}
+
 void PeerLink::SendHeartbeat(TimePoint now, NodeId relay) {
   if (!health_.GetPath(relay).IsHeartbeatDue(now)) return;
   ++transport_.GetCounters().heartbeat_packets;
@@ -275,10 +285,12 @@ void PeerLink::SendPacket(TimePoint now, NodeId relay, ByteView records, Duratio
   }
   if (now >= clock_record_time_ && health_.GetPath(relay).IsWorking() &&
       try_append_record(ClockRecord{transport_.GetClockId()})) {
+    try_append_record(CipherRecord{transport_.GetPreferredSuite()});
     clock_record_time_ = now + kFastHeartbeatsPerClockRecord * kFastHeartbeatInterval;
   }
-  transport_.SendPacket(now, session_.MakeHeader(peer_, relay), source_address_,
-                        ByteView(body).first(writer.GetSize()));
+  PeerHeader header = session_.MakeHeader(peer_, relay);
+  header.suite = SelectSuite(relay);
+  transport_.SendPacket(now, header, source_address_, ByteView(body).first(writer.GetSize()));
 }
 
 }  // namespace localemix

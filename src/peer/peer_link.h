@@ -31,6 +31,8 @@ class LinkOutput : public PeerObserver {
   virtual void DeliverRoutedRecord(TimePoint arrival, NodeId peer, const RoutedRecord& record) = 0;
   // Queues `record` on the link to `peer`.
   virtual void QueueRecord(NodeId peer, const PeerRecord& record) = 0;
+  // As PeerLink::GetSuite of the link to `peer`.
+  virtual CipherSuite GetLinkSuite(NodeId peer) const = 0;
   virtual void HandleDirectPathChange(NodeId peer, bool is_working) = 0;
 };
 
@@ -57,6 +59,8 @@ class PeerLink {
 
   bool HasSession() const { return session_.IsEstablished(); }
   uint32_t GetSessionTag() const { return session_.GetTag(); }
+  // The fastest suite that both ends are known to support.
+  CipherSuite GetSuite() const { return state_.suite; }
   // True if the link loses too many packets to carry those of other links.
   bool IsLossy() const { return loss_monitor_.IsLossy(); }
   bool IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const;
@@ -75,6 +79,7 @@ class PeerLink {
   // What ends when the peer restarts.
   struct SessionState {
     RecordBatcher batcher;
+    CipherSuite suite = CipherSuite::kChaCha20Poly1305;
     uint64_t highest_packet_number = 0;
     GapTracker gaps;
     std::array<std::unique_ptr<Stream>, kPeerChannelCount> streams;  // Null until first used.
@@ -108,6 +113,7 @@ class PeerLink {
   void SendHandshakeReply(TimePoint now, const HandshakeRequest& request);
   // Returns when the records that it has held back may leave.
   TimePoint SendBatches(TimePoint now);
+  CipherSuite SelectSuite(NodeId relay);
   void SendHeartbeat(TimePoint now, NodeId relay);
   void SendPacket(TimePoint now, NodeId relay, ByteView records, Duration max_interval);
 

@@ -51,6 +51,10 @@ class PeerNetwork::Impl : public LinkOutput {
   void DeliverBacklog(TimePoint arrival, NodeId peer) override {
     topology.RecordBacklog(arrival, peer);
   }
+  CipherSuite GetLinkSuite(NodeId peer) const override {
+    const PeerLink* link = links.FindLink(peer);
+    return link != nullptr ? link->GetSuite() : CipherSuite::kChaCha20Poly1305;
+  }
   void HandleDirectPathChange(NodeId peer, bool is_working) override {
     PropagateHealth({peer, is_working});
   }

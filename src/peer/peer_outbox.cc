@@ -21,9 +21,9 @@ void PeerOutbox::SendPackets(DatagramSink& sink) {
   for (const Packet& packet : packets_) {
     const MutableByteView datagram = remainder.first(packet.size);
     remainder = remainder.subspan(packet.size);
-    if (packet.key) {
+    if (packet.cipher != nullptr) {
       const MutableByteView ciphertext = datagram.subspan(packet.header_size);
-      packet.cipher->Encrypt(*packet.key, packet.nonce, datagram.first(packet.header_size),
+      packet.cipher->Encrypt(packet.key, packet.nonce, datagram.first(packet.header_size),
                              ciphertext.first(ciphertext.size() - kAuthenticationTagSize),
                              ciphertext);
     }

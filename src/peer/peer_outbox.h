@@ -1,6 +1,5 @@
 #pragma once
 
-#include <memory>
 #include <vector>
 
 #include "base/node.h"
@@ -14,8 +13,8 @@ class PeerOutbox {
  public:
   struct Packet {
     Address destination;
-    const Cipher* cipher = nullptr;
-    std::shared_ptr<const Key> key;  // Null if the datagram is encrypted already.
+    const Cipher* cipher = nullptr;  // Null if the datagram is encrypted already.
+    PacketKey key;
     uint64_t nonce = 0;
     size_t header_size = 0;
     size_t size = 0;  // Includes the authentication tag.

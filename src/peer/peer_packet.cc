@@ -3,23 +3,9 @@
 #include "base/serialization.h"
 
 namespace localemix {
-namespace {
 
-struct KeyContext {
-  uint8_t first_byte = kPeerFirstByte;
-  NodeId sender{};
-  NodeId destination{};
-  SessionId sender_session{};
-  LOCALEMIX_FIELDS(first_byte, sender, destination, sender_session)
-};
-
-}  // namespace
-
-Key DerivePacketKey(const KeyEntry& entry, const PeerHeader& header) {
-  const KeyContext context{.sender = header.sender,
-                           .destination = header.destination,
-                           .sender_session = header.sender_session};
-  return DeriveKey(entry.secret, Serialize(context));
+PacketKey DerivePacketKey(const KeyEntry& entry, const PeerHeader& header) {
+  return {DeriveKey(entry.secret, Serialize(PeerKeyContext(header))), header.suite};
 }
 
 size_t GetHeaderSize(const PeerHeader& header) { return 1 + GetSerializedSize(header); }

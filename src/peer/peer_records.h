@@ -98,8 +98,14 @@ struct ClockRecord {
   LOCALEMIX_FIELDS(clock_id)
 };
 
+// Accompanies each ClockRecord. Until one arrives in a session, its link uses ChaCha20-Poly1305.
+struct CipherRecord {
+  CipherSuite preferred_suite{};
+  LOCALEMIX_FIELDS(preferred_suite)
+};
+
 using PeerRecord = std::variant<MessageRecord, StreamRecord, DelayRecord, HealthRecord,
-                                RoutedRecord, BacklogRecord, ClockRecord>;
+                                RoutedRecord, BacklogRecord, ClockRecord, CipherRecord>;
 
 inline bool IsVoiceRecord(const PeerRecord& record) {
   const auto* message = std::get_if<MessageRecord>(&record);

@@ -46,13 +46,10 @@ void PeerTransport::RelayPacket(const PeerHeader& header, ByteView datagram) {
   QueuePacket(destination, {.destination = destination->peer_address, .size = datagram.size()});
 }
 
-const std::shared_ptr<const Key>& PeerTransport::CacheKey(const KeyEntry& entry,
-                                                          const PeerHeader& header) {
-  SessionKey& cached = keys_[header.destination];
-  if (cached.key_id != header.key_id || cached.session != header.sender_session) {
-    cached = {header.key_id, header.sender_session,
-              std::make_shared<const Key>(DerivePacketKey(entry, header))};
-  }
+const PacketKey& PeerTransport::CacheKey(const KeyEntry& entry, const PeerHeader& header) {
+  CachedPeerKey& cached = keys_[{header.destination, header.suite}];
+  if (const PeerKeyContext context(header); cached.context != context)
+    cached = {context, DerivePacketKey(entry, header)};
   return cached.key;
 }
 

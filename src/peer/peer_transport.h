@@ -10,8 +10,7 @@
 
 namespace localemix {
 
-// Addresses, queues and counts the peer packets that one server sends. The key of a packet depends
-// on its sender, destination and sender's session; the nonce is its packet number.
+// Addresses, queues and counts the peer packets that one server sends.
 class PeerTransport {
  public:
   PeerTransport(PeerNetworkConfig config, const MemberDirectory& directory)
@@ -30,25 +29,20 @@ class PeerTransport {
   PeerOutbox& GetOutbox() { return outbox_; }
 
   ClockId GetClockId() const { return ClockId{HashInteger(config_.seed)}; }
+  CipherSuite GetPreferredSuite() const { return config_.cipher->GetPreferredSuite(); }
   NodeId GetLocalId() const { return config_.node_id; }
   PeerCounters& GetCounters() { return counters_; }
   const PeerCounters& GetCounters() const { return counters_; }
 
  private:
-  struct SessionKey {
-    uint32_t key_id = 0;
-    SessionId session = kNoSession;
-    std::shared_ptr<const Key> key;
-  };
-
-  const std::shared_ptr<const Key>& CacheKey(const KeyEntry& entry, const PeerHeader& header);
+  const PacketKey& CacheKey(const KeyEntry& entry, const PeerHeader& header);
   void QueuePacket(const Member* next_hop, PeerOutbox::Packet packet);
 
   PeerNetworkConfig config_;
   const MemberDirectory& directory_;
   bool is_backlogged_ = false;
   Epoch epoch_{};
-  absl::flat_hash_map<NodeId, SessionKey> keys_;  // By destination.
+  absl::flat_hash_map<std::pair<NodeId, CipherSuite>, CachedPeerKey> keys_;  // By destination.
   PeerCounters counters_;
   PeerOutbox outbox_;
 };

@@ -11,28 +11,39 @@ namespace {
 
 static_assert(sizeof(Key) == crypto_aead_chacha20poly1305_ietf_KEYBYTES);
 static_assert(kAuthenticationTagSize == crypto_aead_chacha20poly1305_ietf_ABYTES);
+static_assert(sizeof(Key) == crypto_aead_aes256gcm_KEYBYTES);
+static_assert(kAuthenticationTagSize == crypto_aead_aes256gcm_ABYTES);
 
-class ChaCha20Poly1305Cipher final : public Cipher {
+class SodiumCipher final : public Cipher {
  public:
-  void Encrypt(const Key& key, uint64_t nonce, ByteView associated_data, ByteView plaintext,
+  CipherSuite GetPreferredSuite() const override { return preferred_suite_; }
+
+  void Encrypt(const PacketKey& key, uint64_t nonce, ByteView associated_data, ByteView plaintext,
                MutableByteView output) const override {
+    LOCALEMIX_CHECK(SupportsSuite(key.suite));
     LOCALEMIX_CHECK(output.size() >= plaintext.size() + kAuthenticationTagSize);
-    crypto_aead_chacha20poly1305_ietf_encrypt(
-        output.data(), nullptr, plaintext.data(), plaintext.size(), associated_data.data(),
-        associated_data.size(), nullptr, ExpandNonce(nonce).data(), key.data());
+    const auto encrypt = key.suite == CipherSuite::kAes256Gcm
+                             ? crypto_aead_aes256gcm_encrypt
+                             : crypto_aead_chacha20poly1305_ietf_encrypt;
+    encrypt(output.data(), nullptr, plaintext.data(), plaintext.size(), associated_data.data(),
+            associated_data.size(), nullptr, ExpandNonce(nonce).data(), key.secret.data());
   }
 
-  bool Decrypt(const Key& key, uint64_t nonce, ByteView associated_data, ByteView ciphertext,
+  bool Decrypt(const PacketKey& key, uint64_t nonce, ByteView associated_data, ByteView ciphertext,
                MutableByteView output) const override {
     LOCALEMIX_CHECK(output.size() + kAuthenticationTagSize >= ciphertext.size());
-    return crypto_aead_chacha20poly1305_ietf_decrypt(output.data(), nullptr, nullptr,
-                                                     ciphertext.data(), ciphertext.size(),
-                                                     associated_data.data(), associated_data.size(),
-                                                     ExpandNonce(nonce).data(), key.data()) == 0;
+    if (!SupportsSuite(key.suite)) return false;
+    const auto decrypt = key.suite == CipherSuite::kAes256Gcm
+                             ? crypto_aead_aes256gcm_decrypt
+                             : crypto_aead_chacha20poly1305_ietf_decrypt;
+    return decrypt(output.data(), nullptr, nullptr, ciphertext.data(), ciphertext.size(),
+                   associated_data.data(), associated_data.size(), ExpandNonce(nonce).data(),
+                   key.secret.data()) == 0;
   }
 
  private:
   using Nonce = std::array<uint8_t, crypto_aead_chacha20poly1305_ietf_NPUBBYTES>;
+  static_assert(sizeof(Nonce) == crypto_aead_aes256gcm_NPUBBYTES);
 
   // Four zero bytes, then `counter` in little-endian order.
   static Nonce ExpandNonce(uint64_t counter) {
@@ -40,6 +51,10 @@ class ChaCha20Poly1305Cipher final : public Cipher {
     std::memcpy(nonce.data() + nonce.size() - sizeof(counter), &counter, sizeof(counter));
     return nonce;
   }
+
+  const CipherSuite preferred_suite_ = crypto_aead_aes256gcm_is_available() != 0
+                                           ? CipherSuite::kAes256Gcm
+                                           : CipherSuite::kChaCha20Poly1305;
 };
 
 template <typename T>
@@ -59,7 +74,7 @@ void InitializeSodium() {
 
 const Cipher& GetDefaultCipher() {
   InitializeSodium();
-  static const ChaCha20Poly1305Cipher cipher;
+  static const SodiumCipher cipher;
   return cipher;
 }
 

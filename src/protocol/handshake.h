@@ -52,7 +52,8 @@ struct AttachRequest {
   bool is_announced = false;  // Another mixer has announced this login.
   bool was_referred = false;  // A join gets one referral, whose target may be full.
   ByteView padding;           // Allows a longer reply.
-  LOCALEMIX_FIELDS(signed_state, is_joining, is_announced, was_referred, padding)
+  CipherSuite preferred_suite{};
+  LOCALEMIX_FIELDS(signed_state, is_joining, is_announced, was_referred, padding, preferred_suite)
 };
 
 struct Hello {
@@ -92,9 +93,10 @@ struct HelloReply {
   std::optional<WinningStart> winning_start;
   std::optional<MapCitation> map;  // With a referral to the owner that the map names.
   ClockId clock_id{};              // With `attachment_id`: the clock of the attachment's stamps.
+  CipherSuite suite{};             // With `attachment_id`: that of the attachment's packets.
   LOCALEMIX_FIELDS(client_time, hold_time, stamp, mixer_id, site, refusal, retry_after,
                    attachment_id, partition_sites, eviction_delay, referral, eviction_addresses,
-                   has_eviction_requests, winning_start, map, clock_id)
+                   has_eviction_requests, winning_start, map, clock_id, suite)
 };
 
 struct OpenedHello {

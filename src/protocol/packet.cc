@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kConnectionIdOffset = 1;
 constexpr size_t kPacketNumberOffset = kConnectionIdOffset + sizeof(ConnectionId);
-constexpr size_t kPacketNumberSize = kPacketHeaderSize - kPacketNumberOffset;
+constexpr size_t kPacketNumberSize = kCoreIndexOffset - kPacketNumberOffset;
 constexpr int kPacketNumberBits = 8 * kPacketNumberSize;
 
 // Includes the type, because kDownlink and kManifest share a key but not a counter.
@@ -40,21 +40,23 @@ std::optional<PacketHeader> PeekPacketHeader(ByteView datagram) {
   PacketHeader header{.type = *type};
   std::memcpy(&header.connection_id, &datagram[kConnectionIdOffset], sizeof(ConnectionId));
   std::memcpy(&header.packet_number, &datagram[kPacketNumberOffset], kPacketNumberSize);
+  if (GetAttachmentSender(*type)) header.core_index = datagram[kCoreIndexOffset];
   return header;
 }
 
-Key DeriveAttachmentKey(const Key& session_key, Endpoint sender, ConnectionId connection_id,
-                        AttachmentId attachment_id) {
+PacketKey DeriveAttachmentKey(const Key& session_key, Endpoint sender, ConnectionId connection_id,
+                              AttachmentId attachment_id, CipherSuite suite) {
   const std::string_view label = sender == Endpoint::kClient ? "uplink" : "downlink";
   std::array<uint8_t, 32> context;
   Writer writer(context);
   writer.WriteRaw(label.data(), label.size());
   writer.WriteRaw(&connection_id, sizeof(connection_id));
   writer.WriteRaw(&attachment_id, sizeof(attachment_id));
-  return DeriveKey(session_key, ByteView(context).first(writer.GetSize()));
+  writer.Write(suite);
+  return {DeriveKey(session_key, ByteView(context).first(writer.GetSize())), suite};
 }
 
-tl::expected<ByteView, PacketError> DecryptPacket(const Cipher& cipher, const Key& key,
+tl::expected<ByteView, PacketError> DecryptPacket(const Cipher& cipher, const PacketKey& key,
                                                   const PacketHeader& header, ByteView datagram,
                                                   MutableByteView output) {
   const ByteView ciphertext = datagram.subspan(kPacketHeaderSize);
@@ -74,18 +76,20 @@ ByteView PacketSealer::SealPacket(ByteView body, DatagramBuffer& output) {
   packet[0] = MakeFirstByte(next_header_.type);
   std::memcpy(&packet[kConnectionIdOffset], &next_header_.connection_id, sizeof(ConnectionId));
   std::memcpy(&packet[kPacketNumberOffset], &number, kPacketNumberSize);
+  packet[kCoreIndexOffset] = next_header_.core_index;
   cipher_->Encrypt(key_, MakeNonce(next_header_.type, number), packet.first(kPacketHeaderSize),
                    body, packet.subspan(kPacketHeaderSize));
   return packet;
 }
 
 SecureChannel::SecureChannel(const Cipher& cipher, Endpoint endpoint, const Key& session_key,
-                             ConnectionId connection_id, AttachmentId attachment_id)
+                             ConnectionId connection_id, AttachmentId attachment_id,
+                             CipherSuite suite)
     : cipher_(&cipher),
       connection_id_(connection_id),
-      send_key_(DeriveAttachmentKey(session_key, endpoint, connection_id, attachment_id)),
+      send_key_(DeriveAttachmentKey(session_key, endpoint, connection_id, attachment_id, suite)),
       receive_key_(DeriveAttachmentKey(session_key, GetOppositeEndpoint(endpoint), connection_id,
-                                       attachment_id)),
+                                       attachment_id, suite)),
       endpoint_(endpoint) {}
 
 PacketSealer SecureChannel::ReservePackets(PacketType type, size_t count) {
@@ -94,7 +98,7 @@ PacketSealer SecureChannel::ReservePackets(PacketType type, size_t count) {
   PacketSealer sealer;
   sealer.cipher_ = cipher_;
   sealer.key_ = send_key_;
-  sealer.next_header_ = {type, connection_id_, next_number};
+  sealer.next_header_ = {type, connection_id_, next_number, core_index_};
   sealer.end_number_ = next_number += count;
   LOCALEMIX_CHECK(next_number >> kPacketNumberBits == 0);
   return sealer;
@@ -122,6 +126,8 @@ tl::expected<ByteView, PacketError> SecureChannel::AcceptPacket(ByteView datagra
   if (header.type != PacketType::kManifest && !replay_window_.AcceptNumber(header.packet_number)) {
     return tl::unexpected(PacketError::kReplayed);
   }
+  if (header.type == PacketType::kDownlink && replay_window_.IsHighestNumber(header.packet_number))
+    core_index_ = header.core_index;
   return datagram.first(datagram.size() - kAuthenticationTagSize).subspan(kPacketHeaderSize);
 }
 

@@ -21,17 +21,19 @@ enum class PacketType : uint8_t {
   kUplink,
   kDownlink,
   kManifest,  // Mixer to an audited client: a part of a manifest too large for its mix.
-  kPeer,      // Server to server, with the header of routing/peer_packet.h.
+  kPeer,      // Server to server, with the header of peer/peer_packet.h.
   kMaxValue = kPeer,
 };
 
-// In the clear and authenticated: the first byte, then two little-endian integers of 8 and 5 bytes.
+// In the clear and authenticated: the first byte, then little-endian integers of 8, 5 and 1 bytes.
 struct PacketHeader {
   PacketType type{};
   ConnectionId connection_id{};
   uint64_t packet_number = 0;
+  uint8_t core_index = 0;  // The mixer's core that serves the attachment. 0 outside of one.
 };
-inline constexpr size_t kPacketHeaderSize = 14;
+inline constexpr size_t kCoreIndexOffset = 14;
+inline constexpr size_t kPacketHeaderSize = kCoreIndexOffset + 1;
 inline constexpr size_t kMaxPacketBodySize =
     kMaxDatagramSize - kPacketHeaderSize - kAuthenticationTagSize;
 
@@ -77,12 +79,12 @@ constexpr std::optional<Endpoint> GetAttachmentSender(PacketType type) {
 }
 
 // The key of the packets that `sender` sends on an attachment.
-Key DeriveAttachmentKey(const Key& session_key, Endpoint sender, ConnectionId connection_id,
-                        AttachmentId attachment_id);
+PacketKey DeriveAttachmentKey(const Key& session_key, Endpoint sender, ConnectionId connection_id,
+                              AttachmentId attachment_id, CipherSuite suite);
 
 // Authenticates and decrypts with no replay check. `header` is PeekPacketHeader(datagram). Returns
 // the body, at the start of `output`, which may be the encrypted body itself.
-tl::expected<ByteView, PacketError> DecryptPacket(const Cipher& cipher, const Key& key,
+tl::expected<ByteView, PacketError> DecryptPacket(const Cipher& cipher, const PacketKey& key,
                                                   const PacketHeader& header, ByteView datagram,
                                                   MutableByteView output);
 
@@ -96,7 +98,7 @@ class PacketSealer {
   friend class SecureChannel;
 
   const Cipher* cipher_ = nullptr;
-  Key key_{};
+  PacketKey key_;
   PacketHeader next_header_;
   uint64_t end_number_ = 0;
 };
@@ -105,7 +107,11 @@ class PacketSealer {
 class SecureChannel {
  public:
   SecureChannel(const Cipher& cipher, Endpoint endpoint, const Key& session_key,
-                ConnectionId connection_id, AttachmentId attachment_id);
+                ConnectionId connection_id, AttachmentId attachment_id, CipherSuite suite);
+
+  CipherSuite GetSuite() const { return send_key_.suite; }
+  // For the mixer's end. The client's end echoes the index of its newest kDownlink, or 0.
+  void SetCoreIndex(uint8_t core_index) { core_index_ = core_index; }
 
   // Packets of type kManifest are numbered apart and are not replay-checked, because they may
   // overtake the rest.
@@ -123,9 +129,10 @@ class SecureChannel {
  private:
   const Cipher* cipher_;
   ConnectionId connection_id_;
-  Key send_key_;
-  Key receive_key_;
+  PacketKey send_key_;
+  PacketKey receive_key_;
   Endpoint endpoint_;
+  uint8_t core_index_ = 0;
   uint64_t next_packet_number_ = 0;
   uint64_t next_manifest_number_ = 0;
   ReplayWindow replay_window_;

@@ -70,7 +70,7 @@ std::optional<TappedPacket> PacketTap::DecodeDatagram(ByteView datagram, Datagra
   // A repeated Hello can create several attachments with one connection ID.
   for (Attachment& attachment : attachments_) {
     if (attachment.connection_id != header->connection_id) continue;
-    const Key& key =
+    const PacketKey& key =
         header->type == PacketType::kUplink ? attachment.uplink_key : attachment.downlink_key;
     const auto body = DecryptPacket(*cipher_, key, *header, datagram, buffer);
     if (!body) continue;
@@ -92,7 +92,7 @@ void PacketTap::AddAttachment(ConnectionId connection_id, const HelloReply& repl
         [](const Attachment& a, const Attachment& b) { return a.last_use < b.last_use; }));
   }
   const auto derive_key = [&](Endpoint sender) {
-    return DeriveAttachmentKey(session_key_, sender, connection_id, attachment_id);
+    return DeriveAttachmentKey(session_key_, sender, connection_id, attachment_id, reply.suite);
   };
   attachments_.insert(attachments_.begin(), {connection_id, attachment_id, reply.mixer_id,
                                              reply.site, derive_key(Endpoint::kClient),

@@ -44,8 +44,8 @@ class PacketTap {
     AttachmentId attachment_id{};
     NodeId mixer_id{};
     SiteId site{};
-    Key uplink_key{};
-    Key downlink_key{};
+    PacketKey uplink_key;
+    PacketKey downlink_key;
     uint64_t last_use = 0;  // A value of `datagram_count_`.
   };
 

@@ -24,6 +24,8 @@ class BasicReplayWindow {
     return true;
   }
 
+  bool IsHighestNumber(uint64_t number) const { return number + 1 == end_; }
+
  private:
   uint64_t end_ = 0;  // One past the highest accepted number.
   std::bitset<Size> seen_;

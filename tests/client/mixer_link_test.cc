@@ -31,7 +31,7 @@ TEST(MixerLinkTest, UnreadyTimeExcludesTheMixersIsolation) {
   link.CompleteHandshake(start, {.attachment_id = AttachmentId{1}});
   link.SetRole(start, AttachmentRole::kListener);
   SecureChannel channel(session.cipher, Endpoint::kMixer, session.token.session_key,
-                        link.GetConnectionId(), AttachmentId{1});
+                        link.GetConnectionId(), AttachmentId{1}, CipherSuite{});
   const auto receive_downlink = [&](TimePoint time, SiteMask partition_sites) {
     Downlink downlink{.timing = {.stamp = time},
                       .readiness = Readiness::Pack(false, partition_sites)};

@@ -37,11 +37,12 @@ enum class Event : uint8_t {
 Address MakeAddress(uint32_t index) { return VirtualNetwork::MakeAddress(index); }
 
 class NullCipher final : public Cipher {
-  void Encrypt(const Key& /*key*/, uint64_t /*nonce*/, ByteView /*associated_data*/,
+  CipherSuite GetPreferredSuite() const override { return CipherSuite::kAes256Gcm; }
+  void Encrypt(const PacketKey& /*key*/, uint64_t /*nonce*/, ByteView /*associated_data*/,
                ByteView plaintext, MutableByteView output) const override {
     std::fill(std::copy(plaintext.begin(), plaintext.end(), output.begin()), output.end(), 0);
   }
-  bool Decrypt(const Key& /*key*/, uint64_t /*nonce*/, ByteView /*associated_data*/,
+  bool Decrypt(const PacketKey& /*key*/, uint64_t /*nonce*/, ByteView /*associated_data*/,
                ByteView ciphertext, MutableByteView output) const override {
     std::copy(ciphertext.begin(), ciphertext.end() - kAuthenticationTagSize, output.begin());
     return true;

@@ -13,18 +13,21 @@ constexpr ConnectionId kConnectionId{1};
 struct PacketTapTest : ::testing::Test {
   // The mixer and its attachment both have the ID `id`.
   void ObserveReply(uint32_t id) {
-    const HelloReply reply{
-        .mixer_id = NodeId{id}, .site = SiteId{3}, .attachment_id = AttachmentId{id}};
+    const HelloReply reply{.mixer_id = NodeId{id},
+                           .site = SiteId{3},
+                           .attachment_id = AttachmentId{id},
+                           .suite = suite};
     ASSERT_TRUE(tap.DecodeDatagram(SealHelloReply(key, kConnectionId, id, reply, wire), buffer));
   }
 
   template <typename Body>
   std::optional<TappedPacket> ObservePacket(uint32_t id, PacketType type, const Body& body) {
     SecureChannel channel(GetDefaultCipher(), *GetAttachmentSender(type), key, kConnectionId,
-                          AttachmentId{id});
+                          AttachmentId{id}, suite);
     return tap.DecodeDatagram(channel.SealPacket(type, Serialize(body), wire), buffer);
   }
 
+  CipherSuite suite = GetDefaultCipher().GetPreferredSuite();
   Key key = MakeTestKey(0);
   PacketTap tap{GetDefaultCipher(), key};
   DatagramBuffer wire;

@@ -9,8 +9,12 @@ namespace {
 
 SecureChannel MakeChannel(Endpoint endpoint, uint64_t connection_id = 1,
                           uint64_t attachment_id = 2) {
-  return {GetDefaultCipher(), endpoint, MakeTestKey(0), ConnectionId{connection_id},
-          AttachmentId{attachment_id}};
+  return {GetDefaultCipher(),
+          endpoint,
+          MakeTestKey(0),
+          ConnectionId{connection_id},
+          AttachmentId{attachment_id},
+          GetDefaultCipher().GetPreferredSuite()};
 }
 
 struct SecureChannelTest : ::testing::Test {
@@ -48,6 +52,19 @@ TEST_F(SecureChannelTest, CorruptionIsRejectedAndLeavesReplayWindowUnchanged) {
   EXPECT_TRUE(mixer.OpenPacket(packet, buffer));
 }
 
+TEST_F(SecureChannelTest, ClientEchoesCoreIndexOfNewestDownlink) {
+  const auto get_uplink_index = [&] {
+    return PeekPacketHeader(SealBody(client, PacketType::kUplink))->core_index;
+  };
+  EXPECT_EQ(get_uplink_index(), 0);
+  mixer.SetCoreIndex(3);
+  const Bytes overtaken = SealBody(mixer, PacketType::kDownlink);
+  mixer.SetCoreIndex(5);
+  EXPECT_TRUE(client.OpenPacket(SealBody(mixer, PacketType::kDownlink), buffer));
+  EXPECT_TRUE(client.OpenPacket(overtaken, buffer));
+  EXPECT_EQ(get_uplink_index(), 5);
+}
+
 TEST_F(SecureChannelTest, RejectsOversizedDatagram) {
   Bytes packet = SealBody(client, PacketType::kUplink);
   packet.resize(kMaxDatagramSize + 1);
@@ -59,8 +76,10 @@ TEST_F(SecureChannelTest, KeysDifferByDirectionConnectionAndAttachment) {
   EXPECT_FALSE(client.OpenPacket(packet, buffer));
   EXPECT_FALSE(MakeChannel(Endpoint::kMixer, 9, 2).OpenPacket(packet, buffer));
   EXPECT_FALSE(MakeChannel(Endpoint::kMixer, 1, 9).OpenPacket(packet, buffer));
-  EXPECT_NE(DeriveAttachmentKey({}, Endpoint::kClient, {}, {}),
-            DeriveAttachmentKey({}, Endpoint::kMixer, {}, {}));
+  EXPECT_NE(DeriveAttachmentKey({}, Endpoint::kClient, {}, {}, {}).secret,
+            DeriveAttachmentKey({}, Endpoint::kMixer, {}, {}, {}).secret);
+  EXPECT_NE(DeriveAttachmentKey({}, {}, {}, {}, CipherSuite::kChaCha20Poly1305).secret,
+            DeriveAttachmentKey({}, {}, {}, {}, CipherSuite::kAes256Gcm).secret);
 }
 
 TEST_F(SecureChannelTest, ManifestSharesNeitherKeyStreamNorReplayWindowWithDownlink) {

@@ -38,9 +38,9 @@ void ExpectVector(const std::string& name, ByteView bytes) {
 
 struct TestVectorTest : ::testing::Test, TestCredentials {
   template <typename Body>
-  ByteView SealBody(PacketType type, const Body& body) {
+  ByteView SealBody(PacketType type, const Body& body, CipherSuite suite = {}) {
     SecureChannel channel(GetDefaultCipher(), *GetAttachmentSender(type), token.session_key,
-                          kConnectionId, kAttachmentId);
+                          kConnectionId, kAttachmentId, suite);
     return channel.SealPacket(type, Serialize(body), buffer);
   }
 
@@ -74,6 +74,8 @@ TEST_F(TestVectorTest, Uplink) {
                       .control = {.messages = messages}};
   ExpectVector("uplink_body", Serialize(uplink));
   ExpectVector("uplink", SealBody(PacketType::kUplink, uplink));
+  if (GetDefaultCipher().SupportsSuite(CipherSuite::kAes256Gcm))
+    ExpectVector("uplink_aes", SealBody(PacketType::kUplink, uplink, CipherSuite::kAes256Gcm));
 }
 
 TEST_F(TestVectorTest, Downlink) {

@@ -107,8 +107,9 @@ class RoutingCluster {
   }
 
   // Replaces the node if it is running.
-  void StartNode(size_t index) {
-    const PeerNetworkConfig config{.node_id = ToNodeId(index), .keys = keys, .seed = random_()};
+  void StartNode(size_t index, const Cipher& cipher = GetDefaultCipher()) {
+    const PeerNetworkConfig config{
+        .node_id = ToNodeId(index), .keys = keys, .seed = random_(), .cipher = &cipher};
     nodes_[index] = std::make_unique<RoutingNode>(config, wire.GetSink(ToAddress(index)));
     const VirtualClock clock{Duration(random_() % 1'000'000'000),
                              (random_.DrawFraction() - 0.5) * 200e-6};

@@ -60,7 +60,7 @@ ClientConfig ClusterTest::MakeClientConfig(const PlayerOptions& options) {
                           .is_audited = true,
                           .blocked = options.blocked};
   return {MintToken(token_keys_.keys.back(), identity, state, bootstrap_addresses).value(),
-          now + options.wall_clock_error, random_()};
+          now + options.wall_clock_error, random_(), options.cipher};
 }
 
 TestPlayer& ClusterTest::AddPlayer(const PlayerOptions& options) {
@@ -109,7 +109,8 @@ void ClusterTest::StartMixer(NodeId id) {
                            .peer_keys = peer_keys_,
                            .engine = {.codec = codec_},
                            .clock_origin = kStartTime - clock.offset,
-                           .seed = random_()};
+                           .seed = random_(),
+                           .cipher = mixer_cipher_};
   mixers_[id] = std::make_unique<Mixer>(
       config, workers_, std::vector{&network_.GetSink(GetAddress(id))}, epoch_store_);
   network_.AddNode(GetAddress(id), *mixers_[id], clock);

@@ -23,6 +23,7 @@ struct PlayerOptions {
   std::vector<PlayerId> blocked;
   std::optional<UnixTime> issued_at;  // On the backend's clock. The current time by default.
   Duration wall_clock_error{};
+  const Cipher* cipher = &GetDefaultCipher();
 };
 
 // Real mixers, clients and a controller in virtual time. Three sites lie on a line, 20 ms apart,
@@ -70,6 +71,7 @@ class ClusterTest : public testing::Test {
   VirtualNetwork::Observer datagram_observer_;
   KeyRing token_keys_{{{1, Key{1}}}};
   KeyRing peer_keys_{{{1, Key{2}}}};
+  const Cipher* mixer_cipher_ = &GetDefaultCipher();  // For StartMixer.
   MemoryMapDatabase database_;
   WorkerPool workers_;  // Outlives the mixers, whose destructors wait for their jobs.
   std::map<NodeId, std::unique_ptr<Mixer>> mixers_;

@@ -10,23 +10,25 @@ namespace localemix {
 // a wrong key or nonce.
 class ChecksumCipher final : public Cipher {
  public:
-  void Encrypt(const Key& key, uint64_t nonce, ByteView /*associated_data*/, ByteView plaintext,
-               MutableByteView output) const override {
+  CipherSuite GetPreferredSuite() const override { return CipherSuite::kAes256Gcm; }
+
+  void Encrypt(const PacketKey& key, uint64_t nonce, ByteView /*associated_data*/,
+               ByteView plaintext, MutableByteView output) const override {
     if (!plaintext.empty()) std::memmove(output.data(), plaintext.data(), plaintext.size());
     std::memcpy(&output[plaintext.size()], MakeTag(key, nonce).data(), kAuthenticationTagSize);
   }
 
-  bool Decrypt(const Key& key, uint64_t nonce, ByteView /*associated_data*/, ByteView ciphertext,
-               MutableByteView output) const override {
+  bool Decrypt(const PacketKey& key, uint64_t nonce, ByteView /*associated_data*/,
+               ByteView ciphertext, MutableByteView output) const override {
     const size_t size = ciphertext.size() - kAuthenticationTagSize;
     std::memmove(output.data(), ciphertext.data(), size);
     return std::memcmp(&ciphertext[size], MakeTag(key, nonce).data(), kAuthenticationTagSize) == 0;
   }
 
  private:
-  static std::array<uint64_t, 2> MakeTag(const Key& key, uint64_t nonce) {
+  static std::array<uint64_t, 2> MakeTag(const PacketKey& key, uint64_t nonce) {
     std::array<uint64_t, 2> tag{0, nonce};
-    std::memcpy(tag.data(), key.data(), sizeof(uint64_t));
+    std::memcpy(tag.data(), key.secret.data(), sizeof(uint64_t));
     return tag;
   }
 };

@@ -11,7 +11,7 @@ namespace localemix {
 ByteView StaleDeltaInjector::RewritePacket(const PeerHeader& header, ByteView datagram) {
   const auto entry = std::ranges::find(peer_keys_.keys, header.key_id, &KeyEntry::id);
   if (entry == peer_keys_.keys.end()) return datagram;
-  const Key key = DerivePacketKey(*entry, header);
+  const PacketKey key = DerivePacketKey(*entry, header);
   const ByteView header_bytes = datagram.first(GetHeaderSize(header));
   const ByteView ciphertext = datagram.subspan(header_bytes.size());
   body_.resize(ciphertext.size() - kAuthenticationTagSize);

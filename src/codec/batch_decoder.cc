@@ -16,10 +16,7 @@ namespace localemix::celt::HWY_NAMESPACE {
 
 class DecoderKernel final : public BatchDecoder::Kernel {
  public:
-  void DecodeFrames(std::span<DecodeRequest> requests) override {
-    for (size_t index = 0; index < requests.size(); index += kLaneCount)
-      DecodeLanes(requests.subspan(index, std::min<size_t>(kLaneCount, requests.size() - index)));
-  }
+  size_t GetLaneCount() const override { return kLaneCount; }
 
  private:
   static constexpr int kHistorySize = DecoderState{}.history.size();
@@ -41,7 +38,7 @@ class DecoderKernel final : public BatchDecoder::Kernel {
     return is_accepted ? payload.subspan(1) : ByteView{};
   }
 
-  void DecodeLanes(std::span<DecodeRequest> requests) {
+  void DecodeLanes(std::span<DecodeRequest> requests) override {
     const int sample_count = static_cast<int>(requests[0].samples.size());
     LOCALEMIX_CHECK(sample_count == kMaxMdctSize || sample_count == kMaxMdctSize / 2);
     const DecodeRequest unused{
@@ -66,8 +63,7 @@ class DecoderKernel final : public BatchDecoder::Kernel {
     DecodeFrameHeader(decoder_, header_);
     TransformSpectrum(
         spectrum_decoder_.DecodeSpectrum(decoder_, header_, seed, sample_count, history_.noise));
-    RemoveEmphasis(sample_count);
-    StoreLanes(samples_, sample_count, outputs);
+    WriteSamples(sample_count, outputs);
     StoreLanes(reinterpret_cast<const Floats*>(&history_), kHistorySize, next_histories);
 
     const Mask is_valid = ~header_.is_predicted & (decoder_.GetRemainingBits() >= 0);
@@ -81,6 +77,10 @@ class DecoderKernel final : public BatchDecoder::Kernel {
     }
   }
 
+  // The transform's scratch memory is free by the time that it writes its samples.
+  HWY_INLINE Floats* GetLongSamples() { return reinterpret_cast<Floats*>(&scratch_); }
+
+  // Transforms all lanes as one long block, and also as short blocks if any lane has those.
   HWY_NOINLINE void TransformSpectrum(Floats* spectrum) {
     constexpr int kBlockSize = kMaxMdctSize / kShortBlockCount;
     const Mask is_transient = header_.is_transient;
@@ -96,26 +96,30 @@ class DecoderKernel final : public BatchDecoder::Kernel {
                            scratch_);
       }
     }
-    ComputeInverseMdct(spectrum, kMaxMdctSize, tail, samples_, scratch_);
+    ComputeInverseMdct(spectrum, kMaxMdctSize, tail, GetLongSamples(), scratch_);
     if (!IsAnyTrue(is_transient)) return;
     for (int index = 0; index < kHalfOverlap; ++index)
       tail[index] = is_transient ? short_tail[index] : tail[index];
-    for (int index = 0; index < kMaxMdctSize; ++index)
-      samples_[index] = is_transient ? short_samples_[index] : samples_[index];
   }
 
-  // Applies the one-pole filter of RFC 6716, section 4.3.7.2. At 24 kHz it keeps the even samples.
-  HWY_NOINLINE void RemoveEmphasis(int sample_count) {
+  // Applies the de-emphasis of RFC 6716, section 4.3.7.2. At 24 kHz it keeps the even samples.
+  HWY_NOINLINE void WriteSamples(int sample_count, float* const* outputs) {
     constexpr float kPole = 0.8500061035F;
     constexpr float kBias = 1e-30F;  // Silence would otherwise decay into subnormal numbers.
+    const Mask is_transient = header_.is_transient;
+    const Floats* long_samples = GetLongSamples();
+    const Floats* short_samples = IsAnyTrue(is_transient) ? short_samples_ : long_samples;
     Floats odd = history_.last_sample;
-    Floats* output = samples_;
-    for (int index = 0; index < kMaxMdctSize; index += 2) {
-      const Floats input = samples_[index] + kBias;
-      const Floats even = odd * kPole + input;
-      odd = odd * (kPole * kPole) + (input * kPole + samples_[index + 1]);
-      *output++ = even;
-      if (sample_count == kMaxMdctSize) *output++ = odd;
+    for (int offset = 0; offset < sample_count; offset += kLaneCount) {
+      Floats tile[kLaneCount];
+      for (int row = 0; row < kLaneCount; long_samples += 2, short_samples += 2) {
+        const Floats first = (is_transient ? short_samples[0] : long_samples[0]) + kBias;
+        const Floats second = is_transient ? short_samples[1] : long_samples[1];
+        tile[row++] = odd * kPole + first;
+        odd = odd * (kPole * kPole) + (first * kPole + second);
+        if (sample_count == kMaxMdctSize) tile[row++] = odd;
+      }
+      StoreTile(tile, outputs, offset);
     }
     history_.last_sample = odd;
   }
@@ -125,7 +129,7 @@ class DecoderKernel final : public BatchDecoder::Kernel {
   History history_;
   SpectrumDecoder spectrum_decoder_;
   DctScratch<Floats> scratch_;
-  Floats samples_[kMaxMdctSize];
+
   Floats short_samples_[kMaxMdctSize];
   DecoderState unused_state_;
   float unused_samples_[kMaxMdctSize];
@@ -150,7 +154,22 @@ static std::unique_ptr<BatchDecoder::Kernel> MakeBestDecoderKernel() {
 
 }  // namespace celt
 
-BatchDecoder::BatchDecoder() : kernel_(celt::MakeBestDecoderKernel()) {}
+BatchDecoder::BatchDecoder() : kernel_(celt::MakeBestDecoderKernel()) {
+#if HWY_TARGETS & HWY_AVX2
+  if (kernel_->GetLaneCount() > celt::N_AVX2::kLaneCount)
+    narrow_kernel_ = celt::N_AVX2::MakeDecoderKernel();
+#endif
+}
+
+void BatchDecoder::DecodeFrames(std::span<DecodeRequest> requests) {
+  while (!requests.empty()) {
+    const bool is_narrow = narrow_kernel_ && requests.size() <= narrow_kernel_->GetLaneCount();
+    Kernel& kernel = is_narrow ? *narrow_kernel_ : *kernel_;
+    const size_t count = std::min(requests.size(), kernel.GetLaneCount());
+    kernel.DecodeLanes(requests.first(count));
+    requests = requests.subspan(count);
+  }
+}
 
 }  // namespace localemix
 #endif

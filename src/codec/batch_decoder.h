@@ -33,7 +33,9 @@ class BatchDecoder {
   // The implementation for one instruction set.
   struct Kernel {
     virtual ~Kernel() = default;
-    virtual void DecodeFrames(std::span<DecodeRequest> requests) = 0;
+    virtual size_t GetLaneCount() const = 0;
+    // Takes from 1 to GetLaneCount() requests.
+    virtual void DecodeLanes(std::span<DecodeRequest> requests) = 0;
   };
 
   // A multiple of the lane count of every instruction set.
@@ -42,10 +44,11 @@ class BatchDecoder {
   BatchDecoder();
 
   // Takes any number of requests with one sample rate. No result depends on another request.
-  void DecodeFrames(std::span<DecodeRequest> requests) { kernel_->DecodeFrames(requests); }
+  void DecodeFrames(std::span<DecodeRequest> requests);
 
  private:
   std::unique_ptr<Kernel> kernel_;
+  std::unique_ptr<Kernel> narrow_kernel_;  // Has fewer lanes and is faster, or is null.
 };
 
 }  // namespace localemix

@@ -35,7 +35,7 @@ class BlockLayout {
     pairs = (pairs | pairs >> 2) & 0x0F;
     const Ints all_blocks = mask != 0 ? (Broadcast(1) << GetBlockCount()) - 1 : Ints{};
     mask = change_ == 1 ? pairs : change_ == -1 ? mask | mask << 8 : mask;
-    return is_transient_ & (change_ != 3) ? mask : all_blocks;
+    return (is_transient_ & (change_ != 3)) ? mask : all_blocks;
   }
 
   Ints ConvertMaskFromCoded(Ints mask) const {
@@ -43,7 +43,7 @@ class BlockLayout {
     pairs = ((pairs | pairs << 1) & 0x55) * 3;
     const Ints all_blocks = mask != 0 ? Broadcast(0xFF) : Ints{};
     mask = change_ == 1 ? pairs : (mask | mask >> 8) & 0xFF;
-    return is_transient_ & (change_ != 3) ? mask : all_blocks;
+    return (is_transient_ & (change_ != 3)) ? mask : all_blocks;
   }
 
   HWY_NOINLINE void ConvertToCoded(Floats* values) const {

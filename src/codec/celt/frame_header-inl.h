@@ -82,7 +82,7 @@ inline void DecodeCoarseEnergies(RangeDecoder& decoder, FrameHeader& header) {
       const Ints symbol = decoder.DecodeSymbol(has_short_code, kShortCodeBounds);
       const Mask is_negative = decoder.DecodeFlag(remaining_bits == 1, Broadcast(1));
       residual = has_short_code ? (symbol == 2 ? Broadcast(1) : -symbol) : residual;
-      residual = is_negative | (remaining_bits <= 0) ? Ints{} - 1 : residual;
+      residual = (is_negative | (remaining_bits <= 0)) ? -1 : residual;
     }
     const Floats step = ToFloats(residual);
     header.energies[band] = prediction + step;
@@ -131,7 +131,7 @@ inline void DecodeBoostsAndTrim(RangeDecoder& decoder, FrameHeader& header) {
       total_budget = is_boosted ? total_budget - quantum : total_budget;
     }
     header.allocation_request.boosts[band] = boost;
-    first_cost = (boost > 0) & (first_cost > 2) ? first_cost - 1 : first_cost;
+    first_cost = ((boost > 0) & (first_cost > 2)) ? first_cost - 1 : first_cost;
   }
   const Mask has_trim =
       header.is_audible & (decoder.GetUsedBudget() + 6 * kBitCost <= total_budget);

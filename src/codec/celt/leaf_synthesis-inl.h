@@ -63,16 +63,23 @@ HWY_NOINLINE inline Floats ExpandCodeword(const PartitionTree::Leaf& leaf, Float
     const Mask is_negative = codeword >= negative_offset;
     codeword = Min(codeword, codeword - negative_offset);
     Ints next_count{};
-    Uints offset{};
-    for (int candidate = 1; candidate <= max_count; ++candidate) {
-      const Mask is_reached = codeword >= offsets[candidate];
-      next_count = is_reached ? next_count + 1 : next_count;
-      offset = is_reached ? offsets[candidate] : offset;
+    // Even and odd candidates form separate chains of dependencies. A difference that wraps around
+    // exceeds `codeword`.
+    Ints odd_count{};
+    Uints even_remainder = codeword;
+    Uints odd_remainder = codeword;
+    for (int candidate = 1; candidate <= max_count; candidate += 2) {
+      odd_count = codeword >= offsets[candidate] ? odd_count + 1 : odd_count;
+      next_count = codeword >= offsets[candidate + 1] ? next_count + 1 : next_count;
+      odd_remainder = Min(odd_remainder, codeword - offsets[candidate]);
+      even_remainder = Min(even_remainder, codeword - offsets[candidate + 1]);
     }
-    codeword -= offset;
+    next_count += odd_count;
+    codeword = Min(even_remainder, odd_remainder);
     const Floats magnitude = ToFloats(count - next_count);
     pulses[index] = is_negative ? -magnitude : magnitude;
     energy += magnitude * magnitude;
+
     count = next_count;
   }
   return energy;
@@ -122,12 +129,25 @@ HWY_INLINE void SpreadPulses(const PartitionTree::Leaf& leaf, Ints spread, const
         complement.RotatePair(block[index], block[index + stride]);
     }
   }
-  for (int index = 0; index < size - 1; ++index)
-    rotation.RestrictTo(is_active & (blocks[index] == blocks[index + 1]))
-        .RotatePair(values[index], values[index + 1]);
-  for (int index = size - 3; index >= 0; --index)
-    rotation.RestrictTo(is_active & (blocks[index] == blocks[index + 2]))
-        .RotatePair(values[index], values[index + 1]);
+  // Each pass is one chain of dependencies, so its running value stays in a register.
+  Floats carry = values[0];
+  for (int index = 0; index < size - 1; ++index) {
+    const auto [cosine, sine] =
+        rotation.RestrictTo(is_active & (blocks[index] == blocks[index + 1]));
+    const Floats next = values[index + 1];
+    values[index] = cosine * carry - sine * next;
+    carry = sine * carry + cosine * next;
+  }
+  values[size - 1] = carry;
+  carry = values[size - 2];
+  for (int index = size - 3; index >= 0; --index) {
+    const auto [cosine, sine] =
+        rotation.RestrictTo(is_active & (blocks[index] == blocks[index + 2]));
+    const Floats next = values[index];
+    values[index + 1] = cosine * carry + sine * next;
+    carry = -sine * carry + cosine * next;
+  }
+  values[0] = carry;
 }
 
 // Fills `values` in the lanes that have pulses, and returns the leaf's block mask.
@@ -159,7 +179,8 @@ HWY_INLINE Ints SynthesizeLeaf(const PartitionTree::Leaf& leaf, Ints spread, Mas
   const Mask has_noise = leaf.fill_mask != 0;
   if (IsAnyTrue(has_noise))
     SynthesizeNoise(std::span(values, leaf.size), has_noise, is_folding, seed, leaf.gain);
-  const Ints noise_mask = is_folding ? leaf.fill_mask : has_noise & ((1 << leaf.block_count) - 1);
+  const Ints noise_mask =
+      is_folding ? leaf.fill_mask : has_noise & ((Broadcast(1) << leaf.block_count) - 1);
   return IsAnyTrue(leaf.pulse_count > 0) ? noise_mask | SynthesizePulses(leaf, spread, values)
                                          : noise_mask;
 }

@@ -36,10 +36,10 @@ void ComputeForwardMdct(const Value* HWY_RESTRICT samples, int size, Value* HWY_
 }
 
 // Transforms `size` coefficients, which it overwrites, into `size` samples. `tail` holds the
-// kHalfOverlap aliased values that each block leaves for the next.
+// kHalfOverlap aliased values that each block leaves for the next. `samples` may overlap `scratch`.
 template <typename Value>
 void ComputeInverseMdct(Value* HWY_RESTRICT spectrum, int size, Value* HWY_RESTRICT tail,
-                        Value* HWY_RESTRICT samples, DctScratch<Value>& scratch) {
+                        Value* samples, DctScratch<Value>& scratch) {
   const float* window = GetMdctWindow().data() + kHalfOverlap;
   Value* begin = samples + kHalfOverlap;
   ComputeDct(spectrum, size, scratch);

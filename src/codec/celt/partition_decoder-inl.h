@@ -84,7 +84,8 @@ class PartitionDecoder {
     const CodebookChoice choice =
         SelectCodebook(kCodebooks[node.size], is_active, budget, remaining_budget_);
     leaf.pulse_count = choice.pulse_count;
-    leaf.fill_mask &= is_active & (choice.pulse_count == 0) & ((1 << node.block_count) - 1);
+    leaf.fill_mask &=
+        is_active & (choice.pulse_count == 0) & ((Broadcast(1) << node.block_count) - 1);
     leaf.codeword = decoder_.DecodeUniform(choice.vector_count - 1);
   }
 

@@ -9,10 +9,10 @@ constexpr int kMaxLevel = 40;
 
 using OffsetRow = std::array<uint32_t, 144>;
 
-// Returns U(size + 1, k), given U(size, k).
-constexpr OffsetRow ComputeNextRow(const OffsetRow& row) {
+// Returns U(size + 1, k) for each k below `count`, given U(size, k).
+constexpr OffsetRow ComputeNextRow(const OffsetRow& row, size_t count) {
   OffsetRow next{};
-  for (size_t k = 1; k < row.size(); ++k)
+  for (size_t k = 1; k < count; ++k)
     next[k] = std::min<uint64_t>(uint64_t{row[k]} + row[k - 1] + next[k - 1], UINT32_MAX);
   return next;
 }
@@ -32,7 +32,7 @@ constexpr IndexOffsets MakeIndexOffsets() {
   const auto fill_rows = [&row](auto& destinations) {
     for (auto& destination : destinations) {
       std::copy_n(row.begin(), std::size(destination), destination);
-      row = ComputeNextRow(row);
+      row = ComputeNextRow(row, std::size(destination));
     }
   };
   fill_rows(offsets.long_rows);

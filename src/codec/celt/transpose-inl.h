@@ -49,17 +49,20 @@ inline void LoadLanes(const float* const* arrays, int count, Floats* vectors) {
   }
 }
 
+// Sets arrays[lane][offset + index] to vectors[index][lane], for each index below kLaneCount.
+HWY_INLINE void StoreTile(const Floats* vectors, float* const* arrays, int offset) {
+  Floats rows[kLaneCount];
+#pragma GCC unroll 16
+  for (int lane = 0; lane < kLaneCount; ++lane) rows[lane] = vectors[lane];
+  TransposeSquare(rows);
+#pragma GCC unroll 16
+  for (int lane = 0; lane < kLaneCount; ++lane)
+    *reinterpret_cast<UnalignedFloats*>(arrays[lane] + offset) = rows[lane];
+}
+
 // The inverse of LoadLanes.
 inline void StoreLanes(const Floats* vectors, int count, float* const* arrays) {
-  for (int index = 0; index < count; index += kLaneCount) {
-    Floats rows[kLaneCount];
-#pragma GCC unroll 16
-    for (int lane = 0; lane < kLaneCount; ++lane) rows[lane] = vectors[index + lane];
-    TransposeSquare(rows);
-#pragma GCC unroll 16
-    for (int lane = 0; lane < kLaneCount; ++lane)
-      *reinterpret_cast<UnalignedFloats*>(arrays[lane] + index) = rows[lane];
-  }
+  for (int index = 0; index < count; index += kLaneCount) StoreTile(vectors + index, arrays, index);
 }
 
 }  // namespace localemix::celt::HWY_NAMESPACE

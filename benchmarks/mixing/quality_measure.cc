@@ -86,6 +86,20 @@ BandPowers ComputeBandPowers(std::span<const float> samples) {
   return powers;
 }
 
+double MeasureSignalToNoiseDb(const BandPowers& original, const BandPowers& error) {
+  WeightedMean mean;
+  for (size_t channel = 0; channel < 2; ++channel) {
+    for (size_t band = 0; band < kSpeechBandCount; ++band) {
+      for (size_t frame = 0; frame < error[channel][band].size(); ++frame) {
+        const double power = original[channel][band][frame];
+        const double ratio_db = 10 * std::log10(power / error[channel][band][frame]);
+        mean.AddValue(std::max(ratio_db, -kMaxErrorDb), std::pow(power, kLoudnessExponent));
+      }
+    }
+  }
+  return mean.GetMean();
+}
+
 Quality MeasureQuality(const BandPowers& original, const BandPowers& decoded) {
   const size_t frame_count = std::min(original[0][0].size(), decoded[0][0].size());
   WeightedMean correlation;

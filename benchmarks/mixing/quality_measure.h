@@ -26,6 +26,10 @@ struct Quality {
   }
 };
 
+// The mean ratio of `original` to `error` in the bands up to 8 kHz, weighted by loudness. Unlike
+// Quality, it notices noise that replaces a tone of the same level.
+double MeasureSignalToNoiseDb(const BandPowers& original, const BandPowers& error);
+
 Quality MeasureQuality(const BandPowers& original, const BandPowers& decoded);
 
 }  // namespace localemix

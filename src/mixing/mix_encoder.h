@@ -24,7 +24,7 @@ class MixEncoder {
   static constexpr size_t kBatchSize = 16;
 
   // Encodes any number of mixes of any lengths, at most one for each encoder. Only
-  // `config.complexity` and `config.is_narrowband` may differ between the calls for an encoder.
+  // `config.complexity` may differ between the calls for an encoder.
   static void EncodeMixes(const MixEngineConfig& config, std::span<MixEncodeRequest> requests);
 
   // A batch of one. Returns a prefix of `buffer`, which holds kMaxMixPayloadSize bytes.
@@ -32,7 +32,13 @@ class MixEncoder {
                      MutableByteView buffer);
 
  private:
-  std::optional<AudioEncoder> opus_;  // Created for the first mix.
+  // The first mix selects the encoder for the whole lease: libopus if its complexity is above 0.
+  bool UsesBatchEncoder(const MixEngineConfig& config) const;
+  // For the tagged codec and libopus. Returns the size of the payload.
+  size_t EncodeUnbatched(const MixEngineConfig& config, const MixEncodeRequest& request);
+
+  std::optional<EncoderState> batch_state_;
+  std::optional<AudioEncoder> opus_;
 };
 
 }  // namespace localemix

@@ -4,7 +4,7 @@
 #include <array>
 #include <cmath>
 
-#include "mixing/mix_encoder.h"
+#include "codec/opus_codec.h"
 #include "mixing/slot_budget.h"
 #include "net/clock.h"
 #include "placement/mixer_cost.h"
@@ -13,6 +13,8 @@ namespace localemix {
 namespace {
 
 constexpr int kRepetitionCount = 50;
+// What libopus needs for one mix on the host that EstimateMixerCost describes.
+constexpr double kReferenceEncodeSeconds = 49.1e-6;
 constexpr double kFrameRate = 1s / kFrameDuration;
 constexpr double kReservedVoiceCount = 32;
 // A busy sibling hyperthread can cause this much.
@@ -20,20 +22,22 @@ constexpr double kMaxNormalCostScale = 2;
 
 }  // namespace
 
-double MeasureCostScale(MixEngineConfig config) {
-  config.complexity = 0;  // That of a mixer at its capacity.
+double MeasureCostScale(const MixEngineConfig& config) {
   std::vector<float> samples(2 * config.sample_rate * kFrameDuration / 1s);
   for (size_t index = 0; index < samples.size(); ++index)
     samples[index] = 0.1F * std::sin(1e-3F * static_cast<float>(index * index));  // A chirp.
   std::array<uint8_t, kMaxMixPayloadSize> buffer{};
-  MixEncoder encoder;
+  AudioEncoder encoder({.channel_count = 2,
+                        .complexity = 0,
+                        .bitrate = config.bitrate,
+                        .sample_rate = config.sample_rate});
   Duration shortest_time = Duration::max();
   for (int count = 0; count < kRepetitionCount; ++count) {
     const TimePoint start = ReadClock();
-    encoder.EncodeMix(config, samples, buffer);
+    encoder.Encode(samples, buffer);
     shortest_time = std::min(shortest_time, ReadClock() - start);
   }
-  return ToSeconds(shortest_time) / EstimateMixerCost({.encoded_frames = 1}).GetTotal();
+  return ToSeconds(shortest_time) / kReferenceEncodeSeconds;
 }
 
 bool CapacityCalibration::IsHostSlow() const { return cost_scale_ > kMaxNormalCostScale; }

@@ -7,9 +7,10 @@
 
 namespace localemix {
 
-// Times the encoder of `config` for a few milliseconds. Returns this host's CPU time as a multiple
+// Times libopus with `config` for a few milliseconds. Returns this host's CPU time as a multiple
 // of EstimateMixerCost. It uses the fastest repetition, so other processes do not inflate it.
-double MeasureCostScale(MixEngineConfig config);
+// The batch encoder would measure the width of the vectors, on which little of a mixer depends.
+double MeasureCostScale(const MixEngineConfig& config);
 
 // Limits the capacity of a mixer on a slow host, so that players who join in silence still fit when
 // they talk. On other hosts, the configured capacity and the measured load suffice.

@@ -84,10 +84,13 @@ class BitAllocator {
   }
 
  private:
-  // The static allocation of `band` at quality `level`, with the trim.
+  // The static allocation of `band` at quality `level`, with the trim. The cap follows the last
+  // level.
   HWY_INLINE Ints GetLevelBudget(int band, Ints level) const {
     const int bin_count = format_.channel_count * format_.GetBandSize(band);
-    const Ints budget = LookUp(kStaticAllocation[band], 16, level) * bin_count >> 2;
+    const Ints budget = level == kQualityLevelCount
+                            ? format_.GetBandCap(band)
+                            : LookUp(kStaticAllocation[band], 16, level) * bin_count >> 2;
     const int slope = bin_count * (format_.band_count - 1 - band);
     const Ints tilt = (request_.trim - 5 - format_.size_shift) * slope >> 3;
     return budget > 0 ? Max(budget + tilt, 0) : 0;
@@ -123,8 +126,7 @@ class BitAllocator {
     for (int band = 0; band < format_.band_count; ++band) {
       const Ints boost = request_.boosts[band];
       lower[band] = level > 0 ? GetLevelBudget(band, level) + boost : 0;
-      const Ints upper = level == kQualityLevelCount - 1 ? format_.GetBandCap(band)
-                                                         : GetLevelBudget(band, level + 1);
+      const Ints upper = GetLevelBudget(band, level + 1);
       increments[band] = Max(upper + boost - lower[band], 0);
     }
     const auto assign_fraction = [&](Ints fraction) HWY_ATTR {

@@ -25,6 +25,15 @@ DctPlan MakeDctPlan(int size) {
   return plan;
 }
 
+std::vector<float> MakeWindow(int overlap) {
+  std::vector<float> weights(overlap);
+  for (int index = 0; index < overlap; ++index) {
+    const double sine = std::sin(std::numbers::pi / 2 * (index + 0.5) / overlap);
+    weights[index] = static_cast<float>(std::sin(std::numbers::pi / 2 * sine * sine));
+  }
+  return weights;
+}
+
 }  // namespace
 
 const DctPlan& GetDctPlan(int size) {
@@ -33,16 +42,9 @@ const DctPlan& GetDctPlan(int size) {
   return plans[std::countr_zero(static_cast<unsigned>(size / 120))];
 }
 
-const std::array<float, kMdctOverlap>& GetMdctWindow() {
-  static const std::array window = [] {
-    std::array<float, kMdctOverlap> weights{};
-    for (int index = 0; index < kMdctOverlap; ++index) {
-      const double sine = std::sin(std::numbers::pi / 2 * (index + 0.5) / kMdctOverlap);
-      weights[index] = static_cast<float>(std::sin(std::numbers::pi / 2 * sine * sine));
-    }
-    return weights;
-  }();
-  return window;
+const std::vector<float>& GetMdctWindow(int overlap) {
+  static const std::array windows = {MakeWindow(kMdctOverlap / 2), MakeWindow(kMdctOverlap)};
+  return windows[overlap / kMdctOverlap];
 }
 
 }  // namespace localemix::celt

@@ -29,6 +29,7 @@ struct DctPlan {
 const DctPlan& GetDctPlan(int size);
 
 // The rising half of the window (RFC 6716, section 4.3.7).
-const std::array<float, kMdctOverlap>& GetMdctWindow();
+// `overlap` is kMdctOverlap, or half of that at 24 kHz.
+const std::vector<float>& GetMdctWindow(int overlap = kMdctOverlap);
 
 }  // namespace localemix::celt

@@ -16,25 +16,6 @@ namespace localemix::celt::HWY_NAMESPACE {
 
 inline constexpr int kHalfOverlap = kMdctOverlap / 2;
 
-// Transforms `size` + kMdctOverlap samples into `size` coefficients.
-template <typename Value>
-void ComputeForwardMdct(const Value* HWY_RESTRICT samples, int size, Value* HWY_RESTRICT spectrum,
-                        DctScratch<Value>& scratch) {
-  const float* window = GetMdctWindow().data() + kHalfOverlap;
-  const Value* begin = samples + kHalfOverlap;
-  const Value* end = begin + size;
-  const float scale = -2.0F / static_cast<float>(size);
-  for (int index = 0; index < kHalfOverlap; ++index) {
-    const float inner = scale * window[index];
-    const float outer = scale * window[-1 - index];
-    spectrum[index] = end[-1 - index] * inner + end[index] * outer;
-    spectrum[size - 1 - index] = begin[index] * inner - begin[-1 - index] * outer;
-  }
-  for (int index = kHalfOverlap; index < size - kHalfOverlap; ++index)
-    spectrum[index] = end[-1 - index] * scale;
-  ComputeDct(spectrum, size, scratch);
-}
-
 // Transforms `size` coefficients, which it overwrites, into `size` samples. `tail` holds the
 // kHalfOverlap aliased values that each block leaves for the next. `samples` may overlap `scratch`.
 template <typename Value>

@@ -172,6 +172,7 @@ void Bot::SendVoiceFrame() {
                                : tagged_frame;
 
   RecordOpenFrame();
+  last_frame_time_ = time_;
   is_sending_frame_ = true;
   const int copy_count =
       client_->SendVoiceFrame(local_time_, microphone_.TakeFrame(), next_sequence_, payload);
@@ -187,6 +188,16 @@ void Bot::TrackCopy(EndpointId mixer, ByteView datagram, bool is_dropped) {
   if (open_frame_ && !is_dropped && auditor_.CarriesFrame(datagram, open_frame_->sequence)) {
     std::erase(dropped_copies_, mixer);
   }
+}
+
+ClientPacketKind Bot::ClassifyUplink(EndpointId mixer, const PacketHeader& header) const {
+  using enum ClientPacketKind;
+  if (header.type != PacketType::kUplink)
+    return (ToInteger(header.connection_id) & kProbeConnectionBit) != 0 ? kProbe : kHandshake;
+  const bool is_to_holder = ToNodeId(mixer) == auditor_.GetHolderId();
+  if (is_sending_frame_) return is_to_holder ? kVoice : kSecondaryVoice;
+  if (time_ < last_frame_time_ + kSlotDuration) return kVoiceRepeat;
+  return is_to_holder ? kPoseAndGrant : kSecondaryPose;
 }
 
 void Bot::RecordOpenFrame() {
@@ -241,9 +252,9 @@ void Bot::SendBefore(const Address& destination, ByteView datagram, TimePoint /*
   if (has_run_ended_) return;
   const EndpointId mixer = FromVirtualAddress(destination);
   if (!context_.plan.IsServer(mixer)) return;
-  if (PeekPacketType(datagram) == PacketType::kHello) {
-    context_.connections[PeekPacketHeader(datagram)->connection_id] = index_;
-  }
+  const PacketHeader header = PeekPacketHeader(datagram).value_or(PacketHeader{});
+  if (header.type == PacketType::kHello) context_.connections[header.connection_id] = index_;
+  context_.traffic.CountPacket(time_, ClassifyUplink(mixer, header));
   const Link link = context_.conditions.GetClientLink(city_index_, access_link_, ToNodeId(mixer));
   const auto delays = link.DrawDelays(random_);
   for (const Duration delay : delays) {

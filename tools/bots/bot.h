@@ -56,6 +56,7 @@ class Bot : private DatagramSink, private ClientObserver {
   void RecordRefusal();
   void SendVoiceFrame();
   void TrackCopy(EndpointId mixer, ByteView datagram, bool is_dropped);
+  ClientPacketKind ClassifyUplink(EndpointId mixer, const PacketHeader& header) const;
   void RecordOpenFrame();
   void SampleStatus();
   void ScheduleFrame(Duration earliest_capture_time);
@@ -87,6 +88,7 @@ class Bot : private DatagramSink, private ClientObserver {
   bool has_run_ended_ = false;
   Duration next_sample_time_;
   Duration next_frame_time_ = kNever;  // When its last capture block ends.
+  Duration last_frame_time_ = -kNever;
   Duration next_teleport_time_ = kNever;
   Duration next_mute_time_ = kNever;  // The start or the end of the player's MuteInterval.
   size_t next_teleport_index_ = 0;

@@ -31,6 +31,7 @@ struct BotContext {
   // Held back from `checker`, which needs them in time order, until every earlier one is known.
   std::vector<SentEmission> emissions;
   std::vector<RecordedMix> recorded_mixes;
+  ClientTraffic traffic;
 };
 
 }  // namespace localemix

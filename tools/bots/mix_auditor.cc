@@ -17,6 +17,18 @@ bool MatchesManifest(std::span<const MixedFrame> frames, const Manifest& manifes
   return digest == manifest.digest;
 }
 
+ClientPacketKind ClassifyDownlink(const TappedPacket& packet, NodeId holder_id) {
+  using enum ClientPacketKind;
+  if (packet.header.type == PacketType::kHelloReply) {
+    return (ToInteger(packet.header.connection_id) & kProbeConnectionBit) != 0 ? kProbeReply
+                                                                               : kHandshakeReply;
+  }
+  const auto* downlink = std::get_if<Downlink>(&packet.body);
+  if (downlink == nullptr) return kManifest;
+  if (downlink->emission) return downlink->emission->mix ? kMix : kKeepalive;
+  return packet.mixer_id == holder_id ? kHolderControl : kSecondaryReply;
+}
+
 }  // namespace
 
 MixAuditor::MixAuditor(BotContext& context, PlayerId player_id, uint32_t login,
@@ -31,6 +43,7 @@ void MixAuditor::TapDatagram(const LinkDatagram& sent, std::optional<Duration> a
   DatagramBuffer buffer;
   const std::optional<TappedPacket> packet = tap_.DecodeDatagram(sent.data, buffer);
   if (!packet) return;
+  context_.traffic.CountPacket(sent.time, ClassifyDownlink(*packet, GetHolderId()));
   if (const auto* part = std::get_if<ManifestPart>(&packet->body)) {
     AppendFrames(part->entries, GetSentMix(part->fencing_token, part->mix_sequence, sent.time));
   }

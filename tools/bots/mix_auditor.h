@@ -15,6 +15,9 @@ class MixAuditor {
   void TapDatagram(const LinkDatagram& sent, std::optional<Duration> arrival_time);
   void RecordPlayout(Duration play_time, const ScheduledMix& mix);
 
+  // The sender of the last emission.
+  NodeId GetHolderId() const { return last_mixer_id_; }
+
   bool CarriesFrame(ByteView uplink_datagram, uint32_t sequence) {
     DatagramBuffer buffer;
     const std::optional<TappedPacket> packet = tap_.DecodeDatagram(uplink_datagram, buffer);

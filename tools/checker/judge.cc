@@ -12,6 +12,7 @@
 #include "checker/ownership_check.h"
 #include "checker/pair_gap_check.h"
 #include "checker/playout_age_check.h"
+#include "checker/position_snapshot.h"
 #include "checker/range_check.h"
 #include "checker/report_check.h"
 #include "workload/trace_lookup.h"
@@ -59,25 +60,37 @@ Result<ShardResult> MergeShards(const Trace& trace, std::span<const Bytes> shard
   return merged;
 }
 
-// Adds one second's samples of `crowd_size` and `on_owner` to the audit of each online player.
-void SampleCompany(const RunFacts& facts, size_t second, size_t thread_count,
-                   std::span<ListenerAudit> audits) {
-  const Trace& trace = *facts.GetSetup().trace;
+// Adds one second's samples of `crowd_size` and `on_owner`, if the player is online.
+void AddCompanySample(const PositionSnapshot& snapshot, size_t second, size_t player_index,
+                      ListenerAudit& audit) {
   const Duration time = std::chrono::seconds(second);
-  const TrajectoryGrid grid = TrajectoryGrid::BuildSnapshot(trace, time);
-  RunInParallel(audits.size(), thread_count, [&](size_t index) {
-    ListenerAudit& audit = audits[index];
-    const PlayerFacts& listener = *audit.listener;
-    const Interval* session = listener.FindLatestSession(time);
-    if (!session || time >= session->end) return;
-    const size_t count = grid.CountNeighbors(trace, index, time, facts.GetHearingRange(),
-                                             listener.is_checked ? SIZE_MAX : 1);
-    audit.crowd_size += count / std::ceil(ToSeconds(listener.GetOnlineTime()));
-    const std::vector<OwnerState>& states = listener.history.owner_states;
-    if (count > 0 && second < states.size() && states[second] != OwnerState::kUnknown) {
-      audit.on_owner.AddSample(states[second] == OwnerState::kOnOwner ? 1 : 0);
-    }
-  });
+  const PlayerFacts& listener = *audit.listener;
+  const Interval* session = listener.FindLatestSession(time);
+  if (!session || time >= session->end) return;
+  const size_t count = snapshot.CountNeighbors(player_index, listener.is_checked ? SIZE_MAX : 1);
+  audit.crowd_size += count / std::ceil(ToSeconds(listener.GetOnlineTime()));
+  const std::vector<OwnerState>& states = listener.history.owner_states;
+  if (count > 0 && second < states.size() && states[second] != OwnerState::kUnknown) {
+    audit.on_owner.AddSample(states[second] == OwnerState::kOnOwner ? 1 : 0);
+  }
+}
+
+// Each round builds one second's snapshot on each thread.
+void SampleCompany(const RunFacts& facts, size_t thread_count, std::span<ListenerAudit> audits) {
+  const RunSetup& setup = facts.GetSetup();
+  const size_t second_count = std::chrono::ceil<std::chrono::seconds>(setup.end_time).count();
+  for (size_t first = 0; first < second_count; first += thread_count) {
+    std::vector<std::optional<PositionSnapshot>> snapshots(
+        std::min(thread_count, second_count - first));
+    RunInParallel(snapshots.size(), thread_count, [&](size_t offset) {
+      snapshots[offset].emplace(*setup.trace, std::chrono::seconds(first + offset),
+                                facts.GetHearingRange());
+    });
+    RunInParallel(audits.size(), thread_count, [&](size_t index) {
+      for (size_t offset = 0; offset < snapshots.size(); ++offset)
+        AddCompanySample(*snapshots[offset], first + offset, index, audits[index]);
+    });
+  }
 }
 
 void RunListenerChecks(const RunFacts& facts, ListenerAudit& audit) {
@@ -173,9 +186,7 @@ Result<RunReport> JudgeRun(const RunSetup& setup, const RunEvidence& evidence,
 
   std::vector<ListenerAudit> audits;
   for (const PlayerFacts& player : facts.GetPlayers()) audits.push_back({&player});
-  for (size_t second = 0; std::chrono::seconds(second) < setup.end_time; ++second) {
-    SampleCompany(facts, second, thread_count, audits);
-  }
+  SampleCompany(facts, thread_count, audits);
   const std::array metrics = {
       MakePairMissMetric(facts), MakeDeliveryMetric(facts), MakeAdmissionMetric(facts),
       MakeLossMetric(),          MakeGlitchMetric(),        MakeNoticeCoverageMetric(facts),

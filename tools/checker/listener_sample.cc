@@ -4,7 +4,7 @@
 #include <numeric>
 
 #include "base/random.h"
-#include "checker/trajectory_grid.h"
+#include "checker/position_snapshot.h"
 #include "workload/trace_lookup.h"
 
 namespace localemix {
@@ -33,11 +33,9 @@ std::vector<size_t> CountPeakNeighbors(const RunSetup& setup) {
   std::vector<size_t> counts(trace.players.size());
   for (int snapshot = 1; snapshot <= kSnapshotCount; ++snapshot) {
     const Duration time = setup.end_time * snapshot / (kSnapshotCount + 1);
-    const TrajectoryGrid grid = TrajectoryGrid::BuildSnapshot(trace, time);
+    const PositionSnapshot positions(trace, time, setup.world.hearing_range);
     for (size_t index = 0; index < counts.size(); ++index) {
-      counts[index] =
-          std::max(counts[index],
-                   grid.CountNeighbors(trace, index, time, setup.world.hearing_range, SIZE_MAX));
+      counts[index] = std::max(counts[index], positions.CountNeighbors(index));
     }
   }
   return counts;
@@ -45,14 +43,19 @@ std::vector<size_t> CountPeakNeighbors(const RunSetup& setup) {
 
 }  // namespace
 
-bool ChecksEveryListener(const Trace& trace, Duration end_time) {
+Duration SumOnlineTime(const Trace& trace, Duration end_time) {
   Duration online_time{};
   for (const TracePlayer& player : trace.players) {
     for (const TraceSession& session : GetSessions(player)) {
       online_time += std::min(session.leave_time, end_time) - std::min(session.join_time, end_time);
     }
   }
-  return ToMilliseconds(online_time) / ToMilliseconds(end_time) <= kFullCheckPlayerCount;
+  return online_time;
+}
+
+bool ChecksEveryListener(const Trace& trace, Duration end_time) {
+  return ToMilliseconds(SumOnlineTime(trace, end_time)) / ToMilliseconds(end_time) <=
+         kFullCheckPlayerCount;
 }
 
 std::vector<PlayerId> SelectCheckedListeners(const RunSetup& setup, uint64_t seed) {

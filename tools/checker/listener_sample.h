@@ -6,6 +6,9 @@
 
 namespace localemix {
 
+// The total length of all sessions until `end_time`.
+Duration SumOnlineTime(const Trace& trace, Duration end_time);
+
 // Whether at most 2,000 players are online on average, until `end_time`.
 bool ChecksEveryListener(const Trace& trace, Duration end_time);
 

@@ -17,13 +17,6 @@ class TrajectoryGrid {
   void FindCandidates(const Trajectory& trajectory, double radius,
                       std::vector<uint32_t>& player_indices) const;
 
-  // Returns the grid of the players who are online at `time`.
-  static TrajectoryGrid BuildSnapshot(const Trace& trace, Duration time);
-
-  // For a snapshot of `time`: the number of other players within `radius`, at most `limit`.
-  size_t CountNeighbors(const Trace& trace, size_t player_index, Duration time, double radius,
-                        size_t limit) const;
-
  private:
   using CellKey = std::pair<int32_t, int32_t>;
 

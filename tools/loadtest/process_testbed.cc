@@ -201,6 +201,7 @@ Result<> ProcessTestbed::StopLoad() {
     Result<RunOutcome> outcome = future.get();
     if (!outcome) return MakeError(outcome.error());
     result_.shard_results.push_back(std::move(outcome->evidence.shard_results.front()));
+    result_.client_traffic.MergeFrom(outcome->client_traffic);
     if (!outcome->recorded_mixes.empty())
       result_.recorded_mixes = std::move(outcome->recorded_mixes);
   }

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "checker/run_evidence.h"
+#include "testbed/client_traffic.h"
 #include "testbed/cpu_throttle.h"
 #include "testbed/network_conditions.h"
 
@@ -28,6 +29,7 @@ struct RecordedMix {
 struct RunOutcome {
   RunEvidence evidence;
   std::vector<RecordedMix> recorded_mixes;
+  ClientTraffic client_traffic;
   double host_steal_percent = 0;
   std::map<std::string, double> diagnostics;  // About the run, for the report. Never judged.
 };

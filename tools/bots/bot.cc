@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kLingerTime = 5s;
 constexpr Duration kSampleInterval = 1s;
 constexpr Duration kMaxRepeatAge = 300ms;
+// Exceeds the time that a datagram takes from its mixer to the bot's group, between hosts too.
+constexpr Duration kEmissionHoldTime = 50ms;
 
 }  // namespace
 
@@ -27,6 +29,7 @@ Bot::Bot(BotContext& context, BotIndex index, const BotScript& script)
       random_(
           HashInteger(ToInteger(script.player->id) ^ HashInteger(context.plan.GetConfig().seed)) +
           script.session.login),
+      downlink_random_(random_()),
       auditor_(context, script.player->id, script.session.login,
                DeriveSessionKey(context, script.player->id, script.session.login)),
       time_(script.start_time),
@@ -54,8 +57,9 @@ Bot::Bot(BotContext& context, BotIndex index, const BotScript& script)
 BoundedVector<Duration, 2> Bot::TransmitDownlink(const LinkDatagram& sent) {
   BoundedVector<Duration, 2> delays;
   if (PeekPacketType(sent.data) != PacketType::kManifest) {  // Those are for the tap only.
-    delays = context_.conditions.GetClientLink(city_index_, access_link_, ToNodeId(sent.source))
-                 .DrawDelays(random_);
+    delays = context_.GetConditions(sent.time)
+                 .GetClientLink(city_index_, access_link_, ToNodeId(sent.source))
+                 .DrawDelays(downlink_random_);
   }
   for (Duration& delay : delays) delay = link_stall_.GetReleaseTime(sent.time + delay) - sent.time;
   std::optional<Duration> arrival_time;
@@ -68,6 +72,7 @@ void Bot::RunStep(Duration time, const LinkDatagram* arrival) {
   time_ = time;
   local_time_ = schedule_.GetClock().ToLocalTime(time);
   const Duration end_time = script_.session.leave_time + kLingerTime;
+  auditor_.FlushEmissions(time < end_time ? time - kEmissionHoldTime : kNever);
   const Duration disconnect_time = script_.is_replaced ? end_time : script_.session.leave_time;
   if (time < disconnect_time) {
     RunClient(arrival);
@@ -87,6 +92,7 @@ void Bot::EndRun() {
   has_run_ended_ = true;
   if (client_) client_->Disconnect(local_time_);
   RecordOpenFrame();
+  auditor_.FlushEmissions(kNever);
 }
 
 NodeId Bot::GetMixerId() const { return HasLeft() ? kNoNode : client_->GetStatus().mixer_id; }
@@ -255,7 +261,8 @@ void Bot::SendBefore(const Address& destination, ByteView datagram, TimePoint /*
   const PacketHeader header = PeekPacketHeader(datagram).value_or(PacketHeader{});
   if (header.type == PacketType::kHello) context_.connections[header.connection_id] = index_;
   context_.traffic.CountPacket(time_, ClassifyUplink(mixer, header));
-  const Link link = context_.conditions.GetClientLink(city_index_, access_link_, ToNodeId(mixer));
+  const Link link =
+      context_.GetConditions(time_).GetClientLink(city_index_, access_link_, ToNodeId(mixer));
   const auto delays = link.DrawDelays(random_);
   for (const Duration delay : delays) {
     // The jitter precedes the stall, so that held packets leave in order.

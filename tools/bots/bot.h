@@ -20,13 +20,13 @@ struct BotScript {
 };
 
 // Plays a BotScript through a real Client, on its own clock and behind its own access link. All
-// times are on the trace's clock, and never decrease.
+// times are on the trace's clock, and those of steps never decrease.
 class Bot : private DatagramSink, private ClientObserver {
  public:
   // Construct it at `script.start_time`.
   Bot(BotContext& context, BotIndex index, const BotScript& script);
 
-  // Records a mixer's datagram at its send time, and returns the delay of each copy that arrives.
+  // Records a mixer's datagram with its send time, and returns the delay of each copy that arrives.
   BoundedVector<Duration, 2> TransmitDownlink(const LinkDatagram& sent);
   // Does the work that is due at `time`, at which `arrival`, unless null, reaches the client.
   void RunStep(Duration time, const LinkDatagram* arrival);
@@ -79,6 +79,7 @@ class Bot : private DatagramSink, private ClientObserver {
   BotMicrophone microphone_;
   PlayoutTimeline playout_;
   Random random_;
+  Random downlink_random_;  // Separate, so that no draw depends on when a datagram is tapped.
   MixAuditor auditor_;
 
   Duration time_;

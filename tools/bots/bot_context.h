@@ -24,14 +24,18 @@ struct BotContext {
   EndpointId endpoint{};
   BotCredentials credentials;
   LinkSink& uplinks;
-  NetworkConditions conditions;
+  std::vector<std::pair<Duration, NetworkConditions>> conditions;  // Ordered by start time.
   MixerClocks mixer_clocks;
   CheckerShard checker;
   absl::flat_hash_map<ConnectionId, BotIndex> connections;
-  // Held back from `checker`, which needs them in time order, until every earlier one is known.
-  std::vector<SentEmission> emissions;
   std::vector<RecordedMix> recorded_mixes;
   ClientTraffic traffic;
+
+  const NetworkConditions& GetConditions(Duration time) const {
+    return std::find_if(conditions.rbegin(), conditions.rend(),
+                        [&](const auto& entry) { return entry.first <= time; })
+        ->second;
+  }
 };
 
 }  // namespace localemix

@@ -1,10 +1,13 @@
 #include "bots/bot_group.h"
 
+#include "base/prefetch.h"
+#include "testbed/fault_injector.h"
+
 namespace localemix {
 namespace {
 
-// Exceeds the time that a datagram takes from its mixer to ReceiveDatagram, between hosts too.
-constexpr Duration kEmissionHoldTime = 50ms;
+// A fault fires at most this long after its time.
+constexpr Duration kMaxFaultDelay = 500ms;
 constexpr Duration kSweepInterval = 30s;
 // The first players connect during this share of the settle time.
 constexpr double kConnectShare = 0.25;
@@ -12,20 +15,24 @@ constexpr double kConnectShare = 0.25;
 }  // namespace
 
 BotGroup::BotGroup(const RunPlan& plan, size_t group_index, BotCredentials credentials,
-                   LinkSink& uplinks)
+                   LinkSink& uplinks, TransitBounds transit, LatenessHandler record_lateness)
     : context_{.plan = plan,
                .endpoint = plan.GetGroupEndpoint(group_index),
                .credentials = std::move(credentials),
                .uplinks = uplinks,
-               .conditions = NetworkConditions(plan),
+               .conditions = {{-kNever, NetworkConditions(plan)}},
                .mixer_clocks = MixerClocks(plan.GetMixerCount()),
                .checker = CheckerShard(plan.GetSetup(), plan.GetSpoolPath(group_index))},
-      time_(-plan.GetConfig().settle_time),
-      next_flush_time_(time_) {
+      transit_(transit),
+      record_lateness_(std::move(record_lateness)),
+      faults_(ExpandFaults(plan)),
+      time_(-plan.GetConfig().settle_time) {
   for (const TracePlayer* player : plan.GetGroupPlayers(group_index)) AddScripts(*player);
   slots_.resize(scripts_.size());
-  for (BotIndex index = 0; index < scripts_.size(); ++index)
-    SetTimer(index, scripts_[index].start_time);
+  for (BotIndex index = 0; index < scripts_.size(); ++index) {
+    slots_[index].min_delay = plan.GetMinDelay(*scripts_[index].player);
+    ScheduleVisit(index, scripts_[index].start_time);
+  }
 }
 
 void BotGroup::AddScripts(const TracePlayer& player) {
@@ -42,32 +49,32 @@ void BotGroup::AddScripts(const TracePlayer& player) {
   }
 }
 
-Duration BotGroup::ReceiveDatagram(const LinkDatagram& sent) {
+void BotGroup::ReceiveDatagram(const LinkDatagram& sent) {
   const std::optional<PacketHeader> header = PeekPacketHeader(sent.data);
-  if (!header) return {};
+  if (!header) return;
   const auto connection = context_.connections.find(header->connection_id);
-  if (connection == context_.connections.end() || !slots_[connection->second].bot) return {};
+  if (connection == context_.connections.end() || !slots_[connection->second].bot) return;
 
-  Duration lateness{};
-  for (const Duration delay : slots_[connection->second].bot->TransmitDownlink(sent)) {
-    const Duration arrival_time = std::max(sent.time + delay, time_);
-    lateness = arrival_time - (sent.time + delay);
-    downlinks_.Push({arrival_time, sent.source, EndpointId{connection->second}, sent.data});
-  }
-  return lateness;
+  Slot& slot = slots_[connection->second];
+  if (spare_buffers_.empty()) spare_buffers_.emplace_back();
+  spare_buffers_.back().assign(sent.data.begin(), sent.data.end());
+  slot.inbox.push_back({sent.time, sent.source, std::move(spare_buffers_.back())});
+  spare_buffers_.pop_back();
+  ScheduleVisit(connection->second, sent.time + slot.min_delay + GetMaxLag(slot));
 }
 
 void BotGroup::AdvanceTo(Duration time) {
-  while (true) {
-    const Duration timer_time = timers_.empty() ? kNever : timers_.top().first;
-    const Duration event_time = std::min(timer_time, downlinks_.GetNextTime());
-    if (event_time >= time) break;
-    time_ = event_time;
-    event_time == timer_time ? FireTimer() : DeliverDownlink();
+  time_ = time;
+  const Duration max_horizon = GetMaxHorizon();
+  while (!visits_.empty() && visits_.top().first < time) {
+    const auto [visit_time, index] = visits_.top();
+    visits_.pop();
+    if (slots_[index].visit_time == visit_time) VisitBot(index, max_horizon);
   }
-  if (time >= next_flush_time_) {
-    next_flush_time_ = time + kEmissionHoldTime;
-    FlushEmissions(time - kEmissionHoldTime);
+  if (time == context_.plan.GetSetup().end_time) {
+    for (BotIndex index = 0; index < slots_.size(); ++index) {
+      if (slots_[index].bot) VisitBot(index, time);
+    }
   }
   if (time >= next_sweep_time_) {
     next_sweep_time_ = time + kSweepInterval;
@@ -86,55 +93,81 @@ Result<> BotGroup::AppendOutcome(RunOutcome& outcome) {
   for (const Slot& slot : slots_) {
     if (slot.bot) slot.bot->EndRun();
   }
-  FlushEmissions(kNever);
   outcome.client_traffic.MergeFrom(context_.traffic);
   if (!context_.recorded_mixes.empty()) outcome.recorded_mixes = std::move(context_.recorded_mixes);
   return context_.checker.FinishShard().map(
       [&](Bytes result) { outcome.evidence.shard_results.push_back(std::move(result)); });
 }
 
-void BotGroup::FireTimer() {
-  const BotIndex index = timers_.top().second;
-  timers_.pop();
+Duration BotGroup::GetMaxHorizon() const {
+  const Duration end_time = context_.plan.GetSetup().end_time;
+  const auto fault = std::ranges::lower_bound(faults_, time_ - kMaxFaultDelay, {}, &Fault::time);
+  return fault == faults_.end() ? end_time : std::min(fault->time, end_time);
+}
+
+void BotGroup::VisitBot(BotIndex index, Duration max_horizon) {
   Slot& slot = slots_[index];
-  if (slot.timer_time != time_) return;
-  slot.timer_time = kNever;
   if (!slot.bot) slot.bot = std::make_unique<Bot>(context_, index, scripts_[index]);
-  if (slot.step_time > time_) return SetTimer(index, slot.step_time);
-  slot.bot->RunStep(time_, nullptr);
-  SetTimer(index, slot.bot->GetNextStepTime());
-  if (slot.timer_time == kNever) slot.bot.reset();
-}
-
-void BotGroup::DeliverDownlink() {
-  const LinkDatagram arrival = downlinks_.Pop();
-  const BotIndex index = ToInteger(arrival.destination);
-  if (Bot* bot = slots_[index].bot.get()) {
-    bot->RunStep(time_, &arrival);
-    SetTimer(index, bot->GetNextStepTime());
+  PrefetchObject(*slot.bot);
+  TransmitInbox(slot);
+  slot.horizon = std::max(time_, std::min(time_ + slot.min_delay - transit_.downlink, max_horizon));
+  const Duration event_time = RunEvents(slot);
+  slot.visit_time = kNever;
+  if (event_time == kNever) {
+    slot = {};
+  } else {
+    ScheduleVisit(index, event_time + GetMaxLag(slot));
   }
 }
 
-void BotGroup::SetTimer(BotIndex index, Duration time) {
-  slots_[index].step_time = time;
-  if (time >= slots_[index].timer_time) return;
-  slots_[index].timer_time = time;
-  timers_.emplace(time, index);
+void BotGroup::TransmitInbox(Slot& slot) {
+  for (const HeldDatagram& sent : slot.inbox) PrefetchBytes(sent.data.data(), sent.data.size());
+  for (HeldDatagram& sent : slot.inbox) {
+    const auto delays =
+        slot.bot->TransmitDownlink({sent.time, sent.source, context_.endpoint, sent.data});
+    if (delays.empty()) spare_buffers_.emplace_back().swap(sent.data);
+    for (size_t index = 0; index < delays.size(); ++index) {
+      const Duration arrival_time = std::max(sent.time + delays[index], slot.horizon);
+      if (record_lateness_ && sent.time >= 0s)
+        record_lateness_(arrival_time - sent.time - delays[index]);
+      slot.in_flight.insert(
+          std::ranges::upper_bound(slot.in_flight, arrival_time, {}, &HeldDatagram::time),
+          {arrival_time, sent.source,
+           index + 1 < delays.size() ? Bytes(sent.data) : std::exchange(sent.data, {})});
+    }
+  }
+  slot.inbox.clear();
 }
 
-void BotGroup::FlushEmissions(Duration sent_before) {
-  std::vector<SentEmission>& emissions = context_.emissions;
-  const auto is_earlier = [](const SentEmission& a, const SentEmission& b) {
-    return a.send_time < b.send_time;
-  };
-  if (!std::is_sorted(emissions.begin(), emissions.end(), is_earlier)) {
-    std::stable_sort(emissions.begin(), emissions.end(), is_earlier);
+Duration BotGroup::RunEvents(Slot& slot) {
+  Bot& bot = *slot.bot;
+  for (auto next = slot.in_flight.begin(); bot.GetNextStepTime() != kNever;) {
+    const bool is_arrival = next != slot.in_flight.end() && next->time < bot.GetNextStepTime();
+    const Duration time = is_arrival ? next->time : bot.GetNextStepTime();
+    if (time >= slot.horizon) {
+      slot.in_flight.erase(slot.in_flight.begin(), next);
+      return time;
+    }
+    if (is_arrival) {
+      const LinkDatagram arrival{time, next->source, context_.endpoint, next->data};
+      bot.RunStep(time, &arrival);
+      spare_buffers_.push_back(std::move(next->data));
+      ++next;
+    } else {
+      bot.RunStep(time, nullptr);
+    }
   }
-  auto emission = emissions.begin();
-  for (; emission != emissions.end() && emission->send_time < sent_before; ++emission) {
-    context_.checker.AddEvidence(*emission);
-  }
-  emissions.erase(emissions.begin(), emission);
+  return kNever;
+}
+
+Duration BotGroup::GetMaxLag(const Slot& slot) const {
+  return std::max(slot.min_delay - transit_.uplink, 0us);
+}
+
+void BotGroup::ScheduleVisit(BotIndex index, Duration time) {
+  if (time >= slots_[index].visit_time) return;
+  slots_[index].visit_time = time;
+  visits_.emplace(time, index);
 }
 
 }  // namespace localemix

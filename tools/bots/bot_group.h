@@ -1,26 +1,44 @@
 #pragma once
 
+#include <functional>
 #include <queue>
 
 #include "bots/bot.h"
 
 namespace localemix {
 
+// The longest times that the driver of a BotGroup needs to move a datagram. The defaults suit
+// a driver in virtual time whose steps are no longer than the shortest link.
+struct TransitBounds {
+  // From the mixer's send until ReceiveDatagram.
+  Duration downlink = LatencyMatrix::kIntraCityDelay;
+  // From when a visit is due until its datagrams can reach any mixer.
+  Duration uplink = LatencyMatrix::kIntraCityDelay;
+};
+
 // The bots of one of the plan's groups, their access links and their checker shard. Every event
 // runs at its exact time on the trace's clock, however late the driver calls. Not thread-safe.
+//
+// A bot's cost is mostly cache misses, so one visit runs several of its events. Nothing that a bot
+// sends or is sent arrives before its shortest link delay has passed. It may therefore lag behind
+// the group's time, or run ahead of it, by that delay less the TransitBounds.
 class BotGroup {
  public:
-  // `uplinks` receives datagrams with the time at which they reach their mixer.
-  BotGroup(const RunPlan& plan, size_t group_index, BotCredentials credentials, LinkSink& uplinks);
+  // Gets the time by which a datagram, sent from time 0, reaches its bot later than it should.
+  using LatenessHandler = std::function<void(Duration)>;
 
-  // `sent.time` is when the mixer sent it. Call before AdvanceTo passes its arrival, which is at
-  // least LatencyMatrix::kIntraCityDelay later. Returns by how much the call was too late.
-  Duration ReceiveDatagram(const LinkDatagram& sent);
-  // Runs the events before `time`.
+  // `uplinks` receives datagrams with the time at which they reach their mixer.
+  BotGroup(const RunPlan& plan, size_t group_index, BotCredentials credentials, LinkSink& uplinks,
+           TransitBounds transit = {}, LatenessHandler record_lateness = {});
+
+  // `sent.time` is when the mixer sent it.
+  void ReceiveDatagram(const LinkDatagram& sent);
+  // Makes the visits that are due before `time`. At the end of the trace, every bot catches up.
   void AdvanceTo(Duration time);
 
+  // Applies to the datagrams that are sent from the time of the last AdvanceTo.
   void SetNetworkConditions(const NetworkConditions& conditions) {
-    context_.conditions = conditions;
+    context_.conditions.emplace_back(time_, conditions);
   }
   void SetTokenKeys(const KeyRing& keys) { context_.credentials.token_keys = keys; }
 
@@ -30,26 +48,40 @@ class BotGroup {
   Result<> AppendOutcome(RunOutcome& outcome);
 
  private:
-  struct Slot {
-    std::unique_ptr<Bot> bot;  // Null before its start and after its end.
-    Duration step_time{};      // The bot's next step. A copy, so that an early timer skips the bot.
-    Duration timer_time = kNever;  // Of the bot's one valid element of `timers_`.
+  struct HeldDatagram {
+    Duration time{};
+    EndpointId source{};
+    Bytes data;
   };
-  using Timer = std::pair<Duration, BotIndex>;
+  struct Slot {
+    std::unique_ptr<Bot> bot;             // Null before its start and after its end.
+    Duration min_delay{};                 // One-way, to the nearest mixer.
+    Duration visit_time = kNever;         // Of the bot's one valid element of `visits_`.
+    Duration horizon = -kNever;           // The bot has run every event before it.
+    std::vector<HeldDatagram> inbox;      // With send times. The access link has yet to see them.
+    std::vector<HeldDatagram> in_flight;  // With arrival times, and ordered by them.
+  };
+  using Visit = std::pair<Duration, BotIndex>;
 
   void AddScripts(const TracePlayer& player);
-  void FireTimer();
-  void DeliverDownlink();
-  void SetTimer(BotIndex index, Duration time);
-  void FlushEmissions(Duration sent_before);
+  // No bot may run ahead of a fault, whose effect on its links is not known until it has fired.
+  Duration GetMaxHorizon() const;
+  void VisitBot(BotIndex index, Duration max_horizon);
+  void TransmitInbox(Slot& slot);
+  // Returns the time of the bot's first event from `slot.horizon` on, or kNever after its end.
+  Duration RunEvents(Slot& slot);
+  Duration GetMaxLag(const Slot& slot) const;
+  void ScheduleVisit(BotIndex index, Duration time);
 
   BotContext context_;
+  TransitBounds transit_;
+  LatenessHandler record_lateness_;
+  std::vector<Fault> faults_;
   std::vector<BotScript> scripts_;
   std::vector<Slot> slots_;
-  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
-  DelayQueue downlinks_;  // Each destination is a BotIndex.
+  std::priority_queue<Visit, std::vector<Visit>, std::greater<>> visits_;
+  std::vector<Bytes> spare_buffers_;
   Duration time_;
-  Duration next_flush_time_;
   Duration next_sweep_time_{};
 };
 

@@ -105,9 +105,10 @@ void MixAuditor::TapEmission(const LinkDatagram& sent, std::optional<Duration> a
   if (std::exchange(last_mixer_id_, mixer_id) != mixer_id) last_mix_time_ = stamp - 1us;
   std::optional<Duration> mix_time;
   if (emission.mix) mix_time = last_mix_time_ = std::max(stamp, last_mix_time_ + 1us);
-  context_.emissions.push_back({std::max(sent.time, last_mix_time_), player_id_, mixer_id, login_,
-                                emission.fencing_token, emission.mix_sequence, mix_time,
-                                arrival_time});
+  const Duration send_time = std::max(sent.time, last_mix_time_);
+  emissions_.insert(std::ranges::upper_bound(emissions_, send_time, {}, &SentEmission::send_time),
+                    {send_time, player_id_, mixer_id, login_, emission.fencing_token,
+                     emission.mix_sequence, mix_time, arrival_time});
   if (!mix_time) return;
 
   SentMix& mix = GetSentMix(emission.fencing_token, emission.mix_sequence, sent.time);
@@ -120,6 +121,13 @@ void MixAuditor::TapEmission(const LinkDatagram& sent, std::optional<Duration> a
   if (!arrival_time && emission.manifest) {
     context_.checker.AddEvidence(DroppedMix{player_id_, mix.mix_time, std::move(mix.frames)});
   }
+}
+
+void MixAuditor::FlushEmissions(Duration sent_before) {
+  auto emission = emissions_.begin();
+  for (; emission != emissions_.end() && emission->send_time < sent_before; ++emission)
+    context_.checker.AddEvidence(*emission);
+  emissions_.erase(emissions_.begin(), emission);
 }
 
 void MixAuditor::RecordPlayout(Duration play_time, const ScheduledMix& mix) {

@@ -14,6 +14,8 @@ class MixAuditor {
   // Call for every datagram, at its send time. `arrival_time` is absent if the link drops it.
   void TapDatagram(const LinkDatagram& sent, std::optional<Duration> arrival_time);
   void RecordPlayout(Duration play_time, const ScheduledMix& mix);
+  // Call once every emission that was sent before `sent_before` has been tapped.
+  void FlushEmissions(Duration sent_before);
 
   // The sender of the last emission.
   NodeId GetHolderId() const { return last_mixer_id_; }
@@ -52,6 +54,7 @@ class MixAuditor {
   NodeId last_mixer_id_ = kNoNode;
   Duration last_mix_time_{};
   size_t last_frame_count_ = 0;
+  std::vector<SentEmission> emissions_;  // Not yet flushed. The checker needs them in time order.
   std::vector<SentMix> sent_mixes_;
   absl::flat_hash_map<PlayerId, Duration> last_voice_times_;  // Of the last mix sent with each.
   MapCitation last_citation_;

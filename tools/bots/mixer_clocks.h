@@ -18,7 +18,7 @@ class MixerClocks {
   Duration ToTraceTime(NodeId mixer_id, TimePoint stamp, Duration send_time) {
     Estimate& estimate = estimates_[ToInteger(mixer_id)];
     const Duration offset = send_time - stamp.time_since_epoch();
-    const Duration age = send_time - estimate.time;
+    const Duration age = abs(send_time - estimate.time);  // Bots tap in any order.
     const Duration aged_offset = estimate.offset + age / kInverseDriftBound;
     const bool has_new_origin = offset > aged_offset + kMaxSendDelay;
     if (offset > aged_offset && !has_new_origin) return stamp.time_since_epoch() + aged_offset;

@@ -1,6 +1,15 @@
 #include "loadtest/bot_thread.h"
 
 namespace localemix {
+namespace {
+
+TransitBounds GetTransitBounds(const HostLayout& hosts) {
+  // The tunnel needs a part of each link's delay to fill its bundles.
+  if (hosts.GetConfig().addresses.size() > 1) return {.downlink = kNever, .uplink = 12ms};
+  return {.downlink = 200us, .uplink = 2ms};
+}
+
+}  // namespace
 
 size_t GetBotReserveSize(const RunPlan& plan) {
   constexpr size_t kBotSize = 32 << 10;
@@ -17,15 +26,16 @@ size_t GetBotReserveSize(const RunPlan& plan) {
 }
 
 BotThread::BotThread(HostContext& context, UdpSocket socket, size_t group_index,
-                     Duration trace_origin, const BotCredentials& credentials)
+                     Duration trace_origin, const BotCredentials& credentials,
+                     std::optional<int> core)
     : context_(context),
       endpoint_(context.plan.GetGroupEndpoint(group_index)),
       trace_origin_(trace_origin),
       socket_(std::move(socket)),
       sink_(socket_),
-      group_(context.plan, group_index, credentials, *this) {
-  thread_.Start("bots", context.clock, context.hosts.GetLocalMixerCount(),
-                [this] { return RunStep(); });
+      group_(context.plan, group_index, credentials, *this, GetTransitBounds(context.hosts),
+             [this](Duration lateness) { quality_.RecordLateness(lateness); }) {
+  thread_.Start("bots", context.clock, core, [this] { return RunStep(); });
 }
 
 EmulationQuality BotThread::WaitUntilEnded() {
@@ -39,19 +49,10 @@ Duration BotThread::RunStep() {
   if (!reserve_) reserve_.emplace(GetBotReserveSize(context_.plan));
   const Duration end_time = context_.plan.GetSetup().end_time;
   const Duration time = std::min(context_.clock.ReadTime() - trace_origin_, end_time);
+  SendDueUplinks();
   ReceiveDatagrams();
   group_.AdvanceTo(time);
-
-  for (Duration now; (now = context_.clock.ReadTime()) >= uplinks_.GetNextTime();) {
-    const LinkDatagram uplink = uplinks_.Pop();
-    const Duration lateness = now - uplink.time;
-    if (time >= 0s) quality_.RecordLateness(lateness);
-    // Like a full queue. Sending is half of a thread's work, and stale packets cause more of it.
-    if (lateness > EmulationQuality::kMaxLateness) continue;
-    sink_.Send(context_.plan.GetLayout().GetProcess(ToNodeId(uplink.destination)).listen,
-               uplink.data);
-  }
-  sink_.Flush();
+  if (time < end_time) SendDueUplinks();
 
   has_ended_ = time == end_time;
   if (has_ended_) {
@@ -61,8 +62,21 @@ Duration BotThread::RunStep() {
   return uplinks_.GetNextTime();
 }
 
+void BotThread::SendDueUplinks() {
+  for (Duration now; (now = context_.clock.ReadTime()) >= uplinks_.GetNextTime();) {
+    const LinkDatagram uplink = uplinks_.Pop();
+    const Duration lateness = now - uplink.time;
+    if (now >= trace_origin_) quality_.RecordLateness(lateness);
+    // Like a full queue. Sending is half of a thread's work, and stale packets cause more of it.
+    if (lateness > EmulationQuality::kMaxLateness) continue;
+    sink_.Send(context_.plan.GetLayout().GetProcess(ToNodeId(uplink.destination)).listen,
+               uplink.data);
+  }
+  sink_.Flush();
+}
+
 void BotThread::ReceiveDatagrams() {
-  context_.tunnel.TakeBatch(endpoint_, tunnel_batch_);
+  context_.tunnel.TakeGroupBatch(endpoint_, tunnel_batch_);
   VisitBatch(tunnel_batch_, [&](const LinkDatagram& sent) { ReceiveDatagram(sent); });
   for (size_t count = 0; count < kMaxBatchesPerStep; ++count) {
     const std::span<const ReceivedDatagram> batch = socket_.ReceiveBatch(receive_buffer_);
@@ -79,8 +93,7 @@ void BotThread::ReceiveDatagrams() {
 
 void BotThread::ReceiveDatagram(LinkDatagram sent) {
   sent.time -= trace_origin_;
-  const Duration lateness = group_.ReceiveDatagram(sent);
-  if (sent.time >= 0s) quality_.RecordLateness(lateness);
+  group_.ReceiveDatagram(sent);
 }
 
 void BotThread::ForwardDatagram(const LinkDatagram& datagram) {

@@ -17,7 +17,7 @@ class BotThread final : private LinkSink {
  public:
   // `trace_origin` is time 0 of the trace on the RunClock.
   BotThread(HostContext& context, UdpSocket socket, size_t group_index, Duration trace_origin,
-            const BotCredentials& credentials);
+            const BotCredentials& credentials, std::optional<int> core);
 
   // Returns `visit(group)`, called between two steps of the thread.
   template <typename Visitor>
@@ -29,6 +29,7 @@ class BotThread final : private LinkSink {
 
  private:
   Duration RunStep();
+  void SendDueUplinks();
   void ReceiveDatagrams();
   void ReceiveDatagram(LinkDatagram sent);
   void ForwardDatagram(const LinkDatagram& datagram) override;

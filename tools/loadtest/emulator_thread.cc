@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "net/thread_pool.h"
+#include "loadtest/core_reservation.h"
 #include "workload/geography.h"
 
 namespace localemix {
@@ -14,7 +14,7 @@ namespace {
 
 // A real network does not wait for the servers' cores. Without CAP_SYS_NICE, this has no effect.
 constexpr int kNiceValue = -10;
-constexpr Duration kMinStepInterval = 150us;
+constexpr Duration kMinStepInterval = 250us;
 constexpr Duration kMaxStepInterval = LatencyMatrix::kIntraCityDelay;
 
 }  // namespace
@@ -25,22 +25,21 @@ void PrioritizeThread(const char* name) {
   setpriority(PRIO_PROCESS, gettid(), kNiceValue);
 }
 
-void EmulatorThread::Start(const char* name, const RunClock& clock, size_t local_mixer_count,
+void EmulatorThread::Start(const char* name, const RunClock& clock, std::optional<int> core,
                            Step step) {
-  const auto min_interval = std::clamp<Duration>(
-      kMinStepInterval * local_mixer_count / GetCoreCount(), kMinStepInterval, kMaxStepInterval);
-  thread_ = std::jthread([this, name, &clock, min_interval,
-                          step = std::move(step)](const std::stop_token& token) {
-    PrioritizeThread(name);
-    while (!token.stop_requested()) {
-      std::unique_lock lock = PauseSteps();
-      const TimePoint start = ReadClock();
-      const Duration send_time = step();
-      lock.unlock();
-      SleepUntil(start +
-                 std::clamp(send_time - clock.FromHostTime(start), min_interval, kMaxStepInterval));
-    }
-  });
+  thread_ = std::jthread(
+      [this, name, &clock, core, step = std::move(step)](const std::stop_token& token) {
+        PrioritizeThread(name);
+        if (core) SetThreadCores({&*core, 1});
+        while (!token.stop_requested()) {
+          std::unique_lock lock = PauseSteps();
+          const TimePoint start = ReadClock();
+          const Duration send_time = step();
+          lock.unlock();
+          SleepUntil(start + std::clamp(send_time - clock.FromHostTime(start), kMinStepInterval,
+                                        kMaxStepInterval));
+        }
+      });
 }
 
 std::unique_lock<std::mutex> EmulatorThread::PauseSteps() {

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "loadtest/run_clock.h"
@@ -14,15 +15,15 @@ inline constexpr size_t kMaxBatchesPerStep = 64;
 // Names the calling thread, and makes its timers precise and independent of the servers' load.
 void PrioritizeThread(const char* name);
 
-// Calls a function that polls a socket and sends the datagrams that are due, every 0.15 to 0.5 ms.
+// Calls a function that polls a socket and sends the datagrams that are due, every 0.25 to 0.5 ms.
 // Arrivals need not wake it: they carry kernel timestamps, and no link is faster than 0.5 ms.
 class EmulatorThread {
  public:
   // Returns the time of the next send.
   using Step = std::function<Duration()>;
 
-  // With more than one local mixer per core, each step preempts one, so steps are less frequent.
-  void Start(const char* name, const RunClock& clock, size_t local_mixer_count, Step step);
+  // `core`, if present, is reserved for this thread.
+  void Start(const char* name, const RunClock& clock, std::optional<int> core, Step step);
   // No step runs while the result is held.
   [[nodiscard]] std::unique_lock<std::mutex> PauseSteps();
 

@@ -29,7 +29,8 @@ class HostLayout {
   const HostConfig& GetConfig() const { return config_; }
   size_t GetHostIndex(EndpointId endpoint) const { return host_indices_[ToInteger(endpoint)]; }
   bool IsLocal(EndpointId endpoint) const { return GetHostIndex(endpoint) == config_.index; }
-  size_t GetLocalMixerCount() const { return local_mixer_count_; }
+  size_t GetLocalGroupCount() const { return local_group_count_; }
+  size_t GetRelayThreadCount() const { return relay_thread_count_; }
   bool IsEndpoint(EndpointId endpoint) const {
     return endpoint != EndpointId{} && ToInteger(endpoint) < host_indices_.size();
   }
@@ -38,7 +39,8 @@ class HostLayout {
 
  private:
   HostConfig config_;
-  size_t local_mixer_count_ = 0;
+  size_t local_group_count_ = 0;
+  size_t relay_thread_count_ = 0;
   std::vector<size_t> host_indices_;  // Indexed by EndpointId.
   absl::flat_hash_map<uint16_t, EndpointId> servers_by_port_;
 };

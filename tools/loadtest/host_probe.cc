@@ -1,9 +1,8 @@
 #include "loadtest/host_probe.h"
 
-#include <sched.h>
-
 #include <fstream>
 
+#include "loadtest/core_reservation.h"
 #include "loadtest/emulator_thread.h"
 
 namespace localemix {
@@ -14,11 +13,8 @@ constexpr Duration kProbeInterval = 4ms;
 
 }  // namespace
 
-HostProbe::HostProbe(TimePoint origin) : origin_(origin) {
-  cpu_set_t cores;
-  LOCALEMIX_CHECK(sched_getaffinity(0, sizeof(cores), &cores) == 0);
-  for (int index = 0; index < CPU_SETSIZE; ++index) {
-    if (!CPU_ISSET(index, &cores)) continue;
+HostProbe::HostProbe(TimePoint origin, std::span<const int> cores) : origin_(origin) {
+  for (const int index : cores) {
     threads_.emplace_back([this, index](const std::stop_token& token) { ProbeCore(token, index); });
   }
 }
@@ -49,10 +45,7 @@ HostProbe::CpuTicks HostProbe::ReadCpuTicks() {
 
 void HostProbe::ProbeCore(const std::stop_token& stop_token, int core_index) {
   PrioritizeThread("probe");
-  cpu_set_t core;
-  CPU_ZERO(&core);
-  CPU_SET(core_index, &core);
-  sched_setaffinity(0, sizeof(core), &core);
+  SetThreadCores({&core_index, 1});
   for (TimePoint now = ReadClock(); !stop_token.stop_requested();) {
     const TimePoint deadline = now + kProbeInterval;
     SleepUntil(deadline);

@@ -12,7 +12,7 @@ namespace localemix {
 class HostProbe {
  public:
   // Stalls are reported relative to `origin`.
-  explicit HostProbe(TimePoint origin);
+  HostProbe(TimePoint origin, std::span<const int> cores);
 
   // The share of all cores' time that the hypervisor has taken since construction.
   double MeasureStealPercent() const;

@@ -23,6 +23,7 @@ void MergeHostResult(HostResult& result, HostResult other) {
   result.peaks.MergeFrom(other.peaks);
   result.quality.MergeFrom(other.quality);
   result.tunnel.clock_error = std::max(result.tunnel.clock_error, other.tunnel.clock_error);
+  result.tunnel.sent_packets = std::max(result.tunnel.sent_packets, other.tunnel.sent_packets);
   result.tunnel.lost_bundles += other.tunnel.lost_bundles;
 }
 
@@ -43,6 +44,8 @@ RunOutcome ToRunOutcome(HostResult result, Duration duration) {
   result.quality.AppendVerdict(outcome);
   outcome.diagnostics["mixer_running_max_percent"] = std::round(100 * result.peaks.running_share);
   outcome.diagnostics["mixer_queued_max_percent"] = std::round(100 * result.peaks.queued_share);
+  outcome.diagnostics["tunnel_max_packets_per_second"] =
+      std::round(static_cast<double>(result.tunnel.sent_packets) / ToSeconds(duration));
   if (result.tunnel.lost_bundles > 0) {
     outcome.evidence.invalid_reasons.push_back("the network between the hosts lost " +
                                                std::to_string(result.tunnel.lost_bundles) +

@@ -16,7 +16,10 @@ constexpr Duration kMaxClockSlew = 10us;  // For each sample: 200 ppm.
 constexpr int kInitialClockSamples = 20;
 constexpr Duration kClockTimeout = 60s;
 
+// Limits the bundles that are not full to 40,000 a second, however many hosts there are.
+constexpr Duration kMeanBundleInterval = 25us;
 constexpr Duration kRequestInterval = 3ms;
+constexpr size_t kMaxRequestCount = 16;  // In each interval. More would add to a congestion.
 
 struct BundleTrailer {
   uint32_t host_index;
@@ -36,7 +39,8 @@ HostTunnel::HostTunnel(const RunPlan& plan, const HostLayout& hosts, RunClock& c
       hosts_(hosts),
       clock_(clock),
       bundles_(hosts.GetConfig().addresses.size()),
-      inboxes_(plan.GetEndpointCount()),
+      group_inboxes_(plan.GetEndpointCount()),
+      relay_inboxes_(hosts.GetRelayThreadCount()),
       min_downlink_delays_(plan.GetEndpointCount()),
       clock_syncs_(bundles_.size()),
       receivers_(bundles_.size()) {
@@ -60,8 +64,7 @@ Result<> HostTunnel::Start() {
   return UdpSocket::Bind(MakeIpv4Address(INADDR_ANY, config.addresses[config.index].port))
       .map([&](UdpSocket socket) {
         socket_ = std::move(socket);
-        thread_.Start("tunnel", clock_, hosts_.GetLocalMixerCount(),
-                      [this] { return ExchangeBundles(); });
+        thread_.Start("tunnel", clock_, std::nullopt, [this] { return ExchangeBundles(); });
       });
 }
 
@@ -83,15 +86,18 @@ void HostTunnel::ForwardDatagram(const LinkDatagram& datagram) {
     AppendToBundle(hosts_.GetHostIndex(datagram.destination), datagram, GetDepartureTime(datagram));
     return;
   }
-  Buffer& inbox = inboxes_[ToInteger(datagram.destination)];
+  // Each link stays on one relay thread, and so in order.
+  const size_t link_number = ToInteger(datagram.source) + ToInteger(datagram.destination);
+  Buffer& inbox = plan_.IsServer(datagram.destination)
+                      ? relay_inboxes_[link_number % relay_inboxes_.size()]
+                      : group_inboxes_[ToInteger(datagram.destination)];
   const std::lock_guard lock(inbox.mutex);
   AppendToBatch(datagram, inbox.batch);
 }
 
-void HostTunnel::TakeBatch(EndpointId endpoint, Bytes& batch) {
+void HostTunnel::TakeBatch(Buffer& inbox, Bytes& batch) {
   batch.clear();
   if (!socket_) return;
-  Buffer& inbox = inboxes_[ToInteger(endpoint)];
   const std::lock_guard lock(inbox.mutex);
   batch.swap(inbox.batch);
 }
@@ -139,12 +145,25 @@ Duration HostTunnel::ExchangeBundles() {
     next_request_time_ = now + kRequestInterval;
     RequestMissingBundles();
   }
+  SendDueBundles(now);
+  return now + kPollInterval;
+}
+
+void HostTunnel::SendDueBundles(Duration now) {
+  std::vector<std::pair<Duration, size_t>> due_bundles;
   for (size_t index = 0; index < bundles_.size(); ++index) {
-    if (bundles_[index].departure_time.load() > now) continue;
+    const Duration departure_time = bundles_[index].departure_time;
+    if (departure_time <= now) due_bundles.emplace_back(departure_time, index);
+  }
+  std::ranges::sort(due_bundles);
+  // The RunClock can step backwards until it is locked.
+  budget_time_ = std::clamp(budget_time_, now - kTransitAllowance, now);
+  for (const auto& [departure_time, index] : due_bundles) {
+    if (budget_time_ + kMeanBundleInterval > now) return;
+    budget_time_ += kMeanBundleInterval;
     const std::lock_guard lock(bundles_[index].mutex);
     SendBundle(index);
   }
-  return now + kPollInterval;
 }
 
 void HostTunnel::ReceiveBundles() {
@@ -181,18 +200,22 @@ ByteView HostTunnel::ReadTrailer(ByteView bundle) {
 
 void HostTunnel::RequestMissingBundles() {
   uint64_t lost_count = 0;
-  for (size_t index = 0; index < receivers_.size(); ++index) {
-    lost_count += receivers_[index].GetLostCount();
+  for (const BundleReceiver& receiver : receivers_) lost_count += receiver.GetLostCount();
+  lost_bundles_ = lost_count;
+  size_t request_count = 0;
+  for (size_t step = 0; step < receivers_.size(); ++step) {
+    const size_t index = next_request_host_++ % receivers_.size();
     for (const uint64_t number : receivers_[index].GetMissingNumbers()) {
       Bytes request;
       AppendTrailer({static_cast<uint32_t>(hosts_.GetConfig().index), 1, number}, request);
       SendPacket(index, request);
+      if (++request_count == kMaxRequestCount) return;
     }
   }
-  lost_bundles_ = lost_count;
 }
 
-void HostTunnel::SendPacket(size_t host_index, ByteView packet) const {
+void HostTunnel::SendPacket(size_t host_index, ByteView packet) {
+  ++sent_packets_;
   const SocketAddress address = ToSocketAddress(hosts_.GetConfig().addresses[host_index]);
   sendto(socket_->GetDescriptor(), packet.data(), packet.size(), 0, &address.generic,
          sizeof(address));

@@ -4,12 +4,12 @@
 
 #include "loadtest/bot_thread.h"
 #include "loadtest/cluster_operator.h"
+#include "loadtest/core_reservation.h"
 #include "loadtest/host_barrier.h"
 #include "loadtest/host_probe.h"
 #include "loadtest/host_result.h"
 #include "loadtest/local_servers.h"
 #include "loadtest/relay_thread.h"
-#include "net/thread_pool.h"
 #include "server/config/secrets.h"
 
 namespace localemix {
@@ -17,7 +17,14 @@ namespace {
 
 constexpr Duration kSampleInterval = 250ms;
 constexpr Duration kBotStartAllowance = 200ms;
-constexpr size_t kMixersPerRelayThread = 12;
+// A smaller run may share its host with others, which would reserve the same cores.
+constexpr size_t kMinPlayersForReservation = 1000;
+
+size_t CountReservedCores(const RunPlan& plan, const HostLayout& hosts) {
+  const bool is_dedicated = hosts.GetConfig().addresses.size() == 1 &&
+                            plan.GetConfig().trace.players.size() >= kMinPlayersForReservation;
+  return is_dedicated ? hosts.GetLocalGroupCount() + hosts.GetRelayThreadCount() : 0;
+}
 
 class ProcessTestbed final : public Testbed {
  public:
@@ -52,6 +59,7 @@ class ProcessTestbed final : public Testbed {
   ClusterKeys keys_;
   HostContext context_;
   HostBarrier barrier_;
+  std::optional<CoreReservation> cores_;  // From Start until StopLoad.
   std::deque<RelayThread> relays_;
   std::optional<ClusterOperator> operator_;  // On the first host.
   LocalServers servers_;
@@ -64,6 +72,7 @@ class ProcessTestbed final : public Testbed {
 };
 
 Result<> ProcessTestbed::Start() {
+  cores_.emplace(CountReservedCores(context_.plan, context_.hosts));
   LOCALEMIX_RETURN_IF_ERROR(context_.tunnel.Start());
   LOCALEMIX_RETURN_IF_ERROR(context_.tunnel.LockClock());
   LOCALEMIX_RETURN_IF_ERROR(
@@ -79,15 +88,12 @@ Result<> ProcessTestbed::Start() {
 
 Result<uint16_t> ProcessTestbed::StartRelays() {
   const HostConfig& host = context_.hosts.GetConfig();
-  const size_t thread_count =
-      1 + std::min(context_.plan.GetMixerCount() / host.addresses.size() / kMixersPerRelayThread,
-                   GetCoreCount() / 3);
   uint16_t port = host.relay_port;
-  for (size_t index = 0; index < thread_count; ++index) {
+  for (size_t index = 0; index < context_.hosts.GetRelayThreadCount(); ++index) {
     Result<std::unique_ptr<RelaySocket>> socket = RelaySocket::Bind(port);
     if (!socket) return MakeError(socket.error());
     port = (*socket)->GetPort();
-    relays_.emplace_back(context_, std::move(*socket), keys_.peer_keys, index, thread_count);
+    relays_.emplace_back(context_, std::move(*socket), keys_.peer_keys, index, cores_->TakeCore());
   }
   return port;
 }
@@ -109,7 +115,7 @@ Result<> ProcessTestbed::StartBots() {
     Result<UdpSocket> socket = UdpSocket::Bind(MakeIpv4Address(kLoopbackIp, 0));
     if (!socket) return MakeError(socket.error());
     bots_.emplace_back(context_, std::move(*socket), index, trace_origin_,
-                       BotCredentials{keys_.token_keys, wall_origin_});
+                       BotCredentials{keys_.token_keys, wall_origin_}, cores_->TakeCore());
   }
   return {};
 }
@@ -121,7 +127,8 @@ Result<> ProcessTestbed::RunUntil(Duration time) {
   } while (GetTime() < time);
   if (time == 0s) {
     initial_usage_ = SumUsage();
-    probe_.emplace(ReadClock() - GetTime());
+    context_.tunnel.ResetPacketCount();
+    probe_.emplace(ReadClock() - GetTime(), cores_->GetAllCores());
     for (RelayThread& relay : relays_) relay.TakeQuality();
   }
   return {};
@@ -188,6 +195,7 @@ Result<> ProcessTestbed::StopLoad() {
     }
   }
   for (BotThread& bots : bots_) result_.quality.MergeFrom(bots.WaitUntilEnded());
+  cores_.reset();
   // In a crowd, each group takes seconds.
   std::vector<std::future<Result<RunOutcome>>> outcomes;
   for (BotThread& bots : bots_) {

@@ -3,21 +3,15 @@
 namespace localemix {
 
 RelayThread::RelayThread(HostContext& context, std::unique_ptr<RelaySocket> socket,
-                         KeyRing peer_keys, size_t thread_index, size_t thread_count)
+                         KeyRing peer_keys, size_t thread_index, std::optional<int> core)
     : context_(context),
+      thread_index_(thread_index),
       socket_(std::move(socket)),
       conditions_(context.plan),
       peer_keys_(std::move(peer_keys)),
       links_(context.plan, peer_keys_, GetDefaultCipher(),
              context.plan.GetConfig().seed + thread_index) {
-  for (const Member& member : context.plan.GetLayout().GetMembers()) {
-    const EndpointId endpoint = ToEndpoint(member.id);
-    if (context.hosts.IsLocal(endpoint) && ToInteger(endpoint) % thread_count == thread_index) {
-      tunnel_endpoints_.push_back(endpoint);
-    }
-  }
-  thread_.Start("relay", context.clock, context.hosts.GetLocalMixerCount(),
-                [this] { return RelayDatagrams(); });
+  thread_.Start("relay", context.clock, core, [this] { return RelayDatagrams(); });
 }
 
 void RelayThread::SetNetworkConditions(const NetworkConditions& conditions) {
@@ -54,10 +48,8 @@ EmulationQuality RelayThread::TakeQuality() {
 
 Duration RelayThread::RelayDatagrams() {
   ReceiveDatagrams();
-  for (const EndpointId endpoint : tunnel_endpoints_) {
-    context_.tunnel.TakeBatch(endpoint, tunnel_batch_);
-    VisitBatch(tunnel_batch_, [&](const LinkDatagram& datagram) { queue_.Push(datagram); });
-  }
+  context_.tunnel.TakeRelayBatch(thread_index_, tunnel_batch_);
+  VisitBatch(tunnel_batch_, [&](const LinkDatagram& datagram) { queue_.Push(datagram); });
   for (Duration now; (now = context_.clock.ReadTime()) >= queue_.GetNextTime();) {
     const LinkDatagram datagram = queue_.Pop();
     const ProcessLayout& server =

@@ -12,7 +12,7 @@ namespace localemix {
 class RelayThread final : private LinkSink {
  public:
   RelayThread(HostContext& context, std::unique_ptr<RelaySocket> socket, KeyRing peer_keys,
-              size_t thread_index, size_t thread_count);
+              size_t thread_index, std::optional<int> core);
 
   void SetNetworkConditions(const NetworkConditions& conditions);
   void SetPeerKeys(const KeyRing& peer_keys);
@@ -28,7 +28,7 @@ class RelayThread final : private LinkSink {
   void ForwardDatagram(const LinkDatagram& datagram) override;
 
   HostContext& context_;
-  std::vector<EndpointId> tunnel_endpoints_;  // This thread's share of the local servers.
+  size_t thread_index_;
   std::unique_ptr<RelaySocket> socket_;
   NetworkConditions conditions_;
   KeyRing peer_keys_;

@@ -23,10 +23,12 @@ constexpr double kMaxCapacitySpeedup = 4;
 constexpr size_t kPlayersPerMixerThread = 150;
 constexpr size_t kPeakToMeanLoad = 3;           // Players are spread unevenly over the sites.
 constexpr size_t kPlayersPerSiteMixer = 20000;  // 10 mixers per site for 200,000 players.
-constexpr size_t kPlayersPerBotThread = 300;
+constexpr size_t kPlayersPerBotThread = 1000;
+constexpr size_t kPlayersPerSimulationThread = 300;
 // A crowd needs further threads: for its pairs, and on every mixer for decoding its voices.
 constexpr size_t kPairsPerMixerPlayer = 600;
 constexpr size_t kCheckedPairsPerBotThread = 15000;
+constexpr size_t kSampledPairsPerBotThread = 1500000;
 constexpr size_t kVoicesPerMixerThread = 180;
 constexpr size_t kMaxSimulatedGroups = 256;
 constexpr size_t kMaxHosts = 1000;
@@ -100,15 +102,19 @@ double FindHostSlowdown(const LoadTestOptions& options) {
 
 // A simulation's groups do not depend on the machine, so neither does its result.
 size_t CountBotGroups(const LoadTestOptions& options, const RunConfig& config, size_t pair_count) {
-  size_t group_count = 1 + config.trace.players.size() / kPlayersPerBotThread;
-  if (options.is_simulated) return std::min(3 * group_count - 2, kMaxSimulatedGroups);
-  if (ChecksEveryListener(config.trace, config.trace.duration))
-    group_count += pair_count / kCheckedPairsPerBotThread;
+  const size_t player_count = config.trace.players.size();
+  if (options.is_simulated)
+    return std::min(1 + 3 * (player_count / kPlayersPerSimulationThread), kMaxSimulatedGroups);
+  const size_t pairs_per_thread = ChecksEveryListener(config.trace, config.trace.duration)
+                                      ? kCheckedPairsPerBotThread
+                                      : kSampledPairsPerBotThread;
+  const size_t group_count =
+      1 + player_count / kPlayersPerBotThread + pair_count / pairs_per_thread;
   const size_t host_count = CountBotHosts(
       CountHosts(options), config.cluster.mixers_per_site * config.cluster.sites.size());
   return host_count *
          options.load_thread_count.value_or(std::min(DivideRoundingUp(group_count, host_count),
-                                                     DivideRoundingUp(GetCoreCount(), 2)));
+                                                     DivideRoundingUp(GetCoreCount() * 7, 16)));
 }
 
 Result<> OverrideTrace(const LoadTestOptions& options, RunConfig& config) {
@@ -214,7 +220,7 @@ Result<HostConfig> MakeHostConfig(const LoadTestOptions& options, const RunConfi
 
 size_t GetSimulationThreadCount(const LoadTestOptions& options, const RunConfig& config) {
   return options.load_thread_count.value_or(
-      std::min(1 + config.trace.players.size() / kPlayersPerBotThread, GetCoreCount()));
+      std::min(1 + config.trace.players.size() / kPlayersPerSimulationThread, GetCoreCount()));
 }
 
 }  // namespace localemix

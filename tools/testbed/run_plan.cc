@@ -103,19 +103,24 @@ Result<> RunPlan::ValidateFault(const Fault& fault) const {
 
 void RunPlan::OrderPlayers() {
   const LatencyMatrix& matrix = config_.matrix;
-  std::vector<ptrdiff_t> nearest_nodes;  // By city.
   for (size_t city = 0; city < matrix.GetCityNames().size(); ++city) {
     const auto is_nearer = [&](size_t a, size_t b) {
       return matrix.GetDelay(city, a) < matrix.GetDelay(city, b);
     };
-    nearest_nodes.push_back(std::min_element(node_cities_.begin(), node_cities_.end(), is_nearer) -
-                            node_cities_.begin());
+    nearest_nodes_.push_back(std::min_element(node_cities_.begin(), node_cities_.end(), is_nearer) -
+                             node_cities_.begin());
   }
   for (const TracePlayer& player : config_.trace.players) ordered_players_.push_back(&player);
-  std::stable_sort(ordered_players_.begin(), ordered_players_.end(),
-                   [&](const TracePlayer* a, const TracePlayer* b) {
-                     return nearest_nodes[GetCityIndex(*a)] < nearest_nodes[GetCityIndex(*b)];
-                   });
+  std::ranges::stable_sort(ordered_players_, {}, [&](const TracePlayer* player) {
+    return std::pair(nearest_nodes_[GetCityIndex(*player)], GetMinDelay(*player));
+  });
+}
+
+Duration RunPlan::GetMinDelay(const TracePlayer& player) const {
+  const size_t city = GetCityIndex(player);
+  return player.access_delay +
+         std::max(config_.matrix.GetDelay(city, node_cities_[nearest_nodes_[city]]),
+                  LatencyMatrix::kIntraCityDelay);
 }
 
 std::span<const TracePlayer* const> RunPlan::GetGroupPlayers(size_t group_index) const {

@@ -56,7 +56,11 @@ class RunPlan {
     return player_cities_[&player - config_.trace.players.data()];
   }
 
-  // Groups have equal sizes, and players with the same nearest site are in adjacent groups.
+  // The lowest one-way delay between `player` and any server. No fault shortens it.
+  Duration GetMinDelay(const TracePlayer& player) const;
+
+  // Groups have equal sizes. Players are ordered by their nearest site and then by its delay, so
+  // that few groups need their datagrams at once.
   std::span<const TracePlayer* const> GetGroupPlayers(size_t group_index) const;
   EndpointId GetGroupEndpoint(size_t group_index) const {
     return static_cast<EndpointId>(layout_.processes.size() + 1 + group_index);
@@ -79,6 +83,7 @@ class RunPlan {
   MuteSchedule mutes_;
   std::vector<size_t> node_cities_;
   std::vector<size_t> player_cities_;
+  std::vector<size_t> nearest_nodes_;  // For each city, an index into `node_cities_`.
   std::vector<const TracePlayer*> ordered_players_;
 };
 

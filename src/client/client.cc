@@ -4,6 +4,7 @@
 #include <cmath>
 #include <string>
 
+#include "base/prefetch.h"
 #include "base/text.h"
 #include "client/client_reporter.h"
 #include "client/join_backoff.h"
@@ -163,6 +164,11 @@ class Client::Impl {
       status.round_trip = holder->GetClock().GetRoundTrip();
     }
     return status;
+  }
+
+  void PrefetchState() const {
+    PrefetchObject(*this);
+    links_.ForEachLink(PrefetchObject<MixerLink>);
   }
 
  private:
@@ -402,5 +408,6 @@ void Client::ReceiveDatagram(TimePoint arrival, const Address& source, ByteView 
 TimePoint Client::Poll(TimePoint now) { return impl_->Poll(now); }
 void Client::Disconnect(TimePoint now) { impl_->Disconnect(now, DisconnectReason::kClosed); }
 ClientStatus Client::GetStatus() const { return impl_->GetStatus(); }
+void Client::PrefetchState() const { impl_->PrefetchState(); }
 
 }  // namespace localemix

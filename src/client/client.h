@@ -58,6 +58,8 @@ class Client : public Node {
   void Disconnect(TimePoint now);
 
   ClientStatus GetStatus() const;
+  // For a thread that drives many clients, ahead of its next call.
+  void PrefetchState() const;
 
  private:
   class Impl;

@@ -25,7 +25,7 @@ class EchoRun final : private LinkSink {
     NetworkConditions conditions(*plan);
     conditions.ApplyNodeFault(NodeId{1}, fault);
 
-    BotGroup group(*plan, 0, {DeriveClusterKeys({}).token_keys}, *this, transit,
+    BotGroup group(*plan, 0, {DeriveClusterKeys({}).token_keys, UnixTime{500'000h}}, *this, transit,
                    [&](Duration lateness) { max_lateness = std::max(max_lateness, lateness); });
     for (time_ = -plan->GetConfig().settle_time; time_ <= 10s; time_ += kStep) {
       while (uplinks_.GetNextTime() + downlink_transit < time_) {

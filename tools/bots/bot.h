@@ -32,6 +32,9 @@ class Bot : private DatagramSink, private ClientObserver {
   void RunStep(Duration time, const LinkDatagram* arrival);
   // Disconnects without sending, so that the client reports the time that awaits its certificate.
   void EndRun();
+  void PrefetchClient() const {
+    if (client_) client_->PrefetchState();
+  }
 
   // When RunStep is next needed. kNever once the bot can be destroyed.
   Duration GetNextStepTime() const { return next_step_time_; }

@@ -66,10 +66,16 @@ void BotGroup::ReceiveDatagram(const LinkDatagram& sent) {
 void BotGroup::AdvanceTo(Duration time) {
   time_ = time;
   const Duration max_horizon = GetMaxHorizon();
-  while (!visits_.empty() && visits_.top().first < time) {
+  due_bots_.clear();
+  for (; !visits_.empty() && visits_.top().first < time; visits_.pop()) {
     const auto [visit_time, index] = visits_.top();
-    visits_.pop();
-    if (slots_[index].visit_time == visit_time) VisitBot(index, max_horizon);
+    if (slots_[index].visit_time != visit_time) continue;
+    slots_[index].visit_time = kNever;
+    due_bots_.push_back(index);
+  }
+  for (size_t position = 0; position < due_bots_.size(); ++position) {
+    if (position + 1 < due_bots_.size()) slots_[due_bots_[position + 1]].PrefetchContents();
+    VisitBot(due_bots_[position], max_horizon);
   }
   if (time == context_.plan.GetSetup().end_time) {
     for (BotIndex index = 0; index < slots_.size(); ++index) {
@@ -99,6 +105,14 @@ Result<> BotGroup::AppendOutcome(RunOutcome& outcome) {
       [&](Bytes result) { outcome.evidence.shard_results.push_back(std::move(result)); });
 }
 
+void BotGroup::Slot::PrefetchContents() const {
+  if (bot) PrefetchObject(*bot);
+  for (const auto* datagrams : {&inbox, &in_flight}) {
+    for (const HeldDatagram& datagram : *datagrams)
+      PrefetchBytes(datagram.data.data(), datagram.data.size());
+  }
+}
+
 Duration BotGroup::GetMaxHorizon() const {
   const Duration end_time = context_.plan.GetSetup().end_time;
   const auto fault = std::ranges::lower_bound(faults_, time_ - kMaxFaultDelay, {}, &Fault::time);
@@ -108,11 +122,10 @@ Duration BotGroup::GetMaxHorizon() const {
 void BotGroup::VisitBot(BotIndex index, Duration max_horizon) {
   Slot& slot = slots_[index];
   if (!slot.bot) slot.bot = std::make_unique<Bot>(context_, index, scripts_[index]);
-  PrefetchObject(*slot.bot);
+  slot.bot->PrefetchClient();
   TransmitInbox(slot);
   slot.horizon = std::max(time_, std::min(time_ + slot.min_delay - transit_.downlink, max_horizon));
   const Duration event_time = RunEvents(slot);
-  slot.visit_time = kNever;
   if (event_time == kNever) {
     slot = {};
   } else {
@@ -121,7 +134,6 @@ void BotGroup::VisitBot(BotIndex index, Duration max_horizon) {
 }
 
 void BotGroup::TransmitInbox(Slot& slot) {
-  for (const HeldDatagram& sent : slot.inbox) PrefetchBytes(sent.data.data(), sent.data.size());
   for (HeldDatagram& sent : slot.inbox) {
     const auto delays =
         slot.bot->TransmitDownlink({sent.time, sent.source, context_.endpoint, sent.data});

@@ -60,6 +60,8 @@ class BotGroup {
     Duration horizon = -kNever;           // The bot has run every event before it.
     std::vector<HeldDatagram> inbox;      // With send times. The access link has yet to see them.
     std::vector<HeldDatagram> in_flight;  // With arrival times, and ordered by them.
+
+    void PrefetchContents() const;
   };
   using Visit = std::pair<Duration, BotIndex>;
 
@@ -80,6 +82,7 @@ class BotGroup {
   std::vector<BotScript> scripts_;
   std::vector<Slot> slots_;
   std::priority_queue<Visit, std::vector<Visit>, std::greater<>> visits_;
+  std::vector<BotIndex> due_bots_;
   std::vector<Bytes> spare_buffers_;
   Duration time_;
   Duration next_sweep_time_{};

@@ -47,8 +47,12 @@ void ContentCheck::AddMix(const PlayedMix& mix) {
   if (run_log_.GetMixCount() > kMaxLoggedMixesPerPair * pairs_.size()) FlushRuns();
   run_log_.AddMix(mix);
   CheckSamples(mix);
-  const ExactPoint position = LocatePlayer(listener_, mix.mix_time);
-  const GainCheck gain_check(setup_.world, listener_, mix);
+  if (!listener_motion_.Contains(mix.mix_time)) {
+    listener_motion_ = FindMotion(listener_, mix.mix_time);
+    right_axis_ = FindRightAxis(listener_, mix.mix_time);
+  }
+  const ExactPoint position = listener_motion_.GetPosition(mix.mix_time);
+  const GainCheck gain_check(setup_.world, listener_, mix, right_axis_);
   VisitPermittedFrames(mix.frames, mix.mix_time, [&](Pair& pair, const MixedFrame& frame) {
     if (!pair.motion.Contains(mix.mix_time)) pair.motion = FindMotion(*pair.speaker, mix.mix_time);
     const ExactPoint offset = pair.motion.GetPosition(mix.mix_time) - position;

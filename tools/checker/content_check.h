@@ -46,6 +46,8 @@ class ContentCheck {
   const RunSetup& setup_;
   const TracePlayer& listener_;
   ShardResult& result_;
+  Motion listener_motion_;
+  ExactPoint right_axis_;  // During `listener_motion_`.
   absl::flat_hash_map<PlayerId, uint32_t> pair_indices_;
   std::vector<Pair> pairs_;
   PlayedRunLog run_log_;

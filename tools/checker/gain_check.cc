@@ -94,11 +94,13 @@ double GetExpectedPan(double lateral_offset, double distance) {
   return kPanDepth * std::clamp(lateral_offset / std::max(distance, kMinPanDistance), -1.0, 1.0);
 }
 
-GainCheck::GainCheck(const WorldSettings& world, const TracePlayer& listener, const PlayedMix& mix)
-    : world_(world),
-      listener_(listener),
-      mix_(mix),
-      right_axis_(GetRightAxis(FindPose(listener, mix.mix_time).value_or(Pose{}))) {}
+ExactPoint FindRightAxis(const TracePlayer& player, Duration time) {
+  return GetRightAxis(FindPose(player, time).value_or(Pose{}));
+}
+
+GainCheck::GainCheck(const WorldSettings& world, const TracePlayer& listener, const PlayedMix& mix,
+                     ExactPoint right_axis)
+    : world_(world), listener_(listener), mix_(mix), right_axis_(right_axis) {}
 
 void GainCheck::CheckFrame(const TracePlayer& speaker, ExactPoint displacement,
                            const MixedFrame& frame, ViolationLog& log) const {

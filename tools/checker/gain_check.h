@@ -12,11 +12,15 @@ double GetExpectedGain(const WorldSettings& world, double distance);
 // `lateral_offset` metres to the listener's right.
 double GetExpectedPan(double lateral_offset, double distance);
 
+// The direction of the right ear of `player` at `time`. It changes only at waypoints.
+ExactPoint FindRightAxis(const TracePlayer& player, Duration time);
+
 // Checks the gains of one mix against the positions and headings that its mixer may have known.
 class GainCheck {
  public:
   // The references outlive this object.
-  GainCheck(const WorldSettings& world, const TracePlayer& listener, const PlayedMix& mix);
+  GainCheck(const WorldSettings& world, const TracePlayer& listener, const PlayedMix& mix,
+            ExactPoint right_axis);
 
   // Adds a kWrongSamples if the frame's gain or direction matches none of them. `displacement`
   // leads from the listener to the speaker at the time of the mix.

@@ -63,15 +63,13 @@ Duration BotThread::RunStep() {
 }
 
 void BotThread::SendDueUplinks() {
-  for (Duration now; (now = context_.clock.ReadTime()) >= uplinks_.GetNextTime();) {
-    const LinkDatagram uplink = uplinks_.Pop();
-    const Duration lateness = now - uplink.time;
-    if (now >= trace_origin_) quality_.RecordLateness(lateness);
+  PopDueDatagrams(context_.clock, uplinks_, [&](const LinkDatagram& uplink, Duration lateness) {
+    if (uplink.time + lateness >= trace_origin_) quality_.RecordLateness(lateness);
     // Like a full queue. Sending is half of a thread's work, and stale packets cause more of it.
-    if (lateness > EmulationQuality::kMaxLateness) continue;
+    if (lateness > EmulationQuality::kMaxLateness) return;
     sink_.Send(context_.plan.GetLayout().GetProcess(ToNodeId(uplink.destination)).listen,
                uplink.data);
-  }
+  });
   sink_.Flush();
 }
 

@@ -6,6 +6,8 @@
 #include <thread>
 
 #include "loadtest/run_clock.h"
+#include "net/udp_socket.h"
+#include "testbed/delay_queue.h"
 
 namespace localemix {
 
@@ -14,6 +16,18 @@ inline constexpr size_t kMaxBatchesPerStep = 64;
 
 // Names the calling thread, and makes its timers precise and independent of the servers' load.
 void PrioritizeThread(const char* name);
+
+// Calls `send(datagram, lateness)` for each due datagram of `queue`. The clock is read once for
+// each batch of a system call.
+template <typename Sender>
+void PopDueDatagrams(const RunClock& clock, DelayQueue& queue, const Sender& send) {
+  for (Duration now; (now = clock.ReadTime()) >= queue.GetNextTime();) {
+    for (size_t count = 0; count < kDatagramBatchSize && queue.GetNextTime() <= now; ++count) {
+      const LinkDatagram datagram = queue.Pop();
+      send(datagram, now - datagram.time);
+    }
+  }
+}
 
 // Calls a function that polls a socket and sends the datagrams that are due, every 0.25 to 0.5 ms.
 // Arrivals need not wake it: they carry kernel timestamps, and no link is faster than 0.5 ms.

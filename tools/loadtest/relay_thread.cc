@@ -50,13 +50,12 @@ Duration RelayThread::RelayDatagrams() {
   ReceiveDatagrams();
   context_.tunnel.TakeRelayBatch(thread_index_, tunnel_batch_);
   VisitBatch(tunnel_batch_, [&](const LinkDatagram& datagram) { queue_.Push(datagram); });
-  for (Duration now; (now = context_.clock.ReadTime()) >= queue_.GetNextTime();) {
-    const LinkDatagram datagram = queue_.Pop();
+  PopDueDatagrams(context_.clock, queue_, [&](const LinkDatagram& datagram, Duration lateness) {
     const ProcessLayout& server =
         context_.plan.GetLayout().GetProcess(ToNodeId(datagram.destination));
     socket_->SendDatagram(datagram.source, server.listen, datagram.data);
-    quality_.RecordLateness(now - datagram.time);
-  }
+    quality_.RecordLateness(lateness);
+  });
   socket_->Flush();
   return queue_.GetNextTime();
 }

@@ -38,9 +38,11 @@ void SimulatedServer::ControlProcess(Duration time, FaultAction action) {
   if (action == kWipe) WipeDisk();
   if (action == kDrain) HandleTermination();
   if (action == kRestart) {
-    const TimePoint previous_time = clock_.ToLocalTime(time);
-    while (std::chrono::abs(clock_.ToLocalTime(time) - previous_time) < kMinClockJump)
-      clock_ = DriftingClock(random_());
+    past_clocks_.push_back(clock_);
+    const auto is_similar = [&](const DriftingClock& past) {
+      return std::chrono::abs(clock_.ToLocalTime(time) - past.ToLocalTime(time)) < kMinClockJump;
+    };
+    while (std::ranges::any_of(past_clocks_, is_similar)) clock_ = DriftingClock(random_());
     const UnixTime wall_time = environment_.wall_origin + time - kMaxWallClockError +
                                Duration{random_() % (2 * kMaxWallClockError.count())};
     node_ = &CreateNode({wall_time - clock_.ToLocalTime(time).time_since_epoch(), random_()});

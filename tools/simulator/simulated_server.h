@@ -76,6 +76,7 @@ class SimulatedServer : protected DatagramSink {
   NodeId node_id_;
   Random random_;
   DriftingClock clock_;
+  std::vector<DriftingClock> past_clocks_;  // A bot may have seen only an earlier process.
   ServerLinkEmulator links_;
   FrameArrivalTap arrival_tap_{environment_.plan.GetConfig().seed, node_id_};
   DelayQueue inbox_;

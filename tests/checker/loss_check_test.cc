@@ -232,5 +232,28 @@ TEST_F(GlitchMetricTest, CountsGlitchesWithin100MsOnceUnderTheFirstCause) {
     EXPECT_DOUBLE_EQ(report["glitches_per_minute_by_cause"][cause], 60 / 11.94) << cause;
 }
 
+TEST_F(LossCheckTest, StalePositionExcusesOnlyTheFrameDuringWhichTheSpeakerTeleports) {
+  GetPlayer(kSpeaker).access_delay = 200ms;
+  RemoveFrames({3980ms, 4s});
+  std::vector<Waypoint>& waypoints = GetPlayer(kSpeaker).waypoints;
+  waypoints.push_back(GetPlayer(kListener).waypoints[0]);
+  waypoints.back().time = 4010ms;
+  waypoints.back().kind = MoveKind::kTeleport;
+  waypoints.back().position.y = 39;
+  EXPECT_EQ(CountAbsentFrames("stale_position"), 1);
+  EXPECT_EQ(CountAbsentFrames("none"), 1);
+}
+
+TEST_F(LossCheckTest, PreviousHolderIsOnTheRouteUntilTheSpeakerLearnsOfTheHandover) {
+  GetPlayer(kSpeaker).access_delay = 150ms;
+  MoveLease(1s, 2, kSpeaker);
+  MoveLease(4s, 1, kSpeaker);
+  FireFault(4200ms, FaultAction::kKill, 2);
+  RemoveFrames({4100ms, 4100ms});
+  EXPECT_EQ(CountAbsentFrames("none"), 0);
+  RemoveFrames({4200ms, 4200ms});
+  EXPECT_EQ(CountAbsentFrames("none"), 1);
+}
+
 }  // namespace
 }  // namespace localemix

@@ -49,6 +49,10 @@ bool HasUncertainRange(const RunFacts& facts, const PlayerFacts& speaker,
   for (const Duration time :
        FindTimes(listener.teleport_times, {capture_time, capture_time + speaker_age}))
     distance = std::max(distance, GetDistance(*speaker.trace, *listener.trace, time));
+  // A frame is sent from the position at its end, which follows a teleport during its capture.
+  const Duration send_time = capture_time + kFrameDuration;
+  if (!FindTimes(speaker.teleport_times, {capture_time, send_time}).empty())
+    distance = std::max(distance, GetDistance(*speaker.trace, *listener.trace, send_time));
   return distance + margin > facts.GetHearingRange();
 }
 

@@ -25,6 +25,9 @@ ObservedRoute::ObservedRoute(const RunFacts& facts, const PlayerFacts& speaker,
     mixer_ids_.push_back(listener.history.FindLeaseHolder(time));
     AddGateways(listener.history.FindLeaseHolder(time));
   }
+  // A speaker sends to its previous lease holder until it has learned of the handover.
+  mixer_ids_.push_back(
+      speaker.history.FindLeaseHolder(capture_time - facts.GetHolderDelay(speaker, capture_time)));
   for (const PlayerFacts* player : {&speaker, &listener}) {
     for (const NodeId id : player->history.FindSuccessors(flight_times_)) mixer_ids_.push_back(id);
   }

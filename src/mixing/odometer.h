@@ -45,6 +45,16 @@ class Odometer {
     return nullptr;
   }
 
+  // Whether the player was certainly within `distance` of `pose` less than kMaxPositionAge before
+  // `now`. The speed limit extends only the poses since `teleport_time`.
+  bool WasRecentlyWithin(const VerifiedPose& pose, float distance, TimePoint teleport_time,
+                         TimePoint now) const {
+    return std::ranges::any_of(past_poses_, [&](const VerifiedPose& past) {
+      return past.time > teleport_time + kMaxStepDuration &&
+             GetDistance(past, pose) + GetStaleMargin(past, now + kFrameDuration) < distance;
+    });
+  }
+
  private:
   static constexpr Duration kLegDuration = 250ms;
   static constexpr Duration kMaxStepDuration = 60ms;

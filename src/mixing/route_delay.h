@@ -39,13 +39,14 @@ class RouteDelay {
   }
 
   // A frame that follows a newer one was either reordered inside its block, whose interval then
-  // bounds its wait, or is a retransmission.
+  // bounds its wait, or has a later packet's pose. One long interval may be a change of route.
   void AddSendWait(const VoiceFrame& frame) {
     const TimePoint send_time = frame.pose.time;
     const Duration interval = send_time - blocks_[0].send_time;
     if (interval > kFrameDuration / 2) blocks_ = {Block{send_time, interval}, blocks_[0]};
     Duration wait = send_time - frame.capture_time - kFrameDuration;
-    if (frame.capture_time < newest_capture_time_) wait = std::min(wait, blocks_[0].interval);
+    if (frame.capture_time < newest_capture_time_)
+      wait = std::min(wait, std::min(blocks_[0].interval, blocks_[1].interval) - kFrameDuration);
     newest_capture_time_ = std::max(newest_capture_time_, frame.capture_time);
     blocks_[0].max_wait = std::max(blocks_[0].max_wait, wait);
   }

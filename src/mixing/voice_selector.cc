@@ -100,14 +100,21 @@ std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
       const VerifiedPose& pose = frame.speaker->GetPose(frame.GetFrame(), context_.now);
       distance = IsWithinDistance(pose, listener.pose, range_) ? range_ : range_ + kRoundingMargin;
     }
-    if (IsInRange(scene, column))
+    if (IsInRange(scene, column, listener))
       volumes_.volumes[column] = GetVolume(scene.segments[column], listener);
   }
   return remaining;
 }
 
-bool VoiceSelector::IsInRange(const Scene& scene, uint32_t column) const {
-  return volumes_.distances[column] + scene.ranges.stale_margins[column] <= range_;
+bool VoiceSelector::IsInRange(const Scene& scene, uint32_t column,
+                              const MixListener& listener) const {
+  const float margin = scene.ranges.stale_margins[column];
+  if (volumes_.distances[column] + margin <= range_) return true;
+  // A listener who travels with the speaker was nearer to its stale pose a moment ago.
+  return volumes_.distances[column] <= range_ &&
+         listener.odometer.WasRecentlyWithin(scene.segments[column].frame->pose,
+                                             context_.world.hearing_range - margin,
+                                             listener.teleport_time, context_.now);
 }
 
 void VoiceSelector::ReportOmissions(const Scene& scene, uint32_t column,
@@ -115,7 +122,7 @@ void VoiceSelector::ReportOmissions(const Scene& scene, uint32_t column,
   const FrameRecord& frame = *scene.segments[column].frame;
   if (frame.speaker_id == listener.settings.player_id) return;
   const Delivery delivery{listener, *frame.speaker, frame.GetFrame()};
-  if (!IsInRange(scene, column)) {
+  if (!IsInRange(scene, column, listener)) {
     ReportRangeExclusion(context_, delivery);
   } else if (IsExpired(scene.segments[column])) {
     ReportOmission(context_, delivery);

@@ -27,7 +27,7 @@ class VoiceSelector {
  private:
   // Returns the columns that may call for notices.
   std::span<const uint32_t> SetVolumes(const Scene& scene, const MixListener& listener);
-  bool IsInRange(const Scene& scene, uint32_t column) const;
+  bool IsInRange(const Scene& scene, uint32_t column, const MixListener& listener) const;
   void ReportOmissions(const Scene& scene, uint32_t column, const MixListener& listener) const;
 
   const MixContext& context_;

@@ -222,5 +222,19 @@ TEST(RangeEdgeTest, ReportsNoTimelyFrameAsLateIfItsOwnPoseIsOutOfRange) {
   EXPECT_THAT(listener.recording.notices, testing::IsEmpty());
 }
 
+TEST(RangeEdgeTest, PassengersHearEachOtherOnARouteWithStalePositions) {
+  EngineHarness harness;
+  Player& listener = harness.AddListener();
+  Player& speaker = harness.AddSpeaker({0, 2, 0});
+  listener.max_speed = speaker.max_speed = listener.pose.velocity.x = speaker.pose.velocity.x = 70;
+  speaker.get_delays = [](int) { return std::vector<Duration>{420ms}; };
+  speaker.corrupt_frame = [](VoiceFrame& frame) {
+    frame.path = {SiteId{0}};
+    frame.confirmed_sites = kAllSites;
+  };
+  harness.RunFor(2s);
+  EXPECT_GE(listener.ListHeardFrames(speaker).size(), 75U);
+}
+
 }  // namespace
 }  // namespace localemix

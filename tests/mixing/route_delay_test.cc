@@ -47,5 +47,11 @@ TEST_F(RouteDelayTest, IncludesTheWaitOfPacedFrames) {
   EXPECT_EQ(route.GetDelay(), kTransit + 600ms);
 }
 
+TEST_F(RouteDelayTest, ExcludesTheAgeOfFramesThatAFasterUplinkHasOvertaken) {
+  for (const int index : {0, 1, 2, 10}) SendFrame(index, 0ms);
+  SendFrame(3, 7 * kFrameDuration);
+  EXPECT_EQ(route.GetDelay(), kTransit);
+}
+
 }  // namespace
 }  // namespace localemix

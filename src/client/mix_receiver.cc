@@ -70,8 +70,11 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
 void MixReceiver::UpdateReorderSpan(TimePoint now, TimePoint stamp) {
   newest_stamp_ = std::max(newest_stamp_, stamp);
   if (now > reorder_time_ + kJitterConfig.reorder_memory) reorder_span_ = {};
-  // A shorter span is inside one burst of the mixer, and a longer one is a change of route.
-  if (const Duration span = newest_stamp_ - stamp; span > kSlotDuration && span <= kFrameDuration) {
+  // A shorter span is inside one burst of the mixer. Jitter causes every span up to its bound, so a
+  // sudden longer one is a change of route.
+  if (const Duration span = newest_stamp_ - stamp;
+      span > kSlotDuration && span <= std::min(reorder_span_ + kFrameDuration + kSlotDuration,
+                                               kJitterConfig.max_depth / 2)) {
     reorder_span_ = std::max(reorder_span_, span);
     reorder_time_ = now;
   }

@@ -56,7 +56,9 @@ void SpeakerEvents::CheckDelay(const SpeakerSummary& summary, Duration playout_d
 void SpeakerEvents::CorrectEstimates(Duration error, TimePoint time, ClientObserver& observer) {
   if (time > peak_.end) return;
   peak_.estimated_delay += error;
-  if (peak_.estimated_delay - reported_peak_ <= kEstimateTolerance) return;
+  if (std::chrono::abs(peak_.estimated_delay - reported_peak_) <= kEstimateTolerance ||
+      peak_.estimated_delay <= kReportThreshold)
+    return;
   reported_peak_ = reported_delay_ = peak_.estimated_delay;
   observer.OnNotice(peak_);
 }

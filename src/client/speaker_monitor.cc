@@ -37,6 +37,14 @@ void SpeakerMonitor::ObserveMix(const ReceivedEmission& emission, TimePoint play
   } else if (emission.fencing_token > crowd_token_) {
     CloseAllRuns(play_time, emission.fencing_token, emission.mixer_start);
   }
+  // A crowded mix does not list consecutive frames, so only its own clock shows a correction.
+  const Duration offset = emission.local_start - emission.mixer_start;
+  const Duration offset_step = offset - std::exchange(clock_offset_, offset);
+  if (emission.mix->IsCrowded() && emission.fencing_token == playout_.fencing_token &&
+      std::chrono::abs(offset_step) > kPlayoutTolerance) {
+    for (Speaker& speaker : speakers_.GetEntries())
+      speaker.events.CorrectEstimates(-offset_step, play_time, observer_);
+  }
   speakers_.PrefetchEntries(emission.mix->speakers);
   TrackPlayoutDelay(emission, play_time);
   const Duration delay = play_time - emission.local_start;

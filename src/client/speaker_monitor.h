@@ -68,6 +68,7 @@ class SpeakerMonitor {
   PlayerTable<Speaker> speakers_;
   uint32_t over_budget_count_ = 0;
   Playout playout_;
+  Duration clock_offset_{};   // From the last mix's clock to the client's.
   Duration checked_delay_{};  // The last playout delay that was compared with every run.
   std::vector<Playout> past_playouts_;
 

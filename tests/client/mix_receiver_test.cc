@@ -84,5 +84,18 @@ TEST_F(MixReceiverTest, WaitsThroughAStallForAnOvertakenMixOnlyOnALinkThatReorde
   EXPECT_FALSE(receive_overtaken_mix(160ms));
 }
 
+TEST_F(MixReceiverTest, WaitsForAMixThatAsManySuccessorsOvertakeAsBefore) {
+  const auto receive_overtaken_mix = [&](int successor_count, Duration stall) {
+    const TimePoint stamp = (now_ += kFrameDuration) - 10ms;
+    const uint32_t sequence = sequence_++;
+    for (int index = 0; index < successor_count; ++index) ReceiveMix(0ms, 0ms);
+    receiver_.Poll(now_ += stall);
+    ReceivePacket(sequence, stamp, 0ms, 0ms);
+    return std::ranges::count(played_sequences_, sequence) == 1;
+  };
+  for (const int successor_count : {1, 2, 3}) receive_overtaken_mix(successor_count, 1ms);
+  EXPECT_TRUE(receive_overtaken_mix(3, 60ms));
+}
+
 }  // namespace
 }  // namespace localemix

@@ -162,5 +162,15 @@ TEST_F(SpeakerMonitorTest, ReportsThePeakAgainAfterAClockCorrectionButNotAfterAP
   EXPECT_THAT(estimates, ElementsAre(Pair(1, 265ms), Pair(1, 255ms)));
 }
 
+TEST_F(SpeakerMonitorTest, LowersThePeakAfterAClockCorrection) {
+  is_crowded = false;
+  for (const auto& [index, age, playout_delay] : {std::tuple(0, 150ms, 35ms), {2, 138ms, 0ms}}) {
+    ReceivedEmission emission = MakeEmission(index);
+    emission.mix->speakers = {MakeChange(1, age)};
+    monitor.ObserveMix(emission, GetStart(index) + playout_delay);
+  }
+  EXPECT_THAT(estimates, ElementsAre(Pair(1, 190ms), Pair(1, 178ms)));
+}
+
 }  // namespace
 }  // namespace localemix

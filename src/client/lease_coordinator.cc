@@ -97,8 +97,9 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
       now, {FindHolder(), plan_.standby, evacuated_mixer_, needs_grant, IsJoining(now)});
   if (standby != nullptr) {
     // As a listener it subscribes, so that its first mix is complete.
-    const bool may_take_over =
-        (is_recovering_ && !session_.IsThrottled(now)) || selector_.IsFailingRepeatedly(now);
+    const bool may_take_over = ((is_recovering_ || (session_.is_distant && IsJoining(now))) &&
+                                !session_.IsThrottled(now)) ||
+                               selector_.IsFailingRepeatedly(now);
     links_.RequestRole(*standby,
                        may_take_over ? AttachmentRole::kListener : AttachmentRole::kStandby);
   }
@@ -337,6 +338,8 @@ void LeaseCoordinator::AdvanceHandover(TimePoint now) {
     return;
   }
   if (!successor_.Matches(*target)) {
+    // A failover would have to wait for this lease too, and a join has no time left for that.
+    if (IsJoining(now) && session_.is_distant && plan_.evacuation == Evacuation::kNone) return;
     successor_ = {target->GetConnectionId(), target->GetMixer().id,
                   grantor_.IssueConditionalToken(target->GetGrantee())};
     target->RequestPacket();

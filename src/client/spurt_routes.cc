@@ -17,7 +17,10 @@ void SpurtRoutes::DeferNewUplinks(uint8_t spurt_index, VoiceTargets& targets) {
     if (spurt_index == 0) first_frame_sites_ |= site;
     const Duration extra_round_trip =
         std::max(first_frame_round_trip_ - target.link->GetRoundTrip(), 0us);
-    const Duration max_saving = (extra_round_trip + kClientTiming.max_backbone_round_trip) / 2;
+    // A delay at the holder itself lengthens the way there and the way on.
+    const Duration max_saving =
+        std::max((extra_round_trip + kClientTiming.max_backbone_round_trip) / 2,
+                 first_frame_round_trip_ + 2 * kFrameDuration);
     if (target.destinations == kAllSites || (first_frame_sites_ & site) != 0 ||
         spurt_index * kFrameDuration >= max_saving)
       targets.push_back(target);

@@ -93,8 +93,8 @@ class Client::Impl {
     const uint8_t spurt_index = spurts_.AddFrame(sequence);
     const VoiceTargets targets = coordinator_.SelectVoiceTargets(now, spurt_index);
     for (const VoiceTarget& target : targets) {
-      target.link->QueueVoice(
-          now, {sequence, spurt_index, now - capture_time, target.destinations, payload});
+      target.link->QueueVoice(now, {sequence, spurt_index, now - capture_time, target.destinations,
+                                    payload, spurts_.GetPauseLength()});
       SendUplink(now, *target.link);
     }
     return static_cast<int>(targets.size());

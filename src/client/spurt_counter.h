@@ -11,17 +11,25 @@ class SpurtCounter {
  public:
   // Returns the frame's `spurt_index`.
   uint8_t AddFrame(uint32_t sequence) {
-    spurt_index_ = sequence == next_sequence_ ? std::min(spurt_index_ + 1, UINT8_MAX) : 0;
+    const uint32_t distance = next_sequence_ ? sequence - *next_sequence_ : UINT8_MAX;
+    const bool starts_spurt = std::exchange(has_ended_, false) || distance > 0;
+    if (starts_spurt) pause_length_ = static_cast<uint8_t>(std::min<uint32_t>(distance, UINT8_MAX));
+    spurt_index_ = starts_spurt ? 0 : std::min(spurt_index_ + 1, UINT8_MAX);
     next_sequence_ = sequence + 1;
     return static_cast<uint8_t>(spurt_index_);
   }
 
+  // As in UplinkVoice, for the last frame.
+  uint8_t GetPauseLength() const { return pause_length_; }
+
   // Call for a teleport, because listeners at the new position have missed none of the spurt.
-  void EndSpurt() { next_sequence_.reset(); }
+  void EndSpurt() { has_ended_ = true; }
 
  private:
   std::optional<uint32_t> next_sequence_;
   int spurt_index_ = 0;
+  uint8_t pause_length_ = UINT8_MAX;
+  bool has_ended_ = false;
 };
 
 }  // namespace localemix

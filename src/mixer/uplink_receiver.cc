@@ -221,8 +221,14 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment,
     if (attachment.IsAdmitted()) attachment.suppressed_sequence = voice.sequence;
     return;
   }
-  // The lease holder forwards its own copy, which is dated correctly.
-  if (voice.destinations != kAllSites && attachment.IsOffsetUncertain(arrival)) return;
+  // The lease holder forwards its own copy, which is dated correctly. That copy is too late once
+  // listeners play the spurt from this faster route.
+  const auto precedes_in_spurt = [&](std::optional<uint32_t> sequence) {
+    return sequence && voice.sequence - *sequence <= voice.spurt_index;
+  };
+  if (voice.destinations != kAllSites && attachment.IsOffsetUncertain(arrival) &&
+      std::ranges::none_of(attachment.voice_sequences, precedes_in_spurt))
+    return;
   auto& recent_sequence =
       attachment.voice_sequences[voice.sequence % attachment.voice_sequences.size()];
   if (std::exchange(recent_sequence, voice.sequence) == voice.sequence) return;
@@ -256,8 +262,12 @@ void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment,
     logged_frame.spurt_index = std::min<int64_t>(
         frame.spurt_index,
         (holder_duration + (send_time - frame.capture_time)) / kFrameDuration + 1);
+    const bool owns_previous_spurt = logged_frame.spurt_index == voice.spurt_index &&
+                                     (!attachment.suppressed_sequence ||
+                                      suppressed_distance > 2 * (kUplinkTimeout / kFrameDuration));
     context_.router.LogFrame(context_.now, logged_frame,
-                             clock.ToLocalInterval({remote_capture_time, remote_capture_time}));
+                             clock.ToLocalInterval({remote_capture_time, remote_capture_time}),
+                             owns_previous_spurt ? voice.pause_length : UINT8_MAX);
   }
   if (voice.payload.empty()) return;
   frame.payload = voice.payload;

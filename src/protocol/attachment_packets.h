@@ -58,7 +58,10 @@ struct UplinkVoice {
   Duration age{};  // From the capture of the first sample until the packet's stamp.
   SiteMask destinations = kAllSites;
   ByteView payload;  // Empty in a repeat that is too late to be played.
-  LOCALEMIX_FIELDS(sequence, spurt_index, age, destinations, payload)
+  // The sequences without a frame before this talk spurt, at most 255. It shows where the previous
+  // spurt ended.
+  uint8_t pause_length = UINT8_MAX;
+  LOCALEMIX_FIELDS(sequence, spurt_index, age, destinations, payload, pause_length)
 };
 
 struct Uplink {

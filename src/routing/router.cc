@@ -208,8 +208,9 @@ void Router::PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask d
   impl_->forwarder_.ForwardFrame(arrival, frame, subscribers, destinations);
 }
 
-void Router::LogFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture) {
-  impl_->watermarks_.AddFrame(now, frame, capture,
+void Router::LogFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture,
+                      uint8_t pause_length) {
+  impl_->watermarks_.AddFrame(now, frame, capture, pause_length,
                               std::bind_front(&Impl::FindSubscribers, impl_.get(), now));
 }
 

@@ -73,7 +73,8 @@ class Router {
   // `frame.path` holds this site.
   void PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask destinations);
   // Both add to the next watermarks. See WatermarkSender::AddFrame and AddUplinkGap.
-  void LogFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture);
+  void LogFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture,
+                uint8_t pause_length = UINT8_MAX);
   void LogUplinkGap(TimePoint now, const VerifiedPose& pose, TimeInterval captures);
 
   // Call before PeerNetwork::Poll. Returns when it is next needed.

@@ -20,15 +20,16 @@ void WatermarkSender::Entry::AddRecipients(std::span<const NodeId> mixers) {
 }
 
 void WatermarkSender::AddFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture,
-                               SubscriberLookup find_subscribers) {
+                               uint8_t pause_length, SubscriberLookup find_subscribers) {
   const auto [found, is_new_stream] = streams_.try_emplace({frame.speaker_id, frame.stream_id});
   Stream& stream = found->second;
   const int32_t distance =
       is_new_stream ? INT32_MAX : SubtractSequences(frame.sequence, stream.last_sequence);
   if (distance <= 0 && distance >= -stream.last_spurt_index) return;
-  if (distance > 1 && distance <= kUplinkTimeout / kFrameDuration + 1)
-    AddDepartureGap(now, stream, frame, capture);
-
+  const int spurt_distance = frame.spurt_index + pause_length + 1;
+  if (distance > spurt_distance && !is_new_stream &&
+      spurt_distance <= kUplinkTimeout / kFrameDuration)
+    AddSpurtEnd(now, stream, frame, capture, spurt_distance);
   // An uplink gap, or the speaker's previous mixer, accounts for the frames before the timeout.
   const int missing_count =
       std::min({int{frame.spurt_index}, static_cast<int>(kUplinkTimeout / kFrameDuration),
@@ -61,24 +62,23 @@ void WatermarkSender::AddFrame(TimePoint now, const VoiceFrame& frame, TimeInter
   if (distance > 0) stream = {entry, frame.sequence, frame.spurt_index, frame.pose};
 }
 
-// A teleport starts a new spurt, so `frame` does not reveal whether its predecessors were lost.
-void WatermarkSender::AddDepartureGap(TimePoint now, const Stream& stream, const VoiceFrame& frame,
-                                      TimeInterval capture) {
+void WatermarkSender::AddSpurtEnd(TimePoint now, const Stream& stream, const VoiceFrame& frame,
+                                  TimeInterval capture, int spurt_distance) {
   const VerifiedPose& pose = stream.last_pose;
-  const float max_travel = pose.max_speed * ToSeconds(frame.pose.time - pose.time + kFrameDuration);
-  if (pose.instance == frame.pose.instance &&
-      GetLength(frame.pose.pose.position - pose.pose.position) <= max_travel)
-    return;
-  const int count = SubtractSequences(frame.sequence, stream.last_sequence) - 1;
+  const uint32_t last_sequence = frame.sequence - spurt_distance;
+  const int missing_count = SubtractSequences(last_sequence, stream.last_sequence);
+  // After a longer gap, the speaker has had an uplink gap or another mixer.
+  if (missing_count > kUplinkTimeout / kFrameDuration) return;
   AppendEntry(now,
               {.speaker_id = frame.speaker_id,
                .stream_id = frame.stream_id,
                .first_sequence = stream.last_sequence + 1,
-               .frame_count = static_cast<uint8_t>(count),
+               .frame_count = static_cast<uint8_t>(missing_count),
                .instance = pose.instance,
                .position = pose.pose.position,
-               .captures = {capture.start - count * kFrameDuration, capture.end - kFrameDuration},
-               .radius = max_travel})
+               .captures = {capture.start - (spurt_distance + missing_count - 1) * kFrameDuration,
+                            capture.end - spurt_distance * kFrameDuration},
+               .radius = pose.max_speed * ToSeconds((missing_count + 1) * kFrameDuration)})
       .is_joining = frame.is_joining;
 }
 

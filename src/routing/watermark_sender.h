@@ -19,10 +19,10 @@ class WatermarkSender {
   using SubscriberLookup = absl::FunctionRef<std::span<const NodeId>(const CellAddress&)>;
   using RecordOutput = absl::FunctionRef<void(NodeId, WatermarkRecord)>;
 
-  // Logs `frame` and the recent frames of its talk spurt that have not arrived. `capture` contains
-  // its capture time. Accepts duplicates and any order. Frames up to one with `is_joining` are
-  // never listed.
-  void AddFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture,
+  // Logs `frame` and the recent frames before it that have not arrived. `capture` contains its
+  // capture time, and `pause_length` is as in UplinkVoice. Accepts duplicates and any order. Frames
+  // up to one with `is_joining` are never listed.
+  void AddFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture, uint8_t pause_length,
                 SubscriberLookup find_subscribers);
   // A speaker at `pose` may have captured frames in `captures` that have not arrived.
   void AddUplinkGap(TimePoint now, const VerifiedPose& pose, TimeInterval captures);
@@ -62,8 +62,9 @@ class WatermarkSender {
   };
 
   Entry& AppendEntry(TimePoint now, const PublishedRun& run);
-  void AddDepartureGap(TimePoint now, const Stream& stream, const VoiceFrame& frame,
-                       TimeInterval capture);
+  // Logs the missing end of the previous talk spurt, `spurt_distance` sequences before `frame`.
+  void AddSpurtEnd(TimePoint now, const Stream& stream, const VoiceFrame& frame,
+                   TimeInterval capture, int spurt_distance);
   void RemoveExpiredEntries(TimePoint now);
   void ListEntry(Entry& entry);
 

@@ -31,7 +31,8 @@ class CompletenessTest : public testing::Test {
                              .sequence = sequence_,
                              .pose = {.pose = {kListenerPosition + Vector3{distance, 0, 0}}}};
       const TimePoint time = capture_time + kSourceClockOffset;
-      source_.AddFrame(time, frame, {time, time}, [&](const CellAddress&) { return subscribers_; });
+      source_.AddFrame(time, frame, {time, time}, UINT8_MAX,
+                       [&](const CellAddress&) { return subscribers_; });
       if (index < released_count) tracker_.AddFrame(now_, frame.speaker_id, 0, sequence_);
     }
     RunFor(kFrameDuration);
@@ -158,7 +159,8 @@ TEST_F(CompletenessTest, ExcludesUplinkLossOfASpeakerWhoMayHaveBeenInRange) {
   VoiceFrame frame{.sequence = sequence_, .pose = MakePose(42, time)};
   frame.capture_time = time;
   frame.spurt_index = 20;
-  source_.AddFrame(time, frame, {time, time}, [&](const CellAddress&) { return subscribers_; });
+  source_.AddFrame(time, frame, {time, time}, UINT8_MAX,
+                   [&](const CellAddress&) { return subscribers_; });
   RunFor(2s);
   time = now_ + kSourceClockOffset;
   source_.AddUplinkGap(time, MakePose(42, time - kUplinkTimeout), {time - kUplinkTimeout, time});

@@ -281,5 +281,34 @@ TEST_F(CompletenessTest, FramesThatATeleportOvertakesKeepTheirPoseTimes) {
   EXPECT_GE(listener_.CountHeardFrames(speaker_), 2U);
 }
 
+TEST_F(CompletenessTest, LostEndOfASpurtIsReportedAlthoughTheNextSpurtReplacesItsRepeats) {
+  speaker_.is_talking = true;
+  RunFor(1s);
+  link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+    if (source == speaker_.GetAddress()) link.loss_probability = 1;
+  };
+  RunFor(kFrameDuration);
+  speaker_.is_talking = false;
+  RunFor(2 * kFrameDuration);
+  speaker_.is_talking = true;
+  const size_t frame_count = speaker_.capture_times.size();
+  ASSERT_TRUE(network_.RunUntil([&] { return speaker_.capture_times.size() > frame_count; }, 1s));
+  link_override_ = nullptr;
+  TalkFor(speaker_, 3s);
+  ASSERT_GT(listener_.CountMissedFrames(speaker_), 0U);
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+}
+
+TEST_F(CompletenessTest, PauseBeforeTheSpeakersTeleportCausesNoNotice) {
+  listener_.notices.clear();
+  speaker_.is_talking = true;
+  RunFor(1s);
+  speaker_.is_talking = false;
+  RunFor(300ms);
+  TeleportPlayer(speaker_, {500, 0, 0});
+  TalkFor(speaker_, 3s);
+  EXPECT_THAT(listener_.notices, IsEmpty());
+}
+
 }  // namespace
 }  // namespace localemix

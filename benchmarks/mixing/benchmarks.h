@@ -24,7 +24,6 @@ struct EngineWorkload {
   float side_length = 20;   // Metres.
   size_t mixer_count = 1;   // The engine gets every speaker, and this fraction of the listeners.
   int route_ms = 0;         // About 110 yields 10 ms mixes.
-  size_t worker_count = 1;
   int seconds = 3;
 };
 

@@ -8,8 +8,8 @@
 #include "benchmarks/mixing/benchmarks.h"
 #include "codec/tagged_codec.h"
 #include "mixing/mix_encoder.h"
+#include "mixing/shared_frame_cache.h"
 #include "mixing/timeline.h"
-#include "net/thread_pool.h"
 
 namespace localemix {
 namespace {
@@ -22,15 +22,15 @@ class EncodingOutput final : public MixOutput {
   EncodingOutput(const MixEngineConfig& config, size_t player_count)
       : config_(config), encoders_(player_count) {}
 
-  void EmitMix(size_t, ListenerIndex listener, const RenderedMix& mix) override {
+  void EmitMix(ListenerIndex listener, const RenderedMix& mix) override {
     std::array<uint8_t, kMaxMixPayloadSize> payload;
     encoders_[listener].EncodeMix(config_, mix.samples, payload);
   }
-  bool ConfirmLastMix(size_t, ListenerIndex) override { return true; }
+  bool ConfirmLastMix(ListenerIndex) override { return true; }
   void EmitCrowdUpdate(ListenerIndex, CrowdUpdate&) override {}
   void ReportOmission(ListenerIndex, TimeInterval, NoticeReason) override {}
   void ReportRelease(PlayerId, uint16_t, uint32_t) override {}
-  void FinishBatch(size_t) override {}
+  void FinishBatch() override {}
 
  private:
   MixEngineConfig config_;
@@ -104,9 +104,9 @@ double GetHeapKibibytes() {
 
 void RunEngineBenchmark(const SpeechClips& speech, const MixEngineConfig& config,
                         const EngineWorkload& workload) {
-  ThreadPool workers(workload.worker_count);
   EncodingOutput output(config, workload.group_count * workload.group_size);
-  MixEngine engine(config, workers, output);
+  SharedFrameCache frame_cache;
+  MixEngine engine(config, output, frame_cache);
   const double idle_kibibytes = GetHeapKibibytes();
   EngineDriver driver(speech, config.codec, workload, engine);
   Slot slot = 0;

@@ -33,7 +33,6 @@ void AddWorkloadOptions(CLI::App& app, EngineWorkload& workload) {
   add_option("--side", workload.side_length, "Side of each group's square, in metres");
   add_option("--mixers", workload.mixer_count, "Mixers that share the listeners; one is run");
   add_option("--route-ms", workload.route_ms, "Network delay of every pair");
-  add_option("--workers", workload.worker_count, "Threads");
   add_option("--seconds", workload.seconds, "Audio to mix");
 }
 

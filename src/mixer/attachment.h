@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "base/rate_limiter.h"
+#include "base/worker_pool.h"
 #include "completeness/listener_completeness.h"
 #include "jitter/delay_estimator.h"
 #include "lease/lease_holder.h"

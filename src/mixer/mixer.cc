@@ -176,12 +176,12 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     context_.attachments.GetAttachment(listener).emission.completeness.AddGap(captures, reason);
   }
 
-  void EmitMix(size_t worker_index, ListenerIndex listener, const RenderedMix& mix) override {
-    sender_.QueueMix(worker_index, context_.attachments.GetAttachment(listener), mix);
+  void EmitMix(ListenerIndex listener, const RenderedMix& mix) override {
+    sender_.QueueMix(0, context_.attachments.GetAttachment(listener), mix);
   }
 
-  bool ConfirmLastMix(size_t worker_index, ListenerIndex listener) override {
-    return sender_.ConfirmLastMix(worker_index, context_.attachments.GetAttachment(listener));
+  bool ConfirmLastMix(ListenerIndex listener) override {
+    return sender_.ConfirmLastMix(0, context_.attachments.GetAttachment(listener));
   }
 
   void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) override {
@@ -190,7 +190,7 @@ class Mixer::Impl : private RouterOutput, private MixOutput {
     attachment.emission.stream.crowd_updates.AddUpdate(update, attachment.link.GetControlChannel());
   }
 
-  void FinishBatch(size_t worker_index) override { sender_.PostPackets(worker_index); }
+  void FinishBatch() override { sender_.PostPackets(0); }
 
   void ApplyMap() {
     const LocaleMap& map = context_.GetMap();

@@ -9,6 +9,7 @@
 #include "mixer/mixer.h"
 #include "mixer/mixer_roster.h"
 #include "mixer/read_progress.h"
+#include "mixing/shared_frame_cache.h"
 
 namespace localemix {
 
@@ -25,7 +26,7 @@ struct MixerContext {
                 workers, sinks),
         follower(config.controllers, network, epoch_store, random(), *config.map_task_runner),
         router(config.node_id, network, router_output),
-        engine(config.engine, workers, mix_output) {}
+        engine(config.engine, mix_output, frame_cache) {}
 
   MapCitation CiteMap() const { return {GetMap().GetEpoch(), GetMap().GetDigest(), now}; }
   UnixTime GetUnixTime() const { return config.clock_origin + now.time_since_epoch(); }
@@ -61,6 +62,7 @@ struct MixerContext {
   MapFollower follower;
   CompletenessTracker tracker;
   Router router;
+  SharedFrameCache frame_cache;
   MixEngine engine;
   AttachmentTable attachments;
   MixerRoster roster;

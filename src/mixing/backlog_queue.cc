@@ -7,8 +7,8 @@ namespace {
 
 using State = MixListener::State;
 
-// The pairs of a speaker and a resuming listener that one worker takes on in one Poll.
-constexpr size_t kBacklogPairsPerWorker = 2000;
+// The pairs of a speaker and a resuming listener that one Poll processes.
+constexpr size_t kBacklogPairsPerPoll = 2000;
 // Under overload, a queue that is longer than this many Polls gets only one frame of each backlog.
 constexpr size_t kMaxBacklogPolls = 8;
 constexpr Duration kMaxDroppedPause = 550ms;  // The jitter buffers still hold all of its frames.
@@ -17,23 +17,22 @@ constexpr Duration kMaxDroppedPause = 550ms;  // The jitter buffers still hold a
 
 void BacklogQueue::MixBacklogs() {
   const size_t speaker_count = context_.speakers.GetActiveSpeakers().size();
-  const size_t max_count =
-      batch_mixers_.size() * (1 + kBacklogPairsPerWorker / (speaker_count + 1));
+  const size_t max_count = 1 + kBacklogPairsPerPoll / (speaker_count + 1);
   const bool is_congested =
       resumptions_.size() > kMaxBacklogPolls * max_count && context_.limits.IsRefusing();
   if (is_congested) DropShortBacklogs();
   const std::span batch = std::span(resumptions_).first(std::min(resumptions_.size(), max_count));
   PrepareBacklogs(batch, is_congested ? context_.slot - kSlotsPerFrame + 1 : kDistantPastSlot);
-  workers_.RunTasks(batch.size(), [&](size_t index, size_t worker_index) {
-    if (batch[index].backlog.IsEmpty()) return;
-    MixListener* listener = batch[index].listener;
-    listener->window = batch[index].first_window;
+  for (const Resumption& entry : batch) {
+    if (entry.backlog.IsEmpty()) continue;
+    MixListener* listener = entry.listener;
+    listener->window = entry.first_window;
     while (listener->window.slot <= context_.slot) {
-      batch_mixers_[worker_index].MixListeners({&listener, 1});
+      batch_mixer_.MixListeners({&listener, 1});
       listener->window = scheduler_.GetNextWindow(*listener);
     }
-    context_.output.FinishBatch(worker_index);
-  });
+  }
+  context_.output.FinishBatch();
   for (const Resumption& entry : batch) {
     if (!entry.backlog.IsEmpty()) scheduler_.AddLoad(entry.first_window, -1);
     scheduler_.SetState(*entry.listener,
@@ -61,8 +60,7 @@ void BacklogQueue::DropShortBacklogs() {
 
 // Collects and decodes the backlogs, from `min_slot` at the earliest.
 void BacklogQueue::PrepareBacklogs(std::span<Resumption> batch, Slot min_slot) {
-  workers_.RunTasks(batch.size(), [&](size_t index, size_t) {
-    Resumption& entry = batch[index];
+  for (Resumption& entry : batch) {
     // If a lack of time has let the lease lapse, the listener's earlier mixes were late already.
     const bool has_lapsed_under_load =
         context_.limits.is_economizing && entry.listener->paused_slot;
@@ -72,7 +70,7 @@ void BacklogQueue::PrepareBacklogs(std::span<Resumption> batch, Slot min_slot) {
     const Slot first_slot = std::max({min_slot, CeilToSlot(context_.now - max_backlog),
                                       entry.listener->timeline_end - kSlotsPerFrame + 1});
     entry.backlog = CollectBacklog(context_, *entry.listener, first_slot);
-  });
+  }
   for (Resumption& entry : batch) {
     const Backlog& backlog = entry.backlog;
     if (backlog.IsEmpty()) continue;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <vector>
 
 #include "mixing/batch_mixer.h"
@@ -13,14 +12,12 @@ namespace localemix {
 // The listeners who resume after a handover or a pause, and first get the frames that they missed.
 class BacklogQueue {
  public:
-  // `batch_mixers` has one element for each worker.
-  BacklogQueue(const MixContext& context, WorkerPool& workers, ListenerScheduler& scheduler,
-               DecodeQueue& decode_queue, std::deque<BatchMixer>& batch_mixers)
+  BacklogQueue(const MixContext& context, ListenerScheduler& scheduler, DecodeQueue& decode_queue,
+               BatchMixer& batch_mixer)
       : context_(context),
-        workers_(workers),
         scheduler_(scheduler),
         decode_queue_(decode_queue),
-        batch_mixers_(batch_mixers) {}
+        batch_mixer_(batch_mixer) {}
 
   bool IsEmpty() const { return resumptions_.empty(); }
   void AddListener(MixListener& listener, Duration max_backlog) {
@@ -44,10 +41,9 @@ class BacklogQueue {
   void PrepareBacklogs(std::span<Resumption> batch, Slot min_slot);
 
   const MixContext& context_;
-  WorkerPool& workers_;
   ListenerScheduler& scheduler_;
   DecodeQueue& decode_queue_;
-  std::deque<BatchMixer>& batch_mixers_;
+  BatchMixer& batch_mixer_;
   std::vector<Resumption> resumptions_;
 };
 

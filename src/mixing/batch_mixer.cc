@@ -20,9 +20,8 @@ TimePoint FindOldestPositionTime(const Scene& scene, std::span<const uint32_t> c
 
 }  // namespace
 
-BatchMixer::BatchMixer(const MixContext& context, const SharedSegments& shared, size_t worker_index)
+BatchMixer::BatchMixer(const MixContext& context, const SharedSegments& shared)
     : context_(context),
-      worker_index_(worker_index),
       scene_builder_(context, shared),
       channels_(2 * kGroupSize * kFrameSamples),
       ramps_(2 * kGroupSize * kFrameSamples),
@@ -165,7 +164,7 @@ void BatchMixer::EmitMix(PendingMix& pending, const float* left, const float* ri
   ++counters_.encoded_mixes;
   counters_.encoded_slots += listener.window.length;
   if (context_.limits.is_narrowband) counters_.narrowband_slots += listener.window.length;
-  context_.output.EmitMix(worker_index_, listener.index,
+  context_.output.EmitMix(listener.index,
                           {pending.mix, samples, pending.manifest, pending.oldest_capture_time,
                            pending.oldest_position_time, context_.limits.is_narrowband});
 }

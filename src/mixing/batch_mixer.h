@@ -8,19 +8,19 @@
 
 namespace localemix {
 
-// One worker's pipeline: scene, gains, kernel, ear cues and limiter.
+// The mixing pipeline: scene, gains, kernel, ear cues and limiter.
 class BatchMixer {
  public:
   // The listeners that share one pass of the kernel over a scene's samples.
   static constexpr size_t kGroupSize = 24;
 
-  BatchMixer(const MixContext& context, const SharedSegments& shared, size_t worker_index);
+  BatchMixer(const MixContext& context, const SharedSegments& shared);
 
   // Emits the mix of each listener's window and advances its `timeline_end`, unless the mix is
   // silent. Runs of nearby listeners with equal windows share their work.
   void MixListeners(std::span<MixListener* const> listeners);
 
-  // Adds this worker's counts to `counters`.
+  // Adds its counts to `counters`.
   void AddCounters(MixEngineCounters& counters) const;
 
  private:
@@ -48,10 +48,9 @@ class BatchMixer {
   void EmitMix(PendingMix& pending, const float* left, const float* right, size_t sample_count);
 
   const MixContext& context_;
-  size_t worker_index_;
   SceneBuilder scene_builder_;
   VoiceSelector selector_{context_};
-  MixDescriber describer_{context_, worker_index_};
+  MixDescriber describer_{context_};
   MixEngineCounters counters_;
 
   std::array<PendingMix, kGroupSize> group_;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 #include "codec/tagged_codec.h"
 
@@ -38,18 +37,9 @@ void FrameDecoder::DecodeLastFrames(const JitterBuffer& buffer, size_t frame_cou
   }
   for (; pending_count_ > 0; --pending_count_) {
     const BufferedFrame& frame = buffer.GetFrames()[buffer.GetReleasedCount() - pending_count_];
-    const bool is_early = std::exchange(early_sequence_, std::nullopt) == frame.sequence;
-    const bool is_valid = is_early ? is_early_frame_valid_ : DecodeNextFrame(frame);
-    ++(is_valid ? counts.decoded_frames : counts.invalid_frames);
+    ++(DecodeNextFrame(frame) ? counts.decoded_frames : counts.invalid_frames);
     AdvanceRing();
   }
-}
-
-bool FrameDecoder::ReserveEarlyFrame(uint32_t sequence) {
-  if (!IsUpToDate() || decoded_count_ == 0 || early_sequence_) return false;
-  early_sequence_ = sequence;
-  if (decoded_count_ == capacity_) --decoded_count_;
-  return true;
 }
 
 void FrameDecoder::Restart(size_t frame_count) {
@@ -62,7 +52,6 @@ void FrameDecoder::Restart(size_t frame_count) {
   } else if (codec_ == Codec::kOpus) {
     opus_.emplace(1, layout_.sample_rate);
   }
-  early_sequence_.reset();
   decoded_count_ = 0;
   pending_count_ = frame_count;
 }

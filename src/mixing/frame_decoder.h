@@ -35,14 +35,6 @@ class FrameDecoder {
   // Makes the samples of the last `frame_count` released frames available.
   void DecodeLastFrames(const JitterBuffer& buffer, size_t frame_count, DecodeCounts& counts);
 
-  // Reserves room for the successor of the last released frame, which is not yet due. Returns false
-  // unless that frame is decoded.
-  bool ReserveEarlyFrame(uint32_t sequence);
-  // Decodes that successor. It may run concurrently with every function but DecodeLastFrames.
-  void DecodeEarlyFrame(const BufferedFrame& frame) {
-    is_early_frame_valid_ = DecodeNextFrame(frame);
-  }
-
   // `frame_index` is that of a released frame.
   DecodedFrame FindFrame(const JitterBuffer& buffer, size_t frame_index) const {
     // Wraps around for a frame that is newer than the last decoded one.
@@ -53,7 +45,6 @@ class FrameDecoder {
   }
 
  private:
-  // Frames share no padding, because a mix reads past one while the next is being decoded.
   size_t GetOffset(size_t index) const {
     return SampleLayout::kPadding + index * (2 * SampleLayout::kPadding + frame_size_);
   }
@@ -70,9 +61,7 @@ class FrameDecoder {
   uint8_t decoded_count_ = 0;
   uint8_t capacity_ = 0;
   uint8_t last_index_ = 0;
-  bool is_early_frame_valid_ = false;
   bool is_priming_enabled_ = true;
-  std::optional<uint32_t> early_sequence_;
   std::array<uint8_t, JitterBuffer::kMaxCapacity> levels_{};
   Codec codec_;
   SampleLayout layout_;

@@ -12,7 +12,7 @@ namespace {
 
 using State = MixListener::State;
 
-// So few mixes per worker delay each other too little to be worth staggering.
+// So few mixes delay each other too little to be worth staggering.
 constexpr int kUnstaggeredMixCount = 12;
 // When a crowd with this many speakers cheers, each slot with any mix is expensive.
 constexpr size_t kMinAlignedSpeakers = 128;
@@ -84,8 +84,8 @@ MixWindow ListenerScheduler::ChooseFirstWindow(MixListener& listener, const Spea
   const bool is_marginal = length < kSlotsPerFrame;
   // Alignment is worth more imbalance to a listener with a marginal pair.
   const int mean_count = std::reduce(mix_counts_.begin(), mix_counts_.end()) / kSlotsPerFrame;
-  const int max_count = std::max<int>(kUnstaggeredMixCount * worker_count_,
-                                      mean_count + mean_count / (is_marginal ? 3 : 16) + 4);
+  const int max_count =
+      std::max<int>(kUnstaggeredMixCount, mean_count + mean_count / (is_marginal ? 3 : 16) + 4);
   int wait = ChooseFirstWait(pair, frame, length);
   // The margin must not make a fresh pose stale, which would shrink the range.
   const Slot max_fresh_wait = FloorToSlot(frame.pose.time + kStaleAge) - frame.due_slot;
@@ -142,7 +142,6 @@ Slot ListenerScheduler::FindNextSlot() const {
 std::span<MixListener* const> ListenerScheduler::SortDueListeners() {
   Bucket& bucket = buckets_[GetPhase(context_.slot)];
   sort_keys_.clear();
-  // The workers have written to each of them.
   for (const MixListener* listener : bucket) {
     PrefetchObject(listener->window);
     PrefetchObject(listener->pose);
@@ -182,7 +181,7 @@ int ListenerScheduler::ChooseLength(const MixListener& listener) const {
 // Lengths are even, so even and odd slots each have their phases: one, two or all four.
 int ListenerScheduler::AlignCrowdMix(Slot slot, int length) const {
   constexpr Slot kOddPhase = 5;
-  const size_t mixes_per_phase = kUnstaggeredMixCount * worker_count_;
+  const size_t mixes_per_phase = kUnstaggeredMixCount;
   if (context_.speakers.GetActiveSpeakers().size() < kMinAlignedSpeakers ||
       scheduled_count_ < kSlotsPerFrame || scheduled_count_ > 4 * mixes_per_phase)
     return length;

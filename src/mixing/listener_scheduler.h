@@ -15,8 +15,7 @@ class ListenerScheduler {
   // A listener's position in the grid is at most this many metres out of date.
   static constexpr float kGridTolerance = 1;
 
-  ListenerScheduler(const MixContext& context, size_t worker_count)
-      : context_(context), worker_count_(worker_count) {}
+  explicit ListenerScheduler(const MixContext& context) : context_(context) {}
 
   float GetSearchRadius() const { return context_.GetSearchRadius() + 2 * kGridTolerance; }
   void SetCellSize(float cell_size);
@@ -61,7 +60,6 @@ class ListenerScheduler {
   SpatialGrid<MixListener>& GetGrid(const MixListener& listener);
 
   const MixContext& context_;
-  size_t worker_count_;
   SpatialGrid<MixListener> silent_;
   SpatialGrid<MixListener> scheduled_;
   // Both are indexed by slot modulo 8.

@@ -7,7 +7,7 @@
 
 namespace localemix {
 
-// The state that the parts of the engine share. It does not change while workers mix.
+// The state that the parts of the engine share.
 struct MixContext {
   MixEngineConfig config;
   MixOutput& output;

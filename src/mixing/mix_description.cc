@@ -132,7 +132,7 @@ void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> col
 
 bool MixDescriber::ConfirmCrowdAges(const Job& job) const {
   MixListener& listener = job.listener;
-  const bool is_sent = context_.output.ConfirmLastMix(worker_index_, listener.index);
+  const bool is_sent = context_.output.ConfirmLastMix(listener.index);
   if (!listener.crowd_ages) return false;
   if (is_sent) {
     listener.crowd_confirmed_slot = listener.timeline_end;

@@ -9,8 +9,7 @@ namespace localemix {
 // Tells a client which frames each mix holds, so that it can report those that are over budget.
 class MixDescriber {
  public:
-  MixDescriber(const MixContext& context, size_t worker_index)
-      : context_(context), worker_index_(worker_index) {}
+  explicit MixDescriber(const MixContext& context) : context_(context) {}
 
   // Fills the fields of `mix` other than its payload, emits its CrowdUpdates, and shows the delay
   // of each summarized speaker to the listener's length policy. The listener hears `columns`. In a
@@ -33,7 +32,6 @@ class MixDescriber {
   void FlushUpdate(const Job& job);
 
   const MixContext& context_;
-  size_t worker_index_;
   // The speakers of the current crowded mix, by Speaker::active_index.
   std::vector<CompactDelay> ages_;
   std::vector<uint32_t> last_columns_;

@@ -1,13 +1,11 @@
 #include "mixing/mix_engine.h"
 
 #include <algorithm>
-#include <deque>
 
 #include "base/prefetch.h"
 #include "mixing/audience.h"
 #include "mixing/backlog_queue.h"
 #include "mixing/batch_mixer.h"
-#include "mixing/chunked_tasks.h"
 #include "mixing/decode_queue.h"
 #include "mixing/frame_inbox.h"
 #include "mixing/handover.h"
@@ -22,11 +20,8 @@ using State = MixListener::State;
 // A mixer that is behind must keep reading grants, or its leases expire while it catches up.
 constexpr Slot kMaxSlotsPerPoll = kSlotsPerFrame / 2;
 constexpr Slot kMaxCrowdSlotsPerPoll = 2;
-constexpr size_t kMinListenersPerTask = 4;
-// In a crowd, each task reads every speaker's samples, which costs as much as mixing 4 listeners.
 constexpr size_t kMinCrowdSpeakers = 512;
-constexpr size_t kMinListenersPerCrowdTask = 12;
-constexpr size_t kMinTasksPerWorker = 2;
+constexpr size_t kListenersPerBatch = 16;
 
 bool IsValidFrame(TimePoint arrival, const VoiceFrame& frame) {
   return frame.payload.size() <= kMaxVoicePayloadSize && IsFinitePose(frame.pose) &&
@@ -37,12 +32,9 @@ bool IsValidFrame(TimePoint arrival, const VoiceFrame& frame) {
 
 class MixEngine::Impl {
  public:
-  Impl(const MixEngineConfig& config, WorkerPool& workers, MixOutput& output)
-      : context_{config, output}, workers_(workers) {
+  Impl(const MixEngineConfig& config, MixOutput& output, SharedFrameCache& frame_cache)
+      : context_{config, output}, decode_queue_(context_.speakers, context_.limits, frame_cache) {
     LOCALEMIX_CHECK(config.sample_rate == kSampleRate || config.sample_rate == kSampleRate / 2);
-    for (size_t index = 0; index < workers.GetWorkerCount(); ++index) {
-      batch_mixers_.emplace_back(context_, shared_segments_, index);
-    }
   }
 
   void SetWorldSettings(const WorldSettings& settings) {
@@ -184,7 +176,7 @@ class MixEngine::Impl {
                  FindNextSlot() + (HasCrowd() ? kMaxCrowdSlotsPerPoll : kMaxSlotsPerPoll) - 1);
     for (Slot slot = FindNextSlot(); slot <= last_slot; slot = FindNextSlot()) MixSlot(slot);
     context_.slot = last_slot;
-    context_.speakers.ExpireSpeakers(now, workers_);
+    context_.speakers.ExpireSpeakers(now);
     if (!backlogs_.IsEmpty()) return now;
     return std::clamp(GetSlotTime(FindNextSlot()), now, kDistantFuture);
   }
@@ -192,7 +184,7 @@ class MixEngine::Impl {
   MixEngineCounters GetCounters() const {
     MixEngineCounters counters = counters_;
     decode_queue_.AddCounters(counters);
-    for (const BatchMixer& mixer : batch_mixers_) mixer.AddCounters(counters);
+    batch_mixer_.AddCounters(counters);
     return counters;
   }
 
@@ -204,7 +196,7 @@ class MixEngine::Impl {
 
   MixWork CountWork() const {
     MixEngineCounters counters;
-    for (const BatchMixer& mixer : batch_mixers_) mixer.AddCounters(counters);
+    batch_mixer_.AddCounters(counters);
     return {.mixed_pair_slots = counters.mixed_pair_slots,
             .refused_pair_slots = counters.refused_pair_slots,
             .crowd_slots = counters.crowd_slots,
@@ -224,7 +216,7 @@ class MixEngine::Impl {
       context_.speakers.SetSpareDelay(*speaker, FindSpareDelay(scheduler_, *speaker),
                                       context_.slot + 1);
     }
-    if (result == InsertResult::kAccepted) return decode_queue_.DecodeEarly(*speaker);
+    if (result == InsertResult::kAccepted) return;
     ++(result == InsertResult::kDuplicate ? counters_.duplicate_frames : counters_.late_frames);
   }
 
@@ -267,12 +259,6 @@ class MixEngine::Impl {
     return context_.speakers.GetActiveSpeakers().size() >= kMinCrowdSpeakers;
   }
 
-  size_t ChooseTaskSize(size_t listener_count) const {
-    const size_t share = RoundUp(listener_count, batch_mixers_.size()) / batch_mixers_.size();
-    if (HasCrowd()) return std::clamp(share, kMinListenersPerCrowdTask, BatchMixer::kGroupSize);
-    return std::clamp(share / kMinTasksPerWorker, kMinListenersPerTask, kMaxListenersPerTask);
-  }
-
   void MixSlot(Slot slot) {
     context_.slot = slot;
     for (Speaker* speaker : context_.speakers.ReleaseFrames(slot)) {
@@ -287,15 +273,15 @@ class MixEngine::Impl {
     decode_queue_.DecodeFrames();
 
     const std::span listeners = scheduler_.SortDueListeners();
-    const size_t task_size = ChooseTaskSize(listeners.size());
-    if (HasCrowd() && listeners.size() > task_size) {
+    const size_t batch_size = HasCrowd() ? BatchMixer::kGroupSize : kListenersPerBatch;
+    if (HasCrowd() && listeners.size() > batch_size) {
       shared_segments_.ResolveSpeakers(listeners[listeners.size() / 2]->window);
     }
-    RunInChunks(workers_, listeners, task_size, kListenersPerWorker,
-                [&](auto batch, size_t worker_index) {
-                  batch_mixers_[worker_index].MixListeners(batch);
-                  context_.output.FinishBatch(worker_index);
-                });
+    for (size_t first = 0; first < listeners.size(); first += batch_size) {
+      batch_mixer_.MixListeners(
+          listeners.subspan(first, std::min(batch_size, listeners.size() - first)));
+      context_.output.FinishBatch();
+    }
     shared_segments_.Invalidate();
     scheduler_.FinishSlot();
   }
@@ -319,22 +305,22 @@ class MixEngine::Impl {
   }
 
   MixContext context_;
-  WorkerPool& workers_;
   std::vector<std::unique_ptr<MixListener>> listeners_;  // By ListenerIndex.
-  ListenerScheduler scheduler_{context_, workers_.GetWorkerCount()};
-  DecodeQueue decode_queue_{context_.speakers, context_.limits, workers_};
-  SharedSegments shared_segments_{context_, workers_};
-  std::deque<BatchMixer> batch_mixers_;  // By worker.
+  ListenerScheduler scheduler_{context_};
+  DecodeQueue decode_queue_;
+  SharedSegments shared_segments_{context_};
+  BatchMixer batch_mixer_{context_, shared_segments_};
   FrameInbox inbox_;
   SlotBudget budget_;
   LagLimiter lag_limiter_;
-  BacklogQueue backlogs_{context_, workers_, scheduler_, decode_queue_, batch_mixers_};
+  BacklogQueue backlogs_{context_, scheduler_, decode_queue_, batch_mixer_};
   Slot last_unheard_slot_ = kDistantPastSlot;  // The last in which a frame was not decoded.
   MixEngineCounters counters_;
 };
 
-MixEngine::MixEngine(const MixEngineConfig& config, WorkerPool& workers, MixOutput& output)
-    : impl_(std::make_unique<Impl>(config, workers, output)) {}
+MixEngine::MixEngine(const MixEngineConfig& config, MixOutput& output,
+                     SharedFrameCache& frame_cache)
+    : impl_(std::make_unique<Impl>(config, output, frame_cache)) {}
 
 MixEngine::~MixEngine() = default;
 

@@ -4,7 +4,6 @@
 #include <span>
 #include <vector>
 
-#include "base/worker_pool.h"
 #include "protocol/clock_sync.h"
 #include "protocol/media.h"
 #include "protocol/notice.h"
@@ -12,6 +11,7 @@
 namespace localemix {
 
 class PlayingPairs;
+class SharedFrameCache;
 
 // A small, dense index that the caller picks, and may reuse after RemoveListener.
 using ListenerIndex = uint32_t;
@@ -51,16 +51,16 @@ struct RenderedMix {
   bool is_narrowband = false;               // As in LoadLimits.
 };
 
-// Receives the engine's results on worker threads. Calls for one listener never overlap.
+// Receives the engine's results.
 class MixOutput {
  public:
   virtual ~MixOutput() = default;
 
   // Silence yields no call.
-  virtual void EmitMix(size_t worker_index, ListenerIndex listener, const RenderedMix& mix) = 0;
+  virtual void EmitMix(ListenerIndex listener, const RenderedMix& mix) = 0;
   // Returns whether the listener's last mix has left. If not, the client learns none of the changes
   // in its CrowdUpdates. Precedes the updates of the next mix.
-  virtual bool ConfirmLastMix(size_t worker_index, ListenerIndex listener) = 0;
+  virtual bool ConfirmLastMix(ListenerIndex listener) = 0;
   // Precedes the mix that it describes. The receiver sets its fencing token.
   virtual void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) = 0;
   // A released frame that was captured in `captures` may be in none of the listener's mixes. May be
@@ -68,10 +68,10 @@ class MixOutput {
   virtual void ReportOmission(ListenerIndex listener, TimeInterval captures,
                               NoticeReason reason) = 0;
   // Each listener in range gets the frame in its next mix, or a refusal or omission. The engine
-  // reports nothing about a frame that it discards before this call. Called on the caller's thread.
+  // reports nothing about a frame that it discards before this call.
   virtual void ReportRelease(PlayerId speaker_id, uint16_t stream_id, uint32_t sequence) = 0;
   // Called after each small batch of mixes, so that they leave without waiting for the rest.
-  virtual void FinishBatch(size_t worker_index) = 0;
+  virtual void FinishBatch() = 0;
 };
 
 struct MixEngineCounters {
@@ -89,10 +89,10 @@ struct MixEngineCounters {
 };
 
 // Turns the voice frames that reach one mixer into a mix for each of its listeners.
-// Call it from one thread; it spreads decoding and mixing over `workers` inside Poll.
+// Not thread-safe.
 class MixEngine {
  public:
-  MixEngine(const MixEngineConfig& config, WorkerPool& workers, MixOutput& output);
+  MixEngine(const MixEngineConfig& config, MixOutput& output, SharedFrameCache& frame_cache);
   ~MixEngine();
 
   void SetWorldSettings(const WorldSettings& settings);

@@ -1,7 +1,5 @@
 #include "mixing/segment_resolver.h"
 
-#include "mixing/chunked_tasks.h"
-
 namespace localemix {
 
 void FadeIn(SampleLayout layout, float* samples) {
@@ -70,21 +68,14 @@ const float* SegmentResolver::RenderSamples(const float* frame_samples, SegmentC
 }
 
 void SharedSegments::ResolveSpeakers(const MixWindow& window) {
-  constexpr size_t kSpeakersPerTask = 64;
   window_ = window;
-  for (SegmentResolver& resolver : resolvers_) resolver.ClearSpeakers();
+  resolver_.ClearSpeakers();
   speakers_.resize(context_.speakers.GetIndexCount());
-  RunInChunks(
-      workers_, std::span(speakers_), kSpeakersPerTask, 2 * kSpeakersPerTask,
-      [&](auto chunk, size_t worker_index) {
-        for (const ResolvedSpeaker*& resolved : chunk) {
-          const FrameRecord& last = context_.speakers.GetRecord(&resolved - speakers_.data());
-          const bool is_needed =
-              last.speaker != nullptr && !FindPlainPart(last, window, context_.now);
-          resolved =
-              is_needed ? &resolvers_[worker_index].ResolveSpeaker(*last.speaker, window) : nullptr;
-        }
-      });
+  for (size_t index = 0; index < speakers_.size(); ++index) {
+    const FrameRecord& last = context_.speakers.GetRecord(index);
+    const bool is_needed = last.speaker != nullptr && !FindPlainPart(last, window, context_.now);
+    speakers_[index] = is_needed ? &resolver_.ResolveSpeaker(*last.speaker, window) : nullptr;
+  }
 }
 
 }  // namespace localemix

@@ -29,7 +29,7 @@ void FadeIn(SampleLayout layout, float* samples);
 
 // Finds the segments of a speaker whose FrameRecord does not suffice, and renders those that are
 // faded or reach the tail. That takes about 50 times as long as reading the record.
-class alignas(64) SegmentResolver {
+class SegmentResolver {
  public:
   explicit SegmentResolver(const MixContext& context) : context_(context) {}
 
@@ -60,13 +60,10 @@ inline std::optional<uint8_t> FindPlainPart(const FrameRecord& last, const MixWi
   return IsInsideFrame(*part, window) && now - last.pose.time <= kStaleAge ? part : std::nullopt;
 }
 
-// The resolved speakers of one window, which all tasks of a crowd's slot share.
+// The resolved speakers of one window, which all batches of a crowd's slot share.
 class SharedSegments {
  public:
-  SharedSegments(const MixContext& context, WorkerPool& workers)
-      : context_(context),
-        workers_(workers),
-        resolvers_(workers.GetWorkerCount(), SegmentResolver(context)) {}
+  explicit SharedSegments(const MixContext& context) : context_(context) {}
 
   // Call Invalidate before the speakers change.
   void ResolveSpeakers(const MixWindow& window);
@@ -80,8 +77,7 @@ class SharedSegments {
 
  private:
   const MixContext& context_;
-  WorkerPool& workers_;
-  std::vector<SegmentResolver> resolvers_;  // By worker.
+  SegmentResolver resolver_{context_};
   std::optional<MixWindow> window_;
   std::vector<const ResolvedSpeaker*> speakers_;
 };

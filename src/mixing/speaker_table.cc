@@ -152,7 +152,7 @@ uint32_t SpeakerTable::AllocateActiveIndex() {
   return index;
 }
 
-void SpeakerTable::ExpireSpeakers(TimePoint now, const WorkerPool& workers) {
+void SpeakerTable::ExpireSpeakers(TimePoint now) {
   const auto is_silent_for = [now](const Speaker& speaker, Duration timeout) {
     return speaker.next_due_slot == kDistantFutureSlot &&
            now - GetSlotTime(speaker.buffer.GetLastDueSlot()) > timeout;
@@ -161,8 +161,7 @@ void SpeakerTable::ExpireSpeakers(TimePoint now, const WorkerPool& workers) {
   if (now < next_free_time_) return;
   next_free_time_ = now + kHistoryTimeout / kSweepsPerTimeout;
   std::erase_if(active_, [&](Speaker* speaker) {
-    if (!is_silent_for(*speaker, kHistoryTimeout) || !workers.HasFinished(speaker->decode_job))
-      return false;
+    if (!is_silent_for(*speaker, kHistoryTimeout)) return false;
     grid_.RemoveItem(*speaker);
     free_indices_.push_back(speaker->active_index);
     records_[speaker->active_index].speaker = nullptr;

@@ -5,7 +5,6 @@
 #include <utility>
 #include <vector>
 
-#include "base/worker_pool.h"
 #include "codec/segment.h"
 #include "mixing/capture_clock.h"
 #include "mixing/frame_decoder.h"
@@ -32,7 +31,7 @@ struct Speaker {
   uint32_t active_index = 0;  // Dense and unique among the active speakers.
   FrameDecoder decoder;
   JitterBuffer buffer;
-  alignas(64) SiteDelays best_delays;  // Every worker reads it, and it rarely changes.
+  SiteDelays best_delays;
   CaptureClock clock;
   TimePoint departure_time = kDistantPast;  // The speed limit does not extend an earlier pose.
   RouteConfirmations confirmations;
@@ -41,7 +40,6 @@ struct Speaker {
   TimePoint log_time = kDistantPast;  // Of its last PastSpurt, which it must outlive.
   Slot next_due_slot = kDistantFutureSlot;
   size_t requested_frame_count = 0;  // Above 0 while it is in a DecodeQueue.
-  JobId decode_job{};                // The last background job that uses `decoder`.
   GridHandle grid_handle;
 
   // The pose that decides who hears `frame`: its own or, once that is stale, the newest one that no
@@ -91,12 +89,11 @@ class SpeakerTable {
   // Releases one frame of each speaker that is due at `slot`, and returns those speakers.
   std::span<Speaker* const> ReleaseFrames(Slot slot);
 
-  // Makes the speaker's last `frame_count` released frames ready to be mixed. Calls for different
-  // speakers may be concurrent.
+  // Makes the speaker's last `frame_count` released frames ready to be mixed.
   void DecodeFrames(Speaker& speaker, size_t frame_count, DecodeCounts& counts);
 
   // Frees the buffers of speakers who have fallen silent, and later forgets them.
-  void ExpireSpeakers(TimePoint now, const WorkerPool& workers);
+  void ExpireSpeakers(TimePoint now);
 
   // The speakers with at least one released frame. The grid has the position of the last one,
   // and Speaker::active_index as its tag.

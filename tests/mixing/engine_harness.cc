@@ -60,12 +60,9 @@ std::vector<int> Player::ListUnexplainedFrames(const Player& speaker, int count)
 }
 
 EngineHarness::Host::Host(EngineHarness& harness, Duration extra_delay)
-    : harness(harness),
-      extra_delay(extra_delay),
-      engine(harness.config_, harness.workers_, *this) {}
+    : harness(harness), extra_delay(extra_delay), engine(harness.config_, *this, frame_cache) {}
 
-void EngineHarness::Host::EmitMix(size_t /*worker_index*/, ListenerIndex listener,
-                                  const RenderedMix& rendered) {
+void EngineHarness::Host::EmitMix(ListenerIndex listener, const RenderedMix& rendered) {
   const auto& [mix, mixed_samples, manifest, oldest_capture_time, oldest_position_time,
                is_narrowband] = rendered;
   std::array<uint8_t, kMaxMixPayloadSize> buffer{};
@@ -104,7 +101,7 @@ void EngineHarness::Host::EmitMix(size_t /*worker_index*/, ListenerIndex listene
   }
 }
 
-bool EngineHarness::Host::ConfirmLastMix(size_t /*worker_index*/, ListenerIndex listener) {
+bool EngineHarness::Host::ConfirmLastMix(ListenerIndex listener) {
   return !harness.players_[listener].is_last_mix_withheld;
 }
 
@@ -125,10 +122,7 @@ void EngineHarness::Host::ReportRelease(PlayerId speaker_id, uint16_t /*stream_i
   speaker.released_frames.insert(SubtractSequences(sequence, speaker.first_sequence));
 }
 
-EngineHarness::EngineHarness(const MixEngineConfig& config, WorkerPool* workers)
-    : config_(config), workers_(workers != nullptr ? *workers : inline_workers_) {
-  AddEngine({});
-}
+EngineHarness::EngineHarness(const MixEngineConfig& config) : config_(config) { AddEngine({}); }
 
 MixEngine& EngineHarness::AddEngine(Duration extra_delay) {
   return hosts_.emplace_back(*this, extra_delay).engine;

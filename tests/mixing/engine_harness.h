@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "mixing/mix_encoder.h"
+#include "mixing/shared_frame_cache.h"
 #include "tests/codec/tone.h"
 
 namespace localemix {
@@ -76,8 +77,7 @@ struct Player {
 // the engine's previous one, or starts a frame twice or out of order.
 class EngineHarness {
  public:
-  explicit EngineHarness(const MixEngineConfig& config = {.codec = Codec::kTagged},
-                         WorkerPool* workers = nullptr);
+  explicit EngineHarness(const MixEngineConfig& config = {.codec = Codec::kTagged});
 
   // Every engine gets every frame. The first has an `extra_delay` of 0.
   MixEngine& AddEngine(Duration extra_delay);
@@ -97,16 +97,17 @@ class EngineHarness {
  private:
   struct Host : MixOutput {
     Host(EngineHarness& harness, Duration extra_delay);
-    void EmitMix(size_t worker_index, ListenerIndex listener, const RenderedMix& rendered) override;
-    bool ConfirmLastMix(size_t worker_index, ListenerIndex listener) override;
+    void EmitMix(ListenerIndex listener, const RenderedMix& rendered) override;
+    bool ConfirmLastMix(ListenerIndex listener) override;
     void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) override;
     void ReportOmission(ListenerIndex listener, TimeInterval captures,
                         NoticeReason reason) override;
     void ReportRelease(PlayerId speaker_id, uint16_t stream_id, uint32_t sequence) override;
-    void FinishBatch(size_t /*worker_index*/) override {}
+    void FinishBatch() override {}
 
     EngineHarness& harness;
     Duration extra_delay;
+    SharedFrameCache frame_cache;
     MixEngine engine;
     std::vector<TimePoint> timeline_ends;
     std::vector<MixEncoder> encoders;
@@ -120,8 +121,6 @@ class EngineHarness {
   void SendFrame(Player& player, int frame_index);
 
   MixEngineConfig config_;
-  WorkerPool inline_workers_;
-  WorkerPool& workers_;
   TimePoint now_ = kStartTime;
   std::deque<Player> players_;
   std::deque<Host> hosts_;

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
-#include "net/thread_pool.h"
 #include "tests/mixing/engine_harness.h"
 
 namespace localemix {
@@ -127,9 +126,7 @@ class CrowdTest : public testing::TestWithParam<int> {
   }
 
   Random random{static_cast<uint64_t>(GetParam())};
-  ThreadPool workers{GetParam() < 2 ? 4U : 1U};
-  EngineHarness harness{{.codec = Codec::kTagged, .sample_rate = GetParam() % 2 ? 24000 : 48000},
-                        &workers};
+  EngineHarness harness{{.codec = Codec::kTagged, .sample_rate = GetParam() % 2 ? 24000 : 48000}};
   std::vector<MixEngine*> engines;
   std::vector<Player*> players;
 };

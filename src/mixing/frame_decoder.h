@@ -1,71 +1,65 @@
 #pragma once
 
-#include <optional>
+#include <boost/circular_buffer.hpp>
 
-#include "codec/opus_codec.h"
-#include "dsp/kernel.h"
 #include "mixing/jitter_buffer.h"
+#include "mixing/shared_frame_cache.h"
 
 namespace localemix {
 
-struct DecodedFrame {
-  // 20 ms, with SampleLayout::kPadding samples of the previous frame before them. Null if the
-  // frame is not decoded.
-  const float* samples = nullptr;
-  uint8_t level = 0;  // As in SpeakerSummary.
-};
-
-struct DecodeCounts {
-  uint64_t decoded_frames = 0;
-  uint64_t invalid_frames = 0;  // Replaced with silence.
-};
-
-// Decodes the released frames of one JitterBuffer, and keeps the samples of the newest.
+// Tracks which frames of one JitterBuffer are decoded, and holds the newest of them. DecodeQueue
+// supplies the frames one at a time. The "next frame" is the one after the last decoded frame.
 class FrameDecoder {
  public:
-  FrameDecoder(Codec codec, SampleLayout layout);
-
   // Call after each JitterBuffer::ReleaseNextFrame.
   void CountReleasedFrame() { ++pending_count_; }
   bool IsUpToDate() const { return pending_count_ == 0; }
 
-  // Sets whether a start in mid-spurt first decodes some earlier frames. If not, the first few
-  // frames have wrong band energies.
-  void SetPriming(bool is_enabled) { is_priming_enabled_ = is_enabled; }
-  // Makes the samples of the last `frame_count` released frames available.
-  void DecodeLastFrames(const JitterBuffer& buffer, size_t frame_count, DecodeCounts& counts);
-
-  // `frame_index` is that of a released frame.
-  DecodedFrame FindFrame(const JitterBuffer& buffer, size_t frame_index) const {
+  // `frame_index` is that of a released frame. Returns null if that is not decoded.
+  const DecodedFrame* FindFrame(const JitterBuffer& buffer, size_t frame_index) const {
     // Wraps around for a frame that is newer than the last decoded one.
-    const size_t age = buffer.GetReleasedCount() - 1 - frame_index - pending_count_;
-    if (age >= decoded_count_) return {};
-    const size_t index = age <= last_index_ ? last_index_ - age : last_index_ + capacity_ - age;
-    return {&samples_[GetOffset(index)], levels_[index]};
+    const size_t age = GetNextIndex(buffer) - 1 - frame_index;
+    return age < frames_.size() ? frames_[age].get() : nullptr;
+  }
+
+  // Moves the next frame so that the last `frame_count` released frames are held once the decoder
+  // is up to date. From then on it holds at least `min_capacity` frames.
+  void SeekLastFrames(size_t frame_count, size_t min_capacity);
+  // The next frame's index in `buffer`, which may not have received it yet.
+  size_t GetNextIndex(const JitterBuffer& buffer) const {
+    return buffer.GetReleasedCount() - pending_count_;
+  }
+  // Returns the last decoded frame if `frame` directly follows it in a talk spurt, or null.
+  const DecodedFrame* FindPredecessor(const BufferedFrame& frame) const {
+    const bool has_predecessor =
+        !frames_.empty() && frame.spurt_index > 0 && frame.sequence == last_sequence_ + 1;
+    return has_predecessor ? frames_.front().get() : nullptr;
+  }
+
+  // `decoded` may be unpublished.
+  void SetNextFrame(uint32_t sequence, SharedFrame decoded) {
+    next_sequence_ = sequence;
+    next_frame_ = std::move(decoded);
+  }
+  const DecodedFrame* FindNextFrame(uint32_t sequence) const {
+    return sequence == next_sequence_ ? next_frame_.get() : nullptr;
+  }
+  // The next frame must be released and published.
+  void CommitNextFrame();
+
+  // Returns null while `cache` is locked.
+  SharedStream* OpenStream(SharedFrameCache& cache, PlayerId speaker_id, uint16_t stream_id) {
+    if (!stream_) stream_ = cache.OpenStream(speaker_id, stream_id);
+    return stream_.get();
   }
 
  private:
-  size_t GetOffset(size_t index) const {
-    return SampleLayout::kPadding + index * (2 * SampleLayout::kPadding + frame_size_);
-  }
-  void Restart(size_t frame_count);
-  // Decodes the last few frames of the spurt that precede the one at `frame_index`.
-  void PrimeDecoder(const JitterBuffer& buffer, size_t frame_index, DecodeCounts& counts);
-  void AdvanceRing();
-  bool DecodeNextFrame(const BufferedFrame& frame);
-  bool DecodePayload(const BufferedFrame& frame, std::span<float> samples);
-
-  AlignedSamples samples_;  // A ring of `capacity_` padded frames.
-  uint32_t frame_size_;
   uint32_t pending_count_ = 0;  // Frames released after the last decoded one.
-  uint8_t decoded_count_ = 0;
-  uint8_t capacity_ = 0;
-  uint8_t last_index_ = 0;
-  bool is_priming_enabled_ = true;
-  std::array<uint8_t, JitterBuffer::kMaxCapacity> levels_{};
-  Codec codec_;
-  SampleLayout layout_;
-  std::optional<AudioDecoder> opus_;
+  uint32_t last_sequence_ = 0;
+  uint32_t next_sequence_ = 0;
+  SharedFrame next_frame_;
+  boost::circular_buffer<SharedFrame> frames_;  // Newest first.
+  std::shared_ptr<SharedStream> stream_;
 };
 
 }  // namespace localemix

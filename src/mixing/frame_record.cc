@@ -12,12 +12,12 @@ const BufferedFrame& FrameRecord::GetFrame() const {
 FrameRecord MakeFrameRecord(const Speaker& speaker, size_t frame_index, const VerifiedPose& pose) {
   const JitterBuffer& buffer = speaker.buffer;
   const BufferedFrame& frame = buffer.GetFrames()[frame_index];
-  const DecodedFrame decoded = speaker.decoder.FindFrame(buffer, frame_index);
+  const DecodedFrame* decoded = speaker.decoder.FindFrame(buffer, frame_index);
   const bool follows_frame = frame_index > 0 && frame.spurt_index > 0;
   const VerifiedPose& previous = follows_frame ? buffer.GetFrames()[frame_index - 1].pose : pose;
   return {.due_slot = frame.due_slot,
           .capture_time = frame.capture_time,
-          .samples = decoded.samples,
+          .samples = decoded != nullptr ? decoded->GetSource().samples : nullptr,
           .speaker = &speaker,
           .speaker_id = speaker.id,
           .pose = pose,
@@ -27,7 +27,7 @@ FrameRecord MakeFrameRecord(const Speaker& speaker, size_t frame_index, const Ve
           .path = frame.path,
           .steady_delay = ToCompactDelay(frame.steady_delay),
           .successor_count = static_cast<uint8_t>(buffer.GetReleasedCount() - 1 - frame_index),
-          .level = decoded.level,
+          .level = decoded != nullptr ? decoded->GetLevel() : uint8_t{},
           .spurt_index = frame.spurt_index,
           .missing_count = frame.missing_count,
           .has_new_delay = frame.has_new_delay,

@@ -188,8 +188,7 @@ Backlog CollectBacklog(const MixContext& context, const MixListener& listener, S
         ReportOmission(context, delivery);
         continue;
       }
-      if (!speaker.decoder.IsUpToDate() ||
-          speaker.decoder.FindFrame(buffer, index).samples == nullptr) {
+      if (!speaker.decoder.IsUpToDate() || speaker.decoder.FindFrame(buffer, index) == nullptr) {
         backlog.undecoded_frames.emplace_back(&speaker, buffer.GetReleasedCount() - index);
       }
       if (backlog.IsEmpty() || frame.due_slot < backlog.first_frame->due_slot) {

@@ -12,7 +12,7 @@ struct MixContext {
   MixEngineConfig config;
   MixOutput& output;
   SampleLayout layout{config.sample_rate};
-  SpeakerTable speakers{config.codec, layout};
+  SpeakerTable speakers{layout};
   WorldSettings world;
   LoadLimits limits;
   TimePoint now = kDistantPast;

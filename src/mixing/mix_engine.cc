@@ -33,7 +33,7 @@ bool IsValidFrame(TimePoint arrival, const VoiceFrame& frame) {
 class MixEngine::Impl {
  public:
   Impl(const MixEngineConfig& config, MixOutput& output, SharedFrameCache& frame_cache)
-      : context_{config, output}, decode_queue_(context_.speakers, context_.limits, frame_cache) {
+      : context_{config, output}, decode_queue_(config, context_.speakers, frame_cache) {
     LOCALEMIX_CHECK(config.sample_rate == kSampleRate || config.sample_rate == kSampleRate / 2);
   }
 
@@ -216,7 +216,7 @@ class MixEngine::Impl {
       context_.speakers.SetSpareDelay(*speaker, FindSpareDelay(scheduler_, *speaker),
                                       context_.slot + 1);
     }
-    if (result == InsertResult::kAccepted) return;
+    if (result == InsertResult::kAccepted) return decode_queue_.OfferFrame(*speaker);
     ++(result == InsertResult::kDuplicate ? counters_.duplicate_frames : counters_.late_frames);
   }
 

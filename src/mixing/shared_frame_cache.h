@@ -1,13 +1,53 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <atomic>
+#include <mutex>
+
+#include "mixing/decoded_frame.h"
+
 namespace localemix {
 
-// Decoded frames that the engines of one mixer share. Thread-safe.
+// The newest decoded frames of one speaker, for all engines that hear it. Thread-safe and
+// wait-free.
+class SharedStream {
+ public:
+  struct FrameKey {
+    uint32_t sequence = 0;
+    // A frame that was decoded without its predecessor would click after that predecessor.
+    bool has_predecessor = false;
+  };
+
+  // Returns the frame that another engine has claimed for `key`, published or not. Otherwise
+  // returns `candidate`, which the caller must then publish. Returns null if the entry is locked.
+  SharedFrame FindOrClaimFrame(FrameKey key, const std::shared_ptr<DecodedFrame>& candidate);
+
+ private:
+  struct Entry {
+    std::atomic_flag is_locked;
+    FrameKey key;
+    SharedFrame frame;
+  };
+
+  std::array<Entry, 8> entries_;  // By sequence.
+};
+
+// Lets the engines of one mixer decode each frame about once. Thread-safe, and never blocks.
 class SharedFrameCache {
  public:
-  SharedFrameCache() = default;
-  SharedFrameCache(const SharedFrameCache&) = delete;
-  SharedFrameCache& operator=(const SharedFrameCache&) = delete;
+  // A stream and its frames live while an engine holds it. Returns null if its shard is locked.
+  std::shared_ptr<SharedStream> OpenStream(PlayerId speaker_id, uint16_t stream_id);
+
+ private:
+  struct Shard {
+    std::mutex mutex;
+    absl::flat_hash_map<std::pair<PlayerId, uint16_t>, std::weak_ptr<SharedStream>> streams;
+    size_t cleanup_size = 0;  // Expired streams are erased once `streams` is larger.
+  };
+
+  std::array<Shard, 64> shards_;
 };
 
 }  // namespace localemix

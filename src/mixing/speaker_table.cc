@@ -69,9 +69,11 @@ void SpeakerTable::LogSpurt(TimePoint now, Speaker& speaker, const BufferedFrame
 
 Speaker& SpeakerTable::FindOrAddSpeaker(const VoiceFrame& frame) {
   std::unique_ptr<Speaker>& speaker = speakers_[{frame.speaker_id, frame.stream_id}];
-  if (!speaker)
-    speaker = std::make_unique<Speaker>(
-        Speaker{frame.speaker_id, frame.stream_id, false, 0, {codec_, layout_}});
+  if (!speaker) {
+    speaker = std::make_unique<Speaker>();
+    speaker->id = frame.speaker_id;
+    speaker->stream_id = frame.stream_id;
+  }
   return *speaker;
 }
 
@@ -84,7 +86,7 @@ void SpeakerTable::ApplyTeleportMarker(const VoiceFrame& marker) {
   departure_time = std::max(departure_time, marker.pose.time + kFrameDuration);
 }
 
-const Speaker* SpeakerTable::FindSpeaker(PlayerId id, uint16_t stream_id) const {
+Speaker* SpeakerTable::FindSpeaker(PlayerId id, uint16_t stream_id) const {
   const auto entry = speakers_.find({id, stream_id});
   return entry == speakers_.end() ? nullptr : entry->second.get();
 }
@@ -132,19 +134,19 @@ void SpeakerTable::ReleaseFrame(Speaker& speaker, Slot slot) {
   released_.push_back(&speaker);
 }
 
-void SpeakerTable::DecodeFrames(Speaker& speaker, size_t frame_count, DecodeCounts& counts) {
+void SpeakerTable::UpdateRecord(Speaker& speaker) {
   const JitterBuffer& buffer = speaker.buffer;
-  speaker.decoder.DecodeLastFrames(buffer, frame_count, counts);
   FrameRecord& record = records_[speaker.active_index];
   record = MakeFrameRecord(speaker, buffer.GetReleasedCount() - 1, buffer.GetLastReleased().pose);
   speaker.buffer.SetQuiet(record.level >= kQuietLevel);
-  RoundToHalves({record.samples, frame_size_}, &halves_[speaker.active_index * frame_size_]);
+  sources_[speaker.active_index] =
+      speaker.decoder.FindFrame(buffer, buffer.GetReleasedCount() - 1)->GetSource();
 }
 
 uint32_t SpeakerTable::AllocateActiveIndex() {
   if (free_indices_.empty()) {
     records_.emplace_back();
-    halves_.resize(records_.size() * frame_size_ + SampleLayout::kPadding);
+    sources_.emplace_back();
     return records_.size() - 1;
   }
   const uint32_t index = free_indices_.back();
@@ -167,7 +169,7 @@ void SpeakerTable::ExpireSpeakers(TimePoint now) {
     records_[speaker->active_index].speaker = nullptr;
     LogSpurt(now, *speaker, speaker->buffer.GetLastReleased());
     speaker->buffer.FreeHistory();
-    speaker->decoder = {codec_, layout_};
+    speaker->decoder = {};
     return true;
   });
 

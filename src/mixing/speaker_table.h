@@ -65,7 +65,7 @@ struct PastSpurt {
 // Every speaker that a mixer has received lately, indexed by position and by due slot.
 class SpeakerTable {
  public:
-  SpeakerTable(Codec codec, SampleLayout layout) : codec_(codec), layout_(layout) {}
+  explicit SpeakerTable(SampleLayout layout) : frame_size_(layout.CountSamples(kFrameDuration)) {}
 
   // `earliest_slot` is the first slot whose frames are not yet released.
   std::pair<Speaker*, JitterBuffer::InsertResult> InsertFrame(TimePoint arrival,
@@ -82,15 +82,15 @@ class SpeakerTable {
     arbiter_.ObserveLogin(now, player_id, stream_id);
   }
 
-  const Speaker* FindSpeaker(PlayerId id, uint16_t stream_id) const;
+  Speaker* FindSpeaker(PlayerId id, uint16_t stream_id) const;
 
   // No frame is due before this slot.
   Slot GetNextDueSlot() const { return next_due_slot_; }
   // Releases one frame of each speaker that is due at `slot`, and returns those speakers.
   std::span<Speaker* const> ReleaseFrames(Slot slot);
 
-  // Makes the speaker's last `frame_count` released frames ready to be mixed.
-  void DecodeFrames(Speaker& speaker, size_t frame_count, DecodeCounts& counts);
+  // Call once the last released frame of `speaker` is decoded.
+  void UpdateRecord(Speaker& speaker);
 
   // Frees the buffers of speakers who have fallen silent, and later forgets them.
   void ExpireSpeakers(TimePoint now);
@@ -105,7 +105,7 @@ class SpeakerTable {
   Source GetSource(const FrameRecord& frame, uint32_t active_index, uint8_t part_index) const {
     const size_t offset = part_index * frame_size_ / kPartsPerFrame;
     return {frame.samples + offset,
-            frame.successor_count == 0 ? &halves_[active_index * frame_size_ + offset] : nullptr};
+            frame.successor_count == 0 ? sources_[active_index].halves + offset : nullptr};
   }
   // Exceeds every Speaker::active_index, and never decreases.
   size_t GetIndexCount() const { return records_.size(); }
@@ -120,10 +120,8 @@ class SpeakerTable {
   void ReleaseFrame(Speaker& speaker, Slot slot);
   uint32_t AllocateActiveIndex();
 
-  Codec codec_;
-  SampleLayout layout_;
-  size_t frame_size_ = layout_.CountSamples(kFrameDuration);
-  AlignedHalfSamples halves_;  // The frames of `records_`, then SampleLayout::kPadding samples.
+  size_t frame_size_;
+  std::vector<Source> sources_;  // Of the frames of `records_`.
   absl::flat_hash_map<std::pair<PlayerId, uint16_t>, std::unique_ptr<Speaker>> speakers_;
   StreamArbiter arbiter_;
   SpatialGrid<Speaker> grid_;

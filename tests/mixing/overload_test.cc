@@ -176,7 +176,7 @@ TEST_F(OverloadTest, ReportsUndecodedVoicesAndResumesThemOnceTheNearOnesStop) {
   }
 }
 
-TEST(OpusOverloadTest, PrimesNoDecoderAfterASkip) {
+TEST(OpusOverloadTest, DecodesNoSkippedFrames) {
   constexpr int kSpeakerCount = 70;
   EngineHarness harness({.codec = Codec::kOpus});
   for (int index = 0; index < kSpeakerCount; ++index)

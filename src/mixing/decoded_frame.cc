@@ -1,0 +1,72 @@
+#include "mixing/decoded_frame.h"
+
+#include <algorithm>
+#include <boost/align/aligned_allocator_adaptor.hpp>
+#include <cmath>
+
+namespace localemix {
+namespace {
+
+constexpr size_t kPadding = SampleLayout::kPadding;
+constexpr uint8_t kSilentLevel = 127;
+constexpr float kSilentPower = 2e-13F;  // -127 dB.
+constexpr float kMaxPower = 4;          // A crafted packet can decode to any magnitude.
+constexpr DecoderState kInitialState;
+
+template <size_t kSampleCount>
+class SizedFrame : public DecodedFrame {
+ public:
+  SizedFrame() : DecodedFrame({sample_buffer_ + kPadding, kSampleCount}, half_buffer_) {
+    std::fill_n(sample_buffer_ + kPadding + kSampleCount, kPadding, 0.0F);
+    std::fill_n(half_buffer_ + kSampleCount, kPadding, 0);
+  }
+
+  // The adaptor aligns within a plain allocation, which glibc reuses better than an aligned one.
+  static std::shared_ptr<DecodedFrame> AllocateShared() {
+    return std::allocate_shared<SizedFrame>(
+        boost::alignment::aligned_allocator_adaptor<std::allocator<SizedFrame>>{});
+  }
+
+ private:
+  alignas(64) float sample_buffer_[kPadding + kSampleCount + kPadding];
+  alignas(64) HalfSample half_buffer_[kSampleCount + kPadding];
+};
+
+}  // namespace
+
+std::shared_ptr<DecodedFrame> DecodedFrame::Allocate(SampleLayout layout) {
+  return layout.sample_rate == kSampleRate ? SizedFrame<kFrameSamples>::AllocateShared()
+                                           : SizedFrame<kFrameSamples / 2>::AllocateShared();
+}
+
+DecodeRequest DecodedFrame::MakeRequest(const DecodedFrame* predecessor, ByteView payload) {
+  return {.previous = predecessor != nullptr ? &predecessor->state_ : &kInitialState,
+          .next = &state_,
+          .payload = payload,
+          .samples = samples_};
+}
+
+bool DecodedFrame::Publish(const DecodedFrame* predecessor, bool is_decoded) {
+  float* padding = samples_.data() - kPadding;
+  if (predecessor != nullptr) {
+    std::ranges::copy(predecessor->samples_.last(kPadding), padding);
+  } else {
+    std::fill_n(padding, kPadding, 0.0F);
+  }
+
+  const float power = is_decoded ? ComputeMeanSquare(samples_) : 0;
+  const bool is_valid = is_decoded && power <= kMaxPower;  // False for NaN.
+  if (is_valid && power > kSilentPower) {
+    level_ = static_cast<uint8_t>(std::max(-10 * std::log10(power), 0.0F));
+  } else {
+    level_ = kSilentLevel;
+    std::ranges::fill(samples_, 0.0F);  // Also keeps subnormals out of the kernel.
+  }
+  if (!is_valid) state_ = {};
+  RoundToHalves(samples_, halves_);
+  source_ = {samples_.data(), halves_};
+  is_published_.store(true, std::memory_order_release);
+  return is_valid;
+}
+
+}  // namespace localemix

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "codec/batch_decoder.h"
+#include "dsp/kernel.h"
+#include "mixing/timeline.h"
+
+namespace localemix {
+
+// One voice frame, ready to be mixed. One thread fills it, and after Publish any thread may read
+// it.
+class DecodedFrame {
+ public:
+  // The samples are uninitialized.
+  static std::shared_ptr<DecodedFrame> Allocate(SampleLayout layout);
+
+  // Derives the other fields from `samples`. `predecessor` is the frame directly before it in the
+  // talk spurt, or null. Returns false, and silences the frame, if `is_decoded` is false or the
+  // samples are impossibly loud.
+  bool Publish(const DecodedFrame* predecessor, bool is_decoded);
+  bool IsPublished() const { return is_published_.load(std::memory_order_acquire); }
+
+  // With SampleLayout::kPadding samples of the predecessor before it, and as many zeros after it.
+  const Source& GetSource() const { return source_; }
+  uint8_t GetLevel() const { return level_; }  // As in SpeakerSummary.
+
+  DecodeRequest MakeRequest(const DecodedFrame* predecessor, ByteView payload);
+
+ protected:
+  DecodedFrame(std::span<float> samples, HalfSample* halves) : samples_(samples), halves_(halves) {}
+
+ private:
+  std::atomic<bool> is_published_ = false;
+  uint8_t level_ = 0;
+  Source source_;
+  std::span<float> samples_;
+  HalfSample* halves_;
+  DecoderState state_;
+};
+
+using SharedFrame = std::shared_ptr<const DecodedFrame>;
+
+}  // namespace localemix

@@ -156,19 +156,33 @@ class Reader {
     return true;
   }
 
+  // Adds the bytes after the first, which is `bits`.
+   bool ReadLongInteger(uint64_t& bits) {
+    uint64_t sum = bits & 0x7F;
+    int shift = 0;
+    for (const uint8_t& byte : input_) {
+      shift += 7;
+      if (shift == 63 && byte > 1) return false;
+      sum |= uint64_t{byte & 0x7FU} << shift;
+      if (byte >= 0x80) continue;
+      input_ = input_.subspan(&byte + 1 - input_.data());
+      bits = sum;
+      return true;
+    }
+    return false;
+  }
+
   template <typename T>
   bool ReadInteger(T& value) {
-    uint8_t byte = 0;
+    if (input_.empty()) return false;
+    const uint8_t byte = input_.front();
+    input_ = input_.subspan(1);
     if constexpr (sizeof(T) == 1) {
-      if (!ReadRaw(&byte, 1)) return false;
       value = static_cast<T>(byte);
       return !std::is_same_v<T, bool> || byte <= 1;
     } else {
-      uint64_t bits = 0;
-      for (int shift = 0; shift == 0 || byte >= 0x80; shift += 7) {
-        if (!ReadRaw(&byte, 1) || (shift == 63 && byte > 1)) return false;
-        bits |= uint64_t{byte & 0x7FU} << shift;
-      }
+      uint64_t bits = byte;
+      if (byte >= 0x80 && !ReadLongInteger(bits)) return false;
       value = static_cast<T>(std::is_signed_v<T> ? (bits >> 1) ^ (0 - (bits & 1)) : bits);
       return bits <= std::numeric_limits<std::make_unsigned_t<T>>::max();
     }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "base/time.h"
 
 namespace localemix {
@@ -14,7 +16,9 @@ class LossMonitor {
   void CountPacket(TimePoint arrival, int64_t distance) {
     // An outage counts as one gap, and a reordered packet cancels the gap that it left.
     gap_count_ += (distance > 1 ? 1 : 0) - (distance < 0 ? 1 : 0);
-    if (++packet_count_ < kMinWindowPackets || arrival < window_end_) return;
+    // Gaps fill a window too, or a link would be judged later the more it loses.
+    if (++packet_count_ + 2 * std::max(gap_count_, 0) < kMinWindowPackets || arrival < window_end_)
+      return;
     lossy_window_count_ =
         100 * gap_count_ > max_loss_percent_ * packet_count_ ? lossy_window_count_ + 1 : 0;
     packet_count_ = gap_count_ = 0;

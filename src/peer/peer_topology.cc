@@ -19,7 +19,8 @@ constexpr Duration kMaxSlowHeartbeatInterval = 20s;
 
 // A lossy relay still bypasses a dead link.
 constexpr CompactDelay kLossyRelayPenalty = ToCompactDelay(200ms);
-constexpr Duration kRelayLossMemory = 5s;
+// A lossy link has windows without a gap, especially once it is avoided.
+constexpr Duration kLossMemory = 5s;
 
 // In a smaller site, a gateway would save no packet.
 constexpr size_t kMinGatewaySiteSize = 3;
@@ -178,12 +179,14 @@ void PeerTopology::UpdateMatrix() {
 
 void PeerTopology::UpdateDegradedMixers(TimePoint now) {
   degraded_mixers_.clear();
+  absl::erase_if(link_loss_times_,
+                 [&](const auto& entry) { return entry.second <= now - kLossMemory; });
   for (const Member& peer : directory_.GetMembers()) {
     const PeerLink* link = links_.FindLink(peer.id);
     if (link == nullptr || peer.role != MemberRole::kMixer) continue;
     const Duration delay = link->GetHealth().GetDirectPath().GetClock().GetRoundTrip() / 2;
-    if (link->IsLossy()) relay_loss_times_[ToInteger(peer.site)] = now;
-    if (link->IsLossy() ||
+    if (link->IsLossy()) relay_loss_times_[ToInteger(peer.site)] = link_loss_times_[peer.id] = now;
+    if (link_loss_times_.contains(peer.id) ||
         ToCompactDelay(delay) > local_delays_.GetDelay(peer.site) + kMaxForwarderDelay)
       degraded_mixers_.insert(peer.id);
   }
@@ -198,7 +201,7 @@ void PeerTopology::UpdateRelays(TimePoint now) {
     relay_mixers_[index] = SelectRelayMixer(site);
     if (relay_mixers_[index] == kNoNode) continue;
     candidates.push_back(site);
-    if (relay_loss_times_[index] > now - kRelayLossMemory)
+    if (relay_loss_times_[index] > now - kLossMemory)
       penalties[index] = std::max(penalties[index], kLossyRelayPenalty);
   }
   for (size_t site = 0; site < kMaxSites; ++site) {

@@ -77,8 +77,9 @@ class PeerTopology {
   SiteMatrix matrix_;
   LossMonitor loss_monitor_;
   std::array<std::optional<TimePoint>, kMaxSites> relay_loss_times_;
-  std::array<NodeId, kMaxSites> relay_mixers_{};        // By the relay's site.
-  std::array<RelayChoice, kMaxSites> relay_choices_{};  // By the destination's site.
+  absl::flat_hash_map<NodeId, TimePoint> link_loss_times_;  // When each link was last lossy.
+  std::array<NodeId, kMaxSites> relay_mixers_{};            // By the relay's site.
+  std::array<RelayChoice, kMaxSites> relay_choices_{};      // By the destination's site.
   SitePenalties relay_penalties_{};
   std::array<NodeId, kMaxSites> gateways_{};  // By site.
   Duration pacing_interval_{};                // The same on every server with these members.

@@ -59,9 +59,13 @@ double PlayTrace(RoutingCluster& cluster, PlayerDriver& driver, Duration start, 
 
 void PrintRates(RoutingCluster& cluster, PlayerDriver& driver, Duration start, Duration duration) {
   const auto initial_totals = ReadTotals(cluster);
+  double datagram_count = 0;
+  cluster.wire.SetObserver([&](const Address&, const Address&, ByteView) { ++datagram_count; });
   const double cpu_seconds = PlayTrace(cluster, driver, start, duration);
+  cluster.wire.SetObserver({});
   const auto totals = ReadTotals(cluster);
   const double scale = 1 / (static_cast<double>(cluster.members.size()) * ToSeconds(duration));
+  fmt::print("{:12.3f} datagrams sent\n", datagram_count * scale);
   for (size_t row = 0; row < totals.size(); ++row) {
     fmt::print("{:12.3f} {} sent\n", (totals[row].second - initial_totals[row].second) * scale,
                totals[row].first);

@@ -39,7 +39,7 @@ void PlayerDriver::PrepareStep(Duration time) {
 }
 
 void PlayerDriver::PlayStep() {
-  VoiceFrame frame{.speaker_id = PlayerId{1'000'000}, .sequence = UINT32_MAX, .payload = kPayload};
+  VoiceFrame frame{.sequence = UINT32_MAX, .spurt_index = UINT8_MAX, .payload = kPayload};
   frame.best_delays.delays.resize(site_count_, ToCompactDelay(80ms));
   for (size_t mixer = 0; mixer < updates_.size(); ++mixer) {
     Router& router = cluster_.GetRouter(mixer);
@@ -53,6 +53,7 @@ void PlayerDriver::PlayStep() {
       const auto interest = update.lease_holder == kNoNode ? Interest::kActive : Interest::kDormant;
       router.UpdatePlayer(now, update.index, *update.pose, interest, update.lease_holder);
       if (!is_voice_enabled_ || !update.is_talking) continue;
+      frame.speaker_id = update.player_id;
       frame.pose = *update.pose;
       frame.pose.time = now;
       frame.capture_time = now - kFrameDuration;
@@ -74,8 +75,8 @@ void PlayerDriver::PreparePlayer(Duration time, Player& player) {
     if (!position) continue;
     if (!attachment) attachment = {mixer, next_indices_[mixer]++};
     const VerifiedPose pose{.pose = {.position = *position}, .max_speed = player.max_speed};
-    updates_[mixer].push_back(
-        {attachment->index, pose, lease_holder, rank == 0 && IsTalking(*player.trace, time)});
+    updates_[mixer].push_back({attachment->index, pose, lease_holder,
+                               rank == 0 && IsTalking(*player.trace, time), player.trace->id});
     lease_holder = RoutingCluster::ToNodeId(mixer);
   }
 }

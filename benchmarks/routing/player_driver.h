@@ -43,6 +43,7 @@ class PlayerDriver {
     std::optional<VerifiedPose> pose;  // Absent: the attachment ends.
     NodeId lease_holder{};             // kNoNode on the lease holder.
     bool is_talking = false;
+    PlayerId player_id{};
   };
 
   void PreparePlayer(Duration time, Player& player);

@@ -30,7 +30,10 @@ void FrameForwarder::ForwardFrame(TimePoint arrival, const VoiceFrame& frame,
                                   std::span<const NodeId> mixers, SiteMask sites) {
   const NodeId local_id = directory_.GetLocalId();
   if (std::any_of(mixers.begin(), mixers.end(), [&](NodeId mixer) { return mixer != local_id; })) {
-    EncodeFrame(arrival, frame);
+    const SiteDelays no_delays;
+    const bool sends_delays =
+        !frame.IsTeleportMarker() && delays_sender_.MustSendDelays(arrival, frame, mixers, sites);
+    EncodeFrame(arrival, frame, sends_delays ? frame.best_delays : no_delays);
   }
   SiteMask gateway_sites = 0;
   for (const NodeId mixer : mixers) {
@@ -78,14 +81,16 @@ void FrameForwarder::ReceiveMessage(const PeerPacketInfo& packet, ByteView messa
   if (frame.IsTeleportMarker()) frame.capture_time = packet.arrival - frame.hold_time;
   if (packet.relay != kNoNode) AppendSite(packet.relay, frame);
   AppendSite(directory_.GetLocalId(), frame);
-  if (!fan_out.empty()) EncodeFrame(packet.arrival - frame.hold_time, frame);
+  if (!fan_out.empty()) EncodeFrame(packet.arrival - frame.hold_time, frame, frame.best_delays);
   for (const NodeId mixer : fan_out) SendFrame(mixer, {});
+  if (!frame.IsTeleportMarker()) delays_receiver_.RestoreDelays(packet.arrival, frame);
   block_receiver_.DeliverFrame(packet.arrival, frame);
 }
 
-void FrameForwarder::EncodeFrame(TimePoint arrival, const VoiceFrame& frame) {
+void FrameForwarder::EncodeFrame(TimePoint arrival, const VoiceFrame& frame,
+                                 const SiteDelays& best_delays) {
   Writer writer(message_);
-  WriteVoiceFrame(frame, arrival, writer);
+  WriteVoiceFrame(frame, best_delays, arrival, writer);
   LOCALEMIX_CHECK(!writer.HasOverflowed());
   frame_size_ = writer.GetSize();
 }

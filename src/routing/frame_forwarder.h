@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "peer/member_directory.h"
+#include "routing/best_delays_elision.h"
 #include "routing/block_list_receiver.h"
 #include "routing/block_list_sender.h"
 #include "routing/subscriber_table.h"
@@ -26,7 +27,7 @@ class FrameForwarder {
 
  private:
   bool HasSlowInternalLinks(SiteId site) const;
-  void EncodeFrame(TimePoint arrival, const VoiceFrame& frame);
+  void EncodeFrame(TimePoint arrival, const VoiceFrame& frame, const SiteDelays& best_delays);
   // Both send the frame that was encoded last. The first reorders `mixers`.
   void SendThroughGateways(std::span<const Member*> mixers);
   void SendFrame(NodeId destination, const FanOut& fan_out);
@@ -41,6 +42,8 @@ class FrameForwarder {
   BlockListSender& block_sender_;
   BlockListReceiver& block_receiver_;
   RouterCounters& counters_;
+  BestDelaysSender delays_sender_;
+  BestDelaysReceiver delays_receiver_;
   std::array<std::vector<const Member*>, kMaxSites> mixers_by_site_;  // Empty between calls.
   std::array<uint8_t, kMaxPeerMessageSize> message_{};
   size_t frame_size_ = 0;  // The prefix of `message_` that all copies share.

@@ -11,20 +11,19 @@ namespace {
 class VoiceMessageTest : public testing::Test {
  protected:
   VoiceMessageTest() {
-    frame.pose = {InstanceId{UINT32_MAX},
-                  {{1, -2, 3}, {4, 5, 6}, 0.5F},
-                  TimePoint(Duration(int64_t{1} << 59)),
-                  12};
+    frame.pose = {
+        InstanceId{UINT32_MAX}, {{1, -2, 3}, {4, 5, 6}}, TimePoint(Duration(int64_t{1} << 59)), 12};
     frame.best_delays.delays.resize(kMaxSites, UINT16_MAX);
     frame.path.resize(4, SiteId{31});
     frame.block_list_digest = UINT64_MAX;
+    frame.confirmed_sites = kAllSites;
     fan_out.resize(FanOut::max_size(), NodeId{UINT32_MAX});
   }
 
   static Bytes EncodeMessage(const VoiceFrame& source, const FanOut& mixers) {
     Bytes message(2 * kMaxPeerMessageSize);
     Writer writer(message);
-    WriteVoiceFrame(source, kDistantFuture, writer);
+    WriteVoiceFrame(source, source.best_delays, kDistantFuture, writer);
     writer.Write(mixers);
     message.resize(writer.GetSize());
     return message;
@@ -51,6 +50,21 @@ TEST_F(VoiceMessageTest, LargestMessageFitsAndRoundTrips) {
   EXPECT_EQ(Serialize(decoded.pose), Serialize(frame.pose));
   EXPECT_EQ(decoded.block_list_digest, frame.block_list_digest);
   EXPECT_EQ(EncodeMessage(decoded, decoded_fan_out), message);
+}
+
+TEST_F(VoiceMessageTest, OmitsFieldsThatAreZero) {
+  const Bytes full_message = EncodeMessage(frame, fan_out);
+  decoded = frame;
+  frame.pose.pose.velocity.y = 0;
+  frame.block_list_digest = 0;
+  const Bytes message = EncodeMessage(frame, fan_out);
+  EXPECT_EQ(full_message.size() - message.size(), sizeof(float) + GetSerializedSize(UINT64_MAX));
+  ASSERT_TRUE(ReadVoiceMessage(message, decoded, receive_time, decoded_fan_out));
+  EXPECT_EQ(decoded.pose.pose.velocity, (Vector3{4, 0, 6}));
+  EXPECT_EQ(decoded.block_list_digest, 0);
+  EXPECT_EQ(decoded.confirmed_sites, kAllSites);
+  EXPECT_TRUE(decoded.is_performer);
+  EXPECT_FALSE(decoded.is_joining);
 }
 
 TEST_F(VoiceMessageTest, RejectsTruncatedMessages) {

@@ -28,6 +28,7 @@ struct ReceivedDatagram {
   Address source;
   MutableByteView data;
   // Set once Node::PrepareDatagram has authenticated and decrypted `data`: whose key it used.
+  // For a datagram between servers: one bit for each authentic packet in it.
   std::optional<uint64_t> key_owner;
 };
 
@@ -38,6 +39,12 @@ class DatagramSink {
 
   // The datagram must leave before `deadline` on the node's clock, or not at all.
   virtual void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) = 0;
+
+  // As Send, but consecutive calls for one destination may share a pass through the network stack.
+  // A socket group on the same host then steers all of those datagrams as it does the first.
+  virtual void SendSegment(const Address& destination, ByteView datagram) {
+    Send(destination, datagram);
+  }
 
   // Sends what is queued now, without waiting for Node::Poll to return.
   virtual void Flush() {}

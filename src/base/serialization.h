@@ -157,7 +157,7 @@ class Reader {
   }
 
   // Adds the bytes after the first, which is `bits`.
-   bool ReadLongInteger(uint64_t& bits) {
+  bool ReadLongInteger(uint64_t& bits) {
     uint64_t sum = bits & 0x7F;
     int shift = 0;
     for (const uint8_t& byte : input_) {

@@ -28,6 +28,8 @@ class UdpSink final : public DatagramSink {
 
   // Flushes when the batch is full.
   void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
+  // Uses UDP segmentation offload (GSO) for datagrams of one size, or a shorter last one.
+  void SendSegment(const Address& destination, ByteView datagram) override;
   void Flush() override;
 
   std::optional<TimePoint> TakeMissedDeadline() override {
@@ -43,8 +45,17 @@ class UdpSink final : public DatagramSink {
     iovec vector;
     SocketAddress destination;
     uint8_t local_index;
+    bool joins_previous;  // It is a further segment of the previous entry's message.
   };
 
+  // The latest message, while further segments may join it.
+  struct OpenMessage {
+    Address destination;
+    size_t segment_size;
+    size_t segment_count;
+  };
+
+  void AddEntry(const Address& destination, ByteView datagram, TimePoint deadline);
   // Makes at most one system call. Returns the entries that are still to be sent.
   std::span<Entry> SendEntries(std::span<Entry> entries);
 
@@ -56,6 +67,8 @@ class UdpSink final : public DatagramSink {
   std::atomic<uint64_t> expired_count_ = 0;
   std::atomic<uint64_t> failed_count_ = 0;
   std::optional<TimePoint> missed_deadline_;
+  std::optional<OpenMessage> open_message_;
+  bool uses_segmentation_ = true;  // Until the kernel refuses it.
   std::array<Entry, kDatagramBatchSize> entries_;
   std::array<uint8_t, kDatagramBatchSize * kMaxDatagramSize> payloads_;
 };

@@ -1,5 +1,6 @@
 #include "peer/peer_network.h"
 
+#include "peer/peer_datagram.h"
 #include "peer/peer_decryptor.h"
 #include "peer/peer_topology.h"
 #include "protocol/version_mismatch.h"
@@ -154,26 +155,39 @@ bool PeerNetwork::IsAcknowledged(NodeId destination, PeerChannel channel,
 Duration PeerNetwork::GetMaxPacingDelay() const { return impl_->topology.GetMaxPacingDelay(); }
 
 void PeerNetwork::PrepareDatagram(ReceivedDatagram& datagram) const {
-  const std::optional<PeerHeader> header = PeekPeerHeader(datagram.data);
-  if (header && impl_->decryptor.DecryptInPlace(datagram.arrival, *header, datagram.data))
-    datagram.key_owner = ToInteger(header->sender);
+  const PeerPackets packets = SplitPeerDatagram(datagram.data);
+  for (size_t index = 0; index < packets.size(); ++index) {
+    const MutableByteView packet =
+        datagram.data.subspan(packets[index].data() - datagram.data.data(), packets[index].size());
+    const std::optional<PeerHeader> header = PeekPeerHeader(packet);
+    if (header && impl_->decryptor.DecryptInPlace(datagram.arrival, *header, packet))
+      datagram.key_owner = datagram.key_owner.value_or(0) | uint64_t{1} << index;
+  }
 }
 
 void PeerNetwork::ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datagrams) {
-  for (const ReceivedDatagram& datagram : datagrams) ReceivePreparedDatagram(datagram);
+  for (const ReceivedDatagram& datagram : datagrams) {
+    const PeerPackets packets = SplitPeerDatagram(datagram.data);
+    if (packets.empty())
+      impl_->transport.GetCounters().dropped_packets.CountError(PacketError::kMalformed);
+    for (size_t index = 0; index < packets.size(); ++index)
+      ReceivePacket(datagram, index, packets[index]);
+  }
 }
 
-void PeerNetwork::ReceivePreparedDatagram(const ReceivedDatagram& datagram) {
+void PeerNetwork::ReceivePacket(const ReceivedDatagram& datagram, size_t packet_index,
+                                ByteView packet) {
   PacketErrorCounts& dropped_packets = impl_->transport.GetCounters().dropped_packets;
-  const std::optional<PeerHeader> header = PeekPeerHeader(datagram.data);
-  if (!header) return dropped_packets.CountError(ClassifyInvalidDatagram(datagram.data));
-  if (!datagram.key_owner) return dropped_packets.CountError(PacketError::kForged);
+  const std::optional<PeerHeader> header = PeekPeerHeader(packet);
+  if (!header) return dropped_packets.CountError(ClassifyInvalidDatagram(packet));
+  if ((datagram.key_owner.value_or(0) >> packet_index & 1) == 0)
+    return dropped_packets.CountError(PacketError::kForged);
   ++impl_->transport.GetCounters().received_packets;
-  const ByteView body = datagram.data.first(datagram.data.size() - kAuthenticationTagSize)
-                            .subspan(GetHeaderSize(*header));
+  const ByteView body =
+      packet.first(packet.size() - kAuthenticationTagSize).subspan(GetHeaderSize(*header));
 
   const NodeId local_id = impl_->directory.GetLocalId();
-  if (header->relay == local_id) return impl_->transport.RelayPacket(*header, datagram.data);
+  if (header->relay == local_id) return impl_->transport.RelayPacket(*header, packet);
   if (header->destination != local_id || header->sender == local_id) {
     return dropped_packets.CountError(PacketError::kReplayed);
   }

@@ -95,7 +95,7 @@ class PeerNetwork : public TwoStepNode {
  private:
   class Impl;
 
-  void ReceivePreparedDatagram(const ReceivedDatagram& datagram);
+  void ReceivePacket(const ReceivedDatagram& datagram, size_t packet_index, ByteView packet);
 
   std::unique_ptr<Impl> impl_;
   DatagramSink& sink_;

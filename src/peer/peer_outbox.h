@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/ids.h"
 #include "base/node.h"
 #include "protocol/cipher.h"
 
@@ -12,6 +13,7 @@ namespace localemix {
 class PeerOutbox {
  public:
   struct Packet {
+    NodeId next_hop{};  // The member at `destination`, or kNoNode.
     Address destination;
     const Cipher* cipher = nullptr;  // Null if the datagram is encrypted already.
     PacketKey key;
@@ -22,15 +24,27 @@ class PeerOutbox {
 
   // Returns kMaxDatagramSize bytes, valid until AddPacket, which queues a prefix of them.
   MutableByteView ReserveDatagram();
-  void AddPacket(Packet packet);
+  void AddPacket(const Packet& packet);
 
   bool IsEmpty() const { return packets_.empty(); }
-  // Encrypts the packets, passes them to `sink` and empties the outbox. Does not flush `sink`.
+  // Encrypts the packets, coalesces those for one next hop, passes them to `sink` and empties the
+  // outbox. Keeps the order for each destination. Does not flush `sink`.
   void SendPackets(DatagramSink& sink);
 
  private:
+  struct Position {
+    NodeId next_hop;
+    uint32_t index;  // In `packets_`.
+    size_t offset;   // In `datagrams_`.
+    auto operator<=>(const Position&) const = default;
+  };
+
+  ByteView EncryptPacket(const Position& position);
+
   std::vector<Packet> packets_;
-  Bytes datagrams_;  // Those of `packets_` fill its first `used_size_` bytes.
+  std::vector<Position> positions_;
+  std::vector<ByteView> group_;  // Encrypted packets for one destination. Empty between calls.
+  Bytes datagrams_;              // Those of `packets_` fill its first `used_size_` bytes.
   size_t used_size_ = 0;
 };
 

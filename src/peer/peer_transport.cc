@@ -58,7 +58,8 @@ void PeerTransport::QueuePacket(const Member* next_hop, PeerOutbox::Packet packe
   counters_.sent_bytes += packet.size;
   if (next_hop == nullptr || !directory_.IsLocalSite(next_hop->site))
     counters_.inter_site_bytes += packet.size;
-  outbox_.AddPacket(std::move(packet));
+  if (next_hop != nullptr) packet.next_hop = next_hop->id;
+  outbox_.AddPacket(packet);
 }
 
 }  // namespace localemix

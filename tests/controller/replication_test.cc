@@ -39,11 +39,13 @@ TEST_F(ReplicationTest, NewEpochIsCitableOnlyFromThePollAfterItsArrival) {
   GetLeader().SubmitCommand(kMute, [](const CommandResult&) {});
   bool has_cited_new_epoch = false;
   network.SetObserver([&](const Address&, const Address&, ByteView datagram) {
-    const auto header = PeekPeerHeader(datagram);
-    if (header && header->sender == kMixer && header->epoch > epoch &&
-        !std::exchange(has_cited_new_epoch, true)) {
-      EXPECT_TRUE(GetFollower().IsCurrent());
-      EXPECT_FALSE(GetFollower().IsCitable());
+    for (const ByteView packet : SplitPeerDatagram(datagram)) {
+      const auto header = PeekPeerHeader(packet);
+      if (header && header->sender == kMixer && header->epoch > epoch &&
+          !std::exchange(has_cited_new_epoch, true)) {
+        EXPECT_TRUE(GetFollower().IsCurrent());
+        EXPECT_FALSE(GetFollower().IsCitable());
+      }
     }
   });
   network.RunFor(2s);

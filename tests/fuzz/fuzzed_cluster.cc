@@ -7,6 +7,7 @@
 #include "codec/tagged_codec.h"
 #include "controller/controller.h"
 #include "mixer/mixer.h"
+#include "peer/peer_datagram.h"
 #include "peer/peer_packet.h"
 #include "simulator/memory_map_store.h"
 #include "tests/fuzz/datagram_mutator.h"
@@ -57,7 +58,8 @@ struct MutatingSink final : DatagramSink {
   void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override {
     if (ClassifyDatagram(destination, datagram) != link)
       return sink.SendBefore(destination, datagram, deadline);
-    sink.SendBefore(destination, mutator.MutateDatagram(datagram), deadline);
+    for (const ByteView packet : SplitPeerDatagram(datagram))
+      sink.SendBefore(destination, mutator.MutateDatagram(packet), deadline);
   }
 
   static std::optional<FuzzedLink> ClassifyDatagram(const Address& destination, ByteView datagram) {

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "peer/peer_packet.h"
+#include "peer/peer_datagram.h"
 #include "tests/routing/routing_cluster.h"
 
 namespace localemix {
@@ -169,10 +169,12 @@ TEST_F(PeerMessagingTest, NeverRepeatsANonce) {
   wire.RunFor(1s);
   std::set<std::pair<SessionId, uint64_t>> nonces;
   for (const Bytes& datagram : datagrams) {
-    const PeerHeader header = PeekPeerHeader(datagram).value();
-    nonces.emplace(header.sender_session, header.packet_number);
+    for (const ByteView packet : SplitPeerDatagram(datagram)) {
+      const PeerHeader header = PeekPeerHeader(packet).value();
+      EXPECT_TRUE(nonces.emplace(header.sender_session, header.packet_number).second);
+    }
   }
-  EXPECT_EQ(nonces.size(), datagrams.size());
+  EXPECT_GE(nonces.size(), datagrams.size());
 }
 
 TEST_F(PeerMessagingTest, RotatesKeysWithoutLoss) {

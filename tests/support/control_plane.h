@@ -6,7 +6,7 @@
 #include <set>
 
 #include "controller/controller.h"
-#include "peer/peer_packet.h"
+#include "peer/peer_datagram.h"
 #include "simulator/memory_map_store.h"
 #include "tests/support/reporting_mixer.h"
 #include "tests/support/virtual_network.h"
@@ -150,9 +150,11 @@ class ControlPlane {
   }
 
   void CheckCitedEpoch(const Address& source, const Address& /*destination*/, ByteView datagram) {
-    const auto header = PeekPeerHeader(datagram);
-    if (!header || GetAddress(header->sender) != source || header->epoch == kNoEpoch) return;
-    EXPECT_GE(header->epoch, std::exchange(cited_epochs_[header->sender], header->epoch));
+    for (const ByteView packet : SplitPeerDatagram(datagram)) {
+      const auto header = PeekPeerHeader(packet);
+      if (!header || GetAddress(header->sender) != source || header->epoch == kNoEpoch) continue;
+      EXPECT_GE(header->epoch, std::exchange(cited_epochs_[header->sender], header->epoch));
+    }
   }
 
   void CheckEvent(EpochEventKind kind, const MapVersion& version) {

@@ -1,5 +1,6 @@
 #include "simulator/frame_arrival_tap.h"
 
+#include "peer/peer_datagram.h"
 #include "peer/peer_records.h"
 #include "routing/voice_message.h"
 #include "workload/frame_schedule.h"
@@ -7,46 +8,48 @@
 namespace localemix {
 namespace {
 
-// Calls `visit(frame, fan_out)` for each frame of speech in a peer packet.
-void ForEachFrame(const PeerHeader& header, ByteView datagram, const auto& visit) {
-  Reader reader(
-      datagram.first(datagram.size() - kAuthenticationTagSize).subspan(GetHeaderSize(header)));
-  if (PathState preamble; !reader.Read(preamble)) return;
-  for (PeerRecord record; reader.Read(record);) {
-    if (!IsVoiceRecord(record)) continue;
-    VoiceFrame frame;
-    TimePoint receive_time;
-    FanOut fan_out;
-    if (ReadVoiceMessage(std::get<MessageRecord>(record).message, frame, receive_time, fan_out) &&
-        !frame.IsTeleportMarker())
-      visit(frame, fan_out);
+// Calls `visit(header, frame, fan_out)` for each frame of speech in a datagram between servers.
+void ForEachFrame(ByteView datagram, const auto& visit) {
+  for (const ByteView packet : SplitPeerDatagram(datagram)) {
+    const std::optional<PeerHeader> header = PeekPeerHeader(packet);
+    if (!header) continue;
+    Reader reader(
+        packet.first(packet.size() - kAuthenticationTagSize).subspan(GetHeaderSize(*header)));
+    if (PathState preamble; !reader.Read(preamble)) continue;
+    for (PeerRecord record; reader.Read(record);) {
+      if (!IsVoiceRecord(record)) continue;
+      VoiceFrame frame;
+      TimePoint receive_time;
+      FanOut fan_out;
+      if (ReadVoiceMessage(std::get<MessageRecord>(record).message, frame, receive_time, fan_out) &&
+          !frame.IsTeleportMarker())
+        visit(*header, frame, fan_out);
+    }
   }
 }
 
 }  // namespace
 
 void FrameArrivalTap::TapDatagram(Duration read_time, ByteView datagram) {
-  const std::optional<PeerHeader> header = PeekPeerHeader(datagram);
-  if (!header || header->destination != node_id_) return;
-  ForEachFrame(*header, datagram, [&](const VoiceFrame& frame, const FanOut&) {
-    RecordFrame(read_time, frame.speaker_id, frame.sequence);
+  ForEachFrame(datagram, [&](const PeerHeader& header, const VoiceFrame& frame, const FanOut&) {
+    if (header.destination == node_id_) RecordFrame(read_time, frame.speaker_id, frame.sequence);
   });
 }
 
 void FrameArrivalTap::TapSentDatagram(ByteView datagram) {
-  const std::optional<PeerHeader> header = PeekPeerHeader(datagram);
-  if (!header || header->sender != node_id_) return;
-  ForEachFrame(*header, datagram, [&](const VoiceFrame& frame, const FanOut& fan_out) {
-    const Duration time = FrameSchedule(seed_, frame.speaker_id).GetCaptureTime(frame.sequence);
-    for (const NodeId mixer_id : fan_out) {
-      std::vector<GatewayRun>& runs = gateway_routes_[{mixer_id, frame.speaker_id}];
-      const bool continues_run =
-          !runs.empty() && runs.back().gateway_id == header->destination &&
-          abs(time - runs.back().capture_times.end - kFrameDuration) < kFrameDuration / 2;
-      if (!continues_run) runs.push_back({{time, time}, header->destination});
-      runs.back().capture_times.end = time;
-    }
-  });
+  ForEachFrame(
+      datagram, [&](const PeerHeader& header, const VoiceFrame& frame, const FanOut& fan_out) {
+        if (header.sender != node_id_) return;
+        const Duration time = FrameSchedule(seed_, frame.speaker_id).GetCaptureTime(frame.sequence);
+        for (const NodeId mixer_id : fan_out) {
+          std::vector<GatewayRun>& runs = gateway_routes_[{mixer_id, frame.speaker_id}];
+          const bool continues_run =
+              !runs.empty() && runs.back().gateway_id == header.destination &&
+              abs(time - runs.back().capture_times.end - kFrameDuration) < kFrameDuration / 2;
+          if (!continues_run) runs.push_back({{time, time}, header.destination});
+          runs.back().capture_times.end = time;
+        }
+      });
 }
 
 void FrameArrivalTap::AppendGatewayRoutes(GatewayRoutes& routes) const {

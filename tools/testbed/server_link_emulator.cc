@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "peer/peer_packet.h"
+#include "peer/peer_datagram.h"
 
 namespace localemix {
 
@@ -22,22 +22,25 @@ void ServerLinkEmulator::TransmitDatagram(const LinkDatagram& sent,
     inter_site_bytes_ += sent.data.size();
   }
 
-  // A relayed packet cites another server's epoch, and a server that is catching up cites none.
-  const std::optional<PeerHeader> header = PeekPeerHeader(sent.data);
-  const Epoch epoch = header && header->sender == source ? header->epoch : Epoch{};
-  if (epoch != Epoch{} && std::exchange(cited_epochs_[ToInteger(source)], epoch) != epoch) {
-    citations_.push_back({sent.time, source, EpochEvidenceKind::kActed, epoch});
-  }
-
-  const auto is_mixer = [&](NodeId id) { return ToInteger(id) <= plan_.GetMixerCount(); };
-  const bool may_carry_delta =
-      epoch != Epoch{} && !is_mixer(source) && is_mixer(header->destination);
-  const ByteView data = may_carry_delta && !plan_.GetConfig().trace.faults.empty()
-                            ? stale_deltas_.RewritePacket(*header, sent.data)
-                            : sent.data;
   const auto delays = conditions.GetServerLink(source, destination).DrawDelays(random_);
-  for (const Duration delay : delays) {
-    sink.ForwardDatagram({sent.time + delay, sent.source, sent.destination, data});
+  const auto forward_data = [&](ByteView data) {
+    for (const Duration delay : delays)
+      sink.ForwardDatagram({sent.time + delay, sent.source, sent.destination, data});
+  };
+  const auto is_mixer = [&](NodeId id) { return ToInteger(id) <= plan_.GetMixerCount(); };
+  // A stale delta enlarges its packet, so coalesced packets then travel apart.
+  const bool injects_deltas = !is_mixer(source) && !plan_.GetConfig().trace.faults.empty();
+  if (!injects_deltas) forward_data(sent.data);
+  for (const ByteView packet : SplitPeerDatagram(sent.data)) {
+    // A relayed packet cites another server's epoch, and a server that is catching up cites none.
+    const std::optional<PeerHeader> header = PeekPeerHeader(packet);
+    const Epoch epoch = header && header->sender == source ? header->epoch : Epoch{};
+    if (epoch != Epoch{} && std::exchange(cited_epochs_[ToInteger(source)], epoch) != epoch) {
+      citations_.push_back({sent.time, source, EpochEvidenceKind::kActed, epoch});
+    }
+    if (!injects_deltas) continue;
+    const bool may_carry_delta = epoch != Epoch{} && is_mixer(header->destination);
+    forward_data(may_carry_delta ? stale_deltas_.RewritePacket(*header, packet) : packet);
   }
   if (delays.empty() && (conditions.IsLossy(source) || conditions.IsLossy(destination))) {
     drops_.push_back({sent.time, source, destination});

@@ -20,10 +20,11 @@ void RunQualityBenchmark(const SpeechClips& speech);
 struct EngineWorkload {
   size_t group_count = 4;
   size_t group_size = 50;
-  size_t talker_count = 5;  // In each group.
-  float side_length = 20;   // Metres.
-  size_t mixer_count = 1;   // The engine gets every speaker, and this fraction of the listeners.
-  int route_ms = 0;         // About 110 yields 10 ms mixes.
+  size_t talker_count = 5;    // In each group.
+  float side_length = 20;     // Metres.
+  size_t mixer_count = 1;     // The engine gets every speaker, and this fraction of the listeners.
+  float listener_spread = 1;  // The listeners are in the middle, on this fraction of the side.
+  int route_ms = 0;           // About 110 yields 10 ms mixes.
   int seconds = 3;
 };
 

@@ -43,13 +43,15 @@ class EngineDriver {
                MixEngine& engine)
       : speech_(speech), codec_(codec), workload_(workload), engine_(engine) {
     Random random(1);
-    const auto draw_coordinate = [&] {
-      return workload.side_length * static_cast<float>(random.DrawFraction());
+    const auto draw_coordinate = [&](size_t index) {
+      const float spread = IsListener(index) ? workload.listener_spread : 1;
+      return workload.side_length *
+             (0.5F + spread * static_cast<float>(random.DrawFraction() - 0.5));
     };
     for (size_t index = 0; index < workload.group_count * workload.group_size; ++index) {
       const size_t group = index / workload.group_size;
       const float origin = static_cast<float>(group) * (workload.side_length + 200);
-      centers_.push_back({origin + draw_coordinate(), draw_coordinate(), 0});
+      centers_.push_back({origin + draw_coordinate(index), draw_coordinate(index), 0});
       players_by_phase_[random() % kSlotsPerFrame].push_back(index);
       if (!IsListener(index)) continue;
       engine.SetListener(index,

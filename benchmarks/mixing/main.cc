@@ -32,6 +32,7 @@ void AddWorkloadOptions(CLI::App& app, EngineWorkload& workload) {
   add_option("--talkers", workload.talker_count, "Speakers in each group");
   add_option("--side", workload.side_length, "Side of each group's square, in metres");
   add_option("--mixers", workload.mixer_count, "Mixers that share the listeners; one is run");
+  add_option("--listener-spread", workload.listener_spread, "Share of the side that has listeners");
   add_option("--route-ms", workload.route_ms, "Network delay of every pair");
   add_option("--seconds", workload.seconds, "Audio to mix");
 }

@@ -44,49 +44,45 @@ void MeasureCodec(const SpeechClips& speech, const MixEngineConfig& config, size
   });
 }
 
+// Each listener hears every speaker.
 void MeasureMixing(size_t speaker_count, size_t frame_size) {
-  const AlignedHalfSamples halves(speaker_count * frame_size, 0x2E66);  // 0.1.
+  constexpr size_t kListenerCount = 32;
+  const AlignedVector<int16_t> mantissas(speaker_count * frame_size, 1000);
   std::vector<Source> sources(speaker_count);
   for (size_t index = 0; index < speaker_count; ++index)
-    sources[index].halves = &halves[index * frame_size];
+    sources[index] = {.mantissas = &mantissas[index * frame_size], .step = 1e-4F};
 
-  // Each listener hears a random half of the speakers.
-  constexpr size_t kListenerCount = 16;
-  Random random(1);
   PositionArrays positions;
   positions.Resize(speaker_count);
-  ColumnVolumes volumes{speaker_count, AlignedSamples(speaker_count)};
-  std::fill_n(volumes.volumes.begin(), speaker_count / 2, 1);
+  const ColumnVolumes volumes{speaker_count, AlignedSamples(speaker_count, 1)};
   const Snapshot snapshot{{{3, 4, 5}}, positions};
-  std::vector<SparseGains> gains(kListenerCount);
-  SparseGains changes;
-  const auto compute_gains = [&](size_t index) {
-    ComputeGains({}, snapshot, snapshot, volumes, RampRule::kCrowd, gains[index % kListenerCount],
-                 changes);
-  };
-  for (size_t index = 0; index < kListenerCount; ++index) {
-    std::shuffle(volumes.volumes.begin(), volumes.volumes.end(), random);
-    compute_gains(index);
-  }
+  const std::vector<uint64_t> unrounded_masks(CountBlocks(speaker_count));
+  GainMatrix gains;
+  gains.Reset(kListenerCount, speaker_count);
+  GainMatrix changes = gains;
+  std::vector<ColumnGains> unrounded;
+  PrintCost(fmt::format("gains, a pair among {} speakers", speaker_count), speaker_count,
+            [&](size_t index) {
+              ComputeCrowdGains({{}, snapshot, snapshot, volumes}, unrounded_masks,
+                                {gains, changes, index % kListenerCount}, unrounded);
+            });
 
   AlignedSamples output(2 * kListenerCount * frame_size);
   PrintCost(fmt::format("kernel, a pair among {} speakers", speaker_count),
-            speaker_count / 2 * kListenerCount, [&](size_t) {
-              MultiplyGains(gains, sources, frame_size, {output.data(), frame_size});
+            speaker_count * kListenerCount, [&](size_t) {
+              MultiplyGains(sources, {gains, frame_size, output.data()}, {changes});
             });
-  PrintCost(fmt::format("gains, a pair among {} speakers", speaker_count), speaker_count / 2,
-            compute_gains);
 }
 
-// The worst case: a voice behind and to one side has 3 taps for the far ear and 2 for the near one.
+// The worst case: a voice behind and to one side has 2 taps.
 void MeasureEarCues(size_t frame_size) {
   const AlignedSamples samples(frame_size + kMaxLanes, 0.1F);
   const float* source = &samples[kMaxLanes];
-  const std::array<Tap, 3> taps = {{{source, -0.1F}, {source - 9, 0.08F}, {source - 11, 0.02F}}};
+  const std::array taps = {Tap{{source, source - 9}, {0.3F, 0.08F}},
+                           Tap{{source - 2, source - 11}, {0.1F, 0.02F}}};
   AlignedSamples output(2 * frame_size);
-  PrintCost("ear cue filters, a pair", 1, [&](size_t) {
-    AddTaps(taps, frame_size, output.data());
-    AddTaps(std::span(taps).first(2), frame_size, &output[frame_size]);
+  PrintCost("a pair with ear cues", 1, [&](size_t) {
+    AddTaps(taps, frame_size, {output.data(), &output[frame_size]});
   });
 }
 

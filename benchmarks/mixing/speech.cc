@@ -75,12 +75,11 @@ std::array<EarResponse, 2> DrawPosition(Random& random) {
   positions.y[0] = static_cast<float>(distance * std::sin(angle));
   ColumnVolumes volumes{1, AlignedSamples(kMaxLanes)};
   volumes.volumes[0] = 1;
-  SparseGains gains;
-  SparseGains changes;
-  ComputeGains({}, {{}, positions}, {{}, positions}, volumes, RampRule::kFewVoices, gains, changes);
+  std::vector<ColumnGains> columns;
+  ComputeGains({{}, {{}, positions}, {{}, positions}, volumes}, columns);
   const double delay = kMaxDelay * std::cos(angle);
-  return {{{gains.left[0], static_cast<size_t>(std::max(delay, 0.0))},
-           {gains.right[0], static_cast<size_t>(std::max(-delay, 0.0))}}};
+  return {{{columns[0].gains[0], static_cast<size_t>(std::max(delay, 0.0))},
+           {columns[0].gains[1], static_cast<size_t>(std::max(-delay, 0.0))}}};
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "dsp/spatializer.h"
 
+#include <bit>
 #include <numbers>
 
 #undef HWY_TARGET_INCLUDE
@@ -15,7 +16,6 @@ namespace hn = hwy::HWY_NAMESPACE;
 
 constexpr hn::CappedTag<float, kMaxLanes> kTag;
 constexpr size_t kLanes = hn::MaxLanes(kTag);
-constexpr hn::RebindToUnsigned<decltype(kTag)> kIndexTag;
 using Vector = hn::Vec<decltype(kTag)>;
 using Mask = hn::Mask<decltype(kTag)>;
 
@@ -24,12 +24,7 @@ constexpr float kPanDepth = 0.6F;  // The ears differ by 12 dB for a voice at th
 constexpr float kEdgeShare = 0.1F;
 constexpr float kEdgeGain = 0.05F;
 constexpr float kMinRampedChange = 0.02F;  // 0.17 dB.
-
-struct Offsets {
-  Vector x;
-  Vector y;
-  Vector squared_distance;
-};
+constexpr float kMaxRoundingShift = 0.1F;  // Metres.
 
 struct StereoVector {
   Vector left;
@@ -38,134 +33,240 @@ struct StereoVector {
 
 Vector Splat(float value) { return hn::Set(kTag, value); }
 
-HWY_INLINE Offsets LoadOffsets(const PositionArrays& positions, size_t index, Vector3 origin) {
-  const Vector x = hn::Load(kTag, &positions.x[index]) - Splat(origin.x);
-  const Vector y = hn::Load(kTag, &positions.y[index]) - Splat(origin.y);
-  const Vector z = hn::Load(kTag, &positions.z[index]) - Splat(origin.z);
-  return {x, y, hn::MulAdd(x, x, hn::MulAdd(y, y, z * z))};
+HWY_INLINE uint64_t GetBits(Mask mask) {
+  std::array<uint8_t, 8> bytes{};
+  hn::StoreMaskBits(kTag, mask, bytes.data());
+  return bytes[0] | bytes[1] << 8;
 }
 
-// Falls linearly from 1 to `floor` over the last `width` metres of `range`.
-HWY_INLINE Vector FadeToEdge(Vector distance, float range, float width, float floor) {
-  const Vector share = (Splat(range) - distance) * Splat((1 - floor) / width);
-  return hn::Clamp(share + Splat(floor), Splat(floor), Splat(1));
-}
-
-HWY_INLINE Vector Attenuate(WorldSettings world, Vector distance) {
-  const float range = world.hearing_range;
-  if (world.curve == AttenuationCurve::kLinear) {
-    const float width = std::max(range - world.reference_distance, range * kEdgeShare);
-    return FadeToEdge(distance, range, width, kEdgeGain * kEdgeGain);
-  }
-  const Vector reference = Splat(world.reference_distance);
-  const Vector inverse = reference / hn::Max(distance, reference);
-  const Vector gain = inverse * FadeToEdge(distance, range, range * kEdgeShare, kEdgeGain);
-  return world.curve == AttenuationCurve::kInverse ? gain : gain * hn::Sqrt(inverse);
-}
-
-HWY_INLINE StereoVector ComputeStereoGains(WorldSettings world, Head head,
-                                           const PositionArrays& positions, size_t index,
-                                           Vector volume) {
-  const Offsets offsets = LoadOffsets(positions, index, head.position);
-  const Vector distance = hn::Sqrt(offsets.squared_distance);
-  // The pan is `lateral / base`.
-  const Vector lateral =
-      offsets.x * Splat(kPanDepth * head.right_x) + offsets.y * Splat(kPanDepth * head.right_y);
-  const Vector base = hn::Max(distance, Splat(kMinPanDistance));
-  const Vector scale = volume * Attenuate(world, distance) /
-                       hn::Sqrt(Splat(2) * hn::MulAdd(lateral, lateral, base * base));
-  return {scale * (base - lateral), scale * (base + lateral)};
-}
-
-// Appends the columns of `mask`, whose first lane is `index`, and returns the new end.
-HWY_INLINE uint32_t* AppendColumns(Mask mask, size_t index, uint32_t* end) {
-  alignas(64) static constexpr uint32_t kLaneIndices[] = {0, 1, 2,  3,  4,  5,  6,  7,
-                                                          8, 9, 10, 11, 12, 13, 14, 15};
-  const auto columns = hn::Load(kIndexTag, kLaneIndices) + hn::Set(kIndexTag, index);
-  hn::StoreU(hn::Compress(columns, hn::RebindMask(kIndexTag, mask)), kIndexTag, end);
-  return end + hn::CountTrue(kTag, mask);
-}
-
-void ResetGains(size_t column_count, SparseGains& gains) {
-  gains.blocks.assign(
-      RoundUp(column_count, SparseGains::kBlockColumns) / SparseGains::kBlockColumns, {});
-  gains.size = 0;
-  if (gains.left.size() >= column_count) return;
-  gains.left.resize(RoundUp(column_count, kMaxLanes));
-  gains.right.resize(gains.left.size());
-}
-
-HWY_INLINE void AppendGains(StereoVector values, Mask mask, size_t index, SparseGains& gains) {
-  std::array<uint8_t, 8> bits{};
-  hn::StoreMaskBits(kTag, mask, bits.data());
-  const size_t size = gains.size;
-  SparseGains::Block& block = gains.blocks[index / SparseGains::kBlockColumns];
-  if (block.column_mask == 0) block.offset = size;
-  block.column_mask |= static_cast<uint64_t>(bits[0] | bits[1] << 8)
-                       << index % SparseGains::kBlockColumns;
-  hn::StoreU(hn::Compress(values.left, mask), kTag, &gains.left[size]);
-  hn::StoreU(hn::Compress(values.right, mask), kTag, &gains.right[size]);
-  gains.size = size + hn::CountTrue(kTag, mask);
-}
-
-size_t ClassifyColumnsImpl(const RangeArrays& ranges, RangeQuery query, ColumnVolumes& result,
-                           uint32_t* remaining) {
-  uint32_t* end = remaining;
-  for (size_t index = 0; index < result.column_count; index += kLanes) {
-    const Vector distance =
-        hn::Sqrt(LoadOffsets(ranges.positions, index, query.center).squared_distance);
-    const Mask is_near = hn::And(
-        distance <= Splat(query.notice_radius) + hn::Load(kTag, &ranges.notice_margins[index]),
-        hn::FirstN(kTag, std::min(result.column_count - index, kLanes)));
-    Mask is_heard = hn::And(
-        is_near, distance + hn::Load(kTag, &ranges.stale_margins[index]) <= Splat(query.range));
-    const auto tags = hn::LoadU(kIndexTag, &ranges.tags[index]);
-    for (const uint32_t tag : query.excluded_tags) {
-      is_heard = hn::AndNot(hn::RebindMask(kTag, tags == hn::Set(kIndexTag, tag)), is_heard);
+class Attenuation {
+ public:
+  explicit Attenuation(const WorldSettings& world) : world_(world) {
+    float width = world.hearing_range * kEdgeShare;
+    if (world.curve == AttenuationCurve::kLinear) {
+      width = std::max(world.hearing_range - world.reference_distance, width);
+      floor_ *= kEdgeGain;
     }
-    hn::Store(distance, kTag, &result.distances[index]);
-    hn::Store(hn::IfThenElseZero(is_heard, Splat(1)), kTag, &result.volumes[index]);
-    end = AppendColumns(hn::AndNot(is_heard, is_near), index, end);
+    slope_ = (1 - floor_) / width;
   }
-  return end - remaining;
-}
 
-size_t ListHeardColumnsImpl(const ColumnVolumes& volumes, float radius, uint32_t* columns) {
-  uint32_t* end = columns;
-  for (size_t index = 0; index < volumes.column_count; index += kLanes) {
-    end = AppendColumns(hn::And(hn::Load(kTag, &volumes.volumes[index]) > hn::Zero(kTag),
-                                hn::Load(kTag, &volumes.distances[index]) <= Splat(radius)),
-                        index, end);
+  // Returns the gain at `distance`, divided by `divisor`.
+  HWY_INLINE Vector DivideGain(Vector distance, Vector divisor) const {
+    const Vector fade =
+        hn::Clamp(hn::MulAdd(Splat(world_.hearing_range) - distance, Splat(slope_), Splat(floor_)),
+                  Splat(floor_), Splat(1));
+    if (world_.curve == AttenuationCurve::kLinear) return fade / divisor;
+    const Vector reference = Splat(world_.reference_distance);
+    distance = hn::Max(distance, reference);
+    const Vector gain = fade * reference / (distance * divisor);
+    return world_.curve == AttenuationCurve::kInverse ? gain
+                                                      : gain * hn::Sqrt(reference / distance);
   }
-  return end - columns;
+
+ private:
+  WorldSettings world_;
+  float floor_ = kEdgeGain;  // The fade falls by `slope_` for each metre, to this at the range.
+  float slope_ = 0;
+};
+
+// A copy of a Snapshot's pointers, which the compiler can keep in registers.
+class Panner {
+ public:
+  explicit Panner(const Snapshot& snapshot, const ColumnVolumes& steady)
+      : head_(snapshot.head),
+        x_(snapshot.positions.x.data()),
+        y_(snapshot.positions.y.data()),
+        z_(snapshot.positions.z.data()),
+        volumes_(snapshot.volumes.empty() ? steady.volumes.data() : snapshot.volumes.data()) {}
+
+  HWY_INLINE StereoVector ComputeGains(const Attenuation& attenuation, size_t index,
+                                       Vector& distance) const {
+    const Vector x = hn::Load(kTag, x_ + index) - Splat(head_.position.x);
+    const Vector y = hn::Load(kTag, y_ + index) - Splat(head_.position.y);
+    const Vector z = hn::Load(kTag, z_ + index) - Splat(head_.position.z);
+    // The pan is `lateral / base`.
+    const Vector lateral =
+        hn::MulAdd(x, Splat(kPanDepth * head_.right_x), y * Splat(kPanDepth * head_.right_y));
+    distance = hn::Sqrt(hn::MulAdd(x, x, hn::MulAdd(y, y, z * z)));
+    const Vector base = hn::Max(distance, Splat(kMinPanDistance));
+    const Vector norm = hn::Sqrt(Splat(2) * hn::MulAdd(lateral, lateral, base * base));
+    const Vector scale = hn::Load(kTag, volumes_ + index) * attenuation.DivideGain(distance, norm);
+    return {scale * (base - lateral), scale * (base + lateral)};
+  }
+
+ private:
+  Head head_;
+  const float* x_;
+  const float* y_;
+  const float* z_;
+  const float* volumes_;
+};
+
+struct alignas(64) StereoBlock {
+  std::array<float, kBlockColumns> left;
+  std::array<float, kBlockColumns> right;
+
+  HWY_INLINE void StoreVector(StereoVector values, size_t offset) {
+    hn::Store(values.left, kTag, &left[offset]);
+    hn::Store(values.right, kTag, &right[offset]);
+  }
+  // The columns outside `column_mask` read as 0.
+  HWY_INLINE StereoVector LoadVector(uint64_t column_mask, size_t offset) const {
+    const auto bytes = std::bit_cast<std::array<uint8_t, 8>>(column_mask >> offset);
+    const Mask mask = hn::LoadMaskBits(kTag, bytes.data());
+    return {hn::MaskedLoad(mask, kTag, &left[offset]), hn::MaskedLoad(mask, kTag, &right[offset])};
+  }
+
+  // Returns the step at which the largest value of `column_mask` has kMaxGainMantissa.
+  HWY_INLINE float ChooseStep(uint64_t column_mask) const {
+    constexpr float kMinPeak = 1e-12F;
+    Vector peaks = Splat(kMinPeak);
+    for (size_t offset = 0; offset < kBlockColumns; offset += kLanes) {
+      const StereoVector values = LoadVector(column_mask, offset);
+      peaks = hn::Max(peaks, hn::Max(hn::Abs(values.left), hn::Abs(values.right)));
+    }
+    return hn::GetLane(hn::MaxOfLanes(kTag, peaks)) * (1.0F / kMaxGainMantissa);
+  }
+};
+
+// The single-precision gains of one block of columns. Only those of the masks are set.
+struct GainBlock {
+  StereoBlock gains;
+  StereoBlock changes;
+  std::array<float, kBlockColumns> distances{};
+  size_t first_column = 0;
+  uint64_t heard_mask = 0;
+  uint64_t ramp_mask = 0;
+
+  void AppendColumns(uint64_t column_mask, std::vector<ColumnGains>& result) const {
+    for (; column_mask != 0; column_mask &= column_mask - 1) {
+      const int offset = std::countr_zero(column_mask);
+      ColumnGains& entry = result.emplace_back();
+      entry.column = first_column + offset;
+      entry.gains = {gains.left[offset], gains.right[offset]};
+      if ((ramp_mask >> offset & 1) != 0)
+        entry.changes = {changes.left[offset], changes.right[offset]};
+    }
+  }
+};
+
+class GainCalculator {
+ public:
+  explicit GainCalculator(const GainQuery& query)
+      : attenuation_(query.world),
+        current_(query.current, query.volumes),
+        previous_(query.previous, query.volumes),
+        volumes_(query.volumes.volumes.data()),
+        column_count_(query.volumes.column_count) {}
+
+  // A change is judged as if the sum of both ears' gains were at least `masking_gain`.
+  HWY_INLINE void ComputeBlock(size_t first_column, Vector masking_gain, GainBlock& block) const {
+    uint64_t heard_mask = 0;
+    uint64_t ramp_mask = 0;
+    const size_t size = std::min(column_count_ - first_column, kBlockColumns);
+    for (size_t offset = 0; offset < size; offset += kLanes) {
+      const size_t index = first_column + offset;
+      const uint64_t heard_bits = GetBits(hn::Load(kTag, volumes_ + index) > hn::Zero(kTag));
+      if (heard_bits == 0) continue;
+      Vector distance;
+      const StereoVector before = previous_.ComputeGains(attenuation_, index, distance);
+      const StereoVector now = current_.ComputeGains(attenuation_, index, distance);
+      hn::Store(distance, kTag, &block.distances[offset]);
+      const StereoVector change{before.left - now.left, before.right - now.right};
+      block.gains.StoreVector(now, offset);
+      block.changes.StoreVector(change, offset);
+      const Vector threshold =
+          Splat(kMinRampedChange) * hn::Max(now.left + now.right, masking_gain);
+      heard_mask |= heard_bits << offset;
+      ramp_mask |= GetBits(hn::Abs(change.left) + hn::Abs(change.right) > threshold) << offset;
+    }
+    block.first_column = first_column;
+    block.heard_mask = heard_mask;
+    block.ramp_mask = ramp_mask;
+  }
+
+ private:
+  Attenuation attenuation_;
+  Panner current_;
+  Panner previous_;
+  const float* volumes_;
+  size_t column_count_;
+};
+
+// Returns the columns whose gains are too small for `step`. Rounding changes the pan by up to
+// step / (left + right), and the level by less. Within the reference distance the level is
+// constant, so no shift corresponds to a change.
+HWY_INLINE uint64_t FindCoarseColumns(const GainQuery& query, const GainBlock& block, float step) {
+  const Vector min_gain_per_metre = Splat(step * (1 / (kPanDepth * kMaxRoundingShift)));
+  const Vector min_distance = Splat(query.world.reference_distance + kMaxRoundingShift);
+  uint64_t mask = 0;
+  for (size_t offset = 0; offset < kBlockColumns; offset += kLanes) {
+    const StereoVector gains = block.gains.LoadVector(block.heard_mask, offset);
+    const Vector distance = hn::Load(kTag, &block.distances[offset]);
+    mask |= GetBits(hn::Or(gains.left + gains.right < distance * min_gain_per_metre,
+                           distance < min_distance))
+            << offset;
+  }
+  return mask;
 }
 
-HWY_INLINE Vector LoadVolumes(const Snapshot& snapshot, size_t index, Vector steady_volumes) {
-  return snapshot.volumes.empty() ? steady_volumes : hn::Load(kTag, &snapshot.volumes[index]);
+enum class Rounding : uint8_t { kGains, kChanges };
+
+template <Rounding Mode>
+HWY_INLINE void RoundBlock(const StereoBlock& block, GainMatrix::BlockHeader header,
+                           GainMatrix::BlockMantissas& mantissas) {
+  static_assert(kPanDepth == 0.6F, "The shifts by 2 assume a ratio of 4 between the ears.");
+  const hn::RebindToSigned<decltype(kTag)> word_tag;
+  const hn::Rebind<int16_t, decltype(kTag)> tag;
+  const Vector scale = Splat(1 / header.step);
+  for (size_t offset = 0; offset < kBlockColumns; offset += kLanes) {
+    const StereoVector values = block.LoadVector(header.column_mask, offset);
+    auto left = hn::NearestInt(values.left * scale);
+    auto right = hn::NearestInt(values.right * scale);
+    if constexpr (Mode == Rounding::kGains) {  // The pan must not exceed kPanDepth.
+      left = hn::Max(left, hn::ShiftRight<2>(right + hn::Set(word_tag, 3)));
+      right = hn::Max(right, hn::ShiftRight<2>(left + hn::Set(word_tag, 3)));
+    }
+    hn::Store(hn::DemoteTo(tag, left), tag, &mantissas.left[offset]);
+    hn::Store(hn::DemoteTo(tag, right), tag, &mantissas.right[offset]);
+  }
 }
 
-void ComputeGainsImpl(WorldSettings world, Snapshot current, Snapshot previous,
-                      const ColumnVolumes& volumes, RampRule rule, SparseGains& gains,
-                      SparseGains& changes) {
-  ResetGains(volumes.column_count, gains);
-  ResetGains(volumes.column_count, changes);
-  const Vector masking_gain =
-      rule == RampRule::kCrowd
-          ? Attenuate(world, Splat(world.hearing_range / 2)) * Splat(std::numbers::sqrt2_v<float>)
-          : hn::Zero(kTag);
-  for (size_t index = 0; index < volumes.column_count; index += kLanes) {
-    const Vector volume = hn::Load(kTag, &volumes.volumes[index]);
-    const Mask is_heard = volume > hn::Zero(kTag);
-    if (hn::AllFalse(kTag, is_heard)) continue;
-    const StereoVector now = ComputeStereoGains(world, current.head, current.positions, index,
-                                                LoadVolumes(current, index, volume));
-    const StereoVector before = ComputeStereoGains(world, previous.head, previous.positions, index,
-                                                   LoadVolumes(previous, index, volume));
-    AppendGains(now, is_heard, index, gains);
-    const StereoVector change{before.left - now.left, before.right - now.right};
-    const Mask is_audible = hn::Abs(change.left) + hn::Abs(change.right) >
-                            Splat(kMinRampedChange) * hn::Max(now.left + now.right, masking_gain);
-    if (!hn::AllFalse(kTag, is_audible)) AppendGains(change, is_audible, index, changes);
+void ComputeGainsImpl(const GainQuery& query, std::vector<ColumnGains>& result) {
+  const GainCalculator calculator(query);
+  GainBlock block;
+  result.clear();
+  for (size_t first = 0; first < query.volumes.column_count; first += kBlockColumns) {
+    calculator.ComputeBlock(first, hn::Zero(kTag), block);
+    block.AppendColumns(block.heard_mask, result);
+  }
+}
+
+void ComputeCrowdGainsImpl(const GainQuery& query, std::span<const uint64_t> unrounded_masks,
+                           const GainRow& row, std::vector<ColumnGains>& result) {
+  const GainCalculator calculator(query);
+  const Vector masking_gain = Attenuation(query.world)
+                                  .DivideGain(Splat(query.world.hearing_range / 2),
+                                              Splat(1 / std::numbers::sqrt2_v<float>));
+  GainBlock block;
+  result.clear();
+  for (size_t index = 0; index < unrounded_masks.size(); ++index) {
+    calculator.ComputeBlock(index * kBlockColumns, masking_gain, block);
+    uint64_t mask = block.heard_mask & ~unrounded_masks[index];
+    if (mask != 0) {
+      const float step = block.gains.ChooseStep(mask);
+      mask &= ~FindCoarseColumns(query, block, step);
+      row.steady.GetHeaders(index)[row.index] = {mask, step};
+      RoundBlock<Rounding::kGains>(block.gains, {mask, step},
+                                   row.steady.GetMantissas(index)[row.index]);
+    }
+    if (const uint64_t ramp_mask = mask & block.ramp_mask; ramp_mask != 0) {
+      const GainMatrix::BlockHeader header{ramp_mask, block.changes.ChooseStep(ramp_mask)};
+      row.ramp.GetHeaders(index)[row.index] = header;
+      RoundBlock<Rounding::kChanges>(block.changes, header,
+                                     row.ramp.GetMantissas(index)[row.index]);
+    }
+    block.AppendColumns(block.heard_mask & ~mask, result);
   }
 }
 
@@ -176,23 +277,16 @@ HWY_AFTER_NAMESPACE();
 #if HWY_ONCE
 namespace localemix {
 
-HWY_EXPORT(ClassifyColumnsImpl);
-HWY_EXPORT(ListHeardColumnsImpl);
 HWY_EXPORT(ComputeGainsImpl);
+HWY_EXPORT(ComputeCrowdGainsImpl);
 
-size_t ClassifyColumns(const RangeArrays& ranges, const RangeQuery& query, ColumnVolumes& result,
-                       uint32_t* remaining) {
-  return HWY_DYNAMIC_DISPATCH(ClassifyColumnsImpl)(ranges, query, result, remaining);
+void ComputeGains(const GainQuery& query, std::vector<ColumnGains>& result) {
+  HWY_DYNAMIC_DISPATCH(ComputeGainsImpl)(query, result);
 }
 
-size_t ListHeardColumns(const ColumnVolumes& volumes, float radius, uint32_t* columns) {
-  return HWY_DYNAMIC_DISPATCH(ListHeardColumnsImpl)(volumes, radius, columns);
-}
-
-void ComputeGains(const WorldSettings& world, const Snapshot& current, const Snapshot& previous,
-                  const ColumnVolumes& volumes, RampRule rule, SparseGains& gains,
-                  SparseGains& changes) {
-  HWY_DYNAMIC_DISPATCH(ComputeGainsImpl)(world, current, previous, volumes, rule, gains, changes);
+void ComputeCrowdGains(const GainQuery& query, std::span<const uint64_t> unrounded_masks,
+                       const GainRow& row, std::vector<ColumnGains>& result) {
+  HWY_DYNAMIC_DISPATCH(ComputeCrowdGainsImpl)(query, unrounded_masks, row, result);
 }
 
 }  // namespace localemix

@@ -1,33 +1,15 @@
 #pragma once
 
-// The SIMD loops over the segments near one listener. Every array is padded to a multiple of
-// kMaxLanes with finite values.
+// The SIMD loops that compute a listener's gains. Panning keeps the power constant:
+// hypot(left, right) depends only on distance and volume.
 
-#include <cstdint>
-#include <span>
-#include <vector>
-
-#include "dsp/kernel.h"
-#include "protocol/media.h"
+#include "dsp/crowd_kernel.h"
+#include "dsp/range_filter.h"
 
 namespace localemix {
 
 // A voice that is nearer than this, in metres, moves towards the centre of the stereo image.
 inline constexpr float kMinPanDistance = 0.25F;
-
-struct PositionArrays {
-  AlignedSamples x;
-  AlignedSamples y;
-  AlignedSamples z;
-
-  void Resize(size_t size) {
-    for (AlignedSamples* axis : {&x, &y, &z}) axis->resize(size);
-  }
-  void SetPosition(size_t index, Vector3 position) {
-    std::tie(x[index], y[index], z[index]) = position.TieFields();
-  }
-  Vector3 GetPosition(size_t index) const { return {x[index], y[index], z[index]}; }
-};
 
 // Where a listener is, and which way it faces.
 struct Head {
@@ -35,43 +17,6 @@ struct Head {
   float right_x = 1;  // The horizontal unit vector through the right ear.
   float right_y = 0;
 };
-
-// What decides whether a column is in a listener's range. Margins are in metres.
-struct RangeArrays {
-  PositionArrays positions;       // As reported.
-  AlignedSamples stale_margins;   // They add to the distance.
-  AlignedSamples notice_margins;  // They add to RangeQuery::notice_radius.
-  std::vector<uint32_t> tags;
-
-  void Resize(size_t size) {
-    positions.Resize(size);
-    stale_margins.resize(size);
-    notice_margins.resize(size);
-    tags.resize(size);
-  }
-};
-
-struct RangeQuery {
-  Vector3 center;
-  float range = 0;
-  float notice_radius = 0;
-  std::span<const uint32_t> excluded_tags;
-};
-
-// The volume and the distance of each column for one listener.
-struct ColumnVolumes {
-  size_t column_count = 0;
-  AlignedSamples volumes;  // 0 for a column that is not heard, and in the padding.
-  AlignedSamples distances;
-};
-
-// Sets every distance, and the volume 1 for the columns in range whose tag is not excluded. Writes
-// the other columns within the notice radius to `remaining`, and returns their number.
-size_t ClassifyColumns(const RangeArrays& ranges, const RangeQuery& query, ColumnVolumes& result,
-                       uint32_t* remaining);
-
-// Writes the heard columns within `radius` to `columns`, ascending, and returns their number.
-size_t ListHeardColumns(const ColumnVolumes& volumes, float radius, uint32_t* columns);
 
 // A listener and the speakers at one instant.
 struct Snapshot {
@@ -81,15 +26,34 @@ struct Snapshot {
   std::span<const float> volumes;
 };
 
-// A change of a gain is ramped if it exceeds 2% of that gain. In a crowd, whose voices mask each
-// other, it must also exceed 2% of the gain at half the range.
-enum class RampRule : uint8_t { kFewVoices, kCrowd };
+struct GainQuery {
+  const WorldSettings& world;
+  Snapshot current;
+  Snapshot previous;  // That of the listener's last mix.
+  const ColumnVolumes& volumes;
+};
 
-// Sets `gains` to those of the heard columns in `current`, times their volumes. Panning keeps the
-// power constant: hypot(left, right) depends only on distance and volume. Sets `changes` to the
-// gains in `previous` minus `gains`, for the columns that need a ramp.
-void ComputeGains(const WorldSettings& world, const Snapshot& current, const Snapshot& previous,
-                  const ColumnVolumes& volumes, RampRule rule, SparseGains& gains,
-                  SparseGains& changes);
+// The single-precision gains of one column, left first.
+struct ColumnGains {
+  uint32_t column = 0;
+  std::array<float, 2> gains{};
+  std::array<float, 2> changes{};  // The previous gains minus `gains`, or 0 if they need no ramp.
+};
+
+// Sets `result` to the gains of the heard columns, ascending. A change of over 2% is ramped.
+void ComputeGains(const GainQuery& query, std::vector<ColumnGains>& result);
+
+// Where ComputeCrowdGains puts the gains that it rounds, and their changes.
+struct GainRow {
+  GainMatrix& steady;
+  GainMatrix& ramp;
+  size_t index = 0;
+};
+
+// As ComputeGains, but moves most columns to `row`. `result` keeps those of `unrounded_masks`,
+// which has an element for each block, and those that rounding would seem to move by over 10 cm.
+// Voices mask each other, so a ramped change must also exceed 2% of the gain at half the range.
+void ComputeCrowdGains(const GainQuery& query, std::span<const uint64_t> unrounded_masks,
+                       const GainRow& row, std::vector<ColumnGains>& result);
 
 }  // namespace localemix

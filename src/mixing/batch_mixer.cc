@@ -20,24 +20,19 @@ TimePoint FindOldestPositionTime(const Scene& scene, std::span<const uint32_t> c
 
 }  // namespace
 
-BatchMixer::BatchMixer(const MixContext& context, const SharedSegments& shared)
-    : context_(context),
-      scene_builder_(context, shared),
-      channels_(2 * kGroupSize * kFrameSamples),
-      ramps_(2 * kGroupSize * kFrameSamples),
-      stereo_(2 * kFrameSamples) {}
-
 void BatchMixer::MixListeners(std::span<MixListener* const> listeners) {
   while (!listeners.empty()) {
     const MixListener& first = *listeners.front();
+    // A crowd's scene costs as much as several of its mixes, so more listeners share it.
+    const float radius = (first.crowd_ages ? 2.0F : 1.0F) * context_.GetSearchRadius();
     const auto end = std::find_if(listeners.begin() + 1, listeners.end(), [&](const auto* other) {
-      return other->window != first.window ||
-             !IsWithinDistance(other->pose, first.pose, context_.GetSearchRadius());
+      return other->window != first.window || !IsWithinDistance(other->pose, first.pose, radius);
     });
     const std::span batch(listeners.begin(), end);
     MixScene(scene_builder_.BuildScene(batch), batch);
     listeners = listeners.subspan(batch.size());
   }
+  if (std::exchange(emitted_count_, 0) % kMixesPerBatch != 0) context_.output.FinishBatch();
 }
 
 void BatchMixer::AddCounters(MixEngineCounters& counters) const {
@@ -51,8 +46,9 @@ void BatchMixer::AddCounters(MixEngineCounters& counters) const {
 }
 
 void BatchMixer::MixScene(const Scene& scene, std::span<MixListener* const> listeners) {
-  for (MixListener* listener : listeners) {
-    const VoiceSelection selection = selector_.SelectVoices(scene, *listener);
+  describer_.StartScene();
+  for (size_t index = 0; index < listeners.size(); ++index) {
+    const VoiceSelection selection = selector_.SelectVoices(scene, *listeners[index]);
     counters_.refused_pair_slots += selection.refused_count * scene.window.length;
     if (selection.columns.empty()) continue;
     const size_t pair_slots = selection.columns.size() * scene.window.length;
@@ -61,13 +57,21 @@ void BatchMixer::MixScene(const Scene& scene, std::span<MixListener* const> list
       counters_.crowd_slots += scene.window.length;
       counters_.crowd_pair_slots += pair_slots;
     }
-    AddToGroup(scene, selection, *listener);
-    if (group_size_ == kGroupSize) RenderGroup(scene);
+    const bool is_crowded = selection.columns.size() > kMaxUncrowdedVoices;
+    if (is_crowded && group_size_ == 0)
+      renderer_.StartCrowd(scene, std::min(listeners.size() - index, kMaxGroupSize));
+    PrepareMix(scene, selection, *listeners[index]);
+    if (!is_crowded) {
+      renderer_.RenderMix(scene, group_taps_[group_size_]);
+      EmitMix(group_[group_size_], renderer_.GetChannels(0));
+    } else if (++group_size_ == kMaxGroupSize) {
+      RenderGroup(scene);
+    }
   }
   if (group_size_ > 0) RenderGroup(scene);
 }
 
-void BatchMixer::AddToGroup(const Scene& scene, const VoiceSelection& selection,
+void BatchMixer::PrepareMix(const Scene& scene, const VoiceSelection& selection,
                             MixListener& listener) {
   const Perspective current{LocateHead(listener.pose, scene.current_time),
                             ChooseCueRadius(context_.world, selection.columns.size())};
@@ -77,14 +81,20 @@ void BatchMixer::AddToGroup(const Scene& scene, const VoiceSelection& selection,
     listener.cue_radius = current.cue_radius;
   }
   const Perspective previous{
-      LocateHead(std::exchange(listener.mixed_pose, listener.pose), scene.previous_time),
+      listener.mixed_pose.pose.yaw == listener.pose.pose.yaw
+          ? Head{ExtrapolatePosition(listener.mixed_pose, scene.previous_time),
+                 current.head.right_x, current.head.right_y}
+          : LocateHead(listener.mixed_pose, scene.previous_time),
       std::exchange(listener.cue_radius, current.cue_radius)};
-  std::span near_columns =
-      selector_.ListNearColumns(std::max(current.cue_radius, previous.cue_radius));
-  near_columns = near_columns.first(std::min(near_columns.size(), kMaxCuedVoices));
+  listener.mixed_pose = listener.pose;
+  const std::span near_columns = selector_.ListNearColumns(
+      scene, std::max(current.cue_radius, previous.cue_radius), kMaxCuedVoices);
 
-  const size_t index = group_size_++;
-  PendingMix& pending = group_[index];
+  if (group_size_ == group_.size()) {
+    group_.emplace_back();
+    group_taps_.emplace_back();
+  }
+  PendingMix& pending = group_[group_size_];
   pending.listener = &listener;
   pending.oldest_capture_time = scene.oldest_capture_time;
   describer_.DescribeMix(scene, selection.columns, near_columns, listener, pending.mix);
@@ -92,15 +102,31 @@ void BatchMixer::AddToGroup(const Scene& scene, const VoiceSelection& selection,
   pending.oldest_position_time =
       std::min(listener.pose.time, FindOldestPositionTime(scene, selection.columns));
   const auto [start_volumes, end_volumes] = ListRampedVolumes(scene, selection, listener);
-  ComputeGains(context_.world, {current.head, scene.current_positions, end_volumes},
-               {previous.head, scene.previous_positions, start_volumes}, selection.volumes,
-               pending.mix.IsCrowded() ? RampRule::kCrowd : RampRule::kFewVoices, gains_[index],
-               gain_changes_[index]);
-  ComputeEarTaps(scene, near_columns, context_.layout, current, previous, gains_[index],
-                 gain_changes_[index], pending.taps);
+  const GainQuery query{.world = context_.world,
+                        .current = {current.head, scene.current_positions, end_volumes},
+                        .previous = {previous.head, scene.previous_positions, start_volumes},
+                        .volumes = selection.volumes};
+  const GainRow row = renderer_.GetGainRow(group_size_);
+  if (pending.mix.IsCrowded()) {
+    ComputeCrowdGains(query, ListUnroundedMasks(scene, near_columns), row, gains_);
+  } else {
+    ComputeGains(query, gains_);
+  }
+  ComputeTaps(scene, gains_, near_columns, context_.layout, current, previous,
+              group_taps_[group_size_]);
   pending.manifest.clear();
   if (listener.settings.is_audited)
-    WriteManifest(scene, selection.columns, gains_[index], pending.manifest);
+    WriteManifest(scene, selection.columns, gains_, row, pending.manifest);
+}
+
+std::span<const uint64_t> BatchMixer::ListUnroundedMasks(const Scene& scene,
+                                                         std::span<const uint32_t> near_columns) {
+  unrounded_masks_.assign(CountBlocks(scene.segments.size()), 0);
+  for (const std::span columns : {near_columns, std::span(scene.unrounded_columns)}) {
+    for (const uint32_t column : columns)
+      unrounded_masks_[column / kBlockColumns] |= uint64_t{1} << column % kBlockColumns;
+  }
+  return unrounded_masks_;
 }
 
 std::array<std::span<const float>, 2> BatchMixer::ListRampedVolumes(const Scene& scene,
@@ -117,48 +143,18 @@ std::array<std::span<const float>, 2> BatchMixer::ListRampedVolumes(const Scene&
   return {start_volumes_, end_volumes_};
 }
 
-void BatchMixer::MultiplyGroup(const Scene& scene, std::span<const SparseGains> gains,
-                               size_t sample_count, MatrixView output) const {
-  std::fill(output.GetRow(0), output.GetRow(2 * group_size_), 0.0F);
-  MultiplyGains(gains.first(group_size_), scene.sources, sample_count, output);
-}
-
 void BatchMixer::RenderGroup(const Scene& scene) {
-  const size_t sample_count = context_.layout.CountSamples(scene.window.length * kSlotDuration);
-  const size_t row_count = 2 * group_size_;
-  const MatrixView channels{channels_.data(), RoundUp(sample_count, kTileSamples)};
-  MultiplyGroup(scene, gains_, sample_count, channels);
-  for (size_t row = 0; row < row_count; ++row) {
-    AddTaps(group_[row / 2].taps[row % 2].steady, sample_count, channels.GetRow(row));
-  }
-  AddRamps(scene, std::lrint(kRampShare * static_cast<float>(sample_count)), channels);
-  for (size_t row = 0; row < row_count && scene.needs_fade_in; ++row) {
-    FadeIn(context_.layout, channels.GetRow(row));
-  }
-  for (size_t row = 0; row < row_count; row += 2) {
-    EmitMix(group_[row / 2], channels.GetRow(row), channels.GetRow(row + 1), sample_count);
-  }
+  renderer_.RenderCrowd(scene, std::span(group_taps_).first(group_size_));
+  for (size_t index = 0; index < group_size_; ++index)
+    EmitMix(group_[index], renderer_.GetChannels(index));
   group_size_ = 0;
 }
 
-// Cross-fades from the previous mix's gains and cues by adding their difference, faded out.
-void BatchMixer::AddRamps(const Scene& scene, size_t ramp_size, MatrixView channels) {
-  const MatrixView ramps{ramps_.data(), ramp_size};
-  MultiplyGroup(scene, gain_changes_, ramp_size, ramps);
-  for (size_t row = 0; row < 2 * group_size_; ++row) {
-    const std::span<const Tap> taps = group_[row / 2].taps[row % 2].ramp;
-    if (taps.empty() && gain_changes_[row / 2].size == 0) continue;
-    AddTaps(taps, ramp_size, ramps.GetRow(row));
-    AddFadingOut({ramps.GetRow(row), ramp_size}, channels.GetRow(row));
-  }
-}
-
-void BatchMixer::EmitMix(PendingMix& pending, const float* left, const float* right,
-                         size_t sample_count) {
+void BatchMixer::EmitMix(PendingMix& pending, StereoView channels) {
   MixListener& listener = *pending.listener;
   const Duration duration = listener.window.length * kSlotDuration;
-  const std::span samples(stereo_.data(), 2 * sample_count);
-  listener.limiter.LimitSamples(samples, InterleaveChannels(left, right, samples), duration);
+  const std::span samples(stereo_.data(), 2 * context_.layout.CountSamples(duration));
+  listener.limiter.LimitSamples(samples, InterleaveChannels(channels, samples), duration);
   listener.timeline_end = listener.window.slot + listener.window.length;
   listener.resume_filter.ExpireCursors(context_.now);
   ++counters_.encoded_mixes;
@@ -167,6 +163,7 @@ void BatchMixer::EmitMix(PendingMix& pending, const float* left, const float* ri
   context_.output.EmitMix(listener.index,
                           {pending.mix, samples, pending.manifest, pending.oldest_capture_time,
                            pending.oldest_position_time, context_.limits.is_narrowband});
+  if (++emitted_count_ % kMixesPerBatch == 0) context_.output.FinishBatch();
 }
 
 }  // namespace localemix

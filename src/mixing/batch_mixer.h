@@ -3,18 +3,16 @@
 #include <array>
 #include <vector>
 
-#include "mixing/ear_cues.h"
 #include "mixing/mix_description.h"
+#include "mixing/mix_renderer.h"
+#include "mixing/voice_selector.h"
 
 namespace localemix {
 
 // The mixing pipeline: scene, gains, kernel, ear cues and limiter.
 class BatchMixer {
  public:
-  // The listeners that share one pass of the kernel over a scene's samples.
-  static constexpr size_t kGroupSize = 24;
-
-  BatchMixer(const MixContext& context, const SharedSegments& shared);
+  explicit BatchMixer(const MixContext& context) : context_(context) {}
 
   // Emits the mix of each listener's window and advances its `timeline_end`, unless the mix is
   // silent. Runs of nearby listeners with equal windows share their work.
@@ -24,44 +22,48 @@ class BatchMixer {
   void AddCounters(MixEngineCounters& counters) const;
 
  private:
-  // A listener whose gains are in the matrix, and whose samples are not yet computed.
+  // The crowded mixes that share one pass over a scene's samples.
+  static constexpr size_t kMaxGroupSize = 64;
+  static constexpr size_t kMixesPerBatch = 16;  // See MixOutput::FinishBatch.
+
+  // A listener whose gains are computed, but not yet its samples.
   struct PendingMix {
     MixListener* listener = nullptr;
     Mix mix;
     TimePoint oldest_capture_time{};
     TimePoint oldest_position_time{};
     std::vector<ManifestEntry> manifest;
-    std::array<EarTaps, 2> taps;
   };
 
   void MixScene(const Scene& scene, std::span<MixListener* const> listeners);
 
-  void AddToGroup(const Scene& scene, const VoiceSelection& selection, MixListener& listener);
+  // Fills the elements at `group_size_` and, for a crowded mix, that row of the gain matrices.
+  void PrepareMix(const Scene& scene, const VoiceSelection& selection, MixListener& listener);
+  std::span<const uint64_t> ListUnroundedMasks(const Scene& scene,
+                                               std::span<const uint32_t> near_columns);
   // Returns Snapshot::volumes for the start and the end of the mix.
   std::array<std::span<const float>, 2> ListRampedVolumes(const Scene& scene,
                                                           const VoiceSelection& selection,
                                                           const MixListener& listener);
   void RenderGroup(const Scene& scene);
-  void MultiplyGroup(const Scene& scene, std::span<const SparseGains> gains, size_t sample_count,
-                     MatrixView output) const;
-  void AddRamps(const Scene& scene, size_t ramp_size, MatrixView channels);
-  void EmitMix(PendingMix& pending, const float* left, const float* right, size_t sample_count);
+  void EmitMix(PendingMix& pending, StereoView channels);
 
   const MixContext& context_;
-  SceneBuilder scene_builder_;
+  SceneBuilder scene_builder_{context_};
   VoiceSelector selector_{context_};
   MixDescriber describer_{context_};
+  MixRenderer renderer_{context_.layout};
   MixEngineCounters counters_;
+  size_t emitted_count_ = 0;  // In the current call of MixListeners.
 
-  std::array<PendingMix, kGroupSize> group_;
+  // The crowded mixes that wait for RenderGroup. The element after them serves any other mix.
+  std::vector<PendingMix> group_;
+  std::vector<MixTaps> group_taps_;
   size_t group_size_ = 0;
-  std::array<SparseGains, kGroupSize> gains_;
-  std::array<SparseGains, kGroupSize> gain_changes_;
-  // These matrices have a row for each ear of each listener in the group.
-  AlignedSamples channels_;
-  AlignedSamples ramps_;
 
-  AlignedSamples stereo_;
+  std::vector<ColumnGains> gains_;
+  std::vector<uint64_t> unrounded_masks_;
+  AlignedSamples stereo_ = AlignedSamples(2 * kFrameSamples);
   AlignedSamples start_volumes_;
   AlignedSamples end_volumes_;
 };

@@ -16,9 +16,9 @@ constexpr DecoderState kInitialState;
 template <size_t kSampleCount>
 class SizedFrame : public DecodedFrame {
  public:
-  SizedFrame() : DecodedFrame({sample_buffer_ + kPadding, kSampleCount}, half_buffer_) {
+  SizedFrame() : DecodedFrame({sample_buffer_ + kPadding, kSampleCount}, mantissa_buffer_) {
     std::fill_n(sample_buffer_ + kPadding + kSampleCount, kPadding, 0.0F);
-    std::fill_n(half_buffer_ + kSampleCount, kPadding, 0);
+    std::fill_n(mantissa_buffer_ + kSampleCount, kPadding, 0);
   }
 
   // The adaptor aligns within a plain allocation, which glibc reuses better than an aligned one.
@@ -29,7 +29,7 @@ class SizedFrame : public DecodedFrame {
 
  private:
   alignas(64) float sample_buffer_[kPadding + kSampleCount + kPadding];
-  alignas(64) HalfSample half_buffer_[kSampleCount + kPadding];
+  alignas(64) int16_t mantissa_buffer_[kSampleCount + kPadding];
 };
 
 }  // namespace
@@ -63,8 +63,7 @@ bool DecodedFrame::Publish(const DecodedFrame* predecessor, bool is_decoded) {
     std::ranges::fill(samples_, 0.0F);  // Also keeps subnormals out of the kernel.
   }
   if (!is_valid) state_ = {};
-  RoundToHalves(samples_, halves_);
-  source_ = {samples_.data(), halves_};
+  source_ = {samples_.data(), mantissas_, QuantizeSamples(samples_, mantissas_)};
   is_published_.store(true, std::memory_order_release);
   return is_valid;
 }

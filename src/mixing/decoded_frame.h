@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "codec/batch_decoder.h"
-#include "dsp/kernel.h"
+#include "dsp/crowd_kernel.h"
 #include "mixing/timeline.h"
 
 namespace localemix {
@@ -29,14 +29,15 @@ class DecodedFrame {
   DecodeRequest MakeRequest(const DecodedFrame* predecessor, ByteView payload);
 
  protected:
-  DecodedFrame(std::span<float> samples, HalfSample* halves) : samples_(samples), halves_(halves) {}
+  DecodedFrame(std::span<float> samples, int16_t* mantissas)
+      : samples_(samples), mantissas_(mantissas) {}
 
  private:
   std::atomic<bool> is_published_ = false;
   uint8_t level_ = 0;
   Source source_;
   std::span<float> samples_;
-  HalfSample* halves_;
+  int16_t* mantissas_;
   DecoderState state_;
 };
 

@@ -36,20 +36,19 @@ std::array<EarCue, 2> ComputeCues(const Perspective& perspective, Vector3 positi
   return {{{std::max(delay, 0), rear_weight}, {std::max(-delay, 0), rear_weight}}};
 }
 
-// Adds the taps that turn `gain * samples` into the filtered voice.
-template <typename Taps>
-void AddCorrection(EarCue cue, const float* samples, float gain, SampleLayout layout, Taps& taps) {
-  const float rear_gain = gain * cue.rear_weight;
-  if (cue.delay > 0) {
-    taps.push_back({samples, -gain});
-    taps.push_back({samples - cue.delay, gain - rear_gain});
-  } else if (cue.rear_weight > 0) {
-    taps.push_back({samples, -rear_gain});
+// Appends `voice`, filtered by `cues`, to `taps`.
+void AppendTaps(Tap voice, const std::array<EarCue, 2>& cues, SampleLayout layout,
+                std::vector<Tap>& taps) {
+  const int rear_delay = layout.sample_rate / (2 * kRearNotchHertz);
+  Tap rear{.column = voice.column};
+  for (size_t ear = 0; ear < 2; ++ear) {
+    voice.samples[ear] -= cues[ear].delay;
+    rear.samples[ear] = voice.samples[ear] - rear_delay;
+    rear.gains[ear] = voice.gains[ear] * cues[ear].rear_weight;
+    voice.gains[ear] -= rear.gains[ear];
   }
-  if (cue.rear_weight > 0) {
-    const int rear_delay = layout.sample_rate / (2 * kRearNotchHertz);
-    taps.push_back({samples - cue.delay - rear_delay, rear_gain});
-  }
+  taps.push_back(voice);
+  if (cues[0].rear_weight > 0) taps.push_back(rear);
 }
 
 }  // namespace
@@ -59,28 +58,27 @@ float ChooseCueRadius(const WorldSettings& world, size_t voice_count) {
   return world.hearing_range * std::sqrt(area_share);
 }
 
-void ComputeEarTaps(const Scene& scene, std::span<const uint32_t> near_columns, SampleLayout layout,
-                    const Perspective& current, const Perspective& previous,
-                    const SparseGains& gains, const SparseGains& gain_changes,
-                    std::span<EarTaps, 2> taps) {
-  for (EarTaps& ear_taps : taps) {
-    ear_taps.steady.clear();
-    ear_taps.ramp.clear();
-  }
-  for (const uint32_t column : near_columns) {
-    const std::array<float, 2> ear_gains = gains.GetGains(column);
-    const std::array<float, 2> ear_changes = gain_changes.GetGains(column);
-    const float* samples = scene.sources[column].samples;
-    const auto cues = ComputeCues(current, scene.current_positions.GetPosition(column), layout);
-    const auto previous_cues =
-        ComputeCues(previous, scene.previous_positions.GetPosition(column), layout);
-    for (size_t ear = 0; ear < 2; ++ear) {
-      const float gain = ear_gains[ear];
-      const float change = ear_changes[ear];
-      AddCorrection(cues[ear], samples, gain, layout, taps[ear].steady);
-      if (change == 0 && cues[ear] == previous_cues[ear]) continue;
-      AddCorrection(previous_cues[ear], samples, gain + change, layout, taps[ear].ramp);
-      AddCorrection(cues[ear], samples, -gain, layout, taps[ear].ramp);
+void ComputeTaps(const Scene& scene, std::span<const ColumnGains> gains,
+                 std::span<const uint32_t> near_columns, SampleLayout layout,
+                 const Perspective& current, const Perspective& previous, MixTaps& taps) {
+  taps.steady.clear();
+  taps.ramp.clear();
+  for (const auto& [column, gain, change] : gains) {
+    std::array<EarCue, 2> cues{};
+    std::array<EarCue, 2> previous_cues{};
+    if (!near_columns.empty() && near_columns.front() == column) {
+      near_columns = near_columns.subspan(1);
+      cues = ComputeCues(current, scene.current_positions.GetPosition(column), layout);
+      previous_cues = ComputeCues(previous, scene.previous_positions.GetPosition(column), layout);
+    }
+    const std::array samples{scene.sources[column].samples, scene.sources[column].samples};
+    AppendTaps({samples, gain, column}, cues, layout, taps.steady);
+    if (cues != previous_cues) {
+      AppendTaps({samples, {gain[0] + change[0], gain[1] + change[1]}, column}, previous_cues,
+                 layout, taps.ramp);
+      AppendTaps({samples, {-gain[0], -gain[1]}, column}, cues, layout, taps.ramp);
+    } else if (change[0] != 0 || change[1] != 0) {
+      AppendTaps({samples, change, column}, cues, layout, taps.ramp);
     }
   }
 }

@@ -1,25 +1,21 @@
 #pragma once
 
 // The cues that a gain cannot give: a voice reaches the far ear later, and a voice behind the
-// listener is duller. Both are short filters, which are added to the kernel's output as
-// corrections.
+// listener is duller. Both are short filters.
 
-#include <array>
+#include <vector>
 
-#include "mixing/voice_selector.h"
+#include "mixing/scene.h"
 
 namespace localemix {
 
 // In a crowd about half this many of the nearest voices get cues. The others have only their gains.
 inline constexpr size_t kMaxCuedVoices = 16;
 
-// The corrections for one ear of one listener.
-struct EarTaps {
-  static constexpr size_t kTapsPerCue = 3;
-
-  BoundedVector<Tap, kMaxCuedVoices * kTapsPerCue> steady;
-  // The previous mix's corrections minus `steady`. They fade out with the gain ramp.
-  BoundedVector<Tap, 2 * kMaxCuedVoices * kTapsPerCue> ramp;
+// The part of one mix that is computed in single precision.
+struct MixTaps {
+  std::vector<Tap> steady;
+  std::vector<Tap> ramp;  // The previous mix's taps minus `steady`. They fade out.
 };
 
 // A listener as one of its mixes hears the scene.
@@ -30,11 +26,10 @@ struct Perspective {
 
 float ChooseCueRadius(const WorldSettings& world, size_t voice_count);
 
-// `near_columns` are at most kMaxCuedVoices heard columns within either cue radius, and
-// `gain_changes` the previous mix's gains minus `gains`. Fills `taps`, left ear first.
-void ComputeEarTaps(const Scene& scene, std::span<const uint32_t> near_columns, SampleLayout layout,
-                    const Perspective& current, const Perspective& previous,
-                    const SparseGains& gains, const SparseGains& gain_changes,
-                    std::span<EarTaps, 2> taps);
+// Sets `taps` to those of the columns of `gains`, in that order. `near_columns` are at most
+// kMaxCuedVoices of those columns, ascending and within either cue radius.
+void ComputeTaps(const Scene& scene, std::span<const ColumnGains> gains,
+                 std::span<const uint32_t> near_columns, SampleLayout layout,
+                 const Perspective& current, const Perspective& previous, MixTaps& taps);
 
 }  // namespace localemix

@@ -143,26 +143,37 @@ bool MixDescriber::ConfirmCrowdAges(const Job& job) const {
   return context_.now - GetSlotTime(listener.crowd_confirmed_slot) <= 2 * kMaxPositionAge;
 }
 
+void MixDescriber::CollectSceneAges(const Scene& scene) {
+  const uint32_t unused_index = RoundUp(context_.speakers.GetIndexCount(), kAgeBlockSize);
+  ages_.resize(unused_index + 1);
+  last_columns_.resize(unused_index + 1);
+  column_ages_.resize(scene.segments.size());
+  for (uint32_t column = 0; column < column_ages_.size(); ++column) {
+    const SceneSegment& segment = scene.segments[column];
+    // A frame that skips ahead is described by the segment that fades out.
+    const bool skips_ahead = segment.blend == Blend::kFadeIn && segment.part_index > 0;
+    const uint32_t index = skips_ahead ? unused_index : segment.speaker_index;
+    // A tail only conceals the absence of a frame.
+    const bool is_tail = segment.part_index >= kPartsPerFrame;
+    column_ages_[column] = {index, is_tail ? kAbsentAge : GetStartAge(segment), segment.age};
+    last_columns_[index] = column;
+  }
+}
+
 CompactDelay MixDescriber::CollectAges(const Job& job) {
-  ages_.assign(RoundUp(context_.speakers.GetIndexCount(), kAgeBlockSize), kAbsentAge);
-  last_columns_.resize(ages_.size());
+  if (column_ages_.empty()) CollectSceneAges(job.scene);
+  std::ranges::fill(ages_, kAbsentAge);
   CompactDelay newest_age = kUnreachable;
   for (const uint32_t column : job.columns) {
-    const SceneSegment& segment = job.scene.segments[column];
-    newest_age = std::min(newest_age, segment.age);
-    // A frame that skips ahead is described by the segment that fades out.
-    if (segment.blend == Blend::kFadeIn && segment.part_index > 0) [[unlikely]]
-      continue;
-    // A tail only conceals the absence of a frame.
-    ages_[segment.speaker_index] =
-        segment.part_index < kPartsPerFrame ? GetStartAge(segment) : kAbsentAge;
-    last_columns_[segment.speaker_index] = column;
+    const ColumnAges& entry = column_ages_[column];
+    ages_[entry.index] = entry.start_age;
+    newest_age = std::min(newest_age, entry.age);
   }
   return newest_age;
 }
 
 void MixDescriber::EmitCrowdUpdates(const Job& job, bool is_first) {
-  const size_t size = ages_.size();
+  const size_t size = ages_.size() - 1;
   if (is_first) job.listener.crowd_ages.emplace();
   job.listener.crowd_undo_log.clear();
   std::vector<CompactDelay>& known_ages = *job.listener.crowd_ages;
@@ -193,11 +204,15 @@ void MixDescriber::ReportChange(const Job& job, uint32_t speaker_index) {
       const SceneSegment& segment = job.scene.segments[column];
       return segment.speaker_index == speaker_index && segment.part_index == 0;
     };
-    const uint32_t column = last_columns_[speaker_index];
+    const auto is_heard = [&](uint32_t column) {
+      return std::ranges::binary_search(job.columns, column);
+    };
+    uint32_t column = last_columns_[speaker_index];
+    if (column > 0 && column_ages_[column - 1].index == speaker_index && !is_heard(column))
+      --column;
     if (!starts_frame(column)) return;
     // Two frames start in one mix while a speaker's delay shrinks.
-    if (column > 0 && starts_frame(column - 1) &&
-        std::binary_search(job.columns.begin(), job.columns.end(), column - 1)) {
+    if (column > 0 && starts_frame(column - 1) && is_heard(column - 1)) {
       AddChange(job, job.SummarizeColumn(column - 1));
     }
     AddChange(job, job.SummarizeColumn(column));
@@ -224,17 +239,22 @@ void MixDescriber::FlushUpdate(const Job& job) {
   changes_size_ = 0;
 }
 
-void WriteManifest(const Scene& scene, std::span<const uint32_t> columns, const SparseGains& gains,
+void WriteManifest(const Scene& scene, std::span<const uint32_t> columns,
+                   std::span<const ColumnGains> gains, const GainRow& row,
                    std::vector<ManifestEntry>& manifest) {
-  for (size_t index = 0; index < columns.size(); ++index) {
-    const SceneSegment& segment = scene.segments[columns[index]];
+  auto next = gains.begin();
+  for (const uint32_t column : columns) {
+    const SceneSegment& segment = scene.segments[column];
+    const auto [left, right] = next != gains.end() && next->column == column
+                                   ? next++->gains
+                                   : row.steady.GetGains(row.index, column);
     manifest.emplace_back() = {.speaker_id = segment.frame->speaker_id,
                                .sequence = segment.frame->sequence,
                                .part_index = segment.part_index,
                                .blend = ToInteger(segment.blend),
                                .path = segment.frame->path,
-                               .gain_left = gains.left[index],
-                               .gain_right = gains.right[index]};
+                               .gain_left = left,
+                               .gain_right = right};
   }
 }
 

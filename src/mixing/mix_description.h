@@ -11,6 +11,9 @@ class MixDescriber {
  public:
   explicit MixDescriber(const MixContext& context) : context_(context) {}
 
+  // Call before the first DescribeMix of each scene.
+  void StartScene() { column_ages_.clear(); }
+
   // Fills the fields of `mix` other than its payload, emits its CrowdUpdates, and shows the delay
   // of each summarized speaker to the listener's length policy. The listener hears `columns`. In a
   // crowd, the levels of `near_columns` are sampled more often.
@@ -19,11 +22,17 @@ class MixDescriber {
 
  private:
   struct Job;
+  struct ColumnAges {
+    uint32_t index = 0;          // In `ages_`.
+    CompactDelay start_age = 0;  // Its value there.
+    CompactDelay age = 0;        // SceneSegment::age.
+  };
 
   // Undoes the changes of the listener's last mix if it was withheld. Returns false if
   // MixListener::crowd_ages is too old to continue from.
   bool ConfirmCrowdAges(const Job& job) const;
-  // Fills `ages_` and `last_columns_`, and returns Mix::newest_age.
+  void CollectSceneAges(const Scene& scene);
+  // Fills `ages_`, and returns Mix::newest_age.
   CompactDelay CollectAges(const Job& job);
   void EmitCrowdUpdates(const Job& job, bool is_first);
   void EndCrowd(const Job& job);
@@ -32,15 +41,18 @@ class MixDescriber {
   void FlushUpdate(const Job& job);
 
   const MixContext& context_;
-  // The speakers of the current crowded mix, by Speaker::active_index.
-  std::vector<CompactDelay> ages_;
+  // These two describe the scene. They are indexed by column and by Speaker::active_index.
+  std::vector<ColumnAges> column_ages_;
   std::vector<uint32_t> last_columns_;
+  // The speakers of the current crowded mix, by Speaker::active_index, and one unused element.
+  std::vector<CompactDelay> ages_;
   CrowdUpdate update_;
   size_t changes_size_ = 0;  // Encoded.
 };
 
-// Appends the segment of each of `columns`, which are those of `gains`, to `manifest`.
-void WriteManifest(const Scene& scene, std::span<const uint32_t> columns, const SparseGains& gains,
+// Appends the segment of each of `columns` to `manifest`. Those that `gains` lacks are in `row`.
+void WriteManifest(const Scene& scene, std::span<const uint32_t> columns,
+                   std::span<const ColumnGains> gains, const GainRow& row,
                    std::vector<ManifestEntry>& manifest);
 
 }  // namespace localemix

@@ -21,7 +21,6 @@ using State = MixListener::State;
 constexpr Slot kMaxSlotsPerPoll = kSlotsPerFrame / 2;
 constexpr Slot kMaxCrowdSlotsPerPoll = 2;
 constexpr size_t kMinCrowdSpeakers = 512;
-constexpr size_t kListenersPerBatch = 16;
 
 bool IsValidFrame(TimePoint arrival, const VoiceFrame& frame) {
   return frame.payload.size() <= kMaxVoicePayloadSize && IsFinitePose(frame.pose) &&
@@ -272,17 +271,7 @@ class MixEngine::Impl {
     }
     decode_queue_.DecodeFrames();
 
-    const std::span listeners = scheduler_.SortDueListeners();
-    const size_t batch_size = HasCrowd() ? BatchMixer::kGroupSize : kListenersPerBatch;
-    if (HasCrowd() && listeners.size() > batch_size) {
-      shared_segments_.ResolveSpeakers(listeners[listeners.size() / 2]->window);
-    }
-    for (size_t first = 0; first < listeners.size(); first += batch_size) {
-      batch_mixer_.MixListeners(
-          listeners.subspan(first, std::min(batch_size, listeners.size() - first)));
-      context_.output.FinishBatch();
-    }
-    shared_segments_.Invalidate();
+    batch_mixer_.MixListeners(scheduler_.SortDueListeners());
     scheduler_.FinishSlot();
   }
 
@@ -308,8 +297,7 @@ class MixEngine::Impl {
   std::vector<std::unique_ptr<MixListener>> listeners_;  // By ListenerIndex.
   ListenerScheduler scheduler_{context_};
   DecodeQueue decode_queue_;
-  SharedSegments shared_segments_{context_};
-  BatchMixer batch_mixer_{context_, shared_segments_};
+  BatchMixer batch_mixer_{context_};
   FrameInbox inbox_;
   SlotBudget budget_;
   LagLimiter lag_limiter_;

@@ -30,6 +30,8 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   context_.speakers.GetGrid().VisitTags(
       instance_, center.pose.pose.position, radius + context_.GetSearchRadius(),
       [&](uint32_t speaker_index) { speaker_indices_.push_back(speaker_index); });
+  scene_.is_sorted = speaker_indices_.size() > kBlockColumns;
+  if (scene_.is_sorted) sorter_.SortSpeakers(speaker_indices_, context_.speakers);
   ResetColumns(2 * speaker_indices_.size());
   AddSpeakers();
   return scene_;
@@ -38,6 +40,7 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
 void SceneBuilder::ResetColumns(size_t max_column_count) {
   scene_.segments.clear();
   scene_.sources.clear();
+  scene_.unrounded_columns.clear();
   if (max_column_count <= scene_.ranges.tags.size()) return;
   const size_t size = RoundUp(max_column_count, kMaxLanes);
   scene_.ranges.Resize(size);
@@ -49,14 +52,9 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
 [[gnu::flatten]] void SceneBuilder::AddSpeakers() {
   constexpr size_t kPrefetchDistance = 12;
   const SpeakerTable& speakers = context_.speakers;
-  const bool is_shared = shared_.HasWindow(scene_.window);
   for (size_t index = 0; index < speaker_indices_.size(); ++index) {
-    if (index + kPrefetchDistance < speaker_indices_.size()) {
-      const uint32_t next_index = speaker_indices_[index + kPrefetchDistance];
-      PrefetchObject(speakers.GetRecord(next_index));
-      if (is_shared && shared_.FindSpeaker(next_index) != nullptr)
-        PrefetchObject(*shared_.FindSpeaker(next_index));
-    }
+    if (index + kPrefetchDistance < speaker_indices_.size())
+      PrefetchObject(speakers.GetRecord(speaker_indices_[index + kPrefetchDistance]));
     const uint32_t speaker_index = speaker_indices_[index];
     const FrameRecord& frame = speakers.GetRecord(speaker_index);
     const std::optional<uint8_t> part_index = FindPlainPart(frame, scene_.window, context_.now);
@@ -65,11 +63,9 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
       AddSegment(frame, speaker_index,
                  {.part_index = *part_index, .follows_gap = frame.spurt_index > 0},
                  {.travel = BoundEarlierTravel(frame.pose, frame.capture_time)},
-                 speakers.GetSource(frame, speaker_index, *part_index));
+                 speakers.GetSource(speaker_index, *part_index));
     } else {
-      AddResolved(speaker_index, is_shared
-                                     ? *shared_.FindSpeaker(speaker_index)
-                                     : resolver_.ResolveSpeaker(*frame.speaker, scene_.window));
+      AddResolved(speaker_index, resolver_.ResolveSpeaker(*frame.speaker, scene_.window));
     }
   }
 }
@@ -106,6 +102,7 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
   scene_.newest_capture_time = std::max(scene_.newest_capture_time, frame.capture_time);
   scene_.needs_fade_in |= scene_.window.is_first && choice.follows_gap;
   scene_.sources.emplace_back() = source;
+  if (source.step == 0) scene_.unrounded_columns.push_back(column);
   scene_.segments.emplace_back() = {
       &frame, speaker_index, age, choice.part_index, choice.blend, margins.is_own_pose_stale};
 }

@@ -8,6 +8,7 @@
 #include "mixing/listener.h"
 #include "mixing/mix_context.h"
 #include "mixing/segment_resolver.h"
+#include "mixing/speaker_sorter.h"
 
 namespace localemix {
 
@@ -35,8 +36,10 @@ struct Scene {
   TimePoint oldest_capture_time{};
   TimePoint newest_capture_time{};
   bool needs_fade_in = false;  // The listeners come out of silence in mid-speech.
+  bool is_sorted = false;      // By a SpeakerSorter.
   std::vector<SceneSegment> segments;
-  std::vector<Source> sources;  // Padded as SampleLayout describes.
+  std::vector<Source> sources;              // Padded as SampleLayout describes.
+  std::vector<uint32_t> unrounded_columns;  // Those whose source has no mantissas.
   // These arrays may be longer than `segments`.
   RangeArrays ranges;
   // How far each speaker can have moved since its frame's capture. Infinite for a performer.
@@ -50,8 +53,7 @@ struct Scene {
 // Reuses its memory from one scene to the next.
 class SceneBuilder {
  public:
-  SceneBuilder(const MixContext& context, const SharedSegments& shared)
-      : context_(context), shared_(shared) {}
+  explicit SceneBuilder(const MixContext& context) : context_(context) {}
 
   // `listeners` have the same window and instance. The result is valid until the next call.
   const Scene& BuildScene(std::span<MixListener* const> listeners);
@@ -67,13 +69,13 @@ class SceneBuilder {
   void SetPositions(size_t column, const FrameRecord& frame, uint8_t part_index);
 
   const MixContext& context_;
-  const SharedSegments& shared_;
   Scene scene_;
   std::vector<PlayerId> listener_ids_;
   std::vector<uint32_t> speaker_indices_;
   InstanceId instance_{};
   float listener_speed_limit_ = 0;  // These two are the highest of the batch.
   float listener_speed_ = 0;
+  SpeakerSorter sorter_;
   SegmentResolver resolver_{context_};
 };
 

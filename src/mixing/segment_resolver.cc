@@ -35,12 +35,14 @@ const ResolvedSpeaker& SegmentResolver::ResolveSpeaker(const Speaker& speaker,
     rendered.follows_gap &= !window.is_first;
     const bool is_unchanged = choice.blend == Blend::kNone && !rendered.follows_gap &&
                               IsInsideFrame(choice.part_index, window);
-    segments.push_back(
-        {record,
-         choice,
-         {stale_margin, travel, context_.now - frame.pose.time > kStaleAge},
-         is_unchanged ? context_.speakers.GetSource(record, speaker.active_index, choice.part_index)
-                      : Source{RenderSamples(record.samples, rendered, window.length)}});
+    const Source& source =
+        speaker.decoder.FindFrame(speaker.buffer, choice.frame_index)->GetSource();
+    segments.push_back({record,
+                        choice,
+                        {stale_margin, travel, context_.now - frame.pose.time > kStaleAge},
+                        is_unchanged
+                            ? source.SkipSamples(choice.part_index * part_size_)
+                            : Source{RenderSamples(record.samples, rendered, window.length)}});
   }
   return segments;
 }
@@ -65,17 +67,6 @@ const float* SegmentResolver::RenderSamples(const float* frame_samples, SegmentC
     RenderSegment(frame, choice.part_index - 1, Blend::kNone, {samples - part_size_, part_size_});
   }
   return samples;
-}
-
-void SharedSegments::ResolveSpeakers(const MixWindow& window) {
-  window_ = window;
-  resolver_.ClearSpeakers();
-  speakers_.resize(context_.speakers.GetIndexCount());
-  for (size_t index = 0; index < speakers_.size(); ++index) {
-    const FrameRecord& last = context_.speakers.GetRecord(index);
-    const bool is_needed = last.speaker != nullptr && !FindPlainPart(last, window, context_.now);
-    speakers_[index] = is_needed ? &resolver_.ResolveSpeaker(*last.speaker, window) : nullptr;
-  }
 }
 
 }  // namespace localemix

@@ -60,26 +60,4 @@ inline std::optional<uint8_t> FindPlainPart(const FrameRecord& last, const MixWi
   return IsInsideFrame(*part, window) && now - last.pose.time <= kStaleAge ? part : std::nullopt;
 }
 
-// The resolved speakers of one window, which all batches of a crowd's slot share.
-class SharedSegments {
- public:
-  explicit SharedSegments(const MixContext& context) : context_(context) {}
-
-  // Call Invalidate before the speakers change.
-  void ResolveSpeakers(const MixWindow& window);
-  void Invalidate() { window_.reset(); }
-
-  bool HasWindow(const MixWindow& window) const { return window_ == window; }
-  // Null unless the speaker needs a SegmentResolver.
-  const ResolvedSpeaker* FindSpeaker(uint32_t active_index) const {
-    return speakers_[active_index];
-  }
-
- private:
-  const MixContext& context_;
-  SegmentResolver resolver_{context_};
-  std::optional<MixWindow> window_;
-  std::vector<const ResolvedSpeaker*> speakers_;
-};
-
 }  // namespace localemix

@@ -101,11 +101,9 @@ class SpeakerTable {
   const SpatialGrid<Speaker>& GetGrid() const { return grid_; }
   // Of an active speaker's last released frame. Until that is decoded, it is never due.
   const FrameRecord& GetRecord(uint32_t active_index) const { return records_[active_index]; }
-  // The samples of a decoded frame from `part_index` on.
-  Source GetSource(const FrameRecord& frame, uint32_t active_index, uint8_t part_index) const {
-    const size_t offset = part_index * frame_size_ / kPartsPerFrame;
-    return {frame.samples + offset,
-            frame.successor_count == 0 ? sources_[active_index].halves + offset : nullptr};
+  // The samples of that record's frame from `part_index` on.
+  Source GetSource(uint32_t active_index, uint8_t part_index) const {
+    return sources_[active_index].SkipSamples(part_index * frame_size_ / kPartsPerFrame);
   }
   // Exceeds every Speaker::active_index, and never decreases.
   size_t GetIndexCount() const { return records_.size(); }

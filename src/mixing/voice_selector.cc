@@ -65,8 +65,19 @@ VoiceSelection VoiceSelector::SelectVoices(const Scene& scene, MixListener& list
           refusal};
 }
 
-std::span<const uint32_t> VoiceSelector::ListNearColumns(float radius) {
-  return {near_columns_.data(), ListHeardColumns(volumes_, radius, near_columns_.data())};
+std::span<const uint32_t> VoiceSelector::ListNearColumns(const Scene& scene, float radius,
+                                                         size_t max_count) {
+  const std::span columns(near_columns_.data(),
+                          ListHeardColumns(volumes_, radius, near_columns_.data()));
+  if (columns.size() <= max_count) return columns;
+  const std::span kept = columns.first(max_count);
+  // The order of a sorted scene varies, but consecutive mixes must choose the same speakers.
+  if (scene.is_sorted) {
+    std::ranges::nth_element(columns, columns.begin() + std::ssize(kept), {},
+                             [&](uint32_t column) { return scene.segments[column].speaker_index; });
+    std::ranges::sort(kept);
+  }
+  return kept;
 }
 
 // One SIMD pass decides nearly every column, and leaves the rest to GetVolume.

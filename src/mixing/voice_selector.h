@@ -21,8 +21,8 @@ class VoiceSelector {
 
   // The result is valid until the next call.
   VoiceSelection SelectVoices(const Scene& scene, MixListener& listener);
-  // Returns the columns of the last selection within `radius` metres.
-  std::span<const uint32_t> ListNearColumns(float radius);
+  // Returns at most `max_count` columns of the last selection within `radius` metres, ascending.
+  std::span<const uint32_t> ListNearColumns(const Scene& scene, float radius, size_t max_count);
 
  private:
   // Returns the columns that may call for notices.

@@ -43,10 +43,7 @@ void DecodeQueue::DecodeFrames() {
   for (Speaker* speaker : requested_) {
     speaker->decoder.SeekLastFrames(std::exchange(speaker->requested_frame_count, 0),
                                     opus_ ? kOpusCapacity : kTaggedCapacity);
-    speaker->decoder.PrefetchNextEntry();
   }
-  std::ranges::rotate(requested_,
-                      requested_.begin() + static_cast<int>(start_fraction_ * requested_.size()));
   // The first pass divides the frames among the engines. Each then decodes its last batch, which
   // gives the others the time to finish theirs. No later pass waits for them.
   for (auto policy = ConflictPolicy::kDefer; !requested_.empty();

@@ -45,7 +45,6 @@ class DecodeQueue {
   SampleLayout layout_;
   SpeakerTable& speakers_;
   SharedFrameCache& cache_;
-  double start_fraction_ = cache_.AssignStartFraction();
   std::optional<BatchDecoder> opus_;  // Empty with the tagged codec.
   std::vector<Speaker*> requested_;
   // Keys, because a speaker may expire first.

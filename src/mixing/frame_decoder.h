@@ -53,10 +53,6 @@ class FrameDecoder {
     return stream_.get();
   }
 
-  void PrefetchNextEntry() const {
-    if (stream_) stream_->PrefetchEntry(last_sequence_ + 1);
-  }
-
  private:
   uint32_t pending_count_ = 0;  // Frames released after the last decoded one.
   uint32_t last_sequence_ = 0;

@@ -4,11 +4,8 @@
 
 #include <array>
 #include <atomic>
-#include <cmath>
 #include <mutex>
-#include <numbers>
 
-#include "base/prefetch.h"
 #include "mixing/decoded_frame.h"
 
 namespace localemix {
@@ -27,10 +24,6 @@ class SharedStream {
   // returns `candidate`, which the caller must then publish. Returns null if the entry is locked.
   SharedFrame FindOrClaimFrame(FrameKey key, const std::shared_ptr<DecodedFrame>& candidate);
 
-  void PrefetchEntry(uint32_t sequence) const {
-    PrefetchObject(entries_[sequence % entries_.size()]);
-  }
-
  private:
   struct Entry {
     std::atomic_flag is_locked;
@@ -47,10 +40,6 @@ class SharedFrameCache {
   // A stream and its frames live while an engine holds it. Returns null if its shard is locked.
   std::shared_ptr<SharedStream> OpenStream(PlayerId speaker_id, uint16_t stream_id);
 
-  // Returns a fraction from 0 to below 1, evenly spread over the calls. An engine starts that far
-  // into each list of speakers, so that engines with equal lists rarely contend for an entry.
-  double AssignStartFraction() { return std::fmod(engine_count_++ * std::numbers::phi, 1); }
-
  private:
   struct Shard {
     std::mutex mutex;
@@ -59,7 +48,6 @@ class SharedFrameCache {
   };
 
   std::array<Shard, 64> shards_;
-  std::atomic<int> engine_count_ = 0;
 };
 
 }  // namespace localemix

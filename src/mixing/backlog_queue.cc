@@ -24,21 +24,24 @@ void BacklogQueue::MixBacklogs() {
   const std::span batch = std::span(resumptions_).first(std::min(resumptions_.size(), max_count));
   PrepareBacklogs(batch, is_congested ? context_.slot - kSlotsPerFrame + 1 : kDistantPastSlot);
   for (const Resumption& entry : batch) {
-    if (entry.backlog.IsEmpty()) continue;
-    MixListener* listener = entry.listener;
-    listener->window = entry.first_window;
-    while (listener->window.slot <= context_.slot) {
-      batch_mixer_.MixListeners({&listener, 1});
-      listener->window = scheduler_.GetNextWindow(*listener);
+    if (entry.backlog.IsEmpty()) {
+      scheduler_.SetState(*entry.listener, State::kSilent);
+      continue;
     }
-  }
-  context_.output.FinishBatch();
-  for (const Resumption& entry : batch) {
-    if (!entry.backlog.IsEmpty()) scheduler_.AddLoad(entry.first_window, -1);
-    scheduler_.SetState(*entry.listener,
-                        entry.backlog.IsEmpty() ? State::kSilent : State::kScheduled);
+    scheduler_.AddLoad(entry.first_window, -1);
+    entry.listener->window = entry.first_window;
+    ContinueMixes(*entry.listener);
   }
   resumptions_.erase(resumptions_.begin(), resumptions_.begin() + std::ssize(batch));
+}
+
+void BacklogQueue::ContinueMixes(MixListener& listener) {
+  while (listener.window.slot <= context_.slot) {
+    batch_mixer_.MixListeners(std::array{&listener});
+    listener.window = scheduler_.GetNextWindow(listener);
+  }
+  context_.output.FinishBatch();
+  scheduler_.SetState(listener, State::kScheduled);
 }
 
 // Resumes the briefly paused listeners without their backlogs. After a stall, all leases lapse at

@@ -23,11 +23,16 @@ class BacklogQueue {
   void AddListener(MixListener& listener, Duration max_backlog) {
     resumptions_.push_back({&listener, max_backlog});
   }
-  void RemoveListener(const MixListener& listener) {
-    std::erase_if(resumptions_, [&](const auto& entry) { return entry.listener == &listener; });
+  // Returns whether the listener was waiting.
+  bool RemoveListener(const MixListener& listener) {
+    return std::erase_if(resumptions_,
+                         [&](const auto& entry) { return entry.listener == &listener; }) > 0;
   }
   // Mixes the backlogs of the first few listeners, and passes those to the scheduler.
   void MixBacklogs();
+  // Emits the mixes from MixListener::window on that are due, and passes the listener to the
+  // scheduler. Their frames must be decoded.
+  void ContinueMixes(MixListener& listener);
 
  private:
   struct Resumption {

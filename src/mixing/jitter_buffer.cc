@@ -158,6 +158,23 @@ void JitterBuffer::ReleaseNextFrame(Slot slot) {
   last_due_slot_ = slot;
 }
 
+void JitterBuffer::RewindTo(size_t frame_index, Slot due_slot) {
+  released_count_ = std::min(released_count_, frame_index + 1);
+  for (size_t index = 0; index < released_count_; ++index) {
+    BufferedFrame& frame = frames_[index];
+    const Slot distance = frames_[frame_index].sequence - frame.sequence;
+    last_due_slot_ = frame.due_slot = due_slot - distance * kSlotsPerFrame;
+    last_sequence_ = frame.sequence;
+  }
+}
+
+std::optional<size_t> JitterBuffer::FindFrameIndex(uint32_t sequence) const {
+  for (size_t index = frames_.size(); index-- > 0;) {
+    if (frames_[index].sequence == sequence) return index;
+  }
+  return std::nullopt;
+}
+
 void JitterBuffer::FreeHistory() {
   LOCALEMIX_CHECK(released_count_ == frames_.size());
   frames_.set_capacity(0);

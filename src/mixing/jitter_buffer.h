@@ -67,6 +67,10 @@ class JitterBuffer {
   // The slot, at least `earliest_slot`, in which to release the next frame, or kDistantFutureSlot.
   Slot FindNextDueSlot(Slot earliest_slot) const;
   void ReleaseNextFrame(Slot slot);
+  // Undoes the release of the frames after `frame_index`, and gives the other released frames the
+  // delay that makes that one due at `due_slot`.
+  void RewindTo(size_t frame_index, Slot due_slot);
+  std::optional<size_t> FindFrameIndex(uint32_t sequence) const;
 
   // True if the newest frame starts a spurt, and at intervals during one.
   bool NeedsSpareDelay() const;

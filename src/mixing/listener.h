@@ -27,6 +27,8 @@ struct MixListener {
   MixWindow window;
   Slot timeline_end = kDistantPastSlot;  // Where its last mix ends.
   std::optional<Slot> paused_slot;       // Set from PauseMixing until its backlog is mixed.
+  // The last due slot of a frame that its import has postponed after MixOutput::ReportRelease.
+  Slot postponed_slot = kDistantPastSlot;
   GridHandle grid_handle;
 
   ListenerSettings settings;

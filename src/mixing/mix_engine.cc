@@ -11,6 +11,7 @@
 #include "mixing/handover.h"
 #include "mixing/lag_limiter.h"
 #include "mixing/listener_scheduler.h"
+#include "mixing/listener_transfer.h"
 
 namespace localemix {
 namespace {
@@ -121,6 +122,7 @@ class MixEngine::Impl {
       listener.paused_slot = listener.GetPassedSlot(context_.slot);
     scheduler_.SetState(listener, State::kStopped);
     backlogs_.RemoveListener(listener);
+    importer_.RemoveListener(listener);
   }
 
   void ResumeMixing(TimePoint now, ListenerIndex index, Duration max_backlog) {
@@ -136,10 +138,34 @@ class MixEngine::Impl {
     return point;
   }
 
+  std::shared_ptr<ListenerTransfer> ExportListener(TimePoint now, ListenerIndex index) {
+    MixListener& listener = GetListener(index);
+    BufferFrames();
+    auto transfer = std::make_shared<ListenerTransfer>(PrepareTransfer(context_, listener));
+    transfer->is_mixing = listener.state != State::kStopped || backlogs_.RemoveListener(listener) ||
+                          importer_.RemoveListener(listener);
+    listener.resume_filter = ResumeFilter(now, MakeResumePoint(context_, listener, now));
+    scheduler_.SetState(listener, State::kStopped);
+    listener.paused_slot.reset();
+    transfer->listener = std::move(listener);
+    listeners_[index].reset();
+    return transfer;
+  }
+
+  void ImportListener(ListenerIndex index, ListenerTransfer& transfer, Duration max_backlog) {
+    SetListener(index, {});
+    MixListener& listener = GetListener(index);
+    Deactivate(listener);
+    listener = std::move(transfer.listener);
+    listener.index = index;
+    importer_.AddListener(listener, transfer, max_backlog);
+  }
+
   TimePoint GetMixedTime(ListenerIndex index) const {
     const MixListener& listener = GetListener(index);
-    if (listener.state == State::kStopped) return kDistantPast;
-    return GetSlotTime(listener.GetPassedSlot(context_.slot));
+    const Slot slot = listener.GetPassedSlot(context_.slot);
+    if (listener.state == State::kStopped || slot < listener.postponed_slot) return kDistantPast;
+    return GetSlotTime(slot);
   }
 
   std::optional<TimePoint> FindFrameBoundary(ListenerIndex index) const {
@@ -175,6 +201,7 @@ class MixEngine::Impl {
                  FindNextSlot() + (HasCrowd() ? kMaxCrowdSlotsPerPoll : kMaxSlotsPerPoll) - 1);
     for (Slot slot = FindNextSlot(); slot <= last_slot; slot = FindNextSlot()) MixSlot(slot);
     context_.slot = last_slot;
+    importer_.StartListeners();
     context_.speakers.ExpireSpeakers(now);
     if (!backlogs_.IsEmpty()) return now;
     return std::clamp(GetSlotTime(FindNextSlot()), now, kDistantFuture);
@@ -302,6 +329,7 @@ class MixEngine::Impl {
   SlotBudget budget_;
   LagLimiter lag_limiter_;
   BacklogQueue backlogs_{context_, scheduler_, decode_queue_, batch_mixer_};
+  ListenerImporter importer_{context_, listeners_, decode_queue_, backlogs_};
   Slot last_unheard_slot_ = kDistantPastSlot;  // The last in which a frame was not decoded.
   MixEngineCounters counters_;
 };
@@ -365,6 +393,15 @@ void MixEngine::PauseMixing(ListenerIndex listener) { impl_->PauseMixing(listene
 
 void MixEngine::ResumeMixing(TimePoint now, ListenerIndex listener, Duration max_backlog) {
   impl_->ResumeMixing(now, listener, max_backlog);
+}
+
+std::shared_ptr<ListenerTransfer> MixEngine::ExportListener(TimePoint now, ListenerIndex listener) {
+  return impl_->ExportListener(now, listener);
+}
+
+void MixEngine::ImportListener(ListenerIndex listener, ListenerTransfer& transfer,
+                               Duration max_backlog) {
+  impl_->ImportListener(listener, transfer, max_backlog);
 }
 
 TimePoint MixEngine::GetMixedTime(ListenerIndex listener) const {

@@ -10,6 +10,7 @@
 
 namespace localemix {
 
+struct ListenerTransfer;
 class PlayingPairs;
 class SharedFrameCache;
 
@@ -131,6 +132,12 @@ class MixEngine {
   void PauseMixing(ListenerIndex listener);
   // As StartMixing, from where PauseMixing stopped, and with the same encoder.
   void ResumeMixing(TimePoint now, ListenerIndex listener, Duration max_backlog);
+  // Removes the listener, and returns its whole state for another engine of the same mixer.
+  std::shared_ptr<ListenerTransfer> ExportListener(TimePoint now, ListenerIndex listener);
+  // Adds or replaces the listener, and consumes `transfer`. If it was mixing, its mixes continue at
+  // the next Poll, with `max_backlog` as in StartMixing. This engine must have received the frames
+  // near it for that long. It may then repeat MixOutput::ReportRelease for the newest ones.
+  void ImportListener(ListenerIndex listener, ListenerTransfer& transfer, Duration max_backlog);
   // The frames that were released by this time have had their mix for the listener.
   TimePoint GetMixedTime(ListenerIndex listener) const;
   // When the listener's last mix ends, or kDistantPast.

@@ -33,6 +33,12 @@ const SpeakerCursor* ResumeFilter::FindCursor(const Speaker& speaker) const {
   return cursor == cursors.end() || CompareStreams(key, *cursor) ? nullptr : &*cursor;
 }
 
+void ResumeFilter::AdmitFrame(const Speaker& speaker, uint32_t sequence) {
+  const SpeakerCursor* cursor = FindCursor(speaker);
+  if (cursor != nullptr && cursor->sequence == sequence)
+    --point_.cursors[cursor - point_.cursors.data()].sequence;
+}
+
 void ResumeFilter::ExpireCursors(TimePoint now) {
   if (!point_.cursors.empty() && now - horizon_ > kMaxFrameAge) point_ = {.watermark = horizon_};
 }

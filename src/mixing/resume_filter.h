@@ -19,6 +19,10 @@ class ResumeFilter {
   int64_t CountNewFrames(const Speaker& speaker, const BufferedFrame& frame) const;
   const SpeakerCursor* FindCursor(const Speaker& speaker) const;
 
+  // Lets the frame pass if it is the last one that the speaker's cursor blocks. It must be due
+  // before the listener's next window, so that it continues and does not start again.
+  void AdmitFrame(const Speaker& speaker, uint32_t sequence);
+
   // Frees the cursors once no frame that they cover can arrive.
   void ExpireCursors(TimePoint now);
 

@@ -108,6 +108,27 @@ std::span<Speaker* const> SpeakerTable::ReleaseFrames(Slot slot) {
   return released_;
 }
 
+void SpeakerTable::RescheduleFrames(Speaker& speaker, size_t frame_index, Slot due_slot,
+                                    Slot released_slot) {
+  JitterBuffer& buffer = speaker.buffer;
+  buffer.RewindTo(frame_index, due_slot);
+  if (buffer.GetReleasedCount() > 0) {
+    speaker.decoder = {};
+    speaker.decoder.CountReleasedFrame();
+    records_[speaker.active_index].due_slot = kDistantFutureSlot;
+  }
+  const auto& frames = buffer.GetFrames();
+  for (size_t index = buffer.GetReleasedCount(); index < frames.size(); ++index) {
+    const Slot distance = SubtractSequences(frames[index].sequence, frames[frame_index].sequence);
+    const Slot slot = due_slot + distance * kSlotsPerFrame;
+    if (slot > released_slot) break;
+    ReleaseFrame(speaker, slot);
+  }
+  std::erase(waiting_, &speaker);
+  ScheduleNextFrame(speaker, released_slot + 1);
+  if (speaker.next_due_slot != kDistantFutureSlot) waiting_.push_back(&speaker);
+}
+
 void SpeakerTable::ScheduleNextFrame(Speaker& speaker, Slot earliest_slot) {
   speaker.next_due_slot = speaker.buffer.FindNextDueSlot(earliest_slot);
   next_due_slot_ = std::min(next_due_slot_, speaker.next_due_slot);

@@ -88,6 +88,9 @@ class SpeakerTable {
   Slot GetNextDueSlot() const { return next_due_slot_; }
   // Releases one frame of each speaker that is due at `slot`, and returns those speakers.
   std::span<Speaker* const> ReleaseFrames(Slot slot);
+  // Makes the speaker's frame at `frame_index` due at `due_slot`, and releases exactly the frames
+  // that this delay makes due by `released_slot`. No listener may be hearing the speaker.
+  void RescheduleFrames(Speaker& speaker, size_t frame_index, Slot due_slot, Slot released_slot);
 
   // Call once the last released frame of `speaker` is decoded.
   void UpdateRecord(Speaker& speaker);

@@ -70,8 +70,12 @@ void EngineHarness::Host::EmitMix(ListenerIndex listener, const RenderedMix& ren
       encoders[listener].EncodeMix(engine.GetEncoding(), mixed_samples, buffer);
   ListenerRecording& recording = harness.players_[listener].recording;
   const TimePoint start = harness.now_ - mix.lag;
-  EXPECT_GE(start, timeline_ends[listener]);
-  EXPECT_EQ(mix.starts_spurt, start != timeline_ends[listener]);
+  if (imported_listeners.erase(listener) > 0 && !recording.mixes.empty()) {
+    EXPECT_GT(start, timeline_ends[listener] - recording.mixes.back().slot_count * kSlotDuration);
+  } else {
+    EXPECT_GE(start, timeline_ends[listener]);
+    EXPECT_EQ(mix.starts_spurt, start != timeline_ends[listener]);
+  }
   timeline_ends[listener] = start + mix.slot_count * kSlotDuration;
   Player& player = harness.players_[listener];
   player.is_last_mix_withheld = player.misses_deadlines;
@@ -153,6 +157,21 @@ void EngineHarness::SetSettings(const Player& listener, ListenerSettings setting
   if (settings.site_delays.delays.empty())
     settings.site_delays.delays = {ToCompactDelay(30ms), ToCompactDelay(5ms)};
   for (Host& host : hosts_) host.engine.SetListener(listener.GetIndex(), settings);
+}
+
+void EngineHarness::TransferListener(const Player& listener, size_t source_index,
+                                     size_t target_index, Duration transit_time) {
+  const ListenerIndex index = listener.GetIndex();
+  Host& source = hosts_[source_index];
+  Host& target = hosts_[target_index];
+  const auto transfer = source.engine.ExportListener(now_, index);
+  source.engine.SetListener(index, {});  // RunFor gives every engine its poses.
+  RunFor(transit_time);
+  target.engine.ImportListener(index, *transfer, 400ms);
+  target.engine.SetListenerPose(index, listener.GetPose(now_));
+  target.encoders[index] = std::move(source.encoders[index]);
+  target.timeline_ends[index] = source.timeline_ends[index];
+  target.imported_listeners.insert(index);
 }
 
 void EngineHarness::RunFor(Duration duration, bool is_stalled) {

@@ -88,6 +88,10 @@ class EngineHarness {
   Player& AddListener(Vector3 position = {}, ListenerSettings settings = {});
   void SetSettings(const Player& listener, ListenerSettings settings);
 
+  // Moves the listener and its encoder between the engines with these indices, in `transit_time`.
+  void TransferListener(const Player& listener, size_t source_index, size_t target_index,
+                        Duration transit_time);
+
   // Engines are not polled while `is_stalled`.
   void RunFor(Duration duration, bool is_stalled = false);
   // Silences every speaker, and runs until all frames are played.
@@ -111,6 +115,7 @@ class EngineHarness {
     MixEngine engine;
     std::vector<TimePoint> timeline_ends;
     std::vector<MixEncoder> encoders;
+    std::set<ListenerIndex> imported_listeners;  // Their next mix may overlap the previous one.
   };
   struct Packet {
     Host* host = nullptr;

@@ -1,0 +1,69 @@
+#pragma once
+
+// The move of a listener between two engines of one mixer, which share a clock and a slot grid.
+
+#include <memory>
+#include <vector>
+
+#include "mixing/backlog_queue.h"
+
+namespace localemix {
+
+struct ListenerTransfer {
+  // The newest frame of a speaker that has started in the listener's mixes.
+  struct Voice {
+    SpeakerCursor cursor;
+    Slot due_slot = 0;
+  };
+
+  MixListener listener;  // Stopped. Its resume filter blocks every frame that it has passed.
+  bool is_mixing = false;
+  std::vector<Voice> voices;  // Empty unless MixListener::window continues a mix.
+  // The streams that the indices of MixListener::crowd_ages stand for.
+  std::vector<SpeakerCursor> crowd_streams;
+};
+
+// Returns the transfer of `listener`, without the fields `listener` and `is_mixing`.
+ListenerTransfer PrepareTransfer(const MixContext& context, const MixListener& listener);
+
+// Continues the mixes of imported listeners. A speaker whom no other listener of this engine hears
+// takes the due slots of the exporting engine, so that no sample moves. For any other speaker the
+// delay may change, as in a handover.
+class ListenerImporter {
+ public:
+  ListenerImporter(MixContext& context, const std::vector<std::unique_ptr<MixListener>>& listeners,
+                   DecodeQueue& decode_queue, BacklogQueue& backlogs)
+      : context_(context),
+        listeners_(listeners),
+        decode_queue_(decode_queue),
+        backlogs_(backlogs) {}
+
+  // `listener` is the former ListenerTransfer::listener.
+  void AddListener(MixListener& listener, ListenerTransfer& transfer, Duration max_backlog);
+  // Returns whether the listener was waiting.
+  bool RemoveListener(const MixListener& listener) {
+    return std::erase_if(imports_, [&](auto& entry) { return entry.listener == &listener; }) > 0;
+  }
+  // Starts the listeners whose last mix is not after MixContext::slot.
+  void StartListeners();
+
+ private:
+  struct Import {
+    MixListener* listener = nullptr;
+    std::vector<ListenerTransfer::Voice> voices;
+    Duration max_backlog{};
+  };
+
+  void StartListener(const Import& entry);
+  void AdoptDueSlots(const Import& entry);
+  // Lets the frames in progress pass the listener's resume filter, and requests their samples.
+  void ContinueFrames(const Import& entry);
+
+  MixContext& context_;
+  const std::vector<std::unique_ptr<MixListener>>& listeners_;
+  DecodeQueue& decode_queue_;
+  BacklogQueue& backlogs_;
+  std::vector<Import> imports_;
+};
+
+}  // namespace localemix

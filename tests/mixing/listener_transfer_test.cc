@@ -1,0 +1,106 @@
+#include <gmock/gmock.h>
+
+#include "base/random.h"
+#include "tests/mixing/engine_harness.h"
+
+namespace localemix {
+namespace {
+
+using testing::IsEmpty;
+
+// The parameters are the listener's playout delay, which decides the mix length, and how much later
+// frames reach the second engine.
+class ListenerTransferTest : public testing::TestWithParam<std::tuple<Duration, Duration>> {
+ protected:
+  void AddPlayers(EngineHarness& harness, int speaker_count) {
+    harness.AddEngine(std::get<1>(GetParam()));
+    listener = &harness.AddListener({}, {.playout_delay = std::get<0>(GetParam())});
+    speakers.clear();
+    for (int index = 0; index < speaker_count; ++index) {
+      speakers.push_back(&harness.AddSpeaker({20, static_cast<float>(index % 10), 0}));
+      speakers.back()->phase = index * 7ms % kFrameDuration;
+    }
+    harness.RunFor(500ms);
+  }
+
+  void MoveBackAndForth(EngineHarness& harness) const {
+    Random random(1);
+    for (size_t step = 0; step < 20; ++step) {
+      harness.TransferListener(*listener, step % 2, 1 - step % 2, step % 3 == 0 ? 30ms : 0ms);
+      harness.RunFor(FromMilliseconds(100 * random.DrawFraction()));
+    }
+  }
+
+  void ExpectEveryFrameOnce(EngineHarness& harness) const {
+    std::vector<int> frame_counts;
+    for (const Player* speaker : speakers) frame_counts.push_back(speaker->frame_count);
+    harness.Drain();
+    EXPECT_THAT(listener->recording.notices, IsEmpty());
+    for (size_t index = 0; index < speakers.size(); ++index)
+      EXPECT_EQ(listener->ListHeardFrames(*speakers[index]), MakeRange(0, frame_counts[index]));
+  }
+
+  Player* listener = nullptr;
+  std::vector<Player*> speakers;
+};
+
+TEST_P(ListenerTransferTest, SamplesEqualThoseWithoutTransfers) {
+  EngineHarness harness({.codec = Codec::kOpus, .bitrate = 96000});
+  AddPlayers(harness, 3);
+  MoveBackAndForth(harness);
+  const std::vector<float> samples = listener->recording.samples;
+  for (const Player* speaker : speakers) {
+    const std::vector<Duration> delays = listener->ListDelays(*speaker);
+    EXPECT_THAT(delays, testing::Each(delays.front()));
+  }
+
+  EngineHarness reference({.codec = Codec::kOpus, .bitrate = 96000});
+  AddPlayers(reference, 3);
+  reference.RunFor(harness.GetTime() - reference.GetTime());
+  const std::vector<float>& expected = listener->recording.samples;
+  ASSERT_EQ(samples.size(), expected.size());
+  float max_error = 0;
+  for (size_t index = 0; index < samples.size(); ++index)
+    max_error = std::max(max_error, std::abs(samples[index] - expected[index]));
+  // A decoder that starts in mid-speech is not exact, which changes the encoder's rounding.
+  EXPECT_LT(max_error, 0.2F * std::ranges::max(expected));
+}
+
+TEST_P(ListenerTransferTest, LosesNoFrameIfBothEnginesHaveOtherListeners) {
+  EngineHarness harness;
+  AddPlayers(harness, 5);
+  harness.AddListener();
+  Player& neighbor = harness.AddListener();
+  harness.TransferListener(neighbor, 0, 1, {});
+  harness.RunFor(500ms);
+  neighbor.recording = {};
+  MoveBackAndForth(harness);
+  ExpectEveryFrameOnce(harness);
+  EXPECT_EQ(neighbor.recording.blended_segment_count, 0);
+}
+
+TEST_P(ListenerTransferTest, CrowdNeedsNoNewUpdates) {
+  EngineHarness harness;
+  AddPlayers(harness, kMaxUncrowdedVoices + 5);
+  const size_t update_count = listener->recording.crowd_updates.size();
+  ASSERT_GT(update_count, 0);
+  MoveBackAndForth(harness);
+  EXPECT_EQ(listener->recording.crowd_updates.size(), update_count);
+  ExpectEveryFrameOnce(harness);
+}
+
+TEST_P(ListenerTransferTest, ReportsTheFramesThatALongTransitLoses) {
+  EngineHarness harness;
+  AddPlayers(harness, 1);
+  harness.TransferListener(*listener, 0, 1, 900ms);
+  const int frame_count = speakers[0]->frame_count;
+  harness.Drain();
+  EXPECT_LT(listener->ListHeardFrames(*speakers[0]).size(), frame_count);
+  EXPECT_THAT(listener->ListUnexplainedFrames(*speakers[0], frame_count), IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, ListenerTransferTest,
+                         testing::Combine(testing::Values(0ms, 92ms), testing::Values(0ms, -7ms)));
+
+}  // namespace
+}  // namespace localemix

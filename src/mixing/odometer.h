@@ -13,6 +13,7 @@ class Odometer {
   Odometer() { past_poses_.fill({.time = kDistantPast}); }
 
   void AddStep(const VerifiedPose& from, const VerifiedPose& to) {
+    if (from.time == kDistantPast) first_time_ = to.time;
     if (from.time - legs_.front().start >= kLegDuration) {
       std::shift_right(legs_.begin(), legs_.end(), 1);
       legs_.front() = {from.time, 0};
@@ -50,7 +51,7 @@ class Odometer {
   bool WasRecentlyWithin(const VerifiedPose& pose, float distance, TimePoint teleport_time,
                          TimePoint now) const {
     return std::ranges::any_of(past_poses_, [&](const VerifiedPose& past) {
-      return past.time > teleport_time + kMaxStepDuration &&
+      return past.time > std::max(teleport_time + kMaxStepDuration, first_time_) &&
              GetDistance(past, pose) + GetStaleMargin(past, now + kFrameDuration) < distance;
     });
   }
@@ -66,6 +67,8 @@ class Odometer {
 
   std::array<Leg, 5> legs_;                 // Newest first.
   std::array<VerifiedPose, 3> past_poses_;  // Newest first.
+  // The first pose is that of a signed state, which can be much older than its time.
+  TimePoint first_time_ = kDistantPast;
 };
 
 }  // namespace localemix

@@ -24,5 +24,14 @@ TEST(OdometerTest, BoundsEveryEarlierPositionBelowTheSpeedLimit) {
   EXPECT_LT(odometer.BoundTravel(poses.back(), poses.back().time - 700ms), 2.5);
 }
 
+TEST(OdometerTest, FirstPoseIsNoEvidenceOfAPastPosition) {
+  const VerifiedPose signed_pose{.time = TimePoint{1s}};
+  const VerifiedPose reported_pose{.pose = {.position = {8, 0, 0}}, .time = TimePoint{1010ms}};
+  Odometer odometer;
+  odometer.AddStep({.time = kDistantPast}, signed_pose);
+  odometer.AddStep(signed_pose, reported_pose);
+  EXPECT_FALSE(odometer.WasRecentlyWithin(signed_pose, 5, kDistantPast, reported_pose.time));
+}
+
 }  // namespace
 }  // namespace localemix

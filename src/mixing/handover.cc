@@ -137,6 +137,7 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
       cursors.push_back({spurt.speaker->id, spurt.speaker->stream_id, spurt.last_frame.sequence});
   }
   for (SpeakerCursor& cursor : cursors) cursor = AdvanceCursor(context, listener, cursor);
+  std::vector<const Speaker*> joining_speakers;
   for (const Speaker* speaker : context.speakers.GetActiveSpeakers()) {
     const auto& frames = speaker->buffer.GetFrames();
     const auto needs_cursor = [&](const BufferedFrame& frame) {
@@ -147,9 +148,16 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
     if (!needs_cursor(frames.back()) && !needs_cursor(frames.front()) &&
         !(has_teleported && std::ranges::any_of(frames, needs_cursor)))
       continue;
-    if (frames.front().is_joining) point.joining_speakers.push_back(speaker->id);
+    if (frames.front().is_joining) joining_speakers.push_back(speaker);
     cursors.push_back(
         {speaker->id, speaker->stream_id, FindPassedSequence(context, listener, *speaker)});
+  }
+  for (const Speaker* speaker : joining_speakers) {
+    point.joining_speakers.push_back(speaker->id);
+    // The successor may have frames of the previous login that never reached this mixer.
+    std::erase_if(cursors, [&](const SpeakerCursor& cursor) {
+      return cursor.speaker_id == speaker->id && cursor.stream_id != speaker->stream_id;
+    });
   }
   KeepNewestCursors(cursors);
   point.release_time = now;

@@ -42,9 +42,14 @@ TEST_F(StreamArbiterTest, NewStreamDoesNotOvertakeTheOldOne) {
   EXPECT_THAT(listener.ListUnexplainedFrames(old_login, 100), testing::IsEmpty());
 }
 
-TEST_F(StreamArbiterTest, SuccessorSkipsTheOldStreamOnceItsPredecessorHasPlayedTheNewOne) {
+// The parameter is the old login's pause. After a short one, the resume point still has its cursor.
+class SupersededStreamTest : public StreamArbiterTest,
+                             public testing::WithParamInterface<Duration> {};
+INSTANTIATE_TEST_SUITE_P(Pauses, SupersededStreamTest, testing::Values(600ms, 3s));
+
+TEST_P(SupersededStreamTest, SuccessorSkipsTheOldStreamOnceItsPredecessorHasPlayedTheNewOne) {
   old_login.is_talking = false;
-  harness.RunFor(3s);
+  harness.RunFor(GetParam());
   // Only the successor gets the old login's last frames, so each engine admits another stream.
   old_login.get_delays = [](int) { return std::vector<Duration>{}; };
   old_login.corrupt_frame = [&](const VoiceFrame& frame) {

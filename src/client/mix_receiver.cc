@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "jitter/jitter_config.h"
+#include "lease/lease_timing.h"
 
 namespace localemix {
 namespace {
@@ -73,7 +74,7 @@ void MixReceiver::UpdateReorderSpan(TimePoint now, TimePoint stamp) {
   // A shorter span is inside one burst of the mixer. Jitter causes every span up to its bound, so a
   // sudden longer one is a change of route.
   if (const Duration span = newest_stamp_ - stamp;
-      span > kSlotDuration && span <= std::min(reorder_span_ + kFrameDuration + kSlotDuration,
+      span > kSlotDuration && span <= std::min(reorder_span_ + kKeepaliveInterval + kSlotDuration,
                                                kJitterConfig.max_depth / 2)) {
     reorder_span_ = std::max(reorder_span_, span);
     reorder_time_ = now;

@@ -53,7 +53,10 @@ MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& r
 
   const MixerLink* first_choice = request.holder != nullptr ? request.holder : standby;
   const bool is_isolated = first_choice != nullptr && first_choice->IsIsolated();
-  if (IsFailingRepeatedly(now) || (is_isolated && (!is_suitable || standby->IsStarved()))) {
+  const bool is_starved_beside_isolated = first_choice != nullptr && first_choice->IsStarved() &&
+                                          standby != nullptr && standby->IsIsolated();
+  if (IsFailingRepeatedly(now) || is_starved_beside_isolated ||
+      (is_isolated && (!is_suitable || standby->IsStarved()))) {
     OpenCandidateLinks(now, request, kSearchCandidateCount);
     standby = FindBestLink(now, request);
   } else if (needs_replacement || (standby != nullptr && standby->IsStarved() &&

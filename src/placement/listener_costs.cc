@@ -27,15 +27,18 @@ std::vector<DelayRow<LaneCount>> GetRelayedDelays(const PlacementProblem& proble
   return delays;
 }
 
-constexpr float kMaxStaleMargin = 1;  // Metres.
+constexpr float kMaxStaleMargin = 2;  // Metres.
 
+// Whether the pair's distance stays within the stale margin of the range for seconds.
 bool StandsAtEdge(const PlacementProblem& problem, uint32_t listener, const Neighbor& speaker,
                   float range) {
-  const float inner_radius = range - kMaxStaleMargin;
-  return speaker.squared_distance > inner_radius * inner_radius &&
-         speaker.squared_distance <= range * range &&
-         GetLength(problem.listeners[listener].velocity -
-                   problem.listeners[speaker.index].velocity) < 0.1F;
+  constexpr float kMaxRadialSpeed = 0.5F;  // Metres per second.
+  if (std::abs(std::sqrt(speaker.squared_distance) - range) > kMaxStaleMargin) return false;
+  const auto& first = problem.listeners[listener];
+  const auto& second = problem.listeners[speaker.index];
+  const Vector3 offset = first.key.position - second.key.position;
+  return std::abs(GetLength(offset + first.velocity - second.velocity) - GetLength(offset)) <
+         kMaxRadialSpeed;
 }
 
 // By how many metres a mixer shrinks the range for a player whose positions take `delay` to arrive.
@@ -107,7 +110,7 @@ float ListenerCostModel::AddPairCosts(const PlacementProblem& problem, uint32_t 
       for (size_t site = 0; site < LaneCount; ++site) {
         const float margin =
             EstimateStaleMargin(arrival[site]) + EstimateStaleMargin(downlink[site]);
-        if (std::sqrt(speaker.squared_distance) + margin > range)
+        if (std::min(std::sqrt(speaker.squared_distance), range) + margin > range)
           sums[site] += config_.inaudible_weight;
       }
     }

@@ -42,6 +42,15 @@ TEST_F(PolicyTest, DeadlineMovesListenerBeforeAnEncounter) {
   EXPECT_EQ(GetSite(0), kEast);
 }
 
+TEST_F(PolicyTest, DeadlineKeepsThePositionOfASpeakerWhoWalksAlongTheEdgeFresh) {
+  AddListeners(1, kWest);
+  AddListeners(1, kEast, {39.9F, 0, 0});
+  input_.listeners[1].report.site_delays = MakeDelays(kEast, 70ms);
+  input_.listeners[1].report.velocity.y = 0.5F;
+  RunSolves();
+  EXPECT_NE(GetSite(0), kWest);
+}
+
 TEST_F(PolicyTest, DeadlineKeepsThePositionOfASpeakerAtTheEdgeOfTheRangeFresh) {
   AddListeners(1, kWest);
   AddListeners(1, kEast, {35, 0, 0});

@@ -1,13 +1,11 @@
-#!/usr/bin/env python3
+#!/usr/bin/python3
 """Runs Janus AudioBridge and localemix alternately, and prints listeners per core as a table.
 
-The Janus driver is a separate script. It takes --rooms, --room-size, --talkers, --seconds,
---complexity and --bitrate, and prints a JSON object with the key listeners_per_core.
+It needs the packages in janus_packages.txt. With equal settings, both encode with libopus.
 The exit status is 1 if any run failed its own checks.
 """
 
 import argparse
-import itertools
 import json
 import subprocess
 import sys
@@ -15,6 +13,7 @@ from pathlib import Path
 
 # Room count, room size and talkers in each room.
 LAYOUTS = ((20, 10, 2), (4, 50, 5), (1, 400, 40))
+JANUS_DRIVER = Path(__file__).with_name("measure_janus.py")
 EQUAL_SETTINGS = ("--complexity=1", "--bitrate=64000")
 
 
@@ -27,19 +26,22 @@ def measure_listeners(command: list[str], key: str) -> float | None:
     return float(json.loads(result.stdout)[key])
 
 
-def compare_layout(options: argparse.Namespace, layout: tuple[int, ...], is_equal: bool) -> bool:
+def compare_layout(options: argparse.Namespace, layout: tuple[int, ...]) -> bool:
     """Prints one row of the table, and returns whether both runs passed."""
     room_count, room_size, talker_count = layout
     common = [f"--room-size={room_size}", f"--talkers={talker_count}"]
-    common += [f"--seconds={options.seconds}", *(EQUAL_SETTINGS if is_equal else ())]
-    janus_command = [sys.executable, str(options.janus_driver), f"--rooms={room_count}", *common]
+    common += [f"--seconds={options.seconds}", *(EQUAL_SETTINGS if options.equal else ())]
+    janus_command = [sys.executable, str(JANUS_DRIVER), f"--rooms={room_count}", *common]
     own_command = [str(options.loadtest), "--scenario=rooms", "--codec=opus", *common]
     own_command += [f"--players={room_count * room_size}", "--settle-seconds=3"]
-    own_command += ["--sample-rate=48000"] if is_equal else []
+    own_command += ["--sample-rate=48000"] if options.equal else []
 
     janus = measure_listeners(janus_command, "listeners_per_core")
     own = measure_listeners(own_command, "active_listeners_per_core")
-    cells = [f"{room_count} x {room_size}, {talker_count}", "equal" if is_equal else "defaults"]
+    cells = [
+        f"{room_count} x {room_size}, {talker_count}",
+        "equal" if options.equal else "defaults",
+    ]
     cells += [f"{value:.0f}" if value else "failed" for value in (own, janus)]
     cells.append(f"{own / janus:.2f}" if own and janus else "")
     print(f"| {' | '.join(cells)} |", flush=True)
@@ -48,18 +50,18 @@ def compare_layout(options: argparse.Namespace, layout: tuple[int, ...], is_equa
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("janus_driver", type=Path, help="the script that measures Janus")
+    parser.add_argument("--equal", action="store_true", help="use equal settings, not the defaults")
     parser.add_argument("--loadtest", type=Path, default="build/release/bin/localemix-loadtest")
     parser.add_argument("--seconds", type=int, default=10, help="length of each run")
     parser.add_argument("--repeats", type=int, default=3, help="pairs of runs for each row")
     options = parser.parse_args()
-    for path in (options.janus_driver, options.loadtest):
-        if not path.is_file():
-            parser.error(f"{path} is not a file")
+    if not options.loadtest.is_file():
+        parser.error(f"{options.loadtest} is not a file")
 
     print("| Rooms x size, talkers | Settings | localemix | Janus | Ratio |\n|---|---|---|---|---|")
-    runs = itertools.product(LAYOUTS, (False, True), range(options.repeats))
-    results = [compare_layout(options, layout, is_equal) for layout, is_equal, _ in runs]
+    results = [
+        compare_layout(options, layout) for layout in LAYOUTS for _ in range(options.repeats)
+    ]
     return 0 if all(results) else 1
 
 

@@ -1,5 +1,5 @@
 add_executable(mixing_benchmark
-  engine_benchmark.cc main.cc quality_benchmark.cc quality_measure.cc roofline.cc speech.cc
+  encoder_benchmark.cc engine_benchmark.cc main.cc quality_benchmark.cc quality_measure.cc roofline.cc speech.cc
   test_signals.cc)
 target_include_directories(mixing_benchmark PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(mixing_benchmark PRIVATE

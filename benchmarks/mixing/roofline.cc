@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "benchmarks/mixing/benchmarks.h"
+#include "benchmarks/mixing/encoder_benchmark.h"
 #include "benchmarks/mixing/speech.h"
 #include "codec/opus_codec.h"
 #include "dsp/spatializer.h"
@@ -35,13 +36,7 @@ void MeasureCodec(const SpeechClips& speech, const MixEngineConfig& config, size
   std::vector<float> samples(frame_size);
   PrintCost("decode a frame", 1,
             [&](size_t index) { decoder.Decode(speech.GetFrame({}, index), samples); });
-
-  AudioEncoder encoder({2, config.complexity, config.bitrate, config.sample_rate});
-  const std::vector<float> mix = MixSpeech(speech, 5, config.sample_rate);
-  Bytes payload(kMaxMixPayloadSize);
-  PrintCost("encode a mix", 1, [&](size_t index) {
-    encoder.Encode({&mix[2 * frame_size * index % mix.size()], 2 * frame_size}, payload);
-  });
+  MeasureEncoder(MixSpeech(speech, 5, config.sample_rate), config);
 }
 
 // Each listener hears every speaker.

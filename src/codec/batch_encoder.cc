@@ -16,23 +16,30 @@ namespace {
 // The members of EncoderState that follow the transform, with one stream in each lane.
 struct LaneStates {
   BandEnergies energies;
-  Floats loss_distortion;
-  Ints coded_band_count;
+  Floats loss_distortion{};
+  Ints coded_band_count{};
+  float* stored_energies[kLaneCount];
 
-  HWY_INLINE void LoadLane(int lane, const EncoderState& state) {
-    for (int band = 0; band < kBandCount; ++band) {
-      energies[band][0][lane] = state.energies[band][0];
-      energies[band][1][lane] = state.energies[band][1];
+  HWY_INLINE void LoadStates(std::span<const EncodeRequest> requests) {
+    for (int lane = 0; lane < kLaneCount; ++lane) {
+      EncoderState& state = *GetLaneRequest(requests, lane).state;
+      stored_energies[lane] = state.energies.data();
+      loss_distortion[lane] = state.loss_distortion;
+      coded_band_count[lane] = state.coded_band_count;
     }
-    loss_distortion[lane] = state.loss_distortion;
-    coded_band_count[lane] = state.coded_band_count;
+    Floats vectors[EncoderState::kEnergyCount];
+    LoadLanes(stored_energies, std::size(vectors), vectors);
+    std::memcpy(energies, vectors, sizeof(energies));
   }
 
-  HWY_INLINE void StoreLane(int lane, EncoderState& state) const {
-    for (int band = 0; band < kBandCount; ++band)
-      state.energies[band] = {energies[band][0][lane], energies[band][1][lane]};
-    state.loss_distortion = loss_distortion[lane];
-    state.coded_band_count = coded_band_count[lane];
+  HWY_INLINE void StoreStates(std::span<const EncodeRequest> requests) const {
+    Floats vectors[EncoderState::kEnergyCount] = {};
+    std::memcpy(vectors, energies, sizeof(energies));
+    StoreLanes(vectors, std::size(vectors), stored_energies);
+    for (size_t lane = 0; lane < requests.size(); ++lane) {
+      requests[lane].state->loss_distortion = loss_distortion[lane];
+      requests[lane].state->coded_band_count = coded_band_count[lane];
+    }
   }
 };
 
@@ -107,7 +114,7 @@ void WriteSilence(MutableByteView frame, EncoderState& state) {
   std::ranges::fill(frame, 0);
   frame[0] = 0xFF;
   frame[1] = 0xFE;
-  state.energies.fill({-28, -28});
+  state.energies.fill(-28);
   state.final_range = 1 << 24;
 }
 
@@ -118,13 +125,11 @@ uint8_t MakeTableOfContents(const FrameFormat& format) {
 
 void EncodeLanes(const FrameFormat& format, std::span<const EncodeRequest> requests) {
   const int lane_count = static_cast<int>(requests.size());
-  LaneStates states{};
+  LaneStates states;
+  states.LoadStates(requests);
   Ints byte_counts{};
-  for (int lane = 0; lane < kLaneCount; ++lane) {
-    const EncodeRequest& request = requests[GetRequestIndex(lane, lane_count)];
-    states.LoadLane(lane, *request.state);
-    byte_counts[lane] = static_cast<int>(request.packet.size()) - 1;
-  }
+  for (int lane = 0; lane < kLaneCount; ++lane)
+    byte_counts[lane] = static_cast<int>(GetLaneRequest(requests, lane).packet.size()) - 1;
   StereoSpectrum spectrum;
   if (format.band_count == kBandCount) {
     ComputeSpectrum<FullRateInput>(format, requests, spectrum);
@@ -141,7 +146,7 @@ void EncodeLanes(const FrameFormat& format, std::span<const EncodeRequest> reque
   energy_encoder.EncodeCoarse(ChooseIntra(format, energies, states));
 
   AllocationRequest allocation_request;
-  allocation_request.trim = ChooseTrim(format, energies, spectrum);
+  allocation_request.trim = ChooseTrim(format, energies);
   allocation_request.intensity_band = ChooseIntensityBand(format, byte_counts);
   ChooseBoosts(format, energies, coder.GetRemainingBudget() >> 1, allocation_request.boosts);
   Allocation allocation;
@@ -153,10 +158,10 @@ void EncodeLanes(const FrameFormat& format, std::span<const EncodeRequest> reque
   energy_encoder.EncodeFinalBits(allocation);
   coder.FinishSymbols();
 
+  states.StoreStates(requests);
   for (int lane = 0; lane < lane_count; ++lane) {
     const auto& [state, samples, packet] = requests[lane];
     packet[0] = MakeTableOfContents(format);
-    states.StoreLane(lane, *state);
     state->final_range = coder.WritePacket(lane, packet.subspan(1));
     if (is_silent[lane] != 0) WriteSilence(packet.subspan(1), *state);
   }
@@ -170,6 +175,7 @@ void EncodeRequests(int size_shift, int band_count, std::span<const EncodeReques
     EncodeLanes(format,
                 requests.subspan(first, std::min<size_t>(kLaneCount, requests.size() - first)));
   }
+  ClearUpperLanes();
 }
 
 }  // namespace localemix::celt::HWY_NAMESPACE

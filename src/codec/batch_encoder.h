@@ -14,9 +14,11 @@ inline constexpr size_t kMinEncodedMixSize = 40;
 
 // What a stream keeps between its packets. Value-initialized, it starts a new stream.
 struct EncoderState {
+  static constexpr int kEnergyCount = 48;  // 21 bands of 2 channels, padded to whole vectors.
+
   // The last 2.5 ms of input and a few samples before them, interleaved.
   std::array<float, 2 * 128> history{};
-  std::array<std::array<float, 2>, 21> energies{};  // As the decoder has them.
+  std::array<float, kEnergyCount> energies{};  // As the decoder has them.
   float loss_distortion = 0;  // The squared error of `energies` after a lost packet.
   int32_t coded_band_count = 0;
   uint32_t final_range = 0;  // Equals OPUS_GET_FINAL_RANGE of a decoder after the last packet.

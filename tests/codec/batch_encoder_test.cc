@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <random>
 
+#include "codec/opus_codec.h"
 #include "tests/codec/tone.h"
 
 namespace localemix {
@@ -39,6 +40,8 @@ struct Stream {
     return output;
   }
 };
+
+int GetPacketSize(Duration duration) { return static_cast<int>(40 + 3 * duration / 1ms); }
 
 double MeasureSnrDb(std::span<const float> expected, std::span<const float> actual) {
   double signal = 0;
@@ -102,13 +105,30 @@ class BatchEncoderTest : public testing::TestWithParam<std::tuple<int64_t, int>>
     std::vector<float> output;
     for (size_t index = 0; !signal.empty(); ++index) {
       const Duration duration = durations[index % durations.size()];
-      stream.packet.resize(40 + 3 * duration / 1ms);
+      stream.packet.resize(GetPacketSize(duration));
       const EncodeRequest request{&stream.state, signal.first(CountSamples(duration)),
                                   stream.packet};
       signal = signal.subspan(request.samples.size());
       EncodeBatch(sample_rate_, {&request, 1});
       if (std::ranges::count(lost_indices, index) > 0) stream.packet.clear();
       std::ranges::copy(stream.DecodePacket(duration), std::back_inserter(output));
+    }
+    return {output.begin() + kDelay, output.end()};
+  }
+
+  // The same with libopus as the encoder.
+  std::vector<float> EncodeAndDecodeReference(std::span<const float> signal,
+                                              const std::vector<Duration>& durations) const {
+    AudioEncoder encoder({.channel_count = 2, .complexity = 0, .sample_rate = sample_rate_});
+    AudioDecoder decoder(2);
+    Bytes buffer(kMaxMixPayloadSize);
+    std::vector<float> output(signal.size() * (kSampleRate / sample_rate_));
+    for (size_t index = 0, offset = 0; !signal.empty(); ++index) {
+      const Duration duration = durations[index % durations.size()];
+      encoder.SetBitrate(8 * GetPacketSize(duration) * (1s / duration));
+      const ByteView packet = encoder.Encode(signal.first(CountSamples(duration)), buffer);
+      signal = signal.subspan(CountSamples(duration));
+      offset += decoder.Decode(packet, std::span(output).subspan(offset)).size();
     }
     return {output.begin() + kDelay, output.end()};
   }
@@ -182,6 +202,46 @@ TEST_P(BatchEncoderTest, PreservesLevelsUpToTheHighestBand) {
     const std::vector<float> output = EncodeAndDecode(MakeSignal(sample_rate_, {tone}), {20ms});
     EXPECT_NEAR(std::abs(tone.MeasureChannel(output, 0)), 0.5, 0.05) << hertz << " Hz";
   }
+}
+
+// The limits are about the smallest differences that a listener notices: 0.05 radians are 10
+// microseconds at 800 Hz.
+TEST_P(BatchEncoderTest, PreservesInterauralLevelAndDelay) {
+  constexpr int kChordCount = 10;
+  for (const Duration duration : kDurations) {
+    double level_error = 0;
+    double phase_error = 0;
+    for (int index = 0; index < kChordCount; ++index) {
+      const double hertz = 151 + 21 * index;
+      const std::vector<Tone> tones = {{hertz, 0.3}, {2.3 * hertz, 0.2}, {4.3 * hertz, 0.2}};
+      const std::vector<float> output =
+          EncodeAndDecode(MakeSignal(sample_rate_, tones), {duration});
+      for (const Tone& tone : tones) {
+        const std::complex ratio = tone.MeasureChannel(output, 0) / tone.MeasureChannel(output, 1);
+        level_error += std::pow(20 * std::log10(std::abs(ratio) / 2), 2);
+        phase_error += std::pow(std::arg(ratio) - tone.GetPhase(12), 2);
+      }
+    }
+    EXPECT_LT(std::sqrt(level_error / (3 * kChordCount)), 0.5) << duration / 1ms << " ms";
+    EXPECT_LT(std::sqrt(phase_error / (3 * kChordCount)), 0.05) << duration / 1ms << " ms";
+  }
+}
+
+TEST_P(BatchEncoderTest, ChangesDurationAsSmoothlyAsLibopus) {
+  const auto measure_worst_snr_db = [](std::span<const float> output) {
+    constexpr size_t kWindowSize = 2 * kDelay;
+    const std::vector<float> expected = MakeChord(kSampleRate);
+    double worst = INFINITY;
+    for (size_t start = 2 * kFrameSamples; start + kWindowSize <= output.size(); start += kDelay) {
+      worst = std::min(worst, MeasureSnrDb(std::span(expected).subspan(start),
+                                           output.subspan(start, kWindowSize)));
+    }
+    return worst;
+  };
+  const std::vector<Duration> durations = {20ms, 5ms, 10ms, 20ms, 10ms, 5ms, 5ms, 5ms};
+  const std::vector<float> signal = MakeChord(sample_rate_);
+  EXPECT_GT(measure_worst_snr_db(EncodeAndDecode(signal, durations)),
+            measure_worst_snr_db(EncodeAndDecodeReference(signal, durations)) - 1);
 }
 
 TEST_P(BatchEncoderTest, DecoderConvergesAfterPacketLoss) {

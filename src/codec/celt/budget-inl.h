@@ -65,10 +65,15 @@ HWY_INLINE CodebookChoice SelectCodebook(const Codebooks& codebooks, Mask is_act
                                          Ints& remaining) {
   const int32_t* costs = codebooks.costs.data();
   const int level_count = codebooks.max_level + 1;
-  const Ints doubled_budget = (2 * budget) & is_active;
+  budget = Max(budget & is_active, 0);
   Ints level{};
-  for (int lower = 0; lower < codebooks.max_level; ++lower)
-    level -= (costs[lower] + costs[lower + 1] - doubled_budget) >> 31;
+  for (int first = 0; first < codebooks.max_level; first += 8) {
+    const auto count_pair = [&](int offset) HWY_ATTR {
+      const int32_t* midpoints = &codebooks.midpoints[first + offset];
+      return (Uints(midpoints[0] - budget) >> 31) + (Uints(midpoints[1] - budget) >> 31);
+    };
+    level += Ints((count_pair(0) + count_pair(2)) + (count_pair(4) + count_pair(6)));
+  }
   Ints cost = LookUp(costs, level_count, level);
   const Ints max_cost = Max(remaining, 0);
   while (IsAnyTrue(cost > max_cost)) {
@@ -120,8 +125,10 @@ HWY_INLINE Ints ComputeLogGain(Ints gain) {
 
 // By how much the budget of the second half should exceed that of the first. Each has `size` bins.
 HWY_INLINE Ints ComputeBudgetDifference(Ints angle, int size) {
+  constexpr int kSmallestStep = kRightAngle / 256;
+  const Ints inner = Clamp(angle, kSmallestStep, kRightAngle - kSmallestStep);
   const Ints log_tangent =
-      ComputeLogGain(ComputeCosine(kRightAngle - angle)) - ComputeLogGain(ComputeCosine(angle));
+      ComputeLogGain(ComputeCosine(kRightAngle - inner)) - ComputeLogGain(ComputeCosine(inner));
   const Ints difference = MultiplyQ15(log_tangent, (size - 1) << 7);
   return angle == 0 ? -16384 : angle == kRightAngle ? 16384 : difference;
 }

@@ -38,53 +38,63 @@ HWY_INLINE Mask ComputeEnergies(const FrameFormat& format, StereoSpectrum& spect
   return is_silent;
 }
 
-// Gives further budget to bands that are louder than their surroundings, because the noise of such
-// a band leaks into its neighbours. The sum of `boosts` is at most `max_total`.
-HWY_INLINE void ChooseBoosts(const FrameFormat& format, const BandEnergies& energies,
-                             Ints max_total, Ints (&boosts)[kBandCount]) {
-  constexpr float kMaxSlope = 1.5F;  // From one band to the next.
-  constexpr float kMaxBitsPerBin = 4.0F;
-  constexpr float kDynamicRange = 12.0F;
+// Fills `prominences` with the energy by which each band exceeds its surroundings.
+HWY_INLINE void ComputeProminences(int band_count, const BandEnergies& energies,
+                                   Floats (&prominences)[kBandCount]) {
+  // The baseline is the highest curve below the levels that has at most these slopes for each band.
+  constexpr float kMaxRise = 1.5;
+  constexpr float kMaxFall = 2;
+  constexpr float kDynamicRange = 12;
   Floats levels[kBandCount];
-  Floats peak = Broadcast(-100.0F);
-  for (int band = 0; band < format.band_count; ++band) {
+  Floats peak = energies[0][0];
+  for (int band = 0; band < band_count; ++band) {
     levels[band] = Max(energies[band][0], energies[band][1]);
     peak = Max(peak, levels[band]);
   }
   Floats baselines[kBandCount];
   Floats baseline = peak;
-  for (int band = 0; band < format.band_count; ++band)
-    baselines[band] = baseline = Min(baseline + kMaxSlope, Max(levels[band], peak - kDynamicRange));
+  for (int band = 0; band < band_count; ++band)
+    baselines[band] = baseline = Min(baseline + kMaxRise, Max(levels[band], peak - kDynamicRange));
+  for (int band = band_count - 1; band >= 0; --band) {
+    baseline = Min(baseline + kMaxFall, baselines[band]);
+    // A band between two loud neighbours is no peak.
+    const Floats neighbour =
+        Min(levels[std::abs(band - 1)], levels[band + 1 < band_count ? band + 1 : band - 1]);
+    prominences[band] = levels[band] - Max(baseline, neighbour - 1);
+  }
+}
+
+// Gives further budget to prominent bands, whose noise would leak into their quiet neighbours. The
+// sum of `boosts` is at most `max_total`.
+HWY_INLINE void ChooseBoosts(const FrameFormat& format, const BandEnergies& energies,
+                             Ints max_total, Ints (&boosts)[kBandCount]) {
+  constexpr float kMinProminence = 0.5;
+  constexpr float kMaxBitsPerBin = 4;
+  Floats prominences[kBandCount];
+  ComputeProminences(format.band_count, energies, prominences);
   Floats budgets[kBandCount];
   Floats total = Broadcast(1.0F);
-  for (int band = format.band_count - 1; band >= 0; --band) {
-    baseline = Min(baseline + 2.0F, baselines[band]);
-    const float weight = band < 8 ? 1.0F : band < 12 ? 0.5F : 0.25F;
-    const Floats bits_per_bin =
-        Clamp((levels[band] - baseline - 0.5F) * weight, 0.0F, kMaxBitsPerBin);
-    total += budgets[band] =
-        bits_per_bin * static_cast<float>(2 * format.GetBandSize(band) * kBitCost);
+  for (int band = 0; band < format.band_count; ++band) {
+    // A tone fills few bins, so a wide band needs fewer bits for each.
+    const int width = GetBandWidth(band);
+    const float weight = width == 1 ? 1.25F : width == 2 ? 0.75F : 0.25F;
+    const Floats bits = Clamp((prominences[band] - kMinProminence) * weight, 0.0F, kMaxBitsPerBin);
+    total += budgets[band] = bits * static_cast<float>(2 * format.GetBandSize(band) * kBitCost);
   }
   const Floats scale = Min(ToFloats(max_total) / total, 1.0F);
   for (int band = 0; band < format.band_count; ++band) boosts[band] = ToInts(budgets[band] * scale);
 }
 
-// A higher trim moves bits to the low bands. They need fewer if their channels are alike, or if the
-// spectrum rises.
-HWY_INLINE Ints ChooseTrim(const FrameFormat& format, const BandEnergies& energies,
-                           const StereoSpectrum& spectrum) {
-  constexpr int kLowBandCount = 8;
-  Floats correlation{};
-  for (int band = 0; band < kLowBandCount; ++band)
-    correlation += spectrum.correlations[band] * (1.0F / kLowBandCount);
-  const Floats stereo_saving = -ComputeLog2(Max(1 - correlation * correlation, 0.025F));
+// A higher trim moves bits to the low bands, which suits a falling spectrum.
+HWY_INLINE Ints ChooseTrim(const FrameFormat& format, const BandEnergies& energies) {
+  constexpr float kFlatTrims[] = {5, 5.4, 5.8};  // By size_shift - 1. The result is rounded down.
+  constexpr float kTrimPerSlope = 9;
   Floats slope{};  // The least-squares fit of the energy against the band.
   const auto count = static_cast<float>(format.band_count);
   for (int band = 0; band < format.band_count; ++band)
     slope += (energies[band][0] + energies[band][1]) * (static_cast<float>(2 * band + 1) - count);
   slope *= 3 / (count * count * count - count);
-  const Floats trim = 4.3F - 0.75F * stereo_saving - Clamp(9.0F * slope, -2.0F, 2.0F);
-  return Clamp(ToInts(trim), 0, 10);
+  return ToInts(kFlatTrims[format.size_shift - 1] - Clamp(kTrimPerSlope * slope, -2.0F, 2.0F));
 }
 
 // From this band on, the channels share one shape and differ only in energy. It is never below 1.6

@@ -13,6 +13,7 @@
 #include "codec/batch_encoder.h"
 #include "codec/celt/allocation-inl.h"
 #include "codec/celt/dct-inl.h"
+#include "codec/celt/transpose-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace localemix::celt::HWY_NAMESPACE {
@@ -47,34 +48,10 @@ struct HalfRateInput {
                                     0.176581, 0.024736,  -0.029819, 0.008609};
 };
 
-// Exchanges the odd blocks of kBlockSize lanes in `first` with the even ones in `second`.
-template <int kBlockSize, int... kLane>
-HWY_INLINE void ExchangeBlocks(Floats& first, Floats& second,
-                               std::integer_sequence<int, kLane...>) {
-  const Floats even = __builtin_shufflevector(
-      first, second, (kLane & kBlockSize ? kLaneCount + kLane - kBlockSize : kLane)...);
-  second = __builtin_shufflevector(
-      first, second, (kLane & kBlockSize ? kLaneCount + kLane : kLane + kBlockSize)...);
-  first = even;
-}
-
 // Concatenates the lanes of channel kChannel in two groups.
 template <int kChannel, int... kLane>
 HWY_INLINE Floats SelectChannel(Floats first, Floats second, std::integer_sequence<int, kLane...>) {
   return __builtin_shufflevector(first, second, (2 * kLane + kChannel)...);
-}
-
-inline constexpr std::make_integer_sequence<int, kLaneCount> kLaneIndices;
-
-// Transposes a square matrix whose elements are pairs of floats.
-template <int kStride = kGroupSize / 2>
-HWY_INLINE void TransposePairs(Floats (&rows)[kGroupSize]) {
-#pragma GCC unroll 8
-  for (int row = 0; row < kGroupSize; ++row) {
-    if ((row & kStride) == 0)
-      ExchangeBlocks<2 * kStride>(rows[row], rows[row | kStride], kLaneIndices);
-  }
-  if constexpr (kStride > 1) TransposePairs<kStride / 2>(rows);
 }
 
 // Zeroes NaN, and magnitudes whose squares could overflow or be denormal.
@@ -91,7 +68,7 @@ HWY_INLINE void LoadSamples(const float* const (&sources)[kGroupSize], int count
 #pragma GCC unroll 8
     for (int row = 0; row < kGroupSize; ++row)
       std::memcpy(&rows[row], sources[row] + 2 * index, sizeof(Floats));
-    TransposePairs(rows);
+    TransposeSquare(rows);
 #pragma GCC unroll 8
     for (int row = 0; row < kGroupSize; ++row) output[index + row] = SanitizeSamples(rows[row]);
   }
@@ -155,9 +132,10 @@ HWY_NOINLINE void TransformGroup(std::span<const EncodeRequest> requests, Floats
 
 // The request whose spectrum ComputeSpectrum puts into `lane`. Spare lanes repeat other lanes, so
 // they add no branch to later stages.
-HWY_INLINE int GetRequestIndex(int lane, int request_count) {
-  if (request_count <= kGroupSize) lane %= kGroupSize;
-  return lane < request_count ? lane : lane & kGroupSize;
+HWY_INLINE const EncodeRequest& GetLaneRequest(std::span<const EncodeRequest> requests,
+                                               size_t lane) {
+  if (requests.size() <= kGroupSize) lane %= kGroupSize;
+  return requests[lane < requests.size() ? lane : lane & kGroupSize];
 }
 
 template <typename Input>

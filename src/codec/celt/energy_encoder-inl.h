@@ -43,7 +43,10 @@ class EnergyEncoder {
       // A residual costs at most 15 bits, and a residual of 0 about 2.
       const Ints spare_bits =
           coder_.CountRemainingBits() - kReservedBits - 4 * (format_.band_count - band);
-      const Ints limit = spare_bits >= 30 ? kMaxResidual : (spare_bits >= 8) & 1;
+      // The branch keeps the prediction independent of the range coder, so the two overlap.
+      Ints limit = Broadcast(kMaxResidual);
+      if (IsAnyTrue(spare_bits < 30)) [[unlikely]]
+        limit = spare_bits < 30 ? (spare_bits >= 8) & 1 : limit;
       for (int channel = 0; channel < 2; ++channel) {
         Floats& decoded = decoded_[band][channel];
         const Floats prediction = alpha * Max(decoded, -9.0F) + trends[channel];
@@ -94,10 +97,14 @@ class EnergyEncoder {
     const Ints magnitude = Abs(value);
     Ints low = zero_frequency;
     Ints surplus = (32768 - 2 * kMaxResidual - zero_frequency) * (16384 - decay) >> 15;
-    for (int step = 1; IsAnyTrue(magnitude > step); ++step) {
-      low = magnitude > step ? low + 2 * surplus + 2 : low;
-      surplus = magnitude > step ? surplus * decay >> 14 : surplus;
-    }
+    // Three steps cost less than one mispredicted branch.
+    int step = 1;
+    do {
+      for (const int end = step + 3; step < end; ++step) {
+        low = magnitude > step ? low + 2 * surplus + 2 : low;
+        surplus = magnitude > step ? surplus * decay >> 14 : surplus;
+      }
+    } while (IsAnyTrue(magnitude > step));
     low = value > 0 ? low + surplus + 1 : low;
     coder_.EncodeBinarySymbol(Broadcast(-1), value == 0 ? 0 : low,
                               value == 0 ? low : low + surplus + 1, Broadcast(15));

@@ -111,6 +111,14 @@ HWY_INLINE Floats Sqrt(Floats values) { return FromNative(hn::Sqrt(ToNative(valu
 
 #endif
 
+// Call before returning to code without AVX, which otherwise runs at half speed. GCC 12 omits this
+// instruction on some paths.
+HWY_INLINE void ClearUpperLanes() {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX2
+  _mm256_zeroupper();
+#endif
+}
+
 // Returns table[index] for an `index` below `count` in every lane. `Entry` has 32 bits, and `table`
 // is padded to a multiple of 16 entries.
 template <typename Entry>

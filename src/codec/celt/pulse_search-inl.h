@@ -13,13 +13,37 @@
 HWY_BEFORE_NAMESPACE();
 namespace localemix::celt::HWY_NAMESPACE {
 
+// Sums and maxima over the bins have this many accumulators, because latency limits them.
+inline constexpr int kAccumulatorCount = 4;
+
+// Returns `combine` of what `accumulate(accumulator, bin)` collects over all bins.
+template <typename Vector, typename Accumulate, typename Combine>
+HWY_INLINE Vector ReduceBins(int size, const Accumulate& accumulate, const Combine& combine) {
+  Vector accumulators[kAccumulatorCount] = {};
+  int bin = 0;
+#pragma GCC unroll 4
+  for (; bin + kAccumulatorCount <= size; bin += kAccumulatorCount) {
+#pragma GCC unroll 4
+    for (int index = 0; index < kAccumulatorCount; ++index)
+      accumulate(accumulators[index], bin + index);
+  }
+  for (; bin < size; ++bin) accumulate(accumulators[0], bin);
+  return combine(combine(accumulators[0], accumulators[1]),
+                 combine(accumulators[2], accumulators[3]));
+}
+
 // Divides `pulse_count` among `pulses`, nearly in proportion to the magnitudes of `values`.
 template <int kCapacity>
 HWY_INLINE void SearchPulses(const Floats* values, int size, Ints pulse_count,
                              Floats (&pulses)[kCapacity]) {
+  const auto add = [](Floats first, Floats second) HWY_ATTR { return first + second; };
+  const auto max = [](Ints first, Ints second) HWY_ATTR { return Max(first, second); };
   Floats magnitudes[kCapacity];
-  Floats sum{};
-  for (int bin = 0; bin < size; ++bin) sum += magnitudes[bin] = Abs(values[bin]) + 1e-12F;
+  const auto sum = ReduceBins<Floats>(
+      size,
+      [&](Floats& partial_sum, int bin)
+          HWY_ATTR { partial_sum += magnitudes[bin] = Abs(values[bin]) + 1e-12F; },
+      add);
 
   // Rounding down assigns at most `pulse_count`.
   const Floats scale = (ToFloats(pulse_count) + 0.9F) / sum;
@@ -39,15 +63,22 @@ HWY_INLINE void SearchPulses(const Floats* values, int size, Ints pulse_count,
   // replaced by its bin, so that one integer maximum yields both.
   for (int pass_count = GetMaxOfLanes(unassigned), pass = 0; pass < pass_count; ++pass) {
     const Floats slope = correlation / energy;
-    Ints best{};
-    for (int bin = 0; bin < size; ++bin)
-      best = Max(best, (Ints(magnitudes[bin] - slope * pulses[bin]) & ~0xFF) | bin);
+    const auto best = ReduceBins<Ints>(
+        size,
+        [&](Ints& largest, int bin) HWY_ATTR {
+          largest = Max(largest,
+                        (Ints(magnitudes[bin] - slope * pulses[bin]) & ~0xFF) | kBinIndices[bin]);
+        },
+        max);
     const Ints best_bin = unassigned > pass ? best & 0xFF : -1;
-    Floats previous{};
-    for (int bin = 0; bin < size; ++bin) {
-      previous = best_bin == bin ? pulses[bin] : previous;
-      pulses[bin] = best_bin == bin ? pulses[bin] + 1 : pulses[bin];
-    }
+    const auto previous = ReduceBins<Floats>(
+        size,
+        [&](Floats& selected, int bin) HWY_ATTR {
+          const Mask is_best = best_bin == kBinIndices[bin];
+          selected = is_best ? pulses[bin] : selected;
+          pulses[bin] = is_best ? pulses[bin] + 1 : pulses[bin];
+        },
+        add);
     correlation += Floats(best) + slope * previous;
     energy += 2 * previous + 1;
   }

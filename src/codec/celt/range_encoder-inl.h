@@ -11,6 +11,8 @@
 #define LOCALEMIX_CODEC_CELT_RANGE_ENCODER_INL_H_
 #endif
 
+#include <bit>
+#include <cstring>
 #include <span>
 
 #include "base/result.h"
@@ -26,8 +28,8 @@ class RangeEncoder {
   HWY_INLINE RangeEncoder(Ints byte_counts, int lane_count)
       : state_(RangeState::MakeInitial()), total_bits_(8 * byte_counts), lane_count_(lane_count) {
     for (int lane = 0; lane < lane_count; ++lane) {
-      symbol_offsets_[lane] = lane * kLaneStride + 3;
-      std::fill_n(sums_ + lane * kLaneStride, byte_counts[lane] + 4, 0);
+      symbol_offsets_[lane] = 4 * lane * kLaneStride + 3;
+      std::fill_n(sums_ + lane * kLaneStride, CountWords(byte_counts[lane]), 0);
     }
     last_offsets_ = symbol_offsets_ + byte_counts - 4;
   }
@@ -91,15 +93,22 @@ class RangeEncoder {
   // Call after FinishSymbols. Fills `output`, and returns the final range.
   HWY_INLINE uint32_t WritePacket(int lane, std::span<uint8_t> output) const {
     const uint64_t* sums = sums_ + lane * kLaneStride;
+    static_assert(std::endian::native == std::endian::little);
+    uint32_t words[kLaneStride];
     uint64_t sum = 0;
-    for (size_t index = output.size() + 4; index-- > output.size();) sum = (sum >> 8) + sums[index];
-#pragma GCC unroll 4
-    for (size_t index = output.size(); index-- > 0;) output[index] = sum = (sum >> 8) + sums[index];
+    for (int index = CountWords(static_cast<int>(output.size())) - 1; index >= 0; --index) {
+      sum = (sum >> 32) + sums[index];
+      words[index] = __builtin_bswap32(sum);
+    }
+    std::memcpy(output.data(), words, output.size());
     return state_.range[lane];
   }
 
  private:
-  static constexpr int kLaneStride = kMaxMixPayloadSize + 8;
+  static constexpr int kLaneStride = kMaxMixPayloadSize / 4 + 4;
+
+  // The last term may end 3 bytes after the packet.
+  static HWY_INLINE int CountWords(int byte_count) { return byte_count / 4 + 2; }
 
   HWY_INLINE void NarrowRange(Mask is_active, Ints low, Ints high, Ints total, Uints unit) {
     const Uints increment = (low & is_active) > 0 ? state_.range - unit * Uints(total - low) : 0;
@@ -118,18 +127,22 @@ class RangeEncoder {
 
   // The least significant byte of each term is at its element of `offsets`.
   HWY_NOINLINE void AddTerms(Uints terms, Ints offsets) {
+    using WideUints = uint64_t __attribute__((vector_size(8 * kLaneCount)));
+    const WideUints aligned = __builtin_convertvector(terms, WideUints)
+                              << __builtin_convertvector(Uints(~offsets & 3) * 8, WideUints);
+    const Ints indices = offsets >> 2;
 #pragma GCC unroll 4
-    for (int lane = 0; lane < lane_count_; ++lane) sums_[offsets[lane]] += terms[lane];
+    for (int lane = 0; lane < lane_count_; ++lane) sums_[indices[lane]] += aligned[lane];
   }
 
   RangeState state_;
   Uints low_{};  // The least significant bits of the lower bound.
   Ints raw_bit_count_{};
-  Ints symbol_offsets_{};  // Indices of `sums_`.
+  Ints symbol_offsets_{};  // Bytes of `sums_`.
   Ints last_offsets_;
   Ints total_bits_;
   int lane_count_;
-  uint64_t sums_[kLaneCount * kLaneStride];
+  uint64_t sums_[kLaneCount * kLaneStride];  // Each has 4 bytes and their carry.
 };
 
 }  // namespace localemix::celt::HWY_NAMESPACE

@@ -1,6 +1,7 @@
 #include "codec/celt/tables.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace localemix::celt {
 namespace {
@@ -40,14 +41,18 @@ constexpr IndexOffsets MakeIndexOffsets() {
   return offsets;
 }
 
-constexpr Codebooks MakeCodebooks(const uint32_t* offsets) {
+constexpr Codebooks MakeCodebooks(int size, const uint32_t* offsets) {
   Codebooks codebooks{.vector_counts = {1}};
+  codebooks.midpoints.fill(INT32_MAX);
   for (int level = 1; level <= kMaxLevel; ++level) {
     const int pulse_count = GetPulseCount(level);
     const uint64_t vector_count = uint64_t{offsets[pulse_count]} + offsets[pulse_count + 1];
     if (vector_count > UINT32_MAX) break;
     codebooks.vector_counts[level] = vector_count;
     codebooks.costs[level] = ComputeCost(static_cast<double>(vector_count));
+    // The format rounds its logarithm upwards at each step, which matters in this one case.
+    if (size == 11 && level == 9) ++codebooks.costs[level];
+    codebooks.midpoints[level - 1] = (codebooks.costs[level - 1] + codebooks.costs[level]) / 2;
     codebooks.max_level = level;
   }
   codebooks.split_threshold = codebooks.costs[codebooks.max_level] + 11;
@@ -61,10 +66,14 @@ constexpr IndexOffsets kIndexOffsets = MakeIndexOffsets();
 constexpr std::array<Codebooks, kMaxBandSize + 1> kCodebooks = [] {
   std::array<Codebooks, kMaxBandSize + 1> codebooks{};
   for (int size = 1; size <= kMaxBandSize; ++size)
-    codebooks[size] = MakeCodebooks(kIndexOffsets.GetRow(size));
-  // The format rounds its logarithm upwards at each step, which matters in this one case.
-  ++codebooks[11].costs[9];
+    codebooks[size] = MakeCodebooks(size, kIndexOffsets.GetRow(size));
   return codebooks;
+}();
+
+constexpr std::array<int32_t, kMaxBandSize> kBinIndices = [] {
+  std::array<int32_t, kMaxBandSize> indices{};
+  std::iota(indices.begin(), indices.end(), 0);
+  return indices;
 }();
 
 }  // namespace localemix::celt

@@ -115,6 +115,8 @@ inline constexpr int32_t kTrimDistribution[16] = {0, 2, 4, 9, 19, 41, 87, 109, 1
 struct alignas(64) Codebooks {
   std::array<uint32_t, 48> vector_counts{};  // V(size, GetPulseCount(level)).
   std::array<int32_t, 48> costs{};
+  // A larger budget is nearer to the cost of the next level. INT32_MAX from max_level on.
+  std::array<int32_t, 40> midpoints{};
   int max_level = 0;
   // A partition of over 2 bins is split in halves if its budget exceeds this.
   int split_threshold = 0;
@@ -141,5 +143,8 @@ struct alignas(64) IndexOffsets {
 };
 
 extern const IndexOffsets kIndexOffsets;
+
+// Element i is i. A vector broadcast costs less from memory than from a register.
+extern const std::array<int32_t, kMaxBandSize> kBinIndices;
 
 }  // namespace localemix::celt

@@ -16,24 +16,29 @@ namespace localemix::celt::HWY_NAMESPACE {
 
 using UnalignedFloats [[gnu::aligned(4), gnu::may_alias]] = Floats;
 
-template <int kStride, int... kLanes>
-HWY_INLINE void ExchangeBlocks(Floats (&rows)[kLaneCount],
+inline constexpr std::make_integer_sequence<int, kLaneCount> kLaneIndices;
+
+template <int kStride, int kRowCount, int... kLanes>
+HWY_INLINE void ExchangeBlocks(Floats (&rows)[kRowCount],
                                std::integer_sequence<int, kLanes...> lanes) {
+  constexpr int kRowStride = kStride * kRowCount / kLaneCount;
 #pragma GCC unroll 16
-  for (int row = 0; row < kLaneCount; ++row) {
-    if ((row & kStride) != 0) continue;
+  for (int row = 0; row < kRowCount; ++row) {
+    if ((row & kRowStride) != 0) continue;
     const Floats first = rows[row];
-    const Floats second = rows[row | kStride];
+    const Floats second = rows[row | kRowStride];
     rows[row] = __builtin_shufflevector(
         first, second, ((kLanes & kStride) / kStride * kLaneCount + (kLanes & ~kStride))...);
-    rows[row | kStride] = __builtin_shufflevector(
+    rows[row | kRowStride] = __builtin_shufflevector(
         first, second, ((kLanes & kStride) / kStride * kLaneCount + (kLanes | kStride))...);
   }
-  if constexpr (kStride > 1) ExchangeBlocks<kStride / 2>(rows, lanes);
+  if constexpr (kRowStride > 1) ExchangeBlocks<kStride / 2>(rows, lanes);
 }
 
-HWY_INLINE void TransposeSquare(Floats (&rows)[kLaneCount]) {
-  ExchangeBlocks<kLaneCount / 2>(rows, std::make_integer_sequence<int, kLaneCount>{});
+// Each element of the matrix is kLaneCount / kRowCount adjacent lanes.
+template <int kRowCount>
+HWY_INLINE void TransposeSquare(Floats (&rows)[kRowCount]) {
+  ExchangeBlocks<kLaneCount / 2>(rows, kLaneIndices);
 }
 
 // Sets vectors[index][lane] to arrays[lane][index]. `count` is a multiple of kLaneCount.

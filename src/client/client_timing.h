@@ -19,6 +19,12 @@ struct ClientTiming {
   Duration hello_interval = 100ms;
   // Where a pose would be stale before the next keepalive. A frame carries a pose too.
   Duration distant_pose_interval = kFrameDuration + 5ms;
+  // A holder's link is quiet after this long without speech in either direction.
+  Duration min_quiet_time = 400ms;
+  // A quiet link whose poses may be this far apart answers each keepalive instead.
+  Duration max_pose_interval = kQuietKeepaliveInterval + 10ms;
+  // With more loss, a run of lost keepalives on a quiet link would too often cause a failover.
+  float max_quiet_loss_rate = 0.005F;
 
   // Measurement.
 
@@ -28,6 +34,8 @@ struct ClientTiming {
   Duration max_loss_allowance = 5 * kKeepaliveInterval;
   // Leaves placement 2 s to use a link within 5 s of its becoming faster.
   Duration probe_interval = 2800ms;
+  // For a site whose delay is at its lowest, if it is distant or a link measures it too.
+  Duration slow_probe_interval = 4 * probe_interval;
   Duration max_backbone_round_trip = 400ms;  // By which one site can be farther than another.
   Duration min_round_trip_excess = 150ms;    // See GetRoundTripLimit.
 

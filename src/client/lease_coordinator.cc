@@ -119,6 +119,15 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
   }
   spurt_routes_.RequestRoles(now);
   links_.ApplyRoles(now);
+  // A second failure, or one of a new holder, must be detected at full speed.
+  const bool is_settled =
+      is_steady && has_emitted_ &&
+      now >= std::max(gap_time_, grant_time_) + kClientTiming.repeated_failure_window;
+  // After congestion, many listeners return at once, and their waiting successors could renew it.
+  const bool has_quiet_successor = !is_recovering_ && session_.HasRecentCongestion(now);
+  links_.ForEachLink([&](MixerLink& link) {
+    link.SetQuiet(holder_.Matches(link) ? is_settled && link.CanBeQuiet(now) : has_quiet_successor);
+  });
 }
 
 Uplink LeaseCoordinator::MakeUplink(TimePoint now, const MixerLink& link, TimePoint watermark) {
@@ -135,6 +144,8 @@ Uplink LeaseCoordinator::MakeUplink(TimePoint now, const MixerLink& link, TimePo
       !HasFallenBehind(now, link) && !IsSlowToEvacuate(now, link)) {
     // The first grant runs from the decision, however old its stamp is.
     const Duration stamp_age = std::max(grant_time_ - stamp.arrival, expected_age);
+    if (has_emitted_ && now >= grantor_.GetEarliestGrantTime({}))
+      renewal_answer_time_ = link.PredictFirstEmission(now) + kClientTiming.max_reply_delay;
     uplink.grant = grantor_.RenewToken(now, holder_.token, stamp, stamp_age + duration);
     renewal_round_trip_ = std::max(link.GetClock().GetRoundTrip(),
                                    link.GetClock().GetLatestRoundTrip() - link.GetJitterBound());
@@ -189,7 +200,8 @@ Duration LeaseCoordinator::GetLeaseDuration(const MixerLink& link) const {
                                 ? round_trip + GetShortLeaseMargin()
                                 : round_trip + kClientTiming.lease_margin + loss_allowance / 2;
   // A lapse only delays some mixes, but a silence of the whole duration causes a failover.
-  return std::max(duration, kClientTiming.lease_margin + link.GetJitterBound() + loss_allowance);
+  return std::max(duration, kClientTiming.lease_margin + link.GetJitterBound() + loss_allowance) +
+         link.GetQuietAllowance();
 }
 
 Duration LeaseCoordinator::GetMaxSustainableRoundTrip() const {
@@ -281,7 +293,8 @@ TimePoint LeaseCoordinator::GetFailureTime() const {
   const TimePoint keepalive_time =
       std::max(holder->GetClock().GetNewestArrival(), grant_time_ + grant_round_trip_);
   return std::min(emission_time_, keepalive_time) + kClientTiming.failure_timeout +
-         session_.access.GetJitterBound() + session_.access.GetLossAllowance();
+         holder->GetQuietAllowance() + session_.access.GetJitterBound() +
+         session_.access.GetLossAllowance();
 }
 
 bool LeaseCoordinator::IsHolderSuspect(TimePoint now) const {
@@ -377,8 +390,10 @@ TimePoint LeaseCoordinator::GetGrantTime(const MixerLink& target) const {
                                  ? std::min(renewal_round_trip_, target.GetClock().GetRoundTrip())
                                  : 0us;
   const TimePoint expiry = grantor_.GetEarliestGrantTime(target.GetGrantee());
-  // A new token discards the mixes in flight, so a holder that still emits keeps its whole lease.
-  return std::max({expiry - lead_time, std::min(expiry, GetFailureTime()),
+  // A new token discards the mixes in flight, so a holder that still emits, or is about to resume,
+  // keeps its whole lease.
+  return std::max({expiry - lead_time,
+                   std::min(expiry, std::max(GetFailureTime(), renewal_answer_time_)),
                    grantor_.GetEarliestDeferredGrantTime(target.GetGrantee())});
 }
 

@@ -119,6 +119,8 @@ class LeaseCoordinator {
   TimePoint grant_time_ = kDistantPast;
   // Of the first emission after a silence of over a round trip under one token.
   TimePoint resume_time_ = kDistantPast;
+  // When the emission is overdue that answers the last renewal of an expired lease.
+  TimePoint renewal_answer_time_ = kDistantPast;
   Duration grant_round_trip_{};  // To the holder, when it got the lease or after `slowdown_`.
   Slowdown slowdown_;
   Duration renewal_round_trip_{};  // To the holder at its last renewal, without jitter and backlog.

@@ -62,7 +62,8 @@ Duration MixerLink::GetUnreadyTime(TimePoint now) const {
 }
 
 Duration MixerLink::GetOverdueTime(TimePoint now) const {
-  return now - unanswered_time_ - GetRoundTrip() - kClientTiming.max_reply_delay;
+  return now - unanswered_time_ - GetRoundTrip() - kClientTiming.max_reply_delay -
+         GetQuietAllowance();
 }
 
 bool MixerLink::IsResponsive(TimePoint now) const {
@@ -73,12 +74,42 @@ bool MixerLink::IsResponsive(TimePoint now) const {
 void MixerLink::SetRole(TimePoint now, AttachmentRole role) {
   if (role == role_) return;
   role_ = role;
+  is_quiet_ = false;
   role_time_ = now;
   has_urgent_change_ |= IsAttached();
 }
 
 void MixerLink::SetPolling(TimePoint now, bool is_polled) {
   polling_start_ = is_polled ? std::min(polling_start_, now) : kDistantFuture;
+}
+
+bool MixerLink::CanBeQuiet(TimePoint now) const {
+  const TimePoint activity_time =
+      std::max(speech_time_, state_time_ + kRedundancy.state_resend_period);
+  return now >= activity_time + kClientTiming.min_quiet_time && !session_.IsThrottled(now) &&
+         GetRoundTrip() <= kDistantRoundTrip && starved_time_ == 0us &&
+         session_.access.GetLossRate() < kClientTiming.max_quiet_loss_rate;
+}
+
+Duration MixerLink::GetQuietAllowance() const {
+  const bool may_be_quiet =
+      is_quiet_ || (quiet_stamp_ != kDistantPast && clock_.GetNewestEcho() <= quiet_stamp_);
+  return may_be_quiet ? 2 * (kQuietKeepaliveInterval - kKeepaliveInterval) : 0us;
+}
+
+void MixerLink::RecordSpeech(TimePoint now) {
+  speech_time_ = now;
+  is_quiet_ = false;
+}
+
+Duration MixerLink::GetPoseInterval() const {
+  if (role_ != AttachmentRole::kListener) return kKeepaliveInterval;
+  const Duration fresh_time = kMaxPositionAge - GetRoundTrip() / 2;
+  if (fresh_time < kClientTiming.max_packet_interval) return kClientTiming.distant_pose_interval;
+  if (!is_quiet_ || quiet_stamp_ != send_time_) return kKeepaliveInterval;
+  // The pose stays fresh even if a packet is lost.
+  return std::clamp(fresh_time / 2 - kSlotDuration, kKeepaliveInterval,
+                    kClientTiming.max_pose_interval);
 }
 
 void MixerLink::QueueMessage(const ClientMessage& message) {
@@ -95,6 +126,7 @@ TimePoint MixerLink::GetSendTime() const {
   // Changes, acknowledgements and retransmissions then share the regular packets.
   if (session_.IsThrottled(send_time_)) {
     if (repeat_count_ > 0) return repeat_time_;
+    if (is_quiet_) return send_time_ + kQuietKeepaliveInterval;
     // A former holder reports an uplink gap unless it learns of its new role in time.
     const bool has_unsent_role = has_urgent_change_ && role_time_ >= send_time_;
     return send_time_ + ((IsPolled() || has_unsent_role) && IsAttached()
@@ -106,10 +138,7 @@ TimePoint MixerLink::GetSendTime() const {
     return send_time_ + (IsPolled() && role_ != AttachmentRole::kListener
                              ? kKeepaliveInterval
                              : kClientTiming.hello_interval);
-  const bool is_distant = role_ == AttachmentRole::kListener &&
-                          GetRoundTrip() / 2 + kClientTiming.max_packet_interval > kMaxPositionAge;
-  TimePoint time =
-      send_time_ + (is_distant ? kClientTiming.distant_pose_interval : kKeepaliveInterval);
+  TimePoint time = send_time_ + GetPoseInterval();
   const bool is_steady =
       next_packet_number_ >= kMinClockSampleCount && !clock_.IsLatestSampleSlow();
   if (!IsPolled() && is_steady) {
@@ -123,6 +152,7 @@ TimePoint MixerLink::GetSendTime() const {
 void MixerLink::QueueVoice(TimePoint now, const UplinkVoice& voice) {
   voice_.SetFrame(std::max(now, send_time_ + 1us), voice);
   has_new_voice_ = true;
+  RecordSpeech(now);
 }
 
 int MixerLink::ChooseRepeatCount(TimePoint now) const {
@@ -149,6 +179,8 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
           .subspan(uplink.grant ? GetSerializedSize(uplink.grant->predecessors) : 0);
   uplink.timing = clock_.MakeTiming(send_time_);
   uplink.role = role_;
+  uplink.is_quiet = is_quiet_;
+  if (is_quiet_) quiet_stamp_ = send_time_;
   uplink.voice = voice_.GetFrame(send_time_, clock_.GetNewestEcho());
   const bool has_new_voice = std::exchange(has_new_voice_, false);
   repeat_count_ = has_new_voice ? ChooseRepeatCount(now) : std::max(repeat_count_ - 1, 0);
@@ -227,6 +259,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   }
   const uint64_t packet_number = PeekPacketHeader(datagram)->packet_number;
   MeasureSendInterval(packet_number, downlink.timing);
+  if (downlink.emission && downlink.emission->mix) RecordSpeech(arrival);
   const bool follows_loss = packet_number > next_packet_number_;
   if (downlink.readiness.HasUplinkLoss() && !IsBacklogged()) session_.loss_time = arrival;
   CountLoss(arrival, packet_number);
@@ -260,6 +293,9 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
     path_response_ = downlink.path_challenge;
     has_urgent_change_ = true;
   }
+  // A grant on the previous stamp could expire before the client suspects a failure, which would
+  // leave the standby no time to subscribe.
+  has_urgent_change_ |= downlink.emission && GetPoseInterval() == kClientTiming.max_pose_interval;
   has_urgent_change_ |= role_ != AttachmentRole::kListener && !downlink.control.messages.empty();
   return true;
 }
@@ -273,7 +309,7 @@ void MixerLink::MeasureSendInterval(uint64_t packet_number, const LinkTiming& ti
   // The stamps of consecutive packets show the mixer's timing, whatever the network does.
   const Duration interval = timing.stamp - clock_.GetNewestStamp();
   const bool is_late = role_ == AttachmentRole::kListener && clock_.GetNewestEcho() >= role_time_ &&
-                       interval > kClientTiming.max_packet_interval;
+                       interval > kClientTiming.max_packet_interval + GetQuietAllowance() / 2;
   // So it takes three late packets, however long a single pause is.
   const Duration step = std::clamp(interval, 0us, kClientTiming.failure_timeout);
   starved_time_ =

@@ -51,6 +51,12 @@ class MixerLink {
   void SetPolling(TimePoint now, bool is_polled);
   // kDistantFuture unless the link is polled.
   TimePoint GetPollingStart() const { return polling_start_; }
+  // A quiet link exchanges half as many keepalives, until it carries speech or changes its role.
+  void SetQuiet(bool is_quiet) { is_quiet_ = is_quiet && role_ == AttachmentRole::kListener; }
+  // True for a near and reliable link without recent speech.
+  bool CanBeQuiet(TimePoint now) const;
+  // What timeouts and leases add while the mixer may take the link to be quiet. Otherwise 0.
+  Duration GetQuietAllowance() const;
   // Dropped before the link is attached; it then starts from the session's current state.
   void QueueMessage(const ClientMessage& message);
 
@@ -77,6 +83,8 @@ class MixerLink {
 
  private:
   bool IsPolled() const { return polling_start_ != kDistantFuture; }
+  Duration GetPoseInterval() const;
+  void RecordSpeech(TimePoint now);
   int ChooseRepeatCount(TimePoint now) const;
   // Call before the packet is counted.
   void MeasureSendInterval(uint64_t packet_number, const LinkTiming& timing);
@@ -89,11 +97,14 @@ class MixerLink {
 
   bool has_urgent_change_ = true;
   bool has_new_voice_ = false;
+  bool is_quiet_ = false;
   uint8_t state_count_ = 0;
   uint32_t path_response_ = 0;
   TimePoint send_time_ = kDistantPast;
   TimePoint unanswered_time_;  // The stamp of a packet that has not been echoed, or kDistantFuture.
   TimePoint role_time_;
+  TimePoint speech_time_ = kDistantPast;     // Of the last mix or voice frame.
+  TimePoint quiet_stamp_ = kDistantPast;     // Of the last packet that had `is_quiet` set.
   TimePoint isolation_time_ = kDistantPast;  // The last arrival of a packet that stated isolation.
   TimePoint polling_start_ = kDistantFuture;
   TimePoint state_time_ = kDistantPast;  // When the last signed state was queued.

@@ -25,11 +25,23 @@ void SiteProber::Target::AddSample(Duration sample, Duration jitter_bound) {
   const Duration rise = *std::min_element(round_trips.begin(), round_trips.end()) - round_trip;
   // The estimate follows a rise slowly if jitter can explain it.
   round_trip += rise > 0us && rise < jitter_bound ? rise / 16 : rise;
+  lowest_round_trip = std::min(lowest_round_trip, round_trip);
 }
 
 bool SiteProber::IsDifferentRoute(const Target& target, Duration round_trip) const {
   return std::chrono::abs(round_trip - target.round_trip) >
          std::max<Duration>(8ms, session_.access.GetJitterBound());
+}
+
+Duration SiteProber::GetProbeInterval(TimePoint now, const Target& target) const {
+  const bool is_distant = target.round_trip > GetNearestRoundTrip().value_or(0us) +
+                                                  kClientTiming.min_round_trip_excess &&
+                          target.round_trip > kDistantRoundTrip;
+  const bool has_link = now < target.link_time + kClientTiming.link_timeout;
+  // A route that has slowed may recover at any time.
+  return (is_distant || has_link) && !IsDifferentRoute(target, target.lowest_round_trip)
+             ? kClientTiming.slow_probe_interval
+             : kClientTiming.probe_interval;
 }
 
 Duration SiteProber::GetProbeTimeout(const Target& target) const {
@@ -133,7 +145,15 @@ void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const He
   if (session_.is_joining && target->sample_count > 0)
     session_.access.AddRoundTripExcess(arrival, std::chrono::abs(round_trip - target->round_trip));
   const Duration jitter_bound = session_.access.GetJitterBound();
+  const Duration previous_round_trip = target->round_trip;
   target->AddSample(round_trip, jitter_bound);
+  if (IsDifferentRoute(*target, previous_round_trip)) {
+    // The change may be that of the access link, which all sites share.
+    for (Target& other : targets_) {
+      if (other.is_listed && other.unanswered_count == 0)
+        ScheduleProbe(other, other.newest_echo + kClientTiming.probe_interval);
+    }
+  }
   // Of several bootstrap addresses in one site, only the first to answer is probed again. The other
   // answers save it its first confirmations.
   for (Target& other : targets_) {
@@ -146,10 +166,10 @@ void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const He
   }
   const bool is_settled =
       target->sample_count >= target->round_trips.size() && !IsDifferentRoute(*target, round_trip);
+  Duration interval =
+      is_settled ? GetProbeInterval(arrival, *target) : kClientTiming.probe_interval;
   // The random part keeps clients that joined together from probing together.
-  const Duration interval =
-      kClientTiming.probe_interval -
-      Duration{session_.random() % (kClientTiming.probe_interval / 4).count()};
+  interval -= Duration{session_.random() % (interval / 4).count()};
   target->probe_time = kDistantFuture;
   if (target->is_listed)
     ScheduleProbe(*target, arrival + (is_settled || session_.IsThrottled(arrival)
@@ -160,10 +180,10 @@ void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const He
 void SiteProber::CompareRoundTrip(TimePoint now, SiteId site, Duration round_trip) {
   if (session_.IsThrottled(now)) return;
   for (Target& target : targets_) {
-    if (target.is_listed && target.mixer.site == site && target.unanswered_count == 0 &&
-        IsDifferentRoute(target, round_trip)) {
+    if (!target.is_listed || target.mixer.site != site) continue;
+    target.link_time = now;
+    if (target.unanswered_count == 0 && IsDifferentRoute(target, round_trip))
       ScheduleProbe(target, now);
-    }
   }
 }
 

@@ -18,6 +18,8 @@ class SiteProber {
     bool is_alternate = false;  // Among the latest directory's alternates.
     std::array<Duration, 3> round_trips{};  // The latest samples.
     Duration round_trip{};                  // The estimate, without jitter.
+    Duration lowest_round_trip = Duration::max();
+    TimePoint link_time = kDistantPast;  // When a link to its site was last compared with it.
     size_t sample_count = 0;
     int unanswered_count = 0;
     TimePoint probe_time{};  // When the next probe is due.
@@ -61,6 +63,8 @@ class SiteProber {
   Target* FindTarget(const Address& address);
   Target& FindOrAddTarget(const MixerEndpoint& mixer);
   bool IsDifferentRoute(const Target& target, Duration round_trip) const;
+  // For a target whose estimate is settled.
+  Duration GetProbeInterval(TimePoint now, const Target& target) const;
   Duration GetProbeTimeout(const Target& target) const;
   void ScheduleProbe(Target& target, TimePoint time);
 

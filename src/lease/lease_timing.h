@@ -15,6 +15,8 @@ inline constexpr Duration kMaxExtendedLeaseDuration = 1150ms;
 inline constexpr Duration kDistantRoundTrip = kMaxLeaseDuration / 4;
 // A listener and its mixer each send a packet at least this often.
 inline constexpr Duration kKeepaliveInterval = 40ms;
+// The same while the listener sets Uplink::is_quiet.
+inline constexpr Duration kQuietKeepaliveInterval = 2 * kKeepaliveInterval;
 
 // The longest that `duration` on a mixer's clock lasts on a client's: their rates differ by at
 // most 1%.

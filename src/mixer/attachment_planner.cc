@@ -33,6 +33,7 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
       std::exchange(state.epoch, context_.status.epoch) != context_.status.epoch;
   if (now < state.update_time && !needs_evacuation && !has_new_map) return;
   state.update_time = now + kUpdateInterval;
+  if (state.review_time > now) state.update_time = std::min(state.update_time, state.review_time);
 
   AttachmentPlan plan = state.plan;
   plan.fencing_token = attachment.emission.token;

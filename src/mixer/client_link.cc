@@ -22,6 +22,11 @@ bool ClientLink::ReceiveTiming(TimePoint arrival, const Uplink& uplink) {
   // A longer gap is an outage, against which repeats do not help.
   if (distance <= 2) uplink_gaps_.AddPacket(arrival, packet_number_, distance);
   const bool is_newest = uplink.timing.stamp > clock_.GetNewestStamp();
+  // After a gap, the client needs a prompt answer, or it fails over.
+  const bool is_quiet =
+      uplink.is_quiet &&
+      arrival < clock_.GetNewestArrival() + kQuietKeepaliveInterval + kKeepaliveInterval;
+  if (is_newest) keepalive_interval_ = is_quiet ? kQuietKeepaliveInterval : kKeepaliveInterval;
   clock_.ReceiveTiming(arrival, uplink.timing);
   return is_newest;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lease/lease_timing.h"
 #include "mixer/address_scope.h"
 #include "peer/loss_monitor.h"
 #include "protocol/control_channel.h"
@@ -36,12 +37,15 @@ class ClientLink {
   const AddressScope& GetScope() const { return scope_; }
   const ClockSync& GetClock() const { return clock_; }
   TimePoint GetLastSendTime() const { return last_stamp_; }
+  // As the newest uplink packet asks.
+  Duration GetKeepaliveInterval() const { return keepalive_interval_; }
 
  private:
   SecureChannel channel_;
   ClockSync clock_;
   ControlChannel control_;
   TimePoint last_stamp_ = kDistantPast;
+  Duration keepalive_interval_ = kKeepaliveInterval;
   uint64_t packet_number_ = 0;  // Of the uplink packet that was read last.
   uint64_t newest_packet_number_ = 0;
   GapTracker uplink_gaps_;

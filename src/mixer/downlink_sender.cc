@@ -57,8 +57,8 @@ Duration GetResendTimeout(const ClientLink& link) {
 
 }  // namespace
 
-TimePoint DownlinkSender::GetKeepaliveTime(TimePoint last_send_time) {
-  return GetSlotTime(FloorToSlot(last_send_time + kKeepaliveInterval));
+TimePoint DownlinkSender::GetKeepaliveTime(const ClientLink& link, TimePoint last_send_time) {
+  return GetSlotTime(FloorToSlot(last_send_time + link.GetKeepaliveInterval()));
 }
 
 DownlinkSender::WorkerQueue::WorkerQueue(const MixerContext& context, size_t worker_index)
@@ -81,21 +81,22 @@ TimePoint DownlinkSender::GetSendTime(const Attachment& attachment) {
       std::min(attachment.reply_time, attachment.link.GetControlChannel().GetSendTime());
   if (attachment.role != AttachmentRole::kListener) return time;
   const EmissionState& state = attachment.emission;
-  return std::min(time, GetKeepaliveTime(state.is_mixing ? state.last_emission_time
-                                                         : attachment.link.GetLastSendTime()));
+  return std::min(
+      time, GetKeepaliveTime(attachment.link, state.is_mixing ? state.last_emission_time
+                                                              : attachment.link.GetLastSendTime()));
 }
 
 void DownlinkSender::QueueDuePackets(size_t worker_index, Attachment& attachment) {
   const TimePoint now = context_.now;
   EmissionState& state = attachment.emission;
-  if (!state.is_mixing || now >= GetKeepaliveTime(state.last_emission_time))
+  if (!state.is_mixing || now >= GetKeepaliveTime(attachment.link, state.last_emission_time))
     ConfirmLastMix(worker_index, attachment);
   while (GetSendTime(attachment) <= now) {
     ControlBuffer control_buffer;
     const ControlSegment control = attachment.link.GetControlChannel().MakeSegment(
         now, GetResendTimeout(attachment.link), control_buffer);
     PendingDownlink& packet = QueuePacket(worker_index, attachment, control);
-    if (state.is_mixing && now >= GetKeepaliveTime(state.last_emission_time))
+    if (state.is_mixing && now >= GetKeepaliveTime(attachment.link, state.last_emission_time))
       AddEmission(worker_index, attachment, packet, std::nullopt);
   }
 }

@@ -14,7 +14,7 @@ class DownlinkSender {
  public:
   // When a packet must follow one sent at `last_send_time`. It is on the grid of slots, where the
   // mixer wakes anyway.
-  static TimePoint GetKeepaliveTime(TimePoint last_send_time);
+  static TimePoint GetKeepaliveTime(const ClientLink& link, TimePoint last_send_time);
 
   explicit DownlinkSender(const MixerContext& context);
 

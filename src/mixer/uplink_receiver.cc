@@ -131,7 +131,7 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
   if (uplink.grant) leases_.ApplyGrant(attachment, *uplink.grant);
 
   attachment.reply_time =
-      std::max(context_.now, DownlinkSender::GetKeepaliveTime(link.GetLastSendTime()));
+      std::max(context_.now, DownlinkSender::GetKeepaliveTime(link, link.GetLastSendTime()));
   context_.attachments.ScheduleService(
       attachment, uplink.control.messages.empty() ? attachment.reply_time : context_.now);
 }

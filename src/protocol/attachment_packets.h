@@ -67,6 +67,7 @@ struct UplinkVoice {
 struct Uplink {
   LinkTiming timing;
   AttachmentRole role{};
+  bool is_quiet = false;  // Asks for a keepalive only in every kQuietKeepaliveInterval.
   NodeId lease_holder{};
   uint32_t path_response = 0;  // Echoes Downlink::path_challenge.
   uint8_t state_count = 0;     // Signed states sent on this attachment. `pose` follows the last.
@@ -74,8 +75,8 @@ struct Uplink {
   std::optional<Grant> grant;
   std::optional<UplinkVoice> voice;
   ControlSegment control;
-  LOCALEMIX_FIELDS(timing, role, lease_holder, path_response, state_count, pose, grant, voice,
-                   control)
+  LOCALEMIX_FIELDS(timing, role, is_quiet, lease_holder, path_response, state_count, pose, grant,
+                   voice, control)
 };
 
 // The full contents of a mix, for an audited listener.

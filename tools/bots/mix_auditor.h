@@ -17,6 +17,7 @@ class MixAuditor {
   // Call once every emission that was sent before `sent_before` has been tapped.
   void FlushEmissions(Duration sent_before);
 
+  bool IsChecked() const { return is_checked_; }
   // The sender of the last emission.
   NodeId GetHolderId() const { return last_mixer_id_; }
 

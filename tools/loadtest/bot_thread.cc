@@ -12,17 +12,19 @@ TransitBounds GetTransitBounds(const HostLayout& hosts) {
 }  // namespace
 
 size_t GetBotReserveSize(const RunPlan& plan) {
-  constexpr size_t kBotSize = 32 << 10;
-  constexpr size_t kPairSize = 128;  // All players may be in one crowd.
-  constexpr size_t kCheckedPairSize = 2048;
-  constexpr size_t kMaxSize = 256 << 20;
-  const std::vector<TracePlayer>& players = plan.GetSetup().trace->players;
-  size_t size = 0;
-  for (const TracePlayer& player : players) {
-    size += kBotSize +
-            players.size() * (plan.GetSetup().IsChecked(player.id) ? kCheckedPairSize : kPairSize);
-  }
-  return std::min(size / plan.GetConfig().group_count, kMaxSize);
+  constexpr size_t kBotSize = 64 << 10;
+  constexpr size_t kPairSize = 512;
+  constexpr size_t kCheckedPairSize = 4096;
+  constexpr size_t kMaxSampledPairs = 300000;  // About the sum of the listener sample's budgets.
+  constexpr size_t kMaxSize = 1 << 30;
+  const RunConfig& config = plan.GetConfig();
+  const size_t player_count = config.trace.players.size();
+  const size_t checked_pair_count = plan.GetSetup().checked_listeners.size() == player_count
+                                        ? config.peak_pair_count
+                                        : std::min(config.peak_pair_count, kMaxSampledPairs);
+  const size_t size = kBotSize * player_count + kPairSize * config.peak_pair_count +
+                      kCheckedPairSize * checked_pair_count;
+  return std::min(size / config.group_count, kMaxSize);
 }
 
 BotThread::BotThread(HostContext& context, UdpSocket socket, size_t group_index,

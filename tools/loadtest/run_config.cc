@@ -101,7 +101,7 @@ double FindHostSlowdown(const LoadTestOptions& options) {
 }
 
 // A simulation's groups do not depend on the machine, so neither does its result.
-size_t CountBotGroups(const LoadTestOptions& options, const RunConfig& config, size_t pair_count) {
+size_t CountBotGroups(const LoadTestOptions& options, const RunConfig& config) {
   const size_t player_count = config.trace.players.size();
   if (options.is_simulated)
     return std::min(1 + 3 * (player_count / kPlayersPerSimulationThread), kMaxSimulatedGroups);
@@ -109,7 +109,7 @@ size_t CountBotGroups(const LoadTestOptions& options, const RunConfig& config, s
                                       ? kCheckedPairsPerBotThread
                                       : kSampledPairsPerBotThread;
   const size_t group_count =
-      1 + player_count / kPlayersPerBotThread + pair_count / pairs_per_thread;
+      1 + player_count / kPlayersPerBotThread + config.peak_pair_count / pairs_per_thread;
   const size_t host_count = CountBotHosts(
       CountHosts(options), config.cluster.mixers_per_site * config.cluster.sites.size());
   return host_count *
@@ -181,9 +181,9 @@ Result<RunConfig> MakeRunConfig(const LoadTestOptions& options) {
   Result<Trace> trace = LoadTrace(options, geography->cities, config);
   if (!trace) return MakeError(trace.error());
   config.trace = std::move(*trace);
-  const size_t pair_count = options.is_simulated ? 0 : CountPeakPairs(config.trace);
-  SizeCluster(options, config.trace.players.size(), pair_count, config.cluster);
-  config.group_count = CountBotGroups(options, config, pair_count);
+  if (!options.is_simulated) config.peak_pair_count = CountPeakPairs(config.trace);
+  SizeCluster(options, config.trace.players.size(), config.peak_pair_count, config.cluster);
+  config.group_count = CountBotGroups(options, config);
   LOCALEMIX_RETURN_IF_ERROR(OverrideTrace(options, config));
   config.has_mutes_and_instances = !config.trace.faults.empty() && !config.writes_spools;
   LOCALEMIX_RETURN_IF_ERROR(PrepareAudio(options, config));

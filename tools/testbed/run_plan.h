@@ -20,6 +20,7 @@ struct RunConfig {
   uint64_t seed = 1;
   Duration settle_time = 10s;  // Players who join at time 0 start to connect this much earlier.
   size_t group_count = 1;
+  size_t peak_pair_count = 0;  // Of talking speakers and their listeners. 0 in a simulation.
   double cost_scale = 1;       // Multiplies simulated mixers' CPU time.
   bool has_cpu_delay = false;  // That time passes in the simulation.
   double host_slowdown = 1;    // Injected in a simulation, and otherwise timed by the load test.

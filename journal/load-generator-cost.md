@@ -16,3 +16,43 @@ about 3% of the run's time, and needed a function in the client only for bots. H
 
 A manifest takes a packet for every 75 voices. Up to 2,000 players every listener is checked, so manifests remain
 the largest cost of a plaza of that size, for mixers and bots.
+
+## From 770 to 1,500 players per core
+
+Measured on an 8-core virtual machine: `world`, 1,000 Opus players, all checked, four sites. Figures are the bot threads'
+microseconds per player-second from `perf record -a`, one run each, without about 60 in libc and the clock.
+
+| Step, each on top of the last kept one | Our code | Kernel | libsodium | Lateness p99 (ms) | Mixers' players per core |
+|---|---|---|---|---|---|
+| 07f085e, 4 bot threads | 596 | 432 | 164 | 0.8 | 377 |
+| Huge pages (rejected again) | 583 | 451 | 157 | 1.2 | 366 |
+| 2 threads | 588 | 348 | 141 | 1.0 | 355 |
+| Bots pinned, servers anywhere | 493 | 359 | 139 | 0.8 | 373 |
+| Servers kept off those cores | 394 | 314 | 115 | 0.4 | 393 |
+| Several events in a visit; steps of 250 us, not 150 | 294 | 296 | 128 | 0.3 | 386 |
+| 1 thread | 311 | 284 | 141 | 2.3 | 380 |
+| Prefetching, the listener's cached motion, and AES-GCM | 251 | 327 | 51 | 0.3 | 380 |
+
+The last three rows are on a later mixer and client than the others. With one thread, 07f085e collapsed.
+
+- We guessed TLB misses. The cost was caches that a mixer or a migration had emptied.
+- A bot was touched about 190 times a second: to tap each packet, to deliver it, to record its emission, and for timers.
+  Its shortest link delay is lookahead, as in a conservative parallel simulation, so `BotGroup` lets it lag and run ahead by
+  that much. Downlinks got their own random stream, so that the result does not depend on the visits.
+- `rooms` has no link delay, so only prefetching and the cached motion help: our code fell from 519 to 341, and a thread
+  with 1,000 bots from 25 ms of lateness to 0.7. So the prefetch that was rejected above is now in.
+- Not built: GSO for uplinks, since a step has about ten packets for several mixers, cores and sizes. Longer steps would
+  add jitter to the delays under test.
+
+In `plaza-teleport` with 700 players on two threads, first touches of memory took a third of the bots' time, and the run
+was invalid. The reserve had a limit of 256 MiB a thread. It now follows the trace's pairs.
+
+## Many hosts
+
+These changes come from reading the code. They were tested on a few hosts' processes on one machine only.
+
+- A host could send a bundle every 250 us to each near host: by our estimate 77,000 packets a second among 150 hosts.
+  The tunnel now sends the most overdue first, within a limit. Repeat requests had no limit at all.
+- Each bot group held a player next to its site, so every group's bundles were urgent. Groups are now ordered by delay.
+- All packets for one mixer passed one relay thread, which 5,800 listeners would saturate.
+- Every host counts each player's neighbors, and located both players in the trace for each pair.

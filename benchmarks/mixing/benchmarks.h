@@ -16,6 +16,9 @@ Result<> RunRoofline(const SpeechClips& speech, const MixEngineConfig& config);
 // The quality and cost of encoder settings.
 void RunQualityBenchmark(const SpeechClips& speech);
 
+// The cost of decoding a voice frame, with libopus and in batches.
+void RunDecoderBenchmark(const SpeechClips& speech, int sample_rate);
+
 // Separate squares of players who walk in circles.
 struct EngineWorkload {
   size_t group_count = 4;

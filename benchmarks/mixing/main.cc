@@ -17,10 +17,14 @@ std::vector<std::filesystem::path> ListDefaultSpeechDirectories() {
   return directories;
 }
 
+void AddSampleRateOption(CLI::App& app, MixEngineConfig& config) {
+  app.add_option("--sample-rate", config.sample_rate)->check(CLI::IsMember({24000, 48000}));
+}
+
 void AddCodecOptions(CLI::App& app, MixEngineConfig& config) {
   app.add_option("--complexity", config.complexity)->check(CLI::Range(0, 10));
   app.add_option("--bitrate", config.bitrate)->check(CLI::Range(16000, 160000));
-  app.add_option("--sample-rate", config.sample_rate)->check(CLI::IsMember({24000, 48000}));
+  AddSampleRateOption(app, config);
 }
 
 void AddWorkloadOptions(CLI::App& app, EngineWorkload& workload) {
@@ -49,6 +53,8 @@ int RunCommand(int argument_count, char** arguments) {
   const CLI::App& quality = *app.add_subcommand("quality", "Compare encoder settings");
   CLI::App& roofline = *app.add_subcommand("roofline", "Time each stage by itself");
   AddCodecOptions(roofline, config);
+  CLI::App& decoder = *app.add_subcommand("decoder", "Compare the batch decoder with libopus");
+  AddSampleRateOption(decoder, config);
   CLI::App& engine = *app.add_subcommand("engine", "Time the whole engine");
   AddCodecOptions(engine, config);
   AddWorkloadOptions(engine, workload);
@@ -57,6 +63,7 @@ int RunCommand(int argument_count, char** arguments) {
 
   const Result<> result = LoadSpeech(directories).and_then([&](const SpeechClips& speech) {
     if (quality.parsed()) RunQualityBenchmark(speech);
+    if (decoder.parsed()) RunDecoderBenchmark(speech, config.sample_rate);
     if (engine.parsed()) RunEngineBenchmark(speech, config, workload);
     return roofline.parsed() ? RunRoofline(speech, config) : Result<>{};
   });

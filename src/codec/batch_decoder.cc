@@ -75,6 +75,7 @@ class DecoderKernel final : public BatchDecoder::Kernel {
       *request.next = {};
       std::ranges::fill(request.samples, 0.0F);
     }
+    ClearUpperLanes();
   }
 
   // The transform's scratch memory is free by the time that it writes its samples.

@@ -26,8 +26,8 @@ void SpeakerMonitor::VisitRuns(uint32_t fencing_token, TimePoint mix_start,
   }
   if (!is_crowded_ || fencing_token != crowd_token_) return;
   for (Speaker& speaker : speakers_.GetEntries()) {
-    if (speaker.run_start)
-      visitor(Run{speaker.run_summary, fencing_token, *speaker.run_start}, speaker.events);
+    if (speaker.HasOpenRun())
+      visitor(Run{speaker.run_summary, fencing_token, speaker.run_start}, speaker.events);
   }
 }
 
@@ -142,11 +142,11 @@ void SpeakerMonitor::CheckNewRun(TimePoint now, const Run& run, SpeakerEvents& e
 }
 
 void SpeakerMonitor::CloseRun(TimePoint now, Speaker& speaker, TimePoint end) {
-  if (!speaker.run_start) return;
-  end = std::max(end, *speaker.run_start + 1us);  // Two runs can start in one mix.
+  if (!speaker.HasOpenRun()) return;
+  end = std::max(end, speaker.run_start + 1us);  // Two runs can start in one mix.
   closed_runs_.push_back(
-      {speaker.run_summary, crowd_token_, *speaker.run_start, end, now + kHistoryLength});
-  speaker.run_start.reset();
+      {speaker.run_summary, crowd_token_, speaker.run_start, end, now + kHistoryLength});
+  speaker.run_start = kDistantFuture;
   speaker.events.ExtendSpeech(crowd_time_);
 }
 
@@ -174,15 +174,15 @@ void SpeakerMonitor::SweepSpeakers(TimePoint now) {
   const bool is_crowd_playing = now - crowd_time_ < kSweepInterval;
   over_budget_count_ = 0;
   for (Speaker& speaker : speakers_.GetEntries()) {
-    if (speaker.run_start) speaker.events.ExtendSpeech(crowd_time_);
-    if (speaker.run_start && is_crowd_playing && playout_.fencing_token == crowd_token_) {
+    if (speaker.HasOpenRun()) speaker.events.ExtendSpeech(crowd_time_);
+    if (speaker.HasOpenRun() && is_crowd_playing && playout_.fencing_token == crowd_token_) {
       speaker.events.CheckDelay(speaker.run_summary, playout_.delay, now, observer_);
     }
     speaker.events.ExpireEvents(speaker.id, now, observer_);
     over_budget_count_ += speaker.events.IsOverBudget() ? 1 : 0;
   }
   speakers_.EraseEntries([](const Speaker& speaker) {
-    return !speaker.run_start && !speaker.events.IsSpeaking() && !speaker.events.IsOverBudget();
+    return !speaker.HasOpenRun() && !speaker.events.IsSpeaking() && !speaker.events.IsOverBudget();
   });
 }
 

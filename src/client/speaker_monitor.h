@@ -40,9 +40,11 @@ class SpeakerMonitor {
   struct Speaker {
     PlayerId id{};
     SpeakerSummary run_summary;
-    std::optional<TimePoint> run_start;     // Of its open run, under `crowd_token_`.
+    TimePoint run_start = kDistantFuture;   // Of its open run, under `crowd_token_`.
     TimePoint capture_time = kDistantPast;  // Of the last frame that a mix has listed.
     SpeakerEvents events;
+
+    bool HasOpenRun() const { return run_start != kDistantFuture; }
   };
   struct Playout {
     uint32_t fencing_token = 0;

@@ -3,6 +3,8 @@
 namespace localemix {
 namespace {
 
+constexpr size_t kUplinksPerSendCheck = 32;
+
 TransitBounds GetTransitBounds(const HostLayout& hosts) {
   // The tunnel needs a part of each link's delay to fill its bundles.
   if (hosts.GetConfig().addresses.size() > 1) return {.downlink = kNever, .uplink = 12ms};
@@ -53,10 +55,12 @@ Duration BotThread::RunStep() {
   const Duration time = std::min(context_.clock.ReadTime() - trace_origin_, end_time);
   SendDueUplinks();
   ReceiveDatagrams();
+  uplink_count_ = 0;
+  is_last_step_ = time == end_time;
   group_.AdvanceTo(time);
-  if (time < end_time) SendDueUplinks();
+  SendDueUplinks();
 
-  has_ended_ = time == end_time;
+  has_ended_ = is_last_step_;
   if (has_ended_) {
     quality_.dropped_datagrams = socket_.GetDropCount() + sink_.GetCounters().failed_datagrams;
     has_ended_.notify_one();
@@ -65,6 +69,7 @@ Duration BotThread::RunStep() {
 }
 
 void BotThread::SendDueUplinks() {
+  if (is_last_step_) return;
   PopDueDatagrams(context_.clock, uplinks_, [&](const LinkDatagram& uplink, Duration lateness) {
     if (uplink.time + lateness >= trace_origin_) quality_.RecordLateness(lateness);
     // Like a full queue. Sending is half of a thread's work, and stale packets cause more of it.
@@ -100,6 +105,8 @@ void BotThread::ForwardDatagram(const LinkDatagram& datagram) {
   context_.EnqueueDatagram(
       {datagram.time + trace_origin_, datagram.source, datagram.destination, datagram.data},
       uplinks_);
+  // In a burst of visits, the datagrams of earlier ones must still leave on time.
+  if (++uplink_count_ % kUplinksPerSendCheck == 0) SendDueUplinks();
 }
 
 }  // namespace localemix

@@ -28,7 +28,8 @@ constexpr size_t kPlayersPerSimulationThread = 300;
 // A crowd needs further threads: for its pairs, and on every mixer for decoding its voices.
 constexpr size_t kPairsPerMixerPlayer = 600;
 constexpr size_t kCheckedPairsPerBotThread = 15000;
-constexpr size_t kSampledPairsPerBotThread = 1500000;
+// Clients learn of a cheer's pairs within 0.3 s.
+constexpr size_t kSampledPairsPerBotThread = 750000;
 constexpr size_t kVoicesPerMixerThread = 180;
 constexpr size_t kMaxSimulatedGroups = 256;
 constexpr size_t kMaxHosts = 1000;

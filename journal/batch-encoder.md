@@ -46,11 +46,11 @@ Microseconds for 16 different five-voice mixes on a virtual Zen 5 core, in three
 | Rejected: queue the range coder's terms and add them later | 19.5-20.4 | 8.9-11.1 |
 | Rejected instead, as more code for 2-4%: unrolled searches for 12 and 24 bins | 18.4-25.2 | 8.4-12.2 |
 
-The host was a third slower for the figures in [the manual](../docs/audio.md#encoding), for libopus too. In the first version, the pulse search took
+The figures in [the manual](../docs/audio.md#encoding) are of other speakers, and of a time when libopus too was a quarter slower. In the first version, the pulse search took
 37% of a 20 ms batch, the transform 24%, the band traversal with its range coding 21%, and the energies and allocation most of the rest.
 
 A batch of one takes over half the time of a full one. Each symbol's budget depends on the previous symbol, so latency limits that part, not
-throughput. Two interleaved batches could hide it, but a slot seldom has 32 mixes of one length. Evicting the core's caches adds only 1 µs.
+throughput. Two interleaved batches might hide it where a slot has 32 mixes of one length; that was not tried. Evicting the core's caches adds only 1 µs.
 
 In one variant, libopus ran at half speed after a silent mix of ours. The likely cause is a return path without `vzeroupper`, so the encoder now issues it itself.
 

@@ -39,7 +39,7 @@ test-unit: test-packages
 test-threads: test-packages
 	$(call build_preset,tsan,net_test server_test cluster_test)
 	TSAN_OPTIONS=halt_on_error=1 $(CTEST) --test-dir build/tsan \
-	    --tests-regex '^(ThreadPool|JobBatcher|DatagramReader|EventLoop|HttpServer|Https|ThreadedMixer)Test'
+	    --tests-regex '^(ThreadPool|EventLoop|HttpServer|Https|ThreadedCores|ThreadedMixer)Test'
 
 test-processes: build-all node_modules/.package-lock.json
 	$(CTEST) --test-dir build/release --label-exclude unit

@@ -34,6 +34,8 @@ class CompletenessTracker {
   void AddFrame(TimePoint now, PlayerId speaker_id, uint16_t stream_id, uint32_t sequence);
   // The watermarks of one source must be in order.
   void AddWatermark(TimePoint arrival, Watermark watermark);
+  // Marks the frames of `run` that are not yet released, without waiting for them.
+  void CompareRun(const PublishedRun& run);
   // The session with `source` has ended. Its speakers were inside `cells`.
   void RemoveSource(TimePoint now, NodeId source, std::span<const CellAddress> cells);
   // Applies the watermarks whose frames have had time to be released.
@@ -64,7 +66,6 @@ class CompletenessTracker {
 
   bool IsAwaited(TimePoint now, TimePoint arrival, const PublishedRun& run) const;
   void ApplyWatermark(const Watermark& watermark);
-  void CompareRun(const PublishedRun& run);
   void AddMark(const CellAddress& cells, const FrameMark& mark);
   void RemoveExpiredState(TimePoint now);
 

@@ -121,7 +121,7 @@ CompletenessReport ListenerCompleteness::MakeReport(TimePoint stamp,
 }
 
 std::optional<Duration> ListenerCompleteness::GetFinalDuration() const {
-  if (!windows_.empty()) return std::nullopt;
+  if (!windows_.empty() || results_end_ != kDistantFuture) return std::nullopt;
   TimePoint start = handover_time_.value_or(certified_.start);
   for (const Gap& gap : gaps_) start = std::max(start, gap.captures.end);
   return std::max(checked_end_ - start, Duration{});
@@ -131,6 +131,24 @@ void ListenerCompleteness::ApplyFinalDuration(Duration duration) {
   if (!handover_time_) return;
   // The predecessor's last window has ended before `handover_time_`, so this start is not early.
   certified_.start = *std::exchange(handover_time_, std::nullopt) - duration;
+}
+
+ListenerCompleteness ListenerCompleteness::SplitAt(TimePoint now, TimePoint successor_start) {
+  ListenerCompleteness predecessor = *this;
+  predecessor.gaps_.clear();
+  predecessor.FinishMixing(now, successor_start);
+  results_end_ = std::exchange(checked_end_, std::max(checked_end_, successor_start));
+  std::erase_if(windows_, [&](const Window& window) { return window.end <= checked_end_; });
+  return predecessor;
+}
+
+ListenerCompleteness::CheckResults ListenerCompleteness::TakeResults() {
+  return {windows_.empty() ? kDistantFuture : checked_end_, std::exchange(gaps_, {})};
+}
+
+void ListenerCompleteness::ApplyResults(const CheckResults& results) {
+  for (const Gap& gap : results.gaps) AddGap(gap.captures, gap.reason);
+  results_end_ = results.end;
 }
 
 void ListenerCompleteness::ApplyMark(const Window& window, const FrameMark& mark) {
@@ -184,7 +202,7 @@ void ListenerCompleteness::AdvanceInterval() {
     }
   }
   const TimePoint next_gap_start = gaps_.empty() ? kDistantFuture : gaps_.front().captures.start;
-  certified_.end = std::max(certified_.start, std::min(mixed_end_, next_gap_start));
+  certified_.end = std::max(certified_.start, std::min({mixed_end_, results_end_, next_gap_start}));
 }
 
 void ListenerCompleteness::UpdateFrameAges(TimePoint now, std::optional<TimeInterval> captures) {

@@ -18,6 +18,15 @@ class ListenerCompleteness {
   // Returns the mixers that may have a speaker inside the box.
   using SourceLookup = absl::FunctionRef<std::span<const NodeId>(const CellBox&)>;
 
+  struct Gap {
+    TimeInterval captures;
+    NoticeReason reason{};
+  };
+  struct CheckResults {
+    TimePoint end{};  // The gaps up to this time are known. kDistantFuture in the last results.
+    std::vector<Gap> gaps;
+  };
+
   ListenerCompleteness() = default;
   // No earlier capture time than `start` is certified.
   explicit ListenerCompleteness(TimePoint start)
@@ -52,6 +61,14 @@ class ListenerCompleteness {
   void AwaitPredecessor(TimePoint now) { handover_time_ = now; }
   void ApplyFinalDuration(Duration duration);
 
+  // For a move to another tracker under the same token, which checks the capture times from
+  // `successor_start` on. Returns the part that the previous tracker checks. No time of that part
+  // is certified until its results have passed through TakeResults and ApplyResults.
+  ListenerCompleteness SplitAt(TimePoint now, TimePoint successor_start);
+  CheckResults TakeResults();
+  void ApplyResults(const CheckResults& results);
+  bool AwaitsResults() const { return handover_time_ || results_end_ != kDistantFuture; }
+
  private:
   struct Window {
     TimePoint end{};
@@ -59,10 +76,6 @@ class ListenerCompleteness {
     BoundingBox positions;  // Of the listener.
     float hearing_range = 0;
     Duration max_delay{};
-  };
-  struct Gap {
-    TimeInterval captures;
-    NoticeReason reason{};
   };
   struct FrameAges {
     Duration min = kEvidenceTimeout;
@@ -88,7 +101,8 @@ class ListenerCompleteness {
   std::vector<Gap> gaps_;              // By start.
   // A source may withdraw its subscription before the tracker has applied its last runs.
   std::vector<NodeId> sources_;
-  std::vector<TimePoint> source_times_;  // When each was last found.
+  std::vector<TimePoint> source_times_;     // When each was last found.
+  TimePoint results_end_ = kDistantFuture;  // Of the last CheckResults since SplitAt.
   std::optional<TimePoint> handover_time_;
   std::optional<TimeInterval> successor_overlap_;  // Ends with the last mix.
   uint8_t interval_number_ = 0;

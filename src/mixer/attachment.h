@@ -2,7 +2,6 @@
 
 #include "base/random.h"
 #include "base/rate_limiter.h"
-#include "base/worker_pool.h"
 #include "completeness/listener_completeness.h"
 #include "jitter/delay_estimator.h"
 #include "lease/lease_holder.h"
@@ -27,6 +26,13 @@ inline uint16_t ComputeStreamId(const Login& login) {
       HashInteger(HashInteger(login.generation) + login.started_at.time_since_epoch().count()));
 }
 
+// A reading of the clock on which a predecessor's lease expires.
+struct PredecessorStamp {
+  NodeId mixer_id{};
+  ClockId clock_id{};
+  ReceivedStamp stamp;
+};
+
 // What a mixer keeps about emitting one listener's mix.
 struct EmissionState {
   LeaseHolder lease;
@@ -36,13 +42,12 @@ struct EmissionState {
   uint32_t token = 0;                      // The token that `next_mix_sequence` counts under.
   uint32_t next_mix_sequence = 0;
   TimePoint last_emission_time = kDistantPast;
-  JobId last_job{};  // Sends the last emission, and owns `stream` until it has finished.
   MixStream stream;
-  TimePoint earliest_time = kDistantFuture;    // When an older login has been evicted.
-  TimePoint subscribed_time = kDistantFuture;  // When the subscription was acknowledged.
-  ListenerCompleteness completeness;           // Under `token`.
-  TimePoint teleport_time = kDistantPast;      // When the last one arrived.
-  uint32_t resume_token = 0;                   // The token that `resume_point` is for.
+  TimePoint earliest_time = kDistantFuture;  // When an older login has been evicted.
+  std::vector<PredecessorStamp> predecessor_stamps;
+  ListenerCompleteness completeness;       // Under `token`.
+  TimePoint teleport_time = kDistantPast;  // When the last one arrived.
+  uint32_t resume_token = 0;               // The token that `resume_point` is for.
   ResumePoint resume_point;
   std::optional<Successor> successor;
 };
@@ -64,9 +69,29 @@ struct PlanState {
   uint64_t directory_digest = 0;
 };
 
-// One client's connection to this mixer, in any role.
+// What the core has last told the control about the voices that an attachment needs.
+struct SubscriptionState {
+  CellBox cells;           // The result of MakeSubscriptionBox.
+  CellBox selected_cells;  // In the core's FrameReceiver. Empty for an ingress.
+  uint32_t number = 0;     // Counts the changes of role and the teleports.
+  bool is_changed = true;  // Regardless of `cells`.
+  TimePoint acknowledgement_time = kDistantFuture;  // When every nearby peer had applied `number`.
+
+  void Restart() { *this = {cells, selected_cells, number + 1}; }
+};
+
+// See PoseConfirmer.
+struct ConfirmationState {
+  SiteMask sites = 0;  // 0 unless confirmations are being sent.
+  TimePoint send_time{};
+  TimePoint expiry_time{};
+};
+
+// One client's connection to this mixer, in any role. It belongs to one core at a time.
 struct Attachment {
-  uint32_t index = 0;  // Also the player's index in the router and the mix engine.
+  uint32_t index = 0;           // In the table and the mix engine of its core.
+  uint32_t player_index = 0;    // In the control's registry and router.
+  uint64_t command_number = 0;  // Of the last AttachmentCommand that was applied.
   ConnectionId connection_id{};
   AttachmentId attachment_id{};
   ClientLink link;
@@ -96,7 +121,6 @@ struct Attachment {
   TimePoint uplink_gap_end = kDistantPast;      // Of the last one that was logged.
 
   DisconnectReason dismissal = DisconnectReason::kNone;
-  TimePoint service_time = kDistantFuture;
   TimePoint reply_time = kDistantFuture;
   RateLimiter packet_limiter{4ms, 500};
   RateLimiter voice_limiter{15ms, 100};
@@ -106,6 +130,8 @@ struct Attachment {
   TimePoint pose_stamp =
       kDistantPast;  // Of the packet with the newest pose, on the client's clock.
 
+  SubscriptionState subscription;
+  ConfirmationState confirmation;
   EmissionState emission;
   TimePoint report_time = kDistantPast;  // When the controller's next report is due.
   TimePoint checkpoint_time = kDistantPast;

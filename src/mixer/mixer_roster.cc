@@ -8,7 +8,7 @@ namespace localemix {
 
 std::vector<NodeId> MixerRoster::UpdateMixers(std::span<const Member> members,
                                               const PeerNetwork& network,
-                                              const PeerCapacities& capacities) {
+                                              const PeerCapacityTable& capacities) {
   SiteMixers available;
   std::vector<NodeId> reconnected;
   available_sites_ = 0;

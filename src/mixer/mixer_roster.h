@@ -17,7 +17,7 @@ class MixerRoster {
  public:
   // Returns the mixers that are reachable in a new session, and so know no earlier message.
   std::vector<NodeId> UpdateMixers(std::span<const Member> members, const PeerNetwork& network,
-                                   const PeerCapacities& capacities);
+                                   const PeerCapacityTable& capacities);
 
   // Changes whenever the available mixers do.
   uint32_t GetVersion() const { return version_; }

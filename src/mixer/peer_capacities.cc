@@ -16,7 +16,7 @@ constexpr size_t kCallsPerAdvertisement = 5;
 PeerCapacities::PeerCapacities(PeerNetwork& network) : network_(network) {
   network.SetHandler(PeerChannel::kCapacity, [this](TimePoint, NodeId sender, ByteView message) {
     Advertisement advertisement;
-    if (Deserialize(message, advertisement)) peers_[sender].advertised = advertisement;
+    if (Deserialize(message, advertisement)) table_.SetAdvertisement(sender, advertisement);
   });
 }
 
@@ -37,12 +37,11 @@ PeerCapacities::Summary PeerCapacities::SummarizePeers(std::span<const Member> m
   Summary summary;
   std::vector<float> cost_scales;
   for (const Member& member : members) {
-    const auto entry = peers_.find(member.id);
-    if (entry == peers_.end() || member.state != MemberState::kActive ||
-        !network_.IsReachable(member.id))
+    const auto entry = table_.FindAdvertisement(member.id);
+    if (!entry || member.state != MemberState::kActive || !network_.IsReachable(member.id))
       continue;
-    summary.free_count += entry->second.advertised.free_count;
-    cost_scales.push_back(entry->second.advertised.cost_scale);
+    summary.free_count += entry->free_count;
+    cost_scales.push_back(entry->cost_scale);
   }
   if (cost_scales.empty()) return summary;
   const auto median = cost_scales.begin() + std::ssize(cost_scales) / 2;
@@ -51,21 +50,10 @@ PeerCapacities::Summary PeerCapacities::SummarizePeers(std::span<const Member> m
   return summary;
 }
 
-void PeerCapacities::ResetStandbys(size_t site_mixer_count) {
-  site_mixer_count_ = std::max<size_t>(site_mixer_count, 1);
-  for (auto& [id, peer] : peers_) peer.standby_count = 0;
-}
-
-double PeerCapacities::GetStandbyFill(NodeId mixer_id) const {
-  const Peer peer = GetPeer(mixer_id);
-  // The half keeps the fills of full mixers comparable, so that they share the excess evenly.
-  return (peer.standby_count + 1.0) * static_cast<double>(site_mixer_count_) /
-         (peer.advertised.free_count + 0.5);
-}
-
-PeerCapacities::Peer PeerCapacities::GetPeer(NodeId mixer_id) const {
-  const auto entry = peers_.find(mixer_id);
-  return entry != peers_.end() ? entry->second : Peer{};
+std::optional<PeerCapacityTable::Advertisement> PeerCapacityTable::FindAdvertisement(
+    NodeId mixer_id) const {
+  const auto entry = advertisements_.find(mixer_id);
+  return entry != advertisements_.end() ? std::optional(entry->second) : std::nullopt;
 }
 
 }  // namespace localemix

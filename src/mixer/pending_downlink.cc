@@ -57,15 +57,10 @@ size_t CountManifestParts(size_t entry_count) {
 }
 
 void SendPendingDownlink(PendingDownlink& packet, DatagramSink& sink) {
-  std::array<uint8_t, kMaxMixPayloadSize> payload;
   DatagramBuffer entry_buffer;
   packet.downlink.control.messages = packet.control_messages;
-  if (packet.stream != nullptr) {
-    Emission& emission = *packet.downlink.emission;
-    emission.mix->payload =
-        packet.stream->encoder.EncodeMix(packet.encoding, packet.samples, payload);
-    if (emission.manifest) AttachManifest(packet, entry_buffer, sink);
-  }
+  if (packet.stream != nullptr && packet.downlink.emission->manifest)
+    AttachManifest(packet, entry_buffer, sink);
   DatagramBuffer datagram;
   sink.SendBefore(packet.destination, SealBody(packet.sealer, packet.downlink, datagram),
                   packet.deadline);

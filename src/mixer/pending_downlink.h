@@ -9,24 +9,24 @@
 
 namespace localemix {
 
-// What the background jobs of one listener's mixes share. They run one after the other.
+// The state that passes from one mix of a listener to the next.
 struct MixStream {
   MixEncoder encoder;
   bool is_last_mix_withheld = false;  // It may have missed its deadline.
-  CrowdUpdateGate crowd_updates;      // Those of the last mix. No job uses them.
+  CrowdUpdateGate crowd_updates;      // Those of the last mix.
+  bool is_queued = false;             // The last mix is in a PendingDownlink.
 };
 
-// A stamped downlink packet that is still to be encoded, encrypted and sent. It refers to no state
-// of the mixer but `stream`, so any thread may finish it.
+// A stamped downlink packet that is still to be encoded, encrypted and sent.
 struct PendingDownlink {
-  Downlink downlink;  // Without the mix's payload, the manifest's entries or control messages.
+  Downlink downlink;  // Without the manifest's entries or control messages.
   Bytes control_messages;
   PacketSealer sealer;
   Address destination;
   TimePoint deadline{};
 
   MixStream* stream = nullptr;  // Null unless the packet has a mix. The rest belongs to that mix.
-  MixEngineConfig encoding;
+  std::array<uint8_t, kMaxMixPayloadSize> payload;
   std::vector<float> samples;
   std::vector<ManifestEntry> manifest;
   PacketSealer manifest_sealer;  // For CountManifestParts(manifest.size()) packets.
@@ -35,6 +35,7 @@ struct PendingDownlink {
 // An upper bound of the kManifest packets that `entry_count` entries need.
 size_t CountManifestParts(size_t entry_count);
 
+// The mix of `packet`, if any, is encoded.
 void SendPendingDownlink(PendingDownlink& packet, DatagramSink& sink);
 
 }  // namespace localemix

@@ -1,43 +1,64 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 
 namespace localemix {
 
 // Divides a mixer's capacity among listeners, however they arrive. Joins stop first, then
 // handovers. A failover is never refused, and what exceeds the capacity is shed afterwards.
+// Thread-safe.
 class ReservationLedger {
  public:
-  struct Counts {
+  struct Limits {
     uint32_t capacity = 0;
-    uint32_t join_capacity = 0;   // Higher while `capacity` is only a lower bound.
-    uint32_t reserved_count = 0;  // Listeners, and the joins and handovers in progress.
-    double failover_share = 0;    // Of `join_capacity`. Joins leave it free.
+    uint32_t join_capacity = 0;  // Higher while `capacity` is only a lower bound.
+    double failover_share = 0;   // Of `join_capacity`. Joins leave it free.
   };
 
-  void SetCounts(const Counts& counts) {
-    capacity_ = counts.capacity;
-    reserved_count_ = counts.reserved_count;
+  void SetLimits(const Limits& limits) {
+    capacity_ = limits.capacity;
     join_limit_ =
-        counts.join_capacity - static_cast<uint32_t>(counts.failover_share * counts.join_capacity);
+        limits.join_capacity - static_cast<uint32_t>(limits.failover_share * limits.join_capacity);
   }
 
-  void AddReservation() { ++reserved_count_; }
+  // The first two return false if there is no room.
+  bool ReserveForJoin() { return IncrementBelow(reserved_count_, join_limit_); }
+  bool ReserveForHandover() { return IncrementBelow(reserved_count_, capacity_); }
+  void ReserveForFailover() { ++reserved_count_; }
   void RemoveReservation() { --reserved_count_; }
 
-  uint32_t GetCapacity() const { return capacity_; }
-  // The room for handovers and failovers.
-  uint32_t CountFree() const { return capacity_ - std::min(reserved_count_, capacity_); }
-  uint32_t CountFreeForJoins() const {
-    return join_limit_ - std::min(reserved_count_, join_limit_);
+  // Returns whether one more listener should move to its standby, and if so counts it as leaving.
+  bool AcquireSheddingQuota() { return IncrementBelow(leaving_count_, CountExcess()); }
+  // Replaces one core's part of the listeners that are being evacuated.
+  void ReplaceLeavingCount(uint32_t previous_count, uint32_t count) {
+    leaving_count_ += count - previous_count;
   }
-  uint32_t CountExcess() const { return reserved_count_ - std::min(reserved_count_, capacity_); }
+
+  uint32_t GetCapacity() const { return capacity_; }
+  // Listeners, and the joins and handovers in progress.
+  uint32_t CountReserved() const { return reserved_count_; }
+  // The room for handovers and failovers.
+  uint32_t CountFree() const { return SubtractSaturating(capacity_, reserved_count_); }
+  uint32_t CountFreeForJoins() const { return SubtractSaturating(join_limit_, reserved_count_); }
+  uint32_t CountExcess() const { return SubtractSaturating(reserved_count_, capacity_); }
 
  private:
-  uint32_t capacity_ = 0;
-  uint32_t reserved_count_ = 0;
-  uint32_t join_limit_ = 0;
+  static uint32_t SubtractSaturating(uint32_t left, uint32_t right) {
+    return left - std::min(left, right);
+  }
+  static bool IncrementBelow(std::atomic<uint32_t>& counter, uint32_t limit) {
+    for (uint32_t count = counter; count < limit;) {
+      if (counter.compare_exchange_weak(count, count + 1)) return true;
+    }
+    return false;
+  }
+
+  std::atomic<uint32_t> capacity_ = 0;
+  std::atomic<uint32_t> join_limit_ = 0;
+  std::atomic<uint32_t> reserved_count_ = 0;
+  std::atomic<uint32_t> leaving_count_ = 0;
 };
 
 }  // namespace localemix

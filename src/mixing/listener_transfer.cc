@@ -135,8 +135,8 @@ void ListenerImporter::ContinueFrames(const Import& entry) {
     const SpeakerCursor& cursor = voice.cursor;
     Speaker* speaker = context_.speakers.FindSpeaker(cursor.speaker_id, cursor.stream_id);
     const auto index = speaker ? speaker->buffer.FindFrameIndex(cursor.sequence) : std::nullopt;
-    if (!index || speaker->buffer.GetFrames()[*index].due_slot > GetLastMixSlot(*entry.listener))
-      continue;
+    // With a later due slot, the next mix would repeat a part of the frame.
+    if (!index || speaker->buffer.GetFrames()[*index].due_slot > voice.due_slot) continue;
     entry.listener->resume_filter.AdmitFrame(*speaker, cursor.sequence);
     decode_queue_.RequestFrames(*speaker, speaker->buffer.GetReleasedCount() - *index);
   }

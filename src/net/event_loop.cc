@@ -1,5 +1,6 @@
 #include "net/event_loop.h"
 
+#include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/prctl.h>
 
@@ -9,21 +10,10 @@
 #include "net/clock.h"
 
 namespace localemix {
-namespace {
 
-constexpr size_t kHeapReserveSize = 16 << 20;  // The decoders of about 300 speakers, and one scene.
-
-}  // namespace
-
-EventLoop::EventLoop(std::span<UdpSocket> sockets, DatagramSink& sink, size_t worker_count)
-    : sink_(sink),
-      workers_(worker_count, kHeapReserveSize),
-      reader_(sockets, workers_),
-      task_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
-  LOCALEMIX_CHECK(task_event_.IsValid());
-  descriptors_.push_back({task_event_.GetValue(), POLLIN, 0});
-  for (const UdpSocket& socket : sockets)
-    descriptors_.push_back({socket.GetDescriptor(), POLLIN, 0});
+EventLoop::EventLoop(UdpSocket& socket, DatagramSink& sink)
+    : socket_(socket), sink_(sink), poll_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
+  LOCALEMIX_CHECK(poll_event_.IsValid());
 }
 
 void EventLoop::SetUtilizationHandler(UtilizationHandler handler) {
@@ -36,16 +26,17 @@ void EventLoop::Run(Node& node) {
   TimePoint previous_receive_time = kDistantPast;
   while (!is_stopped_) {
     ++iteration_count_;
+    is_poll_requested_ = false;
     const TimePoint start = ReadClock();
-    const size_t datagram_count = reader_.ReadDatagrams(node, start);
-    if (has_tasks_) RunTasks();
+    const size_t datagram_count = ReadDatagrams(node, start);
+    tasks_.ConsumeAll([](const std::function<void()>& task) { task(); });
     const TimePoint now = ReadClock();
-    node_time_ += now - start;
+    busy_time_ += now - start;
     if (now - interval_start_ >= kUtilizationInterval) ReportUtilization(now);
     TimePoint wake_time = node.Poll(now);
     sink_.Flush();
-    const TimePoint poll_end = ReadClock();
-    node_time_ += poll_end - now;
+    const TimePoint end = ReadClock();
+    busy_time_ += end - now;
 
     if (utilization_handler_) {
       wake_time = std::min(wake_time, interval_start_ + kUtilizationInterval);
@@ -56,9 +47,6 @@ void EventLoop::Run(Node& node) {
     if (is_coalescing)
       wake_time = std::min(wake_time, TimePoint{GetNextReadTime(start.time_since_epoch())});
 
-    workers_.RunJobsUntil(wake_time);
-    const TimePoint end = ReadClock();
-    job_time_ += end - poll_end;
     if (wake_time <= end || is_stopped_) continue;
     if (is_coalescing) {
       SleepUntil(wake_time);
@@ -68,42 +56,43 @@ void EventLoop::Run(Node& node) {
   }
 }
 
-void EventLoop::RunTasks() {
-  std::vector<std::function<void()>> tasks;
-  {
-    const std::lock_guard lock(task_mutex_);
-    tasks.swap(tasks_);
-    has_tasks_ = false;
-    eventfd_t event_count = 0;
-    eventfd_read(task_event_.GetValue(), &event_count);
+size_t EventLoop::ReadDatagrams(Node& node, TimePoint now) {
+  for (size_t count = 0;;) {
+    const std::span datagrams = socket_.ReceiveBatch(*buffer_);
+    for (ReceivedDatagram& datagram : datagrams) node.PrepareDatagram(datagram);
+    node.ReceivePreparedDatagrams(datagrams);
+    count += datagrams.size();
+    if (datagrams.size() < kDatagramBatchSize || datagrams.back().arrival >= now ||
+        ReadClock() >= now + kMaxReadTime)
+      return count;
   }
-  for (const auto& task : tasks) task();
 }
 
 void EventLoop::ReportUtilization(TimePoint now) {
-  const Duration worker_time = workers_.GetBusyTime();
-  const Duration total_time =
-      node_time_ + job_time_ + worker_time - std::exchange(previous_worker_time_, worker_time);
-  const Duration busy_time =
-      std::max(node_time_, total_time / static_cast<int64_t>(workers_.GetWorkerCount()));
-  const double interval = ToMilliseconds(now - interval_start_);
-  const double utilization = ToMilliseconds(busy_time) / interval;
-  workers_.SetLoad(ToMilliseconds(total_time) / interval);
-  interval_start_ = now;
-  node_time_ = job_time_ = {};
+  const Duration interval = now - std::exchange(interval_start_, now);
+  const double utilization =
+      ToMilliseconds(std::exchange(busy_time_, {})) / ToMilliseconds(interval);
   if (utilization_handler_) utilization_handler_(now, utilization);
 }
 
 void EventLoop::WaitForEvent(Duration timeout) {
+  std::array<pollfd, 2> descriptors{
+      {{poll_event_.GetValue(), POLLIN, 0}, {socket_.GetDescriptor(), POLLIN, 0}}};
   const timespec limit = ToTimespec(timeout);
-  ppoll(descriptors_.data(), descriptors_.size(), &limit, nullptr);
+  is_waiting_ = true;
+  if (!is_poll_requested_) ppoll(descriptors.data(), descriptors.size(), &limit, nullptr);
+  is_waiting_ = false;
+  eventfd_t event_count = 0;
+  if (descriptors[0].revents != 0) eventfd_read(poll_event_.GetValue(), &event_count);
 }
 
 void EventLoop::PostTask(std::function<void()> task) {
-  const std::lock_guard lock(task_mutex_);
-  tasks_.push_back(std::move(task));
-  has_tasks_ = true;
-  eventfd_write(task_event_.GetValue(), 1);
+  tasks_.Push(std::move(task));
+  RequestPoll();
+}
+
+void EventLoop::RequestPoll() {
+  if (!is_poll_requested_.exchange(true) && is_waiting_) eventfd_write(poll_event_.GetValue(), 1);
 }
 
 void EventLoop::Stop() {

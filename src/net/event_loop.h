@@ -1,18 +1,14 @@
 #pragma once
 
-#include <poll.h>
-
 #include <atomic>
 #include <functional>
-#include <mutex>
-#include <vector>
 
-#include "net/datagram_reader.h"
-#include "net/thread_pool.h"
+#include "base/mailbox.h"
+#include "net/udp_socket.h"
 
 namespace localemix {
 
-// Drives a Node from its sockets and the clock. Timers are exact. A datagram wakes an idle loop at
+// Drives a Node from its socket and the clock. Timers are exact. A datagram wakes an idle loop at
 // once; while datagrams arrive faster than kCoalescingInterval, they are read at that interval.
 class EventLoop {
  public:
@@ -24,15 +20,14 @@ class EventLoop {
   }
   static constexpr Duration kUtilizationInterval = 100ms;
 
-  // `utilization` is the busy share of the last interval: that of the node's own thread, without
-  // the jobs that others could have run, or the mean of all workers if that is higher.
+  // Clients whose keepalives stop send more, so a long backlog must not delay Node::Poll.
+  static constexpr Duration kMaxReadTime = 20ms;
+
+  // `utilization` is the busy share of the last interval.
   using UtilizationHandler = std::function<void(TimePoint now, double utilization)>;
 
-  // Flushes `sink` after each Node::Poll. The sockets and the sink outlive the loop.
-  EventLoop(std::span<UdpSocket> sockets, DatagramSink& sink, size_t worker_count = 1);
-
-  // The loop's thread is worker 0.
-  WorkerPool& GetWorkers() { return workers_; }
+  // Flushes `sink` after each Node::Poll. The socket and the sink outlive the loop.
+  EventLoop(UdpSocket& socket, DatagramSink& sink);
 
   // Call before Run. The loop calls `handler` every kUtilizationInterval.
   void SetUtilizationHandler(UtilizationHandler handler);
@@ -41,34 +36,31 @@ class EventLoop {
   // Call on the loop's thread.
   uint64_t GetIterationCount() const { return iteration_count_; }
 
-  // Both are thread-safe. The loop runs `task` on its thread, followed by a Node::Poll.
+  // These three are thread-safe. The loop runs `task` on its thread, followed by a Node::Poll.
   void PostTask(std::function<void()> task);
+  void RequestPoll();
   void Stop();
 
  private:
-  void RunTasks();
+  // Reads the backlog as of `now`, for at most kMaxReadTime. Returns the number of datagrams.
+  size_t ReadDatagrams(Node& node, TimePoint now);
   void ReportUtilization(TimePoint now);
   void WaitForEvent(Duration timeout);
 
+  UdpSocket& socket_;
   DatagramSink& sink_;
-  ThreadPool workers_;
-  DatagramReader reader_;
+  std::unique_ptr<ReceiveBuffer> buffer_ = std::make_unique<ReceiveBuffer>();
   bool is_stopped_ = false;
   uint64_t iteration_count_ = 0;
 
   UtilizationHandler utilization_handler_;
   TimePoint interval_start_{};
-  // The first two are this thread's since `interval_start_`, and the last is the other workers'
-  // until then.
-  Duration node_time_{};
-  Duration job_time_{};
-  Duration previous_worker_time_{};
+  Duration busy_time_{};  // Since `interval_start_`.
 
-  FileDescriptor task_event_;
-  std::vector<pollfd> descriptors_;  // Of `task_event_` and the sockets.
-  std::atomic<bool> has_tasks_ = false;
-  std::mutex task_mutex_;
-  std::vector<std::function<void()>> tasks_;
+  FileDescriptor poll_event_;
+  std::atomic<bool> is_poll_requested_ = false;
+  std::atomic<bool> is_waiting_ = false;  // Only then does RequestPoll need a system call.
+  Mailbox<std::function<void()>> tasks_;
 };
 
 }  // namespace localemix

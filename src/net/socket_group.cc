@@ -10,12 +10,15 @@ bool AllowSharing(int descriptor) {
   return setsockopt(descriptor, SOL_SOCKET, SO_REUSEPORT, &is_allowed, sizeof(is_allowed)) == 0;
 }
 
-// By default the kernel hashes the source address, but one peer may send half of all datagrams.
-bool SelectSocketsAtRandom(int descriptor, uint32_t count) {
-  std::array<sock_filter, 3> code{{
-      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<uint32_t>(SKF_AD_OFF + SKF_AD_RANDOM)),
-      BPF_STMT(BPF_ALU | BPF_MOD | BPF_K, count),
+// The program reads the UDP payload. A load beyond its end returns 0.
+bool AttachSelector(int descriptor, uint32_t count, const SocketSelector& selector) {
+  std::array<sock_filter, 6> code{{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, selector.first_byte, 0, 3),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, selector.index_offset),
+      BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, count, 1, 0),
       BPF_STMT(BPF_RET | BPF_A, 0),
+      BPF_STMT(BPF_RET | BPF_K, 0),
   }};
   const sock_fprog program{code.size(), code.data()};
   return setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program)) ==
@@ -24,7 +27,8 @@ bool SelectSocketsAtRandom(int descriptor, uint32_t count) {
 
 }  // namespace
 
-Result<std::vector<UdpSocket>> BindSocketGroup(const Address& address, size_t count) {
+Result<std::vector<UdpSocket>> BindSocketGroup(const Address& address, size_t count,
+                                               const SocketSelector& selector) {
   // The first socket allows sharing only once it is bound, so that it joins no other group.
   Result<UdpSocket> first = UdpSocket::Bind(address);
   if (!first) return MakeError(first.error());
@@ -39,7 +43,7 @@ Result<std::vector<UdpSocket>> BindSocketGroup(const Address& address, size_t co
     if (!socket) return MakeError(socket.error());
     socket->ShareAddressTable(sockets.front());
     sockets.push_back(std::move(*socket));
-    if (!SelectSocketsAtRandom(sockets.back().GetDescriptor(), sockets.size()))
+    if (!AttachSelector(sockets.back().GetDescriptor(), sockets.size(), selector))
       return MakeSystemError(failure);
   }
   return sockets;

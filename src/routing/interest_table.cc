@@ -27,7 +27,15 @@ void MergeSubscription(std::vector<BlockSubscription>& subscriptions,
   }
 }
 
+float GetSubscriptionRadius(const VerifiedPose& pose, float hearing_range) {
+  return hearing_range + pose.max_speed * kSubscriptionLeadSeconds;
+}
+
 }  // namespace
+
+CellBox MakeSubscriptionBox(const VerifiedPose& pose, float hearing_range) {
+  return MakeCellBox(pose.instance, pose.pose.position, GetSubscriptionRadius(pose, hearing_range));
+}
 
 bool InterestTable::UpdatePlayer(PlayerIndex index, const VerifiedPose& pose, Interest interest,
                                  NodeId lease_holder) {
@@ -38,7 +46,7 @@ bool InterestTable::UpdatePlayer(PlayerIndex index, const VerifiedPose& pose, In
     return MakeCellBox(pose.instance, pose.pose.position, box_radius);
   };
   const Player& previous = players_[index];
-  const float radius = hearing_range_ + pose.max_speed * kSubscriptionLeadSeconds;
+  const float radius = GetSubscriptionRadius(pose, hearing_range_);
   if (interest == previous.interest && lease_holder == previous.lease_holder &&
       radius == previous.radius && previous.subscribed.ContainsBox(make_box(radius))) {
     return false;

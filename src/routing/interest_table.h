@@ -11,6 +11,9 @@
 
 namespace localemix {
 
+// The cells to which a player at `pose` must be subscribed.
+CellBox MakeSubscriptionBox(const VerifiedPose& pose, float hearing_range);
+
 // Receives the changes of an InterestTable.
 class InterestOutput {
  public:
@@ -39,6 +42,7 @@ class InterestTable {
   void FlushUrgentChanges(TimePoint now, InterestOutput& output);
   // Passes on the urgent changes and, when a batch is due, all others.
   void FlushChanges(TimePoint now, InterestOutput& output);
+  void RequestBatch() { next_batch_ = kDistantPast; }
   TimePoint GetNextBatch() const { return next_batch_; }
 
  private:

@@ -6,6 +6,12 @@
 #include "routing/watermark_sender.h"
 
 namespace localemix {
+namespace {
+
+// The slack in the delay that a CompletenessTracker allows for logging.
+constexpr Duration kMaxLogLag = 2 * kFrameDuration;
+
+}  // namespace
 
 class Router::Impl : public PeerObserver {
  public:
@@ -133,6 +139,7 @@ class Router::Impl : public PeerObserver {
   BlockListReceiver block_receiver_{output_, counters_};
   FrameForwarder forwarder_;
   WatermarkSender watermarks_;
+  bool is_watermark_overdue_ = false;
   // For each new subscription not yet seen acknowledged: the reliable message count once it had
   // been sent, or nullopt before that.
   absl::flat_hash_map<PlayerIndex, std::optional<uint64_t>> pending_subscriptions_;
@@ -181,15 +188,12 @@ bool Router::IsSubscribed(PlayerIndex player) const {
   return true;
 }
 
-SiteMask Router::GetSubscribedSites(const VerifiedPose& pose) const {
-  impl_->subscribers_.FindDestinations(
-      kDistantFuture, LocateCell(pose.instance, pose.pose.position), {}, impl_->destinations_);
-  SiteMask sites = 0;
-  for (const NodeId mixer : impl_->destinations_) {
-    if (const Member* member = impl_->directory_.FindMember(mixer))
-      sites |= ToSiteMask(member->site);
-  }
-  return sites;
+std::shared_ptr<const SubscriptionSnapshot> Router::MakeSnapshot() const {
+  auto snapshot = std::make_shared<SubscriptionSnapshot>();
+  impl_->subscribers_.FillSnapshot(*snapshot);
+  for (const Member& member : impl_->directory_.GetMembers())
+    snapshot->sites[member.id] = member.site;
+  return snapshot;
 }
 
 std::span<const NodeId> Router::FindSources(const CellBox& box) const {
@@ -218,12 +222,15 @@ void Router::LogUplinkGap(TimePoint now, const VerifiedPose& pose, TimeInterval 
   impl_->watermarks_.AddUplinkGap(now, pose, captures);
 }
 
-TimePoint Router::Poll(TimePoint now) {
+TimePoint Router::Poll(TimePoint now, Duration log_lag) {
+  const bool is_log_complete = log_lag <= kMaxLogLag;
+  if (impl_->is_watermark_overdue_ && is_log_complete) impl_->interests_.RequestBatch();
   const bool is_batch_due = now >= impl_->interests_.GetNextBatch();
   impl_->interests_.FlushChanges(now, impl_->exchange_);
   if (is_batch_due) {
     impl_->failed_holders_.ExpireFailovers(now);
-    impl_->SendWatermarks(now);
+    if (is_log_complete) impl_->SendWatermarks(now);
+    impl_->is_watermark_overdue_ = !is_log_complete;
     impl_->block_sender_.EraseExpiredLists(now);
     impl_->block_receiver_.EraseExpiredEntries(now);
   }

@@ -7,6 +7,7 @@
 
 #include "peer/peer_network.h"
 #include "protocol/media.h"
+#include "routing/subscription_snapshot.h"
 #include "routing/watermark.h"
 
 namespace localemix {
@@ -64,8 +65,7 @@ class Router {
   // True once every nearby reachable peer has acknowledged the subscription that began
   // when `player` became kActive or last teleported.
   bool IsSubscribed(PlayerIndex player) const;
-  // The sites, this one included, with an active subscription at `pose`.
-  SiteMask GetSubscribedSites(const VerifiedPose& pose) const;
+  std::shared_ptr<const SubscriptionSnapshot> MakeSnapshot() const;
   // The mixers that may hold the lease of a speaker in `box`. Valid until the next call.
   std::span<const NodeId> FindSources(const CellBox& box) const;
 
@@ -77,8 +77,10 @@ class Router {
                 uint8_t pause_length = UINT8_MAX);
   void LogUplinkGap(TimePoint now, const VerifiedPose& pose, TimeInterval captures);
 
-  // Call before PeerNetwork::Poll. Returns when it is next needed.
-  TimePoint Poll(TimePoint now);
+  // Call before PeerNetwork::Poll. Returns when it is next needed. The calls of UpdatePlayer,
+  // LogFrame and LogUplinkGap for the last `log_lag` may still be missing. Watermarks wait while
+  // that is long.
+  TimePoint Poll(TimePoint now, Duration log_lag = {});
 
   const RouterCounters& GetCounters() const;
 

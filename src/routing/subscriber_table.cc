@@ -125,6 +125,19 @@ std::vector<CellAddress> SubscriberTable::ListActiveCells(NodeId mixer) const {
   return cells;
 }
 
+void SubscriberTable::FillSnapshot(SubscriptionSnapshot& snapshot) const {
+  for (const auto& [key, tile] : tiles_) {
+    if (tile.subscriptions == nullptr) continue;
+    SubscriptionSnapshot::BlockOffsets& offsets = snapshot.offsets[key];
+    offsets[0] = snapshot.entries.size();
+    for (size_t block = 0; block + 1 < offsets.size(); ++block) {
+      for (const Entry& entry : tile.subscriptions->active_by_block[block])
+        snapshot.entries.push_back({entry.mixer, entry.cells});
+      offsets[block + 1] = snapshot.entries.size();
+    }
+  }
+}
+
 std::vector<NodeId> SubscriberTable::ListSharingPeers() const {
   NodeSet peers;
   for (const auto& [key, tile] : tiles_) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "routing/subscription_records.h"
+#include "routing/subscription_snapshot.h"
 
 namespace localemix {
 
@@ -48,6 +49,8 @@ class SubscriberTable {
   void FindSources(const CellBox& box, std::vector<NodeId>& mixers) const;
   // The active subscriptions of `mixer`, in any order.
   std::vector<CellAddress> ListActiveCells(NodeId mixer) const;
+  // Copies the active subscriptions to `snapshot`.
+  void FillSnapshot(SubscriptionSnapshot& snapshot) const;
   // The peers that are present in an open tile, in any order.
   std::vector<NodeId> ListSharingPeers() const;
 

@@ -64,7 +64,7 @@ ControllerServer::ControllerServer(const ControllerSettings& settings, const Sec
                                    UdpSocket socket)
     : socket_(std::move(socket)),
       sink_(socket_),
-      loop_({&socket_, 1}, sink_),
+      loop_(socket_, sink_),
       store_({settings.etcd_endpoints, settings.server.secrets_directory},
              std::bind_front(&EventLoop::PostTask, &loop_)),
       etcd_monitor_({settings.etcd_endpoints, settings.server.secrets_directory}),

@@ -38,8 +38,8 @@ class ControllerServer {
   EtcdMapStore store_;
   EtcdMonitor etcd_monitor_;
   ThreadPool solver_workers_;
-  ThreadTaskRunner solver_runner_{loop_, &solver_workers_};
-  ThreadTaskRunner scan_runner_{loop_};
+  ThreadTaskRunner solver_runner_{std::bind_front(&EventLoop::PostTask, &loop_), &solver_workers_};
+  ThreadTaskRunner scan_runner_{std::bind_front(&EventLoop::PostTask, &loop_)};
   Controller controller_;
   AdminApi admin_api_;
   std::atomic<TimePoint> progress_time_;

@@ -15,8 +15,11 @@ void AddStateMetrics(MetricsWriter& writer, const MixerSnapshot& snapshot) {
   writer.AddGauge("mixer_draining", "1 if the mixer hands over all listeners.", status.is_draining);
   writer.AddGauge("mixer_isolated", "1 if most other sites are unreachable.", status.is_isolated);
   writer.AddGauge("mixer_overloaded", "1 if the mixer sheds load.", status.is_overloaded);
-  writer.AddGauge("mixer_utilization_ratio", "Busy share of the event loop's last 100 ms.",
-                  snapshot.utilization);
+  writer.AddGauge("mixer_utilization_ratio", "Busy share of all cores in the last 100 ms.",
+                  status.utilization);
+  writer.AddGauge("mixer_max_core_utilization_ratio", "The same for the busiest core.",
+                  snapshot.max_core_utilization);
+  writer.AddGauge("mixer_active_cores", "Cores with attachments.", status.active_core_count);
   writer.AddGauge("mixer_backlog_seconds", "Wait of packets in a standing queue. Normally 0.",
                   ToSeconds(status.backlog));
   writer.AddGauge("mixer_epoch", "Epoch of the mixer's locale map.", ToInteger(status.epoch));
@@ -38,6 +41,8 @@ void AddClientMetrics(MetricsWriter& writer, const MixerStatus& status) {
   writer.AddHistogram(
       "failover_gap_seconds", "Time without mixes in a failover, as clients measure it.",
       FailoverGapHistogram::kBounds, status.failover_gaps.counts, status.failover_gaps.sum);
+  writer.AddCounter("mixer_migrations_total", "Attachments moved between cores.",
+                    status.migrations);
   writer.AddCounter("mixer_evictions_total", "Logins evicted.", status.evictions);
   writer.AddCounter("mixer_clamped_positions_total", "Positions beyond a player's speed limit.",
                     status.clamped_positions);
@@ -109,8 +114,8 @@ std::string FormatMixerMetrics(const MixerSnapshot& snapshot, uint64_t receive_d
                   gateway.connection_count);
   writer.AddCounter("tls_connections_refused_total", "Such connections closed because of a limit.",
                     gateway.refused_connections);
-  writer.AddCounter("loop_iterations_total", "Iterations of the event loop.",
-                    snapshot.loop_iterations);
+  writer.AddCounter("loop_iterations_total", "Iterations of the active cores' event loops.",
+                    snapshot.status.polls);
   writer.AddPeerCounters(snapshot.status.peers);
   writer.AddProcessMetrics();
   return writer.GetText();

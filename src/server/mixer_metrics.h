@@ -2,21 +2,20 @@
 
 #include <string>
 
-#include "mixer/mixer.h"
+#include "mixer/mixer_status.h"
 #include "net/udp_sink.h"
 #include "server/gateway/tls_gateway.h"
 #include "server/process/readiness.h"
 
 namespace localemix {
 
-// What a mixer's media thread publishes for the other threads.
+// What a mixer's cores publish for the other threads.
 struct MixerSnapshot {
   TimePoint time = kDistantPast;
   MixerStatus status;
   uint32_t capacity = 0;
   Epoch stored_epoch{};
-  double utilization = 0;
-  uint64_t loop_iterations = 0;
+  double max_core_utilization = 0;
   UdpSinkCounters sinks;
   UnixTime key_expiry{};  // See Secrets::GetKeyExpiry.
 };

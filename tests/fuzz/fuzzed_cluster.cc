@@ -6,9 +6,9 @@
 #include "client/client.h"
 #include "codec/tagged_codec.h"
 #include "controller/controller.h"
-#include "mixer/mixer.h"
 #include "peer/peer_datagram.h"
 #include "peer/peer_packet.h"
+#include "simulator/interleaved_mixer.h"
 #include "simulator/memory_map_store.h"
 #include "tests/fuzz/datagram_mutator.h"
 #include "tests/support/reporting_mixer.h"
@@ -132,9 +132,10 @@ class FuzzedCluster : ClientObserver {
                              .clock_origin = kStartTime,
                              .seed = mixers_.size() + 1,
                              .cipher = &cipher_};
-    network_.AddNode(MakeAddress(index),
-                     mixers_.emplace_back(config, workers_, std::vector{&MakeSink(index)},
-                                          epoch_stores_[index - 1]));
+    network_.AddNode(
+        MakeAddress(index),
+        mixers_.emplace_back(config, MakeSink(index), epoch_stores_[index - 1],
+                             InterleavingConfig{.core_count = index, .migration_interval = 1s}));
   }
 
   void StartClient(uint32_t index) {
@@ -259,11 +260,10 @@ class FuzzedCluster : ClientObserver {
   MemoryMapDatabase database_;
   MemoryMapStore store_{database_, 2ms};
   TaskRunner task_runner_;
-  WorkerPool workers_;
   std::array<FakeEpochStore, kMixerCount> epoch_stores_;
   std::optional<Controller> controller_;
   Member controller_member_;
-  std::deque<Mixer> mixers_;
+  std::deque<InterleavedMixer> mixers_;
   std::deque<Client> clients_;
   uint32_t sequence_ = 0;
   size_t mix_count_ = 0;

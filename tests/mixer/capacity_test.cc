@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "mixer/capacity_estimator.h"
-#include "mixer/read_progress.h"
+#include "mixer/control/capacity_estimator.h"
+#include "mixer/core/read_progress.h"
 #include "mixer/reservation_ledger.h"
 
 namespace localemix {
@@ -58,11 +58,13 @@ TEST(CapacityEstimatorTest, FallsAtOnceWhileTheMixerFallsBehindAndThenRecovers) 
 
 TEST(ReservationLedgerTest, StopsJoinsBeforeHandovers) {
   ReservationLedger ledger;
-  ledger.SetCounts(
-      {.capacity = 100, .join_capacity = 100, .reserved_count = 70, .failover_share = 0.25});
+  ledger.SetLimits({.capacity = 100, .join_capacity = 100, .failover_share = 0.25});
+  for (int count = 0; count < 70; ++count) EXPECT_TRUE(ledger.ReserveForJoin());
   EXPECT_EQ(ledger.CountFreeForJoins(), 5);
   EXPECT_EQ(ledger.CountFree(), 30);
-  for (int count = 0; count < 33; ++count) ledger.AddReservation();
+  for (int count = 0; count < 6; ++count) EXPECT_EQ(ledger.ReserveForJoin(), count < 5);
+  for (int count = 0; count < 26; ++count) EXPECT_EQ(ledger.ReserveForHandover(), count < 25);
+  for (int count = 0; count < 3; ++count) ledger.ReserveForFailover();
   EXPECT_EQ(ledger.CountFree(), 0);
   EXPECT_EQ(ledger.CountExcess(), 3);
 }

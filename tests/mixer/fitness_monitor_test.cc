@@ -1,4 +1,4 @@
-#include "mixer/fitness_monitor.h"
+#include "mixer/control/fitness_monitor.h"
 
 #include <gtest/gtest.h>
 

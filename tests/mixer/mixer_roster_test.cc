@@ -14,7 +14,7 @@ TEST(MixerRosterTest, ReportsEachSessionOnce) {
   RoutingCluster cluster(2, 1);
   cluster.StartAllNodes();
   MixerRoster roster;
-  PeerCapacities capacities(cluster.GetNetwork(0));
+  const PeerCapacityTable capacities;
   const auto update_roster = [&] {
     cluster.wire.RunFor(1s);
     return roster.UpdateMixers(cluster.members, cluster.GetNetwork(0), capacities);

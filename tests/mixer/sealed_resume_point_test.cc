@@ -1,4 +1,4 @@
-#include "mixer/sealed_resume_point.h"
+#include "mixer/core/sealed_resume_point.h"
 
 #include <gtest/gtest.h>
 

@@ -24,7 +24,7 @@ class EventLoopTest : public testing::Test, public Node {
   UdpSocket socket = BindLoopback();
   UdpSocket client = BindLoopback();
   UdpSink sink{socket};
-  EventLoop loop{{&socket, 1}, sink};
+  EventLoop loop{socket, sink};
   TimePoint last_arrival = kDistantPast;
   std::function<TimePoint(TimePoint)> poll = [](TimePoint /*now*/) { return kDistantFuture; };
 };

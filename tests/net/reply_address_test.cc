@@ -21,12 +21,13 @@ std::optional<Address> ReceiveSource(std::span<UdpSocket> sockets) {
 
 TEST(ReplyAddressTest, AnySocketOfAWildcardGroupRepliesFromTheAddressThatTheClientUsed) {
   for (const Address& wildcard : {Address{}, MakeIpv4Address(0, 0)}) {
-    std::vector<UdpSocket> group = BindSocketGroup(wildcard, 3).value();
+    std::vector<UdpSocket> group =
+        BindSocketGroup(wildcard, 3, {.first_byte = 1, .index_offset = 1}).value();
     UdpSocket client = UdpSocket::Bind(MakeIpv4Address(kLoopbackIp, 0)).value();
     for (uint32_t offset = 0; offset < 8; ++offset) {
       const Address server = MakeIpv4Address(kLoopbackIp + offset, group[0].GetLocalAddress().port);
       UdpSink client_sink(client);
-      client_sink.Send(server, Bytes{1});
+      client_sink.Send(server, Bytes{1, static_cast<uint8_t>(offset / 3)});
       client_sink.Flush();
       UdpSink server_sink(group[offset % group.size()]);
       server_sink.Send(ReceiveSource(group).value(), Bytes{2});

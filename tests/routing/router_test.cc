@@ -125,7 +125,7 @@ TEST_F(RouterTest, ForwardsOnlyToActiveListenersInRange) {
   GetRouter(7).UpdatePlayer(GetTime(7), 0, MakePose(7, {}, InstanceId{1}), Interest::kActive, {});
   AddPlayers({0, 1});
   EXPECT_THAT(PublishFrame(), ElementsAre(0, 1, 3));
-  EXPECT_EQ(GetRouter(0).GetSubscribedSites(MakePose(0, {})), 0b11);
+  EXPECT_EQ(GetRouter(0).MakeSnapshot()->GetSubscribedSites(MakePose(0, {})), 0b11);
   EXPECT_THAT(PublishFrame({}, ToSiteMask(SiteId{1})), ElementsAre(3));
   GetRouter(3).RemovePlayer(0);
   wire.RunFor(400ms);

@@ -199,7 +199,7 @@ TEST_F(ConversationTest, BadPacketsAreCountedAndAnsweredWithNothing) {
   RunFor(100ms);
   Bytes datagram = uplink;
   RunFor(100ms);
-  const Mixer& mixer = GetMixer(listener_.GetMixerId());
+  const InterleavedMixer& mixer = GetMixer(listener_.GetMixerId());
   const PacketErrorCounts before = mixer.GetStatus().dropped_client_packets;
 
   DatagramSink& sink = network_.GetSink(stranger);

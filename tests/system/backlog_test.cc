@@ -78,7 +78,7 @@ TEST_F(BacklogTest, NoVoiceIsMixedWhileATeleportMayBeUnread) {
   RunFor(5s);
   TeleportPlayer(listener_, {5000, 0, 0});
   RunFor(200ms);
-  const Mixer& holder = GetMixer(listener_.GetMixerId());
+  const InterleavedMixer& holder = GetMixer(listener_.GetMixerId());
   const uint64_t slot_count = holder.GetStatus().engine.mixed_pair_slots;
   RunFor(1s);
   EXPECT_EQ(holder.GetStatus().engine.mixed_pair_slots, slot_count);

@@ -9,7 +9,7 @@ namespace {
 TEST_F(ConversationTest, VoiceAboveTheRateLimitIsCountedAndAffectsNoOtherSpeaker) {
   TestPlayer& sender = AddPlayer({.site = 1, .position = {1000, 0, 0}});
   WaitUntilSettled();
-  const Mixer& mixer = GetMixer(sender.GetMixerId());
+  const InterleavedMixer& mixer = GetMixer(sender.GetMixerId());
   const auto count_dropped_packets = [&](int frame_count) {
     const uint64_t initial_count = mixer.GetStatus().rate_limited_packets;
     for (int index = 0; index < frame_count; ++index) {
@@ -25,7 +25,7 @@ TEST_F(ConversationTest, VoiceAboveTheRateLimitIsCountedAndAffectsNoOtherSpeaker
 }
 
 TEST_F(ConversationTest, PacketsAboveTheRateLimitAreCountedAndTheClientRecovers) {
-  const Mixer& mixer = GetMixer(listener_.GetMixerId());
+  const InterleavedMixer& mixer = GetMixer(listener_.GetMixerId());
   // Repeats of one sequence number count as packets, but not as voice frames.
   for (int index = 0; index < 600; ++index) {
     listener_.GetClient().SendVoiceFrame(listener_.GetTime(), listener_.GetTime() - kFrameDuration,

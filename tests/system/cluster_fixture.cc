@@ -111,8 +111,8 @@ void ClusterTest::StartMixer(NodeId id) {
                            .clock_origin = kStartTime - clock.offset,
                            .seed = random_(),
                            .cipher = mixer_cipher_};
-  mixers_[id] = std::make_unique<Mixer>(
-      config, workers_, std::vector{&network_.GetSink(GetAddress(id))}, epoch_store_);
+  mixers_[id] = std::make_unique<InterleavedMixer>(config, network_.GetSink(GetAddress(id)),
+                                                   epoch_store_, interleaving_);
   network_.AddNode(GetAddress(id), *mixers_[id], clock);
 }
 

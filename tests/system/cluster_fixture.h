@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "controller/controller.h"
-#include "mixer/mixer.h"
+#include "simulator/interleaved_mixer.h"
 #include "simulator/memory_map_store.h"
 #include "tests/system/test_player.h"
 
@@ -51,7 +51,7 @@ class ClusterTest : public testing::Test {
   void TalkFor(TestPlayer& speaker, Duration duration);
   void SubmitCommand(const AdminCommand& command);
 
-  Mixer& GetMixer(NodeId id) { return *mixers_.at(id); }
+  InterleavedMixer& GetMixer(NodeId id) { return *mixers_.at(id); }
   static Address GetAddress(NodeId id) { return VirtualNetwork::MakeAddress(ToInteger(id)); }
   int GetSite(NodeId id) const { return sites_.at(GetAddress(id)); }
   std::vector<NodeId> GetSiteMixers(int site) const;
@@ -73,8 +73,10 @@ class ClusterTest : public testing::Test {
   KeyRing peer_keys_{{{1, Key{2}}}};
   const Cipher* mixer_cipher_ = &GetDefaultCipher();  // For StartMixer.
   MemoryMapDatabase database_;
-  WorkerPool workers_;  // Outlives the mixers, whose destructors wait for their jobs.
-  std::map<NodeId, std::unique_ptr<Mixer>> mixers_;
+  // For the next StartMixer.
+  InterleavingConfig interleaving_{
+      .core_count = 3, .max_wake_delay = 300us, .migration_interval = 3s};
+  std::map<NodeId, std::unique_ptr<InterleavedMixer>> mixers_;
 
  private:
   class VolatileEpochStore : public EpochStore {

@@ -120,6 +120,7 @@ size_t CountBotGroups(const LoadTestOptions& options, const RunConfig& config) {
 
 Result<> OverrideTrace(const LoadTestOptions& options, RunConfig& config) {
   Trace& trace = config.trace;
+  config.has_random_cores = options.has_random_conditions || options.has_random_faults;
   if (options.has_random_conditions) AddRandomConditions(config);
   for (TracePlayer& player : trace.players) {
     player.loss_percent = options.access_loss_percent.value_or(player.loss_percent);

@@ -9,11 +9,9 @@ namespace localemix {
 namespace {
 
 constexpr Duration kDiskSyncTime = 5ms;
-// Serial work that is negligible in a steady state, but not in mass joins and failovers.
+// Work of the control that is negligible in a steady state, but not in mass joins and failovers.
 constexpr double kSecondsPerStreamRecord = 1.2e-6;
 constexpr double kSecondsPerReliableByte = 45e-9;
-// The state machine waits for workers that are further behind.
-constexpr Duration kMaxJobBacklog = 10ms;
 
 }  // namespace
 
@@ -46,8 +44,14 @@ Node& SimulatedMixer::CreateNode(const ProcessStart& start) {
   }
   std::erase_if(config.controllers,
                 [](const Member& member) { return member.role != MemberRole::kController; });
-  process_.mixer = std::make_unique<Mixer>(config, workers_, std::vector<DatagramSink*>{this},
-                                           static_cast<EpochStore&>(*this));
+  InterleavingConfig interleaving{std::min<size_t>(run.cluster.threads_per_mixer, kMaxCoreCount)};
+  if (run.has_random_cores && start.seed % 4 != 0) {
+    interleaving = {
+        .core_count = 1 + start.seed % 4, .max_wake_delay = 300us, .migration_interval = 5s};
+  }
+  process_.mixer = std::make_unique<InterleavedMixer>(
+      config, static_cast<DatagramSink&>(*this), static_cast<EpochStore&>(*this), interleaving);
+  process_.charged_costs.resize(interleaving.core_count);
   return *process_.mixer;
 }
 
@@ -57,7 +61,6 @@ void SimulatedMixer::HandleTermination() {
 }
 
 void SimulatedMixer::FinishPoll(Duration time, TimePoint local_time) {
-  ++process_.poll_count;
   const LocaleMap& map = process_.mixer->GetMap();
   if (std::exchange(process_.applied_epoch, map.GetEpoch()) != map.GetEpoch()) {
     RecordEpochEvent(EpochEvidenceKind::kApplied, map.GetEpoch(), map.GetDigest());
@@ -69,34 +72,33 @@ void SimulatedMixer::FinishPoll(Duration time, TimePoint local_time) {
   if (process_.is_draining && process_.mixer->GetStatus().attachment_count == 0) StopProcess();
 }
 
-MixerCost SimulatedMixer::EstimateCost() const {
-  const MixerStatus status = process_.mixer->GetStatus();
-  MixerCost cost = EstimateMixerCost(CountWork(status, process_.poll_count));
+SimulatedMixer::CoreCosts SimulatedMixer::EstimateCosts() const {
+  const Mixer& mixer = *process_.mixer;
+  CoreCosts costs(mixer.GetCoreCount());
+  for (size_t core = 0; core < costs.size(); ++core)
+    costs[core] = EstimateMixerCost(CountCoreWork(mixer.GetCounters(core))).GetTotal();
+  // The first core gets the packets of peers, so it runs the control most often.
+  const MixerStatus status = mixer.GetControlStatus();
+  costs[kFirstCore] += EstimateMixerCost(CountControlWork(status.router, status.peers)).GetTotal() +
+                       EstimateMixerCost(CountCoreWork(status)).GetTotal();
   if (GetEnvironment().plan.GetConfig().has_cpu_delay) {
-    cost.serial +=
+    costs[kFirstCore] +=
         kSecondsPerStreamRecord * static_cast<double>(status.peers.received_stream_records) +
         kSecondsPerReliableByte * static_cast<double>(status.peers.delivered_reliable_bytes);
   }
-  return cost;
+  return costs * GetEnvironment().plan.GetConfig().cost_scale;
 }
 
-Duration SimulatedMixer::TakeBusyTime(Duration time) {
+Duration SimulatedMixer::TakeBusyTime(Duration /*time*/) {
   const RunConfig& config = GetEnvironment().plan.GetConfig();
   if (!config.has_cpu_delay && !GetThrottle().IsActive()) {
-    process_.delayed_cost.reset();
+    process_.delayed_costs.reset();
     return {};
   }
-  const MixerCost total = EstimateCost();
-  const MixerCost cost = total - std::exchange(process_.delayed_cost, total).value_or(total);
-  const auto to_busy_time = [&](const MixerCost& part) {
-    return FromMilliseconds(1000 * config.cost_scale *
-                            part.GetBusyTime(config.cluster.threads_per_mixer));
-  };
-  process_.jobs_end = GetThrottle().GetEndTime(std::max(process_.jobs_end, time),
-                                               to_busy_time({.jobs = cost.GetTotal()}));
-  const auto job_backlog =
-      std::chrono::round<Duration>((process_.jobs_end - time) * GetThrottle().GetShare());
-  return std::max(to_busy_time({cost.serial, cost.tasks}), job_backlog - kMaxJobBacklog);
+  // All cores share one timeline, so each waits for the slowest.
+  const CoreCosts totals = EstimateCosts();
+  const CoreCosts previous = std::exchange(process_.delayed_costs, totals).value_or(totals);
+  return FromMilliseconds(1000 * (totals - previous).max());
 }
 
 void SimulatedMixer::SyncDisk(Duration time) {
@@ -108,20 +110,20 @@ void SimulatedMixer::SyncDisk(Duration time) {
 }
 
 void SimulatedMixer::ChargeCost(Duration time, TimePoint local_time) {
-  const RunConfig& config = GetEnvironment().plan.GetConfig();
-  const MixerCost cost = EstimateCost();
-  const MixerCost increase = cost - process_.charged_cost;
-  const double utilization = config.cost_scale *
-                             increase.GetBusyTime(config.cluster.threads_per_mixer) /
-                             ToSeconds(time - *process_.charge_time) / GetThrottle().GetShare();
+  const CoreCosts totals = EstimateCosts();
+  const CoreCosts increases = totals - process_.charged_costs;
+  const CoreCosts utilizations =
+      increases / (ToSeconds(time - *process_.charge_time) * GetThrottle().GetShare());
+  for (size_t core = 0; core < utilizations.size(); ++core)
+    process_.mixer->SetUtilization(core, local_time, std::min(utilizations[core], 1.0));
 
-  process_.mixer->SetUtilization(local_time, std::min(utilization, 1.0));
+  const double utilization = utilizations.max();
   if (utilization >= kOverloadUtilization) {
     overloads_.push_back({GetNodeId(), *process_.charge_time, time});
   }
   if (time > 0s) max_utilization_ = std::max(max_utilization_, utilization);
-  cpu_seconds_ += config.cost_scale * increase.GetTotal();
-  process_.charged_cost = cost;
+  cpu_seconds_ += increases.sum();
+  process_.charged_costs = totals;
   process_.charge_time = time;
 }
 

@@ -1,7 +1,8 @@
 #pragma once
 
-#include "mixer/mixer.h"
-#include "placement/mixer_cost.h"
+#include <valarray>
+
+#include "simulator/interleaved_mixer.h"
 #include "simulator/simulated_server.h"
 #include "simulator/window_scheduler.h"
 
@@ -22,17 +23,17 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
   const std::vector<MixerOverload>& GetOverloads() const { return overloads_; }
 
  private:
+  using CoreCosts = std::valarray<double>;  // Seconds of CPU time, by core.
+
   // What a kill loses.
   struct Process {
-    std::unique_ptr<Mixer> mixer;
+    std::unique_ptr<InterleavedMixer> mixer;
     Epoch applied_epoch{};
     Epoch unsynced_epoch{};
     Duration sync_time = kNever;
-    uint64_t poll_count = 0;
-    MixerCost charged_cost;
+    CoreCosts charged_costs;
     std::optional<Duration> charge_time;
-    std::optional<MixerCost> delayed_cost;  // At the last TakeBusyTime, if work then took time.
-    Duration jobs_end = -kNever;
+    std::optional<CoreCosts> delayed_costs;  // At the last TakeBusyTime, if work then took time.
     bool is_draining = false;
   };
 
@@ -42,14 +43,13 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
   void HandleTermination() override;
   void FinishPoll(Duration time, TimePoint local_time) override;
   Duration TakeBusyTime(Duration time) override;
-  MixerCost EstimateCost() const;  // Since the start of the process.
+  CoreCosts EstimateCosts() const;  // Since the start of the process.
   void SyncDisk(Duration time);
   void ChargeCost(Duration time, TimePoint local_time);
 
   void StoreEpoch(Epoch epoch) override { process_.unsynced_epoch = epoch; }
   Epoch GetStoredEpoch() const override { return stored_epoch_; }
 
-  WorkerPool workers_;
   Epoch stored_epoch_{};
   double cpu_seconds_ = 0;
   double max_utilization_ = 0;

@@ -79,7 +79,7 @@ Duration SimulatedServer::GetWakeTime() const {
 Duration SimulatedServer::ReadDatagrams() {
   if (inbox_.GetNextTime() <= time_) read_time_ = time_ + EventLoop::kCoalescingInterval;
   Duration busy_time{};
-  while (inbox_.GetNextTime() <= time_ && busy_time < DatagramReader::kMaxReadTime) {
+  while (inbox_.GetNextTime() <= time_ && busy_time < EventLoop::kMaxReadTime) {
     for (size_t count = 0; count < kDatagramBatchSize && inbox_.GetNextTime() <= time_; ++count) {
       const LinkDatagram datagram = inbox_.Pop();
       arrival_tap_.TapDatagram(time_ + busy_time, datagram.data);

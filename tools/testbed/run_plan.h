@@ -25,6 +25,7 @@ struct RunConfig {
   bool has_cpu_delay = false;  // That time passes in the simulation.
   double host_slowdown = 1;    // Injected in a simulation, and otherwise timed by the load test.
   bool writes_spools = false;
+  bool has_random_cores = false;  // Most simulated mixers scatter and move their attachments.
   // A player who leaves and joins at one time does so on a second device, and the first stays on.
   bool has_second_logins = false;
   bool has_mutes_and_instances = false;       // See testbed/mute_schedule.h.

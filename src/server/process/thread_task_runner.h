@@ -2,17 +2,16 @@
 
 #include "base/task_runner.h"
 #include "net/clock.h"
-#include "net/event_loop.h"
 #include "server/process/task_thread.h"
 
 namespace localemix {
 
-// Runs tasks on a thread of its own, and their completions on `loop`.
+// Runs tasks on a thread of its own, and passes their completions to `post_completion`.
 class ThreadTaskRunner : public TaskRunner {
  public:
   // `workers` serve the parallel sections of tasks. Without them, those run serially.
-  explicit ThreadTaskRunner(EventLoop& loop, WorkerPool* workers = nullptr)
-      : loop_(loop), workers_(workers) {}
+  explicit ThreadTaskRunner(TaskPoster post_completion, WorkerPool* workers = nullptr)
+      : post_completion_(std::move(post_completion)), workers_(workers) {}
 
   WorkerPool& GetWorkers() override {
     return workers_ == nullptr ? TaskRunner::GetWorkers() : *workers_;
@@ -22,12 +21,12 @@ class ThreadTaskRunner : public TaskRunner {
     thread_.PostTask([this, task, completion] {
       const TimePoint start = ReadClock();
       task();
-      loop_.PostTask(std::bind_front(completion, ReadClock() - start));
+      post_completion_(std::bind_front(completion, ReadClock() - start));
     });
   }
 
  private:
-  EventLoop& loop_;
+  TaskPoster post_completion_;
   WorkerPool* workers_;
   TaskThread thread_;
 };

@@ -61,9 +61,18 @@ void FaultySendPendingDownlink(PendingDownlink& packet, DatagramSink& sink) {
     auto& speakers = packet.downlink.emission->mix->speakers;
     if (IsPlanted("names_unheard_player") && speakers.size() < kMaxUncrowdedVoices)
       speakers.push_back({.speaker_id = PlayerId{1}});
-    if (IsPlanted("silences_samples")) std::ranges::fill(packet.samples, 0.0F);
   }
   RealSendPendingDownlink(packet, sink);
+}
+
+LOCALEMIX_WRAP(EncodeMixes, MixEncoder::EncodeMixes);
+
+void FaultyEncodeMixes(const MixEngineConfig& config, std::span<MixEncodeRequest> requests) {
+  static const std::vector<float> silence(2 * kSampleRate * kFrameDuration / 1s);
+  for (MixEncodeRequest& request : requests) {
+    if (IsPlanted("silences_samples")) request.samples = {silence.data(), request.samples.size()};
+  }
+  RealEncodeMixes(config, requests);
 }
 
 LOCALEMIX_WRAP(SealHelloReply, SealHelloReply);

@@ -1,0 +1,224 @@
+#include "mixer/control/admission.h"
+
+#include <algorithm>
+
+#include "lease/lease_timing.h"
+#include "mixer/control/join_redirector.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kHandshakeTimeout = 2s;
+constexpr Duration kRetryInterval = 2s;
+constexpr size_t kMaxAttachmentsPerPlayer = 8;
+constexpr size_t kMaxAttachmentsPerCapacity = 8;
+
+Login GetLogin(const OpenedHello& opened) {
+  return {opened.identity.login_generation, opened.hello.login_started_at};
+}
+
+void AcceptRequest(const AttachmentRecord& record, HelloReply& reply) {
+  reply.attachment_id = record.attachment_id;
+  reply.suite = record.suite;
+  if (record.join_time) reply.eviction_delay = std::max(*record.join_time - reply.stamp, 0us);
+}
+
+}  // namespace
+
+Admission::Admission(const Dependencies& dependencies, uint64_t seed)
+    : cipher_(dependencies.cipher),
+      clock_(dependencies.clock),
+      view_(dependencies.view),
+      ledger_(dependencies.ledger),
+      network_(dependencies.network),
+      follower_(dependencies.follower),
+      attachments_(dependencies.attachments),
+      logins_(dependencies.logins),
+      counters_(dependencies.counters),
+      random_(seed) {}
+
+void Admission::ObserveTicket(const Identity& identity) {
+  kicks_.ObserveToken(clock_.GetUnixTime(), follower_.GetHighestSeenEpoch(), identity);
+}
+
+void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView datagram) {
+  const KeyRing& keys = view_.token_keys;
+  DatagramBuffer plaintext;
+  const auto opened = OpenHello(keys, clock_.GetUnixTime(), datagram, plaintext);
+  if (!opened) return counters_.dropped_client_packets.CountError(opened.error());
+  const Identity& identity = opened->identity;
+  ObserveTicket(identity);
+  if (clock_.GetUnixTime() < identity.expires_at)
+    logins_.ObserveHello(identity.player_id, GetLogin(*opened));
+
+  HelloReply reply{opened->hello.client_time, clock_.now - arrival, clock_.now, view_.self.id,
+                   view_.self.site};
+  if (const std::optional<AttachRequest>& request = opened->hello.attach) {
+    const auto state = VerifyPlayerState(keys, clock_.GetUnixTime(), request->signed_state);
+    if (!state || state->player_id != identity.player_id) {
+      return counters_.dropped_client_packets.CountError(PacketError::kForged);
+    }
+    AttachClient(source, *opened, *state, reply);
+  } else if (view_.state.is_draining) {
+    reply.refusal = DisconnectReason::kUnavailable;
+    reply.referral = PickServingMixer(view_.self.id, follower_.GetMembers(), network_, random_);
+  } else if (IsBacklogged()) {
+    reply.refusal = DisconnectReason::kOverloaded;
+  }
+  reply.winning_start = logins_.FindWinningStart(identity.player_id, GetLogin(*opened));
+  if (reply.attachment_id) reply.clock_id = network_.GetClockId();
+  reply.partition_sites = network_.GetPartitionSites();
+  if (reply.refusal != DisconnectReason::kNone && (!reply.referral || view_.state.is_draining))
+    reply.retry_after = kRetryInterval;
+  const AddressScope scope(view_.self, opened->hello.destination);
+  if (reply.referral)
+    reply.referral = scope.TranslateAddresses(view_.map.GetMembers(), *reply.referral);
+  if (reply.attachment_id && opened->hello.attach->is_joining)
+    logins_.AddEvictionAddresses(scope, datagram.size(), reply);
+  pending_replies_.push_back({source, identity.session_key, opened->connection_id, reply});
+}
+
+void Admission::SendReplies(DatagramSink& sink) {
+  DatagramBuffer datagram;
+  for (auto& [address, session_key, connection_id, reply] : pending_replies_) {
+    reply.hold_time += clock_.now - std::exchange(reply.stamp, clock_.now);
+    sink.Send(address, SealHelloReply(session_key, connection_id, random_(), reply, datagram));
+  }
+  pending_replies_.clear();
+  kicks_.SendReports(clock_.now);
+}
+
+void Admission::AttachClient(const Address& source, const OpenedHello& opened,
+                             const PlayerState& state, HelloReply& reply) {
+  const Identity& identity = opened.identity;
+  const AttachRequest& request = *opened.hello.attach;
+  if (const AttachmentRecord* existing = attachments_.FindRecord(opened.connection_id)) {
+    // Only the first address learns the ID, so a packet under its keys verifies that address.
+    if (existing->identity.session_key == identity.session_key &&
+        existing->hello_source == source) {
+      AcceptRequest(*existing, reply);
+    } else {
+      reply.refusal = DisconnectReason::kUnavailable;
+      counters_.dropped_client_packets.CountError(PacketError::kReplayed);
+    }
+    return;
+  }
+  reply.refusal = CheckRequest(opened);
+  if (reply.refusal != DisconnectReason::kNone) {
+    ++counters_.refused_attachments;
+    reply.retry_after = kRetryInterval;
+    if (reply.refusal == DisconnectReason::kOverloaded && request.is_joining)
+      reply.referral = FindMixerWithRoom(identity.player_id);
+    return;
+  }
+  if (request.is_joining && !request.was_referred) reply.referral = FindReferral(state);
+  if (reply.referral) {
+    reply.map = view_.CiteMap(clock_.now);
+    reply.refusal = DisconnectReason::kOverloaded;
+    return;
+  }
+
+  const AttachmentId attachment_id{view_.DrawSecret(random_)};
+  AttachmentRecord record{
+      .connection_id = opened.connection_id,
+      .attachment_id = attachment_id,
+      .suite = NegotiateSuite(request.preferred_suite, cipher_.GetPreferredSuite()),
+      .hello_source = source,
+      .hello_arrival = reply.stamp - reply.hold_time,
+      .identity = identity,
+      .login = GetLogin(opened),
+      .is_muted = view_.map.GetSanction(identity.player_id).is_muted,
+      .region = LocateRegion(state.instance, state.position)};
+  // Each of a join's candidates announces it, so that any can emit without a further delay.
+  if (request.is_joining) logins_.AnnounceJoin(record, request.is_announced);
+
+  const SecureChannel channel(cipher_, Endpoint::kMixer, identity.session_key, opened.connection_id,
+                              attachment_id, record.suite);
+  auto attachment = std::make_unique<Attachment>(Attachment{
+      .connection_id = opened.connection_id,
+      .attachment_id = attachment_id,
+      .link = ClientLink(channel, source, {view_.self, opened.hello.destination}),
+      .identity = identity,
+      .login = record.login,
+      .ticket_key_id = opened.key_id,
+      .is_joining = request.is_joining,
+      .awaits_admission = request.is_joining,
+      .expiry_time = clock_.now + kHandshakeTimeout,
+      .hello_arrival = record.hello_arrival,
+      .hello_stamp = reply.client_time,
+      .is_muted = record.is_muted,
+  });
+  attachment->emission.earliest_time = record.join_time.value_or(kDistantFuture);
+  attachment->SetState(clock_.now, clock_.GetUnixTime(), state);
+  if (request.is_joining) logins_.RequestEvictionProbes(*attachment);
+  attachments_.PostAttachment(attachments_.InsertRecord(record), std::move(attachment));
+  AcceptRequest(record, reply);
+}
+
+void Admission::ApplySanctions() {
+  kicks_.ApplyNewKicks();
+  for (AttachmentRecord* record : attachments_.GetRecords()) {
+    const bool is_muted = view_.map.GetSanction(record->identity.player_id).is_muted;
+    if (std::exchange(record->is_muted, is_muted) != is_muted)
+      attachments_.SendCommand(*record, MuteChange{is_muted});
+    const DisconnectReason reason = CheckSanction(record->identity);
+    if (reason != DisconnectReason::kNone && !std::exchange(record->is_dismissed, true))
+      attachments_.SendCommand(*record, Dismissal{reason});
+  }
+}
+
+std::optional<Address> Admission::FindReferral(const PlayerState& state) const {
+  if (!view_.IsBusy() || !view_.is_map_citable || !follower_.IsCitable()) return std::nullopt;
+  const SiteId site = view_.self.site;
+  const NodeId id =
+      view_.map.FindSiteMixer({state.player_id, state.instance, state.position}, site);
+  const MixerEndpoint* owner = view_.roster.FindMixer(site, id);
+  if (owner == nullptr || id == view_.self.id || !view_.peer_capacities.AcceptsJoins(id))
+    return std::nullopt;
+  return owner->address;
+}
+
+std::optional<Address> Admission::FindMixerWithRoom(PlayerId player_id) const {
+  const SiteDelays& delays = view_.site_delays;
+  const auto compute_rank = [&](const MixerEndpoint& mixer) {
+    return std::pair(delays.GetDelay(mixer.site),
+                     HashInteger(HashInteger(ToInteger(player_id)) + ToInteger(mixer.id)));
+  };
+  const MixerEndpoint* best = nullptr;
+  for (size_t index = 0; index < kMaxSites; ++index) {
+    for (const MixerEndpoint& mixer : view_.roster.GetMixers(static_cast<SiteId>(index))) {
+      if (mixer.id == view_.self.id || !view_.peer_capacities.AcceptsJoins(mixer.id)) continue;
+      if (best == nullptr || compute_rank(mixer) < compute_rank(*best)) best = &mixer;
+    }
+  }
+  return best != nullptr ? std::optional(best->address) : std::nullopt;
+}
+
+DisconnectReason Admission::CheckSanction(const Identity& identity) const {
+  const Sanction sanction = view_.map.GetSanction(identity.player_id);
+  if (sanction.is_banned) return DisconnectReason::kBanned;
+  return kicks_.IsKicked(identity) ? DisconnectReason::kKicked : DisconnectReason::kNone;
+}
+
+DisconnectReason Admission::CheckRequest(const OpenedHello& opened) const {
+  const Identity& identity = opened.identity;
+  if (const DisconnectReason reason = CheckSanction(identity); reason != DisconnectReason::kNone)
+    return reason;
+  if (clock_.GetUnixTime() >= identity.expires_at) return DisconnectReason::kTokenExpired;
+  if (logins_.IsSuperseded(identity.player_id, GetLogin(opened))) {
+    return DisconnectReason::kEvicted;
+  }
+  if (view_.state.is_draining) return DisconnectReason::kUnavailable;
+  if (IsBacklogged()) return DisconnectReason::kOverloaded;
+
+  // Otherwise only joins are refused for load: a player who is failing over has nowhere else to go.
+  const size_t capacity = view_.self.capacity;
+  if ((opened.hello.attach->is_joining && ledger_.CountFreeForJoins() == 0) ||
+      attachments_.GetRecords().size() >= kMaxAttachmentsPerCapacity * capacity ||
+      attachments_.FindPlayerRecords(identity.player_id).size() >= kMaxAttachmentsPerPlayer) {
+    return DisconnectReason::kOverloaded;
+  }
+  return DisconnectReason::kNone;
+}
+
+}  // namespace localemix

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "mixer/control/kick_tracker.h"
+#include "mixer/control/login_registry.h"
+
+namespace localemix {
+
+// Decides who may be attached: answers probes and requests, and applies sanctions.
+class Admission {
+ public:
+  struct Dependencies {
+    const Cipher& cipher;
+    const MixerClock& clock;
+    const MixerView& view;
+    const ReservationLedger& ledger;
+    PeerNetwork& network;
+    const MapFollower& follower;
+    AttachmentRegistry& attachments;
+    LoginRegistry& logins;
+    MixerCounters& counters;
+  };
+
+  Admission(const Dependencies& dependencies, uint64_t seed);
+
+  void ReceiveHello(TimePoint arrival, const Address& source, ByteView datagram);
+  // Replies wait until the control knows the time at which they leave.
+  void SendReplies(DatagramSink& sink);
+  // Call for every authentic ticket that arrives or is renewed.
+  void ObserveTicket(const Identity& identity);
+  // Applies the map's sanctions to every attachment.
+  void ApplySanctions();
+
+ private:
+  struct PendingReply {
+    Address address;
+    Key session_key;
+    ConnectionId connection_id;
+    HelloReply reply;
+  };
+
+  void AttachClient(const Address& source, const OpenedHello& opened, const PlayerState& state,
+                    HelloReply& reply);
+  bool IsBacklogged() const { return view_.state.backlog > 0us; }
+  // While this mixer is busy: the other mixer of its site that has the voices near the player.
+  std::optional<Address> FindReferral(const PlayerState& state) const;
+  // A mixer that accepts joins, in the nearest site that has one.
+  std::optional<Address> FindMixerWithRoom(PlayerId player_id) const;
+  DisconnectReason CheckSanction(const Identity& identity) const;
+  DisconnectReason CheckRequest(const OpenedHello& opened) const;
+
+  const Cipher& cipher_;
+  const MixerClock& clock_;
+  const MixerView& view_;
+  const ReservationLedger& ledger_;
+  PeerNetwork& network_;
+  const MapFollower& follower_;
+  AttachmentRegistry& attachments_;
+  LoginRegistry& logins_;
+  MixerCounters& counters_;
+  Random random_;
+  KickTracker kicks_{follower_.GetMap(), network_};
+  std::vector<PendingReply> pending_replies_;
+};
+
+}  // namespace localemix

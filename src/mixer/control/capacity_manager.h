@@ -1,0 +1,40 @@
+#pragma once
+
+#include "mixer/control/capacity_estimator.h"
+#include "mixer/control/fitness_monitor.h"
+#include "mixer/core_exchange.h"
+#include "mixer/work_counter.h"
+
+namespace localemix {
+
+// Derives a mixer's capacity from the loads of its cores, and sets the ReservationLedger's limits.
+class CapacityManager {
+ public:
+  CapacityManager(uint32_t calibrated_capacity, CoreExchange& exchange, PeerNetwork& network)
+      : exchange_(exchange),
+        calibrated_capacity_(calibrated_capacity),
+        loads_(exchange.GetCoreCount()),
+        peers_(network) {}
+
+  void SetCalibratedCapacity(uint32_t capacity) { calibrated_capacity_ = capacity; }
+  void SetCoreLoad(CoreIndex core, const CoreLoad& load) { loads_[core] = load; }
+  // Combines the last loads, and returns MixerState::utilization. Call about every 100 ms.
+  double AddSample(TimePoint now, const MixerWork& control_work);
+  std::vector<double> ListUtilizations() const;
+
+  // Sets the fields of `view` that concern capacity, and advertises the free part. `is_refusing`
+  // tells whether a core refuses far speakers. Call about every 100 ms.
+  void UpdateView(std::span<const Member> members, bool is_refusing, MixerView& view);
+
+ private:
+  CoreExchange& exchange_;
+  uint32_t calibrated_capacity_;
+  std::vector<CoreLoad> loads_;  // By core.
+  WorkSampler control_sampler_;
+  CapacityEstimator estimator_;
+  FitnessMonitor fitness_;
+  PeerCapacities peers_;
+  double median_cost_scale_ = 1;  // Of the peers.
+};
+
+}  // namespace localemix

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "mixer/core_messages.h"
+#include "mixer/region.h"
+
+namespace localemix {
+
+// What the control knows of an attachment.
+struct AttachmentRecord {
+  PlayerIndex index = 0;
+  ConnectionId connection_id{};
+  AttachmentId attachment_id{};
+  CipherSuite suite{};
+  Address hello_source;
+  TimePoint hello_arrival{};
+  Identity identity;
+  Login login;
+  std::optional<TimePoint> join_time;  // The earliest emission to a join.
+  bool is_dismissed = false;           // For a final reason.
+  bool is_muted = false;
+
+  AttachmentRole role = AttachmentRole::kIngress;
+  Region region;
+  uint32_t subscription_number = 0;
+
+  CoreIndex core = 0;
+  std::optional<CoreIndex> target_core;  // During a migration.
+  CellBox selected_cells;                // As in SubscriptionState.
+  uint64_t command_count = 0;
+};
+
+struct Migration {
+  ConnectionId connection_id{};
+  MigrationOrder order;
+};
+
+// Decides which core serves each attachment. Any decision is safe.
+class CorePolicy {
+ public:
+  virtual ~CorePolicy() = default;
+
+  // `record` is new, and has no core yet.
+  virtual CoreIndex SelectCore(const AttachmentRecord& record) = 0;
+  // Called about every 100 ms, with the last utilization of each core.
+  virtual std::vector<Migration> PlanMigrations(TimePoint now,
+                                                std::span<AttachmentRecord* const> records,
+                                                std::span<const double> utilizations) = 0;
+};
+
+}  // namespace localemix

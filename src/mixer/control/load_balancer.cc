@@ -1,0 +1,167 @@
+#include "mixer/control/load_balancer.h"
+
+#include "mixing/slot_budget.h"
+
+namespace localemix {
+namespace {
+
+bool IsListener(const AttachmentRecord& record) { return record.role == AttachmentRole::kListener; }
+CoreIndex GetNextCore(const AttachmentRecord& record) {
+  return record.target_core.value_or(record.core);
+}
+
+// Orders regions in squares of 8 x 8, so that a range of them has a short border.
+auto GetSpatialKey(const AttachmentRecord* record) {
+  const Region& region = record->region;
+  return std::tuple(region.instance, region.y >> 3, region.x >> 3, region.y, region.x,
+                    record->index);
+}
+
+}  // namespace
+
+double LoadBalancer::Core::GetUtilization() const {
+  // A stall of the host inflates one or two samples.
+  const double lowest = std::ranges::min(utilizations);
+  // The utilization stops at 1, so it does not show the size of a shortage.
+  return lowest >= kSaturatedUtilization ? 1.5 * lowest : lowest;
+}
+
+CoreIndex LoadBalancer::SelectCore(const AttachmentRecord& record) {
+  if (cores_.size() == 1) return 0;
+  RegionState& region = regions_[record.region];
+  if (region.vote_margin == 0 || region.core >= used_count_ ||
+      cores_[region.core].load > GetLoadLimit()) {
+    AddNeededCores();
+    region.core = FindLeastLoadedCore();
+    region.vote_margin = 1;
+  }
+  const bool is_listener = record.join_time.has_value();
+  const double load =
+      GetBaseLoad(is_listener) + (is_listener ? config_.pair_load * ++region.neighbor_count : 0);
+  cores_[region.core].load += load;
+  total_load_ += load;
+  return region.core;
+}
+
+std::vector<Migration> LoadBalancer::PlanMigrations(TimePoint now,
+                                                    std::span<AttachmentRecord* const> records,
+                                                    std::span<const double> utilizations) {
+  for (size_t index = 0; index < cores_.size(); ++index) {
+    auto& samples = cores_[index].utilizations;
+    samples[sample_count_ % samples.size()] = utilizations[index];
+  }
+  ++sample_count_;
+  std::vector<Migration> migrations;
+  if (cores_.size() == 1 || now < round_time_) return migrations;
+
+  CountLoads(records);
+  AddNeededCores();
+  if (total_load_ >= config_.min_load * static_cast<double>(used_count_ - 1)) busy_time_ = now;
+  if (now >= busy_time_ + config_.consolidation_delay) --used_count_;
+  for (size_t index = 0; index < cores_.size(); ++index) {
+    if (index < used_count_ ? cores_[index].load > GetLoadLimit() : cores_[index].base_load > 0)
+      ShedLoad(now, index, records, migrations);
+  }
+  round_time_ = now + config_.round_interval / (migrations.empty() ? 4 : 1);
+  if (migrations.empty() && used_count_ > 1) RegroupNeighbors(now, records, migrations);
+  return migrations;
+}
+
+double LoadBalancer::EstimateLoad(const AttachmentRecord& record) const {
+  const double base_load = GetBaseLoad(IsListener(record)) * cores_[record.core].scale;
+  return base_load +
+         (IsListener(record) ? config_.pair_load * regions_.at(record.region).neighbor_count : 0);
+}
+
+CoreIndex LoadBalancer::FindLeastLoadedCore() const {
+  const std::span cores = std::span(cores_).first(used_count_);
+  return std::ranges::min_element(cores, {}, &Core::load) - cores.begin();
+}
+
+void LoadBalancer::CountLoads(std::span<AttachmentRecord* const> records) {
+  regions_.clear();
+  regions_.reserve(records.size());
+  for (Core& core : cores_) core.base_load = 0;
+  for (const AttachmentRecord* record : records) {
+    cores_[record->core].base_load += GetBaseLoad(IsListener(*record));
+    RegionState& region = regions_[record->region];
+    ++region.player_count;
+    if (!IsListener(*record)) continue;
+    if (region.vote_margin == 0) region.core = GetNextCore(*record);
+    region.vote_margin += region.core == GetNextCore(*record) ? 1 : -1;
+  }
+  for (auto& [region, state] : regions_) {
+    for (int32_t y = region.y - 1; y <= region.y + 1; ++y) {
+      for (int32_t x = region.x - 1; x <= region.x + 1; ++x) {
+        const auto adjacent = regions_.find(Region{region.instance, x, y});
+        if (adjacent != regions_.end()) state.neighbor_count += adjacent->second.player_count;
+      }
+    }
+  }
+  total_load_ = 0;
+  for (Core& core : cores_) {
+    const double utilization = core.GetUtilization();
+    // The cost of its wake-ups does not move with the attachments.
+    core.load = core.base_load > 0 ? std::min(utilization, config_.tolerance) : utilization;
+    core.scale = core.base_load > 0 ? std::max((utilization - core.load) / core.base_load, 1.0) : 1;
+    total_load_ += core.load;
+  }
+  for (const AttachmentRecord* record : records) {
+    const double load = EstimateLoad(*record);
+    cores_[GetNextCore(*record)].load += load;
+    total_load_ += load;
+  }
+}
+
+void LoadBalancer::AddNeededCores() {
+  while (used_count_ < cores_.size() && GetMeanLoad() > config_.max_load) ++used_count_;
+}
+
+void LoadBalancer::MoveAttachment(const AttachmentRecord& record, const MigrationOrder& order,
+                                  std::vector<Migration>& migrations) {
+  const double load = EstimateLoad(record);
+  cores_[record.core].load -= load;
+  cores_[order.target].load += load;
+  migrations.push_back({record.connection_id, order});
+}
+
+void LoadBalancer::ShedLoad(TimePoint now, CoreIndex source,
+                            std::span<AttachmentRecord* const> records,
+                            std::vector<Migration>& migrations) {
+  std::vector<const AttachmentRecord*> candidates;
+  for (const AttachmentRecord* record : records) {
+    if (record->core == source && !record->target_core) candidates.push_back(record);
+  }
+  std::ranges::sort(candidates, {}, GetSpatialKey);
+  const double mean = GetMeanLoad();
+  CoreIndex target = FindLeastLoadedCore();
+  std::optional<Region> previous_region;
+  for (const AttachmentRecord* record : candidates) {
+    const bool splits_region = std::exchange(previous_region, record->region) == record->region;
+    const double slack = splits_region ? config_.tolerance / 2 : 0;
+    if (cores_[target].load >= mean + slack) target = FindLeastLoadedCore();
+    const double source_load = cores_[source].load;
+    if (source < used_count_ &&
+        (source_load <= mean - slack ||
+         source_load + 2 * slack <= cores_[target].load + EstimateLoad(*record)))
+      return;
+    MoveAttachment(*record,
+                   {target, source < used_count_ ? now : now + config_.consolidation_delay},
+                   migrations);
+  }
+}
+
+// Players move, so without this each core would come to buffer every speaker.
+void LoadBalancer::RegroupNeighbors(TimePoint now, std::span<AttachmentRecord* const> records,
+                                    std::vector<Migration>& migrations) {
+  for (const AttachmentRecord* record : records) {
+    if (record->role == AttachmentRole::kIngress || record->target_core) continue;
+    const RegionState& region = regions_.at(record->region);
+    if (region.vote_margin > 0 && region.core != record->core && region.core < used_count_ &&
+        region.player_count * EstimateLoad(*record) < config_.tolerance &&
+        cores_[region.core].load < GetLoadLimit() - config_.tolerance)
+      MoveAttachment(*record, {region.core, now + config_.consolidation_delay}, migrations);
+  }
+}
+
+}  // namespace localemix

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "mixer/control/core_policy.h"
+
+namespace localemix {
+
+// Loads are shares of one core.
+struct LoadBalancerConfig {
+  // One more core is used above this mean load. Short mixes end at a utilization of 0.85.
+  double max_load = 0.75;
+  // One fewer is used if the mean would stay below this for `consolidation_delay`.
+  double min_load = 0.5;
+  Duration consolidation_delay = 10s;
+  double tolerance = 0.05;  // A smaller excess is not worth a migration, or the split of a region.
+  // A migration and the measurement of its effect fit in this time.
+  Duration round_interval = 1s;
+  // What silent players may cost at any moment: a listener's mix, and a neighbour's voice in it.
+  double listener_load = 5e-4;
+  double pair_load = 1e-6;
+  double standby_load = 5e-5;
+};
+
+// Uses as few cores as the load needs, because batches and wake-ups cost the same however little
+// they hold. Keeps neighbours on one core, so that few cores buffer each speaker, and spreads a
+// crowd by what it would cost if everybody spoke.
+class LoadBalancer : public CorePolicy {
+ public:
+  explicit LoadBalancer(size_t core_count, const LoadBalancerConfig& config = {})
+      : config_(config), cores_(core_count) {}
+
+  CoreIndex SelectCore(const AttachmentRecord& record) override;
+  std::vector<Migration> PlanMigrations(TimePoint now, std::span<AttachmentRecord* const> records,
+                                        std::span<const double> utilizations) override;
+
+ private:
+  struct Core {
+    std::array<double, 3> utilizations{};  // The last samples.
+    double load = 0;
+    double base_load = 0;  // The sum of GetBaseLoad over its attachments.
+    double scale = 1;  // Its measured load for each unit of `base_load`, or 1 if that is higher.
+
+    double GetUtilization() const;
+  };
+  struct RegionState {
+    uint32_t player_count = 0;
+    uint32_t neighbor_count = 0;  // The players in it and in the 8 adjacent regions.
+    CoreIndex core = 0;           // That of most listeners, if one has a majority.
+    uint32_t vote_margin = 0;     // Of `core`, in the Boyer-Moore majority vote.
+  };
+
+  double GetBaseLoad(bool is_listener) const {
+    return is_listener ? config_.listener_load : config_.standby_load;
+  }
+  double EstimateLoad(const AttachmentRecord& record) const;
+  double GetMeanLoad() const { return total_load_ / static_cast<double>(used_count_); }
+  double GetLoadLimit() const {
+    return std::max(config_.max_load, GetMeanLoad() + config_.tolerance);
+  }
+  CoreIndex FindLeastLoadedCore() const;
+  void CountLoads(std::span<AttachmentRecord* const> records);
+  void AddNeededCores();
+  void MoveAttachment(const AttachmentRecord& record, const MigrationOrder& order,
+                      std::vector<Migration>& migrations);
+  void ShedLoad(TimePoint now, CoreIndex source, std::span<AttachmentRecord* const> records,
+                std::vector<Migration>& migrations);
+  void RegroupNeighbors(TimePoint now, std::span<AttachmentRecord* const> records,
+                        std::vector<Migration>& migrations);
+
+  LoadBalancerConfig config_;
+  std::vector<Core> cores_;
+  size_t used_count_ = 1;  // Attachments go to this prefix of `cores_`.
+  double total_load_ = 0;
+  absl::flat_hash_map<Region, RegionState> regions_;
+  size_t sample_count_ = 0;
+  TimePoint round_time_ = kDistantPast;  // Of the next round.
+  TimePoint busy_time_ = kDistantPast;   // When fewer cores last did not suffice.
+};
+
+}  // namespace localemix

@@ -1,0 +1,59 @@
+#include "mixer/control/load_reporter.h"
+
+namespace localemix {
+namespace {
+
+constexpr size_t kBatchHeaderSize = 3;
+
+}  // namespace
+
+LoadReporter::LoadReporter(PeerNetwork& network, const MapFollower& follower,
+                           AttachmentRegistry& attachments)
+    : network_(network), follower_(follower) {
+  network.SetHandler(PeerChannel::kReport, [&attachments](TimePoint, NodeId, ByteView message) {
+    StandbyHints hints;
+    if (!Deserialize(message, hints)) return;
+    for (const StandbyHint& hint : hints) {
+      for (AttachmentRecord* record : attachments.FindPlayerRecords(hint.player_id))
+        attachments.SendCommand(*record, StandbyHintChange{hint.site});
+    }
+  });
+}
+
+void LoadReporter::ReportListener(const ListenerReport& report) {
+  const size_t size = GetSerializedSize(report);
+  if (kBatchHeaderSize + batch_size_ + size > kMaxPeerMessageSize) FlushListeners();
+  std::get<ListenerReports>(batch_).listeners.push_back(report);
+  batch_size_ += size;
+}
+
+void LoadReporter::SendReports(const MixerView& view, const MixerCounters& totals) {
+  const MixerState& status = view.state;
+  SendReport(MixerReport{.epoch = status.epoch,
+                         .listener_count = static_cast<uint32_t>(totals.listener_count),
+                         .standby_count = static_cast<uint32_t>(totals.standby_count),
+                         .utilization = status.utilization,
+                         .is_overloaded = status.is_overloaded,
+                         .is_draining = status.is_draining,
+                         .is_isolated = status.is_isolated,
+                         .is_unfit = status.is_unfit,
+                         .failover_count = totals.failovers,
+                         .handover_count = totals.handovers,
+                         .site_delays = view.site_delays,
+                         .measured_capacity = status.measured_capacity});
+  FlushListeners();
+}
+
+void LoadReporter::FlushListeners() {
+  if (std::exchange(batch_size_, 0) == 0) return;
+  SendReport(batch_);
+  std::get<ListenerReports>(batch_).listeners.clear();
+}
+
+void LoadReporter::SendReport(const Report& report) {
+  DatagramBuffer buffer;
+  network_.SendMessage(follower_.GetLeader(), PeerChannel::kReport,
+                       SerializeTo(report, buffer).value());
+}
+
+}  // namespace localemix

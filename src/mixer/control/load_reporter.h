@@ -1,0 +1,27 @@
+#pragma once
+
+#include "map/map_follower.h"
+#include "mixer/control/attachment_registry.h"
+
+namespace localemix {
+
+// Tells the leading controller about this mixer and its listeners, and takes its standby hints.
+class LoadReporter {
+ public:
+  LoadReporter(PeerNetwork& network, const MapFollower& follower, AttachmentRegistry& attachments);
+
+  void ReportListener(const ListenerReport& report);
+  // Sends the mixer's own report and the queued ones.
+  void SendReports(const MixerView& view, const MixerCounters& totals);
+
+ private:
+  void FlushListeners();
+  void SendReport(const Report& report);
+
+  PeerNetwork& network_;
+  const MapFollower& follower_;
+  Report batch_ = ListenerReports{};
+  size_t batch_size_ = 0;  // Encoded bytes.
+};
+
+}  // namespace localemix

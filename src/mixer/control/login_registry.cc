@@ -1,0 +1,208 @@
+#include "mixer/control/login_registry.h"
+
+#include <algorithm>
+
+#include "lease/lease_timing.h"
+
+namespace localemix {
+namespace {
+
+constexpr size_t kMaxEvictionRequests = 64;
+constexpr Duration kJoinBatchInterval = 10ms;
+// A login that changes its mixer has been announced before.
+constexpr Duration kBatchInterval = 2s;
+constexpr Duration kRotationInterval = 60s;
+// Also covers a site whose delay this mixer has not measured yet.
+constexpr Duration kMinTransitTime = 140ms;
+// Beyond a round trip and the pacing, until a reliable message is sent again, with some slack.
+constexpr Duration kRetransmissionAllowance = 90ms;
+
+}  // namespace
+
+LoginRegistry::LoginRegistry(const MixerClock& clock, const MixerView& view, PeerNetwork& network,
+                             const MapFollower& follower, EventOutbox& events,
+                             AttachmentRegistry& attachments, MixerCounters& counters)
+    : clock_(clock),
+      view_(view),
+      network_(network),
+      events_(events),
+      attachments_(attachments),
+      counters_(counters),
+      tracker_(network, follower) {
+  network.SetHandler(PeerChannel::kLogin, [this](TimePoint, NodeId sender, ByteView message) {
+    ReceiveAnnouncements(sender, message);
+  });
+}
+
+void LoginRegistry::EvictOlderLogins(PlayerId player_id, const Login& login) {
+  for (AttachmentRecord* record : attachments_.FindPlayerRecords(player_id)) {
+    if (record->login >= login || std::exchange(record->is_dismissed, true)) continue;
+    ++counters_.evictions;
+    attachments_.SendCommand(
+        *record, Dismissal{DisconnectReason::kEvicted, FindWinningStart(player_id, record->login)});
+  }
+}
+
+bool LoginRegistry::ObserveLogin(PlayerId player_id, const Login& login, Duration age) {
+  KnownLogin newest = FindNewestLogin(player_id);
+  if (login < newest.login) return false;
+  const bool is_new = newest.login < login;
+  if (is_new) newest = {login};
+  recent_logins_[player_id] = {login, std::min(newest.first_time, clock_.now - age)};
+  if (!is_new) return false;
+  EvictOlderLogins(player_id, login);
+  events_.BroadcastEvent(NewLogin{player_id, ComputeStreamId(login)});
+  return true;
+}
+
+void LoginRegistry::ObserveHello(PlayerId player_id, const Login& login) {
+  if (ObserveLogin(player_id, login, 0us)) unsent_to_site_.push_back({player_id, login});
+}
+
+Duration LoginRegistry::ComputeEvictionDelay(bool is_announced) const {
+  CompactDelay longest = 0;
+  for (const CompactDelay delay : view_.site_delays.delays) {
+    if (delay < kUnreachable) longest = std::max(longest, delay);
+  }
+  const Duration transit =
+      std::max(FromCompactDelay(longest), kMinTransitTime) + network_.GetMaxPacingDelay() / 2;
+  const Duration retransmission = is_announced ? 0us : 2 * transit + kRetransmissionAllowance;
+  return std::min(kJoinBatchInterval + transit + retransmission, kMaxEvictionDelay);
+}
+
+void LoginRegistry::AnnounceJoin(AttachmentRecord& record, bool is_announced) {
+  AnnounceLogin(record);
+  const TimePoint earliest_time = clock_.now + ComputeEvictionDelay(is_announced);
+  unsent_joins_.push_back({record.connection_id, earliest_time});
+  record.join_time = std::max(earliest_time, clock_.now - unsent_.back().age + kMaxEvictionDelay);
+  send_time_ = std::min(send_time_, clock_.now + kJoinBatchInterval);
+}
+
+void LoginRegistry::AnnounceLogin(const AttachmentRecord& record) {
+  unsent_.push_back(MakeAnnouncement(record.identity.player_id));
+  send_time_ = std::min(send_time_, clock_.now + kBatchInterval);
+}
+
+void LoginRegistry::AnnounceHolderChange(const AttachmentRecord& record,
+                                         const HolderChange& change) {
+  const Member* holder = view_.map.FindMember(change.previous_holder);
+  if (holder == nullptr || holder->role != MemberRole::kMixer || holder->id == view_.self.id)
+    return;
+  SendAnnouncements(holder->id, {{record.identity.player_id, record.login, 0us, change.stamp}});
+}
+
+void LoginRegistry::RecordHolderChange(PlayerId player_id, const Login& login, TimePoint stamp) {
+  for (AttachmentRecord* record : attachments_.FindPlayerRecords(player_id)) {
+    if (record->login == login) attachments_.SendCommand(*record, HolderChangeNotice{stamp});
+  }
+}
+
+std::vector<Address> LoginRegistry::ListUnreachableMixers(const AddressScope& scope) const {
+  std::vector<Address> addresses;
+  for (const Member& member : view_.map.GetMembers()) {
+    if (member.role == MemberRole::kMixer && !network_.IsReachable(member.id) &&
+        addresses.size() < kMaxEvictionRequests)
+      addresses.push_back(scope.SelectAddress(member));
+  }
+  return addresses;
+}
+
+void LoginRegistry::RequestEvictionProbes(Attachment& attachment) const {
+  for (const Address& address : ListUnreachableMixers(attachment.link.GetScope()))
+    attachment.link.QueueMessage(EvictionRequest{address});
+}
+
+void LoginRegistry::AddEvictionAddresses(const AddressScope& scope, size_t hello_size,
+                                         HelloReply& reply) const {
+  const std::vector<Address> addresses = ListUnreachableMixers(scope);
+  reply.has_eviction_requests =
+      !addresses.empty() &&
+      (addresses.size() > kMaxEvictionAddresses ||
+       kMaxHelloReplyOverhead + GetSerializedSize(reply) + GetSerializedSize(addresses) >=
+           hello_size);
+  if (!reply.has_eviction_requests)
+    reply.eviction_addresses.assign(addresses.begin(), addresses.end());
+}
+
+void LoginRegistry::SendAllLogins(NodeId peer) {
+  std::vector<Announcement> announcements;
+  for (const AttachmentRecord* record : attachments_.GetRecords()) {
+    if (record->role == AttachmentRole::kListener)
+      announcements.push_back(MakeAnnouncement(record->identity.player_id));
+  }
+  SendAnnouncements(peer, announcements);
+}
+
+TimePoint LoginRegistry::Poll() {
+  if (clock_.now >= rotation_time_) {
+    rotation_time_ = clock_.now + kRotationInterval;
+    older_logins_ = std::exchange(recent_logins_, {});
+  }
+  if (!unsent_to_site_.empty()) {
+    for (const Member& member : view_.map.GetMembers()) {
+      if (member.role == MemberRole::kMixer && member.site == view_.self.site)
+        SendAnnouncements(member.id, unsent_to_site_);
+    }
+    unsent_to_site_.clear();
+  }
+  if (clock_.now >= send_time_) {
+    for (const Member& member : view_.map.GetMembers()) {
+      if (member.role == MemberRole::kMixer) SendAnnouncements(member.id, unsent_);
+    }
+    unsent_.clear();
+    send_time_ = kDistantFuture;
+    tracker_.TrackJoins(clock_.now, std::exchange(unsent_joins_, {}));
+  }
+  for (const auto& [id, earliest_time] : tracker_.TakeAcknowledgedJoins(clock_.now)) {
+    AttachmentRecord* record = attachments_.FindRecord(id);
+    if (record == nullptr || !record->join_time) continue;
+    // A mixer acknowledges once the eviction is in the mailbox of the older login's core.
+    record->join_time = std::min(
+        *record->join_time, std::max(earliest_time, clock_.now + AddMaxDrift(kMaxEmissionDelay)));
+    attachments_.SendCommand(*record, EvictionResult{*record->join_time});
+  }
+  return send_time_;
+}
+
+LoginRegistry::KnownLogin LoginRegistry::FindNewestLogin(PlayerId player_id) const {
+  KnownLogin newest;
+  for (const auto* logins : {&recent_logins_, &older_logins_}) {
+    const auto entry = logins->find(player_id);
+    if (entry != logins->end() && entry->second.login > newest.login) newest = entry->second;
+  }
+  for (const AttachmentRecord* record : attachments_.FindPlayerRecords(player_id)) {
+    if (record->login > newest.login) newest = {record->login, record->hello_arrival};
+  }
+  return newest;
+}
+
+LoginRegistry::Announcement LoginRegistry::MakeAnnouncement(PlayerId player_id) const {
+  const KnownLogin newest = FindNewestLogin(player_id);
+  return {player_id, newest.login, std::max(clock_.now - newest.first_time, 0us)};
+}
+
+std::optional<WinningStart> LoginRegistry::FindWinningStart(PlayerId player_id,
+                                                            const Login& login) const {
+  const Announcement newest = MakeAnnouncement(player_id);
+  if (newest.login <= login || newest.login.generation != login.generation) return std::nullopt;
+  return WinningStart{newest.login.started_at, newest.age};
+}
+
+void LoginRegistry::ReceiveAnnouncements(NodeId sender, ByteView message) {
+  std::vector<Announcement> announcements;
+  if (!Deserialize(message, announcements)) return;
+  std::vector<Announcement> corrections;
+  for (const auto& [player_id, login, age, holder_change_stamp] : announcements) {
+    ObserveLogin(player_id, login, age);
+    if (holder_change_stamp) RecordHolderChange(player_id, login, *holder_change_stamp);
+    if (IsSuperseded(player_id, login)) corrections.push_back(MakeAnnouncement(player_id));
+  }
+  SendAnnouncements(sender, corrections);
+}
+
+void LoginRegistry::SendAnnouncements(NodeId peer, const std::vector<Announcement>& announcements) {
+  if (announcements.empty()) return;
+  network_.SendReliableMessage(peer, PeerChannel::kLogin, Serialize(announcements));
+}
+
+}  // namespace localemix

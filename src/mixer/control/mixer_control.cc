@@ -1,0 +1,342 @@
+#include "mixer/control/mixer_control.h"
+
+#include "protocol/version_mismatch.h"
+
+namespace localemix {
+namespace {
+
+// Below this, moving a gateway's or relay's work to other busy mixers does more harm than good.
+constexpr Duration kMaxForwardingBacklog = 300ms;
+
+// Cores read their sockets twice in a slot. Sending as often lets their frames share packets.
+TimePoint GetNextOutputTime(TimePoint now) {
+  const TimePoint middle = GetSlotTime(FloorToSlot(now)) + kSlotDuration / 2;
+  return now < middle ? middle : middle + kSlotDuration / 2;
+}
+
+}  // namespace
+
+MixerControl::MixerControl(const MixerConfig& config, CoreExchange& exchange, DatagramSink& sink,
+                           EpochStore& epoch_store, std::unique_ptr<CorePolicy> policy)
+    : node_id_(config.node_id),
+      exchange_(exchange),
+      clock_{config.clock_origin},
+      view_{.token_keys = config.token_keys, .peer_keys = config.peer_keys},
+      random_(config.seed),
+      network_({config.node_id, config.peer_keys, config.clock_origin, random_(), config.cipher},
+               sink),
+      follower_(config.controllers, network_, epoch_store, random_(), *config.map_task_runner),
+      events_(exchange),
+      attachments_(clock_, view_, exchange, events_, std::move(policy)),
+      voice_(node_id_, clock_, view_, exchange, network_, events_, attachments_),
+      logins_(clock_, view_, network_, follower_, events_, attachments_, counters_),
+      admission_({*config.cipher, clock_, view_, exchange.GetLedger(), network_, follower_,
+                  attachments_, logins_, counters_},
+                 random_()),
+      capacity_(config.calibrated_capacity, exchange, network_),
+      reporter_(network_, follower_, attachments_),
+      drain_(clock_, network_, follower_, voice_.GetRouter()),
+      redirector_(clock_, view_, network_, random_()),
+      cores_(exchange.GetCoreCount()) {
+  view_.self.id = node_id_;
+  network_.SetHandler(PeerChannel::kLease, [this](TimePoint, NodeId, ByteView bytes) {
+    LeaseMessage message;
+    if (!Deserialize(bytes, message)) return;
+    std::visit(
+        [this](const auto& body) { attachments_.SendCommand(body.successor.connection_id, body); },
+        message);
+  });
+}
+
+void MixerControl::PrepareDatagram(ReceivedDatagram& datagram) const {
+  if (PeekPacketType(datagram.data) == PacketType::kPeer) network_.PrepareDatagram(datagram);
+}
+
+void MixerControl::ProcessInput(TimePoint now, ControlPort& port) {
+  if (!TryLock()) return;
+  ConsumeRequests(now, port);
+  Unlock(port);
+}
+
+TimePoint MixerControl::SendOutput(TimePoint now, ControlPort& port) {
+  if (!TryLock()) return GetNextOutputTime(now);
+  const TimePoint log_time = FindLogTime();
+  ConsumeRequests(now, port);
+  if (exchange_.HasOneActiveCore() ||
+      (clock_.now >= output_time_ && (has_output_ || clock_.now >= timer_time_))) {
+    has_output_ = false;
+    const bool is_serving = view_.state.is_serving;
+    timer_time_ = std::min({follower_time_, is_serving ? status_time_ : kDistantFuture,
+                            is_serving ? logins_.Poll() : drain_.AnnounceWaitForMap(),
+                            voice_.Poll(log_time), network_.PollInto(clock_.now, port.outbox)});
+  }
+  const bool has_packets = !port.outbox.IsEmpty();
+  if (has_packets) {
+    output_time_ = GetNextOutputTime(clock_.now);
+    if (sent_epoch_ == follower_.GetHighestSeenEpoch())
+      cores_[port.core].sending_epoch = sent_epoch_;
+  }
+  const TimePoint next =
+      has_output_ ? output_time_ : GetSlotTime(CeilToSlot(std::max(timer_time_, now + 1us)));
+  Unlock(port);
+
+  port.outbox.SendPackets(port.sink);
+  port.sink.Flush();
+  if (has_packets) cores_[port.core].sending_epoch = kNoEpoch;
+  // Another core may have found the control locked.
+  if (exchange_.GetRequests().IsEmpty()) return next;
+  ProcessInput(now, port);
+  return GetNextOutputTime(now);
+}
+
+void MixerControl::SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys) {
+  view_.token_keys = token_keys;
+  view_.peer_keys = peer_keys;
+  network_.SetKeys(peer_keys);
+  is_view_changed_ = true;
+}
+
+void MixerControl::StartDrain() {
+  drain_.StartDrain();
+  view_.state.is_draining = is_view_changed_ = true;
+}
+
+MixerStatus MixerControl::GetStatus() const {
+  MixerStatus status{view_.state, counters_, voice_.GetCounters(), network_.GetCounters()};
+  status.attachment_count = attachments_.GetRecords().size();
+  status.active_core_count = std::popcount(exchange_.GetActiveCores());
+  return status;
+}
+
+void MixerControl::Unlock(const ControlPort& port) {
+  if (voice_.HasLocalWatermark()) view_.subscriptions.reset();
+  if (is_view_changed_ || !view_.subscriptions) PublishView();
+  // The view's sanctions apply to the frames.
+  events_.PostEvents(clock_.now);
+  voice_.PostDeliveries();
+  events_.PostEvents(clock_.now);
+  exchange_.GetPeerProgress().read_time = peer_read_time_;
+  exchange_.GetPeerProgress().service_time = peer_service_time_;
+  const CoreMask urgent_cores = events_.TakeUrgentCores() & ~ToCoreMask(port.core);
+  is_locked_ = false;
+  exchange_.WakeCores(urgent_cores);
+}
+
+void MixerControl::ConsumeRequests(TimePoint now, ControlPort& port) {
+  clock_.AdvanceTo(now);
+  const CoreExchange::Progress& first_core = exchange_.GetProgress(kFirstCore);
+  peer_read_time_ = first_core.read_time;
+  peer_service_time_ = first_core.service_time;
+  exchange_.GetPeerProgress().queue_delay = first_core.queue_delay.load();
+  view_.state.backlog = std::max<Duration>(first_core.queue_delay, other_backlog_);
+  tasks_.ConsumeAll([&](const std::function<void()>& task) {
+    task();
+    has_output_ = true;
+  });
+  exchange_.GetRequests().ConsumeAll([&](const RequestBatch& batch) {
+    clock_.AdvanceTo(batch.post_time);
+    requesting_core_ = batch.core;
+    for (const ControlRequest& request : batch.requests)
+      std::visit([this](const auto& body) { this->HandleRequest(body); }, request);
+    for (const ReceivedDatagram& datagram : batch.datagrams.GetEntries())
+      ReceiveDatagram(datagram, port.sink);
+    voice_.ForwardFrames(batch);
+    has_output_ = true;
+  });
+
+  const MixerState& state = view_.state;
+  network_.SetBacklogged(state.is_unfit || state.is_isolated ||
+                         first_core.queue_delay.load() > kMaxForwardingBacklog);
+  FollowMap();
+  if (!state.is_serving) return;
+  if (clock_.now >= status_time_) UpdateStatus();
+  is_view_changed_ |= view_.partition_sites != network_.GetPartitionSites();
+  admission_.SendReplies(port.sink);
+}
+
+void MixerControl::ReceiveDatagram(const ReceivedDatagram& datagram, DatagramSink& sink) {
+  if (PeekPacketType(datagram.data) == PacketType::kPeer ||
+      PeekOtherVersionType(datagram.data) == PacketType::kPeer)
+    return network_.ReceivePreparedDatagrams({&datagram, 1});
+  if (!view_.state.is_serving) return redirector_.AnswerHello(datagram, sink);
+
+  ++counters_.received_client_packets;
+  const std::optional<PacketHeader> header = PeekPacketHeader(datagram.data);
+  if (header && header->type == PacketType::kHello) {
+    admission_.ReceiveHello(datagram.arrival, datagram.source, datagram.data);
+  } else if (header && header->type == PacketType::kUplink) {
+    ForwardUplink(header->connection_id, datagram);
+  } else {
+    counters_.dropped_client_packets.CountError(ClassifyInvalidDatagram(datagram.data));
+    if (const auto refusal = MakeVersionRefusal(datagram.data))
+      sink.Send(datagram.source, *refusal);
+  }
+}
+
+void MixerControl::ForwardUplink(ConnectionId connection_id, const ReceivedDatagram& datagram) {
+  if (AttachmentRecord* record = attachments_.FindRecord(connection_id)) {
+    if (exchange_.IsMailboxFull(record->core)) return;
+    attachments_.SendCommand(
+        *record,
+        ForwardedUplink{
+            datagram.arrival, datagram.source, {datagram.data.begin(), datagram.data.end()}});
+  } else if (std::ranges::count(closed_connections_, connection_id) == 0) {
+    counters_.dropped_client_packets.CountError(PacketError::kForged);
+  }
+}
+
+void MixerControl::FollowMap() {
+  follower_time_ = follower_.Poll(clock_.now);
+  // Until every core has sent its packets of an older epoch, new packets cite none.
+  const Epoch seen_epoch = follower_.GetHighestSeenEpoch();
+  if (sent_epoch_ != seen_epoch) {
+    const auto is_idle = [](const CoreState& core) { return core.sending_epoch == kNoEpoch; };
+    if (std::ranges::all_of(cores_, is_idle)) {
+      sent_epoch_ = seen_epoch;
+    } else {
+      network_.SetEpoch(kNoEpoch);
+    }
+  }
+  if (follower_.HasCaughtUp() && GetMap().GetEpoch() != view_.state.epoch) ApplyMap();
+  const bool is_citable = follower_.IsCitable() && sent_epoch_ == seen_epoch;
+  is_view_changed_ |= std::exchange(view_.is_map_citable, is_citable) != is_citable;
+}
+
+void MixerControl::ApplyMap() {
+  const LocaleMap& map = view_.map = GetMap();
+  MixerState& state = view_.state;
+  Router& router = voice_.GetRouter();
+  is_view_changed_ = true;
+  state.epoch = map.GetEpoch();
+  const Member* self = map.FindMember(node_id_);
+  if (self != nullptr) {
+    view_.self = *self;
+    state.is_serving = true;
+    network_.SetRelayPenalties(map.GetPlacement().GetPenalties(self->site));
+  }
+  state.is_draining =
+      drain_.IsDrainRequested() || self == nullptr || self->state == MemberState::kDraining;
+  if (std::exchange(members_digest_, map.GetMembersDigest()) != map.GetMembersDigest()) {
+    router.SetMembers(follower_.GetMembers());
+    status_time_ = kDistantPast;
+  }
+  if (std::exchange(sanctions_digest_, map.GetSanctions().GetDigest()) !=
+      map.GetSanctions().GetDigest())
+    admission_.ApplySanctions();
+  router.SetHearingRange(map.GetWorldSettings().hearing_range);
+  router.SetRelayEnabled(UsesRouting(map.GetPolicy()));
+}
+
+void MixerControl::UpdateStatus() {
+  const TimePoint now = clock_.now;
+  MixerState& state = view_.state;
+  status_time_ = now + kStatusInterval;
+  view_.subscriptions.reset();
+  view_.drain_start = state.is_draining ? std::min(view_.drain_start, now) : kDistantFuture;
+  drain_.UpdateDepartures(attachments_.GetRecords().size());
+  state.is_drained = drain_.IsDrained();
+  state.is_isolated = network_.IsIsolated();
+
+  MixerCounters totals;
+  bool is_refusing = false;
+  other_backlog_ = 0us;
+  for (const CoreState& core : cores_) totals += core.counters;
+  ForEachCore(exchange_.GetActiveCores(), [&](CoreIndex core) {
+    is_refusing |= cores_[core].is_refusing;
+    if (core != kFirstCore)
+      other_backlog_ = std::max<Duration>(other_backlog_, exchange_.GetProgress(core).queue_delay);
+  });
+  view_.listener_count = totals.listener_count;
+  view_.standby_count = totals.standby_count;
+  capacity_.UpdateView(follower_.GetMembers(), is_refusing, view_);
+  attachments_.BalanceCores(capacity_.ListUtilizations());
+
+  for (const NodeId peer :
+       view_.roster.UpdateMixers(follower_.GetMembers(), network_, view_.peer_capacities)) {
+    logins_.SendAllLogins(peer);
+    redirector_.AdvertiseTo(peer);
+  }
+  view_.ingress_selector.SetSiteMatrix(now, network_.GetSiteMatrix());
+  view_.site_delays = network_.GetSiteMatrix()[ToInteger(view_.self.site)];
+  view_.delay_surplus.AddSample(now, view_.site_delays, network_.MeasureHighestDelays());
+  reporter_.SendReports(view_, totals);
+}
+
+void MixerControl::PublishView() {
+  is_view_changed_ = false;
+  ++view_.version;
+  if (!view_.subscriptions) view_.subscriptions = voice_.GetRouter().MakeSnapshot();
+  view_.partition_sites = network_.GetPartitionSites();
+  view_.partition_mixers.clear();
+  for (const Member& member : view_.map.GetMembers()) {
+    if ((view_.partition_sites & ToSiteMask(member.site)) != 0 && network_.IsReachable(member.id))
+      view_.partition_mixers.push_back(member.id);
+  }
+  events_.BroadcastEvent(std::make_shared<const MixerView>(view_));
+}
+
+TimePoint MixerControl::FindLogTime() const {
+  TimePoint time = kDistantFuture;
+  ForEachCore(exchange_.GetActiveCores(), [&](CoreIndex core) {
+    time = std::min<TimePoint>(time, exchange_.GetProgress(core).service_time);
+  });
+  return time;
+}
+
+void MixerControl::HandleRequest(const ListenerAdmission& admission) {
+  logins_.AnnounceLogin(attachments_.GetRecord(admission.connection_id));
+}
+
+void MixerControl::HandleRequest(const HolderChange& change) {
+  logins_.AnnounceHolderChange(attachments_.GetRecord(change.connection_id), change);
+}
+
+void MixerControl::HandleRequest(const StampQuery& query) {
+  const LeaseExpiry& expiry = query.expiry;
+  if (const auto stamp = network_.FindStamp(expiry.mixer_id, expiry.clock_id))
+    attachments_.SendCommand(query.connection_id,
+                             PredecessorStamp{expiry.mixer_id, expiry.clock_id, *stamp});
+}
+
+void MixerControl::HandleRequest(const AttachmentRemoval& removal) {
+  AttachmentRecord& record = attachments_.GetRecord(removal.connection_id);
+  voice_.GetRouter().RemovePlayer(record.index);
+  attachments_.EraseRecord(record);
+  std::shift_right(closed_connections_.begin(), closed_connections_.end(), 1);
+  closed_connections_.front() = removal.connection_id;
+}
+
+void MixerControl::HandleRequest(const UplinkGap& gap) {
+  voice_.GetRouter().LogUplinkGap(clock_.now, gap.pose, gap.captures);
+}
+
+void MixerControl::HandleRequest(const LeaseDispatch& dispatch) {
+  // The client relays a release too.
+  if (std::holds_alternative<Release>(dispatch.message) &&
+      !network_.IsReachable(dispatch.destination))
+    return;
+  network_.SendReliableMessage(dispatch.destination, PeerChannel::kLease,
+                               Serialize(dispatch.message));
+}
+
+void MixerControl::HandleRequest(const AttachmentCommand& command) {
+  attachments_.SendCommand(command.connection_id, command.body);
+}
+
+void MixerControl::HandleRequest(const MigrationEnd& end) {
+  attachments_.FinishMigration(attachments_.GetRecord(end.connection_id));
+}
+
+void MixerControl::HandleRequest(const CoreReport& report) {
+  cores_[requesting_core_].counters = *report.counters;
+  cores_[requesting_core_].is_refusing = report.is_refusing;
+}
+
+void MixerControl::HandleRequest(const CoreLoad& load) {
+  capacity_.SetCoreLoad(requesting_core_, load);
+  if (requesting_core_ != kFirstCore) return;
+  view_.state.utilization = static_cast<float>(capacity_.AddSample(
+      clock_.now, CountControlWork(voice_.GetCounters(), network_.GetCounters())));
+}
+
+}  // namespace localemix

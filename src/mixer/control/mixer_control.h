@@ -1,0 +1,118 @@
+#pragma once
+
+#include "mixer/control/admission.h"
+#include "mixer/control/capacity_manager.h"
+#include "mixer/control/drain_coordinator.h"
+#include "mixer/control/join_redirector.h"
+#include "mixer/control/load_reporter.h"
+#include "mixer/control/voice_dispatcher.h"
+
+namespace localemix {
+
+// What a core lends to the control while it runs it.
+struct ControlPort {
+  CoreIndex core = 0;
+  DatagramSink& sink;
+  PeerOutbox outbox;
+};
+
+// The state that the cores of a mixer have in common: peer links, map, logins, subscriptions and
+// capacity. It has no thread. A core that has posted requests runs it, unless another core does so
+// already. Decryption, encryption and system calls happen outside of its lock.
+class MixerControl {
+ public:
+  // `sink` is never used: packets leave through the port of the core that runs the control.
+  MixerControl(const MixerConfig& config, CoreExchange& exchange, DatagramSink& sink,
+               EpochStore& epoch_store, std::unique_ptr<CorePolicy> policy);
+
+  // These four are thread-safe, and never wait.
+  void PrepareDatagram(ReceivedDatagram& datagram) const;
+  // Handles the posted requests and tasks, and posts the resulting events.
+  void ProcessInput(TimePoint now, ControlPort& port);
+  // Does the same, and sends the packets to peers. Returns when the caller must next call it.
+  TimePoint SendOutput(TimePoint now, ControlPort& port);
+  void PostTask(std::function<void()> task) { tasks_.Push(std::move(task)); }
+
+  // The rest are as in Mixer.
+  void SetCalibratedCapacity(uint32_t capacity) { capacity_.SetCalibratedCapacity(capacity); }
+  void SetKeys(const KeyRing& token_keys, const KeyRing& peer_keys);
+  void StartDrain();
+  MixerStatus GetStatus() const;
+  const LocaleMap& GetMap() const { return follower_.GetMap(); }
+
+ private:
+  bool TryLock() { return !is_locked_ && !is_locked_.exchange(true); }
+  // Posts the events, and then unlocks and wakes cores.
+  void Unlock(const ControlPort& port);
+  void ConsumeRequests(TimePoint now, ControlPort& port);
+  void ReceiveDatagram(const ReceivedDatagram& datagram, DatagramSink& sink);
+  void ForwardUplink(ConnectionId connection_id, const ReceivedDatagram& datagram);
+  void FollowMap();
+  void ApplyMap();
+  void UpdateStatus();
+  void PublishView();
+  TimePoint FindLogTime() const;
+
+  void HandleRequest(const PlayerUpdate& update) { voice_.UpdatePlayer(update); }
+  void HandleRequest(const ListenerAdmission& admission);
+  void HandleRequest(const HolderChange& change);
+  void HandleRequest(const StampQuery& query);
+  void HandleRequest(const TicketRenewal& renewal) { admission_.ObserveTicket(renewal.identity); }
+  void HandleRequest(const AttachmentRemoval& removal);
+  void HandleRequest(const UplinkGap& gap);
+  void HandleRequest(const LeaseDispatch& dispatch);
+  void HandleRequest(const Outage& outage) { voice_.PublishOutage(outage); }
+  void HandleRequest(const ListenerReport& report) { reporter_.ReportListener(report); }
+  void HandleRequest(const AttachmentCommand& command);
+  void HandleRequest(const MigrationEnd& end);
+  void HandleRequest(const CoreReport& report);
+  void HandleRequest(const CoreLoad& load);
+
+  struct CoreState {
+    MixerCounters counters;
+    bool is_refusing = false;
+    // Cited by the peer packets that the core is sending. It resets this without the lock.
+    std::atomic<Epoch> sending_epoch = kNoEpoch;
+  };
+
+  alignas(64) std::atomic<bool> is_locked_ = false;
+  Mailbox<std::function<void()>> tasks_;
+
+  // `is_locked_` guards the rest.
+  alignas(64) NodeId node_id_;
+  CoreExchange& exchange_;
+  MixerClock clock_;
+  MixerView view_;
+  MixerCounters counters_;
+  Random random_;
+  PeerNetwork network_;
+  MapFollower follower_;
+  EventOutbox events_;
+  AttachmentRegistry attachments_;
+  VoiceDispatcher voice_;
+  LoginRegistry logins_;
+  Admission admission_;
+  CapacityManager capacity_;
+  LoadReporter reporter_;
+  DrainCoordinator drain_;
+  JoinRedirector redirector_;
+  std::vector<CoreState> cores_;
+  CoreIndex requesting_core_ = 0;
+  // Newest first. A client repeats its closing packet, and the repeats are not packet errors.
+  std::array<std::optional<ConnectionId>, 32> closed_connections_;
+  bool is_view_changed_ = true;
+  bool has_output_ = false;   // Input has been handled since the last packets were sent.
+  Epoch sent_epoch_{};        // No packet that cites an older epoch is still to leave.
+  Duration other_backlog_{};  // The longest queue delay of the cores after the first.
+  // The first core's progress before the requests were last consumed.
+  TimePoint peer_read_time_ = kDistantPast;
+  TimePoint peer_service_time_ = kDistantPast;
+  TimePoint status_time_ = kDistantPast;
+  TimePoint follower_time_ = kDistantPast;
+  TimePoint timer_time_ = kDistantPast;
+  TimePoint output_time_ = kDistantPast;  // With several active cores, no packet leaves earlier.
+  Digest members_digest_ = 0;
+  Digest sanctions_digest_ = 0;
+};
+
+}  // namespace localemix

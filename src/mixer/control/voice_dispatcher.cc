@@ -1,0 +1,108 @@
+#include "mixer/control/voice_dispatcher.h"
+
+#include <set>
+
+namespace localemix {
+namespace {
+
+Interest ToInterest(AttachmentRole role) {
+  if (role == AttachmentRole::kListener) return Interest::kActive;
+  return role == AttachmentRole::kStandby ? Interest::kDormant : Interest::kNone;
+}
+
+}  // namespace
+
+VoiceDispatcher::VoiceDispatcher(NodeId node_id, const MixerClock& clock, const MixerView& view,
+                                 CoreExchange& exchange, PeerNetwork& network, EventOutbox& events,
+                                 AttachmentRegistry& attachments)
+    : node_id_(node_id),
+      clock_(clock),
+      view_(view),
+      exchange_(exchange),
+      network_(network),
+      events_(events),
+      attachments_(attachments),
+      router_(node_id, network, *this) {
+  network.SetHandler(PeerChannel::kOutage, [this](TimePoint, NodeId, ByteView message) {
+    Outage outage;
+    if (!Deserialize(message, outage)) return;
+    const PeerPacketInfo& packet = network_.GetCurrentPacket();
+    outage.captures.start -= packet.clock_offset + packet.direct_delay;
+    outage.captures.end -= packet.clock_offset - packet.direct_delay;
+    events_.BroadcastEvent(outage);
+  });
+}
+
+void VoiceDispatcher::UpdatePlayer(const PlayerUpdate& update) {
+  AttachmentRecord& record = attachments_.GetRecord(update.connection_id);
+  if (update.role == AttachmentRole::kListener &&
+      update.subscription_number != record.subscription_number)
+    pending_subscriptions_.emplace_back(update.connection_id, update.subscription_number);
+  attachments_.UpdateRecord(record, update);
+  router_.UpdatePlayer(clock_.now, record.index, update.pose, ToInterest(update.role),
+                       update.lease_holder);
+}
+
+void VoiceDispatcher::ForwardFrames(const RequestBatch& batch) {
+  for (const LoggedFrame& logged : batch.logged_frames)
+    router_.LogFrame(clock_.now, logged.frame, logged.capture, logged.pause_length);
+  if (!batch.frames) return;
+  is_forwarding_ = true;
+  for (const auto& [arrival, destinations, frame] : batch.frames->GetEntries())
+    router_.PublishFrame(arrival, frame, destinations);
+  is_forwarding_ = false;
+}
+
+void VoiceDispatcher::PublishOutage(const Outage& outage) {
+  events_.BroadcastEvent(outage);
+  const float radius = Outage::kMaxRangeFactor * view_.GetHearingRange();
+  const std::span mixers =
+      router_.FindSources(MakeCellBox(outage.instance, outage.position, radius));
+  for (const NodeId mixer : std::set(mixers.begin(), mixers.end())) {
+    if (mixer != node_id_)
+      network_.SendReliableMessage(mixer, PeerChannel::kOutage, Serialize(outage));
+  }
+}
+
+TimePoint VoiceDispatcher::Poll(TimePoint log_time) {
+  const TimePoint next = router_.Poll(clock_.now, clock_.now - log_time);
+  if (clock_.now >= subscription_check_time_ && !pending_subscriptions_.empty()) {
+    subscription_check_time_ = clock_.now + kFrameDuration;
+    std::erase_if(pending_subscriptions_, [&](const auto& pending) {
+      AttachmentRecord* record = attachments_.FindRecord(pending.first);
+      if (record == nullptr || record->subscription_number != pending.second) return true;
+      if (!router_.IsSubscribed(record->index)) return false;
+      attachments_.SendCommand(*record, SubscriptionResult{pending.second});
+      return true;
+    });
+  }
+  return pending_subscriptions_.empty() ? next : std::min(next, subscription_check_time_);
+}
+
+void VoiceDispatcher::PostDeliveries() {
+  if (!frames_.IsEmpty()) {
+    exchange_.PostFrames(clock_.now, exchange_.GetActiveCores(),
+                         std::make_shared<const FrameList>(frames_.TakeEntries()));
+  }
+  for (const auto& watermark : watermarks_) events_.BroadcastEvent(watermark);
+  watermarks_.clear();
+  has_local_watermark_ = false;
+}
+
+void VoiceDispatcher::DeliverFrame(TimePoint arrival, const VoiceFrame& frame) {
+  if (!is_forwarding_) frames_.AddEntry({.arrival = arrival, .frame = frame});
+}
+
+void VoiceDispatcher::DeliverWatermark(TimePoint /*arrival*/, Watermark watermark) {
+  has_local_watermark_ |= watermark.source == node_id_;
+  watermarks_.push_back(std::make_shared<const Watermark>(std::move(watermark)));
+}
+
+void VoiceDispatcher::RemoveSource(NodeId source, std::span<const CellAddress> cells) {
+  std::erase_if(watermarks_, [&](const auto& watermark) { return watermark->source == source; });
+  // The marks reach into the future, in which an inactive core may become active.
+  for (size_t core = 0; core < exchange_.GetCoreCount(); ++core)
+    events_.AddUrgentEvent(core, SourceRemoval{source, {cells.begin(), cells.end()}});
+}
+
+}  // namespace localemix

@@ -1,0 +1,51 @@
+#pragma once
+
+#include "mixer/control/attachment_registry.h"
+
+namespace localemix {
+
+// Connects the cores to the mixer's Router, in both directions.
+class VoiceDispatcher : private RouterOutput {
+ public:
+  VoiceDispatcher(NodeId node_id, const MixerClock& clock, const MixerView& view,
+                  CoreExchange& exchange, PeerNetwork& network, EventOutbox& events,
+                  AttachmentRegistry& attachments);
+
+  Router& GetRouter() { return router_; }
+  const RouterCounters& GetCounters() const { return router_.GetCounters(); }
+
+  void UpdatePlayer(const PlayerUpdate& update);
+  void ForwardFrames(const RequestBatch& batch);
+  // Passes `outage` to every core of this mixer and of the nearby ones.
+  void PublishOutage(const Outage& outage);
+
+  // Call before PeerNetwork::Poll. Returns when it is next needed. See Router::Poll for `log_time`.
+  TimePoint Poll(TimePoint log_time);
+  // Whether this mixer's own watermark is due to be posted. It lets cores certify, so a view with
+  // the present subscriptions must precede it.
+  bool HasLocalWatermark() const { return has_local_watermark_; }
+  // Passes the delivered frames and watermarks to the cores.
+  void PostDeliveries();
+
+ private:
+  void DeliverFrame(TimePoint arrival, const VoiceFrame& frame) override;
+  void DeliverWatermark(TimePoint arrival, Watermark watermark) override;
+  void RemoveSource(NodeId source, std::span<const CellAddress> cells) override;
+
+  NodeId node_id_;
+  const MixerClock& clock_;
+  const MixerView& view_;
+  CoreExchange& exchange_;
+  PeerNetwork& network_;
+  EventOutbox& events_;
+  AttachmentRegistry& attachments_;
+  Router router_;
+  FrameList frames_;
+  std::vector<std::shared_ptr<const Watermark>> watermarks_;
+  bool has_local_watermark_ = false;
+  bool is_forwarding_ = false;  // The cores have the router's current frame already.
+  std::vector<std::pair<ConnectionId, uint32_t>> pending_subscriptions_;  // With their numbers.
+  TimePoint subscription_check_time_ = kDistantPast;
+};
+
+}  // namespace localemix

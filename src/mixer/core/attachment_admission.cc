@@ -1,0 +1,84 @@
+#include "mixer/core/attachment_admission.h"
+
+#include "lease/lease_timing.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kDismissalTimeout = 500ms;
+constexpr Duration kDrainGracePeriod = 1300ms;
+constexpr Duration kCheckpointInterval = 5s;
+// A connected player's ticket always has at least half of this left, for reconnecting.
+constexpr Duration kRenewedTicketLifetime = 20min;
+
+}  // namespace
+
+void AttachmentAdmission::AdmitListener(Attachment& attachment) {
+  // A join attaches to several mixers, and takes capacity only on the one that it chooses.
+  if (attachment.awaits_admission && !attachment.has_reservation) {
+    attachment.has_reservation = reading_.GetQueueDelay() == 0us && ledger_.ReserveForJoin();
+    if (!attachment.has_reservation) {
+      ++counters_.refused_attachments;
+      attachment.emission.earliest_time = kDistantFuture;
+      return DismissAttachment(attachment, {DisconnectReason::kOverloaded});
+    }
+  }
+  if (attachment.emission.earliest_time != kDistantFuture) return;
+  attachment.emission.earliest_time =
+      clock_.now + (attachment.is_joining ? kMaxEvictionDelay : 0us);
+  requests_.AddRequest(ListenerAdmission{attachment.connection_id});
+}
+
+void AttachmentAdmission::UpdateReservation(Attachment& attachment) {
+  if (attachment.has_reservation || attachment.role != AttachmentRole::kListener) return;
+  if (attachment.emission.is_mixing) ledger_.ReserveForFailover();
+  attachment.has_reservation = attachment.emission.is_mixing ||
+                               (!attachment.awaits_admission && ledger_.ReserveForHandover());
+}
+
+void AttachmentAdmission::RemoveReservation(Attachment& attachment) {
+  attachment.is_joining = false;
+  attachment.awaits_admission &= attachment.lease_holder == kNoNode;
+  if (std::exchange(attachment.has_reservation, false)) ledger_.RemoveReservation();
+}
+
+void AttachmentAdmission::DismissAttachment(Attachment& attachment, const Dismissal& dismissal) {
+  if (attachment.dismissal == dismissal.reason || IsFinalReason(attachment.dismissal)) return;
+  attachment.dismissal = dismissal.reason;
+  attachment.expiry_time =
+      clock_.now + attachment.link.GetClock().GetRoundTrip() + kDismissalTimeout;
+  if (IsFinalReason(dismissal.reason)) leases_.StopMixing(attachment);
+  attachment.link.QueueMessage(dismissal);
+  attachments_.RequestService(attachment);
+}
+
+void AttachmentAdmission::ApplyDrain(Attachment& attachment) {
+  if (view_.state.is_draining && attachment.role != AttachmentRole::kListener &&
+      clock_.now >=
+          std::max(view_.drain_start, attachment.emission.release_time) + kDrainGracePeriod)
+    DismissAttachment(attachment, {DisconnectReason::kUnavailable});
+}
+
+void AttachmentAdmission::RenewCredentials(Attachment& attachment) {
+  if (clock_.now < attachment.checkpoint_time) return;
+  attachment.checkpoint_time = clock_.now + kCheckpointInterval;
+  const UnixTime unix_time = clock_.GetUnixTime();
+  const KeyEntry* key = view_.token_keys.FindSigningKey(unix_time);
+  if (key == nullptr) return;
+
+  PlayerState checkpoint = attachment.state;
+  checkpoint.position = attachment.GetPose().pose.position;
+  checkpoint.position_time = unix_time - (clock_.now - attachment.GetPose().time);
+  attachment.link.QueueMessage(SignedState{SignPlayerState(*key, checkpoint)});
+
+  Identity& identity = attachment.identity;
+  if (key->id == attachment.ticket_key_id &&
+      identity.expires_at > unix_time + kRenewedTicketLifetime / 2)
+    return;
+  identity.expires_at = std::max(identity.expires_at, unix_time + kRenewedTicketLifetime);
+  requests_.AddRequest(TicketRenewal{identity});
+  attachment.ticket_key_id = key->id;
+  attachment.link.QueueMessage(RenewedTicket{SealTicket(*key, identity)});
+}
+
+}  // namespace localemix

@@ -1,0 +1,290 @@
+#include "mixer/core/attachment_planner.h"
+
+#include <algorithm>
+
+#include "mixing/playing_pairs.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kUpdateInterval = 240ms;
+constexpr Duration kReviewInterval = 1s;
+// Peers that vanish may be the start of this mixer's isolation, which needs the present standby.
+constexpr Duration kStandbyReviewDelay = 400ms;
+constexpr Duration kRelocateInterval = 4s;
+// Time for the controller to pin a traveller who has crossed into another owner's shard.
+constexpr Duration kShardDwellTime = 2s;
+constexpr Duration kVoiceHoldTime = 100ms;
+// A standby stays up to a fill of 1, so that a fluctuating capacity does not move it.
+constexpr double kMaxFillForNewStandby = 0.75;
+
+ListenerKey MakeListenerKey(const Attachment& attachment) {
+  const VerifiedPose& pose = attachment.GetPose();
+  return {attachment.identity.player_id, pose.instance, pose.pose.position,
+          attachment.report.cohort};
+}
+
+}  // namespace
+
+void AttachmentPlanner::CountPlans(const AttachmentTable& attachments) {
+  for (auto& [mixer_id, count] : standby_counts_) count = 0;
+  uint32_t leaving_count = 0;
+  double listener_count = 0;
+  attachments.ForEachAttachment([&](const Attachment& attachment) {
+    if (!attachment.emission.is_mixing) return;
+    const AttachmentPlan& plan = attachment.planning.plan;
+    if (plan.standby) ++standby_counts_[plan.standby->id];
+    leaving_count += plan.evacuation != Evacuation::kNone ? 1 : 0;
+    ++listener_count;
+  });
+  ledger_.ReplaceLeavingCount(std::exchange(leaving_count_, leaving_count), leaving_count);
+  listener_scale_ =
+      std::max(static_cast<double>(view_.listener_count) / std::max(listener_count, 1.0), 1.0);
+}
+
+void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
+  PlanState& state = attachment.planning;
+  const TimePoint now = clock_.now;
+  const bool has_new_roster = state.roster_version != view_.roster.GetVersion();
+  const bool needs_evacuation =
+      view_.state.is_isolated && state.plan.evacuation == Evacuation::kNone;
+  const bool is_citable = view_.is_map_citable && view_.state.epoch == citable_epoch_;
+  const bool has_new_map =
+      is_citable && std::exchange(state.epoch, citable_epoch_) != citable_epoch_;
+  if (now < state.update_time && !needs_evacuation && !has_new_map) return;
+  state.update_time = now + kUpdateInterval;
+  if (state.review_time > now) state.update_time = std::min(state.update_time, state.review_time);
+
+  AttachmentPlan plan = state.plan;
+  plan.fencing_token = attachment.emission.token;
+  plan.is_muted = attachment.is_muted || attachment.state.is_muted;
+  // An isolated mixer's view of the others is wrong, so it keeps the last good plan.
+  const bool uses_map = is_citable && !view_.state.is_isolated;
+  if (uses_map) {
+    const SiteMask subscribed_sites = view_.subscriptions->GetSubscribedSites(attachment.GetPose());
+    if (now >= state.review_time || has_new_roster ||
+        (subscribed_sites & ~state.subscribed_sites) != 0) {
+      state.review_time = now + kReviewInterval;
+      state.subscribed_sites = subscribed_sites;
+      if (has_new_roster && plan.standby) {
+        state.review_time = now + kStandbyReviewDelay;
+      } else {
+        PlanStandby(attachment, plan);
+      }
+      PlanSecondUplinks(attachment, plan);
+      if (now >= state.relocate_time) state.relocate_time = now + kRelocateInterval;
+    }
+    if (has_new_roster) UpdateDirectory(attachment);
+    PlanRedirect(attachment, plan);
+    if (view_.state.is_draining && !plan.redirect) {
+      if (const auto* neighbor = SelectSiteMixer(attachment, view_.self.site)) {
+        plan.redirect = *neighbor;
+      }
+    }
+  }
+  plan.evacuation = PlanShedding(plan) ? Evacuation::kWhenStandbyIsReady : Evacuation::kNone;
+  if (view_.state.is_isolated) plan.redirect.reset();
+  if (view_.state.is_isolated || (view_.state.is_draining && !plan.redirect)) {
+    // A lease that began during isolation has no standby, so isolated mixers do not trade
+    // listeners.
+    plan.evacuation = view_.state.is_isolated && plan.standby ? Evacuation::kAtOnce
+                                                              : Evacuation::kWhenStandbyIsReady;
+  }
+
+  if (plan.redirect != state.plan.redirect || plan.evacuation != state.plan.evacuation) {
+    ++plan.redirect_count;
+    state.redirect_time = now;
+    attachment.emission.successor.reset();
+  }
+  if (plan == state.plan) return;
+  if (uses_map) plan.map = view_.CiteMap(clock_.now);
+  state.plan = plan;
+  attachment.link.QueueMessage(
+      attachment.link.GetScope().TranslateAddresses(view_.map.GetMembers(), plan));
+}
+
+void AttachmentPlanner::ReportListener(Attachment& attachment) {
+  if (clock_.now < attachment.report_time || attachment.report.site_delays.delays.empty()) return;
+  attachment.report_time = clock_.now + GetReportInterval(view_.map.GetMembers().size());
+  const VerifiedPose& pose = attachment.GetPose();
+  ListenerReport report{
+      .player_id = attachment.identity.player_id,
+      .instance = pose.instance,
+      .position = pose.pose.position,
+      .velocity = pose.pose.velocity,
+      .cohort = attachment.report.cohort,
+      .site_delays = attachment.report.site_delays,
+      .is_hearing_voice = clock_.now < engine_.GetLastVoiceTime(attachment.index) + kVoiceHoldTime,
+      .over_budget_count = attachment.report.over_budget_count,
+      .standby_hint = attachment.planning.standby_hint,
+      .overhead = ToCompactDelay(engine_.GetPlayingPairs(attachment.index).GetOverhead())};
+  for (const SecondUplink& uplink : attachment.planning.plan.second_uplinks)
+    report.second_uplink_sites |= ToSiteMask(uplink.mixer.site);
+  requests_.AddRequest(report);
+}
+
+void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& plan) const {
+  Assignment assignment = view_.map.FindAssignment(MakeListenerKey(attachment));
+  if (const std::optional<SiteId> site = attachment.report.preferred_site) {
+    const MixerEndpoint* preferred =
+        *site == view_.self.site ? nullptr : SelectSiteMixer(attachment, *site);
+    assignment = {preferred != nullptr ? preferred->id : kNoNode, true};
+  }
+  const Member* owner = view_.map.FindMember(assignment.owner);
+  plan.redirect.reset();
+  plan.is_on_owner = owner == nullptr || owner->id == view_.self.id;
+  attachment.planning.is_outside_shards =
+      !plan.is_on_owner &&
+      view_.map.FindSiteMixer(MakeListenerKey(attachment), view_.self.site) != view_.self.id;
+  UpdateDwellEnd(attachment, plan.is_on_owner);
+  if (plan.is_on_owner) return;
+
+  const MixerEndpoint* target = view_.roster.FindMixer(owner->site, owner->id);
+  // A redirect in progress may hold the owner's last reservation.
+  const bool has_room = view_.peer_capacities.HasRoom(owner->id) ||
+                        (attachment.planning.plan.redirect && attachment.emission.successor);
+  if (target != nullptr && has_room &&
+      (assignment.is_override || view_.state.is_draining ||
+       clock_.now >= attachment.planning.dwell_end)) {
+    plan.redirect = *target;
+  }
+}
+
+// Only a listener who has left its locale dwells. Otherwise the map or its cohort has changed,
+// or a join or a failover has brought it here.
+void AttachmentPlanner::UpdateDwellEnd(Attachment& attachment, bool is_on_owner) const {
+  PlanState& state = attachment.planning;
+  const VerifiedPose& pose = attachment.GetPose();
+  const Locale* locale = view_.map.GetPlacement().FindLocale(pose.instance, pose.pose.position);
+  const LocaleId locale_id = locale != nullptr ? locale->id : LocaleId{};
+  if (is_on_owner) {
+    state.owned_locale = locale_id;
+    state.dwell_end = kDistantFuture;
+  } else if (state.dwell_end == kDistantFuture) {
+    const bool has_left = state.owned_locale != LocaleId{} && state.owned_locale != locale_id;
+    state.dwell_end = clock_.now + (has_left ? kShardDwellTime : 0us);
+  }
+}
+
+void AttachmentPlanner::PlanStandby(const Attachment& attachment, AttachmentPlan& plan) {
+  const SiteId own_site = view_.self.site;
+  const SiteMask candidates = view_.roster.GetAvailableSites();
+  SiteDelays delays = attachment.report.site_delays;
+  for (size_t index = 0; index < delays.delays.size(); ++index) {
+    if ((candidates >> index & 1) == 0) delays.delays[index] = kUnreachable;
+  }
+  ApplyStandbyHint(attachment.planning.standby_hint, delays);
+  // Without another site, another mixer of this one.
+  const SiteId site =
+      view_.map.FindStandbySite(attachment.identity.player_id, delays, own_site).value_or(own_site);
+  const MixerEndpoint* standby = SelectSiteMixer(attachment, site);
+  if (plan.standby) --standby_counts_[plan.standby->id];
+  if (standby != nullptr && GetStandbyFill(standby->id) > kMaxFillForNewStandby) {
+    const MixerEndpoint* current =
+        plan.standby ? view_.roster.FindMixer(plan.standby->site, plan.standby->id) : nullptr;
+    if (const MixerEndpoint* other = FindStandbyWithRoom(delays)) standby = other;
+    if (current != nullptr &&
+        GetStandbyFill(current->id) <=
+            std::max(1.0, GetStandbyFill(standby->id) / kMaxFillForNewStandby))
+      standby = current;
+  }
+  if (standby != nullptr) ++standby_counts_[standby->id];
+  plan.standby = standby != nullptr ? std::optional(*standby) : std::nullopt;
+}
+
+double AttachmentPlanner::GetStandbyFill(NodeId mixer_id) const {
+  const auto entry = standby_counts_.find(mixer_id);
+  const double count = entry != standby_counts_.end() ? entry->second * listener_scale_ : 0;
+  // The half keeps the fills of full mixers comparable, so that they share the excess evenly.
+  return (count + 1) * static_cast<double>(view_.site_mixer_count) /
+         (view_.peer_capacities.CountFree(mixer_id) + 0.5);
+}
+
+const MixerEndpoint* AttachmentPlanner::FindStandbyWithRoom(const SiteDelays& delays) const {
+  const auto compute_rank = [&](const MixerEndpoint& mixer) {
+    const double fill = GetStandbyFill(mixer.id);
+    return std::pair(std::max(fill, kMaxFillForNewStandby), delays.GetDelay(mixer.site));
+  };
+  const MixerEndpoint* best = nullptr;
+  for (size_t index = 0; index < delays.delays.size(); ++index) {
+    const auto site = static_cast<SiteId>(index);
+    if (site == view_.self.site || delays.delays[index] == kUnreachable) continue;
+    for (const MixerEndpoint& mixer : view_.roster.GetMixers(site)) {
+      if (best == nullptr || compute_rank(mixer) < compute_rank(*best)) best = &mixer;
+    }
+  }
+  return best;
+}
+
+bool AttachmentPlanner::PlanShedding(const AttachmentPlan& plan) {
+  if (!view_.needs_shedding || plan.redirect || !plan.standby ||
+      !view_.peer_capacities.HasRoom(plan.standby->id))
+    return false;
+  if (plan.evacuation != Evacuation::kNone) return true;
+  if (!ledger_.AcquireSheddingQuota()) return false;
+  ++leaving_count_;
+  return true;
+}
+
+void AttachmentPlanner::PlanSecondUplinks(const Attachment& attachment,
+                                          AttachmentPlan& plan) const {
+  IngressRequest request{attachment.report.site_delays, view_.self.site,
+                         attachment.planning.subscribed_sites, view_.roster.GetAvailableSites()};
+  request.penalties = view_.map.GetPlacement().GetPenalties(view_.self.site);
+  for (const SecondUplink& uplink : plan.second_uplinks)
+    request.current_sites |= ToSiteMask(uplink.mixer.site);
+  plan.second_uplinks.clear();
+  if (!UsesRouting(view_.map.GetPolicy())) return;
+  for (const IngressSite& ingress : view_.ingress_selector.SelectSites(request)) {
+    if (const MixerEndpoint* mixer = SelectSiteMixer(attachment, ingress.site)) {
+      plan.second_uplinks.push_back({*mixer, ingress.destinations});
+    }
+  }
+}
+
+void AttachmentPlanner::UpdateDirectory(Attachment& attachment) const {
+  Directory directory;
+  uint64_t digest = 0;
+  const auto append_mixer = [&](auto& mixers, SiteId site, NodeId excluded) {
+    const MixerEndpoint* mixer =
+        view_.roster.PickMixer(site, attachment.identity.player_id, excluded);
+    if (mixer == nullptr) return kNoNode;
+    mixers.push_back(*mixer);
+    digest = HashInteger(digest + ToInteger(mixer->id));
+    return mixer->id;
+  };
+  for (size_t index = 0; index < kMaxSites; ++index) {
+    const auto site = static_cast<SiteId>(index);
+    append_mixer(directory.alternates, site, append_mixer(directory.mixers, site, kNoNode));
+  }
+  attachment.planning.roster_version = view_.roster.GetVersion();
+  if (std::exchange(attachment.planning.directory_digest, digest) == digest) return;
+  directory = attachment.link.GetScope().TranslateAddresses(view_.map.GetMembers(), directory);
+  // With many sites, only some alternates fit.
+  while (GetSerializedSize(directory) >= kMaxControlSegmentSize) {
+    auto& mixers = directory.alternates.empty() ? directory.mixers : directory.alternates;
+    mixers.resize(mixers.size() - 1);
+  }
+  attachment.link.QueueMessage(directory);
+}
+
+const MixerEndpoint* AttachmentPlanner::SelectSiteMixer(const Attachment& attachment,
+                                                        SiteId site) const {
+  const MixerRoster& roster = view_.roster;
+  const PlanState& state = attachment.planning;
+  // In order of preference: a mixer that the client is attached to, the map's, any other.
+  BoundedVector<NodeId, kMaxSecondUplinks + 2> candidates;
+  if (clock_.now < state.relocate_time) {
+    if (state.plan.standby) candidates.push_back(state.plan.standby->id);
+    for (const SecondUplink& uplink : state.plan.second_uplinks)
+      candidates.push_back(uplink.mixer.id);
+  }
+  candidates.push_back(view_.map.FindSiteMixer(MakeListenerKey(attachment), site));
+  for (const NodeId id : candidates) {
+    const MixerEndpoint* mixer = roster.FindMixer(site, id);
+    if (mixer != nullptr && id != view_.self.id) return mixer;
+  }
+  return roster.PickMixer(site, attachment.identity.player_id, view_.self.id);
+}
+
+}  // namespace localemix

@@ -1,0 +1,52 @@
+#pragma once
+
+#include "mixer/core/attachment_table.h"
+#include "mixer/core/request_queue.h"
+
+namespace localemix {
+
+// The lease holder's decisions from the map: where to redirect a listener, and where its standby
+// and second uplinks attach.
+class AttachmentPlanner {
+ public:
+  AttachmentPlanner(const MixerClock& clock, const MixerView& view, ReservationLedger& ledger,
+                    RequestQueue& requests, const MixEngine& engine)
+      : clock_(clock), view_(view), ledger_(ledger), requests_(requests), engine_(engine) {}
+
+  // Plans follow the view's map only if it has `epoch`.
+  void SetCitableEpoch(Epoch epoch) { citable_epoch_ = epoch; }
+  // Counts the standbys and evacuations of the core's listeners. Call about every 100 ms.
+  void CountPlans(const AttachmentTable& attachments);
+  // Reconsiders the plan if that is due, and sends the client what has changed.
+  void UpdatePlan(Attachment& attachment);
+  // Sends the controller a report about the listener, if one is due.
+  void ReportListener(Attachment& attachment);
+
+ private:
+  void PlanRedirect(Attachment& attachment, AttachmentPlan& plan) const;
+  void UpdateDwellEnd(Attachment& attachment, bool is_on_owner) const;
+  void PlanStandby(const Attachment& attachment, AttachmentPlan& plan);
+  // The used part of this mixer's share of the free capacity of `mixer_id`, with one more standby.
+  // Above 1, its failover would not fit.
+  double GetStandbyFill(NodeId mixer_id) const;
+  // The nearest mixer of another site with room for the listener's failover, or else the least
+  // full.
+  const MixerEndpoint* FindStandbyWithRoom(const SiteDelays& delays) const;
+  // Whether the listener moves to its standby because this mixer lacks the time to serve it.
+  bool PlanShedding(const AttachmentPlan& plan);
+  void PlanSecondUplinks(const Attachment& attachment, AttachmentPlan& plan) const;
+  void UpdateDirectory(Attachment& attachment) const;
+  const MixerEndpoint* SelectSiteMixer(const Attachment& attachment, SiteId site) const;
+
+  const MixerClock& clock_;
+  const MixerView& view_;
+  ReservationLedger& ledger_;
+  RequestQueue& requests_;
+  const MixEngine& engine_;
+  Epoch citable_epoch_{};
+  absl::flat_hash_map<NodeId, int> standby_counts_;
+  double listener_scale_ = 1;   // The listeners of the mixer for each one of this core.
+  uint32_t leaving_count_ = 0;  // This core's part of the count in `ledger_`.
+};
+
+}  // namespace localemix

@@ -1,0 +1,88 @@
+#include "mixer/core/frame_receiver.h"
+
+#include "routing/subscriber_table.h"
+
+namespace localemix {
+namespace {
+
+// Frames captured this soon after a kick count as the kicked login's.
+constexpr Duration kMinRejoinTime = 800ms;
+
+}  // namespace
+
+void FrameReceiver::ReplaceCells(CellBox& cells, const CellBox& new_cells) {
+  if (cells == new_cells) return;
+  VisitRegions(new_cells, [&](const Region& region) { ++subscription_counts_[region]; });
+  expiring_cells_.emplace_back(clock_.now + kMaxSubscriptionDelay, std::exchange(cells, new_cells));
+}
+
+void FrameReceiver::RemoveExpiredCells() {
+  for (; !expiring_cells_.empty() && expiring_cells_.front().first <= clock_.now;
+       expiring_cells_.pop_front()) {
+    VisitRegions(expiring_cells_.front().second, [&](const Region& region) {
+      const auto entry = subscription_counts_.find(region);
+      if (--entry->second == 0) subscription_counts_.erase(entry);
+    });
+  }
+}
+
+void FrameReceiver::PublishFrame(TimePoint arrival, const VoiceFrame& frame,
+                                 SiteMask destinations) {
+  if (IsSelected(frame, destinations)) InsertFrame(arrival, frame);
+  requests_.AddFrame({arrival, destinations, frame});
+}
+
+void FrameReceiver::ReceiveFrames(TimePoint post_time, const FrameList& frames) {
+  const bool is_only_core = exchange_.HasOneActiveCore();
+  for (const auto& [arrival, destinations, frame] : frames.GetEntries()) {
+    if (is_only_core) {
+      InsertFrame(arrival, frame);
+    } else if (IsSelected(frame, destinations)) {
+      // The jitter buffer must cover the usual wait for the other thread, but not a stall.
+      const Duration wait = std::min<Duration>(post_time - arrival, kFrameDuration);
+      VoiceFrame delayed_frame = frame;
+      delayed_frame.hold_time += wait;
+      InsertFrame(arrival + wait, delayed_frame);
+    }
+  }
+}
+
+void FrameReceiver::ReceiveWatermark(TimePoint post_time, const Watermark& watermark) {
+  Watermark selected = watermark;
+  // The frames of the other runs never reach this core. A later listener needs their marks.
+  if (!exchange_.HasOneActiveCore()) {
+    std::erase_if(selected.runs, [&](const PublishedRun& run) {
+      if (IsSelected(run.instance, run.position)) return false;
+      tracker_.CompareRun(run);
+      return true;
+    });
+  }
+  tracker_.AddWatermark(post_time, std::move(selected));
+}
+
+bool FrameReceiver::IsSelected(const VoiceFrame& frame, SiteMask destinations) const {
+  // The engine may hold the speaker's frames from a region that is no longer selected.
+  const bool is_departure = frame.IsTeleportMarker() && frame.confirmed_sites == 0;
+  return (destinations & ToSiteMask(view_.self.site)) != 0 &&
+         (is_departure || IsSelected(frame.pose.instance, frame.pose.pose.position));
+}
+
+// The speaker's mixer enforces sanctions too, but its map is old after a pause.
+bool FrameReceiver::IsSanctioned(const VoiceFrame& frame) const {
+  const Sanction sanction = view_.map.GetSanction(frame.speaker_id);
+  const UnixTime capture_time = clock_.GetUnixTime() - (clock_.now - frame.capture_time);
+  return sanction.is_muted || sanction.is_banned ||
+         (sanction.kicked_at != UnixTime{} && capture_time < sanction.kicked_at + kMinRejoinTime);
+}
+
+void FrameReceiver::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
+  if (IsSanctioned(frame))
+    return tracker_.AddFrame(clock_.now, frame.speaker_id, frame.stream_id, frame.sequence);
+  // Such a frame would make every mix that holds it miss its deadline.
+  const Duration queue_delay = reading_.GetQueueDelay();
+  const bool is_stale = queue_delay > 0us &&
+                        arrival + queue_delay + kFrameDuration > frame.pose.time + kMaxPositionAge;
+  if (!is_stale || frame.IsTeleportMarker()) engine_.InsertFrame(arrival, frame);
+}
+
+}  // namespace localemix

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "mixer/core/read_progress.h"
+#include "mixer/core/request_queue.h"
+#include "mixer/region.h"
+
+namespace localemix {
+
+// Selects, from all frames and watermarks of the mixer, those near the listeners of one core.
+class FrameReceiver {
+ public:
+  FrameReceiver(const MixerClock& clock, const MixerView& view, const CoreExchange& exchange,
+                const ReadProgress& reading, RequestQueue& requests, MixEngine& engine,
+                CompletenessTracker& tracker)
+      : clock_(clock),
+        view_(view),
+        exchange_(exchange),
+        reading_(reading),
+        requests_(requests),
+        engine_(engine),
+        tracker_(tracker) {}
+
+  // Replaces the subscription `cells`. Either box may be empty. The previous cells stay selected
+  // while their frames may be on the way.
+  void ReplaceCells(CellBox& cells, const CellBox& new_cells);
+  void RemoveExpiredCells();
+
+  // Passes the frame of a speaker of this core to every core and mixer in `destinations`.
+  void PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask destinations);
+  // These two take what the control or another core has posted at `post_time`.
+  void ReceiveFrames(TimePoint post_time, const FrameList& frames);
+  void ReceiveWatermark(TimePoint post_time, const Watermark& watermark);
+
+ private:
+  bool IsSelected(InstanceId instance, Vector3 position) const {
+    return subscription_counts_.contains(LocateRegion(instance, position));
+  }
+  bool IsSelected(const VoiceFrame& frame, SiteMask destinations) const;
+  bool IsSanctioned(const VoiceFrame& frame) const;
+  void InsertFrame(TimePoint arrival, const VoiceFrame& frame);
+
+  const MixerClock& clock_;
+  const MixerView& view_;
+  const CoreExchange& exchange_;
+  const ReadProgress& reading_;
+  RequestQueue& requests_;
+  MixEngine& engine_;
+  CompletenessTracker& tracker_;
+  absl::flat_hash_map<Region, uint32_t> subscription_counts_;
+  std::deque<std::pair<TimePoint, CellBox>> expiring_cells_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,288 @@
+#include "mixer/core/mixer_core.h"
+
+#include "base/prefetch.h"
+
+namespace localemix {
+namespace {
+
+constexpr size_t kPrefetchCount = 8;  // Datagrams whose cache misses overlap.
+// A client that acknowledges nothing is dropped before its queue grows further.
+constexpr size_t kMaxControlBacklog = 32768;
+
+template <typename... Functions>
+struct Overloaded : Functions... {
+  using Functions::operator()...;
+};
+template <typename... Functions>
+Overloaded(Functions...) -> Overloaded<Functions...>;
+
+}  // namespace
+
+MixerCore::MixerCore(const MixerConfig& config, CoreIndex index, CoreExchange& exchange,
+                     MixerControl& control, DatagramSink& sink)
+    : index_(index),
+      exchange_(exchange),
+      control_(control),
+      port_{index, sink},
+      clock_{config.clock_origin},
+      requests_(index, exchange),
+      engine_(config.engine, *this, exchange.GetFrameCache()),
+      frames_(clock_, view_, exchange, reading_, requests_, engine_, tracker_),
+      leases_(clock_, view_, tracker_, exchange, attachments_, requests_, engine_, counters_),
+      admission_(clock_, view_, reading_, exchange.GetLedger(), attachments_, requests_, leases_,
+                 counters_),
+      confirmer_(clock_, view_, reading_, frames_),
+      outages_(clock_, view_, attachments_, requests_),
+      uplinks_({clock_, view_, attachments_, requests_, engine_, frames_, leases_, admission_,
+                confirmer_, outages_, sink, counters_},
+               HashInteger(config.seed) + index),
+      planner_(clock_, view_, exchange.GetLedger(), requests_, engine_),
+      sender_(clock_, view_, reading_, exchange.GetLedger(), engine_, sink, counters_),
+      migrator_(index, clock_, exchange, attachments_, requests_, frames_, leases_, uplinks_) {}
+
+void MixerCore::ReceiveDatagram(TimePoint arrival, const Address& source, ByteView data) {
+  DatagramBuffer buffer;
+  const ReceivedDatagram datagram{arrival, source, CopyDatagram(data, buffer)};
+  ReceivePreparedDatagrams({&datagram, 1});
+}
+
+void MixerCore::ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datagrams) {
+  // Without its grants, each client fails over.
+  if (exchange_.IsRequestQueueFull()) return;
+  for (size_t index = 0; index < datagrams.size(); ++index) {
+    if (index % kPrefetchCount == 0 && datagrams.size() > 1) {
+      uplinks_.PrefetchState(
+          datagrams.subspan(index, std::min(kPrefetchCount, datagrams.size() - index)));
+    }
+    ReceivedDatagram datagram = datagrams[index];
+    clock_.AdvanceTo(datagram.arrival);
+    reading_.RecordArrival(datagram.arrival);
+    if (Attachment* attachment = uplinks_.FindAttachment(datagram.data)) {
+      ++counters_.received_client_packets;
+      uplinks_.ReceiveUplink(*attachment, datagram);
+    } else {
+      control_.PrepareDatagram(datagram);
+      requests_.AddDatagram(datagram);
+    }
+  }
+}
+
+TimePoint MixerCore::Poll(TimePoint now) {
+  clock_.AdvanceTo(now);
+  reading_.FinishReading(clock_.now);
+  const bool has_queries = requests_.HasQueries();
+  requests_.PostBatch(clock_.now);
+  if (!IsActive()) {
+    if (has_queries) exchange_.WakeCores(ToCoreMask(kFirstCore));
+    ReceiveEvents();
+    return IsActive() ? now : kDistantFuture;
+  }
+  ++counters_.polls;
+  CoreExchange::Progress& progress = exchange_.GetProgress(index_);
+  progress.read_time = reading_.GetValidReadTime();
+  progress.queue_delay = reading_.GetOwnQueueDelay();
+  if (has_queries || index_ == kFirstCore) control_.ProcessInput(clock_.now, port_);
+
+  // A decision is dated by `now`, which precedes the arrival of a view in this Poll.
+  planner_.SetCitableEpoch(view_.is_map_citable ? view_.state.epoch : kNoEpoch);
+  UpdatePeerProgress(progress.service_time);
+  ReceiveEvents();
+  if (clock_.now >= status_time_) UpdateStatus();
+  tracker_.ApplyWatermarks(clock_.now);
+  ServiceAttachments();
+  confirmer_.SendConfirmations();
+
+  // Forwarded frames and releases do not wait for the mixing.
+  requests_.PostBatch(clock_.now);
+  progress.service_time = clock_.now;
+  const TimePoint control_time = control_.SendOutput(clock_.now, port_);
+
+  const TimePoint mix_time = engine_.Poll(clock_.now);
+  SendDuePackets();
+  migrator_.TransferDueAttachments(shared_view_);
+
+  // Timers share the wake-ups of the mixing. Any other wake-up also forwards a smaller batch.
+  const bool expects_events =
+      !exchange_.HasOneActiveCore() || !exchange_.GetEvents(index_).IsEmpty();
+  const TimePoint timer_time =
+      std::min({status_time_, confirmer_.GetNextSendTime(), attachments_.GetNextServiceTime(),
+                expects_events ? clock_.now + 1us : kDistantFuture});
+  return std::min({mix_time, control_time, GetSlotTime(CeilToSlot(std::max(timer_time, now)))});
+}
+
+void MixerCore::SetUtilization(TimePoint now, double utilization) {
+  engine_.SetUtilization(now, utilization);
+  const double modeled = work_sampler_.TakeUtilization(now, CountCoreWork(GetCounters()));
+  if (IsActive())
+    requests_.AddRequest(
+        CoreLoad{utilization, modeled, engine_.GetSpeed(), counters_.listener_count});
+}
+
+MixerCounters MixerCore::GetCounters() const {
+  MixerCounters counters = counters_;
+  counters.engine = engine_.GetCounters();
+  return counters;
+}
+
+void MixerCore::UpdatePeerProgress(TimePoint previous_poll_time) {
+  const CoreExchange::Progress& peers = exchange_.GetPeerProgress();
+  // No frame of a peer arrives while the first core or the control is stalled. Such a backlog makes
+  // the listeners of this core fail over too.
+  const Duration stall = previous_poll_time - peers.service_time.load();
+  reading_.SetPeerProgress(peers.read_time,
+                           stall > kMaxPositionAge ? stall : peers.queue_delay.load());
+}
+
+void MixerCore::ReceiveEvents() {
+  exchange_.GetEvents(index_).ConsumeAll([&](EventBatch& batch) {
+    clock_.AdvanceTo(event_time_ = batch.post_time);
+    for (CoreEvent& event : batch.events)
+      std::visit([&](auto& body) { this->HandleEvent(body); }, event);
+  });
+}
+
+void MixerCore::ServiceAttachments() {
+  const std::span indexes = attachments_.TakeDueIndexes(clock_.now);
+  for (size_t position = 0; position < indexes.size(); ++position) {
+    if (position + 1 < indexes.size())
+      PrefetchObject(attachments_.GetAttachment(indexes[position + 1]));
+    Attachment& attachment = attachments_.GetAttachment(indexes[position]);
+    if (clock_.now >= attachment.expiry_time ||
+        attachment.link.GetControlChannel().GetBacklogSize() > kMaxControlBacklog) {
+      uplinks_.RemoveAttachment(attachment);
+    } else {
+      ServiceAttachment(attachment);
+      serviced_.push_back(&attachment);
+    }
+  }
+}
+
+void MixerCore::ServiceAttachment(Attachment& attachment) {
+  uplinks_.CheckUplink(attachment);
+  leases_.UpdateMixing(attachment);
+  admission_.UpdateReservation(attachment);
+  if (attachment.emission.is_mixing) {
+    planner_.UpdatePlan(attachment);
+    admission_.RenewCredentials(attachment);
+    planner_.ReportListener(attachment);
+    leases_.AttemptRelease(attachment);
+  }
+  admission_.ApplyDrain(attachment);
+}
+
+// Runs after the mixing, because a mix makes a keepalive unnecessary.
+void MixerCore::SendDuePackets() {
+  for (Attachment* attachment : serviced_) {
+    sender_.QueueDuePackets(*attachment);
+    attachments_.ScheduleService(
+        *attachment, std::min({DownlinkSender::GetSendTime(*attachment),
+                               LeaseManager::GetStopTime(*attachment), attachment->expiry_time}));
+  }
+  sender_.SendPackets();
+  serviced_.clear();
+}
+
+void MixerCore::UpdateStatus() {
+  status_time_ = clock_.now + kStatusInterval;
+  frames_.RemoveExpiredCells();
+  leases_.FinishHandovers();
+  planner_.CountPlans(attachments_);
+  requests_.AddRequest(
+      CoreReport{std::make_unique<MixerCounters>(GetCounters()), engine_.IsRefusing()});
+}
+
+void MixerCore::HandleEvent(const SharedFrames& frames) {
+  frames_.ReceiveFrames(event_time_, *frames);
+}
+
+void MixerCore::HandleEvent(const std::shared_ptr<const Watermark>& watermark) {
+  frames_.ReceiveWatermark(event_time_, *watermark);
+}
+
+void MixerCore::HandleEvent(const std::shared_ptr<const MixerView>& view) {
+  leases_.SetEvidenceStart(exchange_.GetActivationTime(index_));
+  if (view->version <= view_.version) return;
+  view_ = *(shared_view_ = view);
+  engine_.SetWorldSettings(view_.map.GetWorldSettings());
+}
+
+void MixerCore::HandleEvent(std::unique_ptr<Attachment>& attachment) {
+  const Attachment& inserted = attachments_.InsertAttachment(std::move(attachment));
+  attachments_.ScheduleService(inserted, inserted.expiry_time);
+}
+
+void MixerCore::HandleEvent(AttachmentCommand& command) {
+  Attachment* attachment = attachments_.FindAttachment(command.connection_id);
+  if (attachment == nullptr) return migrator_.DeferCommand(std::move(command));
+  if (command.number <= attachment->command_number) return;
+  attachment->command_number = command.number;
+  ApplyCommand(*attachment, command.body);
+}
+
+void MixerCore::HandleEvent(const NewLogin& login) {
+  engine_.ObserveLogin(event_time_, login.player_id, login.stream_id);
+}
+
+void MixerCore::HandleEvent(const SourceRemoval& removal) {
+  tracker_.RemoveSource(event_time_, removal.source, removal.cells);
+}
+
+void MixerCore::HandleEvent(AttachmentTransfer& transfer) {
+  ++counters_.migrations;
+  HandleEvent(transfer.view);
+  for (AttachmentCommand& command : migrator_.AdoptAttachment(transfer)) HandleEvent(command);
+}
+
+void MixerCore::ApplyCommand(Attachment& attachment, AttachmentCommand::Body& body) {
+  const Overloaded apply{
+      [&](ForwardedUplink& uplink) {
+        uplinks_.ReceiveUplink(attachment, {uplink.arrival, uplink.source, uplink.data});
+      },
+      [&](const Dismissal& dismissal) {
+        if (dismissal.reason == DisconnectReason::kEvicted) uplinks_.PublishEviction(attachment);
+        admission_.DismissAttachment(attachment, dismissal);
+      },
+      [&](const MuteChange& change) { attachment.is_muted = change.is_muted; },
+      [&](const EvictionResult& result) { leases_.ApplyEvictionResult(attachment, result); },
+      [&](const SubscriptionResult& result) {
+        if (result.subscription_number == attachment.subscription.number)
+          attachment.subscription.acknowledgement_time = clock_.now;
+      },
+      [&](const StandbyHintChange& hint) { attachment.planning.standby_hint = hint.site; },
+      [&](const HolderChangeNotice& notice) {
+        // The first change after the client's last packet to this mixer counts.
+        if (attachment.holder_change_stamp <= attachment.pose_stamp)
+          attachment.holder_change_stamp = notice.stamp;
+      },
+      [&](const Release& release) { leases_.ApplyRelease(attachment, release); },
+      [&](const FinalCertificate& certificate) {
+        leases_.ApplyCertificate(attachment, certificate);
+      },
+      [&](const PredecessorStamp& stamp) { leases_.ApplyStamp(attachment, stamp); },
+      [&](const MigrationOrder& order) { migrator_.StartMigration(attachment, order); }};
+  std::visit(apply, body);
+}
+
+void MixerCore::ReportRelease(PlayerId speaker_id, uint16_t stream_id, uint32_t sequence) {
+  tracker_.AddFrame(clock_.now, speaker_id, stream_id, sequence);
+}
+
+void MixerCore::ReportOmission(ListenerIndex listener, TimeInterval captures, NoticeReason reason) {
+  attachments_.GetAttachment(listener).emission.completeness.AddGap(captures, reason);
+}
+
+void MixerCore::EmitMix(ListenerIndex listener, const RenderedMix& mix) {
+  sender_.QueueMix(attachments_.GetAttachment(listener), mix);
+}
+
+bool MixerCore::ConfirmLastMix(ListenerIndex listener) {
+  return sender_.ConfirmLastMix(attachments_.GetAttachment(listener));
+}
+
+void MixerCore::EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) {
+  Attachment& attachment = attachments_.GetAttachment(listener);
+  update.fencing_token = attachment.emission.token;
+  attachment.emission.stream.crowd_updates.AddUpdate(update, attachment.link.GetControlChannel());
+}
+
+}  // namespace localemix

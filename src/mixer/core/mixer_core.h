@@ -1,0 +1,83 @@
+#pragma once
+
+#include "mixer/control/mixer_control.h"
+#include "mixer/core/attachment_planner.h"
+#include "mixer/core/downlink_sender.h"
+#include "mixer/core/migrator.h"
+#include "mixer/work_counter.h"
+
+namespace localemix {
+
+// The state machine of one core: its attachments with their uplinks, leases, mixes and downlinks.
+// It never waits for another thread.
+class MixerCore : public Node, private MixOutput {
+ public:
+  MixerCore(const MixerConfig& config, CoreIndex index, CoreExchange& exchange,
+            MixerControl& control, DatagramSink& sink);
+
+  void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView data) override;
+  void ReceivePreparedDatagrams(std::span<const ReceivedDatagram> datagrams) override;
+  TimePoint Poll(TimePoint now) override;
+
+  void SetUtilization(TimePoint now, double utilization);
+  MixerCounters GetCounters() const;
+
+ private:
+  bool IsActive() const { return (exchange_.GetActiveCores() & ToCoreMask(index_)) != 0; }
+  void UpdatePeerProgress(TimePoint previous_poll_time);
+  void ReceiveEvents();
+  void ServiceAttachments();
+  void ServiceAttachment(Attachment& attachment);
+  void SendDuePackets();
+  void UpdateStatus();
+
+  void HandleEvent(const SharedFrames& frames);
+  void HandleEvent(const std::shared_ptr<const Watermark>& watermark);
+  void HandleEvent(const std::shared_ptr<const MixerView>& view);
+  void HandleEvent(std::unique_ptr<Attachment>& attachment);
+  void HandleEvent(AttachmentCommand& command);
+  void HandleEvent(const NewLogin& login);
+  void HandleEvent(const SourceRemoval& removal);
+  void HandleEvent(const Outage& outage) { outages_.RevokeCertificates(outage); }
+  void HandleEvent(const MigrationNotice& notice) { migrator_.ExpectAttachment(notice); }
+  void HandleEvent(const MigrationEnd& end) { migrator_.EndMigration(end.connection_id); }
+  void HandleEvent(AttachmentTransfer& transfer);
+  void HandleEvent(const MigrationResults& results) { leases_.ApplyResults(results); }
+  void ApplyCommand(Attachment& attachment, AttachmentCommand::Body& body);
+
+  void ReportRelease(PlayerId speaker_id, uint16_t stream_id, uint32_t sequence) override;
+  void ReportOmission(ListenerIndex listener, TimeInterval captures, NoticeReason reason) override;
+  void EmitMix(ListenerIndex listener, const RenderedMix& mix) override;
+  bool ConfirmLastMix(ListenerIndex listener) override;
+  void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) override;
+  void FinishBatch() override {}
+
+  CoreIndex index_;
+  CoreExchange& exchange_;
+  MixerControl& control_;
+  ControlPort port_;
+  MixerClock clock_;
+  std::shared_ptr<const MixerView> shared_view_;
+  MixerView view_;  // A copy of `*shared_view_`.
+  MixerCounters counters_;
+  ReadProgress reading_;
+  AttachmentTable attachments_;
+  RequestQueue requests_;
+  CompletenessTracker tracker_;
+  MixEngine engine_;
+  FrameReceiver frames_;
+  LeaseManager leases_;
+  AttachmentAdmission admission_;
+  PoseConfirmer confirmer_;
+  OutageReporter outages_;
+  UplinkReceiver uplinks_;
+  AttachmentPlanner planner_;
+  DownlinkSender sender_;
+  Migrator migrator_;
+  WorkSampler work_sampler_;
+  std::vector<Attachment*> serviced_;  // In the current Poll.
+  TimePoint event_time_{};             // When the current event was posted.
+  TimePoint status_time_ = kDistantPast;
+};
+
+}  // namespace localemix

@@ -1,0 +1,86 @@
+#pragma once
+
+#include "mixer/core/attachment_admission.h"
+#include "mixer/core/outage_reporter.h"
+#include "mixer/core/pose_confirmer.h"
+
+namespace localemix {
+
+// Applies what clients send on their attachments: roles, poses, grants, voice and control messages.
+class UplinkReceiver {
+ public:
+  struct Dependencies {
+    const MixerClock& clock;
+    const MixerView& view;
+    AttachmentTable& attachments;
+    RequestQueue& requests;
+    MixEngine& engine;
+    FrameReceiver& frames;
+    LeaseManager& leases;
+    AttachmentAdmission& admission;
+    PoseConfirmer& confirmer;
+    const OutageReporter& outages;
+    DatagramSink& sink;
+    MixerCounters& counters;
+  };
+
+  UplinkReceiver(const Dependencies& dependencies, uint64_t seed);
+
+  // Returns null unless `datagram` is an uplink of an attachment of this core.
+  Attachment* FindAttachment(ByteView datagram) const;
+  // Decrypts `datagram.data` in place. May remove `attachment`.
+  void ReceiveUplink(Attachment& attachment, const ReceivedDatagram& datagram);
+  // Prefetches what ReceiveUplink needs for those of `datagrams` that are uplinks.
+  void PrefetchState(std::span<const ReceivedDatagram> datagrams) const;
+  void RemoveAttachment(Attachment& attachment);
+  // Logs an uplink gap while this mixer cannot know whether the player speaks.
+  void CheckUplink(Attachment& attachment);
+
+  // The new login may be anywhere, so distant mixers must stop trusting the speed limit.
+  void PublishEviction(const Attachment& attachment) const;
+  // Call at the source and at the target of a migration.
+  void DetachAttachment(Attachment& attachment);
+  void AttachAttachment(Attachment& attachment);
+
+ private:
+  void ApplyUplink(TimePoint arrival, const Address& source, Attachment& attachment,
+                   const Uplink& uplink);
+  void ReceiveMessages(Attachment& attachment, const ControlSegment& control);
+  void SetRole(Attachment& attachment, AttachmentRole role);
+  void UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink);
+  void PropagatePose(Attachment& attachment);
+  void PublishVoice(TimePoint arrival, Attachment& attachment, const VerifiedPose& pose,
+                    TimePoint send_time, const UplinkVoice& voice);
+  void PublishDeparture(Attachment& attachment);
+  void PublishDeparture(const Attachment& attachment, const VerifiedPose& pose) const;
+  SiteDelays EstimateLowestDelays(const Attachment& attachment) const;
+  void UpdateListenerSettings(const Attachment& attachment);
+
+  void HandleMessage(Attachment& attachment, const SignedState& message);
+  void HandleMessage(Attachment& attachment, const SpeakerVolume& message);
+  void HandleMessage(Attachment& attachment, const BlockChange& message);
+  void HandleMessage(Attachment& attachment, const PreferencesComplete& message);
+  void HandleMessage(Attachment& attachment, const ClientReport& message);
+  void HandleMessage(Attachment& attachment, const HandoverOffer& message);
+  void HandleMessage(Attachment& attachment, const Release& message);
+  void HandleMessage(Attachment& attachment, const FailoverGapReport& message);
+  void HandleMessage(Attachment& attachment, const OutageReport& message) const {
+    outages_.ReportOutage(attachment, message);
+  }
+
+  const MixerClock& clock_;
+  const MixerView& view_;
+  AttachmentTable& attachments_;
+  RequestQueue& requests_;
+  MixEngine& engine_;
+  FrameReceiver& frames_;
+  LeaseManager& leases_;
+  AttachmentAdmission& admission_;
+  PoseConfirmer& confirmer_;
+  const OutageReporter& outages_;
+  DatagramSink& sink_;
+  MixerCounters& counters_;
+  Random random_;
+};
+
+}  // namespace localemix

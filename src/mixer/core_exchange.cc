@@ -1,0 +1,36 @@
+#include "mixer/core_exchange.h"
+
+namespace localemix {
+
+CoreExchange::CoreExchange(std::vector<CorePort> ports)
+    : ports_(std::move(ports)), cores_(ports_.size()) {
+  LOCALEMIX_CHECK(!ports_.empty() && ports_.size() <= kMaxCoreCount);
+}
+
+void CoreExchange::ActivateCore(TimePoint now, CoreIndex core) {
+  cores_[core].activation_time = now;
+  cores_[core].progress.service_time = now;
+  active_cores_ |= ToCoreMask(core);
+}
+
+void CoreExchange::PostEvent(TimePoint now, CoreIndex core, CoreEvent event) {
+  EventBatch batch{now};
+  batch.events.push_back(std::move(event));
+  cores_[core].events.Push(std::move(batch));
+}
+
+void CoreExchange::PostFrames(TimePoint now, CoreMask cores, const SharedFrames& frames) {
+  const auto is_departure = [](const RoutedFrame& entry) {
+    return entry.frame.IsTeleportMarker() && entry.frame.confirmed_sites == 0;
+  };
+  ForEachCore(cores, [&](CoreIndex core) {
+    if (!IsMailboxFull(core) || std::ranges::any_of(frames->GetEntries(), is_departure))
+      PostEvent(now, core, frames);
+  });
+}
+
+void CoreExchange::WakeCores(CoreMask cores) const {
+  ForEachCore(cores, [&](CoreIndex core) { ports_[core].request_poll(); });
+}
+
+}  // namespace localemix

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <bit>
+#include <functional>
+
+#include "base/mailbox.h"
+#include "mixer/core_messages.h"
+#include "mixer/reservation_ledger.h"
+#include "mixing/shared_frame_cache.h"
+
+namespace localemix {
+
+using CoreMask = uint64_t;
+inline constexpr size_t kMaxCoreCount = 64;
+// It is always active, and its socket gets every datagram but the uplinks of the other cores.
+inline constexpr CoreIndex kFirstCore = 0;
+// An emission leaves at most this long after its core has last emptied its mailbox. So a stalled
+// core does not emit to a login that the control has evicted.
+inline constexpr Duration kMaxEmissionDelay = kMaxPositionAge / 2;
+
+constexpr CoreMask ToCoreMask(CoreIndex core) { return CoreMask{1} << core; }
+
+template <typename Function>
+void ForEachCore(CoreMask cores, const Function& function) {
+  for (; cores != 0; cores &= cores - 1) function(static_cast<CoreIndex>(std::countr_zero(cores)));
+}
+
+// What a driver provides for one core.
+struct CorePort {
+  DatagramSink* sink = nullptr;
+  std::function<void()> request_poll;  // Thread-safe. Makes the driver poll the core soon.
+};
+
+// All memory that the threads of one mixer share. Thread-safe and lock-free.
+class CoreExchange {
+ public:
+  // How far a core has got. It stores each value after posting the messages that precede it.
+  struct alignas(64) Progress {
+    std::atomic<TimePoint> service_time = kDistantPast;  // It has logged its frames and gaps.
+    std::atomic<TimePoint> read_time = kDistantPast;     // See ReadProgress::GetValidReadTime.
+    std::atomic<Duration> queue_delay{};
+  };
+
+  explicit CoreExchange(std::vector<CorePort> ports);
+
+  size_t GetCoreCount() const { return ports_.size(); }
+  // Those with attachments. The others get no frames, and sleep.
+  CoreMask GetActiveCores() const { return active_cores_; }
+  bool HasOneActiveCore() const { return active_cores_ == ToCoreMask(kFirstCore); }
+  void ActivateCore(TimePoint now, CoreIndex core);
+  void DeactivateCore(CoreIndex core) { active_cores_ &= ~ToCoreMask(core); }
+  // `core` lacks the watermarks that arrived earlier.
+  TimePoint GetActivationTime(CoreIndex core) const { return cores_[core].activation_time; }
+
+  // Active cores poll in every slot, so only an urgent event needs WakeCores.
+  void PostEvent(TimePoint now, CoreIndex core, CoreEvent event);
+  // Skips a core that has been stalled for long, unless `frames` has a teleport marker.
+  void PostFrames(TimePoint now, CoreMask cores, const SharedFrames& frames);
+  void WakeCores(CoreMask cores) const;
+  Mailbox<EventBatch>& GetEvents(CoreIndex core) { return cores_[core].events; }
+  Mailbox<RequestBatch>& GetRequests() { return requests_; }
+  bool IsMailboxFull(CoreIndex core) const {
+    return cores_[core].events.GetSize() >= kMaxQueuedBatchCount;
+  }
+  // True if the control has been stalled for so long that cores must drop their input.
+  bool IsRequestQueueFull() const { return requests_.GetSize() >= kMaxQueuedBatchCount; }
+
+  Progress& GetProgress(CoreIndex core) { return cores_[core].progress; }
+  // The first core's progress, as far as the control has passed its frames on to the cores.
+  Progress& GetPeerProgress() { return peer_progress_; }
+
+  ReservationLedger& GetLedger() { return ledger_; }
+  SharedFrameCache& GetFrameCache() { return frame_cache_; }
+
+ private:
+  // 16 busy cores post this many in about half a second.
+  static constexpr size_t kMaxQueuedBatchCount = 8192;
+
+  struct Core {
+    Progress progress;
+    Mailbox<EventBatch> events;
+    std::atomic<TimePoint> activation_time = kDistantPast;
+  };
+
+  std::vector<CorePort> ports_;
+  SharedFrameCache frame_cache_;
+  std::vector<Core> cores_;
+  std::atomic<CoreMask> active_cores_ = ToCoreMask(kFirstCore);
+  alignas(64) ReservationLedger ledger_;
+  alignas(64) Mailbox<RequestBatch> requests_;
+  Progress peer_progress_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,191 @@
+#pragma once
+
+// Everything that passes between the cores of a mixer and its control.
+
+#include <memory>
+#include <variant>
+
+#include "map/reports.h"
+#include "mixer/attachment.h"
+#include "mixer/mixer_view.h"
+#include "mixer/payload_list.h"
+
+namespace localemix {
+
+using CoreIndex = uint8_t;
+
+struct RoutedFrame {
+  TimePoint arrival{};
+  SiteMask destinations = kAllSites;
+  VoiceFrame frame;
+
+  ByteView& GetPayload() { return frame.payload; }
+};
+using FrameList = PayloadList<RoutedFrame>;
+using SharedFrames = std::shared_ptr<const FrameList>;
+
+// Follows a Release on PeerChannel::kLease.
+struct FinalCertificate {
+  Successor successor;
+  Duration duration{};  // See ListenerCompleteness::GetFinalDuration.
+  LOCALEMIX_FIELDS(successor, duration)
+};
+using LeaseMessage = std::variant<Release, FinalCertificate>;
+
+// Speech that no mixer has received. Also the message of PeerChannel::kOutage.
+struct Outage {
+  PlayerId speaker_id{};
+  InstanceId instance{};
+  Vector3 position;  // After the outage.
+  float max_speed = 0;
+  TimeInterval captures;  // On the sender's clock.
+  LOCALEMIX_FIELDS(speaker_id, instance, position, max_speed, captures)
+
+  // The players may have moved apart since the outage. Each is followed for one hearing range.
+  static constexpr float kMaxRangeFactor = 3;
+};
+
+// Commands from the control to one attachment. They follow it through a migration.
+
+struct ForwardedUplink {  // It has reached another core.
+  TimePoint arrival{};
+  Address source;
+  Bytes data;
+};
+struct MuteChange {
+  bool is_muted = false;
+};
+struct EvictionResult {  // Every mixer has acknowledged the join.
+  TimePoint earliest_time{};
+};
+struct SubscriptionResult {  // Every nearby peer has acknowledged the subscription.
+  uint32_t subscription_number = 0;
+};
+struct StandbyHintChange {
+  std::optional<SiteId> site;
+};
+struct HolderChangeNotice {  // See Attachment::holder_change_stamp.
+  TimePoint stamp{};
+};
+struct MigrationOrder {
+  CoreIndex target = 0;
+  TimePoint deadline{};  // A listener waits until then for a pause in the speech that it hears.
+};
+struct AttachmentCommand {
+  using Body = std::variant<ForwardedUplink, Dismissal, MuteChange, EvictionResult,
+                            SubscriptionResult, StandbyHintChange, HolderChangeNotice, Release,
+                            FinalCertificate, PredecessorStamp, MigrationOrder>;
+
+  ConnectionId connection_id{};
+  uint64_t number = 0;  // Counts from 1. Both cores of a migration get a command; one applies it.
+  Body body;
+};
+
+// Events for a core.
+
+struct NewLogin {
+  PlayerId player_id{};
+  uint16_t stream_id = 0;
+};
+struct SourceRemoval {  // See RouterOutput::RemoveSource.
+  NodeId source{};
+  std::vector<CellAddress> cells;
+};
+struct MigrationNotice {  // To the target, which buffers the frames of `cells` from now on.
+  ConnectionId connection_id{};
+  CellBox cells;
+};
+struct MigrationEnd {  // From the target to the control, and back. Also ends a cancelled migration.
+  ConnectionId connection_id{};
+};
+struct AttachmentTransfer {  // From the source to the target.
+  std::shared_ptr<const MixerView> view;
+  std::unique_ptr<Attachment> attachment;
+  std::shared_ptr<ListenerTransfer> listener;  // Null unless it is being mixed.
+};
+struct MigrationResults {  // Follow the transfer of a listener.
+  AttachmentId attachment_id{};
+  ConnectionId connection_id{};
+  uint32_t fencing_token = 0;
+  ListenerCompleteness::CheckResults results;
+};
+using CoreEvent =
+    std::variant<SharedFrames, std::shared_ptr<const Watermark>, std::shared_ptr<const MixerView>,
+                 std::unique_ptr<Attachment>, AttachmentCommand, NewLogin, SourceRemoval, Outage,
+                 MigrationNotice, MigrationEnd, AttachmentTransfer, MigrationResults>;
+
+struct EventBatch {
+  TimePoint post_time{};
+  std::vector<CoreEvent> events;
+};
+
+// Requests from a core to the control.
+
+struct PlayerUpdate {  // The attachment's role, lease holder or cells have changed.
+  ConnectionId connection_id{};
+  VerifiedPose pose;
+  AttachmentRole role{};
+  NodeId lease_holder{};
+  uint32_t subscription_number = 0;
+};
+struct ListenerAdmission {  // A login that has joined elsewhere first asks to be mixed here.
+  ConnectionId connection_id{};
+};
+struct HolderChange {  // The client's packet of `stamp` names this mixer instead.
+  ConnectionId connection_id{};
+  NodeId previous_holder{};
+  TimePoint stamp{};
+};
+struct StampQuery {  // Answered with a PredecessorStamp, if there is one.
+  ConnectionId connection_id{};
+  LeaseExpiry expiry;
+};
+struct TicketRenewal {
+  Identity identity;
+};
+struct AttachmentRemoval {
+  ConnectionId connection_id{};
+};
+struct UplinkGap {
+  VerifiedPose pose;
+  TimeInterval captures;
+};
+struct LeaseDispatch {
+  NodeId destination{};
+  LeaseMessage message;
+};
+struct CoreReport {
+  std::unique_ptr<MixerCounters> counters;
+  bool is_refusing = false;  // See MixEngine::IsRefusing.
+};
+struct CoreLoad {  // Of about the last 100 ms.
+  double utilization = 0;
+  double modeled_utilization = 0;  // What EstimateMixerCost gives for the core's own work.
+  double speed = 1;                // See SlotBudget::GetSpeed.
+  uint64_t listener_count = 0;
+};
+using ControlRequest =
+    std::variant<PlayerUpdate, ListenerAdmission, HolderChange, StampQuery, TicketRenewal,
+                 AttachmentRemoval, UplinkGap, LeaseDispatch, Outage, ListenerReport,
+                 AttachmentCommand, MigrationEnd, CoreReport, CoreLoad>;
+
+struct ControlDatagram : ReceivedDatagram {
+  MutableByteView& GetPayload() { return data; }
+};
+struct LoggedFrame {  // See Router::LogFrame.
+  VoiceFrame frame;
+  TimeInterval capture;
+  uint8_t pause_length = 0;
+};
+
+// The control handles the lists in this order.
+struct RequestBatch {
+  CoreIndex core = 0;
+  TimePoint post_time{};
+  std::vector<ControlRequest> requests;
+  PayloadList<ControlDatagram> datagrams;  // All but the uplinks of the core's own attachments.
+  std::vector<LoggedFrame> logged_frames;
+  SharedFrames frames;  // To forward to other mixers. May be null.
+};
+
+}  // namespace localemix

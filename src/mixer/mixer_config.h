@@ -1,0 +1,35 @@
+#pragma once
+
+#include <vector>
+
+#include "base/task_runner.h"
+#include "mixing/mix_engine.h"
+#include "protocol/key_ring.h"
+#include "protocol/member.h"
+
+namespace localemix {
+
+struct MixerConfig {
+  NodeId node_id{};  // The map supplies this member's site, addresses and capacity.
+  std::vector<Member> controllers;
+  KeyRing token_keys;
+  KeyRing peer_keys;
+  MixEngineConfig engine;
+  UnixTime clock_origin{};  // The wall-clock time at TimePoint{}. Later steps have no effect.
+  uint64_t seed = 0;        // Differs at every start.
+  uint32_t calibrated_capacity = UINT32_MAX;  // The listeners that fit if all of them hear voices.
+  const Cipher* cipher = &GetDefaultCipher();
+  // Encodes and loads snapshots of the map. Completions run at once, or by Mixer::PostControlTask.
+  TaskRunner* map_task_runner = &GetInlineTaskRunner();
+};
+
+// The current time of one core, or of the control.
+struct MixerClock {
+  UnixTime origin{};
+  TimePoint now = kDistantPast;
+
+  void AdvanceTo(TimePoint time) { now = std::max(now, time); }
+  UnixTime GetUnixTime() const { return origin + now.time_since_epoch(); }
+};
+
+}  // namespace localemix

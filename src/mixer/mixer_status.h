@@ -1,0 +1,62 @@
+#pragma once
+
+#include <bit>
+
+#include "mixer/failover_gap_histogram.h"
+#include "mixing/mix_engine.h"
+#include "routing/router.h"
+
+namespace localemix {
+
+// The conclusions of MixerControl about the whole mixer.
+struct MixerState {
+  bool is_serving = false;
+  bool is_draining = false;
+  bool is_drained = false;  // The process may exit.
+  bool is_isolated = false;
+  bool is_unfit = false;           // See FitnessMonitor. Implies `is_overloaded`.
+  bool is_overloaded = false;      // It lacks the time for its present listeners.
+  bool is_full = false;            // It refuses joins.
+  uint32_t measured_capacity = 0;  // At most the configured one.
+  float utilization = 0;           // The busy share of all cores, the unused ones included.
+  Duration backlog{};              // The longest ReadProgress::GetQueueDelay of a core.
+  Epoch epoch{};
+  uint32_t attachment_count = 0;
+  uint32_t active_core_count = 1;
+};
+
+// What each core and the control count separately. Every field consists of 64-bit integers.
+struct MixerCounters {
+  uint64_t listener_count = 0;  // Leases held.
+  uint64_t standby_count = 0;
+  // The rest count from the start of the process.
+  uint64_t polls = 0;
+  uint64_t received_client_packets = 0;
+  uint64_t sent_client_packets = 0;
+  uint64_t joins = 0;
+  uint64_t refused_attachments = 0;
+  uint64_t handovers = 0;   // Leases received.
+  uint64_t failovers = 0;   // Leases received.
+  uint64_t migrations = 0;  // Attachments moved between cores.
+  FailoverGapHistogram failover_gaps;
+  uint64_t evictions = 0;
+  uint64_t clamped_positions = 0;
+  uint64_t rate_limited_packets = 0;
+  PacketErrorCounts dropped_client_packets;
+  MixEngineCounters engine;
+
+  MixerCounters& operator+=(const MixerCounters& other) {
+    static_assert(std::has_unique_object_representations_v<MixerCounters>);
+    using Words = std::array<uint64_t, sizeof(MixerCounters) / sizeof(uint64_t)>;
+    auto sums = std::bit_cast<Words>(*this);
+    std::ranges::transform(sums, std::bit_cast<Words>(other), sums.begin(), std::plus());
+    return *this = std::bit_cast<MixerCounters>(sums);
+  }
+};
+
+struct MixerStatus : MixerState, MixerCounters {
+  RouterCounters router;
+  PeerCounters peers;
+};
+
+}  // namespace localemix

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstring>
+
+#include "base/random.h"
+#include "map/locale_map.h"
+#include "mixer/delay_surplus.h"
+#include "mixer/ingress_selector.h"
+#include "mixer/mixer_config.h"
+#include "mixer/mixer_roster.h"
+#include "mixer/mixer_status.h"
+#include "routing/subscription_snapshot.h"
+
+namespace localemix {
+
+// MixerControl publishes its view, and each core its counters, at least this often.
+inline constexpr Duration kStatusInterval = 100ms;
+
+// What MixerControl knows of the cluster. Each core reads its own copy.
+struct MixerView {
+  uint64_t version = 0;
+  MixerState state;
+  Member self;    // As the map last listed this mixer. Valid once `state.is_serving`.
+  LocaleMap map;  // Of `state.epoch`.
+  // No newer epoch is known, and every peer packet that cites an older one has left.
+  bool is_map_citable = false;
+  KeyRing token_keys;
+  KeyRing peer_keys;
+
+  TimePoint drain_start = kDistantFuture;
+  // It is unfit or saturated. Handovers cost time themselves, so a mixer that keeps up sheds
+  // nobody.
+  bool needs_shedding = false;
+  // It is too slow even for handovers. A fit mixer never is: failovers add more load to its equally
+  // busy peers than they remove from it.
+  bool has_collapsed = false;
+  uint64_t listener_count = 0;  // These two are of all cores.
+  uint64_t standby_count = 0;
+
+  SiteMask partition_sites = 0;          // See PeerNetwork::GetPartitionSites.
+  std::vector<NodeId> partition_mixers;  // The reachable mixers of those sites.
+  SiteDelays site_delays;                // From this site.
+  DelaySurplus delay_surplus;
+  IngressSelector ingress_selector;
+  MixerRoster roster;
+  PeerCapacityTable peer_capacities;
+  size_t site_mixer_count = 1;  // The mixers that fail together with this one, itself included.
+  std::shared_ptr<const SubscriptionSnapshot> subscriptions;
+
+  MapCitation CiteMap(TimePoint now) const { return {map.GetEpoch(), map.GetDigest(), now}; }
+  float GetHearingRange() const { return map.GetWorldSettings().hearing_range; }
+  // A busy mixer cannot afford a listener outside its shards: in a crowd, one listener brings it
+  // thousands of voices.
+  bool IsBusy() const { return state.utilization > 0.5F; }
+
+  // Unlike the outputs of `random`, which reveal its state, this is unpredictable to clients.
+  uint64_t DrawSecret(Random& random) const {
+    const Key key = DeriveKey(peer_keys.keys.at(0).secret, Serialize(random()));
+    uint64_t secret = 0;
+    std::memcpy(&secret, key.data(), sizeof(secret));
+    return secret;
+  }
+};
+
+}  // namespace localemix

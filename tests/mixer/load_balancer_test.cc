@@ -1,0 +1,87 @@
+#include "mixer/control/load_balancer.h"
+
+#include <gmock/gmock.h>
+
+#include <deque>
+#include <set>
+
+namespace localemix {
+namespace {
+
+class LoadBalancerTest : public testing::Test {
+ protected:
+  static constexpr size_t kCoreCount = 16;
+
+  // The rooms are far apart, and their players join in turn.
+  void JoinRooms(int room_count, int room_size) {
+    for (int count = 0; count < room_count * room_size; ++count) {
+      AttachmentRecord& record =
+          storage_.emplace_back(AttachmentRecord{.index = static_cast<PlayerIndex>(records_.size()),
+                                                 .connection_id = ConnectionId{records_.size()},
+                                                 .join_time = now_,
+                                                 .role = AttachmentRole::kListener,
+                                                 .region = {.x = 10 * (count % room_count)}});
+      record.core = balancer_.SelectCore(record);
+      records_.push_back(&record);
+    }
+  }
+
+  // Each listener takes `listener_load` of a core. Returns the number of migrations.
+  size_t RunFor(Duration duration, double listener_load) {
+    size_t migration_count = 0;
+    for (const TimePoint end = now_ + duration; now_ < end; now_ += kStatusInterval) {
+      std::vector<double> utilizations = CountListeners();
+      for (double& value : utilizations) value = std::min(value * listener_load, 1.0);
+      for (const auto& [id, order] : balancer_.PlanMigrations(now_, records_, utilizations)) {
+        storage_[ToInteger(id)].core = order.target;
+        ++migration_count;
+      }
+    }
+    return migration_count;
+  }
+
+  std::vector<double> CountListeners() const {
+    std::vector<double> counts(kCoreCount);
+    for (const AttachmentRecord& record : storage_) ++counts[record.core];
+    return counts;
+  }
+  size_t CountUsedCores() const { return kCoreCount - std::ranges::count(CountListeners(), 0); }
+  size_t CountRoomParts() const {
+    std::set<std::pair<Region, CoreIndex>> parts;
+    for (const AttachmentRecord& record : storage_) parts.emplace(record.region, record.core);
+    return parts.size();
+  }
+
+ private:
+  LoadBalancer balancer_{kCoreCount};
+  std::deque<AttachmentRecord> storage_;
+  std::vector<AttachmentRecord*> records_;
+  TimePoint now_{};
+};
+
+TEST_F(LoadBalancerTest, LoadThatFitsOneCoreStaysThereDespiteAStall) {
+  JoinRooms(100, 10);
+  EXPECT_EQ(RunFor(5s, 6e-4) + RunFor(200ms, 1) + RunFor(5s, 6e-4), 0U);
+  EXPECT_EQ(CountUsedCores(), 1U);
+}
+
+TEST_F(LoadBalancerTest, WholeRoomsSpreadUnderLoadAndReturnAfterIt) {
+  JoinRooms(100, 10);
+  RunFor(5s, 5e-3);
+  EXPECT_THAT(CountListeners(), testing::Each(testing::Le(0.8 / 5e-3)));
+  EXPECT_LE(CountUsedCores(), 8U);
+  EXPECT_EQ(RunFor(30s, 5e-3), 0U);
+  EXPECT_LE(CountRoomParts(), 110U);
+  RunFor(30s, 1e-4);
+  EXPECT_EQ(CountUsedCores(), 2U);
+}
+
+TEST_F(LoadBalancerTest, SilentCrowdSpreadsOverAllCores) {
+  JoinRooms(1, 4000);
+  RunFor(3s, 1e-4);
+  EXPECT_THAT(CountListeners(), testing::Each(testing::Le(265)));
+  EXPECT_EQ(RunFor(30s, 1e-4), 0U);
+}
+
+}  // namespace
+}  // namespace localemix

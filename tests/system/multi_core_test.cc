@@ -1,0 +1,124 @@
+#include "tests/system/cluster_fixture.h"
+
+namespace localemix {
+namespace {
+
+using testing::IsEmpty;
+
+// Twelve neighbours in the first site.
+class MultiCoreTest : public ClusterTest {
+ protected:
+  MultiCoreTest() {
+    datagram_observer_ = [this](const Address& source, const Address& destination, ByteView data) {
+      const std::optional<PacketHeader> header = PeekPacketHeader(data);
+      if (header && header->type == PacketType::kDownlink)
+        cores_[{source, destination}] = header->core_index;
+    };
+    for (int count = 0; count < 12; ++count) players_.push_back(&AddPlayer({}));
+    WaitUntilSettled();
+    for (TestPlayer* player : players_) player->notices.clear();
+  }
+
+  CoreIndex GetCore(const TestPlayer& player) const {
+    return cores_.at({GetAddress(player.GetMixerId()), player.GetAddress()});
+  }
+
+  // Two players of one mixer. The first is on neither the first core nor that of the second.
+  std::pair<TestPlayer&, TestPlayer&> FindPlayersOnDifferentCores() const {
+    for (TestPlayer* first : players_) {
+      for (TestPlayer* second : players_) {
+        if (first->GetMixerId() == second->GetMixerId() && GetCore(*first) != kFirstCore &&
+            GetCore(*first) != GetCore(*second))
+          return {*first, *second};
+      }
+    }
+    throw std::logic_error("no two players are on different cores of one mixer");
+  }
+
+  static void ExpectEachFrameIsHeardOrReported(TestPlayer& listener, const TestPlayer& speaker,
+                                               Duration elapsed_time) {
+    std::map<uint32_t, Duration> missed = speaker.capture_times;
+    for (const HeardFrame& frame : listener.heard[speaker.GetId()]) missed.erase(frame.sequence);
+    EXPECT_THAT(missed, testing::Not(IsEmpty()));
+    for (const auto& [sequence, capture_time] : missed) {
+      const TimePoint time = listener.GetTime() - elapsed_time + capture_time;
+      EXPECT_TRUE(std::ranges::any_of(
+          listener.notices,
+          [&](const Notice& notice) { return notice.start <= time && time <= notice.end; }))
+          << "frame " << sequence;
+    }
+  }
+
+  std::vector<TestPlayer*> players_;
+
+ private:
+  std::map<std::pair<Address, Address>, CoreIndex> cores_;  // By mixer and player.
+};
+
+TEST_F(MultiCoreTest, MigrationsDuringSpeechLoseNoFrameAndCauseNoNotice) {
+  const auto count_events = [&] {
+    std::pair<uint64_t, uint64_t> counts;
+    for (const NodeId id : GetSiteMixers(0)) {
+      const MixerStatus status = GetMixer(id).GetStatus();
+      counts.first += status.migrations;
+      counts.second += status.handovers + status.failovers + status.dropped_client_packets.forged;
+    }
+    return counts;
+  };
+  const auto [migration_count, other_count] = count_events();
+  players_[0]->is_talking = true;
+  RunFor(7ms);
+  TalkFor(*players_[1], 15s);
+  TalkFor(*players_[0], 1s);
+  RunFor(4s);
+  EXPECT_GT(count_events().first, migration_count + 2 * players_.size());
+  EXPECT_EQ(count_events().second, other_count);
+  for (TestPlayer* listener : std::span(players_).subspan(2)) {
+    EXPECT_EQ(listener->CountMissedFrames(*players_[0]) + listener->CountMissedFrames(*players_[1]),
+              0U);
+    EXPECT_THAT(listener->notices, IsEmpty());
+  }
+}
+
+TEST_F(MultiCoreTest, OnlyTheListenersOfAStalledCoreFailOver) {
+  auto [stalled, other] = FindPlayersOnDifferentCores();
+  const NodeId mixer_id = stalled.GetMixerId();
+  GetMixer(mixer_id).StallCore(GetCore(stalled), 2s);
+  RunFor(700ms);
+  EXPECT_EQ(stalled.GetClient().GetStatus().failovers, 1U);
+  EXPECT_GT(stalled.GetLastEmissionTime(), network_.GetElapsedTime() - 100ms);
+  RunFor(4s);
+  EXPECT_EQ(other.GetClient().GetStatus().failovers, 0U);
+}
+
+TEST_F(MultiCoreTest, SpeechThatAStalledCoreHasNotReadIsNotCertified) {
+  auto [speaker, listener] = FindPlayersOnDifferentCores();
+  GetMixer(speaker.GetMixerId()).StallCore(GetCore(speaker), 6s);
+  speaker.is_talking = true;
+  RunFor(60ms);
+  network_.RemoveNode(speaker.GetAddress());
+  RunFor(5s);
+  ExpectEachFrameIsHeardOrReported(listener, speaker, network_.GetElapsedTime());
+}
+
+// TestPlayer fails the test if two mixers emit at once.
+TEST_F(MultiCoreTest, StallOfTheFirstCoreMakesEveryListenerFailOver) {
+  TestPlayer& listener = FindPlayersOnDifferentCores().first;
+  GetMixer(listener.GetMixerId()).StallCore(kFirstCore, 5s);
+  EXPECT_TRUE(
+      network_.RunUntil([&] { return listener.GetClient().GetStatus().failovers > 0; }, 1s));
+  RunFor(6s);
+}
+
+TEST_F(MultiCoreTest, CoreThatResumesDoesNotEmitToAnEvictedLogin) {
+  TestPlayer& first = FindPlayersOnDifferentCores().first;
+  GetMixer(first.GetMixerId()).StallCore(GetCore(first), 70ms);
+  const Duration stall_time = network_.GetElapsedTime();
+  AddPlayer({.player_id = first.GetId()});
+  RunFor(1s);
+  EXPECT_EQ(first.reason, DisconnectReason::kEvicted);
+  EXPECT_LE(first.GetLastEmissionTime(), stall_time);
+}
+
+}  // namespace
+}  // namespace localemix

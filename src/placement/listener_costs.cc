@@ -110,7 +110,7 @@ float ListenerCostModel::AddPairCosts(const PlacementProblem& problem, uint32_t 
       for (size_t site = 0; site < LaneCount; ++site) {
         const float margin =
             EstimateStaleMargin(arrival[site]) + EstimateStaleMargin(downlink[site]);
-        if (std::min(std::sqrt(speaker.squared_distance), range) + margin > range)
+        if (std::abs(std::sqrt(speaker.squared_distance) - range) < margin)
           sums[site] += config_.inaudible_weight;
       }
     }

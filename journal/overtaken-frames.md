@@ -16,9 +16,7 @@ Three seeds still failed after all of these:
 
 - 50000549: listeners leave a mixer with 199 ms of added delay. The release reaches the successor after it has held the next frames for
   too long, so each pair loses about six. In a crowd that is `excess_loss`.
-- 50002139: a distant client fails over from an isolated holder, and plays neither that holder's last five mixes nor a backlog.
-- 50000005: at the end of a partition, a release combined the mixer's outdated isolation with the network's current sites, and so dropped
-  the backlog. That is fixed. Route changes also cost many pairs one or two frames each.
+- 50002139 and 50000005 lost frames at the end of a partition. [routes-during-evacuation.md](routes-during-evacuation.md) has their fix.
 
 We first blamed hold times in 50002565. The trace had no common clock, and those frames were from the fault's start, which is excused.
 

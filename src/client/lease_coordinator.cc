@@ -273,8 +273,10 @@ bool LeaseCoordinator::HasFallenBehind(TimePoint now, const MixerLink& holder) c
     return link.IsStarved() || (IsJoining(now) && link.IsBacklogged());
   };
   if (!is_behind(holder)) return false;
-  const MixerLink* standby = FindHealthyStandby(now);
-  return standby != nullptr && !standby->GetLoad().is_full && !is_behind(*standby);
+  // One overdue packet of the standby must not cause a renewal, whose lease would be the longest.
+  const MixerLink* standby = selector_.FindStandby();
+  return IsUsableLink(now, standby) && !standby->IsIsolated() && !standby->GetLoad().is_full &&
+         !is_behind(*standby);
 }
 
 bool LeaseCoordinator::IsSlowToEvacuate(TimePoint now, const MixerLink& holder) const {
@@ -305,6 +307,12 @@ bool LeaseCoordinator::IsHolderSuspect(TimePoint now) const {
 }
 
 MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {
+  // A holder in trouble changes its plan faster than a new successor gets ready.
+  MixerLink* current = links_.FindLink(successor_.connection_id);
+  if (successor_.is_evacuation && plan_.RequestsHandover() && IsUsableLink(now, current) &&
+      !current->IsIsolated() && !current->IsBacklogged() &&
+      current->GetUnreadyTime(now) < kConfig.ready_timeout)
+    return current;
   if (plan_.redirect) {
     MixerLink* target = links_.OpenLink(now, *plan_.redirect);
     if (target == nullptr || !target->IsBacklogged() || offered_redirect_) return target;
@@ -313,8 +321,7 @@ MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {
     return nullptr;
   }
   // The release to an offered successor may be on its way, and would be wasted on another one.
-  MixerLink* offered = links_.FindLink(successor_.connection_id);
-  if (offered_redirect_ == plan_.redirect_count && IsUsableLink(now, offered)) return offered;
+  if (offered_redirect_ == plan_.redirect_count && IsUsableLink(now, current)) return current;
   MixerLink* standby = plan_.RequestsHandover() ? selector_.FindStandby() : nullptr;
   if (standby == nullptr || standby->IsIsolated() ||
       standby->GetUnreadyTime(now) < kConfig.ready_timeout)
@@ -354,7 +361,8 @@ void LeaseCoordinator::AdvanceHandover(TimePoint now) {
     // A failover would have to wait for this lease too, and a join has no time left for that.
     if (IsJoining(now) && session_.is_distant && plan_.evacuation == Evacuation::kNone) return;
     successor_ = {target->GetConnectionId(), target->GetMixer().id,
-                  grantor_.IssueConditionalToken(target->GetGrantee())};
+                  grantor_.IssueConditionalToken(target->GetGrantee()),
+                  plan_.evacuation != Evacuation::kNone};
     target->RequestPacket();
     offered_redirect_.reset();
   } else if (CanOfferHandover(holder, *target) && offered_redirect_ != plan_.redirect_count) {
@@ -401,7 +409,7 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
   // Any mixer that answers may get the next token, the suspect holder last (rule 10).
   MixerLink* holder = FindHolder();
   MixerLink* target = links_.FindLink(successor_.connection_id);
-  if (!selector_.CanTakeOver(now, target)) {
+  if (!selector_.CanTakeOver(now, target) || target->IsIsolated() || target->IsStarved()) {
     target = standby != nullptr ? standby : holder;
   } else if (FindHealthyStandby(now) != nullptr && !session_.IsThrottled(now) &&
              GetLatestRoundTrip(*target) >=

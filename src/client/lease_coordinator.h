@@ -55,7 +55,8 @@ class LeaseCoordinator {
   struct TokenHolder {
     ConnectionId connection_id{};
     NodeId mixer_id = kNoNode;
-    uint32_t token = 0;  // 0: there is none.
+    uint32_t token = 0;          // 0: there is none.
+    bool is_evacuation = false;  // The client has chosen this successor.
 
     bool Matches(const MixerLink& link) const { return link.GetConnectionId() == connection_id; }
   };

@@ -109,10 +109,14 @@ TEST_F(LeaseScriptTest, DistantJoinsFirstHolderFailsBeforeItsFirstEmission) {
   ExpectNoViolation("join_max_ms", 2s);
 }
 
-TEST_F(LeaseScriptTest, HolderIsStarvedWhileItsStandbyIsIsolated) {
+// The parameter is the holder's share of the CPU time, in percent.
+class StarvedHolderTest : public LeaseScriptTest, public testing::WithParamInterface<double> {};
+INSTANTIATE_TEST_SUITE_P(CpuShares, StarvedHolderTest, testing::Values(0.1, 0.12, 0.15, 0.2, 0.3));
+
+TEST_P(StarvedHolderTest, HolderIsStarvedWhileItsStandbyIsIsolated) {
   config_.has_cpu_delay = true;
   AddFault(3s, kThrottle, "A");
-  config_.trace.faults.back().percent = 0.1;
+  config_.trace.faults.back().percent = GetParam();
   AddFault(3s, kIsolate, "B");
   ExpectNoViolation("failover_gap_max_ms", 1500ms);
 }

@@ -31,13 +31,12 @@ class Client::Impl {
  public:
   Impl(TimePoint now, const ClientConfig& config, DatagramSink& sink, ClientObserver& observer)
       : observer_(observer),
-        session_{sink, *config.cipher, config.token, config.started_at, Random(config.seed)},
+        session_{sink, *config.cipher, config.token, config.started_at, Random(config.seed), now},
         prober_(now, session_),
         links_(session_, prober_),
         coordinator_(now, session_, links_, prober_),
         receiver_(observer),
         reporter_(config.preferred_site),
-        start_time_(now),
         now_(now),
         silence_deadline_(now + kConnectingTimeout) {
     session_.pose.position = GetPlayerState().position;
@@ -243,9 +242,9 @@ class Client::Impl {
   // again under a later login, and returns true.
   bool OverrideEarlierStart(const std::optional<WinningStart>& winner) {
     if (!winner || winner->started_at < session_.started_at ||
-        winner->age <= AddMaxDrift(now_ - start_time_))
+        winner->age <= AddMaxDrift(now_ - session_.start_time))
       return false;
-    session_.started_at = winner->started_at + winner->age - (now_ - start_time_);
+    session_.started_at = winner->started_at + winner->age - (now_ - session_.start_time);
     session_.announcement_time = kDistantFuture;
     links_.CloseAllLinks(now_);
     coordinator_.RequestUpdate();
@@ -360,7 +359,6 @@ class Client::Impl {
   MixReceiver receiver_;
   JoinBackoff backoff_;
   ClientReporter reporter_;
-  TimePoint start_time_;
   TimePoint now_;
   TimePoint silence_deadline_;  // When to report that no mixer is emitting.
   ConnectionState state_ = ConnectionState::kConnecting;

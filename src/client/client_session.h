@@ -21,6 +21,7 @@ struct ClientSession {
   ConnectToken token;  // With the latest ticket and signed state.
   UnixTime started_at;
   Random random;
+  TimePoint start_time{};
   Preferences preferences;
   Pose pose;
   TimePoint pose_time{};

@@ -167,6 +167,7 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   if (!IsAttached()) {
     AttachRequest request{session_.token.signed_state, session_.is_joining,
                           now >= session_.announcement_time, session_.was_referred};
+    request.client_age = std::min(now - session_.start_time, kMaxEvictionDelay);
     request.preferred_suite = session_.cipher.GetPreferredSuite();
     // Only a distant client's join would wait for the first downlink packet.
     if (session_.is_joining && GetRoundTrip() > kDistantRoundTrip) request.padding = kPadding;

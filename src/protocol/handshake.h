@@ -53,7 +53,9 @@ struct AttachRequest {
   bool was_referred = false;  // A join gets one referral, whose target may be full.
   ByteView padding;           // Allows a longer reply.
   CipherSuite preferred_suite{};
-  LOCALEMIX_FIELDS(signed_state, is_joining, is_announced, was_referred, padding, preferred_suite)
+  Duration client_age{};  // Since the client's start, for a mixer that has missed its first probes.
+  LOCALEMIX_FIELDS(signed_state, is_joining, is_announced, was_referred, padding, preferred_suite,
+                   client_age)
 };
 
 struct Hello {

@@ -9,14 +9,20 @@
 #include "protocol/completeness.h"
 
 namespace localemix {
+namespace {
+
+void AppendNewMixers(std::span<const NodeId> mixers, std::vector<NodeId>& list) {
+  for (const NodeId mixer : mixers) {
+    if (std::ranges::find(list, mixer) == list.end()) list.push_back(mixer);
+  }
+}
+
+}  // namespace
 
 void WatermarkSender::Entry::AddRecipients(std::span<const NodeId> mixers) {
   const size_t hash = absl::HashOf(absl::MakeConstSpan(mixers));
   if (std::exchange(subscriber_hash, hash) == hash) return;
-  for (const NodeId mixer : mixers) {
-    if (std::find(recipients.begin(), recipients.end(), mixer) == recipients.end())
-      recipients.push_back(mixer);
-  }
+  AppendNewMixers(mixers, recipients);
 }
 
 void WatermarkSender::AddFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture,
@@ -41,6 +47,7 @@ void WatermarkSender::AddFrame(TimePoint now, const VoiceFrame& frame, TimeInter
     entry->run.frame_count += distance;
     entry->run.captures.end = capture.end;
   } else {
+    if (entry != nullptr) AppendNewMixers(entry->recipients, stream.past_recipients);
     entry = &AppendEntry(
         now, {.speaker_id = frame.speaker_id,
               .stream_id = frame.stream_id,
@@ -59,7 +66,16 @@ void WatermarkSender::AddFrame(TimePoint now, const VoiceFrame& frame, TimeInter
   entry->run.radius =
       std::max(entry->run.radius, GetLength(frame.pose.pose.position - entry->run.position) +
                                       frame.pose.max_speed * ToSeconds(travel_time));
-  if (distance > 0) stream = {entry, frame.sequence, frame.spurt_index, frame.pose};
+  if (distance > 0)
+    stream = {entry, frame.sequence, frame.spurt_index, frame.pose,
+              std::move(stream.past_recipients)};
+}
+
+void WatermarkSender::AppendRecipients(const VoiceFrame& frame, std::vector<NodeId>& mixers) const {
+  const auto stream = streams_.find({frame.speaker_id, frame.stream_id});
+  if (stream == streams_.end()) return;
+  AppendNewMixers(stream->second.past_recipients, mixers);
+  AppendNewMixers(stream->second.newest_entry->recipients, mixers);
 }
 
 void WatermarkSender::AddSpurtEnd(TimePoint now, const Stream& stream, const VoiceFrame& frame,

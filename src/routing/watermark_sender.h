@@ -24,6 +24,8 @@ class WatermarkSender {
   // up to one with `is_joining` are never listed.
   void AddFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture, uint8_t pause_length,
                 SubscriberLookup find_subscribers);
+  // Adds to `mixers` those that have been sent recent frames of the stream of `frame`.
+  void AppendRecipients(const VoiceFrame& frame, std::vector<NodeId>& mixers) const;
   // A speaker at `pose` may have captured frames in `captures` that have not arrived.
   void AddUplinkGap(TimePoint now, const VerifiedPose& pose, TimeInterval captures);
 
@@ -54,6 +56,7 @@ class WatermarkSender {
     uint32_t last_sequence = 0;
     uint8_t last_spurt_index = 0;
     VerifiedPose last_pose;
+    std::vector<NodeId> past_recipients;  // Of the entries before `newest_entry`.
   };
   struct Recipient {
     TimePoint start_time{};  // Since when the two mixers share a tile.

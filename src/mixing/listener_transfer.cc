@@ -59,7 +59,11 @@ void ListenerImporter::AddListener(MixListener& listener, ListenerTransfer& tran
                                    Duration max_backlog) {
   if (listener.crowd_ages) ReindexCrowdAges(context_.speakers, transfer.crowd_streams, listener);
   if (!transfer.is_mixing) return;
-  if (transfer.voices.empty()) return backlogs_.AddListener(listener, max_backlog);
+  if (transfer.voices.empty()) {
+    // This engine may have released a frame long before the exporting one would have.
+    listener.timeline_end = kDistantPastSlot;
+    return backlogs_.AddListener(listener, max_backlog);
+  }
   imports_.push_back({&listener, std::move(transfer.voices), max_backlog});
 }
 
@@ -77,8 +81,8 @@ void ListenerImporter::StartListener(const Import& entry) {
     return backlogs_.AddListener(listener, entry.max_backlog);
   AdoptDueSlots(entry);
   const Slot last_slot = GetLastMixSlot(listener);
-  // The next mix must start after the last one did, and covers the due slots of one frame.
-  const Backlog backlog = CollectBacklog(context_, listener, last_slot + 2 - kSlotsPerFrame);
+  const Backlog backlog =
+      CollectBacklog(context_, listener, CeilToSlot(context_.now - entry.max_backlog));
   if (!backlog.IsEmpty() && backlog.first_frame->due_slot <= last_slot) {
     // The window would skip that frame, so the mixes restart early enough to hold it.
     listener.timeline_end =

@@ -27,8 +27,8 @@ SpinningPool::~SpinningPool() {
   StartSection();
 }
 
-void SpinningPool::DispatchTasks(size_t task_count, const Task& task, size_t /*tasks_per_worker*/) {
-  if (threads_.empty()) return WorkerPool::DispatchTasks(task_count, task, 1);
+void SpinningPool::DispatchTasks(size_t task_count, const Task& task) {
+  if (threads_.empty()) return WorkerPool::DispatchTasks(task_count, task);
   task_ = &task;
   unfinished_count_ = static_cast<int>(task_count);
   for (size_t index = 0; index < queues_.size(); ++index) {

@@ -9,21 +9,19 @@
 namespace localemix {
 
 // A WorkerPool for sections that follow each other within microseconds. Idle workers spin before
-// they sleep. Task `i` goes to worker `i % GetWorkerCount()`, whose cache holds its state from the
+// they sleep. Task `i` goes to worker `i % worker_count`, whose cache holds its state from the
 // last section, unless another worker becomes idle first.
 class SpinningPool final : public WorkerPool {
  public:
   explicit SpinningPool(size_t worker_count);
   ~SpinningPool() override;
 
-  size_t GetWorkerCount() const override { return queues_.size(); }
-
  private:
   struct alignas(64) TaskQueue {
     std::atomic<int> unclaimed_count = 0;
   };
 
-  void DispatchTasks(size_t task_count, const Task& task, size_t tasks_per_worker) override;
+  void DispatchTasks(size_t task_count, const Task& task) override;
   void StartSection();
   void RunWorker(size_t worker_index);
   void RunUnclaimedTasks(size_t worker_index);

@@ -34,6 +34,10 @@ answer uplinks needs no flag, but then either direction's loss removes a keepali
 | `world`, seeds 1 to 4: missed pairs (%) | 1.35, 2.07, 2.12, 1.91 | 1.28, 1.92, 1.94, 1.87 |
 | Failovers of 300 players in 90 s at 0.3, 0.6, 1, 2, 4 and 6% loss | 0 | 0 |
 
+Those figures allowed any holder within 200 ms of round trip. With only four sites and 1,000 players, that raised the failover
+gap's p99 from 541 to 584 ms on one seed, and its maximum from 639 to 721 ms on another. The limit now covers the standby's round
+trip too. Those two figures became 542 and 637 ms, for 0.4 more packets a second.
+
 ## Probes: 4 fewer
 
 A site that is distant, or that a link measures anyway, is probed a quarter as often while its delay is at its lowest.

@@ -23,6 +23,8 @@ struct ClientTiming {
   Duration min_quiet_time = 400ms;
   // A quiet link whose poses may be this far apart answers each keepalive instead.
   Duration max_pose_interval = kQuietKeepaliveInterval + 10ms;
+  // To the holder plus to the standby. With more, a quiet link's failover could exceed 600 ms.
+  Duration max_quiet_round_trips = 240ms;
   // With more loss, a run of lost keepalives on a quiet link would too often cause a failover.
   float max_quiet_loss_rate = 0.005F;
 

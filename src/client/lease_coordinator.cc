@@ -126,7 +126,8 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
   // After congestion, many listeners return at once, and their waiting successors could renew it.
   const bool has_quiet_successor = !is_recovering_ && session_.HasRecentCongestion(now);
   links_.ForEachLink([&](MixerLink& link) {
-    link.SetQuiet(holder_.Matches(link) ? is_settled && link.CanBeQuiet(now) : has_quiet_successor);
+    link.SetQuiet(holder_.Matches(link) ? is_settled && link.CanBeQuiet(now, FindStandby())
+                                        : has_quiet_successor);
   });
 }
 

@@ -83,12 +83,13 @@ void MixerLink::SetPolling(TimePoint now, bool is_polled) {
   polling_start_ = is_polled ? std::min(polling_start_, now) : kDistantFuture;
 }
 
-bool MixerLink::CanBeQuiet(TimePoint now) const {
+bool MixerLink::CanBeQuiet(TimePoint now, const MixerLink* standby) const {
   const TimePoint activity_time =
       std::max(speech_time_, state_time_ + kRedundancy.state_resend_period);
   return now >= activity_time + kClientTiming.min_quiet_time && !session_.IsThrottled(now) &&
-         GetRoundTrip() <= kDistantRoundTrip && starved_time_ == 0us &&
-         session_.access.GetLossRate() < kClientTiming.max_quiet_loss_rate;
+         IsUsableLink(now, standby) &&
+         GetRoundTrip() + standby->GetRoundTrip() <= kClientTiming.max_quiet_round_trips &&
+         starved_time_ == 0us && session_.access.GetLossRate() < kClientTiming.max_quiet_loss_rate;
 }
 
 Duration MixerLink::GetQuietAllowance() const {

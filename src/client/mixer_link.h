@@ -53,8 +53,8 @@ class MixerLink {
   TimePoint GetPollingStart() const { return polling_start_; }
   // A quiet link exchanges half as many keepalives, until it carries speech or changes its role.
   void SetQuiet(bool is_quiet) { is_quiet_ = is_quiet && role_ == AttachmentRole::kListener; }
-  // True for a near and reliable link without recent speech.
-  bool CanBeQuiet(TimePoint now) const;
+  // True for a reliable link without recent speech, whose failover to `standby` has time to spare.
+  bool CanBeQuiet(TimePoint now, const MixerLink* standby) const;
   // What timeouts and leases add while the mixer may take the link to be quiet. Otherwise 0.
   Duration GetQuietAllowance() const;
   // Dropped before the link is attached; it then starts from the session's current state.

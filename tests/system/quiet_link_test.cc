@@ -53,11 +53,17 @@ TEST_F(QuietLinkTest, SilenceHalvesThePacketsUntilSpeechResumes) {
 }
 
 TEST_F(QuietLinkTest, PoseStaysFreshDespiteOneLossOnALongLink) {
-  SetAccessLink(75ms, 0);
+  SetAccessLink(40ms, 0);
   RunFor(10s);
   const PacketCounts counts = CountPackets(2s);
   EXPECT_NEAR(counts.downlinks, 25, 2);
-  EXPECT_LT(80ms + 2 * Duration(2s) / counts.uplinks, kMaxPositionAge);
+  EXPECT_LT(45ms + 2 * Duration(2s) / counts.uplinks, kMaxPositionAge);
+}
+
+TEST_F(QuietLinkTest, LinkWithASlowFailoverKeepsTheFullRate) {
+  SetAccessLink(75ms, 0);
+  RunFor(10s);
+  EXPECT_GE(CountPackets(2s).downlinks, 49);
 }
 
 TEST_F(QuietLinkTest, LossRestoresTheFullRateWithoutAFailover) {

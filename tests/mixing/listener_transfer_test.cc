@@ -44,6 +44,18 @@ class ListenerTransferTest : public testing::TestWithParam<std::tuple<Duration, 
   std::vector<Player*> speakers;
 };
 
+TEST_P(ListenerTransferTest, MovesNoFrameOfASpeakerWhomOnlyADistantListenerHears) {
+  EngineHarness harness;
+  AddPlayers(harness, 1);
+  Player& resident = harness.AddListener({120, 0, 0});
+  harness.TransferListener(resident, 0, 1, 0ms);
+  const Player& speaker = harness.AddSpeaker({90, 0, 0});
+  harness.RunFor(500ms);
+  MoveBackAndForth(harness);
+  const std::vector<Duration> delays = resident.ListDelays(speaker);
+  EXPECT_THAT(delays, testing::Each(delays.at(0)));
+}
+
 TEST_P(ListenerTransferTest, SamplesEqualThoseWithoutTransfers) {
   EngineHarness harness({.codec = Codec::kOpus, .bitrate = 96000});
   AddPlayers(harness, 3);

@@ -104,6 +104,7 @@ PeerLink::Stream& PeerLink::ActivateStream(PeerChannel channel) {
   auto& stream = state_.streams[ToInteger(channel)];
   if (stream == nullptr) stream = std::make_unique<Stream>(channel);
   state_.busy_streams.set(ToInteger(channel));
+  state_.must_poll_streams = true;
   return *stream;
 }
 
@@ -181,7 +182,14 @@ TimePoint PeerLink::PollStreams(TimePoint now) {
   const PathMonitor& path = health_.GetPath(relay);
   const bool is_new_route = path.IsWorking() && working_route_ != relay;
   working_route_ = path.IsWorking() ? std::optional(relay) : std::nullopt;
-  if (!CanSendMessages()) return next_time;
+  if (!CanSendMessages()) {
+    state_.must_poll_streams = true;
+    return next_time;
+  }
+  // Most polls are for voice, and would only miss the cache in each stream.
+  if (!std::exchange(state_.must_poll_streams, false) && !is_new_route &&
+      now < state_.next_segment_time)
+    return state_.next_segment_time;
   for (size_t index = 0; index < kPeerChannelCount; ++index) {
     if (!state_.busy_streams[index]) continue;
     Stream& stream = *state_.streams[index];

@@ -85,6 +85,7 @@ class PeerLink {
     std::array<std::unique_ptr<Stream>, kPeerChannelCount> streams;  // Null until first used.
     std::bitset<kPeerChannelCount> busy_streams;  // PollStreams skips the others.
     TimePoint next_segment_time = kDistantFuture;
+    bool must_poll_streams = false;  // Even before `next_segment_time`.
   };
 
   // A packet that did not cite the local session. It may be a replay, so it changes no other state.

@@ -18,7 +18,7 @@ Microseconds per datagram of 200 bytes, as the median of three runs, measured tw
 
 The cost is the network stack, not the system call, so io_uring gains nothing. It may also send after
 the call has returned, which defeats the lease deadline. GSO is up to 7 times cheaper, but needs one
-destination, and each mix has its own. It could serve full batches between mixers; that is not built.
+destination, and each mix has its own. It now [serves the links between mixers](packet-system-calls.md).
 `sendmmsg` stays.
 
 ## Wake-ups

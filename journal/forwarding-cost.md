@@ -45,6 +45,10 @@ With both kept changes, `pair_miss_percent` went from 1.69 to 1.63, and `margina
 still carries only 1.4 frames, or 1.3 for each datagram once relays count: a frame has nearly always one subscriber in a site, and each
 link gets a frame only every 3 ms. Filling those packets needs a wait or a hop.
 
+`routing_benchmark --mixers-per-site 3 --players 30000 --seconds 6` makes no system calls, so it shows only the cost of these changes: from 73, 81
+and 67 ms of CPU time for each mixer-second to 96, 96 and 86 (measured). Its profile showed that every voice packet also polled its link's reliable
+streams. Polling them only when they have work gives 76, 80 and 63.
+
 Coalescing changed the random draws of `DegradedGatewayTest`, which then failed. Under 200 other seeds, a gateway that lost 70% of its
 packets still cost a frame after 2 s in 45. Its link was judged after 12 received packets, and one window without a gap cleared it. Now gaps
 fill the window too, and the verdict lasts 5 s. That leaves 12 of 200.

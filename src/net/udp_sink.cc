@@ -8,6 +8,7 @@
 
 #include "net/clock.h"
 #include "net/deadline_send.h"
+#include "net/xdp_sender.h"
 
 namespace localemix {
 namespace {
@@ -114,8 +115,9 @@ std::span<UdpSink::Entry> UdpSink::SendEntries(std::span<Entry> entries) {
     ++message_count;
   }
   first_indices[message_count] = entries.size();
-  const int result =
-      SendMessagesBefore(descriptor_, std::span(messages).first(message_count), deadline);
+  const std::span batch = std::span(messages).first(message_count);
+  const int result = xdp_sender_ ? xdp_sender_->SendMessagesBefore(descriptor_, batch, deadline)
+                                 : SendMessagesBefore(descriptor_, batch, deadline);
   if (result >= 0) {
     sent_count_ += first_indices[result];
     return entries.subspan(first_indices[result]);

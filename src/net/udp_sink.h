@@ -24,7 +24,9 @@ class UdpSink final : public DatagramSink {
 
   // `socket` stays open while the sink is in use.
   explicit UdpSink(const UdpSocket& socket)
-      : descriptor_(socket.GetDescriptor()), address_table_(socket.GetAddressTable()) {}
+      : descriptor_(socket.GetDescriptor()),
+        address_table_(socket.GetAddressTable()),
+        xdp_sender_(socket.GetXdpSender()) {}
 
   // Flushes when the batch is full.
   void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
@@ -61,6 +63,7 @@ class UdpSink final : public DatagramSink {
 
   int descriptor_;
   std::shared_ptr<LocalAddressTable> address_table_;
+  std::shared_ptr<XdpSender> xdp_sender_;
   size_t entry_count_ = 0;
   size_t payload_size_ = 0;
   std::atomic<uint64_t> sent_count_ = 0;

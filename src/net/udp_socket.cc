@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "net/clock.h"
+#include "net/xdp_sender.h"
 
 namespace localemix {
 namespace {
@@ -84,6 +85,13 @@ Address UdpSocket::GetLocalAddress() const {
   socklen_t size = sizeof(address);
   LOCALEMIX_CHECK(getsockname(GetDescriptor(), &address.generic, &size) == 0);
   return FromSocketAddress(address);
+}
+
+Result<> UdpSocket::EnableXdp(const std::string& interface_name, uint32_t queue_index) {
+  Result<XdpSender> sender = XdpSender::Open(interface_name, queue_index, GetLocalAddress());
+  if (!sender) return MakeError(sender.error());
+  xdp_sender_ = std::make_shared<XdpSender>(std::move(*sender));
+  return {};
 }
 
 uint64_t UdpSocket::GetDropCount() const {

@@ -14,6 +14,8 @@
 
 namespace localemix {
 
+class XdpSender;
+
 // Datagrams per recvmmsg or sendmmsg call.
 inline constexpr size_t kDatagramBatchSize = 64;
 
@@ -56,6 +58,9 @@ class UdpSocket {
   const std::shared_ptr<LocalAddressTable>& GetAddressTable() const { return address_table_; }
   // Lets either socket answer the datagrams of the other. Call before any other use.
   void ShareAddressTable(const UdpSocket& other) { address_table_ = other.address_table_; }
+  // Sends through an XdpSender. Call before creating the socket's UdpSink, and create only one.
+  Result<> EnableXdp(const std::string& interface_name, uint32_t queue_index);
+  const std::shared_ptr<XdpSender>& GetXdpSender() const { return xdp_sender_; }
   // Datagrams that the kernel dropped because the receive buffer was full.
   uint64_t GetDropCount() const;
 
@@ -69,6 +74,7 @@ class UdpSocket {
 
   FileDescriptor descriptor_;
   std::shared_ptr<LocalAddressTable> address_table_;
+  std::shared_ptr<XdpSender> xdp_sender_;
   UnixTime clock_origin_;  // As of the last time that the queue was empty.
 };
 

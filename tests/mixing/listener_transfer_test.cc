@@ -46,10 +46,10 @@ class ListenerTransferTest : public testing::TestWithParam<std::tuple<Duration, 
 
 TEST_P(ListenerTransferTest, MovesNoFrameOfASpeakerWhomOnlyADistantListenerHears) {
   EngineHarness harness;
+  const Player& speaker = harness.AddSpeaker({90, 0, 0});
   AddPlayers(harness, 1);
   Player& resident = harness.AddListener({120, 0, 0});
   harness.TransferListener(resident, 0, 1, 0ms);
-  const Player& speaker = harness.AddSpeaker({90, 0, 0});
   harness.RunFor(500ms);
   MoveBackAndForth(harness);
   const std::vector<Duration> delays = resident.ListDelays(speaker);

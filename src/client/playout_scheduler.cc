@@ -12,6 +12,7 @@ void PlayoutScheduler::SwitchMixer(Duration one_way_delay) {
 }
 
 void PlayoutScheduler::ObserveDelay(TimePoint now, Duration delay, Duration one_way_delay) {
+  if (estimator_.HasSamples()) stall_margin_.AddSample(delay - estimator_.GetRequiredDelay());
   estimator_.AddSample(now, delay);
   one_way_delay_ = one_way_delay;
 }
@@ -19,8 +20,10 @@ void PlayoutScheduler::ObserveDelay(TimePoint now, Duration delay, Duration one_
 Duration PlayoutScheduler::GetTargetDelay() const {
   const Duration required_delay = estimator_.GetRequiredDelay();
   const Duration allowance = std::min({spare_.allowance, max_margins_[0], max_margins_[1]});
+  const Duration stall_delay =
+      std::max(estimator_.GetRepeatedDelay(), required_delay + stall_margin_.GetMargin());
   return std::max(std::min(estimator_.GetPreferredDelay(margin_), required_delay + allowance),
-                  std::min(estimator_.GetRepeatedDelay(), required_delay + spare_.limit / 2));
+                  std::min(stall_delay, required_delay + spare_.limit / 2));
 }
 
 TimePoint PlayoutScheduler::ScheduleMix(TimePoint now, const ReceivedEmission& emission) {

@@ -6,6 +6,7 @@
 #include "client/reorder_buffer.h"
 #include "jitter/delay_estimator.h"
 #include "jitter/spare_delay.h"
+#include "jitter/stall_margin.h"
 
 namespace localemix {
 
@@ -50,6 +51,7 @@ class PlayoutScheduler {
   void RecordMix(const ReceivedEmission& emission, TimePoint play_time);
 
   DelayEstimator estimator_;
+  StallMargin stall_margin_;
   Duration one_way_delay_{};
   Duration margin_ = kJitterConfig.full_margin;
   SpareDelay spare_;  // Of the tightest pair that is being played.

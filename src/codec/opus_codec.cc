@@ -40,11 +40,6 @@ void AudioEncoder::SetBitrate(int bitrate) {
   LOCALEMIX_CHECK(opus_encoder_ctl(encoder_.get(), OPUS_SET_BITRATE(bitrate)) == OPUS_OK);
 }
 
-void AudioEncoder::SetNarrowband(bool is_narrowband) {
-  const int bandwidth = is_narrowband ? OPUS_BANDWIDTH_NARROWBAND : OPUS_BANDWIDTH_FULLBAND;
-  LOCALEMIX_CHECK(opus_encoder_ctl(encoder_.get(), OPUS_SET_MAX_BANDWIDTH(bandwidth)) == OPUS_OK);
-}
-
 AudioDecoder::AudioDecoder(int channel_count, int sample_rate)
     : decoder_(opus_decoder_create(sample_rate, channel_count, nullptr), opus_decoder_destroy),
       channel_count_(channel_count) {

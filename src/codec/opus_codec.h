@@ -31,8 +31,6 @@ class AudioEncoder {
   ByteView Encode(std::span<const float> samples, MutableByteView buffer);
   void SetComplexity(int complexity);
   void SetBitrate(int bitrate);
-  // Narrowband packets carry audio up to 4 kHz.
-  void SetNarrowband(bool is_narrowband);
 
  private:
   std::unique_ptr<OpusEncoder, void (*)(OpusEncoder*)> encoder_;

@@ -23,6 +23,9 @@ struct JitterConfig {
   Duration min_margin = 750us;
   // Each buffer's margin for a pair with enough spare delay. It covers a host stall of 10 ms.
   Duration full_margin = 11ms;
+  // StallMargin grows by this after a late packet, and shrinks by 1 us after any other. So it
+  // settles where one packet in 2,000 is late by half of it.
+  Duration stall_margin_step = 2ms;
   // The client's margin during short mixes, when a marginal pair may start at any time. It
   // covers a packet that is 5 ms late.
   Duration short_mix_margin = 5750us;

@@ -12,10 +12,9 @@ bool IsMarginalDelay(Duration base_delay) {
 
 SpareDelay ComputeSpareDelay(Duration base_delay, Duration best_route) {
   const JitterConfig& config = kJitterConfig;
-  // No buffer is thin enough to bring such a pair near the budget.
-  if (base_delay > config.max_marginal_delay) return {};
-
-  SpareDelay spare{.allowance = std::max(config.min_marginal_delay - base_delay, Duration{}) +
+  // The allowance grows gradually on both sides, because a route can change during a spurt.
+  SpareDelay spare{.allowance = std::max({config.min_marginal_delay - base_delay,
+                                          base_delay - config.max_marginal_delay, Duration{}}) +
                                 config.marginal_allowance};
   if (base_delay > kDelayBudget + config.estimate_error) return spare;
   Duration rest = std::max(kDelayBudget - config.estimate_error - base_delay, Duration{});

@@ -7,6 +7,7 @@ SpareDelay FindSpareDelay(const ListenerScheduler& scheduler, const Speaker& spe
   constexpr int kMaxListenerCount = 128;
   const VerifiedPose& pose = speaker.buffer.GetFrames().back().pose;
   const Duration required_delay = speaker.buffer.GetRequiredDelay();
+  const Duration stall_margin = scheduler.GetStallMargin();
   SpareDelay spare;
   int listener_count = 0;
   scheduler.HasListener(pose, [&](const MixListener& listener) {
@@ -18,7 +19,10 @@ SpareDelay FindSpareDelay(const ListenerScheduler& scheduler, const Speaker& spe
   });
   // Frames wait for a mix too, and the client's buffer gets half of what then remains.
   constexpr int kReservedSlots = kSlotsPerFrame / 2;
-  return {spare.Subtract(kReservedSlots * kSlotDuration).allowance / 2, spare.limit};
+  const SpareDelay rest = spare.Subtract(kReservedSlots * kSlotDuration);
+  // The first listener may be a marginal one who arrives during the spurt.
+  const Duration margin = listener_count == 0 ? Duration{} : rest.allowance / 2;
+  return {std::max(margin, std::min(stall_margin, rest.limit / 2)), spare.limit};
 }
 
 }  // namespace localemix

@@ -38,7 +38,6 @@ void BatchMixer::MixListeners(std::span<MixListener* const> listeners) {
 void BatchMixer::AddCounters(MixEngineCounters& counters) const {
   counters.encoded_mixes += counters_.encoded_mixes;
   counters.encoded_slots += counters_.encoded_slots;
-  counters.narrowband_slots += counters_.narrowband_slots;
   counters.crowd_slots += counters_.crowd_slots;
   counters.crowd_pair_slots += counters_.crowd_pair_slots;
   counters.mixed_pair_slots += counters_.mixed_pair_slots;
@@ -159,10 +158,9 @@ void BatchMixer::EmitMix(PendingMix& pending, StereoView channels) {
   listener.resume_filter.ExpireCursors(context_.now);
   ++counters_.encoded_mixes;
   counters_.encoded_slots += listener.window.length;
-  if (context_.limits.is_narrowband) counters_.narrowband_slots += listener.window.length;
   context_.output.EmitMix(listener.index,
                           {pending.mix, samples, pending.manifest, pending.oldest_capture_time,
-                           pending.oldest_position_time, context_.limits.is_narrowband});
+                           pending.oldest_position_time});
   if (++emitted_count_ % kMixesPerBatch == 0) context_.output.FinishBatch();
 }
 

@@ -58,6 +58,11 @@ class JitterBuffer {
 
   // `frame.payload` holds at most kMaxVoicePayloadSize bytes.
   InsertResult InsertFrame(TimePoint arrival, const VoiceFrame& frame);
+  // How much later than the required delay `frame` is, if it directly follows the newest frame.
+  std::optional<Duration> FindLateness(TimePoint arrival, const VoiceFrame& frame) const {
+    if (frames_.empty() || frame.sequence != frames_.back().sequence + 1) return std::nullopt;
+    return arrival - frame.capture_time - required_delay_;
+  }
   // Speeds up a following InsertFrame.
   void PrefetchNewestFrames() const {
     if (!frames_.empty()) PrefetchBytes(&frames_.back(), 2 * sizeof(BufferedFrame));

@@ -11,6 +11,7 @@ void MixListener::SetSettings(const ListenerSettings& new_settings, Slot slot) {
     volumes.SetTargets(new_settings.volumes, has_running_mix ? window.slot : slot);
   settings = new_settings;
   length_policy.AllowShortMixes(settings.allows_short_mixes);
+  length_policy.ObserveSiteDelays(settings.site_delays);
   if (!has_running_mix) volumes.FinishRamps();
 }
 

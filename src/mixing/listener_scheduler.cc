@@ -13,11 +13,14 @@ namespace {
 using State = MixListener::State;
 
 // So few mixes delay each other too little to be worth staggering.
-constexpr int kUnstaggeredMixCount = 12;
+constexpr int kUnstaggeredMixCount = 48;
+constexpr size_t kUnstaggeredCrowdMixCount = 12;  // Its mixes take several times as long.
 // When a crowd with this many speakers cheers, each slot with any mix is expensive.
 constexpr size_t kMinAlignedSpeakers = 128;
 
 size_t GetPhase(Slot slot) { return static_cast<size_t>(slot) % kSlotsPerFrame; }
+
+size_t GetLengthIndex(int length) { return length / (kSlotsPerFrame / 2); }
 
 // Orders by window, then by instance, then along a Z-order curve over 2 m cells.
 uint64_t MakeSortKey(const MixListener& listener) {
@@ -84,13 +87,25 @@ MixWindow ListenerScheduler::ChooseFirstWindow(MixListener& listener, const Spea
   const bool is_marginal = length < kSlotsPerFrame;
   // Alignment is worth more imbalance to a listener with a marginal pair.
   const int mean_count = std::reduce(mix_counts_.begin(), mix_counts_.end()) / kSlotsPerFrame;
-  const int max_count =
-      std::max<int>(kUnstaggeredMixCount, mean_count + mean_count / (is_marginal ? 3 : 16) + 4);
+  const bool has_crowd =
+      context_.speakers.GetActiveSpeakers().size() > kMinAlignedSpeakers + 2 * scheduled_count_;
+  const int max_count = std::max<int>(has_crowd ? kUnstaggeredCrowdMixCount : kUnstaggeredMixCount,
+                                      mean_count + mean_count / (is_marginal ? 3 : 16) + 4);
   int wait = ChooseFirstWait(pair, frame, length);
+  int max_wait = GetMaxFirstWait(pair, frame, length);
   // The margin must not make a fresh pose stale, which would shrink the range.
   const Slot max_fresh_wait = FloorToSlot(frame.pose.time + kStaleAge) - frame.due_slot;
   if (max_fresh_wait >= 0) wait = static_cast<int>(std::clamp<Slot>(max_fresh_wait - 1, 0, wait));
+  max_wait = static_cast<int>(std::min<Slot>(max_wait, max_fresh_wait - 1));
   wait = std::max(wait, FindResumedWait(context_, {listener, speaker, frame}, length));
+  // Mixes of one length share a wake-up and an encoder batch, so the fullest phase is the cheapest.
+  const auto& equal_counts = mix_counts_by_length_[GetLengthIndex(length)];
+  for (int other = wait + 1; other <= max_wait; ++other) {
+    const size_t phase = GetPhase(frame.due_slot + other);
+    if (mix_counts_[phase] < max_count &&
+        equal_counts[phase] > equal_counts[GetPhase(frame.due_slot + wait)])
+      wait = other;
+  }
   for (int attempt = 0; attempt < length; ++attempt) {
     if (mix_counts_[GetPhase(frame.due_slot + wait)] < max_count) break;
     wait = (wait + 1) % length;
@@ -181,11 +196,10 @@ int ListenerScheduler::ChooseLength(const MixListener& listener) const {
 // Lengths are even, so even and odd slots each have their phases: one, two or all four.
 int ListenerScheduler::AlignCrowdMix(Slot slot, int length) const {
   constexpr Slot kOddPhase = 5;
-  const size_t mixes_per_phase = kUnstaggeredMixCount;
   if (context_.speakers.GetActiveSpeakers().size() < kMinAlignedSpeakers ||
-      scheduled_count_ < kSlotsPerFrame || scheduled_count_ > 4 * mixes_per_phase)
+      scheduled_count_ < kSlotsPerFrame || scheduled_count_ > 4 * kUnstaggeredCrowdMixCount)
     return length;
-  const int period = std::min(length, scheduled_count_ > 2 * mixes_per_phase ? 4 : 8);
+  const int period = std::min(length, scheduled_count_ > 2 * kUnstaggeredCrowdMixCount ? 4 : 8);
   const int offset = static_cast<int>(GetPhase(slot % 2 == 0 ? slot : slot - kOddPhase)) % period;
   return offset == 0 ? length : offset & -offset;
 }
@@ -193,6 +207,7 @@ int ListenerScheduler::AlignCrowdMix(Slot slot, int length) const {
 void ListenerScheduler::AddLoad(const MixWindow& window, int change) {
   for (int offset = 0; offset < kSlotsPerFrame; offset += window.length) {
     mix_counts_[GetPhase(window.slot + offset)] += change;
+    mix_counts_by_length_[GetLengthIndex(window.length)][GetPhase(window.slot + offset)] += change;
   }
 }
 

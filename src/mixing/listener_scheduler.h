@@ -18,6 +18,7 @@ class ListenerScheduler {
   explicit ListenerScheduler(const MixContext& context) : context_(context) {}
 
   float GetSearchRadius() const { return context_.GetSearchRadius() + 2 * kGridTolerance; }
+  Duration GetStallMargin() const { return context_.speakers.GetStallMargin(); }
   void SetCellSize(float cell_size);
 
   // For kScheduled, the listener's window must be in one of the next 8 slots.
@@ -62,9 +63,10 @@ class ListenerScheduler {
   const MixContext& context_;
   SpatialGrid<MixListener> silent_;
   SpatialGrid<MixListener> scheduled_;
-  // Both are indexed by slot modulo 8.
+  // These are indexed by slot modulo 8.
   std::array<Bucket, kSlotsPerFrame> buckets_;
   std::array<int, kSlotsPerFrame> mix_counts_{};
+  std::array<std::array<int, kSlotsPerFrame>, 3> mix_counts_by_length_{};  // Of 2, 4 and 8 slots.
   size_t scheduled_count_ = 0;
 
   Bucket scratch_listeners_;

@@ -9,7 +9,6 @@
 #include "mixing/decode_queue.h"
 #include "mixing/frame_inbox.h"
 #include "mixing/handover.h"
-#include "mixing/lag_limiter.h"
 #include "mixing/listener_scheduler.h"
 #include "mixing/listener_transfer.h"
 
@@ -76,8 +75,6 @@ class MixEngine::Impl {
     MixListener& listener = *listeners_[index];
     listener.index = index;
     listener.SetSettings(settings, context_.slot);
-    if (context_.config.anticipates_marginal_pairs)
-      listener.length_policy.ObserveSiteDelays(settings.site_delays);
   }
 
   void SetListenerPose(ListenerIndex index, const VerifiedPose& pose) {
@@ -188,14 +185,11 @@ class MixEngine::Impl {
     BufferFrames();
     context_.now = now;
     const Duration lag = now - std::min(now, GetSlotTime(FindNextSlot()));
-    context_.limits = budget_.PlanSlots(now, lag, CountWork());
+    const auto [limits, skip] = budget_.PlanSlots(now, lag, CountWork());
+    context_.limits = limits;
     decode_queue_.DecodeFrames();
     if (!backlogs_.IsEmpty()) backlogs_.MixBacklogs();
-    const Duration skip = lag_limiter_.DecideSkip(now, lag, budget_.GetSpeed(), context_.limits);
     if (skip > 0us) SkipSlots(FloorToSlot(now - lag + skip) - 1);
-    // The positions in older frames are stale, so the engine does not catch up with those.
-    if (FindNextSlot() < FloorToSlot(now - kMaxPositionAge))
-      SkipSlots(FloorToSlot(now - kFrameDuration));
     const Slot last_slot =
         std::min(FloorToSlot(now),
                  FindNextSlot() + (HasCrowd() ? kMaxCrowdSlotsPerPoll : kMaxSlotsPerPoll) - 1);
@@ -304,7 +298,6 @@ class MixEngine::Impl {
 
   // Discards the frames due by `last_slot`, and the mixes that were scheduled for earlier ones.
   void SkipSlots(Slot last_slot) {
-    budget_.DiscountSkip((last_slot + 1 - FindNextSlot()) * kSlotDuration);
     SpeakerTable& speakers = context_.speakers;
     const TimePoint release_time = GetSlotTime(context_.slot);
     const TimePoint oldest_capture_time =
@@ -327,7 +320,6 @@ class MixEngine::Impl {
   BatchMixer batch_mixer_{context_};
   FrameInbox inbox_;
   SlotBudget budget_;
-  LagLimiter lag_limiter_;
   BacklogQueue backlogs_{context_, scheduler_, decode_queue_, batch_mixer_};
   ListenerImporter importer_{context_, listeners_, decode_queue_, backlogs_};
   Slot last_unheard_slot_ = kDistantPastSlot;  // The last in which a frame was not decoded.

@@ -25,10 +25,6 @@ struct MixEngineConfig {
   // either at 48 kHz.
   int sample_rate = 24000;
   bool is_narrowband = false;  // For MixEncoder only. It saves a fifth of the encoder's time.
-  // Gives 10 ms mixes to every listener who could have a marginal pair. That removes a quarter of
-  // the glitches and 6 ms of marginal overhead. It is off because it costs CPU time; turn it on
-  // once encoding is cheap. See journal/jitter-buffers.md.
-  bool anticipates_marginal_pairs = false;
 };
 
 struct ListenerSettings {

@@ -39,7 +39,7 @@ Duration PlayingPairs::GetHandoverTimeout(TimePoint now, Duration added_delay) c
   const bool would_miss =
       IsRecent(now, tightest_time_) && tightest_delay_ + added_delay > kDelayBudget;
   const bool has_miss = IsRecent(now, miss_time_);
-  if (!would_miss) return has_miss ? Duration{} : kMeanSpurtDuration / 2;
+  if (!would_miss) return has_miss ? Duration{} : 2 * kMeanSpurtDuration;
   return has_miss ? kMeanSpurtDuration : max_timeout;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 #include <cstdint>
 
@@ -21,7 +22,6 @@ inline constexpr double kSaturatedUtilization = 0.98;
 struct LoadLimits {
   bool is_economizing = false;    // Every mix lasts 20 ms, and is encoded with complexity 0.
   size_t voice_limit = SIZE_MAX;  // The hearing radius ends at this many voices.
-  bool is_narrowband = false;     // Only with a crowd. It precedes refusals.
 
   // In slots.
   int GetMinMixLength() const { return is_economizing ? kSlotsPerFrame : kSlotsPerFrame / 4; }
@@ -36,17 +36,21 @@ struct MixWork {
   uint64_t crowd_pair_slots = 0;  // The part of `mixed_pair_slots` in those mixes.
 };
 
-// Chooses the highest limits whose work fits the mixer's time. It has no table of costs: the cost
-// of a pair is the measured busy time divided by the counted pairs. That overstates what a refusal
+// The engine's one load controller. It compares the load, which is the busy time per mixed time,
+// with the time available, and spends less in three steps: long mixes, fewer voices, skipped slots.
+// It has no table of costs. The busy time divided by the counted pairs overstates what a refusal
 // saves, so a shortage sets the lowest voice limit at once, and the limit then rises.
 class SlotBudget {
  public:
+  struct Plan {
+    LoadLimits limits;
+    Duration skip{};  // The part of the lag to discard before mixing.
+  };
+
   // `utilization` is the busy share of the time since the previous call.
   void SetUtilization(TimePoint now, double utilization);
   // Call before mixing. `lag` is how long the oldest due slot has waited.
-  LoadLimits PlanSlots(TimePoint now, Duration lag, const MixWork& work);
-  // The engine has dropped `duration` of its lag, which must not count as speed.
-  void DiscountSkip(Duration duration) { window_.skipped_time += duration; }
+  Plan PlanSlots(TimePoint now, Duration lag, const MixWork& work);
   // The mixed time per elapsed time before the last SetUtilization. It is below 1 only if the
   // engine fell behind at its lowest limits.
   double GetSpeed() const { return speed_; }
@@ -60,25 +64,21 @@ class SlotBudget {
     Duration skipped_time{};
   };
 
-  // Whether the crowds have gained more voices than fit the idle time that they last left.
-  bool IsSurging(const MixWork& work) const;
+  void UpdateLimits(TimePoint now, Duration lag, const MixWork& work);
   // Sets the voice limit so that the pairs of the last window change by `work_factor`.
   void ScaleWork(const MixWork& work, double work_factor);
+  Duration DecideSkip(TimePoint now, Duration lag);
 
   LoadLimits limits_;
   Window window_;
   double previous_speed_ = 1;  // Mixed time per elapsed time, in the window before `window_`.
   double speed_ = 1;
-  double lowest_speed_ = 1;  // At the lowest limits, since the last SetUtilization.
-  double utilization_ = 0;
-  double recent_utilization_ = 0;       // The lower of the last two samples.
-  bool has_lagged_ = false;             // Since the last SetUtilization.
-  int saturated_sample_count_ = 0;      // Consecutive samples that no catching up explains.
-  TimePoint busy_time_ = kDistantPast;  // When short mixes last did not fit.
-  MixWork sampled_work_;                // At the last SetUtilization.
-  // These two are of the last sample in which the engine did not lag.
-  double baseline_utilization_ = 0;
-  double baseline_voice_count_ = kProtectedVoiceCount;
+  double lowest_speed_ = 1;               // At the lowest limits, since the last SetUtilization.
+  std::array<double, 3> utilizations_{};  // Newest first.
+  TimePoint behind_since_ = kDistantFuture;
+  TimePoint behind_time_ = kDistantPast;  // When the engine was last behind.
+  TimePoint busy_time_ = kDistantPast;    // When short mixes last did not fit.
+  TimePoint shortage_end_ = kDistantPast;
 };
 
 }  // namespace localemix

@@ -98,12 +98,17 @@ class SpatialGrid {
 
   template <typename Predicate>
   bool HasEntry(InstanceId instance, Vector3 center, float radius, Predicate predicate) const {
-    for (int32_t x = GetCell(center.x - radius); x <= GetCell(center.x + radius); ++x) {
-      for (int32_t y = GetCell(center.y - radius); y <= GetCell(center.y + radius); ++y) {
+    if (cells_.empty()) return false;
+    const int32_t last_x = GetCell(center.x + radius);
+    const int32_t first_y = GetCell(center.y - radius);
+    const int32_t last_y = GetCell(center.y + radius);
+    for (int32_t x = GetCell(center.x - radius); x <= last_x; ++x) {
+      for (int32_t y = first_y; y <= last_y; ++y) {
         const auto cell = cells_.find(Key{instance, x, y});
         if (cell == cells_.end()) continue;
         for (const Entry& entry : cell->second) {
-          if (GetLength(entry.position - center) <= radius && predicate(entry)) return true;
+          const auto [dx, dy, dz] = entry.position - center;
+          if (dx * dx + dy * dy + dz * dz <= radius * radius && predicate(entry)) return true;
         }
       }
     }

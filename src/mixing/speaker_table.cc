@@ -51,6 +51,8 @@ std::pair<Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(TimePo
   if (!speaker.is_admitted) arbiter_.RequestAdmission(speaker, frame.capture_time);
   if (!speaker.is_admitted) return {&speaker, JitterBuffer::InsertResult::kLate};
   const VoiceFrame corrected = CorrectTimes(speaker.clock, frame);
+  const std::optional<Duration> lateness = speaker.buffer.FindLateness(arrival, corrected);
+  if (lateness) stall_margin_.AddSample(*lateness);
   const JitterBuffer::InsertResult result = speaker.buffer.InsertFrame(arrival, corrected);
   speaker.confirmations.AddFrame(arrival, frame);
   if (result == JitterBuffer::InsertResult::kAccepted) {
@@ -143,6 +145,8 @@ void SpeakerTable::ReleaseFrame(Speaker& speaker, Slot slot) {
     grid_.InsertItem(speaker, pose.instance, pose.pose.position, speaker.active_index);
     active_.push_back(&speaker);
     records_[speaker.active_index].speaker = &speaker;
+    // An imported listener's CrowdUpdate may name a speaker who was never decoded here.
+    records_[speaker.active_index].speaker_id = speaker.id;
   } else {
     grid_.MoveItem(speaker, pose.instance, pose.pose.position);
     if (frame.sequence - buffer.GetLastReleased().sequence > frame.spurt_index)

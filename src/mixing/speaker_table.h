@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "codec/segment.h"
+#include "jitter/stall_margin.h"
 #include "mixing/capture_clock.h"
 #include "mixing/frame_decoder.h"
 #include "mixing/frame_record.h"
@@ -77,6 +78,8 @@ class SpeakerTable {
     speaker.buffer.SetSpareDelay(spare);
     ScheduleNextFrame(speaker, earliest_slot);
   }
+  // Of all speakers together, because they share the hosts on their routes.
+  Duration GetStallMargin() const { return stall_margin_.GetMargin(); }
   void ApplyTeleportMarker(const VoiceFrame& marker);
   void ObserveLogin(TimePoint now, PlayerId player_id, uint16_t stream_id) {
     arbiter_.ObserveLogin(now, player_id, stream_id);
@@ -125,6 +128,7 @@ class SpeakerTable {
   std::vector<Source> sources_;  // Of the frames of `records_`.
   absl::flat_hash_map<std::pair<PlayerId, uint16_t>, std::unique_ptr<Speaker>> speakers_;
   StreamArbiter arbiter_;
+  StallMargin stall_margin_;
   SpatialGrid<Speaker> grid_;
   std::vector<Speaker*> active_;
   std::vector<FrameRecord> records_;    // By Speaker::active_index.

@@ -32,7 +32,7 @@ TEST_F(AudibilityTest, FollowsAChangeOfTheHearingRange) {
   harness.RunFor(1s);
   harness.GetEngine().SetWorldSettings({.hearing_range = 151});
   PlayOneSecond();
-  EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(48, 100));
+  EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(49, 100));
 }
 
 TEST_F(AudibilityTest, SpurtLongAfterAnUnmuteStartsAtFullVolume) {

@@ -11,7 +11,7 @@ constexpr Duration kFeasibleRoute = 80ms;
 TEST(PlayingPairsTest, HandoverWaitsForAPause) {
   PlayingPairs pairs;
   pairs.ObservePair(kNow, {110ms, kFeasibleRoute}, kFeasibleRoute);
-  EXPECT_EQ(pairs.GetHandoverTimeout(kNow + 20ms, 10ms), 1s);
+  EXPECT_EQ(pairs.GetHandoverTimeout(kNow + 20ms, 10ms), 4s);
   EXPECT_GT(pairs.GetHandoverTimeout(kNow + 20ms, 50ms), 5s);
   EXPECT_EQ(pairs.GetHandoverTimeout(kNow + 60ms, 10ms), 0s);
   EXPECT_EQ(pairs.GetOverhead(), 30ms);
@@ -27,7 +27,7 @@ TEST(PlayingPairsTest, MissedPairEndsTheWaitUnlessAnotherWouldMiss) {
 TEST(PlayingPairsTest, InfeasiblePairDoesNotEndTheWait) {
   PlayingPairs pairs;
   pairs.ObservePair(kNow, {170ms, 140ms}, 140ms);
-  EXPECT_EQ(pairs.GetHandoverTimeout(kNow, 10ms), 1s);
+  EXPECT_EQ(pairs.GetHandoverTimeout(kNow, 10ms), 4s);
 }
 
 TEST(PlayingPairsTest, HandoverExpectsNoPauseInACrowd) {

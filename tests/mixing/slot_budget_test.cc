@@ -12,7 +12,7 @@ class SlotBudgetTest : public testing::Test {
  protected:
   // Each listener has `voice_count` voices in range. 700 of them take all of the time.
   void RunFor(Duration duration, size_t voice_count) {
-    max_lag = {};
+    max_lag = max_skip = {};
     for (const TimePoint end = now + duration; now < end; slot_time += kSlotDuration) {
       idle_time += std::max(slot_time - now, 0us);
       now = std::max(now, slot_time);
@@ -22,11 +22,14 @@ class SlotBudgetTest : public testing::Test {
                               1 - ToSeconds(std::exchange(idle_time, {})) / ToSeconds(interval));
       }
       max_lag = std::max(max_lag, now - slot_time);
-      limits = budget.PlanSlots(now, now - slot_time, work);
+      const SlotBudget::Plan plan = budget.PlanSlots(now, now - slot_time, work);
+      limits = plan.limits;
+      slot_time += plan.skip;
+      max_skip = std::max(max_skip, plan.skip);
       const size_t mixed_count = std::min(voice_count, limits.voice_limit);
       work.crowd_pair_slots = work.mixed_pair_slots += mixed_count;
       work.refused_pair_slots += voice_count - mixed_count;
-      ++work.crowd_slots;
+      if (voice_count > kProtectedVoiceCount) ++work.crowd_slots;
       now += kSlotDuration * static_cast<int>(get_cost(voice_count, mixed_count)) / 1000;
     }
   }
@@ -43,6 +46,7 @@ class SlotBudgetTest : public testing::Test {
   TimePoint sample_time = now;
   Duration idle_time{};
   Duration max_lag{};
+  Duration max_skip{};
 };
 
 TEST_F(SlotBudgetTest, RefusesNothingForStallsOfABusyMixer) {
@@ -67,33 +71,53 @@ TEST_F(SlotBudgetTest, FindsTheLargestLimitThatFitsAndRecovers) {
   }
 }
 
-TEST_F(SlotBudgetTest, KeepsUpWithACheerWhoseCostIsMostlyTheCodec) {
-  get_cost = [&](size_t voice_count, size_t mixed_count) {
-    return (limits.is_narrowband ? 520 : 650) + voice_count * 6 / 10 + mixed_count * 3 / 10;
+TEST_F(SlotBudgetTest, KeepsUpWithACheerWhoseCostIsMostlyFixed) {
+  get_cost = [](size_t voice_count, size_t mixed_count) {
+    return 520 + voice_count * 6 / 10 + mixed_count * 3 / 10;
   };
   RunFor(2s, 100);
   for (size_t voice_count = 100; voice_count <= 700; voice_count += 40) {
     RunFor(voice_count < 700 ? kFrameDuration : 3s, voice_count);
     EXPECT_LE(max_lag, kMaxLosslessStall) << voice_count;
   }
-  EXPECT_TRUE(limits.is_narrowband);
+  EXPECT_TRUE(limits.IsRefusing());
   RunFor(2s, 100);
-  EXPECT_FALSE(limits.is_narrowband);
   EXPECT_FALSE(limits.IsRefusing());
 }
 
-TEST_F(SlotBudgetTest, KeepsTheLowestLimitAfterASkip) {
+TEST_F(SlotBudgetTest, SkipsOnlyTwoFramesOfACheerAndKeepsTheLowestLimit) {
   get_cost = [](size_t voice_count, size_t mixed_count) { return 350 + voice_count + mixed_count; };
   RunFor(2s, 100);
   RunFor(1s, 700);
-  ASSERT_EQ(limits.voice_limit, kProtectedVoiceCount);
-  const Duration skip = now - slot_time - kFrameDuration;
-  slot_time += skip;
-  budget.DiscountSkip(skip);
-  for (int count = 0; count < 10; ++count) {
+  Duration skipped_time{};
+  for (int count = 0; count < 100; ++count) {
     RunFor(kFrameDuration, 700);
     EXPECT_EQ(limits.voice_limit, kProtectedVoiceCount);
+    EXPECT_EQ(max_skip, max_lag > kMaxPositionAge - kFrameDuration ? 2 * kFrameDuration : 0us);
+    skipped_time += max_skip;
   }
+  EXPECT_GT(skipped_time, 0us);
+}
+
+TEST_F(SlotBudgetTest, LetsTheEngineCatchUpAfterAStall) {
+  RunFor(1s, 10);
+  now += 180ms;
+  RunFor(1s, 10);
+  EXPECT_EQ(max_skip, 0us);
+}
+
+TEST_F(SlotBudgetTest, KeepsTheLagShortUntilALastingShortageEnds) {
+  get_cost = [](size_t, size_t) { return 1250; };
+  RunFor(1s, 10);
+  EXPECT_LE(max_lag, 160ms);
+  EXPECT_EQ(max_skip, max_lag);
+  RunFor(3s, 10);
+  EXPECT_LE(max_lag, 50ms);
+  get_cost = [](size_t, size_t) { return 500; };
+  RunFor(3s, 10);
+  now += 50ms;
+  RunFor(1s, 10);
+  EXPECT_EQ(max_skip, 0us);
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ TEST(TimelineTest, ShortensMixesOnlyForMarginalRoutes) {
 TEST(TimelineTest, ListenerWithADistantSiteGetsShortMixesBeforeAnyMarginalPair) {
   for (const auto& [site_delay, length] :
        {std::pair{ToCompactDelay(60ms), 8}, {ToCompactDelay(90ms), 4}, {kUnreachable, 8}}) {
-    EngineHarness harness({.codec = Codec::kTagged, .anticipates_marginal_pairs = true});
+    EngineHarness harness;
     const Player& listener = harness.AddListener({}, {.site_delays = {{0, site_delay}}});
     harness.AddSpeaker({});
     harness.RunFor(200ms);
@@ -88,6 +88,21 @@ TEST(TimelineTest, StaggersACrowdOverTheSlots) {
   std::map<Duration, int> counts;
   for (Player* listener : listeners) ++counts[listener->ListDelays(speaker).at(0)];
   EXPECT_THAT(counts, Each(testing::Pair(testing::_, testing::Le(60))));
+}
+
+TEST(TimelineTest, SeparateListenersWithSpareDelayShareFewPhases) {
+  EngineHarness harness;
+  std::set<Slot> phases;
+  for (int index = 0; index < 32; ++index) {
+    const Vector3 position{0, 200.0F * static_cast<float>(index), 0};
+    const Player& listener = harness.AddListener(position);
+    harness.RunFor(20ms);
+    harness.AddSpeaker(position).phase = harness.GetTime() - kStartTime + index * kSlotDuration;
+    harness.RunFor(200ms);
+    phases.insert(FloorToSlot(harness.GetEngine().GetLastVoiceTime(listener.GetIndex())) %
+                  kSlotsPerFrame);
+  }
+  EXPECT_LE(phases.size(), 3);
 }
 
 // Moving players who all hear each other, over links that stall now and then without reordering.
@@ -187,7 +202,7 @@ TEST_F(ResumeTest, ReportsFramesOlderThanTheBacklog) {
   successor.StartMixing(harness.GetTime(), listener.GetIndex(), point, 100ms);
   harness.RunFor(500ms);
   harness.Drain();
-  EXPECT_EQ(listener.ListHeardFrames(speaker).size(), 55);
+  EXPECT_EQ(listener.ListHeardFrames(speaker).size(), 54);
   EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 100), IsEmpty());
 }
 

@@ -159,7 +159,8 @@ void JitterBuffer::ReleaseNextFrame(Slot slot) {
 }
 
 void JitterBuffer::RewindTo(size_t frame_index, Slot due_slot) {
-  released_count_ = std::min(released_count_, frame_index + 1);
+  while (released_count_ > frame_index + 1)
+    frames_[--released_count_].due_slot = kDistantFutureSlot;
   for (size_t index = 0; index < released_count_; ++index) {
     BufferedFrame& frame = frames_[index];
     const Slot distance = frames_[frame_index].sequence - frame.sequence;

@@ -157,6 +157,20 @@ TEST_F(JitterTest, ShedsTheDelayOfALongDetourAtItsEnd) {
   EXPECT_THAT(std::vector(delays.begin() + 135, delays.end()), Each(Le(delays.front())));
 }
 
+TEST(JitterBufferTest, RewindLeavesLaterFramesWithoutADueSlot) {
+  JitterBuffer buffer;
+  for (uint8_t index = 0; index < 3; ++index) {
+    const TimePoint time{index * kFrameDuration};
+    buffer.InsertFrame(time, {.sequence = index, .spurt_index = index, .capture_time = time});
+    buffer.ReleaseNextFrame(FloorToSlot(time));
+  }
+  buffer.RewindTo(1, 12);
+  EXPECT_EQ(buffer.GetReleasedCount(), 2);
+  const auto is_due_at = [](Slot slot) { return testing::Field(&BufferedFrame::due_slot, slot); };
+  EXPECT_THAT(buffer.GetFrames(),
+              ElementsAre(is_due_at(4), is_due_at(12), is_due_at(kDistantFutureSlot)));
+}
+
 TEST(OpenMicrophoneTest, FollowsClockDriftInQuietFrames) {
   for (const Duration drift : {-8us, 8us}) {
     JitterBuffer buffer;

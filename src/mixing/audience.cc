@@ -17,12 +17,16 @@ SpareDelay FindSpareDelay(const ListenerScheduler& scheduler, const Speaker& spe
     spare.LimitTo(listener.EstimateDelay(speaker, required_delay).GetSpareDelay());
     return ++listener_count == kMaxListenerCount || spare.limit < kSlotDuration;
   });
+  if (listener_count == 0) {
+    // The first listener may be a distant one who arrives during the spurt.
+    const Duration base_delay = std::min(required_delay + kJitterConfig.min_distant_site_delay,
+                                         kJitterConfig.min_marginal_delay);
+    spare.allowance = ComputeSpareDelay(base_delay, base_delay).allowance;
+  }
   // Frames wait for a mix too, and the client's buffer gets half of what then remains.
   constexpr int kReservedSlots = kSlotsPerFrame / 2;
   const SpareDelay rest = spare.Subtract(kReservedSlots * kSlotDuration);
-  // The first listener may be a marginal one who arrives during the spurt.
-  const Duration margin = listener_count == 0 ? Duration{} : rest.allowance / 2;
-  return {std::max(margin, std::min(stall_margin, rest.limit / 2)), spare.limit};
+  return {std::max(rest.allowance / 2, std::min(stall_margin, rest.limit / 2)), spare.limit};
 }
 
 }  // namespace localemix

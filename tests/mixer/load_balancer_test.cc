@@ -52,8 +52,9 @@ class LoadBalancerTest : public testing::Test {
     return parts.size();
   }
 
- private:
   LoadBalancer balancer_{kCoreCount};
+
+ private:
   std::deque<AttachmentRecord> storage_;
   std::vector<AttachmentRecord*> records_;
   TimePoint now_{};
@@ -74,6 +75,16 @@ TEST_F(LoadBalancerTest, WholeRoomsSpreadUnderLoadAndReturnAfterIt) {
   EXPECT_LE(CountRoomParts(), 110U);
   RunFor(30s, 1e-4);
   EXPECT_EQ(CountUsedCores(), 2U);
+}
+
+TEST_F(LoadBalancerTest, SpeakersOfOtherMixersCountUntilTheyHaveBeenSilentForLong) {
+  JoinRooms(1, 300);
+  for (uint64_t spurt = 0; spurt < 8000; ++spurt)
+    balancer_.ObserveRemoteSpeaker(PlayerId{spurt % 4000}, {.x = 1});
+  RunFor(3s, 1e-4);
+  EXPECT_EQ(CountUsedCores(), 2U);
+  RunFor(70s, 1e-4);
+  EXPECT_EQ(CountUsedCores(), 1U);
 }
 
 TEST_F(LoadBalancerTest, SilentCrowdSpreadsOverAllCores) {

@@ -44,6 +44,12 @@ class AttachmentRegistry {
   // Starts the migrations of the policy, and deactivates empty cores. Call about every 100 ms.
   void BalanceCores(std::span<const double> utilizations);
   void FinishMigration(AttachmentRecord& record);
+  // `frame` is from another mixer, and starts a talk spurt.
+  void ObserveSpurt(const VoiceFrame& frame) {
+    if (!by_player_.contains(frame.speaker_id))
+      policy_->ObserveRemoteSpeaker(frame.speaker_id,
+                                    LocateRegion(frame.pose.instance, frame.pose.pose.position));
+  }
 
  private:
   struct Core {

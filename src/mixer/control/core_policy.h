@@ -44,6 +44,8 @@ class CorePolicy {
 
   // `record` is new, and has no core yet.
   virtual CoreIndex SelectCore(const AttachmentRecord& record) = 0;
+  // A player of another mixer has started to speak in `region`.
+  virtual void ObserveRemoteSpeaker(PlayerId /*speaker_id*/, const Region& /*region*/) {}
   // Called about every 100 ms, with the last utilization of each core.
   virtual std::vector<Migration> PlanMigrations(TimePoint now,
                                                 std::span<AttachmentRecord* const> records,

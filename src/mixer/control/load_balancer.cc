@@ -43,6 +43,14 @@ CoreIndex LoadBalancer::SelectCore(const AttachmentRecord& record) {
   return region.core;
 }
 
+void LoadBalancer::ObserveRemoteSpeaker(PlayerId speaker_id, const Region& region) {
+  if (cores_.size() == 1) return;
+  const auto [entry, is_new] = remote_speakers_.try_emplace(speaker_id);
+  if (!is_new) --remote_counts_[entry->second.region];
+  entry->second = {region};
+  ++remote_counts_[region];
+}
+
 std::vector<Migration> LoadBalancer::PlanMigrations(TimePoint now,
                                                     std::span<AttachmentRecord* const> records,
                                                     std::span<const double> utilizations) {
@@ -52,7 +60,15 @@ std::vector<Migration> LoadBalancer::PlanMigrations(TimePoint now,
   }
   ++sample_count_;
   std::vector<Migration> migrations;
-  if (cores_.size() == 1 || now < round_time_) return migrations;
+  const bool has_excess = std::ranges::any_of(cores_, [&](const Core& core) {
+    return std::max(core.load, core.GetUtilization()) > GetLoadLimit();
+  });
+  if (cores_.size() == 1 || (now < round_time_ && !(is_settled_ && has_excess))) return migrations;
+  round_time_ = now + config_.round_interval;
+  if (now >= speaker_expiry_time_) {
+    speaker_expiry_time_ = now + config_.speaker_timeout;
+    ExpireRemoteSpeakers();
+  }
 
   CountLoads(records);
   AddNeededCores();
@@ -62,7 +78,7 @@ std::vector<Migration> LoadBalancer::PlanMigrations(TimePoint now,
     if (index < used_count_ ? cores_[index].load > GetLoadLimit() : cores_[index].base_load > 0)
       ShedLoad(now, index, records, migrations);
   }
-  round_time_ = now + config_.round_interval / (migrations.empty() ? 4 : 1);
+  is_settled_ = migrations.empty() && !has_excess;
   if (migrations.empty() && used_count_ > 1) RegroupNeighbors(now, records, migrations);
   return migrations;
 }
@@ -78,9 +94,28 @@ CoreIndex LoadBalancer::FindLeastLoadedCore() const {
   return std::ranges::min_element(cores, {}, &Core::load) - cores.begin();
 }
 
+void LoadBalancer::ExpireRemoteSpeakers() {
+  remote_counts_.clear();
+  absl::erase_if(remote_speakers_, [&](auto& entry) {
+    if (entry.second.is_recent) ++remote_counts_[entry.second.region];
+    return !std::exchange(entry.second.is_recent, false);
+  });
+}
+
+void LoadBalancer::CountNeighbors(const Region& region, RegionState& state) const {
+  for (int32_t y = region.y - 1; y <= region.y + 1; ++y) {
+    for (int32_t x = region.x - 1; x <= region.x + 1; ++x) {
+      const Region adjacent{region.instance, x, y};
+      if (const auto entry = regions_.find(adjacent); entry != regions_.end())
+        state.neighbor_count += entry->second.player_count;
+      if (const auto entry = remote_counts_.find(adjacent); entry != remote_counts_.end())
+        state.neighbor_count += entry->second;
+    }
+  }
+}
+
 void LoadBalancer::CountLoads(std::span<AttachmentRecord* const> records) {
-  regions_.clear();
-  regions_.reserve(records.size());
+  regions_.erase(regions_.begin(), regions_.end());  // Unlike clear(), this keeps the storage.
   for (Core& core : cores_) core.base_load = 0;
   for (const AttachmentRecord* record : records) {
     cores_[record->core].base_load += GetBaseLoad(IsListener(*record));
@@ -90,14 +125,7 @@ void LoadBalancer::CountLoads(std::span<AttachmentRecord* const> records) {
     if (region.vote_margin == 0) region.core = GetNextCore(*record);
     region.vote_margin += region.core == GetNextCore(*record) ? 1 : -1;
   }
-  for (auto& [region, state] : regions_) {
-    for (int32_t y = region.y - 1; y <= region.y + 1; ++y) {
-      for (int32_t x = region.x - 1; x <= region.x + 1; ++x) {
-        const auto adjacent = regions_.find(Region{region.instance, x, y});
-        if (adjacent != regions_.end()) state.neighbor_count += adjacent->second.player_count;
-      }
-    }
-  }
+  for (auto& [region, state] : regions_) CountNeighbors(region, state);
   total_load_ = 0;
   for (Core& core : cores_) {
     const double utilization = core.GetUtilization();

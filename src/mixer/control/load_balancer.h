@@ -16,6 +16,8 @@ struct LoadBalancerConfig {
   double tolerance = 0.05;  // A smaller excess is not worth a migration, or the split of a region.
   // A migration and the measurement of its effect fit in this time.
   Duration round_interval = 1s;
+  // A player of another mixer counts as a neighbour for at least this long after a talk spurt.
+  Duration speaker_timeout = 30s;
   // What silent players may cost at any moment: a listener's mix, and a neighbour's voice in it.
   double listener_load = 5e-4;
   double pair_load = 1e-6;
@@ -31,6 +33,7 @@ class LoadBalancer : public CorePolicy {
       : config_(config), cores_(core_count) {}
 
   CoreIndex SelectCore(const AttachmentRecord& record) override;
+  void ObserveRemoteSpeaker(PlayerId speaker_id, const Region& region) override;
   std::vector<Migration> PlanMigrations(TimePoint now, std::span<AttachmentRecord* const> records,
                                         std::span<const double> utilizations) override;
 
@@ -50,6 +53,11 @@ class LoadBalancer : public CorePolicy {
     uint32_t vote_margin = 0;     // Of `core`, in the Boyer-Moore majority vote.
   };
 
+  struct RemoteSpeaker {
+    Region region;
+    bool is_recent = true;  // It has spoken since the last ExpireRemoteSpeakers.
+  };
+
   double GetBaseLoad(bool is_listener) const {
     return is_listener ? config_.listener_load : config_.standby_load;
   }
@@ -59,6 +67,8 @@ class LoadBalancer : public CorePolicy {
     return std::max(config_.max_load, GetMeanLoad() + config_.tolerance);
   }
   CoreIndex FindLeastLoadedCore() const;
+  void ExpireRemoteSpeakers();
+  void CountNeighbors(const Region& region, RegionState& state) const;
   void CountLoads(std::span<AttachmentRecord* const> records);
   void AddNeededCores();
   void MoveAttachment(const AttachmentRecord& record, const MigrationOrder& order,
@@ -73,9 +83,13 @@ class LoadBalancer : public CorePolicy {
   size_t used_count_ = 1;  // Attachments go to this prefix of `cores_`.
   double total_load_ = 0;
   absl::flat_hash_map<Region, RegionState> regions_;
+  absl::flat_hash_map<PlayerId, RemoteSpeaker> remote_speakers_;
+  absl::flat_hash_map<Region, uint32_t> remote_counts_;
+  TimePoint speaker_expiry_time_ = kDistantPast;
   size_t sample_count_ = 0;
   TimePoint round_time_ = kDistantPast;  // Of the next round.
-  TimePoint busy_time_ = kDistantPast;   // When fewer cores last did not suffice.
+  bool is_settled_ = true;  // The last round found no excess, so a new one may be handled at once.
+  TimePoint busy_time_ = kDistantPast;  // When fewer cores last did not suffice.
 };
 
 }  // namespace localemix

@@ -90,7 +90,9 @@ void VoiceDispatcher::PostDeliveries() {
 }
 
 void VoiceDispatcher::DeliverFrame(TimePoint arrival, const VoiceFrame& frame) {
-  if (!is_forwarding_) frames_.AddEntry({.arrival = arrival, .frame = frame});
+  if (is_forwarding_) return;
+  if (frame.spurt_index == 0 && !frame.IsTeleportMarker()) attachments_.ObserveSpurt(frame);
+  frames_.AddEntry({.arrival = arrival, .frame = frame});
 }
 
 void VoiceDispatcher::DeliverWatermark(TimePoint /*arrival*/, Watermark watermark) {

@@ -78,6 +78,8 @@ class MixerCore : public Node, private MixOutput {
   std::vector<Attachment*> serviced_;  // In the current Poll.
   TimePoint event_time_{};             // When the current event was posted.
   TimePoint status_time_ = kDistantPast;
+  TimePoint peer_service_time_{};
+  Duration peer_stall_{};  // How long this core has run since `peer_service_time_` changed.
 };
 
 }  // namespace localemix

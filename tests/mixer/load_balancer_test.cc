@@ -87,10 +87,19 @@ TEST_F(LoadBalancerTest, SpeakersOfOtherMixersCountUntilTheyHaveBeenSilentForLon
   EXPECT_EQ(CountUsedCores(), 1U);
 }
 
+TEST_F(LoadBalancerTest, PlayersSpreadBeforeTheyReachAGrowingCrowd) {
+  JoinRooms(340, 10);
+  RunFor(3s, 1e-4);
+  EXPECT_EQ(CountUsedCores(), 3U);
+  JoinRooms(1, 600);
+  RunFor(2s, 1e-4);
+  EXPECT_THAT(CountListeners(), testing::Each(testing::Le(275)));
+}
+
 TEST_F(LoadBalancerTest, SilentCrowdSpreadsOverAllCores) {
   JoinRooms(1, 4000);
   RunFor(3s, 1e-4);
-  EXPECT_THAT(CountListeners(), testing::Each(testing::Le(265)));
+  EXPECT_THAT(CountListeners(), testing::Each(testing::Le(275)));
   EXPECT_EQ(RunFor(30s, 1e-4), 0U);
 }
 

@@ -85,8 +85,10 @@ std::vector<Migration> LoadBalancer::PlanMigrations(TimePoint now,
 
 double LoadBalancer::EstimateLoad(const AttachmentRecord& record) const {
   const double base_load = GetBaseLoad(IsListener(record)) * cores_[record.core].scale;
-  return base_load +
-         (IsListener(record) ? config_.pair_load * regions_.at(record.region).neighbor_count : 0);
+  return base_load + (IsListener(record)
+                          ? config_.pair_load * std::max(regions_.at(record.region).neighbor_count,
+                                                         min_neighbor_count_)
+                          : 0);
 }
 
 CoreIndex LoadBalancer::FindLeastLoadedCore() const {
@@ -102,16 +104,19 @@ void LoadBalancer::ExpireRemoteSpeakers() {
   });
 }
 
-void LoadBalancer::CountNeighbors(const Region& region, RegionState& state) const {
+uint32_t LoadBalancer::CountNeighbors(const Region& region, RegionState& state) const {
+  uint32_t local_count = 0;
   for (int32_t y = region.y - 1; y <= region.y + 1; ++y) {
     for (int32_t x = region.x - 1; x <= region.x + 1; ++x) {
       const Region adjacent{region.instance, x, y};
       if (const auto entry = regions_.find(adjacent); entry != regions_.end())
-        state.neighbor_count += entry->second.player_count;
+        local_count += entry->second.player_count;
       if (const auto entry = remote_counts_.find(adjacent); entry != remote_counts_.end())
         state.neighbor_count += entry->second;
     }
   }
+  state.neighbor_count += local_count;
+  return local_count;
 }
 
 void LoadBalancer::CountLoads(std::span<AttachmentRecord* const> records) {
@@ -125,7 +130,13 @@ void LoadBalancer::CountLoads(std::span<AttachmentRecord* const> records) {
     if (region.vote_margin == 0) region.core = GetNextCore(*record);
     region.vote_margin += region.core == GetNextCore(*record) ? 1 : -1;
   }
-  for (auto& [region, state] : regions_) CountNeighbors(region, state);
+  uint32_t largest_crowd = 0;
+  for (auto& [region, state] : regions_)
+    largest_crowd = std::max(largest_crowd, CountNeighbors(region, state));
+  const auto player_count = static_cast<uint32_t>(records.size());
+  const bool is_gathering = largest_crowd >= config_.crowd_size &&
+                            largest_crowd >= config_.gathering_share * player_count;
+  min_neighbor_count_ = is_gathering ? player_count : 0;
   total_load_ = 0;
   for (Core& core : cores_) {
     const double utilization = core.GetUtilization();
@@ -168,6 +179,10 @@ void LoadBalancer::ShedLoad(TimePoint now, CoreIndex source,
     const bool splits_region = std::exchange(previous_region, record->region) == record->region;
     const double slack = splits_region ? config_.tolerance / 2 : 0;
     if (cores_[target].load >= mean + slack) target = FindLeastLoadedCore();
+    // In a cheer, every core is busy, and migrations would only add to that.
+    if (regions_.at(record->region).neighbor_count >= config_.crowd_size &&
+        std::ranges::max(cores_[target].utilizations) > config_.max_load)
+      continue;
     const double source_load = cores_[source].load;
     if (source < used_count_ &&
         (source_load <= mean - slack ||
@@ -186,6 +201,7 @@ void LoadBalancer::RegroupNeighbors(TimePoint now, std::span<AttachmentRecord* c
     if (record->role == AttachmentRole::kIngress || record->target_core) continue;
     const RegionState& region = regions_.at(record->region);
     if (region.vote_margin > 0 && region.core != record->core && region.core < used_count_ &&
+        region.neighbor_count < config_.crowd_size &&
         region.player_count * EstimateLoad(*record) < config_.tolerance &&
         cores_[region.core].load < GetLoadLimit() - config_.tolerance)
       MoveAttachment(*record, {region.core, now + config_.consolidation_delay}, migrations);

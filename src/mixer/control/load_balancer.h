@@ -22,6 +22,11 @@ struct LoadBalancerConfig {
   double listener_load = 5e-4;
   double pair_load = 1e-6;
   double standby_load = 5e-5;
+  // Among this many neighbours, a migration is expensive and changes the delay of some voice.
+  uint32_t crowd_size = 256;
+  // Once a crowd holds this share of the mixer's players, all others are expected to join it. They
+  // move before they arrive.
+  double gathering_share = 0.125;
 };
 
 // Uses as few cores as the load needs, because batches and wake-ups cost the same however little
@@ -64,11 +69,13 @@ class LoadBalancer : public CorePolicy {
   double EstimateLoad(const AttachmentRecord& record) const;
   double GetMeanLoad() const { return total_load_ / static_cast<double>(used_count_); }
   double GetLoadLimit() const {
-    return std::max(config_.max_load, GetMeanLoad() + config_.tolerance);
+    return std::max(config_.max_load,
+                    GetMeanLoad() + config_.tolerance * std::max(2 * GetMeanLoad() - 1, 1.0));
   }
   CoreIndex FindLeastLoadedCore() const;
   void ExpireRemoteSpeakers();
-  void CountNeighbors(const Region& region, RegionState& state) const;
+  // Returns the part of `state.neighbor_count` that is attached to this mixer.
+  uint32_t CountNeighbors(const Region& region, RegionState& state) const;
   void CountLoads(std::span<AttachmentRecord* const> records);
   void AddNeededCores();
   void MoveAttachment(const AttachmentRecord& record, const MigrationOrder& order,
@@ -82,6 +89,7 @@ class LoadBalancer : public CorePolicy {
   std::vector<Core> cores_;
   size_t used_count_ = 1;  // Attachments go to this prefix of `cores_`.
   double total_load_ = 0;
+  uint32_t min_neighbor_count_ = 0;  // Assumed for every listener. See `gathering_share`.
   absl::flat_hash_map<Region, RegionState> regions_;
   absl::flat_hash_map<PlayerId, RemoteSpeaker> remote_speakers_;
   absl::flat_hash_map<Region, uint32_t> remote_counts_;

@@ -11,6 +11,7 @@ void AddMixerCommand(CLI::App& app) {
   AddServerOptions(command, *options);
   AddOverrideOption(command, *options, "data_directory", "Directory of the epoch file");
   AddOverrideOption(command, *options, "threads", "Worker threads; 0 is one for each core");
+  AddOverrideOption(command, *options, "xdp_interface", "Interface on which to send with AF_XDP");
   AddEngineOptions(command, *options);
   SetAction(command, [options] {
     return LoadMixerSettings(options->file, options->overrides).and_then(RunMixer);

@@ -1,5 +1,6 @@
 #include "server/mixer_process.h"
 
+#include "base/text.h"
 #include "net/clock.h"
 #include "net/socket_group.h"
 #include "net/thread_pool.h"
@@ -81,6 +82,11 @@ Result<> RunMixer(const MixerSettings& settings) {
   auto sockets = BindSocketGroup(settings.server.listen, thread_count,
                                  {MakeFirstByte(PacketType::kUplink), kCoreIndexOffset});
   if (!sockets) return MakeError("listen: " + sockets.error());
+  for (uint32_t index = 0; index < sockets->size() && !settings.xdp_interface.empty(); ++index) {
+    if (const Result<> result = (*sockets)[index].EnableXdp(settings.xdp_interface, index); !result)
+      return MakeError("xdp_interface " + QuoteText(settings.xdp_interface) + ": " +
+                       result.error());
+  }
   const auto epoch_file = EpochFile::Open(settings.data_directory / "epoch");
   if (!epoch_file) return MakeError("data_directory: " + epoch_file.error());
 

@@ -39,6 +39,11 @@ void VisitKeys(ConfigVisitor& visitor, MixerSettings& settings) {
   VisitServerKeys(visitor, settings.server);
   visitor.VisitPath(RequireKey("data_directory"), settings.data_directory);
   visitor.VisitInteger(AllowKey("threads"), settings.threads, 0, kMaxMixerThreads);
+  visitor.VisitText(AllowKey("xdp_interface"), settings.xdp_interface,
+                    [&](const std::string& text) -> Result<> {
+                      settings.xdp_interface = text;
+                      return {};
+                    });
   VisitEngineKeys(visitor, settings.engine);
   std::set<NodeId> ids;
   const auto visit_controller = [&](ConfigVisitor& table, Member& controller) {

@@ -35,6 +35,10 @@ struct MixerSettings {
   uint32_t threads = 0;  // 0: one for each core.
   MixEngineConfig engine;
   std::vector<Member> controllers;  // With `id`, `role` and `peer_address`.
+  // Sends through AF_XDP on this interface, which saved 3 to 17% of a mixer's CPU time. It is off
+  // because it needs CAP_NET_RAW and bypasses the host's firewall. Set it on a dedicated host that
+  // is short of CPU time. See journal/packet-system-calls.md.
+  std::string xdp_interface;
 };
 
 struct ControllerSettings {

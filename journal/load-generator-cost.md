@@ -17,7 +17,7 @@ about 3% of the run's time, and needed a function in the client only for bots. H
 A manifest takes a packet for every 75 voices. Up to 2,000 players every listener is checked, so manifests remain
 the largest cost of a plaza of that size, for mixers and bots.
 
-## From 750 to 1,600 players per core
+## From 750 to 1,500 players per core
 
 Measured on an 8-core virtual machine: `world`, 1,000 Opus players, all checked, four sites. Figures are the bot threads'
 microseconds per player-second from `perf record -a`, one run each, without about 60 in libc and the clock.
@@ -38,7 +38,10 @@ The last three rows are on a later mixer and client than the others. With one th
 Three alternating runs at the default thread counts cost 1,362, 1,359 and 1,352 us at 07f085e, and 756, 741 and 686 us with all
 steps and fewer client packets. Those threads have only 500 bots each, so their wake-ups weigh more. `rooms` with 1,200 bots on
 each of three threads cost 612 us and was valid. `world` with 1,500 on one thread cost 621 us, but at 93% of its core the
-thread fell behind, and the run was invalid.
+thread fell behind, and the run was invalid. So was `world` on 12 sites with 1,200 on each of two threads, beside saturated mixers.
+
+In `city-loss` with 1,950 players on 12 sites, groups ordered by site took 72 and 55% of their cores. Balanced groups took 67 and
+64%, and lateness fell from 1.5 to 0.5 ms at p99.
 
 - We guessed TLB misses. The cost was caches that a mixer or a migration had emptied.
 - A bot was touched about 190 times a second: to tap each packet, to deliver it, to record its emission, and for timers.

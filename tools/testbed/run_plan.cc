@@ -114,6 +114,15 @@ void RunPlan::OrderPlayers() {
   std::ranges::stable_sort(ordered_players_, {}, [&](const TracePlayer* player) {
     return std::pair(nearest_nodes_[GetCityIndex(*player)], GetMinDelay(*player));
   });
+  // That order only saves packets among many hosts. Players near a site cost the most CPU time, so
+  // a few groups each get a similar sample instead.
+  constexpr size_t kMaxBalancedGroups = 32;
+  if (config_.group_count > kMaxBalancedGroups) return;
+  const std::vector<const TracePlayer*> sorted = std::exchange(ordered_players_, {});
+  for (size_t group = 0; group < config_.group_count; ++group) {
+    for (size_t index = group; index < sorted.size(); index += config_.group_count)
+      ordered_players_.push_back(sorted[index]);
+  }
 }
 
 Duration RunPlan::GetMinDelay(const TracePlayer& player) const {

@@ -5,10 +5,6 @@
 namespace localemix {
 namespace {
 
-// The room for a cheer shrinks to nothing while the share of the listeners that the cluster could
-// mix during one falls between these values. A steeper ramp makes placement oscillate.
-constexpr double kFullCheerShare = 0.9;
-constexpr double kMinCheerShare = 0.3;
 // A mixer counts its fixed costs as its listeners', so its measured capacity is only a lower bound
 // until they fill this share of it.
 constexpr float kMinAccurateFill = 0.8F;
@@ -41,14 +37,9 @@ double GetListenerLimit(const LiveSite& site, double cheer_level) {
 }  // namespace
 
 std::vector<int> LiveCluster::GetSiteLimits(size_t listener_count) const {
-  const auto get_fitting_share = [&](double cheer_level) {
-    double sum = 0;
-    for (const LiveSite& site : sites) sum += GetListenerLimit(site, cheer_level);
-    return sum / static_cast<double>(listener_count + 1);
-  };
-  const double cheer_level = std::clamp(
-      (get_fitting_share(1) - kMinCheerShare) / (kFullCheerShare - kMinCheerShare), 0.0, 1.0);
-  const double scale = std::max(1.0, 1 / get_fitting_share(cheer_level));
+  double limit_sum = 0;
+  for (const LiveSite& site : sites) limit_sum += GetListenerLimit(site, cheer_level);
+  const double scale = std::max(1.0, static_cast<double>(listener_count + 1) / limit_sum);
   std::vector<int> limits;
   limits.reserve(sites.size());
   for (const LiveSite& site : sites) {

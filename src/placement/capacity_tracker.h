@@ -38,12 +38,12 @@ inline constexpr SiteIndex kNoSite = UINT8_MAX;
 struct LiveCluster {
   std::vector<LiveSite> sites;
   std::array<SiteIndex, UINT8_MAX + 1> site_indices{};  // By SiteId.
+  double cheer_level = 1;  // From 0 to 1: the share of a cheer that the site limits leave room for.
 
   // kNoSite if `site` is not live.
   SiteIndex GetSiteIndex(SiteId site) const { return site_indices[ToInteger(site)]; }
-  // How many listeners each site may be given. That leaves room for a cheer, unless the cluster as
-  // a whole has none. The limits add up to at least `listener_count`: an overloaded cluster is
-  // overloaded evenly.
+  // How many listeners each site may be given. The limits add up to at least `listener_count`: an
+  // overloaded cluster is overloaded evenly.
   std::vector<int> GetSiteLimits(size_t listener_count) const;
 };
 

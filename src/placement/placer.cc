@@ -47,7 +47,7 @@ class Placer::Impl {
         EstimateRegionLoads(problem.cluster, regions, grids_.front(), workers_);
     const std::vector<SiteLoad> site_loads =
         MakeSiteLoads(problem, regions, region_loads, workers_);
-    UpdateListenerCapacities(regions, site_loads, workers_, problem);
+    UpdateListenerCapacities(regions, region_loads, site_loads, workers_, problem);
     capacity_tracker_.SetListenerLoads(EstimateListenerLoads(regions, site_loads));
 
     SitePlan plan = PlanSites(problem, regions);

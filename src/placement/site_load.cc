@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <cmath>
+#include <numeric>
 
 #include "peer/relay_selection.h"
 #include "placement/bisection.h"
@@ -16,6 +17,10 @@ constexpr float kStandbyWeight = 0.25F;
 constexpr float kMinAttachmentsPerListener = 1.5F;
 // A site grows only to this share of what it can mix, so that noise in the estimate moves nobody.
 constexpr float kMaxGrowthShare = 0.97F;
+// The room for a cheer shrinks to nothing while the share of the listeners that the cluster could
+// mix during one falls between these values.
+constexpr double kFullCheerShare = 0.9;
+constexpr double kMinCheerShare = 0.3;
 
 // The frames between two sites are proportional to the source's uplinks and the target's listeners.
 void UpdateRelayShares(std::span<const SiteLoad> site_loads, PlacementProblem& problem) {
@@ -140,8 +145,10 @@ std::vector<SiteLoad> MakeSiteLoads(const PlacementProblem& problem,
   return site_loads;
 }
 
-void UpdateListenerCapacities(std::span<const Region> regions, std::vector<SiteLoad> site_loads,
-                              WorkerPool& workers, PlacementProblem& problem) {
+void UpdateListenerCapacities(std::span<const Region> regions,
+                              std::span<const RegionLoad> region_loads,
+                              std::vector<SiteLoad> site_loads, WorkerPool& workers,
+                              PlacementProblem& problem) {
   LiveCluster& cluster = problem.cluster;
   for (size_t region = 0; region < regions.size(); ++region) {
     regions[region].VisitListeners([&](size_t, const ProblemListener& listener) {
@@ -149,12 +156,22 @@ void UpdateListenerCapacities(std::span<const Region> regions, std::vector<SiteL
     });
   }
   if (UsesRouting(problem.map.GetPolicy())) UpdateRelayShares(site_loads, problem);
+  // Of average listeners. With each site's own, moving a crowd would change the cheer level, which
+  // would move the crowd back.
+  std::vector<double> cheer_capacities(site_loads.size());
   workers.RunTasks(site_loads.size(), [&](size_t site, size_t) {
+    SiteLoad average_load(cluster.sites[site], region_loads);
+    average_load.AddAverageListeners(regions, 1);
+    cheer_capacities[site] = average_load.FindListenerCapacity({.cheer_level = 1});
     site_loads[site].AddAverageListeners(regions, 1);  // The estimate for an empty site.
     cluster.sites[site].listener_capacity = site_loads[site].FindListenerCapacity({});
     cluster.sites[site].cheer_listener_capacity =
         site_loads[site].FindListenerCapacity({.cheer_level = 1});
   });
+  const double cheer_share = std::reduce(cheer_capacities.begin(), cheer_capacities.end()) /
+                             static_cast<double>(problem.listeners.size() + 1);
+  cluster.cheer_level =
+      std::clamp((cheer_share - kMinCheerShare) / (kFullCheerShare - kMinCheerShare), 0.0, 1.0);
 }
 
 ListenerLoads EstimateListenerLoads(std::span<const Region> regions,

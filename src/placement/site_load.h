@@ -69,8 +69,10 @@ std::vector<SiteLoad> MakeSiteLoads(const PlacementProblem& problem,
 
 // Sets the relay share and the two listener capacities of each site of `problem`. The capacities
 // follow from the listeners that the site has now. `site_loads` is from MakeSiteLoads.
-void UpdateListenerCapacities(std::span<const Region> regions, std::vector<SiteLoad> site_loads,
-                              WorkerPool& workers, PlacementProblem& problem);
+void UpdateListenerCapacities(std::span<const Region> regions,
+                              std::span<const RegionLoad> region_loads,
+                              std::vector<SiteLoad> site_loads, WorkerPool& workers,
+                              PlacementProblem& problem);
 
 // For the listeners that the mixers have now. The loads are those of a cheer, so that a mixer which
 // measures its capacity during one does not count as slow.

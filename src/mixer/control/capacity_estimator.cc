@@ -8,7 +8,8 @@
 namespace localemix {
 namespace {
 
-// The busy time is divided among this many more listeners, so that an empty mixer admits some.
+// The busy time is divided among this many more listeners for each core, so that an empty mixer
+// admits some.
 constexpr double kInitialListenerCount = 8;
 constexpr double kMinAccurateUtilization = 0.75;
 constexpr double kMinUtilization = 1e-6;
@@ -30,7 +31,8 @@ double FindMedian(std::array<double, Size> values, size_t count) {
 
 void CapacityEstimator::AddSample(double utilization, uint32_t listener_count, double speed) {
   const double listener_cost =
-      std::max(utilization, kMinUtilization) / (listener_count + kInitialListenerCount);
+      std::max(utilization, kMinUtilization) /
+      (listener_count + kInitialListenerCount * static_cast<double>(core_count_));
   const size_t index = sample_count_++ % kSampleCount;
   capacities_[index] =
       listener_count + (GetTargetUtilization(listener_count) - utilization) / listener_cost;

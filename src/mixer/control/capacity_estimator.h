@@ -10,6 +10,8 @@ namespace localemix {
 // Measures how many listeners a mixer can serve, from the time that its present ones take.
 class CapacityEstimator {
  public:
+  explicit CapacityEstimator(size_t core_count = 1) : core_count_(core_count) {}
+
   // `utilization` is the busy share of the time since the previous call, about 100 ms ago.
   // `speed` is the share of its reserved work that the mixer did in that time.
   void AddSample(double utilization, uint32_t listener_count, double speed = 1);
@@ -31,6 +33,7 @@ class CapacityEstimator {
 
   bool HasShortage() const { return sample_count_ < shortage_end_; }
 
+  size_t core_count_;
   std::array<double, kSampleCount> capacities_{};
   std::array<double, kSampleCount> utilizations_{};
   size_t sample_count_ = 0;

@@ -33,7 +33,10 @@ double CapacityManager::AddSample(TimePoint now, const MixerWork& control_work) 
   }
   const auto core_count = static_cast<double>(loads_.size());
   const double utilization = std::max(sum.utilization / core_count, immovable_load);
-  estimator_.AddSample(utilization, sum.listener_count, core_count / std::max(demand, core_count));
+  // Handshakes and a crowd's frames do not grow with the listeners, so only a full core counts.
+  estimator_.AddSample(
+      immovable_load >= kTargetUtilization ? utilization : sum.utilization / core_count,
+      sum.listener_count, core_count / std::max(demand, core_count));
   const int active_count = std::popcount(active_cores);
   fitness_.AddSample(sum.utilization / active_count, sum.modeled_utilization / active_count,
                      median_cost_scale_);

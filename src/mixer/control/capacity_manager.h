@@ -14,6 +14,7 @@ class CapacityManager {
       : exchange_(exchange),
         calibrated_capacity_(calibrated_capacity),
         loads_(exchange.GetCoreCount()),
+        estimator_(exchange.GetCoreCount()),
         peers_(network) {}
 
   void SetCalibratedCapacity(uint32_t capacity) { calibrated_capacity_ = capacity; }

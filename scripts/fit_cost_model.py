@@ -9,18 +9,22 @@ import urllib.request
 from pathlib import Path
 
 SAMPLE_SECONDS = 3
-WORLD = "--scenario world --mixers-per-site 1 --threads-per-mixer 4"
-ROOMS = "--scenario rooms --threads-per-mixer 6"
+WORLD = "--scenario world --mixers-per-site 1 --threads-per-mixer 2 --capacity 9000"
+ROOMS = "--scenario rooms --threads-per-mixer 4 --capacity 9000"
 # Tagged frames separate the cost of routing and mixing from that of the codec.
 WORKLOADS = [
-    f"--codec tagged {WORLD} --players 3000 --sites London,Dallas,Tokyo",
-    f"--codec tagged {WORLD} --players 3000",
-    f"--codec tagged {ROOMS} --players 3000 --talkers 0",
-    f"--codec tagged {ROOMS} --players 800 --room-size 10 --talkers 2",
-    f"--codec opus {WORLD} --players 2000 --sites London,Dallas",
-    f"--codec opus {ROOMS} --players 400 --room-size 400 --talkers 100",
-    f"--codec opus {ROOMS} --players 400 --room-size 4 --talkers 4",
-    f"--codec opus {ROOMS} --players 600 --room-size 50 --talkers 5",
+    f"--codec tagged {WORLD} --players 2100 --sites London,Dallas,Tokyo",
+    f"--codec opus {WORLD} --players 2100 --sites London,Dallas,Tokyo",
+    f"--codec opus {WORLD} --players 1500",
+    f"--codec opus {WORLD} --players 300",
+    f"--codec opus {WORLD} --players 2100 --sites London",
+    f"--codec opus {ROOMS} --players 3000 --talkers 0",
+    f"--codec tagged {ROOMS} --players 1200 --room-size 10 --talkers 2",
+    f"--codec opus {ROOMS} --players 1200 --room-size 10 --talkers 2",
+    f"--codec opus {ROOMS} --players 400 --room-size 400 --talkers 20",
+    f"--codec opus {ROOMS} --players 400 --room-size 400 --talkers 60",
+    f"--codec opus {ROOMS} --players 800 --room-size 4 --talkers 4",
+    f"--codec opus {ROOMS} --players 1200 --room-size 50 --talkers 5",
 ]
 # The events of src/placement/mixer_cost.cc, and their counters.
 COUNTERS = {
@@ -31,7 +35,7 @@ COUNTERS = {
     "decoded frames": ["frames_decoded"],
     "mixes": ["mixes_encoded"],
     "encoded frames": ["mix_slots_encoded"],
-    "pair frames": ["pair_slots_mixed"],
+    "near pair frames": ["pair_slots_mixed"],
 }
 SLOTS_PER_FRAME = 8
 

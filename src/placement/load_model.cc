@@ -8,16 +8,14 @@
 namespace localemix {
 namespace {
 
-constexpr uint32_t kListenersPerThread = 200;
-// The thread of the state machine limits a large mixer. This is what an average listener of a
-// single site costs it in each second.
-constexpr MixerCost kAverageListenerCost{.serial = 220e-6, .tasks = 500e-6};
-// From this number on, the capacity says how fast the threads are, not how many there are.
-constexpr size_t kMaxInferredThreadCount = 16;
+// A thread with this many average listeners has kUtilizationAtCapacity.
+constexpr uint32_t kListenersPerThread = 500;
+// The control runs on one core at a time, and the peer traffic of this many listeners fills one.
+constexpr uint32_t kMaxDefaultCapacity = 8000;
 
 // Packets or frames in each second, in each direction.
 constexpr double kFrameRate = 1s / kFrameDuration;
-constexpr double kKeepaliveRate = 25;
+constexpr double kKeepaliveRate = 19;  // Half of the links are quiet.
 constexpr double kIdleAttachmentRate = 4;
 // The rest is from simulations of 12 sites. Second uplinks make a mixer get some frames twice.
 constexpr double kCopiesPerFrame = 1.5;
@@ -39,6 +37,7 @@ struct Activity {
   float listener_count = 0;
   float speaker_count = 0;
   float pair_count = 0;
+  float far_pair_count = 0;       // Those beyond each listener's kNearVoiceCount.
   float mix_count = 0;            // Listeners who hear a voice.
   float stream_count = 0;         // Pairs of a speaker and another site that needs its voice.
   float crowd_speaker_count = 0;  // Speakers whom several mixers of a site may need.
@@ -52,6 +51,7 @@ struct Activity {
     ++listener_count;
     speaker_count += talk_share;
     pair_count += talk_share * neighbor_count;
+    far_pair_count += std::max(talk_share * neighbor_count - kNearVoiceCount, 0.0F);
     mix_count += 1 - std::exp(-talk_share * neighbor_count);
     stream_count += talk_share * std::min(neighbor_count, other_site_count);
     crowd_speaker_count += talk_share * density;
@@ -66,7 +66,9 @@ MixerWork PredictListenerWork(const Activity& activity) {
           .sent_packets = std::lerp(kKeepaliveRate, kFrameRate, mix_share),
           .mixes = kFrameRate * mix_share,
           .encoded_frames = kFrameRate * mix_share,
-          .pair_frames = kFrameRate * activity.pair_count / activity.listener_count};
+          .near_pair_frames = kFrameRate * (activity.pair_count - activity.far_pair_count) /
+                              activity.listener_count,
+          .far_pair_frames = kFrameRate * activity.far_pair_count / activity.listener_count};
 }
 
 MixerWork PredictAttachmentWork(const Activity& activity) {
@@ -102,32 +104,18 @@ MixerWork PredictRelayWork(const Activity& activity) {
   return {.received_peer_packets = packet_rate, .sent_packets = packet_rate};
 }
 
-// Each term counts on whichever it fills more: the state machine's thread or all threads. Their sum
-// is therefore an upper bound on both.
-RegionLoad::Terms EstimateTerms(const Activity& activity, size_t thread_count) {
-  const auto get_load = [&](const MixerWork& work) {
-    return static_cast<float>(EstimateMixerCost(work).GetBusyTime(thread_count) /
-                              kUtilizationAtCapacity * GetDefaultCapacity(thread_count));
+RegionLoad::Terms EstimateTerms(const Activity& activity) {
+  const auto get_load = [](const MixerWork& work) {
+    return static_cast<float>(EstimateMixerCost(work) / kUtilizationAtCapacity *
+                              kListenersPerThread);
   };
   return {get_load(PredictListenerWork(activity)), get_load(PredictAttachmentWork(activity)),
           get_load(PredictDecodeWork(activity)), get_load(PredictRelayWork(activity)),
           get_load(PredictReceiveWork(activity))};
 }
 
-// The thread count whose default capacity is nearest to the mean capacity of the mixers.
-size_t InferThreadCount(const LiveCluster& cluster) {
-  float capacity = 0;
-  size_t mixer_count = 0;
-  for (const LiveSite& site : cluster.sites) {
-    capacity += site.capacity;
-    mixer_count += site.mixers.size();
-  }
-  const float thread_count = capacity / static_cast<float>(mixer_count * kListenersPerThread);
-  return std::clamp<size_t>(std::lround(thread_count), 1, kMaxInferredThreadCount);
-}
-
 RegionLoad EstimateRegionLoad(const Region& region, std::span<const float> neighbor_counts,
-                              size_t site_count, size_t thread_count) {
+                              size_t site_count) {
   if (region.population == 0) return {};
   const auto other_site_count = static_cast<float>(site_count - 1);
   Activity usual;
@@ -143,16 +131,14 @@ RegionLoad EstimateRegionLoad(const Region& region, std::span<const float> neigh
     activity->mix_count =
         std::max(activity->mix_count, hearing_count * population / (population + kActivityDamping));
   }
-  return {EstimateTerms(usual, thread_count), EstimateTerms(cheering, thread_count),
+  return {EstimateTerms(usual), EstimateTerms(cheering),
           usual.pair_count / (kUsualTalkShare * population * population)};
 }
 
 }  // namespace
 
 uint32_t GetDefaultCapacity(size_t thread_count) {
-  return std::min<uint32_t>(kListenersPerThread * thread_count,
-                            static_cast<uint32_t>(kUtilizationAtCapacity /
-                                                  kAverageListenerCost.GetBusyTime(thread_count)));
+  return std::min<uint32_t>(kListenersPerThread * thread_count, kMaxDefaultCapacity);
 }
 
 float LoadCurve::GetDecodeLoad(float listener_count) const {
@@ -188,11 +174,9 @@ std::vector<RegionLoad> EstimateRegionLoads(const LiveCluster& cluster,
                                             std::span<const Region> regions,
                                             const NeighborGrid& neighbors, WorkerPool& workers) {
   const std::vector<float> neighbor_counts = neighbors.CountNeighbors(workers);
-  const size_t thread_count = InferThreadCount(cluster);
   std::vector<RegionLoad> loads(regions.size());
   workers.RunTasks(regions.size(), [&](size_t index, size_t) {
-    loads[index] =
-        EstimateRegionLoad(regions[index], neighbor_counts, cluster.sites.size(), thread_count);
+    loads[index] = EstimateRegionLoad(regions[index], neighbor_counts, cluster.sites.size());
   });
   return loads;
 }

@@ -3,9 +3,10 @@
 // The measured CPU costs of a mixer process with the default Opus settings. The load model applies
 // them to the work that it predicts, and the simulator to the work that it counts.
 
-#include <cstddef>
-
 namespace localemix {
+
+// Near voices get ear cues and individual delay reports, so they cost more.
+inline constexpr int kNearVoiceCount = 64;
 
 // Numbers of events, or their rates.
 struct MixerWork {
@@ -19,23 +20,12 @@ struct MixerWork {
   double decoded_frames = 0;
   double mixes = 0;
   double encoded_frames = 0;  // The mixes' length, in units of 20 ms.
-  double pair_frames = 0;     // The same for each voice in a mix.
+  // The same for each of the nearest kNearVoiceCount voices in a mix, and for each further one.
+  double near_pair_frames = 0;
+  double far_pair_frames = 0;
 };
 
-// CPU time, in seconds.
-struct MixerCost {
-  double serial = 0;  // On the thread that runs the state machine.
-  double tasks = 0;   // In fork-join sections, for which that thread waits.
-  double jobs = 0;    // In the background.
-
-  MixerCost operator-(const MixerCost& other) const {
-    return {serial - other.serial, tasks - other.tasks, jobs - other.jobs};
-  }
-  double GetTotal() const { return serial + tasks + jobs; }
-  // What EventLoop would measure as busy time.
-  double GetBusyTime(size_t thread_count) const;
-};
-
-MixerCost EstimateMixerCost(const MixerWork& work);
+// Returns seconds of CPU time.
+double EstimateMixerCost(const MixerWork& work);
 
 }  // namespace localemix

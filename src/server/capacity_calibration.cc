@@ -5,9 +5,8 @@
 #include <cmath>
 
 #include "codec/opus_codec.h"
-#include "mixing/slot_budget.h"
 #include "net/clock.h"
-#include "placement/mixer_cost.h"
+#include "placement/load_model.h"
 
 namespace localemix {
 namespace {
@@ -15,8 +14,6 @@ namespace {
 constexpr int kRepetitionCount = 50;
 // What libopus needs for one mix on the host that EstimateMixerCost describes.
 constexpr double kReferenceEncodeSeconds = 49.1e-6;
-constexpr double kFrameRate = 1s / kFrameDuration;
-constexpr double kReservedVoiceCount = 32;
 // A busy sibling hyperthread can cause this much.
 constexpr double kMaxNormalCostScale = 2;
 
@@ -44,14 +41,7 @@ bool CapacityCalibration::IsHostSlow() const { return cost_scale_ > kMaxNormalCo
 
 uint32_t CapacityCalibration::GetCapacity() const {
   if (!IsHostSlow()) return UINT32_MAX;
-  const MixerWork work_per_second{.received_client_packets = kFrameRate,
-                                  .sent_packets = kFrameRate,
-                                  .mixes = kFrameRate,
-                                  .encoded_frames = kFrameRate,
-                                  .pair_frames = kReservedVoiceCount * kFrameRate};
-  const double utilization =
-      cost_scale_ * EstimateMixerCost(work_per_second).GetBusyTime(thread_count_);
-  return static_cast<uint32_t>(std::max(1.0, kTargetUtilization / std::max(utilization, 1e-9)));
+  return static_cast<uint32_t>(std::max(1.0, GetDefaultCapacity(thread_count_) / cost_scale_));
 }
 
 }  // namespace localemix

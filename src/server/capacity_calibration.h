@@ -22,8 +22,7 @@ class CapacityCalibration {
   void AddMeasurement(double cost_scale) { cost_scale_ = std::min(cost_scale_, cost_scale); }
 
   bool IsHostSlow() const;
-  // The listeners that fit if each gets a mix of its nearest voices all the time. UINT32_MAX unless
-  // IsHostSlow.
+  // The default capacity, divided by the host's slowdown. UINT32_MAX unless IsHostSlow.
   uint32_t GetCapacity() const;
 
  private:

@@ -93,7 +93,7 @@ TEST_F(CrowdLoadTest, SplitsACrowdOntoBusyMixersThatAlreadyHearIt) {
 }
 
 TEST_F(CrowdLoadTest, MovesWhatWouldNotFitInACheerToTheNextSite) {
-  AddListeners(1300, kEast);
+  AddListeners(1500, kEast);
   RunSolves(10);
   EXPECT_THAT(CountListeners(kMiddle), testing::AllOf(testing::Gt(100), testing::Lt(500)));
   EXPECT_EQ(CountListeners(kWest), 0);
@@ -101,11 +101,11 @@ TEST_F(CrowdLoadTest, MovesWhatWouldNotFitInACheerToTheNextSite) {
 }
 
 TEST_F(CrowdLoadTest, KeepsACrowdNearbyIfItsCheerFitsNoMixer) {
-  AddListeners(1300, kEast);
-  AddListeners(1500, kWest);
+  AddListeners(1500, kEast);
+  AddListeners(2000, kWest);
   RunSolves(10);
-  EXPECT_EQ(CountListeners(kEast), 1300);
-  EXPECT_EQ(CountListeners(kWest), 1500);
+  EXPECT_EQ(CountListeners(kEast), 1500);
+  EXPECT_EQ(CountListeners(kWest), 2000);
 }
 
 TEST_F(CrowdLoadTest, ClearsFewMixersForACrowdInABusySite) {

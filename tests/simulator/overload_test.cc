@@ -31,8 +31,15 @@ LoadTestOptions MakeSlowMixerOptions(size_t player_count, double cost_scale) {
   return options;
 }
 
+// Multiplies the cost of all work, so that few players load a mixer. Calibration does not see this.
+RunConfig MakeCostlyRunConfig(const LoadTestOptions& options) {
+  RunConfig config = MakeRunConfig(options).value();
+  config.cost_scale *= options.scenario.name == "rooms" ? 3.5 : 2.5;
+  return config;
+}
+
 TEST(OverloadTest, ClusterRecoversFromAMassJoin) {
-  LoadTestOptions options = MakeSlowMixerOptions(800, 40);
+  LoadTestOptions options = MakeSlowMixerOptions(800, 27);
   options.scenario.duration = 4s;
   options.sites = {};
   options.mixers_per_site = 3;
@@ -50,7 +57,7 @@ TEST(OverloadTest, TeleportsActInTimeWhileAHostIsShortOfCpu) {
     options.scenario.name = "rooms";
     options.scenario.room_size = 10;
     options.sites = {"Frankfurt"};
-    RunConfig config = MakeRunConfig(options).value();
+    RunConfig config = MakeCostlyRunConfig(options);
     AddTeleports(config.trace, 2s, 800ms);
     config.trace.faults = {{.time = 2s,
                             .action = FaultAction::kThrottle,
@@ -70,7 +77,7 @@ TEST(OverloadTest, MeasuredCapacityStopsJoins) {
   options.sites = {"London", "Frankfurt", "Washington"};
   options.capacity = 2000;
   options.scenario.duration = 12s;
-  RunConfig config = MakeRunConfig(options).value();
+  RunConfig config = MakeCostlyRunConfig(options);
   for (TracePlayer& player : config.trace.players) {
     player.waypoints.resize(1);
     player.waypoints.front().time = 7500us * static_cast<int>(ToInteger(player.id));
@@ -82,7 +89,7 @@ TEST(OverloadTest, MeasuredCapacityStopsJoins) {
 }
 
 TEST(OverloadTest, PlayersWhoJoinInSilenceKeepTheirAudioOnceTheyTalk) {
-  const RunReport report = SimulateRun(MakeRunConfig(MakeSlowMixerOptions(450, 4)).value());
+  const RunReport report = SimulateRun(MakeRunConfig(MakeSlowMixerOptions(450, 10)).value());
   EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
   EXPECT_GE(report.at("delivered_percent"), 99.9);
   EXPECT_LT(report.at("refused_join_percent"), 60);
@@ -91,7 +98,7 @@ TEST(OverloadTest, PlayersWhoJoinInSilenceKeepTheirAudioOnceTheyTalk) {
 // Loss is excused for only 2 s after the fault.
 TEST(OverloadTest, ListenersLeaveAHostThatStaysShortOfCpu) {
   for (const double percent : {5, 8, 12}) {
-    RunConfig config = MakeRunConfig(MakeSlowMixerOptions(100, 1)).value();
+    RunConfig config = MakeCostlyRunConfig(MakeSlowMixerOptions(100, 1));
     config.trace.faults = {{.time = 1s,
                             .action = FaultAction::kThrottle,
                             .target = {FaultTargetKind::kBusiestMixer},
@@ -108,7 +115,7 @@ TEST(OverloadTest, NoFrameIsLostOnceTheShortageHasEnded) {
   options.scenario.room_size = 10;
   options.scenario.duration = 9s;
   options.sites = {"Frankfurt"};
-  RunConfig config = MakeRunConfig(options).value();
+  RunConfig config = MakeCostlyRunConfig(options);
   config.trace.faults = {{.time = 1s,
                           .action = FaultAction::kThrottle,
                           .target = {FaultTargetKind::kBusiestMixer},
@@ -124,7 +131,7 @@ TEST(OverloadTest, RefusedPlayersAreAdmittedOnceOthersHaveLeft) {
   LoadTestOptions options = MakeSlowMixerOptions(240, 1);
   options.scenario.duration = 9s;
   options.capacity = 25;
-  RunConfig config = MakeRunConfig(options).value();
+  RunConfig config = MakeCostlyRunConfig(options);
   for (TracePlayer& player : config.trace.players) {
     const Waypoint join = player.waypoints.front();
     if (ToInteger(player.id) % 4 != 0 && join.time < 3s)
@@ -145,7 +152,7 @@ TEST_P(JoinSurgeTest, AdmittedPlayersKeepEveryPromiseThroughALostSite) {
       MakeSlowMixerOptions(static_cast<size_t>(GetParam() * kFittingCount), 3);
   options.scenario.name = "city-loss";
   options.capacity = kCapacity;
-  RunConfig config = MakeRunConfig(options).value();
+  RunConfig config = MakeCostlyRunConfig(options);
   config.trace.faults.resize(1);
   AddTeleports(config.trace, 1s, 3s);
   const RunReport report = SimulateRun(std::move(config));

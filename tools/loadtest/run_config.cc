@@ -20,17 +20,17 @@ namespace {
 
 constexpr size_t kSimulatedMixerThreads = 16;
 constexpr double kMaxCapacitySpeedup = 4;
-constexpr size_t kPlayersPerMixerThread = 150;
+constexpr size_t kPlayersPerMixerThread = 500;
 constexpr size_t kPeakToMeanLoad = 3;           // Players are spread unevenly over the sites.
 constexpr size_t kPlayersPerSiteMixer = 20000;  // 10 mixers per site for 200,000 players.
 constexpr size_t kPlayersPerBotThread = 1000;
 constexpr size_t kPlayersPerSimulationThread = 300;
 // A crowd needs further threads: for its pairs, and on every mixer for decoding its voices.
-constexpr size_t kPairsPerMixerPlayer = 600;
+constexpr size_t kPairsPerMixerPlayer = 2000;
 constexpr size_t kCheckedPairsPerBotThread = 15000;
 // Clients learn of a cheer's pairs within 0.3 s.
 constexpr size_t kSampledPairsPerBotThread = 750000;
-constexpr size_t kVoicesPerMixerThread = 180;
+constexpr size_t kVoicesPerMixerThread = 1500;
 constexpr size_t kMaxSimulatedGroups = 256;
 constexpr size_t kMaxHosts = 1000;
 

@@ -38,7 +38,7 @@ SimulatedController::Process::Process(const ControllerConfig& config, DatagramSi
       controller(config, sink, store, *task_runner) {}
 
 Controller& SimulatedController::GetController(Duration time) {
-  RequestPoll(time);
+  RequestPoll(0, time);
   return process_->controller;
 }
 
@@ -52,7 +52,7 @@ void SimulatedController::ReloadKeys() {
   if (process_) process_->controller.SetKeys(GetEnvironment().keys.peer_keys);
 }
 
-Node& SimulatedController::CreateNode(const ProcessStart& start) {
+std::vector<Node*> SimulatedController::CreateNodes(const ProcessStart& start) {
   const SimulationEnvironment& environment = GetEnvironment();
   const ClusterLayout& layout = environment.plan.GetLayout();
   const auto observe_epoch = [this](EpochEventKind kind, const MapVersion& version) {
@@ -71,7 +71,7 @@ Node& SimulatedController::CreateNode(const ProcessStart& start) {
   process_ = std::make_unique<Process>(
       config, static_cast<DatagramSink&>(*this), database_,
       kSolveTimePerPlayer * environment.plan.GetConfig().trace.players.size());
-  return *this;
+  return {this};
 }
 
 void SimulatedController::ReceiveDatagram(TimePoint arrival, const Address& source,

@@ -50,8 +50,8 @@ class SimulatedController final : public SimulatedServer, private Node {
     Controller controller;
   };
 
-  Node& CreateNode(const ProcessStart& start) override;
-  void DestroyNode() override { process_.reset(); }
+  std::vector<Node*> CreateNodes(const ProcessStart& start) override;
+  void DestroyNodes() override { process_.reset(); }
   void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) override;
   TimePoint Poll(TimePoint now) override;
 

@@ -3,6 +3,7 @@
 #include "mixer/work_counter.h"
 #include "net/event_loop.h"
 #include "server/capacity_calibration.h"
+#include "simulator/random_core_policy.h"
 #include "testbed/resource_usage.h"
 
 namespace localemix {
@@ -26,7 +27,7 @@ void SimulatedMixer::ReloadKeys() {
   if (process_.mixer) process_.mixer->SetKeys(keys.token_keys, keys.peer_keys);
 }
 
-Node& SimulatedMixer::CreateNode(const ProcessStart& start) {
+std::vector<Node*> SimulatedMixer::CreateNodes(const ProcessStart& start) {
   const SimulationEnvironment& environment = GetEnvironment();
   MixerConfig config{.node_id = GetNodeId(),
                      .controllers = environment.plan.GetLayout().GetMembers(),
@@ -39,20 +40,27 @@ Node& SimulatedMixer::CreateNode(const ProcessStart& start) {
   const RunConfig& run = environment.plan.GetConfig();
   if (run.has_cpu_delay) {  // Otherwise a calibration would measure no time.
     CapacityCalibration calibration(run.cluster.threads_per_mixer);
-    calibration.AddMeasurement(run.cost_scale);
+    calibration.AddMeasurement(run.host_slowdown);
     config.calibrated_capacity = calibration.GetCapacity();
   }
   std::erase_if(config.controllers,
                 [](const Member& member) { return member.role != MemberRole::kController; });
-  InterleavingConfig interleaving{std::min<size_t>(run.cluster.threads_per_mixer, kMaxCoreCount)};
-  if (run.has_random_cores && start.seed % 4 != 0) {
-    interleaving = {
-        .core_count = 1 + start.seed % 4, .max_wake_delay = 300us, .migration_interval = 5s};
-  }
-  process_.mixer = std::make_unique<InterleavedMixer>(
-      config, static_cast<DatagramSink&>(*this), static_cast<EpochStore&>(*this), interleaving);
-  process_.charged_costs.resize(interleaving.core_count);
-  return *process_.mixer;
+  const bool has_random_cores = run.has_random_cores && start.seed % 4 != 0;
+  const size_t core_count = has_random_cores
+                                ? 1 + start.seed % 4
+                                : std::min<size_t>(run.cluster.threads_per_mixer, kMaxCoreCount);
+  SetMaxWakeDelay(has_random_cores ? 300us : 0us);
+  std::vector<CorePort> ports(core_count);
+  for (size_t core = 0; core < core_count; ++core)
+    ports[core] = {this, [this, core] { RequestPoll(core, -kNever); }};
+  process_.mixer = std::make_unique<Mixer>(
+      config, ports, static_cast<EpochStore&>(*this),
+      has_random_cores ? std::make_unique<RandomCorePolicy>(core_count, 5s, start.seed + 1)
+                       : nullptr);
+  process_.cores.resize(core_count);
+  std::vector<Node*> nodes(core_count);
+  for (size_t core = 0; core < core_count; ++core) nodes[core] = &process_.mixer->GetCore(core);
+  return nodes;
 }
 
 void SimulatedMixer::HandleTermination() {
@@ -60,45 +68,41 @@ void SimulatedMixer::HandleTermination() {
   process_.mixer->StartDrain();
 }
 
-void SimulatedMixer::FinishPoll(Duration time, TimePoint local_time) {
+void SimulatedMixer::FinishPoll(size_t core_index, Duration time, TimePoint local_time) {
   const LocaleMap& map = process_.mixer->GetMap();
   if (std::exchange(process_.applied_epoch, map.GetEpoch()) != map.GetEpoch()) {
     RecordEpochEvent(EpochEvidenceKind::kApplied, map.GetEpoch(), map.GetDigest());
   }
   SyncDisk(time);
-  if (!process_.charge_time) process_.charge_time = time;
-  if (time - *process_.charge_time < EventLoop::kUtilizationInterval) return;
-  ChargeCost(time, local_time);
-  if (process_.is_draining && process_.mixer->GetStatus().attachment_count == 0) StopProcess();
+  std::optional<Duration>& interval_start = process_.cores[core_index].interval_start;
+  if (!interval_start) interval_start = time;
+  if (time - *interval_start < EventLoop::kUtilizationInterval) return;
+  ReportUtilization(core_index, time, local_time);
+  if (process_.is_draining && process_.mixer->GetControlStatus().attachment_count == 0)
+    StopProcess();
 }
 
-SimulatedMixer::CoreCosts SimulatedMixer::EstimateCosts() const {
-  const Mixer& mixer = *process_.mixer;
-  CoreCosts costs(mixer.GetCoreCount());
-  for (size_t core = 0; core < costs.size(); ++core)
-    costs[core] = EstimateMixerCost(CountCoreWork(mixer.GetCounters(core))).GetTotal();
-  // The first core gets the packets of peers, so it runs the control most often.
-  const MixerStatus status = mixer.GetControlStatus();
-  costs[kFirstCore] += EstimateMixerCost(CountControlWork(status.router, status.peers)).GetTotal() +
-                       EstimateMixerCost(CountCoreWork(status)).GetTotal();
-  if (GetEnvironment().plan.GetConfig().has_cpu_delay) {
-    costs[kFirstCore] +=
-        kSecondsPerStreamRecord * static_cast<double>(status.peers.received_stream_records) +
-        kSecondsPerReliableByte * static_cast<double>(status.peers.delivered_reliable_bytes);
-  }
-  return costs * GetEnvironment().plan.GetConfig().cost_scale;
+double SimulatedMixer::EstimateControlCost() const {
+  const MixerStatus status = process_.mixer->GetControlStatus();
+  const double cost = EstimateMixerCost(CountControlWork(status.router, status.peers)) +
+                      EstimateMixerCost(CountCoreWork(status));
+  if (!GetEnvironment().plan.GetConfig().has_cpu_delay) return cost;
+  return cost +
+         kSecondsPerStreamRecord * static_cast<double>(status.peers.received_stream_records) +
+         kSecondsPerReliableByte * static_cast<double>(status.peers.delivered_reliable_bytes);
 }
 
-Duration SimulatedMixer::TakeBusyTime(Duration /*time*/) {
+Duration SimulatedMixer::TakeBusyTime(size_t core_index) {
   const RunConfig& config = GetEnvironment().plan.GetConfig();
-  if (!config.has_cpu_delay && !GetThrottle().IsActive()) {
-    process_.delayed_costs.reset();
-    return {};
-  }
-  // All cores share one timeline, so each waits for the slowest.
-  const CoreCosts totals = EstimateCosts();
-  const CoreCosts previous = std::exchange(process_.delayed_costs, totals).value_or(totals);
-  return FromMilliseconds(1000 * (totals - previous).max());
+  Core& core = process_.cores[core_index];
+  const double previous_cost = core.counted_cost + process_.counted_control_cost;
+  core.counted_cost = EstimateMixerCost(CountCoreWork(process_.mixer->GetCounters(core_index)));
+  process_.counted_control_cost = EstimateControlCost();
+  const double cost =
+      config.cost_scale * (core.counted_cost + process_.counted_control_cost - previous_cost);
+  core.interval_cost += cost;
+  cpu_seconds_ += cost;
+  return config.has_cpu_delay || GetThrottle().IsActive() ? FromMilliseconds(1000 * cost) : 0us;
 }
 
 void SimulatedMixer::SyncDisk(Duration time) {
@@ -109,22 +113,14 @@ void SimulatedMixer::SyncDisk(Duration time) {
   process_.sync_time = kNever;
 }
 
-void SimulatedMixer::ChargeCost(Duration time, TimePoint local_time) {
-  const CoreCosts totals = EstimateCosts();
-  const CoreCosts increases = totals - process_.charged_costs;
-  const CoreCosts utilizations =
-      increases / (ToSeconds(time - *process_.charge_time) * GetThrottle().GetShare());
-  for (size_t core = 0; core < utilizations.size(); ++core)
-    process_.mixer->SetUtilization(core, local_time, std::min(utilizations[core], 1.0));
-
-  const double utilization = utilizations.max();
-  if (utilization >= kOverloadUtilization) {
-    overloads_.push_back({GetNodeId(), *process_.charge_time, time});
-  }
+void SimulatedMixer::ReportUtilization(size_t core_index, Duration time, TimePoint local_time) {
+  Core& core = process_.cores[core_index];
+  const Duration start = std::exchange(core.interval_start, time).value_or(time);
+  const double utilization =
+      std::exchange(core.interval_cost, 0) / (ToSeconds(time - start) * GetThrottle().GetShare());
+  process_.mixer->SetUtilization(core_index, local_time, std::min(utilization, 1.0));
+  if (utilization >= kOverloadUtilization) overloads_.push_back({GetNodeId(), start, time});
   if (time > 0s) max_utilization_ = std::max(max_utilization_, utilization);
-  cpu_seconds_ += increases.sum();
-  process_.charged_costs = totals;
-  process_.charge_time = time;
 }
 
 }  // namespace localemix

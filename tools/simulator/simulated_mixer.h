@@ -1,8 +1,6 @@
 #pragma once
 
-#include <valarray>
-
-#include "simulator/interleaved_mixer.h"
+#include "mixer/mixer.h"
 #include "simulator/simulated_server.h"
 #include "simulator/window_scheduler.h"
 
@@ -18,34 +16,40 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
 
   // Over all of its starts.
   double GetCpuSeconds() const { return cpu_seconds_; }
-  // From time 0. It exceeds 1 where a real mixer would have fallen behind.
+  // Of one core, from time 0. It exceeds 1 where a real mixer would have fallen behind.
   double GetMaxUtilization() const { return max_utilization_; }
   const std::vector<MixerOverload>& GetOverloads() const { return overloads_; }
 
  private:
-  using CoreCosts = std::valarray<double>;  // Seconds of CPU time, by core.
-
+  // Costs are seconds of CPU time.
+  struct Core {
+    double counted_cost = 0;   // Of its counters at the last TakeBusyTime.
+    double interval_cost = 0;  // Since `interval_start`, with the control's work on its thread.
+    std::optional<Duration> interval_start;
+  };
   // What a kill loses.
   struct Process {
-    std::unique_ptr<InterleavedMixer> mixer;
+    std::unique_ptr<Mixer> mixer;
+    std::vector<Core> cores;
+    double counted_control_cost = 0;
     Epoch applied_epoch{};
     Epoch unsynced_epoch{};
     Duration sync_time = kNever;
-    CoreCosts charged_costs;
-    std::optional<Duration> charge_time;
-    std::optional<CoreCosts> delayed_costs;  // At the last TakeBusyTime, if work then took time.
     bool is_draining = false;
   };
 
-  Node& CreateNode(const ProcessStart& start) override;
-  void DestroyNode() override { process_ = {}; }
+  std::vector<Node*> CreateNodes(const ProcessStart& start) override;
+  void DestroyNodes() override { process_ = {}; }
+  size_t SelectThread(ByteView datagram) const override {
+    return process_.mixer->SelectCore(datagram);
+  }
   void WipeDisk() override { stored_epoch_ = {}; }
   void HandleTermination() override;
-  void FinishPoll(Duration time, TimePoint local_time) override;
-  Duration TakeBusyTime(Duration time) override;
-  CoreCosts EstimateCosts() const;  // Since the start of the process.
+  void FinishPoll(size_t core_index, Duration time, TimePoint local_time) override;
+  Duration TakeBusyTime(size_t core_index) override;
+  double EstimateControlCost() const;  // Since the start of the process.
   void SyncDisk(Duration time);
-  void ChargeCost(Duration time, TimePoint local_time);
+  void ReportUtilization(size_t core_index, Duration time, TimePoint local_time);
 
   void StoreEpoch(Epoch epoch) override { process_.unsynced_epoch = epoch; }
   Epoch GetStoredEpoch() const override { return stored_epoch_; }

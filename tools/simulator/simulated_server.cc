@@ -23,16 +23,27 @@ SimulatedServer::SimulatedServer(const SimulationEnvironment& environment, NodeI
       clock_(random_()),
       links_(environment.plan, environment.keys.peer_keys, *environment.cipher, random_()) {}
 
+void SimulatedServer::EnqueueDatagram(const LinkDatagram& datagram) {
+  const size_t thread_index = threads_.size() > 1 ? SelectThread(datagram.data) : 0;
+  threads_[thread_index].inbox.Push(datagram);
+  UpdateWakeTime(thread_index);
+}
+
 void SimulatedServer::AdvanceTo(Duration end_time, LinkSink& output) {
   output_ = &output;
-  while (IsRunning() && GetWakeTime() < end_time) WakeUp();
-  while (node_ == nullptr && inbox_.GetNextTime() < end_time) inbox_.Pop();
+  while (IsRunning()) {
+    const auto wake_time = std::ranges::min_element(wake_times_);
+    if (*wake_time >= end_time) break;
+    time_ = *wake_time;
+    WakeThread(wake_time - wake_times_.begin());
+  }
+  Thread& first = threads_.front();
+  while (first.node == nullptr && first.inbox.GetNextTime() < end_time) first.inbox.Pop();
 }
 
 void SimulatedServer::ControlProcess(Duration time, FaultAction action) {
   using enum FaultAction;
-  time_ = timer_time_ = read_time_ = busy_end_ = time;
-  is_poll_next_ = false;
+  time_ = time;
   is_paused_ = action == kPause;
   if (action == kKill || action == kWipe || action == kRestart) StopProcess();
   if (action == kWipe) WipeDisk();
@@ -45,15 +56,28 @@ void SimulatedServer::ControlProcess(Duration time, FaultAction action) {
     while (std::ranges::any_of(past_clocks_, is_similar)) clock_ = DriftingClock(random_());
     const UnixTime wall_time = environment_.wall_origin + time - kMaxWallClockError +
                                Duration{random_() % (2 * kMaxWallClockError.count())};
-    node_ = &CreateNode({wall_time - clock_.ToLocalTime(time).time_since_epoch(), random_()});
+    const std::vector<Node*> nodes =
+        CreateNodes({wall_time - clock_.ToLocalTime(time).time_since_epoch(), random_()});
+    threads_.resize(nodes.size());
+    wake_times_.resize(nodes.size());
+    for (size_t index = 0; index < nodes.size(); ++index) threads_[index].node = nodes[index];
+  }
+  for (size_t index = 0; index < threads_.size(); ++index) {
+    Thread& thread = threads_[index];
+    thread.timer_time = thread.read_time = thread.busy_end = time;
+    thread.is_poll_next = false;
+    UpdateWakeTime(index);
   }
 }
 
 void SimulatedServer::SetThrottle(Duration time, CpuThrottle throttle) {
-  const auto remaining_work =
-      std::chrono::round<Duration>(std::max(busy_end_ - time, Duration{}) * throttle_.GetShare());
-  throttle_ = throttle;
-  busy_end_ = throttle_.GetEndTime(time, remaining_work);
+  const double previous_share = std::exchange(throttle_, throttle).GetShare();
+  for (size_t index = 0; index < threads_.size(); ++index) {
+    Duration& busy_end = threads_[index].busy_end;
+    busy_end = throttle_.GetEndTime(
+        time, std::chrono::round<Duration>(std::max(busy_end - time, Duration{}) * previous_share));
+    UpdateWakeTime(index);
+  }
 }
 
 void SimulatedServer::AppendEpochEvents(std::vector<EpochEvent>& events) const {
@@ -62,48 +86,67 @@ void SimulatedServer::AppendEpochEvents(std::vector<EpochEvent>& events) const {
 }
 
 void SimulatedServer::StopProcess() {
-  node_ = nullptr;
-  DestroyNode();
+  threads_.resize(1);
+  wake_times_.resize(1);
+  threads_.front().node = nullptr;
+  DestroyNodes();
+}
+
+void SimulatedServer::RequestPoll(size_t thread_index, Duration time) {
+  const Duration delay{thread_index == 0 ? 0 : random_() % (max_wake_delay_.count() + 1)};
+  Duration& timer_time = threads_[thread_index].timer_time;
+  timer_time = std::min(timer_time, std::max(time, time_) + delay);
+  UpdateWakeTime(thread_index);
 }
 
 void SimulatedServer::RecordEpochEvent(EpochEvidenceKind kind, Epoch epoch, uint64_t digest) {
   epoch_events_.push_back({time_, node_id_, kind, epoch, digest});
 }
 
-Duration SimulatedServer::GetWakeTime() const {
-  if (is_poll_next_) return busy_end_;
-  const Duration event_time = std::min(timer_time_, std::max(inbox_.GetNextTime(), read_time_));
-  return std::max(busy_end_, throttle_.GetEndTime(event_time, 0s));
+void SimulatedServer::UpdateWakeTime(size_t thread_index) {
+  const Thread& thread = threads_[thread_index];
+  const Duration event_time =
+      std::min(thread.timer_time, std::max(thread.inbox.GetNextTime(), thread.read_time));
+  wake_times_[thread_index] = thread.is_poll_next
+                                  ? thread.busy_end
+                                  : std::max(thread.busy_end, throttle_.GetEndTime(event_time, 0s));
 }
 
-Duration SimulatedServer::ReadDatagrams() {
-  if (inbox_.GetNextTime() <= time_) read_time_ = time_ + EventLoop::kCoalescingInterval;
-  Duration busy_time{};
-  while (inbox_.GetNextTime() <= time_ && busy_time < EventLoop::kMaxReadTime) {
-    for (size_t count = 0; count < kDatagramBatchSize && inbox_.GetNextTime() <= time_; ++count) {
-      const LinkDatagram datagram = inbox_.Pop();
-      arrival_tap_.TapDatagram(time_ + busy_time, datagram.data);
-      node_->ReceiveDatagram(clock_.ToLocalTime(datagram.time), ToVirtualAddress(datagram.source),
-                             datagram.data);
-    }
-    busy_time += TakeBusyTime(time_ + busy_time);
+Duration SimulatedServer::ReadDatagrams(size_t thread_index) {
+  Thread& thread = threads_[thread_index];
+  DelayQueue& inbox = thread.inbox;
+  if (inbox.GetNextTime() <= time_) {
+    thread.read_time = clock_.ToTraceTime(
+        TimePoint{EventLoop::GetNextReadTime(clock_.ToLocalTime(time_).time_since_epoch())});
   }
-  while (inbox_.GetNextTime() < time_ - kMaxBacklog) inbox_.Pop();
+  Duration busy_time{};
+  while (inbox.GetNextTime() <= time_ && busy_time < EventLoop::kMaxReadTime) {
+    for (size_t count = 0; count < kDatagramBatchSize && inbox.GetNextTime() <= time_; ++count) {
+      const LinkDatagram datagram = inbox.Pop();
+      arrival_tap_.TapDatagram(time_ + busy_time, datagram.data);
+      thread.node->ReceiveDatagram(clock_.ToLocalTime(datagram.time),
+                                   ToVirtualAddress(datagram.source), datagram.data);
+    }
+    busy_time += TakeBusyTime(thread_index);
+  }
+  while (inbox.GetNextTime() < time_ - kMaxBacklog) inbox.Pop();
   return busy_time;
 }
 
-void SimulatedServer::WakeUp() {
-  time_ = GetWakeTime();
-  if (!std::exchange(is_poll_next_, false)) {
-    busy_end_ = throttle_.GetEndTime(time_, ReadDatagrams());
-    is_poll_next_ = true;
-    return;
+void SimulatedServer::WakeThread(size_t thread_index) {
+  Thread& thread = threads_[thread_index];
+  thread.is_poll_next = !thread.is_poll_next;
+  if (thread.is_poll_next) {
+    thread.busy_end = throttle_.GetEndTime(time_, ReadDatagrams(thread_index));
+    return UpdateWakeTime(thread_index);
   }
   const TimePoint now = clock_.ToLocalTime(time_);
-  timer_time_ = clock_.ToTraceTime(
-      std::clamp(node_->Poll(now), now + kMinPollInterval, now + EventLoop::kUtilizationInterval));
-  busy_end_ = throttle_.GetEndTime(time_, TakeBusyTime(time_));
-  FinishPoll(time_, now);
+  thread.timer_time = kNever;
+  const TimePoint poll_time = std::clamp(thread.node->Poll(now), now + kMinPollInterval,
+                                         now + EventLoop::kUtilizationInterval);
+  thread.busy_end = throttle_.GetEndTime(time_, TakeBusyTime(thread_index));
+  RequestPoll(thread_index, clock_.ToTraceTime(poll_time));
+  FinishPoll(thread_index, time_, now);
 }
 
 void SimulatedServer::SendBefore(const Address& destination, ByteView datagram,

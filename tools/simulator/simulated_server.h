@@ -18,12 +18,13 @@ struct SimulationEnvironment {
   const Cipher* cipher = nullptr;
 };
 
-// The host of one Node: its clock, its socket, and the wake-up pattern of EventLoop.
+// The host of one process: its clock, and for each thread a socket, a Node and the wake-up pattern
+// of EventLoop. Each thread has a core to itself.
 class SimulatedServer : protected DatagramSink {
  public:
   SimulatedServer(const SimulationEnvironment& environment, NodeId node_id);
 
-  void EnqueueDatagram(const LinkDatagram& datagram) { inbox_.Push(datagram); }
+  void EnqueueDatagram(const LinkDatagram& datagram);
   // Runs the wake-ups before `end_time`.
   void AdvanceTo(Duration end_time, LinkSink& output);
 
@@ -33,7 +34,7 @@ class SimulatedServer : protected DatagramSink {
   // Passes the environment's keys to the running process.
   virtual void ReloadKeys() = 0;
   // False while the process is stopped or paused.
-  bool IsRunning() const { return node_ != nullptr && !is_paused_; }
+  bool IsRunning() const { return threads_.front().node != nullptr && !is_paused_; }
 
   NodeId GetNodeId() const { return node_id_; }
   uint64_t GetInterSiteBytes() const { return links_.GetInterSiteBytes(); }
@@ -47,26 +48,39 @@ class SimulatedServer : protected DatagramSink {
     uint64_t seed = 0;
   };
 
-  virtual Node& CreateNode(const ProcessStart& start) = 0;
-  virtual void DestroyNode() = 0;
+  // Returns one node for each thread.
+  virtual std::vector<Node*> CreateNodes(const ProcessStart& start) = 0;
+  virtual void DestroyNodes() = 0;
+  virtual size_t SelectThread(ByteView /*datagram*/) const { return 0; }
   virtual void WipeDisk() {}
   virtual void HandleTermination() { StopProcess(); }
-  virtual void FinishPoll(Duration /*time*/, TimePoint /*local_time*/) {}
-  // The CPU time that the node's work since the last call takes, if it starts at `time`.
-  virtual Duration TakeBusyTime(Duration /*time*/) { return {}; }
+  virtual void FinishPoll(size_t /*thread_index*/, Duration /*time*/, TimePoint /*local_time*/) {}
+  // The CPU time of the work that the thread has just done.
+  virtual Duration TakeBusyTime(size_t /*thread_index*/) { return {}; }
 
   void StopProcess();
-  // Makes the node poll at `time`, after a call from outside.
-  void RequestPoll(Duration time) { timer_time_ = std::min(timer_time_, time); }
+  // Makes a node poll at `time`, or at once if that has passed.
+  void RequestPoll(size_t thread_index, Duration time);
+  // Each timer of a thread after the first is late by a random time of up to `delay`.
+  void SetMaxWakeDelay(Duration delay) { max_wake_delay_ = delay; }
   void RecordEpochEvent(EpochEvidenceKind kind, Epoch epoch, uint64_t digest);
   const CpuThrottle& GetThrottle() const { return throttle_; }
   const SimulationEnvironment& GetEnvironment() const { return environment_; }
 
  private:
-  Duration GetWakeTime() const;
-  void WakeUp();
+  struct Thread {
+    DelayQueue inbox;
+    Node* node = nullptr;
+    Duration timer_time = kNever;
+    Duration read_time{};  // Datagrams do not wake the node before this time.
+    Duration busy_end{};
+    bool is_poll_next = false;  // The present iteration has read its datagrams.
+  };
+
+  void UpdateWakeTime(size_t thread_index);
+  void WakeThread(size_t thread_index);
   // Returns the busy time.
-  Duration ReadDatagrams();
+  Duration ReadDatagrams(size_t thread_index);
   void SendBefore(const Address& destination, ByteView datagram, TimePoint deadline) override;
   std::optional<TimePoint> TakeMissedDeadline() override {
     return std::exchange(missed_deadline_, {});
@@ -79,16 +93,13 @@ class SimulatedServer : protected DatagramSink {
   std::vector<DriftingClock> past_clocks_;  // A bot may have seen only an earlier process.
   ServerLinkEmulator links_;
   FrameArrivalTap arrival_tap_{environment_.plan.GetConfig().seed, node_id_};
-  DelayQueue inbox_;
+  std::vector<Thread> threads_{1};            // A stopped process keeps the first.
+  std::vector<Duration> wake_times_{kNever};  // By thread.
+  Duration max_wake_delay_{};
   LinkSink* output_ = nullptr;
-  Node* node_ = nullptr;
   CpuThrottle throttle_;
   bool is_paused_ = false;
   Duration time_{};  // Of the last wake-up, start or resumption.
-  Duration timer_time_ = kNever;
-  Duration read_time_{};  // Datagrams do not wake the node before this time.
-  Duration busy_end_{};
-  bool is_poll_next_ = false;  // The present iteration has read its datagrams.
   std::optional<TimePoint> missed_deadline_;
   std::vector<EpochEvent> epoch_events_;
 };

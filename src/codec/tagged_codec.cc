@@ -27,8 +27,8 @@ uint64_t HashTag(FrameTag tag) {
   return HashInteger(ToInteger(tag.speaker_id)) + uint64_t{tag.sequence} * kBlocksPerFrame;
 }
 
-// Has a random sign, and a magnitude from kAmplitude / 2 to kAmplitude. Half precision holds it
-// exactly.
+// Has a random sign, and a magnitude from kAmplitude / 2 to kAmplitude. The 12 bits of the
+// crowd kernel hold it exactly.
 float GetBlockValue(uint64_t tag_hash, int block_index) {
   constexpr uint32_t kSignAndMantissa = 0x807FE000;
   const auto bits = static_cast<uint32_t>(HashInteger(tag_hash + block_index));

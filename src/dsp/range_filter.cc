@@ -51,7 +51,8 @@ size_t ClassifyColumnsImpl(const RangeArrays& ranges, RangeQuery query, ColumnVo
     }
     hn::Store(distance, kTag, &result.distances[index]);
     hn::Store(hn::IfThenElseZero(is_heard, Splat(1)), kTag, &result.volumes[index]);
-    end = AppendColumns(hn::AndNot(is_heard, is_near), index, end);
+    const Mask is_remaining = hn::AndNot(is_heard, is_near);
+    if (!hn::AllFalse(kTag, is_remaining)) end = AppendColumns(is_remaining, index, end);
   }
   return end - remaining;
 }

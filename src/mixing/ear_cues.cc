@@ -13,15 +13,18 @@ constexpr float kMaxRearWeight = 0.25F;  // -6 dB at the notch.
 constexpr float kRearSteps = 8;          // Quantized, so that most mixes need no ramp.
 static_assert(kMaxInterauralSeconds + 0.5F / kRearNotchHertz < ToSeconds(kMaxEarCueDelay));
 
-// The filter (1 - rear_weight) * x[n - delay] + rear_weight * x[n - delay - rear_delay].
-struct EarCue {
-  int delay = 0;
+// For each ear, left first, the filter
+// (1 - rear_weight) * x[n - delay] + rear_weight * x[n - delay - rear_delay].
+struct EarCues {
+  std::array<int, 2> delays{};
   float rear_weight = 0;
-  bool operator==(const EarCue&) const = default;
+  bool operator==(const EarCues& other) const {
+    return delays[0] == other.delays[0] && delays[1] == other.delays[1] &&
+           rear_weight == other.rear_weight;
+  }
 };
 
-std::array<EarCue, 2> ComputeCues(const Perspective& perspective, Vector3 position,
-                                  SampleLayout layout) {
+EarCues ComputeCues(const Perspective& perspective, Vector3 position, SampleLayout layout) {
   const Head& head = perspective.head;
   const Vector3 offset = position - head.position;
   const float distance = GetLength(offset);
@@ -33,22 +36,22 @@ std::array<EarCue, 2> ComputeCues(const Perspective& perspective, Vector3 positi
       std::lrint(lateral * kMaxInterauralSeconds * static_cast<float>(layout.sample_rate)));
   const float rear_weight =
       static_cast<float>(std::lrint(rear * kRearSteps)) * (kMaxRearWeight / kRearSteps);
-  return {{{std::max(delay, 0), rear_weight}, {std::max(-delay, 0), rear_weight}}};
+  return {{std::max(delay, 0), std::max(-delay, 0)}, rear_weight};
 }
 
 // Appends `voice`, filtered by `cues`, to `taps`.
-void AppendTaps(Tap voice, const std::array<EarCue, 2>& cues, SampleLayout layout,
-                std::vector<Tap>& taps) {
-  const int rear_delay = layout.sample_rate / (2 * kRearNotchHertz);
-  Tap rear{.column = voice.column};
-  for (size_t ear = 0; ear < 2; ++ear) {
-    voice.samples[ear] -= cues[ear].delay;
-    rear.samples[ear] = voice.samples[ear] - rear_delay;
-    rear.gains[ear] = voice.gains[ear] * cues[ear].rear_weight;
-    voice.gains[ear] -= rear.gains[ear];
-  }
-  taps.push_back(voice);
-  if (cues[0].rear_weight > 0) taps.push_back(rear);
+void AppendTaps(const Tap& voice, const EarCues& cues, int rear_delay, std::vector<Tap>& taps) {
+  const auto append_tap = [&](int delay, float weight) {
+    // Copying a tap that was just built would stall the loads that span two stores.
+    Tap& tap = taps.emplace_back();
+    tap.column = voice.column;
+    for (size_t ear = 0; ear < 2; ++ear) {
+      tap.samples[ear] = voice.samples[ear] - cues.delays[ear] - delay;
+      tap.gains[ear] = voice.gains[ear] * weight;
+    }
+  };
+  append_tap(0, 1 - cues.rear_weight);
+  if (cues.rear_weight > 0) append_tap(rear_delay, cues.rear_weight);
 }
 
 }  // namespace
@@ -58,27 +61,29 @@ float ChooseCueRadius(const WorldSettings& world, size_t voice_count) {
   return world.hearing_range * std::sqrt(area_share);
 }
 
-void ComputeTaps(const Scene& scene, std::span<const ColumnGains> gains,
-                 std::span<const uint32_t> near_columns, SampleLayout layout,
-                 const Perspective& current, const Perspective& previous, MixTaps& taps) {
+[[gnu::flatten]] void ComputeTaps(const Scene& scene, std::span<const ColumnGains> gains,
+                                  std::span<const uint32_t> near_columns, SampleLayout layout,
+                                  const Perspective& current, const Perspective& previous,
+                                  MixTaps& taps) {
+  const int rear_delay = layout.sample_rate / (2 * kRearNotchHertz);
   taps.steady.clear();
   taps.ramp.clear();
   for (const auto& [column, gain, change] : gains) {
-    std::array<EarCue, 2> cues{};
-    std::array<EarCue, 2> previous_cues{};
+    EarCues cues{};
+    EarCues previous_cues{};
     if (!near_columns.empty() && near_columns.front() == column) {
       near_columns = near_columns.subspan(1);
       cues = ComputeCues(current, scene.current_positions.GetPosition(column), layout);
       previous_cues = ComputeCues(previous, scene.previous_positions.GetPosition(column), layout);
     }
     const std::array samples{scene.sources[column].samples, scene.sources[column].samples};
-    AppendTaps({samples, gain, column}, cues, layout, taps.steady);
+    AppendTaps({samples, gain, column}, cues, rear_delay, taps.steady);
     if (cues != previous_cues) {
       AppendTaps({samples, {gain[0] + change[0], gain[1] + change[1]}, column}, previous_cues,
-                 layout, taps.ramp);
-      AppendTaps({samples, {-gain[0], -gain[1]}, column}, cues, layout, taps.ramp);
+                 rear_delay, taps.ramp);
+      AppendTaps({samples, {-gain[0], -gain[1]}, column}, cues, rear_delay, taps.ramp);
     } else if (change[0] != 0 || change[1] != 0) {
-      AppendTaps({samples, change, column}, cues, layout, taps.ramp);
+      AppendTaps({samples, change, column}, cues, rear_delay, taps.ramp);
     }
   }
 }

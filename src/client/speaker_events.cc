@@ -40,30 +40,27 @@ void SpeakerEvents::CheckDelay(const SpeakerSummary& summary, Duration playout_d
                                TimePoint time, ClientObserver& observer) {
   const Duration delay = ComputeDelay(summary, playout_delay);
   if (delay <= kReportThreshold) return;
-  if (!over_budget_) over_budget_ = std::make_unique<OverBudgetState>();
-  OverBudgetState& state = *over_budget_;
-  state.last_time = time;
-  if (time - state.notice_time >= kNoticeInterval ||
-      std::chrono::abs(delay - state.reported_delay) > kEstimateTolerance) {
-    state.notice_time = time;
-    state.reported_delay = delay;
+  over_budget_time_ = time;
+  if (time - notice_time_ >= kNoticeInterval ||
+      std::chrono::abs(delay - reported_delay_) > kEstimateTolerance) {
+    notice_time_ = time;
+    reported_delay_ = delay;
     observer.OnNotice(MakeNotice(summary, playout_delay, time));
   }
-  if (delay > state.peak.estimated_delay || time > state.peak.end) {
-    state.peak = MakeNotice(summary, playout_delay, time);
-    state.reported_peak = state.reported_delay;
+  if (delay > peak_.estimated_delay || time > peak_.end) {
+    peak_ = MakeNotice(summary, playout_delay, time);
+    reported_peak_ = reported_delay_;
   }
 }
 
 void SpeakerEvents::CorrectEstimates(Duration error, TimePoint time, ClientObserver& observer) {
-  if (!over_budget_ || time > over_budget_->peak.end) return;
-  OverBudgetState& state = *over_budget_;
-  state.peak.estimated_delay += error;
-  if (std::chrono::abs(state.peak.estimated_delay - state.reported_peak) <= kEstimateTolerance ||
-      state.peak.estimated_delay <= kReportThreshold)
+  if (time > peak_.end) return;
+  peak_.estimated_delay += error;
+  if (std::chrono::abs(peak_.estimated_delay - reported_peak_) <= kEstimateTolerance ||
+      peak_.estimated_delay <= kReportThreshold)
     return;
-  state.reported_peak = state.reported_delay = state.peak.estimated_delay;
-  observer.OnNotice(state.peak);
+  reported_peak_ = reported_delay_ = peak_.estimated_delay;
+  observer.OnNotice(peak_);
 }
 
 void SpeakerEvents::ExpireEvents(PlayerId speaker_id, TimePoint now, ClientObserver& observer) {
@@ -71,8 +68,8 @@ void SpeakerEvents::ExpireEvents(PlayerId speaker_id, TimePoint now, ClientObser
     level_time_ = kDistantPast;
     observer.OnSpeakerStopped(speaker_id);
   }
-  if (IsOverBudget() && now - over_budget_->last_time > kNoticeLifetime) {
-    over_budget_.reset();
+  if (IsOverBudget() && now - over_budget_time_ > kNoticeLifetime) {
+    notice_time_ = kDistantPast;
     observer.OnOverBudgetCleared(speaker_id);
   }
 }

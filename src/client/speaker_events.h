@@ -1,7 +1,5 @@
 #pragma once
 
-#include <memory>
-
 #include "client/client_observer.h"
 
 namespace localemix {
@@ -22,21 +20,16 @@ class SpeakerEvents {
   void ExpireEvents(PlayerId speaker_id, TimePoint now, ClientObserver& observer);
 
   bool IsSpeaking() const { return level_time_ != kDistantPast; }
-  bool IsOverBudget() const { return over_budget_ != nullptr; }
+  bool IsOverBudget() const { return notice_time_ != kDistantPast; }
 
  private:
-  struct OverBudgetState {
-    TimePoint last_time{};  // When a frame was last played over the budget.
-    TimePoint notice_time = kDistantPast;
-    Duration reported_delay{};
-    Notice peak{.end = kDistantPast};  // Has the highest estimate that has not expired.
-    Duration reported_peak{};          // What the observer was told about `peak`.
-  };
-
   TimePoint heard_time_ = kDistantPast;
   TimePoint level_time_ = kDistantPast;
-  // It is apart because a client in a crowd has thousands of speakers, and visits them all.
-  std::unique_ptr<OverBudgetState> over_budget_;
+  TimePoint over_budget_time_{};
+  TimePoint notice_time_ = kDistantPast;
+  Duration reported_delay_{};
+  Notice peak_{.end = kDistantPast};  // Has the highest estimate that has not expired.
+  Duration reported_peak_{};          // What the observer was told about `peak_`.
 };
 
 }  // namespace localemix

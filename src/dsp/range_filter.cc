@@ -1,5 +1,7 @@
 #include "dsp/range_filter.h"
 
+#include <bit>
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "dsp/range_filter.cc"
 #include <hwy/foreach_target.h>  // Compiles this file once for each instruction set.
@@ -31,8 +33,20 @@ HWY_INLINE uint32_t* AppendColumns(Mask mask, size_t index, uint32_t* end) {
   alignas(64) static constexpr uint32_t kLaneIndices[] = {0, 1, 2,  3,  4,  5,  6,  7,
                                                           8, 9, 10, 11, 12, 13, 14, 15};
   const auto columns = hn::Load(kIndexTag, kLaneIndices) + hn::Set(kIndexTag, index);
-  hn::StoreU(hn::Compress(columns, hn::RebindMask(kIndexTag, mask)), kIndexTag, end);
-  return end + hn::CountTrue(kTag, mask);
+  if constexpr (kLanes == kMaxLanes) {
+    hn::StoreU(hn::Compress(columns, hn::RebindMask(kIndexTag, mask)), kIndexTag, end);
+    return end + hn::CountTrue(kTag, mask);
+  }
+  // Narrower targets emulate Compress slowly, and a sorted scene has few partial masks.
+  if (hn::AllTrue(kTag, mask)) {
+    hn::StoreU(columns, kIndexTag, end);
+    return end + kLanes;
+  }
+  std::array<uint8_t, 8> bytes{};
+  hn::StoreMaskBits(kTag, mask, bytes.data());
+  for (uint32_t bits = bytes[0]; bits != 0; bits &= bits - 1)
+    *end++ = index + std::countr_zero(bits);
+  return end;
 }
 
 size_t ClassifyColumnsImpl(const RangeArrays& ranges, RangeQuery query, ColumnVolumes& result,

@@ -20,6 +20,13 @@ CompactDelay GetStartAge(const SceneSegment& segment) {
   return std::max(segment.age - segment.part_index * ToCompactDelay(kPartDuration), 0);
 }
 
+// A low age is a sufficient bound, and saves a cache miss.
+Duration BoundSegmentWait(const SceneSegment& segment, Duration lag) {
+  const Duration age = FromCompactDelay(GetStartAge(segment));
+  if (age + lag <= kMaxPositionAge) return age;
+  return std::max(age - segment.frame->speaker->route_delay.GetDelay(), 0us);
+}
+
 // `path` is a ManifestEntry::path, which ends at this mixer.
 SiteId GetLastSite(uint32_t path) {
   while (path >= 64) path /= 64;
@@ -69,16 +76,11 @@ struct MixDescriber::Job {
   }
 
   CompactDelay BoundWait(Duration lag) const {
-    // A low age is a sufficient bound, and saves a crowd a cache miss for each speaker.
     if (now - scene.oldest_capture_time <= kMaxPositionAge)
       return ToCompactDelay(std::max(now - lag - scene.oldest_capture_time, 0us));
     Duration max_wait{};
-    for (const uint32_t column : columns) {
-      const SceneSegment& segment = scene.segments[column];
-      Duration wait = FromCompactDelay(GetStartAge(segment));
-      if (wait + lag > kMaxPositionAge) wait -= segment.frame->speaker->route_delay.GetDelay();
-      max_wait = std::max(max_wait, wait);
-    }
+    for (const uint32_t column : columns)
+      max_wait = std::max(max_wait, BoundSegmentWait(scene.segments[column], lag));
     return ToCompactDelay(max_wait);
   }
 
@@ -107,7 +109,6 @@ void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> col
   mix.speakers.clear();
 
   const Job job{scene, columns, context_.now, listener};
-  mix.max_wait = job.BoundWait(mix.lag);
   // After StartMixing, the updates of an earlier lease may still be held.
   const bool has_crowd_ages =
       (listener.crowd_ages || scene.window.is_first) && ConfirmCrowdAges(job);
@@ -116,13 +117,14 @@ void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> col
       PrefetchBytes(listener.crowd_ages->data(), std::span(*listener.crowd_ages).size_bytes());
     }
     job.SampleCrowd(near_columns, mix);
-    mix.newest_age = CollectAges(job);
+    CollectAges(job, mix);
     EmitCrowdUpdates(job, mix.starts_spurt || !has_crowd_ages);
     mix.crowd_update_number = listener.crowd_update_number;
     return;
   }
   if (listener.crowd_ages) EndCrowd(job);
   mix.crowd_update_number.reset();
+  mix.max_wait = job.BoundWait(mix.lag);
   mix.newest_age = kUnreachable;
   for (const uint32_t column : columns) {
     mix.newest_age = std::min(mix.newest_age, scene.segments[column].age);
@@ -143,7 +145,7 @@ bool MixDescriber::ConfirmCrowdAges(const Job& job) const {
   return context_.now - GetSlotTime(listener.crowd_confirmed_slot) <= 2 * kMaxPositionAge;
 }
 
-void MixDescriber::CollectSceneAges(const Scene& scene) {
+void MixDescriber::CollectSceneAges(const Scene& scene, Duration lag) {
   const uint32_t unused_index = RoundUp(context_.speakers.GetIndexCount(), kAgeBlockSize);
   ages_.resize(unused_index + 1);
   last_columns_.resize(unused_index + 1);
@@ -155,21 +157,25 @@ void MixDescriber::CollectSceneAges(const Scene& scene) {
     const uint32_t index = skips_ahead ? unused_index : segment.speaker_index;
     // A tail only conceals the absence of a frame.
     const bool is_tail = segment.part_index >= kPartsPerFrame;
-    column_ages_[column] = {index, is_tail ? kAbsentAge : GetStartAge(segment), segment.age};
+    column_ages_[column] = {index, is_tail ? kAbsentAge : GetStartAge(segment), segment.age,
+                            ToCompactDelay(BoundSegmentWait(segment, lag))};
     last_columns_[index] = column;
   }
 }
 
-CompactDelay MixDescriber::CollectAges(const Job& job) {
-  if (column_ages_.empty()) CollectSceneAges(job.scene);
+void MixDescriber::CollectAges(const Job& job, Mix& mix) {
+  if (column_ages_.empty()) CollectSceneAges(job.scene, mix.lag);
   std::ranges::fill(ages_, kAbsentAge);
-  CompactDelay newest_age = kUnreachable;
+  uint32_t newest_age = kUnreachable;
+  uint32_t max_wait = 0;
   for (const uint32_t column : job.columns) {
     const ColumnAges& entry = column_ages_[column];
     ages_[entry.index] = entry.start_age;
-    newest_age = std::min(newest_age, entry.age);
+    newest_age = std::min<uint32_t>(newest_age, entry.age);
+    max_wait = std::max<uint32_t>(max_wait, entry.wait);
   }
-  return newest_age;
+  mix.newest_age = newest_age;
+  mix.max_wait = max_wait;
 }
 
 void MixDescriber::EmitCrowdUpdates(const Job& job, bool is_first) {

@@ -18,8 +18,13 @@ constexpr Duration kMaxDroppedPause = 550ms;  // The jitter buffers still hold a
 void BacklogQueue::MixBacklogs() {
   const size_t speaker_count = context_.speakers.GetActiveSpeakers().size();
   const size_t max_count = 1 + kBacklogPairsPerPoll / (speaker_count + 1);
-  const bool is_congested =
-      resumptions_.size() > kMaxBacklogPolls * max_count && context_.limits.IsRefusing();
+  // Each mix of a backlog needs a scene of its own. In a cheer, one whole backlog would add several
+  // slots to a lag, and so let further leases lapse.
+  const bool lags_in_cheer = 2 * speaker_count > kBacklogPairsPerPoll &&
+                             context_.limits.is_economizing &&
+                             context_.now - GetSlotTime(context_.slot) > kFrameDuration;
+  const bool is_congested = lags_in_cheer || (resumptions_.size() > kMaxBacklogPolls * max_count &&
+                                              context_.limits.IsRefusing());
   if (is_congested) DropShortBacklogs();
   const std::span batch = std::span(resumptions_).first(std::min(resumptions_.size(), max_count));
   PrepareBacklogs(batch, is_congested ? context_.slot - kSlotsPerFrame + 1 : kDistantPastSlot);

@@ -46,10 +46,12 @@ class ListenerTransferTest : public testing::TestWithParam<std::tuple<Duration, 
 
 TEST_P(ListenerTransferTest, MovesNoFrameOfASpeakerWhomOnlyADistantListenerHears) {
   EngineHarness harness;
-  const Player& speaker = harness.AddSpeaker({90, 0, 0});
+  Player& speaker = harness.AddSpeaker({90, 0, 0});
+  speaker.is_talking = false;
   AddPlayers(harness, 1);
   Player& resident = harness.AddListener({120, 0, 0});
   harness.TransferListener(resident, 0, 1, 0ms);
+  speaker.is_talking = true;
   harness.RunFor(500ms);
   MoveBackAndForth(harness);
   const std::vector<Duration> delays = resident.ListDelays(speaker);

@@ -209,7 +209,12 @@ void Router::PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask d
   }
   const std::span<const NodeId> subscribers =
       impl_->FindSubscribers(arrival, LocateCell(frame.pose.instance, frame.pose.pose.position));
-  impl_->forwarder_.ForwardFrame(arrival, frame, subscribers, destinations);
+  if (!frame.IsTeleportMarker() || frame.confirmed_sites != 0)
+    return impl_->forwarder_.ForwardFrame(arrival, frame, subscribers, destinations);
+  // A mixer whose subscription has ended still holds frames for the backlog of a new listener.
+  std::vector<NodeId> mixers(subscribers.begin(), subscribers.end());
+  impl_->watermarks_.AppendRecipients(frame, mixers);
+  impl_->forwarder_.ForwardFrame(arrival, frame, mixers, destinations);
 }
 
 void Router::LogFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture,

@@ -132,6 +132,18 @@ TEST_F(RouterTest, ForwardsOnlyToActiveListenersInRange) {
   EXPECT_THAT(PublishFrame(), ElementsAre(0, 1));
 }
 
+TEST_F(RouterTest, TeleportMarkerReachesAMixerWhoseSubscriptionHasJustEnded) {
+  AddPlayers({3});
+  ASSERT_THAT(PublishFrame(), ElementsAre(3));
+  GetRouter(3).RemovePlayer(0);
+  wire.RunFor(400ms);
+  ASSERT_THAT(PublishFrame(), ElementsAre());
+  GetRouter(0).PublishFrame(GetTime(0), {.capture_time = GetTime(0), .pose = MakePose(0, {})},
+                            kAllSites);
+  wire.RunFor(110ms);
+  EXPECT_THAT(frames, ElementsAre(testing::Key(3)));
+}
+
 TEST_F(RouterTest, SubscribesInOneRoundTrip) {
   AddPlayers({});
   for (const float x : {0.0F, 200.0F}) {

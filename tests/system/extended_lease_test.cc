@@ -51,5 +51,18 @@ TEST_F(ClusterTest, JoinThatEveryMixerAcknowledgesWaitsForNoExtendedLease) {
   EXPECT_EQ(player.GetClient().GetStatus().state, ConnectionState::kConnected);
 }
 
+TEST_F(ClusterTest, MixerThatMissedAJoinsFirstProbesCountsFromTheClientsStart) {
+  KillSite(2);
+  RunFor(2s);
+  TestPlayer& player = AddPlayer({});
+  link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+    if (source == player.GetAddress()) link.loss_probability = 1;
+  };
+  RunFor(700ms);
+  link_override_ = nullptr;
+  EXPECT_TRUE(network_.RunUntil([&] { return player.GetLastEmissionTime() > 0s; },
+                                kMaxExtendedLeaseDuration));
+}
+
 }  // namespace
 }  // namespace localemix

@@ -49,7 +49,8 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
   const Identity& identity = opened->identity;
   ObserveTicket(identity);
   if (clock_.GetUnixTime() < identity.expires_at)
-    logins_.ObserveHello(identity.player_id, GetLogin(*opened));
+    logins_.ObserveHello(identity.player_id, GetLogin(*opened),
+                         opened->hello.attach ? opened->hello.attach->client_age : 0us);
 
   HelloReply reply{opened->hello.client_time, clock_.now - arrival, clock_.now, view_.self.id,
                    view_.self.site};

@@ -55,8 +55,10 @@ bool LoginRegistry::ObserveLogin(PlayerId player_id, const Login& login, Duratio
   return true;
 }
 
-void LoginRegistry::ObserveHello(PlayerId player_id, const Login& login) {
-  if (ObserveLogin(player_id, login, 0us)) unsent_to_site_.push_back({player_id, login});
+void LoginRegistry::ObserveHello(PlayerId player_id, const Login& login, Duration client_age) {
+  // The clock rates differ by at most 1%. A false age endangers only that player's own leases.
+  const Duration age = std::clamp(client_age, 0us, kMaxEvictionDelay) * 99 / 100;
+  if (ObserveLogin(player_id, login, age)) unsent_to_site_.push_back({player_id, login});
 }
 
 Duration LoginRegistry::ComputeEvictionDelay(bool is_announced) const {

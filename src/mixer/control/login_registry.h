@@ -28,7 +28,7 @@ class LoginRegistry {
   // A starting client probes mixers of each site, and each passes an unknown login on to the
   // rest of its site. So an older login ends one trip after the start, long before the new one
   // emits.
-  void ObserveHello(PlayerId player_id, const Login& login);
+  void ObserveHello(PlayerId player_id, const Login& login, Duration client_age);
   // Starts the eviction of older logins, and sets `record.join_time` to kMaxEvictionDelay after the
   // client's start (rule 12). An EvictionResult follows once every mixer has acknowledged the
   // login. `is_announced` tells whether another mixer has announced it too.

@@ -74,7 +74,10 @@ class MixEngine::Impl {
     if (!listeners_[index]) listeners_[index] = std::make_unique<MixListener>();
     MixListener& listener = *listeners_[index];
     listener.index = index;
+    const bool has_new_volumes = settings.volumes != listener.settings.volumes;
     listener.SetSettings(settings, context_.slot);
+    // The fade-in of an unmuted speaker starts with a frame that nobody may have needed so far.
+    if (has_new_volumes && listener.state == State::kScheduled) RequestNearbyFrames(listener);
   }
 
   void SetListenerPose(ListenerIndex index, const VerifiedPose& pose) {
@@ -233,6 +236,7 @@ class MixEngine::Impl {
     if (frame.IsTeleportMarker()) return context_.speakers.ApplyTeleportMarker(frame);
     const auto [speaker, result] = context_.speakers.InsertFrame(arrival, frame, context_.slot + 1);
     if (result == InsertResult::kAccepted && speaker->buffer.NeedsSpareDelay()) {
+      decode_queue_.FetchSlotOrigin(*speaker);
       context_.speakers.SetSpareDelay(*speaker, FindSpareDelay(scheduler_, *speaker),
                                       context_.slot + 1);
     }

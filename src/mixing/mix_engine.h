@@ -24,7 +24,6 @@ struct MixEngineConfig {
   // The rate of decoding and mixing: 24000 (super-wideband) or 48000 (fullband). Clients decode
   // either at 48 kHz.
   int sample_rate = 24000;
-  bool is_narrowband = false;  // For MixEncoder only. It saves a fifth of the encoder's time.
 };
 
 struct ListenerSettings {
@@ -45,7 +44,6 @@ struct RenderedMix {
   std::span<const ManifestEntry> manifest;  // Empty unless the listener is audited.
   TimePoint oldest_capture_time{};          // No frame in the mix is older.
   TimePoint oldest_position_time{};         // No position that selected its voices is older.
-  bool is_narrowband = false;               // As in LoadLimits.
 };
 
 // Receives the engine's results.

@@ -63,8 +63,7 @@ void DownlinkSender::QueueDuePackets(Attachment& attachment) {
 
 void DownlinkSender::QueueMix(Attachment& attachment, const RenderedMix& mix) {
   MixStream& stream = attachment.emission.stream;
-  if (stream.is_queued || mix.is_narrowband != is_narrowband_) SendPackets();
-  is_narrowband_ = mix.is_narrowband;
+  if (stream.is_queued) SendPackets();
   ClientLink& link = attachment.link;
   ControlBuffer control_buffer;
   const size_t used_size =
@@ -122,8 +121,7 @@ void DownlinkSender::EncodeMixes(std::span<PendingDownlink> packets) {
       encode_requests_.push_back({&packet.stream->encoder, packet.samples, packet.payload});
   }
   if (encode_requests_.empty()) return;
-  MixEngineConfig encoding = engine_.GetEncoding();
-  encoding.is_narrowband = is_narrowband_;
+  const MixEngineConfig encoding = engine_.GetEncoding();
   MixEncoder::EncodeMixes(encoding, encode_requests_);
   auto request = encode_requests_.begin();
   for (PendingDownlink& packet : packets) {

@@ -53,7 +53,6 @@ class DownlinkSender {
   // The last `run_length_` queued mixes have `run_sample_count_` samples each.
   size_t run_length_ = 0;
   size_t run_sample_count_ = 0;
-  bool is_narrowband_ = false;  // Of every queued mix.
   std::vector<MixEncodeRequest> encode_requests_;
 };
 

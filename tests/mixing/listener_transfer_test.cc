@@ -44,16 +44,21 @@ class ListenerTransferTest : public testing::TestWithParam<std::tuple<Duration, 
   std::vector<Player*> speakers;
 };
 
-TEST_P(ListenerTransferTest, MovesNoFrameOfASpeakerWhomOnlyADistantListenerHears) {
+TEST(ListenerTeleportTest, TeleportDuringATransferMovesNoFrameAtTheOldPosition) {
   EngineHarness harness;
-  Player& speaker = harness.AddSpeaker({90, 0, 0});
+  MixEngine& target = harness.AddEngine(-7ms);
+  Player& listener = harness.AddListener();
+  Player& resident = harness.AddListener({}, {.playout_delay = 92ms});
+  Player& speaker = harness.AddSpeaker({});
   speaker.is_talking = false;
-  AddPlayers(harness, 1);
-  Player& resident = harness.AddListener({120, 0, 0});
+  harness.RunFor(100ms);
   harness.TransferListener(resident, 0, 1, 0ms);
   speaker.is_talking = true;
   harness.RunFor(500ms);
-  MoveBackAndForth(harness);
+  harness.TransferListener(listener, 0, 1, 0ms);
+  listener.pose.position.x = 300;
+  target.SetListenerPose(listener.GetIndex(), listener.GetPose(harness.GetTime()));
+  harness.RunFor(200ms);
   const std::vector<Duration> delays = resident.ListDelays(speaker);
   EXPECT_THAT(delays, testing::Each(delays.at(0)));
 }

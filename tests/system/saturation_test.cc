@@ -39,15 +39,21 @@ TEST_P(SaturatedClusterTest, RecoversFromSaturation) {
   for (size_t index = 0; index < players.size(); index += kGroupSize)
     players[index]->is_talking = true;
   const double normal_rate = MeasurePacketRate(1s);
-  // Returns the fewest frames that a listener hears in 2 s.
+  // Returns the fewest frames of 2 s of speech that a listener hears within kMaxDelay.
+  constexpr Duration kMaxDelay = 250ms;
   const auto count_frames = [&] {
-    for (TestPlayer* player : players) player->heard.clear();
     RunFor(2s);
+    const Duration end = network_.GetElapsedTime() - kMaxDelay;
     size_t min_count = SIZE_MAX;
     for (size_t index = 0; index < players.size(); ++index) {
       const TestPlayer* speaker = players[index - index % kGroupSize];
-      if (speaker != players[index])
-        min_count = std::min(min_count, players[index]->CountHeardFrames(*speaker));
+      if (speaker == players[index]) continue;
+      const auto is_counted = [&](const HeardFrame& frame) {
+        const Duration time = speaker->capture_times.at(frame.sequence);
+        return end - 2s <= time && time < end && frame.play_time <= time + kMaxDelay;
+      };
+      min_count = std::min<size_t>(
+          min_count, std::ranges::count_if(players[index]->heard[speaker->GetId()], is_counted));
     }
     return min_count;
   };

@@ -126,6 +126,8 @@ void MixerLink::QueueMessage(const ClientMessage& message) {
 TimePoint MixerLink::GetSendTime() const {
   // Changes, acknowledgements and retransmissions then share the regular packets.
   if (session_.IsThrottled(send_time_)) {
+    // Until a teleport arrives, the mixer confirms the old position to distant listeners.
+    if (IsAttached() && state_time_ == send_time_) return kDistantPast;
     if (repeat_count_ > 0) return repeat_time_;
     if (is_quiet_) return send_time_ + kQuietKeepaliveInterval;
     // A former holder reports an uplink gap unless it learns of its new role in time.

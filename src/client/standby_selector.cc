@@ -53,14 +53,14 @@ MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& r
 
   const MixerLink* first_choice = request.holder != nullptr ? request.holder : standby;
   const bool is_isolated = first_choice != nullptr && first_choice->IsIsolated();
-  const bool is_starved_beside_isolated = first_choice != nullptr && first_choice->IsStarved() &&
-                                          standby != nullptr && standby->IsIsolated();
-  if (IsFailingRepeatedly(now) || is_starved_beside_isolated ||
-      (is_isolated && (!is_suitable || standby->IsStarved()))) {
+  // Only a suitable standby makes a starved holder suspect.
+  const bool is_stranded = first_choice != nullptr && first_choice->IsStarved() && !is_suitable;
+  if (IsFailingRepeatedly(now) || (is_isolated && (!is_suitable || standby->IsStarved()))) {
     OpenCandidateLinks(now, request, kSearchCandidateCount);
     standby = FindBestLink(now, request);
-  } else if (needs_replacement || (standby != nullptr && standby->IsStarved() &&
-                                   (request.needs_grant || request.is_joining))) {
+  } else if (needs_replacement || is_stranded ||
+             (standby != nullptr && standby->IsStarved() &&
+              (request.needs_grant || request.is_joining))) {
     // The cause may be overload, which a wider search would add to.
     OpenCandidateLinks(now, request, kJoinCandidateCount);
     standby = FindBestLink(now, request);

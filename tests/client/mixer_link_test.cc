@@ -23,6 +23,20 @@ TEST(MixerLinkTest, ThrottledLinkSendsARoleChangeWithinTheKeepaliveInterval) {
   EXPECT_LE(link.GetSendTime(), start + kKeepaliveInterval);
 }
 
+TEST(MixerLinkTest, ThrottledLinkSendsATeleportAtOnce) {
+  const TimePoint start{100s};
+  NullSink sink;
+  ClientSession session{.sink = sink, .cipher = GetDefaultCipher(), .random = Random(1)};
+  MixerLink link(start, session, {}, 10ms);
+  link.CompleteHandshake(start, {.attachment_id = AttachmentId{1}});
+  session.StartThrottling(start);
+  link.SendPacket(start, {});
+  link.QueueMessage(SignedState{});
+  EXPECT_LE(link.GetSendTime(), start);
+  link.SendPacket(start, {});
+  EXPECT_GE(link.GetSendTime(), start + kKeepaliveInterval);
+}
+
 TEST(MixerLinkTest, UnreadyTimeExcludesTheMixersIsolation) {
   const TimePoint start{100s};
   NullSink sink;

@@ -120,7 +120,7 @@ void ListenerImporter::AdoptDueSlots(const Import& entry) {
       return other->settings.player_id != speaker->id &&
              is_near(*other, frame.pose, context_.GetSearchRadius());
     };
-    // The grid lists farther speakers too, whose listeners `neighbors` may lack.
+    // After either player's teleport, `neighbors` lacks the listeners of this frame.
     if (!IsWithinDistance(entry.listener->pose, frame.pose, context_.GetSearchRadius())) continue;
     if (frame.due_slot == voice.due_slot || std::ranges::any_of(neighbors, hears_frame)) continue;
     const size_t released_count = buffer.GetReleasedCount();

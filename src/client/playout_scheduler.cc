@@ -20,10 +20,9 @@ void PlayoutScheduler::ObserveDelay(TimePoint now, Duration delay, Duration one_
 Duration PlayoutScheduler::GetTargetDelay() const {
   const Duration required_delay = estimator_.GetRequiredDelay();
   const Duration allowance = std::min({spare_.allowance, max_margins_[0], max_margins_[1]});
-  const Duration stall_delay =
-      std::max(estimator_.GetRepeatedDelay(), required_delay + stall_margin_.GetMargin());
-  return std::max(std::min(estimator_.GetPreferredDelay(margin_), required_delay + allowance),
-                  std::min(stall_delay, required_delay + spare_.limit / 2));
+  return std::max({std::min(estimator_.GetPreferredDelay(margin_), required_delay + allowance),
+                   std::min(estimator_.GetRepeatedDelay(), required_delay + spare_.limit / 2),
+                   required_delay + std::min(stall_margin_.GetMargin(), spare_.headroom / 2)});
 }
 
 TimePoint PlayoutScheduler::ScheduleMix(TimePoint now, const ReceivedEmission& emission) {

@@ -20,7 +20,8 @@ SpareDelay ComputeSpareDelay(Duration base_delay, Duration best_route) {
   Duration rest = std::max(kDelayBudget - config.estimate_error - base_delay, Duration{});
   // Clock offsets have about three times that error on new links, as after a failover.
   rest -= std::min(rest / 4, 2 * config.estimate_error);
-  spare.LimitTo({rest, best_route <= config.max_spliced_route ? rest : SpareDelay::kUnlimited});
+  spare.LimitTo(
+      {rest, best_route <= config.max_spliced_route ? rest : SpareDelay::kUnlimited, rest});
   return spare;
 }
 

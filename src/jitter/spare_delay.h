@@ -13,14 +13,17 @@ struct SpareDelay {
 
   Duration allowance = kUnlimited;  // Buffers choose their margins within this.
   Duration limit = kUnlimited;      // Any more justifies a splice. At least `allowance`.
+  Duration headroom = kUnlimited;   // Any more takes a pair over the budget. At most `limit`.
 
   void LimitTo(const SpareDelay& other) {
     allowance = std::min(allowance, other.allowance);
     limit = std::min(limit, other.limit);
+    headroom = std::min(headroom, other.headroom);
   }
-  // Returns what remains after `used`. Neither field becomes negative.
+  // Returns what remains after `used`. No field becomes negative.
   SpareDelay Subtract(Duration used) const {
-    return {std::max(allowance - used, Duration{}), std::max(limit - used, Duration{})};
+    return {std::max(allowance - used, Duration{}), std::max(limit - used, Duration{}),
+            std::max(headroom - used, Duration{})};
   }
 };
 

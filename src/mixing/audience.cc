@@ -26,7 +26,8 @@ SpareDelay FindSpareDelay(const ListenerScheduler& scheduler, const Speaker& spe
   // Frames wait for a mix too, and the client's buffer gets half of what then remains.
   constexpr int kReservedSlots = kSlotsPerFrame / 2;
   const SpareDelay rest = spare.Subtract(kReservedSlots * kSlotDuration);
-  return {std::max(rest.allowance / 2, std::min(stall_margin, rest.limit / 2)), spare.limit};
+  return {std::max(rest.allowance / 2, std::min(stall_margin, rest.headroom / 2)), spare.limit,
+          spare.headroom};
 }
 
 }  // namespace localemix

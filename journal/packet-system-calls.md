@@ -41,6 +41,8 @@ loopback interface. The other runs used `sendmmsg` on loopback. The workload is 
 | `sendmmsg` | 1.62, 1.45, 1.50 | 394, 333, 386 |
 | AF_XDP | 1.35, 1.42, 1.38 | 243, 269, 286 |
 
+With `sendmmsg`, the same players on 12 mixers take 618, 618 and 623 us, against a budget of 450.
+
 The product's version adds a cache of the kernel's routes and the deadline check. It has carried a conversation between real processes
 over veth, but its cost is not measured: the load test's routes are local, and it leaves those to the kernel.
 

@@ -8,6 +8,7 @@ namespace localemix {
 namespace {
 
 constexpr size_t kEnvelopeStep = kSampleRate / 1000;
+constexpr size_t kAlignmentStep = kEnvelopeStep / 8;
 // Playout changes its delay gradually, so each part of this length is aligned by itself.
 constexpr size_t kPartLength = kSampleRate;
 constexpr size_t kMaxDelayLength = kSampleRate;
@@ -22,15 +23,18 @@ std::vector<double> ComputeEnvelope(std::span<const float> samples) {
 // Returns the part of `heard` whose envelope matches that of `original` best.
 std::span<const float> FindPart(std::span<const float> original, std::span<const float> heard) {
   const std::vector<double> expected = ComputeEnvelope(original);
-  const std::vector<double> actual = ComputeEnvelope(heard);
-  std::vector<double> scores;
-  for (auto start = actual.begin(); start + std::ssize(expected) < actual.end(); ++start) {
-    const double energy = std::inner_product(start, start + std::ssize(expected), start, 1e-12);
-    scores.push_back(std::inner_product(expected.begin(), expected.end(), start, 0.0) /
-                     std::sqrt(energy));
+  std::pair<double, size_t> best;  // The score and the offset in samples.
+  // Parts whose offsets are rounded to a whole step click where they join, which lowers the score.
+  for (size_t phase = 0; phase < kEnvelopeStep; phase += kAlignmentStep) {
+    const std::vector<double> actual = ComputeEnvelope(heard.subspan(phase));
+    for (auto start = actual.begin(); start + std::ssize(expected) < actual.end(); ++start) {
+      const double energy = std::inner_product(start, start + std::ssize(expected), start, 1e-12);
+      const double product = std::inner_product(expected.begin(), expected.end(), start, 0.0);
+      best = std::max(
+          best, {product / std::sqrt(energy), phase + kEnvelopeStep * (start - actual.begin())});
+    }
   }
-  return heard.subspan(kEnvelopeStep * (std::ranges::max_element(scores) - scores.begin()),
-                       original.size());
+  return heard.subspan(best.second, original.size());
 }
 
 double MeasureIntelligibility(std::span<const float> original, std::span<const float> heard) {

@@ -63,3 +63,8 @@ Each Opus decoder also primed itself with six frames after a skip, which no coun
 **Shedding stops early.** With three mixers at a cost scale of 2, two had 229 listeners at the cheer and the third 43. That one accepted 34
 and then advertised no room at 80% busy, because `CapacityEstimator` charges the crowd's decoding to its listeners. Over the whole run the unexcused
 loss was 0.49% before these changes and 0.69% after them. It includes a shortage before the cheer, when all 500 are on one mixer. Not fixed.
+
+## After the batch encoder
+
+Narrowband saved a fifth of 35 us, and saves nothing of 2.3. It is deleted, and so is the surge detector, which started refusals
+after a single lag of 40 ms. Refusals now need two slow windows in a row. `SlotBudget` also decides the skips. The tables above were not run again.

@@ -13,13 +13,13 @@ class LoadBalancerTest : public testing::Test {
   static constexpr size_t kCoreCount = 16;
 
   // The rooms are far apart, and their players join in turn.
-  void JoinRooms(int room_count, int room_size) {
+  void JoinRooms(int room_count, int room_size, AttachmentRole role = AttachmentRole::kListener) {
     for (int count = 0; count < room_count * room_size; ++count) {
       AttachmentRecord& record =
           storage_.emplace_back(AttachmentRecord{.index = static_cast<PlayerIndex>(records_.size()),
                                                  .connection_id = ConnectionId{records_.size()},
                                                  .join_time = now_,
-                                                 .role = AttachmentRole::kListener,
+                                                 .role = role,
                                                  .region = {.x = 10 * (count % room_count)}});
       record.core = balancer_.SelectCore(record);
       records_.push_back(&record);
@@ -82,8 +82,8 @@ TEST_F(LoadBalancerTest, SpeakersOfOtherMixersCountUntilTheyHaveBeenSilentForLon
   for (uint64_t spurt = 0; spurt < 8000; ++spurt)
     balancer_.ObserveRemoteSpeaker(PlayerId{spurt % 4000}, {.x = 1});
   RunFor(3s, 1e-4);
-  EXPECT_EQ(CountUsedCores(), 2U);
-  RunFor(70s, 1e-4);
+  EXPECT_GE(CountUsedCores(), kCoreCount - 1);
+  RunFor(90s, 1e-4);
   EXPECT_EQ(CountUsedCores(), 1U);
 }
 
@@ -94,6 +94,20 @@ TEST_F(LoadBalancerTest, PlayersSpreadBeforeTheyReachAGrowingCrowd) {
   JoinRooms(1, 600);
   RunFor(2s, 1e-4);
   EXPECT_THAT(CountListeners(), testing::Each(testing::Le(275)));
+}
+
+TEST_F(LoadBalancerTest, FailoverOfEveryStandbyOverloadsNoCore) {
+  JoinRooms(200, 10);
+  JoinRooms(200, 10, AttachmentRole::kStandby);
+  RunFor(3s, 4e-4);  // The mean of a listener and a standby.
+  EXPECT_THAT(CountListeners(), testing::Each(testing::Le(0.8 / 8e-4)));
+}
+
+TEST_F(LoadBalancerTest, LargeMixerLeavesTheFirstCoreToTheControl) {
+  JoinRooms(500, 10);
+  JoinRooms(500, 20, AttachmentRole::kIngress);
+  RunFor(5s, 3e-4);
+  EXPECT_EQ(CountListeners()[0], 0);
 }
 
 TEST_F(LoadBalancerTest, SilentCrowdSpreadsOverAllCores) {

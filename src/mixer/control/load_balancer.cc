@@ -85,10 +85,12 @@ std::vector<Migration> LoadBalancer::PlanMigrations(TimePoint now,
 
 double LoadBalancer::EstimateLoad(const AttachmentRecord& record) const {
   const double base_load = GetBaseLoad(IsListener(record)) * cores_[record.core].scale;
-  return base_load + (IsListener(record)
-                          ? config_.pair_load * std::max(regions_.at(record.region).neighbor_count,
-                                                         min_neighbor_count_)
-                          : 0);
+  if (record.role == AttachmentRole::kIngress) return base_load;
+  const uint32_t neighbor_count = regions_.at(record.region).neighbor_count;
+  const double crowd_load =
+      config_.pair_load * std::max(neighbor_count, min_neighbor_count_) +
+      (IsListener(record) && neighbor_count >= config_.crowd_size ? crowd_listener_load_ : 0);
+  return base_load + crowd_load + (IsListener(record) ? 0 : config_.failover_load);
 }
 
 CoreIndex LoadBalancer::FindLeastLoadedCore() const {
@@ -127,21 +129,38 @@ void LoadBalancer::CountLoads(std::span<AttachmentRecord* const> records) {
     RegionState& region = regions_[record->region];
     ++region.player_count;
     if (!IsListener(*record)) continue;
+    ++region.listener_count;
     if (region.vote_margin == 0) region.core = GetNextCore(*record);
     region.vote_margin += region.core == GetNextCore(*record) ? 1 : -1;
   }
   uint32_t largest_crowd = 0;
-  for (auto& [region, state] : regions_)
-    largest_crowd = std::max(largest_crowd, CountNeighbors(region, state));
+  uint32_t remote_speaker_count = 0;  // Of the largest crowd.
+  uint32_t crowd_listener_count = 0;
+  for (auto& [region, state] : regions_) {
+    const uint32_t local_count = CountNeighbors(region, state);
+    largest_crowd = std::max(largest_crowd, local_count);
+    if (state.neighbor_count < config_.crowd_size) continue;
+    remote_speaker_count = std::max(remote_speaker_count, state.neighbor_count - local_count);
+    crowd_listener_count += state.listener_count;
+  }
+  crowd_listener_load_ =
+      config_.voice_load * remote_speaker_count / std::max(crowd_listener_count, 1U);
   const auto player_count = static_cast<uint32_t>(records.size());
   const bool is_gathering = largest_crowd >= config_.crowd_size &&
                             largest_crowd >= config_.gathering_share * player_count;
   min_neighbor_count_ = is_gathering ? player_count : 0;
+  const double control_share =
+      (config_.control_load * player_count + config_.control_voice_load * remote_speaker_count) /
+      config_.max_load;
+  // The control keeps its share of a core when the reserves exceed all cores.
+  const double control_load =
+      std::min(control_share, 1.0) * std::max(config_.max_load, GetMeanLoad());
   total_load_ = 0;
   for (Core& core : cores_) {
     const double utilization = core.GetUtilization();
     // The cost of its wake-ups does not move with the attachments.
     core.load = core.base_load > 0 ? std::min(utilization, config_.tolerance) : utilization;
+    if (&core == &cores_.front()) core.load = std::max(core.load, control_load);
     core.scale = core.base_load > 0 ? std::max((utilization - core.load) / core.base_load, 1.0) : 1;
     total_load_ += core.load;
   }

@@ -22,6 +22,14 @@ struct LoadBalancerConfig {
   double listener_load = 5e-4;
   double pair_load = 1e-6;
   double standby_load = 5e-5;
+  // Reserved for each standby, because a failover is far faster than migrations.
+  double failover_load = 8e-4;
+  // Reserved on the first core for each attachment, because that core receives the peers' packets.
+  double control_load = 8e-5;
+  // For each remote player of a crowd who has spoken, and who stands for several in a cheer: the
+  // decoding that the crowd's cores share, and the control's work.
+  double voice_load = 3e-3;
+  double control_voice_load = 6e-4;
   // Among this many neighbours, a migration is expensive and changes the delay of some voice.
   uint32_t crowd_size = 256;
   // Once a crowd holds this share of the mixer's players, all others are expected to join it. They
@@ -53,6 +61,7 @@ class LoadBalancer : public CorePolicy {
   };
   struct RegionState {
     uint32_t player_count = 0;
+    uint32_t listener_count = 0;
     uint32_t neighbor_count = 0;  // The players in it and in the 8 adjacent regions.
     CoreIndex core = 0;           // That of most listeners, if one has a majority.
     uint32_t vote_margin = 0;     // Of `core`, in the Boyer-Moore majority vote.
@@ -94,6 +103,7 @@ class LoadBalancer : public CorePolicy {
   absl::flat_hash_map<PlayerId, RemoteSpeaker> remote_speakers_;
   absl::flat_hash_map<Region, uint32_t> remote_counts_;
   TimePoint speaker_expiry_time_ = kDistantPast;
+  double crowd_listener_load_ = 0;  // A crowd listener's share of the `voice_load`.
   size_t sample_count_ = 0;
   TimePoint round_time_ = kDistantPast;  // Of the next round.
   bool is_settled_ = true;  // The last round found no excess, so a new one may be handled at once.

@@ -46,9 +46,8 @@ class SitePacker {
       decode_fill = std::max(decode_fill, GetDecodeLoad(region) / mixer_capacity);
     // A split repeats the decoding, so only the rest of a mixer is left half empty.
     const float min_fill = std::lerp(std::min(decode_fill, 1.0F), 1.0F, kMinTargetFill);
-    target_fill_ = std::max(min_fill, site_load.FindEvenFill(headroom) * kTargetFillRatio);
+    RaiseTargetFill(std::max(min_fill, site_load.FindEvenFill(headroom) * kTargetFillRatio));
     needs_all_mixers_ = target_fill_ > min_fill;
-    max_fill_ = std::clamp(1.0F, target_fill_ * kTightFillRatio, target_fill_ * kMaxFillRatio);
     crowd_load_ = target_fill_ * mixer_capacity / 2;
     for (size_t region = 0; region < regions.size(); ++region)
       needed_counts_.push_back(CountNeededMixers(region));
@@ -70,8 +69,17 @@ class SitePacker {
   }
 
  private:
+  void RaiseTargetFill(float fill) {
+    target_fill_ = std::max(target_fill_, fill);
+    max_fill_ = std::clamp(1.0F, target_fill_ * kTightFillRatio, target_fill_ * kMaxFillRatio);
+  }
+
   void PackGroup(std::span<const size_t> group) {
     for (const size_t region : group) LoadMappedPieces(region);
+    // Splits add load. If no mixer then had room, every solve would shed the same regions again.
+    if (!group.empty() && !IsCrowd(group.front()))
+      RaiseTargetFill(kTargetFillRatio * std::reduce(mixer_loads_.begin(), mixer_loads_.end()) /
+                      site_.capacity);
     for (const size_t region : group) ShedUnevenShares(region);
     for (size_t mixer = 0; mixer < mixer_loads_.size(); ++mixer) ShedLoad(mixer, group);
     for (const size_t region : group) AssignPieces(region);

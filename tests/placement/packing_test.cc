@@ -125,6 +125,21 @@ TEST_F(PackingTest, NewLeaderChangesNothing) {
   EXPECT_TRUE(RunSolves().IsEmpty());
 }
 
+class CrowdSizeTest : public PlacerFixture, public testing::WithParamInterface<int> {};
+
+TEST_P(CrowdSizeTest, PlacementConvergesWhetherOrNotACheerFits) {
+  AddScatteredListeners(200, kWest);
+  AddListeners(GetParam(), kEast);
+  RunSolves(20);
+  for (int count = 0; count < 4; ++count) {
+    const PlacementChange change = RunSolves();
+    EXPECT_TRUE(change.locales.upserted.empty());
+    EXPECT_LE(change.overrides.upserted.size(), 1U);  // An overloaded cluster's limits are rounded.
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Sizes, CrowdSizeTest, testing::Range(100, 600, 25));
+
 TEST_F(PackingTest, PlansStandbysOnlyWhenTheNearestSiteLacksRoom) {
   AddScatteredListeners(300, kWest);
   RunSolves();

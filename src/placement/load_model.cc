@@ -9,9 +9,11 @@ namespace localemix {
 namespace {
 
 // A thread with this many average listeners has kUtilizationAtCapacity.
-constexpr uint32_t kListenersPerThread = 500;
+constexpr uint32_t kListenersPerThread = 750;
 // The control runs on one core at a time, and the peer traffic of this many listeners fills one.
-constexpr uint32_t kMaxDefaultCapacity = 8000;
+constexpr uint32_t kMaxDefaultCapacity = 12000;
+// The control seals a packet, and any core makes the system call.
+constexpr double kControlSendShare = 0.25;
 
 // Packets or frames in each second, in each direction.
 constexpr double kFrameRate = 1s / kFrameDuration;
@@ -71,15 +73,21 @@ MixerWork PredictListenerWork(const Activity& activity) {
           .far_pair_frames = kFrameRate * activity.far_pair_count / activity.listener_count};
 }
 
-MixerWork PredictAttachmentWork(const Activity& activity) {
-  const double talk_share = activity.speaker_count / activity.listener_count;
+// The control's part of an attachment's work.
+MixerWork PredictForwardWork(const Activity& activity) {
   const double copy_rate = kFrameRate * kCopiesPerFrame * activity.stream_count /
                            (kUplinksPerSpeaker * activity.listener_count);
-  return {.received_client_packets = std::lerp(kIdleAttachmentRate, kFrameRate, talk_share),
-          .sent_packets = std::lerp(kIdleAttachmentRate, kKeepaliveRate, talk_share) +
-                          copy_rate / kFramesPerPeerPacket,
-          .published_frames = kFrameRate * talk_share,
+  return {.sent_packets = copy_rate / kFramesPerPeerPacket,
+          .published_frames = kFrameRate * activity.speaker_count / activity.listener_count,
           .sent_frames = copy_rate};
+}
+
+MixerWork PredictAttachmentWork(const Activity& activity) {
+  const double talk_share = activity.speaker_count / activity.listener_count;
+  MixerWork work = PredictForwardWork(activity);
+  work.received_client_packets = std::lerp(kIdleAttachmentRate, kFrameRate, talk_share);
+  work.sent_packets += std::lerp(kIdleAttachmentRate, kKeepaliveRate, talk_share);
+  return work;
 }
 
 // As a gateway of its site, a mixer passes on about one copy of each frame of a crowd.
@@ -104,18 +112,34 @@ MixerWork PredictRelayWork(const Activity& activity) {
   return {.received_peer_packets = packet_rate, .sent_packets = packet_rate};
 }
 
-RegionLoad::Terms EstimateTerms(const Activity& activity) {
+RegionLoad::Terms EstimateTerms(const Activity& activity, float mixer_capacity) {
   const auto get_load = [](const MixerWork& work) {
     return static_cast<float>(EstimateMixerCost(work) / kUtilizationAtCapacity *
                               kListenersPerThread);
   };
-  return {get_load(PredictListenerWork(activity)), get_load(PredictAttachmentWork(activity)),
-          get_load(PredictDecodeWork(activity)), get_load(PredictRelayWork(activity)),
-          get_load(PredictReceiveWork(activity))};
+  const auto get_control_load = [&](MixerWork work) {
+    work.sent_packets *= kControlSendShare;
+    return get_load(work) * mixer_capacity / kListenersPerThread;
+  };
+  return {
+      get_load(PredictListenerWork(activity)),       get_load(PredictAttachmentWork(activity)),
+      get_load(PredictDecodeWork(activity)),         get_load(PredictRelayWork(activity)),
+      get_load(PredictReceiveWork(activity)),        get_control_load(PredictForwardWork(activity)),
+      get_control_load(PredictReceiveWork(activity))};
+}
+
+float GetMeanMixerCapacity(const LiveCluster& cluster) {
+  float capacity = 0;
+  size_t mixer_count = 0;
+  for (const LiveSite& site : cluster.sites) {
+    capacity += site.capacity;
+    mixer_count += site.mixers.size();
+  }
+  return capacity / static_cast<float>(mixer_count);
 }
 
 RegionLoad EstimateRegionLoad(const Region& region, std::span<const float> neighbor_counts,
-                              size_t site_count) {
+                              size_t site_count, float mixer_capacity) {
   if (region.population == 0) return {};
   const auto other_site_count = static_cast<float>(site_count - 1);
   Activity usual;
@@ -131,7 +155,7 @@ RegionLoad EstimateRegionLoad(const Region& region, std::span<const float> neigh
     activity->mix_count =
         std::max(activity->mix_count, hearing_count * population / (population + kActivityDamping));
   }
-  return {EstimateTerms(usual), EstimateTerms(cheering),
+  return {EstimateTerms(usual, mixer_capacity), EstimateTerms(cheering, mixer_capacity),
           usual.pair_count / (kUsualTalkShare * population * population)};
 }
 
@@ -148,8 +172,10 @@ float LoadCurve::GetDecodeLoad(float listener_count) const {
 }
 
 float LoadCurve::GetLoad(float listener_count) const {
-  return std::max(min_listener_load * listener_count,
-                  listener_load * listener_count + GetDecodeLoad(listener_count));
+  const float received_share = -std::expm1(-kSubscribedAreaRatio * audible_share * listener_count);
+  return std::max({min_listener_load * listener_count,
+                   listener_load * listener_count + GetDecodeLoad(listener_count),
+                   control_listener_load * listener_count + control_receive_load * received_share});
 }
 
 float LoadCurve::GetListenerCount(float load) const {
@@ -167,16 +193,22 @@ LoadCurve RegionLoad::GetCurve(Headroom headroom, float attachments_per_listener
               attachments_per_listener * GetTerm(&Terms::attachment_load, headroom),
           GetTerm(&Terms::decode_load, headroom), audible_share,
           std::lerp(kMinListenerLoad, 1.0F, headroom.join_level),
-          GetTerm(&Terms::receive_load, headroom)};
+          GetTerm(&Terms::receive_load, headroom),
+          attachments_per_listener * GetTerm(&Terms::control_attachment_load, headroom),
+          // Every mixer of a crowd receives the whole cheer, however the crowd is split.
+          usual.control_receive_load};
 }
 
 std::vector<RegionLoad> EstimateRegionLoads(const LiveCluster& cluster,
                                             std::span<const Region> regions,
                                             const NeighborGrid& neighbors, WorkerPool& workers) {
   const std::vector<float> neighbor_counts = neighbors.CountNeighbors(workers);
+  // A higher capacity says that the cores are faster, not that there are more.
+  const float mixer_capacity = std::min<float>(GetMeanMixerCapacity(cluster), kMaxDefaultCapacity);
   std::vector<RegionLoad> loads(regions.size());
   workers.RunTasks(regions.size(), [&](size_t index, size_t) {
-    loads[index] = EstimateRegionLoad(regions[index], neighbor_counts, cluster.sites.size());
+    loads[index] =
+        EstimateRegionLoad(regions[index], neighbor_counts, cluster.sites.size(), mixer_capacity);
   });
   return loads;
 }

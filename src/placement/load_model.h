@@ -18,10 +18,14 @@ struct LoadCurve {
   float audible_share = 0;      // The share of those voices that one listener hears.
   float min_listener_load = 1;  // Positive.
   float receive_load = 0;       // To receive all voices of the region, without decoding them.
+  // The control is limited to one core, and these two are shares of that, times the capacity.
+  float control_listener_load = 0;
+  float control_receive_load = 0;
 
   // Each listener hears an independent sample of the voices, and each voice is received and decoded
   // once. The mixer also receives voices a little beyond their range.
   float GetDecodeLoad(float listener_count) const;
+  // That of all cores or that of the control, whichever is higher.
   float GetLoad(float listener_count) const;
   // The inverse of GetLoad. It is 0 for a negative `load`.
   float GetListenerCount(float load) const;
@@ -42,6 +46,8 @@ struct RegionLoad {
     float decode_load = 0;
     float relay_load = 0;  // To relay all frames of the region that cross between sites.
     float receive_load = 0;
+    float control_attachment_load = 0;
+    float control_receive_load = 0;
   };
 
   Terms usual;

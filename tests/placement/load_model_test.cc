@@ -17,6 +17,16 @@ TEST(LoadCurveTest, DecodesEachVoiceOnceAndHasAnInverse) {
   EXPECT_EQ(kCurve.GetListenerCount(-1), 0);
 }
 
+TEST(LoadCurveTest, ControlCountsOnlyWhereItIsFullerThanTheCores) {
+  const LoadCurve curve{.listener_load = 2,
+                        .audible_share = 1,
+                        .control_listener_load = 1,
+                        .control_receive_load = 50};
+  EXPECT_FLOAT_EQ(curve.GetLoad(20), 70);
+  EXPECT_FLOAT_EQ(curve.GetLoad(100), 200);
+  EXPECT_NEAR(curve.GetListenerCount(70), 20, 0.02);
+}
+
 TEST(SiteLoadTest, ChargesEachMixerOfACrowdForDecodingAndUplinks) {
   const LiveSite site{.mixers = {{NodeId{1}, 100}, {NodeId{2}, 100}}, .capacity = 200};
   const std::array loads = {
@@ -93,7 +103,7 @@ TEST_F(CrowdLoadTest, SplitsACrowdOntoBusyMixersThatAlreadyHearIt) {
 }
 
 TEST_F(CrowdLoadTest, MovesWhatWouldNotFitInACheerToTheNextSite) {
-  AddListeners(1500, kEast);
+  AddListeners(1050, kEast);
   RunSolves(10);
   EXPECT_THAT(CountListeners(kMiddle), testing::AllOf(testing::Gt(100), testing::Lt(500)));
   EXPECT_EQ(CountListeners(kWest), 0);
@@ -101,11 +111,11 @@ TEST_F(CrowdLoadTest, MovesWhatWouldNotFitInACheerToTheNextSite) {
 }
 
 TEST_F(CrowdLoadTest, KeepsACrowdNearbyIfItsCheerFitsNoMixer) {
-  AddListeners(1500, kEast);
-  AddListeners(2000, kWest);
+  AddListeners(1300, kEast);
+  AddListeners(1500, kWest);
   RunSolves(10);
-  EXPECT_EQ(CountListeners(kEast), 1500);
-  EXPECT_EQ(CountListeners(kWest), 2000);
+  EXPECT_EQ(CountListeners(kEast), 1300);
+  EXPECT_EQ(CountListeners(kWest), 1500);
 }
 
 TEST_F(CrowdLoadTest, ClearsFewMixersForACrowdInABusySite) {

@@ -92,14 +92,26 @@ double SimulatedMixer::EstimateControlCost() const {
          kSecondsPerReliableByte * static_cast<double>(status.peers.delivered_reliable_bytes);
 }
 
+double SimulatedMixer::TakeDecodeCost(Core& core, double decoded_frames, double listener_count) {
+  process_.listener_count += listener_count - std::exchange(core.listener_count, listener_count);
+  const double frame_count = decoded_frames - std::exchange(core.decoded_frames, decoded_frames);
+  const double total = process_.listener_decode_cost +=
+      EstimateMixerCost({.decoded_frames = frame_count}) / std::max(process_.listener_count, 1.0);
+  return listener_count * (total - std::exchange(core.listener_decode_cost, total));
+}
+
 Duration SimulatedMixer::TakeBusyTime(size_t core_index) {
   const RunConfig& config = GetEnvironment().plan.GetConfig();
   Core& core = process_.cores[core_index];
   const double previous_cost = core.counted_cost + process_.counted_control_cost;
-  core.counted_cost = EstimateMixerCost(CountCoreWork(process_.mixer->GetCounters(core_index)));
+  const MixerCounters counters = process_.mixer->GetCounters(core_index);
+  MixerWork work = CountCoreWork(counters);
+  const double decode_cost = TakeDecodeCost(core, std::exchange(work.decoded_frames, 0),
+                                            static_cast<double>(counters.listener_count));
+  core.counted_cost = EstimateMixerCost(work);
   process_.counted_control_cost = EstimateControlCost();
-  const double cost =
-      config.cost_scale * (core.counted_cost + process_.counted_control_cost - previous_cost);
+  const double cost = config.cost_scale * (core.counted_cost + process_.counted_control_cost -
+                                           previous_cost + decode_cost);
   core.interval_cost += cost;
   cpu_seconds_ += cost;
   return config.has_cpu_delay || GetThrottle().IsActive() ? FromMilliseconds(1000 * cost) : 0us;

@@ -26,12 +26,18 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
     double counted_cost = 0;   // Of its counters at the last TakeBusyTime.
     double interval_cost = 0;  // Since `interval_start`, with the control's work on its thread.
     std::optional<Duration> interval_start;
+    // These three are as of the last TakeDecodeCost.
+    double decoded_frames = 0;
+    double listener_count = 0;
+    double listener_decode_cost = 0;
   };
   // What a kill loses.
   struct Process {
     std::unique_ptr<Mixer> mixer;
     std::vector<Core> cores;
     double counted_control_cost = 0;
+    double listener_count = 0;
+    double listener_decode_cost = 0;  // One listener's share of all decoding so far.
     Epoch applied_epoch{};
     Epoch unsynced_epoch{};
     Duration sync_time = kNever;
@@ -47,6 +53,9 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
   void HandleTermination() override;
   void FinishPoll(size_t core_index, Duration time, TimePoint local_time) override;
   Duration TakeBusyTime(size_t core_index) override;
+  // Real cores divide the frames that they all need. Here the first to run decodes them, so each
+  // core is charged by its share of the listeners.
+  double TakeDecodeCost(Core& core, double decoded_frames, double listener_count);
   double EstimateControlCost() const;  // Since the start of the process.
   void SyncDisk(Duration time);
   void ReportUtilization(size_t core_index, Duration time, TimePoint local_time);

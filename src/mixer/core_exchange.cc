@@ -10,6 +10,7 @@ CoreExchange::CoreExchange(std::vector<CorePort> ports)
 void CoreExchange::ActivateCore(TimePoint now, CoreIndex core) {
   cores_[core].activation_time = now;
   cores_[core].progress.service_time = now;
+  cores_[core].progress.unread_time = now;
   active_cores_ |= ToCoreMask(core);
 }
 

@@ -38,6 +38,7 @@ class CoreExchange {
   struct alignas(64) Progress {
     std::atomic<TimePoint> service_time = kDistantPast;  // It has logged its frames and gaps.
     std::atomic<TimePoint> read_time = kDistantPast;     // See ReadProgress::GetValidReadTime.
+    std::atomic<TimePoint> unread_time = kDistantPast;   // See ReadProgress::GetUnreadTime.
     std::atomic<Duration> queue_delay{};
   };
 

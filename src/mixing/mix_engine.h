@@ -67,6 +67,9 @@ class MixOutput {
   virtual void ReportRelease(PlayerId speaker_id, uint16_t stream_id, uint32_t sequence) = 0;
   // Called after each small batch of mixes, so that they leave without waiting for the rest.
   virtual void FinishBatch() = 0;
+  // Whether a teleport on `path` (as in ManifestEntry) may have waited for over a frame in another
+  // thread of this mixer. The engine then uses no stale pose from that path.
+  virtual bool MayHaveUnreadTeleport(uint32_t /*path*/) const { return false; }
 };
 
 struct MixEngineCounters {

@@ -26,7 +26,8 @@ const ResolvedSpeaker& SegmentResolver::ResolveSpeaker(const Speaker& speaker,
     const bool is_expired = wait > kMaxFrameWait - 2 * kFrameDuration;
     const std::optional<uint32_t> path =
         stale_margin > 0 ? speaker.FindConfirmedPath(frame, pose, context_.now) : frame.path;
-    if (is_expired || !path) stale_margin = kMaxCoordinate;
+    if (is_expired || !path || (stale_margin > 0 && context_.output.MayHaveUnreadTeleport(*path)))
+      stale_margin = kMaxCoordinate;
     record.path = path.value_or(frame.path);
     const float travel =
         GetDistance(pose, frame.pose) + BoundEarlierTravel(frame.pose, frame.capture_time);

@@ -101,6 +101,26 @@ TEST_F(MultiCoreTest, SpeechThatAStalledCoreHasNotReadIsNotCertified) {
   ExpectEachFrameIsHeardOrReported(listener, speaker, network_.GetElapsedTime());
 }
 
+// The listener's core catches up by stale poses, while a teleport may wait in the speaker's socket.
+TEST_F(MultiCoreTest, StalePoseIsNotUsedWhileTheSpeakersCoreIsBehind) {
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (IsPlayerAddress(source) || IsPlayerAddress(destination)) link.delay += 120ms;
+  };
+  RunFor(15s);
+  for (const bool stalls_speaker : {false, true}) {
+    for (TestPlayer* player : players_) player->is_talking = true;
+    RunFor(2s);
+    auto [speaker, listener] = FindPlayersOnDifferentCores();
+    const size_t missed_count = listener.CountMissedFrames(speaker);
+    InterleavedMixer& mixer = GetMixer(speaker.GetMixerId());
+    mixer.StallCore(GetCore(listener), 105ms);
+    RunFor(20ms);
+    if (stalls_speaker) mixer.StallCore(GetCore(speaker), 105ms);
+    RunFor(3s);
+    EXPECT_EQ(listener.CountMissedFrames(speaker) > missed_count + 1, stalls_speaker);
+  }
+}
+
 // TestPlayer fails the test if two mixers emit at once.
 TEST_F(MultiCoreTest, StallOfTheFirstCoreMakesEveryListenerFailOver) {
   TestPlayer& listener = FindPlayersOnDifferentCores().first;

@@ -80,6 +80,7 @@ TimePoint MixerCore::Poll(TimePoint now) {
   ++counters_.polls;
   CoreExchange::Progress& progress = exchange_.GetProgress(index_);
   progress.read_time = reading_.GetValidReadTime();
+  progress.unread_time = reading_.GetUnreadTime();
   progress.queue_delay = reading_.GetOwnQueueDelay();
   if (has_queries || index_ == kFirstCore) control_.ProcessInput(clock_.now, port_);
 
@@ -134,6 +135,12 @@ void MixerCore::UpdatePeerProgress(TimePoint previous_poll_time) {
                            peer_stall_ > kMaxPositionAge ? peer_stall_ : peers.queue_delay.load());
   // A pause of the whole process does not count.
   peer_stall_ += std::min<Duration>(clock_.now - previous_poll_time, kFrameDuration);
+
+  lagging_cores_ = peer_stall_ > kFrameDuration ? ToCoreMask(kFirstCore) : 0;
+  ForEachCore(exchange_.GetActiveCores() & ~ToCoreMask(index_), [&](CoreIndex core) {
+    if (exchange_.GetProgress(core).unread_time.load() < clock_.now - kFrameDuration)
+      lagging_cores_ |= ToCoreMask(core);
+  });
 }
 
 void MixerCore::ReceiveEvents() {
@@ -272,6 +279,11 @@ void MixerCore::ReportRelease(PlayerId speaker_id, uint16_t stream_id, uint32_t 
 
 void MixerCore::ReportOmission(ListenerIndex listener, TimeInterval captures, NoticeReason reason) {
   attachments_.GetAttachment(listener).emission.completeness.AddGap(captures, reason);
+}
+
+bool MixerCore::MayHaveUnreadTeleport(uint32_t path) const {
+  const bool is_local = path < 64;  // It has a single base-64 digit.
+  return (is_local ? lagging_cores_ : lagging_cores_ & ToCoreMask(kFirstCore)) != 0;
 }
 
 void MixerCore::EmitMix(ListenerIndex listener, const RenderedMix& mix) {

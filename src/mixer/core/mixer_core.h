@@ -51,6 +51,7 @@ class MixerCore : public Node, private MixOutput {
   bool ConfirmLastMix(ListenerIndex listener) override;
   void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) override;
   void FinishBatch() override {}
+  bool MayHaveUnreadTeleport(uint32_t path) const override;
 
   CoreIndex index_;
   CoreExchange& exchange_;
@@ -78,6 +79,8 @@ class MixerCore : public Node, private MixOutput {
   std::vector<Attachment*> serviced_;  // In the current Poll.
   TimePoint event_time_{};             // When the current event was posted.
   TimePoint status_time_ = kDistantPast;
+  CoreMask lagging_cores_ =
+      0;  // Over a frame behind with their input. The first stands for the control too.
   TimePoint peer_service_time_{};
   Duration peer_stall_{};  // How long this core has run since `peer_service_time_` changed.
 };

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "mixer/control/capacity_estimator.h"
+#include "mixer/control/capacity_manager.h"
 #include "mixer/core/read_progress.h"
 #include "mixer/reservation_ledger.h"
 
@@ -54,6 +55,23 @@ TEST(CapacityEstimatorTest, FallsAtOnceWhileTheMixerFallsBehindAndThenRecovers) 
   for (int step = 0; step < 20; ++step) estimator.AddSample(0.3, 100);
   EXPECT_GT(estimator.GetCapacity(), 250);
   EXPECT_FALSE(estimator.IsSaturated());
+}
+
+TEST(CapacityEstimatorTest, SmallShortageDoesNotProlongTheLimitOfALargeOne) {
+  CapacityEstimator estimator;
+  estimator.AddSample(1, 1000, 0.01);
+  for (int step = 0; step < 20; ++step) estimator.AddSample(1, 1000, 0.5);
+  EXPECT_EQ(estimator.GetCapacity(), 450);
+}
+
+TEST(MixerSpeedTest, StalledCoreCostsOnlyItsShare) {
+  const CoreLoad stalled{.utilization = 1, .speed = 0};
+  const CoreLoad slow{.utilization = 1, .speed = 0.25};
+  const CoreLoad full{.utilization = 1};
+  const CoreLoad half{.utilization = 0.5};
+  EXPECT_EQ(ComputeMixerSpeed(std::array{stalled, half, half}), 1);
+  EXPECT_EQ(ComputeMixerSpeed(std::array{stalled, full, full, full}), 0.75);
+  EXPECT_EQ(ComputeMixerSpeed(std::array{slow, slow}), 0.25);
 }
 
 TEST(ReservationLedgerTest, StopsJoinsBeforeHandovers) {

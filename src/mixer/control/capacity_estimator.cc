@@ -37,13 +37,10 @@ void CapacityEstimator::AddSample(double utilization, uint32_t listener_count, d
   capacities_[index] =
       listener_count + (GetTargetUtilization(listener_count) - utilization) / listener_cost;
   utilizations_[index] = utilization;
-  if (speed < 1) {
-    // The utilization stops at 1, so only the speed shows the size of a shortage.
-    shortage_limit_ = std::clamp(listener_count * speed * kTargetUtilization, 1.0, shortage_limit_);
-    shortage_end_ = sample_count_ + kSampleCount;
-  } else if (!HasShortage()) {
-    shortage_limit_ = UINT32_MAX;
-  }
+  // The utilization stops at 1, so only the speed shows the size of a shortage.
+  shortage_limits_[index] =
+      speed < 1 ? static_cast<uint32_t>(std::max(listener_count * speed * kTargetUtilization, 1.0))
+                : UINT32_MAX;
   if (sample_count_ <= kSampleCount / 2) return;
   const double capacity = FindMedian(capacities_, std::min(sample_count_, kSampleCount));
   capacity_ = static_cast<uint32_t>(std::clamp<double>(capacity, 1, UINT32_MAX));

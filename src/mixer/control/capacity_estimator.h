@@ -10,7 +10,9 @@ namespace localemix {
 // Measures how many listeners a mixer can serve, from the time that its present ones take.
 class CapacityEstimator {
  public:
-  explicit CapacityEstimator(size_t core_count = 1) : core_count_(core_count) {}
+  explicit CapacityEstimator(size_t core_count = 1) : core_count_(core_count) {
+    shortage_limits_.fill(UINT32_MAX);
+  }
 
   // `utilization` is the busy share of the time since the previous call, about 100 ms ago.
   // `speed` is the share of its reserved work that the mixer did in that time.
@@ -18,9 +20,7 @@ class CapacityEstimator {
 
   // The listeners that fit with a reserve for bursts. Fixed costs count as the listeners', so this
   // is too low under a light load, and exact at the capacity. UINT32_MAX at first.
-  uint32_t GetCapacity() const {
-    return std::min(capacity_, static_cast<uint32_t>(shortage_limit_));
-  }
+  uint32_t GetCapacity() const { return std::min(capacity_, std::ranges::min(shortage_limits_)); }
   // Whether the load is high enough for GetCapacity to be more than a lower bound.
   bool IsAccurate() const { return is_accurate_ || HasShortage(); }
   // Whether the present listeners have taken all of the mixer's time in most recent samples, or
@@ -31,15 +31,14 @@ class CapacityEstimator {
   // The median of this many ignores a stall and the catching up after it.
   static constexpr size_t kSampleCount = 15;
 
-  bool HasShortage() const { return sample_count_ < shortage_end_; }
+  bool HasShortage() const { return std::ranges::min(shortage_limits_) < UINT32_MAX; }
 
   size_t core_count_;
   std::array<double, kSampleCount> capacities_{};
   std::array<double, kSampleCount> utilizations_{};
+  std::array<uint32_t, kSampleCount> shortage_limits_{};  // UINT32_MAX without a shortage.
   size_t sample_count_ = 0;
   uint32_t capacity_ = UINT32_MAX;
-  double shortage_limit_ = UINT32_MAX;
-  size_t shortage_end_ = 0;  // The `sample_count_` at which `shortage_limit_` expires.
   bool is_accurate_ = false;
   bool is_saturated_ = false;
 };

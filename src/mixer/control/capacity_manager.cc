@@ -17,10 +17,19 @@ double ComputeFailoverShare(const std::array<double, kMaxSites>& site_capacities
 
 }  // namespace
 
+double ComputeMixerSpeed(std::span<const CoreLoad> loads) {
+  double speed_sum = 0;
+  double idle_share = 0;  // In cores.
+  for (const CoreLoad& load : loads) {
+    speed_sum += load.speed;
+    if (load.speed >= 1) idle_share += std::max(1 - load.utilization, 0.0);
+  }
+  return std::min((speed_sum + idle_share) / static_cast<double>(loads.size()), 1.0);
+}
+
 double CapacityManager::AddSample(TimePoint now, const MixerWork& control_work) {
   const CoreMask active_cores = exchange_.GetActiveCores();
   CoreLoad sum{.modeled_utilization = control_sampler_.TakeUtilization(now, control_work)};
-  double demand = 0;          // In cores. It includes the work that a slow core has left undone.
   double immovable_load = 0;  // The control's work, once its core has shed every listener.
   for (size_t core = 0; core < loads_.size(); ++core) {
     if ((active_cores & ToCoreMask(core)) == 0) loads_[core] = {};
@@ -28,7 +37,6 @@ double CapacityManager::AddSample(TimePoint now, const MixerWork& control_work) 
     sum.utilization += load.utilization;
     sum.modeled_utilization += load.modeled_utilization;
     sum.listener_count += load.listener_count;
-    demand += load.speed < 1 ? 1 / std::max(load.speed, 1e-3) : std::min(load.utilization, 1.0);
     if (load.listener_count == 0) immovable_load = std::max(immovable_load, load.utilization);
   }
   const auto core_count = static_cast<double>(loads_.size());
@@ -36,7 +44,7 @@ double CapacityManager::AddSample(TimePoint now, const MixerWork& control_work) 
   // Handshakes and a crowd's frames do not grow with the listeners, so only a full core counts.
   estimator_.AddSample(
       immovable_load >= kTargetUtilization ? utilization : sum.utilization / core_count,
-      sum.listener_count, core_count / std::max(demand, core_count));
+      sum.listener_count, ComputeMixerSpeed(loads_));
   const int active_count = std::popcount(active_cores);
   fitness_.AddSample(sum.utilization / active_count, sum.modeled_utilization / active_count,
                      median_cost_scale_);

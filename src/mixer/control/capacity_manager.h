@@ -7,6 +7,10 @@
 
 namespace localemix {
 
+// The share of its work that a mixer can do once its cores are balanced. A slow core counts as at
+// most one lost core, because its speed does not tell a stall from an excess of work.
+double ComputeMixerSpeed(std::span<const CoreLoad> loads);
+
 // Derives a mixer's capacity from the loads of its cores, and sets the ReservationLedger's limits.
 class CapacityManager {
  public:

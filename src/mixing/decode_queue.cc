@@ -11,8 +11,6 @@ namespace {
 // history again is expensive. A tag is cheap to expand again.
 constexpr size_t kOpusCapacity = 8;
 constexpr size_t kTaggedCapacity = 3;
-// Engines that disagree overwrite each other, and each write costs the others a cache miss.
-constexpr uint32_t kFramesPerSlotOrigin = 16;
 // With more waiting frames than this, each slot fills its batches by itself.
 constexpr size_t kMaxOfferCount = 2 * kSlotsPerFrame * BatchDecoder::kBatchSize;
 
@@ -34,12 +32,6 @@ DecodeQueue::DecodeQueue(const MixEngineConfig& config, SpeakerTable& speakers,
       offers_(kMaxOfferCount),
       spare_frame_(DecodedFrame::Allocate(layout_)) {
   if (config.codec == Codec::kOpus) opus_.emplace();
-}
-
-void DecodeQueue::FetchSlotOrigin(Speaker& speaker) {
-  if (const SharedStream* stream =
-          speaker.decoder.OpenStream(cache_, speaker.id, speaker.stream_id))
-    speaker.buffer.SuggestSlotOrigin(stream->GetSlotOrigin());
 }
 
 void DecodeQueue::RequestFrames(Speaker& speaker, size_t frame_count) {
@@ -72,10 +64,6 @@ bool DecodeQueue::AdvanceSpeaker(Speaker& speaker, ConflictPolicy policy) {
       return false;
   }
   speakers_.UpdateRecord(speaker);
-  if (buffer.GetLastReleased().sequence % kFramesPerSlotOrigin == 0) {
-    if (SharedStream* stream = decoder.OpenStream(cache_, speaker.id, speaker.stream_id))
-      stream->SetSlotOrigin(buffer.GetSlotOrigin());
-  }
   if (buffer.GetFrames().size() > buffer.GetReleasedCount()) OfferFrame(speaker);
   return true;
 }

@@ -18,8 +18,6 @@ class DecodeQueue {
   void OfferFrame(const Speaker& speaker) {
     if (speaker.decoder.IsUpToDate()) offers_.push_back({speaker.id, speaker.stream_id});
   }
-  // Suggests the due slots of another engine that mixes the speaker to its jitter buffer.
-  void FetchSlotOrigin(Speaker& speaker);
   // Requests the speaker's last `frame_count` released frames, at least 1. Call DecodeFrames before
   // another is released.
   void RequestFrames(Speaker& speaker, size_t frame_count);

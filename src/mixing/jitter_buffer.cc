@@ -216,12 +216,8 @@ Slot JitterBuffer::GetTargetSlot(const BufferedFrame& frame) const {
   };
   // The wait for a short mix and the client's buffer need their shares of the limit.
   const Duration stall_margin = spare_.Subtract(kFrameDuration / 2 - kSlotDuration).limit / 2;
-  Slot slot = std::max(limit_slot(preferred_delay_, spare_.allowance),
-                       limit_slot(estimator_.GetRepeatedDelay(), stall_margin));
-  const Slot suggested_slot = suggested_origin_ + Slot{frame.sequence} * kSlotsPerFrame;
-  if (std::abs(suggested_slot - slot) * kSlotDuration <= kJitterConfig.max_excess / 2 &&
-      suggested_slot >= required_slot && suggested_slot <= limit_slot(max_delay_, spare_.allowance))
-    slot = suggested_slot;
+  const Slot slot = std::max(limit_slot(preferred_delay_, spare_.allowance),
+                             limit_slot(estimator_.GetRepeatedDelay(), stall_margin));
   // A margin must not make the pose stale by the time of a listener's mix, which follows within a
   // frame. It does no such harm to a pose that is stale anyway.
   const Slot stale_slot = FloorToSlot(frame.pose.time + kStaleAge);

@@ -81,13 +81,6 @@ class JitterBuffer {
   bool NeedsSpareDelay() const;
   // Sets what the speaker's listeners allow beyond GetRequiredDelay.
   void SetSpareDelay(const SpareDelay& spare);
-  // The due slot that sequence 0 has with the delay of the last released frame.
-  Slot GetSlotOrigin() const {
-    return last_due_slot_ - Slot{GetLastReleased().sequence} * kSlotsPerFrame;
-  }
-  // A new delay takes `origin` if that is near its target and the spare delay allows it. Listeners
-  // then move inaudibly between the engines that share it.
-  void SuggestSlotOrigin(Slot origin) { suggested_origin_ = origin; }
   // Tells whether the last decoded frame is a pause. With an open microphone, only such a frame
   // lets the delay follow the drift of the speaker's clock inaudibly.
   void SetQuiet(bool is_quiet) { is_quiet_ = is_quiet; }
@@ -135,7 +128,6 @@ class JitterBuffer {
   Duration
       max_delay_{};  // Bounds both, so that past faults between servers delay no frame for long.
   bool is_quiet_ = false;
-  Slot suggested_origin_ = kDistantPastSlot;
   SpareDelay spare_;
   std::optional<uint32_t> spare_sequence_;  // Of the newest frame when `spare_` was set.
 };

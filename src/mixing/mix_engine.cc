@@ -236,7 +236,6 @@ class MixEngine::Impl {
     if (frame.IsTeleportMarker()) return context_.speakers.ApplyTeleportMarker(frame);
     const auto [speaker, result] = context_.speakers.InsertFrame(arrival, frame, context_.slot + 1);
     if (result == InsertResult::kAccepted && speaker->buffer.NeedsSpareDelay()) {
-      decode_queue_.FetchSlotOrigin(*speaker);
       context_.speakers.SetSpareDelay(*speaker, FindSpareDelay(scheduler_, *speaker),
                                       context_.slot + 1);
     }

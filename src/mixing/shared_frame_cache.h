@@ -24,12 +24,6 @@ class SharedStream {
   // returns `candidate`, which the caller must then publish. Returns null if the entry is locked.
   SharedFrame FindOrClaimFrame(FrameKey key, const std::shared_ptr<DecodedFrame>& candidate);
 
-  // The JitterBuffer::GetSlotOrigin of an engine that mixes the speaker.
-  Slot GetSlotOrigin() const { return slot_origin_.load(std::memory_order_relaxed); }
-  void SetSlotOrigin(Slot origin) {
-    if (origin != GetSlotOrigin()) slot_origin_.store(origin, std::memory_order_relaxed);
-  }
-
  private:
   struct Entry {
     std::atomic_flag is_locked;
@@ -37,7 +31,6 @@ class SharedStream {
     SharedFrame frame;
   };
 
-  std::atomic<Slot> slot_origin_ = kDistantPastSlot;
   std::array<Entry, 8> entries_;  // By sequence.
 };
 

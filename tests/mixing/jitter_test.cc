@@ -171,22 +171,6 @@ TEST(JitterBufferTest, RewindLeavesLaterFramesWithoutADueSlot) {
               ElementsAre(is_due_at(4), is_due_at(12), is_due_at(kDistantFutureSlot)));
 }
 
-TEST(JitterBufferTest, TakesASuggestedDelayOnlyNearItsTargetAndWithinTheSpareDelay) {
-  const auto find_due_slot = [](Slot origin, const SpareDelay& spare) {
-    JitterBuffer buffer;
-    buffer.InsertFrame({}, {});
-    buffer.SuggestSlotOrigin(origin);
-    buffer.SetSpareDelay(spare);
-    return buffer.FindNextDueSlot(0);
-  };
-  const Slot target = find_due_slot(kDistantPastSlot, {});
-  EXPECT_EQ(find_due_slot(target - 2, {}), target - 2);
-  EXPECT_EQ(find_due_slot(target + 2, {}), target + 2);
-  EXPECT_EQ(find_due_slot(target + 3, {}), target);
-  EXPECT_EQ(find_due_slot(2, {.allowance = 0ms}), 1);
-  EXPECT_EQ(find_due_slot(0, {.allowance = 0ms}), 1);
-}
-
 TEST(OpenMicrophoneTest, FollowsClockDriftInQuietFrames) {
   for (const Duration drift : {-8us, 8us}) {
     JitterBuffer buffer;

@@ -24,6 +24,7 @@ Other changes to the product came between the rows. The limit of missed pairs is
 | The same with a wait of 4 s and an allowance of 7 ms instead of 9 (not kept) | 0.36, 0.44 | 41.75, 42.25 | 0.95, 1.75 |
 | **Chosen: 5.75 ms, 4 s, 9 ms, and a margin for unheard speakers on short routes** | 0.45, 0.44 | 42.0, 41.75 | 0.92, 1.67 |
 
+- On the new seeds 4 to 6, 9715e34 has 0.27, 0.44 and 0.35 glitches and 41.0, 41.75 and 40.75 ms, and misses at most 0.2 points above the limit.
 - The constant excess that [jitter-buffers.md](jitter-buffers.md) could not explain was the full margin of a speaker whom nobody
   heard at the start of its spurt. A marginal listener who arrived later inherited it.
 - The margin of 3.5 ms nearly meets both goals, but a packet that is 5 ms late then clicks for nearly every listener. We kept 5.75.
@@ -44,9 +45,12 @@ and the bots on 8 cores, run alternately. No run had a violation.
 | 52, before | 3.8 | 19.9 | 93 | 10.5 (1.76) | 16.4 | 2.00 |
 | 52, 367581c | 7.0 | 20.3 | 108 | 12.6 | 21.6 | 1.89 |
 | 53, before | 0.5 | 10.6 | 55.5 | 2.71 (1.82) | 8.4 | 1.82 |
+| 53, 367581c | 0.1 | 3.3 | 51.75 | 2.36 | 9.6 | 1.67 |
+| 51, 9715e34, run afterwards | 0.6 | 4.8 | 49.5 | 2.95 | 7.2 | 1.79 |
+| 53, 9715e34, run afterwards | 0.1 | 2.3 | 45.5 | 2.30 | 6.1 | 1.61 |
 
-The host's noise varies more than the versions do, so these runs show no gain. They did show that the stall margin took pairs
-with best routes of 103 to 110 ms over the budget. It now stays within each pair's headroom.
+The host's noise varies more than the versions do, so these runs prove no gain in glitches or misses. They did show that the stall margin took pairs
+with best routes of 103 to 110 ms over the budget. Since 9715e34 it stays within each pair's headroom.
 
 A host that stalls for longer than 4.75 ms cannot have both 40 ms and few glitches. Holding a mix briefly for a late frame would
 let both buffers share one margin, but a mix must never wait for a speaker.

@@ -29,6 +29,8 @@ struct alignas(64) FrameRecord {
   bool has_new_delay : 1 = false;
   bool has_blocks : 1 = false;
   bool is_performer : 1 = false;
+  // In a SpeakerTable: neither of the speaker's last two released frames is decoded.
+  bool is_unheard : 1 = false;
 
   const BufferedFrame& GetFrame() const;
   TimePoint GetGapStart() const { return capture_time - missing_count * kFrameDuration; }

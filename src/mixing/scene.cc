@@ -57,6 +57,8 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
       PrefetchObject(speakers.GetRecord(speaker_indices_[index + kPrefetchDistance]));
     const uint32_t speaker_index = speaker_indices_[index];
     const FrameRecord& frame = speakers.GetRecord(speaker_index);
+    // Only a backlog holds older frames. Resolving a refused crowd would cost more than mixing it.
+    if (frame.is_unheard && scene_.window.slot >= context_.slot) continue;
     const std::optional<uint8_t> part_index = FindPlainPart(frame, scene_.window, context_.now);
     if (part_index == kSilentPart) continue;
     if (part_index) {

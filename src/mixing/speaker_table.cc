@@ -154,7 +154,8 @@ void SpeakerTable::ReleaseFrame(Speaker& speaker, Slot slot) {
   }
   buffer.ReleaseNextFrame(slot);
   speaker.decoder.CountReleasedFrame();
-  records_[speaker.active_index].due_slot = kDistantFutureSlot;
+  FrameRecord& record = records_[speaker.active_index];
+  record.is_unheard = std::exchange(record.due_slot, kDistantFutureSlot) == kDistantFutureSlot;
   speaker.next_due_slot = buffer.FindNextDueSlot(slot + 1);
   released_.push_back(&speaker);
 }

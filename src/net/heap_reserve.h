@@ -1,10 +1,6 @@
 #pragma once
 
-#include <array>
-#include <cstdint>
-#include <cstring>
-#include <memory>
-#include <thread>
+#include <cstddef>
 #include <vector>
 
 namespace localemix {
@@ -13,35 +9,19 @@ namespace localemix {
 // first use of a page can take 25 us in a virtual machine, and a cheer needs thousands at once.
 class HeapReserve {
  public:
-  // With kBackground, another thread takes nearly all page faults.
-  enum class Mode : uint8_t { kBlocking, kBackground };
-
-  explicit HeapReserve(size_t size, Mode mode = Mode::kBlocking) : chunks_(size / sizeof(Chunk)) {
-    for (auto& chunk : chunks_) chunk = std::make_unique_for_overwrite<Chunk>();
-    if (mode == Mode::kBlocking) {
-      TouchAndFreeChunks();
-    } else {
-      thread_ = std::jthread([this] { TouchAndFreeChunks(); });
+  explicit HeapReserve(size_t size) : chunks_(size / kChunkSize) {
+    for (std::vector<char>& chunk : chunks_) chunk.assign(kChunkSize, 1);
+    // The allocator returns only free memory beyond the last allocation of each of its regions.
+    for (size_t index = 0; index < chunks_.size(); ++index) {
+      if ((index + 1) % kChunksPerKeptChunk != 0) chunks_[index] = std::vector<char>();
     }
   }
-  HeapReserve(const HeapReserve&) = delete;
-  HeapReserve& operator=(const HeapReserve&) = delete;
 
  private:
-  using Chunk = std::array<char, 120 << 10>;  // Below the size that gets a mapping of its own.
-  static constexpr size_t kChunksPerKeptChunk = 64;
+  static constexpr size_t kChunkSize = 32 << 10;  // Below the size that gets a mapping of its own.
+  static constexpr size_t kChunksPerKeptChunk = 128;
 
-  void TouchAndFreeChunks() {
-    for (size_t index = 0; index < chunks_.size(); ++index) {
-      // A plain store before the deletion would be optimized away.
-      explicit_bzero(chunks_[index]->data(), sizeof(Chunk));
-      // The allocator returns only free memory beyond the last allocation of each of its regions.
-      if ((chunks_.size() - 1 - index) % kChunksPerKeptChunk != 0) chunks_[index].reset();
-    }
-  }
-
-  std::vector<std::unique_ptr<Chunk>> chunks_;
-  std::jthread thread_;
+  std::vector<std::vector<char>> chunks_;
 };
 
 }  // namespace localemix

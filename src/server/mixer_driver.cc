@@ -11,9 +11,6 @@ namespace {
 // The mixer is unhealthy if a core or the control publishes nothing for this long.
 constexpr Duration kMaxSnapshotAge = 2s;
 constexpr size_t kHeapReserveSize = 16 << 20;  // The buffers of about 300 speakers, and one scene.
-// A core whose crowded mixes have this many voices on average prepares for a cheer of 3,000.
-constexpr uint64_t kMinLargeCrowdVoices = 80;
-constexpr size_t kCrowdHeapReserveSize = 96 << 20;
 
 }  // namespace
 
@@ -92,7 +89,6 @@ std::vector<CorePort> MixerDriver::MakePorts() {
 void MixerDriver::RunCore(CoreIndex index) {
   pthread_setname_np(pthread_self(), "media");
   const HeapReserve reserve(kHeapReserveSize);
-  std::optional<HeapReserve> crowd_reserve;
   Core& core = cores_[index];
   core.loop.SetUtilizationHandler([&](TimePoint now, double utilization) {
     mixer_.SetUtilization(index, now, utilization);
@@ -102,9 +98,6 @@ void MixerDriver::RunCore(CoreIndex index) {
     core.snapshot_time = now;
     core.counters = mixer_.GetCounters(index);
     core.utilization = utilization;
-    const MixEngineCounters& mixes = core.counters.engine;
-    if (!crowd_reserve && mixes.crowd_pair_slots > kMinLargeCrowdVoices * mixes.crowd_slots)
-      crowd_reserve.emplace(kCrowdHeapReserveSize, HeapReserve::Mode::kBackground);
   });
   core.loop.Run(mixer_.GetCore(index));
 }

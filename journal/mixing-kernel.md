@@ -70,3 +70,71 @@ The multiply-adds now take 21 µs, and most of the rest waits for memory. Shares
 - Prefetching the ear cues' samples and the known ages only moved the wait.
 - 16-bit dot products take 0.19 ns for twice the products, which would save about 8 µs of 125. They were not
   built: sums of 32 bits overflow unless gains are coarse, so near voices would need a second kernel.
+
+## Third version: 16-bit dot products
+
+Each of 16 cores now has 250 listeners and all 2,800 speakers, and 80 µs for everything that a listener needs in 20 ms.
+On Zen 5, `vfmadd231ps`, `vpdpwssd` and `vdpbf16ps` all take 0.14 ns. So 1,620 pairs need 13.6 µs in single precision
+and 6.8 µs with 16 bits. The new kernel takes 5.4 ns a pair, where the limit is 4.2.
+
+| Format | Verdict |
+|---|---|
+| bfloat16 | Not built. Its 8 bits change a pan by up to 0.004, and the checker allows 0.002 at 40 m |
+| Integers with one scale for all gains | Not built. A gain at the edge needs about 700 steps, so every voice within 15 m would overflow |
+| Integers with a scale for each listener and 64 speakers | Chosen. Sorted along a Hilbert curve, those speakers have similar gains. 14-bit gains and 12-bit samples cannot overflow |
+
+The second kernel that we had feared already existed: the ear filters. They now take every voice that the integers
+cannot represent, and all voices of a small mix, so the single-precision matrix product is gone. Manifests list the
+rounded gains, and no check was changed.
+
+`mixing_benchmark engine --groups 1 --group-size 4000 --talkers 2800 --side 70 --mixers 16 --tagged`, three alternating runs:
+
+| Version | µs for each listener and 20 ms |
+|---|---|
+| Second version | 64, 58, 57 |
+| Third version | 36, 35, 38 |
+| The same with all listeners in the middle, who hear 2,450 voices (`--listener-spread 0.25`) | 40, 41, 41 |
+| Third version after decoded frames became shared objects | 39, 43, 41 |
+
+By its profile, about 22 of the 36 µs are scenes, gains and products. The rest buffers and expands frames, 11 for each
+listener. So the goal of 25 µs was missed. With one part switched off, on a host so busy that only large effects show:
+
+| Variant | µs, sorted |
+|---|---|
+| Everything on | 57, 62, 65 |
+| `vpmaddwd` and an addition instead of VNNI | 57, 64, 78 |
+| No prefetch of the next block | 58, 73, 82 |
+| No Hilbert sort | 49, 81, 111 |
+| Several scenes for each slot, as before | 78, 80, 88 |
+| The product with AVX2 | 81, 107, 123 |
+| Everything on, with huge pages | 63, 69, 72 |
+
+Wrong guess: that small mixes were expensive. With 2 voices they went from 0.77 to 0.67-0.73 µs, with 40 from 2.6-3.6 to
+2.3-3.3 µs, and with 1 or 5 the change was within the noise, at about 1 µs.
+
+## The real plaza still collapses
+
+    localemix-loadtest --scenario plaza --codec opus --sites Frankfurt --mixers-per-site 1 --threads-per-mixer 16 \
+        --seconds 10 --players N
+
+One run each, on 32 cores without AVX-512 that also ran the bots. Over 99% of the pairs were missed in every run.
+
+| Version | Players | Delivered (%) | `pair_gap` | `gap_over_2s` |
+|---|---|---|---|---|
+| First mixer with a state machine for each core (another host) | 3,000; 4,000 | 9; 2 | 145,641; 107,038 | 32; 3,781 |
+| No migrations to busy cores, short backlogs during a lag, and other work | 2,100; 3,000; 4,000 | 19; 18; 8 | 897; 16,962; 50,004 | 0; 0; 1 |
+| Undecoded speakers skipped, and a heap reserve | 2,100; 3,000; 4,000 | 23; 19; 9 | 0; 6,866; 35,463 | 0; 0; 0 |
+
+The product is under a tenth of an overloaded core. Most of the rest is work for each speaker, which every core repeats,
+so neither more cores nor refusals reduce it. Overload then adds work in three ways:
+
+- A lag makes positions stale, and a stale speaker takes the slow path in every scene.
+- A lagging core passes on its speakers' frames late. Their delays change, which costs a `CrowdUpdate` entry for each pair.
+- A skip restarts each listener's mixes, and with them its whole list of voices.
+
+Two changes were removed again:
+
+- 96 MiB of heap for each core, faulted in by another thread while the crowd was calm (commit "Fault in a cheer's memory while
+  the crowd is calm"). Page faults were 3% of a cheer's time, but refusals did not fall without them.
+- A client's over-budget state in a separate allocation, to shrink each speaker's entry to 64 bytes. We assumed that few
+  pairs need it. At one site, 73% of a worldwide crowd's pairs are infeasible, and the bots' profile did not improve.

@@ -31,13 +31,16 @@ HostLayout::HostLayout(const RunPlan& plan, HostConfig config)
   const size_t host_count = config_.addresses.size();
   const size_t media_count = CountMediaHosts(host_count);
   const size_t mixer_count = plan.GetMixerCount();
-  size_t local_mixer_count = 0;
   for (size_t index = 0; index < mixer_count; ++index) {
     host_indices_[index + 1] =
         host_count - media_count + index * std::min(media_count, mixer_count) / mixer_count;
-    if (host_indices_[index + 1] == config_.index) ++local_mixer_count;
+    if (host_indices_[index + 1] == config_.index) ++local_mixer_count_;
   }
-  relay_thread_count_ = CountRelayThreads(plan, local_mixer_count, host_count);
+  relay_thread_count_ = CountRelayThreads(plan, local_mixer_count_, host_count);
+  // A cheer's packets do not depend on the local players, so relays get every core that is left.
+  const size_t mixer_thread_count = local_mixer_count_ * plan.GetConfig().cluster.threads_per_mixer;
+  if (config_.pins_threads && local_mixer_count_ == 1 && mixer_thread_count < GetCoreCount())
+    relay_thread_count_ = std::min(GetCoreCount() - mixer_thread_count, mixer_thread_count);
 
   const size_t bot_host_count = CountBotHosts(host_count, mixer_count);
   const size_t group_count = plan.GetConfig().group_count;

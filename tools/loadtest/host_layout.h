@@ -14,6 +14,7 @@ struct HostConfig {
   uint16_t relay_port = 0;  // The same on every host. 0 picks a free one.
   Key secret{};
   std::string run_description;  // Equal on every host.
+  bool pins_threads = false;    // See CorePinner.
 };
 
 // Returns how many of the hosts run bots.
@@ -29,6 +30,7 @@ class HostLayout {
   const HostConfig& GetConfig() const { return config_; }
   size_t GetHostIndex(EndpointId endpoint) const { return host_indices_[ToInteger(endpoint)]; }
   bool IsLocal(EndpointId endpoint) const { return GetHostIndex(endpoint) == config_.index; }
+  size_t GetLocalMixerCount() const { return local_mixer_count_; }
   size_t GetLocalGroupCount() const { return local_group_count_; }
   size_t GetRelayThreadCount() const { return relay_thread_count_; }
   bool IsEndpoint(EndpointId endpoint) const {
@@ -39,6 +41,7 @@ class HostLayout {
 
  private:
   HostConfig config_;
+  size_t local_mixer_count_ = 0;
   size_t local_group_count_ = 0;
   size_t relay_thread_count_ = 0;
   std::vector<size_t> host_indices_;  // Indexed by EndpointId.

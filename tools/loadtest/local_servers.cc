@@ -74,6 +74,14 @@ Result<> LocalServers::SampleProcesses(Duration time) {
   return {};
 }
 
+std::vector<pid_t> LocalServers::ListProcessIds() const {
+  std::vector<pid_t> process_ids;
+  for (const NodeId id : expected_nodes_) {
+    if (const auto process_id = launcher_->GetProcessId(id)) process_ids.push_back(*process_id);
+  }
+  return process_ids;
+}
+
 Result<> LocalServers::WriteKeys(const ClusterKeys& keys) const {
   const std::filesystem::path directory = plan_.GetLayout().GetSecretsDirectory();
   return WriteFileAtomically(directory / kTokenKeysFile, FormatKeyFile(keys.token_keys))

@@ -29,6 +29,7 @@ class LocalServers {
 
   // Updates the monitor. Fails if a process has exited without a fault.
   Result<> SampleProcesses(Duration time);
+  std::vector<pid_t> ListProcessIds() const;
   const ProcessMonitor& GetMonitor() const { return monitor_; }
 
  private:

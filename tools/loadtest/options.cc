@@ -164,6 +164,9 @@ void AddHostOptions(CLI::App& app, LoadTestOptions& options) {
       ->check(CLI::Range(1024, 60000))
       ->capture_default_str()
       ->needs(hosts);
+  app.add_flag("--pin-threads", options.pins_threads,
+               "Give each busy thread a core, and let no core halt; for dedicated hosts")
+      ->needs(hosts);
 }
 
 }  // namespace

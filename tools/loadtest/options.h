@@ -44,6 +44,7 @@ struct LoadTestOptions {
   std::vector<std::string> hosts;
   size_t host_index = 0;
   uint16_t base_port = 9000;
+  bool pins_threads = false;
   std::filesystem::path secret_file;
 
   std::filesystem::path record_directory;

@@ -4,6 +4,7 @@
 
 #include "loadtest/bot_thread.h"
 #include "loadtest/cluster_operator.h"
+#include "loadtest/core_pinner.h"
 #include "loadtest/core_reservation.h"
 #include "loadtest/host_barrier.h"
 #include "loadtest/host_probe.h"
@@ -60,6 +61,7 @@ class ProcessTestbed final : public Testbed {
   HostContext context_;
   HostBarrier barrier_;
   std::optional<CoreReservation> cores_;  // From Start until StopLoad.
+  std::optional<CorePinner> pinner_;
   std::deque<RelayThread> relays_;
   std::optional<ClusterOperator> operator_;  // On the first host.
   LocalServers servers_;
@@ -73,6 +75,7 @@ class ProcessTestbed final : public Testbed {
 
 Result<> ProcessTestbed::Start() {
   cores_.emplace(CountReservedCores(context_.plan, context_.hosts));
+  if (context_.hosts.GetConfig().pins_threads) pinner_.emplace(cores_->GetAllCores());
   LOCALEMIX_RETURN_IF_ERROR(context_.tunnel.Start());
   LOCALEMIX_RETURN_IF_ERROR(context_.tunnel.LockClock());
   LOCALEMIX_RETURN_IF_ERROR(
@@ -93,6 +96,9 @@ Result<uint16_t> ProcessTestbed::StartRelays() {
     Result<std::unique_ptr<RelaySocket>> socket = RelaySocket::Bind(port);
     if (!socket) return MakeError(socket.error());
     port = (*socket)->GetPort();
+    // One socket gets all datagrams of a server. The first thread shares no core with the tunnel.
+    if (index == 1 && context_.hosts.GetLocalMixerCount() == 1)
+      LOCALEMIX_RETURN_IF_ERROR((*socket)->SteerToFirstSocket());
     relays_.emplace_back(context_, std::move(*socket), keys_.peer_keys, index, cores_->TakeCore());
   }
   return port;
@@ -124,6 +130,7 @@ Result<> ProcessTestbed::RunUntil(Duration time) {
   do {
     context_.clock.SleepUntil(trace_origin_ + std::min(time, GetTime() + kSampleInterval));
     LOCALEMIX_RETURN_IF_ERROR(servers_.SampleProcesses(GetTime()));
+    if (pinner_) pinner_->PinThreads(servers_.ListProcessIds());
   } while (GetTime() < time);
   if (time == 0s) {
     initial_usage_ = SumUsage();
@@ -195,6 +202,7 @@ Result<> ProcessTestbed::StopLoad() {
     }
   }
   for (BotThread& bots : bots_) result_.quality.MergeFrom(bots.WaitUntilEnded());
+  pinner_.reset();
   cores_.reset();
   // In a crowd, each group takes seconds.
   std::vector<std::future<Result<RunOutcome>>> outcomes;

@@ -1,5 +1,7 @@
 #include "loadtest/relay_socket.h"
 
+#include <linux/filter.h>
+
 #include "net/clock.h"
 
 namespace localemix {
@@ -35,6 +37,16 @@ Result<std::unique_ptr<RelaySocket>> RelaySocket::Bind(uint16_t port) {
   if (!socket) return MakeError("link emulator: " + socket.error());
   EnableOption(socket->GetDescriptor(), SOL_SOCKET, SO_REUSEPORT);
   return std::unique_ptr<RelaySocket>(new RelaySocket(std::move(*socket)));
+}
+
+Result<> RelaySocket::SteerToFirstSocket() {
+  sock_filter instruction = BPF_STMT(BPF_RET | BPF_K, 0);
+  const sock_fprog program{1, &instruction};
+  if (setsockopt(socket_.GetDescriptor(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
+                 sizeof(program)) != 0) {
+    return MakeSystemError("link emulator: SO_ATTACH_REUSEPORT_CBPF");
+  }
+  return {};
 }
 
 std::span<const RelaySocket::Datagram> RelaySocket::ReceiveBatch() {

@@ -18,9 +18,12 @@ class RelaySocket {
     ByteView data;
   };
 
-  // Listens on the loopback device only. Port 0 picks an unused port. The kernel spreads links over
-  // the sockets that share a port.
+  // Listens on the loopback device only. Port 0 picks an unused port. The kernel spreads senders
+  // over the sockets that share a port.
   static Result<std::unique_ptr<RelaySocket>> Bind(uint16_t port);
+
+  // Of the sockets that share this one's port, only the first receives from now on.
+  Result<> SteerToFirstSocket();
 
   uint16_t GetPort() const { return socket_.GetLocalAddress().port; }
   uint64_t GetDropCount() const { return socket_.GetDropCount() + unsent_count_; }

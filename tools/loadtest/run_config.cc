@@ -210,7 +210,8 @@ Result<HostConfig> MakeHostConfig(const LoadTestOptions& options, const RunConfi
                   options.host_index,
                   options.base_port,
                   DeriveKey({}, ToByteView(*secret)),
-                  DescribeRun(config)};
+                  DescribeRun(config),
+                  options.pins_threads};
   for (const std::string& name : options.hosts) {
     const Result<Address> address =
         ResolveHost(name, options.base_port + 1 + host.addresses.size());

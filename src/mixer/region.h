@@ -5,20 +5,20 @@
 namespace localemix {
 
 // A square of 2 x 2 cells: the unit in which a mixer divides the world among its cores.
-struct Region {
+struct CoreRegion {
   InstanceId instance{};
   int32_t x = 0;
   int32_t y = 0;
-  auto operator<=>(const Region&) const = default;
+  auto operator<=>(const CoreRegion&) const = default;
 
   template <typename State>
-  friend State AbslHashValue(State state, const Region& region) {
+  friend State AbslHashValue(State state, const CoreRegion& region) {
     return State::combine(std::move(state), region.instance,
                           int64_t{region.x} << 32 | static_cast<uint32_t>(region.y));
   }
 };
 
-inline Region LocateRegion(InstanceId instance, Vector3 position) {
+inline CoreRegion LocateRegion(InstanceId instance, Vector3 position) {
   return {instance, ToCellCoordinate(position.x) >> 1, ToCellCoordinate(position.y) >> 1};
 }
 
@@ -26,7 +26,8 @@ inline Region LocateRegion(InstanceId instance, Vector3 position) {
 template <typename Function>
 void VisitRegions(const CellBox& box, const Function& visit) {
   for (int32_t y = box.min_y >> 1; y <= box.max_y >> 1; ++y) {
-    for (int32_t x = box.min_x >> 1; x <= box.max_x >> 1; ++x) visit(Region{box.instance, x, y});
+    for (int32_t x = box.min_x >> 1; x <= box.max_x >> 1; ++x)
+      visit(CoreRegion{box.instance, x, y});
   }
 }
 

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "sdk/device_clock.h"
-#include "sdk/mix_renderer.h"
+#include "sdk/playout_renderer.h"
 #include "sdk/resampler.h"
 
 namespace localemix {
@@ -24,7 +24,7 @@ class Playout {
   void DiscardSignal();
 
   DeviceClock clock_;
-  MixRenderer renderer_;
+  PlayoutRenderer renderer_;
   Resampler time_scaler_{kOutputChannels, kSampleRate, kSampleRate};
   std::optional<Resampler> rate_converter_;  // Absent at kSampleRate.
   // The local clock's sample index of the next output of `time_scaler_`, and its increment.

@@ -47,7 +47,7 @@ class LoadBalancerTest : public testing::Test {
   }
   size_t CountUsedCores() const { return kCoreCount - std::ranges::count(CountListeners(), 0); }
   size_t CountRoomParts() const {
-    std::set<std::pair<Region, CoreIndex>> parts;
+    std::set<std::pair<CoreRegion, CoreIndex>> parts;
     for (const AttachmentRecord& record : storage_) parts.emplace(record.region, record.core);
     return parts.size();
   }

@@ -1,7 +1,7 @@
 #include "loadtest/listener_recording.h"
 
 #include "cli/audio_file.h"
-#include "sdk/mix_renderer.h"
+#include "sdk/playout_renderer.h"
 #include "workload/trace_lookup.h"
 
 namespace localemix {
@@ -42,7 +42,7 @@ Result<> WriteListenerRecording(std::span<const RecordedMix> mixes, Duration end
                                 const std::filesystem::path& path) {
   Result<WavWriter> writer = WavWriter::Open(path, kSampleRate);
   if (!writer) return MakeError(writer.error());
-  const auto renderer = std::make_unique<MixRenderer>();
+  const auto renderer = std::make_unique<PlayoutRenderer>();
   std::array<float, kOutputChannels * kFrameSamples> samples{};
   auto mix = mixes.begin();
   for (Duration time{}; time < end_time; time += kFrameDuration) {

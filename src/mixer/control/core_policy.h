@@ -23,7 +23,7 @@ struct AttachmentRecord {
   bool is_muted = false;
 
   AttachmentRole role = AttachmentRole::kIngress;
-  Region region;
+  CoreRegion region;
   uint32_t subscription_number = 0;
 
   CoreIndex core = 0;
@@ -45,7 +45,7 @@ class CorePolicy {
   // `record` is new, and has no core yet.
   virtual CoreIndex SelectCore(const AttachmentRecord& record) = 0;
   // A player of another mixer has started to speak in `region`.
-  virtual void ObserveRemoteSpeaker(PlayerId /*speaker_id*/, const Region& /*region*/) {}
+  virtual void ObserveRemoteSpeaker(PlayerId /*speaker_id*/, const CoreRegion& /*region*/) {}
   // Called about every 100 ms, with the last utilization of each core.
   virtual std::vector<Migration> PlanMigrations(TimePoint now,
                                                 std::span<AttachmentRecord* const> records,

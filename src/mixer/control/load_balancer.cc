@@ -12,7 +12,7 @@ CoreIndex GetNextCore(const AttachmentRecord& record) {
 
 // Orders regions in squares of 8 x 8, so that a range of them has a short border.
 auto GetSpatialKey(const AttachmentRecord* record) {
-  const Region& region = record->region;
+  const CoreRegion& region = record->region;
   return std::tuple(region.instance, region.y >> 3, region.x >> 3, region.y, region.x,
                     record->index);
 }
@@ -43,7 +43,7 @@ CoreIndex LoadBalancer::SelectCore(const AttachmentRecord& record) {
   return region.core;
 }
 
-void LoadBalancer::ObserveRemoteSpeaker(PlayerId speaker_id, const Region& region) {
+void LoadBalancer::ObserveRemoteSpeaker(PlayerId speaker_id, const CoreRegion& region) {
   if (cores_.size() == 1) return;
   const auto [entry, is_new] = remote_speakers_.try_emplace(speaker_id);
   if (!is_new) --remote_counts_[entry->second.region];
@@ -106,11 +106,11 @@ void LoadBalancer::ExpireRemoteSpeakers() {
   });
 }
 
-uint32_t LoadBalancer::CountNeighbors(const Region& region, RegionState& state) const {
+uint32_t LoadBalancer::CountNeighbors(const CoreRegion& region, RegionState& state) const {
   uint32_t local_count = 0;
   for (int32_t y = region.y - 1; y <= region.y + 1; ++y) {
     for (int32_t x = region.x - 1; x <= region.x + 1; ++x) {
-      const Region adjacent{region.instance, x, y};
+      const CoreRegion adjacent{region.instance, x, y};
       if (const auto entry = regions_.find(adjacent); entry != regions_.end())
         local_count += entry->second.player_count;
       if (const auto entry = remote_counts_.find(adjacent); entry != remote_counts_.end())
@@ -193,7 +193,7 @@ void LoadBalancer::ShedLoad(TimePoint now, CoreIndex source,
   std::ranges::sort(candidates, {}, GetSpatialKey);
   const double mean = GetMeanLoad();
   CoreIndex target = FindLeastLoadedCore();
-  std::optional<Region> previous_region;
+  std::optional<CoreRegion> previous_region;
   for (const AttachmentRecord* record : candidates) {
     const bool splits_region = std::exchange(previous_region, record->region) == record->region;
     const double slack = splits_region ? config_.tolerance / 2 : 0;

@@ -46,7 +46,7 @@ class LoadBalancer : public CorePolicy {
       : config_(config), cores_(core_count) {}
 
   CoreIndex SelectCore(const AttachmentRecord& record) override;
-  void ObserveRemoteSpeaker(PlayerId speaker_id, const Region& region) override;
+  void ObserveRemoteSpeaker(PlayerId speaker_id, const CoreRegion& region) override;
   std::vector<Migration> PlanMigrations(TimePoint now, std::span<AttachmentRecord* const> records,
                                         std::span<const double> utilizations) override;
 
@@ -68,7 +68,7 @@ class LoadBalancer : public CorePolicy {
   };
 
   struct RemoteSpeaker {
-    Region region;
+    CoreRegion region;
     bool is_recent = true;  // It has spoken since the last ExpireRemoteSpeakers.
   };
 
@@ -84,7 +84,7 @@ class LoadBalancer : public CorePolicy {
   CoreIndex FindLeastLoadedCore() const;
   void ExpireRemoteSpeakers();
   // Returns the part of `state.neighbor_count` that is attached to this mixer.
-  uint32_t CountNeighbors(const Region& region, RegionState& state) const;
+  uint32_t CountNeighbors(const CoreRegion& region, RegionState& state) const;
   void CountLoads(std::span<AttachmentRecord* const> records);
   void AddNeededCores();
   void MoveAttachment(const AttachmentRecord& record, const MigrationOrder& order,
@@ -99,9 +99,9 @@ class LoadBalancer : public CorePolicy {
   size_t used_count_ = 1;  // Attachments go to this prefix of `cores_`.
   double total_load_ = 0;
   uint32_t min_neighbor_count_ = 0;  // Assumed for every listener. See `gathering_share`.
-  absl::flat_hash_map<Region, RegionState> regions_;
+  absl::flat_hash_map<CoreRegion, RegionState> regions_;
   absl::flat_hash_map<PlayerId, RemoteSpeaker> remote_speakers_;
-  absl::flat_hash_map<Region, uint32_t> remote_counts_;
+  absl::flat_hash_map<CoreRegion, uint32_t> remote_counts_;
   TimePoint speaker_expiry_time_ = kDistantPast;
   double crowd_listener_load_ = 0;  // A crowd listener's share of the `voice_load`.
   size_t sample_count_ = 0;

@@ -12,14 +12,14 @@ constexpr Duration kMinRejoinTime = 800ms;
 
 void FrameReceiver::ReplaceCells(CellBox& cells, const CellBox& new_cells) {
   if (cells == new_cells) return;
-  VisitRegions(new_cells, [&](const Region& region) { ++subscription_counts_[region]; });
+  VisitRegions(new_cells, [&](const CoreRegion& region) { ++subscription_counts_[region]; });
   expiring_cells_.emplace_back(clock_.now + kMaxSubscriptionDelay, std::exchange(cells, new_cells));
 }
 
 void FrameReceiver::RemoveExpiredCells() {
   for (; !expiring_cells_.empty() && expiring_cells_.front().first <= clock_.now;
        expiring_cells_.pop_front()) {
-    VisitRegions(expiring_cells_.front().second, [&](const Region& region) {
+    VisitRegions(expiring_cells_.front().second, [&](const CoreRegion& region) {
       const auto entry = subscription_counts_.find(region);
       if (--entry->second == 0) subscription_counts_.erase(entry);
     });

@@ -50,7 +50,7 @@ class FrameReceiver {
   RequestQueue& requests_;
   MixEngine& engine_;
   CompletenessTracker& tracker_;
-  absl::flat_hash_map<Region, uint32_t> subscription_counts_;
+  absl::flat_hash_map<CoreRegion, uint32_t> subscription_counts_;
   std::deque<std::pair<TimePoint, CellBox>> expiring_cells_;
 };
 

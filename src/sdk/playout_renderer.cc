@@ -1,4 +1,4 @@
-#include "sdk/mix_renderer.h"
+#include "sdk/playout_renderer.h"
 
 #include <algorithm>
 #include <utility>
@@ -8,7 +8,7 @@
 
 namespace localemix {
 
-void MixRenderer::EnqueueMix(const ScheduledMix& mix) {
+void PlayoutRenderer::EnqueueMix(const ScheduledMix& mix) {
   if (mix.payload.size() > kMaxMixPayloadSize) return;
   QueuedMix queued{ToSampleIndex(mix.play_time), ToSampleIndex(mix.play_time + mix.duration),
                    mix.fencing_token};
@@ -16,7 +16,7 @@ void MixRenderer::EnqueueMix(const ScheduledMix& mix) {
   queue_.TryPush(queued);  // Full only while the game pulls nothing.
 }
 
-void MixRenderer::RenderSamples(std::span<float> output) {
+void PlayoutRenderer::RenderSamples(std::span<float> output) {
   while (!output.empty()) {
     const QueuedMix* mix = queue_.PeekFront();
     if (mix && IsDue(*mix)) {
@@ -33,18 +33,18 @@ void MixRenderer::RenderSamples(std::span<float> output) {
   }
 }
 
-double MixRenderer::GetLateness(int64_t scheduled_index) const {
+double PlayoutRenderer::GetLateness(int64_t scheduled_index) const {
   return static_cast<double>(position_ - scheduled_index) +
          static_cast<double>(decoder_.GetBufferedLength());
 }
 
-bool MixRenderer::IsDue(const QueuedMix& mix) const {
+bool PlayoutRenderer::IsDue(const QueuedMix& mix) const {
   if (mix.start <= position_) return decoder_.CanAppendMix();
   return decoder_.GetBufferedLength() == 0 && !decoder_.IsSilent() &&
          ChooseJoin(GetLateness(mix.start)) == MixJoin::kContiguous;
 }
 
-void MixRenderer::StartMix(const QueuedMix& mix) {
+void PlayoutRenderer::StartMix(const QueuedMix& mix) {
   const bool is_underrun = decoder_.IsConcealing();
   if (ChooseJoin(GetLateness(mix.start)) == MixJoin::kSpliced) decoder_.InterruptConcealment();
   decoder_.AppendMix(mix.fencing_token, mix.payload);

@@ -11,7 +11,7 @@ namespace localemix {
 // Renders scheduled mixes as one continuous stereo signal, by the rules of playout_timeline.h. It
 // decodes each mix when its first sample is needed, so a mix is concealed only if it is absent
 // then. One thread may enqueue while another calls the rest. All are wait-free.
-class MixRenderer {
+class PlayoutRenderer {
  public:
   void EnqueueMix(const ScheduledMix& mix);
 

@@ -13,8 +13,13 @@ namespace {
 
 using ClientHandle = std::unique_ptr<localemix_client, decltype(&localemix_disconnect)>;
 
+class NullEpochStore final : public EpochStore {
+  void StoreEpoch(Epoch /*epoch*/) override {}
+  Epoch GetStoredEpoch() const override { return {}; }
+};
+
 // A controller and a mixer in this process. The mixer keeps moving attachments between its threads.
-class ThreadedCoresTest : public testing::Test, private EpochStore {
+class ThreadedCoresTest : public testing::Test {
  protected:
   static constexpr size_t kCoreCount = 4;
 
@@ -36,8 +41,6 @@ class ThreadedCoresTest : public testing::Test, private EpochStore {
   MixerStatus GetStatus() const { return driver_.GetSnapshot().status; }
 
  private:
-  void StoreEpoch(Epoch /*epoch*/) override {}
-  Epoch GetStoredEpoch() const override { return {}; }
   static Member MakeMember(NodeId id, MemberRole role, const UdpSocket& socket) {
     return {id,
             role,
@@ -70,6 +73,7 @@ class ThreadedCoresTest : public testing::Test, private EpochStore {
                          store_,
                          task_runner_};
   std::jthread controller_thread_{[this] { controller_loop_.Run(controller_); }};
+  NullEpochStore epoch_store_;
   MixerDriver driver_{{.node_id = mixer_member_.id,
                        .controllers = {controller_member_},
                        .token_keys = keys_,
@@ -77,7 +81,7 @@ class ThreadedCoresTest : public testing::Test, private EpochStore {
                        .clock_origin = ReadClockOrigin(),
                        .seed = 1},
                       mixer_sockets_,
-                      *this,
+                      epoch_store_,
                       std::make_unique<RandomCorePolicy>(kCoreCount, 200ms, 1)};
 };
 

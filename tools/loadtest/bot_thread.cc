@@ -5,7 +5,10 @@ namespace {
 
 constexpr size_t kUplinksPerSendCheck = 32;
 
-TransitBounds GetTransitBounds(const HostLayout& hosts) {
+TransitBounds GetTransitBounds(const RunPlan& plan, const HostLayout& hosts) {
+  // Batching uses up the link delay that would otherwise hide a stall of this thread.
+  constexpr size_t kMaxUnbatchedPlayers = 200;
+  if (plan.GetConfig().trace.players.size() <= kMaxUnbatchedPlayers) return {kNever, kNever};
   // The tunnel needs a part of each link's delay to fill its bundles.
   if (hosts.GetConfig().addresses.size() > 1) return {.downlink = kNever, .uplink = 12ms};
   return {.downlink = 200us, .uplink = 2ms};
@@ -37,7 +40,8 @@ BotThread::BotThread(HostContext& context, UdpSocket socket, size_t group_index,
       trace_origin_(trace_origin),
       socket_(std::move(socket)),
       sink_(socket_),
-      group_(context.plan, group_index, credentials, *this, GetTransitBounds(context.hosts),
+      group_(context.plan, group_index, credentials, *this,
+             GetTransitBounds(context.plan, context.hosts),
              [this](Duration lateness) { quality_.RecordLateness(lateness); }) {
   thread_.Start("bots", context.clock, core, [this] { return RunStep(); });
 }

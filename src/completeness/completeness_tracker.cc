@@ -48,6 +48,12 @@ void CompletenessTracker::RemoveSource(TimePoint now, NodeId source,
   for (const CellAddress& block_cells : cells)
     AddMark(block_cells, {.captures = {start, std::max(start + kFailoverTime, now)}});
   settled_times_[source] = now;
+  unlisted_times_[source] = {start, now};
+}
+
+std::optional<TimeInterval> CompletenessTracker::FindUnlistedTime(NodeId source) const {
+  const auto found = unlisted_times_.find(source);
+  return found != unlisted_times_.end() ? std::optional(found->second) : std::nullopt;
 }
 
 void CompletenessTracker::ApplyWatermarks(TimePoint now) {

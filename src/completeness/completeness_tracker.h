@@ -43,6 +43,8 @@ class CompletenessTracker {
 
   // Each missing frame of `sources` that was captured by the returned time has left a mark.
   TimePoint GetSettledTime(std::span<const NodeId> sources) const;
+  // The capture times that `source` had not settled when its last session ended.
+  std::optional<TimeInterval> FindUnlistedTime(NodeId source) const;
   void VisitMarks(const CellBox& box, MarkVisitor visitor) const;
 
  private:
@@ -72,6 +74,7 @@ class CompletenessTracker {
   absl::node_hash_map<std::pair<PlayerId, uint16_t>, Stream> streams_;
   std::vector<std::pair<TimePoint, Watermark>> pending_watermarks_;  // By arrival.
   absl::flat_hash_map<NodeId, TimePoint> settled_times_;
+  absl::flat_hash_map<NodeId, TimeInterval> unlisted_times_;
   absl::flat_hash_map<std::pair<TileKey, BlockIndex>, std::vector<CellMark>> marks_;
   TimePoint apply_time_ = kDistantPast;
   TimePoint expiry_check_time_ = kDistantPast;

@@ -184,6 +184,10 @@ std::span<const NodeId> ListenerCompleteness::UpdateSources(TimePoint now,
     if (found_time == now ||
         (found_time >= checked_end_ && found_time > tracker.GetSettledTime({&sources_[index], 1})))
       continue;
+    // The marks of a failed source cover only the cells in which it had players at the end.
+    if (const auto unlisted = tracker.FindUnlistedTime(sources_[index]);
+        unlisted && unlisted->Overlaps({found_time, found_time}))
+      AddGap({unlisted->start, std::min(unlisted->end, found_time + kWindowDuration)});
     sources_.erase(sources_.begin() + index);
     source_times_.erase(source_times_.begin() + index);
   }

@@ -298,5 +298,17 @@ TEST_F(CompletenessTest, SuccessorOutlivesASilentPredecessor) {
   EXPECT_TRUE(IsCertified(kStartTime + 1s));
 }
 
+TEST_F(CompletenessTest, ExcludesTheUnlistedFramesOfASourceThatFailsAfterItsSpeakerHasLeft) {
+  RunFor(2s);
+  reaches_mixer_ = false;
+  const TimePoint capture_time = Speak(1, 0);
+  sources_ = {};
+  RunFor(300ms);
+  tracker_.RemoveSource(now_, kSource, {});
+  RunFor(3s);
+  EXPECT_FALSE(IsCertified(capture_time));
+  EXPECT_TRUE(IsCertified(capture_time + 500ms));
+}
+
 }  // namespace
 }  // namespace localemix

@@ -122,6 +122,8 @@ void ListenerImporter::AdoptDueSlots(const Import& entry) {
     };
     // After either player's teleport, `neighbors` lacks the listeners of this frame.
     if (!IsWithinDistance(entry.listener->pose, frame.pose, context_.GetSearchRadius())) continue;
+    // The later frames move too, and may already have been heard at the speaker's destination.
+    if (frame.pose.time < speaker->departure_time) continue;
     if (frame.due_slot == voice.due_slot || std::ranges::any_of(neighbors, hears_frame)) continue;
     const size_t released_count = buffer.GetReleasedCount();
     context_.speakers.RescheduleFrames(*speaker, *index, voice.due_slot, context_.slot);

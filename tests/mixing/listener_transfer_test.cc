@@ -63,6 +63,27 @@ TEST(ListenerTeleportTest, TeleportDuringATransferMovesNoFrameAtTheOldPosition) 
   EXPECT_THAT(delays, testing::Each(delays.at(0)));
 }
 
+TEST(ListenerTeleportTest, TransferMovesNoFrameAtItsSpeakersDestination) {
+  EngineHarness harness;
+  MixEngine& target = harness.AddEngine(-7ms);
+  Player& listener = harness.AddListener();
+  Player& resident = harness.AddListener({300, 0, 0}, {.playout_delay = 92ms});
+  Player& speaker = harness.AddSpeaker({});
+  Player& reference = harness.AddSpeaker({300, 0, 0});
+  reference.is_talking = false;
+  harness.RunFor(100ms);
+  harness.TransferListener(resident, 0, 1, 0ms);
+  reference.is_talking = true;
+  harness.RunFor(500ms);
+  const TimePoint now = harness.GetTime();
+  target.InsertFrame(now,
+                     {.speaker_id = speaker.id, .capture_time = now, .pose = speaker.GetPose(now)});
+  speaker.pose.position.x = 300;
+  harness.TransferListener(listener, 0, 1, 0ms);
+  harness.RunFor(100ms);
+  EXPECT_EQ(resident.ListDelays(speaker).at(0), resident.ListDelays(reference).back());
+}
+
 TEST_P(ListenerTransferTest, SamplesEqualThoseWithoutTransfers) {
   EngineHarness harness({.codec = Codec::kOpus, .bitrate = 96000});
   AddPlayers(harness, 3);

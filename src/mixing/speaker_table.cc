@@ -22,17 +22,23 @@ VoiceFrame CorrectTimes(CaptureClock& clock, VoiceFrame frame) {
 
 }  // namespace
 
-const VerifiedPose& Speaker::FindNewestPose(const VerifiedPose& pose) const {
-  if (pose.time >= departure_time) return buffer.GetFrames().back().pose;
-  const VerifiedPose* newest = &pose;
+const VerifiedPose& Speaker::FindLaterPose(const VerifiedPose& pose, TimePoint min_time) const {
+  const bool has_departed = pose.time < departure_time;
+  const VerifiedPose& newest = buffer.GetFrames().back().pose;
+  if (!has_departed && newest.time <= min_time) return newest;
+  const VerifiedPose* later = &pose;
   for (const BufferedFrame& frame : buffer.GetFrames()) {
+    if (frame.pose.time <= later->time) continue;
     // `departure_time` is rounded up, so it can follow the first pose at the destination.
     const float max_travel = GetMaxTravel(pose, frame.pose.time - pose.time + kFrameDuration);
-    if (frame.pose.time > newest->time && frame.pose.time < departure_time &&
-        IsWithinDistance(pose, frame.pose, max_travel))
-      newest = &frame.pose;
+    const bool is_connected = IsWithinDistance(pose, frame.pose, max_travel);
+    // The marker of a teleport may be lost.
+    if (!has_departed && !is_connected) return newest;
+    if (later->time < min_time && is_connected &&
+        (!has_departed || frame.pose.time < departure_time))
+      later = &frame.pose;
   }
-  return *newest;
+  return *later;
 }
 
 std::optional<uint32_t> Speaker::FindConfirmedPath(const BufferedFrame& frame,

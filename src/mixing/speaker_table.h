@@ -43,13 +43,14 @@ struct Speaker {
   size_t requested_frame_count = 0;  // Above 0 while it is in a DecodeQueue.
   GridHandle grid_handle;
 
-  // The pose that decides who hears `frame`: its own or, once that is stale, the newest one that no
-  // teleport separates from it.
+  // The pose that decides who hears `frame`: its own or, once that is stale, a later one.
   const VerifiedPose& GetPose(const BufferedFrame& frame, TimePoint now) const {
-    return now - frame.pose.time > kStaleAge ? FindNewestPose(frame.pose) : frame.pose;
+    return now - frame.pose.time > kStaleAge ? FindLaterPose(frame.pose, now - kStaleAge)
+                                             : frame.pose;
   }
-  // The newest buffered pose that no teleport separates from `pose`.
-  const VerifiedPose& FindNewestPose(const VerifiedPose& pose) const;
+  // Of the buffered poses that no teleport separates from `pose`: the first from `min_time` on, or
+  // else the newest. A pair that is separating is in range for the longest by that one.
+  const VerifiedPose& FindLaterPose(const VerifiedPose& pose, TimePoint min_time) const;
   // The path of a copy of `frame` on whose route no teleport from `pose` has arrived or is overdue.
   // Without one, the speed limit does not bound the speaker's distance from `pose`.
   std::optional<uint32_t> FindConfirmedPath(const BufferedFrame& frame, const VerifiedPose& pose,

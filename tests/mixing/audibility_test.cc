@@ -236,5 +236,18 @@ TEST(RangeEdgeTest, PassengersHearEachOtherOnARouteWithStalePositions) {
   EXPECT_GE(listener.ListHeardFrames(speaker).size(), 75U);
 }
 
+TEST(RangeEdgeTest, BacklogOfASeparatingPairUsesTheOldestFreshPose) {
+  EngineHarness harness;
+  Player& listener = harness.AddListener();
+  Player& speaker = harness.AddSpeaker({38.6F, 0, 0});
+  speaker.pose.velocity.x = 5;
+  harness.RunFor(40ms);
+  harness.GetEngine().PauseMixing(listener.GetIndex());
+  harness.RunFor(360ms);
+  harness.GetEngine().ResumeMixing(harness.GetTime(), listener.GetIndex(), 400ms);
+  harness.RunFor(100ms);
+  EXPECT_THAT(listener.ListHeardFrames(speaker), testing::IsSupersetOf(MakeRange(0, 12)));
+}
+
 }  // namespace
 }  // namespace localemix

@@ -64,24 +64,24 @@ TEST(ListenerTeleportTest, TeleportDuringATransferMovesNoFrameAtTheOldPosition) 
 }
 
 TEST(ListenerTeleportTest, TransferMovesNoFrameAtItsSpeakersDestination) {
-  EngineHarness harness;
-  MixEngine& target = harness.AddEngine(-7ms);
-  Player& listener = harness.AddListener();
-  Player& resident = harness.AddListener({300, 0, 0}, {.playout_delay = 92ms});
-  Player& speaker = harness.AddSpeaker({});
-  Player& reference = harness.AddSpeaker({300, 0, 0});
-  reference.is_talking = false;
-  harness.RunFor(100ms);
-  harness.TransferListener(resident, 0, 1, 0ms);
-  reference.is_talking = true;
-  harness.RunFor(500ms);
-  const TimePoint now = harness.GetTime();
-  target.InsertFrame(now,
-                     {.speaker_id = speaker.id, .capture_time = now, .pose = speaker.GetPose(now)});
-  speaker.pose.position.x = 300;
-  harness.TransferListener(listener, 0, 1, 0ms);
-  harness.RunFor(100ms);
-  EXPECT_EQ(resident.ListDelays(speaker).at(0), resident.ListDelays(reference).back());
+  const auto list_resident_delays = [](bool has_transfer) {
+    EngineHarness harness;
+    MixEngine& target = harness.AddEngine(-7ms);
+    Player& listener = harness.AddListener();
+    Player& resident = harness.AddListener({300, 0, 0});
+    Player& speaker = harness.AddSpeaker({});
+    harness.RunFor(100ms);
+    harness.TransferListener(resident, 0, 1, 0ms);
+    harness.RunFor(500ms);
+    const TimePoint now = harness.GetTime();
+    target.InsertFrame(
+        now, {.speaker_id = speaker.id, .capture_time = now, .pose = speaker.GetPose(now)});
+    speaker.pose.position.x = 300;
+    if (has_transfer) harness.TransferListener(listener, 0, 1, 0ms);
+    harness.RunFor(200ms);
+    return resident.ListDelays(speaker);
+  };
+  EXPECT_EQ(list_resident_delays(true).at(0), list_resident_delays(false).at(0));
 }
 
 TEST_P(ListenerTransferTest, SamplesEqualThoseWithoutTransfers) {

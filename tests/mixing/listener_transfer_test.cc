@@ -68,7 +68,7 @@ TEST(ListenerTeleportTest, TransferMovesNoFrameAtItsSpeakersDestination) {
     EngineHarness harness;
     MixEngine& target = harness.AddEngine(-7ms);
     Player& listener = harness.AddListener();
-    Player& resident = harness.AddListener({300, 0, 0});
+    Player& resident = harness.AddListener({300, 0, 0}, {.playout_delay = 92ms});
     Player& speaker = harness.AddSpeaker({});
     harness.RunFor(100ms);
     harness.TransferListener(resident, 0, 1, 0ms);

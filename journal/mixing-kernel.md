@@ -132,6 +132,10 @@ so neither more cores nor refusals reduce it. Overload then adds work in three w
 - A lagging core passes on its speakers' frames late. Their delays change, which costs a `CrowdUpdate` entry for each pair.
 - A skip restarts each listener's mixes, and with them its whole list of voices.
 
+Moving each core's mixes to two phases, for fewer scenes, was no cure. With 2,100 players, one run each delivered 34% without it,
+44% with it, and 22% with it and only 20 ms mixes; it added `pair_gap` violations and was not kept. In all three runs, 40% or more of
+the pairs were missed in the first judged second, before the cheer. That share then fell, so we suspect the migrations after the joins.
+
 Two changes were removed again:
 
 - 96 MiB of heap for each core, faulted in by another thread while the crowd was calm (commit "Fault in a cheer's memory while

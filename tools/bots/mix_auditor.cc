@@ -101,8 +101,11 @@ void MixAuditor::TapEmission(const LinkDatagram& sent, std::optional<Duration> a
   const NodeId mixer_id = ToNodeId(sent.source);
   const Duration stamp =
       context_.mixer_clocks.ToTraceTime(mixer_id, downlink.timing.stamp, sent.time);
-  // Mixes of one burst can share a microsecond. Another mixer's times are never adjusted to them.
-  if (std::exchange(last_mixer_id_, mixer_id) != mixer_id) last_mix_time_ = stamp - 1us;
+  // Mixes of one burst can share a microsecond. Another mixer's times are never adjusted to them,
+  // and nor are those of a packet that was overtaken between two load hosts.
+  const bool was_overtaken = sent.time + 1ms < last_mix_time_;
+  if (std::exchange(last_mixer_id_, mixer_id) != mixer_id || was_overtaken)
+    last_mix_time_ = stamp - 1us;
   std::optional<Duration> mix_time;
   if (emission.mix) mix_time = last_mix_time_ = std::max(stamp, last_mix_time_ + 1us);
   const Duration send_time = std::max(sent.time, last_mix_time_);

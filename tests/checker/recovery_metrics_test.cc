@@ -13,6 +13,8 @@ TEST_F(RecoveryMetricsTest, FailoverGapLastsUntilEverySpeakerIsBack) {
   RemoveEmissions({4010ms, 4390ms});
   MoveLease(4400ms, 3);
   EXPECT_EQ(GetMetric("failover_gap_max_ms"), 400);
+  EXPECT_EQ(GetMetric("displaced_listener_count"), 1);
+  EXPECT_NEAR(GetMetric("displacement_max_ms"), 430, 40);
   RemoveFrames({4s, 4440ms}, other_id);
   EXPECT_EQ(GetMetric("failover_gap_p99_ms"), 500);
   EXPECT_EQ(GetMetric("handover_count"), 1);  // Only the move at 1 s.

@@ -33,6 +33,7 @@ class StabilityMetric : public Metric {
     }
     for (const ObservedHandover& handover : FindHandovers(facts_, listener))
       AddHandover(audit, handover);
+    for (const Duration time : listener.holder_fault_times) AddDisplacement(listener, time);
 
     for (const Duration time : FindTimes(listener.history.failover_times, {0s, kUnboundedTime})) {
       ++failover_count_;
@@ -55,6 +56,8 @@ class StabilityMetric : public Metric {
     report["handovers_per_listener_minute"] = get_rate(handover_count_, 1min);
     report["on_owner_percent"] = ToJson(on_owner_);
     report["failover_count"] = failover_count_;
+    report["displaced_listener_count"] = displaced_count_;
+    report["displacement_max_ms"] = ToMilliseconds(max_displacement_time_);
     report["spurious_failovers_per_listener_hour"] = get_rate(spurious_failover_count_, 1h);
   }
 
@@ -74,11 +77,26 @@ class StabilityMetric : public Metric {
     if (gap) (handover.is_inside_site ? gaps_inside_site_ : gaps_across_sites_).AddSample(*gap);
   }
 
+  // Unlike the failover gap, this needs no check of the contents, so it covers every listener.
+  void AddDisplacement(const PlayerFacts& listener, Duration fault_time) {
+    const Interval* session = listener.FindLatestSession(fault_time);
+    if (session == nullptr || fault_time >= session->end) return;
+    const std::span runs = listener.history.emission_runs;
+    const EmissionRun* failed_run = listener.history.FindEmissionRun(fault_time);
+    Duration output_time = session->end;
+    for (const EmissionRun& run : runs.subspan(failed_run - runs.data() + 1))
+      output_time = std::min(output_time, run.first_output);
+    if (output_time < session->end) ++displaced_count_;
+    max_displacement_time_ = std::max(max_displacement_time_, output_time - fault_time);
+  }
+
   const RunFacts& facts_;
   Duration online_time_{};
   uint64_t handover_count_ = 0;
   uint64_t failover_count_ = 0;
   uint64_t spurious_failover_count_ = 0;
+  uint64_t displaced_count_ = 0;
+  Duration max_displacement_time_{};
   DelayDistribution gaps_inside_site_;
   DelayDistribution gaps_across_sites_;
   WeightedShare lost_frames_;

@@ -16,7 +16,7 @@ constexpr Duration kRelocateInterval = 4s;
 constexpr Duration kShardDwellTime = 2s;
 constexpr Duration kVoiceHoldTime = 100ms;
 // A standby stays up to a fill of 1, so that a fluctuating capacity does not move it.
-constexpr double kMaxFillForNewStandby = 0.75;
+constexpr double kMaxFillForNewStandby = 0.9;
 
 ListenerKey MakeListenerKey(const Attachment& attachment) {
   const VerifiedPose& pose = attachment.GetPose();
@@ -28,12 +28,17 @@ ListenerKey MakeListenerKey(const Attachment& attachment) {
 
 void AttachmentPlanner::CountPlans(const AttachmentTable& attachments) {
   for (auto& [mixer_id, count] : standby_counts_) count = 0;
+  sites_ = {};
+  for (size_t index = 0; index < sites_.size(); ++index) {
+    for (const MixerEndpoint& mixer : view_.roster.GetMixers(static_cast<SiteId>(index)))
+      sites_[index].free_count += view_.peer_capacities.CountFree(mixer.id);
+  }
   uint32_t leaving_count = 0;
   double listener_count = 0;
   attachments.ForEachAttachment([&](const Attachment& attachment) {
     if (!attachment.emission.is_mixing) return;
     const AttachmentPlan& plan = attachment.planning.plan;
-    if (plan.standby) ++standby_counts_[plan.standby->id];
+    if (plan.standby) CountStandbys(*plan.standby, 1);
     leaving_count += plan.evacuation != Evacuation::kNone ? 1 : 0;
     ++listener_count;
   });
@@ -178,31 +183,44 @@ void AttachmentPlanner::PlanStandby(const Attachment& attachment, AttachmentPlan
   const SiteId site =
       view_.map.FindStandbySite(attachment.identity.player_id, delays, own_site).value_or(own_site);
   const MixerEndpoint* standby = SelectSiteMixer(attachment, site);
-  if (plan.standby) --standby_counts_[plan.standby->id];
-  if (standby != nullptr && GetStandbyFill(standby->id) > kMaxFillForNewStandby) {
+  if (plan.standby) CountStandbys(*plan.standby, -1);
+  if (standby != nullptr && GetStandbyFill(*standby) > kMaxFillForNewStandby) {
     const MixerEndpoint* current =
         plan.standby ? view_.roster.FindMixer(plan.standby->site, plan.standby->id) : nullptr;
-    if (const MixerEndpoint* other = FindStandbyWithRoom(delays)) standby = other;
+    if (const MixerEndpoint* other = FindStandbyWithRoom(delays)) {
+      const MixerEndpoint* owner = SelectSiteMixer(attachment, other->site);
+      standby = GetStandbyFill(*owner) <= kMaxFillForNewStandby ? owner : other;
+    }
     if (current != nullptr &&
-        GetStandbyFill(current->id) <=
-            std::max(1.0, GetStandbyFill(standby->id) / kMaxFillForNewStandby))
+        GetStandbyFill(*current) <= std::max(1.0, GetStandbyFill(*standby) / kMaxFillForNewStandby))
       standby = current;
   }
-  if (standby != nullptr) ++standby_counts_[standby->id];
+  if (standby != nullptr) CountStandbys(*standby, 1);
   plan.standby = standby != nullptr ? std::optional(*standby) : std::nullopt;
 }
 
-double AttachmentPlanner::GetStandbyFill(NodeId mixer_id) const {
-  const auto entry = standby_counts_.find(mixer_id);
-  const double count = entry != standby_counts_.end() ? entry->second * listener_scale_ : 0;
+void AttachmentPlanner::CountStandbys(const MixerEndpoint& mixer, int change) {
+  standby_counts_[mixer.id] += change;
+  sites_[ToInteger(mixer.site)].standby_count += change;
+}
+
+double AttachmentPlanner::GetStandbyFill(const MixerEndpoint& mixer) const {
   // The half keeps the fills of full mixers comparable, so that they share the excess evenly.
-  return (count + 1) * static_cast<double>(view_.site_mixer_count) /
-         (view_.peer_capacities.CountFree(mixer_id) + 0.5);
+  const auto compute_fill = [&](int standby_count, double free_count) {
+    return (standby_count * listener_scale_ + 1) / (free_count + 0.5);
+  };
+  const auto entry = standby_counts_.find(mixer.id);
+  const SiteStandbys& site = sites_[ToInteger(mixer.site)];
+  // The mixers of this site share the other site, but their territories lead to different mixers.
+  return std::max(compute_fill(entry != standby_counts_.end() ? entry->second : 0,
+                               view_.peer_capacities.CountFree(mixer.id)),
+                  compute_fill(site.standby_count, site.free_count) *
+                      static_cast<double>(view_.site_mixer_count));
 }
 
 const MixerEndpoint* AttachmentPlanner::FindStandbyWithRoom(const SiteDelays& delays) const {
   const auto compute_rank = [&](const MixerEndpoint& mixer) {
-    const double fill = GetStandbyFill(mixer.id);
+    const double fill = GetStandbyFill(mixer);
     return std::pair(std::max(fill, kMaxFillForNewStandby), delays.GetDelay(mixer.site));
   };
   const MixerEndpoint* best = nullptr;

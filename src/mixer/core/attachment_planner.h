@@ -26,9 +26,10 @@ class AttachmentPlanner {
   void PlanRedirect(Attachment& attachment, AttachmentPlan& plan) const;
   void UpdateDwellEnd(Attachment& attachment, bool is_on_owner) const;
   void PlanStandby(const Attachment& attachment, AttachmentPlan& plan);
-  // The used part of this mixer's share of the free capacity of `mixer_id`, with one more standby.
-  // Above 1, its failover would not fit.
-  double GetStandbyFill(NodeId mixer_id) const;
+  void CountStandbys(const MixerEndpoint& mixer, int change);
+  // The used part of the free capacity of `mixer`, or of this mixer's share of that of its site,
+  // with one more standby. Above 1, its failover would not fit.
+  double GetStandbyFill(const MixerEndpoint& mixer) const;
   // The nearest mixer of another site with room for the listener's failover, or else the least
   // full.
   const MixerEndpoint* FindStandbyWithRoom(const SiteDelays& delays) const;
@@ -45,6 +46,11 @@ class AttachmentPlanner {
   const MixEngine& engine_;
   Epoch citable_epoch_{};
   absl::flat_hash_map<NodeId, int> standby_counts_;
+  struct SiteStandbys {
+    int standby_count = 0;
+    double free_count = 0;
+  };
+  std::array<SiteStandbys, kMaxSites> sites_{};
   double listener_scale_ = 1;   // The listeners of the mixer for each one of this core.
   uint32_t leaving_count_ = 0;  // This core's part of the count in `ledger_`.
 };

@@ -24,6 +24,12 @@ TEST(CapacityEstimatorTest, ApproachesTheCapacityFromBelowAtAnyCost) {
   }
 }
 
+TEST(CapacityEstimatorTest, EmptyMixerWithManyCoresHasRoomDespiteItsStandbys) {
+  CapacityEstimator estimator(16);
+  for (int step = 0; step < 15; ++step) estimator.AddSample(0.5 / 16, 0);
+  EXPECT_GT(estimator.GetCapacity(), 1500);
+}
+
 TEST(CapacityEstimatorTest, IgnoresAStallButNotASlowerHost) {
   CapacityEstimator estimator;
   for (int step = 0; step < 25; ++step) estimator.AddSample(step < 20 ? 0.3 : 1, 1000);

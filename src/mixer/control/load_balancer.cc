@@ -37,7 +37,8 @@ CoreIndex LoadBalancer::SelectCore(const AttachmentRecord& record) {
   }
   const bool is_listener = record.join_time.has_value();
   const double load =
-      GetBaseLoad(is_listener) + (is_listener ? config_.pair_load * ++region.neighbor_count : 0);
+      GetBaseLoad(is_listener) +
+      (is_listener ? config_.pair_load * ++region.neighbor_count : config_.failover_load);
   cores_[region.core].load += load;
   total_load_ += load;
   return region.core;

@@ -5,18 +5,18 @@ namespace localemix {
 // The coefficients are microseconds, from scripts/fit_cost_model.py and from profiles.
 // journal/load-model.md has each source.
 double EstimateMixerCost(const MixerWork& work) {
-  return 1e-6 * (45 * work.polls +                     //
-                 3.5 * work.received_client_packets +  //
+  return 1e-6 * (55 * work.polls +                     //
+                 2.5 * work.received_client_packets +  //
                  3.5 * work.received_peer_packets +    //
-                 5.5 * work.sent_packets +             //
+                 4.5 * work.sent_packets +             //
                  1.8 * work.published_frames +         //
                  0.5 * work.received_frames +          //
                  0.15 * work.sent_frames +             //
-                 10 * work.decoded_frames +            //
-                 4.5 * work.mixes +                    //
-                 5 * work.encoded_frames +             //
-                 0.2 * work.near_pair_frames +         //
-                 0.02 * work.far_pair_frames);
+                 19 * work.decoded_frames +            //
+                 6 * work.mixes +                      //
+                 2 * work.encoded_frames +             //
+                 0.05 * work.near_pair_frames +        //
+                 0.014 * work.far_pair_frames);
 }
 
 }  // namespace localemix

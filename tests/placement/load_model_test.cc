@@ -103,7 +103,7 @@ TEST_F(CrowdLoadTest, SplitsACrowdOntoBusyMixersThatAlreadyHearIt) {
 }
 
 TEST_F(CrowdLoadTest, MovesWhatWouldNotFitInACheerToTheNextSite) {
-  AddListeners(1050, kEast);
+  AddListeners(980, kEast);
   RunSolves(10);
   EXPECT_THAT(CountListeners(kMiddle), testing::AllOf(testing::Gt(100), testing::Lt(500)));
   EXPECT_EQ(CountListeners(kWest), 0);

@@ -105,3 +105,28 @@ python3 scripts/fit_cost_model.py build/release/bin/localemix-loadtest
 | Mix, and each 20 ms encoded | | 13.8 | 49.1 | Fit |
 | Voice in a mix, for 20 ms | | 0.048 | | The engine benchmark has at most 0.037 in a cheer. The fit has 0.21, from mixes of at most 100 voices with manifests |
 | Wake-up | | | 69.2 | An upper bound from a fit to mixers with many wake-ups. The fit above has 0 |
+
+## Refit for one state machine per core
+
+The batch codec and the per-core mixer made the table above 2 to 3.5 times too high, and its three columns meaningless. It is now one
+cost for each event, in `mixer_cost.cc`. FITTEXT
+
+| Decision | Why |
+|---|---|
+| Separate costs for the nearest 64 voices and the rest | One cost fitted as 0.15 µs from mixes of 100 voices, which would be 240 µs for a cheer's mix |
+| A received frame costs 0.5 µs, although the fit says 12 | Its count moves with peer packets and partial decoder batches. In a profile, all of the control's code takes about 1 µs for each frame or packet. With 2.5 µs, `peak` with 40,000 players on 24 mixers collapsed |
+| The calibrated capacity is the default divided by the slowdown | A listener who hears 32 voices now costs about as much as an average one |
+| 750 listeners a thread | Simulated `peak` takes 1.1 ms per player-second. The first guess, 500, left half of the cores idle while it sent listeners away |
+
+The simulator first kept one timeline for all cores of a mixer, which added the longest read to the longest poll. Each core now has its own.
+
+Overload tests keep their load through a factor on all costs: the ratio of the old to the new simulated CPU time, which is 2 to 2.4 in `world` and
+3.5 in `rooms`. The mass join cannot use that: at 80 times the cost, an empty mixer's heartbeats exceed one core. Its scale instead fills the same share of
+its 216 cores: 188 at the old 40, and 162 at a new 24. It has 27.
+
+The new costs exposed two oscillations in unit tests, so one test now solves 20 sizes of a crowd.
+
+- The room for a cheer came from each site's capacity for its present listeners. Moving a crowd changed that, with a period of 4 solves. It now uses average listeners.
+- Splitting regions adds load, so a full site could stay above its target, and each solve shed the same regions. The target now follows the load as packed.
+
+In a cluster that is overloaded as a whole, rounding can still move one listener back and forth.

@@ -109,13 +109,24 @@ python3 scripts/fit_cost_model.py build/release/bin/localemix-loadtest
 ## Refit for one state machine per core
 
 The batch codec and the per-core mixer made the table above 2 to 3.5 times too high, and its three columns meaningless. It is now one
-cost for each event, in `mixer_cost.cc`. FITTEXT
+cost for each event, in `mixer_cost.cc`. Two fits, 20 minutes apart, on busy 8-core hosts (µs):
+
+| Event | First fit | After the last tuning | In the table |
+|---|---|---|---|
+| Poll | 52 | 59 | 55 |
+| One packet received and one sent | 8.9 | 6.0 | 7 for a client, 8 for a peer |
+| Decoded frame, with its jitter buffers and partial batches | 11 | 19 | 19 |
+| Mix of 20 ms | 7.5 | 5.6 | 8 |
+| Near voice | 0.15 | 0.045 | 0.05 |
+| Further voice | | | 0.014, from the crowd benchmark |
+
+The table predicts about 0.69 to 1.27 of the second fit's totals, and 0.47 to 1.33 of the first's. It is lowest for 12 mixers that share 5 cores.
 
 | Decision | Why |
 |---|---|
 | Separate costs for the nearest 64 voices and the rest | One cost fitted as 0.15 µs from mixes of 100 voices, which would be 240 µs for a cheer's mix |
-| A received frame costs 0.5 µs, although the fit says 12 | Its count moves with peer packets and partial decoder batches. In a profile, all of the control's code takes about 1 µs for each frame or packet. With 2.5 µs, `peak` with 40,000 players on 24 mixers collapsed |
-| The calibrated capacity is the default divided by the slowdown | A listener who hears 32 voices now costs about as much as an average one |
+| A received frame costs 0.5 µs, although the fits say 12 and 17 | Its count moves with peer packets and partial decoder batches. In a profile, all of the control's code takes about 1 µs for each frame or packet. With 2.5 µs, `peak` with 40,000 players on 24 mixers collapsed |
+| The calibrated capacity is the default divided by the slowdown | A listener who hears 32 voices now costs no more than an average one |
 | 750 listeners a thread | Simulated `peak` takes 1.1 ms per player-second. The first guess, 500, left half of the cores idle while it sent listeners away |
 
 The simulator first kept one timeline for all cores of a mixer, which added the longest read to the longest poll. Each core now has its own.

@@ -1,3 +1,6 @@
+#include <absl/debugging/failure_signal_handler.h>
+#include <absl/debugging/symbolize.h>
+
 #include <climits>
 #include <exception>
 #include <iostream>
@@ -36,6 +39,9 @@ void FillNarrowingCache() {
 }
 
 int RunProgram(int argument_count, char** arguments) {
+  // A fatal signal writes the stack trace to standard error.
+  absl::InitializeSymbolizer(arguments[0]);
+  absl::InstallFailureSignalHandler({});
   FillNarrowingCache();
   CLI::App app("Proximity voice for open worlds: one positional mix for each listener.",
                "localemix");

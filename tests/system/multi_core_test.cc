@@ -35,6 +35,21 @@ class MultiCoreTest : public ClusterTest {
     throw std::logic_error("no two players are on different cores of one mixer");
   }
 
+  // Calls `function`, which may run the network, while `core` is stalled with the control locked.
+  void RunWithControlLocked(NodeId mixer_id, CoreIndex core,
+                            const std::function<void()>& function) {
+    InterleavedMixer& mixer = GetMixer(mixer_id);
+    for (size_t other = 0; other < mixer.GetCoreCount(); ++other) {
+      if (other != core) mixer.StallCore(other, 2 * kSlotDuration);
+    }
+    bool is_finished = false;
+    mixer.PostControlTask([&] {
+      function();
+      is_finished = true;
+    });
+    ASSERT_TRUE(network_.RunUntil([&] { return is_finished; }, 1s));
+  }
+
   static void ExpectEachFrameIsHeardOrReported(TestPlayer& listener, const TestPlayer& speaker,
                                                Duration elapsed_time) {
     std::map<uint32_t, Duration> missed = speaker.capture_times;
@@ -138,6 +153,57 @@ TEST_F(MultiCoreTest, CoreThatResumesDoesNotEmitToAnEvictedLogin) {
   RunFor(1s);
   EXPECT_EQ(first.reason, DisconnectReason::kEvicted);
   EXPECT_LE(first.GetLastEmissionTime(), stall_time);
+}
+
+TEST_F(MultiCoreTest, OtherCoresMixWhileTheControlIsBrieflyLocked) {
+  for (TestPlayer* player : players_) player->is_talking = true;
+  RunFor(1s);
+  auto [stalled, listener] = FindPlayersOnDifferentCores();
+  RunWithControlLocked(stalled.GetMixerId(), GetCore(stalled), [&, &listener = listener] {
+    RunFor(80ms);
+    EXPECT_GT(listener.GetLastEmissionTime(), stalled.GetLastEmissionTime() + 40ms);
+  });
+  RunFor(3s);
+  for (TestPlayer* player : players_) EXPECT_EQ(player->GetClient().GetStatus().failovers, 0U);
+}
+
+TEST_F(MultiCoreTest, StallWithTheControlLockedMakesEveryListenerFailOver) {
+  TestPlayer& speaker = AddPlayer({.site = 1});
+  WaitUntilSettled();
+  auto [stalled, listener] = FindPlayersOnDifferentCores();
+  const NodeId mixer_id = stalled.GetMixerId();
+  speaker.is_talking = true;
+  RunFor(100ms);
+  RunWithControlLocked(mixer_id, GetCore(stalled), [&] {
+    RunFor(1s);
+    for (TestPlayer* player : players_) EXPECT_NE(player->GetMixerId(), mixer_id);
+    RunFor(4s);
+  });
+  TalkFor(speaker, 1s);
+  RunFor(4s);
+  ExpectEachFrameIsHeardOrReported(listener, speaker, network_.GetElapsedTime());
+
+  const size_t missed_count = listener.CountMissedFrames(speaker);
+  TalkFor(speaker, 10s);
+  EXPECT_EQ(listener.CountMissedFrames(speaker), missed_count);
+}
+
+TEST_F(MultiCoreTest, TwoLoginsDoNotOverlapWhileTheControlIsLocked) {
+  auto [stalled, first] = FindPlayersOnDifferentCores();
+  // No standby can tell the first login of its eviction.
+  link_override_ = [player = first.GetAddress(), holder = GetAddress(first.GetMixerId())](
+                       const Address& source, const Address& destination, LinkConditions& link) {
+    if (destination == player && source != holder) link.loss_probability = 1;
+  };
+  RunWithControlLocked(stalled.GetMixerId(), GetCore(stalled), [&, &first = first] {
+    TestPlayer& second = AddPlayer({.site = 1, .player_id = first.GetId()});
+    ASSERT_TRUE(network_.RunUntil([&] { return second.GetLastEmissionTime() > 0s; }, 5s));
+    const Duration join_time = second.GetLastEmissionTime();
+    RunFor(2s);
+    EXPECT_LT(first.GetLastEmissionTime(), join_time);
+  });
+  RunFor(2s);
+  EXPECT_EQ(first.reason, DisconnectReason::kEvicted);
 }
 
 }  // namespace

@@ -69,9 +69,9 @@ void InterleavedMixer::PollCore(CoreIndex core) {
   for (const auto& [arrival, source, data] : state.socket)
     GetCore(core).ReceiveDatagram(arrival, source, data);
   state.socket.clear();
-  state.stall_end = kDistantPast;
-  state.wake_time = kDistantFuture;
+  state.stall_end = state.wake_time = kDistantFuture;
   ScheduleCore(core, GetCore(core).Poll(now_));
+  state.stall_end = state.socket.empty() ? kDistantPast : now_;
 }
 
 }  // namespace localemix

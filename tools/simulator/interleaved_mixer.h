@@ -13,7 +13,8 @@ struct InterleavingConfig {
   std::optional<Duration> migration_interval;
 };
 
-// Runs the cores of a Mixer on one thread, with seeded delays that vary their order.
+// Runs the cores of a Mixer on one thread, with seeded delays that vary their order. A control task
+// may call ReceiveDatagram and Poll. The core that runs it is then stalled with the control locked.
 class InterleavedMixer : public Mixer, public Node {
  public:
   InterleavedMixer(const MixerConfig& config, DatagramSink& sink, EpochStore& epoch_store,

@@ -178,7 +178,9 @@ Emission& DownlinkSender::AddEmission(Attachment& attachment, PendingDownlink& p
   EmissionState& state = attachment.emission;
   LOCALEMIX_CHECK(state.lease.CanEmit(clock_.now) && state.token == state.lease.GetToken());
   state.last_emission_time = clock_.now;
-  packet.deadline = std::min(state.lease.GetExpiry(), clock_.now + kMaxEmissionDelay);
+  packet.deadline = reading_.MayHaveUnreadEviction()
+                        ? kDistantPast
+                        : std::min(state.lease.GetExpiry(), clock_.now + kMaxEmissionDelay);
   return packet.downlink.emission.emplace(Emission{
       .fencing_token = state.token,
       .mix_sequence = state.next_mix_sequence++,

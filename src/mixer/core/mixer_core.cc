@@ -127,12 +127,9 @@ MixerCounters MixerCore::GetCounters() const {
 
 void MixerCore::UpdatePeerProgress(TimePoint previous_poll_time) {
   const CoreExchange::Progress& peers = exchange_.GetPeerProgress();
-  // No frame of a peer arrives while the first core or the control is stalled. Such a backlog makes
-  // the listeners of this core fail over too.
   const TimePoint service_time = peers.service_time;
   if (std::exchange(peer_service_time_, service_time) != service_time) peer_stall_ = 0us;
-  reading_.SetPeerProgress(peers.read_time,
-                           peer_stall_ > kMaxPositionAge ? peer_stall_ : peers.queue_delay.load());
+  reading_.SetPeerProgress(peers.read_time, peers.queue_delay, peer_stall_);
   // A pause of the whole process does not count.
   peer_stall_ += std::min<Duration>(clock_.now - previous_poll_time, kFrameDuration);
 

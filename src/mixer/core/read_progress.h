@@ -37,11 +37,16 @@ class ReadProgress {
   // Every datagram that arrived earlier has been read. kDistantPast while there is a standing
   // queue.
   TimePoint GetValidReadTime() const { return queue_delay_ > 0us ? kDistantPast : read_time_; }
-  // The frames of other mixers pass through the first core's socket and the control.
-  void SetPeerProgress(TimePoint read_time, Duration queue_delay) {
+  // The packets of other mixers pass through the first core's socket and the control, which have
+  // made no progress for `stall`. Such a backlog makes the listeners of this core fail over too.
+  void SetPeerProgress(TimePoint read_time, Duration queue_delay, Duration stall) {
     peer_read_time_ = read_time;
-    peer_queue_delay_ = queue_delay;
+    peer_queue_delay_ = stall > kMaxPositionAge ? stall : queue_delay;
+    peer_stall_ = stall;
   }
+  // A join's eviction delay covers a shorter stall, with the time that it leaves for
+  // retransmission.
+  bool MayHaveUnreadEviction() const { return peer_stall_ > kMaxPositionAge * 3 / 2; }
 
   // The time by which a mix must leave, if its oldest position is from `position_time`. A position
   // from far away is old when it arrives. It stays valid only while no newer one can be unread.
@@ -66,6 +71,7 @@ class ReadProgress {
   TimePoint behind_since_ = kDistantFuture;
   Duration queue_delay_{};
   Duration peer_queue_delay_{};
+  Duration peer_stall_{};
 };
 
 }  // namespace localemix

@@ -21,6 +21,13 @@ PeerLink::PeerLink(NodeId peer, SessionId local_session, PeerStatus status,
       reported_status_(status),
       session_(local_session) {}
 
+void PeerLink::QueueRedundantRecord(const PeerRecord& record) {
+  QueueRecord(record);
+  if (health_.SelectRelay() != kNoNode && health_.GetDirectPath().IsWorking() &&
+      !transport_.IsBacklogged())
+    state_.direct_batcher.AppendRecord(record);
+}
+
 void PeerLink::QueueReliableMessage(PeerChannel channel, uint64_t message_number,
                                     ByteView message) {
   ActivateStream(channel).sender.QueueMessage(message_number, message);
@@ -83,6 +90,10 @@ void PeerLink::PrepareRecords(TimePoint now) {
 TimePoint PeerLink::SendPackets(TimePoint now) {
   if (handshake_request_) SendHandshakeReply(now, *std::exchange(handshake_request_, {}));
   const TimePoint next_batch_time = SendBatches(now);
+  state_.direct_batcher.DrainBatches([&](ByteView records, uint32_t /*voice_count*/) {
+    if (CanSendMessages() && !congestion_detector_.IsCongested(now))
+      SendPacket(now, kNoNode, records, kNoHeartbeats);
+  });
   SendHeartbeat(now, kNoNode);
   SendHeartbeat(now, health_.GetRelay());
   return std::min({state_.next_segment_time, next_batch_time, health_.GetNextEvent()});

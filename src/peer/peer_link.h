@@ -44,6 +44,8 @@ class PeerLink {
 
   // Leaves with the next SendPackets unless it is paced. A failed or sessionless link drops it.
   void QueueRecord(const PeerRecord& record) { state_.batcher.AppendRecord(record); }
+  // As QueueRecord. While a relay is preferred to a working direct path, it takes both.
+  void QueueRedundantRecord(const PeerRecord& record);
   void QueueReliableMessage(PeerChannel channel, uint64_t message_number, ByteView message);
   // `delays` leaves with the next packet that has room for it, and must outlive the link.
   void AttachDelays(const SiteDelays& delays) { attached_delays_ = &delays; }
@@ -79,6 +81,7 @@ class PeerLink {
   // What ends when the peer restarts.
   struct SessionState {
     RecordBatcher batcher;
+    RecordBatcher direct_batcher;  // Copies of records in `batcher`.
     CipherSuite suite = CipherSuite::kChaCha20Poly1305;
     uint64_t highest_packet_number = 0;
     GapTracker gaps;

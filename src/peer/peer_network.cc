@@ -137,6 +137,11 @@ void PeerNetwork::SendMessage(NodeId destination, PeerChannel channel, ByteView 
   impl_->QueueRecord(destination, MessageRecord{channel, message});
 }
 
+void PeerNetwork::SendRedundantMessage(NodeId destination, PeerChannel channel, ByteView message) {
+  if (PeerLink* link = impl_->links.ActivateLink(destination))
+    link->QueueRedundantRecord(MessageRecord{channel, message});
+}
+
 void PeerNetwork::SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message) {
   LOCALEMIX_CHECK(message.size() <= kMaxReliableMessageSize);
   const uint64_t message_number = impl_->reliable_message_count++;
@@ -246,6 +251,8 @@ std::optional<ReceivedStamp> PeerNetwork::FindStamp(NodeId peer, ClockId clock_i
   const PeerLink* link = impl_->links.FindLink(peer);
   return link != nullptr ? link->FindStamp(clock_id) : std::nullopt;
 }
+
+bool PeerNetwork::IsIsolationSuspected() const { return impl_->topology.IsIsolationSuspected(); }
 
 bool PeerNetwork::IsIsolated() const { return impl_->topology.IsIsolated(); }
 

@@ -21,10 +21,6 @@ class PeerNetwork : public TwoStepNode {
   using Handler = std::function<void(TimePoint arrival, NodeId sender, ByteView message)>;
 
   PeerNetwork(const PeerNetworkConfig& config, DatagramSink& sink);
-  // Uses only the first of `sinks`.
-  PeerNetwork(const PeerNetworkConfig& config, class WorkerPool& /*workers*/,
-              const std::vector<DatagramSink*>& sinks)
-      : PeerNetwork(config, *sinks[0]) {}
   ~PeerNetwork() override;
 
   void SetHandler(PeerChannel channel, Handler handler);
@@ -44,6 +40,8 @@ class PeerNetwork : public TwoStepNode {
 
   // At most kMaxPeerMessageSize bytes, at most once. Leaves with the next Poll.
   void SendMessage(NodeId destination, PeerChannel channel, ByteView message);
+  // As SendMessage, but it survives the failure of a relay, and so may arrive twice.
+  void SendRedundantMessage(NodeId destination, PeerChannel channel, ByteView message);
   // Any size up to 64 MiB, in order for each destination and channel. Lost only if either end
   // restarts, or the destination stays unreachable for seconds. See also IsBundledChannel.
   void SendReliableMessage(NodeId destination, PeerChannel channel, ByteView message);
@@ -82,6 +80,8 @@ class PeerNetwork : public TwoStepNode {
   std::optional<ReceivedStamp> FindStamp(NodeId peer, ClockId clock_id) const;
   // True while most sites are unreachable. See PeerTopology::IsCutOff.
   bool IsIsolated() const;
+  // As IsIsolated, but without waiting to rule out a stall.
+  bool IsIsolationSuspected() const;
   // The responding sites, the local one included, or 0 unless IsIsolated.
   SiteMask GetPartitionSites() const;
   // This site's row is measured here; peers supply the others.

@@ -34,6 +34,7 @@ class PeerTopology {
   SiteDelays MeasureHighestDelays() const;
   Duration GetMaxPacingDelay() const { return 2 * kGatewayHopCount * pacing_interval_; }
   LossMonitor& GetLossMonitor() { return loss_monitor_; }
+  bool IsIsolationSuspected() const { return cut_off_since_ != kDistantFuture; }
   bool IsIsolated() const { return is_isolated_; }
   SiteMask GetPartitionSites() const { return is_isolated_ ? responding_sites_ : 0; }
   void RecordBacklog(TimePoint arrival, NodeId peer);

@@ -35,6 +35,8 @@ void FrameForwarder::ForwardFrame(TimePoint arrival, const VoiceFrame& frame,
         !frame.IsTeleportMarker() && delays_sender_.MustSendDelays(arrival, frame, mixers, sites);
     EncodeFrame(arrival, frame, sends_delays ? frame.best_delays : no_delays);
   }
+  // Second uplinks are only shortcuts beside the lease holder's copy.
+  is_redundant_ = sites == kAllSites && !frame.IsTeleportMarker();
   SiteMask gateway_sites = 0;
   for (const NodeId mixer : mixers) {
     const Member* member = directory_.FindMember(mixer);
@@ -66,6 +68,7 @@ void FrameForwarder::ReceiveMessage(const PeerPacketInfo& packet, ByteView messa
     return;
   }
   ++counters_.received_frames;
+  is_redundant_ = false;
   const NodeId last_hop = packet.relay == kNoNode ? packet.sender : packet.relay;
   Duration path_delay =
       GetDelay(directory_.GetLocalId(), last_hop) + GetDelay(last_hop, packet.sender);
@@ -124,7 +127,8 @@ void FrameForwarder::SendThroughGateways(std::span<const Member*> mixers) {
 void FrameForwarder::SendFrame(NodeId destination, const FanOut& fan_out) {
   const MutableByteView message = message_;
   const size_t fan_out_size = SerializeTo(fan_out, message.subspan(frame_size_)).value().size();
-  network_.SendMessage(destination, PeerChannel::kVoice, message.first(frame_size_ + fan_out_size));
+  const auto send = is_redundant_ ? &PeerNetwork::SendRedundantMessage : &PeerNetwork::SendMessage;
+  (network_.*send)(destination, PeerChannel::kVoice, message.first(frame_size_ + fan_out_size));
   ++counters_.sent_frames;
 }
 

@@ -46,7 +46,8 @@ class FrameForwarder {
   BestDelaysReceiver delays_receiver_;
   std::array<std::vector<const Member*>, kMaxSites> mixers_by_site_;  // Empty between calls.
   std::array<uint8_t, kMaxPeerMessageSize> message_{};
-  size_t frame_size_ = 0;  // The prefix of `message_` that all copies share.
+  bool is_redundant_ = false;  // Whether the encoded frame must survive the failure of a relay.
+  size_t frame_size_ = 0;      // The prefix of `message_` that all copies share.
 };
 
 }  // namespace localemix

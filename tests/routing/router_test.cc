@@ -39,7 +39,11 @@ class RouterTest : public testing::Test, public RoutingCluster {
       if (!IsRunning(mixer)) continue;
       capture_times[mixer] = GetTime(mixer) - 30ms;
       GetNode(mixer).frame_handler = [this, mixer](const VoiceFrame& frame) {
-        EXPECT_TRUE(frames.emplace(mixer, frame).second) << "duplicate at mixer " << mixer;
+        const auto [first, is_new] = frames.emplace(mixer, frame);
+        if (is_new) return;
+        // Only the direct copy of a relayed frame may follow it.
+        EXPECT_EQ(frame.path.size() + 1, first->second.path.size()) << "at mixer " << mixer;
+        EXPECT_TRUE(duplicate_receivers.insert(mixer).second) << "third copy at mixer " << mixer;
       };
       GetNode(mixer).watermark_handler = [this, mixer](const Watermark& watermark) {
         for (const PublishedRun& run : watermark.runs) {
@@ -51,6 +55,7 @@ class RouterTest : public testing::Test, public RoutingCluster {
       };
     }
     frames.clear();
+    duplicate_receivers.clear();
     record_receivers.clear();
     const VoiceFrame frame{.sequence = sequence += 2,
                            .capture_time = capture_times[0],
@@ -86,6 +91,7 @@ class RouterTest : public testing::Test, public RoutingCluster {
 
   uint32_t sequence = 0;
   std::set<size_t> record_receivers;
+  std::set<size_t> duplicate_receivers;
   std::map<size_t, VoiceFrame> frames;        // The last published frame, by receiving mixer.
   std::map<size_t, TimePoint> capture_times;  // Its capture time on each mixer's clock.
 };
@@ -303,7 +309,22 @@ TEST_F(RouterTest, RelaysOnlyWhenEnabledAndFaster) {
   PublishFrame();
   EXPECT_THAT(GetPath(3), ElementsAre(0, 2, 1));
   EXPECT_THAT(GetPath(9), ElementsAre(0, 3));
+  EXPECT_THAT(duplicate_receivers, ElementsAre(3));
+  EXPECT_THAT(PublishFrame({}, ToSiteMask(SiteId{1})), ElementsAre(3));
+  EXPECT_THAT(duplicate_receivers, IsEmpty()) << "A second uplink's frame needs no direct copy";
 
+  for (const size_t mixer : {6, 7, 8}) StopNode(mixer);
+  EXPECT_THAT(PublishFrame(), ElementsAre(3, 9));
+  EXPECT_THAT(FindMixersAwareOfLoss(), IsEmpty());
+  EXPECT_THAT(PublishFrame(), ElementsAre(3, 9));
+  EXPECT_THAT(duplicate_receivers, IsEmpty());
+}
+
+TEST_F(RouterTest, ReportsTheFrameThatTheRelayOfADeadLinkLoses) {
+  SetSiteLinks(0, 2, {10ms});
+  SetSiteLinks(2, 1, {10ms});
+  SetSiteLinks(0, 1, {.loss_probability = 1});
+  AddPlayers({3, 9});
   for (const size_t mixer : {6, 7, 8}) StopNode(mixer);
   EXPECT_THAT(PublishFrame(), ElementsAre(9));
   EXPECT_THAT(FindMixersAwareOfLoss(), ElementsAre(3));

@@ -18,8 +18,12 @@ struct Lookahead {
 struct DeadlineConfig {
   std::vector<Lookahead> lookaheads = {{500ms, 3, 1}, {4s, 7, 0.8F}};
   // The probability that a pair misses its budget reaches 1 when its route and the measured
-  // overhead exceed the budget. It is 0 for a route that is shorter by this much.
+  // overhead exceed the budget. On quiet hosts, it is 0 for a route that is shorter by this much.
   Duration lateness_ramp = 6ms;
+  // The same for hosts that stall. Their short stalls raise the median overhead, and this ramp has
+  // half of the weight when that exceeds an idle host's by `stall_excess`.
+  Duration stall_ramp = 30ms;
+  Duration stall_excess = 4ms;
   // A miss counts in full up to the first of these best routes, and in part up to the second.
   Duration feasible_route = 100500us;
   Duration marginal_route = 110500us;

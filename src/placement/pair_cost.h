@@ -16,6 +16,8 @@ class PairCostModel {
  public:
   PairCostModel(const DeadlineConfig& config, float unfair_weight, Duration overhead = kMinOverhead)
       : lateness_(kDelayBudget - overhead - config.lateness_ramp, kDelayBudget - overhead),
+        stall_lateness_(kDelayBudget - overhead - config.stall_ramp, kDelayBudget - overhead),
+        stall_share_(ComputeStallShare(config, overhead)),
         unfairness_(config.fair_excess, config.unfair_excess),
         feasible_route_(static_cast<int16_t>(ToCompactDelay(config.feasible_route))),
         marginal_route_(static_cast<int16_t>(ToCompactDelay(config.marginal_route))),
@@ -28,8 +30,9 @@ class PairCostModel {
     const int grade = static_cast<int>(best_route <= feasible_route_) +
                       static_cast<int>(best_route <= marginal_route_);
     const auto excess = static_cast<int16_t>(route - best_route);
-    return miss_weights_[grade] * lateness_.GetValue(route) +
-           unfair_weight_ * unfairness_.GetValue(excess) +
+    const float lateness = (1 - stall_share_) * lateness_.GetValue(route) +
+                           stall_share_ * stall_lateness_.GetValue(route);
+    return miss_weights_[grade] * lateness + unfair_weight_ * unfairness_.GetValue(excess) +
            excess_scale_ * static_cast<float>(excess * excess);
   }
 
@@ -59,7 +62,15 @@ class PairCostModel {
 
   static constexpr float kReferenceExcess = ToCompactDelay(50ms);
 
+  static float ComputeStallShare(const DeadlineConfig& config, Duration overhead) {
+    // Even an idle host rounds each frame's delay up to a slot.
+    const float excess = ToSeconds(std::max(overhead - kMinOverhead - kSlotDuration, 0us));
+    return excess / (excess + ToSeconds(config.stall_excess));
+  }
+
   Ramp lateness_;
+  Ramp stall_lateness_;
+  float stall_share_;
   Ramp unfairness_;
   int16_t feasible_route_;
   int16_t marginal_route_;

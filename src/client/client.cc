@@ -199,9 +199,10 @@ class Client::Impl {
     });
     const MixerLink* holder = coordinator_.FindHolder();
     const Duration jitter = holder != nullptr ? holder->GetClock().GetJitter() : 0us;
-    if (reporter_.UpdateReport(
-            now_, prober_.GetSiteDelays(jitter), receiver_.GetScheduler().GetBufferDepth(),
-            receiver_.GetOverBudgetCount(), session_.HasRecentCongestion(now_))) {
+    if (reporter_.UpdateReport(now_, prober_.GetSiteDelays(jitter), prober_.GetSilentSites(),
+                               receiver_.GetScheduler().GetBufferDepth(),
+                               receiver_.GetOverBudgetCount(),
+                               session_.HasRecentCongestion(now_))) {
       BroadcastMessage(reporter_.GetReport());
     }
   }

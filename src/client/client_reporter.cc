@@ -1,20 +1,28 @@
 #include "client/client_reporter.h"
 
+#include "protocol/cohort.h"
+
 namespace localemix {
 namespace {
 
 constexpr Duration kDelayTolerance = 2ms;
 constexpr Duration kCountInterval = 2s;
-constexpr int kCohortHysteresis = ToCompactDelay(3ms);
 
 }  // namespace
 
-bool ClientReporter::UpdateReport(TimePoint now, const SiteDelays& site_delays,
-                                  Duration playout_buffer, uint32_t over_budget_count,
-                                  bool has_congested_network) {
-  lowest_delays_.AddSample(now, site_delays);
+bool ClientReporter::UpdateReport(TimePoint now, const SiteDelays& measured_delays,
+                                  SiteMask silent_sites, Duration playout_buffer,
+                                  uint32_t over_budget_count, bool has_congested_network) {
+  lowest_delays_.AddSample(now, measured_delays);
+  SiteDelays site_delays = measured_delays;
+  for (size_t index = 0; index < report_.site_delays.delays.size(); ++index) {
+    const auto site = static_cast<SiteId>(index);
+    if (site_delays.GetDelay(site) == kUnreachable && (silent_sites & ToSiteMask(site)) == 0)
+      site_delays.SetDelay(site, report_.site_delays.GetDelay(site));
+  }
+  const SiteId cohort = ChooseCohort(measured_delays, report_.cohort);
   const bool has_changed =
-      has_congested_network != report_.has_congested_network ||
+      cohort != report_.cohort || has_congested_network != report_.has_congested_network ||
       site_delays.DiffersFrom(report_.site_delays, kDelayTolerance) ||
       lowest_delays_.GetDelays().DiffersFrom(report_.lowest_delays, kDelayTolerance) ||
       std::chrono::abs(playout_buffer - FromCompactDelay(report_.playout_buffer)) >
@@ -28,10 +36,7 @@ bool ClientReporter::UpdateReport(TimePoint now, const SiteDelays& site_delays,
   report_.lowest_delays = lowest_delays_.GetDelays();
   report_.playout_buffer = ToCompactDelay(playout_buffer);
   report_.over_budget_count = over_budget_count;
-  const SiteId nearest = site_delays.FindNearestSite();
-  if (site_delays.GetDelay(nearest) + kCohortHysteresis < site_delays.GetDelay(report_.cohort)) {
-    report_.cohort = nearest;
-  }
+  report_.cohort = cohort;
   return true;
 }
 

@@ -11,9 +11,11 @@ class ClientReporter {
   explicit ClientReporter(std::optional<SiteId> preferred_site)
       : report_{.preferred_site = preferred_site} {}
 
-  // Returns whether the report has changed.
-  bool UpdateReport(TimePoint now, const SiteDelays& site_delays, Duration playout_buffer,
-                    uint32_t over_budget_count, bool has_congested_network);
+  // Returns whether the report has changed. A site that `measured_delays` lacks keeps its last
+  // delay unless it is in `silent_sites`, so that placement can use it as soon as it recovers.
+  bool UpdateReport(TimePoint now, const SiteDelays& measured_delays, SiteMask silent_sites,
+                    Duration playout_buffer, uint32_t over_budget_count,
+                    bool has_congested_network);
   const ClientReport& GetReport() const { return report_; }
 
  private:

@@ -10,8 +10,8 @@ struct CoordinatorConfig {
   Duration min_service_time = 250ms;
   // A successor subscribes across the backbone, and then buffers voices.
   Duration ready_timeout = kClientTiming.max_backbone_round_trip + 300ms;
-  // A mixer states its isolation at least this long after the failure that causes it.
-  Duration min_isolation_delay = 200ms;
+  // A mixer suspects its isolation at least this long after the failure that causes it.
+  Duration min_isolation_delay = 50ms;
   Duration steady_update_interval = 200ms;
   Duration transition_update_interval = kFrameDuration;
 };
@@ -59,7 +59,8 @@ void LeaseCoordinator::ReceivePlan(TimePoint now, const MixerLink& link,
     CompleteHandover(now, link);
   if (!holder_.Matches(link) || plan.fencing_token != holder_.token) return;
   // The isolation of a new holder is a second failure.
-  if (link.IsIsolated() && plan_.evacuation == Evacuation::kNone &&
+  if ((link.IsIsolated() || plan.evacuation == Evacuation::kAtOnce) &&
+      plan_.evacuation == Evacuation::kNone &&
       now < gap_time_ + kClientTiming.repeated_failure_window)
     selector_.RecordRepeatedFailure(now);
   if (plan_.evacuation == Evacuation::kNone)
@@ -113,6 +114,12 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
     if (auto* link = links_.FindLink(holder.connection_id))
       links_.RequestRole(*link, AttachmentRole::kListener);
   }
+  // Most isolations are short. The former holder keeps its subscription, so a return takes no
+  // warm-up.
+  if (const MixerLink* link = links_.FindLink(predecessor_.connection_id);
+      link != nullptr && now < gap_time_ + kClientTiming.repeated_failure_window &&
+      now < link->GetIsolationTime() + kClientTiming.linger_time && !session_.IsThrottled(now))
+    links_.RequestRole(*link, AttachmentRole::kListener);
   for (const SecondUplink& uplink : plan_.second_uplinks) {
     if (auto* link = links_.OpenLink(now, uplink.mixer))
       links_.RequestRole(*link, AttachmentRole::kIngress);
@@ -338,7 +345,7 @@ bool LeaseCoordinator::CanOfferHandover(const MixerLink& holder, const MixerLink
   // The failure of `target` may be what has isolated the holder, so it must have sent a packet
   // since.
   const ClockSync& clock = target.GetClock();
-  if (holder.IsIsolated() &&
+  if ((holder.IsIsolated() || plan_.evacuation == Evacuation::kAtOnce) &&
       clock.ToLocalTime(clock.GetNewestStamp()) < evacuation_time_ - kConfig.min_isolation_delay)
     return false;
   return target.IsReady() || (plan_.evacuation == Evacuation::kAtOnce && !target.IsIsolated()) ||

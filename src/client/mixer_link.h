@@ -34,6 +34,7 @@ class MixerLink {
   bool IsReady() const { return readiness_.IsReady() && clock_.GetNewestEcho() >= role_time_; }
   bool HasReceivedDownlink() const { return next_packet_number_ > 0; }
   bool IsIsolated() const { return readiness_.GetPartitionSites() != 0; }
+  TimePoint GetIsolationTime() const { return isolation_time_; }
   // Grows with the sites that the mixer reaches. All clients order partitions of equal size alike.
   std::pair<int, SiteMask> GetPartitionRank() const;
 

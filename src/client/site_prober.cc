@@ -259,6 +259,16 @@ SiteDelays SiteProber::GetSiteDelays(Duration jitter) const {
   return delays;
 }
 
+SiteMask SiteProber::GetSilentSites() const {
+  SiteMask sites = 0;
+  for (const Target& target : targets_) {
+    if (target.is_listed && target.mixer.id != kNoNode &&
+        target.unanswered_count == kMaxUnansweredProbes)
+      sites |= ToSiteMask(target.mixer.site);
+  }
+  return sites;
+}
+
 SiteProber::Target* SiteProber::FindTarget(const Address& address) {
   for (Target& target : targets_) {
     if (target.mixer.address == address) return &target;

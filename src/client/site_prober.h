@@ -58,6 +58,8 @@ class SiteProber {
   int CountAnsweringSites(TimePoint since) const;
   // One-way delays. `jitter` is the access link's jitter bound.
   SiteDelays GetSiteDelays(Duration jitter) const;
+  // The sites that the directory lists, but that have stopped answering this client.
+  SiteMask GetSilentSites() const;
 
  private:
   Target* FindTarget(const Address& address);

@@ -55,6 +55,8 @@ struct EmissionState {
 // What the lease holder keeps about its client's other attachments.
 struct PlanState {
   AttachmentPlan plan;
+  TimePoint start_time{};  // Of the lease.
+
   TimePoint update_time = kDistantPast;    // When the plan is next reconsidered.
   TimePoint review_time = kDistantPast;    // When its standby and uplinks are, if nothing changes.
   TimePoint relocate_time = kDistantPast;  // When they may next move inside their sites.
@@ -110,6 +112,7 @@ struct Attachment {
 
   AttachmentRole role = AttachmentRole::kIngress;
   NodeId lease_holder = kNoNode;  // According to the client.
+  NodeId previous_holder = kNoNode;
   // Another mixer has received a packet with this stamp that names a different lease holder.
   TimePoint holder_change_stamp = kDistantPast;
   bool has_preferences = false;

@@ -5,26 +5,48 @@
 #include "base/random.h"
 
 namespace localemix {
+namespace {
 
-std::vector<NodeId> MixerRoster::UpdateMixers(std::span<const Member> members,
+// An outage may take the leaders of etcd and of the controllers with it. Two elections and a
+// warm-up then precede the next solve.
+constexpr Duration kMaxPlacementLag = 6s;
+
+}  // namespace
+
+std::vector<NodeId> MixerRoster::UpdateMixers(TimePoint now, std::span<const Member> members,
                                               const PeerNetwork& network,
                                               const PeerCapacityTable& capacities) {
   SiteMixers available;
   std::vector<NodeId> reconnected;
-  available_sites_ = 0;
+  const SiteMask previous_sites = std::exchange(available_sites_, 0);
   for (const Member& member : members) {
     if (member.role != MemberRole::kMixer || !network.IsReachable(member.id)) continue;
     const uint32_t tag = network.GetSessionTag(member.id);
-    if (std::exchange(session_tags_[member.id], tag) != tag) reconnected.push_back(member.id);
+    const bool is_new_session = std::exchange(session_tags_[member.id], tag) != tag;
+    if (is_new_session) reconnected.push_back(member.id);
     if (member.state != MemberState::kActive || capacities.IsUnfit(member.id)) continue;
     available[ToInteger(member.site)].push_back({member.id, member.site, member.client_address});
     available_sites_ |= ToSiteMask(member.site);
+    SiteOutage& outage = outages_[ToInteger(member.site)];
+    if (outage.end < outage.start && !is_new_session &&
+        (previous_sites & ToSiteMask(member.site)) == 0)
+      last_outage_end_ = outage.end = now;
   }
+  ForEachSiteIndex(previous_sites & ~available_sites_, [&](int index) { outages_[index] = {now}; });
   if (available != available_) {
     available_ = std::move(available);
     ++version_;
   }
   return reconnected;
+}
+
+std::optional<TimePoint> MixerRoster::FindRecentOutage(TimePoint now, SiteId site) const {
+  const SiteOutage& outage = outages_[ToInteger(site)];
+  return now < outage.end + kMaxPlacementLag ? std::optional(outage.start) : std::nullopt;
+}
+
+bool MixerRoster::HasRecentOutage(TimePoint now) const {
+  return now < last_outage_end_ + kMaxPlacementLag;
 }
 
 const MixerEndpoint* MixerRoster::FindMixer(SiteId site, NodeId id) const {

@@ -16,12 +16,16 @@ namespace localemix {
 class MixerRoster {
  public:
   // Returns the mixers that are reachable in a new session, and so know no earlier message.
-  std::vector<NodeId> UpdateMixers(std::span<const Member> members, const PeerNetwork& network,
-                                   const PeerCapacityTable& capacities);
+  std::vector<NodeId> UpdateMixers(TimePoint now, std::span<const Member> members,
+                                   const PeerNetwork& network, const PeerCapacityTable& capacities);
 
   // Changes whenever the available mixers do.
   uint32_t GetVersion() const { return version_; }
   SiteMask GetAvailableSites() const { return available_sites_; }
+  // When `site` became unavailable, if it has since resumed without a restart, so recently that the
+  // map may not show it. A mixer sees its own pause or isolation as one of the other sites.
+  std::optional<TimePoint> FindRecentOutage(TimePoint now, SiteId site) const;
+  bool HasRecentOutage(TimePoint now) const;
   std::span<const MixerEndpoint> GetMixers(SiteId site) const {
     return available_[ToInteger(site)];
   }
@@ -33,7 +37,14 @@ class MixerRoster {
  private:
   using SiteMixers = std::array<std::vector<MixerEndpoint>, kMaxSites>;
 
+  struct SiteOutage {
+    TimePoint start = kDistantPast;
+    TimePoint end = kDistantPast;
+  };
+
   SiteMixers available_;
+  std::array<SiteOutage, kMaxSites> outages_;  // The latest of each site.
+  TimePoint last_outage_end_ = kDistantPast;
   absl::flat_hash_map<NodeId, uint32_t> session_tags_;
   SiteMask available_sites_ = 0;
   uint32_t version_ = 0;

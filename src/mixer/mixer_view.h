@@ -37,6 +37,7 @@ struct MixerView {
   uint64_t listener_count = 0;  // These two are of all cores.
   uint64_t standby_count = 0;
 
+  bool is_isolation_suspected = false;   // Also true while `state.is_isolated`.
   SiteMask partition_sites = 0;          // See PeerNetwork::GetPartitionSites.
   std::vector<NodeId> partition_mixers;  // The reachable mixers of those sites.
   SiteDelays site_delays;                // From this site.

@@ -78,5 +78,20 @@ TEST_F(PlacementRecoveryTest, FollowsALinkThatSpeedsUp) {
   ExpectRecovery();
 }
 
+TEST_F(PlacementRecoveryTest, ReturnsToAResumedSiteWithoutAController) {
+  AddGroup("A", {{0s, {}, MoveKind::kJoin}});
+  const FaultTarget site{.kind = FaultTargetKind::kCity, .city = "A"};
+  config_.trace.faults = {
+      {kChangeTime - 4500ms, FaultAction::kIsolate, site},
+      {kChangeTime - 1ms, FaultAction::kKill, {FaultTargetKind::kControlMajority}},
+      {kChangeTime, FaultAction::kHeal, site}};
+  const RunReport report = SimulateRun(std::move(config_));
+  EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
+  const RunReport& timeline = report.at("pair_miss_percent_by_second");
+  EXPECT_GT(timeline.at(kChangeTime / 1s), 0) << timeline;
+  for (auto time = kChangeTime + 2s; time < kEndTime - 1s; ++time)
+    EXPECT_EQ(timeline.at(time / 1s), 0) << timeline;
+}
+
 }  // namespace
 }  // namespace localemix

@@ -149,7 +149,9 @@ void MixerControl::ConsumeRequests(TimePoint now, ControlPort& port) {
                          first_core.queue_delay.load() > kMaxForwardingBacklog);
   FollowMap();
   if (!state.is_serving) return;
-  if (clock_.now >= status_time_) UpdateStatus();
+  if (clock_.now >= status_time_ || state.is_isolated != network_.IsIsolated() ||
+      view_.is_isolation_suspected != network_.IsIsolationSuspected())
+    UpdateStatus();
   is_view_changed_ |= view_.partition_sites != network_.GetPartitionSites();
   admission_.SendReplies(port.sink);
 }
@@ -236,6 +238,7 @@ void MixerControl::UpdateStatus() {
   drain_.UpdateDepartures(attachments_.GetRecords().size());
   state.is_drained = drain_.IsDrained();
   state.is_isolated = network_.IsIsolated();
+  view_.is_isolation_suspected = network_.IsIsolationSuspected();
 
   MixerCounters totals;
   bool is_refusing = false;
@@ -252,7 +255,7 @@ void MixerControl::UpdateStatus() {
   attachments_.BalanceCores(capacity_.ListUtilizations());
 
   for (const NodeId peer :
-       view_.roster.UpdateMixers(follower_.GetMembers(), network_, view_.peer_capacities)) {
+       view_.roster.UpdateMixers(now, follower_.GetMembers(), network_, view_.peer_capacities)) {
     logins_.SendAllLogins(peer);
     redirector_.AdvertiseTo(peer);
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "mixing/playing_pairs.h"
+#include "protocol/cohort.h"
 
 namespace localemix {
 namespace {
@@ -51,12 +52,15 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
   PlanState& state = attachment.planning;
   const TimePoint now = clock_.now;
   const bool has_new_roster = state.roster_version != view_.roster.GetVersion();
-  const bool needs_evacuation =
-      view_.state.is_isolated && state.plan.evacuation == Evacuation::kNone;
+  // The client prepares its standby while this mixer confirms its isolation.
+  const bool is_isolated =
+      view_.state.is_isolated || (view_.is_isolation_suspected && state.plan.standby);
+  const bool has_new_isolation_state =
+      state.plan.evacuation == (is_isolated ? Evacuation::kNone : Evacuation::kAtOnce);
   const bool is_citable = view_.is_map_citable && view_.state.epoch == citable_epoch_;
   const bool has_new_map =
       is_citable && std::exchange(state.epoch, citable_epoch_) != citable_epoch_;
-  if (now < state.update_time && !needs_evacuation && !has_new_map) return;
+  if (now < state.update_time && !has_new_isolation_state && !has_new_map) return;
   state.update_time = now + kUpdateInterval;
   if (state.review_time > now) state.update_time = std::min(state.update_time, state.review_time);
 
@@ -64,7 +68,7 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
   plan.fencing_token = attachment.emission.token;
   plan.is_muted = attachment.is_muted || attachment.state.is_muted;
   // An isolated mixer's view of the others is wrong, so it keeps the last good plan.
-  const bool uses_map = is_citable && !view_.state.is_isolated;
+  const bool uses_map = is_citable && !is_isolated;
   if (uses_map) {
     const SiteMask subscribed_sites = view_.subscriptions->GetSubscribedSites(attachment.GetPose());
     if (now >= state.review_time || has_new_roster ||
@@ -88,12 +92,12 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
     }
   }
   plan.evacuation = PlanShedding(plan) ? Evacuation::kWhenStandbyIsReady : Evacuation::kNone;
-  if (view_.state.is_isolated) plan.redirect.reset();
-  if (view_.state.is_isolated || (view_.state.is_draining && !plan.redirect)) {
+  if (is_isolated) plan.redirect.reset();
+  if (is_isolated || (view_.state.is_draining && !plan.redirect)) {
     // A lease that began during isolation has no standby, so isolated mixers do not trade
     // listeners.
-    plan.evacuation = view_.state.is_isolated && plan.standby ? Evacuation::kAtOnce
-                                                              : Evacuation::kWhenStandbyIsReady;
+    plan.evacuation =
+        is_isolated && plan.standby ? Evacuation::kAtOnce : Evacuation::kWhenStandbyIsReady;
   }
 
   if (plan.redirect != state.plan.redirect || plan.evacuation != state.plan.evacuation) {
@@ -128,8 +132,30 @@ void AttachmentPlanner::ReportListener(Attachment& attachment) {
   requests_.AddRequest(report);
 }
 
+Assignment AttachmentPlanner::FindAssignment(const Attachment& attachment) const {
+  const MixerRoster& roster = view_.roster;
+  ListenerKey key = MakeListenerKey(attachment);
+  if (!roster.HasRecentOutage(clock_.now) || view_.map.GetPolicy() != Policy::kDeadline)
+    return view_.map.FindAssignment(key);
+
+  const SiteId home = ChooseCohort(attachment.report.site_delays, key.cohort);
+  const MixerEndpoint* mixer = roster.FindMixer(home, view_.self.id);
+  // A failover can precede this mixer's detection of the outage.
+  if (const auto outage_start = roster.FindRecentOutage(clock_.now, home);
+      mixer == nullptr && outage_start &&
+      attachment.planning.start_time > *outage_start - kMaxLeaseDuration) {
+    mixer = roster.FindMixer(home, attachment.previous_holder);
+    if (mixer == nullptr) mixer = SelectSiteMixer(attachment, home);
+  }
+  if (mixer == nullptr) return view_.map.FindAssignment(key);
+
+  key.cohort = home;
+  const bool is_mapped = view_.map.GetPlacement().FindSiteShard(key, home) != nullptr;
+  return is_mapped ? view_.map.FindAssignment(key) : Assignment{mixer->id, true};
+}
+
 void AttachmentPlanner::PlanRedirect(Attachment& attachment, AttachmentPlan& plan) const {
-  Assignment assignment = view_.map.FindAssignment(MakeListenerKey(attachment));
+  Assignment assignment = FindAssignment(attachment);
   if (const std::optional<SiteId> site = attachment.report.preferred_site) {
     const MixerEndpoint* preferred =
         *site == view_.self.site ? nullptr : SelectSiteMixer(attachment, *site);

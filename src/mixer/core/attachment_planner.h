@@ -23,6 +23,9 @@ class AttachmentPlanner {
   void ReportListener(Attachment& attachment);
 
  private:
+  // The map's assignment, unless an outage that has ended displaced the listener from its nearest
+  // site. It then returns without waiting for the controller.
+  Assignment FindAssignment(const Attachment& attachment) const;
   void PlanRedirect(Attachment& attachment, AttachmentPlan& plan) const;
   void UpdateDwellEnd(Attachment& attachment, bool is_on_owner) const;
   void PlanStandby(const Attachment& attachment, AttachmentPlan& plan);

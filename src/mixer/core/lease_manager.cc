@@ -17,7 +17,8 @@ constexpr Duration kMaxBacklog = kMaxFrameWait - 3 * kFrameDuration;
 // releases are paced.
 constexpr Duration kReleaseIntervalPerCursor = 16us;
 constexpr Duration kReleaseBurst = 20ms;
-// A mixer that must lose its listeners waits only this long for a pause in their speech.
+// The longest wait for a pause in speech, if the mixer must lose its listeners or a listener
+// returns after an outage.
 constexpr Duration kUrgentTimeout = 300ms;
 
 // True for any other site if the cause of this mixer's isolation is packet loss.
@@ -272,6 +273,8 @@ void LeaseManager::PaceRelease(size_t cursor_count) {
 
 bool LeaseManager::IsReleaseDue(const Attachment& attachment) const {
   const MixerState& status = view_.state;
+  if (attachment.planning.plan.evacuation == Evacuation::kAtOnce && !status.is_isolated)
+    return false;
   const SiteId own_site = view_.self.site;
   const Member* successor = view_.map.FindMember(attachment.emission.successor->mixer_id);
   if (successor == nullptr || successor->site == own_site || status.is_isolated) return true;
@@ -283,7 +286,9 @@ bool LeaseManager::IsReleaseDue(const Attachment& attachment) const {
   // Margins and the wait for the successor's first mix add over a frame.
   Duration timeout = engine_.GetPlayingPairs(attachment.index)
                          .GetHandoverTimeout(clock_.now, added_delay + kFrameDuration * 5 / 4);
-  if (status.is_draining || status.is_overloaded ||
+  const bool is_returning = successor->id == attachment.previous_holder &&
+                            view_.roster.FindRecentOutage(clock_.now, successor->site);
+  if (status.is_draining || status.is_overloaded || is_returning ||
       (view_.IsBusy() && attachment.planning.is_outside_shards))
     timeout = std::min(timeout, kUrgentTimeout);
   return clock_.now >= attachment.planning.redirect_time + timeout;
@@ -297,7 +302,8 @@ void LeaseManager::AdoptToken(Attachment& attachment) {
   state.last_emission_time = kDistantPast;
   state.successor.reset();
   // An offer that is still in flight must not match the next redirect.
-  attachment.planning = {.plan = {.redirect_count = attachment.planning.plan.redirect_count}};
+  attachment.planning = {.plan = {.redirect_count = attachment.planning.plan.redirect_count},
+                         .start_time = clock_.now};
   attachment.report_time = kDistantPast;
   StartCompleteness(state);
   if (state.resume_token == state.token) {

@@ -208,7 +208,7 @@ void UplinkReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Up
     if (uplink.lease_holder == view_.self.id)
       requests_.AddRequest(
           HolderChange{attachment.connection_id, attachment.lease_holder, uplink.timing.stamp});
-    attachment.lease_holder = uplink.lease_holder;
+    attachment.previous_holder = std::exchange(attachment.lease_holder, uplink.lease_holder);
     attachment.subscription.is_changed = true;
   }
   // The join has gone to another mixer, and this attachment is only its backup.

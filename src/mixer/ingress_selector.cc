@@ -6,17 +6,23 @@ namespace localemix {
 namespace {
 
 // An uplink serves a destination only if it saves more than this.
-constexpr int kMinNewSaving = ToCompactDelay(4ms);
-constexpr int kMinKeptSaving = ToCompactDelay(2ms);
+constexpr int kMinNewSaving = ToCompactDelay(2ms);
+constexpr int kMinKeptSaving = ToCompactDelay(1ms);
 // Below this, a speaker's delay to a listener's site hardly ever decides the budget.
 constexpr int kHarmlessDelay = ToCompactDelay(35ms);
-// Above this, no listener of the site hears the speaker within budget; savings only aid fairness.
-constexpr int kHopelessDelay = ToCompactDelay(112ms);
-constexpr int kWithinBudgetWeight = 4;
+// Between these, a saving often decides the budget. Elsewhere it mostly aids fairness.
+constexpr int kMinDecisiveDelay = ToCompactDelay(70ms);
+constexpr int kMaxDecisiveDelay = ToCompactDelay(115ms);
+constexpr int kDecisiveWeight = 10;
+
+int ComputeCost(int route) {
+  return route + kDecisiveWeight * std::clamp(route, kMinDecisiveDelay, kMaxDecisiveDelay);
+}
 
 int ComputeGain(int current_route, int new_route, int min_saving) {
-  const int saving = current_route - std::max(new_route, kHarmlessDelay) - min_saving;
-  return std::max(saving, 0) * (new_route <= kHopelessDelay ? kWithinBudgetWeight : 1);
+  return std::max(
+      ComputeCost(current_route) - ComputeCost(std::max(new_route, kHarmlessDelay) + min_saving),
+      0);
 }
 
 }  // namespace

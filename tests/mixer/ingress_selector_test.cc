@@ -36,7 +36,7 @@ TEST(IngressSelectorTest, TakesTheTwoLargestSavingsAmongSubscribedSites) {
 }
 
 TEST(IngressSelectorTest, KeepsAnUplinkThatItWouldNotAdd) {
-  IngressRequest request{MakeDelays({5, 102, 120, 120, 120}), SiteId{0}, 0b00010, 0b11111};
+  IngressRequest request{MakeDelays({5, 103, 120, 120, 120}), SiteId{0}, 0b00010, 0b11111};
   EXPECT_TRUE(MakeSelector().SelectSites(request).empty());
   request.current_sites = 0b00010;
   EXPECT_EQ(MakeSelector().SelectSites(request).size(), 1U);

@@ -156,3 +156,21 @@ budget of 152 ms would lower misses by 7 to 10%, so shorter slots and margins ha
 conflicts: no site serves all of a listener's feasible neighbours, and whoever is sacrificed may start to talk.
 A handover on that first frame is 3 to 5 frames too late. Even with hindsight of who will talk, the best fixed
 site for each listener misses 1.12, which is 0.47 of `nearest-routed`. Lower overhead helps both policies alike.
+
+## Hosts that stall
+
+On real processes (1,000 players on 12 mixers, 8 virtual cores with 1.5 to 5% of steal), `world` missed 2.4 to 2.9 against a limit of 1.24.
+Conflicts were as in simulation. The rest were routes of 100 to 118 ms, which one stall takes over the budget. The listeners' median
+overhead was 33 ms instead of 29.5. A temporary model of stalls in the simulator, 8% of the time and 2.5 ms on average, gives the same
+median. Means of seeds 11 to 14 with it, 600 players; each row is on top of the last:
+
+| Change | Measured matrix (limit 1.51) | Built-in model (2.16) | Handovers per listener-minute |
+|---|---|---|---|
+| None | 4.02 | 5.35 | 0.21 |
+| 40% of the lateness on a ramp of 30 ms | 3.76 | 5.17 | 0.29 |
+| Uplinks chosen for savings between 70 and 115 ms | 3.69 | 5.15 | 0.29 |
+| Uplinks for savings from 1.6 ms instead of 4 | 3.43 | 4.88 | 0.29 |
+
+The last row costs 10 to 13% more uplink copies (evaluator), so the default is 2 ms. On quiet hosts the long ramp gains nothing, and
+with pauses or isolations it adds 0.2 to 0.3. So its share follows the median overhead, and is 0 in the simulator. One ramp of 14 ms,
+a ramp that ends 3 ms earlier, and a quarter of the handover price each gained less (evaluator).

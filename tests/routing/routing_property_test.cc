@@ -49,7 +49,9 @@ class RoutingPropertyTest : public testing::TestWithParam<uint64_t>, public Rout
     StartNode(mixer);
     GetRouter(mixer).SetRelayEnabled(true);
     GetNode(mixer).frame_handler = [this, mixer](const VoiceFrame& frame) {
-      EXPECT_TRUE(delivered.emplace(frame.sequence, mixer).second) << "duplicate frame";
+      const bool is_relayed = frame.path.size() > 1 && frame.path[1] != members[mixer].site;
+      EXPECT_TRUE(copies_.emplace(frame.sequence, mixer, is_relayed).second) << "duplicate frame";
+      delivered.emplace(frame.sequence, mixer);
     };
     GetNode(mixer).watermark_handler = [this, mixer](const Watermark& watermark) {
       for (const PublishedRun& run : watermark.runs) {
@@ -168,6 +170,7 @@ class RoutingPropertyTest : public testing::TestWithParam<uint64_t>, public Rout
   }
 
   uint32_t frame_count_ = 0;
+  std::set<std::tuple<uint32_t, size_t, bool>> copies_;  // Sequence, mixer and whether relayed.
 };
 
 TEST_P(RoutingPropertyTest, DeliversEveryFrameDespiteReordering) {

@@ -137,11 +137,11 @@ TEST_F(MultiCoreTest, StalePoseIsNotUsedWhileTheSpeakersCoreIsBehind) {
 }
 
 // TestPlayer fails the test if two mixers emit at once.
-TEST_F(MultiCoreTest, StallOfTheFirstCoreMakesEveryListenerFailOver) {
-  TestPlayer& listener = FindPlayersOnDifferentCores().first;
-  GetMixer(listener.GetMixerId()).StallCore(kFirstCore, 5s);
-  EXPECT_TRUE(
-      network_.RunUntil([&] { return listener.GetClient().GetStatus().failovers > 0; }, 1s));
+TEST_F(MultiCoreTest, StallOfTheFirstCoreMovesEveryListenerToAnotherMixer) {
+  const NodeId mixer_id = FindPlayersOnDifferentCores().first.GetMixerId();
+  GetMixer(mixer_id).StallCore(kFirstCore, 5s);
+  EXPECT_TRUE(network_.RunUntil(
+      [&] { return std::ranges::count(players_, mixer_id, &TestPlayer::GetMixerId) == 0; }, 1s));
   RunFor(6s);
 }
 

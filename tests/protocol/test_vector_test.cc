@@ -90,5 +90,11 @@ TEST_F(TestVectorTest, Downlink) {
   ExpectVector("downlink", SealBody(PacketType::kDownlink, downlink));
 }
 
+TEST_F(TestVectorTest, OutageMessages) {
+  const TimeInterval captures{TimePoint{1ms}, TimePoint{2ms}};
+  ExpectVector("outage_report", Serialize(ClientMessage(OutageReport{captures})));
+  ExpectVector("revocation", Serialize(MixerMessage(Revocation{captures})));
+}
+
 }  // namespace
 }  // namespace localemix

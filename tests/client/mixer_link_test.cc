@@ -10,12 +10,16 @@ struct NullSink : DatagramSink {
                   TimePoint /*deadline*/) override {}
 };
 
-TEST(MixerLinkTest, ThrottledLinkSendsARoleChangeWithinTheKeepaliveInterval) {
+struct AttachedLinkTest : testing::Test {
+  AttachedLinkTest() { link.CompleteHandshake(start, {.attachment_id = AttachmentId{1}}); }
+
   const TimePoint start{100s};
   NullSink sink;
   ClientSession session{.sink = sink, .cipher = GetDefaultCipher(), .random = Random(1)};
-  MixerLink link(start, session, {}, 10ms);
-  link.CompleteHandshake(start, {.attachment_id = AttachmentId{1}});
+  MixerLink link{start, session, {}, 10ms};
+};
+
+TEST_F(AttachedLinkTest, ThrottledLinkSendsARoleChangeWithinTheKeepaliveInterval) {
   session.StartThrottling(start);
   link.SetRole(start, AttachmentRole::kListener);
   link.SendPacket(start, {});
@@ -23,12 +27,7 @@ TEST(MixerLinkTest, ThrottledLinkSendsARoleChangeWithinTheKeepaliveInterval) {
   EXPECT_LE(link.GetSendTime(), start + kKeepaliveInterval);
 }
 
-TEST(MixerLinkTest, ThrottledLinkSendsATeleportAtOnce) {
-  const TimePoint start{100s};
-  NullSink sink;
-  ClientSession session{.sink = sink, .cipher = GetDefaultCipher(), .random = Random(1)};
-  MixerLink link(start, session, {}, 10ms);
-  link.CompleteHandshake(start, {.attachment_id = AttachmentId{1}});
+TEST_F(AttachedLinkTest, ThrottledLinkSendsATeleportAtOnce) {
   session.StartThrottling(start);
   link.SendPacket(start, {});
   link.QueueMessage(SignedState{});
@@ -37,12 +36,7 @@ TEST(MixerLinkTest, ThrottledLinkSendsATeleportAtOnce) {
   EXPECT_GE(link.GetSendTime(), start + kKeepaliveInterval);
 }
 
-TEST(MixerLinkTest, UnreadyTimeExcludesTheMixersIsolation) {
-  const TimePoint start{100s};
-  NullSink sink;
-  ClientSession session{.sink = sink, .cipher = GetDefaultCipher(), .random = Random(1)};
-  MixerLink link(start, session, {}, 10ms);
-  link.CompleteHandshake(start, {.attachment_id = AttachmentId{1}});
+TEST_F(AttachedLinkTest, UnreadyTimeExcludesTheMixersIsolation) {
   link.SetRole(start, AttachmentRole::kListener);
   SecureChannel channel(session.cipher, Endpoint::kMixer, session.token.session_key,
                         link.GetConnectionId(), AttachmentId{1}, CipherSuite{});

@@ -14,10 +14,10 @@ class PeerCapacityTable {
  public:
   struct Advertisement {
     uint32_t free_count = UINT32_MAX;
-    bool accepts_joins = true;
+    uint32_t free_join_count = UINT32_MAX;
     bool is_unfit = false;
     float cost_scale = 1;  // See FitnessMonitor::GetCostScale.
-    LOCALEMIX_FIELDS(free_count, accepts_joins, is_unfit, cost_scale)
+    LOCALEMIX_FIELDS(free_count, free_join_count, is_unfit, cost_scale)
   };
 
   void SetAdvertisement(NodeId mixer_id, const Advertisement& advertisement) {
@@ -28,7 +28,9 @@ class PeerCapacityTable {
   uint32_t CountFree(NodeId mixer_id) const { return GetAdvertisement(mixer_id).free_count; }
   bool HasRoom(NodeId mixer_id) const { return CountFree(mixer_id) > 0; }
   bool IsUnfit(NodeId mixer_id) const { return GetAdvertisement(mixer_id).is_unfit; }
-  bool AcceptsJoins(NodeId mixer_id) const { return GetAdvertisement(mixer_id).accepts_joins; }
+  uint32_t CountFreeForJoins(NodeId mixer_id) const {
+    return GetAdvertisement(mixer_id).free_join_count;
+  }
 
  private:
   Advertisement GetAdvertisement(NodeId mixer_id) const {

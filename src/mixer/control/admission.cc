@@ -23,6 +23,11 @@ void AcceptRequest(const AttachmentRecord& record, HelloReply& reply) {
   if (record.join_time) reply.eviction_delay = std::max(*record.join_time - reply.stamp, 0us);
 }
 
+// Handovers take the last 3% of a mixer's capacity sooner than a referred join arrives.
+bool IsNearlyFull(const MixerView& view, NodeId mixer_id) {
+  return view.peer_capacities.CountFreeForJoins(mixer_id) <= view.self.capacity / 32;
+}
+
 }  // namespace
 
 Admission::Admission(const Dependencies& dependencies, uint64_t seed)
@@ -174,21 +179,21 @@ std::optional<Address> Admission::FindReferral(const PlayerState& state) const {
   const NodeId id =
       view_.map.FindSiteMixer({state.player_id, state.instance, state.position}, site);
   const MixerEndpoint* owner = view_.roster.FindMixer(site, id);
-  if (owner == nullptr || id == view_.self.id || !view_.peer_capacities.AcceptsJoins(id))
-    return std::nullopt;
+  if (owner == nullptr || id == view_.self.id || IsNearlyFull(view_, id)) return std::nullopt;
   return owner->address;
 }
 
 std::optional<Address> Admission::FindMixerWithRoom(PlayerId player_id) const {
   const SiteDelays& delays = view_.site_delays;
   const auto compute_rank = [&](const MixerEndpoint& mixer) {
-    return std::pair(delays.GetDelay(mixer.site),
-                     HashInteger(HashInteger(ToInteger(player_id)) + ToInteger(mixer.id)));
+    return std::tuple(IsNearlyFull(view_, mixer.id), delays.GetDelay(mixer.site),
+                      HashInteger(HashInteger(ToInteger(player_id)) + ToInteger(mixer.id)));
   };
   const MixerEndpoint* best = nullptr;
   for (size_t index = 0; index < kMaxSites; ++index) {
     for (const MixerEndpoint& mixer : view_.roster.GetMixers(static_cast<SiteId>(index))) {
-      if (mixer.id == view_.self.id || !view_.peer_capacities.AcceptsJoins(mixer.id)) continue;
+      if (mixer.id == view_.self.id || view_.peer_capacities.CountFreeForJoins(mixer.id) == 0)
+        continue;
       if (best == nullptr || compute_rank(mixer) < compute_rank(*best)) best = &mixer;
     }
   }

@@ -79,7 +79,7 @@ void CapacityManager::UpdateView(std::span<const Member> members, bool is_refusi
        .failover_share = ComputeFailoverShare(site_capacities)});
   peers_.AdvertiseCapacity(view.self.id, members,
                            {.free_count = ledger.CountFree(),
-                            .accepts_joins = !is_unfit && ledger.CountFreeForJoins() > 0,
+                            .free_join_count = is_unfit ? 0 : ledger.CountFreeForJoins(),
                             .is_unfit = is_unfit,
                             .cost_scale = static_cast<float>(fitness_.GetCostScale())});
 

@@ -44,8 +44,10 @@ void EventLoop::Run(Node& node) {
     const bool is_coalescing =
         start - previous_receive_time < kCoalescingInterval * static_cast<int64_t>(datagram_count);
     if (datagram_count > 0) previous_receive_time = start;
-    if (is_coalescing)
-      wake_time = std::min(wake_time, TimePoint{GetNextReadTime(start.time_since_epoch())});
+    if (is_coalescing) {
+      wake_time =
+          std::min(wake_time, TimePoint{GetNextReadTime(start.time_since_epoch(), read_interval_)});
+    }
 
     if (wake_time <= end || is_stopped_) continue;
     if (is_coalescing) {

@@ -14,9 +14,10 @@ class EventLoop {
  public:
   // Half of a mixer's slot, so that every other read shares a wake-up with the mixing.
   static constexpr Duration kCoalescingInterval = 1250us;
-  // The first multiple of kCoalescingInterval after `time`, which is not negative.
-  static constexpr Duration GetNextReadTime(Duration time) {
-    return (time / kCoalescingInterval + 1) * kCoalescingInterval;
+  // The first multiple of `interval` after `time`, which is not negative.
+  static constexpr Duration GetNextReadTime(Duration time,
+                                            Duration interval = kCoalescingInterval) {
+    return (time / interval + 1) * interval;
   }
   static constexpr Duration kUtilizationInterval = 100ms;
 
@@ -40,6 +41,8 @@ class EventLoop {
   void PostTask(std::function<void()> task);
   void RequestPoll();
   void Stop();
+  // Sets the time between coalesced reads, by default kCoalescingInterval. Thread-safe.
+  void SetReadInterval(Duration interval) { read_interval_ = interval; }
 
  private:
   // Reads the backlog as of `now`, for at most kMaxReadTime. Returns the number of datagrams.
@@ -57,6 +60,7 @@ class EventLoop {
   TimePoint interval_start_{};
   Duration busy_time_{};  // Since `interval_start_`.
 
+  std::atomic<Duration> read_interval_ = kCoalescingInterval;
   FileDescriptor poll_event_;
   std::atomic<bool> is_poll_requested_ = false;
   std::atomic<bool> is_waiting_ = false;  // Only then does RequestPoll need a system call.

@@ -92,7 +92,7 @@ void MixerDriver::RunCore(CoreIndex index) {
   Core& core = cores_[index];
   core.loop.SetUtilizationHandler([&](TimePoint now, double utilization) {
     mixer_.SetUtilization(index, now, utilization);
-    if (index == kFirstCore) mixer_.PostControlTask([this] { PublishControlSnapshot(); });
+    if (index == kFirstCore) mixer_.PostControlTask([this] { ApplyControlStatus(); });
     const std::shared_lock lock(snapshot_mutex_, std::try_to_lock);
     if (!lock) return;
     core.snapshot_time = now;
@@ -102,12 +102,19 @@ void MixerDriver::RunCore(CoreIndex index) {
   core.loop.Run(mixer_.GetCore(index));
 }
 
-void MixerDriver::PublishControlSnapshot() {
+void MixerDriver::ApplyControlStatus() {
+  const MixerStatus status = mixer_.GetControlStatus();
+  cores_[kFirstCore].loop.SetReadInterval(read_policy_.ChooseInterval(
+      ReadClock(), status.router.sent_frames, status.active_core_count));
+  PublishControlSnapshot(status);
+}
+
+void MixerDriver::PublishControlSnapshot(const MixerStatus& status) {
   const std::shared_lock lock(snapshot_mutex_, std::try_to_lock);
   if (!lock) return;
   const Member* member = mixer_.GetMap().FindMember(node_id_);
   control_snapshot_ = {.time = ReadClock(),
-                       .status = mixer_.GetControlStatus(),
+                       .status = status,
                        .capacity = member == nullptr ? 0 : member->capacity,
                        .stored_epoch = epoch_store_.GetStoredEpoch(),
                        .key_expiry = key_expiry_};

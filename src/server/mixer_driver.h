@@ -11,6 +11,7 @@
 #include "server/config/secrets.h"
 #include "server/mixer_metrics.h"
 #include "server/process/thread_task_runner.h"
+#include "server/read_interval_policy.h"
 
 namespace localemix {
 
@@ -47,10 +48,13 @@ class MixerDriver {
   MixerConfig CompleteConfig(MixerConfig config);
   std::vector<CorePort> MakePorts();
   void RunCore(CoreIndex index);
-  void PublishControlSnapshot();
+  void ApplyControlStatus();
+  void PublishControlSnapshot(const MixerStatus& status);
 
   NodeId node_id_;
-  UnixTime key_expiry_;  // Only control tasks use it.
+  // Only control tasks use these two.
+  UnixTime key_expiry_;
+  ReadIntervalPolicy read_policy_;
   EpochStore& epoch_store_;
   MixEngineConfig engine_config_;
   CapacityCalibration calibration_;

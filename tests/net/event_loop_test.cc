@@ -21,6 +21,16 @@ class EventLoopTest : public testing::Test, public Node {
     return poll(now);
   }
 
+  // Runs the loop while a datagram arrives every 100 us.
+  void RunUnderLoad(TimePoint start) {
+    const std::jthread thread([&] { loop.Run(*this); });
+    for (int index = 0; index < 2000; ++index) {
+      SleepUntil(start + index * 100us);
+      SendText(client, socket.GetLocalAddress(), "a");
+    }
+    loop.Stop();
+  }
+
   UdpSocket socket = BindLoopback();
   UdpSocket client = BindLoopback();
   UdpSink sink{socket};
@@ -48,15 +58,17 @@ TEST_F(EventLoopTest, SleepsUntilTheTimer) {
 
 TEST_F(EventLoopTest, CoalescesFrequentDatagrams) {
   const TimePoint start = ReadClock();
-  std::jthread thread([&] { loop.Run(*this); });
-  for (int index = 0; index < 2000; ++index) {
-    SleepUntil(start + index * 100us);
-    SendText(client, socket.GetLocalAddress(), "a");
-  }
-  loop.Stop();
-  thread.join();
+  RunUnderLoad(start);
   // Without coalescing there would be ten iterations in each interval.
   EXPECT_LE(loop.GetIterationCount(), 3 * ((ReadClock() - start) / EventLoop::kCoalescingInterval));
+}
+
+TEST_F(EventLoopTest, CoalescesDatagramsAtTheReadInterval) {
+  constexpr Duration kReadInterval = 8 * EventLoop::kCoalescingInterval;
+  loop.SetReadInterval(kReadInterval);
+  const TimePoint start = ReadClock();
+  RunUnderLoad(start);
+  EXPECT_LE(loop.GetIterationCount(), 5 * ((ReadClock() - start) / kReadInterval));
 }
 
 TEST_F(EventLoopTest, PollsAlthoughTheSocketNeverEmpties) {

@@ -5,7 +5,6 @@
 #include "benchmarks/mixing/benchmarks.h"
 #include "benchmarks/mixing/encoder_benchmark.h"
 #include "benchmarks/mixing/speech.h"
-#include "codec/opus_codec.h"
 #include "dsp/spatializer.h"
 #include "mixing/timeline.h"
 #include "net/udp_sink.h"
@@ -29,14 +28,6 @@ void PrintCost(std::string_view stage, size_t unit_count, const Function& functi
   std::sort(timings.begin(), timings.end());
   fmt::print("{:<44} {:10.1f} ns\n", stage,
              timings[timings.size() / 2] * 1e9 / static_cast<double>(kCallCount * unit_count));
-}
-
-void MeasureCodec(const SpeechClips& speech, const MixEngineConfig& config, size_t frame_size) {
-  AudioDecoder decoder(1, config.sample_rate);
-  std::vector<float> samples(frame_size);
-  PrintCost("decode a frame", 1,
-            [&](size_t index) { decoder.Decode(speech.GetFrame({}, index), samples); });
-  MeasureEncoder(MixSpeech(speech, 5, config.sample_rate), config);
 }
 
 // Each listener hears every speaker.
@@ -106,7 +97,8 @@ Result<> MeasurePackets() {
 
 Result<> RunRoofline(const SpeechClips& speech, const MixEngineConfig& config) {
   const size_t frame_size = SampleLayout{config.sample_rate}.CountSamples(kFrameDuration);
-  MeasureCodec(speech, config, frame_size);
+  RunDecoderBenchmark(speech, config.sample_rate);
+  MeasureEncoder(MixSpeech(speech, 5, config.sample_rate), config);
   for (const size_t speaker_count : {48, 2800}) MeasureMixing(speaker_count, frame_size);
   MeasureEarCues(frame_size);
   return MeasurePackets();

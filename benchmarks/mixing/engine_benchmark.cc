@@ -30,7 +30,6 @@ class EncodingOutput final : public MixOutput {
   void EmitCrowdUpdate(ListenerIndex, CrowdUpdate&) override {}
   void ReportOmission(ListenerIndex, TimeInterval, NoticeReason) override {}
   void ReportRelease(PlayerId, uint16_t, uint32_t) override {}
-  void FinishBatch() override {}
 
  private:
   MixEngineConfig config_;

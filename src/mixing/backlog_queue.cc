@@ -45,7 +45,6 @@ void BacklogQueue::ContinueMixes(MixListener& listener) {
     batch_mixer_.MixListeners(std::array{&listener});
     listener.window = scheduler_.GetNextWindow(listener);
   }
-  context_.output.FinishBatch();
   scheduler_.SetState(listener, State::kScheduled);
 }
 

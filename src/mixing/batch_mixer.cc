@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/prefetch.h"
+
 namespace localemix {
 namespace {
 
@@ -21,6 +23,8 @@ TimePoint FindOldestPositionTime(const Scene& scene, std::span<const uint32_t> c
 }  // namespace
 
 void BatchMixer::MixListeners(std::span<MixListener* const> listeners) {
+  unprefetched_ = listeners;
+  PrefetchNextListener();
   while (!listeners.empty()) {
     const MixListener& first = *listeners.front();
     // A crowd's scene costs as much as several of its mixes, so more listeners share it.
@@ -32,7 +36,6 @@ void BatchMixer::MixListeners(std::span<MixListener* const> listeners) {
     MixScene(scene_builder_.BuildScene(batch), batch);
     listeners = listeners.subspan(batch.size());
   }
-  if (std::exchange(emitted_count_, 0) % kMixesPerBatch != 0) context_.output.FinishBatch();
 }
 
 void BatchMixer::AddCounters(MixEngineCounters& counters) const {
@@ -44,9 +47,17 @@ void BatchMixer::AddCounters(MixEngineCounters& counters) const {
   counters.refused_pair_slots += counters_.refused_pair_slots;
 }
 
+void BatchMixer::PrefetchNextListener() {
+  if (unprefetched_.empty()) return;
+  PrefetchObject(*unprefetched_.front());
+  context_.output.PrefetchListener(unprefetched_.front()->index);
+  unprefetched_ = unprefetched_.subspan(1);
+}
+
 void BatchMixer::MixScene(const Scene& scene, std::span<MixListener* const> listeners) {
   describer_.StartScene();
   for (size_t index = 0; index < listeners.size(); ++index) {
+    PrefetchNextListener();
     const VoiceSelection selection = selector_.SelectVoices(scene, *listeners[index]);
     counters_.refused_pair_slots += selection.refused_count * scene.window.length;
     if (selection.columns.empty()) continue;
@@ -161,7 +172,6 @@ void BatchMixer::EmitMix(PendingMix& pending, StereoView channels) {
   context_.output.EmitMix(listener.index,
                           {pending.mix, samples, pending.manifest, pending.oldest_capture_time,
                            pending.oldest_position_time});
-  if (++emitted_count_ % kMixesPerBatch == 0) context_.output.FinishBatch();
 }
 
 }  // namespace localemix

@@ -24,7 +24,6 @@ class BatchMixer {
  private:
   // The crowded mixes that share one pass over a scene's samples.
   static constexpr size_t kMaxGroupSize = 64;
-  static constexpr size_t kMixesPerBatch = 16;  // See MixOutput::FinishBatch.
 
   // A listener whose gains are computed, but not yet its samples.
   struct PendingMix {
@@ -35,6 +34,8 @@ class BatchMixer {
     std::vector<ManifestEntry> manifest;
   };
 
+  // Loads the state of one listener while the previous one is mixed.
+  void PrefetchNextListener();
   void MixScene(const Scene& scene, std::span<MixListener* const> listeners);
 
   // Fills the elements at `group_size_` and, for a crowded mix, that row of the gain matrices.
@@ -54,7 +55,7 @@ class BatchMixer {
   MixDescriber describer_{context_};
   MixRenderer renderer_{context_.layout};
   MixEngineCounters counters_;
-  size_t emitted_count_ = 0;  // In the current call of MixListeners.
+  std::span<MixListener* const> unprefetched_;  // Of the current call of MixListeners.
 
   // The crowded mixes that wait for RenderGroup. The element after them serves any other mix.
   std::vector<PendingMix> group_;

@@ -65,8 +65,8 @@ class MixOutput {
   // Each listener in range gets the frame in its next mix, or a refusal or omission. The engine
   // reports nothing about a frame that it discards before this call.
   virtual void ReportRelease(PlayerId speaker_id, uint16_t stream_id, uint32_t sequence) = 0;
-  // Called after each small batch of mixes, so that they leave without waiting for the rest.
-  virtual void FinishBatch() = 0;
+  // A hint that EmitMix may soon follow for `listener`.
+  virtual void PrefetchListener(ListenerIndex /*listener*/) const {}
   // Whether a teleport on `path` (as in ManifestEntry) may have waited for over a frame in another
   // thread of this mixer. The engine then uses no stale pose from that path.
   virtual bool MayHaveUnreadTeleport(uint32_t /*path*/) const { return false; }
@@ -79,7 +79,6 @@ struct MixEngineCounters {
   uint64_t invalid_frames = 0;
   uint64_t encoded_mixes = 0;
   uint64_t encoded_slots = 0;
-  uint64_t narrowband_slots = 0;  // Of `encoded_slots`.
   uint64_t mixed_pair_slots = 0;
   uint64_t refused_pair_slots = 0;
   uint64_t crowd_slots = 0;  // These two are as in MixWork.

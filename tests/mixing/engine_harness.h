@@ -107,7 +107,6 @@ class EngineHarness {
     void ReportOmission(ListenerIndex listener, TimeInterval captures,
                         NoticeReason reason) override;
     void ReportRelease(PlayerId speaker_id, uint16_t stream_id, uint32_t sequence) override;
-    void FinishBatch() override {}
 
     EngineHarness& harness;
     Duration extra_delay;

@@ -83,6 +83,8 @@ bool DecodeQueue::FetchFrame(Speaker& speaker, const BufferedFrame& frame, Confl
     if (policy == ConflictPolicy::kDefer) return false;
     decoder.SetNextFrame(frame.sequence, spare_frame_);
   }
+  if (predecessor != nullptr) predecessor->PrefetchState();
+  PrefetchBytes(frame.payload.data(), frame.payload_size);
   requests_.push_back(
       spare_frame_->MakeRequest(predecessor, {frame.payload.data(), frame.payload_size}));
   batch_.push_back({std::exchange(spare_frame_, DecodedFrame::Allocate(layout_)), predecessor});
@@ -91,16 +93,30 @@ bool DecodeQueue::FetchFrame(Speaker& speaker, const BufferedFrame& frame, Confl
 
 // A further lane costs far less than a further batch.
 void DecodeQueue::FillBatch() {
-  for (; !offers_.empty() && batch_.size() < BatchDecoder::kBatchSize; offers_.pop_front()) {
-    Speaker* speaker = speakers_.FindSpeaker(offers_.front().first, offers_.front().second);
-    if (speaker == nullptr || !speaker->decoder.IsUpToDate()) continue;
-    const JitterBuffer& buffer = speaker->buffer;
-    if (buffer.GetFrames().size() == buffer.GetReleasedCount()) continue;
-    // No frame that arrives later can precede a direct successor.
-    const BufferedFrame& frame = buffer.GetFrames()[buffer.GetReleasedCount()];
-    if (speaker->decoder.FindPredecessor(frame) != nullptr)
-      FetchFrame(*speaker, frame, ConflictPolicy::kDefer);
+  while (!offers_.empty() && batch_.size() < BatchDecoder::kBatchSize) {
+    for (Speaker* speaker : TakeOffers(BatchDecoder::kBatchSize - batch_.size())) {
+      const JitterBuffer& buffer = speaker->buffer;
+      if (!speaker->decoder.IsUpToDate() || buffer.GetFrames().size() == buffer.GetReleasedCount())
+        continue;
+      // No frame that arrives later can precede a direct successor.
+      const BufferedFrame& frame = buffer.GetFrames()[buffer.GetReleasedCount()];
+      if (speaker->decoder.FindPredecessor(frame) != nullptr)
+        FetchFrame(*speaker, frame, ConflictPolicy::kDefer);
+    }
   }
+}
+
+DecodeQueue::SpeakerList DecodeQueue::TakeOffers(size_t max_count) {
+  SpeakerList speakers;
+  for (; !offers_.empty() && speakers.size() < max_count; offers_.pop_front()) {
+    if (Speaker* speaker = speakers_.FindSpeaker(offers_.front().first, offers_.front().second)) {
+      PrefetchObject(speaker->decoder);
+      PrefetchObject(speaker->buffer.GetFrames());
+      speakers.push_back(speaker);
+    }
+  }
+  for (const Speaker* speaker : speakers) speaker->PrefetchNextFrame();
+  return speakers;
 }
 
 void DecodeQueue::DecodeBatch() {

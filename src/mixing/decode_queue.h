@@ -29,6 +29,8 @@ class DecodeQueue {
   // What to do about a frame that another engine is decoding.
   enum class ConflictPolicy : uint8_t { kDefer, kDecodeAgain };
 
+  using SpeakerList = BoundedVector<Speaker*, BatchDecoder::kBatchSize>;
+
   struct BatchEntry {
     std::shared_ptr<DecodedFrame> frame;
     const DecodedFrame* predecessor = nullptr;
@@ -40,6 +42,8 @@ class DecodeQueue {
   // published.
   bool FetchFrame(Speaker& speaker, const BufferedFrame& frame, ConflictPolicy policy);
   void FillBatch();
+  // Also prefetches the next frames of those speakers, so that their cache misses overlap.
+  SpeakerList TakeOffers(size_t max_count);
   void DecodeBatch();
 
   SampleLayout layout_;

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <memory>
 
+#include "base/prefetch.h"
 #include "codec/batch_decoder.h"
 #include "dsp/crowd_kernel.h"
 #include "mixing/timeline.h"
@@ -27,6 +28,12 @@ class DecodedFrame {
   uint8_t GetLevel() const { return level_; }  // As in SpeakerSummary.
 
   DecodeRequest MakeRequest(const DecodedFrame* predecessor, ByteView payload);
+  // Prefetches what decoding the next frame reads of this one.
+  void PrefetchState() const {
+    PrefetchObject(*this);
+    const std::span tail = samples_.last(SampleLayout::kPadding);
+    PrefetchBytes(tail.data(), tail.size_bytes());
+  }
 
  protected:
   DecodedFrame(std::span<float> samples, int16_t* mantissas)

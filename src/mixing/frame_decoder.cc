@@ -17,4 +17,18 @@ void FrameDecoder::CommitNextFrame() {
   --pending_count_;
 }
 
+void FrameDecoder::PrefetchFrames() const {
+  constexpr size_t kControlBlockSize = 64;  // std::allocate_shared puts it before the frame.
+  const auto prefetch_header = [](const SharedFrame& frame) {
+    if (frame)
+      PrefetchBytes(reinterpret_cast<const char*>(frame.get()) - kControlBlockSize,
+                    2 * kControlBlockSize);
+  };
+  if (stream_) stream_->PrefetchEntry(last_sequence_ + 1);
+  prefetch_header(next_frame_);
+  if (frames_.empty()) return;
+  prefetch_header(frames_.front());
+  prefetch_header(frames_.back());
+}
+
 }  // namespace localemix

@@ -46,6 +46,8 @@ class FrameDecoder {
   }
   // The next frame must be released and published.
   void CommitNextFrame();
+  // Prefetches what claiming and committing the next frame need.
+  void PrefetchFrames() const;
 
   // Returns null while `cache` is locked.
   SharedStream* OpenStream(SharedFrameCache& cache, PlayerId speaker_id, uint16_t stream_id) {

@@ -284,9 +284,13 @@ class MixEngine::Impl {
 
   void MixSlot(Slot slot) {
     context_.slot = slot;
-    for (Speaker* speaker : context_.speakers.ReleaseFrames(slot)) {
+    const std::span released = context_.speakers.ReleaseFrames(slot);
+    // In short loops, the cache misses of consecutive speakers overlap.
+    for (const Speaker* speaker : released) {
       context_.output.ReportRelease(speaker->id, speaker->stream_id,
                                     speaker->buffer.GetLastReleased().sequence);
+    }
+    for (Speaker* speaker : released) {
       if (scheduler_.WakeListeners(*speaker)) {
         decode_queue_.RequestFrames(*speaker, 1);
       } else {

@@ -23,6 +23,9 @@ class SharedStream {
   // Returns the frame that another engine has claimed for `key`, published or not. Otherwise
   // returns `candidate`, which the caller must then publish. Returns null if the entry is locked.
   SharedFrame FindOrClaimFrame(FrameKey key, const std::shared_ptr<DecodedFrame>& candidate);
+  void PrefetchEntry(uint32_t sequence) const {
+    PrefetchObject(entries_[sequence % entries_.size()]);
+  }
 
  private:
   struct Entry {

@@ -41,6 +41,15 @@ const VerifiedPose& Speaker::FindLaterPose(const VerifiedPose& pose, TimePoint m
   return *later;
 }
 
+void Speaker::PrefetchNextFrame() const {
+  constexpr size_t kHeaderSize = sizeof(BufferedFrame) - sizeof(BufferedFrame::payload);
+  const size_t index = buffer.GetReleasedCount();
+  if (index == buffer.GetFrames().size()) return;
+  PrefetchBytes(&buffer.GetFrames()[index], kHeaderSize);
+  if (index > 0) PrefetchBytes(&buffer.GetLastReleased(), kHeaderSize);
+  decoder.PrefetchFrames();
+}
+
 std::optional<uint32_t> Speaker::FindConfirmedPath(const BufferedFrame& frame,
                                                    const VerifiedPose& pose, TimePoint now) const {
   if (pose.time < departure_time) return std::nullopt;
@@ -105,8 +114,9 @@ std::span<Speaker* const> SpeakerTable::ReleaseFrames(Slot slot) {
   next_due_slot_ = kDistantFutureSlot;
   for (const Speaker* speaker : waiting_) {
     if (speaker->next_due_slot > slot) continue;
-    PrefetchObject(speaker->decoder);
-    PrefetchObject(speaker->buffer.GetFrames()[speaker->buffer.GetReleasedCount()].pose);
+    PrefetchObject(*speaker);
+    speaker->PrefetchNextFrame();
+    if (speaker->buffer.GetReleasedCount() > 0) PrefetchObject(records_[speaker->active_index]);
   }
   std::erase_if(waiting_, [&](Speaker* speaker) {
     if (speaker->next_due_slot <= slot) ReleaseFrame(*speaker, slot);

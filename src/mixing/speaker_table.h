@@ -43,6 +43,8 @@ struct Speaker {
   size_t requested_frame_count = 0;  // Above 0 while it is in a DecodeQueue.
   GridHandle grid_handle;
 
+  // Prefetches what releasing and decoding the first waiting frame need, if there is one.
+  void PrefetchNextFrame() const;
   // The pose that decides who hears `frame`: its own or, once that is stale, a later one.
   const VerifiedPose& GetPose(const BufferedFrame& frame, TimePoint now) const {
     return now - frame.pose.time > kStaleAge ? FindLaterPose(frame.pose, now - kStaleAge)

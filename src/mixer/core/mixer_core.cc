@@ -283,6 +283,16 @@ bool MixerCore::MayHaveUnreadTeleport(uint32_t path) const {
   return (is_local ? lagging_cores_ : lagging_cores_ & ToCoreMask(kFirstCore)) != 0;
 }
 
+void MixerCore::PrefetchListener(ListenerIndex listener) const {
+  const Attachment& attachment = attachments_.GetAttachment(listener);
+  PrefetchObject(attachment.link);
+  PrefetchObject(attachment.state.is_audited);
+  PrefetchObject(attachment.role);
+  PrefetchObject(attachment.reply_time);
+  PrefetchObject(attachment.subscription.acknowledgement_time);
+  PrefetchObject(attachment.emission);
+}
+
 void MixerCore::EmitMix(ListenerIndex listener, const RenderedMix& mix) {
   sender_.QueueMix(attachments_.GetAttachment(listener), mix);
 }

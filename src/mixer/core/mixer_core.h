@@ -50,7 +50,7 @@ class MixerCore : public Node, private MixOutput {
   void EmitMix(ListenerIndex listener, const RenderedMix& mix) override;
   bool ConfirmLastMix(ListenerIndex listener) override;
   void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) override;
-  void FinishBatch() override {}
+  void PrefetchListener(ListenerIndex listener) const override;
   bool MayHaveUnreadTeleport(uint32_t path) const override;
 
   CoreIndex index_;

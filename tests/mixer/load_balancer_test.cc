@@ -77,6 +77,14 @@ TEST_F(LoadBalancerTest, WholeRoomsSpreadUnderLoadAndReturnAfterIt) {
   EXPECT_EQ(CountUsedCores(), 2U);
 }
 
+TEST_F(LoadBalancerTest, BurstOfJoinsEndsWithEachRoomOnOneCore) {
+  JoinRooms(330, 50);
+  EXPECT_LE(RunFor(3s, 1e-4), 330U * 50);
+  EXPECT_EQ(CountRoomParts(), 330U);
+  EXPECT_THAT(CountListeners(), testing::Each(testing::AnyOf(1000, 1050)));
+  EXPECT_EQ(RunFor(30s, 7e-4), 0U);
+}
+
 TEST_F(LoadBalancerTest, SpeakersOfOtherMixersCountUntilTheyHaveBeenSilentForLong) {
   JoinRooms(1, 300);
   for (uint64_t spurt = 0; spurt < 8000; ++spurt)

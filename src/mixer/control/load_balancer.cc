@@ -28,10 +28,10 @@ double LoadBalancer::Core::GetUtilization() const {
 
 CoreIndex LoadBalancer::SelectCore(const AttachmentRecord& record) {
   if (cores_.size() == 1) return 0;
+  AddNeededCores();
   RegionState& region = regions_[record.region];
   if (region.vote_margin == 0 || region.core >= used_count_ ||
       cores_[region.core].load > GetLoadLimit()) {
-    AddNeededCores();
     region.core = FindLeastLoadedCore();
     region.vote_margin = 1;
   }
@@ -75,6 +75,15 @@ std::vector<Migration> LoadBalancer::PlanMigrations(TimePoint now,
   AddNeededCores();
   if (total_load_ >= config_.min_load * static_cast<double>(used_count_ - 1)) busy_time_ = now;
   if (now >= busy_time_ + config_.consolidation_delay) --used_count_;
+  const size_t previous_count = std::exchange(record_count_, records.size());
+  if (AreRegionsScattered(records)) {
+    // The end of a burst of joins decides how many cores are needed.
+    if (records.size() <= previous_count + previous_count / 16)
+      PartitionRegions(now, records, migrations);
+    const auto is_busy = [&](const Core& core) { return core.GetUtilization() > GetLoadLimit(); };
+    is_settled_ = false;
+    if (!migrations.empty() || std::ranges::none_of(cores_, is_busy)) return migrations;
+  }
   for (size_t index = 0; index < cores_.size(); ++index) {
     if (index < used_count_ ? cores_[index].load > GetLoadLimit() : cores_[index].base_load > 0)
       ShedLoad(now, index, records, migrations);
@@ -150,8 +159,13 @@ void LoadBalancer::CountLoads(std::span<AttachmentRecord* const> records) {
   const bool is_gathering = largest_crowd >= config_.crowd_size &&
                             largest_crowd >= config_.gathering_share * player_count;
   min_neighbor_count_ = is_gathering ? player_count : 0;
+  const size_t remote_count =
+      player_count -
+      std::ranges::count_if(records, [](auto* record) { return IsListener(*record); }) +
+      remote_speakers_.size();
   const double control_share =
-      (config_.control_load * player_count + config_.control_voice_load * remote_speaker_count) /
+      (config_.control_load * std::min<uint32_t>(player_count, 4 * remote_count) +
+       config_.control_voice_load * remote_speaker_count) /
       config_.max_load;
   // The control keeps its share of a core when the reserves exceed all cores.
   const double control_load =
@@ -211,6 +225,63 @@ void LoadBalancer::ShedLoad(TimePoint now, CoreIndex source,
     MoveAttachment(*record,
                    {target, source < used_count_ ? now : now + config_.consolidation_delay},
                    migrations);
+  }
+}
+
+bool LoadBalancer::IsInSmallRegion(const AttachmentRecord& record) const {
+  const RegionState& region = regions_.at(record.region);
+  return region.neighbor_count < config_.crowd_size &&
+         region.player_count * EstimateLoad(record) < config_.max_region_load;
+}
+
+bool LoadBalancer::AreRegionsScattered(std::span<AttachmentRecord* const> records) const {
+  if (used_count_ == 1 || min_neighbor_count_ > 0) return false;
+  double listener_count = 0;
+  double scattered_count = 0;
+  for (const AttachmentRecord* record : records) {
+    if (!IsListener(*record)) continue;
+    ++listener_count;
+    if (!record->target_core && record->core != regions_.at(record->region).core &&
+        IsInSmallRegion(*record))
+      ++scattered_count;
+  }
+  return scattered_count > config_.max_scattered_share * listener_count;
+}
+
+// A burst of joins fills one core after another, each with players of every region. So each core
+// would buffer every speaker. This gives each core a range of regions with an equal load instead.
+void LoadBalancer::PartitionRegions(TimePoint now, std::span<AttachmentRecord* const> records,
+                                    std::vector<Migration>& migrations) {
+  // An empty core has yet to pay for its wake-ups.
+  for (size_t index = 0; index < used_count_; ++index) {
+    const double wake_up_load = std::max(config_.tolerance - cores_[index].load, 0.0);
+    cores_[index].load += wake_up_load;
+    total_load_ += wake_up_load;
+    AddNeededCores();
+  }
+  std::vector<const AttachmentRecord*> candidates;
+  for (const AttachmentRecord* record : records) {
+    if (record->role == AttachmentRole::kIngress || record->target_core ||
+        !IsInSmallRegion(*record))
+      continue;
+    candidates.push_back(record);
+    cores_[record->core].load -= EstimateLoad(*record);
+  }
+  std::ranges::sort(candidates, {}, GetSpatialKey);
+  CoreIndex target = 0;
+  double free_load = std::max(GetMeanLoad() - cores_[target].load, 0.0);
+  std::optional<CoreRegion> previous_region;
+  for (const AttachmentRecord* record : candidates) {
+    const double load = EstimateLoad(*record);
+    if (std::exchange(previous_region, record->region) != record->region) {
+      const double region_load = load * regions_.at(record->region).player_count;
+      while (free_load < region_load / 2 && target + 1U < used_count_)
+        free_load += std::max(GetMeanLoad() - cores_[++target].load, 0.0);
+    }
+    free_load -= load;
+    cores_[target].load += load;
+    if (target != record->core)
+      migrations.push_back({record->connection_id, {target, now + config_.consolidation_delay}});
   }
 }
 

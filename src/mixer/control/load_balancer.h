@@ -19,12 +19,13 @@ struct LoadBalancerConfig {
   // A player of another mixer counts as a neighbour for at least this long after a talk spurt.
   Duration speaker_timeout = 30s;
   // What silent players may cost at any moment: a listener's mix, and a neighbour's voice in it.
-  double listener_load = 5e-4;
+  double listener_load = 6e-4;
   double pair_load = 1e-6;
   double standby_load = 5e-5;
   // Reserved for each standby, because a failover is far faster than migrations.
   double failover_load = 8e-4;
   // Reserved on the first core for each attachment, because that core receives the peers' packets.
+  // Standbys and remote speakers show that there are any.
   double control_load = 8e-5;
   // For each remote player of a crowd who has spoken, and who stands for several in a cheer: the
   // decoding that the crowd's cores share, and the control's work.
@@ -35,6 +36,9 @@ struct LoadBalancerConfig {
   // Once a crowd holds this share of the mixer's players, all others are expected to join it. They
   // move before they arrive.
   double gathering_share = 0.125;
+  // All regions are assigned again if this share of the listeners is not on its region's core.
+  double max_scattered_share = 0.3;
+  double max_region_load = 0.1;  // A region with a higher load is exempt from that.
 };
 
 // Uses as few cores as the load needs, because batches and wake-ups cost the same however little
@@ -91,6 +95,10 @@ class LoadBalancer : public CorePolicy {
                       std::vector<Migration>& migrations);
   void ShedLoad(TimePoint now, CoreIndex source, std::span<AttachmentRecord* const> records,
                 std::vector<Migration>& migrations);
+  bool IsInSmallRegion(const AttachmentRecord& record) const;
+  bool AreRegionsScattered(std::span<AttachmentRecord* const> records) const;
+  void PartitionRegions(TimePoint now, std::span<AttachmentRecord* const> records,
+                        std::vector<Migration>& migrations);
   void RegroupNeighbors(TimePoint now, std::span<AttachmentRecord* const> records,
                         std::vector<Migration>& migrations);
 
@@ -105,6 +113,7 @@ class LoadBalancer : public CorePolicy {
   TimePoint speaker_expiry_time_ = kDistantPast;
   double crowd_listener_load_ = 0;  // A crowd listener's share of the `voice_load`.
   size_t sample_count_ = 0;
+  size_t record_count_ = 0;              // In the last round.
   TimePoint round_time_ = kDistantPast;  // Of the next round.
   bool is_settled_ = true;  // The last round found no excess, so a new one may be handled at once.
   TimePoint busy_time_ = kDistantPast;  // When fewer cores last did not suffice.

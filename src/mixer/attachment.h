@@ -26,6 +26,51 @@ inline uint16_t ComputeStreamId(const Login& login) {
       HashInteger(HashInteger(login.generation) + login.started_at.time_since_epoch().count()));
 }
 
+// See AttachmentAdmission.
+struct AdmissionState {
+  uint32_t ticket_key_id = 0;
+  bool is_joining = false;
+  bool is_candidate = false;     // Of a join, for which the client may still choose this mixer.
+  bool is_muted = false;         // By a moderator.
+  bool has_reservation = false;  // In the ReservationLedger.
+  bool has_preferences = false;
+  DisconnectReason dismissal = DisconnectReason::kNone;
+  TimePoint checkpoint_time = kDistantPast;
+};
+
+// See UplinkReceiver.
+struct UplinkState {
+  TimePoint hello_arrival{};
+  TimePoint hello_stamp{};         // On the client's clock.
+  bool has_changed_delay = false;  // Since the Hello.
+  uint8_t state_count = 0;
+  DelayEstimator delay;  // From the stamp of a packet to its arrival.
+  PoseVerifier pose_verifier;
+  TimePoint pose_stamp = kDistantPast;  // The client's stamp of the packet with the newest pose.
+  // Another mixer has received a packet with this stamp that names a different lease holder.
+  TimePoint holder_change_stamp = kDistantPast;
+  // The client repeats frames, and jitter interleaves the repeats. Indexed by sequence modulo size.
+  std::array<std::optional<uint32_t>, 8> voice_sequences;
+  std::optional<uint32_t> suppressed_sequence;  // The newest frame that the player could not speak.
+  TimePoint gap_end = kDistantPast;             // Of the last uplink gap that was logged.
+  uint32_t gap_report_token = 0;                // The fencing token of the last FailoverGapReport.
+  SiteDelays best_delays;                       // As in VoiceFrame.
+  RateLimiter packet_limiter{4ms, 500};
+  RateLimiter voice_limiter{15ms, 100};
+  RateLimiter outage_limiter{1s, 2};
+  RateLimiter clamp_limiter{1s, 1};
+  RateLimiter best_delays_limiter{500ms, 1};
+
+  // Call with the arrival and the client's stamp of each packet.
+  void CheckTransitTime(TimePoint arrival, TimePoint stamp) {
+    has_changed_delay |= std::chrono::abs((arrival - hello_arrival) - (stamp - hello_stamp)) > 16ms;
+  }
+  // True soon after a change of delay during the first exchanges, which falsifies the clock offset.
+  bool IsOffsetUncertain(TimePoint now) const {
+    return has_changed_delay && now - hello_arrival < 1500ms;
+  }
+};
+
 // A reading of the clock on which a predecessor's lease expires.
 struct PredecessorStamp {
   NodeId mixer_id{};
@@ -60,6 +105,7 @@ struct PlanState {
   TimePoint update_time = kDistantPast;    // When the plan is next reconsidered.
   TimePoint review_time = kDistantPast;    // When its standby and uplinks are, if nothing changes.
   TimePoint relocate_time = kDistantPast;  // When they may next move inside their sites.
+  TimePoint report_time = kDistantPast;    // When the controller's next report is due.
   TimePoint redirect_time{};
   TimePoint dwell_end = kDistantFuture;  // When a listener off its owner may be redirected.
   LocaleId owned_locale;                 // Where the listener last was on its owner.
@@ -100,71 +146,34 @@ struct Attachment {
   Identity identity;
   Login login;
   PlayerState state;
-  uint32_t ticket_key_id = 0;
-  bool is_joining = false;
-  bool awaits_admission = false;  // A candidate of a join, which the client may still choose.
-  bool has_reservation = false;   // See CapacityManager.
-  TimePoint expiry_time{};        // When the attachment is removed, unless a packet arrives.
-
-  TimePoint hello_arrival{};
-  TimePoint hello_stamp{};         // On the client's clock.
-  bool has_changed_delay = false;  // Since the Hello.
-
+  Preferences preferences;
+  ClientReport report;
   AttachmentRole role = AttachmentRole::kIngress;
   NodeId lease_holder = kNoNode;  // According to the client.
   NodeId previous_holder = kNoNode;
-  // Another mixer has received a packet with this stamp that names a different lease holder.
-  TimePoint holder_change_stamp = kDistantPast;
-  bool has_preferences = false;
-  bool is_muted = false;  // By a moderator.
-  uint8_t state_count = 0;
-  // The client repeats frames, and jitter interleaves the repeats. Indexed by sequence modulo size.
-  std::array<std::optional<uint32_t>, 8> voice_sequences;
-  std::optional<uint32_t> suppressed_sequence;  // The newest frame that the player could not speak.
-  TimePoint uplink_gap_end = kDistantPast;      // Of the last one that was logged.
-
-  DisconnectReason dismissal = DisconnectReason::kNone;
+  TimePoint expiry_time{};  // When the attachment is removed, unless a packet arrives.
   TimePoint reply_time = kDistantFuture;
-  RateLimiter packet_limiter{4ms, 500};
-  RateLimiter voice_limiter{15ms, 100};
-  RateLimiter outage_limiter{1s, 2};
-  DelayEstimator uplink_delay;  // From the stamp of a packet to its arrival.
-  PoseVerifier pose_verifier;
-  TimePoint pose_stamp =
-      kDistantPast;  // Of the packet with the newest pose, on the client's clock.
 
+  AdmissionState admission;
+  UplinkState uplink;
   SubscriptionState subscription;
   ConfirmationState confirmation;
   EmissionState emission;
-  TimePoint report_time = kDistantPast;  // When the controller's next report is due.
-  TimePoint checkpoint_time = kDistantPast;
-  RateLimiter clamp_limiter{1s, 1};
   PlanState planning;
-  Preferences preferences;
-  ClientReport report;
-  uint32_t gap_report_token = 0;  // The fencing token of the last FailoverGapReport.
-
-  SiteDelays best_delays;  // As in VoiceFrame.
-  RateLimiter best_delays_limiter{500ms, 1};
 
   void SetState(TimePoint now, UnixTime unix_time, const PlayerState& new_state) {
     state = new_state;
-    pose_verifier.ResetToState(now, state, unix_time - state.position_time);
+    uplink.pose_verifier.ResetToState(now, state, unix_time - state.position_time);
   }
-  const VerifiedPose& GetPose() const { return pose_verifier.GetPose(); }
+  const VerifiedPose& GetPose() const { return uplink.pose_verifier.GetPose(); }
   // Whether the attachment may carry voice in either direction.
-  bool IsAdmitted() const { return has_preferences && !IsFinalReason(dismissal); }
-  // Call with the arrival and the client's stamp of each packet.
-  void CheckTransitTime(TimePoint arrival, TimePoint stamp) {
-    has_changed_delay |= std::chrono::abs((arrival - hello_arrival) - (stamp - hello_stamp)) > 16ms;
-  }
-  // True soon after a change of delay during the first exchanges, which falsifies the clock offset.
-  bool IsOffsetUncertain(TimePoint now) const {
-    return has_changed_delay && now - hello_arrival < 1500ms;
+  bool IsAdmitted() const {
+    return admission.has_preferences && !IsFinalReason(admission.dismissal);
   }
   // A refused join publishes no voice: its scattered frames would cause notices nearby.
   bool CanSpeak() const {
-    return IsAdmitted() && (has_reservation || !awaits_admission) && !is_muted && !state.is_muted;
+    return IsAdmitted() && (admission.has_reservation || !admission.is_candidate) &&
+           !admission.is_muted && !state.is_muted;
   }
 
   // A frame without audio, from the player's latest pose. `site` is this mixer's.
@@ -174,7 +183,7 @@ struct Attachment {
             .is_performer = state.is_performer,
             .capture_time = GetPose().time,
             .pose = GetPose(),
-            .best_delays = best_delays,
+            .best_delays = uplink.best_delays,
             .path = {site}};
   }
 };

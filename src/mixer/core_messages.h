@@ -64,7 +64,7 @@ struct SubscriptionResult {  // Every nearby peer has acknowledged the subscript
 struct StandbyHintChange {
   std::optional<SiteId> site;
 };
-struct HolderChangeNotice {  // See Attachment::holder_change_stamp.
+struct HolderChangeNotice {  // See UplinkState::holder_change_stamp.
   TimePoint stamp{};
 };
 struct MigrationOrder {

@@ -146,13 +146,12 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
       .link = ClientLink(channel, source, {view_.self, opened.hello.destination}),
       .identity = identity,
       .login = record.login,
-      .ticket_key_id = opened.key_id,
-      .is_joining = request.is_joining,
-      .awaits_admission = request.is_joining,
       .expiry_time = clock_.now + kHandshakeTimeout,
-      .hello_arrival = record.hello_arrival,
-      .hello_stamp = reply.client_time,
-      .is_muted = record.is_muted,
+      .admission = {.ticket_key_id = opened.key_id,
+                    .is_joining = request.is_joining,
+                    .is_candidate = request.is_joining,
+                    .is_muted = record.is_muted},
+      .uplink = {.hello_arrival = record.hello_arrival, .hello_stamp = reply.client_time},
   });
   attachment->emission.earliest_time = record.join_time.value_or(kDistantFuture);
   attachment->SetState(clock_.now, clock_.GetUnixTime(), state);

@@ -15,9 +15,10 @@ constexpr Duration kRenewedTicketLifetime = 20min;
 
 void AttachmentAdmission::AdmitListener(Attachment& attachment) {
   // A join attaches to several mixers, and takes capacity only on the one that it chooses.
-  if (attachment.awaits_admission && !attachment.has_reservation) {
-    attachment.has_reservation = reading_.GetQueueDelay() == 0us && ledger_.ReserveForJoin();
-    if (!attachment.has_reservation) {
+  if (attachment.admission.is_candidate && !attachment.admission.has_reservation) {
+    attachment.admission.has_reservation =
+        reading_.GetQueueDelay() == 0us && ledger_.ReserveForJoin();
+    if (!attachment.admission.has_reservation) {
       ++counters_.refused_attachments;
       attachment.emission.earliest_time = kDistantFuture;
       return DismissAttachment(attachment, {DisconnectReason::kOverloaded});
@@ -25,26 +26,29 @@ void AttachmentAdmission::AdmitListener(Attachment& attachment) {
   }
   if (attachment.emission.earliest_time != kDistantFuture) return;
   attachment.emission.earliest_time =
-      clock_.now + (attachment.is_joining ? kMaxEvictionDelay : 0us);
+      clock_.now + (attachment.admission.is_joining ? kMaxEvictionDelay : 0us);
   requests_.AddRequest(ListenerAdmission{attachment.connection_id});
 }
 
 void AttachmentAdmission::UpdateReservation(Attachment& attachment) {
-  if (attachment.has_reservation || attachment.role != AttachmentRole::kListener) return;
+  if (attachment.admission.has_reservation || attachment.role != AttachmentRole::kListener) return;
   if (attachment.emission.is_mixing) ledger_.ReserveForFailover();
-  attachment.has_reservation = attachment.emission.is_mixing ||
-                               (!attachment.awaits_admission && ledger_.ReserveForHandover());
+  attachment.admission.has_reservation =
+      attachment.emission.is_mixing ||
+      (!attachment.admission.is_candidate && ledger_.ReserveForHandover());
 }
 
 void AttachmentAdmission::RemoveReservation(Attachment& attachment) {
-  attachment.is_joining = false;
-  attachment.awaits_admission &= attachment.lease_holder == kNoNode;
-  if (std::exchange(attachment.has_reservation, false)) ledger_.RemoveReservation();
+  attachment.admission.is_joining = false;
+  attachment.admission.is_candidate &= attachment.lease_holder == kNoNode;
+  if (std::exchange(attachment.admission.has_reservation, false)) ledger_.RemoveReservation();
 }
 
 void AttachmentAdmission::DismissAttachment(Attachment& attachment, const Dismissal& dismissal) {
-  if (attachment.dismissal == dismissal.reason || IsFinalReason(attachment.dismissal)) return;
-  attachment.dismissal = dismissal.reason;
+  if (attachment.admission.dismissal == dismissal.reason ||
+      IsFinalReason(attachment.admission.dismissal))
+    return;
+  attachment.admission.dismissal = dismissal.reason;
   attachment.expiry_time =
       clock_.now + attachment.link.GetClock().GetRoundTrip() + kDismissalTimeout;
   if (IsFinalReason(dismissal.reason)) leases_.StopMixing(attachment);
@@ -60,8 +64,8 @@ void AttachmentAdmission::ApplyDrain(Attachment& attachment) {
 }
 
 void AttachmentAdmission::RenewCredentials(Attachment& attachment) {
-  if (clock_.now < attachment.checkpoint_time) return;
-  attachment.checkpoint_time = clock_.now + kCheckpointInterval;
+  if (clock_.now < attachment.admission.checkpoint_time) return;
+  attachment.admission.checkpoint_time = clock_.now + kCheckpointInterval;
   const UnixTime unix_time = clock_.GetUnixTime();
   const KeyEntry* key = view_.token_keys.FindSigningKey(unix_time);
   if (key == nullptr) return;
@@ -72,12 +76,12 @@ void AttachmentAdmission::RenewCredentials(Attachment& attachment) {
   attachment.link.QueueMessage(SignedState{SignPlayerState(*key, checkpoint)});
 
   Identity& identity = attachment.identity;
-  if (key->id == attachment.ticket_key_id &&
+  if (key->id == attachment.admission.ticket_key_id &&
       identity.expires_at > unix_time + kRenewedTicketLifetime / 2)
     return;
   identity.expires_at = std::max(identity.expires_at, unix_time + kRenewedTicketLifetime);
   requests_.AddRequest(TicketRenewal{identity});
-  attachment.ticket_key_id = key->id;
+  attachment.admission.ticket_key_id = key->id;
   attachment.link.QueueMessage(RenewedTicket{SealTicket(*key, identity)});
 }
 

@@ -66,7 +66,7 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
 
   AttachmentPlan plan = state.plan;
   plan.fencing_token = attachment.emission.token;
-  plan.is_muted = attachment.is_muted || attachment.state.is_muted;
+  plan.is_muted = attachment.admission.is_muted || attachment.state.is_muted;
   // An isolated mixer's view of the others is wrong, so it keeps the last good plan.
   const bool uses_map = is_citable && !is_isolated;
   if (uses_map) {
@@ -113,8 +113,9 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
 }
 
 void AttachmentPlanner::ReportListener(Attachment& attachment) {
-  if (clock_.now < attachment.report_time || attachment.report.site_delays.delays.empty()) return;
-  attachment.report_time = clock_.now + GetReportInterval(view_.map.GetMembers().size());
+  if (clock_.now < attachment.planning.report_time || attachment.report.site_delays.delays.empty())
+    return;
+  attachment.planning.report_time = clock_.now + GetReportInterval(view_.map.GetMembers().size());
   const VerifiedPose& pose = attachment.GetPose();
   ListenerReport report{
       .player_id = attachment.identity.player_id,

@@ -132,10 +132,10 @@ void DownlinkSender::EncodeMixes(std::span<PendingDownlink> packets) {
 Readiness DownlinkSender::GetReadiness(const Attachment& attachment) const {
   const MixerState& state = view_.state;
   const bool is_ready = attachment.IsAdmitted() && !state.is_draining && !state.is_isolated &&
-                        attachment.has_reservation && !engine_.IsRefusing() &&
+                        attachment.admission.has_reservation && !engine_.IsRefusing() &&
                         clock_.now >= attachment.subscription.acknowledgement_time + kWarmUpTime;
   // Only as many standbys as fit are offered the free capacity: they may all fail over at once.
-  const bool has_room = attachment.has_reservation ||
+  const bool has_room = attachment.admission.has_reservation ||
                         attachment.player_index % std::max({view_.standby_count,
                                                             counters_.standby_count, uint64_t{1}}) <
                             ledger_.CountFree();

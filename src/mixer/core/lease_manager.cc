@@ -304,14 +304,13 @@ void LeaseManager::AdoptToken(Attachment& attachment) {
   // An offer that is still in flight must not match the next redirect.
   attachment.planning = {.plan = {.redirect_count = attachment.planning.plan.redirect_count},
                          .start_time = clock_.now};
-  attachment.report_time = kDistantPast;
   StartCompleteness(state);
   if (state.resume_token == state.token) {
     ++counters_.handovers;
     return;
   }
-  ++(attachment.is_joining ? counters_.joins : counters_.failovers);
-  attachment.is_joining = false;
+  ++(attachment.admission.is_joining ? counters_.joins : counters_.failovers);
+  attachment.admission.is_joining = false;
 }
 
 void LeaseManager::StartCompleteness(EmissionState& state) const {

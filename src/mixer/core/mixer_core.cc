@@ -32,9 +32,10 @@ MixerCore::MixerCore(const MixerConfig& config, CoreIndex index, CoreExchange& e
       admission_(clock_, view_, reading_, exchange.GetLedger(), attachments_, requests_, leases_,
                  counters_),
       confirmer_(clock_, view_, reading_, frames_),
+      publisher_(clock_, view_, requests_, frames_, confirmer_, counters_),
       outages_(clock_, view_, attachments_, requests_),
       uplinks_({clock_, view_, attachments_, requests_, engine_, frames_, leases_, admission_,
-                confirmer_, outages_, sink, counters_},
+                confirmer_, publisher_, outages_, sink, counters_},
                HashInteger(config.seed) + index),
       planner_(clock_, view_, exchange.GetLedger(), requests_, engine_),
       sender_(clock_, view_, reading_, exchange.GetLedger(), engine_, sink, counters_),
@@ -165,7 +166,7 @@ void MixerCore::ServiceAttachments() {
 }
 
 void MixerCore::ServiceAttachment(Attachment& attachment) {
-  uplinks_.CheckUplink(attachment);
+  publisher_.CheckUplink(attachment);
   leases_.UpdateMixing(attachment);
   admission_.UpdateReservation(attachment);
   if (attachment.emission.is_mixing) {
@@ -246,10 +247,10 @@ void MixerCore::ApplyCommand(Attachment& attachment, AttachmentCommand::Body& bo
         uplinks_.ReceiveUplink(attachment, {uplink.arrival, uplink.source, uplink.data});
       },
       [&](const Dismissal& dismissal) {
-        if (dismissal.reason == DisconnectReason::kEvicted) uplinks_.PublishEviction(attachment);
+        if (dismissal.reason == DisconnectReason::kEvicted) publisher_.PublishEviction(attachment);
         admission_.DismissAttachment(attachment, dismissal);
       },
-      [&](const MuteChange& change) { attachment.is_muted = change.is_muted; },
+      [&](const MuteChange& change) { attachment.admission.is_muted = change.is_muted; },
       [&](const EvictionResult& result) { leases_.ApplyEvictionResult(attachment, result); },
       [&](const SubscriptionResult& result) {
         if (result.subscription_number == attachment.subscription.number)
@@ -258,8 +259,8 @@ void MixerCore::ApplyCommand(Attachment& attachment, AttachmentCommand::Body& bo
       [&](const StandbyHintChange& hint) { attachment.planning.standby_hint = hint.site; },
       [&](const HolderChangeNotice& notice) {
         // The first change after the client's last packet to this mixer counts.
-        if (attachment.holder_change_stamp <= attachment.pose_stamp)
-          attachment.holder_change_stamp = notice.stamp;
+        if (attachment.uplink.holder_change_stamp <= attachment.uplink.pose_stamp)
+          attachment.uplink.holder_change_stamp = notice.stamp;
       },
       [&](const Release& release) { leases_.ApplyRelease(attachment, release); },
       [&](const FinalCertificate& certificate) {

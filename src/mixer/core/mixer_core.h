@@ -70,6 +70,7 @@ class MixerCore : public Node, private MixOutput {
   LeaseManager leases_;
   AttachmentAdmission admission_;
   PoseConfirmer confirmer_;
+  VoicePublisher publisher_;
   OutageReporter outages_;
   UplinkReceiver uplinks_;
   AttachmentPlanner planner_;

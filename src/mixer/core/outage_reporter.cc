@@ -11,7 +11,7 @@ void OutageReporter::ReportOutage(Attachment& speaker, const OutageReport& repor
   TimeInterval captures = speaker.link.GetClock().ToLocalInterval(report.captures);
   captures = {std::max(captures.start, now - kMaxFrameAge), std::min(captures.end, now)};
   if (captures.start > captures.end || !speaker.CanSpeak() ||
-      !speaker.outage_limiter.AdmitEvent(now))
+      !speaker.uplink.outage_limiter.AdmitEvent(now))
     return;
   const VerifiedPose& pose = speaker.GetPose();
   requests_.AddRequest(Outage{speaker.identity.player_id, pose.instance, pose.pose.position,

@@ -16,7 +16,7 @@ SiteMask PoseConfirmer::AddFrame(TimePoint arrival, Attachment& attachment, Site
   const SiteDelays& delays = view_.site_delays;
   // A frame waits for a margin and for the listener's next mix.
   const Duration max_fresh_delay =
-      kMaxPositionAge - 2 * kFrameDuration - attachment.uplink_delay.GetPreferredDelay();
+      kMaxPositionAge - 2 * kFrameDuration - attachment.uplink.delay.GetPreferredDelay();
   SiteMask sites = 0;
   for (size_t index = 0; index < delays.delays.size(); ++index) {
     const CompactDelay delay = delays.delays[index];

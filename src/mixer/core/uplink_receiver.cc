@@ -9,8 +9,6 @@
 namespace localemix {
 namespace {
 
-// A frame waits for a microphone block of up to 1 s, and the client adds a margin to that.
-constexpr Duration kMaxVoiceAge = 1500ms;
 constexpr Duration kIdleTimeout = 3s;
 constexpr Duration kMaxUncongestedBuffer = 30ms;  // A longer playout buffer indicates queueing.
 
@@ -41,6 +39,7 @@ UplinkReceiver::UplinkReceiver(const Dependencies& dependencies, uint64_t seed)
       leases_(dependencies.leases),
       admission_(dependencies.admission),
       confirmer_(dependencies.confirmer),
+      publisher_(dependencies.publisher),
       outages_(dependencies.outages),
       sink_(dependencies.sink),
       counters_(dependencies.counters),
@@ -83,26 +82,26 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
   if (uplink.role == AttachmentRole::kClosing) {
     // The packet repeats the last frame, all of whose other copies may have been lost.
     if (uplink.voice && link.GetClock().IsSynchronized() &&
-        uplink.state_count == attachment.state_count)
-      PublishVoice(arrival, attachment, attachment.GetPose(),
-                   EstimateSendTime(arrival, link, uplink), *uplink.voice);
+        uplink.state_count == attachment.uplink.state_count)
+      publisher_.PublishVoice(arrival, attachment, attachment.GetPose(),
+                              EstimateSendTime(arrival, link, uplink), *uplink.voice);
     return RemoveAttachment(attachment);
   }
-  if (!attachment.packet_limiter.AdmitEvent(arrival)) {
+  if (!attachment.uplink.packet_limiter.AdmitEvent(arrival)) {
     ++counters_.rate_limited_packets;
     return;
   }
   const bool is_newest = link.ReceiveTiming(arrival, uplink);
   if (!link.GetClock().IsSynchronized()) return;
-  attachment.CheckTransitTime(arrival, uplink.timing.stamp);
-  if (attachment.dismissal == DisconnectReason::kNone)
+  attachment.uplink.CheckTransitTime(arrival, uplink.timing.stamp);
+  if (attachment.admission.dismissal == DisconnectReason::kNone)
     attachment.expiry_time = clock_.now + kIdleTimeout;
 
   ReceiveMessages(attachment, uplink.control);
   if (!uplink.control.messages.empty()) UpdateListenerSettings(attachment);
 
   const TimePoint send_time = EstimateSendTime(arrival, link, uplink);
-  attachment.uplink_delay.AddSample(arrival, arrival - send_time);
+  attachment.uplink.delay.AddSample(arrival, arrival - send_time);
   if (is_newest) {
     if (source != link.GetAddress()) {
       link.VerifyAddress(clock_.now, source, uplink.path_response, view_.DrawSecret(random_),
@@ -111,17 +110,19 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
     SetRole(attachment, uplink.role);
   }
   // Otherwise the pose belongs to a signed state other than the current one.
-  if (uplink.state_count == attachment.state_count) {
-    if (uplink.timing.stamp > attachment.pose_stamp) UpdatePose(attachment, send_time, uplink);
+  if (uplink.state_count == attachment.uplink.state_count) {
+    if (uplink.timing.stamp > attachment.uplink.pose_stamp)
+      UpdatePose(attachment, send_time, uplink);
     if (uplink.voice)
-      PublishVoice(arrival, attachment, attachment.GetPose(), send_time, *uplink.voice);
+      publisher_.PublishVoice(arrival, attachment, attachment.GetPose(), send_time, *uplink.voice);
   } else if (uplink.voice &&
-             static_cast<uint8_t>(uplink.state_count + 1) == attachment.state_count) {
+             static_cast<uint8_t>(uplink.state_count + 1) == attachment.uplink.state_count) {
     // The teleport has overtaken this frame.
-    if (const VerifiedPose* pose = attachment.pose_verifier.FindDeparturePose(arrival)) {
+    if (const VerifiedPose* pose = attachment.uplink.pose_verifier.FindDeparturePose(arrival)) {
       const VerifiedPose frame_pose = AdvancePose(*pose, send_time, uplink.pose);
-      PublishVoice(arrival, attachment, frame_pose, send_time, *uplink.voice);
-      PublishDeparture(attachment, frame_pose);  // The first marker covers only earlier poses.
+      publisher_.PublishVoice(arrival, attachment, frame_pose, send_time, *uplink.voice);
+      publisher_.PublishDeparture(attachment,
+                                  frame_pose);  // The first marker covers only earlier poses.
     }
   }
   if (uplink.grant) leases_.ApplyGrant(attachment, *uplink.grant);
@@ -142,7 +143,7 @@ void UplinkReceiver::ReceiveMessages(Attachment& attachment, const ControlSegmen
 
 void UplinkReceiver::RemoveAttachment(Attachment& attachment) {
   // The player may log in again anywhere.
-  if (attachment.emission.is_mixing) PublishDeparture(attachment);
+  if (attachment.emission.is_mixing) publisher_.PublishDeparture(attachment);
   SetRole(attachment, AttachmentRole::kClosing);
   admission_.RemoveReservation(attachment);
   DetachAttachment(attachment);
@@ -164,22 +165,6 @@ void UplinkReceiver::AttachAttachment(Attachment& attachment) {
   UpdateListenerSettings(attachment);
 }
 
-void UplinkReceiver::CheckUplink(Attachment& attachment) {
-  const TimePoint start = std::max(attachment.GetPose().time, attachment.uplink_gap_end);
-  if (clock_.now <= start + kUplinkTimeout || !attachment.CanSpeak() ||
-      attachment.lease_holder != view_.self.id)
-    return;
-  // On a very long route, even the packets of a working uplink are that old.
-  if (clock_.now < attachment.link.GetClock().GetNewestArrival() + kUplinkTimeout / 4) return;
-  TimePoint end = clock_.now;
-  // The next lease holder accounts for the time after the change.
-  if (attachment.holder_change_stamp > attachment.pose_stamp)
-    end = std::min(end, attachment.link.GetClock().ToLocalTime(attachment.holder_change_stamp));
-  if (end <= start) return;
-  attachment.uplink_gap_end = end;
-  requests_.AddRequest(UplinkGap{attachment.GetPose(), {start - kFrameDuration, end}});
-}
-
 void UplinkReceiver::SetRole(Attachment& attachment, AttachmentRole role) {
   const AttachmentRole previous = std::exchange(attachment.role, role);
   if (role == previous) return;
@@ -197,13 +182,13 @@ void UplinkReceiver::SetRole(Attachment& attachment, AttachmentRole role) {
 }
 
 void UplinkReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink) {
-  if (!attachment.pose_verifier.UpdatePose(time, uplink.pose)) {
+  if (!attachment.uplink.pose_verifier.UpdatePose(time, uplink.pose)) {
     ++counters_.clamped_positions;
-    if (attachment.emission.is_mixing && attachment.clamp_limiter.AdmitEvent(clock_.now)) {
+    if (attachment.emission.is_mixing && attachment.uplink.clamp_limiter.AdmitEvent(clock_.now)) {
       attachment.link.QueueMessage(ClampedPosition{attachment.GetPose().pose.position});
     }
   }
-  attachment.pose_stamp = uplink.timing.stamp;
+  attachment.uplink.pose_stamp = uplink.timing.stamp;
   if (uplink.lease_holder != attachment.lease_holder) {
     if (uplink.lease_holder == view_.self.id)
       requests_.AddRequest(
@@ -230,106 +215,10 @@ void UplinkReceiver::PropagatePose(Attachment& attachment) {
                                     attachment.lease_holder, state.number});
 }
 
-void UplinkReceiver::PublishVoice(TimePoint arrival, Attachment& attachment,
-                                  const VerifiedPose& pose, TimePoint send_time,
-                                  const UplinkVoice& voice) {
-  const int32_t suppressed_distance = SubtractSequences(
-      voice.sequence,
-      attachment.suppressed_sequence.value_or(voice.sequence - voice.spurt_index - 1));
-  if (suppressed_distance <= 0) return;
-  if (!attachment.CanSpeak()) {
-    // A frame that merely precedes the admission counts as lost.
-    if (attachment.IsAdmitted()) attachment.suppressed_sequence = voice.sequence;
-    return;
-  }
-  // The lease holder forwards its own copy, which is dated correctly. That copy is too late once
-  // listeners play the spurt from this faster route.
-  const auto precedes_in_spurt = [&](std::optional<uint32_t> sequence) {
-    return sequence && voice.sequence - *sequence <= voice.spurt_index;
-  };
-  if (voice.destinations != kAllSites && attachment.IsOffsetUncertain(arrival) &&
-      std::ranges::none_of(attachment.voice_sequences, precedes_in_spurt))
-    return;
-  auto& recent_sequence =
-      attachment.voice_sequences[voice.sequence % attachment.voice_sequences.size()];
-  if (std::exchange(recent_sequence, voice.sequence) == voice.sequence) return;
-  if (!attachment.voice_limiter.AdmitEvent(arrival)) {
-    ++counters_.rate_limited_packets;
-    return;
-  }
-  if (attachment.best_delays_limiter.AdmitEvent(clock_.now) ||
-      attachment.best_delays.delays.empty()) {
-    attachment.best_delays =
-        view_.ingress_selector.ComputeBestDelays(EstimateLowestDelays(attachment));
-  }
-  VoiceFrame frame = attachment.MakeEmptyFrame(view_.self.site);
-  frame.pose = pose;
-  frame.sequence = voice.sequence;
-  // Frames that were suppressed are not missing, so the spurt starts after them.
-  frame.spurt_index = std::min<int32_t>(voice.spurt_index, suppressed_distance - 1);
-  frame.is_joining = attachment.lease_holder == kNoNode;
-  frame.capture_time = send_time - std::clamp<Duration>(voice.age, 0s, kMaxVoiceAge);
-  const auto compute_lead = [&](Duration delay) {
-    return ToCompactDelay(std::max(send_time + delay - arrival, 0us));
-  };
-  frame.lead = {compute_lead(attachment.uplink_delay.GetRequiredDelay()),
-                compute_lead(attachment.uplink_delay.GetPreferredDelay())};
-  // A second uplink only copies the frames that the speaker's lease holder logs.
-  if (voice.destinations == kAllSites) {
-    const ClockSync& clock = attachment.link.GetClock();
-    const TimePoint remote_capture_time = clock.ToRemoteTime(frame.capture_time);
-    // The predecessor logs the frames before a handover, with the positions that they had.
-    const Duration holder_duration = std::max(send_time - attachment.emission.handover_time, 0us);
-    VoiceFrame logged_frame = frame;
-    logged_frame.spurt_index = std::min<int64_t>(
-        frame.spurt_index,
-        (holder_duration + (send_time - frame.capture_time)) / kFrameDuration + 1);
-    const bool owns_previous_spurt = logged_frame.spurt_index == voice.spurt_index &&
-                                     (!attachment.suppressed_sequence ||
-                                      suppressed_distance > 2 * (kUplinkTimeout / kFrameDuration));
-    requests_.AddLoggedFrame({logged_frame,
-                              clock.ToLocalInterval({remote_capture_time, remote_capture_time}),
-                              owns_previous_spurt ? voice.pause_length : uint8_t{UINT8_MAX}});
-  }
-  if (voice.payload.empty()) return;
-  frame.payload = voice.payload;
-  frame.blocked = attachment.preferences.MergeBlocks(attachment.state.blocked);
-  if (frame.blocked) frame.block_list_digest = frame.blocked->digest;
-  if (pose.time == attachment.GetPose().time)  // Otherwise a teleport has overtaken the frame.
-    frame.confirmed_sites = confirmer_.AddFrame(arrival, attachment, voice.destinations);
-  frames_.PublishFrame(arrival, frame, voice.destinations);
-}
-
-// Distant mixers would otherwise trust the speed limit for the frames that they still hold.
-void UplinkReceiver::PublishDeparture(Attachment& attachment) {
-  confirmer_.RemoveSpeaker(attachment);
-  attachment.confirmation = {};
-  PublishDeparture(attachment, attachment.GetPose());
-}
-
-void UplinkReceiver::PublishDeparture(const Attachment& attachment,
-                                      const VerifiedPose& pose) const {
-  VoiceFrame marker = attachment.MakeEmptyFrame(view_.self.site);
-  marker.pose = pose;
-  marker.capture_time = pose.time;
-  frames_.PublishFrame(clock_.now, marker, kAllSites);
-}
-
-void UplinkReceiver::PublishEviction(const Attachment& attachment) const {
-  VerifiedPose pose = attachment.GetPose();
-  pose.time = clock_.now;
-  PublishDeparture(attachment, pose);
-}
-
-SiteDelays UplinkReceiver::EstimateLowestDelays(const Attachment& attachment) const {
-  return view_.ingress_selector.CompleteDelays(view_.delay_surplus.SubtractFrom(
-      clock_.now, attachment.hello_arrival, attachment.report.lowest_delays));
-}
-
 void UplinkReceiver::UpdateListenerSettings(const Attachment& attachment) {
   if (attachment.role != AttachmentRole::kListener) return;
   ListenerSettings settings{attachment.identity.player_id, attachment.state.is_audited,
-                            EstimateLowestDelays(attachment),
+                            publisher_.EstimateLowestDelays(attachment),
                             attachment.link.GetClock().GetRoundTrip() / 2 +
                                 FromCompactDelay(attachment.report.playout_buffer)};
   settings.allows_short_mixes = !attachment.report.has_congested_network;
@@ -345,18 +234,18 @@ void UplinkReceiver::UpdateListenerSettings(const Attachment& attachment) {
 }
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, const SignedState& message) {
-  ++attachment.state_count;
+  ++attachment.uplink.state_count;
   const auto state = VerifyPlayerState(view_.token_keys, clock_.GetUnixTime(), message.bytes);
   if (!state || state->player_id != attachment.identity.player_id) {
     return counters_.dropped_client_packets.CountError(PacketError::kForged);
   }
   if (state->version <= attachment.state.version) return;
-  PublishDeparture(attachment);
+  publisher_.PublishDeparture(attachment);
   attachment.SetState(clock_.now, clock_.GetUnixTime(), *state);
   leases_.HandleTeleport(attachment);
   PropagatePose(attachment);
-  attachment.planning.relocate_time = attachment.planning.review_time = attachment.report_time =
-      kDistantPast;
+  attachment.planning.relocate_time = attachment.planning.review_time =
+      attachment.planning.report_time = kDistantPast;
 }
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, const SpeakerVolume& message) {
@@ -370,14 +259,14 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const BlockChange& me
 }
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, const PreferencesComplete& /*message*/) {
-  attachment.has_preferences = true;
+  attachment.admission.has_preferences = true;
 }
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, const ClientReport& message) {
   const SiteDelays& previous = attachment.report.site_delays;
   if (!previous.delays.empty() &&
       previous.DiffersFrom(message.site_delays, kRouteChangeThreshold)) {
-    attachment.report_time = clock_.now;
+    attachment.planning.report_time = clock_.now;
   }
   attachment.report = message;
 }
@@ -391,7 +280,7 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const HandoverOffer& 
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, const FailoverGapReport& message) {
   const uint32_t token = attachment.emission.token;
-  if (std::exchange(attachment.gap_report_token, token) != token)
+  if (std::exchange(attachment.uplink.gap_report_token, token) != token)
     counters_.failover_gaps.AddGap(message.duration);
 }
 

@@ -2,7 +2,7 @@
 
 #include "mixer/core/attachment_admission.h"
 #include "mixer/core/outage_reporter.h"
-#include "mixer/core/pose_confirmer.h"
+#include "mixer/core/voice_publisher.h"
 
 namespace localemix {
 
@@ -19,6 +19,7 @@ class UplinkReceiver {
     LeaseManager& leases;
     AttachmentAdmission& admission;
     PoseConfirmer& confirmer;
+    VoicePublisher& publisher;
     const OutageReporter& outages;
     DatagramSink& sink;
     MixerCounters& counters;
@@ -33,11 +34,6 @@ class UplinkReceiver {
   // Prefetches what ReceiveUplink needs for those of `datagrams` that are uplinks.
   void PrefetchState(std::span<const ReceivedDatagram> datagrams) const;
   void RemoveAttachment(Attachment& attachment);
-  // Logs an uplink gap while this mixer cannot know whether the player speaks.
-  void CheckUplink(Attachment& attachment);
-
-  // The new login may be anywhere, so distant mixers must stop trusting the speed limit.
-  void PublishEviction(const Attachment& attachment) const;
   // Call at the source and at the target of a migration.
   void DetachAttachment(Attachment& attachment);
   void AttachAttachment(Attachment& attachment);
@@ -49,11 +45,6 @@ class UplinkReceiver {
   void SetRole(Attachment& attachment, AttachmentRole role);
   void UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink);
   void PropagatePose(Attachment& attachment);
-  void PublishVoice(TimePoint arrival, Attachment& attachment, const VerifiedPose& pose,
-                    TimePoint send_time, const UplinkVoice& voice);
-  void PublishDeparture(Attachment& attachment);
-  void PublishDeparture(const Attachment& attachment, const VerifiedPose& pose) const;
-  SiteDelays EstimateLowestDelays(const Attachment& attachment) const;
   void UpdateListenerSettings(const Attachment& attachment);
 
   void HandleMessage(Attachment& attachment, const SignedState& message);
@@ -77,6 +68,7 @@ class UplinkReceiver {
   LeaseManager& leases_;
   AttachmentAdmission& admission_;
   PoseConfirmer& confirmer_;
+  VoicePublisher& publisher_;
   const OutageReporter& outages_;
   DatagramSink& sink_;
   MixerCounters& counters_;

@@ -1,0 +1,126 @@
+#include "mixer/core/voice_publisher.h"
+
+#include <algorithm>
+
+namespace localemix {
+namespace {
+
+// A frame waits for a microphone block of up to 1 s, and the client adds a margin to that.
+constexpr Duration kMaxVoiceAge = 1500ms;
+
+}  // namespace
+
+void VoicePublisher::PublishVoice(TimePoint arrival, Attachment& attachment,
+                                  const VerifiedPose& pose, TimePoint send_time,
+                                  const UplinkVoice& voice) {
+  const int32_t suppressed_distance = SubtractSequences(
+      voice.sequence,
+      attachment.uplink.suppressed_sequence.value_or(voice.sequence - voice.spurt_index - 1));
+  if (suppressed_distance <= 0) return;
+  if (!attachment.CanSpeak()) {
+    // A frame that merely precedes the admission counts as lost.
+    if (attachment.IsAdmitted()) attachment.uplink.suppressed_sequence = voice.sequence;
+    return;
+  }
+  // The lease holder forwards its own copy, which is dated correctly. That copy is too late once
+  // listeners play the spurt from this faster route.
+  const auto precedes_in_spurt = [&](std::optional<uint32_t> sequence) {
+    return sequence && voice.sequence - *sequence <= voice.spurt_index;
+  };
+  if (voice.destinations != kAllSites && attachment.uplink.IsOffsetUncertain(arrival) &&
+      std::ranges::none_of(attachment.uplink.voice_sequences, precedes_in_spurt))
+    return;
+  auto& recent_sequence =
+      attachment.uplink.voice_sequences[voice.sequence % attachment.uplink.voice_sequences.size()];
+  if (std::exchange(recent_sequence, voice.sequence) == voice.sequence) return;
+  if (!attachment.uplink.voice_limiter.AdmitEvent(arrival)) {
+    ++counters_.rate_limited_packets;
+    return;
+  }
+  if (attachment.uplink.best_delays_limiter.AdmitEvent(clock_.now) ||
+      attachment.uplink.best_delays.delays.empty()) {
+    attachment.uplink.best_delays =
+        view_.ingress_selector.ComputeBestDelays(EstimateLowestDelays(attachment));
+  }
+  VoiceFrame frame = attachment.MakeEmptyFrame(view_.self.site);
+  frame.pose = pose;
+  frame.sequence = voice.sequence;
+  // Frames that were suppressed are not missing, so the spurt starts after them.
+  frame.spurt_index = std::min<int32_t>(voice.spurt_index, suppressed_distance - 1);
+  frame.is_joining = attachment.lease_holder == kNoNode;
+  frame.capture_time = send_time - std::clamp<Duration>(voice.age, 0s, kMaxVoiceAge);
+  const auto compute_lead = [&](Duration delay) {
+    return ToCompactDelay(std::max(send_time + delay - arrival, 0us));
+  };
+  frame.lead = {compute_lead(attachment.uplink.delay.GetRequiredDelay()),
+                compute_lead(attachment.uplink.delay.GetPreferredDelay())};
+  // A second uplink only copies the frames that the speaker's lease holder logs.
+  if (voice.destinations == kAllSites) {
+    const ClockSync& clock = attachment.link.GetClock();
+    const TimePoint remote_capture_time = clock.ToRemoteTime(frame.capture_time);
+    // The predecessor logs the frames before a handover, with the positions that they had.
+    const Duration holder_duration = std::max(send_time - attachment.emission.handover_time, 0us);
+    VoiceFrame logged_frame = frame;
+    logged_frame.spurt_index = std::min<int64_t>(
+        frame.spurt_index,
+        (holder_duration + (send_time - frame.capture_time)) / kFrameDuration + 1);
+    const bool owns_previous_spurt = logged_frame.spurt_index == voice.spurt_index &&
+                                     (!attachment.uplink.suppressed_sequence ||
+                                      suppressed_distance > 2 * (kUplinkTimeout / kFrameDuration));
+    requests_.AddLoggedFrame({logged_frame,
+                              clock.ToLocalInterval({remote_capture_time, remote_capture_time}),
+                              owns_previous_spurt ? voice.pause_length : uint8_t{UINT8_MAX}});
+  }
+  if (voice.payload.empty()) return;
+  frame.payload = voice.payload;
+  frame.blocked = attachment.preferences.MergeBlocks(attachment.state.blocked);
+  if (frame.blocked) frame.block_list_digest = frame.blocked->digest;
+  if (pose.time == attachment.GetPose().time)  // Otherwise a teleport has overtaken the frame.
+    frame.confirmed_sites = confirmer_.AddFrame(arrival, attachment, voice.destinations);
+  frames_.PublishFrame(arrival, frame, voice.destinations);
+}
+
+// Distant mixers would otherwise trust the speed limit for the frames that they still hold.
+void VoicePublisher::PublishDeparture(Attachment& attachment) {
+  confirmer_.RemoveSpeaker(attachment);
+  attachment.confirmation = {};
+  PublishDeparture(attachment, attachment.GetPose());
+}
+
+void VoicePublisher::PublishDeparture(const Attachment& attachment,
+                                      const VerifiedPose& pose) const {
+  VoiceFrame marker = attachment.MakeEmptyFrame(view_.self.site);
+  marker.pose = pose;
+  marker.capture_time = pose.time;
+  frames_.PublishFrame(clock_.now, marker, kAllSites);
+}
+
+void VoicePublisher::PublishEviction(const Attachment& attachment) const {
+  VerifiedPose pose = attachment.GetPose();
+  pose.time = clock_.now;
+  PublishDeparture(attachment, pose);
+}
+
+SiteDelays VoicePublisher::EstimateLowestDelays(const Attachment& attachment) const {
+  return view_.ingress_selector.CompleteDelays(view_.delay_surplus.SubtractFrom(
+      clock_.now, attachment.uplink.hello_arrival, attachment.report.lowest_delays));
+}
+
+void VoicePublisher::CheckUplink(Attachment& attachment) {
+  const TimePoint start = std::max(attachment.GetPose().time, attachment.uplink.gap_end);
+  if (clock_.now <= start + kUplinkTimeout || !attachment.CanSpeak() ||
+      attachment.lease_holder != view_.self.id)
+    return;
+  // On a very long route, even the packets of a working uplink are that old.
+  if (clock_.now < attachment.link.GetClock().GetNewestArrival() + kUplinkTimeout / 4) return;
+  TimePoint end = clock_.now;
+  // The next lease holder accounts for the time after the change.
+  if (attachment.uplink.holder_change_stamp > attachment.uplink.pose_stamp)
+    end = std::min(end,
+                   attachment.link.GetClock().ToLocalTime(attachment.uplink.holder_change_stamp));
+  if (end <= start) return;
+  attachment.uplink.gap_end = end;
+  requests_.AddRequest(UplinkGap{attachment.GetPose(), {start - kFrameDuration, end}});
+}
+
+}  // namespace localemix

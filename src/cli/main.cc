@@ -2,6 +2,7 @@
 #include <absl/debugging/symbolize.h>
 
 #include <climits>
+#include <csignal>
 #include <exception>
 #include <iostream>
 #include <locale>
@@ -42,6 +43,7 @@ int RunProgram(int argument_count, char** arguments) {
   // A fatal signal writes the stack trace to standard error.
   absl::InitializeSymbolizer(arguments[0]);
   absl::InstallFailureSignalHandler({});
+  std::signal(SIGTERM, SIG_DFL);  // Abseil counts it as a failure.
   FillNarrowingCache();
   CLI::App app("Proximity voice for open worlds: one positional mix for each listener.",
                "localemix");

@@ -215,6 +215,12 @@ class Client::Impl {
       return;
     }
     if (OverrideEarlierStart(reply->winning_start)) return;
+    if (const Duration round_trip = arrival - reply->client_time - reply->hold_time;
+        round_trip >= 0us) {
+      // Under heavy congestion no link lasts until it shows gaps, but the holder's silence is loss.
+      const bool follows_loss = coordinator_.IsRecovering() && session_.CountSitesWithQueue() > 2;
+      session_.ObserveRoundTrip(arrival, reply->site, round_trip, follows_loss);
+    }
     if (connection_id == prober_.GetConnectionId()) {
       prober_.ReceiveReply(arrival, source, *reply);
       if (session_.is_joining) coordinator_.RequestUpdate();

@@ -53,6 +53,9 @@ struct ClientSession {
     return IsThrottled(now) && now < congestion_time + kThrottlePeriod;
   }
   void StartThrottling(TimePoint now) { throttle_end = now + kThrottlePeriod; }
+  // As CongestionDetector::AddSample, for a mixer in `site`. May start the throttling.
+  void ObserveRoundTrip(TimePoint arrival, SiteId site, Duration round_trip, bool follows_loss);
+  size_t CountSitesWithQueue() const;
 
   // Probes that evict an older login precede the first grant, because their routes may be longer.
   void RecordAnnouncement(TimePoint now, bool has_sent_probes) {

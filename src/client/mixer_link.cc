@@ -132,6 +132,10 @@ TimePoint MixerLink::GetSendTime() const {
     if (is_quiet_) return send_time_ + kQuietKeepaliveInterval;
     // A former holder reports an uplink gap unless it learns of its new role in time.
     const bool has_unsent_role = has_urgent_change_ && role_time_ >= send_time_;
+    // The queue drains only by what the cluster sends below its normal rate. A lease still outlasts
+    // one lost packet.
+    if (session_.IsNetworkSaturated(send_time_) && IsPolled() && IsAttached() && !has_unsent_role)
+      return send_time_ + kKeepaliveInterval * 3 / 2;
     return send_time_ + ((IsPolled() || has_unsent_role) && IsAttached()
                              ? kKeepaliveInterval
                              : kClientTiming.idle_interval);
@@ -272,15 +276,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   if (IsIsolated()) isolation_time_ = arrival;
   if (IsBacklogged() && role_ == AttachmentRole::kListener) session_.StartThrottling(arrival);
   clock_.ReceiveTiming(arrival, downlink.timing);
-  CongestionDetector& detector = session_.congestion_detectors[mixer_.site];
-  detector.AddSample(arrival, clock_.GetLatestRoundTrip(), follows_loss);
-  if (detector.IsCongested(arrival)) {
-    session_.congestion_time = arrival;
-    // A queue towards one site only is that site's fault, and calls for a quick failover.
-    const auto queue_count = std::ranges::count_if(
-        session_.congestion_detectors, [](const auto& entry) { return entry.second.HasQueue(); });
-    if (queue_count > 1 || session_.IsThrottled(arrival)) session_.StartThrottling(arrival);
-  }
+  session_.ObserveRoundTrip(arrival, mixer_.site, clock_.GetLatestRoundTrip(), follows_loss);
   if (role_ == AttachmentRole::kListener) {
     session_.access.AddRoundTripExcess(arrival,
                                        clock_.GetLatestRoundTrip() - clock_.GetRoundTrip());

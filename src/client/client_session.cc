@@ -1,0 +1,20 @@
+#include "client/client_session.h"
+
+namespace localemix {
+
+void ClientSession::ObserveRoundTrip(TimePoint arrival, SiteId site, Duration round_trip,
+                                     bool follows_loss) {
+  CongestionDetector& detector = congestion_detectors[site];
+  detector.AddSample(arrival, round_trip, follows_loss);
+  if (!detector.IsCongested(arrival)) return;
+  congestion_time = arrival;
+  // A queue towards one site only is that site's fault, and calls for a quick failover.
+  if (CountSitesWithQueue() > 1 || IsThrottled(arrival)) StartThrottling(arrival);
+}
+
+size_t ClientSession::CountSitesWithQueue() const {
+  return std::ranges::count_if(congestion_detectors,
+                               [](const auto& entry) { return entry.second.HasQueue(); });
+}
+
+}  // namespace localemix

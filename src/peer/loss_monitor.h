@@ -19,8 +19,9 @@ class LossMonitor {
     // Gaps fill a window too, or a link would be judged later the more it loses.
     if (++packet_count_ + 2 * std::max(gap_count_, 0) < kMinWindowPackets || arrival < window_end_)
       return;
-    lossy_window_count_ =
-        100 * gap_count_ > max_loss_percent_ * packet_count_ ? lossy_window_count_ + 1 : 0;
+    // A window with twice the limit counts twice, since an idle link needs seconds to fill one.
+    const int limit_multiple = (100 * gap_count_ - 1) / (max_loss_percent_ * packet_count_);
+    lossy_window_count_ = limit_multiple > 0 ? lossy_window_count_ + limit_multiple : 0;
     packet_count_ = gap_count_ = 0;
     window_end_ = arrival + kMinWindowDuration;
   }

@@ -49,6 +49,7 @@ TEST(OverloadTest, ClusterRecoversFromAMassJoin) {
   EXPECT_EQ(report.at("violations").at("gap_over_2s"), 0);
   EXPECT_EQ(report.at("violations").at("unexplained_omission"), 0);
   EXPECT_GT(report.at("delivered_percent"), 90);
+  EXPECT_LT(report.at("refused_join_percent"), 50);  // Refused players cause no load.
 }
 
 TEST(OverloadTest, TeleportsActInTimeWhileAHostIsShortOfCpu) {

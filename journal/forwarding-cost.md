@@ -51,7 +51,9 @@ streams. Polling them only when they have work gives 76, 80 and 63.
 
 Coalescing changed the random draws of `DegradedGatewayTest`, which then failed. Under 200 other seeds, a gateway that lost 70% of its
 packets still cost a frame after 2 s in 45. Its link was judged after 12 received packets, and one window without a gap cleared it. Now gaps
-fill the window too, and the verdict lasts 5 s. That leaves 12 of 200.
+fill the window too, and the verdict lasts 5 s. That leaves 12 of 200, and 2 once a window with twice the limit suffices alone.
+Also avoiding each peer whose direct path had just failed made it about 100, probably because the lossy mixer reports its neighbor as failed.
+In a quarter of the seeds the test's helper objects, because a frame arrives after its wait of 110 ms and is taken for the next one.
 
 ## Gateways in a cheer
 

@@ -147,3 +147,18 @@ a throttled cluster still offers a little more than its normal rate. So the head
 
 A check that the packet rate returns to normal failed at twice the capacity, at 1.1 times that rate and with all frames heard.
 The test checks frames only.
+
+### Clients that saw no congestion
+
+The test kept flipping at a capacity of 1.2 with the long queue, so its start was shifted in steps of 37 ms. A few clients had no link that lasted
+long enough to show three gaps. They searched at full speed, and then got 5 ms mixes for a minute: five of them added 13% to the normal rate.
+
+| Version (simulated) | Starts that are complete from 10 s on | From 12 s on |
+|---|---|---|
+| Before | 3 of 12 | 6 of 12 |
+| A standing queue towards every linked site is congestion, without loss (rejected) | 4 of 12 | 10 of 12 |
+| Instead, Hello replies are samples, and a silent holder is loss if three sites have a queue | 6 of 16 | 15 of 16 |
+| And renewals every 60 ms instead of 40 (chosen) | 16 of 16 | 16 of 16 |
+| Every 80 ms (rejected: one lost packet can end a lease) | 16 of 16 | 16 of 16 |
+
+The second row would also take a lasting change of the access link for congestion. Of 24 further starts, the chosen version has 21 and 24.

@@ -240,3 +240,27 @@ Five tests depend on fixtures that 07f085e lacks, so their inputs were repeated 
 So the last one was not fixed. Everybody joins in silence, and the speech of all then exceeds the shared host, of whose cores
 the scheduler leaves 22% idle while 55 threads are runnable. Five threads for each mixer instead of nine changed nothing.
 No admitted player may be dismissed, so only a cheaper mixer can pass it.
+
+## Third review
+
+A model that wrote none of them reviewed the changes to the checker, the testbed, the bots and existing tests after 341f2c7.
+None is looser than a definition.
+
+| Change | Verdict |
+|---|---|
+| Holders that never emitted count as failed (efe9af7) | It selects only the clause: every gap still counts. A failover's excuse is 1 s shorter, so stricter |
+| A speaker's previous holder is on the route for one link delay; a teleport during a frame decides its margin (b96f450) | Within the definitions, which name neither case. A checker that uses only the holder and the distance at capture disagrees, by a few frames for each event |
+| Bots lag or run ahead by their link delay (1e8a456) | As strict: events keep their exact times, and lateness still invalidates a run. But it leaves 2 to 12 ms for a stall, and `TwoHostsGiveOneReport` became invalid on a busy host. Runs of up to 200 players no longer batch |
+| Unchecked listeners keep no `over_budget` notices; packets are classified; neighbors are counted from snapshots | As strict. No check reads those notices, and records still have them |
+| The emulator splits coalesced peer packets (acbdf68) | As strict: it reads the epoch of each |
+| A mix that was overtaken between load hosts keeps its own time | Within the definition, which judges send times |
+| Overload tests multiply their costs by 2.5 or 3.5 (8c6053f) | As strict, since the work became cheaper by that factor |
+| `ClusterRecoversFromAMassJoin` has a cost scale of 27 instead of 40 | Justified: at 40, calibration refuses 80% of the joins, against 3.5%. The test would pass by refusing everybody, so it now bounds refusals |
+| `RecoversFromSaturation` counts frames by capture time (70b7613) | Stricter: its window is 250 ms earlier, and bounds the delay. Its precondition is weaker, under the same load |
+| `IntelligibilityTest` aligns to 0.125 ms (ecf166c) | Accepted. The limits are unchanged, and the test's own splices lowered the score |
+| `FollowsAChangeOfTheHearingRange` and `ReportsFramesOlderThanTheBacklog` expect one frame less (7c5666f) | Accepted. The first frame precedes the new range, and the second test still permits no unexplained frame |
+| An optional handover waits 4 s for a pause instead of 1 s (7c5666f) | A changed policy. No promise covers it, but it lowers `on_owner_percent` |
+| `KernelTest` | As strict for exact samples. Rounding has new tests with bounds of their own |
+| The engine harness lets the first mix after a transfer overlap | It applies only to new tests, one of which compares the samples |
+| Tests of jobs, `DatagramReader`, narrowband and `LagLimiter` are deleted | Their mechanisms are gone. `SlotBudgetTest` has the three cases of the last |
+| Crowd sizes in `CrowdLoadTest`; the capacity in `CapacityCalibrationTest` | They follow the refitted costs, with the same assertions |

@@ -56,7 +56,7 @@ inline constexpr RecordFile kFrameArrivalsTable{
     "frame_arrivals.csv", "mixer_id,speaker_id,first_capture_us,last_capture_us,max_transit_us"};
 // Each stall of the host probe.
 inline constexpr RecordFile kHostStallsTable{"host_stalls.csv", "start_us,end_us"};
-// Each failover, which happened in the second before `time_us`.
+// Each failover, at the time of its grant.
 inline constexpr RecordFile kFailoversTable{"failovers.csv", "time_us,listener_id,failed_mixer_id"};
 // Each refusal of a join for load.
 inline constexpr RecordFile kJoinRefusalsTable{"join_refusals.csv", "time_us,player_id,mixer_id"};

@@ -86,3 +86,51 @@ Simulated: `--scenario peak --players 20000 --mixers-per-site 1 --threads-per-mi
 
 The limit is 0.6%. In the first row, the two remaining European mixers serve 5,500 of 11,600 Europeans at about 65% utilization. Even
 at 100% they would serve under three quarters, so no change to placement was tried.
+
+## With one state machine per core
+
+All runs are simulated with `--cpu-delay`, 15 s, and 20,000 players for each mixer of a site. Each is one run. The costs were refitted
+between blocks; see [load-model.md](load-model.md).
+
+| Players, limit | Step | Missed (%) | Violations |
+|---|---|---|---|
+| 20,000, 0.55 | Capacity 8,000, cores filled to 75% | 10.3 | 117 |
+| | Reserve 0.0005 of a core for each standby, and the first core for the control | 3.80 | 0 |
+| | The same with 0.001, or with cores filled to 50% | 4.32, 3.68 | 0 |
+| | No reserve, but all costs divided by 100 | 3.39 | 0 |
+| | **0.001 for each standby and capacity 12,000.** The code has 0.0008 | **1.28** | 0 |
+| 40,000, 0.58 | That | 2.25 | 0 |
+| | **Standbys stay on their owners, and new attachments count their reserve** (also the final costs) | **1.24** | 0 |
+| 80,000, 0.33 | Before those two, with joins in 2 s | 4.07, and 1% refused | 9 |
+| | **After them,** with joins in 2.5 s | **1.25** | 0 |
+
+- **Cores.** London had 10 idle cores when Frankfurt failed, but 28% of that second's frames were late. A listener fails over on its
+  standby's core, and a migration takes over 400 ms. The reserves cost 9% more CPU time.
+- **Capacity.** The run without costs showed that the rest was no shortage of time. London's configured capacity diverted standbys.
+- **Standbys.** A mixer divided each peer's free capacity by the number of mixers in its own site. But all sites order their territories alike, so
+  nearly all of its standbys belong on one peer. It scattered them, and each then needed a second handover: 1.0 per listener-minute, against 0.6.
+- **One core of 1,593 listeners** caused the refusals, among neighbours of about 500. My reading is that a burst of handovers counted as cheap standbys when they got their core.
+- **Joins.** Handshakes on a core without listeners counted as the cost of the few listeners, so a mixer of 16 cores reported a capacity of 26, and
+  one that had restarted of 1. Joins went to Stockholm. That hid the first problem: the busiest site was then Stockholm, and the run missed only 1.7%.
+- **Not kept:** limiting the controller's standby plan to what the mixers accept. It made no difference to the plan at these sizes, by calculation.
+
+### Crowds
+
+`plaza` with 3,000 players refused 5.5% of its frames while a mixer used 2 to 6 of its 16 cores. The balancer priced pairs, but neither the decoding of a
+cheer nor the control's work. With both, `plaza` of 4,000 and 5,000 and `plaza-teleport` of 3,000 refused nothing. That run also found a crash: a migration
+left stale due slots in a jitter buffer.
+
+The control is the next limit. With 4,000 players, London's mixer received 83,000 and sent 118,000 peer packets a second, and its first core was 90% busy without any listener.
+Each mixer relays through the mixer of its own index, and every site puts a crowd on its first mixer, so the relayed packets meet the crowd. The load model
+now has a second term for the control, which splits such a crowd earlier. It leaves out the cheer's received frames, which no split reduces.
+
+### What was not run
+
+A plaza of 5,000 needs over 20 GiB, because every core of its mixers buffers every speaker and every client tracks them. 10,000 would need 70 to 110 GiB (extrapolated).
+`peak` with 140,000 players passed 30 GB while they joined, at 56,000 a second, with London's first cores saturated. Page faults came from
+subscription snapshots, logins broadcast to every core, and queued datagrams, with no single cause.
+
+### The longest failover gaps
+
+[The metric](misses-under-faults.md) had caused the gaps of 7 and 10 s. No `peak` run above has a gap over 770 ms. With 400 vehicles at 30 to 80 m/s in a square of 400 m
+and a lost site, the longest gaps of three traces are 474 to 544 ms, against 702 to 1,028 ms in version 0.1.0.

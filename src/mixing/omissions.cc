@@ -18,10 +18,7 @@ bool IsWithinReach(const MixContext& context, const Delivery& delivery, float ma
 void ReportOmission(const MixContext& context, const Delivery& delivery, NoticeReason reason) {
   const auto& [listener, speaker, frame] = delivery;
   if (frame.is_joining || listener.GetVolume(speaker, frame) == 0) return;
-  // A position is stale on a long route, whose clock offsets are the least accurate.
-  const Duration error = reason == NoticeReason::kStalePosition ? 2 * kFrameDuration : 0us;
-  context.output.ReportOmission(listener.index,
-                                {frame.capture_time - error, frame.capture_time + error}, reason);
+  context.output.ReportOmission(listener.index, {frame.capture_time, frame.capture_time}, reason);
 }
 
 void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {

@@ -238,28 +238,97 @@ and both mixers of the fifth were killed and restarted. From the last wipe until
 All then returned without intervention. The run has 300 `gap_over_2s`, 560 `pair_gap` and one `excess_loss`,
 and an `unjustified_notice` at 1,627 s.
 
-The cause was not traced. The hypothesis is that the last wipe ended the only mixers that had a map, and that the restarted ones
-waited for etcd to replace its wiped members.
+The last wipe ended the only mixers that had a map, and the restarted ones waited for etcd to replace its wiped members.
+[map-replication.md](map-replication.md) has the schedule that reproduces it, and the fix that was removed again because it broke promise 1.
+
+## Sixth set of fixes
+
+Each sweep used new seeds, and all figures are simulated. A cell has the seeds with a violation other than a `gap_over_2s/limit_*`.
+
+| Commit | First seed | `--random-faults` | `--random-conditions` | Crowd |
+|---|---|---|---|---|
+| f04b8fa | 70000000 | 2 of 12,000 | 12 of 6,000 | 2 of 1,500 |
+| dc81d70 | 71000000 | 1 of 18,000 | 19 of 10,002 | 7 of 3,000 |
+| f31c5ea | 72000000 | 0 of 12,000 | 22 of 10,002 | 9 of 3,000 |
+| df0310c and one placement fix | 73000000 | Not run | 8 of 5,000 | 4 of 1,500 |
+| b9f2bb8, the first with several cores | 74000000 | At least 5 of 2,500 | At least 24 of 2,500 | Over 80 of 750 |
+| fd2a234 | 75000000 | Not run | At least 12 of 2,500 | Only `disclosed_speaker` |
+| c12945d and two client fixes | 76000000 | 1 of 2,000 | 21 of 3,500 | 2 of 600 |
+| 7693768 | 77000000 | 3 of 6,000 | 15 of 4,000 | 2 of 1,000 |
+| 11b02f0, with the margin that was reverted | 78000000 | At least 1 of 4,000 | 23 of 4,000, or 11 without `fresh_position` | 1 of 1,000 |
+
+The goal of a clean sweep is missed. As before, each sweep finds other causes at about the same rate. Seeds below are of
+`--random-conditions` unless marked.
+
+### Wrong answers
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| Crowd 72001541 | An isolated holder played a speaker's new login. Its successor resumed the old login at a cursor, out of order | The resume point drops that cursor |
+| 74000275 | A listener teleported during its migration between cores. The target moved a frame that another listener had already heard | Only speakers near the listener are rescheduled |
+| 76000448 | The same repeat, where the speaker had teleported and its next frame had been heard at the destination | No rescheduling across a teleport |
+| 76002130 | A speaker left its mixer, which crashed before it had listed the last frames. The failure's marks covered only cells that still had its players | A listener reports the unsettled time of each source that it had in reach |
+| 72001417 | A mixer had unsubscribed, so it missed a teleport, and played the old frames in a new listener's backlog | Markers go to a stream's recent recipients. A broadcast to all mixers was rejected, because its cost grows with the cluster |
+| 75001738 | A throttled client's teleport reached a former second uplink late, which kept confirming the old position. Inferred from the marker's arrival | It is sent at once |
+| 71001996 | A spurt began 40 ms after the last one and replaced the repeats of its lost last frame, which got no notice | Each frame states the pause before its spurt |
+| Faults 70007611 | The same ambiguity the other way: a pause before a teleport was reported as loss | The same. It replaced the distance test for teleports |
+| 71009318 | Frames that a faster uplink had overtaken looked like a microphone block, so one played 0.3 ms past the limit | Two block intervals bound that wait |
+| 72004591 | Our own regression, from the passenger fix below: a listener's first pose is that of its signed state | That pose admits no frame |
+
+### Gaps and lost frames
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 50001386, 70000516, 70001388, 70001833 | After a failure in a join, the lease ended with the failure timer. Beyond about 300 ms of round trip it had expired on arrival, so a healthy holder failed too | That lease is deleted. It was added in the fourth set for one seed |
+| 50001386, 50001826 | A throttled holder's backlog lengthened its last lease | A join leaves a backlogged holder. That alone did not fix 50001826, whose join ended during the failover |
+| 70003108 | A holder with 1 s of round trip was renewed for a whole lease after its last emission | No renewal beyond the sustainable round trip |
+| 72000315, 72000654, 72007905, 72009352 | Clients stayed on a starved holder: each new plan restarted the evacuation, an isolated standby was not replaced, and probably an overdue packet of the standby caused a renewal | One rule for each. Only the scripted test shows their effect, because the seeds had changed by then |
+| 71004909, 70001487 | In a distant join, a handover's conditional lease and the standby's late subscription delayed a failover | Both removed: 2,227 ms became 2,038 in the first seed, and the second did not improve |
+| 72001215 | A mixer restarted during a join, and counted the wait for an extended lease from its first packet | The client states its age |
+| Crowd 72000398 and 72000465 | A frame that had waited in a deep buffer was judged by the newest pose, after the pair had separated | The oldest fresh pose. Only a unit test shows the effect |
+| 72001740, 72002277 | The only speaker walked along the edge of the range, or stood 1 m inside it on a slow link | Placement tests the radial speed. Counting all pairs within 2 m cost 0.07 points of `pair_miss_percent` (`world`, 1,500 players, five seeds). Limited to each pair's own margin, it costs under 0.001 |
+| 71002473 | Two passengers at 70 m/s, on a route of 400 ms: the speaker's stale pose was 25 m behind the listener's new one | Any listener pose of the last 200 ms may admit a frame |
+| 71002907, 71005928, 72008083 | Jitter of 50 to 70 ms reordered mixes by over a frame, which the client took for a change of route | The tolerated span grows with the observed one |
+| 71000699 | A second uplink stopped forwarding in mid-spurt when jitter made its clock suspect. Inferred from the frames that it skipped | It finishes the spurt |
+| Crowd 71000250 | A new uplink saved 320 ms, more than its deferral | The deferral is at least the holder's round trip |
+| 71005759, crowd 71001480 | Clock corrections only raised a reported delay, and not in crowds | Both directions, and crowds: 32 wrong estimates became 5 in the second seed |
+
+A real `city-loss` run of 20,000 players had four single frames without a notice, on long routes just after the site's restart. We guessed at a clock error,
+and widened `stale_position` notices by 40 ms each way. Five simulated runs of 5,000 players had no such frame with or without that, and the next sweep had
+12 seeds with `fresh_position`. Reverted, and those omissions are untraced.
+
+Four causes were the harness's. It had counted only failed holders that emitted (50004081), judged a frame by its speaker's position before
+a teleport during its capture (71003687), left a speaker's previous holder off the route (70000331, 70001010), and drawn a third clock near a mixer's first (faults 70003682).
+
+## Gaps that physics forces
+
+About 0.8% of the `--random-conditions` seeds have one. These are all of the 3,500 from 76000000, with the checker's evidence in ms.
+The checker classifies them from ground truth. We did not trace them one by one.
+
+| Limit | Seed (gap, evidence) |
+|---|---|
+| A join, with the shortest round trip | 76000165 (2510, 633), 76000733 (2353, 428), 76001201 (2532, 750), 76002356 (2258, 586), 76002684 (2426, 520), 76002753 (2524, 599), 76003275 (2035, 566), 76003339 (2494, 463), 76003571 (2348, 449), 76003939 (2547, 708), 76004067 (2505, 572) |
+| A failover, with the shortest round trip | 76000615 (2199, 578), 76001372 (2177, 638), 76002583 (2920, 609), 76002625 (2335, 678), 76003448 (3161, 851) |
+| Three failed holders, with the shortest round trip | 76002544 (2007, 581) |
+| No fresh positions, with their age at the best site | 76000180 (3160, 275), 76000182 (5796, 311), 76000369 (2174, 284), 76000545 (2180, 254), 76000566 (4160, 292), 76000655 (2140, 367), 76000763 (2437, 388), 76000872 (2052, 272), 76001033 (2199, 299), 76001185 (2572, 230), 76003528 (2496, 207) |
+
+A limit applies to each, but need not force the whole gap. Of seven that we examined at dc81d70, each had a second fault, a fault during
+the join, or stale positions after the failover. In 71007529, leaving an isolated holder by a handover cost 755 ms, which a deferred grant might shorten.
 
 ## Open
 
-Failing seeds of cc09b90 by clause: their number, and the first three. A seed can have several clauses. None of these was traced.
-
-| Clause | `--random-faults` | `--random-conditions` | Crowd |
-|---|---|---|---|
-| `excess_loss/unexcused_frames` | 1: 50009010 | 15: 50001040, 50001826, 50002551 | 6: 50000005, 50000549, 50001215 |
-| `gap_over_2s/limit_position_age` |  | 25: 50000142, 50002153, 50002312 |  |
-| `gap_over_2s/limit_round_trip` |  | 172: 50000055, 50000098, 50000164 |  |
-| `gap_over_2s/no_emission` |  | 20: 50000583, 50000649, 50000860 |  |
-| `gap_over_2s/no_required_frame` |  | 9: 50002093, 50002448, 50005609 |  |
-| `out_of_order/old_frame` |  | 2: 50005072, 50006454 | 1: 50002580 |
-| `out_of_range/after_teleport` |  | 1: 50001386 |  |
-| `pair_gap/arrived_in_time` | 5: 50009163, 50011633, 50018158 | 18: 50000323, 50000404, 50000471 | 7: 50000549, 50000676, 50001080 |
-| `pair_gap/consecutive_frames` | 4: 50014320, 50015953, 50019708 | 19: 50000290, 50001019, 50001036 | 7: 50000549, 50001212, 50001215 |
-| `unexplained_omission/during_fault` |  | 1: 50007339 |  |
-| `unexplained_omission/listener_lease_change` |  | 5: 50000042, 50005772, 50006569 |  |
-| `unjustified_notice/covered_share` | 9: 50001094, 50003084, 50008418 | 15: 50000614, 50001081, 50001241 | 6: 50000303, 50000381, 50002016 |
-| `unjustified_notice/fresh_position` | 1: 50008057 |  | 1: 50000677 |
-| `unjustified_notice/physics` |  |  | 1: 50002086 |
-| `unreported_pair/no_notice` |  |  | 1: 50001634 |
-| `unreported_pair/wrong_estimate` |  | 2: 50004212, 50004836 | 1: 50001634 |
+| Class | Seeds | Evidence |
+|---|---|---|
+| `covered_share` at the boundary of a second | 6 of the 19 failures at dc81d70, such as 71001291 and 71008697, and about 1 in 800 crowd seeds | In the five that we traced, the notices are true, but their bounds on three clock offsets or on a lost mix's frames reach 9 to 100 ms into a second without loss. These runs judge only 0.4 to 30 s of listener time in all |
+| A holder fails during a join, below 400 ms of round trip | 71001276, 71004909, 72000823; with two holders, 71006968 and faults 76001548 | The load test keeps an unreachable mixer in the map, so each join waits 1,162 ms for an extended lease. With a failure at that moment the first packet needs 1,252 ms and two round trips, and speech a subscription more. We found no sound way to skip the wait for a dead mixer |
+| The replacement of a failed holder is starved | 75000376, 75000627, 75000712, 75002340 | The client takes up to 0.9 s to tell starvation from a burst, and then waits for a long lease. Leaving any backlogged new holder would also move the listeners of a lost site twice. Not tried |
+| The only speaker is at the edge of the range, with stale positions | 71008649, 72005803 | A site with fresh positions exists, by 1 ms in the first seed. In the second, the move took 3.3 s after a teleport |
+| A new link's clock offset is wrong | Crowd 71001480 and 73000080; 77000769, with 12 ms on a relayed route; probably 73004111 | By half of a delay that began or ended in its first exchanges: 58 ms in the second seed, which put a speaker 4 cm out of range |
+| A holder fails before it has described a crowded mix | Crowd 70000407, and probably 71002008 | Two late frames decide the p99, and the client never learns whose they were |
+| Confirmations of a stale position lapse | 72003055, 73000377 | They arrived 30 ms apart over a throttled relay, or stopped at a crash, and are valid for 20 ms |
+| `arrived_in_time` with a position at the limit | 72000916, 72006297 | The mixer's position was stale, and the checker's estimate of it was not |
+| A lossy relay stays in use for over 500 ms | Probably crowd 71000414 | The checker assumes that it was left by then |
+| A fast listener passes a speaker whose frames are held up | 77000089 | At 65 m/s it was beyond the notice margin when they arrived, 500 ms old. Reporting every such frame would also report each passenger on a long route |
+| A successor certifies frames that it never got | 77000293 | Five frames have no notice. Their source lost 56% of its packets, and was not among the sources that the successor checked |
+| A starved mixer's core mixes while another has a teleport unread | 75002951. 78004395 is a later `after_teleport`, not traced | On a short route, the absence of a marker counts as a confirmation |
+| Not traced | 72003959, 73001538, 75001722, 76002797, 76002893, crowd 72000148, 72000748 and 74000771, and most of the last two sweeps | |

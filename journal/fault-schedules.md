@@ -331,4 +331,5 @@ the join, or stale positions after the failover. In 71007529, leaving an isolate
 | A fast listener passes a speaker whose frames are held up | 77000089 | At 65 m/s it was beyond the notice margin when they arrived, 500 ms old. Reporting every such frame would also report each passenger on a long route |
 | A successor certifies frames that it never got | 77000293 | Five frames have no notice. Their source lost 56% of its packets, and was not among the sources that the successor checked |
 | A starved mixer's core mixes while another has a teleport unread | 75002951. 78004395 is a later `after_teleport`, not traced | On a short route, the absence of a marker counts as a confirmation |
+| A core acts on the previous epoch | 95000547 at 59493c7 | 11 µs after its throttled mixer had seen the next one. Probably the core's view of the map lags that of the control thread |
 | Not traced | 72003959, 73001538, 75001722, 76002797, 76002893, crowd 72000148, 72000748 and 74000771, and most of the last two sweeps | |

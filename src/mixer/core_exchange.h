@@ -5,6 +5,7 @@
 
 #include "base/mailbox.h"
 #include "mixer/core_messages.h"
+#include "mixer/epoch_fence.h"
 #include "mixer/reservation_ledger.h"
 #include "mixing/shared_frame_cache.h"
 
@@ -70,6 +71,7 @@ class CoreExchange {
   // The first core's progress, as far as the control has passed its frames on to the cores.
   Progress& GetPeerProgress() { return peer_progress_; }
 
+  EpochFence& GetEpochFence() { return epoch_fence_; }
   ReservationLedger& GetLedger() { return ledger_; }
   SharedFrameCache& GetFrameCache() { return frame_cache_; }
 
@@ -86,6 +88,7 @@ class CoreExchange {
   std::vector<CorePort> ports_;
   SharedFrameCache frame_cache_;
   std::vector<Core> cores_;
+  EpochFence epoch_fence_{cores_.size()};
   std::atomic<CoreMask> active_cores_ = ToCoreMask(kFirstCore);
   alignas(64) ReservationLedger ledger_;
   alignas(64) Mailbox<RequestBatch> requests_;

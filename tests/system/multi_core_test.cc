@@ -1,3 +1,5 @@
+#include "peer/peer_datagram.h"
+#include "peer/peer_packet.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -159,10 +161,11 @@ TEST_F(MultiCoreTest, OtherCoresMixWhileTheControlIsBrieflyLocked) {
   for (TestPlayer* player : players_) player->is_talking = true;
   RunFor(1s);
   auto [stalled, listener] = FindPlayersOnDifferentCores();
-  RunWithControlLocked(stalled.GetMixerId(), GetCore(stalled), [&, &listener = listener] {
-    RunFor(80ms);
-    EXPECT_GT(listener.GetLastEmissionTime(), stalled.GetLastEmissionTime() + 40ms);
-  });
+  RunWithControlLocked(
+      stalled.GetMixerId(), GetCore(stalled), [&, &listener = listener, &stalled = stalled] {
+        RunFor(80ms);
+        EXPECT_GT(listener.GetLastEmissionTime(), stalled.GetLastEmissionTime() + 40ms);
+      });
   RunFor(3s);
   for (TestPlayer* player : players_) EXPECT_EQ(player->GetClient().GetStatus().failovers, 0U);
 }
@@ -204,6 +207,32 @@ TEST_F(MultiCoreTest, TwoLoginsDoNotOverlapWhileTheControlIsLocked) {
   });
   RunFor(2s);
   EXPECT_EQ(first.reason, DisconnectReason::kEvicted);
+}
+
+// The stalled core may yet send a plan that it has derived from the older map.
+TEST_F(MultiCoreTest, NewEpochIsNotCitedWhileAnotherCoreIsStillSending) {
+  TestPlayer& player = FindPlayersOnDifferentCores().first;
+  const NodeId mixer_id = player.GetMixerId();
+  const Epoch old_epoch = GetMixer(mixer_id).GetMap().GetEpoch();
+  Epoch cited_epoch = old_epoch;
+  bool has_stalled = false;
+  datagram_observer_ = [&](const Address& source, const Address& destination, ByteView data) {
+    if (source != GetAddress(mixer_id)) return;
+    if (!IsPlayerAddress(destination)) {
+      for (const ByteView packet : SplitPeerDatagram(data)) {
+        const std::optional<PeerHeader> header = PeekPeerHeader(packet);
+        if (header && header->sender == mixer_id)
+          cited_epoch = std::max(cited_epoch, header->epoch);
+      }
+    } else if (destination == player.GetAddress() && !std::exchange(has_stalled, true)) {
+      SubmitCommand(UpdateSanction{.player_id = player.GetId(), .is_muted = true});
+      RunFor(100ms);
+      EXPECT_GT(GetMixer(mixer_id).GetMap().GetEpoch(), old_epoch);
+      EXPECT_EQ(cited_epoch, old_epoch);
+    }
+  };
+  RunFor(1s);
+  EXPECT_GT(cited_epoch, old_epoch);
 }
 
 }  // namespace

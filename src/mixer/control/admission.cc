@@ -89,6 +89,8 @@ void Admission::SendReplies(DatagramSink& sink) {
   for (auto& [address, session_key, connection_id, reply] : pending_replies_) {
     reply.hold_time += clock_.now - std::exchange(reply.stamp, clock_.now);
     sink.Send(address, SealHelloReply(session_key, connection_id, random_(), reply, datagram));
+    // Once the control is unlocked, another core may cite a newer epoch.
+    if (reply.map) sink.Flush();
   }
   pending_replies_.clear();
   kicks_.SendReports(clock_.now);

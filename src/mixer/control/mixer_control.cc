@@ -65,24 +65,19 @@ TimePoint MixerControl::SendOutput(TimePoint now, ControlPort& port) {
   if (exchange_.HasOneActiveCore() ||
       (clock_.now >= output_time_ && (has_output_ || clock_.now >= timer_time_))) {
     has_output_ = false;
+    network_.SetEpoch(exchange_.GetEpochFence().PinEpoch(port.core));
     const bool is_serving = view_.state.is_serving;
     timer_time_ = std::min({follower_time_, is_serving ? status_time_ : kDistantFuture,
                             is_serving ? logins_.Poll() : drain_.AnnounceWaitForMap(),
                             voice_.Poll(log_time), network_.PollInto(clock_.now, port.outbox)});
   }
-  const bool has_packets = !port.outbox.IsEmpty();
-  if (has_packets) {
-    output_time_ = GetNextOutputTime(clock_.now);
-    if (sent_epoch_ == follower_.GetHighestSeenEpoch())
-      cores_[port.core].sending_epoch = sent_epoch_;
-  }
+  if (!port.outbox.IsEmpty()) output_time_ = GetNextOutputTime(clock_.now);
   const TimePoint next =
       has_output_ ? output_time_ : GetSlotTime(CeilToSlot(std::max(timer_time_, now + 1us)));
   Unlock(port);
 
   port.outbox.SendPackets(port.sink);
   port.sink.Flush();
-  if (has_packets) cores_[port.core].sending_epoch = kNoEpoch;
   // Another core may have found the control locked.
   if (exchange_.GetRequests().IsEmpty()) return next;
   ProcessInput(now, port);
@@ -189,18 +184,10 @@ void MixerControl::ForwardUplink(ConnectionId connection_id, const ReceivedDatag
 
 void MixerControl::FollowMap() {
   follower_time_ = follower_.Poll(clock_.now);
-  // Until every core has sent its packets of an older epoch, new packets cite none.
-  const Epoch seen_epoch = follower_.GetHighestSeenEpoch();
-  if (sent_epoch_ != seen_epoch) {
-    const auto is_idle = [](const CoreState& core) { return core.sending_epoch == kNoEpoch; };
-    if (std::ranges::all_of(cores_, is_idle)) {
-      sent_epoch_ = seen_epoch;
-    } else {
-      network_.SetEpoch(kNoEpoch);
-    }
-  }
+  const bool is_epoch_open = follower_.HasCaughtUp() &&
+                             exchange_.GetEpochFence().OpenEpoch(follower_.GetHighestSeenEpoch());
   if (follower_.HasCaughtUp() && GetMap().GetEpoch() != view_.state.epoch) ApplyMap();
-  const bool is_citable = follower_.IsCitable() && sent_epoch_ == seen_epoch;
+  const bool is_citable = follower_.IsCitable() && is_epoch_open;
   is_view_changed_ |= std::exchange(view_.is_map_citable, is_citable) != is_citable;
 }
 

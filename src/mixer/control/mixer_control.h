@@ -30,6 +30,7 @@ class MixerControl {
   // Handles the posted requests and tasks, and posts the resulting events.
   void ProcessInput(TimePoint now, ControlPort& port);
   // Does the same, and sends the packets to peers. Returns when the caller must next call it.
+  // Leaves the caller's epoch pinned in the EpochFence.
   TimePoint SendOutput(TimePoint now, ControlPort& port);
   void PostTask(std::function<void()> task) { tasks_.Push(std::move(task)); }
 
@@ -71,8 +72,6 @@ class MixerControl {
   struct CoreState {
     MixerCounters counters;
     bool is_refusing = false;
-    // Cited by the peer packets that the core is sending. It resets this without the lock.
-    std::atomic<Epoch> sending_epoch = kNoEpoch;
   };
 
   alignas(64) std::atomic<bool> is_locked_ = false;
@@ -102,7 +101,6 @@ class MixerControl {
   std::array<std::optional<ConnectionId>, 32> closed_connections_;
   bool is_view_changed_ = true;
   bool has_output_ = false;   // Input has been handled since the last packets were sent.
-  Epoch sent_epoch_{};        // No packet that cites an older epoch is still to leave.
   Duration other_backlog_{};  // The longest queue delay of the cores after the first.
   // The first core's progress before the requests were last consumed.
   TimePoint peer_read_time_ = kDistantPast;

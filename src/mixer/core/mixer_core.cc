@@ -86,7 +86,8 @@ TimePoint MixerCore::Poll(TimePoint now) {
   if (has_queries || index_ == kFirstCore) control_.ProcessInput(clock_.now, port_);
 
   // A decision is dated by `now`, which precedes the arrival of a view in this Poll.
-  planner_.SetCitableEpoch(view_.is_map_citable ? view_.state.epoch : kNoEpoch);
+  const Epoch epoch = exchange_.GetEpochFence().PinEpoch(index_);
+  planner_.SetCitableEpoch(view_.is_map_citable && view_.state.epoch == epoch ? epoch : kNoEpoch);
   UpdatePeerProgress(progress.service_time);
   ReceiveEvents();
   if (clock_.now >= status_time_) UpdateStatus();
@@ -101,6 +102,7 @@ TimePoint MixerCore::Poll(TimePoint now) {
 
   const TimePoint mix_time = engine_.Poll(clock_.now);
   SendDuePackets();
+  exchange_.GetEpochFence().UnpinEpoch(index_);
   migrator_.TransferDueAttachments(shared_view_);
 
   // Timers share the wake-ups of the mixing. Any other wake-up also forwards a smaller batch.

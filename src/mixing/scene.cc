@@ -34,7 +34,6 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   if (scene_.is_sorted) sorter_.SortSpeakers(speaker_indices_, context_.speakers);
   ResetColumns(2 * speaker_indices_.size());
   AddSpeakers();
-  PrefetchVoices();
   return scene_;
 }
 
@@ -53,8 +52,6 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
 [[gnu::flatten]] void SceneBuilder::AddSpeakers() {
   constexpr size_t kPrefetchDistance = 12;
   const SpeakerTable& speakers = context_.speakers;
-  for (size_t index = 0; index < std::min(kPrefetchDistance, speaker_indices_.size()); ++index)
-    PrefetchObject(speakers.GetRecord(speaker_indices_[index]));
   for (size_t index = 0; index < speaker_indices_.size(); ++index) {
     if (index + kPrefetchDistance < speaker_indices_.size())
       PrefetchObject(speakers.GetRecord(speaker_indices_[index + kPrefetchDistance]));
@@ -73,17 +70,6 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
       AddResolved(speaker_index, resolver_.ResolveSpeaker(*frame.speaker, scene_.window));
     }
   }
-}
-
-// Few mixes share a small scene, so its speakers and samples are rarely in the cache.
-void SceneBuilder::PrefetchVoices() const {
-  constexpr size_t kMaxVoiceCount = 4;
-  if (scene_.segments.size() > kMaxVoiceCount) return;
-  for (const SceneSegment& segment : scene_.segments)
-    PrefetchObject(segment.frame->speaker->best_delays);
-  const size_t sample_count = context_.layout.CountSamples(scene_.window.length * kSlotDuration);
-  for (const Source& source : scene_.sources)
-    PrefetchBytes(source.samples, sample_count * sizeof(float));
 }
 
 void SceneBuilder::AddResolved(uint32_t speaker_index, const ResolvedSpeaker& segments) {

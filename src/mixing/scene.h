@@ -61,7 +61,6 @@ class SceneBuilder {
  private:
   void ResetColumns(size_t max_column_count);
   void AddSpeakers();
-  void PrefetchVoices() const;
   void AddResolved(uint32_t speaker_index, const ResolvedSpeaker& segments);
   void AddSegment(const FrameRecord& frame, uint32_t speaker_index, SegmentChoice choice,
                   PoseMargins margins, Source source);

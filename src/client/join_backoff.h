@@ -37,7 +37,8 @@ class JoinBackoff {
   TimePoint GetNextTime() const { return address_ ? retry_time_ : end_time_; }
 
  private:
-  static constexpr int kMaxReferralCount = 6;
+  // Every near mixer can refuse during one handshake with a distant one that has room.
+  static constexpr int kMaxReferralCount = kMaxBootstrapAddresses;
 
   std::optional<Address> address_;
   TimePoint retry_time_ = kDistantPast;

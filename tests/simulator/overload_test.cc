@@ -52,6 +52,16 @@ TEST(OverloadTest, ClusterRecoversFromAMassJoin) {
   EXPECT_LT(report.at("refused_join_percent"), 50);  // Refused players cause no load.
 }
 
+TEST(OverloadTest, JoinsReachDistantMixersWhileTheNearOnesAreFull) {
+  LoadTestOptions options;
+  options.is_simulated = true;
+  options.scenario.player_count = 330;
+  options.scenario.duration = options.settle_time = 2s;
+  options.mixers_per_site = 3;
+  options.capacity = 10;
+  EXPECT_EQ(SimulateRun(MakeRunConfig(options).value()).at("refused_join_percent"), 0);
+}
+
 TEST(OverloadTest, TeleportsActInTimeWhileAHostIsShortOfCpu) {
   for (const double percent : {2, 5, 10}) {
     LoadTestOptions options = MakeSlowMixerOptions(120, 1);

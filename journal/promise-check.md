@@ -264,3 +264,5 @@ None is looser than a definition.
 | The engine harness lets the first mix after a transfer overlap | It applies only to new tests, one of which compares the samples |
 | Tests of jobs, `DatagramReader`, narrowband and `LagLimiter` are deleted | Their mechanisms are gone. `SlotBudgetTest` has the three cases of the last |
 | Crowd sizes in `CrowdLoadTest`; the capacity in `CapacityCalibrationTest` | They follow the refitted costs, with the same assertions |
+| Routing tests accept a direct copy after a relayed frame (2579efa) | It follows the new duplication, and any other copy still fails. `out_of_order` still catches a frame that is played twice |
+| A stall of the first core must move every listener, by handover too | Stricter: it was one listener's failover |

@@ -19,8 +19,8 @@ SiteMask PoseConfirmer::AddFrame(TimePoint arrival, Attachment& attachment, Site
       kMaxPositionAge - 2 * kFrameDuration - attachment.uplink.delay.GetPreferredDelay();
   SiteMask sites = 0;
   for (size_t index = 0; index < delays.delays.size(); ++index) {
-    const CompactDelay delay = delays.delays[index];
-    if (delay != kUnreachable && FromCompactDelay(delay) > max_fresh_delay)
+    if (delays.delays[index] != kUnreachable) last_delays_[index] = delays.delays[index];
+    if (FromCompactDelay(last_delays_[index]) > max_fresh_delay)
       sites |= ToSiteMask(static_cast<SiteId>(index)) & destinations;
   }
   if (sites == 0) return 0;

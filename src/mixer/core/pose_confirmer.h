@@ -29,6 +29,8 @@ class PoseConfirmer {
   const ReadProgress& reading_;
   FrameReceiver& frames_;
   std::vector<Attachment*> speakers_;  // Those with confirmed sites.
+  // By site. Frames can still reach a site that a starved mixer no longer measures.
+  std::array<CompactDelay, kMaxSites> last_delays_{};
   TimePoint next_send_time_ = kDistantFuture;
 };
 

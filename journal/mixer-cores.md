@@ -53,3 +53,36 @@ They include the batch codec, whose gain was not separated from this one.
 | `--players 1000 --threads-per-mixer 9` | 1, at 59% | No violation or missed pair |
 | `--scenario rooms --players 4000 --room-size 50 --talkers 5 --threads-per-mixer 5` | 4, at 66 to 70% | 1,487 listeners for each core, no violation. The profile is flat: no function of `src/mixer` has over 2% |
 | `--scenario plaza --players 2100 --threads-per-mixer 5`, before the last change above | 5, evenly | Under 1% of pairs missed until the cheer. The cheer overloads it: 64% refused, with violations |
+
+## Independent review
+
+| Finding | Evidence | Fix |
+|---|---|---|
+| While one core was stalled with the control locked, the others kept emitting to an evicted login that reached no standby | A new test: both logins got emissions for all 2 s that it watched | No core emits after 300 ms of such a stall |
+| Only peer packets were ordered by epoch. A core could send a plan of the old epoch after another had cited the new one | A new test. Two real runs on 32 cores had two `epoch_regression` each, but runs on 8 cores did not repeat that, so this cause is inferred | `EpochFence` |
+| A starved mixer lost its delay measurements and stopped confirming poses, while its frames still arrived | `--random-conditions` seed 78004395 at 11b02f0: three `after_teleport`. We had guessed a race between cores | Use the last measured delay. One mix remains, 0.08 ms late, apparently because a copy over a slower relay confirms the direct path of its ingress |
+| None in the mixer | Seed 95000547 at 8558e0d: the decision preceded the new epoch by 14 us. The load test dated it again from a repeat 360 ms later, across 25 us of clock drift | None |
+
+One mixer had died without a log line on b14e5d4. That did not recur in 8 real runs under TSan and 8 under ASan with UBSan (plazas far
+beyond capacity, `rooms` and `--random-faults`; 12 of them ordered a migration of each attachment every 1.5 s), or in 40 simulated
+seeds under ASan. No sanitizer reported anything, so the cause is unknown. A fatal signal now prints a stack trace.
+
+### Scaling
+
+In a profile of `rooms` on 4 threads, the control and the exchange of frames took about 1%. The losses were in the balancer:
+
+- Between two rounds it added no second core, so a whole burst of joins went to the first.
+- Players join in random order, and cores filled one after another. So each core got a part of every room, and buffered every
+  speaker. Moving listeners to their room's majority cannot repair that, because no core has a majority or any room. All regions are now assigned again.
+- It reserved 0.4 of the first core for the peers of a mixer that had none, and assumed 500 us for a listener who costs about 700.
+
+These were measured only together. The 8-core host could not drive the real runs, so the load test called all of them invalid.
+
+| `rooms` | Before | After |
+|---|---|---|
+| Real, 4,400 players, 4 threads, alternating: mixer cores | 3.41, 3.22, 3.28 | 3.11, 3.11 (a third run shared the host with another job, and failed) |
+| The same: utilization of the threads | About 70 to 90% | About 75 to 80% |
+| Simulated with `--cpu-delay`, 14,000 players, 16 threads: glitches per minute | 71.6 | 0.008 |
+| The same: overhead at p99 | 91 ms | 68 ms |
+
+Simulated `world` with 8,000 players on 3 mixers did not change: 3.19 and 3.13% of the pairs missed.

@@ -7,20 +7,28 @@ namespace localemix {
 void CrowdUpdateGate::AddUpdate(const CrowdUpdate& update, ControlChannel& channel) {
   if (update.changes.empty() && updates_.empty()) return channel.QueueMessage(MixerMessage{update});
   ControlBuffer buffer;
-  const ByteView bytes = SerializeTo(update, buffer).value();
+  const ByteView bytes = SerializeTo(MixerMessage{update}, buffer).value();
   updates_.insert(updates_.end(), bytes.begin(), bytes.end());
+  sizes_.push_back(bytes.size());
 }
 
 void CrowdUpdateGate::ReleaseUpdates(bool is_mix_withheld, ControlChannel& channel) {
-  for (Reader reader(updates_); !reader.GetRemainder().empty();) {
-    MixerMessage message(std::in_place_type<CrowdUpdate>);
-    auto& update = std::get<CrowdUpdate>(message);
-    const bool is_valid = reader.Read(update);
+  size_t offset = 0;
+  for (const size_t size : sizes_) {
+    const ByteView bytes = ByteView(updates_).subspan(offset, size);
+    offset += size;
+    if (!is_mix_withheld) {
+      channel.QueueEncodedMessage(bytes);
+      continue;
+    }
+    MixerMessage message;
+    const bool is_valid = Reader(bytes).Read(message);
     LOCALEMIX_CHECK(is_valid);
-    if (is_mix_withheld) update.changes.clear();
+    std::get<CrowdUpdate>(message).changes.clear();
     channel.QueueMessage(message);
   }
   updates_.clear();
+  sizes_.clear();
 }
 
 }  // namespace localemix

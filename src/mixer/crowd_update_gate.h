@@ -17,7 +17,8 @@ class CrowdUpdateGate {
   void ReleaseUpdates(bool is_mix_withheld, ControlChannel& channel);
 
  private:
-  Bytes updates_;  // Serialized, because a CrowdUpdate is large.
+  Bytes updates_;              // Serialized, because a CrowdUpdate is large.
+  std::vector<size_t> sizes_;  // Of each MixerMessage in `updates_`.
 };
 
 }  // namespace localemix

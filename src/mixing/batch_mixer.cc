@@ -83,8 +83,9 @@ void BatchMixer::MixScene(const Scene& scene, std::span<MixListener* const> list
 
 void BatchMixer::PrepareMix(const Scene& scene, const VoiceSelection& selection,
                             MixListener& listener) {
-  const Perspective current{LocateHead(listener.pose, scene.current_time),
-                            ChooseCueRadius(context_.world, selection.columns.size())};
+  const Perspective current{
+      LocateHead(listener.pose, scene.current_time),
+      ChooseCueRadius(context_.world, selection.columns.size() + selection.refused_count)};
   if (scene.window.is_first) {
     listener.volumes.RestartSkippedRamps(scene.window.slot);
     listener.mixed_pose = listener.pose;

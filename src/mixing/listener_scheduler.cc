@@ -17,6 +17,8 @@ constexpr int kUnstaggeredMixCount = 48;
 constexpr size_t kUnstaggeredCrowdMixCount = 12;  // Its mixes take several times as long.
 // When a crowd with this many speakers cheers, each slot with any mix is expensive.
 constexpr size_t kMinAlignedSpeakers = 128;
+// Decoding a frame costs less than refusing it for more listeners than this, one at a time.
+constexpr size_t kMaxExcludingListeners = 8;
 
 size_t GetPhase(Slot slot) { return static_cast<size_t>(slot) % kSlotsPerFrame; }
 
@@ -139,7 +141,8 @@ bool ListenerScheduler::WakeListeners(const Speaker& speaker) {
   const auto needs_frame = [&](MixListener& listener) {
     if (!IsWithinReach(context_, {listener, speaker, frame}, 2 * kGridTolerance)) return false;
     scratch_listeners_.push_back(&listener);
-    return !listener.decode_radius.ExcludesFrame(listener.pose, frame);
+    return scratch_listeners_.size() > kMaxExcludingListeners ||
+           !listener.decode_radius.ExcludesFrame(listener.pose, frame);
   };
   if (scheduled_.HasMatch(instance, position, GetSearchRadius(), needs_frame)) return true;
   for (MixListener* listener : scratch_listeners_)
@@ -185,6 +188,15 @@ void ListenerScheduler::FinishSlot() {
     AddLoad(next_window, 1);
     listener->window = next_window;
     buckets_[GetPhase(next_window.slot)].push_back(listener);
+  }
+}
+
+void ListenerScheduler::SkipSlot() {
+  for (MixListener* listener : buckets_[GetPhase(context_.slot)]) {
+    AddLoad(listener->window, -1);
+    listener->window = {.slot = context_.slot + kSlotsPerFrame, .is_first = true};
+    AddLoad(listener->window, 1);
+    listener->decode_radius.ClearSkippedFrames();
   }
 }
 

@@ -35,7 +35,7 @@ class ListenerScheduler {
   MixWindow GetNextWindow(const MixListener& listener) const;
 
   // Schedules the silent listeners whom the speaker's last released frame reaches. Returns false if
-  // every listener whom it can reach before that one is indexed again refuses it.
+  // it can reach only a few listeners before they are indexed again, and they all refuse it.
   bool WakeListeners(const Speaker& speaker);
 
   // Calls `predicate(listener)` for the mixing listeners near `pose`, until it returns true.
@@ -51,6 +51,8 @@ class ListenerScheduler {
   std::span<MixListener* const> SortDueListeners();
   // Schedules the next mix of each listener of MixContext::slot whose mix was not silent.
   void FinishSlot();
+  // Replaces the mix of each listener of MixContext::slot with a first mix one frame later.
+  void SkipSlot();
 
  private:
   using Bucket = std::vector<MixListener*>;

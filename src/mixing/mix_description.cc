@@ -118,7 +118,8 @@ void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> col
     }
     job.SampleCrowd(near_columns, mix);
     CollectAges(job, mix);
-    EmitCrowdUpdates(job, mix.starts_spurt || !has_crowd_ages);
+    // After a skip, listing every voice again would cause the next skip.
+    EmitCrowdUpdates(job, !has_crowd_ages || (mix.starts_spurt && !context_.limits.IsRefusing()));
     mix.crowd_update_number = listener.crowd_update_number;
     return;
   }

@@ -192,7 +192,14 @@ class MixEngine::Impl {
     context_.limits = limits;
     decode_queue_.DecodeFrames();
     if (!backlogs_.IsEmpty()) backlogs_.MixBacklogs();
-    if (skip > 0us) SkipSlots(FloorToSlot(now - lag + skip) - 1);
+    if (skip > 0us) {
+      const Slot last_skipped_slot = FloorToSlot(now - lag + skip) - 1;
+      if (IsRefusing() && skip <= kMaxLosslessStall) {
+        SkipMixes(last_skipped_slot);
+      } else {
+        SkipSlots(last_skipped_slot);
+      }
+    }
     const Slot last_slot =
         std::min(FloorToSlot(now),
                  FindNextSlot() + (HasCrowd() ? kMaxCrowdSlotsPerPoll : kMaxSlotsPerPoll) - 1);
@@ -236,8 +243,9 @@ class MixEngine::Impl {
     if (frame.IsTeleportMarker()) return context_.speakers.ApplyTeleportMarker(frame);
     const auto [speaker, result] = context_.speakers.InsertFrame(arrival, frame, context_.slot + 1);
     if (result == InsertResult::kAccepted && speaker->buffer.NeedsSpareDelay()) {
-      context_.speakers.SetSpareDelay(*speaker, FindSpareDelay(scheduler_, *speaker),
-                                      context_.slot + 1);
+      // Thin margins cause changes of delay, and each of those costs time for every listener.
+      const SpareDelay spare = IsRefusing() ? SpareDelay{} : FindSpareDelay(scheduler_, *speaker);
+      context_.speakers.SetSpareDelay(*speaker, spare, context_.slot + 1);
     }
     if (result == InsertResult::kAccepted) return decode_queue_.OfferFrame(*speaker);
     ++(result == InsertResult::kDuplicate ? counters_.duplicate_frames : counters_.late_frames);
@@ -282,7 +290,8 @@ class MixEngine::Impl {
     return context_.speakers.GetActiveSpeakers().size() >= kMinCrowdSpeakers;
   }
 
-  void MixSlot(Slot slot) {
+  // Advances to `slot`, and releases and decodes its frames.
+  void ReleaseFrames(Slot slot) {
     context_.slot = slot;
     const std::span released = context_.speakers.ReleaseFrames(slot);
     // In short loops, the cache misses of consecutive speakers overlap.
@@ -298,24 +307,49 @@ class MixEngine::Impl {
       }
     }
     decode_queue_.DecodeFrames();
+    if (!IsRefusing()) return;
+    for (const Speaker* speaker : released) context_.speakers.RefreshPose(context_.now, *speaker);
+  }
 
+  void MixSlot(Slot slot) {
+    ReleaseFrames(slot);
     batch_mixer_.MixListeners(scheduler_.SortDueListeners());
     scheduler_.FinishSlot();
+  }
+
+  // Discards the mixes up to `last_slot`. Unlike SkipSlots, this keeps the delay of every pair, so
+  // that the next mixes need no CrowdUpdate.
+  void SkipMixes(Slot last_slot) {
+    const Slot first_slot = context_.slot;
+    for (Slot slot = FindNextSlot(); slot <= last_slot; slot = FindNextSlot()) {
+      ReleaseFrames(slot);
+      scheduler_.SkipSlot();
+    }
+    context_.slot = last_slot;
+    ReportSkippedMixes(first_slot);
+  }
+
+  // The scheduled listeners lack their mixes after `slot`.
+  void ReportSkippedMixes(Slot slot) {
+    const TimePoint release_time = GetSlotTime(context_.slot);
+    const TimePoint oldest_capture_time =
+        std::min(FindOldestCaptureAfter(context_.speakers, slot - kSlotsPerFrame), release_time);
+    for (const auto& listener : listeners_) {
+      if (!listener || listener->state != State::kScheduled) continue;
+      context_.output.ReportOmission(listener->index, {oldest_capture_time, release_time},
+                                     NoticeReason::kIncomplete);
+    }
   }
 
   // Discards the frames due by `last_slot`, and the mixes that were scheduled for earlier ones.
   void SkipSlots(Slot last_slot) {
     SpeakerTable& speakers = context_.speakers;
-    const TimePoint release_time = GetSlotTime(context_.slot);
-    const TimePoint oldest_capture_time =
-        std::min(FindOldestCaptureAfter(speakers, context_.slot - kSlotsPerFrame), release_time);
+    ReportSkippedMixes(context_.slot);
     while (speakers.GetNextDueSlot() <= last_slot)
       speakers.ReleaseFrames(speakers.GetNextDueSlot());
     for (const auto& listener : listeners_) {
-      if (!listener || listener->state != State::kScheduled) continue;
-      context_.output.ReportOmission(listener->index, {oldest_capture_time, release_time},
-                                     NoticeReason::kIncomplete);
-      scheduler_.SetState(*listener, State::kSilent);
+      if (listener && listener->state == State::kScheduled)
+        scheduler_.SetState(*listener, State::kSilent);
     }
     context_.slot = last_slot;
   }

@@ -18,6 +18,10 @@ struct BudgetConfig {
   Duration retry_interval = 4s;
   // The target during refusals. Each point of idle time costs many of them.
   double refusing_utilization = 0.95;
+  // A cheer starts when the voices in range of a crowd's listeners exceed their recent average by
+  // this factor. Each window has this weight in that average.
+  double cheer_growth = 1.75;
+  double voice_average_weight = 0.05;
   Duration shortage_memory = 2s;  // A shortage of 2% causes a lag of `window` in this time.
 };
 constexpr BudgetConfig kConfig;
@@ -54,7 +58,10 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
   // A stall slows one window, and the next one catches up. Too much work slows both.
   const double last_speed =
       1 - ToSeconds(lag + window_.skipped_time - window_.lag) / ToSeconds(now - window_.start);
-  const double speed = std::max(last_speed, std::exchange(previous_speed_, last_speed));
+  const double previous_speed = std::exchange(previous_speed_, last_speed);
+  // The work of a cheer multiplies within a few windows, so its first slow window counts.
+  const bool is_cheer_starting = DetectCheerStart(work);
+  const double speed = is_cheer_starting ? last_speed : std::max(last_speed, previous_speed);
   const bool is_behind = behind_since_ <= now;
   const bool is_falling_behind = is_behind && speed < 1;
   const bool has_crowd = work.crowd_slots > window_.work.crowd_slots;
@@ -70,14 +77,33 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
     // An engine that is behind has no idle time, so its speed gives its load.
     const double load = is_behind ? 1 / std::max(speed, 0.1) : std::max(utilizations_[0], 0.5);
     const double catch_up_share = std::min(0.5F, ToSeconds(lag) / ToSeconds(2 * kMaxPositionAge));
-    const double work_factor = (kConfig.refusing_utilization - catch_up_share) / load;
+    double work_factor = (kConfig.refusing_utilization - catch_up_share) / load;
+    // A voice costs the most in its first mix, so none is added to a long lag.
+    if (lag > kConfig.window && has_crowd &&
+        work.refused_pair_slots > window_.work.refused_pair_slots)
+      work_factor = std::min(work_factor, 1.0);
     // Two or three windows use each sample of the utilization.
     ScaleWork(work, is_behind ? work_factor : std::sqrt(work_factor));
   }
-  if (is_falling_behind) {
+  // A cheer about doubles the work of short mixes.
+  if (is_falling_behind ||
+      (is_cheer_starting && calm_utilization_ > kConfig.max_short_mix_utilization / 2)) {
     limits_.is_economizing = true;
     busy_time_ = now;
   }
+}
+
+bool SlotBudget::DetectCheerStart(const MixWork& work) {
+  const uint64_t slots = work.crowd_slots - window_.work.crowd_slots;
+  const uint64_t pair_slots = work.crowd_pair_slots - window_.work.crowd_pair_slots +
+                              work.refused_pair_slots - window_.work.refused_pair_slots;
+  const double voice_count = slots == 0
+                                 ? kProtectedVoiceCount
+                                 : static_cast<double>(pair_slots) / static_cast<double>(slots);
+  average_voice_count_ = std::lerp(average_voice_count_, voice_count, kConfig.voice_average_weight);
+  if (voice_count > kConfig.cheer_growth * average_voice_count_) return true;
+  calm_utilization_ = std::ranges::min(utilizations_);
+  return false;
 }
 
 // The engine catches up after a stall. In a shortage it cannot, so it skips its late slots early:

@@ -67,6 +67,8 @@ class SlotBudget {
   void UpdateLimits(TimePoint now, Duration lag, const MixWork& work);
   // Sets the voice limit so that the pairs of the last window change by `work_factor`.
   void ScaleWork(const MixWork& work, double work_factor);
+  // Call once for each window.
+  bool DetectCheerStart(const MixWork& work);
   Duration DecideSkip(TimePoint now, Duration lag);
 
   LoadLimits limits_;
@@ -75,6 +77,8 @@ class SlotBudget {
   double speed_ = 1;
   double lowest_speed_ = 1;               // At the lowest limits, since the last SetUtilization.
   std::array<double, 3> utilizations_{};  // Newest first.
+  double average_voice_count_ = kProtectedVoiceCount;  // In range of a listener in a crowd.
+  double calm_utilization_ = 0;                        // Before the start of a cheer.
   TimePoint behind_since_ = kDistantFuture;
   TimePoint behind_time_ = kDistantPast;  // When the engine was last behind.
   TimePoint busy_time_ = kDistantPast;    // When short mixes last did not fit.

@@ -20,12 +20,32 @@ VoiceFrame CorrectTimes(CaptureClock& clock, VoiceFrame frame) {
   return frame;
 }
 
+// Call after the speaker's buffer has accepted `frame`.
+void UpdateDiscontinuity(Speaker& speaker, const VoiceFrame& frame) {
+  const auto& frames = speaker.buffer.GetFrames();
+  if (frames.size() < 2) return;
+  const VerifiedPose& from = frames[frames.size() - 2].pose;
+  const VerifiedPose& to = frames.back().pose;
+  if (frames.back().sequence == frame.sequence && to.time >= from.time &&
+      to.max_speed == from.max_speed &&
+      IsWithinDistance(from, to, GetMaxTravel(from, to.time - from.time)))
+    return;
+  speaker.discontinuity_time =
+      std::max({speaker.discontinuity_time, from.time, to.time, frame.pose.time});
+}
+
 }  // namespace
 
 const VerifiedPose& Speaker::FindLaterPose(const VerifiedPose& pose, TimePoint min_time) const {
   const bool has_departed = pose.time < departure_time;
   const VerifiedPose& newest = buffer.GetFrames().back().pose;
   if (!has_departed && newest.time <= min_time) return newest;
+  // While a crowd's mixes lag, every scene asks for every speaker, so this reads few frames.
+  if (!has_departed && pose.time > discontinuity_time) {
+    auto frame = buffer.GetFrames().rbegin();
+    while (frame + 1 != buffer.GetFrames().rend() && frame[1].pose.time >= min_time) ++frame;
+    return frame->pose;
+  }
   const VerifiedPose* later = &pose;
   for (const BufferedFrame& frame : buffer.GetFrames()) {
     if (frame.pose.time <= later->time) continue;
@@ -72,9 +92,12 @@ std::pair<Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(TimePo
   speaker.confirmations.AddFrame(arrival, frame);
   if (result == JitterBuffer::InsertResult::kAccepted) {
     speaker.route_delay.AddFrame(arrival, corrected);
+    UpdateDiscontinuity(speaker, corrected);
     if (speaker.best_delays != frame.best_delays) speaker.best_delays = frame.best_delays;
     if (speaker.next_due_slot == kDistantFutureSlot) waiting_.push_back(&speaker);
-    ScheduleNextFrame(speaker, earliest_slot);
+    // While the engine lags, a further frame does not concern the one that is long overdue.
+    if (speaker.next_due_slot + kSlotsPerFrame >= FloorToSlot(arrival) || !lateness)
+      ScheduleNextFrame(speaker, earliest_slot);
   }
   return {&speaker, result};
 }
@@ -183,6 +206,18 @@ void SpeakerTable::UpdateRecord(Speaker& speaker) {
   speaker.buffer.SetQuiet(record.level >= kQuietLevel);
   sources_[speaker.active_index] =
       speaker.decoder.FindFrame(buffer, buffer.GetReleasedCount() - 1)->GetSource();
+}
+
+void SpeakerTable::RefreshPose(TimePoint now, const Speaker& speaker) {
+  FrameRecord& record = records_[speaker.active_index];
+  const TimePoint last_mix_time = now + 2 * kFrameDuration;
+  if (!speaker.decoder.IsUpToDate() || last_mix_time - record.pose.time <= kStaleAge ||
+      record.pose.time <= std::max(speaker.discontinuity_time, speaker.departure_time))
+    return;
+  const VerifiedPose& pose = speaker.FindLaterPose(record.pose, last_mix_time - kStaleAge);
+  // The pose must turn stale before SegmentResolver would find the frame expired.
+  if (pose.time + kStaleAge - record.capture_time <= kMaxFrameWait - 2 * kFrameDuration)
+    record = MakeFrameRecord(speaker, speaker.buffer.GetReleasedCount() - 1, pose);
 }
 
 uint32_t SpeakerTable::AllocateActiveIndex() {

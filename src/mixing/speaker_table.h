@@ -35,6 +35,9 @@ struct Speaker {
   SiteDelays best_delays;
   CaptureClock clock;
   TimePoint departure_time = kDistantPast;  // The speed limit does not extend an earlier pose.
+  // The buffered poses after this time are in order, and each is within the speed limit of the
+  // last.
+  TimePoint discontinuity_time = kDistantPast;
   RouteConfirmations confirmations;
   RouteDelay route_delay;
 
@@ -100,6 +103,9 @@ class SpeakerTable {
 
   // Call once the last released frame of `speaker` is decoded.
   void UpdateRecord(Speaker& speaker);
+  // Gives the speaker's record a later pose if its own would be stale in a mix of the frame.
+  // Otherwise every scene would look for that pose.
+  void RefreshPose(TimePoint now, const Speaker& speaker);
 
   // Frees the buffers of speakers who have fallen silent, and later forgets them.
   void ExpireSpeakers(TimePoint now);

@@ -1,6 +1,7 @@
 #include "mixing/voice_limiter.h"
 
 #include <algorithm>
+#include <bit>
 
 namespace localemix {
 namespace {
@@ -14,6 +15,23 @@ bool WasTalking(const SceneSegment& segment, TimePoint time) {
   const Duration lead = segment.frame->capture_time - time;
   return segment.part_index < kPartsPerFrame && segment.blend != Blend::kFadeOut &&
          lead <= segment.frame->spurt_index * kFrameDuration;
+}
+
+// Returns the smallest distance that `count` of `distances` do not exceed, and pads `distances`.
+// Their bit patterns have their order. Unlike std::nth_element, this mispredicts no branch.
+float FindRankedDistance(std::vector<float>& distances, size_t count) {
+  constexpr size_t kBlockSize = 32;  // The compiler vectorizes only loops of a fixed length.
+  distances.resize(RoundUp(distances.size(), kBlockSize), INFINITY);
+  int32_t bits = 0;
+  for (int32_t bit = 1 << 30; bit > 0; bit >>= 1) {
+    uint32_t lower_count = 0;
+    for (size_t first = 0; first < distances.size(); first += kBlockSize) {
+      for (size_t index = 0; index < kBlockSize; ++index)
+        lower_count += std::bit_cast<int32_t>(distances[first + index]) < bits + bit ? 1 : 0;
+    }
+    bits += lower_count < count ? bit : 0;
+  }
+  return std::bit_cast<float>(bits);
 }
 
 }  // namespace
@@ -32,22 +50,25 @@ std::optional<MixRefusal> VoiceLimiter::RefuseFarthest(const Scene& scene,
       DecodeRadius::BoundListenerTravel(listener.pose, listener.odometer, {start, end});
   float radius = FindRadius(scene, volumes, voice_limit);
   size_t refused_count = 0;
-  const auto refuse_column = [&](uint32_t column) {
-    volumes.volumes[column] = 0;
-    ++refused_count;
-  };
-  voices_.clear();
+  // The outcome is unpredictable, so this loop has no branch.
   for (const uint32_t column : columns) {
-    if (volumes.distances[column] - scene.refusal_margins[column] > radius + margin) {
-      refuse_column(column);
-    } else {
-      AddVoice(scene, volumes, column);
-    }
+    const bool is_refused =
+        volumes.distances[column] - scene.refusal_margins[column] > radius + margin;
+    volumes.volumes[column] *= static_cast<float>(!is_refused);
+    refused_count += static_cast<size_t>(is_refused);
   }
-  if (const size_t max_count = kMaxVoicesPerLimit * voice_limit; voices_.size() > max_count) {
+  const size_t max_count = kMaxVoicesPerLimit * voice_limit;
+  voices_.clear();
+  if (columns.size() - refused_count > max_count) {
+    const size_t count = ListHeardColumns(volumes, INFINITY, near_columns_.data());
+    for (const uint32_t column : std::span(near_columns_).first(count))
+      AddVoice(scene, volumes, column);
+  }
+  if (voices_.size() > max_count) {
     radius = std::max(PartitionVoices(max_count) - margin, 0.0F);
     for (const RankedVoice& voice : std::span(voices_).subspan(max_count))
-      refuse_column(voice.column);
+      volumes.volumes[voice.column] = 0;
+    refused_count += voices_.size() - max_count;
   }
   if (refused_count + skipped.count == 0) return std::nullopt;
   kept_distance_ = radius + margin;
@@ -65,14 +86,14 @@ float VoiceLimiter::FindRadius(const Scene& scene, const ColumnVolumes& volumes,
   near_columns_.resize(volumes.volumes.size());
   // The first radius only saves time: it usually holds enough voices.
   for (const float search_radius : {search_radius_, INFINITY}) {
-    voices_.clear();
+    distances_.clear();
     const size_t count = ListHeardColumns(volumes, search_radius, near_columns_.data());
     for (const uint32_t column : std::span(near_columns_).first(count)) {
       if (WasTalking(scene.segments[column], middle))
-        voices_.push_back({.distance = volumes.distances[column]});
+        distances_.push_back(volumes.distances[column]);
     }
-    if (voices_.size() < voice_limit) continue;
-    const float radius = PartitionVoices(voice_limit - 1);
+    if (distances_.size() < voice_limit) continue;
+    const float radius = FindRankedDistance(distances_, voice_limit);
     search_radius_ = kSearchRadiusGrowth * radius;
     return radius;
   }

@@ -24,8 +24,11 @@ class ControlChannel {
     ControlBuffer buffer;
     const std::optional<ByteView> bytes = SerializeTo(message, buffer);
     LOCALEMIX_CHECK(bytes.has_value());
+    QueueEncodedMessage(*bytes);
+  }
+  void QueueEncodedMessage(ByteView bytes) {
     offsets_.push_back(acknowledged_size_ + unacknowledged_.size());
-    unacknowledged_.insert(unacknowledged_.end(), bytes->begin(), bytes->end());
+    unacknowledged_.insert(unacknowledged_.end(), bytes.begin(), bytes.end());
   }
 
   size_t GetBacklogSize() const { return offsets_.size(); }

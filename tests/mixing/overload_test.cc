@@ -152,6 +152,30 @@ TEST_F(OverloadTest, DecodesNoVoiceThatEveryListenerRefuses) {
   EXPECT_EQ(count_decoded_speakers(), speakers.size());
 }
 
+TEST_F(OverloadTest, SkipsMixesWithoutChangingADelayOrListingTheVoicesAgain) {
+  for (int index = 0; index < kSlotsPerFrame; ++index)
+    speakers[index]->phase = index * kSlotDuration;
+  // Every slot has a frame, so each Poll mixes 4 slots.
+  const auto run_too_slowly = [&] {
+    for (int count = 0; count < 160; ++count) {
+      if (count % 8 == 0) engine.SetUtilization(harness.GetTime(), 1);
+      harness.RunFor(5 * kSlotDuration, /*is_stalled=*/true);
+      engine.Poll(harness.GetTime());
+    }
+  };
+  run_too_slowly();
+  for (const Player* speaker : speakers)
+    ASSERT_THAT(listener.ListUnexplainedFrames(*speaker, 85), IsEmpty());
+
+  listener.recording = {};
+  run_too_slowly();
+  const std::vector<Duration> delays = listener.ListDelays(*speakers[0]);
+  ASSERT_NEAR(static_cast<double>(delays.size()), 80, 3);
+  EXPECT_THAT(delays, testing::Each(delays.front()));
+  EXPECT_THAT(listener.recording.crowd_updates,
+              testing::Each(testing::Field(&CrowdUpdate::is_first, false)));
+}
+
 TEST_F(OverloadTest, KeepsFarVoicesUndecodedAfterASkip) {
   RunAtUtilization(1, 2s);
   harness.RunFor(300ms, /*is_stalled=*/true);

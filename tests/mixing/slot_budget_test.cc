@@ -85,6 +85,17 @@ TEST_F(SlotBudgetTest, KeepsUpWithACheerWhoseCostIsMostlyFixed) {
   EXPECT_FALSE(limits.IsRefusing());
 }
 
+TEST_F(SlotBudgetTest, EndsShortMixesAtTheStartOfACheerOnlyIfBusy) {
+  for (const size_t cost : {300, 600}) {
+    get_cost = [cost](size_t, size_t) { return cost; };
+    RunFor(10s, 100);
+    EXPECT_FALSE(limits.is_economizing);
+    RunFor(100ms, 300);
+    EXPECT_EQ(limits.is_economizing, cost == 600);
+    EXPECT_FALSE(limits.IsRefusing());
+  }
+}
+
 TEST_F(SlotBudgetTest, SkipsOnlyTwoFramesOfACheerAndKeepsTheLowestLimit) {
   get_cost = [](size_t voice_count, size_t mixed_count) { return 350 + voice_count + mixed_count; };
   RunFor(2s, 100);

@@ -19,6 +19,8 @@ constexpr size_t kUnstaggeredCrowdMixCount = 12;  // Its mixes take several time
 constexpr size_t kMinAlignedSpeakers = 128;
 // Decoding a frame costs less than refusing it for more listeners than this, one at a time.
 constexpr size_t kMaxExcludingListeners = 8;
+// With more listeners than this, nearly every voice of a crowd is near one of them.
+constexpr size_t kMaxExcludingCoreSize = 128;
 
 size_t GetPhase(Slot slot) { return static_cast<size_t>(slot) % kSlotsPerFrame; }
 
@@ -142,6 +144,7 @@ bool ListenerScheduler::WakeListeners(const Speaker& speaker) {
     if (!IsWithinReach(context_, {listener, speaker, frame}, 2 * kGridTolerance)) return false;
     scratch_listeners_.push_back(&listener);
     return scratch_listeners_.size() > kMaxExcludingListeners ||
+           scheduled_count_ > kMaxExcludingCoreSize ||
            !listener.decode_radius.ExcludesFrame(listener.pose, frame);
   };
   if (scheduled_.HasMatch(instance, position, GetSearchRadius(), needs_frame)) return true;

@@ -42,9 +42,12 @@ const VerifiedPose& Speaker::FindLaterPose(const VerifiedPose& pose, TimePoint m
   if (!has_departed && newest.time <= min_time) return newest;
   // While a crowd's mixes lag, every scene asks for every speaker, so this reads few frames.
   if (!has_departed && pose.time > discontinuity_time) {
-    auto frame = buffer.GetFrames().rbegin();
-    while (frame + 1 != buffer.GetFrames().rend() && frame[1].pose.time >= min_time) ++frame;
-    return frame->pose;
+    const auto& frames = buffer.GetFrames();
+    const size_t later_count = (newest.time - min_time) / kFrameDuration + 1;  // An estimate.
+    size_t index = frames.size() - std::min(later_count, frames.size());
+    while (frames[index].pose.time < min_time) ++index;
+    while (index > 0 && frames[index - 1].pose.time >= min_time) --index;
+    return frames[index].pose;
   }
   const VerifiedPose* later = &pose;
   for (const BufferedFrame& frame : buffer.GetFrames()) {

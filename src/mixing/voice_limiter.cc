@@ -1,7 +1,9 @@
 #include "mixing/voice_limiter.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
+#include <cstring>
 
 namespace localemix {
 namespace {
@@ -34,6 +36,25 @@ float FindRankedDistance(std::vector<float>& distances, size_t count) {
   return std::bit_cast<float>(bits);
 }
 
+// Sets the volumes of the speakers who were beyond `distance` to 0. Returns how many have changed.
+size_t MuteColumnsBeyond(const Scene& scene, float distance, ColumnVolumes& volumes) {
+  const size_t size = RoundUp(volumes.column_count, kMaxLanes);
+  std::fill(volumes.volumes.data() + volumes.column_count, volumes.volumes.data() + size, 0.0F);
+  uint32_t count = 0;
+  for (size_t first = 0; first < size; first += kMaxLanes) {
+    std::array<uint32_t, kMaxLanes> block;  // A local copy lets the compiler vectorize.
+    std::memcpy(block.data(), &volumes.volumes[first], sizeof(block));
+    for (size_t lane = 0; lane < kMaxLanes; ++lane) {
+      const float bound = volumes.distances[first + lane] - scene.refusal_margins[first + lane];
+      const uint32_t muted_bits = block[lane] & -static_cast<uint32_t>(bound > distance);
+      count += static_cast<uint32_t>(muted_bits != 0);
+      block[lane] ^= muted_bits;
+    }
+    std::memcpy(&volumes.volumes[first], block.data(), sizeof(block));
+  }
+  return count;
+}
+
 }  // namespace
 
 std::optional<MixRefusal> VoiceLimiter::RefuseFarthest(const Scene& scene,
@@ -49,14 +70,7 @@ std::optional<MixRefusal> VoiceLimiter::RefuseFarthest(const Scene& scene,
   const float margin =
       DecodeRadius::BoundListenerTravel(listener.pose, listener.odometer, {start, end});
   float radius = FindRadius(scene, volumes, voice_limit);
-  size_t refused_count = 0;
-  // The outcome is unpredictable, so this loop has no branch.
-  for (const uint32_t column : columns) {
-    const bool is_refused =
-        volumes.distances[column] - scene.refusal_margins[column] > radius + margin;
-    volumes.volumes[column] *= static_cast<float>(!is_refused);
-    refused_count += static_cast<size_t>(is_refused);
-  }
+  size_t refused_count = MuteColumnsBeyond(scene, radius + margin, volumes);
   const size_t max_count = kMaxVoicesPerLimit * voice_limit;
   voices_.clear();
   if (columns.size() - refused_count > max_count) {

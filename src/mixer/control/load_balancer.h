@@ -29,7 +29,7 @@ struct LoadBalancerConfig {
   double control_load = 8e-5;
   // For each remote player of a crowd who has spoken, and who stands for several in a cheer: the
   // decoding that the crowd's cores share, and the control's work.
-  double voice_load = 3e-3;
+  double voice_load = 6e-3;
   double control_voice_load = 6e-4;
   // Among this many neighbours, a migration is expensive and changes the delay of some voice.
   uint32_t crowd_size = 256;

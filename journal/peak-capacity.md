@@ -124,6 +124,15 @@ The control is the next limit. With 4,000 players, London's mixer received 83,00
 Each mixer relays through the mixer of its own index, and every site puts a crowd on its first mixer, so the relayed packets meet the crowd. The load model
 now has a second term for the control, which splits such a crowd earlier. It leaves out the cheer's received frames, which no split reduces.
 
+### Further seeds
+
+`peak` with 100,000 players met every goal, and so did one of two new seeds at 40,000. In the other, the lost site raised Washington's reserve, and the packer
+moved 1,300 listeners to its idle mixer just before the cheer. The first 800 got its first core, which refused 0.34% of the run's frames. Six pairs had a gap
+on the mixer that they were leaving, at that time. That is not fixed. Charging the first core for each new attachment, or pacing the moves inside a site, should help.
+
+`plaza-teleport` of 4,000 on 120 mixers refused 0.74% and had 1,432 pair gaps: 4 s after the teleport, Sao Paulo's mixer used 4 cores. The reserve for each remote
+speaker predated the refit that doubled a decoded frame's cost. With it doubled too, that seed and a new one are clean.
+
 ### What was not run
 
 A plaza of 5,000 needs over 20 GiB, because every core of its mixers buffers every speaker and every client tracks them. 10,000 would need 70 to 110 GiB (extrapolated).

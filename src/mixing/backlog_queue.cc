@@ -55,6 +55,7 @@ void BacklogQueue::DropShortBacklogs() {
   const auto dropped = std::stable_partition(
       resumptions_.begin(), resumptions_.end(),
       [&](const Resumption& entry) { return entry.listener->paused_slot < min_slot; });
+  if (dropped == resumptions_.end()) return;
   const TimePoint oldest_capture_time = FindOldestCaptureAfter(context_.speakers, min_slot);
   for (const Resumption& entry : std::span(dropped, resumptions_.end())) {
     context_.output.ReportOmission(entry.listener->index,

@@ -38,7 +38,7 @@ void SlotBudget::SetUtilization(TimePoint now, double utilization) {
     limits_.is_economizing = true;
   } else if (utilization < kConfig.max_short_mix_utilization / 2 ||
              now >= busy_time_ + kConfig.retry_interval) {
-    limits_.is_economizing = limits_.IsRefusing();
+    limits_.is_economizing = limits_.IsRefusing() || (limits_.is_economizing && is_cheer_starting_);
   }
 }
 
@@ -60,8 +60,8 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
       1 - ToSeconds(lag + window_.skipped_time - window_.lag) / ToSeconds(now - window_.start);
   const double previous_speed = std::exchange(previous_speed_, last_speed);
   // The work of a cheer multiplies within a few windows, so its first slow window counts.
-  const bool is_cheer_starting = DetectCheerStart(work);
-  const double speed = is_cheer_starting ? last_speed : std::max(last_speed, previous_speed);
+  is_cheer_starting_ = DetectCheerStart(work);
+  const double speed = is_cheer_starting_ ? last_speed : std::max(last_speed, previous_speed);
   const bool is_behind = behind_since_ <= now;
   const bool is_falling_behind = is_behind && speed < 1;
   const bool has_crowd = work.crowd_slots > window_.work.crowd_slots;
@@ -85,9 +85,10 @@ void SlotBudget::UpdateLimits(TimePoint now, Duration lag, const MixWork& work) 
     // Two or three windows use each sample of the utilization.
     ScaleWork(work, is_behind ? work_factor : std::sqrt(work_factor));
   }
-  // A cheer about doubles the work of short mixes.
+  // The start of a cheer nearly triples the work. A later change of length would add to it, because
+  // it changes the delay of half of the pairs.
   if (is_falling_behind ||
-      (is_cheer_starting && calm_utilization_ > kConfig.max_short_mix_utilization / 2)) {
+      (is_cheer_starting_ && calm_utilization_ > kConfig.max_short_mix_utilization / 3)) {
     limits_.is_economizing = true;
     busy_time_ = now;
   }

@@ -79,6 +79,7 @@ class SlotBudget {
   std::array<double, 3> utilizations_{};  // Newest first.
   double average_voice_count_ = kProtectedVoiceCount;  // In range of a listener in a crowd.
   double calm_utilization_ = 0;                        // Before the start of a cheer.
+  bool is_cheer_starting_ = false;
   TimePoint behind_since_ = kDistantFuture;
   TimePoint behind_time_ = kDistantPast;  // When the engine was last behind.
   TimePoint busy_time_ = kDistantPast;    // When short mixes last did not fit.

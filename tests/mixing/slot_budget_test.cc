@@ -86,12 +86,12 @@ TEST_F(SlotBudgetTest, KeepsUpWithACheerWhoseCostIsMostlyFixed) {
 }
 
 TEST_F(SlotBudgetTest, EndsShortMixesAtTheStartOfACheerOnlyIfBusy) {
-  for (const size_t cost : {300, 600}) {
+  for (const size_t cost : {200, 400}) {
     get_cost = [cost](size_t, size_t) { return cost; };
     RunFor(10s, 100);
     EXPECT_FALSE(limits.is_economizing);
     RunFor(100ms, 300);
-    EXPECT_EQ(limits.is_economizing, cost == 600);
+    EXPECT_EQ(limits.is_economizing, cost == 400);
     EXPECT_FALSE(limits.IsRefusing());
   }
 }

@@ -139,12 +139,12 @@ bool ListenerScheduler::WakeListeners(const Speaker& speaker) {
     listener->window = ChooseFirstWindow(*listener, speaker, frame);
     SetState(*listener, State::kScheduled);
   }
+  if (context_.limits.IsRefusing() && scheduled_count_ > kMaxExcludingCoreSize) return true;
   scratch_listeners_.clear();
   const auto needs_frame = [&](MixListener& listener) {
     if (!IsWithinReach(context_, {listener, speaker, frame}, 2 * kGridTolerance)) return false;
     scratch_listeners_.push_back(&listener);
     return scratch_listeners_.size() > kMaxExcludingListeners ||
-           scheduled_count_ > kMaxExcludingCoreSize ||
            !listener.decode_radius.ExcludesFrame(listener.pose, frame);
   };
   if (scheduled_.HasMatch(instance, position, GetSearchRadius(), needs_frame)) return true;

@@ -307,8 +307,7 @@ class MixEngine::Impl {
       }
     }
     decode_queue_.DecodeFrames();
-    if (!IsRefusing()) return;
-    for (const Speaker* speaker : released) context_.speakers.RefreshPose(context_.now, *speaker);
+    if (IsRefusing()) context_.speakers.RefreshPoses(context_.now, released);
   }
 
   void MixSlot(Slot slot) {

@@ -211,13 +211,25 @@ void SpeakerTable::UpdateRecord(Speaker& speaker) {
       speaker.decoder.FindFrame(buffer, buffer.GetReleasedCount() - 1)->GetSource();
 }
 
-void SpeakerTable::RefreshPose(TimePoint now, const Speaker& speaker) {
+void SpeakerTable::RefreshPoses(TimePoint now, std::span<Speaker* const> speakers) {
+  const TimePoint min_time = now + 2 * kFrameDuration - kStaleAge;
+  for (const Speaker* speaker : speakers) {
+    const Duration distance = min_time - records_[speaker->active_index].pose.time;
+    if (distance <= 0us) continue;
+    const auto& frames = speaker->buffer.GetFrames();
+    const size_t estimate = speaker->buffer.GetReleasedCount() + distance / kFrameDuration;
+    for (const size_t index : {estimate - 1, estimate, frames.size()})
+      PrefetchObject(frames[std::min(index, frames.size() - 1)].pose);
+  }
+  for (const Speaker* speaker : speakers) RefreshPose(min_time, *speaker);
+}
+
+void SpeakerTable::RefreshPose(TimePoint min_time, const Speaker& speaker) {
   FrameRecord& record = records_[speaker.active_index];
-  const TimePoint last_mix_time = now + 2 * kFrameDuration;
-  if (!speaker.decoder.IsUpToDate() || last_mix_time - record.pose.time <= kStaleAge ||
+  if (!speaker.decoder.IsUpToDate() || record.pose.time >= min_time ||
       record.pose.time <= std::max(speaker.discontinuity_time, speaker.departure_time))
     return;
-  const VerifiedPose& pose = speaker.FindLaterPose(record.pose, last_mix_time - kStaleAge);
+  const VerifiedPose& pose = speaker.FindLaterPose(record.pose, min_time);
   // The pose must turn stale before SegmentResolver would find the frame expired.
   if (pose.time + kStaleAge - record.capture_time <= kMaxFrameWait - 2 * kFrameDuration)
     record = MakeFrameRecord(speaker, speaker.buffer.GetReleasedCount() - 1, pose);

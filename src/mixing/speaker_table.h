@@ -103,9 +103,9 @@ class SpeakerTable {
 
   // Call once the last released frame of `speaker` is decoded.
   void UpdateRecord(Speaker& speaker);
-  // Gives the speaker's record a later pose if its own would be stale in a mix of the frame.
+  // Gives each speaker's record a later pose if its own would be stale in a mix of the frame.
   // Otherwise every scene would look for that pose.
-  void RefreshPose(TimePoint now, const Speaker& speaker);
+  void RefreshPoses(TimePoint now, std::span<Speaker* const> speakers);
 
   // Frees the buffers of speakers who have fallen silent, and later forgets them.
   void ExpireSpeakers(TimePoint now);
@@ -131,6 +131,7 @@ class SpeakerTable {
   Speaker& FindOrAddSpeaker(const VoiceFrame& frame);
   void ScheduleNextFrame(Speaker& speaker, Slot earliest_slot);
   void ReleaseFrame(Speaker& speaker, Slot slot);
+  void RefreshPose(TimePoint min_time, const Speaker& speaker);
   uint32_t AllocateActiveIndex();
 
   size_t frame_size_;

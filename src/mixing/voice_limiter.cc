@@ -44,6 +44,7 @@ size_t MuteColumnsBeyond(const Scene& scene, float distance, ColumnVolumes& volu
   for (size_t first = 0; first < size; first += kMaxLanes) {
     std::array<uint32_t, kMaxLanes> block;  // A local copy lets the compiler vectorize.
     std::memcpy(block.data(), &volumes.volumes[first], sizeof(block));
+#pragma GCC unroll 1  // It would not vectorize the unrolled loop.
     for (size_t lane = 0; lane < kMaxLanes; ++lane) {
       const float bound = volumes.distances[first + lane] - scene.refusal_margins[first + lane];
       const uint32_t muted_bits = block[lane] & -static_cast<uint32_t>(bound > distance);

@@ -10,6 +10,8 @@ namespace {
 
 // Voices that may have been within the radius are mixed too, up to this multiple of the limit.
 constexpr size_t kMaxVoicesPerLimit = 4;
+// That bound leaves this share of the radius, which holds over half of the voices.
+constexpr float kMinRadiusShare = 0.9F;
 constexpr float kSearchRadiusGrowth = 1.25F;
 
 // Voices have different delays, so only those count that were talking at one instant.
@@ -80,10 +82,18 @@ std::optional<MixRefusal> VoiceLimiter::RefuseFarthest(const Scene& scene,
       AddVoice(scene, volumes, column);
   }
   if (voices_.size() > max_count) {
-    radius = std::max(PartitionVoices(max_count) - margin, 0.0F);
-    for (const RankedVoice& voice : std::span(voices_).subspan(max_count))
-      volumes.volumes[voice.column] = 0;
-    refused_count += voices_.size() - max_count;
+    const float boundary = PartitionVoices(max_count);
+    const float min_radius = kMinRadiusShare * radius;
+    // A boundary within the radius is a tie, which only the count can decide.
+    if (boundary > radius && boundary - margin < min_radius) {
+      radius = min_radius;
+      refused_count += MuteColumnsBeyond(scene, radius + margin, volumes);
+    } else {
+      radius = std::max(boundary - margin, 0.0F);
+      for (const RankedVoice& voice : std::span(voices_).subspan(max_count))
+        volumes.volumes[voice.column] = 0;
+      refused_count += voices_.size() - max_count;
+    }
   }
   if (refused_count + skipped.count == 0) return std::nullopt;
   kept_distance_ = radius + margin;

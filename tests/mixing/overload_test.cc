@@ -140,6 +140,16 @@ TEST_F(OverloadTest, RefusesTheSameSpeakersOfACrowdAtOneDistance) {
   EXPECT_LE(refusal.hearing_radius, 5);
 }
 
+TEST_F(OverloadTest, KeepsTheNearestVoicesWithinTheRadiusIfItsMarginHoldsHundreds) {
+  listener.max_speed = 500;
+  for (int count = 0; count < 200; ++count) speakers.push_back(&harness.AddSpeaker({}));
+  for (size_t index = 0; index < speakers.size(); ++index)
+    speakers[index]->pose.position.x = 0.1F * static_cast<float>(index);
+  RunAtUtilization(1, 2s);
+  EXPECT_GT(listener.recording.mixes.back().refusal.value().hearing_radius,
+            speakers[31]->pose.position.x);
+}
+
 TEST_F(OverloadTest, DecodesNoVoiceThatEveryListenerRefuses) {
   const auto count_decoded_speakers = [&] {
     RunAtUtilization(1, 2s);

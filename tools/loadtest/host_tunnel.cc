@@ -88,8 +88,12 @@ void HostTunnel::ForwardDatagram(const LinkDatagram& datagram) {
   }
   // Each link stays on one relay thread, and so in order.
   const size_t link_number = ToInteger(datagram.source) + ToInteger(datagram.destination);
+  // The first thread also receives, and the last may share the tunnel's core. So the second gets
+  // three links for every two of the others.
+  const size_t thread_count = relay_inboxes_.size();
+  const size_t thread_index = (link_number % (2 * thread_count + 1) + 1) % thread_count;
   Buffer& inbox = plan_.IsServer(datagram.destination)
-                      ? relay_inboxes_[link_number % relay_inboxes_.size()]
+                      ? relay_inboxes_[thread_index]
                       : group_inboxes_[ToInteger(datagram.destination)];
   const std::lock_guard lock(inbox.mutex);
   AppendToBatch(datagram, inbox.batch);

@@ -77,7 +77,10 @@ void MixAuditor::TapMapUse(const LinkDatagram& sent, const Downlink& downlink) {
 }
 
 void MixAuditor::RecordDecision(const LinkDatagram& sent, TimePoint stamp, const MapCitation& map) {
-  if (std::exchange(last_citation_, map) == map) return;  // A repeated message.
+  // A packet can repeat several plans. The first copy dates a decision with the least clock drift.
+  if (std::ranges::count(recent_citations_, map) > 0) return;
+  std::shift_right(recent_citations_.begin(), recent_citations_.end(), 1);
+  recent_citations_.front() = map;
   const NodeId mixer_id = ToNodeId(sent.source);
   const Duration time =
       context_.mixer_clocks.ToTraceTime(mixer_id, stamp, sent.time) - (stamp - map.decision_time);

@@ -58,7 +58,7 @@ class MixAuditor {
   std::vector<SentEmission> emissions_;  // Not yet flushed. The checker needs them in time order.
   std::vector<SentMix> sent_mixes_;
   absl::flat_hash_map<PlayerId, Duration> last_voice_times_;  // Of the last mix sent with each.
-  MapCitation last_citation_;
+  std::array<MapCitation, 8> recent_citations_;               // Newest first.
   Duration next_epoch_sample_time_ = Duration::min();
 };
 

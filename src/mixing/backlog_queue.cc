@@ -20,7 +20,7 @@ void BacklogQueue::MixBacklogs() {
   const size_t max_count = 1 + kBacklogPairsPerPoll / (speaker_count + 1);
   // Each mix of a backlog needs a scene of its own. In a cheer, one whole backlog would add several
   // slots to a lag, and so let further leases lapse.
-  const bool lags_in_cheer = 8 * speaker_count > kBacklogPairsPerPoll &&
+  const bool lags_in_cheer = 2 * speaker_count > kBacklogPairsPerPoll &&
                              context_.limits.is_economizing &&
                              context_.now - GetSlotTime(context_.slot) > kFrameDuration;
   const bool is_congested = lags_in_cheer || (resumptions_.size() > kMaxBacklogPolls * max_count &&

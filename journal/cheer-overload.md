@@ -1,0 +1,66 @@
+# Cheers on the multi-core mixer
+
+## Problem
+
+A cheer that did not fit lost near voices too. We sampled the real processes with `perf`, and logged each core's lag and limits every 100 ms:
+
+    localemix-loadtest --scenario plaza --codec opus --sites Frankfurt --mixers-per-site 1 --threads-per-mixer 4 \
+        --seconds 10 --settle-seconds 3 --latency FILE --players N
+
+The host had 8 virtual EPYC cores and also ran the bots. Its speed varied by 40% between runs. Unless noted, a private build of the
+load test checked a sample of the listeners, as it normally does only above 2,000 players. Their manifests would distort the profile.
+
+With 1,500 players, the lag reached 180 ms within half a second and stayed there, although the voice limit was at its lowest.
+
+| Work in that state | Share of the mixer's time |
+|---|---|
+| Resolving speakers with stale poses, in every scene | 16% |
+| Listing every voice again after each skip | 8% |
+| The matrix product and its gains | 3% |
+
+## Attempts
+
+Each row is on top of the last. One run each, so changes in one row were not separated, except by the profile.
+
+| Change | Frames lost without an excuse at 1,500 and 2,100 players (%) | Profile |
+|---|---|---|
+| Before | 8.7; 7.6 and 19.5 | |
+| A short search for later poses, earlier refusals, and huge pages for the whole heap | 7.6; 13.9 | That search: 7.7 to 2.5% |
+| Skips keep phases and voice lists. During refusals, records get a later pose and buffers their full margin. Updates are serialized once. Huge pages only for the reserve | 2.5; 16.9 | Listing: about 2% |
+| A frame is decoded once 8 listeners have excluded it | 0; 3.6 | Asking the listeners: 12 to 3% |
+| Prefetched poses and a vectorized refusal | 0; 3.2 | Later poses: 5 to 2% |
+
+- The largest item was an optimization. To leave a voice undecoded, each core asked all of its listeners about each frame.
+- With 1,000 players, the change to 20 ms mixes in the middle of a cheer itself seemed to start the refusals: it changes the delay of half of the
+  pairs. A core now changes as soon as the voices multiply, if it was over 28% busy.
+- `refused_among_nearest` appeared with 3,000 players, at radii of 3 m. The bound of 256 voices for each mix could shrink the radius
+  without limit once its margin was wide. A unit test reproduces that, and the radius now has a lower bound. The run was not repeated.
+
+Wrong guesses:
+
+- Huge pages seemed to save 27% in one pair of runs, but a second run without them was as fast. For memory that is not yet
+  resident they coincided with stalls of 40 to 120 ms at the start of the cheer. The reserve keeps them, with no proven gain.
+- A reserve of 56 MiB for each core instead of 16 changed nothing: 2.8 and 2.5% lost.
+- Refusing from a lag of 20 ms instead of 40 showed no gain.
+- Shortening backlogs from 250 speakers instead of 1,000 showed no gain either. With it, 800 players lost 0.10% of their frames, and without it 0.04%.
+- A fifth thread does not save 2,100 players: 0.6 and 5.1% lost.
+
+## Result
+
+| Players | Version | Refused (%) | Lost (%) | Pairs missed (%) |
+|---|---|---|---|---|
+| 1,000, with `--load-threads 4` | Before | 0.1, 5.8 | 0, 0 | 33, 77 |
+| | After | 0, 0, 0 | 0, 0, 0 | 5.7, 8.6, 10.2 |
+| 1,500 | Before | 72, 73, 73 | 8.7, 6.5, 6.1 | 97 to 98 |
+| | After | 64, 63, 45 | 0, 0, 0 | 95 to 97 |
+
+The runs after the change still had the shortened backlogs. With every listener checked, 1,000 players had 46% refused and no
+violation, but the bots fell behind; 700 had no refusal and lost 0.29%.
+
+## Left
+
+- The profile of a refusing core is flat: 15% kernel, 13% codec, and no function above 5%. Each core still buffers every speaker, and
+  classifies all of them for each listener. Neither refusals nor more cores reduce the first part. Shared jitter buffers were not built.
+- 800 players had 2 to 4% refused in both runs while the logged core had no lag, so we suspect an uneven balance.
+- When overloaded bots lose grants, the listeners' backlogs collapse a cheer of 1,000 that otherwise fits.
+- About half of the runs with 1,000 players, before and after, violate `covered_share` with about 3.2%. The cause is one notice of 70 ms, a second before the cheer.

@@ -49,12 +49,14 @@ Wrong guesses:
 
 | Players | Version | Refused (%) | Lost (%) | Pairs missed (%) |
 |---|---|---|---|---|
+| 800, with `--load-threads 4` | Before | 13 | 3.6 | 88 |
+| | After | 2.3, 3.7 | 0.10, 0.04 | 27, 36 |
 | 1,000, with `--load-threads 4` | Before | 0.1, 5.8 | 0, 0 | 33, 77 |
 | | After | 0, 0, 0 | 0, 0, 0 | 5.7, 8.6, 10.2 |
 | 1,500 | Before | 72, 73, 73 | 8.7, 6.5, 6.1 | 97 to 98 |
 | | After | 64, 63, 45 | 0, 0, 0 | 95 to 97 |
 
-The runs after the change still had the shortened backlogs. With every listener checked, 1,000 players had 46% refused and no
+But for the second of 800, the runs after the change still had the shortened backlogs. With every listener checked, 1,000 players had 46% refused and no
 violation, but the bots fell behind; 700 had no refusal and lost 0.29%.
 
 ## Left

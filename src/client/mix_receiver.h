@@ -14,7 +14,10 @@ class MixReceiver {
  public:
   explicit MixReceiver(ClientObserver& observer);
 
-  void StartJoin(TimePoint now) { completeness_.StartJoin(now); }
+  void StartJoin(TimePoint now) {
+    completeness_.StartJoin(now);
+    monitor_.StartJoin(now);
+  }
   // `downlink` has an emission from a mixer that may be played. `clock` is its link's.
   void ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer_id, const ClockSync& clock,
                        const Downlink& downlink);

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "client/client_timing.h"
+
 namespace localemix {
 namespace {
 
@@ -29,6 +31,16 @@ void SpeakerMonitor::VisitRuns(uint32_t fencing_token, TimePoint mix_start,
     if (speaker.HasOpenRun())
       visitor(Run{speaker.run_summary, fencing_token, speaker.run_start}, speaker.events);
   }
+}
+
+void SpeakerMonitor::StartJoin(TimePoint now) {
+  routes_measured_time_ = now + 2 * kClientTiming.probe_interval;
+}
+
+void SpeakerMonitor::CheckDelay(SpeakerEvents& events, SpeakerSummary summary,
+                                Duration playout_delay, TimePoint time) {
+  if (time < routes_measured_time_) summary.best_route_ms = 0;
+  events.CheckDelay(summary, playout_delay, time, observer_);
 }
 
 void SpeakerMonitor::ObserveMix(const ReceivedEmission& emission, TimePoint play_time) {
@@ -65,7 +77,7 @@ void SpeakerMonitor::ObserveMix(const ReceivedEmission& emission, TimePoint play
         summary.missing_count == 0)
       events.CorrectEstimates(-excess_step, play_time, observer_);
     events.ReportLevel(summary, delay, play_time, observer_);
-    events.CheckDelay(summary, delay, play_time, observer_);
+    CheckDelay(events, summary, delay, play_time);
   }
 }
 
@@ -86,7 +98,7 @@ void SpeakerMonitor::TrackPlayoutDelay(const ReceivedEmission& emission, TimePoi
   checked_delay_ = delay;
   VisitRuns(emission.fencing_token, emission.mixer_start,
             [&](const Run& run, SpeakerEvents& events) {
-              events.CheckDelay(run.summary, delay, play_time, observer_);
+              CheckDelay(events, run.summary, delay, play_time);
             });
 }
 
@@ -130,7 +142,7 @@ void SpeakerMonitor::ObserveOvertakenUpdate(TimePoint now, const CrowdUpdate& up
 void SpeakerMonitor::CheckNewRun(TimePoint now, const Run& run, SpeakerEvents& events) {
   const auto check_delay = [&](const Playout& playout) {
     if (playout.fencing_token == run.fencing_token && playout.end > run.start) {
-      events.CheckDelay(run.summary, playout.delay, now, observer_);
+      CheckDelay(events, run.summary, playout.delay, now);
     }
   };
   events.ReportLevel(run.summary, playout_.delay, now, observer_);
@@ -176,7 +188,7 @@ void SpeakerMonitor::SweepSpeakers(TimePoint now) {
   for (Speaker& speaker : speakers_.GetEntries()) {
     if (speaker.HasOpenRun()) speaker.events.ExtendSpeech(crowd_time_);
     if (speaker.HasOpenRun() && is_crowd_playing && playout_.fencing_token == crowd_token_) {
-      speaker.events.CheckDelay(speaker.run_summary, playout_.delay, now, observer_);
+      CheckDelay(speaker.events, speaker.run_summary, playout_.delay, now);
     }
     speaker.events.ExpireEvents(speaker.id, now, observer_);
     over_budget_count_ += speaker.events.IsOverBudget() ? 1 : 0;

@@ -17,6 +17,9 @@ class SpeakerMonitor {
  public:
   explicit SpeakerMonitor(ClientObserver& observer) : observer_(observer) {}
 
+  // Delays that are measured during a join can be too high, so notices have the cause kPlacement
+  // for two probe intervals.
+  void StartJoin(TimePoint now);
   // `emission` has a mix.
   void ObserveMix(const ReceivedEmission& emission, TimePoint play_time);
   void ObserveCrowdUpdate(TimePoint now, const CrowdUpdate& update);
@@ -54,6 +57,8 @@ class SpeakerMonitor {
     TimePoint expiry_time{};
   };
 
+  void CheckDelay(SpeakerEvents& events, SpeakerSummary summary, Duration playout_delay,
+                  TimePoint time);
   void TrackPlayoutDelay(const ReceivedEmission& emission, TimePoint play_time);
   void ObserveOvertakenUpdate(TimePoint now, const CrowdUpdate& update);
   void CheckNewRun(TimePoint now, const Run& run, SpeakerEvents& events);
@@ -66,6 +71,7 @@ class SpeakerMonitor {
   void SweepSpeakers(TimePoint now);
 
   TimePoint sweep_time_ = kDistantPast;
+  TimePoint routes_measured_time_ = kDistantPast;
   ClientObserver& observer_;
   PlayerTable<Speaker> speakers_;
   uint32_t over_budget_count_ = 0;

@@ -110,6 +110,17 @@ TEST_F(SpeakerMonitorTest, RepeatsANoticeWithTheNewestBestRoute) {
   EXPECT_THAT(causes, ElementsAre(DelayCause::kPhysics, DelayCause::kPlacement));
 }
 
+TEST_F(SpeakerMonitorTest, DoesNotReportPhysicsSoonAfterAJoin) {
+  monitor.StartJoin(GetStart(0));
+  SpeakerSummary summary = MakeChange(1, 200ms);
+  summary.best_route_ms = kMaxAchievableRouteMs + 1;
+  ReceiveUpdate(0, {summary});
+  PlayMixes(450);
+  EXPECT_THAT(causes, ElementsAre(DelayCause::kPlacement, DelayCause::kPlacement));
+  PlayMixes(800);
+  EXPECT_EQ(causes.back(), DelayCause::kPhysics);
+}
+
 TEST_F(SpeakerMonitorTest, KeepsThousandsOfSpeakersUntilTheCrowdEnds) {
   for (uint64_t id = 0; id < 3000; ++id)
     ReceiveUpdate(0, {MakeChange(id, id % 3 == 0 ? 200ms : 30ms)});

@@ -34,6 +34,11 @@ class CompletenessTracker {
   void AddFrame(TimePoint now, PlayerId speaker_id, uint16_t stream_id, uint32_t sequence);
   // The watermarks of one source must be in order.
   void AddWatermark(TimePoint arrival, Watermark watermark);
+  // Any watermark that arrived until `time` may not have been added.
+  void SetWatermarkDropTime(TimePoint time) { watermark_drop_time_ = time; }
+  // Earlier captures may lack their marks, whatever GetSettledTime returns. The addend covers the
+  // error of a source's clock offset.
+  TimePoint GetEvidenceStart() const { return watermark_drop_time_ + kWatermarkInterval; }
   // Marks the frames of `run` that are not yet released, without waiting for them.
   void CompareRun(const PublishedRun& run);
   // The session with `source` has ended. Its speakers were inside `cells`.
@@ -76,6 +81,7 @@ class CompletenessTracker {
   absl::flat_hash_map<NodeId, TimePoint> settled_times_;
   absl::flat_hash_map<NodeId, TimeInterval> unlisted_times_;
   absl::flat_hash_map<std::pair<TileKey, BlockIndex>, std::vector<CellMark>> marks_;
+  TimePoint watermark_drop_time_ = kDistantPast;
   TimePoint apply_time_ = kDistantPast;
   TimePoint expiry_check_time_ = kDistantPast;
 };

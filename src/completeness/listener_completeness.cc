@@ -82,7 +82,7 @@ void ListenerCompleteness::CheckWindows(TimePoint now, TimePoint mixed_time,
   auto window = windows_.begin();
   for (; window != windows_.end(); ++window) {
     const TimeInterval captures{checked_end_, window->end};
-    if (captures.start < now - kEvidenceTimeout) {
+    if (captures.start < std::max(now - kEvidenceTimeout, tracker.GetEvidenceStart())) {
       AddGap(captures);
     } else if (is_mixed && tracker.GetSettledTime(UpdateSources(
                                now, tracker, find_sources(window->reach))) >= captures.end) {

@@ -1,5 +1,7 @@
 #include "mixer/core_exchange.h"
 
+#include "protocol/completeness.h"
+
 namespace localemix {
 
 CoreExchange::CoreExchange(std::vector<CorePort> ports)
@@ -28,6 +30,21 @@ void CoreExchange::PostFrames(TimePoint now, CoreMask cores, const SharedFrames&
     if (!IsMailboxFull(core) || std::ranges::any_of(frames->GetEntries(), is_departure))
       PostEvent(now, core, frames);
   });
+}
+
+bool CoreExchange::IsCoreStalled(TimePoint now, CoreIndex core) const {
+  return cores_[core].events.GetSize() >= kMinStalledBatchCount &&
+         cores_[core].progress.service_time.load() < now - kEvidenceTimeout;
+}
+
+void CoreExchange::ReplaceNewestView(CoreIndex core, std::unique_ptr<const MixerView> view) {
+  delete cores_[core].newest_view.exchange(view.release());
+}
+
+std::unique_ptr<const MixerView> CoreExchange::TakeNewestView(CoreIndex core) {
+  std::atomic<const MixerView*>& view = cores_[core].newest_view;
+  if (view.load() == nullptr) return nullptr;
+  return std::unique_ptr<const MixerView>(view.exchange(nullptr));
 }
 
 void CoreExchange::WakeCores(CoreMask cores) const {

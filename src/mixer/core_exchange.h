@@ -67,6 +67,17 @@ class CoreExchange {
   // True if the control has been stalled for so long that cores must drop their input.
   bool IsRequestQueueFull() const { return requests_.GetSize() >= kMaxQueuedBatchCount; }
 
+  // True if `core` has left many batches unread for longer than watermarks are of use. A pause of
+  // the whole process queues few.
+  bool IsCoreStalled(TimePoint now, CoreIndex core) const;
+  // Only the newest view is kept for a stalled core. TakeNewestView returns null if there is none.
+  void ReplaceNewestView(CoreIndex core, std::unique_ptr<const MixerView> view);
+  std::unique_ptr<const MixerView> TakeNewestView(CoreIndex core);
+  // When a watermark for `core` was last dropped. Stored before any later one is posted.
+  std::atomic<TimePoint>& GetWatermarkDropTime(CoreIndex core) {
+    return cores_[core].watermark_drop_time;
+  }
+
   Progress& GetProgress(CoreIndex core) { return cores_[core].progress; }
   // The first core's progress, as far as the control has passed its frames on to the cores.
   Progress& GetPeerProgress() { return peer_progress_; }
@@ -78,11 +89,16 @@ class CoreExchange {
  private:
   // 16 busy cores post this many in about half a second.
   static constexpr size_t kMaxQueuedBatchCount = 8192;
+  static constexpr size_t kMinStalledBatchCount = 128;
 
   struct Core {
     Progress progress;
     Mailbox<EventBatch> events;
     std::atomic<TimePoint> activation_time = kDistantPast;
+    std::atomic<TimePoint> watermark_drop_time = kDistantPast;
+    std::atomic<const MixerView*> newest_view = nullptr;  // Owned.
+
+    ~Core() { delete newest_view.load(); }
   };
 
   std::vector<CorePort> ports_;

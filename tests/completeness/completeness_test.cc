@@ -310,5 +310,16 @@ TEST_F(CompletenessTest, ExcludesTheUnlistedFramesOfASourceThatFailsAfterItsSpea
   EXPECT_TRUE(IsCertified(capture_time + 500ms));
 }
 
+TEST_F(CompletenessTest, DoesNotCertifyTheTimeOfADroppedWatermark) {
+  RunFor(2s);
+  const TimePoint drop_time = now_;
+  tracker_.SetWatermarkDropTime(drop_time);
+  RunFor(3s);
+  EXPECT_TRUE(IsCertified(drop_time - 1500ms));
+  EXPECT_FALSE(IsCertified(drop_time - kWatermarkInterval));
+  EXPECT_FALSE(IsCertified(drop_time));
+  EXPECT_TRUE(IsCertified(drop_time + 1s));
+}
+
 }  // namespace
 }  // namespace localemix

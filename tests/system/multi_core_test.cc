@@ -118,6 +118,19 @@ TEST_F(MultiCoreTest, SpeechThatAStalledCoreHasNotReadIsNotCertified) {
   ExpectEachFrameIsHeardOrReported(listener, speaker, network_.GetElapsedTime());
 }
 
+TEST_F(MultiCoreTest, MixerCertifiesAgainAfterALongStallOfACore) {
+  TestPlayer& stalled = FindPlayersOnDifferentCores().first;
+  GetMixer(stalled.GetMixerId()).StallCore(GetCore(stalled), 20s);
+  RunFor(45s);
+  for (TestPlayer* player : players_) player->notices.clear();
+  TalkFor(*players_[0], 3s);
+  RunFor(4s);
+  for (TestPlayer* listener : std::span(players_).subspan(1)) {
+    EXPECT_EQ(listener->CountMissedFrames(*players_[0]), 0U);
+    EXPECT_THAT(listener->notices, IsEmpty());
+  }
+}
+
 // The listener's core catches up by stale poses, while a teleport may wait in the speaker's socket.
 TEST_F(MultiCoreTest, StalePoseIsNotUsedWhileTheSpeakersCoreIsBehind) {
   link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {

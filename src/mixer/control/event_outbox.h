@@ -12,17 +12,28 @@ class EventOutbox {
 
   template <typename Event>
   void AddUrgentEvent(CoreIndex core, Event event) {
-    events_[core].emplace_back(std::move(event));
+    AddEvent(core, std::move(event));
     urgent_cores_ |= ToCoreMask(core);
-    pending_cores_ |= ToCoreMask(core);
   }
 
   // Each active core gets `event` by its next slot.
   template <typename Event>
   void BroadcastEvent(const Event& event) {
-    pending_cores_ |= exchange_.GetActiveCores();
-    ForEachCore(exchange_.GetActiveCores(),
-                [&](CoreIndex core) { events_[core].emplace_back(event); });
+    ForEachCore(exchange_.GetActiveCores(), [&](CoreIndex core) { AddEvent(core, event); });
+  }
+
+  // These two events are periodic, so they are not queued for a stalled core.
+  void BroadcastView(TimePoint now, const std::shared_ptr<const MixerView>& view) {
+    ForEachCore(exchange_.GetActiveCores(), [&](CoreIndex core) {
+      if (!exchange_.IsCoreStalled(now, core)) return AddEvent(core, view);
+      exchange_.ReplaceNewestView(core, std::make_unique<const MixerView>(*view));
+    });
+  }
+  void BroadcastWatermark(TimePoint now, const std::shared_ptr<const Watermark>& watermark) {
+    ForEachCore(exchange_.GetActiveCores(), [&](CoreIndex core) {
+      if (!exchange_.IsCoreStalled(now, core)) return AddEvent(core, watermark);
+      exchange_.GetWatermarkDropTime(core) = now;
+    });
   }
 
   void PostEvents(TimePoint now) {
@@ -34,6 +45,12 @@ class EventOutbox {
   CoreMask TakeUrgentCores() { return std::exchange(urgent_cores_, 0); }
 
  private:
+  template <typename Event>
+  void AddEvent(CoreIndex core, Event event) {
+    events_[core].emplace_back(std::move(event));
+    pending_cores_ |= ToCoreMask(core);
+  }
+
   CoreExchange& exchange_;
   std::vector<std::vector<CoreEvent>> events_;  // By core.
   CoreMask pending_cores_ = 0;

@@ -262,7 +262,7 @@ void MixerControl::PublishView() {
     if ((view_.partition_sites & ToSiteMask(member.site)) != 0 && network_.IsReachable(member.id))
       view_.partition_mixers.push_back(member.id);
   }
-  events_.BroadcastEvent(std::make_shared<const MixerView>(view_));
+  events_.BroadcastView(clock_.now, std::make_shared<const MixerView>(view_));
 }
 
 TimePoint MixerControl::FindLogTime() const {

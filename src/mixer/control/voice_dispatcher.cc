@@ -84,7 +84,7 @@ void VoiceDispatcher::PostDeliveries() {
     exchange_.PostFrames(clock_.now, exchange_.GetActiveCores(),
                          std::make_shared<const FrameList>(frames_.TakeEntries()));
   }
-  for (const auto& watermark : watermarks_) events_.BroadcastEvent(watermark);
+  for (const auto& watermark : watermarks_) events_.BroadcastWatermark(clock_.now, watermark);
   watermarks_.clear();
   has_local_watermark_ = false;
 }

@@ -144,11 +144,18 @@ void MixerCore::UpdatePeerProgress(TimePoint previous_poll_time) {
 }
 
 void MixerCore::ReceiveEvents() {
+  const auto apply_newest_view = [&] {
+    if (const std::shared_ptr<const MixerView> view = exchange_.TakeNewestView(index_))
+      HandleEvent(view);
+  };
+  apply_newest_view();
   exchange_.GetEvents(index_).ConsumeAll([&](EventBatch& batch) {
+    apply_newest_view();  // Its sanctions apply to the frames that were posted after it.
     clock_.AdvanceTo(event_time_ = batch.post_time);
     for (CoreEvent& event : batch.events)
       std::visit([&](auto& body) { this->HandleEvent(body); }, event);
   });
+  tracker_.SetWatermarkDropTime(exchange_.GetWatermarkDropTime(index_));
 }
 
 void MixerCore::ServiceAttachments() {

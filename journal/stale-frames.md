@@ -97,3 +97,10 @@ library paces a large block's frames 20 ms apart.
 In conditions 50009355 a teleport overtook two frames. Their pose times were clamped to the time that its marker covers, which made
 them stale early. They now keep their times, and a second marker covers them. In 50007117 a gateway that loses 79% of its packets
 drops the confirmations after a frame with a 370 ms old pose. That frame is still omitted, with a notice.
+
+## Relayed packets that counted as lost
+
+Crowd 7155 lost every second frame of a speaker, again because a link bundled voice for 40 ms. After a pause, its peer probed through relays
+in other sites. Those packets arrived later than the direct ones by over half of the direct round trip of 117 ms, and three counted as losses.
+A relayed packet now retracts the loss that was reported for it. A longer timeout was rejected on paper, because it would also delay the detection of real congestion.
+A relay that is slower than three timeouts can still cause 3 s of bundling.

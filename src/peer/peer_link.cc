@@ -63,6 +63,9 @@ void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const Pee
   output_.CountPacket(arrival, distance);
   loss_monitor_.CountPacket(arrival, distance);
   state_.gaps.AddPacket(arrival, header.packet_number, distance);
+  // A relayed path can be slower than the direct one by more than the latter's round trip.
+  if (header.relay != kNoNode && state_.gaps.WasReportedLost(header.packet_number))
+    congestion_detector_.RetractLoss();
   state_.highest_packet_number = std::max(state_.highest_packet_number, header.packet_number);
   health_.ReceiveState(arrival, header.relay, preamble);
   if (const ClockSync& clock = health_.GetDirectPath().GetClock();

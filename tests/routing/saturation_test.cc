@@ -82,6 +82,23 @@ TEST(CongestionTest, OneOutageAfterADelayIncreaseHoldsNoVoice) {
   ExpectUnbundledVoice(cluster);
 }
 
+TEST(CongestionTest, SlowRelayedProbesAfterADelayIncreaseHoldNoVoice) {
+  RoutingCluster cluster(3, 1);
+  for (const size_t site : {0, 1}) cluster.SetSiteLinks(site, 2, {.delay = 150ms});
+  cluster.SetSiteLinks(0, 1, {.delay = 1ms});
+  cluster.StartAllNodes();
+  cluster.SetSiteLinks(0, 1, {.delay = 60ms});
+  cluster.wire.RunFor(2s);
+  // No packet is lost. Each pause makes node 1 probe node 0 through node 2.
+  for (int pause_count = 0; pause_count < 5; ++pause_count) {
+    cluster.wire.PauseNode(RoutingCluster::ToAddress(0));
+    cluster.wire.RunFor(400ms);
+    cluster.wire.ResumeNode(RoutingCluster::ToAddress(0));
+    cluster.wire.RunFor(1s);
+  }
+  ExpectUnbundledVoice(cluster);
+}
+
 // Node kSlowNode is the gateway from node 0 to its site, and reads its packets 400 ms late.
 class BackloggedPeerTest : public testing::Test, public RoutingCluster {
  protected:

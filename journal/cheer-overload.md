@@ -65,4 +65,23 @@ violation, but the bots fell behind; 700 had no refusal and lost 0.29%.
   classifies all of them for each listener. Neither refusals nor more cores reduce the first part. Shared jitter buffers were not built.
 - 800 players had 2 to 4% refused in both runs while the logged core had no lag, so we suspect an uneven balance.
 - When overloaded bots lose grants, the listeners' backlogs collapse a cheer of 1,000 that otherwise fits.
-- About half of the runs with 1,000 players, before and after, violate `covered_share` with about 3.2%. The cause is one notice of 70 ms, a second before the cheer.
+- Many runs with 1,000 players violate `covered_share`, with 2.5 to 4.3%. See below.
+
+## The notice before the cheer
+
+We suspected core migrations, which was wrong. In two traced runs (3.90 and 3.93%), the notice matched speaker 928's frame of 3,986 ms, which
+the checker lists as lost. The notice is true, but spans 94 to 154 ms for most sampled listeners: 57 ms at the mixer, and the rest varies with the listener.
+So 38 to 68 ms of it fall into the next second. The teleports and other losses leave only about 0.95 s of judged time for each listener, nearly all in that second.
+In simulation the mark was 40 ms earlier, and the share was 0.095%.
+
+This is the known defect of runs with only seconds without a loss. It is not fixed: narrower margins could leave an omission unexplained on an asymmetric link.
+
+## Disclosed speakers under overload
+
+One run had 6,627 `disclosed_speaker`, but the load generator's sockets had dropped 670,165 datagrams. A mix that is dropped
+before the tap looks unsent, so that run proves nothing. Reading the code showed two real faults, which are fixed. Neither was shown to occur in that run.
+
+| Fault | Fix |
+|---|---|
+| A mix that the kernel refused counted as sent, so its `CrowdUpdate` named the speakers | `UdpSink` reports its deadline as missed |
+| The separate manifest parts of an audited listener had no deadline, and left without their mix | They have the mix's deadline. It can still pass between them and the mix |

@@ -50,7 +50,8 @@ class DatagramSink {
   virtual void Flush() {}
   // The node has had proof that a recent datagram of its own has arrived.
   virtual void ConfirmDelivery() {}
-  // Returns the latest deadline of the datagrams that have expired since the previous call.
+  // Returns the latest finite deadline of the datagrams that have expired, or that the kernel has
+  // refused, since the previous call.
   virtual std::optional<TimePoint> TakeMissedDeadline() { return std::nullopt; }
 
   void Send(const Address& destination, ByteView datagram) {

@@ -36,7 +36,8 @@ void SendManifestParts(PendingDownlink& packet, DatagramSink& sink) {
   while (!entries.empty()) {
     const ManifestPart part{emission.fencing_token, emission.mix_sequence,
                             TakeEntries(entries, entry_buffer)};
-    sink.Send(packet.destination, SealBody(packet.manifest_sealer, part, datagram));
+    sink.SendBefore(packet.destination, SealBody(packet.manifest_sealer, part, datagram),
+                    packet.deadline);
   }
 }
 

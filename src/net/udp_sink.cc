@@ -81,8 +81,7 @@ std::span<UdpSink::Entry> UdpSink::SendEntries(std::span<Entry> entries) {
   const TimePoint now = ReadClock();
   const auto live_end = std::remove_if(entries.begin(), entries.end(), [&](const Entry& entry) {
     if (entry.deadline > now) return false;
-    missed_deadline_ =
-        std::max(missed_deadline_.value_or(kDistantPast), entry.deadline + kDeadlineMargin);
+    RecordMissedDeadline(entry);
     return true;
   });
   expired_count_ += entries.end() - live_end;
@@ -127,7 +126,14 @@ std::span<UdpSink::Entry> UdpSink::SendEntries(std::span<Entry> entries) {
     return entries;
   }
   ++failed_count_;
+  RecordMissedDeadline(entries.front());
   return entries.subspan(1);
+}
+
+void UdpSink::RecordMissedDeadline(const Entry& entry) {
+  const TimePoint deadline = entry.deadline + kDeadlineMargin;
+  if (deadline != kDistantFuture)
+    missed_deadline_ = std::max(missed_deadline_.value_or(kDistantPast), deadline);
 }
 
 }  // namespace localemix

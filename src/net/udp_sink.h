@@ -60,6 +60,7 @@ class UdpSink final : public DatagramSink {
   void AddEntry(const Address& destination, ByteView datagram, TimePoint deadline);
   // Makes at most one system call. Returns the entries that are still to be sent.
   std::span<Entry> SendEntries(std::span<Entry> entries);
+  void RecordMissedDeadline(const Entry& entry);
 
   int descriptor_;
   std::shared_ptr<LocalAddressTable> address_table_;

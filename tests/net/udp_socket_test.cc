@@ -100,6 +100,16 @@ TEST(UdpSinkTest, DropsOnlyExpiredAndRefusedDatagrams) {
   EXPECT_EQ(sink.TakeMissedDeadline(), std::nullopt);
 }
 
+TEST(UdpSinkTest, ReportsTheDeadlineOfARefusedDatagram) {
+  UdpSocket socket = BindLoopback();
+  UdpSink sink(socket);
+  const TimePoint deadline = ReadClock() + 1h;
+  sink.SendBefore(MakeIpv4Address(kLoopbackIp, 0), ToByteView("invalid port"), deadline);
+  sink.Flush();
+  EXPECT_EQ(sink.GetCounters().failed_datagrams, 1);
+  EXPECT_EQ(sink.TakeMissedDeadline(), deadline);
+}
+
 TEST(ResolveAddressTest, AcceptsNamesAndBothFamilies) {
   EXPECT_THAT(FormatAddress(ResolveAddress("localhost:7").value()),
               testing::AnyOf("127.0.0.1:7", "[::1]:7"));

@@ -73,6 +73,28 @@ Six seeds of `--random-conditions` had an unexplained omission. Each fix removes
 | 50007339 | The last frame before a teleport was lost, and the next one began a new spurt | The source lists a sequence gap across a teleport at the old position | Continuing the spurt, which lists the frames at the new position |
 | 50009733 | A speaker had no mixer for 3.3 s. Its restarted mixer marked 2 s, and the rest was certified before the speaker returned | The client reports its speech afterwards, and mixers revoke that time | A longer mark, which has no bound and had already failed at 3 s. Inferring the outage from the grant, which also reports silent players |
 
+## Sources that a listener does not know yet
+
+Overloaded runs on real processes had unexplained omissions near lease changes. This simulation has them too:
+
+    localemix-loadtest --simulate --scenario world --players 400 --seconds 15 --settle-seconds 4 --mixers-per-site 2 \
+        --threads-per-mixer 4 --cpu-delay --cost-scale 200 --capacity 2000 --seed 100 --seed-count 22
+
+We suspected migrations between cores. In all five traced pairs, however, the speaker's mixer was not among the listener's sources,
+which came only from the subscriptions that had arrived. A window now also waits for the other peers in its tiles, until they count as failed.
+That limit should avoid the notices at each rolling restart, for which this option was first rejected.
+Seeds with an unexplained omission fell from 6 of 22 to 1, and their frames from 227 to 30. Those figures include the next change.
+
+In conditions seed 77000293 at c1883d5, a run was dated over 100 ms late, so its notice missed four frames. Watermarks estimate their offset
+from reliable messages, which retransmissions delay. A run now also covers its times by the peer link's offset.
+
+| Rejected | Why |
+|---|---|
+| Waiting only for reachable peers | 2 of 4 seeds still failed. Overloaded peers are often suspected |
+| Waiting for failed peers until their sessions end | 1 of 4 seeds still failed, and each crash would cause notices in all of its tiles |
+
+The five pairs that I traced with those two variants had no session between their mixers, which is the last limit below.
+
 ## Costs and limits
 
 - A failover now reports the 1 to 1.5 s that were pending as well as the gap itself, and a dead mixer causes notices near its

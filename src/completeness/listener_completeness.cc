@@ -74,7 +74,7 @@ void ListenerCompleteness::AddGap(TimeInterval captures, NoticeReason reason) {
 
 void ListenerCompleteness::CheckWindows(TimePoint now, TimePoint mixed_time,
                                         const CompletenessTracker& tracker,
-                                        SourceLookup find_sources) {
+                                        SourceLookup find_sources, SourceLookup find_tile_peers) {
   if (mixed_time >= check_time_) mixed_end_ = checked_end_;
   if (now < next_check_time_) return;
   next_check_time_ = now + kWindowDuration;
@@ -84,8 +84,10 @@ void ListenerCompleteness::CheckWindows(TimePoint now, TimePoint mixed_time,
     const TimeInterval captures{checked_end_, window->end};
     if (captures.start < std::max(now - kEvidenceTimeout, tracker.GetEvidenceStart())) {
       AddGap(captures);
-    } else if (is_mixed && tracker.GetSettledTime(UpdateSources(
-                               now, tracker, find_sources(window->reach))) >= captures.end) {
+    } else if (is_mixed &&
+               tracker.GetSettledTime(UpdateSources(now, tracker, find_sources(window->reach))) >=
+                   captures.end &&
+               tracker.GetSettledTime(find_tile_peers(window->reach)) >= captures.end) {
       tracker.VisitMarks(window->reach, [&](const FrameMark& mark) {
         if (mark.captures.Overlaps(captures)) ApplyMark(*window, mark);
       });

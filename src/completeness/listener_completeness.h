@@ -44,9 +44,11 @@ class ListenerCompleteness {
   void Restart(TimePoint now);
   // A frame that was captured in `captures` may be in none of the listener's mixes.
   void AddGap(TimeInterval captures, NoticeReason reason = NoticeReason::kIncomplete);
-  // The frames that were released by `mixed_time` have had their mix.
+  // The frames that were released by `mixed_time` have had their mix. A window waits for the
+  // mixers of `find_sources` even after they have left, and for those of `find_tile_peers`, whose
+  // subscriptions may be delayed, only while it returns them.
   void CheckWindows(TimePoint now, TimePoint mixed_time, const CompletenessTracker& tracker,
-                    SourceLookup find_sources);
+                    SourceLookup find_sources, SourceLookup find_tile_peers);
 
   // Returns the report of an emission with `stamp`. `captures` bounds the frames that start in
   // its mix, and is absent if none does.

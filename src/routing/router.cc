@@ -86,7 +86,10 @@ class Router::Impl : public PeerObserver {
       ++counters_.malformed_messages;
       return;
     }
-    output_.DeliverWatermark(arrival, watermarks_.ReceiveRecord(arrival, peer, record));
+    const Duration link_offset =
+        peer == directory_.GetLocalId() ? 0us : network_.GetCurrentPacket().clock_offset;
+    output_.DeliverWatermark(arrival,
+                             watermarks_.ReceiveRecord(arrival, peer, record, link_offset));
   }
 
   template <typename TileRecord>
@@ -191,6 +194,13 @@ bool Router::IsSubscribed(PlayerIndex player) const {
 std::shared_ptr<const SubscriptionSnapshot> Router::MakeSnapshot() const {
   auto snapshot = std::make_shared<SubscriptionSnapshot>();
   impl_->subscribers_.FillSnapshot(*snapshot);
+  for (const auto& [tile, offsets] : snapshot->offsets) {
+    const std::span present_peers = impl_->subscribers_.GetPresentPeers(tile);
+    std::vector<NodeId>& peers = snapshot->tile_peers[tile];
+    peers.assign(present_peers.begin(), present_peers.end());
+    std::erase_if(
+        peers, [&](NodeId peer) { return impl_->network_.GetStatus(peer) == PeerStatus::kFailed; });
+  }
   for (const Member& member : impl_->directory_.GetMembers())
     snapshot->sites[member.id] = member.site;
   return snapshot;

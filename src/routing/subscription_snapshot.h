@@ -21,6 +21,7 @@ struct SubscriptionSnapshot {
   std::vector<Entry> entries;
   absl::flat_hash_map<TileKey, BlockOffsets> offsets;
   absl::flat_hash_map<NodeId, SiteId> sites;
+  absl::flat_hash_map<TileKey, std::vector<NodeId>> tile_peers;  // Without failed ones.
 
   // Calls `visit(mixer)` for each mixer with a subscription in `box`, possibly several times.
   template <typename Function>
@@ -40,6 +41,15 @@ struct SubscriptionSnapshot {
   // Appends the mixers that may hold the lease of a speaker in `box`.
   void AppendSources(const CellBox& box, std::vector<NodeId>& mixers) const {
     VisitSubscribers(box, [&](NodeId mixer) { mixers.push_back(mixer); });
+  }
+
+  // Appends the peers that are present in the tiles of `box`. Any of them may have a subscription
+  // there that has not arrived yet.
+  void AppendTilePeers(const CellBox& box, std::vector<NodeId>& mixers) const {
+    VisitTiles(box, [&](const TileKey& key) {
+      if (const auto tile = tile_peers.find(key); tile != tile_peers.end())
+        mixers.insert(mixers.end(), tile->second.begin(), tile->second.end());
+    });
   }
 
   // The sites, this one included, with an active subscription at `pose`.

@@ -125,14 +125,20 @@ void WatermarkSender::SendWatermarks(TimePoint now, std::span<const NodeId> mixe
   }
 }
 
-Watermark WatermarkSender::ReceiveRecord(TimePoint arrival, NodeId source, WatermarkRecord record) {
+Watermark WatermarkSender::ReceiveRecord(TimePoint arrival, NodeId source, WatermarkRecord record,
+                                         Duration link_offset) {
   Recipient& recipient = recipients_.try_emplace(source, Recipient{arrival}).first->second;
   const LinkTiming& timing = record.timing;
   recipient.clock.ReceiveTiming(arrival, timing);
   // No speaker of the source was in reach before the two mixers shared a tile.
   if (timing.hold_time < 0us) return {source, recipient.start_time, recipient.start_time};
-  for (PublishedRun& run : record.runs)
-    run.captures = recipient.clock.ToLocalInterval(run.captures);
+  // Retransmissions and queues in one direction bias `recipient.clock`, but not `link_offset`.
+  const Duration offset = std::min(std::max(link_offset, timing.stamp - arrival),
+                                   timing.stamp - timing.hold_time - timing.echoed_stamp);
+  for (PublishedRun& run : record.runs) {
+    run.captures = recipient.clock.ToLocalInterval(run.captures)
+                       .Unite({run.captures.start - offset, run.captures.end - offset});
+  }
   return {source, std::min(timing.echoed_stamp + timing.hold_time, arrival), timing.echoed_stamp,
           std::move(record.runs)};
 }

@@ -34,7 +34,9 @@ class WatermarkSender {
   void SendWatermarks(TimePoint now, std::span<const NodeId> mixers,
                       SubscriberLookup find_subscribers, RecordOutput output);
   // Converts the times of a record from `source`, whose stamp the next record to it echoes.
-  Watermark ReceiveRecord(TimePoint arrival, NodeId source, WatermarkRecord record);
+  // `link_offset` is the peer link's estimate of the clock of `source` minus the local clock.
+  Watermark ReceiveRecord(TimePoint arrival, NodeId source, WatermarkRecord record,
+                          Duration link_offset);
   // The session with `mixer` has ended, so it may lack the runs that were listed to it.
   void RemoveRecipient(NodeId mixer);
 

@@ -55,8 +55,9 @@ class CompletenessTest : public testing::Test {
       if (++sequence_ % 12 == 0) ExchangeWatermarks();
       tracker_.ApplyWatermarks(now_);
       listener_.AddPose(now_, listener_id_, MakePose(0, now_ - pose_age_), 40, max_delay_);
-      listener_.CheckWindows(now_, is_mixed_ ? now_ : kDistantPast, tracker_,
-                             [&](const CellBox&) { return sources_; });
+      listener_.CheckWindows(
+          now_, is_mixed_ ? now_ : kDistantPast, tracker_, [&](const CellBox&) { return sources_; },
+          [&](const CellBox&) { return tile_peers_; });
       if (const auto certificate = listener_.MakeReport(now_, std::nullopt).certificate) {
         certified_.push_back(
             {now_ - certificate->start_age_ms * 1ms, now_ - certificate->end_age_ms * 1ms});
@@ -68,12 +69,14 @@ class CompletenessTest : public testing::Test {
     const auto find_subscribers = [&](const CellAddress&) { return subscribers_; };
     const TimePoint source_time = now_ + kSourceClockOffset;
     mixer_.SendWatermarks(now_ - 2ms, {&kSource, 1}, find_subscribers, [&](NodeId, auto record) {
-      if (reaches_source_) source_.ReceiveRecord(source_time - 1ms, kMixer, std::move(record));
+      if (reaches_source_)
+        source_.ReceiveRecord(source_time - 1ms, kMixer, std::move(record), -kSourceClockOffset);
     });
     if (!reaches_mixer_) return;
     source_.SendWatermarks(
         source_time - 1ms, {&kMixer, 1}, find_subscribers, [&](NodeId, auto record) {
-          tracker_.AddWatermark(now_, mixer_.ReceiveRecord(now_, kSource, std::move(record)));
+          tracker_.AddWatermark(
+              now_, mixer_.ReceiveRecord(now_, kSource, std::move(record), kSourceClockOffset));
         });
   }
 
@@ -87,6 +90,7 @@ class CompletenessTest : public testing::Test {
   uint32_t sequence_ = UINT32_MAX - 60;
   std::span<const NodeId> subscribers_{&kMixer, 1};
   std::span<const NodeId> sources_{&kSource, 1};
+  std::span<const NodeId> tile_peers_;
   bool reaches_source_ = true;
   bool reaches_mixer_ = true;
   bool is_mixed_ = true;
@@ -126,6 +130,51 @@ TEST_F(CompletenessTest, MergesTheMarksOfACheerThatIsLost) {
   tracker_.VisitMarks(MakeCellBox({}, kListenerPosition, 40),
                       [&](const FrameMark&) { ++mark_count; });
   EXPECT_EQ(mark_count, 1);
+}
+
+TEST_F(CompletenessTest, WaitsForATilePeerWhoseSubscriptionIsDelayed) {
+  sources_ = {&kMixer, 1};
+  tracker_.AddWatermark(now_, {kMixer, now_ + 1h, now_ + 1h});
+  tile_peers_ = {&kSource, 1};
+  RunFor(1s);
+  reaches_mixer_ = false;
+  const TimePoint capture_time = Speak(1, 0);
+  RunFor(1500ms);
+  reaches_mixer_ = true;
+  RunFor(2s);
+  EXPECT_FALSE(IsCertified(capture_time));
+  EXPECT_TRUE(IsCertified(capture_time + kFrameDuration));
+}
+
+TEST_F(CompletenessTest, StopsWaitingForAFailedTilePeer) {
+  sources_ = {};
+  tile_peers_ = {&kSource, 1};
+  RunFor(1s);
+  reaches_mixer_ = false;
+  RunFor(1500ms);
+  tile_peers_ = {};
+  RunFor(5s);
+  EXPECT_EQ(certified_.back().start, kStartTime);
+  EXPECT_GT(certified_.back().end, now_ - 1s);
+}
+
+TEST_F(CompletenessTest, DatesARunDespiteDelayedRecordsInOneDirection) {
+  const auto find_subscribers = [&](const CellAddress&) { return subscribers_; };
+  int run_count = 0;
+  for (int round = 0; round < 10; ++round, now_ += 500ms) {
+    const TimePoint source_time = now_ + kSourceClockOffset;
+    mixer_.SendWatermarks(now_ - 1ms, {&kSource, 1}, find_subscribers, [&](NodeId, auto record) {
+      source_.ReceiveRecord(source_time, kMixer, std::move(record), -kSourceClockOffset);
+    });
+    source_.AddUplinkGap(source_time, MakePose(0, source_time), {source_time, source_time});
+    source_.SendWatermarks(source_time, {&kMixer, 1}, find_subscribers, [&](NodeId, auto record) {
+      const Watermark watermark =
+          mixer_.ReceiveRecord(now_ + 400ms, kSource, std::move(record), kSourceClockOffset);
+      for (const PublishedRun& run : watermark.runs)
+        run_count += run.captures.Overlaps({now_, now_});
+    });
+  }
+  EXPECT_EQ(run_count, 10);
 }
 
 TEST_F(CompletenessTest, IgnoresALossOutOfReach) {

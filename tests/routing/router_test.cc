@@ -123,6 +123,20 @@ TEST_F(RouterTest, DelayOfOneMixersLinkIsNoHoldTime) {
   EXPECT_LT(frames.at(1).hold_time, 1ms);
 }
 
+TEST_F(RouterTest, SnapshotListsTilePeersUntilTheyFail) {
+  SetPlayer(5, Interest::kNone);
+  AddPlayers({3});
+  const auto list_tile_peers = [&] {
+    std::vector<NodeId> peers;
+    GetRouter(0).MakeSnapshot()->AppendTilePeers(MakeCellBox({}, kOrigin, 40), peers);
+    return peers;
+  };
+  EXPECT_THAT(list_tile_peers(), ElementsAre(ToNodeId(3), ToNodeId(5)));
+  StopNode(5);
+  wire.RunFor(1500ms);
+  EXPECT_THAT(list_tile_peers(), ElementsAre(ToNodeId(3)));
+}
+
 TEST_F(RouterTest, ForwardsOnlyToActiveListenersInRange) {
   SetPlayer(3, Interest::kActive, {39, 0, 0});
   SetPlayer(4, Interest::kActive, {70, 0, 0});

@@ -341,12 +341,18 @@ void LeaseManager::UpdateCompleteness(Attachment& attachment) {
 }
 
 void LeaseManager::CheckWindows(ListenerCompleteness& completeness, TimePoint mixed_time) {
-  completeness.CheckWindows(clock_.now, mixed_time, tracker_, [&](const CellBox& box) {
+  const auto find_sources = [&](const CellBox& box) {
     // The snapshot may precede the listener's own subscription.
     sources_ = {view_.self.id};
     view_.subscriptions->AppendSources(box, sources_);
     return std::span<const NodeId>(sources_);
-  });
+  };
+  const auto find_tile_peers = [&](const CellBox& box) {
+    sources_.clear();
+    view_.subscriptions->AppendTilePeers(box, sources_);
+    return std::span<const NodeId>(sources_);
+  };
+  completeness.CheckWindows(clock_.now, mixed_time, tracker_, find_sources, find_tile_peers);
 }
 
 }  // namespace localemix

@@ -39,6 +39,7 @@ class RouterTest : public testing::Test, public RoutingCluster {
       if (!IsRunning(mixer)) continue;
       capture_times[mixer] = GetTime(mixer) - 30ms;
       GetNode(mixer).frame_handler = [this, mixer](const VoiceFrame& frame) {
+        if (mixer == lossy_mixer && frame.sequence < sequence) return;
         const auto [first, is_new] = frames.emplace(mixer, frame);
         if (is_new) return;
         // Only the direct copy of a relayed frame may follow it.
@@ -90,6 +91,7 @@ class RouterTest : public testing::Test, public RoutingCluster {
   }
 
   uint32_t sequence = 0;
+  std::optional<size_t> lossy_mixer;  // A detour may deliver a frame to it after the next is sent.
   std::set<size_t> record_receivers;
   std::set<size_t> duplicate_receivers;
   std::map<size_t, VoiceFrame> frames;        // The last published frame, by receiving mixer.
@@ -224,6 +226,7 @@ TEST_P(DegradedGatewayTest, IsReplaced) {
   AddPlayers({4, 5});
   PublishFrame();
   const size_t gateway = FindGateway({4, 5});
+  if (std::get<double>(GetParam()) > 0) lossy_mixer = gateway;
   wire.SetLinkFunction([&](const Address& source, const Address& destination) {
     LinkConditions link = GetLink(source, destination);
     if (ToIndex(source) == gateway || ToIndex(destination) == gateway) {

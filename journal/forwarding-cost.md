@@ -53,7 +53,7 @@ Coalescing changed the random draws of `DegradedGatewayTest`, which then failed.
 packets still cost a frame after 2 s in 45. Its link was judged after 12 received packets, and one window without a gap cleared it. Now gaps
 fill the window too, and the verdict lasts 5 s. That leaves 12 of 200, and 2 once a window with twice the limit suffices alone.
 Also avoiding each peer whose direct path had just failed made it about 100, probably because the lossy mixer reports its neighbor as failed.
-In a quarter of the seeds the test's helper objects, because a frame arrives after its wait of 110 ms and is taken for the next one.
+The test's helper also objected in a quarter of the seeds: it took a frame that reached the lossy mixer after its wait of 110 ms for the next one.
 
 ## Gateways in a cheer
 

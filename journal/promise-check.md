@@ -253,7 +253,7 @@ None is looser than a definition.
 | Bots lag or run ahead by their link delay (1e8a456) | As strict: events keep their exact times, and lateness still invalidates a run. But it leaves 2 to 12 ms for a stall, and `TwoHostsGiveOneReport` became invalid on a busy host. Runs of up to 200 players no longer batch |
 | Unchecked listeners keep no `over_budget` notices; packets are classified; neighbors are counted from snapshots | As strict. No check reads those notices, and records still have them |
 | The emulator splits coalesced peer packets (acbdf68) | As strict: it reads the epoch of each |
-| A mix that was overtaken between load hosts keeps its own time | Within the definition, which judges send times |
+| A mix that was overtaken between load hosts keeps its own time (00ae05c) | Within the definition, which judges send times |
 | Overload tests multiply their costs by 2.5 or 3.5 (8c6053f) | As strict, since the work became cheaper by that factor |
 | `ClusterRecoversFromAMassJoin` has a cost scale of 27 instead of 40 | Justified: at 40, calibration refuses 80% of the joins, against 3.5%. The test would pass by refusing everybody, so it now bounds refusals |
 | `RecoversFromSaturation` counts frames by capture time (70b7613) | Stricter: its window is 250 ms earlier, and bounds the delay. Its precondition is weaker, under the same load |
@@ -266,3 +266,10 @@ None is looser than a definition.
 | Crowd sizes in `CrowdLoadTest`; the capacity in `CapacityCalibrationTest` | They follow the refitted costs, with the same assertions |
 | Routing tests accept a direct copy after a relayed frame (2579efa) | It follows the new duplication, and any other copy still fails. `out_of_order` still catches a frame that is played twice |
 | A stall of the first core must move every listener, by handover too | Stricter: it was one listener's failover |
+| A repeated map citation is not dated again (8321ae5) | As strict: a citation includes its decision time, so only copies of one decision are skipped. A checker that dates a repeated plan by its packet disagrees |
+| `SlotBudgetTest` gives a cheer the former narrowband cost throughout | Accepted, since narrowband is gone. The bound on the lag is unchanged |
+| `DegradedGatewayTest` ignores the lossy mixer's own late frames | The reviewer's change, and not reviewed by another. The assertions on the other subscriber are unchanged |
+
+Real servers with four threads also ran under ThreadSanitizer, and under AddressSanitizer with UBSan: a `plaza` of 250 and a `city-loss` of 300 Opus
+players, for 25 s each. No sanitizer reported anything, and three runs had no violation. The cheer overloaded the mixers under ThreadSanitizer, whose
+`--capacity` was 1,000. That run had 158 `gap_over_2s`, 43,318 `pair_gap`, 33 `unreported_pair`, `excess_loss`, and 5 frames that were played too late, the three listed by 6 to 7 ms.

@@ -102,5 +102,16 @@ drops the confirmations after a frame with a 370 ms old pose. That frame is stil
 
 Crowd 7155 lost every second frame of a speaker, again because a link bundled voice for 40 ms. After a pause, its peer probed through relays
 in other sites. Those packets arrived later than the direct ones by over half of the direct round trip of 117 ms, and three counted as losses.
-A relayed packet now retracts the loss that was reported for it. A longer timeout was rejected on paper, because it would also delay the detection of real congestion.
-A relay that is slower than three timeouts can still cause 3 s of bundling.
+At first, a relayed packet retracted the loss that was reported for it. A longer timeout was rejected on paper, because it would also delay the detection of real congestion.
+
+Retraction missed faults 110000288, where the relay's site was killed and its packets never arrived. Each packet now says whether its
+predecessor took a relay, and such a gap is no loss of the direct path. That costs one byte for each peer packet, and replaces the retraction.
+
+## Stale positions at the edge of the range
+
+These two simulated failures are not fixed.
+
+| Seed (conditions) | Cause |
+|---|---|
+| 110000104 | The listener's access delay is 310 ms, so its position is about 350 ms old, and its range shrinks to 38.39 m. The speaker is 38.42 m away. `arrived_in_time` considers only the age of the speaker's position |
+| 110004561 | The players are about 39.9 m apart, and fail over to Tokyo and London. Their notices suggest that the stale margin excludes the pair until both return to Washington |

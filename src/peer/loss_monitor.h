@@ -1,8 +1,6 @@
 #pragma once
 
 #include <algorithm>
-#include <array>
-#include <optional>
 
 #include "base/time.h"
 
@@ -58,18 +56,10 @@ class GapTracker {
   bool TakeLossBefore(TimePoint time) {
     if (gap_time_ >= time) return false;
     gap_time_ = kDistantFuture;
-    std::shift_right(lost_numbers_.begin(), lost_numbers_.end(), 1);
-    lost_numbers_.front() = missing_number_;
     return true;
   }
 
-  // Whether TakeLossBefore has recently returned true for `packet_number`.
-  bool WasReportedLost(uint64_t packet_number) const {
-    return std::ranges::count(lost_numbers_, std::optional(packet_number)) > 0;
-  }
-
  private:
-  std::array<std::optional<uint64_t>, 3> lost_numbers_;  // Newest first.
   uint64_t missing_number_ = 0;
   TimePoint gap_time_ = kDistantFuture;
 };

@@ -62,10 +62,9 @@ void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const Pee
   const auto distance = static_cast<int64_t>(header.packet_number - state_.highest_packet_number);
   output_.CountPacket(arrival, distance);
   loss_monitor_.CountPacket(arrival, distance);
-  state_.gaps.AddPacket(arrival, header.packet_number, distance);
-  // A relayed path can be slower than the direct one by more than the latter's round trip.
-  if (header.relay != kNoNode && state_.gaps.WasReportedLost(header.packet_number))
-    congestion_detector_.RetractLoss();
+  // A packet that a relay delays or loses is no sign of congestion on the direct path.
+  state_.gaps.AddPacket(arrival, header.packet_number,
+                        preamble.follows_relayed_packet ? 1 : distance);
   state_.highest_packet_number = std::max(state_.highest_packet_number, header.packet_number);
   health_.ReceiveState(arrival, header.relay, preamble);
   if (const ClockSync& clock = health_.GetDirectPath().GetClock();
@@ -239,9 +238,11 @@ TimePoint PeerLink::PollStream(TimePoint now, PeerChannel channel, const ClockSy
 void PeerLink::SendHandshakeReply(TimePoint now, const HandshakeRequest& request) {
   PeerHeader header = session_.MakeHeader(peer_, request.header.relay);
   header.destination_session = request.header.sender_session;
-  const PathState preamble{.timing = {now, request.stamp, now - request.arrival},
-                           .promised_interval_ms = kHandshakePromiseMs,
-                           .is_receiving = true};
+  const PathState preamble{
+      .timing = {now, request.stamp, now - request.arrival},
+      .promised_interval_ms = kHandshakePromiseMs,
+      .is_receiving = true,
+      .follows_relayed_packet = std::exchange(last_packet_relay_, header.relay) != kNoNode};
   transport_.SendPacket(now, header, request.source, Serialize(preamble));
 }
 
@@ -289,6 +290,7 @@ void PeerLink::SendHeartbeat(TimePoint now, NodeId relay) {
 
 void PeerLink::SendPacket(TimePoint now, NodeId relay, ByteView records, Duration max_interval) {
   PathState preamble{health_.GetPath(relay).RecordSend(now, max_interval, probe_budget_)};
+  preamble.follows_relayed_packet = std::exchange(last_packet_relay_, relay) != kNoNode;
   DatagramBuffer body;
   Writer writer(body);
   writer.Write(preamble);

@@ -138,6 +138,7 @@ class PeerLink {
   Address source_address_;  // Of the last accepted packet on the direct path.
   const SiteDelays* attached_delays_ = nullptr;
   std::optional<HandshakeRequest> handshake_request_;
+  NodeId last_packet_relay_ = kNoNode;  // Of the last header that `session_` has made.
   PeerSession session_;
   std::array<ClockReading, 2> clock_readings_;  // Of the peer's current and previous start.
 };

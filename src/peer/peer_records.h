@@ -23,7 +23,9 @@ struct PathState {
   uint16_t promised_interval_ms = kNoHeartbeatsMs;   // The next packet follows within this time.
   uint16_t requested_interval_ms = kNoHeartbeatsMs;  // For packets in the opposite direction.
   bool is_receiving = false;                         // Whether those packets arrive.
-  LOCALEMIX_FIELDS(timing, promised_interval_ms, requested_interval_ms, is_receiving)
+  bool follows_relayed_packet = false;  // Whether the previous packet number took a relay.
+  LOCALEMIX_FIELDS(timing, promised_interval_ms, requested_interval_ms, is_receiving,
+                   follows_relayed_packet)
 };
 
 inline constexpr size_t kMaxPeerPreambleSize = 43;

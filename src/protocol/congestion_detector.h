@@ -25,9 +25,6 @@ class CongestionDetector {
     if (loss_count_ == kConfig.min_loss_count) congestion_end_ = arrival + kConfig.drain_time;
   }
 
-  // Call when a packet arrives that an earlier `follows_loss` has reported.
-  void RetractLoss() { loss_count_ = std::max(loss_count_ - 1, 0); }
-
   bool IsCongested(TimePoint now) const { return now < congestion_end_; }
   // Whether the latest round trip was far above the lowest.
   bool HasQueue() const { return queue_start_ != kDistantFuture; }

@@ -99,6 +99,22 @@ TEST(CongestionTest, SlowRelayedProbesAfterADelayIncreaseHoldNoVoice) {
   ExpectUnbundledVoice(cluster);
 }
 
+TEST(CongestionTest, RelayFailureAfterADelayIncreaseHoldsNoVoice) {
+  RoutingCluster cluster(3, 1);
+  cluster.StartAllNodes();
+  cluster.GetNetwork(1).SetRelayEnabled(true);
+  cluster.SetSiteLinks(0, 1, {.delay = 110ms});
+  cluster.wire.RunFor(3s);
+  cluster.GetSiteLink(2, 0).loss_probability = 1;
+  // Until the relay times out, each lost copy leaves a gap in the direct path's packet numbers.
+  for (int count = 0; count < 100; ++count) {
+    cluster.GetNetwork(1).SendRedundantMessage(RoutingCluster::ToNodeId(0), PeerChannel::kVoice,
+                                               RoutingCluster::kPayload);
+    cluster.wire.RunFor(10ms);
+  }
+  ExpectUnbundledVoice(cluster);
+}
+
 // Node kSlowNode is the gateway from node 0 to its site, and reads its packets 400 ms late.
 class BackloggedPeerTest : public testing::Test, public RoutingCluster {
  protected:

@@ -81,3 +81,8 @@ With 2,800 speakers in eight slots and six threads that start each slot together
 Cores in lockstep were expected to contend for every entry, but a core that finds one locked skips it, which separates them.
 Commit 9ddf7b9 has the last variant. About 0.5 µs of each frame on each core is not decoding; the profile points at the entry's lock and
 the reference count. Sixteen threads were not measured.
+
+## The long fuzzing run
+
+`voice_decoder_fuzzer` of e6e22a9 ran for 1,861 s on one core from an empty corpus, under ASan and UBSan: 263,869 inputs,
+1,530 covered edges, and no finding. The log of an earlier run of that length was lost unread with its host.

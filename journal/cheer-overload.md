@@ -85,3 +85,19 @@ before the tap looks unsent, so that run proves nothing. Reading the code showed
 |---|---|
 | A mix that the kernel refused counted as sent, so its `CrowdUpdate` named the speakers | `UdpSink` reports its deadline as missed |
 | The separate manifest parts of an audited listener had no deadline, and left without their mix | They have the mix's deadline. It can still pass between them and the mix |
+
+## A cheer that exceeds a shared host
+
+`--scenario plaza --players 350 --codec opus --seconds 30` runs 24 mixers and their bots on 8 cores. Each row is one valid run, on one of five hosts.
+
+| Commit, threads | Pairs missed (%) | Delivered (%) | Refused (%) | Violations |
+|---|---|---|---|---|
+| 07f085e, 1 | 86 | 70 | 30 | 14,184 `unjustified_notice` |
+| 07f085e, 1 | 86 | 76 | 24 | 4,675 of those |
+| 970f267, 1, on the host of the previous row | 48 | 99 | 1 | None |
+| 970f267, 1 | 89 | 75 | 11 | 71,018 `pair_gap`, `excess_loss`, 41 `old_frame` |
+| 970f267, 3 | 89 | 71 | 9 | 89,228 `pair_gap`, `excess_loss`, 8 `old_frame`, 23 `unreported_pair` |
+| 970f267, 3 | 90 | 80 | 6 | 66,696 `pair_gap`, `excess_loss`, a gap over 2 s, 10 `unreported_pair` |
+
+Ten seconds after the cheer, the last three still missed 14 to 54% of the pairs, and the first two 4 to 5%. Most of their misses have the
+cause `lease_change`, so mixers probably shed listeners to peers that are as short of time. That was not traced.

@@ -141,3 +141,8 @@ The new costs exposed two oscillations in unit tests, so one test now solves 20 
 - Splitting regions adds load, so a full site could stay above its target, and each solve shed the same regions. The target now follows the load as packed.
 
 In a cluster that is overloaded as a whole, rounding can still move one listener back and forth.
+
+## The full peak did not finish
+
+`peak` with 200,000 players, 120 mixers of 16 threads and `--cpu-delay` (6380f98, seed 51) simulated only 4 s in 890 s on 31 threads.
+By then 199,270 players had joined. The simulator used under 3 cores on average, so something in the mass join is serial. It was not profiled.

@@ -273,3 +273,62 @@ None is looser than a definition.
 Real servers with four threads also ran under ThreadSanitizer, and under AddressSanitizer with UBSan: a `plaza` of 250 and a `city-loss` of 300 Opus
 players, for 25 s each. No sanitizer reported anything, and three runs had no violation. The cheer overloaded the mixers under ThreadSanitizer, whose
 `--capacity` was 1,000. That run had 158 `gap_over_2s`, 43,318 `pair_gap`, 33 `unreported_pair`, `excess_loss`, and 5 frames that were played too late, the three listed by 6 to 7 ms.
+
+## Fifth check
+
+Model-run, by a model that wrote none of the code, after the mixer got one state machine for each core, the batch codec,
+AES-GCM and deferred grants. The promises are those of the first table, and also: stock libopus decodes the mix, voices come from
+the right side, and a state directory of 0.1.0 opens whole.
+
+**Records.** The checker was written from the definitions, without reading `tools/checker`. It covers the single emitter, gaps,
+range, gains, left and right, order, omissions, `pair_gap`, `excess_loss`, `over_budget`, epochs and lost changes, and catches all
+21 corruptions of a clean record. Runs last 30 s on five sites, with a measured latency matrix. Three fixed schedules and drawn ones
+kill, wipe, pause and isolate mixers and sites. Workloads are `world`, `peak`, `wifi`, `sydney-frankfurt`, plazas, and a trace with
+frequent teleports and joins.
+
+Real runs have 80 to 150 Opus players, at a load average of about 70. That needs one core for each mixer, so one run of each five
+encodes with libopus at complexity 10, which gave up to three cores and several hundred migrations. Simulated runs have 80 to 800
+players, 16 threads and a `--cost-scale` of 8 to 30. One such run of 40 s made 4,103 migrations.
+
+| Commit | Runs | Seeds from | Required frames | Runs with violations in both checkers | Longest silence with required frames | Highest `failover_gap_max_ms` |
+|---|---|---|---|---|---|---|
+| 8321ae5 | 5 measured | 771100 | 4,791,588 | 0 | 867 ms | 1,621 |
+| 8321ae5 | 5 simulated, fixed schedules | 771200 | 3,693,608 | 0 | 840 ms | 1,349 |
+| 8321ae5 | 12 simulated, teleports and joins | 771400 | 6,063,638 | 0 | 593 ms | 1,165 |
+| 8321ae5 | 16 simulated, drawn, `--cpu-delay` | 771300 | 9,414,478 | 7 | 1,018 ms | 1,085 |
+| 281ea88 | 5 measured | 772100 | 3,855,899 | 0 | 743 ms | 1,412 |
+| 281ea88 | 5 simulated, fixed schedules | 772200 | 4,155,958 | 0 | 976 ms | 1,850 |
+| 281ea88 | 8 simulated, teleports and joins | 772400 | 4,251,569 | 0 | 720 ms | 1,107 |
+| 281ea88 | 16 simulated, drawn, `--cpu-delay` | 771300 | 9,414,332 | 7 | 759 ms | 1,070 |
+
+281ea88 has the last fixes. No run had a duplicate emitter, a gap over 2 s, a frame out of range or order, a wrong gain or side,
+an omission without a notice, an epoch regression or a lost change. The failover gap exceeded its goal of 1,000 ms in 11 of its 34 runs.
+
+| Finding, all simulated | Evidence | State |
+|---|---|---|
+| `excess_loss` after faults, outside large crowds: 771300, 771301, 771314 | 0.3 to 1.2% of frames are lost, with notices. In the first, one kill moves about 200 listeners to an idle mixer, which lags for 1.5 s without any cheer. That kill fails at cost scales 8 and 4, and passes at 2 with 3,200 players and at 1 with 8,000 | Open, a known defect. The other two were not examined |
+| `excess_loss`, and up to 1,307 `pair_gap`, in `plaza-teleport` with 80 players at a cost scale of 25 | Four of four seeds, and three at 281ea88. Up to 6.5% is lost. 771303 fails without faults too, and its schedule passes with 400 players at a cost scale of 1 | Open |
+| One `unreported_pair` in such a plaza, 771315 | A p99 of 187.9 ms, whose nearest estimate was 167.8 ms | Passes at 281ea88, probably by changed timing |
+| One `pair_gap` of 16 frames at 6 m, 771309 | Both players are on one mixer. It starts 300 ms after the speaker's handover, and 400 ms after another mixer's isolation. A notice covers it | Open, and only at 281ea88. The cause is unknown |
+
+| Disagreement | Verdict |
+|---|---|
+| 10 omissions near 40 m; a player without any emission | The new checker was wrong: it skipped waypoints inside a frame's window, and refused joins |
+| One `pair_gap` each in 772104 (measured) and 771306 at 281ea88, of 25 and 22 frames, with notices | Undecided. Each starts within 30 ms of a fault or recovery of a third site, where one of the players had or had just had a second uplink. The new checker's routes omit those uplinks and unused relays |
+
+**Local cluster.** Clients on the shared library play tones, and one listener's output is searched for them. The state directory,
+a backup and two tokens come from the programs of 0.1.0. All 49 checks passed at both commits, with 600 further silent clients that
+kept two cores active, and at 8321ae5 without them too.
+
+| Check | Result at 281ea88 |
+|---|---|
+| Settings, members, 304 sanctions, secrets, tokens and the backup of 0.1.0 | Unchanged, and enforced |
+| Decoding by Debian's libopus | Levels are within 0.4 dB of the curve. The ears differ by 12.2 dB at each side, and swap when the listener turns |
+| Beyond the range; another instance | Silent |
+| Mute, kick, ban, second login | Silent within 135 ms. They last through a killed mixer, a wiped site, a paused mixer and a kill of every process |
+
+One earlier run failed 23 checks, because the script drove the audio of 400 clients from one thread and fell behind. Pushing and pulling
+at a third of real time reproduces that without a crowd: speech is then heard up to 3.6 s late. The library requires the device's pace.
+
+Not checked independently: the delay goals, the grounds for refusals and `stale_position`, the notice share, disclosed speakers, blocks,
+the samples of recorded runs, which cipher is used, TLS, and several hosts.

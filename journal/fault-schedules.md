@@ -329,7 +329,24 @@ the join, or stale positions after the failover. In 71007529, leaving an isolate
 | `arrived_in_time` with a position at the limit | 72000916, 72006297 | The mixer's position was stale, and the checker's estimate of it was not |
 | A lossy relay stays in use for over 500 ms | Probably crowd 71000414 | The checker assumes that it was left by then |
 | A fast listener passes a speaker whose frames are held up | 77000089 | At 65 m/s it was beyond the notice margin when they arrived, 500 ms old. Reporting every such frame would also report each passenger on a long route |
-| A successor certifies frames that it never got | 77000293 | Five frames have no notice. Their source lost 56% of its packets, and was not among the sources that the successor checked |
 | A starved mixer's core mixes while another has a teleport unread | 75002951. 78004395 is a later `after_teleport`, not traced | On a short route, the absence of a marker counts as a confirmation |
-| A core acts on the previous epoch | 95000547 at 59493c7 | 11 µs after its throttled mixer had seen the next one. Probably the core's view of the map lags that of the control thread |
 | Not traced | 72003959, 73001538, 75001722, 76002797, 76002893, crowd 72000148, 72000748 and 74000771, and most of the last two sweeps | |
+
+## Full sweep of f5d25a1
+
+30,000 seeds of `--random-faults`, 10,000 of `--random-conditions` and 3,000 with a crowd. Seeds are offsets from 120,000,000, and none was traced.
+Another 86 seeds of the second family have only `limit_*` gaps, by the checker's classification.
+
+| Clause | `--random-faults` | `--random-conditions` | Crowd |
+|---|---|---|---|
+| `covered_share` | 18, such as 530, 630, 1417 | 10, such as 1202, 2154, 2707 | 6, such as 937, 983, 1682 |
+| `arrived_in_time` | | 1920, 6422, 7665, 8799, 8973 | 170, 1230, 1617, 1646 |
+| `consecutive_frames` | | 196; 2746, with `excess_loss` | |
+| `no_required_frame` | | 221, 2403, 3145, 5715, 5773, 8264 | 1066 |
+| `no_emission` | | 2106, 4057, 6563, 6803 | |
+| `wrong_estimate` | 20611 | | 1055, 1480 |
+| `fresh_position` | | 6813 | |
+| `after_teleport` | | | 297: 200.5 ms after a listener's teleport, while one mixer received no peer's packets |
+| `unexplained_omission` | | | 2281: 1,163 frames, after Washington restarted as its link to London was cut |
+
+Without `covered_share`, 28 seeds fail, against 107 at cc09b90. That clause rose from 30 seeds to 34.

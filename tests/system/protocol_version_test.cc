@@ -43,7 +43,7 @@ TEST_P(ProtocolVersionTest, MixerCountsOtherVersionsAndAnswersOnlyAHelloWithFewe
   const MixerStatus status = GetMixer(NodeId{1}).GetStatus();
   EXPECT_EQ(status.dropped_client_packets.wrong_version, 2U);
   EXPECT_EQ(status.peers.dropped_packets.wrong_version, 1U);
-  EXPECT_THAT(answers, testing::ElementsAre(Bytes{0x21, 7, 7, 7, 7, 7, 7, 7, 7}));
+  EXPECT_THAT(answers, testing::ElementsAre(Bytes{0x31, 7, 7, 7, 7, 7, 7, 7, 7}));
 }
 
 TEST_P(ProtocolVersionTest, ClientReportsTheMismatchAndJoinsOnceTheMixersAreReplaced) {
@@ -61,7 +61,7 @@ TEST_P(ProtocolVersionTest, ClientReportsTheMismatchAndJoinsOnceTheMixersAreRepl
   EXPECT_EQ(player.GetClient().GetStatus().state, ConnectionState::kConnected);
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, ProtocolVersionTest, testing::Values(1, 3));
+INSTANTIATE_TEST_SUITE_P(Versions, ProtocolVersionTest, testing::Values(1, 2, 4));
 
 }  // namespace
 }  // namespace localemix

@@ -118,7 +118,9 @@ enum {
   LOCALEMIX_REASON_KICKED = 7,
   LOCALEMIX_REASON_BANNED = 8,
   /* The mixers use another protocol version than this library. The client keeps trying. */
-  LOCALEMIX_REASON_VERSION_MISMATCH = 9
+  LOCALEMIX_REASON_VERSION_MISMATCH = 9,
+  /* No mixer can verify the last update. Connect with a new token. */
+  LOCALEMIX_REASON_INVALID_UPDATE = 10
 };
 
 typedef int32_t localemix_event_type;

@@ -10,6 +10,7 @@
 #include "client/join_backoff.h"
 #include "client/lease_coordinator.h"
 #include "client/mix_receiver.h"
+#include "client/refusal_arbiter.h"
 #include "client/spurt_counter.h"
 #include "client/teleport_filter.h"
 #include "protocol/version_mismatch.h"
@@ -20,6 +21,8 @@ namespace {
 constexpr Duration kReportCheckInterval = 250ms;
 constexpr Duration kReconnectingTimeout = 1s;
 constexpr Duration kConnectingTimeout = 5s;
+// Beyond the round trip to the nearest mixer: the time for other mixers to contradict a refusal.
+constexpr Duration kContradictionTimeout = 1s;
 
 std::string FormatVector(Vector3 vector) {
   return FormatFloat(vector.x) + "," + FormatFloat(vector.y) + "," + FormatFloat(vector.z);
@@ -123,6 +126,17 @@ class Client::Impl {
   TimePoint Poll(TimePoint now) {
     if (state_ == ConnectionState::kDisconnected) return kDistantFuture;
     now_ = now;
+    if (const auto reason = arbiter_.GetFinalReason(now); reason != DisconnectReason::kNone) {
+      Disconnect(now, reason);
+      return kDistantFuture;
+    }
+    if (arbiter_.GetDeadline() == kDistantFuture) return PollLinks(now);
+    prober_.ProbeAllTargets(now);
+    const TimePoint next = arbiter_.HasPendingSanction() ? kDistantFuture : PollLinks(now);
+    return std::min({next, prober_.Poll(now), arbiter_.GetDeadline()});
+  }
+
+  TimePoint PollLinks(TimePoint now) {
     if (backoff_.IsActive(now)) return RetryJoin();
     const NodeId holder_id = coordinator_.GetHolderId();
     const uint32_t failover_count = coordinator_.GetFailoverCount();
@@ -223,6 +237,7 @@ class Client::Impl {
     }
     if (connection_id == prober_.GetConnectionId()) {
       prober_.ReceiveReply(arrival, source, *reply);
+      ArbitrateReply(source, *reply, false);
       if (session_.is_joining) coordinator_.RequestUpdate();
       return;
     }
@@ -230,6 +245,7 @@ class Client::Impl {
     if (link == nullptr) return;
     if (link->IsAttached()) return link->ReceiveHelloTiming(arrival, *reply);
     if (reply->attachment_id) {
+      ArbitrateReply(source, *reply, true);
       backoff_ = {};
       link->CompleteHandshake(arrival, *reply);
       link->QueueMessage(reporter_.GetReport());
@@ -240,6 +256,7 @@ class Client::Impl {
           coordinator_.IsRecovering())
         session_.StartThrottling(now_);
       HandleRefusal(*link, reply->refusal, reply->retry_after);
+      ArbitrateReply(source, *reply, true);
       if (reply->refusal == DisconnectReason::kOverloaded && session_.is_joining)
         HandleRefusedJoin(source, *reply);
     }
@@ -278,12 +295,40 @@ class Client::Impl {
   }
 
   void HandleRefusal(MixerLink& link, DisconnectReason reason, Duration retry_after) {
-    // The holder renews the ticket, so another mixer that calls it expired has a wrong clock.
-    const bool is_mistaken =
-        reason == DisconnectReason::kTokenExpired && coordinator_.FindHolder() != nullptr;
-    if (IsFinalReason(reason) && !is_mistaken) return Disconnect(now_, reason);
-    refusal_ = reason;
+    if (reason == DisconnectReason::kEvicted) return Disconnect(now_, reason);
+    refusal_ = IsFinalReason(reason) ? DisconnectReason::kUnavailable : reason;
     links_.CloseLink(now_, link, now_ + std::clamp<Duration>(retry_after, 500ms, 60s));
+    coordinator_.RequestUpdate();
+  }
+
+  // A mixer checks the ticket, then the signed state of an attach request, and then all else.
+  void ArbitrateReply(const Address& source, const HelloReply& reply, bool is_attach_reply) {
+    if (reply.mixer_id == kNoNode) return;
+    if (!IsFinalReason(reply.refusal)) {
+      arbiter_.RecordValidTicket(reply.epoch);
+      if (is_attach_reply) arbiter_.RecordValidState();
+      return;
+    }
+    ArbitrateRefusal(reply.refusal, reply.epoch);
+    // A host name may still resolve to further mixers.
+    if (session_.is_joining && session_.token.bootstrap_hosts.empty())
+      arbiter_.RecordRefusingMixer(now_, source, prober_.ListBootstrapAddresses());
+  }
+
+  // May close any link.
+  void ArbitrateRefusal(DisconnectReason reason, Epoch epoch) {
+    if (!IsFinalReason(reason) || reason == DisconnectReason::kEvicted) return;
+    const bool is_sanction =
+        reason == DisconnectReason::kBanned || reason == DisconnectReason::kKicked;
+    // The holder renews the ticket and has verified the signed state.
+    if (!is_sanction && coordinator_.FindHolder() != nullptr) return;
+    // A sanction that began during this login ends it, even if it has been lifted since.
+    const Duration timeout =
+        is_sanction && !session_.is_joining
+            ? 0us
+            : kContradictionTimeout + prober_.GetNearestRoundTrip().value_or(0us);
+    arbiter_.RecordRefusal(reason, epoch, now_ + timeout);
+    if (arbiter_.HasPendingSanction()) links_.CloseAllLinks(now_);
     coordinator_.RequestUpdate();
   }
 
@@ -297,6 +342,8 @@ class Client::Impl {
       if (const auto captures = std::exchange(outage_captures_, {}))
         link.QueueMessage(OutageReport{*captures});
       session_.is_joining = false;
+      arbiter_.RecordValidTicket(Epoch{});
+      arbiter_.RecordValidState();
       silence_deadline_ = now_ + kReconnectingTimeout;
       refusal_ = DisconnectReason::kUnreachable;
       SetState(ConnectionState::kConnected, DisconnectReason::kNone);
@@ -307,8 +354,9 @@ class Client::Impl {
         now_, downlink.control, [&](const auto& message) { this->HandleMessage(link, message); });
     if (!is_valid) session_.dropped_packets.CountError(PacketError::kMalformed);
     const auto dismissal = std::exchange(dismissal_, std::nullopt);
-    if (dismissal && !OverrideEarlierStart(dismissal->winning_start))
-      HandleRefusal(link, dismissal->reason, 1s);
+    if (!dismissal || OverrideEarlierStart(dismissal->winning_start)) return;
+    HandleRefusal(link, dismissal->reason, 1s);
+    ArbitrateRefusal(dismissal->reason, dismissal->epoch);
   }
 
   // Call for each emission.
@@ -365,6 +413,7 @@ class Client::Impl {
   LeaseCoordinator coordinator_;
   MixReceiver receiver_;
   JoinBackoff backoff_;
+  RefusalArbiter arbiter_;
   ClientReporter reporter_;
   TimePoint now_;
   TimePoint silence_deadline_;  // When to report that no mixer is emitting.

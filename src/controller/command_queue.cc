@@ -38,7 +38,7 @@ void CommandQueue::SubmitCommand(TimePoint now, AdminCommand command,
   const size_t size = restore == nullptr ? 0 : GetSerializedSize(restore->configuration);
   // A repeated restore would erase every later change, so its receipt never expires.
   const UnixTime retained_until = restore == nullptr
-                                      ? clock_origin_ + now.time_since_epoch() + kRetention.receipt
+                                      ? clock_origin_.ToUnixTime(now) + kRetention.receipt
                                       : UnixTime{kDistantFuture.time_since_epoch()};
   std::optional<CommandReceipt> receipt;
   if (key) receipt = {key->id, key->request_digest, retained_until};

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/clock_origin.h"
 #include "controller/admin_command.h"
 #include "controller/map_log.h"
 
@@ -13,9 +14,8 @@ class CommandQueue {
  public:
   static constexpr size_t kMaxQueuedCommandCount = 4096;
 
-  // `clock_origin` is the wall-clock time at TimePoint{}.
-  CommandQueue(NodeId node_id, UnixTime clock_origin, const LocaleMap& map, MapLog& log)
-      : node_id_(node_id), clock_origin_(clock_origin), map_(map), log_(log) {}
+  CommandQueue(NodeId node_id, ClockOrigin clock_origin, const LocaleMap& map, MapLog& log)
+      : node_id_(node_id), clock_origin_(std::move(clock_origin)), map_(map), log_(log) {}
 
   void SubmitCommand(TimePoint now, AdminCommand command, std::optional<IdempotencyKey> key,
                      CommandCallback callback);
@@ -48,7 +48,7 @@ class CommandQueue {
   std::optional<MapDelta> PlanDelta();
 
   const NodeId node_id_;
-  const UnixTime clock_origin_;
+  const ClockOrigin clock_origin_;
   const LocaleMap& map_;
   MapLog& log_;
   std::deque<QueuedCommand> commands_;

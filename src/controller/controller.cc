@@ -122,7 +122,7 @@ class Controller::Impl {
 
   void ProposeMaintenance() {
     if (!IsLeader()) return;
-    if (auto change = maintainer_.TakeChange(config_.clock_origin + now_.time_since_epoch())) {
+    if (auto change = maintainer_.TakeChange(config_.clock_origin.ToUnixTime(now_))) {
       log_.ProposeDelta(GetMap().MakeDelta(std::move(*change)), nullptr);
     }
   }

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "base/clock_origin.h"
 #include "base/node.h"
 #include "controller/admin_command.h"
 #include "controller/map_store.h"
@@ -29,8 +30,8 @@ struct ControllerConfig {
   NodeId node_id{};
   InitialMap initial_map;
   KeyRing peer_keys;
-  UnixTime clock_origin{};  // The wall-clock time at TimePoint{}.
-  uint64_t seed = 0;        // Differs at every start.
+  ClockOrigin clock_origin;
+  uint64_t seed = 0;  // Differs at every start.
   const Cipher* cipher = &GetDefaultCipher();
   EpochObserver epoch_observer;  // Optional.
 };

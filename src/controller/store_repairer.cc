@@ -15,7 +15,7 @@ void StoreRepairer::Poll(TimePoint now) {
   if (map_.GetEpoch() < log_.GetHighestSeenEpoch()) return FetchFromNextMixer(now);
   if (!ReachesEveryServer()) return;  // The missing one may hold a later epoch.
   MapDelta snapshot = map_.MakeSnapshot();
-  snapshot.epoch = log_.SelectUnusedEpoch(config_.clock_origin + now.time_since_epoch());
+  snapshot.epoch = log_.SelectUnusedEpoch(config_.clock_origin.ToUnixTime(now));
   snapshot.change.leader = config_.node_id;
   log_.ProposeDelta(std::move(snapshot), nullptr);
 }

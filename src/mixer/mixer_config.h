@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/clock_origin.h"
 #include "base/task_runner.h"
 #include "mixing/mix_engine.h"
 #include "protocol/key_ring.h"
@@ -15,8 +16,8 @@ struct MixerConfig {
   KeyRing token_keys;
   KeyRing peer_keys;
   MixEngineConfig engine;
-  UnixTime clock_origin{};  // The wall-clock time at TimePoint{}. Later steps have no effect.
-  uint64_t seed = 0;        // Differs at every start.
+  ClockOrigin clock_origin;
+  uint64_t seed = 0;                          // Differs at every start.
   uint32_t calibrated_capacity = UINT32_MAX;  // The listeners that fit if all of them hear voices.
   const Cipher* cipher = &GetDefaultCipher();
   // Encodes and loads snapshots of the map. Completions run at once, or by Mixer::PostControlTask.
@@ -25,11 +26,11 @@ struct MixerConfig {
 
 // The current time of one core, or of the control.
 struct MixerClock {
-  UnixTime origin{};
+  ClockOrigin origin;
   TimePoint now = kDistantPast;
 
   void AdvanceTo(TimePoint time) { now = std::max(now, time); }
-  UnixTime GetUnixTime() const { return origin + now.time_since_epoch(); }
+  UnixTime GetUnixTime() const { return origin.ToUnixTime(now); }
 };
 
 }  // namespace localemix

@@ -2,6 +2,7 @@
 
 // The types that PeerNetwork shares with its parts.
 
+#include "base/clock_origin.h"
 #include "protocol/key_ring.h"
 #include "protocol/packet.h"
 
@@ -36,11 +37,11 @@ inline constexpr size_t kMaxReliableMessageSize = size_t{64} << 20;
 struct PeerNetworkConfig {
   NodeId node_id{};
   KeyRing keys;
-  UnixTime clock_origin{};  // The wall-clock time at TimePoint{}.
-  uint64_t seed = 0;        // Differs at every start, or nonces repeat.
+  ClockOrigin clock_origin;
+  uint64_t seed = 0;  // Differs at every start, or nonces repeat.
   const Cipher* cipher = &GetDefaultCipher();
 
-  UnixTime ToUnixTime(TimePoint time) const { return clock_origin + time.time_since_epoch(); }
+  UnixTime ToUnixTime(TimePoint time) const { return clock_origin.ToUnixTime(time); }
 };
 
 struct PeerCounters {

@@ -158,7 +158,8 @@ struct ClampedPosition {
 struct Dismissal {
   DisconnectReason reason{};
   std::optional<WinningStart> winning_start;
-  LOCALEMIX_FIELDS(reason, winning_start)
+  Epoch epoch{};  // With a ban or kick: of the map that has it.
+  LOCALEMIX_FIELDS(reason, winning_start, epoch)
 };
 
 // Frames may be missing, whatever the certificates have stated.
@@ -171,9 +172,11 @@ using MixerMessage =
     std::variant<Directory, AttachmentPlan, Release, SignedState, RenewedTicket, EvictionRequest,
                  ClampedPosition, Dismissal, CrowdUpdate, Revocation>;
 
-// Whether a client that is refused for `reason` stops for good.
+// Whether a client that is refused for `reason` stops for good, unless another mixer contradicts
+// it.
 constexpr bool IsFinalReason(DisconnectReason reason) {
-  return reason >= DisconnectReason::kTokenExpired && reason <= DisconnectReason::kBanned;
+  return (reason >= DisconnectReason::kTokenExpired && reason <= DisconnectReason::kBanned) ||
+         reason == DisconnectReason::kInvalidUpdate;
 }
 
 }  // namespace localemix

@@ -43,7 +43,8 @@ enum class DisconnectReason : uint8_t {
   kKicked,
   kBanned,
   kVersionMismatch,  // The mixers use another protocol version.
-  kMaxValue = kVersionMismatch,
+  kInvalidUpdate,    // The signed state fails verification.
+  kMaxValue = kInvalidUpdate,
 };
 
 struct AttachRequest {
@@ -96,9 +97,10 @@ struct HelloReply {
   std::optional<MapCitation> map;  // With a referral to the owner that the map names.
   ClockId clock_id{};              // With `attachment_id`: the clock of the attachment's stamps.
   CipherSuite suite{};             // With `attachment_id`: that of the attachment's packets.
+  Epoch epoch{};  // Of the map in which the mixer has looked up the player's sanctions.
   LOCALEMIX_FIELDS(client_time, hold_time, stamp, mixer_id, site, refusal, retry_after,
                    attachment_id, partition_sites, eviction_delay, referral, eviction_addresses,
-                   has_eviction_requests, winning_start, map, clock_id, suite)
+                   has_eviction_requests, winning_start, map, clock_id, suite, epoch)
 };
 
 struct OpenedHello {

@@ -9,15 +9,15 @@ namespace {
 
 // Indexed by the constants of the C API, which equal those of the protocol.
 constexpr std::array kStateNames = {"connecting", "connected", "reconnecting", "disconnected"};
-constexpr std::array kReasonNames = {"none",       "closed",          "unreachable", "unavailable",
-                                     "overloaded", "token_expired",   "evicted",     "kicked",
-                                     "banned",     "version_mismatch"};
+constexpr std::array kReasonNames = {
+    "none",    "closed", "unreachable", "unavailable",      "overloaded",    "token_expired",
+    "evicted", "kicked", "banned",      "version_mismatch", "invalid_update"};
 constexpr std::array kEventNames = {"state_changed",    "speaker_level", "speaker_stopped",
                                     "position_clamped", "over_budget",   "over_budget_cleared",
                                     "refused_for_load", "late",          "stale_position",
                                     "incomplete",       "muted",         "unmuted"};
 static_assert(ToInteger(ConnectionState::kDisconnected) == LOCALEMIX_STATE_DISCONNECTED);
-static_assert(ToInteger(DisconnectReason::kMaxValue) == LOCALEMIX_REASON_VERSION_MISMATCH);
+static_assert(ToInteger(DisconnectReason::kMaxValue) == LOCALEMIX_REASON_INVALID_UPDATE);
 
 std::string GetName(std::span<const char* const> names, int32_t value) {
   return value >= 0 && value < std::ssize(names) ? names[value] : std::to_string(value);

@@ -24,7 +24,7 @@ ControllerConfig MakeConfig(const ControllerSettings& settings, const Secrets& s
   return {.node_id = settings.server.node_id,
           .initial_map = {settings.sites, settings.members, settings.policy, settings.world},
           .peer_keys = secrets.peer_keys,
-          .clock_origin = ReadClockOrigin(),
+          .clock_origin = ClockOrigin(ReadClockOrigin),
           .seed = GenerateSeed()};
 }
 

@@ -95,7 +95,7 @@ Result<> RunMixer(const MixerSettings& settings) {
                            .token_keys = secrets->token_keys,
                            .peer_keys = secrets->peer_keys,
                            .engine = settings.engine,
-                           .clock_origin = ReadClockOrigin(),
+                           .clock_origin = ClockOrigin(ReadClockOrigin),
                            .seed = GenerateSeed()};
   MixerDriver driver(config, *sockets, **epoch_file);
   TlsGateway gateway;

@@ -108,7 +108,9 @@ void ClusterTest::StartMixer(NodeId id) {
                            .token_keys = token_keys_,
                            .peer_keys = peer_keys_,
                            .engine = {.codec = codec_},
-                           .clock_origin = kStartTime - clock.offset,
+                           .clock_origin = ClockOrigin([this, id, clock] {
+                             return kStartTime - clock.offset + wall_clock_errors_[id];
+                           }),
                            .seed = random_(),
                            .cipher = mixer_cipher_};
   mixers_[id] = std::make_unique<InterleavedMixer>(config, network_.GetSink(GetAddress(id)),

@@ -72,6 +72,7 @@ class ClusterTest : public testing::Test {
   KeyRing token_keys_{{{1, Key{1}}}};
   KeyRing peer_keys_{{{1, Key{2}}}};
   const Cipher* mixer_cipher_ = &GetDefaultCipher();  // For StartMixer.
+  std::map<NodeId, Duration> wall_clock_errors_;      // Of the mixers. A change is a step.
   MemoryMapDatabase database_;
   // For the next StartMixer.
   InterleavingConfig interleaving_{

@@ -53,18 +53,26 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
   if (!opened) return counters_.dropped_client_packets.CountError(opened.error());
   const Identity& identity = opened->identity;
   ObserveTicket(identity);
-  if (clock_.GetUnixTime() < identity.expires_at)
+  const DisconnectReason identity_refusal = CheckIdentity(identity);
+  if (identity_refusal == DisconnectReason::kNone)
     logins_.ObserveHello(identity.player_id, GetLogin(*opened),
                          opened->hello.attach ? opened->hello.attach->client_age : 0us);
 
   HelloReply reply{opened->hello.client_time, clock_.now - arrival, clock_.now, view_.self.id,
                    view_.self.site};
-  if (const std::optional<AttachRequest>& request = opened->hello.attach) {
+  reply.epoch = view_.map.GetEpoch();
+  reply.refusal = identity_refusal;
+  const std::optional<AttachRequest>& request = opened->hello.attach;
+  if (reply.refusal != DisconnectReason::kNone) {
+    counters_.refused_attachments += request ? 1 : 0;
+  } else if (request) {
     const auto state = VerifyPlayerState(keys, clock_.GetUnixTime(), request->signed_state);
-    if (!state || state->player_id != identity.player_id) {
-      return counters_.dropped_client_packets.CountError(PacketError::kForged);
+    if (state && state->player_id == identity.player_id) {
+      AttachClient(source, *opened, *state, reply);
+    } else {
+      counters_.dropped_client_packets.CountError(PacketError::kForged);
+      reply.refusal = DisconnectReason::kInvalidUpdate;
     }
-    AttachClient(source, *opened, *state, reply);
   } else if (view_.state.is_draining) {
     reply.refusal = DisconnectReason::kUnavailable;
     reply.referral = PickServingMixer(view_.self.id, follower_.GetMembers(), network_, random_);
@@ -170,7 +178,7 @@ void Admission::ApplySanctions() {
       attachments_.SendCommand(*record, MuteChange{is_muted});
     const DisconnectReason reason = CheckSanction(record->identity);
     if (reason != DisconnectReason::kNone && !std::exchange(record->is_dismissed, true))
-      attachments_.SendCommand(*record, Dismissal{reason});
+      attachments_.SendCommand(*record, Dismissal{.reason = reason, .epoch = view_.map.GetEpoch()});
   }
 }
 
@@ -207,11 +215,15 @@ DisconnectReason Admission::CheckSanction(const Identity& identity) const {
   return kicks_.IsKicked(identity) ? DisconnectReason::kKicked : DisconnectReason::kNone;
 }
 
-DisconnectReason Admission::CheckRequest(const OpenedHello& opened) const {
-  const Identity& identity = opened.identity;
+DisconnectReason Admission::CheckIdentity(const Identity& identity) const {
   if (const DisconnectReason reason = CheckSanction(identity); reason != DisconnectReason::kNone)
     return reason;
-  if (clock_.GetUnixTime() >= identity.expires_at) return DisconnectReason::kTokenExpired;
+  return clock_.GetUnixTime() >= identity.expires_at ? DisconnectReason::kTokenExpired
+                                                     : DisconnectReason::kNone;
+}
+
+DisconnectReason Admission::CheckRequest(const OpenedHello& opened) const {
+  const Identity& identity = opened.identity;
   if (logins_.IsSuperseded(identity.player_id, GetLogin(opened))) {
     return DisconnectReason::kEvicted;
   }

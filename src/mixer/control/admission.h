@@ -46,6 +46,7 @@ class Admission {
   // A mixer that accepts joins, in the nearest site that has one.
   std::optional<Address> FindMixerWithRoom(PlayerId player_id) const;
   DisconnectReason CheckSanction(const Identity& identity) const;
+  DisconnectReason CheckIdentity(const Identity& identity) const;
   DisconnectReason CheckRequest(const OpenedHello& opened) const;
 
   const Cipher& cipher_;

@@ -237,7 +237,8 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const SignedState& me
   ++attachment.uplink.state_count;
   const auto state = VerifyPlayerState(view_.token_keys, clock_.GetUnixTime(), message.bytes);
   if (!state || state->player_id != attachment.identity.player_id) {
-    return counters_.dropped_client_packets.CountError(PacketError::kForged);
+    counters_.dropped_client_packets.CountError(PacketError::kForged);
+    return admission_.DismissAttachment(attachment, {DisconnectReason::kInvalidUpdate});
   }
   if (state->version <= attachment.state.version) return;
   publisher_.PublishDeparture(attachment);

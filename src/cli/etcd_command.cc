@@ -9,14 +9,23 @@ void AddEtcdCommand(CLI::App& app) {
       *app.add_subcommand("etcd", "Run an etcd member that catches up before it votes");
   const auto options = std::make_shared<ConfigOptions>();
   AddConfigOption(command, *options);
+  AddOverrideOption(command, *options, "lost_members",
+                    "Members, as NAME,..., that are down and cannot return. Nothing waits for them "
+                    "until they answer again");
   AddOverrideOption(
-      command, *options, "lost_members",
-      "Members, as NAME,..., that are down and cannot return. Nothing waits for them");
-  AddOverrideOption(command, *options, "min_recovery_disks",
-                    "Recover if this many members have data (default: a majority). Changes that "
-                    "only the other disks held are lost");
+      command, *options, "min_recovery_disks",
+      "Recover once if this many members have data (default: a majority). Changes that "
+      "only the other disks held are lost");
   SetAction(command, [options] {
-    return LoadEtcdSettings(options->file, options->overrides).and_then(RunEtcdSupervisor);
+    PermissionSources sources{.is_min_recovery_disks_a_flag =
+                                  options->overrides.contains("min_recovery_disks")};
+    std::error_code error;  // LoadEtcdSettings reports it.
+    if (!options->overrides.contains("lost_members")) {
+      sources.lost_members_time = std::filesystem::last_write_time(options->file, error);
+    }
+    return LoadEtcdSettings(options->file, options->overrides)
+        .and_then(
+            [&](const EtcdSettings& settings) { return RunEtcdSupervisor(settings, sources); });
   });
 }
 

@@ -24,6 +24,15 @@ class EtcdDiskTest : public testing::Test {
     return path;
   }
 
+  // The sequence number is `member_id`.
+  std::filesystem::path WriteDirectory(uint64_t member_id, LogPosition position,
+                                       const std::vector<uint64_t>& cluster_ids) {
+    std::filesystem::path path = GetEtcdDirectory(directory.GetPath(), member_id);
+    EXPECT_TRUE(WriteDirectoryOrigin(path, {member_id, {cluster_ids, /*is_complete=*/true}}));
+    EXPECT_TRUE(WriteEtcdLog(path, {.entries = {{position}}}, member_id, cluster_ids.back()));
+    return path;
+  }
+
   const TemporaryDirectory directory;
 };
 
@@ -41,9 +50,12 @@ TEST_F(EtcdDiskTest, ReportsAndKeepsACorruptLog) {
     std::string corrupt_content = content;
     corrupt_content[offset] = 0x7f;
     ASSERT_TRUE(WriteFileAtomically(segment, corrupt_content));
-    const Result<EtcdDisk> disk = ScanEtcdDisk(directory.GetPath());
-    ASSERT_FALSE(disk);
-    EXPECT_THAT(disk.error(), testing::HasSubstr(segment.string() + " is corrupt"));
+    const EtcdDisk disk = ScanEtcdDisk(directory.GetPath()).value();
+    EXPECT_EQ(disk.log, LogSummary());
+    EXPECT_EQ(disk.corrupt_position, kUnknownPosition);
+    EXPECT_THAT(disk.corrupt_directories,
+                testing::ElementsAre(testing::Pair(
+                    testing::_, testing::HasSubstr(segment.string() + " is corrupt"))));
     EXPECT_TRUE(exists(segment));
   }
 }
@@ -69,6 +81,47 @@ TEST_F(EtcdDiskTest, KeepsTheLastUsedDirectoryBesideANewerImage) {
   EXPECT_EQ(disk.log, (LogSummary{{2, 3}, kFoundingTerm}));
   EXPECT_THAT(ListDirectory(directory.GetPath()).value(),
               testing::UnorderedElementsAre(last_used, image, foreign_file));
+}
+
+TEST_F(EtcdDiskTest, DirectoryWithoutAnOriginHasAnIncompleteHistory) {
+  WriteLog(1, {{2, 1}});
+  EXPECT_EQ(ScanEtcdDisk(directory.GetPath()).value().history, (EtcdHistory{{1}, false}));
+}
+
+TEST_F(EtcdDiskTest, LaterDirectorySupersedesAnUnrelatedOneWithAGreaterPosition) {
+  const auto unrelated = WriteDirectory(1, {9, 9}, {70, 71});
+  const auto current = WriteDirectory(2, {2, 1}, {80});
+  const EtcdDisk disk = ScanEtcdDisk(directory.GetPath()).value();
+  EXPECT_EQ(disk.newest_directory, current);
+  EXPECT_EQ(disk.log, (LogSummary{{2, 1}, 2}));
+  EXPECT_EQ(disk.next_sequence_number, 3U);
+  EXPECT_TRUE(exists(unrelated));
+}
+
+TEST_F(EtcdDiskTest, LearnerWithOnlyFoundingEntriesDoesNotSupersedeTheData) {
+  const auto data = WriteDirectory(1, {kFoundingTerm + 1, 9}, {70});
+  WriteDirectory(2, {kFoundingTerm, 1}, {70});
+  EXPECT_EQ(ScanEtcdDisk(directory.GetPath()).value().newest_directory, data);
+}
+
+TEST_F(EtcdDiskTest, FallsBackToTheLastVerifiedDirectory) {
+  const auto verified = WriteDirectory(1, {2, 1}, {70});
+  const auto intermediate = WriteDirectory(2, {2, 2}, {70});
+  const auto corrupt = WriteDirectory(3, {2, 3}, {70});
+  EXPECT_EQ(ScanEtcdDisk(directory.GetPath()).value().newest_directory, corrupt);
+  EXPECT_FALSE(exists(intermediate));
+
+  const EtcdDisk disk = ScanEtcdDisk(directory.GetPath(), {{corrupt, "error"}}).value();
+  EXPECT_EQ(disk.newest_directory, verified);
+  EXPECT_EQ(disk.log.position, (LogPosition{2, 1}));
+  EXPECT_EQ(disk.corrupt_position, (LogPosition{2, 3}));
+  EXPECT_TRUE(exists(corrupt));
+}
+
+TEST_F(EtcdDiskTest, RefusesADiskWithoutSpace) {
+  EXPECT_TRUE(CheckDiskSpace(directory.GetPath(), 0));
+  EXPECT_THAT(CheckDiskSpace(directory.GetPath(), uint64_t{1} << 60).error(),
+              testing::HasSubstr("MiB of free space"));
 }
 
 TEST_F(EtcdDiskTest, CreatesNoImageFromAnIncompleteDirectory) {

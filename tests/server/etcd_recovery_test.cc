@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "server/etcd/etcd_disk.h"
+
 namespace localemix {
 namespace {
 
@@ -59,6 +61,69 @@ TEST_F(EtcdRecoveryTest, NeedsAMajorityOfTheDisksByDefault) {
   EXPECT_THAT(GetWaitReason(), HasSubstr("restart e with --min-recovery-disks 2"));
   settings.min_recovery_disks = 2;
   EXPECT_EQ(SelectBootstrapMember(settings, statuses), 4U);
+}
+
+TEST_F(EtcdRecoveryTest, MemberIsLostOnlyIfAllOthersDeclareIt) {
+  SetLogs({kNewest, kOld, kBehind, kOld, kOld});
+  statuses[0] = statuses[4] = MakeError("cannot connect");
+  settings.lost_members = {"a", "e"};
+  statuses[1]->lost_members = statuses[2]->lost_members = settings.lost_members;
+  statuses[3]->lost_members = {"e"};
+  EXPECT_THAT(GetWaitReason(), testing::AllOf(HasSubstr("a may have newer data"),
+                                              testing::EndsWith("--lost-members a,e")));
+  statuses[3]->lost_members = settings.lost_members;
+  EXPECT_EQ(SelectBootstrapMember(settings, statuses), 2U);
+}
+
+TEST_F(EtcdRecoveryTest, UnusedEmptyImageDoesNotEndTheFirstStart) {
+  SetLogs({{{}, kTermsPerCluster + 1}, kEmpty, kEmpty, kEmpty, kEmpty});
+  EXPECT_EQ(SelectBootstrapMember(settings, statuses), 0U);
+}
+
+TEST_F(EtcdRecoveryTest, NamesTheFlagThatStartsEmptyDisksWithoutALostMember) {
+  SetLogs({kEmpty, kEmpty, kEmpty, kEmpty, kEmpty});
+  statuses[0] = MakeError("cannot connect");
+  settings.lost_members = {"a"};
+  EXPECT_THAT(GetWaitReason(), testing::EndsWith("restart b with --min-recovery-disks 1"));
+  settings.min_recovery_disks = 1;
+  EXPECT_EQ(SelectBootstrapMember(settings, statuses), 1U);
+}
+
+TEST_F(EtcdRecoveryTest, CorruptDiskIsNeverTakenForAnEmptyOne) {
+  SetLogs({kEmpty, kEmpty, kEmpty, kEmpty, kEmpty});
+  statuses[2]->corrupt_position = kUnknownPosition;
+  settings.min_recovery_disks = 1;
+  EXPECT_THAT(GetWaitReason(), HasSubstr("corrupt or missing"));
+}
+
+TEST_F(EtcdRecoveryTest, CorruptDiskCountsOnlyIfTheFounderHasItsLog) {
+  SetLogs({kOld, kBehind, kBehind, kEmpty, kEmpty});
+  statuses[0]->corrupt_position = kBehind.position;
+  EXPECT_EQ(SelectBootstrapMember(settings, statuses), 1U);
+  statuses[0]->corrupt_position = kNewest.position;
+  EXPECT_THAT(GetWaitReason(), testing::EndsWith("restart b with --min-recovery-disks 2"));
+}
+
+TEST_F(EtcdRecoveryTest, UnrelatedHistoryNeitherFoundsNorCounts) {
+  const EtcdHistory unrelated_histories[] = {{{7, 8}, true}, {{1, 8}, true}, {{8}, false}};
+  for (const EtcdHistory& unrelated : unrelated_histories) {
+    SetLogs({kNewest, kNewest, kOld, kBehind, kOld});
+    statuses[0]->history = statuses[1]->history = unrelated;
+    statuses[2]->history = statuses[3]->history = statuses[4]->history = {{1, 2}, true};
+    EXPECT_EQ(SelectBootstrapMember(settings, statuses), 3U);
+    statuses[4] = EtcdStatus{};
+    EXPECT_THAT(GetWaitReason(), HasSubstr("only 2 of 5 members"));
+  }
+}
+
+TEST_F(EtcdRecoveryTest, OneDiskSupersedesAMajorityOfItsAncestors) {
+  for (const bool is_complete : {true, false}) {
+    SetLogs({kOld, kOld, kOld, kOld, kNewest});
+    for (Result<EtcdStatus>& status : statuses) status->history = {{1}, is_complete};
+    statuses[4]->history.cluster_ids =
+        is_complete ? std::vector<uint64_t>{1, 2} : std::vector<uint64_t>{2};
+    EXPECT_EQ(SelectBootstrapMember(settings, statuses), 4U);
+  }
 }
 
 TEST_F(EtcdRecoveryTest, CountsMembersThatCanStillInstallAnImageAsVoters) {

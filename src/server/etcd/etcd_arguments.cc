@@ -47,4 +47,16 @@ std::vector<std::string> MakeEtcdArguments(const EtcdSettings& settings,
   return arguments;
 }
 
+std::vector<std::string> MakeVerificationArguments(const EtcdSettings& settings,
+                                                   const std::filesystem::path& etcd_directory) {
+  std::vector<std::string> arguments = MakeEtcdArguments(settings, etcd_directory, {});
+  // A later flag overrides an earlier one.
+  arguments.insert(arguments.end(), {"--listen-peer-urls=https://127.0.0.1:0",
+                                     "--listen-client-urls=" + FormatEtcdUrl(settings.peer_listen),
+                                     "--heartbeat-interval=10", "--election-timeout=50"});
+  // A store above its quota is not corrupt. etcd refuses a flag whose variable an operator has set.
+  arguments.insert(arguments.begin(), {"env", "ETCD_QUOTA_BACKEND_BYTES=-1"});
+  return arguments;
+}
+
 }  // namespace localemix

@@ -14,4 +14,10 @@ std::vector<std::string> MakeEtcdArguments(const EtcdSettings& settings,
                                            const std::filesystem::path& etcd_directory,
                                            const RaftMembers& members_to_join);
 
+// The command line of an etcd that is the only member of the image in `etcd_directory`. It serves
+// clients on the member's peer port, which is free while the member is stopped, and which no
+// controller uses.
+std::vector<std::string> MakeVerificationArguments(const EtcdSettings& settings,
+                                                   const std::filesystem::path& etcd_directory);
+
 }  // namespace localemix

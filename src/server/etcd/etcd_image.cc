@@ -80,7 +80,8 @@ Result<EtcdImage> CreateEtcdImage(const fs::path& etcd_directory, uint64_t found
   if (!stored) return MakeError(stored.error());
   EtcdImage image{GenerateSeed(), members, std::move(stored->log)};
   for (const auto& [file, field] : ListFiles(etcd_directory, image)) {
-    if (!fs::exists(file)) continue;
+    std::error_code error;  // ReadFile reports it.
+    if (!fs::exists(file, error) && !error) continue;
     Result<std::string> content = ReadFile(file, SIZE_MAX);
     if (!content) return MakeError(content.error());
     *field = std::move(*content);

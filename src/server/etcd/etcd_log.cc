@@ -77,6 +77,7 @@ bool ApplyRecord(const ProtobufFields& record, uint64_t& checksum, StoredLog& st
   const std::string_view data = record.GetBytes(kRecordData);
   checksum = type == kChecksumSeed ? expected_checksum : ExtendChecksum(checksum, data);
   if (type < kMetadata || type > kSnapshot || checksum != expected_checksum) return false;
+  if (type == kMetadata) stored.cluster_id = ProtobufFields(data).GetInteger(kClusterId);
   if (type == kEntry) ApplyEntry(ProtobufFields(data), stored.log);
   if (type == kSnapshot) ApplySnapshot(ProtobufFields(data), stored.log);
 

@@ -56,6 +56,7 @@ struct RaftLog {
 struct StoredLog {
   RaftLog log;
   LogSummary summary;
+  uint64_t cluster_id = 0;
 };
 
 // Like etcd, ignores a torn write at the end of the last segment, and fails for any other invalid

@@ -8,6 +8,40 @@ namespace {
 
 size_t GetMajority(const EtcdStatuses& statuses) { return statuses.size() / 2 + 1; }
 
+bool IsDeclaredLost(const EtcdSettings& settings, const EtcdStatuses& statuses,
+                    const EtcdMember& member) {
+  return settings.IsLost(member) && absl::c_all_of(statuses, [&](const Result<EtcdStatus>& status) {
+           return !status || !status->lost_members ||
+                  absl::c_linear_search(*status->lost_members, member.name);
+         });
+}
+
+// False for an empty disk, and for one whose every copy of the data is corrupt.
+bool HasData(const EtcdStatus& status) {
+  return status.corrupt_position ? status.log.position > LogPosition{} : status.log.max_term > 0;
+}
+
+// Counts the disks that prove to hold nothing that `founder` lacks. The log beside a corrupt
+// database can prove that too.
+size_t CountCoveredDisks(const EtcdStatuses& statuses, const EtcdStatus& founder) {
+  return absl::c_count_if(statuses, [&](const Result<EtcdStatus>& status) {
+    return status && status->log.max_term > 0 && CanPrecede(status->history, founder.history) &&
+           std::max(status->log.position, status->corrupt_position.value_or(LogPosition{})) <=
+               founder.log.position;
+  });
+}
+
+// Among logs that continue one another, the newest covers the most disks. The newest log of an
+// unrelated minority does not.
+size_t FindBestDisk(const EtcdStatuses& statuses) {
+  const auto get_rank = [&](const Result<EtcdStatus>& status) {
+    if (!status) return std::tuple(false, size_t{0}, LogPosition{});
+    const size_t count = std::min(CountCoveredDisks(statuses, *status), GetMajority(statuses));
+    return std::tuple(true, count, status->log.position);
+  };
+  return std::ranges::max_element(statuses, {}, get_rank) - statuses.begin();
+}
+
 }  // namespace
 
 std::optional<size_t> FindImageSource(const EtcdStatuses& statuses, uint64_t member_id) {
@@ -20,14 +54,23 @@ std::optional<size_t> FindImageSource(const EtcdStatuses& statuses, uint64_t mem
 }
 
 Result<> CheckMembersAnswer(const EtcdSettings& settings, const EtcdStatuses& statuses) {
+  std::vector<std::string_view> silent_names;
+  std::optional<size_t> awaited_index;
   for (size_t index = 0; index < statuses.size(); ++index) {
+    if (statuses[index]) continue;
     const EtcdMember& member = settings.members[index];
-    if (statuses[index] || settings.IsLost(member)) continue;
-    return MakeError(fmt::format(
-        "no quorum, and {0} may have newer data ({1}); start it, or pass --lost-members {0}",
-        member.name, statuses[index].error()));
+    silent_names.push_back(member.name);
+    if (!awaited_index && !IsDeclaredLost(settings, statuses, member)) awaited_index = index;
   }
-  return {};
+  if (!awaited_index) return {};
+  std::string message =
+      fmt::format("no quorum, and {} may have newer data ({}); start it",
+                  settings.members[*awaited_index].name, statuses[*awaited_index].error());
+  if (statuses.size() - silent_names.size() >= GetMajority(statuses)) {
+    message += fmt::format(", or restart every other member with --lost-members {}",
+                           fmt::join(silent_names, ","));
+  }
+  return MakeError(message);
 }
 
 bool CanElectLeader(const EtcdStatuses& statuses) {
@@ -42,8 +85,8 @@ Result<size_t> SelectBootstrapMember(const EtcdSettings& settings, const EtcdSta
   if (auto result = CheckMembersAnswer(settings, statuses); !result) {
     return MakeError(result.error());
   }
-  size_t founder = 0;
   size_t disk_count = 0;
+  bool has_corrupt_disk = false;
   for (size_t index = 0; index < statuses.size(); ++index) {
     const Result<EtcdStatus>& status = statuses[index];
     if (!status) continue;
@@ -51,20 +94,35 @@ Result<size_t> SelectBootstrapMember(const EtcdSettings& settings, const EtcdSta
       return MakeError(fmt::format("no quorum, and {} has not stopped for a recovery",
                                    settings.members[index].name));
     }
-    disk_count += status->log.max_term > 0 ? 1 : 0;
-    if (!statuses[founder] || status->log.position > statuses[founder]->log.position) {
-      founder = index;
-    }
+    disk_count += HasData(*status) ? 1 : 0;
+    has_corrupt_disk |= status->corrupt_position.has_value();
   }
+  const size_t founder = FindBestDisk(statuses);
+  if (!statuses[founder]) return MakeError(statuses[founder].error());
+  const std::string& founder_name = settings.members[founder].name;
+  const bool is_empty = absl::c_none_of(statuses, [](const Result<EtcdStatus>& status) {
+    return status && status->log.position > LogPosition{};
+  });
+  if (is_empty && has_corrupt_disk) {
+    return MakeError(
+        "no quorum, and every member's data is corrupt or missing; restore a disk, or restart all "
+        "members with `data` moved away and restore the map");
+  }
+  const size_t covered_count = CountCoveredDisks(statuses, *statuses[founder]);
+  const uint32_t min_count = settings.min_recovery_disks;
   // Each committed entry is on a majority of the disks, so any majority includes it.
-  const size_t required_count =
-      settings.min_recovery_disks > 0 ? settings.min_recovery_disks : GetMajority(statuses);
-  const bool is_first_start = disk_count == 0 && settings.lost_members.empty();
-  if (disk_count >= required_count || is_first_start) return founder;
+  const bool has_enough_disks = min_count > 0 ? std::max(disk_count, covered_count) >= min_count
+                                              : covered_count >= GetMajority(statuses);
+  // An image that no leader has written to is no data.
+  const bool is_first_start =
+      is_empty && (min_count == 1 || std::ranges::all_of(statuses, &Result<EtcdStatus>::has_value));
+  if (has_enough_disks || is_first_start) return founder;
   return MakeError(fmt::format(
-      "no quorum, and only {0} of {1} members have data, so acknowledged changes may be missing; "
-      "restore a disk, or restart {2} with --min-recovery-disks {0}",
-      disk_count, statuses.size(), settings.members[founder].name));
+      "no quorum, and only {} of {} members have data that is intact and of one history, so "
+      "acknowledged changes may be missing; restore a disk, or restart {} with "
+      "--min-recovery-disks {}",
+      covered_count, statuses.size(), founder_name,
+      std::max<size_t>(std::min(covered_count, disk_count), 1)));
 }
 
 uint64_t SelectFoundingTerm(const EtcdStatuses& statuses) {

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "server/config/settings.h"
+#include "server/etcd/etcd_history.h"
 #include "server/etcd/etcd_log.h"
 
 namespace localemix {
@@ -27,7 +28,12 @@ struct EtcdStatus {
   uint64_t member_id = 0;
   LogSummary log;                          // As of the last stop.
   std::vector<uint64_t> image_member_ids;  // To which this member, the founder, offers its image.
-  LOCALEMIX_FIELDS(state, member_id, log, image_member_ids)
+  // That of `log` while stopped. Once the member has an ID in a cluster, that of the cluster.
+  EtcdHistory history;
+  std::optional<LogPosition> corrupt_position;  // As in EtcdDisk.
+  // Those that are still in force. Nullopt if the supervisor's release does not publish them.
+  std::optional<std::vector<std::string>> lost_members;
+  LOCALEMIX_FIELDS(state, member_id, log, image_member_ids, history, corrupt_position, lost_members)
   bool operator==(const EtcdStatus&) const = default;
 };
 
@@ -37,7 +43,7 @@ using EtcdStatuses = std::vector<Result<EtcdStatus>>;
 // Returns the index of the member that offers an image for `member_id`.
 std::optional<size_t> FindImageSource(const EtcdStatuses& statuses, uint64_t member_id);
 
-// Succeeds if a recovery can begin: every member answers, except for the lost ones.
+// Succeeds if a recovery can begin: every member answers, unless all that do declare it lost.
 Result<> CheckMembersAnswer(const EtcdSettings& settings, const EtcdStatuses& statuses);
 
 // True if a majority votes or can still install an image.

@@ -51,15 +51,15 @@ Result<> AcquireRemovalLock(const EtcdSettings& settings, EtcdMembership& quorum
 
 }  // namespace
 
-std::unique_ptr<EtcdMembership> FindQuorum(const EtcdSettings& settings,
-                                           const EtcdStatuses& statuses) {
-  std::unique_ptr<EtcdMembership> fastest;
+std::optional<EtcdQuorum> FindQuorum(const EtcdSettings& settings, const EtcdStatuses& statuses) {
+  std::optional<EtcdQuorum> fastest;
   std::once_flag first_success;
   RunConcurrentTasks(statuses.size(), statuses.size(), [&](size_t index, size_t /*thread*/) {
     if (!statuses[index] || statuses[index]->state != EtcdState::kVoting) return;
     auto member = std::make_unique<EtcdMembership>(settings.members[index].client_address,
                                                    settings.secrets_directory);
-    if (member->HasQuorum()) std::call_once(first_success, [&] { fastest = std::move(member); });
+    if (!member->HasQuorum()) return;
+    std::call_once(first_success, [&] { fastest = {std::move(member), statuses[index]->history}; });
   });
   return fastest;
 }

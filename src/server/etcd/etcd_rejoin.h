@@ -9,9 +9,14 @@
 
 namespace localemix {
 
-// Returns the voting member that completes a linearizable read first, or null if none does.
-std::unique_ptr<EtcdMembership> FindQuorum(const EtcdSettings& settings,
-                                           const EtcdStatuses& statuses);
+// A member that had a quorum when last asked.
+struct EtcdQuorum {
+  std::unique_ptr<EtcdMembership> member;
+  EtcdHistory history;
+};
+
+// Returns the voting member that completes a linearizable read first, if any does.
+std::optional<EtcdQuorum> FindQuorum(const EtcdSettings& settings, const EtcdStatuses& statuses);
 
 // Replaces the member `settings.name` by a learner, and returns the members. It can be repeated
 // after any failure.

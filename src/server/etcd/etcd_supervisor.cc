@@ -9,8 +9,10 @@
 #include "protocol/cipher.h"
 #include "server/etcd/etcd_arguments.h"
 #include "server/etcd/etcd_disk.h"
+#include "server/etcd/etcd_process.h"
 #include "server/etcd/etcd_rejoin.h"
 #include "server/etcd/etcd_status_service.h"
+#include "server/etcd/etcd_verification.h"
 #include "server/etcd/etcd_version.h"
 #include "server/process/child_process.h"
 #include "server/process/files.h"
@@ -24,14 +26,19 @@ constexpr Duration kMinStepInterval = 20ms;
 constexpr Duration kMaxStepInterval = 500ms;
 // Many election timeouts, plus the time that etcd needs to start.
 constexpr Duration kStallTimeout = 15s;
-// For a learner to catch up, and for the other members to request a founder's image.
+// For a learner to receive more data, and for the other members to request a founder's image.
 constexpr Duration kTransferTimeout = 2min;
+// etcd stores the ID of every removed learner for ever.
+constexpr Duration kMinRejoinBackoff = 1s;
+constexpr Duration kMaxRejoinBackoff = 10min;
+constexpr Duration kVerificationRetryInterval = 30s;
 
 // A step fails only if the supervisor must exit. After any other failure, the next step retries.
 class EtcdSupervisor {
  public:
-  explicit EtcdSupervisor(const EtcdSettings& settings)
+  EtcdSupervisor(const EtcdSettings& settings, const PermissionSources& sources)
       : settings_(settings),
+        permissions_(settings_, sources),
         own_member_(settings.GetOwnMember().client_address, settings.secrets_directory) {}
 
   Result<> Run() {
@@ -40,24 +47,32 @@ class EtcdSupervisor {
             .and_then([&] {
               return server_.Start(settings_.supervisor_listen, settings_.secrets_directory);
             })
-            .and_then([&](const Address& /*address*/) { return EnterStoppedState(); });
+            .and_then([&](const Address& /*address*/) {
+              RemoveVerificationCopies(settings_);
+              return EnterStoppedState();
+            });
     while (result && WaitForControlSignal(step_interval_) != ControlSignal::kTerminate) {
       step_interval_ = std::min(step_interval_ * 5 / 4, kMaxStepInterval);
       result = etcd_ ? MonitorEtcd() : TryToStartEtcd();
     }
-    if (etcd_) {
-      etcd_->SendSignal(SIGTERM);  // A leader hands over before it exits.
-      etcd_->WaitForExit(3s);
+    if (!result) {
+      WaitForImageTransfers();
+    } else if (etcd_) {
+      etcd_->GetChild().SendSignal(SIGTERM);  // A leader hands over before it exits.
+      etcd_->GetChild().WaitForExit(3s);
     }
     return result;
   }
 
  private:
   Result<> TryToStartEtcd() {
-    if (quorum_) return quorum_->HasQuorum() ? StartLearner() : EnterStoppedState();
-    const EtcdStatuses statuses = FetchEtcdStatuses(settings_);
+    if (quorum_) {
+      PollLostMembers();
+      return quorum_->member->HasQuorum() ? StartLearner() : EnterStoppedState();
+    }
+    const EtcdStatuses statuses = FetchStatuses();
     if (const auto source = FindImageSource(statuses, status_.member_id)) {
-      return StartFromImage(*source);
+      return StartFromImage(*source, statuses[*source]->history);
     }
     quorum_ = FindQuorum(settings_, statuses);
     if (quorum_) return StartLearner();
@@ -67,17 +82,39 @@ class EtcdSupervisor {
     const Result<size_t> founder = SelectBootstrapMember(settings_, statuses);
     if (!founder) return ReportWait(founder.error());
     if (!is_stable || settings_.members[*founder].name != settings_.name) return {};
-    return FoundCluster(statuses);
+    const bool needs_verification =
+        status_.log.position > LogPosition{} && verified_directory_ != disk_.newest_directory;
+    return needs_verification ? VerifyNewestDirectory(statuses) : FoundCluster(statuses);
   }
 
   Result<> StartLearner() {
     SetState(EtcdState::kRejoining);
-    const Result<RaftMembers> members = ReplaceByLearner(settings_, *quorum_);
+    if (ReadClock() < rejoin_time_) return {};
+    // A learner that cannot run would block the other members' rejoins.
+    const Result<RaftMembers> members =
+        CheckDiskSpace(settings_.data_directory, /*data_size=*/0).and_then([&] {
+          return ReplaceByLearner(settings_, *quorum_->member);
+        });
     if (!members) return ReportWait(members.error());
     const RaftMember* self = FindRaftMember(*members, settings_.GetOwnMember().peer_address);
     if (self == nullptr) return ReportWait("etcd does not list the new learner");
-    status_.member_id = self->id;
-    return SpawnEtcd(*members);
+    const Result<> result = CreateOwnDirectory(self->id, quorum_->history);
+    return result ? SpawnEtcd(*members) : AbandonLearner(result.error());
+  }
+
+  // The next steps select the founder again, without this directory if it is corrupt.
+  Result<> VerifyNewestDirectory(const EtcdStatuses& statuses) {
+    const Result<std::optional<std::string>> corruption =
+        FindCorruption(settings_, disk_.newest_directory, SelectFoundingTerm(statuses));
+    step_interval_ = kMinStepInterval;
+    if (corruption && *corruption) {
+      disk_.corrupt_directories[disk_.newest_directory] = **corruption;
+      return EnterStoppedState();
+    }
+    // This may be the only copy of an acknowledged entry, so it must not be passed over.
+    if (!corruption) LogWarning("etcd_not_verified", {{"error", corruption.error()}});
+    verified_directory_ = disk_.newest_directory;
+    return {};
   }
 
   Result<> FoundCluster(const EtcdStatuses& statuses) {
@@ -89,54 +126,83 @@ class EtcdSupervisor {
     }
     const LogPosition position = status_.log.position;
     LogInfo("etcd_founding", {{"term", position.term}, {"index", position.index}});
-    return CreateEtcdImage(newest_directory_, SelectFoundingTerm(statuses), members)
+    return CreateEtcdImage(disk_.newest_directory, SelectFoundingTerm(statuses), members)
         .and_then([&](const EtcdImage& image) {
           status_.state = EtcdState::kInstalling;
+          status_.history.cluster_ids.push_back(image.cluster_id);
+          transfer_deadline_ = ReadClock() + kTransferTimeout;
           server_.PublishImage(status_, image);
-          return StartVoter(image);
+          return StartVoter(image, status_.history);
         });
   }
 
-  Result<> StartFromImage(size_t source_index) {
+  Result<> StartFromImage(size_t source_index, const EtcdHistory& history) {
     SetState(EtcdState::kInstalling);
     const Result<EtcdImage> image = FetchEtcdImage(settings_, source_index, status_.member_id);
-    if (image) return StartVoter(*image);
+    if (image) return StartVoter(*image, history);
     SetState(EtcdState::kStopped);
     return ReportWait(image.error());
   }
 
-  Result<> StartVoter(const EtcdImage& image) {
+  Result<> StartVoter(const EtcdImage& image, const EtcdHistory& history) {
     const Address& address = settings_.GetOwnMember().peer_address;
     const RaftMember* self = FindRaftMember(image.members, address);
     if (self == nullptr) return MakeError("the founder's `members` lack " + FormatEtcdUrl(address));
-    status_.member_id = self->id;
-    return InstallEtcdImage(GetOwnDirectory(), image, status_.member_id).and_then([&] {
-      SetState(EtcdState::kVoting);
-      return SpawnEtcd({});
-    });
+    return CreateOwnDirectory(self->id, history)
+        .and_then([&] { return InstallEtcdImage(GetOwnDirectory(), image, status_.member_id); })
+        .and_then([&] {
+          SetState(EtcdState::kVoting);
+          return SpawnEtcd({});
+        });
+  }
+
+  Result<> CreateOwnDirectory(uint64_t member_id, const EtcdHistory& history) {
+    status_.member_id = member_id;
+    status_.history = history;
+    return WriteDirectoryOrigin(GetOwnDirectory(), {disk_.next_sequence_number, history});
+  }
+
+  // A founder that cannot run etcd would be selected again, so the others must start without it.
+  void WaitForImageTransfers() {
+    if (status_.image_member_ids.empty()) return;
+    SetState(EtcdState::kInstalling);
+    const auto needs_image = [&](const Result<EtcdStatus>& status) {
+      return status && status->member_id != status_.member_id &&
+             absl::c_linear_search(status_.image_member_ids, status->member_id);
+    };
+    while (ReadClock() < transfer_deadline_ && absl::c_any_of(FetchStatuses(), needs_image)) {
+      if (WaitForControlSignal(kMaxStepInterval) == ControlSignal::kTerminate) return;
+    }
   }
 
   Result<> SpawnEtcd(const RaftMembers& members_to_join) {
     LogInfo("etcd_starting", {{"name", settings_.name}, {"is_learner", !members_to_join.empty()}});
     has_served_ = false;
+    is_learner_ = !members_to_join.empty();
     step_interval_ = kMinStepInterval;
     stall_deadline_ = ReadClock() + kStallTimeout;
     transfer_deadline_ = ReadClock() + kTransferTimeout;
-    return ChildProcess::Spawn(MakeEtcdArguments(settings_, GetOwnDirectory(), members_to_join), {},
-                               ProcessGroup::kInherited)
-        .map([&](ChildProcess child) { etcd_ = std::move(child); });
+    verified_members_.clear();
+    verification_time_ = {};
+    const auto log_line = [](std::string_view line) {
+      LogWarning("etcd_output", {{"line", line}});
+    };
+    return EtcdProcess::Spawn(MakeEtcdArguments(settings_, GetOwnDirectory(), members_to_join),
+                              log_line)
+        .map([&](std::unique_ptr<EtcdProcess> process) { etcd_ = std::move(process); });
   }
 
   Result<> MonitorEtcd() {
-    if (const std::optional<int> exit_status = etcd_->WaitForExit(0s)) {
+    if (const std::optional<int> exit_status = etcd_->GetChild().WaitForExit(0s)) {
       const std::string reason = fmt::format("etcd exited with status {}", *exit_status);
+      if (has_served_) return StopEtcd(reason);
       // A new image would fail in the same way, so the operator must see this.
-      if (status_.state == EtcdState::kVoting && !has_served_) return MakeError(reason);
-      return StopEtcd(reason);
+      return is_learner_ ? AbandonLearner(reason) : MakeError(reason);
     }
+    PollLostMembers();
     if (own_member_.HasQuorum()) return ConfirmVoter();
-    if (quorum_ && quorum_->HasQuorum()) return CheckOwnMembership();
-    const EtcdStatuses statuses = FetchEtcdStatuses(settings_);
+    if (quorum_ && quorum_->member->HasQuorum()) return CheckOwnMembership();
+    const EtcdStatuses statuses = FetchStatuses();
     const bool can_recover = CheckMembersAnswer(settings_, statuses).has_value();
     if (can_recover && !CanElectLeader(statuses)) return StopEtcd("a majority does not vote");
     quorum_ = FindQuorum(settings_, statuses);
@@ -155,28 +221,85 @@ class EtcdSupervisor {
     quorum_.reset();
     if (ReadClock() > transfer_deadline_) status_.image_member_ids.clear();
     SetState(EtcdState::kVoting);
-    if (std::exchange(has_served_, true)) return {};
-    LogInfo("etcd_serving", {{"name", settings_.name}});
+    permissions_.RevokeMinRecoveryDisks();
+    if (!std::exchange(has_served_, true)) LogInfo("etcd_serving", {{"name", settings_.name}});
+    return VerifyOwnStore();
+  }
+
+  // Runs after each change of the members, because a learner copies the leader's database.
+  Result<> VerifyOwnStore() {
+    if (ReadClock() < verification_time_) return {};
+    const Result<RaftMembers> members = own_member_.ListMembers();
+    if (!members) return {};
+    std::set<uint64_t> member_ids;
+    for (const RaftMember& member : *members) member_ids.insert(member.id);
+    if (std::ranges::includes(verified_members_, member_ids)) return {};
+    const auto verify = [&] {
+      return VerifyStoredMap(settings_.GetOwnMember().client_address, settings_.secrets_directory);
+    };
+    Result<> result = verify();
+    // The second attempt rules out a loss of the quorum during the first.
+    if (!result && CanReplaceOwnStore() && !(result = verify())) {
+      const std::string reason = "its store is corrupt: " + result.error();
+      return is_learner_ && verified_members_.empty() ? AbandonLearner(reason) : StopEtcd(reason);
+    }
+    if (!result) {
+      LogWarning("etcd_not_verified", {{"error", result.error()}});
+      verification_time_ = ReadClock() + kVerificationRetryInterval;
+      return {};
+    }
+    verified_members_ = member_ids;
+    rejoin_backoff_ = {};
     return RemoveOtherEtcdDirectories(settings_.data_directory, status_.member_id);
+  }
+
+  // True if another member has an intact store, and a rejoin or a recovery can follow a stop.
+  bool CanReplaceOwnStore() {
+    EtcdStatuses statuses = FetchStatuses();
+    const bool can_recover = CheckMembersAnswer(settings_, statuses).has_value();
+    bool has_intact_store = false;
+    for (size_t index = 0; index < statuses.size(); ++index) {
+      const EtcdMember& member = settings_.members[index];
+      if (member.name == settings_.name) {
+        statuses[index] = EtcdStatus{};
+      } else if (!has_intact_store && statuses[index] &&
+                 statuses[index]->state == EtcdState::kVoting) {
+        has_intact_store =
+            VerifyStoredMap(member.client_address, settings_.secrets_directory).has_value();
+      }
+    }
+    return has_intact_store && (can_recover || CanElectLeader(statuses));
   }
 
   // Called while only other members do.
   Result<> CheckOwnMembership() {
     stall_deadline_ = ReadClock() + kStallTimeout;
-    const Result<RaftMembers> members = quorum_->ListMembers();
+    const Result<RaftMembers> members = quorum_->member->ListMembers();
     if (!members) return ReportWait(members.error());
     const RaftMember* self = FindRaftMember(*members, settings_.GetOwnMember().peer_address);
     if (self == nullptr || self->id != status_.member_id) return StopEtcd("it is not a member");
     if (!self->is_learner) return {};
     // etcd itself would promote a learner that has 90% of the log.
     if (!own_member_.HasCaughtUp()) {
-      return ReadClock() < transfer_deadline_ ? Result<>() : StopEtcd("it does not catch up");
+      const auto write_time = GetLastWriteTime(GetOwnDirectory());
+      if (std::exchange(last_write_time_, write_time) != write_time) {
+        transfer_deadline_ = ReadClock() + kTransferTimeout;
+      }
+      return ReadClock() < transfer_deadline_ ? Result<>() : AbandonLearner("it does not catch up");
     }
     SetState(EtcdState::kVoting);
-    const Result<RaftMembers> promotion = quorum_->PromoteLearner(self->id);
+    const Result<RaftMembers> promotion = quorum_->member->PromoteLearner(self->id);
     if (!promotion) return ReportWait(promotion.error());
     step_interval_ = kMinStepInterval;
     return {};
+  }
+
+  Result<> AbandonLearner(const std::string& reason) {
+    rejoin_time_ = ReadClock() + rejoin_backoff_;
+    const std::string message =
+        fmt::format("{}; the next rejoin is in {} s", reason, rejoin_backoff_ / 1s);
+    rejoin_backoff_ = std::clamp(2 * rejoin_backoff_, kMinRejoinBackoff, kMaxRejoinBackoff);
+    return StopEtcd(message);
   }
 
   Result<> StopEtcd(const std::string& reason) {
@@ -189,16 +312,38 @@ class EtcdSupervisor {
     quorum_.reset();
     wait_reason_.clear();
     step_interval_ = kMinStepInterval;
-    return ScanEtcdDisk(settings_.data_directory).map([&](const EtcdDisk& disk) {
-      newest_directory_ = disk.newest_directory;
-      status_ = {.member_id = GenerateSeed(), .log = disk.log};
-      SetState(EtcdState::kStopped);
-    });
+    verified_directory_.clear();
+    return ScanEtcdDisk(settings_.data_directory, disk_.corrupt_directories)
+        .map([&](EtcdDisk disk) {
+          disk_ = std::move(disk);
+          for (const auto& [directory, error] : disk_.corrupt_directories) {
+            LogError("etcd_data_corrupt", {{"directory", directory.native()}, {"error", error}});
+          }
+          status_ = {.member_id = GenerateSeed(),
+                     .log = disk_.log,
+                     .history = disk_.history,
+                     .corrupt_position = disk_.corrupt_position};
+          SetState(EtcdState::kStopped);
+        });
   }
 
   void SetState(EtcdState state) {
     status_.state = state;
+    status_.lost_members = settings_.lost_members;
     server_.PublishStatus(status_);
+  }
+
+  EtcdStatuses FetchStatuses() {
+    EtcdStatuses statuses = FetchEtcdStatuses(settings_);
+    for (size_t index = 0; index < statuses.size(); ++index) {
+      if (statuses[index]) permissions_.RevokeLostMember(settings_.members[index].name);
+    }
+    SetState(status_.state);
+    return statuses;
+  }
+
+  void PollLostMembers() {
+    if (!settings_.lost_members.empty()) FetchStatuses();
   }
 
   std::filesystem::path GetOwnDirectory() const {
@@ -213,29 +358,37 @@ class EtcdSupervisor {
     return {};
   }
 
-  const EtcdSettings& settings_;
+  EtcdSettings settings_;
+  RecoveryPermissions permissions_;  // Modifies `settings_`.
   EtcdStatusServer server_;
   EtcdMembership own_member_;
-  std::unique_ptr<EtcdMembership> quorum_;  // A member that had a quorum when last asked.
+  std::optional<EtcdQuorum> quorum_;
   EtcdStatus status_;
-  std::filesystem::path newest_directory_;  // Holds `status_.log`.
+  EtcdDisk disk_;                             // As of the last stop.
+  std::filesystem::path verified_directory_;  // Since the last stop.
+  Duration rejoin_backoff_{};
+  TimePoint rejoin_time_;
   EtcdStatuses previous_statuses_;
   Duration step_interval_ = kMinStepInterval;
   std::string wait_reason_;
 
-  std::optional<ChildProcess> etcd_;
+  std::unique_ptr<EtcdProcess> etcd_;
+  bool is_learner_ = false;  // At its start.
   bool has_served_ = false;
+  std::set<uint64_t> verified_members_;  // The IDs at the last verification of its store.
+  TimePoint verification_time_;
+  std::filesystem::file_time_type last_write_time_;
   TimePoint stall_deadline_;
   TimePoint transfer_deadline_;
 };
 
 }  // namespace
 
-Result<> RunEtcdSupervisor(const EtcdSettings& settings) {
+Result<> RunEtcdSupervisor(const EtcdSettings& settings, const PermissionSources& sources) {
   BlockControlSignals();
   std::signal(SIGHUP, SIG_IGN);  // etcd inherits this, and so survives a reload of its group.
   return CaptureProgramOutput({"etcd", "--version"}, 60s).and_then(CheckEtcdVersion).and_then([&] {
-    return EtcdSupervisor(settings).Run();
+    return EtcdSupervisor(settings, sources).Run();
   });
 }
 

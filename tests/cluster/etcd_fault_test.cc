@@ -1,0 +1,277 @@
+// `localemix etcd` with corrupt, unrelated and full disks, and after an operator's intervention.
+
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
+#include <sys/resource.h>
+
+#include <fstream>
+
+#include "map/locale_map.h"
+#include "server/etcd/etcd_records.h"
+#include "tests/cluster/etcd_cluster_test.h"
+#include "tests/support/known_issue.h"
+
+namespace localemix {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+
+constexpr char kSiteName[] = "stored-site-name";
+constexpr char kCorruptSiteName[] = "stored-site-namd";
+
+class EtcdFaultTest : public EtcdClusterTest {
+ protected:
+  EtcdClient CreateClient(size_t index) const {
+    return EtcdClient({{members[index].http_listen}, layout.GetSecretsDirectory(), 3s});
+  }
+
+  fs::path GetDatabase(size_t index) const { return GetEtcdDirectory(index) / "member/snap/db"; }
+  std::string ReadDatabase(size_t index) const {
+    return ReadFile(GetDatabase(index), SIZE_MAX).value();
+  }
+
+  // Returns once every member has only its current directory.
+  void WaitUntilVerified() {
+    WaitUntilReady();
+    for (const size_t index : all) {
+      ASSERT_TRUE(WaitUntil([&] { return ListDirectory(GetDisk(index))->size() == 1; }, 60s));
+    }
+  }
+
+  // Returns once the record is in every member's database.
+  void WriteMapRecord() {
+    const MapDelta delta = LocaleMap().MakeDelta({.sites = {.upserted = {{.name = kSiteName}}}});
+    EtcdClient client = CreateClient(0);
+    ASSERT_TRUE(WaitUntil(
+        [&] {
+          return AppendEtcdRecord(client, kNoEpoch, delta.epoch, EncodeDelta(delta)).has_value();
+        },
+        30s));
+    for (const size_t index : all) {
+      ASSERT_TRUE(
+          WaitUntil([&] { return absl::StrContains(ReadDatabase(index), kSiteName); }, 30s));
+    }
+  }
+
+  // Overwrites the file, so that a running etcd sees the change.
+  void CorruptMapRecord(size_t index) const {
+    const std::string content = ReadDatabase(index);
+    std::fstream file(GetDatabase(index));
+    for (size_t offset = 0; (offset = content.find(kSiteName, offset)) != std::string::npos;
+         ++offset) {
+      ASSERT_TRUE(file.seekp(static_cast<std::streamoff>(offset))
+                  << kCorruptSiteName << std::flush);
+    }
+  }
+
+  void ExpectMapRecord() const {
+    for (const size_t index : all) {
+      EtcdClient client = CreateClient(index);
+      Result<StoreContents> contents;
+      ASSERT_TRUE(WaitUntil(
+          [&] { return (contents = ReadEtcdRecords(client, kNoEpoch)).has_value(); }, 60s))
+          << members[index].name << ": " << contents.error();
+      EXPECT_EQ(contents->records.size(), 1U);
+    }
+  }
+
+  // Makes member 0 the founder of the next recovery.
+  void KillWithNewestLogOnFirstMember() {
+    KillMembers({3, 4});
+    WriteKey(0);
+    ExpectAcknowledgedKeys({0, 1, 2});
+    KillMembers({2, 1, 0});
+  }
+
+  // Writes beyond `max_file_size` fail, as on a full disk.
+  void StartWithFileSizeLimit(size_t index, rlim_t max_file_size) {
+    fs::remove(layout.GetLogFile(members[index]));
+    std::signal(SIGXFSZ, SIG_IGN);
+    rlimit original{};
+    ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &original), 0);
+    const rlimit limit{max_file_size, original.rlim_max};
+    ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &limit), 0);
+    StartMembers({index});
+    ASSERT_EQ(setrlimit(RLIMIT_FSIZE, &original), 0);
+  }
+
+  size_t CountEvents(size_t index, const std::string& event) const {
+    const std::vector<std::string> parts = absl::StrSplit(ReadLog(index), '"' + event + '"');
+    return parts.size() - 1;
+  }
+
+  // Kills member 2, and gives it a disk from before the last write, which 0 and 1 lack too.
+  void LeaveLastWriteOnlyOnMembers3And4() {
+    KillMembers({0, 1});
+    WriteKey(2);
+    launcher.PauseProcess(members[2].node_id);
+    SaveDisk(2);
+    launcher.ResumeProcess(members[2].node_id);
+    WriteKey(2);
+    KillMembers(all);
+    RestoreDisk(2);
+  }
+};
+
+TEST_F(EtcdFaultTest, RecoveryPassesOverAFounderWithACorruptRecord) {
+  WriteMapRecord();
+  KillWithNewestLogOnFirstMember();
+  CorruptMapRecord(0);
+  StartMembers(all);
+  ExpectMapRecord();
+  ExpectAcknowledgedKeys(all);
+  EXPECT_THAT(ReadLog(0), HasSubstr("etcd_data_corrupt"));
+}
+
+TEST_F(EtcdFaultTest, RecoveryPassesOverACorruptDatabaseHeaderAndACorruptLog) {
+  KillWithNewestLogOnFirstMember();
+  ASSERT_TRUE(std::fstream(GetDatabase(0)) << std::string(8192, '\0') << std::flush);
+  std::fstream segment(GetEtcdDirectory(1) / "member/wal/0000000000000000-0000000000000000.wal");
+  ASSERT_TRUE(segment.seekp(9) << '\x7f' << std::flush);  // The type of the first record.
+  StartMembers(all);
+  WaitUntilReady();
+  ExpectAcknowledgedKeys(all);
+  ExpectFiveVoters();
+}
+
+TEST_F(EtcdFaultTest, RejoinDoesNotSpreadTheLeadersCorruptDatabase) {
+  WriteMapRecord();
+  const json status = CallMember(0, "/v3/maintenance/status", json::object());
+  const RaftMembers raft_members = ListRaftMembers();
+  const size_t leader = *std::ranges::find(all, status.at("leader"), [&](size_t index) {
+    return json(std::to_string(FindRaftMember(raft_members, members[index].peer_address)->id));
+  });
+  CorruptMapRecord(leader);
+  const size_t follower = (leader + 1) % all.size();
+  KillMembers({follower});
+  StartMembers({follower});
+  ExpectMapRecord();
+}
+
+TEST_F(EtcdFaultTest, DiskFromBeforeAnEmptyStartDoesNotSupersedeCurrentOnes) {
+  WriteKey(0);
+  KillMembers(all);
+  StartMembers(all);
+  WaitUntilVerified();
+  KillMembers(all);
+  SaveDisk(4);
+  WipeMembers(all);
+  acknowledged_keys.clear();
+  StartMembers(all);
+  WaitUntilReady();
+  KillMembers({0});  // A learner must inherit the history.
+  StartMembers(all);
+  WaitUntilReady();
+  WriteKey(0);
+
+  KillMembers(all);
+  RestoreDisk(4);
+  StartMembers(all);
+  WaitUntilReady();
+  ExpectAcknowledgedKeys(all);
+}
+
+// The directories of the previous release differ only in the lack of an origin file.
+TEST_F(EtcdFaultTest, RecoversAndRejoinsFromDirectoriesWithoutAnOrigin) {
+  KillMembers({0, 1});
+  WriteKey(2);
+  KillMembers(all);
+  for (const size_t index : all) ASSERT_TRUE(fs::remove(GetEtcdDirectory(index) / "origin"));
+  for (const Indices& victims : {Indices{2}, all, Indices{}}) {
+    StartMembers(all);
+    WaitUntilReady();
+    WriteKey(0);
+    KillMembers(victims);
+  }
+  ExpectAcknowledgedKeys(all);
+}
+
+TEST_F(EtcdFaultTest, LostMemberIsAwaitedAgainAfterItsReturn) {
+  const Indices survivors = {0, 1, 2};
+  KillMembers({3, 4});
+  WriteKey(0);
+  KillMembers(all);
+  const SettingOverrides declaration = {{"lost_members", members[3].name + "," + members[4].name}};
+  OverrideSettings(survivors, declaration);
+  StartMembers(survivors);
+  WriteKey(0);
+  StartMembers(all);
+  WaitUntilReady();
+  for (const size_t index : survivors) {
+    EXPECT_TRUE(
+        WaitUntil([&] { return CountEvents(index, "etcd_lost_member_returned") == 2; }, 30s));
+  }
+
+  LeaveLastWriteOnlyOnMembers3And4();
+  StartMembers(survivors);
+  EXPECT_FALSE(WaitUntil([&] { return TryToWriteKey(2); }, 5s));
+  StartMembers(all);
+  WaitUntilReady();
+  ExpectAcknowledgedKeys(all);
+
+  // Saving the file again is a new declaration.
+  KillMembers(all);
+  OverrideSettings(survivors, declaration);
+  StartMembers(survivors);
+  ExpectAcknowledgedKeys(survivors);
+}
+
+TEST_F(EtcdFaultTest, OthersStartFromTheImageOfAFounderWithAFullDisk) {
+  KillWithNewestLogOnFirstMember();
+  StartMembers({1, 2, 3, 4});
+  SleepUntil(ReadClock() + 3s);  // They poll at their longest interval.
+  StartWithFileSizeLimit(0, 8 << 10);
+  ExpectAcknowledgedKeys({1});
+}
+
+TEST_F(EtcdFaultTest, LearnerWithAFullDiskBacksOff) {
+  KillMembers({4});
+  WriteKey(0);
+  StartWithFileSizeLimit(4, 1 << 20);
+  ASSERT_TRUE(WaitUntil([&] { return CountEvents(4, "etcd_starting") > 0; }, 30s));
+  // The sixth start follows backoffs of 0, 1, 2, 4 and 8 s.
+  EXPECT_FALSE(WaitUntil([&] { return CountEvents(4, "etcd_starting") >= 6; }, 10s));
+  EXPECT_GE(CountEvents(4, "etcd_starting"), 2U);
+}
+
+TEST_F(EtcdFaultTest, EveryLogLineIsAnEvent) {
+  launcher.StopProcess(members[0].node_id, 30s);
+  StartWithFileSizeLimit(0, 1 << 20);  // etcd prints a panic.
+  ASSERT_TRUE(WaitUntil([&] { return CountEvents(0, "etcd_stopping") > 0; }, 30s));
+  KillMembers(all);
+  EXPECT_THAT(ReadLog(0), HasSubstr("file too large"));
+  for (const size_t index : all) {
+    const std::string log = ReadLog(index);
+    for (const auto line : absl::StrSplit(log, '\n', absl::SkipEmpty())) {
+      const json event = json::parse(line, nullptr, false);
+      EXPECT_TRUE(event.contains("time") && event.contains("level") && event.contains("event"))
+          << line;
+    }
+  }
+}
+
+using EtcdKnownIssueTest = EtcdFaultTest;
+
+// Members 0, 1 and 2 cannot tell this from a cluster that never acknowledged the last write.
+TEST_F(EtcdKnownIssueTest, LostMembersAndAnOldDiskLoseNoWrite) {
+  LeaveLastWriteOnlyOnMembers3And4();
+  OverrideSettings({0, 1, 2}, {{"lost_members", members[3].name + "," + members[4].name}});
+  StartMembers({0, 1, 2});
+  WriteKey(0);
+  ExpectKnownFailure([&] { ExpectAcknowledgedKeys({0}); });
+}
+
+// Nor can they tell this from the state above, in which they must wait.
+TEST_F(EtcdKnownIssueTest, RestartedMajorityServesWithoutTheOtherMembers) {
+  KillMembers(all);
+  StartMembers({0, 1, 2, 3});
+  const auto is_waiting = [&] {
+    return absl::StrContains(ReadLog(0), members[4].name + " may have newer data");
+  };
+  ASSERT_TRUE(WaitUntil([&] { return is_waiting() || TryToWriteKey(0); }, 30s));
+  ExpectKnownFailure([&] { EXPECT_TRUE(WaitUntil([&] { return TryToWriteKey(0); }, 5s)); });
+}
+
+}  // namespace
+}  // namespace localemix

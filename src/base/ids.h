@@ -16,6 +16,8 @@ enum class ConnectionId : uint64_t {};  // Picked by the client; in the clear in
 enum class AttachmentId : uint64_t {};  // Picked by the mixer; stamps and grants die with it.
 enum class ClockId : uint64_t {};       // A server's monotonic clock. Differs at every start.
 
+using StreamId = uint32_t;  // A hash of a login. Unique only among one player's.
+
 inline constexpr NodeId kNoNode{0};
 inline constexpr size_t kMaxSites = 32;
 

@@ -18,7 +18,7 @@ constexpr Duration kMaxBufferDelay = 3 * kWatermarkInterval;
 
 }  // namespace
 
-void CompletenessTracker::AddFrame(TimePoint now, PlayerId speaker_id, uint16_t stream_id,
+void CompletenessTracker::AddFrame(TimePoint now, PlayerId speaker_id, StreamId stream_id,
                                    uint32_t sequence) {
   const auto [entry, is_new] = streams_.try_emplace({speaker_id, stream_id});
   Stream& stream = entry->second;

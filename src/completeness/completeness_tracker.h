@@ -31,7 +31,7 @@ class CompletenessTracker {
   using MarkVisitor = absl::FunctionRef<void(const FrameMark&)>;
 
   // The frame is available to each listener's next mix, or no listener may hear it.
-  void AddFrame(TimePoint now, PlayerId speaker_id, uint16_t stream_id, uint32_t sequence);
+  void AddFrame(TimePoint now, PlayerId speaker_id, StreamId stream_id, uint32_t sequence);
   // The watermarks of one source must be in order.
   void AddWatermark(TimePoint arrival, Watermark watermark);
   // Any watermark that arrived until `time` may not have been added.
@@ -76,7 +76,7 @@ class CompletenessTracker {
   void AddMark(const CellAddress& cells, const FrameMark& mark);
   void RemoveExpiredState(TimePoint now);
 
-  absl::node_hash_map<std::pair<PlayerId, uint16_t>, Stream> streams_;
+  absl::node_hash_map<std::pair<PlayerId, StreamId>, Stream> streams_;
   std::vector<std::pair<TimePoint, Watermark>> pending_watermarks_;  // By arrival.
   absl::flat_hash_map<NodeId, TimePoint> settled_times_;
   absl::flat_hash_map<NodeId, TimeInterval> unlisted_times_;

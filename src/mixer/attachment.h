@@ -21,8 +21,8 @@ inline constexpr Duration kRouteChangeThreshold = 15ms;
 // releases.
 inline constexpr Duration kWarmUpTime = 200ms;
 
-inline uint16_t ComputeStreamId(const Login& login) {
-  return static_cast<uint16_t>(
+inline StreamId ComputeStreamId(const Login& login) {
+  return static_cast<StreamId>(
       HashInteger(HashInteger(login.generation) + login.started_at.time_since_epoch().count()));
 }
 
@@ -181,6 +181,7 @@ struct Attachment {
     return {.speaker_id = identity.player_id,
             .stream_id = ComputeStreamId(login),
             .is_performer = state.is_performer,
+            .issued_at = identity.issued_at,
             .capture_time = GetPose().time,
             .pose = GetPose(),
             .best_delays = uplink.best_delays,

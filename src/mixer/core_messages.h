@@ -85,7 +85,7 @@ struct AttachmentCommand {
 
 struct NewLogin {
   PlayerId player_id{};
-  uint16_t stream_id = 0;
+  StreamId stream_id = 0;
 };
 struct SourceRemoval {  // See RouterOutput::RemoveSource.
   NodeId source{};

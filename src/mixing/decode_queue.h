@@ -52,7 +52,7 @@ class DecodeQueue {
   std::optional<BatchDecoder> opus_;  // Empty with the tagged codec.
   std::vector<Speaker*> requested_;
   // Keys, because a speaker may expire first.
-  boost::circular_buffer<std::pair<PlayerId, uint16_t>> offers_;
+  boost::circular_buffer<std::pair<PlayerId, StreamId>> offers_;
   std::vector<BatchEntry> batch_;
   std::vector<DecodeRequest> requests_;        // One for each of `batch_`.
   std::shared_ptr<DecodedFrame> spare_frame_;  // For the next claim.

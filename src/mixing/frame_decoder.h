@@ -50,7 +50,7 @@ class FrameDecoder {
   void PrefetchFrames() const;
 
   // Returns null while `cache` is locked.
-  SharedStream* OpenStream(SharedFrameCache& cache, PlayerId speaker_id, uint16_t stream_id) {
+  SharedStream* OpenStream(SharedFrameCache& cache, PlayerId speaker_id, StreamId stream_id) {
     if (!stream_) stream_ = cache.OpenStream(speaker_id, stream_id);
     return stream_.get();
   }

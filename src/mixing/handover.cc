@@ -64,7 +64,7 @@ bool HasPassedBufferedFrames(const MixContext& context, const MixListener& liste
 }
 
 void KeepNewestCursors(std::vector<SpeakerCursor>& cursors) {
-  absl::flat_hash_map<std::pair<PlayerId, uint16_t>, size_t> indices;
+  absl::flat_hash_map<std::pair<PlayerId, StreamId>, size_t> indices;
   for (const SpeakerCursor& cursor : cursors) {
     const auto [entry, is_new] =
         indices.try_emplace({cursor.speaker_id, cursor.stream_id}, indices.size());

@@ -65,7 +65,7 @@ class MixEngine::Impl {
     if (inbox_.IsFull()) BufferFrames();
   }
 
-  void ObserveLogin(TimePoint now, PlayerId player_id, uint16_t stream_id) {
+  void ObserveLogin(TimePoint now, PlayerId player_id, StreamId stream_id) {
     context_.speakers.ObserveLogin(now, player_id, stream_id);
   }
 
@@ -390,7 +390,7 @@ void MixEngine::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
   impl_->InsertFrame(arrival, frame);
 }
 
-void MixEngine::ObserveLogin(TimePoint now, PlayerId player_id, uint16_t stream_id) {
+void MixEngine::ObserveLogin(TimePoint now, PlayerId player_id, StreamId stream_id) {
   impl_->ObserveLogin(now, player_id, stream_id);
 }
 

@@ -64,7 +64,7 @@ class MixOutput {
                               NoticeReason reason) = 0;
   // Each listener in range gets the frame in its next mix, or a refusal or omission. The engine
   // reports nothing about a frame that it discards before this call.
-  virtual void ReportRelease(PlayerId speaker_id, uint16_t stream_id, uint32_t sequence) = 0;
+  virtual void ReportRelease(PlayerId speaker_id, StreamId stream_id, uint32_t sequence) = 0;
   // A hint that EmitMix may soon follow for `listener`.
   virtual void PrefetchListener(ListenerIndex /*listener*/) const {}
   // Whether a teleport on `path` (as in ManifestEntry) may have waited for over a frame in another
@@ -104,7 +104,7 @@ class MixEngine {
   // Copies `frame`. Accepts duplicates and any order.
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame);
   // The player has logged in again, possibly elsewhere, and speaks in `stream_id` from now on.
-  void ObserveLogin(TimePoint now, PlayerId player_id, uint16_t stream_id);
+  void ObserveLogin(TimePoint now, PlayerId player_id, StreamId stream_id);
 
   // Adds the listener, not yet mixing, or replaces its settings.
   void SetListener(ListenerIndex listener, const ListenerSettings& settings);

@@ -23,7 +23,7 @@ SharedFrame SharedStream::FindOrClaimFrame(FrameKey key,
 }
 
 std::shared_ptr<SharedStream> SharedFrameCache::OpenStream(PlayerId speaker_id,
-                                                           uint16_t stream_id) {
+                                                           StreamId stream_id) {
   Shard& shard = shards_[HashInteger(ToInteger(speaker_id)) % shards_.size()];
   const std::unique_lock lock(shard.mutex, std::try_to_lock);
   if (!lock) return nullptr;

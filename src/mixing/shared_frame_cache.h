@@ -41,12 +41,12 @@ class SharedStream {
 class SharedFrameCache {
  public:
   // A stream and its frames live while an engine holds it. Returns null if its shard is locked.
-  std::shared_ptr<SharedStream> OpenStream(PlayerId speaker_id, uint16_t stream_id);
+  std::shared_ptr<SharedStream> OpenStream(PlayerId speaker_id, StreamId stream_id);
 
  private:
   struct Shard {
     std::mutex mutex;
-    absl::flat_hash_map<std::pair<PlayerId, uint16_t>, std::weak_ptr<SharedStream>> streams;
+    absl::flat_hash_map<std::pair<PlayerId, StreamId>, std::weak_ptr<SharedStream>> streams;
     size_t cleanup_size = 0;  // Expired streams are erased once `streams` is larger.
   };
 

@@ -129,7 +129,7 @@ void SpeakerTable::ApplyTeleportMarker(const VoiceFrame& marker) {
   departure_time = std::max(departure_time, marker.pose.time + kFrameDuration);
 }
 
-Speaker* SpeakerTable::FindSpeaker(PlayerId id, uint16_t stream_id) const {
+Speaker* SpeakerTable::FindSpeaker(PlayerId id, StreamId stream_id) const {
   const auto entry = speakers_.find({id, stream_id});
   return entry == speakers_.end() ? nullptr : entry->second.get();
 }

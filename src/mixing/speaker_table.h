@@ -27,7 +27,7 @@ inline constexpr Duration kAccountingPeriod = 2s;
 // One login's stream of voice frames.
 struct Speaker {
   PlayerId id{};
-  uint16_t stream_id = 0;
+  StreamId stream_id = 0;
   bool is_admitted = false;   // By the StreamArbiter.
   uint32_t active_index = 0;  // Dense and unique among the active speakers.
   FrameDecoder decoder;
@@ -87,11 +87,11 @@ class SpeakerTable {
   // Of all speakers together, because they share the hosts on their routes.
   Duration GetStallMargin() const { return stall_margin_.GetMargin(); }
   void ApplyTeleportMarker(const VoiceFrame& marker);
-  void ObserveLogin(TimePoint now, PlayerId player_id, uint16_t stream_id) {
+  void ObserveLogin(TimePoint now, PlayerId player_id, StreamId stream_id) {
     arbiter_.ObserveLogin(now, player_id, stream_id);
   }
 
-  Speaker* FindSpeaker(PlayerId id, uint16_t stream_id) const;
+  Speaker* FindSpeaker(PlayerId id, StreamId stream_id) const;
 
   // No frame is due before this slot.
   Slot GetNextDueSlot() const { return next_due_slot_; }
@@ -136,7 +136,7 @@ class SpeakerTable {
 
   size_t frame_size_;
   std::vector<Source> sources_;  // Of the frames of `records_`.
-  absl::flat_hash_map<std::pair<PlayerId, uint16_t>, std::unique_ptr<Speaker>> speakers_;
+  absl::flat_hash_map<std::pair<PlayerId, StreamId>, std::unique_ptr<Speaker>> speakers_;
   StreamArbiter arbiter_;
   StallMargin stall_margin_;
   SpatialGrid<Speaker> grid_;

@@ -22,7 +22,7 @@ void StreamArbiter::RequestAdmission(Speaker& speaker, TimePoint capture_time) {
   speaker.is_admitted = true;
 }
 
-void StreamArbiter::ObserveLogin(TimePoint now, PlayerId player_id, uint16_t stream_id) {
+void StreamArbiter::ObserveLogin(TimePoint now, PlayerId player_id, StreamId stream_id) {
   const auto entry = admitted_speakers_.find(player_id);
   if (entry != admitted_speakers_.end() && entry->second->stream_id != stream_id)
     entry->second->departure_time = now;

@@ -65,12 +65,13 @@ struct UplinkLead {
 // 20 ms of one speaker. Times are on the local clock; each hop converts them.
 struct VoiceFrame {
   PlayerId speaker_id{};
-  uint16_t stream_id = 0;   // Differs between logins, whose sequences are unrelated.
+  StreamId stream_id = 0;   // Differs between logins, whose sequences are unrelated.
   uint32_t sequence = 0;    // Counts 20 ms periods, silent ones too. Wraps around.
   uint8_t spurt_index = 0;  // The number of earlier frames in the talk spurt, at most 255.
   bool is_performer = false;
   // Spoken before the speaker's first grant. No listener requires it, and its times are inexact.
   bool is_joining = false;
+  UnixTime issued_at{};            // Of the speaker's ticket, which a kick may have revoked.
   TimePoint capture_time{};        // Of the first sample.
   VerifiedPose pose;               // When the frame was sent.
   SiteDelays best_delays;          // From the speaker to each site, through the best ingress site.
@@ -158,7 +159,7 @@ struct CrowdUpdate {
 
 struct SpeakerCursor {
   PlayerId speaker_id{};
-  uint16_t stream_id = 0;
+  StreamId stream_id = 0;
   uint32_t sequence = 0;  // The last frame that was started in a mix.
   LOCALEMIX_FIELDS(speaker_id, stream_id, sequence)
 };

@@ -36,7 +36,7 @@ class StreamCache {
 
   Duration lifetime_;
   TimePoint sweep_time_ = kDistantPast;
-  absl::flat_hash_map<std::pair<PlayerId, uint16_t>, Entry> entries_;
+  absl::flat_hash_map<std::pair<PlayerId, StreamId>, Entry> entries_;
 };
 
 // Decides at a frame's first mixer which frames carry their `best_delays`.

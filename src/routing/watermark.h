@@ -18,7 +18,7 @@ inline constexpr Duration kUplinkTimeout = 500ms;
 // Consecutive frames of one stream, all spoken in one cell.
 struct PublishedRun {
   PlayerId speaker_id{};
-  uint16_t stream_id = 0;
+  StreamId stream_id = 0;
   uint32_t first_sequence = 0;
   // 0 stands for an interruption of the speaker's uplink, in which any frame may be lost.
   uint8_t frame_count = 0;

@@ -74,7 +74,7 @@ class WatermarkSender {
   void ListEntry(Entry& entry);
 
   std::deque<Entry> entries_;  // Oldest first.
-  absl::flat_hash_map<std::pair<PlayerId, uint16_t>, Stream> streams_;
+  absl::flat_hash_map<std::pair<PlayerId, StreamId>, Stream> streams_;
   absl::flat_hash_map<NodeId, Recipient> recipients_;
 };
 

@@ -11,7 +11,7 @@ class MockMixOutput : public MixOutput {
   MOCK_METHOD(bool, ConfirmLastMix, (ListenerIndex), (override));
   MOCK_METHOD(void, EmitCrowdUpdate, (ListenerIndex, CrowdUpdate&), (override));
   MOCK_METHOD(void, ReportOmission, (ListenerIndex, TimeInterval, NoticeReason), (override));
-  MOCK_METHOD(void, ReportRelease, (PlayerId, uint16_t, uint32_t), (override));
+  MOCK_METHOD(void, ReportRelease, (PlayerId, StreamId, uint32_t), (override));
 };
 
 TEST(PoseConfirmerTest, ConfirmsToADistantSiteWhoseDelayIsNoLongerMeasured) {

@@ -118,7 +118,7 @@ void EngineHarness::Host::ReportOmission(ListenerIndex listener, TimeInterval ca
   harness.players_[listener].recording.notices.push_back({reason, captures.start, captures.end});
 }
 
-void EngineHarness::Host::ReportRelease(PlayerId speaker_id, uint16_t /*stream_id*/,
+void EngineHarness::Host::ReportRelease(PlayerId speaker_id, StreamId /*stream_id*/,
                                         uint32_t sequence) {
   if (ToInteger(speaker_id) >= harness.players_.size()) return;
   Player& speaker = harness.players_[ToInteger(speaker_id)];

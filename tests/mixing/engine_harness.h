@@ -106,7 +106,7 @@ class EngineHarness {
     void EmitCrowdUpdate(ListenerIndex listener, CrowdUpdate& update) override;
     void ReportOmission(ListenerIndex listener, TimeInterval captures,
                         NoticeReason reason) override;
-    void ReportRelease(PlayerId speaker_id, uint16_t stream_id, uint32_t sequence) override;
+    void ReportRelease(PlayerId speaker_id, StreamId stream_id, uint32_t sequence) override;
 
     EngineHarness& harness;
     Duration extra_delay;

@@ -6,7 +6,7 @@
 namespace localemix {
 namespace {
 
-constexpr uint16_t kNewStreamId = 1;
+constexpr StreamId kNewStreamId = 1;
 
 // Two logins of one player, whose sequences are on one scale. The harness checks their order.
 class StreamArbiterTest : public testing::Test {
@@ -69,7 +69,7 @@ TEST_P(SupersededStreamTest, SuccessorSkipsTheOldStreamOnceItsPredecessorHasPlay
 
 TEST_F(StreamArbiterTest, OnlyAnotherLoginInvalidatesStalePositions) {
   old_login.get_delays = MakeConstantDelay(250ms);
-  const auto count_frames_after_login = [&](uint16_t stream_id) {
+  const auto count_frames_after_login = [&](StreamId stream_id) {
     harness.RunFor(1s);
     const size_t previous_count = listener.ListHeardFrames(old_login).size();
     harness.GetEngine().ObserveLogin(harness.GetTime(), old_login.id, stream_id);

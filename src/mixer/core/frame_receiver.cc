@@ -3,12 +3,6 @@
 #include "routing/subscriber_table.h"
 
 namespace localemix {
-namespace {
-
-// Frames captured this soon after a kick count as the kicked login's.
-constexpr Duration kMinRejoinTime = 800ms;
-
-}  // namespace
 
 void FrameReceiver::ReplaceCells(CellBox& cells, const CellBox& new_cells) {
   if (cells == new_cells) return;
@@ -70,9 +64,9 @@ bool FrameReceiver::IsSelected(const VoiceFrame& frame, SiteMask destinations) c
 // The speaker's mixer enforces sanctions too, but its map is old after a pause.
 bool FrameReceiver::IsSanctioned(const VoiceFrame& frame) const {
   const Sanction sanction = view_.map.GetSanction(frame.speaker_id);
-  const UnixTime capture_time = clock_.GetUnixTime() - (clock_.now - frame.capture_time);
   return sanction.is_muted || sanction.is_banned ||
-         (sanction.kicked_at != UnixTime{} && capture_time < sanction.kicked_at + kMinRejoinTime);
+         (sanction.kicked_at != UnixTime{} &&
+          frame.issued_at < view_.map.GetRevocationTime(frame.speaker_id));
 }
 
 void FrameReceiver::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {

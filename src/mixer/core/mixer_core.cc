@@ -280,7 +280,7 @@ void MixerCore::ApplyCommand(Attachment& attachment, AttachmentCommand::Body& bo
   std::visit(apply, body);
 }
 
-void MixerCore::ReportRelease(PlayerId speaker_id, uint16_t stream_id, uint32_t sequence) {
+void MixerCore::ReportRelease(PlayerId speaker_id, StreamId stream_id, uint32_t sequence) {
   tracker_.AddFrame(clock_.now, speaker_id, stream_id, sequence);
 }
 

@@ -45,7 +45,7 @@ class MixerCore : public Node, private MixOutput {
   void HandleEvent(const MigrationResults& results) { leases_.ApplyResults(results); }
   void ApplyCommand(Attachment& attachment, AttachmentCommand::Body& body);
 
-  void ReportRelease(PlayerId speaker_id, uint16_t stream_id, uint32_t sequence) override;
+  void ReportRelease(PlayerId speaker_id, StreamId stream_id, uint32_t sequence) override;
   void ReportOmission(ListenerIndex listener, TimeInterval captures, NoticeReason reason) override;
   void EmitMix(ListenerIndex listener, const RenderedMix& mix) override;
   bool ConfirmLastMix(ListenerIndex listener) override;

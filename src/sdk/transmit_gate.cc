@@ -9,6 +9,13 @@ namespace {
 constexpr size_t kFadeLength = kSlotSamples;
 // Far more than a player makes during the longest block. Audio before the oldest one is silenced.
 constexpr size_t kMaxModeChanges = 256;
+// The earliest capture time of a frame can precede that of an earlier frame.
+constexpr Duration kHistoryMargin = 1s;
+
+// The samples of a frame that starts at `start`.
+size_t CountSamplesBefore(TimePoint start, TimePoint time) {
+  return static_cast<size_t>(ToSamples(std::clamp(time, start, start + kFrameDuration) - start));
+}
 
 }  // namespace
 
@@ -21,7 +28,7 @@ void TransmitGate::SetMode(TimePoint now, TransmitMode mode) {
 
 size_t TransmitGate::GateFrame(MicrophoneFrame& frame, bool has_voice) {
   const size_t fade_out_length = std::exchange(had_voice_, has_voice) ? kFadeLength : 0;
-  SampleMask mask = SelectSamples(frame.capture_time, has_voice ? kFrameSamples : fade_out_length);
+  SampleMask mask = SelectSamples(frame, has_voice ? kFrameSamples : fade_out_length);
   // A release early in the frame leaves no room for a fade, and the previous frame is already sent.
   const auto first_silenced = std::ranges::find(mask, false);
   const bool is_cut_off =
@@ -54,16 +61,22 @@ void TransmitGate::AddMirroredFade(MicrophoneFrame& frame) const {
   }
 }
 
-TransmitGate::SampleMask TransmitGate::SelectSamples(TimePoint capture_time, size_t voice_length) {
+TransmitGate::SampleMask TransmitGate::SelectSamples(const MicrophoneFrame& frame,
+                                                     size_t voice_length) {
+  const TimePoint earliest = frame.GetEarliestCaptureTime();
+  const TimePoint latest = frame.GetLatestCaptureTime();
   const std::lock_guard lock(mutex_);
-  while (changes_.size() > 1 && changes_[1].time <= capture_time) changes_.pop_front();
-  SampleMask mask{};
-  for (const auto& [time, mode] : changes_) {
-    const Duration offset = std::max(time, capture_time) - capture_time;
-    for (auto index = static_cast<size_t>(ToSamples(offset)); index < kFrameSamples; ++index) {
-      mask[index] = mode == TransmitMode::kOn ||
-                    (mode == TransmitMode::kVoiceActivity && index < voice_length);
-    }
+  while (changes_.size() > 1 && changes_[1].time <= earliest - kHistoryMargin) changes_.pop_front();
+  SampleMask mask;
+  std::fill(mask.begin(), mask.end(), true);
+  std::fill_n(mask.begin(), CountSamplesBefore(earliest, changes_.front().time), false);
+  for (auto change = changes_.begin(); change != changes_.end(); ++change) {
+    if (change->mode == TransmitMode::kOn) continue;
+    const TimePoint end_time = change + 1 != changes_.end() ? (change + 1)->time : kDistantFuture;
+    const size_t first = std::max(CountSamplesBefore(latest, change->time),
+                                  change->mode == TransmitMode::kVoiceActivity ? voice_length : 0);
+    for (size_t index = first, end = CountSamplesBefore(earliest, end_time); index < end; ++index)
+      mask[index] = false;
   }
   return mask;
 }

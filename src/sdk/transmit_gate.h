@@ -11,6 +11,7 @@ enum class TransmitMode : uint8_t { kVoiceActivity, kOff, kOn, kMaxValue = kOn }
 
 // Silences each sample that the transmit mode did not pass at that sample's capture time. A block
 // reaches the library up to a second later, so the mode at that time would be the wrong one.
+// Where the capture time is uncertain, the mode must pass the sample at every possible one.
 class TransmitGate {
  public:
   explicit TransmitGate(TransmitMode mode) : changes_{{kDistantPast, mode}} {}
@@ -30,7 +31,7 @@ class TransmitGate {
   using SampleMask = std::array<bool, kFrameSamples>;
 
   // Voice activity passes the first `voice_length` samples.
-  SampleMask SelectSamples(TimePoint capture_time, size_t voice_length);
+  SampleMask SelectSamples(const MicrophoneFrame& frame, size_t voice_length);
   // Adds the end of `previous_frame_` to the start of `frame`, reversed and faded out.
   void AddMirroredFade(MicrophoneFrame& frame) const;
 

@@ -139,6 +139,8 @@ TimePoint VoiceSession::SendMicrophoneFrames() {
     const TimePoint now = read_clock_();
     if (now < frame->send_time) return frame->send_time;
     if (IsResumingFromStall(now) && now - frame->send_time > kMaxStall) continue;
+    capture_.TightenBounds(*frame);
+    if (frame->max_time_error < -kMaxStall) continue;  // A backlog has followed its block.
     if (const std::optional<EncodedVoice> voice = transmitter_.EncodeFrame(now, *frame)) {
       const std::lock_guard lock(mutex_);
       client_.SendVoiceFrame(read_clock_(), voice->capture_time, voice->sequence, voice->payload);

@@ -38,6 +38,8 @@ class VirtualDevice {
     AdvanceBlock();
   }
   void Stop() { call_time_ = 1000h; }
+  // The blocks that are due before `time` are all delivered then.
+  void StallUntil(Duration time) { call_time_ = time; }
 
   void AdvanceBlock() {
     first_index_ += block_size_;

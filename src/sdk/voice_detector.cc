@@ -1,5 +1,6 @@
 #include "sdk/voice_detector.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace localemix {
@@ -9,8 +10,8 @@ constexpr double kMinVowelPeriodicity = 0.7;
 constexpr int kMinVowelFrameCount = 3;
 constexpr int kMinWhisperFrameCount = 6;
 constexpr double kMinNotePeriodicity = 0.9;
-// A note that is longer than one breath is a hum, and raises the noise floor.
-constexpr int kMaxNoteFrameCount = 15s / kFrameDuration;
+// 6 dB. A note exceeds the lowest power of the time of one breath by this factor, unlike a hum.
+constexpr double kMinNoteToHumRatio = 4;
 constexpr float kLoudNotePower = 1.6e-4F;  // -38 dBFS. A louder note is voice at any noise floor.
 
 }  // namespace
@@ -32,16 +33,25 @@ bool VoiceDetector::DetectVoice(FrameSamples frame) {
   return true;
 }
 
+double VoiceDetector::UpdateHumPower(double power) {
+  const Duration elapsed = now_.time_since_epoch();
+  double& minimum = min_powers_[elapsed / 1s % min_powers_.size()];
+  minimum = elapsed % 1s == 0s ? power : std::min(minimum, power);
+  return std::ranges::min(min_powers_);
+}
+
 VoiceDetector::FrameClass VoiceDetector::ClassifyFrame(FrameSamples frame) {
   const double periodicity = periodicity_meter_.MeasureFrame(frame);
   const bool is_vowel =
       std::min(std::exchange(periodicity_, periodicity), periodicity) > kMinVowelPeriodicity;
-  note_frame_count_ = periodicity > kMinNotePeriodicity ? note_frame_count_ + 1 : 0;
+  for (BandMeter& band : bands_) band.MeasureFrame(frame);
+  const double power = bands_.front().GetPower();  // Without a fan's rumble.
+  const bool exceeds_hum = power > kMinNoteToHumRatio * UpdateHumPower(power);
+  note_frame_count_ = periodicity > kMinNotePeriodicity && exceeds_hum ? note_frame_count_ + 1 : 0;
   bool is_active = false;
   int sustained_frame_count = 0;
   for (BandMeter& band : bands_) {
-    band.MeasureFrame(frame);
-    if (note_frame_count_ == 0 || note_frame_count_ > kMaxNoteFrameCount) band.UpdateNoiseFloor();
+    if (note_frame_count_ == 0) band.UpdateNoiseFloor();
     is_active |= band.IsActive();
     sustained_frame_count = std::max(sustained_frame_count, band.GetSustainedFrameCount());
   }

@@ -24,6 +24,7 @@ class BandMeter {
   // Counts the last frame toward the noise floor.
   void UpdateNoiseFloor();
 
+  double GetPower() const { return power_; }
   // Whether any 5 ms of the last frame rise above the noise floor.
   bool IsActive() const { return is_active_; }
   // The number of consecutive active frames up to the last one whose level did not decay quickly.

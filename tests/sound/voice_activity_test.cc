@@ -45,6 +45,37 @@ TEST(VoiceActivityTest, RejectsHum) {
   EXPECT_LE(MeasureSentPercent(AddSignal(MakeQuietRoom(), MakeSungNote(120, kDuration, -50))), 5);
 }
 
+Signal MakeMainsHum(double hertz, Duration duration, double level_db) {
+  Signal hum(static_cast<size_t>(ToSamples(duration)));
+  for (size_t index = 0; index < hum.size(); ++index) {
+    for (int order = 1; order <= 5; ++order) {
+      hum[index] += SampleTone(order * hertz, static_cast<double>(index) / kSampleRate) /
+                    static_cast<float>(order);
+    }
+  }
+  const auto gain = static_cast<float>(std::pow(10, level_db / 20) / MeasureRms(hum));
+  for (float& sample : hum) sample *= gain;
+  return hum;
+}
+
+// Until 15 s have passed, it could be a sung note.
+TEST(VoiceActivityTest, RejectsLoudHumWithin20Seconds) {
+  for (const double hertz : {50, 60, 120}) {
+    for (const double noise_db : {-90, -52, -46}) {
+      const Signal room =
+          AddSignal(MakeLowPassNoise(2000, 1, 50s, noise_db), MakeMainsHum(hertz, 49s, -35), 1s);
+      EXPECT_LE(MeasureSentPercent(room), 40) << hertz << " Hz, noise at " << noise_db;
+    }
+  }
+}
+
+TEST(VoiceActivityTest, SpeechDoesNotMakeHumANoteAgain) {
+  Signal room = MakeMainsHum(60, 100s, -35);
+  const Signal words = LoadWords("en", 1s, -20);
+  for (Duration start = 5s; start < 100s; start += 10s) room = AddSignal(room, words, start);
+  EXPECT_THAT(MeasureSentPercent(room), testing::AllOf(testing::Gt(8), testing::Lt(35)));
+}
+
 TEST(VoiceActivityTest, RejectsTyping) {
   for (const Duration decay : {2ms, 5ms, 10ms, 20ms}) {
     EXPECT_LE(MeasureSentPercent(AddSignal(MakeQuietRoom(), MakeTyping(decay, 19s), 1s)), 5)
@@ -63,6 +94,11 @@ TEST(VoiceActivityTest, PassesHeldNotes) {
     for (const double level_db : {-30, -42})
       EXPECT_EQ(MeasureSentPercent(noise, MakeSungNote(hertz, 7s, level_db)), 100) << hertz;
   }
+}
+
+TEST(VoiceActivityTest, PassesHeldNoteBelowLevelOfLastingRumble) {
+  const Signal note = AddSignal(Signal(27 * kSampleRate), MakeSungNote(440, 7s, -42), 20s);
+  EXPECT_GE(MeasureSentPercent(MakeLowPassNoise(30, 4, 30s, -35), note), 99);
 }
 
 // The mean over the speakers.

@@ -1,0 +1,13 @@
+# A steady hum kept the microphone open (client-6)
+
+**Found by** a model-run tester, with a 60 Hz hum at -35 dBFS.
+
+**Cause.** A periodic sound above -38 dBFS was voice at any noise floor, and that rule ignored the 15 s limit for a note.
+
+**Fix.** Applying the limit to that rule is not enough: it counted consecutive periodic frames, so each word would have made the hum
+a new note for 15 s. A note must now exceed the lowest power of the last 15 s by 6 dB. The first version used the full band, in
+which a fan's rumble can exceed a soft note, so it uses the band above 250 Hz.
+
+**Cost.** None known. A hum still passes for its first 15 to 19 s, in which it cannot be told from singing.
+
+**Tests.** `VoiceActivityTest.RejectsLoudHumWithin20Seconds` and `SpeechDoesNotMakeHumANoteAgain`.

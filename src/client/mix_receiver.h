@@ -25,10 +25,12 @@ class MixReceiver {
     monitor_.ObserveCrowdUpdate(now, update);
   }
   TimePoint Poll(TimePoint now);
-  // Reports the time that still awaits its certificate. Call before leaving.
+  // Reports the time that still awaits its certificate, and ends the speakers' events. Call before
+  // leaving.
   void FlushNotices(TimePoint now) {
     refusals_.ReportDueNotice(kDistantFuture);
     completeness_.ReportPendingTime(now);
+    monitor_.EndAllEvents();
   }
 
   ReorderBuffer& GetReorderBuffer() { return reorder_buffer_; }

@@ -176,6 +176,11 @@ void SpeakerMonitor::ReportMissingFrames(const SpeakerSummary& summary, TimePoin
                       capture_time - kFrameDuration + kNoticeTimeTolerance, summary.speaker_id});
 }
 
+void SpeakerMonitor::EndAllEvents() {
+  for (Speaker& speaker : speakers_.GetEntries())
+    speaker.events.ExpireEvents(speaker.id, kDistantFuture, observer_);
+}
+
 void SpeakerMonitor::SweepSpeakers(TimePoint now) {
   sweep_time_ = now + (is_crowded_ ? kCrowdSweepInterval : kSweepInterval);
   if (now - crowd_time_ > kCrowdTimeout) CloseAllRuns(now, crowd_token_, update_start_);

@@ -27,6 +27,8 @@ class SpeakerMonitor {
   void ExpireSpeakers(TimePoint now) {
     if (now >= sweep_time_) SweepSpeakers(now);
   }
+  // Ends the events of all speakers. Call before leaving.
+  void EndAllEvents();
 
   uint32_t GetOverBudgetCount() const { return over_budget_count_; }
 

@@ -12,8 +12,8 @@ std::optional<Address> PickServingMixer(NodeId own_id, std::span<const Member> m
                                         const PeerNetwork& network, Random& random);
 
 // Lets a client join although its token names only mixers that wait for the map, as restarted ones
-// do without a control quorum. Serving mixers tell such a mixer their addresses, and it refers
-// clients to them.
+// do without a control quorum. Serving mixers tell such a mixer their addresses and its own, and it
+// refers clients to them.
 class JoinRedirector {
  public:
   JoinRedirector(const MixerClock& clock, const MixerView& view, PeerNetwork& network,
@@ -29,6 +29,7 @@ class JoinRedirector {
   const MixerView& view_;
   PeerNetwork& network_;
   Random random_;
+  Member self_;  // As a serving mixer has listed this one.
   std::vector<Member> serving_mixers_;
 };
 

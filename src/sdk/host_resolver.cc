@@ -1,5 +1,7 @@
 #include "sdk/host_resolver.h"
 
+#include <algorithm>
+#include <set>
 #include <thread>
 
 #include "client/client_timing.h"
@@ -22,10 +24,32 @@ std::optional<std::vector<Address>> HostResolver::Poll(TimePoint now, bool is_un
       StartLookup(now, entry);
     }
   }
+  if (!is_unreachable || !rotation_time_) rotation_time_ = now;
+  if (now >= *rotation_time_ + kClientTiming.probe_interval) {
+    rotation_time_ = now;
+    ++rotation_count_;
+    has_changed = true;
+  }
   if (!has_changed) return std::nullopt;
+  std::vector<Address> addresses = SelectAddresses();
+  if (addresses == selected_addresses_) return std::nullopt;
+  return selected_addresses_ = std::move(addresses);
+}
+
+std::vector<Address> HostResolver::SelectAddresses() const {
+  std::array<std::set<Address>, 2> families;
+  for (const Entry& entry : entries_) {
+    for (const Address& address : entry.addresses)
+      families[IsIpv4Address(address) ? 0 : 1].insert(address);
+  }
   std::vector<Address> addresses;
-  for (const Entry& entry : entries_)
-    addresses.insert(addresses.end(), entry.addresses.begin(), entry.addresses.end());
+  for (const std::set<Address>& family : families) {
+    // Each selection takes every n-th address, which spreads it over the sites' networks.
+    const size_t stride = (family.size() + kMaxBootstrapAddresses - 1) / kMaxBootstrapAddresses;
+    for (size_t index = 0; const Address& address : family) {
+      if (index++ % stride == rotation_count_ % stride) addresses.push_back(address);
+    }
+  }
   return addresses;
 }
 
@@ -40,14 +64,9 @@ void HostResolver::StartLookup(TimePoint now, Entry& entry) const {
   }
 }
 
-bool HostResolver::FinishLookup(Entry& entry) const {
+bool HostResolver::FinishLookup(Entry& entry) {
   if (entry.result.wait_for(0s) != std::future_status::ready) return false;
-  // The names share a token's limit, for each address family.
-  std::array<size_t, 2> counts{};
   std::vector<Address> addresses = entry.result.get();
-  std::erase_if(addresses, [&](const Address& address) {
-    return ++counts[IsIpv4Address(address) ? 0 : 1] > kMaxBootstrapAddresses / entries_.size();
-  });
   if (addresses.empty() || addresses == entry.addresses) return false;
   entry.addresses = std::move(addresses);
   return true;

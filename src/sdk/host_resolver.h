@@ -20,7 +20,8 @@ class HostResolver {
   HostResolver(const std::vector<HostName>& hosts, Lookup lookup);
 
   // Returns the addresses of all names, if they have changed. While the client `is_unreachable`,
-  // the names are resolved again every few seconds.
+  // the names are resolved again every few seconds. Of more than kMaxBootstrapAddresses in one
+  // family, it returns another subset at that interval.
   std::optional<std::vector<Address>> Poll(TimePoint now, bool is_unreachable);
 
  private:
@@ -33,10 +34,14 @@ class HostResolver {
 
   void StartLookup(TimePoint now, Entry& entry) const;
   // Returns whether the entry's addresses have changed.
-  bool FinishLookup(Entry& entry) const;
+  static bool FinishLookup(Entry& entry);
+  std::vector<Address> SelectAddresses() const;
 
   Lookup lookup_;
   std::vector<Entry> entries_;
+  std::vector<Address> selected_addresses_;
+  std::optional<TimePoint> rotation_time_;
+  size_t rotation_count_ = 0;
 };
 
 }  // namespace localemix

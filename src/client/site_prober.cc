@@ -124,17 +124,25 @@ void SiteProber::SendProbe(TimePoint now, const Address& address) {
 
 void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const HelloReply& reply) {
   has_reply_ = true;
-  session_.sink.ConfirmDelivery();
   if (reply.referral && FindTarget(*reply.referral) == nullptr) {
     targets_.push_back({.mixer = {.address = *reply.referral}, .is_listed = false});
     ScheduleProbe(targets_.back(), arrival);
   }
   Target* target = FindTarget(source);
   if (target == nullptr || reply.mixer_id == kNoNode) return;
-  if (reply.client_time <= target->newest_echo) {
+  // A probe that left by both transports has a second reply, with another stamp.
+  const bool is_second_reply = reply.client_time == target->newest_echo &&
+                               target->single_reply_stamp.value_or(reply.stamp) != reply.stamp;
+  if (reply.client_time <= target->newest_echo && !is_second_reply) {
     session_.dropped_packets.CountError(PacketError::kReplayed);
     return;
   }
+  // A transport that reaches only unavailable mixers is of no use.
+  if (reply.refusal != DisconnectReason::kUnavailable &&
+      arrival - reply.client_time <= kClientTiming.probe_interval)
+    session_.sink.ConfirmDelivery();
+  target->single_reply_stamp = is_second_reply ? std::nullopt : std::optional(reply.stamp);
+  if (is_second_reply) return;
   target->newest_echo = reply.client_time;
   target->mixer = {reply.mixer_id, reply.site, source};
   target->unanswered_count = 0;

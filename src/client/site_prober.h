@@ -24,7 +24,8 @@ class SiteProber {
     int unanswered_count = 0;
     TimePoint probe_time{};  // When the next probe is due.
     TimePoint newest_echo = kDistantPast;
-    TimePoint retry_time = kDistantPast;  // No attachment is tried before it.
+    std::optional<TimePoint> single_reply_stamp;  // While `newest_echo` has had only one reply.
+    TimePoint retry_time = kDistantPast;          // No attachment is tried before it.
 
     bool IsReachable() const;
     void AddSample(Duration sample, Duration jitter_bound);

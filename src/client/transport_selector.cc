@@ -17,6 +17,7 @@ void TransportSelector::RecordSend(TimePoint now) {
 void TransportSelector::RecordUdpAnswer(TimePoint now) {
   if (GetTransport(now) == Transport::kTls && now < earliest_return_time_) return;
   selected_ = Transport::kUdp;
+  has_answer_ = true;
   unanswered_time_ = kDistantFuture;
 }
 
@@ -28,6 +29,7 @@ void TransportSelector::RecordTlsAnswer(TimePoint now) {
                                         kClientTiming.max_fallback_duration);
   }
   selected_ = Transport::kTls;
+  has_answer_ = true;
   unanswered_time_ = kDistantFuture;
 }
 

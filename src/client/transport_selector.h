@@ -17,6 +17,10 @@ enum class Transport : uint8_t {
 class TransportSelector {
  public:
   Transport GetTransport(TimePoint now) const;
+  // True until the first answer, and while the transport is kBoth.
+  bool IsUnreachable(TimePoint now) const {
+    return !has_answer_ || GetTransport(now) == Transport::kBoth;
+  }
 
   void RecordSend(TimePoint now);
   void RecordUdpAnswer(TimePoint now);
@@ -24,6 +28,7 @@ class TransportSelector {
 
  private:
   Transport selected_ = Transport::kUdp;
+  bool has_answer_ = false;
   // The first send since the selected transport last brought an answer.
   TimePoint unanswered_time_ = kDistantFuture;
   // Some firewalls pass the start of each UDP flow, so each fallback lasts longer than the last.

@@ -30,14 +30,22 @@ class ClientTransport final : public DatagramSink {
   void WaitForDatagram(Duration timeout) const;
 
   Transport GetTransport() const { return selector_.GetTransport(ReadClientClock()); }
+  bool IsUnreachable() const { return selector_.IsUnreachable(ReadClientClock()); }
 
  private:
+  // A connection that has gone silent may be dead, as after a change of the client's address, or
+  // only stalled. So it stays in use until its replacement has completed the handshake.
+  struct Route {
+    std::unique_ptr<TlsTunnel> tunnel;
+    std::unique_ptr<TlsTunnel> replacement;
+  };
+
   void ReceiveFromTunnels(const Receiver& receive);
 
   ClientSocket socket_;
   TransportSelector selector_;
   bool is_answer_ = false;  // Describes the datagram that is being received.
-  std::map<Address, std::unique_ptr<TlsTunnel>> tunnels_;
+  std::map<Address, Route> routes_;
 };
 
 }  // namespace localemix

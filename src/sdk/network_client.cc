@@ -3,10 +3,11 @@
 namespace localemix {
 
 NetworkClient::NetworkClient(const VoiceSessionConfig& config,
-                             std::unique_ptr<ClientTransport> transport)
+                             std::unique_ptr<ClientTransport> transport,
+                             HostResolver::Lookup lookup)
     : localemix_client(config, ReadClientClock, *transport),
       transport_(std::move(transport)),
-      resolver_(config.client.token.bootstrap_hosts, LookUpHost),
+      resolver_(config.client.token.bootstrap_hosts, std::move(lookup)),
       thread_([this] { RunNetworkThread(); }) {}
 
 NetworkClient::~NetworkClient() {
@@ -18,13 +19,9 @@ NetworkClient::~NetworkClient() {
 void NetworkClient::RunNetworkThread() {
   while (!is_stopping_) {
     const TimePoint receive_time = ReadClientClock();
-    transport_->ReceiveDatagrams([this](const Address& source, ByteView datagram) {
-      has_received_datagram_ = true;
-      ReceiveDatagram(source, datagram);
-    });
-    const bool is_unreachable =
-        !has_received_datagram_ || transport_->GetTransport() == Transport::kBoth;
-    if (const auto addresses = resolver_.Poll(receive_time, is_unreachable))
+    transport_->ReceiveDatagrams(
+        [this](const Address& source, ByteView datagram) { ReceiveDatagram(source, datagram); });
+    if (const auto addresses = resolver_.Poll(receive_time, transport_->IsUnreachable()))
       SetResolvedAddresses(*addresses);
     const TimePoint due_time = Poll(receive_time);
     transport_->WaitForDatagram(due_time - ReadClientClock());

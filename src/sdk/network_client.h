@@ -14,7 +14,8 @@ namespace localemix {
 class NetworkClient final : public localemix_client {
  public:
   // Throws std::system_error if no thread is available.
-  NetworkClient(const VoiceSessionConfig& config, std::unique_ptr<ClientTransport> transport);
+  NetworkClient(const VoiceSessionConfig& config, std::unique_ptr<ClientTransport> transport,
+                HostResolver::Lookup lookup = LookUpHost);
   ~NetworkClient() override;
 
  private:
@@ -22,7 +23,6 @@ class NetworkClient final : public localemix_client {
 
   std::unique_ptr<ClientTransport> transport_;
   HostResolver resolver_;
-  bool has_received_datagram_ = false;
   std::atomic<bool> is_stopping_ = false;
   std::thread thread_;
 };

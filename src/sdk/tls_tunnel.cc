@@ -5,6 +5,9 @@
 namespace localemix {
 namespace {
 
+// TCP doubles the interval between its attempts, and keeps a source address that may be obsolete.
+constexpr Duration kConnectTimeout = 1500ms;
+
 int GenerateRandomBytes(void* /*context*/, uint8_t* output, size_t size) {
   randombytes_buf(output, size);
   return 0;
@@ -28,7 +31,9 @@ int ReceiveBytes(void* socket, uint8_t* data, size_t size) {
 }  // namespace
 
 TlsTunnel::TlsTunnel(TimePoint now, const Address& mixer)
-    : socket_(mixer, kTunnelConfig.send_buffer_size), expiry_(now + kTunnelConfig.idle_timeout) {
+    : socket_(mixer, kTunnelConfig.send_buffer_size),
+      open_time_(now),
+      expiry_(now + kConnectTimeout) {
   mbedtls_ssl_config_init(&config_);
   mbedtls_ssl_init(&context_);
   CheckResult(
@@ -54,11 +59,15 @@ bool TlsTunnel::CheckResult(TimePoint now, int result) {
 }
 
 void TlsTunnel::AdvanceHandshake(TimePoint now) {
-  if (state_ == State::kConnecting && CheckResult(now, mbedtls_ssl_handshake(&context_)))
-    state_ = State::kOpen;
+  if (state_ != State::kConnecting) return;
+  const int result = mbedtls_ssl_handshake(&context_);
+  // The first message can be written only once TCP has connected.
+  if (result != MBEDTLS_ERR_SSL_WANT_WRITE) expiry_ = open_time_ + kTunnelConfig.idle_timeout;
+  if (CheckResult(now, result)) state_ = State::kOpen;
 }
 
 void TlsTunnel::SendDatagram(TimePoint now, ByteView datagram) {
+  unanswered_time_ = std::min(unanswered_time_, now);
   WriteUnsentFrame(now);
   if (state_ != State::kOpen || !unsent_frame_.empty()) return;
   unsent_frame_ = MakeTunnelFrame(now, datagram);
@@ -79,6 +88,7 @@ bool TlsTunnel::ReceiveRecord(TimePoint now,
   const int size = mbedtls_ssl_read(&context_, buffer.data(), buffer.size());
   if (!CheckResult(now, size == 0 ? MBEDTLS_ERR_SSL_CONN_EOF : size)) return false;
   has_received_data_ = true;
+  unanswered_time_ = kDistantFuture;
   expiry_ = now + kTunnelConfig.idle_timeout;
   return reader_.ReadBytes(now, ByteView(buffer).first(size), deliver) ||
          CheckResult(now, MBEDTLS_ERR_SSL_INVALID_RECORD);

@@ -27,6 +27,9 @@ class TlsTunnel {
   std::optional<SocketHandle> GetHandle() const {
     return state_ == State::kFailed ? std::nullopt : std::optional(socket_.GetHandle());
   }
+  bool IsOpen() const { return state_ == State::kOpen; }
+  // The first send since the last received record, or kDistantFuture.
+  TimePoint GetUnansweredTime() const { return unanswered_time_; }
   bool HasReceivedData() const { return has_received_data_; }
   // When to destroy the tunnel. The next datagram then opens a new one.
   TimePoint GetExpiry() const { return expiry_; }
@@ -43,7 +46,9 @@ class TlsTunnel {
   mbedtls_ssl_context context_{};
   State state_ = State::kConnecting;
   bool has_received_data_ = false;
+  TimePoint open_time_;
   TimePoint expiry_;
+  TimePoint unanswered_time_ = kDistantFuture;
   Bytes unsent_frame_;
   TunnelReader reader_;
 };

@@ -4,7 +4,9 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/text.h"
 #include "cli/request_command.h"
+#include "map/map_backup.h"
 #include "server/admin/admin_api.h"
 #include "server/process/files.h"
 
@@ -81,12 +83,30 @@ void AddSettingCommands(CLI::App& admin) {
       .AddField("--curve", "inverse, linear or exponential");
 }
 
+Result<> WriteBackupFile(const std::filesystem::path& file, const std::string& backup) {
+  // The lock keeps a concurrent command from replacing the file after the check.
+  const std::filesystem::path directory = std::filesystem::absolute(file).parent_path();
+  const Result<FileDescriptor> lock =
+      CreateDirectories(directory).and_then([&] { return WaitForDirectoryLock(directory); });
+  if (!lock) return MakeError(lock.error());
+  const Result<std::string> old_file =
+      std::filesystem::exists(file) ? ReadFile(file, 4 * kMaxBackupSize) : "";
+  if (!old_file) return MakeError(old_file.error());
+  if (auto result = CheckBackupReplacement(ToByteView(*old_file), ToByteView(backup)); !result) {
+    return MakeError(fmt::format("refusing to overwrite {}: {}. Choose another file name",
+                                 file.string(), result.error()));
+  }
+  return WriteFileAtomically(file, backup);
+}
+
 Result<> SaveBackup(const AdminOptions& options, const std::filesystem::path& file,
                     bool is_linearizable) {
   const Result<std::string> backup =
       SendAdminRequest(options, {kGet, fmt::format("/v1/backup?linearizable={}", is_linearizable)});
   if (!backup) return MakeError(backup.error());
-  if (Result<> result = WriteFileAtomically(file, *backup); !result) return result;
+  const Result<std::filesystem::path> target = ResolveOutputFile(file);
+  if (!target) return MakeError(target.error());
+  if (Result<> result = WriteBackupFile(*target, *backup); !result) return result;
   PrintBody(options, nlohmann::json{{"file", file}, {"size", backup->size()}}.dump());
   return {};
 }

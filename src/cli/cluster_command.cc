@@ -6,6 +6,7 @@
 
 #include "server/cluster/cluster_supervisor.h"
 #include "server/cluster/host_directories.h"
+#include "server/process/files.h"
 
 namespace localemix {
 namespace {
@@ -41,9 +42,6 @@ Result<> StopCluster(const DownOptions& options) {
 }
 
 Result<> InitializeCluster(const InitOptions& options) {
-  if (HasCluster(options.directory)) {
-    return MakeError("--state-directory " + options.directory.string() + " already has a cluster");
-  }
   const Result<ClusterOptions> topology = LoadTopology(
       options.topology_file, {}, {.threads_per_mixer = 0, .first_port = kDeploymentFirstPort});
   if (!topology) return MakeError(topology.error());
@@ -53,8 +51,15 @@ Result<> InitializeCluster(const InitOptions& options) {
         ": set threads_per_mixer or capacity; the hosts' core counts are unknown here");
   }
   const Result<ClusterLayout> layout = PlanCluster(*topology, options.directory);
-  if (auto result = layout.and_then(WriteCluster); !result) return result;
-  return WriteHostDirectories(*layout).map([&] {
+  if (!layout) return MakeError(layout.error());
+  const Result<FileDescriptor> lock = CreateDirectories(options.directory).and_then([&] {
+    return WaitForDirectoryLock(options.directory);
+  });
+  if (!lock) return MakeError(lock.error());
+  if (HasCluster(options.directory)) {
+    return MakeError("--state-directory " + options.directory.string() + " already has a cluster");
+  }
+  return WriteDeployment(*layout).map([&] {
     std::set<std::filesystem::path> directories;
     for (const ProcessLayout& process : layout->processes) {
       directories.insert(GetHostDirectory(*layout, process));

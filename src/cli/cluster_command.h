@@ -18,7 +18,7 @@ struct StatusOptions {
 };
 
 void AddStatusOptions(CLI::App& command, StatusOptions& options);
-// Returns the number of processes that are not ready.
-Result<size_t> PrintClusterStatus(const StatusOptions& options);
+// Returns why `cluster status` fails, or an empty string.
+Result<std::string> PrintClusterStatus(const StatusOptions& options);
 
 }  // namespace localemix

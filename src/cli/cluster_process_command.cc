@@ -93,7 +93,7 @@ Result<> RestartProcess(const ClusterLayout& layout, const ProcessLayout& proces
     if (!result) return MakeError(result.error());
   }
   ServerReadiness readiness{};
-  if (WaitUntil([&] { return IsSettled(readiness = FetchReadiness(layout, process)); },
+  if (WaitUntil([&] { return HasFinishedStartup(readiness = FetchReadiness(layout, process)); },
                 kReadinessTimeout))
     return {};
   return MakeError(fmt::format("{} is not ready after {} s: {}; see {}", process.name,

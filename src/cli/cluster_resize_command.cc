@@ -7,13 +7,20 @@
 #include "base/text.h"
 #include "cli/cluster_command.h"
 #include "cli/request_command.h"
+#include "controller/command_planner.h"
+#include "net/clock.h"
 #include "net/socket_address.h"
 #include "server/cluster/cluster_resizing.h"
+#include "server/cluster/cluster_supervisor.h"
 #include "server/cluster/host_directories.h"
 #include "server/cluster/launcher.h"
+#include "server/config/secrets.h"
 
 namespace localemix {
 namespace {
+
+// Longer than the leader takes to call a stopped mixer unreachable.
+constexpr Duration kLastReportTimeout = 5s;
 
 struct ResizeOptions {
   AdminOptions admin;
@@ -22,10 +29,8 @@ struct ResizeOptions {
   std::string mixer_name;
 };
 
-Result<ClusterLayout> LoadDeployment(const std::filesystem::path& directory) {
-  Result<ClusterLayout> layout = LoadCluster(directory);
-  if (!layout || HasHostDirectories(*layout)) return layout;
-  return MakeError("--state-directory " + directory.string() +
+tl::unexpected<std::string> MakeDirectoryError(const ClusterLayout& layout) {
+  return MakeError("--state-directory " + layout.directory.string() +
                    ": expected the directory that `localemix cluster init` created");
 }
 
@@ -33,32 +38,19 @@ std::string FormatMemberPath(const ProcessLayout& mixer) {
   return fmt::format("/v1/members/{}", ToInteger(mixer.node_id));
 }
 
-// The map may have members that `admin member add` created, and `layout` has etcd's.
-Result<NodeId> FindUnusedNodeId(const AdminOptions& admin, const ClusterLayout& layout) {
-  return SendAdminRequest(admin, {HttpMethod::kGet, "/v1/map"}).map([&](const std::string& body) {
-    uint32_t highest_id = ToInteger(layout.processes.back().node_id);
-    const nlohmann::json map = nlohmann::json::parse(body);
-    for (const nlohmann::json& member : map.at("members")) {
-      highest_id = std::max(highest_id, member.at("id").get<uint32_t>());
-    }
-    return NodeId{highest_id + 1};
-  });
-}
-
-Result<> RegisterMixer(const ResizeOptions& options, const ProcessLayout& mixer,
-                       uint32_t capacity) {
+Result<> RegisterMixer(AdminClient& client, const ClusterLayout& layout,
+                       const ProcessLayout& mixer) {
+  const std::string& site = layout.options.sites[ToInteger(mixer.site)];
   const nlohmann::json member = {{"role", "mixer"},
-                                 {"site", options.site},
+                                 {"site", site},
                                  {"peer_address", FormatAddress(mixer.peer_address)},
                                  {"client_address", FormatAddress(mixer.client_address)},
-                                 {"capacity", capacity}};
-  const AdminHttpRequest requests[] = {
-      {HttpMethod::kPut, "/v1/sites/" + EncodeUrlComponent(options.site)},
-      {HttpMethod::kPut, FormatMemberPath(mixer), member.dump()}};
-  for (const AdminHttpRequest& request : requests) {
-    if (auto body = SendAdminRequest(options.admin, request); !body) return MakeError(body.error());
-  }
-  return {};
+                                 {"capacity", layout.options.capacity}};
+  return client.SendRequest(HttpMethod::kPut, "/v1/sites/" + EncodeUrlComponent(site))
+      .and_then([&](const std::string& /*body*/) {
+        return client.SendRequest(HttpMethod::kPut, FormatMemberPath(mixer), member.dump());
+      })
+      .map([](const std::string& /*body*/) {});
 }
 
 void PrintAddedMixer(const ClusterLayout& layout, const ProcessLayout& mixer,
@@ -73,26 +65,87 @@ void PrintAddedMixer(const ClusterLayout& layout, const ProcessLayout& mixer,
 }
 
 Result<> AddMixer(const ResizeOptions& options, ClusterLayout layout) {
+  if (!HasHostDirectories(layout)) return MakeDirectoryError(layout);
   const Result<Address> host = ResolveHost(options.host, 0);
   if (!host) return MakeError("--host: " + host.error());
-  const Result<NodeId> node_id = FindUnusedNodeId(options.admin, layout);
-  if (!node_id) return MakeError(node_id.error());
-  const ProcessLayout mixer = PlanAddedMixer(layout, *node_id, options.site, *host);
-  return RegisterMixer(options, mixer, layout.options.capacity)
-      .and_then([&] { return WriteAddedMixer(layout, mixer); })
-      .map([&] { PrintAddedMixer(layout, mixer, options.admin); });
+  if (auto result = CheckSiteName(options.site); !result) {
+    return MakeError("--site: " + result.error());
+  }
+  Result<AdminClient> client = CreateAdminClient(options.admin);
+  if (!client) return MakeError(client.error());
+  const Result<MapMembers> map = FetchMapMembers(*client);
+  if (!map) return MakeError(map.error());
+  const Result<ProcessLayout> mixer = PlanAddedMixer(layout, *map, options.site, *host);
+  if (!mixer) return MakeError(mixer.error());
+  if (map->FindMember(mixer->node_id) == nullptr) {
+    if (auto result = RegisterMixer(*client, layout, *mixer); !result) return result;
+  }
+  return WriteAddedMixer(layout, *mixer)
+      .map([&] { PrintAddedMixer(layout, *mixer, options.admin); })
+      .map_error([&](const std::string& error) {
+        return fmt::format("{}. {} is in the map; repeat the command to write its files", error,
+                           mixer->name);
+      });
+}
+
+// Returns the leader's `health` of the mixer.
+Result<std::string> FetchMixerHealth(AdminClient& client, const ProcessLayout& mixer) {
+  return client.SendRequest(HttpMethod::kGet, "/v1/status").map([&](const std::string& body) {
+    const nlohmann::json status = nlohmann::json::parse(body);
+    for (const nlohmann::json& entry : status.at("mixers")) {
+      if (entry.at("id") == ToInteger(mixer.node_id)) return entry.at("health").get<std::string>();
+    }
+    return std::string("unreachable");
+  });
+}
+
+Result<> CheckMixerIsStopped(AdminClient& client, const ClusterLayout& layout,
+                             const ProcessLayout& mixer) {
+  using enum ServerReadiness;
+  const ServerReadiness readiness = FetchReadiness(layout, mixer);
+  if (readiness == kStarting || readiness == kDraining || readiness == kNotMember) return {};
+  if (readiness == kDown) {
+    // Its HTTP port may be unreachable only from here.
+    Result<std::string> health;
+    const auto has_stopped = [&] {
+      health = FetchMixerHealth(client, mixer);
+      return !health || *health == "unreachable" || *health == "draining";
+    };
+    if (WaitUntil(has_stopped, kLastReportTimeout)) return health.map([](const std::string&) {});
+  }
+  return MakeError(mixer.name + " is serving: stop it first, which hands over its listeners");
+}
+
+Result<> DeregisterMixer(const AdminOptions& options, const ClusterLayout& layout,
+                         const ProcessLayout& mixer) {
+  Result<AdminClient> client = CreateAdminClient(options);
+  if (!client) return MakeError(client.error());
+  const Result<MapMembers> map = FetchMapMembers(*client);
+  if (!map) return MakeError(map.error());
+  // A failed attempt, or `admin member remove`, has removed it already.
+  if (map->FindMember(mixer.node_id) == nullptr) return {};
+  return CheckMixerIsStopped(*client, layout, mixer)
+      .and_then([&] { return client->SendRequest(HttpMethod::kDelete, FormatMemberPath(mixer)); })
+      .map([](const std::string& /*body*/) {});
+}
+
+// Does nothing unless `cluster up` runs in the state directory itself.
+Result<> StopLocalMixer(const ClusterLayout& layout, const ProcessLayout& mixer) {
+  if (!FindClusterSupervisor(layout.directory)) return {};
+  return RequestProcessAction(layout, mixer, ProcessAction::kStop).map([](const ProcessIds&) {});
 }
 
 Result<> RemoveMixer(const ResizeOptions& options, const ClusterLayout& layout) {
+  // A host's directory is a copy, which lacks the key.
+  if (!HasHostDirectories(layout) &&
+      !std::filesystem::exists(layout.GetSecretsDirectory() / kCaKeyFile)) {
+    return MakeDirectoryError(layout);
+  }
   for (const ProcessLayout& mixer : layout.GetProcesses(ProcessRole::kMixer)) {
     if (mixer.name != options.mixer_name) continue;
-    const ServerReadiness readiness = FetchReadiness(layout, mixer);
-    if (readiness != ServerReadiness::kDown && readiness != ServerReadiness::kStarting &&
-        readiness != ServerReadiness::kDraining) {
-      return MakeError(mixer.name + " is serving: stop it first, which hands over its listeners");
-    }
-    return SendAdminRequest(options.admin, {HttpMethod::kDelete, FormatMemberPath(mixer)})
-        .and_then([&](const std::string& /*body*/) { return EraseMixer(layout, mixer); })
+    return DeregisterMixer(options.admin, layout, mixer)
+        .and_then([&] { return StopLocalMixer(layout, mixer); })
+        .and_then([&] { return EraseMixer(layout, mixer); })
         .map([&] { fmt::print("Removed {}.\n", mixer.name); });
   }
   return MakeError(fmt::format("{} has no mixer named {}", layout.GetLayoutFile().string(),
@@ -107,8 +160,7 @@ void AddClusterResizeCommands(CLI::App& cluster) {
     CLI::App* command = cluster.add_subcommand(name, description);
     AddStateDirectoryOption(*command, options->admin.state_directory);
     SetAction(*command, [options, action] {
-      return LoadDeployment(options->admin.state_directory)
-          .and_then(std::bind_front(action, *options));
+      return UpdateCluster(options->admin.state_directory, std::bind_front(action, *options));
     });
     return command;
   };
@@ -119,7 +171,8 @@ void AddClusterResizeCommands(CLI::App& cluster) {
   AddJsonFlag(*add, options->admin.is_json);
   add->add_option("--site", options->site, "Name of its site, which may be new")->required();
   add->add_option("--host", options->host, "Address of its host, which may be new")->required();
-  add_command("remove-mixer", "Remove a stopped mixer from such a cluster", RemoveMixer)
+  add_command("remove-mixer", "Remove a stopped mixer from the map and the state directory",
+              RemoveMixer)
       ->add_option("name", options->mixer_name, "Such as mixer-3")
       ->required();
 }

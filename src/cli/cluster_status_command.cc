@@ -2,16 +2,18 @@
 
 #include <nlohmann/json.hpp>
 
+#include "cli/admin_options.h"
 #include "cli/cluster_command.h"
-#include "server/cluster/advertised_addresses.h"
 #include "server/cluster/cluster_supervisor.h"
 #include "server/cluster/launcher.h"
+#include "server/cluster/map_members.h"
 #include "server/process/concurrent_tasks.h"
 
 namespace localemix {
 namespace {
 
 constexpr size_t kProbeThreadCount = 32;
+constexpr Duration kMapRetryTime = 3s;  // Outlasts an election.
 
 struct ProcessStatus {
   ProcessLayout process;
@@ -39,15 +41,34 @@ std::vector<ProcessStatus> ProbeProcesses(const ClusterLayout& layout) {
   return statuses;
 }
 
+// If no controller is ready, which fails the command anyway, a controller's copy has to do.
+Result<std::vector<Address>> FetchBootstrapAddresses(const ClusterLayout& layout,
+                                                     const std::vector<ProcessStatus>& statuses) {
+  std::vector<std::string> ready_controllers;
+  std::vector<std::string> running_controllers;
+  for (const ProcessStatus& status : statuses) {
+    if (status.process.role != ProcessRole::kController) continue;
+    const std::string address = FormatAddress(status.process.http_listen);
+    if (status.readiness == ServerReadiness::kReady) ready_controllers.push_back(address);
+    if (status.readiness != ServerReadiness::kDown) running_controllers.push_back(address);
+  }
+  if (running_controllers.empty()) return MakeError("no controller answers");
+  const bool is_linearizable = !ready_controllers.empty();
+  Result<AdminClient> client =
+      CreateAdminClient({.state_directory = layout.directory,
+                         .controllers = is_linearizable ? ready_controllers : running_controllers});
+  if (!client) return MakeError(client.error());
+  return FetchMapMembers(*client, is_linearizable, is_linearizable ? kMapRetryTime : 0s)
+      .map([](const MapMembers& map) { return ChooseBootstrapAddresses(map.members, PlayerId{}); });
+}
+
 void PrintJson(const ClusterLayout& layout, const std::vector<ProcessStatus>& statuses,
-               size_t unready_count) {
+               size_t unready_count, const Result<std::vector<Address>>& bootstrap_addresses) {
   using Json = nlohmann::ordered_json;
   Json document = {{"is_ready", unready_count == 0},
                    {"state_directory", layout.directory.string()},
                    {"secrets_directory", layout.GetSecretsDirectory().string()}};
-  for (const Address& address : layout.SelectBootstrapAddresses(PlayerId{})) {
-    document["bootstrap_addresses"].push_back(FormatAddress(address));
-  }
+  if (bootstrap_addresses) document["bootstrap_addresses"] = FormatAddresses(*bootstrap_addresses);
   for (const ProcessStatus& status : statuses) {
     const ProcessLayout& process = status.process;
     document["processes"].push_back({{"name", process.name},
@@ -83,7 +104,7 @@ void AddStatusOptions(CLI::App& command, StatusOptions& options) {
   AddJsonFlag(command, options.is_json);
 }
 
-Result<size_t> PrintClusterStatus(const StatusOptions& options) {
+Result<std::string> PrintClusterStatus(const StatusOptions& options) {
   const Result<ClusterLayout> layout = LoadCluster(options.directory);
   if (!layout) return MakeError(layout.error());
   const std::vector<ProcessStatus> statuses = ProbeProcesses(*layout);
@@ -95,13 +116,18 @@ Result<size_t> PrintClusterStatus(const StatusOptions& options) {
     return accepts_joins ? !IsSettled(status.readiness)
                          : status.readiness != ServerReadiness::kReady;
   });
+  std::string problem = unready_count > 0 ? "not every process is ready" : "";
   if (options.is_json) {
-    PrintJson(ApplyAdvertisedAddresses(*layout), statuses, unready_count);
+    const auto addresses = FetchBootstrapAddresses(*layout, statuses);
+    if (!addresses && problem.empty()) {
+      problem = "cannot read bootstrap_addresses from the map: " + addresses.error();
+    }
+    PrintJson(*layout, statuses, unready_count, addresses);
   } else {
     PrintTable(*layout, statuses);
   }
   std::fflush(stdout);
-  return unready_count;
+  return problem;
 }
 
 void AddClusterStatusCommand(CLI::App& cluster) {
@@ -111,8 +137,8 @@ void AddClusterStatusCommand(CLI::App& cluster) {
   const auto options = std::make_shared<StatusOptions>();
   AddStatusOptions(command, *options);
   SetAction(command, [options] {
-    return PrintClusterStatus(*options).and_then([](size_t unready_count) -> Result<> {
-      if (unready_count > 0) return MakeError("not every process is ready");
+    return PrintClusterStatus(*options).and_then([](const std::string& problem) -> Result<> {
+      if (!problem.empty()) return MakeError(problem);
       return {};
     });
   });

@@ -44,7 +44,7 @@ Result<> RunSupervisor(const UpOptions& options, const std::function<Result<>()>
 }
 
 Result<> PrintStatus(const UpOptions& options) {
-  return PrintClusterStatus(options.status).map([](size_t /*unready_count*/) {});
+  return PrintClusterStatus(options.status).map([](const std::string& /*problem*/) {});
 }
 
 [[noreturn]] void RunDetachedSupervisor(const UpOptions& options, FileDescriptor parent_pipe) {

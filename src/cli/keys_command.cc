@@ -49,16 +49,14 @@ void PrintRotation(const RotateOptions& options, const ClusterLayout& layout, Un
   }
 }
 
-Result<> RotateClusterKeys(const RotateOptions& options) {
-  const Result<ClusterLayout> layout = LoadCluster(options.directory);
-  if (!layout) return MakeError(layout.error());
+Result<> RotateClusterKeys(const RotateOptions& options, const ClusterLayout& layout) {
   const UnixTime now = ReadWallClock();
   const KeyRotation rotation{options.activation_seconds * 1s, options.overlap_seconds * 1s};
-  return RotateKeys(layout->GetSecretsDirectory(), now, rotation)
+  return RotateKeys(layout.GetSecretsDirectory(), now, rotation)
       .and_then(
-          [&] { return HasHostDirectories(*layout) ? WriteHostDirectories(*layout) : Result<>(); })
-      .and_then([&] { return ReloadLocalServers(*layout); })
-      .map([&] { PrintRotation(options, *layout, now); });
+          [&] { return HasHostDirectories(layout) ? WriteHostDirectories(layout) : Result<>(); })
+      .and_then([&] { return ReloadLocalServers(layout); })
+      .map([&] { PrintRotation(options, layout, now); });
 }
 
 Result<> PrintBearerToken(const std::filesystem::path& directory, const std::string& role) {
@@ -103,7 +101,9 @@ void AddKeysCommand(CLI::App& app) {
       .add_option("--overlap-seconds", options->overlap_seconds,
                   "Time from then until the old keys expire; at least a token's lifetime")
       ->check(valid_seconds);
-  SetAction(command, [options] { return RotateClusterKeys(*options); });
+  SetAction(command, [options] {
+    return UpdateCluster(options->directory, std::bind_front(RotateClusterKeys, *options));
+  });
 }
 
 }  // namespace localemix

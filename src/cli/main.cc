@@ -3,6 +3,7 @@
 
 #include <climits>
 #include <csignal>
+#include <cstdio>
 #include <exception>
 #include <iostream>
 #include <locale>
@@ -64,12 +65,18 @@ int RunProgram(int argument_count, char** arguments) {
   return 0;
 }
 
+// Returns false if any write to standard output has failed. std::cout writes through `stdout`.
+bool FlushStandardOutput() { return std::fflush(stdout) == 0 && std::ferror(stdout) == 0; }
+
 }  // namespace
 }  // namespace localemix
 
 int main(int argc, char** argv) {
   try {
-    return localemix::RunProgram(argc, argv);
+    const int status = localemix::RunProgram(argc, argv);
+    if (localemix::FlushStandardOutput()) return status;
+    std::cerr << "localemix: cannot write to standard output\n";
+    return 1;
   } catch (const std::exception& error) {
     std::cerr << "localemix: " << error.what() << '\n';
     return 1;

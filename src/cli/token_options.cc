@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "base/text.h"
-#include "server/cluster/advertised_addresses.h"
+#include "server/cluster/cluster_layout.h"
 #include "server/config/secrets.h"
 #include "server/process/files.h"
 

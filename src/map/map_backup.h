@@ -8,4 +8,9 @@ namespace localemix {
 Bytes EncodeBackup(const LocaleMap& map);
 Result<MapChange> DecodeBackup(ByteView backup);
 
+// Fails unless `backup` can succeed `old_file`: it has a higher epoch, or the same epoch and
+// content. Otherwise the cluster has lost data, or is another one. An `old_file` that cannot be
+// restored has nothing to lose.
+Result<> CheckBackupReplacement(ByteView old_file, ByteView backup);
+
 }  // namespace localemix

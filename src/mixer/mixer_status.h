@@ -11,6 +11,7 @@ namespace localemix {
 // The conclusions of MixerControl about the whole mixer.
 struct MixerState {
   bool is_serving = false;
+  bool is_outside_map = false;  // Its current map does not list it. Implies `is_draining`.
   bool is_draining = false;
   bool is_drained = false;  // The process may exit.
   bool is_isolated = false;

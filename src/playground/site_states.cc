@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "server/cluster/launcher.h"
+#include "server/process/concurrent_tasks.h"
 
 namespace localemix {
 
@@ -10,9 +11,16 @@ nlohmann::json DescribeSites(const ClusterLayout& layout, const ProcessIds& proc
   const auto is_running = [&](const ProcessLayout& process) {
     return process_ids.contains(process.name);
   };
+  // Each paused process takes the whole timeout.
+  std::vector<ServerReadiness> readinesses(layout.processes.size(), ServerReadiness::kDown);
+  RunConcurrentTasks(readinesses.size(), readinesses.size(), [&](size_t index, size_t /*thread*/) {
+    const ProcessLayout& process = layout.processes[index];
+    if (process.role == ProcessRole::kEtcd || !is_running(process)) return;
+    readinesses[index] = FetchReadiness(layout, process);
+  });
   const auto is_ready = [&](const ProcessLayout& process) {
-    if (!is_running(process)) return false;
-    const ServerReadiness readiness = FetchReadiness(layout, process);
+    const ServerReadiness readiness =
+        readinesses[&layout.GetProcess(process.node_id) - layout.processes.data()];
     // When most sites are stopped, every surviving mixer is isolated, and still serves.
     return IsSettled(readiness) || readiness == ServerReadiness::kIsolated;
   };

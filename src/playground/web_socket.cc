@@ -25,8 +25,8 @@ class WebSocket : public std::enable_shared_from_this<WebSocket> {
     stream_.next_layer().set_option(tcp::no_delay(true), ignored);
     stream_.set_option(websocket::stream_base::timeout{
         .handshake_timeout = 10s, .idle_timeout = 30s, .keep_alive_pings = true});
-    // At its own limit Beast may reset the connection, so WriteReply checks the lower one.
-    stream_.read_message_max(8 * kMaxWebSocketMessageSize);
+    // At its own limit Beast closes without a reason, so ReadMessagePart has the only one.
+    stream_.read_message_max(0);
     stream_.auto_fragment(false);
   }
 
@@ -46,13 +46,19 @@ class WebSocket : public std::enable_shared_from_this<WebSocket> {
   void ReadMessage() {
     if (!handler_) return CloseSocket(handler_.error());
     message_.clear();
-    stream_.async_read(message_, MakeContinuation(&WebSocket::WriteReply));
+    ReadMessagePart();
+  }
+
+  void ReadMessagePart() {
+    stream_.async_read_some(message_, kMaxWebSocketMessageSize + 1 - message_.size(),
+                            MakeContinuation(&WebSocket::WriteReply));
   }
 
   void WriteReply() {
     if (message_.size() > kMaxWebSocketMessageSize) {
       return CloseSocket(fmt::format("message exceeds {} bytes", kMaxWebSocketMessageSize));
     }
+    if (!stream_.is_message_done()) return ReadMessagePart();
     if (!limiter_.AdmitEvent(ReadClock())) {
       return CloseSocket(
           fmt::format("over {} messages per second", kMaxWebSocketMessagesPerSecond));

@@ -96,6 +96,7 @@ void AddSocketMetrics(MetricsWriter& writer, const UdpSinkCounters& sinks, uint6
 
 ServerReadiness GetMixerReadiness(const MixerSnapshot& snapshot) {
   const MixerStatus& status = snapshot.status;
+  if (status.is_outside_map) return ServerReadiness::kNotMember;
   if (!status.is_serving) return ServerReadiness::kStarting;
   if (ReadWallClock() >= snapshot.key_expiry) return ServerReadiness::kKeysExpired;
   if (status.is_draining) return ServerReadiness::kDraining;

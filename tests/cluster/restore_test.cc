@@ -22,5 +22,44 @@ TEST_F(RestoreTest, RestoresSanctionsAndSettingsOntoAClusterWithOtherAddresses) 
   EXPECT_THAT(RunCommand("localemix talk --player-id 7 --seconds 0.1", 1), HasSubstr("banned"));
 }
 
+TEST_F(RestoreTest, BackupOfAClusterThatLostItsMapDoesNotOverwriteANewerOne) {
+  StartCluster("--sites A");
+  RunCommand("localemix admin backup map.backup");
+  RunCommand("localemix admin backup map.backup");
+  // Outruns the epochs that a new cluster commits by itself.
+  for (int player_id = 1; player_id <= 20; ++player_id) {
+    RunCommand("localemix admin ban " + std::to_string(player_id));
+  }
+  RunCommand("localemix admin backup map.backup");
+  const std::string backup = ReadFile(GetPath("map.backup")).value();
+  RunCommand("localemix cluster down --erase");
+
+  StartCluster("--sites A");
+  EXPECT_THAT(RunCommand("localemix admin backup --linearizable false map.backup", 1),
+              HasSubstr("refusing to overwrite map.backup"));
+  EXPECT_EQ(ReadFile(GetPath("map.backup")).value(), backup);
+  RunCommand("localemix admin restore map.backup");
+  RunCommand("localemix admin backup map.backup");
+}
+
+TEST_F(RestoreTest, OutputReachesItsDestinationOrTheCommandFails) {
+  StartCluster("--sites A");
+  for (const std::string command :
+       {"keys bearer-token monitoring", "token --player-id 1", "admin sanctions --json"}) {
+    EXPECT_THAT(RunCommand("localemix " + command + " > /dev/full", 1),
+                HasSubstr("cannot write to standard output"));
+  }
+  RunCommand("mkfifo fifo");
+  EXPECT_THAT(RunCommand("localemix admin backup fifo", 1), HasSubstr("not a regular file"));
+
+  RunCommand("ln -s target.backup link.backup");
+  RunCommand("localemix admin backup link.backup");
+  RunCommand("localemix admin ban 7");
+  RunCommand("localemix admin backup link.backup");
+  EXPECT_TRUE(std::filesystem::is_symlink(GetPath("link.backup")));
+  RunCommand("localemix admin restore target.backup");
+  EXPECT_THAT(RunCommand("localemix admin sanctions --json"), HasSubstr(R"("is_banned": true)"));
+}
+
 }  // namespace
 }  // namespace localemix

@@ -1,11 +1,14 @@
 // `cluster status`, the metrics and the errors name the cause whenever joins or changes fail.
 
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <nlohmann/json.hpp>
 
+#include "server/cluster/cluster_supervisor.h"
 #include "server/etcd/etcd_membership.h"
 #include "tests/cluster/cluster_fixture.h"
+#include "tests/server/raw_connection.h"
 
 namespace localemix {
 namespace {
@@ -114,6 +117,55 @@ TEST_F(StatusTest, BootstrapAddressesFollowTheAdvertisedAddress) {
         return RunCommand("localemix cluster status --json").find(address) != std::string::npos;
       },
       60s));
+}
+
+TEST_F(StatusTest, BootstrapAddressesAreThoseOfTheMapOrTheCommandFails) {
+  const std::string address = FormatAddress(ReserveFreeAddress());
+  RunCommand(fmt::format(
+      "localemix admin member add 20 --site A --capacity 9 --peer-address {0} --client-address {0}",
+      address));
+  RunCommand("localemix cluster stop mixer-3");
+  RunCommand("localemix admin member remove 3");
+  const auto status =
+      nlohmann::json::parse(RunCommand("localemix cluster status --json 2>/dev/null", 1));
+  EXPECT_THAT(status.at("bootstrap_addresses"),
+              testing::UnorderedElementsAre(FormatAddress(layout.processes[0].listen),
+                                            FormatAddress(layout.processes[1].listen), address));
+}
+
+TEST_F(StatusTest, PrintsNoBootstrapAddressesWithoutAccessToTheMap) {
+  ASSERT_TRUE(
+      WriteFileAtomically(layout.GetSecretsDirectory() / kAdminTokenFile, GenerateBearerToken()));
+  EXPECT_THAT(RunCommand("localemix cluster status --json", 1),
+              testing::AllOf(HasSubstr("cannot read bootstrap_addresses"),
+                             testing::Not(HasSubstr(R"("bootstrap_addresses")"))));
+  EXPECT_TRUE(WaitUntilReady());
+}
+
+TEST_F(StatusTest, AnswersHealthChecksAtTheLimitOfOpenFiles) {
+  const pid_t process_id = FetchProcessIds(layout).value().at("mixer-1");
+  const rlimit limit{128, 128};
+  ASSERT_EQ(prlimit(process_id, RLIMIT_NOFILE, &limit, nullptr), 0);
+  const Address address = layout.processes[0].http_listen;
+  std::vector<FileDescriptor> connections;
+  while (connections.size() < 200) connections.push_back(OpenConnection(address));
+  EXPECT_TRUE(SendHttpRequest({.server = address, .path = "/healthz"}));
+}
+
+TEST_F(StatusTest, FailsWhileAMixerOutsideTheMapRuns) {
+  RunCommand("localemix admin member remove 1");
+  ExpectState("mixer-1", "not-member", 1);
+}
+
+TEST_F(StatusTest, StartsAndRestartsWithAMixerOutsideTheMap) {
+  RunCommand("localemix cluster stop mixer-1");
+  RunCommand("localemix admin member remove 1");
+  RunCommand("localemix cluster down");
+  StartCluster("");
+  ASSERT_FALSE(HasFailure());
+  RunCommand("localemix cluster restart mixer-1");
+  RunCommand("localemix cluster remove-mixer mixer-1");
+  EXPECT_TRUE(WaitUntilReady());
 }
 
 }  // namespace

@@ -98,6 +98,43 @@ TEST_F(HttpServerTest, RefusesOversizedAndMalformedHeaders) {
   EXPECT_THAT(PostText("/echo/", "no colon\r\n\r\n"), StartsWith("HTTP/1.1 400"));
 }
 
+TEST_F(HttpServerTest, LimitsTheSumOfTheHeaderFields) {
+  for (const size_t size : {kMaxHttpHeaderSize, kMaxHttpHeaderSize + 1, size_t{100'000}}) {
+    // The padding decides where in a field each of the server's reads ends.
+    for (size_t padding_size = 0; padding_size < 4; ++padding_size) {
+      std::string header = "GET /healthz HTTP/1.1\r\nb:" + std::string(padding_size, 'b') + "\r\n";
+      while (header.size() + 12 < size) header += "a:\r\n";
+      header += "c:" + std::string(size - header.size() - 6, 'c') + "\r\n\r\n";
+      EXPECT_THAT(ExchangeText(address, header),
+                  StartsWith(size > kMaxHttpHeaderSize ? "HTTP/1.1 431" : "HTTP/1.1 200"))
+          << size;
+    }
+  }
+}
+
+TEST_F(HttpServerTest, EscapedSlashDoesNotSeparateSegments) {
+  EXPECT_THAT(PostText("/echo%2Fa", "\r\n"), StartsWith("HTTP/1.1 404"));
+  EXPECT_THAT(PostText("/echo/a%2Fb", "\r\n"), EndsWith("a/b||0"));
+}
+
+TEST_F(HttpServerTest, RequestsWithoutTheirBodyDoNotBlockHealthChecks) {
+  for (const HttpAccess access : {HttpAccess::kMonitoring, HttpAccess::kAuthenticated}) {
+    const std::string header = fmt::format(
+        "GET /metrics HTTP/1.1\r\nAuthorization: Bearer {}\r\n"
+        "Expect: 100-continue\r\nContent-Length: 1\r\n\r\n",
+        DeriveBearerToken("secret", access));
+    std::vector<FileDescriptor> connections;
+    while (connections.size() < kMaxHttpConnections) {
+      const int connection = connections.emplace_back(OpenConnection(address)).GetValue();
+      send(connection, header.data(), header.size(), MSG_NOSIGNAL);
+      char byte = 0;
+      ASSERT_EQ(recv(connection, &byte, 1, 0), 1);
+    }
+    EXPECT_EQ(GetStatus("/healthz", ""), 200);
+    EXPECT_EQ(GetStatus("/metrics", "secret"), access == HttpAccess::kMonitoring ? 200 : 503);
+  }
+}
+
 TEST_F(HttpServerTest, ReplacesTheOldestIdleConnectionAtTheLimit) {
   std::vector<FileDescriptor> connections;
   while (connections.size() < kMaxHttpConnections) connections.push_back(OpenConnection(address));

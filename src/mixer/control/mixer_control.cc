@@ -203,6 +203,7 @@ void MixerControl::ApplyMap() {
     state.is_serving = true;
     network_.SetRelayPenalties(map.GetPlacement().GetPenalties(self->site));
   }
+  state.is_outside_map = self == nullptr;
   state.is_draining =
       drain_.IsDrainRequested() || self == nullptr || self->state == MemberState::kDraining;
   if (std::exchange(members_digest_, map.GetMembersDigest()) != map.GetMembersDigest()) {

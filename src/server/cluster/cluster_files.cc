@@ -12,11 +12,10 @@ namespace fs = std::filesystem;
 
 constexpr uint32_t kMaxMixersPerSite = 256;
 
-void VisitTopologyKeys(ConfigVisitor& visitor, ClusterOptions& options) {
+// All keys of a topology but `hosts`.
+void VisitOptionKeys(ConfigVisitor& visitor, ClusterOptions& options) {
   VisitMapKeys(visitor, options.sites, options.policy, options.world);
   visitor.VisitNames(AllowKey("control_sites"), options.control_sites);
-  visitor.VisitNames(AllowKey("hosts"), options.hosts);
-  visitor.CheckValue("hosts", !options.hosts.empty(), "expected an element");
   visitor.VisitInteger(AllowKey("first_port"), options.first_port, 0, UINT16_MAX);
   visitor.VisitInteger(AllowKey("mixers_per_site"), options.mixers_per_site, 1, kMaxMixersPerSite);
   visitor.VisitInteger(AllowKey("threads_per_mixer"), options.threads_per_mixer, 0,
@@ -25,8 +24,26 @@ void VisitTopologyKeys(ConfigVisitor& visitor, ClusterOptions& options) {
   VisitEngineKeys(visitor, options.engine);
 }
 
+void VisitTopologyKeys(ConfigVisitor& visitor, ClusterOptions& options) {
+  VisitOptionKeys(visitor, options);
+  visitor.VisitNames(AllowKey("hosts"), options.hosts);
+  visitor.CheckValue("hosts", !options.hosts.empty(), "expected an element");
+}
+
+// Skips repetitions, which `add-mixer` of version 0.2.0 wrote.
+void VisitLayoutHosts(ConfigVisitor& visitor, std::vector<std::string>& hosts) {
+  visitor.VisitList(AllowKey("hosts"), hosts,
+                    [&](const std::vector<std::string>& texts) -> Result<> {
+                      if (texts.empty()) return MakeError("expected an element");
+                      hosts.clear();
+                      for (const std::string& text : texts) AddDistinctName(hosts, text);
+                      return {};
+                    });
+}
+
 void VisitLayoutKeys(ConfigVisitor& visitor, ClusterLayout& layout) {
-  VisitTopologyKeys(visitor, layout.options);
+  VisitOptionKeys(visitor, layout.options);
+  VisitLayoutHosts(visitor, layout.options.hosts);
   visitor.VisitPath(RequireKey("secrets_directory"), layout.secrets_directory);
   int64_t previous_id = 0;
   const auto visit_process = [&](ConfigVisitor& table, ProcessLayout& process) {
@@ -78,15 +95,30 @@ std::string FormatProcessSettings(const ClusterLayout& layout, const ProcessLayo
   return FormatSettings(settings);
 }
 
+tl::unexpected<std::string> MakeMissingClusterError(const fs::path& directory) {
+  return MakeError("no cluster in " + fs::absolute(directory).string() +
+                   ": run `localemix cluster up`, or pass --state-directory");
+}
+
 }  // namespace
 
 Result<> WriteProcessSettings(const ClusterLayout& layout, const ProcessLayout& process) {
   return WriteFileAtomically(layout.GetConfigFile(process), FormatProcessSettings(layout, process));
 }
 
-Result<> WriteLayoutFile(ClusterLayout layout) {
-  const auto schema = [&](ConfigVisitor& visitor) { VisitLayoutKeys(visitor, layout); };
-  return WriteFileAtomically(layout.GetLayoutFile(), FormatConfigFile(schema));
+Result<std::string> FormatLayoutFile(ClusterLayout layout) {
+  const std::string text =
+      FormatConfigFile([&](ConfigVisitor& visitor) { VisitLayoutKeys(visitor, layout); });
+  ClusterLayout parsed_layout;
+  const auto schema = [&](ConfigVisitor& visitor) { VisitLayoutKeys(visitor, parsed_layout); };
+  return ParseConfigText(text, layout.GetLayoutFile(), {}, schema)
+      .map([&] { return text; })
+      .map_error([](const std::string& error) { return "the result would be invalid: " + error; });
+}
+
+Result<> WriteLayoutFile(const ClusterLayout& layout) {
+  return FormatLayoutFile(layout).and_then(
+      std::bind_front(WriteFileAtomically, layout.GetLayoutFile()));
 }
 
 Result<> WriteHttpsCertificate(const ClusterLayout& layout) {
@@ -97,7 +129,7 @@ Result<> WriteHttpsCertificate(const ClusterLayout& layout) {
   return IssueHttpsCertificate(layout.GetSecretsDirectory(), addresses);
 }
 
-Result<> WriteCluster(const ClusterLayout& layout) {
+Result<> WriteSettingsAndSecrets(const ClusterLayout& layout) {
   std::vector<Address> etcd_addresses;
   for (const ProcessLayout& process : layout.processes) {
     if (auto result = WriteProcessSettings(layout, process); !result) return result;
@@ -111,9 +143,13 @@ Result<> WriteCluster(const ClusterLayout& layout) {
   }
   // etcd checks a peer's source address too, which is 127.0.0.1 for every loopback destination.
   etcd_addresses.push_back(MakeIpv4Address(kLoopbackIp, 0));
-  return GenerateSecrets(layout.GetSecretsDirectory(), etcd_addresses)
-      .and_then([&] { return WriteHttpsCertificate(layout); })
-      .and_then([&] { return WriteLayoutFile(layout); });
+  return GenerateSecrets(layout.GetSecretsDirectory(), etcd_addresses).and_then([&] {
+    return WriteHttpsCertificate(layout);
+  });
+}
+
+Result<> WriteCluster(const ClusterLayout& layout) {
+  return WriteSettingsAndSecrets(layout).and_then([&] { return WriteLayoutFile(layout); });
 }
 
 bool HasCluster(const fs::path& directory) {
@@ -122,12 +158,17 @@ bool HasCluster(const fs::path& directory) {
 
 Result<ClusterLayout> LoadCluster(const fs::path& directory) {
   ClusterLayout layout{.directory = fs::absolute(directory)};
-  if (!HasCluster(directory)) {
-    return MakeError("no cluster in " + layout.directory.string() +
-                     ": run `localemix cluster up`, or pass --state-directory");
-  }
+  if (!HasCluster(directory)) return MakeMissingClusterError(directory);
   const auto schema = [&](ConfigVisitor& visitor) { VisitLayoutKeys(visitor, layout); };
   return ReadConfigFile(layout.GetLayoutFile(), {}, schema).map([&] { return layout; });
+}
+
+Result<> UpdateCluster(const fs::path& directory,
+                       const std::function<Result<>(ClusterLayout)>& update) {
+  if (!HasCluster(directory)) return MakeMissingClusterError(directory);
+  const Result<FileDescriptor> lock = WaitForDirectoryLock(directory);
+  if (!lock) return MakeError(lock.error());
+  return LoadCluster(directory).and_then(update);
 }
 
 Result<ClusterOptions> LoadTopology(const fs::path& file, const SettingOverrides& overrides,

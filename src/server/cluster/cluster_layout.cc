@@ -219,24 +219,37 @@ std::vector<Member> ClusterLayout::GetMembers() const {
 }
 
 std::vector<Address> ClusterLayout::SelectBootstrapAddresses(PlayerId player_id) const {
-  std::vector<std::vector<const ProcessLayout*>> site_mixers(options.sites.size());
-  for (const ProcessLayout& process : processes) {
-    if (process.role == ProcessRole::kMixer)
-      site_mixers[ToInteger(process.site)].push_back(&process);
+  return ChooseBootstrapAddresses(GetMembers(), player_id);
+}
+
+std::vector<Address> ChooseBootstrapAddresses(std::span<const Member> members, PlayerId player_id) {
+  std::map<SiteId, std::vector<const Member*>> mixers_by_site;
+  for (const Member& member : members) {
+    if (member.role == MemberRole::kMixer) mixers_by_site[member.site].push_back(&member);
   }
   std::vector<Address> addresses;
   for (size_t offset = 0; offset < kBootstrapAddressesPerSite; ++offset) {
     Random random(ToInteger(player_id));
-    for (const auto& site : site_mixers) {
+    for (const auto& [site, mixers] : mixers_by_site) {
       const uint64_t first_index = random();
-      if (offset >= site.size()) continue;
-      const ProcessLayout& mixer = *site[(first_index + offset) % site.size()];
+      if (offset >= mixers.size()) continue;
+      const Member& mixer = *mixers[(first_index + offset) % mixers.size()];
       addresses.push_back(mixer.client_address);
-      if (mixer.other_family_address) addresses.push_back(*mixer.other_family_address);
+      const auto other_family_address = std::ranges::find(
+          mixer.extra_client_addresses, !IsIpv4Address(mixer.client_address), IsIpv4Address);
+      if (other_family_address != mixer.extra_client_addresses.end())
+        addresses.push_back(*other_family_address);
     }
   }
   addresses.resize(std::min(addresses.size(), kMaxBootstrapAddresses));
   return addresses;
+}
+
+size_t AddDistinctName(std::vector<std::string>& names, const std::string& name) {
+  auto match = std::ranges::find_if(
+      names, [&](const std::string& candidate) { return absl::EqualsIgnoreCase(candidate, name); });
+  if (match == names.end()) match = names.insert(match, name);
+  return match - names.begin();
 }
 
 }  // namespace localemix

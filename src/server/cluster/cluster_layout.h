@@ -4,6 +4,7 @@
 // a proxy, call WriteCluster, and start the processes with a Launcher.
 
 #include <filesystem>
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
@@ -51,8 +52,6 @@ struct ProcessLayout {
   Address supervisor_address;  // etcd only: advertised. Initially `supervisor_listen`.
   // Controllers only. Initially each etcd member's `http_listen`, with its own site's first.
   std::vector<Address> etcd_endpoints;
-  // A mixer's first client address of the other IP family. Only the live map has it.
-  std::optional<Address> other_family_address;
 };
 
 struct ClusterLayout {
@@ -78,9 +77,16 @@ struct ClusterLayout {
   std::vector<ProcessLayout> GetProcesses(ProcessRole role) const;
   // The mixers and controllers, as the first epoch lists them.
   std::vector<Member> GetMembers() const;
-  // Two mixers of each site for the player's token, so that one failure hides no site from it.
+  // ChooseBootstrapAddresses for the initial client addresses, which the map may have replaced.
   std::vector<Address> SelectBootstrapAddresses(PlayerId player_id) const;
 };
+
+// Two of each site's mixers for the player's token, so that one failure hides no site from it. Each
+// has its first client address of each IP family.
+std::vector<Address> ChooseBootstrapAddresses(std::span<const Member> members, PlayerId player_id);
+
+// Returns the index of `name`, in any letter case, after appending it if `names` lacks it.
+size_t AddDistinctName(std::vector<std::string>& names, const std::string& name);
 
 // Validates `options` and assigns IDs and addresses. Writes nothing.
 Result<ClusterLayout> PlanCluster(const ClusterOptions& options,
@@ -88,14 +94,21 @@ Result<ClusterLayout> PlanCluster(const ClusterOptions& options,
 // Writes the secrets, each process's configuration and cluster.toml into `layout.directory`. The
 // files hold relative paths, so a copy of the directory works on another host.
 Result<> WriteCluster(const ClusterLayout& layout);
+// All of WriteCluster but cluster.toml, which marks a state directory as complete.
+Result<> WriteSettingsAndSecrets(const ClusterLayout& layout);
 // The parts of WriteCluster that a change of `layout.processes` repeats.
 Result<> WriteProcessSettings(const ClusterLayout& layout, const ProcessLayout& process);
 Result<> WriteHttpsCertificate(const ClusterLayout& layout);
-Result<> WriteLayoutFile(ClusterLayout layout);
+Result<> WriteLayoutFile(const ClusterLayout& layout);
+// Returns the text of cluster.toml. Fails if LoadCluster would refuse it.
+Result<std::string> FormatLayoutFile(ClusterLayout layout);
 // True if WriteCluster has written `directory`.
 bool HasCluster(const std::filesystem::path& directory);
 // Reads what WriteCluster wrote.
 Result<ClusterLayout> LoadCluster(const std::filesystem::path& directory);
+// Calls `update` with the result of LoadCluster, while no other process updates `directory`.
+Result<> UpdateCluster(const std::filesystem::path& directory,
+                       const std::function<Result<>(ClusterLayout)>& update);
 
 // Returns `options` with the values of a TOML file, unless `file` is empty, and of flags.
 Result<ClusterOptions> LoadTopology(const std::filesystem::path& file,

@@ -1,9 +1,11 @@
 #include "server/cluster/cluster_resizing.h"
 
 #include <absl/strings/match.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
+#include "base/text.h"
 #include "net/socket_address.h"
 #include "server/cluster/host_directories.h"
 #include "server/process/files.h"
@@ -11,12 +13,17 @@
 namespace localemix {
 namespace {
 
-SiteId FindOrAddSite(std::vector<std::string>& sites, const std::string& name) {
-  auto site = std::find_if(sites.begin(), sites.end(), [&](const std::string& candidate) {
-    return absl::EqualsIgnoreCase(candidate, name);
-  });
-  if (site == sites.end()) site = sites.insert(site, name);
-  return static_cast<SiteId>(site - sites.begin());
+// Otherwise the names of removed sites would count toward kMaxSites.
+void RemoveUnusedSites(ClusterLayout& layout) {
+  std::vector<std::string>& sites = layout.options.sites;
+  for (size_t index = sites.size(); index-- > 0;) {
+    const auto site = static_cast<SiteId>(index);
+    if (std::ranges::count(layout.processes, site, &ProcessLayout::site) > 0) continue;
+    sites.erase(sites.begin() + ToInteger(site));
+    for (ProcessLayout& process : layout.processes) {
+      if (process.site > site) process.site = static_cast<SiteId>(ToInteger(process.site) - 1);
+    }
+  }
 }
 
 std::set<uint16_t> GetUsedPorts(const ClusterLayout& layout, const Address& host) {
@@ -28,32 +35,66 @@ std::set<uint16_t> GetUsedPorts(const ClusterLayout& layout, const Address& host
   return ports;
 }
 
+bool HasProcess(const ClusterLayout& layout, NodeId node_id) {
+  return std::ranges::count(layout.processes, node_id, &ProcessLayout::node_id) > 0;
+}
+
+// `map` may have members that `admin member add` created, and `layout` has etcd's.
+Result<NodeId> ChooseNodeId(const ClusterLayout& layout, const MapMembers& map,
+                            const std::string& site_name, const Address& peer_address) {
+  NodeId highest_id = layout.processes.back().node_id;
+  for (const Member& member : map.members) {
+    highest_id = std::max(highest_id, member.id);
+    if (member.peer_address != peer_address) continue;
+    const std::string& member_site = map.site_names.at(member.site);
+    if (member.role == MemberRole::kMixer && !HasProcess(layout, member.id) &&
+        absl::EqualsIgnoreCase(member_site, site_name)) {
+      return member.id;
+    }
+    return MakeError(fmt::format(
+        "{} belongs to member {} in site {}, which {} lacks; see `localemix admin member remove`",
+        FormatAddress(peer_address), ToInteger(member.id), QuoteText(member_site),
+        layout.GetLayoutFile().string()));
+  }
+  if (ToInteger(highest_id) == UINT32_MAX) {
+    return MakeError(fmt::format("no node ID is above that of member {}", UINT32_MAX));
+  }
+  return NodeId{ToInteger(highest_id) + 1};
+}
+
 }  // namespace
 
-ProcessLayout PlanAddedMixer(ClusterLayout& layout, NodeId node_id, const std::string& site_name,
-                             const Address& host) {
+Result<ProcessLayout> PlanAddedMixer(ClusterLayout& layout, const MapMembers& map,
+                                     const std::string& site_name, const Address& host) {
   ClusterOptions& options = layout.options;
   std::set<uint16_t> used_ports = GetUsedPorts(layout, host);
-  if (used_ports.empty()) options.hosts.push_back(FormatHost(host));
+  if (used_ports.empty()) AddDistinctName(options.hosts, FormatHost(host));
   uint16_t port = options.first_port != 0 ? options.first_port : layout.processes[0].listen.port;
   const auto allocate_port = [&] {
     while (!used_ports.insert(port).second) ++port;
     return Address{host.ip, port};
   };
   const Address listen = allocate_port();
-  return layout.processes.emplace_back(
-      ProcessLayout{.name = FormatProcessName(ProcessRole::kMixer, node_id),
-                    .role = ProcessRole::kMixer,
-                    .node_id = node_id,
-                    .site = FindOrAddSite(options.sites, site_name),
-                    .listen = listen,
-                    .http_listen = allocate_port(),
-                    .peer_address = listen,
-                    .client_address = listen});
+  const Result<NodeId> node_id = ChooseNodeId(layout, map, site_name, listen);
+  if (!node_id) return MakeError(node_id.error());
+  RemoveUnusedSites(layout);
+  const ProcessLayout mixer{.name = FormatProcessName(ProcessRole::kMixer, *node_id),
+                            .role = ProcessRole::kMixer,
+                            .node_id = *node_id,
+                            .site = static_cast<SiteId>(AddDistinctName(options.sites, site_name)),
+                            .listen = listen,
+                            .http_listen = allocate_port(),
+                            .peer_address = listen,
+                            .client_address = listen};
+  layout.processes.insert(
+      std::ranges::upper_bound(layout.processes, *node_id, {}, &ProcessLayout::node_id), mixer);
+  return FormatLayoutFile(layout).map([&](const std::string& /*text*/) { return mixer; });
 }
 
 Result<> WriteAddedMixer(const ClusterLayout& layout, const ProcessLayout& mixer) {
-  return WriteHttpsCertificate(layout)
+  // A failed attempt may have left settings with other ports.
+  return RemoveRecursively(GetHostDirectory(layout, mixer) / mixer.name)
+      .and_then([&] { return WriteHttpsCertificate(layout); })
       .and_then([&] { return WriteProcessSettings(layout, mixer); })
       .and_then([&] { return WriteHostDirectories(layout); })
       .and_then([&] { return WriteLayoutFile(layout); });
@@ -64,7 +105,8 @@ Result<> EraseMixer(ClusterLayout layout, const ProcessLayout& mixer) {
                 [&](const ProcessLayout& process) { return process.node_id == mixer.node_id; });
   return RemoveRecursively(GetHostDirectory(layout, mixer) / mixer.name)
       .and_then([&] { return RemoveRecursively(layout.directory / mixer.name); })
-      .and_then([&] { return WriteHostDirectories(layout); })
+      .and_then(
+          [&] { return HasHostDirectories(layout) ? WriteHostDirectories(layout) : Result<>(); })
       .and_then([&] { return WriteLayoutFile(layout); });
 }
 

@@ -3,15 +3,18 @@
 // Adds mixers to an existing state directory, and removes them. The locale map is not changed here.
 
 #include "server/cluster/cluster_layout.h"
+#include "server/cluster/map_members.h"
 
 namespace localemix {
 
-// Appends a mixer to `layout`, and its site and host if they are new. The mixer gets the lowest
-// unused ports of `host`. `node_id` must exceed every ID of `layout`. Writes nothing.
-ProcessLayout PlanAddedMixer(ClusterLayout& layout, NodeId node_id, const std::string& site_name,
-                             const Address& host);
+// Adds a mixer to `layout`, and its site and host if they are new. The mixer gets the lowest unused
+// ports of `host`. If `map` has a mixer at that address and site, as a failed attempt leaves it,
+// the result has its ID. Fails if `layout` becomes invalid. Writes nothing.
+Result<ProcessLayout> PlanAddedMixer(ClusterLayout& layout, const MapMembers& map,
+                                     const std::string& site_name, const Address& host);
 
-// Writes the files of a `mixer` that PlanAddedMixer returned, and those that list it.
+// Writes the files of a `mixer` that PlanAddedMixer returned, and those that list it. This and
+// EraseMixer write cluster.toml last, so a command that has failed can be repeated.
 Result<> WriteAddedMixer(const ClusterLayout& layout, const ProcessLayout& mixer);
 
 // Deletes the files of `mixer`, and rewrites those that list it.

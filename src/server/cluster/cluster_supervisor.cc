@@ -83,6 +83,10 @@ HttpResponse HandleAction(Launcher& launcher, const std::string& name,
                           const std::string& action_name) {
   const auto action = ParseEnumName<ProcessAction>("action", kProcessActionNames, action_name);
   if (!action) return MakeHttpError(404, action.error());
+  // `cluster add-mixer` and `remove-mixer` change the file while the supervisor runs.
+  Result<ClusterLayout> layout = LoadCluster(launcher.GetLayout().directory);
+  if (!layout) return MakeHttpError(500, layout.error());
+  launcher.SetLayout(std::move(*layout));
   for (const ProcessLayout& process : launcher.GetLayout().processes) {
     if (process.name != name) continue;
     const Result<> result = ApplyAction(launcher, process.node_id, *action);

@@ -12,15 +12,14 @@ namespace fs = std::filesystem;
 constexpr char kHostsDirectory[] = "hosts";
 
 std::set<std::string> GetSecretFiles(ProcessRole role) {
-  std::set<std::string> files = {kTokenKeysFile,     kPeerKeysFile,         kAdminTokenFile,
-                                 kCaCertificateFile, kHttpsCertificateFile, kHttpsKeyFile};
+  std::set<std::string> files = {kTokenKeysFile, kPeerKeysFile, kAdminTokenFile};
   if (role != ProcessRole::kMixer) files.insert({kEtcdClientCertificateFile, kEtcdClientKeyFile});
   if (role == ProcessRole::kEtcd) files.insert({kEtcdMemberCertificateFile, kEtcdMemberKeyFile});
   return files;
 }
 
-Result<> WriteHostDirectory(const ClusterLayout& layout, const fs::path& directory,
-                            std::span<const ProcessLayout> processes) {
+Result<> WriteHostDirectory(const ClusterLayout& layout, const std::string& authority,
+                            const fs::path& directory, std::span<const ProcessLayout> processes) {
   const ClusterLayout host{directory, layout.options, layout.processes};
   std::set<std::string> secret_files;
   for (const ProcessLayout& process : processes) {
@@ -28,13 +27,18 @@ Result<> WriteHostDirectory(const ClusterLayout& layout, const fs::path& directo
     if (fs::exists(host.GetConfigFile(process))) continue;
     if (auto result = WriteProcessSettings(host, process); !result) return result;
   }
-  for (const std::string& name : secret_files) {
+  std::vector<std::string> names(secret_files.begin(), secret_files.end());
+  if (!HasExternalHttpsCertificate(host.GetSecretsDirectory(), authority)) {
+    names.insert(names.end(), {kHttpsKeyFile, kHttpsCertificateFile});
+  }
+  for (const std::string& name : names) {
     Result<> result =
         ReadFile(layout.GetSecretsDirectory() / name)
             .and_then(std::bind_front(WriteFileAtomically, host.GetSecretsDirectory() / name));
     if (!result) return result;
   }
-  return WriteLayoutFile(host);
+  return WriteFileAtomically(host.GetSecretsDirectory() / kCaCertificateFile, authority)
+      .and_then([&] { return WriteLayoutFile(host); });
 }
 
 }  // namespace
@@ -47,13 +51,27 @@ fs::path GetHostDirectory(const ClusterLayout& layout, const ProcessLayout& proc
   return layout.directory / kHostsDirectory / FormatHost(process.listen);
 }
 
+Result<> WriteDeployment(const ClusterLayout& layout) {
+  // A failed attempt may have left the settings of another topology.
+  for (const ProcessLayout& process : layout.processes) {
+    const fs::path file = ClusterLayout{GetHostDirectory(layout, process)}.GetConfigFile(process);
+    if (auto result = RemoveRecursively(file); !result) return result;
+  }
+  return WriteSettingsAndSecrets(layout)
+      .and_then([&] { return WriteHostDirectories(layout); })
+      .and_then([&] { return WriteLayoutFile(layout); });
+}
+
 Result<> WriteHostDirectories(const ClusterLayout& layout) {
+  const Result<std::string> authority = LoadClusterAuthority(layout.GetSecretsDirectory());
+  if (!authority) return MakeError(authority.error());
   std::map<fs::path, std::vector<ProcessLayout>> processes_by_directory;
   for (const ProcessLayout& process : layout.processes) {
     processes_by_directory[GetHostDirectory(layout, process)].push_back(process);
   }
   for (const auto& [directory, processes] : processes_by_directory) {
-    if (auto result = WriteHostDirectory(layout, directory, processes); !result) return result;
+    if (auto result = WriteHostDirectory(layout, *authority, directory, processes); !result)
+      return result;
   }
   return {};
 }

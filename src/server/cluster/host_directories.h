@@ -10,9 +10,12 @@ namespace localemix {
 bool HasHostDirectories(const ClusterLayout& layout);
 std::filesystem::path GetHostDirectory(const ClusterLayout& layout, const ProcessLayout& process);
 
-// Creates or updates the directories. Call it after WriteCluster, and after each change of the
-// secrets or the processes. It keeps a process's existing configuration, which may have been
-// edited.
+// WriteCluster and WriteHostDirectories. After a failure, HasCluster is still false.
+Result<> WriteDeployment(const ClusterLayout& layout);
+
+// Creates or updates the directories. Call it after each change of the secrets or the processes. It
+// keeps a process's existing configuration, which may have been edited, and an HTTPS certificate
+// of another authority. Hosts, whose etcd trusts ca.crt, get only the cluster's own authority.
 Result<> WriteHostDirectories(const ClusterLayout& layout);
 
 }  // namespace localemix

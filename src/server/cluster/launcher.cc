@@ -95,7 +95,7 @@ Result<> Launcher::WaitUntilReady(Duration timeout, const std::function<bool()>&
       }
     }
     const ServerReadiness readiness = FetchReadiness(layout_, layout_.GetProcess(pending->first));
-    if (IsSettled(readiness)) {
+    if (HasFinishedStartup(readiness)) {
       ++pending;
     } else if (ReadClock() < deadline) {
       SleepUntil(ReadClock() + kReadinessInterval);

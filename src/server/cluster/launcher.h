@@ -27,11 +27,13 @@ class Launcher {
                     std::filesystem::path program = GetSiblingProgram("localemix"));
 
   const ClusterLayout& GetLayout() const { return layout_; }
+  // Starts and stops nothing. A process that `layout` lacks runs until the launcher ends.
+  void SetLayout(ClusterLayout layout) { layout_ = std::move(layout); }
 
   // Starts every local process. Does not wait.
   Result<> StartAll();
-  // Waits until every started process is ready. Fails, quoting the end of the process's log, as
-  // soon as one has exited, after `timeout`, or once `is_cancelled` returns true.
+  // Waits until every started process HasFinishedStartup. Fails, quoting the end of the process's
+  // log, as soon as one has exited, after `timeout`, or once `is_cancelled` returns true.
   Result<> WaitUntilReady(Duration timeout = 60s, const std::function<bool()>& is_cancelled = {});
 
   // Does not wait, and does nothing if the process runs. This is also how to restart one.

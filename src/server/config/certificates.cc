@@ -35,6 +35,11 @@ std::string TakeText(BIO* stream) {
   return text;
 }
 
+// Null at the end of `stream`.
+Certificate ReadCertificate(BIO* stream) {
+  return {PEM_read_bio_X509(stream, nullptr, nullptr, nullptr), X509_free};
+}
+
 Certificate CreateCertificate(const std::string& common_name, EVP_PKEY* key) {
   Certificate certificate(X509_new(), X509_free);
   X509_set_version(certificate.get(), X509_VERSION_3);
@@ -87,9 +92,7 @@ Credential CreateCertificateAuthority(const std::string& common_name) {
 Result<Credential> IssueCertificate(const Credential& authority, const std::string& common_name,
                                     CertificateUsage usage,
                                     std::span<const Address> server_addresses) {
-  const Certificate issuer(
-      PEM_read_bio_X509(OpenText(authority.certificate).get(), nullptr, nullptr, nullptr),
-      X509_free);
+  const Certificate issuer = ReadCertificate(OpenText(authority.certificate).get());
   const PrivateKey issuer_key(
       PEM_read_bio_PrivateKey(OpenText(authority.private_key).get(), nullptr, nullptr, nullptr),
       EVP_PKEY_free);
@@ -106,6 +109,20 @@ Result<Credential> IssueCertificate(const Credential& authority, const std::stri
     extensions[NID_subject_alt_name] = fmt::to_string(fmt::join(names, ","));
   }
   return CreateCredential(common_name, extensions, issuer.get(), issuer_key.get());
+}
+
+std::optional<std::string> FindIssuer(const std::string& certificates,
+                                      const std::string& authorities) {
+  const Certificate certificate = ReadCertificate(OpenText(certificates).get());
+  if (!certificate) return std::nullopt;
+  const MemoryStream input = OpenText(authorities);
+  while (const Certificate authority = ReadCertificate(input.get())) {
+    if (X509_verify(certificate.get(), X509_get0_pubkey(authority.get())) != 1) continue;
+    const MemoryStream output(BIO_new(BIO_s_mem()), BIO_free);
+    PEM_write_bio_X509(output.get(), authority.get());
+    return TakeText(output.get());
+  }
+  return std::nullopt;
 }
 
 }  // namespace localemix

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <string>
 
@@ -22,5 +23,10 @@ enum class CertificateUsage { kClient, kServer, kClientAndServer };
 Result<Credential> IssueCertificate(const Credential& authority, const std::string& common_name,
                                     CertificateUsage usage,
                                     std::span<const Address> server_addresses);
+
+// Returns the certificate of `authorities` that signed the first of `certificates`. All are PEM
+// text.
+std::optional<std::string> FindIssuer(const std::string& certificates,
+                                      const std::string& authorities);
 
 }  // namespace localemix

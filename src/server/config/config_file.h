@@ -88,6 +88,9 @@ using ConfigSchema = std::function<void(ConfigVisitor&)>;
 // its file, line, key and value. A key that `schema` does not visit is a problem.
 Result<> ReadConfigFile(const std::filesystem::path& file, const SettingOverrides& overrides,
                         const ConfigSchema& schema);
+// Like ReadConfigFile, if `file` held `text`.
+Result<> ParseConfigText(const std::string& text, const std::filesystem::path& file,
+                         const SettingOverrides& overrides, const ConfigSchema& schema);
 std::string FormatConfigFile(const ConfigSchema& schema);
 
 }  // namespace localemix

@@ -193,10 +193,8 @@ class ConfigReader final : public ConfigVisitor {
   std::vector<std::string>& problems_;
 };
 
-Result<toml::table> ParseTomlFile(const std::filesystem::path& file) {
-  const Result<std::string> text = ReadFile(file);
-  if (!text) return MakeError(text.error());
-  const std::vector<std::string> lines = absl::StrSplit(*text, '\n');
+Result<toml::table> ParseToml(const std::string& text, const std::filesystem::path& file) {
+  const std::vector<std::string> lines = absl::StrSplit(text, '\n');
   for (size_t index = 0; index < lines.size(); ++index) {
     if (std::count(lines[index].begin(), lines[index].end(), '.') > kMaxDotsInLine) {
       return MakeError(fmt::format("{}:{}: the line has over {} dots", file.string(), index + 1,
@@ -204,7 +202,7 @@ Result<toml::table> ParseTomlFile(const std::filesystem::path& file) {
     }
   }
   try {
-    return toml::parse(*text);
+    return toml::parse(text);
   } catch (const toml::parse_error& error) {
     const size_t line = std::clamp<size_t>(error.source().begin.line, 1, lines.size());
     return MakeError(fmt::format("{}:{}: {} is not valid TOML: {}", file.string(), line,
@@ -216,7 +214,14 @@ Result<toml::table> ParseTomlFile(const std::filesystem::path& file) {
 
 Result<> ReadConfigFile(const std::filesystem::path& file, const SettingOverrides& overrides,
                         const ConfigSchema& schema) {
-  const Result<toml::table> table = file.empty() ? toml::table() : ParseTomlFile(file);
+  const Result<std::string> text = file.empty() ? "" : ReadFile(file);
+  if (!text) return MakeError(text.error());
+  return ParseConfigText(*text, file, overrides, schema);
+}
+
+Result<> ParseConfigText(const std::string& text, const std::filesystem::path& file,
+                         const SettingOverrides& overrides, const ConfigSchema& schema) {
+  const Result<toml::table> table = ParseToml(text, file);
   if (!table) return MakeError(table.error());
   std::vector<std::string> problems;
   ConfigReader reader(file, *table, "", overrides, problems);

@@ -111,7 +111,26 @@ Result<> GenerateSecrets(const fs::path& directory, std::span<const Address> etc
       .and_then([&] { return IssueCertificateFiles(directory, kEtcdClientProfile, {}); });
 }
 
+Result<std::string> LoadClusterAuthority(const fs::path& directory) {
+  const Result<std::string> authorities = ReadFile(directory / kCaCertificateFile);
+  if (!authorities) return MakeError(authorities.error());
+  const Result<std::string> certificate = ReadFile(directory / kEtcdMemberCertificateFile);
+  if (!certificate) return MakeError(certificate.error());
+  if (const auto authority = FindIssuer(*certificate, *authorities)) return *authority;
+  return MakeError(fmt::format("{} lacks the authority that issued {}",
+                               (directory / kCaCertificateFile).string(),
+                               kEtcdMemberCertificateFile));
+}
+
+bool HasExternalHttpsCertificate(const fs::path& directory, const std::string& authority) {
+  const Result<std::string> certificate = ReadFile(directory / kHttpsCertificateFile);
+  return certificate && fs::exists(directory / kHttpsKeyFile) &&
+         !FindIssuer(*certificate, authority);
+}
+
 Result<> IssueHttpsCertificate(const fs::path& directory, std::span<const Address> addresses) {
+  const Result<std::string> authority = LoadClusterAuthority(directory);
+  if (authority && HasExternalHttpsCertificate(directory, *authority)) return {};
   return IssueCertificateFiles(directory, kHttpsProfile, addresses);
 }
 

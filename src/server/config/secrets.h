@@ -40,7 +40,14 @@ std::string GenerateBearerToken();
 // afresh. The members' certificate is valid for the IP addresses of `etcd_addresses`.
 Result<> GenerateSecrets(const std::filesystem::path& directory,
                          std::span<const Address> etcd_addresses);
-// Replaces the certificate of the HTTP ports with one for the IP addresses of `addresses`.
+// Returns the certificate of ca.crt that issued etcd's, without those that an operator has added.
+Result<std::string> LoadClusterAuthority(const std::filesystem::path& directory);
+// True if `directory` has a certificate of the HTTP ports, with a key, that `authority` did not
+// issue.
+bool HasExternalHttpsCertificate(const std::filesystem::path& directory,
+                                 const std::string& authority);
+// Replaces the certificate of the HTTP ports with one for the IP addresses of `addresses`, unless
+// it is external.
 Result<> IssueHttpsCertificate(const std::filesystem::path& directory,
                                std::span<const Address> addresses);
 

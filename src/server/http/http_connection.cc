@@ -56,7 +56,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
   ~Connection() {
     --server_.connection_count;
-    MarkBusy();
+    ClearState();
   }
 
   void Start() {
@@ -71,9 +71,22 @@ class Connection : public std::enable_shared_from_this<Connection> {
   using Step = void (Connection::*)();
   using CompletionHandler = std::function<void(beast::error_code, size_t)>;
 
-  void MarkBusy() { server_.idle_streams.remove(&stream_.tcp); }
+  void ClearState() {
+    server_.idle_streams.remove(&stream_.tcp);
+    server_.busy_streams.erase(&stream_.tcp);
+  }
+  // Returns false at kMaxHttpRequests.
+  bool MarkBusy() {
+    ClearState();
+    if (server_.busy_streams.size() < kMaxHttpRequests) {
+      server_.busy_streams.insert(&stream_.tcp);
+      return true;
+    }
+    MarkIdle();
+    return false;
+  }
   void MarkIdle() {
-    MarkBusy();
+    ClearState();
     server_.idle_streams.push_back(&stream_.tcp);
   }
 
@@ -102,11 +115,34 @@ class Connection : public std::enable_shared_from_this<Connection> {
     request_ = {};
     is_persistent_ = false;
     parser_.emplace();
-    parser_->header_limit(kMaxHttpHeaderSize);
+    header_size_ = 0;
     parser_->body_limit(UINT64_MAX);  // Until the route is known.
+    stream_.tcp.expires_after(GetTransferTimeout(0));
+    ParseHeader();
+  }
+
+  // Replaces http::async_read_header, whose limit does not count the fields that it has parsed.
+  void ParseHeader() {
+    beast::error_code error;
+    const size_t size =
+        parser_->put(asio::buffer(buffer_.data(), kMaxHttpHeaderSize - header_size_), error);
+    buffer_.consume(size);
+    header_size_ += size;
+    if (!error && parser_->is_header_done()) return RouteRequest();
+    if (error && error != http::error::need_more) return WriteResponse(DescribeReadError(error));
+    if (header_size_ + buffer_.size() >= kMaxHttpHeaderSize) {
+      return WriteResponse(DescribeReadError(http::error::header_limit));
+    }
     stream_.VisitStream([&](auto& stream) {
-      http::async_read_header(stream, buffer_, *parser_, StartRead(&Connection::RouteRequest));
+      stream.async_read_some(buffer_.prepare(kMaxHttpHeaderSize),
+                             std::bind_front(&Connection::ReceiveHeaderPart, shared_from_this()));
     });
+  }
+
+  void ReceiveHeaderPart(beast::error_code error, size_t size) {
+    buffer_.commit(size);
+    if (!error) return ParseHeader();
+    if (parser_->got_some()) WriteResponse(DescribeReadError(error));
   }
 
   HttpResponse DescribeReadError(beast::error_code error) const {
@@ -151,13 +187,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (query_index != std::string::npos) {
       request_.query = ParseQuery(target.substr(query_index + 1));
     }
-    const std::string path = DecodeUrlComponent(target.substr(0, query_index));
+    // Decoding comes last, because an escaped slash separates nothing.
+    const std::string path = target.substr(0, query_index);
     const beast::string_view method = IsHeadRequest() ? "GET" : parser_->get().method_string();
     for (const HttpRoute& route : server_.routes) {
       std::smatch match;
       if (method == route.method && std::regex_match(path, match, route.pattern)) {
         route_ = &route;
-        request_.path_parameters.assign(match.begin() + 1, match.end());
+        for (size_t index = 1; index < match.size(); ++index) {
+          request_.path_parameters.push_back(DecodeUrlComponent(match.str(index)));
+        }
         return;
       }
     }
@@ -187,7 +226,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
           403, fmt::format("the {} token does not permit {} {}", kHttpRoleNames[ToInteger(access)],
                            route_->method, target)));
     }
-    if (!is_public) MarkBusy();
+    // The holder of a lesser token cannot occupy the server by withholding a body.
+    if (access == HttpAccess::kAuthenticated && !is_public && !MarkBusy()) return RefuseRequest();
     if (route_->upgrade_handler) return UpgradeConnection();
     // The parser's own limit applies only to a chunked body by now.
     parser_->body_limit(route_->max_body_size);
@@ -198,6 +238,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     response_ = {};
     response_.result(http::status::continue_);
     SendMessage(&Connection::ReadBody);
+  }
+
+  void RefuseRequest() {
+    WriteResponse(MakeHttpError(503, fmt::format("{} requests are in progress", kMaxHttpRequests)));
   }
 
   void ReadBody() {
@@ -223,6 +267,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     request_.idempotency_key = std::string(parser_->get()["Idempotency-Key"]);
     // Health checks do not queue behind handlers that block.
     if (route_->access == HttpAccess::kPublic) return WriteResponse(ComputeResponse());
+    if (!MarkBusy()) return RefuseRequest();
     // Only an authenticated peer may keep its connection.
     is_persistent_ = parser_->get().keep_alive();
     asio::post(server_.handler_threads, [self = shared_from_this()]() mutable {
@@ -288,6 +333,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   beast::flat_buffer buffer_{2 * kMaxHttpHeaderSize};
   // The remaining members describe the current request.
   std::optional<http::request_parser<http::string_body>> parser_;
+  size_t header_size_ = 0;  // The bytes that `parser_` has consumed.
   const HttpRoute* route_ = nullptr;
   HttpRequest request_;
   bool is_persistent_ = false;
@@ -296,12 +342,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
 }  // namespace
 
+bool CloseOldestIdleConnection(HttpServerState& server) {
+  if (server.idle_streams.empty()) return false;
+  server.idle_streams.front()->close();
+  server.idle_streams.pop_front();
+  return true;
+}
+
 void ServeHttpConnection(HttpServerState& server, tcp::socket socket) {
-  if (server.connection_count >= kMaxHttpConnections) {
-    if (server.idle_streams.empty()) return;
-    server.idle_streams.front()->close();
-    server.idle_streams.pop_front();
-  }
+  if (server.connection_count >= kMaxHttpConnections && !CloseOldestIdleConnection(server)) return;
   std::make_shared<Connection>(server, std::move(socket))->Start();
 }
 

@@ -4,6 +4,7 @@
 
 #include <list>
 #include <regex>
+#include <set>
 
 #include "server/http/http_server.h"
 #include "server/http/http_stream.h"
@@ -30,9 +31,13 @@ struct HttpServerState {
   std::atomic<size_t> connection_count = 0;
   // The connections without an authenticated request in progress, oldest first.
   std::list<boost::beast::tcp_stream*> idle_streams;
+  std::set<boost::beast::tcp_stream*> busy_streams;  // The others.
   boost::asio::io_context io_context{1};
   boost::asio::thread_pool handler_threads;
 };
+
+// Returns false if there is none.
+bool CloseOldestIdleConnection(HttpServerState& server);
 
 // Returns at once. The connection proceeds on the thread that runs `server.io_context`. At
 // kMaxHttpConnections it replaces the oldest idle one, so idle peers cannot block a health check.

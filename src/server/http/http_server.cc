@@ -1,12 +1,14 @@
 #include "server/http/http_server.h"
 
 #include <fmt/format.h>
+#include <poll.h>
 
 #include <nlohmann/json.hpp>
 #include <thread>
 
 #include "base/ids.h"
 #include "base/text.h"
+#include "base/time.h"
 #include "net/socket_address.h"
 #include "server/config/secrets.h"
 #include "server/http/http_connection.h"
@@ -16,6 +18,8 @@ namespace {
 
 namespace asio = boost::asio;
 using asio::ip::tcp;
+
+constexpr Duration kAcceptRetryDelay = 50ms;
 
 }  // namespace
 
@@ -78,13 +82,22 @@ class HttpServer::Impl {
  private:
   void AcceptConnection() {
     acceptor_.async_accept([this](boost::system::error_code error, tcp::socket socket) {
-      if (!error) ServeHttpConnection(state_, std::move(socket));
-      AcceptConnection();
+      if (!error) {
+        ServeHttpConnection(state_, std::move(socket));
+        return AcceptConnection();
+      }
+      // Without a free file descriptor, each attempt fails at once, even if no peer is waiting.
+      pollfd listener{.fd = acceptor_.native_handle(), .events = POLLIN};
+      const bool has_closed = error == asio::error::no_descriptors && poll(&listener, 1, 0) == 1 &&
+                              CloseOldestIdleConnection(state_);
+      retry_timer_.expires_after(has_closed ? Duration{} : kAcceptRetryDelay);
+      retry_timer_.async_wait([this](boost::system::error_code /*error*/) { AcceptConnection(); });
     });
   }
 
   HttpServerState state_;
   tcp::acceptor acceptor_{state_.io_context};
+  asio::steady_timer retry_timer_{state_.io_context};
   std::jthread io_thread_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -56,7 +57,23 @@ Result<std::string> ReadToEnd(const FileDescriptor& descriptor, const std::strin
   return MakeError(fmt::format("{} exceeds the limit of {} bytes", name, max_size));
 }
 
-Result<> WriteFileAtomically(const std::filesystem::path& file, std::string_view content) {
+Result<std::filesystem::path> ResolveOutputFile(const std::filesystem::path& file) {
+  struct stat status {};
+  if (stat(file.c_str(), &status) != 0) {
+    if (errno != ENOENT) return MakeSystemError("cannot write " + file.string());
+  } else if (!S_ISREG(status.st_mode)) {
+    return MakeError("cannot write " + file.string() + ": it is not a regular file");
+  }
+  // stat has rejected cycles. The last link may dangle, which std::filesystem cannot resolve.
+  std::error_code error;
+  const std::filesystem::path target = std::filesystem::read_symlink(file, error);
+  return error ? file : ResolveOutputFile(file.parent_path() / target);
+}
+
+Result<> WriteFileAtomically(const std::filesystem::path& path, std::string_view content) {
+  const Result<std::filesystem::path> resolved_file = ResolveOutputFile(path);
+  if (!resolved_file) return MakeError(resolved_file.error());
+  const std::filesystem::path& file = *resolved_file;
   if (auto result = CreateDirectories(GetParentDirectory(file)); !result) return result;
   std::string temporary_file = file.string() + ".XXXXXX";
   const FileDescriptor descriptor(mkostemp(temporary_file.data(), O_CLOEXEC));
@@ -77,6 +94,14 @@ Result<> CreateDirectories(const std::filesystem::path& directory) {
     return MakeSystemError("cannot create directory " + directory.string());
   }
   return SyncParentDirectory(directory);
+}
+
+Result<FileDescriptor> WaitForDirectoryLock(const std::filesystem::path& directory) {
+  FileDescriptor descriptor(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!descriptor.IsValid() || flock(descriptor.GetValue(), LOCK_EX) != 0) {
+    return MakeSystemError("cannot lock directory " + directory.string());
+  }
+  return descriptor;
 }
 
 Result<std::set<std::filesystem::path>> ListDirectory(const std::filesystem::path& directory) {

@@ -107,7 +107,7 @@ Result<> WriteProcessSettings(const ClusterLayout& layout, const ProcessLayout& 
 }
 
 Result<std::string> FormatLayoutFile(ClusterLayout layout) {
-  const std::string text =
+  std::string text =
       FormatConfigFile([&](ConfigVisitor& visitor) { VisitLayoutKeys(visitor, layout); });
   ClusterLayout parsed_layout;
   const auto schema = [&](ConfigVisitor& visitor) { VisitLayoutKeys(visitor, parsed_layout); };

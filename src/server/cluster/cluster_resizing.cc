@@ -78,14 +78,14 @@ Result<ProcessLayout> PlanAddedMixer(ClusterLayout& layout, const MapMembers& ma
   const Result<NodeId> node_id = ChooseNodeId(layout, map, site_name, listen);
   if (!node_id) return MakeError(node_id.error());
   RemoveUnusedSites(layout);
-  const ProcessLayout mixer{.name = FormatProcessName(ProcessRole::kMixer, *node_id),
-                            .role = ProcessRole::kMixer,
-                            .node_id = *node_id,
-                            .site = static_cast<SiteId>(AddDistinctName(options.sites, site_name)),
-                            .listen = listen,
-                            .http_listen = allocate_port(),
-                            .peer_address = listen,
-                            .client_address = listen};
+  ProcessLayout mixer{.name = FormatProcessName(ProcessRole::kMixer, *node_id),
+                      .role = ProcessRole::kMixer,
+                      .node_id = *node_id,
+                      .site = static_cast<SiteId>(AddDistinctName(options.sites, site_name)),
+                      .listen = listen,
+                      .http_listen = allocate_port(),
+                      .peer_address = listen,
+                      .client_address = listen};
   layout.processes.insert(
       std::ranges::upper_bound(layout.processes, *node_id, {}, &ProcessLayout::node_id), mixer);
   return FormatLayoutFile(layout).map([&](const std::string& /*text*/) { return mixer; });

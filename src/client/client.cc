@@ -55,7 +55,9 @@ class Client::Impl {
       return MakeError("velocity " + FormatVector(pose.velocity) + " is out of range");
     if (!std::isfinite(pose.yaw))
       return MakeError("yaw " + FormatFloat(pose.yaw) + " is not finite");
-    session_.pose = teleport_filter_.FilterPose(now, pose);
+    session_.pose.yaw = pose.yaw;
+    if (!teleport_filter_.AcceptPosition(now, pose.position)) return {};
+    session_.pose = pose;
     session_.pose_time = now;
     return {};
   }
@@ -75,9 +77,11 @@ class Client::Impl {
     session_.token.signed_state.assign(signed_state.begin(), signed_state.end());
     BroadcastMessage(SignedState{session_.token.signed_state});
     spurts_.EndSpurt();
-    teleport_filter_.StartTeleport(now, state->position, state->max_speed);
-    session_.pose = {.position = state->position, .yaw = session_.pose.yaw};
-    session_.pose_time = now;
+    const TimePoint signing_time = session_.start_time + (state->version - session_.started_at);
+    if (teleport_filter_.StartTeleport(now, state->position, state->max_speed, signing_time)) {
+      session_.pose = {.position = state->position, .yaw = session_.pose.yaw};
+      session_.pose_time.reset();
+    }
     return {};
   }
 

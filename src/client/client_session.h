@@ -7,12 +7,14 @@
 #include "base/random.h"
 #include "client/access_estimator.h"
 #include "client/client_timing.h"
+#include "protocol/attachment_packets.h"
 #include "protocol/congestion_detector.h"
 #include "protocol/preferences.h"
 
 namespace localemix {
 
 inline constexpr Duration kThrottlePeriod = 5s;
+inline constexpr Duration kMaxExtrapolation = 100ms;
 
 // The state that all parts of one client share.
 struct ClientSession {
@@ -24,7 +26,7 @@ struct ClientSession {
   TimePoint start_time{};
   Preferences preferences;
   Pose pose;
-  TimePoint pose_time{};
+  std::optional<TimePoint> pose_time;  // Absent while `pose` is not the game's.
   bool is_joining = true;
   bool is_distant = false;  // Every mixer is beyond kDistantRoundTrip.
   bool was_referred = false;
@@ -77,9 +79,13 @@ struct ClientSession {
               SealVersion1Probe(token.ticket, token.session_key, connection_id, random(), buffer));
   }
 
+  PoseStatus GetPoseStatus(TimePoint now) const {
+    if (!pose_time) return PoseStatus::kAbsent;
+    return now - *pose_time <= kMaxExtrapolation ? PoseStatus::kCurrent : PoseStatus::kOld;
+  }
+
   Pose ExtrapolatePose(TimePoint now) const {
-    constexpr Duration kMaxExtrapolation = 100ms;
-    const Duration age = now - pose_time;
+    const Duration age = now - pose_time.value_or(now);
     return {pose.position + pose.velocity * ToSeconds(std::min(age, kMaxExtrapolation)),
             age <= kMaxExtrapolation ? pose.velocity : Vector3{}, pose.yaw};
   }

@@ -198,6 +198,7 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   uplink.path_response = path_response_;
   uplink.state_count = state_count_;
   uplink.pose = session_.ExtrapolatePose(now);
+  uplink.pose_status = session_.GetPoseStatus(now);
   const bool has_new_state = now < state_time_ + kRedundancy.state_resend_period;
   Duration resend_timeout =
       has_new_state ? kRedundancy.state_resend_timeout : kRedundancy.control_resend_timeout;

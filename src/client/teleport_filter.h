@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "base/geometry.h"
@@ -14,14 +15,23 @@ class TeleportFilter {
  public:
   explicit TeleportFilter(Vector3 position) : game_position_(position) {}
 
-  void StartTeleport(TimePoint now, Vector3 destination, float max_speed);
-  // Call for each of the game's poses. Returns the pose to send.
-  Pose FilterPose(TimePoint now, const Pose& pose);
+  // Call for each update. `signing_time` is an estimate, and may be wrong by any amount. Returns
+  // false if the update is no teleport, because the game was at `destination` when it was signed.
+  bool StartTeleport(TimePoint now, Vector3 destination, float max_speed, TimePoint signing_time);
+  // Call for each of the game's poses. Returns false if the player stays at the destination.
+  bool AcceptPosition(TimePoint now, Vector3 position);
 
  private:
+  struct TrackPoint {
+    TimePoint time{};
+    Vector3 position;
+  };
+
+  bool IsOnTrack(TimePoint time, Vector3 position) const;
   bool IsObsolete(TimePoint now, Vector3 position) const;
 
   Vector3 game_position_;
+  std::deque<TrackPoint> track_;  // Samples of the game's positions since the last teleport.
   // The game's position at the teleport, then the earlier destinations that it has yet to report.
   // Empty unless a teleport is pending.
   std::vector<Vector3> origins_;

@@ -1,17 +1,11 @@
 #include "mixer/pose_verifier.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace localemix {
 namespace {
 
-// A burst covers bunched packets and a game's small position corrections.
-constexpr float kBurstDistance = 5;
-constexpr Duration kBurstDuration = 1s;
-// An older state gives no more freedom, or a stale token could start anywhere.
-constexpr Duration kMaxStateAge = 60s;
-// Covers rounding and clock drift for a player who moves at exactly the limit.
-constexpr float kSpeedTolerance = 1.05F;
 constexpr Duration kMaxReordering = 60ms;
 
 }  // namespace
@@ -23,29 +17,72 @@ void PoseVerifier::ResetToState(TimePoint now, const PlayerState& state, Duratio
       state.instance, {.position = state.position, .yaw = pose_.pose.yaw}, now, state.max_speed};
   allowance_time_ = now;
   allowance_ =
-      GetBurstDistance() + state.max_speed * ToSeconds(std::clamp(state_age, 0us, kMaxStateAge));
+      ComputeBurstDistance(state.max_speed) +
+      ComputeAllowedDistance(state.max_speed, std::max(state_age, 0us) + kMaxWallClockSkew);
+  has_update_ = has_game_pose_ = false;
 }
 
-bool PoseVerifier::UpdatePose(TimePoint time, const Pose& pose) {
-  if (time > allowance_time_) {
-    allowance_ += kSpeedTolerance * pose_.max_speed * ToSeconds(time - allowance_time_);
-    allowance_time_ = time;
+PoseVerifier::UpdateResult PoseVerifier::UpdatePose(TimePoint time, const Pose& pose,
+                                                    PoseStatus status) {
+  AdvanceAllowance(time);
+  const bool has_previous_update = std::exchange(has_update_, true);
+  const float burst = ComputeBurstDistance(pose_.max_speed);
+  const float max_continuous_step =
+      burst + ComputeAllowedDistance(pose_.max_speed, time - std::exchange(pose_.time, time));
+  if (status == PoseStatus::kAbsent) {
+    pose_.pose = {.position = pose_.pose.position, .yaw = pose.yaw};
+    return {};
   }
+
   const Vector3 step = pose.position - pose_.pose.position;
   const float distance = GetLength(step);
   const float speed = GetLength(pose.velocity);
-  const bool is_within_limit = distance <= allowance_;
+  const UpdateResult result{
+      .is_clamped = distance > allowance_,
+      .is_discontinuous =
+          has_previous_update && std::min(distance, allowance_) > max_continuous_step};
   pose_.pose = {
-      is_within_limit ? pose.position : pose_.pose.position + step * (allowance_ / distance),
+      result.is_clamped ? pose_.pose.position + step * (allowance_ / distance) : pose.position,
       speed <= pose_.max_speed ? pose.velocity : pose.velocity * (pose_.max_speed / speed),
       pose.yaw};
-  pose_.time = time;
-  allowance_ = std::clamp(allowance_ - distance, 0.0F, GetBurstDistance());
-  return is_within_limit;
+  allowance_ = std::max(allowance_ - distance, 0.0F);
+  if (status == PoseStatus::kCurrent) {
+    allowance_ = std::min(allowance_, burst);
+  } else if (has_game_pose_ && distance > 0) {
+    // The game has set it since the previous packet, whatever the client states.
+    allowance_ = std::min(allowance_, max_continuous_step);
+  }
+  has_game_pose_ = true;
+  return result;
 }
 
-float PoseVerifier::GetBurstDistance() const {
-  return kBurstDistance + pose_.max_speed * ToSeconds(kBurstDuration);
+bool PoseVerifier::ApplyBound(TimePoint now, const PositionBound& bound) {
+  AdvanceAllowance(now);
+  const float radius = bound.GetRadius(now, pose_.max_speed);
+  const float distance = GetLength(pose_.pose.position - bound.center);
+  if (distance <= radius && (has_game_pose_ || allowance_ <= radius)) {
+    allowance_ = std::min(allowance_, distance + radius);
+    return false;
+  }
+  pose_.pose = {.position = bound.center, .yaw = pose_.pose.yaw};
+  allowance_ = radius;
+  has_game_pose_ = false;
+  return distance > 0;
+}
+
+TimePoint PoseVerifier::GetObservationTime() const {
+  const float surplus = allowance_ - ComputeBurstDistance(pose_.max_speed);
+  if (surplus <= 0 || pose_.max_speed == 0) return allowance_time_;
+  // No wall clock is that old, and the conversion cannot overflow.
+  constexpr float kMaxSeconds = 1e10F;
+  const std::chrono::duration<float> age(
+      std::min(surplus / (kSpeedTolerance * pose_.max_speed), kMaxSeconds));
+  return allowance_time_ - std::chrono::ceil<Duration>(age);
+}
+
+void PoseVerifier::AdvanceAllowance(TimePoint time) {
+  allowance_ = GetBound().GetRadius(time, pose_.max_speed);
+  allowance_time_ = std::max(allowance_time_, time);
 }
 
 }  // namespace localemix

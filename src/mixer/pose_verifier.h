@@ -1,33 +1,59 @@
 #pragma once
 
-#include "protocol/media.h"
+#include "protocol/attachment_packets.h"
+#include "protocol/speed_limit.h"
 #include "protocol/token.h"
 
 namespace localemix {
 
-// Follows the poses that a client reports, no faster than its signed speed limit allows.
+// A player within its speed limit is at most `radius` metres from `center` at `time`.
+struct PositionBound {
+  Vector3 center;
+  float radius = 0;
+  TimePoint time{};
+  LOCALEMIX_FIELDS(center, radius, time)
+
+  float GetRadius(TimePoint now, float max_speed) const {
+    return radius + ComputeAllowedDistance(max_speed, now - time);
+  }
+};
+
+// Follows the poses that a client reports, no faster than its signed speed limit allows. Time earns
+// distance, of which only a burst remains once the game has reported a current position.
 class PoseVerifier {
  public:
-  // Moves the player to the position of `state`, which was signed `state_age` ago.
+  struct UpdateResult {
+    bool is_clamped = false;  // The player has moved toward the pose as far as allowed.
+    // The step is legal, but longer than the speed limit allows since the previous packet.
+    bool is_discontinuous = false;
+  };
+
+  // Moves the player to the position of `state`, which another host signed `state_age` ago.
   void ResetToState(TimePoint now, const PlayerState& state, Duration state_age);
+  UpdateResult UpdatePose(TimePoint time, const Pose& pose, PoseStatus status);
+  // Restricts the player by another attachment's GetBound. Returns true if that moves it.
+  bool ApplyBound(TimePoint now, const PositionBound& bound);
 
-  // Returns false if `pose` is beyond the limit. The player then moves toward it as far as allowed.
-  [[nodiscard]] bool UpdatePose(TimePoint time, const Pose& pose);
-
+  PositionBound GetBound() const { return {pose_.pose.position, allowance_, allowance_time_}; }
+  // The time from which the speed limit counts for the present position.
+  TimePoint GetObservationTime() const;
   const VerifiedPose& GetPose() const { return pose_; }
+  bool HasGamePose() const { return has_game_pose_; }
   // The pose before the last reset, for as long as jitter can delay a frame from there. Else null.
   const VerifiedPose* FindDeparturePose(TimePoint now) const {
     return now < departure_expiry_ ? &departure_pose_ : nullptr;
   }
 
  private:
-  float GetBurstDistance() const;
+  void AdvanceAllowance(TimePoint time);
 
   VerifiedPose pose_{.time = kDistantPast};
   VerifiedPose departure_pose_;
   TimePoint departure_expiry_ = kDistantPast;
   TimePoint allowance_time_{};
-  float allowance_ = 0;  // Metres that the player may still move at `allowance_time_`.
+  float allowance_ = 0;         // Metres that the player may still move at `allowance_time_`.
+  bool has_update_ = false;     // UpdatePose was called since the last reset.
+  bool has_game_pose_ = false;  // The position follows the game's, and not a state or a bound.
 };
 
 }  // namespace localemix

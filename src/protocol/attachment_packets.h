@@ -64,6 +64,13 @@ struct UplinkVoice {
   LOCALEMIX_FIELDS(sequence, spurt_index, age, destinations, payload, pause_length)
 };
 
+enum class PoseStatus : uint8_t {
+  kCurrent,
+  kOld,     // The game has not repeated it in time. The player may stand, or the game be paused.
+  kAbsent,  // The game has set none since the signed state. Only the yaw counts.
+  kMaxValue = kAbsent,
+};
+
 struct Uplink {
   LinkTiming timing;
   AttachmentRole role{};
@@ -72,11 +79,12 @@ struct Uplink {
   uint32_t path_response = 0;  // Echoes Downlink::path_challenge.
   uint8_t state_count = 0;     // Signed states sent on this attachment. `pose` follows the last.
   Pose pose;                   // At the packet's stamp.
+  PoseStatus pose_status{};
   std::optional<Grant> grant;
   std::optional<UplinkVoice> voice;
   ControlSegment control;
-  LOCALEMIX_FIELDS(timing, role, is_quiet, lease_holder, path_response, state_count, pose, grant,
-                   voice, control)
+  LOCALEMIX_FIELDS(timing, role, is_quiet, lease_holder, path_response, state_count, pose,
+                   pose_status, grant, voice, control)
 };
 
 // The full contents of a mix, for an audited listener.

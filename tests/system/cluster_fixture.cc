@@ -53,7 +53,7 @@ ClientConfig ClusterTest::MakeClientConfig(const PlayerOptions& options) {
                           options.issued_at.value_or(now), now + options.token_lifetime,
                           Key{static_cast<uint8_t>(index), 3}};
   const PlayerState state{.player_id = player_id,
-                          .version = now,
+                          .version = identity.issued_at,
                           .instance = options.instance,
                           .position = options.position,
                           .position_time = now,
@@ -64,7 +64,10 @@ ClientConfig ClusterTest::MakeClientConfig(const PlayerOptions& options) {
 }
 
 TestPlayer& ClusterTest::AddPlayer(const PlayerOptions& options) {
-  const ClientConfig config = MakeClientConfig(options);
+  return StartPlayer(MakeClientConfig(options), options);
+}
+
+TestPlayer& ClusterTest::StartPlayer(const ClientConfig& config, const PlayerOptions& options) {
   const Address address = AddAddress(options.site);
   TestPlayer& player =
       players_.emplace_back(network_, address, VirtualClock{options.clock_offset, 1e-4}, config);

@@ -39,6 +39,8 @@ class ClusterTest : public testing::Test {
                        Codec codec = Codec::kTagged, int site_count = kSiteCount);
 
   TestPlayer& AddPlayer(const PlayerOptions& options);
+  // Starts a client with the token of `config`.
+  TestPlayer& StartPlayer(const ClientConfig& config, const PlayerOptions& options = {});
   // These two are for a client that is no TestPlayer.
   ClientConfig MakeClientConfig(const PlayerOptions& options);
   Address AddAddress(int site);

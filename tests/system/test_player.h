@@ -45,6 +45,7 @@ class TestPlayer : public Node, private ClientObserver, private DatagramSink {
 
   PlayerState state;
   Pose pose;  // Advances by its velocity.
+  bool is_setting_pose = true;
   bool is_talking = false;
   uint32_t next_sequence = 0;
 

@@ -72,7 +72,8 @@ void AttachmentAdmission::RenewCredentials(Attachment& attachment) {
 
   PlayerState checkpoint = attachment.state;
   checkpoint.position = attachment.GetPose().pose.position;
-  checkpoint.position_time = unix_time - (clock_.now - attachment.GetPose().time);
+  checkpoint.position_time =
+      unix_time - (clock_.now - attachment.uplink.pose_verifier.GetObservationTime());
   attachment.link.QueueMessage(SignedState{SignPlayerState(*key, checkpoint)});
 
   Identity& identity = attachment.identity;

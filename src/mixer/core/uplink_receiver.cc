@@ -182,7 +182,13 @@ void UplinkReceiver::SetRole(Attachment& attachment, AttachmentRole role) {
 }
 
 void UplinkReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink) {
-  if (!attachment.uplink.pose_verifier.UpdatePose(time, uplink.pose)) {
+  PoseVerifier verifier = attachment.uplink.pose_verifier;
+  const auto result = verifier.UpdatePose(time, uplink.pose, uplink.pose_status);
+  // The margins of stale positions and of subscriptions assume the speed limit.
+  if (result.is_discontinuous) publisher_.PublishDeparture(attachment);
+  attachment.uplink.pose_verifier = verifier;
+  if (result.is_discontinuous) FinishTeleport(attachment);
+  if (result.is_clamped) {
     ++counters_.clamped_positions;
     if (attachment.emission.is_mixing && attachment.uplink.clamp_limiter.AdmitEvent(clock_.now)) {
       attachment.link.QueueMessage(ClampedPosition{attachment.GetPose().pose.position});
@@ -199,6 +205,13 @@ void UplinkReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Up
   // The join has gone to another mixer, and this attachment is only its backup.
   if (attachment.role != AttachmentRole::kListener) admission_.RemoveReservation(attachment);
   PropagatePose(attachment);
+}
+
+void UplinkReceiver::FinishTeleport(Attachment& attachment) {
+  leases_.HandleTeleport(attachment);
+  PropagatePose(attachment);
+  attachment.planning.relocate_time = attachment.planning.review_time =
+      attachment.planning.report_time = kDistantPast;
 }
 
 void UplinkReceiver::PropagatePose(Attachment& attachment) {
@@ -243,10 +256,7 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const SignedState& me
   if (state->version <= attachment.state.version) return;
   publisher_.PublishDeparture(attachment);
   attachment.SetState(clock_.now, clock_.GetUnixTime(), *state);
-  leases_.HandleTeleport(attachment);
-  PropagatePose(attachment);
-  attachment.planning.relocate_time = attachment.planning.review_time =
-      attachment.planning.report_time = kDistantPast;
+  FinishTeleport(attachment);
 }
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, const SpeakerVolume& message) {

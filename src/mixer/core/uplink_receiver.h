@@ -44,6 +44,8 @@ class UplinkReceiver {
   void ReceiveMessages(Attachment& attachment, const ControlSegment& control);
   void SetRole(Attachment& attachment, AttachmentRole role);
   void UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink);
+  // Call after VoicePublisher::PublishDeparture and the change of position.
+  void FinishTeleport(Attachment& attachment);
   void PropagatePose(Attachment& attachment);
   void UpdateListenerSettings(const Attachment& attachment);
 

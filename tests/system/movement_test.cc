@@ -1,0 +1,149 @@
+// A player within its speed limit is mixed where it says it is.
+
+#include "tests/system/cluster_fixture.h"
+
+namespace localemix {
+namespace {
+
+class MovementTest : public ClusterTest {
+ protected:
+  // Adds a passenger 2 m from `driver`, and expects that each hears all of the other's frames.
+  void ExpectMixedAtReportedPosition(TestPlayer& driver) {
+    TestPlayer& passenger = AddPlayer({.site = 1,
+                                       .position = driver.pose.position + Vector3{0, 0, 2},
+                                       .instance = driver.state.instance});
+    SetSpeedLimit(passenger, driver.state.max_speed);
+    passenger.pose.velocity = driver.pose.velocity;
+    RunFor(2s);
+    driver.capture_times.clear();
+    passenger.is_talking = true;
+    TalkFor(driver, 500ms);
+    passenger.is_talking = false;
+    RunFor(500ms);
+    EXPECT_EQ(passenger.CountMissedFrames(driver), 0U);
+    EXPECT_EQ(driver.CountMissedFrames(passenger), 0U);
+    EXPECT_EQ(driver.clamp_count, 0);
+    passenger.GetClient().Disconnect(passenger.GetTime());
+  }
+
+  void SetSpeedLimit(TestPlayer& player, float max_speed) {
+    RunFor(1ms);
+    player.state.max_speed = max_speed;
+    TeleportPlayer(player, player.pose.position);
+  }
+
+  // Signs the present position, which the game applies after `delay`.
+  void ApplyDelayedUpdate(TestPlayer& player, Duration delay, Vector3 velocity_after_delay) {
+    player.state.position = player.pose.position;
+    player.state.version = player.state.position_time = GetUnixTime();
+    RunFor(delay);
+    player.pose.velocity = velocity_after_delay;
+    EXPECT_TRUE(player.GetClient().ApplySignedState(
+        player.GetTime(), SignPlayerState(token_keys_.keys.back(), player.state)));
+  }
+
+  void DisconnectNetwork(const TestPlayer& player, Duration duration) {
+    link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+      if (source == player.GetAddress() || destination == player.GetAddress())
+        link.loss_probability = 1;
+    };
+    RunFor(duration);
+    link_override_ = nullptr;
+  }
+};
+
+TEST_F(MovementTest, FirstPoseAfterTheHandshakeKeepsTheAllowanceOfTheToken) {
+  const ClientConfig config = MakeClientConfig({});
+  RunFor(15s);
+  TestPlayer& driver = StartPlayer(config);
+  driver.pose = {{142, 0, 0}, {9.5F, 0, 0}};
+  driver.is_setting_pose = false;
+  RunFor(1s);
+  driver.is_setting_pose = true;
+  ExpectMixedAtReportedPosition(driver);
+}
+
+TEST_F(MovementTest, LongOutageEarnsItsWholeDistance) {
+  TestPlayer& driver = AddPlayer({});
+  driver.pose.velocity = {9.5F, 0, 0};
+  RunFor(2s);
+  DisconnectNetwork(driver, 90s);
+  RunFor(2s);
+  ExpectMixedAtReportedPosition(driver);
+}
+
+TEST_F(MovementTest, PauseOfTheGameEarnsItsWholeDistanceOnEveryMixer) {
+  TestPlayer& driver = AddPlayer({});
+  driver.pose.velocity = {9.5F, 0, 0};
+  RunFor(2s);
+  driver.is_setting_pose = false;
+  RunFor(25s);
+  KillSite(0);
+  RunFor(3s);
+  driver.is_setting_pose = true;
+  ExpectMixedAtReportedPosition(driver);
+  KillSite(2);
+  ExpectMixedAtReportedPosition(driver);
+}
+
+TEST_F(MovementTest, DelayedUpdateDoesNotDetainAPlayerAtItsSpeedLimit) {
+  TestPlayer& driver = AddPlayer({});
+  SetSpeedLimit(driver, 50);
+  driver.pose.velocity = {50, 0, 0};
+  RunFor(3s);
+  ApplyDelayedUpdate(driver, 300ms, driver.pose.velocity);
+  ExpectMixedAtReportedPosition(driver);
+}
+
+TEST_F(MovementTest, DelayedUpdateDoesNotDetainAPlayerWhoHasStopped) {
+  TestPlayer& driver = AddPlayer({});
+  SetSpeedLimit(driver, 50);
+  driver.pose.velocity = {50, 0, 0};
+  RunFor(3s);
+  ApplyDelayedUpdate(driver, 3s, {});
+  ExpectMixedAtReportedPosition(driver);
+}
+
+TEST_F(MovementTest, CheckpointOfAMixerWithAFastClockDoesNotClamp) {
+  for (const NodeId id : GetSiteMixers(0)) wall_clock_errors_[id] = 3s;
+  RunFor(2s);
+  TestPlayer& driver = AddPlayer({});
+  SetSpeedLimit(driver, 50);
+  driver.pose.velocity = {48, 0, 0};
+  RunFor(3500ms);
+  // The client attaches to new mixers with the checkpoint, and no mixer has a record of it.
+  KillSite(0);
+  for (const int site : {1, 2}) {
+    for (const NodeId id : GetSiteMixers(site)) StartMixer(id);
+  }
+  RunFor(2s);
+  ExpectMixedAtReportedPosition(driver);
+}
+
+TEST_F(MovementTest, ShortTeleportOutlastsTheOldPoseOfTheGame) {
+  TestPlayer& listener = AddPlayer({});
+  TestPlayer& speaker = AddPlayer({.position = {35, 0, 0}});
+  RunFor(2s);
+  TeleportPlayer(speaker, {44, 0, 0});
+  speaker.pose.position = {35, 0, 0};
+  RunFor(1s);
+  TalkFor(speaker, 1s);
+  EXPECT_EQ(listener.CountHeardFrames(speaker), 0U);
+}
+
+TEST_F(MovementTest, TeleportToAnEarlierPositionOutlastsTheOldPoseOfTheGame) {
+  TestPlayer& listener = AddPlayer({});
+  TestPlayer& speaker = AddPlayer({});
+  RunFor(2s);
+  speaker.pose.velocity = {10, 0, 0};
+  RunFor(6s);
+  const Pose old_pose{speaker.pose.position};
+  TeleportPlayer(speaker, {20, 0, 0});
+  speaker.pose = old_pose;
+  RunFor(1s);
+  TalkFor(speaker, 1s);
+  EXPECT_EQ(listener.CountMissedFrames(speaker), 0U);
+}
+
+}  // namespace
+}  // namespace localemix

@@ -144,12 +144,19 @@ std::array<std::span<const float>, 2> BatchMixer::ListRampedVolumes(const Scene&
                                                                     const VoiceSelection& selection,
                                                                     const MixListener& listener) {
   const MixWindow& window = scene.window;
-  if (!listener.volumes.IsRamping(window.slot)) return {};
+  if (!listener.volumes.IsRamping(window.slot) && !scene.has_block_fade) return {};
   start_volumes_ = end_volumes_ = selection.volumes.volumes;
   for (const uint32_t column : selection.columns) {
-    const PlayerId speaker_id = scene.segments[column].frame->speaker_id;
+    const SceneSegment& segment = scene.segments[column];
+    const PlayerId speaker_id = segment.frame->speaker_id;
     start_volumes_[column] = listener.volumes.GetVolume(speaker_id, window.slot);
     end_volumes_[column] = listener.volumes.GetVolume(speaker_id, window.slot + window.length);
+    if (!segment.frame->has_block_fade) continue;
+    const BufferedFrame& frame = segment.frame->GetFrame();
+    const PlayerId listener_id = listener.settings.player_id;
+    start_volumes_[column] *= frame.GetBlockGain(listener_id, segment.part_index);
+    end_volumes_[column] *=
+        frame.GetBlockGain(listener_id, segment.part_index + window.length / kSlotsPerPart);
   }
   return {start_volumes_, end_volumes_};
 }

@@ -28,6 +28,7 @@ struct alignas(64) FrameRecord {
   uint8_t missing_count = 0;
   bool has_new_delay : 1 = false;
   bool has_blocks : 1 = false;
+  bool has_block_fade : 1 = false;
   bool is_performer : 1 = false;
   // In a SpeakerTable: neither of the speaker's last two released frames is decoded.
   bool is_unheard : 1 = false;

@@ -1,13 +1,16 @@
 #include "mixing/jitter_buffer.h"
 
 #include <algorithm>
+#include <cmath>
 
+#include "codec/segment.h"
 #include "jitter/jitter_config.h"
 #include "mixing/hearing_range.h"
 
 namespace localemix {
 namespace {
 
+constexpr int kBlockFadeFrames = 2;  // As long as a ramp of SpeakerVolumes.
 // The longest waits for overtaken frames. On an unchanged path, a larger step is the end of a
 // stall.
 constexpr Slot kMaxLinkSaving = 8 * kSlotsPerFrame;
@@ -156,6 +159,28 @@ void JitterBuffer::ReleaseNextFrame(Slot slot) {
       frame.spurt_index, last_sequence_ ? frame.sequence - *last_sequence_ - 1 : UINT32_MAX);
   last_sequence_ = frame.sequence;
   last_due_slot_ = slot;
+  if (released_count_ == 1 || frame.spurt_index == 0 || frame.missing_count > 0) return;
+  const BufferedFrame& previous = frames_[released_count_ - 2];
+  const auto get_digest = [](const SharedBlockList& list) { return list ? list->digest : 0; };
+  if (previous.blocked != frame.blocked &&
+      get_digest(previous.blocked) != get_digest(frame.blocked)) {
+    frame.block_fade_count = kBlockFadeFrames;
+    frame.previous_blocked = previous.blocked;
+  } else if (previous.block_fade_count > 1) {
+    frame.block_fade_count = previous.block_fade_count - 1;
+    frame.previous_blocked = previous.previous_blocked;
+  }
+}
+
+float BufferedFrame::GetBlockGain(PlayerId listener_id, int part_index) const {
+  const auto get_gain = [&](const SharedBlockList& list) {
+    return list && list->ContainsPlayer(listener_id) ? 0.0F : 1.0F;
+  };
+  if (block_fade_count == 0) return get_gain(blocked);
+  const int remaining_parts =
+      block_fade_count * kPartsPerFrame - std::min(part_index, kPartsPerFrame);
+  return std::lerp(get_gain(blocked), get_gain(previous_blocked),
+                   static_cast<float>(remaining_parts) / (kBlockFadeFrames * kPartsPerFrame));
 }
 
 void JitterBuffer::RewindTo(size_t frame_index, Slot due_slot) {

@@ -25,12 +25,14 @@ struct BufferedFrame {
   uint8_t missing_count = 0;  // The frames of its spurt, directly before it, that were skipped.
   bool is_performer = false;
   bool is_joining = false;
-  bool has_new_delay = false;  // It starts a spurt, or is not due 20 ms after its predecessor.
+  bool has_new_delay = false;    // It starts a spurt, or is not due 20 ms after its predecessor.
+  uint8_t block_fade_count = 0;  // The frames, from this one on, that fade to `blocked`.
   TimePoint capture_time{};
   VerifiedPose pose;
   SharedBlockList blocked;
-  uint32_t path = 0;            // As in ManifestEntry.
-  uint32_t duplicate_path = 0;  // Of the first copy from another ingress site, or 0.
+  SharedBlockList previous_blocked;  // Where that fade starts.
+  uint32_t path = 0;                 // As in ManifestEntry.
+  uint32_t duplicate_path = 0;       // Of the first copy from another ingress site, or 0.
   uint32_t payload_size = 0;
   Duration steady_delay{};  // From capture to due time, without a margin or a passing stall.
   TimePoint arrival{};
@@ -38,6 +40,9 @@ struct BufferedFrame {
 
   // The capture time of the first skipped frame, or this frame's if none was skipped.
   TimePoint GetGapStart() const { return capture_time - missing_count * kFrameDuration; }
+  // What the speaker's blocks leave of its volume for `listener_id`, at the start of a 5 ms part. A
+  // change fades over the first two frames that have it.
+  float GetBlockGain(PlayerId listener_id, int part_index) const;
 };
 
 // Orders one speaker's frames and gives each a due slot. A spurt keeps the delay with which it

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "codec/segment.h"
+
 namespace localemix {
 
 void MixListener::SetSettings(const ListenerSettings& new_settings, Slot slot) {
@@ -28,8 +30,8 @@ float MixListener::GetVolume(const Speaker& speaker, const BufferedFrame& frame)
 float MixListener::GetSpeakerVolume(const Speaker& speaker, const BufferedFrame& frame) const {
   const PlayerId id = settings.player_id;
   if (speaker.id == id) return 0;
-  if (frame.blocked && frame.blocked->ContainsPlayer(id)) return 0;
   // A speaker who fades in or out is part of the mix.
+  if (frame.GetBlockGain(id, 0) == 0 && frame.GetBlockGain(id, kPartsPerFrame) == 0) return 0;
   return std::max(volumes.GetVolume(speaker.id, window.slot),
                   volumes.GetVolume(speaker.id, window.slot + window.length));
 }

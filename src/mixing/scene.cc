@@ -23,7 +23,7 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   scene_.window = center.window;
   scene_.oldest_position_time = scene_.oldest_capture_time = kDistantFuture;
   scene_.newest_capture_time = kDistantPast;
-  scene_.needs_fade_in = false;
+  scene_.needs_fade_in = scene_.has_block_fade = false;
   scene_.current_time = GetSlotTime(FloorToSlot(context_.now));
   scene_.previous_time = scene_.current_time - center.window.width * kSlotDuration;
   speaker_indices_.clear();
@@ -103,6 +103,7 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
   scene_.oldest_position_time = std::min(scene_.oldest_position_time, frame.pose.time);
   scene_.newest_capture_time = std::max(scene_.newest_capture_time, frame.capture_time);
   scene_.needs_fade_in |= scene_.window.is_first && choice.follows_gap;
+  scene_.has_block_fade |= frame.has_block_fade;
   scene_.sources.emplace_back() = source;
   if (source.step == 0) scene_.unrounded_columns.push_back(column);
   scene_.segments.emplace_back() = {

@@ -35,8 +35,9 @@ struct Scene {
   TimePoint oldest_position_time{};
   TimePoint oldest_capture_time{};
   TimePoint newest_capture_time{};
-  bool needs_fade_in = false;  // The listeners come out of silence in mid-speech.
-  bool is_sorted = false;      // By a SpeakerSorter.
+  bool needs_fade_in = false;   // The listeners come out of silence in mid-speech.
+  bool has_block_fade = false;  // In any segment's frame.
+  bool is_sorted = false;       // By a SpeakerSorter.
   std::vector<SceneSegment> segments;
   std::vector<Source> sources;              // Padded as SampleLayout describes.
   std::vector<uint32_t> unrounded_columns;  // Those whose source has no mantissas.

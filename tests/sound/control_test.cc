@@ -102,6 +102,25 @@ class VolumeTest : public SoundTest {
   }
 };
 
+// The parameter says whether another voice continues the mix.
+class SpeakerBlockTest : public SoundTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(SpeakerBlockTest, IsCrossFaded) {
+  ConnectPair();
+  if (GetParam()) AddGame({3, 0, 0}).SetTransmitMode(LOCALEMIX_TRANSMIT_ON);
+  StartTransmitting();
+  const double full_level = MeasureRms(RecordListener(1s).samples);
+  for (int count = 0; count < 20; ++count) {
+    localemix_set_player_blocked(speaker_->GetClient(), kSpeakerId + 1, count % 2 == 0);
+    RunFor(263ms);
+  }
+  const Recording heard = listener_->TakeRecording();
+  EXPECT_THAT(FindGlitches(heard, ToneLevel::kVariable), IsEmpty());
+  EXPECT_NEAR(MeasureRms(heard.samples) / full_level, std::sqrt(0.5), 0.05);
+}
+
+INSTANTIATE_TEST_SUITE_P(OtherVoice, SpeakerBlockTest, testing::Bool());
+
 TEST_F(VolumeTest, RampsOnlyVoice) {
   ConnectPair();
   ExpectRamps();

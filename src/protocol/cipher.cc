@@ -74,8 +74,9 @@ void InitializeSodium() {
 
 const Cipher& GetDefaultCipher() {
   InitializeSodium();
-  static const SodiumCipher cipher;
-  return cipher;
+  // Never destroyed: a game's global objects and the network thread may use it during exit.
+  static const auto* const cipher = new SodiumCipher;
+  return *cipher;
 }
 
 Key GenerateKey() { return GenerateRandomValue<Key>(); }

@@ -3,6 +3,7 @@
 #include "server/gateway/tls_gateway.h"
 
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
 #include <list>
 
@@ -100,6 +101,25 @@ TEST_F(TlsGatewayTest, DropsDatagramsInsteadOfQueueingThemForAStalledClient) {
   WaitUntil([&] { return (count += CountDatagrams(stalled)) >= 1000; }, 1s);
   EXPECT_THAT(count, testing::AllOf(testing::Gt(0U), testing::Lt(300U)));
   EXPECT_TRUE(ExchangeHello(stalled));
+}
+
+TEST_F(TlsGatewayTest, WaitsWithoutSpinningWhileNoDescriptorIsFree) {
+  StartGateway({});
+  rlimit original{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original), 0);
+  const int free_descriptor = dup(STDERR_FILENO);
+  close(free_descriptor);
+  const rlimit lowered{static_cast<rlim_t>(free_descriptor) + 1, original.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &lowered), 0);
+  const std::clock_t start = std::clock();
+  {
+    const StreamSocket socket(mixer_->GetLocalAddress(), kTunnelConfig.send_buffer_size);
+    std::this_thread::sleep_for(500ms);
+  }
+  const std::clock_t cpu_time = std::clock() - start;
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original), 0);
+  EXPECT_LT(cpu_time, CLOCKS_PER_SEC / 10);
+  EXPECT_TRUE(ExchangeHello(OpenTunnel()));
 }
 
 TEST_F(TlsGatewayTest, NamesAPortThatIsInUse) {

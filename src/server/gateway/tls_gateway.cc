@@ -102,6 +102,7 @@ void TlsGateway::RunLoop(const std::stop_token& stop) {
     for (int index = 0; index < count; ++index) HandleEvent(ReadClock(), events[index].data.u64);
     if (const TimePoint now = ReadClock(); now >= expiry_time) {
       expiry_time = now + kMaxWaitMs * 1ms;
+      if (is_listener_paused_) is_listener_paused_ = !WatchSocket(listener_, kListenerKey);
       for (auto next = connections_.begin(); next != connections_.end();) {
         const auto& [id, entry] = *next++;
         if (now >= entry.connection.GetExpiry()) CloseConnection(id);
@@ -133,7 +134,14 @@ void TlsGateway::AcceptConnection(TimePoint now) {
   socklen_t size = sizeof(source);
   FileDescriptor stream(
       accept4(listener_.GetValue(), &source.generic, &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (!stream.IsValid()) return;
+  if (!stream.IsValid()) {
+    // Without a free descriptor or memory, the connection stays pending and the listener readable.
+    if (errno == EMFILE || errno == ENFILE || errno == ENOBUFS || errno == ENOMEM) {
+      is_listener_paused_ =
+          epoll_ctl(poller_.GetValue(), EPOLL_CTL_DEL, listener_.GetValue(), nullptr) == 0;
+    }
+    return;
+  }
   const Address host = ToHost(FromSocketAddress(source));
   const SocketAddress mixer = ToSocketAddress(mixer_address_);
   FileDescriptor datagram_socket = OpenSocket(mixer, SOCK_DGRAM);

@@ -51,6 +51,7 @@ class TlsGateway {
   TlsGatewayLimits limits_;
   FileDescriptor listener_;
   FileDescriptor poller_;
+  bool is_listener_paused_ = false;  // Until the next check for expired connections.
   std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context_{nullptr, SSL_CTX_free};
   uint64_t last_id_ = 0;
   std::map<uint64_t, Entry> connections_;

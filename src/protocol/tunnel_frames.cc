@@ -54,8 +54,19 @@ bool TunnelReader::IsLate(TimePoint now, uint32_t send_time_ms) {
     previous_lowest_transit_ = std::exchange(lowest_transit_, transit);
   }
   lowest_transit_ = std::min(lowest_transit_, transit);
-  return transit - std::min(lowest_transit_, previous_lowest_transit_) >
-         kTunnelConfig.max_extra_delay;
+  const auto is_late = [&] {
+    return transit - std::min(lowest_transit_, previous_lowest_transit_) >
+           kTunnelConfig.max_extra_delay;
+  };
+  if (!is_late()) {
+    late_transit_ = Duration::max();
+  } else if (transit + kTunnelConfig.min_delay_fall < late_transit_) {
+    late_time_ = now;
+    late_transit_ = transit;
+  } else if (now >= late_time_ + kTunnelConfig.rise_confirmation_time) {
+    lowest_transit_ = previous_lowest_transit_ = std::exchange(late_transit_, Duration::max());
+  }
+  return is_late();
 }
 
 }  // namespace localemix

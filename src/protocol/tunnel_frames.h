@@ -16,7 +16,10 @@ struct TunnelConfig {
   int send_buffer_size = 32 << 10;
   // A receiver drops a datagram that retransmissions or queues have delayed by more than this.
   Duration max_extra_delay = 200ms;
-  // A delay that lasts for one to two of these is the route's own.
+  // A larger delay that lasts this long without falling is the route's own, and not a stall's.
+  Duration rise_confirmation_time = 300ms;
+  Duration min_delay_fall = 50ms;  // A smaller fall is jitter.
+  // A smaller rise is the route's own after one to two of these.
   Duration delay_window = 5s;
   // Both ends close a tunnel through which the mixer has sent nothing for this long. It exceeds the
   // client's probe interval.
@@ -43,6 +46,9 @@ class TunnelReader {
   Duration lowest_transit_{};
   Duration previous_lowest_transit_{};
   TimePoint window_end_ = kDistantPast;
+  // Every frame since `late_time_` has been late, with at least about `late_transit_`.
+  TimePoint late_time_ = kDistantFuture;
+  Duration late_transit_ = Duration::max();
 };
 
 }  // namespace localemix

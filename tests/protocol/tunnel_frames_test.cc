@@ -45,8 +45,16 @@ TEST_F(TunnelReaderTest, DropsOnlyTheLatePartOfWhatAStallHasQueued) {
 
 TEST_F(TunnelReaderTest, AcceptsARouteThatStaysSlower) {
   EXPECT_TRUE(IsDelivered(0s, 10ms));
-  for (Duration time = 1s; time < 10s; time += 1s) EXPECT_FALSE(IsDelivered(time, 400ms));
-  EXPECT_TRUE(IsDelivered(10s, 400ms));
+  for (Duration time = 1s; time < 12s; time += 20ms) {
+    ASSERT_EQ(IsDelivered(time, 400ms), time >= 1300ms) << time.count();
+  }
+  EXPECT_FALSE(IsDelivered(12s, 610ms));
+}
+
+TEST_F(TunnelReaderTest, DropsAQueueThatDrainsSlowly) {
+  EXPECT_TRUE(IsDelivered(0s, 10ms));
+  for (Duration time = 1s; time < 4s; time += 20ms)
+    EXPECT_FALSE(IsDelivered(time, 2500ms - time / 2)) << time.count();
 }
 
 }  // namespace

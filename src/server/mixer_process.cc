@@ -1,5 +1,7 @@
 #include "server/mixer_process.h"
 
+#include <thread>
+
 #include "base/text.h"
 #include "net/clock.h"
 #include "net/socket_group.h"
@@ -46,14 +48,21 @@ void ReloadKeys(MixerDriver& driver, const std::filesystem::path& secrets_direct
   LogInfo("keys_reloaded");
 }
 
-// Does everything that may block, signals, logs and disk writes, until the drain ends.
-void SuperviseMixer(MixerDriver& driver, EpochFile& epoch_file, const ServerSettings& settings) {
+// Runs on a thread of its own, so that a hung disk delays neither a drain nor a key reload.
+void FlushEpochs(const std::stop_token& stop_token, EpochFile* epoch_file) {
+  while (!stop_token.stop_requested()) {
+    SleepUntil(ReadClock() + kSupervisionInterval);
+    if (const Result<> result = epoch_file->Flush(); !result) {
+      LogError("epoch_not_stored", {{"error", result.error()}});
+    }
+  }
+}
+
+// Does everything else that may block, signals and logs, until the drain ends.
+void SuperviseMixer(MixerDriver& driver, const ServerSettings& settings) {
   MixerStatus status;
   std::optional<TimePoint> drain_start;
   while (!drain_start || ReadClock() < *drain_start + kDrainTimeout) {
-    if (const Result<> result = epoch_file.Flush(); !result) {
-      LogError("epoch_not_stored", {{"error", result.error()}});
-    }
     const ControlSignal signal = WaitForControlSignal(kSupervisionInterval);
     if (signal == ControlSignal::kReload) ReloadKeys(driver, settings.secrets_directory);
     if (signal == ControlSignal::kTerminate) {
@@ -89,6 +98,7 @@ Result<> RunMixer(const MixerSettings& settings) {
   }
   const auto epoch_file = EpochFile::Open(settings.data_directory / "epoch");
   if (!epoch_file) return MakeError("data_directory: " + epoch_file.error());
+  const std::jthread epoch_writer(FlushEpochs, epoch_file->get());
 
   const MixerConfig config{.node_id = settings.server.node_id,
                            .controllers = settings.controllers,
@@ -118,7 +128,7 @@ Result<> RunMixer(const MixerSettings& settings) {
                             {"http_listen", FormatAddress(*http_address)},
                             {"threads", thread_count},
                             {"stored_epoch", ToInteger((*epoch_file)->GetStoredEpoch())}});
-  SuperviseMixer(driver, **epoch_file, settings.server);
+  SuperviseMixer(driver, settings.server);
   return {};
 }
 

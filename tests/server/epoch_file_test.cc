@@ -49,6 +49,23 @@ TEST_F(EpochFileTest, KeepsTheHighestEpochAcrossRestarts) {
   EXPECT_EQ(ReadEpoch(), Epoch{5});
 }
 
+TEST_F(EpochFileTest, InaccessibleDirectoryCountsAsAnEmptyDisk) {
+  // Unlike a missing permission, a loop also stops root.
+  std::filesystem::create_symlink("data", file.parent_path());
+  const auto store = EpochFile::Open(file).value();
+  EXPECT_EQ(store->GetStoredEpoch(), Epoch{0});
+  store->StoreEpoch(Epoch{5});
+  EXPECT_FALSE(store->Flush());
+  std::filesystem::remove(file.parent_path());
+  EXPECT_TRUE(store->Flush());
+  EXPECT_EQ(ReadEpoch(), Epoch{5});
+}
+
+TEST_F(EpochFileTest, UnreadableFileCountsAsAnEmptyDisk) {
+  ASSERT_TRUE(CreateDirectories(file));
+  EXPECT_EQ(ReadEpoch(), Epoch{0});
+}
+
 TEST_F(EpochFileTest, ReadsVersion1AndOverwritesItsOlderSlot) {
   EXPECT_EQ(ReadEpochOf(JoinSlots(kEpoch41, kEpoch42)), Epoch{42});
   EXPECT_EQ(ReadEpochOf(JoinSlots(kEpoch42, kEpoch41)), Epoch{42});

@@ -49,9 +49,12 @@ Result<> OverwriteSlot(const std::filesystem::path& file, size_t index, const st
 
 Result<std::unique_ptr<EpochFile>> EpochFile::Open(const std::filesystem::path& file) {
   std::unique_ptr<EpochFile> store(new EpochFile(file));
-  if (!std::filesystem::exists(file)) return store;
+  if (access(file.c_str(), F_OK) != 0 && errno == ENOENT) return store;
   Result<std::string> content = ReadFile(file);
-  if (!content) return MakeError(content.error());
+  if (!content) {
+    LogWarning("epoch_not_read", {{"error", content.error()}});
+    return store;
+  }
   content->resize(kSlotCount * kSlotSize);
   for (size_t index = 0; index < kSlotCount; ++index) {
     const std::optional<Slot> slot = ParseSlot(content->substr(index * kSlotSize, kSlotSize));

@@ -16,8 +16,8 @@ namespace localemix {
 // needs no free space.
 class EpochFile final : public EpochStore {
  public:
-  // A file that is missing or has no intact slot counts as an empty disk: the mixer catches up
-  // before it serves in either case. Fails if the file is unreadable or has another version.
+  // A file that is missing, unreadable or without an intact slot counts as an empty disk: the mixer
+  // catches up before it serves in any case. Fails if the file has another version.
   static Result<std::unique_ptr<EpochFile>> Open(const std::filesystem::path& file);
 
   // Neither blocks, and both may run concurrently with Flush.

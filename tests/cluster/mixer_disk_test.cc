@@ -1,0 +1,27 @@
+#include <sys/stat.h>
+
+#include "server/process/files.h"
+#include "tests/cluster/cluster_fixture.h"
+
+namespace localemix {
+namespace {
+
+using MixerDiskTest = ClusterFixture;
+
+TEST_F(MixerDiskTest, ReloadsKeysWhileItsDiskHangs) {
+  const ClusterLayout layout = StartCluster("--sites A");
+  const std::filesystem::path file = GetPath(".localemix/mixer-1/data/epoch");
+  ASSERT_TRUE(WaitUntil([&] { return exists(file); }, 60s));
+  ASSERT_EQ(mkfifo(GetPath("fifo").c_str(), 0600), 0);  // Opening it blocks.
+  std::filesystem::rename(GetPath("fifo"), file);
+  RunCommand("localemix admin ban 7");
+  SleepUntil(ReadClock() + 1s);
+
+  RunCommand("localemix cluster reload mixer-1");
+  const std::filesystem::path log_file = layout.GetLogFile(layout.GetProcess(NodeId{1}));
+  EXPECT_TRUE(WaitUntil(
+      [&] { return ReadFile(log_file)->find("keys_reloaded") != std::string::npos; }, 10s));
+}
+
+}  // namespace
+}  // namespace localemix

@@ -58,4 +58,4 @@ longest response of the leader to `GET /v1/controller`, polled every 5 ms.
 | 8 concurrent backups | 695 ms | 10 ms |
 | 64 nested bodies of 1 MB | 3,054 ms | 11 ms, by a 16 KiB limit alone |
 
-Following controllers still apply a restore on their event loop.
+Following controllers applied a restore on their event loop until `large-maps.md`.

@@ -100,9 +100,10 @@ Result<> WriteBackupFile(const std::filesystem::path& file, const std::string& b
 }
 
 Result<> SaveBackup(const AdminOptions& options, const std::filesystem::path& file,
-                    bool is_linearizable) {
-  const Result<std::string> backup =
-      SendAdminRequest(options, {kGet, fmt::format("/v1/backup?linearizable={}", is_linearizable)});
+                    bool is_linearizable, bool allows_incomplete) {
+  const std::string path = fmt::format("/v1/backup?linearizable={}{}", is_linearizable,
+                                       allows_incomplete ? "&allow_incomplete=true" : "");
+  const Result<std::string> backup = SendAdminRequest(options, {kGet, path});
   if (!backup) return MakeError(backup.error());
   const Result<std::filesystem::path> target = ResolveOutputFile(file);
   if (!target) return MakeError(target.error());
@@ -121,12 +122,15 @@ Result<> RestoreBackup(const AdminOptions& options, const std::filesystem::path&
 void AddBackupCommands(CLI::App& admin) {
   const auto file = std::make_shared<std::filesystem::path>();
   const auto is_linearizable = std::make_shared<bool>(true);
+  const auto allows_incomplete = std::make_shared<bool>(false);
   CLI::App& backup =
       *admin.add_subcommand("backup", "Save the sites, members, settings and sanctions");
   backup.add_option("file", *file, "File to write")->required();
   backup.add_option("--linearizable", *is_linearizable, kLinearizableDescription);
-  SetAction(backup, [options = AddAdminOptions(backup), file, is_linearizable] {
-    return SaveBackup(*options, *file, *is_linearizable);
+  backup.add_flag("--allow-incomplete", *allows_incomplete,
+                  "After etcd has lost data, save even a copy that lacks committed epochs");
+  SetAction(backup, [options = AddAdminOptions(backup), file, is_linearizable, allows_incomplete] {
+    return SaveBackup(*options, *file, *is_linearizable, *allows_incomplete);
   });
 
   CLI::App& restore = *admin.add_subcommand("restore", "Replace the map with a backup");

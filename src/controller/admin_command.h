@@ -24,6 +24,7 @@ struct PutMember {
   std::optional<std::string> site_name;  // Takes precedence over `member.site`.
   bool keeps_state = false;  // An existing member keeps its state, so that a drain goes on.
   bool keeps_extra_client_addresses = false;
+  bool is_create_only = false;  // Fails if the ID is taken.
 };
 struct SetMemberState {
   NodeId id{};
@@ -50,7 +51,7 @@ struct UpdateSanction {
   // The default is `kicked_at`.
   std::optional<UnixTime> issued_before;
 };
-// Replaces the whole map, except as PreserveRunningServers describes. The new epoch is above every
+// Replaces the whole map, except as MergeCurrentServers describes. The new epoch is above every
 // one that was used before, and at least `time` in milliseconds.
 struct RestoreMap {
   MapChange configuration;  // From LocaleMap::ExportConfiguration.

@@ -7,6 +7,7 @@
 #include <boost/locale/encoding_utf.hpp>
 
 #include "base/text.h"
+#include "controller/backup_merge.h"
 #include "controller/map_maintainer.h"
 
 namespace localemix {
@@ -25,6 +26,11 @@ PlannedChange RejectUnknownMember(NodeId id) {
                           fmt::format("member {} does not exist", ToInteger(id)));
 }
 
+PlannedChange RejectUnknownSite(std::string_view name) {
+  return MakeCommandError(CommandErrorCode::kNotFound,
+                          fmt::format("site {} does not exist", QuoteText(name)));
+}
+
 PlannedChange PlanCommand(const LocaleMap& map, const AddSite& command) {
   if (const Result<> result = CheckSiteName(command.name); !result)
     return RejectCommand("{}", result.error());
@@ -39,7 +45,7 @@ PlannedChange PlanCommand(const LocaleMap& map, const AddSite& command) {
 
 PlannedChange PlanCommand(const LocaleMap& map, const RemoveSite& command) {
   const Site* site = FindSiteByName(map, command.name);
-  if (site == nullptr) return MapChange{};
+  if (site == nullptr) return RejectUnknownSite(command.name);
   for (const Member& member : map.GetMembers()) {
     if (member.site == site->id) {
       return RejectCommand("site {} still has member {}", QuoteText(command.name),
@@ -51,10 +57,7 @@ PlannedChange PlanCommand(const LocaleMap& map, const RemoveSite& command) {
 
 PlannedChange PlanCommand(const LocaleMap& map, const SetSiteState& command) {
   const Site* site = FindSiteByName(map, command.name);
-  if (site == nullptr) {
-    return MakeCommandError(CommandErrorCode::kNotFound,
-                            fmt::format("site {} does not exist", QuoteText(command.name)));
-  }
+  if (site == nullptr) return RejectUnknownSite(command.name);
   MapChange change;
   for (Member member : map.GetMembers()) {
     if (member.site != site->id || member.role != MemberRole::kMixer) continue;
@@ -67,6 +70,9 @@ PlannedChange PlanCommand(const LocaleMap& map, const SetSiteState& command) {
 PlannedChange PlanCommand(const LocaleMap& map, const PutMember& command) {
   Member member = command.member;
   if (member.id == kNoNode) return RejectCommand("member id must not be 0");
+  if (command.is_create_only && map.FindMember(member.id) != nullptr) {
+    return RejectCommand("member {} already exists", ToInteger(member.id));
+  }
   if (command.site_name) {
     const Site* site = FindSiteByName(map, *command.site_name);
     if (site == nullptr)
@@ -111,6 +117,7 @@ PlannedChange PlanCommand(const LocaleMap& map, const SetMemberState& command) {
 }
 
 PlannedChange PlanCommand(const LocaleMap& map, const RemoveMember& command) {
+  if (map.FindMember(command.id) == nullptr) return RejectUnknownMember(command.id);
   if (command.id == map.GetLeader()) {
     return RejectCommand("member {} is the leading controller: stop it before removing it",
                          ToInteger(command.id));
@@ -135,6 +142,10 @@ PlannedChange PlanCommand(const LocaleMap& map, const UpdateWorldSettings& comma
     return RejectCommand("reference_distance {} must be above 0 and below hearing_range {}",
                          settings.reference_distance, settings.hearing_range);
   }
+  if (command.reference_distance && settings.reference_distance < kDistanceResolution) {
+    return RejectCommand("reference_distance {} must be at least {}", settings.reference_distance,
+                         kDistanceResolution);
+  }
   return MapChange{.world_settings = settings};
 }
 
@@ -152,7 +163,7 @@ KickRecord PlanKick(const LocaleMap& map, const UpdateSanction& command) {
 
 PlannedChange PlanCommand(const LocaleMap& map, const UpdateSanction& command) {
   Sanction sanction = map.GetSanction(command.player_id);
-  const bool is_new = sanction == Sanction{};
+  const bool was_muted_or_banned = sanction.IsMutedOrBanned();
   sanction.is_muted = command.is_muted.value_or(sanction.is_muted);
   sanction.is_banned = command.is_banned.value_or(sanction.is_banned);
   sanction.kicked_at = command.kicked_at.value_or(sanction.kicked_at);
@@ -173,8 +184,9 @@ PlannedChange PlanCommand(const LocaleMap& map, const UpdateSanction& command) {
                            ToInteger(command.player_id), kMaxKickCount);
     }
     change.kicks.upserted = {PlanKick(map, command)};
-  } else if (is_new && sanction != Sanction{} &&
-             map.GetSanctions().GetRecords().size() >= kMaxSanctionCount + kick_count) {
+  }
+  if (!was_muted_or_banned && sanction.IsMutedOrBanned() &&
+      map.GetMutedOrBannedCount() >= kMaxSanctionCount) {
     return RejectCommand("player {} exceeds the limit of {} muted or banned players",
                          ToInteger(command.player_id), kMaxSanctionCount);
   }
@@ -210,27 +222,32 @@ Result<> CheckSiteName(std::string_view name) {
   return {};
 }
 
-PlannedChange PlanChange(NodeId controller_id, const LocaleMap& map, const AdminCommand& command) {
-  const auto* restore = std::get_if<RestoreMap>(&command);
-  if (restore != nullptr && !ListsController(restore->configuration, controller_id)) {
-    return RejectCommand("the backup does not list controller {}, which would have to lead",
-                         ToInteger(controller_id));
+PlannedChange PlanChange(NodeId controller_id, const MapChange& initial_map, const LocaleMap& map,
+                         const AdminCommand& command) {
+  PlannedChange change =
+      std::visit([&](const auto& body) { return PlanCommand(map, body); }, command);
+  if (!std::holds_alternative<RestoreMap>(command)) return change;
+  const MapChange current{
+      .sites = {.upserted = map.GetSites().ListRecords()},
+      .members = {.upserted = {map.GetMembers().begin(), map.GetMembers().end()}}};
+  MergeCurrentServers(map.GetEpoch() == kNoEpoch ? initial_map : current, *change);
+  if (!ListsController(*change, controller_id)) {
+    return RejectCommand(
+        "neither the map nor the backup lists controller {}, which would have to lead",
+        ToInteger(controller_id));
   }
-  return std::visit([&](const auto& body) { return PlanCommand(map, body); }, command);
+  return change;
 }
 
-void PreserveRunningServers(const MapChange& current, const std::function<bool(NodeId)>& is_running,
-                            MapChange& backup) {
-  RecordTable<Member> listed_members;
-  listed_members.ApplyChange(backup.members);
-  const auto is_preserved = [&](const Member& member) {
-    const Member* listed = listed_members.FindRecord(member.id);
-    return !is_running(member.id) || (listed != nullptr && listed->role == member.role &&
-                                      listed->peer_address == member.peer_address);
-  };
-  if (std::ranges::all_of(current.members.upserted, is_preserved)) return;
-  backup.sites = current.sites;
-  backup.members = current.members;
+bool MayExceedLimit(const LocaleMap& map, const MapChange& batch, const UpdateSanction& update) {
+  const size_t sanction_count = batch.sanctions.upserted.size();
+  const size_t kick_count = batch.kicks.upserted.size();
+  const bool may_add_sanction = update.is_muted == true || update.is_banned == true;
+  const bool may_add_kick = update.kicked_at.value_or(UnixTime{}) != UnixTime{};
+  return (may_add_sanction && sanction_count > 0 &&
+          map.GetMutedOrBannedCount() + sanction_count >= kMaxSanctionCount) ||
+         (may_add_kick && kick_count > 0 &&
+          map.GetKicks().GetRecords().size() + kick_count >= kMaxKickCount);
 }
 
 const Site* FindSiteByName(const LocaleMap& map, std::string_view name) {

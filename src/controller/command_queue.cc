@@ -72,8 +72,7 @@ void CommandQueue::Poll(TimePoint now, bool is_leader) {
 
 std::optional<CommandError> CommandQueue::CheckAdmission(TimePoint now, const QueuedCommand& queued,
                                                          bool is_leader) const {
-  const bool repairs_store =
-      log_.IsRolledBack() && std::holds_alternative<RestoreMap>(queued.command);
+  const bool repairs_store = LacksMap() && std::holds_alternative<RestoreMap>(queued.command);
   if (const std::string error = log_.GetStoreError(); !error.empty() && !repairs_store) {
     return CommandError{CommandErrorCode::kUnavailable, "the change is refused because " + error};
   }
@@ -91,8 +90,17 @@ std::optional<CommandError> CommandQueue::CheckAdmission(TimePoint now, const Qu
   return std::nullopt;
 }
 
+bool CommandQueue::LacksMap() const {
+  return log_.IsRolledBack() || (log_.IsSynchronized() && map_.GetEpoch() == kNoEpoch);
+}
+
+bool CommandQueue::CanPlanFirstCommand() const {
+  return !commands_.empty() &&
+         (log_.IsRolledBack() || log_.HasCompletedRead(commands_.front().read_number));
+}
+
 void CommandQueue::ProposeCommands() {
-  std::optional<MapDelta> delta = commands_.empty() ? std::nullopt : PlanDelta();
+  std::optional<MapDelta> delta = CanPlanFirstCommand() ? PlanDelta() : std::nullopt;
   if (!delta) return;
   log_.ProposeDelta(std::move(*delta), [this](bool is_committed) {
     const CommandResult result = is_committed
@@ -110,27 +118,33 @@ std::optional<MapDelta> CommandQueue::PlanDelta() {
     return map_.MakeDelta(std::move(batch));
   }
 
-  std::optional<Epoch> restored_epoch;
-  if (const auto* restore = std::get_if<RestoreMap>(&command)) {
-    restored_epoch = log_.SelectUnusedEpoch(restore->time);
-  }
+  if (const auto* restore = std::get_if<RestoreMap>(&command)) return PlanRestore(*restore);
   std::optional<MapChange> change = PlanFirstCommand();
   if (!change) return std::nullopt;
-  if (!restored_epoch) return map_.MakeDelta(std::move(*change));
+  return map_.MakeDelta(std::move(*change));
+}
+
+std::optional<MapDelta> CommandQueue::PlanRestore(const RestoreMap& restore) {
+  // Another server's map may have members that the local one lacks.
+  if (LacksMap() && !survey_.HasNewestReachableMap()) return std::nullopt;
+  const Epoch epoch = log_.SelectUnusedEpoch(restore.time);
+  std::optional<MapChange> change = PlanFirstCommand();
+  if (!change) return std::nullopt;
   change->leader = node_id_;
   AppendChange(change->receipts, {.upserted = map_.GetReceipts().ListRecords()});
-  return MapDelta{.epoch = *restored_epoch, .change = std::move(*change)};
+  return MapDelta{.epoch = epoch, .change = std::move(*change)};
 }
 
 MapChange CommandQueue::PlanSanctionBatch() {
   MapChange batch;
   std::set<PlayerId> players;  // A second update of a player must see the result of the first.
   std::set<Digest> keys;
-  while (!commands_.empty()) {
+  while (CanPlanFirstCommand()) {
     const std::optional<CommandReceipt>& receipt = commands_.front().receipt;
     if (receipt && !keys.insert(receipt->id).second) break;
     const auto* update = std::get_if<UpdateSanction>(&commands_.front().command);
     if (update == nullptr || !players.insert(update->player_id).second) break;
+    if (MayExceedLimit(map_, batch, *update)) break;
     if (const std::optional<MapChange> change = PlanFirstCommand()) {
       AppendChange(batch.sanctions, change->sanctions);
       AppendChange(batch.kicks, change->kicks);
@@ -153,7 +167,15 @@ std::optional<MapChange> CommandQueue::PlanFirstCommand() {
                                "the idempotency key was already used for another request"));
     return std::nullopt;
   }
-  PlannedChange change = PlanChange(node_id_, map_, queued.command);
+  PlannedChange change = PlanChange(node_id_, initial_map_, map_, queued.command);
+  if (!change && queued.read_number == 0 && !log_.IsRolledBack()) {
+    commands_.push_front(std::move(queued));
+    const uint64_t read_number = log_.RequestRead();
+    for (QueuedCommand& waiting : commands_) {
+      if (waiting.read_number == 0) waiting.read_number = read_number;
+    }
+    return std::nullopt;
+  }
   if (!change) {
     queued.request.callback(tl::make_unexpected(change.error()));
     return std::nullopt;

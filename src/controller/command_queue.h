@@ -4,18 +4,26 @@
 
 #include "base/clock_origin.h"
 #include "controller/admin_command.h"
-#include "controller/map_log.h"
+#include "controller/epoch_survey.h"
 
 namespace localemix {
 
 // Turns admin commands into proposals, and answers each exactly once. A command whose idempotency
-// key has a receipt in the map succeeds without a commit.
+// key has a receipt in the map succeeds without a commit. A command is rejected only from a map
+// that includes every change committed before its submission, since this leader may be deposed.
 class CommandQueue {
  public:
   static constexpr size_t kMaxQueuedCommandCount = 4096;
 
-  CommandQueue(NodeId node_id, ClockOrigin clock_origin, const LocaleMap& map, MapLog& log)
-      : node_id_(node_id), clock_origin_(std::move(clock_origin)), map_(map), log_(log) {}
+  // `initial_map` has the sites and members that apply while `map` is empty.
+  CommandQueue(NodeId node_id, ClockOrigin clock_origin, const MapChange& initial_map,
+               const LocaleMap& map, MapLog& log, const EpochSurvey& survey)
+      : node_id_(node_id),
+        clock_origin_(std::move(clock_origin)),
+        initial_map_(initial_map),
+        map_(map),
+        log_(log),
+        survey_(survey) {}
 
   void SubmitCommand(TimePoint now, AdminCommand command, std::optional<IdempotencyKey> key,
                      CommandCallback callback);
@@ -34,6 +42,7 @@ class CommandQueue {
     AdminCommand command;
     std::optional<CommandReceipt> receipt;
     Request request;
+    uint64_t read_number = 0;  // Of a read that started after the submission, if one is requested.
   };
   struct QueuedRead {
     uint64_t read_number = 0;
@@ -42,15 +51,22 @@ class CommandQueue {
 
   std::optional<CommandError> CheckAdmission(TimePoint now, const QueuedCommand& queued,
                                              bool is_leader) const;
-  // Removes the first command, and either answers it or adds its request to `proposed_`.
+  // True while only a restore or the initial map can be committed.
+  bool LacksMap() const;
+  // False while the first command waits for the read that confirms its rejection.
+  bool CanPlanFirstCommand() const;
+  // Answers the first command, adds its request to `proposed_`, or leaves it to wait for a read.
   std::optional<MapChange> PlanFirstCommand();
   MapChange PlanSanctionBatch();
+  std::optional<MapDelta> PlanRestore(const RestoreMap& restore);
   std::optional<MapDelta> PlanDelta();
 
   const NodeId node_id_;
   const ClockOrigin clock_origin_;
+  const MapChange& initial_map_;
   const LocaleMap& map_;
   MapLog& log_;
+  const EpochSurvey& survey_;
   std::deque<QueuedCommand> commands_;
   std::deque<Request> proposed_;
   std::deque<QueuedRead> reads_;

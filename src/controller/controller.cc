@@ -1,6 +1,7 @@
 #include "controller/controller.h"
 
-#include "controller/command_planner.h"
+#include <fmt/core.h>
+
 #include "controller/command_queue.h"
 #include "controller/election.h"
 #include "controller/map_publisher.h"
@@ -28,6 +29,7 @@ class Controller::Impl {
  public:
   Impl(const ControllerConfig& config, DatagramSink& sink, MapStore& store, TaskRunner& task_runner)
       : config_(config),
+        initial_map_(MakeInitialChange(config.initial_map)),
         store_(store),
         task_runner_(task_runner),
         network_({.node_id = config.node_id,
@@ -40,9 +42,13 @@ class Controller::Impl {
         log_(store, replica_, task_runner, HashInteger(config.seed) + ToInteger(config.node_id),
              std::bind_front(&Impl::HandleDelta, this)),
         maintainer_(GetMap()),
-        publisher_(network_, replica_, log_, maintainer_),
-        repairer_(config_, network_, GetMap(), log_),
-        commands_(config.node_id, config.clock_origin, GetMap(), log_),
+        survey_(config.node_id, initial_map_.members.upserted, HashInteger(config.seed), network_,
+                GetMap(), log_),
+        deliveries_(config.node_id, network_, GetMap()),
+        publisher_(network_, replica_, log_, maintainer_,
+                   std::bind_front(&Impl::HandleEpochReply, this)),
+        repairer_(config_, network_, GetMap(), log_, survey_),
+        commands_(config.node_id, config.clock_origin, initial_map_, GetMap(), log_, survey_),
         forwarder_(network_, config.seed) {
     network_.SetMembers(config.initial_map.members);
     network_.SetHandler(PeerChannel::kReport,
@@ -62,9 +68,11 @@ class Controller::Impl {
     }
     forwarder_.Poll(now);
     commands_.Poll(now, IsLeader());
+    survey_.Poll(now);
     repairer_.Poll(now);
     if (!log_.HasProposal()) ProposeNextDelta();
     log_.Poll(now, IsLeader());
+    deliveries_.Poll(now);
     if (log_.HasCompletedRead(1)) network_.SetEpoch(log_.GetHighestSeenEpoch());
     return std::min({store_.Poll(now), network_.Poll(now), now + kTickInterval});
   }
@@ -77,6 +85,11 @@ class Controller::Impl {
     status.leader = GetMap().GetLeader();
     status.is_leader = IsLeader();
     status.store_error = log_.GetStoreError();
+    if (log_.IsRolledBack()) status.lost_epoch = log_.GetHighestSeenEpoch();
+    if (const NodeId id = survey_.FindSilentMember();
+        status.store_fault == StoreFault::kLostData && id != kNoNode) {
+      status.store_error += fmt::format(". Member {} has not told its epoch", ToInteger(id));
+    }
     status.version = GetMap().GetVersion();
     status.store_failures = log_.GetFailureCount();
     status.peers = network_.GetCounters();
@@ -103,9 +116,9 @@ class Controller::Impl {
   }
 
   void ProposeNextDelta() {
-    if (ShouldClaimLeadership(config_.node_id, GetMap(), log_, network_)) {
+    if (ShouldClaimLeadership(config_.node_id, GetMap(), log_, network_, survey_)) {
       MapChange change;
-      if (GetMap().GetEpoch() == kNoEpoch) change = MakeInitialChange(config_.initial_map);
+      if (GetMap().GetEpoch() == kNoEpoch) change = initial_map_;
       change.leader = config_.node_id;
       log_.ProposeDelta(GetMap().MakeDelta(std::move(change)), nullptr);
       return;
@@ -127,17 +140,9 @@ class Controller::Impl {
     }
   }
 
-  void AdaptBackup(MapChange& backup) const {
-    const LocaleMap& map = GetMap();
-    MapChange current = MakeInitialChange(config_.initial_map);
-    if (map.GetEpoch() != kNoEpoch) {
-      current.sites.upserted = map.GetSites().ListRecords();
-      current.members.upserted.assign(map.GetMembers().begin(), map.GetMembers().end());
-    }
-    const auto is_running = [this](NodeId id) {
-      return id == config_.node_id || network_.IsReachable(id);
-    };
-    PreserveRunningServers(current, is_running, backup);
+  void HandleEpochReply(NodeId sender, const EpochReply& reply) {
+    survey_.HandleReply(sender, reply);
+    deliveries_.HandleReply(sender, reply);
   }
 
   void ProposePlacement() {
@@ -169,12 +174,15 @@ class Controller::Impl {
   }
 
   const ControllerConfig config_;
+  const MapChange initial_map_;
   MapStore& store_;
   TaskRunner& task_runner_;
   PeerNetwork network_;
   MapReplica replica_;
   MapLog log_;
   MapMaintainer maintainer_;
+  EpochSurvey survey_;
+  DeliveryMonitor deliveries_;
   MapPublisher publisher_;
   StoreRepairer repairer_;
   CommandQueue commands_;
@@ -199,12 +207,15 @@ TimePoint Controller::Poll(TimePoint now) { return impl_->Poll(now); }
 
 void Controller::SubmitCommand(AdminCommand command, CommandCallback callback,
                                std::optional<IdempotencyKey> key) {
-  if (auto* restore = std::get_if<RestoreMap>(&command)) impl_->AdaptBackup(restore->configuration);
   impl_->commands_.SubmitCommand(impl_->now_, std::move(command), key, std::move(callback));
 }
 
 void Controller::ReadLinearizably(CommandCallback callback) {
   impl_->commands_.SubmitRead(impl_->now_, std::move(callback));
+}
+
+void Controller::AwaitDelivery(Epoch epoch, DeliveryCallback callback) {
+  impl_->deliveries_.AwaitEpoch(impl_->now_, epoch, std::move(callback));
 }
 
 bool Controller::QueryListeners(ListenerQuery query, const TaskRunner::Completion& completion) {

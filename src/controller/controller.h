@@ -5,6 +5,7 @@
 #include "base/clock_origin.h"
 #include "base/node.h"
 #include "controller/admin_command.h"
+#include "controller/delivery_monitor.h"
 #include "controller/map_store.h"
 #include "controller/placement_service.h"
 #include "controller/request_forwarder.h"
@@ -42,6 +43,7 @@ struct ControllerStatus {
   bool is_leader = false;
   std::string store_error;  // Why changes are refused. Empty while the store is usable.
   StoreFault store_fault{};
+  Epoch lost_epoch{};       // The highest committed one while the store has lost data.
   bool has_leader = false;  // This controller leads, or reaches one that does.
   MapVersion version;
   // These two are current only on the leader.
@@ -74,6 +76,8 @@ class Controller : public Node {
   // Calls `callback` from a later Poll, once GetMap includes every change that was committed
   // before this call. Works on every controller.
   void ReadLinearizably(CommandCallback callback);
+  // As DeliveryMonitor::AwaitEpoch.
+  void AwaitDelivery(Epoch epoch, DeliveryCallback callback);
   // As PlacementService::QueryListeners. Requires IsLeader().
   bool QueryListeners(ListenerQuery query, const TaskRunner::Completion& completion);
   RequestForwarder& GetForwarder();

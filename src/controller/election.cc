@@ -3,7 +3,7 @@
 namespace localemix {
 namespace {
 
-// Time for running mixers to cite their epochs, which shows that an empty store has lost its data.
+// Time for running mixers to connect. Their epochs show that an empty store has lost its data.
 constexpr Duration kBootstrapDelay = 500ms;
 constexpr Duration kUnreachableLeaderTimeout = 1s;
 // A leader that still answers packets is given time to recover from an outage of the store.
@@ -39,9 +39,12 @@ bool ReachesActiveLeader(const LocaleMap& map, const MapLog& log, const PeerNetw
 }
 
 bool ShouldClaimLeadership(NodeId node_id, const LocaleMap& map, const MapLog& log,
-                           const PeerNetwork& network) {
+                           const PeerNetwork& network, const EpochSurvey& survey) {
   if (!log.IsSynchronized() || log.GetHighestSeenEpoch() > map.GetEpoch()) return false;
-  if (map.GetEpoch() == kNoEpoch) return log.GetLeaderSilence() >= kBootstrapDelay;
+  if (map.GetEpoch() == kNoEpoch) {
+    return log.GetLeaderSilence() >= kBootstrapDelay && survey.HasMixerAnswered() &&
+           survey.HasNewestReachableMap();
+  }
   if (map.GetLeader() == node_id || !IsController(node_id, map)) return false;
   if (!network.IsReachable(map.GetLeader()) && !network.IsIsolated()) {
     return log.GetLeaderSilence() >= kUnreachableLeaderTimeout;

@@ -48,7 +48,7 @@ void MapLog::Poll(TimePoint now, bool is_leader) {
   const bool can_append =
       proposal_ && proposal_->is_prepared && proposal_->delta.epoch > highest_epoch_;
   if (can_append && append_timer_.TryStart(now, kMinOperationInterval)) StartAppend();
-  if (!is_leader) return;
+  if (!is_leader) return compaction_.reset();
   if (heartbeat_timer_.TryStart(now, kHeartbeatInterval)) StartHeartbeat();
   if (NeedsCompaction() && compaction_timer_.TryStart(now, kMinCompactionInterval)) {
     StartCompaction();
@@ -64,7 +64,10 @@ bool MapLog::FinishOperation(OperationTimer& timer, const Result<T>& result) {
   }
   if (result) {
     // Writes that failed without a quorum do not show that the store is read-only.
-    if (GetStoreFault() == StoreFault::kNoQuorum) write_error_.clear();
+    if (GetStoreFault() == StoreFault::kNoQuorum) {
+      write_error_.clear();
+      if (proposal_) proposal_->append_error.clear();
+    }
     success_time_ = now_;
     operation_error_.clear();
   } else {
@@ -77,15 +80,50 @@ bool MapLog::FinishOperation(OperationTimer& timer, const Result<T>& result) {
 
 void MapLog::StartRead() {
   ++started_read_;
-  store_.ReadRecords(replica_.GetMap().GetEpoch(),
-                     [this, minimum_epoch = highest_epoch_](const Result<StoreContents>& contents) {
-                       if (FinishOperation(read_timer_, contents)) {
-                         HandleContents(*contents, minimum_epoch);
-                       }
-                     });
+  const auto handle_result = [this, minimum_epoch = highest_epoch_](Result<StoreContents> result) {
+    if (!FinishOperation(read_timer_, result)) return;
+    ObserveEpoch(result->epoch);
+    read_timer_.is_running = true;  // Until the records are applied.
+    std::vector<Bytes> records = std::exchange(result->records, {});
+    DecodeRecords(std::move(records),
+                  [this, contents = *result, minimum_epoch](const auto& decoded) {
+                    read_timer_.is_running = false;
+                    HandleContents(contents, decoded, minimum_epoch);
+                  });
+  };
+  store_.ReadRecords(replica_.GetMap().GetEpoch(), handle_result);
 }
 
-void MapLog::HandleContents(const StoreContents& contents, Epoch minimum_epoch) {
+void MapLog::DecodeRecords(std::vector<Bytes> records, const RecordsCallback& callback) {
+  const auto decoded = std::make_shared<std::vector<DecodedRecord>>();
+  bool has_snapshot = false;
+  for (Bytes& record : records) {
+    if (const std::optional<Epoch> epoch = PeekSnapshotEpoch(record)) {
+      if (*epoch <= replica_.GetMap().GetEpoch()) continue;
+      decoded->clear();
+      has_snapshot = true;
+    }
+    decoded->push_back({.bytes = std::move(record)});
+  }
+  const auto decode = [decoded] {
+    for (DecodedRecord& record : *decoded) {
+      record.delta = DecodeDelta(record.bytes);
+      if (record.delta && record.delta->IsSnapshot()) {
+        LOCALEMIX_CHECK(record.map.emplace().ApplyDelta(*record.delta));
+      }
+    }
+  };
+  TaskRunner& runner = has_snapshot ? task_runner_ : GetInlineTaskRunner();
+  runner.RunTask(decode, [decoded, callback](Duration /*elapsed*/) { callback(*decoded); });
+}
+
+void MapLog::HandleContents(const StoreContents& contents,
+                            const std::vector<DecodedRecord>& records, Epoch minimum_epoch) {
+  // An empty store has no history to verify, and takes the initial map as usual.
+  const bool is_rolled_back =
+      contents.epoch < minimum_epoch || (contents.is_unverified && contents.epoch != kNoEpoch);
+  if (is_rolled_back && started_read_ <= last_read_before_append_) return;  // It is repaired.
+
   const bool has_changed =
       contents.epoch != read_epoch_ || contents.heartbeat_count != heartbeat_count_;
   if (has_changed) write_error_.clear();
@@ -95,29 +133,29 @@ void MapLog::HandleContents(const StoreContents& contents, Epoch minimum_epoch) 
   read_epoch_ = contents.epoch;
   heartbeat_count_ = contents.heartbeat_count;
 
-  const bool was_rolled_back = std::exchange(is_rolled_back_, contents.epoch < minimum_epoch);
-  if (is_rolled_back_) {
-    if (proposal_ && (!was_rolled_back || has_changed)) FinishProposal(false);
-    return;
-  }
-  for (const Bytes& record : contents.records) {
-    const Result<MapDelta> delta = DecodeDelta(record);
-    if (!delta) {
-      record_error_ = delta.error();
+  const bool was_rolled_back = std::exchange(is_rolled_back_, is_rolled_back);
+  if (is_rolled_back_ && proposal_ && (!was_rolled_back || has_changed)) FinishProposal(false);
+  // The records of a rolled-back store may still be the newest copy that a backup can save.
+  for (const DecodedRecord& record : records) {
+    if (!record.delta) {
+      record_error_ = record.delta.error();
       return;
     }
-    if (!ApplyRecord(*delta, record)) return;
+    if (!ApplyRecord(*record.delta, record.bytes, record.map)) return;
   }
+  if (is_rolled_back_) return;
   if (was_rolled_back && proposal_) FinishProposal(false);  // The store is already repaired.
   record_error_.clear();
   completed_read_ = started_read_;
 }
 
-bool MapLog::ApplyRecord(const MapDelta& delta, ByteView encoded_delta) {
+bool MapLog::ApplyRecord(const MapDelta& delta, ByteView encoded_delta,
+                         const std::optional<LocaleMap>& snapshot_map) {
   if (delta.epoch <= replica_.GetMap().GetEpoch()) return true;
   const bool is_own = proposal_ && proposal_->delta.proposal_id == delta.proposal_id;
-  if (is_own && delta.IsSnapshot()) {
-    replica_.ReplaceMap(proposal_->map);
+  if (snapshot_map) {
+    replica_.ReplaceMap(*snapshot_map);
+    compaction_.reset();
   } else if (!replica_.ApplyDelta(delta, encoded_delta)) {
     record_error_ = fmt::format("the record of epoch {} is not based on the map of epoch {}",
                                 ToInteger(delta.epoch), ToInteger(replica_.GetMap().GetEpoch()));
@@ -134,9 +172,15 @@ bool MapLog::ApplyRecord(const MapDelta& delta, ByteView encoded_delta) {
   return true;
 }
 
-void MapLog::ApplyFetchedRecord(ByteView record) {
-  if (!is_rolled_back_ || proposal_) return;
-  if (const Result<MapDelta> delta = DecodeDelta(record)) ApplyRecord(*delta, record);
+void MapLog::ApplyFetchedSnapshot(ByteView encoded_snapshot) {
+  if (!is_rolled_back_ || !PeekSnapshotEpoch(encoded_snapshot)) return;
+  DecodeRecords({Bytes(encoded_snapshot.begin(), encoded_snapshot.end())},
+                [this](const std::vector<DecodedRecord>& records) {
+                  for (const DecodedRecord& record : records) {
+                    if (!is_rolled_back_ || proposal_ || !record.delta) return;
+                    ApplyRecord(*record.delta, record.bytes, record.map);
+                  }
+                });
 }
 
 Epoch MapLog::SelectUnusedEpoch(UnixTime wall_time) const {
@@ -154,7 +198,8 @@ void MapLog::ProposeDelta(MapDelta delta, ProposalCallback callback) {
                .callback = std::move(callback)});
   const auto prepare = [proposal = proposal_] {
     proposal->encoded_delta = EncodeDelta(proposal->delta);
-    if (proposal->delta.IsSnapshot()) LOCALEMIX_CHECK(proposal->map.ApplyDelta(proposal->delta));
+    if (proposal->delta.IsSnapshot())
+      LOCALEMIX_CHECK(proposal->map.emplace().ApplyDelta(proposal->delta));
   };
   TaskRunner& runner = proposal_->delta.IsSnapshot() ? task_runner_ : GetInlineTaskRunner();
   runner.RunTask(prepare,
@@ -163,11 +208,16 @@ void MapLog::ProposeDelta(MapDelta delta, ProposalCallback callback) {
 
 void MapLog::StartAppend() {
   const auto handle_result = [this, id = proposal_->delta.proposal_id](const Result<bool>& result) {
-    if (!FinishOperation(append_timer_, result)) return;
+    FinishOperation(append_timer_, result);
     if (!proposal_ || proposal_->delta.proposal_id != id) return;  // A read was faster.
+    if (proposal_->append_error.empty()) proposal_->first_error_time = now_;
+    proposal_->last_error_time = now_;
+    proposal_->append_error = result ? "" : result.error();
+    if (!result) return;
     if (*result) {
       is_rolled_back_ = false;
-      ApplyRecord(proposal_->delta, proposal_->encoded_delta);
+      last_read_before_append_ = started_read_;
+      ApplyRecord(proposal_->delta, proposal_->encoded_delta, proposal_->map);
     } else {
       RequestRead();  // The conflicting record may be an earlier attempt of this proposal.
     }
@@ -190,21 +240,40 @@ void MapLog::StartHeartbeat() {
   });
 }
 
+bool MapLog::RefusesWrites() const {
+  return !write_error_.empty() && success_time_ - first_write_error_time_ > kQuorumTimeout;
+}
+
+// Heartbeats are small, so they may succeed while a large append cannot.
+bool MapLog::FailsAppends() const {
+  return proposal_ && !proposal_->append_error.empty() &&
+         std::min(proposal_->last_error_time, success_time_) - proposal_->first_error_time >
+             kQuorumTimeout;
+}
+
 bool MapLog::NeedsCompaction() const {
+  if (RefusesWrites()) return true;  // It may free the space that the store lacks.
+  // It would delete the chunks that the snapshot's append has written so far.
+  if (proposal_ && proposal_->delta.IsSnapshot()) return false;
   return uncompacted_write_count_ >= kCompactionWriteCount || uncompacted_size_ >= kCompactionSize;
 }
 
 void MapLog::StartCompaction() {
-  const auto snapshot = std::make_shared<Bytes>();
   const auto handle_result = [this](const Result<bool>& result) {
     if (!FinishOperation(compaction_timer_, result)) return;
+    compaction_.reset();
     uncompacted_write_count_ = 0;
     uncompacted_size_ = 0;
   };
+  if (!compaction_) {
+    compaction_ = std::make_shared<Compaction>(Compaction{replica_.GetMap().GetEpoch()});
+  }
   task_runner_.RunTask(
-      [snapshot, map = replica_.GetMap()] { *snapshot = EncodeDelta(map.MakeSnapshot()); },
-      [this, snapshot, handle_result, epoch = replica_.GetMap().GetEpoch()](Duration /*elapsed*/) {
-        store_.CompactRecords(epoch, std::move(*snapshot), handle_result);
+      [compaction = compaction_, map = replica_.GetMap()] {
+        if (compaction->snapshot.empty()) compaction->snapshot = EncodeDelta(map.MakeSnapshot());
+      },
+      [this, compaction = compaction_, handle_result](Duration /*elapsed*/) {
+        store_.CompactRecords(compaction->epoch, compaction->snapshot, handle_result);
       });
 }
 
@@ -213,9 +282,7 @@ StoreFault MapLog::GetStoreFault() const {
     return StoreFault::kNoQuorum;
   if (is_rolled_back_) return StoreFault::kLostData;
   if (!record_error_.empty()) return StoreFault::kCorrupt;
-  const bool is_read_only =
-      !write_error_.empty() && success_time_ - first_write_error_time_ > kQuorumTimeout;
-  return is_read_only ? StoreFault::kReadOnly : StoreFault::kNone;
+  return RefusesWrites() || FailsAppends() ? StoreFault::kReadOnly : StoreFault::kNone;
 }
 
 std::string MapLog::GetStoreError() const {
@@ -223,8 +290,15 @@ std::string MapLog::GetStoreError() const {
     case StoreFault::kNoQuorum:
       return "the map store has no quorum or is unreachable: " + operation_error_;
     case StoreFault::kReadOnly:
-      return "the map store refuses writes: " + write_error_;
+      return "the map store refuses writes: " +
+             (RefusesWrites() ? write_error_ : proposal_->append_error);
     case StoreFault::kLostData:
+      if (read_epoch_ >= highest_epoch_) {
+        return fmt::format(
+            "the map store was recovered from too few disks, and may lack the epochs after {}: "
+            "start every member, or restore a backup",
+            ToInteger(read_epoch_));
+      }
       return fmt::format(
           "the map store has lost data. It is at epoch {}, but epoch {} was committed: restore a "
           "backup",

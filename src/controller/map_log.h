@@ -35,9 +35,10 @@ class MapLog {
   // Returns an epoch above every one that was ever committed, whether or not it was seen.
   Epoch SelectUnusedEpoch(UnixTime wall_time) const;
   Epoch GetStoreEpoch() const { return read_epoch_; }
-  // While the store is rolled back, applies a committed record that another server has kept.
-  void ApplyFetchedRecord(ByteView record);
-  // True while the store lacks an epoch that it once committed. Only a snapshot repairs that.
+  // While the store is rolled back, applies the snapshot of another server's map.
+  void ApplyFetchedSnapshot(ByteView encoded_snapshot);
+  // True while the store lacks an epoch that it once committed, or is unverified. Only a snapshot
+  // repairs that.
   bool IsRolledBack() const { return is_rolled_back_; }
   bool IsSynchronized() const { return completed_read_ > 0 && !is_rolled_back_; }
   // Why the store cannot commit now, or an empty string.
@@ -57,7 +58,23 @@ class MapLog {
     ProposalCallback callback;
     bool is_prepared = false;  // Until then, a task may write the remaining members.
     Bytes encoded_delta;
-    LocaleMap map;  // The result of a snapshot.
+    std::optional<LocaleMap> map;  // The result of a snapshot.
+    std::string append_error;      // Of the latest attempt.
+    TimePoint first_error_time{};
+    TimePoint last_error_time{};
+  };
+
+  // A record and, for a snapshot, the map that a task has built from it.
+  struct DecodedRecord {
+    Bytes bytes;
+    Result<MapDelta> delta;
+    std::optional<LocaleMap> map;
+  };
+  using RecordsCallback = std::function<void(const std::vector<DecodedRecord>&)>;
+
+  struct Compaction {
+    Epoch epoch{};
+    Bytes snapshot;
   };
 
   // Allows one operation of a kind at a time.
@@ -69,11 +86,18 @@ class MapLog {
   };
 
   void StartRead();
-  void HandleContents(const StoreContents& contents, Epoch minimum_epoch);
-  bool ApplyRecord(const MapDelta& delta, ByteView encoded_delta);
+  // Skips the records before the last snapshot, and uses a task if there is one.
+  void DecodeRecords(std::vector<Bytes> records, const RecordsCallback& callback);
+  void HandleContents(const StoreContents& contents, const std::vector<DecodedRecord>& records,
+                      Epoch minimum_epoch);
+  // `snapshot_map` is the result of `delta` if that is a snapshot.
+  bool ApplyRecord(const MapDelta& delta, ByteView encoded_delta,
+                   const std::optional<LocaleMap>& snapshot_map);
   void StartAppend();
   void FinishProposal(bool is_committed);
   void StartHeartbeat();
+  bool RefusesWrites() const;
+  bool FailsAppends() const;
   bool NeedsCompaction() const;
   void StartCompaction();
   template <typename T>
@@ -87,10 +111,12 @@ class MapLog {
   TimePoint now_ = kDistantPast;
   OperationTimer read_timer_, append_timer_, heartbeat_timer_, compaction_timer_;
   std::shared_ptr<Proposal> proposal_;
+  std::shared_ptr<Compaction> compaction_;  // Kept after a failure, so that its upload resumes.
 
   uint64_t requested_read_ = 0;
   uint64_t started_read_ = 0;
   uint64_t completed_read_ = 0;
+  uint64_t last_read_before_append_ = 0;  // The last one that started before an append succeeded.
   Epoch highest_epoch_{};
   Epoch read_epoch_{};  // The store's epoch at the last read.
   bool is_rolled_back_ = false;

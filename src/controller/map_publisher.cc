@@ -1,5 +1,7 @@
 #include "controller/map_publisher.h"
 
+#include "map/map_channel.h"
+
 namespace localemix {
 namespace {
 
@@ -9,17 +11,21 @@ constexpr size_t kMaxDirectDeltaSize = 1000;
 }  // namespace
 
 MapPublisher::MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& log,
-                           MapMaintainer& maintainer)
-    : network_(network), replica_(replica), log_(log), maintainer_(maintainer) {
-  network_.SetHandler(PeerChannel::kMap, [this](TimePoint, NodeId sender, ByteView bytes) {
-    MapMessage message;
-    if (!Deserialize(bytes, message)) return;
+                           MapMaintainer& maintainer, ReplyHandler reply_handler)
+    : network_(network),
+      replica_(replica),
+      log_(log),
+      maintainer_(maintainer),
+      reply_handler_(std::move(reply_handler)) {
+  SetMapMessageHandler(network_, [this](TimePoint, NodeId sender, const MapMessage& message) {
     if (const auto* request = std::get_if<EpochRequest>(&message)) {
       AnswerEpochRequest(sender, *request);
+    } else if (const auto* epoch_reply = std::get_if<EpochReply>(&message)) {
+      reply_handler_(sender, *epoch_reply);
     } else if (const auto* fetch = std::get_if<FetchRequest>(&message)) {
       replica_.AnswerFetch(sender, *fetch);
     } else if (const auto* reply = std::get_if<FetchReply>(&message)) {
-      for (const ByteView record : reply->deltas) log_.ApplyFetchedRecord(record);
+      for (const ByteView record : reply->deltas) log_.ApplyFetchedSnapshot(record);
     } else if (const auto* report = std::get_if<KickReport>(&message)) {
       maintainer_.HandleKickReport(report->kick);
     }
@@ -32,8 +38,9 @@ void MapPublisher::AnswerEpochRequest(NodeId sender, const EpochRequest& request
   if (session.id != request.session_id || session.read_number == 0) {
     session = {request.session_id, log_.RequestRead()};
   }
-  const MapMessage reply = EpochReply{request.session_id, replica_.GetMap().GetEpoch(),
-                                      log_.HasCompletedRead(session.read_number)};
+  const MapMessage reply =
+      EpochReply{request.session_id, replica_.GetMap().GetEpoch(),
+                 log_.HasCompletedRead(session.read_number), log_.GetHighestSeenEpoch()};
   network_.SendMessage(sender, PeerChannel::kMap, Serialize(reply));
 }
 

@@ -10,7 +10,10 @@ namespace localemix {
 // The controller's end of PeerChannel::kMap: it lets mixers catch up, and pushes new deltas.
 class MapPublisher {
  public:
-  MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& log, MapMaintainer& maintainer);
+  using ReplyHandler = std::function<void(NodeId sender, const EpochReply& reply)>;
+
+  MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& log, MapMaintainer& maintainer,
+               ReplyHandler reply_handler);
   MapPublisher(const MapPublisher&) = delete;
 
   // Sends a committed delta to every reachable mixer.
@@ -28,6 +31,7 @@ class MapPublisher {
   MapReplica& replica_;
   MapLog& log_;
   MapMaintainer& maintainer_;
+  ReplyHandler reply_handler_;
   std::map<NodeId, Session> sessions_;
 };
 

@@ -23,6 +23,9 @@ struct StoreContents {
   Epoch epoch{};                 // Of the newest record. 0 in an empty store.
   uint64_t heartbeat_count = 0;  // Changes with every successful WriteHeartbeat.
   std::vector<Bytes> records;    // Encoded deltas and snapshots, oldest first.
+  // An operator has recovered the store from too few disks, so it may lack committed epochs. It
+  // accepts neither deltas nor heartbeats until a snapshot is appended.
+  bool is_unverified = false;
 };
 
 // The replicated, linearizable log of the locale map: one record for each epoch.
@@ -39,7 +42,8 @@ class MapStore {
 
   // Reads the records with an epoch above `after`.
   virtual void ReadRecords(Epoch after, ReadCallback callback) = 0;
-  // Appends `record` as `epoch`, if the store's epoch is `expected_epoch`.
+  // Appends `record` as `epoch`, if the store's epoch is `expected_epoch`. A snapshot may
+  // delete the older records.
   virtual void AppendRecord(Epoch expected_epoch, Epoch epoch, Bytes record,
                             WriteCallback callback) = 0;
   // Changes `heartbeat_count`, if the store's epoch is `expected_epoch`.

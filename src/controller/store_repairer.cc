@@ -1,46 +1,32 @@
 #include "controller/store_repairer.h"
 
-#include <algorithm>
-
 namespace localemix {
 namespace {
 
-constexpr Duration kFetchInterval = 500ms;
+constexpr Duration kFetchTimeout = 5s;
 
 }  // namespace
 
 void StoreRepairer::Poll(TimePoint now) {
+  if (!log_.IsRolledBack() || log_.HasProposal()) return;
+  if (const NodeId holder = survey_.FindNewerMap(); holder != kNoNode) return FetchMap(now, holder);
   // An empty store may be another cluster's, so only an operator writes to it.
-  if (!log_.IsRolledBack() || log_.GetStoreEpoch() == kNoEpoch || log_.HasProposal()) return;
-  if (map_.GetEpoch() < log_.GetHighestSeenEpoch()) return FetchFromNextMixer(now);
-  if (!ReachesEveryServer()) return;  // The missing one may hold a later epoch.
+  if (log_.GetStoreEpoch() == kNoEpoch || map_.GetEpoch() < log_.GetHighestSeenEpoch()) return;
+  // A server that has not answered may hold a later epoch.
+  if (survey_.FindSilentMember() != kNoNode || !survey_.HasNewestReachableMap()) return;
   MapDelta snapshot = map_.MakeSnapshot();
   snapshot.epoch = log_.SelectUnusedEpoch(config_.clock_origin.ToUnixTime(now));
   snapshot.change.leader = config_.node_id;
   log_.ProposeDelta(std::move(snapshot), nullptr);
 }
 
-void StoreRepairer::FetchFromNextMixer(TimePoint now) {
-  if (now < next_fetch_time_) return;
-  std::vector<NodeId> mixers;
-  const bool has_map = map_.GetEpoch() != kNoEpoch;
-  for (const Member& member : has_map ? map_.GetMembers() : config_.initial_map.members) {
-    if (member.role == MemberRole::kMixer && network_.IsReachable(member.id)) {
-      mixers.push_back(member.id);
-    }
-  }
-  if (mixers.empty()) return;
-  next_fetch_time_ = now + kFetchInterval;
-  network_.SendReliableMessage(mixers[fetch_count_++ % mixers.size()], PeerChannel::kMap,
-                               Serialize(MapMessage(FetchRequest{map_.GetEpoch()})));
-}
-
-bool StoreRepairer::ReachesEveryServer() const {
-  const auto& members = map_.GetMembers();
-  return std::all_of(members.begin(), members.end(), [&](const Member& member) {
-    return member.id == config_.node_id || member.state == MemberState::kDraining ||
-           network_.IsReachable(member.id);
-  });
+void StoreRepairer::FetchMap(TimePoint now, NodeId holder) {
+  if (holder == fetch_source_ && now - fetch_time_ < kFetchTimeout) return;
+  fetch_source_ = holder;
+  fetch_time_ = now;
+  // Deltas would not apply if the local map is of another history.
+  network_.SendReliableMessage(holder, PeerChannel::kMap,
+                               Serialize(MapMessage(FetchRequest{kNoEpoch})));
 }
 
 }  // namespace localemix

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/controller.h"
-#include "controller/map_log.h"
+#include "controller/epoch_survey.h"
 
 namespace localemix {
 
@@ -10,21 +10,21 @@ namespace localemix {
 class StoreRepairer {
  public:
   StoreRepairer(const ControllerConfig& config, PeerNetwork& network, const LocaleMap& map,
-                MapLog& log)
-      : config_(config), network_(network), map_(map), log_(log) {}
+                MapLog& log, const EpochSurvey& survey)
+      : config_(config), network_(network), map_(map), log_(log), survey_(survey) {}
 
   void Poll(TimePoint now);
 
  private:
-  void FetchFromNextMixer(TimePoint now);
-  bool ReachesEveryServer() const;
+  void FetchMap(TimePoint now, NodeId holder);
 
   const ControllerConfig& config_;
   PeerNetwork& network_;
   const LocaleMap& map_;
   MapLog& log_;
-  TimePoint next_fetch_time_ = kDistantPast;
-  size_t fetch_count_ = 0;
+  const EpochSurvey& survey_;
+  NodeId fetch_source_ = kNoNode;
+  TimePoint fetch_time_ = kDistantPast;
 };
 
 }  // namespace localemix

@@ -19,7 +19,7 @@ void LocaleMap::ApplyChange(const MapChange& change) {
   policy_ = change.policy.value_or(policy_);
   world_settings_ = change.world_settings.value_or(world_settings_);
   sites_.ApplyChange(change.sites);
-  sanctions_.ApplyChange(change.sanctions);
+  ApplySanctions(change.sanctions);
   kicks_.ApplyChange(change.kicks);
   receipts_.ApplyChange(change.receipts);
   placement_.ApplyChange(change.placement);
@@ -27,6 +27,18 @@ void LocaleMap::ApplyChange(const MapChange& change) {
     members_.ApplyChange(change.members);
     ordered_members_.GetMutable() = members_.ListRecords();
     site_mixers_.GetMutable().SetMembers(*ordered_members_);
+  }
+}
+
+void LocaleMap::ApplySanctions(const TableChange<PlayerSanction>& change) {
+  for (const PlayerId player_id : change.removed) {
+    muted_or_banned_count_ -= GetSanction(player_id).IsMutedOrBanned();
+    sanctions_.EraseRecord(player_id);
+  }
+  for (const PlayerSanction& record : change.upserted) {
+    muted_or_banned_count_ -= GetSanction(record.id).IsMutedOrBanned();
+    muted_or_banned_count_ += record.sanction.IsMutedOrBanned();
+    sanctions_.PutRecord(record);
   }
 }
 

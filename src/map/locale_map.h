@@ -45,6 +45,7 @@ class LocaleMap {
   const Member* FindMember(NodeId id) const { return members_.FindRecord(id); }
   const RecordTable<PlayerSanction>& GetSanctions() const { return sanctions_; }
   Sanction GetSanction(PlayerId player_id) const;
+  size_t GetMutedOrBannedCount() const { return muted_or_banned_count_; }
   const RecordTable<KickRecord>& GetKicks() const { return kicks_; }
   // The player's tokens that were issued before this time, on the backend's clock, are refused.
   UnixTime GetRevocationTime(PlayerId player_id) const;
@@ -63,6 +64,7 @@ class LocaleMap {
 
  private:
   void ApplyChange(const MapChange& change);
+  void ApplySanctions(const TableChange<PlayerSanction>& change);
 
   Epoch epoch_{};
   NodeId leader_ = kNoNode;
@@ -74,6 +76,7 @@ class LocaleMap {
   RecordTable<KickRecord> kicks_;
   RecordTable<CommandReceipt> receipts_;
   PlacementMap placement_;
+  size_t muted_or_banned_count_ = 0;
   // Derived from `members_`.
   CopyOnWrite<std::vector<Member>> ordered_members_;
   CopyOnWrite<SiteMixers> site_mixers_;

@@ -37,6 +37,8 @@ struct Sanction {
   UnixTime kicked_at{};  // On a controller's clock. 0 if the player is not kicked.
   LOCALEMIX_FIELDS(is_muted, is_banned, kicked_at)
   bool operator==(const Sanction&) const = default;
+
+  bool IsMutedOrBanned() const { return is_muted || is_banned; }
 };
 
 struct PlayerSanction {

@@ -1,5 +1,7 @@
 #include "map/map_follower.h"
 
+#include "map/map_channel.h"
+
 namespace localemix {
 namespace {
 
@@ -26,11 +28,10 @@ MapFollower::MapFollower(std::vector<Member> controllers, PeerNetwork& network, 
       highest_epoch_(store.GetStoredEpoch()),
       stored_epoch_(highest_epoch_) {
   UpdateMembers();
-  network_.SetHandler(PeerChannel::kMap, [this](TimePoint arrival, NodeId sender, ByteView bytes) {
-    MapMessage message;
-    if (!Deserialize(bytes, message)) return;
-    std::visit([&](const auto& body) { this->HandleMessage(arrival, sender, body); }, message);
-  });
+  SetMapMessageHandler(
+      network_, [this](TimePoint arrival, NodeId sender, const MapMessage& message) {
+        std::visit([&](const auto& body) { this->HandleMessage(arrival, sender, body); }, message);
+      });
 }
 
 Epoch MapFollower::GetHighestSeenEpoch() const {
@@ -78,7 +79,9 @@ void MapFollower::RequestEpochs(TimePoint now) {
 }
 
 void MapFollower::HandleMessage(TimePoint /*arrival*/, NodeId sender, const EpochRequest& request) {
-  const MapMessage reply = EpochReply{request.session_id, GetMap().GetEpoch()};
+  const MapMessage reply = EpochReply{.session_id = request.session_id,
+                                      .epoch = GetMap().GetEpoch(),
+                                      .highest_seen_epoch = GetHighestSeenEpoch()};
   network_.SendMessage(sender, PeerChannel::kMap, Serialize(reply));
 }
 
@@ -112,6 +115,10 @@ void MapFollower::HandleMessage(TimePoint /*arrival*/, NodeId /*sender*/, const 
   replica_.PushDelta(recipients.first(recipients.size() / 2), push.delta);
   replica_.PushDelta(recipients.subspan(recipients.size() / 2), push.delta);
   QueueDelta(push.delta);
+}
+
+void MapFollower::HandleMessage(TimePoint arrival, NodeId sender, const MessagePart& part) {
+  if (sender == fetch_source_ && !part.is_last) fetch_time_ = arrival;
 }
 
 void MapFollower::QueueDelta(ByteView encoded_delta) {

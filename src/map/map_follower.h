@@ -63,6 +63,7 @@ class MapFollower {
   void HandleMessage(TimePoint arrival, NodeId sender, const FetchReply& reply);
   void HandleMessage(TimePoint arrival, NodeId sender, const DeltaPush& push);
   void HandleMessage(TimePoint /*arrival*/, NodeId /*sender*/, const KickReport& /*report*/) {}
+  void HandleMessage(TimePoint arrival, NodeId sender, const MessagePart& part);
   void QueueDelta(ByteView encoded_delta);
   void ApplyPendingDeltas();
   void UpdateMembers();

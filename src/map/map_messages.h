@@ -21,7 +21,8 @@ struct EpochReply {
   Epoch epoch{};
   // `epoch` includes a linearizable read that started after the session's first request arrived.
   bool is_linearizable = false;
-  LOCALEMIX_FIELDS(session_id, epoch, is_linearizable)
+  Epoch highest_seen_epoch{};  // Includes the sender's disk.
+  LOCALEMIX_FIELDS(session_id, epoch, is_linearizable, highest_seen_epoch)
 };
 
 // Asks for the deltas after `epoch`. kNoEpoch asks for a snapshot.
@@ -49,7 +50,15 @@ struct KickReport {
   LOCALEMIX_FIELDS(kick)
 };
 
-using MapMessage =
-    std::variant<EpochRequest, EpochReply, FetchRequest, FetchReply, DeltaPush, KickReport>;
+// A part of the encoding of a large message.
+struct MessagePart {
+  uint64_t offset = 0;
+  bool is_last = false;
+  ByteView bytes;
+  LOCALEMIX_FIELDS(offset, is_last, bytes)
+};
+
+using MapMessage = std::variant<EpochRequest, EpochReply, FetchRequest, FetchReply, DeltaPush,
+                                KickReport, MessagePart>;
 
 }  // namespace localemix

@@ -1,5 +1,7 @@
 #include "map/map_replica.h"
 
+#include "map/map_channel.h"
+
 namespace localemix {
 namespace {
 
@@ -62,7 +64,7 @@ void MapReplica::AnswerFetch(NodeId requester, const FetchRequest& request) {
     }
   }
   if (reply.deltas.empty() && request.epoch < map_.GetEpoch()) return SendSnapshot(requester);
-  network_.SendReliableMessage(requester, PeerChannel::kMap, Serialize(MapMessage(reply)));
+  SendMapMessage(network_, requester, Serialize(MapMessage(reply)));
 }
 
 void MapReplica::SendSnapshot(NodeId requester) {
@@ -76,7 +78,7 @@ void MapReplica::SendSnapshot(NodeId requester) {
   };
   task_runner_.RunTask(encode_message, [this, message](Duration /*elapsed*/) {
     for (const NodeId id : std::exchange(snapshot_requesters_, {})) {
-      network_.SendReliableMessage(id, PeerChannel::kMap, *message);
+      SendMapMessage(network_, id, *message);
     }
   });
 }
@@ -84,7 +86,7 @@ void MapReplica::SendSnapshot(NodeId requester) {
 void MapReplica::PushDelta(std::span<const NodeId> recipients, ByteView encoded_delta) {
   if (recipients.empty()) return;
   const MapMessage push = DeltaPush{{recipients.begin() + 1, recipients.end()}, encoded_delta};
-  network_.SendReliableMessage(recipients.front(), PeerChannel::kMap, Serialize(push));
+  SendMapMessage(network_, recipients.front(), Serialize(push));
 }
 
 }  // namespace localemix

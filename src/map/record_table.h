@@ -26,13 +26,15 @@ class RecordTable {
   using Records = ShardedMap<Id, Record>;
 
   void ApplyChange(const TableChange<Record>& change) {
-    for (const Id& id : change.removed) {
-      if (const Record* record = FindRecord(id)) {
-        digest_ -= ComputeDigest(*record);
-        records_.EraseRecord(id);
-      }
-    }
+    for (const Id& id : change.removed) EraseRecord(id);
     for (const Record& record : change.upserted) PutRecord(record);
+  }
+
+  void EraseRecord(const Id& id) {
+    if (const Record* record = FindRecord(id)) {
+      digest_ -= ComputeDigest(*record);
+      records_.EraseRecord(id);
+    }
   }
 
   void PutRecord(const Record& record) {

@@ -45,7 +45,10 @@ void AddLeaderMetrics(MetricsWriter& writer, const ControllerStatus& status, con
                });
   AddSiteGauge(writer, "site_capacity_listeners", "Capacity of the available mixers.", status, map,
                [&](const MixerHealth& mixer) {
-                 return mixer.is_available ? map.FindMember(mixer.id)->capacity : 0;
+                 const uint32_t configured = map.FindMember(mixer.id)->capacity;
+                 const uint32_t measured = mixer.report.measured_capacity;
+                 if (!mixer.is_available) return 0U;
+                 return measured == 0 ? configured : std::min(configured, measured);
                });
 }
 

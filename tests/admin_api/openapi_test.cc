@@ -62,9 +62,11 @@ class OpenApiTest : public AdminApiFixture {
   }
 
   const json document_ = json::parse(ReadFile(OPENAPI_FILE).value());
-  const json parameter_values_ = {{"name", "Lima"}, {"id", "77"},      {"linearizable", "true"},
-                                  {"speaker", "1"}, {"listener", "2"}, {"limit", "10"},
-                                  {"max_x", "50"},  {"max_y", "50"}};
+  const json parameter_values_ = {{"name", "Lima"},         {"id", "77"},
+                                  {"linearizable", "true"}, {"speaker", "1"},
+                                  {"listener", "2"},        {"limit", "10"},
+                                  {"max_x", "50"},          {"max_y", "50"},
+                                  {"create_only", "true"},  {"allow_incomplete", "false"}};
   std::map<std::string, json> uncalled_operations_;
 };
 

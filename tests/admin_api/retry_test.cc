@@ -1,4 +1,5 @@
 #include "tests/admin_api/admin_api_fixture.h"
+#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -51,6 +52,17 @@ TEST_F(RetryTest, RefusesOneKeyForTwoRequests) {
   unban.operation = "unbanPlayer";
   ExpectError(unban, 400, "already used for another request");
   EXPECT_TRUE(IsBanned());
+}
+
+using RetryKnownIssueTest = RetryTest;
+
+TEST_F(RetryKnownIssueTest, ARetryWithoutAKeyDoesNotUndoALaterChange) {
+  const AdminRequest ban{"banPlayer", ban_.parameters};
+  FetchJson(ban);
+  FetchJson({"unbanPlayer", ban_.parameters});
+  FetchJson(ban);
+  const bool is_banned = IsBanned();
+  ExpectKnownFailure([&] { EXPECT_FALSE(is_banned); });
 }
 
 }  // namespace

@@ -3,8 +3,11 @@
 #include <gmock/gmock.h>
 
 #include <future>
+#include <nlohmann/json.hpp>
 
+#include "map/map_delta.h"
 #include "net/clock.h"
+#include "net/socket_address.h"
 #include "server/cluster/launcher.h"
 #include "server/etcd/etcd_transaction.h"
 #include "tests/support/temporary_directory.h"
@@ -16,6 +19,12 @@ Bytes MakeRecord(size_t size, uint64_t seed) {
   Bytes record(size);
   std::generate(record.begin(), record.end(), Random(seed));
   return record;
+}
+
+// It needs two chunks.
+Bytes MakeSnapshot(uint64_t epoch) {
+  const Site site{.name = std::string(kEtcdChunkSize, 'x')};
+  return EncodeDelta({.epoch = Epoch{epoch}, .change = {.sites = {.upserted = {site}}}});
 }
 
 ClusterLayout CreateCluster(const std::filesystem::path& directory) {
@@ -38,6 +47,12 @@ class EtcdRecordsTest : public testing::Test {
   }
   std::vector<Bytes> ReadRecords(uint64_t after) {
     return ReadEtcdRecords(client_, Epoch{after}).value().records;
+  }
+
+  std::vector<EtcdEntry> ReadChunks() {
+    return RunTransaction(client_, {.reads = {{"/localemix/chunk/", "/localemix/chunk0"}}})
+        .value()
+        .entries;
   }
 
   TemporaryDirectory directory_;
@@ -96,6 +111,94 @@ TEST_F(EtcdRecordsTest, ClientTimesOutOnAPausedMemberAndRecovers) {
   EXPECT_TRUE(WaitUntil([&] { return !ReadEtcdRecords(client_, kNoEpoch); }, 10s));
   launcher_.ResumeProcess(etcd_.node_id);
   EXPECT_TRUE(ReadRecords(1).empty());  // Not the late response to the earlier read.
+}
+
+// etcd's ReadIndex, which serves the reads that bypass the log, can be stale after a pause.
+TEST_F(EtcdRecordsTest, AReadIsAnEntryOfRaftsLogEvenUnderTheSpaceAlarm) {
+  const auto get_raft_index = [&] {
+    return client_.CallMethod("/v3/maintenance/status", nlohmann::json::object())
+        .value()
+        .value("raftIndex", "");
+  };
+  ASSERT_TRUE(AppendRecord(1, {1}));
+  ASSERT_TRUE(client_.CallMethod(
+      "/v3/maintenance/alarm", {{"action", "ACTIVATE"}, {"alarm", "NOSPACE"}, {"memberID", "1"}}));
+  const std::string initial_index = get_raft_index();
+  EXPECT_EQ(ReadRecords(0), std::vector<Bytes>{{1}});
+  EXPECT_NE(get_raft_index(), initial_index);
+}
+
+TEST_F(EtcdRecordsTest, ProbingADeadPreferredEndpointFailsNoCall) {
+  const Address dead_endpoint = MakeIpv4Address(kLoopbackIp, 1);
+  EtcdClient client({{dead_endpoint, etcd_.http_listen}, layout_.GetSecretsDirectory(), 10s});
+  EXPECT_FALSE(ReadEtcdRecords(client, kNoEpoch));
+  SleepUntil(ReadClock() + 1100ms);
+  EXPECT_TRUE(ReadEtcdRecords(client, kNoEpoch));
+}
+
+TEST_F(EtcdRecordsTest, ARepeatedAppendWritesOnlyTheMissingChunks) {
+  const Bytes record = MakeRecord(kEtcdChunkSize + 1, 1);
+  ASSERT_FALSE(AppendEtcdRecord(client_, Epoch{9}, Epoch{1}, record).value());
+  const std::vector<EtcdEntry> chunks = ReadChunks();
+  ASSERT_EQ(chunks.size(), 2);
+  ASSERT_TRUE(RunTransaction(client_, {.deletions = {{chunks[1].key}}}));
+
+  ASSERT_TRUE(AppendRecord(1, record));
+  EXPECT_EQ(ReadChunks().at(0).revision, chunks[0].revision);
+  EXPECT_TRUE(ReadRecords(0) == std::vector<Bytes>{record});
+}
+
+TEST_F(EtcdRecordsTest, AnAppendedSnapshotDeletesWhatItSupersedes) {
+  for (uint64_t epoch = 1; epoch <= 3; ++epoch) {
+    ASSERT_TRUE(AppendRecord(epoch, MakeSnapshot(epoch)));
+  }
+  EXPECT_EQ(ReadChunks().size(), 2);
+  EXPECT_TRUE(ReadRecords(0) == std::vector<Bytes>{MakeSnapshot(3)});
+}
+
+TEST_F(EtcdRecordsTest, ACompactionFreesUnusedChunksEvenIfItCannotWrite) {
+  ASSERT_TRUE(AppendRecord(1, MakeSnapshot(1)));
+  std::vector<EtcdEntry> superseded =
+      RunTransaction(client_, {.reads = {{"/", "0"}}}).value().entries;
+  std::erase_if(superseded, [](const EtcdEntry& entry) { return entry.key.ends_with("epoch"); });
+  ASSERT_TRUE(AppendRecord(2, MakeSnapshot(2)));
+  ASSERT_TRUE(RunTransaction(client_, {.puts = superseded}));  // Earlier releases left them.
+  const Bytes large_delta = MakeRecord(kEtcdChunkSize + 1, 1);
+  ASSERT_TRUE(AppendRecord(3, large_delta));
+  for (const uint64_t epoch : {3, 1000}) {
+    ASSERT_FALSE(AppendEtcdRecord(client_, Epoch{9}, Epoch{epoch}, MakeSnapshot(epoch)).value());
+  }
+  ASSERT_TRUE(client_.CallMethod(
+      "/v3/maintenance/alarm", {{"action", "ACTIVATE"}, {"alarm", "NOSPACE"}, {"memberID", "1"}}));
+
+  EXPECT_FALSE(CompactEtcdRecords(client_, Epoch{3}, Bytes{30}));
+  EXPECT_EQ(ReadChunks().size(), 4);
+  EXPECT_TRUE(ReadRecords(0) == (std::vector<Bytes>{MakeSnapshot(2), large_delta}));
+}
+
+TEST_F(EtcdRecordsTest, OnlyASnapshotIsAppendedAfterAForcedRecovery) {
+  ASSERT_TRUE(AppendRecord(1, {1}));
+  ASSERT_TRUE(RunTransaction(client_, {.puts = {{kForcedRecoveryKey}}}));
+  EXPECT_TRUE(ReadEtcdRecords(client_, kNoEpoch).value().is_unverified);
+  EXPECT_FALSE(WriteEtcdHeartbeat(client_, Epoch{1}).value());
+  EXPECT_FALSE(AppendRecord(2, {2}));
+
+  EXPECT_TRUE(AppendRecord(2, MakeSnapshot(2)));
+  EXPECT_FALSE(ReadEtcdRecords(client_, kNoEpoch).value().is_unverified);
+  EXPECT_TRUE(AppendRecord(3, {3}));
+}
+
+TEST_F(EtcdRecordsTest, AFailedReadResumesAtTheChunkThatItLacks) {
+  ASSERT_TRUE(AppendRecord(1, MakeSnapshot(1)));
+  const std::vector<EtcdEntry> chunks = ReadChunks();
+  ASSERT_TRUE(RunTransaction(client_, {.deletions = {{chunks.at(1).key}}}));
+  EtcdChunkCache cache;
+  ASSERT_FALSE(ReadEtcdRecords(client_, kNoEpoch, &cache));
+
+  ASSERT_TRUE(RunTransaction(client_, {.puts = {chunks[1]}, .deletions = {{chunks[0].key}}}));
+  EXPECT_TRUE(ReadEtcdRecords(client_, kNoEpoch, &cache).value().records ==
+              std::vector<Bytes>{MakeSnapshot(1)});
+  EXPECT_TRUE(cache.empty());
 }
 
 }  // namespace

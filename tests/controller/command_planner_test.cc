@@ -24,7 +24,7 @@ class CommandPlannerTest : public testing::Test {
 
   // Returns the error message, or an empty string after applying the command.
   std::string ApplyCommand(const AdminCommand& command) {
-    const PlannedChange change = PlanChange(kController, map_, command);
+    const PlannedChange change = PlanChange(kController, {}, map_, command);
     if (!change) return change.error().message;
     EXPECT_TRUE(map_.ApplyDelta(map_.MakeDelta(*change)));
     return "";
@@ -38,8 +38,6 @@ TEST_F(CommandPlannerTest, RepeatingACommandChangesNothing) {
                                    PutMember{MakeMixer(2), "Lima"},
                                    SetMemberState{NodeId{2}, MemberState::kDraining},
                                    SetSiteState{"Lima", MemberState::kActive},
-                                   RemoveMember{NodeId{2}},
-                                   RemoveSite{"Lima"},
                                    SetPolicy{Policy::kMinSum},
                                    UpdateWorldSettings{.hearing_range = 30},
                                    UpdateSanction{PlayerId{1}, true}};
@@ -64,6 +62,8 @@ TEST_F(CommandPlannerTest, ErrorsNameTheFieldAndValue) {
       {AddSite{"S\xE3o Paulo"}, "is not valid UTF-8"},
       {AddSite{"Bogot\xE1"}, "is not valid UTF-8"},  // Ends inside a UTF-8 sequence.
       {RemoveSite{"Tokyo"}, "still has member 1"},
+      {RemoveSite{"Lima"}, "\"Lima\" does not exist"},
+      {RemoveMember{NodeId{9}}, "member 9 does not exist"},
       {SetSiteState{"Lima"}, "Lima"},
       {PutMember{MakeMixer(0)}, "id must not be 0"},
       {PutMember{MakeMixer(2), "Lima"}, "Lima"},
@@ -75,8 +75,7 @@ TEST_F(CommandPlannerTest, ErrorsNameTheFieldAndValue) {
       {RemoveMember{kController}, "member 100 is the leading controller"},
       {UpdateWorldSettings{.hearing_range = NAN}, "hearing_range nan"},
       {UpdateWorldSettings{.hearing_range = 5000}, "hearing_range 5000"},
-      {UpdateWorldSettings{.reference_distance = 41}, "reference_distance 41"},
-      {RestoreMap{}, "does not list controller 100"}};
+      {UpdateWorldSettings{.reference_distance = 41}, "reference_distance 41"}};
   for (const auto& [command, expected_message] : cases) {
     EXPECT_THAT(ApplyCommand(command), HasSubstr(expected_message));
   }
@@ -144,6 +143,24 @@ TEST_F(CommandPlannerTest, AKickKeepsRefusingTheTokensOfAKickInFormatVersion1) {
                 .player_id = kPlayer, .kicked_at = UnixTime{2s}, .issued_before = UnixTime{1ms}}),
             "");
   EXPECT_EQ(map_.GetRevocationTime(kPlayer), UnixTime{1s});
+}
+
+TEST_F(CommandPlannerTest, AKickedPlayerCountsTowardsTheLimitOnceBanned) {
+  MapChange change;
+  for (uint64_t id = 1; id <= kMaxSanctionCount; ++id) {
+    change.sanctions.upserted.push_back({PlayerId{id}, {.is_muted = true}});
+  }
+  ASSERT_TRUE(map_.ApplyDelta(map_.MakeDelta(std::move(change))));
+  ASSERT_EQ(ApplyCommand(UpdateSanction{.kicked_at = UnixTime{1s}}), "");
+  EXPECT_THAT(ApplyCommand(UpdateSanction{.is_banned = true}), HasSubstr("limit of 1000000"));
+
+  ASSERT_EQ(ApplyCommand(UpdateSanction{PlayerId{1}, false}), "");
+  EXPECT_EQ(ApplyCommand(UpdateSanction{.is_banned = true}), "");
+}
+
+TEST_F(CommandPlannerTest, ARestoreNeedsAControllerThatIsAMember) {
+  EXPECT_THAT(PlanChange(NodeId{101}, {}, map_, RestoreMap{}).error().message,
+              HasSubstr("lists controller 101"));
 }
 
 }  // namespace

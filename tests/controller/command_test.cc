@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "controller/command_planner.h"
 #include "controller/command_queue.h"
 #include "tests/support/control_plane.h"
 
@@ -197,6 +198,62 @@ TEST_F(CommandTest, ARestoreReplacesTheMembersUnlessThatCutsOffARunningServer) {
   ASSERT_TRUE(RunCommand(RestoreMap{backup}));
   EXPECT_NE(GetLeader().GetMap().FindMember(NodeId{1}), nullptr);
   EXPECT_EQ(GetLeader().GetMap().GetPolicy(), Policy::kCentral);
+}
+
+TEST_F(CommandTest, ARestoreKeepsAMemberThatWasAddedWhileItWasQueued) {
+  MapChange backup = GetLeader().GetMap().ExportConfiguration();
+  backup.members.upserted.erase(backup.members.upserted.begin());
+  const Member member{.id = NodeId{50}, .peer_address = GetAddress(NodeId{50}), .capacity = 1};
+  GetLeader().SubmitCommand(PutMember{member}, RecordResult());
+  ASSERT_TRUE(RunCommand(RestoreMap{backup}));
+  ASSERT_TRUE(results_.at(0));
+  EXPECT_NE(GetLeader().GetMap().FindMember(member.id), nullptr);
+}
+
+TEST_F(CommandTest, ARestoreKeepsAnUnreachableMember) {
+  MapChange backup = GetLeader().GetMap().ExportConfiguration();
+  backup.members.upserted.erase(backup.members.upserted.begin());
+  disconnected_nodes = {NodeId{1}};
+  network.RunFor(3s);
+  ASSERT_TRUE(RunCommand(RestoreMap{backup}));
+  EXPECT_NE(GetLeader().GetMap().FindMember(NodeId{1}), nullptr);
+}
+
+TEST_F(CommandTest, ARestoreBringsBackRemovedMembersBesideThoseAddedSinceTheBackup) {
+  const MapChange backup = GetLeader().GetMap().ExportConfiguration();
+  ASSERT_TRUE(RunCommand(RemoveMember{NodeId{5}}));
+  ASSERT_TRUE(RunCommand(RemoveSite{"Site 4"}));
+  ASSERT_TRUE(RunCommand(AddSite{"Lima"}));  // It takes the removed site's ID.
+  ASSERT_TRUE(RunCommand(RemoveMember{NodeId{4}}));
+  ASSERT_TRUE(RunCommand(
+      PutMember{{.id = NodeId{50}, .peer_address = GetAddress(NodeId{4}), .capacity = 1}, "Lima"}));
+  ASSERT_TRUE(RunCommand(RemoveMember{NodeId{3}}));
+  ASSERT_TRUE(RunCommand(
+      PutMember{{.id = NodeId{3}, .peer_address = GetAddress(NodeId{51}), .capacity = 1}, "Lima"}));
+
+  ASSERT_TRUE(RunCommand(RestoreMap{backup}));
+  const LocaleMap& map = GetLeader().GetMap();
+  ASSERT_NE(map.FindMember(NodeId{5}), nullptr);
+  EXPECT_EQ(map.GetSiteName(map.FindMember(NodeId{5})->site), "Site 4");
+  ASSERT_NE(map.FindMember(NodeId{50}), nullptr);
+  EXPECT_EQ(map.GetSiteName(map.FindMember(NodeId{50})->site), "Lima");
+  EXPECT_EQ(map.FindMember(NodeId{4}), nullptr);  // Its address belongs to member 50.
+  EXPECT_EQ(map.FindMember(NodeId{3})->peer_address, GetAddress(NodeId{51}));
+}
+
+TEST_F(CommandTest, ADeposedLeaderDoesNotRejectACommandFromItsOldMap) {
+  const NodeId old_leader = FindLeader();
+  const NodeId follower = FindFollower();
+  // A successor has committed a member, which the old leader has not read yet.
+  const Member member{.id = NodeId{50}, .peer_address = GetAddress(NodeId{50}), .capacity = 1};
+  const MapDelta delta =
+      GetLeader().GetMap().MakeDelta({.leader = follower, .members = {.upserted = {member}}});
+  database.records[delta.epoch] = EncodeDelta(delta);
+  database.epoch = delta.epoch;
+
+  GetController(old_leader).SubmitCommand(SetMemberState{member.id}, RecordResult());
+  ASSERT_TRUE(WaitForResults(1));
+  EXPECT_NE(results_[0].error().code, CommandErrorCode::kNotFound);
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "simulator/memory_map_store.h"
 
+#include "map/map_delta.h"
+
 namespace localemix {
 
 template <typename T, typename Operation>
@@ -18,7 +20,9 @@ void MemoryMapStore::StartOperation(Operation operation, std::function<void(Resu
 
 void MemoryMapStore::ReadRecords(Epoch after, ReadCallback callback) {
   const auto read = [this, after] {
-    StoreContents contents{.epoch = database_.epoch, .heartbeat_count = database_.heartbeat_count};
+    StoreContents contents{.epoch = database_.epoch,
+                           .heartbeat_count = database_.heartbeat_count,
+                           .is_unverified = database_.is_unverified};
     for (const auto& [epoch, record] : database_.records) {
       if (epoch > after) contents.records.push_back(record);
     }
@@ -31,6 +35,11 @@ void MemoryMapStore::AppendRecord(Epoch expected_epoch, Epoch epoch, Bytes recor
                                   WriteCallback callback) {
   const auto append = [this, expected_epoch, epoch, record = std::move(record)] {
     if (database_.epoch != expected_epoch) return false;
+    if (PeekSnapshotEpoch(record)) {
+      database_.is_unverified = false;
+      database_.records.clear();
+    }
+    if (database_.is_unverified) return false;
     database_.epoch = epoch;
     database_.records[epoch] = record;
     return true;
@@ -40,7 +49,7 @@ void MemoryMapStore::AppendRecord(Epoch expected_epoch, Epoch epoch, Bytes recor
 
 void MemoryMapStore::WriteHeartbeat(Epoch expected_epoch, WriteCallback callback) {
   const auto write = [this, expected_epoch] {
-    if (database_.epoch != expected_epoch) return false;
+    if (database_.epoch != expected_epoch || database_.is_unverified) return false;
     ++database_.heartbeat_count;
     return true;
   };

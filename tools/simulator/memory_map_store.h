@@ -12,6 +12,7 @@ struct MemoryMapDatabase {
   Epoch epoch{};
   uint64_t heartbeat_count = 0;
   std::map<Epoch, Bytes> records;
+  bool is_unverified = false;
 };
 
 // One controller's connection to a MemoryMapDatabase. Controller::Poll drives it. An operation

@@ -20,6 +20,23 @@ HttpResponse ToHttpError(const CommandError& error) {
   return MakeHttpError(504, error.message);
 }
 
+HttpResponse MakeSanctionResponse(const MapVersion& version, const DeliveryReport& report,
+                                  const LocaleMap& map) {
+  if (!report.is_confirmed) {
+    return MakeHttpError(
+        504, fmt::format("the change is committed in epoch {}, but no mixer has confirmed it. It "
+                         "takes effect when they reach a controller, and is safe to repeat with "
+                         "the same idempotency key",
+                         ToInteger(version.epoch)));
+  }
+  Json body = DescribeVersion(version);
+  for (const NodeId id : report.unreachable_mixers) {
+    body["unreachable_mixers"].push_back(
+        {{"id", ToInteger(id)}, {"site", map.GetSiteName(map.FindMember(id)->site)}});
+  }
+  return MakeJsonResponse(body);
+}
+
 std::optional<IdempotencyKey> MakeIdempotencyKey(const AdminRequest& request) {
   if (request.idempotency_key.empty()) return std::nullopt;
   const std::array parts = {ComputeDigest(request.operation), ComputeDigest(request.parameters),
@@ -51,10 +68,16 @@ bool AdminCall::RequireLeadership() {
 
 void AdminCall::SubmitCommand(AdminCommand command) {
   if (!AcceptInput()) return;
+  const bool is_sanction = std::holds_alternative<UpdateSanction>(command);
   controller_.SubmitCommand(
       std::move(command),
-      [respond = respond_](const CommandResult& result) {
-        respond(result ? MakeJsonResponse(DescribeVersion(*result)) : ToHttpError(result.error()));
+      [&controller = controller_, is_sanction, respond = respond_](const CommandResult& result) {
+        if (!result) return respond(ToHttpError(result.error()));
+        if (!is_sanction) return respond(MakeJsonResponse(DescribeVersion(*result)));
+        controller.AwaitDelivery(
+            result->epoch, [&controller, respond, result](const DeliveryReport& report) {
+              respond(MakeSanctionResponse(*result, report, controller.GetMap()));
+            });
       },
       MakeIdempotencyKey(request_));
 }
@@ -64,6 +87,10 @@ void AdminCall::RunMapQuery(const MapQuery& query, TaskRunner& runner) {
   if (!AcceptInput()) return;
   const LocaleMap& map = controller_.GetMap();
   const auto run_query = [&map, &runner, query, respond = respond_] {
+    // An empty store may have lost its data, so its tables are not known to be empty.
+    if (map.GetEpoch() == kNoEpoch) {
+      return respond(MakeHttpError(503, "the map has no epoch yet: it needs a running mixer"));
+    }
     const auto response = std::make_shared<HttpResponse>();
     runner.RunTask([response, query, snapshot = map] { *response = query(snapshot); },
                    [response, respond](Duration /*elapsed*/) { respond(*response); });

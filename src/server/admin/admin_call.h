@@ -21,10 +21,13 @@ class AdminCall : public RequestReader {
         respond_(std::move(respond)) {}
 
   UnixTime GetTime() const { return request_.time; }
+  // The highest committed epoch while the store has lost data, and otherwise kNoEpoch.
+  Epoch GetLostEpoch() const { return controller_.GetStatus().lost_epoch; }
   // Makes the methods below call `forward` instead of executing a valid request, unless it returns
   // false.
   void SetForwarder(std::function<bool()> forward) { forward_ = std::move(forward); }
 
+  // A sanction succeeds only once a mixer has it.
   void SubmitCommand(AdminCommand command);
   // Honours the parameter "linearizable".
   void QueryMap(const MapQuery& query) { RunMapQuery(query, GetInlineTaskRunner()); }

@@ -37,7 +37,13 @@ Result<std::string> AdminClient::SendRequest(HttpMethod method, const std::strin
           MakeHttpError(504, response.error().message + ": the change may or may not take effect");
     }
     if (response && response->status == 200) return std::move(response->body);
-    if (response && response->status < 500) return MakeError(DescribeHttpError(*response));
+    if (response && response->status < 500) {
+      std::string error = DescribeHttpError(*response);
+      if (failure && failure->status == 504) {
+        error += "; an earlier attempt is unresolved: " + DescribeHttpError(*failure);
+      }
+      return MakeError(error);
+    }
     if (response && (!failure || response->status >= failure->status)) failure = *response;
 
     controller_index_ = (controller_index_ + 1) % controllers_.size();

@@ -33,6 +33,10 @@ bool RequestReader::ReadFlag(const std::string& name, const std::string& fallbac
 
 json& RequestReader::GetFields() {
   if (body_.empty()) return fields_;
+  // The parser takes a null byte for the end of its input.
+  if (const size_t offset = body_.find('\0'); offset != std::string_view::npos) {
+    RecordError(fmt::format("the body is not valid JSON: null byte at offset {}", offset));
+  }
   try {
     json body = json::parse(body_);
     if (body.is_object()) {

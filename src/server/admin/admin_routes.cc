@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include "map/enum_names.h"
 #include "map/map_backup.h"
 #include "server/admin/admin_call.h"
@@ -88,7 +90,8 @@ void HandlePutMember(AdminCall& call) {
   call.SubmitCommand(PutMember{.member = member,
                                .site_name = call.ReadString("site"),
                                .keeps_state = !has_state,
-                               .keeps_extra_client_addresses = !has_extra_addresses});
+                               .keeps_extra_client_addresses = !has_extra_addresses,
+                               .is_create_only = call.ReadFlag("create_only", "false")});
 }
 
 void HandleRemoveMember(AdminCall& call) { call.SubmitCommand(RemoveMember{ReadNodeId(call)}); }
@@ -150,8 +153,16 @@ void HandleListSanctions(AdminCall& call) {
 }
 
 void HandleGetBackup(AdminCall& call) {
-  call.ScanMap([](const LocaleMap& map) {
-    if (map.GetEpoch() == kNoEpoch) return MakeHttpError(503, "the map has no epoch yet");
+  const Epoch lost_epoch =
+      call.ReadFlag("allow_incomplete", "false") ? kNoEpoch : call.GetLostEpoch();
+  call.ScanMap([lost_epoch](const LocaleMap& map) {
+    if (map.GetEpoch() < lost_epoch) {
+      return MakeHttpError(
+          503, fmt::format("this controller's map has epoch {}, but epoch {} was committed, so an "
+                           "existing backup may be newer. To save the map anyway, pass "
+                           "allow_incomplete=true (--allow-incomplete)",
+                           ToInteger(map.GetEpoch()), ToInteger(lost_epoch)));
+    }
     const Bytes backup = EncodeBackup(map);
     return HttpResponse{.body = std::string(backup.begin(), backup.end()),
                         .content_type = "application/octet-stream"};

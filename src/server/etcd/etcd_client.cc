@@ -26,29 +26,40 @@ EtcdClient::EtcdClient(EtcdClientConfig config)
 }
 
 void EtcdClient::SelectEndpoint(size_t index) {
+  if (endpoint_index_ == 0) next_probe_time_ = ReadClock() + probe_interval_;
   endpoint_index_ = index % config_.endpoints.size();
-  selection_time_ = ReadClock();
   failure_deadline_.reset();
   http_client_.CloseConnection();
 }
 
-Result<nlohmann::json> EtcdClient::CallMethod(const std::string& path,
-                                              const nlohmann::json& request) {
-  const TimePoint start = ReadClock();
-  if (endpoint_index_ != 0 && start - selection_time_ > probe_interval_) {
-    SelectEndpoint(0);
-    failure_deadline_ = start;
-    probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
-  }
-  const std::string endpoint = FormatAddress(config_.endpoints[endpoint_index_]);
-  HttpCall call{.server = config_.endpoints[endpoint_index_],
+HttpCall EtcdClient::MakeCall(size_t index, const std::string& path,
+                              const nlohmann::json& request) const {
+  HttpCall call{.server = config_.endpoints[index],
                 .method = HttpMethod::kPost,
                 .path = path,
                 .body = request.dump(),
                 .secrets_directory = config_.secrets_directory,
-                .connection_timeout = endpoint_index_ == 0 ? timeout_ : kRemoteConnectionTimeout};
+                .connection_timeout = index == 0 ? timeout_ : kRemoteConnectionTimeout};
   call.timeout = timeout_ + 4us * call.body.size();  // Allows for an upload at 2 Mbit/s.
-  const HttpResult response = http_client_.SendRequest(call);
+  return call;
+}
+
+void EtcdClient::ProbePreferredEndpoint() {
+  HttpCall probe = MakeCall(0, "/v3/kv/range", {{"key", "AA=="}});
+  // The timeout that the selected endpoint needs may be long, and the call waits for the probe.
+  probe.connection_timeout = probe.timeout = config_.min_timeout;
+  const Result<HttpResponse> response = SendHttpRequest(probe);
+  probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
+  next_probe_time_ = ReadClock() + probe_interval_;
+  if (response && response->status == 200) SelectEndpoint(0);
+}
+
+Result<nlohmann::json> EtcdClient::CallMethod(const std::string& path,
+                                              const nlohmann::json& request) {
+  if (endpoint_index_ != 0 && ReadClock() > next_probe_time_) ProbePreferredEndpoint();
+  const TimePoint start = ReadClock();
+  const std::string endpoint = FormatAddress(config_.endpoints[endpoint_index_]);
+  const HttpResult response = http_client_.SendRequest(MakeCall(endpoint_index_, path, request));
   const Duration elapsed = ReadClock() - start;
   if (response && response->status == 200) {
     nlohmann::json result = nlohmann::json::parse(response->body, nullptr, false);

@@ -28,14 +28,18 @@ class EtcdClient {
 
  private:
   void SelectEndpoint(size_t index);
+  HttpCall MakeCall(size_t index, const std::string& path, const nlohmann::json& request) const;
+  // Selects the preferred endpoint if it serves a read of its own, so that a dead one fails no
+  // call.
+  void ProbePreferredEndpoint();
   void AbandonEndpoint(Duration elapsed);
 
   const EtcdClientConfig config_;
   HttpClient http_client_;
   size_t endpoint_index_ = 0;
-  TimePoint selection_time_{};
+  TimePoint next_probe_time_{};
   std::optional<TimePoint> failure_deadline_;  // Set while the selected endpoint fails.
-  Duration probe_interval_;  // Until the preferred endpoint gets one more attempt.
+  Duration probe_interval_;
   Duration timeout_;
 };
 

@@ -20,7 +20,7 @@ void EtcdMapStore::StartOperation(Connection& connection, const Callback& callba
 }
 
 void EtcdMapStore::ReadRecords(Epoch after, ReadCallback callback) {
-  StartOperation(reads_, callback, ReadEtcdRecords, after);
+  StartOperation(reads_, callback, ReadEtcdRecords, after, &chunk_cache_);
 }
 
 void EtcdMapStore::AppendRecord(Epoch expected_epoch, Epoch epoch, Bytes record,

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "controller/map_store.h"
-#include "server/etcd/etcd_client.h"
+#include "server/etcd/etcd_chunks.h"
 #include "server/process/task_thread.h"
 
 namespace localemix {
@@ -32,6 +32,7 @@ class EtcdMapStore final : public MapStore {
                       const Arguments&... arguments);
 
   const TaskPoster post_callback_;
+  EtcdChunkCache chunk_cache_;  // Only the thread of `reads_` uses it.
   Connection reads_, appends_, heartbeats_, compactions_;
 };
 

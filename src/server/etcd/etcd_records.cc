@@ -23,73 +23,108 @@ std::string FormatRecordKey(uint64_t epoch) {
   return fmt::format("/localemix/record/{:020}", epoch);
 }
 
-std::string FormatChunkPrefix(uint64_t epoch) {
-  return fmt::format("/localemix/chunk/{:020}", epoch);
-}
-
-// The digest keeps apart the chunks of controllers that race for one epoch.
-std::string FormatChunkKey(uint64_t epoch, Digest digest, size_t offset) {
-  return fmt::format("{}/{}/{}", FormatChunkPrefix(epoch), FormatDigest(digest), offset);
-}
-
 EtcdCondition RequireEpoch(Epoch epoch) {
   if (epoch == kNoEpoch) return {EtcdCondition::Kind::kAbsent, kEpochKey};
   return {EtcdCondition::Kind::kEqual, kEpochKey, std::to_string(ToInteger(epoch))};
 }
 
-// Writes the chunks of `record`, if it needs any, and returns the entry that makes it visible.
-Result<EtcdEntry> PrepareRecord(EtcdClient& client, Epoch epoch, ByteView record) {
-  StoredRecord stored{record.size(), HashBytes(record)};
-  if (record.size() <= kEtcdChunkSize) stored.bytes = record;
-  for (size_t offset = stored.bytes.size(); offset < record.size(); offset += kEtcdChunkSize) {
-    const ByteView chunk = record.subspan(offset, std::min(kEtcdChunkSize, record.size() - offset));
-    const EtcdEntry entry{FormatChunkKey(ToInteger(epoch), stored.digest, offset),
-                          std::string(chunk.begin(), chunk.end())};
-    const Result<EtcdResponse> response = RunTransaction(client, {.puts = {entry}});
-    if (!response) return MakeError(response.error());
+// Writes the chunks of `record`, if it needs any. Returns the transaction that makes it visible.
+Result<EtcdTransaction> PrepareRecord(EtcdClient& client, ChunkSetId id, ByteView record) {
+  EtcdTransaction transaction;
+  StoredRecord stored{record.size(), id.digest};
+  if (record.size() <= kEtcdChunkSize) {
+    stored.bytes = record;
+  } else {
+    const Result<EtcdCondition> has_chunks = WriteChunks(client, id, record);
+    if (!has_chunks) return MakeError(has_chunks.error());
+    transaction.conditions = {*has_chunks};
   }
   const Bytes value = Serialize(stored);
-  return EtcdEntry{FormatRecordKey(ToInteger(epoch)), std::string(value.begin(), value.end())};
+  transaction.puts = {{FormatRecordKey(id.epoch), std::string(value.begin(), value.end())}};
+  return transaction;
 }
 
-Result<Bytes> LoadRecord(EtcdClient& client, const EtcdEntry& entry) {
+// `chunks` are those that an earlier read has downloaded. The chunks read so far go to `cache`.
+Result<Bytes> LoadRecord(EtcdClient& client, const EtcdEntry& entry, EtcdChunkCache& chunks,
+                         EtcdChunkCache& cache) {
   const auto epoch = ParseInteger<uint64_t>(entry.key.substr(entry.key.rfind('/') + 1));
   StoredRecord stored;
   if (!epoch || !Deserialize(ToByteView(entry.value), stored)) {
     return MakeError(fmt::format("etcd key {} is not a map record", QuoteText(entry.key)));
   }
   Bytes record(stored.bytes.begin(), stored.bytes.end());
-  while (record.size() < stored.size) {
-    const std::string key = FormatChunkKey(*epoch, stored.digest, record.size());
-    const Result<EtcdResponse> response = RunTransaction(client, {.reads = {{key}}});
-    if (!response) return MakeError(response.error());
-    // After a concurrent compaction, the caller's next read finds the new snapshot.
-    if (response->entries.empty() || response->entries[0].value.empty()) {
-      return MakeError(fmt::format("etcd key {} is missing", key));
+  const ChunkSetId id{*epoch, stored.digest};
+  const std::string prefix = GetChunkRange(id).key;
+  if (record.size() < stored.size) {
+    Bytes& downloaded = cache[prefix] = std::move(chunks[prefix]);
+    if (const Result<> result = ReadChunks(client, id, stored.size, downloaded); !result) {
+      return MakeError(result.error());
     }
-    const std::string& chunk = response->entries[0].value;
-    record.insert(record.end(), chunk.begin(), chunk.end());
+    record = downloaded;
   }
   if (HashBytes(record) != stored.digest) {
+    cache.erase(prefix);
     return MakeError(fmt::format("etcd key {} does not match its digest", entry.key));
   }
   return record;
 }
 
-Result<bool> RunWrite(EtcdClient& client, const EtcdTransaction& transaction) {
-  return RunTransaction(client, transaction).map([](const EtcdResponse& response) {
-    return response.has_succeeded;
-  });
+// Adds the deletion of everything that a snapshot at `epoch` supersedes.
+void DeleteEarlierRecords(uint64_t epoch, EtcdTransaction& transaction) {
+  transaction.deletions.push_back({FormatRecordKey(0), FormatRecordKey(epoch)});
+  transaction.deletions.push_back(GetEarlierChunkRange(epoch));
+}
+
+// Deletes the chunks of `id` if no record refers to them, and the earlier records if they hold a
+// snapshot. Returns the revision after a deletion, or 0.
+Result<uint64_t> DeleteUnusedChunks(EtcdClient& client, ChunkSetId id, bool is_oldest) {
+  const std::string key = FormatRecordKey(id.epoch);
+  const Result<EtcdResponse> read = RunTransaction(client, {.reads = {{key}}});
+  if (!read) return MakeError(read.error());
+  const EtcdEntry entry = read->entries.empty() ? EtcdEntry{} : read->entries[0];
+  EtcdTransaction deletion{.conditions = {RequireRevision(key, entry.revision)}};
+  StoredRecord stored;
+  if (!read->entries.empty() && !Deserialize(ToByteView(entry.value), stored)) return 0;
+  if (read->entries.empty() || stored.digest != id.digest) {
+    deletion.deletions = {GetChunkRange(id)};
+  } else if (!is_oldest) {
+    Bytes first_chunk;
+    if (const Result<> result = ReadChunks(client, id, 1, first_chunk); !result) {
+      return MakeError(result.error());
+    }
+    if (PeekSnapshotEpoch(first_chunk)) DeleteEarlierRecords(id.epoch, deletion);
+  }
+  if (deletion.deletions.empty()) return 0;
+  return RunTransaction(client, deletion).map(std::mem_fn(&EtcdResponse::revision));
+}
+
+// Frees the chunks of failed writes, except `retained_id`, and of superseded snapshots.
+Result<> CollectGarbage(EtcdClient& client, ChunkSetId retained_id) {
+  const Result<std::vector<ChunkSetId>> ids = ListChunkSets(client);
+  if (!ids) return MakeError(ids.error());
+  uint64_t revision = 0;
+  for (const ChunkSetId id : *ids) {
+    if (id == retained_id) continue;
+    const Result<uint64_t> result = DeleteUnusedChunks(client, id, id == ids->front());
+    if (!result) return MakeError(result.error());
+    revision = std::max(revision, *result);
+  }
+  // It fails if that revision is compacted already. Otherwise the next compaction makes up for it.
+  if (revision != 0) std::ignore = CompactRevisions(client, revision);
+  return {};
 }
 
 }  // namespace
 
-Result<StoreContents> ReadEtcdRecords(EtcdClient& client, Epoch after) {
+Result<StoreContents> ReadEtcdRecords(EtcdClient& client, Epoch after, EtcdChunkCache* cache) {
   const EtcdKeyRange records{FormatRecordKey(ToInteger(after) + 1), FormatRecordKey(UINT64_MAX)};
-  const Result<EtcdResponse> response =
-      RunTransaction(client, {.reads = {{kEpochKey}, {kHeartbeatKey}, records}});
+  const Result<EtcdResponse> response = RunTransaction(
+      client, {.reads = {{kEpochKey}, {kHeartbeatKey}, {kForcedRecoveryKey}, records}});
   if (!response) return MakeError(response.error());
 
+  EtcdChunkCache local_cache;
+  if (cache == nullptr) cache = &local_cache;
+  EtcdChunkCache chunks = std::exchange(*cache, {});
   StoreContents contents;
   for (const EtcdEntry& entry : response->entries) {
     if (entry.key == kEpochKey) {
@@ -98,37 +133,57 @@ Result<StoreContents> ReadEtcdRecords(EtcdClient& client, Epoch after) {
       contents.epoch = Epoch{*epoch};
     } else if (entry.key == kHeartbeatKey) {
       contents.heartbeat_count = entry.revision;
+    } else if (entry.key == kForcedRecoveryKey) {
+      contents.is_unverified = true;
     } else {
-      Result<Bytes> record = LoadRecord(client, entry);
+      Result<Bytes> record = LoadRecord(client, entry, chunks, *cache);
       if (!record) return MakeError(record.error());
       contents.records.push_back(std::move(*record));
     }
   }
+  cache->clear();
   return contents;
 }
 
 Result<bool> AppendEtcdRecord(EtcdClient& client, Epoch expected_epoch, Epoch epoch,
                               ByteView record) {
-  const Result<EtcdEntry> entry = PrepareRecord(client, epoch, record);
-  if (!entry) return MakeError(entry.error());
-  return RunWrite(client, {.condition = RequireEpoch(expected_epoch),
-                           .puts = {{kEpochKey, std::to_string(ToInteger(epoch))}, *entry}});
+  Result<EtcdTransaction> append =
+      PrepareRecord(client, {ToInteger(epoch), HashBytes(record)}, record);
+  if (!append) return MakeError(append.error());
+  append->conditions.push_back(RequireEpoch(expected_epoch));
+  append->puts.push_back({kEpochKey, std::to_string(ToInteger(epoch))});
+  const bool is_snapshot = PeekSnapshotEpoch(record).has_value();
+  if (is_snapshot) {
+    DeleteEarlierRecords(ToInteger(epoch), *append);
+    append->deletions.push_back({kForcedRecoveryKey});
+  } else {
+    append->conditions.push_back({EtcdCondition::Kind::kAbsent, kForcedRecoveryKey});
+  }
+  const Result<EtcdResponse> response = RunTransaction(client, *append);
+  if (!response) return MakeError(response.error());
+  // The record is committed whether or not this succeeds.
+  if (is_snapshot && response->has_succeeded) {
+    std::ignore = CompactRevisions(client, response->revision);
+  }
+  return response->has_succeeded;
 }
 
 Result<bool> WriteEtcdHeartbeat(EtcdClient& client, Epoch expected_epoch) {
-  return RunWrite(client, {.condition = RequireEpoch(expected_epoch), .puts = {{kHeartbeatKey}}});
+  const EtcdTransaction heartbeat{
+      .conditions = {RequireEpoch(expected_epoch),
+                     {EtcdCondition::Kind::kAbsent, kForcedRecoveryKey}},
+      .puts = {{kHeartbeatKey}}};
+  return RunTransaction(client, heartbeat).map(std::mem_fn(&EtcdResponse::has_succeeded));
 }
 
 Result<bool> CompactEtcdRecords(EtcdClient& client, Epoch epoch, ByteView snapshot) {
-  const Result<EtcdEntry> entry = PrepareRecord(client, epoch, snapshot);
-  if (!entry) return MakeError(entry.error());
-  // A later compaction deletes this epoch's record and chunks together, so the condition also
-  // proves that the chunks are intact.
-  const Result<EtcdResponse> response = RunTransaction(
-      client, {.condition = EtcdCondition{EtcdCondition::Kind::kPresent, entry->key},
-               .puts = {*entry},
-               .deletions = {{FormatRecordKey(0), entry->key},
-                             {FormatChunkPrefix(0), FormatChunkPrefix(ToInteger(epoch))}}});
+  const ChunkSetId id{ToInteger(epoch), HashBytes(snapshot)};
+  Result<EtcdTransaction> compaction =
+      CollectGarbage(client, id).and_then([&] { return PrepareRecord(client, id, snapshot); });
+  if (!compaction) return MakeError(compaction.error());
+  compaction->conditions.push_back({EtcdCondition::Kind::kPresent, FormatRecordKey(id.epoch)});
+  DeleteEarlierRecords(id.epoch, *compaction);
+  const Result<EtcdResponse> response = RunTransaction(client, *compaction);
   if (!response) return MakeError(response.error());
   if (!response->has_succeeded) return false;
   return CompactRevisions(client, response->revision).map([] { return true; });

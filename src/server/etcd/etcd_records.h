@@ -5,22 +5,25 @@
 //   epoch                        the newest epoch; every append compares and swaps it
 //   heartbeat                    empty; its revision counts the leader's heartbeats
 //   record/<epoch>               a record's size and digest, and its bytes if they fit
-//   chunk/<epoch>/<digest>/<offset>
-//                                the parts of a larger record, written before the record
+//   chunk/*                      the parts of a larger record, written before the record
+//   forced_recovery              exists from a recovery that may have lost commits until the next
+//                                snapshot is appended
 
 #include "controller/map_store.h"
-#include "server/etcd/etcd_client.h"
+#include "server/etcd/etcd_chunks.h"
 
 namespace localemix {
 
-// A third of etcd's default request limit.
-inline constexpr size_t kEtcdChunkSize = 512 << 10;
+inline constexpr char kForcedRecoveryKey[] = "/localemix/forced_recovery";
 
-Result<StoreContents> ReadEtcdRecords(EtcdClient& client, Epoch after);
+// With a `cache`, a read that failed resumes at the chunk that it lacks.
+Result<StoreContents> ReadEtcdRecords(EtcdClient& client, Epoch after,
+                                      EtcdChunkCache* cache = nullptr);
 Result<bool> AppendEtcdRecord(EtcdClient& client, Epoch expected_epoch, Epoch epoch,
                               ByteView record);
 Result<bool> WriteEtcdHeartbeat(EtcdClient& client, Epoch expected_epoch);
-// Also compacts etcd's own history of revisions.
+// First deletes the chunks that no reader needs, which works under etcd's space alarm too. Also
+// compacts etcd's own history of revisions.
 Result<bool> CompactEtcdRecords(EtcdClient& client, Epoch epoch, ByteView snapshot);
 
 }  // namespace localemix

@@ -12,6 +12,8 @@ namespace {
 
 using nlohmann::json;
 
+constexpr char kUnusedKey[] = "/localemix/unused";
+
 json FormatRange(const EtcdKeyRange& range) {
   return {{"key", absl::Base64Escape(range.key)}, {"range_end", absl::Base64Escape(range.end)}};
 }
@@ -21,6 +23,9 @@ json FormatCondition(const EtcdCondition& condition) {
   if (condition.kind == EtcdCondition::Kind::kEqual) {
     return {{"key", key}, {"target", "VALUE"}, {"value", absl::Base64Escape(condition.value)}};
   }
+  if (condition.kind == EtcdCondition::Kind::kRevision) {
+    return {{"key", key}, {"target", "MOD"}, {"mod_revision", condition.value}};
+  }
   const char* result = condition.kind == EtcdCondition::Kind::kAbsent ? "EQUAL" : "GREATER";
   return {{"key", key}, {"target", "VERSION"}, {"result", result}, {"version", "0"}};
 }
@@ -28,9 +33,16 @@ json FormatCondition(const EtcdCondition& condition) {
 json FormatTransaction(const EtcdTransaction& transaction) {
   json request;
   if (transaction.condition) request["compare"].push_back(FormatCondition(*transaction.condition));
+  for (const EtcdCondition& condition : transaction.conditions) {
+    request["compare"].push_back(FormatCondition(condition));
+  }
+  // etcd serves a transaction without writes by ReadIndex, which can be stale after its leader has
+  // paused (etcd issue 20418). This deletion changes nothing, but counts as a write.
+  request["failure"].emplace_back()["request_delete_range"] = FormatRange({kUnusedKey});
   json& operations = request["success"];
   for (const EtcdKeyRange& range : transaction.reads) {
-    operations.emplace_back()["request_range"] = FormatRange(range);
+    json& read = operations.emplace_back()["request_range"] = FormatRange(range);
+    read["keys_only"] = range.omits_values;
   }
   for (const EtcdEntry& entry : transaction.puts) {
     operations.emplace_back()["request_put"] = {{"key", absl::Base64Escape(entry.key)},

@@ -16,31 +16,38 @@ struct EtcdEntry {
 
 struct EtcdKeyRange {
   std::string key;
-  std::string end;  // Exclusive. If it is empty, the range is `key` alone.
+  std::string end;            // Exclusive. If it is empty, the range is `key` alone.
+  bool omits_values = false;  // For a read.
 };
 
 struct EtcdCondition {
-  enum class Kind : uint8_t { kAbsent, kPresent, kEqual };
+  enum class Kind : uint8_t { kAbsent, kPresent, kEqual, kRevision };
 
   Kind kind{};
   std::string key;
-  std::string value;  // For kEqual.
+  std::string value;  // For kEqual and kRevision.
 };
+
+// `revision` is that of the key's last modification, or 0 if it must be absent.
+inline EtcdCondition RequireRevision(const std::string& key, uint64_t revision) {
+  return {EtcdCondition::Kind::kRevision, key, std::to_string(revision)};
+}
 
 struct EtcdTransaction {
   std::optional<EtcdCondition> condition;
+  std::vector<EtcdCondition> conditions;  // These must hold too.
   std::vector<EtcdKeyRange> reads;
   std::vector<EtcdEntry> puts;
   std::vector<EtcdKeyRange> deletions;
 };
 
 struct EtcdResponse {
-  bool has_succeeded = false;  // False if the condition did not hold, so that nothing ran.
+  bool has_succeeded = false;  // False if a condition did not hold, so that nothing ran.
   uint64_t revision = 0;
   std::vector<EtcdEntry> entries;  // Of each read in turn, ordered by key.
 };
 
-// Atomic and linearizable.
+// Atomic and linearizable. Even a read is an entry of Raft's log.
 Result<EtcdResponse> RunTransaction(EtcdClient& client, const EtcdTransaction& transaction);
 // Discards the superseded versions of all keys up to `revision`.
 Result<> CompactRevisions(EtcdClient& client, uint64_t revision);

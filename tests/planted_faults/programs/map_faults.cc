@@ -30,9 +30,9 @@ bool FaultyApplyDelta(MapReplica& replica, const MapDelta& delta, ByteView encod
 
 LOCALEMIX_WRAP(PlanChange, PlanChange);
 
-PlannedChange FaultyPlanChange(NodeId controller_id, const LocaleMap& map,
-                               const AdminCommand& command) {
-  PlannedChange change = RealPlanChange(controller_id, map, command);
+PlannedChange FaultyPlanChange(NodeId controller_id, const MapChange& initial_map,
+                               const LocaleMap& map, const AdminCommand& command) {
+  PlannedChange change = RealPlanChange(controller_id, initial_map, map, command);
   if (change && IsPlanted("loses_sanctions")) change->sanctions = {};
   return change;
 }

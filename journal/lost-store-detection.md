@@ -1,0 +1,39 @@
+# A store that has lost data: operator-1 and durability-8
+
+**Found by** model-run testers, on real processes.
+
+**operator-1.** All etcd disks were lost, and the controllers started before the mixers. They committed the initial map
+after 500 ms. Once a mixer cited its stored epoch they reported `etcd-lost-data`, and the documented
+`admin backup --linearizable false` replaced the good backup with that empty map. Until a mixer started, they had
+also accepted writes and answered that nobody was banned.
+
+**durability-8.** After a recovery with `--min-recovery-disks 1` from a lagging disk, restarted controllers committed 15
+changes while the mixers were paused. The new history overtook the lost one, so no epoch was ever "too high": 10 bans
+vanished, 10 epochs had two digests, and `cluster status` succeeded.
+
+**Cause.** A controller took silence for agreement. It learned of a loss only if a server happened to cite a higher epoch
+before the next commits.
+
+**Fix.**
+- `EpochSurvey` asks every member and every other reachable peer for its map's epoch and its highest seen epoch.
+  Reachability was not enough, since a restarted mixer cites no epoch.
+- An empty store gets the initial map only after a mixer has answered. Until then reads get 503.
+- A recovery from too few disks leaves the key `forced_recovery` in etcd. Deltas and heartbeats are conditional on its
+  absence, so even a proposal that was pending during the outage cannot commit. Controllers treat the store as rolled
+  back, fetch the newest map, and commit it once every member has answered. That snapshot, or a restore, deletes the key.
+- The repair now awaits draining mixers too: a paused one may hold the only copy.
+- Controllers also fetch the map if the store is empty, so the copy that an operator saves is the newest one.
+- `GET /v1/backup` refuses a copy below the highest committed epoch, unless `allow_incomplete` is passed.
+
+**Rejected on paper.** Refusing such a backup outright: after a power loss, etcd's copy may lack two epochs and still be
+a week newer than the regular backup. Requiring every mixer before the initial map: one missing host would block a first
+start. Requiring every server after each whole-cluster restart: one dead mixer would block all writes, even its removal.
+
+**Cost.** A first start needs one mixer. After a forced recovery with a member that cannot return, and after a rollback with
+a stopped, drained mixer in the map, the operator must save and restore a backup.
+
+**Still open.** A rollback that no operator forced, such as a majority of disks restored from old copies, leaves no marker.
+It goes unnoticed if every controller has restarted too, and no mixer is heard until the new history has overtaken the
+lost one (`LostDataKnownIssueTest.AnUnforcedRollbackIsNoticedAfterNewCommits`).
+
+**Tests.** `LostDataTest.*`, `EtcdRecordsTest.OnlyASnapshotIsAppendedAfterAForcedRecovery`.

@@ -1,0 +1,24 @@
+# A restore and the members: operator-2, operator-6 and K4
+
+**Found by** a model-run tester (operator-2, operator-6), on real processes. K4 was a documented limit.
+
+| Bug | How it showed | Cause |
+|---|---|---|
+| operator-2 | A member that was added concurrently with a restore was gone, in 16 of 60 rounds | The backup was adapted to the current members when the restore was queued, not when it was planned |
+| operator-6 | A restore removed a mixer that was paused for 2 s, or that kept running while all control hosts were replaced | "Running" meant reachable at that instant. Without a map, only the configuration's members counted |
+| K4 | A backup that lacked one running server restored no site or member at all | All or nothing |
+
+**Fix.** `PlanChange` merges the backup with the map on which the restore is based (`MergeCurrentServers`). No current member is
+removed or moved, reachable or not. If the backup lists every controller at its present address, its sites and members are
+restored one by one beside them. While the store has lost data, the restore waits until the controller holds the newest
+map of any reachable server, which names the mixers that the configuration lacks.
+
+The controllers decide whether a backup is of this deployment, because a match of any one member is too weak: two local
+clusters of different sizes share their first addresses.
+
+**Cost.** A restore no longer removes a dead member that the backup lacks; `admin member remove` does. If every copy of
+the map is gone, a mixer that neither the backup nor the configuration lists must be added again.
+
+**Tests.** `CommandTest.ARestoreKeepsAMemberThatWasAddedWhileItWasQueued`, `CommandTest.ARestoreKeepsAnUnreachableMember`,
+`CommandTest.ARestoreBringsBackRemovedMembersBesideThoseAddedSinceTheBackup`,
+`LostDataTest.ARestoreKeepsARunningMixerThatTheConfigurationLacks`.

@@ -1,0 +1,69 @@
+#include "controller/epoch_survey.h"
+
+#include <set>
+
+namespace localemix {
+namespace {
+
+constexpr Duration kRequestInterval = 100ms;
+
+}  // namespace
+
+void EpochSurvey::Poll(TimePoint now) {
+  if (!log_.IsRolledBack() && (map_.GetEpoch() != kNoEpoch || !log_.IsSynchronized())) {
+    if (std::exchange(next_request_time_, std::nullopt)) ++session_id_;
+    return map_epochs_.clear();
+  }
+  if (now < next_request_time_) return;
+  next_request_time_ = now + kRequestInterval;
+  // A mixer that was added later may be missing from the configuration and from an old map.
+  const std::vector<NodeId> peers = network_.ListReachablePeers();
+  std::set<NodeId> servers(peers.begin(), peers.end());
+  for (const Member& member : GetMembers()) servers.insert(member.id);
+  const Bytes request =
+      Serialize(MapMessage(EpochRequest{session_id_, log_.GetHighestSeenEpoch()}));
+  for (const NodeId id : servers) network_.SendMessage(id, PeerChannel::kMap, request);
+}
+
+void EpochSurvey::HandleReply(NodeId sender, const EpochReply& reply) {
+  if (reply.session_id != session_id_) return;
+  log_.ObserveEpoch(std::max(reply.epoch, reply.highest_seen_epoch));
+  map_epochs_[sender] = reply.epoch;
+}
+
+NodeId EpochSurvey::FindSilentMember() const {
+  for (const Member& member : GetMembers()) {
+    if (member.id != node_id_ && !map_epochs_.contains(member.id)) return member.id;
+  }
+  return kNoNode;
+}
+
+NodeId EpochSurvey::FindNewerMap() const {
+  NodeId holder = kNoNode;
+  Epoch newest_epoch = map_.GetEpoch();
+  for (const auto& [id, epoch] : map_epochs_) {
+    if (epoch <= newest_epoch || !network_.IsReachable(id)) continue;
+    holder = id;
+    newest_epoch = epoch;
+  }
+  return holder;
+}
+
+bool EpochSurvey::HasNewestReachableMap() const {
+  return FindNewerMap() == kNoNode &&
+         std::ranges::all_of(network_.ListReachablePeers(),
+                             [this](NodeId id) { return map_epochs_.contains(id); });
+}
+
+bool EpochSurvey::HasMixerAnswered() const {
+  bool has_mixer = false;
+  size_t controller_answer_count = 0;
+  for (const Member& member : GetMembers()) {
+    has_mixer |= member.role == MemberRole::kMixer;
+    if (member.role == MemberRole::kController)
+      controller_answer_count += map_epochs_.count(member.id);
+  }
+  return !has_mixer || map_epochs_.size() > controller_answer_count;
+}
+
+}  // namespace localemix

@@ -1,0 +1,50 @@
+#pragma once
+
+#include <map>
+
+#include "controller/map_log.h"
+
+namespace localemix {
+
+// Asks every server for its epochs while the store is empty or rolled back. A server that is merely
+// reachable proves nothing: a restarted mixer cites no epoch until it has caught up.
+class EpochSurvey {
+ public:
+  // `initial_members` apply while `map` is empty.
+  EpochSurvey(NodeId node_id, std::span<const Member> initial_members, uint64_t seed,
+              PeerNetwork& network, const LocaleMap& map, MapLog& log)
+      : node_id_(node_id),
+        initial_members_(initial_members),
+        session_id_(seed),
+        network_(network),
+        map_(map),
+        log_(log) {}
+
+  void Poll(TimePoint now);
+  void HandleReply(NodeId sender, const EpochReply& reply);
+
+  // The first member that has not answered, or kNoNode.
+  NodeId FindSilentMember() const;
+  // The reachable server with the newest map, if that is newer than the local one, or kNoNode.
+  NodeId FindNewerMap() const;
+  // True if every reachable server has answered, and none of them has a newer map.
+  bool HasNewestReachableMap() const;
+  // Only mixers store an epoch outside the store. Also true if no member is a mixer.
+  bool HasMixerAnswered() const;
+
+ private:
+  std::span<const Member> GetMembers() const {
+    return map_.GetEpoch() == kNoEpoch ? initial_members_ : map_.GetMembers();
+  }
+
+  const NodeId node_id_;
+  const std::span<const Member> initial_members_;
+  uint64_t session_id_;  // Differs for each survey.
+  PeerNetwork& network_;
+  const LocaleMap& map_;
+  MapLog& log_;
+  std::map<NodeId, Epoch> map_epochs_;          // Of the servers that have answered.
+  std::optional<TimePoint> next_request_time_;  // Set during a survey.
+};
+
+}  // namespace localemix

@@ -1,0 +1,175 @@
+#include "tests/admin_api/admin_api_fixture.h"
+#include "tests/support/known_issue.h"
+
+namespace localemix {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr PlayerId kPlayer{7};
+const UpdateSanction kBan{.player_id = kPlayer, .is_banned = true};
+
+class LostDataTest : public AdminApiFixture {
+ protected:
+  void StartNodes(MemberRole role) {
+    for (const Member& member : initial_map.members) {
+      if (member.role != role) continue;
+      apis_.erase(member.id);
+      StartNode(member.id);
+      if (role == MemberRole::kController) apis_.try_emplace(member.id, GetController(member.id));
+    }
+  }
+  void KillAllNodes() {
+    for (const Member& member : initial_map.members) KillNode(member.id);
+    network.RunFor(1s);  // Packets in flight cite epochs.
+  }
+  void CommitBan() {
+    ASSERT_TRUE(RunCommand(kBan));
+    ASSERT_TRUE(WaitForConvergence());
+  }
+  ControllerStatus GetStatus() { return GetController(receiver_).GetStatus(); }
+
+  const AdminRequest local_backup_{"getBackup", {{"linearizable", "false"}}};
+};
+
+TEST_F(LostDataTest, AnEmptyStoreIsNeitherWrittenNorReadBeforeAMixerAnswers) {
+  CommitBan();
+  KillAllNodes();
+  database = {};
+  StartNodes(MemberRole::kController);
+  network.RunFor(5s);
+  EXPECT_EQ(database.epoch, kNoEpoch);
+  ExpectError({"getSanction", {{"player_id", "7"}}}, 503, "no epoch yet");
+
+  StartNodes(MemberRole::kMixer);
+  network.RunFor(3s);
+  EXPECT_EQ(GetStatus().store_fault, StoreFault::kLostData);
+  EXPECT_EQ(SendRequest(local_backup_).status, 503);
+}
+
+TEST_F(LostDataTest, ABackupBelowTheHighestEpochMustBeAskedForExplicitly) {
+  const MemoryMapDatabase old_database = database;
+  CommitBan();
+  KillAllNodes();
+  database = old_database;
+  StartNodes(MemberRole::kMixer);
+  StartNodes(MemberRole::kController);
+  network.RunFor(3s);
+  ExpectError(local_backup_, 503, "allow_incomplete");
+
+  AdminRequest request = local_backup_;
+  request.parameters.push_back({"allow_incomplete", "true"});
+  EXPECT_EQ(SendRequest(request).status, 200);
+}
+
+TEST_F(LostDataTest, AControllerWithAnEmptyStoreSavesTheMapOfARunningMixer) {
+  CommitBan();
+  database = {};
+  StartNodes(MemberRole::kController);
+  network.RunFor(3s);
+  const HttpResponse backup = SendRequest(local_backup_);
+  ASSERT_EQ(backup.status, 200) << backup.body;
+  EXPECT_EQ(database.epoch, kNoEpoch);
+
+  FetchJson({"restoreBackup", {}, backup.body});
+  EXPECT_TRUE(GetController(receiver_).GetMap().GetSanction(kPlayer).is_banned);
+}
+
+TEST_F(LostDataTest, ARestoreKeepsARunningMixerThatTheConfigurationLacks) {
+  constexpr NodeId kAddedMixer{5};
+  MapChange backup = GetLeader().GetMap().ExportConfiguration();
+  const auto is_added = [](const Member& member) { return member.id == kAddedMixer; };
+  std::erase_if(backup.members.upserted, is_added);
+  std::erase_if(initial_map.members, is_added);
+  KillAllNodes();
+  database = {};
+  StartNodes(MemberRole::kMixer);
+  StartNodes(MemberRole::kController);
+  ASSERT_TRUE(
+      network.RunUntil([&] { return GetStatus().store_fault == StoreFault::kLostData; }, 5s));
+
+  ASSERT_TRUE(RunCommand(RestoreMap{backup}, receiver_));
+  EXPECT_NE(GetController(receiver_).GetMap().FindMember(kAddedMixer), nullptr);
+}
+
+TEST_F(LostDataTest, NoRepairWhileADrainingMixerMayHoldALaterEpoch) {
+  constexpr NodeId kMixer{5};
+  ASSERT_TRUE(RunCommand(SetMemberState{kMixer, MemberState::kDraining}));
+  const MemoryMapDatabase old_database = database;
+  ASSERT_TRUE(RunCommand(SetPolicy{Policy::kCentral}));
+  ASSERT_TRUE(WaitForConvergence());
+  disconnected_nodes = {NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}};
+  ASSERT_TRUE(RunCommand(kBan));
+  network.RunFor(500ms);
+  disconnected_nodes.insert(kMixer);
+  for (const uint32_t id : {1001, 1002, 1003}) KillNode(NodeId{id});
+  network.RunFor(1s);
+  disconnected_nodes = {kMixer};
+  database = old_database;
+  database.has_quorum = false;
+  StartNodes(MemberRole::kController);
+  network.RunFor(2s);
+  database.has_quorum = true;
+  network.RunFor(5s);
+  EXPECT_THAT(GetStatus().store_error, HasSubstr("Member 5"));
+
+  disconnected_nodes.clear();
+  ASSERT_TRUE(WaitForConvergence());
+  EXPECT_TRUE(GetLeader().GetMap().GetSanction(kPlayer).is_banned);
+}
+
+TEST_F(LostDataTest, AfterAForcedRecoveryNothingIsCommittedBeforeEveryServerAnswers) {
+  const MemoryMapDatabase old_database = database;
+  CommitBan();
+  for (const auto& [id, mixer] : mixers) disconnected_nodes.insert(id);
+  for (const uint32_t id : {1001, 1002, 1003}) KillNode(NodeId{id});
+  network.RunFor(1s);
+  database = old_database;
+  database.is_unverified = true;
+  StartNodes(MemberRole::kController);
+  network.RunFor(5s);
+  ExpectError({"setPolicy", {}, R"({"policy": "central"})"}, 503, "recovered from too few disks");
+  EXPECT_EQ(database.epoch, old_database.epoch);
+
+  disconnected_nodes.clear();
+  ASSERT_TRUE(WaitForConvergence());
+  EXPECT_TRUE(GetLeader().GetMap().GetSanction(kPlayer).is_banned);
+}
+
+TEST_F(LostDataTest, ARestoreEndsTheWaitForAServerThatIsGone) {
+  CommitBan();
+  KillAllNodes();
+  database.is_unverified = true;
+  StartNodes(MemberRole::kMixer);
+  KillNode(NodeId{5});
+  StartNodes(MemberRole::kController);
+  network.RunFor(3s);
+  EXPECT_THAT(GetStatus().store_error, HasSubstr("Member 5"));
+
+  FetchJson({"restoreBackup", {}, SendRequest(local_backup_).body});
+  ASSERT_TRUE(WaitForConvergence());
+  EXPECT_TRUE(GetLeader().GetMap().GetSanction(kPlayer).is_banned);
+}
+
+using LostDataKnownIssueTest = LostDataTest;
+
+TEST_F(LostDataKnownIssueTest, AnUnforcedRollbackIsNoticedAfterNewCommits) {
+  const MemoryMapDatabase old_database = database;
+  CommitBan();
+  for (const auto& [id, mixer] : mixers) disconnected_nodes.insert(id);
+  for (const uint32_t id : {1001, 1002, 1003}) KillNode(NodeId{id});
+  network.RunFor(1s);
+  database = old_database;
+  ExpectKnownFailure([&] {
+    StartNodes(MemberRole::kController);
+    network.RunFor(3s);
+    for (int count = 0; count < 5; ++count) SendRequest({"addSite", {{"name", "Lima"}}});
+    disconnected_nodes.clear();
+    network.RunFor(5s);
+    EXPECT_TRUE(GetController(receiver_).GetMap().GetSanction(kPlayer).is_banned ||
+                GetStatus().store_fault == StoreFault::kLostData);
+  });
+}
+
+}  // namespace
+}  // namespace localemix

@@ -98,9 +98,10 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
       now, {FindHolder(), plan_.standby, evacuated_mixer_, needs_grant, IsJoining(now)});
   if (standby != nullptr) {
     // As a listener it subscribes, so that its first mix is complete.
-    const bool may_take_over = ((is_recovering_ || (session_.is_distant && IsJoining(now))) &&
-                                !session_.IsThrottled(now)) ||
-                               selector_.IsFailingRepeatedly(now);
+    const bool may_take_over =
+        ((is_recovering_ || (session_.is_distant && IsJoining(now))) &&
+         !session_.IsThrottled(now)) ||
+        (selector_.IsFailingRepeatedly(now) && (is_recovering_ || CanSucceedHolder(*standby)));
     links_.RequestRole(*standby,
                        may_take_over ? AttachmentRole::kListener : AttachmentRole::kStandby);
   }
@@ -314,6 +315,11 @@ bool LeaseCoordinator::IsHolderSuspect(TimePoint now) const {
          HasFallenBehind(now, *FindHolder()) || IsSlowToEvacuate(now, *FindHolder());
 }
 
+bool LeaseCoordinator::CanSucceedHolder(const MixerLink& standby) const {
+  const auto order = standby.GetPartitionRank() <=> FindHolder()->GetPartitionRank();
+  return !standby.IsIsolated() || std::is_gt(order) || (std::is_eq(order) && plan_.is_draining);
+}
+
 MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {
   // A holder in trouble changes its plan faster than a new successor gets ready.
   MixerLink* current = links_.FindLink(successor_.connection_id);
@@ -331,9 +337,8 @@ MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {
   // The release to an offered successor may be on its way, and would be wasted on another one.
   if (offered_redirect_ == plan_.redirect_count && IsUsableLink(now, current)) return current;
   MixerLink* standby = plan_.RequestsHandover() ? selector_.FindStandby() : nullptr;
-  if (standby == nullptr || standby->IsIsolated() ||
-      standby->GetUnreadyTime(now) < kConfig.ready_timeout)
-    return standby;
+  if (standby == nullptr || !CanSucceedHolder(*standby)) return nullptr;
+  if (standby->IsIsolated() || standby->GetUnreadyTime(now) < kConfig.ready_timeout) return standby;
   // It is draining too, or its subscription is not acknowledged.
   links_.CloseLink(now, *standby, now + kClientTiming.repeated_failure_window);
   return nullptr;
@@ -349,7 +354,9 @@ bool LeaseCoordinator::CanOfferHandover(const MixerLink& holder, const MixerLink
       clock.ToLocalTime(clock.GetNewestStamp()) < evacuation_time_ - kConfig.min_isolation_delay)
     return false;
   return target.IsReady() || (plan_.evacuation == Evacuation::kAtOnce && !target.IsIsolated()) ||
-         target.GetPartitionRank() > holder.GetPartitionRank();
+         target.GetPartitionRank() > holder.GetPartitionRank() ||
+         (plan_.is_draining && target.IsSubscribed() &&
+          target.GetPartitionRank() == holder.GetPartitionRank());
 }
 
 void LeaseCoordinator::AdvanceHandover(TimePoint now) {

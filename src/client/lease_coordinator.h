@@ -95,6 +95,8 @@ class LeaseCoordinator {
   void UpdateLinks(TimePoint now);
   bool IsTooDistantSuccessor(const MixerLink& holder, const MixerLink& target) const;
   bool CanOfferHandover(const MixerLink& holder, const MixerLink& target) const;
+  // By a handover. Otherwise `standby` would occupy its mixer's capacity as a listener in vain.
+  bool CanSucceedHolder(const MixerLink& standby) const;
   MixerLink* SelectSuccessor(TimePoint now);
   void AdvanceHandover(TimePoint now);
   void CompleteHandover(TimePoint now, const MixerLink& successor);

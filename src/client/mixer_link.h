@@ -31,7 +31,9 @@ class MixerLink {
   bool IsBacklogged() const { return GetLoad().backlog > 0us; }
   // True if the mixer still answers, but is too short of CPU time to mix.
   bool IsStarved() const;
-  bool IsReady() const { return readiness_.IsReady() && clock_.GetNewestEcho() >= role_time_; }
+  // Ready for the voices of the sites that the mixer reaches.
+  bool IsSubscribed() const { return readiness_.IsReady() && clock_.GetNewestEcho() >= role_time_; }
+  bool IsReady() const { return IsSubscribed() && !IsIsolated(); }
   bool HasReceivedDownlink() const { return next_packet_number_ > 0; }
   bool IsIsolated() const { return readiness_.GetPartitionSites() != 0; }
   TimePoint GetIsolationTime() const { return isolation_time_; }

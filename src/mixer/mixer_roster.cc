@@ -11,21 +11,43 @@ namespace {
 // warm-up then precede the next solve.
 constexpr Duration kMaxPlacementLag = 6s;
 
+const MixerEndpoint* PickByHash(std::span<const MixerEndpoint> mixers, PlayerId player_id,
+                                NodeId excluded) {
+  const MixerEndpoint* best = nullptr;
+  uint64_t best_score = 0;
+  for (const MixerEndpoint& mixer : mixers) {
+    const uint64_t score = HashInteger(HashInteger(ToInteger(player_id)) + ToInteger(mixer.id));
+    if (mixer.id == excluded || score < best_score) continue;
+    best = &mixer;
+    best_score = score;
+  }
+  return best;
+}
+
 }  // namespace
 
 std::vector<NodeId> MixerRoster::UpdateMixers(TimePoint now, std::span<const Member> members,
                                               const PeerNetwork& network,
                                               const PeerCapacityTable& capacities) {
   SiteMixers available;
+  SiteMixers draining;
+  unreachable_ = {};
   std::vector<NodeId> reconnected;
   const SiteMask previous_sites = std::exchange(available_sites_, 0);
   for (const Member& member : members) {
-    if (member.role != MemberRole::kMixer || !network.IsReachable(member.id)) continue;
+    if (member.role != MemberRole::kMixer) continue;
+    const MixerEndpoint endpoint{member.id, member.site, member.client_address};
+    if (!network.IsReachable(member.id)) {
+      unreachable_[ToInteger(member.site)].push_back(endpoint);
+      continue;
+    }
+    if (member.state == MemberState::kDraining)
+      draining[ToInteger(member.site)].push_back(endpoint);
     const uint32_t tag = network.GetSessionTag(member.id);
     const bool is_new_session = std::exchange(session_tags_[member.id], tag) != tag;
     if (is_new_session) reconnected.push_back(member.id);
     if (member.state != MemberState::kActive || capacities.IsUnfit(member.id)) continue;
-    available[ToInteger(member.site)].push_back({member.id, member.site, member.client_address});
+    available[ToInteger(member.site)].push_back(endpoint);
     available_sites_ |= ToSiteMask(member.site);
     SiteOutage& outage = outages_[ToInteger(member.site)];
     if (outage.end < outage.start && !is_new_session &&
@@ -33,7 +55,8 @@ std::vector<NodeId> MixerRoster::UpdateMixers(TimePoint now, std::span<const Mem
       last_outage_end_ = outage.end = now;
   }
   ForEachSiteIndex(previous_sites & ~available_sites_, [&](int index) { outages_[index] = {now}; });
-  if (available != available_) {
+  if (available != available_ || draining != draining_) {
+    draining_ = std::move(draining);
     available_ = std::move(available);
     ++version_;
   }
@@ -58,15 +81,15 @@ const MixerEndpoint* MixerRoster::FindMixer(SiteId site, NodeId id) const {
 
 const MixerEndpoint* MixerRoster::PickMixer(SiteId site, PlayerId player_id,
                                             NodeId excluded) const {
-  const MixerEndpoint* best = nullptr;
-  uint64_t best_score = 0;
-  for (const MixerEndpoint& mixer : available_[ToInteger(site)]) {
-    const uint64_t score = HashInteger(HashInteger(ToInteger(player_id)) + ToInteger(mixer.id));
-    if (mixer.id == excluded || score < best_score) continue;
-    best = &mixer;
-    best_score = score;
-  }
-  return best;
+  return PickByHash(available_[ToInteger(site)], player_id, excluded);
+}
+
+const MixerEndpoint* MixerRoster::PickDrainingMixer(SiteId site, PlayerId player_id) const {
+  return PickByHash(draining_[ToInteger(site)], player_id, kNoNode);
+}
+
+const MixerEndpoint* MixerRoster::PickUnreachableMixer(SiteId site, PlayerId player_id) const {
+  return PickByHash(unreachable_[ToInteger(site)], player_id, kNoNode);
 }
 
 }  // namespace localemix

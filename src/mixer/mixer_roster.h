@@ -19,7 +19,7 @@ class MixerRoster {
   std::vector<NodeId> UpdateMixers(TimePoint now, std::span<const Member> members,
                                    const PeerNetwork& network, const PeerCapacityTable& capacities);
 
-  // Changes whenever the available mixers do.
+  // Changes whenever the available or the draining mixers do.
   uint32_t GetVersion() const { return version_; }
   SiteMask GetAvailableSites() const { return available_sites_; }
   // When `site` became unavailable, if it has since resumed without a restart, so recently that the
@@ -33,6 +33,10 @@ class MixerRoster {
   // An available mixer of `site` other than `excluded`. Players spread evenly, and a player's
   // choice changes only when its own mixer leaves or a new one takes it.
   const MixerEndpoint* PickMixer(SiteId site, PlayerId player_id, NodeId excluded) const;
+  // As PickMixer, among the reachable mixers that drain. Those admit only stranded clients.
+  const MixerEndpoint* PickDrainingMixer(SiteId site, PlayerId player_id) const;
+  // As PickMixer, among the mixers that do not answer this one.
+  const MixerEndpoint* PickUnreachableMixer(SiteId site, PlayerId player_id) const;
 
  private:
   using SiteMixers = std::array<std::vector<MixerEndpoint>, kMaxSites>;
@@ -43,6 +47,8 @@ class MixerRoster {
   };
 
   SiteMixers available_;
+  SiteMixers draining_;
+  SiteMixers unreachable_;
   std::array<SiteOutage, kMaxSites> outages_;  // The latest of each site.
   TimePoint last_outage_end_ = kDistantPast;
   absl::flat_hash_map<NodeId, uint32_t> session_tags_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/random.h"
+
 namespace localemix {
 namespace {
 
@@ -21,6 +23,8 @@ constexpr Duration kMaxSlowHeartbeatInterval = 20s;
 constexpr CompactDelay kLossyRelayPenalty = ToCompactDelay(200ms);
 // A lossy link has windows without a gap, especially once it is avoided.
 constexpr Duration kLossMemory = 5s;
+// Nothing says which neighbour reaches an unreachable peer, so each is tried for this long.
+constexpr Duration kNeighborRelayTrialTime = 500ms;
 
 // In a smaller site, a gateway would save no packet.
 constexpr size_t kMinGatewaySiteSize = 3;
@@ -88,7 +92,7 @@ void PeerTopology::UpdateView(TimePoint now) {
   UpdateDegradedMixers(now);
   UpdateRelays(now);
   UpdateGateways();
-  UpdateLinks();
+  UpdateLinks(now);
 
   responding_sites_ = FindRespondingSites(now);
   cut_off_since_ =
@@ -130,9 +134,37 @@ NodeId PeerTopology::SelectRelayMixer(SiteId site) const {
   const auto monitored = std::find_if(mixers.begin(), mixers.end(), [&](NodeId mixer) {
     return monitored_mixers_.contains(mixer);
   });
-  return FindInRing(mixers, monitored - mixers.begin(), [&](NodeId mixer) {
-    return links_.FindLink(mixer)->GetHealth().GetDirectPath().IsWorking() && CanForward(mixer);
-  });
+  return FindInRing(mixers, monitored - mixers.begin(),
+                    [&](NodeId mixer) { return CanRelay(mixer); });
+}
+
+NodeId PeerTopology::SelectNeighborRelay(TimePoint now, const Member& peer) const {
+  const Member* local = directory_.FindLocalMember();
+  // With more sites, a mixer that reaches none of the peer's site is isolated instead.
+  if (local == nullptr || (directory_.GetMixerSites().size() > 2 && peer.site != local->site &&
+                           local_delays_.GetDelay(peer.site) == kUnreachable))
+    return kNoNode;
+  const auto is_eligible = [&](NodeId mixer) {
+    const Member* member = directory_.FindMember(mixer);
+    return member != nullptr && mixer != local->id && mixer != peer.id &&
+           (member->site == local->site || member->site == peer.site) && CanRelay(mixer);
+  };
+  const NodeId current = links_.FindLink(peer.id)->GetHealth().GetPolicy().relay;
+  if (IsAvailable(peer.id) && is_eligible(current)) return current;
+  // The two ends must not repeat one combination of relays.
+  const uint64_t hash = HashInteger(HashInteger(now.time_since_epoch() / kNeighborRelayTrialTime) +
+                                    ToInteger(local->id) + ToInteger(peer.id));
+  std::array sites = {local->site, peer.site};
+  if (hash % 2 != 0) std::swap(sites[0], sites[1]);
+  for (const SiteId site : sites) {
+    const NodeId relay = FindInRing(directory_.GetMixers(site), hash / 2, is_eligible);
+    if (relay != kNoNode) return relay;
+  }
+  return kNoNode;
+}
+
+bool PeerTopology::CanRelay(NodeId mixer) const {
+  return links_.FindLink(mixer)->GetHealth().GetDirectPath().IsWorking() && CanForward(mixer);
 }
 
 CompactDelay PeerTopology::MeasureDelay(SiteId site) const {
@@ -230,7 +262,7 @@ void PeerTopology::UpdateGateways() {
   pacing_interval_ = static_cast<int>(remote_link_count + max_site_size) * kPacedPacketSpacing;
 }
 
-void PeerTopology::UpdateLinks() {
+void PeerTopology::UpdateLinks(TimePoint now) {
   // A mixer that has just started would tell its peers that its site reaches nobody.
   const std::span<const SiteId> sites = directory_.GetMixerSites();
   const bool has_measured_sites = std::none_of(sites.begin(), sites.end(), [&](SiteId site) {
@@ -240,7 +272,7 @@ void PeerTopology::UpdateLinks() {
   for (const Member& peer : directory_.GetMembers()) {
     PeerLink* link = links_.FindLink(peer.id);
     if (link == nullptr) continue;
-    const LinkPolicy policy = MakePolicy(peer);
+    const LinkPolicy policy = MakePolicy(now, peer);
     if (policy != link->GetHealth().GetPolicy()) {
       links_.ActivateLink(peer.id)->GetHealth().SetPolicy(policy);
     }
@@ -251,7 +283,7 @@ void PeerTopology::UpdateLinks() {
   }
 }
 
-LinkPolicy PeerTopology::MakePolicy(const Member& peer) const {
+LinkPolicy PeerTopology::MakePolicy(TimePoint now, const Member& peer) const {
   const bool is_between_mixers = is_mixer_ && peer.role == MemberRole::kMixer;
   LinkPolicy policy{kControllerHeartbeatInterval, monitored_mixers_.contains(peer.id)};
   if (policy.is_monitored || (!is_mixer_ && peer.role == MemberRole::kController)) {
@@ -267,6 +299,8 @@ LinkPolicy PeerTopology::MakePolicy(const Member& peer) const {
   if (const RelayChoice& choice = relay_choices_[ToInteger(peer.site)]; choice.site) {
     policy.relay = relay_mixers_[ToInteger(*choice.site)];
     policy.prefers_relay = is_relay_enabled_ && is_between_mixers && choice.is_faster;
+  } else {
+    policy.relay = SelectNeighborRelay(now, peer);
   }
   const NodeId gateway = gateways_[ToInteger(peer.site)];
   policy.bundling = MakeBundlingPolicy(is_between_mixers && gateway != peer.id ? gateway : kNoNode);

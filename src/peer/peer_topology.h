@@ -47,13 +47,16 @@ class PeerTopology {
 
   void SelectMonitoredMixers(const Member& local);
   NodeId SelectRelayMixer(SiteId site) const;
+  // For a link without a relay in a third site: another mixer in the site of either end.
+  NodeId SelectNeighborRelay(TimePoint now, const Member& peer) const;
+  bool CanRelay(NodeId mixer) const;
   CompactDelay MeasureDelay(SiteId site) const;
   void UpdateMatrix();
   void UpdateDegradedMixers(TimePoint now);
   void UpdateRelays(TimePoint now);
   void UpdateGateways();
-  void UpdateLinks();
-  LinkPolicy MakePolicy(const Member& peer) const;
+  void UpdateLinks(TimePoint now);
+  LinkPolicy MakePolicy(TimePoint now, const Member& peer) const;
   BundlingPolicy MakeBundlingPolicy(NodeId gateway) const;
   Duration GetLocalHopDelay() const;
   // True if most sites are unreachable or, with only one site, most mixers. If exactly half are,

@@ -104,7 +104,9 @@ using ClientMessage =
 struct Directory {
   BoundedVector<MixerEndpoint, kMaxSites> mixers;
   BoundedVector<MixerEndpoint, kMaxSites> alternates;  // A second one, only to fall back on.
-  LOCALEMIX_FIELDS(mixers, alternates)
+  // From a mixer whose view of the others may be wrong. Every entry is an additional alternate.
+  bool is_partial = false;
+  LOCALEMIX_FIELDS(mixers, alternates, is_partial)
 };
 
 struct SecondUplink {
@@ -129,8 +131,9 @@ struct AttachmentPlan {
   Evacuation evacuation{};
   bool is_muted = false;           // By a moderator or the signed state.
   std::optional<MapCitation> map;  // Of the last change that was derived from the map.
+  bool is_draining = false;        // An isolated successor is as good as the holder.
   LOCALEMIX_FIELDS(fencing_token, standby, second_uplinks, redirect, redirect_count, is_on_owner,
-                   evacuation, is_muted, map)
+                   evacuation, is_muted, map, is_draining)
   bool operator==(const AttachmentPlan&) const = default;
 
   bool RequestsHandover() const { return redirect || evacuation != Evacuation::kNone; }

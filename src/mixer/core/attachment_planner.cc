@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "map/digest.h"
 #include "mixing/playing_pairs.h"
 #include "protocol/cohort.h"
 
@@ -83,14 +84,17 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
       PlanSecondUplinks(attachment, plan);
       if (now >= state.relocate_time) state.relocate_time = now + kRelocateInterval;
     }
-    if (has_new_roster) UpdateDirectory(attachment);
+    if (has_new_roster) UpdateDirectory(attachment, false);
     PlanRedirect(attachment, plan);
     if (view_.state.is_draining && !plan.redirect) {
       if (const auto* neighbor = SelectSiteMixer(attachment, view_.self.site)) {
         plan.redirect = *neighbor;
       }
     }
+  } else if (view_.state.is_isolated || state.directory_digest == 0) {
+    UpdateDirectory(attachment, true);
   }
+  plan.is_draining = view_.state.is_draining;
   plan.evacuation = PlanShedding(plan) ? Evacuation::kWhenStandbyIsReady : Evacuation::kNone;
   if (is_isolated) plan.redirect.reset();
   if (is_isolated || (view_.state.is_draining && !plan.redirect)) {
@@ -287,22 +291,22 @@ void AttachmentPlanner::PlanSecondUplinks(const Attachment& attachment,
   }
 }
 
-void AttachmentPlanner::UpdateDirectory(Attachment& attachment) const {
-  Directory directory;
-  uint64_t digest = 0;
-  const auto append_mixer = [&](auto& mixers, SiteId site, NodeId excluded) {
-    const MixerEndpoint* mixer =
-        view_.roster.PickMixer(site, attachment.identity.player_id, excluded);
-    if (mixer == nullptr) return kNoNode;
-    mixers.push_back(*mixer);
-    digest = HashInteger(digest + ToInteger(mixer->id));
-    return mixer->id;
-  };
+void AttachmentPlanner::UpdateDirectory(Attachment& attachment, bool is_partial) const {
+  const MixerRoster& roster = view_.roster;
+  const PlayerId player_id = attachment.identity.player_id;
+  Directory directory{.is_partial = is_partial};
   for (size_t index = 0; index < kMaxSites; ++index) {
     const auto site = static_cast<SiteId>(index);
-    append_mixer(directory.alternates, site, append_mixer(directory.mixers, site, kNoNode));
+    const MixerEndpoint* first = roster.PickMixer(site, player_id, kNoNode);
+    const MixerEndpoint* second =
+        first != nullptr ? roster.PickMixer(site, player_id, first->id) : nullptr;
+    if (second == nullptr) second = roster.PickDrainingMixer(site, player_id);
+    if (second == nullptr && is_partial) second = roster.PickUnreachableMixer(site, player_id);
+    if (first != nullptr) directory.mixers.push_back(*first);
+    if (second != nullptr) directory.alternates.push_back(*second);
   }
-  attachment.planning.roster_version = view_.roster.GetVersion();
+  if (!is_partial) attachment.planning.roster_version = roster.GetVersion();
+  const uint64_t digest = ComputeDigest(directory);
   if (std::exchange(attachment.planning.directory_digest, digest) == digest) return;
   directory = attachment.link.GetScope().TranslateAddresses(view_.map.GetMembers(), directory);
   // With many sites, only some alternates fit.

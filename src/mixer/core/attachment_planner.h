@@ -39,7 +39,7 @@ class AttachmentPlanner {
   // Whether the listener moves to its standby because this mixer lacks the time to serve it.
   bool PlanShedding(const AttachmentPlan& plan);
   void PlanSecondUplinks(const Attachment& attachment, AttachmentPlan& plan) const;
-  void UpdateDirectory(Attachment& attachment) const;
+  void UpdateDirectory(Attachment& attachment, bool is_partial) const;
   const MixerEndpoint* SelectSiteMixer(const Attachment& attachment, SiteId site) const;
 
   const MixerClock& clock_;

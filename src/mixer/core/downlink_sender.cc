@@ -131,7 +131,7 @@ void DownlinkSender::EncodeMixes(std::span<PendingDownlink> packets) {
 
 Readiness DownlinkSender::GetReadiness(const Attachment& attachment) const {
   const MixerState& state = view_.state;
-  const bool is_ready = attachment.IsAdmitted() && !state.is_draining && !state.is_isolated &&
+  const bool is_ready = attachment.IsAdmitted() && !state.is_draining &&
                         attachment.admission.has_reservation && !engine_.IsRefusing() &&
                         clock_.now >= attachment.subscription.acknowledgement_time + kWarmUpTime;
   // Only as many standbys as fit are offered the free capacity: they may all fail over at once.

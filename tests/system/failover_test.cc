@@ -38,12 +38,16 @@ TEST_F(FailoverTest, SpeakerLosesItsSite) {
 }
 
 TEST_F(FailoverTest, PartitionIsReportedForAsLongAsItLasts) {
+  // Each player reaches only its own site. They could otherwise meet on one mixer.
   link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
-    if (!IsPlayerAddress(source) && !IsPlayerAddress(destination)) link.loss_probability = 1;
+    if ((!IsPlayerAddress(source) && !IsPlayerAddress(destination)) || link.delay > 5ms)
+      link.loss_probability = 1;
   };
   RunFor(4s);
   listener_.notices.clear();
+  listener_.heard.clear();
   RunFor(500ms);
+  ASSERT_EQ(listener_.CountHeardFrames(speaker_), 0U);
   EXPECT_THAT(listener_.notices,
               testing::Contains(testing::Field(&Notice::reason, NoticeReason::kIncomplete)));
 }

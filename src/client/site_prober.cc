@@ -85,6 +85,12 @@ std::vector<Address> SiteProber::ListBootstrapAddresses() const {
 }
 
 void SiteProber::SetDirectory(TimePoint now, const Directory& directory) {
+  if (directory.is_partial) {
+    for (const auto* mixers : {&directory.mixers, &directory.alternates}) {
+      for (const MixerEndpoint& mixer : *mixers) FindOrAddTarget(mixer).is_alternate = true;
+    }
+    return;
+  }
   for (Target& target : targets_) target.is_listed = target.is_alternate = false;
   for (const MixerEndpoint& mixer : directory.mixers) {
     Target& target = FindOrAddTarget(mixer);

@@ -9,10 +9,12 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "The server does not answer." }
       - alert: LocalemixMixerNotServing
-        expr: localemix_mixer_serving == 0 unless localemix_mixer_draining == 1
+        expr: >-
+          (localemix_mixer_serving == 0 unless localemix_mixer_draining == 1) or
+          localemix_state{state="not-member"} == 1
         for: 1m
         labels: { severity: warning }
-        annotations: { summary: "The mixer runs but accepts no clients." }
+        annotations: { summary: "The mixer runs but accepts no clients, or the map lacks the server." }
       - alert: LocalemixMixerIsolated
         expr: localemix_mixer_isolated == 1
         for: 30s

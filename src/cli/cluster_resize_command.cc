@@ -19,7 +19,7 @@
 namespace localemix {
 namespace {
 
-// Longer than the leader takes to call a stopped mixer unreachable.
+// Longer than the leader takes to warm up, or to call a stopped mixer unreachable.
 constexpr Duration kLastReportTimeout = 5s;
 
 struct ResizeOptions {
@@ -92,6 +92,7 @@ Result<> AddMixer(const ResizeOptions& options, ClusterLayout layout) {
 Result<std::string> FetchMixerHealth(AdminClient& client, const ProcessLayout& mixer) {
   return client.SendRequest(HttpMethod::kGet, "/v1/status").map([&](const std::string& body) {
     const nlohmann::json status = nlohmann::json::parse(body);
+    if (status.value("is_warming_up", false)) return std::string("unknown");
     for (const nlohmann::json& entry : status.at("mixers")) {
       if (entry.at("id") == ToInteger(mixer.node_id)) return entry.at("health").get<std::string>();
     }

@@ -96,10 +96,12 @@ void AddKeysCommand(CLI::App& app) {
   command
       .add_option("--activation-seconds", options->activation_seconds,
                   "Time until the new keys sign; every server needs them by then")
+      ->transform(MakeDecimalValidator())
       ->check(valid_seconds);
   command
       .add_option("--overlap-seconds", options->overlap_seconds,
                   "Time from then until the old keys expire; at least a token's lifetime")
+      ->transform(MakeDecimalValidator())
       ->check(valid_seconds);
   SetAction(command, [options] {
     return UpdateCluster(options->directory, std::bind_front(RotateClusterKeys, *options));

@@ -44,8 +44,10 @@ void AddPlaygroundCommand(CLI::App& app) {
       "playground", "Serve a page to walk, listen and speak among bots on the local cluster");
   const auto options = std::make_shared<PlaygroundOptions>();
   AddStateDirectoryOption(command, options->state_directory);
-  command.add_option("--port", options->port, "TCP port on 127.0.0.1; a free one by default");
+  command.add_option("--port", options->port, "TCP port on 127.0.0.1; a free one by default")
+      ->transform(MakeDecimalValidator());
   command.add_option("--bots", options->bot_count, "Number of talking bots")
+      ->transform(MakeDecimalValidator())
       ->check(CLI::Range(size_t{0}, kPlaygroundBotNames.size()))
       ->capture_default_str();
   SetAction(command, [options] { return RunPlayground(*options); });

@@ -33,7 +33,9 @@ class RequestCommand {
     std::string field = name.substr(name.find_first_not_of('-'));
     std::replace(field.begin(), field.end(), '-', '_');
     const auto assign = [state = state_, field](const T& value) { state->body[field] = value; };
-    command_.add_option_function<T>(name, assign, description)->required(name[0] != '-');
+    CLI::Option* option = command_.add_option_function<T>(name, assign, description);
+    option->required(name[0] != '-');
+    if constexpr (std::is_unsigned_v<T>) option->transform(MakeDecimalValidator());
     return *this;
   }
   RequestCommand& AddRequiredField(const std::string& name, const std::string& description);

@@ -58,7 +58,10 @@ void PlacementService::HandleReport(TimePoint arrival, NodeId sender, ByteView m
 
 void PlacementService::Poll(TimePoint now, const SiteMatrix& site_matrix) {
   // After its start or a pause, this process cannot tell which mixers are really silent.
-  if (now - poll_time_ > MixerMonitor::kSilenceTimeout / 2) next_task_time_ = now + kWarmUpTime;
+  if (now - poll_time_ > MixerMonitor::kSilenceTimeout / 2) {
+    next_task_time_ = warm_up_end_ = now + kWarmUpTime;
+    status_.is_warming_up = true;
+  }
   poll_time_ = now;
   if (is_task_running_ || now < next_task_time_) return;
   // While a commit is delayed, tasks only keep the listener table current.
@@ -74,6 +77,7 @@ void PlacementService::StartTask(TimePoint now, const SiteMatrix& site_matrix, b
   }
   const bool solves = may_solve && !mixers.empty();
   is_task_running_ = true;
+  task_start_time_ = now;
   next_task_time_ = now + kSolveInterval;
   std::swap(solver_->deltas, unsent_deltas_);
   std::swap(solver_->reports, reports_);
@@ -90,6 +94,7 @@ void PlacementService::StartTask(TimePoint now, const SiteMatrix& site_matrix, b
 
 void PlacementService::FinishTask(Duration elapsed, bool has_solved) {
   is_task_running_ = false;
+  status_.is_warming_up = task_start_time_ < warm_up_end_;
   status_.listener_count = solver_->listener_count;
   status_.single_owner_locale_percent = solver_->single_owner_percent;
   if (!has_solved) return;

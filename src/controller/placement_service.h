@@ -13,6 +13,8 @@ namespace localemix {
 inline constexpr int kMaxPendingQueryCount = 8;
 
 struct PlacementStatus {
+  // The leader has just started or resumed, so it may lack reports of healthy mixers.
+  bool is_warming_up = true;
   uint32_t listener_count = 0;
   uint64_t solve_count = 0;
   Duration solve_p50{};  // The three cover the last 1,024 solves, with the decoding of reports.
@@ -61,6 +63,8 @@ class PlacementService : public std::enable_shared_from_this<PlacementService> {
 
   TimePoint poll_time_ = kDistantPast;
   TimePoint next_task_time_{};
+  TimePoint warm_up_end_ = kDistantFuture;
+  TimePoint task_start_time_ = kDistantPast;
   int pending_query_count_ = 0;
   bool is_task_running_ = false;
   bool is_committing_ = false;

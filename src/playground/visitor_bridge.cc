@@ -52,9 +52,10 @@ json DescribeOtherAvatars(const AvatarRegistry& registry, const Avatar& visitor)
   for (const std::shared_ptr<Avatar>& avatar : registry.GetAvatars()) {
     if (avatar.get() == &visitor) continue;
     const Pose pose = avatar->GetPose();
+    const localemix_status status = avatar->GetStatus();
     avatars.push_back({{"player_id", std::to_string(avatar->GetPlayerId())},
                        {"name", avatar->GetName()},
-                       {"site", avatar->GetStatus().site},
+                       {"site", status.mixer_id == 0 ? json() : json(status.site)},
                        {"x", pose.position.x},
                        {"y", pose.position.y},
                        {"yaw", pose.yaw}});

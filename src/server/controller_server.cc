@@ -5,6 +5,7 @@
 #include <future>
 
 #include "net/clock.h"
+#include "server/cluster/controller_hosts.h"
 #include "server/controller_metrics.h"
 #include "server/http/static_files.h"
 
@@ -130,6 +131,7 @@ bool ControllerServer::IsHealthy() const {
 Result<Address> ControllerServer::StartHttp(const ServerSettings& settings) {
   for (const AdminRoute& route : GetAdminRoutes()) AddAdminRoute(route);
   AddStaticRoutes(*http_server_, kDashboardFiles);
+  AddControllerHostsRoute(*http_server_, settings);
   http_server_->AddMonitoringRoutes(
       [this] { return IsHealthy(); },
       [this] { return IsHealthy() ? readiness_.load() : ServerReadiness::kStalled; },

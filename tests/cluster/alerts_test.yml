@@ -65,3 +65,12 @@ tests:
       - { series: 'localemix_site_capacity_listeners{site="B"}', values: 400+0x40 }
     promql_expr_test:
       - { expr: ALERTS, eval_time: 10m, exp_samples: [] }
+  - interval: 15s
+    input_series:
+      - { series: localemix_mixer_serving, values: 1+0x40 }
+      - { series: localemix_mixer_draining, values: 1+0x40 }
+      - { series: 'localemix_state{state="not-member"}', values: 1+0x40 }
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="LocalemixMixerNotServing", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{ value: 1 }]

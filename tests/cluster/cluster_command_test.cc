@@ -72,6 +72,15 @@ TEST_F(ClusterCommandTest, RefusesLatin1NamesAndKeepsRunning) {
   EXPECT_THAT(GetStates(0), testing::Each("ready"));
 }
 
+TEST_F(ClusterCommandTest, LeadingZerosAreNotOctal) {
+  const std::string address = FormatAddress(StartCluster("--sites A").processes[0].listen);
+  RunCommand("localemix admin member add 1 --site A --capacity 0700 --peer-address " + address +
+             " --client-address " + address);
+  EXPECT_THAT(RunCommand("localemix admin map --json"), HasSubstr(R"("capacity": 700)"));
+  EXPECT_THAT(RunCommand("localemix keys rotate --activation-seconds 0600 --overlap-seconds 010"),
+              HasSubstr("sign in 600 s, and the old keys expire 10 s later"));
+}
+
 TEST_F(ClusterCommandTest, KillsAndStartsASite) {
   StartCluster("--sites A,B");
   EXPECT_THAT(RunCommand("localemix cluster kill A Mars", 1), HasSubstr("target \"Mars\""));

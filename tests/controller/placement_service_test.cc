@@ -63,6 +63,17 @@ TEST_F(PlacementServiceTest, KeepsThePlacementThroughAPauseAndAnElection) {
   EXPECT_GT(GetLeader().GetStatus().placement.solve_count, 0);
 }
 
+TEST_F(PlacementServiceTest, IsWarmingUpUntilItsStatusCoversTheReports) {
+  ControlPlane plane;
+  plane.mixers[NodeId{5}]->listeners = {MakeListener(1), MakeListener(2)};
+  ASSERT_TRUE(plane.network.RunUntil([&] { return plane.FindLeader() != kNoNode; }, 5s));
+  ControllerStatus status;
+  ASSERT_TRUE(plane.network.RunUntil(
+      [&] { return !(status = plane.GetLeader().GetStatus()).placement.is_warming_up; }, 5s));
+  EXPECT_EQ(status.placement.listener_count, 2);
+  EXPECT_TRUE(std::ranges::all_of(status.mixers, &MixerHealth::is_available));
+}
+
 TEST_F(PlacementServiceTest, ForgetsListenersThatAreUnreportedOrHaveAnInvalidPosition) {
   EXPECT_EQ(GetLeader().GetStatus().placement.listener_count, 2);
   std::vector<ListenerReport>& listeners = mixers[NodeId{5}]->listeners;

@@ -52,6 +52,16 @@ describe("dashboard", () => {
     await waitForMap("Map of 2 listeners");
   });
 
+  test("asks again after a token of another role", async () => {
+    const [url, token] = urls[0].split("#token=");
+    const monitoringToken = await cluster.runCommand("keys", "bearer-token", "monitoring");
+    await page.goto(`${url}#token=${monitoringToken.trim()}`);
+    await page.getByText("needs the admin token").waitFor();
+    await page.fill("#token", token);
+    await page.press("#token", "Enter");
+    await waitForMap("Map of 2 listeners");
+  });
+
   test("every controller serves it, without requests to other origins", async () => {
     assert.equal(urls.length, 3);
     const origins = new Set();
@@ -133,15 +143,35 @@ describe("dashboard", () => {
     await page.getByTitle("Mixer 1: available, 1 of").waitFor();
   });
 
-  test("offers no controller from a URL whose token was refused", async () => {
-    const [url, token] = urls[0].split("#token=");
-    await page.goto(`${url}#token=wrong`);
-    await page.fill("#token", token);
+  test("after the form, offers the cluster's controllers and none from a refused URL", async () => {
+    const { origin } = new URL(urls[0]);
+    await page.goto(`${origin}/?controllers=foreign.invalid#token=wrong`);
+    await page.fill("#token", urls[0].split("#token=")[1]);
     await page.press("#token", "Enter");
-    await waitForMap("Map of 2 listeners");
+    await waitForFigure("Available mixers", "3 / 3");
     await page.route("**/v1/**", (route) => route.abort());
-    await page.getByRole("alert").getByText("localemix admin dashboard").waitFor();
-    assert.equal(await page.getByRole("link").count(), 0);
+    await page.getByRole("alert").getByText("does not answer").waitFor();
+    const otherHosts = urls.slice(1).map((url) => new URL(url).host);
+    assert.deepEqual(await page.getByRole("link").allInnerTexts(), otherHosts);
+    assert.doesNotMatch(await page.content(), /foreign/);
+  });
+
+  test("opened while a new leader lacks reports, logs only the dead mixer", async () => {
+    const status = JSON.parse(await cluster.runCommand("admin", "status", "--json"));
+    let requestCount = 0;
+    await page.route("**/v1/status", (route) => {
+      const isWarmingUp = ++requestCount === 1;
+      const mixers = status.mixers.map((/** @type {{id: number}} */ mixer) => ({
+        ...mixer,
+        health: isWarmingUp || mixer.id === 1 ? "unreachable" : "available",
+      }));
+      return route.fulfill({ json: { ...status, is_warming_up: isWarmingUp, mixers } });
+    });
+    await page.goto(urls[0]);
+    await waitForFigure("Available mixers", "2 / 3");
+    const history = await page.innerText("#failovers ol");
+    assert.match(history, /Tokyo: unreachable/);
+    assert.doesNotMatch(history, /: available/);
   });
 
   test("reports a dead mixer and its listener's failover", async () => {

@@ -150,6 +150,43 @@ describe("playground", () => {
     assert.ok((await measureBalance()) > 0.04);
   });
 
+  test("names no site once all are dead", async () => {
+    /** @type {(number | null)[]} */
+    let avatarSites = [];
+    page.on("websocket", (socket) =>
+      socket.on("framereceived", ({ payload }) => {
+        if (typeof payload !== "string") return;
+        avatarSites = JSON.parse(payload).avatars.map((/** @type {any} */ { site }) => site);
+      }),
+    );
+    await joinWorld("London", 1);
+    await cluster.runCommand("cluster", "kill", "mixer-2");
+    await page.locator("#failover", { hasText: "Failover to" }).waitFor();
+    try {
+      await cluster.runCommand("cluster", "kill", "mixer");
+      await page.locator("#failover:empty").waitFor({ state: "attached" });
+      for (let attempt = 0; attempt < 300 && avatarSites[0] !== null; attempt++) {
+        await page.waitForTimeout(100);
+      }
+      assert.deepEqual(avatarSites, [null]);
+    } finally {
+      await cluster.runCommand("cluster", "restart", "mixer");
+    }
+  });
+
+  test("marks paused sites as not ready", async () => {
+    await page.goto((await startPlayground(0)).url);
+    await page.getByRole("button", { name: "Kill London" }).waitFor();
+    try {
+      await cluster.runCommand("cluster", "pause", "mixer", "controller");
+      await page.locator("#sites .starting").nth(2).waitFor();
+      assert.ok(await page.locator("#error").isHidden());
+    } finally {
+      await cluster.runCommand("cluster", "resume", "all");
+    }
+    await page.locator("#sites .starting").first().waitFor({ state: "hidden" });
+  });
+
   test("shows names as text", async () => {
     const sites = [0, 1, 2].map((id) => ({ id, name: MARKUP_NAME, is_running: true }));
     await page.route("**/v1/cluster", (route) =>
@@ -202,6 +239,7 @@ describe("playground", () => {
         { url: `ws://${host}/v1/sites/${site}/voice?access_token=${token}`, messages, socketCount },
       );
     assert.match(await fetchCloseReason([8196]), /message exceeds 8192 bytes/);
+    assert.match(await fetchCloseReason([1_000_000]), /^1008 message exceeds 8192 bytes/);
     assert.match(await fetchCloseReason([8192, 3]), /audio of 3 bytes/);
     assert.match(await fetchCloseReason(["["]), /expected a JSON object/);
     assert.match(await fetchCloseReason(['{"x": 1e30}']), /x: expected .* got 1e\+30/);

@@ -12,11 +12,13 @@ const SITE_COLORS = [
   "#e76f6f",
   "#a5b8d9",
 ];
+const NO_SITE_COLOR = "#6b7280";
 const GOLDEN_ANGLE_DEGREES = 137.5;
 const MAX_LOG_ENTRY_COUNT = 100;
 
-/** @param {number} siteId */
+/** @param {number | null} siteId Null if no site serves the player. */
 export function getSiteColor(siteId) {
+  if (siteId === null) return NO_SITE_COLOR;
   return SITE_COLORS[siteId] ?? `hsl(${siteId * GOLDEN_ANGLE_DEGREES} 55% 50%)`;
 }
 

@@ -6,7 +6,7 @@
  * @typedef {{id: number, site: string, health: string, listener_count: number, capacity: number,
  *   utilization: number, failover_count: number}} Mixer
  * @typedef {{epoch: number, leader: number, store_error: string, policy: string,
- *   listener_count: number, solve_p99_ms: number, mixers: Mixer[]}} Status
+ *   is_warming_up: boolean, listener_count: number, solve_p99_ms: number, mixers: Mixer[]}} Status
  * @typedef {{id: number, name: string}} Site
  * @typedef {{locale_count: number, sites: Site[]}} LocaleMap
  * @typedef {{sample_count: number, median_ms: number, p99_ms: number, physics_percent: number,

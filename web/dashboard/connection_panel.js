@@ -1,14 +1,21 @@
 import { createElement, getElement } from "../common/dom.js";
-import { AuthenticationError, ConnectionError, getToken } from "../common/http.js";
+import { AuthenticationError, ConnectionError, fetchJson, getToken } from "../common/http.js";
 
 const HOSTS_KEY = "localemix.controllers";
 
 /**
- * Links to these controllers carry the token, so store only hosts that arrived in one URL with it.
+ * Links to these controllers carry the token, so store only hosts that arrived in one URL with it,
+ * or from the controller that has accepted it.
  * @param {string} hosts Separated by commas.
  */
 export function storeControllerHosts(hosts) {
   sessionStorage.setItem(HOSTS_KEY, hosts);
+}
+
+/** Asks the controller, unless the hosts are known. */
+export async function loadControllerHosts() {
+  if (sessionStorage.getItem(HOSTS_KEY)) return;
+  storeControllerHosts((await fetchJson("controllers")).join(","));
 }
 
 /** @returns {(Node | string)[]} */

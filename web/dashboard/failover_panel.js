@@ -2,14 +2,11 @@
 import { createBar, formatCount, getElement, prependLogEntry } from "../common/dom.js";
 
 const TIMELINE_LENGTH = 120;
-// A new leader lists healthy mixers as unreachable or starting until it has their reports.
-const LEADER_WARM_UP_MS = 2000;
 
 /** Derives outages, failovers and changes of health from successive statuses. */
 export class FailoverPanel {
   /** @type {number | undefined} */
   #leader;
-  #warmUpEndTime = 0;
   /** @type {Map<number, string> | undefined} By mixer ID. */
   #healths;
   /** @type {Map<number, number>} The latest counter that each mixer has reported. */
@@ -29,9 +26,8 @@ export class FailoverPanel {
     if (status.leader !== (this.#leader ??= status.leader)) {
       this.#addEvent(`Controller ${status.leader} replaced ${this.#leader} as the leader`);
       this.#leader = status.leader;
-      this.#warmUpEndTime = performance.now() + LEADER_WARM_UP_MS;
     }
-    if (performance.now() >= this.#warmUpEndTime) this.#logHealthChanges(status.mixers);
+    this.#logHealthChanges(status.mixers);
     const failoverCount = this.#countNewFailovers(status.mixers);
     if (failoverCount > 0)
       this.#addEvent(`Listeners that failed over: ${formatCount(failoverCount)}`);
@@ -52,7 +48,11 @@ export class FailoverPanel {
     /** @type {Map<string, number[]>} */
     const changes = new Map();
     for (const mixer of mixers) {
-      if (!previousHealths || mixer.health === previousHealths.get(mixer.id)) continue;
+      // The history starts with the mixers that are down already.
+      const shouldLog = previousHealths
+        ? mixer.health !== previousHealths.get(mixer.id)
+        : mixer.health === "unreachable";
+      if (!shouldLog) continue;
       const change = `${mixer.site}: ${mixer.health}`;
       changes.set(change, [...(changes.get(change) ?? []), mixer.id]);
     }

@@ -1,6 +1,6 @@
 /** @import { Delays, LocaleMap, Status } from "./api.js" */
 import { fetchJson, storeToken, storeTokenFromUrl } from "../common/http.js";
-import { renderConnection, storeControllerHosts } from "./connection_panel.js";
+import { loadControllerHosts, renderConnection, storeControllerHosts } from "./connection_panel.js";
 import { renderDelayMatrix, renderOverBudgetPairs } from "./delay_panels.js";
 import { getElement } from "../common/dom.js";
 import { FailoverPanel } from "./failover_panel.js";
@@ -11,9 +11,12 @@ import { clearSummary, renderSites, renderSummary } from "./status_panels.js";
 let storeError = "";
 
 async function refreshStatus() {
-  /** @type {[Status, LocaleMap, Delays]} */
-  const [status, map, delays] = await Promise.all([
-    fetchJson("v1/status"),
+  await loadControllerHosts();
+  /** @type {Status} */
+  const status = await fetchJson("v1/status");
+  if (status.is_warming_up) throw new Error("the leader is waiting for the mixers' reports");
+  /** @type {[LocaleMap, Delays]} */
+  const [map, delays] = await Promise.all([
     fetchJson("v1/map?linearizable=false"),
     fetchJson("v1/delays"),
   ]);

@@ -6,7 +6,7 @@
  * @typedef {{hearing_range: number, sites: Site[]}} Cluster
  * @typedef {{x: number, y: number, yaw: number}} Pose
  * @typedef {Pose & {velocity_x: number, velocity_y: number, is_talking: boolean}} Input
- * @typedef {Pose & {player_id: string, name: string, site: number}} Avatar
+ * @typedef {Pose & {player_id: string, name: string, site: number | null}} Avatar
  * @typedef {{type: number, player_id: string, level_db: number, delay_ms: number,
  *   duration_ms: number, state: number, text: string}} ClientEvent
  * @typedef {{state: number, mixer_id: number, site: number, round_trip_ms: number,

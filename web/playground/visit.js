@@ -59,6 +59,7 @@ export class Visit {
   /** @param {Snapshot} snapshot */
   #logMixerChange(snapshot) {
     const previous = this.#mixerSnapshot;
+    if (snapshot.mixer_id === 0) getElement("#failover").replaceChildren();
     if (snapshot.mixer_id === 0 || snapshot.mixer_id === previous?.mixer_id) return;
     this.#mixerSnapshot = snapshot;
     const isFailover = previous && snapshot.failover_count > previous.failover_count;
@@ -91,7 +92,7 @@ export class Visit {
       const avatar = avatars.find(({ player_id }) => player_id === playerId);
       return createRow(
         avatar?.name ?? playerId,
-        avatar ? createSiteLabel(this.#getSite(avatar.site)) : "",
+        avatar && avatar.site !== null ? createSiteLabel(this.#getSite(avatar.site)) : "",
         avatar ? `${Math.hypot(avatar.x - x, avatar.y - y).toFixed(0)} m` : "",
         `${delay_ms.toFixed(0)} ms`,
       );

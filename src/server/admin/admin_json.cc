@@ -64,6 +64,7 @@ Json DescribeCluster(const ControllerStatus& status, const LocaleMap& map) {
   result["leader"] = ToInteger(status.leader);
   result["store_error"] = status.store_error;
   result["policy"] = FormatPolicy(map.GetPolicy());
+  result["is_warming_up"] = placement.is_warming_up;
   result["listener_count"] = placement.listener_count;
   result["solve_count"] = placement.solve_count;
   result["solve_p50_ms"] = ToMilliseconds(placement.solve_p50);

@@ -6,8 +6,11 @@
 
 #include <fstream>
 
+#include "base/serialization.h"
+#include "base/text.h"
 #include "map/locale_map.h"
 #include "server/etcd/etcd_records.h"
+#include "server/etcd/etcd_status_service.h"
 #include "tests/cluster/etcd_cluster_test.h"
 #include "tests/support/known_issue.h"
 
@@ -135,6 +138,17 @@ TEST_F(EtcdFaultTest, RecoveryPassesOverACorruptDatabaseHeaderAndACorruptLog) {
   ExpectFiveVoters();
 }
 
+TEST_F(EtcdFaultTest, SpaceAlarmIsNoCorruption) {
+  WriteMapRecord();
+  const std::string id = std::to_string(ListRaftMembers().at(0).id);
+  ASSERT_TRUE(CreateClient(0).CallMethod(
+      "/v3/maintenance/alarm", {{"action", "ACTIVATE"}, {"alarm", "NOSPACE"}, {"memberID", id}}));
+  KillMembers(all);
+  StartMembers(all);
+  WaitUntilVerified();
+  ExpectMapRecord();
+}
+
 TEST_F(EtcdFaultTest, RejoinDoesNotSpreadTheLeadersCorruptDatabase) {
   WriteMapRecord();
   const json status = CallMember(0, "/v3/maintenance/status", json::object());
@@ -185,6 +199,52 @@ TEST_F(EtcdFaultTest, RecoversAndRejoinsFromDirectoriesWithoutAnOrigin) {
     KillMembers(victims);
   }
   ExpectAcknowledgedKeys(all);
+}
+
+TEST_F(EtcdFaultTest, ExchangesStatusesWithThePreviousRelease) {
+  // Voting, member ID 7, position (2, 9), maximum term 3, and an image for member ID 8.
+  const std::string released_status = "\x03\x07\x02\x09\x03\x01\x08";
+  const EtcdSettings settings = LoadEtcdSettings(layout.GetConfigFile(members[0])).value();
+  KillMembers({4});
+  HttpServer server("token");
+  server.AddRoute(
+      HttpMethod::kGet, "/v1/status",
+      [&](const HttpRequest& /*request*/) { return HttpResponse{.body = released_status}; },
+      HttpAccess::kPublic);
+  ASSERT_TRUE(server.StartWithMutualTls(settings.members[4].supervisor_address,
+                                        settings.secrets_directory));
+  const EtcdStatuses statuses = FetchEtcdStatuses(settings);
+  EXPECT_EQ(statuses[4], (EtcdStatus{EtcdState::kVoting, 7, {{2, 9}, 3}, {8}}));
+
+  const EtcdStatus& status = statuses[0].value();
+  Bytes expected;
+  for (const Bytes& field : {Serialize(status.state), Serialize(status.member_id),
+                             Serialize(status.log), Serialize(status.image_member_ids)}) {
+    expected.insert(expected.end(), field.begin(), field.end());
+  }
+  const auto response = SendHttpRequest({.server = settings.members[0].supervisor_address,
+                                         .path = "/v1/status",
+                                         .secrets_directory = settings.secrets_directory});
+  EXPECT_EQ(response.value().body, ToStringView(expected));
+}
+
+TEST_F(EtcdFaultTest, MarksOnlyARecoveryThatCanLoseCommits) {
+  const auto is_marked = [&] {
+    StartMembers(all);
+    WaitUntilReady();
+    json response;
+    const json request = {{"key", absl::Base64Escape(kForcedRecoveryKey)}};
+    EXPECT_TRUE(WaitUntil(
+        [&] { return !(response = CallMember(0, "/v3/kv/range", request)).is_null(); }, 30s));
+    return response.contains("kvs");
+  };
+  OverrideSettings(all, {{"min_recovery_disks", "1"}});
+  KillMembers(all);
+  WipeMembers({0, 1});
+  EXPECT_FALSE(is_marked());
+  KillMembers(all);
+  WipeMembers({0, 1, 2});
+  EXPECT_TRUE(is_marked());
 }
 
 TEST_F(EtcdFaultTest, LostMemberIsAwaitedAgainAfterItsReturn) {

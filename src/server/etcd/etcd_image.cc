@@ -14,11 +14,14 @@ namespace {
 namespace fs = std::filesystem;
 
 // From etcd's raftpb/raft.proto and snappb/snap.proto.
-constexpr uint64_t kConfChangeEntry = 1;
+enum EntryType : uint64_t { kNormalEntry, kConfChangeEntry };
 enum ChangeType : uint64_t { kAddVoter = 0, kRemoveMember = 1 };
 enum ChangeField { kChangeType = 2, kChangeMemberId, kChangeContext };
 enum ConfStateField { kVoters = 1, kLearners };
 constexpr uint64_t kConfStatePath[] = {2, 2, 1};  // data.metadata.conf_state
+// From etcdserverpb/raft_internal.proto and rpc.proto.
+enum RequestField { kRequestId = 1, kRequestPut = 4 };
+constexpr uint64_t kPutKey = 1;
 
 // Raft must have a voter at every step, and no two members may share a URL. So a temporary voter
 // stands in between the old members and the new ones. Nothing can listen on port 0.
@@ -95,6 +98,14 @@ Result<EtcdImage> CreateEtcdImage(const fs::path& etcd_directory, uint64_t found
   }
   ReplaceMembers(founding_term, members, image);
   return image;
+}
+
+void AppendKey(std::string_view key, EtcdImage& image) {
+  const auto [term, index] = image.log.GetLastPosition();
+  const std::string put = EncodeProtobuf({{kPutKey, key}});
+  image.log.entries.push_back({{term, index + 1},
+                               kNormalEntry,
+                               EncodeProtobuf({{kRequestId, GenerateSeed()}, {kRequestPut, put}})});
 }
 
 Result<> InstallEtcdImage(const fs::path& etcd_directory, const EtcdImage& image,

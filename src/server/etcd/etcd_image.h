@@ -24,6 +24,9 @@ struct EtcdImage {
 Result<EtcdImage> CreateEtcdImage(const std::filesystem::path& etcd_directory,
                                   uint64_t founding_term, const RaftMembers& members);
 
+// Makes `key` exist, with an empty value, before the new cluster's first request.
+void AppendKey(std::string_view key, EtcdImage& image);
+
 // Creates `etcd_directory` for one of the image's members.
 Result<> InstallEtcdImage(const std::filesystem::path& etcd_directory, const EtcdImage& image,
                           uint64_t member_id);

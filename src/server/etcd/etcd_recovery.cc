@@ -125,6 +125,11 @@ Result<size_t> SelectBootstrapMember(const EtcdSettings& settings, const EtcdSta
       std::max<size_t>(std::min(covered_count, disk_count), 1)));
 }
 
+bool CanLoseCommits(const EtcdStatuses& statuses, const EtcdStatus& founder) {
+  return founder.log.position > LogPosition{} &&
+         CountCoveredDisks(statuses, founder) < GetMajority(statuses);
+}
+
 uint64_t SelectFoundingTerm(const EtcdStatuses& statuses) {
   uint64_t max_term = 0;
   for (const Result<EtcdStatus>& status : statuses) {

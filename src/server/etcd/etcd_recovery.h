@@ -52,6 +52,9 @@ bool CanElectLeader(const EtcdStatuses& statuses);
 // Returns the index of the member that founds the new cluster, or the reason why none may yet.
 Result<size_t> SelectBootstrapMember(const EtcdSettings& settings, const EtcdStatuses& statuses);
 
+// True if a recovery from `founder` relies on `min_recovery_disks`.
+bool CanLoseCommits(const EtcdStatuses& statuses, const EtcdStatus& founder);
+
 // Returns a term above that of every entry on the members' disks.
 uint64_t SelectFoundingTerm(const EtcdStatuses& statuses);
 

@@ -36,7 +36,7 @@ Result<> AcquireRemovalLock(const EtcdSettings& settings, EtcdMembership& quorum
   if (!lock->entries.empty()) {
     is_unchanged = {EtcdCondition::Kind::kEqual, kRemovalKey, lock->entries[0].value};
   }
-  const EtcdTransaction acquisition{.condition = is_unchanged,
+  const EtcdTransaction acquisition{.conditions = {is_unchanged},
                                     .puts = {{kRemovalKey, std::to_string(id)}}};
   return quorum.ListMembers()
       .and_then([&](const RaftMembers& members) {

@@ -10,6 +10,7 @@
 #include "server/etcd/etcd_arguments.h"
 #include "server/etcd/etcd_disk.h"
 #include "server/etcd/etcd_process.h"
+#include "server/etcd/etcd_records.h"
 #include "server/etcd/etcd_rejoin.h"
 #include "server/etcd/etcd_status_service.h"
 #include "server/etcd/etcd_verification.h"
@@ -127,7 +128,8 @@ class EtcdSupervisor {
     const LogPosition position = status_.log.position;
     LogInfo("etcd_founding", {{"term", position.term}, {"index", position.index}});
     return CreateEtcdImage(disk_.newest_directory, SelectFoundingTerm(statuses), members)
-        .and_then([&](const EtcdImage& image) {
+        .and_then([&](EtcdImage image) {
+          if (CanLoseCommits(statuses, status_)) AppendKey(kForcedRecoveryKey, image);
           status_.state = EtcdState::kInstalling;
           status_.history.cluster_ids.push_back(image.cluster_id);
           transfer_deadline_ = ReadClock() + kTransferTimeout;

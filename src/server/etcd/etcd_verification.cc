@@ -102,9 +102,10 @@ Result<Result<>> VerifyImage(const EtcdSettings& settings, const EtcdImage& imag
 
 Result<> VerifyStoredMap(const Address& client_address, const fs::path& secrets_directory) {
   EtcdClient client({{client_address}, secrets_directory, kCallTimeout});
+  EtcdChunkCache cache;
   Result<> result;
   for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
-    result = ReadEtcdRecords(client, kNoEpoch).and_then(ReplayRecords);
+    result = ReadEtcdRecords(client, kNoEpoch, &cache).and_then(ReplayRecords);
     if (result) break;
   }
   return result;

@@ -1,0 +1,41 @@
+# A corrupt database replaced intact ones (durability-1, durability-10, K33)
+
+**Found by** a model-run tester, on real processes.
+
+**How it showed.** durability-1: one flipped bit in one member's `member/snap/db`, then a restart of the cluster. None of
+878 bans was readable, and both intact disks were deleted. durability-10: with a zeroed database header every member
+exited, and after a few automatic restarts the runbook's step named an intact disk as the one to discard.
+
+**Cause.** The founder was chosen by log position alone, and its database was copied unread. A read of an unrelated key
+then counted as proof that the earlier directories could go. A learner copies the leader's database in the same way, so a
+rolling restart could spread the damage too.
+
+**Fix.**
+- Before it founds, a member runs etcd on a copy of its directory, as the only voter. That etcd must apply a write, and the
+  map's records must match their digests and replay to the stored epoch. If an empty store passes and the copy does not, the
+  directory is corrupt: the member publishes that, falls back to an earlier directory, and the selection runs again.
+- A corrupt disk counts towards the majority only if its log is readable and the founder's reaches as far.
+- An unreadable log no longer ends the supervisor. It never counts as an empty disk, and it is kept until a later
+  directory has been verified.
+- Each voter verifies its running store whenever a new member ID appears, and only then deletes its earlier directories. It
+  stops and rejoins if its store fails twice while another member's passes.
+
+| Option | Verdict (reasoned, not built, except the last) |
+|---|---|
+| A checksum of the file | The file changes under etcd, and may be corrupt before the checksum is taken |
+| Parse bbolt in the supervisor | Ties it to a second file format, and does not show that etcd starts |
+| Verify after the founding, and roll back | Running controllers commit to the new cluster meanwhile |
+| Run etcd on a copy | Chosen. It listens on the member's peer port, where no controller can write to it |
+
+If no etcd can run on the founder at all, it founds unverified and logs `etcd_not_verified`: its log may be the only one
+with an acknowledged entry. A full disk is no such case, because the copy then goes to `/dev/shm`.
+
+**Limits.** Only what the map depends on is checked. Between rejoins and recoveries nothing reads a running member's database
+but its controller.
+
+**Cost.** One more start of etcd in each recovery, and one read of the map on every member in each rejoin. The tester's
+full-disk restart still accepted a write after 1 s.
+
+**Tests.** `EtcdFaultTest.RecoveryPassesOverAFounderWithACorruptRecord`, `RecoveryPassesOverACorruptDatabaseHeaderAndACorruptLog`
+and `RejoinDoesNotSpreadTheLeadersCorruptDatabase`, which all failed with the previous program.
+`EtcdDiskTest.ReportsAndKeepsACorruptLog` now expects the error in the scan's result instead of a failed scan.

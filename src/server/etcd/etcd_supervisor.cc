@@ -1,6 +1,7 @@
 #include "server/etcd/etcd_supervisor.h"
 
 #include <absl/algorithm/container.h>
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <csignal>
@@ -236,12 +237,16 @@ class EtcdSupervisor {
     std::set<uint64_t> member_ids;
     for (const RaftMember& member : *members) member_ids.insert(member.id);
     if (std::ranges::includes(verified_members_, member_ids)) return {};
-    const auto verify = [&] {
-      return VerifyStoredMap(settings_.GetOwnMember().client_address, settings_.secrets_directory);
+    const auto verify = [&](int attempt_count) {
+      return VerifyStoredMap(settings_.GetOwnMember().client_address, settings_.secrets_directory,
+                             attempt_count);
     };
-    Result<> result = verify();
-    // The second attempt rules out a loss of the quorum during the first.
-    if (!result && CanReplaceOwnStore() && !(result = verify())) {
+    Result<> result = verify(1);
+    if (!result && !own_member_.HasQuorum()) return {};
+    // Above its quota, etcd refuses even a read.
+    const bool is_suspect =
+        !result && !absl::StrContains(result.error(), "database space exceeded");
+    if (is_suspect && CanReplaceOwnStore() && !(result = verify(kVerificationAttemptCount))) {
       const std::string reason = "its store is corrupt: " + result.error();
       return is_learner_ && verified_members_.empty() ? AbandonLearner(reason) : StopEtcd(reason);
     }
@@ -267,7 +272,7 @@ class EtcdSupervisor {
       } else if (!has_intact_store && statuses[index] &&
                  statuses[index]->state == EtcdState::kVoting) {
         has_intact_store =
-            VerifyStoredMap(member.client_address, settings_.secrets_directory).has_value();
+            VerifyStoredMap(member.client_address, settings_.secrets_directory, 1).has_value();
       }
     }
     return has_intact_store && (can_recover || CanElectLeader(statuses));

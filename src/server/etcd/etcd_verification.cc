@@ -23,8 +23,6 @@ namespace fs = std::filesystem;
 constexpr Duration kCallTimeout = 3s;
 constexpr Duration kStartTimeout = 30s;
 constexpr Duration kPollInterval = 10ms;
-// A pause of this process, or a concurrent compaction, can fail an attempt.
-constexpr int kAttemptCount = 3;
 constexpr size_t kMaxOutputSize = 1000;
 
 Result<> ReplayRecords(const StoreContents& contents) {
@@ -71,13 +69,14 @@ Result<> VerifyInstalledImage(const EtcdSettings& settings, const fs::path& dire
   const auto append_line = [&](std::string_view line) {
     if (output.size() < kMaxOutputSize) output.append("; ").append(line.substr(0, kMaxOutputSize));
   };
-  Result<> result = EtcdProcess::Spawn(MakeVerificationArguments(settings, directory), append_line)
-                        .and_then([&](std::unique_ptr<EtcdProcess> etcd) {
-                          return WaitUntilServing(settings, etcd->GetChild()).and_then([&] {
-                            return VerifyStoredMap(settings.GetOwnMember().peer_address,
-                                                   settings.secrets_directory);
-                          });
-                        });
+  Result<> result =
+      EtcdProcess::Spawn(MakeVerificationArguments(settings, directory), append_line)
+          .and_then([&](std::unique_ptr<EtcdProcess> etcd) {
+            return WaitUntilServing(settings, etcd->GetChild()).and_then([&] {
+              return VerifyStoredMap(settings.GetOwnMember().peer_address,
+                                     settings.secrets_directory, kVerificationAttemptCount);
+            });
+          });
   return result.map_error([&](const std::string& error) { return error + output; });
 }
 
@@ -100,11 +99,12 @@ Result<Result<>> VerifyImage(const EtcdSettings& settings, const EtcdImage& imag
 
 }  // namespace
 
-Result<> VerifyStoredMap(const Address& client_address, const fs::path& secrets_directory) {
+Result<> VerifyStoredMap(const Address& client_address, const fs::path& secrets_directory,
+                         int attempt_count) {
   EtcdClient client({{client_address}, secrets_directory, kCallTimeout});
   EtcdChunkCache cache;
   Result<> result;
-  for (int attempt = 0; attempt < kAttemptCount; ++attempt) {
+  for (int attempt = 0; attempt < attempt_count; ++attempt) {
     result = ReadEtcdRecords(client, kNoEpoch, &cache).and_then(ReplayRecords);
     if (result) break;
   }

@@ -9,9 +9,12 @@
 
 namespace localemix {
 
+// A pause of this process, or a concurrent compaction, can fail an attempt.
+inline constexpr int kVerificationAttemptCount = 3;
+
 // Reads the map from the running member at `client_address`, and replays its records.
 Result<> VerifyStoredMap(const Address& client_address,
-                         const std::filesystem::path& secrets_directory);
+                         const std::filesystem::path& secrets_directory, int attempt_count);
 
 // Runs etcd on a temporary copy of `etcd_directory`, while this member is stopped. Returns what is
 // wrong with the data, or nullopt if it is intact. Fails if no etcd can run on this host.

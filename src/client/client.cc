@@ -70,10 +70,12 @@ class Client::Impl {
       return MakeError("player_id " + std::to_string(ToInteger(state->player_id)) +
                        " of the signed state is not this client's");
     }
-    if (state->version <= current.version) {
+    if (state->version <= applied_version_) {
       return MakeError("version " + std::to_string(state->version.time_since_epoch().count()) +
                        " of the signed state is not newer than the current one");
     }
+    applied_version_ = state->version;
+    if (state->version <= current.version) return {};  // A mixer has already supplied it.
     session_.token.signed_state.assign(signed_state.begin(), signed_state.end());
     BroadcastMessage(SignedState{session_.token.signed_state});
     spurts_.EndSpurt();
@@ -390,8 +392,13 @@ class Client::Impl {
   }
   void HandleMessage(MixerLink& /*link*/, const SignedState& checkpoint) {
     const Result<PlayerState> state = ReadPlayerState(checkpoint.bytes);
-    if (state && state->version == GetPlayerState().version)
-      session_.token.signed_state = checkpoint.bytes;
+    const UnixTime current_version = GetPlayerState().version;
+    if (!state || state->version < current_version) return;
+    session_.token.signed_state = checkpoint.bytes;
+    if (state->version == current_version) return;
+    // An earlier client of this player has applied that update. Each mixer awaits its return.
+    BroadcastMessage(checkpoint);
+    spurts_.EndSpurt();
   }
   void HandleMessage(MixerLink& /*link*/, const RenewedTicket& ticket) {
     if (ticket.bytes.size() <= kMaxTicketSize) session_.token.ticket = ticket.bytes;
@@ -426,7 +433,8 @@ class Client::Impl {
   DisconnectReason refusal_ = DisconnectReason::kUnreachable;  // Why no mixer is emitting.
   std::optional<Dismissal> dismissal_;
   SpurtCounter spurts_;
-  std::optional<TimeInterval> outage_captures_;  // For the next OutageReport.
+  std::optional<TimeInterval> outage_captures_;          // For the next OutageReport.
+  UnixTime applied_version_ = GetPlayerState().version;  // The last that the game has passed.
   TeleportFilter teleport_filter_{GetPlayerState().position};
   bool is_muted_ = false;
   uint32_t plan_token_ = 0;  // The fencing token of the plan that `is_muted_` is from.

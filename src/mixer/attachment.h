@@ -8,7 +8,7 @@
 #include "map/locale.h"
 #include "mixer/client_link.h"
 #include "mixer/pending_downlink.h"
-#include "mixer/pose_verifier.h"
+#include "mixer/state_record.h"
 #include "protocol/preferences.h"
 
 namespace localemix {
@@ -44,7 +44,11 @@ struct UplinkState {
   TimePoint hello_stamp{};         // On the client's clock.
   bool has_changed_delay = false;  // Since the Hello.
   uint8_t state_count = 0;
-  DelayEstimator delay;  // From the stamp of a packet to its arrival.
+  // A StateRecord has replaced the signed state. Until the client repeats it, its poses and voice
+  // belong to the older one.
+  bool is_state_unconfirmed = false;
+  TimePoint record_time = kDistantPast;  // When the next StateReport is due.
+  DelayEstimator delay;                  // From the stamp of a packet to its arrival.
   PoseVerifier pose_verifier;
   TimePoint pose_stamp = kDistantPast;  // The client's stamp of the packet with the newest pose.
   // Another mixer has received a packet with this stamp that names a different lease holder.
@@ -165,6 +169,14 @@ struct Attachment {
     state = new_state;
     uplink.pose_verifier.ResetToState(now, state, unix_time - state.position_time);
   }
+  StateRecord MakeStateRecord(UnixTime unix_time) const {
+    return {.state = state,
+            .bound = uplink.pose_verifier.GetBound(),
+            .token_digest = DigestToken(identity),
+            .expires_at = identity.expires_at,
+            .is_update = state.version > identity.issued_at,
+            .is_postdated = state.version > unix_time + kMaxWallClockSkew};
+  }
   const VerifiedPose& GetPose() const { return uplink.pose_verifier.GetPose(); }
   // Whether the attachment may carry voice in either direction.
   bool IsAdmitted() const {
@@ -173,7 +185,7 @@ struct Attachment {
   // A refused join publishes no voice: its scattered frames would cause notices nearby.
   bool CanSpeak() const {
     return IsAdmitted() && (admission.has_reservation || !admission.is_candidate) &&
-           !admission.is_muted && !state.is_muted;
+           !admission.is_muted && !state.is_muted && !uplink.is_state_unconfirmed;
   }
 
   // A frame without audio, from the player's latest pose. `site` is this mixer's.

@@ -74,7 +74,7 @@ struct MigrationOrder {
 struct AttachmentCommand {
   using Body = std::variant<ForwardedUplink, Dismissal, MuteChange, EvictionResult,
                             SubscriptionResult, StandbyHintChange, HolderChangeNotice, Release,
-                            FinalCertificate, PredecessorStamp, MigrationOrder>;
+                            FinalCertificate, PredecessorStamp, MigrationOrder, StateRecord>;
 
   ConnectionId connection_id{};
   uint64_t number = 0;  // Counts from 1. Both cores of a migration get a command; one applies it.
@@ -143,6 +143,10 @@ struct StampQuery {  // Answered with a PredecessorStamp, if there is one.
 struct TicketRenewal {
   Identity identity;
 };
+struct StateReport {
+  StateRecord record;
+  bool is_new_version = false;  // The client has just sent it as an update.
+};
 struct AttachmentRemoval {
   ConnectionId connection_id{};
 };
@@ -166,7 +170,7 @@ struct CoreLoad {  // Of about the last 100 ms.
 };
 using ControlRequest =
     std::variant<PlayerUpdate, ListenerAdmission, HolderChange, StampQuery, TicketRenewal,
-                 AttachmentRemoval, UplinkGap, LeaseDispatch, Outage, ListenerReport,
+                 StateReport, AttachmentRemoval, UplinkGap, LeaseDispatch, Outage, ListenerReport,
                  AttachmentCommand, MigrationEnd, CoreReport, CoreLoad>;
 
 struct ControlDatagram : ReceivedDatagram {

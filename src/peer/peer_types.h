@@ -11,23 +11,26 @@ namespace localemix {
 enum class PeerChannel : uint8_t {
   kVoice,
   kSubscription,
-  kLease,      // Releases.
-  kLogin,      // Evictions.
-  kMap,        // Map replication.
-  kReport,     // Load, positions and latency for the controller.
-  kAdmin,      // Requests that a controller forwards to the leader.
-  kDrain,      // The sender is shutting down or waits for the map, whatever the map says.
-  kMember,     // A serving mixer's own Member, for a peer that has no map.
-  kCapacity,   // The sender's free capacity.
-  kBlockList,  // The block lists that voice frames name.
-  kOutage,     // Speech that no mixer has received.
-  kMaxValue = kOutage,
+  kLease,        // Releases.
+  kLogin,        // Evictions.
+  kMap,          // Map replication.
+  kReport,       // Load, positions and latency for the controller.
+  kAdmin,        // Requests that a controller forwards to the leader.
+  kDrain,        // The sender is shutting down or waits for the map, whatever the map says.
+  kMember,       // A serving mixer's own Member, for a peer that has no map.
+  kCapacity,     // The sender's free capacity.
+  kBlockList,    // The block lists that voice frames name.
+  kOutage,       // Speech that no mixer has received.
+  kPlayerState,  // The StateRecords of players, and queries for them.
+  kUsedToken,    // Tokens that a kick must refuse although they seem to be issued after it.
+  kMaxValue = kUsedToken,
 };
 
 // One event sends a reliable message on these channels to many mixers. So their records are paced,
 // and share packets to a gateway in each site.
 constexpr bool IsBundledChannel(PeerChannel channel) {
-  return channel == PeerChannel::kSubscription || channel == PeerChannel::kLogin;
+  return channel == PeerChannel::kSubscription || channel == PeerChannel::kLogin ||
+         channel == PeerChannel::kPlayerState || channel == PeerChannel::kUsedToken;
 }
 
 inline constexpr size_t kPeerChannelCount = ToInteger(PeerChannel::kMaxValue) + 1;

@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include <cstring>
+
 #include "base/serialization.h"
 #include "base/text.h"
 #include "protocol/envelope.h"
@@ -36,6 +38,20 @@ Key ComputeSignature(const KeyEntry& key, ByteView message) {
 }
 
 }  // namespace
+
+uint64_t DigestToken(const Identity& identity) {
+  const Key hash = DeriveKey(identity.session_key, ToByteView("token digest"));
+  uint64_t digest = 0;
+  std::memcpy(&digest, hash.data(), sizeof(digest));
+  return digest;
+}
+
+bool IsStateOfToken(const PlayerState& state, const Identity& identity) {
+  // A backend may read its clock for the state first, and again for the ticket.
+  constexpr Duration kMaxMintingTime = 1s;
+  return state.player_id == identity.player_id &&
+         state.version >= identity.issued_at - kMaxMintingTime;
+}
 
 std::optional<uint32_t> PeekKeyId(ByteView credential) {
   Reader reader(credential);
@@ -131,11 +147,9 @@ Result<> ValidateToken(const ConnectToken& token) {
     return MakeError("bootstrap_addresses has " + std::to_string(address_count) +
                      " entries: expected 1 to " + std::to_string(kMaxBootstrapAddresses));
   }
-  const size_t size =
-      GetSerializedSize(token.bootstrap_addresses) + GetSerializedSize(token.bootstrap_hosts);
-  if (size > kMaxBootstrapSize) {
-    return MakeError("bootstrap_addresses take " + std::to_string(size) +
-                     " bytes: expected at most " + std::to_string(kMaxBootstrapSize));
+  if (const size_t size = FormatToken(token).size(); size > kMaxTokenTextSize) {
+    return MakeError("bootstrap_addresses and blocked make a token of " + std::to_string(size) +
+                     " characters: expected at most " + std::to_string(kMaxTokenTextSize));
   }
   for (const HostName& host : token.bootstrap_hosts) {
     const Result<HostName> parsed = ParseHostName(FormatHostName(host));

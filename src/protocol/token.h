@@ -15,8 +15,8 @@ namespace localemix {
 
 inline constexpr uint8_t kTokenFormatVersion = 1;
 inline constexpr size_t kMaxBootstrapAddresses = 32;  // Host names included.
-// Of all addresses and names when encoded, so that any token fits in LOCALEMIX_MAX_TOKEN_SIZE.
-inline constexpr size_t kMaxBootstrapSize = 850;
+// LOCALEMIX_MAX_TOKEN_SIZE, less the terminator.
+inline constexpr size_t kMaxTokenTextSize = 2047;
 inline constexpr size_t kMaxSignedListSize = 32;
 inline constexpr size_t kMaxTicketSize = 128;
 inline constexpr size_t kMaxSignedStateSize = 512;
@@ -59,6 +59,11 @@ struct ConnectToken {
   std::vector<HostName> bootstrap_hosts;     // Further ones, which the client resolves.
   LOCALEMIX_FIELDS(ticket, session_key, signed_state, bootstrap_addresses, bootstrap_hosts)
 };
+
+// Identifies a token through the renewals of its ticket, without revealing its session key.
+uint64_t DigestToken(const Identity& identity);
+// False for another player's state, and for one that was signed before the token.
+bool IsStateOfToken(const PlayerState& state, const Identity& identity);
 
 // The key that sealed a ticket or signed a state. Does not authenticate.
 std::optional<uint32_t> PeekKeyId(ByteView credential);

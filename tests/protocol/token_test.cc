@@ -91,8 +91,10 @@ TEST(HostNameTokenTest, KeepsItsNamesAndRefusesInvalidOnes) {
   EXPECT_THAT(FormatToken(token), testing::StartsWith("lmt1."));
   token.bootstrap_hosts = {ParseHostName("eu.voice.example.com:443").value()};
   EXPECT_EQ(ParseToken(FormatToken(token)).value().bootstrap_hosts, token.bootstrap_hosts);
-  token.bootstrap_hosts.assign(4, {std::string(250, 'a'), 443});
-  EXPECT_THAT(ParseToken(FormatToken(token)).error(), HasSubstr("expected at most 850"));
+  token.bootstrap_hosts.assign(24, {"mixer-01.frankfurt.voice.example.com", 7400});
+  EXPECT_TRUE(ParseToken(FormatToken(token)));
+  token.bootstrap_hosts.assign(6, {std::string(250, 'a'), 443});
+  EXPECT_THAT(ParseToken(FormatToken(token)).error(), HasSubstr("expected at most 2047"));
   for (const char* text : {"example.com", "192.0.2.300:1", "a b:1", "name:65536", ":1", "[::1]:1"})
     EXPECT_THAT(ParseHostName(text).error(), HasSubstr(text));
 }

@@ -67,6 +67,78 @@ TEST_P(KickTest, RefusesAnUnusedTokenIfTheBackendStatesItsTime) {
   EXPECT_EQ(LogIn(GetBackendTime()).GetClient().GetStatus().state, ConnectionState::kConnected);
 }
 
+TEST_P(KickTest, RefusesATokenThatWasUsedBeforeARollingRestart) {
+  const UnixTime issued_at = GetBackendTime() + 1min;
+  TestPlayer& player = LogIn(issued_at);
+  player.GetClient().Disconnect(player.GetTime());
+  for (const auto& [id, mixer] : mixers_) {
+    StartMixer(id);
+    RunFor(2s);
+  }
+  KickPlayer();
+  EXPECT_EQ(LogIn(issued_at).reason, DisconnectReason::kKicked);
+}
+
+TEST_P(KickTest, KickedTokenDoesNotEvictTheNextLoginOfItsGeneration) {
+  const PlayerOptions kicked{
+      .player_id = kPlayer, .login_generation = 1, .issued_at = GetBackendTime()};
+  AddPlayer(kicked);
+  RunFor(2s);
+  KickPlayer(GetBackendTime());
+  TestPlayer& next_login =
+      AddPlayer({.player_id = kPlayer, .login_generation = 1, .issued_at = GetBackendTime()});
+  RunFor(2s);
+  const TestPlayer& retry = AddPlayer(kicked);
+  RunFor(2s);
+  EXPECT_EQ(retry.reason, DisconnectReason::kKicked);
+  EXPECT_EQ(next_login.GetClient().GetStatus().state, ConnectionState::kConnected);
+}
+
+// The mixers of site 0 reach only clients for a while.
+class LateKickTest : public KickTest {
+ protected:
+  void IsolateFirstSite() {
+    link_override_ = [this](const Address& source, const Address& destination,
+                            LinkConditions& link) {
+      const auto is_isolated = [](const Address& address) {
+        return address == GetAddress(NodeId{1}) || address == GetAddress(NodeId{2});
+      };
+      if (!IsPlayerAddress(source) && !IsPlayerAddress(destination) &&
+          is_isolated(source) != is_isolated(destination))
+        link.loss_probability = 1;
+    };
+    RunFor(2s);
+  }
+};
+
+TEST_P(LateKickTest, MixerThatLearnsOfAKickLateSparesTheNextLogin) {
+  LogIn(GetBackendTime());
+  IsolateFirstSite();
+  KickPlayer(GetBackendTime());
+  TestPlayer& next_login = LogIn(GetBackendTime());
+  link_override_ = nullptr;
+  WaitUntilSettled();
+  EXPECT_EQ(next_login.GetClient().GetStatus().state, ConnectionState::kConnected);
+}
+
+TEST_P(LateKickTest, MixerThatMissedAKickDoesNotEvictTheNextLogin) {
+  const PlayerOptions kicked{
+      .player_id = kPlayer, .login_generation = 1, .issued_at = GetBackendTime()};
+  AddPlayer(kicked);
+  RunFor(2s);
+  IsolateFirstSite();
+  KickPlayer(GetBackendTime());
+  TestPlayer& next_login = AddPlayer(
+      {.site = 2, .player_id = kPlayer, .login_generation = 1, .issued_at = GetBackendTime()});
+  RunFor(2s);
+  AddPlayer(kicked);
+  RunFor(2s);
+  link_override_ = nullptr;
+  WaitUntilSettled();
+  EXPECT_EQ(next_login.GetClient().GetStatus().state, ConnectionState::kConnected);
+}
+
+INSTANTIATE_TEST_SUITE_P(BackendClockOffsets, LateKickTest, testing::Values(0s, 20min));
 INSTANTIATE_TEST_SUITE_P(BackendClockOffsets, KickTest, testing::Values(-5s, 5s, 20min));
 
 }  // namespace

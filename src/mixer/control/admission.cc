@@ -39,11 +39,12 @@ Admission::Admission(const Dependencies& dependencies, uint64_t seed)
       follower_(dependencies.follower),
       attachments_(dependencies.attachments),
       logins_(dependencies.logins),
+      states_(dependencies.states),
       counters_(dependencies.counters),
       random_(seed) {}
 
 void Admission::ObserveTicket(const Identity& identity) {
-  kicks_.ObserveToken(clock_.GetUnixTime(), follower_.GetHighestSeenEpoch(), identity);
+  kicks_.ObserveToken(follower_.GetHighestSeenEpoch(), identity);
 }
 
 void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView datagram) {
@@ -55,8 +56,12 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
   ObserveTicket(identity);
   const DisconnectReason identity_refusal = CheckIdentity(identity);
   if (identity_refusal == DisconnectReason::kNone)
-    logins_.ObserveHello(identity.player_id, GetLogin(*opened),
+    logins_.ObserveHello(identity, GetLogin(*opened), opened->hello.client_time,
                          opened->hello.attach ? opened->hello.attach->client_age : 0us);
+
+  if (opened->hello.attach &&
+      logins_.IsReplayed(identity.player_id, GetLogin(*opened), opened->hello.client_time))
+    return counters_.dropped_client_packets.CountError(PacketError::kReplayed);
 
   HelloReply reply{opened->hello.client_time, clock_.now - arrival, clock_.now, view_.self.id,
                    view_.self.site};
@@ -67,7 +72,7 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
     counters_.refused_attachments += request ? 1 : 0;
   } else if (request) {
     const auto state = VerifyPlayerState(keys, clock_.GetUnixTime(), request->signed_state);
-    if (state && state->player_id == identity.player_id) {
+    if (state && IsStateOfToken(*state, identity)) {
       AttachClient(source, *opened, *state, reply);
     } else {
       counters_.dropped_client_packets.CountError(PacketError::kForged);
@@ -101,7 +106,7 @@ void Admission::SendReplies(DatagramSink& sink) {
     if (reply.map) sink.Flush();
   }
   pending_replies_.clear();
-  kicks_.SendReports(clock_.now);
+  kicks_.SendReports();
 }
 
 void Admission::AttachClient(const Address& source, const OpenedHello& opened,
@@ -166,7 +171,9 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
   attachment->emission.earliest_time = record.join_time.value_or(kDistantFuture);
   attachment->SetState(clock_.now, clock_.GetUnixTime(), state);
   if (request.is_joining) logins_.RequestEvictionProbes(*attachment);
-  attachments_.PostAttachment(attachments_.InsertRecord(record), std::move(attachment));
+  AttachmentRecord& inserted = attachments_.InsertRecord(record);
+  attachments_.PostAttachment(inserted, std::move(attachment));
+  states_.CheckAttachment(inserted);
   AcceptRequest(record, reply);
 }
 

@@ -2,6 +2,7 @@
 
 #include "mixer/control/kick_tracker.h"
 #include "mixer/control/login_registry.h"
+#include "mixer/control/state_registry.h"
 
 namespace localemix {
 
@@ -17,6 +18,7 @@ class Admission {
     const MapFollower& follower;
     AttachmentRegistry& attachments;
     LoginRegistry& logins;
+    StateRegistry& states;
     MixerCounters& counters;
   };
 
@@ -27,6 +29,8 @@ class Admission {
   void SendReplies(DatagramSink& sink);
   // Call for every authentic ticket that arrives or is renewed.
   void ObserveTicket(const Identity& identity);
+  // Call when a session with the mixer `peer` starts.
+  void AddPeer(NodeId peer) { kicks_.SendPostdatedTokens(peer); }
   // Applies the map's sanctions to every attachment.
   void ApplySanctions();
 
@@ -57,9 +61,10 @@ class Admission {
   const MapFollower& follower_;
   AttachmentRegistry& attachments_;
   LoginRegistry& logins_;
+  StateRegistry& states_;
   MixerCounters& counters_;
   Random random_;
-  KickTracker kicks_{follower_.GetMap(), network_};
+  KickTracker kicks_{clock_, follower_.GetMap(), network_};
   std::vector<PendingReply> pending_replies_;
 };
 

@@ -8,36 +8,72 @@ namespace {
 
 // Between a controller's wall clock and a mixer's.
 constexpr Duration kMaxServerClockError = 10s;
+constexpr Duration kMaxContactGap = 1s;
+// A mixer has the leader's map this long after it has regained contact.
+constexpr Duration kMaxCatchUpTime = 3s;
+constexpr Duration kTokenBatchInterval = 100ms;
+constexpr size_t kMaxSentTokenCount = 1'000'000;  // They fit in one message.
 
 }  // namespace
 
-void KickTracker::ObserveToken(UnixTime now, Epoch epoch, const Identity& identity) {
-  ApplyNewKicks();  // A newer token replaces the one that such a kick refuses.
-  EraseExpiredTokens(now);
-  const auto [entry, is_new] = tokens_.try_emplace(identity.player_id);
-  ObservedToken& token = entry->second;
-  token.expires_at = std::max(token.expires_at, identity.expires_at);
-  if (is_new || identity.issued_at > token.issued_at) {
-    token = {identity.issued_at, token.expires_at, epoch, now};
-  }
+KickTracker::KickTracker(const MixerClock& clock, const LocaleMap& map, PeerNetwork& network)
+    : clock_(clock), map_(map), network_(network) {
+  network.SetHandler(PeerChannel::kUsedToken,
+                     [this](TimePoint, NodeId, ByteView message) { ReceiveTokens(message); });
 }
 
-// Each insertion inspects two entries, so the table stays within twice its unexpired size.
-void KickTracker::EraseExpiredTokens(UnixTime now) {
-  for (int count = 0; count < 2 && !tokens_.empty(); ++count) {
-    auto entry = tokens_.upper_bound(expiry_cursor_);
-    if (entry == tokens_.end()) entry = tokens_.begin();
-    expiry_cursor_ = entry->first;
-    if (entry->second.expires_at <= now) tokens_.erase(entry);
+void KickTracker::ObserveToken(Epoch epoch, const Identity& identity) {
+  const UnixTime now = clock_.GetUnixTime();
+  const ObservedToken token{
+      identity.player_id, identity.issued_at, identity.expires_at, epoch, now, true};
+  if (StoreToken(token) && token.issued_at > now) unsent_tokens_.push_back(token);
+}
+
+bool KickTracker::StoreToken(const ObservedToken& token) {
+  ApplyNewKicks();  // A newer token replaces the one that such a kick refuses.
+  tokens_.EraseExpiredEntries(clock_.GetUnixTime());
+  const auto [entry, is_new_player] = tokens_.try_emplace(token.player_id, token);
+  ObservedToken& stored = entry->second;
+  const UnixTime expires_at = std::max(stored.expires_at, token.expires_at);
+  const bool is_newer = token.issued_at > stored.issued_at;
+  if (is_newer) stored = token;
+  stored.expires_at = expires_at;
+  return is_new_player || is_newer;
+}
+
+void KickTracker::ReceiveTokens(ByteView message) {
+  std::vector<ObservedToken> tokens;
+  if (!Deserialize(message, tokens)) return;
+  for (const ObservedToken& token : tokens) StoreToken(token);
+}
+
+void KickTracker::SendPostdatedTokens(NodeId peer) {
+  const UnixTime earliest_kick_time = clock_.GetUnixTime() - kMaxServerClockError;
+  std::vector<ObservedToken> tokens;
+  for (const auto& [player_id, token] : tokens_) {
+    if (token.issued_at > earliest_kick_time && tokens.size() < kMaxSentTokenCount)
+      tokens.push_back(token);
   }
+  if (!tokens.empty())
+    network_.SendReliableMessage(peer, PeerChannel::kUsedToken, Serialize(tokens));
+}
+
+void KickTracker::TrackLeaderContact() {
+  if (!network_.IsReachable(map_.GetLeader()) || clock_.now > contact_end_ + kMaxContactGap)
+    contact_start_ = clock_.now;
+  contact_end_ = clock_.now;
 }
 
 void KickTracker::ApplyNewKicks() {
   if (applied_kicks_.GetDigest() == map_.GetKicks().GetDigest()) return;
+  TrackLeaderContact();
   for (size_t index = 0; index < RecordTable<KickRecord>::Records::kShardCount; ++index) {
     const auto& shard = map_.GetKicks().GetRecords().GetShard(index);
     if (&shard == &applied_kicks_.GetRecords().GetShard(index)) continue;  // Shared, so unchanged.
-    for (const auto& [player_id, kick] : shard) ApplyKick(kick);
+    for (const auto& [player_id, kick] : shard) {
+      const KickRecord* applied = applied_kicks_.FindRecord(player_id);
+      if (applied == nullptr || applied->epoch != kick.epoch) ApplyKick(kick);
+    }
   }
   applied_kicks_ = map_.GetKicks();
   report_time_ = kDistantPast;
@@ -51,8 +87,11 @@ void KickTracker::ApplyKick(const KickRecord& kick) {
   const auto entry = tokens_.find(kick.id);
   if (entry == tokens_.end()) return;
   const ObservedToken& token = entry->second;
-  // A mixer that was cut off learns of a kick late, possibly after the player's next login.
-  const UnixTime latest_kick_time = map_.GetSanction(kick.id).kicked_at + kMaxServerClockError;
+  // A mixer that was cut off learns of a kick late, possibly after the player's next login. Its
+  // epoch then proves nothing, and the servers' clocks decide.
+  const bool is_epoch_current = token.is_local && clock_.now >= contact_start_ + kMaxCatchUpTime;
+  const UnixTime latest_kick_time =
+      map_.GetSanction(kick.id).kicked_at + (is_epoch_current ? kMaxServerClockError : 0s);
   if (token.arrival_epoch >= kick.epoch || token.arrival_time > latest_kick_time) return;
   uncommitted_kicks_[kick.id] = {kick.id, kick.epoch, token.issued_at + 1us, token.expires_at};
 }
@@ -63,9 +102,18 @@ bool KickTracker::IsKicked(const Identity& identity) const {
          (entry != uncommitted_kicks_.end() && identity.issued_at < entry->second.issued_before);
 }
 
-void KickTracker::SendReports(TimePoint now) {
-  if (now < report_time_) return;
-  report_time_ = now + kReportInterval;
+void KickTracker::SendReports() {
+  TrackLeaderContact();
+  if (!unsent_tokens_.empty() && clock_.now >= token_send_time_) {
+    token_send_time_ = clock_.now + kTokenBatchInterval;
+    const Bytes message = Serialize(std::exchange(unsent_tokens_, {}));
+    for (const Member& member : map_.GetMembers()) {
+      if (member.role == MemberRole::kMixer)
+        network_.SendReliableMessage(member.id, PeerChannel::kUsedToken, message);
+    }
+  }
+  if (clock_.now < report_time_) return;
+  report_time_ = clock_.now + kReportInterval;
   for (const auto& [player_id, kick] : uncommitted_kicks_) {
     network_.SendMessage(map_.GetLeader(), PeerChannel::kMap,
                          Serialize(MapMessage(KickReport{kick})));

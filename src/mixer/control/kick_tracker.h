@@ -2,7 +2,9 @@
 
 #include <absl/container/btree_map.h>
 
+#include "base/expiring_map.h"
 #include "map/locale_map.h"
+#include "mixer/mixer_config.h"
 #include "peer/peer_network.h"
 #include "protocol/token.h"
 
@@ -12,37 +14,53 @@ namespace localemix {
 // that some mixer had seen before the kick's epoch, and the player's earlier ones. It reports its
 // own findings to the leader until the map includes them, so that every other mixer refuses them
 // too.
+//
+// Only a token whose issue time is ahead of the servers' clocks depends on that. Mixers send those
+// to each other, so that they outlast a restart.
 class KickTracker {
  public:
-  KickTracker(const LocaleMap& map, PeerNetwork& network) : map_(map), network_(network) {}
+  KickTracker(const MixerClock& clock, const LocaleMap& map, PeerNetwork& network);
 
   // Call for every authentic ticket that arrives or is renewed. `epoch` is the highest seen.
-  void ObserveToken(UnixTime now, Epoch epoch, const Identity& identity);
+  void ObserveToken(Epoch epoch, const Identity& identity);
   // Call after the map has changed, and before IsKicked.
   void ApplyNewKicks();
   bool IsKicked(const Identity& identity) const;
+  // Call when a session with the mixer `peer` starts.
+  void SendPostdatedTokens(NodeId peer);
   // Call from every Poll.
-  void SendReports(TimePoint now);
+  void SendReports();
 
  private:
   // A player's newest token.
   struct ObservedToken {
+    PlayerId player_id{};
     UnixTime issued_at{};
     UnixTime expires_at{};  // Of all the player's tokens.
     Epoch arrival_epoch{};
     UnixTime arrival_time{};
+    bool is_local = false;  // This mixer has seen it. Not sent.
+    LOCALEMIX_FIELDS(player_id, issued_at, expires_at, arrival_epoch, arrival_time)
   };
 
+  // Returns whether `token` is the player's newest, and was unknown.
+  bool StoreToken(const ObservedToken& token);
+  void ReceiveTokens(ByteView message);
   void ApplyKick(const KickRecord& kick);
-  void EraseExpiredTokens(UnixTime now);
+  void TrackLeaderContact();
 
+  const MixerClock& clock_;
   const LocaleMap& map_;
   PeerNetwork& network_;
-  absl::btree_map<PlayerId, ObservedToken> tokens_;  // A tree, because it grows without a rehash.
-  PlayerId expiry_cursor_{};
+  ExpiringMap<PlayerId, ObservedToken> tokens_;
+  std::vector<ObservedToken> unsent_tokens_;
   RecordTable<KickRecord> applied_kicks_;
   absl::btree_map<PlayerId, KickRecord> uncommitted_kicks_;
   TimePoint report_time_ = kDistantPast;
+  TimePoint token_send_time_ = kDistantPast;
+  // Between these times, this mixer has been running and has reached the leader.
+  TimePoint contact_start_ = kDistantPast;
+  TimePoint contact_end_ = kDistantPast;
 };
 
 }  // namespace localemix

@@ -12,6 +12,7 @@ constexpr Duration kJoinBatchInterval = 10ms;
 // A login that changes its mixer has been announced before.
 constexpr Duration kBatchInterval = 2s;
 constexpr Duration kRotationInterval = 60s;
+constexpr Duration kMaxHelloReordering = 2s;
 // Also covers a site whose delay this mixer has not measured yet.
 constexpr Duration kMinTransitTime = 140ms;
 // Beyond a round trip and the pacing, until a reliable message is sent again, with some slack.
@@ -43,22 +44,34 @@ void LoginRegistry::EvictOlderLogins(PlayerId player_id, const Login& login) {
   }
 }
 
-bool LoginRegistry::ObserveLogin(PlayerId player_id, const Login& login, Duration age) {
+bool LoginRegistry::ObserveLogin(PlayerId player_id, const KnownLogin& observed) {
+  const Login& login = observed.login;
   KnownLogin newest = FindNewestLogin(player_id);
-  if (login < newest.login) return false;
+  if (login < newest.login || observed.issued_at < view_.map.GetRevocationTime(player_id))
+    return false;
   const bool is_new = newest.login < login;
-  if (is_new) newest = {login};
-  recent_logins_[player_id] = {login, std::min(newest.first_time, clock_.now - age)};
+  if (is_new) newest = observed;
+  recent_logins_[player_id] = {login, observed.issued_at,
+                               std::min(newest.first_time, observed.first_time),
+                               std::max(newest.hello_time, observed.hello_time)};
   if (!is_new) return false;
   EvictOlderLogins(player_id, login);
   events_.BroadcastEvent(NewLogin{player_id, ComputeStreamId(login)});
   return true;
 }
 
-void LoginRegistry::ObserveHello(PlayerId player_id, const Login& login, Duration client_age) {
+void LoginRegistry::ObserveHello(const Identity& identity, const Login& login,
+                                 TimePoint client_time, Duration client_age) {
   // The clock rates differ by at most 1%. A false age endangers only that player's own leases.
   const Duration age = std::clamp(client_age, 0us, kMaxEvictionDelay) * 99 / 100;
-  if (ObserveLogin(player_id, login, age)) unsent_to_site_.push_back({player_id, login});
+  if (ObserveLogin(identity.player_id, {login, identity.issued_at, clock_.now - age, client_time}))
+    unsent_to_site_.push_back({identity.player_id, login, identity.issued_at});
+}
+
+bool LoginRegistry::IsReplayed(PlayerId player_id, const Login& login,
+                               TimePoint client_time) const {
+  const KnownLogin newest = FindNewestLogin(player_id);
+  return login == newest.login && client_time + kMaxHelloReordering < newest.hello_time;
 }
 
 Duration LoginRegistry::ComputeEvictionDelay(bool is_announced) const {
@@ -90,7 +103,8 @@ void LoginRegistry::AnnounceHolderChange(const AttachmentRecord& record,
   const Member* holder = view_.map.FindMember(change.previous_holder);
   if (holder == nullptr || holder->role != MemberRole::kMixer || holder->id == view_.self.id)
     return;
-  SendAnnouncements(holder->id, {{record.identity.player_id, record.login, 0us, change.stamp}});
+  SendAnnouncements(holder->id, {{record.identity.player_id, record.login,
+                                  record.identity.issued_at, 0us, change.stamp}});
 }
 
 void LoginRegistry::RecordHolderChange(PlayerId player_id, const Login& login, TimePoint stamp) {
@@ -168,19 +182,22 @@ TimePoint LoginRegistry::Poll() {
 
 LoginRegistry::KnownLogin LoginRegistry::FindNewestLogin(PlayerId player_id) const {
   KnownLogin newest;
+  const UnixTime revocation_time = view_.map.GetRevocationTime(player_id);
+  const auto add_candidate = [&](const KnownLogin& known) {
+    if (known.login > newest.login && known.issued_at >= revocation_time) newest = known;
+  };
   for (const auto* logins : {&recent_logins_, &older_logins_}) {
     const auto entry = logins->find(player_id);
-    if (entry != logins->end() && entry->second.login > newest.login) newest = entry->second;
+    if (entry != logins->end()) add_candidate(entry->second);
   }
-  for (const AttachmentRecord* record : attachments_.FindPlayerRecords(player_id)) {
-    if (record->login > newest.login) newest = {record->login, record->hello_arrival};
-  }
+  for (const AttachmentRecord* record : attachments_.FindPlayerRecords(player_id))
+    add_candidate({record->login, record->identity.issued_at, record->hello_arrival});
   return newest;
 }
 
 LoginRegistry::Announcement LoginRegistry::MakeAnnouncement(PlayerId player_id) const {
   const KnownLogin newest = FindNewestLogin(player_id);
-  return {player_id, newest.login, std::max(clock_.now - newest.first_time, 0us)};
+  return {player_id, newest.login, newest.issued_at, std::max(clock_.now - newest.first_time, 0us)};
 }
 
 std::optional<WinningStart> LoginRegistry::FindWinningStart(PlayerId player_id,
@@ -194,8 +211,8 @@ void LoginRegistry::ReceiveAnnouncements(NodeId sender, ByteView message) {
   std::vector<Announcement> announcements;
   if (!Deserialize(message, announcements)) return;
   std::vector<Announcement> corrections;
-  for (const auto& [player_id, login, age, holder_change_stamp] : announcements) {
-    ObserveLogin(player_id, login, age);
+  for (const auto& [player_id, login, issued_at, age, holder_change_stamp] : announcements) {
+    ObserveLogin(player_id, {login, issued_at, clock_.now - age});
     if (holder_change_stamp) RecordHolderChange(player_id, login, *holder_change_stamp);
     if (IsSuperseded(player_id, login)) corrections.push_back(MakeAnnouncement(player_id));
   }

@@ -28,7 +28,10 @@ class LoginRegistry {
   // A starting client probes mixers of each site, and each passes an unknown login on to the
   // rest of its site. So an older login ends one trip after the start, long before the new one
   // emits.
-  void ObserveHello(PlayerId player_id, const Login& login, Duration client_age);
+  void ObserveHello(const Identity& identity, const Login& login, TimePoint client_time,
+                    Duration client_age);
+  // Whether `login` has sent a Hello long after the one of `client_time`.
+  bool IsReplayed(PlayerId player_id, const Login& login, TimePoint client_time) const;
   // Starts the eviction of older logins, and sets `record.join_time` to kMaxEvictionDelay after the
   // client's start (rule 12). An EvictionResult follows once every mixer has acknowledged the
   // login. `is_announced` tells whether another mixer has announced it too.
@@ -48,13 +51,16 @@ class LoginRegistry {
   struct Announcement {
     PlayerId player_id{};
     Login login;
-    Duration age{};                                // As in WinningStart.
+    UnixTime issued_at{};  // Of its token. A login that a kick has revoked evicts none.
+    Duration age{};        // As in WinningStart.
     std::optional<TimePoint> holder_change_stamp;  // As in Attachment.
-    LOCALEMIX_FIELDS(player_id, login, age, holder_change_stamp)
+    LOCALEMIX_FIELDS(player_id, login, issued_at, age, holder_change_stamp)
   };
   struct KnownLogin {
     Login login;
+    UnixTime issued_at{};
     TimePoint first_time = kDistantFuture;  // The client had started by then.
+    TimePoint hello_time = kDistantPast;    // Of its newest Hello, on the client's clock.
   };
 
   // The time in which an announcement reaches every mixer despite one lost packet.
@@ -64,7 +70,7 @@ class LoginRegistry {
   Announcement MakeAnnouncement(PlayerId player_id) const;
   std::vector<Address> ListUnreachableMixers(const AddressScope& scope) const;
   // Returns whether `login` is newer than all that were known.
-  bool ObserveLogin(PlayerId player_id, const Login& login, Duration age);
+  bool ObserveLogin(PlayerId player_id, const KnownLogin& observed);
   void RecordHolderChange(PlayerId player_id, const Login& login, TimePoint stamp);
   void ReceiveAnnouncements(NodeId sender, ByteView message);
   void SendAnnouncements(NodeId peer, const std::vector<Announcement>& announcements);

@@ -30,8 +30,9 @@ MixerControl::MixerControl(const MixerConfig& config, CoreExchange& exchange, Da
       attachments_(clock_, view_, exchange, events_, std::move(policy)),
       voice_(node_id_, clock_, view_, exchange, network_, events_, attachments_),
       logins_(clock_, view_, network_, follower_, events_, attachments_, counters_),
+      states_(clock_, view_, network_, attachments_),
       admission_({*config.cipher, clock_, view_, exchange.GetLedger(), network_, follower_,
-                  attachments_, logins_, counters_},
+                  attachments_, logins_, states_, counters_},
                  random_()),
       capacity_(config.calibrated_capacity, exchange, network_),
       reporter_(network_, follower_, attachments_),
@@ -67,9 +68,10 @@ TimePoint MixerControl::SendOutput(TimePoint now, ControlPort& port) {
     has_output_ = false;
     network_.SetEpoch(exchange_.GetEpochFence().PinEpoch(port.core));
     const bool is_serving = view_.state.is_serving;
-    timer_time_ = std::min({follower_time_, is_serving ? status_time_ : kDistantFuture,
-                            is_serving ? logins_.Poll() : drain_.AnnounceWaitForMap(),
-                            voice_.Poll(log_time), network_.PollInto(clock_.now, port.outbox)});
+    timer_time_ =
+        std::min({follower_time_, is_serving ? status_time_ : kDistantFuture,
+                  is_serving ? logins_.Poll() : drain_.AnnounceWaitForMap(), states_.Poll(),
+                  voice_.Poll(log_time), network_.PollInto(clock_.now, port.outbox)});
   }
   if (!port.outbox.IsEmpty()) output_time_ = GetNextOutputTime(clock_.now);
   const TimePoint next =
@@ -210,9 +212,8 @@ void MixerControl::ApplyMap() {
     router.SetMembers(follower_.GetMembers());
     status_time_ = kDistantPast;
   }
-  if (std::exchange(sanctions_digest_, map.GetSanctions().GetDigest()) !=
-      map.GetSanctions().GetDigest())
-    admission_.ApplySanctions();
+  const std::pair digests(map.GetSanctions().GetDigest(), map.GetKicks().GetDigest());
+  if (std::exchange(sanctions_digests_, digests) != digests) admission_.ApplySanctions();
   router.SetHearingRange(map.GetWorldSettings().hearing_range);
   router.SetRelayEnabled(UsesRouting(map.GetPolicy()));
 }
@@ -245,6 +246,8 @@ void MixerControl::UpdateStatus() {
   for (const NodeId peer :
        view_.roster.UpdateMixers(now, follower_.GetMembers(), network_, view_.peer_capacities)) {
     logins_.SendAllLogins(peer);
+    states_.AddPeer(peer);
+    admission_.AddPeer(peer);
     redirector_.AdvertiseTo(peer);
   }
   view_.ingress_selector.SetSiteMatrix(now, network_.GetSiteMatrix());

@@ -59,6 +59,7 @@ class MixerControl {
   void HandleRequest(const HolderChange& change);
   void HandleRequest(const StampQuery& query);
   void HandleRequest(const TicketRenewal& renewal) { admission_.ObserveTicket(renewal.identity); }
+  void HandleRequest(const StateReport& report) { states_.AddReport(report); }
   void HandleRequest(const AttachmentRemoval& removal);
   void HandleRequest(const UplinkGap& gap);
   void HandleRequest(const LeaseDispatch& dispatch);
@@ -90,6 +91,7 @@ class MixerControl {
   AttachmentRegistry attachments_;
   VoiceDispatcher voice_;
   LoginRegistry logins_;
+  StateRegistry states_;
   Admission admission_;
   CapacityManager capacity_;
   LoadReporter reporter_;
@@ -110,7 +112,7 @@ class MixerControl {
   TimePoint timer_time_ = kDistantPast;
   TimePoint output_time_ = kDistantPast;  // With several active cores, no packet leaves earlier.
   Digest members_digest_ = 0;
-  Digest sanctions_digest_ = 0;
+  std::pair<Digest, Digest> sanctions_digests_;  // Of the sanctions, and of the kicks.
 };
 
 }  // namespace localemix

@@ -276,6 +276,7 @@ void MixerCore::ApplyCommand(Attachment& attachment, AttachmentCommand::Body& bo
         leases_.ApplyCertificate(attachment, certificate);
       },
       [&](const PredecessorStamp& stamp) { leases_.ApplyStamp(attachment, stamp); },
+      [&](const StateRecord& record) { uplinks_.ApplyStateRecord(attachment, record); },
       [&](const MigrationOrder& order) { migrator_.StartMigration(attachment, order); }};
   std::visit(apply, body);
 }

@@ -10,6 +10,7 @@ namespace localemix {
 namespace {
 
 constexpr Duration kIdleTimeout = 3s;
+constexpr Duration kStateReportInterval = 5s;
 constexpr Duration kMaxUncongestedBuffer = 30ms;  // A longer playout buffer indicates queueing.
 
 TimePoint EstimateSendTime(TimePoint arrival, const ClientLink& link, const Uplink& uplink) {
@@ -141,7 +142,35 @@ void UplinkReceiver::ReceiveMessages(Attachment& attachment, const ControlSegmen
   if (!is_valid) counters_.dropped_client_packets.CountError(PacketError::kMalformed);
 }
 
+void UplinkReceiver::ApplyStateRecord(Attachment& attachment, const StateRecord& record) {
+  if (!record.AppliesTo(DigestToken(attachment.identity), attachment.state.version)) return;
+  const bool is_newer = record.state.version > attachment.state.version;
+  PoseVerifier verifier = attachment.uplink.pose_verifier;
+  if (is_newer)
+    verifier.ResetToState(clock_.now, record.state,
+                          clock_.GetUnixTime() - record.state.position_time);
+  const bool is_moved = verifier.ApplyBound(clock_.now, record.bound) || is_newer;
+  const bool is_teleport = is_moved && attachment.uplink.pose_stamp != kDistantPast;
+  if (is_teleport) publisher_.PublishDeparture(attachment);
+  attachment.uplink.pose_verifier = verifier;
+  if (is_newer) {
+    attachment.state = record.state;
+    attachment.uplink.is_state_unconfirmed = true;
+    attachment.admission.checkpoint_time = kDistantPast;
+    admission_.RenewCredentials(attachment);
+    UpdateListenerSettings(attachment);
+  }
+  if (is_teleport) FinishTeleport(attachment);
+}
+
+void UplinkReceiver::ReportState(Attachment& attachment, bool is_new_version) {
+  attachment.uplink.record_time = clock_.now + kStateReportInterval;
+  requests_.AddRequest(
+      StateReport{attachment.MakeStateRecord(clock_.GetUnixTime()), is_new_version});
+}
+
 void UplinkReceiver::RemoveAttachment(Attachment& attachment) {
+  if (attachment.uplink.pose_verifier.HasGamePose()) ReportState(attachment);
   // The player may log in again anywhere.
   if (attachment.emission.is_mixing) publisher_.PublishDeparture(attachment);
   SetRole(attachment, AttachmentRole::kClosing);
@@ -183,11 +212,16 @@ void UplinkReceiver::SetRole(Attachment& attachment, AttachmentRole role) {
 
 void UplinkReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink) {
   PoseVerifier verifier = attachment.uplink.pose_verifier;
-  const auto result = verifier.UpdatePose(time, uplink.pose, uplink.pose_status);
+  const auto result = verifier.UpdatePose(
+      time, uplink.pose,
+      attachment.uplink.is_state_unconfirmed ? PoseStatus::kAbsent : uplink.pose_status);
   // The margins of stale positions and of subscriptions assume the speed limit.
   if (result.is_discontinuous) publisher_.PublishDeparture(attachment);
   attachment.uplink.pose_verifier = verifier;
   if (result.is_discontinuous) FinishTeleport(attachment);
+  if (verifier.HasGamePose() &&
+      (result.is_discontinuous || clock_.now >= attachment.uplink.record_time))
+    ReportState(attachment);
   if (result.is_clamped) {
     ++counters_.clamped_positions;
     if (attachment.emission.is_mixing && attachment.uplink.clamp_limiter.AdmitEvent(clock_.now)) {
@@ -253,10 +287,13 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const SignedState& me
     counters_.dropped_client_packets.CountError(PacketError::kForged);
     return admission_.DismissAttachment(attachment, {DisconnectReason::kInvalidUpdate});
   }
+  if (state->version >= attachment.state.version) attachment.uplink.is_state_unconfirmed = false;
   if (state->version <= attachment.state.version) return;
   publisher_.PublishDeparture(attachment);
   attachment.SetState(clock_.now, clock_.GetUnixTime(), *state);
   FinishTeleport(attachment);
+  ReportState(attachment, true);
+  attachment.uplink.record_time = kDistantPast;  // The game's first pose narrows the bound.
 }
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, const SpeakerVolume& message) {

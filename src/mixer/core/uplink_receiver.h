@@ -33,6 +33,8 @@ class UplinkReceiver {
   void ReceiveUplink(Attachment& attachment, const ReceivedDatagram& datagram);
   // Prefetches what ReceiveUplink needs for those of `datagrams` that are uplinks.
   void PrefetchState(std::span<const ReceivedDatagram> datagrams) const;
+  // Corrects the state and the position of `attachment`, if `record` binds it.
+  void ApplyStateRecord(Attachment& attachment, const StateRecord& record);
   void RemoveAttachment(Attachment& attachment);
   // Call at the source and at the target of a migration.
   void DetachAttachment(Attachment& attachment);
@@ -46,6 +48,7 @@ class UplinkReceiver {
   void UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink);
   // Call after VoicePublisher::PublishDeparture and the change of position.
   void FinishTeleport(Attachment& attachment);
+  void ReportState(Attachment& attachment, bool is_new_version = false);
   void PropagatePose(Attachment& attachment);
   void UpdateListenerSettings(const Attachment& attachment);
 

@@ -1,0 +1,40 @@
+# Kicks that missed or hit the wrong login (audibility-13, audibility-14, K35)
+
+A model-run tester found the first two on real processes, and saw K35 once under load. The tests are in `kick_test.cc`.
+
+## audibility-13: a kicked token evicted the player's new login
+
+**Cause.** A Hello was passed to `LoginRegistry` before the sanctions were checked. With that order corrected, a mixer that had
+missed the kick still announced the kicked login, and all others obeyed.
+
+**Fix.** Announcements carry the token's issue time. A login that the receiver's map revokes evicts none.
+
+**Limit.** A mixer that has missed the kick still evicts the new login's attachments on that mixer itself.
+
+**Tests.** `KickedTokenDoesNotEvictTheNextLoginOfItsGeneration`, `MixerThatMissedAKickDoesNotEvictTheNextLogin`.
+
+## audibility-14: after a rolling restart, a kick did not refuse a used token
+
+**Cause.** Only the memory of the mixers that had seen the token recorded its use.
+
+**Fix.** A token whose issue time is in the future goes to every mixer, and again to each that restarts. The kick's own time covers
+every other token, so with correct clocks almost nothing is sent.
+
+**Limit.** A stop of all mixers loses the record.
+
+**Test.** `RefusesATokenThatWasUsedBeforeARollingRestart`.
+
+## K35: a mixer that learned of a kick late ended the next login
+
+**Cause.** A mixer counted a token as used before the kick if its own epoch had been older, and the token had arrived at most 10 s
+after the kick. A mixer that is cut off always has an older epoch.
+
+**Fix.** The 10 s apply only if the mixer has been in contact with the leader for the last 3 s. Each kick is judged once; before,
+a change of any other kick in its shard judged it again.
+
+**Not fixable.** Whether an unused token was minted before or after a kick is known only to the backend's clock, so it takes
+`issued_before_ms`.
+
+**Test.** `MixerThatLearnsOfAKickLateSparesTheNextLogin`.
+
+Also, `MixerControl::ApplyMap` now applies a kick that another mixer's report has extended to the existing attachments.

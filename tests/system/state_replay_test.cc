@@ -1,0 +1,145 @@
+// A client gains nothing by presenting an older state, or by reconnecting.
+
+#include "tests/system/cluster_fixture.h"
+
+namespace localemix {
+namespace {
+
+class SilentNode : public Node {
+  void ReceiveDatagram(TimePoint /*arrival*/, const Address& /*source*/,
+                       ByteView /*datagram*/) override {}
+  TimePoint Poll(TimePoint /*now*/) override { return kDistantFuture; }
+};
+
+class StateReplayTest : public ClusterTest {
+ protected:
+  StateReplayTest() { RunFor(2s); }
+
+  // Closes `player`, and starts a client with the first token in `site`.
+  TestPlayer& Reconnect(TestPlayer& player, int site, Vector3 position = {}) {
+    player.GetClient().Disconnect(player.GetTime());
+    config_.started_at = GetUnixTime();
+    ++config_.seed;
+    TestPlayer& next = StartPlayer(config_, {.site = site});
+    next.pose.position = position;
+    listener_.heard.clear();
+    return next;
+  }
+
+  void MoveToOtherInstance() {
+    player_.state.instance = InstanceId{2};
+    TeleportPlayer(player_, {});
+  }
+
+  TestPlayer& listener_ = AddPlayer({.site = 1, .position = {2, 0, 0}});
+  ClientConfig config_ = MakeClientConfig({});
+  TestPlayer& player_ = StartPlayer(config_);
+};
+
+TEST_F(StateReplayTest, ReconnectKeepsTheUpdate) {
+  TestPlayer& host = AddPlayer({.site = 1, .instance = InstanceId{2}});
+  MoveToOtherInstance();
+  RunFor(100ms);
+  TestPlayer& next = Reconnect(player_, 2);
+  RunFor(2s);
+  listener_.is_talking = true;
+  TalkFor(next, 1s);
+  EXPECT_EQ(listener_.CountHeardFrames(next) + next.CountHeardFrames(listener_), 0U);
+  EXPECT_EQ(host.CountMissedFrames(next), 0U);
+  // A game may repeat its updates after a reconnect.
+  EXPECT_TRUE(next.GetClient().ApplySignedState(
+      next.GetTime(), SignPlayerState(token_keys_.keys.back(), player_.state)));
+}
+
+TEST_F(StateReplayTest, UpdateOutlastsARollingRestartAndAppliesToTheFirstFrame) {
+  MoveToOtherInstance();
+  RunFor(100ms);
+  player_.GetClient().Disconnect(player_.GetTime());
+  RunFor(2s);
+  for (const auto& [id, mixer] : mixers_) {
+    StartMixer(id);
+    RunFor(2s);
+  }
+  TestPlayer& next = Reconnect(player_, 2);
+  TalkFor(next, 3s);
+  EXPECT_EQ(next.GetClient().GetStatus().state, ConnectionState::kConnected);
+  EXPECT_EQ(listener_.CountHeardFrames(next), 0U);
+}
+
+TEST_F(StateReplayTest, NewTokenReplacesAnUpdateOfABackendWhoseClockWasAhead) {
+  player_.state.instance = InstanceId{2};
+  player_.state.version = GetUnixTime() + 1h;
+  ASSERT_TRUE(player_.GetClient().ApplySignedState(
+      player_.GetTime(), SignPlayerState(token_keys_.keys.back(), player_.state)));
+  RunFor(2s);
+  TestPlayer& next = AddPlayer({.player_id = player_.GetId()});
+  RunFor(2s);
+  TalkFor(next, 1s);
+  EXPECT_EQ(listener_.CountMissedFrames(next), 0U);
+}
+
+TEST_F(StateReplayTest, ReconnectEarnsNoDistance) {
+  TestPlayer& distant = AddPlayer({.site = 1, .position = {250, 0, 0}});
+  distant.is_talking = true;
+  RunFor(25s);
+  TestPlayer* player = &player_;
+  for (const int site : {2, 2, 0, 1}) {
+    player = &Reconnect(*player, site, distant.pose.position);
+    RunFor(2500ms);
+    EXPECT_EQ(player->CountHeardFrames(distant), 0U) << site;
+    EXPECT_GT(player->clamp_count, 0) << site;
+  }
+}
+
+TEST_F(StateReplayTest, ReconnectWithTheFirstTokenContinuesFromATeleport) {
+  TestPlayer& host = AddPlayer({.site = 1, .position = {5000, 0, 0}});
+  TeleportPlayer(player_, {4900, 0, 0});
+  player_.pose.velocity = {10, 0, 0};
+  RunFor(10s);
+  TestPlayer& next = Reconnect(player_, 2, player_.pose.position);
+  RunFor(2s);
+  TalkFor(next, 1s);
+  EXPECT_EQ(host.CountMissedFrames(next), 0U);
+  EXPECT_EQ(next.clamp_count, 0);
+}
+
+TEST_F(StateReplayTest, StateOfAnEarlierTokenIsRefused) {
+  ClientConfig config = MakeClientConfig({.player_id = player_.GetId()});
+  config.token.signed_state = config_.token.signed_state;
+  const TestPlayer& next = StartPlayer(config);
+  RunFor(3s);
+  EXPECT_EQ(next.reason, DisconnectReason::kInvalidUpdate);
+}
+
+TEST_F(StateReplayTest, ReplayedHellosDoNotLockThePlayerOut) {
+  std::map<ConnectionId, Bytes> hellos;
+  datagram_observer_ = [&](const Address& source, const Address&, ByteView datagram) {
+    if (source != player_.GetAddress() || PeekPacketType(datagram) != PacketType::kHello) return;
+    const ConnectionId id = PeekPacketHeader(datagram)->connection_id;
+    if (!IsProbeConnection(id)) hellos[id].assign(datagram.begin(), datagram.end());
+  };
+  while (hellos.size() < 20) {
+    StartMixer(player_.GetMixerId());
+    RunFor(3s);
+  }
+  datagram_observer_ = nullptr;
+  const Address attacker = AddAddress(0);
+  SilentNode sender;
+  network_.AddNode(attacker, sender);
+  for (const auto& [id, mixer] : mixers_) StartMixer(id);
+  for (int round = 0; round < 100; ++round) {
+    for (const auto& [id, mixer] : mixers_) {
+      for (const auto& [connection_id, hello] : hellos)
+        network_.GetSink(attacker).Send(GetAddress(id), hello);
+    }
+    RunFor(50ms);
+  }
+  EXPECT_EQ(player_.GetClient().GetStatus().state, ConnectionState::kConnected);
+  uint64_t attachment_count = 0;
+  for (const auto& [id, mixer] : mixers_) attachment_count += mixer->GetStatus().attachment_count;
+  EXPECT_LE(attachment_count, 8U);
+  network_.RemoveNode(attacker);
+}
+
+}  // namespace
+}  // namespace localemix

@@ -1,36 +1,12 @@
-#include "tests/system/cluster_fixture.h"
+#include "tests/system/notice_fixture.h"
 
 namespace localemix {
 namespace {
 
 using testing::IsEmpty;
 
-class CompletenessTest : public ConversationTest {
+class CompletenessTest : public NoticeTest {
  protected:
-  CompletenessTest() { listener_.notices.clear(); }
-
-  // Of the speaker's frames that the listener has not heard, those that no notice covers.
-  std::vector<uint32_t> ListUnreportedFrames() {
-    std::map<uint32_t, Duration> missed = speaker_.capture_times;
-    for (const HeardFrame& frame : listener_.heard[speaker_.GetId()]) missed.erase(frame.sequence);
-    std::vector<uint32_t> sequences;
-    for (const auto& [sequence, elapsed_time] : missed) {
-      const TimePoint time = listener_.GetTime() - network_.GetElapsedTime() + elapsed_time;
-      const auto covers_frame = [&](const Notice& notice) {
-        return notice.reason == NoticeReason::kIncomplete && notice.start <= time &&
-               time <= notice.end;
-      };
-      if (std::ranges::none_of(listener_.notices, covers_frame)) sequences.push_back(sequence);
-    }
-    return sequences;
-  }
-
-  void DropPackets(Address source, Address destination) {
-    link_override_ = [=](const Address& from, const Address& to, LinkConditions& link) {
-      if (from == source && to == destination) link.loss_probability = 1;
-    };
-  }
-
   // Speaks for 40 ms while the packets from `source` to `destination` are lost.
   void LoseSpurt(Address source, Address destination, Duration loss_duration) {
     DropPackets(source, destination);
@@ -142,6 +118,38 @@ TEST_F(CompletenessTest, SpurtOfASpeakerWhoLeavesBeforeItsFailoverIsReported) {
   speaker_.is_talking = false;
   speaker_.GetClient().Disconnect(speaker_.GetTime());
   RunFor(kEvidenceTimeout);
+  ASSERT_GT(listener_.CountMissedFrames(speaker_), 0U);
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+}
+
+TEST_F(CompletenessTest, FramesThatASecondLoginOvertakesAreReported) {
+  link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+    if (source == speaker_.GetAddress()) link.delay += 80ms;
+  };
+  speaker_.is_talking = true;
+  RunFor(8s);
+  speaker_.capture_times.clear();
+  RunFor(200ms);
+  speaker_.is_talking = false;
+  AddPlayer({.site = 0, .position = {5000, 0, 0}, .player_id = speaker_.GetId()});
+  RunFor(4s);
+  link_override_ = nullptr;
+  ASSERT_EQ(speaker_.reason, DisconnectReason::kEvicted);
+  ASSERT_LT(listener_.heard[speaker_.GetId()].back().sequence,
+            speaker_.capture_times.rbegin()->first);
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+}
+
+TEST_F(CompletenessTest, FramesLostDirectlyBeforeALeaveAreReported) {
+  speaker_.is_talking = true;
+  RunFor(1s);
+  CutOffPlayer(speaker_);
+  RunFor(60ms);
+  speaker_.is_talking = false;
+  RunFor(20ms);
+  link_override_ = nullptr;
+  speaker_.GetClient().Disconnect(speaker_.GetTime());
+  RunFor(4s);
   ASSERT_GT(listener_.CountMissedFrames(speaker_), 0U);
   EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
 }

@@ -17,7 +17,10 @@ void VoicePublisher::PublishVoice(TimePoint arrival, Attachment& attachment,
       voice.sequence,
       attachment.uplink.suppressed_sequence.value_or(voice.sequence - voice.spurt_index - 1));
   if (suppressed_distance <= 0) return;
-  if (!attachment.CanSpeak()) {
+  // Frames that a second login has overtaken are only logged, so that listeners get a notice.
+  const bool is_overtaken = attachment.admission.dismissal == DisconnectReason::kEvicted &&
+                            !attachment.admission.is_muted && !attachment.state.is_muted;
+  if (!attachment.CanSpeak() && !is_overtaken) {
     // A frame that merely precedes the admission counts as lost.
     if (attachment.IsAdmitted()) attachment.uplink.suppressed_sequence = voice.sequence;
     return;
@@ -54,6 +57,8 @@ void VoicePublisher::PublishVoice(TimePoint arrival, Attachment& attachment,
   };
   frame.lead = {compute_lead(attachment.uplink.delay.GetRequiredDelay()),
                 compute_lead(attachment.uplink.delay.GetPreferredDelay())};
+  frame.blocked = attachment.preferences.MergeBlocks(attachment.state.blocked);
+  if (frame.blocked) frame.block_list_digest = frame.blocked->digest;
   // A second uplink only copies the frames that the speaker's lease holder logs.
   if (voice.destinations == kAllSites) {
     const ClockSync& clock = attachment.link.GetClock();
@@ -71,10 +76,8 @@ void VoicePublisher::PublishVoice(TimePoint arrival, Attachment& attachment,
                               clock.ToLocalInterval({remote_capture_time, remote_capture_time}),
                               owns_previous_spurt ? voice.pause_length : uint8_t{UINT8_MAX}});
   }
-  if (voice.payload.empty()) return;
+  if (voice.payload.empty() || is_overtaken) return;
   frame.payload = voice.payload;
-  frame.blocked = attachment.preferences.MergeBlocks(attachment.state.blocked);
-  if (frame.blocked) frame.block_list_digest = frame.blocked->digest;
   if (pose.time == attachment.GetPose().time)  // Otherwise a teleport has overtaken the frame.
     frame.confirmed_sites = confirmer_.AddFrame(arrival, attachment, voice.destinations);
   frames_.PublishFrame(arrival, frame, voice.destinations);

@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <optional>
+#include <string_view>
 
 #include "base/node.h"
 
@@ -26,6 +27,10 @@ struct TunnelConfig {
   Duration idle_timeout = 5s;
 };
 inline constexpr TunnelConfig kTunnelConfig;
+
+// Linux always has this one, and allows it by default. BBR cuts its window to 4 segments every 10
+// s, which stalls a long link for longer than the failure timeout.
+inline constexpr std::string_view kTunnelCongestionControl = "reno";
 
 // `datagram` has 1 to kMaxDatagramSize bytes.
 Bytes MakeTunnelFrame(TimePoint now, ByteView datagram);

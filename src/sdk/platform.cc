@@ -19,6 +19,7 @@
 #include <utility>
 
 #include "base/bounded_vector.h"
+#include "protocol/tunnel_frames.h"
 
 namespace localemix {
 namespace {
@@ -176,6 +177,10 @@ StreamSocket::StreamSocket(const Address& destination, int send_buffer_size)
   if (handle_ == kInvalidHandle) return;
   SetOption(handle_, IPPROTO_TCP, TCP_NODELAY, 1);
   SetOption(handle_, SOL_SOCKET, SO_SNDBUF, send_buffer_size);
+#ifdef __linux__
+  setsockopt(static_cast<int>(handle_), IPPROTO_TCP, TCP_CONGESTION,
+             kTunnelCongestionControl.data(), kTunnelCongestionControl.size());
+#endif
   const bool is_ipv6 = !IsIpv4Address(destination);
   const NativeAddress address = ToNativeAddress(destination, is_ipv6);
   if (connect(handle_, &address.generic, GetAddressSize(is_ipv6)) != 0 && !IsBlocked())

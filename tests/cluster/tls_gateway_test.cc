@@ -3,6 +3,7 @@
 #include "server/gateway/tls_gateway.h"
 
 #include <gmock/gmock.h>
+#include <netinet/tcp.h>
 #include <sys/resource.h>
 
 #include <list>
@@ -120,6 +121,22 @@ TEST_F(TlsGatewayTest, WaitsWithoutSpinningWhileNoDescriptorIsFree) {
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original), 0);
   EXPECT_LT(cpu_time, CLOCKS_PER_SEC / 10);
   EXPECT_TRUE(ExchangeHello(OpenTunnel()));
+}
+
+// It can fail only on a host with another default.
+TEST_F(TlsGatewayTest, BothEndsUseRenoCongestionControl) {
+  StartGateway({});
+  TlsTunnel& tunnel = OpenTunnel();
+  ASSERT_TRUE(ExchangeHello(tunnel));
+  int socket_count = 0;
+  for (int descriptor = STDERR_FILENO + 1; descriptor < *tunnel.GetHandle() + 16; ++descriptor) {
+    std::array<char, 16> name{};
+    socklen_t size = name.size();
+    if (getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size) != 0) continue;
+    EXPECT_STREQ(name.data(), "reno");
+    ++socket_count;
+  }
+  EXPECT_EQ(socket_count, 3);  // With the listener.
 }
 
 TEST_F(TlsGatewayTest, NamesAPortThatIsInUse) {

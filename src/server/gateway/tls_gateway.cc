@@ -65,7 +65,9 @@ Address ToHost(Address address) {
 Result<> TlsGateway::Start(const Address& address, const TlsGatewayLimits& limits) {
   const SocketAddress local = ToSocketAddress(address);
   FileDescriptor listener = OpenSocket(local, SOCK_STREAM);
-  // Connections inherit the options.
+  // Connections inherit the options. If this one is refused, they work with the host's default.
+  setsockopt(listener.GetValue(), IPPROTO_TCP, TCP_CONGESTION, kTunnelCongestionControl.data(),
+             kTunnelCongestionControl.size());
   if (!SetSocketOption(listener, SOL_SOCKET, SO_REUSEADDR, 1) ||
       !SetSocketOption(listener, SOL_SOCKET, SO_SNDBUF, kTunnelConfig.send_buffer_size) ||
       !SetSocketOption(listener, SOL_SOCKET, SO_RCVBUF, kTunnelConfig.send_buffer_size) ||

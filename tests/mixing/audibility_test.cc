@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/mixing/engine_harness.h"
+#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -121,6 +122,19 @@ TEST_F(AudibilityTest, ReportsStalledFramesOfAPairThatHasSinceLeftRange) {
   // The pair is in range for 200 ms, and its best route takes 25 ms.
   EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 4), IsEmpty());
   EXPECT_LT(listener.recording.notices.size(), 10);
+}
+
+using FastListenerKnownIssueTest = AudibilityTest;
+
+TEST_F(FastListenerKnownIssueTest, ReportsDelayedFramesToAFastListenerWhoHasLeftTheNoticeMargin) {
+  Player& speaker = harness.AddSpeaker({20, 0, 0});
+  speaker.get_delays = MakeConstantDelay(400ms);
+  listener.max_speed = 100;
+  listener.pose.velocity = {-100, 0, 0};
+  PlayOneSecond();
+  EXPECT_THAT(listener.ListHeardFrames(speaker), IsEmpty());
+  // The pair is in range for 200 ms, and its best route takes 25 ms.
+  ExpectKnownFailure([&] { EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 4), IsEmpty()); });
 }
 
 TEST_F(AudibilityTest, ReportsNoDelayedFrameOfASpeakerWhoStaysJustOutOfRange) {

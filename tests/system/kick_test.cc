@@ -1,3 +1,4 @@
+#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -138,6 +139,27 @@ TEST_P(LateKickTest, MixerThatMissedAKickDoesNotEvictTheNextLogin) {
   EXPECT_EQ(next_login.GetClient().GetStatus().state, ConnectionState::kConnected);
 }
 
+using KickKnownIssueTest = KickTest;
+
+TEST_P(KickKnownIssueTest, RefusesATokenThatWasUsedBeforeAStopOfAllMixers) {
+  const UnixTime issued_at = GetBackendTime();
+  TestPlayer& player = LogIn(issued_at);
+  player.GetClient().Disconnect(player.GetTime());
+  for (const auto& [id, mixer] : mixers_) StartMixer(id);
+  RunFor(2s);
+  KickPlayer();
+  const DisconnectReason reason = LogIn(issued_at).reason;
+  ExpectKnownFailure([&] { EXPECT_EQ(reason, DisconnectReason::kKicked); });
+}
+
+TEST_P(KickKnownIssueTest, RefusesAnUnusedTokenOfABackendWhoseClockIsAhead) {
+  const UnixTime issued_at = GetBackendTime();
+  KickPlayer();
+  const DisconnectReason reason = LogIn(issued_at).reason;
+  ExpectKnownFailure([&] { EXPECT_EQ(reason, DisconnectReason::kKicked); });
+}
+
+INSTANTIATE_TEST_SUITE_P(BackendClockOffsets, KickKnownIssueTest, testing::Values(1min));
 INSTANTIATE_TEST_SUITE_P(BackendClockOffsets, LateKickTest, testing::Values(0s, 20min));
 INSTANTIATE_TEST_SUITE_P(BackendClockOffsets, KickTest, testing::Values(-5s, 5s, 20min));
 

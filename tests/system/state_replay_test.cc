@@ -1,5 +1,6 @@
 // A client gains nothing by presenting an older state, or by reconnecting.
 
+#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -139,6 +140,19 @@ TEST_F(StateReplayTest, ReplayedHellosDoNotLockThePlayerOut) {
   for (const auto& [id, mixer] : mixers_) attachment_count += mixer->GetStatus().attachment_count;
   EXPECT_LE(attachment_count, 8U);
   network_.RemoveNode(attacker);
+}
+
+using StateReplayKnownIssueTest = StateReplayTest;
+
+TEST_F(StateReplayKnownIssueTest, UpdateOutlastsAStopOfAllMixers) {
+  MoveToOtherInstance();
+  RunFor(2s);
+  player_.GetClient().Disconnect(player_.GetTime());
+  for (const auto& [id, mixer] : mixers_) StartMixer(id);
+  RunFor(3s);
+  TestPlayer& next = Reconnect(player_, 0);
+  TalkFor(next, 3s);
+  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountHeardFrames(next), 0U); });
 }
 
 }  // namespace

@@ -14,6 +14,7 @@
 #include "server/cluster/cluster_supervisor.h"
 #include "server/cluster/host_directories.h"
 #include "server/cluster/launcher.h"
+#include "server/config/key_rotation.h"
 #include "server/config/secrets.h"
 
 namespace localemix {
@@ -48,7 +49,8 @@ Result<> RegisterMixer(AdminClient& client, const ClusterLayout& layout,
                                  {"capacity", layout.options.capacity}};
   return client.SendRequest(HttpMethod::kPut, "/v1/sites/" + EncodeUrlComponent(site))
       .and_then([&](const std::string& /*body*/) {
-        return client.SendRequest(HttpMethod::kPut, FormatMemberPath(mixer), member.dump());
+        return client.SendRequest(HttpMethod::kPut, FormatMemberPath(mixer) + "?create_only=true",
+                                  member.dump());
       })
       .map([](const std::string& /*body*/) {});
 }
@@ -66,6 +68,11 @@ void PrintAddedMixer(const ClusterLayout& layout, const ProcessLayout& mixer,
 
 Result<> AddMixer(const ResizeOptions& options, ClusterLayout layout) {
   if (!HasHostDirectories(layout)) return MakeDirectoryError(layout);
+  if (HasUnfinishedRotation(layout.GetSecretsDirectory())) {
+    return MakeError(
+        "repeat the unfinished `localemix keys rotate` first: the host would get keys that the "
+        "others lack");
+  }
   const Result<Address> host = ResolveHost(options.host, 0);
   if (!host) return MakeError("--host: " + host.error());
   if (auto result = CheckSiteName(options.site); !result) {

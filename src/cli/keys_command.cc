@@ -8,6 +8,7 @@
 #include "net/clock.h"
 #include "server/cluster/cluster_supervisor.h"
 #include "server/cluster/host_directories.h"
+#include "server/config/key_rotation.h"
 #include "server/config/secrets.h"
 #include "server/http/http_server.h"
 
@@ -26,7 +27,10 @@ Result<> ReloadLocalServers(const ClusterLayout& layout) {
   if (!FindClusterSupervisor(layout.directory)) return {};
   for (const ProcessLayout& process : layout.processes) {
     const auto result = RequestProcessAction(layout, process, ProcessAction::kReload);
-    if (!result) return MakeError(result.error());
+    if (!result) {
+      return MakeError("the keys are rotated, but need `localemix cluster reload all`: " +
+                       result.error());
+    }
   }
   return {};
 }
@@ -52,9 +56,10 @@ void PrintRotation(const RotateOptions& options, const ClusterLayout& layout, Un
 Result<> RotateClusterKeys(const RotateOptions& options, const ClusterLayout& layout) {
   const UnixTime now = ReadWallClock();
   const KeyRotation rotation{options.activation_seconds * 1s, options.overlap_seconds * 1s};
-  return RotateKeys(layout.GetSecretsDirectory(), now, rotation)
-      .and_then(
-          [&] { return HasHostDirectories(layout) ? WriteHostDirectories(layout) : Result<>(); })
+  const auto update_copies = [&] {
+    return HasHostDirectories(layout) ? WriteHostDirectories(layout) : Result<>();
+  };
+  return RotateKeys(layout.GetSecretsDirectory(), now, rotation, update_copies)
       .and_then([&] { return ReloadLocalServers(layout); })
       .map([&] { PrintRotation(options, layout, now); });
 }

@@ -75,7 +75,7 @@ void AddDelayMetrics(MetricsWriter& writer, const DelayReport& delays, const Loc
 
 }  // namespace
 
-ServerReadiness GetControllerReadiness(const ControllerStatus& status) {
+ServerReadiness GetControllerReadiness(const ControllerStatus& status, const LocaleMap& map) {
   switch (status.store_fault) {
     case StoreFault::kNoQuorum:
       return ServerReadiness::kNoQuorum;
@@ -88,6 +88,9 @@ ServerReadiness GetControllerReadiness(const ControllerStatus& status) {
     case StoreFault::kNone:
       break;
   }
+  if (map.GetEpoch() != kNoEpoch && map.FindMember(status.node_id) == nullptr) {
+    return ServerReadiness::kNotMember;
+  }
   return status.has_leader ? ServerReadiness::kReady : ServerReadiness::kNoLeader;
 }
 
@@ -95,7 +98,7 @@ std::string FormatControllerMetrics(const ControllerStatus& status, const Locale
                                     const EtcdHealth& etcd_health,
                                     const std::optional<DelayReport>& delays) {
   MetricsWriter writer;
-  writer.AddReadiness(GetControllerReadiness(status));
+  writer.AddReadiness(GetControllerReadiness(status, map));
   for (const auto& [address, is_up] : etcd_health) {
     writer.AddGauge("etcd_member_up", "1 if the member serves this controller a linearizable read.",
                     is_up, {{"member", FormatAddress(address)}});

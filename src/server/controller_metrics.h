@@ -8,7 +8,7 @@
 
 namespace localemix {
 
-ServerReadiness GetControllerReadiness(const ControllerStatus& status);
+ServerReadiness GetControllerReadiness(const ControllerStatus& status, const LocaleMap& map);
 
 // Returns a page in Prometheus's text format. Only the leader has `delays`.
 std::string FormatControllerMetrics(const ControllerStatus& status, const LocaleMap& map,

@@ -23,7 +23,7 @@ void LogStatusChanges(const ControllerStatus& previous, const ControllerStatus& 
 }
 
 void ReloadKeys(const std::filesystem::path& directory, ControllerServer& server) {
-  const Result<Secrets> secrets = LoadSecrets(directory);
+  const Result<Secrets> secrets = ReloadSecrets(directory);
   if (!secrets) return LogError("key_reload_failed", {{"error", secrets.error()}});
   server.SetKeys(secrets->peer_keys);
   LogInfo("keys_reloaded");

@@ -76,7 +76,7 @@ ControllerServer::ControllerServer(const ControllerSettings& settings, const Sec
       http_server_(std::in_place, secrets.admin_token, kHttpThreadCount) {
   loop_.SetUtilizationHandler([this](TimePoint now, double /*utilization*/) {
     progress_time_ = now;
-    readiness_ = GetControllerReadiness(controller_.GetStatus());
+    readiness_ = GetControllerReadiness(controller_.GetStatus(), controller_.GetMap());
   });
   loop_thread_ = std::jthread([this] { loop_.Run(controller_); });
 }

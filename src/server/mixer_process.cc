@@ -42,7 +42,7 @@ void LogStateChange(const MixerStatus& previous, const MixerStatus& status) {
 }
 
 void ReloadKeys(MixerDriver& driver, const std::filesystem::path& secrets_directory) {
-  const Result<Secrets> secrets = LoadSecrets(secrets_directory);
+  const Result<Secrets> secrets = ReloadSecrets(secrets_directory);
   if (!secrets) return LogError("key_reload_failed", {{"error", secrets.error()}});
   driver.SetKeys(*secrets);
   LogInfo("keys_reloaded");

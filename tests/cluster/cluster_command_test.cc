@@ -1,6 +1,8 @@
 #include <csignal>
 #include <nlohmann/json.hpp>
 
+#include "server/cluster/cluster_supervisor.h"
+#include "server/cluster/launcher.h"
 #include "server/config/secrets.h"
 #include "tests/cluster/cluster_fixture.h"
 
@@ -79,6 +81,19 @@ TEST_F(ClusterCommandTest, LeadingZerosAreNotOctal) {
   EXPECT_THAT(RunCommand("localemix admin map --json"), HasSubstr(R"("capacity": 700)"));
   EXPECT_THAT(RunCommand("localemix keys rotate --activation-seconds 0600 --overlap-seconds 010"),
               HasSubstr("sign in 600 s, and the old keys expire 10 s later"));
+}
+
+TEST_F(ClusterCommandTest, StatusAnswersWhileAMixerDrains) {
+  const ClusterLayout layout = StartCluster("--sites A");
+  // No other mixer can take this listener, so the drain takes its whole timeout.
+  const RunningProgram speaker = StartSpeaker("--player-id 7");
+  const RunningProgram stop = StartCommand("localemix cluster stop mixer-1");
+  ASSERT_TRUE(WaitUntil(
+      [&] { return FetchReadiness(layout, layout.processes[0]) == ServerReadiness::kDraining; },
+      60s));
+  EXPECT_EQ(GetStates(1).at(0), "draining");
+  kill(FetchProcessIds(layout).value().at("mixer-1"), SIGKILL);
+  stop.ExpectExit(0);
 }
 
 TEST_F(ClusterCommandTest, KillsAndStartsASite) {

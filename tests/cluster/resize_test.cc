@@ -120,6 +120,16 @@ TEST_F(ResizeTest, HostsKeepTheirHttpsCertificateAndTrustOnlyTheClustersAuthorit
   }
 }
 
+TEST_F(ResizeTest, HostRestartsAProcessWhoseCertificateHasAnotherAuthority) {
+  const std::array addresses = {LoadCluster(GetPath(".localemix")).value().processes[0].listen};
+  const Credential https = IssueCertificate(CreateCertificateAuthority("company"), "https",
+                                            CertificateUsage::kServer, addresses)
+                               .value();
+  ASSERT_TRUE(WriteFileAtomically(GetPath("127.0.0.2/secrets/https.crt"), https.certificate));
+  ASSERT_TRUE(WriteFileAtomically(GetPath("127.0.0.2/secrets/https.key"), https.private_key));
+  RunCommand("localemix cluster restart mixer-1 --state-directory 127.0.0.2");
+}
+
 TEST_F(ResizeTest, RunningSupervisorStartsAnAddedMixer) {
   AddMixer("A", "127.0.0.2");
   RunCommand("cp -r .localemix/hosts/127.0.0.2 .");

@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "server/cluster/cluster_supervisor.h"
+#include "server/cluster/launcher.h"
+#include "server/config/key_rotation.h"
 #include "server/etcd/etcd_membership.h"
 #include "tests/cluster/cluster_fixture.h"
 #include "tests/server/raw_connection.h"
@@ -155,6 +157,17 @@ TEST_F(StatusTest, AnswersHealthChecksAtTheLimitOfOpenFiles) {
 TEST_F(StatusTest, FailsWhileAMixerOutsideTheMapRuns) {
   RunCommand("localemix admin member remove 1");
   ExpectState("mixer-1", "not-member", 1);
+}
+
+TEST_F(StatusTest, FailsWhileAControllerOutsideTheMapRuns) {
+  const auto status = nlohmann::json::parse(RunCommand("localemix admin status --json"));
+  const bool is_first_leader = status.at("leader") == ToInteger(controller.node_id);
+  const ProcessLayout follower =
+      layout.GetProcesses(ProcessRole::kController).at(is_first_leader ? 1 : 0);
+  RunCommand(fmt::format("localemix admin member remove {}", ToInteger(follower.node_id)));
+  EXPECT_TRUE(WaitUntil(
+      [&] { return FetchReadiness(layout, follower) == ServerReadiness::kNotMember; }, 60s));
+  RunCommand("localemix cluster status", 1);
 }
 
 TEST_F(StatusTest, StartsAndRestartsWithAMixerOutsideTheMap) {

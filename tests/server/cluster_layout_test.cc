@@ -61,6 +61,23 @@ TEST(ClusterLayoutTest, SpreadsAnOddNumberOfControlSites) {
   }
 }
 
+TEST(ClusterLayoutTest, DefaultControlSitesSurviveTheLossOfAnyHost) {
+  for (size_t site_count = 3; site_count <= kMaxSites; ++site_count) {
+    for (size_t host_count = 3; host_count <= site_count + 1; ++host_count) {
+      ClusterOptions options{.hosts = {}, .first_port = 7400};
+      options.sites.resize(site_count);
+      while (options.hosts.size() < host_count)
+        options.hosts.push_back("127.0.1." + std::to_string(options.hosts.size() + 1));
+      const auto members = PlanCluster(options, "unused").value().GetProcesses(ProcessRole::kEtcd);
+      std::map<std::string, size_t> member_counts;
+      for (const ProcessLayout& member : members) {
+        ASSERT_LT(2 * ++member_counts[FormatHost(member.listen)], members.size())
+            << site_count << " sites on " << host_count << " hosts";
+      }
+    }
+  }
+}
+
 TEST(ClusterLayoutTest, KeepsEachHostInOneSiteUnlessHostsAreFewer) {
   ClusterOptions options{
       .sites = {"A", "B"}, .mixers_per_site = 2, .hosts = {"127.0.0.2", "127.0.0.3", "127.0.0.4"}};

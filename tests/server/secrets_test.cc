@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "net/clock.h"
+#include "protocol/key_file.h"
+#include "server/config/key_rotation.h"
 #include "server/process/files.h"
 #include "tests/support/temporary_directory.h"
 
@@ -52,6 +55,25 @@ TEST_F(SecretsTest, RotationOverlapsTheKeysAndDropsExpiredOnes) {
   EXPECT_THAT(
       LoadSecrets(directory).value().peer_keys.keys,
       testing::ElementsAre(testing::Field(&KeyEntry::id, 2), testing::Field(&KeyEntry::id, 3)));
+}
+
+TEST_F(SecretsTest, KeyOfASlowerRotationNeverSigns) {
+  const UnixTime now = ReadWallClock();
+  ASSERT_TRUE(RotateKeys(directory, now, {.activation_delay = 100s}));
+  ASSERT_TRUE(RotateKeys(directory, now, {.activation_delay = 10s}));
+  const KeyRing ring = LoadSecrets(directory).value().token_keys;
+  EXPECT_EQ(ring.FindSigningKey(now + 8s)->id, 1);
+  EXPECT_EQ(ring.FindSigningKey(now + 10s)->id, 3);
+  EXPECT_EQ(ring.FindSigningKey(now + 100s)->id, 3);
+  EXPECT_NE(ring.FindKey(2, now + 100s), nullptr);
+}
+
+// Version 0.1.0 started with such a file, and admitted its tokens.
+TEST_F(SecretsTest, TokenKeysNeedNotSignYet) {
+  const KeyRing ring{{{.id = 1, .signs_from = ReadWallClock() + 1h}}};
+  ASSERT_TRUE(WriteFileAtomically(directory / kTokenKeysFile, FormatKeyFile(ring)));
+  EXPECT_TRUE(LoadSecrets(directory));
+  EXPECT_FALSE(ReloadSecrets(directory));
 }
 
 TEST_F(SecretsTest, NamesAnInvalidFile) {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/text.h"
-#include "server/config/secrets.h"
+#include "server/config/key_rotation.h"
 
 namespace localemix {
 

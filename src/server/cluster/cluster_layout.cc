@@ -42,8 +42,23 @@ Result<std::vector<SiteId>> ChooseControlSites(const ClusterOptions& options) {
   if (!control_sites.empty()) return control_sites;
 
   const size_t count = std::min<size_t>(5, (sites.size() - 1) / 2 * 2 + 1);
+  // A site's first host is `site % host_count`, as in ChooseHost.
+  const size_t host_count = options.hosts.size();
+  std::vector<size_t> member_counts(host_count);
+  const auto get_cost = [&](size_t site) {
+    return std::pair(std::ranges::count(control_sites, static_cast<SiteId>(site)),
+                     member_counts[site % host_count]);
+  };
   for (size_t index = 0; index < count; ++index) {
-    control_sites.push_back(static_cast<SiteId>(index * sites.size() / count));
+    // The first unused site from the evenly spaced one on whose host has the fewest members.
+    const size_t spaced_site = index * sites.size() / count;
+    size_t best_site = spaced_site;
+    for (size_t offset = 1; offset < sites.size(); ++offset) {
+      const size_t site = (spaced_site + offset) % sites.size();
+      if (get_cost(site) < get_cost(best_site)) best_site = site;
+    }
+    ++member_counts[best_site % host_count];
+    control_sites.push_back(static_cast<SiteId>(best_site));
   }
   return control_sites;
 }

@@ -18,7 +18,7 @@ struct ClusterOptions {
   // Indexed by SiteId.
   std::vector<std::string> sites{kDefaultSiteNames.begin(), kDefaultSiteNames.end()};
   // The sites with an etcd member and a controller. Empty: five, three or one, as the number of
-  // sites allows, evenly spaced in `sites`.
+  // sites allows, spread evenly over `hosts` and `sites`.
   std::vector<std::string> control_sites;
   uint32_t mixers_per_site = 1;
   uint32_t threads_per_mixer = 1;  // 0: one for each core.

@@ -46,15 +46,22 @@ Result<FileDescriptor> LockDirectory(const fs::path& directory) {
   return descriptor;
 }
 
-Result<> ApplyAction(Launcher& launcher, NodeId node_id, ProcessAction action) {
+struct LauncherLocks {
+  std::mutex action_mutex;  // Held for a whole action.
+  std::mutex state_mutex;   // Held to change the launcher, or to read it outside an action.
+};
+
+Result<> ApplyAction(Launcher& launcher, std::mutex& state_mutex, NodeId node_id,
+                     ProcessAction action) {
+  // A handover can take 30 s, during which the processes can still be listed.
+  if (action == ProcessAction::kStop) launcher.TerminateProcess(node_id);
+  const std::lock_guard lock(state_mutex);
   switch (action) {
     case ProcessAction::kStart:
       return launcher.StartProcess(node_id);
     case ProcessAction::kWipe:
       return launcher.WipeProcess(node_id);
     case ProcessAction::kStop:
-      launcher.StopProcess(node_id);
-      break;
     case ProcessAction::kKill:
       launcher.KillProcess(node_id);
       break;
@@ -79,30 +86,34 @@ HttpResponse ListProcesses(const Launcher& launcher) {
   return {.body = nlohmann::json(process_ids).dump()};
 }
 
-HttpResponse HandleAction(Launcher& launcher, const std::string& name,
+HttpResponse HandleAction(Launcher& launcher, std::mutex& state_mutex, const std::string& name,
                           const std::string& action_name) {
   const auto action = ParseEnumName<ProcessAction>("action", kProcessActionNames, action_name);
   if (!action) return MakeHttpError(404, action.error());
   // `cluster add-mixer` and `remove-mixer` change the file while the supervisor runs.
   Result<ClusterLayout> layout = LoadCluster(launcher.GetLayout().directory);
   if (!layout) return MakeHttpError(500, layout.error());
-  launcher.SetLayout(std::move(*layout));
+  {
+    const std::lock_guard lock(state_mutex);
+    launcher.SetLayout(std::move(*layout));
+  }
   for (const ProcessLayout& process : launcher.GetLayout().processes) {
     if (process.name != name) continue;
-    const Result<> result = ApplyAction(launcher, process.node_id, *action);
+    const Result<> result = ApplyAction(launcher, state_mutex, process.node_id, *action);
     return result ? ListProcesses(launcher) : MakeHttpError(500, result.error());
   }
   return MakeHttpError(404, "no process is named " + QuoteText(name));
 }
 
-void AddRoutes(HttpServer& server, Launcher& launcher, std::mutex& mutex) {
+void AddRoutes(HttpServer& server, Launcher& launcher, LauncherLocks& locks) {
   server.AddRoute(HttpMethod::kGet, "/v1/processes", [&](const HttpRequest& /*request*/) {
-    const std::lock_guard lock(mutex);
+    const std::lock_guard lock(locks.state_mutex);
     return ListProcesses(launcher);
   });
   server.AddRoute(HttpMethod::kPost, "/v1/processes/(.+)/(.+)", [&](const HttpRequest& request) {
-    const std::lock_guard lock(mutex);
-    return HandleAction(launcher, request.path_parameters[0], request.path_parameters[1]);
+    const std::lock_guard lock(locks.action_mutex);
+    return HandleAction(launcher, locks.state_mutex, request.path_parameters[0],
+                        request.path_parameters[1]);
   });
 }
 
@@ -156,9 +167,9 @@ Result<> RunClusterSupervisor(const fs::path& directory,
   if (auto result = WriteFileAtomically(directory / kTokenFile, token); !result) return result;
 
   Launcher launcher(*layout);
-  std::mutex launcher_mutex;
+  LauncherLocks locks;
   HttpServer server(token);
-  AddRoutes(server, launcher, launcher_mutex);
+  AddRoutes(server, launcher, locks);
   return StartProcesses(launcher)
       .and_then([&] { return server.Start(MakeIpv4Address(kLoopbackIp, 0)); })
       .and_then([&](const Address& address) {

@@ -55,11 +55,14 @@ ServerReadiness FetchReadiness(const ClusterLayout& layout, const ProcessLayout&
     if (!member.HasCaughtUp()) return ServerReadiness::kDown;
     return member.HasQuorum() ? ServerReadiness::kReady : ServerReadiness::kNoQuorum;
   }
+  // A host's ca.crt lacks the authority of an operator's own HTTPS certificate.
+  const bool is_local = CanBind({.ip = process.http_listen.ip}, SOCK_DGRAM);
   const Result<HttpResponse> response =
       SendHttpRequest({.server = process.http_listen,
                        .path = "/readyz",
                        .timeout = kReadinessTimeout,
-                       .ca_file = layout.GetSecretsDirectory() / kCaCertificateFile});
+                       .ca_file = layout.GetSecretsDirectory() / kCaCertificateFile,
+                       .verifies_server = !is_local});
   if (!response) return ServerReadiness::kDown;
   if (response->status == 200) return ServerReadiness::kReady;
   return ParseEnumName<ServerReadiness>("readiness", kReadinessNames, TrimText(response->body))
@@ -119,11 +122,16 @@ Result<> Launcher::StartProcess(NodeId node_id) {
 
 void Launcher::KillProcess(NodeId node_id) { children_.erase(node_id); }
 
-void Launcher::StopProcess(NodeId node_id, Duration timeout) {
+void Launcher::TerminateProcess(NodeId node_id, Duration timeout) const {
   if (!children_.contains(node_id)) return;
-  SignalProcess(node_id, SIGTERM);
-  ResumeProcess(node_id);
-  children_.at(node_id).WaitForExit(timeout);
+  const ChildProcess& child = children_.at(node_id);
+  child.SendSignal(SIGTERM);
+  child.SendSignal(SIGCONT);
+  child.WaitForExit(timeout);
+}
+
+void Launcher::StopProcess(NodeId node_id, Duration timeout) {
+  TerminateProcess(node_id, timeout);
   KillProcess(node_id);
 }
 

@@ -20,9 +20,11 @@ ServerReadiness FetchReadiness(const ClusterLayout& layout, const ProcessLayout&
 std::string DescribeFailure(const ClusterLayout& layout, NodeId node_id, std::string_view failure);
 
 // Runs the processes of a cluster that WriteCluster has written. None of them outlives the
-// launcher, even if this process is killed. Use it from one thread at a time.
+// launcher, even if this process is killed. Only its const methods may run concurrently.
 class Launcher {
  public:
+  static constexpr Duration kStopTimeout = 40s;
+
   explicit Launcher(ClusterLayout layout,
                     std::filesystem::path program = GetSiblingProgram("localemix"));
 
@@ -41,7 +43,9 @@ class Launcher {
   // SIGKILL. Returns once the process has exited.
   void KillProcess(NodeId node_id);
   // SIGTERM, on which a mixer drains; SIGKILL after `timeout`. Returns once it has exited.
-  void StopProcess(NodeId node_id, Duration timeout = 40s);
+  void StopProcess(NodeId node_id, Duration timeout = kStopTimeout);
+  // StopProcess without the SIGKILL.
+  void TerminateProcess(NodeId node_id, Duration timeout = kStopTimeout) const;
   // Kills the process and erases its data directory.
   Result<> WipeProcess(NodeId node_id);
   void PauseProcess(NodeId node_id);

@@ -73,21 +73,28 @@ Result<> IssueCertificateFiles(const fs::path& directory, const CertificateProfi
                          directory / profile.key_file);
 }
 
-Result<> RotateKeyFile(const fs::path& file, UnixTime now, const KeyRotation& rotation) {
-  Result<KeyRing> ring = ReadKeyFile(file);
-  if (!ring) return MakeError(ring.error());
-  RotateKeyRing(*ring, GenerateKey(), now, rotation);
-  return WriteFileAtomically(file, FormatKeyFile(*ring));
-}
-
 // A file that was cut short may parse, but have only old keys.
-Result<KeyRing> ReadUsableKeys(const fs::path& file) {
+Result<KeyRing> ReadUsableKeys(const fs::path& file, bool may_sign_later) {
   Result<KeyRing> ring = ReadKeyFile(file);
   const UnixTime now = ReadWallClock();
   if (!ring || ring->FindSigningKey(now) != nullptr) return ring;
+  const auto is_unexpired = [&](const KeyEntry& key) { return now < key.expires_at; };
+  if (may_sign_later && std::ranges::any_of(ring->keys, is_unexpired)) return ring;
   return MakeError(
       fmt::format("{}: no key has signs_from and expires_at around the current time, {}",
                   file.string(), now.time_since_epoch() / 1s));
+}
+
+Result<Secrets> ReadSecrets(const fs::path& directory, bool may_sign_tokens_later) {
+  const Result<KeyRing> token_keys =
+      ReadUsableKeys(directory / kTokenKeysFile, may_sign_tokens_later);
+  if (!token_keys) return MakeError(token_keys.error());
+  const Result<KeyRing> peer_keys =
+      ReadUsableKeys(directory / kPeerKeysFile, /*may_sign_later=*/false);
+  if (!peer_keys) return MakeError(peer_keys.error());
+  const Result<std::string> admin_token = LoadAdminToken(directory / kAdminTokenFile);
+  if (!admin_token) return MakeError(admin_token.error());
+  return Secrets{*token_keys, *peer_keys, *admin_token};
 }
 
 }  // namespace
@@ -134,30 +141,12 @@ Result<> IssueHttpsCertificate(const fs::path& directory, std::span<const Addres
   return IssueCertificateFiles(directory, kHttpsProfile, addresses);
 }
 
-void RotateKeyRing(KeyRing& ring, const Key& secret, UnixTime now, const KeyRotation& rotation) {
-  KeyEntry new_key{.secret = secret, .signs_from = now + rotation.activation_delay};
-  for (KeyEntry& key : ring.keys) {
-    new_key.id = std::max(new_key.id, key.id + 1);
-    key.expires_at = std::min(key.expires_at, new_key.signs_from + rotation.overlap);
-  }
-  std::erase_if(ring.keys, [&](const KeyEntry& key) { return key.expires_at <= now; });
-  ring.keys.push_back(new_key);
-}
-
-Result<> RotateKeys(const fs::path& directory, UnixTime now, const KeyRotation& rotation) {
-  return RotateKeyFile(directory / kTokenKeysFile, now, rotation).and_then([&] {
-    return RotateKeyFile(directory / kPeerKeysFile, now, rotation);
-  });
-}
-
 Result<Secrets> LoadSecrets(const fs::path& directory) {
-  const Result<KeyRing> token_keys = ReadUsableKeys(directory / kTokenKeysFile);
-  if (!token_keys) return MakeError(token_keys.error());
-  const Result<KeyRing> peer_keys = ReadUsableKeys(directory / kPeerKeysFile);
-  if (!peer_keys) return MakeError(peer_keys.error());
-  const Result<std::string> admin_token = LoadAdminToken(directory / kAdminTokenFile);
-  if (!admin_token) return MakeError(admin_token.error());
-  return Secrets{*token_keys, *peer_keys, *admin_token};
+  return ReadSecrets(directory, /*may_sign_tokens_later=*/true);
+}
+
+Result<Secrets> ReloadSecrets(const fs::path& directory) {
+  return ReadSecrets(directory, /*may_sign_tokens_later=*/false);
 }
 
 Result<std::string> LoadAdminToken(const fs::path& file) {

@@ -51,21 +51,10 @@ bool HasExternalHttpsCertificate(const std::filesystem::path& directory,
 Result<> IssueHttpsCertificate(const std::filesystem::path& directory,
                                std::span<const Address> addresses);
 
-struct KeyRotation {
-  // Until the new key signs. Every server must have reloaded its keys by then.
-  Duration activation_delay = 10min;
-  // From then until the old keys expire. At least the lifetime of a token.
-  Duration overlap = 48h;
-};
-
-// Adds a key with `secret`, limits the validity of the others, and drops those expired at `now`.
-void RotateKeyRing(KeyRing& ring, const Key& secret, UnixTime now, const KeyRotation& rotation);
-// Rotates both rings of `directory`.
-Result<> RotateKeys(const std::filesystem::path& directory, UnixTime now,
-                    const KeyRotation& rotation);
-
-// Fails unless each ring has a key that signs now.
+// Fails unless a peer key signs now and a token key is accepted.
 Result<Secrets> LoadSecrets(const std::filesystem::path& directory);
+// For a running server, which can keep its keys: a token key must sign now too.
+Result<Secrets> ReloadSecrets(const std::filesystem::path& directory);
 Result<std::string> LoadAdminToken(const std::filesystem::path& file);
 
 }  // namespace localemix

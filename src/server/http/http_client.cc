@@ -61,7 +61,8 @@ class HttpClient::Connection {
     if (!*context) return {};
     // The stream holds a reference count on the context.
     SSL* const session = stream_.tls.emplace(stream_.tcp, **context).native_handle();
-    stream_.tls->set_verify_mode(asio::ssl::verify_peer);
+    stream_.tls->set_verify_mode(call.verifies_server ? asio::ssl::verify_peer
+                                                      : asio::ssl::verify_none);
     X509_VERIFY_PARAM_set1_ip_asc(SSL_get0_param(session), host.c_str());
     if (RunOperation(call.connection_timeout, [&](auto& /*stream*/, auto handler) {
           stream_.tls->async_handshake(asio::ssl::stream_base::client, handler);

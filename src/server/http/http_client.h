@@ -18,6 +18,8 @@ struct HttpCall {
   Duration timeout = 5s;        // For each read and write.
   // Verifies the server if RequiresTls(server). Empty: the system's certificate authorities.
   std::filesystem::path ca_file;
+  // Turn it off only if the request has no secret, and does not leave this machine.
+  bool verifies_server = true;
   // If set, the call uses TLS with the CA and the etcd client certificate of this directory.
   std::filesystem::path secrets_directory;
   // For each of the TCP and TLS handshakes. Allows one retransmission, and lets a client try a

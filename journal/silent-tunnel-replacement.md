@@ -12,4 +12,6 @@ address does not last 5 s. The tester's script now measures gaps of 0.6 s.
 
 **Cost.** One more handshake with each mixer during a stall of over 500 ms. TLS needs a round trip below 1.5 s.
 
+A tunnel also keeps the newest datagram during its handshake, because a sparse probe was otherwise always lost.
+
 **Test.** `ClientTransportTest.SilentTunnelIsReplacedBeforeItsIdleTimeout`.

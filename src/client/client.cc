@@ -6,11 +6,13 @@
 
 #include "base/prefetch.h"
 #include "base/text.h"
+#include "client/audience_tracker.h"
 #include "client/client_reporter.h"
 #include "client/join_backoff.h"
 #include "client/lease_coordinator.h"
 #include "client/mix_receiver.h"
 #include "client/refusal_arbiter.h"
+#include "client/reply_filter.h"
 #include "client/spurt_counter.h"
 #include "client/teleport_filter.h"
 #include "protocol/version_mismatch.h"
@@ -57,12 +59,13 @@ class Client::Impl {
       return MakeError("yaw " + FormatFloat(pose.yaw) + " is not finite");
     session_.pose.yaw = pose.yaw;
     if (!teleport_filter_.AcceptPosition(now, pose.position)) return {};
+    audience_.ObserveMove(now, session_.pose.position, pose.position);
     session_.pose = pose;
     session_.pose_time = now;
     return {};
   }
 
-  Result<> ApplySignedState(TimePoint now, ByteView signed_state) {
+  Result<> ApplySignedState(TimePoint now, ByteView signed_state, TimePoint unsent_voice_time) {
     const Result<PlayerState> state = ReadPlayerState(signed_state);
     if (!state) return MakeError(state.error());
     const PlayerState current = GetPlayerState();
@@ -76,6 +79,11 @@ class Client::Impl {
     }
     applied_version_ = state->version;
     if (state->version <= current.version) return {};  // A mixer has already supplied it.
+    audience_.ObserveUpdate(now, session_.pose.position, current, *state);
+    // The report precedes the update, so the holder applies it at the old position.
+    if (MixerLink* holder = coordinator_.FindHolder();
+        holder != nullptr && unsent_voice_time < audience_.GetChangeTime())
+      holder->QueueMessage(OutageReport{{unsent_voice_time, audience_.GetChangeTime()}});
     session_.token.signed_state.assign(signed_state.begin(), signed_state.end());
     BroadcastMessage(SignedState{session_.token.signed_state});
     spurts_.EndSpurt();
@@ -87,10 +95,19 @@ class Client::Impl {
     return {};
   }
 
-  template <typename Change>
-  Result<> ChangePreferences(const Change& change) {
+  TimePoint GetAudienceChangeTime() const {
+    return std::max(audience_.GetChangeTime(), is_muted_ ? now_ : unmute_time_);
+  }
+
+  Result<> ChangePreferences(const SpeakerVolume& change) {
+    if (session_.preferences.IsApplied(change)) return {};
+    return session_.preferences.ApplyChange(change).map([&] { links_.BroadcastVolume(change); });
+  }
+  Result<> ChangePreferences(const BlockChange& change) {
+    if (session_.preferences.IsApplied(change)) return {};
     return session_.preferences.ApplyChange(change).map([&] { BroadcastMessage(change); });
   }
+  const Preferences& GetPreferences() const { return session_.preferences; }
 
   int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload) {
     LOCALEMIX_CHECK(payload.size() <= kMaxVoicePayloadSize);
@@ -151,6 +168,7 @@ class Client::Impl {
     receiver_.GetReorderBuffer().SkipToToken(now, coordinator_.GetOldestPlayableToken());
     next = std::min({next, receiver_.Poll(now), prober_.Poll(now)});
     if (now >= report_check_time_) UpdateReport();
+    links_.QueuePendingVolumes();
     links_.ForEachLink([&](MixerLink& link) {
       while (link.GetSendTime() <= now) SendUplink(now, link);
       next = std::min(next, link.GetSendTime());
@@ -234,6 +252,8 @@ class Client::Impl {
       session_.dropped_packets.CountError(reply.error());
       return;
     }
+    if (!reply_filter_.AdmitReply(arrival, datagram, *reply))
+      return session_.dropped_packets.CountError(PacketError::kReplayed);
     if (OverrideEarlierStart(reply->winning_start)) return;
     if (const Duration round_trip = arrival - reply->client_time - reply->hold_time;
         round_trip >= 0us) {
@@ -381,6 +401,7 @@ class Client::Impl {
     coordinator_.ReceivePlan(now_, link, plan);
     if (plan.fencing_token < plan_token_) return;  // A former holder's map may be old.
     plan_token_ = plan.fencing_token;
+    if (is_muted_) unmute_time_ = now_;
     if (std::exchange(is_muted_, plan.is_muted) != plan.is_muted) observer_.OnMuteChange(is_muted_);
   }
   void HandleMessage(MixerLink& link, const Release& release) {
@@ -423,6 +444,7 @@ class Client::Impl {
   LinkPool links_;
   LeaseCoordinator coordinator_;
   MixReceiver receiver_;
+  ReplyFilter reply_filter_;
   JoinBackoff backoff_;
   RefusalArbiter arbiter_;
   ClientReporter reporter_;
@@ -436,8 +458,10 @@ class Client::Impl {
   std::optional<TimeInterval> outage_captures_;          // For the next OutageReport.
   UnixTime applied_version_ = GetPlayerState().version;  // The last that the game has passed.
   TeleportFilter teleport_filter_{GetPlayerState().position};
+  AudienceTracker audience_;
   bool is_muted_ = false;
-  uint32_t plan_token_ = 0;  // The fencing token of the plan that `is_muted_` is from.
+  TimePoint unmute_time_ = kDistantPast;  // Valid unless `is_muted_`.
+  uint32_t plan_token_ = 0;               // The fencing token of the plan that `is_muted_` is from.
   TimePoint emission_arrival_{};
   uint64_t reported_failover_count_ = 0;
   TimePoint report_check_time_ = kDistantPast;
@@ -449,9 +473,11 @@ Client::Client(TimePoint now, const ClientConfig& config, DatagramSink& sink,
 Client::~Client() = default;
 
 Result<> Client::SetPose(TimePoint now, const Pose& pose) { return impl_->SetPose(now, pose); }
-Result<> Client::ApplySignedState(TimePoint now, ByteView signed_state) {
-  return impl_->ApplySignedState(now, signed_state);
+Result<> Client::ApplySignedState(TimePoint now, ByteView signed_state,
+                                  TimePoint unsent_voice_time) {
+  return impl_->ApplySignedState(now, signed_state, unsent_voice_time);
 }
+TimePoint Client::GetAudienceChangeTime() const { return impl_->GetAudienceChangeTime(); }
 Result<> Client::SetSpeakerVolume(PlayerId speaker_id, float volume) {
   return impl_->ChangePreferences(SpeakerVolume{speaker_id, volume});
 }
@@ -460,6 +486,9 @@ Result<> Client::BlockPlayer(PlayerId player_id) {
 }
 void Client::UnblockPlayer(PlayerId player_id) {
   impl_->ChangePreferences(BlockChange{player_id, false});
+}
+bool Client::IsPlayerBlocked(PlayerId player_id) const {
+  return impl_->GetPreferences().IsApplied(BlockChange{player_id, true});
 }
 int Client::SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence,
                            ByteView payload) {

@@ -41,10 +41,16 @@ class Client : public Node {
   Result<> SetPose(TimePoint now, const Pose& pose);
   // Applies a PlayerState that the backend has signed, and moves the player to its position.
   // Later poses at the old position are ignored; see TeleportFilter.
-  Result<> ApplySignedState(TimePoint now, ByteView signed_state);
+  // `unsent_voice_time` is the capture time of speech that the caller has yet to pass. If the
+  // update moves GetAudienceChangeTime beyond it, the former listeners are told of its loss.
+  Result<> ApplySignedState(TimePoint now, ByteView signed_state,
+                            TimePoint unsent_voice_time = kDistantFuture);
+  // Speech from before this time must not be sent: the player was muted, or had other listeners.
+  TimePoint GetAudienceChangeTime() const;
   Result<> SetSpeakerVolume(PlayerId speaker_id, float volume);
   Result<> BlockPlayer(PlayerId player_id);
   void UnblockPlayer(PlayerId player_id);
+  bool IsPlayerBlocked(PlayerId player_id) const;  // By BlockPlayer.
 
   // Sends 20 ms of voice whose first sample was captured at `capture_time`, and returns the number
   // of copies sent. `sequence` counts 20 ms periods, silent ones too, and may start anywhere.

@@ -86,6 +86,29 @@ void LinkPool::RequestPolling(const MixerLink& link) {
   for (Entry& entry : entries_) entry.is_polling_requested |= entry.link.get() == &link;
 }
 
+void LinkPool::BroadcastVolume(const SpeakerVolume& change) {
+  for (Entry& entry : entries_) {
+    if (entry.link->IsAttached()) entry.pending_volumes[change.speaker_id] = change.volume;
+  }
+}
+
+void LinkPool::QueuePendingVolumes() {
+  constexpr size_t kMaxBacklogSize = 128;
+  for (Entry& entry : entries_) {
+    if (entry.pending_volumes.empty() ||
+        entry.link->GetControlChannel().GetBacklogSize() > kMaxBacklogSize)
+      continue;
+    // Returns to the default come first, because the mixer limits the number of other volumes.
+    for (const bool is_default : {true, false}) {
+      for (const auto& [speaker_id, volume] : entry.pending_volumes) {
+        if ((volume == 1) == is_default)
+          entry.link->QueueMessage(SpeakerVolume{speaker_id, volume});
+      }
+    }
+    entry.pending_volumes.clear();
+  }
+}
+
 void LinkPool::ApplyRoles(TimePoint now) {
   for (size_t index = entries_.size(); index-- > 0;) {
     Entry& entry = entries_[index];

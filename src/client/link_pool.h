@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -37,6 +38,12 @@ class LinkPool {
   // Closes links, so no pointer to one stays valid.
   void ApplyRoles(TimePoint now);
 
+  // A game can change volumes faster than a link carries them, and all other messages would wait
+  // behind them. So each link holds the newest volume of each speaker until its backlog is short.
+  void BroadcastVolume(const SpeakerVolume& change);
+  // Call before the links send.
+  void QueuePendingVolumes();
+
   template <typename Function>
   void ForEachLink(const Function& function) const {
     for (const Entry& entry : entries_) function(*entry.link);
@@ -50,6 +57,7 @@ class LinkPool {
     TimePoint request_time{};
     TimePoint open_time{};
     bool is_polling_requested = false;
+    std::map<PlayerId, float> pending_volumes;
   };
   struct Backoff {
     Address address;

@@ -38,6 +38,15 @@ Result<> Preferences::ApplyChange(const BlockChange& change) {
   return {};
 }
 
+bool Preferences::IsApplied(const SpeakerVolume& change) const {
+  const auto entry = std::ranges::find(volumes_, change.speaker_id, &SpeakerVolume::speaker_id);
+  return change.volume == (entry != volumes_.end() ? entry->volume : 1);
+}
+
+bool Preferences::IsApplied(const BlockChange& change) const {
+  return change.is_blocked == std::ranges::binary_search(blocked_, change.player_id);
+}
+
 const SharedBlockList& Preferences::MergeBlocks(const std::vector<PlayerId>& signed_blocks) {
   if (merged_blocks_ && signed_blocks == signed_blocks_) return merged_blocks_;
   signed_blocks_ = signed_blocks;

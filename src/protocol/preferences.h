@@ -12,6 +12,9 @@ class Preferences {
   // Both leave the preferences unchanged on an error.
   Result<> ApplyChange(const SpeakerVolume& change);
   Result<> ApplyChange(const BlockChange& change);
+  // Whether ApplyChange would change nothing.
+  bool IsApplied(const SpeakerVolume& change) const;
+  bool IsApplied(const BlockChange& change) const;
 
   // Only the volumes that differ from 1.
   const std::vector<SpeakerVolume>& GetVolumes() const { return volumes_; }

@@ -64,12 +64,13 @@ void TlsTunnel::AdvanceHandshake(TimePoint now) {
   // The first message can be written only once TCP has connected.
   if (result != MBEDTLS_ERR_SSL_WANT_WRITE) expiry_ = open_time_ + kTunnelConfig.idle_timeout;
   if (CheckResult(now, result)) state_ = State::kOpen;
+  WriteUnsentFrame(now);
 }
 
 void TlsTunnel::SendDatagram(TimePoint now, ByteView datagram) {
   unanswered_time_ = std::min(unanswered_time_, now);
   WriteUnsentFrame(now);
-  if (state_ != State::kOpen || !unsent_frame_.empty()) return;
+  if (state_ != State::kConnecting && !unsent_frame_.empty()) return;
   unsent_frame_ = MakeTunnelFrame(now, datagram);
   WriteUnsentFrame(now);
 }

@@ -18,7 +18,8 @@ class TlsTunnel {
 
   // Does nothing once the handshake has ended. One of its steps computes for a few milliseconds.
   void AdvanceHandshake(TimePoint now);
-  // Drops `datagram` during the handshake, and while an earlier one waits for the socket.
+  // Keeps only the newest datagram during the handshake. Later, drops `datagram` while an earlier
+  // one waits for the socket.
   void SendDatagram(TimePoint now, ByteView datagram);
   // Passes on the datagrams of one TLS record. Returns false if none was waiting.
   bool ReceiveRecord(TimePoint now, const std::function<void(ByteView datagram)>& deliver);

@@ -26,9 +26,18 @@ void TransmitGate::SetMode(TimePoint now, TransmitMode mode) {
   if (changes_.size() > kMaxModeChanges) changes_.pop_front();
 }
 
+bool TransmitGate::IsOffSince(TimePoint time) {
+  const std::lock_guard lock(mutex_);
+  return changes_.back().mode == TransmitMode::kOff && changes_.back().time <= time;
+}
+
 size_t TransmitGate::GateFrame(MicrophoneFrame& frame, bool has_voice) {
   const size_t fade_out_length = std::exchange(had_voice_, has_voice) ? kFadeLength : 0;
   SampleMask mask = SelectSamples(frame, has_voice ? kFrameSamples : fade_out_length);
+  if (frame.GetEarliestCaptureTime() < discard_time_) {
+    mask = {};
+    gain_ = 0;
+  }
   // A release early in the frame leaves no room for a fade, and the previous frame is already sent.
   const auto first_silenced = std::ranges::find(mask, false);
   const bool is_cut_off =

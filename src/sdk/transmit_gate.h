@@ -18,6 +18,10 @@ class TransmitGate {
 
   // Thread-safe.
   void SetMode(TimePoint now, TransmitMode mode);
+  // Thread-safe. Whether the mode has been kOff from `time` until now.
+  bool IsOffSince(TimePoint time);
+  // Silences, without a fade, each frame that may have started before `time`.
+  void DiscardFramesBefore(TimePoint time) { discard_time_ = time; }
 
   // Call for every frame. Fades use only samples that pass. Returns the index after the last sample
   // that is not silenced, or 0 if all are.
@@ -37,6 +41,7 @@ class TransmitGate {
 
   std::mutex mutex_;                // Guards `changes_`.
   std::deque<ModeChange> changes_;  // Oldest first. Never empty.
+  TimePoint discard_time_ = kDistantPast;
   bool had_voice_ = false;
   float gain_ = 0;
   MicrophoneFrame previous_frame_{};  // After gating.

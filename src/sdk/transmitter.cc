@@ -37,8 +37,11 @@ TimePoint Transmitter::GetNextPollTime(TimePoint now) const {
 }
 
 MicrophoneStatus Transmitter::GetMicrophoneStatus(TimePoint now) const {
-  const Duration timeout = FromSamples(recent_ages_.GetMaximum()) + kMicrophoneTimeout;
-  return now > capture_time_ + timeout ? MicrophoneStatus{} : status_;
+  return IsMicrophoneRunning(now) ? status_ : MicrophoneStatus{};
+}
+
+bool Transmitter::IsMicrophoneRunning(TimePoint now) const {
+  return now <= capture_time_ + FromSamples(recent_ages_.GetMaximum()) + kMicrophoneTimeout;
 }
 
 }  // namespace localemix

@@ -24,12 +24,16 @@ class Transmitter {
 
   // Applies to the audio that is captured from `now` on. Thread-safe.
   void SetMode(TimePoint now, TransmitMode mode) { gate_.SetMode(now, mode); }
+  void DiscardFramesBefore(TimePoint time) { gate_.DiscardFramesBefore(time); }
+  // Thread-safe.
+  bool IsOffSince(TimePoint time) { return gate_.IsOffSince(time); }
 
   // Call for every frame. Applies the TransmitGate to it in place.
   std::optional<EncodedVoice> EncodeFrame(TimePoint now, MicrophoneFrame& frame);
 
   // Describes the last frame, or silence if the microphone has stopped.
   MicrophoneStatus GetMicrophoneStatus(TimePoint now) const;
+  bool IsMicrophoneRunning(TimePoint now) const;
 
   // When to look for the next frame. The audio thread cannot signal one without a system call.
   TimePoint GetNextPollTime(TimePoint now) const;

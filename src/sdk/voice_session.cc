@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kMaxWait = 5ms;
 // Datagrams and microphone frames that may have waited longer for the driver count as lost.
 constexpr Duration kMaxStall = 2 * kDelayBudget;
+// Speech may start in audio that an update discards. Reporting less would mostly report silence.
+constexpr Duration kMaxUnreportedOnset = 3 * kFrameDuration;
 
 }  // namespace
 
@@ -58,7 +60,12 @@ Result<> VoiceSession::SetPose(const localemix_pose& pose) {
 
 Result<> VoiceSession::ApplySignedState(ByteView signed_state) {
   const std::lock_guard lock(mutex_);
-  return client_.ApplySignedState(read_clock_(), signed_state);
+  const TimePoint now = read_clock_();
+  const bool may_lose_voice =
+      microphone_status_.is_transmitting ||
+      (processed_time_ < now - kMaxUnreportedOnset && !transmitter_.IsOffSince(processed_time_));
+  return client_.ApplySignedState(now, signed_state,
+                                  may_lose_voice ? processed_time_ : kDistantFuture);
 }
 
 Result<> VoiceSession::SetSpeakerVolume(PlayerId speaker_id, float volume) {
@@ -85,9 +92,28 @@ Result<> VoiceSession::ApplySpeakerSettings(PlayerId speaker_id, SpeakerSettings
 
 Result<> VoiceSession::SetPlayerBlocked(PlayerId player_id, bool is_blocked) {
   const std::lock_guard lock(mutex_);
-  if (is_blocked) return client_.BlockPlayer(player_id);
-  client_.UnblockPlayer(player_id);
-  return {};
+  if (!is_blocked) {
+    if (client_.IsPlayerBlocked(player_id)) unblock_times_.emplace(player_id, read_clock_());
+    return {};
+  }
+  unblock_times_.erase(player_id);
+  if (client_.BlockPlayer(player_id)) return {};
+  ApplyUnblocks(kDistantFuture);  // They must not count toward the limit.
+  return client_.BlockPlayer(player_id);
+}
+
+void VoiceSession::ApplyUnblocks(TimePoint time) {
+  std::erase_if(unblock_times_, [&](const auto& entry) {
+    if (entry.second > time) return false;
+    client_.UnblockPlayer(entry.first);
+    applied_unblock_time_ = std::max(applied_unblock_time_, entry.second);
+    return true;
+  });
+}
+
+TimePoint VoiceSession::GetDiscardTime() const {
+  // A packet also holds the end of the previous frame.
+  return std::max(client_.GetAudienceChangeTime(), applied_unblock_time_) + kCodecLookAhead;
 }
 
 std::optional<localemix_event> VoiceSession::PollEvent() {
@@ -123,6 +149,10 @@ TimePoint VoiceSession::Poll(TimePoint receive_time) {
   const std::lock_guard lock(mutex_);
   const TimePoint now = read_clock_();
   microphone_status_ = transmitter_.GetMicrophoneStatus(now);
+  if (!transmitter_.IsMicrophoneRunning(now)) {
+    processed_time_ = kDistantFuture;
+    ApplyUnblocks(now);
+  }
   output_.is_discarding = IsResumingFromStall(now);  // The client may hold mixes for reordering.
   const TimePoint client_time = client_.Poll(now);
   output_.is_discarding = false;
@@ -141,12 +171,23 @@ TimePoint VoiceSession::SendMicrophoneFrames() {
     if (IsResumingFromStall(now) && now - frame->send_time > kMaxStall) continue;
     capture_.TightenBounds(*frame);
     if (frame->max_time_error < -kMaxStall) continue;  // A backlog has followed its block.
-    if (const std::optional<EncodedVoice> voice = transmitter_.EncodeFrame(now, *frame)) {
-      const std::lock_guard lock(mutex_);
-      client_.SendVoiceFrame(read_clock_(), voice->capture_time, voice->sequence, voice->payload);
-    }
+    SendMicrophoneFrame(now, *frame);
   }
   return transmitter_.GetNextPollTime(read_clock_());
+}
+
+void VoiceSession::SendMicrophoneFrame(TimePoint now, MicrophoneFrame& frame) {
+  const TimePoint earliest_time = frame.GetEarliestCaptureTime();
+  std::unique_lock lock(mutex_);
+  ApplyUnblocks(earliest_time - kCodecLookAhead);
+  transmitter_.DiscardFramesBefore(GetDiscardTime());
+  lock.unlock();
+  const std::optional<EncodedVoice> voice = transmitter_.EncodeFrame(now, frame);
+  lock.lock();
+  processed_time_ = frame.capture_time + kFrameDuration;
+  // An update may also have come during the encoding.
+  if (voice && earliest_time >= GetDiscardTime())
+    client_.SendVoiceFrame(read_clock_(), voice->capture_time, voice->sequence, voice->payload);
 }
 
 }  // namespace localemix

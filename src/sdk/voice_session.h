@@ -72,6 +72,12 @@ class VoiceSession {
   bool IsResumingFromStall(TimePoint now) const;
   // Returns when it is next due.
   TimePoint SendMicrophoneFrames();
+  void SendMicrophoneFrame(TimePoint now, MicrophoneFrame& frame);
+  // The rest need `mutex_`.
+  // No frame that may have started before this time is sent.
+  TimePoint GetDiscardTime() const;
+  // Ends the blocks that the game has ended by `time`.
+  void ApplyUnblocks(TimePoint time);
   Result<> ApplySpeakerSettings(PlayerId speaker_id, SpeakerSettings settings);
 
   const CoordinateSystem coordinates_;
@@ -88,6 +94,11 @@ class VoiceSession {
   Client client_;
   float yaw_ = 0;
   MicrophoneStatus microphone_status_;
+  // The end of the last frame that was sent or gated. kDistantFuture if the microphone has stopped.
+  TimePoint processed_time_ = kDistantFuture;
+  // A block lasts until the speech that was captured during it has been sent.
+  std::map<PlayerId, TimePoint> unblock_times_;
+  TimePoint applied_unblock_time_ = kDistantPast;
   std::map<PlayerId, SpeakerSettings> speakers_;  // Without those at the defaults.
 };
 

@@ -139,6 +139,17 @@ TEST_F(TlsGatewayTest, BothEndsUseRenoCongestionControl) {
   EXPECT_EQ(socket_count, 3);  // With the listener.
 }
 
+TEST_F(TlsGatewayTest, DeliversTheDatagramThatOpensATunnel) {
+  StartGateway({});
+  TlsTunnel& tunnel = OpenTunnel();
+  tunnel.SendDatagram(ReadClock(), Bytes(100, MakeFirstByte(PacketType::kHello)));
+  const auto has_arrived = [&] {
+    tunnel.AdvanceHandshake(ReadClock());
+    return !mixer_->ReceiveBatch(buffer_).empty();
+  };
+  EXPECT_TRUE(WaitUntil(has_arrived, 10s));
+}
+
 TEST_F(TlsGatewayTest, NamesAPortThatIsInUse) {
   StartGateway({});
   const Address address = mixer_->GetLocalAddress();

@@ -30,6 +30,28 @@ class CaptureTimeTest : public SoundTest, public testing::WithParamInterface<siz
                      std::ranges::count_if(MeasureAmplitudes(recording, hertz), is_audible));
   }
 
+  // `state` needs only the fields that differ from their defaults.
+  void UpdateSpeaker(PlayerState state) {
+    state.player_id = PlayerId{kSpeakerId};
+    state.version = state.position_time = GetUnixTime();
+    const std::string update = FormatSignedState(SignPlayerState(token_keys_.keys.back(), state));
+    ASSERT_EQ(localemix_apply_update(speaker_->GetClient(), update.c_str()), LOCALEMIX_OK);
+  }
+
+  // The listener cannot hear the speaker until `admit_listener`, which is called late in a block.
+  void ExpectOnlyLaterSpeech(const std::function<void()>& admit_listener) {
+    const Duration delay =
+        speaker_->microphone.GetCallTime() - network_.GetElapsedTime() + 2s - 3ms;
+    ScheduleToneChange(kPrivateHertz, delay, kTestToneHertz);
+    RunFor(1500ms);
+    RecordListener(delay - 1500ms);
+    admit_listener();
+    RunFor(3s);
+    const Recording heard = listener_->TakeRecording();
+    EXPECT_EQ(MeasureToneMilliseconds(heard, kPrivateHertz), 0);
+    EXPECT_GT(MeasureToneMilliseconds(heard, kTestToneHertz), 2000);
+  }
+
  private:
   double threshold_ = 0;
 };
@@ -63,6 +85,82 @@ TEST_P(CaptureTimeTest, BacklogIsNotPlayedAsCurrentSpeech) {
   ScheduleToneChange(kPrivateHertz, 500ms, kTestToneHertz);
   RunFor(1900ms);
   EXPECT_EQ(MeasureToneMilliseconds(RecordListener(3s), kPrivateHertz), 0);
+}
+
+TEST_P(CaptureTimeTest, SpeechDoesNotCrossInstances) {
+  UpdateSpeaker({.instance = InstanceId{1}, .position = {0, 2, 0}});
+  ExpectOnlyLaterSpeech([&] { UpdateSpeaker({.position = {0, 2, 0}}); });
+}
+
+TEST_P(CaptureTimeTest, SpeechDoesNotFollowTeleport) {
+  UpdateSpeaker({.position = {5000, 0, 0}});
+  ExpectOnlyLaterSpeech([&] { UpdateSpeaker({.position = {0, 2, 0}}); });
+}
+
+TEST_P(CaptureTimeTest, SpeechDoesNotFollowTeleportThatGameReportsFirst) {
+  UpdateSpeaker({.position = {5000, 0, 0}});
+  const auto set_pose = [&](localemix_vector position) {
+    const localemix_pose pose{.position = position};
+    localemix_set_pose(speaker_->GetClient(), &pose);
+  };
+  set_pose({5000, 0, 0});
+  ExpectOnlyLaterSpeech([&] {
+    set_pose({0, 2, 0});
+    RunFor(1ms);
+    UpdateSpeaker({.position = {0, 2, 0}});
+  });
+}
+
+TEST_P(CaptureTimeTest, SpeechDoesNotOutlastBackendsMute) {
+  UpdateSpeaker({.position = {0, 2, 0}, .is_muted = true});
+  ExpectOnlyLaterSpeech([&] { UpdateSpeaker({.position = {0, 2, 0}}); });
+}
+
+TEST_P(CaptureTimeTest, SpeechDoesNotOutlastModeratorsMute) {
+  const auto set_muted = [&](bool is_muted) {
+    SubmitCommand(UpdateSanction{.player_id = PlayerId{kSpeakerId}, .is_muted = is_muted});
+  };
+  set_muted(true);
+  ExpectOnlyLaterSpeech([&] { set_muted(false); });
+}
+
+TEST_P(CaptureTimeTest, SpeechDoesNotOutlastBlock) {
+  const auto set_blocked = [&](bool is_blocked) {
+    localemix_set_player_blocked(speaker_->GetClient(), kSpeakerId + 1, is_blocked);
+  };
+  set_blocked(true);
+  ExpectOnlyLaterSpeech([&] { set_blocked(false); });
+}
+
+TEST_P(CaptureTimeTest, UnblockTakesEffectWhileMicrophoneIsStopped) {
+  std::swap(speaker_, listener_);
+  speaker_->signal = [](double seconds) { return SampleTone(kTestToneHertz, seconds); };
+  speaker_->microphone.Start(network_.GetElapsedTime());
+  listener_->output.Start(network_.GetElapsedTime());
+  localemix_set_player_blocked(listener_->GetClient(), kSpeakerId + 1, true);
+  StartTransmitting();
+  listener_->microphone.Stop();
+  localemix_set_player_blocked(listener_->GetClient(), kSpeakerId + 1, false);
+  RunFor(1s);
+  EXPECT_EQ(MeasureSilencePercent(RecordListener(1s)), 0);
+}
+
+TEST_P(CaptureTimeTest, FormerListenerIsToldOfDiscardedSpeech) {
+  RunFor(speaker_->microphone.GetCallTime() - network_.GetElapsedTime() - 3ms);
+  listener_->events.clear();
+  UpdateSpeaker({.instance = InstanceId{1}});
+  RunFor(4s);
+  float reported_ms = 0;
+  for (const localemix_event& event : listener_->events)
+    reported_ms += event.type == LOCALEMIX_EVENT_INCOMPLETE ? event.duration_ms : 0;
+  EXPECT_GE(reported_ms, static_cast<float>(GetParam()) / 48 - 3);
+}
+
+TEST_P(CaptureTimeTest, UpdateForSameAudienceDiscardsNoSpeech) {
+  RecordListener(1s);
+  UpdateSpeaker({.position = {0, 2, 0}, .max_speed = 20});
+  RunFor(1s);
+  EXPECT_LT(MeasureSilencePercent(listener_->TakeRecording()), 1);
 }
 
 INSTANTIATE_TEST_SUITE_P(BlockSizes, CaptureTimeTest, testing::Values(480, 4800, 24000));

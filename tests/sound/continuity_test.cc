@@ -1,6 +1,7 @@
 // The test tone under late packets, stalls and handovers.
 
 #include "tests/sound/sound_fixture.h"
+#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -35,6 +36,37 @@ TEST_P(AccessLinkTest, RecurringWifiStallsCauseLittleSilence) {
   EXPECT_LE(MeasureSilencePercent(RecordListener(20s)), 1);
 }
 
+using AccessLinkKnownIssueTest = AccessLinkTest;
+
+TEST_P(AccessLinkKnownIssueTest, SpeechThatIsCutToCatchUpIsReported) {
+  ConnectPair();
+  StartTransmitting();
+  speaker_->SetTransmitMode(LOCALEMIX_TRANSMIT_OFF);
+  RunFor(10s);
+  listener_->events.clear();
+  listener_->TakeRecording();
+
+  // The link holds the packets of the word's first 300 ms.
+  DelayPackets([end = network_.GetElapsedTime() + 300ms](Duration time) {
+    return std::max<Duration>(end - time, 0ms);
+  });
+  speaker_->SetTransmitMode(LOCALEMIX_TRANSMIT_ON);
+  RunFor(400ms);
+  speaker_->SetTransmitMode(LOCALEMIX_TRANSMIT_OFF);
+  RunFor(5s);
+  const std::vector<double> amplitudes =
+      MeasureAmplitudes(listener_->TakeRecording(), kTestToneHertz);
+  const double threshold = std::ranges::max(amplitudes) / 10;
+  const double heard_ms = 2.5 * static_cast<double>(std::ranges::count_if(
+                                    amplitudes, [&](double value) { return value > threshold; }));
+  ASSERT_GT(heard_ms, 100);
+  const auto notice_count =
+      std::ranges::count(listener_->events, LOCALEMIX_EVENT_INCOMPLETE, &localemix_event::type);
+  ExpectKnownFailure([&] { EXPECT_TRUE(heard_ms > 380 || notice_count > 0) << heard_ms; });
+}
+
+INSTANTIATE_TEST_SUITE_P(Directions, AccessLinkKnownIssueTest,
+                         testing::Values(Direction::kUplink, Direction::kDownlink));
 INSTANTIATE_TEST_SUITE_P(Directions, AccessLinkTest,
                          testing::Values(Direction::kUplink, Direction::kDownlink));
 

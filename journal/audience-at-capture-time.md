@@ -1,0 +1,16 @@
+# Speech reached the listeners of its send time (audibility-8, client-5)
+
+**Found by** two model-run testers: speech from one instance, or from while the player was muted, was played after an update, for
+about one microphone block. The tests below showed the same after a moderator's mute and after a block.
+
+**Cause.** A frame got the player's state at its send time, up to a second after its capture.
+
+**Fix.** `AudienceTracker` records when the instance, mute, signed blocks or position (by over 10 m) changed, and `VoiceSession`
+sends no frame that may have started before that, or while the client knew itself muted. An `OutageReport` precedes the update, so the
+former listeners get `INCOMPLETE`. An unblock waits until the audio captured before it has been sent. Delaying updates in the same
+way was rejected: the player would hear the old instance for another second.
+
+**Cost.** Such an update discards up to one block and one frame. A word that starts in under 60 ms of discarded audio is not reported.
+Speech resumes a round trip after an unmute, and an unblock takes up to one block longer.
+
+**Tests.** `CaptureTimeTest.SpeechDoesNot*` and `FormerListenerIsToldOfDiscardedSpeech`.

@@ -17,7 +17,8 @@ before the next commits.
 **Fix.**
 - `EpochSurvey` asks every member and every other reachable peer for its map's epoch and its highest seen epoch.
   Reachability was not enough, since a restarted mixer cites no epoch.
-- An empty store gets the initial map only after a mixer has answered. Until then reads get 503.
+- A controller leads, or commits the initial map, only after a mixer has answered it since its start. Reads of an empty store get 503.
+  The first version applied this only to an empty store; the test for the remaining case showed how cheap the general rule is.
 - A recovery from too few disks leaves the key `forced_recovery` in etcd. Deltas and heartbeats are conditional on its
   absence, so even a proposal that was pending during the outage cannot commit. Controllers treat the store as rolled
   back, fetch the newest map, and commit it once every member has answered. That snapshot, or a restore, deletes the key.
@@ -29,11 +30,13 @@ before the next commits.
 a week newer than the regular backup. Requiring every mixer before the initial map: one missing host would block a first
 start. Requiring every server after each whole-cluster restart: one dead mixer would block all writes, even its removal.
 
-**Cost.** A first start needs one mixer. After a forced recovery with a member that cannot return, and after a rollback with
+**Cost.** A starting controller needs one running mixer to lead. After a forced recovery with a member that cannot return, and after a rollback with
 a stopped, drained mixer in the map, the operator must save and restore a backup.
 
 **Still open.** A rollback that no operator forced, such as a majority of disks restored from old copies, leaves no marker.
-It goes unnoticed if every controller has restarted too, and no mixer is heard until the new history has overtaken the
-lost one (`LostDataKnownIssueTest.AnUnforcedRollbackIsNoticedAfterNewCommits`).
+It goes unnoticed if every controller has restarted too, the first mixer to answer lacks the lost epochs as well,
+and all that have them stay silent until the new history has overtaken the lost one. A silent mixer looks like a dead one, so
+only waiting for every member after every restart would prevent that
+ (`LostDataKnownIssueTest.AnUnforcedRollbackIsNoticedAfterNewCommits`).
 
 **Tests.** `LostDataTest.*`, `EtcdRecordsTest.OnlyASnapshotIsAppendedAfterAForcedRecovery`.

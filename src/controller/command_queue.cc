@@ -76,6 +76,12 @@ std::optional<CommandError> CommandQueue::CheckAdmission(TimePoint now, const Qu
   if (const std::string error = log_.GetStoreError(); !error.empty() && !repairs_store) {
     return CommandError{CommandErrorCode::kUnavailable, "the change is refused because " + error};
   }
+  if (!survey_.HasHeardMixers() && !repairs_store) {
+    return CommandError{CommandErrorCode::kUnavailable,
+                        fmt::format("the change is refused because no mixer has answered "
+                                    "controller {} since its start",
+                                    ToInteger(node_id_))};
+  }
   if (!is_leader && !repairs_store) {
     return CommandError{CommandErrorCode::kNotLeader,
                         fmt::format("controller {} is not leading; the map names controller {}",

@@ -61,6 +61,7 @@ class Controller::Impl {
     now_ = now;
     store_.Poll(now);
     log_.ObserveEpoch(network_.GetHighestCitedEpoch());
+    survey_.Poll(now);
     UpdateLeadership();
     if (placement_) {
       placement_->Poll(now, network_.GetSiteMatrix());
@@ -68,7 +69,6 @@ class Controller::Impl {
     }
     forwarder_.Poll(now);
     commands_.Poll(now, IsLeader());
-    survey_.Poll(now);
     repairer_.Poll(now);
     if (!log_.HasProposal()) ProposeNextDelta();
     log_.Poll(now, IsLeader());
@@ -107,7 +107,7 @@ class Controller::Impl {
   const LocaleMap& GetMap() const { return replica_.GetMap(); }
 
   void UpdateLeadership() {
-    if (!ShouldLead(config_.node_id, GetMap(), log_, network_)) {
+    if (!ShouldLead(config_.node_id, GetMap(), log_, network_, survey_)) {
       placement_.reset();
     } else if (!placement_) {
       placement_ = std::make_shared<PlacementService>(GetMap(), task_runner_);

@@ -28,10 +28,10 @@ bool IsPartitioned(NodeId node_id, const LocaleMap& map, const PeerNetwork& netw
 
 }  // namespace
 
-bool ShouldLead(NodeId node_id, const LocaleMap& map, const MapLog& log,
-                const PeerNetwork& network) {
-  return log.IsSynchronized() && map.GetLeader() == node_id && IsController(node_id, map) &&
-         !IsPartitioned(node_id, map, network);
+bool ShouldLead(NodeId node_id, const LocaleMap& map, const MapLog& log, const PeerNetwork& network,
+                const EpochSurvey& survey) {
+  return log.IsSynchronized() && survey.HasHeardMixers() && map.GetLeader() == node_id &&
+         IsController(node_id, map) && !IsPartitioned(node_id, map, network);
 }
 
 bool ReachesActiveLeader(const LocaleMap& map, const MapLog& log, const PeerNetwork& network) {
@@ -40,10 +40,11 @@ bool ReachesActiveLeader(const LocaleMap& map, const MapLog& log, const PeerNetw
 
 bool ShouldClaimLeadership(NodeId node_id, const LocaleMap& map, const MapLog& log,
                            const PeerNetwork& network, const EpochSurvey& survey) {
-  if (!log.IsSynchronized() || log.GetHighestSeenEpoch() > map.GetEpoch()) return false;
+  if (!log.IsSynchronized() || !survey.HasHeardMixers() ||
+      log.GetHighestSeenEpoch() > map.GetEpoch())
+    return false;
   if (map.GetEpoch() == kNoEpoch) {
-    return log.GetLeaderSilence() >= kBootstrapDelay && survey.HasMixerAnswered() &&
-           survey.HasNewestReachableMap();
+    return log.GetLeaderSilence() >= kBootstrapDelay && survey.HasNewestReachableMap();
   }
   if (map.GetLeader() == node_id || !IsController(node_id, map)) return false;
   if (!network.IsReachable(map.GetLeader()) && !network.IsIsolated()) {

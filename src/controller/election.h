@@ -8,8 +8,8 @@
 namespace localemix {
 
 // True if the map names `node_id` as leader, and no better connected controller should take over.
-bool ShouldLead(NodeId node_id, const LocaleMap& map, const MapLog& log,
-                const PeerNetwork& network);
+bool ShouldLead(NodeId node_id, const LocaleMap& map, const MapLog& log, const PeerNetwork& network,
+                const EpochSurvey& survey);
 
 // True if `node_id` should propose itself as leader or, in an empty store, the initial map.
 bool ShouldClaimLeadership(NodeId node_id, const LocaleMap& map, const MapLog& log,

@@ -10,7 +10,8 @@ constexpr Duration kRequestInterval = 100ms;
 }  // namespace
 
 void EpochSurvey::Poll(TimePoint now) {
-  if (!log_.IsRolledBack() && (map_.GetEpoch() != kNoEpoch || !log_.IsSynchronized())) {
+  if (!has_heard_mixers_) has_heard_mixers_ = HasMixerAnswered() && HaveReachableServersAnswered();
+  if (has_heard_mixers_ && !log_.IsRolledBack() && map_.GetEpoch() != kNoEpoch) {
     if (std::exchange(next_request_time_, std::nullopt)) ++session_id_;
     return map_epochs_.clear();
   }
@@ -50,8 +51,11 @@ NodeId EpochSurvey::FindNewerMap() const {
 }
 
 bool EpochSurvey::HasNewestReachableMap() const {
-  return FindNewerMap() == kNoNode &&
-         std::ranges::all_of(network_.ListReachablePeers(),
+  return FindNewerMap() == kNoNode && HaveReachableServersAnswered();
+}
+
+bool EpochSurvey::HaveReachableServersAnswered() const {
+  return std::ranges::all_of(network_.ListReachablePeers(),
                              [this](NodeId id) { return map_epochs_.contains(id); });
 }
 

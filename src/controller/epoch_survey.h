@@ -6,8 +6,9 @@
 
 namespace localemix {
 
-// Asks every server for its epochs while the store is empty or rolled back. A server that is merely
-// reachable proves nothing: a restarted mixer cites no epoch until it has caught up.
+// Asks every server for its epochs: after the start, and while the store is empty or rolled back. A
+// server that is merely reachable proves nothing: a restarted mixer cites no epoch until it has
+// caught up.
 class EpochSurvey {
  public:
   // `initial_members` apply while `map` is empty.
@@ -29,10 +30,14 @@ class EpochSurvey {
   NodeId FindNewerMap() const;
   // True if every reachable server has answered, and none of them has a newer map.
   bool HasNewestReachableMap() const;
-  // Only mixers store an epoch outside the store. Also true if no member is a mixer.
-  bool HasMixerAnswered() const;
+  // True once a mixer and every reachable server have answered since the start. Until then, the
+  // store may have been rolled back unnoticed, since only mixers keep an epoch through a restart.
+  bool HasHeardMixers() const { return has_heard_mixers_; }
 
  private:
+  bool HaveReachableServersAnswered() const;
+  // Also true if no member is a mixer.
+  bool HasMixerAnswered() const;
   std::span<const Member> GetMembers() const {
     return map_.GetEpoch() == kNoEpoch ? initial_members_ : map_.GetMembers();
   }
@@ -43,7 +48,8 @@ class EpochSurvey {
   PeerNetwork& network_;
   const LocaleMap& map_;
   MapLog& log_;
-  std::map<NodeId, Epoch> map_epochs_;          // Of the servers that have answered.
+  std::map<NodeId, Epoch> map_epochs_;  // Of the servers that have answered.
+  bool has_heard_mixers_ = false;
   std::optional<TimePoint> next_request_time_;  // Set during a survey.
 };
 

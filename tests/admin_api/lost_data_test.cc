@@ -151,15 +151,34 @@ TEST_F(LostDataTest, ARestoreEndsTheWaitForAServerThatIsGone) {
   EXPECT_TRUE(GetLeader().GetMap().GetSanction(kPlayer).is_banned);
 }
 
-using LostDataKnownIssueTest = LostDataTest;
-
-TEST_F(LostDataKnownIssueTest, AnUnforcedRollbackIsNoticedAfterNewCommits) {
+TEST_F(LostDataTest, RestartedControllersCommitNothingBeforeAMixerAnswers) {
   const MemoryMapDatabase old_database = database;
   CommitBan();
   for (const auto& [id, mixer] : mixers) disconnected_nodes.insert(id);
   for (const uint32_t id : {1001, 1002, 1003}) KillNode(NodeId{id});
   network.RunFor(1s);
   database = old_database;
+  StartNodes(MemberRole::kController);
+  network.RunFor(5s);
+  ExpectError({"addSite", {{"name", "Lima"}}}, 503, "no mixer has answered");
+
+  disconnected_nodes.clear();
+  ASSERT_TRUE(WaitForConvergence());
+  EXPECT_TRUE(GetLeader().GetMap().GetSanction(kPlayer).is_banned);
+}
+
+using LostDataKnownIssueTest = LostDataTest;
+
+TEST_F(LostDataKnownIssueTest, AnUnforcedRollbackIsNoticedAfterNewCommits) {
+  constexpr NodeId kLaggingMixer{1};
+  const MemoryMapDatabase old_database = database;
+  KillNode(kLaggingMixer);
+  CommitBan();
+  for (const uint32_t id : {2, 3, 4, 5}) disconnected_nodes.insert(NodeId{id});
+  for (const uint32_t id : {1001, 1002, 1003}) KillNode(NodeId{id});
+  network.RunFor(1s);
+  database = old_database;
+  StartNode(kLaggingMixer);
   ExpectKnownFailure([&] {
     StartNodes(MemberRole::kController);
     network.RunFor(3s);

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/support/control_plane.h"
+#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -101,6 +102,17 @@ TEST_F(ElectionTest, DeposedLeaderCannotCommitAfterAPause) {
   network.RunFor(5s);
   EXPECT_EQ(FindLeader(), leader);
   EXPECT_FALSE(GetLeader().GetMap().GetSanction(kMute.player_id).is_muted);
+}
+
+using ElectionKnownIssueTest = ElectionTest;
+
+TEST_F(ElectionKnownIssueTest, ARequestThatHangsInEtcdsElectionDoesNotDelayTheNewLeader) {
+  KillNode(first_leader_);
+  database.has_quorum = false;
+  ASSERT_EQ(WaitForNewLeader(1200ms), kNoNode);
+  database.has_quorum = true;
+  const NodeId leader = WaitForNewLeader(2 * ControlPlaneOptions{}.store_round_trip);
+  ExpectKnownFailure([&] { EXPECT_NE(leader, kNoNode); });
 }
 
 }  // namespace

@@ -25,3 +25,6 @@ in turn.
 **The goal is not met.** How the remaining time divides between etcd's election and the retries is
 not measured. A request that hangs during the election costs up to its timeout, at least 500 ms.
 Overlapping the retries would remove that. Voice, joins and failover do not wait for a leader.
+
+**K67 stays open.** Overlapping retries would save at most one request timeout of the 3.3 s (reasoned, not built). The test is
+`ElectionKnownIssueTest.ARequestThatHangsInEtcdsElectionDoesNotDelayTheNewLeader`.

@@ -11,6 +11,8 @@ also accepted writes and answered that nobody was banned.
 changes while the mixers were paused. The new history overtook the lost one, so no epoch was ever "too high": 10 bans
 vanished, 10 epochs had two digests, and `cluster status` succeeded.
 
+**operator2-1.** With no restart at all, the same command saved the copy of a lagging or isolated follower over a newer backup.
+
 **Cause.** A controller took silence for agreement. It learned of a loss only if a server happened to cite a higher epoch
 before the next commits.
 

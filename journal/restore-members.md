@@ -16,6 +16,9 @@ map of any reachable server, which names the mixers that the configuration lacks
 The controllers decide whether a backup is of this deployment, because a match of any one member is too weak: two local
 clusters of different sizes share their first addresses.
 
+**operator2-2** (a later model-run tester). A restore into a new deployment behind NAT, with the same private addresses, advertised
+the old public ones. Current members now keep their client addresses (`CommandTest.ARestoreKeepsTheClientAddressesOfCurrentMixers`).
+
 **Cost.** A restore no longer removes a dead member that the backup lacks; `admin member remove` does. If every copy of
 the map is gone, a mixer that neither the backup nor the configuration lists must be added again.
 

@@ -44,4 +44,4 @@ Receipts that never expire would grow every server's map without bound. Test: `R
 ## Smaller leads
 
 A JSON body with bytes after a null byte was accepted, and so was a `reference_distance` that read back as 0 (`ConsistencyTest.Refuses*`).
-`site_capacity_listeners` summed the configured capacities instead of the measured ones, which kept `NoFailoverCapacity` silent (`ControllerMetricsTest`).
+`site_capacity_listeners` summed the configured capacities instead of the measured ones, which kept `NoFailoverCapacity` silent (operator2-7, `ControllerMetricsTest`).

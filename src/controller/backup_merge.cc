@@ -65,8 +65,12 @@ std::optional<MapChange> MergeServers(const MapChange& current, const MapChange&
     if (site_id == site_ids->end()) continue;
     member.site = site_id->second;
     const Member* existing = members.FindRecord(member.id);
-    if (existing == nullptr ? !used_addresses.contains(member.peer_address)
-                            : IsSameServer(*existing, member) && existing->site == member.site) {
+    if (existing == nullptr) {
+      if (!used_addresses.contains(member.peer_address)) members.PutRecord(member);
+    } else if (IsSameServer(*existing, member) && existing->site == member.site) {
+      // Behind NAT, a new deployment may have the same peer addresses, and other public ones.
+      member.client_address = existing->client_address;
+      member.extra_client_addresses = existing->extra_client_addresses;
       members.PutRecord(member);
     }
   }

@@ -32,9 +32,8 @@ void MapMaintainer::RemoveExpiredKicks(UnixTime now, MapChange& change) const {
     const UnixTime kicked_at = std::exchange(record.sanction.kicked_at, {});
     if (kicked_at == UnixTime{}) continue;
     const KickRecord* kick = map_.GetKicks().FindRecord(player_id);
-    const UnixTime expires_at =
-        kick == nullptr ? kicked_at + kRetention.unknown_token : kick->expires_at;
-    if (now < expires_at + kRetention.expired_kick) continue;
+    // A kick of format version 1 has no record of its tokens' lifetime, and was permanent.
+    if (kick == nullptr || now < kick->expires_at + kRetention.expired_kick) continue;
     change.kicks.removed.push_back(player_id);
     if (record.sanction == Sanction{}) {
       change.sanctions.removed.push_back(player_id);

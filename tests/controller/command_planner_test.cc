@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/map_maintainer.h"
+
 namespace localemix {
 namespace {
 
@@ -161,6 +163,15 @@ TEST_F(CommandPlannerTest, AKickedPlayerCountsTowardsTheLimitOnceBanned) {
 TEST_F(CommandPlannerTest, ARestoreNeedsAControllerThatIsAMember) {
   EXPECT_THAT(PlanChange(NodeId{101}, {}, map_, RestoreMap{}).error().message,
               HasSubstr("lists controller 101"));
+}
+
+TEST_F(CommandPlannerTest, AKickInFormatVersion1NeverExpires) {
+  ASSERT_TRUE(map_.ApplyDelta(
+      map_.MakeDelta({.sanctions = {.upserted = {{PlayerId{5}, {.kicked_at = UnixTime{1s}}}}}})));
+  MapMaintainer maintainer(map_);
+  for (int scan = 0; scan < 256; ++scan) {
+    EXPECT_FALSE(maintainer.TakeChange(UnixTime{1000h + scan * 1s}));
+  }
 }
 
 }  // namespace

@@ -256,5 +256,14 @@ TEST_F(CommandTest, ADeposedLeaderDoesNotRejectACommandFromItsOldMap) {
   EXPECT_NE(results_[0].error().code, CommandErrorCode::kNotFound);
 }
 
+TEST_F(CommandTest, ARestoreKeepsTheClientAddressesOfCurrentMixers) {
+  MapChange backup = GetLeader().GetMap().ExportConfiguration();
+  backup.members.upserted[0].client_address = GetAddress(NodeId{99});
+  backup.members.upserted[0].extra_client_addresses = {GetAddress(NodeId{98})};
+  const Member expected = *GetLeader().GetMap().FindMember(NodeId{1});
+  ASSERT_TRUE(RunCommand(RestoreMap{backup}));
+  EXPECT_EQ(*GetLeader().GetMap().FindMember(NodeId{1}), expected);
+}
+
 }  // namespace
 }  // namespace localemix

@@ -73,7 +73,10 @@ class Controller::Impl {
     if (!log_.HasProposal()) ProposeNextDelta();
     log_.Poll(now, IsLeader());
     deliveries_.Poll(now);
-    if (log_.HasCompletedRead(1)) network_.SetEpoch(log_.GetHighestSeenEpoch());
+    // Any earlier, it could cite an epoch of a rolled-back store, below those of its last run.
+    if (log_.HasCompletedRead(1) && survey_.HasHeardMixers()) {
+      network_.SetEpoch(log_.GetHighestSeenEpoch());
+    }
     return std::min({store_.Poll(now), network_.Poll(now), now + kTickInterval});
   }
 

@@ -15,7 +15,8 @@ void EpochSurvey::Poll(TimePoint now) {
     if (std::exchange(next_request_time_, std::nullopt)) ++session_id_;
     return map_epochs_.clear();
   }
-  if (now < next_request_time_) return;
+  // The members are unknown until the store has been read.
+  if ((!log_.IsSynchronized() && !log_.IsRolledBack()) || now < next_request_time_) return;
   next_request_time_ = now + kRequestInterval;
   // A mixer that was added later may be missing from the configuration and from an old map.
   const std::vector<NodeId> peers = network_.ListReachablePeers();

@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "client/access_estimator.h"
 #include "client/client_timing.h"
+#include "client/eviction_probes.h"
 #include "protocol/attachment_packets.h"
 #include "protocol/congestion_detector.h"
 #include "protocol/preferences.h"
@@ -33,6 +34,9 @@ struct ClientSession {
   // From then on, a mixer has announced this login, and the client has probed those it cannot
   // reach.
   TimePoint announcement_time = kDistantFuture;
+  EvictionProbes eviction_probes;
+  // From then on, no mixer has emitted for so long that even a draining one is asked to.
+  TimePoint stranded_time = kDistantFuture;
   TimePoint loss_time = kDistantPast;  // When a packet was last lost on any link.
   AccessEstimator access;
 
@@ -67,7 +71,7 @@ struct ClientSession {
 
   void SendHello(TimePoint now, const Address& address, ConnectionId connection_id,
                  const std::optional<AttachRequest>& request) {
-    const Hello hello{now, started_at, request, address};
+    const Hello hello{now, started_at, request, address, now >= stranded_time};
     DatagramBuffer buffer;
     sink.Send(address,
               SealHello(token.ticket, token.session_key, connection_id, random(), hello, buffer));

@@ -12,6 +12,8 @@ struct CoordinatorConfig {
   Duration ready_timeout = kClientTiming.max_backbone_round_trip + 300ms;
   // A mixer suspects its isolation at least this long after the failure that causes it.
   Duration min_isolation_delay = 50ms;
+  // Longer than nearly every failover to an active mixer.
+  Duration stranded_timeout = 500ms;
   Duration steady_update_interval = 200ms;
   Duration transition_update_interval = kFrameDuration;
 };
@@ -32,6 +34,7 @@ bool LeaseCoordinator::ReceiveEmission(TimePoint arrival, const MixerLink& link,
   // Only packets under the current lease reset the failure timer (rule 10).
   emission_time_ = has_emitted_ ? std::max(emission_time_, arrival) : arrival;
   has_emitted_ = true;
+  session_.stranded_time = emission_time_ + kConfig.stranded_timeout;
   return true;
 }
 
@@ -66,6 +69,11 @@ void LeaseCoordinator::ReceivePlan(TimePoint now, const MixerLink& link,
   if (plan_.evacuation == Evacuation::kNone)
     evacuation_time_ = now - link.GetClock().GetRoundTrip() / 2;
   plan_ = plan;
+  for (std::optional<MixerEndpoint>* mixer : {&plan_.standby, &plan_.redirect}) {
+    if (*mixer) *mixer = prober_.SelectAddress(**mixer);
+  }
+  for (SecondUplink& uplink : plan_.second_uplinks)
+    uplink.mixer = prober_.SelectAddress(uplink.mixer);
   if (plan.evacuation != Evacuation::kNone) gap_time_ = now;
   RequestUpdate();
 }

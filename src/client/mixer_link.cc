@@ -237,9 +237,8 @@ void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
                    NegotiateSuite(reply.suite, session_.cipher.GetPreferredSuite()));
   ReceiveHelloTiming(arrival, reply);
   unanswered_time_ = kDistantFuture;
-  const ConnectionId probe_id{ToInteger(connection_id_) | kProbeConnectionBit};
   for (const Address& address : reply.eviction_addresses)
-    session_.SendHello(arrival, address, probe_id, std::nullopt);
+    session_.eviction_probes.AddMixer(arrival, address);
   if (!reply.has_eviction_requests)
     session_.RecordAnnouncement(arrival, !reply.eviction_addresses.empty());
 

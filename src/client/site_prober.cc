@@ -87,21 +87,34 @@ std::vector<Address> SiteProber::ListBootstrapAddresses() const {
 void SiteProber::SetDirectory(TimePoint now, const Directory& directory) {
   if (directory.is_partial) {
     for (const auto* mixers : {&directory.mixers, &directory.alternates}) {
-      for (const MixerEndpoint& mixer : *mixers) FindOrAddTarget(mixer).is_alternate = true;
+      for (const MixerEndpoint& mixer : *mixers)
+        FindOrAddTarget(SelectAddress(mixer)).is_alternate = true;
     }
     return;
   }
   for (Target& target : targets_) target.is_listed = target.is_alternate = false;
   for (const MixerEndpoint& mixer : directory.mixers) {
-    Target& target = FindOrAddTarget(mixer);
+    Target& target = FindOrAddTarget(SelectAddress(mixer));
     target.is_listed = true;
     if (!target.IsReachable() || target.probe_time == kDistantFuture) ScheduleProbe(target, now);
   }
   for (const MixerEndpoint& mixer : directory.alternates)
-    FindOrAddTarget(mixer).is_alternate = true;
+    FindOrAddTarget(SelectAddress(mixer)).is_alternate = true;
   std::erase_if(targets_, [](const Target& target) {
     return !target.is_listed && !target.is_alternate && !target.is_bootstrap;
   });
+}
+
+MixerEndpoint SiteProber::SelectAddress(const MixerEndpoint& mixer) const {
+  MixerEndpoint selected = mixer;
+  if (!IsIpv4Address(mixer.address)) return selected;
+  for (const Target& target : targets_) {
+    if (target.mixer.id != mixer.id || target.newest_echo == kDistantPast) continue;
+    if (target.mixer.address == mixer.address) return mixer;
+    if (target.is_bootstrap && !IsIpv4Address(target.mixer.address))
+      selected.address = target.mixer.address;
+  }
+  return selected;
 }
 
 void SiteProber::AddReferral(SiteId site, const Address& address) {
@@ -130,6 +143,7 @@ void SiteProber::SendProbe(TimePoint now, const Address& address) {
 
 void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const HelloReply& reply) {
   has_reply_ = true;
+  session_.eviction_probes.RecordReply(source, reply.client_time);
   if (reply.referral && FindTarget(*reply.referral) == nullptr) {
     targets_.push_back({.mixer = {.address = *reply.referral}, .is_listed = false});
     ScheduleProbe(targets_.back(), arrival);
@@ -208,7 +222,9 @@ void SiteProber::ProbeAllTargets(TimePoint now) {
 }
 
 TimePoint SiteProber::Poll(TimePoint now) {
-  if (now < poll_time_) return poll_time_;
+  const TimePoint eviction_time =
+      session_.eviction_probes.Poll(now, [&](const Address& address) { SendProbe(now, address); });
+  if (now < poll_time_) return std::min(poll_time_, eviction_time);
   poll_time_ = kDistantFuture;
   for (Target& target : targets_) {
     if (target.probe_time <= now) {
@@ -220,7 +236,7 @@ TimePoint SiteProber::Poll(TimePoint now) {
     }
     poll_time_ = std::min(poll_time_, target.probe_time);
   }
-  return poll_time_;
+  return std::min(poll_time_, eviction_time);
 }
 
 const SiteProber::Target* SiteProber::FindNearestTarget(

@@ -38,6 +38,9 @@ class SiteProber {
   void SetResolvedAddresses(TimePoint now, std::span<const Address> addresses);
   std::vector<Address> ListBootstrapAddresses() const;
   void SetDirectory(TimePoint now, const Directory& directory);
+  // Replaces an IPv4 address that has never answered by an IPv6 bootstrap address at which the same
+  // mixer has. With DNS64, only the client knows those.
+  MixerEndpoint SelectAddress(const MixerEndpoint& mixer) const;
   // Makes the mixer at `address` a candidate until the next directory.
   void AddReferral(SiteId site, const Address& address);
   void SendProbe(TimePoint now, const Address& address);

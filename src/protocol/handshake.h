@@ -64,7 +64,8 @@ struct Hello {
   UnixTime login_started_at{};
   std::optional<AttachRequest> attach;  // Absent in a probe.
   Address destination;                  // As the client knows the mixer. See AddressScope.
-  LOCALEMIX_FIELDS(client_time, login_started_at, attach, destination)
+  bool is_stranded = false;  // A failover has found no other mixer, so a draining one admits it.
+  LOCALEMIX_FIELDS(client_time, login_started_at, attach, destination, is_stranded)
 };
 
 // The map on which a mixer based a decision.

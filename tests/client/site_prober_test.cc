@@ -61,5 +61,16 @@ TEST_F(SiteProberTest, BackloggedMixerConfirmsDelivery) {
   EXPECT_TRUE(ReceiveReply());
 }
 
+TEST_F(SiteProberTest, KeepsTheSynthesizedAddressOfAMixerWhoseIpv4AddressIsSilent) {
+  const Address synthesized = ParseAddress("[64:ff9b::c000:201]:1").value();
+  const MixerEndpoint advertised{.id = reply.mixer_id, .address = address};
+  prober.SetResolvedAddresses(TimePoint{}, std::array{synthesized});
+  prober.ReceiveReply(reply.client_time + 10ms, synthesized, reply);
+  EXPECT_EQ(prober.SelectAddress(advertised).address, synthesized);
+
+  ReceiveReply();
+  EXPECT_EQ(prober.SelectAddress(advertised).address, address);
+}
+
 }  // namespace
 }  // namespace localemix

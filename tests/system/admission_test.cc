@@ -123,6 +123,28 @@ TEST_F(ConversationTest, NewClientCarriesTheEvictionAcrossAServerPartition) {
   EXPECT_EQ(listener_.reason, DisconnectReason::kEvicted);
 }
 
+TEST_F(ConversationTest, NewClientRepeatsLostEvictionProbes) {
+  const Address old_holder = GetAddress(listener_.GetMixerId());
+  const auto is_inside = [&](const Address& address) {
+    return address == old_holder || address == listener_.GetAddress();
+  };
+  std::optional<Address> new_client;
+  Duration loss_end = 1h;
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    const bool has_new_client = source == new_client || destination == new_client;
+    if (is_inside(source) != is_inside(destination) &&
+        (!has_new_client || network_.GetElapsedTime() < loss_end))
+      link.loss_probability = 1;
+  };
+  RunFor(3s);
+  ClientConfig config = MakeClientConfig({.player_id = listener_.GetId()});
+  std::erase(config.token.bootstrap_addresses, old_holder);
+  new_client = StartPlayer(config).GetAddress();
+  loss_end = network_.GetElapsedTime() + 1500ms;
+  RunFor(3s);
+  EXPECT_EQ(listener_.reason, DisconnectReason::kEvicted);
+}
+
 TEST_F(ClusterTest, ExpiredTokenIsRefusedWithItsReason) {
   TestPlayer& player = AddPlayer({.token_lifetime = 1ms});
   RunFor(1s);

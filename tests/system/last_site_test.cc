@@ -57,5 +57,21 @@ TEST_F(LastSiteTest, TwoDrainingMixersDoNotTradeAListener) {
   EXPECT_LE(player.GetClient().GetStatus().handovers, handover_count + 1);
 }
 
+TEST_F(LastSiteTest, DrainedSiteAdmitsFailoversAndReturnsThemLater) {
+  SubmitCommand(SetSiteState{"West", MemberState::kDraining});
+  WaitUntilSettled();
+  TestPlayer& speaker = AddPlayer({.site = 1, .position = {3, 0, 0}});
+  TestPlayer& listener = AddPlayer({.site = 2});
+  WaitUntilSettled();
+  KillOtherSites();
+  EXPECT_LT(MeasureLongestGap(listener, 10s), 2s);
+  TalkFor(speaker, 2s);
+  EXPECT_EQ(listener.CountMissedFrames(speaker), 0U);
+
+  for (const NodeId id : GetSiteMixers(1)) StartMixer(id);
+  EXPECT_LT(MeasureLongestGap(listener, 10s), 200ms);
+  EXPECT_EQ(GetSite(listener.GetMixerId()), 1);
+}
+
 }  // namespace
 }  // namespace localemix

@@ -78,7 +78,7 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
       counters_.dropped_client_packets.CountError(PacketError::kForged);
       reply.refusal = DisconnectReason::kInvalidUpdate;
     }
-  } else if (view_.state.is_draining) {
+  } else if (view_.state.is_draining && !opened->hello.is_stranded) {
     reply.refusal = DisconnectReason::kUnavailable;
     reply.referral = PickServingMixer(view_.self.id, follower_.GetMembers(), network_, random_);
   } else if (IsBacklogged()) {
@@ -89,6 +89,9 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
   reply.partition_sites = network_.GetPartitionSites();
   if (reply.refusal != DisconnectReason::kNone && (!reply.referral || view_.state.is_draining))
     reply.retry_after = kRetryInterval;
+  // The client may be stranded soon.
+  if (reply.refusal == DisconnectReason::kUnavailable && request && !request->is_joining)
+    reply.retry_after = 0us;
   const AddressScope scope(view_.self, opened->hello.destination);
   if (reply.referral)
     reply.referral = scope.TranslateAddresses(view_.map.GetMembers(), *reply.referral);
@@ -234,7 +237,7 @@ DisconnectReason Admission::CheckRequest(const OpenedHello& opened) const {
   if (logins_.IsSuperseded(identity.player_id, GetLogin(opened))) {
     return DisconnectReason::kEvicted;
   }
-  if (view_.state.is_draining) return DisconnectReason::kUnavailable;
+  if (view_.state.is_draining && !opened.hello.is_stranded) return DisconnectReason::kUnavailable;
   if (IsBacklogged()) return DisconnectReason::kOverloaded;
 
   // Otherwise only joins are refused for load: a player who is failing over has nowhere else to go.

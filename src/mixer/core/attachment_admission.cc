@@ -58,8 +58,9 @@ void AttachmentAdmission::DismissAttachment(Attachment& attachment, const Dismis
 
 void AttachmentAdmission::ApplyDrain(Attachment& attachment) {
   if (view_.state.is_draining && attachment.role != AttachmentRole::kListener &&
-      clock_.now >=
-          std::max(view_.drain_start, attachment.emission.release_time) + kDrainGracePeriod)
+      clock_.now >= std::max({view_.drain_start, attachment.emission.release_time,
+                              attachment.uplink.hello_arrival}) +
+                        kDrainGracePeriod)
     DismissAttachment(attachment, {DisconnectReason::kUnavailable});
 }
 

@@ -11,6 +11,7 @@
 #include "client/join_backoff.h"
 #include "client/lease_coordinator.h"
 #include "client/mix_receiver.h"
+#include "client/outage_log.h"
 #include "client/refusal_arbiter.h"
 #include "client/reply_filter.h"
 #include "client/spurt_counter.h"
@@ -111,10 +112,6 @@ class Client::Impl {
 
   int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload) {
     LOCALEMIX_CHECK(payload.size() <= kMaxVoicePayloadSize);
-    if (state_ == ConnectionState::kReconnecting) {
-      const TimeInterval capture{capture_time, capture_time};
-      outage_captures_ = outage_captures_.value_or(capture).Unite(capture);
-    }
     const uint8_t spurt_index = spurts_.AddFrame(sequence);
     const VoiceTargets targets = coordinator_.SelectVoiceTargets(now, spurt_index);
     for (const VoiceTarget& target : targets) {
@@ -177,6 +174,7 @@ class Client::Impl {
       SetState(session_.is_joining ? ConnectionState::kConnecting : ConnectionState::kReconnecting,
                refusal_);
     }
+    RecordOutage(now);
     return std::max(next, now + 1us);
   }
 
@@ -218,6 +216,11 @@ class Client::Impl {
     state_ = state;
     reason_ = reason;
     observer_.OnStateChange(state, reason);
+  }
+
+  void RecordOutage(TimePoint now) {
+    if (state_ == ConnectionState::kReconnecting)
+      outage_log_.AddPosition(now, session_.pose.position, session_.token.signed_state);
   }
 
   void BroadcastMessage(const ClientMessage& message) {
@@ -365,8 +368,9 @@ class Client::Impl {
     if (downlink.emission &&
         coordinator_.ReceiveEmission(arrival, link, downlink.emission->fencing_token)) {
       ReportFailoverGap(arrival, link);
-      if (const auto captures = std::exchange(outage_captures_, {}))
-        link.QueueMessage(OutageReport{*captures});
+      RecordOutage(now_);
+      if (&link == coordinator_.FindHolder())
+        outage_log_.SendReports(now_, link, downlink.emission->fencing_token);
       session_.is_joining = false;
       arbiter_.RecordValidTicket(Epoch{});
       arbiter_.RecordValidState();
@@ -432,8 +436,7 @@ class Client::Impl {
   }
   void HandleMessage(MixerLink& link, const Revocation& revocation) {
     if (!link.GetClock().IsSynchronized()) return;
-    const auto [start, end] = link.GetClock().ToLocalInterval(revocation.captures);
-    observer_.OnNotice({NoticeReason::kIncomplete, start, end});
+    receiver_.ApplyRevocation(link.GetClock().ToLocalInterval(revocation.captures));
   }
   // Closing the link here would destroy the channel that is being read.
   void HandleMessage(MixerLink& /*link*/, const Dismissal& dismissal) { dismissal_ = dismissal; }
@@ -455,7 +458,7 @@ class Client::Impl {
   DisconnectReason refusal_ = DisconnectReason::kUnreachable;  // Why no mixer is emitting.
   std::optional<Dismissal> dismissal_;
   SpurtCounter spurts_;
-  std::optional<TimeInterval> outage_captures_;          // For the next OutageReport.
+  OutageLog outage_log_;
   UnixTime applied_version_ = GetPlayerState().version;  // The last that the game has passed.
   TeleportFilter teleport_filter_{GetPlayerState().position};
   AudienceTracker audience_;

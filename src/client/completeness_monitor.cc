@@ -16,7 +16,7 @@ void CompletenessMonitor::ObserveEmission(const ReceivedEmission& emission,
   const CompletenessReport& report = emission.completeness;
   if (!previous_) {
     ReportPendingTime(emission.send_time.start);
-    pending_start_ = emission.send_time.start;
+    first_send_time_ = pending_start_ = emission.send_time.start;
   } else if (!follows_predecessor) {
     ReportSkippedMixes(*previous_, emission);
   }
@@ -27,6 +27,12 @@ void CompletenessMonitor::ObserveEmission(const ReceivedEmission& emission,
                .mix_count = static_cast<uint8_t>(report.mix_count + (starts_frame ? 1 : 0)),
                .send_time = emission.send_time.start};
   if (report.certificate) ApplyCertificate(emission, *report.certificate);
+}
+
+void CompletenessMonitor::ApplyRevocation(TimeInterval captures) {
+  captures.start = std::max(captures.start, first_send_time_);
+  for (const TimeInterval part : reported_times_.ListUncoveredParts(captures))
+    ReportTime(part, NoticeReason::kIncomplete);
 }
 
 void CompletenessMonitor::ReportOverdueTime(TimePoint now) {
@@ -54,8 +60,8 @@ void CompletenessMonitor::ReportSkippedMixes(const PlayedEmission& previous,
                               emission.send_time.start <= previous.send_time + kFrameAgePeriod;
   if (!is_age_bounded || start <= pending_start_)
     return ReportUntil(emission.send_time.end, NoticeReason::kIncomplete);
-  observer_.OnNotice({NoticeReason::kIncomplete, start,
-                      emission.send_time.end - report.min_frame_age_ms * 1ms + kFrameDuration});
+  ReportTime({start, emission.send_time.end - report.min_frame_age_ms * 1ms + kFrameDuration},
+             NoticeReason::kIncomplete);
 }
 
 void CompletenessMonitor::ApplyCertificate(const ReceivedEmission& emission,
@@ -73,7 +79,14 @@ void CompletenessMonitor::ApplyCertificate(const ReceivedEmission& emission,
 }
 
 void CompletenessMonitor::ReportUntil(TimePoint end, NoticeReason reason) {
-  if (end > pending_start_) observer_.OnNotice({reason, std::exchange(pending_start_, end), end});
+  if (end > pending_start_) ReportTime({std::exchange(pending_start_, end), end}, reason);
+}
+
+void CompletenessMonitor::ReportTime(TimeInterval captures, NoticeReason reason) {
+  constexpr ptrdiff_t kMaxIntervalCount = 64;
+  if (reason == NoticeReason::kIncomplete) reported_times_.AddInterval(captures);
+  reported_times_.KeepLatest(kMaxIntervalCount);
+  observer_.OnNotice({reason, captures.start, captures.end});
 }
 
 }  // namespace localemix

@@ -4,6 +4,7 @@
 
 #include "client/client_observer.h"
 #include "client/reorder_buffer.h"
+#include "protocol/interval_set.h"
 
 namespace localemix {
 
@@ -19,6 +20,8 @@ class CompletenessMonitor {
   // Call for each emission that is played, in order. `follows_predecessor` is true if the previous
   // call was for the last emission that was sent before this one, under any token.
   void ObserveEmission(const ReceivedEmission& emission, bool follows_predecessor);
+  // Reports the parts of `captures` that follow the first emission and have had no notice.
+  void ApplyRevocation(TimeInterval captures);
   void ReportOverdueTime(TimePoint now);
   // No further certificate will arrive.
   void ReportPendingTime(TimePoint now);
@@ -34,10 +37,13 @@ class CompletenessMonitor {
   void ReportSkippedMixes(const PlayedEmission& previous, const ReceivedEmission& emission);
   void ApplyCertificate(const ReceivedEmission& emission, const Certificate& certificate);
   void ReportUntil(TimePoint end, NoticeReason reason);
+  void ReportTime(TimeInterval captures, NoticeReason reason);
 
   ClientObserver& observer_;
   std::optional<PlayedEmission> previous_;
   std::optional<std::pair<uint32_t, uint8_t>> interval_id_;  // Fencing token and interval number.
+  IntervalSet reported_times_;  // As incomplete. Several mixers can revoke the same time.
+  TimePoint first_send_time_ = kDistantFuture;
   TimePoint join_deadline_ = kDistantFuture;
   TimePoint pending_start_ = kDistantFuture;  // Each earlier time is certified or reported.
 };

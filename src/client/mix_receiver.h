@@ -24,6 +24,7 @@ class MixReceiver {
   void ReceiveCrowdUpdate(TimePoint now, const CrowdUpdate& update) {
     monitor_.ObserveCrowdUpdate(now, update);
   }
+  void ApplyRevocation(TimeInterval captures) { completeness_.ApplyRevocation(captures); }
   TimePoint Poll(TimePoint now);
   // Reports the time that still awaits its certificate, and ends the speakers' events. Call before
   // leaving.

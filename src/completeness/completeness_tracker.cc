@@ -8,13 +8,12 @@
 namespace localemix {
 namespace {
 
-// From a capture until the source has logged the frame or an uplink gap. The addend covers the
-// frame's own duration and the interval at which a mixer checks its attachments.
-constexpr Duration kMaxLogDelay = kUplinkTimeout + 5 * kFrameDuration;
 // From the last time that a failed source has settled until its speakers use other mixers.
 constexpr Duration kFailoverTime = 2s;
 // One speaker with a deep jitter buffer delays its source's certificates by at most this much.
 constexpr Duration kMaxBufferDelay = 3 * kWatermarkInterval;
+// A mark that starts this much later begins another MergedMark, so that a window visits few parts.
+constexpr Duration kMaxMergeSpan = 1s;
 
 }  // namespace
 
@@ -110,8 +109,7 @@ bool CompletenessTracker::IsAwaited(TimePoint now, TimePoint arrival,
 
 void CompletenessTracker::ApplyWatermark(const Watermark& watermark) {
   for (const PublishedRun& run : watermark.runs) CompareRun(run);
-  // Until `subscription_time`, the source knew every cell that a listener had in reach.
-  const TimePoint time = std::min(watermark.send_time - kMaxLogDelay, watermark.subscription_time);
+  const TimePoint time = watermark.GetSettledTime();
   TimePoint& settled_time = settled_times_.try_emplace(watermark.source, time).first->second;
   settled_time = std::max(settled_time, time);
 }
@@ -121,7 +119,7 @@ void CompletenessTracker::CompareRun(const PublishedRun& run) {
   const auto stream = streams_.find({run.speaker_id, run.stream_id});
   const auto add_mark = [&](TimeInterval captures, std::optional<Duration> delay = {}) {
     AddMark(cell, {captures, delay, BoundingBox::FromSphere(run.position, run.radius),
-                   run.frame_count > 0 ? std::optional(run.speaker_id) : std::nullopt});
+                   run.speaker_id, run.frame_count == 0, run.blocked});
   };
   if (run.frame_count == 0 || stream == streams_.end()) return add_mark(run.captures);
   Duration max_delay{};
@@ -148,13 +146,23 @@ void CompletenessTracker::AddMark(const CellAddress& cells, const FrameMark& mar
                             mark.captures.end + kFrameDuration};
   const auto adjacent = std::find_if(marks.rbegin(), marks.rend(), [&](const CellMark& other) {
     return other.cells == cells.mask && other.mark.delay == mark.delay &&
-           other.mark.captures.Overlaps(nearby);
+           (other.mark.blocked == nullptr) == (mark.blocked == nullptr) &&
+           other.mark.captures.Overlaps(nearby) &&
+           other.mark.captures.start + kMaxMergeSpan > mark.captures.start;
   });
-  if (adjacent == marks.rend()) return marks.push_back({cells.mask, mark});
-  FrameMark& merged = adjacent->mark;
-  merged.captures = merged.captures.Unite(mark.captures);
-  merged.positions = merged.positions.Unite(mark.positions);
-  if (merged.speaker_id != mark.speaker_id) merged.speaker_id.reset();
+  if (adjacent == marks.rend()) return marks.push_back({cells.mask, {mark, {mark}}});
+  const auto extend_mark = [&](FrameMark& merged) {
+    merged.captures = merged.captures.Unite(mark.captures);
+    merged.positions = merged.positions.Unite(mark.positions);
+    merged.is_uplink_gap |= mark.is_uplink_gap;
+    if (merged.speaker_id != mark.speaker_id) merged.speaker_id.reset();
+  };
+  extend_mark(adjacent->mark);
+  FrameMark& last = adjacent->mark.parts.back();
+  if (last.speaker_id == mark.speaker_id && last.blocked == mark.blocked &&
+      last.captures.Overlaps(nearby))
+    return extend_mark(last);
+  adjacent->mark.parts.push_back(mark);
 }
 
 void CompletenessTracker::RemoveExpiredState(TimePoint now) {

@@ -9,7 +9,7 @@
 #include <span>
 #include <vector>
 
-#include "completeness/bounding_box.h"
+#include "base/bounding_box.h"
 #include "routing/watermark.h"
 
 namespace localemix {
@@ -21,6 +21,14 @@ struct FrameMark {
   std::optional<Duration> delay;
   BoundingBox positions = BoundingBox::FromSphere({}, kMaxCoordinate);  // Of their speakers.
   std::optional<PlayerId> speaker_id;  // Absent if unknown, or if there are several speakers.
+  bool is_uplink_gap = false;          // The speaker's own position is then unknown too.
+  SharedBlockList blocked;             // Those who could not have heard the frames.
+};
+
+// The union of similar marks, which spares most listeners of a crowd the visit of each. Its
+// `blocked` is that of any part: either all parts have a list, or none.
+struct MergedMark : FrameMark {
+  std::vector<FrameMark> parts;
 };
 
 // Compares the frames that sources have listed with those that one mix engine has released. A
@@ -28,7 +36,7 @@ struct FrameMark {
 // followed its capture by over kMaxPositionAge. Not thread-safe.
 class CompletenessTracker {
  public:
-  using MarkVisitor = absl::FunctionRef<void(const FrameMark&)>;
+  using MarkVisitor = absl::FunctionRef<void(const MergedMark&)>;
 
   // The frame is available to each listener's next mix, or no listener may hear it.
   void AddFrame(TimePoint now, PlayerId speaker_id, StreamId stream_id, uint32_t sequence);
@@ -68,7 +76,7 @@ class CompletenessTracker {
   };
   struct CellMark {
     CellMask cells = 0;
-    FrameMark mark;
+    MergedMark mark;
   };
 
   bool IsAwaited(TimePoint now, TimePoint arrival, const PublishedRun& run) const;

@@ -17,18 +17,22 @@ uint16_t SaturateMilliseconds(std::chrono::milliseconds duration) {
 }  // namespace
 
 void ListenerCompleteness::AddPose(TimePoint now, PlayerId listener_id, const VerifiedPose& pose,
-                                   float hearing_range, Duration max_delay) {
+                                   float hearing_range, Duration max_delay,
+                                   const SharedBlockList& silenced) {
   listener_id_ = listener_id;
   const float max_travel = pose.max_speed * ToSeconds(std::chrono::abs(now - pose.time));
   const Window sample{.reach = MakeCellBox(pose.instance, pose.pose.position, hearing_range),
                       .positions = BoundingBox::FromSphere(pose.pose.position, max_travel),
                       .hearing_range = hearing_range,
-                      .max_delay = kEvidenceTimeout};
+                      .max_delay = kEvidenceTimeout,
+                      .silenced = silenced};
   Window& window = open_window_ ? *open_window_ : open_window_.emplace(sample);
   window.reach = window.reach.Unite(sample.reach);
   window.positions = window.positions.Unite(sample.positions);
   window.hearing_range = std::max(window.hearing_range, hearing_range);
   window.max_delay = std::min(window.max_delay, max_delay);
+  if (window.silenced && (!silenced || silenced->digest != window.silenced->digest))
+    window.silenced = nullptr;
   if (now < (windows_.empty() ? checked_end_ : windows_.back().end) + kWindowDuration) return;
   CloseWindow(now);
   open_window_ = sample;
@@ -88,8 +92,8 @@ void ListenerCompleteness::CheckWindows(TimePoint now, TimePoint mixed_time,
                tracker.GetSettledTime(UpdateSources(now, tracker, find_sources(window->reach))) >=
                    captures.end &&
                tracker.GetSettledTime(find_tile_peers(window->reach)) >= captures.end) {
-      tracker.VisitMarks(window->reach, [&](const FrameMark& mark) {
-        if (mark.captures.Overlaps(captures)) ApplyMark(*window, mark);
+      tracker.VisitMarks(window->reach, [&](const MergedMark& mark) {
+        if (mark.captures.Overlaps(captures)) ApplyMergedMark(*window, mark);
       });
     } else {
       break;
@@ -153,8 +157,20 @@ void ListenerCompleteness::ApplyResults(const CheckResults& results) {
   results_end_ = results.end;
 }
 
+// A notice for the frames of a speaker whom the listener cannot hear would show when it speaks.
+void ListenerCompleteness::ApplyMergedMark(const Window& window, const MergedMark& mark) {
+  if (!mark.blocked && !window.silenced) return ApplyMark(window, mark);
+  if (mark.delay && *mark.delay <= window.max_delay && !successor_overlap_) return;
+  for (const FrameMark& part : mark.parts) {
+    if (part.captures.Overlaps({checked_end_, window.end}) &&
+        !(part.blocked && part.blocked->ContainsPlayer(listener_id_)) &&
+        !(window.silenced && part.speaker_id && window.silenced->ContainsPlayer(*part.speaker_id)))
+      ApplyMark(window, part);
+  }
+}
+
 void ListenerCompleteness::ApplyMark(const Window& window, const FrameMark& mark) {
-  if (mark.speaker_id == listener_id_ ||
+  if ((mark.speaker_id == listener_id_ && !mark.is_uplink_gap) ||
       mark.positions.GetDistance(window.positions) > window.hearing_range)
     return;
   TimeInterval captures = mark.captures;

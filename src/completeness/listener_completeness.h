@@ -33,10 +33,10 @@ class ListenerCompleteness {
       : certified_{start, start}, checked_end_(start), mixed_end_(start) {}
 
   // `pose` is the listener's newest one at `now`. A frame that is released over `max_delay` after
-  // its capture may no longer find the listener there. Call several times in each
-  // kWatermarkInterval.
+  // its capture may no longer find the listener there. It does not hear the players of
+  // `silenced`. Call several times in each kWatermarkInterval.
   void AddPose(TimePoint now, PlayerId listener_id, const VerifiedPose& pose, float hearing_range,
-               Duration max_delay = kEvidenceTimeout);
+               Duration max_delay = kEvidenceTimeout, const SharedBlockList& silenced = nullptr);
   // Call when the listener's last mix has been rendered. The successor checks the capture times
   // from `successor_start`, so an earlier frame that is released after `now` is a gap.
   void FinishMixing(TimePoint now, TimePoint successor_start);
@@ -78,6 +78,7 @@ class ListenerCompleteness {
     BoundingBox positions;  // Of the listener.
     float hearing_range = 0;
     Duration max_delay{};
+    SharedBlockList silenced;  // Null if it has changed in the window.
   };
   struct FrameAges {
     Duration min = kEvidenceTimeout;
@@ -85,6 +86,7 @@ class ListenerCompleteness {
   };
 
   void CloseWindow(TimePoint now);
+  void ApplyMergedMark(const Window& window, const MergedMark& mark);
   void ApplyMark(const Window& window, const FrameMark& mark);
   // Adds `sources` to those that the windows up to `now` wait for, and returns all of them.
   std::span<const NodeId> UpdateSources(TimePoint now, const CompletenessTracker& tracker,

@@ -61,7 +61,7 @@ struct UplinkState {
   SiteDelays best_delays;                       // As in VoiceFrame.
   RateLimiter packet_limiter{4ms, 500};
   RateLimiter voice_limiter{15ms, 100};
-  RateLimiter outage_limiter{1s, 2};
+  RateLimiter outage_limiter{OutageReport::kMinInterval, 16};
   RateLimiter clamp_limiter{1s, 1};
   RateLimiter best_delays_limiter{500ms, 1};
 
@@ -151,6 +151,7 @@ struct Attachment {
   Login login;
   PlayerState state;
   Preferences preferences;
+  SharedBlockList silenced;  // The speakers whom this listener has muted or blocked.
   ClientReport report;
   AttachmentRole role = AttachmentRole::kIngress;
   NodeId lease_holder = kNoNode;  // According to the client.

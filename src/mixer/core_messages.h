@@ -5,6 +5,7 @@
 #include <memory>
 #include <variant>
 
+#include "completeness/outage_index.h"
 #include "map/reports.h"
 #include "mixer/attachment.h"
 #include "mixer/mixer_view.h"
@@ -31,19 +32,6 @@ struct FinalCertificate {
   LOCALEMIX_FIELDS(successor, duration)
 };
 using LeaseMessage = std::variant<Release, FinalCertificate>;
-
-// Speech that no mixer has received. Also the message of PeerChannel::kOutage.
-struct Outage {
-  PlayerId speaker_id{};
-  InstanceId instance{};
-  Vector3 position;  // After the outage.
-  float max_speed = 0;
-  TimeInterval captures;  // On the sender's clock.
-  LOCALEMIX_FIELDS(speaker_id, instance, position, max_speed, captures)
-
-  // The players may have moved apart since the outage. Each is followed for one hearing range.
-  static constexpr float kMaxRangeFactor = 3;
-};
 
 // Commands from the control to one attachment. They follow it through a migration.
 
@@ -74,7 +62,7 @@ struct MigrationOrder {
 struct AttachmentCommand {
   using Body = std::variant<ForwardedUplink, Dismissal, MuteChange, EvictionResult,
                             SubscriptionResult, StandbyHintChange, HolderChangeNotice, Release,
-                            FinalCertificate, PredecessorStamp, MigrationOrder, StateRecord>;
+                            FinalCertificate, PredecessorStamp, MigrationOrder, StateRecord, Revocation>;
 
   ConnectionId connection_id{};
   uint64_t number = 0;  // Counts from 1. Both cores of a migration get a command; one applies it.
@@ -111,7 +99,7 @@ struct MigrationResults {  // Follow the transfer of a listener.
 };
 using CoreEvent =
     std::variant<SharedFrames, std::shared_ptr<const Watermark>, std::shared_ptr<const MixerView>,
-                 std::unique_ptr<Attachment>, AttachmentCommand, NewLogin, SourceRemoval, Outage,
+                 std::unique_ptr<Attachment>, AttachmentCommand, NewLogin, SourceRemoval,
                  MigrationNotice, MigrationEnd, AttachmentTransfer, MigrationResults>;
 
 struct EventBatch {
@@ -149,10 +137,6 @@ struct StateReport {
 };
 struct AttachmentRemoval {
   ConnectionId connection_id{};
-};
-struct UplinkGap {
-  VerifiedPose pose;
-  TimeInterval captures;
 };
 struct LeaseDispatch {
   NodeId destination{};

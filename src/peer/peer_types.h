@@ -20,7 +20,7 @@ enum class PeerChannel : uint8_t {
   kMember,       // A serving mixer's own Member, for a peer that has no map.
   kCapacity,     // The sender's free capacity.
   kBlockList,    // The block lists that voice frames name.
-  kOutage,       // Speech that no mixer has received.
+  kOutage,       // Speech that no watermark has listed.
   kPlayerState,  // The StateRecords of players, and queries for them.
   kUsedToken,    // Tokens that a kick must refuse although they seem to be issued after it.
   kMaxValue = kUsedToken,

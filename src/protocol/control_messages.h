@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/bounding_box.h"
 #include "protocol/clock_sync.h"
 #include "protocol/handshake.h"
 #include "protocol/media.h"
@@ -90,10 +91,15 @@ struct FailoverGapReport {
   LOCALEMIX_FIELDS(duration)
 };
 
-// Bounds the frames that the player spoke while its client was reconnecting.
+// Where the player was during a time in which its client had no mixer.
 struct OutageReport {
+  static constexpr float kMaxExtent = 16;          // Metres, of `positions`.
+  static constexpr Duration kMinInterval = 250ms;  // Between two reports on one link.
+
   TimeInterval captures;  // On the client's clock.
-  LOCALEMIX_FIELDS(captures)
+  BoundingBox positions;
+  Bytes signed_state;  // Of that time.
+  LOCALEMIX_FIELDS(captures, positions, signed_state)
 };
 
 using ClientMessage =

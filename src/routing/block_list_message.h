@@ -17,6 +17,8 @@ struct BlockListConfig {
   Duration refresh_interval = 120s;
   Duration retention = refresh_interval + 30s;
   Duration max_reordering = kMaxPositionAge;  // Between a frame and a list, in either order.
+  Duration max_watermark_wait = 500ms;        // For the lists that its runs name.
+  Duration replaced_retention = 4s;           // A run can name a list that has been replaced.
   size_t max_waiting_frames = 1024;
   Duration change_interval = 2ms;  // For each toggled player, in the long run.
   Duration change_burst = 10s;

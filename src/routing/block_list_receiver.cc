@@ -20,7 +20,8 @@ void BlockListReceiver::ReceiveBlockList(TimePoint arrival, NodeId sender, ByteV
   std::vector<ReceivedList>& versions = lists_[message.speaker_id];
   for (ReceivedList& version : versions) {
     if (version.sender != sender) continue;
-    version.expiry_time = std::min(version.expiry_time, arrival + kBlockListConfig.max_reordering);
+    version.expiry_time =
+        std::min(version.expiry_time, arrival + kBlockListConfig.replaced_retention);
   }
   versions.push_back({sender, list, arrival + kBlockListConfig.retention});
 
@@ -35,6 +36,7 @@ void BlockListReceiver::ReceiveBlockList(TimePoint arrival, NodeId sender, ByteV
     output_.DeliverFrame(arrival, frame);
     waiting = waiting_frames_.erase(waiting);
   }
+  DeliverReadyWatermarks(arrival);
 }
 
 void BlockListReceiver::DeliverFrame(TimePoint arrival, VoiceFrame& frame) {
@@ -45,6 +47,36 @@ void BlockListReceiver::DeliverFrame(TimePoint arrival, VoiceFrame& frame) {
                              Bytes(frame.payload.begin(), frame.payload.end())});
   waiting_frames_.back().frame.payload = waiting_frames_.back().payload;
   EraseExpiredFrames(arrival);
+}
+
+void BlockListReceiver::DeliverWatermark(TimePoint arrival, Watermark watermark) {
+  waiting_watermarks_.emplace_back(arrival, std::move(watermark));
+  DeliverReadyWatermarks(arrival);
+}
+
+void BlockListReceiver::DropWatermarks(NodeId source) {
+  waiting_watermarks_.remove_if([&](const auto& entry) { return entry.second.source == source; });
+}
+
+void BlockListReceiver::DeliverReadyWatermarks(TimePoint now) {
+  std::vector<NodeId> waiting_sources;
+  for (auto entry = waiting_watermarks_.begin(); entry != waiting_watermarks_.end();) {
+    auto& [arrival, watermark] = *entry;
+    bool lacks_list = false;
+    for (PublishedRun& run : watermark.runs) {
+      if (run.block_list_digest == 0 || run.blocked) continue;
+      run.blocked = FindList(run.speaker_id, run.block_list_digest);
+      lacks_list |= !run.blocked;
+    }
+    if ((lacks_list && now < arrival + kBlockListConfig.max_watermark_wait) ||
+        std::ranges::count(waiting_sources, watermark.source) > 0) {
+      waiting_sources.push_back(watermark.source);
+      ++entry;
+    } else {
+      output_.DeliverWatermark(arrival, std::move(watermark));
+      entry = waiting_watermarks_.erase(entry);
+    }
+  }
 }
 
 void BlockListReceiver::EraseExpiredEntries(TimePoint now) {

@@ -18,6 +18,11 @@ class BlockListReceiver {
   void ReceiveBlockList(TimePoint arrival, NodeId sender, ByteView bytes);
   // Delivers `frame` now, or when its list arrives, or never.
   void DeliverFrame(TimePoint arrival, VoiceFrame& frame);
+  // Delivers `watermark` once the lists of its runs have arrived, or without them after a timeout.
+  // Those of one source stay in order.
+  void DeliverWatermark(TimePoint arrival, Watermark watermark);
+  // The session with `source` has ended.
+  void DropWatermarks(NodeId source);
   void EraseExpiredEntries(TimePoint now);
 
  private:
@@ -34,12 +39,14 @@ class BlockListReceiver {
 
   SharedBlockList FindList(PlayerId speaker_id, uint64_t digest) const;
   void EraseExpiredFrames(TimePoint now);
+  void DeliverReadyWatermarks(TimePoint now);
 
   RouterOutput& output_;
   RouterCounters& counters_;
   // By speaker, so that a crafted collision of digests affects only that speaker's own blocks.
   absl::flat_hash_map<PlayerId, std::vector<ReceivedList>> lists_;
-  std::list<WaitingFrame> waiting_frames_;  // In order of arrival.
+  std::list<WaitingFrame> waiting_frames_;                         // In order of arrival.
+  std::list<std::pair<TimePoint, Watermark>> waiting_watermarks_;  // With their arrivals.
 };
 
 }  // namespace localemix

@@ -41,7 +41,8 @@ struct CellBox {
   int32_t min_y = 0;
   int32_t max_x = -1;
   int32_t max_y = -1;
-  bool operator==(const CellBox&) const = default;
+  LOCALEMIX_FIELDS(instance, min_x, min_y, max_x, max_y)
+  auto operator<=>(const CellBox&) const = default;
 
   bool ContainsBox(const CellBox& other) const {
     return instance == other.instance && min_x <= other.min_x && min_y <= other.min_y &&

@@ -46,6 +46,7 @@ class Router::Impl : public PeerObserver {
 
   void HandleSessionEnd(NodeId peer) override {
     connected_peers_.erase(peer);
+    block_receiver_.DropWatermarks(peer);
     output_.RemoveSource(peer, subscribers_.ListActiveCells(peer));
     watermarks_.RemoveRecipient(peer);
     exchange_.RemovePeer(peer);
@@ -88,8 +89,8 @@ class Router::Impl : public PeerObserver {
     }
     const Duration link_offset =
         peer == directory_.GetLocalId() ? 0us : network_.GetCurrentPacket().clock_offset;
-    output_.DeliverWatermark(arrival,
-                             watermarks_.ReceiveRecord(arrival, peer, record, link_offset));
+    block_receiver_.DeliverWatermark(arrival,
+                                     watermarks_.ReceiveRecord(arrival, peer, record, link_offset));
   }
 
   template <typename TileRecord>
@@ -105,8 +106,23 @@ class Router::Impl : public PeerObserver {
                                [&](NodeId mixer, WatermarkRecord record) {
                                  if (mixer == directory_.GetLocalId())
                                    return ReceiveRecord(now, mixer, record);
+                                 SendBlockLists(now, mixer, record);
                                  exchange_.QueueWatermark(mixer, std::move(record));
                                });
+  }
+
+  // No frame of a run may have carried its list. Only a speaker's newest list is sent, which its
+  // frames need too.
+  void SendBlockLists(TimePoint now, NodeId mixer, const WatermarkRecord& record) {
+    if (std::ranges::count(record.runs, 0U, &PublishedRun::block_list_digest) ==
+        std::ssize(record.runs))
+      return;
+    absl::flat_hash_set<PlayerId> speakers;
+    for (auto run = record.runs.rbegin(); run != record.runs.rend(); ++run) {
+      if (speakers.insert(run->speaker_id).second && run->blocked)
+        block_sender_.SendBlockList(now, {.speaker_id = run->speaker_id, .blocked = run->blocked},
+                                    mixer);
+    }
   }
 
   // The result is valid until the next call.
@@ -148,7 +164,6 @@ class Router::Impl : public PeerObserver {
   absl::flat_hash_map<PlayerIndex, std::optional<uint64_t>> pending_subscriptions_;
   std::vector<PlayerIndex> unsent_subscriptions_;
   std::vector<NodeId> destinations_;  // Reused storage.
-  std::vector<NodeId> sources_;       // Reused storage.
 };
 
 Router::Router(NodeId node_id, PeerNetwork& network, RouterOutput& output)
@@ -191,6 +206,10 @@ bool Router::IsSubscribed(PlayerIndex player) const {
   return true;
 }
 
+std::vector<NodeId> Router::ListSharingPeers() const {
+  return impl_->subscribers_.ListSharingPeers();
+}
+
 std::shared_ptr<const SubscriptionSnapshot> Router::MakeSnapshot() const {
   auto snapshot = std::make_shared<SubscriptionSnapshot>();
   impl_->subscribers_.FillSnapshot(*snapshot);
@@ -204,11 +223,6 @@ std::shared_ptr<const SubscriptionSnapshot> Router::MakeSnapshot() const {
   for (const Member& member : impl_->directory_.GetMembers())
     snapshot->sites[member.id] = member.site;
   return snapshot;
-}
-
-std::span<const NodeId> Router::FindSources(const CellBox& box) const {
-  impl_->subscribers_.FindSources(box, impl_->sources_);
-  return impl_->sources_;
 }
 
 void Router::PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask destinations) {
@@ -233,8 +247,8 @@ void Router::LogFrame(TimePoint now, const VoiceFrame& frame, TimeInterval captu
                               std::bind_front(&Impl::FindSubscribers, impl_.get(), now));
 }
 
-void Router::LogUplinkGap(TimePoint now, const VerifiedPose& pose, TimeInterval captures) {
-  impl_->watermarks_.AddUplinkGap(now, pose, captures);
+void Router::LogUplinkGap(TimePoint now, const UplinkGap& gap) {
+  impl_->watermarks_.AddUplinkGap(now, gap);
 }
 
 TimePoint Router::Poll(TimePoint now, Duration log_lag) {

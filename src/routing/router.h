@@ -65,9 +65,9 @@ class Router {
   // True once every nearby reachable peer has acknowledged the subscription that began
   // when `player` became kActive or last teleported.
   bool IsSubscribed(PlayerIndex player) const;
+  // The peers that are present in a tile of this mixer, in any order.
+  std::vector<NodeId> ListSharingPeers() const;
   std::shared_ptr<const SubscriptionSnapshot> MakeSnapshot() const;
-  // The mixers that may hold the lease of a speaker in `box`. Valid until the next call.
-  std::span<const NodeId> FindSources(const CellBox& box) const;
 
   // Forwards a frame from a client to the subscribers in `destinations`, this mixer included.
   // `frame.path` holds this site.
@@ -75,7 +75,7 @@ class Router {
   // Both add to the next watermarks. See WatermarkSender::AddFrame and AddUplinkGap.
   void LogFrame(TimePoint now, const VoiceFrame& frame, TimeInterval capture,
                 uint8_t pause_length = UINT8_MAX);
-  void LogUplinkGap(TimePoint now, const VerifiedPose& pose, TimeInterval captures);
+  void LogUplinkGap(TimePoint now, const UplinkGap& gap);
 
   // Call before PeerNetwork::Poll. Returns when it is next needed. The calls of UpdatePlayer,
   // LogFrame and LogUplinkGap for the last `log_lag` may still be missing. Watermarks wait while

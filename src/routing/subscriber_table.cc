@@ -99,19 +99,6 @@ void SubscriberTable::FindDestinations(TimePoint now, const CellAddress& cell,
   mixers.erase(std::unique(mixers.begin(), mixers.end()), mixers.end());
 }
 
-void SubscriberTable::FindSources(const CellBox& box, std::vector<NodeId>& mixers) const {
-  mixers.clear();
-  VisitTiles(box, [&](const TileKey& key) {
-    const auto tile = tiles_.find(key);
-    if (tile == tiles_.end() || tile->second.subscriptions == nullptr) return;
-    VisitBlocks(box, key, [&](BlockIndex block, CellMask cells) {
-      for (const Entry& entry : tile->second.subscriptions->active_by_block[ToInteger(block)]) {
-        if ((entry.cells & cells) != 0) mixers.push_back(entry.mixer);
-      }
-    });
-  });
-}
-
 std::vector<CellAddress> SubscriberTable::ListActiveCells(NodeId mixer) const {
   std::vector<CellAddress> cells;
   for (const auto& [key, tile] : tiles_) {

@@ -44,9 +44,6 @@ class SubscriberTable {
   // whose lease holder is in `unreachable` and, until the tile is complete, every present peer.
   void FindDestinations(TimePoint now, const CellAddress& cell, const NodeSet& unreachable,
                         std::vector<NodeId>& mixers) const;
-  // Replaces `mixers` with those that have an active subscription in `box`, possibly repeated. They
-  // include the lease holder of each speaker there.
-  void FindSources(const CellBox& box, std::vector<NodeId>& mixers) const;
   // The active subscriptions of `mixer`, in any order.
   std::vector<CellAddress> ListActiveCells(NodeId mixer) const;
   // Copies the active subscriptions to `snapshot`.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/clock_sync.h"
+#include "protocol/media.h"
 #include "routing/grid.h"
 
 namespace localemix {
@@ -14,6 +15,9 @@ inline constexpr Duration kWatermarkInterval = 250ms;
 // A speaker whose newest packet was sent longer ago has an uplink gap. It exceeds the access delay
 // and jitter of a satellite link.
 inline constexpr Duration kUplinkTimeout = 500ms;
+// From a capture until the source has logged the frame or an uplink gap. The addend covers the
+// frame's own duration and the interval at which a mixer checks its attachments.
+inline constexpr Duration kMaxLogDelay = kUplinkTimeout + 5 * kFrameDuration;
 
 // Consecutive frames of one stream, all spoken in one cell.
 struct PublishedRun {
@@ -26,8 +30,19 @@ struct PublishedRun {
   Vector3 position;       // Of the first frame that the source has received.
   TimeInterval captures;  // Contains the capture time of each frame.
   float radius = 0;       // Bounds the speaker's distance from `position` at each frame, in metres.
+  // These two are as in VoiceFrame. `blocked` is also null if the list has not arrived.
+  uint64_t block_list_digest = 0;
+  SharedBlockList blocked;
   LOCALEMIX_FIELDS(speaker_id, stream_id, first_sequence, frame_count, instance, position, captures,
-                   radius)
+                   radius, block_list_digest)
+};
+
+// A speaker at `pose` may have captured frames in `captures` that have not arrived.
+struct UplinkGap {
+  VerifiedPose pose;
+  TimeInterval captures;
+  PlayerId speaker_id{};
+  SharedBlockList blocked;
 };
 
 // With its predecessors, lists each run of the last kEvidenceTimeout that lies in the receiver's
@@ -45,6 +60,10 @@ struct Watermark {
   TimePoint send_time{};          // A lower bound.
   TimePoint subscription_time{};  // The source had applied all changes up to this time.
   std::vector<PublishedRun> runs;
+
+  // With its predecessors, it lists each frame that was captured by this time. Until
+  // `subscription_time`, the source knew every cell that a listener had in reach.
+  TimePoint GetSettledTime() const { return std::min(send_time - kMaxLogDelay, subscription_time); }
 };
 
 }  // namespace localemix

@@ -43,19 +43,22 @@ void WatermarkSender::AddFrame(TimePoint now, const VoiceFrame& frame, TimeInter
   Entry* entry = stream.newest_entry;
   if (distance == missing_count + 1 && !entry->is_closed && entry->is_joining == frame.is_joining &&
       entry->run.frame_count + distance <= UINT8_MAX &&
+      entry->run.block_list_digest == frame.block_list_digest &&
       entry->cell == LocateCell(frame.pose.instance, frame.pose.pose.position)) {
     entry->run.frame_count += distance;
     entry->run.captures.end = capture.end;
   } else {
     if (entry != nullptr) AppendNewMixers(entry->recipients, stream.past_recipients);
-    entry = &AppendEntry(
-        now, {.speaker_id = frame.speaker_id,
-              .stream_id = frame.stream_id,
-              .first_sequence = frame.sequence - missing_count,
-              .frame_count = static_cast<uint8_t>(missing_count + 1),
-              .instance = frame.pose.instance,
-              .position = frame.pose.pose.position,
-              .captures = {capture.start - missing_count * kFrameDuration, capture.end}});
+    entry = &AppendEntry(now,
+                         {.speaker_id = frame.speaker_id,
+                          .stream_id = frame.stream_id,
+                          .first_sequence = frame.sequence - missing_count,
+                          .frame_count = static_cast<uint8_t>(missing_count + 1),
+                          .instance = frame.pose.instance,
+                          .position = frame.pose.pose.position,
+                          .captures = {capture.start - missing_count * kFrameDuration, capture.end},
+                          .block_list_digest = frame.block_list_digest,
+                          .blocked = frame.blocked});
     entry->is_joining = frame.is_joining;
     entry->AddRecipients(find_subscribers(entry->cell));
   }
@@ -94,16 +97,22 @@ void WatermarkSender::AddSpurtEnd(TimePoint now, const Stream& stream, const Voi
                .position = pose.pose.position,
                .captures = {capture.start - (spurt_distance + missing_count - 1) * kFrameDuration,
                             capture.end - spurt_distance * kFrameDuration},
-               .radius = pose.max_speed * ToSeconds((missing_count + 1) * kFrameDuration)})
+               .radius = pose.max_speed * ToSeconds((missing_count + 1) * kFrameDuration),
+               .block_list_digest = frame.block_list_digest,
+               .blocked = frame.blocked})
       .is_joining = frame.is_joining;
 }
 
-void WatermarkSender::AddUplinkGap(TimePoint now, const VerifiedPose& pose, TimeInterval captures) {
+void WatermarkSender::AddUplinkGap(TimePoint now, const UplinkGap& gap) {
+  const auto& [pose, captures, speaker_id, blocked] = gap;
   AppendEntry(now,
-              {.instance = pose.instance,
+              {.speaker_id = speaker_id,
+               .instance = pose.instance,
                .position = pose.pose.position,
                .captures = captures,
-               .radius = pose.max_speed * ToSeconds(std::chrono::abs(captures.end - pose.time))});
+               .radius = pose.max_speed * ToSeconds(std::chrono::abs(captures.end - pose.time)),
+               .block_list_digest = blocked ? blocked->digest : 0,
+               .blocked = blocked});
 }
 
 void WatermarkSender::SendWatermarks(TimePoint now, std::span<const NodeId> mixers,

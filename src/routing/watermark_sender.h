@@ -26,8 +26,7 @@ class WatermarkSender {
                 SubscriberLookup find_subscribers);
   // Adds to `mixers` those that have been sent recent frames of the stream of `frame`.
   void AppendRecipients(const VoiceFrame& frame, std::vector<NodeId>& mixers) const;
-  // A speaker at `pose` may have captured frames in `captures` that have not arrived.
-  void AddUplinkGap(TimePoint now, const VerifiedPose& pose, TimeInterval captures);
+  void AddUplinkGap(TimePoint now, const UplinkGap& gap);
 
   // Outputs one record for each of `mixers`, which are in ascending order, and forgets all others.
   // Call directly after the subscription changes up to `now` have been queued.

@@ -166,7 +166,7 @@ TEST_F(CompletenessTest, DatesARunDespiteDelayedRecordsInOneDirection) {
     mixer_.SendWatermarks(now_ - 1ms, {&kSource, 1}, find_subscribers, [&](NodeId, auto record) {
       source_.ReceiveRecord(source_time, kMixer, std::move(record), -kSourceClockOffset);
     });
-    source_.AddUplinkGap(source_time, MakePose(0, source_time), {source_time, source_time});
+    source_.AddUplinkGap(source_time, {MakePose(0, source_time), {source_time, source_time}});
     source_.SendWatermarks(source_time, {&kMixer, 1}, find_subscribers, [&](NodeId, auto record) {
       const Watermark watermark =
           mixer_.ReceiveRecord(now_ + 400ms, kSource, std::move(record), kSourceClockOffset);
@@ -212,7 +212,7 @@ TEST_F(CompletenessTest, ExcludesUplinkLossOfASpeakerWhoMayHaveBeenInRange) {
                    [&](const CellAddress&) { return subscribers_; });
   RunFor(2s);
   time = now_ + kSourceClockOffset;
-  source_.AddUplinkGap(time, MakePose(42, time - kUplinkTimeout), {time - kUplinkTimeout, time});
+  source_.AddUplinkGap(time, {MakePose(42, time - kUplinkTimeout), {time - kUplinkTimeout, time}});
   RunFor(2s);
   EXPECT_FALSE(IsCertified(kStartTime + 610ms));
   EXPECT_TRUE(IsCertified(kStartTime + 2s));
@@ -276,7 +276,7 @@ TEST_F(CompletenessTest, AwaitsTheLastRunsOfASourceThatHasLeft) {
 TEST_F(CompletenessTest, ExcludesAnUplinkGap) {
   RunFor(1s);
   const TimePoint time = now_ + kSourceClockOffset;
-  source_.AddUplinkGap(time, {.pose = {kListenerPosition}}, {time - kUplinkTimeout, time});
+  source_.AddUplinkGap(time, {{.pose = {kListenerPosition}}, {time - kUplinkTimeout, time}});
   RunFor(2s);
   EXPECT_FALSE(IsCertified(kStartTime + 510ms));
   EXPECT_TRUE(IsCertified(kStartTime + 1100ms));

@@ -219,6 +219,60 @@ TEST_F(CompletenessTest, MutedSpeechCausesNoNotice) {
   EXPECT_THAT(listener_.notices, IsEmpty());
 }
 
+TEST_F(CompletenessTest, LostSpeechOfAPlayerWhoBlocksTheListenerCausesNoNotice) {
+  ASSERT_TRUE(speaker_.GetClient().BlockPlayer(listener_.GetId()));
+  RunFor(1s);
+  LoseSpurt(GetAddress(speaker_.GetMixerId()), GetAddress(listener_.GetMixerId()), 70ms);
+  speaker_.is_talking = true;
+  RunFor(1s);
+  CutOffPlayer(speaker_);
+  RunFor(800ms);
+  link_override_ = nullptr;
+  TalkFor(speaker_, 4s);
+  EXPECT_THAT(listener_.notices, IsEmpty());
+}
+
+TEST_F(CompletenessTest, LostSpeechOfAMutedOrBlockedPlayerCausesNoNotice) {
+  Client& client = listener_.GetClient();
+  const auto lose_spurt = [&] {
+    RunFor(1s);
+    LoseSpurt(GetAddress(speaker_.GetMixerId()), GetAddress(listener_.GetMixerId()), 70ms);
+  };
+  ASSERT_TRUE(client.SetSpeakerVolume(speaker_.GetId(), 0));
+  lose_spurt();
+  ASSERT_TRUE(client.BlockPlayer(speaker_.GetId()));
+  ASSERT_TRUE(client.SetSpeakerVolume(speaker_.GetId(), 1));
+  lose_spurt();
+  EXPECT_THAT(listener_.notices, IsEmpty());
+  client.UnblockPlayer(speaker_.GetId());
+  speaker_.capture_times.clear();
+  lose_spurt();
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+}
+
+TEST_F(CompletenessTest, LossInTheCellOfABlockingSpeakerIsReportedOnlyForTheOtherSpeaker) {
+  TestPlayer& blocker =
+      AddPlayer({.site = 0, .position = {4, 0, 0}, .blocked = {listener_.GetId()}});
+  WaitUntilSettled();
+  listener_.notices.clear();
+  const auto drop_voice = [&](const Address& from, const Address& to, LinkConditions& link) {
+    if (!IsPlayerAddress(from) && to == GetAddress(listener_.GetMixerId()))
+      link.loss_probability = 1;
+  };
+  blocker.is_talking = speaker_.is_talking = true;
+  link_override_ = drop_voice;
+  RunFor(40ms);
+  speaker_.is_talking = false;
+  const TimePoint end = listener_.GetTime();
+  RunFor(180ms);
+  link_override_ = nullptr;
+  TalkFor(blocker, 4s);
+  ASSERT_GT(listener_.CountMissedFrames(speaker_), 0U);
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+  EXPECT_THAT(listener_.notices,
+              testing::Each(testing::Field(&Notice::end, testing::Lt(end + 80ms))));
+}
+
 TEST_F(CompletenessTest, FramesLostDirectlyBeforeTheSpeakersTeleportAreReported) {
   speaker_.is_talking = true;
   RunFor(1s);

@@ -294,14 +294,14 @@ void MixerControl::HandleRequest(const StampQuery& query) {
 
 void MixerControl::HandleRequest(const AttachmentRemoval& removal) {
   AttachmentRecord& record = attachments_.GetRecord(removal.connection_id);
-  voice_.GetRouter().RemovePlayer(record.index);
+  voice_.RemovePlayer(record);
   attachments_.EraseRecord(record);
   std::shift_right(closed_connections_.begin(), closed_connections_.end(), 1);
   closed_connections_.front() = removal.connection_id;
 }
 
 void MixerControl::HandleRequest(const UplinkGap& gap) {
-  voice_.GetRouter().LogUplinkGap(clock_.now, gap.pose, gap.captures);
+  voice_.GetRouter().LogUplinkGap(clock_.now, gap);
 }
 
 void MixerControl::HandleRequest(const LeaseDispatch& dispatch) {

@@ -1,7 +1,5 @@
 #include "mixer/control/voice_dispatcher.h"
 
-#include <set>
-
 namespace localemix {
 namespace {
 
@@ -17,21 +15,11 @@ VoiceDispatcher::VoiceDispatcher(NodeId node_id, const MixerClock& clock, const 
                                  AttachmentRegistry& attachments)
     : node_id_(node_id),
       clock_(clock),
-      view_(view),
       exchange_(exchange),
-      network_(network),
       events_(events),
       attachments_(attachments),
-      router_(node_id, network, *this) {
-  network.SetHandler(PeerChannel::kOutage, [this](TimePoint, NodeId, ByteView message) {
-    Outage outage;
-    if (!Deserialize(message, outage)) return;
-    const PeerPacketInfo& packet = network_.GetCurrentPacket();
-    outage.captures.start -= packet.clock_offset + packet.direct_delay;
-    outage.captures.end -= packet.clock_offset - packet.direct_delay;
-    events_.BroadcastEvent(outage);
-  });
-}
+      router_(node_id, network, *this),
+      outages_(node_id, clock, view, network, router_, attachments) {}
 
 void VoiceDispatcher::UpdatePlayer(const PlayerUpdate& update) {
   AttachmentRecord& record = attachments_.GetRecord(update.connection_id);
@@ -41,6 +29,12 @@ void VoiceDispatcher::UpdatePlayer(const PlayerUpdate& update) {
   attachments_.UpdateRecord(record, update);
   router_.UpdatePlayer(clock_.now, record.index, update.pose, ToInterest(update.role),
                        update.lease_holder);
+  outages_.UpdatePlayer(record);
+}
+
+void VoiceDispatcher::RemovePlayer(const AttachmentRecord& record) {
+  router_.RemovePlayer(record.index);
+  outages_.RemovePlayer(record);
 }
 
 void VoiceDispatcher::ForwardFrames(const RequestBatch& batch) {
@@ -53,18 +47,8 @@ void VoiceDispatcher::ForwardFrames(const RequestBatch& batch) {
   is_forwarding_ = false;
 }
 
-void VoiceDispatcher::PublishOutage(const Outage& outage) {
-  events_.BroadcastEvent(outage);
-  const float radius = Outage::kMaxRangeFactor * view_.GetHearingRange();
-  const std::span mixers =
-      router_.FindSources(MakeCellBox(outage.instance, outage.position, radius));
-  for (const NodeId mixer : std::set(mixers.begin(), mixers.end())) {
-    if (mixer != node_id_)
-      network_.SendReliableMessage(mixer, PeerChannel::kOutage, Serialize(outage));
-  }
-}
-
 TimePoint VoiceDispatcher::Poll(TimePoint log_time) {
+  outages_.Poll();
   const TimePoint next = router_.Poll(clock_.now, clock_.now - log_time);
   if (clock_.now >= subscription_check_time_ && !pending_subscriptions_.empty()) {
     subscription_check_time_ = clock_.now + kFrameDuration;
@@ -96,6 +80,7 @@ void VoiceDispatcher::DeliverFrame(TimePoint arrival, const VoiceFrame& frame) {
 }
 
 void VoiceDispatcher::DeliverWatermark(TimePoint /*arrival*/, Watermark watermark) {
+  outages_.ObserveWatermark(watermark);
   has_local_watermark_ |= watermark.source == node_id_;
   watermarks_.push_back(std::make_shared<const Watermark>(std::move(watermark)));
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "mixer/control/attachment_registry.h"
+#include "mixer/control/outage_dispatcher.h"
 
 namespace localemix {
 
@@ -15,9 +15,9 @@ class VoiceDispatcher : private RouterOutput {
   const RouterCounters& GetCounters() const { return router_.GetCounters(); }
 
   void UpdatePlayer(const PlayerUpdate& update);
+  void RemovePlayer(const AttachmentRecord& record);
   void ForwardFrames(const RequestBatch& batch);
-  // Passes `outage` to every core of this mixer and of the nearby ones.
-  void PublishOutage(const Outage& outage);
+  void PublishOutage(const Outage& outage) { outages_.PublishOutage(outage); }
 
   // Call before PeerNetwork::Poll. Returns when it is next needed. See Router::Poll for `log_time`.
   TimePoint Poll(TimePoint log_time);
@@ -34,12 +34,11 @@ class VoiceDispatcher : private RouterOutput {
 
   NodeId node_id_;
   const MixerClock& clock_;
-  const MixerView& view_;
   CoreExchange& exchange_;
-  PeerNetwork& network_;
   EventOutbox& events_;
   AttachmentRegistry& attachments_;
   Router router_;
+  OutageDispatcher outages_;
   FrameList frames_;
   std::vector<std::shared_ptr<const Watermark>> watermarks_;
   bool has_local_watermark_ = false;

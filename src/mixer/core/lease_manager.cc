@@ -336,7 +336,8 @@ void LeaseManager::UpdateCompleteness(Attachment& attachment) {
   const std::chrono::duration<float> margin_time(kMaxNoticeMargin /
                                                  std::max(GetLength(pose.pose.velocity), 1.0F));
   completeness.AddPose(clock_.now, attachment.identity.player_id, pose, radius,
-                       kDeliveryAllowance + std::chrono::floor<Duration>(margin_time));
+                       kDeliveryAllowance + std::chrono::floor<Duration>(margin_time),
+                       attachment.silenced);
   CheckWindows(completeness, engine_.GetMixedTime(attachment.index));
 }
 

@@ -33,7 +33,7 @@ MixerCore::MixerCore(const MixerConfig& config, CoreIndex index, CoreExchange& e
                  counters_),
       confirmer_(clock_, view_, reading_, frames_),
       publisher_(clock_, view_, requests_, frames_, confirmer_, counters_),
-      outages_(clock_, view_, attachments_, requests_),
+      outages_(clock_, view_, requests_),
       uplinks_({clock_, view_, attachments_, requests_, engine_, frames_, leases_, admission_,
                 confirmer_, publisher_, outages_, sink, counters_},
                HashInteger(config.seed) + index),
@@ -277,6 +277,10 @@ void MixerCore::ApplyCommand(Attachment& attachment, AttachmentCommand::Body& bo
       },
       [&](const PredecessorStamp& stamp) { leases_.ApplyStamp(attachment, stamp); },
       [&](const StateRecord& record) { uplinks_.ApplyStateRecord(attachment, record); },
+      [&](const Revocation& revocation) {
+        attachment.link.QueueMessage(revocation);
+        attachments_.RequestService(attachment);
+      },
       [&](const MigrationOrder& order) { migrator_.StartMigration(attachment, order); }};
   std::visit(apply, body);
 }

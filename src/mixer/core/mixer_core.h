@@ -38,7 +38,6 @@ class MixerCore : public Node, private MixOutput {
   void HandleEvent(AttachmentCommand& command);
   void HandleEvent(const NewLogin& login);
   void HandleEvent(const SourceRemoval& removal);
-  void HandleEvent(const Outage& outage) { outages_.RevokeCertificates(outage); }
   void HandleEvent(const MigrationNotice& notice) { migrator_.ExpectAttachment(notice); }
   void HandleEvent(const MigrationEnd& end) { migrator_.EndMigration(end.connection_id); }
   void HandleEvent(AttachmentTransfer& transfer);

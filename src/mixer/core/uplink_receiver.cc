@@ -262,7 +262,7 @@ void UplinkReceiver::PropagatePose(Attachment& attachment) {
                                     attachment.lease_holder, state.number});
 }
 
-void UplinkReceiver::UpdateListenerSettings(const Attachment& attachment) {
+void UplinkReceiver::UpdateListenerSettings(Attachment& attachment) {
   if (attachment.role != AttachmentRole::kListener) return;
   ListenerSettings settings{attachment.identity.player_id, attachment.state.is_audited,
                             publisher_.EstimateLowestDelays(attachment),
@@ -272,12 +272,17 @@ void UplinkReceiver::UpdateListenerSettings(const Attachment& attachment) {
   settings.has_congested_downlink =
       FromCompactDelay(attachment.report.playout_buffer) > kMaxUncongestedBuffer;
   for (const auto* list :
-       {&attachment.state.blocked, &attachment.preferences.GetBlockedPlayers()}) {
+       {&std::as_const(attachment.state.blocked), &attachment.preferences.GetBlockedPlayers()}) {
     for (const PlayerId blocked : *list) settings.volumes.push_back({blocked, 0});
   }
   // Of two entries for one speaker, the engine applies the lower.
   std::ranges::copy(attachment.preferences.GetVolumes(), std::back_inserter(settings.volumes));
   engine_.SetListener(attachment.index, settings);
+  std::vector<PlayerId> silenced;
+  for (const auto& [speaker_id, volume] : settings.volumes) {
+    if (volume == 0) silenced.push_back(speaker_id);
+  }
+  attachment.silenced = MakeBlockList(std::move(silenced));
 }
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, const SignedState& message) {

@@ -50,7 +50,7 @@ class UplinkReceiver {
   void FinishTeleport(Attachment& attachment);
   void ReportState(Attachment& attachment, bool is_new_version = false);
   void PropagatePose(Attachment& attachment);
-  void UpdateListenerSettings(const Attachment& attachment);
+  void UpdateListenerSettings(Attachment& attachment);
 
   void HandleMessage(Attachment& attachment, const SignedState& message);
   void HandleMessage(Attachment& attachment, const SpeakerVolume& message);

@@ -123,7 +123,10 @@ void VoicePublisher::CheckUplink(Attachment& attachment) {
                    attachment.link.GetClock().ToLocalTime(attachment.uplink.holder_change_stamp));
   if (end <= start) return;
   attachment.uplink.gap_end = end;
-  requests_.AddRequest(UplinkGap{attachment.GetPose(), {start - kFrameDuration, end}});
+  requests_.AddRequest(UplinkGap{attachment.GetPose(),
+                                 {start - kFrameDuration, end},
+                                 attachment.identity.player_id,
+                                 attachment.preferences.MergeBlocks(attachment.state.blocked)});
 }
 
 }  // namespace localemix

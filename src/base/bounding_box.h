@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "routing/grid.h"
+#include "base/geometry.h"
 
 namespace localemix {
 
@@ -10,6 +10,7 @@ namespace localemix {
 struct BoundingBox {
   Vector3 min;
   Vector3 max;
+  LOCALEMIX_FIELDS(min, max)
 
   static BoundingBox FromSphere(Vector3 center, float radius) {
     const Vector3 extent{radius, radius, radius};
@@ -20,6 +21,12 @@ struct BoundingBox {
     return {
         {std::min(min.x, other.min.x), std::min(min.y, other.min.y), std::min(min.z, other.min.z)},
         {std::max(max.x, other.max.x), std::max(max.y, other.max.y), std::max(max.z, other.max.z)}};
+  }
+
+  // Returns the point of the box that is nearest to `point`.
+  Vector3 ClampPoint(Vector3 point) const {
+    return {std::clamp(point.x, min.x, max.x), std::clamp(point.y, min.y, max.y),
+            std::clamp(point.z, min.z, max.z)};
   }
 
   // The distance between the nearest points of the two boxes, in metres.

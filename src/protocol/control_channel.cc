@@ -6,9 +6,7 @@ namespace localemix {
 
 TimePoint ControlChannel::GetSendTime() const {
   if (offsets_.empty()) return kDistantFuture;
-  // This bounds each retransmission, which would otherwise feed the overload that caused it.
-  constexpr size_t kMaxInFlightSize = 24 << 10;
-  if (in_flight_count_ < offsets_.size() && GetOffset(in_flight_count_) < kMaxInFlightSize)
+  if (in_flight_count_ < offsets_.size() && GetOffset(in_flight_count_) < window_size_)
     return kDistantPast;
   return progress_time_ + resend_timeout_;
 }
@@ -36,6 +34,8 @@ ControlSegment ControlChannel::MakeRedundantSegment(TimePoint now, Duration rese
 size_t ControlChannel::TakeDueMessages(TimePoint now, Duration resend_timeout, size_t& free_size) {
   if (now < GetSendTime()) return in_flight_count_;
   if (in_flight_count_ == 0 || now >= progress_time_ + resend_timeout_) {
+    if (GetOffset(in_flight_count_) > window_size_ / 2)
+      window_size_ = std::max(window_size_ / 2, kMinWindowSize);
     in_flight_count_ = 0;
     progress_time_ = now;
   }
@@ -73,6 +73,7 @@ void ControlChannel::ApplyAcknowledgement(TimePoint now, uint32_t acknowledged_c
                         unacknowledged_.begin() + static_cast<ptrdiff_t>(size));
   offsets_.erase(offsets_.begin(), offsets_.begin() + count);
   acknowledged_size_ += size;
+  window_size_ = std::min(window_size_ + size, kMaxWindowSize);
   acknowledged_count_ = acknowledged_count;
   in_flight_count_ -= std::min(in_flight_count_, count);
   progress_time_ = now;

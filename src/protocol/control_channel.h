@@ -68,6 +68,11 @@ class ControlChannel {
   }
 
  private:
+  // No segment starts beyond this many unacknowledged bytes. A timeout halves a full window,
+  // because retransmissions would otherwise sustain the overload that caused them.
+  static constexpr size_t kMinWindowSize = kMaxControlSegmentSize / 2;
+  static constexpr size_t kMaxWindowSize = 24 << 10;
+
   template <typename Message, typename Handler>
   bool ReadMessages(uint32_t first_index, ByteView messages, const Handler& handler) {
     Reader reader(messages);
@@ -96,6 +101,7 @@ class ControlChannel {
   Bytes unacknowledged_;         // Consecutive messages.
   std::vector<size_t> offsets_;  // Of each of them in the whole stream.
   size_t acknowledged_size_ = 0;
+  size_t window_size_ = kMaxWindowSize;  // Grows by each acknowledged byte.
   uint32_t acknowledged_count_ = 0;
   uint32_t in_flight_count_ = 0;           // The prefix of `unacknowledged_` that was sent.
   std::array<uint32_t, 3> sent_counts_{};  // After the last calls of MakeRedundantSegment.

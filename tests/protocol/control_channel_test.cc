@@ -55,6 +55,34 @@ TEST(ControlChannelTest, DeliversAReversedBurstWithoutRetransmission) {
   EXPECT_EQ(received, expected);
 }
 
+TEST(ControlChannelTest, ResendsLessAfterEachTimeoutAndRecoversWithAcknowledgements) {
+  constexpr size_t kMessageCount = 200;
+  constexpr size_t kMessageSize = 390;
+  ControlChannel sender;
+  ControlChannel receiver;
+  for (size_t count = 0; count < kMessageCount; ++count)
+    sender.QueueMessage(Message(Bytes(kMessageSize)));
+  TimePoint now{};
+  size_t received_count = 0;
+  const auto count_message = [&](const Bytes& /*message*/) { ++received_count; };
+  // Returns the bytes sent in one round trip, which equals the resend timeout.
+  const auto exchange_segments = [&](bool is_delivered) {
+    size_t size = 0;
+    for (now += 100ms; sender.GetSendTime() <= now;) {
+      ControlBuffer buffer;
+      const ControlSegment segment = sender.MakeSegment(now, 100ms, buffer);
+      size += segment.messages.size();
+      EXPECT_TRUE(!is_delivered || receiver.ReceiveSegment<Message>(now, segment, count_message));
+    }
+    EXPECT_TRUE(sender.ReceiveSegment<Message>(now, receiver.MakeAcknowledgement(), count_message));
+    return size;
+  };
+  for (int count = 0; count < 7; ++count) exchange_segments(false);
+  EXPECT_LE(exchange_segments(false), kMaxControlSegmentSize);
+  for (int count = 0; count < 9; ++count) exchange_segments(true);
+  EXPECT_EQ(received_count, kMessageCount);
+}
+
 TEST(ControlChannelTest, RedundantSegmentsSurviveTwoLossesInARow) {
   ControlChannel sender;
   ControlChannel receiver;

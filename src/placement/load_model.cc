@@ -11,7 +11,9 @@ namespace {
 // A thread with this many average listeners has kUtilizationAtCapacity.
 constexpr uint32_t kListenersPerThread = 750;
 // The control runs on one core at a time, and the peer traffic of this many listeners fills one.
-constexpr uint32_t kMaxDefaultCapacity = 12000;
+constexpr uint32_t kMaxModeledCapacity = 12000;
+// A measured core carried 535 to 610 listeners, and the rest absorbs surges of joins and of speech.
+constexpr uint32_t kDefaultListenersPerThread = 400;
 // The control seals a packet, and any core makes the system call.
 constexpr double kControlSendShare = 0.25;
 
@@ -161,8 +163,12 @@ RegionLoad EstimateRegionLoad(const Region& region, std::span<const float> neigh
 
 }  // namespace
 
+uint32_t GetModeledCapacity(size_t thread_count) {
+  return std::min<uint32_t>(kListenersPerThread * thread_count, kMaxModeledCapacity);
+}
+
 uint32_t GetDefaultCapacity(size_t thread_count) {
-  return std::min<uint32_t>(kListenersPerThread * thread_count, kMaxDefaultCapacity);
+  return GetModeledCapacity(thread_count) * kDefaultListenersPerThread / kListenersPerThread;
 }
 
 float LoadCurve::GetDecodeLoad(float listener_count) const {
@@ -204,7 +210,7 @@ std::vector<RegionLoad> EstimateRegionLoads(const LiveCluster& cluster,
                                             const NeighborGrid& neighbors, WorkerPool& workers) {
   const std::vector<float> neighbor_counts = neighbors.CountNeighbors(workers);
   // A higher capacity says that the cores are faster, not that there are more.
-  const float mixer_capacity = std::min<float>(GetMeanMixerCapacity(cluster), kMaxDefaultCapacity);
+  const float mixer_capacity = std::min<float>(GetMeanMixerCapacity(cluster), kMaxModeledCapacity);
   std::vector<RegionLoad> loads(regions.size());
   workers.RunTasks(regions.size(), [&](size_t index, size_t) {
     loads[index] =

@@ -8,7 +8,9 @@
 
 namespace localemix {
 
-// The capacity of a mixer that has a core for each of its `thread_count` threads.
+// The capacity of a mixer that has a core of the modeled speed for each of its threads.
+uint32_t GetModeledCapacity(size_t thread_count);
+// A lower one, which the slower cores of ordinary hosts carry too.
 uint32_t GetDefaultCapacity(size_t thread_count);
 
 // The load on one mixer, as a function of the number of its listeners in one region.

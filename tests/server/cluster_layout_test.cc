@@ -25,6 +25,12 @@ std::vector<std::string> GetMixerHosts(const ClusterOptions& options) {
   return hosts;
 }
 
+TEST(ClusterLayoutTest, DefaultCapacityIsBelowWhatAMeasuredCoreCarries) {
+  ClusterOptions options;
+  options.threads_per_mixer = 2;
+  EXPECT_EQ(PlanCluster(options, "unused").value().options.capacity, 800);
+}
+
 TEST(ClusterLayoutTest, BootstrapAddressesCoverEverySiteTwiceWithinTheLimit) {
   for (const auto& [site_count, mixers_per_site, expected_count] :
        {std::tuple{3, 1, 3}, {12, 10, 24}, {20, 2, 32}}) {

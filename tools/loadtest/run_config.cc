@@ -91,7 +91,7 @@ void SizeCluster(const LoadTestOptions& options, size_t player_count, size_t pai
   const double speedup = 1 / std::clamp(options.cost_scale, 1 / kMaxCapacitySpeedup, 1.0);
   // A cluster that is too small for the trace is overloaded, instead of refusing its joins.
   cluster.capacity = options.capacity.value_or(
-      std::max(static_cast<size_t>(speedup * GetDefaultCapacity(cluster.threads_per_mixer)),
+      std::max(static_cast<size_t>(speedup * GetModeledCapacity(cluster.threads_per_mixer)),
                players_per_mixer * 5 / 4));
 }
 

@@ -4,6 +4,7 @@
 #include <array>
 #include <bit>
 #include <cstring>
+#include <tuple>
 
 namespace localemix {
 namespace {
@@ -81,22 +82,30 @@ std::optional<MixRefusal> VoiceLimiter::RefuseFarthest(const Scene& scene,
     for (const uint32_t column : std::span(near_columns_).first(count))
       AddVoice(scene, volumes, column);
   }
+  float tie_distance = 0;
   if (voices_.size() > max_count) {
-    const float boundary = PartitionVoices(max_count);
     const float min_radius = kMinRadiusShare * radius;
-    // A boundary within the radius is a tie, which only the count can decide.
-    if (boundary > radius && boundary - margin < min_radius) {
+    const bool is_tie = PartitionVoices(max_count, &RankedVoice::distance) <= radius;
+    // Only the count can decide a tie. The speed limits must not, because they would displace
+    // nearer voices, and vary from frame to frame.
+    if (is_tie) {
+      tie_distance = radius;
+    } else {
+      PartitionVoices(max_count, &RankedVoice::min_distance);
+    }
+    const auto excess = std::span(voices_).subspan(max_count);
+    const float boundary = std::ranges::min(excess, {}, &RankedVoice::min_distance).min_distance;
+    if (!is_tie && boundary - margin < min_radius) {
       radius = min_radius;
       refused_count += MuteColumnsBeyond(scene, radius + margin, volumes);
     } else {
       radius = std::max(boundary - margin, 0.0F);
-      for (const RankedVoice& voice : std::span(voices_).subspan(max_count))
-        volumes.volumes[voice.column] = 0;
-      refused_count += voices_.size() - max_count;
+      for (const RankedVoice& voice : excess) volumes.volumes[voice.column] = 0;
+      refused_count += excess.size();
     }
   }
   if (refused_count + skipped.count == 0) return std::nullopt;
-  kept_distance_ = radius + margin;
+  kept_distance_ = std::max(radius + margin, tie_distance);
   const TimePoint mix_start = GetSlotTime(scene.window.slot);
   return MixRefusal{.hearing_radius = std::clamp(skipped.min_distance, 0.0F, radius),
                     .voice_count = static_cast<uint32_t>(columns.size() - refused_count),
@@ -128,15 +137,18 @@ float VoiceLimiter::FindRadius(const Scene& scene, const ColumnVolumes& volumes,
 void VoiceLimiter::AddVoice(const Scene& scene, const ColumnVolumes& volumes, uint32_t column) {
   const SceneSegment& segment = scene.segments[column];
   if (segment.frame->is_performer) return;
-  voices_.push_back({.distance = volumes.distances[column] - scene.refusal_margins[column],
+  voices_.push_back({.distance = volumes.distances[column],
+                     .min_distance = volumes.distances[column] - scene.refusal_margins[column],
                      .speaker_index = segment.speaker_index,
                      .column = column});
 }
 
-float VoiceLimiter::PartitionVoices(size_t count) {
+float VoiceLimiter::PartitionVoices(size_t count, float RankedVoice::*key) {
   const auto boundary = voices_.begin() + static_cast<ptrdiff_t>(count);
-  std::nth_element(voices_.begin(), boundary, voices_.end());
-  return boundary->distance;
+  std::ranges::nth_element(voices_, boundary, {}, [&](const RankedVoice& voice) {
+    return std::tuple(voice.*key, voice.speaker_index, voice.column);
+  });
+  return (*boundary).*key;
 }
 
 }  // namespace localemix

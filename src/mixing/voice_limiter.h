@@ -20,17 +20,17 @@ class VoiceLimiter {
 
  private:
   struct RankedVoice {
-    float distance = 0;          // A lower bound for the speaker's position at the frame's capture.
+    float distance = 0;
+    float min_distance = 0;      // A lower bound for the speaker's position at the frame's capture.
     uint32_t speaker_index = 0;  // Breaks ties alike in every mix.
     uint32_t column = 0;
-    auto operator<=>(const RankedVoice&) const = default;
   };
 
   // Returns the distance within which `voice_limit` speakers talk at once, or infinity.
   float FindRadius(const Scene& scene, const ColumnVolumes& volumes, size_t voice_limit);
   void AddVoice(const Scene& scene, const ColumnVolumes& volumes, uint32_t column);
-  // Moves the `count` nearest of `voices_` to its front, and returns the next one's distance.
-  float PartitionVoices(size_t count);
+  // Moves the `count` of `voices_` with the lowest `key` to its front, and returns the next `key`.
+  float PartitionVoices(size_t count, float RankedVoice::*key);
 
   std::vector<uint32_t> near_columns_;
   std::vector<float> distances_;

@@ -140,6 +140,23 @@ TEST_F(OverloadTest, RefusesTheSameSpeakersOfACrowdAtOneDistance) {
   EXPECT_LE(refusal.hearing_radius, 5);
 }
 
+TEST_F(OverloadTest, KeepsTheNearestVoicesAmongHundredsWithHigherSpeedLimits) {
+  for (int count = 0; count < 300; ++count) harness.AddSpeaker({18, 0, 0}).max_speed = 2000;
+  RunAtUtilization(1, 2s);
+  for (const Player* speaker : std::span(speakers).first(32))
+    ASSERT_GE(listener.ListHeardFrames(*speaker).size(), 98);
+  EXPECT_GT(listener.recording.mixes.back().refusal.value().hearing_radius,
+            speakers[31]->pose.position.x);
+}
+
+TEST_F(OverloadTest, BreaksATieRegardlessOfTheSpeedLimits) {
+  for (int count = 0; count < 300; ++count) harness.AddSpeaker({5, 0, 0}).max_speed = 2000;
+  RunAtUtilization(1, 2s);
+  EXPECT_LT(listener.recording.mixes.back().refusal.value().voice_count, 300);
+  for (const Player* speaker : std::span(speakers).first(20))
+    ASSERT_GE(listener.ListHeardFrames(*speaker).size(), 98);
+}
+
 TEST_F(OverloadTest, KeepsTheNearestVoicesWithinTheRadiusIfItsMarginHoldsHundreds) {
   listener.max_speed = 500;
   for (int count = 0; count < 200; ++count) speakers.push_back(&harness.AddSpeaker({}));

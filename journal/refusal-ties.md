@@ -1,0 +1,15 @@
+# Refusals "beyond 0 m"
+
+A model-run tester's `plaza-point` run had 15,374 `refused_among_nearest`. There were two causes.
+
+**Mixer.** With over 256 candidate voices, `VoiceLimiter` ranked them by distance minus the speaker's possible travel, and took any boundary
+within the radius for a tie. Distant speakers with high speed limits then displaced the nearest ones. Now only equal distances are a tie,
+and the speaker index decides it. Otherwise the limiter keeps every voice that may be within the radius, which costs more mixing in a
+crowd that is denser than its margins.
+
+**Checker.** On one point no distance separates the nearest 32 from the rest, so every refusal was a violation. In a tie for the 32nd
+distance, it now requires that all nearer speakers, and 32 in total, were played. It can judge that only for checked listeners.
+Mixing every tied voice was rejected without a run: a crowd on a spawn point would have no limit.
+
+**Tests.** `OverloadTest.KeepsTheNearestVoicesAmongHundredsWithHigherSpeedLimits`, `OverloadTest.BreaksATieRegardlessOfTheSpeedLimits`,
+`NoticeCheckTest.CatchesRefusalOfATieUnlessTheNearest32WerePlayed`.

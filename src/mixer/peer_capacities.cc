@@ -13,6 +13,28 @@ constexpr size_t kCallsPerAdvertisement = 5;
 
 }  // namespace
 
+uint32_t ComputeWithheldCount(NodeId own_id, std::span<const JoinBalance> balances) {
+  int64_t excess = 0;
+  std::vector<JoinBalance> positive;
+  for (const JoinBalance& entry : balances) {
+    excess += std::max<int64_t>(-entry.balance, 0);
+    if (entry.balance > 0) positive.push_back(entry);
+  }
+  // The lowest balances may be below an even share, and are then withheld entirely.
+  std::ranges::sort(positive, std::greater(), &JoinBalance::balance);
+  while (!positive.empty() && positive.back().balance <= excess / std::ssize(positive)) {
+    if (positive.back().mixer_id == own_id) return static_cast<uint32_t>(positive.back().balance);
+    excess -= positive.back().balance;
+    positive.pop_back();
+  }
+  if (std::ranges::count(positive, own_id, &JoinBalance::mixer_id) == 0) return 0;
+  // The remainder falls to the lowest IDs.
+  const int64_t rank = std::ranges::count_if(
+      positive, [&](const JoinBalance& entry) { return entry.mixer_id < own_id; });
+  const int64_t count = std::ssize(positive);
+  return static_cast<uint32_t>(excess / count + (rank < excess % count ? 1 : 0));
+}
+
 PeerCapacities::PeerCapacities(PeerNetwork& network) : network_(network) {
   network.SetHandler(PeerChannel::kCapacity, [this](TimePoint, NodeId sender, ByteView message) {
     Advertisement advertisement;
@@ -23,12 +45,19 @@ PeerCapacities::PeerCapacities(PeerNetwork& network) : network_(network) {
 void PeerCapacities::AdvertiseCapacity(NodeId own_id, std::span<const Member> members,
                                        const Advertisement& advertisement) {
   const Bytes message = Serialize(advertisement);
-  const bool has_changed =
-      std::exchange(was_unfit_, advertisement.is_unfit) != advertisement.is_unfit;
-  const size_t stride = has_changed ? 1 : kCallsPerAdvertisement;
-  for (size_t index = call_count_++ % stride; index < members.size(); index += stride) {
+  const Advertisement previous = std::exchange(last_advertisement_, advertisement);
+  // A handover's reservation must be known before its release, or joins would take the difference.
+  const bool is_withholding = advertisement.join_balance != advertisement.free_join_count ||
+                              previous.join_balance != previous.free_join_count;
+  const bool is_urgent = advertisement.is_unfit != previous.is_unfit ||
+                         (is_withholding && advertisement.join_balance < previous.join_balance);
+  ++call_count_;
+  for (size_t index = 0; index < members.size(); ++index) {
     const Member& member = members[index];
-    if (member.role == MemberRole::kMixer && member.id != own_id)
+    if (member.role != MemberRole::kMixer || member.id == own_id) continue;
+    const uint32_t tag = network_.IsReachable(member.id) ? network_.GetSessionTag(member.id) : 0;
+    const bool is_new_session = std::exchange(session_tags_[member.id], tag) != tag;
+    if (is_urgent || is_new_session || (index + call_count_) % kCallsPerAdvertisement == 0)
       network_.SendMessage(member.id, PeerChannel::kCapacity, message);
   }
 }
@@ -38,8 +67,9 @@ PeerCapacities::Summary PeerCapacities::SummarizePeers(std::span<const Member> m
   std::vector<float> cost_scales;
   for (const Member& member : members) {
     const auto entry = table_.FindAdvertisement(member.id);
-    if (!entry || member.state != MemberState::kActive || !network_.IsReachable(member.id))
-      continue;
+    if (!entry || !network_.IsReachable(member.id)) continue;
+    summary.join_balances.push_back({member.id, entry->join_balance});
+    if (member.state != MemberState::kActive) continue;
     summary.free_count += entry->free_count;
     cost_scales.push_back(entry->cost_scale);
   }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <span>
+#include <vector>
 
 #include "peer/peer_network.h"
 
@@ -17,7 +18,9 @@ class PeerCapacityTable {
     uint32_t free_join_count = UINT32_MAX;
     bool is_unfit = false;
     float cost_scale = 1;  // See FitnessMonitor::GetCostScale.
-    LOCALEMIX_FIELDS(free_count, free_join_count, is_unfit, cost_scale)
+    // The mixer's own join limit minus its reservations. Negative after failovers and handovers.
+    int64_t join_balance = 0;
+    LOCALEMIX_FIELDS(free_count, free_join_count, is_unfit, cost_scale, join_balance)
   };
 
   void SetAdvertisement(NodeId mixer_id, const Advertisement& advertisement) {
@@ -40,21 +43,32 @@ class PeerCapacityTable {
   absl::flat_hash_map<NodeId, Advertisement> advertisements_;
 };
 
+struct JoinBalance {
+  NodeId mixer_id{};
+  int64_t balance = 0;  // As Advertisement::join_balance.
+};
+
+// Spreads the negative `balances` evenly over the positive ones, and returns the part that falls
+// to `own_id`. Joins within the rest do not change the result, so stale balances are harmless.
+uint32_t ComputeWithheldCount(NodeId own_id, std::span<const JoinBalance> balances);
+
 // Exchanges free capacity with the other mixers, so that referrals, standbys and handovers go only
 // where they fit.
 class PeerCapacities {
  public:
   using Advertisement = PeerCapacityTable::Advertisement;
-  // Of the active, reachable mixers that have advertised.
+  // Of the reachable mixers that have advertised.
   struct Summary {
-    uint64_t free_count = 0;
-    double median_cost_scale = 1;
+    uint64_t free_count = 0;       // Of the active ones.
+    double median_cost_scale = 1;  // Of the active ones.
+    std::vector<JoinBalance> join_balances;
   };
 
   explicit PeerCapacities(PeerNetwork& network);
 
-  // Call about every 100 ms. Each call sends to a part of the mixers among `members`, or to all of
-  // them if the fitness has changed.
+  // Call about every 100 ms. Each call sends to a part of the mixers among `members`, to those
+  // with a new session, and to all of them if the fitness has changed or a join balance that
+  // offsets or holds an excess has fallen.
   void AdvertiseCapacity(NodeId own_id, std::span<const Member> members,
                          const Advertisement& advertisement);
   Summary SummarizePeers(std::span<const Member> members) const;
@@ -64,7 +78,8 @@ class PeerCapacities {
   PeerNetwork& network_;
   PeerCapacityTable table_;
   size_t call_count_ = 0;
-  bool was_unfit_ = false;  // In the last advertisement.
+  Advertisement last_advertisement_;
+  absl::flat_hash_map<NodeId, uint32_t> session_tags_;  // At the last advertisement to each peer.
 };
 
 }  // namespace localemix

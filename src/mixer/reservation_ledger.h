@@ -13,14 +13,19 @@ class ReservationLedger {
  public:
   struct Limits {
     uint32_t capacity = 0;
-    uint32_t join_capacity = 0;  // Higher while `capacity` is only a lower bound.
-    double failover_share = 0;   // Of `join_capacity`. Joins leave it free.
+    uint32_t join_capacity = 0;   // Higher while `capacity` is only a lower bound.
+    double failover_share = 0;    // Of `join_capacity`. Joins leave it free.
+    uint32_t withheld_count = 0;  // Joins also leave this free, for the excess of other mixers.
+
+    // Without `withheld_count`.
+    uint32_t GetJoinLimit() const {
+      return join_capacity - static_cast<uint32_t>(failover_share * join_capacity);
+    }
   };
 
   void SetLimits(const Limits& limits) {
     capacity_ = limits.capacity;
-    join_limit_ =
-        limits.join_capacity - static_cast<uint32_t>(limits.failover_share * limits.join_capacity);
+    join_limit_ = SubtractSaturating(limits.GetJoinLimit(), limits.withheld_count);
   }
 
   // The first two return false if there is no room.

@@ -93,6 +93,26 @@ TEST(ReservationLedgerTest, StopsJoinsBeforeHandovers) {
   EXPECT_EQ(ledger.CountExcess(), 3);
 }
 
+TEST(ComputeWithheldCountTest, SpreadsTheExcessOverTheMixersWithRoom) {
+  const auto list_counts = [](const std::vector<int64_t>& values) {
+    std::vector<JoinBalance> balances;
+    balances.reserve(values.size());
+    for (const int64_t value : values)
+      balances.push_back({static_cast<NodeId>(balances.size() + 1), value});
+    std::vector<uint32_t> counts;
+    counts.reserve(values.size());
+    for (const JoinBalance& entry : balances)
+      counts.push_back(ComputeWithheldCount(entry.mixer_id, balances));
+    return counts;
+  };
+  using Counts = std::vector<uint32_t>;
+  EXPECT_EQ(list_counts({5, 0, 9}), Counts({0, 0, 0}));
+  EXPECT_EQ(list_counts({-7, 1, 20, 30, -1}), Counts({0, 1, 4, 3, 0}));
+  // Joins have taken the rest of the third mixer's balance.
+  EXPECT_EQ(list_counts({-7, 1, 4, 30, -1}), Counts({0, 1, 4, 3, 0}));
+  EXPECT_EQ(list_counts({-50, 8, 3}), Counts({0, 8, 3}));
+}
+
 class ReadProgressTest : public testing::Test {
  protected:
   void ReadFor(Duration duration, Duration wait) {

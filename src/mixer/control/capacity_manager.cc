@@ -7,6 +7,9 @@
 namespace localemix {
 namespace {
 
+// A starting mixer waits about 1 s for the advertisements of mixers that may be down.
+constexpr size_t kMaxUpdatesWithoutAdvertisement = 10;
+
 // Standbys move to free capacity, so every mixer keeps the largest site's share of its own free.
 // A site with over half of the capacity could not be replaced without leaving most of it unused.
 double ComputeFailoverShare(const std::array<double, kMaxSites>& site_capacities) {
@@ -60,28 +63,52 @@ std::vector<double> CapacityManager::ListUtilizations() const {
 void CapacityManager::UpdateView(std::span<const Member> members, bool is_refusing,
                                  MixerView& view) {
   std::array<double, kMaxSites> site_capacities{};
+  std::array<double, kMaxSites> serving_capacities{};
   size_t site_mixer_count = 0;
+  size_t mixer_count = 0;
   for (const Member& member : members) {
     if (member.role != MemberRole::kMixer) continue;
+    const bool is_self = member.id == view.self.id;
     site_capacities[ToInteger(member.site)] += member.capacity;
     site_mixer_count += member.site == view.self.site ? 1 : 0;
+    if (member.state == MemberState::kActive && (is_self || network_.IsReachable(member.id)))
+      serving_capacities[ToInteger(member.site)] += member.capacity;
+    ++mixer_count;
   }
   ReservationLedger& ledger = exchange_.GetLedger();
-  const PeerCapacities::Summary peer_summary = peers_.SummarizePeers(members);
+  PeerCapacities::Summary peer_summary = peers_.SummarizePeers(members);
   median_cost_scale_ = peer_summary.median_cost_scale;
   // A slow host is relieved only if the other mixers have room for all of its listeners.
   const bool is_unfit = fitness_.IsUnfit() && peer_summary.free_count > ledger.CountReserved();
   const uint32_t max_capacity = std::min(view.self.capacity, calibrated_capacity_);
-  ledger.SetLimits(
-      {.capacity = is_unfit ? 0 : std::min(max_capacity, estimator_.GetCapacity()),
-       .join_capacity =
-           std::min(max_capacity, estimator_.IsAccurate() ? estimator_.GetCapacity() : UINT32_MAX),
-       .failover_share = ComputeFailoverShare(site_capacities)});
+  ReservationLedger::Limits limits{
+      .capacity = is_unfit ? 0 : std::min(max_capacity, estimator_.GetCapacity()),
+      .join_capacity =
+          std::min(max_capacity, estimator_.IsAccurate() ? estimator_.GetCapacity() : UINT32_MAX),
+      // The reserve covers a further site's loss, and also outlasts the return of a lost one.
+      .failover_share = std::max(ComputeFailoverShare(site_capacities),
+                                 ComputeFailoverShare(serving_capacities))};
+  // The listeners of a draining or unfit mixer all need room elsewhere.
+  const int64_t join_balance =
+      int64_t{is_unfit || view.state.is_draining ? 0 : limits.GetJoinLimit()} -
+      ledger.CountReserved();
+  peer_summary.join_balances.push_back({view.self.id, join_balance});
+  // A restarted mixer is empty, but the others may still serve its former listeners. A map
+  // without locales has none.
+  has_peer_balances_ |= view.map.GetPlacement().GetLocales().GetRecords().size() == 0 ||
+                        peer_summary.join_balances.size() >= mixer_count ||
+                        ++update_count_ > kMaxUpdatesWithoutAdvertisement;
+  const uint32_t withheld_count = ComputeWithheldCount(view.self.id, peer_summary.join_balances);
+  // Without room, a reservation that ends before the next update may be owed to an excess too.
+  limits.withheld_count =
+      has_peer_balances_ && withheld_count < join_balance ? withheld_count : UINT32_MAX;
+  ledger.SetLimits(limits);
   peers_.AdvertiseCapacity(view.self.id, members,
                            {.free_count = ledger.CountFree(),
                             .free_join_count = is_unfit ? 0 : ledger.CountFreeForJoins(),
                             .is_unfit = is_unfit,
-                            .cost_scale = static_cast<float>(fitness_.GetCostScale())});
+                            .cost_scale = static_cast<float>(fitness_.GetCostScale()),
+                            .join_balance = join_balance});
 
   view.peer_capacities = peers_.GetTable();
   view.site_mixer_count = std::max<size_t>(site_mixer_count, 1);

@@ -16,6 +16,7 @@ class CapacityManager {
  public:
   CapacityManager(uint32_t calibrated_capacity, CoreExchange& exchange, PeerNetwork& network)
       : exchange_(exchange),
+        network_(network),
         calibrated_capacity_(calibrated_capacity),
         loads_(exchange.GetCoreCount()),
         estimator_(exchange.GetCoreCount()),
@@ -33,6 +34,7 @@ class CapacityManager {
 
  private:
   CoreExchange& exchange_;
+  const PeerNetwork& network_;
   uint32_t calibrated_capacity_;
   std::vector<CoreLoad> loads_;  // By core.
   WorkSampler control_sampler_;
@@ -40,6 +42,8 @@ class CapacityManager {
   FitnessMonitor fitness_;
   PeerCapacities peers_;
   double median_cost_scale_ = 1;  // Of the peers.
+  size_t update_count_ = 0;
+  bool has_peer_balances_ = false;
 };
 
 }  // namespace localemix

@@ -29,6 +29,7 @@ struct ClientSession {
   Pose pose;
   std::optional<TimePoint> pose_time;  // Absent while `pose` is not the game's.
   bool is_joining = true;
+  bool is_failing_over = false;
   bool is_distant = false;  // Every mixer is beyond kDistantRoundTrip.
   bool was_referred = false;
   // From then on, a mixer has announced this login, and the client has probed those it cannot

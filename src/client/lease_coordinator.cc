@@ -80,6 +80,7 @@ void LeaseCoordinator::ReceivePlan(TimePoint now, const MixerLink& link,
 
 TimePoint LeaseCoordinator::Poll(TimePoint now) {
   const bool was_recovering = std::exchange(is_recovering_, IsHolderSuspect(now));
+  session_.is_failing_over = is_recovering_ && !session_.is_joining;
   if (is_recovering_ && IsJoining(now))
     join_end_time_ = std::max(join_end_time_, now + kConfig.min_service_time);
   if (is_recovering_ && holder_.token != 0 &&
@@ -148,7 +149,10 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
 }
 
 Uplink LeaseCoordinator::MakeUplink(TimePoint now, const MixerLink& link, TimePoint watermark) {
-  Uplink uplink{.lease_holder = holder_.mixer_id};
+  // Other mixers take a named holder as proof of admission, and that holder may still refuse a
+  // join.
+  Uplink uplink{.lease_holder =
+                    session_.is_joining && !holder_.Matches(link) ? kNoNode : holder_.mixer_id};
   // Renewal needs an echo of a recent packet (rule 11).
   if (!IsUsableLink(now, &link)) return uplink;
   const ReceivedStamp stamp = GetNewestStamp(link);

@@ -146,8 +146,7 @@ TimePoint MixerLink::GetSendTime() const {
                              ? kKeepaliveInterval
                              : kClientTiming.hello_interval);
   TimePoint time = send_time_ + GetPoseInterval();
-  const bool is_steady =
-      next_packet_number_ >= kMinClockSampleCount && !clock_.IsLatestSampleSlow();
+  const bool is_steady = next_packet_number_ >= kMinClockSampleCount && !needs_extra_sample_;
   if (!IsPolled() && is_steady) {
     // An idle link speeds up while an answer is overdue, to tell one loss from a failure.
     time = std::clamp(unanswered_time_ + GetRoundTrip() + kClientTiming.max_reply_delay, time,
@@ -175,6 +174,7 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
     AttachRequest request{session_.token.signed_state, session_.is_joining,
                           now >= session_.announcement_time, session_.was_referred};
     request.client_age = std::min(now - session_.start_time, kMaxEvictionDelay);
+    request.is_failing_over = session_.is_failing_over;
     request.preferred_suite = session_.cipher.GetPreferredSuite();
     // Only a distant client's join would wait for the first downlink packet.
     if (session_.is_joining && GetRoundTrip() > kDistantRoundTrip) request.padding = kPadding;
@@ -276,6 +276,7 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   if (IsIsolated()) isolation_time_ = arrival;
   if (IsBacklogged() && role_ == AttachmentRole::kListener) session_.StartThrottling(arrival);
   clock_.ReceiveTiming(arrival, downlink.timing);
+  needs_extra_sample_ = clock_.IsLatestSampleSlow() && extra_sample_limiter_.AdmitEvent(arrival);
   session_.ObserveRoundTrip(arrival, mixer_.site, clock_.GetLatestRoundTrip(), follows_loss);
   if (role_ == AttachmentRole::kListener) {
     session_.access.AddRoundTripExcess(arrival,

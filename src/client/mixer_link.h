@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "base/rate_limiter.h"
 #include "client/client_session.h"
 #include "client/voice_repeater.h"
 #include "lease/lease_grantor.h"
@@ -113,7 +114,11 @@ class MixerLink {
   TimePoint state_time_ = kDistantPast;  // When the last signed state was queued.
 
   TimePoint repeat_time_ = kDistantFuture;
-  int repeat_count_ = 0;     // The remaining repeats of the newest voice frame.
+  int repeat_count_ = 0;  // The remaining repeats of the newest voice frame.
+  // A slow sample is repeated soon. A long run of them is a queue, which more packets would
+  // sustain.
+  bool needs_extra_sample_ = false;
+  RateLimiter extra_sample_limiter_{2s, 6};
   Duration starved_time_{};  // Grows with late packets, and shrinks with punctual ones.
   uint64_t next_packet_number_ = 0;
   ControlChannel control_;

@@ -55,8 +55,9 @@ struct AttachRequest {
   ByteView padding;           // Allows a longer reply.
   CipherSuite preferred_suite{};
   Duration client_age{};  // Since the client's start, for a mixer that has missed its first probes.
+  bool is_failing_over = false;  // The client has lost its lease holder.
   LOCALEMIX_FIELDS(signed_state, is_joining, is_announced, was_referred, padding, preferred_suite,
-                   client_age)
+                   client_age, is_failing_over)
 };
 
 struct Hello {

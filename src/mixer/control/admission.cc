@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kHandshakeTimeout = 2s;
 constexpr Duration kRetryInterval = 2s;
+// A client that was refused as a standby may soon need the mixer for a failover.
+constexpr Duration kStandbyRetryInterval = 500ms;
 constexpr size_t kMaxAttachmentsPerPlayer = 8;
 constexpr size_t kMaxAttachmentsPerCapacity = 8;
 
@@ -87,7 +89,8 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
   reply.winning_start = logins_.FindWinningStart(identity.player_id, GetLogin(*opened));
   if (reply.attachment_id) reply.clock_id = network_.GetClockId();
   reply.partition_sites = network_.GetPartitionSites();
-  if (reply.refusal != DisconnectReason::kNone && (!reply.referral || view_.state.is_draining))
+  if (reply.refusal != DisconnectReason::kNone && reply.retry_after == 0us &&
+      (!reply.referral || view_.state.is_draining))
     reply.retry_after = kRetryInterval;
   // The client may be stranded soon.
   if (reply.refusal == DisconnectReason::kUnavailable && request && !request->is_joining)
@@ -130,7 +133,9 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
   reply.refusal = CheckRequest(opened);
   if (reply.refusal != DisconnectReason::kNone) {
     ++counters_.refused_attachments;
-    reply.retry_after = kRetryInterval;
+    const bool is_at_limit =
+        reply.refusal == DisconnectReason::kOverloaded && !request.is_joining && !IsBacklogged();
+    reply.retry_after = is_at_limit ? kStandbyRetryInterval : kRetryInterval;
     if (reply.refusal == DisconnectReason::kOverloaded && request.is_joining)
       reply.referral = FindMixerWithRoom(identity.player_id);
     return;
@@ -153,6 +158,7 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
       .login = GetLogin(opened),
       .is_muted = view_.map.GetSanction(identity.player_id).is_muted,
       .region = LocateRegion(state.instance, state.position)};
+  if (request.is_failing_over) record.displacement_time = clock_.now + kHandshakeTimeout;
   // Each of a join's candidates announces it, so that any can emit without a further delay.
   if (request.is_joining) logins_.AnnounceJoin(record, request.is_announced);
 
@@ -232,7 +238,7 @@ DisconnectReason Admission::CheckIdentity(const Identity& identity) const {
                                                      : DisconnectReason::kNone;
 }
 
-DisconnectReason Admission::CheckRequest(const OpenedHello& opened) const {
+DisconnectReason Admission::CheckRequest(const OpenedHello& opened) {
   const Identity& identity = opened.identity;
   if (logins_.IsSuperseded(identity.player_id, GetLogin(opened))) {
     return DisconnectReason::kEvicted;
@@ -241,13 +247,38 @@ DisconnectReason Admission::CheckRequest(const OpenedHello& opened) const {
   if (IsBacklogged()) return DisconnectReason::kOverloaded;
 
   // Otherwise only joins are refused for load: a player who is failing over has nowhere else to go.
-  const size_t capacity = view_.self.capacity;
   if ((opened.hello.attach->is_joining && ledger_.CountFreeForJoins() == 0) ||
-      attachments_.GetRecords().size() >= kMaxAttachmentsPerCapacity * capacity ||
       attachments_.FindPlayerRecords(identity.player_id).size() >= kMaxAttachmentsPerPlayer) {
     return DisconnectReason::kOverloaded;
   }
-  return DisconnectReason::kNone;
+  const bool has_room =
+      attachments_.GetRecords().size() < kMaxAttachmentsPerCapacity * view_.self.capacity ||
+      (opened.hello.attach->is_failing_over && DisplaceAttachment());
+  return has_room ? DisconnectReason::kNone : DisconnectReason::kOverloaded;
+}
+
+bool Admission::DisplaceAttachment() {
+  const auto is_displaceable = [&](const AttachmentRecord* record) {
+    return record != nullptr && record->role != AttachmentRole::kListener &&
+           clock_.now >= record->displacement_time;
+  };
+  while (!displaceable_ids_.empty() &&
+         !is_displaceable(attachments_.FindRecord(displaceable_ids_.back())))
+    displaceable_ids_.pop_back();
+  if (displaceable_ids_.empty() && clock_.now >= next_scan_time_) {
+    next_scan_time_ = clock_.now + kStatusInterval;
+    for (const AttachmentRole role : {AttachmentRole::kStandby, AttachmentRole::kIngress}) {
+      for (const AttachmentRecord* record : attachments_.GetRecords()) {
+        if (record->role == role && is_displaceable(record))
+          displaceable_ids_.push_back(record->connection_id);
+      }
+    }
+  }
+  if (displaceable_ids_.empty()) return false;
+  AttachmentRecord& record = attachments_.GetRecord(displaceable_ids_.back());
+  record.displacement_time = clock_.now + kHandshakeTimeout;
+  attachments_.SendCommand(record, Dismissal{DisconnectReason::kOverloaded});
+  return true;
 }
 
 }  // namespace localemix

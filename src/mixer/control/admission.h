@@ -51,7 +51,10 @@ class Admission {
   std::optional<Address> FindMixerWithRoom(PlayerId player_id) const;
   DisconnectReason CheckSanction(const Identity& identity) const;
   DisconnectReason CheckIdentity(const Identity& identity) const;
-  DisconnectReason CheckRequest(const OpenedHello& opened) const;
+  // May displace another attachment.
+  DisconnectReason CheckRequest(const OpenedHello& opened);
+  // Dismisses an ingress, or else a standby. Returns false if there is none.
+  bool DisplaceAttachment();
 
   const Cipher& cipher_;
   const MixerClock& clock_;
@@ -66,6 +69,8 @@ class Admission {
   Random random_;
   KickTracker kicks_{clock_, follower_.GetMap(), network_};
   std::vector<PendingReply> pending_replies_;
+  std::vector<ConnectionId> displaceable_ids_;  // The last is displaced first.
+  TimePoint next_scan_time_ = kDistantPast;     // For `displaceable_ids_`.
 };
 
 }  // namespace localemix

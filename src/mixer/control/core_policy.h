@@ -21,6 +21,7 @@ struct AttachmentRecord {
   std::optional<TimePoint> join_time;  // The earliest emission to a join.
   bool is_dismissed = false;           // For a final reason.
   bool is_muted = false;
+  TimePoint displacement_time = kDistantPast;  // From then on, a failover may displace it.
 
   AttachmentRole role = AttachmentRole::kIngress;
   CoreRegion region;

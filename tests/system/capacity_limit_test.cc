@@ -1,0 +1,134 @@
+#include <gmock/gmock.h>
+
+#include "tests/system/cluster_fixture.h"
+
+namespace localemix {
+namespace {
+
+class CapacityLimitTest : public ClusterTest {
+ protected:
+  static constexpr int kCapacity = 6;
+  // One of three equal sites stays free.
+  static constexpr int kJoinLimit = kCapacity * (kSiteCount - 1) * kMixersPerSite;
+
+  CapacityLimitTest() : ClusterTest(Policy::kNearest, kCapacity) { RunFor(1s); }
+
+  void AddPlayers(int count, Duration interval) {
+    for (int index = 0; index < count; ++index) {
+      players_.push_back(&AddPlayer(
+          {.site = index % kSiteCount, .position = {200.0F * static_cast<float>(index), 0, 0}}));
+      RunFor(interval);
+    }
+  }
+
+  int64_t CountConnectedPlayers() const {
+    return std::ranges::count_if(players_, [](TestPlayer* player) {
+      return player->GetClient().GetStatus().state == ConnectionState::kConnected;
+    });
+  }
+
+  std::vector<TestPlayer*> players_;
+};
+
+TEST_F(CapacityLimitTest, RestartedMixersLeaveTheFailoverReserveFree) {
+  AddPlayers(3 * kJoinLimit, 50ms);
+  WaitUntilSettled();
+  ASSERT_EQ(CountConnectedPlayers(), kJoinLimit);
+  for (int site = 0; site < kSiteCount; ++site) {
+    KillSite(site);
+    RunFor(1500ms);
+    for (const NodeId id : GetSiteMixers(site)) StartMixer(id);
+    RunFor(4s);
+    EXPECT_EQ(CountConnectedPlayers(), kJoinLimit) << "site " << site;
+  }
+}
+
+TEST_F(CapacityLimitTest, HandoversLeaveTheFailoverReserveFree) {
+  for (int index = 0; index < kJoinLimit; ++index) {
+    players_.push_back(&AddPlayer({.position = {200.0F * static_cast<float>(index), 0, 0}}));
+    RunFor(300ms);
+  }
+  // Their owners are in site 0, which they fill to its capacity.
+  WaitUntilSettled();
+  AddPlayers(kJoinLimit, 50ms);
+  WaitUntilSettled();
+  EXPECT_EQ(CountConnectedPlayers(), kJoinLimit);
+}
+
+TEST_F(CapacityLimitTest, JoinsLeaveTheShareOfTheLargestServingSiteFree) {
+  KillSite(2);
+  RunFor(2s);
+  AddPlayers(kJoinLimit, 50ms);
+  WaitUntilSettled();
+  EXPECT_EQ(CountConnectedPlayers(), kCapacity * kMixersPerSite);
+}
+
+TEST_F(CapacityLimitTest, JoinsThatAreAnsweredLateRespectTheCapacity) {
+  for (const auto& [id, mixer] : mixers_) network_.PauseNode(GetAddress(id));
+  AddPlayers(4 * kJoinLimit, 0ms);
+  RunFor(1s);
+  for (const auto& [id, mixer] : mixers_) network_.ResumeNode(GetAddress(id));
+  WaitUntilSettled();
+  ASSERT_GE(CountConnectedPlayers(), kJoinLimit / 2);
+  EXPECT_LE(CountConnectedPlayers(), kJoinLimit * 115 / 100);
+}
+
+class DisplacementTest : public ClusterTest {
+ protected:
+  // Each mixer admits 2 joins and 16 attachments.
+  DisplacementTest() : ClusterTest(Policy::kNearest, 2, Codec::kTagged, 6) {}
+};
+
+TEST_F(DisplacementTest, FailoversDisplaceStandbys) {
+  RunFor(1s);
+  std::vector<TestPlayer*> players;
+  for (int index = 0; index < 24; ++index) {
+    players.push_back(&AddPlayer(
+        {.site = index % kSiteCount, .position = {200.0F * static_cast<float>(index), 0, 0}}));
+    RunFor(300ms);
+  }
+  const auto count_connected = [&] {
+    return std::ranges::count_if(players, [](TestPlayer* player) {
+      return player->GetClient().GetStatus().state == ConnectionState::kConnected;
+    });
+  };
+  RunFor(10s);
+  ASSERT_EQ(count_connected(), std::ssize(players));
+  // Two thirds of the players fail over first, and their standbys take the remaining attachments.
+  for (size_t index = 2; index < players.size(); index += kSiteCount)
+    network_.PauseNode(players[index]->GetAddress());
+  for (int site = 1; site < 6; ++site) KillSite(site);
+  RunFor(4s);
+  for (size_t index = 2; index < players.size(); index += kSiteCount)
+    network_.ResumeNode(players[index]->GetAddress());
+  RunFor(2s);
+  EXPECT_EQ(count_connected(), std::ssize(players));
+}
+
+class SlowLinkTest : public ConversationTest {};
+
+TEST_F(SlowLinkTest, IdleLinksKeepTheirRateBehindAStandingQueue) {
+  constexpr Duration kDuration = 4s;
+  Duration queue_delay{};
+  link_override_ = [&](const Address& source, const Address& /*destination*/,
+                       LinkConditions& link) {
+    if (source == listener_.GetAddress()) link.delay += queue_delay;
+  };
+  int packet_count = 0;
+  datagram_observer_ = [&](const Address& source, const Address& destination, ByteView datagram) {
+    if (source == listener_.GetAddress() && destination != GetAddress(listener_.GetMixerId()) &&
+        PeekPacketType(datagram) == PacketType::kUplink)
+      ++packet_count;
+  };
+  RunFor(kDuration);
+  const int normal_count = std::exchange(packet_count, 0);
+  // The queue fills and drains repeatedly, as behind a saturated link.
+  for (Duration elapsed{}; elapsed < kDuration; elapsed += 10ms) {
+    queue_delay = elapsed % 500ms / 5;
+    RunFor(10ms);
+  }
+  EXPECT_LE(packet_count, 2 * normal_count);
+}
+
+}  // namespace
+}  // namespace localemix

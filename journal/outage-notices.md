@@ -53,4 +53,5 @@ a failover opens the tile after the cut, and two attempts that looked only at th
 ## Tests
 
 `OutageNoticeTest` in `tests/system/outage_notice_test.cc`. Thirteen of its tests failed before the fix. The other one,
-`RestartOfAMixerRevokesNoTimeAfterTheFailover`, guards against false notices.
+`RestartOfAMixerRevokesNoTimeAfterTheFailover`, guards against false notices. K14's simulated seed (plaza, 120002281) had
+1,822 unexplained omissions before the fix, and none after it.

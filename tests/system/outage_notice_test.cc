@@ -196,5 +196,13 @@ TEST_F(OutageNoticeKnownIssueTest, MixerCrashesBeyondAPartition) {
   ExpectKnownFailure([&] { EXPECT_THAT(ListUnreportedFrames(), IsEmpty()); });
 }
 
+// The holder cannot tell this leave from an outage.
+TEST_F(OutageNoticeKnownIssueTest, LossOfAllClosingPacketsCausesANotice) {
+  CutOffPlayer(speaker_);
+  speaker_.GetClient().Disconnect(speaker_.GetTime());
+  RunFor(6s);
+  ExpectKnownFailure([&] { EXPECT_THAT(listener_.notices, IsEmpty()); });
+}
+
 }  // namespace
 }  // namespace localemix

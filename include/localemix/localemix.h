@@ -148,7 +148,8 @@ enum {
   /* A speaker could not be proven to be in range. */
   LOCALEMIX_EVENT_STALE_POSITION = 8,
   /* The mix could not be proven complete: after packet loss, a join, a teleport or a server
-   * failure, and at the disconnect. It follows the time in question by up to 3 s. */
+   * failure, and at the disconnect. It follows the time in question by up to 3 s. For a nearby
+   * player's outage or a partition between servers, it can come when the connection returns. */
   LOCALEMIX_EVENT_INCOMPLETE = 9,
 
   /* A moderator or the backend has muted this player for everybody, or has ended that. A player

@@ -11,3 +11,7 @@ queue nearly every sample is slow, and each packet is answered.
 **Failed attempt.** A limit of six consecutive slow samples left 58 packets for a normal 16: the estimate follows a rising delay, which restarts the count.
 
 **Test.** `SlowLinkTest.IdleLinksKeepTheirRateBehindAStandingQueue`.
+
+**Still open.** The tester's script still fails: 1.22 times the normal rate, 1.6% of the packets lost and 4.9% silence, against 1.25, 3.8%
+and 4.1% before (one run each). The remaining excess was not traced. Holding the throttle until the queue has drained is untried.
+`SaturationKnownIssueTest` shows the same symptom in virtual time, with 3% of spare capacity.

@@ -1,4 +1,5 @@
 #include "tests/support/bottleneck.h"
+#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -22,11 +23,14 @@ class SaturatedClusterTest : public ClusterTest,
     return static_cast<double>(packet_count_) / ToSeconds(duration);
   }
 
+  // Returns a function that runs for 2 s and counts the frames heard, 12 s after the saturation.
+  std::function<size_t()> SaturateAndReopen();
+
   Bottleneck bottleneck_{1e6, std::get<0>(GetParam()) * 1ms};
   uint64_t packet_count_ = 0;
 };
 
-TEST_P(SaturatedClusterTest, RecoversFromSaturation) {
+std::function<size_t()> SaturatedClusterTest::SaturateAndReopen() {
   // Groups of nine from all sites, each with one speaker.
   constexpr int kGroupSize = 9;
   std::vector<TestPlayer*> players;
@@ -40,8 +44,8 @@ TEST_P(SaturatedClusterTest, RecoversFromSaturation) {
     players[index]->is_talking = true;
   const double normal_rate = MeasurePacketRate(1s);
   // Returns the fewest frames of 2 s of speech that a listener hears within kMaxDelay.
-  constexpr Duration kMaxDelay = 250ms;
-  const auto count_frames = [&] {
+  static constexpr Duration kMaxDelay = 250ms;
+  const auto count_frames = [this, players] {
     RunFor(2s);
     const Duration end = network_.GetElapsedTime() - kMaxDelay;
     size_t min_count = SIZE_MAX;
@@ -60,9 +64,14 @@ TEST_P(SaturatedClusterTest, RecoversFromSaturation) {
 
   bottleneck_.SetCapacity(normal_rate / 4);
   RunFor(1s);
-  ASSERT_EQ(count_frames(), 0);
+  EXPECT_EQ(count_frames(), 0);
   bottleneck_.SetCapacity(std::get<1>(GetParam()) * normal_rate / 100);
   RunFor(12s);
+  return count_frames;
+}
+
+TEST_P(SaturatedClusterTest, RecoversFromSaturation) {
+  const auto count_frames = SaturateAndReopen();
   EXPECT_GE(count_frames(), 2s / kFrameDuration - 1);
 
   // Short mixes are allowed again 30 s after the congestion, and must not bring it back.
@@ -73,6 +82,16 @@ TEST_P(SaturatedClusterTest, RecoversFromSaturation) {
 INSTANTIATE_TEST_SUITE_P(Bottlenecks, SaturatedClusterTest,
                          testing::Combine(testing::Values(100, 400),
                                           testing::Values(120, 140, 175, 200)));
+
+class SaturationKnownIssueTest : public SaturatedClusterTest {};
+
+TEST_P(SaturationKnownIssueTest, RecoversWithLittleSpareCapacity) {
+  const size_t frame_count = SaturateAndReopen()();
+  ExpectKnownFailure([&] { EXPECT_GE(frame_count, 2s / kFrameDuration - 1); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Bottlenecks, SaturationKnownIssueTest,
+                         testing::Values(std::tuple(400, 103)));
 
 }  // namespace
 }  // namespace localemix

@@ -95,7 +95,7 @@ void CapacityManager::UpdateView(std::span<const Member> members, bool is_refusi
   peer_summary.join_balances.push_back({view.self.id, join_balance});
   // A restarted mixer is empty, but the others may still serve its former listeners. A map
   // without locales has none.
-  has_peer_balances_ |= view.map.GetPlacement().GetLocales().GetRecords().size() == 0 ||
+  has_peer_balances_ |= view.map.GetPlacement().GetLocales().GetRecords().empty() ||
                         peer_summary.join_balances.size() >= mixer_count ||
                         ++update_count_ > kMaxUpdatesWithoutAdvertisement;
   const uint32_t withheld_count = ComputeWithheldCount(view.self.id, peer_summary.join_balances);

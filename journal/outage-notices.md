@@ -42,6 +42,9 @@ restarted mixer then got notices for that time, and three simulator tests exceed
 both margins are now the 1 s that a subscription takes. Whether the two share a tile must be decided while the peer is still reachable:
 a failover opens the tile after the cut, and two attempts that looked only at the failure changed nothing.
 
+A restarted mixer also asked about the 3 s before its own start, which put 3 of 100 seeds of `--random-faults` over the share.
+An absence now starts no earlier than the mixer.
+
 ## Costs and limits
 
 - The notices for the time after the first seconds come when the connection returns, and not within 3 s.

@@ -177,6 +177,23 @@ TEST_F(OutageNoticeTest, RestartOfAMixerRevokesNoTimeAfterTheFailover) {
   EXPECT_THAT(listener_.notices, IsEmpty());
 }
 
+TEST_F(OutageNoticeTest, RestartedMixerRevokesNoTimeBeforeItsStart) {
+  link_override_ = [&](const Address& from, const Address& to, LinkConditions& link) {
+    if (from == listener_.GetAddress() &&
+        std::ranges::count(GetSiteMixers(2), to, &GetAddress) == 0)
+      link.loss_probability = 1;
+  };
+  RunFor(5s);
+  listener_.notices.clear();
+  const TimePoint restart_time = listener_.GetTime();
+  KillSite(2);
+  for (const NodeId mixer : GetSiteMixers(2)) StartMixer(mixer);
+  RunFor(8s);
+  ASSERT_EQ(listener_.GetClient().GetStatus().state, ConnectionState::kConnected);
+  EXPECT_THAT(listener_.notices,
+              testing::Each(testing::Field(&Notice::start, testing::Gt(restart_time - 2s))));
+}
+
 using OutageNoticeKnownIssueTest = OutageNoticeTest;
 
 TEST_F(OutageNoticeKnownIssueTest, SpeakerNeverReturns) {

@@ -79,6 +79,7 @@ void OutageDispatcher::ObserveWatermark(const Watermark& watermark) {
 void OutageDispatcher::Poll() {
   if (clock_.now < poll_time_) return;
   poll_time_ = clock_.now + kStatusInterval;
+  start_time_ = std::min(start_time_, clock_.now);
   history_.AdvanceTo(clock_.now);
   const std::vector<NodeId> sharing_peers = router_.ListSharingPeers();
   for (const Member& member : view_.map.GetMembers()) {
@@ -104,8 +105,9 @@ void OutageDispatcher::CheckPeer(NodeId peer_id, bool shares_tile) {
   const uint32_t tag = network_.GetSessionTag(peer_id);
   if (std::exchange(peer.session_tag, tag) != tag || status == PeerStatus::kFailed ||
       status == PeerStatus::kConnecting) {
-    peer.absence = Absence{peer.absence ? peer.absence->start
-                                        : std::max(peer.evidence_end, now - kEvidenceTimeout)};
+    peer.absence =
+        Absence{peer.absence ? peer.absence->start
+                             : std::max({peer.evidence_end, now - kEvidenceTimeout, start_time_})};
   }
   // The open windows stop waiting for a peer in their tile. Any other may just have entered it.
   if (status == PeerStatus::kReachable)

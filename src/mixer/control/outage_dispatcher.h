@@ -94,6 +94,7 @@ class OutageDispatcher {
   std::map<NodeId, Peer> peers_;
   std::map<PlayerId, PendingRevocation> revocations_;
   uint32_t query_count_ = 0;
+  TimePoint start_time_ = kDistantFuture;  // This mixer has certified no earlier time.
   TimePoint poll_time_ = kDistantPast;
 };
 

@@ -13,3 +13,6 @@ Mixing every tied voice was rejected without a run: a crowd on a spawn point wou
 
 **Tests.** `OverloadTest.KeepsTheNearestVoicesAmongHundredsWithHigherSpeedLimits`, `OverloadTest.BreaksATieRegardlessOfTheSpeedLimits`,
 `NoticeCheckTest.CatchesRefusalOfATieUnlessTheNearest32WerePlayed`.
+
+**Rerun.** The tester's command, once on real processes: no `refused_among_nearest`. It still has 15,274 `pair_gap` (216,415 before) and
+`excess_loss`, on a mixer that refuses 63% and loses 5% of the frames. That loss was not traced.

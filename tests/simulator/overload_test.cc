@@ -2,6 +2,7 @@
 
 #include "loadtest/run_config.h"
 #include "tests/simulator/small_world.h"
+#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -50,6 +51,17 @@ TEST(OverloadTest, ClusterRecoversFromAMassJoin) {
   EXPECT_EQ(report.at("violations").at("unexplained_omission"), 0);
   EXPECT_GT(report.at("delivered_percent"), 90);
   EXPECT_LT(report.at("refused_join_percent"), 50);  // Refused players cause no load.
+}
+
+TEST(CheerKnownIssueTest, SlowMixerRefusesFarVoicesInsteadOfLosingFrames) {
+  LoadTestOptions options = MakeSlowMixerOptions(150, 10);
+  options.scenario.name = "plaza";
+  options.scenario.duration = 10s;
+  options.sites = {"Frankfurt"};
+  options.capacity = 2000;
+  const RunReport report = SimulateRun(MakeRunConfig(options).value());
+  ASSERT_GT(report.at("delivered_percent"), 0);
+  ExpectKnownFailure([&] { EXPECT_EQ(report.at("violations").at("excess_loss"), 0); });
 }
 
 TEST(OverloadTest, JoinsReachDistantMixersWhileTheNearOnesAreFull) {

@@ -11,6 +11,10 @@ former listeners get `INCOMPLETE`. An unblock waits until the audio captured bef
 way was rejected: the player would hear the old instance for another second.
 
 **Cost.** Such an update discards up to one block and one frame. A word that starts in under 60 ms of discarded audio is not reported.
-Speech resumes a round trip after an unmute, and an unblock takes up to one block longer.
+Speech resumes a round trip after a moderator's unmute, and an unblock takes up to one block longer.
 
 **Tests.** `CaptureTimeTest.SpeechDoesNot*` and `FormerListenerIsToldOfDiscardedSpeech`.
+
+**A regression (check-sdk-2),** found by a model-run tester. The client also waited for the mixer's word after an unmuting update
+that it had applied itself, which lost a round trip of speech without a notice. The plan now tells a moderator's mute apart.
+Test: `ConversationTest.SpeechIsPermittedFromAnUnmutingUpdateOn`.

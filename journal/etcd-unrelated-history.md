@@ -28,3 +28,7 @@ rejoin and recover together.
 
 **Tests.** `EtcdFaultTest.DiskFromBeforeAnEmptyStartDoesNotSupersedeCurrentOnes`, which failed with the previous program;
 `RecoversAndRejoinsFromDirectoriesWithoutAnOrigin`; `EtcdRecoveryTest.UnrelatedHistoryNeitherFoundsNorCounts`.
+
+**An incomplete fix (check-tools-2),** found by a model-run tester. A history that began under the previous release stays incomplete,
+and any two incomplete ones counted as related, so an upgraded cluster lost 50 bans to a fork of the new release. Divergence
+after a common recorded cluster now proves a fork. Test: `EtcdRecoveryTest.PassesOverARecordedForkOfAnIncompleteHistory`.

@@ -6,8 +6,9 @@
 
 **Fix.** Applying the limit to that rule is not enough: it counted consecutive periodic frames, so each word would have made the hum
 a new note for 15 s. A note must now exceed the lowest power of the last 15 s by 6 dB. The first version used the full band, in
-which a fan's rumble can exceed a soft note, so it uses the band above 250 Hz.
+which a fan's rumble can exceed a soft note, so the second used the band above 250 Hz. A model-run tester showed that this dropped
+a hummed note of 110 Hz (check-sdk-1). A rise in either band now counts.
 
 **Cost.** None known. A hum still passes for its first 15 to 19 s, in which it cannot be told from singing.
 
-**Tests.** `VoiceActivityTest.RejectsLoudHumWithin20Seconds` and `SpeechDoesNotMakeHumANoteAgain`.
+**Tests.** `VoiceActivityTest.RejectsLoudHumWithin20Seconds`, `PassesLowNoteWithoutHarmonics` and `SpeechDoesNotMakeHumANoteAgain`.

@@ -97,7 +97,7 @@ class Client::Impl {
   }
 
   TimePoint GetAudienceChangeTime() const {
-    return std::max(audience_.GetChangeTime(), is_muted_ ? now_ : unmute_time_);
+    return std::max(audience_.GetChangeTime(), is_muted_by_moderator_ ? now_ : unmute_time_);
   }
 
   Result<> ChangePreferences(const SpeakerVolume& change) {
@@ -405,7 +405,7 @@ class Client::Impl {
     coordinator_.ReceivePlan(now_, link, plan);
     if (plan.fencing_token < plan_token_) return;  // A former holder's map may be old.
     plan_token_ = plan.fencing_token;
-    if (is_muted_) unmute_time_ = now_;
+    if (std::exchange(is_muted_by_moderator_, plan.is_muted_by_moderator)) unmute_time_ = now_;
     if (std::exchange(is_muted_, plan.is_muted) != plan.is_muted) observer_.OnMuteChange(is_muted_);
   }
   void HandleMessage(MixerLink& link, const Release& release) {
@@ -429,7 +429,7 @@ class Client::Impl {
     if (ticket.bytes.size() <= kMaxTicketSize) session_.token.ticket = ticket.bytes;
   }
   void HandleMessage(MixerLink& /*link*/, const EvictionRequest& request) {
-    prober_.SendProbe(now_, request.address);
+    session_.eviction_probes.AddMixer(now_, request.address);
   }
   void HandleMessage(MixerLink& /*link*/, const ClampedPosition& clamped) {
     observer_.OnPositionClamped(clamped.position);
@@ -463,7 +463,8 @@ class Client::Impl {
   TeleportFilter teleport_filter_{GetPlayerState().position};
   AudienceTracker audience_;
   bool is_muted_ = false;
-  TimePoint unmute_time_ = kDistantPast;  // Valid unless `is_muted_`.
+  bool is_muted_by_moderator_ = false;
+  TimePoint unmute_time_ = kDistantPast;  // The end of the last such mute.
   uint32_t plan_token_ = 0;               // The fencing token of the plan that `is_muted_` is from.
   TimePoint emission_arrival_{};
   uint64_t reported_failover_count_ = 0;

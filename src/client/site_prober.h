@@ -43,7 +43,6 @@ class SiteProber {
   MixerEndpoint SelectAddress(const MixerEndpoint& mixer) const;
   // Makes the mixer at `address` a candidate until the next directory.
   void AddReferral(SiteId site, const Address& address);
-  void SendProbe(TimePoint now, const Address& address);
   void ReceiveReply(TimePoint arrival, const Address& source, const HelloReply& reply);
   // Adds a measurement from an attachment to a mixer of `site`.
   void CompareRoundTrip(TimePoint now, SiteId site, Duration round_trip);
@@ -66,6 +65,7 @@ class SiteProber {
   SiteMask GetSilentSites() const;
 
  private:
+  void SendProbe(TimePoint now, const Address& address);
   Target* FindTarget(const Address& address);
   Target& FindOrAddTarget(const MixerEndpoint& mixer);
   bool IsDifferentRoute(const Target& target, Duration round_trip) const;

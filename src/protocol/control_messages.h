@@ -138,8 +138,9 @@ struct AttachmentPlan {
   bool is_muted = false;           // By a moderator or the signed state.
   std::optional<MapCitation> map;  // Of the last change that was derived from the map.
   bool is_draining = false;        // An isolated successor is as good as the holder.
+  bool is_muted_by_moderator = false;
   LOCALEMIX_FIELDS(fencing_token, standby, second_uplinks, redirect, redirect_count, is_on_owner,
-                   evacuation, is_muted, map, is_draining)
+                   evacuation, is_muted, map, is_draining, is_muted_by_moderator)
   bool operator==(const AttachmentPlan&) const = default;
 
   bool RequestsHandover() const { return redirect || evacuation != Evacuation::kNone; }

@@ -33,11 +33,11 @@ bool VoiceDetector::DetectVoice(FrameSamples frame) {
   return true;
 }
 
-double VoiceDetector::UpdateHumPower(double power) {
+bool VoiceDetector::ExceedsHum(double power, MinPowers& min_powers) const {
   const Duration elapsed = now_.time_since_epoch();
-  double& minimum = min_powers_[elapsed / 1s % min_powers_.size()];
+  double& minimum = min_powers[elapsed / 1s % min_powers.size()];
   minimum = elapsed % 1s == 0s ? power : std::min(minimum, power);
-  return std::ranges::min(min_powers_);
+  return power > kMinNoteToHumRatio * std::ranges::min(min_powers);
 }
 
 VoiceDetector::FrameClass VoiceDetector::ClassifyFrame(FrameSamples frame) {
@@ -45,8 +45,10 @@ VoiceDetector::FrameClass VoiceDetector::ClassifyFrame(FrameSamples frame) {
   const bool is_vowel =
       std::min(std::exchange(periodicity_, periodicity), periodicity) > kMinVowelPeriodicity;
   for (BandMeter& band : bands_) band.MeasureFrame(frame);
-  const double power = bands_.front().GetPower();  // Without a fan's rumble.
-  const bool exceeds_hum = power > kMinNoteToHumRatio * UpdateHumPower(power);
+  // A fan's rumble can hide a note in the full band, and a low note has little power above it.
+  const float power = MeasurePower(frame);
+  bool exceeds_hum = ExceedsHum(power, min_full_band_powers_);
+  exceeds_hum |= ExceedsHum(bands_.front().GetPower(), min_upper_band_powers_);
   note_frame_count_ = periodicity > kMinNotePeriodicity && exceeds_hum ? note_frame_count_ + 1 : 0;
   bool is_active = false;
   int sustained_frame_count = 0;
@@ -56,7 +58,7 @@ VoiceDetector::FrameClass VoiceDetector::ClassifyFrame(FrameSamples frame) {
     sustained_frame_count = std::max(sustained_frame_count, band.GetSustainedFrameCount());
   }
   const int required_frame_count = is_vowel ? kMinVowelFrameCount : kMinWhisperFrameCount;
-  const bool is_loud = MeasurePower(frame) > kLoudNotePower;
+  const bool is_loud = power > kLoudNotePower;
   if (sustained_frame_count >= required_frame_count ||
       (is_loud && note_frame_count_ > kMinVowelFrameCount))
     return FrameClass::kVoice;

@@ -23,17 +23,21 @@ class VoiceDetector {
  private:
   enum class FrameClass : uint8_t { kBackground, kUnconfirmedSound, kVoice };
 
-  // Adds a frame's power. Returns the lowest of the last 15 to 16 s, which is longer than a breath.
-  double UpdateHumPower(double power);
+  using MinPowers = std::array<double, 16>;  // A ring with the lowest frame power of each second.
+
+  // Adds a frame's power, and compares it with the lowest of the last 15 to 16 s, which is longer
+  // than a breath.
+  bool ExceedsHum(double power, MinPowers& min_powers) const;
   FrameClass ClassifyFrame(FrameSamples frame);
 
   VoiceDetectorConfig config_;
   // The upper bands detect consonants such as "s" and "f" below low-frequency noise.
   std::array<BandMeter, 3> bands_{BandMeter(250), BandMeter(1000), BandMeter(4000)};
   PeriodicityMeter periodicity_meter_;
-  double periodicity_ = 0;               // Of the last frame.
-  int64_t note_frame_count_ = 0;         // Consecutive frames that are almost exactly periodic.
-  std::array<double, 16> min_powers_{};  // A ring with the lowest frame power of each second.
+  double periodicity_ = 0;        // Of the last frame.
+  int64_t note_frame_count_ = 0;  // Consecutive frames that are almost exactly periodic.
+  MinPowers min_full_band_powers_{};
+  MinPowers min_upper_band_powers_{};
 
   Duration onset_budget_ = config_.onset_budget;
   // These count from the first frame.

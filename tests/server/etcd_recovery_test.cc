@@ -116,6 +116,13 @@ TEST_F(EtcdRecoveryTest, UnrelatedHistoryNeitherFoundsNorCounts) {
   }
 }
 
+TEST_F(EtcdRecoveryTest, PassesOverARecordedForkOfAnIncompleteHistory) {
+  SetLogs({kNewest, kNewest, kOld, kBehind, kOld});
+  statuses[0]->history = statuses[1]->history = {{1, 8}, false};
+  statuses[2]->history = statuses[3]->history = statuses[4]->history = {{1, 2}, false};
+  EXPECT_EQ(SelectBootstrapMember(settings, statuses), 3U);
+}
+
 TEST_F(EtcdRecoveryTest, OneDiskSupersedesAMajorityOfItsAncestors) {
   for (const bool is_complete : {true, false}) {
     SetLogs({kOld, kOld, kOld, kOld, kNewest});

@@ -1,5 +1,6 @@
 #include "tests/sound/sound_fixture.h"
 #include "tests/sound/sound_sources.h"
+#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -69,6 +70,16 @@ TEST(VoiceActivityTest, RejectsLoudHumWithin20Seconds) {
   }
 }
 
+TEST(VoiceActivityTest, PassesLowNoteWithoutHarmonics) {
+  Signal note(6 * kSampleRate);
+  for (size_t index = 0; index < note.size(); ++index)
+    note[index] = SampleTone(110, static_cast<double>(index) / kSampleRate);
+  const auto gain = static_cast<float>(std::pow(10, -25.0 / 20) / MeasureRms(note));
+  for (float& sample : note) sample *= gain;
+  // The note is a quarter of the time.
+  EXPECT_GE(MeasureSentPercent(AddSignal(MakeLowPassNoise(2000, 1, 24s, -46), note, 18s)), 24);
+}
+
 TEST(VoiceActivityTest, SpeechDoesNotMakeHumANoteAgain) {
   Signal room = MakeMainsHum(60, 100s, -35);
   const Signal words = LoadWords("en", 1s, -20);
@@ -116,6 +127,12 @@ TEST(VoiceActivityTest, PassesSoftSpeechBesideFan) {
 TEST(VoiceActivityTest, PassesSpeechDuringTyping) {
   EXPECT_GE(MeasureSentSpeechPercent(AddSignal(MakeQuietRoom(), MakeTyping(5ms, kDuration)), -26),
             90);
+}
+
+TEST(VoiceActivityKnownIssueTest, PassesSoftSpeechDuringTyping) {
+  const Signal noise = AddSignal(MakeQuietRoom(), MakeTyping(5ms, kDuration));
+  const auto sent_percent = MeasureSentSpeechPercent(noise, -45);
+  ExpectKnownFailure([&] { EXPECT_GE(sent_percent, 90); });
 }
 
 TEST_F(SoundTest, HeldNoteIsHeardWholeWithVoiceActivity) {

@@ -21,6 +21,18 @@ TEST_F(ConversationTest, ServerMuteTakesEffectQuicklyAndSurvivesFailoverAndRecon
   EXPECT_GT(listener_.CountHeardFrames(speaker_), 50U);
 }
 
+TEST_F(ConversationTest, SpeechIsPermittedFromAnUnmutingUpdateOn) {
+  speaker_.state.is_muted = true;
+  TeleportPlayer(speaker_, speaker_.pose.position);
+  RunFor(1s);
+  ASSERT_TRUE(speaker_.GetClient().GetStatus().is_muted);
+  speaker_.state.is_muted = false;
+  TeleportPlayer(speaker_, speaker_.pose.position);
+  const TimePoint update_time = speaker_.GetTime();
+  RunFor(1s);
+  EXPECT_EQ(speaker_.GetClient().GetAudienceChangeTime(), update_time);
+}
+
 TEST_F(ConversationTest, MuteTakesEffectWhileSpeakersMixerHasAnOldMap) {
   const Address holder = GetAddress(speaker_.GetMixerId());
   // Only the paused holder gets the frames, and it reads them before the delta.

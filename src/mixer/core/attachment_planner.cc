@@ -61,17 +61,18 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
   const bool is_citable = view_.is_map_citable && view_.state.epoch == citable_epoch_;
   const bool has_new_map =
       is_citable && std::exchange(state.epoch, citable_epoch_) != citable_epoch_;
-  // The client sends no voice until it learns of the end of a mute.
-  const bool is_muted = attachment.admission.is_muted || attachment.state.is_muted;
+  // The client sends no voice until it learns of the end of a moderator's mute.
+  const bool is_muted_by_moderator = attachment.admission.is_muted;
   if (now < state.update_time && !has_new_isolation_state && !has_new_map &&
-      is_muted == state.plan.is_muted)
+      is_muted_by_moderator == state.plan.is_muted_by_moderator)
     return;
   state.update_time = now + kUpdateInterval;
   if (state.review_time > now) state.update_time = std::min(state.update_time, state.review_time);
 
   AttachmentPlan plan = state.plan;
   plan.fencing_token = attachment.emission.token;
-  plan.is_muted = is_muted;
+  plan.is_muted = is_muted_by_moderator || attachment.state.is_muted;
+  plan.is_muted_by_moderator = is_muted_by_moderator;
   // An isolated mixer's view of the others is wrong, so it keeps the last good plan.
   const bool uses_map = is_citable && !is_isolated;
   if (uses_map) {

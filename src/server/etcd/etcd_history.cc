@@ -14,9 +14,13 @@ constexpr char kOriginFile[] = "origin";
 }  // namespace
 
 bool CanPrecede(const EtcdHistory& earlier, const EtcdHistory& later) {
-  return earlier.cluster_ids.empty() ||
-         absl::c_linear_search(later.cluster_ids, earlier.cluster_ids.back()) ||
-         (!later.is_complete && (!earlier.is_complete || later.cluster_ids.empty()));
+  if (earlier.cluster_ids.empty() ||
+      absl::c_linear_search(later.cluster_ids, earlier.cluster_ids.back()))
+    return true;
+  // `earlier` has left the recorded part of `later`, so the unrecorded part cannot hold it.
+  if (absl::c_find_first_of(earlier.cluster_ids, later.cluster_ids) != earlier.cluster_ids.end())
+    return false;
+  return !later.is_complete && (!earlier.is_complete || later.cluster_ids.empty());
 }
 
 DirectoryOrigin ReadDirectoryOrigin(const std::filesystem::path& etcd_directory,

@@ -7,3 +7,5 @@
   rotation to keep an interrupted one's keys from signing. A server starts with token keys that sign only later, as in 0.1.0.
 - **Cost.** After a SIGKILL the files hold the undistributed key until the command is repeated, and `add-mixer` refuses until then.
 - **Tests.** `KeyRotationTest.*`, `SecretsTest.KeyOfASlowerRotationNeverSigns`, `SecretsTest.TokenKeysNeedNotSignYet`, `ResizeTest.ConcurrentCommandsAllTakeEffect`.
+- **An incomplete fix (check-tools-5),** found by a model-run tester. A repeat after the overlap dropped the only key in use, whose
+  expiry no server had received. The repeat now restores it. Test: `SecretsTest.LateRepeatOfAnInterruptedRotationKeepsTheKeyInUse`.

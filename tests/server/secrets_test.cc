@@ -68,6 +68,17 @@ TEST_F(SecretsTest, KeyOfASlowerRotationNeverSigns) {
   EXPECT_NE(ring.FindKey(2, now + 100s), nullptr);
 }
 
+TEST_F(SecretsTest, LateRepeatOfAnInterruptedRotationKeepsTheKeyInUse) {
+  const UnixTime now = ReadWallClock();
+  const auto interrupt = []() -> Result<> { throw std::runtime_error("interrupted"); };
+  EXPECT_THROW(std::ignore = RotateKeys(directory, now - 72h, {}, interrupt), std::runtime_error);
+  ASSERT_TRUE(RotateKeys(directory, now, {.activation_delay = 10s}));
+  const KeyRing ring = LoadSecrets(directory).value().peer_keys;
+  ASSERT_NE(ring.FindSigningKey(now), nullptr);
+  EXPECT_EQ(ring.FindSigningKey(now)->id, 1);
+  EXPECT_EQ(ring.FindSigningKey(now + 10s)->id, 3);
+}
+
 // Version 0.1.0 started with such a file, and admitted its tokens.
 TEST_F(SecretsTest, TokenKeysNeedNotSignYet) {
   const KeyRing ring{{{.id = 1, .signs_from = ReadWallClock() + 1h}}};

@@ -21,10 +21,10 @@ constexpr char kMarkerFile[] = "rotation.unfinished";
 
 using KeyFileTexts = std::array<std::string, kKeyFiles.size()>;
 
-// Servers lack the keys above `last_id`, so its key goes on signing. If that has expired, it stays
-// expired. The later keys remain accepted, in case somebody has signed with one.
-void SuspendKeysAbove(KeyRing& ring, uint32_t last_id, UnixTime now) {
-  if (ring.FindKey(last_id, now) == nullptr) return;
+// Servers lack the keys above `last_id`, so its key goes on signing. They lack its expiry too, even
+// if that has passed. The later keys remain accepted, in case somebody has signed with one.
+void SuspendKeysAbove(KeyRing& ring, uint32_t last_id) {
+  if (std::ranges::count(ring.keys, last_id, &KeyEntry::id) == 0) return;
   const UnixTime never = KeyEntry{}.expires_at;
   for (KeyEntry& key : ring.keys) {
     if (key.id == last_id) key.expires_at = never;
@@ -75,7 +75,7 @@ Result<> RotateKeys(const fs::path& directory, UnixTime now, const KeyRotation& 
     if (!old_text) return MakeError(old_text.error());
     old_texts[index] = *old_text;
     uint32_t last_id = std::ranges::max(ring->keys, {}, &KeyEntry::id).id;
-    if (was_unfinished && last_ids >> last_id) SuspendKeysAbove(*ring, last_id, now);
+    if (was_unfinished && last_ids >> last_id) SuspendKeysAbove(*ring, last_id);
     marker += fmt::format("{}\n", last_id);
     RotateKeyRing(*ring, GenerateKey(), now, rotation);
     new_texts[index] = FormatKeyFile(*ring);

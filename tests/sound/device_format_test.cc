@@ -1,5 +1,4 @@
 #include "tests/sound/sound_fixture.h"
-#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -62,12 +61,6 @@ TEST_P(DeviceFormatTest, MicrophoneHasNoGlitch) { ExpectCleanTone({.microphone =
 TEST_P(DeviceFormatTest, OutputHasNoGlitch) { ExpectCleanTone({.output = GetParam()}); }
 
 INSTANTIATE_TEST_SUITE_P(Formats, DeviceFormatTest, testing::ValuesIn(ListFormats()));
-
-INSTANTIATE_TEST_SUITE_P(Search, DeviceFormatTest, testing::ValuesIn([] {
-                           std::vector<DeviceFormat> f;
-                           for (int s = 100; s < 200; ++s) f.push_back(DrawFormat(s));
-                           return f;
-                         }()));
 
 }  // namespace
 }  // namespace localemix

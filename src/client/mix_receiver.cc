@@ -41,7 +41,7 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
       emission.mix,
       clock.ToLocalInterval({downlink.timing.stamp, downlink.timing.stamp}),
       emission.completeness,
-      local_stamp - lag + clock.GetRoundTrip() / 2 + kMaxFrameWait - mixer_wait};
+      clock.GetUnqueuedArrival(downlink.timing.stamp) - lag + kMaxFrameWait - mixer_wait};
   if (emission.fencing_token > newest_token_) {
     newest_token_ = emission.fencing_token;
     token_time_ = now;

@@ -12,7 +12,7 @@ namespace localemix {
 class RouteDelay {
  public:
   void AddFrame(TimePoint arrival, const VoiceFrame& frame) {
-    AddTransit(arrival, arrival - frame.hold_time - frame.pose.time);
+    AddTransit(arrival, arrival - frame.hold_time - FromCompactDelay(frame.queue_time) - frame.GetSendTime());
     AddSendWait(frame);
   }
 
@@ -39,9 +39,9 @@ class RouteDelay {
   }
 
   // A frame that follows a newer one was either reordered inside its block, whose interval then
-  // bounds its wait, or has a later packet's pose. One long interval may be a change of route.
+  // bounds its wait, or has been repeated. One long interval may be a change of route.
   void AddSendWait(const VoiceFrame& frame) {
-    const TimePoint send_time = frame.pose.time;
+    const TimePoint send_time = frame.GetSendTime();
     const Duration interval = send_time - blocks_[0].send_time;
     if (interval > kFrameDuration / 2) blocks_ = {Block{send_time, interval}, blocks_[0]};
     Duration wait = send_time - frame.capture_time - kFrameDuration;

@@ -21,9 +21,9 @@ const ResolvedSpeaker& SegmentResolver::ResolveSpeaker(const Speaker& speaker,
     // A frame is decoded if it is within any listener's reach.
     if (record.samples == nullptr || pose.instance != frame.pose.instance) continue;
     float stale_margin = GetStaleMargin(pose, context_.now);
-    // The client would skip a whole mix for one expired frame. Its buffer needs some of the time.
+    // The client would skip a whole mix for one expired frame.
     const Duration wait = context_.now - frame.capture_time - speaker.route_delay.GetDelay();
-    const bool is_expired = wait > kMaxFrameWait - 2 * kFrameDuration;
+    const bool is_expired = wait > kMaxMixerWait;
     const std::optional<uint32_t> path =
         stale_margin > 0 ? speaker.FindConfirmedPath(frame, pose, context_.now) : frame.path;
     if (is_expired || !path || (stale_margin > 0 && context_.output.MayHaveUnreadTeleport(*path)))

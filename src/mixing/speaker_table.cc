@@ -231,7 +231,7 @@ void SpeakerTable::RefreshPose(TimePoint min_time, const Speaker& speaker) {
     return;
   const VerifiedPose& pose = speaker.FindLaterPose(record.pose, min_time);
   // The pose must turn stale before SegmentResolver would find the frame expired.
-  if (pose.time + kStaleAge - record.capture_time <= kMaxFrameWait - 2 * kFrameDuration)
+  if (pose.time + kStaleAge - record.capture_time <= kMaxMixerWait)
     record = MakeFrameRecord(speaker, speaker.buffer.GetReleasedCount() - 1, pose);
 }
 

@@ -47,6 +47,7 @@ class LinkHealth {
   TimePoint GetNextEvent() const;
 
   PathMonitor& GetPath(NodeId relay) { return relay == kNoNode ? direct_ : relayed_; }
+  const PathMonitor& GetPath(NodeId relay) const { return relay == kNoNode ? direct_ : relayed_; }
   const PathMonitor& GetDirectPath() const { return direct_; }
   // This server's choice or, if it has none, the last one that either end used.
   NodeId GetRelay() const { return relay_; }

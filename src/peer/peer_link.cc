@@ -129,8 +129,10 @@ void PeerLink::EndSession() {
 
 PeerPacketInfo PeerLink::MakePacketInfo(TimePoint arrival, NodeId relay) const {
   const ClockSync& clock = health_.GetDirectPath().GetClock();
-  return {arrival, peer_, relay, health_.GetOffsetClock().ToRemoteTime(arrival) - arrival,
-          clock.IsSynchronized() ? clock.GetRoundTrip() / 2 : 0us};
+  const TimePoint remote_time = health_.GetOffsetClock().ToRemoteTime(arrival);
+  return {arrival, peer_, relay, remote_time - arrival,
+          clock.IsSynchronized() ? clock.GetRoundTrip() / 2 : 0us,
+          health_.GetPath(relay).GetClock().GetUnqueuedArrival(remote_time) - arrival};
 }
 
 void PeerLink::ReceiveRecords(const PeerPacketInfo& packet, TimePoint stamp, Reader& records) {

@@ -74,6 +74,7 @@ struct PeerPacketInfo {
   NodeId relay{};           // kNoNode on the direct path.
   Duration clock_offset{};  // The sender's clock minus the local clock.
   Duration direct_delay{};  // One-way, of the direct path from the sender. 0 if unmeasured.
+  Duration route_delay{};   // One-way, of the packet's path, without the wait in its queues.
 };
 
 // Receives the events of every link. Its functions may send messages.

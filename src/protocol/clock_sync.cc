@@ -41,6 +41,7 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
     newest_stamp_ = timing.stamp;
     newest_arrival_ = arrival;
   }
+  transit_.AddSample(arrival, arrival - timing.stamp);
   const Duration elapsed = arrival - timing.echoed_stamp;
   if (timing.hold_time < 0us || elapsed < 0us || elapsed > kMaxRoundTrip) return;
   newest_echo_ = std::max(newest_echo_, timing.echoed_stamp);

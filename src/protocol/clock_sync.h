@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/time.h"
+#include "protocol/transit_floor.h"
 
 namespace localemix {
 
@@ -55,6 +56,8 @@ class ClockSync {
   bool IsLatestSampleSlow() const { return latest_round_trip_ >= round_trip_ + 12ms; }
   // The mean excess of a round trip over the minimum.
   Duration GetJitter() const { return jitter_; }
+  // When a packet with the remote `stamp` arrives if it waits in no queue. See TransitFloor.
+  TimePoint GetUnqueuedArrival(TimePoint stamp) const { return stamp + transit_.GetFloor(); }
   TimePoint ToLocalTime(TimePoint remote_time) const { return remote_time - offset_; }
   TimePoint ToRemoteTime(TimePoint local_time) const { return local_time + offset_; }
   // Contains the local time of each instant of `remote`. Until the offset has settled, that holds
@@ -95,6 +98,7 @@ class ClockSync {
   TimePoint update_time_ = kDistantPast;
   TimePoint settled_time_ = kDistantFuture;
   TimePoint slow_time_ = kDistantFuture;  // Since when all samples have been slow.
+  TransitFloor transit_;  // From the remote stamp to the local arrival.
   OffsetBounds current_;
   OffsetBounds previous_;
   Duration offset_{};                        // Remote clock minus local clock.

@@ -26,6 +26,8 @@ inline constexpr Duration kMaxPositionAge = 200ms;
 // No frame is played after waiting longer than this in all queues and buffers of its route. It is
 // the promised 500 ms, less the codec's look-ahead and the error of the clock offsets.
 inline constexpr Duration kMaxFrameWait = 480ms;
+// The part of it until the frame is mixed. The client's buffer needs the rest.
+inline constexpr Duration kMaxMixerWait = kMaxFrameWait - 2 * kFrameDuration;
 inline constexpr size_t kMaxVoicePayloadSize = 200;
 inline constexpr size_t kMaxMixPayloadSize = 400;
 // A mix with more segments of voice frames is crowded.
@@ -81,12 +83,15 @@ struct VoiceFrame {
   ByteView payload;
   UplinkLead lead;
   Duration hold_time{};  // Its wait in the mixers that have forwarded it. Each receiver derives it.
+  CompactDelay queue_time = 0;  // Its wait in the network, beyond `hold_time`.
+  CompactDelay pose_lead = 0;   // By how much `pose` is newer than the frame's uplink packet.
   // The sites that mix a stale pose only within kFrameDuration of a frame or a confirmation.
   SiteMask confirmed_sites = 0;
 
   // Such a frame has no audio. It says that the speaker has teleported away from `pose`. With
   // `confirmed_sites` it instead confirms that no teleport was due to arrive by `capture_time`.
   bool IsTeleportMarker() const { return payload.empty(); }
+  TimePoint GetSendTime() const { return pose.time - FromCompactDelay(pose_lead); }
 };
 
 // What a client learns about a frame that starts in a mix.

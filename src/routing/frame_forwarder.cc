@@ -74,7 +74,11 @@ void FrameForwarder::ReceiveMessage(const PeerPacketInfo& packet, ByteView messa
       GetDelay(directory_.GetLocalId(), last_hop) + GetDelay(last_hop, packet.sender);
   // One mixer's link can be slower than the others of its site.
   if (packet.relay == kNoNode) path_delay = std::max(path_delay, packet.direct_delay);
-  frame.hold_time = std::max(packet.arrival + packet.clock_offset - receive_time - path_delay, 0us);
+  const Duration elapsed = packet.arrival + packet.clock_offset - receive_time;
+  frame.hold_time = std::max(elapsed - path_delay, 0us);
+  // `path_delay` follows a growing queue.
+  frame.queue_time = ToCompactDelay(FromCompactDelay(frame.queue_time) +
+ std::max(elapsed - frame.hold_time - packet.route_delay, 0us));
   if (frame.hold_time > kMaxHoldTime && !frame.IsTeleportMarker()) {
     ++counters_.expired_frames;
     return;

@@ -59,9 +59,9 @@ void VoicePublisher::PublishVoice(TimePoint arrival, Attachment& attachment,
                 compute_lead(attachment.uplink.delay.GetPreferredDelay())};
   frame.blocked = attachment.preferences.MergeBlocks(attachment.state.blocked);
   if (frame.blocked) frame.block_list_digest = frame.blocked->digest;
+  const ClockSync& clock = attachment.link.GetClock();
   // A second uplink only copies the frames that the speaker's lease holder logs.
   if (voice.destinations == kAllSites) {
-    const ClockSync& clock = attachment.link.GetClock();
     const TimePoint remote_capture_time = clock.ToRemoteTime(frame.capture_time);
     // The predecessor logs the frames before a handover, with the positions that they had.
     const Duration holder_duration = std::max(send_time - attachment.emission.handover_time, 0us);
@@ -76,7 +76,11 @@ void VoicePublisher::PublishVoice(TimePoint arrival, Attachment& attachment,
                               clock.ToLocalInterval({remote_capture_time, remote_capture_time}),
                               owns_previous_spurt ? voice.pause_length : uint8_t{UINT8_MAX}});
   }
-  if (voice.payload.empty() || is_overtaken) return;
+  const Duration queue_time = arrival - clock.GetUnqueuedArrival(clock.ToRemoteTime(send_time));
+  // No mixer could play such a frame, and it would deepen the speaker's jitter buffers.
+  if (voice.payload.empty() || is_overtaken || queue_time > kMaxMixerWait) return;
+  frame.queue_time = ToCompactDelay(queue_time);
+  frame.pose_lead = ToCompactDelay(pose.time - send_time);
   frame.payload = voice.payload;
   if (pose.time == attachment.GetPose().time)  // Otherwise a teleport has overtaken the frame.
     frame.confirmed_sites = confirmer_.AddFrame(arrival, attachment, voice.destinations);

@@ -5,22 +5,24 @@
 #include "mixing/jitter_buffer.h"
 
 namespace localemix {
+namespace {
+
+// A route that has just become long gets no frequent confirmations yet, so its frames must last
+// until the next one is mixed.
+constexpr Duration kSparseAllowance = kFrameDuration * 3 / 2;
+
+}  // namespace
 
 void RouteConfirmations::AddFrame(TimePoint arrival, const VoiceFrame& frame) {
   const SiteId ingress_site = frame.path.empty() ? SiteId{} : frame.path[0];
   auto route = std::ranges::find(routes_, ingress_site, &Route::ingress_site);
-  if (route == routes_.end()) route = routes_.insert(route, {ingress_site, frame.sequence});
-  const bool is_newest = SubtractSequences(frame.sequence, route->newest_sequence) >= 0;
-  const bool is_confirmation =
+  if (route == routes_.end()) route = routes_.insert(route, {ingress_site});
+  const bool has_frequent_confirmations =
       !frame.path.empty() &&
       (frame.confirmed_sites & ToSiteMask(frame.path[frame.path.size() - 1])) != 0;
-  TimePoint& time = route->confirmation_time;
-  if (is_newest) {
-    route->newest_sequence = frame.sequence;
-    if (!is_confirmation) time = frame.hold_time > kFrameDuration ? kDistantPast : kDistantFuture;
-    if (is_confirmation && time == kDistantFuture) time = kDistantPast;
-  }
-  if (is_confirmation) time = std::max(time, arrival - frame.hold_time);
+  const Duration allowance = has_frequent_confirmations ? 0us : kSparseAllowance;
+  route->confirmation_time =
+      std::max(route->confirmation_time, arrival - frame.hold_time + allowance);
 }
 
 void RouteConfirmations::AddConfirmation(const VoiceFrame& marker) {

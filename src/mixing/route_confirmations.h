@@ -20,9 +20,7 @@ class RouteConfirmations {
  private:
   struct Route {
     SiteId ingress_site{};
-    uint32_t newest_sequence = 0;
-    // Without confirmations: kDistantPast if a mixer has held the newest frame, or kDistantFuture.
-    TimePoint confirmation_time = kDistantFuture;
+    TimePoint confirmation_time = kDistantPast;
   };
 
   absl::InlinedVector<Route, 2> routes_;

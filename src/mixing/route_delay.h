@@ -12,7 +12,8 @@ namespace localemix {
 class RouteDelay {
  public:
   void AddFrame(TimePoint arrival, const VoiceFrame& frame) {
-    AddTransit(arrival, arrival - frame.hold_time - FromCompactDelay(frame.queue_time) - frame.GetSendTime());
+    AddTransit(arrival, arrival - frame.hold_time - FromCompactDelay(frame.queue_time) -
+                            frame.GetSendTime());
     AddSendWait(frame);
   }
 

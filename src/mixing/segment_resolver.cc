@@ -24,9 +24,11 @@ const ResolvedSpeaker& SegmentResolver::ResolveSpeaker(const Speaker& speaker,
     // The client would skip a whole mix for one expired frame.
     const Duration wait = context_.now - frame.capture_time - speaker.route_delay.GetDelay();
     const bool is_expired = wait > kMaxMixerWait;
+    // A player whose speed limit is 0 has no margin, but can teleport.
+    const bool is_stale = context_.now - pose.time > kStaleAge;
     const std::optional<uint32_t> path =
-        stale_margin > 0 ? speaker.FindConfirmedPath(frame, pose, context_.now) : frame.path;
-    if (is_expired || !path || (stale_margin > 0 && context_.output.MayHaveUnreadTeleport(*path)))
+        is_stale ? speaker.FindConfirmedPath(frame, pose, context_.now) : frame.path;
+    if (is_expired || !path || (is_stale && context_.output.MayHaveUnreadTeleport(*path)))
       stale_margin = kMaxCoordinate;
     record.path = path.value_or(frame.path);
     const float travel =

@@ -34,14 +34,21 @@ void UpdateDiscontinuity(Speaker& speaker, const VoiceFrame& frame) {
       std::max({speaker.discontinuity_time, from.time, to.time, frame.pose.time});
 }
 
-}  // namespace
+// Whether the speed limit allows the move from `pose` to `later`. A departure time is rounded up,
+// so it can follow the first pose at the destination.
+bool IsConnected(const VerifiedPose& pose, const VerifiedPose& later) {
+  return IsWithinDistance(pose, later, GetMaxTravel(pose, later.time - pose.time + kFrameDuration));
+}
 
-const VerifiedPose& Speaker::FindLaterPose(const VerifiedPose& pose, TimePoint min_time) const {
-  const bool has_departed = pose.time < departure_time;
+// As Speaker::FindLaterPose, among the poses of frames.
+const VerifiedPose& FindBufferedPose(const Speaker& speaker, const VerifiedPose& pose,
+                                     TimePoint min_time) {
+  const JitterBuffer& buffer = speaker.buffer;
+  const bool has_departed = pose.time < speaker.departure_time;
   const VerifiedPose& newest = buffer.GetFrames().back().pose;
   if (!has_departed && newest.time <= min_time) return newest;
   // While a crowd's mixes lag, every scene asks for every speaker, so this reads few frames.
-  if (!has_departed && pose.time > discontinuity_time) {
+  if (!has_departed && pose.time > speaker.discontinuity_time) {
     const auto& frames = buffer.GetFrames();
     const size_t later_count = (newest.time - min_time) / kFrameDuration + 1;  // An estimate.
     size_t index = frames.size() - std::min(later_count, frames.size());
@@ -52,16 +59,25 @@ const VerifiedPose& Speaker::FindLaterPose(const VerifiedPose& pose, TimePoint m
   const VerifiedPose* later = &pose;
   for (const BufferedFrame& frame : buffer.GetFrames()) {
     if (frame.pose.time <= later->time) continue;
-    // `departure_time` is rounded up, so it can follow the first pose at the destination.
-    const float max_travel = GetMaxTravel(pose, frame.pose.time - pose.time + kFrameDuration);
-    const bool is_connected = IsWithinDistance(pose, frame.pose, max_travel);
+    const bool is_connected = IsConnected(pose, frame.pose);
     // The marker of a teleport may be lost.
     if (!has_departed && !is_connected) return newest;
     if (later->time < min_time && is_connected &&
-        (!has_departed || frame.pose.time < departure_time))
+        (!has_departed || frame.pose.time < speaker.departure_time))
       later = &frame.pose;
   }
   return *later;
+}
+
+}  // namespace
+
+const VerifiedPose& Speaker::FindLaterPose(const VerifiedPose& pose, TimePoint min_time) const {
+  const VerifiedPose& later = FindBufferedPose(*this, pose, min_time);
+  const bool is_confirmed =
+      later.time < min_time && later.time < confirmed_pose.time &&
+      (later.time >= departure_time || confirmed_pose.time < departure_time) &&
+      IsConnected(later, confirmed_pose);
+  return is_confirmed ? confirmed_pose : later;
 }
 
 void Speaker::PrefetchNextFrame() const {
@@ -76,6 +92,8 @@ void Speaker::PrefetchNextFrame() const {
 std::optional<uint32_t> Speaker::FindConfirmedPath(const BufferedFrame& frame,
                                                    const VerifiedPose& pose, TimePoint now) const {
   if (pose.time < departure_time) return std::nullopt;
+  // The marker of a teleport may be lost.
+  if (pose.time < confirmed_pose.time && !IsConnected(pose, confirmed_pose)) return std::nullopt;
   if (confirmations.IsConfirmed(frame.path, now)) return frame.path;
   if (frame.duplicate_path != 0 && confirmations.IsConfirmed(frame.duplicate_path, now))
     return frame.duplicate_path;
@@ -123,7 +141,11 @@ Speaker& SpeakerTable::FindOrAddSpeaker(const VoiceFrame& frame) {
 void SpeakerTable::ApplyTeleportMarker(const VoiceFrame& marker) {
   const auto entry = speakers_.find({marker.speaker_id, marker.stream_id});
   if (entry == speakers_.end()) return;
-  if (marker.confirmed_sites != 0) return entry->second->confirmations.AddConfirmation(marker);
+  if (marker.confirmed_sites != 0) {
+    VerifiedPose& pose = entry->second->confirmed_pose;
+    if (marker.pose.time > pose.time) pose = marker.pose;
+    return entry->second->confirmations.AddConfirmation(marker);
+  }
   // Each of the speaker's attachments sends a marker, and a standby's has an older pose.
   TimePoint& departure_time = entry->second->departure_time;
   departure_time = std::max(departure_time, marker.pose.time + kFrameDuration);

@@ -39,6 +39,7 @@ struct Speaker {
   // last.
   TimePoint discontinuity_time = kDistantPast;
   RouteConfirmations confirmations;
+  VerifiedPose confirmed_pose{.time = kDistantPast};  // The newest of a confirmation.
   RouteDelay route_delay;
 
   TimePoint log_time = kDistantPast;  // Of its last PastSpurt, which it must outlive.
@@ -53,7 +54,7 @@ struct Speaker {
     return now - frame.pose.time > kStaleAge ? FindLaterPose(frame.pose, now - kStaleAge)
                                              : frame.pose;
   }
-  // Of the buffered poses that no teleport separates from `pose`: the first from `min_time` on, or
+  // Of the known poses that no teleport separates from `pose`: the first from `min_time` on, or
   // else the newest. A pair that is separating is in range for the longest by that one.
   const VerifiedPose& FindLaterPose(const VerifiedPose& pose, TimePoint min_time) const;
   // The path of a copy of `frame` on whose route no teleport from `pose` has arrived or is overdue.

@@ -130,9 +130,16 @@ void PeerLink::EndSession() {
 PeerPacketInfo PeerLink::MakePacketInfo(TimePoint arrival, NodeId relay) const {
   const ClockSync& clock = health_.GetDirectPath().GetClock();
   const TimePoint remote_time = health_.GetOffsetClock().ToRemoteTime(arrival);
-  return {arrival, peer_, relay, remote_time - arrival,
+  // A relayed path that opens because of a queue has never measured a lower delay.
+  const TimePoint unqueued_arrival =
+      std::min(health_.GetPath(relay).GetClock().GetUnqueuedArrival(remote_time),
+               health_.GetOffsetClock().GetUnqueuedArrival(remote_time));
+  return {arrival,
+          peer_,
+          relay,
+          remote_time - arrival,
           clock.IsSynchronized() ? clock.GetRoundTrip() / 2 : 0us,
-          health_.GetPath(relay).GetClock().GetUnqueuedArrival(remote_time) - arrival};
+          unqueued_arrival - arrival};
 }
 
 void PeerLink::ReceiveRecords(const PeerPacketInfo& packet, TimePoint stamp, Reader& records) {

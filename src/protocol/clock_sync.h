@@ -98,7 +98,7 @@ class ClockSync {
   TimePoint update_time_ = kDistantPast;
   TimePoint settled_time_ = kDistantFuture;
   TimePoint slow_time_ = kDistantFuture;  // Since when all samples have been slow.
-  TransitFloor transit_;  // From the remote stamp to the local arrival.
+  TransitFloor transit_;                  // From the remote stamp to the local arrival.
   OffsetBounds current_;
   OffsetBounds previous_;
   Duration offset_{};                        // Remote clock minus local clock.

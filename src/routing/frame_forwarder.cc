@@ -78,7 +78,7 @@ void FrameForwarder::ReceiveMessage(const PeerPacketInfo& packet, ByteView messa
   frame.hold_time = std::max(elapsed - path_delay, 0us);
   // `path_delay` follows a growing queue.
   frame.queue_time = ToCompactDelay(FromCompactDelay(frame.queue_time) +
- std::max(elapsed - frame.hold_time - packet.route_delay, 0us));
+                                    std::max(elapsed - frame.hold_time - packet.route_delay, 0us));
   if (frame.hold_time > kMaxHoldTime && !frame.IsTeleportMarker()) {
     ++counters_.expired_frames;
     return;

@@ -7,8 +7,9 @@ namespace {
 template <typename Frame>
 auto TieRequiredFields(Frame& frame) {
   return std::tie(frame.speaker_id, frame.stream_id, frame.sequence, frame.spurt_index,
-                  frame.issued_at, frame.capture_time, frame.lead, frame.queue_time, frame.pose_lead, frame.pose.instance,
-                  frame.pose.pose.position, frame.pose.max_speed, frame.path, frame.payload);
+                  frame.issued_at, frame.capture_time, frame.lead, frame.queue_time,
+                  frame.pose_lead, frame.pose.instance, frame.pose.pose.position,
+                  frame.pose.max_speed, frame.path, frame.payload);
 }
 
 // The fields that are omitted if they are zero. A byte with one bit for each precedes them.

@@ -205,8 +205,19 @@ void EngineHarness::Drain() {
 
 void EngineHarness::SendFrame(Player& player, int frame_index) {
   player.spurt_length = player.is_talking ? player.spurt_length + 1 : 0;
-  if (!player.is_talking) return;
   const TimePoint send_time = player.GetCaptureTime(frame_index) + kFrameDuration;
+  if (player.confirmation_delay) {
+    for (Host& host : hosts_) {
+      const TimePoint arrival = send_time + *player.confirmation_delay + host.extra_delay;
+      packets_.emplace(arrival, Packet{&host,
+                                       {.speaker_id = player.id,
+                                        .capture_time = arrival,
+                                        .pose = player.GetPose(send_time),
+                                        .path = {SiteId{}},
+                                        .confirmed_sites = kAllSites}});
+    }
+  }
+  if (!player.is_talking) return;
   VoiceFrame frame{.speaker_id = player.id,
                    .sequence = player.first_sequence + frame_index,
                    .spurt_index = static_cast<uint8_t>(std::min(player.spurt_length - 1, 255)),

@@ -53,6 +53,8 @@ struct Player {
     return std::vector<Duration>{10ms};
   };
   std::function<void(VoiceFrame&)> corrupt_frame;
+  // If set, a confirmation of its pose leaves with this network delay in each frame period.
+  std::optional<Duration> confirmation_delay;
 
   int frame_count = 0;
   int spurt_length = 0;

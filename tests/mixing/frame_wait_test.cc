@@ -121,6 +121,41 @@ TEST_F(FrameWaitTest, FrameUsesTheNewestPoseBeforeATeleport) {
   EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(0, 46));
 }
 
+// No confirmation follows the speech, as if a teleport and its marker were lost.
+TEST_F(FrameWaitTest, BacklogOmitsAndReportsUnconfirmedStalePoses) {
+  for (const float max_speed : {10.0F, 0.0F}) {
+    Player& speaker = AddSpeaker(10ms, 0ms);
+    speaker.max_speed = max_speed;
+    harness.GetEngine().PauseMixing(listener.GetIndex());
+    harness.RunFor(100ms);
+    speaker.is_talking = false;
+    harness.RunFor(250ms);
+    harness.GetEngine().ResumeMixing(harness.GetTime(), listener.GetIndex(), 400ms);
+    listener.recording.notices.clear();
+    harness.Drain();
+    EXPECT_THAT(listener.ListHeardFrames(speaker), IsEmpty());
+    EXPECT_THAT(listener.recording.notices, testing::Not(IsEmpty()));
+  }
+}
+
+TEST_F(FrameWaitTest, BacklogUsesTheFreshPoseOfAConfirmation) {
+  VoiceFrame marker;
+  Player& speaker = AddSpeaker(10ms, 0ms);
+  speaker.corrupt_frame = [&](VoiceFrame& frame) { marker = frame; };
+  harness.GetEngine().PauseMixing(listener.GetIndex());
+  harness.RunFor(100ms);
+  speaker.is_talking = false;
+  harness.RunFor(150ms);
+  marker.payload = {};
+  marker.confirmed_sites = kAllSites;
+  marker.capture_time = marker.pose.time = harness.GetTime();
+  harness.GetEngine().InsertFrame(harness.GetTime(), marker);
+  harness.RunFor(100ms);
+  harness.GetEngine().ResumeMixing(harness.GetTime(), listener.GetIndex(), 400ms);
+  harness.Drain();
+  EXPECT_THAT(listener.ListHeardFrames(speaker), SizeIs(5));
+}
+
 TEST_F(FrameWaitTest, RouteDelayIsNoWait) {
   const Player& speaker = AddSpeaker(600ms, 0ms);
   harness.RunFor(1s);

@@ -80,6 +80,7 @@ TEST_P(CaptureBlockTest, PlaysEveryFrameWithAConstantDelay) {
     return block - 1us - ((index + 1) * kFrameDuration - 1us) % block;
   };
   speaker.get_delays = [&](int index) { return std::vector{10ms + get_wait(index)}; };
+  speaker.confirmation_delay = 10ms;
   speaker.corrupt_frame = [&](VoiceFrame& frame) {
     frame.pose.time += get_wait(static_cast<int>(frame.sequence));
   };

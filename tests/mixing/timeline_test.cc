@@ -117,7 +117,8 @@ class CrowdTest : public testing::TestWithParam<int> {
       player.yaw_rate = Draw(10);
       player.first_sequence = random();
       player.phase = FromMilliseconds(Draw(20));
-      player.get_delays = [this, base = FromMilliseconds(Draw(60)), stall = 0.0](int) mutable {
+      player.confirmation_delay = FromMilliseconds(Draw(60));
+      player.get_delays = [this, base = *player.confirmation_delay, stall = 0.0](int) mutable {
         stall = std::max(stall - 19, random() % 50 == 0 ? Draw(90) : Draw(4) + 0.0);
         return std::vector{base + FromMilliseconds(stall)};
       };

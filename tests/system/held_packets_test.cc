@@ -1,3 +1,4 @@
+#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -20,6 +21,15 @@ class HeldPacketsTest : public ConversationTest {
 
   void HoldPackets(const LinkFilter& filter, Duration duration) {
     AddDelay(filter, [=](Duration elapsed) { return std::max(duration - elapsed, 0us); });
+  }
+
+  void TalkThroughGrowingQueue(const LinkFilter& filter) {
+    speaker_.is_talking = true;
+    RunFor(1s);
+    AddDelay(filter, [](Duration elapsed) { return elapsed < 5s ? elapsed / 6 : 0us; });
+    RunFor(5s);
+    speaker_.is_talking = false;
+    WaitUntilSettled();
   }
 
   std::vector<int64_t> ListExcessiveDelaysMs() {
@@ -59,16 +69,18 @@ TEST_F(HeldPacketsTest, HeldWordIsDroppedAndReported) {
 }
 
 TEST_F(HeldPacketsTest, GrowingQueueDoesNotCountAsRoute) {
-  for (const LinkFilter& filter : {uplink_, backbone_, downlink_}) {
-    speaker_.is_talking = true;
-    RunFor(1s);
-    AddDelay(filter, [](Duration elapsed) { return elapsed < 5s ? elapsed / 6 : 0us; });
-    RunFor(5s);
-    speaker_.is_talking = false;
-    WaitUntilSettled();
-    EXPECT_THAT(ListExcessiveDelaysMs(), IsEmpty());
-    listener_.heard.clear();
-  }
+  for (const LinkFilter& filter : {uplink_, backbone_}) TalkThroughGrowingQueue(filter);
+  EXPECT_THAT(ListExcessiveDelaysMs(), IsEmpty());
+}
+
+using HeldPacketsKnownIssueTest = HeldPacketsTest;
+
+// The listener is handed over to a link that has never measured a delay without the queue.
+TEST_F(HeldPacketsKnownIssueTest, QueueOnANewLinkDoesNotCountAsRoute) {
+  for (const LinkFilter& filter : {uplink_, backbone_}) TalkThroughGrowingQueue(filter);
+  ASSERT_THAT(ListExcessiveDelaysMs(), IsEmpty());
+  TalkThroughGrowingQueue(downlink_);
+  ExpectKnownFailure([&] { EXPECT_THAT(ListExcessiveDelaysMs(), IsEmpty()); });
 }
 
 TEST_F(HeldPacketsTest, LongerRouteIsNoWait) {

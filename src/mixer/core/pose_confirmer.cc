@@ -5,30 +5,68 @@
 namespace localemix {
 namespace {
 
-// Half of a confirmation's validity is left for jitter. Slot boundaries let speakers share packets.
-TimePoint GetSendTime(TimePoint previous_time) {
-  return GetSlotTime(CeilToSlot(previous_time + kFrameDuration / 2));
+// A client's packets are kKeepaliveInterval apart after speech, and its timer can be late.
+constexpr Duration kMaxPoseInterval = kKeepaliveInterval + 2 * kSlotDuration;
+
+// Slot boundaries let speakers share packets. Half of a confirmation's validity is left for jitter.
+TimePoint GetSendTime(TimePoint previous_time, bool has_distant_sites) {
+  if (has_distant_sites) return GetSlotTime(CeilToSlot(previous_time + kFrameDuration / 2));
+  return GetSlotTime((FloorToSlot(previous_time) / kSlotsPerFrame + 1) * kSlotsPerFrame);
+}
+
+// Whether a packet of the client is overdue at `time`. It may have had a teleport.
+bool IsPoseOverdue(const Attachment& attachment, TimePoint frame_arrival, TimePoint time) {
+  const TimePoint pose_arrival =
+      attachment.GetPose().time + attachment.uplink.delay.GetRequiredDelay();
+  return time > std::max(pose_arrival, frame_arrival) + kMaxPoseInterval;
 }
 
 }  // namespace
 
+// For how long a pose stays fresh after it has reached the site at `site_index`.
+Duration PoseConfirmer::GetFreshDuration(const Attachment& attachment, size_t site_index) const {
+  return kMaxPositionAge - attachment.uplink.delay.GetPreferredDelay() -
+         FromCompactDelay(last_delays_[site_index]);
+}
+
+SiteMask PoseConfirmer::SelectDistantSites(const Attachment& attachment, SiteMask sites) const {
+  SiteMask distant_sites = 0;
+  for (size_t index = 0; index < view_.site_delays.delays.size(); ++index) {
+    // A frame waits for a margin and for the listener's next mix.
+    if (GetFreshDuration(attachment, index) < 2 * kFrameDuration)
+      distant_sites |= ToSiteMask(static_cast<SiteId>(index));
+  }
+  return distant_sites & sites;
+}
+
+SiteMask PoseConfirmer::SelectExpiringSites(const Attachment& attachment, TimePoint previous_time,
+                                            TimePoint time) const {
+  const ConfirmationState& state = attachment.confirmation;
+  const TimePoint frame_arrival = state.expiry_time - kMaxFrameWait;
+  SiteMask sites = 0;
+  for (size_t index = 0; index < view_.site_delays.delays.size(); ++index) {
+    const Duration period =
+        std::max(GetFreshDuration(attachment, index) - kMaxPoseInterval - kFrameDuration,
+                 kKeepaliveInterval + kSlotDuration);
+    if ((time - frame_arrival) / period > (previous_time - frame_arrival) / period)
+      sites |= ToSiteMask(static_cast<SiteId>(index));
+  }
+  return sites & state.sites;
+}
+
 SiteMask PoseConfirmer::AddFrame(TimePoint arrival, Attachment& attachment, SiteMask destinations) {
   const SiteDelays& delays = view_.site_delays;
-  // A frame waits for a margin and for the listener's next mix.
-  const Duration max_fresh_delay =
-      kMaxPositionAge - 2 * kFrameDuration - attachment.uplink.delay.GetPreferredDelay();
-  SiteMask sites = 0;
   for (size_t index = 0; index < delays.delays.size(); ++index) {
     if (delays.delays[index] != kUnreachable) last_delays_[index] = delays.delays[index];
-    if (FromCompactDelay(last_delays_[index]) > max_fresh_delay)
-      sites |= ToSiteMask(static_cast<SiteId>(index)) & destinations;
   }
-  if (sites == 0) return 0;
+  if (destinations == 0) return 0;
   ConfirmationState& state = attachment.confirmation;
   if (state.sites == 0) speakers_.push_back(&attachment);
-  state = {state.sites | sites, GetSendTime(arrival), arrival + kMaxFrameWait};
+  const SiteMask sites = state.sites | destinations;
+  const SiteMask distant_sites = SelectDistantSites(attachment, sites);
+  state = {sites, GetSendTime(arrival, distant_sites != 0), arrival + kMaxFrameWait};
   next_send_time_ = std::min(next_send_time_, state.send_time);
-  return sites;
+  return distant_sites & destinations;
 }
 
 void PoseConfirmer::AddSpeaker(Attachment& attachment) {
@@ -41,6 +79,22 @@ void PoseConfirmer::RemoveSpeaker(const Attachment& attachment) {
   if (attachment.confirmation.sites != 0) std::erase(speakers_, &attachment);
 }
 
+void PoseConfirmer::SendConfirmation(Attachment& attachment) {
+  ConfirmationState& state = attachment.confirmation;
+  const SiteMask distant_sites = SelectDistantSites(attachment, state.sites);
+  const TimePoint due_time = std::exchange(
+      state.send_time, GetSendTime(GetSlotTime(FloorToSlot(clock_.now)), distant_sites != 0));
+  // After a stall, a teleport may still be in the socket.
+  const TimePoint time = std::min(due_time, reading_.GetUnreadTime());
+  const SiteMask sites = distant_sites | SelectExpiringSites(attachment, due_time, state.send_time);
+  if (sites == 0 || IsPoseOverdue(attachment, state.expiry_time - kMaxFrameWait, time)) return;
+  VoiceFrame marker = attachment.MakeEmptyFrame(view_.self.site);
+  marker.best_delays = {};
+  marker.confirmed_sites = sites;
+  marker.capture_time = time;
+  frames_.PublishFrame(time, marker, sites);
+}
+
 void PoseConfirmer::SendConfirmations() {
   if (clock_.now < next_send_time_) return;
   next_send_time_ = kDistantFuture;
@@ -49,17 +103,8 @@ void PoseConfirmer::SendConfirmations() {
     return attachment->confirmation.sites == 0;
   });
   for (Attachment* attachment : speakers_) {
-    ConfirmationState& speaker = attachment->confirmation;
-    if (speaker.send_time <= clock_.now) {
-      VoiceFrame marker = attachment->MakeEmptyFrame(view_.self.site);
-      marker.best_delays = {};
-      marker.confirmed_sites = speaker.sites;
-      // After a stall, a teleport may still be in the socket.
-      marker.capture_time = std::min(speaker.send_time, reading_.GetUnreadTime());
-      frames_.PublishFrame(marker.capture_time, marker, speaker.sites);
-      speaker.send_time = GetSendTime(GetSlotTime(FloorToSlot(clock_.now)));
-    }
-    next_send_time_ = std::min(next_send_time_, speaker.send_time);
+    if (attachment->confirmation.send_time <= clock_.now) SendConfirmation(*attachment);
+    next_send_time_ = std::min(next_send_time_, attachment->confirmation.send_time);
   }
 }
 

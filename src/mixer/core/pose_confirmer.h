@@ -6,8 +6,9 @@
 
 namespace localemix {
 
-// Tells distant mixers, during and after a talk spurt, that a speaker has not teleported. They mix
-// a stale pose only while these confirmations arrive, so a stall on the route fails closed.
+// Tells mixers after a talk spurt where the speaker is, and that it has not teleported. Near sites
+// get a pose before the previous one is stale. Distant sites have no fresh pose, and mix a stale
+// one only while frequent confirmations arrive. So a stall or a loss on the route fails closed.
 class PoseConfirmer {
  public:
   PoseConfirmer(const MixerClock& clock, const MixerView& view, const ReadProgress& reading,
@@ -24,6 +25,14 @@ class PoseConfirmer {
   TimePoint GetNextSendTime() const { return next_send_time_; }
 
  private:
+  Duration GetFreshDuration(const Attachment& attachment, size_t site_index) const;
+  // Those of `sites` in which even a live frame's pose can be stale.
+  SiteMask SelectDistantSites(const Attachment& attachment, SiteMask sites) const;
+  // The sites that need a new pose between `previous_time` and `time`.
+  SiteMask SelectExpiringSites(const Attachment& attachment, TimePoint previous_time,
+                               TimePoint time) const;
+  void SendConfirmation(Attachment& attachment);
+
   const MixerClock& clock_;
   const MixerView& view_;
   const ReadProgress& reading_;

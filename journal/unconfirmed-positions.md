@@ -1,0 +1,20 @@
+# Stale positions that nothing confirmed (K5, K6, K77; conditions 843011970)
+
+Simulated sweeps, the last by a model-run tester, mixed a speaker 290 and 723 ms after its teleport. The causes were read, not traced.
+
+- A normally short route had no confirmations, and trusted the speed limit without end. A backlog then used an old position although
+  the teleport's marker was lost or delayed.
+- On a long route, the speaker's mixer confirmed for 480 ms, whether or not the client's packets arrived.
+- A speed limit of 0 gave no margin, which also skipped the check for confirmations.
+
+Now every site gets the speaker's position for 480 ms after speech, often enough to stay fresh where the route allows it, and waiting
+frames use it. Confirmations stop once a client's packet is overdue. A stale position always needs a confirmed route.
+
+Cost: by calculation, 4 to 12 more messages to each subscriber after a spurt. Frames without a confirmation are omitted, with a notice.
+Two engine tests relied on unconfirmed positions, so their speakers now send confirmations. Their assertions are unchanged.
+
+Tests: `FrameWaitTest.BacklogOmitsAndReportsUnconfirmedStalePoses` and `BacklogUsesTheFreshPoseOfAConfirmation`. They were not run
+without the fix, and no test covers the overdue packet.
+
+Still open: a lost teleport can take effect about 65 ms after it was due, because clients send every 40 ms. A listener's own stale
+position is still trusted until its lease ends.

@@ -11,7 +11,8 @@ Now every site gets the speaker's position for 480 ms after speech, often enough
 frames use it. Confirmations stop once a client's packet is overdue. A stale position always needs a confirmed route.
 
 Cost: by calculation, 4 to 12 more messages to each subscriber after a spurt. Frames without a confirmation are omitted, with a notice.
-Two engine tests relied on unconfirmed positions, so their speakers now send confirmations. Their assertions are unchanged.
+A block of over about 680 ms that is sent in one burst would lose its end, but the client library paces such blocks.
+Three engine tests relied on unconfirmed positions, so their speakers now send confirmations. Their assertions are unchanged.
 
 Tests: `FrameWaitTest.BacklogOmitsAndReportsUnconfirmedStalePoses` and `BacklogUsesTheFreshPoseOfAConfirmation`. They were not run
 without the fix, and no test covers the overdue packet.

@@ -206,7 +206,9 @@ void EngineHarness::Drain() {
 void EngineHarness::SendFrame(Player& player, int frame_index) {
   player.spurt_length = player.is_talking ? player.spurt_length + 1 : 0;
   const TimePoint send_time = player.GetCaptureTime(frame_index) + kFrameDuration;
-  if (player.confirmation_delay) {
+  if (player.is_talking) player.speech_time = send_time;
+  // The client library paces the frames of a microphone block, which lasts up to 1 s.
+  if (player.confirmation_delay && send_time <= player.speech_time + 1s + kMaxFrameWait) {
     for (Host& host : hosts_) {
       const TimePoint arrival = send_time + *player.confirmation_delay + host.extra_delay;
       packets_.emplace(arrival, Packet{&host,

@@ -53,11 +53,12 @@ struct Player {
     return std::vector<Duration>{10ms};
   };
   std::function<void(VoiceFrame&)> corrupt_frame;
-  // If set, a confirmation of its pose leaves with this network delay in each frame period.
+  // If set, it confirms its pose with this network delay, during and after its speech.
   std::optional<Duration> confirmation_delay;
 
   int frame_count = 0;
   int spurt_length = 0;
+  TimePoint speech_time = kDistantPast;  // When its last frame was sent.
   bool is_last_mix_withheld = false;
   std::optional<AudioEncoder> encoder;
   ListenerRecording recording;

@@ -218,6 +218,7 @@ TEST_F(ResumeTest, StartsAfterTheWatermarkWithoutACursor) {
 }
 
 TEST_F(ResumeTest, AdvancesAnInheritedCursorOfASpeakerWhoHasFallenSilent) {
+  speaker.confirmation_delay = 10ms;
   const ListenerIndex index = listener.GetIndex();
   harness.RunFor(100ms);
   ResumePoint point = harness.GetEngine().StopMixing(harness.GetTime(), index);

@@ -43,6 +43,8 @@ SiteMask PoseConfirmer::SelectExpiringSites(const Attachment& attachment, TimePo
                                             TimePoint time) const {
   const ConfirmationState& state = attachment.confirmation;
   const TimePoint frame_arrival = state.expiry_time - kMaxFrameWait;
+  // The sites have the last frame's pose. Repeating it after each loss would feed a congestion.
+  if (attachment.link.GetClock().GetNewestArrival() <= frame_arrival) return 0;
   SiteMask sites = 0;
   for (size_t index = 0; index < view_.site_delays.delays.size(); ++index) {
     const Duration period =

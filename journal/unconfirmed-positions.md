@@ -19,3 +19,9 @@ without the fix, and no test covers the overdue packet.
 
 Still open: a lost teleport can take effect about 65 ms after it was due, because clients send every 40 ms. A listener's own stale
 position is still trusted until its lease ends.
+
+## A regression under saturation
+
+The first version also sent a position after each lost frame. `SaturatedClusterTest` (400 ms, 120%) then failed in 2 of 14 start
+phases, and in 0 of 14 without those messages. They now need a packet after the last frame, and 1 of 28 phases fails, with a
+listener who hears nothing in time. That failure was not traced, and the rate before this change was not measured.

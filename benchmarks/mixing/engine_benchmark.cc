@@ -29,7 +29,7 @@ class EncodingOutput final : public MixOutput {
   bool ConfirmLastMix(ListenerIndex) override { return true; }
   void EmitCrowdUpdate(ListenerIndex, CrowdUpdate&) override {}
   void ReportOmission(ListenerIndex, TimeInterval, NoticeReason) override {}
-  void ReportRelease(PlayerId, uint16_t, uint32_t) override {}
+  void ReportRelease(PlayerId, StreamId, uint32_t) override {}
 
  private:
   MixEngineConfig config_;

@@ -42,3 +42,23 @@ only waiting for every member after every restart would prevent that
  (`LostDataKnownIssueTest.AnUnforcedRollbackIsNoticedAfterNewCommits`).
 
 **Tests.** `LostDataTest.*`, `EtcdRecordsTest.OnlyASnapshotIsAppendedAfterAForcedRecovery`.
+
+## check-store-1, -4 and -5: gaps of the survey
+
+**Found by** a model-run tester, on real processes, after the fix above.
+
+| Bug | How it showed | Cause | Fix |
+|---|---|---|---|
+| check-store-1 | With all mixers gone, restarted controllers refused the commands that replace them | Nothing ended the wait for a mixer | After 3 s, any controller commits changes of members and restores, without leading |
+| check-store-4 | After a rollback, a linearizable read returned 0 of 10 bans while writes got 503 | Reads ignored the survey | They wait for it, and are repeated if it reveals a later epoch |
+| check-store-5 | A configuration without mixers, or a removed mixer's answer, ended the survey | It ended before the store was read, and counted any non-controller | It starts after the first read, and counts the stored map's mixers |
+
+A change of members is a delta, not a snapshot with an unused epoch: that would overtake lost epochs at once and hide the rollback.
+A timeout for all commands was rejected on paper, since a backend's bans would then overtake them with no operator involved.
+
+**Cost.** A restarted controller that reaches no mixer serves no linearizable read. `add-mixer` and `remove-mixer` wait for that
+refusal, and then read the controller's copy. An operator who changes members while the mixers are only paused, after an unforced
+rollback, can reuse epochs, as in the open case above.
+
+**Tests.** `LostDataTest.MembersCanBeReplacedAndRestoredAfterAllMixersAreGone`, `NoLinearizableReadBeforeAMixerAnswers`,
+`TheSurveyAwaitsTheStoredMixersThatTheConfigurationLacks`, `ARemovedMixerDoesNotEndTheSurvey`.

@@ -25,3 +25,22 @@ the map is gone, a mixer that neither the backup nor the configuration lists mus
 **Tests.** `CommandTest.ARestoreKeepsAMemberThatWasAddedWhileItWasQueued`, `CommandTest.ARestoreKeepsAnUnreachableMember`,
 `CommandTest.ARestoreBringsBackRemovedMembersBesideThoseAddedSinceTheBackup`,
 `LostDataTest.ARestoreKeepsARunningMixerThatTheConfigurationLacks`.
+
+## check-tools-1, check-store-2 and check-store-3: the restore into an empty map
+
+**Found by** two model-run testers, on real processes, after the fix above.
+
+With every copy of the map gone, the merge took the controller's `[[members]]` for the current members. They date from the
+first start. So a removed mixer came back and displaced its successor at the same address, a removed controller made the backup
+look foreign (check-tools-1), and changed client addresses reverted (check-store-2). A restore before any mixer had answered also
+dropped a running mixer that only the mixers' maps listed (check-store-3).
+
+**Fix.** A restore into an empty map waits for a mixer's answer. If any server has seen an epoch, the deployment is not new, and
+`ReconstructServers` starts from the backup and adds only configured servers that answer. The first rule makes the second
+decidable: without a mixer's stored epoch, a lost deployment looks like a new one behind the same NAT (operator2-2).
+
+**Cost.** With etcd and all mixers gone, the operator must pass `--mixers-gone`, since a paused mixer looks like a dead one.
+(The first attempt had the operator delete the mixers from `[[members]]`. Its test showed that the initial map then reuses epoch 1.) A mixer that moved
+after the backup gets its old address back, even if the configuration has the new one.
+
+**Tests.** `LostDataTest.ARestoreIntoAnEmptyMap*`, `LostDataTest.AnEmptyStoreIsNotRestoredBeforeAMixerAnswers`.

@@ -112,10 +112,13 @@ Result<> SaveBackup(const AdminOptions& options, const std::filesystem::path& fi
   return {};
 }
 
-Result<> RestoreBackup(const AdminOptions& options, const std::filesystem::path& file) {
+Result<> RestoreBackup(const AdminOptions& options, const std::filesystem::path& file,
+                       bool are_mixers_gone) {
+  const std::string path = are_mixers_gone ? "/v1/restore?mixers_gone=true" : "/v1/restore";
   return ReadFile(file, kMaxBackupSize).and_then([&](const std::string& backup) {
-    return PrintResponse(options, {kPost, "/v1/restore", backup})
-        .map_error([&](const std::string& error) { return file.string() + ": " + error; });
+    return PrintResponse(options, {kPost, path, backup}).map_error([&](const std::string& error) {
+      return file.string() + ": " + error;
+    });
   });
 }
 
@@ -135,8 +138,12 @@ void AddBackupCommands(CLI::App& admin) {
 
   CLI::App& restore = *admin.add_subcommand("restore", "Replace the map with a backup");
   restore.add_option("file", *file, "File to read")->required();
-  SetAction(restore,
-            [options = AddAdminOptions(restore), file] { return RestoreBackup(*options, *file); });
+  const auto are_mixers_gone = std::make_shared<bool>(false);
+  restore.add_flag("--mixers-gone", *are_mixers_gone,
+                   "Restore into an empty etcd although no mixer answers");
+  SetAction(restore, [options = AddAdminOptions(restore), file, are_mixers_gone] {
+    return RestoreBackup(*options, *file, *are_mixers_gone);
+  });
 }
 
 Result<> PrintDashboardUrls(const AdminOptions& options) {

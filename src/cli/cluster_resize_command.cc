@@ -39,6 +39,17 @@ std::string FormatMemberPath(const ProcessLayout& mixer) {
   return fmt::format("/v1/members/{}", ToInteger(mixer.node_id));
 }
 
+template <typename T>
+bool ReportsSilentMixers(const Result<T>& result) {
+  return !result && result.error().find(kNoMixerAnswerText) != std::string::npos;
+}
+
+// Controllers that no mixer has answered refuse linearizable reads, but accept changes of members.
+Result<MapMembers> FetchMembersForResize(AdminClient& client) {
+  Result<MapMembers> map = FetchMapMembers(client);
+  return ReportsSilentMixers(map) ? FetchMapMembers(client, /*is_linearizable=*/false) : map;
+}
+
 Result<> RegisterMixer(AdminClient& client, const ClusterLayout& layout,
                        const ProcessLayout& mixer) {
   const std::string& site = layout.options.sites[ToInteger(mixer.site)];
@@ -80,7 +91,7 @@ Result<> AddMixer(const ResizeOptions& options, ClusterLayout layout) {
   }
   Result<AdminClient> client = CreateAdminClient(options.admin);
   if (!client) return MakeError(client.error());
-  const Result<MapMembers> map = FetchMapMembers(*client);
+  const Result<MapMembers> map = FetchMembersForResize(*client);
   if (!map) return MakeError(map.error());
   const Result<ProcessLayout> mixer = PlanAddedMixer(layout, *map, options.site, *host);
   if (!mixer) return MakeError(mixer.error());
@@ -117,6 +128,7 @@ Result<> CheckMixerIsStopped(AdminClient& client, const ClusterLayout& layout,
     Result<std::string> health;
     const auto has_stopped = [&] {
       health = FetchMixerHealth(client, mixer);
+      if (ReportsSilentMixers(health)) health = "unreachable";
       return !health || *health == "unreachable" || *health == "draining";
     };
     if (WaitUntil(has_stopped, kLastReportTimeout)) return health.map([](const std::string&) {});
@@ -128,7 +140,7 @@ Result<> DeregisterMixer(const AdminOptions& options, const ClusterLayout& layou
                          const ProcessLayout& mixer) {
   Result<AdminClient> client = CreateAdminClient(options);
   if (!client) return MakeError(client.error());
-  const Result<MapMembers> map = FetchMapMembers(*client);
+  const Result<MapMembers> map = FetchMembersForResize(*client);
   if (!map) return MakeError(map.error());
   // A failed attempt, or `admin member remove`, has removed it already.
   if (map->FindMember(mixer.node_id) == nullptr) return {};

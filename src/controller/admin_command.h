@@ -56,6 +56,8 @@ struct UpdateSanction {
 struct RestoreMap {
   MapChange configuration;  // From LocaleMap::ExportConfiguration.
   UnixTime time{};          // The current time.
+  // The operator states that no mixer holds a map, so an empty store need not wait for one.
+  bool are_mixers_gone = false;
 };
 
 using AdminCommand =
@@ -75,6 +77,9 @@ enum class CommandErrorCode : uint8_t {
   kUnavailable,     // Nothing was changed.
   kUnknownOutcome,  // The change was proposed, and may be or become committed.
 };
+
+// Part of every error that a controller returns because no mixer has answered it since its start.
+inline constexpr std::string_view kNoMixerAnswerText = "no mixer has answered";
 
 struct CommandError {
   CommandErrorCode code{};

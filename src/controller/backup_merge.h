@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "map/map_delta.h"
 
 namespace localemix {
@@ -10,5 +12,12 @@ namespace localemix {
 // own sites and those of its members whose ID and peer address are free. Both arguments are changes
 // to the empty map.
 void MergeCurrentServers(const MapChange& current, MapChange& backup);
+
+// The sites and members of a deployment that has lost every copy of its map. `initial_map` dates
+// from its first start, so those of `backup` apply, and `initial_map` adds only `running_servers`
+// whose ID and peer address are free. Returns `initial_map` if `backup` is of another deployment:
+// if it lists no running controller, or lists one at another address.
+MapChange ReconstructServers(const MapChange& initial_map, const std::set<NodeId>& running_servers,
+                             const MapChange& backup);
 
 }  // namespace localemix

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "controller/backup_merge.h"
 #include "controller/command_planner.h"
 #include "controller/map_maintainer.h"
 
@@ -51,12 +52,21 @@ void CommandQueue::SubmitRead(TimePoint now, CommandCallback callback) {
 }
 
 void CommandQueue::Poll(TimePoint now, bool is_leader) {
-  while (!reads_.empty() && log_.HasCompletedRead(reads_.front().read_number)) {
+  // The survey may reveal epochs that the store has lost. An empty map answers no query.
+  const bool is_verified = map_.GetEpoch() == kNoEpoch || survey_.HasHeardMixers();
+  // Only a read that starts after the survey compares the store with the surveyed epochs.
+  if (is_verified && !are_reads_verified_ && log_.GetHighestSeenEpoch() > map_.GetEpoch()) {
+    for (QueuedRead& read : reads_) read.read_number = log_.RequestRead();
+  }
+  are_reads_verified_ = is_verified;
+  while (is_verified && !reads_.empty() && log_.HasCompletedRead(reads_.front().read_number)) {
     TakeFirst(reads_).request.callback(map_.GetVersion());
   }
   while (!reads_.empty() && now >= reads_.front().request.deadline) {
-    TakeFirst(reads_).request.callback(MakeCommandError(
-        CommandErrorCode::kUnavailable, "the read timed out: " + log_.GetStoreError()));
+    std::string cause = log_.GetStoreError();
+    if (cause.empty() && !is_verified) cause = DescribeSilentMixers();
+    TakeFirst(reads_).request.callback(
+        MakeCommandError(CommandErrorCode::kUnavailable, "the read timed out: " + cause));
   }
   while (!proposed_.empty() && now >= proposed_.front().deadline) {
     const std::string error = log_.GetStoreError();
@@ -76,13 +86,12 @@ std::optional<CommandError> CommandQueue::CheckAdmission(TimePoint now, const Qu
   if (const std::string error = log_.GetStoreError(); !error.empty() && !repairs_store) {
     return CommandError{CommandErrorCode::kUnavailable, "the change is refused because " + error};
   }
-  if (!survey_.HasHeardMixers() && !repairs_store) {
+  const bool replaces_mixers = ReplacesSilentMixers(now, queued.command);
+  if (!survey_.HasHeardMixers() && !replaces_mixers) {
     return CommandError{CommandErrorCode::kUnavailable,
-                        fmt::format("the change is refused because no mixer has answered "
-                                    "controller {} since its start",
-                                    ToInteger(node_id_))};
+                        "the change is refused because " + DescribeSilentMixers()};
   }
-  if (!is_leader && !repairs_store) {
+  if (!is_leader && !repairs_store && !replaces_mixers) {
     return CommandError{CommandErrorCode::kNotLeader,
                         fmt::format("controller {} is not leading; the map names controller {}",
                                     ToInteger(node_id_), ToInteger(map_.GetLeader()))};
@@ -94,6 +103,37 @@ std::optional<CommandError> CommandQueue::CheckAdmission(TimePoint now, const Qu
                                     commands_.size())};
   }
   return std::nullopt;
+}
+
+bool CommandQueue::ReplacesSilentMixers(TimePoint now, const AdminCommand& command) const {
+  if (!survey_.HasTimedOut(now)) return false;
+  if (map_.GetEpoch() == kNoEpoch) {
+    // A silent mixer's map may have members that the backup lacks.
+    const auto* restore = std::get_if<RestoreMap>(&command);
+    return restore != nullptr && restore->are_mixers_gone;
+  }
+  // `cluster add-mixer` first adds the mixer's site.
+  if (const auto* site = std::get_if<AddSite>(&command)) {
+    return FindSiteByName(map_, site->name) != nullptr;
+  }
+  return std::holds_alternative<PutMember>(command) ||
+         std::holds_alternative<RemoveMember>(command) ||
+         std::holds_alternative<RestoreMap>(command);
+}
+
+std::string CommandQueue::DescribeSilentMixers() const {
+  return fmt::format("{} controller {} since its start. Start one or, if all are gone, {}",
+                     kNoMixerAnswerText, ToInteger(node_id_),
+                     map_.GetEpoch() == kNoEpoch ? "restore with mixers_gone=true (--mixers-gone)"
+                                                 : "remove them from the map");
+}
+
+MapChange CommandQueue::SelectInitialServers(const AdminCommand& command) const {
+  const auto* restore = std::get_if<RestoreMap>(&command);
+  if (restore == nullptr || map_.GetEpoch() != kNoEpoch) return {};
+  // In a new deployment, no server has seen an epoch, and the configuration is current.
+  if (log_.GetHighestSeenEpoch() == kNoEpoch && !restore->are_mixers_gone) return initial_map_;
+  return ReconstructServers(initial_map_, survey_.ListRunningServers(), restore->configuration);
 }
 
 bool CommandQueue::LacksMap() const {
@@ -173,7 +213,8 @@ std::optional<MapChange> CommandQueue::PlanFirstCommand() {
                                "the idempotency key was already used for another request"));
     return std::nullopt;
   }
-  PlannedChange change = PlanChange(node_id_, initial_map_, map_, queued.command);
+  PlannedChange change =
+      PlanChange(node_id_, SelectInitialServers(queued.command), map_, queued.command);
   if (!change && queued.read_number == 0 && !log_.IsRolledBack()) {
     commands_.push_front(std::move(queued));
     const uint64_t read_number = log_.RequestRead();

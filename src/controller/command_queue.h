@@ -51,6 +51,11 @@ class CommandQueue {
 
   std::optional<CommandError> CheckAdmission(TimePoint now, const QueuedCommand& queued,
                                              bool is_leader) const;
+  // True if `command` proceeds without a leader, so that mixers that are gone can be replaced.
+  bool ReplacesSilentMixers(TimePoint now, const AdminCommand& command) const;
+  std::string DescribeSilentMixers() const;
+  // The sites and members that `command` keeps if the map is empty.
+  MapChange SelectInitialServers(const AdminCommand& command) const;
   // True while only a restore or the initial map can be committed.
   bool LacksMap() const;
   // False while the first command waits for the read that confirms its rejection.
@@ -70,6 +75,7 @@ class CommandQueue {
   std::deque<QueuedCommand> commands_;
   std::deque<Request> proposed_;
   std::deque<QueuedRead> reads_;
+  bool are_reads_verified_ = false;  // At the last Poll.
 };
 
 }  // namespace localemix

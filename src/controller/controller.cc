@@ -85,6 +85,7 @@ class Controller::Impl {
     status.node_id = config_.node_id;
     status.store_fault = log_.GetStoreFault();
     status.has_leader = IsLeader() || ReachesActiveLeader(GetMap(), log_, network_);
+    status.has_survey_timed_out = survey_.HasTimedOut(now_);
     status.leader = GetMap().GetLeader();
     status.is_leader = IsLeader();
     status.store_error = log_.GetStoreError();

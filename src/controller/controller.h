@@ -43,8 +43,9 @@ struct ControllerStatus {
   bool is_leader = false;
   std::string store_error;  // Why changes are refused. Empty while the store is usable.
   StoreFault store_fault{};
-  Epoch lost_epoch{};       // The highest committed one while the store has lost data.
-  bool has_leader = false;  // This controller leads, or reaches one that does.
+  Epoch lost_epoch{};                 // The highest committed one while the store has lost data.
+  bool has_survey_timed_out = false;  // As EpochSurvey::HasTimedOut.
+  bool has_leader = false;            // This controller leads, or reaches one that does.
   MapVersion version;
   // These two are current only on the leader.
   std::vector<MixerHealth> mixers;
@@ -70,7 +71,7 @@ class Controller : public Node {
   TimePoint Poll(TimePoint now) override;
 
   // Calls `callback` from a later Poll, within GetCommandTimeout. Success means that the change is
-  // committed. Only the leader accepts commands.
+  // committed. Only the leader accepts commands, except those that repair the map or its members.
   void SubmitCommand(AdminCommand command, CommandCallback callback,
                      std::optional<IdempotencyKey> key = std::nullopt);
   // Calls `callback` from a later Poll, once GetMap includes every change that was committed

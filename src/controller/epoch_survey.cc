@@ -1,22 +1,23 @@
 #include "controller/epoch_survey.h"
 
-#include <set>
-
 namespace localemix {
 namespace {
 
 constexpr Duration kRequestInterval = 100ms;
+constexpr Duration kSurveyTimeout = 3s;
 
 }  // namespace
 
 void EpochSurvey::Poll(TimePoint now) {
+  // The members are unknown until the store has been read.
+  if (!log_.IsSynchronized() && !log_.IsRolledBack()) return;
   if (!has_heard_mixers_) has_heard_mixers_ = HasMixerAnswered() && HaveReachableServersAnswered();
   if (has_heard_mixers_ && !log_.IsRolledBack() && map_.GetEpoch() != kNoEpoch) {
     if (std::exchange(next_request_time_, std::nullopt)) ++session_id_;
     return map_epochs_.clear();
   }
-  // The members are unknown until the store has been read.
-  if ((!log_.IsSynchronized() && !log_.IsRolledBack()) || now < next_request_time_) return;
+  if (now < next_request_time_) return;
+  deadline_ = std::min(deadline_, now + kSurveyTimeout);
   next_request_time_ = now + kRequestInterval;
   // A mixer that was added later may be missing from the configuration and from an old map.
   const std::vector<NodeId> peers = network_.ListReachablePeers();
@@ -31,6 +32,12 @@ void EpochSurvey::HandleReply(NodeId sender, const EpochReply& reply) {
   if (reply.session_id != session_id_) return;
   log_.ObserveEpoch(std::max(reply.epoch, reply.highest_seen_epoch));
   map_epochs_[sender] = reply.epoch;
+}
+
+std::set<NodeId> EpochSurvey::ListRunningServers() const {
+  std::set<NodeId> servers = {node_id_};
+  for (const auto& [id, epoch] : map_epochs_) servers.insert(id);
+  return servers;
 }
 
 NodeId EpochSurvey::FindSilentMember() const {
@@ -64,11 +71,16 @@ bool EpochSurvey::HasMixerAnswered() const {
   bool has_mixer = false;
   size_t controller_answer_count = 0;
   for (const Member& member : GetMembers()) {
-    has_mixer |= member.role == MemberRole::kMixer;
-    if (member.role == MemberRole::kController)
+    if (member.role == MemberRole::kController) {
       controller_answer_count += map_epochs_.count(member.id);
+    } else if (map_epochs_.contains(member.id)) {
+      return true;
+    } else {
+      has_mixer = true;
+    }
   }
-  return !has_mixer || map_epochs_.size() > controller_answer_count;
+  return !has_mixer ||
+         (map_.GetEpoch() == kNoEpoch && map_epochs_.size() > controller_answer_count);
 }
 
 }  // namespace localemix

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "controller/map_log.h"
 
@@ -33,10 +34,14 @@ class EpochSurvey {
   // True once a mixer and every reachable server have answered since the start. Until then, the
   // store may have been rolled back unnoticed, since only mixers keep an epoch through a restart.
   bool HasHeardMixers() const { return has_heard_mixers_; }
+  // True if HasHeardMixers() is still false after seconds of requests. The mixers may be gone.
+  bool HasTimedOut(TimePoint now) const { return !has_heard_mixers_ && now >= deadline_; }
+  // This controller, and the servers that have answered.
+  std::set<NodeId> ListRunningServers() const;
 
  private:
   bool HaveReachableServersAnswered() const;
-  // Also true if no member is a mixer.
+  // Also true if no member is a mixer. While the map is empty, a non-member counts as a mixer.
   bool HasMixerAnswered() const;
   std::span<const Member> GetMembers() const {
     return map_.GetEpoch() == kNoEpoch ? initial_members_ : map_.GetMembers();
@@ -50,6 +55,7 @@ class EpochSurvey {
   MapLog& log_;
   std::map<NodeId, Epoch> map_epochs_;  // Of the servers that have answered.
   bool has_heard_mixers_ = false;
+  TimePoint deadline_ = kDistantFuture;
   std::optional<TimePoint> next_request_time_;  // Set during a survey.
 };
 

@@ -27,6 +27,21 @@ class LostDataTest : public AdminApiFixture {
     ASSERT_TRUE(RunCommand(kBan));
     ASSERT_TRUE(WaitForConvergence());
   }
+  void RestartControllersWithoutMixers() {
+    KillAllNodes();
+    StartNodes(MemberRole::kController);
+    network.RunFor(5s);
+  }
+  // The backup then has the only copy of the map. `stopped_id` does not start again.
+  void RestoreAfterLossOfAllCopies(const MapChange& backup, NodeId stopped_id) {
+    KillAllNodes();
+    database = {};
+    StartNodes(MemberRole::kMixer);
+    StartNodes(MemberRole::kController);
+    KillNode(stopped_id);
+    network.RunFor(3s);
+    ASSERT_TRUE(RunCommand(RestoreMap{backup}, NodeId{1001}));
+  }
   ControllerStatus GetStatus() { return GetController(receiver_).GetStatus(); }
 
   const AdminRequest local_backup_{"getBackup", {{"linearizable", "false"}}};
@@ -165,6 +180,91 @@ TEST_F(LostDataTest, RestartedControllersCommitNothingBeforeAMixerAnswers) {
   disconnected_nodes.clear();
   ASSERT_TRUE(WaitForConvergence());
   EXPECT_TRUE(GetLeader().GetMap().GetSanction(kPlayer).is_banned);
+}
+
+TEST_F(LostDataTest, ARestoreIntoAnEmptyMapPrefersTheBackupToTheConfiguration) {
+  MapChange backup = GetLeader().GetMap().ExportConfiguration();
+  std::vector<Member>& members = backup.members.upserted;
+  members[0].client_address = GetAddress(NodeId{99});
+  members[0].extra_client_addresses = {GetAddress(NodeId{98})};
+  members[4].id = NodeId{10};  // It has replaced mixer 5 at the same address.
+  RestoreAfterLossOfAllCopies(backup, NodeId{5});
+  EXPECT_THAT(GetController(NodeId{1001}).GetMap().ExportConfiguration().members.upserted,
+              testing::UnorderedElementsAreArray(members));
+}
+
+TEST_F(LostDataTest, ARestoreIntoAnEmptyMapOmitsARemovedController) {
+  MapChange backup = GetLeader().GetMap().ExportConfiguration();
+  std::vector<Member>& members = backup.members.upserted;
+  std::erase_if(members, [](const Member& member) { return member.id == NodeId{1003}; });
+  members[1].state = MemberState::kDraining;
+  RestoreAfterLossOfAllCopies(backup, NodeId{1003});
+  EXPECT_THAT(GetController(NodeId{1001}).GetMap().ExportConfiguration().members.upserted,
+              testing::UnorderedElementsAreArray(members));
+}
+
+TEST_F(LostDataTest, ARestoreIntoAnEmptyMapKeepsARunningMixerThatTheBackupLacks) {
+  MapChange backup = GetLeader().GetMap().ExportConfiguration();
+  std::erase_if(backup.members.upserted, [](const Member& item) { return item.id == NodeId{5}; });
+  backup.sites.upserted.pop_back();
+  RestoreAfterLossOfAllCopies(backup, kNoNode);
+  const LocaleMap& map = GetController(NodeId{1001}).GetMap();
+  ASSERT_NE(map.FindMember(NodeId{5}), nullptr);
+  EXPECT_EQ(map.GetSiteName(map.FindMember(NodeId{5})->site), "Site 4");
+}
+
+TEST_F(LostDataTest, AnEmptyStoreIsNotRestoredBeforeAMixerAnswers) {
+  const std::string backup = SendRequest(local_backup_).body;
+  KillAllNodes();
+  database = {};
+  RestartControllersWithoutMixers();
+  ExpectError({"restoreBackup", {}, backup}, 503, "no mixer has answered");
+  AdminRequest request{"restoreBackup", {{"mixers_gone", "true"}}, backup};
+  request.time = UnixTime{1000s};  // No server knows an epoch, so the clock selects an unused one.
+  FetchJson(request);
+}
+
+TEST_F(LostDataTest, MembersCanBeReplacedAndRestoredAfterAllMixersAreGone) {
+  const MapChange backup = GetLeader().GetMap().ExportConfiguration();
+  Member replacement = backup.members.upserted[0];
+  replacement.id = NodeId{10};
+  replacement.peer_address = replacement.client_address = GetAddress(replacement.id);
+  RestartControllersWithoutMixers();
+  EXPECT_TRUE(RunCommand(AddSite{"Site 0"}, receiver_));
+  EXPECT_TRUE(RunCommand(PutMember{replacement}, receiver_));
+  EXPECT_TRUE(RunCommand(RestoreMap{backup}, receiver_));
+  EXPECT_FALSE(RunCommand(kBan, receiver_));
+  for (const uint32_t id : {1, 2, 3, 4, 5, 10}) {
+    EXPECT_TRUE(RunCommand(RemoveMember{NodeId{id}}, receiver_));
+  }
+  ASSERT_TRUE(WaitForConvergence());
+  EXPECT_TRUE(RunCommand(AddSite{"Lima"}));
+}
+
+TEST_F(LostDataTest, NoLinearizableReadBeforeAMixerAnswers) {
+  const MemoryMapDatabase old_database = database;
+  CommitBan();
+  KillAllNodes();
+  database = old_database;
+  RestartControllersWithoutMixers();
+  ExpectError({"getSanction", {{"player_id", "7"}}}, 503, "no mixer has answered");
+  EXPECT_EQ(SendRequest({"getBackup"}).status, 503);
+}
+
+TEST_F(LostDataTest, TheSurveyAwaitsTheStoredMixersThatTheConfigurationLacks) {
+  KillAllNodes();
+  std::erase_if(initial_map.members,
+                [](const Member& member) { return member.role == MemberRole::kMixer; });
+  RestartControllersWithoutMixers();
+  ExpectError({"setPolicy", {}, R"({"policy": "central"})"}, 503, "no mixer has answered");
+}
+
+TEST_F(LostDataTest, ARemovedMixerDoesNotEndTheSurvey) {
+  ASSERT_TRUE(RunCommand(RemoveMember{NodeId{5}}));
+  RestartControllersWithoutMixers();
+  StartNode(NodeId{5});
+  network.RunFor(5s);
+  ExpectError({"setPolicy", {}, R"({"policy": "central"})"}, 503, "no mixer has answered");
 }
 
 using LostDataKnownIssueTest = LostDataTest;

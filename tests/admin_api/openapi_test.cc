@@ -66,7 +66,8 @@ class OpenApiTest : public AdminApiFixture {
                                   {"linearizable", "true"}, {"speaker", "1"},
                                   {"listener", "2"},        {"limit", "10"},
                                   {"max_x", "50"},          {"max_y", "50"},
-                                  {"create_only", "true"},  {"allow_incomplete", "false"}};
+                                  {"create_only", "true"},  {"allow_incomplete", "false"},
+                                  {"mixers_gone", "false"}};
   std::map<std::string, json> uncalled_operations_;
 };
 

@@ -59,10 +59,12 @@ bool AdminCall::AcceptInput() {
 bool AdminCall::RequireLeadership() {
   if (controller_.IsLeader()) return true;
   const ControllerStatus status = controller_.GetStatus();
+  std::string_view cause = status.store_error;
+  if (cause.empty()) {
+    cause = status.has_survey_timed_out ? kNoMixerAnswerText : "an election is pending";
+  }
   respond_(MakeHttpError(
-      503,
-      fmt::format("controller {} reaches no leader: {}", ToInteger(status.node_id),
-                  status.store_error.empty() ? "an election is pending" : status.store_error)));
+      503, fmt::format("controller {} reaches no leader: {}", ToInteger(status.node_id), cause)));
   return false;
 }
 

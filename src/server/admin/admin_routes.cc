@@ -170,8 +170,8 @@ void HandleGetBackup(AdminCall& call) {
 }
 
 void HandleRestoreBackup(AdminCall& call) {
-  call.SubmitCommand(
-      RestoreMap{call.UnwrapResult(DecodeBackup(call.ReadRawBody())), call.GetTime()});
+  call.SubmitCommand(RestoreMap{call.UnwrapResult(DecodeBackup(call.ReadRawBody())), call.GetTime(),
+                                call.ReadFlag("mixers_gone", "false")});
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "base/serialization.h"
 #include "base/text.h"
 #include "map/locale_map.h"
+#include "server/etcd/etcd_disk.h"
 #include "server/etcd/etcd_records.h"
 #include "server/etcd/etcd_status_service.h"
 #include "tests/cluster/etcd_cluster_test.h"
@@ -66,6 +67,17 @@ class EtcdFaultTest : public EtcdClusterTest {
       ASSERT_TRUE(file.seekp(static_cast<std::streamoff>(offset))
                   << kCorruptSiteName << std::flush);
     }
+  }
+
+  // Starts all members, and returns whether `kForcedRecoveryKey` exists.
+  bool RecoverAndCheckMarker() {
+    StartMembers(all);
+    WaitUntilReady();
+    json response;
+    const json request = {{"key", absl::Base64Escape(kForcedRecoveryKey)}};
+    EXPECT_TRUE(WaitUntil(
+        [&] { return !(response = CallMember(0, "/v3/kv/range", request)).is_null(); }, 30s));
+    return response.contains("kvs");
   }
 
   void ExpectMapRecord() const {
@@ -229,22 +241,26 @@ TEST_F(EtcdFaultTest, ExchangesStatusesWithThePreviousRelease) {
 }
 
 TEST_F(EtcdFaultTest, MarksOnlyARecoveryThatCanLoseCommits) {
-  const auto is_marked = [&] {
-    StartMembers(all);
-    WaitUntilReady();
-    json response;
-    const json request = {{"key", absl::Base64Escape(kForcedRecoveryKey)}};
-    EXPECT_TRUE(WaitUntil(
-        [&] { return !(response = CallMember(0, "/v3/kv/range", request)).is_null(); }, 30s));
-    return response.contains("kvs");
-  };
   OverrideSettings(all, {{"min_recovery_disks", "1"}});
   KillMembers(all);
   WipeMembers({0, 1});
-  EXPECT_FALSE(is_marked());
+  EXPECT_FALSE(RecoverAndCheckMarker());
   KillMembers(all);
   WipeMembers({0, 1, 2});
-  EXPECT_TRUE(is_marked());
+  EXPECT_TRUE(RecoverAndCheckMarker());
+}
+
+TEST_F(EtcdFaultTest, MarksTheRepetitionOfAnInterruptedForcedRecovery) {
+  OverrideSettings(all, {{"min_recovery_disks", "1"}});
+  KillMembers(all);
+  WipeMembers({2, 3, 4});
+  // Only member 4 installed the image of the first attempt.
+  const uint64_t term = GetNextFoundingTerm(ReadEtcdLog(GetEtcdDirectory(0))->summary.max_term);
+  EtcdImage image =
+      CreateEtcdImage(GetEtcdDirectory(0), term, {{1, "https://127.0.0.1:1"}}).value();
+  AppendKey(kForcedRecoveryKey, image);
+  ASSERT_TRUE(InstallEtcdImage(localemix::GetEtcdDirectory(GetDisk(4), 1), image, 1));
+  EXPECT_TRUE(RecoverAndCheckMarker());
 }
 
 TEST_F(EtcdFaultTest, LostMemberIsAwaitedAgainAfterItsReturn) {

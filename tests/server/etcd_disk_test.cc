@@ -118,6 +118,14 @@ TEST_F(EtcdDiskTest, FallsBackToTheLastVerifiedDirectory) {
   EXPECT_TRUE(exists(corrupt));
 }
 
+TEST_F(EtcdDiskTest, ReportsADiskWithOnlyUnusedImages) {
+  WriteDirectory(1, {2, 1}, {9});  // Of an unrelated history.
+  WriteDirectory(3, {kFoundingTerm, 2}, {1, 2});
+  EXPECT_TRUE(ScanEtcdDisk(directory.GetPath())->has_only_unused_images);
+  WriteDirectory(2, {2, 1}, {1});
+  EXPECT_FALSE(ScanEtcdDisk(directory.GetPath())->has_only_unused_images);
+}
+
 TEST_F(EtcdDiskTest, RefusesADiskWithoutSpace) {
   EXPECT_TRUE(CheckDiskSpace(directory.GetPath(), 0));
   EXPECT_THAT(CheckDiskSpace(directory.GetPath(), uint64_t{1} << 60).error(),

@@ -150,5 +150,14 @@ TEST_F(EtcdRecoveryTest, FoundingTermExceedsThatOfAnUnusedImage) {
   EXPECT_EQ(SelectFoundingTerm(statuses), 2 * kTermsPerCluster + 1);
 }
 
+TEST_F(EtcdRecoveryTest, UnusedImageDoesNotRuleOutLostCommits) {
+  const LogSummary image{kNewest.position, kTermsPerCluster + 1};
+  SetLogs({kNewest, image, image, kEmpty, kEmpty});
+  EXPECT_FALSE(CanLoseCommits(statuses, *statuses[0]));
+  statuses[2]->has_only_unused_images = true;
+  EXPECT_EQ(SelectBootstrapMember(settings, statuses), 0U);
+  EXPECT_TRUE(CanLoseCommits(statuses, *statuses[0]));
+}
+
 }  // namespace
 }  // namespace localemix

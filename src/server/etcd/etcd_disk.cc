@@ -68,6 +68,7 @@ ScannedDirectories ReadDirectories(const Paths& paths, EtcdDisk& disk) {
 Paths SelectDirectories(const ScannedDirectories& directories, EtcdDisk& disk) {
   const ScannedDirectory& latest = directories.back();
   disk.next_sequence_number = latest.origin.sequence_number + 1;
+  disk.has_only_unused_images = true;
   Paths retained = {latest.path};
   fs::path last_verified;  // Its verification deleted all earlier ones.
   std::pair<LogPosition, fs::path> newest_used;
@@ -78,6 +79,7 @@ Paths SelectDirectories(const ScannedDirectories& directories, EtcdDisk& disk) {
       continue;
     }
     disk.log.max_term = std::max(disk.log.max_term, log.max_term);
+    if (directory.IsUsed()) disk.has_only_unused_images = false;
     if (disk.corrupt_directories.contains(path)) {
       // An unused image holds no entry that this member has acknowledged.
       const LogPosition position = directory.IsUsed() ? log.position : LogPosition{};

@@ -24,6 +24,8 @@ struct EtcdDisk {
   EtcdHistory history{.is_complete = true};  // Ends with the cluster of `log.position`.
   CorruptDirectories corrupt_directories;
   std::optional<LogPosition> corrupt_position;  // The greatest among `corrupt_directories`.
+  // True if its data is only in images that no leader has written to.
+  bool has_only_unused_images = false;
   uint64_t next_sequence_number = 1;
 };
 

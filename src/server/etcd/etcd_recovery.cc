@@ -21,14 +21,17 @@ bool HasData(const EtcdStatus& status) {
   return status.corrupt_position ? status.log.position > LogPosition{} : status.log.max_term > 0;
 }
 
-// Counts the disks that prove to hold nothing that `founder` lacks. The log beside a corrupt
-// database can prove that too.
+// True if the disk proves to hold nothing that `founder` lacks. The log beside a corrupt database
+// can prove that too.
+bool IsCovered(const Result<EtcdStatus>& status, const EtcdStatus& founder) {
+  return status && status->log.max_term > 0 && CanPrecede(status->history, founder.history) &&
+         std::max(status->log.position, status->corrupt_position.value_or(LogPosition{})) <=
+             founder.log.position;
+}
+
 size_t CountCoveredDisks(const EtcdStatuses& statuses, const EtcdStatus& founder) {
-  return absl::c_count_if(statuses, [&](const Result<EtcdStatus>& status) {
-    return status && status->log.max_term > 0 && CanPrecede(status->history, founder.history) &&
-           std::max(status->log.position, status->corrupt_position.value_or(LogPosition{})) <=
-               founder.log.position;
-  });
+  return absl::c_count_if(
+      statuses, [&](const Result<EtcdStatus>& status) { return IsCovered(status, founder); });
 }
 
 // Among logs that continue one another, the newest covers the most disks. The newest log of an
@@ -126,8 +129,11 @@ Result<size_t> SelectBootstrapMember(const EtcdSettings& settings, const EtcdSta
 }
 
 bool CanLoseCommits(const EtcdStatuses& statuses, const EtcdStatus& founder) {
-  return founder.log.position > LogPosition{} &&
-         CountCoveredDisks(statuses, founder) < GetMajority(statuses);
+  // An unused image is a copy of another member's disk, and so no independent evidence.
+  const size_t disk_count = absl::c_count_if(statuses, [&](const Result<EtcdStatus>& status) {
+    return IsCovered(status, founder) && !status->has_only_unused_images;
+  });
+  return founder.log.position > LogPosition{} && disk_count < GetMajority(statuses);
 }
 
 uint64_t SelectFoundingTerm(const EtcdStatuses& statuses) {

@@ -329,7 +329,8 @@ class EtcdSupervisor {
           status_ = {.member_id = GenerateSeed(),
                      .log = disk_.log,
                      .history = disk_.history,
-                     .corrupt_position = disk_.corrupt_position};
+                     .corrupt_position = disk_.corrupt_position,
+                     .has_only_unused_images = disk_.has_only_unused_images};
           SetState(EtcdState::kStopped);
         });
   }

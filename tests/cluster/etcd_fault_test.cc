@@ -242,6 +242,10 @@ TEST_F(EtcdFaultTest, ExchangesStatusesWithThePreviousRelease) {
 
 TEST_F(EtcdFaultTest, MarksOnlyARecoveryThatCanLoseCommits) {
   OverrideSettings(all, {{"min_recovery_disks", "1"}});
+  KillMembers({4});  // A promoted learner counts.
+  StartMembers({4});
+  ASSERT_TRUE(WaitUntil([&] { return CountEvents(4, "etcd_starting") >= 2; }, 60s));
+  WaitUntilVerified();
   KillMembers(all);
   WipeMembers({0, 1});
   EXPECT_FALSE(RecoverAndCheckMarker());
@@ -260,6 +264,28 @@ TEST_F(EtcdFaultTest, MarksTheRepetitionOfAnInterruptedForcedRecovery) {
       CreateEtcdImage(GetEtcdDirectory(0), term, {{1, "https://127.0.0.1:1"}}).value();
   AppendKey(kForcedRecoveryKey, image);
   ASSERT_TRUE(InstallEtcdImage(localemix::GetEtcdDirectory(GetDisk(4), 1), image, 1));
+  EXPECT_TRUE(RecoverAndCheckMarker());
+}
+
+TEST_F(EtcdFaultTest, MarksARecoveryWhoseMajorityIncludesALearner) {
+  const auto has_log = [&] {
+    const auto paths = ListDirectory(GetDisk(4));
+    return paths && !paths->empty() &&
+           ReadEtcdLog(*paths->begin()).value_or(StoredLog()).summary.max_term > 0;
+  };
+  // An attempt fails if the promotion precedes the kill.
+  const auto interrupt_rejoin = [&] {
+    WipeMembers({4});
+    StartMembers({4});
+    EXPECT_TRUE(WaitUntil(has_log, 30s));
+    KillMembers({4});
+    const RaftMembers raft_members = ListRaftMembers();
+    const RaftMember* member = FindRaftMember(raft_members, members[4].peer_address);
+    return member != nullptr && member->is_learner;
+  };
+  ASSERT_TRUE(WaitUntil(interrupt_rejoin, 120s));
+  KillMembers(all);
+  WipeMembers({2, 3});
   EXPECT_TRUE(RecoverAndCheckMarker());
 }
 

@@ -118,12 +118,15 @@ TEST_F(EtcdDiskTest, FallsBackToTheLastVerifiedDirectory) {
   EXPECT_TRUE(exists(corrupt));
 }
 
-TEST_F(EtcdDiskTest, ReportsADiskWithOnlyUnusedImages) {
+TEST_F(EtcdDiskTest, ReportsADiskThatHasNeverVoted) {
   WriteDirectory(1, {2, 1}, {9});  // Of an unrelated history.
   WriteDirectory(3, {kFoundingTerm, 2}, {1, 2});
-  EXPECT_TRUE(ScanEtcdDisk(directory.GetPath())->has_only_unused_images);
-  WriteDirectory(2, {2, 1}, {1});
-  EXPECT_FALSE(ScanEtcdDisk(directory.GetPath())->has_only_unused_images);
+  EXPECT_TRUE(ScanEtcdDisk(directory.GetPath())->has_never_voted);
+  const auto path = WriteDirectory(2, {2, 1}, {1});
+  ASSERT_TRUE(SetLearnerMarker(path, true));
+  EXPECT_TRUE(ScanEtcdDisk(directory.GetPath())->has_never_voted);
+  ASSERT_TRUE(SetLearnerMarker(path, false));
+  EXPECT_FALSE(ScanEtcdDisk(directory.GetPath())->has_never_voted);
 }
 
 TEST_F(EtcdDiskTest, RefusesADiskWithoutSpace) {

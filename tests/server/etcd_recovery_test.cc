@@ -154,7 +154,7 @@ TEST_F(EtcdRecoveryTest, UnusedImageDoesNotRuleOutLostCommits) {
   const LogSummary image{kNewest.position, kTermsPerCluster + 1};
   SetLogs({kNewest, image, image, kEmpty, kEmpty});
   EXPECT_FALSE(CanLoseCommits(statuses, *statuses[0]));
-  statuses[2]->has_only_unused_images = true;
+  statuses[2]->has_never_voted = true;
   EXPECT_EQ(SelectBootstrapMember(settings, statuses), 0U);
   EXPECT_TRUE(CanLoseCommits(statuses, *statuses[0]));
 }

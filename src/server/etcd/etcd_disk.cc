@@ -17,6 +17,7 @@ using Paths = std::set<fs::path>;
 
 // etcd preallocates 64 MB for a segment of its log.
 constexpr uint64_t kMinFreeSpace = 72 << 20;
+constexpr char kLearnerFile[] = "learner";
 
 struct ScannedDirectory {
   fs::path path;
@@ -25,6 +26,11 @@ struct ScannedDirectory {
 
   // False for an image that no leader has written to.
   bool IsUsed() const { return !IsFoundingTerm(log.max_term); }
+
+  bool HasVoted() const {
+    std::error_code error;
+    return IsUsed() && !fs::exists(path / kLearnerFile, error) && !error;
+  }
 
   EtcdHistory GetDataHistory() const {
     EtcdHistory history = origin.history;
@@ -68,7 +74,7 @@ ScannedDirectories ReadDirectories(const Paths& paths, EtcdDisk& disk) {
 Paths SelectDirectories(const ScannedDirectories& directories, EtcdDisk& disk) {
   const ScannedDirectory& latest = directories.back();
   disk.next_sequence_number = latest.origin.sequence_number + 1;
-  disk.has_only_unused_images = true;
+  disk.has_never_voted = true;
   Paths retained = {latest.path};
   fs::path last_verified;  // Its verification deleted all earlier ones.
   std::pair<LogPosition, fs::path> newest_used;
@@ -79,7 +85,7 @@ Paths SelectDirectories(const ScannedDirectories& directories, EtcdDisk& disk) {
       continue;
     }
     disk.log.max_term = std::max(disk.log.max_term, log.max_term);
-    if (directory.IsUsed()) disk.has_only_unused_images = false;
+    if (directory.HasVoted()) disk.has_never_voted = false;
     if (disk.corrupt_directories.contains(path)) {
       // An unused image holds no entry that this member has acknowledged.
       const LogPosition position = directory.IsUsed() ? log.position : LogPosition{};
@@ -128,6 +134,11 @@ Result<EtcdDisk> ScanEtcdDisk(const fs::path& data_directory,
   for (const auto& [path, error] : disk.corrupt_directories) retained.insert(path);
   RemoveDirectoriesExcept(*paths, retained);
   return disk;
+}
+
+Result<> SetLearnerMarker(const fs::path& etcd_directory, bool is_learner) {
+  const fs::path file = etcd_directory / kLearnerFile;
+  return is_learner ? WriteFileAtomically(file, "") : RemoveRecursively(file);
 }
 
 Result<> RemoveOtherEtcdDirectories(const fs::path& data_directory, uint64_t member_id) {

@@ -24,8 +24,8 @@ struct EtcdDisk {
   EtcdHistory history{.is_complete = true};  // Ends with the cluster of `log.position`.
   CorruptDirectories corrupt_directories;
   std::optional<LogPosition> corrupt_position;  // The greatest among `corrupt_directories`.
-  // True if its data is only in images that no leader has written to.
-  bool has_only_unused_images = false;
+  // True if its data is only in images that no leader has written to, and in learners' directories.
+  bool has_never_voted = false;
   uint64_t next_sequence_number = 1;
 };
 
@@ -36,6 +36,9 @@ std::filesystem::path GetEtcdDirectory(const std::filesystem::path& data_directo
 // of failed starts has left. The result adds unreadable logs to `corrupt_directories`.
 Result<EtcdDisk> ScanEtcdDisk(const std::filesystem::path& data_directory,
                               CorruptDirectories corrupt_directories = {});
+
+// Records whether the member of `etcd_directory` still awaits its promotion.
+Result<> SetLearnerMarker(const std::filesystem::path& etcd_directory, bool is_learner);
 
 // Deletes every subdirectory but that of `member_id`.
 Result<> RemoveOtherEtcdDirectories(const std::filesystem::path& data_directory,

@@ -129,9 +129,9 @@ Result<size_t> SelectBootstrapMember(const EtcdSettings& settings, const EtcdSta
 }
 
 bool CanLoseCommits(const EtcdStatuses& statuses, const EtcdStatus& founder) {
-  // An unused image is a copy of another member's disk, and so no independent evidence.
+  // An unused image may be of a forced recovery, and a learner may have only a part of the log.
   const size_t disk_count = absl::c_count_if(statuses, [&](const Result<EtcdStatus>& status) {
-    return IsCovered(status, founder) && !status->has_only_unused_images;
+    return IsCovered(status, founder) && !status->has_never_voted;
   });
   return founder.log.position > LogPosition{} && disk_count < GetMajority(statuses);
 }

@@ -33,9 +33,9 @@ struct EtcdStatus {
   std::optional<LogPosition> corrupt_position;  // As in EtcdDisk.
   // Those that are still in force. Nullopt if the supervisor's release does not publish them.
   std::optional<std::vector<std::string>> lost_members;
-  bool has_only_unused_images = false;  // As in EtcdDisk.
+  bool has_never_voted = false;  // As in EtcdDisk.
   LOCALEMIX_FIELDS(state, member_id, log, image_member_ids, history, corrupt_position, lost_members,
-                   has_only_unused_images)
+                   has_never_voted)
   bool operator==(const EtcdStatus&) const = default;
 };
 
@@ -54,8 +54,8 @@ bool CanElectLeader(const EtcdStatuses& statuses);
 // Returns the index of the member that founds the new cluster, or the reason why none may yet.
 Result<size_t> SelectBootstrapMember(const EtcdSettings& settings, const EtcdStatuses& statuses);
 
-// True if a recovery from `founder` relies on `min_recovery_disks`, or on the image of an
-// interrupted recovery, which may have relied on it.
+// True if a recovery from `founder` relies on `min_recovery_disks`, or on a disk that has never
+// voted.
 bool CanLoseCommits(const EtcdStatuses& statuses, const EtcdStatus& founder);
 
 // Returns a term above that of every entry on the members' disks.

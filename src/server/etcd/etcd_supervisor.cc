@@ -100,7 +100,9 @@ class EtcdSupervisor {
     if (!members) return ReportWait(members.error());
     const RaftMember* self = FindRaftMember(*members, settings_.GetOwnMember().peer_address);
     if (self == nullptr) return ReportWait("etcd does not list the new learner");
-    const Result<> result = CreateOwnDirectory(self->id, quorum_->history);
+    const Result<> result = CreateOwnDirectory(self->id, quorum_->history).and_then([&] {
+      return SetLearnerMarker(GetOwnDirectory(), true);
+    });
     return result ? SpawnEtcd(*members) : AbandonLearner(result.error());
   }
 
@@ -225,7 +227,12 @@ class EtcdSupervisor {
     if (ReadClock() > transfer_deadline_) status_.image_member_ids.clear();
     SetState(EtcdState::kVoting);
     permissions_.RevokeMinRecoveryDisks();
-    if (!std::exchange(has_served_, true)) LogInfo("etcd_serving", {{"name", settings_.name}});
+    if (!std::exchange(has_served_, true)) {
+      if (auto result = SetLearnerMarker(GetOwnDirectory(), false); !result) {
+        LogWarning("etcd_cleanup_failed", {{"error", result.error()}});
+      }
+      LogInfo("etcd_serving", {{"name", settings_.name}});
+    }
     return VerifyOwnStore();
   }
 
@@ -330,7 +337,7 @@ class EtcdSupervisor {
                      .log = disk_.log,
                      .history = disk_.history,
                      .corrupt_position = disk_.corrupt_position,
-                     .has_only_unused_images = disk_.has_only_unused_images};
+                     .has_never_voted = disk_.has_never_voted};
           SetState(EtcdState::kStopped);
         });
   }

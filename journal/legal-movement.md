@@ -26,6 +26,23 @@ Model-run testers found these on real processes. client-1, ownership-2 and recor
 - Matching the whole track would take a respawn on the player's own route for a delayed update, and the later arrival would be
   clamped. `TeleportToAnEarlierPositionOutlastsTheOldPoseOfTheGame` guards against that.
 
+## Bugs in that fix (check-logins-2, -4)
+
+A model-run tester found these on real processes.
+
+- **check-logins-4, fixed for distant teleports.** After a reconnect during a loading screen, the player drifted toward the old pose.
+  The mixer supplies the update, so the new client starts no teleport when the game repeats it. Starting one there was rejected: the
+  mixer has moved the player by then, and a repeated old update would detain a player who has long moved on. Instead, after an
+  update the mixer keeps the player in place until the first pose that the speed limit allows. The distance keeps accruing, so a
+  legal pose is reached no later. Test: `StateReplayTest.ReconnectDuringALoadingScreenStaysAtADistantDestination`.
+- **check-logins-4, open for near teleports.** Once the old pose is within the earned distance (about 70 m, plus 10 m for each
+  second since the update, at 10 m/s), the mixer accepts it as legal movement.
+  Test: `StateReplayKnownIssueTest.ReconnectDuringALoadingScreenStaysAtANearDestination`.
+- **check-logins-2, open.** An update that takes 2 s, with a client's wall clock that is 3 s off, detains a player who moves at its
+  speed limit: both windows on the track miss, and only the 5% speed tolerance closes the gap. No fix was tried, because wider
+  windows take a respawn on the player's route for a delayed update.
+  Test: `MovementKnownIssueTest.DelayedUpdateDoesNotDetainAPlayerWithAWrongClock`.
+
 ## Costs and limits
 
 - One byte for each uplink. The first pose after a signed state may be 5 s of travel further away than before.

@@ -25,6 +25,23 @@ Model-run testers found these on real processes. The tests are in `StateReplayTe
 An update of a backend whose clock was ahead binds only its own token. Otherwise one wrong clock would have overridden every later
 token of that player (`NewTokenReplacesAnUpdateOfABackendWhoseClockWasAhead`).
 
+## Bugs in that fix (check-logins-1, -3, -5)
+
+A model-run tester found these on real processes.
+
+- **check-logins-1, fixed.** After a login with a second token, the first token reverted its update and had no position bound.
+  The registry kept one record for each player, and the second token's replaced it without binding the first. It now keeps one for
+  each token, up to 16 for a player; beyond that, the one that expires first is dropped. Test: `UpdateOutlastsALoginWithANewerToken`.
+  Its first version passed without the fix, because mixers that the second login never reached still had the update.
+- **check-logins-3, fixed.** An update that was signed 4 s ahead overrode the token of a login 2 s later, because versions were
+  compared across tokens. Within 5 s, the login generation now decides, which adds that field to each record. So a token of a
+  higher generation that was issued up to 5 s before an update escapes it. With equal generations, the versions still decide.
+  A lower threshold for `is_postdated` was rejected: the flag is recomputed for each report, and depends on the mixer's clock.
+  Test: `NewTokenReplacesAnUpdateWithinTheClockSkew`.
+- **check-logins-5, open.** Restarting three mixers at a time loses updates, because each asks only its first two peers, which have
+  restarted too. Asking every peer would multiply the transfer by the number of mixers; no fix was tried.
+  Test: `StateReplayKnownIssueTest.UpdateOutlastsARestartOfOneSiteAtATime`.
+
 ## Costs and limits
 
 - One query to every mixer for each attachment, in batches of 20 ms. Each update goes to every mixer, which keeps about 200 bytes

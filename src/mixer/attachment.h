@@ -174,6 +174,7 @@ struct Attachment {
     return {.state = state,
             .bound = uplink.pose_verifier.GetBound(),
             .token_digest = DigestToken(identity),
+            .login_generation = identity.login_generation,
             .expires_at = identity.expires_at,
             .is_update = state.version > identity.issued_at,
             .is_postdated = state.version > unix_time + kMaxWallClockSkew};

@@ -1,5 +1,6 @@
 // A player within its speed limit is mixed where it says it is.
 
+#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -143,6 +144,22 @@ TEST_F(MovementTest, TeleportToAnEarlierPositionOutlastsTheOldPoseOfTheGame) {
   RunFor(1s);
   TalkFor(speaker, 1s);
   EXPECT_EQ(listener.CountMissedFrames(speaker), 0U);
+}
+
+using MovementKnownIssueTest = MovementTest;
+
+TEST_F(MovementKnownIssueTest, DelayedUpdateDoesNotDetainAPlayerWithAWrongClock) {
+  TestPlayer& driver = AddPlayer({.wall_clock_error = -3s});
+  TestPlayer& passenger = AddPlayer({.site = 1, .position = {0, 0, 2}});
+  RunFor(2s);
+  for (TestPlayer* player : {&driver, &passenger}) SetSpeedLimit(*player, 50);
+  driver.pose.velocity = passenger.pose.velocity = {50, 0, 0};
+  TalkFor(driver, 3s);
+  ASSERT_EQ(passenger.CountMissedFrames(driver), 0U);
+  ApplyDelayedUpdate(driver, 2s, driver.pose.velocity);
+  RunFor(10s);
+  TalkFor(driver, 1s);
+  ExpectKnownFailure([&] { EXPECT_EQ(passenger.CountMissedFrames(driver), 0U); });
 }
 
 }  // namespace

@@ -32,6 +32,19 @@ class StateReplayTest : public ClusterTest {
     TeleportPlayer(player_, {});
   }
 
+  // Reconnects while the game still reports the origin of a teleport, and repeats the update.
+  TestPlayer& ReconnectDuringLoadingScreen(Vector3 destination) {
+    TeleportPlayer(player_, destination);
+    player_.pose.position = {};
+    RunFor(2s);
+    TestPlayer& next = Reconnect(player_, 0);
+    RunFor(1s);
+    EXPECT_TRUE(next.GetClient().ApplySignedState(
+        next.GetTime(), SignPlayerState(token_keys_.keys.back(), player_.state)));
+    RunFor(4s);
+    return next;
+  }
+
   TestPlayer& listener_ = AddPlayer({.site = 1, .position = {2, 0, 0}});
   ClientConfig config_ = MakeClientConfig({});
   TestPlayer& player_ = StartPlayer(config_);
@@ -142,7 +155,88 @@ TEST_F(StateReplayTest, ReplayedHellosDoNotLockThePlayerOut) {
   network_.RemoveNode(attacker);
 }
 
+TEST_F(StateReplayTest, ReconnectDuringALoadingScreenStaysAtADistantDestination) {
+  TestPlayer& host = AddPlayer({.site = 1, .position = {1002, 0, 0}});
+  TestPlayer& bystander = AddPlayer({.site = 1, .position = {880, 0, 0}});
+  TestPlayer& next = ReconnectDuringLoadingScreen({1000, 0, 0});
+  TalkFor(next, 2s);
+  next.pose.position = {1000, 0, 0};
+  TalkFor(next, 2s);
+  EXPECT_EQ(host.CountMissedFrames(next), 0U);
+  EXPECT_EQ(bystander.CountHeardFrames(next), 0U);
+}
+
+TEST_F(StateReplayTest, NewTokenReplacesAnUpdateWithinTheClockSkew) {
+  player_.state.instance = InstanceId{2};
+  player_.state.version = GetUnixTime() + 4s;
+  ASSERT_TRUE(player_.GetClient().ApplySignedState(
+      player_.GetTime(), SignPlayerState(token_keys_.keys.back(), player_.state)));
+  RunFor(2s);
+  player_.GetClient().Disconnect(player_.GetTime());
+  TestPlayer& next = AddPlayer({.player_id = player_.GetId()});
+  RunFor(6s);
+  TalkFor(next, 1s);
+  EXPECT_EQ(listener_.CountMissedFrames(next), 0U);
+}
+
+TEST_F(StateReplayTest, UpdateOutlastsALoginWithANewerToken) {
+  const uint64_t generation = 2;  // That of `config_`.
+  // The second login then attaches to every mixer that has the update.
+  for (const int site : {1, 2}) KillSite(site);
+  WaitUntilSettled();
+  MoveToOtherInstance();
+  RunFor(2s);
+  player_.GetClient().Disconnect(player_.GetTime());
+  TestPlayer& second = AddPlayer(
+      {.instance = InstanceId{2}, .player_id = player_.GetId(), .login_generation = generation});
+  RunFor(6s);
+  TestPlayer& next = Reconnect(second, 0);
+  RunFor(2s);
+  TalkFor(next, 1s);
+  EXPECT_EQ(next.GetClient().GetStatus().state, ConnectionState::kConnected);
+  EXPECT_EQ(listener_.CountHeardFrames(next), 0U);
+}
+
 using StateReplayKnownIssueTest = StateReplayTest;
+
+TEST_F(StateReplayKnownIssueTest, ReconnectDuringALoadingScreenStaysAtANearDestination) {
+  TestPlayer& next = ReconnectDuringLoadingScreen({80, 0, 0});
+  TalkFor(next, 1s);
+  ASSERT_EQ(next.GetClient().GetStatus().state, ConnectionState::kConnected);
+  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountHeardFrames(next), 0U); });
+}
+
+TEST_F(StateReplayKnownIssueTest, UpdateOutlastsARestartOfOneSiteAtATime) {
+  MoveToOtherInstance();
+  RunFor(2s);
+  player_.GetClient().Disconnect(player_.GetTime());
+  // The mixers that restart together are each other's nearest peers, so they connect first.
+  const std::vector<NodeId> west = GetSiteMixers(0);
+  const std::vector<NodeId> middle = GetSiteMixers(1);
+  const std::vector<NodeId> east = GetSiteMixers(2);
+  const auto is_west = [&](const Address& address) {
+    return address == GetAddress(west[0]) || address == GetAddress(west[1]) ||
+           address == GetAddress(middle[0]);
+  };
+  const auto is_east = [&](const Address& address) {
+    return address == GetAddress(east[0]) || address == GetAddress(east[1]) ||
+           address == GetAddress(middle[1]);
+  };
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if ((is_west(source) && is_east(destination)) || (is_east(source) && is_west(destination)))
+      link.delay = 60ms;
+  };
+  for (const NodeId id : {west[0], west[1], middle[0]}) StartMixer(id);
+  RunFor(6s);
+  for (const NodeId id : {east[0], east[1], middle[1]}) StartMixer(id);
+  RunFor(6s);
+  TestPlayer& next = Reconnect(player_, 0);
+  RunFor(2s);
+  TalkFor(next, 1s);
+  link_override_ = nullptr;
+  ASSERT_EQ(next.GetClient().GetStatus().state, ConnectionState::kConnected);
+  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountHeardFrames(next), 0U); });
+}
 
 TEST_F(StateReplayKnownIssueTest, UpdateOutlastsAStopOfAllMixers) {
   MoveToOtherInstance();

@@ -1,6 +1,7 @@
 #include "mixer/control/state_registry.h"
 
 #include <algorithm>
+#include <iterator>
 
 namespace localemix {
 namespace {
@@ -12,12 +13,11 @@ constexpr Duration kUpdateDelay = 1s;
 constexpr Duration kClockOffsetMargin = 250ms;
 constexpr int kMaxUpdateRequestCount = 2;  // The first peer may have restarted too.
 constexpr size_t kMaxMessageRecordCount = 100;
+constexpr size_t kMaxPlayerRecordCount = 16;
 
 bool IsPreferred(TimePoint now, const StateRecord& record, const StateRecord& stored) {
-  if (record.state.version > stored.state.version) return true;
-  if (!stored.AppliesTo(record.token_digest, record.state.version))
-    return stored.is_postdated || record.state.version == stored.state.version;
-  if (record.state.version < stored.state.version) return false;
+  if (record.state.version != stored.state.version)
+    return record.state.version > stored.state.version;
   const float radius = record.bound.GetRadius(now, record.state.max_speed);
   const float stored_radius = stored.bound.GetRadius(now, stored.state.max_speed);
   // Of two bounds that contradict each other, the later is from an attachment that did not yet know
@@ -39,8 +39,8 @@ StateRegistry::StateRegistry(const MixerClock& clock, const MixerView& view, Pee
 
 void StateRegistry::CheckAttachment(AttachmentRecord& attachment) {
   const PlayerId player_id = attachment.identity.player_id;
-  if (const auto entry = records_.find(player_id); entry != records_.end())
-    attachments_.SendCommand(attachment, entry->second);
+  for (const StateRecord& record : FindRecords(player_id))
+    attachments_.SendCommand(attachment, record);
   queries_.push_back(player_id);
   send_time_ = std::min(send_time_, clock_.now + kBatchInterval);
 }
@@ -74,9 +74,25 @@ TimePoint StateRegistry::Poll() {
   return send_time_;
 }
 
+std::span<const StateRecord> StateRegistry::FindRecords(PlayerId player_id) const {
+  const auto entry = records_.find(player_id);
+  if (entry == records_.end()) return {};
+  return entry->second.records;
+}
+
 void StateRegistry::StoreRecord(const StateRecord& record) {
   records_.EraseExpiredEntries(clock_.GetUnixTime());
-  StateRecord& stored = records_.try_emplace(record.state.player_id, record).first->second;
+  PlayerRecords& player = records_[record.state.player_id];
+  player.expires_at = std::max(player.expires_at, record.expires_at);
+  std::vector<StateRecord>& records = player.records;
+  const auto entry = std::ranges::find(records, record.token_digest, &StateRecord::token_digest);
+  if (entry == records.end()) {
+    if (records.size() == kMaxPlayerRecordCount)
+      records.erase(std::ranges::min_element(records, {}, &StateRecord::expires_at));
+    records.push_back(record);
+    return;
+  }
+  StateRecord& stored = *entry;
   const UnixTime expires_at = std::max(stored.expires_at, record.expires_at);
   if (IsPreferred(clock_.now, record, stored)) stored = record;
   stored.expires_at = expires_at;
@@ -100,20 +116,19 @@ void StateRegistry::ReceiveMessage(NodeId sender, ByteView bytes) {
     CorrectAttachments(record);
   }
   Message reply;
-  for (const PlayerId player_id : message.queries) {
-    if (const auto entry = records_.find(player_id); entry != records_.end())
-      reply.records.push_back(entry->second);
-  }
+  for (const PlayerId player_id : message.queries)
+    std::ranges::copy(FindRecords(player_id), std::back_inserter(reply.records));
   SendMessage(sender, reply);
   if (message.requests_updates) SendUpdates(sender);
 }
 
 void StateRegistry::SendUpdates(NodeId peer) {
   Message message;
-  for (const auto& [player_id, record] : records_) {
-    if (!record.is_update || record.expires_at <= clock_.GetUnixTime()) continue;
-    message.records.push_back(record);
-    if (message.records.size() == kMaxMessageRecordCount)
+  for (const auto& [player_id, player] : records_) {
+    if (player.expires_at <= clock_.GetUnixTime()) continue;
+    std::ranges::copy_if(player.records, std::back_inserter(message.records),
+                         &StateRecord::is_update);
+    if (message.records.size() >= kMaxMessageRecordCount)
       SendMessage(peer, std::exchange(message, {}));
   }
   SendMessage(peer, message);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <span>
 #include <vector>
 
 #include "base/expiring_map.h"
@@ -9,7 +10,7 @@
 
 namespace localemix {
 
-// Keeps each player's newest StateRecord until its ticket expires, and corrects attachments by it.
+// Keeps each token's newest StateRecord until its ticket expires, and corrects attachments by it.
 //
 // A mixer asks all others for their records of each player that attaches. It also sends them each
 // update, which so outlasts this mixer, and applies from the first packet of a later attachment.
@@ -32,11 +33,16 @@ class StateRegistry {
     bool requests_updates = false;
     LOCALEMIX_FIELDS(queries, records, requests_updates)
   };
+  struct PlayerRecords {
+    std::vector<StateRecord> records;  // One for each token.
+    UnixTime expires_at{};             // The latest of `records`.
+  };
   struct PendingUpdate {
     TimePoint send_time{};
     StateRecord record;
   };
 
+  std::span<const StateRecord> FindRecords(PlayerId player_id) const;
   void StoreRecord(const StateRecord& record);
   void CorrectAttachments(const StateRecord& record);
   void ReceiveMessage(NodeId sender, ByteView bytes);
@@ -47,7 +53,7 @@ class StateRegistry {
   const MixerView& view_;
   PeerNetwork& network_;
   AttachmentRegistry& attachments_;
-  ExpiringMap<PlayerId, StateRecord> records_;
+  ExpiringMap<PlayerId, PlayerRecords> records_;
   std::vector<PlayerId> queries_;
   std::deque<PendingUpdate> pending_updates_;
   TimePoint send_time_ = kDistantFuture;

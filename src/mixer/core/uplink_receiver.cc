@@ -143,7 +143,7 @@ void UplinkReceiver::ReceiveMessages(Attachment& attachment, const ControlSegmen
 }
 
 void UplinkReceiver::ApplyStateRecord(Attachment& attachment, const StateRecord& record) {
-  if (!record.AppliesTo(DigestToken(attachment.identity), attachment.state.version)) return;
+  if (!record.AppliesTo(attachment.identity, attachment.state.version)) return;
   const bool is_newer = record.state.version > attachment.state.version;
   PoseVerifier verifier = attachment.uplink.pose_verifier;
   if (is_newer)
@@ -212,9 +212,18 @@ void UplinkReceiver::SetRole(Attachment& attachment, AttachmentRole role) {
 
 void UplinkReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink) {
   PoseVerifier verifier = attachment.uplink.pose_verifier;
-  const auto result = verifier.UpdatePose(
+  const bool is_awaiting_arrival =
+      !verifier.HasGamePose() && attachment.state.version > attachment.identity.issued_at;
+  auto result = verifier.UpdatePose(
       time, uplink.pose,
       attachment.uplink.is_state_unconfirmed ? PoseStatus::kAbsent : uplink.pose_status);
+  if (result.is_clamped && is_awaiting_arrival) {
+    // A client that has reconnected during a loading screen reports the origin of the teleport. The
+    // player stays at the destination and keeps its allowance, so a legal pose is reached no later.
+    verifier = attachment.uplink.pose_verifier;
+    verifier.UpdatePose(time, uplink.pose, PoseStatus::kAbsent);
+    result.is_discontinuous = false;
+  }
   // The margins of stale positions and of subscriptions assume the speed limit.
   if (result.is_discontinuous) publisher_.PublishDeparture(attachment);
   attachment.uplink.pose_verifier = verifier;

@@ -60,9 +60,10 @@ struct MigrationOrder {
   TimePoint deadline{};  // A listener waits until then for a pause in the speech that it hears.
 };
 struct AttachmentCommand {
-  using Body = std::variant<ForwardedUplink, Dismissal, MuteChange, EvictionResult,
-                            SubscriptionResult, StandbyHintChange, HolderChangeNotice, Release,
-                            FinalCertificate, PredecessorStamp, MigrationOrder, StateRecord, Revocation>;
+  using Body =
+      std::variant<ForwardedUplink, Dismissal, MuteChange, EvictionResult, SubscriptionResult,
+                   StandbyHintChange, HolderChangeNotice, Release, FinalCertificate,
+                   PredecessorStamp, MigrationOrder, StateRecord, Revocation>;
 
   ConnectionId connection_id{};
   uint64_t number = 0;  // Counts from 1. Both cores of a migration get a command; one applies it.

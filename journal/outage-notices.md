@@ -58,3 +58,12 @@ An absence now starts no earlier than the mixer.
 `OutageNoticeTest` in `tests/system/outage_notice_test.cc`. Thirteen of its tests failed before the fix. The other one,
 `RestartOfAMixerRevokesNoTimeAfterTheFailover`, guards against false notices. K14's simulated seed (plaza, 120002281) had
 1,822 unexplained omissions before the fix, and none after it.
+
+## Found in the fix by a model-run tester
+
+- **check-notices-1, fixed.** The answer to a query held every published outage with its block list, exceeded 64 MiB and aborted the
+  mixer. `SplitOutages` divides answers and broadcasts. Test: `OutageBatchesTest`, which covers only the division.
+- **Open, causes read and no fix tried.** `OutageLog` sends one report each 250 ms, so a speaker who leaves soon after its return
+  loses the rest (check-notices-2; 0.2.0 covered 12.7 of 15 s, this version 6). `MatchOutages` ignores the listener's mutes and blocks
+  and the height (check-notices-4), and applies a query's answer to standby locations (check-notices-5). The fix stays, because
+  lost speech without any notice was worse.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "completeness/outage_batches.h"
 #include "lease/lease_timing.h"
 #include "routing/subscriber_table.h"
 
@@ -87,7 +88,9 @@ void OutageDispatcher::Poll() {
       CheckPeer(member.id, std::ranges::count(sharing_peers, member.id) > 0);
   }
   // Any mixer may have had a listener near the player.
-  if (!unsent_outages_.empty()) BroadcastMessage(OutageList{unsent_outages_});
+  for (std::vector<Outage>& batch : SplitOutages(unsent_outages_)) {
+    if (!batch.empty()) BroadcastMessage(OutageList{std::move(batch)});
+  }
   for (Outage& outage : std::exchange(unsent_outages_, {}))
     published_outages_.emplace_back(clock_.now, std::move(outage));
   while (!published_outages_.empty() &&
@@ -140,16 +143,20 @@ void OutageDispatcher::ReceiveMessage(NodeId sender, const Query& query) {
     if (times && location.is_holder && players.contains(id))
       times_by_cells[location.cells].AddInterval(*times);
   });
-  OutageList answer{.query_number = query.number};
+  std::vector<Outage> outages;
   for (const auto& [cells, times] : times_by_cells) {
-    for (const TimeInterval interval : times.GetIntervals())
-      answer.outages.push_back({cells, interval});
+    for (const TimeInterval interval : times.GetIntervals()) outages.push_back({cells, interval});
   }
   // The end of a session drops their broadcasts.
   for (const auto& [time, outage] : published_outages_) {
-    if (time >= absence.start - kEvidenceTimeout) answer.outages.push_back(outage);
+    if (time >= absence.start - kEvidenceTimeout) outages.push_back(outage);
   }
-  network_.SendReliableMessage(sender, PeerChannel::kOutage, Serialize(Message(answer)));
+  std::vector<std::vector<Outage>> batches = SplitOutages(std::move(outages));
+  for (std::vector<Outage>& batch : batches) {
+    OutageList answer{std::move(batch)};
+    if (&batch == &batches.back()) answer.query_number = query.number;
+    network_.SendReliableMessage(sender, PeerChannel::kOutage, Serialize(Message(answer)));
+  }
 }
 
 void OutageDispatcher::ReceiveMessage(NodeId sender, const OutageList& list) {

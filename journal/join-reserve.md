@@ -17,6 +17,7 @@ starts with an inhabited map waits for its peers' balances, for 1 s at most.
   stays closed until its next update.
 
 **Cost.** Fewer joins while a site is down (12 instead of 18 in the test). Up to 10 advertisements a second for each peer instead of 2,
-while an excess moves. The checker now accepts a refusal by an empty mixer while the cluster as a whole is full.
+while an excess moves. A change by which the checker accepted an empty mixer's refusal while the cluster was full (e87c3bc) was undone:
+a model-run review found that it also excused refusals without any excess. So the checker can flag a right refusal.
 
 **Tests.** `CapacityLimitTest.*`, `ComputeWithheldCountTest.*`.

@@ -7,8 +7,9 @@ within the radius for a tie. Distant speakers with high speed limits then displa
 and the speaker index decides it. Otherwise the limiter keeps every voice that may be within the radius, which costs more mixing in a
 crowd that is denser than its margins.
 
-**Checker.** On one point no distance separates the nearest 32 from the rest, so every refusal was a violation. In a tie for the 32nd
-distance, it now requires that all nearer speakers, and 32 in total, were played. It can judge that only for checked listeners.
+**Checker.** On one point no distance separates the nearest 32 from the rest, so every refusal is a violation. A change that judged
+such ties by the played frames (013fd48) was undone: a model-run review found that it passed unchecked listeners without evidence,
+and took one played frame for a whole notice. So that false alarm remains.
 Mixing every tied voice was rejected without a run: a crowd on a spawn point would have no limit.
 
 **Tests.** `OverloadTest.KeepsTheNearestVoicesAmongHundredsWithHigherSpeedLimits`, `OverloadTest.BreaksATieRegardlessOfTheSpeedLimits`,

@@ -41,18 +41,6 @@ TEST_F(AdmissionCheckTest, CatchesRefusalByMixerThatIsNeitherFullNorOverloaded) 
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
-TEST_F(AdmissionCheckTest, CatchesRefusalByAnEmptyMixerUnlessTheClusterIsFull) {
-  join_refusals = {{1100ms, kListener, NodeId{3}}};
-  evidence.overloads[2].start = 4s;
-  for (int count = 0; count < 2; ++count) AddPlayer({500, 0, 0}, {});
-  GenerateEvidence();
-  RemoveEmissions({0s, 4980ms});
-  setup.mixer_capacity = 2;
-  EXPECT_EQ(FindViolations(), Clauses{});
-  setup.mixer_capacity = 4;
-  EXPECT_EQ(FindViolations()["unjustified_notice/join_refused_without_load"], 1);
-}
-
 TEST_F(AdmissionCheckTest, CatchesLongRefusalWhileAnIdleMixerIsReachable) {
   evidence.overloads.pop_back();
   EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/join_refused_over_2s", 1}}));

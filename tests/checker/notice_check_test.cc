@@ -32,22 +32,6 @@ TEST_F(NoticeCheckTest, CatchesRefusalAmongNearest32) {
   EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/refused_among_nearest", 2}}));
 }
 
-TEST_F(NoticeCheckTest, CatchesRefusalOfATieUnlessTheNearest32WerePlayed) {
-  const PlayerId nearest_id = trace.players.back().id;
-  std::vector<PlayerId> tied_ids(33);
-  for (PlayerId& id : tied_ids) id = AddPlayer({15, 0, 0}).id;
-  const auto count_violations = [&](const std::vector<PlayerId>& refused_ids) {
-    GenerateEvidence();
-    for (const PlayerId id : refused_ids) RemoveFrames({4s, 5s}, id);
-    return FindViolations()["unjustified_notice/refused_among_nearest"];
-  };
-  evidence.overloads = {{NodeId{1}, 0s, kEndTime}};
-  AddNotice(NoticeReason::kRefusedForLoad, {4020ms, 4980ms}, std::nullopt).beyond_distance = 9;
-  EXPECT_EQ(count_violations({tied_ids[0], tied_ids[1]}), 0);
-  EXPECT_EQ(count_violations({tied_ids[0], tied_ids[1], tied_ids[2]}), 1);
-  EXPECT_EQ(count_violations({nearest_id}), 1);
-}
-
 TEST_F(NoticeCheckTest, CatchesStalePositionUnlessRouteIsLong) {
   AddNotice(NoticeReason::kStalePosition, {4s, 5s});
   GetPlayer(kSpeaker).access_delay = 150ms;

@@ -1,7 +1,5 @@
 // Refused joins, and whether the mixers' load justifies them.
 
-#include <set>
-
 #include "checker/metric.h"
 
 namespace localemix {
@@ -59,18 +57,14 @@ class AdmissionMetric : public Metric {
   // A listener occupies its mixer from before its first emission until after its last.
   void CountListener(const PlayerHistory& history) {
     std::map<NodeId, IntervalList> times_by_mixer;
-    std::set<int64_t> seconds;
     for (const EmissionRun& run : history.emission_runs)
       AppendInterval(times_by_mixer[run.mixer_id], run.send_times.Widen(kMaxGap), 1s);
     for (const auto& [mixer_id, times] : times_by_mixer) {
       for (const auto [start, end] : times) {
-        for (Duration time = FloorToSecond(start); time <= end; time += 1s) {
+        for (Duration time = FloorToSecond(start); time <= end; time += 1s)
           ++listener_counts_[{mixer_id, time / 1s}];
-          seconds.insert(time / 1s);
-        }
       }
     }
-    for (const int64_t second : seconds) ++total_listener_counts_[second];
   }
 
   uint32_t GetListenerCount(NodeId mixer_id, Duration time) const {
@@ -80,15 +74,7 @@ class AdmissionMetric : public Metric {
 
   bool IsFullOrOverloaded(NodeId mixer_id, Duration time) const {
     return GetListenerCount(mixer_id, time) + 1 > full_listener_count_ ||
-           facts_.IsOverloaded(mixer_id, {time, time + 1s}) || IsClusterFull(time);
-  }
-
-  // The room of one mixer is then the failover reserve that the others lack.
-  bool IsClusterFull(Duration time) const {
-    const auto count = total_listener_counts_.find(FloorToSecond(time) / 1s);
-    const auto mixer_count = static_cast<double>(facts_.GetSetup().mixer_sites.size());
-    return count != total_listener_counts_.end() &&
-           count->second + 1 > full_listener_count_ * mixer_count;
+           facts_.IsOverloaded(mixer_id, {time, time + 1s});
   }
 
   IntervalList FindUnavailableTimes(NodeId mixer_id, SiteId site) const {
@@ -135,7 +121,6 @@ class AdmissionMetric : public Metric {
   WeightedShare refused_joins_;
   std::vector<const PlayerFacts*> refused_players_;
   absl::flat_hash_map<std::pair<NodeId, int64_t>, uint32_t> listener_counts_;  // By second.
-  absl::flat_hash_map<int64_t, uint32_t> total_listener_counts_;               // By second.
 };
 
 }  // namespace

@@ -39,8 +39,6 @@ class NoticeJudge {
   }
 
  private:
-  using RankedSpeaker = std::pair<double, PlayerId>;  // With the distance from the listener.
-
   bool IsHolderOverloaded() const {
     return std::ranges::any_of(
         std::array{lifetime_.start, captures_.end, lifetime_.end}, [&](Duration time) {
@@ -54,43 +52,18 @@ class NoticeJudge {
     const double boundary =
         speaker_ ? GetDistance(*speaker_->trace, *listener_.trace, time) : notice_.beyond_distance;
     size_t nearer_count = 0;
-    std::vector<RankedSpeaker> speakers;
     bool covers_speaker = speaker_ != nullptr;
     for (const PlayerFacts* other : facts_.FindSpeakers(listener_, {time, time})) {
       if (other->history.FindSpurts({time - kFrameDuration, time + kFrameDuration}).empty())
         continue;
       const double distance = GetDistance(*other->trace, *listener_.trace, time);
-      speakers.emplace_back(distance, other->GetId());
       if (distance < boundary) {
         ++nearer_count;
       } else if (distance <= facts_.GetHearingRange()) {
         covers_speaker = true;
       }
     }
-    return covers_speaker && nearer_count < thresholds::kProtectedSpeakers &&
-           (speaker_ != nullptr || !HasPlayedNearestOfTie(speakers));
-  }
-
-  // No distance separates the nearest speakers from others at the same distance. The played frames
-  // must then show that all nearer ones, and enough of the tied ones, were not refused.
-  bool HasPlayedNearestOfTie(std::vector<RankedSpeaker>& speakers) const {
-    constexpr size_t kCount = thresholds::kProtectedSpeakers;
-    std::ranges::sort(speakers);
-    if (speakers.size() <= kCount || speakers[kCount].first != speakers[kCount - 1].first)
-      return false;
-    if (!listener_.is_checked) return true;  // Its frames were not recorded.
-    const double tie_distance = speakers[kCount].first;
-    size_t played_count = 0;
-    for (const auto& [distance, id] : speakers) {
-      if (distance > tie_distance) break;
-      const bool was_played =
-          std::ranges::any_of(listener_.history.GetPair(id).played_runs, [&](const PlayedRun& run) {
-            return captures_.Overlaps({run.frames.first_capture, run.frames.last_capture});
-          });
-      if (!was_played && distance < tie_distance) return false;
-      played_count += was_played ? 1 : 0;
-    }
-    return played_count >= kCount;
+    return covers_speaker && nearer_count < thresholds::kProtectedSpeakers;
   }
 
   // Whether the speaker's frames can have waited so long for their mix that the positions in them

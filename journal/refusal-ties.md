@@ -12,8 +12,7 @@ such ties by the played frames (013fd48) was undone: a model-run review found th
 and took one played frame for a whole notice. So that false alarm remains.
 Mixing every tied voice was rejected without a run: a crowd on a spawn point would have no limit.
 
-**Tests.** `OverloadTest.KeepsTheNearestVoicesAmongHundredsWithHigherSpeedLimits`, `OverloadTest.BreaksATieRegardlessOfTheSpeedLimits`,
-`NoticeCheckTest.CatchesRefusalOfATieUnlessTheNearest32WerePlayed`.
+**Tests.** `OverloadTest.KeepsTheNearestVoicesAmongHundredsWithHigherSpeedLimits`, `OverloadTest.BreaksATieRegardlessOfTheSpeedLimits`.
 
 **Rerun.** The tester's command, once on real processes: no `refused_among_nearest`. It still has 15,274 `pair_gap` (216,415 before) and
 `excess_loss`, on a mixer that refuses 63% and loses 5% of the frames. That loss was not traced.

@@ -152,9 +152,9 @@ void OutageDispatcher::ReceiveMessage(NodeId sender, const Query& query) {
     if (time >= absence.start - kEvidenceTimeout) outages.push_back(outage);
   }
   std::vector<std::vector<Outage>> batches = SplitOutages(std::move(outages));
-  for (std::vector<Outage>& batch : batches) {
-    OutageList answer{std::move(batch)};
-    if (&batch == &batches.back()) answer.query_number = query.number;
+  for (size_t index = 0; index < batches.size(); ++index) {
+    OutageList answer{std::move(batches[index])};
+    if (index + 1 == batches.size()) answer.query_number = query.number;
     network_.SendReliableMessage(sender, PeerChannel::kOutage, Serialize(Message(answer)));
   }
 }

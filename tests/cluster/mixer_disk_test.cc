@@ -1,4 +1,7 @@
+#include <fcntl.h>
 #include <sys/stat.h>
+
+#include <csignal>
 
 #include "server/process/files.h"
 #include "tests/cluster/cluster_fixture.h"
@@ -21,6 +24,25 @@ TEST_F(MixerDiskTest, ReloadsKeysWhileItsDiskHangs) {
   const std::filesystem::path log_file = layout.GetLogFile(layout.GetProcess(NodeId{1}));
   EXPECT_TRUE(WaitUntil(
       [&] { return ReadFile(log_file)->find("keys_reloaded") != std::string::npos; }, 10s));
+}
+
+TEST_F(MixerDiskTest, StopsOnASignalWhileItsLogHangs) {
+  const ClusterLayout layout = StartCluster("--sites A");
+  RunCommand("localemix cluster stop mixer-1");
+  const std::filesystem::path log_file = GetPath("fifo");
+  ASSERT_EQ(mkfifo(log_file.c_str(), 0600), 0);
+  const FileDescriptor fifo(open(log_file.c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  while (write(fifo.GetValue(), "x", 1) == 1) continue;
+
+  const ChildProcess mixer =
+      ChildProcess::Spawn({GetSiblingProgram("localemix"), "mixer", "--config",
+                           layout.GetConfigFile(layout.GetProcess(NodeId{1}))},
+                          log_file)
+          .value();
+  ASSERT_TRUE(
+      WaitUntil([&] { return !FetchMetrics(layout, layout.GetProcess(NodeId{1})).empty(); }, 60s));
+  mixer.SendSignal(SIGTERM);
+  EXPECT_EQ(mixer.WaitForExit(40s), 0);
 }
 
 }  // namespace

@@ -1,33 +1,58 @@
 #include "server/process/log.h"
 
-#include <spdlog/logger.h>
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/pattern_formatter.h>
+#include <unistd.h>
 
 #include <mutex>
 #include <nlohmann/json.hpp>
 
 #include "net/clock.h"
+#include "server/process/task_thread.h"
 
 namespace localemix {
 namespace {
 
 constexpr Duration kLineInterval = 1s;
+constexpr Duration kWriteTimeout = 200ms;
+constexpr size_t kMaxQueuedLineCount = 10'000;
 
-spdlog::logger CreateLogger() {
-  spdlog::logger logger("localemix", std::make_shared<spdlog::sinks::stderr_sink_st>());
-  logger.set_pattern(R"({"time":"%Y-%m-%dT%T.%fZ","level":"%l",%v})",
-                     spdlog::pattern_time_type::utc);
-  return logger;
-}
-
-void WriteLine(spdlog::level::level_enum level, std::string_view event, LogFields fields) {
-  static std::mutex mutex;
-  static LogFormatter formatter;
-  static spdlog::logger logger = CreateLogger();
-  const std::lock_guard lock(mutex);
-  if (const auto members = formatter.FormatEvent(ReadClock(), event, fields)) {
-    logger.log(level, spdlog::string_view_t(*members));
+// Writes on a thread of its own, so that a hung disk or a full pipe blocks no caller.
+class LogWriter {
+ public:
+  void WriteLine(spdlog::level::level_enum level, std::string_view event, LogFields fields) {
+    std::unique_lock lock(mutex_);
+    if (queued_count_ == kMaxQueuedLineCount) return;
+    const auto members = event_formatter_.FormatEvent(ReadClock(), event, fields);
+    if (!members) return;
+    spdlog::memory_buf_t buffer;
+    line_formatter_.format({"localemix", level, *members}, buffer);
+    thread_.PostTask([this, line = fmt::to_string(buffer)] {
+      // Not stdio, whose lock would block the exit of the process.
+      std::ignore = write(STDERR_FILENO, line.data(), line.size());
+      const std::lock_guard task_lock(mutex_);
+      if (--queued_count_ == 0) empty_condition_.notify_all();
+    });
+    // While the output works, a line is written before a crash or an exit can lose it.
+    if (++queued_count_ == 1) is_blocked_ = false;
+    if (is_blocked_) return;
+    is_blocked_ =
+        !empty_condition_.wait_for(lock, kWriteTimeout, [&] { return queued_count_ == 0; });
   }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable empty_condition_;
+  size_t queued_count_ = 0;
+  bool is_blocked_ = false;
+  LogFormatter event_formatter_;
+  spdlog::pattern_formatter line_formatter_{R"({"time":"%Y-%m-%dT%T.%fZ","level":"%l",%v})",
+                                            spdlog::pattern_time_type::utc};
+  TaskThread thread_;
+};
+
+LogWriter& GetLogWriter() {
+  static auto* const writer = new LogWriter;  // A destructor would wait for a blocked write.
+  return *writer;
 }
 
 }  // namespace
@@ -52,13 +77,13 @@ std::optional<std::string> LogFormatter::FormatEvent(TimePoint now, std::string_
 }
 
 void LogInfo(std::string_view event, LogFields fields) {
-  WriteLine(spdlog::level::info, event, fields);
+  GetLogWriter().WriteLine(spdlog::level::info, event, fields);
 }
 void LogWarning(std::string_view event, LogFields fields) {
-  WriteLine(spdlog::level::warn, event, fields);
+  GetLogWriter().WriteLine(spdlog::level::warn, event, fields);
 }
 void LogError(std::string_view event, LogFields fields) {
-  WriteLine(spdlog::level::err, event, fields);
+  GetLogWriter().WriteLine(spdlog::level::err, event, fields);
 }
 
 }  // namespace localemix

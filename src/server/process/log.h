@@ -1,7 +1,7 @@
 #pragma once
 
-// Structured logs: one JSON object per line on standard error. Thread-safe. A call may block on
-// the output, so media threads do not log.
+// Structured logs: one JSON object per line on standard error. Thread-safe. A call may wait 200 ms
+// for the output, so media threads do not log. The first call must follow BlockControlSignals.
 
 #include <cstdint>
 #include <initializer_list>

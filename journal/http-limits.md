@@ -10,3 +10,7 @@
 - **Cost.** 240 requests may be in progress, not 256.
 - **Tests.** `HttpServerTest.LimitsTheSumOfTheHeaderFields`, `.RequestsWithoutTheirBodyDoNotBlockHealthChecks`,
   `.EscapedSlashDoesNotSeparateSegments`, `StatusTest.AnswersHealthChecksAtTheLimitOfOpenFiles`, and playground.test.js.
+
+**An incomplete fix.** Of 300 simultaneous writes, 3 still got no answer. The 240 requests in progress left 16 connections, so a new one
+closed another whose header had not arrived. Now 512 remain. Delaying the acceptance instead was rejected on paper, since a few hundred
+idle connections a second would then block health checks. Test: `HttpServerTest.RequestsInProgressDoNotDisplaceABurstOfNewConnections`.

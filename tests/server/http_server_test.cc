@@ -135,6 +135,28 @@ TEST_F(HttpServerTest, RequestsWithoutTheirBodyDoNotBlockHealthChecks) {
   }
 }
 
+TEST_F(HttpServerTest, RequestsInProgressDoNotDisplaceABurstOfNewConnections) {
+  const auto exchange_header = [](const FileDescriptor& connection) {
+    const std::string header =
+        "GET /metrics HTTP/1.1\r\nAuthorization: Bearer secret\r\n"
+        "Expect: 100-continue\r\nContent-Length: 1\r\n\r\n";
+    send(connection.GetValue(), header.data(), header.size(), MSG_NOSIGNAL);
+    std::string status_line(12, ' ');
+    recv(connection.GetValue(), status_line.data(), status_line.size(), MSG_WAITALL);
+    return status_line;
+  };
+  std::vector<FileDescriptor> requests;
+  while (requests.size() < kMaxHttpRequests) {
+    ASSERT_EQ(exchange_header(requests.emplace_back(OpenConnection(address))), "HTTP/1.1 100");
+  }
+  std::vector<FileDescriptor> burst;
+  while (burst.size() < 200) burst.push_back(OpenConnection(address));
+  EXPECT_EQ(GetStatus("/healthz", ""), 200);  // The server has accepted the whole burst.
+  for (const FileDescriptor& connection : burst) {
+    ASSERT_EQ(exchange_header(connection), "HTTP/1.1 503");
+  }
+}
+
 TEST_F(HttpServerTest, ReplacesTheOldestIdleConnectionAtTheLimit) {
   std::vector<FileDescriptor> connections;
   while (connections.size() < kMaxHttpConnections) connections.push_back(OpenConnection(address));

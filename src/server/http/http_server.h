@@ -15,9 +15,9 @@ namespace localemix {
 inline constexpr size_t kMaxHttpBodySize = 16 << 10;  // Larger requests get status 413.
 inline constexpr size_t kMaxHttpHeaderSize = 8192;    // Larger requests get status 431.
 inline constexpr size_t kMaxHttpTargetSize = 1024;    // Longer URLs get status 414.
-inline constexpr size_t kMaxHttpConnections = 256;    // A further one replaces an idle one.
-// With a token. Further ones get status 503, which leaves connections for health checks.
-inline constexpr size_t kMaxHttpRequests = kMaxHttpConnections - 16;
+inline constexpr size_t kMaxHttpRequests = 240;       // With a token. Further ones get status 503.
+// A further one replaces an idle one. Below the default limit of 1,024 file descriptors.
+inline constexpr size_t kMaxHttpConnections = kMaxHttpRequests + 512;
 
 enum class HttpMethod { kGet, kPost, kPut, kDelete };
 inline constexpr const char* kHttpMethodNames[] = {"GET", "POST", "PUT", "DELETE"};

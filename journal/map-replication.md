@@ -58,3 +58,6 @@ Each epoch rewrites the snapshot on the supervising thread, at most every 100 ms
 old disk (`WipedMixersDoNotServeFromAPeersOldDisk`). Wiped mixers counted toward the majority. Excluding them does not suffice:
 a full, unsynced or restored disk looks intact. Storing a change before using it would let a full disk delay a ban, and still misses a
 restored disk. So a restarted mixer waits for a linearizable read again, and the outage above is the price of that promise.
+
+That outage is K31 and K76, and stays open. A mixer cannot tell its own old disk from a current one, so without a quorum it must either stay silent or
+risk an earlier epoch. Test, expected to fail: `QuorumLossKnownIssueTest.RestartedMixersServeWithoutAQuorum`.

@@ -20,7 +20,7 @@ was created last decides which history counts.
 | Add every answering member's cluster to the new history | My first idea. An unused image then makes the unrelated disk an ancestor, and it wins the next round |
 
 **Migration.** A directory without `origin` has an incomplete history. Two incomplete histories are compared by position,
-as before, so a fork that the previous release made cannot be detected. A start with empty disks begins a complete one.
+as before. A start with empty disks begins a complete one.
 Supervisors serve and read the previous status format too, and the image's format is unchanged, so members of both releases
 rejoin and recover together.
 
@@ -32,3 +32,13 @@ rejoin and recover together.
 **An incomplete fix (check-tools-2),** found by a model-run tester. A history that began under the previous release stays incomplete,
 and any two incomplete ones counted as related, so an upgraded cluster lost 50 bans to a fork of the new release. Divergence
 after a common recorded cluster now proves a fork. Test: `EtcdRecoveryTest.PassesOverARecordedForkOfAnIncompleteHistory`.
+
+**A fork that the previous release made** still superseded the current disks, as a developer found by reading. Nothing recorded tells it from
+a descendant. Treating such disks as unrelated would lose the descendant's writes when one disk is an old copy and another lags. So the
+members now wait, and name both sides, if the majority depends on that question. The cost is an operator's step in the descendant's case.
+Test: `EtcdRecoveryTest.WaitsIfTheMajorityDependsOnAnUnrecordedHistory`. It replaces the half of `OneDiskSupersedesAMajorityOfItsAncestors` that required the guess.
+
+**Open.** An image that 0.2.0 installed and never used names no cluster of its data, and is still compared by position. Waiting there would
+stop every upgrade that follows an interrupted recovery. Test, expected to fail: `PassesOverAnUnrelatedImageOfThePreviousRelease`.
+
+**No bug.** A recovery stalls while members of 0.1.0 run beside newer ones, because 0.2.0 changed the image's path. The upgrade from 0.1.0 replaces all servers together.

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "server/etcd/etcd_disk.h"
+#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -127,10 +128,20 @@ TEST_F(EtcdRecoveryTest, OneDiskSupersedesAMajorityOfItsAncestors) {
   for (const bool is_complete : {true, false}) {
     SetLogs({kOld, kOld, kOld, kOld, kNewest});
     for (Result<EtcdStatus>& status : statuses) status->history = {{1}, is_complete};
-    statuses[4]->history.cluster_ids =
-        is_complete ? std::vector<uint64_t>{1, 2} : std::vector<uint64_t>{2};
+    statuses[4]->history.cluster_ids = {1, 2};
     EXPECT_EQ(SelectBootstrapMember(settings, statuses), 4U);
   }
+}
+
+// Release 0.2.0 recorded no history, so cluster 2 may continue cluster 1 or be unrelated to it.
+TEST_F(EtcdRecoveryTest, WaitsIfTheMajorityDependsOnAnUnrecordedHistory) {
+  SetLogs({kOld, kOld, kOld, kNewest, kNewest});
+  for (Result<EtcdStatus>& status : statuses) status->history = {{1}, false};
+  statuses[3]->history = statuses[4]->history = {{2}, false};
+  EXPECT_THAT(GetWaitReason(), HasSubstr("whether the data of d continues that of a, b, c"));
+
+  statuses[2] = statuses[3];
+  EXPECT_EQ(SelectBootstrapMember(settings, statuses), 2U);
 }
 
 TEST_F(EtcdRecoveryTest, CountsMembersThatCanStillInstallAnImageAsVoters) {
@@ -157,6 +168,18 @@ TEST_F(EtcdRecoveryTest, UnusedImageDoesNotRuleOutLostCommits) {
   statuses[2]->has_never_voted = true;
   EXPECT_EQ(SelectBootstrapMember(settings, statuses), 0U);
   EXPECT_TRUE(CanLoseCommits(statuses, *statuses[0]));
+}
+
+using EtcdRecoveryKnownIssueTest = EtcdRecoveryTest;
+
+// An unused image of release 0.2.0 names no cluster. That of member 0 is from before a start with
+// empty disks.
+TEST_F(EtcdRecoveryKnownIssueTest, PassesOverAnUnrelatedImageOfThePreviousRelease) {
+  SetLogs({kNewest, kOld, kOld, kOld, kOld});
+  for (Result<EtcdStatus>& status : statuses) status->history = {{1}, false};
+  statuses[0]->history = {};
+  const size_t founder = SelectBootstrapMember(settings, statuses).value();
+  ExpectKnownFailure([&] { EXPECT_NE(founder, 0U); });
 }
 
 }  // namespace

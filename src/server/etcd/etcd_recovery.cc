@@ -45,6 +45,22 @@ size_t FindBestDisk(const EtcdStatuses& statuses) {
   return std::ranges::max_element(statuses, {}, get_rank) - statuses.begin();
 }
 
+// Returns the members that `founder` covers only if its unrecorded history includes their cluster.
+std::vector<std::string_view> ListUnprovenAncestors(const EtcdSettings& settings,
+                                                    const EtcdStatuses& statuses,
+                                                    const EtcdStatus& founder) {
+  const std::vector<uint64_t>& founder_ids = founder.history.cluster_ids;
+  std::vector<std::string_view> names;
+  for (size_t index = 0; index < statuses.size() && !founder_ids.empty(); ++index) {
+    if (!IsCovered(statuses[index], founder)) continue;
+    const std::vector<uint64_t>& ids = statuses[index]->history.cluster_ids;
+    if (!ids.empty() && !absl::c_linear_search(founder_ids, ids.back())) {
+      names.push_back(settings.members[index].name);
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
 std::optional<size_t> FindImageSource(const EtcdStatuses& statuses, uint64_t member_id) {
@@ -119,6 +135,14 @@ Result<size_t> SelectBootstrapMember(const EtcdSettings& settings, const EtcdSta
   // An image that no leader has written to is no data.
   const bool is_first_start =
       is_empty && (min_count == 1 || std::ranges::all_of(statuses, &Result<EtcdStatus>::has_value));
+  const auto unproven_names = ListUnprovenAncestors(settings, statuses, *statuses[founder]);
+  if (has_enough_disks && min_count == 0 &&
+      covered_count - unproven_names.size() < GetMajority(statuses)) {
+    return MakeError(fmt::format(
+        "no quorum, and an earlier release did not record whether the data of {} continues that "
+        "of {}; restart the members that have the older data with `data` moved away",
+        founder_name, fmt::join(unproven_names, ", ")));
+  }
   if (has_enough_disks || is_first_start) return founder;
   return MakeError(fmt::format(
       "no quorum, and only {} of {} members have data that is intact and of one history, so "

@@ -11,6 +11,7 @@
 #include "net/clock.h"
 #include "server/etcd/etcd_log.h"
 #include "server/etcd/etcd_status_service.h"
+#include "server/etcd/etcd_transaction.h"
 #include "tests/cluster/etcd_cluster_test.h"
 
 namespace localemix {
@@ -42,6 +43,21 @@ class EtcdLifeCycleTest : public EtcdClusterTest {
     WaitUntilReady();
     ExpectAcknowledgedKeys(all);
     ExpectFiveVoters();
+  }
+
+  // Expects a minimum of four voters during the life of the thread.
+  std::jthread ObserveVoterCount() const {
+    return std::jthread([this](const std::stop_token& stop_token) {
+      EtcdMembership member(members[0].http_listen, layout.GetSecretsDirectory());
+      std::ptrdiff_t min_voter_count = 5;
+      while (!stop_token.stop_requested()) {
+        const Result<RaftMembers> listed = member.ListMembers();
+        if (!listed) continue;
+        min_voter_count = std::min(min_voter_count,
+                                   absl::c_count_if(*listed, std::not_fn(&RaftMember::is_learner)));
+      }
+      EXPECT_EQ(min_voter_count, 4);
+    });
   }
 };
 
@@ -141,20 +157,44 @@ TEST_F(EtcdLifeCycleTest, RecoversAgainIfTheFounderDiesBeforeItsImageIsFetched) 
 TEST_F(EtcdLifeCycleTest, ConcurrentRejoinsLeaveFourVoters) {
   KillMembers({3, 4});
   WriteKey(0);
+  const std::jthread observer = ObserveVoterCount();
   StartMembers({3, 4});
-  std::ptrdiff_t min_voter_count = 5;
-  std::jthread observer([&](const std::stop_token& stop_token) {
-    while (!stop_token.stop_requested()) {
-      const Result<RaftMembers> listed = first_member.ListMembers();
-      if (!listed) continue;
-      min_voter_count = std::min(min_voter_count,
-                                 absl::c_count_if(*listed, std::not_fn(&RaftMember::is_learner)));
-    }
-  });
   WaitUntilReady();
-  observer = {};
-  EXPECT_EQ(min_voter_count, 4);
 }
+
+enum class RejoinPhase { kLocked, kRemoved, kLearner };
+
+class InterruptedRejoinTest : public EtcdLifeCycleTest,
+                              public testing::WithParamInterface<RejoinPhase> {};
+
+TEST_P(InterruptedRejoinTest, DoesNotBlockAnotherRejoin) {
+  KillMembers({4});
+  WriteKey(0);
+  const uint64_t id = FindRaftMember(ListRaftMembers(), members[4].peer_address)->id;
+  ASSERT_TRUE(RunTransaction(first_member.GetClient(),
+                             {.puts = {{"/localemix/removable_voter", std::to_string(id)}}}));
+  if (GetParam() >= RejoinPhase::kRemoved) {
+    ASSERT_TRUE(first_member.RemoveMember(id));
+  }
+  if (GetParam() == RejoinPhase::kLearner) {
+    ASSERT_TRUE(first_member.AddLearner(members[4].peer_address));
+  }
+  const std::jthread observer = ObserveVoterCount();
+
+  KillMembers({3});
+  StartMembers({3});
+  ASSERT_TRUE(WaitUntil([&] { return TryToWriteKey(3); }, 60s));
+  KillMembers({2});
+  WriteKey(3);
+  StartMembers(all);
+  WaitUntilReady();
+  ExpectAcknowledgedKeys(all);
+  ExpectFiveVoters();
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, InterruptedRejoinTest,
+                         testing::Values(RejoinPhase::kLocked, RejoinPhase::kRemoved,
+                                         RejoinPhase::kLearner));
 
 TEST_F(EtcdLifeCycleTest, RecoversFromTheLossOfMostDisksOnlyWhenAllowed) {
   WriteKey(0);

@@ -53,6 +53,11 @@ Result<RaftMembers> EtcdMembership::PromoteLearner(uint64_t id) {
   return CallMemberApi("promote", {{"ID", std::to_string(id)}});
 }
 
+Result<RaftMembers> EtcdMembership::SetVoterAddress(uint64_t id, const Address& peer_address) {
+  return CallMemberApi("update",
+                       {{"ID", std::to_string(id)}, {"peerURLs", {FormatEtcdUrl(peer_address)}}});
+}
+
 Result<RaftMembers> EtcdMembership::CallMemberApi(const std::string& action,
                                                   const nlohmann::json& request) {
   const Result<nlohmann::json> body = client_.CallMethod("/v3/cluster/member/" + action, request);

@@ -38,6 +38,7 @@ class EtcdMembership {
   Result<RaftMembers> RemoveMember(uint64_t id);
   Result<RaftMembers> AddLearner(const Address& peer_address);
   Result<RaftMembers> PromoteLearner(uint64_t id);
+  Result<RaftMembers> SetVoterAddress(uint64_t id, const Address& peer_address);
 
   EtcdClient& GetClient() { return client_; }
 

@@ -13,40 +13,54 @@ namespace {
 // Holds the ID of the only voter that may be removed. It needs no release: the ID is never reused.
 constexpr char kRemovalKey[] = "/localemix/removable_voter";
 
-Result<> CheckOtherMembersVote(const EtcdSettings& settings, const RaftMembers& members,
-                               const std::string& removable_id) {
+// Returns the other members that have no voter, or one that may be removed.
+std::vector<EtcdMember> ListRejoiningMembers(const EtcdSettings& settings,
+                                             const RaftMembers& members,
+                                             const std::string& removable_id) {
+  std::vector<EtcdMember> rejoining;
   for (const EtcdMember& other : settings.members) {
     if (other.name == settings.name || settings.IsLost(other)) continue;
     const RaftMember* member = FindRaftMember(members, other.peer_address);
     if (member == nullptr || member->is_learner || std::to_string(member->id) == removable_id) {
-      return MakeError(fmt::format(
-          "{0} must finish its rejoin first; if it cannot return, pass --lost-members {0}",
-          other.name));
+      rejoining.push_back(other);
     }
   }
-  return {};
+  return rejoining;
 }
 
-// Succeeds if the voter `id` may be removed. The compare-and-swap fails if another member has
-// acquired that right since the members were listed.
-Result<> AcquireRemovalLock(const EtcdSettings& settings, EtcdMembership& quorum, uint64_t id) {
+// Leaves no member at the address of the stopped voter `id`.
+Result<RaftMembers> ReleaseVoter(const EtcdSettings& settings, EtcdMembership& quorum, uint64_t id,
+                                 const PreemptionCheck& may_preempt) {
   const Result<EtcdResponse> lock = RunTransaction(quorum.GetClient(), {.reads = {{kRemovalKey}}});
   if (!lock) return MakeError(lock.error());
   EtcdCondition is_unchanged{EtcdCondition::Kind::kAbsent, kRemovalKey};
   if (!lock->entries.empty()) {
     is_unchanged = {EtcdCondition::Kind::kEqual, kRemovalKey, lock->entries[0].value};
   }
-  const EtcdTransaction acquisition{.conditions = {is_unchanged},
-                                    .puts = {{kRemovalKey, std::to_string(id)}}};
-  return quorum.ListMembers()
-      .and_then([&](const RaftMembers& members) {
-        return CheckOtherMembersVote(settings, members, is_unchanged.value);
-      })
-      .and_then([&] { return RunTransaction(quorum.GetClient(), acquisition); })
-      .and_then([](const EtcdResponse& response) -> Result<> {
-        if (!response.has_succeeded) return MakeError("another member rejoins first");
-        return {};
-      });
+  Result<RaftMembers> members = quorum.ListMembers();
+  if (!members) return members;
+  const auto rejoining = ListRejoiningMembers(settings, *members, is_unchanged.value);
+  if (rejoining.empty()) {
+    // Fails if another member has acquired the lock since the members were listed.
+    const Result<EtcdResponse> acquisition =
+        RunTransaction(quorum.GetClient(),
+                       {.conditions = {is_unchanged}, .puts = {{kRemovalKey, std::to_string(id)}}});
+    if (!acquisition) return MakeError(acquisition.error());
+    if (!acquisition->has_succeeded) return MakeError("another member rejoins first");
+    return quorum.RemoveMember(id);
+  }
+  const EtcdMember& other = rejoining.front();
+  if (rejoining.size() > 1) {
+    return MakeError(fmt::format(
+        "{0} must finish its rejoin first; if it cannot return, pass --lost-members {0}",
+        other.name));
+  }
+  if (!may_preempt(other)) return MakeError(other.name + " rejoins first");
+  if (const RaftMember* member = FindRaftMember(*members, other.peer_address)) {
+    if (auto result = quorum.RemoveMember(member->id); !result) return result;
+  }
+  // etcd refuses a second member at one address, so only one of several concurrent calls succeeds.
+  return quorum.SetVoterAddress(id, other.peer_address);
 }
 
 }  // namespace
@@ -64,7 +78,8 @@ std::optional<EtcdQuorum> FindQuorum(const EtcdSettings& settings, const EtcdSta
   return fastest;
 }
 
-Result<RaftMembers> ReplaceByLearner(const EtcdSettings& settings, EtcdMembership& quorum) {
+Result<RaftMembers> ReplaceByLearner(const EtcdSettings& settings, EtcdMembership& quorum,
+                                     const PreemptionCheck& may_preempt) {
   Result<RaftMembers> members = quorum.ListMembers();
   if (!members) return members;
   for (const EtcdMember& configured : settings.members) {
@@ -73,11 +88,10 @@ Result<RaftMembers> ReplaceByLearner(const EtcdSettings& settings, EtcdMembershi
     // etcd allows one learner, so a lost one is removed too.
     const bool is_lost_learner = member->is_learner && settings.IsLost(configured);
     if (configured.name != settings.name && !is_lost_learner) continue;
-    if (!member->is_learner) {
-      const Result<> lock = AcquireRemovalLock(settings, quorum, member->id);
-      if (!lock) return MakeError(lock.error());
-    }
-    if (auto result = quorum.RemoveMember(member->id); !result) return result;
+    Result<RaftMembers> result = member->is_learner
+                                     ? quorum.RemoveMember(member->id)
+                                     : ReleaseVoter(settings, quorum, member->id, may_preempt);
+    if (!result) return result;
   }
   return quorum.AddLearner(settings.GetOwnMember().peer_address);
 }

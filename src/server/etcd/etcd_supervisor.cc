@@ -33,6 +33,8 @@ constexpr Duration kTransferTimeout = 2min;
 // etcd stores the ID of every removed learner for ever.
 constexpr Duration kMinRejoinBackoff = 1s;
 constexpr Duration kMaxRejoinBackoff = 10min;
+// For another member's rejoin, if its supervisor does not answer.
+constexpr Duration kSilentRejoinTimeout = 5s;
 constexpr Duration kVerificationRetryInterval = 30s;
 
 // A step fails only if the supervisor must exit. After any other failure, the next step retries.
@@ -77,7 +79,10 @@ class EtcdSupervisor {
       return StartFromImage(*source, statuses[*source]->history);
     }
     quorum_ = FindQuorum(settings_, statuses);
-    if (quorum_) return StartLearner();
+    if (quorum_) {
+      rejoin_time_ = std::max(rejoin_time_, ReadClock());
+      return StartLearner();
+    }
 
     // Two equal rounds prove that all members were stopped at one instant between them.
     const bool is_stable = std::exchange(previous_statuses_, statuses) == statuses;
@@ -95,7 +100,8 @@ class EtcdSupervisor {
     // A learner that cannot run would block the other members' rejoins.
     const Result<RaftMembers> members =
         CheckDiskSpace(settings_.data_directory, /*data_size=*/0).and_then([&] {
-          return ReplaceByLearner(settings_, *quorum_->member);
+          return ReplaceByLearner(settings_, *quorum_->member,
+                                  std::bind_front(&EtcdSupervisor::DecidePreemption, this));
         });
     if (!members) return ReportWait(members.error());
     const RaftMember* self = FindRaftMember(*members, settings_.GetOwnMember().peer_address);
@@ -104,6 +110,20 @@ class EtcdSupervisor {
       return SetLearnerMarker(GetOwnDirectory(), true);
     });
     return result ? SpawnEtcd(*members) : AbandonLearner(result.error());
+  }
+
+  // Each preemption extends the timeout, so two slow rejoins cannot end each other for ever.
+  bool DecidePreemption(const EtcdMember& other) {
+    const auto has_waited = [&](Duration timeout) {
+      return ReadClock() > rejoin_time_ + (1 + preemption_count_) * timeout;
+    };
+    if (!has_waited(kSilentRejoinTimeout)) return false;
+    const auto index = std::ranges::find(settings_.members, other.name, &EtcdMember::name) -
+                       settings_.members.begin();
+    if (!has_waited(kTransferTimeout) && FetchStatuses()[index]) return false;
+    LogWarning("etcd_preempting_rejoin", {{"name", other.name}});
+    ++preemption_count_;
+    return true;
   }
 
   // The next steps select the founder again, without this directory if it is corrupt.
@@ -264,6 +284,7 @@ class EtcdSupervisor {
     }
     verified_members_ = member_ids;
     rejoin_backoff_ = {};
+    preemption_count_ = 0;
     return RemoveOtherEtcdDirectories(settings_.data_directory, status_.member_id);
   }
 
@@ -382,7 +403,8 @@ class EtcdSupervisor {
   EtcdDisk disk_;                             // As of the last stop.
   std::filesystem::path verified_directory_;  // Since the last stop.
   Duration rejoin_backoff_{};
-  TimePoint rejoin_time_;
+  TimePoint rejoin_time_;     // When the current or next rejoin starts.
+  int preemption_count_ = 0;  // Since the last complete rejoin.
   EtcdStatuses previous_statuses_;
   Duration step_interval_ = kMinStepInterval;
   std::string wait_reason_;

@@ -10,8 +10,6 @@ constexpr double kMinVowelPeriodicity = 0.7;
 constexpr int kMinVowelFrameCount = 3;
 constexpr int kMinWhisperFrameCount = 6;
 constexpr double kMinNotePeriodicity = 0.9;
-// 6 dB. A note exceeds the lowest power of the time of one breath by this factor, unlike a hum.
-constexpr double kMinNoteToHumRatio = 4;
 constexpr float kLoudNotePower = 1.6e-4F;  // -38 dBFS. A louder note is voice at any noise floor.
 
 }  // namespace
@@ -33,13 +31,6 @@ bool VoiceDetector::DetectVoice(FrameSamples frame) {
   return true;
 }
 
-bool VoiceDetector::ExceedsHum(double power, MinPowers& min_powers) const {
-  const Duration elapsed = now_.time_since_epoch();
-  double& minimum = min_powers[elapsed / 1s % min_powers.size()];
-  minimum = elapsed % 1s == 0s ? power : std::min(minimum, power);
-  return power > kMinNoteToHumRatio * std::ranges::min(min_powers);
-}
-
 VoiceDetector::FrameClass VoiceDetector::ClassifyFrame(FrameSamples frame) {
   const double periodicity = periodicity_meter_.MeasureFrame(frame);
   const bool is_vowel =
@@ -47,8 +38,8 @@ VoiceDetector::FrameClass VoiceDetector::ClassifyFrame(FrameSamples frame) {
   for (BandMeter& band : bands_) band.MeasureFrame(frame);
   // A fan's rumble can hide a note in the full band, and a low note has little power above it.
   const float power = MeasurePower(frame);
-  bool exceeds_hum = ExceedsHum(power, min_full_band_powers_);
-  exceeds_hum |= ExceedsHum(bands_.front().GetPower(), min_upper_band_powers_);
+  bool exceeds_hum = full_band_hum_.ExceedsHum(power);
+  exceeds_hum |= upper_band_hum_.ExceedsHum(bands_.front().GetPower());
   note_frame_count_ = periodicity > kMinNotePeriodicity && exceeds_hum ? note_frame_count_ + 1 : 0;
   bool is_active = false;
   int sustained_frame_count = 0;
@@ -57,6 +48,8 @@ VoiceDetector::FrameClass VoiceDetector::ClassifyFrame(FrameSamples frame) {
     is_active |= band.IsActive();
     sustained_frame_count = std::max(sustained_frame_count, band.GetSustainedFrameCount());
   }
+  // A dropout lowers the noise floor for seconds.
+  if (!exceeds_hum && periodicity > kMinNotePeriodicity) return FrameClass::kBackground;
   const int required_frame_count = is_vowel ? kMinVowelFrameCount : kMinWhisperFrameCount;
   const bool is_loud = power > kLoudNotePower;
   if (sustained_frame_count >= required_frame_count ||

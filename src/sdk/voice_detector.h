@@ -23,11 +23,6 @@ class VoiceDetector {
  private:
   enum class FrameClass : uint8_t { kBackground, kUnconfirmedSound, kVoice };
 
-  using MinPowers = std::array<double, 16>;  // A ring with the lowest frame power of each second.
-
-  // Adds a frame's power, and compares it with the lowest of the last 15 to 16 s, which is longer
-  // than a breath.
-  bool ExceedsHum(double power, MinPowers& min_powers) const;
   FrameClass ClassifyFrame(FrameSamples frame);
 
   VoiceDetectorConfig config_;
@@ -36,8 +31,8 @@ class VoiceDetector {
   PeriodicityMeter periodicity_meter_;
   double periodicity_ = 0;        // Of the last frame.
   int64_t note_frame_count_ = 0;  // Consecutive frames that are almost exactly periodic.
-  MinPowers min_full_band_powers_{};
-  MinPowers min_upper_band_powers_{};
+  HumMeter full_band_hum_;
+  HumMeter upper_band_hum_;
 
   Duration onset_budget_ = config_.onset_budget;
   // These count from the first frame.

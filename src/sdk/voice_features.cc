@@ -14,6 +14,7 @@ constexpr double kMinThreshold = 3.2e-7;  // -65 dBFS. Anything quieter is never
 // A sustained frame is within 4 dB of a peak level that decays by 1 dB in each frame.
 constexpr double kMinSustainedShare = 0.4;
 constexpr double kPeakDecay = 0.8;
+constexpr double kMinNoteToHumRatio = 4;  // 6 dB.
 
 }  // namespace
 
@@ -41,6 +42,15 @@ void BandMeter::UpdateNoiseFloor() {
   smoothed_power_ =
       std::min(std::lerp(smoothed_power_, power_, kSmoothingWeight), kNoiseMargin / 2 * power_);
   noise_power_->AddValue(1 / kFramesPerNoisePeriod, smoothed_power_);
+}
+
+bool HumMeter::ExceedsHum(double power) {
+  constexpr size_t kFrameCountPerEntry = 1s / kFrameDuration;
+  recent_powers_[++frame_count_ % recent_powers_.size()] = power;
+  const double held_power = std::ranges::max(recent_powers_);
+  double& minimum = min_powers_[frame_count_ / kFrameCountPerEntry % min_powers_.size()];
+  minimum = frame_count_ % kFrameCountPerEntry == 0 ? held_power : std::min(minimum, held_power);
+  return power > kMinNoteToHumRatio * std::ranges::min(min_powers_);
 }
 
 double PeriodicityMeter::MeasureFrame(FrameSamples frame) {

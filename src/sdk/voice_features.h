@@ -40,6 +40,19 @@ class BandMeter {
   int sustained_frame_count_ = 0;
 };
 
+// The lowest level that has lasted 100 ms in the last 15 to 16 s. A singer breathes within that
+// time, and a device's dropout is shorter.
+class HumMeter {
+ public:
+  // Adds a frame's power, and returns whether it is 6 dB above that level.
+  bool ExceedsHum(double power);
+
+ private:
+  size_t frame_count_ = 0;
+  std::array<double, 5> recent_powers_{};  // A ring with an entry for each frame.
+  std::array<double, 16> min_powers_{};    // A ring with an entry for each second.
+};
+
 // How closely a frame repeats the signal one or more pitch periods earlier.
 class PeriodicityMeter {
  public:

@@ -70,6 +70,14 @@ TEST(VoiceActivityTest, RejectsLoudHumWithin20Seconds) {
   }
 }
 
+TEST(VoiceActivityTest, DropoutsDoNotMakeHumANoteAgain) {
+  Signal room = AddSignal(MakeLowPassNoise(2000, 1, 100s, -70), MakeMainsHum(60, 100s, -35));
+  for (Duration start = 5s; start < 99s; start += 10'003ms) {
+    std::fill_n(room.begin() + std::lround(ToSamples(start)), 2 * kFrameSamples, 0.0F);
+  }
+  EXPECT_LE(MeasureSentPercent(room), 20);
+}
+
 TEST(VoiceActivityTest, PassesLowNoteWithoutHarmonics) {
   Signal note(6 * kSampleRate);
   for (size_t index = 0; index < note.size(); ++index)

@@ -21,9 +21,12 @@ DeviceClock::DeviceClock(DeviceKind kind, int sample_rate)
 DeviceClock::Block DeviceClock::PlaceBlock(TimePoint now, size_t frame_count) {
   const double length = static_cast<double>(frame_count) * samples_per_frame_;
   const double interval = ToSamples(now - callback_time_.value_or(now));
+  // After jitter or within a burst, the next callback reduces the slack. A slow device's does not.
+  const bool is_falling_behind =
+      interval > length && slack_ > kMaxCallbackJitter + 2 * recent_lengths_.GetMaximum();
   slack_ += interval - length;
   const bool follows_pause =
-      !callback_time_ ||
+      !callback_time_ || is_falling_behind ||
       slack_ > recent_slack_.GetMaximum() + recent_slack_.GetSpread() + kMaxCallbackJitter;
   callback_time_ = now;
   if (follows_pause) {

@@ -1,4 +1,5 @@
 #include "tests/sound/sound_fixture.h"
+#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -61,6 +62,40 @@ TEST_P(DeviceFormatTest, MicrophoneHasNoGlitch) { ExpectCleanTone({.microphone =
 TEST_P(DeviceFormatTest, OutputHasNoGlitch) { ExpectCleanTone({.output = GetParam()}); }
 
 INSTANTIATE_TEST_SUITE_P(Formats, DeviceFormatTest, testing::ValuesIn(ListFormats()));
+
+using DeviceFormatKnownIssueTest = SoundTest;
+
+TEST_F(DeviceFormatKnownIssueTest, IrregularMicrophoneBlocksCauseNoGlitch) {
+  ConnectPair({.microphone = {.sample_rate = 44100,
+                              .block_size = 6372,
+                              .min_block_size = kMinBlockSize,
+                              .jitter = 2ms}});
+  StartTransmitting();
+  const Recording heard = RecordListener(60s);
+  ASSERT_LT(MeasureSilencePercent(heard), 1);
+  ExpectKnownFailure([&] { EXPECT_THAT(FindGlitches(heard), testing::IsEmpty()); });
+}
+
+// The parameter is the pace of the speaker's pushes and of the listener's pulls, in real time.
+class SlowDeviceTest : public SoundTest,
+                       public testing::WithParamInterface<std::tuple<double, double>> {};
+
+TEST_P(SlowDeviceTest, PlaysNothingThatWasPushedOver500MsAgo) {
+  const auto [push_pace, pull_pace] = GetParam();
+  ConnectPair({.microphone = {.drift = push_pace - 1}, .output = {.drift = pull_pace - 1}});
+  StartTransmitting();
+  const auto measure_peak = [&](Duration duration) {
+    return std::ranges::max(MeasureAmplitudes(RecordListener(duration), kTestToneHertz));
+  };
+  ASSERT_GT(measure_peak(10s), 0.05);
+  speaker_->signal = [](double /*seconds*/) { return 0.0F; };
+  RunFor(500ms);
+  EXPECT_LT(measure_peak(5s), 0.005);
+}
+
+INSTANTIATE_TEST_SUITE_P(Paces, SlowDeviceTest,
+                         testing::Combine(testing::Values(0.33, 0.9, 1),
+                                          testing::Values(0.33, 0.9, 1)));
 
 }  // namespace
 }  // namespace localemix

@@ -106,7 +106,8 @@ TEST(TimelineTest, SeparateListenersWithSpareDelayShareFewPhases) {
 }
 
 // Moving players who all hear each other, over links that stall now and then without reordering.
-class CrowdTest : public testing::TestWithParam<int> {
+// The parameters are the seed, and whether the speakers send pose confirmations.
+class CrowdTest : public testing::TestWithParam<std::tuple<int, bool>> {
  protected:
   CrowdTest() {
     engines = {&harness.GetEngine(), &harness.AddEngine(1ms), &harness.AddEngine(93ms)};
@@ -117,8 +118,9 @@ class CrowdTest : public testing::TestWithParam<int> {
       player.yaw_rate = Draw(10);
       player.first_sequence = random();
       player.phase = FromMilliseconds(Draw(20));
-      player.confirmation_delay = FromMilliseconds(Draw(60));
-      player.get_delays = [this, base = *player.confirmation_delay, stall = 0.0](int) mutable {
+      const Duration base = FromMilliseconds(Draw(60));
+      if (has_confirmations) player.confirmation_delay = base;
+      player.get_delays = [this, base, stall = 0.0](int) mutable {
         stall = std::max(stall - 19, random() % 50 == 0 ? Draw(90) : Draw(4) + 0.0);
         return std::vector{base + FromMilliseconds(stall)};
       };
@@ -141,8 +143,27 @@ class CrowdTest : public testing::TestWithParam<int> {
     }
   }
 
-  Random random{static_cast<uint64_t>(GetParam())};
-  EngineHarness harness{{.codec = Codec::kTagged, .sample_rate = GetParam() % 2 ? 24000 : 48000}};
+  // A backlog omits a frame whose pose has turned stale, unless that is confirmed.
+  void ExpectEveryFrameOnceOrReported() {
+    std::vector<int> frame_counts;
+    for (const Player* speaker : players) frame_counts.push_back(speaker->frame_count);
+    harness.Drain();
+    for (Player* listener : players) {
+      for (const Player* speaker : players) {
+        if (speaker == listener) continue;
+        const int frame_count = frame_counts[speaker->GetIndex()];
+        const int max_omitted_count = listener->GetIndex() < kMovedListenerCount ? 10 : 0;
+        EXPECT_GE(std::ssize(listener->ListHeardFrames(*speaker)), frame_count - max_omitted_count);
+        ASSERT_THAT(listener->ListUnexplainedFrames(*speaker, frame_count), IsEmpty());
+      }
+    }
+  }
+
+  static constexpr ListenerIndex kMovedListenerCount = 4;
+  const int seed = std::get<int>(GetParam());
+  const bool has_confirmations = std::get<bool>(GetParam());
+  Random random{static_cast<uint64_t>(seed)};
+  EngineHarness harness{{.codec = Codec::kTagged, .sample_rate = seed % 2 ? 24000 : 48000}};
   std::vector<MixEngine*> engines;
   std::vector<Player*> players;
 };
@@ -162,13 +183,13 @@ TEST_P(CrowdTest, HandoversSkipAndRepeatNoFrame) {
   harness.SetSettings(*players.front(), {.playout_delay = 80ms});
   for (int step = 0; step < 80; ++step) {
     harness.RunFor(FromMilliseconds(20 + Draw(20)));
-    const ListenerIndex index = random() % 4;
+    const ListenerIndex index = random() % kMovedListenerCount;
     const ResumePoint point = owners[index]->StopMixing(harness.GetTime(), index);
     harness.RunFor(FromMilliseconds(step % 2 == 0 ? Draw(2) : Draw(100)));
     owners[index] = engines[random() % engines.size()];
     owners[index]->StartMixing(harness.GetTime(), index, point, 400ms);
   }
-  ExpectEveryFrameOnce();
+  has_confirmations ? ExpectEveryFrameOnce() : ExpectEveryFrameOnceOrReported();
 }
 
 TEST_P(CrowdTest, PausesSkipAndRepeatNoFrame) {
@@ -186,10 +207,25 @@ TEST_P(CrowdTest, PausesSkipAndRepeatNoFrame) {
   ExpectEveryFrameOnce();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, CrowdTest, testing::Range(0, 4));
+INSTANTIATE_TEST_SUITE_P(Seeds, CrowdTest, testing::Combine(testing::Range(0, 4), testing::Bool()));
 
 class ResumeTest : public testing::Test {
  protected:
+  // The speaker sends 10 frames. The first handover ends `silence_duration` after the last one.
+  void HandOverRepeatedlyAfterSpeech(Duration silence_duration) {
+    const ListenerIndex index = listener.GetIndex();
+    harness.RunFor(100ms);
+    ResumePoint point = harness.GetEngine().StopMixing(harness.GetTime(), index);
+    harness.RunFor(100ms);
+    speaker.is_talking = false;
+    harness.RunFor(silence_duration);
+    for (int count = 0; count < 3; ++count) {
+      successor.StartMixing(harness.GetTime(), index, point, 400ms);
+      harness.RunFor(260ms);
+      point = successor.StopMixing(harness.GetTime(), index);
+    }
+  }
+
   EngineHarness harness;
   MixEngine& successor = harness.AddEngine({});
   Player& listener = harness.AddListener();
@@ -219,19 +255,22 @@ TEST_F(ResumeTest, StartsAfterTheWatermarkWithoutACursor) {
 
 TEST_F(ResumeTest, AdvancesAnInheritedCursorOfASpeakerWhoHasFallenSilent) {
   speaker.confirmation_delay = 10ms;
-  const ListenerIndex index = listener.GetIndex();
-  harness.RunFor(100ms);
-  ResumePoint point = harness.GetEngine().StopMixing(harness.GetTime(), index);
-  harness.RunFor(100ms);
-  speaker.is_talking = false;
-  harness.RunFor(280ms);
-  for (int count = 0; count < 3; ++count) {
-    successor.StartMixing(harness.GetTime(), index, point, 400ms);
-    harness.RunFor(260ms);
-    point = successor.StopMixing(harness.GetTime(), index);
-  }
+  HandOverRepeatedlyAfterSpeech(280ms);
   EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(0, 10));
   EXPECT_THAT(listener.recording.notices, IsEmpty());
+}
+
+TEST_F(ResumeTest, AdvancesAnInheritedCursorOfASpeakerWithoutConfirmations) {
+  HandOverRepeatedlyAfterSpeech(100ms);
+  EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(0, 10));
+  EXPECT_THAT(listener.recording.notices, IsEmpty());
+}
+
+TEST_F(ResumeTest, AdvancesAnInheritedCursorPastUnconfirmedStaleFrames) {
+  HandOverRepeatedlyAfterSpeech(280ms);
+  EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(0, 3));  // Before the handover.
+  EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 10), IsEmpty());
+  EXPECT_THAT(listener.recording.notices, testing::SizeIs(7));  // No frame is reported twice.
 }
 
 TEST_F(ResumeTest, HasACursorForASpeakerWhoTeleportsSoonAfterTheWatermark) {

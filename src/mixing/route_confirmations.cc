@@ -13,10 +13,25 @@ constexpr Duration kSparseAllowance = kFrameDuration * 3 / 2;
 
 }  // namespace
 
+bool RouteConfirmations::Route::RecordFrame(uint32_t sequence) {
+  if (const int32_t advance = SubtractSequences(sequence, newest_sequence); advance > 0) {
+    received_frames <<= advance;
+    newest_sequence = sequence;
+  }
+  const uint32_t index = newest_sequence - sequence;
+  if (index >= received_frames.size() || received_frames[index]) return false;
+  received_frames.set(index);
+  return true;
+}
+
 void RouteConfirmations::AddFrame(TimePoint arrival, const VoiceFrame& frame) {
   const SiteId ingress_site = frame.path.empty() ? SiteId{} : frame.path[0];
   auto route = std::ranges::find(routes_, ingress_site, &Route::ingress_site);
-  if (route == routes_.end()) route = routes_.insert(route, {ingress_site});
+  if (route == routes_.end())
+    route =
+        routes_.insert(route, {.ingress_site = ingress_site, .newest_sequence = frame.sequence});
+  // A second copy has taken a slower path, and would hide a marker that is overdue on the first.
+  if (!route->RecordFrame(frame.sequence)) return;
   const bool has_frequent_confirmations =
       !frame.path.empty() &&
       (frame.confirmed_sites & ToSiteMask(frame.path[frame.path.size() - 1])) != 0;

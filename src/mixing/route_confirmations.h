@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <bitset>
+
 #include "protocol/media.h"
 
 namespace localemix {
@@ -21,6 +23,11 @@ class RouteConfirmations {
   struct Route {
     SiteId ingress_site{};
     TimePoint confirmation_time = kDistantPast;
+    uint32_t newest_sequence = 0;
+    std::bitset<128> received_frames;  // By their distance from `newest_sequence`.
+
+    // Returns false if the route has delivered `sequence` before, or may have.
+    bool RecordFrame(uint32_t sequence);
   };
 
   absl::InlinedVector<Route, 2> routes_;

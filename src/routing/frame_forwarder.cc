@@ -35,8 +35,9 @@ void FrameForwarder::ForwardFrame(TimePoint arrival, const VoiceFrame& frame,
         !frame.IsTeleportMarker() && delays_sender_.MustSendDelays(arrival, frame, mixers, sites);
     EncodeFrame(arrival, frame, sends_delays ? frame.best_delays : no_delays);
   }
-  // Second uplinks are only shortcuts beside the lease holder's copy.
-  is_redundant_ = sites == kAllSites && !frame.IsTeleportMarker();
+  // Second uplinks are only shortcuts beside the lease holder's copy. A slower copy of a
+  // confirmation would hide an overdue teleport marker.
+  is_redundant_ = sites == kAllSites && !(frame.IsTeleportMarker() && frame.confirmed_sites != 0);
   SiteMask gateway_sites = 0;
   for (const NodeId mixer : mixers) {
     const Member* member = directory_.FindMember(mixer);

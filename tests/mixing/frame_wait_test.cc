@@ -105,6 +105,27 @@ TEST_F(FrameWaitTest, StalePoseNeedsACopyOfItsFrameOnAConfirmedRoute) {
   EXPECT_THAT(heard_frames, testing::IsSupersetOf(MakeRange(kUncopiedSequence + 1, 50)));
 }
 
+// The relay fails after the last frame, so it would not deliver a teleport marker.
+TEST_F(FrameWaitTest, SlowerCopyFromTheSameIngressIsNoConfirmation) {
+  const auto add_speaker = [&](const std::vector<Duration>& delays) -> const Player& {
+    Player& speaker = harness.AddSpeaker({1, 0, 0});
+    speaker.get_delays = [delays](int) { return delays; };
+    speaker.corrupt_frame = [](VoiceFrame& frame) {
+      frame.path = {SiteId{}};
+      frame.confirmed_sites = kAllSites;
+      frame.lead.required = ToCompactDelay(100ms);
+    };
+    return speaker;
+  };
+  const Player& uncopied = add_speaker({250ms});
+  const Player& copied = add_speaker({250ms, 350ms});
+  harness.RunFor(1s);
+  harness.Drain();
+  ASSERT_THAT(listener.ListHeardFrames(uncopied), SizeIs(testing::AnyOf(44, 45, 46)));
+  EXPECT_EQ(listener.ListHeardFrames(copied), listener.ListHeardFrames(uncopied));
+  EXPECT_THAT(listener.ListUnexplainedFrames(copied, 50), IsEmpty());
+}
+
 TEST_F(FrameWaitTest, FrameUsesTheNewestPoseBeforeATeleport) {
   VoiceFrame marker;
   Player& speaker = AddSpeaker(120ms, 0ms);

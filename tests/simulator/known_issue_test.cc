@@ -19,10 +19,6 @@ void ExpectKnownViolation(uint64_t seed, const std::string& violation) {
   ExpectKnownFailure([&] { EXPECT_TRUE(HasPassed(report)) << FormatSummary(report); });
 }
 
-TEST(ScheduleKnownIssueTest, MixesNoOldPositionAfterATeleport) {
-  ExpectKnownViolation(500000144, "out_of_range");
-}
-
 TEST(ScheduleKnownIssueTest, HasNoLongGapAfterCombinedFaults) {
   ExpectKnownViolation(500000436, "gap_over_2s");
 }

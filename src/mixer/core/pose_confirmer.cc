@@ -81,6 +81,11 @@ void PoseConfirmer::RemoveSpeaker(const Attachment& attachment) {
   if (attachment.confirmation.sites != 0) std::erase(speakers_, &attachment);
 }
 
+void PoseConfirmer::StopConfirmations(Attachment& attachment) {
+  RemoveSpeaker(attachment);
+  attachment.confirmation = {};
+}
+
 void PoseConfirmer::SendConfirmation(Attachment& attachment) {
   ConfirmationState& state = attachment.confirmation;
   const SiteMask distant_sites = SelectDistantSites(attachment, state.sites);

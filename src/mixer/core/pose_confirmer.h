@@ -20,6 +20,8 @@ class PoseConfirmer {
   // These two leave `attachment.confirmation` unchanged, so that another core can continue.
   void AddSpeaker(Attachment& attachment);
   void RemoveSpeaker(const Attachment& attachment);
+  // Until the next frame.
+  void StopConfirmations(Attachment& attachment);
   // Publishes the due confirmations.
   void SendConfirmations();
   TimePoint GetNextSendTime() const { return next_send_time_; }

@@ -89,8 +89,7 @@ void VoicePublisher::PublishVoice(TimePoint arrival, Attachment& attachment,
 
 // Distant mixers would otherwise trust the speed limit for the frames that they still hold.
 void VoicePublisher::PublishDeparture(Attachment& attachment) {
-  confirmer_.RemoveSpeaker(attachment);
-  attachment.confirmation = {};
+  confirmer_.StopConfirmations(attachment);
   PublishDeparture(attachment, attachment.GetPose());
 }
 
@@ -102,7 +101,9 @@ void VoicePublisher::PublishDeparture(const Attachment& attachment,
   frames_.PublishFrame(clock_.now, marker, kAllSites);
 }
 
-void VoicePublisher::PublishEviction(const Attachment& attachment) const {
+void VoicePublisher::PublishEviction(Attachment& attachment) {
+  // The evicted client keeps sending its old position.
+  confirmer_.StopConfirmations(attachment);
   VerifiedPose pose = attachment.GetPose();
   pose.time = clock_.now;
   PublishDeparture(attachment, pose);

@@ -22,7 +22,7 @@ class VoicePublisher {
   void PublishDeparture(Attachment& attachment);
   void PublishDeparture(const Attachment& attachment, const VerifiedPose& pose) const;
   // The new login may be anywhere, so distant mixers must stop trusting the speed limit.
-  void PublishEviction(const Attachment& attachment) const;
+  void PublishEviction(Attachment& attachment);
   // Logs an uplink gap while this mixer cannot know whether the player speaks.
   void CheckUplink(Attachment& attachment);
   // Between the player and each site.

@@ -1,0 +1,115 @@
+// For how long the old position is heard after a teleport or a second login.
+
+#include "codec/tagged_codec.h"
+#include "tests/support/known_issue.h"
+#include "tests/system/notice_fixture.h"
+
+namespace localemix {
+namespace {
+
+constexpr Vector3 kDestination{5000, 0, 0};
+constexpr int kBlockFrameCount = 24;
+constexpr Duration kMaxPlayoutDelay = 40ms;  // From a mix until a near listener plays it.
+
+class TeleportDelayTest : public NoticeTest {
+ protected:
+  // The frames of a microphone block wait at the listener's mixer, 20 ms longer each.
+  void SendBlock() {
+    const TimePoint now = speaker_.GetTime();
+    for (int count = kBlockFrameCount; count > 0; --count) {
+      const uint32_t sequence = speaker_.next_sequence - count;
+      speaker_.capture_times[sequence] = network_.GetElapsedTime() - count * kFrameDuration;
+      speaker_.GetClient().SendVoiceFrame(now, now - count * kFrameDuration, sequence,
+                                          MakeTaggedFrame(speaker_.GetId(), sequence));
+    }
+  }
+
+  // Returns how long after this call the listener plays the speaker's last frame.
+  Duration MeasureRemainingSpeech() {
+    const Duration start_time = network_.GetElapsedTime();
+    RunFor(2s);
+    const std::vector<HeardFrame>& frames = listener_.heard[speaker_.GetId()];
+    EXPECT_FALSE(frames.empty());
+    return frames.empty() ? 0us : frames.back().play_time - start_time;
+  }
+
+  TeleportDelayTest() {
+    link_override_ = [this](const Address& source, const Address& destination,
+                            LinkConditions& link) {
+      if (!IsPlayerAddress(source) && !IsPlayerAddress(destination) && link.delay > 30ms)
+        link.delay += backbone_delay_;
+      if (source == listener_.GetAddress() || destination == listener_.GetAddress())
+        link.delay += listener_delay_;
+      else if (IsPlayerAddress(source) || IsPlayerAddress(destination))
+        link.delay += speaker_delay_;
+      if (destination == listener_.GetAddress()) link.loss_probability = downlink_loss_;
+      if (source == dropped_source_) link.loss_probability = 1;
+    };
+  }
+
+  Duration backbone_delay_{};
+  Duration listener_delay_{};
+  Duration speaker_delay_{};  // Of all its logins.
+  double downlink_loss_ = 0;
+  Address dropped_source_;
+};
+
+TEST_F(TeleportDelayTest, BlockIsPlayedWholeWithoutATeleport) {
+  SendBlock();
+  EXPECT_GT(MeasureRemainingSpeech(), 2 * kMaxPositionAge);
+  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+}
+
+TEST_F(TeleportDelayTest, LostTeleportOfTheSpeakerEndsItsSpeech) {
+  SendBlock();
+  dropped_source_ = speaker_.GetAddress();
+  TeleportPlayer(speaker_, kDestination);
+  EXPECT_LE(MeasureRemainingSpeech(), kMaxPositionAge + kMaxPlayoutDelay);
+}
+
+// The first device keeps sending its position until it learns of the eviction.
+TEST_F(TeleportDelayTest, EvictedLoginDoesNotConfirmItsPosition) {
+  speaker_delay_ = 100ms;
+  WaitUntilSettled();
+  SendBlock();
+  RunFor(speaker_delay_);
+  AddPlayer({.site = 0, .position = kDestination, .player_id = speaker_.GetId()});
+  EXPECT_LE(MeasureRemainingSpeech(), kMaxPositionAge + kMaxPlayoutDelay);
+}
+
+TEST_F(TeleportDelayTest, DistantListenerLosesNoFrameToAnUpdateWithoutAMove) {
+  listener_delay_ = 300ms;
+  WaitUntilSettled();
+  speaker_.is_talking = true;
+  RunFor(1s);
+  TeleportPlayer(listener_, listener_.pose.position);
+  TalkFor(speaker_, 1s);
+  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+}
+
+using TeleportDelayKnownIssueTest = TeleportDelayTest;
+
+TEST_F(TeleportDelayKnownIssueTest, LostTeleportActsAsSoonAsADeliveredOneOnALongRoute) {
+  backbone_delay_ = 200ms;
+  WaitUntilSettled();
+  const Vector3 origin = speaker_.pose.position;
+  const auto count_heard_frames = [&](Address dropped_source) {
+    TeleportPlayer(speaker_, origin);
+    RunFor(3s);
+    const size_t previous_count = listener_.CountHeardFrames(speaker_);
+    SendBlock();
+    RunFor(80ms);
+    dropped_source_ = dropped_source;
+    TeleportPlayer(speaker_, kDestination);
+    RunFor(2s);
+    return listener_.CountHeardFrames(speaker_) - previous_count;
+  };
+  const size_t delivered_count = count_heard_frames({});
+  ASSERT_GT(delivered_count, 0U);
+  const size_t lost_count = count_heard_frames(speaker_.GetAddress());
+  ASSERT_LE(lost_count, delivered_count + 3);
+  ExpectKnownFailure([&] { EXPECT_LE(lost_count, delivered_count + 1); });
+}
+
+}  // namespace
+}  // namespace localemix

@@ -12,7 +12,8 @@ SpareDelay FindSpareDelay(const ListenerScheduler& scheduler, const Speaker& spe
   int listener_count = 0;
   scheduler.HasListener(pose, [&](const MixListener& listener) {
     if (listener.settings.player_id == speaker.id ||
-        !IsWithinDistance(pose, listener.pose, scheduler.GetSearchRadius()))
+        (!IsWithinDistance(pose, listener.pose, scheduler.GetSearchRadius()) &&
+         listener.path.EstimateDistance(pose) > scheduler.GetSearchRadius()))
       return false;
     spare.LimitTo(listener.EstimateDelay(speaker, required_delay).GetSpareDelay());
     return ++listener_count == kMaxListenerCount || spare.limit < kSlotDuration;

@@ -16,6 +16,7 @@ class DecodeRadius {
     TimeInterval captures{kDistantFuture, kDistantPast};
   };
 
+  float GetRadius() const { return radius_; }
   // `pose` and `odometer` are the listener's.
   bool ExcludesFrame(const VerifiedPose& pose, const BufferedFrame& frame) const {
     return !frame.is_performer && BoundDistance(pose, frame) > radius_;

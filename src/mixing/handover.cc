@@ -207,7 +207,7 @@ Backlog CollectBacklog(const MixContext& context, const MixListener& listener, S
     }
   };
   context.speakers.GetGrid().VisitItems(listener.pose.instance, listener.pose.pose.position,
-                                        context.GetSearchRadius(), collect_frames);
+                                        GetSearchRadius(context, listener), collect_frames);
   ReportDepartedFrames(context, listener);
   return backlog;
 }

@@ -18,6 +18,7 @@ void MixListener::SetSettings(const ListenerSettings& new_settings, Slot slot) {
 }
 
 void MixListener::SetPose(const VerifiedPose& new_pose) {
+  path.AddStep(pose, new_pose, teleport_time);
   odometer.AddStep(std::exchange(pose, new_pose), new_pose);
 }
 

@@ -8,6 +8,7 @@
 #include "mixing/mix_length_policy.h"
 #include "mixing/odometer.h"
 #include "mixing/playing_pairs.h"
+#include "mixing/recent_path.h"
 #include "mixing/resume_filter.h"
 #include "mixing/speaker_table.h"
 #include "mixing/speaker_volumes.h"
@@ -35,6 +36,7 @@ struct MixListener {
   SpeakerVolumes volumes;
   VerifiedPose pose{.time = kDistantPast};
   Odometer odometer;
+  RecentPath path;
   DecodeRadius decode_radius;
   // These two are those of its last mix, from which the next one ramps.
   VerifiedPose mixed_pose;

@@ -73,7 +73,17 @@ void ListenerScheduler::SetState(MixListener& listener, State state) {
   }
 }
 
+float ListenerScheduler::GetFrameRadius(TimePoint capture_time) const {
+  return GetSearchRadius() +
+         RecentPath::BoundTravel(std::ranges::max(top_speeds_), context_.now - capture_time);
+}
+
 bool ListenerScheduler::UpdatePosition(MixListener& listener) {
+  if (context_.now >= speed_period_end_) {
+    top_speeds_ = {0, top_speeds_[0]};
+    speed_period_end_ = context_.now + RecentPath::kDuration;
+  }
+  top_speeds_[0] = std::max(top_speeds_[0], listener.path.GetTopSpeed());
   const VerifiedPose& pose = listener.pose;
   const GridHandle& handle = listener.grid_handle;
   const bool has_moved = handle.instance != pose.instance ||
@@ -130,8 +140,9 @@ bool ListenerScheduler::WakeListeners(const Speaker& speaker) {
   const BufferedFrame& frame = speaker.buffer.GetLastReleased();
   const InstanceId instance = frame.pose.instance;
   const Vector3 position = frame.pose.pose.position;
+  const float radius = GetFrameRadius(frame.capture_time);
   scratch_listeners_.clear();
-  silent_.VisitItems(instance, position, GetSearchRadius(), [&](MixListener& listener) {
+  silent_.VisitItems(instance, position, radius, [&](MixListener& listener) {
     if (IsWithinReach(context_, {listener, speaker, frame}))
       scratch_listeners_.push_back(&listener);
   });
@@ -145,9 +156,10 @@ bool ListenerScheduler::WakeListeners(const Speaker& speaker) {
     if (!IsWithinReach(context_, {listener, speaker, frame}, 2 * kGridTolerance)) return false;
     scratch_listeners_.push_back(&listener);
     return scratch_listeners_.size() > kMaxExcludingListeners ||
+           listener.path.EstimateDistance(frame.pose) < listener.decode_radius.GetRadius() ||
            !listener.decode_radius.ExcludesFrame(listener.pose, frame);
   };
-  if (scheduled_.HasMatch(instance, position, GetSearchRadius(), needs_frame)) return true;
+  if (scheduled_.HasMatch(instance, position, radius, needs_frame)) return true;
   for (MixListener* listener : scratch_listeners_)
     listener->decode_radius.SkipFrame(listener->pose, listener->odometer, frame);
   return false;

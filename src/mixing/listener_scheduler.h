@@ -41,8 +41,9 @@ class ListenerScheduler {
   // Calls `predicate(listener)` for the mixing listeners near `pose`, until it returns true.
   template <typename Predicate>
   bool HasListener(const VerifiedPose& pose, Predicate predicate) const {
-    return silent_.HasMatch(pose.instance, pose.pose.position, GetSearchRadius(), predicate) ||
-           scheduled_.HasMatch(pose.instance, pose.pose.position, GetSearchRadius(), predicate);
+    const float radius = GetFrameRadius(pose.time);
+    return silent_.HasMatch(pose.instance, pose.pose.position, radius, predicate) ||
+           scheduled_.HasMatch(pose.instance, pose.pose.position, radius, predicate);
   }
 
   // The first slot after MixContext::slot with a scheduled mix, or kDistantFutureSlot.
@@ -57,6 +58,8 @@ class ListenerScheduler {
  private:
   using Bucket = std::vector<MixListener*>;
 
+  // The search radius, plus what any listener can have travelled since `capture_time`.
+  float GetFrameRadius(TimePoint capture_time) const;
   int ChooseLength(const MixListener& listener) const;
   // Returns `length`, or a shorter one that moves a mix at `slot` towards a phase for crowds.
   int AlignCrowdMix(Slot slot, int length) const;
@@ -70,6 +73,9 @@ class ListenerScheduler {
   std::array<int, kSlotsPerFrame> mix_counts_{};
   std::array<std::array<int, kSlotsPerFrame>, 3> mix_counts_by_length_{};  // Of 2, 4 and 8 slots.
   size_t scheduled_count_ = 0;
+  // The highest RecentPath::GetTopSpeed of the current period and of the previous one.
+  std::array<float, 2> top_speeds_{};
+  TimePoint speed_period_end_ = kDistantPast;
 
   Bucket scratch_listeners_;
   std::vector<std::pair<uint64_t, MixListener*>> sort_keys_;

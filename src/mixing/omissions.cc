@@ -3,6 +3,20 @@
 #include <algorithm>
 
 namespace localemix {
+namespace {
+
+// Whether a fast listener was in range at the time of the frame's pose, and at `other_time` if the
+// speaker has kept its velocity.
+bool IsPathInRange(const MixContext& context, const Delivery& delivery, TimePoint other_time) {
+  const RecentPath& path = delivery.listener.path;
+  VerifiedPose pose = delivery.frame.pose;
+  if (path.EstimateDistance(pose) > context.world.hearing_range) return false;
+  pose.pose.position = pose.pose.position + pose.pose.velocity * ToSeconds(other_time - pose.time);
+  pose.time = other_time;
+  return path.EstimateDistance(pose) <= context.world.hearing_range;
+}
+
+}  // namespace
 
 bool IsWithinReach(const MixContext& context, const Delivery& delivery, float margin) {
   const auto& [listener, speaker, frame] = delivery;
@@ -11,8 +25,15 @@ bool IsWithinReach(const MixContext& context, const Delivery& delivery, float ma
   const float speed = speaker_pose.max_speed + listener.pose.max_speed;
   margin += GetNoticeMargin(frame.capture_time, speed, context.now) +
             GetStaleMargin(listener.pose, context.now);
-  return IsWithinDistance(speaker_pose, listener.pose, context.world.hearing_range + margin) &&
+  const float radius = context.world.hearing_range + margin;
+  return (IsWithinDistance(speaker_pose, listener.pose, radius) ||
+          listener.path.EstimateDistance(frame.pose) <= radius) &&
          listener.GetVolume(speaker, frame) > 0;
+}
+
+float GetSearchRadius(const MixContext& context, const MixListener& listener) {
+  return context.GetSearchRadius() +
+         RecentPath::BoundTravel(listener.path.GetTopSpeed(), RecentPath::kDuration);
 }
 
 void ReportOmission(const MixContext& context, const Delivery& delivery, NoticeReason reason) {
@@ -37,11 +58,12 @@ void ReportRangeExclusion(const MixContext& context, const Delivery& delivery) {
     const float margin = bound_travel(pose) + speaker_travel;
     return !IsWithinDistance(delivery.frame.pose, pose, context.world.hearing_range + margin);
   };
-  if (is_out_of_range(listener.pose)) return;
   // In a crowd, some speaker is always within the margin of the newest pose.
   const VerifiedPose* past_pose =
       listener.odometer.FindPastPose(GetEarliestRangeTime(frame.capture_time), deadline);
-  if (past_pose != nullptr && is_out_of_range(*past_pose)) return;
+  if ((is_out_of_range(listener.pose) || (past_pose != nullptr && is_out_of_range(*past_pose))) &&
+      !IsPathInRange(context, delivery, std::min(deadline, listener.pose.time)))
+    return;
   // A position that has aged only in the listener's backlog, or that a newer one replaces, is not
   // the cause.
   const TimePoint live_mix_time =

@@ -18,6 +18,9 @@ struct Delivery {
 // metres.
 bool IsWithinReach(const MixContext& context, const Delivery& delivery, float margin = 0);
 
+// No frame that is farther from the listener's newest position is within its reach.
+float GetSearchRadius(const MixContext& context, const MixListener& listener);
+
 // Reports that the frame is in no mix, unless the listener may not hear it or has heard it.
 void ReportOmission(const MixContext& context, const Delivery& delivery,
                     NoticeReason reason = NoticeReason::kIncomplete);

@@ -9,13 +9,14 @@ namespace localemix {
 const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   const MixListener& center = *listeners[listeners.size() / 2];
   float radius = 0;
-  listener_speed_limit_ = listener_speed_ = 0;
+  listener_speed_limit_ = listener_speed_ = path_speed_ = 0;
   listener_ids_.clear();
   for (const MixListener* listener : listeners) {
     listener_ids_.push_back(listener->settings.player_id);
     radius = std::max(radius, GetDistance(center.pose, listener->pose));
     listener_speed_limit_ = std::max(listener_speed_limit_, listener->pose.max_speed);
     listener_speed_ = std::max(listener_speed_, GetLength(listener->pose.pose.velocity));
+    path_speed_ = std::max(path_speed_, listener->path.GetTopSpeed());
   }
   instance_ = center.pose.instance;
   resolver_.ClearSpeakers();
@@ -26,15 +27,31 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
   scene_.needs_fade_in = scene_.has_block_fade = false;
   scene_.current_time = GetSlotTime(FloorToSlot(context_.now));
   scene_.previous_time = scene_.current_time - center.window.width * kSlotDuration;
-  speaker_indices_.clear();
-  context_.speakers.GetGrid().VisitTags(
-      instance_, center.pose.pose.position, radius + context_.GetSearchRadius(),
-      [&](uint32_t speaker_index) { speaker_indices_.push_back(speaker_index); });
+  FindSpeakers(center.pose.pose.position, radius + context_.GetSearchRadius());
   scene_.is_sorted = speaker_indices_.size() > kBlockColumns;
   if (scene_.is_sorted) sorter_.SortSpeakers(speaker_indices_, context_.speakers);
   ResetColumns(2 * speaker_indices_.size());
   AddSpeakers();
   return scene_;
+}
+
+void SceneBuilder::FindSpeakers(Vector3 center, float radius) {
+  const SpatialGrid<Speaker>& grid = context_.speakers.GetGrid();
+  speaker_indices_.clear();
+  if (path_speed_ == 0) {
+    return grid.VisitTags(instance_, center, radius, [&](uint32_t speaker_index) {
+      speaker_indices_.push_back(speaker_index);
+    });
+  }
+  const auto get_radius = [&](Duration age) {
+    return radius + RecentPath::BoundTravel(path_speed_, age);
+  };
+  grid.VisitItems(
+      instance_, center, get_radius(RecentPath::kDuration), [&](const Speaker& speaker) {
+        const Duration age = context_.now - speaker.buffer.GetLastReleased().capture_time;
+        if (GetLength(speaker.grid_handle.position - center) <= get_radius(age))
+          speaker_indices_.push_back(speaker.active_index);
+      });
 }
 
 void SceneBuilder::ResetColumns(size_t max_column_count) {
@@ -115,9 +132,10 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
 float SceneBuilder::BoundNoticeMargin(const FrameRecord& frame, float speaker_travel) const {
   const float margin = GetNoticeMargin(frame.GetGapStart(),
                                        frame.pose.max_speed + listener_speed_limit_, context_.now);
-  if (frame.missing_count > 0) return margin;
   const Duration age = std::max(context_.now - frame.capture_time, Duration{});
-  return std::min(margin, speaker_travel + listener_speed_ * ToSeconds(age));
+  const float travel = speaker_travel + listener_speed_ * ToSeconds(age);
+  return std::max(frame.missing_count > 0 ? margin : std::min(margin, travel),
+                  RecentPath::BoundTravel(path_speed_, age));
 }
 
 void SceneBuilder::SetPositions(size_t column, const FrameRecord& frame, uint8_t part_index) {

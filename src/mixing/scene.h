@@ -60,6 +60,7 @@ class SceneBuilder {
   const Scene& BuildScene(std::span<MixListener* const> listeners);
 
  private:
+  void FindSpeakers(Vector3 center, float radius);
   void ResetColumns(size_t max_column_count);
   void AddSpeakers();
   void AddResolved(uint32_t speaker_index, const ResolvedSpeaker& segments);
@@ -74,8 +75,9 @@ class SceneBuilder {
   std::vector<PlayerId> listener_ids_;
   std::vector<uint32_t> speaker_indices_;
   InstanceId instance_{};
-  float listener_speed_limit_ = 0;  // These two are the highest of the batch.
+  float listener_speed_limit_ = 0;  // These three are the highest of the batch.
   float listener_speed_ = 0;
+  float path_speed_ = 0;  // RecentPath::GetTopSpeed.
   SpeakerSorter sorter_;
   SegmentResolver resolver_{context_};
 };

@@ -23,6 +23,29 @@ float GetVolume(const SceneSegment& segment, const MixListener& listener) {
   return is_filtered ? listener.GetVolume(*frame.speaker, frame.GetFrame()) : 1;
 }
 
+// Whether a fast listener was in range when `frame` was spoken. That is an estimate, so a reported
+// position of each player must confirm it. `stale_margin` is that of `frame.pose`.
+bool IsCompanion(const MixContext& context, const FrameRecord& frame, float stale_margin,
+                 const MixListener& listener) {
+  const float range = context.world.hearing_range;
+  if (listener.path.GetPoses().empty() || stale_margin > range ||
+      listener.path.EstimateDistance(frame.GetFrame().pose) > range)
+    return false;
+  const TimePoint send_deadline = context.now + kFrameDuration;
+  const auto is_near_path = [&](const VerifiedPose& pose, float margin) {
+    return std::ranges::any_of(listener.path.GetPoses(), [&](const VerifiedPose& past) {
+      return GetDistance(past, pose) + margin + GetStaleMargin(past, send_deadline) <
+             range - kRoundingMargin;
+    });
+  };
+  // The listener's newest pose can be older than the frame.
+  return is_near_path(frame.pose, stale_margin) ||
+         std::ranges::any_of(frame.speaker->buffer.GetFrames(), [&](const BufferedFrame& other) {
+           return other.pose.instance == frame.pose.instance &&
+                  send_deadline - other.pose.time <= kStaleAge && is_near_path(other.pose, 0);
+         });
+}
+
 }  // namespace
 
 VoiceSelection VoiceSelector::SelectVoices(const Scene& scene, MixListener& listener) {
@@ -111,8 +134,11 @@ std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
       const VerifiedPose& pose = frame.speaker->GetPose(frame.GetFrame(), context_.now);
       distance = IsWithinDistance(pose, listener.pose, range_) ? range_ : range_ + kRoundingMargin;
     }
-    if (IsInRange(scene, column, listener))
-      volumes_.volumes[column] = GetVolume(scene.segments[column], listener);
+    if (!IsInRange(scene, column, listener)) continue;
+    volumes_.volumes[column] = GetVolume(scene.segments[column], listener);
+    // The voice limit and the ear cues must not take a fast companion for a far speaker.
+    if (float& distance = volumes_.distances[column]; distance > range_)
+      distance = listener.path.EstimateDistance(frame.GetFrame().pose);
   }
   return remaining;
 }
@@ -121,6 +147,7 @@ bool VoiceSelector::IsInRange(const Scene& scene, uint32_t column,
                               const MixListener& listener) const {
   const float margin = scene.ranges.stale_margins[column];
   if (volumes_.distances[column] + margin <= range_) return true;
+  if (IsCompanion(context_, *scene.segments[column].frame, margin, listener)) return true;
   // A listener who travels with the speaker was nearer to its stale pose a moment ago.
   return volumes_.distances[column] <= range_ &&
          listener.odometer.WasRecentlyWithin(scene.segments[column].frame->pose,

@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "tests/mixing/engine_harness.h"
-#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -124,9 +123,7 @@ TEST_F(AudibilityTest, ReportsStalledFramesOfAPairThatHasSinceLeftRange) {
   EXPECT_LT(listener.recording.notices.size(), 10);
 }
 
-using FastListenerKnownIssueTest = AudibilityTest;
-
-TEST_F(FastListenerKnownIssueTest, ReportsDelayedFramesToAFastListenerWhoHasLeftTheNoticeMargin) {
+TEST_F(AudibilityTest, ReportsDelayedFramesToAFastListenerWhoHasLeftTheNoticeMargin) {
   Player& speaker = harness.AddSpeaker({20, 0, 0});
   speaker.get_delays = MakeConstantDelay(400ms);
   listener.max_speed = 100;
@@ -134,7 +131,7 @@ TEST_F(FastListenerKnownIssueTest, ReportsDelayedFramesToAFastListenerWhoHasLeft
   PlayOneSecond();
   EXPECT_THAT(listener.ListHeardFrames(speaker), IsEmpty());
   // The pair is in range for 200 ms, and its best route takes 25 ms.
-  ExpectKnownFailure([&] { EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 4), IsEmpty()); });
+  EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 4), IsEmpty());
 }
 
 TEST_F(AudibilityTest, ReportsNoDelayedFrameOfASpeakerWhoStaysJustOutOfRange) {

@@ -1,6 +1,5 @@
 // Listeners who leave the hearing range of a frame's position before it reaches their mixer.
 
-#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -31,14 +30,14 @@ class FastListenerTest : public ConversationTest {
   }
 };
 
-using FastListenerKnownIssueTest = FastListenerTest;
-
-TEST_F(FastListenerKnownIssueTest, HearsACompanion) {
+TEST_F(FastListenerTest, HearsACompanion) {
   DelayServerLinks(40ms);
   speaker_.pose.velocity = listener_.pose.velocity = {0, 900, 0};
   RunFor(2s);
   TalkFor(speaker_, 5s);
-  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U); });
+  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+  // The gain of 3 m.
+  for (const HeardFrame& frame : listener_.heard[speaker_.GetId()]) ASSERT_GT(frame.gain, 0.3F);
 }
 
 TEST_F(FastListenerTest, DoesNotHearAFollowerAtItsEarlierPosition) {
@@ -50,16 +49,27 @@ TEST_F(FastListenerTest, DoesNotHearAFollowerAtItsEarlierPosition) {
   EXPECT_EQ(listener_.CountHeardFrames(speaker_), 0U);
 }
 
-TEST_F(FastListenerKnownIssueTest, IsToldOfACompanionWhosePositionsAreStale) {
+TEST_F(FastListenerTest, IsToldOfACompanionWhosePositionsAreStale) {
   DelayServerLinks(180ms);
   speaker_.pose.velocity = listener_.pose.velocity = {0, 900, 0};
   RunFor(3s);
   listener_.notices.clear();
   TalkFor(speaker_, 1s);
   RunFor(2s);
-  ExpectKnownFailure([&] {
-    EXPECT_TRUE(listener_.CountMissedFrames(speaker_) == 0 || CountOmissionNotices() > 0);
-  });
+  EXPECT_TRUE(listener_.CountMissedFrames(speaker_) == 0 || CountOmissionNotices() > 0);
+}
+
+// The listener's newest pose can be older than the first frame of a spurt.
+TEST_F(FastListenerTest, HearsEachSpurtOfACompanionInItsOwnSite) {
+  TestPlayer& companion = AddPlayer({.site = 2, .position = {0, 15, 0}});
+  RunFor(2s);
+  companion.state.max_speed = kMaxSpeedLimit;
+  TeleportPlayer(companion, companion.pose.position);
+  RunFor(2s);
+  companion.pose.velocity = listener_.pose.velocity = {0, 900, 0};
+  RunFor(2s);
+  for (int index = 0; index < 10; ++index) TalkFor(companion, 107ms);
+  EXPECT_EQ(listener_.CountMissedFrames(companion), 0U);
 }
 
 }  // namespace

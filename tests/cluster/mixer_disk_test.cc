@@ -3,6 +3,7 @@
 
 #include <csignal>
 
+#include "server/config/epoch_file.h"
 #include "server/process/files.h"
 #include "tests/cluster/cluster_fixture.h"
 
@@ -43,6 +44,23 @@ TEST_F(MixerDiskTest, StopsOnASignalWhileItsLogHangs) {
       WaitUntil([&] { return !FetchMetrics(layout, layout.GetProcess(NodeId{1})).empty(); }, 60s));
   mixer.SendSignal(SIGTERM);
   EXPECT_EQ(mixer.WaitForExit(40s), 0);
+}
+
+TEST_F(MixerDiskTest, RestoreKeepsEveryChangeAfterAnEpochFileOfAnotherDeployment) {
+  StartCluster("--sites A,B");
+  RunCommand("localemix admin ban 4711");
+  RunCommand("localemix cluster stop mixer-1");
+  const auto file = EpochFile::Open(GetPath(".localemix/mixer-1/data/epoch")).value();
+  file->StoreEpoch(Epoch{1'000'000});
+  ASSERT_TRUE(file->Flush());
+  StartCommand("localemix cluster start mixer-1").process.WaitForExit(5s);
+  const std::string backup = "localemix admin backup --linearizable false latest.backup";
+  ASSERT_TRUE(WaitUntil([&] { return StartCommand(backup).process.WaitForExit(60s) == 1; }, 60s));
+
+  RunCommand(backup + " --allow-incomplete");
+  RunCommand("localemix admin restore latest.backup");
+  EXPECT_TRUE(WaitUntilReady());
+  EXPECT_THAT(RunCommand("localemix admin sanctions"), testing::HasSubstr("4711"));
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "base/prefetch.h"
 #include "base/text.h"
 #include "client/audience_tracker.h"
+#include "client/backend_clock.h"
 #include "client/client_reporter.h"
 #include "client/join_backoff.h"
 #include "client/lease_coordinator.h"
@@ -88,11 +89,9 @@ class Client::Impl {
     session_.token.signed_state.assign(signed_state.begin(), signed_state.end());
     BroadcastMessage(SignedState{session_.token.signed_state});
     spurts_.EndSpurt();
-    const TimePoint signing_time = session_.start_time + (state->version - session_.started_at);
-    if (teleport_filter_.StartTeleport(now, state->position, state->max_speed, signing_time)) {
-      session_.pose = {.position = state->position, .yaw = session_.pose.yaw};
-      session_.pose_time.reset();
-    }
+    if (teleport_filter_.StartTeleport(now, state->position, state->max_speed,
+                                       backend_clock_.EstimateSigningTimes(now, state->version)))
+      session_.DiscardPose(state->position);
     return {};
   }
 
@@ -352,10 +351,13 @@ class Client::Impl {
     // The holder renews the ticket and has verified the signed state.
     if (!is_sanction && coordinator_.FindHolder() != nullptr) return;
     // A sanction that began during this login ends it, even if it has been lifted since.
-    const Duration timeout =
-        is_sanction && !session_.is_joining
-            ? 0us
-            : kContradictionTimeout + prober_.GetNearestRoundTrip().value_or(0us);
+    const Duration round_trip = prober_.GetNearestRoundTrip().value_or(0us);
+    Duration timeout =
+        is_sanction && !session_.is_joining ? 0us : kContradictionTimeout + round_trip;
+    // The other mixers may need TLS, whose handshakes start later and take two round trips.
+    if (session_.is_joining && !arbiter_.HasValidTicket())
+      timeout +=
+          kClientTiming.retry_interval + 2 * (round_trip + kClientTiming.max_backbone_round_trip);
     arbiter_.RecordRefusal(reason, epoch, now_ + timeout);
     if (arbiter_.HasPendingSanction()) links_.CloseAllLinks(now_);
     coordinator_.RequestUpdate();
@@ -420,10 +422,27 @@ class Client::Impl {
     const UnixTime current_version = GetPlayerState().version;
     if (!state || state->version < current_version) return;
     session_.token.signed_state = checkpoint.bytes;
-    if (state->version == current_version) return;
+    if (state->version == current_version) {
+      // Only a current pose dates a checkpoint by the mixer's present time.
+      if (session_.GetPoseStatus(now_) == PoseStatus::kCurrent)
+        backend_clock_.ObserveMixerTime(now_, state->position_time);
+      return;
+    }
+    if (update_status_.version == state->version && update_status_.progress.origin) {
+      teleport_filter_.ResumeTeleport(*update_status_.progress.origin, state->position);
+      session_.DiscardPose(state->position);
+    } else {
+      teleport_filter_.CancelTeleport();
+    }
     // An earlier client of this player has applied that update. Each mixer awaits its return.
     BroadcastMessage(checkpoint);
     spurts_.EndSpurt();
+  }
+  // It precedes the checkpoint that supplies its update.
+  void HandleMessage(MixerLink& /*link*/, const UpdateStatus& status) {
+    update_status_ = status;
+    if (status.version == GetPlayerState().version && status.progress.is_complete)
+      teleport_filter_.CancelTeleport();
   }
   void HandleMessage(MixerLink& /*link*/, const RenewedTicket& ticket) {
     if (ticket.bytes.size() <= kMaxTicketSize) session_.token.ticket = ticket.bytes;
@@ -461,6 +480,8 @@ class Client::Impl {
   OutageLog outage_log_;
   UnixTime applied_version_ = GetPlayerState().version;  // The last that the game has passed.
   TeleportFilter teleport_filter_{GetPlayerState().position};
+  BackendClock backend_clock_{session_.start_time, session_.started_at, applied_version_};
+  UpdateStatus update_status_;
   AudienceTracker audience_;
   bool is_muted_ = false;
   bool is_muted_by_moderator_ = false;

@@ -84,6 +84,12 @@ struct ClientSession {
               SealVersion1Probe(token.ticket, token.session_key, connection_id, random(), buffer));
   }
 
+  // Until the game's next pose, the player is at the `position` of an update.
+  void DiscardPose(Vector3 position) {
+    pose = {.position = position, .yaw = pose.yaw};
+    pose_time.reset();
+  }
+
   PoseStatus GetPoseStatus(TimePoint now) const {
     if (!pose_time) return PoseStatus::kAbsent;
     return now - *pose_time <= kMaxExtrapolation ? PoseStatus::kCurrent : PoseStatus::kOld;
@@ -91,7 +97,9 @@ struct ClientSession {
 
   Pose ExtrapolatePose(TimePoint now) const {
     const Duration age = now - pose_time.value_or(now);
-    return {pose.position + pose.velocity * ToSeconds(std::min(age, kMaxExtrapolation)),
+    const Vector3 position =
+        pose.position + pose.velocity * ToSeconds(std::min(age, kMaxExtrapolation));
+    return {IsValidPosition(position) ? position : pose.position,
             age <= kMaxExtrapolation ? pose.velocity : Vector3{}, pose.yaw};
   }
 };

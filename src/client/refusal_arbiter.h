@@ -24,6 +24,7 @@ class RefusalArbiter {
 
   // While a ban or kick is pending, a mixer with an older map must not serve the client.
   bool HasPendingSanction() const { return sanction_.has_value(); }
+  bool HasValidTicket() const { return valid_epoch_ != Epoch{}; }  // According to any mixer.
   // kDistantFuture if no refusal is pending.
   TimePoint GetDeadline() const;
   // kNone until an uncontradicted refusal has reached its deadline.

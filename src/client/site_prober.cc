@@ -157,8 +157,8 @@ void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const He
     session_.dropped_packets.CountError(PacketError::kReplayed);
     return;
   }
-  // A transport that reaches only unavailable mixers is of no use.
-  if (reply.refusal != DisconnectReason::kUnavailable &&
+  // A transport that reaches only unavailable or refusing mixers is of no use.
+  if (reply.refusal != DisconnectReason::kUnavailable && !IsFinalReason(reply.refusal) &&
       arrival - reply.client_time <= kClientTiming.probe_interval)
     session_.sink.ConfirmDelivery();
   target->single_reply_stamp = is_second_reply ? std::nullopt : std::optional(reply.stamp);

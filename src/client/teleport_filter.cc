@@ -29,9 +29,11 @@ float ComputeDistanceToSegment(Vector3 point, Vector3 start, Vector3 end) {
 }  // namespace
 
 bool TeleportFilter::StartTeleport(TimePoint now, Vector3 destination, float max_speed,
-                                   TimePoint signing_time) {
+                                   std::span<const TimePoint> signing_times) {
   if (GetLength(destination - game_position_) <= kPositionTolerance ||
-      IsOnTrack(now, destination) || IsOnTrack(signing_time, destination)) {
+      IsOnTrack(now, destination) || std::ranges::any_of(signing_times, [&](TimePoint time) {
+        return IsOnTrack(time, destination);
+      })) {
     // The client has discarded the poses of a pending teleport, and waits for the next.
     return !std::exchange(origins_, {}).empty();
   }
@@ -40,9 +42,20 @@ bool TeleportFilter::StartTeleport(TimePoint now, Vector3 destination, float max
   origins_.front() = game_position_;
   destination_ = destination;
   teleport_time_ = now;
+  // A destination on the track may be an outdated position, whatever the clocks state.
+  for (size_t index = 1; index < track_.size(); ++index) {
+    if (IsOnSegment(index, destination)) teleport_time_ = track_[index - 1].time;
+  }
   max_speed_ = max_speed;
   track_.clear();
   return true;
+}
+
+void TeleportFilter::ResumeTeleport(Vector3 origin, Vector3 destination) {
+  origins_ = {origin};
+  destination_ = destination;
+  teleport_time_.reset();
+  track_.clear();
 }
 
 bool TeleportFilter::AcceptPosition(TimePoint now, Vector3 position) {
@@ -57,17 +70,21 @@ bool TeleportFilter::AcceptPosition(TimePoint now, Vector3 position) {
   return true;
 }
 
+bool TeleportFilter::IsOnSegment(size_t index, Vector3 position) const {
+  const TrackPoint& start = track_[index - 1];
+  const TrackPoint& end = track_[index];
+  // The player may have turned between two samples.
+  const float turn_margin = end.time <= start.time + 2 * kTrackInterval
+                                ? GetLength(end.position - start.position) / 2
+                                : 0;
+  return ComputeDistanceToSegment(position, start.position, end.position) <=
+         kPositionTolerance + std::min(turn_margin, kMaxOriginRadius);
+}
+
 bool TeleportFilter::IsOnTrack(TimePoint time, Vector3 position) const {
   for (size_t index = 1; index < track_.size(); ++index) {
-    const TrackPoint& start = track_[index - 1];
-    const TrackPoint& end = track_[index];
-    if (end.time < time - kMaxTrackTimeError || start.time > time + kMaxTrackTimeError) continue;
-    // The player may have turned between two samples.
-    const float turn_margin = end.time <= start.time + 2 * kTrackInterval
-                                  ? GetLength(end.position - start.position) / 2
-                                  : 0;
-    if (ComputeDistanceToSegment(position, start.position, end.position) <=
-        kPositionTolerance + std::min(turn_margin, kMaxOriginRadius))
+    if (track_[index].time >= time - kMaxTrackTimeError &&
+        track_[index - 1].time <= time + kMaxTrackTimeError && IsOnSegment(index, position))
       return true;
   }
   return false;
@@ -77,8 +94,8 @@ bool TeleportFilter::IsObsolete(TimePoint now, Vector3 position) const {
   const float distance = GetLength(position - destination_);
   // An update with an outdated position must not detain a player who moves on at a legal speed.
   const bool is_reachable =
-      distance <=
-      ComputeBurstDistance(max_speed_) + ComputeAllowedDistance(max_speed_, now - teleport_time_);
+      !teleport_time_ || distance <= ComputeBurstDistance(max_speed_) +
+                                         ComputeAllowedDistance(max_speed_, now - *teleport_time_);
   return std::ranges::any_of(origins_, [&](Vector3 origin) {
     const float radius =
         is_reachable ? std::min(kMaxOriginRadius, GetLength(origin - destination_) / 2) : distance;

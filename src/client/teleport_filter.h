@@ -1,6 +1,8 @@
 #pragma once
 
 #include <deque>
+#include <optional>
+#include <span>
 #include <vector>
 
 #include "base/geometry.h"
@@ -15,9 +17,14 @@ class TeleportFilter {
  public:
   explicit TeleportFilter(Vector3 position) : game_position_(position) {}
 
-  // Call for each update. `signing_time` is an estimate, and may be wrong by any amount. Returns
+  // Call for each update. Each of `signing_times` is an estimate that may be wrong. Returns
   // false if the update is no teleport, because the game was at `destination` when it was signed.
-  bool StartTeleport(TimePoint now, Vector3 destination, float max_speed, TimePoint signing_time);
+  bool StartTeleport(TimePoint now, Vector3 destination, float max_speed,
+                     std::span<const TimePoint> signing_times);
+  // Continues a teleport that an earlier client of the player has started.
+  void ResumeTeleport(Vector3 origin, Vector3 destination);
+  // Call if an earlier client has completed the pending teleport.
+  void CancelTeleport() { origins_.clear(); }
   // Call for each of the game's poses. Returns false if the player stays at the destination.
   bool AcceptPosition(TimePoint now, Vector3 position);
 
@@ -27,6 +34,8 @@ class TeleportFilter {
     Vector3 position;
   };
 
+  // Whether `position` is between the points of the track at `index` and before it.
+  bool IsOnSegment(size_t index, Vector3 position) const;
   bool IsOnTrack(TimePoint time, Vector3 position) const;
   bool IsObsolete(TimePoint now, Vector3 position) const;
 
@@ -36,7 +45,8 @@ class TeleportFilter {
   // Empty unless a teleport is pending.
   std::vector<Vector3> origins_;
   Vector3 destination_;
-  TimePoint teleport_time_{};
+  // The game may have left `destination_` from then on. Nullopt stands for any time.
+  std::optional<TimePoint> teleport_time_;
   float max_speed_ = 0;
 };
 

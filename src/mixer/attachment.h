@@ -173,6 +173,7 @@ struct Attachment {
   StateRecord MakeStateRecord(UnixTime unix_time) const {
     return {.state = state,
             .bound = uplink.pose_verifier.GetBound(),
+            .progress = uplink.pose_verifier.GetProgress(),
             .token_digest = DigestToken(identity),
             .login_generation = identity.login_generation,
             .expires_at = identity.expires_at,

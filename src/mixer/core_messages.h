@@ -134,7 +134,6 @@ struct TicketRenewal {
 };
 struct StateReport {
   StateRecord record;
-  bool is_new_version = false;  // The client has just sent it as an update.
 };
 struct AttachmentRemoval {
   ConnectionId connection_id{};

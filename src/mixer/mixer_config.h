@@ -4,6 +4,7 @@
 
 #include "base/clock_origin.h"
 #include "base/task_runner.h"
+#include "mixer/record_store.h"
 #include "mixing/mix_engine.h"
 #include "protocol/key_ring.h"
 #include "protocol/member.h"
@@ -22,6 +23,8 @@ struct MixerConfig {
   const Cipher* cipher = &GetDefaultCipher();
   // Encodes and loads snapshots of the map. Completions run at once, or by Mixer::PostControlTask.
   TaskRunner* map_task_runner = &GetInlineTaskRunner();
+  RecordStore* update_store = &GetNullRecordStore();  // For StateTable.
+  RecordStore* token_store = &GetNullRecordStore();   // For KickTracker.
 };
 
 // The current time of one core, or of the control.

@@ -7,11 +7,15 @@ namespace localemix {
 namespace {
 
 constexpr Duration kMaxReordering = 60ms;
+// Metres. Near kMaxCoordinate, rounding lengthens a straight path by more than kSpeedTolerance. The
+// verified position then lags by up to this much, which straightens the path.
+constexpr float kMaxRoundingLag = 0.5F;
 
 }  // namespace
 
 void PoseVerifier::ResetToState(TimePoint now, const PlayerState& state, Duration state_age) {
   departure_pose_ = pose_;
+  if (progress_.is_complete) progress_ = {.origin = pose_.pose.position};
   if (pose_.time != kDistantPast) departure_expiry_ = now + kMaxReordering;
   pose_ = {
       state.instance, {.position = state.position, .yaw = pose_.pose.yaw}, now, state.max_speed};
@@ -38,11 +42,11 @@ PoseVerifier::UpdateResult PoseVerifier::UpdatePose(TimePoint time, const Pose& 
   const float distance = GetLength(step);
   const float speed = GetLength(pose.velocity);
   const UpdateResult result{
-      .is_clamped = distance > allowance_,
+      .is_clamped = distance > allowance_ + kMaxRoundingLag,
       .is_discontinuous =
           has_previous_update && std::min(distance, allowance_) > max_continuous_step};
   pose_.pose = {
-      result.is_clamped ? pose_.pose.position + step * (allowance_ / distance) : pose.position,
+      distance > allowance_ ? pose_.pose.position + step * (allowance_ / distance) : pose.position,
       speed <= pose_.max_speed ? pose.velocity : pose.velocity * (pose_.max_speed / speed),
       pose.yaw};
   allowance_ = std::max(allowance_ - distance, 0.0F);
@@ -53,6 +57,7 @@ PoseVerifier::UpdateResult PoseVerifier::UpdatePose(TimePoint time, const Pose& 
     allowance_ = std::min(allowance_, max_continuous_step);
   }
   has_game_pose_ = true;
+  progress_ = {.is_complete = true};
   return result;
 }
 

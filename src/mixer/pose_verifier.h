@@ -3,6 +3,7 @@
 #include "protocol/attachment_packets.h"
 #include "protocol/speed_limit.h"
 #include "protocol/token.h"
+#include "protocol/update_progress.h"
 
 namespace localemix {
 
@@ -39,6 +40,7 @@ class PoseVerifier {
   TimePoint GetObservationTime() const;
   const VerifiedPose& GetPose() const { return pose_; }
   bool HasGamePose() const { return has_game_pose_; }
+  const UpdateProgress& GetProgress() const { return progress_; }  // Since the last reset.
   // The pose before the last reset, for as long as jitter can delay a frame from there. Else null.
   const VerifiedPose* FindDeparturePose(TimePoint now) const {
     return now < departure_expiry_ ? &departure_pose_ : nullptr;
@@ -49,6 +51,7 @@ class PoseVerifier {
 
   VerifiedPose pose_{.time = kDistantPast};
   VerifiedPose departure_pose_;
+  UpdateProgress progress_;
   TimePoint departure_expiry_ = kDistantPast;
   TimePoint allowance_time_{};
   float allowance_ = 0;         // Metres that the player may still move at `allowance_time_`.

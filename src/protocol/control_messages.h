@@ -11,6 +11,7 @@
 #include "protocol/handshake.h"
 #include "protocol/media.h"
 #include "protocol/notice.h"
+#include "protocol/update_progress.h"
 
 namespace localemix {
 
@@ -178,9 +179,16 @@ struct Revocation {
   LOCALEMIX_FIELDS(captures)
 };
 
+// For a client that may have started after the update of `version`.
+struct UpdateStatus {
+  UnixTime version{};
+  UpdateProgress progress;
+  LOCALEMIX_FIELDS(version, progress)
+};
+
 using MixerMessage =
     std::variant<Directory, AttachmentPlan, Release, SignedState, RenewedTicket, EvictionRequest,
-                 ClampedPosition, Dismissal, CrowdUpdate, Revocation>;
+                 ClampedPosition, Dismissal, CrowdUpdate, Revocation, UpdateStatus>;
 
 // Whether a client that is refused for `reason` stops for good, unless another mixer contradicts
 // it.

@@ -55,6 +55,11 @@ TEST_F(SiteProberTest, UnavailableMixerConfirmsNoDelivery) {
   }
 }
 
+TEST_F(SiteProberTest, FinalRefusalConfirmsNoDelivery) {
+  reply.refusal = DisconnectReason::kTokenExpired;
+  EXPECT_FALSE(ReceiveReply());
+}
+
 // TLS handshakes would add to the overload.
 TEST_F(SiteProberTest, BackloggedMixerConfirmsDelivery) {
   reply.refusal = DisconnectReason::kOverloaded;

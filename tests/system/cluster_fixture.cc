@@ -115,10 +115,17 @@ void ClusterTest::StartMixer(NodeId id) {
                              return kStartTime - clock.offset + wall_clock_errors_[id];
                            }),
                            .seed = random_(),
-                           .cipher = mixer_cipher_};
+                           .cipher = mixer_cipher_,
+                           .update_store = &update_stores_[id],
+                           .token_store = &token_stores_[id]};
   mixers_[id] = std::make_unique<InterleavedMixer>(config, network_.GetSink(GetAddress(id)),
                                                    epoch_store_, interleaving_);
   network_.AddNode(GetAddress(id), *mixers_[id], clock);
+}
+
+void ClusterTest::StartMixerWithEmptyDisk(NodeId id) {
+  update_stores_[id] = token_stores_[id] = {};
+  StartMixer(id);
 }
 
 void ClusterTest::KillSite(int site) {

@@ -8,6 +8,7 @@
 #include "controller/controller.h"
 #include "simulator/interleaved_mixer.h"
 #include "simulator/memory_map_store.h"
+#include "tests/support/memory_record_store.h"
 #include "tests/system/test_player.h"
 
 namespace localemix {
@@ -58,6 +59,7 @@ class ClusterTest : public testing::Test {
   int GetSite(NodeId id) const { return sites_.at(GetAddress(id)); }
   std::vector<NodeId> GetSiteMixers(int site) const;
   void StartMixer(NodeId id);
+  void StartMixerWithEmptyDisk(NodeId id);
   void KillSite(int site);
   bool IsPlayerAddress(const Address& address) const {
     return players_by_address_.contains(address);
@@ -93,6 +95,8 @@ class ClusterTest : public testing::Test {
   size_t login_count_ = 0;
   Random random_{1};
   VolatileEpochStore epoch_store_;
+  std::map<NodeId, MemoryRecordStore> update_stores_;
+  std::map<NodeId, MemoryRecordStore> token_stores_;
   MemoryMapStore store_{database_, 10ms};
   TaskRunner task_runner_;
   Member controller_member_;

@@ -40,7 +40,7 @@ TEST_P(KickTest, RefusesTheKickedTokenAfterEveryMixerRestarts) {
   LogIn(issued_at);
   KickPlayer();
   for (int site = 0; site < kSiteCount; ++site) {
-    for (const NodeId id : GetSiteMixers(site)) StartMixer(id);
+    for (const NodeId id : GetSiteMixers(site)) StartMixerWithEmptyDisk(id);
   }
   RunFor(2s);
   EXPECT_EQ(LogIn(issued_at).reason, DisconnectReason::kKicked);
@@ -73,7 +73,7 @@ TEST_P(KickTest, RefusesATokenThatWasUsedBeforeARollingRestart) {
   TestPlayer& player = LogIn(issued_at);
   player.GetClient().Disconnect(player.GetTime());
   for (const auto& [id, mixer] : mixers_) {
-    StartMixer(id);
+    StartMixerWithEmptyDisk(id);
     RunFor(2s);
   }
   KickPlayer();
@@ -139,18 +139,17 @@ TEST_P(LateKickTest, MixerThatMissedAKickDoesNotEvictTheNextLogin) {
   EXPECT_EQ(next_login.GetClient().GetStatus().state, ConnectionState::kConnected);
 }
 
-using KickKnownIssueTest = KickTest;
-
-TEST_P(KickKnownIssueTest, RefusesATokenThatWasUsedBeforeAStopOfAllMixers) {
+TEST_P(KickTest, RefusesATokenThatWasUsedBeforeAStopOfAllMixers) {
   const UnixTime issued_at = GetBackendTime();
   TestPlayer& player = LogIn(issued_at);
   player.GetClient().Disconnect(player.GetTime());
   for (const auto& [id, mixer] : mixers_) StartMixer(id);
   RunFor(2s);
   KickPlayer();
-  const DisconnectReason reason = LogIn(issued_at).reason;
-  ExpectKnownFailure([&] { EXPECT_EQ(reason, DisconnectReason::kKicked); });
+  EXPECT_EQ(LogIn(issued_at).reason, DisconnectReason::kKicked);
 }
+
+using KickKnownIssueTest = KickTest;
 
 TEST_P(KickKnownIssueTest, RefusesAnUnusedTokenOfABackendWhoseClockIsAhead) {
   const UnixTime issued_at = GetBackendTime();

@@ -1,6 +1,5 @@
 // A player within its speed limit is mixed where it says it is.
 
-#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -146,9 +145,7 @@ TEST_F(MovementTest, TeleportToAnEarlierPositionOutlastsTheOldPoseOfTheGame) {
   EXPECT_EQ(listener.CountMissedFrames(speaker), 0U);
 }
 
-using MovementKnownIssueTest = MovementTest;
-
-TEST_F(MovementKnownIssueTest, DelayedUpdateDoesNotDetainAPlayerWithAWrongClock) {
+TEST_F(MovementTest, DelayedUpdateDoesNotDetainAPlayerWithAWrongClock) {
   TestPlayer& driver = AddPlayer({.wall_clock_error = -3s});
   TestPlayer& passenger = AddPlayer({.site = 1, .position = {0, 0, 2}});
   RunFor(2s);
@@ -159,7 +156,55 @@ TEST_F(MovementKnownIssueTest, DelayedUpdateDoesNotDetainAPlayerWithAWrongClock)
   ApplyDelayedUpdate(driver, 2s, driver.pose.velocity);
   RunFor(10s);
   TalkFor(driver, 1s);
-  ExpectKnownFailure([&] { EXPECT_EQ(passenger.CountMissedFrames(driver), 0U); });
+  EXPECT_EQ(passenger.CountMissedFrames(driver), 0U);
+}
+
+TEST_F(MovementTest, DelayedUpdateDoesNotDetainAStoppedPlayerWithAWrongClock) {
+  const ClientConfig config = MakeClientConfig({.wall_clock_error = -1h});
+  RunFor(30s);
+  TestPlayer& driver = StartPlayer(config);
+  driver.pose.velocity = {10, 0, 0};
+  RunFor(3s);
+  ApplyDelayedUpdate(driver, 6s, {});
+  ExpectMixedAtReportedPosition(driver);
+}
+
+TEST_F(MovementTest, UpdateWithAStalePositionDoesNotDetainAPlayerAtItsSpeedLimit) {
+  TestPlayer& driver = AddPlayer({});
+  SetSpeedLimit(driver, 50);
+  driver.pose.velocity = {50, 0, 0};
+  RunFor(5s);
+  const Pose pose = driver.pose;
+  TeleportPlayer(driver, {100, 0, 0});
+  driver.pose = pose;
+  ExpectMixedAtReportedPosition(driver);
+}
+
+TEST_F(MovementTest, SlowPlayerFarFromTheOriginIsNotClamped) {
+  const Vector3 start{900'000, 900'000, 0};
+  TestPlayer& walker = AddPlayer({.position = start});
+  SetSpeedLimit(walker, 2);
+  walker.is_talking = true;
+  for (int step = 0; step < 6000; ++step) {
+    walker.pose.position = start + Vector3{1.84F, 0.78F, 0} * (0.02F * static_cast<float>(step));
+    RunFor(20ms);
+  }
+  EXPECT_EQ(walker.clamp_count, 0);
+}
+
+TEST_F(MovementTest, PlayerAtTheCoordinateLimitWithAnOutwardVelocityIsHeard) {
+  const Vector3 position{kMaxCoordinate, 0, 0};
+  TestPlayer& listener = AddPlayer({.site = 1, .position = position});
+  TestPlayer& speaker = AddPlayer({.position = position});
+  RunFor(3s);
+  speaker.is_setting_pose = false;
+  speaker.is_talking = true;
+  for (int step = 0; step < 40; ++step) {
+    ASSERT_TRUE(speaker.GetClient().SetPose(speaker.GetTime(), {position, {10, 0, 0}}));
+    RunFor(50ms);
+  }
+  TalkFor(speaker, 0s);
+  EXPECT_EQ(listener.CountMissedFrames(speaker), 0U);
 }
 
 }  // namespace

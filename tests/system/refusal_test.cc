@@ -98,5 +98,19 @@ TEST_F(RefusalTest, UpdateUnderAKeyThatOnlyOneSiteHasTakesEffect) {
   EXPECT_EQ(listener_.CountHeardFrames(speaker_), 0U);
 }
 
+TEST_F(RefusalTest, MixersWithAWrongClockDoNotEndAJoinBeforeTheTlsHandshakesOfTheOthers) {
+  SetWallClockError(0, 2h);
+  TestPlayer& player = AddPlayer({.site = 0});
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (source == player.GetAddress() &&
+        std::ranges::count(GetSiteMixers(0), destination, GetAddress) == 0)
+      link.loss_probability = 1;
+  };
+  RunFor(1200ms);
+  link_override_ = nullptr;
+  RunFor(3s);
+  EXPECT_EQ(GetState(player), ConnectionState::kConnected);
+}
+
 }  // namespace
 }  // namespace localemix

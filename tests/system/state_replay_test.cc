@@ -1,6 +1,5 @@
 // A client gains nothing by presenting an older state, or by reconnecting.
 
-#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -71,7 +70,7 @@ TEST_F(StateReplayTest, UpdateOutlastsARollingRestartAndAppliesToTheFirstFrame) 
   player_.GetClient().Disconnect(player_.GetTime());
   RunFor(2s);
   for (const auto& [id, mixer] : mixers_) {
-    StartMixer(id);
+    StartMixerWithEmptyDisk(id);
     RunFor(2s);
   }
   TestPlayer& next = Reconnect(player_, 2);
@@ -197,16 +196,14 @@ TEST_F(StateReplayTest, UpdateOutlastsALoginWithANewerToken) {
   EXPECT_EQ(listener_.CountHeardFrames(next), 0U);
 }
 
-using StateReplayKnownIssueTest = StateReplayTest;
-
-TEST_F(StateReplayKnownIssueTest, ReconnectDuringALoadingScreenStaysAtANearDestination) {
+TEST_F(StateReplayTest, ReconnectDuringALoadingScreenStaysAtANearDestination) {
   TestPlayer& next = ReconnectDuringLoadingScreen({80, 0, 0});
   TalkFor(next, 1s);
   ASSERT_EQ(next.GetClient().GetStatus().state, ConnectionState::kConnected);
-  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountHeardFrames(next), 0U); });
+  EXPECT_EQ(listener_.CountHeardFrames(next), 0U);
 }
 
-TEST_F(StateReplayKnownIssueTest, UpdateOutlastsARestartOfOneSiteAtATime) {
+TEST_F(StateReplayTest, UpdateOutlastsARestartOfOneSiteAtATime) {
   MoveToOtherInstance();
   RunFor(2s);
   player_.GetClient().Disconnect(player_.GetTime());
@@ -226,19 +223,19 @@ TEST_F(StateReplayKnownIssueTest, UpdateOutlastsARestartOfOneSiteAtATime) {
     if ((is_west(source) && is_east(destination)) || (is_east(source) && is_west(destination)))
       link.delay = 60ms;
   };
-  for (const NodeId id : {west[0], west[1], middle[0]}) StartMixer(id);
+  for (const NodeId id : {west[0], west[1], middle[0]}) StartMixerWithEmptyDisk(id);
   RunFor(6s);
-  for (const NodeId id : {east[0], east[1], middle[1]}) StartMixer(id);
+  for (const NodeId id : {east[0], east[1], middle[1]}) StartMixerWithEmptyDisk(id);
   RunFor(6s);
   TestPlayer& next = Reconnect(player_, 0);
   RunFor(2s);
   TalkFor(next, 1s);
   link_override_ = nullptr;
   ASSERT_EQ(next.GetClient().GetStatus().state, ConnectionState::kConnected);
-  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountHeardFrames(next), 0U); });
+  EXPECT_EQ(listener_.CountHeardFrames(next), 0U);
 }
 
-TEST_F(StateReplayKnownIssueTest, UpdateOutlastsAStopOfAllMixers) {
+TEST_F(StateReplayTest, UpdateOutlastsAStopOfAllMixers) {
   MoveToOtherInstance();
   RunFor(2s);
   player_.GetClient().Disconnect(player_.GetTime());
@@ -246,7 +243,70 @@ TEST_F(StateReplayKnownIssueTest, UpdateOutlastsAStopOfAllMixers) {
   RunFor(3s);
   TestPlayer& next = Reconnect(player_, 0);
   TalkFor(next, 3s);
-  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountHeardFrames(next), 0U); });
+  EXPECT_EQ(listener_.CountHeardFrames(next), 0U);
+}
+
+TEST_F(StateReplayTest, UpdateOutlastsARestartOfItsMixersAfterTheTicketWasRenewed) {
+  config_ = MakeClientConfig({.token_lifetime = 5s});
+  TestPlayer& player = StartPlayer(config_);
+  datagram_observer_ = [&](const Address& source, const Address&, ByteView datagram) {
+    if (source != player.GetAddress()) return;
+    DatagramBuffer buffer;
+    if (const auto hello = OpenHello(token_keys_, GetUnixTime(), datagram, buffer))
+      config_.token.ticket = SealTicket(token_keys_.keys.back(), hello->identity);
+  };
+  RunFor(300ms);
+  player.state.instance = InstanceId{2};
+  TeleportPlayer(player, {});
+  RunFor(10s);
+  datagram_observer_ = nullptr;
+  player.GetClient().Disconnect(player.GetTime());
+  for (const auto& [id, mixer] : mixers_) {
+    StartMixerWithEmptyDisk(id);
+    RunFor(2s);
+  }
+  TestPlayer& next = Reconnect(player, 2);
+  TalkFor(next, 3s);
+  EXPECT_EQ(next.GetClient().GetStatus().state, ConnectionState::kConnected);
+  EXPECT_EQ(listener_.CountHeardFrames(next), 0U);
+}
+
+TEST_F(StateReplayTest, UpdateFromBeforeTheHandshakeOutlastsAReconnectWithoutAPose) {
+  TestPlayer& second = Reconnect(player_, 0);
+  second.is_setting_pose = false;
+  second.state.instance = InstanceId{2};
+  TeleportPlayer(second, {});
+  RunFor(2s);
+  TestPlayer& next = Reconnect(second, 2);
+  TalkFor(next, 3s);
+  EXPECT_EQ(next.GetClient().GetStatus().state, ConnectionState::kConnected);
+  EXPECT_EQ(listener_.CountHeardFrames(next), 0U);
+}
+
+TEST_F(StateReplayTest, OldUpdateThatIsRepeatedBeforeTheHandshakeDoesNotDetainThePlayer) {
+  TeleportPlayer(player_, {300, 0, 0});
+  player_.pose.velocity = {-10, 0, 0};
+  RunFor(25s);
+  TestPlayer& next = Reconnect(player_, 2);
+  next.pose = player_.pose;
+  ASSERT_TRUE(next.GetClient().ApplySignedState(
+      next.GetTime(), SignPlayerState(token_keys_.keys.back(), player_.state)));
+  RunFor(2s);
+  TalkFor(next, 1s);
+  EXPECT_EQ(listener_.CountMissedFrames(next), 0U);
+}
+
+TEST_F(StateReplayTest, ReconnectAtTheOriginOfAFinishedTeleportIsNotDetained) {
+  TeleportPlayer(player_, {80, 0, 0});
+  player_.pose.position = {};
+  RunFor(3s);
+  player_.pose = {{80, 0, 0}, {-10, 0, 0}};
+  RunFor(8s);
+  for (const int site : {0, 1}) KillSite(site);
+  TestPlayer& next = Reconnect(player_, 2);
+  RunFor(4s);
+  TalkFor(next, 1s);
+  EXPECT_EQ(listener_.CountMissedFrames(next), 0U);
 }
 
 }  // namespace

@@ -43,7 +43,8 @@ Admission::Admission(const Dependencies& dependencies, uint64_t seed)
       logins_(dependencies.logins),
       states_(dependencies.states),
       counters_(dependencies.counters),
-      random_(seed) {}
+      random_(seed),
+      kicks_(clock_, follower_.GetMap(), network_, dependencies.token_store) {}
 
 void Admission::ObserveTicket(const Identity& identity) {
   kicks_.ObserveToken(follower_.GetHighestSeenEpoch(), identity);

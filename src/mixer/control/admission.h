@@ -19,6 +19,7 @@ class Admission {
     AttachmentRegistry& attachments;
     LoginRegistry& logins;
     StateRegistry& states;
+    RecordStore& token_store;
     MixerCounters& counters;
   };
 
@@ -67,7 +68,7 @@ class Admission {
   StateRegistry& states_;
   MixerCounters& counters_;
   Random random_;
-  KickTracker kicks_{clock_, follower_.GetMap(), network_};
+  KickTracker kicks_;
   std::vector<PendingReply> pending_replies_;
   std::vector<ConnectionId> displaceable_ids_;  // The last is displaced first.
   TimePoint next_scan_time_ = kDistantPast;     // For `displaceable_ids_`.

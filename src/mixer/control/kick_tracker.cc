@@ -16,8 +16,12 @@ constexpr size_t kMaxSentTokenCount = 1'000'000;  // They fit in one message.
 
 }  // namespace
 
-KickTracker::KickTracker(const MixerClock& clock, const LocaleMap& map, PeerNetwork& network)
-    : clock_(clock), map_(map), network_(network) {
+KickTracker::KickTracker(const MixerClock& clock, const LocaleMap& map, PeerNetwork& network,
+                         RecordStore& store)
+    : clock_(clock), map_(map), network_(network), store_(store) {
+  for (const Bytes& record : store.TakeLoadedRecords()) {
+    if (ObservedToken token; Deserialize(record, token)) tokens_[token.player_id] = token;
+  }
   network.SetHandler(PeerChannel::kUsedToken,
                      [this](TimePoint, NodeId, ByteView message) { ReceiveTokens(message); });
 }
@@ -36,8 +40,11 @@ bool KickTracker::StoreToken(const ObservedToken& token) {
   ObservedToken& stored = entry->second;
   const UnixTime expires_at = std::max(stored.expires_at, token.expires_at);
   const bool is_newer = token.issued_at > stored.issued_at;
+  const bool is_changed = is_new_player || is_newer || expires_at > stored.expires_at;
   if (is_newer) stored = token;
   stored.expires_at = expires_at;
+  if (is_changed && stored.issued_at > clock_.GetUnixTime())
+    store_.StoreRecord(ToInteger(stored.player_id), expires_at, Serialize(stored));
   return is_new_player || is_newer;
 }
 

@@ -16,10 +16,11 @@ namespace localemix {
 // too.
 //
 // Only a token whose issue time is ahead of the servers' clocks depends on that. Mixers send those
-// to each other, so that they outlast a restart.
+// to each other and keep them in `store`, so that they outlast a restart.
 class KickTracker {
  public:
-  KickTracker(const MixerClock& clock, const LocaleMap& map, PeerNetwork& network);
+  KickTracker(const MixerClock& clock, const LocaleMap& map, PeerNetwork& network,
+              RecordStore& store);
 
   // Call for every authentic ticket that arrives or is renewed. `epoch` is the highest seen.
   void ObserveToken(Epoch epoch, const Identity& identity);
@@ -32,7 +33,7 @@ class KickTracker {
   void SendReports();
 
  private:
-  // A player's newest token.
+  // A player's newest token. It is stored on disk, so a change of its fields needs a migration.
   struct ObservedToken {
     PlayerId player_id{};
     UnixTime issued_at{};
@@ -52,6 +53,7 @@ class KickTracker {
   const MixerClock& clock_;
   const LocaleMap& map_;
   PeerNetwork& network_;
+  RecordStore& store_;
   ExpiringMap<PlayerId, ObservedToken> tokens_;
   std::vector<ObservedToken> unsent_tokens_;
   RecordTable<KickRecord> applied_kicks_;

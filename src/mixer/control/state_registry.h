@@ -1,28 +1,27 @@
 #pragma once
 
 #include <deque>
-#include <span>
 #include <vector>
 
-#include "base/expiring_map.h"
 #include "mixer/control/attachment_registry.h"
+#include "mixer/control/state_table.h"
 #include "peer/peer_network.h"
 
 namespace localemix {
 
-// Keeps each token's newest StateRecord until its ticket expires, and corrects attachments by it.
+// Exchanges StateRecords with the other mixers, and corrects attachments by them.
 //
 // A mixer asks all others for their records of each player that attaches. It also sends them each
 // update, which so outlasts this mixer, and applies from the first packet of a later attachment.
 class StateRegistry {
  public:
   StateRegistry(const MixerClock& clock, const MixerView& view, PeerNetwork& network,
-                AttachmentRegistry& attachments);
+                AttachmentRegistry& attachments, RecordStore& store);
 
   // Call directly after PostAttachment.
   void CheckAttachment(AttachmentRecord& attachment);
   void AddReport(const StateReport& report);
-  // Call when a session with the mixer `peer` starts. After a restart, this fetches the updates.
+  // Call when a session with the mixer `peer` starts. Fetches the updates that this mixer missed.
   void AddPeer(NodeId peer);
   TimePoint Poll();
 
@@ -30,34 +29,34 @@ class StateRegistry {
   struct Message {
     std::vector<PlayerId> queries;
     std::vector<StateRecord> records;  // On the sender's clock.
-    bool requests_updates = false;
-    LOCALEMIX_FIELDS(queries, records, requests_updates)
-  };
-  struct PlayerRecords {
-    std::vector<StateRecord> records;  // One for each token.
-    UnixTime expires_at{};             // The latest of `records`.
+    // Requests the updates that differ from these.
+    std::optional<std::vector<StateTable::ShardDigest>> digests;
+    bool ends_updates = false;  // The last message of the answer to `digests`.
+    LOCALEMIX_FIELDS(queries, records, digests, ends_updates)
   };
   struct PendingUpdate {
     TimePoint send_time{};
     StateRecord record;
   };
 
-  std::span<const StateRecord> FindRecords(PlayerId player_id) const;
-  void StoreRecord(const StateRecord& record);
+  void BroadcastBatch();
   void CorrectAttachments(const StateRecord& record);
   void ReceiveMessage(NodeId sender, ByteView bytes);
-  void SendUpdates(NodeId peer);
+  void SendUpdates(NodeId peer, std::span<const StateTable::ShardDigest> digests);
   void SendMessage(NodeId peer, const Message& message);
 
   const MixerClock& clock_;
   const MixerView& view_;
   PeerNetwork& network_;
   AttachmentRegistry& attachments_;
-  ExpiringMap<PlayerId, PlayerRecords> records_;
+  StateTable table_;
+  bool has_loaded_updates_ = false;
   std::vector<PlayerId> queries_;
   std::deque<PendingUpdate> pending_updates_;
   TimePoint send_time_ = kDistantFuture;
-  int update_request_count_ = 0;
+  // One peer is asked at a time, so that the next sends only what is still missing.
+  std::deque<NodeId> unasked_peers_;
+  TimePoint request_time_ = kDistantPast;
 };
 
 }  // namespace localemix

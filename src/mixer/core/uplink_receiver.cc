@@ -153,6 +153,9 @@ void UplinkReceiver::ApplyStateRecord(Attachment& attachment, const StateRecord&
   const bool is_teleport = is_moved && attachment.uplink.pose_stamp != kDistantPast;
   if (is_teleport) publisher_.PublishDeparture(attachment);
   attachment.uplink.pose_verifier = verifier;
+  if (record.is_update &&
+      (is_newer || (record.progress.is_complete && !verifier.GetProgress().is_complete)))
+    attachment.link.QueueMessage(UpdateStatus{record.state.version, record.progress});
   if (is_newer) {
     attachment.state = record.state;
     attachment.uplink.is_state_unconfirmed = true;
@@ -163,10 +166,9 @@ void UplinkReceiver::ApplyStateRecord(Attachment& attachment, const StateRecord&
   if (is_teleport) FinishTeleport(attachment);
 }
 
-void UplinkReceiver::ReportState(Attachment& attachment, bool is_new_version) {
+void UplinkReceiver::ReportState(Attachment& attachment) {
   attachment.uplink.record_time = clock_.now + kStateReportInterval;
-  requests_.AddRequest(
-      StateReport{attachment.MakeStateRecord(clock_.GetUnixTime()), is_new_version});
+  requests_.AddRequest(StateReport{attachment.MakeStateRecord(clock_.GetUnixTime())});
 }
 
 void UplinkReceiver::RemoveAttachment(Attachment& attachment) {
@@ -212,8 +214,8 @@ void UplinkReceiver::SetRole(Attachment& attachment, AttachmentRole role) {
 
 void UplinkReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink) {
   PoseVerifier verifier = attachment.uplink.pose_verifier;
-  const bool is_awaiting_arrival =
-      !verifier.HasGamePose() && attachment.state.version > attachment.identity.issued_at;
+  const bool is_update = attachment.state.version > attachment.identity.issued_at;
+  const bool is_awaiting_arrival = !verifier.HasGamePose() && is_update;
   auto result = verifier.UpdatePose(
       time, uplink.pose,
       attachment.uplink.is_state_unconfirmed ? PoseStatus::kAbsent : uplink.pose_status);
@@ -228,8 +230,9 @@ void UplinkReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Up
   if (result.is_discontinuous) publisher_.PublishDeparture(attachment);
   attachment.uplink.pose_verifier = verifier;
   if (result.is_discontinuous) FinishTeleport(attachment);
-  if (verifier.HasGamePose() &&
-      (result.is_discontinuous || clock_.now >= attachment.uplink.record_time))
+  const bool has_arrived = is_awaiting_arrival && verifier.HasGamePose();
+  if ((verifier.HasGamePose() || is_update) &&
+      (result.is_discontinuous || has_arrived || clock_.now >= attachment.uplink.record_time))
     ReportState(attachment);
   if (result.is_clamped) {
     ++counters_.clamped_positions;
@@ -306,8 +309,7 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const SignedState& me
   publisher_.PublishDeparture(attachment);
   attachment.SetState(clock_.now, clock_.GetUnixTime(), *state);
   FinishTeleport(attachment);
-  ReportState(attachment, true);
-  attachment.uplink.record_time = kDistantPast;  // The game's first pose narrows the bound.
+  ReportState(attachment);
 }
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, const SpeakerVolume& message) {

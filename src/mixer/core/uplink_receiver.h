@@ -48,7 +48,7 @@ class UplinkReceiver {
   void UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink);
   // Call after VoicePublisher::PublishDeparture and the change of position.
   void FinishTeleport(Attachment& attachment);
-  void ReportState(Attachment& attachment, bool is_new_version = false);
+  void ReportState(Attachment& attachment);
   void PropagatePose(Attachment& attachment);
   void UpdateListenerSettings(Attachment& attachment);
 

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+
+#include "base/time.h"
+
+namespace localemix {
+
+// Estimates when the backend signed an update. The client's wall clock and the mixers' may each
+// differ from the backend's, and a signed state may be old, so each source gives one estimate.
+class BackendClock {
+ public:
+  BackendClock(TimePoint now, UnixTime wall_time, UnixTime token_version)
+      : client_origin_(GetOrigin(now, wall_time)),
+        mixer_origin_(client_origin_),
+        min_backend_origin_(GetOrigin(now, token_version)) {}
+
+  void ObserveMixerTime(TimePoint now, UnixTime time) { mixer_origin_ = GetOrigin(now, time); }
+
+  // For an update of `version` that arrives at `now`.
+  std::array<TimePoint, 3> EstimateSigningTimes(TimePoint now, UnixTime version) {
+    min_backend_origin_ = std::max(min_backend_origin_, GetOrigin(now, version));
+    return {TimePoint{version - client_origin_}, TimePoint{version - mixer_origin_},
+            TimePoint{version - min_backend_origin_}};
+  }
+
+ private:
+  // The wall time at which the client's monotonic clock read 0.
+  static UnixTime GetOrigin(TimePoint now, UnixTime time) { return time - now.time_since_epoch(); }
+
+  UnixTime client_origin_;
+  UnixTime mixer_origin_;
+  UnixTime min_backend_origin_;
+};
+
+}  // namespace localemix

@@ -1,0 +1,137 @@
+#include "mixer/control/state_table.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "base/serialization.h"
+
+namespace localemix {
+namespace {
+
+constexpr size_t kMaxPlayerRecordCount = 16;
+
+size_t GetShardIndex(PlayerId player_id) {
+  return HashInteger(ToInteger(player_id)) % StateTable::kShardCount;
+}
+
+// Covers every field that a merge can change, except the bound.
+uint64_t DigestRecord(const StateRecord& record) {
+  uint64_t digest = record.token_digest;
+  for (const int64_t value :
+       {record.state.version.time_since_epoch().count(),
+        record.expires_at.time_since_epoch().count(), int64_t{record.progress.GetRank()}})
+    digest = HashInteger(digest + static_cast<uint64_t>(value));
+  return digest;
+}
+
+// For two records of one version.
+bool HasBetterBound(TimePoint now, const StateRecord& record, const StateRecord& stored) {
+  const float radius = record.bound.GetRadius(now, record.state.max_speed);
+  const float stored_radius = stored.bound.GetRadius(now, stored.state.max_speed);
+  // Of two bounds that contradict each other, the later is from an attachment that did not yet know
+  // the earlier.
+  if (GetLength(record.bound.center - stored.bound.center) > radius + stored_radius)
+    return record.bound.time < stored.bound.time;
+  return radius <= stored_radius;
+}
+
+}  // namespace
+
+void StateTable::LoadUpdates() {
+  for (const Bytes& bytes : store_.TakeLoadedRecords()) {
+    StateRecord record;
+    if (!Deserialize(bytes, record)) continue;
+    // The stored bound is on the monotonic clock of an earlier run.
+    PoseVerifier verifier;
+    verifier.ResetToState(clock_.now, record.state,
+                          clock_.GetUnixTime() - record.state.position_time);
+    record.bound = verifier.GetBound();
+    MergeInMemory(record);
+  }
+}
+
+const StateRecord* StateTable::MergeRecord(const StateRecord& record) {
+  const StateRecord* update = MergeInMemory(record);
+  if (update != nullptr)
+    store_.StoreRecord(update->token_digest, update->expires_at, Serialize(*update));
+  return update;
+}
+
+const StateRecord* StateTable::MergeInMemory(const StateRecord& record) {
+  Shard& shard = shards_[GetShardIndex(record.state.player_id)];
+  shard.players.EraseExpiredEntries(clock_.GetUnixTime());
+  PlayerRecords& player = shard.players[record.state.player_id];
+  player.expires_at = std::max(player.expires_at, record.expires_at);
+  std::vector<StateRecord>& records = player.records;
+  auto stored = std::ranges::find(records, record.token_digest, &StateRecord::token_digest);
+  if (stored == records.end()) {
+    if (records.size() == kMaxPlayerRecordCount)
+      records.erase(std::ranges::min_element(records, {}, &StateRecord::expires_at));
+    stored = records.insert(records.end(), record);
+  } else {
+    const StateRecord previous = *stored;
+    if (record.state.version > previous.state.version) {
+      *stored = record;
+    } else if (record.state.version == previous.state.version) {
+      if (HasBetterBound(clock_.now, record, previous)) *stored = record;
+      stored->progress =
+          std::ranges::max(previous.progress, record.progress, {}, &UpdateProgress::GetRank);
+    }
+    stored->expires_at = std::max(previous.expires_at, record.expires_at);
+    if (DigestRecord(*stored) == DigestRecord(previous)) return nullptr;
+  }
+  if (!stored->is_update) return nullptr;
+  shard.digest_expiry = {};
+  return &*stored;
+}
+
+std::span<const StateRecord> StateTable::FindRecords(PlayerId player_id) const {
+  const auto& players = shards_[GetShardIndex(player_id)].players;
+  const auto entry = players.find(player_id);
+  if (entry == players.end()) return {};
+  return entry->second.records;
+}
+
+template <typename Function>
+void StateTable::ForEachUpdate(const Shard& shard, const Function& function) const {
+  const UnixTime now = clock_.GetUnixTime();
+  for (const auto& [player_id, player] : shard.players) {
+    for (const StateRecord& record : player.records) {
+      if (record.is_update && record.expires_at > now) function(record);
+    }
+  }
+}
+
+uint64_t StateTable::GetDigest(Shard& shard) const {
+  if (shard.players.empty()) return 0;
+  if (clock_.GetUnixTime() < shard.digest_expiry) return shard.digest;
+  shard.digest = 0;
+  shard.digest_expiry = UnixTime::max();
+  ForEachUpdate(shard, [&](const StateRecord& record) {
+    shard.digest += DigestRecord(record);
+    shard.digest_expiry = std::min(shard.digest_expiry, record.expires_at);
+  });
+  return shard.digest;
+}
+
+std::vector<StateTable::ShardDigest> StateTable::ListDigests() {
+  std::vector<ShardDigest> digests;
+  for (uint32_t index = 0; index < kShardCount; ++index) {
+    if (const uint64_t digest = GetDigest(shards_[index]); digest != 0)
+      digests.push_back({index, digest});
+  }
+  return digests;
+}
+
+std::vector<StateRecord> StateTable::ListDifferingUpdates(std::span<const ShardDigest> digests) {
+  std::array<uint64_t, kShardCount> other_digests{};
+  for (const auto& [index, digest] : digests) other_digests[index % kShardCount] = digest;
+  std::vector<StateRecord> updates;
+  for (size_t index = 0; index < kShardCount; ++index) {
+    if (GetDigest(shards_[index]) != other_digests[index])
+      ForEachUpdate(shards_[index], [&](const StateRecord& record) { updates.push_back(record); });
+  }
+  return updates;
+}
+
+}  // namespace localemix

@@ -39,7 +39,7 @@ void SpeakerMonitor::StartJoin(TimePoint now) {
 
 void SpeakerMonitor::CheckDelay(SpeakerEvents& events, SpeakerSummary summary,
                                 Duration playout_delay, TimePoint time) {
-  if (time < routes_measured_time_) summary.best_route_ms = 0;
+  if (time < routes_measured_time_) summary.best_route_ms = summary.best_route_ms * 4 / 5;
   events.CheckDelay(summary, playout_delay, time, observer_);
 }
 

@@ -17,8 +17,8 @@ class SpeakerMonitor {
  public:
   explicit SpeakerMonitor(ClientObserver& observer) : observer_(observer) {}
 
-  // Delays that are measured during a join can be too high, so notices have the cause kPlacement
-  // for two probe intervals.
+  // Delays that are measured during a join can be too high. For two probe intervals, the cause is
+  // kPhysics only if four fifths of the best route are too long.
   void StartJoin(TimePoint now);
   // `emission` has a mix.
   void ObserveMix(const ReceivedEmission& emission, TimePoint play_time);

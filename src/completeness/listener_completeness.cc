@@ -199,13 +199,16 @@ std::span<const NodeId> ListenerCompleteness::UpdateSources(TimePoint now,
   for (auto index = std::ssize(sources_) - 1; index >= 0; --index) {
     // A source whose session has ended settles no later time, so it must not block a whole window.
     const TimePoint found_time = source_times_[index];
-    if (found_time == now ||
-        (found_time >= checked_end_ && found_time > tracker.GetSettledTime({&sources_[index], 1})))
+    if (found_time == now) continue;
+    const std::optional<TimeInterval> unlisted = tracker.FindUnlistedTime(sources_[index]);
+    // The view lists a source for a moment after the end of its session.
+    const bool has_ended =
+        unlisted && unlisted->Overlaps({found_time - kWatermarkInterval, found_time});
+    if (!has_ended && found_time >= checked_end_ &&
+        found_time > tracker.GetSettledTime({&sources_[index], 1}))
       continue;
     // The marks of a failed source cover only the cells in which it had players at the end.
-    if (const auto unlisted = tracker.FindUnlistedTime(sources_[index]);
-        unlisted && unlisted->Overlaps({found_time, found_time}))
-      AddGap({unlisted->start, std::min(unlisted->end, found_time + kWindowDuration)});
+    if (has_ended) AddGap({unlisted->start, std::min(unlisted->end, found_time + kWindowDuration)});
     sources_.erase(sources_.begin() + index);
     source_times_.erase(source_times_.begin() + index);
   }

@@ -31,11 +31,13 @@ std::optional<PairEstimate> DelayModel::EstimatePair(const ReportedListener& spe
   if (speaker_mixer == nullptr || listener_mixer == nullptr) return std::nullopt;
   const SiteDelays& uplinks = speaker.report.site_delays;
   const SiteDelays& downlinks = listener.report.site_delays;
+  const SiteMask ingress_sites =
+      ToSiteMask(speaker_mixer->site) | speaker.report.second_uplink_sites;
 
   PairEstimate estimate{.best_route = routes_.FindBestRoute(uplinks, downlinks)};
   estimate.route =
       UsesRouting(map_.GetPolicy())
-          ? routes_.FindFastestRoute(uplinks, downlinks, listener_mixer->site)
+          ? routes_.FindFastestRoute(uplinks, ingress_sites, downlinks, listener_mixer->site)
           : routes_.GetDirectRoute(uplinks, speaker_mixer->site, downlinks, listener_mixer->site);
   if (!estimate.route.IsReachable() || !estimate.best_route.IsReachable()) return std::nullopt;
 

@@ -62,10 +62,11 @@ PairRoute RouteModel::FindBestRoute(const SiteDelays& speaker, const SiteDelays&
   return best;
 }
 
-PairRoute RouteModel::FindFastestRoute(const SiteDelays& speaker, const SiteDelays& listener,
-                                       SiteId listener_site) const {
+PairRoute RouteModel::FindFastestRoute(const SiteDelays& speaker, SiteMask ingress_sites,
+                                       const SiteDelays& listener, SiteId listener_site) const {
   PairRoute fastest = kNoRoute;
   for (const SiteId ingress_site : live_sites_) {
+    if ((ingress_sites & ToSiteMask(ingress_site)) == 0) continue;
     KeepShorterRoute(GetRelayedRoute(speaker, ingress_site, listener, listener_site), fastest);
   }
   return fastest;

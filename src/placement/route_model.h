@@ -36,9 +36,9 @@ class RouteModel {
   // The route from `ingress_site`, through a third site where that is faster.
   PairRoute GetRelayedRoute(const SiteDelays& speaker, SiteId ingress_site,
                             const SiteDelays& listener, SiteId listener_site) const;
-  // The route under a policy with both. It assumes that the speaker has an uplink to spare.
-  PairRoute FindFastestRoute(const SiteDelays& speaker, const SiteDelays& listener,
-                             SiteId listener_site) const;
+  // The route under a policy with both. The speaker has an uplink to each of `ingress_sites`.
+  PairRoute FindFastestRoute(const SiteDelays& speaker, SiteMask ingress_sites,
+                             const SiteDelays& listener, SiteId listener_site) const;
 
  private:
   Duration GetLinkDelay(SiteId source, SiteId target) const;

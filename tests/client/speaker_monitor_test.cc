@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "tests/support/known_issue.h"
+
 namespace localemix {
 namespace {
 
@@ -119,6 +121,43 @@ TEST_F(SpeakerMonitorTest, DoesNotReportPhysicsSoonAfterAJoin) {
   EXPECT_THAT(causes, ElementsAre(DelayCause::kPlacement, DelayCause::kPlacement));
   PlayMixes(800);
   EXPECT_EQ(causes.back(), DelayCause::kPhysics);
+}
+
+TEST_F(SpeakerMonitorTest, ReportsPhysicsSoonAfterAJoinIfTheRouteIsClearlyTooLong) {
+  monitor.StartJoin(GetStart(0));
+  SpeakerSummary summary = MakeChange(1, 200ms);
+  summary.best_route_ms = 145;
+  ReceiveUpdate(0, {summary});
+  PlayMixes(10);
+  EXPECT_THAT(causes, ElementsAre(DelayCause::kPhysics));
+}
+
+using SpeakerMonitorKnownIssueTest = SpeakerMonitorTest;
+
+TEST_F(SpeakerMonitorKnownIssueTest, ReportsPhysicsSoonAfterAJoinIfTheRouteIsSlightlyTooLong) {
+  monitor.StartJoin(GetStart(0));
+  SpeakerSummary summary = MakeChange(1, 200ms);
+  summary.best_route_ms = 130;
+  ReceiveUpdate(0, {summary});
+  PlayMixes(10);
+  ASSERT_EQ(causes.size(), 1U);
+  ExpectKnownFailure([&] { EXPECT_EQ(causes[0], DelayCause::kPhysics); });
+}
+
+TEST_F(SpeakerMonitorKnownIssueTest, ReportsAPeakThatAFailedHolderHasNotDescribed) {
+  ReceiveUpdate(0, {MakeChange(1, 30ms), MakeChange(2, 30ms)}, true);
+  PlayMixes(10);
+  // The frames of speaker 1 are now 200 ms old. The update that says so never arrives.
+  for (const int end = next_index + 4; next_index < end; ++next_index) {
+    ReceivedEmission emission = MakeEmission(next_index);
+    emission.mix->newest_age = ToCompactDelay(30ms);
+    emission.mix->max_wait = ToCompactDelay(200ms);
+    monitor.ObserveMix(emission, GetStart(next_index) + 20ms);
+  }
+  ++token;
+  ReceiveUpdate(next_index, {MakeChange(1, 30ms), MakeChange(2, 30ms)}, true);
+  PlayMixes(500);
+  ExpectKnownFailure([&] { EXPECT_THAT(estimates, ElementsAre(testing::Key(1))); });
 }
 
 TEST_F(SpeakerMonitorTest, KeepsThousandsOfSpeakersUntilTheCrowdEnds) {

@@ -340,6 +340,16 @@ TEST_F(CompletenessTest, RemovedSourceDelaysNoCertificateInAnyWindowPhase) {
   }
 }
 
+TEST_F(CompletenessTest, RemovedSourceDelaysNoCertificateIfTheViewStillListsIt) {
+  RunFor(4s);
+  tracker_.RemoveSource(now_, kSource, {});
+  reaches_mixer_ = false;
+  RunFor(160ms);
+  sources_ = {};
+  RunFor(1s);
+  EXPECT_GT(certified_.back().end, now_ - 500ms);
+}
+
 TEST_F(CompletenessTest, SuccessorOutlivesASilentPredecessor) {
   listener_.AwaitPredecessor(now_);
   RunFor(kEvidenceTimeout + kFrameDuration);

@@ -15,7 +15,7 @@ TEST(RouteModelTest, UsesRelaysAndUplinksOnlyWhereFaster) {
   const PairRoute best = model.FindBestRoute(speaker, listener);
   EXPECT_EQ(best.ingress_site, SiteId{1});
   EXPECT_EQ(best.GetDelay(), 85ms);
-  const PairRoute fastest = model.FindFastestRoute(speaker, listener, SiteId{2});
+  const PairRoute fastest = model.FindFastestRoute(speaker, kAllSites, listener, SiteId{2});
   EXPECT_EQ(fastest.relay_site, SiteId{1});
   EXPECT_EQ(fastest.GetDelay(), 70ms);
 

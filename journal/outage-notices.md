@@ -63,7 +63,4 @@ An absence now starts no earlier than the mixer.
 
 - **check-notices-1, fixed.** The answer to a query held every published outage with its block list, exceeded 64 MiB and aborted the
   mixer. `SplitOutages` divides answers and broadcasts. Test: `OutageBatchesTest`, which covers only the division.
-- **Open, causes read and no fix tried.** `OutageLog` sends one report each 250 ms, so a speaker who leaves soon after its return
-  loses the rest (check-notices-2; 0.2.0 covered 12.7 of 15 s, this version 6). `MatchOutages` ignores the listener's mutes and blocks
-  and the height (check-notices-4), and applies a query's answer to standby locations (check-notices-5). The fix stays, because
-  lost speech without any notice was worse.
+- check-notices-2, -4 and -5 are fixed in [outage-audience.md](outage-audience.md), which replaces the cells and their limits.

@@ -12,7 +12,7 @@
 #include "client/join_backoff.h"
 #include "client/lease_coordinator.h"
 #include "client/mix_receiver.h"
-#include "client/outage_log.h"
+#include "client/outage_recorder.h"
 #include "client/refusal_arbiter.h"
 #include "client/reply_filter.h"
 #include "client/spurt_counter.h"
@@ -45,7 +45,8 @@ class Client::Impl {
         receiver_(observer),
         reporter_(config.preferred_site),
         now_(now),
-        silence_deadline_(now + kConnectingTimeout) {
+        silence_deadline_(now + kConnectingTimeout),
+        outages_(session_, config.outage_store) {
     session_.pose.position = GetPlayerState().position;
     receiver_.StartJoin(now);
   }
@@ -83,9 +84,7 @@ class Client::Impl {
     if (state->version <= current.version) return {};  // A mixer has already supplied it.
     audience_.ObserveUpdate(now, session_.pose.position, current, *state);
     // The report precedes the update, so the holder applies it at the old position.
-    if (MixerLink* holder = coordinator_.FindHolder();
-        holder != nullptr && unsent_voice_time < audience_.GetChangeTime())
-      holder->QueueMessage(OutageReport{{unsent_voice_time, audience_.GetChangeTime()}});
+    ReportDiscardedVoice(unsent_voice_time, audience_.GetChangeTime());
     session_.token.signed_state.assign(signed_state.begin(), signed_state.end());
     BroadcastMessage(SignedState{session_.token.signed_state});
     spurts_.EndSpurt();
@@ -93,6 +92,11 @@ class Client::Impl {
                                        backend_clock_.EstimateSigningTimes(now, state->version)))
       session_.DiscardPose(state->position);
     return {};
+  }
+
+  void ReportDiscardedVoice(TimePoint start, TimePoint end) {
+    if (MixerLink* holder = coordinator_.FindHolder(); holder != nullptr && start < end)
+      holder->QueueMessage(DiscardReport{{start, end}});
   }
 
   TimePoint GetAudienceChangeTime() const {
@@ -179,8 +183,11 @@ class Client::Impl {
 
   void Disconnect(TimePoint now, DisconnectReason reason) {
     if (state_ == ConnectionState::kDisconnected) return;
+    if (reason == DisconnectReason::kClosed) FlushMessages(now);
     links_.CloseAllLinks(now);
     receiver_.FlushNotices(now);
+    RecordOutage(now);
+    outages_.StoreUnreportedEntries(now);
     SetState(ConnectionState::kDisconnected, reason);
   }
 
@@ -217,9 +224,19 @@ class Client::Impl {
     observer_.OnStateChange(state, reason);
   }
 
+  // Throttling may still hold back the reports of an outage.
+  void FlushMessages(TimePoint now) {
+    constexpr int kMaxPacketCount = 32;
+    MixerLink* holder = coordinator_.FindHolder();
+    if (holder == nullptr) return;
+    for (int count = 0;
+         count < kMaxPacketCount && holder->GetControlChannel().GetSendTime() == kDistantPast;
+         ++count)
+      SendUplink(now, *holder);
+  }
+
   void RecordOutage(TimePoint now) {
-    if (state_ == ConnectionState::kReconnecting)
-      outage_log_.AddPosition(now, session_.pose.position, session_.token.signed_state);
+    outages_.RecordPose(now, state_ == ConnectionState::kReconnecting, is_muted_by_moderator_);
   }
 
   void BroadcastMessage(const ClientMessage& message) {
@@ -372,7 +389,7 @@ class Client::Impl {
       ReportFailoverGap(arrival, link);
       RecordOutage(now_);
       if (&link == coordinator_.FindHolder())
-        outage_log_.SendReports(now_, link, downlink.emission->fencing_token);
+        outages_.ObserveEmission(now_, link, downlink.emission->fencing_token);
       session_.is_joining = false;
       arbiter_.RecordValidTicket(Epoch{});
       arbiter_.RecordValidState();
@@ -477,7 +494,7 @@ class Client::Impl {
   DisconnectReason refusal_ = DisconnectReason::kUnreachable;  // Why no mixer is emitting.
   std::optional<Dismissal> dismissal_;
   SpurtCounter spurts_;
-  OutageLog outage_log_;
+  OutageRecorder outages_;
   UnixTime applied_version_ = GetPlayerState().version;  // The last that the game has passed.
   TeleportFilter teleport_filter_{GetPlayerState().position};
   BackendClock backend_clock_{session_.start_time, session_.started_at, applied_version_};
@@ -501,6 +518,9 @@ Result<> Client::SetPose(TimePoint now, const Pose& pose) { return impl_->SetPos
 Result<> Client::ApplySignedState(TimePoint now, ByteView signed_state,
                                   TimePoint unsent_voice_time) {
   return impl_->ApplySignedState(now, signed_state, unsent_voice_time);
+}
+void Client::ReportDiscardedVoice(TimePoint start, TimePoint end) {
+  impl_->ReportDiscardedVoice(start, end);
 }
 TimePoint Client::GetAudienceChangeTime() const { return impl_->GetAudienceChangeTime(); }
 Result<> Client::SetSpeakerVolume(PlayerId speaker_id, float volume) {

@@ -8,12 +8,15 @@
 
 namespace localemix {
 
+class OutageStore;
+
 struct ClientConfig {
   ConnectToken token;
   UnixTime started_at{};
   uint64_t seed = 0;  // Differs at every start.
   const Cipher* cipher = &GetDefaultCipher();
   std::optional<SiteId> preferred_site;  // For diagnosis: be mixed there, whatever the map says.
+  OutageStore* outage_store = nullptr;   // Optional. It outlives the client.
 };
 
 struct ClientStatus {
@@ -45,6 +48,8 @@ class Client : public Node {
   // update moves GetAudienceChangeTime beyond it, the former listeners are told of its loss.
   Result<> ApplySignedState(TimePoint now, ByteView signed_state,
                             TimePoint unsent_voice_time = kDistantFuture);
+  // Tells the present listeners that the caller has discarded speech that was captured then.
+  void ReportDiscardedVoice(TimePoint start, TimePoint end);
   // Speech from before this time must not be sent: the player was muted, or had other listeners.
   TimePoint GetAudienceChangeTime() const;
   Result<> SetSpeakerVolume(PlayerId speaker_id, float volume);

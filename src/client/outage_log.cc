@@ -2,50 +2,103 @@
 
 #include <utility>
 
-#include "lease/lease_timing.h"
 #include "protocol/completeness.h"
 
 namespace localemix {
 namespace {
 
-// A report starts this long before its first position: the client's wait before it reconnects. A
+// A recording starts this long before its first pose: the client's wait before it reconnects. A
 // longer time without a poll is a suspension, in which the player does not speak.
 constexpr Duration kLookBack = 1s;
-constexpr size_t kMaxReportCount = 4096;
+// Half of the mixer's limits, because retransmissions can bunch the reports.
+constexpr size_t kBurstCount = OutageReport::kMaxBurstCount / 2;
+constexpr Duration kSegmentInterval = 2 * OutageReport::kMinInterval;
+constexpr size_t kMaxEntryCount = 4096;
+
+UnixTime ReadVersion(const Bytes& signed_state) {
+  return ReadPlayerState(signed_state).value().version;
+}
 
 }  // namespace
 
-void OutageLog::AddPosition(TimePoint now, Vector3 position, const Bytes& signed_state) {
-  TimeInterval captures{now - kLookBack, now};
-  const BoundingBox point = BoundingBox::FromSphere(position, 0);
-  if (std::exchange(is_recording_, true) && reports_.back().captures.end >= captures.start) {
-    OutageReport& last = reports_.back();
-    captures.start = std::exchange(last.captures.end, now);
-    const BoundingBox united = last.positions.Unite(point);
-    if (last.signed_state == signed_state &&
-        GetLength(united.max - united.min) <= OutageReport::kMaxExtent) {
-      last.positions = united;
-      return;
-    }
+void OutageLog::AddPose(TimePoint now, const Pose& pose, const Bytes& signed_state,
+                        OutageCondition condition) {
+  Entry entry{PathSegment::FromPose({now - kLookBack, now}, pose), nullptr, condition};
+  if (recording_start_ && entries_.back().segment.times.end >= now - kLookBack) {
+    Entry& last = entries_.back();
+    entry.segment.times.start = std::exchange(last.segment.times.end, now);
+    if (signed_state == newest_state_ || ReadVersion(signed_state) == ReadVersion(newest_state_))
+      entry.signed_state = last.signed_state;
+    if (last.CanShareReport(entry) && last.segment.ContainsPosition(pose.position)) return;
   }
-  if (reports_.size() == kMaxReportCount) reports_.pop_front();
-  reports_.push_back({captures, point, signed_state});
+  newest_state_ = signed_state;
+  if (!entry.signed_state) entry.signed_state = std::make_shared<const Bytes>(signed_state);
+  recording_start_ = recording_start_.value_or(entry.segment.times.start);
+  // The whole log then leaves at once, even if the player quits directly after its return.
+  if (entries_.size() >= kBurstCount) MergeNearestEntries();
+  if (entries_.size() >= kMaxEntryCount) entries_.erase(entries_.begin());
+  entries_.push_back(std::move(entry));
   send_times_.clear();
 }
 
-void OutageLog::SendReports(TimePoint now, MixerLink& link, uint32_t fencing_token) {
-  is_recording_ = false;
-  // The previous holder may have failed before it passed the reports on.
-  if (std::exchange(fencing_token_, fencing_token) != fencing_token) send_times_.clear();
-  while (!send_times_.empty() && now > send_times_.front() + kEvidenceTimeout) {
-    send_times_.pop_front();
-    reports_.pop_front();
+void OutageLog::MergeNearestEntries() {
+  auto nearest = entries_.end();
+  float min_extent = OutageReport::kMaxExtent;
+  for (auto later = entries_.begin() + 1; later != entries_.end(); ++later) {
+    const float extent = later[-1].segment.Unite(later->segment).GetExtent();
+    if (extent >= min_extent || !later[-1].CanShareReport(*later) ||
+        !later[-1].segment.times.Overlaps(later->segment.times))
+      continue;
+    min_extent = extent;
+    nearest = later;
   }
-  if (send_times_.size() == reports_.size() ||
-      (!send_times_.empty() && now < send_times_.back() + AddMaxDrift(OutageReport::kMinInterval)))
-    return;
-  link.QueueMessage(reports_[send_times_.size()]);
-  send_times_.push_back(now);
+  if (nearest == entries_.end()) return;
+  nearest[-1].segment = nearest[-1].segment.Unite(nearest->segment);
+  entries_.erase(nearest);
+}
+
+void OutageLog::FinishRecording() {
+  const std::optional<TimePoint> start = std::exchange(recording_start_, std::nullopt);
+  if (!start || entries_.back().segment.times.end - *start >= min_duration_) return;
+  while (!entries_.empty() && entries_.back().segment.times.start >= *start) entries_.pop_back();
+}
+
+void OutageLog::SendReports(TimePoint now, MixerLink& link, uint32_t fencing_token) {
+  FinishRecording();
+  // The previous holder may have failed before it passed the reports on.
+  if (std::exchange(fencing_token_, fencing_token) != fencing_token || !limiter_) {
+    send_times_.clear();
+    limiter_.emplace(kSegmentInterval, kBurstCount);
+  }
+  if (link.IsIsolated()) std::ranges::fill(send_times_, now);
+  const ptrdiff_t confirmed_count =
+      std::ranges::lower_bound(send_times_, now - kEvidenceTimeout) - send_times_.begin();
+  send_times_.erase(send_times_.begin(), send_times_.begin() + confirmed_count);
+  entries_.erase(entries_.begin(), entries_.begin() + confirmed_count);
+  while (send_times_.size() < entries_.size() && limiter_->GetAdmissionTime() <= now) {
+    const Entry& first = entries_[send_times_.size()];
+    OutageReport report{{}, *first.signed_state, first.condition};
+    for (const Entry& entry : std::span(entries_).subspan(send_times_.size())) {
+      if (report.path.size() == OutageReport::kMaxSegmentCount || !entry.CanShareReport(first) ||
+          !limiter_->AdmitEvent(now))
+        break;
+      report.path.push_back(entry.segment);
+      send_times_.push_back(now);
+    }
+    link.QueueMessage(report);
+  }
+}
+
+std::vector<OutageLog::Entry> OutageLog::TakeEntries() {
+  FinishRecording();
+  send_times_.clear();
+  return std::exchange(entries_, {});
+}
+
+void OutageLog::AddEntries(std::span<const Entry> entries) {
+  if (entries.empty()) return;
+  send_times_.clear();
+  entries_.insert(entries_.begin(), entries.begin(), entries.end());
 }
 
 }  // namespace localemix

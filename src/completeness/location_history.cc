@@ -1,69 +1,140 @@
 #include "completeness/location_history.h"
 
+#include <array>
+#include <iterator>
+#include <limits>
 #include <utility>
+
+#include "protocol/control_messages.h"
 
 namespace localemix {
 namespace {
 
+using ListMember = SharedBlockList PlayerLocation::*;
+
+constexpr std::array kListMembers{&PlayerLocation::blocked, &PlayerLocation::silenced};
 constexpr size_t kMaxTrackSize = 64;
-constexpr size_t kMaxClosedLocationCount = 250'000;
+constexpr size_t kMaxListVersionCount = 8;
+constexpr size_t kMaxClosedMemorySize = size_t{64} << 20;
+constexpr float kMaxMergedExtent = 2048;  // Metres.
+// Merging unlike settings is as costly as this many metres of extent.
+constexpr float kSettingsPenalty = 256;
 // By then, each client of a paused mixer has failed over, or records an outage of its own.
 constexpr Duration kPauseTimeout = 2s;
 // The time that a resumed mixer takes to remove the attachments that have expired.
 constexpr Duration kResumeTime = 100ms;
 
-// The longer edge of the union of two boxes, in cells.
-int32_t MeasureUnion(const CellBox& left, const CellBox& right) {
-  if (left.instance != right.instance) return INT32_MAX;
-  const CellBox united = left.Unite(right);
-  return std::max(united.max_x - united.min_x, united.max_y - united.min_y);
+SharedBlockList IntersectLists(const SharedBlockList& left, const SharedBlockList& right) {
+  if (AreEqualLists(left, right)) return left;
+  if (!left || !right) return nullptr;
+  std::vector<PlayerId> players;
+  std::ranges::set_intersection(left->players, right->players, std::back_inserter(players));
+  if (players.size() == left->players.size()) return left;
+  return players.size() == right->players.size() ? right : MakeBlockList(std::move(players));
+}
+
+std::vector<SharedBlockList> ListVersions(const std::vector<PlayerLocation>& locations,
+                                          ListMember list) {
+  std::vector<SharedBlockList> versions;
+  for (const PlayerLocation& location : locations) {
+    if (location.*list && (versions.empty() || versions.back() != location.*list))
+      versions.push_back(location.*list);
+  }
+  return versions;
+}
+
+// Replaces the two oldest versions by their intersection, which hides no speech.
+void LimitListVersions(std::vector<PlayerLocation>& locations, ListMember list) {
+  const std::vector<SharedBlockList> versions = ListVersions(locations, list);
+  if (versions.size() <= kMaxListVersionCount) return;
+  const SharedBlockList merged = IntersectLists(versions[0], versions[1]);
+  for (PlayerLocation& location : locations) {
+    if (location.*list == versions[0] || location.*list == versions[1]) location.*list = merged;
+  }
+}
+
+void MergeLocation(const PlayerLocation& later, PlayerLocation& earlier) {
+  earlier.segment = earlier.segment.Unite(later.segment);
+  earlier.hearing_range = std::max(earlier.hearing_range, later.hearing_range);
+  earlier.is_holder |= later.is_holder;
+  earlier.is_muted &= later.is_muted;
+  if (earlier.lease_holder != later.lease_holder) earlier.lease_holder = kNoNode;
+  for (const ListMember list : kListMembers)
+    earlier.*list = IntersectLists(earlier.*list, later.*list);
 }
 
 }  // namespace
 
-// A full track unites its two nearest neighbours, or drops its oldest location if none are near.
-void LocationHistory::Track::AppendLocation(const Location& location) {
+void LocationHistory::Track::AppendLocation(PlayerLocation location) {
   was_holder |= location.is_holder;
-  locations.push_back(location);
-  if (locations.size() <= kMaxTrackSize) return;
+  locations.push_back(std::move(location));
+  for (const ListMember list : kListMembers) {
+    const SharedBlockList& previous = locations.end()[-2].*list;
+    if (AreEqualLists(previous, locations.back().*list)) {
+      locations.back().*list = previous;
+    } else {
+      LimitListVersions(locations, list);
+    }
+  }
+  if (locations.size() > kMaxTrackSize) MergeNearestLocations();
+}
+
+// Most outages are short, so the precision decreases with the age. Drops the oldest location if no
+// two can be merged.
+void LocationHistory::Track::MergeNearestLocations() {
+  const TimePoint now = locations.back().segment.times.start;
   auto removed = locations.begin();
-  int32_t min_size = 4 * kTileWidth;
+  float min_cost = std::numeric_limits<float>::max();
   for (auto later = locations.begin() + 1; later + 1 != locations.end(); ++later) {
-    const int32_t size = MeasureUnion(later[-1].cells, later->cells);
-    if (size >= min_size) continue;
-    min_size = size;
+    const PlayerLocation& earlier = later[-1];
+    const float extent = earlier.segment.Unite(later->segment).GetExtent();
+    if (extent > kMaxMergedExtent || earlier.instance != later->instance || earlier.is_assumed)
+      continue;
+    const float cost = (extent + (earlier.HasEqualSettings(*later) ? 0 : kSettingsPenalty)) /
+                       ToSeconds(now - later->segment.times.end + 10s);
+    if (cost >= min_cost) continue;
+    min_cost = cost;
     removed = later;
   }
-  if (removed != locations.begin()) {
-    Location& earlier = removed[-1];
-    earlier = {earlier.times.Unite(removed->times), earlier.cells.Unite(removed->cells),
-               earlier.reach.Unite(removed->reach), earlier.is_holder || removed->is_holder};
-  }
+  if (removed != locations.begin()) MergeLocation(*removed, removed[-1]);
   locations.erase(removed);
 }
 
+size_t LocationHistory::Track::EstimateMemorySize() const {
+  size_t size = sizeof(Track) + locations.capacity() * sizeof(PlayerLocation);
+  for (const ListMember list : kListMembers) {
+    for (const SharedBlockList& version : ListVersions(locations, list))
+      size += sizeof(BlockList) + 2 * version->players.size() * sizeof(PlayerId);
+  }
+  return size;
+}
+
 void LocationHistory::SetLocation(ConnectionId connection_id, PlayerId player_id,
-                                  Location location) {
-  location.times.end = kDistantFuture;
+                                  PlayerLocation location) {
   Track& track = open_tracks_.try_emplace(connection_id, Track{player_id}).first->second;
   if (track.locations.empty()) {
-    // The mixers that know its earlier locations may have crashed.
-    track.AppendLocation({{kDistantPast, kDistantFuture}, location.cells, location.reach});
+    // The mixers that know its earlier locations may crash.
+    PlayerLocation& assumed = track.locations.emplace_back(location);
+    assumed.segment.times.start = kDistantPast;
+    assumed.lease_holder = kNoNode;
+    assumed.is_holder = false;
+    assumed.is_assumed = true;
   }
-  Location& last = track.locations.back();
-  if (last.reach == location.reach && last.is_holder == location.is_holder) return;
-  last.times.end = location.times.start;
-  track.AppendLocation(location);
+  TimeInterval& previous = track.locations.back().segment.times;
+  previous.end = std::max(previous.start, location.segment.times.start);
+  location.segment.times = {previous.end, kDistantFuture};
+  track.AppendLocation(std::move(location));
 }
 
 void LocationHistory::RemoveAttachment(TimePoint now, ConnectionId connection_id) {
   auto node = open_tracks_.extract(connection_id);
   if (node.empty() || !node.mapped().was_holder) return;
-  std::vector<Location>& locations = node.mapped().locations;
-  locations.back().times.end = now;
-  if (locations.back().times.start == resume_time_ && now < resume_time_ + kResumeTime)
-    locations.pop_back();
-  closed_location_count_ += locations.size();
+  std::vector<PlayerLocation>& locations = node.mapped().locations;
+  TimeInterval& times = locations.back().segment.times;
+  times.end = now;
+  if (times.start == resume_time_ && now < resume_time_ + kResumeTime) locations.pop_back();
+  locations.shrink_to_fit();
+  closed_memory_size_ += node.mapped().EstimateMemorySize();
   closed_tracks_.emplace_back(now, std::move(node.mapped()));
 }
 
@@ -71,15 +142,15 @@ void LocationHistory::AdvanceTo(TimePoint now) {
   if (const TimePoint pause_time = std::exchange(time_, now); now > pause_time + kPauseTimeout) {
     resume_time_ = now;
     for (auto& [connection_id, track] : open_tracks_) {
-      Location resumed = track.locations.back();
-      resumed.times.start = now;
-      track.locations.back().times.end = pause_time + kPauseTimeout;
-      track.AppendLocation(resumed);
+      PlayerLocation resumed = track.locations.back();
+      resumed.segment.times.start = now;
+      track.locations.back().segment.times.end = pause_time + kPauseTimeout;
+      track.AppendLocation(std::move(resumed));
     }
   }
-  while (!closed_tracks_.empty() && (closed_tracks_.front().first < now - kLocationRetention ||
-                                     closed_location_count_ > kMaxClosedLocationCount)) {
-    closed_location_count_ -= closed_tracks_.front().second.locations.size();
+  while (!closed_tracks_.empty() && (closed_tracks_.front().first < now - OutageReport::kMaxAge ||
+                                     closed_memory_size_ > kMaxClosedMemorySize)) {
+    closed_memory_size_ -= closed_tracks_.front().second.EstimateMemorySize();
     closed_tracks_.pop_front();
   }
 }
@@ -87,8 +158,9 @@ void LocationHistory::AdvanceTo(TimePoint now) {
 void LocationHistory::VisitLocations(TimeInterval times, Visitor visitor) const {
   const auto visit_track = [&](const Track& track) {
     for (auto location = track.locations.rbegin();
-         location != track.locations.rend() && location->times.end >= times.start; ++location) {
-      if (location->times.start <= times.end) visitor(track.player_id, *location);
+         location != track.locations.rend() && location->segment.times.end >= times.start;
+         ++location) {
+      if (location->segment.times.start <= times.end) visitor(track.player_id, *location);
     }
   };
   for (const auto& [connection_id, track] : open_tracks_) {

@@ -1,38 +1,63 @@
 #include "completeness/outage_index.h"
 
 namespace localemix {
+namespace {
 
-void OutageIndex::AddOutage(const Outage& outage) {
-  captures_ = captures_.value_or(outage.captures).Unite(outage.captures);
-  const size_t list_index = outage.blocked.empty() ? 0 : block_lists_.size();
-  if (list_index != 0) block_lists_.push_back(outage.blocked);
-  VisitTiles(outage.cells, [&](const TileKey& tile) {
-    VisitBlocks(outage.cells, tile, [&](BlockIndex block, CellMask cells) {
-      // Merging bounds the entries of a crowd.
-      std::vector<Entry>& entries = entries_[{tile, block}];
-      const auto similar = std::ranges::find_if(entries, [&](const Entry& entry) {
-        return entry.cells == cells && entry.list_index == list_index &&
-               entry.captures.Overlaps(outage.captures);
-      });
-      if (similar == entries.end()) return entries.push_back({cells, outage.captures, list_index});
-      similar->captures = similar->captures.Unite(outage.captures);
-    });
+// Calls `visit(key)` for each block in which `box` has cells.
+template <typename Function>
+void VisitBlockKeys(const CellBox& box, const Function& visit) {
+  VisitTiles(box, [&](const TileKey& tile) {
+    VisitBlocks(box, tile, [&](BlockIndex block, CellMask) { visit(std::pair(tile, block)); });
   });
 }
 
-void OutageIndex::VisitOutages(PlayerId listener_id, const CellBox& reach,
-                               absl::FunctionRef<void(TimeInterval)> visitor) const {
-  VisitTiles(reach, [&](const TileKey& tile) {
-    VisitBlocks(reach, tile, [&](BlockIndex block, CellMask cells) {
-      const auto found = entries_.find({tile, block});
-      if (found == entries_.end()) return;
-      for (const Entry& entry : found->second) {
-        if ((entry.cells & cells) != 0 &&
-            !std::ranges::binary_search(block_lists_[entry.list_index], listener_id))
-          visitor(entry.captures);
-      }
+bool MayHearSpeaker(PlayerId listener_id, const PlayerLocation& location, const Outage& outage) {
+  return outage.speaker_id != listener_id &&
+         !(location.silenced && location.silenced->ContainsPlayer(outage.speaker_id)) &&
+         !std::ranges::binary_search(outage.blocked, listener_id);
+}
+
+}  // namespace
+
+void OutageIndex::AddOutage(Outage outage) {
+  for (const PathSegment& segment : outage.path) {
+    captures_ = captures_.value_or(segment.times).Unite(segment.times);
+    const CellAddress cell = LocateCell(outage.instance, segment.positions.min);
+    VisitBlockKeys(MakeCellBoxAround(outage.instance, segment.positions, 0), [&](const auto& key) {
+      std::vector<Group>& groups = groups_[key];
+      auto group = std::ranges::find(groups, cell, &Group::cell);
+      if (group == groups.end()) group = groups.insert(group, {cell, segment});
+      group->bounds = group->bounds.Unite(segment);
+      group->entries.push_back({segment, outages_.size()});
     });
-  });
+  }
+  outages_.push_back(std::move(outage));
+}
+
+void OutageIndex::MatchLocation(PlayerId listener_id, const PlayerLocation& location,
+                                TimeInterval times, IntervalSet& matches) const {
+  const BoundingBox& positions = location.segment.positions;
+  const auto find_new_times = [&](const PathSegment& segment) {
+    const std::optional<TimeInterval> common = IntersectIntervals(segment.times, times);
+    return common && !matches.ContainsInterval(*common) &&
+                   segment.positions.GetDistance(positions) <= location.GetReach()
+               ? common
+               : std::nullopt;
+  };
+  const auto match_group = [&](const Group& group) {
+    if (!find_new_times(group.bounds)) return;
+    for (const Entry& entry : group.entries) {
+      const std::optional<TimeInterval> common = find_new_times(entry.segment);
+      if (!common || !MayHearSpeaker(listener_id, location, outages_[entry.outage_index])) continue;
+      matches.AddInterval(*common);
+      if (!find_new_times(group.bounds)) return;
+    }
+  };
+  VisitBlockKeys(MakeCellBoxAround(location.instance, positions, location.GetReach()),
+                 [&](const auto& key) {
+                   if (const auto found = groups_.find(key); found != groups_.end())
+                     std::ranges::for_each(found->second, match_group);
+                 });
 }
 
 }  // namespace localemix

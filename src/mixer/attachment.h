@@ -3,6 +3,7 @@
 #include "base/random.h"
 #include "base/rate_limiter.h"
 #include "completeness/listener_completeness.h"
+#include "completeness/player_location.h"
 #include "jitter/delay_estimator.h"
 #include "lease/lease_holder.h"
 #include "map/locale.h"
@@ -61,7 +62,7 @@ struct UplinkState {
   SiteDelays best_delays;                       // As in VoiceFrame.
   RateLimiter packet_limiter{4ms, 500};
   RateLimiter voice_limiter{15ms, 100};
-  RateLimiter outage_limiter{OutageReport::kMinInterval, 16};
+  RateLimiter outage_limiter{OutageReport::kMinInterval, OutageReport::kMaxBurstCount};
   RateLimiter clamp_limiter{1s, 1};
   RateLimiter best_delays_limiter{500ms, 1};
 
@@ -128,6 +129,7 @@ struct SubscriptionState {
   uint32_t number = 0;     // Counts the changes of role and the teleports.
   bool is_changed = true;  // Regardless of `cells`.
   TimePoint acknowledgement_time = kDistantFuture;  // When every nearby peer had applied `number`.
+  std::optional<PlayerLocation> location;           // Of the last LocationUpdate.
 
   void Restart() { *this = {cells, selected_cells, number + 1}; }
 };

@@ -117,6 +117,14 @@ struct PlayerUpdate {  // The attachment's role, lease holder or cells have chan
   NodeId lease_holder{};
   uint32_t subscription_number = 0;
 };
+struct LocationUpdate {
+  ConnectionId connection_id{};
+  PlayerLocation location;
+};
+struct ClientOutage {
+  Outage outage;          // Its path is not empty.
+  bool is_muted = false;  // The player could only listen.
+};
 struct ListenerAdmission {  // A login that has joined elsewhere first asks to be mixed here.
   ConnectionId connection_id{};
 };
@@ -152,10 +160,10 @@ struct CoreLoad {  // Of about the last 100 ms.
   double speed = 1;                // See SlotBudget::GetSpeed.
   uint64_t listener_count = 0;
 };
-using ControlRequest =
-    std::variant<PlayerUpdate, ListenerAdmission, HolderChange, StampQuery, TicketRenewal,
-                 StateReport, AttachmentRemoval, UplinkGap, LeaseDispatch, Outage, ListenerReport,
-                 AttachmentCommand, MigrationEnd, CoreReport, CoreLoad>;
+using ControlRequest = std::variant<PlayerUpdate, ListenerAdmission, HolderChange, StampQuery,
+                                    TicketRenewal, StateReport, AttachmentRemoval, UplinkGap,
+                                    LeaseDispatch, ClientOutage, LocationUpdate, ListenerReport,
+                                    AttachmentCommand, MigrationEnd, CoreReport, CoreLoad>;
 
 struct ControlDatagram : ReceivedDatagram {
   MutableByteView& GetPayload() { return data; }

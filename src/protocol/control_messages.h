@@ -6,11 +6,11 @@
 #include <variant>
 #include <vector>
 
-#include "base/bounding_box.h"
 #include "protocol/clock_sync.h"
 #include "protocol/handshake.h"
 #include "protocol/media.h"
 #include "protocol/notice.h"
+#include "protocol/path_segment.h"
 #include "protocol/update_progress.h"
 
 namespace localemix {
@@ -92,20 +92,38 @@ struct FailoverGapReport {
   LOCALEMIX_FIELDS(duration)
 };
 
-// Where the player was during a time in which its client had no mixer.
-struct OutageReport {
-  static constexpr float kMaxExtent = 16;          // Metres, of `positions`.
-  static constexpr Duration kMinInterval = 250ms;  // Between two reports on one link.
+struct OutageCondition {
+  NodeId isolated_holder = kNoNode;  // kNoNode if the client had no mixer.
+  bool is_muted_by_moderator = false;
+  LOCALEMIX_FIELDS(isolated_holder, is_muted_by_moderator)
+  bool operator==(const OutageCondition&) const = default;
+};
 
+// The client has discarded speech, which was meant for its present listeners.
+struct DiscardReport {
   TimeInterval captures;  // On the client's clock.
-  BoundingBox positions;
-  Bytes signed_state;  // Of that time.
-  LOCALEMIX_FIELDS(captures, positions, signed_state)
+  LOCALEMIX_FIELDS(captures)
+};
+
+// Where the player was while its client had no mixer, or only an isolated one.
+struct OutageReport {
+  static constexpr size_t kMaxSegmentCount = 6;
+  static constexpr float kMaxExtent = 64;  // Metres, of one segment.
+  // The rate limit of one link, for segments and DiscardReports.
+  static constexpr Duration kMinInterval = 100ms;
+  static constexpr int kMaxBurstCount = 256;
+  // A client's ticket expires before an outage is this long, unless the backend chose its lifetime.
+  static constexpr Duration kMaxAge = 1h;
+
+  BoundedVector<PathSegment, kMaxSegmentCount> path;  // On the client's clock.
+  Bytes signed_state;                                 // Of that time.
+  OutageCondition condition;
+  LOCALEMIX_FIELDS(path, signed_state, condition)
 };
 
 using ClientMessage =
     std::variant<SignedState, SpeakerVolume, BlockChange, PreferencesComplete, ClientReport,
-                 HandoverOffer, Release, FailoverGapReport, OutageReport>;
+                 HandoverOffer, Release, FailoverGapReport, OutageReport, DiscardReport>;
 
 // One mixer of each site, to probe and to fall back on.
 struct Directory {

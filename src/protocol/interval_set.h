@@ -1,11 +1,18 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "protocol/clock_sync.h"
 
 namespace localemix {
+
+// Absent if they have no common time. One whose end precedes its start is empty.
+inline std::optional<TimeInterval> IntersectIntervals(TimeInterval left, TimeInterval right) {
+  const TimeInterval common{std::max(left.start, right.start), std::min(left.end, right.end)};
+  return common.start <= common.end ? std::optional(common) : std::nullopt;
+}
 
 // A union of time intervals.
 class IntervalSet {
@@ -18,6 +25,20 @@ class IntervalSet {
     auto last = first;
     for (; last != intervals_.end() && last->start <= added.end; ++last) added = added.Unite(*last);
     intervals_.insert(intervals_.erase(first, last), added);
+  }
+
+  bool ContainsInterval(TimeInterval interval) const {
+    const auto found = std::ranges::lower_bound(intervals_, interval.end, {}, &TimeInterval::end);
+    return found != intervals_.end() && found->start <= interval.start;
+  }
+
+  // Returns the parts of `interval` that the set contains.
+  std::vector<TimeInterval> ListCoveredParts(TimeInterval interval) const {
+    std::vector<TimeInterval> parts;
+    for (const TimeInterval covered : intervals_) {
+      if (const auto part = IntersectIntervals(covered, interval)) parts.push_back(*part);
+    }
+    return parts;
   }
 
   // Returns the parts of `interval` that the set does not contain.

@@ -1,5 +1,6 @@
 // Implements localemix/localemix.h.
 
+#include "client/outage_store.h"
 #include "localemix/localemix.h"
 #include "sdk/api_call.h"
 #include "sdk/network_client.h"
@@ -34,6 +35,9 @@ Result<ClientConfig> MakeClientConfig(const localemix_config& config) {
   if (!token) return MakeError(token.error());
   ClientConfig client{
       .token = std::move(*token), .started_at = ReadUnixTime(), .seed = GenerateSeed()};
+  // Never destroyed, because a client's thread may run while the process exits.
+  static auto* const outage_store = new OutageStore;
+  client.outage_store = outage_store;
   if (config.has_preferred_site) {
     if (config.preferred_site >= kMaxSites) {
       return MakeError("preferred_site " + std::to_string(config.preferred_site) +

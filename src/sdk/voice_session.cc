@@ -61,11 +61,14 @@ Result<> VoiceSession::SetPose(const localemix_pose& pose) {
 Result<> VoiceSession::ApplySignedState(ByteView signed_state) {
   const std::lock_guard lock(mutex_);
   const TimePoint now = read_clock_();
-  const bool may_lose_voice =
+  return client_.ApplySignedState(now, signed_state, GetUnsentVoiceTime(now));
+}
+
+TimePoint VoiceSession::GetUnsentVoiceTime(TimePoint now) {
+  const bool may_have_voice =
       microphone_status_.is_transmitting ||
       (processed_time_ < now - kMaxUnreportedOnset && !transmitter_.IsOffSince(processed_time_));
-  return client_.ApplySignedState(now, signed_state,
-                                  may_lose_voice ? processed_time_ : kDistantFuture);
+  return may_have_voice ? processed_time_ : kDistantFuture;
 }
 
 Result<> VoiceSession::SetSpeakerVolume(PlayerId speaker_id, float volume) {
@@ -98,7 +101,14 @@ Result<> VoiceSession::SetPlayerBlocked(PlayerId player_id, bool is_blocked) {
   }
   unblock_times_.erase(player_id);
   if (client_.BlockPlayer(player_id)) return {};
-  ApplyUnblocks(kDistantFuture);  // They must not count toward the limit.
+  if (!unblock_times_.empty()) {
+    // Pending unblocks must not count toward the limit. The oldest discards the least speech.
+    const TimePoint time = std::ranges::min_element(unblock_times_, {}, [](const auto& entry) {
+                             return entry.second;
+                           })->second;
+    client_.ReportDiscardedVoice(GetUnsentVoiceTime(read_clock_()), time);
+    ApplyUnblocks(time);
+  }
   return client_.BlockPlayer(player_id);
 }
 

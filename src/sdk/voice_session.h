@@ -76,6 +76,8 @@ class VoiceSession {
   // The rest need `mutex_`.
   // No frame that may have started before this time is sent.
   TimePoint GetDiscardTime() const;
+  // The capture time of speech that the client has yet to get, or kDistantFuture.
+  TimePoint GetUnsentVoiceTime(TimePoint now);
   // Ends the blocks that the game has ended by `time`.
   void ApplyUnblocks(TimePoint time);
   Result<> ApplySpeakerSettings(PlayerId speaker_id, SpeakerSettings settings);

@@ -6,7 +6,7 @@ namespace localemix {
 namespace {
 
 TEST(OutageBatchesTest, EachBatchFitsAMessage) {
-  const Outage outage{.captures = {TimePoint{1s}, TimePoint{2s}}};
+  const Outage outage{.path = {PathSegment{{TimePoint{1s}, TimePoint{2s}}}}};
   const size_t outage_count = 3 * kMaxOutageBatchSize / GetSerializedSize(outage);
   size_t total_count = 0;
   for (const auto& batch : SplitOutages(std::vector(outage_count, outage))) {

@@ -92,8 +92,8 @@ TEST_F(TestVectorTest, Downlink) {
 
 TEST_F(TestVectorTest, OutageMessages) {
   const TimeInterval captures{TimePoint{1ms}, TimePoint{2ms}};
-  ExpectVector("outage_report",
-               Serialize(ClientMessage(OutageReport{captures, {{1, 2, 0}, {3, 4, 0}}, {5, 6}})));
+  ExpectVector("outage_report", Serialize(ClientMessage(OutageReport{
+                                    {PathSegment{captures, {{1, 2, 0}, {3, 4, 0}}}}, {5, 6}})));
   ExpectVector("revocation", Serialize(MixerMessage(Revocation{captures})));
 }
 

@@ -156,6 +156,25 @@ TEST_P(CaptureTimeTest, FormerListenerIsToldOfDiscardedSpeech) {
   EXPECT_GE(reported_ms, static_cast<float>(GetParam()) / 48 - 3);
 }
 
+TEST_P(CaptureTimeTest, SpeechThatAReplacedBlockDiscardsIsReported) {
+  constexpr uint64_t kFirstId = 1000;
+  const auto set_blocked = [&](uint64_t index, bool is_blocked) {
+    ASSERT_EQ(localemix_set_player_blocked(speaker_->GetClient(), kFirstId + index, is_blocked),
+              LOCALEMIX_OK);
+  };
+  for (uint64_t index = 0; index < kMaxClientBlocks; ++index) set_blocked(index, true);
+  RunFor(2s);
+  RunFor(speaker_->microphone.GetCallTime() - network_.GetElapsedTime() - 3ms);
+  listener_->events.clear();
+  set_blocked(0, false);
+  set_blocked(kMaxClientBlocks, true);
+  RunFor(4s);
+  float reported_ms = 0;
+  for (const localemix_event& event : listener_->events)
+    reported_ms += event.type == LOCALEMIX_EVENT_INCOMPLETE ? event.duration_ms : 0;
+  EXPECT_GE(reported_ms, static_cast<float>(GetParam()) / 48 - 3);
+}
+
 TEST_P(CaptureTimeTest, UpdateForSameAudienceDiscardsNoSpeech) {
   RecordListener(1s);
   UpdateSpeaker({.position = {0, 2, 0}, .max_speed = 20});

@@ -1,6 +1,7 @@
 // Notices for speech that no watermark can list: its speaker had no mixer, or that mixer had no
 // link to the listener's.
 
+#include "client/outage_store.h"
 #include "tests/support/known_issue.h"
 #include "tests/system/notice_fixture.h"
 
@@ -26,12 +27,41 @@ class OutageNoticeTest : public NoticeTest {
     EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
   }
 
-  // Separates the speaker and the first site from all other players and servers.
-  void CutOffFirstSite() {
-    link_override_ = [&](const Address& from, const Address& to, LinkConditions& link) {
+  // The time since `start` that the notices of `player` cover.
+  static Duration SumNoticeTime(const TestPlayer& player, TimePoint start = kDistantPast) {
+    Duration sum{};
+    for (const Notice& notice : player.notices)
+      sum += std::max(notice.end - std::max(notice.start, start), 0us);
+    return sum;
+  }
+
+  // None of them may hear the speaker.
+  std::vector<TestPlayer*> AddExcludedListeners() {
+    std::vector<TestPlayer*> players{&AddPlayer({.site = 2}), &AddPlayer({.site = 2}),
+                                     &AddPlayer({.site = 2, .blocked = {speaker_.GetId()}}),
+                                     &AddPlayer({.site = 2, .position = {0, 0, 500}}),
+                                     &AddPlayer({.site = 2, .position = {49, 0, 0}})};
+    EXPECT_TRUE(players[0]->GetClient().SetSpeakerVolume(speaker_.GetId(), 0));
+    EXPECT_TRUE(speaker_.GetClient().BlockPlayer(players[1]->GetId()));
+    WaitUntilSettled();
+    return players;
+  }
+
+  void ExpectNoNoticesAtRecovery(const std::vector<TestPlayer*>& players) {
+    for (TestPlayer* player : players) player->notices.clear();
+    ExpectNoticesAfterRecovery();
+    for (size_t index = 0; index < players.size(); ++index)
+      EXPECT_EQ(SumNoticeTime(*players[index]) / 1ms, 0) << "index " << index;
+  }
+
+  void CutOffFirstSite() { CutOffSite(0, speaker_); }
+
+  // Separates `site` and `player` from all other players and servers.
+  void CutOffSite(int site, const TestPlayer& player) {
+    link_override_ = [&, site](const Address& from, const Address& to, LinkConditions& link) {
       const auto is_inside = [&](const Address& address) {
-        return address == speaker_.GetAddress() ||
-               std::ranges::count(GetSiteMixers(0), address, &GetAddress) > 0;
+        return address == player.GetAddress() ||
+               std::ranges::count(GetSiteMixers(site), address, &GetAddress) > 0;
       };
       if (is_inside(from) != is_inside(to)) link.loss_probability = 1;
     };
@@ -194,22 +224,171 @@ TEST_F(OutageNoticeTest, RestartedMixerRevokesNoTimeBeforeItsStart) {
               testing::Each(testing::Field(&Notice::start, testing::Gt(restart_time - 2s))));
 }
 
+TEST_F(OutageNoticeTest, OutageReachesOnlyThoseWhoMayHearThePlayer) {
+  const std::vector<TestPlayer*> players = AddExcludedListeners();
+  SpeakWithoutMixer(8s);
+  ExpectNoNoticesAtRecovery(players);
+}
+
+TEST_F(OutageNoticeTest, PartitionReachesOnlyThoseWhoMayHearThePlayer) {
+  const std::vector<TestPlayer*> players = AddExcludedListeners();
+  CutOffFirstSite();
+  TalkFor(speaker_, 12s);
+  ExpectNoNoticesAtRecovery(players);
+}
+
+TEST_F(OutageNoticeTest, CoversTheTimeBeforeTheListenersMute) {
+  SpeakWithoutMixer(8s);
+  RunFor(500ms);
+  ASSERT_TRUE(listener_.GetClient().SetSpeakerVolume(speaker_.GetId(), 0));
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, PlayerWhomAModeratorHasMutedCausesNoNotice) {
+  SubmitCommand(UpdateSanction{.player_id = speaker_.GetId(), .is_muted = true});
+  RunFor(2s);
+  for (const bool is_partition : {false, true}) {
+    is_partition ? CutOffFirstSite() : CutOffPlayer(speaker_);
+    TalkFor(speaker_, 12s);
+    listener_.notices.clear();
+    link_override_ = nullptr;
+    RunFor(15s);
+    EXPECT_THAT(listener_.notices, IsEmpty()) << is_partition;
+  }
+}
+
+TEST_F(OutageNoticeTest, ListenerWhoHasLeftAnIsolatedMixerGetsNoNoticeForTheLaterTime) {
+  TestPlayer& neighbor = AddPlayer({.site = 0});
+  WaitUntilSettled();
+  link_override_ = [&](const Address& from, const Address& to, LinkConditions& link) {
+    const auto is_inside = [&](const Address& address) {
+      return std::ranges::count(GetSiteMixers(0), address, &GetAddress) > 0;
+    };
+    if (is_inside(from) != is_inside(to) && !IsPlayerAddress(from) && !IsPlayerAddress(to))
+      link.loss_probability = 1;
+  };
+  RunFor(6s);
+  ASSERT_NE(GetSite(neighbor.GetMixerId()), 0);
+  const TimePoint start = neighbor.GetTime();
+  RunFor(10s);
+  // The neighbor returns before the listener's mixer answers.
+  link_override_ = [&](const Address& from, const Address& to, LinkConditions& link) {
+    if (from == GetAddress(listener_.GetMixerId()) && !IsPlayerAddress(to)) link.delay += 100ms;
+  };
+  RunFor(15s);
+  ASSERT_EQ(GetSite(neighbor.GetMixerId()), 0);
+  EXPECT_LT(SumNoticeTime(neighbor, start) / 1ms, 1000);
+}
+
+TEST_F(OutageNoticeTest, CoversAFastSpeakerWhoLeavesDirectlyAfterItsReturn) {
+  for (TestPlayer* player : {&speaker_, &listener_}) {
+    player->state.max_speed = 40;
+    TeleportPlayer(*player, player->pose.position);
+    player->pose.velocity = {30, 0, 0};
+  }
+  RunFor(3s);
+  SpeakWithoutMixer(30s);
+  link_override_ = nullptr;
+  ASSERT_TRUE(network_.RunUntil(
+      [&] { return speaker_.GetClient().GetStatus().state == ConnectionState::kConnected; }, 5s));
+  RunFor(20ms);
+  speaker_.GetClient().Disconnect(speaker_.GetTime());
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, NextClientOfAPlayerReportsTheOutageOfItsPredecessor) {
+  OutageStore store;
+  const auto start_player = [&]() -> TestPlayer& {
+    ClientConfig config = MakeClientConfig({.player_id = PlayerId{9}});
+    config.outage_store = &store;
+    return StartPlayer(config);
+  };
+  TestPlayer& player = start_player();
+  WaitUntilSettled();
+  CutOffPlayer(player);
+  TalkFor(player, 15s);
+  player.GetClient().Disconnect(player.GetTime());
+  link_override_ = nullptr;
+  start_player();
+  RunFor(5s);
+  ASSERT_GT(listener_.CountMissedFrames(player), 0U);
+  EXPECT_THAT(ListUnreportedFrames(player), IsEmpty());
+}
+
+TEST_F(OutageNoticeTest, SpeechThatAnUpdateDiscardsIsReportedOnlyToItsAudience) {
+  std::vector<TestPlayer*> players = AddExcludedListeners();
+  players.insert(players.end(), {&speaker_, &listener_});
+  for (TestPlayer* player : players)
+    TeleportPlayer(*player, player->pose.position + Vector3{3000, 0, 0});
+  RunFor(20s);
+  for (TestPlayer* player : players) player->notices.clear();
+  const TimePoint time = listener_.GetTime();
+  speaker_.state.instance = InstanceId{2};
+  speaker_.state.version = speaker_.state.position_time = GetUnixTime();
+  ASSERT_TRUE(speaker_.GetClient().ApplySignedState(
+      speaker_.GetTime(), SignPlayerState(token_keys_.keys[0], speaker_.state),
+      speaker_.GetTime() - 200ms));
+  RunFor(5s);
+  ASSERT_EQ(listener_.notices.size(), 1U);
+  EXPECT_LE(listener_.notices[0].start, time - 200ms);
+  EXPECT_GE(listener_.notices[0].end, time);
+  for (size_t index = 0; index + 2 < players.size(); ++index)
+    EXPECT_THAT(players[index]->notices, IsEmpty()) << "index " << index;
+}
+
+TEST_F(OutageNoticeTest, MixerCrashesBeyondAPartition) {
+  CutOffFirstSite();
+  TalkFor(speaker_, 12s);
+  KillSite(0);
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, SpeakersMixerCrashesWhileTheListenersIsIsolated) {
+  CutOffSite(2, listener_);
+  TalkFor(speaker_, 12s);
+  network_.RemoveNode(GetAddress(speaker_.GetMixerId()));
+  RunFor(3s);
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, ListenersIsolatedMixerCrashes) {
+  CutOffSite(2, listener_);
+  TalkFor(speaker_, 12s);
+  KillSite(2);
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, ListenersMixerCrashesWhileTheSpeakersIsIsolated) {
+  CutOffFirstSite();
+  TalkFor(speaker_, 12s);
+  network_.RemoveNode(GetAddress(listener_.GetMixerId()));
+  RunFor(3s);
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, RevocationIsRepeatedAfterTheLossOfTheListenersLink) {
+  SpeakWithoutMixer(10s);
+  CutOffPlayer(listener_);
+  ASSERT_TRUE(network_.RunUntil(
+      [&] { return speaker_.GetClient().GetStatus().state == ConnectionState::kConnected; }, 3s));
+  RunFor(1500ms);
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, ReachesAListenerAfterItsOwnLongOutage) {
+  SpeakWithoutMixer(8s);
+  RunFor(3s);
+  CutOffPlayer(listener_);
+  RunFor(90s);
+  ExpectNoticesAfterRecovery();
+}
+
 using OutageNoticeKnownIssueTest = OutageNoticeTest;
 
 TEST_F(OutageNoticeKnownIssueTest, SpeakerNeverReturns) {
   SpeakWithoutMixer(8s);
   RunFor(20s);
   ASSERT_GT(listener_.CountMissedFrames(speaker_), 0U);
-  ExpectKnownFailure([&] { EXPECT_THAT(ListUnreportedFrames(), IsEmpty()); });
-}
-
-TEST_F(OutageNoticeKnownIssueTest, MixerCrashesBeyondAPartition) {
-  CutOffFirstSite();
-  TalkFor(speaker_, 12s);
-  KillSite(0);
-  link_override_ = nullptr;
-  RunFor(10s);
-  ASSERT_EQ(speaker_.GetClient().GetStatus().state, ConnectionState::kConnected);
   ExpectKnownFailure([&] { EXPECT_THAT(ListUnreportedFrames(), IsEmpty()); });
 }
 

@@ -63,7 +63,8 @@ class MixerControl {
   void HandleRequest(const AttachmentRemoval& removal);
   void HandleRequest(const UplinkGap& gap);
   void HandleRequest(const LeaseDispatch& dispatch);
-  void HandleRequest(const Outage& outage) { voice_.PublishOutage(outage); }
+  void HandleRequest(const ClientOutage& outage) { voice_.PublishOutage(outage); }
+  void HandleRequest(const LocationUpdate& update) { voice_.UpdateLocation(update); }
   void HandleRequest(const ListenerReport& report) { reporter_.ReportListener(report); }
   void HandleRequest(const AttachmentCommand& command);
   void HandleRequest(const MigrationEnd& end);

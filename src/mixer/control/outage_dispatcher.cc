@@ -5,18 +5,24 @@
 
 #include "completeness/outage_batches.h"
 #include "lease/lease_timing.h"
-#include "routing/subscriber_table.h"
 
 namespace localemix {
 namespace {
 
 // For a listener who has no lease holder at the moment.
 constexpr Duration kRevocationRetention = 60s;
+// By then, a client has given up a link that delivers nothing, and its attachment has expired.
+constexpr Duration kDeliveryTimeout = 6s;
+constexpr ptrdiff_t kMaxIntervalCount = 256;
 constexpr size_t kMaxPublishedOutageCount = 10'000;
+constexpr size_t kMaxForwardedRevocationCount = 10'000;
 
-std::optional<TimeInterval> Intersect(TimeInterval left, TimeInterval right) {
-  if (!left.Overlaps(right)) return std::nullopt;
-  return {{std::max(left.start, right.start), std::min(left.end, right.end)}};
+template <typename Value>
+void RemoveOldEntries(TimePoint now, size_t max_count,
+                      std::deque<std::pair<TimePoint, Value>>& entries) {
+  while (!entries.empty() &&
+         (entries.size() > max_count || entries.front().first < now - OutageReport::kMaxAge))
+    entries.pop_front();
 }
 
 AttachmentRecord* FindListener(const AttachmentRegistry& attachments, PlayerId player_id) {
@@ -36,7 +42,8 @@ OutageDispatcher::OutageDispatcher(NodeId node_id, const MixerClock& clock, cons
       view_(view),
       network_(network),
       router_(router),
-      attachments_(attachments) {
+      attachments_(attachments),
+      absences_(node_id) {
   network.SetHandler(PeerChannel::kOutage, [this](TimePoint, NodeId sender, ByteView bytes) {
     Message message;
     if (!Deserialize(bytes, message)) return;
@@ -45,42 +52,52 @@ OutageDispatcher::OutageDispatcher(NodeId node_id, const MixerClock& clock, cons
 }
 
 void OutageDispatcher::UpdatePlayer(const AttachmentRecord& record) {
-  if (record.role == AttachmentRole::kIngress) return RemovePlayer(record);
-  // The control learns of a movement only when the subscription changes.
-  const CellBox& reach = record.selected_cells;
-  const int32_t margin = ToCellCoordinate(view_.GetHearingRange());
-  // The core may have used another hearing range.
-  const int32_t margin_x = std::min(margin, (reach.max_x - reach.min_x) / 2);
-  const int32_t margin_y = std::min(margin, (reach.max_y - reach.min_y) / 2);
+  if (record.role == AttachmentRole::kIngress) RemovePlayer(record);
+}
+
+void OutageDispatcher::UpdateLocation(const LocationUpdate& update) {
   history_.AdvanceTo(clock_.now);
-  history_.SetLocation(record.connection_id, record.identity.player_id,
-                       {.times = {clock_.now},
-                        .cells = {reach.instance, reach.min_x + margin_x, reach.min_y + margin_y,
-                                  reach.max_x - margin_x, reach.max_y - margin_y},
-                        .reach = reach,
-                        .is_holder = record.role == AttachmentRole::kListener});
+  history_.SetLocation(update.connection_id,
+                       attachments_.GetRecord(update.connection_id).identity.player_id,
+                       update.location);
 }
 
 void OutageDispatcher::RemovePlayer(const AttachmentRecord& record) {
   history_.AdvanceTo(clock_.now);
   history_.RemoveAttachment(clock_.now, record.connection_id);
+  if (const auto delivery = deliveries_.extract(record.connection_id)) {
+    for (const TimeInterval captures : delivery.mapped().captures.GetIntervals())
+      matches_[record.identity.player_id].AddInterval(captures);
+  }
 }
 
-void OutageDispatcher::PublishOutage(const Outage& outage) {
-  unmatched_outages_.AddOutage(outage);
+void OutageDispatcher::PublishOutage(const ClientOutage& request) {
+  const Outage& outage = request.outage;
+  if (const auto old = old_revocations_.find(outage.speaker_id);
+      old != old_revocations_.end() && old->second.add_time >= outage.path.front().times.start) {
+    for (const TimeInterval captures : old->second.captures.GetIntervals())
+      AddRevocation({outage.speaker_id, captures});
+    old_revocations_.erase(old);
+  }
+  if (outage.source != kNoNode) {
+    // The isolated holder then answers the queries of its peers, and sends its own.
+    if (absences_.HasHistory(outage.source, outage.path.front().times.start)) return;
+    // Otherwise nobody can tell which speech the player has missed as a listener.
+    for (const PathSegment& segment : outage.path) {
+      for (const TimeInterval part : absences_.ListAbsentParts(outage.source, segment.times))
+        AddRevocation({outage.speaker_id, part});
+      if (outage.source == node_id_) AddRevocation({outage.speaker_id, segment.times});
+    }
+  }
+  if (request.is_muted) return;
+  AddUnmatchedOutage(outage);
   unsent_outages_.push_back(outage);
-}
-
-void OutageDispatcher::ObserveWatermark(const Watermark& watermark) {
-  Peer& peer = peers_[watermark.source];
-  peer.watermark_arrival = clock_.now;
-  peer.settled_time = watermark.GetSettledTime();
 }
 
 void OutageDispatcher::Poll() {
   if (clock_.now < poll_time_) return;
   poll_time_ = clock_.now + kStatusInterval;
-  start_time_ = std::min(start_time_, clock_.now);
+  absences_.AdvanceTo(clock_.now, network_.IsIsolated());
   history_.AdvanceTo(clock_.now);
   const std::vector<NodeId> sharing_peers = router_.ListSharingPeers();
   for (const Member& member : view_.map.GetMembers()) {
@@ -93,78 +110,110 @@ void OutageDispatcher::Poll() {
   }
   for (Outage& outage : std::exchange(unsent_outages_, {}))
     published_outages_.emplace_back(clock_.now, std::move(outage));
-  while (!published_outages_.empty() &&
-         (published_outages_.size() > kMaxPublishedOutageCount ||
-          published_outages_.front().first < clock_.now - kLocationRetention))
-    published_outages_.pop_front();
+  RemoveOldEntries(clock_.now, kMaxPublishedOutageCount, published_outages_);
+  RemoveOldEntries(clock_.now, kMaxForwardedRevocationCount, forwarded_revocations_);
   MatchOutages();
+  MatchWitnessedRuns();
+  RevokeMatches();
   DeliverRevocations();
 }
 
 void OutageDispatcher::CheckPeer(NodeId peer_id, bool shares_tile) {
-  const TimePoint now = clock_.now;
-  Peer& peer = peers_[peer_id];
-  const PeerStatus status = network_.GetStatus(peer_id);
-  const uint32_t tag = network_.GetSessionTag(peer_id);
-  if (std::exchange(peer.session_tag, tag) != tag || status == PeerStatus::kFailed ||
-      status == PeerStatus::kConnecting) {
-    peer.absence =
-        Absence{peer.absence ? peer.absence->start
-                             : std::max({peer.evidence_end, now - kEvidenceTimeout, start_time_})};
-  }
-  // The open windows stop waiting for a peer in their tile. Any other may just have entered it.
-  if (status == PeerStatus::kReachable)
-    peer.evidence_end = shares_tile ? peer.settled_time : now - kMaxSubscriptionDelay;
-  if (!peer.absence || peer.absence->query_number || status != PeerStatus::kReachable) return;
-  Absence& absence = *peer.absence;
-  const TimePoint recovery_time = absence.recovery_time.value_or(now);
-  absence.recovery_time = recovery_time;
-  // A watermark follows the peer's tiles. None comes if the two mixers share no tile.
-  if (peer.watermark_arrival <= recovery_time && now < recovery_time + kMaxSubscriptionDelay)
-    return;
-  absence.query_number = ++query_count_;
-  network_.SendReliableMessage(
-      peer_id, PeerChannel::kOutage,
-      Serialize(Message(Query{query_count_, {absence.start, recovery_time}, now})));
+  const auto recovery = absences_.CheckPeer(peer_id, network_.GetStatus(peer_id),
+                                            network_.GetSessionTag(peer_id), shares_tile);
+  if (!recovery) return;
+  SendMessage(peer_id, Query{recovery->query_number, recovery->absence, clock_.now,
+                             ListTileVisits(peer_id, {recovery->absence.start, clock_.now})});
+}
+
+std::vector<OutageDispatcher::TileVisit> OutageDispatcher::ListTileVisits(
+    NodeId source, TimeInterval times) const {
+  std::map<TileKey, TimeInterval> times_by_tile;
+  VisitListeners(source, times, [&](PlayerId, const PlayerLocation& location, TimeInterval part) {
+    VisitTiles(
+        MakeCellBoxAround(location.instance, location.segment.positions, location.GetReach()),
+        [&](const TileKey& tile) {
+          TimeInterval& tile_times = times_by_tile.try_emplace(tile, part).first->second;
+          tile_times = tile_times.Unite(part);
+        });
+  });
+  std::vector<TileVisit> visits;
+  visits.reserve(times_by_tile.size());
+  for (const auto& [tile, tile_times] : times_by_tile) visits.push_back({tile, tile_times});
+  return visits;
+}
+
+std::vector<Outage> OutageDispatcher::ListPlayerPaths(const Query& query) const {
+  if (query.tiles.empty()) return {};
+  absl::flat_hash_map<TileKey, TimeInterval> visits;
+  for (const auto& [tile, times] : query.tiles) visits[tile] = ToLocalInterval(times);
+  const auto is_in_reach = [&](const PlayerLocation& location) {
+    bool is_visited = false;
+    VisitTiles(MakeCellBoxAround(location.instance, location.segment.positions, 0),
+               [&](const TileKey& tile) {
+                 const auto visit = visits.find(tile);
+                 is_visited |=
+                     visit != visits.end() && visit->second.Overlaps(location.segment.times);
+               });
+    return is_visited;
+  };
+  // Only players who were here during the absence: a later one has its presence announced in time.
+  absl::flat_hash_set<PlayerId> players;
+  history_.VisitLocations(ToLocalInterval(query.absence),
+                          [&](PlayerId id, const PlayerLocation& location) {
+                            if (location.is_holder) players.insert(id);
+                          });
+  const TimeInterval captures = ToLocalInterval({query.absence.start, query.end});
+  std::vector<Outage> outages;
+  SharedBlockList last_list;
+  history_.VisitLocations(captures, [&](PlayerId id, const PlayerLocation& location) {
+    const std::optional<TimeInterval> times = IntersectIntervals(captures, location.segment.times);
+    if (!times || !location.is_holder || location.is_muted || !players.contains(id) ||
+        !is_in_reach(location))
+      return;
+    if (std::exchange(last_list, location.blocked) != location.blocked || outages.empty() ||
+        outages.back().speaker_id != id || outages.back().instance != location.instance) {
+      outages.push_back({id, node_id_, location.instance});
+      if (location.blocked) outages.back().blocked = location.blocked->players;
+    }
+    outages.back().path.push_back({*times, location.segment.positions});
+  });
+  return outages;
 }
 
 void OutageDispatcher::ReceiveMessage(NodeId sender, const Query& query) {
-  const TimeInterval absence = ToLocalInterval(query.absence);
-  const TimeInterval captures = ToLocalInterval({query.absence.start, query.end});
-  // Only players who were here during the absence: a later one has its presence announced in time.
-  absl::flat_hash_set<PlayerId> players;
+  const TimePoint start = ToLocalInterval(query.absence).start;
   history_.AdvanceTo(clock_.now);
-  history_.VisitLocations(absence, [&](PlayerId id, const LocationHistory::Location& location) {
-    if (location.is_holder) players.insert(id);
-  });
-  std::map<CellBox, IntervalSet> times_by_cells;
-  history_.VisitLocations(captures, [&](PlayerId id, const LocationHistory::Location& location) {
-    const std::optional<TimeInterval> times = Intersect(captures, location.times);
-    if (times && location.is_holder && players.contains(id))
-      times_by_cells[location.cells].AddInterval(*times);
-  });
-  std::vector<Outage> outages;
-  for (const auto& [cells, times] : times_by_cells) {
-    for (const TimeInterval interval : times.GetIntervals()) outages.push_back({cells, interval});
-  }
-  // The end of a session drops their broadcasts.
+  std::vector<Outage> outages = ListPlayerPaths(query);
+  // The end of a session drops the broadcasts of outages and revocations.
   for (const auto& [time, outage] : published_outages_) {
-    if (time >= absence.start - kEvidenceTimeout) outages.push_back(outage);
+    if (time >= start - kEvidenceTimeout) outages.push_back(outage);
   }
-  std::vector<std::vector<Outage>> batches = SplitOutages(std::move(outages));
-  for (size_t index = 0; index < batches.size(); ++index) {
-    OutageList answer{std::move(batches[index])};
-    if (index + 1 == batches.size()) answer.query_number = query.number;
-    network_.SendReliableMessage(sender, PeerChannel::kOutage, Serialize(Message(answer)));
+  for (std::vector<Outage>& batch : SplitOutages(std::move(outages)))
+    SendMessage(sender, OutageList{std::move(batch)});
+  RevocationList repeated;
+  for (const auto& [time, revocation] : forwarded_revocations_) {
+    if (time >= start - kEvidenceTimeout) repeated.revocations.push_back(revocation);
+  }
+  if (!repeated.revocations.empty()) SendMessage(sender, repeated);
+  SendMessage(sender, AnswerEnd{query.number, std::min(absences_.GetStartTime(), clock_.now), start,
+                                absences_.ListLossesAfter(start)});
+}
+
+void OutageDispatcher::ReceiveMessage(NodeId /*sender*/, const OutageList& list) {
+  for (Outage outage : list.outages) {
+    for (PathSegment& segment : outage.path) segment.times = ToLocalInterval(segment.times);
+    AddUnmatchedOutage(std::move(outage));
   }
 }
 
-void OutageDispatcher::ReceiveMessage(NodeId sender, const OutageList& list) {
-  std::optional<Absence>& absence = peers_[sender].absence;
-  if (absence && list.query_number && absence->query_number == list.query_number) absence.reset();
-  for (Outage outage : list.outages) {
-    outage.captures = ToLocalInterval(outage.captures);
-    unmatched_outages_.AddOutage(outage);
+void OutageDispatcher::ReceiveMessage(NodeId sender, const AnswerEnd& answer) {
+  absences_.FinishAbsence(clock_.now, sender, answer.query_number,
+                          ToLocalInterval({answer.start_time, answer.start_time}).end);
+  for (const auto& [peer_id, time] : answer.losses) {
+    const TimeInterval times = ToLocalInterval({answer.absence_start, time});
+    WitnessedRun& run = witnessed_runs_.try_emplace(peer_id, WitnessedRun{times}).first->second;
+    run = {run.times.Unite(times), clock_.now + kEvidenceTimeout};
   }
 }
 
@@ -180,6 +229,10 @@ TimeInterval OutageDispatcher::ToLocalInterval(TimeInterval remote) const {
           remote.end - packet.clock_offset + max_error};
 }
 
+void OutageDispatcher::SendMessage(NodeId peer_id, const Message& message) {
+  network_.SendReliableMessage(peer_id, PeerChannel::kOutage, Serialize(message));
+}
+
 void OutageDispatcher::BroadcastMessage(const Message& message) {
   const Bytes bytes = Serialize(message);
   for (const Member& member : view_.map.GetMembers()) {
@@ -188,24 +241,76 @@ void OutageDispatcher::BroadcastMessage(const Message& message) {
   }
 }
 
+void OutageDispatcher::AddUnmatchedOutage(Outage outage) {
+  if (outage.source != kNoNode) {
+    for (const PathSegment& segment : std::exchange(outage.path, {})) {
+      for (const TimeInterval part : absences_.ListAbsentParts(outage.source, segment.times))
+        outage.path.push_back({part, segment.positions});
+    }
+  }
+  OutageIndex& index = unmatched_outages_[outage.source];
+  index.AddOutage(std::move(outage));
+}
+
+void OutageDispatcher::VisitListeners(
+    NodeId source, TimeInterval times,
+    absl::FunctionRef<void(PlayerId, const PlayerLocation&, TimeInterval)> visitor) const {
+  const TimePoint any_loss_time = absences_.FindHistoryLossTime(kNoNode, source);
+  history_.VisitLocations(times, [&](PlayerId id, const PlayerLocation& location) {
+    TimeInterval part = times;
+    // Another mixer has certified that time. It revokes it too, unless it has failed since.
+    if (!location.is_holder) {
+      part.end =
+          std::min(part.end, location.lease_holder == kNoNode
+                                 ? any_loss_time
+                                 : absences_.FindHistoryLossTime(location.lease_holder, source));
+    }
+    if (const auto common = IntersectIntervals(part, location.segment.times))
+      visitor(id, location, *common);
+  });
+}
+
 void OutageDispatcher::MatchOutages() {
-  const std::optional<TimeInterval> all_captures = unmatched_outages_.GetCaptures();
-  if (!all_captures) return;
-  const OutageIndex outages = std::exchange(unmatched_outages_, {});
-  std::map<PlayerId, IntervalSet> matches;
-  history_.VisitLocations(*all_captures,
-                          [&](PlayerId id, const LocationHistory::Location& location) {
-                            outages.VisitOutages(id, location.reach, [&](TimeInterval captures) {
-                              if (const auto times = Intersect(captures, location.times))
-                                matches[id].AddInterval(*times);
-                            });
-                          });
+  for (const auto& entry : std::exchange(unmatched_outages_, {})) {
+    const std::optional<TimeInterval> captures = entry.second.GetCaptures();
+    if (!captures) continue;
+    VisitListeners(entry.first, *captures,
+                   [&](PlayerId id, const PlayerLocation& location, TimeInterval times) {
+                     entry.second.MatchLocation(id, location, times, matches_[id]);
+                   });
+  }
+}
+
+// A peer that has crashed while this mixer was isolated may have had speakers anywhere.
+void OutageDispatcher::MatchWitnessedRuns() {
+  IntervalSet unproven;
+  std::erase_if(witnessed_runs_, [&](const auto& entry) {
+    const auto& [peer_id, run] = entry;
+    if (clock_.now < run.deadline) return false;
+    if (absences_.HasHistory(peer_id, run.times.start)) return true;
+    for (const TimeInterval absence : absences_.ListAbsentParts(peer_id, run.times)) {
+      // The marks of a failed source cover a peer that has crashed at the start of its absence.
+      if (absence.end - absence.start < kEvidenceTimeout) continue;
+      for (const TimeInterval part : absences_.ListIsolatedParts(absence))
+        unproven.AddInterval(part);
+    }
+    return true;
+  });
+  for (const TimeInterval times : unproven.GetIntervals()) {
+    VisitListeners(kNoNode, times, [&](PlayerId id, const PlayerLocation&, TimeInterval part) {
+      matches_[id].AddInterval(part);
+    });
+  }
+}
+
+void OutageDispatcher::RevokeMatches() {
   RevocationList forwarded;
-  for (const auto& [player_id, times] : matches) {
+  for (const auto& [player_id, times] : std::exchange(matches_, {})) {
     for (const TimeInterval captures : times.GetIntervals()) {
       AddRevocation({player_id, captures});
-      if (FindListener(attachments_, player_id) == nullptr)
-        forwarded.revocations.push_back({player_id, captures});
+      if (FindListener(attachments_, player_id) != nullptr) continue;
+      forwarded.revocations.push_back({player_id, captures});
+      forwarded_revocations_.emplace_back(clock_.now, forwarded.revocations.back());
     }
   }
   if (!forwarded.revocations.empty()) BroadcastMessage(forwarded);
@@ -214,7 +319,7 @@ void OutageDispatcher::MatchOutages() {
 void OutageDispatcher::AddRevocation(const PlayerRevocation& revocation) {
   PendingRevocation& pending = revocations_[revocation.player_id];
   pending.captures.AddInterval(revocation.captures);
-  pending.expiry_time = clock_.now + kRevocationRetention;
+  pending.add_time = clock_.now;
 }
 
 void OutageDispatcher::DeliverRevocations() {
@@ -222,13 +327,32 @@ void OutageDispatcher::DeliverRevocations() {
   std::erase_if(revocations_, [&](const auto& entry) {
     const auto& [player_id, pending] = entry;
     AttachmentRecord* record = FindListener(attachments_, player_id);
-    if (record == nullptr) return now > pending.expiry_time;
+    if (record == nullptr) {
+      if (now <= pending.add_time + kRevocationRetention) return false;
+      PendingRevocation& old = old_revocations_[player_id];
+      old.add_time = pending.add_time;
+      for (const TimeInterval captures : pending.captures.GetIntervals())
+        old.captures.AddInterval(captures);
+      old.captures.KeepLatest(kMaxIntervalCount);
+      return true;
+    }
+    Delivery& delivery = deliveries_[record->connection_id];
+    delivery.time = now;
     for (const auto [start, end] : pending.captures.GetIntervals()) {
+      delivery.captures.AddInterval({start, end});
       // Each conversion has used the present offset between two clocks, whose rates differ.
       const Duration drift = AddMaxDrift(now - start) - (now - start);
       attachments_.SendCommand(*record, Revocation{{start - drift, std::min(end + drift, now)}});
     }
+    delivery.captures.KeepLatest(kMaxIntervalCount);
     return true;
+  });
+  std::erase_if(deliveries_,
+                [&](const auto& entry) { return now > entry.second.time + kDeliveryTimeout; });
+  if (now < expiry_check_time_) return;
+  expiry_check_time_ = now + kRevocationRetention;
+  std::erase_if(old_revocations_, [&](const auto& entry) {
+    return entry.second.add_time < now - OutageReport::kMaxAge;
   });
 }
 

@@ -7,7 +7,7 @@
 #include "completeness/location_history.h"
 #include "completeness/outage_index.h"
 #include "mixer/control/attachment_registry.h"
-#include "protocol/interval_set.h"
+#include "mixer/control/peer_absences.h"
 
 namespace localemix {
 
@@ -20,27 +20,41 @@ class OutageDispatcher {
 
   // Call after `record` has been updated.
   void UpdatePlayer(const AttachmentRecord& record);
+  void UpdateLocation(const LocationUpdate& update);
   void RemovePlayer(const AttachmentRecord& record);
-  // For an outage of one of this mixer's clients.
-  void PublishOutage(const Outage& outage);
-  void ObserveWatermark(const Watermark& watermark);
+  void PublishOutage(const ClientOutage& request);
+  void ObserveWatermark(const Watermark& watermark) {
+    absences_.ObserveWatermark(clock_.now, watermark);
+  }
   // Call before PeerNetwork::Poll, at least once in each kWatermarkInterval.
   void Poll();
 
  private:
   // The messages of PeerChannel::kOutage. Times are on the sender's clock.
 
+  struct TileVisit {
+    TileKey tile;
+    TimeInterval times;
+    LOCALEMIX_FIELDS(tile, times)
+  };
   // Asks where the receiver's players were while the sender did not wait for its watermarks.
   struct Query {
     uint32_t number = 0;
-    TimeInterval absence;  // Until the link worked again.
-    TimePoint end{};       // When the sender had learned the receiver's tiles.
-    LOCALEMIX_FIELDS(number, absence, end)
+    TimeInterval absence;          // Until the link worked again.
+    TimePoint end{};               // When the sender had learned the receiver's tiles.
+    std::vector<TileVisit> tiles;  // Those that the sender's listeners had in reach.
+    LOCALEMIX_FIELDS(number, absence, end, tiles)
   };
   struct OutageList {
     std::vector<Outage> outages;
-    std::optional<uint32_t> query_number;  // If it is an answer.
-    LOCALEMIX_FIELDS(outages, query_number)
+    LOCALEMIX_FIELDS(outages)
+  };
+  struct AnswerEnd {  // Follows the lists that answer a query.
+    uint32_t query_number = 0;
+    TimePoint start_time{};                      // Of the sender's process.
+    TimePoint absence_start{};                   // That of the query.
+    std::vector<PeerAbsences::PeerLoss> losses;  // Since `absence_start`.
+    LOCALEMIX_FIELDS(query_number, start_time, absence_start, losses)
   };
   struct PlayerRevocation {
     PlayerId player_id{};
@@ -51,33 +65,41 @@ class OutageDispatcher {
     std::vector<PlayerRevocation> revocations;
     LOCALEMIX_FIELDS(revocations)
   };
-  using Message = std::variant<Query, OutageList, RevocationList>;
+  using Message = std::variant<Query, OutageList, RevocationList, AnswerEnd>;
 
-  struct Absence {
-    TimePoint start{};
-    std::optional<TimePoint> recovery_time;
-    std::optional<uint32_t> query_number;  // Once it has been sent.
-  };
-  struct Peer {
-    uint32_t session_tag = 0;
-    TimePoint evidence_end = kDistantPast;  // Where an absence would start.
-    TimePoint watermark_arrival = kDistantPast;
-    TimePoint settled_time = kDistantPast;
-    std::optional<Absence> absence;  // Until the peer has answered the query about it.
+  struct WitnessedRun {  // According to another mixer, a peer was running during `times`.
+    TimeInterval times;
+    TimePoint deadline{};  // For its own answer.
   };
   struct PendingRevocation {
     IntervalSet captures;
-    TimePoint expiry_time{};
+    TimePoint add_time{};  // Of the last interval.
+  };
+  struct Delivery {
+    TimePoint time{};
+    IntervalSet captures;
   };
 
   void CheckPeer(NodeId peer_id, bool shares_tile);
+  std::vector<TileVisit> ListTileVisits(NodeId source, TimeInterval times) const;
+  std::vector<Outage> ListPlayerPaths(const Query& query) const;
   void ReceiveMessage(NodeId sender, const Query& query);
   void ReceiveMessage(NodeId sender, const OutageList& list);
   void ReceiveMessage(NodeId sender, const RevocationList& list);
+  void ReceiveMessage(NodeId sender, const AnswerEnd& answer);
   // Converts times of the message that is being received.
   TimeInterval ToLocalInterval(TimeInterval remote) const;
+  void SendMessage(NodeId peer_id, const Message& message);
   void BroadcastMessage(const Message& message);
+  void AddUnmatchedOutage(Outage outage);
+  // Visits each location with the part of `times` for which this mixer is to revoke the missing
+  // frames of `source`, which is as in Outage.
+  void VisitListeners(
+      NodeId source, TimeInterval times,
+      absl::FunctionRef<void(PlayerId, const PlayerLocation&, TimeInterval)> visitor) const;
   void MatchOutages();
+  void MatchWitnessedRuns();
+  void RevokeMatches();
   void AddRevocation(const PlayerRevocation& revocation);
   void DeliverRevocations();
 
@@ -88,13 +110,18 @@ class OutageDispatcher {
   const Router& router_;
   AttachmentRegistry& attachments_;
   LocationHistory history_;
-  OutageIndex unmatched_outages_;
+  PeerAbsences absences_;
+  std::map<NodeId, OutageIndex> unmatched_outages_;  // By source.
   std::vector<Outage> unsent_outages_;
   std::deque<std::pair<TimePoint, Outage>> published_outages_;  // By the time of the broadcast.
-  std::map<NodeId, Peer> peers_;
+  std::deque<std::pair<TimePoint, PlayerRevocation>> forwarded_revocations_;  // Likewise.
+  std::map<NodeId, WitnessedRun> witnessed_runs_;
+  std::map<PlayerId, IntervalSet> matches_;  // To revoke here, or else to forward.
   std::map<PlayerId, PendingRevocation> revocations_;
-  uint32_t query_count_ = 0;
-  TimePoint start_time_ = kDistantFuture;  // This mixer has certified no earlier time.
+  std::map<ConnectionId, Delivery> deliveries_;  // Their links may turn out to be dead.
+  // Most have been delivered by another mixer, so they wait for a listener that reports an outage.
+  std::map<PlayerId, PendingRevocation> old_revocations_;
+  TimePoint expiry_check_time_ = kDistantPast;
   TimePoint poll_time_ = kDistantPast;
 };
 

@@ -17,7 +17,8 @@ class VoiceDispatcher : private RouterOutput {
   void UpdatePlayer(const PlayerUpdate& update);
   void RemovePlayer(const AttachmentRecord& record);
   void ForwardFrames(const RequestBatch& batch);
-  void PublishOutage(const Outage& outage) { outages_.PublishOutage(outage); }
+  void PublishOutage(const ClientOutage& outage) { outages_.PublishOutage(outage); }
+  void UpdateLocation(const LocationUpdate& update) { outages_.UpdateLocation(update); }
 
   // Call before PeerNetwork::Poll. Returns when it is next needed. See Router::Poll for `log_time`.
   TimePoint Poll(TimePoint log_time);

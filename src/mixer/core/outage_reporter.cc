@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "completeness/location_history.h"
-
 namespace localemix {
 namespace {
 
@@ -12,18 +10,47 @@ constexpr Duration kMaxClockError = 5s;
 
 }  // namespace
 
+void OutageReporter::ReportLocation(Attachment& attachment) const {
+  std::optional<PlayerLocation>& reported = attachment.subscription.location;
+  if (attachment.role == AttachmentRole::kIngress) return reported.reset();
+  if (!attachment.IsAdmitted()) return;
+  const VerifiedPose& pose = attachment.GetPose();
+  // A successor that still awaits the release neither certifies nor logs speech.
+  const bool is_holder =
+      attachment.role == AttachmentRole::kListener &&
+      (attachment.emission.is_mixing || attachment.lease_holder == view_.self.id);
+  PlayerLocation location{.segment = PathSegment::FromPose({clock_.now}, pose.pose),
+                          .instance = pose.instance,
+                          .lease_holder = attachment.lease_holder,
+                          .hearing_range = view_.GetHearingRange(),
+                          .is_holder = is_holder,
+                          .is_muted = attachment.admission.is_muted || attachment.state.is_muted,
+                          .blocked = attachment.preferences.MergeBlocks(attachment.state.blocked),
+                          .silenced = attachment.silenced};
+  if (reported && reported->HasEqualSettings(location)) {
+    if (reported->segment.ContainsPosition(pose.pose.position)) return;
+    location.segment.times.start = std::min(pose.time, clock_.now);
+  } else if (reported && is_holder && !reported->is_holder &&
+             reported->instance == location.instance &&
+             reported->segment.ContainsPosition(pose.pose.position)) {
+    location.segment.times.start -= kWarmUpTime;  // Its certificates start before the release.
+  }
+  reported = location;
+  requests_.AddRequest(LocationUpdate{attachment.connection_id, std::move(location)});
+}
+
 void OutageReporter::ReportOutage(Attachment& speaker, const OutageReport& report) const {
-  const TimePoint now = clock_.now;
-  TimeInterval captures = speaker.link.GetClock().ToLocalInterval(report.captures);
-  captures = {std::max(captures.start, now - kLocationRetention), std::min(captures.end, now)};
-  if (captures.start > captures.end || !speaker.IsAdmitted() ||
-      !speaker.uplink.outage_limiter.AdmitEvent(now))
-    return;
+  std::vector<PathSegment> path;
+  for (const auto& [times, positions] : report.path) {
+    if (!IsValidPosition(positions.min) || !IsValidPosition(positions.max)) continue;
+    if (const auto captures = AdmitCaptures(speaker, times)) path.push_back({*captures, positions});
+  }
+  if (path.empty()) return;
   const UnixTime unix_time = clock_.GetUnixTime();
   // The key of an earlier state may have been retired during the outage.
   const PlayerState state =
       VerifyPlayerState(view_.token_keys, unix_time, report.signed_state).value_or(speaker.state);
-  if (state.player_id != speaker.identity.player_id || state.is_muted) return;
+  if (state.player_id != speaker.identity.player_id) return;
 
   // A modified client must not cause notices where it cannot have been.
   const float max_travel =
@@ -31,14 +58,41 @@ void OutageReporter::ReportOutage(Attachment& speaker, const OutageReport& repor
       ToSeconds(std::chrono::abs(unix_time - state.position_time) + kMaxClockError);
   const BoundingBox allowed =
       BoundingBox::FromSphere(state.position, std::min(max_travel, kMaxCoordinate));
-  const Vector3 min = allowed.ClampPoint(report.positions.min);
-  const Vector3 max =
-      BoundingBox::FromSphere(min, OutageReport::kMaxExtent).ClampPoint(report.positions.max);
-  Outage outage{MakeCellBox(state.instance, min, 0).Unite(MakeCellBox(state.instance, max, 0)),
-                captures};
+  for (PathSegment& segment : path) {
+    auto& [min, max] = segment.positions;
+    constexpr float kEdge = OutageReport::kMaxExtent;
+    min = allowed.ClampPoint(min);
+    max = BoundingBox{min, min + Vector3{kEdge, kEdge, kEdge}}.ClampPoint(max);
+  }
+  PublishOutage(speaker, state, report.condition, std::move(path));
+}
+
+void OutageReporter::ReportDiscardedSpeech(Attachment& speaker, const DiscardReport& report) const {
+  const std::optional<TimeInterval> captures = AdmitCaptures(speaker, report.captures);
+  if (!captures) return;
+  // A frame is heard from the pose at its publication.
+  PublishOutage(speaker, speaker.state, {kNoNode, speaker.admission.is_muted},
+                {PathSegment::FromPose(*captures, speaker.GetPose().pose)});
+}
+
+std::optional<TimeInterval> OutageReporter::AdmitCaptures(Attachment& speaker,
+                                                          TimeInterval captures) const {
+  const TimePoint now = clock_.now;
+  if (captures.start > captures.end || !speaker.IsAdmitted() ||
+      !speaker.uplink.outage_limiter.AdmitEvent(now))
+    return std::nullopt;
+  return IntersectIntervals(speaker.link.GetClock().ToLocalInterval(captures),
+                            {now - OutageReport::kMaxAge, now});
+}
+
+void OutageReporter::PublishOutage(Attachment& speaker, const PlayerState& state,
+                                   OutageCondition condition, std::vector<PathSegment> path) const {
+  ClientOutage request{
+      {state.player_id, condition.isolated_holder, state.instance, std::move(path)},
+      state.is_muted || condition.is_muted_by_moderator};
   if (const SharedBlockList& list = speaker.preferences.MergeBlocks(state.blocked))
-    outage.blocked = list->players;
-  requests_.AddRequest(std::move(outage));
+    request.outage.blocked = list->players;
+  requests_.AddRequest(std::move(request));
 }
 
 }  // namespace localemix

@@ -4,16 +4,24 @@
 
 namespace localemix {
 
-// Checks a client's report of the time in which it had no mixer, and passes it to the control's
-// OutageDispatcher.
+// Tells the control's OutageDispatcher where the players are, and passes on their clients' reports
+// of lost speech once it has checked them.
 class OutageReporter {
  public:
   OutageReporter(const MixerClock& clock, const MixerView& view, RequestQueue& requests)
       : clock_(clock), view_(view), requests_(requests) {}
 
+  // Call after each pose and each change of role.
+  void ReportLocation(Attachment& attachment) const;
   void ReportOutage(Attachment& speaker, const OutageReport& report) const;
+  void ReportDiscardedSpeech(Attachment& speaker, const DiscardReport& report) const;
 
  private:
+  // Converts `captures` from the client's clock. Absent if they are invalid or over the rate limit.
+  std::optional<TimeInterval> AdmitCaptures(Attachment& speaker, TimeInterval captures) const;
+  void PublishOutage(Attachment& speaker, const PlayerState& state, OutageCondition condition,
+                     std::vector<PathSegment> path) const;
+
   const MixerClock& clock_;
   const MixerView& view_;
   RequestQueue& requests_;

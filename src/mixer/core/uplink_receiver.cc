@@ -263,6 +263,7 @@ void UplinkReceiver::FinishTeleport(Attachment& attachment) {
 void UplinkReceiver::PropagatePose(Attachment& attachment) {
   if (attachment.role == AttachmentRole::kListener)
     engine_.SetListenerPose(attachment.index, attachment.GetPose());
+  outages_.ReportLocation(attachment);
   SubscriptionState& state = attachment.subscription;
   const CellBox cells = MakeSubscriptionBox(attachment.GetPose(), view_.GetHearingRange());
   if (!std::exchange(state.is_changed, false) && cells == state.cells) return;
@@ -275,6 +276,12 @@ void UplinkReceiver::PropagatePose(Attachment& attachment) {
 }
 
 void UplinkReceiver::UpdateListenerSettings(Attachment& attachment) {
+  std::vector<PlayerId> silenced = attachment.preferences.GetBlockedPlayers();
+  std::ranges::copy(attachment.state.blocked, std::back_inserter(silenced));
+  for (const auto& [speaker_id, volume] : attachment.preferences.GetVolumes()) {
+    if (volume == 0) silenced.push_back(speaker_id);
+  }
+  attachment.silenced = MakeBlockList(std::move(silenced));
   if (attachment.role != AttachmentRole::kListener) return;
   ListenerSettings settings{attachment.identity.player_id, attachment.state.is_audited,
                             publisher_.EstimateLowestDelays(attachment),
@@ -290,11 +297,6 @@ void UplinkReceiver::UpdateListenerSettings(Attachment& attachment) {
   // Of two entries for one speaker, the engine applies the lower.
   std::ranges::copy(attachment.preferences.GetVolumes(), std::back_inserter(settings.volumes));
   engine_.SetListener(attachment.index, settings);
-  std::vector<PlayerId> silenced;
-  for (const auto& [speaker_id, volume] : settings.volumes) {
-    if (volume == 0) silenced.push_back(speaker_id);
-  }
-  attachment.silenced = MakeBlockList(std::move(silenced));
 }
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, const SignedState& message) {

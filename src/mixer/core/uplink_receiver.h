@@ -63,6 +63,9 @@ class UplinkReceiver {
   void HandleMessage(Attachment& attachment, const OutageReport& message) const {
     outages_.ReportOutage(attachment, message);
   }
+  void HandleMessage(Attachment& attachment, const DiscardReport& message) const {
+    outages_.ReportDiscardedSpeech(attachment, message);
+  }
 
   const MixerClock& clock_;
   const MixerView& view_;

@@ -1,0 +1,48 @@
+# The audience and the delivery of outage notices
+
+Bugs check-notices-2, -4 and -5, check-sdk-4 and -5, record3-2 and -3, and the rests of K14, K17, K18 and K78. Model-run testers found the
+first seven on real processes, in the mechanism of [outage-notices.md](outage-notices.md). Tests are in `OutageNoticeTest` unless a suite is named.
+
+| Bug | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| check-notices-4, fixed | Listeners who block or mute the speaker, or are 500 m above it, got its outage. After a partition, so did one whom it blocks | Outages were flat cells without a speaker, and answers merged all players of a cell | Both sides are paths of 3D boxes, with the speaker's ID and the blocks and mutes of that time | `OutageReachesOnly…`, `PartitionReachesOnly…`, `PlayerWhomAModeratorHasMuted…` |
+| check-notices-5, fixed | 10 s of false notices for listeners who had left an isolated mixer | That mixer matched its standby locations, and each player's own | Another holder's time counts only if that holder has failed since | `ListenerWhoHasLeftAnIsolatedMixer…` |
+| check-notices-2, fixed | 6 of 15 s were reported if the speaker left 2 s after its return, or was replaced by a new client | One report of 16 m each 250 ms, from a log that died with the client | The log merges itself to 128 segments, which leave at once and before the closing packets. An `OutageStore` passes the rest to the player's next client in the process | `CoversAFastSpeakerWhoLeaves…`, `NextClientOfAPlayer…` |
+| check-sdk-4 and record3-2, fixed | The notice for speech that an update discards went to the world's origin. Before that, it ignored blocks | The report had no position | A `DiscardReport` applies at the verified pose | `SpeechThatAnUpdateDiscards…` |
+| check-sdk-5, fixed | Replacing a block at the limit lost a microphone block without a notice | The early unblock discards audio, and reported nothing | It sends a `DiscardReport` first | `CaptureTimeTest.SpeechThatAReplacedBlockDiscardsIsReported` |
+| record3-3, fixed | A listener who was offline for 1.5 s never got the notice for a 15 s outage | The revocation was queued on a dead link, and forgotten | It is forwarded again if that attachment ends within 6 s. An undelivered one waits for an hour | `RevocationIsRepeated…`, `ReachesAListenerAfterItsOwnLongOutage` |
+| K78, fixed | No notice if the isolated mixer crashed before the partition healed | Only that mixer knew where its players were | Their clients log their paths too, and the next holder publishes those if the isolated one cannot. A listener gets that whole time revoked | `MixerCrashesBeyondAPartition`, `ListenersIsolatedMixerCrashes` |
+
+A crash on the majority's side loses its players' paths too. Its peers tell the formerly isolated mixer until when it ran, and that mixer
+revokes this time for all of its listeners (`SpeakersMixerCrashesWhileTheListenersIsIsolated`, which passed before only
+because standby locations always matched).
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| An isolated mixer certifies nothing | It cannot tell a partition from the crash of all other sites, in which its mixes are complete |
+| Every client reports its path after each failover | 20,000 paths would go to 120 mixers at the loss of a site |
+| Every mixer revokes the whole absence of a peer that has crashed | One stranded player would cause notices for all 200,000 |
+| A mixer reports a vanished player at its next login | It lacks the path, and each crashed game would cause notices |
+
+## No fix is possible: K18 and the last part of K64
+
+A client that speaks and never returns (`SpeakerNeverReturns`) and one whose closing packets are lost
+(`LossOfAllClosingPacketsCausesANotice`) deliver the same packets: none. The first needs notices without an end, and the second none, so no
+system passes both tests. Notices for the first would also have to reach everybody, because the player may move or teleport.
+Both get about 3 s of notices near the last position. Both stay open, as `OutageNoticeKnownIssueTest`.
+
+## Contradiction C5
+
+The header promised each notice within 3 s, while revocations came later and a partition's notices stopped. Two statements hold now, and the
+header and the guarantees make both. Time that no certificate covers is reported within 3 s. Certified time that turns out to be incomplete is
+reported when the connection returns, up to an hour later.
+
+## Costs and limits
+
+- A core reports a location to the control for each 2 m that a player moves. Not measured under load.
+- Notices reach 4 m beyond the range for players at rest. A path has at most 64 boxes on a mixer, so old parts of a long one are coarser.
+- The speaker's blocks are those at the time of its report.
+- After the failure of a listener's holder, its earlier position is the standby's, or else the first that its new holder knows.
+- If two mixers lose each other although neither is isolated, and one of them crashes, its players' speech has notices only for the first 5 s.

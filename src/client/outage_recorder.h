@@ -1,0 +1,34 @@
+#pragma once
+
+#include "client/outage_log.h"
+
+namespace localemix {
+
+class OutageStore;
+
+// Decides when a client logs its path: while it has no mixer, and while its lease holder is
+// isolated. Such a holder reports the path itself, unless it crashes first.
+class OutageRecorder {
+ public:
+  // `store` may be null.
+  OutageRecorder(const ClientSession& session, OutageStore* store);
+
+  // Call at each poll, and before ObserveEmission.
+  void RecordPose(TimePoint now, bool is_reconnecting, bool is_muted_by_moderator);
+  // Call for each emission of the lease holder, which is on `link`.
+  void ObserveEmission(TimePoint now, MixerLink& link, uint32_t fencing_token);
+  // Call when the client ends.
+  void StoreUnreportedEntries(TimePoint now);
+
+ private:
+  const ClientSession& session_;
+  OutageStore* store_;
+  PlayerId player_id_;
+  OutageLog outages_;
+  // In a shorter partition, the peers still wait for the holder's watermarks.
+  OutageLog isolations_{kEvidenceTimeout};
+  NodeId isolated_holder_ = kNoNode;
+  TimePoint store_check_time_ = kDistantPast;
+};
+
+}  // namespace localemix

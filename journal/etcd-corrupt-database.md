@@ -39,3 +39,17 @@ full-disk restart still accepted a write after 1 s.
 **Tests.** `EtcdFaultTest.RecoveryPassesOverAFounderWithACorruptRecord`, `RecoveryPassesOverACorruptDatabaseHeaderAndACorruptLog`
 and `RejoinDoesNotSpreadTheLeadersCorruptDatabase`, which all failed with the previous program.
 `EtcdDiskTest.ReportsAndKeepsACorruptLog` now expects the error in the scan's result instead of a failed scan.
+
+## A running member (operator3-2)
+
+**Found by** a model-run tester. One flipped bit in `/localemix/epoch`, in one running member's database, lost over a third of the acknowledged bans.
+
+**Cause.** Each member evaluates a transaction's conditions on its own database. The damaged member's controller saw a rollback, and its repair
+succeeded only there. The others then repaired theirs, and each side overwrote the other's commits. A running member checked its database only after a rejoin.
+
+**Fix.** The last record's key repeats the epoch. Reads, appends and heartbeats now require both to agree, so the damaged member confirms nothing.
+Each member also checks its database every 30 s. Confirming each commit with a majority of the members was rejected on paper, for its second round trip.
+
+**Cost.** Each member reads its whole map every 30 s.
+
+**Tests.** `EtcdRecordsTest.AnEpochThatDiffersFromTheLastRecordIsNeitherReadNorContinued`, `EtcdFaultTest.RunningMemberReplacesItsCorruptDatabase`.

@@ -201,5 +201,21 @@ TEST_F(EtcdRecordsTest, AFailedReadResumesAtTheChunkThatItLacks) {
   EXPECT_TRUE(cache.empty());
 }
 
+// Each member evaluates conditions on its own database, so a damaged one must confirm nothing.
+TEST_F(EtcdRecordsTest, AnEpochThatDiffersFromTheLastRecordIsNeitherReadNorContinued) {
+  for (uint64_t epoch = 1; epoch <= 3; ++epoch)
+    ASSERT_TRUE(AppendRecord(epoch, MakeRecord(9, epoch)));
+  for (const uint64_t epoch : {0, 2, 4}) {
+    SCOPED_TRACE(epoch);
+    const EtcdTransaction deletion{.deletions = {{"/localemix/epoch"}}};
+    const EtcdTransaction put{.puts = {{"/localemix/epoch", std::to_string(epoch)}}};
+    ASSERT_TRUE(RunTransaction(client_, epoch == 0 ? deletion : put));
+    EXPECT_FALSE(ReadEtcdRecords(client_, kNoEpoch));
+    EXPECT_FALSE(ReadEtcdRecords(client_, Epoch{3}));
+    EXPECT_EQ(WriteEtcdHeartbeat(client_, Epoch{epoch}), false);
+    ASSERT_EQ(AppendEtcdRecord(client_, Epoch{epoch}, Epoch{9}, MakeRecord(9, 9)), false);
+  }
+}
+
 }  // namespace
 }  // namespace localemix

@@ -150,6 +150,13 @@ TEST_F(EtcdFaultTest, RecoveryPassesOverACorruptDatabaseHeaderAndACorruptLog) {
   ExpectFiveVoters();
 }
 
+TEST_F(EtcdFaultTest, RunningMemberReplacesItsCorruptDatabase) {
+  WriteMapRecord();
+  SleepUntil(ReadClock() + 3s);  // The verification after the start has ended.
+  CorruptMapRecord(0);
+  ExpectMapRecord();
+}
+
 TEST_F(EtcdFaultTest, SpaceAlarmIsNoCorruption) {
   WriteMapRecord();
   const std::string id = std::to_string(ListRaftMembers().at(0).id);

@@ -23,9 +23,28 @@ std::string FormatRecordKey(uint64_t epoch) {
   return fmt::format("/localemix/record/{:020}", epoch);
 }
 
-EtcdCondition RequireEpoch(Epoch epoch) {
-  if (epoch == kNoEpoch) return {EtcdCondition::Kind::kAbsent, kEpochKey};
-  return {EtcdCondition::Kind::kEqual, kEpochKey, std::to_string(ToInteger(epoch))};
+// Each member evaluates the conditions on its own database. The records' keys repeat the epoch, so
+// that one damaged value cannot make a member confirm what the others refuse.
+void RequireEpoch(Epoch epoch, EtcdTransaction& transaction) {
+  using enum EtcdCondition::Kind;
+  std::vector<EtcdCondition>& conditions = transaction.conditions;
+  conditions.push_back({.kind = kAbsent,
+                        .key = FormatRecordKey(ToInteger(epoch) + 1),
+                        .end = FormatRecordKey(UINT64_MAX)});
+  if (epoch == kNoEpoch) return conditions.push_back({kAbsent, kEpochKey});
+  conditions.push_back({kEqual, kEpochKey, std::to_string(ToInteger(epoch))});
+  conditions.push_back({kPresent, FormatRecordKey(ToInteger(epoch))});
+}
+
+// Also fails if a record has been appended since `epoch` was read.
+Result<> VerifyEpoch(EtcdClient& client, Epoch epoch) {
+  EtcdTransaction check;
+  RequireEpoch(epoch, check);
+  const Result<EtcdResponse> response = RunTransaction(client, check);
+  if (!response) return MakeError(response.error());
+  if (response->has_succeeded) return {};
+  return MakeError(fmt::format("{} is {}, which is not the epoch of the last record", kEpochKey,
+                               ToInteger(epoch)));
 }
 
 // Writes the chunks of `record`, if it needs any. Returns the transaction that makes it visible.
@@ -142,7 +161,12 @@ Result<StoreContents> ReadEtcdRecords(EtcdClient& client, Epoch after, EtcdChunk
     }
   }
   cache->clear();
-  return contents;
+  const bool is_consistent =
+      contents.records.empty()
+          ? contents.epoch == after
+          : response->entries.back().key == FormatRecordKey(ToInteger(contents.epoch));
+  if (is_consistent) return contents;
+  return VerifyEpoch(client, contents.epoch).map([&] { return std::move(contents); });
 }
 
 Result<bool> AppendEtcdRecord(EtcdClient& client, Epoch expected_epoch, Epoch epoch,
@@ -150,7 +174,7 @@ Result<bool> AppendEtcdRecord(EtcdClient& client, Epoch expected_epoch, Epoch ep
   Result<EtcdTransaction> append =
       PrepareRecord(client, {ToInteger(epoch), HashBytes(record)}, record);
   if (!append) return MakeError(append.error());
-  append->conditions.push_back(RequireEpoch(expected_epoch));
+  RequireEpoch(expected_epoch, *append);
   append->puts.push_back({kEpochKey, std::to_string(ToInteger(epoch))});
   const bool is_snapshot = PeekSnapshotEpoch(record).has_value();
   if (is_snapshot) {
@@ -169,10 +193,9 @@ Result<bool> AppendEtcdRecord(EtcdClient& client, Epoch expected_epoch, Epoch ep
 }
 
 Result<bool> WriteEtcdHeartbeat(EtcdClient& client, Epoch expected_epoch) {
-  const EtcdTransaction heartbeat{
-      .conditions = {RequireEpoch(expected_epoch),
-                     {EtcdCondition::Kind::kAbsent, kForcedRecoveryKey}},
-      .puts = {{kHeartbeatKey}}};
+  EtcdTransaction heartbeat{.conditions = {{EtcdCondition::Kind::kAbsent, kForcedRecoveryKey}},
+                            .puts = {{kHeartbeatKey}}};
+  RequireEpoch(expected_epoch, heartbeat);
   return RunTransaction(client, heartbeat).map(std::mem_fn(&EtcdResponse::has_succeeded));
 }
 

@@ -35,7 +35,7 @@ constexpr Duration kMinRejoinBackoff = 1s;
 constexpr Duration kMaxRejoinBackoff = 10min;
 // For another member's rejoin, if its supervisor does not answer.
 constexpr Duration kSilentRejoinTimeout = 5s;
-constexpr Duration kVerificationRetryInterval = 30s;
+constexpr Duration kVerificationInterval = 30s;
 
 // A step fails only if the supervisor must exit. After any other failure, the next step retries.
 class EtcdSupervisor {
@@ -256,14 +256,18 @@ class EtcdSupervisor {
     return VerifyOwnStore();
   }
 
-  // Runs after each change of the members, because a learner copies the leader's database.
+  // Runs periodically, and after each change of the members, because a learner copies the leader's
+  // database.
   Result<> VerifyOwnStore() {
     if (ReadClock() < verification_time_) return {};
     const Result<RaftMembers> members = own_member_.ListMembers();
     if (!members) return {};
     std::set<uint64_t> member_ids;
     for (const RaftMember& member : *members) member_ids.insert(member.id);
-    if (std::ranges::includes(verified_members_, member_ids)) return {};
+    if (std::ranges::includes(verified_members_, member_ids) &&
+        ReadClock() < verification_time_ + kVerificationInterval) {
+      return {};
+    }
     const auto verify = [&](int attempt_count) {
       return VerifyStoredMap(settings_.GetOwnMember().client_address, settings_.secrets_directory,
                              attempt_count);
@@ -279,10 +283,11 @@ class EtcdSupervisor {
     }
     if (!result) {
       LogWarning("etcd_not_verified", {{"error", result.error()}});
-      verification_time_ = ReadClock() + kVerificationRetryInterval;
+      verification_time_ = ReadClock() + kVerificationInterval;
       return {};
     }
     verified_members_ = member_ids;
+    verification_time_ = ReadClock();
     rejoin_backoff_ = {};
     preemption_count_ = 0;
     return RemoveOtherEtcdDirectories(settings_.data_directory, status_.member_id);

@@ -32,9 +32,9 @@ json FormatCondition(const EtcdCondition& condition) {
 
 json FormatTransaction(const EtcdTransaction& transaction) {
   json request;
-  if (transaction.condition) request["compare"].push_back(FormatCondition(*transaction.condition));
   for (const EtcdCondition& condition : transaction.conditions) {
-    request["compare"].push_back(FormatCondition(condition));
+    json& comparison = request["compare"].emplace_back(FormatCondition(condition));
+    comparison["range_end"] = absl::Base64Escape(condition.end);
   }
   // etcd serves a transaction without writes by ReadIndex, which can be stale after its leader has
   // paused (etcd issue 20418). This deletion changes nothing, but counts as a write.

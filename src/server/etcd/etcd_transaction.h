@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <string>
 #include <vector>
 
@@ -26,6 +25,7 @@ struct EtcdCondition {
   Kind kind{};
   std::string key;
   std::string value;  // For kEqual and kRevision.
+  std::string end;    // If set, the condition applies to every key from `key` up to this one.
 };
 
 // `revision` is that of the key's last modification, or 0 if it must be absent.
@@ -34,8 +34,7 @@ inline EtcdCondition RequireRevision(const std::string& key, uint64_t revision) 
 }
 
 struct EtcdTransaction {
-  std::optional<EtcdCondition> condition;
-  std::vector<EtcdCondition> conditions;  // These must hold too.
+  std::vector<EtcdCondition> conditions;
   std::vector<EtcdKeyRange> reads;
   std::vector<EtcdEntry> puts;
   std::vector<EtcdKeyRange> deletions;

@@ -93,8 +93,9 @@ Result<> WriteBackupFile(const std::filesystem::path& file, const std::string& b
       std::filesystem::exists(file) ? ReadFile(file, 4 * kMaxBackupSize) : "";
   if (!old_file) return MakeError(old_file.error());
   if (auto result = CheckBackupReplacement(ToByteView(*old_file), ToByteView(backup)); !result) {
-    return MakeError(fmt::format("refusing to overwrite {}: {}. Choose another file name",
-                                 file.string(), result.error()));
+    return MakeError(
+        fmt::format("refusing to overwrite {}: {}. Restore it, or choose another file name",
+                    file.string(), result.error()));
   }
   return WriteFileAtomically(file, backup);
 }

@@ -81,6 +81,14 @@ std::optional<MapChange> MergeServers(const MapChange& current, const MapChange&
 
 }  // namespace
 
+Digest ComputeDeploymentId(const MapChange& initial_map) {
+  Digest id = 0;
+  for (const Member& member : initial_map.members.upserted) {
+    id += ComputeDigest(std::array{member.peer_address, member.client_address});
+  }
+  return id;
+}
+
 void MergeCurrentServers(const MapChange& current, MapChange& backup) {
   const MapChange merged = ListsEveryController(current, backup)
                                ? MergeServers(current, backup).value_or(current)
@@ -89,30 +97,30 @@ void MergeCurrentServers(const MapChange& current, MapChange& backup) {
   backup.members = merged.members;
 }
 
-MapChange ReconstructServers(const MapChange& initial_map, const std::set<NodeId>& running_servers,
+MapChange ReconstructServers(const MapChange& older_map, const std::set<NodeId>& running_servers,
                              const MapChange& backup) {
   const std::vector<Member>& members = backup.members.upserted;
   MapChange unlisted;
   bool lists_controller = false;
-  for (const Member& member : initial_map.members.upserted) {
+  for (const Member& member : older_map.members.upserted) {
     if (!running_servers.contains(member.id)) continue;
     const auto listed = std::ranges::find(members, member.id, &Member::id);
     if (listed == members.end()) {
       if (std::ranges::count(members, member.peer_address, &Member::peer_address) > 0) continue;
       unlisted.members.upserted.push_back(member);
     } else if (member.role == MemberRole::kController) {
-      if (!IsSameServer(member, *listed)) return initial_map;
+      if (!IsSameServer(member, *listed)) return older_map;
       lists_controller = true;
     }
   }
-  if (!lists_controller) return initial_map;
+  if (!lists_controller) return older_map;
   // Only the sites that these members use, since the others may have been removed.
-  for (const Site& site : initial_map.sites.upserted) {
+  for (const Site& site : older_map.sites.upserted) {
     if (std::ranges::count(unlisted.members.upserted, site.id, &Member::site) > 0) {
       unlisted.sites.upserted.push_back(site);
     }
   }
-  return MergeServers(unlisted, backup).value_or(initial_map);
+  return MergeServers(unlisted, backup).value_or(older_map);
 }
 
 }  // namespace localemix

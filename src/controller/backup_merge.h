@@ -6,6 +6,9 @@
 
 namespace localemix {
 
+// Equal for all controllers that were configured together, also after the loss of their disks.
+Digest ComputeDeploymentId(const MapChange& initial_map);
+
 // A restore must not cut off a server, and one that is unreachable may still be running. So every
 // member of `current` stays, with its role, site and addresses. If `backup` lists all current
 // controllers, it is of this deployment: it then supplies the members' other fields, and adds its
@@ -13,11 +16,11 @@ namespace localemix {
 // to the empty map.
 void MergeCurrentServers(const MapChange& current, MapChange& backup);
 
-// The sites and members of a deployment that has lost every copy of its map. `initial_map` dates
-// from its first start, so those of `backup` apply, and `initial_map` adds only `running_servers`
-// whose ID and peer address are free. Returns `initial_map` if `backup` is of another deployment:
-// if it lists no running controller, or lists one at another address.
-MapChange ReconstructServers(const MapChange& initial_map, const std::set<NodeId>& running_servers,
+// The sites and members of a deployment that has lost the epoch of `backup`. Those of `backup`
+// apply, and `older_map` adds only `running_servers` whose ID and peer address are free. Returns
+// `older_map` if `backup` is of another deployment: if it lists no running controller, or lists one
+// at another address.
+MapChange ReconstructServers(const MapChange& older_map, const std::set<NodeId>& running_servers,
                              const MapChange& backup);
 
 }  // namespace localemix

@@ -222,15 +222,12 @@ Result<> CheckSiteName(std::string_view name) {
   return {};
 }
 
-PlannedChange PlanChange(NodeId controller_id, const MapChange& initial_map, const LocaleMap& map,
+PlannedChange PlanChange(NodeId controller_id, const MapChange& servers, const LocaleMap& map,
                          const AdminCommand& command) {
   PlannedChange change =
       std::visit([&](const auto& body) { return PlanCommand(map, body); }, command);
   if (!std::holds_alternative<RestoreMap>(command)) return change;
-  const MapChange current{
-      .sites = {.upserted = map.GetSites().ListRecords()},
-      .members = {.upserted = {map.GetMembers().begin(), map.GetMembers().end()}}};
-  MergeCurrentServers(map.GetEpoch() == kNoEpoch ? initial_map : current, *change);
+  MergeCurrentServers(servers.members.IsEmpty() ? map.ExportServers() : servers, *change);
   if (!ListsController(*change, controller_id)) {
     return RejectCommand(
         "neither the map nor the backup lists controller {}, which would have to lead",

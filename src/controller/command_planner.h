@@ -17,9 +17,9 @@ inline constexpr float kDistanceResolution = 0.001F;  // Of the API's responses.
 using PlannedChange = tl::expected<MapChange, CommandError>;
 
 // Validates `command` against `map`, and returns the change that carries it out as the next epoch.
-// The change of a RestoreMap applies to the empty map. While `map` is empty, a restore keeps the
-// sites and members of `initial_map`.
-PlannedChange PlanChange(NodeId controller_id, const MapChange& initial_map, const LocaleMap& map,
+// The change of a RestoreMap applies to the empty map. It keeps the sites and members of
+// `servers`, or of `map` if that has none.
+PlannedChange PlanChange(NodeId controller_id, const MapChange& servers, const LocaleMap& map,
                          const AdminCommand& command);
 
 // True if `update` has to wait until `batch` is applied to `map`, for an exact check of the limits.

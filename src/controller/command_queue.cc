@@ -128,12 +128,23 @@ std::string CommandQueue::DescribeSilentMixers() const {
                                                  : "remove them from the map");
 }
 
-MapChange CommandQueue::SelectInitialServers(const AdminCommand& command) const {
+MapChange CommandQueue::SelectRetainedServers(const AdminCommand& command) const {
   const auto* restore = std::get_if<RestoreMap>(&command);
-  if (restore == nullptr || map_.GetEpoch() != kNoEpoch) return {};
+  if (restore == nullptr) return {};
+  const MapChange& backup = restore->configuration;
+  const bool has_lost_backup_epoch =
+      backup.history && backup.history->deployment_id == ComputeDeploymentId(initial_map_) &&
+      !map_.GetHistory().IncludesHistory(*backup.history);
+  if (map_.GetEpoch() != kNoEpoch) {
+    if (!has_lost_backup_epoch) return {};
+    return ReconstructServers(map_.ExportServers(), survey_.ListRunningServers(), backup);
+  }
   // In a new deployment, no server has seen an epoch, and the configuration is current.
-  if (log_.GetHighestSeenEpoch() == kNoEpoch && !restore->are_mixers_gone) return initial_map_;
-  return ReconstructServers(initial_map_, survey_.ListRunningServers(), restore->configuration);
+  if (log_.GetHighestSeenEpoch() == kNoEpoch && !restore->are_mixers_gone &&
+      !has_lost_backup_epoch) {
+    return initial_map_;
+  }
+  return ReconstructServers(initial_map_, survey_.ListRunningServers(), backup);
 }
 
 bool CommandQueue::LacksMap() const {
@@ -174,9 +185,12 @@ std::optional<MapDelta> CommandQueue::PlanRestore(const RestoreMap& restore) {
   // Another server's map may have members that the local one lacks.
   if (LacksMap() && !survey_.HasNewestReachableMap()) return std::nullopt;
   const Epoch epoch = log_.SelectUnusedEpoch(restore.time);
+  MapHistory history = map_.GetHistory().BeginBranch(
+      restore.time, restore.configuration.history.value_or(MapHistory{}));
   std::optional<MapChange> change = PlanFirstCommand();
   if (!change) return std::nullopt;
   change->leader = node_id_;
+  change->history = std::move(history);
   AppendChange(change->receipts, {.upserted = map_.GetReceipts().ListRecords()});
   return MapDelta{.epoch = epoch, .change = std::move(*change)};
 }
@@ -214,7 +228,7 @@ std::optional<MapChange> CommandQueue::PlanFirstCommand() {
     return std::nullopt;
   }
   PlannedChange change =
-      PlanChange(node_id_, SelectInitialServers(queued.command), map_, queued.command);
+      PlanChange(node_id_, SelectRetainedServers(queued.command), map_, queued.command);
   if (!change && queued.read_number == 0 && !log_.IsRolledBack()) {
     commands_.push_front(std::move(queued));
     const uint64_t read_number = log_.RequestRead();

@@ -54,8 +54,8 @@ class CommandQueue {
   // True if `command` proceeds without a leader, so that mixers that are gone can be replaced.
   bool ReplacesSilentMixers(TimePoint now, const AdminCommand& command) const;
   std::string DescribeSilentMixers() const;
-  // The sites and members that `command` keeps if the map is empty.
-  MapChange SelectInitialServers(const AdminCommand& command) const;
+  // The sites and members that `command` keeps instead of the map's, if any.
+  MapChange SelectRetainedServers(const AdminCommand& command) const;
   // True while only a restore or the initial map can be committed.
   bool LacksMap() const;
   // False while the first command waits for the read that confirms its rejection.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "controller/backup_merge.h"
 #include "controller/command_queue.h"
 #include "controller/election.h"
 #include "controller/map_publisher.h"
@@ -50,6 +51,7 @@ class Controller::Impl {
         repairer_(config_, network_, GetMap(), log_, survey_),
         commands_(config.node_id, config.clock_origin, initial_map_, GetMap(), log_, survey_),
         forwarder_(network_, config.seed) {
+    counters_.deployment_id = ComputeDeploymentId(initial_map_);
     network_.SetMembers(config.initial_map.members);
     network_.SetHandler(PeerChannel::kReport,
                         [this](TimePoint arrival, NodeId sender, ByteView message) {
@@ -122,7 +124,10 @@ class Controller::Impl {
   void ProposeNextDelta() {
     if (ShouldClaimLeadership(config_.node_id, GetMap(), log_, network_, survey_)) {
       MapChange change;
-      if (GetMap().GetEpoch() == kNoEpoch) change = initial_map_;
+      if (GetMap().GetEpoch() == kNoEpoch) {
+        change = initial_map_;
+        change.history = MapHistory().BeginBranch(config_.clock_origin.ToUnixTime(now_), {});
+      }
       change.leader = config_.node_id;
       log_.ProposeDelta(GetMap().MakeDelta(std::move(change)), nullptr);
       return;

@@ -41,7 +41,8 @@ struct ControllerStatus {
   NodeId node_id{};
   NodeId leader = kNoNode;
   bool is_leader = false;
-  std::string store_error;  // Why changes are refused. Empty while the store is usable.
+  std::string store_error;   // Why changes are refused. Empty while the store is usable.
+  Digest deployment_id = 0;  // See MapHistory.
   StoreFault store_fault{};
   Epoch lost_epoch{};                 // The highest committed one while the store has lost data.
   bool has_survey_timed_out = false;  // As EpochSurvey::HasTimedOut.

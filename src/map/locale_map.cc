@@ -15,6 +15,7 @@ bool LocaleMap::ApplyDelta(const MapDelta& delta) {
 }
 
 void LocaleMap::ApplyChange(const MapChange& change) {
+  if (change.history) history_.GetMutable() = change.history;
   leader_ = change.leader.value_or(leader_);
   policy_ = change.policy.value_or(policy_);
   world_settings_ = change.world_settings.value_or(world_settings_);
@@ -54,16 +55,28 @@ MapDelta LocaleMap::MakeSnapshot() const {
   snapshot.change.leader = leader_;
   snapshot.change.placement = placement_.ExportContents();
   snapshot.change.receipts.upserted = receipts_.ListRecords();
+  snapshot.change.history = *history_;
   return snapshot;
 }
 
+MapHistory LocaleMap::GetHistory() const {
+  MapHistory history = history_->value_or(MapHistory{});
+  if (history.branches.empty()) history.branches.emplace_back();
+  history.branches.back().last_epoch = epoch_;
+  return history;
+}
+
 MapChange LocaleMap::ExportConfiguration() const {
-  return {.policy = policy_,
-          .world_settings = world_settings_,
-          .sites = {.upserted = sites_.ListRecords()},
-          .members = {.upserted = *ordered_members_},
-          .sanctions = {.upserted = sanctions_.ListRecords()},
-          .kicks = {.upserted = kicks_.ListRecords()}};
+  MapChange change = ExportServers();
+  change.policy = policy_;
+  change.world_settings = world_settings_;
+  change.sanctions.upserted = sanctions_.ListRecords();
+  change.kicks.upserted = kicks_.ListRecords();
+  return change;
+}
+
+MapChange LocaleMap::ExportServers() const {
+  return {.sites = {.upserted = sites_.ListRecords()}, .members = {.upserted = *ordered_members_}};
 }
 
 Digest LocaleMap::GetDigest() const {

@@ -25,11 +25,14 @@ class LocaleMap {
   MapDelta MakeDelta(MapChange change) const;
   MapDelta MakeSnapshot() const;
   // Returns everything that operators have set, as a change to the empty map. That excludes the
-  // leader, the placement and the receipts.
+  // leader, the placement, the receipts and the history.
   MapChange ExportConfiguration() const;
+  MapChange ExportServers() const;  // Only the sites and members.
+  // Ends with the current epoch.
+  MapHistory GetHistory() const;
 
   Epoch GetEpoch() const { return epoch_; }
-  // Covers all contents but the epoch. Takes constant time.
+  // Covers all contents but the epoch and the history. Takes constant time.
   Digest GetDigest() const;
   MapVersion GetVersion() const { return {epoch_, GetDigest()}; }
   NodeId GetLeader() const { return leader_; }
@@ -67,6 +70,7 @@ class LocaleMap {
   void ApplySanctions(const TableChange<PlayerSanction>& change);
 
   Epoch epoch_{};
+  CopyOnWrite<std::optional<MapHistory>> history_;
   NodeId leader_ = kNoNode;
   Policy policy_ = Policy::kDeadline;
   WorldSettings world_settings_;

@@ -22,14 +22,19 @@ Result<MapDelta> DecodeSnapshot(ByteView backup) {
   if (!Deserialize(backup, file) || HashBytes(file.snapshot) != file.digest) {
     return MakeError(fmt::format("the backup of {} bytes is truncated or corrupt", backup.size()));
   }
-  return DecodeDelta(file.snapshot);
+  Result<MapDelta> snapshot = DecodeDelta(file.snapshot);
+  if (snapshot && !snapshot->change.history) {
+    snapshot->change.history = {.branches = {{.last_epoch = snapshot->epoch}}};
+  }
+  return snapshot;
 }
 
 }  // namespace
 
-Bytes EncodeBackup(const LocaleMap& map) {
-  const Bytes snapshot =
-      EncodeDelta({.epoch = map.GetEpoch(), .change = map.ExportConfiguration()});
+Bytes EncodeBackup(const LocaleMap& map, Digest deployment_id) {
+  MapDelta delta{.epoch = map.GetEpoch(), .change = map.ExportConfiguration()};
+  delta.change.history = {map.GetHistory().branches, deployment_id};
+  const Bytes snapshot = EncodeDelta(delta);
   return Serialize(BackupFile{kSignature, HashBytes(snapshot), snapshot});
 }
 
@@ -41,12 +46,13 @@ Result<> CheckBackupReplacement(ByteView old_file, ByteView backup) {
   const Result<MapDelta> snapshot = DecodeSnapshot(backup);
   if (!snapshot) return MakeError(snapshot.error());
   const Result<MapDelta> old_snapshot = DecodeSnapshot(old_file);
-  if (!old_snapshot || old_snapshot->epoch < snapshot->epoch ||
-      EncodeDelta(*old_snapshot) == EncodeDelta(*snapshot)) {
+  if (!old_snapshot || old_snapshot->epoch == kNoEpoch) return {};
+  if (snapshot->change.history->IncludesHistory(*old_snapshot->change.history) &&
+      (old_snapshot->epoch < snapshot->epoch || Serialize(*old_snapshot) == Serialize(*snapshot))) {
     return {};
   }
   return MakeError(fmt::format(
-      "it is a backup of epoch {}, and the controller has a different map of epoch {}, so the "
+      "it is a backup of epoch {}, which the controller's map of epoch {} does not succeed, so the "
       "cluster may have lost data",
       ToInteger(old_snapshot->epoch), ToInteger(snapshot->epoch)));
 }

@@ -4,13 +4,14 @@
 
 namespace localemix {
 
-// A backup holds LocaleMap::ExportConfiguration. The placement is recomputed after a restore.
-Bytes EncodeBackup(const LocaleMap& map);
+// A backup holds LocaleMap::ExportConfiguration and the history. The placement is recomputed after
+// a restore.
+Bytes EncodeBackup(const LocaleMap& map, Digest deployment_id = 0);
 Result<MapChange> DecodeBackup(ByteView backup);
 
-// Fails unless `backup` can succeed `old_file`: it has a higher epoch, or the same epoch and
-// content. Otherwise the cluster has lost data, or is another one. An `old_file` that cannot be
-// restored has nothing to lose.
+// Fails unless `backup` succeeds `old_file`, or has the same epoch and content. Otherwise the
+// cluster has lost data, or is another one. An `old_file` that cannot be restored has nothing to
+// lose.
 Result<> CheckBackupReplacement(ByteView old_file, ByteView backup);
 
 }  // namespace localemix

@@ -15,6 +15,10 @@ struct Version1Delta : MapDelta {
                    change.world_settings, change.sites, members, change.sanctions, change.placement)
 };
 
+struct Version3Delta : MapDelta {
+  LOCALEMIX_FIELDS(epoch, base_epoch, base_digest, proposal_id, change, change.history)
+};
+
 template <typename Format>
 Result<MapDelta> DecodeFormat(ByteView bytes) {
   Format delta;
@@ -36,17 +40,20 @@ Digest ComputeDigest(const Member& member) {
 }
 
 Bytes EncodeDelta(const MapDelta& delta) {
-  Bytes bytes(1 + GetSerializedSize(delta));
+  const std::optional<MapHistory>& history = delta.change.history;
+  Bytes bytes(1 + GetSerializedSize(delta) + (history ? GetSerializedSize(history) : 0));
   Writer writer(bytes);
-  writer.Write(kMapFormatVersion);
+  writer.Write(history ? kMapFormatVersion : uint8_t{2});
   writer.Write(delta);
+  if (history) writer.Write(history);
   return bytes;
 }
 
 Result<MapDelta> DecodeDelta(ByteView bytes) {
   if (bytes.empty()) return MakeError("map record is empty");
   if (bytes[0] == 1) return DecodeFormat<Version1Delta>(bytes);
-  if (bytes[0] == kMapFormatVersion) return DecodeFormat<MapDelta>(bytes);
+  if (bytes[0] == 2) return DecodeFormat<MapDelta>(bytes);
+  if (bytes[0] == kMapFormatVersion) return DecodeFormat<Version3Delta>(bytes);
   return MakeError(fmt::format("map record has format version {}, expected 1 to {}", bytes[0],
                                kMapFormatVersion));
 }

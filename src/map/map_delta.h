@@ -3,6 +3,7 @@
 #include <optional>
 #include <string>
 
+#include "map/map_history.h"
 #include "map/placement_map.h"
 #include "map/policy.h"
 #include "protocol/media.h"
@@ -10,8 +11,9 @@
 
 namespace localemix {
 
-// The first byte of every encoded MapDelta. DecodeDelta also reads version 1.
-inline constexpr uint8_t kMapFormatVersion = 2;
+// The first byte of an encoded MapDelta. One without a history has version 2, and DecodeDelta also
+// reads version 1.
+inline constexpr uint8_t kMapFormatVersion = 3;
 inline constexpr Epoch kNoEpoch{0};
 
 struct MapVersion {
@@ -88,6 +90,7 @@ struct MapChange {
   TableChange<CommandReceipt> receipts;
   LOCALEMIX_FIELDS(leader, policy, world_settings, sites, members, sanctions, placement, kicks,
                    receipts)
+  std::optional<MapHistory> history;  // Format version 3 appends it to the MapDelta.
 };
 
 // Turns the map of `base_epoch` into that of `epoch`. A snapshot is a delta from the empty map: it

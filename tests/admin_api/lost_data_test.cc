@@ -1,3 +1,5 @@
+#include "base/text.h"
+#include "map/map_backup.h"
 #include "tests/admin_api/admin_api_fixture.h"
 #include "tests/support/known_issue.h"
 
@@ -211,6 +213,83 @@ TEST_F(LostDataTest, ARestoreIntoAnEmptyMapKeepsARunningMixerThatTheBackupLacks)
   const LocaleMap& map = GetController(NodeId{1001}).GetMap();
   ASSERT_NE(map.FindMember(NodeId{5}), nullptr);
   EXPECT_EQ(map.GetSiteName(map.FindMember(NodeId{5})->site), "Site 4");
+}
+
+// The cluster goes on without changes that only `backup_` holds. If the parameter is true, it
+// starts from empty disks, and otherwise from one old disk.
+class LostBranchTest : public LostDataTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    LostDataTest::SetUp();
+    MemoryMapDatabase old_database = database;
+    old_database.is_unverified = true;
+    Member mixer = *GetLeader().GetMap().FindMember(NodeId{1});
+    mixer.client_address = GetAddress(NodeId{99});
+    ASSERT_TRUE(RunCommand(PutMember{mixer}));
+    ASSERT_TRUE(RunCommand(RemoveMember{NodeId{5}}));
+    CommitBan();
+    backup_ = SendRequest({"getBackup"}).body;
+    const Epoch lost_epoch = database.epoch;
+
+    KillAllNodes();
+    database = GetParam() ? MemoryMapDatabase{} : old_database;
+    EraseMixerDisks();
+    StartNodes(MemberRole::kMixer);
+    StartNodes(MemberRole::kController);
+    KillNode(NodeId{5});
+    if (!GetParam()) {
+      network.RunFor(3s);
+      AdminRequest restore{"restoreBackup", {}, SendRequest(local_backup_).body};
+      restore.time = UnixTime{1000s};
+      FetchJson(restore);
+    }
+    network.RunFor(5s);
+    while (database.epoch <= lost_epoch) ASSERT_TRUE(RunCommand(SetPolicy{Policy::kNearest}));
+    network.RunFor(1s);
+  }
+
+  Result<> CheckReplacement() {
+    return CheckBackupReplacement(ToByteView(backup_), ToByteView(SendRequest(local_backup_).body));
+  }
+
+  std::string backup_;
+};
+
+TEST_P(LostBranchTest, ItsBackupIsNotOverwrittenUntilItIsRestored) {
+  EXPECT_FALSE(CheckReplacement());
+  FetchJson({"restoreBackup", {}, backup_});
+  network.RunFor(1s);
+  EXPECT_TRUE(CheckReplacement());
+}
+
+TEST_P(LostBranchTest, ARestoreAppliesTheMembersOfItsBackup) {
+  FetchJson({"restoreBackup", {}, backup_});
+  network.RunFor(1s);
+  EXPECT_EQ(GetLeader().GetMap().ExportConfiguration().members.upserted,
+            DecodeBackup(ToByteView(backup_)).value().members.upserted);
+}
+
+INSTANTIATE_TEST_SUITE_P(Disks, LostBranchTest, testing::Bool());
+
+TEST_F(LostDataTest, ARepairSucceedsOnlyTheBackupsThatItsMapIncludes) {
+  const std::string older_backup = SendRequest(local_backup_).body;
+  const MemoryMapDatabase old_database = database;
+  CommitBan();
+  const std::string newer_backup = SendRequest({"getBackup"}).body;
+  const Epoch lost_epoch = database.epoch;
+  KillAllNodes();
+  database = old_database;
+  database.is_unverified = true;
+  EraseMixerDisks();
+  StartNodes(MemberRole::kMixer);
+  StartNodes(MemberRole::kController);
+  network.RunFor(5s);
+  while (database.epoch <= lost_epoch) ASSERT_TRUE(RunCommand(SetPolicy{Policy::kNearest}));
+  ASSERT_TRUE(WaitForConvergence());
+
+  const std::string backup = SendRequest(local_backup_).body;
+  EXPECT_TRUE(CheckBackupReplacement(ToByteView(older_backup), ToByteView(backup)));
+  EXPECT_FALSE(CheckBackupReplacement(ToByteView(newer_backup), ToByteView(backup)));
 }
 
 TEST_F(LostDataTest, AnEmptyStoreIsNotRestoredBeforeAMixerAnswers) {

@@ -63,13 +63,26 @@ TEST(StoredFormatTest, Version2AddsExtraAddressesAndTablesToVersion1) {
             "02" + expected.substr(2) + "000107080204" + "0001090a06");
 }
 
+TEST(StoredFormatTest, Version3AddsTheHistoryToVersion2) {
+  MapDelta snapshot = MakeFixtureMap().MakeSnapshot();
+  Bytes expected = EncodeDelta(snapshot);
+  expected[0] = 3;
+  for (const uint8_t byte : {1, 1, 7, 8, 9}) expected.push_back(byte);
+  snapshot.change.history = {{{7, Epoch{8}}}, 9};
+  EXPECT_EQ(EncodeDelta(snapshot), expected);
+
+  LocaleMap map;
+  ASSERT_TRUE(map.ApplyDelta(DecodeDelta(expected).value()));
+  EXPECT_EQ(EncodeDelta(map.MakeSnapshot()), expected);
+}
+
 TEST(StoredFormatTest, RefusesANewerVersionAndEveryTruncation) {
   Bytes snapshot = EncodeDelta(MakeFixtureMap().MakeSnapshot());
   for (size_t size = 0; size < snapshot.size(); ++size) {
     EXPECT_FALSE(DecodeDelta(ByteView(snapshot).first(size)));
   }
-  snapshot[0] = 3;
-  EXPECT_THAT(DecodeDelta(snapshot).error(), HasSubstr("format version 3, expected 1 to 2"));
+  snapshot[0] = 4;
+  EXPECT_THAT(DecodeDelta(snapshot).error(), HasSubstr("format version 4, expected 1 to 3"));
 }
 
 TEST(StoredFormatTest, BackupDetectsEveryChangedByte) {

@@ -121,6 +121,14 @@ class ControlPlane {
     return result.value();
   }
 
+  // Call while no node runs. No server then knows the earlier epochs, so they may be used again.
+  void EraseMixerDisks() {
+    disks.clear();
+    cited_epochs_.clear();
+    digests_.clear();
+    acknowledged_epochs_.clear();
+  }
+
   VirtualNetwork network;
   InitialMap initial_map;
   MemoryMapDatabase database;

@@ -155,7 +155,7 @@ void HandleListSanctions(AdminCall& call) {
 void HandleGetBackup(AdminCall& call) {
   const Epoch lost_epoch =
       call.ReadFlag("allow_incomplete", "false") ? kNoEpoch : call.GetLostEpoch();
-  call.ScanMap([lost_epoch](const LocaleMap& map) {
+  call.ScanMap([lost_epoch, deployment_id = call.GetDeploymentId()](const LocaleMap& map) {
     if (map.GetEpoch() < lost_epoch) {
       return MakeHttpError(
           503, fmt::format("this controller's map has epoch {}, but epoch {} was committed, so an "
@@ -163,7 +163,7 @@ void HandleGetBackup(AdminCall& call) {
                            "allow_incomplete=true (--allow-incomplete)",
                            ToInteger(map.GetEpoch()), ToInteger(lost_epoch)));
     }
-    const Bytes backup = EncodeBackup(map);
+    const Bytes backup = EncodeBackup(map, deployment_id);
     return HttpResponse{.body = std::string(backup.begin(), backup.end()),
                         .content_type = "application/octet-stream"};
   });

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+#include "map/digest.h"
+
+namespace localemix {
+
+// A run of consecutive epochs. A first start, a restore and a repair each begin one.
+struct MapBranch {
+  uint64_t id = 0;  // 0 if the map was stored before format version 3.
+  Epoch last_epoch{};
+  LOCALEMIX_FIELDS(id, last_epoch)
+};
+
+// The epochs that a map succeeds. Its own epoch cannot tell that, since it also rises past lost
+// ones.
+struct MapHistory {
+  std::vector<MapBranch> branches;  // The map's own is last. Empty if unknown.
+  Digest deployment_id = 0;  // Only in a backup: the digest of the controller's `[[members]]`.
+  LOCALEMIX_FIELDS(branches, deployment_id)
+
+  bool IncludesHistory(const MapHistory& other) const;
+  // Returns the history of a map that begins at `time`, and succeeds this history and `other`.
+  MapHistory BeginBranch(UnixTime time, const MapHistory& other) const;
+};
+
+}  // namespace localemix

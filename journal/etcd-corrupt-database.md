@@ -53,3 +53,7 @@ Each member also checks its database every 30 s. Confirming each commit with a m
 **Cost.** Each member reads its whole map every 30 s.
 
 **Tests.** `EtcdRecordsTest.AnEpochThatDiffersFromTheLastRecordIsNeitherReadNorContinued`, `EtcdFaultTest.RunningMemberReplacesItsCorruptDatabase`.
+
+**operator3-6,** by the same tester. A damaged record counted as a failed read, so the controller reported `no-quorum`. It now reports `etcd-corrupt`
+until its member has replaced the database. Test: `RestoreTest.ControllerReportsACorruptStore`. A store above its quota now logs
+`etcd_space_exceeded`, since the runbook's step for `etcd_not_verified` would have discarded it (read, not run).

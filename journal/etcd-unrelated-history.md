@@ -42,3 +42,7 @@ Test: `EtcdRecoveryTest.WaitsIfTheMajorityDependsOnAnUnrecordedHistory`. It repl
 stop every upgrade that follows an interrupted recovery. Test, expected to fail: `PassesOverAnUnrelatedImageOfThePreviousRelease`.
 
 **No bug.** A recovery stalls while members of 0.1.0 run beside newer ones, because 0.2.0 changed the image's path. The upgrade from 0.1.0 replaces all servers together.
+
+**operator3-5,** found by a model-run tester. With one disk of each of two histories, `etcd_waiting` named the abandoned one for `--min-recovery-disks`,
+because its term was higher, and that recovery replaced the only current disk. Without a majority, the members now name both and wait until an
+operator moves one away. Test: `EtcdRecoveryTest.AnOperatorMustChooseBetweenUnrelatedMinorities`.

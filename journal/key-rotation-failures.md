@@ -9,3 +9,6 @@
 - **Tests.** `KeyRotationTest.*`, `SecretsTest.KeyOfASlowerRotationNeverSigns`, `SecretsTest.TokenKeysNeedNotSignYet`, `ResizeTest.ConcurrentCommandsAllTakeEffect`.
 - **An incomplete fix (check-tools-5),** found by a model-run tester. A repeat after the overlap dropped the only key in use, whose
   expiry no server had received. The repeat now restores it. Test: `SecretsTest.LateRepeatOfAnInterruptedRotationKeepsTheKeyInUse`.
+
+**operator3-7,** found by a model-run tester. `keys rotate` with a full standard output failed after it had rotated, and its repetition three days later
+dropped the key in use. The output is now part of the rotation, so its failure restores the files. Test: `KeyRotationTest.FailedOutputChangesNothing`.

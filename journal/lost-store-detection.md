@@ -62,3 +62,10 @@ rollback, can reuse epochs, as in the open case above.
 
 **Tests.** `LostDataTest.MembersCanBeReplacedAndRestoredAfterAllMixersAreGone`, `NoLinearizableReadBeforeAMixerAnswers`,
 `TheSurveyAwaitsTheStoredMixersThatTheConfigurationLacks`, `ARemovedMixerDoesNotEndTheSurvey`.
+
+## operator3-4: the copy of an isolated controller
+
+**Found by** a model-run tester, on real processes. The documented recovery saved and restored the old map of a controller that was cut off,
+and so erased 10 bans that the other sites held. The CLI took the first answer, and that controller knew of no loss.
+`admin backup --linearizable false` now asks every controller, fails if any knows of a lost epoch, and saves the newest copy.
+It downloads one backup from each. Tests: `BackupCommandTest.*`.

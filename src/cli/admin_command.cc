@@ -100,11 +100,34 @@ Result<> WriteBackupFile(const std::filesystem::path& file, const std::string& b
   return WriteFileAtomically(file, backup);
 }
 
+// An isolated controller knows neither that its copy is old, nor that etcd has lost data.
+Result<std::string> FetchNewestBackup(const AdminOptions& options, const std::string& path) {
+  Result<AdminClient> client = CreateAdminClient(options);
+  if (!client) return MakeError(client.error());
+  // Its retries give the controllers time to fetch the newest map.
+  Result<std::string> first_backup = client->SendRequest(kGet, path);
+  if (!first_backup) return first_backup;
+  std::vector<Result<std::string>> results = client->QueryEachController(path);
+  results.push_back(std::move(first_backup));
+  std::map<Epoch, std::string> backups;
+  for (Result<std::string>& backup : results) {
+    if (backup) {
+      const Result<Epoch> epoch = ReadBackupEpoch(ToByteView(*backup));
+      if (!epoch) return MakeError(epoch.error());
+      backups.emplace(*epoch, std::move(*backup));
+    } else if (backup.error().find(kAllowIncompleteText) != std::string::npos) {
+      return backup;
+    }
+  }
+  return std::move(backups.rbegin()->second);
+}
+
 Result<> SaveBackup(const AdminOptions& options, const std::filesystem::path& file,
                     bool is_linearizable, bool allows_incomplete) {
   const std::string path = fmt::format("/v1/backup?linearizable={}{}", is_linearizable,
                                        allows_incomplete ? "&allow_incomplete=true" : "");
-  const Result<std::string> backup = SendAdminRequest(options, {kGet, path});
+  const Result<std::string> backup =
+      is_linearizable ? SendAdminRequest(options, {kGet, path}) : FetchNewestBackup(options, path);
   if (!backup) return MakeError(backup.error());
   const Result<std::filesystem::path> target = ResolveOutputFile(file);
   if (!target) return MakeError(target.error());

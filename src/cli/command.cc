@@ -14,6 +14,11 @@ void SetAction(CLI::App& command, std::function<Result<>()> action) {
   });
 }
 
+Result<> FlushStandardOutput() {
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return {};
+  return MakeError("cannot write to standard output");
+}
+
 void AddStateDirectoryOption(CLI::App& command, std::filesystem::path& directory) {
   directory = ".localemix";
   command

@@ -16,6 +16,9 @@ namespace localemix {
 // Runs `action` if `command` is selected. An error is printed, and makes the exit status 1.
 void SetAction(CLI::App& command, std::function<Result<>()> action);
 
+// Also fails if an earlier write has failed. std::cout writes through `stdout`.
+Result<> FlushStandardOutput();
+
 // Adds --state-directory, the local cluster's directory (see LoadCluster), and sets its default.
 void AddStateDirectoryOption(CLI::App& command, std::filesystem::path& directory);
 

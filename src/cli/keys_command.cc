@@ -59,9 +59,12 @@ Result<> RotateClusterKeys(const RotateOptions& options, const ClusterLayout& la
   const auto update_copies = [&] {
     return HasHostDirectories(layout) ? WriteHostDirectories(layout) : Result<>();
   };
-  return RotateKeys(layout.GetSecretsDirectory(), now, rotation, update_copies)
-      .and_then([&] { return ReloadLocalServers(layout); })
-      .map([&] { PrintRotation(options, layout, now); });
+  const auto report_rotation = [&] {
+    PrintRotation(options, layout, now);
+    return FlushStandardOutput();
+  };
+  return RotateKeys(layout.GetSecretsDirectory(), now, rotation, update_copies, report_rotation)
+      .and_then([&] { return ReloadLocalServers(layout); });
 }
 
 Result<> PrintBearerToken(const std::filesystem::path& directory, const std::string& role) {

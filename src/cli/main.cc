@@ -65,17 +65,15 @@ int RunProgram(int argument_count, char** arguments) {
   return 0;
 }
 
-// Returns false if any write to standard output has failed. std::cout writes through `stdout`.
-bool FlushStandardOutput() { return std::fflush(stdout) == 0 && std::ferror(stdout) == 0; }
-
 }  // namespace
 }  // namespace localemix
 
 int main(int argc, char** argv) {
   try {
     const int status = localemix::RunProgram(argc, argv);
-    if (localemix::FlushStandardOutput()) return status;
-    std::cerr << "localemix: cannot write to standard output\n";
+    const localemix::Result<> result = localemix::FlushStandardOutput();
+    if (result) return status;
+    std::cerr << "localemix: " << result.error() << '\n';
     return 1;
   } catch (const std::exception& error) {
     std::cerr << "localemix: " << error.what() << '\n';

@@ -81,6 +81,10 @@ bool MapLog::FinishOperation(OperationTimer& timer, const Result<T>& result) {
 void MapLog::StartRead() {
   ++started_read_;
   const auto handle_result = [this, minimum_epoch = highest_epoch_](Result<StoreContents> result) {
+    if (!result && result.error().starts_with(kCorruptStoreText)) {
+      success_time_ = now_;  // The store has answered.
+      record_error_ = result.error();
+    }
     if (!FinishOperation(read_timer_, result)) return;
     ObserveEpoch(result->epoch);
     read_timer_.is_running = true;  // Until the records are applied.

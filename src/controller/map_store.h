@@ -19,6 +19,9 @@ enum class StoreFault : uint8_t {
   kCorrupt,
 };
 
+// Begins the error of a read whose data is damaged.
+inline constexpr char kCorruptStoreText[] = "the map store is corrupt: ";
+
 struct StoreContents {
   Epoch epoch{};                 // Of the newest record. 0 in an empty store.
   uint64_t heartbeat_count = 0;  // Changes with every successful WriteHeartbeat.

@@ -42,6 +42,10 @@ Result<MapChange> DecodeBackup(ByteView backup) {
   return DecodeSnapshot(backup).map([](MapDelta&& delta) { return std::move(delta.change); });
 }
 
+Result<Epoch> ReadBackupEpoch(ByteView backup) {
+  return DecodeSnapshot(backup).map([](const MapDelta& snapshot) { return snapshot.epoch; });
+}
+
 Result<> CheckBackupReplacement(ByteView old_file, ByteView backup) {
   const Result<MapDelta> snapshot = DecodeSnapshot(backup);
   if (!snapshot) return MakeError(snapshot.error());

@@ -8,6 +8,7 @@ namespace localemix {
 // a restore.
 Bytes EncodeBackup(const LocaleMap& map, Digest deployment_id = 0);
 Result<MapChange> DecodeBackup(ByteView backup);
+Result<Epoch> ReadBackupEpoch(ByteView backup);
 
 // Fails unless `backup` succeeds `old_file`, or has the same epoch and content. Otherwise the
 // cluster has lost data, or is another one. An `old_file` that cannot be restored has nothing to

@@ -66,5 +66,11 @@ TEST_F(KeyRotationTest, KeyOfAKilledCommandNeverSigns) {
   }
 }
 
+TEST_F(KeyRotationTest, FailedOutputChangesNothing) {
+  const std::vector<std::string> expected = ReadKeyFiles();
+  RunCommand("localemix keys rotate > /dev/full", 1);
+  EXPECT_EQ(ReadKeyFiles(), expected);
+}
+
 }  // namespace
 }  // namespace localemix

@@ -1,3 +1,4 @@
+#include "server/etcd/etcd_transaction.h"
 #include "tests/cluster/cluster_fixture.h"
 
 namespace localemix {
@@ -59,6 +60,18 @@ TEST_F(RestoreTest, OutputReachesItsDestinationOrTheCommandFails) {
   EXPECT_TRUE(std::filesystem::is_symlink(GetPath("link.backup")));
   RunCommand("localemix admin restore target.backup");
   EXPECT_THAT(RunCommand("localemix admin sanctions --json"), HasSubstr(R"("is_banned": true)"));
+}
+
+TEST_F(RestoreTest, ControllerReportsACorruptStore) {
+  const ClusterLayout layout = StartCluster("--sites A");
+  EtcdClient client(
+      {{layout.GetProcesses(ProcessRole::kEtcd)[0].http_listen}, layout.GetSecretsDirectory(), 3s});
+  ASSERT_TRUE(RunTransaction(client, {.puts = {{"/localemix/epoch", "999999"}}}));
+  const auto is_reported = [&] {
+    return RunCommand("sh -c 'localemix cluster status || true'").find("etcd-corrupt") !=
+           std::string::npos;
+  };
+  EXPECT_TRUE(WaitUntil(is_reported, 30s));
 }
 
 }  // namespace

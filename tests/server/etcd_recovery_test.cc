@@ -117,6 +117,18 @@ TEST_F(EtcdRecoveryTest, UnrelatedHistoryNeitherFoundsNorCounts) {
   }
 }
 
+TEST_F(EtcdRecoveryTest, AnOperatorMustChooseBetweenUnrelatedMinorities) {
+  SetLogs({kOld, kEmpty, kEmpty, kEmpty, kNewest});
+  statuses[0]->history = {{1}, true};
+  statuses[4]->history = {{2}, true};
+  for (const uint32_t count : {0, 1}) {
+    settings.min_recovery_disks = count;
+    EXPECT_THAT(GetWaitReason(), HasSubstr("the data of e is unrelated to that of a"));
+  }
+  statuses[4] = EtcdStatus{};
+  EXPECT_EQ(SelectBootstrapMember(settings, statuses), 0U);
+}
+
 TEST_F(EtcdRecoveryTest, PassesOverARecordedForkOfAnIncompleteHistory) {
   SetLogs({kNewest, kNewest, kOld, kBehind, kOld});
   statuses[0]->history = statuses[1]->history = {{1, 8}, false};

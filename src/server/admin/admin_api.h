@@ -7,6 +7,9 @@
 
 namespace localemix {
 
+// Ends the refusal to back up a map that lacks a committed epoch.
+inline constexpr char kAllowIncompleteText[] = "allow_incomplete=true (--allow-incomplete)";
+
 inline constexpr size_t kMaxBackupSize = size_t{32} << 20;
 
 struct AdminParameter {

@@ -6,6 +6,7 @@
 #include "controller/request_forwarder.h"
 #include "net/clock.h"
 #include "server/config/secrets.h"
+#include "server/process/concurrent_tasks.h"
 
 namespace localemix {
 namespace {
@@ -54,6 +55,15 @@ Result<std::string> AdminClient::SendRequest(HttpMethod method, const std::strin
     }
     if (has_tried_all) SleepUntil(ReadClock() + kRetryInterval);
   }
+}
+
+std::vector<Result<std::string>> AdminClient::QueryEachController(const std::string& path) const {
+  std::vector<Result<std::string>> results(controllers_.size());
+  RunConcurrentTasks(results.size(), results.size(), [&](size_t index, size_t /*thread*/) {
+    results[index] = AdminClient({controllers_[index]}, bearer_token_, ca_file_)
+                         .SendRequest(HttpMethod::kGet, path, {}, /*retry_time=*/0s);
+  });
+  return results;
 }
 
 std::string EncodeUrlComponent(std::string_view text) {

@@ -21,6 +21,8 @@ class AdminClient {
   // idempotency key, so a change is committed at most once.
   Result<std::string> SendRequest(HttpMethod method, const std::string& path,
                                   const std::string& body = {}, Duration retry_time = 8s);
+  // Sends one GET request to each controller, without retries.
+  std::vector<Result<std::string>> QueryEachController(const std::string& path) const;
 
  private:
   std::vector<Address> controllers_;

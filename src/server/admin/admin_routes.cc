@@ -159,9 +159,8 @@ void HandleGetBackup(AdminCall& call) {
     if (map.GetEpoch() < lost_epoch) {
       return MakeHttpError(
           503, fmt::format("this controller's map has epoch {}, but epoch {} was committed, so an "
-                           "existing backup may be newer. To save the map anyway, pass "
-                           "allow_incomplete=true (--allow-incomplete)",
-                           ToInteger(map.GetEpoch()), ToInteger(lost_epoch)));
+                           "existing backup may be newer. To save the map anyway, pass {}",
+                           ToInteger(map.GetEpoch()), ToInteger(lost_epoch), kAllowIncompleteText));
     }
     const Bytes backup = EncodeBackup(map, deployment_id);
     return HttpResponse{.body = std::string(backup.begin(), backup.end()),

@@ -58,7 +58,8 @@ void RotateKeyRing(KeyRing& ring, const Key& secret, UnixTime now, const KeyRota
 }
 
 Result<> RotateKeys(const fs::path& directory, UnixTime now, const KeyRotation& rotation,
-                    const std::function<Result<>()>& update_copies) {
+                    const std::function<Result<>()>& update_copies,
+                    const std::function<Result<>()>& report_rotation) {
   const fs::path marker_file = directory / kMarkerFile;
   const bool was_unfinished = HasUnfinishedRotation(directory);
   const Result<std::string> old_marker = was_unfinished ? ReadFile(marker_file) : "";
@@ -82,7 +83,8 @@ Result<> RotateKeys(const fs::path& directory, UnixTime now, const KeyRotation& 
   }
 
   if (auto result = WriteFileAtomically(marker_file, marker); !result) return result;
-  const Result<> result = WriteKeyFiles(directory, new_texts).and_then(update_copies);
+  const Result<> result =
+      WriteKeyFiles(directory, new_texts).and_then(update_copies).and_then(report_rotation);
   if (result) return RemoveRecursively(marker_file);
   const bool is_restored = WriteKeyFiles(directory, old_texts).and_then(update_copies) &&
                            !was_unfinished && RemoveRecursively(marker_file);

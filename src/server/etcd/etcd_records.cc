@@ -19,6 +19,10 @@ struct StoredRecord {
   LOCALEMIX_FIELDS(size, digest, bytes)
 };
 
+tl::unexpected<std::string> MakeCorruptionError(const std::string& cause) {
+  return MakeError(kCorruptStoreText + cause);
+}
+
 std::string FormatRecordKey(uint64_t epoch) {
   return fmt::format("/localemix/record/{:020}", epoch);
 }
@@ -43,8 +47,8 @@ Result<> VerifyEpoch(EtcdClient& client, Epoch epoch) {
   const Result<EtcdResponse> response = RunTransaction(client, check);
   if (!response) return MakeError(response.error());
   if (response->has_succeeded) return {};
-  return MakeError(fmt::format("{} is {}, which is not the epoch of the last record", kEpochKey,
-                               ToInteger(epoch)));
+  return MakeCorruptionError(fmt::format("{} is {}, which is not the epoch of the last record",
+                                         kEpochKey, ToInteger(epoch)));
 }
 
 // Writes the chunks of `record`, if it needs any. Returns the transaction that makes it visible.
@@ -69,7 +73,8 @@ Result<Bytes> LoadRecord(EtcdClient& client, const EtcdEntry& entry, EtcdChunkCa
   const auto epoch = ParseInteger<uint64_t>(entry.key.substr(entry.key.rfind('/') + 1));
   StoredRecord stored;
   if (!epoch || !Deserialize(ToByteView(entry.value), stored)) {
-    return MakeError(fmt::format("etcd key {} is not a map record", QuoteText(entry.key)));
+    return MakeCorruptionError(
+        fmt::format("etcd key {} is not a map record", QuoteText(entry.key)));
   }
   Bytes record(stored.bytes.begin(), stored.bytes.end());
   const ChunkSetId id{*epoch, stored.digest};
@@ -83,7 +88,7 @@ Result<Bytes> LoadRecord(EtcdClient& client, const EtcdEntry& entry, EtcdChunkCa
   }
   if (HashBytes(record) != stored.digest) {
     cache.erase(prefix);
-    return MakeError(fmt::format("etcd key {} does not match its digest", entry.key));
+    return MakeCorruptionError(fmt::format("etcd key {} does not match its digest", entry.key));
   }
   return record;
 }
@@ -148,7 +153,8 @@ Result<StoreContents> ReadEtcdRecords(EtcdClient& client, Epoch after, EtcdChunk
   for (const EtcdEntry& entry : response->entries) {
     if (entry.key == kEpochKey) {
       const std::optional<uint64_t> epoch = ParseInteger<uint64_t>(entry.value);
-      if (!epoch) return MakeError(fmt::format("{} is {}", kEpochKey, QuoteText(entry.value)));
+      if (!epoch)
+        return MakeCorruptionError(fmt::format("{} is {}", kEpochKey, QuoteText(entry.value)));
       contents.epoch = Epoch{*epoch};
     } else if (entry.key == kHeartbeatKey) {
       contents.heartbeat_count = entry.revision;

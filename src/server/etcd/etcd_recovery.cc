@@ -128,6 +128,17 @@ Result<size_t> SelectBootstrapMember(const EtcdSettings& settings, const EtcdSta
         "members with `data` moved away and restore the map");
   }
   const size_t covered_count = CountCoveredDisks(statuses, *statuses[founder]);
+  const auto unrelated = absl::c_find_if(statuses, [&](const Result<EtcdStatus>& status) {
+    return status && HasData(*status) && !CanPrecede(status->history, statuses[founder]->history);
+  });
+  if (covered_count < GetMajority(statuses) && unrelated != statuses.end()) {
+    return MakeError(
+        fmt::format("no quorum, only {} of {} members have data of one history, and the data of {} "
+                    "is unrelated to that of {}; "
+                    "first restart the members whose data is obsolete with `data` moved away",
+                    covered_count, statuses.size(), founder_name,
+                    settings.members[unrelated - statuses.begin()].name));
+  }
   const uint32_t min_count = settings.min_recovery_disks;
   // Each committed entry is on a majority of the disks, so any majority includes it.
   const bool has_enough_disks = min_count > 0 ? std::max(disk_count, covered_count) >= min_count

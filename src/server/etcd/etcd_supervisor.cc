@@ -282,7 +282,8 @@ class EtcdSupervisor {
       return is_learner_ && verified_members_.empty() ? AbandonLearner(reason) : StopEtcd(reason);
     }
     if (!result) {
-      LogWarning("etcd_not_verified", {{"error", result.error()}});
+      LogWarning(is_suspect ? "etcd_not_verified" : "etcd_space_exceeded",
+                 {{"error", result.error()}});
       verification_time_ = ReadClock() + kVerificationInterval;
       return {};
     }

@@ -115,7 +115,10 @@ Duration MixerLink::GetPoseInterval() const {
 
 void MixerLink::QueueMessage(const ClientMessage& message) {
   if (!IsAttached()) return;
-  if (std::holds_alternative<SignedState>(message)) {
+  ++message_count_;
+  if (const auto* signed_state = std::get_if<SignedState>(&message)) {
+    if (const Result<PlayerState> state = ReadPlayerState(signed_state->bytes))
+      teleports_.AddState(*state, message_count_);
     ++state_count_;
     state_time_ = send_time_;
     voice_ = {};  // It was spoken at the old position.
@@ -147,7 +150,9 @@ TimePoint MixerLink::GetSendTime() const {
                              : kClientTiming.hello_interval);
   TimePoint time = send_time_ + GetPoseInterval();
   const bool is_steady = next_packet_number_ >= kMinClockSampleCount && !needs_extra_sample_;
-  if (!IsPolled() && is_steady) {
+  // The mixer confirms the position for frames that still wait, but only while packets arrive.
+  const bool has_waiting_frames = send_time_ < speech_time_ + kMaxFrameWait - kKeepaliveInterval;
+  if (!IsPolled() && is_steady && !has_waiting_frames) {
     // An idle link speeds up while an answer is overdue, to tell one loss from a failure.
     time = std::clamp(unanswered_time_ + GetRoundTrip() + kClientTiming.max_reply_delay, time,
                       send_time_ + kClientTiming.idle_interval);
@@ -198,6 +203,7 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   uplink.path_response = path_response_;
   uplink.state_count = state_count_;
   uplink.pose = session_.ExtrapolatePose(now);
+  teleports_.AddPacket(now, session_.pose.position);
   uplink.pose_status = session_.GetPoseStatus(now);
   const bool has_new_state = now < state_time_ + kRedundancy.state_resend_period;
   Duration resend_timeout =
@@ -276,6 +282,11 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   if (IsIsolated()) isolation_time_ = arrival;
   if (IsBacklogged() && role_ == AttachmentRole::kListener) session_.StartThrottling(arrival);
   clock_.ReceiveTiming(arrival, downlink.timing);
+  // MixReceiver skips a mix that has waited too long, and reports it.
+  if (downlink.emission && downlink.emission->mix &&
+      teleports_.IsMixObsolete(clock_.ToLocalTime(downlink.timing.stamp),
+                               downlink.control.acknowledged_count))
+    downlink.emission->mix->max_wait = kUnreachable;
   needs_extra_sample_ = clock_.IsLatestSampleSlow() && extra_sample_limiter_.AdmitEvent(arrival);
   session_.ObserveRoundTrip(arrival, mixer_.site, clock_.GetLatestRoundTrip(), follows_loss);
   if (role_ == AttachmentRole::kListener) {

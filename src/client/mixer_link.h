@@ -4,6 +4,7 @@
 
 #include "base/rate_limiter.h"
 #include "client/client_session.h"
+#include "client/teleport_tracker.h"
 #include "client/voice_repeater.h"
 #include "lease/lease_grantor.h"
 #include "protocol/control_channel.h"
@@ -131,6 +132,8 @@ class MixerLink {
   ClockId clock_id_{};
   std::optional<SecureChannel> channel_;
   VoiceRepeater voice_;
+  uint32_t message_count_ = 0;  // Of `control_`.
+  TeleportTracker teleports_;
 };
 
 inline bool IsUsableLink(TimePoint now, const MixerLink* link) {

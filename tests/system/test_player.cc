@@ -70,6 +70,16 @@ void TestPlayer::ChangeAddress(const Address& address) {
   network_.AddNode(address_, *this, clock_);
 }
 
+void TestPlayer::SendBlock(int frame_count) {
+  for (int count = frame_count; count > 0; --count) {
+    const uint32_t sequence = next_sequence - count;
+    const Duration age = count * kFrameDuration;
+    capture_times[sequence] = network_.GetElapsedTime() - age;
+    client_.SendVoiceFrame(GetTime(), GetTime() - age, sequence,
+                           MakeTaggedFrame(GetId(), sequence));
+  }
+}
+
 Duration TestPlayer::GetLastDelay(const TestPlayer& speaker) const {
   const HeardFrame& frame = heard.at(speaker.GetId()).back();
   return frame.play_time + 2 * kCodecLookAhead - speaker.capture_times.at(frame.sequence);

@@ -28,6 +28,8 @@ class TestPlayer : public Node, private ClientObserver, private DatagramSink {
   // Call when a mixer sends `datagram` to this player.
   void ObserveDatagram(ByteView datagram);
   void ChangeAddress(const Address& address);
+  // Sends the last `frame_count` frames at once, like a microphone block.
+  void SendBlock(int frame_count);
 
   Client& GetClient() { return client_; }
   PlayerId GetId() const { return state.player_id; }

@@ -29,10 +29,15 @@ class ReservationLedger {
   }
 
   // The first two return false if there is no room.
-  bool ReserveForJoin() { return IncrementBelow(reserved_count_, join_limit_); }
+  bool ReserveForJoin() { return IncrementBelow(reserved_count_, GetJoinLimit()); }
   bool ReserveForHandover() { return IncrementBelow(reserved_count_, capacity_); }
   void ReserveForFailover() { ++reserved_count_; }
   void RemoveReservation() { --reserved_count_; }
+
+  // A listener has left this isolated mixer for one whose advertisements it lacks. Joins leave that
+  // listener's room free until ClearEvacuations.
+  void AddEvacuation() { ++evacuation_count_; }
+  void ClearEvacuations() { evacuation_count_ = 0; }
 
   // Returns whether one more listener should move to its standby, and if so counts it as leaving.
   bool AcquireSheddingQuota() { return IncrementBelow(leaving_count_, CountExcess()); }
@@ -46,10 +51,11 @@ class ReservationLedger {
   uint32_t CountReserved() const { return reserved_count_; }
   // The room for handovers and failovers.
   uint32_t CountFree() const { return SubtractSaturating(capacity_, reserved_count_); }
-  uint32_t CountFreeForJoins() const { return SubtractSaturating(join_limit_, reserved_count_); }
+  uint32_t CountFreeForJoins() const { return SubtractSaturating(GetJoinLimit(), reserved_count_); }
   uint32_t CountExcess() const { return SubtractSaturating(reserved_count_, capacity_); }
 
  private:
+  uint32_t GetJoinLimit() const { return SubtractSaturating(join_limit_, evacuation_count_); }
   static uint32_t SubtractSaturating(uint32_t left, uint32_t right) {
     return left - std::min(left, right);
   }
@@ -64,6 +70,7 @@ class ReservationLedger {
   std::atomic<uint32_t> join_limit_ = 0;
   std::atomic<uint32_t> reserved_count_ = 0;
   std::atomic<uint32_t> leaving_count_ = 0;
+  std::atomic<uint32_t> evacuation_count_ = 0;
 };
 
 }  // namespace localemix

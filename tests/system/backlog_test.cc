@@ -42,6 +42,22 @@ TEST_F(BacklogTest, ListenerFailsOverToAStandbyWithRoom) {
   EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 1);
 }
 
+TEST_F(BacklogTest, BackloggedMixerAdmitsAFailover) {
+  // Only a mixer to which no client is attached survives.
+  const auto survivor = std::ranges::find_if(
+      mixers_, [](const auto& entry) { return entry.second->GetStatus().attachment_count == 0; });
+  ASSERT_NE(survivor, mixers_.end());
+  network_.SetReadDelay(GetAddress(survivor->first), 50ms);
+  RunFor(1s);
+  ASSERT_GT(survivor->second->GetStatus().backlog, 0ms);
+  for (const NodeId id : ListMixers()) {
+    if (id != survivor->first) network_.PauseNode(GetAddress(id));
+  }
+  RunFor(2s);
+  EXPECT_EQ(listener_.GetMixerId(), survivor->first);
+  EXPECT_EQ(listener_.GetClient().GetStatus().state, ConnectionState::kConnected);
+}
+
 TEST_F(BacklogTest, JoinGoesToAMixerWithRoom) {
   BuildBacklog(GetSiteMixers(2));
   TestPlayer& player = AddPlayer({.site = 2});

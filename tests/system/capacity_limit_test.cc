@@ -73,6 +73,25 @@ TEST_F(CapacityLimitTest, JoinsThatAreAnsweredLateRespectTheCapacity) {
   EXPECT_LE(CountConnectedPlayers(), kJoinLimit * 115 / 100);
 }
 
+TEST_F(CapacityLimitTest, AnIsolatedSitePassesOnNoJoins) {
+  AddPlayers(3 * kJoinLimit, 50ms);
+  WaitUntilSettled();
+  ASSERT_EQ(CountConnectedPlayers(), kJoinLimit);
+  const auto is_isolated = [&](const Address& address) {
+    return std::ranges::count(GetSiteMixers(0), address, &GetAddress) > 0;
+  };
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (!IsPlayerAddress(source) && !IsPlayerAddress(destination) &&
+        is_isolated(source) != is_isolated(destination))
+      link.loss_probability = 1;
+  };
+  RunFor(10s);
+  EXPECT_EQ(CountConnectedPlayers(), kJoinLimit);
+  link_override_ = nullptr;
+  WaitUntilSettled();
+  EXPECT_EQ(CountConnectedPlayers(), kJoinLimit);
+}
+
 class DisplacementTest : public ClusterTest {
  protected:
   // Each mixer admits 2 joins and 16 attachments.

@@ -84,7 +84,7 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
   } else if (view_.state.is_draining && !opened->hello.is_stranded) {
     reply.refusal = DisconnectReason::kUnavailable;
     reply.referral = PickServingMixer(view_.self.id, follower_.GetMembers(), network_, random_);
-  } else if (IsBacklogged()) {
+  } else if (IsBacklogged() && !opened->hello.is_stranded) {
     reply.refusal = DisconnectReason::kOverloaded;
   }
   reply.winning_start = logins_.FindWinningStart(identity.player_id, GetLogin(*opened));
@@ -134,9 +134,8 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
   reply.refusal = CheckRequest(opened);
   if (reply.refusal != DisconnectReason::kNone) {
     ++counters_.refused_attachments;
-    const bool is_at_limit =
-        reply.refusal == DisconnectReason::kOverloaded && !request.is_joining && !IsBacklogged();
-    reply.retry_after = is_at_limit ? kStandbyRetryInterval : kRetryInterval;
+    const bool is_standby = reply.refusal == DisconnectReason::kOverloaded && !request.is_joining;
+    reply.retry_after = is_standby ? kStandbyRetryInterval : kRetryInterval;
     if (reply.refusal == DisconnectReason::kOverloaded && request.is_joining)
       reply.referral = FindMixerWithRoom(identity.player_id);
     return;
@@ -245,7 +244,7 @@ DisconnectReason Admission::CheckRequest(const OpenedHello& opened) {
     return DisconnectReason::kEvicted;
   }
   if (view_.state.is_draining && !opened.hello.is_stranded) return DisconnectReason::kUnavailable;
-  if (IsBacklogged()) return DisconnectReason::kOverloaded;
+  if (IsBacklogged() && !opened.hello.is_stranded) return DisconnectReason::kOverloaded;
 
   // Otherwise only joins are refused for load: a player who is failing over has nowhere else to go.
   if ((opened.hello.attach->is_joining && ledger_.CountFreeForJoins() == 0) ||

@@ -98,10 +98,17 @@ void CapacityManager::UpdateView(std::span<const Member> members, bool is_refusi
   has_peer_balances_ |= view.map.GetPlacement().GetLocales().GetRecords().empty() ||
                         peer_summary.join_balances.size() >= mixer_count ||
                         ++update_count_ > kMaxUpdatesWithoutAdvertisement;
-  const uint32_t withheld_count = ComputeWithheldCount(view.self.id, peer_summary.join_balances);
+  // The excess of unreachable peers is unknown until they have advertised it again.
+  connected_update_count_ = view.is_isolation_suspected ? 0 : connected_update_count_ + 1;
+  if (connected_update_count_ > kMaxUpdatesWithoutAdvertisement) {
+    withheld_count_ = 0;
+    ledger.ClearEvacuations();
+  }
+  withheld_count_ =
+      std::max(withheld_count_, ComputeWithheldCount(view.self.id, peer_summary.join_balances));
   // Without room, a reservation that ends before the next update may be owed to an excess too.
   limits.withheld_count =
-      has_peer_balances_ && withheld_count < join_balance ? withheld_count : UINT32_MAX;
+      has_peer_balances_ && withheld_count_ < join_balance ? withheld_count_ : UINT32_MAX;
   ledger.SetLimits(limits);
   peers_.AdvertiseCapacity(view.self.id, members,
                            {.free_count = ledger.CountFree(),

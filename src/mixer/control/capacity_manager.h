@@ -43,6 +43,8 @@ class CapacityManager {
   PeerCapacities peers_;
   double median_cost_scale_ = 1;  // Of the peers.
   size_t update_count_ = 0;
+  size_t connected_update_count_ = 0;  // Since the last one with a suspected isolation.
+  uint32_t withheld_count_ = 0;
   bool has_peer_balances_ = false;
 };
 

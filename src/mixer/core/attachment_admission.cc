@@ -41,7 +41,12 @@ void AttachmentAdmission::UpdateReservation(Attachment& attachment) {
 void AttachmentAdmission::RemoveReservation(Attachment& attachment) {
   attachment.admission.is_joining = false;
   attachment.admission.is_candidate &= attachment.lease_holder == kNoNode;
-  if (std::exchange(attachment.admission.has_reservation, false)) ledger_.RemoveReservation();
+  if (!std::exchange(attachment.admission.has_reservation, false)) return;
+  if (const Member* holder = view_.map.FindMember(attachment.lease_holder);
+      view_.is_isolation_suspected && attachment.previous_holder == view_.self.id &&
+      holder != nullptr && view_.roster.FindMixer(holder->site, holder->id) == nullptr)
+    ledger_.AddEvacuation();
+  ledger_.RemoveReservation();
 }
 
 void AttachmentAdmission::DismissAttachment(Attachment& attachment, const Dismissal& dismissal) {

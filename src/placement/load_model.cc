@@ -14,6 +14,11 @@ constexpr uint32_t kListenersPerThread = 750;
 constexpr uint32_t kMaxModeledCapacity = 12000;
 // A measured core carried 535 to 610 listeners, and the rest absorbs surges of joins and of speech.
 constexpr uint32_t kDefaultListenersPerThread = 400;
+// The measured share of a core that each player of a cheer takes at the lowest voice limit: on its
+// own core as a listener, and on every core as a speaker. journal/cheer-capacity.md has the source.
+constexpr double kCheerListenerShare = 1.24e-3;
+constexpr double kCheerSpeakerShare = 1.8e-4;
+constexpr double kMaxCheerUtilization = 0.75;
 // The control seals a packet, and any core makes the system call.
 constexpr double kControlSendShare = 0.25;
 
@@ -167,8 +172,15 @@ uint32_t GetModeledCapacity(size_t thread_count) {
   return std::min<uint32_t>(kListenersPerThread * thread_count, kMaxModeledCapacity);
 }
 
+uint32_t GetCheerCapacity(size_t thread_count) {
+  return static_cast<uint32_t>(
+      kMaxCheerUtilization /
+      (kCheerListenerShare / static_cast<double>(thread_count) + kCheerSpeakerShare));
+}
+
 uint32_t GetDefaultCapacity(size_t thread_count) {
-  return GetModeledCapacity(thread_count) * kDefaultListenersPerThread / kListenersPerThread;
+  return std::min<uint32_t>(kDefaultListenersPerThread * thread_count,
+                            GetCheerCapacity(thread_count));
 }
 
 float LoadCurve::GetDecodeLoad(float listener_count) const {

@@ -10,7 +10,9 @@ namespace localemix {
 
 // The capacity of a mixer that has a core of the modeled speed for each of its threads.
 uint32_t GetModeledCapacity(size_t thread_count);
-// A lower one, which the slower cores of ordinary hosts carry too.
+// The players of such a mixer who keep their protected voices if all of them cheer in one place.
+uint32_t GetCheerCapacity(size_t thread_count);
+// At most that many, and no more than the slower cores of ordinary hosts carry in an open world.
 uint32_t GetDefaultCapacity(size_t thread_count);
 
 // The load on one mixer, as a function of the number of its listeners in one region.

@@ -41,7 +41,7 @@ bool CapacityCalibration::IsHostSlow() const { return cost_scale_ > kMaxNormalCo
 
 uint32_t CapacityCalibration::GetCapacity() const {
   if (!IsHostSlow()) return UINT32_MAX;
-  return static_cast<uint32_t>(std::max(1.0, GetModeledCapacity(thread_count_) / cost_scale_));
+  return static_cast<uint32_t>(std::max(1.0, GetCheerCapacity(thread_count_) / cost_scale_));
 }
 
 }  // namespace localemix

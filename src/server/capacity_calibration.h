@@ -22,7 +22,7 @@ class CapacityCalibration {
   void AddMeasurement(double cost_scale) { cost_scale_ = std::min(cost_scale_, cost_scale); }
 
   bool IsHostSlow() const;
-  // The modeled capacity, divided by the host's slowdown. UINT32_MAX unless IsHostSlow.
+  // GetCheerCapacity, divided by the host's slowdown. UINT32_MAX unless IsHostSlow.
   uint32_t GetCapacity() const;
 
  private:

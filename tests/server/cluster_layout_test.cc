@@ -31,6 +31,15 @@ TEST(ClusterLayoutTest, DefaultCapacityIsBelowWhatAMeasuredCoreCarries) {
   EXPECT_EQ(PlanCluster(options, "unused").value().options.capacity, 800);
 }
 
+// Measured cheers lost protected voices with 2,100 players on 5 threads, and with 4,000 on 16.
+TEST(ClusterLayoutTest, DefaultCapacityLeavesAMarginBelowTheCheersThatLostFrames) {
+  for (const auto& [thread_count, player_count] : {std::pair{5, 2100}, {16, 4000}}) {
+    ClusterOptions options;
+    options.threads_per_mixer = thread_count;
+    EXPECT_LT(PlanCluster(options, "unused").value().options.capacity, 0.85 * player_count);
+  }
+}
+
 TEST(ClusterLayoutTest, BootstrapAddressesCoverEverySiteTwiceWithinTheLimit) {
   for (const auto& [site_count, mixers_per_site, expected_count] :
        {std::tuple{3, 1, 3}, {12, 10, 24}, {20, 2, 32}}) {

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "loadtest/run_config.h"
 #include "tests/simulator/small_world.h"
 #include "tests/support/known_issue.h"
@@ -39,6 +41,11 @@ RunConfig MakeCostlyRunConfig(const LoadTestOptions& options) {
   return config;
 }
 
+void ExpectNoViolationExcept(const RunReport& report, const std::set<std::string>& excluded_keys) {
+  for (const auto& [key, count] : report.at("violations").items())
+    EXPECT_TRUE(count == 0 || excluded_keys.contains(key)) << key << FormatSummary(report);
+}
+
 TEST(OverloadTest, ClusterRecoversFromAMassJoin) {
   LoadTestOptions options = MakeSlowMixerOptions(800, 27);
   options.scenario.duration = 4s;
@@ -47,21 +54,47 @@ TEST(OverloadTest, ClusterRecoversFromAMassJoin) {
   options.threads_per_mixer = 6;
   options.capacity = 60;
   const RunReport report = SimulateRun(MakeRunConfig(options).value());
-  EXPECT_EQ(report.at("violations").at("gap_over_2s"), 0);
-  EXPECT_EQ(report.at("violations").at("unexplained_omission"), 0);
-  EXPECT_GT(report.at("delivered_percent"), 90);
+  EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
+  EXPECT_GE(report.at("delivered_percent"), 99.9);
   EXPECT_LT(report.at("refused_join_percent"), 50);  // Refused players cause no load.
 }
 
-TEST(CheerKnownIssueTest, SlowMixerRefusesFarVoicesInsteadOfLosingFrames) {
+TEST(OverloadTest, SlowHostAdmitsOnlyTheCheerThatFits) {
   LoadTestOptions options = MakeSlowMixerOptions(150, 10);
   options.scenario.name = "plaza";
   options.scenario.duration = 10s;
   options.sites = {"Frankfurt"};
   options.capacity = 2000;
   const RunReport report = SimulateRun(MakeRunConfig(options).value());
-  ASSERT_GT(report.at("delivered_percent"), 0);
-  ExpectKnownFailure([&] { EXPECT_EQ(report.at("violations").at("excess_loss"), 0); });
+  EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
+  EXPECT_GE(report.at("delivered_percent"), 99.9);
+  EXPECT_LT(report.at("refused_join_percent"), 70);
+}
+
+// The only mixer keeps `percent` of its CPU time after it has admitted all players.
+RunReport SimulateThrottledCheer(double percent) {
+  LoadTestOptions options = MakeSlowMixerOptions(200, 1);
+  options.scenario.name = "plaza";
+  options.scenario.duration = 10s;
+  options.sites = {"Frankfurt"};
+  RunConfig config = MakeRunConfig(options).value();
+  config.trace.faults = {{.time = 1s,
+                          .action = FaultAction::kThrottle,
+                          .target = {FaultTargetKind::kBusiestMixer},
+                          .percent = percent}};
+  return SimulateRun(std::move(config));
+}
+
+TEST(OverloadTest, SlowMixerRefusesFarVoicesInsteadOfLosingFrames) {
+  const RunReport report = SimulateThrottledCheer(34);
+  EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
+  EXPECT_GT(report.at("refused_percent"), 1);
+}
+
+TEST(CheerKnownIssueTest, ProtectedVoicesOutlastALossOfCpuTime) {
+  const RunReport report = SimulateThrottledCheer(20);
+  ExpectNoViolationExcept(report, {"excess_loss", "pair_gap"});
+  ExpectKnownFailure([&] { EXPECT_TRUE(HasPassed(report)); });
 }
 
 TEST(OverloadTest, JoinsReachDistantMixersWhileTheNearOnesAreFull) {
@@ -71,7 +104,9 @@ TEST(OverloadTest, JoinsReachDistantMixersWhileTheNearOnesAreFull) {
   options.scenario.duration = options.settle_time = 2s;
   options.mixers_per_site = 3;
   options.capacity = 10;
-  EXPECT_EQ(SimulateRun(MakeRunConfig(options).value()).at("refused_join_percent"), 0);
+  const RunReport report = SimulateRun(MakeRunConfig(options).value());
+  EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
+  EXPECT_EQ(report.at("refused_join_percent"), 0);
 }
 
 TEST(OverloadTest, TeleportsActInTimeWhileAHostIsShortOfCpu) {
@@ -88,9 +123,7 @@ TEST(OverloadTest, TeleportsActInTimeWhileAHostIsShortOfCpu) {
                             .percent = percent},
                            {.time = 2800ms, .action = FaultAction::kResume}};
     const RunReport report = SimulateRun(std::move(config));
-    for (const char* key :
-         {"out_of_range", "wrong_samples", "unexplained_omission", "gap_over_2s", "out_of_order"})
-      EXPECT_EQ(report.at("violations").at(key), 0) << FormatSummary(report);
+    EXPECT_TRUE(HasPassed(report)) << percent << FormatSummary(report);
   }
 }
 
@@ -146,7 +179,8 @@ TEST(OverloadTest, NoFrameIsLostOnceTheShortageHasEnded) {
                          {.time = 3s, .action = FaultAction::kResume}};
   const RunReport report = SimulateRun(std::move(config));
   EXPECT_LT(report.at("delivered_percent"), 99);
-  EXPECT_EQ(report.at("unexcused_loss_percent"), 0) << FormatSummary(report);
+  EXPECT_EQ(report.at("unexcused_loss_percent"), 0);
+  EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
 }
 
 // A refusal that lasts 2 s while a mixer has room is a violation.

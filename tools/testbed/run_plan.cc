@@ -44,7 +44,7 @@ RunPlan::RunPlan(RunConfig config, ClusterLayout layout)
   if (config_.host_slowdown > kMaxNormalSlowdown) {
     setup_.mixer_capacity =
         std::min(setup_.mixer_capacity,
-                 static_cast<uint32_t>(GetModeledCapacity(config_.cluster.threads_per_mixer) /
+                 static_cast<uint32_t>(GetCheerCapacity(config_.cluster.threads_per_mixer) /
                                        config_.host_slowdown));
   }
   setup_.world = config_.cluster.world;

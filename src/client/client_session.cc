@@ -5,8 +5,12 @@ namespace localemix {
 void ClientSession::ObserveRoundTrip(TimePoint arrival, SiteId site, Duration round_trip,
                                      bool follows_loss) {
   CongestionDetector& detector = congestion_detectors[site];
+  const bool had_queue = detector.HasQueue();
   detector.AddSample(arrival, round_trip, follows_loss);
-  if (!detector.IsCongested(arrival)) return;
+  // Waiting for losses again would leave the clients time to fail over, and to refill the queue.
+  const bool is_relapse = !had_queue && detector.HasQueue() && HasRecentCongestion(arrival) &&
+                          !IsThrottled(arrival) && CountSitesWithQueue() > 1;
+  if (!detector.IsCongested(arrival) && !is_relapse) return;
   congestion_time = arrival;
   // A queue towards one site only is that site's fault, and calls for a quick failover.
   if (CountSitesWithQueue() > 1 || IsThrottled(arrival)) StartThrottling(arrival);

@@ -23,6 +23,11 @@ ReceivedStamp GetNewestStamp(const MixerLink& link) {
   return {link.GetClock().GetNewestStamp(), link.GetClock().GetNewestArrival()};
 }
 
+// Every mixer is then behind the same queue, and a move to another one would only lengthen it.
+bool HasSharedQueue(TimePoint now, const ClientSession& session) {
+  return session.IsNetworkSaturated(now) && session.CountSitesWithQueue() > 1;
+}
+
 }  // namespace
 
 bool LeaseCoordinator::ReceiveEmission(TimePoint arrival, const MixerLink& link, uint32_t token) {
@@ -339,6 +344,9 @@ MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {
       !current->IsIsolated() && !current->IsBacklogged() &&
       current->GetUnreadyTime(now) < kConfig.ready_timeout)
     return current;
+  if (HasSharedQueue(now, session_) && !offered_redirect_ && !plan_.is_draining &&
+      plan_.evacuation == Evacuation::kNone)
+    return nullptr;
   if (plan_.redirect) {
     MixerLink* target = links_.OpenLink(now, *plan_.redirect);
     if (target == nullptr || !target->IsBacklogged() || offered_redirect_) return target;
@@ -444,6 +452,11 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
     // The successor's conditional grant expires about as soon as its first mix would arrive.
     target = standby;
   }
+  if (HasSharedQueue(now, session_) && holder != nullptr &&
+      now < holder->GetClock().GetNewestArrival() + kClientTiming.retry_interval &&
+      holder->GetPartitionRank() >= target->GetPartitionRank() && !holder->IsStarved() &&
+      !HasBecomeTooDistant(now, *holder))
+    target = holder;
   if (!selector_.CanTakeOver(now, target)) return kDistantFuture;
 
   TimePoint grant_time = std::max(GetGrantTime(*target), session_.announcement_time);

@@ -17,12 +17,16 @@ class CongestionDetector {
                        ? std::min(queue_start_, arrival)
                        : kDistantFuture;
     if (arrival - queue_start_ <= kConfig.min_queue_duration) return;
-    if (arrival >= loss_time_ + kConfig.loss_memory) loss_count_ = 0;
-    if (follows_loss) {
-      loss_time_ = arrival;
-      loss_count_ = std::min(loss_count_ + 1, kConfig.min_loss_count);
+    if (arrival >= evidence_time_ + kConfig.evidence_lifetime) evidence_count_ = 0;
+    // A queue that drains loses no packet, but unlike a longer route, its delay keeps falling.
+    if (follows_loss ||
+        (evidence_count_ > 0 && round_trip < evidence_round_trip_ - kConfig.min_drain_step)) {
+      evidence_time_ = arrival;
+      evidence_round_trip_ = round_trip;
+      evidence_count_ = std::min(evidence_count_ + 1, kConfig.min_evidence_count);
     }
-    if (loss_count_ == kConfig.min_loss_count) congestion_end_ = arrival + kConfig.drain_time;
+    if (evidence_count_ == kConfig.min_evidence_count)
+      congestion_end_ = arrival + kConfig.drain_time;
   }
 
   bool IsCongested(TimePoint now) const { return now < congestion_end_; }
@@ -33,16 +37,18 @@ class CongestionDetector {
   struct Config {
     Duration min_queueing_delay;
     Duration min_queue_duration;  // Jitter and stalls let some packets pass quickly in this time.
-    Duration loss_memory;         // A delay that outlasts the last loss by more is a longer route.
+    Duration evidence_lifetime;   // A delay without a loss or a fall in this time is a route's.
+    Duration min_drain_step;      // The smallest fall that counts.
     Duration drain_time;          // For the rest of a queue, below `min_queueing_delay`.
-    int min_loss_count;           // Separate gaps. An outage on a longer route leaves fewer.
+    int min_evidence_count;       // Separate gaps and falls. An outage on a longer route has fewer.
   };
-  static constexpr Config kConfig{100ms, 500ms, 10s, 3s, 3};
+  static constexpr Config kConfig{100ms, 500ms, 10s, 20ms, 3s, 3};
 
   Duration lowest_round_trip_ = Duration::max();
   TimePoint queue_start_ = kDistantFuture;
-  TimePoint loss_time_ = kDistantPast;
-  int loss_count_ = 0;
+  TimePoint evidence_time_ = kDistantPast;  // Of the last loss or fall.
+  Duration evidence_round_trip_{};
+  int evidence_count_ = 0;
   TimePoint congestion_end_ = kDistantPast;
 };
 

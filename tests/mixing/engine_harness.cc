@@ -90,6 +90,9 @@ void EngineHarness::Host::EmitMix(ListenerIndex listener, const RenderedMix& ren
   for (const ManifestEntry& entry : manifest) {
     if (entry.blend != 0) ++recording.blended_segment_count;
     std::vector<PlayedFrame>& frames = recording.frames[entry.speaker_id];
+    if (!frames.empty() && frames.back().sequence == entry.sequence) {
+      EXPECT_GT(entry.part_index, std::exchange(frames.back().last_part_index, entry.part_index));
+    }
     if (entry.part_index != 0) continue;
     EXPECT_TRUE(frames.empty() || SubtractSequences(entry.sequence, frames.back().sequence) > 0);
     frames.push_back({entry.sequence, start, entry.gain_left, entry.gain_right});

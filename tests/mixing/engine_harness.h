@@ -19,6 +19,7 @@ struct PlayedFrame {
   TimePoint mix_start{};
   float gain_left = 0;
   float gain_right = 0;
+  uint8_t last_part_index = 0;  // Where the latest of its segments starts.
 };
 
 // Everything that one listener has received.

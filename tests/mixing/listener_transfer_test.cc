@@ -84,6 +84,33 @@ TEST(ListenerTeleportTest, TransferMovesNoFrameAtItsSpeakersDestination) {
   EXPECT_EQ(list_resident_delays(true).at(0), list_resident_delays(false).at(0));
 }
 
+TEST(HandoverTransferTest, RepeatsNoPartOfAFrameThatThePredecessorPlayed) {
+  for (Duration handover_time = 500ms; handover_time < 520ms; handover_time += 5ms) {
+    for (Duration transfer_delay = 0ms; transfer_delay < 60ms; transfer_delay += 5ms) {
+      EngineHarness harness;
+      MixEngine& successor = harness.AddEngine(20ms);
+      harness.AddEngine(20ms);
+      Player& listener = harness.AddListener({}, {.playout_delay = 92ms});
+      harness.AddSpeaker({});
+      // The predecessor's listener mutes this speaker, so the successor's mixes start at once.
+      const Player& other_speaker = harness.AddSpeaker({});
+      harness.GetEngine().SetListener(listener.GetIndex(), {.player_id = listener.id,
+                                                            .is_audited = true,
+                                                            .playout_delay = 92ms,
+                                                            .volumes = {{other_speaker.id, 0}}});
+      harness.RunFor(handover_time);
+      ResumePoint point = harness.GetEngine().StopMixing(harness.GetTime(), listener.GetIndex());
+      std::erase_if(point.cursors, [&](const SpeakerCursor& cursor) {
+        return cursor.speaker_id == other_speaker.id;
+      });
+      successor.StartMixing(harness.GetTime(), listener.GetIndex(), point, 20ms);
+      harness.RunFor(transfer_delay);
+      harness.TransferListener(listener, 1, 2, 0ms);
+      harness.RunFor(100ms);  // The harness checks the order of the parts.
+    }
+  }
+}
+
 TEST_P(ListenerTransferTest, SamplesEqualThoseWithoutTransfers) {
   EngineHarness harness({.codec = Codec::kOpus, .bitrate = 96000});
   AddPlayers(harness, 3);

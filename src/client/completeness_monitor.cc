@@ -35,7 +35,23 @@ void CompletenessMonitor::ApplyRevocation(TimeInterval captures) {
     ReportTime(part, NoticeReason::kIncomplete);
 }
 
+void CompletenessMonitor::ObserveCut(TimePoint now, const ReceivedEmission& emission) {
+  constexpr Duration kReportDelay = 200ms;
+  // The cuts start two frames earlier, and capture times have the error of the clock offsets.
+  constexpr Duration kStartMargin = 3 * kFrameDuration;
+  const TimeInterval captures{
+      emission.send_time.start - emission.completeness.max_frame_age_ms * 1ms - kStartMargin,
+      emission.send_time.end - emission.completeness.min_frame_age_ms * 1ms + kFrameDuration};
+  if (!cut_captures_) cut_report_time_ = now + kReportDelay;
+  cut_captures_ = cut_captures_.value_or(captures).Unite(captures);
+}
+
+void CompletenessMonitor::ReportCuts() {
+  if (const auto captures = std::exchange(cut_captures_, std::nullopt)) ApplyRevocation(*captures);
+}
+
 void CompletenessMonitor::ReportOverdueTime(TimePoint now) {
+  if (now >= cut_report_time_) ReportCuts();
   constexpr int kNoticesPerTimeout = 6;
   const TimePoint deadline = now - kEvidenceTimeout;
   if (pending_start_ < deadline)
@@ -43,6 +59,7 @@ void CompletenessMonitor::ReportOverdueTime(TimePoint now) {
 }
 
 void CompletenessMonitor::ReportPendingTime(TimePoint now) {
+  ReportCuts();
   if (!previous_) pending_start_ = join_deadline_;
   ReportUntil(now, NoticeReason::kIncomplete);
 }

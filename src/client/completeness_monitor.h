@@ -20,6 +20,8 @@ class CompletenessMonitor {
   // Call for each emission that is played, in order. `follows_predecessor` is true if the previous
   // call was for the last emission that was sent before this one, under any token.
   void ObserveEmission(const ReceivedEmission& emission, bool follows_predecessor);
+  // Call for a mix that follows cuts of kMinReportedCut or more. Successive ones share a notice.
+  void ObserveCut(TimePoint now, const ReceivedEmission& emission);
   // Reports the parts of `captures` that follow the first emission and have had no notice.
   void ApplyRevocation(TimeInterval captures);
   void ReportOverdueTime(TimePoint now);
@@ -36,6 +38,7 @@ class CompletenessMonitor {
 
   void ReportSkippedMixes(const PlayedEmission& previous, const ReceivedEmission& emission);
   void ApplyCertificate(const ReceivedEmission& emission, const Certificate& certificate);
+  void ReportCuts();
   void ReportUntil(TimePoint end, NoticeReason reason);
   void ReportTime(TimeInterval captures, NoticeReason reason);
 
@@ -43,6 +46,8 @@ class CompletenessMonitor {
   std::optional<PlayedEmission> previous_;
   std::optional<std::pair<uint32_t, uint8_t>> interval_id_;  // Fencing token and interval number.
   IntervalSet reported_times_;  // As incomplete. Several mixers can revoke the same time.
+  std::optional<TimeInterval> cut_captures_;  // Not yet reported.
+  TimePoint cut_report_time_{};
   TimePoint first_send_time_ = kDistantFuture;
   TimePoint join_deadline_ = kDistantFuture;
   TimePoint pending_start_ = kDistantFuture;  // Each earlier time is certified or reported.

@@ -99,6 +99,8 @@ void MixReceiver::PlayEmission(TimePoint now, const ReceivedEmission& emission) 
   if (!emission.mix) return;
   const Mix& mix = *emission.mix;
   const TimePoint play_time = scheduler_.ScheduleMix(now, emission);
+  if (mix.follows_cut || scheduler_.GetCutDuration() >= kMinReportedCut)
+    completeness_.ObserveCut(now, emission);
   observer_.PlayMix({play_time, emission.mixer_id, emission.fencing_token, emission.mix_sequence,
                      mix.slot_count * kSlotDuration, mix.starts_spurt, mix.payload});
   refusals_.ObserveMix(now, emission.local_start, mix);

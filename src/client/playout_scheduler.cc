@@ -51,6 +51,8 @@ TimePoint PlayoutScheduler::ScheduleMix(TimePoint now, const ReceivedEmission& e
                     : std::clamp(target, *contiguous - max_change, *contiguous + max_change);
   }
   play_time = std::max(std::min(play_time, emission.play_deadline), earliest);
+  const Duration overlap = last_play_time_ + last_duration_ - play_time;
+  cut_duration_ = overlap > max_change ? cut_duration_ + overlap : 0us;
   RecordMix(emission, play_time);
   return play_time;
 }

@@ -30,6 +30,8 @@ class PlayoutScheduler {
   // The play time that keeps the delay of the speech in progress. Nullopt if `emission` has no mix
   // that continues it.
   std::optional<TimePoint> FindContiguousTime(const ReceivedEmission& emission) const;
+  // What the run of early starts that ends with the last mix has removed from its predecessors.
+  Duration GetCutDuration() const { return cut_duration_; }
 
   // From a mix's start time to its play time, when the timeline leaves the choice.
   Duration GetTargetDelay() const;
@@ -63,6 +65,7 @@ class PlayoutScheduler {
   TimePoint last_mixer_start_{};
   TimePoint last_play_time_ = kDistantPast;
   Duration last_duration_{};
+  Duration cut_duration_{};
   bool follows_step_ = false;             // The last mix did not start where its predecessor ended.
   std::vector<FrameStart> frame_starts_;  // Of the frames that last until the end of the last mix.
 };

@@ -153,7 +153,15 @@ Slot JitterBuffer::ContinueSpurt(const BufferedFrame& frame, Slot steady_slot) c
 void JitterBuffer::ReleaseNextFrame(Slot slot) {
   BufferedFrame& frame = frames_[released_count_++];
   frame.due_slot = slot;
-  frame.has_new_delay = FindSteadySlot(frame) != slot;
+  const std::optional<Slot> steady_slot = FindSteadySlot(frame);
+  frame.has_new_delay = steady_slot != slot;
+  frame.cut_slot_count = 0;
+  if (steady_slot > slot && released_count_ > 1) {
+    // The time of missing frames holds no speech.
+    const Slot overlap = std::max<Slot>(last_due_slot_ + kSlotsPerFrame - slot, 0);
+    frame.cut_slot_count =
+        std::min<Slot>(frames_[released_count_ - 2].cut_slot_count + overlap, UINT8_MAX);
+  }
   frame.steady_delay = GetSlotTime(std::min(slot, GetRequiredSlot(frame))) - frame.capture_time;
   frame.missing_count = std::min<uint32_t>(
       frame.spurt_index, last_sequence_ ? frame.sequence - *last_sequence_ - 1 : UINT32_MAX);

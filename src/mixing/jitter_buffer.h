@@ -27,6 +27,8 @@ struct BufferedFrame {
   bool is_joining = false;
   bool has_new_delay = false;    // It starts a spurt, or is not due 20 ms after its predecessor.
   uint8_t block_fade_count = 0;  // The frames, from this one on, that fade to `blocked`.
+  uint8_t cut_slot_count =
+      0;  // What the run of early starts that ends with this frame has removed.
   TimePoint capture_time{};
   VerifiedPose pose;
   SharedBlockList blocked;

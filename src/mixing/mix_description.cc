@@ -20,6 +20,10 @@ CompactDelay GetStartAge(const SceneSegment& segment) {
   return std::max(segment.age - segment.part_index * ToCompactDelay(kPartDuration), 0);
 }
 
+bool FollowsCut(const SceneSegment& segment) {
+  return segment.part_index == 0 && segment.frame->follows_cut;
+}
+
 // A low age is a sufficient bound, and saves a cache miss.
 Duration BoundSegmentWait(const SceneSegment& segment, Duration lag) {
   const Duration age = FromCompactDelay(GetStartAge(segment));
@@ -127,7 +131,9 @@ void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> col
   mix.crowd_update_number.reset();
   mix.max_wait = job.BoundWait(mix.lag);
   mix.newest_age = kUnreachable;
+  mix.follows_cut = false;
   for (const uint32_t column : columns) {
+    mix.follows_cut |= FollowsCut(scene.segments[column]);
     mix.newest_age = std::min(mix.newest_age, scene.segments[column].age);
     if (scene.segments[column].part_index == 0) mix.speakers.push_back(job.SummarizeColumn(column));
   }
@@ -159,7 +165,7 @@ void MixDescriber::CollectSceneAges(const Scene& scene, Duration lag) {
     // A tail only conceals the absence of a frame.
     const bool is_tail = segment.part_index >= kPartsPerFrame;
     column_ages_[column] = {index, is_tail ? kAbsentAge : GetStartAge(segment), segment.age,
-                            ToCompactDelay(BoundSegmentWait(segment, lag))};
+                            ToCompactDelay(BoundSegmentWait(segment, lag)), FollowsCut(segment)};
     last_columns_[index] = column;
   }
 }
@@ -169,12 +175,15 @@ void MixDescriber::CollectAges(const Job& job, Mix& mix) {
   std::ranges::fill(ages_, kAbsentAge);
   uint32_t newest_age = kUnreachable;
   uint32_t max_wait = 0;
+  bool follows_cut = false;
   for (const uint32_t column : job.columns) {
     const ColumnAges& entry = column_ages_[column];
     ages_[entry.index] = entry.start_age;
     newest_age = std::min<uint32_t>(newest_age, entry.age);
     max_wait = std::max<uint32_t>(max_wait, entry.wait);
+    follows_cut |= entry.follows_cut;
   }
+  mix.follows_cut = follows_cut;
   mix.newest_age = newest_age;
   mix.max_wait = max_wait;
 }

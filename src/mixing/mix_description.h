@@ -27,13 +27,14 @@ class MixDescriber {
     CompactDelay start_age = 0;  // Its value there.
     CompactDelay age = 0;        // SceneSegment::age.
     CompactDelay wait = 0;       // For Mix::max_wait.
+    bool follows_cut = false;
   };
 
   // Undoes the changes of the listener's last mix if it was withheld. Returns false if
   // MixListener::crowd_ages is too old to continue from.
   bool ConfirmCrowdAges(const Job& job) const;
   void CollectSceneAges(const Scene& scene, Duration lag);
-  // Fills `ages_`, Mix::newest_age and Mix::max_wait.
+  // Fills `ages_`, Mix::follows_cut, Mix::newest_age and Mix::max_wait.
   void CollectAges(const Job& job, Mix& mix);
   void EmitCrowdUpdates(const Job& job, bool is_first);
   void EndCrowd(const Job& job);

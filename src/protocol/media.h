@@ -28,6 +28,9 @@ inline constexpr Duration kMaxPositionAge = 200ms;
 inline constexpr Duration kMaxFrameWait = 480ms;
 // The part of it until the frame is mixed. The client's buffer needs the rest.
 inline constexpr Duration kMaxMixerWait = kMaxFrameWait - 2 * kFrameDuration;
+// A buffer shrinks by starting frames or mixes before their predecessors have ended. A run of such
+// cuts is reported once it has removed this much speech.
+inline constexpr Duration kMinReportedCut = kFrameDuration;
 inline constexpr size_t kMaxVoicePayloadSize = 200;
 inline constexpr size_t kMaxMixPayloadSize = 400;
 // A mix with more segments of voice frames is crowded.
@@ -128,9 +131,10 @@ struct MixRefusal {
 };
 
 struct Mix {
-  Duration lag{};               // From its start on the mixer's timeline until it was mixed.
-  uint8_t slot_count = 0;       // Its length.
-  bool starts_spurt = false;    // The listener's previous mix does not end where this one starts.
+  Duration lag{};             // From its start on the mixer's timeline until it was mixed.
+  uint8_t slot_count = 0;     // Its length.
+  bool starts_spurt = false;  // The listener's previous mix does not end where this one starts.
+  bool follows_cut = false;   // A frame that starts in it follows cuts of kMinReportedCut or more.
   CompactDelay newest_age = 0;  // The lowest age of any frame in it.
   // The highest age of any frame in it, less the delay of that frame's route to the mixer.
   CompactDelay max_wait = 0;
@@ -140,8 +144,8 @@ struct Mix {
   // Every frame that starts in it or, in a crowd, a rotating sample that shows the levels.
   BoundedVector<SpeakerSummary, kMaxUncrowdedVoices> speakers;
   ByteView payload;
-  LOCALEMIX_FIELDS(lag, slot_count, starts_spurt, newest_age, max_wait, crowd_update_number,
-                   refusal, speakers, payload)
+  LOCALEMIX_FIELDS(lag, slot_count, starts_spurt, follows_cut, newest_age, max_wait,
+                   crowd_update_number, refusal, speakers, payload)
 
   bool IsCrowded() const { return crowd_update_number.has_value(); }
 };

@@ -1,7 +1,6 @@
 // The test tone under late packets, stalls and handovers.
 
 #include "tests/sound/sound_fixture.h"
-#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -36,9 +35,7 @@ TEST_P(AccessLinkTest, RecurringWifiStallsCauseLittleSilence) {
   EXPECT_LE(MeasureSilencePercent(RecordListener(20s)), 1);
 }
 
-using AccessLinkKnownIssueTest = AccessLinkTest;
-
-TEST_P(AccessLinkKnownIssueTest, SpeechThatIsCutToCatchUpIsReported) {
+TEST_P(AccessLinkTest, SpeechThatIsCutToCatchUpIsReported) {
   ConnectPair();
   StartTransmitting();
   speaker_->SetTransmitMode(LOCALEMIX_TRANSMIT_OFF);
@@ -62,11 +59,9 @@ TEST_P(AccessLinkKnownIssueTest, SpeechThatIsCutToCatchUpIsReported) {
   ASSERT_GT(heard_ms, 100);
   const auto notice_count =
       std::ranges::count(listener_->events, LOCALEMIX_EVENT_INCOMPLETE, &localemix_event::type);
-  ExpectKnownFailure([&] { EXPECT_TRUE(heard_ms > 380 || notice_count > 0) << heard_ms; });
+  EXPECT_TRUE(heard_ms > 380 || notice_count > 0) << heard_ms;
 }
 
-INSTANTIATE_TEST_SUITE_P(Directions, AccessLinkKnownIssueTest,
-                         testing::Values(Direction::kUplink, Direction::kDownlink));
 INSTANTIATE_TEST_SUITE_P(Directions, AccessLinkTest,
                          testing::Values(Direction::kUplink, Direction::kDownlink));
 

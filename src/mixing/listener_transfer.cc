@@ -47,8 +47,12 @@ ListenerTransfer PrepareTransfer(const MixContext& context, const MixListener& l
     const size_t due_count = speaker.buffer.CountFramesDueBy(last_slot);
     if (due_count == 0) return;
     const BufferedFrame& frame = speaker.buffer.GetFrames()[due_count - 1];
-    if (last_slot - frame.due_slot < 2 * kSlotsPerFrame)  // A frame and its tail.
-      transfer.voices.push_back({{speaker.id, speaker.stream_id, frame.sequence}, frame.due_slot});
+    if (last_slot - frame.due_slot >= 2 * kSlotsPerFrame) return;  // A frame and its tail.
+    const ResumeFilter& filter = listener.resume_filter;
+    transfer.voices.push_back(
+        {{speaker.id, speaker.stream_id, frame.sequence},
+         frame.due_slot,
+         frame.capture_time > filter.GetHorizon() || filter.CountNewFrames(speaker, frame) > 0});
   };
   context.speakers.GetGrid().VisitItems(listener.pose.instance, listener.pose.pose.position,
                                         context.GetSearchRadius(), add_voice);
@@ -143,8 +147,9 @@ void ListenerImporter::ContinueFrames(const Import& entry) {
     const SpeakerCursor& cursor = voice.cursor;
     Speaker* speaker = context_.speakers.FindSpeaker(cursor.speaker_id, cursor.stream_id);
     const auto index = speaker ? speaker->buffer.FindFrameIndex(cursor.sequence) : std::nullopt;
+    if (!index || !voice.is_playing) continue;
     // With a later due slot, the next mix would repeat a part of the frame.
-    if (!index || speaker->buffer.GetFrames()[*index].due_slot > voice.due_slot) continue;
+    if (speaker->buffer.GetFrames()[*index].due_slot > voice.due_slot) continue;
     entry.listener->resume_filter.AdmitFrame(*speaker, cursor.sequence);
     decode_queue_.RequestFrames(*speaker, speaker->buffer.GetReleasedCount() - *index);
   }

@@ -10,10 +10,11 @@
 namespace localemix {
 
 struct ListenerTransfer {
-  // The newest frame of a speaker that has started in the listener's mixes.
+  // The newest frame of a speaker that was due in the listener's mixes.
   struct Voice {
     SpeakerCursor cursor;
     Slot due_slot = 0;
+    bool is_playing = false;  // False if an earlier lease holder or engine has played the frame.
   };
 
   MixListener listener;  // Stopped. Its resume filter blocks every frame that it has passed.

@@ -20,8 +20,15 @@ CompactDelay GetStartAge(const SceneSegment& segment) {
   return std::max(segment.age - segment.part_index * ToCompactDelay(kPartDuration), 0);
 }
 
-bool FollowsCut(const SceneSegment& segment) {
-  return segment.part_index == 0 && segment.frame->follows_cut;
+bool FollowsCut(const Scene& scene, uint32_t column) {
+  const SceneSegment& segment = scene.segments[column];
+  if (segment.part_index > 0) return false;
+  // A cut of one slot removes a whole frame's time if it makes two frames start in one mix.
+  const bool starts_with_predecessor =
+      segment.blend == Blend::kFadeIn && column > 0 &&
+      scene.segments[column - 1].speaker_index == segment.speaker_index &&
+      scene.segments[column - 1].part_index == 0;
+  return starts_with_predecessor || segment.frame->follows_cut;
 }
 
 // A low age is a sufficient bound, and saves a cache miss.
@@ -133,7 +140,7 @@ void MixDescriber::DescribeMix(const Scene& scene, std::span<const uint32_t> col
   mix.newest_age = kUnreachable;
   mix.follows_cut = false;
   for (const uint32_t column : columns) {
-    mix.follows_cut |= FollowsCut(scene.segments[column]);
+    mix.follows_cut |= FollowsCut(scene, column);
     mix.newest_age = std::min(mix.newest_age, scene.segments[column].age);
     if (scene.segments[column].part_index == 0) mix.speakers.push_back(job.SummarizeColumn(column));
   }
@@ -165,7 +172,8 @@ void MixDescriber::CollectSceneAges(const Scene& scene, Duration lag) {
     // A tail only conceals the absence of a frame.
     const bool is_tail = segment.part_index >= kPartsPerFrame;
     column_ages_[column] = {index, is_tail ? kAbsentAge : GetStartAge(segment), segment.age,
-                            ToCompactDelay(BoundSegmentWait(segment, lag)), FollowsCut(segment)};
+                            ToCompactDelay(BoundSegmentWait(segment, lag)),
+                            FollowsCut(scene, column)};
     last_columns_[index] = column;
   }
 }

@@ -114,6 +114,17 @@ TEST_F(NoticeCheckTest, ShareLeavesOutSecondsWithLossWithinTwiceTheRange) {
   EXPECT_EQ(GetMetric("notice_judged_seconds"), 5);
 }
 
+TEST_F(NoticeCheckTest, ShareLeavesOutOnlyCutsOfAWholeFramesDuration) {
+  const auto cut_half_a_frame = [&](Duration time) {
+    for (PlayedMix& mix : mixes) mix.play_time -= mix.mix_time >= time ? 10ms : 0ms;
+  };
+  cut_half_a_frame(4500ms);
+  cut_half_a_frame(5500ms);
+  EXPECT_EQ(GetMetric("notice_judged_seconds"), 8);
+  cut_half_a_frame(5520ms);
+  EXPECT_EQ(GetMetric("notice_judged_seconds"), 7);
+}
+
 TEST_F(NoticeCheckTest, ShareCountsANoticeOutsideTheWholeSecondOfItsLoss) {
   RemoveFrames({5s, 5s});
   AddNotice(NoticeReason::kIncomplete, {5s, 6s}, std::nullopt);

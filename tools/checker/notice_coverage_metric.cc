@@ -68,6 +68,24 @@ void AppendTeleportLossTimes(const RunFacts& facts, const PlayerFacts& speaker,
   }
 }
 
+// A frame that starts before its predecessor has ended cuts off the rest of that one.
+void AppendCutTimes(const PairHistory& pair, std::vector<Interval>& times) {
+  Duration cut_duration{};
+  Duration cut_start{};
+  for (size_t index = 1; index < pair.played_runs.size(); ++index) {
+    const PlayedRun& previous = pair.played_runs[index - 1];
+    const PlayedRun& run = pair.played_runs[index];
+    const Duration overlap = previous.GetPlayInterval().end - run.GetPlayInterval().start;
+    if (cut_duration == 0us || previous.frames.frame_count > 1) {
+      cut_duration = 0us;
+      cut_start = previous.frames.last_capture;
+    }
+    cut_duration = overlap > 0us ? cut_duration + overlap : 0us;
+    if (cut_duration >= kMinReportedCut - kSlotDuration)  // The delays are rounded.
+      AppendInterval(times, RoundToSeconds(cut_start, run.frames.first_capture));
+  }
+}
+
 void AppendLossTimes(const RunFacts& facts, const ListenerAudit& audit,
                      std::vector<Interval>& times) {
   const PlayerFacts& listener = *audit.listener;
@@ -82,6 +100,7 @@ void AppendLossTimes(const RunFacts& facts, const ListenerAudit& audit,
   }
   for (const PairHistory& pair : listener.history.pairs) {
     for (const Duration time : pair.dropped_captures) add_frames(time, time);
+    AppendCutTimes(pair, times);
   }
   const double radius = 2 * facts.GetHearingRange();
   for (const PlayerFacts* speaker :

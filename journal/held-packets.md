@@ -19,7 +19,20 @@ The detour of a relay counts as waiting while the direct path's measurement is r
 Tests: `HeldPacketsTest`. Its tests of held words and growing queues failed before the fix, with delays of up to 1,467 ms.
 K10 and K51 were not rerun.
 
+## A link that opens behind a queue
+
+Such a link took its first delay as its route, so speech played up to 800 ms late after a handover. I first blamed a new relayed path, which was wrong.
+The same happened on a new uplink after a failover.
+
+The client now keeps a `TransitFloor` of its round trips to each site. If a handshake exceeds it by over 20 ms, both ends lower the new link's floor by
+the excess; the mixer learns it from a `RouteReport`. The floor then rises by the usual rule.
+
+Cost: neither end knows the queue's direction, so each counts the whole excess. If a route has really grown by over 400 ms since the last
+probes, the link's first 400 to 600 ms can lose speech, with a notice.
+
+Tests: `QueueOnANewLinkDoesNotCountAsRoute` and `QueueOnANewUplinkDoesNotCountAsRoute`. Both failed before.
+
 ## What remains
 
-A link that opens during a queue, a constant queue, and one that grows by under 4% of the elapsed time look like a route.
-`HeldPacketsKnownIssueTest` shows the first, after handovers. I first blamed a new relayed path for that failure, which was wrong.
+A constant queue, and one that grows by under 4% of the elapsed time, look like a route. So does a queue that precedes a client's
+first packet to a site, or a session between two servers: nothing has measured that route without it.

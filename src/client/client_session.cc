@@ -4,6 +4,7 @@ namespace localemix {
 
 void ClientSession::ObserveRoundTrip(TimePoint arrival, SiteId site, Duration round_trip,
                                      bool follows_loss) {
+  route_round_trips[site].AddSample(arrival, round_trip);
   CongestionDetector& detector = congestion_detectors[site];
   const bool had_queue = detector.HasQueue();
   detector.AddSample(arrival, round_trip, follows_loss);

@@ -46,6 +46,7 @@ struct ClientSession {
   TimePoint throttle_end = kDistantPast;
   // They outlive the links, because a link that opens during congestion knows no lower round trip.
   std::map<SiteId, CongestionDetector> congestion_detectors;
+  std::map<SiteId, TransitFloor> route_round_trips;
   TimePoint congestion_time = kDistantPast;  // When one of them last saw congestion.
 
   PacketErrorCounts dropped_packets;

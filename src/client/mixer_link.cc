@@ -248,6 +248,11 @@ void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
   if (!reply.has_eviction_requests)
     session_.RecordAnnouncement(arrival, !reply.eviction_addresses.empty());
 
+  const Duration route_round_trip = session_.route_round_trips[reply.site].GetFloor();
+  if (clock_.GetRoundTrip() - route_round_trip > kFrameDuration) {
+    clock_.AssumeRoute(route_round_trip);
+    QueueMessage(RouteReport{route_round_trip});
+  }
   // The state may have changed since the Hello that the mixer accepted.
   QueueMessage(SignedState{session_.token.signed_state});
   state_time_ = kDistantPast;  // That is rare, and fast resends would multiply a burst of joins.

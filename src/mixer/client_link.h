@@ -25,6 +25,7 @@ class ClientLink {
 
   // Returns the timing of the next downlink packet, with a stamp that no other has.
   LinkTiming MakeTiming(TimePoint now);
+  void AssumeRoute(Duration route_round_trip) { clock_.AssumeRoute(route_round_trip); }
   // Returns true once after the loss of a single uplink packet.
   bool TakeUplinkLoss(TimePoint now) { return uplink_gaps_.TakeLossBefore(now - kMaxPositionAge); }
 

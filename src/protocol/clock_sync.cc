@@ -26,6 +26,7 @@ constexpr int kMinVaryingCount = 2;
 // Round trips that exceed the estimate by this much, for this long, are on another route.
 constexpr Duration kMinRouteChange = 16ms;
 constexpr Duration kRouteConfirmationTime = 400ms;
+constexpr Duration kMaxSteadyVariation = 2ms;  // Of each direction's delay.
 constexpr Duration kMaxSettledStep = 3ms;
 constexpr Duration kStepSettlingTime = 300ms;
 
@@ -62,22 +63,19 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
     if (std::chrono::abs(sample.GetMiddle() - offset_) > 2 * kMaxUnconfirmedStep) {
       replaced_offset_ = offset_;
       if (!has_varied) offset_ = sample.GetMiddle();  // The previous sample confirms it.
-
       ResetBounds(sample);
     }
     window_start_ = arrival;
     sample_count_ = 0;
-  } else if (replaced_offset_ && !has_converged_ && !has_varied &&
+  } else if (replaced_offset_ && !has_converged_ && !is_confirmed_ && !has_varied &&
              std::chrono::abs(sample.GetMiddle() - *replaced_offset_) <= kMaxSettledStep) {
     // It was the second exchange that straddled the change.
     replaced_offset_.reset();
     ResetBounds(sample);
   } else if (sample_count_ >= kMinWindowSamples && arrival - window_start_ >= kWindowDuration) {
-    has_converged_ = true;
-    previous_ = std::exchange(current_, sample);
-    window_start_ = arrival;
-    sample_count_ = 0;
+    StartWindow(arrival, sample);
   }
+  if (!is_confirmed_) FollowSteadyRoute(arrival, timing.echoed_stamp, sample);
   FollowSlowerRoute(arrival, sample);
   current_ = current_.Intersect(sample);
   ++sample_count_;
@@ -85,6 +83,10 @@ void ClockSync::ReceiveTiming(TimePoint arrival, const LinkTiming& timing) {
   latest_round_trip_ = sample.GetWidth();
   const Duration excess = std::max(latest_round_trip_ - round_trip_, 0us);
   jitter_ += std::min(excess - jitter_, kMaxJitterStep) / 32;
+}
+
+void ClockSync::AssumeRoute(Duration route_round_trip) {
+  transit_.LowerFloor(round_trip_ - std::clamp(route_round_trip, 0us, round_trip_));
 }
 
 TimeInterval ClockSync::ToLocalInterval(TimeInterval remote) const {
@@ -109,6 +111,49 @@ void ClockSync::FollowSlowerRoute(TimePoint arrival, const OffsetBounds& sample)
   if (arrival - slow_time_ < kRouteConfirmationTime) return;
   previous_ = current_ = sample;
   slow_time_ = kDistantFuture;
+  if (is_confirmed_) return;
+  has_converged_ = true;
+  window_start_ = arrival;
+  sample_count_ = 0;
+}
+
+void ClockSync::FollowSteadyRoute(TimePoint arrival, TimePoint echoed_stamp,
+                                  const OffsetBounds& sample) {
+  if (steady_time_ == kDistantFuture ||
+      std::max(std::chrono::abs(sample.lower - steady_.lower),
+               std::chrono::abs(sample.upper - steady_.upper)) > kMaxSteadyVariation) {
+    steady_ = sample;
+    steady_time_ = arrival;
+    steady_count_ = 0;
+  }
+  // If one exchange begins after another has ended, they cannot both straddle a change of delay.
+  if (++steady_count_ < kMinWindowSamples || echoed_stamp < steady_time_) return;
+  is_confirmed_ = true;
+  const Duration middle = steady_.Intersect(sample).GetMiddle();
+  const OffsetBounds bounds = current_.Intersect(previous_);
+  if (std::chrono::abs(middle - offset_) <= kMaxSettledStep || middle < bounds.lower ||
+      middle > bounds.upper)
+    return;
+  ResetBounds(sample);
+  SetOffset(arrival, middle);
+}
+
+void ClockSync::StartWindow(TimePoint arrival, const OffsetBounds& sample) {
+  // Under jitter, it takes a further window to confirm or replace the offset of the first.
+  if (!is_confirmed_ && has_converged_) {
+    is_confirmed_ = std::chrono::abs(current_.GetMiddle() - offset_) <= kMaxUnconfirmedStep;
+    if (!is_confirmed_ && sample_count_ >= kInitialSampleCount)
+      SetOffset(arrival, current_.GetMiddle());
+  }
+  has_converged_ = true;
+  previous_ = std::exchange(current_, sample);
+  window_start_ = arrival;
+  sample_count_ = 0;
+}
+
+void ClockSync::SetOffset(TimePoint arrival, Duration offset) {
+  if (std::chrono::abs(offset - std::exchange(offset_, offset)) > kMaxSettledStep)
+    settled_time_ = std::max(settled_time_, arrival + kStepSettlingTime);
 }
 
 void ClockSync::UpdateEstimates(TimePoint arrival, const OffsetBounds& sample) {
@@ -129,18 +174,15 @@ void ClockSync::UpdateEstimates(TimePoint arrival, const OffsetBounds& sample) {
   const bool confirms_step =
       newest_echo_ >= step_time_ && std::chrono::abs(sample.GetMiddle() - middle) <
                                         std::chrono::abs(sample.GetMiddle() - offset_);
-  const Duration previous_offset = offset_;
   const bool is_refuted = offset_ < bounds.lower || offset_ > bounds.upper;
-  if (is_step ? (confirms_step && is_accurate) || is_refuted : !has_converged_ && is_accurate) {
-    offset_ = middle;
-  } else {
-    offset_ += std::clamp(middle - offset_, -max_slew, max_slew);
-  }
-  step_time_ = is_step && offset_ != middle ? std::min(step_time_, arrival) : kDistantFuture;
-  offset_ = std::clamp(offset_, bounds.lower, bounds.lower + round_trip_);
+  const bool adopts_middle =
+      is_step ? (confirms_step && is_accurate) || is_refuted : !has_converged_ && is_accurate;
+  const Duration offset =
+      adopts_middle ? middle : std::clamp(middle, offset_ - max_slew, offset_ + max_slew);
+  step_time_ = is_step && offset != middle ? std::min(step_time_, arrival) : kDistantFuture;
+  SetOffset(arrival, std::clamp(offset, bounds.lower, bounds.lower + round_trip_));
   const bool expects_step = is_step && is_accurate && !has_converged_;
-  if (expects_step || std::chrono::abs(offset_ - previous_offset) > kMaxSettledStep)
-    settled_time_ = std::max(settled_time_, arrival + kStepSettlingTime);
+  if (expects_step) settled_time_ = std::max(settled_time_, arrival + kStepSettlingTime);
   update_time_ = arrival;
 }
 

@@ -42,6 +42,9 @@ class ClockSync {
  public:
   LinkTiming MakeTiming(TimePoint now) const;
   void ReceiveTiming(TimePoint arrival, const LinkTiming& timing);
+  // For a link that may have opened behind a queue: counts its round trip's excess over
+  // `route_round_trip` as the wait of received packets, until their delay is constant.
+  void AssumeRoute(Duration route_round_trip);
 
   // The round trip, the jitter and the conversions need one completed round trip.
   bool IsSynchronized() const { return sample_count_ > 0; }
@@ -88,6 +91,10 @@ class ClockSync {
   void ResetBounds(const OffsetBounds& sample);
   // Discards the windows' bounds once all recent samples have had a much longer round trip.
   void FollowSlowerRoute(TimePoint arrival, const OffsetBounds& sample);
+  // Adopts and confirms the offset of a route whose delays have been constant for two exchanges.
+  void FollowSteadyRoute(TimePoint arrival, TimePoint echoed_stamp, const OffsetBounds& sample);
+  void StartWindow(TimePoint arrival, const OffsetBounds& sample);
+  void SetOffset(TimePoint arrival, Duration offset);
   void UpdateEstimates(TimePoint arrival, const OffsetBounds& sample);
 
   TimePoint newest_stamp_ = kDistantPast;
@@ -97,10 +104,12 @@ class ClockSync {
   TimePoint step_time_ = kDistantFuture;  // When an unconfirmed step of the offset appeared.
   TimePoint update_time_ = kDistantPast;
   TimePoint settled_time_ = kDistantFuture;
-  TimePoint slow_time_ = kDistantFuture;  // Since when all samples have been slow.
-  TransitFloor transit_;                  // From the remote stamp to the local arrival.
+  TimePoint slow_time_ = kDistantFuture;    // Since when all samples have been slow.
+  TimePoint steady_time_ = kDistantFuture;  // Since when all samples have been near `steady_`.
+  TransitFloor transit_;                    // From the remote stamp to the local arrival.
   OffsetBounds current_;
   OffsetBounds previous_;
+  OffsetBounds steady_;
   Duration offset_{};                        // Remote clock minus local clock.
   Duration middle_{};                        // Of the bounds, at the last update.
   std::optional<Duration> replaced_offset_;  // From the first exchange.
@@ -109,10 +118,12 @@ class ClockSync {
   Duration lowest_round_trip_{};  // Since convergence. It rises as fast as the offset may slew.
   Duration jitter_{};
   int sample_count_ = 0;  // In the current window.
+  int steady_count_ = 0;  // The samples since `steady_time_`.
   int varying_count_ =
       0;  // The consecutive round trips that have differed from their predecessors.
   bool has_second_exchange_ = false;
   bool has_converged_ = false;
+  bool is_confirmed_ = false;  // `offset_` does not rest on an exchange across a change of delay.
 };
 
 }  // namespace localemix

@@ -121,9 +121,16 @@ struct OutageReport {
   LOCALEMIX_FIELDS(path, signed_state, condition)
 };
 
-using ClientMessage =
-    std::variant<SignedState, SpeakerVolume, BlockChange, PreferencesComplete, ClientReport,
-                 HandoverOffer, Release, FailoverGapReport, OutageReport, DiscardReport>;
+// Precedes any voice on a link whose handshake was slower than the client's earlier round trips to
+// that site. See ClockSync::AssumeRoute.
+struct RouteReport {
+  Duration round_trip{};  // Without queues.
+  LOCALEMIX_FIELDS(round_trip)
+};
+
+using ClientMessage = std::variant<SignedState, SpeakerVolume, BlockChange, PreferencesComplete,
+                                   ClientReport, HandoverOffer, Release, FailoverGapReport,
+                                   OutageReport, DiscardReport, RouteReport>;
 
 // One mixer of each site, to probe and to fall back on.
 struct Directory {

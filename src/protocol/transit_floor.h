@@ -23,7 +23,8 @@ class TransitFloor {
     floor_ = std::min(floor_, transit);
   }
 
-  // Needs one sample.
+  // Both need one sample.
+  void LowerFloor(Duration decrease) { floor_ -= decrease; }
   Duration GetFloor() const { return floor_; }
 
  private:

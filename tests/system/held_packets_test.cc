@@ -1,4 +1,3 @@
-#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -73,14 +72,22 @@ TEST_F(HeldPacketsTest, GrowingQueueDoesNotCountAsRoute) {
   EXPECT_THAT(ListExcessiveDelaysMs(), IsEmpty());
 }
 
-using HeldPacketsKnownIssueTest = HeldPacketsTest;
-
 // The listener is handed over to a link that has never measured a delay without the queue.
-TEST_F(HeldPacketsKnownIssueTest, QueueOnANewLinkDoesNotCountAsRoute) {
+TEST_F(HeldPacketsTest, QueueOnANewLinkDoesNotCountAsRoute) {
   for (const LinkFilter& filter : {uplink_, backbone_}) TalkThroughGrowingQueue(filter);
   ASSERT_THAT(ListExcessiveDelaysMs(), IsEmpty());
   TalkThroughGrowingQueue(downlink_);
-  ExpectKnownFailure([&] { EXPECT_THAT(ListExcessiveDelaysMs(), IsEmpty()); });
+  EXPECT_THAT(ListExcessiveDelaysMs(), IsEmpty());
+}
+
+TEST_F(HeldPacketsTest, QueueOnANewUplinkDoesNotCountAsRoute) {
+  speaker_.is_talking = true;
+  RunFor(1s);
+  AddDelay(uplink_, [](Duration elapsed) { return elapsed / 6; });
+  RunFor(3s);
+  KillSite(GetSite(speaker_.GetMixerId()));
+  RunFor(6s);
+  EXPECT_THAT(ListExcessiveDelaysMs(), IsEmpty());
 }
 
 TEST_F(HeldPacketsTest, LongerRouteIsNoWait) {

@@ -350,6 +350,10 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const FailoverGapRepo
     counters_.failover_gaps.AddGap(message.duration);
 }
 
+void UplinkReceiver::HandleMessage(Attachment& attachment, const RouteReport& message) {
+  attachment.link.AssumeRoute(message.round_trip);
+}
+
 void UplinkReceiver::HandleMessage(Attachment& attachment, const Release& message) {
   leases_.ApplyRelease(attachment, message);
 }

@@ -60,6 +60,7 @@ class UplinkReceiver {
   void HandleMessage(Attachment& attachment, const HandoverOffer& message);
   void HandleMessage(Attachment& attachment, const Release& message);
   void HandleMessage(Attachment& attachment, const FailoverGapReport& message);
+  static void HandleMessage(Attachment& attachment, const RouteReport& message);
   void HandleMessage(Attachment& attachment, const OutageReport& message) const {
     outages_.ReportOutage(attachment, message);
   }

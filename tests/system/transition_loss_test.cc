@@ -1,0 +1,80 @@
+// Speech that is lost when a route changes or starts to lose packets.
+
+#include "tests/support/known_issue.h"
+#include "tests/system/notice_fixture.h"
+
+namespace localemix {
+namespace {
+
+using testing::IsEmpty;
+
+class TransitionLossTest : public NoticeTest {
+ protected:
+  void FinishSpeech() {
+    speaker_.is_talking = false;
+    WaitUntilSettled();
+  }
+};
+
+TEST_F(TransitionLossTest, SpeechAfterAQuickReconnectIsHeardFromTheConnection) {
+  speaker_.is_talking = true;
+  RunFor(1s);
+  speaker_.GetClient().Disconnect(speaker_.GetTime());
+  speaker_.is_talking = false;
+  TestPlayer& successor =
+      AddPlayer({.site = 0, .position = {3, 0, 0}, .player_id = speaker_.GetId()});
+  successor.next_sequence = speaker_.next_sequence + 1000;
+  successor.is_talking = true;
+  ASSERT_TRUE(network_.RunUntil(
+      [&] { return successor.GetClient().GetStatus().state == ConnectionState::kConnected; }, 2s));
+  successor.capture_times.clear();
+  TalkFor(successor, 1s);
+  for (const HeardFrame& frame : listener_.heard[successor.GetId()])
+    successor.capture_times.erase(frame.sequence);
+  EXPECT_THAT(successor.capture_times, IsEmpty());
+}
+
+using TransitionLossKnownIssueTest = TransitionLossTest;
+
+TEST_F(TransitionLossKnownIssueTest, FirstLossOfAnUplinkLosesNoFrame) {
+  speaker_.is_talking = true;
+  RunFor(1s);
+  link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+    if (source == speaker_.GetAddress()) link.loss_probability = 1;
+  };
+  RunFor(kFrameDuration);
+  link_override_ = nullptr;
+  RunFor(1s);
+  FinishSpeech();
+  ASSERT_THAT(ListUnreportedFrames(), IsEmpty());
+  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0); });
+}
+
+TEST_F(TransitionLossKnownIssueTest, HandoverToAMuchShorterRouteLosesNoFrame) {
+  const int slow_site = GetSite(listener_.GetMixerId());
+  const Duration start = network_.GetElapsedTime();
+  std::set<Address> slow_addresses;
+  for (const NodeId id : GetSiteMixers(slow_site)) slow_addresses.insert(GetAddress(id));
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (slow_addresses.contains(source) != slow_addresses.contains(destination))
+      link.delay += std::min<Duration>((network_.GetElapsedTime() - start) / 4, 190ms);
+  };
+  speaker_.is_talking = true;
+  RunFor(2s);
+  const uint32_t first_sequence = speaker_.next_sequence;  // The delay is constant from here on.
+  ASSERT_EQ(GetSite(listener_.GetMixerId()), slow_site);
+  ASSERT_TRUE(network_.RunUntil([&] { return GetSite(listener_.GetMixerId()) != slow_site; }, 30s));
+  RunFor(2s);
+  FinishSpeech();
+  ASSERT_EQ(listener_.GetClient().GetStatus().failovers, 0);
+  ASSERT_THAT(ListUnreportedFrames(), testing::Each(testing::Lt(first_sequence)));
+  const auto heard_count = std::ranges::count_if(
+      listener_.heard[speaker_.GetId()],
+      [&](const HeardFrame& frame) { return frame.sequence >= first_sequence; });
+  const auto spoken_count = std::distance(speaker_.capture_times.lower_bound(first_sequence),
+                                          speaker_.capture_times.end());
+  ExpectKnownFailure([&] { EXPECT_EQ(heard_count, spoken_count); });
+}
+
+}  // namespace
+}  // namespace localemix

@@ -18,3 +18,9 @@ Speech resumes a round trip after a moderator's unmute, and an unblock takes up 
 **A regression (check-sdk-2),** found by a model-run tester. The client also waited for the mixer's word after an unmuting update
 that it had applied itself, which lost a round trip of speech without a notice. The plan now tells a moderator's mute apart.
 Test: `ConversationTest.SpeechIsPermittedFromAnUnmutingUpdateOn`.
+
+**A regression (core3-4),** found by a model-run tester. The speech between a moderator's unmute and the arrival of the plan was discarded
+without a notice. The client now sends a `DiscardReport` for the frames with voice that the mute has discarded, up to 2 s before the plan. Its holder
+passes on the part after its own end of the mute, so speech during the mute causes no notice. That speech is still lost, with a notice.
+Sending while muted was rejected, because a new holder cannot tell which frames were captured before the unmute. For the same reason, its notice can
+cover the whole 2 s. Tests: `CaptureTimeTest.SpeechAfterModeratorsUnmuteIsHeardOrReported` and `SpeechBeforeModeratorsUnmuteIsNotReported`.

@@ -5,6 +5,5 @@ Model-run testers showed each on real processes, with a passing control. The cau
 | ID | Symptom | Suspected cause |
 |---|---|---|
 | check-sdk-3 | A listener who lifts a block or enters an instance hears up to one microphone block of earlier speech | Only the speaker's client checks capture times |
-| check-sdk-6 | TLS at 200 ms and 5% of loss delivers 65 to 69% with Reno, against 74 to 83% with BBR, with gaps of up to 2.9 s. Four clusters shared two cores | Reno's window after losses |
 | check-logins-6 | A mixer with a wrong clock ends joins if all other mixers need TLS | Its refusal confirms UDP, so TLS is not tried before the refusal takes effect |
 | check-notices-3 | An isolated mixer passes joins on unchecked: 47 to 58 listeners for a limit of 24, as in 0.2.0 | It sees no peer's excess, and its listeners leave without a capacity check |

@@ -25,6 +25,9 @@ namespace {
 constexpr Duration kReportCheckInterval = 250ms;
 constexpr Duration kReconnectingTimeout = 1s;
 constexpr Duration kConnectingTimeout = 5s;
+// From the end of a moderator's mute until the plan that tells of it: the longest permitted gap.
+constexpr Duration kMaxUnmuteDelay = 2s;
+constexpr Duration kDiscardReportDelay = 3 * kFrameDuration;  // Joins consecutive frames.
 // Beyond the round trip to the nearest mixer: the time for other mixers to contradict a refusal.
 constexpr Duration kContradictionTimeout = 1s;
 
@@ -99,6 +102,12 @@ class Client::Impl {
       holder->QueueMessage(DiscardReport{{start, end}});
   }
 
+  void RecordDiscardedFrame(TimePoint earliest_time, TimePoint end) {
+    if (!is_muted_by_moderator_ && earliest_time >= unmute_time_) return;
+    muted_voice_ = {muted_voice_ ? muted_voice_->start : earliest_time, end};
+    muted_voice_report_time_ = now_ + kDiscardReportDelay;
+  }
+
   TimePoint GetAudienceChangeTime() const {
     return std::max(audience_.GetChangeTime(), is_muted_by_moderator_ ? now_ : unmute_time_);
   }
@@ -168,6 +177,7 @@ class Client::Impl {
     receiver_.GetReorderBuffer().SkipToToken(now, coordinator_.GetOldestPlayableToken());
     next = std::min({next, receiver_.Poll(now), prober_.Poll(now)});
     if (now >= report_check_time_) UpdateReport();
+    ReportMutedVoice();
     links_.QueuePendingVolumes();
     links_.ForEachLink([&](MixerLink& link) {
       while (link.GetSendTime() <= now) SendUplink(now, link);
@@ -233,6 +243,17 @@ class Client::Impl {
          count < kMaxPacketCount && holder->GetControlChannel().GetSendTime() == kDistantPast;
          ++count)
       SendUplink(now, *holder);
+  }
+
+  // The holder passes on only the part that follows the end of the mute.
+  void ReportMutedVoice() {
+    if (!muted_voice_ || now_ < muted_voice_report_time_ || is_muted_by_moderator_ ||
+        coordinator_.FindHolder() == nullptr)
+      return;
+    ReportDiscardedVoice(
+        std::max({muted_voice_->start, unmute_time_ - kMaxUnmuteDelay, audience_.GetChangeTime()}),
+        muted_voice_->end);
+    muted_voice_.reset();
   }
 
   void RecordOutage(TimePoint now) {
@@ -504,6 +525,8 @@ class Client::Impl {
   bool is_muted_by_moderator_ = false;
   TimePoint unmute_time_ = kDistantPast;  // The end of the last such mute.
   uint32_t plan_token_ = 0;               // The fencing token of the plan that `is_muted_` is from.
+  std::optional<TimeInterval> muted_voice_;  // Discarded for a moderator's mute, and not reported.
+  TimePoint muted_voice_report_time_{};
   TimePoint emission_arrival_{};
   uint64_t reported_failover_count_ = 0;
   TimePoint report_check_time_ = kDistantPast;
@@ -521,6 +544,9 @@ Result<> Client::ApplySignedState(TimePoint now, ByteView signed_state,
 }
 void Client::ReportDiscardedVoice(TimePoint start, TimePoint end) {
   impl_->ReportDiscardedVoice(start, end);
+}
+void Client::RecordDiscardedFrame(TimePoint earliest_time, TimePoint end) {
+  impl_->RecordDiscardedFrame(earliest_time, end);
 }
 TimePoint Client::GetAudienceChangeTime() const { return impl_->GetAudienceChangeTime(); }
 Result<> Client::SetSpeakerVolume(PlayerId speaker_id, float volume) {

@@ -52,6 +52,10 @@ class Client : public Node {
   void ReportDiscardedVoice(TimePoint start, TimePoint end);
   // Speech from before this time must not be sent: the player was muted, or had other listeners.
   TimePoint GetAudienceChangeTime() const;
+  // Call for each frame of speech that is discarded because of that time, with the capture times of
+  // its audio. Listeners are told of those between a moderator's unmute and this client's learning
+  // of it.
+  void RecordDiscardedFrame(TimePoint earliest_time, TimePoint end);
   Result<> SetSpeakerVolume(PlayerId speaker_id, float volume);
   Result<> BlockPlayer(PlayerId player_id);
   void UnblockPlayer(PlayerId player_id);

@@ -37,6 +37,7 @@ struct AdmissionState {
   bool has_preferences = false;
   DisconnectReason dismissal = DisconnectReason::kNone;
   TimePoint checkpoint_time = kDistantPast;
+  TimePoint unmute_time = kDistantPast;  // When `is_muted` last ended.
 };
 
 // See UplinkReceiver.

@@ -5,7 +5,6 @@
 
 #include <functional>
 #include <optional>
-#include <string_view>
 
 #include "base/node.h"
 
@@ -13,8 +12,12 @@ namespace localemix {
 
 struct TunnelConfig {
   // A sender drops datagrams while its socket is full, which also holds the unacknowledged ones.
-  // With the kernel's overhead for each, this suffices for a round trip of about a second.
-  int send_buffer_size = 32 << 10;
+  // With the kernel's overhead for each, this suffices for 250 datagrams in a round trip.
+  int send_buffer_size = 128 << 10;
+  // On Linux, the socket is also full while this many bytes await their first transmission.
+  int max_unsent_size = 16 << 10;
+  int receive_buffer_size = 32 << 10;         // Of the gateway.
+  Duration congestion_restart_interval = 4s;  // See RestartCongestionControl.
   // A receiver drops a datagram that retransmissions or queues have delayed by more than this.
   Duration max_extra_delay = 200ms;
   // A larger delay that lasts this long without falling is the route's own, and not a stall's.
@@ -27,10 +30,6 @@ struct TunnelConfig {
   Duration idle_timeout = 5s;
 };
 inline constexpr TunnelConfig kTunnelConfig;
-
-// Linux always has this one, and allows it by default. BBR cuts its window to 4 segments every 10
-// s, which stalls a long link for longer than the failure timeout.
-inline constexpr std::string_view kTunnelCongestionControl = "reno";
 
 // `datagram` has 1 to kMaxDatagramSize bytes.
 Bytes MakeTunnelFrame(TimePoint now, ByteView datagram);

@@ -11,6 +11,8 @@
 #include <poll.h>
 #include <sys/socket.h>
 #include <unistd.h>
+
+#include "net/congestion_control.h"
 #endif
 
 #include <cerrno>
@@ -178,8 +180,7 @@ StreamSocket::StreamSocket(const Address& destination, int send_buffer_size)
   SetOption(handle_, IPPROTO_TCP, TCP_NODELAY, 1);
   SetOption(handle_, SOL_SOCKET, SO_SNDBUF, send_buffer_size);
 #ifdef __linux__
-  setsockopt(static_cast<int>(handle_), IPPROTO_TCP, TCP_CONGESTION,
-             kTunnelCongestionControl.data(), kTunnelCongestionControl.size());
+  SetOption(handle_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kTunnelConfig.max_unsent_size);
 #endif
   const bool is_ipv6 = !IsIpv4Address(destination);
   const NativeAddress address = ToNativeAddress(destination, is_ipv6);
@@ -189,6 +190,12 @@ StreamSocket::StreamSocket(const Address& destination, int send_buffer_size)
 
 StreamSocket::~StreamSocket() {
   if (handle_ != kInvalidHandle) CloseSocket(handle_);
+}
+
+void StreamSocket::RestartCongestionControl() const {
+#ifdef __linux__
+  localemix::RestartCongestionControl(static_cast<int>(handle_));
+#endif
 }
 
 std::optional<size_t> StreamSocket::SendBytes(ByteView bytes) const {

@@ -36,6 +36,8 @@ class StreamSocket {
   StreamSocket& operator=(const StreamSocket&) = delete;
   ~StreamSocket();
 
+  // Only on Linux. See net/congestion_control.h.
+  void RestartCongestionControl() const;
   // Both return the number of bytes, which may be 0, or nullopt if the connection has ended.
   std::optional<size_t> SendBytes(ByteView bytes) const;
   std::optional<size_t> ReceiveBytes(MutableByteView buffer) const;

@@ -77,6 +77,10 @@ void TlsTunnel::SendDatagram(TimePoint now, ByteView datagram) {
 
 void TlsTunnel::WriteUnsentFrame(TimePoint now) {
   if (state_ != State::kOpen || unsent_frame_.empty()) return;
+  if (now >= congestion_restart_time_) {
+    congestion_restart_time_ = now + kTunnelConfig.congestion_restart_interval;
+    socket_.RestartCongestionControl();
+  }
   const int size = mbedtls_ssl_write(&context_, unsent_frame_.data(), unsent_frame_.size());
   if (CheckResult(now, size))
     unsent_frame_.erase(unsent_frame_.begin(), unsent_frame_.begin() + size);

@@ -49,6 +49,7 @@ class TlsTunnel {
   bool has_received_data_ = false;
   TimePoint open_time_;
   TimePoint expiry_;
+  TimePoint congestion_restart_time_ = kDistantPast;
   TimePoint unanswered_time_ = kDistantFuture;
   Bytes unsent_frame_;
   TunnelReader reader_;

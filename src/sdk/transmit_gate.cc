@@ -34,7 +34,9 @@ bool TransmitGate::IsOffSince(TimePoint time) {
 size_t TransmitGate::GateFrame(MicrophoneFrame& frame, bool has_voice) {
   const size_t fade_out_length = std::exchange(had_voice_, has_voice) ? kFadeLength : 0;
   SampleMask mask = SelectSamples(frame, has_voice ? kFrameSamples : fade_out_length);
+  has_discarded_voice_ = false;
   if (frame.GetEarliestCaptureTime() < discard_time_) {
+    has_discarded_voice_ = mask != SampleMask{};
     mask = {};
     gain_ = 0;
   }

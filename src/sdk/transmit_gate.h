@@ -26,6 +26,8 @@ class TransmitGate {
   // Call for every frame. Fades use only samples that pass. Returns the index after the last sample
   // that is not silenced, or 0 if all are.
   size_t GateFrame(MicrophoneFrame& frame, bool has_voice);
+  // Whether only DiscardFramesBefore has silenced the last frame.
+  bool HasDiscardedVoice() const { return has_discarded_voice_; }
 
  private:
   struct ModeChange {
@@ -43,6 +45,7 @@ class TransmitGate {
   std::deque<ModeChange> changes_;  // Oldest first. Never empty.
   TimePoint discard_time_ = kDistantPast;
   bool had_voice_ = false;
+  bool has_discarded_voice_ = false;
   float gain_ = 0;
   MicrophoneFrame previous_frame_{};  // After gating.
 };

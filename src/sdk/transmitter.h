@@ -25,6 +25,7 @@ class Transmitter {
   // Applies to the audio that is captured from `now` on. Thread-safe.
   void SetMode(TimePoint now, TransmitMode mode) { gate_.SetMode(now, mode); }
   void DiscardFramesBefore(TimePoint time) { gate_.DiscardFramesBefore(time); }
+  bool HasDiscardedVoice() const { return gate_.HasDiscardedVoice(); }
   // Thread-safe.
   bool IsOffSince(TimePoint time) { return gate_.IsOffSince(time); }
 

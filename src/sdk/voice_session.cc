@@ -195,6 +195,8 @@ void VoiceSession::SendMicrophoneFrame(TimePoint now, MicrophoneFrame& frame) {
   const std::optional<EncodedVoice> voice = transmitter_.EncodeFrame(now, frame);
   lock.lock();
   processed_time_ = frame.capture_time + kFrameDuration;
+  if (transmitter_.HasDiscardedVoice())
+    client_.RecordDiscardedFrame(earliest_time - kCodecLookAhead, processed_time_);
   // An update may also have come during the encoding.
   if (voice && earliest_time >= GetDiscardTime())
     client_.SendVoiceFrame(read_clock_(), voice->capture_time, voice->sequence, voice->payload);

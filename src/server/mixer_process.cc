@@ -140,6 +140,8 @@ Result<> RunMixer(const MixerSettings& settings) {
   // Most players use UDP, so the mixer also runs if the TCP port is taken.
   if (const Result<> result = gateway.Start(sockets->front().GetLocalAddress()); !result)
     LogError("tls_gateway_not_started", {{"error", result.error()}});
+  if (gateway.GetConnectionLimit() < TlsGatewayLimits{}.max_connections)
+    LogWarning("open_file_limit_is_low", {{"max_tls_connections", gateway.GetConnectionLimit()}});
 
   LogInfo("mixer_started", {{"node_id", ToInteger(config.node_id)},
                             {"listen", FormatAddress(sockets->front().GetLocalAddress())},

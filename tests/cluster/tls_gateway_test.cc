@@ -9,6 +9,7 @@
 #include <list>
 
 #include "net/clock.h"
+#include "net/socket_address.h"
 #include "net/udp_sink.h"
 #include "protocol/packet.h"
 #include "sdk/tls_tunnel.h"
@@ -30,6 +31,29 @@ class TlsGatewayTest : public testing::Test {
   }
 
   TlsTunnel& OpenTunnel() { return tunnels_.emplace_back(ReadClock(), mixer_->GetLocalAddress()); }
+
+  // Opens a TCP connection from the loopback address with `host_index`. Tunnels have index 0.
+  FileDescriptor ConnectFromHost(uint32_t host_index) {
+    FileDescriptor stream(socket(AF_INET, SOCK_STREAM, 0));
+    const SocketAddress local = ToSocketAddress(MakeIpv4Address(kLoopbackIp + host_index, 0));
+    const SocketAddress remote = ToSocketAddress(mixer_->GetLocalAddress());
+    EXPECT_EQ(bind(stream.GetValue(), &local.generic, sizeof(local)), 0);
+    EXPECT_EQ(connect(stream.GetValue(), &remote.generic, sizeof(remote)), 0);
+    return stream;
+  }
+
+  static bool IsClosed(const FileDescriptor& stream) {
+    char byte = 0;
+    return recv(stream.GetValue(), &byte, 1, MSG_DONTWAIT) == 0;
+  }
+
+  bool WaitForAcceptCount(uint64_t count) const {
+    const auto is_reached = [&] {
+      const TlsGatewayStatus status = gateway_->GetStatus();
+      return status.connection_count + status.refused_connections >= count;
+    };
+    return WaitUntil(is_reached, 10s);
+  }
 
   void SendToClient(const Address& address, const Bytes& datagram) {
     UdpSink sink(*mixer_);
@@ -89,6 +113,47 @@ TEST_F(TlsGatewayTest, IdleConnectionsMakeWayForAClientAndExpire) {
   EXPECT_TRUE(WaitUntil([&] { return gateway_->GetStatus().connection_count == 0; }, 30s));
 }
 
+TEST_F(TlsGatewayTest, HandshakeSurvivesManyOthersBelowTheConnectionLimit) {
+  StartGateway({});
+  TlsTunnel& tunnel = OpenTunnel();
+  std::vector<FileDescriptor> streams;
+  for (uint32_t index = 1; index <= 600; ++index) streams.push_back(ConnectFromHost(index));
+  ASSERT_TRUE(WaitForAcceptCount(601));
+  EXPECT_TRUE(ExchangeHello(tunnel));
+}
+
+TEST_F(TlsGatewayTest, OneHostDoesNotCloseAnothersHandshake) {
+  StartGateway({.max_connections = 4});
+  TlsTunnel& tunnel = OpenTunnel();
+  std::array<FileDescriptor, 10> streams;
+  for (FileDescriptor& stream : streams) stream = ConnectFromHost(1);
+  ASSERT_TRUE(WaitForAcceptCount(11));
+  EXPECT_TRUE(ExchangeHello(tunnel));
+}
+
+// A mixer answers the Hello of an expired or banned token, but sends it no downlink.
+TEST_F(TlsGatewayTest, OnlyAttachedConnectionsKeepAnotherHostOut) {
+  for (const bool is_attached : {false, true}) {
+    gateway_.reset();
+    StartGateway({.max_connections = 2});
+    for (int count = 0; count < 2; ++count) {
+      TlsTunnel& tunnel = OpenTunnel();
+      ASSERT_TRUE(ExchangeHello(tunnel));
+      if (!is_attached) continue;
+      SendToClient(client_address_, Bytes(50, MakeFirstByte(PacketType::kDownlink)));
+      std::optional<PacketType> type;
+      const auto has_downlink = [&] {
+        tunnel.ReceiveRecord({}, [&](ByteView datagram) { type = PeekPacketType(datagram); });
+        return type == PacketType::kDownlink;
+      };
+      ASSERT_TRUE(WaitUntil(has_downlink, 10s));
+    }
+    const FileDescriptor stream = ConnectFromHost(1);
+    ASSERT_TRUE(WaitForAcceptCount(3));
+    EXPECT_EQ(WaitUntil([&] { return IsClosed(stream); }, is_attached ? 3s : 200ms), is_attached);
+  }
+}
+
 TEST_F(TlsGatewayTest, DropsDatagramsInsteadOfQueueingThemForAStalledClient) {
   StartGateway({});
   TlsTunnel& stalled = OpenTunnel();
@@ -123,20 +188,31 @@ TEST_F(TlsGatewayTest, WaitsWithoutSpinningWhileNoDescriptorIsFree) {
   EXPECT_TRUE(ExchangeHello(OpenTunnel()));
 }
 
-// It can fail only on a host with another default.
-TEST_F(TlsGatewayTest, BothEndsUseRenoCongestionControl) {
+TEST_F(TlsGatewayTest, BothEndsUseBbrAndRestartItBeforeItsProbe) {
+  const FileDescriptor probe(socket(AF_INET, SOCK_STREAM, 0));
+  if (setsockopt(probe.GetValue(), IPPROTO_TCP, TCP_CONGESTION, "bbr", 3) != 0)
+    GTEST_SKIP() << "net.ipv4.tcp_allowed_congestion_control lacks bbr";
   StartGateway({});
   TlsTunnel& tunnel = OpenTunnel();
-  ASSERT_TRUE(ExchangeHello(tunnel));
-  int socket_count = 0;
-  for (int descriptor = STDERR_FILENO + 1; descriptor < *tunnel.GetHandle() + 16; ++descriptor) {
-    std::array<char, 16> name{};
-    socklen_t size = name.size();
-    if (getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size) != 0) continue;
-    EXPECT_STREQ(name.data(), "reno");
-    ++socket_count;
-  }
-  EXPECT_EQ(socket_count, 3);  // With the listener.
+  // Only a restart selects BBR again.
+  int replaced_count = 0;
+  const auto replace_bbr = [&] {
+    EXPECT_TRUE(ExchangeHello(tunnel));
+    for (int descriptor = 0; descriptor < *tunnel.GetHandle() + 16; ++descriptor) {
+      SocketAddress peer{};
+      socklen_t peer_size = sizeof(peer);
+      std::array<char, 16> name{};
+      socklen_t size = name.size();
+      if (getpeername(descriptor, &peer.generic, &peer_size) == 0 &&
+          getsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size) == 0 &&
+          std::string_view(name.data()) == "bbr" &&
+          setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, "reno", 4) == 0)
+        ++replaced_count;
+    }
+    return replaced_count;
+  };
+  ASSERT_EQ(replace_bbr(), 2);
+  EXPECT_TRUE(WaitUntil([&] { return replace_bbr() >= 4; }, 9s));
 }
 
 TEST_F(TlsGatewayTest, DeliversTheDatagramThatOpensATunnel) {

@@ -30,6 +30,29 @@ class CaptureTimeTest : public SoundTest, public testing::WithParamInterface<siz
                      std::ranges::count_if(MeasureAmplitudes(recording, hertz), is_audible));
   }
 
+  float SumReportedMilliseconds() const {
+    float reported_ms = 0;
+    for (const localemix_event& event : listener_->events)
+      reported_ms += event.type == LOCALEMIX_EVENT_INCOMPLETE ? event.duration_ms : 0;
+    return reported_ms;
+  }
+
+  void SetModeratorMute(bool is_muted) {
+    SubmitCommand(UpdateSanction{.player_id = PlayerId{kSpeakerId}, .is_muted = is_muted});
+  }
+
+  // Adds 200 ms to the speaker's round trip.
+  void MuteDistantSpeaker() {
+    link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+      if (source == speaker_->GetAddress() || destination == speaker_->GetAddress())
+        link.delay += 100ms;
+    };
+    RunFor(6s);
+    SetModeratorMute(true);
+    RecordListener(4s);
+    listener_->events.clear();
+  }
+
   // `state` needs only the fields that differ from their defaults.
   void UpdateSpeaker(PlayerState state) {
     state.player_id = PlayerId{kSpeakerId};
@@ -117,11 +140,50 @@ TEST_P(CaptureTimeTest, SpeechDoesNotOutlastBackendsMute) {
 }
 
 TEST_P(CaptureTimeTest, SpeechDoesNotOutlastModeratorsMute) {
-  const auto set_muted = [&](bool is_muted) {
-    SubmitCommand(UpdateSanction{.player_id = PlayerId{kSpeakerId}, .is_muted = is_muted});
+  SetModeratorMute(true);
+  ExpectOnlyLaterSpeech([&] { SetModeratorMute(false); });
+}
+
+TEST_P(CaptureTimeTest, SpeechAfterModeratorsUnmuteIsHeardOrReported) {
+  MuteDistantSpeaker();
+  SetModeratorMute(false);
+  ScheduleToneChange(kTestToneHertz, 2s, kPrivateHertz);
+  const double lost_ms = 2000 - MeasureToneMilliseconds(RecordListener(5s), kTestToneHertz);
+  EXPECT_GE(SumReportedMilliseconds(), lost_ms - 20);
+  EXPECT_LE(SumReportedMilliseconds(), lost_ms + 100 + static_cast<double>(GetParam()) / 48);
+}
+
+TEST_P(CaptureTimeTest, SpeechBeforeModeratorsUnmuteIsNotReported) {
+  MuteDistantSpeaker();
+  speaker_->SetTransmitMode(LOCALEMIX_TRANSMIT_OFF);
+  RunFor(300ms);
+  SetModeratorMute(false);
+  RunFor(4s);
+  EXPECT_EQ(SumReportedMilliseconds(), 0);
+}
+
+TEST_P(CaptureTimeTest, MutesAndUpdatesCauseNoClick) {
+  // A cut without a fade is a step of up to 12 times the tone's own.
+  const auto find_largest_step = [](const Recording& recording) {
+    float step = 0;
+    for (size_t index = 1; index < recording.samples.size(); ++index)
+      step = std::max(step, std::abs(recording.samples[index] - recording.samples[index - 1]));
+    return step;
   };
-  set_muted(true);
-  ExpectOnlyLaterSpeech([&] { set_muted(false); });
+  const float tone_step = find_largest_step(RecordListener(1s));
+  for (int count = 0; count < 4; ++count) {
+    for (const bool is_muted : {true, false}) {
+      SetModeratorMute(is_muted);
+      RunFor(is_muted ? 307ms : 2003ms);
+    }
+    for (const bool is_muted : {true, false}) {
+      UpdateSpeaker({.position = {0, 2, 0}, .is_muted = is_muted});
+      RunFor(is_muted ? 307ms : 2003ms);
+    }
+    UpdateSpeaker({.position = {0, 2, 0}, .blocked = {PlayerId{1}}});
+    RunFor(2003ms);
+  }
+  EXPECT_LT(find_largest_step(listener_->TakeRecording()), 1.5 * tone_step);
 }
 
 TEST_P(CaptureTimeTest, SpeechDoesNotOutlastBlock) {
@@ -150,10 +212,7 @@ TEST_P(CaptureTimeTest, FormerListenerIsToldOfDiscardedSpeech) {
   listener_->events.clear();
   UpdateSpeaker({.instance = InstanceId{1}});
   RunFor(4s);
-  float reported_ms = 0;
-  for (const localemix_event& event : listener_->events)
-    reported_ms += event.type == LOCALEMIX_EVENT_INCOMPLETE ? event.duration_ms : 0;
-  EXPECT_GE(reported_ms, static_cast<float>(GetParam()) / 48 - 3);
+  EXPECT_GE(SumReportedMilliseconds(), static_cast<float>(GetParam()) / 48 - 3);
 }
 
 TEST_P(CaptureTimeTest, SpeechThatAReplacedBlockDiscardsIsReported) {
@@ -169,10 +228,7 @@ TEST_P(CaptureTimeTest, SpeechThatAReplacedBlockDiscardsIsReported) {
   set_blocked(0, false);
   set_blocked(kMaxClientBlocks, true);
   RunFor(4s);
-  float reported_ms = 0;
-  for (const localemix_event& event : listener_->events)
-    reported_ms += event.type == LOCALEMIX_EVENT_INCOMPLETE ? event.duration_ms : 0;
-  EXPECT_GE(reported_ms, static_cast<float>(GetParam()) / 48 - 3);
+  EXPECT_GE(SumReportedMilliseconds(), static_cast<float>(GetParam()) / 48 - 3);
 }
 
 TEST_P(CaptureTimeTest, UpdateForSameAudienceDiscardsNoSpeech) {

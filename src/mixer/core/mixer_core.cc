@@ -259,7 +259,10 @@ void MixerCore::ApplyCommand(Attachment& attachment, AttachmentCommand::Body& bo
         if (dismissal.reason == DisconnectReason::kEvicted) publisher_.PublishEviction(attachment);
         admission_.DismissAttachment(attachment, dismissal);
       },
-      [&](const MuteChange& change) { attachment.admission.is_muted = change.is_muted; },
+      [&](const MuteChange& change) {
+        if (std::exchange(attachment.admission.is_muted, change.is_muted))
+          attachment.admission.unmute_time = clock_.now;
+      },
       [&](const EvictionResult& result) { leases_.ApplyEvictionResult(attachment, result); },
       [&](const SubscriptionResult& result) {
         if (result.subscription_number == attachment.subscription.number)

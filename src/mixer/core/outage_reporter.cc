@@ -68,7 +68,10 @@ void OutageReporter::ReportOutage(Attachment& speaker, const OutageReport& repor
 }
 
 void OutageReporter::ReportDiscardedSpeech(Attachment& speaker, const DiscardReport& report) const {
-  const std::optional<TimeInterval> captures = AdmitCaptures(speaker, report.captures);
+  std::optional<TimeInterval> captures = AdmitCaptures(speaker, report.captures);
+  // The client does not know when a moderator's mute has ended.
+  if (captures)
+    captures = IntersectIntervals(*captures, {speaker.admission.unmute_time, kDistantFuture});
   if (!captures) return;
   // A frame is heard from the pose at its publication.
   PublishOutage(speaker, speaker.state, {kNoNode, speaker.admission.is_muted},

@@ -3,6 +3,7 @@
 #include <openssl/err.h>
 #include <sys/socket.h>
 
+#include "net/congestion_control.h"
 #include "protocol/version_mismatch.h"
 
 namespace localemix {
@@ -45,9 +46,14 @@ bool GatewayConnection::ForwardToClient(TimePoint now) {
   if (size <= 0) return true;
   const ByteView datagram = ByteView(buffer).first(size);
   // Anyone can get a VersionRefusal, which has no header.
-  if (PeekPacketHeader(datagram)) {
+  if (const std::optional<PacketHeader> header = PeekPacketHeader(datagram)) {
     is_authenticated_ = true;
     expiry_ = now + kTunnelConfig.idle_timeout;
+    if (header->type == PacketType::kDownlink) attachment_expiry_ = expiry_;
+  }
+  if (now >= congestion_restart_time_) {
+    congestion_restart_time_ = now + kTunnelConfig.congestion_restart_interval;
+    RestartCongestionControl(stream_.GetValue());
   }
   if (!WriteUnsentFrame()) return false;
   if (!unsent_frame_.empty()) return true;  // The socket is full, so `datagram` is dropped.

@@ -24,6 +24,8 @@ class GatewayConnection {
 
   // True once the mixer has answered, which it does only to the holder of a token.
   bool IsAuthenticated() const { return is_authenticated_; }
+  // True while the mixer sends downlinks. A probe or a refused token gets none.
+  bool IsAttached(TimePoint now) const { return now < attachment_expiry_; }
   TimePoint GetExpiry() const { return expiry_; }
 
  private:
@@ -36,6 +38,8 @@ class GatewayConnection {
   Bytes unsent_frame_;
   bool is_authenticated_ = false;
   TimePoint expiry_;
+  TimePoint attachment_expiry_ = kDistantPast;
+  TimePoint congestion_restart_time_ = kDistantPast;
 };
 
 }  // namespace localemix

@@ -65,12 +65,11 @@ Address ToHost(Address address) {
 Result<> TlsGateway::Start(const Address& address, const TlsGatewayLimits& limits) {
   const SocketAddress local = ToSocketAddress(address);
   FileDescriptor listener = OpenSocket(local, SOCK_STREAM);
-  // Connections inherit the options. If this one is refused, they work with the host's default.
-  setsockopt(listener.GetValue(), IPPROTO_TCP, TCP_CONGESTION, kTunnelCongestionControl.data(),
-             kTunnelCongestionControl.size());
+  // Connections inherit the options.
   if (!SetSocketOption(listener, SOL_SOCKET, SO_REUSEADDR, 1) ||
       !SetSocketOption(listener, SOL_SOCKET, SO_SNDBUF, kTunnelConfig.send_buffer_size) ||
-      !SetSocketOption(listener, SOL_SOCKET, SO_RCVBUF, kTunnelConfig.send_buffer_size) ||
+      !SetSocketOption(listener, SOL_SOCKET, SO_RCVBUF, kTunnelConfig.receive_buffer_size) ||
+      !SetSocketOption(listener, IPPROTO_TCP, TCP_NOTSENT_LOWAT, kTunnelConfig.max_unsent_size) ||
       !SetSocketOption(listener, IPPROTO_TCP, TCP_NODELAY, 1) ||
       (!IsIpv4Address(address) && !SetSocketOption(listener, IPPROTO_IPV6, IPV6_V6ONLY, 0)) ||
       bind(listener.GetValue(), &local.generic, sizeof(local)) != 0 ||
@@ -107,6 +106,7 @@ void TlsGateway::RunLoop(const std::stop_token& stop) {
       if (is_listener_paused_) is_listener_paused_ = !WatchSocket(listener_, kListenerKey);
       for (auto next = connections_.begin(); next != connections_.end();) {
         const auto& [id, entry] = *next++;
+        if (!entry.connection.IsAttached(now)) hosts_.at(entry.host).unattached_ids.insert(id);
         if (now >= entry.connection.GetExpiry()) CloseConnection(id);
       }
     }
@@ -125,10 +125,12 @@ void TlsGateway::HandleEvent(TimePoint now, uint64_t key) {
   const auto entry = connections_.find(id);
   if (entry == connections_.end()) return;
   GatewayConnection& connection = entry->second.connection;
+  const bool was_attached = connection.IsAttached(now);
   const bool is_open =
       key % 2 == 0 ? connection.ForwardToMixer(now) : connection.ForwardToClient(now);
   if (!is_open) return CloseConnection(id);
-  if (connection.IsAuthenticated()) unauthenticated_ids_.erase(id);
+  if (!was_attached && connection.IsAttached(now))
+    hosts_.at(entry->second.host).unattached_ids.erase(id);
 }
 
 void TlsGateway::AcceptConnection(TimePoint now) {
@@ -156,27 +158,47 @@ void TlsGateway::AcceptConnection(TimePoint now) {
   }
   connections_.emplace(
       id, Entry{host, {now, *context_, std::move(stream), std::move(datagram_socket)}});
-  unauthenticated_ids_.insert(id);
-  ++host_counts_[host];
+  hosts_[host].unattached_ids.insert(id);
+  ++hosts_[host].count;
 }
 
 bool TlsGateway::ReserveConnection(const Address& host) {
-  const auto host_count = host_counts_.find(host);
-  if (host_count != host_counts_.end() && host_count->second >= limits_.max_connections_per_host)
+  if (hosts_.contains(host) && hosts_.at(host).count >= limits_.max_connections_per_host)
     return false;
-  if (connections_.size() < limits_.max_connections &&
-      unauthenticated_ids_.size() < limits_.max_unauthenticated_connections)
-    return true;
-  if (unauthenticated_ids_.empty()) return false;
+  if (connections_.size() < limits_.max_connections) return true;
+  const std::optional<uint64_t> evicted_id = SelectEvictedConnection(host);
+  if (!evicted_id) return false;
   ++refused_count_;
-  CloseConnection(*unauthenticated_ids_.begin());
+  CloseConnection(*evicted_id);
   return true;
 }
 
+std::optional<uint64_t> TlsGateway::SelectEvictedConnection(const Address& host) const {
+  const std::set<uint64_t> no_ids;
+  const std::set<uint64_t>& own_ids =
+      hosts_.contains(host) ? hosts_.at(host).unattached_ids : no_ids;
+  // The oldest one among the hosts with the most, if those have more than `host`.
+  std::optional<uint64_t> oldest_id;
+  size_t max_count = own_ids.size();
+  for (const auto& [address, connections] : hosts_) {
+    const std::set<uint64_t>& ids = connections.unattached_ids;
+    if (ids.size() > max_count ||
+        (ids.size() == max_count && oldest_id && *ids.begin() < *oldest_id)) {
+      max_count = ids.size();
+      oldest_id = *ids.begin();
+    }
+  }
+  if (oldest_id) return oldest_id;
+  for (const uint64_t id : own_ids) {
+    if (!connections_.at(id).connection.IsAuthenticated()) return id;
+  }
+  return std::nullopt;
+}
+
 void TlsGateway::CloseConnection(uint64_t id) {
-  const Address host = connections_.at(id).host;
-  if (--host_counts_[host] == 0) host_counts_.erase(host);
-  unauthenticated_ids_.erase(id);
+  const auto host = hosts_.find(connections_.at(id).host);
+  host->second.unattached_ids.erase(id);
+  if (--host->second.count == 0) hosts_.erase(host);
   connections_.erase(id);
 }
 

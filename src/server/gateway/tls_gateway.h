@@ -14,8 +14,6 @@ struct TlsGatewayLimits {
   size_t max_connections = 8192;
   // An office behind one IPv4 address or IPv6 /64 prefix is the typical user.
   size_t max_connections_per_host = 1024;
-  // Beyond this, a new connection replaces the oldest one that has shown no token.
-  size_t max_unauthenticated_connections = 512;
 };
 
 struct TlsGatewayStatus {
@@ -31,6 +29,7 @@ class TlsGateway {
   // limit of open files, and lowers `limits` if that is still too small.
   Result<> Start(const Address& address, const TlsGatewayLimits& limits = {});
 
+  size_t GetConnectionLimit() const { return limits_.max_connections; }
   // Any thread may call this.
   TlsGatewayStatus GetStatus() const { return {connection_count_, refused_count_}; }
 
@@ -40,11 +39,18 @@ class TlsGateway {
     GatewayConnection connection;
   };
 
+  struct HostConnections {
+    size_t count = 0;
+    std::set<uint64_t> unattached_ids;
+  };
+
   void RunLoop(const std::stop_token& stop);
   bool WatchSocket(const FileDescriptor& socket, uint64_t key) const;
   void HandleEvent(TimePoint now, uint64_t key);
   void AcceptConnection(TimePoint now);
   bool ReserveConnection(const Address& host);
+  // The unattached connection that makes way for one from `host` when the gateway is full.
+  std::optional<uint64_t> SelectEvictedConnection(const Address& host) const;
   void CloseConnection(uint64_t id);
 
   Address mixer_address_;
@@ -55,8 +61,7 @@ class TlsGateway {
   std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context_{nullptr, SSL_CTX_free};
   uint64_t last_id_ = 0;
   std::map<uint64_t, Entry> connections_;
-  std::set<uint64_t> unauthenticated_ids_;
-  std::map<Address, size_t> host_counts_;
+  std::map<Address, HostConnections> hosts_;
   std::atomic<uint64_t> connection_count_ = 0;
   std::atomic<uint64_t> refused_count_ = 0;
   std::jthread thread_;

@@ -28,6 +28,10 @@ class LossMonitor {
 
   // One window may only hold the end of an outage on every link.
   bool IsLossy() const { return lossy_window_count_ >= 2; }
+  // True while the packets since the last clean window have had too many gaps.
+  bool IsSuspect() const {
+    return lossy_window_count_ > 0 || 100 * gap_count_ > max_loss_percent_ * packet_count_ / 2;
+  }
 
  private:
   static constexpr int kMinWindowPackets = 12;

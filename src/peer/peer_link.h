@@ -65,6 +65,7 @@ class PeerLink {
   CipherSuite GetSuite() const { return state_.suite; }
   // True if the link loses too many packets to carry those of other links.
   bool IsLossy() const { return loss_monitor_.IsLossy(); }
+  bool MayBeLossy() const { return loss_monitor_.IsSuspect(); }
   bool IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const;
   // As PeerNetwork::FindStamp.
   std::optional<ReceivedStamp> FindStamp(ClockId clock_id) const;

@@ -286,7 +286,12 @@ void PeerTopology::UpdateLinks(TimePoint now) {
 LinkPolicy PeerTopology::MakePolicy(TimePoint now, const Member& peer) const {
   const bool is_between_mixers = is_mixer_ && peer.role == MemberRole::kMixer;
   LinkPolicy policy{kControllerHeartbeatInterval, monitored_mixers_.contains(peer.id)};
-  if (policy.is_monitored || (!is_mixer_ && peer.role == MemberRole::kController)) {
+  // Slow heartbeats would take seconds to confirm the loss.
+  const bool needs_loss_samples = is_between_mixers && !is_congested_ &&
+                                  !link_loss_times_.contains(peer.id) &&
+                                  links_.FindLink(peer.id)->MayBeLossy();
+  if (policy.is_monitored || needs_loss_samples ||
+      (!is_mixer_ && peer.role == MemberRole::kController)) {
     policy.heartbeat_interval = kFastHeartbeatInterval;
   } else if (is_between_mixers) {
     policy.heartbeat_interval =

@@ -18,7 +18,7 @@ class RouterTest : public testing::Test, public RoutingCluster {
  protected:
   static constexpr Vector3 kOrigin{200, 200, 0};
 
-  RouterTest() : RoutingCluster(4, 3) { StartAllNodes(); }
+  explicit RouterTest(uint64_t seed = 1) : RoutingCluster(4, 3, seed) { StartAllNodes(); }
 
   VerifiedPose MakePose(size_t mixer, Vector3 offset, InstanceId instance = {}) {
     return {instance, {.position = kOrigin + offset}, GetTime(mixer), 10};
@@ -216,11 +216,18 @@ TEST_F(RouterTest, UsesNoGatewayInASiteWithSlowInternalLinks) {
   for (const size_t mixer : {3, 4, 5}) EXPECT_THAT(GetPath(mixer), ElementsAre(0, 1));
 }
 
+// The parameters are the added delay, the loss probability and the seed.
 class DegradedGatewayTest : public RouterTest,
-                            public testing::WithParamInterface<std::tuple<Duration, double>> {};
+                            public testing::WithParamInterface<std::tuple<Duration, double, int>> {
+ protected:
+  DegradedGatewayTest() : RouterTest(std::get<int>(GetParam())) {}
+};
 
 INSTANTIATE_TEST_SUITE_P(DelayAndLoss, DegradedGatewayTest,
-                         testing::Values(std::tuple(40ms, 0.0), std::tuple(0ms, 0.7)));
+                         testing::Values(std::tuple(40ms, 0.0, 1), std::tuple(0ms, 0.7, 1)));
+INSTANTIATE_TEST_SUITE_P(Seeds, DegradedGatewayTest,
+                         testing::Combine(testing::Values(0us), testing::Values(0.7),
+                                          testing::Range(40, 100)));
 
 TEST_P(DegradedGatewayTest, IsReplaced) {
   AddPlayers({4, 5});

@@ -32,8 +32,7 @@ Duration PoseConfirmer::GetFreshDuration(const Attachment& attachment, size_t si
 SiteMask PoseConfirmer::SelectDistantSites(const Attachment& attachment, SiteMask sites) const {
   SiteMask distant_sites = 0;
   for (size_t index = 0; index < view_.site_delays.delays.size(); ++index) {
-    // A frame waits for a margin and for the listener's next mix.
-    if (GetFreshDuration(attachment, index) < 2 * kFrameDuration)
+    if (GetFreshDuration(attachment, index) < kMaxPoseInterval + kFrameDuration)
       distant_sites |= ToSiteMask(static_cast<SiteId>(index));
   }
   return distant_sites & sites;
@@ -47,23 +46,26 @@ SiteMask PoseConfirmer::SelectExpiringSites(const Attachment& attachment, TimePo
   if (attachment.link.GetClock().GetNewestArrival() <= frame_arrival) return 0;
   SiteMask sites = 0;
   for (size_t index = 0; index < view_.site_delays.delays.size(); ++index) {
-    const Duration period =
-        std::max(GetFreshDuration(attachment, index) - kMaxPoseInterval - kFrameDuration,
-                 kKeepaliveInterval + kSlotDuration);
+    const Duration period = std::max(
+        GetFreshDuration(attachment, index) - kMaxPoseInterval - kFrameDuration, kFrameDuration);
     if ((time - frame_arrival) / period > (previous_time - frame_arrival) / period)
       sites |= ToSiteMask(static_cast<SiteId>(index));
   }
   return sites & state.sites;
 }
 
-SiteMask PoseConfirmer::AddFrame(TimePoint arrival, Attachment& attachment, SiteMask destinations) {
+void PoseConfirmer::UpdateDelays() {
   const SiteDelays& delays = view_.site_delays;
   for (size_t index = 0; index < delays.delays.size(); ++index) {
     if (delays.delays[index] != kUnreachable) last_delays_[index] = delays.delays[index];
   }
+}
+
+SiteMask PoseConfirmer::AddFrame(TimePoint arrival, Attachment& attachment, SiteMask destinations) {
+  UpdateDelays();
   if (destinations == 0) return 0;
   ConfirmationState& state = attachment.confirmation;
-  if (state.sites == 0) speakers_.push_back(&attachment);
+  if (state.sites == 0) speakers_.push_back({&attachment});
   const SiteMask sites = state.sites | destinations;
   const SiteMask distant_sites = SelectDistantSites(attachment, sites);
   state = {sites, GetSendTime(arrival, distant_sites != 0), arrival + kMaxFrameWait};
@@ -73,12 +75,15 @@ SiteMask PoseConfirmer::AddFrame(TimePoint arrival, Attachment& attachment, Site
 
 void PoseConfirmer::AddSpeaker(Attachment& attachment) {
   if (attachment.confirmation.sites == 0) return;
-  speakers_.push_back(&attachment);
+  UpdateDelays();
+  speakers_.push_back({&attachment});
   next_send_time_ = std::min(next_send_time_, attachment.confirmation.send_time);
 }
 
 void PoseConfirmer::RemoveSpeaker(const Attachment& attachment) {
-  if (attachment.confirmation.sites != 0) std::erase(speakers_, &attachment);
+  if (attachment.confirmation.sites == 0) return;
+  std::erase_if(speakers_,
+                [&](const ConfirmedSpeaker& speaker) { return speaker.attachment == &attachment; });
 }
 
 void PoseConfirmer::StopConfirmations(Attachment& attachment) {
@@ -86,15 +91,18 @@ void PoseConfirmer::StopConfirmations(Attachment& attachment) {
   attachment.confirmation = {};
 }
 
-void PoseConfirmer::SendConfirmation(Attachment& attachment) {
+void PoseConfirmer::SendConfirmation(ConfirmedSpeaker& speaker) {
+  Attachment& attachment = *speaker.attachment;
   ConfirmationState& state = attachment.confirmation;
   const SiteMask distant_sites = SelectDistantSites(attachment, state.sites);
   const TimePoint due_time = std::exchange(
       state.send_time, GetSendTime(GetSlotTime(FloorToSlot(clock_.now)), distant_sites != 0));
   // After a stall, a teleport may still be in the socket.
   const TimePoint time = std::min(due_time, reading_.GetUnreadTime());
-  const SiteMask sites = distant_sites | SelectExpiringSites(attachment, due_time, state.send_time);
-  if (sites == 0 || IsPoseOverdue(attachment, state.expiry_time - kMaxFrameWait, time)) return;
+  speaker.due_sites |= distant_sites | SelectExpiringSites(attachment, due_time, state.send_time);
+  if (speaker.due_sites == 0 || IsPoseOverdue(attachment, state.expiry_time - kMaxFrameWait, time))
+    return;
+  const SiteMask sites = std::exchange(speaker.due_sites, 0);
   VoiceFrame marker = attachment.MakeEmptyFrame(view_.self.site);
   marker.best_delays = {};
   marker.confirmed_sites = sites;
@@ -105,13 +113,15 @@ void PoseConfirmer::SendConfirmation(Attachment& attachment) {
 void PoseConfirmer::SendConfirmations() {
   if (clock_.now < next_send_time_) return;
   next_send_time_ = kDistantFuture;
-  std::erase_if(speakers_, [&](Attachment* attachment) {
-    if (attachment->confirmation.expiry_time < clock_.now) attachment->confirmation = {};
-    return attachment->confirmation.sites == 0;
+  std::erase_if(speakers_, [&](const ConfirmedSpeaker& speaker) {
+    ConfirmationState& state = speaker.attachment->confirmation;
+    if (state.expiry_time < clock_.now) state = {};
+    return state.sites == 0;
   });
-  for (Attachment* attachment : speakers_) {
-    if (attachment->confirmation.send_time <= clock_.now) SendConfirmation(*attachment);
-    next_send_time_ = std::min(next_send_time_, attachment->confirmation.send_time);
+  for (ConfirmedSpeaker& speaker : speakers_) {
+    const ConfirmationState& state = speaker.attachment->confirmation;
+    if (state.send_time <= clock_.now) SendConfirmation(speaker);
+    next_send_time_ = std::min(next_send_time_, state.send_time);
   }
 }
 

@@ -27,19 +27,25 @@ class PoseConfirmer {
   TimePoint GetNextSendTime() const { return next_send_time_; }
 
  private:
+  struct ConfirmedSpeaker {
+    Attachment* attachment = nullptr;
+    SiteMask due_sites = 0;  // They await the client's next packet.
+  };
+
+  void UpdateDelays();
   Duration GetFreshDuration(const Attachment& attachment, size_t site_index) const;
-  // Those of `sites` in which even a live frame's pose can be stale.
+  // Those of `sites` in which a pose can be stale before the next one arrives.
   SiteMask SelectDistantSites(const Attachment& attachment, SiteMask sites) const;
   // The sites that need a new pose between `previous_time` and `time`.
   SiteMask SelectExpiringSites(const Attachment& attachment, TimePoint previous_time,
                                TimePoint time) const;
-  void SendConfirmation(Attachment& attachment);
+  void SendConfirmation(ConfirmedSpeaker& speaker);
 
   const MixerClock& clock_;
   const MixerView& view_;
   const ReadProgress& reading_;
   FrameReceiver& frames_;
-  std::vector<Attachment*> speakers_;  // Those with confirmed sites.
+  std::vector<ConfirmedSpeaker> speakers_;  // Those with confirmed sites.
   // By site. Frames can still reach a site that a starved mixer no longer measures.
   std::array<CompactDelay, kMaxSites> last_delays_{};
   TimePoint next_send_time_ = kDistantFuture;

@@ -27,10 +27,6 @@ TEST(ScheduleKnownIssueTest, HasNoLongGapWithALongRoundTrip) {
   ExpectKnownViolation(500000218, "gap_over_2s");
 }
 
-TEST(ScheduleKnownIssueTest, HasNoLongGapWithStalePositions) {
-  ExpectKnownViolation(500000255, "gap_over_2s");
-}
-
 TEST(DelayKnownIssueTest, FeasiblePairsMeetTheBudget) {
   LoadTestOptions options = MakeSmallWorldOptions(1);
   options.scenario.player_count = 150;

@@ -1,0 +1,81 @@
+// Pairs of which the listener's mixer has no position of the last 200 ms.
+
+#include "tests/support/known_issue.h"
+#include "tests/system/cluster_fixture.h"
+
+namespace localemix {
+namespace {
+
+constexpr size_t kMaxGapFrameCount = 2s / kFrameDuration;
+
+class StalePositionTest : public ClusterTest {
+ protected:
+  StalePositionTest() : ClusterTest(Policy::kDeadline) {
+    link_override_ = [this](const Address& source, const Address& destination,
+                            LinkConditions& link) {
+      const auto hop_count = link.delay / 20ms;
+      link.delay += hop_count * hop_delay_;
+      if (source == speaker_.GetAddress() || destination == speaker_.GetAddress())
+        link.delay += speaker_delay_;
+      if (source == dropped_source_) link.loss_probability = 1;
+    };
+  }
+
+  // Returns the number of missed frames, for which the listener must get a notice.
+  size_t TalkAtTheEdgeOfTheRange() {
+    TeleportPlayer(speaker_, {39.9F, 0, 0});
+    TalkFor(speaker_, 4s);
+    RunFor(2s);
+    EXPECT_THAT(listener_.notices,
+                testing::Contains(testing::Field(&Notice::reason, NoticeReason::kStalePosition)));
+    return listener_.CountMissedFrames(speaker_);
+  }
+
+  Duration hop_delay_{};  // Added between neighbouring sites.
+  Duration speaker_delay_{};
+  Address dropped_source_;
+  TestPlayer& speaker_ = AddPlayer({.site = 0, .position = {500, 0, 0}});
+  TestPlayer& listener_ = AddPlayer({.site = 2});
+};
+
+TEST_F(StalePositionTest, PlacementEndsTheGapAtASiteWithFreshPositions) {
+  hop_delay_ = 95ms;
+  RunFor(12s);
+  EXPECT_LE(TalkAtTheEdgeOfTheRange(), kMaxGapFrameCount);
+}
+
+using StalePositionKnownIssueTest = StalePositionTest;
+
+TEST_F(StalePositionKnownIssueTest, HasNoLongGapAtTheEdgeOfTheRangeWithoutAController) {
+  hop_delay_ = 95ms;
+  RunFor(12s);
+  dropped_source_ = GetAddress(NodeId{kSiteCount * kMixersPerSite + 1});
+  const size_t missed_count = TalkAtTheEdgeOfTheRange();
+  ExpectKnownFailure([&] { EXPECT_LE(missed_count, kMaxGapFrameCount); });
+}
+
+TEST_F(StalePositionKnownIssueTest, HasNoLongGapWithStalePositions) {
+  speaker_delay_ = 300ms;
+  RunFor(12s);
+  const size_t missed_count = TalkAtTheEdgeOfTheRange();
+  ExpectKnownFailure([&] { EXPECT_LE(missed_count, kMaxGapFrameCount); });
+}
+
+TEST_F(StalePositionKnownIssueTest, PlaysTheFramesThatWaitDuringALossOnALongRoute) {
+  speaker_delay_ = 300ms;
+  WaitUntilSettled();
+  TeleportPlayer(speaker_, {3, 0, 0});
+  WaitUntilSettled();
+  speaker_.SendBlock(12);
+  RunFor(2s);
+  ASSERT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+  speaker_.SendBlock(12);
+  dropped_source_ = speaker_.GetAddress();
+  RunFor(100ms);
+  dropped_source_ = {};
+  RunFor(2s);
+  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U); });
+}
+
+}  // namespace
+}  // namespace localemix

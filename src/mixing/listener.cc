@@ -6,6 +6,11 @@
 #include "codec/segment.h"
 
 namespace localemix {
+namespace {
+
+constexpr size_t kMaxJumpCount = 8;
+
+}  // namespace
 
 void MixListener::SetSettings(const ListenerSettings& new_settings, Slot slot) {
   const bool has_running_mix = state == State::kScheduled && !window.is_first;
@@ -18,11 +23,26 @@ void MixListener::SetSettings(const ListenerSettings& new_settings, Slot slot) {
 }
 
 void MixListener::SetPose(const VerifiedPose& new_pose) {
+  // Most signed states leave the player where it is.
+  if (std::exchange(is_teleporting, false) && HasPose() &&
+      !IsWithinDistance(pose, new_pose, GetMaxTravel(new_pose, kMaxFrameWait))) {
+    if (jumps.size() == kMaxJumpCount) jumps.erase(jumps.begin() + 1);
+    jumps.push_back({teleport_time, pose});
+  }
+  std::erase_if(jumps,
+                [&](const Jump& jump) { return jump.time < new_pose.time - kMaxPlayableAge; });
   path.AddStep(pose, new_pose, teleport_time);
   odometer.AddStep(std::exchange(pose, new_pose), new_pose);
 }
 
-float MixListener::GetVolume(const Speaker& speaker, const BufferedFrame& frame) const {
+float MixListener::GetVolume(const Speaker& speaker, const BufferedFrame& frame,
+                             float hearing_range) const {
+  if (frame.capture_time > GetFilterHorizon()) return GetSpeakerVolume(speaker, frame);
+  const auto was_out_of_range = [&](const Jump& jump) {
+    return frame.capture_time < jump.time &&
+           !IsWithinDistance(jump.origin, frame.pose, hearing_range);
+  };
+  if (std::ranges::any_of(jumps, was_out_of_range)) return 0;
   const bool is_repeated = frame.capture_time <= resume_filter.GetHorizon() &&
                            resume_filter.CountNewFrames(speaker, frame) <= 0;
   return is_repeated ? 0 : GetSpeakerVolume(speaker, frame);

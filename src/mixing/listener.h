@@ -23,6 +23,12 @@ struct MixListener {
     kScheduled,  // `window` is its next mix.
   };
 
+  // A teleport that has moved it.
+  struct Jump {
+    TimePoint time{};
+    VerifiedPose origin;
+  };
+
   ListenerIndex index = 0;
   State state = State::kStopped;
   MixWindow window;
@@ -44,6 +50,8 @@ struct MixListener {
   TimePoint teleport_time = kDistantPast;
   TimePoint previous_teleport_time = kDistantPast;
   VerifiedPose departure_pose{.time = kDistantPast};  // The last one before its latest teleport.
+  bool is_teleporting = false;                        // Its next pose is the destination.
+  std::vector<Jump> jumps;                            // The recent ones, oldest first.
   TimePoint listening_since = kDistantPast;  // Earlier frames precede a join or a failover.
   ResumeFilter resume_filter;
   // In a crowd: the age that its client assumes for each Speaker::active_index,
@@ -68,9 +76,14 @@ struct MixListener {
   bool HasPose() const { return pose.time != kDistantPast; }
 
   // The volume at which it hears `frame` when in range. 0 for its own voice, a muted or blocking
-  // speaker, and a frame that it has heard from another mixer.
-  float GetVolume(const Speaker& speaker, const BufferedFrame& frame) const;
-  // The same, whether or not it has heard the frame from another mixer.
+  // speaker, a frame that it has heard from another mixer, and one that was captured before it
+  // teleported into `hearing_range`.
+  float GetVolume(const Speaker& speaker, const BufferedFrame& frame, float hearing_range) const;
+  // For a frame that is captured later, GetVolume equals GetSpeakerVolume.
+  TimePoint GetFilterHorizon() const {
+    return std::max({resume_filter.GetHorizon(), jumps.empty() ? kDistantPast : teleport_time});
+  }
+  // As GetVolume, whenever the frame was captured.
   float GetSpeakerVolume(const Speaker& speaker, const BufferedFrame& frame) const;
   Duration FindBestRoute(const Speaker& speaker) const;
   PairDelay EstimateDelay(const Speaker& speaker, Duration steady_delay) const;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "mixing/omissions.h"
+
 namespace localemix {
 namespace {
 
@@ -55,7 +57,7 @@ ListenerTransfer PrepareTransfer(const MixContext& context, const MixListener& l
          frame.capture_time > filter.GetHorizon() || filter.CountNewFrames(speaker, frame) > 0});
   };
   context.speakers.GetGrid().VisitItems(listener.pose.instance, listener.pose.pose.position,
-                                        context.GetSearchRadius(), add_voice);
+                                        GetSearchRadius(context, listener), add_voice);
   return transfer;
 }
 

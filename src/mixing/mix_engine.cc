@@ -91,6 +91,7 @@ class MixEngine::Impl {
 
   void BeginTeleport(TimePoint teleport_time, ListenerIndex index) {
     MixListener& listener = GetListener(index);
+    listener.is_teleporting = true;
     listener.departure_pose = listener.pose;
     listener.decode_radius.RemoveLimit();
     listener.previous_teleport_time = std::exchange(listener.teleport_time, teleport_time);

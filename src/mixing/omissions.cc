@@ -28,7 +28,7 @@ bool IsWithinReach(const MixContext& context, const Delivery& delivery, float ma
   const float radius = context.world.hearing_range + margin;
   return (IsWithinDistance(speaker_pose, listener.pose, radius) ||
           listener.path.EstimateDistance(frame.pose) <= radius) &&
-         listener.GetVolume(speaker, frame) > 0;
+         listener.GetVolume(speaker, frame, context.world.hearing_range) > 0;
 }
 
 float GetSearchRadius(const MixContext& context, const MixListener& listener) {
@@ -38,7 +38,8 @@ float GetSearchRadius(const MixContext& context, const MixListener& listener) {
 
 void ReportOmission(const MixContext& context, const Delivery& delivery, NoticeReason reason) {
   const auto& [listener, speaker, frame] = delivery;
-  if (frame.is_joining || listener.GetVolume(speaker, frame) == 0) return;
+  if (frame.is_joining || listener.GetVolume(speaker, frame, context.world.hearing_range) == 0)
+    return;
   context.output.ReportOmission(listener.index, {frame.capture_time, frame.capture_time}, reason);
 }
 

@@ -8,6 +8,9 @@
 
 namespace localemix {
 
+// Exceeds a microphone block of 1 s, the longest route and kMaxFrameWait together.
+inline constexpr Duration kMaxPlayableAge = 3s;
+
 // One listener's volume of each speaker on the mixer's timeline. A change is a linear ramp.
 class SpeakerVolumes {
  public:

@@ -15,12 +15,12 @@ constexpr size_t kMaxUnfilteredVolumes = 64;
 // The client could not tell the delay of a frame whose age overflows CompactDelay.
 bool IsExpired(const SceneSegment& segment) { return segment.age == kUnreachable; }
 
-float GetVolume(const SceneSegment& segment, const MixListener& listener) {
+float GetVolume(const SceneSegment& segment, const MixListener& listener, float hearing_range) {
   const FrameRecord& frame = *segment.frame;
   if (IsExpired(segment) || frame.speaker_id == listener.settings.player_id) return 0;
   const bool is_filtered = frame.has_blocks || !listener.settings.volumes.empty() ||
-                           frame.capture_time <= listener.resume_filter.GetHorizon();
-  return is_filtered ? listener.GetVolume(*frame.speaker, frame.GetFrame()) : 1;
+                           frame.capture_time <= listener.GetFilterHorizon();
+  return is_filtered ? listener.GetVolume(*frame.speaker, frame.GetFrame(), hearing_range) : 1;
 }
 
 // Whether a fast listener was in range when `frame` was spoken. That is an estimate, so a reported
@@ -118,7 +118,7 @@ std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
   }
   const float stale_margin = GetStaleMargin(listener.pose, context_.now);
   range_ = context_.world.hearing_range - stale_margin;
-  const bool is_resuming = scene.oldest_capture_time <= listener.resume_filter.GetHorizon();
+  const bool is_resuming = scene.oldest_capture_time <= listener.GetFilterHorizon();
   const RangeQuery query{
       .center = listener.pose.pose.position,
       .range = is_resuming ? -1 : range_ - kRoundingMargin,
@@ -135,7 +135,8 @@ std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
       distance = IsWithinDistance(pose, listener.pose, range_) ? range_ : range_ + kRoundingMargin;
     }
     if (!IsInRange(scene, column, listener)) continue;
-    volumes_.volumes[column] = GetVolume(scene.segments[column], listener);
+    volumes_.volumes[column] =
+        GetVolume(scene.segments[column], listener, context_.world.hearing_range);
     // The voice limit and the ear cues must not take a fast companion for a far speaker.
     if (float& distance = volumes_.distances[column]; distance > range_)
       distance = listener.path.EstimateDistance(frame.GetFrame().pose);

@@ -1,11 +1,11 @@
 // Listeners who leave the hearing range of a frame's position before it reaches their mixer.
 
-#include "tests/system/cluster_fixture.h"
+#include "tests/system/notice_fixture.h"
 
 namespace localemix {
 namespace {
 
-class FastListenerTest : public ConversationTest {
+class FastListenerTest : public NoticeTest {
  protected:
   FastListenerTest() {
     for (TestPlayer* player : {&speaker_, &listener_}) {
@@ -57,6 +57,39 @@ TEST_F(FastListenerTest, IsToldOfACompanionWhosePositionsAreStale) {
   TalkFor(speaker_, 1s);
   RunFor(2s);
   EXPECT_TRUE(listener_.CountMissedFrames(speaker_) == 0 || CountOmissionNotices() > 0);
+}
+
+// The parameters are the speed, the speaker's lead in metres, and the added delay in milliseconds.
+class CompanionTest : public FastListenerTest,
+                      public testing::WithParamInterface<std::tuple<float, float, int>> {};
+
+INSTANTIATE_TEST_SUITE_P(Routes, CompanionTest,
+                         testing::Combine(testing::Values(60.0F, 900.0F),
+                                          testing::Values(-38.0F, 38.0F),
+                                          testing::Values(0, 50, 130, 400)));
+
+TEST_P(CompanionTest, IsHeardOrReported) {
+  const auto [speed, lead, delay_ms] = GetParam();
+  DelayServerLinks(delay_ms * 1ms);
+  TeleportPlayer(speaker_, {0, lead, 0});
+  WaitUntilSettled();
+  speaker_.pose.velocity = listener_.pose.velocity = {0, speed, 0};
+  RunFor(2s);
+  // Each player starts at its own last poll.
+  listener_.Poll(listener_.GetTime());
+  speaker_.Poll(speaker_.GetTime());
+  speaker_.pose.position.y = listener_.pose.position.y + lead;
+  RunFor(1s);
+  listener_.notices.clear();
+  TalkFor(speaker_, 2s);
+  RunFor(3s);
+  if (delay_ms < 100) {
+    EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+  }
+  for (Notice& notice : listener_.notices) {
+    if (notice.reason == NoticeReason::kStalePosition) notice.reason = NoticeReason::kIncomplete;
+  }
+  EXPECT_THAT(ListUnreportedFrames(), testing::IsEmpty());
 }
 
 // The listener's newest pose can be older than the first frame of a spurt.

@@ -1,6 +1,5 @@
 // For how long the old position is heard after a teleport or a second login.
 
-#include "codec/tagged_codec.h"
 #include "tests/support/known_issue.h"
 #include "tests/system/notice_fixture.h"
 
@@ -14,15 +13,7 @@ constexpr Duration kMaxPlayoutDelay = 40ms;  // From a mix until a near listener
 class TeleportDelayTest : public NoticeTest {
  protected:
   // The frames of a microphone block wait at the listener's mixer, 20 ms longer each.
-  void SendBlock() {
-    const TimePoint now = speaker_.GetTime();
-    for (int count = kBlockFrameCount; count > 0; --count) {
-      const uint32_t sequence = speaker_.next_sequence - count;
-      speaker_.capture_times[sequence] = network_.GetElapsedTime() - count * kFrameDuration;
-      speaker_.GetClient().SendVoiceFrame(now, now - count * kFrameDuration, sequence,
-                                          MakeTaggedFrame(speaker_.GetId(), sequence));
-    }
-  }
+  void SendBlock() { speaker_.SendBlock(kBlockFrameCount); }
 
   // Returns how long after this call the listener plays the speaker's last frame.
   Duration MeasureRemainingSpeech() {
@@ -36,7 +27,7 @@ class TeleportDelayTest : public NoticeTest {
   TeleportDelayTest() {
     link_override_ = [this](const Address& source, const Address& destination,
                             LinkConditions& link) {
-      if (!IsPlayerAddress(source) && !IsPlayerAddress(destination) && link.delay > 30ms)
+      if (!IsPlayerAddress(source) && !IsPlayerAddress(destination) && link.delay > 10ms)
         link.delay += backbone_delay_;
       if (source == listener_.GetAddress() || destination == listener_.GetAddress())
         link.delay += listener_delay_;
@@ -77,6 +68,25 @@ TEST_F(TeleportDelayTest, EvictedLoginDoesNotConfirmItsPosition) {
   EXPECT_LE(MeasureRemainingSpeech(), kMaxPositionAge + kMaxPlayoutDelay);
 }
 
+TEST_F(TeleportDelayTest, LostTeleportOfTheListenerEndsTheOldVoices) {
+  downlink_loss_ = 0.1;  // Loss makes the lease outlast kMaxPositionAge.
+  WaitUntilSettled();
+  speaker_.is_talking = true;
+  RunFor(1s);
+  dropped_source_ = listener_.GetAddress();
+  TeleportPlayer(listener_, kDestination);
+  EXPECT_LE(MeasureRemainingSpeech(), kMaxPositionAge + kMaxPlayoutDelay);
+}
+
+TEST_F(TeleportDelayTest, TeleportOfADistantListenerEndsTheOldVoicesBeforeItArrives) {
+  listener_delay_ = 300ms;
+  WaitUntilSettled();
+  speaker_.is_talking = true;
+  RunFor(1s);
+  TeleportPlayer(listener_, kDestination);
+  EXPECT_LE(MeasureRemainingSpeech(), kMaxPositionAge + listener_delay_ + kMaxPlayoutDelay);
+}
+
 TEST_F(TeleportDelayTest, DistantListenerLosesNoFrameToAnUpdateWithoutAMove) {
   listener_delay_ = 300ms;
   WaitUntilSettled();
@@ -84,6 +94,62 @@ TEST_F(TeleportDelayTest, DistantListenerLosesNoFrameToAnUpdateWithoutAMove) {
   RunFor(1s);
   TeleportPlayer(listener_, listener_.pose.position);
   TalkFor(speaker_, 1s);
+  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+}
+
+TEST_F(TeleportDelayTest, BlockIsPlayedWholeDespiteALostKeepalive) {
+  for (Duration delay = 10ms; delay < 200ms; delay += 20ms) {
+    SendBlock();
+    RunFor(delay);
+    dropped_source_ = speaker_.GetAddress();
+    RunFor(kKeepaliveInterval);
+    dropped_source_ = {};
+    RunFor(2s);
+  }
+  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+}
+
+TEST_F(TeleportDelayTest, ListenerHearsNoSpeechFromBeforeItsArrival) {
+  TeleportPlayer(listener_, {0, 45, 0});
+  RunFor(2s);
+  TeleportPlayer(listener_, {});
+  SendBlock();
+  RunFor(100ms);
+  TeleportPlayer(listener_, {0, 20, 0});
+  RunFor(2s);
+  EXPECT_EQ(listener_.CountHeardFrames(speaker_), 0U);
+}
+
+TEST_F(TeleportDelayTest, ListenerHearsNoSpeechFromBeforeItsEntryIntoAnInstance) {
+  for (const InstanceId instance : {InstanceId{1}, InstanceId{}}) {
+    RunFor(2s);
+    listener_.state.instance = instance;
+    TeleportPlayer(listener_, {});
+  }
+  SendBlock();
+  RunFor(2s);
+  EXPECT_EQ(listener_.CountHeardFrames(speaker_), 0U);
+}
+
+TEST_F(TeleportDelayTest, ListenerWhoTeleportsWithinRangeHearsTheWholeBlock) {
+  TeleportPlayer(listener_, {0, 30, 0});
+  SendBlock();
+  RunFor(2s);
+  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+}
+
+class BackboneDelayTest : public TeleportDelayTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, BackboneDelayTest, testing::Range(50, 170, 8));
+
+// The speaker migrates to another core during the last block.
+TEST_P(BackboneDelayTest, BlocksArePlayedWhole) {
+  backbone_delay_ = GetParam() * 1ms;
+  WaitUntilSettled();
+  for (int index = 0; index < 4; ++index) {
+    speaker_.SendBlock(18);  // With its margin, the last frame waits nearly kMaxFrameWait.
+    RunFor(1505ms);
+  }
   EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
 }
 

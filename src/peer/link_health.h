@@ -20,6 +20,7 @@ struct LinkPolicy {
   bool prefers_relay = false;
   Duration relayed_heartbeat_interval = kNoHeartbeats;
   BundlingPolicy bundling;
+  bool has_failed_relay = false;  // The best relay has failed since the direct path last worked.
   bool operator==(const LinkPolicy&) const = default;
 };
 

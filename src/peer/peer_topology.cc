@@ -138,26 +138,30 @@ NodeId PeerTopology::SelectRelayMixer(SiteId site) const {
                     [&](NodeId mixer) { return CanRelay(mixer); });
 }
 
-NodeId PeerTopology::SelectNeighborRelay(TimePoint now, const Member& peer) const {
+NodeId PeerTopology::SelectNeighborRelay(TimePoint now, const Member& peer,
+                                         std::optional<SiteId> third_site) const {
   const Member* local = directory_.FindLocalMember();
+  BoundedVector<SiteId, 3> sites;
   // With more sites, a mixer that reaches none of the peer's site is isolated instead.
-  if (local == nullptr || (directory_.GetMixerSites().size() > 2 && peer.site != local->site &&
-                           local_delays_.GetDelay(peer.site) == kUnreachable))
-    return kNoNode;
+  if (local != nullptr && (directory_.GetMixerSites().size() <= 2 || peer.site == local->site ||
+                           local_delays_.GetDelay(peer.site) != kUnreachable)) {
+    sites.push_back(local->site);
+    sites.push_back(peer.site);
+  }
+  if (third_site) sites.push_back(*third_site);
   const auto is_eligible = [&](NodeId mixer) {
     const Member* member = directory_.FindMember(mixer);
-    return member != nullptr && mixer != local->id && mixer != peer.id &&
-           (member->site == local->site || member->site == peer.site) && CanRelay(mixer);
+    return member != nullptr && mixer != directory_.GetLocalId() && mixer != peer.id &&
+           std::ranges::count(sites, member->site) > 0 && CanRelay(mixer);
   };
   const NodeId current = links_.FindLink(peer.id)->GetHealth().GetPolicy().relay;
   if (IsAvailable(peer.id) && is_eligible(current)) return current;
   // The two ends must not repeat one combination of relays.
   const uint64_t hash = HashInteger(HashInteger(now.time_since_epoch() / kNeighborRelayTrialTime) +
-                                    ToInteger(local->id) + ToInteger(peer.id));
-  std::array sites = {local->site, peer.site};
-  if (hash % 2 != 0) std::swap(sites[0], sites[1]);
-  for (const SiteId site : sites) {
-    const NodeId relay = FindInRing(directory_.GetMixers(site), hash / 2, is_eligible);
+                                    ToInteger(directory_.GetLocalId()) + ToInteger(peer.id));
+  for (size_t step = 0; step < sites.size(); ++step) {
+    const SiteId site = sites[(hash % sites.size() + step) % sites.size()];
+    const NodeId relay = FindInRing(directory_.GetMixers(site), hash / sites.size(), is_eligible);
     if (relay != kNoNode) return relay;
   }
   return kNoNode;
@@ -301,11 +305,19 @@ LinkPolicy PeerTopology::MakePolicy(TimePoint now, const Member& peer) const {
   policy.relayed_heartbeat_interval =
       is_congested_ ? std::max(policy.heartbeat_interval, kMinSlowHeartbeatInterval)
                     : policy.heartbeat_interval;
-  if (const RelayChoice& choice = relay_choices_[ToInteger(peer.site)]; choice.site) {
+  const RelayChoice& choice = relay_choices_[ToInteger(peer.site)];
+  // The matrix says only that some mixer of the relay's site reaches some mixer of the peer's.
+  const LinkHealth& health = links_.FindLink(peer.id)->GetHealth();
+  policy.has_failed_relay =
+      choice.site && !health.GetDirectPath().IsWorking() &&
+      (health.GetPolicy().has_failed_relay || health.GetStatus() == PeerStatus::kFailed);
+  if (policy.has_failed_relay) {
+    policy.relay = SelectNeighborRelay(now, peer, choice.site);
+  } else if (choice.site) {
     policy.relay = relay_mixers_[ToInteger(*choice.site)];
     policy.prefers_relay = is_relay_enabled_ && is_between_mixers && choice.is_faster;
   } else {
-    policy.relay = SelectNeighborRelay(now, peer);
+    policy.relay = SelectNeighborRelay(now, peer, std::nullopt);
   }
   const NodeId gateway = gateways_[ToInteger(peer.site)];
   policy.bundling = MakeBundlingPolicy(is_between_mixers && gateway != peer.id ? gateway : kNoNode);

@@ -47,8 +47,10 @@ class PeerTopology {
 
   void SelectMonitoredMixers(const Member& local);
   NodeId SelectRelayMixer(SiteId site) const;
-  // For a link without a relay in a third site: another mixer in the site of either end.
-  NodeId SelectNeighborRelay(TimePoint now, const Member& peer) const;
+  // For a link without a working relay: another mixer in the site of either end, or in
+  // `third_site`.
+  NodeId SelectNeighborRelay(TimePoint now, const Member& peer,
+                             std::optional<SiteId> third_site) const;
   bool CanRelay(NodeId mixer) const;
   CompactDelay MeasureDelay(SiteId site) const;
   void UpdateMatrix();

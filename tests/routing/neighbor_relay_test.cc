@@ -16,7 +16,7 @@ struct BrokenLinks {
 
 class NeighborRelayTest : public testing::TestWithParam<BrokenLinks> {};
 
-TEST_P(NeighborRelayTest, ConnectsAllMixersWithoutAThirdSite) {
+TEST_P(NeighborRelayTest, ConnectsAllMixersDespiteBrokenLinks) {
   const BrokenLinks& broken = GetParam();
   RoutingCluster cluster(broken.site_count, broken.mixers_per_site);
   for (size_t index = 0; index < cluster.members.size(); ++index) cluster.StartNode(index);
@@ -41,7 +41,9 @@ INSTANTIATE_TEST_SUITE_P(Topologies, NeighborRelayTest,
                          testing::Values(BrokenLinks{1, 3, {{0, 1}}, 1s},
                                          BrokenLinks{2, 2, {{0, 2}}, 1s},
                                          BrokenLinks{2, 2, {{0, 3}}, 2s},
-                                         BrokenLinks{1, 5, {{0, 1}, {0, 2}}, 5s}));
+                                         BrokenLinks{1, 5, {{0, 1}, {0, 2}}, 5s},
+                                         BrokenLinks{3, 2, {{0, 2}, {0, 4}}, 2s},
+                                         BrokenLinks{3, 3, {{0, 3}, {0, 6}}, 2s}));
 
 }  // namespace
 }  // namespace localemix

@@ -70,7 +70,7 @@ void ListenerImporter::AddListener(MixListener& listener, ListenerTransfer& tran
     listener.timeline_end = kDistantPastSlot;
     return backlogs_.AddListener(listener, max_backlog);
   }
-  imports_.push_back({&listener, std::move(transfer.voices), max_backlog});
+  imports_.push_back({&listener, std::move(transfer.voices), max_backlog, listener.volumes});
 }
 
 void ListenerImporter::StartListeners() {
@@ -85,6 +85,8 @@ void ListenerImporter::StartListener(const Import& entry) {
   MixListener& listener = *entry.listener;
   if (GetSlotTime(listener.window.slot) < context_.now - entry.max_backlog)
     return backlogs_.AddListener(listener, entry.max_backlog);
+  listener.volumes = entry.volumes;
+  listener.volumes.SetTargets(listener.settings.volumes, listener.window.slot);
   AdoptDueSlots(entry);
   const Slot last_slot = GetLastMixSlot(listener);
   const Backlog backlog =

@@ -53,6 +53,7 @@ class ListenerImporter {
     MixListener* listener = nullptr;
     std::vector<ListenerTransfer::Voice> voices;
     Duration max_backlog{};
+    SpeakerVolumes volumes;  // With their ramps, which SetSettings ends while it is stopped.
   };
 
   void StartListener(const Import& entry);

@@ -133,6 +133,24 @@ TEST_P(ListenerTransferTest, SamplesEqualThoseWithoutTransfers) {
   EXPECT_LT(max_error, 0.2F * std::ranges::max(expected));
 }
 
+TEST_P(ListenerTransferTest, ContinuesAVolumeRamp) {
+  const auto list_gains = [&](bool has_transfer) {
+    EngineHarness harness;
+    AddPlayers(harness, 1);
+    const ListenerSettings settings{.playout_delay = std::get<0>(GetParam()),
+                                    .volumes = {{speakers[0]->id, 0.2F}}};
+    harness.SetSettings(*listener, settings);
+    if (has_transfer) harness.TransferListener(*listener, 0, 1, 0ms);
+    harness.SetSettings(*listener, settings);  // As a core does when it adopts an attachment.
+    harness.RunFor(100ms);
+    std::vector<float> gains;
+    std::ranges::transform(listener->recording.frames[speakers[0]->id], std::back_inserter(gains),
+                           &PlayedFrame::gain_left);
+    return gains;
+  };
+  EXPECT_EQ(list_gains(true), list_gains(false));
+}
+
 TEST_P(ListenerTransferTest, LosesNoFrameIfBothEnginesHaveOtherListeners) {
   EngineHarness harness;
   AddPlayers(harness, 5);

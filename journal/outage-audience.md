@@ -1,7 +1,7 @@
 # The audience and the delivery of outage notices
 
-Bugs check-notices-2, -4 and -5, check-sdk-4 and -5, record3-2 and -3, and the rests of K14, K17, K18 and K78. Model-run testers found the
-first seven on real processes, in the mechanism of [outage-notices.md](outage-notices.md). Tests are in `OutageNoticeTest` unless a suite is named.
+Bugs check-notices-2, -4 and -5, check-sdk-4 and -5, record3-2, -3 and -5, and the rests of K18 and K78. Model-run testers found the
+first eight on real processes, in the mechanism of [outage-notices.md](outage-notices.md). Tests are in `OutageNoticeTest` unless a suite is named.
 
 | Bug | How it showed | Cause | Fix | Test |
 |---|---|---|---|---|
@@ -11,6 +11,7 @@ first seven on real processes, in the mechanism of [outage-notices.md](outage-no
 | check-sdk-4 and record3-2, fixed | The notice for speech that an update discards went to the world's origin. Before that, it ignored blocks | The report had no position | A `DiscardReport` applies at the verified pose | `SpeechThatAnUpdateDiscards…` |
 | check-sdk-5, fixed | Replacing a block at the limit lost a microphone block without a notice | The early unblock discards audio, and reported nothing | It sends a `DiscardReport` first | `CaptureTimeTest.SpeechThatAReplacedBlockDiscardsIsReported` |
 | record3-3, fixed | A listener who was offline for 1.5 s never got the notice for a 15 s outage | The revocation was queued on a dead link, and forgotten | It is forwarded again if that attachment ends within 6 s. An undelivered one waits for an hour | `RevocationIsRepeated…`, `ReachesAListenerAfterItsOwnLongOutage` |
+| record3-5, fixed | A listener who teleported during a speaker's outage got no notice if its mixer then stopped | Only the holder's history was matched | A standby's history replaces that of a holder that has stopped | `CoversTheTimeBeforeTheListenersTeleportAndItsHoldersExit` |
 | K78, fixed | No notice if the isolated mixer crashed before the partition healed | Only that mixer knew where its players were | Their clients log their paths too, and the next holder publishes those if the isolated one cannot. A listener gets that whole time revoked | `MixerCrashesBeyondAPartition`, `ListenersIsolatedMixerCrashes` |
 
 A crash on the majority's side loses its players' paths too. Its peers tell the formerly isolated mixer until when it ran, and that mixer
@@ -43,6 +44,10 @@ reported when the connection returns, up to an hour later.
 
 - A core reports a location to the control for each 2 m that a player moves. Not measured under load.
 - Notices reach 4 m beyond the range for players at rest. A path has at most 64 boxes on a mixer, so old parts of a long one are coarser.
+- A mixer keeps 64 MiB of the paths of players who have left. At 2,000 listeners with frequent handovers, that is about 7 minutes (computed).
+- Matching 2,000 speakers with 2,000 listeners in one plaza took 2 ms with one box each, and 101 ms with 64 (measured once).
+- The first 5 s of a mixer's failure cause notices in all cells that it had subscribed to, also for listeners whom its players block. Its peers know only
+  those cells, and a crashed mixer answers no query. Open: `OutageNoticeKnownIssueTest.CrashOfABlockingPlayersMixerCausesNoNotice`.
 - The speaker's blocks are those at the time of its report.
-- After the failure of a listener's holder, its earlier position is the standby's, or else the first that its new holder knows.
+- If a listener's holder and standby both stop during an outage, its earlier position is taken to be the first that its new holder knows.
 - If two mixers lose each other although neither is isolated, and one of them crashes, its players' speech has notices only for the first 5 s.

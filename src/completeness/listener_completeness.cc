@@ -159,7 +159,9 @@ void ListenerCompleteness::ApplyResults(const CheckResults& results) {
 
 // A notice for the frames of a speaker whom the listener cannot hear would show when it speaks.
 void ListenerCompleteness::ApplyMergedMark(const Window& window, const MergedMark& mark) {
-  if (!mark.blocked && !window.silenced) return ApplyMark(window, mark);
+  // A cell has no bound on its height.
+  const bool is_flat = mark.positions.max.z - mark.positions.min.z <= window.hearing_range;
+  if (is_flat && !mark.blocked && !window.silenced) return ApplyMark(window, mark);
   if (mark.delay && *mark.delay <= window.max_delay && !successor_overlap_) return;
   for (const FrameMark& part : mark.parts) {
     if (part.captures.Overlaps({checked_end_, window.end}) &&

@@ -16,7 +16,6 @@ constexpr std::array kListMembers{&PlayerLocation::blocked, &PlayerLocation::sil
 constexpr size_t kMaxTrackSize = 64;
 constexpr size_t kMaxListVersionCount = 8;
 constexpr size_t kMaxClosedMemorySize = size_t{64} << 20;
-constexpr float kMaxMergedExtent = 2048;  // Metres.
 // Merging unlike settings is as costly as this many metres of extent.
 constexpr float kSettingsPenalty = 256;
 // By then, each client of a paused mixer has failed over, or records an outage of its own.
@@ -88,8 +87,7 @@ void LocationHistory::Track::MergeNearestLocations() {
   for (auto later = locations.begin() + 1; later + 1 != locations.end(); ++later) {
     const PlayerLocation& earlier = later[-1];
     const float extent = earlier.segment.Unite(later->segment).GetExtent();
-    if (extent > kMaxMergedExtent || earlier.instance != later->instance || earlier.is_assumed)
-      continue;
+    if (extent > kMaxExtent || earlier.instance != later->instance || earlier.is_assumed) continue;
     const float cost = (extent + (earlier.HasEqualSettings(*later) ? 0 : kSettingsPenalty)) /
                        ToSeconds(now - later->segment.times.end + 10s);
     if (cost >= min_cost) continue;
@@ -128,7 +126,7 @@ void LocationHistory::SetLocation(ConnectionId connection_id, PlayerId player_id
 
 void LocationHistory::RemoveAttachment(TimePoint now, ConnectionId connection_id) {
   auto node = open_tracks_.extract(connection_id);
-  if (node.empty() || !node.mapped().was_holder) return;
+  if (node.empty()) return;
   std::vector<PlayerLocation>& locations = node.mapped().locations;
   TimeInterval& times = locations.back().segment.times;
   times.end = now;
@@ -160,12 +158,11 @@ void LocationHistory::VisitLocations(TimeInterval times, Visitor visitor) const 
     for (auto location = track.locations.rbegin();
          location != track.locations.rend() && location->segment.times.end >= times.start;
          ++location) {
-      if (location->segment.times.start <= times.end) visitor(track.player_id, *location);
+      if (location->segment.times.start <= times.end && (track.was_holder || !location->is_assumed))
+        visitor(track.player_id, *location);
     }
   };
-  for (const auto& [connection_id, track] : open_tracks_) {
-    if (track.was_holder) visit_track(track);
-  }
+  for (const auto& [connection_id, track] : open_tracks_) visit_track(track);
   for (auto closed = closed_tracks_.rbegin();
        closed != closed_tracks_.rend() && closed->first >= times.start; ++closed)
     visit_track(closed->second);

@@ -13,6 +13,8 @@ namespace localemix {
 // Where the players of one mixer have been, also those who have left it. Not thread-safe.
 class LocationHistory {
  public:
+  static constexpr float kMaxExtent = 2048;  // Metres, of one location.
+
   using Visitor = absl::FunctionRef<void(PlayerId, const PlayerLocation&)>;
 
   // The attachment is at `location` from the start of its times until the next call.
@@ -21,8 +23,8 @@ class LocationHistory {
   // Call several times a second, and before the other functions.
   void AdvanceTo(TimePoint now);
 
-  // Visits the locations that overlap `times`, of each attachment that has been a listener's. Those
-  // of one attachment are consecutive.
+  // Visits the locations that overlap `times`. Those of one attachment are consecutive. Only one
+  // that has been a listener's has an assumed location.
   void VisitLocations(TimeInterval times, Visitor visitor) const;
 
  private:

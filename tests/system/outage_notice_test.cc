@@ -383,6 +383,37 @@ TEST_F(OutageNoticeTest, ReachesAListenerAfterItsOwnLongOutage) {
   ExpectNoticesAfterRecovery();
 }
 
+TEST_F(OutageNoticeTest, CoversTheTimeBeforeTheListenersTeleportAndItsHoldersExit) {
+  SpeakWithoutMixer(10s);
+  TeleportPlayer(listener_, {2000, 0, 0});
+  RunFor(2s);
+  const NodeId holder = listener_.GetMixerId();
+  GetMixer(holder).StartDrain();
+  ASSERT_TRUE(network_.RunUntil([&] { return listener_.GetMixerId() != holder; }, 3s));
+  RunFor(1s);
+  ASSERT_EQ(GetSite(listener_.GetMixerId()), 2);
+  network_.RemoveNode(GetAddress(holder));
+  RunFor(5s);
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, LossHighAboveAndBelowAListenerCausesNoNotice) {
+  TestPlayer& other = AddPlayer({.site = 0, .position = {3, 0, -500}});
+  TeleportPlayer(speaker_, {3, 0, 500});
+  WaitUntilSettled();
+  speaker_.is_talking = other.is_talking = true;
+  RunFor(3s);
+  listener_.notices.clear();
+  link_override_ = [&](const Address& from, const Address& to, LinkConditions& link) {
+    if (!IsPlayerAddress(from) && to == GetAddress(listener_.GetMixerId()))
+      link.loss_probability = 1;
+  };
+  RunFor(60ms);
+  link_override_ = nullptr;
+  RunFor(4s);
+  EXPECT_THAT(listener_.notices, IsEmpty());
+}
+
 using OutageNoticeKnownIssueTest = OutageNoticeTest;
 
 TEST_F(OutageNoticeKnownIssueTest, SpeakerNeverReturns) {
@@ -390,6 +421,15 @@ TEST_F(OutageNoticeKnownIssueTest, SpeakerNeverReturns) {
   RunFor(20s);
   ASSERT_GT(listener_.CountMissedFrames(speaker_), 0U);
   ExpectKnownFailure([&] { EXPECT_THAT(ListUnreportedFrames(), IsEmpty()); });
+}
+
+// The listener's mixer knows only the cells in which the failed one had players.
+TEST_F(OutageNoticeKnownIssueTest, CrashOfABlockingPlayersMixerCausesNoNotice) {
+  ASSERT_TRUE(speaker_.GetClient().BlockPlayer(listener_.GetId()));
+  RunFor(2s);
+  KillSite(0);
+  RunFor(10s);
+  ExpectKnownFailure([&] { EXPECT_THAT(listener_.notices, IsEmpty()); });
 }
 
 // The holder cannot tell this leave from an outage.

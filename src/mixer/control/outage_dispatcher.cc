@@ -17,6 +17,12 @@ constexpr ptrdiff_t kMaxIntervalCount = 256;
 constexpr size_t kMaxPublishedOutageCount = 10'000;
 constexpr size_t kMaxForwardedRevocationCount = 10'000;
 
+bool IsValidSegment(const PathSegment& segment) {
+  const auto& [min, max] = segment.positions;
+  return IsValidPosition(min) && IsValidPosition(max) &&
+         GetLength(max - min) <= 2 * LocationHistory::kMaxExtent;
+}
+
 template <typename Value>
 void RemoveOldEntries(TimePoint now, size_t max_count,
                       std::deque<std::pair<TimePoint, Value>>& entries) {
@@ -202,6 +208,7 @@ void OutageDispatcher::ReceiveMessage(NodeId sender, const Query& query) {
 
 void OutageDispatcher::ReceiveMessage(NodeId /*sender*/, const OutageList& list) {
   for (Outage outage : list.outages) {
+    if (!std::ranges::all_of(outage.path, IsValidSegment)) continue;
     for (PathSegment& segment : outage.path) segment.times = ToLocalInterval(segment.times);
     AddUnmatchedOutage(std::move(outage));
   }

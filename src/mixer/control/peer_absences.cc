@@ -13,6 +13,10 @@ constexpr ptrdiff_t kMaxIntervalCount = 256;
 }  // namespace
 
 void PeerAbsences::AdvanceTo(TimePoint now, bool is_isolated) {
+  for (const auto& [peer_id, peer] : peers_) {
+    if (peer.check_time < time_)  // It has been removed from the map.
+      CheckPeer(peer_id, PeerStatus::kFailed, peer.session_tag, false);
+  }
   time_ = now;
   start_time_ = std::min(start_time_, now);
   if (!is_isolated) return;
@@ -32,6 +36,7 @@ std::optional<PeerAbsences::Recovery> PeerAbsences::CheckPeer(NodeId peer_id, Pe
                                                               bool shares_tile) {
   const TimePoint now = time_;
   Peer& peer = peers_[peer_id];
+  peer.check_time = now;
   if (std::exchange(peer.session_tag, session_tag) != session_tag ||
       status == PeerStatus::kFailed || status == PeerStatus::kConnecting) {
     if (!peer.absence && peer.evidence_end != kDistantPast) peer.loss_time = now;

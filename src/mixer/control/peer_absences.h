@@ -25,7 +25,7 @@ class PeerAbsences {
 
   explicit PeerAbsences(NodeId node_id) : node_id_(node_id) {}
 
-  // Call several times a second, and before CheckPeer.
+  // Call several times a second, and then CheckPeer for each mixer of the map.
   void AdvanceTo(TimePoint now, bool is_isolated);
   void ObserveWatermark(TimePoint now, const Watermark& watermark);
   // Returns an absence once, when the peer is to be asked about it.
@@ -56,6 +56,7 @@ class PeerAbsences {
   };
   struct Peer {
     uint32_t session_tag = 0;
+    TimePoint check_time = kDistantFuture;
     TimePoint evidence_end = kDistantPast;  // Where an absence would start.
     TimePoint watermark_arrival = kDistantPast;
     TimePoint settled_time = kDistantPast;

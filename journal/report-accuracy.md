@@ -1,0 +1,39 @@
+# Wrong, missing and false reports
+
+These bugs came from sweeps of random faults and from model-run checks of the promises. F, C and P seeds are the three families of
+[fault-schedules.md](fault-schedules.md): random faults, random conditions, and a crowd. All runs here are simulated.
+
+## Fixed
+
+| Bug | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| K64 | `covered_share` in F 120000630, F 120001417 and C 500000355 | Traced in the first. A core's view listed a dead mixer for a moment after the end of its session. The listener then waited for that mixer's watermark until the timeout, which cost 3 s of false notices | A source that was last seen within 250 ms of the end of its session is dropped | `CompletenessTest.RemovedSourceDelaysNoCertificateIfTheViewStillListsIt` |
+| K64 | The same in F 500000300 and C 500000683 | A revocation for whole cells, in the first from a restarted mixer that had never mixed the listener | [outage-audience.md](outage-audience.md) | Those of check-notices-4 and -5 |
+| K24 | `explain` showed a route that the speaker lacked | It tried every site as the ingress | Only the holder's site and those of the reported second uplinks count | `DelayModelTest.RouteEntersOnlyWhereTheSpeakerHasAnUplink` |
+| K23, K79 | Every pair had the cause `placement` for 6 s after a join | Early delays can be too high, so all were ignored | Four fifths of the route count, so routes from 144 ms have the right cause at once | `SpeakerMonitorTest.ReportsPhysicsSoonAfterAJoinIfTheRouteIsClearlyTooLong` |
+| K81 | With an uplink 140 ms slower than the downlink, `incomplete` missed two of the lost frames | Settled links assumed that their directions differ by at most a quarter of the round trip | The notice uses the bounds that hold for any split | `NoticeDatingTest.NoticeCoversALossOnAnAsymmetricRoute` |
+| Found by reading | Losses 500 m above and below a listener caused a notice | Their marks were merged into one box | A high mark is matched by its parts | `OutageNoticeTest.LossHighAboveAndBelowAListenerCausesNoNotice` |
+
+K64 had been attributed to wide margins. That was wrong for five of the six seeds that still failed.
+K81's fix makes each notice longer by most of the round trips on its route. The mean share of undisturbed time under notices rose from 0.011%
+to 0.029% (F and C from 500000200, the 103 of 200 seeds that judge any time).
+
+## No bug
+
+| Bug | Evidence |
+|---|---|
+| K14 | Fixed before. P 120002281 passes, and so does `OutageNoticeTest.CoversALinkThatIsCutAsTheListenersSiteRestarts` |
+| K17 | Fixed before. Its 22 overloaded seeds from 100 have no `unexplained_omission`. All of them collapse, with gaps and long notices |
+| K65 | The notice of C 120006813 (at 0.2.0) was true. The record has a speaker 37 m away whose frames took 340 ms. Its first emission came 12 ms after the time in which the checker looks for its holder, so the checker knew no route for it. The checker is unchanged, and the seed passes now |
+| K66 | `false_report_percent` compares a notice for single frames with the pair's p99. Of 39 such pairs in the 15 seeds above 2% (of 400), 16 had frames over 150 ms and 20 over 143 ms. Three estimates were 6 to 8 ms too high. A notice starts at 144 ms, so that none is missed. The mean of 800 F seeds is 0.22% |
+
+## Open
+
+| Bug | What remains | Why | Test |
+|---|---|---|---|
+| K21 | An estimate is wrong by half the difference between a link's directions. In F 120020611 it was 29 ms too low, on a new route during a delay of 57 ms | No exchange of timestamps tells the directions apart. The spurt ended before the offset could be corrected | `NoticeDatingKnownIssueTest.EstimatesTheDelayOfAnAsymmetricRoute` |
+| K15, rest of K81 | With such an error, a `stale_position` notice starts after the first frames of a spurt. That is K15's symptom, and links to a restarted site are new, but its runs were not traced. A scripted restart on a symmetric route loses no frame without a notice | Notices that were 40 ms wider had given false ones. The safe bound would report 20 ms of absent speech as over 400 ms. A game gets only the duration, which is right now | `…StalePositionNoticeCoversTheStartOfASpurtOnAnAsymmetricRoute` |
+| Rest of K23 and K79 | Routes of 115 to 143 ms have the cause `placement` for 6 s | One sample cannot tell a queue from distance. Trusting it had blamed physics for routes of 103 ms | `SpeakerMonitorKnownIssueTest.ReportsPhysicsSoonAfterAJoinIfTheRouteIsSlightlyTooLong` |
+| K20, K22 | A delay peak in a crowd is not reported if the holder fails or is left before its updates arrive. K20's two seeds pass now. K22 did not recur in K22COUNT overloaded plazas, so its cause is a guess | Only that holder knew whose frames were late. Playing a mix only after its updates would delay or lose speech | `…ReportsAPeakThatAFailedHolderHasNotDescribed` |
+| Rest of K64 | A true notice's margin reaches into a second without loss (P 120000937), or all closing packets are lost | A narrower notice can miss its frames. See also [outage-audience.md](outage-audience.md) | `OutageNoticeKnownIssueTest.LossOfAllClosingPacketsCausesANotice` |
+| K84 | Frames can be absent without a refusal for load | No system can mix a frame that the network drops, and a late one must be dropped. Nor has a route over 200 ms a position of at most that age | `NoticeDatingKnownIssueTest.OnlyARefusalOmitsFrames` |

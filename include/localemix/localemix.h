@@ -134,8 +134,8 @@ enum {
   LOCALEMIX_EVENT_SPEAKER_STOPPED = 2,
   /* The pose broke the token's speed limit. The mixer uses `position` instead. */
   LOCALEMIX_EVENT_POSITION_CLAMPED = 3,
-  /* `player_id` is heard after `delay_ms`, which exceeds 150 ms. `is_unavoidable` is set. Repeats
-   * while it holds. */
+  /* `player_id` is heard after `delay_ms`, which exceeds 150 ms or is within 6 ms of that.
+   * `is_unavoidable` is set. Repeats while it holds. */
   LOCALEMIX_EVENT_OVER_BUDGET = 4,
   /* `player_id` is no longer over budget. */
   LOCALEMIX_EVENT_OVER_BUDGET_CLEARED = 5,
@@ -148,8 +148,9 @@ enum {
   /* A speaker could not be proven to be in range. */
   LOCALEMIX_EVENT_STALE_POSITION = 8,
   /* The mix could not be proven complete: after packet loss, a join, a teleport or a server
-   * failure, and at the disconnect. It follows the time in question by up to 3 s. For a nearby
-   * player's outage or a partition between servers, it can come when the connection returns. */
+   * failure, and at the disconnect. It follows the time in question by up to 3 s. A nearby
+   * player's outage or a partition between servers is reported like that only for its first
+   * seconds. The rest follows when the connection returns, up to an hour later. */
   LOCALEMIX_EVENT_INCOMPLETE = 9,
 
   /* A moderator or the backend has muted this player for everybody, or has ended that. A player

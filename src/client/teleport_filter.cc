@@ -11,11 +11,17 @@ namespace {
 constexpr float kPositionTolerance = 1;  // Metres. Nearer positions count as the same.
 // Metres. A game that moves this far from the origin is not behind a loading screen.
 constexpr float kMaxOriginRadius = 10;
+// The same for an origin from a mixer. A standby's last pose can be 250 ms old.
+constexpr float kMaxResumedOriginRadius = 40;
 constexpr size_t kMaxOriginCount = 8;
 constexpr Duration kTrackInterval = 100ms;
 constexpr size_t kMaxTrackSize = 100;
+constexpr Duration kMaxUpdateDelay = 10s;  // A longer estimate is more likely from a wrong clock.
 // Between a position on the track and its signing. A mixer's burst covers a teleport that far back.
 constexpr Duration kMaxTrackTimeError = 1s;
+// An update on the track that its own speed limit cannot explain is a respawn or a delayed change
+// of that limit. The game has this long to report the destination.
+constexpr Duration kRespawnTimeout = 1s;
 
 float ComputeDistanceToSegment(Vector3 point, Vector3 start, Vector3 end) {
   const auto multiply = [](Vector3 a, Vector3 b) { return a.x * b.x + a.y * b.y + a.z * b.z; };
@@ -30,10 +36,16 @@ float ComputeDistanceToSegment(Vector3 point, Vector3 start, Vector3 end) {
 
 bool TeleportFilter::StartTeleport(TimePoint now, Vector3 destination, float max_speed,
                                    std::span<const TimePoint> signing_times) {
-  if (GetLength(destination - game_position_) <= kPositionTolerance ||
-      IsOnTrack(now, destination) || std::ranges::any_of(signing_times, [&](TimePoint time) {
-        return IsOnTrack(time, destination);
-      })) {
+  const float distance = GetLength(destination - game_position_);
+  // The earliest time at which the game may have been at `destination` for the signing.
+  TimePoint track_time = IsOnTrack(now, destination) ? now : kDistantFuture;
+  for (const TimePoint time : signing_times) {
+    if (IsOnTrack(time, destination)) track_time = std::min(track_time, time);
+  }
+  const bool is_on_track = track_time != kDistantFuture;
+  if (distance <= kPositionTolerance ||
+      (is_on_track && distance <= ComputeBurstDistance(max_speed) +
+                                      ComputeAllowedDistance(max_speed, now - track_time))) {
     // The client has discarded the poses of a pending teleport, and waits for the next.
     return !std::exchange(origins_, {}).empty();
   }
@@ -41,11 +53,15 @@ bool TeleportFilter::StartTeleport(TimePoint now, Vector3 destination, float max
   origins_.push_back(destination_);
   origins_.front() = game_position_;
   destination_ = destination;
+  origin_radius_ = kMaxOriginRadius;
   teleport_time_ = now;
+  expiry_time_ = is_on_track ? now + kRespawnTimeout : kDistantFuture;
   // A destination on the track may be an outdated position, whatever the clocks state.
   for (size_t index = 1; index < track_.size(); ++index) {
     if (IsOnSegment(index, destination)) teleport_time_ = track_[index - 1].time;
   }
+  for (const TimePoint time : signing_times)
+    teleport_time_ = std::min(*teleport_time_, std::max(time, now - kMaxUpdateDelay));
   max_speed_ = max_speed;
   track_.clear();
   return true;
@@ -53,14 +69,19 @@ bool TeleportFilter::StartTeleport(TimePoint now, Vector3 destination, float max
 
 void TeleportFilter::ResumeTeleport(Vector3 origin, Vector3 destination) {
   origins_ = {origin};
+  origin_radius_ = kMaxResumedOriginRadius;
   destination_ = destination;
   teleport_time_.reset();
+  expiry_time_ = kDistantFuture;
   track_.clear();
 }
 
 bool TeleportFilter::AcceptPosition(TimePoint now, Vector3 position) {
-  game_position_ = position;
-  if (IsObsolete(now, position)) return false;
+  // After a jump, this is no longer the old avatar, however far it is from the destination.
+  if (GetLength(position - std::exchange(game_position_, position)) >
+      kMaxOriginRadius + ComputeAllowedDistance(max_speed_, now - std::exchange(game_time_, now)))
+    teleport_time_.reset();
+  if (now < expiry_time_ && IsObsolete(now, position)) return false;
   origins_.clear();
   // The last point is always the newest position.
   if (track_.size() >= 2 && now < track_[track_.size() - 2].time + kTrackInterval)
@@ -98,7 +119,7 @@ bool TeleportFilter::IsObsolete(TimePoint now, Vector3 position) const {
                                          ComputeAllowedDistance(max_speed_, now - *teleport_time_);
   return std::ranges::any_of(origins_, [&](Vector3 origin) {
     const float radius =
-        is_reachable ? std::min(kMaxOriginRadius, GetLength(origin - destination_) / 2) : distance;
+        is_reachable ? std::min(origin_radius_, GetLength(origin - destination_) / 2) : distance;
     return GetLength(position - origin) < radius;
   });
 }

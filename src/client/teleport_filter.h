@@ -40,13 +40,16 @@ class TeleportFilter {
   bool IsObsolete(TimePoint now, Vector3 position) const;
 
   Vector3 game_position_;
+  TimePoint game_time_{};         // Of `game_position_`.
   std::deque<TrackPoint> track_;  // Samples of the game's positions since the last teleport.
   // The game's position at the teleport, then the earlier destinations that it has yet to report.
   // Empty unless a teleport is pending.
   std::vector<Vector3> origins_;
+  float origin_radius_ = 0;
   Vector3 destination_;
   // The game may have left `destination_` from then on. Nullopt stands for any time.
   std::optional<TimePoint> teleport_time_;
+  TimePoint expiry_time_{};  // Of the pending teleport.
   float max_speed_ = 0;
 };
 

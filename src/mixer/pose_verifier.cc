@@ -57,7 +57,7 @@ PoseVerifier::UpdateResult PoseVerifier::UpdatePose(TimePoint time, const Pose& 
     allowance_ = std::min(allowance_, max_continuous_step);
   }
   has_game_pose_ = true;
-  progress_ = {.is_complete = true};
+  CompleteUpdate();
   return result;
 }
 

@@ -34,6 +34,8 @@ class PoseVerifier {
   UpdateResult UpdatePose(TimePoint time, const Pose& pose, PoseStatus status);
   // Restricts the player by another attachment's GetBound. Returns true if that moves it.
   bool ApplyBound(TimePoint now, const PositionBound& bound);
+  // Call if another attachment has had a pose under the current state.
+  void CompleteUpdate() { progress_ = {.is_complete = true}; }
 
   PositionBound GetBound() const { return {pose_.pose.position, allowance_, allowance_time_}; }
   // The time from which the speed limit counts for the present position.

@@ -1,6 +1,7 @@
 // Random legal movement, through late first poses, old tokens, pauses, outages, delayed updates,
-// reconnects, restarts and skewed clocks. After each step, the player is mixed where it says it
-// is, in the instance of its last update. A reconnect with a false position gains nothing.
+// loading screens, reconnects, restarts and skewed clocks. After each step, the player is mixed
+// where it says it is, in the instance of its last update. A reconnect with a false position gains
+// nothing.
 
 #include <numbers>
 
@@ -8,6 +9,8 @@
 
 namespace localemix {
 namespace {
+
+constexpr Vector3 kShortTeleport{0, 0, 60};
 
 class MovementPropertyTest : public ClusterTest, public testing::WithParamInterface<int> {
  protected:
@@ -30,7 +33,7 @@ class MovementPropertyTest : public ClusterTest, public testing::WithParamInterf
     if (player_ != nullptr && random_() % 2 == 0)
       player_->GetClient().Disconnect(player_->GetTime());
     Advance(1ms);
-    config_.started_at = GetUnixTime();
+    config_.started_at = GetUnixTime() + client_clock_error_;
     ++config_.seed;
     player_ = &StartPlayer(config_, {.site = static_cast<int>(random_() % kSiteCount)});
     player_->pose = pose_;
@@ -53,7 +56,22 @@ class MovementPropertyTest : public ClusterTest, public testing::WithParamInterf
     link_override_ = nullptr;
   }
 
-  void ApplyUpdate(Vector3 displacement) {
+  // With `holds_packets`, they wait outside the host, which then cannot date their arrival.
+  void PauseHolder(bool holds_packets) {
+    const Address address = GetAddress(player_->GetMixerId());
+    const Duration duration = DrawDuration(20s);
+    const Duration resume_time = network_.GetElapsedTime() + duration;
+    link_override_ = [&](const Address&, const Address& destination, LinkConditions& link) {
+      if (holds_packets && destination == address)
+        link.delay = std::max(link.delay, resume_time - network_.GetElapsedTime());
+    };
+    network_.PauseNode(address);
+    Advance(duration + 1ms);
+    network_.ResumeNode(address);
+    link_override_ = nullptr;
+  }
+
+  void ApplyUpdate(Vector3 displacement, bool reconnects = false) {
     state_.instance = static_cast<InstanceId>(ToInteger(state_.instance) + 1);
     state_.position = pose_.position = pose_.position + displacement;
     state_.version = state_.position_time = GetUnixTime();
@@ -61,6 +79,14 @@ class MovementPropertyTest : public ClusterTest, public testing::WithParamInterf
     ASSERT_TRUE(player_->GetClient().ApplySignedState(
         player_->GetTime(), SignPlayerState(token_keys_.keys.back(), state_)));
     if (displacement == Vector3{}) return;
+    const Pose old_pose{player_->pose.position};
+    // See MovementKnownIssueTest for an avatar that moves on within reach of the destination.
+    if (displacement == kShortTeleport) player_->pose = old_pose;
+    if (reconnects) {
+      Advance(200ms + DrawDuration(2s));
+      Connect();
+      player_->pose = old_pose;
+    }
     Advance(DrawDuration(5s));  // A loading screen.
     player_->pose = pose_;
   }
@@ -97,6 +123,7 @@ class MovementPropertyTest : public ClusterTest, public testing::WithParamInterf
   Random random_{static_cast<uint64_t>(GetParam())};
   ClientConfig config_ = MakeClientConfig({});
   PlayerState state_ = ReadPlayerState(config_.token.signed_state).value();
+  Duration client_clock_error_ = DrawDuration(10s) - 5s;
   Pose pose_;
   TestPlayer* player_ = nullptr;
 };
@@ -110,10 +137,10 @@ TEST_P(MovementPropertyTest, PlayerIsMixedAtItsReportedPositionUnderItsLastUpdat
   Connect();
   Advance(2s);
 
-  for (int step = 0; step < 8 && !HasFailure(); ++step) {
+  for (int step = 0; step < 12 && !HasFailure(); ++step) {
     ChangeVelocity();
     Advance(1s + DrawDuration(3s));
-    const uint64_t action = random_() % 8;
+    const uint64_t action = random_() % 13;
     SCOPED_TRACE(testing::Message() << "step " << step << ", action " << action);
     switch (action) {
       case 0:
@@ -136,9 +163,24 @@ TEST_P(MovementPropertyTest, PlayerIsMixedAtItsReportedPositionUnderItsLastUpdat
         break;
       case 6: {
         const int site = GetSite(player_->GetMixerId());
-        for (const NodeId id : GetSiteMixers(site)) StartMixer(id);
+        for (const NodeId id : GetSiteMixers(site)) StartMixerWithEmptyDisk(id);
         break;
       }
+      case 7:
+      case 8:
+        PauseHolder(action == 8);
+        break;
+      case 9:
+        ApplyUpdate(kShortTeleport);
+        break;
+      case 10:
+        ApplyUpdate(kShortTeleport, true);
+        break;
+      case 11:
+        player_->GetClient().Disconnect(player_->GetTime());
+        for (const auto& [id, mixer] : mixers_) StartMixer(id);
+        Connect();
+        break;
       default:
         ExpectNoGainFromAFalsePosition();
     }
@@ -150,7 +192,8 @@ TEST_P(MovementPropertyTest, PlayerIsMixedAtItsReportedPositionUnderItsLastUpdat
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, MovementPropertyTest, testing::Range(0, 16));
+INSTANTIATE_TEST_SUITE_P(Seeds, MovementPropertyTest,
+                         testing::Values(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 85));
 
 }  // namespace
 }  // namespace localemix

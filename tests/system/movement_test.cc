@@ -1,5 +1,6 @@
 // A player within its speed limit is mixed where it says it is.
 
+#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -205,6 +206,68 @@ TEST_F(MovementTest, PlayerAtTheCoordinateLimitWithAnOutwardVelocityIsHeard) {
   }
   TalkFor(speaker, 0s);
   EXPECT_EQ(listener.CountMissedFrames(speaker), 0U);
+}
+
+TEST_F(MovementTest, PosesThatWaitedForAFrozenMixerDoNotSetThePlayerBack) {
+  TestPlayer& driver = AddPlayer({});
+  driver.pose.velocity = {9, 0, 0};
+  WaitUntilSettled();
+  for (const Duration duration : {20s, 9s, 4s}) {
+    const Address frozen = GetAddress(driver.GetMixerId());
+    const Duration resume_time = network_.GetElapsedTime() + duration;
+    link_override_ = [&](const Address&, const Address& destination, LinkConditions& link) {
+      if (destination == frozen)
+        link.delay = std::max(link.delay, resume_time - network_.GetElapsedTime());
+    };
+    network_.PauseNode(frozen);
+    RunFor(duration + 1ms);
+    network_.ResumeNode(frozen);
+    link_override_ = nullptr;
+    RunFor(5s);
+    for (const NodeId id : GetSiteMixers(1)) StartMixer(id);
+    RunFor(3s);
+    ExpectMixedAtReportedPosition(driver);
+  }
+}
+
+TEST_F(MovementTest, RespawnOnThePathOfTheLastSecondWithALowerLimitIsNotUndone) {
+  TestPlayer& driver = AddPlayer({});
+  SetSpeedLimit(driver, 70);
+  driver.pose.velocity = {60, 0, 0};
+  RunFor(5s);
+  const Pose old_pose{driver.pose.position};
+  driver.state.max_speed = 10;
+  TeleportPlayer(driver, {245, 0, 0});
+  driver.pose = old_pose;
+  RunFor(200ms);
+  driver.pose.position = driver.state.position;
+  ExpectMixedAtReportedPosition(driver);
+}
+
+TEST_F(MovementTest, DelayedUpdateWithALowerLimitDoesNotDetainAPlayerWhoHasStopped) {
+  TestPlayer& driver = AddPlayer({});
+  SetSpeedLimit(driver, 70);
+  driver.pose.velocity = {60, 0, 0};
+  RunFor(5s);
+  driver.state.max_speed = 10;
+  ApplyDelayedUpdate(driver, 900ms, {});
+  ExpectMixedAtReportedPosition(driver);
+}
+
+using MovementKnownIssueTest = MovementTest;
+
+// Its poses equal those of UpdateWithAnOutdatedPositionDoesNotDetainAMovingPlayer.
+TEST_F(MovementKnownIssueTest, ShortTeleportOutlastsAnAvatarThatMovesOnBehindALoadingScreen) {
+  TestPlayer& listener = AddPlayer({});
+  TestPlayer& speaker = AddPlayer({});
+  RunFor(2s);
+  TeleportPlayer(speaker, {-60, 0, 0});
+  speaker.pose = {.velocity = {0, 2, 0}};
+  RunFor(1s);
+  TalkFor(speaker, 3s);
+  ASSERT_EQ(listener.CountHeardFrames(speaker), 0U);
+  TalkFor(speaker, 3s);
+  ExpectKnownFailure([&] { EXPECT_EQ(listener.CountHeardFrames(speaker), 0U); });
 }
 
 }  // namespace

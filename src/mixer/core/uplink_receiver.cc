@@ -10,6 +10,9 @@ namespace localemix {
 namespace {
 
 constexpr Duration kIdleTimeout = 3s;
+// A packet's send time can be wrong by half its round trip, of which the speed limit's burst covers
+// 1 s. A slower pose would count as recent, and bind the player's other attachments to it.
+constexpr Duration kMaxPoseRoundTrip = 2s;
 constexpr Duration kStateReportInterval = 5s;
 constexpr Duration kMaxUncongestedBuffer = 30ms;  // A longer playout buffer indicates queueing.
 
@@ -112,7 +115,8 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
   }
   // Otherwise the pose belongs to a signed state other than the current one.
   if (uplink.state_count == attachment.uplink.state_count) {
-    if (uplink.timing.stamp > attachment.uplink.pose_stamp)
+    if (uplink.timing.stamp > attachment.uplink.pose_stamp &&
+        arrival - uplink.timing.echoed_stamp - uplink.timing.hold_time <= kMaxPoseRoundTrip)
       UpdatePose(attachment, send_time, uplink);
     if (uplink.voice)
       publisher_.PublishVoice(arrival, attachment, attachment.GetPose(), send_time, *uplink.voice);
@@ -156,6 +160,7 @@ void UplinkReceiver::ApplyStateRecord(Attachment& attachment, const StateRecord&
   if (record.is_update &&
       (is_newer || (record.progress.is_complete && !verifier.GetProgress().is_complete)))
     attachment.link.QueueMessage(UpdateStatus{record.state.version, record.progress});
+  if (record.progress.is_complete) attachment.uplink.pose_verifier.CompleteUpdate();
   if (is_newer) {
     attachment.state = record.state;
     attachment.uplink.is_state_unconfirmed = true;

@@ -120,6 +120,10 @@ class Client::Impl {
     if (session_.preferences.IsApplied(change)) return {};
     return session_.preferences.ApplyChange(change).map([&] { BroadcastMessage(change); });
   }
+  void SetBlockedPlayerAudible(PlayerId player_id, bool is_audible) {
+    if (session_.preferences.IsApplied(BlockChange{player_id, true}))
+      BroadcastMessage(BlockChange{player_id, true, is_audible});
+  }
   const Preferences& GetPreferences() const { return session_.preferences; }
 
   int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload) {
@@ -557,6 +561,9 @@ Result<> Client::BlockPlayer(PlayerId player_id) {
 }
 void Client::UnblockPlayer(PlayerId player_id) {
   impl_->ChangePreferences(BlockChange{player_id, false});
+}
+void Client::SetBlockedPlayerAudible(PlayerId player_id, bool is_audible) {
+  impl_->SetBlockedPlayerAudible(player_id, is_audible);
 }
 bool Client::IsPlayerBlocked(PlayerId player_id) const {
   return impl_->GetPreferences().IsApplied(BlockChange{player_id, true});

@@ -59,6 +59,8 @@ class Client : public Node {
   Result<> SetSpeakerVolume(PlayerId speaker_id, float volume);
   Result<> BlockPlayer(PlayerId player_id);
   void UnblockPlayer(PlayerId player_id);
+  // Lifts or restores the incoming half of an existing block, on the present links.
+  void SetBlockedPlayerAudible(PlayerId player_id, bool is_audible);
   bool IsPlayerBlocked(PlayerId player_id) const;  // By BlockPlayer.
 
   // Sends 20 ms of voice whose first sample was captured at `capture_time`, and returns the number

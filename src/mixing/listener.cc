@@ -23,6 +23,8 @@ void MixListener::SetSettings(const ListenerSettings& new_settings, Slot slot) {
 }
 
 void MixListener::SetPose(const VerifiedPose& new_pose) {
+  // The packet that changes a volume also has a pose, which is dated by its send time.
+  volumes.DateUnmutes(new_pose.time);
   // Most signed states leave the player where it is.
   if (std::exchange(is_teleporting, false) && HasPose() &&
       !IsWithinDistance(pose, new_pose, GetMaxTravel(new_pose, kMaxFrameWait))) {
@@ -42,7 +44,9 @@ float MixListener::GetVolume(const Speaker& speaker, const BufferedFrame& frame,
     return frame.capture_time < jump.time &&
            !IsWithinDistance(jump.origin, frame.pose, hearing_range);
   };
-  if (std::ranges::any_of(jumps, was_out_of_range)) return 0;
+  if (frame.capture_time < volumes.GetUnmuteTime(speaker.id) ||
+      std::ranges::any_of(jumps, was_out_of_range))
+    return 0;
   const bool is_repeated = frame.capture_time <= resume_filter.GetHorizon() &&
                            resume_filter.CountNewFrames(speaker, frame) <= 0;
   return is_repeated ? 0 : GetSpeakerVolume(speaker, frame);

@@ -77,11 +77,12 @@ struct MixListener {
 
   // The volume at which it hears `frame` when in range. 0 for its own voice, a muted or blocking
   // speaker, a frame that it has heard from another mixer, and one that was captured before it
-  // teleported into `hearing_range`.
+  // unmuted the speaker or teleported into `hearing_range`.
   float GetVolume(const Speaker& speaker, const BufferedFrame& frame, float hearing_range) const;
   // For a frame that is captured later, GetVolume equals GetSpeakerVolume.
   TimePoint GetFilterHorizon() const {
-    return std::max({resume_filter.GetHorizon(), jumps.empty() ? kDistantPast : teleport_time});
+    return std::max({resume_filter.GetHorizon(), volumes.GetLastUnmuteTime(),
+                     jumps.empty() ? kDistantPast : teleport_time});
   }
   // As GetVolume, whenever the frame was captured.
   float GetSpeakerVolume(const Speaker& speaker, const BufferedFrame& frame) const;

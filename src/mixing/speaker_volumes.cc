@@ -20,11 +20,43 @@ float GetTarget(const std::vector<SpeakerVolume>& targets, PlayerId speaker_id) 
 
 }  // namespace
 
+void SpeakerVolumes::RecordUnmutes(const std::vector<SpeakerVolume>& targets) {
+  std::erase_if(unmutes_,
+                [&](const Unmute& unmute) { return GetTarget(targets, unmute.speaker_id) == 0; });
+  for (const auto& [speaker_id, volume] : targets_) {
+    if (volume > 0 || GetTarget(targets, speaker_id) == 0) continue;
+    unmutes_.push_back({speaker_id, kDistantFuture});
+    last_unmute_time_ = kDistantFuture;
+  }
+  std::ranges::sort(unmutes_, {}, &Unmute::speaker_id);
+}
+
+void SpeakerVolumes::DateUnmutes(TimePoint time) {
+  if (last_unmute_time_ != kDistantFuture) return;
+  last_unmute_time_ = time;
+  std::erase_if(unmutes_,
+                [&](const Unmute& unmute) { return unmute.time < time - kMaxPlayableAge; });
+  for (Unmute& unmute : unmutes_) unmute.time = std::min(unmute.time, time);
+}
+
+TimePoint SpeakerVolumes::GetUnmuteTime(PlayerId speaker_id) const {
+  const Unmute* unmute = FindEntry(unmutes_, speaker_id);
+  return unmute ? unmute->time : kDistantPast;
+}
+
+void SpeakerVolumes::StartFadeIn(PlayerId speaker_id, Slot slot) {
+  std::erase_if(ramps_, [&](const Ramp& ramp) { return ramp.speaker_id == speaker_id; });
+  ramps_.insert(std::ranges::lower_bound(ramps_, speaker_id, {}, &Ramp::speaker_id),
+                {speaker_id, 0, slot});
+  ramp_end_ = std::max(ramp_end_, slot + kRampSlots);
+}
+
 void SpeakerVolumes::SetTargets(std::vector<SpeakerVolume> targets, Slot slot) {
   std::erase_if(targets, [](const SpeakerVolume& entry) {
     return !(entry.volume >= 0 && entry.volume <= kMaxSpeakerVolume);
   });
   std::ranges::sort(targets, {}, [](const SpeakerVolume& entry) { return entry.TieFields(); });
+  RecordUnmutes(targets);
 
   std::vector<Ramp> ramps;
   for (const auto* entries : {&targets, &targets_}) {

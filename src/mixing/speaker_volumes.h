@@ -17,6 +17,10 @@ class SpeakerVolumes {
   // Starts the ramps at `slot`. Ignores a volume that is NaN or out of bounds. Of two entries for
   // one speaker, the lower applies.
   void SetTargets(std::vector<SpeakerVolume> targets, Slot slot);
+  // Sets the time of the unmutes since the previous call, which is kDistantFuture until then.
+  void DateUnmutes(TimePoint time);
+  // Ramps the speaker's volume from 0, starting at `slot`.
+  void StartFadeIn(PlayerId speaker_id, Slot slot);
   // For a listener without a running mix: every volume is at its target at once.
   void FinishRamps();
   // Call for the first mix after silence. It repeats the ramps from 0 that FinishRamps has skipped,
@@ -31,6 +35,9 @@ class SpeakerVolumes {
   float GetVolume(PlayerId speaker_id, Slot slot) const;
   // Whether any volume may change after `slot`.
   bool IsRamping(Slot slot) const { return slot < ramp_end_; }
+  // When the speaker's volume last rose from 0. May be kDistantPast once no older frame can play.
+  TimePoint GetUnmuteTime(PlayerId speaker_id) const;
+  TimePoint GetLastUnmuteTime() const { return last_unmute_time_; }
 
  private:
   static constexpr int kRampSlots = 2 * kSlotsPerFrame;
@@ -41,7 +48,16 @@ class SpeakerVolumes {
     Slot start_slot = 0;
   };
 
-  // Both are sorted by speaker.
+  struct Unmute {
+    PlayerId speaker_id{};
+    TimePoint time{};
+  };
+
+  void RecordUnmutes(const std::vector<SpeakerVolume>& targets);
+
+  TimePoint last_unmute_time_ = kDistantPast;
+  // These three are sorted by speaker.
+  std::vector<Unmute> unmutes_;
   std::vector<SpeakerVolume> targets_;
   std::vector<Ramp> ramps_;
   bool has_skipped_ramps_ = false;

@@ -23,6 +23,18 @@ float GetVolume(const SceneSegment& segment, const MixListener& listener, float 
   return is_filtered ? listener.GetVolume(*frame.speaker, frame.GetFrame(), hearing_range) : 1;
 }
 
+// The ramp of an unmute can end before the first frame that was captured after it is due.
+void FadeInUnmutedVoices(const Scene& scene, std::span<const uint32_t> columns,
+                         SpeakerVolumes& volumes) {
+  if (scene.oldest_capture_time >= volumes.GetLastUnmuteTime() + kFrameDuration) return;
+  for (const uint32_t column : columns) {
+    const FrameRecord& frame = *scene.segments[column].frame;
+    if (scene.segments[column].part_index == 0 && frame.spurt_index > 0 &&
+        frame.capture_time < volumes.GetUnmuteTime(frame.speaker_id) + kFrameDuration)
+      volumes.StartFadeIn(frame.speaker_id, scene.window.slot);
+  }
+}
+
 // Whether a fast listener was in range when `frame` was spoken. That is an estimate, so a reported
 // position of each player must confirm it. `stale_margin` is that of `frame.pose`.
 bool IsCompanion(const MixContext& context, const FrameRecord& frame, float stale_margin,
@@ -82,6 +94,7 @@ VoiceSelection VoiceSelector::SelectVoices(const Scene& scene, MixListener& list
     if (!is_refused && scene.segments[column].part_index == 0)
       ReportOmissions(scene, column, listener);
   }
+  FadeInUnmutedVoices(scene, {columns_.data(), mixed_count}, listener.volumes);
   return {{columns_.data(), mixed_count},
           volumes_,
           audible_count - mixed_count + skipped.count,

@@ -58,7 +58,8 @@ struct SignedState {
 struct BlockChange {
   PlayerId player_id{};
   bool is_blocked = false;
-  LOCALEMIX_FIELDS(player_id, is_blocked)
+  bool is_audible = false;  // The blocked player is heard, but still does not hear this one.
+  LOCALEMIX_FIELDS(player_id, is_blocked, is_audible)
 };
 
 // Follows the volumes and blocks on a new attachment, which carries no voice or mix before it.

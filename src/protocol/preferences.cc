@@ -5,6 +5,21 @@
 #include "base/text.h"
 
 namespace localemix {
+namespace {
+
+// `players` is ascending. Returns whether it has changed.
+bool SetMembership(std::vector<PlayerId>& players, PlayerId player_id, bool is_member) {
+  const auto entry = std::ranges::lower_bound(players, player_id);
+  if (is_member == (entry != players.end() && *entry == player_id)) return false;
+  if (is_member) {
+    players.insert(entry, player_id);
+  } else {
+    players.erase(entry);
+  }
+  return true;
+}
+
+}  // namespace
 
 Result<> Preferences::ApplyChange(const SpeakerVolume& change) {
   if (!(change.volume >= 0 && change.volume <= kMaxSpeakerVolume)) {
@@ -22,19 +37,13 @@ Result<> Preferences::ApplyChange(const SpeakerVolume& change) {
 }
 
 Result<> Preferences::ApplyChange(const BlockChange& change) {
-  const auto entry = std::ranges::lower_bound(blocked_, change.player_id);
-  const bool was_blocked = entry != blocked_.end() && *entry == change.player_id;
-  if (change.is_blocked == was_blocked) return {};
-  merged_blocks_ = nullptr;
-  if (was_blocked) {
-    blocked_.erase(entry);
-    return {};
-  }
-  if (blocked_.size() == kMaxClientBlocks) {
+  if (change.is_blocked && blocked_.size() == kMaxClientBlocks &&
+      !std::ranges::binary_search(blocked_, change.player_id)) {
     return MakeError("player_id " + std::to_string(ToInteger(change.player_id)) +
                      " exceeds the limit of " + std::to_string(kMaxClientBlocks) + " blocks");
   }
-  blocked_.insert(entry, change.player_id);
+  if (SetMembership(blocked_, change.player_id, change.is_blocked)) merged_blocks_ = nullptr;
+  SetMembership(inaudible_, change.player_id, change.is_blocked && !change.is_audible);
   return {};
 }
 

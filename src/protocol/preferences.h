@@ -18,14 +18,15 @@ class Preferences {
 
   // Only the volumes that differ from 1.
   const std::vector<SpeakerVolume>& GetVolumes() const { return volumes_; }
-  // Ascending.
-  const std::vector<PlayerId>& GetBlockedPlayers() const { return blocked_; }
-  // Returns the union with `signed_blocks`, which is cached until either changes.
+  // Ascending. Without those that are audible.
+  const std::vector<PlayerId>& GetBlockedPlayers() const { return inaudible_; }
+  // Returns the union of all blocks with `signed_blocks`, which is cached until either changes.
   const SharedBlockList& MergeBlocks(const std::vector<PlayerId>& signed_blocks);
 
  private:
   std::vector<SpeakerVolume> volumes_;
   std::vector<PlayerId> blocked_;
+  std::vector<PlayerId> inaudible_;      // A subset of `blocked_`.
   std::vector<PlayerId> signed_blocks_;  // Those in `merged_blocks_`.
   SharedBlockList merged_blocks_;
 };

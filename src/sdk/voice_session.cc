@@ -100,6 +100,7 @@ Result<> VoiceSession::SetPlayerBlocked(PlayerId player_id, bool is_blocked) {
     return {};
   }
   unblock_times_.erase(player_id);
+  if (audible_players_.erase(player_id) > 0) client_.SetBlockedPlayerAudible(player_id, false);
   if (client_.BlockPlayer(player_id)) return {};
   if (!unblock_times_.empty()) {
     // Pending unblocks must not count toward the limit. The oldest discards the least speech.
@@ -116,9 +117,16 @@ void VoiceSession::ApplyUnblocks(TimePoint time) {
   std::erase_if(unblock_times_, [&](const auto& entry) {
     if (entry.second > time) return false;
     client_.UnblockPlayer(entry.first);
+    audible_players_.erase(entry.first);
     applied_unblock_time_ = std::max(applied_unblock_time_, entry.second);
     return true;
   });
+}
+
+void VoiceSession::ApplyIncomingUnblocks() {
+  for (const auto& [player_id, time] : unblock_times_) {
+    if (audible_players_.insert(player_id).second) client_.SetBlockedPlayerAudible(player_id, true);
+  }
 }
 
 TimePoint VoiceSession::GetDiscardTime() const {
@@ -163,6 +171,7 @@ TimePoint VoiceSession::Poll(TimePoint receive_time) {
     processed_time_ = kDistantFuture;
     ApplyUnblocks(now);
   }
+  ApplyIncomingUnblocks();
   output_.is_discarding = IsResumingFromStall(now);  // The client may hold mixes for reordering.
   const TimePoint client_time = client_.Poll(now);
   output_.is_discarding = false;

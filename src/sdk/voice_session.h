@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "client/client.h"
 #include "sdk/event_queue.h"
@@ -80,6 +81,8 @@ class VoiceSession {
   TimePoint GetUnsentVoiceTime(TimePoint now);
   // Ends the blocks that the game has ended by `time`.
   void ApplyUnblocks(TimePoint time);
+  // Only the outgoing half of an unblock has to wait for the microphone.
+  void ApplyIncomingUnblocks();
   Result<> ApplySpeakerSettings(PlayerId speaker_id, SpeakerSettings settings);
 
   const CoordinateSystem coordinates_;
@@ -100,6 +103,7 @@ class VoiceSession {
   TimePoint processed_time_ = kDistantFuture;
   // A block lasts until the speech that was captured during it has been sent.
   std::map<PlayerId, TimePoint> unblock_times_;
+  std::set<PlayerId> audible_players_;  // Those of `unblock_times_` whom the player hears already.
   TimePoint applied_unblock_time_ = kDistantPast;
   std::map<PlayerId, SpeakerSettings> speakers_;  // Without those at the defaults.
 };

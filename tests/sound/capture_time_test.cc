@@ -194,6 +194,14 @@ TEST_P(CaptureTimeTest, SpeechDoesNotOutlastBlock) {
   ExpectOnlyLaterSpeech([&] { set_blocked(false); });
 }
 
+TEST_P(CaptureTimeTest, SpeechDoesNotOutlastListenersBlock) {
+  const auto set_blocked = [&](bool is_blocked) {
+    localemix_set_player_blocked(listener_->GetClient(), kSpeakerId, is_blocked);
+  };
+  set_blocked(true);
+  ExpectOnlyLaterSpeech([&] { set_blocked(false); });
+}
+
 TEST_P(CaptureTimeTest, UnblockTakesEffectWhileMicrophoneIsStopped) {
   std::swap(speaker_, listener_);
   speaker_->signal = [](double seconds) { return SampleTone(kTestToneHertz, seconds); };

@@ -138,6 +138,17 @@ TEST_F(TeleportDelayTest, ListenerWhoTeleportsWithinRangeHearsTheWholeBlock) {
   EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
 }
 
+TEST_F(TeleportDelayTest, ListenerHearsOnlySpeechFromAfterItsUnblock) {
+  ASSERT_TRUE(listener_.GetClient().BlockPlayer(speaker_.GetId()));
+  RunFor(2s);
+  listener_.GetClient().UnblockPlayer(speaker_.GetId());
+  listener_.GetClient().Poll(listener_.GetTime());
+  RunFor(5 * kFrameDuration + 5ms);
+  SendBlock();
+  RunFor(2s);
+  EXPECT_EQ(listener_.CountHeardFrames(speaker_), 5U);
+}
+
 class BackboneDelayTest : public TeleportDelayTest, public testing::WithParamInterface<int> {};
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, BackboneDelayTest, testing::Range(50, 170, 8));

@@ -7,3 +7,10 @@
   With three or more sites, a mixer that reaches no mixer of the peer's site still counts as cut off from it, since the delays
   that placement uses come from direct paths.
 - **Test.** `NeighborRelayTest` in tests/routing/neighbor_relay_test.cc.
+
+## A relay that did not reach the peer (core3-2)
+
+- **Found by** a model-run tester: with three sites and two broken links of one mixer, neighbours heard nothing for 8 to 25 s.
+- **Cause.** The delay matrix says only that some mixer of the relay's site reaches some mixer of the peer's, and no other relay was tried.
+- **Fix.** Once both paths of a link have failed, it tries the mixers of all three sites as above, until the direct path returns.
+- **Test.** The two topologies with three sites in `NeighborRelayTest`, which failed before.

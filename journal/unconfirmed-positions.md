@@ -17,8 +17,8 @@ Three engine tests relied on unconfirmed positions, so their speakers now send c
 Tests: `FrameWaitTest.BacklogOmitsAndReportsUnconfirmedStalePoses` and `BacklogUsesTheFreshPoseOfAConfirmation`. They were not run
 without the fix, and no test covers the overdue packet.
 
-Still open: a lost teleport can take effect about 65 ms after it was due, because clients send every 40 ms. A listener's own stale
-position is still trusted until its lease ends.
+teleport-delays.md continues this. `CrowdTest` and the inherited cursor's test also run without confirmations again. Pauses and
+changes of mix length keep their assertions. A handover's backlog then omits stale frames by design, so those variants require notices.
 
 ## A regression under saturation
 

@@ -1,0 +1,34 @@
+# Old positions after a teleport (K5, K6, K77, check-sdk-3)
+
+Simulated sweeps found K5, K6 and K77, and a model-run tester found check-sdk-3. Tests are in `TeleportDelayTest` unless marked.
+Each of these failed before its fix.
+
+| Cause | Fix | Test |
+|---|---|---|
+| K5: an evicted login kept sending poses, and its mixer passed them on as fresh confirmations | The eviction stops them | `EvictedLoginDoesNotConfirmItsPosition` (346 ms before) |
+| K5: the slower direct copy of a relayed frame confirmed the route, but the marker took only the relay | A second copy confirms nothing, and markers take both paths | `FrameWaitTest.SlowerCopyFromTheSameIngressIsNoConfirmation` |
+| K6: a listener's lost or slow teleport left its old position in use until the lease ended | The client skips and reports each mix that left over 200 ms after a teleport without acknowledging it | `LostTeleportOfTheListenerEndsTheOldVoices`, `TeleportOfADistantListener...` |
+| check-sdk-3: a listener's teleport, change of instance or unblock applied to frames that were captured earlier | The engine keeps the times of recent jumps and unmutes, and filters by capture time | `ListenerHearsNoSpeechFromBeforeItsArrival` |
+
+K5's two other causes were already fixed: an unread teleport on another core (e22bca3), and short routes without confirmations
+(unconfirmed-positions.md). Their seeds pass: conditions 75002951, 78004395, 10000577 and 843011970, and crowd 120000297.
+`LostTeleportOfTheSpeakerEndsItsSpeech` now covers the overdue packet. The script of check-sdk-3 hears 0 ms from before either change, instead of 230 to 270.
+
+## Wrong guesses and failed attempts
+
+- Conditions 500000144 was pinned as a lost teleport, and I expected a Wi-Fi stall. Its trace showed no loss: the "teleport" was a
+  second login. Crowd 500000011 also had one. Both pass now.
+- The first test of the eviction passed without the fix. Both logins must be far from the mixer.
+- A mixer that stops whenever a listener's packet is overdue was rejected on paper. It would cost audio at each uplink loss, and could not help beyond 200 ms.
+- The library defers an unblock until the microphone's pending block is sent. Dating the unblock by its arrival then silenced a
+  further block, which `UnblockTakesEffectWhileMicrophoneIsStopped` showed. `BlockChange.is_audible` now lifts the incoming half at once.
+
+## What remains
+
+By reading, a listener who is handed over within one microphone block of its change can hear the rest of that block, because the successor lacks the time.
+
+K77 is open for a speaker over 135 ms from the listener's mixer. Its lost teleport acts up to 65 ms after the last packet's pose
+arrived, which is then over 200 ms. `TeleportDelayKnownIssueTest` hears 2 frames more than with a delivered teleport.
+Until the next packet arrives, the mixer's input is the same for a lost teleport and a lost keepalive. So each millisecond less
+drops more frames without any teleport, which is K56 (confirmation-lapses.md). More frequent keepalives would move the limit of
+135 ms towards 200 ms, and were not built. Beyond that, only silence keeps the promise.

@@ -1,7 +1,7 @@
 # The audience and the delivery of outage notices
 
-Bugs check-notices-2, -4 and -5, check-sdk-4 and -5, record3-2, -3 and -5, and the rests of K18 and K78. Model-run testers found the
-first eight on real processes, in the mechanism of [outage-notices.md](outage-notices.md). Tests are in `OutageNoticeTest` unless a suite is named.
+Bugs check-notices-2, -4 and -5, check-sdk-4 and -5, record3-2, -3, -5, -7 and -8, and the rests of K18 and K78. Model-run testers found the
+first ten on real processes, in the mechanism of [outage-notices.md](outage-notices.md). Tests are in `OutageNoticeTest` unless a suite is named.
 
 | Bug | How it showed | Cause | Fix | Test |
 |---|---|---|---|---|
@@ -12,6 +12,8 @@ first eight on real processes, in the mechanism of [outage-notices.md](outage-no
 | check-sdk-5, fixed | Replacing a block at the limit lost a microphone block without a notice | The early unblock discards audio, and reported nothing | It sends a `DiscardReport` first | `CaptureTimeTest.SpeechThatAReplacedBlockDiscardsIsReported` |
 | record3-3, fixed | A listener who was offline for 1.5 s never got the notice for a 15 s outage | The revocation was queued on a dead link, and forgotten | It is forwarded again if that attachment ends within 6 s. An undelivered one waits for an hour | `RevocationIsRepeated…`, `ReachesAListenerAfterItsOwnLongOutage` |
 | record3-5, fixed | A listener who teleported during a speaker's outage got no notice if its mixer then stopped | Only the holder's history was matched | A standby's history replaces that of a holder that has stopped | `CoversTheTimeBeforeTheListenersTeleportAndItsHoldersExit` |
+| record3-7, fixed | A word after a teleport in an outage of under 1 s had no notice. Nor had one before it, or the first of two | The client logged only from 1 s on. The holder knows one signed state, and learns only of the last spurt | The client reports the frames between two echoes over 120 ms apart, if an update or a further spurt lies between | `CoversSpeech…InAShortOutage`, `CoversTwoSpurts…` |
+| record3-8, fixed | Such an outage had no notice if the holder paused during it | The holder read the newer poses before its timer looked for a gap | It also looks before each packet | `CoversAShortOutageThatEndsWhileTheHolderIsPaused` |
 | K78, fixed | No notice if the isolated mixer crashed before the partition healed | Only that mixer knew where its players were | Their clients log their paths too, and the next holder publishes those if the isolated one cannot. A listener gets that whole time revoked | `MixerCrashesBeyondAPartition`, `ListenersIsolatedMixerCrashes` |
 
 A crash on the majority's side loses its players' paths too. Its peers tell the formerly isolated mixer until when it ran, and that mixer
@@ -25,6 +27,7 @@ because standby locations always matched).
 | An isolated mixer certifies nothing | It cannot tell a partition from the crash of all other sites, in which its mixes are complete |
 | Every client reports its path after each failover | 20,000 paths would go to 120 mixers at the loss of a site |
 | Every mixer revokes the whole absence of a peer that has crashed | One stranded player would cause notices for all 200,000 |
+| The client reports every pause of the echoes | Under overload, all speakers would send reports to all mixers |
 | A mixer reports a vanished player at its next login | It lacks the path, and each crashed game would cause notices |
 
 ## No fix is possible: K18 and the last part of K64

@@ -90,6 +90,7 @@ class Client::Impl {
     ReportDiscardedVoice(unsent_voice_time, audience_.GetChangeTime());
     session_.token.signed_state.assign(signed_state.begin(), signed_state.end());
     BroadcastMessage(SignedState{session_.token.signed_state});
+    outages_.RecordUpdate(now);
     spurts_.EndSpurt();
     if (teleport_filter_.StartTeleport(now, state->position, state->max_speed,
                                        backend_clock_.EstimateSigningTimes(now, state->version)))
@@ -129,6 +130,7 @@ class Client::Impl {
   int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload) {
     LOCALEMIX_CHECK(payload.size() <= kMaxVoicePayloadSize);
     const uint8_t spurt_index = spurts_.AddFrame(sequence);
+    if (!is_muted_by_moderator_) outages_.RecordFrame(now, capture_time, spurt_index == 0);
     const VoiceTargets targets = coordinator_.SelectVoiceTargets(now, spurt_index);
     for (const VoiceTarget& target : targets) {
       target.link->QueueVoice(now, {sequence, spurt_index, now - capture_time, target.destinations,
@@ -414,7 +416,8 @@ class Client::Impl {
       ReportFailoverGap(arrival, link);
       RecordOutage(now_);
       if (&link == coordinator_.FindHolder())
-        outages_.ObserveEmission(now_, link, downlink.emission->fencing_token);
+        outages_.ObserveEmission(now_, link, downlink.emission->fencing_token,
+                                 coordinator_.GetHandoverCount());
       session_.is_joining = false;
       arbiter_.RecordValidTicket(Epoch{});
       arbiter_.RecordValidState();

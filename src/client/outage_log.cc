@@ -96,9 +96,8 @@ std::vector<OutageLog::Entry> OutageLog::TakeEntries() {
 }
 
 void OutageLog::AddEntries(std::span<const Entry> entries) {
-  if (entries.empty()) return;
-  send_times_.clear();
-  entries_.insert(entries_.begin(), entries.begin(), entries.end());
+  if (entries_.size() >= kMaxEntryCount) return;
+  entries_.insert(entries_.begin() + std::ssize(send_times_), entries.begin(), entries.end());
 }
 
 }  // namespace localemix

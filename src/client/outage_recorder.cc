@@ -25,7 +25,19 @@ void OutageRecorder::RecordPose(TimePoint now, bool is_reconnecting, bool is_mut
   }
 }
 
-void OutageRecorder::ObserveEmission(TimePoint now, MixerLink& link, uint32_t fencing_token) {
+void OutageRecorder::RecordFrame(TimePoint now, TimePoint capture_time, bool starts_spurt) {
+  if (session_.is_joining) return;
+  if (!frame_state_ || *frame_state_ != session_.token.signed_state)
+    frame_state_ = std::make_shared<const Bytes>(session_.token.signed_state);
+  const TimeInterval captures{capture_time, capture_time + kFrameDuration};
+  speech_.AddFrame(now, {PathSegment::FromPose(captures, session_.pose), frame_state_},
+                   starts_spurt);
+}
+
+void OutageRecorder::ObserveEmission(TimePoint now, MixerLink& link, uint32_t fencing_token,
+                                     uint32_t handover_count) {
+  const bool follows_handover = std::exchange(handover_count_, handover_count) != handover_count;
+  outages_.AddEntries(speech_.ObserveEcho(link.GetClock().GetNewestEcho(), follows_handover));
   if (store_ != nullptr && now >= store_check_time_) {
     store_check_time_ = now + kStoreCheckInterval;
     outages_.AddEntries(store_->TakeEntries(player_id_));

@@ -1,13 +1,14 @@
 #pragma once
 
-#include "client/outage_log.h"
+#include "client/unconfirmed_speech.h"
 
 namespace localemix {
 
 class OutageStore;
 
 // Decides when a client logs its path: while it has no mixer, and while its lease holder is
-// isolated. Such a holder reports the path itself, unless it crashes first.
+// isolated. Such a holder reports the path itself, unless it crashes first. Of a shorter outage, it
+// logs only the UnconfirmedSpeech.
 class OutageRecorder {
  public:
   // `store` may be null.
@@ -15,8 +16,13 @@ class OutageRecorder {
 
   // Call at each poll, and before ObserveEmission.
   void RecordPose(TimePoint now, bool is_reconnecting, bool is_muted_by_moderator);
+  // Call for each frame that is sent, unless a moderator has muted the player.
+  void RecordFrame(TimePoint now, TimePoint capture_time, bool starts_spurt);
+  // Call when the game has applied a signed state.
+  void RecordUpdate(TimePoint now) { speech_.ObserveUpdate(now); }
   // Call for each emission of the lease holder, which is on `link`.
-  void ObserveEmission(TimePoint now, MixerLink& link, uint32_t fencing_token);
+  void ObserveEmission(TimePoint now, MixerLink& link, uint32_t fencing_token,
+                       uint32_t handover_count);
   // Call when the client ends.
   void StoreUnreportedEntries(TimePoint now);
 
@@ -27,6 +33,9 @@ class OutageRecorder {
   OutageLog outages_;
   // In a shorter partition, the peers still wait for the holder's watermarks.
   OutageLog isolations_{kEvidenceTimeout};
+  UnconfirmedSpeech speech_;
+  std::shared_ptr<const Bytes> frame_state_;  // The signed state of the last frame.
+  uint32_t handover_count_ = 0;
   NodeId isolated_holder_ = kNoNode;
   TimePoint store_check_time_ = kDistantPast;
 };

@@ -397,6 +397,44 @@ TEST_F(OutageNoticeTest, CoversTheTimeBeforeTheListenersTeleportAndItsHoldersExi
   ExpectNoticesAfterRecovery();
 }
 
+TEST_F(OutageNoticeTest, CoversSpeechAfterATeleportInAShortOutage) {
+  TeleportPlayer(speaker_, {300, 0, 0});
+  RunFor(4s);
+  CutOffPlayer(speaker_);
+  RunFor(30ms);
+  TeleportPlayer(speaker_, {3, 0, 0});
+  SpeakWithoutMixer(100ms);
+  SpeakWithoutMixer(300ms);
+  RunFor(100ms);
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, CoversSpeechBeforeATeleportInAShortOutage) {
+  SpeakWithoutMixer(100ms);
+  TeleportPlayer(speaker_, {300, 0, 0});
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, CoversTwoSpurtsInAShortOutage) {
+  SpeakWithoutMixer(60ms);
+  SpeakWithoutMixer(60ms);
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, CoversAShortOutageThatEndsWhileTheHolderIsPaused) {
+  const Address holder = GetAddress(speaker_.GetMixerId());
+  CutOffPlayer(speaker_);
+  speaker_.is_talking = true;
+  RunFor(400ms);
+  network_.PauseNode(holder);
+  RunFor(250ms);
+  speaker_.is_talking = false;
+  link_override_ = nullptr;
+  RunFor(100ms);
+  network_.ResumeNode(holder);
+  ExpectNoticesAfterRecovery();
+}
+
 TEST_F(OutageNoticeTest, LossHighAboveAndBelowAListenerCausesNoNotice) {
   TestPlayer& other = AddPlayer({.site = 0, .position = {3, 0, -500}});
   TeleportPlayer(speaker_, {3, 0, 500});

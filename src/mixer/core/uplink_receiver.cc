@@ -83,6 +83,7 @@ Attachment* UplinkReceiver::FindAttachment(ByteView datagram) const {
 void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attachment& attachment,
                                  const Uplink& uplink) {
   ClientLink& link = attachment.link;
+  publisher_.CheckUplink(attachment);  // A pause of this mixer may have delayed its timer.
   if (uplink.role == AttachmentRole::kClosing) {
     // The packet repeats the last frame, all of whose other copies may have been lost.
     if (uplink.voice && link.GetClock().IsSynchronized() &&

@@ -1,8 +1,8 @@
 /* Voice chat with SDL2's default microphone and speakers.
- * The arrow keys walk, and the space bar is the push-to-talk key.
+ * The space bar is the push-to-talk key. If the token's position is given, the arrow keys walk.
  *
  *   cc sdl_voice.c $(pkg-config --cflags --libs localemix sdl2) -o sdl_voice
- *   ./sdl_voice "$(localemix token --player-id 1)" */
+ *   ./sdl_voice "$(localemix token --player-id 1 --position 5,0,0)" 5,0,0 */
 
 #include <SDL.h>
 #include <localemix/localemix.h>
@@ -28,11 +28,13 @@ static bool StartAudioDevice(localemix_client* client, bool is_microphone) {
   return device != 0;
 }
 
-static void RunGameLoop(localemix_client* client) {
+/* Without `position`, the player stays at the token's. */
+static void RunGameLoop(localemix_client* client, const localemix_vector* position) {
   const float speed = 5; /* Metres per second. */
   const Uint32 frame_ms = 16;
   const Uint8* keys = SDL_GetKeyboardState(NULL);
   localemix_pose pose = {.forward = {0, 1, 0}};
+  if (position != NULL) pose.position = *position;
   while (true) {
     for (SDL_Event input; SDL_PollEvent(&input);) {
       if (input.type == SDL_QUIT) return;
@@ -41,7 +43,7 @@ static void RunGameLoop(localemix_client* client) {
     pose.velocity.y = speed * (float)(keys[SDL_SCANCODE_UP] - keys[SDL_SCANCODE_DOWN]);
     pose.position.x += pose.velocity.x * (float)frame_ms / 1000;
     pose.position.y += pose.velocity.y * (float)frame_ms / 1000;
-    localemix_set_pose(client, &pose);
+    if (position != NULL) localemix_set_pose(client, &pose);
     localemix_set_transmit_mode(
         client, keys[SDL_SCANCODE_SPACE] ? LOCALEMIX_TRANSMIT_ON : LOCALEMIX_TRANSMIT_OFF);
 
@@ -53,11 +55,19 @@ static void RunGameLoop(localemix_client* client) {
 }
 
 int main(int argc, char** argv) {
-  const localemix_config config = {.token = argc == 2 ? argv[1] : NULL,
+  const char* usage = "usage: sdl_voice TOKEN [X,Y,Z]";
+  localemix_vector position;
+  char suffix;
+  if (argc == 3 &&
+      SDL_sscanf(argv[2], "%f,%f,%f%c", &position.x, &position.y, &position.z, &suffix) != 3) {
+    fprintf(stderr, "position '%s': expected three numbers\n%s\n", argv[2], usage);
+    return 2;
+  }
+  const localemix_config config = {.token = argc == 2 || argc == 3 ? argv[1] : NULL,
                                    .transmit_mode = LOCALEMIX_TRANSMIT_OFF};
   localemix_client* client;
   if (localemix_connect(&config, &client) != LOCALEMIX_OK) {
-    fprintf(stderr, "%s\nusage: sdl_voice TOKEN\n", localemix_get_last_error());
+    fprintf(stderr, "%s\n%s\n", localemix_get_last_error(), usage);
     return 2;
   }
 
@@ -66,7 +76,7 @@ int main(int argc, char** argv) {
       SDL_CreateWindow("localemix", SDL_WINDOWPOS_CENTERED, SDL_WINDOWPOS_CENTERED, 320, 240, 0) &&
       StartAudioDevice(client, true) && StartAudioDevice(client, false);
   if (is_started) {
-    RunGameLoop(client);
+    RunGameLoop(client, argc == 3 ? &position : NULL);
   } else {
     fprintf(stderr, "SDL: %s\n", SDL_GetError());
   }

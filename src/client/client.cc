@@ -144,6 +144,8 @@ class Client::Impl {
     prober_.SetResolvedAddresses(now, addresses);
   }
 
+  void ShortenProbeIntervals() { prober_.ShortenProbeIntervals(); }
+
   void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) {
     if (state_ == ConnectionState::kDisconnected) return;
     now_ = std::max(now_, arrival);
@@ -578,6 +580,7 @@ int Client::SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t seque
 void Client::SetResolvedAddresses(TimePoint now, std::span<const Address> addresses) {
   impl_->SetResolvedAddresses(now, addresses);
 }
+void Client::ShortenProbeIntervals() { impl_->ShortenProbeIntervals(); }
 void Client::ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) {
   impl_->ReceiveDatagram(arrival, source, datagram);
 }

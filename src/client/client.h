@@ -69,6 +69,8 @@ class Client : public Node {
 
   // The driver resolves the token's host names, and calls this whenever their addresses change.
   void SetResolvedAddresses(TimePoint now, std::span<const Address> addresses);
+  // Call often while UDP is blocked. Probes keep the tunnels open, and show when UDP works again.
+  void ShortenProbeIntervals();
 
   void ReceiveDatagram(TimePoint arrival, const Address& source, ByteView datagram) override;
   TimePoint Poll(TimePoint now) override;

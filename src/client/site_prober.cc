@@ -175,13 +175,8 @@ void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const He
   const Duration jitter_bound = session_.access.GetJitterBound();
   const Duration previous_round_trip = target->round_trip;
   target->AddSample(round_trip, jitter_bound);
-  if (IsDifferentRoute(*target, previous_round_trip)) {
-    // The change may be that of the access link, which all sites share.
-    for (Target& other : targets_) {
-      if (other.is_listed && other.unanswered_count == 0)
-        ScheduleProbe(other, other.newest_echo + kClientTiming.probe_interval);
-    }
-  }
+  // The change may be that of the access link, which all sites share.
+  if (IsDifferentRoute(*target, previous_round_trip)) ShortenProbeIntervals();
   // Of several bootstrap addresses in one site, only the first to answer is probed again. The other
   // answers save it its first confirmations.
   for (Target& other : targets_) {
@@ -212,6 +207,13 @@ void SiteProber::CompareRoundTrip(TimePoint now, SiteId site, Duration round_tri
     target.link_time = now;
     if (target.unanswered_count == 0 && IsDifferentRoute(target, round_trip))
       ScheduleProbe(target, now);
+  }
+}
+
+void SiteProber::ShortenProbeIntervals() {
+  for (Target& target : targets_) {
+    if (target.is_listed && target.unanswered_count == 0)
+      ScheduleProbe(target, target.newest_echo + kClientTiming.probe_interval);
   }
 }
 

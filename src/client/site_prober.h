@@ -46,6 +46,8 @@ class SiteProber {
   void ReceiveReply(TimePoint arrival, const Address& source, const HelloReply& reply);
   // Adds a measurement from an attachment to a mixer of `site`.
   void CompareRoundTrip(TimePoint now, SiteId site, Duration round_trip);
+  // Brings each probe that awaits the slow interval forward to the usual one.
+  void ShortenProbeIntervals();
   // Probes every known mixer soon, the bootstrap addresses too.
   void ProbeAllTargets(TimePoint now);
   TimePoint Poll(TimePoint now);

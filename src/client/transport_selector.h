@@ -34,6 +34,7 @@ class TransportSelector {
   // Some firewalls pass the start of each UDP flow, so each fallback lasts longer than the last.
   Duration min_fallback_duration_{};
   TimePoint earliest_return_time_ = kDistantPast;
+  TimePoint return_time_ = kDistantPast;  // The last change from TLS to UDP.
 };
 
 }  // namespace localemix

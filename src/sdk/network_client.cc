@@ -23,6 +23,7 @@ void NetworkClient::RunNetworkThread() {
         [this](const Address& source, ByteView datagram) { ReceiveDatagram(source, datagram); });
     if (const auto addresses = resolver_.Poll(receive_time, transport_->IsUnreachable()))
       SetResolvedAddresses(*addresses);
+    if (transport_->GetTransport() == Transport::kTls) ShortenProbeIntervals();
     const TimePoint due_time = Poll(receive_time);
     transport_->WaitForDatagram(due_time - ReadClientClock());
   }

@@ -31,6 +31,11 @@ void VoiceSession::SetResolvedAddresses(std::span<const Address> addresses) {
   client_.SetResolvedAddresses(read_clock_(), addresses);
 }
 
+void VoiceSession::ShortenProbeIntervals() {
+  const std::lock_guard lock(mutex_);
+  client_.ShortenProbeIntervals();
+}
+
 void VoiceSession::Disconnect() {
   const std::lock_guard lock(mutex_);
   const TimePoint now = read_clock_();

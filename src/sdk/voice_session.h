@@ -35,6 +35,7 @@ class VoiceSession {
   // Returns when the next call is due, which is within a few milliseconds.
   TimePoint Poll(TimePoint receive_time);
   void SetResolvedAddresses(std::span<const Address> addresses);
+  void ShortenProbeIntervals();
   void Disconnect();
 
   // Each is wait-free, is called from one thread at a time, and refuses a block over one second.

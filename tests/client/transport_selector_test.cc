@@ -38,5 +38,13 @@ TEST_F(TransportSelectorTest, StaysOnTlsAfterUdpHasFailedRepeatedlyUnlessTlsFail
   EXPECT_EQ(RunFor(600ms, Transport::kUdp), Transport::kUdp);
 }
 
+TEST_F(TransportSelectorTest, ForgetsFailuresOnceUdpHasWorkedForLong) {
+  for (int count = 0; count < 4; ++count) {
+    EXPECT_EQ(RunFor(11min, Transport::kBoth), Transport::kUdp);
+    EXPECT_EQ(RunFor(1s, Transport::kTls), Transport::kTls);
+    EXPECT_EQ(RunFor(100ms, Transport::kBoth), Transport::kUdp);
+  }
+}
+
 }  // namespace
 }  // namespace localemix

@@ -126,6 +126,23 @@ TEST_F(ReachTest, ClientOfASecondAddressUsesTlsOnlyWhileUdpIsBlocked) {
   EXPECT_LT(MeasureLongestGap(), 2000) << listener_->ReadOutput();
 }
 
+// On UDP, a site to which the client has a link is probed only every 11 s.
+TEST_F(ReachTest, ClientReturnsToUdpWithinSeconds) {
+  RunCommand(client_ + "ip address add dev cable 192.0.2.9/24");
+  RunCommand(servers_ + "localemix cluster kill mixer-3");
+  StartListener(client_, "192.0.2.1");
+  std::this_thread::sleep_for(3s);
+  SetUdpRule("add");
+  ASSERT_TRUE(WaitUntil([&] { return HasTunnel(); }, 10s));
+  std::this_thread::sleep_for(1500ms);
+  SetUdpRule("delete");
+  const auto count_datagrams = [&] {
+    return std::stoi(RunCommand(client_ + "awk '/^Udp: [0-9]/ { print $2 }' /proc/net/snmp"));
+  };
+  const int first_count = count_datagrams();
+  EXPECT_TRUE(WaitUntil([&] { return count_datagrams() > first_count + 20; }, 6s));
+}
+
 TEST_F(ReachTest, ClientResolvesTheHostNameInItsToken) {
   EXPECT_THAT(RunCommand("localemix token --player-id 8 --bootstrap localhost:7402"),
               testing::StartsWith("lmt2."));

@@ -215,6 +215,16 @@ TEST_F(TlsGatewayTest, BothEndsUseBbrAndRestartItBeforeItsProbe) {
   EXPECT_TRUE(WaitUntil([&] { return replace_bbr() >= 4; }, 9s));
 }
 
+TEST_F(TlsGatewayTest, SendBufferHoldsTheUnacknowledgedUplinksOfALongLink) {
+  constexpr int kSegmentCost = 1050;  // The bytes that Linux charges for one with a voice frame.
+  constexpr int kUplinksPerSecond = 100;
+  StartGateway({});
+  int buffer_size = 0;
+  socklen_t size = sizeof(buffer_size);
+  ASSERT_EQ(getsockopt(*OpenTunnel().GetHandle(), SOL_SOCKET, SO_SNDBUF, &buffer_size, &size), 0);
+  EXPECT_GE(buffer_size / kSegmentCost, 1.5 * kUplinksPerSecond);
+}
+
 TEST_F(TlsGatewayTest, DeliversTheDatagramThatOpensATunnel) {
   StartGateway({});
   TlsTunnel& tunnel = OpenTunnel();

@@ -87,6 +87,20 @@ TEST_F(TalkTest, ExamplesHearVoiceThroughSharedLibrary) {
   sdl.ExpectOutput("speaker_level player_id=7");
 }
 
+TEST_F(TalkTest, SdlExampleStaysAtItsTokensPosition) {
+  const RunningProgram speaker =
+      StartCommand("localemix talk --player-id 7 --position 503,0,0 --play speech.wav --loop");
+  for (const std::string position : {"", "500,0,0"}) {
+    const RunningProgram sdl = StartCommand(
+        "SDL_VIDEODRIVER=dummy SDL_AUDIODRIVER=dummy example_sdl_voice "
+        "$(localemix token --player-id 2 --position 500,0,0) " +
+        position);
+    sdl.ExpectOutput("speaker_level player_id=7");
+    std::this_thread::sleep_for(1s);
+    EXPECT_THAT(sdl.ReadOutput(), Not(HasSubstr("position_clamped")));
+  }
+}
+
 TEST_F(TalkTest, ExitsWithReasonWhenEvicted) {
   const RunningProgram first = StartListener("--player-id 7");
   const RunningProgram second = StartListener("--player-id 7");

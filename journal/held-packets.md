@@ -36,3 +36,18 @@ Tests: `QueueOnANewLinkDoesNotCountAsRoute` and `QueueOnANewUplinkDoesNotCountAs
 
 A constant queue, and one that grows by under 4% of the elapsed time, look like a route. So does a queue that precedes a client's
 first packet to a site, or a session between two servers: nothing has measured that route without it.
+`HeldPacketsKnownIssueTest.QueueBeforeAJoinDoesNotCountAsRoute` shows it.
+
+## K10's `out_of_order` (open)
+
+K10 was rerun at a smaller scale: `world` with 1,000 to 2,000 Opus players, 15 s, with mixers and bots on 2 cores of a busy host. Such runs are invalid and
+vary widely. No mix or frame was repeated or reordered in any of them: every `out_of_order` was audio over 500 ms old.
+
+| Build | `old_mix` and `old_frame` in each run | Delivered |
+|---|---|---|
+| 7c3373c | 1,125; 324; 772 | 2.5%, 0.2%, 3.6% |
+| With the fixes above | 0; 40; 383; 20 | 46%, 30%, 18%, 0.03% |
+| The same with periods of 900 ms, not kept | 183; 42; 0 | 7%, 0.3%, 0.2% |
+
+The guess that a fluctuating queue raises the floor by chance was not confirmed, since longer periods did not remove the old audio. The rest was not traced. The load generator,
+which also emulates the network, delayed packets by up to 1.3 s, so the queue before a join is the likely cause.

@@ -34,7 +34,73 @@ TEST_F(TransitionLossTest, SpeechAfterAQuickReconnectIsHeardFromTheConnection) {
   EXPECT_THAT(successor.capture_times, IsEmpty());
 }
 
+// The parameter is the time from another mixer's isolation until the speaker's mixer is drained.
+class IsolationHandoverTest : public TransitionLossTest,
+                              public testing::WithParamInterface<Duration> {};
+
+TEST_P(IsolationHandoverTest, SpeakersHandoverLosesNoFrame) {
+  speaker_.is_talking = true;
+  RunFor(1s);
+  const NodeId holder_id = speaker_.GetMixerId();
+  std::vector<NodeId> neighbor_ids = GetSiteMixers(GetSite(holder_id));
+  std::erase(neighbor_ids, holder_id);
+  const Address isolated = GetAddress(neighbor_ids.at(0));
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if ((source == isolated || destination == isolated) && !IsPlayerAddress(source) &&
+        !IsPlayerAddress(destination))
+      link.loss_probability = 1;
+  };
+  RunFor(GetParam());
+  SubmitCommand(SetMemberState{holder_id, MemberState::kDraining});
+  RunFor(3s);
+  FinishSpeech();
+  EXPECT_NE(speaker_.GetMixerId(), holder_id);
+  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Delays, IsolationHandoverTest, testing::Values(0ms, 100ms, 400ms));
+
 using TransitionLossKnownIssueTest = TransitionLossTest;
+
+// The confirmations of the stale position arrive too far apart.
+TEST_F(TransitionLossKnownIssueTest, BundledPacketsOnALongRouteLoseNoFrame) {
+  Duration bundle_interval = 1us;
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (source == speaker_.GetAddress() || destination == speaker_.GetAddress())
+      link.delay += 250ms;
+    if (!IsPlayerAddress(source) && !IsPlayerAddress(destination))
+      link.delay += bundle_interval - network_.GetElapsedTime() % bundle_interval;
+  };
+  WaitUntilSettled();
+  bundle_interval = 50ms;
+  speaker_.is_talking = true;
+  RunFor(2s);
+  FinishSpeech();
+  ASSERT_GT(listener_.CountHeardFrames(speaker_), 0);
+  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0); });
+}
+
+TEST_F(TransitionLossKnownIssueTest, TwoDistantFailoversLoseAtMostTwoSeconds) {
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (source == listener_.GetAddress() || destination == listener_.GetAddress())
+      link.delay += 375ms;
+  };
+  WaitUntilSettled();
+  speaker_.is_talking = true;
+  RunFor(1s);
+  for (int count = 0; count < 2; ++count) {
+    const NodeId holder_id = listener_.GetMixerId();
+    KillSite(GetSite(holder_id));
+    ASSERT_TRUE(network_.RunUntil(
+        [&] { return listener_.GetMixerId() != holder_id && listener_.GetMixerId() != kNoNode; },
+        3s));
+  }
+  RunFor(4s);
+  FinishSpeech();
+  ASSERT_THAT(ListUnreportedFrames(), IsEmpty());
+  ExpectKnownFailure(
+      [&] { EXPECT_LE(listener_.CountMissedFrames(speaker_), 2s / kFrameDuration); });
+}
 
 TEST_F(TransitionLossKnownIssueTest, FirstLossOfAnUplinkLosesNoFrame) {
   speaker_.is_talking = true;

@@ -11,12 +11,10 @@ These bugs came from sweeps of random faults and from model-run checks of the pr
 | K64 | The same in F 500000300 and C 500000683 | A revocation for whole cells, in the first from a restarted mixer that had never mixed the listener | [outage-audience.md](outage-audience.md) | Those of check-notices-4 and -5 |
 | K24 | `explain` showed a route that the speaker lacked | It tried every site as the ingress | Only the holder's site and those of the reported second uplinks count | `DelayModelTest.RouteEntersOnlyWhereTheSpeakerHasAnUplink` |
 | K23, K79 | Every pair had the cause `placement` for 6 s after a join | Early delays can be too high, so all were ignored | Four fifths of the route count, so routes from 144 ms have the right cause at once | `SpeakerMonitorTest.ReportsPhysicsSoonAfterAJoinIfTheRouteIsClearlyTooLong` |
-| K81 | With an uplink 140 ms slower than the downlink, `incomplete` missed two of the lost frames | Settled links assumed that their directions differ by at most a quarter of the round trip | The notice uses the bounds that hold for any split | `NoticeDatingTest.NoticeCoversALossOnAnAsymmetricRoute` |
 | Found by reading | Losses 500 m above and below a listener caused a notice | Their marks were merged into one box | A high mark is matched by its parts | `OutageNoticeTest.LossHighAboveAndBelowAListenerCausesNoNotice` |
 
 K64 had been attributed to wide margins. That was wrong for three of the six seeds that still failed.
-K81's fix makes each notice longer by most of the round trips on its route. The mean share of undisturbed time under notices rose from 0.011%
-to 0.029% (F and C from 500000200, the 103 of 200 seeds that judge any time).
+From 500000000, 800 F and 800 C seeds had three `covered_share` failures before these fixes, and one after them (C 500000516, 2.35% of 3.7 s).
 
 ## No bug
 
@@ -32,8 +30,10 @@ to 0.029% (F and C from 500000200, the 103 of 200 seeds that judge any time).
 | Bug | What remains | Why | Test |
 |---|---|---|---|
 | K21 | An estimate is wrong by half the difference between a link's directions. In F 120020611 it was 29 ms too low, on a new route during a delay of 57 ms | No exchange of timestamps tells the directions apart. The spurt ended before the offset could be corrected | `NoticeDatingKnownIssueTest.EstimatesTheDelayOfAnAsymmetricRoute` |
-| K15, rest of K81 | With such an error, a `stale_position` notice starts after the first frames of a spurt. That is K15's symptom, and links to a restarted site are new, but its runs were not traced. A scripted restart on a symmetric route loses no frame without a notice | Notices that were 40 ms wider had given false ones. The safe bound would report 20 ms of absent speech as over 400 ms. A game gets only the duration, which is right now | `…StalePositionNoticeCoversTheStartOfASpurtOnAnAsymmetricRoute` |
+| K81 | With an uplink 140 ms slower than the downlink, `incomplete` misses two of the lost frames | Settled links assume that their directions differ by at most a quarter of the round trip. 26add8b used the bounds that hold for any split, which passed this test, and was undone. It made each notice longer by most of its route's round trips, so C 500000013 exceeded the 2% share and a test of durations failed. The mean share rose from 0.011% to 0.029% (103 seeds). A game gets only the duration, so it saw only the harm | `…NoticeCoversALossOnAnAsymmetricRoute` |
+| K15 | With such an error, a `stale_position` notice starts after the first frames of a spurt. That is K15's symptom, and links to a restarted site are new, but its runs were not traced. A scripted restart on a symmetric route loses no frame without a notice | Notices that were 40 ms wider had given false ones. The safe bound would report 20 ms of absent speech as over 400 ms | `…StalePositionNoticeCoversTheStartOfASpurtOnAnAsymmetricRoute` |
 | Rest of K23 and K79 | Routes of 115 to 143 ms have the cause `placement` for 6 s | One sample cannot tell a queue from distance. Trusting it had blamed physics for routes of 103 ms | `SpeakerMonitorKnownIssueTest.ReportsPhysicsSoonAfterAJoinIfTheRouteIsSlightlyTooLong` |
 | K20, K22 | A delay peak in a crowd is not reported if the holder fails or is left before its updates arrive. K20's two seeds pass now. K22 did not recur in 23 overloaded plazas, so its cause is a guess | Only that holder knew whose frames were late. Playing a mix only after its updates would delay or lose speech | `…ReportsAPeakThatAFailedHolderHasNotDescribed` |
 | Rest of K64 | A true notice's margin reaches into a second without loss (P 120000937), or all closing packets are lost | A narrower notice can miss its frames. See also [outage-audience.md](outage-audience.md) | `OutageNoticeKnownIssueTest.LossOfAllClosingPacketsCausesANotice` |
+| K25 | Seven of its eight seeds pass at 9484736. In C 73001538, a listener lacks 30 frames, with a notice | They are overtaken at a handover that shortens a route of 549 ms. That is a loss at a transition, and no wrong report | See [losses-at-transitions.md](losses-at-transitions.md) |
 | K84 | Frames can be absent without a refusal for load | No system can mix a frame that the network drops, and a late one must be dropped. Nor has a route over 200 ms a position of at most that age | `NoticeDatingKnownIssueTest.OnlyARefusalOmitsFrames` |

@@ -90,7 +90,11 @@ void ClockSync::AssumeRoute(Duration route_round_trip) {
 }
 
 TimeInterval ClockSync::ToLocalInterval(TimeInterval remote) const {
-  const OffsetBounds bounds = current_.Intersect(previous_);
+  OffsetBounds bounds = current_.Intersect(previous_);
+  if (IsSettled(update_time_)) {
+    const Duration max_error = round_trip_ / 8 + jitter_ + kMaxUnconfirmedStep;
+    bounds = bounds.Intersect({offset_ - max_error, offset_ + max_error});
+  }
   // On a very short link, drift can make the bounds cross.
   return {remote.start - std::max(bounds.lower, bounds.upper),
           remote.end - std::min(bounds.lower, bounds.upper)};

@@ -63,7 +63,9 @@ class ClockSync {
   TimePoint GetUnqueuedArrival(TimePoint stamp) const { return stamp + transit_.GetFloor(); }
   TimePoint ToLocalTime(TimePoint remote_time) const { return remote_time - offset_; }
   TimePoint ToRemoteTime(TimePoint local_time) const { return local_time + offset_; }
-  // Contains the local time of each instant of `remote`, however unequal the two directions are.
+  // Contains the local time of each instant of `remote`. Until the offset has settled, that holds
+  // however unequal the two directions are, and afterwards if they differ by at most a quarter of
+  // the round trip.
   TimeInterval ToLocalInterval(TimeInterval remote) const;
 
   // The newest remote stamp, and the local time at which it arrived.

@@ -47,7 +47,7 @@ TEST_F(ClockSyncTest, TracksDriftUnderJitter) {
   EXPECT_NEAR(ToMilliseconds(local.GetJitter()), 8, 3);
 }
 
-TEST_F(ClockSyncTest, IntervalContainsTheTrueTimeWithUnequalDirections) {
+TEST_F(ClockSyncTest, IntervalContainsTheTrueTimeAndNarrowsOnceSettled) {
   const auto convert_now = [&] {
     const TimeInterval interval = local.ToLocalInterval({ToRemoteTime(now), ToRemoteTime(now)});
     EXPECT_TRUE(interval.Overlaps({now, now}));
@@ -55,8 +55,8 @@ TEST_F(ClockSyncTest, IntervalContainsTheTrueTimeWithUnequalDirections) {
   };
   ExchangePackets(10ms, 190ms);
   EXPECT_GT(convert_now(), 199ms);
-  for (int count = 0; count < 30; ++count) ExchangePackets(10ms, 190ms);
-  EXPECT_LT(convert_now(), 201ms);
+  for (int count = 0; count < 30; ++count) ExchangePackets(80ms, 120ms);
+  EXPECT_LT(convert_now(), 100ms);
 }
 
 TEST_F(ClockSyncTest, FollowsIncreasedRoundTrip) {

@@ -57,3 +57,6 @@ Each member also checks its database every 30 s. Confirming each commit with a m
 **operator3-6,** by the same tester. A damaged record counted as a failed read, so the controller reported `no-quorum`. It now reports `etcd-corrupt`
 until its member has replaced the database. Test: `RestoreTest.ControllerReportsACorruptStore`. A store above its quota now logs
 `etcd_space_exceeded`, since the runbook's step for `etcd_not_verified` would have discarded it (read, not run).
+
+**check-store2-2,** found by another model-run tester, came from the new condition. With the last record's `version` flipped to 0, a member applied no further append,
+passed every verification, and founded the next recovery. Reads now check that field. Test: `EtcdFaultTest.RecordWithADamagedVersionIsNotRead`.

@@ -17,3 +17,5 @@ answer, and otherwise after 2 minutes. Each preemption extends both, so two slow
 **Cost.** A preempted learner transfers the data again.
 
 **Test.** `InterruptedRejoinTest.DoesNotBlockAnotherRejoin`, for three phases. The learner's phase was run without the fix, and timed out.
+
+A model-run tester then ran 21 preemptions under writes without a loss, and read that a learner could be promoted just before its removal. That removal now takes the lock too.

@@ -16,3 +16,4 @@ a hummed note of 110 Hz (check-sdk-1). A rise in either band now counts.
 **An incomplete fix (check-sdk-7),** found by a model-run tester. A dropout of 40 ms made the hum a note again, and lowered the noise floor.
 A level now counts only if it lasts 100 ms, and a periodic frame at that level is background at any floor.
 Test: `DropoutsDoNotMakeHumANoteAgain`, which sent 100% before. Two hums that beat 1.5 times a second still pass. They are not steady, and resemble chanted syllables.
+The click of each dropout still passes as a possible consonant (check-store2-5), like any other sudden sound.

@@ -22,4 +22,11 @@ Replaced hosts look like a new deployment behind the same NAT (operator2-2), so 
 **Cost.** Format version 3, for backups and for records with a history; 0.2.0 cannot read those. Earlier maps are branch 0, with unchanged digests.
 A backup of another cluster is no longer overwritten. An earlier backup has no digest, so its members apply only to an empty map.
 
-**Tests.** `LostBranchTest.*`, `LostDataTest.ARepairSucceedsOnlyTheBackupsThatItsMapIncludes`, `StoredFormatTest.Version3AddsTheHistoryToVersion2`.
+**Tests.** `LostBranchTest.*`, `RollbackTest.*`, `StoredFormatTest.Version3AddsTheHistoryToVersion2`.
+
+**Faults of that fix,** found by another model-run tester on real processes:
+
+| Bug | How it showed | Cause | Fix |
+|---|---|---|---|
+| check-store2-1 | Such a restore removed a running mixer | It took the running servers from the survey, which is empty while the store is healthy | Reachable servers and added mixers stay |
+| check-store2-3, -4 | After a rollback of all disks, the epoch counted past the backup's on the same branch. Two upgraded clusters shared branch 0 | Only a noticed loss began a branch | Each controller's first commit begins one, for about 15 bytes of map |

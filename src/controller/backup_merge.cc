@@ -123,4 +123,21 @@ MapChange ReconstructServers(const MapChange& older_map, const std::set<NodeId>&
   return MergeServers(unlisted, backup).value_or(older_map);
 }
 
+MapChange RecoverLostServers(const MapChange& initial_map, const MapChange& current,
+                             std::set<NodeId> running_servers, const MapChange& backup) {
+  MapChange servers{.sites = backup.sites, .members = backup.members};
+  for (const Member& member : current.members.upserted) {
+    if (member.role != MemberRole::kMixer ||
+        std::ranges::any_of(initial_map.members.upserted, std::bind_front(IsSameServer, member)))
+      continue;
+    // Both histories may have given the next free ID to a mixer.
+    if (!running_servers.insert(member.id).second) {
+      std::erase_if(servers.members.upserted, [&](const Member& listed) {
+        return listed.id == member.id && !IsSameServer(member, listed);
+      });
+    }
+  }
+  return ReconstructServers(current, running_servers, servers);
+}
+
 }  // namespace localemix

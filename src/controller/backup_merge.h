@@ -23,4 +23,9 @@ void MergeCurrentServers(const MapChange& current, MapChange& backup);
 MapChange ReconstructServers(const MapChange& older_map, const std::set<NodeId>& running_servers,
                              const MapChange& backup);
 
+// Like ReconstructServers, for a deployment that has gone on with `current`. A mixer that was added
+// to that stays even while it is paused, unless the backup has another one at its peer address.
+MapChange RecoverLostServers(const MapChange& initial_map, const MapChange& current,
+                             std::set<NodeId> running_servers, const MapChange& backup);
+
 }  // namespace localemix

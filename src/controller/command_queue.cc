@@ -137,7 +137,8 @@ MapChange CommandQueue::SelectRetainedServers(const AdminCommand& command) const
       !map_.GetHistory().IncludesHistory(*backup.history);
   if (map_.GetEpoch() != kNoEpoch) {
     if (!has_lost_backup_epoch) return {};
-    return ReconstructServers(map_.ExportServers(), survey_.ListRunningServers(), backup);
+    return RecoverLostServers(initial_map_, map_.ExportServers(), survey_.ListRunningServers(),
+                              backup);
   }
   // In a new deployment, no server has seen an epoch, and the configuration is current.
   if (log_.GetHighestSeenEpoch() == kNoEpoch && !restore->are_mixers_gone &&
@@ -185,12 +186,9 @@ std::optional<MapDelta> CommandQueue::PlanRestore(const RestoreMap& restore) {
   // Another server's map may have members that the local one lacks.
   if (LacksMap() && !survey_.HasNewestReachableMap()) return std::nullopt;
   const Epoch epoch = log_.SelectUnusedEpoch(restore.time);
-  MapHistory history = map_.GetHistory().BeginBranch(
-      restore.time, restore.configuration.history.value_or(MapHistory{}));
   std::optional<MapChange> change = PlanFirstCommand();
   if (!change) return std::nullopt;
   change->leader = node_id_;
-  change->history = std::move(history);
   AppendChange(change->receipts, {.upserted = map_.GetReceipts().ListRecords()});
   return MapDelta{.epoch = epoch, .change = std::move(*change)};
 }

@@ -124,10 +124,7 @@ class Controller::Impl {
   void ProposeNextDelta() {
     if (ShouldClaimLeadership(config_.node_id, GetMap(), log_, network_, survey_)) {
       MapChange change;
-      if (GetMap().GetEpoch() == kNoEpoch) {
-        change = initial_map_;
-        change.history = MapHistory().BeginBranch(config_.clock_origin.ToUnixTime(now_), {});
-      }
+      if (GetMap().GetEpoch() == kNoEpoch) change = initial_map_;
       change.leader = config_.node_id;
       log_.ProposeDelta(GetMap().MakeDelta(std::move(change)), nullptr);
       return;

@@ -37,6 +37,7 @@ void EpochSurvey::HandleReply(NodeId sender, const EpochReply& reply) {
 std::set<NodeId> EpochSurvey::ListRunningServers() const {
   std::set<NodeId> servers = {node_id_};
   for (const auto& [id, epoch] : map_epochs_) servers.insert(id);
+  for (const NodeId id : network_.ListReachablePeers()) servers.insert(id);
   return servers;
 }
 

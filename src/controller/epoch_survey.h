@@ -36,7 +36,7 @@ class EpochSurvey {
   bool HasHeardMixers() const { return has_heard_mixers_; }
   // True if HasHeardMixers() is still false after seconds of requests. The mixers may be gone.
   bool HasTimedOut(TimePoint now) const { return !has_heard_mixers_ && now >= deadline_; }
-  // This controller, and the servers that have answered.
+  // This controller, and the servers that have answered or are reachable.
   std::set<NodeId> ListRunningServers() const;
 
  private:

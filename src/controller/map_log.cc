@@ -168,6 +168,7 @@ bool MapLog::ApplyRecord(const MapDelta& delta, ByteView encoded_delta,
     return false;
   }
   ObserveEpoch(delta.epoch);
+  has_committed_ |= is_own;
   ++uncompacted_write_count_;
   if (!delta.IsSnapshot()) uncompacted_size_ += encoded_delta.size();
 
@@ -196,6 +197,10 @@ Epoch MapLog::SelectUnusedEpoch(UnixTime wall_time) const {
 void MapLog::ProposeDelta(MapDelta delta, ProposalCallback callback) {
   LOCALEMIX_CHECK(!proposal_);
   delta.proposal_id = random_() | 1;  // A compacted record has the ID 0.
+  if (delta.IsSnapshot() || !has_committed_) {
+    delta.change.history = replica_.GetMap().GetHistory().BeginBranch(
+        delta.proposal_id, delta.change.history.value_or(MapHistory{}));
+  }
   proposal_ = std::make_shared<Proposal>(
       Proposal{.delta = std::move(delta),
                .expected_epoch = is_rolled_back_ ? read_epoch_ : replica_.GetMap().GetEpoch(),

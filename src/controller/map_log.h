@@ -120,6 +120,7 @@ class MapLog {
   Epoch highest_epoch_{};
   Epoch read_epoch_{};  // The store's epoch at the last read.
   bool is_rolled_back_ = false;
+  bool has_committed_ = false;  // A proposal of this process.
 
   uint64_t heartbeat_count_ = 0;
   TimePoint progress_time_ = kDistantPast;

@@ -16,7 +16,6 @@ void StoreRepairer::Poll(TimePoint now) {
   if (survey_.FindSilentMember() != kNoNode || !survey_.HasNewestReachableMap()) return;
   MapDelta snapshot = map_.MakeSnapshot();
   snapshot.epoch = log_.SelectUnusedEpoch(config_.clock_origin.ToUnixTime(now));
-  snapshot.change.history = map_.GetHistory().BeginBranch(config_.clock_origin.ToUnixTime(now), {});
   snapshot.change.leader = config_.node_id;
   log_.ProposeDelta(std::move(snapshot), nullptr);
 }

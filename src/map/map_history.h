@@ -3,12 +3,12 @@
 #include <vector>
 
 #include "base/ids.h"
-#include "base/time.h"
 #include "map/digest.h"
 
 namespace localemix {
 
-// A run of consecutive epochs. A first start, a restore and a repair each begin one.
+// A run of consecutive epochs. Each snapshot that is committed begins one. So does a controller's
+// first commit, because all disks may have been rolled back while it was down.
 struct MapBranch {
   uint64_t id = 0;  // 0 if the map was stored before format version 3.
   Epoch last_epoch{};
@@ -23,8 +23,9 @@ struct MapHistory {
   LOCALEMIX_FIELDS(branches, deployment_id)
 
   bool IncludesHistory(const MapHistory& other) const;
-  // Returns the history of a map that begins at `time`, and succeeds this history and `other`.
-  MapHistory BeginBranch(UnixTime time, const MapHistory& other) const;
+  // Returns the history of a map that begins the branch `new_id`, and succeeds this history and
+  // `other`.
+  MapHistory BeginBranch(uint64_t new_id, const MapHistory& other) const;
 };
 
 }  // namespace localemix

@@ -269,9 +269,27 @@ TEST_P(LostBranchTest, ARestoreAppliesTheMembersOfItsBackup) {
             DecodeBackup(ToByteView(backup_)).value().members.upserted);
 }
 
+TEST_P(LostBranchTest, ARestoreKeepsRunningMembersAndThoseAddedSince) {
+  StartNode(NodeId{5});
+  Member added = *GetLeader().GetMap().FindMember(NodeId{1});
+  added.id = NodeId{10};
+  added.peer_address = GetAddress(added.id);
+  ASSERT_TRUE(RunCommand(PutMember{added}));
+  network.RunFor(2s);
+  FetchJson({"restoreBackup", {}, backup_});
+  network.RunFor(1s);
+  for (const NodeId id : {NodeId{5}, added.id})
+    EXPECT_NE(GetLeader().GetMap().FindMember(id), nullptr);
+}
+
 INSTANTIATE_TEST_SUITE_P(Disks, LostBranchTest, testing::Bool());
 
-TEST_F(LostDataTest, ARepairSucceedsOnlyTheBackupsThatItsMapIncludes) {
+// The parameter is true if an operator has forced the recovery.
+class RollbackTest : public LostDataTest, public testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Recoveries, RollbackTest, testing::Bool());
+
+TEST_P(RollbackTest, SucceedsOnlyTheBackupsThatItsMapIncludes) {
   const std::string older_backup = SendRequest(local_backup_).body;
   const MemoryMapDatabase old_database = database;
   CommitBan();
@@ -279,7 +297,7 @@ TEST_F(LostDataTest, ARepairSucceedsOnlyTheBackupsThatItsMapIncludes) {
   const Epoch lost_epoch = database.epoch;
   KillAllNodes();
   database = old_database;
-  database.is_unverified = true;
+  database.is_unverified = GetParam();
   EraseMixerDisks();
   StartNodes(MemberRole::kMixer);
   StartNodes(MemberRole::kController);
@@ -287,7 +305,7 @@ TEST_F(LostDataTest, ARepairSucceedsOnlyTheBackupsThatItsMapIncludes) {
   while (database.epoch <= lost_epoch) ASSERT_TRUE(RunCommand(SetPolicy{Policy::kNearest}));
   ASSERT_TRUE(WaitForConvergence());
 
-  const std::string backup = SendRequest(local_backup_).body;
+  const std::string backup = SendRequest({"getBackup"}).body;
   EXPECT_TRUE(CheckBackupReplacement(ToByteView(older_backup), ToByteView(backup)));
   EXPECT_FALSE(CheckBackupReplacement(ToByteView(newer_backup), ToByteView(backup)));
 }

@@ -59,14 +59,18 @@ class EtcdFaultTest : public EtcdClusterTest {
   }
 
   // Overwrites the file, so that a running etcd sees the change.
-  void CorruptMapRecord(size_t index) const {
+  void OverwriteDatabase(size_t index, const std::string& original,
+                         const std::string& replacement) const {
     const std::string content = ReadDatabase(index);
+    ASSERT_TRUE(absl::StrContains(content, original));
     std::fstream file(GetDatabase(index));
-    for (size_t offset = 0; (offset = content.find(kSiteName, offset)) != std::string::npos;
+    for (size_t offset = 0; (offset = content.find(original, offset)) != std::string::npos;
          ++offset) {
-      ASSERT_TRUE(file.seekp(static_cast<std::streamoff>(offset))
-                  << kCorruptSiteName << std::flush);
+      ASSERT_TRUE(file.seekp(static_cast<std::streamoff>(offset)) << replacement << std::flush);
     }
+  }
+  void CorruptMapRecord(size_t index) const {
+    OverwriteDatabase(index, kSiteName, kCorruptSiteName);
   }
 
   // Starts all members, and returns whether `kForcedRecoveryKey` exists.
@@ -155,6 +159,24 @@ TEST_F(EtcdFaultTest, RunningMemberReplacesItsCorruptDatabase) {
   SleepUntil(ReadClock() + 3s);  // The verification after the start has ended.
   CorruptMapRecord(0);
   ExpectMapRecord();
+}
+
+// Every later append would fail on that member alone.
+TEST_F(EtcdFaultTest, RecordWithADamagedVersionIsNotRead) {
+  // etcd may read a small database from a copy in memory.
+  const json padding = {{"key", "AA=="}, {"value", std::string(4096, 'A')}};
+  ASSERT_TRUE(WaitUntil([&] { return !CallMember(0, "/v3/kv/put", padding).is_null(); }, 30s));
+  WriteMapRecord();
+  KillMembers({3, 4});  // The member then cannot replace its database before the reads.
+  ASSERT_TRUE(WaitUntil([&] { return first_member.HasQuorum(); }, 30s));
+  EtcdClient client = CreateClient(0);
+  const std::string key = "/localemix/record/00000000000000000001";
+  const auto revision =
+      static_cast<char>(RunTransaction(client, {.reads = {{key}}}).value().entries.at(0).revision);
+  // The fields create_revision, mod_revision and version of an mvccpb.KeyValue.
+  const std::string prefix = key + '\x10' + revision + '\x18' + revision + '\x20';
+  OverwriteDatabase(0, prefix + '\x01', prefix + '\x00');
+  for (const Epoch after : {kNoEpoch, Epoch{1}}) EXPECT_FALSE(ReadEtcdRecords(client, after));
 }
 
 TEST_F(EtcdFaultTest, SpaceAlarmIsNoCorruption) {

@@ -154,6 +154,9 @@ TEST_F(EtcdRecoveryTest, WaitsIfTheMajorityDependsOnAnUnrecordedHistory) {
 
   statuses[2] = statuses[3];
   EXPECT_EQ(SelectBootstrapMember(settings, statuses), 2U);
+
+  statuses[2] = statuses[3] = statuses[0];
+  EXPECT_THAT(GetWaitReason(), HasSubstr("whether the data of e continues that of a, b, c, d"));
 }
 
 TEST_F(EtcdRecoveryTest, CountsMembersThatCanStillInstallAnImageAsVoters) {

@@ -40,15 +40,18 @@ void RequireEpoch(Epoch epoch, EtcdTransaction& transaction) {
   conditions.push_back({kPresent, FormatRecordKey(ToInteger(epoch))});
 }
 
+tl::unexpected<std::string> MakeEpochError(Epoch epoch) {
+  return MakeCorruptionError(fmt::format("{} is {}, which is not the epoch of the last record",
+                                         kEpochKey, ToInteger(epoch)));
+}
+
 // Also fails if a record has been appended since `epoch` was read.
 Result<> VerifyEpoch(EtcdClient& client, Epoch epoch) {
   EtcdTransaction check;
   RequireEpoch(epoch, check);
   const Result<EtcdResponse> response = RunTransaction(client, check);
   if (!response) return MakeError(response.error());
-  if (response->has_succeeded) return {};
-  return MakeCorruptionError(fmt::format("{} is {}, which is not the epoch of the last record",
-                                         kEpochKey, ToInteger(epoch)));
+  return response->has_succeeded ? Result<>() : MakeEpochError(epoch);
 }
 
 // Writes the chunks of `record`, if it needs any. Returns the transaction that makes it visible.
@@ -141,16 +144,21 @@ Result<> CollectGarbage(EtcdClient& client, ChunkSetId retained_id) {
 }  // namespace
 
 Result<StoreContents> ReadEtcdRecords(EtcdClient& client, Epoch after, EtcdChunkCache* cache) {
+  const EtcdKeyRange base_record{.key = FormatRecordKey(ToInteger(after)), .omits_values = true};
   const EtcdKeyRange records{FormatRecordKey(ToInteger(after) + 1), FormatRecordKey(UINT64_MAX)};
   const Result<EtcdResponse> response = RunTransaction(
-      client, {.reads = {{kEpochKey}, {kHeartbeatKey}, {kForcedRecoveryKey}, records}});
+      client,
+      {.reads = {{kEpochKey}, {kHeartbeatKey}, {kForcedRecoveryKey}, base_record, records}});
   if (!response) return MakeError(response.error());
 
   EtcdChunkCache local_cache;
   if (cache == nullptr) cache = &local_cache;
   EtcdChunkCache chunks = std::exchange(*cache, {});
   StoreContents contents;
+  bool has_base_record = false;
   for (const EtcdEntry& entry : response->entries) {
+    if (entry.version == 0)
+      return MakeCorruptionError("etcd key " + QuoteText(entry.key) + " has version 0");
     if (entry.key == kEpochKey) {
       const std::optional<uint64_t> epoch = ParseInteger<uint64_t>(entry.value);
       if (!epoch)
@@ -160,6 +168,8 @@ Result<StoreContents> ReadEtcdRecords(EtcdClient& client, Epoch after, EtcdChunk
       contents.heartbeat_count = entry.revision;
     } else if (entry.key == kForcedRecoveryKey) {
       contents.is_unverified = true;
+    } else if (entry.key == base_record.key) {
+      has_base_record = true;
     } else {
       Result<Bytes> record = LoadRecord(client, entry, chunks, *cache);
       if (!record) return MakeError(record.error());
@@ -167,12 +177,12 @@ Result<StoreContents> ReadEtcdRecords(EtcdClient& client, Epoch after, EtcdChunk
     }
   }
   cache->clear();
-  const bool is_consistent =
-      contents.records.empty()
-          ? contents.epoch == after
-          : response->entries.back().key == FormatRecordKey(ToInteger(contents.epoch));
-  if (is_consistent) return contents;
-  return VerifyEpoch(client, contents.epoch).map([&] { return std::move(contents); });
+  if (contents.records.empty() && !has_base_record) {
+    if (contents.epoch == kNoEpoch && after == kNoEpoch) return contents;
+    return VerifyEpoch(client, contents.epoch).map([&] { return contents; });
+  }
+  if (response->entries.back().key == FormatRecordKey(ToInteger(contents.epoch))) return contents;
+  return MakeEpochError(contents.epoch);
 }
 
 Result<bool> AppendEtcdRecord(EtcdClient& client, Epoch expected_epoch, Epoch epoch,

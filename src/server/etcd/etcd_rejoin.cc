@@ -40,15 +40,16 @@ Result<RaftMembers> ReleaseVoter(const EtcdSettings& settings, EtcdMembership& q
   Result<RaftMembers> members = quorum.ListMembers();
   if (!members) return members;
   const auto rejoining = ListRejoiningMembers(settings, *members, is_unchanged.value);
-  if (rejoining.empty()) {
+  const auto remove_member = [&](uint64_t member_id) -> Result<RaftMembers> {
     // Fails if another member has acquired the lock since the members were listed.
-    const Result<EtcdResponse> acquisition =
-        RunTransaction(quorum.GetClient(),
-                       {.conditions = {is_unchanged}, .puts = {{kRemovalKey, std::to_string(id)}}});
+    const Result<EtcdResponse> acquisition = RunTransaction(
+        quorum.GetClient(),
+        {.conditions = {is_unchanged}, .puts = {{kRemovalKey, std::to_string(member_id)}}});
     if (!acquisition) return MakeError(acquisition.error());
     if (!acquisition->has_succeeded) return MakeError("another member rejoins first");
-    return quorum.RemoveMember(id);
-  }
+    return quorum.RemoveMember(member_id);
+  };
+  if (rejoining.empty()) return remove_member(id);
   const EtcdMember& other = rejoining.front();
   if (rejoining.size() > 1) {
     return MakeError(fmt::format(
@@ -57,7 +58,8 @@ Result<RaftMembers> ReleaseVoter(const EtcdSettings& settings, EtcdMembership& q
   }
   if (!may_preempt(other)) return MakeError(other.name + " rejoins first");
   if (const RaftMember* member = FindRaftMember(*members, other.peer_address)) {
-    if (auto result = quorum.RemoveMember(member->id); !result) return result;
+    // A learner needs the lock too, because it may be promoted at any time.
+    if (auto result = remove_member(member->id); !result) return result;
   }
   // etcd refuses a second member at one address, so only one of several concurrent calls succeeds.
   return quorum.SetVoterAddress(id, other.peer_address);

@@ -68,7 +68,8 @@ EtcdResponse ParseResponse(json& body) {
     for (const json& entry : operation["response_range"]["kvs"]) {
       response.entries.push_back({DecodeBase64(entry.at("key")),
                                   DecodeBase64(entry.value("value", "")),
-                                  std::stoull(entry.value("mod_revision", "0"))});
+                                  std::stoull(entry.value("mod_revision", "0")),
+                                  std::stoull(entry.value("version", "0"))});
     }
   }
   return response;

@@ -11,6 +11,7 @@ struct EtcdEntry {
   std::string key;
   std::string value;
   uint64_t revision = 0;  // Of the last modification. Unused in a put.
+  uint64_t version = 0;   // Counts the puts, and decides kAbsent and kPresent. Unused in a put.
 };
 
 struct EtcdKeyRange {

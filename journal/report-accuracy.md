@@ -35,5 +35,5 @@ From 500000000, 800 F and 800 C seeds had three `covered_share` failures before 
 | Rest of K23 and K79 | Routes of 115 to 143 ms have the cause `placement` for 6 s | One sample cannot tell a queue from distance. Trusting it had blamed physics for routes of 103 ms | `SpeakerMonitorKnownIssueTest.ReportsPhysicsSoonAfterAJoinIfTheRouteIsSlightlyTooLong` |
 | K20, K22 | A delay peak in a crowd is not reported if the holder fails or is left before its updates arrive. K20's two seeds pass now. K22 did not recur in 23 overloaded plazas, so its cause is a guess | Only that holder knew whose frames were late. Playing a mix only after its updates would delay or lose speech | `…ReportsAPeakThatAFailedHolderHasNotDescribed` |
 | Rest of K64 | A true notice's margin reaches into a second without loss (P 120000937), or all closing packets are lost | A narrower notice can miss its frames. See also [outage-audience.md](outage-audience.md) | `OutageNoticeKnownIssueTest.LossOfAllClosingPacketsCausesANotice` |
-| K25 | Seven of its eight seeds pass at 9484736. In C 73001538, a listener lacks 30 frames, with a notice | They are overtaken at a handover that shortens a route of 549 ms. That is a loss at a transition, and no wrong report | See [losses-at-transitions.md](losses-at-transitions.md) |
+| K25 | Seven of its eight seeds pass at 9484736. In C 73001538, a listener lacks 30 frames, with a notice | They are lost at a handover that shortens a route of 549 ms. That is a loss at a transition, and no wrong report | `TransitionLossKnownIssueTest.HandoverToAMuchShorterRouteLosesNoFrame` |
 | K84 | Frames can be absent without a refusal for load | No system can mix a frame that the network drops, and a late one must be dropped. Nor has a route over 200 ms a position of at most that age | `NoticeDatingKnownIssueTest.OnlyARefusalOmitsFrames` |

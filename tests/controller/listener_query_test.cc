@@ -39,7 +39,8 @@ TEST_F(ListenerQueryTest, DelayReportSeparatesPhysicsFromPlacement) {
   AddListener({0, 0, 0}, 0, 1).over_budget_count = 1;
   AddListener({-30, 0, 0}, 1, 2);
   AddListener({1000, 0, 0}, 0, 1);
-  AddListener({1001, 0, 0}, 0, 2);  // Mixed in the distant site.
+  // Mixed in the distant site, with an uplink to its own.
+  AddListener({1001, 0, 0}, 0, 2).second_uplink_sites = ToSiteMask(SiteId{0});
   const DelayReport report = BuildDelayReport(map_, input_);
 
   const DelaySummary& across = report.city_pairs.at({SiteId{1}, SiteId{0}});

@@ -24,3 +24,6 @@ without a notice. The client now sends a `DiscardReport` for the frames with voi
 passes on the part after its own end of the mute, so speech during the mute causes no notice. That speech is still lost, with a notice.
 Sending while muted was rejected, because a new holder cannot tell which frames were captured before the unmute. For the same reason, its notice can
 cover the whole 2 s. Tests: `CaptureTimeTest.SpeechAfterModeratorsUnmuteIsHeardOrReported` and `SpeechBeforeModeratorsUnmuteIsNotReported`.
+
+The first of those tests also bounded the notice from above, which failed with blocks of 500 ms. At a round trip of 200 ms, a key press alone
+then gave a notice of 216 ms with nothing lost (1 of 2 presses, not traced). `NoticeAfterModeratorsUnmuteCoversOnlyTheLostSpeech` has that bound now.

@@ -42,3 +42,25 @@ the most resonant keyboard. Lowering the periodicity to 0.6 and the six frames t
 
 The means hide the worst speaker, whose isolated Danish words start softly: 87% beside the fan, and 63%
 during typing, which has used up the budget before each word.
+
+## Soft speech during typing (K71): fixed
+
+**Cause.** A frame counts as sustained only within 4 dB of the recent peak. Keystrokes keep that peak far above speech at -45 dBFS,
+so such speech was rarely confirmed. The budget, which had been blamed, only explains the loss before a confirmation.
+
+**Fix.** A frame is also voice if it is periodic, and a band's level has held within 3 dB for 25 ms, at least 10 dB below that peak.
+A keystroke only decays. Percentages of frames sent, simulated with the detector alone:
+
+| Rule | Soft speech | Worst speaker | Typing, decay up to 20 ms | Of 30 ms | Typing in the worst synthetic room |
+|---|---|---|---|---|---|
+| Before | 71 | 22 | 0.4 | 2 | 1 |
+| A level within 2 dB | 96 | 72 | 3 | 68 | Not run |
+| The same, 10 dB below the peak | 95 | 65 | 0.4 | 5 | 98 |
+| The same, periodicity over 0.85 | 92 | 54 | 0.4 | 2 | 12 |
+| Below the peak, periodicity over 0.88, any level | 93 | 62 | 36 | 89 | 1 |
+| **Chosen:** within 3 dB, below the peak, over 0.88 | 91 | 51 | 0.4 | 3 | 1 |
+
+The third rule nearly went in, but a room's reverberation is a steady level too.
+The thresholds were chosen on these same signals, with none held out. The Danish speaker still loses half at that level.
+
+**Tests.** `VoiceActivityTest.PassesSoftSpeechDuringTyping` and `RejectsTypingInReverberantRoom`.

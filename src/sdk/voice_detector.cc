@@ -9,6 +9,7 @@ namespace {
 constexpr double kMinVowelPeriodicity = 0.7;
 constexpr int kMinVowelFrameCount = 3;
 constexpr int kMinWhisperFrameCount = 6;
+constexpr double kMinSoftVowelPeriodicity = 0.88;  // Above that of a keystroke's reverberation.
 constexpr double kMinNotePeriodicity = 0.9;
 constexpr float kLoudNotePower = 1.6e-4F;  // -38 dBFS. A louder note is voice at any noise floor.
 
@@ -42,17 +43,19 @@ VoiceDetector::FrameClass VoiceDetector::ClassifyFrame(FrameSamples frame) {
   exceeds_hum |= upper_band_hum_.ExceedsHum(bands_.front().GetPower());
   note_frame_count_ = periodicity > kMinNotePeriodicity && exceeds_hum ? note_frame_count_ + 1 : 0;
   bool is_active = false;
+  bool is_soft_vowel = false;
   int sustained_frame_count = 0;
   for (BandMeter& band : bands_) {
     if (note_frame_count_ == 0) band.UpdateNoiseFloor();
     is_active |= band.IsActive();
+    is_soft_vowel |= band.HasSteadyLevelBelowPeak() && periodicity > kMinSoftVowelPeriodicity;
     sustained_frame_count = std::max(sustained_frame_count, band.GetSustainedFrameCount());
   }
   // A dropout lowers the noise floor for seconds.
   if (!exceeds_hum && periodicity > kMinNotePeriodicity) return FrameClass::kBackground;
   const int required_frame_count = is_vowel ? kMinVowelFrameCount : kMinWhisperFrameCount;
   const bool is_loud = power > kLoudNotePower;
-  if (sustained_frame_count >= required_frame_count ||
+  if (is_soft_vowel || sustained_frame_count >= required_frame_count ||
       (is_loud && note_frame_count_ > kMinVowelFrameCount))
     return FrameClass::kVoice;
   // The first frames are their own noise floor.

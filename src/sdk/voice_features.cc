@@ -14,6 +14,8 @@ constexpr double kMinThreshold = 3.2e-7;  // -65 dBFS. Anything quieter is never
 // A sustained frame is within 4 dB of a peak level that decays by 1 dB in each frame.
 constexpr double kMinSustainedShare = 0.4;
 constexpr double kPeakDecay = 0.8;
+constexpr double kMaxSteadyRatio = 2;     // 3 dB.
+constexpr double kMaxShareOfPeak = 0.1;   // -10 dB.
 constexpr double kMinNoteToHumRatio = 4;  // 6 dB.
 
 }  // namespace
@@ -30,8 +32,16 @@ void BandMeter::MeasureFrame(FrameSamples frame) {
   }
   power_ = std::reduce(block_powers.begin(), block_powers.end()) / kBlocksPerFrame;
   if (!noise_power_) noise_power_.emplace(smoothed_power_ = power_);
-  is_active_ = std::ranges::max(block_powers) >
-               std::max(kNoiseMargin * noise_power_->GetMinimum(), kMinThreshold);
+  const double threshold = std::max(kNoiseMargin * noise_power_->GetMinimum(), kMinThreshold);
+  is_active_ = std::ranges::max(block_powers) > threshold;
+  has_steady_level_below_peak_ = false;
+  for (const double power : block_powers) {
+    std::shift_left(recent_powers_.begin(), recent_powers_.end(), 1);
+    recent_powers_.back() = (std::exchange(last_block_power_, power) + power) / 2;
+    const auto [lowest, highest] = std::ranges::minmax(recent_powers_);
+    has_steady_level_below_peak_ |= lowest > threshold && highest < kMaxSteadyRatio * lowest &&
+                                    highest < kMaxShareOfPeak * recent_peak_power_;
+  }
   recent_peak_power_ = std::max(kPeakDecay * recent_peak_power_, power_);
   const bool is_sustained = is_active_ && power_ >= kMinSustainedShare * recent_peak_power_;
   sustained_frame_count_ = is_sustained ? sustained_frame_count_ + 1 : 0;

@@ -29,6 +29,8 @@ class BandMeter {
   bool IsActive() const { return is_active_; }
   // The number of consecutive active frames up to the last one whose level did not decay quickly.
   int GetSustainedFrameCount() const { return sustained_frame_count_; }
+  // Whether an active level has held for 25 ms far below a recent peak, as between keystrokes.
+  bool HasSteadyLevelBelowPeak() const { return has_steady_level_below_peak_; }
 
  private:
   HighPassFilter filter_;
@@ -36,6 +38,9 @@ class BandMeter {
   double smoothed_power_ = 0;
   double recent_peak_power_ = 0;
   std::optional<WindowedRange> noise_power_;
+  double last_block_power_ = 0;
+  std::array<double, 4> recent_powers_{};  // Each over 10 ms, and 5 ms apart. Oldest first.
+  bool has_steady_level_below_peak_ = false;
   bool is_active_ = false;
   int sustained_frame_count_ = 0;
 };

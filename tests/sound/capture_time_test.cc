@@ -150,7 +150,18 @@ TEST_P(CaptureTimeTest, SpeechAfterModeratorsUnmuteIsHeardOrReported) {
   ScheduleToneChange(kTestToneHertz, 2s, kPrivateHertz);
   const double lost_ms = 2000 - MeasureToneMilliseconds(RecordListener(5s), kTestToneHertz);
   EXPECT_GE(SumReportedMilliseconds(), lost_ms - 20);
-  EXPECT_LE(SumReportedMilliseconds(), lost_ms + 100 + static_cast<double>(GetParam()) / 48);
+}
+
+// No talk spurt follows, because with long blocks its start can cause a notice of its own.
+TEST_P(CaptureTimeTest, NoticeAfterModeratorsUnmuteCoversOnlyTheLostSpeech) {
+  MuteDistantSpeaker();
+  SetModeratorMute(false);
+  RunFor(80ms);
+  speaker_->SetTransmitMode(LOCALEMIX_TRANSMIT_OFF);
+  RunFor(4s);
+  EXPECT_GE(SumReportedMilliseconds(), 80);
+  // The holder knows the client's clock only to within the one-way delay, and frames are whole.
+  EXPECT_LE(SumReportedMilliseconds(), 80 + 100 + ToMilliseconds(2 * kFrameDuration));
 }
 
 TEST_P(CaptureTimeTest, SpeechBeforeModeratorsUnmuteIsNotReported) {

@@ -91,6 +91,21 @@ Signal MakeTyping(Duration decay, Duration duration) {
   return signal;
 }
 
+Signal AddReverberation(const Signal& signal, Duration decay_time, double level_db) {
+  Random random(3);
+  Signal echoes(signal.size());
+  for (int count = 0; count < 100; ++count) {
+    const double fraction = 0.01 + 0.7 * random.DrawFraction();
+    const auto delay = static_cast<size_t>(fraction * ToSamples(decay_time));
+    const auto gain =
+        static_cast<float>(std::copysign(std::pow(1e-3, fraction), random.DrawFraction() - 0.5));
+    for (size_t index = delay; index < signal.size(); ++index)
+      echoes[index] += gain * signal[index - delay];
+  }
+  return AddSignal(signal,
+                   ScaleToLevel(std::move(echoes), level_db + 20 * std::log10(MeasureRms(signal))));
+}
+
 Signal AddSignal(Signal signal, const Signal& addend, Duration start) {
   size_t index = CountSamples(start);
   for (const float sample : addend) signal.at(index++) += sample;

@@ -25,6 +25,8 @@ Signal MakeLowPassNoise(double cutoff_hertz, int order, Duration duration, doubl
 // -20 dBFS and the time constant `decay`.
 Signal MakeTyping(Duration decay, Duration duration);
 
+// Adds echoes that decay by 60 dB in `decay_time`. `level_db` is their power relative to `signal`.
+Signal AddReverberation(const Signal& signal, Duration decay_time, double level_db);
 // Adds `addend` from `start` on. It must fit.
 Signal AddSignal(Signal signal, const Signal& addend, Duration start = {});
 

@@ -1,6 +1,5 @@
 #include "tests/sound/sound_fixture.h"
 #include "tests/sound/sound_sources.h"
-#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -102,6 +101,11 @@ TEST(VoiceActivityTest, RejectsTyping) {
   }
 }
 
+TEST(VoiceActivityTest, RejectsTypingInReverberantRoom) {
+  const Signal typing = AddReverberation(MakeTyping(5ms, 19s), 400ms, -15);
+  EXPECT_LE(MeasureSentPercent(AddSignal(MakeQuietRoom(), typing, 1s)), 5);
+}
+
 TEST(VoiceActivityTest, RejectsDcOffset) {
   const Signal room = MakeQuietRoom();
   EXPECT_EQ(MeasureSentPercent(AddSignal(room, Signal(room.size(), 0.05F))), 0);
@@ -137,10 +141,9 @@ TEST(VoiceActivityTest, PassesSpeechDuringTyping) {
             90);
 }
 
-TEST(VoiceActivityKnownIssueTest, PassesSoftSpeechDuringTyping) {
+TEST(VoiceActivityTest, PassesSoftSpeechDuringTyping) {
   const Signal noise = AddSignal(MakeQuietRoom(), MakeTyping(5ms, kDuration));
-  const auto sent_percent = MeasureSentSpeechPercent(noise, -45);
-  ExpectKnownFailure([&] { EXPECT_GE(sent_percent, 90); });
+  EXPECT_GE(MeasureSentSpeechPercent(noise, -45), 90);
 }
 
 TEST_F(SoundTest, HeldNoteIsHeardWholeWithVoiceActivity) {

@@ -7,7 +7,7 @@
 #include "net/socket_group.h"
 #include "net/thread_pool.h"
 #include "server/config/epoch_file.h"
-#include "server/config/record_file.h"
+#include "server/config/record_log.h"
 #include "server/config/secrets.h"
 #include "server/gateway/tls_gateway.h"
 #include "server/http/http_server.h"
@@ -60,11 +60,11 @@ void FlushEpochs(const std::stop_token& stop_token, EpochFile* epoch_file) {
 }
 
 // As FlushEpochs. The last flush follows the stop request.
-void FlushRecords(const std::stop_token& stop_token, std::array<RecordFile*, 2> files) {
+void FlushRecords(const std::stop_token& stop_token, std::array<RecordLog*, 2> files) {
   for (bool is_stopping = false; !is_stopping;) {
     SleepUntil(ReadClock() + kSupervisionInterval);
     is_stopping = stop_token.stop_requested();
-    for (RecordFile* file : files) {
+    for (RecordLog* file : files) {
       if (const Result<> result = file->Flush(ReadWallClock()); !result)
         LogError("records_not_stored", {{"error", result.error()}});
     }
@@ -112,8 +112,8 @@ Result<> RunMixer(const MixerSettings& settings) {
   const auto epoch_file = EpochFile::Open(settings.data_directory / "epoch");
   if (!epoch_file) return MakeError("data_directory: " + epoch_file.error());
   const std::jthread epoch_writer(FlushEpochs, epoch_file->get());
-  RecordFile update_file(settings.data_directory / "updates.v1");
-  RecordFile token_file(settings.data_directory / "used-tokens.v1");
+  RecordLog update_file(settings.data_directory / "updates.v1");
+  RecordLog token_file(settings.data_directory / "used-tokens.v1");
   const std::jthread record_writer(FlushRecords, std::array{&update_file, &token_file});
 
   const MixerConfig config{.node_id = settings.server.node_id,

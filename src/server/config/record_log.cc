@@ -1,4 +1,4 @@
-#include "server/config/record_file.h"
+#include "server/config/record_log.h"
 
 #include <absl/strings/escaping.h>
 #include <fcntl.h>
@@ -38,7 +38,7 @@ bool AppendToFile(const std::filesystem::path& file, const std::string& text) {
 
 }  // namespace
 
-RecordFile::RecordFile(std::filesystem::path file) : file_(std::move(file)) {
+RecordLog::RecordLog(std::filesystem::path file) : file_(std::move(file)) {
   std::ifstream stream(file_);
   size_t corrupt_line_count = 0;
   for (std::string line; std::getline(stream, line);) {
@@ -54,12 +54,12 @@ RecordFile::RecordFile(std::filesystem::path file) : file_(std::move(file)) {
   for (const auto& [key, entry] : entries_) loaded_records_.push_back(entry.record);
 }
 
-void RecordFile::StoreRecord(uint64_t key, UnixTime expires_at, ByteView record) {
+void RecordLog::StoreRecord(uint64_t key, UnixTime expires_at, ByteView record) {
   const std::scoped_lock lock(mutex_);
   pending_entries_.push_back({key, expires_at, {record.begin(), record.end()}});
 }
 
-Result<> RecordFile::Flush(UnixTime now) {
+Result<> RecordLog::Flush(UnixTime now) {
   std::vector<Entry> new_entries;
   {
     const std::scoped_lock lock(mutex_);

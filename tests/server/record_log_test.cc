@@ -1,4 +1,4 @@
-#include "server/config/record_file.h"
+#include "server/config/record_log.h"
 
 #include <gmock/gmock.h>
 
@@ -10,7 +10,7 @@ namespace {
 
 using testing::ElementsAre;
 
-class RecordFileTest : public testing::Test {
+class RecordLogTest : public testing::Test {
  protected:
   static constexpr UnixTime kNow{100s};
 
@@ -18,38 +18,38 @@ class RecordFileTest : public testing::Test {
     store.StoreRecord(key, now + 1s, record);
     ASSERT_TRUE(store.Flush(now));
   }
-  std::vector<Bytes> ReadRecords() const { return RecordFile(file).TakeLoadedRecords(); }
+  std::vector<Bytes> ReadRecords() const { return RecordLog(file).TakeLoadedRecords(); }
 
   TemporaryDirectory directory;
   std::filesystem::path file = directory.GetPath() / "data" / "records";
-  RecordFile store{file};
+  RecordLog store{file};
 };
 
-TEST_F(RecordFileTest, KeepsTheLastRecordOfEachKey) {
+TEST_F(RecordLogTest, KeepsTheLastRecordOfEachKey) {
   WriteRecord(1, {1});
   WriteRecord(2, {2});
   WriteRecord(1, {3});
   EXPECT_THAT(ReadRecords(), ElementsAre(Bytes{3}, Bytes{2}));
 }
 
-TEST_F(RecordFileTest, DamageAndATornWriteLoseOnlyTheirOwnLines) {
+TEST_F(RecordLogTest, DamageAndATornWriteLoseOnlyTheirOwnLines) {
   for (const uint8_t key : {1, 2, 3}) WriteRecord(key, {key});
   std::string text = ReadFile(file).value();
   text[2] ^= 1;
   text.resize(text.size() - 3);
   ASSERT_TRUE(WriteFileAtomically(file, text));
-  RecordFile reopened(file);
+  RecordLog reopened(file);
   reopened.StoreRecord(4, kNow + 1s, Bytes{4});
   ASSERT_TRUE(reopened.Flush(kNow));
   EXPECT_THAT(ReadRecords(), ElementsAre(Bytes{2}, Bytes{4}));
 }
 
-TEST_F(RecordFileTest, ExpiredRecordsDoNotAccumulate) {
+TEST_F(RecordLogTest, ExpiredRecordsDoNotAccumulate) {
   for (int index = 0; index < 40; ++index) WriteRecord(index, Bytes(100'000), kNow + index * 1s);
   EXPECT_LT(std::filesystem::file_size(file), 1'500'000U);
 }
 
-TEST_F(RecordFileTest, RepeatsAFailedWrite) {
+TEST_F(RecordLogTest, RepeatsAFailedWrite) {
   WriteRecord(1, {1});
   ASSERT_TRUE(RemoveRecursively(file.parent_path()));
   ASSERT_TRUE(WriteFileAtomically(file.parent_path(), ""));

@@ -15,10 +15,10 @@ namespace localemix {
 //   <Base64 of the serialized Entry> <CRC-32 of that text, in hexadecimal>
 //
 // so a torn write or a damaged sector loses only its own lines.
-class RecordFile final : public RecordStore {
+class RecordLog final : public RecordStore {
  public:
   // A missing or unreadable file counts as empty, because the other mixers have its records too.
-  explicit RecordFile(std::filesystem::path file);
+  explicit RecordLog(std::filesystem::path file);
 
   // Both may run concurrently with Flush.
   void StoreRecord(uint64_t key, UnixTime expires_at, ByteView record) override;

@@ -271,13 +271,13 @@ void LeaseCoordinator::AcceptLastingRoundTrip(TimePoint now, const MixerLink& ho
 }
 
 bool LeaseCoordinator::HasBecomeTooDistant(TimePoint now, const MixerLink& holder) const {
-  // Until the first emission, the jitter bound may be just this change of route, and a failover
-  // interrupts nothing.
-  const Duration round_trip =
-      session_.is_joining ? holder.GetClock().GetLatestRoundTrip() : GetLatestRoundTrip(holder);
-  const Duration limit = session_.is_joining
-                             ? grant_round_trip_ + kClientTiming.min_round_trip_excess
-                             : GetRoundTripLimit(grant_round_trip_);
+  // During a join, the jitter bound may be just this change of route, and a failover interrupts
+  // nothing. The first slow sample has had only the new downlink, so it shows half of the rise.
+  const Duration round_trip = IsJoining(now)
+                                  ? 2 * holder.GetClock().GetLatestRoundTrip() - grant_round_trip_
+                                  : GetLatestRoundTrip(holder);
+  const Duration limit = IsJoining(now) ? grant_round_trip_ + kClientTiming.min_round_trip_excess
+                                        : GetRoundTripLimit(grant_round_trip_);
   if (round_trip < std::min(limit, GetMaxSustainableRoundTrip())) return false;
   const MixerLink* standby = FindHealthyStandby(now);
   return standby != nullptr &&
@@ -299,10 +299,14 @@ bool LeaseCoordinator::HasFallenBehind(TimePoint now, const MixerLink& holder) c
     return link.IsStarved() || (IsJoining(now) && link.IsBacklogged());
   };
   if (!is_behind(holder)) return false;
-  // One overdue packet of the standby must not cause a renewal, whose lease would be the longest.
-  const MixerLink* standby = selector_.FindStandby();
-  return IsUsableLink(now, standby) && !standby->IsIsolated() && !standby->GetLoad().is_full &&
-         !is_behind(*standby);
+  // Neither an overdue packet of the standby nor its replacement must cause a renewal, whose lease
+  // would be the longest.
+  bool has_replacement = false;
+  links_.ForEachLink([&](const MixerLink& link) {
+    has_replacement |= IsUsableLink(now, &link) && !link.IsIsolated() && !link.GetLoad().is_full &&
+                       !is_behind(link);
+  });
+  return has_replacement;
 }
 
 bool LeaseCoordinator::IsSlowToEvacuate(TimePoint now, const MixerLink& holder) const {
@@ -326,7 +330,7 @@ TimePoint LeaseCoordinator::GetFailureTime() const {
 }
 
 bool LeaseCoordinator::IsHolderSuspect(TimePoint now) const {
-  if (session_.is_joining && FindHolder() != nullptr && HasBecomeTooDistant(now, *FindHolder()))
+  if (IsJoining(now) && FindHolder() != nullptr && HasBecomeTooDistant(now, *FindHolder()))
     return true;
   return now >= GetFailureTime() || !FindHolder()->IsResponsive(now) ||
          HasFallenBehind(now, *FindHolder()) || IsSlowToEvacuate(now, *FindHolder());
@@ -434,10 +438,26 @@ TimePoint LeaseCoordinator::GetGrantTime(const MixerLink& target) const {
                                  : 0us;
   const TimePoint expiry = grantor_.GetEarliestGrantTime(target.GetGrantee());
   // A new token discards the mixes in flight, so a holder that still emits, or is about to resume,
-  // keeps its whole lease.
-  return std::max({expiry - lead_time,
-                   std::min(expiry, std::max(GetFailureTime(), renewal_answer_time_)),
+  // keeps its whole lease, unless its mixes lack the other sites.
+  const MixerLink* holder = FindHolder();
+  const TimePoint service_end = holder != nullptr && holder->IsIsolated() && !target.IsIsolated()
+                                    ? kDistantPast
+                                    : std::max(GetFailureTime(), renewal_answer_time_);
+  return std::max({expiry - lead_time, std::min(expiry, service_end),
                    grantor_.GetEarliestDeferredGrantTime(target.GetGrantee())});
+}
+
+bool LeaseCoordinator::IsStandbyPreferred(TimePoint now, const MixerLink& successor) const {
+  const MixerLink* standby = FindHealthyStandby(now);
+  if (standby == nullptr) return false;
+  // The successor's conditional grant expires about as soon as its first mix would arrive.
+  if (!session_.IsThrottled(now) &&
+      GetLatestRoundTrip(successor) >= GetRoundTripLimit(standby->GetClock().GetLatestRoundTrip()))
+    return true;
+  // A neighbor that shares the holder's starvation reports no backlog just after each time slice.
+  const MixerLink* holder = FindHolder();
+  return !standby->IsStarved() && holder != nullptr && holder->IsStarved() &&
+         successor.GetMixer().site == holder->GetMixer().site;
 }
 
 TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
@@ -446,10 +466,7 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
   MixerLink* target = links_.FindLink(successor_.connection_id);
   if (!selector_.CanTakeOver(now, target) || target->IsIsolated() || target->IsStarved()) {
     target = standby != nullptr ? standby : holder;
-  } else if (FindHealthyStandby(now) != nullptr && !session_.IsThrottled(now) &&
-             GetLatestRoundTrip(*target) >=
-                 GetRoundTripLimit(standby->GetClock().GetLatestRoundTrip())) {
-    // The successor's conditional grant expires about as soon as its first mix would arrive.
+  } else if (IsStandbyPreferred(now, *target)) {
     target = standby;
   }
   if (HasSharedQueue(now, session_) && holder != nullptr &&

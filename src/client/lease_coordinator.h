@@ -102,6 +102,8 @@ class LeaseCoordinator {
   void CompleteHandover(TimePoint now, const MixerLink& successor);
   // Up to a round trip before the client knows that a distant holder's lease has expired.
   TimePoint GetGrantTime(const MixerLink& target) const;
+  // For a failover during the handover to `successor`.
+  bool IsStandbyPreferred(TimePoint now, const MixerLink& successor) const;
   // Returns when to try again.
   TimePoint AttemptFailover(TimePoint now, MixerLink* standby);
 

@@ -41,7 +41,8 @@ MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& r
     if (MixerLink* attached = FindBestLink(now, request)) standby = attached;
   }
   // A join has already used half of the longest permitted gap, so it waits for no overdue packet.
-  const bool is_alive = request.is_joining ? CanTakeOver(now, standby) : IsUsableLink(now, standby);
+  const bool is_alive = request.is_joining ? CanTakeOver(now, standby) && !HasSlowed(*standby)
+                                           : IsUsableLink(now, standby);
   const bool is_suitable = is_alive && !standby->IsIsolated();
   // A distant client's first handshakes end after its first grant is due, without any failure.
   const bool is_handshake_due =
@@ -96,6 +97,13 @@ bool StandbySelector::CanTakeOver(TimePoint now, const MixerLink* link) const {
   if (!IsUsableLink(now, link)) return false;
   // After a single failure, the grant does not wait for the standby's answer to the first poll.
   return IsFailingRepeatedly(now) ? HasRecentPacket(now, *link) : !HasOverduePacket(now, *link);
+}
+
+bool StandbySelector::HasSlowed(const MixerLink& link) const {
+  // The first slow sample shows half of the rise.
+  return link.GetClock().GetLatestRoundTrip() >= prober_.EstimateRoundTrip(link.GetMixer()) +
+                                                     session_.access.GetJitterBound() +
+                                                     kClientTiming.min_round_trip_excess / 2;
 }
 
 MixerLink* StandbySelector::FindDefaultLink(TimePoint now, const StandbyRequest& request) {
@@ -195,6 +203,7 @@ MixerLink* StandbySelector::FindBestLink(TimePoint now, const StandbyRequest& re
     const bool is_in_other_site =
         request.holder == nullptr || link.GetMixer().site != request.holder->GetMixer().site;
     return std::tuple(link.GetPartitionRank(), !link.IsStarved(), !HasOverduePacket(now, link),
+                      !request.is_joining || !HasSlowed(link),
                       link.GetMixer().id != request.evacuated_mixer, is_in_other_site, -delay);
   };
   MixerLink* best = nullptr;

@@ -42,6 +42,8 @@ class StandbySelector {
   // A distant client saves a round trip by attaching to some of its token's addresses before any
   // probe has been answered.
   void OpenBootstrapLinks(TimePoint now);
+  // Whether the route has become much slower than the probes of its site were.
+  bool HasSlowed(const MixerLink& link) const;
   // The planned mixer or its substitute, or else the current standby, if it is responsive.
   MixerLink* FindDefaultLink(TimePoint now, const StandbyRequest& request);
   // The plan follows a rise in delay only after seconds. Returns a link to the nearest mixer of a

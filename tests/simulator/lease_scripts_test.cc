@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/simulator/small_world.h"
+#include "tests/support/known_issue.h"
 #include "tests/testbed/small_plan.h"
 
 namespace localemix {
@@ -147,6 +148,75 @@ TEST_F(LeaseScriptTest, SatellitePlayerJoinsInTwoRoundTripsWhileASiteIsDown) {
   GetListener().waypoints[0].time = 3s;
   AddFault(1s, kKill, "B");
   ExpectNoViolation("join_max_ms", 1900ms);
+}
+
+struct SlowedJoin {
+  Duration access_delay;
+  Duration fault_time;
+};
+
+class SlowedJoinTest : public LeaseScriptTest, public testing::WithParamInterface<SlowedJoin> {};
+INSTANTIATE_TEST_SUITE_P(FaultTimes, SlowedJoinTest,
+                         testing::Values(SlowedJoin{80ms, 3850ms}, SlowedJoin{80ms, 4000ms},
+                                         SlowedJoin{80ms, 4200ms}, SlowedJoin{130ms, 3600ms},
+                                         SlowedJoin{130ms, 3850ms}));
+
+TEST_P(SlowedJoinTest, JoinLeavesAMixerWhoseRouteSlows) {
+  GetListener().access_delay = GetParam().access_delay;
+  GetListener().waypoints[0].time = 3s;
+  AddFault(GetParam().fault_time, kDelay, "A", 150ms);
+  ExpectNoViolation("join_max_ms", 2s);
+}
+
+TEST_F(LeaseScriptTest, DistantJoinsFirstHolderIsIsolated) {
+  GetListener().access_delay = 130ms;
+  GetListener().waypoints[0].time = 3s;
+  AddFault(4s, kIsolate, "A");
+  ExpectNoViolation("join_max_ms", 2s);
+}
+
+TEST_F(LeaseScriptTest, StandbyFailsWhileTheHoldersSiteIsStarved) {
+  config_.has_cpu_delay = true;
+  GetListener().access_delay = 80ms;
+  AddFault(3s, kThrottle, "A");
+  config_.trace.faults.back().percent = 0.15;
+  AddFault(3300ms, kKill, "B");
+  ExpectNoViolation("failover_gap_max_ms", 2s);
+}
+
+class LeaseScriptKnownIssueTest : public LeaseScriptTest {
+ protected:
+  void ExpectKnownGap() {
+    const RunReport report = SimulateRun(std::move(config_));
+    ASSERT_TRUE(report.at("valid").get<bool>());
+    for (const RunReport& details : report.at("violation_details"))
+      ASSERT_EQ(details.at("violation"), "gap_over_2s") << FormatSummary(report);
+    ExpectKnownFailure([&] { EXPECT_TRUE(HasPassed(report)) << FormatSummary(report); });
+  }
+};
+
+TEST_F(LeaseScriptKnownIssueTest, HasNoLongGapWithALongRoundTrip) {
+  GetListener().access_delay = 305ms;
+  GetListener().waypoints[0].time = 3s;
+  AddFault(4100ms, kKill, "A");
+  ExpectKnownGap();
+}
+
+// Two holders of a join fail just before their first emissions.
+TEST_F(LeaseScriptKnownIssueTest, HasNoLongGapAfterCombinedFaults) {
+  GetListener().access_delay = 160ms;
+  GetListener().waypoints[0].time = 3s;
+  AddFault(4250ms, kKill, "A");
+  AddFault(4650ms, kKill, "B");
+  ExpectKnownGap();
+}
+
+TEST_F(LeaseScriptKnownIssueTest, ServesAPlayerBeyondOneSecondOfRoundTrip) {
+  GetListener().access_delay = 600ms;
+  const RunReport report = SimulateRun(std::move(config_));
+  ASSERT_TRUE(report.at("valid").get<bool>());
+  ASSERT_EQ(report.at("violations").at("duplicate_emitter"), 0);
+  ExpectKnownFailure([&] { EXPECT_EQ(report.at("violations").at("gap_over_2s"), 0); });
 }
 
 }  // namespace

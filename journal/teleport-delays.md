@@ -32,3 +32,6 @@ arrived, which is then over 200 ms. `TeleportDelayKnownIssueTest` hears 2 frames
 Until the next packet arrives, the mixer's input is the same for a lost teleport and a lost keepalive. So each millisecond less
 drops more frames without any teleport, which is K56 (confirmation-lapses.md). More frequent keepalives would move the limit of
 135 ms towards 200 ms, and were not built. Beyond that, only silence keeps the promise.
+
+A lead without an attempt or a test: the range is checked at the start of a poll, and `ReadProgress::GetMixDeadline` lets a starved mixer send that
+mix up to 80 ms later. A patched build that stamped mixes at their send time showed speakers 1 to 23 cm beyond the range in 4 of 4 starved runs.

@@ -18,3 +18,5 @@ The builds also differed by other commits. The total of absent frames there did 
 **Open.** In conditions 120006422 the listener's mixer is throttled, and confirmations for a pose of 300 ms wait 14 ms in it.
 A stall or a loss hides a teleport just as well as a confirmation, so no rule both plays these frames and keeps the range
 (teleport-delays.md). They are omitted, with a notice: `PlaysTheFramesThatWaitDuringALossOnALongRoute`.
+Crowd 120001646 now has 2 violations instead of 28, for another pair. The last two frames of a spurt reach its mixer in time and
+are confirmed, but enter no scene. That is another cause, which I did not find.

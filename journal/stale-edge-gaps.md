@@ -15,6 +15,6 @@ All three seeds and 500000711 still failed, and the gap of 71008649 grew by 150 
 I had no time to trace why, and removed the change.
 Test: `StalePositionKnownIssueTest.HasNoLongGapAtTheEdgeOfTheRangeWithoutAController`.
 
-**`no_required_frame` (K43).** Five of its seven seeds pass, with no known fix. Conditions 120005715 is a join at a round trip of 388 ms
-(2,349 ms), and crowd 120001066 a join with a failed holder and a teleport (2,152 ms). I did not trace or attempt either. By the checker's evidence, they
-belong with `LeaseScriptKnownIssueTest.HasNoLongGapWithALongRoundTrip` and `HasNoLongGapAfterCombinedFaults`.
+**`no_required_frame` (K43).** Five of its seven seeds pass, with no known fix. In the other two, the trace shows a holder that fails during a join:
+conditions 120005715 (paused, 2,349 ms) and crowd 120001066 (wiped, 2,152 ms). I attempted no fix of my own.
+`LeaseScriptKnownIssueTest.HasNoLongGapAfterCombinedFaults` is the test of that class.

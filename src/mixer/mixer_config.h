@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "base/clock_origin.h"
@@ -18,6 +19,8 @@ struct MixerConfig {
   KeyRing peer_keys;
   MixEngineConfig engine;
   ClockOrigin clock_origin;
+  // Reads the clock that dates the polls. Empty where a poll takes no time.
+  std::function<TimePoint()> read_clock;
   uint64_t seed = 0;                          // Differs at every start.
   uint32_t calibrated_capacity = UINT32_MAX;  // The listeners that fit if all of them hear voices.
   const Cipher* cipher = &GetDefaultCipher();
@@ -30,9 +33,13 @@ struct MixerConfig {
 // The current time of one core, or of the control.
 struct MixerClock {
   ClockOrigin origin;
+  std::function<TimePoint()> read_clock;
   TimePoint now = kDistantPast;
 
   void AdvanceTo(TimePoint time) { now = std::max(now, time); }
+  // The stamp of a packet that is about to leave. A mixer that lacks CPU time sends long after
+  // `now`, and the receiver would take that wait for the delay of one direction.
+  TimePoint ReadSendTime() const { return read_clock ? std::max(read_clock(), now) : now; }
   UnixTime GetUnixTime() const { return origin.ToUnixTime(now); }
 };
 

@@ -75,6 +75,7 @@ ServerReadiness MixerDriver::GetReadiness() const {
 MixerConfig MixerDriver::CompleteConfig(MixerConfig config) {
   calibration_.AddMeasurement(MeasureCostScale(engine_config_));
   config.calibrated_capacity = calibration_.GetCapacity();
+  config.read_clock = ReadClock;
   config.map_task_runner = &map_task_runner_.value();
   return config;
 }

@@ -70,6 +70,16 @@ TEST_F(BacklogTest, JoinGoesToAMixerWithRoom) {
   EXPECT_GT(refused_count, 0);
 }
 
+TEST_F(BacklogTest, ALongPollDoesNotCountAsTheDelayOfANewLink) {
+  poll_duration_ = 60ms;
+  link_override_ = [&](const Address&, const Address& destination, LinkConditions& link) {
+    if (IsPlayerAddress(destination)) link.delay += *poll_duration_;
+  };
+  const Client& client = AddPlayer({.site = 2}).GetClient();
+  ASSERT_TRUE(network_.RunUntil([&] { return client.GetStatus().mixer_id != kNoNode; }, 2s));
+  EXPECT_LT(client.GetStatus().round_trip, *poll_duration_);
+}
+
 TEST_F(BacklogTest, SpeakerOnALossyLinkRepeatsNoPackets) {
   link_override_ = [&](const Address&, const Address& destination, LinkConditions& link) {
     if (destination == speaker_.GetAddress()) link.loss_probability = 0.05;

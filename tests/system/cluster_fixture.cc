@@ -114,6 +114,12 @@ void ClusterTest::StartMixer(NodeId id) {
                            .clock_origin = ClockOrigin([this, id, clock] {
                              return kStartTime - clock.offset + wall_clock_errors_[id];
                            }),
+                           .read_clock =
+                               [this, id] {
+                                 return poll_duration_ ? network_.GetLocalTime(GetAddress(id)) +
+                                                             *poll_duration_
+                                                       : kDistantPast;
+                               },
                            .seed = random_(),
                            .cipher = mixer_cipher_,
                            .update_store = &update_stores_[id],

@@ -77,6 +77,8 @@ class ClusterTest : public testing::Test {
   KeyRing peer_keys_{{{1, Key{2}}}};
   const Cipher* mixer_cipher_ = &GetDefaultCipher();  // For StartMixer.
   std::map<NodeId, Duration> wall_clock_errors_;      // Of the mixers. A change is a step.
+  // Added to the mixers' MixerClock::ReadSendTime. It does not delay their datagrams.
+  std::optional<Duration> poll_duration_;
   MemoryMapDatabase database_;
   // For the next StartMixer.
   InterleavingConfig interleaving_{

@@ -107,11 +107,12 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
 void Admission::SendReplies(DatagramSink& sink) {
   DatagramBuffer datagram;
   for (auto& [address, session_key, connection_id, reply] : pending_replies_) {
-    reply.hold_time += clock_.now - std::exchange(reply.stamp, clock_.now);
+    const TimePoint send_time = clock_.ReadSendTime();
+    reply.hold_time += send_time - std::exchange(reply.stamp, send_time);
     sink.Send(address, SealHelloReply(session_key, connection_id, random_(), reply, datagram));
-    // Once the control is unlocked, another core may cite a newer epoch.
-    if (reply.map) sink.Flush();
   }
+  // The stamps would age, and once the control is unlocked, another core may cite a newer epoch.
+  if (!pending_replies_.empty()) sink.Flush();
   pending_replies_.clear();
   kicks_.SendReports();
 }

@@ -20,7 +20,7 @@ MixerControl::MixerControl(const MixerConfig& config, CoreExchange& exchange, Da
                            EpochStore& epoch_store, std::unique_ptr<CorePolicy> policy)
     : node_id_(config.node_id),
       exchange_(exchange),
-      clock_{config.clock_origin},
+      clock_{config.clock_origin, config.read_clock},
       view_{.token_keys = config.token_keys, .peer_keys = config.peer_keys},
       random_(config.seed),
       network_({config.node_id, config.peer_keys, config.clock_origin, random_(), config.cipher},

@@ -164,7 +164,9 @@ PendingDownlink& DownlinkSender::QueuePacket(Attachment& attachment,
   packet.deadline = kDistantFuture;
   packet.stream = nullptr;
   // Field by field, because a whole Downlink is large.
-  packet.downlink.timing = attachment.link.MakeTiming(clock_.now);
+  // The stamp of an emission is the time at which its voices were selected.
+  packet.downlink.timing = attachment.link.MakeTiming(
+      attachment.emission.is_mixing ? clock_.now : clock_.ReadSendTime());
   packet.downlink.epoch = view_.state.epoch;
   packet.downlink.readiness = GetReadiness(attachment);
   if (attachment.link.TakeUplinkLoss(clock_.now)) packet.downlink.readiness.SetUplinkLoss();

@@ -24,7 +24,7 @@ MixerCore::MixerCore(const MixerConfig& config, CoreIndex index, CoreExchange& e
       exchange_(exchange),
       control_(control),
       port_{index, sink},
-      clock_{config.clock_origin},
+      clock_{config.clock_origin, config.read_clock},
       requests_(index, exchange),
       engine_(config.engine, *this, exchange.GetFrameCache()),
       frames_(clock_, view_, exchange, reading_, requests_, engine_, tracker_),

@@ -12,6 +12,5 @@ queue nearly every sample is slow, and each packet is answered.
 
 **Test.** `SlowLinkTest.IdleLinksKeepTheirRateBehindAStandingQueue`.
 
-**Still open.** The tester's script still fails: 1.22 times the normal rate, 1.6% of the packets lost and 4.9% silence, against 1.25, 3.8%
-and 4.1% before (one run each). The remaining excess was not traced. Holding the throttle until the queue has drained is untried.
-`SaturationKnownIssueTest` shows the same symptom in virtual time, with 3% of spare capacity.
+**Not enough.** The tester's script still failed: 1.22 times the normal rate, 1.6% of the packets lost and 4.9% silence, against 1.25, 3.8%
+and 4.1% before (one run each). The [further causes](saturation-recovery.md) were fixed later.

@@ -10,6 +10,7 @@ namespace {
 
 // A new or jittery link exchanges packets quickly until it has this many, for an accurate offset.
 constexpr uint64_t kMinClockSampleCount = 6;
+constexpr Duration kCongestedIdleInterval = 2 * kClientTiming.idle_interval;
 constexpr std::array<uint8_t, kMaxEvictionAddresses * sizeof(Address)> kPadding{};
 
 // How a link repeats what it cannot afford to lose.
@@ -137,8 +138,10 @@ TimePoint MixerLink::GetSendTime() const {
     const bool has_unsent_role = has_urgent_change_ && role_time_ >= send_time_;
     // The queue drains only by what the cluster sends below its normal rate. A lease still outlasts
     // one lost packet.
-    if (session_.IsNetworkSaturated(send_time_) && IsPolled() && IsAttached() && !has_unsent_role)
-      return send_time_ + kKeepaliveInterval * 3 / 2;
+    if (session_.IsNetworkSaturated(send_time_) && !has_unsent_role) {
+      return send_time_ +
+             (IsPolled() && IsAttached() ? kKeepaliveInterval * 3 / 2 : kCongestedIdleInterval);
+    }
     return send_time_ + ((IsPolled() || has_unsent_role) && IsAttached()
                              ? kKeepaliveInterval
                              : kClientTiming.idle_interval);
@@ -156,6 +159,8 @@ TimePoint MixerLink::GetSendTime() const {
     // An idle link speeds up while an answer is overdue, to tell one loss from a failure.
     time = std::clamp(unanswered_time_ + GetRoundTrip() + kClientTiming.max_reply_delay, time,
                       send_time_ + kClientTiming.idle_interval);
+    // All clients end their throttling together, and then measure their routes again.
+    if (session_.HasRecentCongestion(send_time_)) time = send_time_ + kCongestedIdleInterval;
   }
   return std::min({time, repeat_time_, control_.GetSendTime()});
 }
@@ -292,7 +297,8 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
       teleports_.IsMixObsolete(clock_.ToLocalTime(downlink.timing.stamp),
                                downlink.control.acknowledged_count))
     downlink.emission->mix->max_wait = kUnreachable;
-  needs_extra_sample_ = clock_.IsLatestSampleSlow() && extra_sample_limiter_.AdmitEvent(arrival);
+  needs_extra_sample_ = clock_.IsLatestSampleSlow() && !session_.HasRecentCongestion(arrival) &&
+                        extra_sample_limiter_.AdmitEvent(arrival);
   session_.ObserveRoundTrip(arrival, mixer_.site, clock_.GetLatestRoundTrip(), follows_loss);
   if (role_ == AttachmentRole::kListener) {
     session_.access.AddRoundTripExcess(arrival,

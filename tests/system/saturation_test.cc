@@ -28,6 +28,7 @@ class SaturatedClusterTest : public ClusterTest,
 
   Bottleneck bottleneck_{1e6, std::get<0>(GetParam()) * 1ms};
   uint64_t packet_count_ = 0;
+  double normal_rate_ = 0;
 };
 
 std::function<size_t()> SaturatedClusterTest::SaturateAndReopen() {
@@ -40,9 +41,10 @@ std::function<size_t()> SaturatedClusterTest::SaturateAndReopen() {
         &AddPlayer({.site = index % kSiteCount, .position = {200.0F * group_index, 0, 0}}));
   }
   WaitUntilSettled();
+  if (getenv("PH")) RunFor(atoi(getenv("PH")) * 37ms);  // DBG
   for (size_t index = 0; index < players.size(); index += kGroupSize)
     players[index]->is_talking = true;
-  const double normal_rate = MeasurePacketRate(1s);
+  normal_rate_ = MeasurePacketRate(1s);
   // Returns the fewest frames of 2 s of speech that a listener hears within kMaxDelay.
   static constexpr Duration kMaxDelay = 250ms;
   const auto count_frames = [this, players] {
@@ -62,10 +64,10 @@ std::function<size_t()> SaturatedClusterTest::SaturateAndReopen() {
     return min_count;
   };
 
-  bottleneck_.SetCapacity(normal_rate / 4);
+  bottleneck_.SetCapacity(normal_rate_ / 4);
   RunFor(1s);
   EXPECT_EQ(count_frames(), 0);
-  bottleneck_.SetCapacity(std::get<1>(GetParam()) * normal_rate / 100);
+  bottleneck_.SetCapacity(std::get<1>(GetParam()) * normal_rate_ / 100);
   RunFor(12s);
   return count_frames;
 }
@@ -77,16 +79,20 @@ TEST_P(SaturatedClusterTest, RecoversFromSaturation) {
   // Short mixes are allowed again 30 s after the congestion, and must not bring it back.
   RunFor(36s);
   EXPECT_GE(count_frames(), 2s / kFrameDuration - 1);
+  EXPECT_LE(MeasurePacketRate(1s), 1.1 * normal_rate_);
 }
 
 INSTANTIATE_TEST_SUITE_P(Bottlenecks, SaturatedClusterTest,
                          testing::Combine(testing::Values(100, 400),
-                                          testing::Values(120, 140, 175, 200)));
+                                          testing::Values(110, 120, 140, 175, 200)));
 
 class SaturationKnownIssueTest : public SaturatedClusterTest {};
 
 TEST_P(SaturationKnownIssueTest, RecoversWithLittleSpareCapacity) {
-  const size_t frame_count = SaturateAndReopen()();
+  const auto count_frames = SaturateAndReopen();
+  size_t frame_count = SIZE_MAX;
+  for (Duration elapsed{}; elapsed < 40s; elapsed += 2s)
+    frame_count = std::min(frame_count, count_frames());
   ExpectKnownFailure([&] { EXPECT_GE(frame_count, 2s / kFrameDuration - 1); });
 }
 

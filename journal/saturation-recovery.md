@@ -1,0 +1,26 @@
+# Recovery from a saturated network (overload-4, K28, K74, K88, K8, K27, K29)
+
+A model-run tester found that audio stayed incomplete at 1.2 times the normal packet rate. [One cause](idle-link-rate.md) was fixed before.
+Counting the packets of `SaturatedClusterTest` by kind, at 1.03 times, showed four more.
+
+| Cause | Fix |
+|---|---|
+| 54 clients made about 200 failovers between mixers behind the same queue, and each later needed a handover | With a queue towards two sites, a client stays with a holder that answers, and postpones handovers |
+| Congestion ended 10 s after the last loss, with 250 ms still queued. The servers' packets then doubled | A fall of the round trip by 20 ms counts like a loss, once there has been one |
+| Idle links sent more as the throttling ended, all at once | They send every 500 ms, without extra samples, for 30 s |
+| A new queue of 100 ms started a search by every client within a second | After recent congestion, a queue towards two sites throttles at once |
+
+**Failed attempts,** at 1.03 times and six phases each. Slower idle links with the longer congestion recovered in none. Staying with the
+holder added one that relapsed later. Postponing handovers, which had been [rejected](overload-collapse.md) alone, made two recover for good.
+
+**Result** (simulated, starts shifted by 37 ms). With a queue of 400 ms, 28 of 28 starts pass at 1.2 times, and 16 of 16 at 1.1. With 100 ms, 8 of 8 pass at 1.1.
+The test now includes 1.1, and checks that the packet rate returns (K88). The tester's script passed once on five cores, before the change to idle links: no loss, and complete audio
+after 6 s. On two cores its audio loop is late, with and without `--control`, so it gives no result.
+
+**Cost.** After congestion, a standby's failure is noticed up to 250 ms later. A congested client stays off its owner until the queue has drained.
+
+**Open.** At 1.03 to 1.06 times, the returning handovers or short mixes refill the queue in some phases. `SaturationKnownIssueTest` now passes
+its former check at 12 s, and so checks the following 40 s too.
+
+**The failover storm (K8, K27, K29) is open.** The first cause above is such a storm in small, and `ClusterRecoversFromAMassJoin` passes on 36 simulated mixers.
+It was not sought on 120 processes, for lack of cores. The first seconds of a saturation still offer twice the normal rate.

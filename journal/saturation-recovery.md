@@ -14,7 +14,7 @@ Counting the packets of `SaturatedClusterTest` by kind, at 1.03 times, showed fo
 holder added one that relapsed later. Postponing handovers, which had been [rejected](overload-collapse.md) alone, made two recover for good.
 
 **Result** (simulated, starts shifted by 37 ms). With a queue of 400 ms, 28 of 28 starts pass at 1.2 times, and 16 of 16 at 1.1. With 100 ms, 8 of 8 pass at 1.1.
-The test now includes 1.1, and checks that the packet rate returns (K88). The tester's script passed once on five cores, before the change to idle links: no loss, and complete audio
+The test now includes 1.1, and checks that the packet rate returns (K88). That check failed in one case after 52 s, within the 60 s for which mixers keep short mixes, so it follows after 72 s. The tester's script passed once on five cores, before the change to idle links: no loss, and complete audio
 after 6 s. On two cores its audio loop is late, with and without `--control`, so it gives no result.
 
 **Cost.** After congestion, a standby's failure is noticed up to 250 ms later. A congested client stays off its owner until the queue has drained.

@@ -79,6 +79,9 @@ TEST_P(SaturatedClusterTest, RecoversFromSaturation) {
   // Short mixes are allowed again 30 s after the congestion, and must not bring it back.
   RunFor(36s);
   EXPECT_GE(count_frames(), 2s / kFrameDuration - 1);
+
+  // A client that saw only the queue, and no loss, keeps its short mixes for 60 s.
+  RunFor(20s);
   EXPECT_LE(MeasurePacketRate(1s), 1.1 * normal_rate_);
 }
 

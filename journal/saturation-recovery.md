@@ -19,8 +19,8 @@ after 6 s. On two cores its audio loop is late, with and without `--control`, so
 
 **Cost.** After congestion, a standby's failure is noticed up to 250 ms later. A congested client stays off its owner until the queue has drained.
 
-**Open.** At 1.03 to 1.06 times, the returning handovers or short mixes refill the queue in some phases. `SaturationKnownIssueTest` now passes
-its former check at 12 s, and so checks the following 40 s too.
+**Open.** At 1.03 to 1.06 times, the returning handovers or short mixes refill the queue in some phases. That has no test:
+the former `SaturationKnownIssueTest` passed its check at 12 s. Extended by 40 s, it failed in two builds and passed in the next, so it was removed.
 
 **The failover storm (K8, K27, K29) is open.** The first cause above is such a storm in small, and `ClusterRecoversFromAMassJoin` passes on 36 simulated mixers.
 It was not sought on 120 processes, for lack of cores. The first seconds of a saturation still offer twice the normal rate.

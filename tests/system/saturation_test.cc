@@ -1,5 +1,4 @@
 #include "tests/support/bottleneck.h"
-#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -88,19 +87,6 @@ TEST_P(SaturatedClusterTest, RecoversFromSaturation) {
 INSTANTIATE_TEST_SUITE_P(Bottlenecks, SaturatedClusterTest,
                          testing::Combine(testing::Values(100, 400),
                                           testing::Values(110, 120, 140, 175, 200)));
-
-class SaturationKnownIssueTest : public SaturatedClusterTest {};
-
-TEST_P(SaturationKnownIssueTest, RecoversWithLittleSpareCapacity) {
-  const auto count_frames = SaturateAndReopen();
-  size_t frame_count = SIZE_MAX;
-  for (Duration elapsed{}; elapsed < 40s; elapsed += 2s)
-    frame_count = std::min(frame_count, count_frames());
-  ExpectKnownFailure([&] { EXPECT_GE(frame_count, 2s / kFrameDuration - 1); });
-}
-
-INSTANTIATE_TEST_SUITE_P(Bottlenecks, SaturationKnownIssueTest,
-                         testing::Values(std::tuple(400, 103)));
 
 }  // namespace
 }  // namespace localemix

@@ -450,6 +450,9 @@ class Client::Impl {
   void HandleMessage(MixerLink& /*link*/, const Directory& directory) {
     prober_.SetDirectory(now_, directory);
   }
+  void HandleMessage(MixerLink& /*link*/, const ReserveMixers& mixers) {
+    prober_.AddReserves(mixers);
+  }
   void HandleMessage(MixerLink& link, const AttachmentPlan& plan) {
     coordinator_.ReceivePlan(now_, link, plan);
     if (plan.fencing_token < plan_token_) return;  // A former holder's map may be old.

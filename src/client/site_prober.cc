@@ -148,6 +148,8 @@ void SiteProber::ReceiveReply(TimePoint arrival, const Address& source, const He
     targets_.push_back({.mixer = {.address = *reply.referral}, .is_listed = false});
     ScheduleProbe(targets_.back(), arrival);
   }
+  if (FindTarget(source) == nullptr && reply.mixer_id != kNoNode && reserves_.Contains(source))
+    FindOrAddTarget({reply.mixer_id, reply.site, source});
   Target* target = FindTarget(source);
   if (target == nullptr || reply.mixer_id == kNoNode) return;
   // A probe that left by both transports has a second reply, with another stamp.
@@ -219,6 +221,16 @@ void SiteProber::ShortenProbeIntervals() {
 
 void SiteProber::ProbeAllTargets(TimePoint now) {
   if (now < full_round_time_ + kClientTiming.retry_interval) return;
+  const bool has_answer = std::ranges::any_of(targets_, [&](const Target& target) {
+    return target.unanswered_count == 0 && target.newest_echo != kDistantPast;
+  });
+  if (has_answer) {
+    reserves_.RestartPass(now);
+  } else {
+    for (const Address& address : reserves_.TakeBatch(now)) {
+      if (FindTarget(address) == nullptr) SendProbe(now, address);
+    }
+  }
   full_round_time_ = now;
   for (Target& target : targets_) ScheduleProbe(target, now);
 }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/client_session.h"
+#include "client/reserve_list.h"
 
 namespace localemix {
 
@@ -38,6 +39,7 @@ class SiteProber {
   void SetResolvedAddresses(TimePoint now, std::span<const Address> addresses);
   std::vector<Address> ListBootstrapAddresses() const;
   void SetDirectory(TimePoint now, const Directory& directory);
+  void AddReserves(const ReserveMixers& mixers) { reserves_.AddAddresses(mixers.addresses); }
   // Replaces an IPv4 address that has never answered by an IPv6 bootstrap address at which the same
   // mixer has. With DNS64, only the client knows those.
   MixerEndpoint SelectAddress(const MixerEndpoint& mixer) const;
@@ -48,7 +50,8 @@ class SiteProber {
   void CompareRoundTrip(TimePoint now, SiteId site, Duration round_trip);
   // Brings each probe that awaits the slow interval forward to the usual one.
   void ShortenProbeIntervals();
-  // Probes every known mixer soon, the bootstrap addresses too.
+  // Probes every known mixer soon, the bootstrap addresses too. If none has answered the
+  // previous round, also some reserves.
   void ProbeAllTargets(TimePoint now);
   TimePoint Poll(TimePoint now);
 
@@ -79,6 +82,7 @@ class SiteProber {
   ClientSession& session_;
   ConnectionId connection_id_;
   std::vector<Target> targets_;
+  ReserveList reserves_;
   bool has_reply_ = false;
   TimePoint poll_time_;
   TimePoint full_round_time_ = kDistantPast;

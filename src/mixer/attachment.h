@@ -121,6 +121,10 @@ struct PlanState {
   Epoch epoch{};  // Of the map at the last update.
   uint32_t roster_version = 0;
   uint64_t directory_digest = 0;
+  // For SendReserveMixers.
+  TimePoint reserve_time = kDistantPast;
+  uint64_t members_digest = 0;
+  size_t reserve_index = 0;  // Of the next member to send.
 };
 
 // What the core has last told the control about the voices that an attachment needs.

@@ -212,9 +212,15 @@ struct UpdateStatus {
   LOCALEMIX_FIELDS(version, progress)
 };
 
+// A part of the list of all mixers, for when every one of the Directory has failed.
+struct ReserveMixers {
+  BoundedVector<Address, 32> addresses;
+  LOCALEMIX_FIELDS(addresses)
+};
+
 using MixerMessage =
     std::variant<Directory, AttachmentPlan, Release, SignedState, RenewedTicket, EvictionRequest,
-                 ClampedPosition, Dismissal, CrowdUpdate, Revocation, UpdateStatus>;
+                 ClampedPosition, Dismissal, CrowdUpdate, Revocation, UpdateStatus, ReserveMixers>;
 
 // Whether a client that is refused for `reason` stops for good, unless another mixer contradicts
 // it.

@@ -254,6 +254,33 @@ TEST_F(MovementTest, DelayedUpdateWithALowerLimitDoesNotDetainAPlayerWhoHasStopp
   ExpectMixedAtReportedPosition(driver);
 }
 
+TEST_F(MovementTest, TeleportToAnEarlierPositionHoldsAPlayerWhoseClockIsAhead) {
+  TestPlayer& listener = AddPlayer({});
+  TestPlayer& speaker = AddPlayer({.wall_clock_error = 4s});
+  RunFor(2s);
+  speaker.pose.velocity = {10, 0, 0};
+  RunFor(6s);
+  const Pose old_pose{speaker.pose.position};
+  TeleportPlayer(speaker, {20, 0, 0});
+  speaker.pose = old_pose;
+  RunFor(1s);
+  TalkFor(speaker, 1s);
+  EXPECT_EQ(listener.CountMissedFrames(speaker), 0U);
+}
+
+TEST_F(MovementTest, RepeatedPosesOfSlowPhysicsAreNotClampedAtTheSpeedLimit) {
+  TestPlayer& runner = AddPlayer({});
+  RunFor(2s);
+  runner.is_setting_pose = false;
+  runner.is_talking = true;
+  for (Duration time{}; time < 30s; time += 16'667us) {
+    const Vector3 position{static_cast<float>(time / 100ms), 0, 0};
+    ASSERT_TRUE(runner.GetClient().SetPose(runner.GetTime(), {position, {10, 0, 0}}));
+    RunFor(16'667us);
+  }
+  EXPECT_EQ(runner.clamp_count, 0);
+}
+
 using MovementKnownIssueTest = MovementTest;
 
 // Its poses equal those of UpdateWithAnOutdatedPositionDoesNotDetainAMovingPlayer.

@@ -1,5 +1,6 @@
 // A client gains nothing by presenting an older state, or by reconnecting.
 
+#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -307,6 +308,25 @@ TEST_F(StateReplayTest, ReconnectAtTheOriginOfAFinishedTeleportIsNotDetained) {
   RunFor(4s);
   TalkFor(next, 1s);
   EXPECT_EQ(listener_.CountMissedFrames(next), 0U);
+}
+
+using StateReplayKnownIssueTest = StateReplayTest;
+
+TEST_F(StateReplayKnownIssueTest, UpdateAppliesAlthoughTheClientWithholdsIt) {
+  player_.state.is_muted = true;
+  player_.state.version = player_.state.position_time = GetUnixTime();
+  ASSERT_FALSE(SignPlayerState(token_keys_.keys.back(), player_.state).empty());
+  RunFor(2s);
+  TalkFor(player_, 1s);
+  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountHeardFrames(player_), 0U); });
+}
+
+// MakeClientConfig mints with the same KeyRing that each mixer gets.
+TEST_F(StateReplayKnownIssueTest, KeysOfAMixerCannotMintAToken) {
+  TestPlayer& impostor = AddPlayer({.player_id = player_.GetId()});
+  RunFor(2s);
+  ExpectKnownFailure(
+      [&] { EXPECT_NE(impostor.GetClient().GetStatus().state, ConnectionState::kConnected); });
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "map/digest.h"
+#include "mixer/core/reserve_mixers.h"
 #include "mixing/playing_pairs.h"
 #include "protocol/cohort.h"
 
@@ -90,6 +91,7 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
       if (now >= state.relocate_time) state.relocate_time = now + kRelocateInterval;
     }
     if (has_new_roster) UpdateDirectory(attachment, false);
+    SendReserveMixers(now, view_, attachment);
     PlanRedirect(attachment, plan);
     if (view_.state.is_draining && !plan.redirect) {
       if (const auto* neighbor = SelectSiteMixer(attachment, view_.self.site)) {

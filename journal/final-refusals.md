@@ -18,3 +18,14 @@
 - **Cost.** With a host name or an unreachable mixer in the token, a refused join gets its reason about 1 s later. A damaged
   update ends the login, where voice used to continue until the next failover.
 - **Tests.** `RefusalTest.*` in tests/system/refusal_test.cc.
+
+## check-logins-6, fixed
+
+A model-run tester found that a mixer with a wrong clock still ended 10 of 10 joins if all others needed TLS. Its refusal counted
+as proof that UDP works. A final refusal now confirms no transport. That alone leaves under 500 ms for two handshakes and a probe,
+so a join that no mixer has found valid waits 1.3 s and two round trips longer. The tester's script then joined 5 of 5.
+
+**Cost.** With a host name or an unreachable mixer in the token, a refused join gets its reason that much later, and opens TLS connections.
+
+**Tests.** `SiteProberTest.FinalRefusalConfirmsNoDelivery` and `MixersWithAWrongClockDoNotEndAJoinBeforeTheTlsHandshakesOfTheOthers`.
+Neither was run without the fix.

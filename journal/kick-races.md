@@ -20,7 +20,7 @@ missed the kick still announced the kicked login, and all others obeyed.
 **Fix.** A token whose issue time is in the future goes to every mixer, and again to each that restarts. The kick's own time covers
 every other token, so with correct clocks almost nothing is sent.
 
-**Limit.** A stop of all mixers loses the record.
+A stop of all mixers lost the record at first. It is now [on disk](durable-updates.md).
 
 **Test.** `RefusesATokenThatWasUsedBeforeARollingRestart`.
 

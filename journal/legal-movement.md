@@ -35,13 +35,7 @@ A model-run tester found these on real processes.
   mixer has moved the player by then, and a repeated old update would detain a player who has long moved on. Instead, after an
   update the mixer keeps the player in place until the first pose that the speed limit allows. The distance keeps accruing, so a
   legal pose is reached no later. Test: `StateReplayTest.ReconnectDuringALoadingScreenStaysAtADistantDestination`.
-- **check-logins-4, open for near teleports.** Once the old pose is within the earned distance (about 70 m, plus 10 m for each
-  second since the update, at 10 m/s), the mixer accepts it as legal movement.
-  Test: `StateReplayKnownIssueTest.ReconnectDuringALoadingScreenStaysAtANearDestination`.
-- **check-logins-2, open.** An update that takes 2 s, with a client's wall clock that is 3 s off, detains a player who moves at its
-  speed limit: both windows on the track miss, and only the 5% speed tolerance closes the gap. No fix was tried, because wider
-  windows take a respawn on the player's route for a delayed update.
-  Test: `MovementKnownIssueTest.DelayedUpdateDoesNotDetainAPlayerWithAWrongClock`.
+- **check-logins-4 for near teleports, and check-logins-2,** were [fixed later](teleports-and-delayed-updates.md).
 
 ## Costs and limits
 

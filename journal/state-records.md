@@ -38,9 +38,7 @@ A model-run tester found these on real processes.
   higher generation that was issued up to 5 s before an update escapes it. With equal generations, the versions still decide.
   A lower threshold for `is_postdated` was rejected: the flag is recomputed for each report, and depends on the mixer's clock.
   Test: `NewTokenReplacesAnUpdateWithinTheClockSkew`.
-- **check-logins-5, open.** Restarting three mixers at a time loses updates, because each asks only its first two peers, which have
-  restarted too. Asking every peer would multiply the transfer by the number of mixers; no fix was tried.
-  Test: `StateReplayKnownIssueTest.UpdateOutlastsARestartOfOneSiteAtATime`.
+- **check-logins-5, fixed.** See [durable updates](durable-updates.md).
 
 ## Costs and limits
 
@@ -48,7 +46,7 @@ A model-run tester found these on real processes.
   for that player until its ticket expires.
 - On a mixer without a local record, a false position, or a state that was replaced within the last second, lasts one round trip
   to the mixer that has the record. A listener's first mix normally comes later, but its voice does not wait.
-- Records are in memory. A stop of all mixers loses them, and a restart loses that mixer's positions.
+- A restart loses that mixer's positions.
 - A mixer that has restarted accepts replayed Hellos until the client's next one. They expire after 2 s.
 
 `MovementPropertyTest` combines these cases with those of [legal movement](legal-movement.md) at random.

@@ -17,7 +17,7 @@ the `KickTest` was an expected failure.
   or progress goes to the disk and to every mixer.
 - At each new peer session, a mixer sends digests of its 1,024 shards, and gets the shards that differ. It asks every peer, one at
   a time, so only the first transfer is large. That also repairs what a partition has dropped.
-- `RecordFile` appends checksummed lines to `updates.v1` and `used-tokens.v1` in `data_directory`, on its own thread.
+- `RecordLog` appends checksummed lines to `updates.v1` and `used-tokens.v1` in `data_directory`, on its own thread.
 
 ## Options that were rejected on paper
 

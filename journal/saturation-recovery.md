@@ -5,7 +5,7 @@ Counting the packets of `SaturatedClusterTest` by kind, at 1.03 times, showed fo
 
 | Cause | Fix |
 |---|---|
-| 54 clients made about 200 failovers between mixers behind the same queue, and each later needed a handover | With a queue towards two sites, a client stays with a holder that answers, and postpones handovers |
+| 54 clients made about 200 failovers between mixers behind the same queue, and each later needed a handover | With a queue towards two sites, a client postpones handovers |
 | Congestion ended 10 s after the last loss, with 250 ms still queued. The servers' packets then doubled | A fall of the round trip by 20 ms counts like a loss, once there has been one |
 | Idle links sent more as the throttling ended, all at once | They send every 500 ms, without extra samples, for 30 s |
 | A new queue of 100 ms started a search by every client within a second | After recent congestion, a queue towards two sites throttles at once |
@@ -18,6 +18,10 @@ The test now includes 1.1, and checks that the packet rate returns (K88). That c
 after 6 s. On two cores its audio loop is late, with and without `--control`, so it gives no result.
 
 **Cost.** After congestion, a standby's failure is noticed up to 250 ms later. A congested client stays off its owner until the queue has drained.
+
+**A regression (check-range-3),** found by a model-run tester. The client at first also refused to fail over from a holder that answered. A slower access link looks like
+a shared queue, so a listener whose holder hardly heard it had gaps of up to 6.8 s. That rule is removed, and the counts above were not repeated without it.
+The test's ten cases still pass. Test: `ConversationTest.ListenerBehindAQueueLeavesAHolderThatItCannotReach`.
 
 **Open.** At 1.03 to 1.06 times, the returning handovers or short mixes refill the queue in some phases. That has no test:
 the former `SaturationKnownIssueTest` passed its check at 12 s. Extended by 40 s, it failed in two builds and passed in the next, so it was removed.

@@ -469,11 +469,6 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
   } else if (IsStandbyPreferred(now, *target)) {
     target = standby;
   }
-  if (HasSharedQueue(now, session_) && holder != nullptr &&
-      now < holder->GetClock().GetNewestArrival() + kClientTiming.retry_interval &&
-      holder->GetPartitionRank() >= target->GetPartitionRank() && !holder->IsStarved() &&
-      !HasBecomeTooDistant(now, *holder))
-    target = holder;
   if (!selector_.CanTakeOver(now, target)) return kDistantFuture;
 
   TimePoint grant_time = std::max(GetGrantTime(*target), session_.announcement_time);

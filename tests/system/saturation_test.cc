@@ -40,7 +40,6 @@ std::function<size_t()> SaturatedClusterTest::SaturateAndReopen() {
         &AddPlayer({.site = index % kSiteCount, .position = {200.0F * group_index, 0, 0}}));
   }
   WaitUntilSettled();
-  if (getenv("PH")) RunFor(atoi(getenv("PH")) * 37ms);  // DBG
   for (size_t index = 0; index < players.size(); index += kGroupSize)
     players[index]->is_talking = true;
   normal_rate_ = MeasurePacketRate(1s);
@@ -87,6 +86,21 @@ TEST_P(SaturatedClusterTest, RecoversFromSaturation) {
 INSTANTIATE_TEST_SUITE_P(Bottlenecks, SaturatedClusterTest,
                          testing::Combine(testing::Values(100, 400),
                                           testing::Values(110, 120, 140, 175, 200)));
+
+// A slower access link looks like a queue before every mixer.
+TEST_F(ConversationTest, ListenerBehindAQueueLeavesAHolderThatItCannotReach) {
+  std::optional<Address> unreachable_address;
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (source != listener_.GetAddress() && destination != listener_.GetAddress()) return;
+    link.delay += 60ms;
+    link.loss_probability = destination == unreachable_address ? 1 : 0.03;
+  };
+  speaker_.is_talking = true;
+  RunFor(5s);
+  const NodeId holder = listener_.GetMixerId();
+  unreachable_address = GetAddress(holder);
+  EXPECT_TRUE(network_.RunUntil([&] { return listener_.GetMixerId() != holder; }, 800ms));
+}
 
 }  // namespace
 }  // namespace localemix

@@ -20,6 +20,21 @@ A crash on the majority's side loses its players' paths too. Its peers tell the 
 revokes this time for all of its listeners (`SpeakersMixerCrashesWhileTheListenersIsIsolated`, which passed before only
 because standby locations always matched).
 
+## Two regressions of this design
+
+A model-run tester found both on real processes. All four tests failed before the fixes.
+
+| Bug | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| check-logins2-3, fixed | 2.1 s of notices for 15 s of speech after a moderator's unmute in an outage | The holder trusted the mute that the client had last heard of | That flag exempts only the time since the holder learned of a mute that still lasts | `CoversTheTimeAfterAModeratorsUnmute`, `CoversTheTimeBetweenTwoMutesOfAModerator` |
+| check-logins2-4, fixed | About 10 of 20 s were reported if the listener's holder crashed as the speaker returned | The standby matched the outage once, before it had noticed the crash | A mixer keeps outages for 9 s. When it loses a peer, it matches them again for that peer's listeners | `ListenersHolderCrashesAsTheSpeakerReturns`, `ListenersHolderRestartsAsTheSpeakerReturns` |
+
+Both prefer a needless notice to a missing one. After an unmute, the muted part of the outage is revoked too, because a mixer may learn
+of an unmute late. A standby may repeat a revocation that the holder had delivered. A holder whose map still lacks the unmute when the
+report arrives drops the report (read, not tested).
+
+The first version scanned all sanctions, up to a million, at each change. It now scans only the shards that changed. Neither was timed.
+
 ## Options that were not built
 
 | Option | Why not |

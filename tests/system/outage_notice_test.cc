@@ -20,6 +20,16 @@ class OutageNoticeTest : public NoticeTest {
     RunFor(100ms);
   }
 
+  void SpeakAfterUnmuteInOutage() {
+    SubmitCommand(UpdateSanction{.player_id = speaker_.GetId(), .is_muted = true});
+    RunFor(2s);
+    CutOffPlayer(speaker_);
+    RunFor(4s);
+    SubmitCommand(UpdateSanction{.player_id = speaker_.GetId(), .is_muted = false});
+    RunFor(1s);
+    SpeakWithoutMixer(15s);
+  }
+
   void ExpectNoticesAfterRecovery() {
     link_override_ = nullptr;
     RunFor(10s);
@@ -257,6 +267,18 @@ TEST_F(OutageNoticeTest, PlayerWhomAModeratorHasMutedCausesNoNotice) {
   }
 }
 
+TEST_F(OutageNoticeTest, CoversTheTimeAfterAModeratorsUnmute) {
+  SpeakAfterUnmuteInOutage();
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, CoversTheTimeBetweenTwoMutesOfAModerator) {
+  SpeakAfterUnmuteInOutage();
+  SubmitCommand(UpdateSanction{.player_id = speaker_.GetId(), .is_muted = true});
+  RunFor(2s);
+  ExpectNoticesAfterRecovery();
+}
+
 TEST_F(OutageNoticeTest, ListenerWhoHasLeftAnIsolatedMixerGetsNoNoticeForTheLaterTime) {
   TestPlayer& neighbor = AddPlayer({.site = 0});
   WaitUntilSettled();
@@ -372,6 +394,29 @@ TEST_F(OutageNoticeTest, RevocationIsRepeatedAfterTheLossOfTheListenersLink) {
   ASSERT_TRUE(network_.RunUntil(
       [&] { return speaker_.GetClient().GetStatus().state == ConnectionState::kConnected; }, 3s));
   RunFor(1500ms);
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, ListenersHolderCrashesAsTheSpeakerReturns) {
+  SpeakWithoutMixer(20s);
+  link_override_ = nullptr;
+  ASSERT_TRUE(network_.RunUntil(
+      [&] { return speaker_.GetClient().GetStatus().state == ConnectionState::kConnected; }, 5s));
+  ASSERT_NE(speaker_.GetMixerId(), listener_.GetMixerId());
+  network_.RemoveNode(GetAddress(listener_.GetMixerId()));
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, ListenersHolderRestartsAsTheSpeakerReturns) {
+  SpeakWithoutMixer(20s);
+  link_override_ = nullptr;
+  ASSERT_TRUE(network_.RunUntil(
+      [&] { return speaker_.GetClient().GetStatus().state == ConnectionState::kConnected; }, 5s));
+  const NodeId holder = listener_.GetMixerId();
+  ASSERT_NE(speaker_.GetMixerId(), holder);
+  network_.RemoveNode(GetAddress(holder));
+  RunFor(500ms);
+  StartMixer(holder);
   ExpectNoticesAfterRecovery();
 }
 

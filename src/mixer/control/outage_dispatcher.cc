@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kRevocationRetention = 60s;
 // By then, a client has given up a link that delivers nothing, and its attachment has expired.
 constexpr Duration kDeliveryTimeout = 6s;
+// By then, a holder has delivered or forwarded its revocations, or its failure has been noticed.
+constexpr Duration kRematchRetention = kDeliveryTimeout + kEvidenceTimeout;
 constexpr ptrdiff_t kMaxIntervalCount = 256;
 constexpr size_t kMaxPublishedOutageCount = 10'000;
 constexpr size_t kMaxForwardedRevocationCount = 10'000;
@@ -96,8 +98,36 @@ void OutageDispatcher::PublishOutage(const ClientOutage& request) {
     }
   }
   if (request.is_muted) return;
-  AddUnmatchedOutage(outage);
-  unsent_outages_.push_back(outage);
+  Outage audible = outage;
+  if (request.is_mute_assumed) RemoveMutedTime(audible);
+  if (audible.path.empty()) return;
+  AddUnmatchedOutage(audible);
+  unsent_outages_.push_back(std::move(audible));
+}
+
+void OutageDispatcher::UpdateMuteTimes() {
+  const auto previous = std::exchange(sanctions_, view_.map.GetSanctions().GetRecords());
+  for (size_t index = 0; index < decltype(sanctions_)::kShardCount; ++index) {
+    if (&previous.GetShard(index) == &sanctions_.GetShard(index)) continue;  // Copied on write.
+    for (const auto& [player_id, record] : previous.GetShard(index)) {
+      if (!record.sanction.is_muted) continue;
+      const PlayerSanction* current = sanctions_.FindRecord(player_id);
+      if (current == nullptr || !current->sanction.is_muted) mute_times_.erase(player_id);
+    }
+    for (const auto& [player_id, record] : sanctions_.GetShard(index)) {
+      if (record.sanction.is_muted) mute_times_.try_emplace(player_id, clock_.now);
+    }
+  }
+}
+
+// An ended mute excludes no time, because this mixer may have learned of its end late.
+void OutageDispatcher::RemoveMutedTime(Outage& outage) const {
+  const auto mute = mute_times_.find(outage.speaker_id);
+  if (mute == mute_times_.end() || !view_.map.GetSanction(outage.speaker_id).is_muted) return;
+  for (const PathSegment& segment : std::exchange(outage.path, {})) {
+    if (const auto times = IntersectIntervals(segment.times, {kDistantPast, mute->second}))
+      outage.path.push_back({*times, segment.positions});
+  }
 }
 
 void OutageDispatcher::Poll() {
@@ -105,6 +135,7 @@ void OutageDispatcher::Poll() {
   poll_time_ = clock_.now + kStatusInterval;
   absences_.AdvanceTo(clock_.now, network_.IsIsolated());
   history_.AdvanceTo(clock_.now);
+  UpdateMuteTimes();
   const std::vector<NodeId> sharing_peers = router_.ListSharingPeers();
   for (const Member& member : view_.map.GetMembers()) {
     if (member.role == MemberRole::kMixer && member.id != node_id_)
@@ -119,6 +150,7 @@ void OutageDispatcher::Poll() {
   RemoveOldEntries(clock_.now, kMaxPublishedOutageCount, published_outages_);
   RemoveOldEntries(clock_.now, kMaxForwardedRevocationCount, forwarded_revocations_);
   MatchOutages();
+  RematchRecentOutages();
   MatchWitnessedRuns();
   RevokeMatches();
   DeliverRevocations();
@@ -255,6 +287,7 @@ void OutageDispatcher::AddUnmatchedOutage(Outage outage) {
         outage.path.push_back({part, segment.positions});
     }
   }
+  recent_outages_.emplace_back(clock_.now, outage);
   OutageIndex& index = unmatched_outages_[outage.source];
   index.AddOutage(std::move(outage));
 }
@@ -286,6 +319,28 @@ void OutageDispatcher::MatchOutages() {
                      entry.second.MatchLocation(id, location, times, matches_[id]);
                    });
   }
+}
+
+// A holder whose failure this poll has noticed may not have revoked the recent outages.
+void OutageDispatcher::RematchRecentOutages() {
+  const auto is_newly_lost = [&](NodeId holder, NodeId source) {
+    return absences_.FindHistoryLossTime(holder, source) == clock_.now;
+  };
+  std::map<NodeId, OutageIndex> indexes;  // By source.
+  if (is_newly_lost(kNoNode, kNoNode)) {
+    for (const auto& [time, outage] : recent_outages_) indexes[outage.source].AddOutage(outage);
+  }
+  for (const auto& entry : indexes) {
+    const std::optional<TimeInterval> captures = entry.second.GetCaptures();
+    if (!captures) continue;
+    VisitListeners(entry.first, *captures,
+                   [&](PlayerId id, const PlayerLocation& location, TimeInterval times) {
+                     if (!location.is_holder && is_newly_lost(location.lease_holder, entry.first))
+                       entry.second.MatchLocation(id, location, times, matches_[id]);
+                   });
+  }
+  while (!recent_outages_.empty() && recent_outages_.front().first < clock_.now - kRematchRetention)
+    recent_outages_.pop_front();
 }
 
 // A peer that has crashed while this mixer was isolated may have had speakers anywhere.

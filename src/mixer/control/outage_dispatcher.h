@@ -80,6 +80,9 @@ class OutageDispatcher {
     IntervalSet captures;
   };
 
+  void UpdateMuteTimes();
+  // Removes the part of the path since the start of the speaker's current mute, if it has one.
+  void RemoveMutedTime(Outage& outage) const;
   void CheckPeer(NodeId peer_id, bool shares_tile);
   std::vector<TileVisit> ListTileVisits(NodeId source, TimeInterval times) const;
   std::vector<Outage> ListPlayerPaths(const Query& query) const;
@@ -98,6 +101,7 @@ class OutageDispatcher {
       NodeId source, TimeInterval times,
       absl::FunctionRef<void(PlayerId, const PlayerLocation&, TimeInterval)> visitor) const;
   void MatchOutages();
+  void RematchRecentOutages();
   void MatchWitnessedRuns();
   void RevokeMatches();
   void AddRevocation(const PlayerRevocation& revocation);
@@ -111,7 +115,8 @@ class OutageDispatcher {
   AttachmentRegistry& attachments_;
   LocationHistory history_;
   PeerAbsences absences_;
-  std::map<NodeId, OutageIndex> unmatched_outages_;  // By source.
+  std::map<NodeId, OutageIndex> unmatched_outages_;          // By source.
+  std::deque<std::pair<TimePoint, Outage>> recent_outages_;  // By the time of arrival.
   std::vector<Outage> unsent_outages_;
   std::deque<std::pair<TimePoint, Outage>> published_outages_;  // By the time of the broadcast.
   std::deque<std::pair<TimePoint, PlayerRevocation>> forwarded_revocations_;  // Likewise.
@@ -121,6 +126,8 @@ class OutageDispatcher {
   std::map<ConnectionId, Delivery> deliveries_;  // Their links may turn out to be dead.
   // Most have been delivered by another mixer, so they wait for a listener that reports an outage.
   std::map<PlayerId, PendingRevocation> old_revocations_;
+  absl::flat_hash_map<PlayerId, TimePoint> mute_times_;  // When this mixer learned of each mute.
+  ShardedMap<PlayerId, PlayerSanction> sanctions_;       // Those that `mute_times_` reflects.
   TimePoint expiry_check_time_ = kDistantPast;
   TimePoint poll_time_ = kDistantPast;
 };

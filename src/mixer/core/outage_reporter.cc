@@ -72,9 +72,9 @@ void OutageReporter::ReportDiscardedSpeech(Attachment& speaker, const DiscardRep
   // The client does not know when a moderator's mute has ended.
   if (captures)
     captures = IntersectIntervals(*captures, {speaker.admission.unmute_time, kDistantFuture});
-  if (!captures) return;
+  if (!captures || speaker.admission.is_muted) return;
   // A frame is heard from the pose at its publication.
-  PublishOutage(speaker, speaker.state, {kNoNode, speaker.admission.is_muted},
+  PublishOutage(speaker, speaker.state, {},
                 {PathSegment::FromPose(*captures, speaker.GetPose().pose)});
 }
 
@@ -92,7 +92,8 @@ void OutageReporter::PublishOutage(Attachment& speaker, const PlayerState& state
                                    OutageCondition condition, std::vector<PathSegment> path) const {
   ClientOutage request{
       {state.player_id, condition.isolated_holder, state.instance, std::move(path)},
-      state.is_muted || condition.is_muted_by_moderator};
+      state.is_muted,
+      condition.is_muted_by_moderator};
   if (const SharedBlockList& list = speaker.preferences.MergeBlocks(state.blocked))
     request.outage.blocked = list->players;
   requests_.AddRequest(std::move(request));

@@ -22,3 +22,9 @@ not see cuts as loss. It now derives them from the recorded play times, and trea
 
 **Tests.** `AccessLinkTest.SpeechThatIsCutToCatchUpIsReported` (formerly an expected failure), `CatchUpTest`, and
 `NoticeCheckTest.ShareLeavesOutOnlyCutsOfAWholeFramesDuration`.
+
+## check-range-4: a cut of silence was reported (fixed)
+
+A model-run tester got `incomplete` without a fault, while an open microphone sent silence. The mixer's buffer shrinks in such a pause by design,
+and the fix above counted that as a cut. The mixer now ignores the overlap of a frame at or below -62 dBFS. The client's own cuts are still reported at any level.
+Test: `SilenceCutTest.BufferThatShrinksDuringSilenceCausesNoNotice`. A first test, with blocks of 250 ms on a constant link, passed without the fix and was dropped.

@@ -35,3 +35,16 @@ drops more frames without any teleport, which is K56 (confirmation-lapses.md). M
 
 A lead without an attempt or a test: the range is checked at the start of a poll, and `ReadProgress::GetMixDeadline` lets a starved mixer send that
 mix up to 80 ms later. A patched build that stamped mixes at their send time showed speakers 1 to 23 cm beyond the range in 4 of 4 starved runs.
+
+## check-range-1: a short mute discarded earlier speech (fixed)
+
+A model-run tester set a volume to 0 for 30 ms, four times a second, and heard 0 of 3,980 ms with blocks of 250 ms. The filter of 304bcad
+knew only the end of a mute. It now keeps each interval, and ignores one that is shorter than the volume's ramp of 40 ms. The script hears 3,940 ms.
+By reading, a longer mute removes both what is played and what is captured during it, and the latter has no volume ramp at its start.
+Tests: `MutesDiscardOnlyTheFramesCapturedDuringThem` and `MuteShorterThanItsRampDiscardsNoFrame`.
+
+## check-range-2: a high `max_speed` hid a teleport (fixed)
+
+The same tester heard 230 ms from before a teleport of 400 m with `max_speed` 1000. A jump had to exceed 480 ms at the speed limit.
+It now has to exceed 480 ms at the listener's actual speed, taken as at least 12 m/s. The script hears 0 ms.
+Test: `ListenerWithHighMaxSpeedHearsNoSpeechFromBeforeItsArrival`.

@@ -4,6 +4,8 @@
 
 namespace localemix {
 
+inline constexpr uint8_t kQuietLevel = 62;  // In dB below full scale.
+
 struct BufferedFrame;
 struct Speaker;
 

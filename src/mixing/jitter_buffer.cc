@@ -157,8 +157,8 @@ void JitterBuffer::ReleaseNextFrame(Slot slot) {
   frame.has_new_delay = steady_slot != slot;
   frame.cut_slot_count = 0;
   if (steady_slot > slot && released_count_ > 1) {
-    // The time of missing frames holds no speech.
-    const Slot overlap = std::max<Slot>(last_due_slot_ + kSlotsPerFrame - slot, 0);
+    // Neither a quiet predecessor nor the time of missing frames holds speech.
+    const Slot overlap = is_quiet_ ? 0 : std::max<Slot>(last_due_slot_ + kSlotsPerFrame - slot, 0);
     frame.cut_slot_count =
         std::min<Slot>(frames_[released_count_ - 2].cut_slot_count + overlap, UINT8_MAX);
   }

@@ -10,6 +10,13 @@ namespace {
 
 constexpr size_t kMaxJumpCount = 8;
 
+// How far a listener at `pose` moves during kMaxFrameWait, by its reported or measured speed.
+float EstimateTravel(const VerifiedPose& pose, const RecentPath& path) {
+  constexpr float kMinSpeed = 12;  // Metres per second. RecentPath measures no lower speed.
+  return std::max({kMinSpeed, GetLength(pose.pose.velocity), path.GetTopSpeed()}) *
+         ToSeconds(kMaxFrameWait);
+}
+
 }  // namespace
 
 void MixListener::SetSettings(const ListenerSettings& new_settings, Slot slot) {
@@ -24,10 +31,12 @@ void MixListener::SetSettings(const ListenerSettings& new_settings, Slot slot) {
 
 void MixListener::SetPose(const VerifiedPose& new_pose) {
   // The packet that changes a volume also has a pose, which is dated by its send time.
-  volumes.DateUnmutes(new_pose.time);
+  volumes.DateMutes(new_pose.time);
   // Most signed states leave the player where it is.
   if (std::exchange(is_teleporting, false) && HasPose() &&
-      !IsWithinDistance(pose, new_pose, GetMaxTravel(new_pose, kMaxFrameWait))) {
+      !IsWithinDistance(
+          pose, new_pose,
+          std::min(GetMaxTravel(new_pose, kMaxFrameWait), EstimateTravel(pose, path)))) {
     if (jumps.size() == kMaxJumpCount) jumps.erase(jumps.begin() + 1);
     jumps.push_back({teleport_time, pose});
   }
@@ -44,7 +53,7 @@ float MixListener::GetVolume(const Speaker& speaker, const BufferedFrame& frame,
     return frame.capture_time < jump.time &&
            !IsWithinDistance(jump.origin, frame.pose, hearing_range);
   };
-  if (frame.capture_time < volumes.GetUnmuteTime(speaker.id) ||
+  if (volumes.WasMuted(speaker.id, frame.capture_time) ||
       std::ranges::any_of(jumps, was_out_of_range))
     return 0;
   const bool is_repeated = frame.capture_time <= resume_filter.GetHorizon() &&

@@ -76,8 +76,8 @@ struct MixListener {
   bool HasPose() const { return pose.time != kDistantPast; }
 
   // The volume at which it hears `frame` when in range. 0 for its own voice, a muted or blocking
-  // speaker, a frame that it has heard from another mixer, and one that was captured before it
-  // unmuted the speaker or teleported into `hearing_range`.
+  // speaker, a frame that it has heard from another mixer, and one that was captured while it
+  // muted the speaker or before it teleported into `hearing_range`.
   float GetVolume(const Speaker& speaker, const BufferedFrame& frame, float hearing_range) const;
   // For a frame that is captured later, GetVolume equals GetSpeakerVolume.
   TimePoint GetFilterHorizon() const {

@@ -27,7 +27,8 @@ bool FollowsCut(const Scene& scene, uint32_t column) {
   const bool starts_with_predecessor =
       segment.blend == Blend::kFadeIn && column > 0 &&
       scene.segments[column - 1].speaker_index == segment.speaker_index &&
-      scene.segments[column - 1].part_index == 0;
+      scene.segments[column - 1].part_index == 0 &&
+      std::min(scene.segments[column - 1].frame->level, segment.frame->level) < kQuietLevel;
   return starts_with_predecessor || segment.frame->follows_cut;
 }
 

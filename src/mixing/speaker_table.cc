@@ -10,7 +10,6 @@ constexpr Duration kHistoryTimeout = 600ms;
 // Most pauses between talk spurts are shorter, so a spurt starts with a known delay.
 constexpr Duration kSpeakerTimeout = 60s;
 static_assert(kSpeakerTimeout > kMaxFrameAge);
-constexpr uint8_t kQuietLevel = 62;  // In dB below full scale.
 constexpr int kSweepsPerTimeout = 4;
 
 VoiceFrame CorrectTimes(CaptureClock& clock, VoiceFrame frame) {

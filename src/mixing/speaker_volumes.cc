@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace localemix {
 namespace {
@@ -20,28 +21,40 @@ float GetTarget(const std::vector<SpeakerVolume>& targets, PlayerId speaker_id) 
 
 }  // namespace
 
-void SpeakerVolumes::RecordUnmutes(const std::vector<SpeakerVolume>& targets) {
-  std::erase_if(unmutes_,
-                [&](const Unmute& unmute) { return GetTarget(targets, unmute.speaker_id) == 0; });
-  for (const auto& [speaker_id, volume] : targets_) {
-    if (volume > 0 || GetTarget(targets, speaker_id) == 0) continue;
-    unmutes_.push_back({speaker_id, kDistantFuture});
-    last_unmute_time_ = kDistantFuture;
+void SpeakerVolumes::RecordMutes(const std::vector<SpeakerVolume>& targets) {
+  has_undated_mutes_ = true;
+  for (Mute& mute : mutes_) {
+    if (!mute.end && GetTarget(targets, mute.speaker_id) > 0)
+      mute.end = last_unmute_time_ = kDistantFuture;
   }
-  std::ranges::sort(unmutes_, {}, &Unmute::speaker_id);
+  // These have started and ended between two poses.
+  std::erase_if(mutes_, [](const Mute& mute) { return mute.start == mute.end; });
+  for (const auto& [speaker_id, volume] : targets) {
+    if (volume == 0 && GetTarget(targets_, speaker_id) > 0)
+      mutes_.push_back({speaker_id, has_pose_ ? kDistantFuture : kDistantPast, std::nullopt});
+  }
+  std::ranges::sort(mutes_, {}, &Mute::speaker_id);
 }
 
-void SpeakerVolumes::DateUnmutes(TimePoint time) {
-  if (last_unmute_time_ != kDistantFuture) return;
-  last_unmute_time_ = time;
-  std::erase_if(unmutes_,
-                [&](const Unmute& unmute) { return unmute.time < time - kMaxPlayableAge; });
-  for (Unmute& unmute : unmutes_) unmute.time = std::min(unmute.time, time);
+void SpeakerVolumes::DateMutes(TimePoint time) {
+  has_pose_ = true;
+  if (!std::exchange(has_undated_mutes_, false)) return;
+  last_unmute_time_ = std::min(last_unmute_time_, time);
+  for (Mute& mute : mutes_) {
+    mute.start = std::min(mute.start, time);
+    if (mute.end) mute.end = std::min(*mute.end, time);
+  }
+  // The volume does not reach 0 during a mute that is shorter than its ramp.
+  std::erase_if(mutes_, [&](const Mute& mute) {
+    return mute.end &&
+           *mute.end < std::max(time - kMaxPlayableAge, mute.start + kRampSlots * kSlotDuration);
+  });
 }
 
-TimePoint SpeakerVolumes::GetUnmuteTime(PlayerId speaker_id) const {
-  const Unmute* unmute = FindEntry(unmutes_, speaker_id);
-  return unmute ? unmute->time : kDistantPast;
+bool SpeakerVolumes::WasMuted(PlayerId speaker_id, TimePoint time) const {
+  return std::ranges::any_of(
+      std::ranges::equal_range(mutes_, speaker_id, {}, &Mute::speaker_id),
+      [&](const Mute& mute) { return mute.end && mute.start <= time && time < *mute.end; });
 }
 
 void SpeakerVolumes::StartFadeIn(PlayerId speaker_id, Slot slot) {
@@ -56,7 +69,7 @@ void SpeakerVolumes::SetTargets(std::vector<SpeakerVolume> targets, Slot slot) {
     return !(entry.volume >= 0 && entry.volume <= kMaxSpeakerVolume);
   });
   std::ranges::sort(targets, {}, [](const SpeakerVolume& entry) { return entry.TieFields(); });
-  RecordUnmutes(targets);
+  RecordMutes(targets);
 
   std::vector<Ramp> ramps;
   for (const auto* entries : {&targets, &targets_}) {

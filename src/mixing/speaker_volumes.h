@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "base/membership_filter.h"
@@ -17,8 +18,9 @@ class SpeakerVolumes {
   // Starts the ramps at `slot`. Ignores a volume that is NaN or out of bounds. Of two entries for
   // one speaker, the lower applies.
   void SetTargets(std::vector<SpeakerVolume> targets, Slot slot);
-  // Sets the time of the unmutes since the previous call, which is kDistantFuture until then.
-  void DateUnmutes(TimePoint time);
+  // Call for each pose. Dates the starts and ends of mutes since the previous call. A mute from
+  // before the first call has no start.
+  void DateMutes(TimePoint time);
   // Ramps the speaker's volume from 0, starting at `slot`.
   void StartFadeIn(PlayerId speaker_id, Slot slot);
   // For a listener without a running mix: every volume is at its target at once.
@@ -35,8 +37,8 @@ class SpeakerVolumes {
   float GetVolume(PlayerId speaker_id, Slot slot) const;
   // Whether any volume may change after `slot`.
   bool IsRamping(Slot slot) const { return slot < ramp_end_; }
-  // When the speaker's volume last rose from 0. May be kDistantPast once no older frame can play.
-  TimePoint GetUnmuteTime(PlayerId speaker_id) const;
+  // Whether `time` is within a mute of the speaker that has ended.
+  bool WasMuted(PlayerId speaker_id, TimePoint time) const;
   TimePoint GetLastUnmuteTime() const { return last_unmute_time_; }
 
  private:
@@ -48,16 +50,20 @@ class SpeakerVolumes {
     Slot start_slot = 0;
   };
 
-  struct Unmute {
+  // A period with the volume 0. A time is kDistantFuture until DateMutes sets it.
+  struct Mute {
     PlayerId speaker_id{};
-    TimePoint time{};
+    TimePoint start = kDistantFuture;
+    std::optional<TimePoint> end;
   };
 
-  void RecordUnmutes(const std::vector<SpeakerVolume>& targets);
+  void RecordMutes(const std::vector<SpeakerVolume>& targets);
 
+  bool has_pose_ = false;
+  bool has_undated_mutes_ = false;
   TimePoint last_unmute_time_ = kDistantPast;
   // These three are sorted by speaker.
-  std::vector<Unmute> unmutes_;
+  std::vector<Mute> mutes_;
   std::vector<SpeakerVolume> targets_;
   std::vector<Ramp> ramps_;
   bool has_skipped_ramps_ = false;

@@ -30,7 +30,7 @@ void FadeInUnmutedVoices(const Scene& scene, std::span<const uint32_t> columns,
   for (const uint32_t column : columns) {
     const FrameRecord& frame = *scene.segments[column].frame;
     if (scene.segments[column].part_index == 0 && frame.spurt_index > 0 &&
-        frame.capture_time < volumes.GetUnmuteTime(frame.speaker_id) + kFrameDuration)
+        volumes.WasMuted(frame.speaker_id, frame.capture_time - kFrameDuration))
       volumes.StartFadeIn(frame.speaker_id, scene.window.slot);
   }
 }

@@ -62,6 +62,27 @@ TEST_P(AccessLinkTest, SpeechThatIsCutToCatchUpIsReported) {
   EXPECT_TRUE(heard_ms > 380 || notice_count > 0) << heard_ms;
 }
 
+using SilenceCutTest = SoundTest;
+
+TEST_F(SilenceCutTest, BufferThatShrinksDuringSilenceCausesNoNotice) {
+  ConnectPair();
+  Duration uplink_delay = 60ms;
+  link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+    if (source == speaker_->GetAddress()) link.delay += uplink_delay;
+  };
+  RunFor(5s);
+  StartTransmitting();
+  speaker_->signal = [](double) { return 0.0F; };
+  RecordListener(6s);
+  listener_->events.clear();
+  // A gradual change reorders no packet, so every frame is played.
+  for (; uplink_delay > 0ms; uplink_delay -= 5ms) RunFor(kFrameDuration);
+  RunFor(15s);
+  link_override_ = nullptr;
+  EXPECT_EQ(
+      std::ranges::count(listener_->events, LOCALEMIX_EVENT_INCOMPLETE, &localemix_event::type), 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Directions, AccessLinkTest,
                          testing::Values(Direction::kUplink, Direction::kDownlink));
 

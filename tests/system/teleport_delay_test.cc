@@ -15,6 +15,16 @@ class TeleportDelayTest : public NoticeTest {
   // The frames of a microphone block wait at the listener's mixer, 20 ms longer each.
   void SendBlock() { speaker_.SendBlock(kBlockFrameCount); }
 
+  void MuteSpeakerFor(Duration duration) {
+    const auto set_volume = [&](float volume) {
+      ASSERT_TRUE(listener_.GetClient().SetSpeakerVolume(speaker_.GetId(), volume));
+      listener_.GetClient().Poll(listener_.GetTime());
+    };
+    set_volume(0);
+    RunFor(duration);
+    set_volume(1);
+  }
+
   // Returns how long after this call the listener plays the speaker's last frame.
   Duration MeasureRemainingSpeech() {
     const Duration start_time = network_.GetElapsedTime();
@@ -147,6 +157,34 @@ TEST_F(TeleportDelayTest, ListenerHearsOnlySpeechFromAfterItsUnblock) {
   SendBlock();
   RunFor(2s);
   EXPECT_EQ(listener_.CountHeardFrames(speaker_), 5U);
+}
+
+TEST_F(TeleportDelayTest, MutesDiscardOnlyTheFramesCapturedDuringThem) {
+  for (int index = 0; index < 2; ++index) {
+    MuteSpeakerFor(3 * kFrameDuration);
+    RunFor(85ms);
+  }
+  SendBlock();
+  RunFor(2s);
+  EXPECT_EQ(listener_.CountHeardFrames(speaker_), kBlockFrameCount - 6U);
+}
+
+TEST_F(TeleportDelayTest, MuteShorterThanItsRampDiscardsNoFrame) {
+  MuteSpeakerFor(30ms);
+  RunFor(85ms);
+  SendBlock();
+  RunFor(2s);
+  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+}
+
+TEST_F(TeleportDelayTest, ListenerWithHighMaxSpeedHearsNoSpeechFromBeforeItsArrival) {
+  listener_.state.max_speed = 1000;
+  TeleportPlayer(listener_, {0, 400, 0});
+  RunFor(2s);
+  TeleportPlayer(listener_, {});
+  SendBlock();
+  RunFor(2s);
+  EXPECT_EQ(listener_.CountHeardFrames(speaker_), 0U);
 }
 
 class BackboneDelayTest : public TeleportDelayTest, public testing::WithParamInterface<int> {};

@@ -6,7 +6,7 @@ All are open. These are arguments; no fix was built.
 |---|---|---|
 | K13 | Across a total partition, the older device and its mixer receive exactly what they would without the second login, where they must continue. The newer side cannot tell the partition from a crash, where it must admit the join | `LeavesOneEmitterAcrossATotalPartition` |
 | K35, unused tokens | A token minted 1 s before a kick by a clock 61 s ahead equals one minted 1 s after it by a clock 59 s ahead. `issued_before_ms` supplies the missing fact. The rest of K35 is [fixed](kick-races.md) | `RefusesAnUnusedTokenOfABackendWhoseClockIsAhead` |
-| K37, C8 | Signing is a local call, so no server learns of a withheld update. A fix needs a new path from the backend, or states that expire, which would disconnect the games of 0.2.0. A kick and a new token enforce any state. The guarantee now says which state defines the range | `UpdateAppliesAlthoughTheClientWithholdsIt` |
+| K37, C8 | Signing is a local call, so no server learns of a withheld update. A fix needs a new path from the backend, or states that expire, which would disconnect the games of 0.2.0. A kick and a new token enforce any state. The guarantee stands, and the README lists this as a bug | `UpdateAppliesAlthoughTheClientWithholdsIt` |
 | K36 | Mixers renew tickets and sign checkpoints, so each needs a key that the others accept. Limiting those to a player whom the backend has signed needs a new token format, and stored keys and tokens must keep working | `KeysOfAMixerCannotMintAToken` |
 | K12, K80 | The kernel has no send with a deadline on an ordinary socket, and a frozen host can stop between any check and the wire. The client discards the packet by its token. See [the pause race](pause-race.md) | None: a test cannot stop a thread inside the system call |
 

@@ -52,8 +52,9 @@ void SpeakerVolumes::DateMutes(TimePoint time) {
 }
 
 bool SpeakerVolumes::WasMuted(PlayerId speaker_id, TimePoint time) const {
-  return std::ranges::any_of(
-      std::ranges::equal_range(mutes_, speaker_id, {}, &Mute::speaker_id),
+  return std::any_of(
+      std::ranges::lower_bound(mutes_, speaker_id, {}, &Mute::speaker_id),
+      std::ranges::upper_bound(mutes_, speaker_id, {}, &Mute::speaker_id),
       [&](const Mute& mute) { return mute.end && mute.start <= time && time < *mute.end; });
 }
 

@@ -39,3 +39,14 @@ Once it is 10 m from the origin and within reach of the destination, its poses c
 gets exactly the same calls from a player who walks on after an update with an outdated position, and must follow that one. Only
 a new call, by which the game reports its arrival, could separate them.
 Test: `MovementKnownIssueTest.ShortTeleportOutlastsAnAvatarThatMovesOnBehindALoadingScreen`.
+
+## Faults of these fixes
+
+A model-run tester found them on real processes.
+
+| Bug | How it showed | State |
+|---|---|---|
+| check-logins2-1 | A stall of 0.4 s behind a loading screen returned a teleported driver to its origin, because the old avatar's step was judged by the new speed limit | Fixed: its own recent speed counts. `TeleportFilterTest.StallOfAFastAvatarIsNoArrival` |
+| check-logins2-2 | A respawn on the path of the last 10 s follows the running avatar | Open. Not dating such a destination by the track detained players whose update has a stale position, and failed two tests. `RespawnOnTheOlderPathOutlastsARunningAvatar` |
+| check-logins2-6 | A respawn on the last second's path is undone after `kRespawnTimeout` | Open, not attempted. `RespawnOnTheLastSecondsPathOutlastsTheOldPoses` |
+| check-logins2-5 | A mixer that restarts 30 s behind dates a stored update's position wrongly, and a failover then holds the player there | Open, not attempted, and without a test. Probably `StateTable::LoadUpdates` |

@@ -15,6 +15,7 @@ constexpr float kMaxOriginRadius = 10;
 constexpr float kMaxResumedOriginRadius = 40;
 constexpr size_t kMaxOriginCount = 8;
 constexpr Duration kTrackInterval = 100ms;
+constexpr float kSpeedMargin = 2;  // The old avatar may accelerate.
 constexpr size_t kMaxTrackSize = 100;
 constexpr Duration kMaxUpdateDelay = 10s;  // A longer estimate is more likely from a wrong clock.
 // Between a position on the track and its signing. A mixer's burst covers a teleport that far back.
@@ -49,6 +50,13 @@ bool TeleportFilter::StartTeleport(TimePoint now, Vector3 destination, float max
     // The client has discarded the poses of a pending teleport, and waits for the next.
     return !std::exchange(origins_, {}).empty();
   }
+  avatar_speed_ = std::max(origins_.empty() ? 0 : avatar_speed_, max_speed);
+  for (size_t index = 1; index < track_.size(); ++index) {
+    const Duration interval = std::max(track_[index].time - track_[index - 1].time, kTrackInterval);
+    const float step = GetLength(track_[index].position - track_[index - 1].position);
+    avatar_speed_ =
+        std::max(avatar_speed_, kSpeedMargin * step / static_cast<float>(ToSeconds(interval)));
+  }
   if (origins_.size() == kMaxOriginCount) origins_.erase(origins_.begin() + 1);
   origins_.push_back(destination_);
   origins_.front() = game_position_;
@@ -79,7 +87,8 @@ void TeleportFilter::ResumeTeleport(Vector3 origin, Vector3 destination) {
 bool TeleportFilter::AcceptPosition(TimePoint now, Vector3 position) {
   // After a jump, this is no longer the old avatar, however far it is from the destination.
   if (GetLength(position - std::exchange(game_position_, position)) >
-      kMaxOriginRadius + ComputeAllowedDistance(max_speed_, now - std::exchange(game_time_, now)))
+      kMaxOriginRadius +
+          ComputeAllowedDistance(avatar_speed_, now - std::exchange(game_time_, now)))
     teleport_time_.reset();
   if (now < expiry_time_ && IsObsolete(now, position)) return false;
   origins_.clear();

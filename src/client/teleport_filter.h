@@ -51,6 +51,7 @@ class TeleportFilter {
   std::optional<TimePoint> teleport_time_;
   TimePoint expiry_time_{};  // Of the pending teleport.
   float max_speed_ = 0;
+  float avatar_speed_ = 0;  // Bounds the old avatar's, to which `max_speed_` does not apply.
 };
 
 }  // namespace localemix

@@ -50,3 +50,10 @@ A model-run tester found them on real processes.
 | check-logins2-2 | A respawn on the path of the last 10 s follows the running avatar | Open. Not dating such a destination by the track detained players whose update has a stale position, and failed two tests. `RespawnOnTheOlderPathOutlastsARunningAvatar` |
 | check-logins2-6 | A respawn on the last second's path is undone after `kRespawnTimeout` | Open, not attempted. `RespawnOnTheLastSecondsPathOutlastsTheOldPoses` |
 | check-logins2-5 | A mixer that restarts 30 s behind dates a stored update's position wrongly, and a failover then holds the player there | Open, not attempted, and without a test. Probably `StateTable::LoadUpdates` |
+
+## A paused mixer set a runner back
+
+**Found by** a sweep: `--random-faults` seed 700000027 had a voice from 50 m. A mixer that resumed after 4 s clamped a legal runner while it
+read its queue, and reported that position. The runner's next mixer adopted it, and lagged by 15 m. Now only a mixing holder reports a position
+whose allowance is used up. Why the paused mixer clamps was not traced. A wrong clock offset between the mixers was the first guess, and bounding it changed nothing.
+The test, `PausedMixer/RandomFaultsTest`, pins that seed; the cause has no scripted test.

@@ -173,6 +173,11 @@ void UplinkReceiver::ApplyStateRecord(Attachment& attachment, const StateRecord&
 }
 
 void UplinkReceiver::ReportState(Attachment& attachment) {
+  // A mixer that was paused can clamp a legal player, so only a mixing holder reports a position
+  // whose allowance is used up.
+  const PoseVerifier& verifier = attachment.uplink.pose_verifier;
+  if (verifier.HasGamePose() && verifier.GetBound().radius == 0 && !attachment.emission.is_mixing)
+    return;
   attachment.uplink.record_time = clock_.now + kStateReportInterval;
   requests_.AddRequest(StateReport{attachment.MakeStateRecord(clock_.GetUnixTime())});
 }

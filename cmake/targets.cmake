@@ -22,7 +22,8 @@ endfunction()
 set(LOCALEMIX_REAL_TIME_CORE_COUNT 4)
 
 # Defines the GoogleTest program <name>_test from the current directory. `label` is "unit" for
-# tests in virtual time, or "process" for tests that run real processes in real time.
+# tests in virtual time, "process" for tests that run real processes in real time, or "serial" for
+# such tests that need the whole machine.
 function(localemix_add_test name label)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
@@ -30,12 +31,14 @@ function(localemix_add_test name label)
   target_link_libraries(${name}_test PRIVATE GTest::gmock_main ${ARGN})
   if(label STREQUAL "unit")
     add_dependencies(unit_tests ${name}_test)
-    set(core_count 1)
+    set(scheduling PROCESSORS 1)
+  elseif(label STREQUAL "serial")
+    set(scheduling RUN_SERIAL TRUE)
   else()
-    set(core_count ${LOCALEMIX_REAL_TIME_CORE_COUNT})
+    set(scheduling PROCESSORS ${LOCALEMIX_REAL_TIME_CORE_COUNT})
   endif()
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
-                       PROPERTIES LABELS ${label} PROCESSORS ${core_count} TIMEOUT 600)
+                       PROPERTIES LABELS ${label} ${scheduling} TIMEOUT 600)
 endfunction()
 
 # Adds every subdirectory of `parent` that has a CMakeLists.txt.

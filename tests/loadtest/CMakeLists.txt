@@ -1,2 +1,2 @@
-localemix_add_test(loadtest process localemix_loadtest)
+localemix_add_test(loadtest serial localemix_loadtest)
 add_dependencies(loadtest_test localemix_loadtest_program)

@@ -9,6 +9,7 @@
 #include "server/process/child_process.h"
 #include "server/process/files.h"
 #include "tests/support/free_address.h"
+#include "tests/support/spinning_cores.h"
 #include "tests/support/temporary_directory.h"
 #include "workload/csv_reader.h"
 
@@ -47,8 +48,23 @@ class CommandTest : public testing::Test {
     return StartCommand(arguments).WaitForExit(5min);
   }
 
-  void ExpectFailoverReport() const {
+  // No run may have a violation. It may be invalid only by a lateness that the host's stalls
+  // explain.
+  void ExpectFailoverReport(std::optional<int> exit_status) const {
+    SCOPED_TRACE(ReadOutput());
+    ASSERT_THAT(exit_status, AnyOf(0, 3));
     const auto report = nlohmann::json::parse(ReadFile(GetPath("report")).value());
+    EXPECT_THAT(report.at("violation_details"), testing::IsEmpty());
+    EXPECT_EQ(report.at("valid"), exit_status == 0);
+    if (exit_status != 0) {
+      EXPECT_THAT(
+          report.at("invalid_reasons").get<std::vector<std::string>>(),
+          testing::ElementsAre(testing::MatchesRegex("the load generator fell .* dropped 0")));
+      const nlohmann::json& generator = report.at("load_generator");
+      EXPECT_TRUE(generator.at("emulator_lateness_p99_ms") > 5 ||
+                  generator.at("emulator_lateness_max_ms") > 250);
+      EXPECT_LE(generator.at("emulator_lateness_p99_ms"), report.at("host_stall_max_ms"));
+    }
     EXPECT_EQ(report.at("label"), "measured");
     EXPECT_GT(report.at("delivered_percent"), 99);
     EXPECT_GT(report.at("failover_count"), 0);
@@ -58,15 +74,14 @@ class CommandTest : public testing::Test {
   }
 
  private:
+  SpinningCores cores_{4};
   TemporaryDirectory directory_;
 };
 
 TEST_F(CommandTest, RealProcessesSurviveTheLossOfACityAndTheRecordReplays) {
-  ASSERT_EQ(RunCommand(kSmallRun + Arguments{"--codec=opus", "--report", GetPath("report"), "--wav",
-                                             GetPath("wav"), "--record", GetPath("record")}),
-            0)
-      << ReadOutput();
-  ExpectFailoverReport();
+  ASSERT_NO_FATAL_FAILURE(ExpectFailoverReport(
+      RunCommand(kSmallRun + Arguments{"--codec=opus", "--report", GetPath("report"), "--wav",
+                                       GetPath("wav"), "--record", GetPath("record")})));
   EXPECT_GT(nlohmann::json::parse(ReadFile(GetPath("report")).value()).at("verified_mix_count"), 0);
   const std::string samples = ReadFile(GetPath("wav")).value();
   EXPECT_LT(std::count(samples.begin(), samples.end(), 0), samples.size() * 0.9);
@@ -96,10 +111,10 @@ TEST_F(CommandTest, TwoHostsGiveOneReport) {
       kSmallRun + Arguments{"--hosts=127.0.0.1,127.0.0.1", "--secret-file", GetPath("secret"),
                             fmt::format("--base-port={}", ReserveFreeAddress().port)};
   ChildProcess second_host = StartCommand(arguments + Arguments{"--host-index=1"});
-  ASSERT_EQ(RunCommand(arguments + Arguments{"--host-index=0", "--report", GetPath("report")}), 0)
-      << ReadOutput();
+  const std::optional<int> exit_status =
+      RunCommand(arguments + Arguments{"--host-index=0", "--report", GetPath("report")});
   EXPECT_EQ(second_host.WaitForExit(1min), 0);
-  ExpectFailoverReport();
+  ExpectFailoverReport(exit_status);
 }
 
 TEST_F(CommandTest, InterruptLeavesNoFiles) {

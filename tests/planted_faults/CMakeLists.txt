@@ -1,4 +1,4 @@
 add_subdirectory(programs)
 
-localemix_add_test(planted_faults process localemix_loadtest)
+localemix_add_test(planted_faults serial localemix_loadtest)
 add_dependencies(planted_faults_test faulty_localemix faulty_localemix-loadtest localemix-recheck)

@@ -4,8 +4,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include "checker/thresholds.h"
 #include "checker/violation_log.h"
 #include "tests/support/program_fixture.h"
+#include "tests/support/spinning_cores.h"
 #include "workload/trace.h"
 
 namespace localemix {
@@ -73,6 +75,12 @@ std::vector<std::string> ListClauses(const Json& report) {
   return clauses;
 }
 
+// The checker excuses loss and notices during a host stall, so such a run cannot show a miss.
+bool IsInconclusive(const Json& report, const PlantedFault& fault) {
+  return std::ranges::count(ListClauses(report), fault.expected_clause) == 0 &&
+         report.value("host_stall_max_ms", 0.0) > ToMilliseconds(thresholds::kMaxIgnoredHostStall);
+}
+
 class PlantedFaultsTest : public ProgramFixture {
  protected:
   RunningProgram StartRun(const PlantedFault& fault, std::string_view options) {
@@ -92,14 +100,23 @@ class PlantedFaultsTest : public ProgramFixture {
 
   void ExpectEveryFaultCaught(std::string_view options) {
     constexpr size_t kConcurrentRunCount = 7;
+    constexpr int kMaxRunCount = 4;
     const std::vector<PlantedFault> faults = ListPlantedFaults();
     std::vector<RunningProgram> runs;
     for (size_t index = 0; index < faults.size(); ++index) {
       while (runs.size() < std::min(index + kConcurrentRunCount, faults.size()))
         runs.push_back(StartRun(faults[runs.size()], options));
       const PlantedFault& fault = faults[index];
-      EXPECT_THAT(ListClauses(WaitForReport(runs[index], fault)), Contains(fault.expected_clause))
-          << fault.name;
+      Json report = WaitForReport(runs[index], fault);
+      for (int run_count = 1; run_count < kMaxRunCount && IsInconclusive(report, fault);
+           ++run_count) {
+        fmt::print("{}: inconclusive after a host stall of {} ms\n", fault.name,
+                   report.at("host_stall_max_ms").dump());
+        std::filesystem::remove_all(GetPath(fault.name));
+        report = WaitForReport(StartRun(fault, options), fault);
+      }
+      EXPECT_THAT(ListClauses(report), Contains(fault.expected_clause))
+          << fault.name << ", during host stalls: " << report.value("during_host_stalls", Json());
     }
   }
 };
@@ -118,7 +135,10 @@ TEST_F(PlantedFaultsTest, RunsWithoutAFaultPass) {
 
 TEST_F(PlantedFaultsTest, AreCaughtInSimulation) { ExpectEveryFaultCaught("--simulate"); }
 
-TEST_F(PlantedFaultsTest, AreCaughtOnRealProcesses) { ExpectEveryFaultCaught(""); }
+TEST_F(PlantedFaultsTest, AreCaughtOnRealProcesses) {
+  const SpinningCores cores(4);
+  ExpectEveryFaultCaught("");
+}
 
 TEST_F(PlantedFaultsTest, RecheckAgreesWithOnlineCheck) {
   for (const std::string name : {"drops_bursts", "hides_loss", "names_unheard_player",

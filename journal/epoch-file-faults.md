@@ -9,7 +9,9 @@ file and handled signals.
 **Fix.** An unreadable file counts as an empty disk, like a corrupt one, with the warning `epoch_not_read`. The mixer catches up
 before it serves in either case. The flush has a thread of its own.
 
-**Cost.** One more thread. After its drain, a mixer with a hung disk still needs SIGKILL to exit.
+That left a drained mixer waiting for the hung thread until SIGKILL. It now logs `exit_timed_out` and exits with status 1 after 10 s.
 
-**Tests.** `EpochFileTest.InaccessibleDirectoryCountsAsAnEmptyDisk`, `UnreadableFileCountsAsAnEmptyDisk` and
-`MixerDiskTest.ReloadsKeysWhileItsDiskHangs`, which all failed before the fix.
+**Cost.** One more thread.
+
+**Tests.** `EpochFileTest.InaccessibleDirectoryCountsAsAnEmptyDisk`, `UnreadableFileCountsAsAnEmptyDisk`,
+`MixerDiskTest.ReloadsKeysWhileItsDiskHangs` and `ExitsWithAnErrorOnASignalWhileItsDiskHangs`, which each failed before its fix.

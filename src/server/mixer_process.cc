@@ -20,6 +20,7 @@ namespace localemix {
 namespace {
 
 constexpr Duration kDrainTimeout = 30s;
+constexpr Duration kExitTimeout = 10s;
 constexpr Duration kSupervisionInterval = 100ms;
 
 uint64_t CountDrops(std::span<const UdpSocket> sockets) {
@@ -71,6 +72,13 @@ void FlushRecords(const std::stop_token& stop_token, std::array<RecordLog*, 2> f
   }
 }
 
+// Ends the process if its other threads do not end in time, as a flush to a hung disk does not.
+void ExitAfterTimeout(const std::stop_token& stop_token) {
+  if (WaitUntil([&] { return stop_token.stop_requested(); }, kExitTimeout)) return;
+  LogError("exit_timed_out", {{"timeout_ms", ToMilliseconds(kExitTimeout)}});
+  std::_Exit(EXIT_FAILURE);
+}
+
 // Does everything else that may block, signals and logs, until the drain ends.
 void SuperviseMixer(MixerDriver& driver, const ServerSettings& settings) {
   MixerStatus status;
@@ -111,6 +119,7 @@ Result<> RunMixer(const MixerSettings& settings) {
   }
   const auto epoch_file = EpochFile::Open(settings.data_directory / "epoch");
   if (!epoch_file) return MakeError("data_directory: " + epoch_file.error());
+  std::jthread exit_watchdog;  // Outlives the writers.
   const std::jthread epoch_writer(FlushEpochs, epoch_file->get());
   RecordLog update_file(settings.data_directory / "updates.v1");
   RecordLog token_file(settings.data_directory / "used-tokens.v1");
@@ -149,6 +158,7 @@ Result<> RunMixer(const MixerSettings& settings) {
                             {"threads", thread_count},
                             {"stored_epoch", ToInteger((*epoch_file)->GetStoredEpoch())}});
   SuperviseMixer(driver, settings.server);
+  exit_watchdog = std::jthread(ExitAfterTimeout);
   return {};
 }
 

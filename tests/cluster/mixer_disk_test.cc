@@ -46,6 +46,28 @@ TEST_F(MixerDiskTest, StopsOnASignalWhileItsLogHangs) {
   EXPECT_EQ(mixer.WaitForExit(40s), 0);
 }
 
+TEST_F(MixerDiskTest, ExitsWithAnErrorOnASignalWhileItsDiskHangs) {
+  const ClusterLayout layout = StartCluster("--sites A");
+  RunCommand("localemix cluster stop mixer-1");
+  const std::filesystem::path file = GetPath(".localemix/mixer-1/data/epoch");
+  std::filesystem::remove(file);
+  const ChildProcess mixer =
+      ChildProcess::Spawn({GetSiblingProgram("localemix"), "mixer", "--config",
+                           layout.GetConfigFile(layout.GetProcess(NodeId{1}))},
+                          GetPath("log"))
+          .value();
+  ASSERT_TRUE(WaitUntil([&] { return exists(file); }, 60s));
+  ASSERT_EQ(mkfifo(GetPath("fifo").c_str(), 0600), 0);
+  std::filesystem::rename(GetPath("fifo"), file);
+  ASSERT_TRUE(WaitUntilReady());
+  RunCommand("localemix admin ban 7");
+  SleepUntil(ReadClock() + 2s);
+
+  mixer.SendSignal(SIGTERM);
+  EXPECT_EQ(mixer.WaitForExit(50s), 1);
+  EXPECT_THAT(ReadFile(GetPath("log")).value(), testing::HasSubstr("exit_timed_out"));
+}
+
 TEST_F(MixerDiskTest, RestoreKeepsEveryChangeAfterAnEpochFileOfAnotherDeployment) {
   StartCluster("--sites A,B");
   RunCommand("localemix admin ban 4711");

@@ -13,6 +13,6 @@ Model-run testers left these leads without a run. The others became bugs with en
 | Row | Result |
 |---|---|
 | K9 | `EpochFence` prevents the inferred cause. No later run has had an `epoch_regression` without saturation |
-| K26, K46, K47 | Open and untraced. A mixer once died without a log line, and busy hosts gave gaps of seconds. Neither has been reproduced on one machine, so neither has a test |
+| K26 | Untraced. A mixer once died without a log line. That has not been reproduced, so it has no test |
 | K30 | The simulator is too slow for 200,000 players. That limits a tool, and the README claims nothing for that size |
 | K62, K63 | Open: `DelayKnownIssueTest.FeasiblePairsMeetTheBudget`. In simulation the misses are within 0.3 points of the limit that one site for each listener allows, so no logic error is indicated. The rest is host stalls, full sites and returns after faults. `deadline-policy.md` and `returns-after-outages.md` have the attempts |

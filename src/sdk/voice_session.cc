@@ -7,8 +7,11 @@ namespace {
 
 // Nothing wakes the network thread, so this bounds the time until a call of the game takes effect.
 constexpr Duration kMaxWait = 5ms;
-// Datagrams and microphone frames that may have waited longer for the driver count as lost.
+// Microphone frames that may have waited longer for the driver count as lost.
 constexpr Duration kMaxStall = 2 * kDelayBudget;
+// The same for datagrams. Those of a shorter stall end with a recent keepalive, which renews the
+// lease and shows the client which mixes are too late.
+constexpr Duration kMaxReceiveStall = 2s;
 // Speech may start in audio that an update discards. Reporting less would mostly report silence.
 constexpr Duration kMaxUnreportedOnset = 3 * kFrameDuration;
 
@@ -164,7 +167,7 @@ localemix_status VoiceSession::GetStatus() {
 void VoiceSession::ReceiveDatagram(const Address& source, ByteView datagram) {
   const std::lock_guard lock(mutex_);
   const TimePoint now = read_clock_();
-  if (!IsResumingFromStall(now)) client_.ReceiveDatagram(now, source, datagram);
+  if (!IsResumingFromStall(now, kMaxReceiveStall)) client_.ReceiveDatagram(now, source, datagram);
 }
 
 TimePoint VoiceSession::Poll(TimePoint receive_time) {
@@ -177,22 +180,23 @@ TimePoint VoiceSession::Poll(TimePoint receive_time) {
     ApplyUnblocks(now);
   }
   ApplyIncomingUnblocks();
-  output_.is_discarding = IsResumingFromStall(now);  // The client may hold mixes for reordering.
+  // The client may hold mixes for reordering.
+  output_.is_discarding = IsResumingFromStall(now, kMaxReceiveStall);
   const TimePoint client_time = client_.Poll(now);
   output_.is_discarding = false;
   receive_time_ = receive_time;
   return std::min({client_time, microphone_time, now + kMaxWait});
 }
 
-bool VoiceSession::IsResumingFromStall(TimePoint now) const {
-  return now - receive_time_ > kMaxStall;
+bool VoiceSession::IsResumingFromStall(TimePoint now, Duration max_stall) const {
+  return now - receive_time_ > max_stall;
 }
 
 TimePoint VoiceSession::SendMicrophoneFrames() {
   for (; MicrophoneFrame* frame = microphone_queue_.PeekFront(); microphone_queue_.PopFront()) {
     const TimePoint now = read_clock_();
     if (now < frame->send_time) return frame->send_time;
-    if (IsResumingFromStall(now) && now - frame->send_time > kMaxStall) continue;
+    if (IsResumingFromStall(now, kMaxStall) && now - frame->send_time > kMaxStall) continue;
     capture_.TightenBounds(*frame);
     if (frame->max_time_error < -kMaxStall) continue;  // A backlog has followed its block.
     SendMicrophoneFrame(now, *frame);

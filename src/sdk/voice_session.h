@@ -70,8 +70,8 @@ class VoiceSession {
     bool operator==(const SpeakerSettings&) const = default;
   };
 
-  // Whether the driver has not run for so long that its pending input is out of date.
-  bool IsResumingFromStall(TimePoint now) const;
+  // Whether the driver has not run for longer than `max_stall`.
+  bool IsResumingFromStall(TimePoint now, Duration max_stall) const;
   // Returns when it is next due.
   TimePoint SendMicrophoneFrames();
   void SendMicrophoneFrame(TimePoint now, MicrophoneFrame& frame);

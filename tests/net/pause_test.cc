@@ -13,6 +13,7 @@
 #include "net/deadline_send.h"
 #include "net/restartable_send.h"
 #include "tests/net/test_sockets.h"
+#include "tests/support/known_issue.h"
 
 namespace {
 std::function<void()> before_system_call;
@@ -155,6 +156,36 @@ TEST(PauseTest, SigstopLetsNoStaleDatagramOutOnAnyThread) {
 
 TEST(PauseTest, TrialsDetectASenderThatOnlyReadsTheClock) {
   EXPECT_GT(RunPauseTrials(DeadlineCheck::kInCaller), 0);
+}
+
+// Stops the sender inside sendmmsg until its deadline, and returns how many datagrams it has sent.
+// Returns nullopt if `lease` ends before the sender enters the system call.
+std::optional<int> RunFrozenSystemCallTrial(Duration lease) {
+  const UdpSocket socket = BindLoopback();
+  const TimePoint deadline = ReadClock() + lease;
+  const pid_t sender = StartTracedSender(socket, deadline);
+  int status = 0;
+  bool was_frozen = false;
+  while (waitpid(sender, &status, 0) > 0 && WIFSTOPPED(status)) {
+    __ptrace_syscall_info info{};
+    LOCALEMIX_CHECK(ptrace(PTRACE_GET_SYSCALL_INFO, sender, sizeof(info), &info) > 0);
+    if (info.op == PTRACE_SYSCALL_INFO_ENTRY && info.entry.nr == SYS_sendmmsg) {
+      SleepUntil(deadline);
+      was_frozen = true;
+    }
+    ptrace(PTRACE_SETOPTIONS, sender, nullptr, PTRACE_O_TRACESYSGOOD);
+    ptrace(PTRACE_SYSCALL, sender, nullptr, nullptr);
+  }
+  LOCALEMIX_CHECK(WIFEXITED(status));
+  return was_frozen ? std::optional(WEXITSTATUS(status)) : std::nullopt;
+}
+
+TEST(PauseKnownIssueTest, FreezeInsideTheSystemCallLetsNoStaleDatagramOut) {
+  std::optional<int> sent_count;
+  for (Duration lease = 100ms; !sent_count && lease < 10s; lease *= 2)
+    sent_count = RunFrozenSystemCallTrial(lease);
+  ASSERT_TRUE(sent_count);
+  ExpectKnownFailure([&] { EXPECT_EQ(sent_count, 0); });
 }
 
 // As under the cgroup freezer or preemption, no SIGCONT ends this pause.

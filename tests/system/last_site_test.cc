@@ -34,6 +34,20 @@ TEST_F(LastSiteTest, PlayerWhoJoinsItFailsOverToAMixerOutsideItsToken) {
   EXPECT_LT(MeasureLongestGap(player, 5s), 2s);
 }
 
+// The controller still runs, but places nobody on an isolated mixer.
+TEST_F(LastSiteTest, PlayersOnItsTwoMixersHearEachOtherWithoutPlacement) {
+  KillSite(0);
+  KillSite(2);
+  WaitUntilSettled();
+  TestPlayer& speaker = AddPlayer({.site = 0, .position = {3, 0, 0}});
+  TestPlayer& listener = AddPlayer({.site = 2});
+  WaitUntilSettled();
+  ASSERT_NE(speaker.GetMixerId(), listener.GetMixerId());
+  TalkFor(speaker, 2s);
+  EXPECT_EQ(listener.CountMissedFrames(speaker), 0U);
+  EXPECT_LE(listener.GetLastDelay(speaker), kDelayBudget);
+}
+
 TEST_F(LastSiteTest, DrainingMixerHandsOverToItsNeighbor) {
   TestPlayer& player = AddPlayer({.site = 0});
   WaitUntilSettled();

@@ -36,8 +36,26 @@ A join whose token names no running mixer (K73) has nobody to ask; a host name a
 Rejected on paper: dropping the start wait once all mixers have acknowledged the login. It gains 8 ms at 480 ms of round trip, where
 the handshakes take as long, and a mixer that was removed from the map acknowledges nothing.
 
-## K72 is no gap
+## K72: a needless failover when all links slow (fixed)
 
-When all links slow by 220 ms each way, 5 of 91 phases fail over. In the traced ones, the grant left about 50 ms before a renewal
-could have, because the round trip's estimate takes 400 ms to follow. `SlowedLinkTest` bounds the silence in phases of both kinds.
-The needless failover remains; counting the latest round trip in `GetOverdueTime` was not tried.
+A model-run test found it: when all links slowed by 220 ms each way, 5 of 91 phases failed over. The round trip's estimate takes 400 ms
+to follow, so the holder counted as unresponsive while a new link's first answer arrived. `GetOverdueTime` now counts the latest round trip too.
+
+That alone made it worse: 16 of 91 phases. The first slow sample shows half of the rise, so the client sent renewals that expired in flight.
+The lease had then lapsed at the mixer but not for the client, which did not wait for the holder to resume. It now waits after each renewal that
+arrives after a lapse and before its own expiry. None of 91 phases fails over, at 60, 100, 150, 220 and 300 ms. Test: `SlowedLinkTest`.
+
+## Avoidable parts of a join's gap (K41, K43; fixed)
+
+Traces of conditions 800000679 and crowd 120001646, and a grid of 432 scripted joins with one fault, showed five causes. Each test failed before the fixes.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A planned successor had a long conditional lease before it was ready. When the site died, the failover waited for it | The grant leaves with the offer | `FailoverDoesNotWaitForASuccessorThatWasNeverOffered`: 530 to 198 ms |
+| The standby was not polled for 200 ms after the first grant, and a near holder's successor got no deferred grant | A join always polls it, and defers the grant | `GrantLeavesAsSoonAsTheFirstHolderIsSuspect`: 352 to 212 ms |
+| One slow sample became the jitter bound, which hid that the mixer had slowed | Half of the bound counts | `FirstGrantAvoidsASiteThatHasSlowedSinceItsProbes` |
+| A slowed holder got a long renewal whenever its echo was newer than the standby's | The first comparison stands | `SlowedJoinTest`, at 394 ms of round trip |
+| That holder kept its whole lease, for mixes that the join did not have | The grant is deferred | The same |
+
+No lease rule changed: the model already lets the client send any grant later, and defer any. A lost conditional grant now delays a handover until the next packet.
+On 400 conditions seeds from 810000000, gaps over 1.6 s fell from 66 to 59. The same 8 seeds still exceed 2 s.

@@ -84,6 +84,8 @@ void LeaseCoordinator::ReceivePlan(TimePoint now, const MixerLink& link,
 }
 
 TimePoint LeaseCoordinator::Poll(TimePoint now) {
+  if (const MixerLink* holder = FindHolder())
+    holder_.was_too_distant = HasBecomeTooDistant(now, *holder);
   const bool was_recovering = std::exchange(is_recovering_, IsHolderSuspect(now));
   session_.is_failing_over = is_recovering_ && !session_.is_joining;
   if (is_recovering_ && IsJoining(now))
@@ -170,13 +172,17 @@ Uplink LeaseCoordinator::MakeUplink(TimePoint now, const MixerLink& link, TimePo
       !HasFallenBehind(now, link) && !IsSlowToEvacuate(now, link)) {
     // The first grant runs from the decision, however old its stamp is.
     const Duration stamp_age = std::max(grant_time_ - stamp.arrival, expected_age);
-    if (has_emitted_ && now >= grantor_.GetEarliestGrantTime({}))
-      renewal_answer_time_ = link.PredictFirstEmission(now) + kClientTiming.max_reply_delay;
+    const TimePoint answer_time = now + link.GetClock().GetLatestRoundTrip();
+    if (has_emitted_ && answer_time >= grantor_.GetEarliestGrantTime({}) &&
+        answer_time < stamp.arrival + duration)
+      renewal_answer_time_ =
+          std::max(answer_time, link.PredictFirstEmission(now)) + kClientTiming.max_reply_delay;
     uplink.grant = grantor_.RenewToken(now, holder_.token, stamp, stamp_age + duration);
     renewal_round_trip_ = std::max(link.GetClock().GetRoundTrip(),
                                    link.GetClock().GetLatestRoundTrip() - link.GetJitterBound());
     if (uplink.grant && !has_emitted_) uplink.grant->watermark = watermark;
-  } else if (successor_.Matches(link) && !is_recovering_) {
+  } else if (successor_.Matches(link) && successor_.is_offered && !is_recovering_) {
+    // An earlier grant could not take effect, but a failover would have to wait for its expiry.
     uplink.grant = grantor_.RenewToken(now, successor_.token, stamp, expected_age + duration);
   }
   return uplink;
@@ -280,8 +286,11 @@ bool LeaseCoordinator::HasBecomeTooDistant(TimePoint now, const MixerLink& holde
                                         : GetRoundTripLimit(grant_round_trip_);
   if (round_trip < std::min(limit, GetMaxSustainableRoundTrip())) return false;
   const MixerLink* standby = FindHealthyStandby(now);
+  // Once the standby has answered a packet that followed the rise, a still newer echo of the holder
+  // must not cause a renewal.
   return standby != nullptr &&
-         standby->GetClock().GetNewestEcho() >= holder.GetClock().GetNewestEcho() &&
+         (holder_.was_too_distant ||
+          standby->GetClock().GetNewestEcho() >= holder.GetClock().GetNewestEcho()) &&
          round_trip >=
              standby->GetClock().GetLatestRoundTrip() + kClientTiming.min_round_trip_excess;
 }
@@ -402,10 +411,11 @@ void LeaseCoordinator::AdvanceHandover(TimePoint now) {
     successor_ = {target->GetConnectionId(), target->GetMixer().id,
                   grantor_.IssueConditionalToken(target->GetGrantee()),
                   plan_.evacuation != Evacuation::kNone};
-    target->RequestPacket();
     offered_redirect_.reset();
   } else if (CanOfferHandover(holder, *target) && offered_redirect_ != plan_.redirect_count) {
     offered_redirect_ = plan_.redirect_count;
+    successor_.is_offered = true;
+    target->RequestPacket();
     holder.QueueMessage(HandoverOffer{plan_.redirect_count,
                                       Successor{successor_.mixer_id, successor_.connection_id,
                                                 target->GetAttachmentId(), successor_.token}});
@@ -431,18 +441,21 @@ void LeaseCoordinator::CompleteHandover(TimePoint now, const MixerLink& successo
   RequestUpdate();
 }
 
-TimePoint LeaseCoordinator::GetGrantTime(const MixerLink& target) const {
-  // With a nearer holder, the client would gain little and fail over after shorter pauses.
-  const Duration lead_time = renewal_round_trip_ > kDistantRoundTrip
-                                 ? std::min(renewal_round_trip_, target.GetClock().GetRoundTrip())
-                                 : 0us;
+TimePoint LeaseCoordinator::GetGrantTime(TimePoint now, const MixerLink& target) const {
+  // With a nearer holder, the client would fail over after shorter pauses, and only a join needs
+  // the time.
+  const Duration lead_time =
+      renewal_round_trip_ > kDistantRoundTrip || (IsJoining(now) && !session_.IsThrottled(now))
+          ? std::min(renewal_round_trip_, target.GetClock().GetRoundTrip())
+          : 0us;
   const TimePoint expiry = grantor_.GetEarliestGrantTime(target.GetGrantee());
   // A new token discards the mixes in flight, so a holder that still emits, or is about to resume,
-  // keeps its whole lease, unless its mixes lack the other sites.
+  // keeps its whole lease, unless its mixes lack the other sites. A join has no mixes to keep.
   const MixerLink* holder = FindHolder();
-  const TimePoint service_end = holder != nullptr && holder->IsIsolated() && !target.IsIsolated()
-                                    ? kDistantPast
-                                    : std::max(GetFailureTime(), renewal_answer_time_);
+  const TimePoint service_end =
+      session_.is_joining || (holder != nullptr && holder->IsIsolated() && !target.IsIsolated())
+          ? kDistantPast
+          : std::max(GetFailureTime(), renewal_answer_time_);
   return std::max({expiry - lead_time, std::min(expiry, service_end),
                    grantor_.GetEarliestDeferredGrantTime(target.GetGrantee())});
 }
@@ -471,7 +484,7 @@ TimePoint LeaseCoordinator::AttemptFailover(TimePoint now, MixerLink* standby) {
   }
   if (!selector_.CanTakeOver(now, target)) return kDistantFuture;
 
-  TimePoint grant_time = std::max(GetGrantTime(*target), session_.announcement_time);
+  TimePoint grant_time = std::max(GetGrantTime(now, *target), session_.announcement_time);
   if (target == holder)
     grant_time = std::max(grant_time, emission_time_ + GetLeaseDuration(*holder));
   bool is_attaching = false;

@@ -55,8 +55,10 @@ class LeaseCoordinator {
   struct TokenHolder {
     ConnectionId connection_id{};
     NodeId mixer_id = kNoNode;
-    uint32_t token = 0;          // 0: there is none.
-    bool is_evacuation = false;  // The client has chosen this successor.
+    uint32_t token = 0;            // 0: there is none.
+    bool is_evacuation = false;    // The client has chosen this successor.
+    bool is_offered = false;       // The holder may release to this successor.
+    bool was_too_distant = false;  // HasBecomeTooDistant was true for this holder at the last Poll.
 
     bool Matches(const MixerLink& link) const { return link.GetConnectionId() == connection_id; }
   };
@@ -101,7 +103,7 @@ class LeaseCoordinator {
   void AdvanceHandover(TimePoint now);
   void CompleteHandover(TimePoint now, const MixerLink& successor);
   // Up to a round trip before the client knows that a distant holder's lease has expired.
-  TimePoint GetGrantTime(const MixerLink& target) const;
+  TimePoint GetGrantTime(TimePoint now, const MixerLink& target) const;
   // For a failover during the handover to `successor`.
   bool IsStandbyPreferred(TimePoint now, const MixerLink& successor) const;
   // Returns when to try again.
@@ -124,7 +126,7 @@ class LeaseCoordinator {
   TimePoint grant_time_ = kDistantPast;
   // Of the first emission after a silence of over a round trip under one token.
   TimePoint resume_time_ = kDistantPast;
-  // When the emission is overdue that answers the last renewal of an expired lease.
+  // When the emission is overdue that answers the last renewal of a lapsed lease.
   TimePoint renewal_answer_time_ = kDistantPast;
   Duration grant_round_trip_{};  // To the holder, when it got the lease or after `slowdown_`.
   Slowdown slowdown_;

@@ -63,8 +63,10 @@ Duration MixerLink::GetUnreadyTime(TimePoint now) const {
 }
 
 Duration MixerLink::GetOverdueTime(TimePoint now) const {
-  return now - unanswered_time_ - GetRoundTrip() - kClientTiming.max_reply_delay -
-         GetQuietAllowance();
+  // GetRoundTrip takes 400 ms to follow a slower route.
+  const Duration round_trip =
+      std::max(GetRoundTrip(), std::min(clock_.GetLatestRoundTrip(), kMaxLeaseDuration));
+  return now - unanswered_time_ - round_trip - kClientTiming.max_reply_delay - GetQuietAllowance();
 }
 
 bool MixerLink::IsResponsive(TimePoint now) const {

@@ -68,11 +68,11 @@ MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& r
   } else if (request.is_joining && request.holder == nullptr) {
     MixerLink* nearest = OpenCandidateLinks(now, request, kJoinCandidateCount);
     if (standby == nullptr) standby = nearest;
-  } else if (standby == nullptr) {
-    standby = OpenNearestLink(now, request, {});
+  } else {
+    if (standby == nullptr) standby = OpenNearestLink(now, request, {});
     if (standby == nullptr && request.needs_grant) prober_.ProbeAllTargets(now);
-  } else if (request.is_joining && AcquirePollingBudget(now)) {
-    links_.RequestPolling(*standby);
+    if (standby != nullptr && request.is_joining && AcquirePollingBudget(now))
+      links_.RequestPolling(*standby);
   }
   standby_ = standby != nullptr ? standby->GetConnectionId() : ConnectionId{};
   return standby;
@@ -100,9 +100,9 @@ bool StandbySelector::CanTakeOver(TimePoint now, const MixerLink* link) const {
 }
 
 bool StandbySelector::HasSlowed(const MixerLink& link) const {
-  // The first slow sample shows half of the rise.
+  // The first slow sample shows half of the rise. A join's jitter bound may be just that sample.
   return link.GetClock().GetLatestRoundTrip() >= prober_.EstimateRoundTrip(link.GetMixer()) +
-                                                     session_.access.GetJitterBound() +
+                                                     session_.access.GetJitterBound() / 2 +
                                                      kClientTiming.min_round_trip_excess / 2;
 }
 

@@ -159,7 +159,8 @@ class SlowedJoinTest : public LeaseScriptTest, public testing::WithParamInterfac
 INSTANTIATE_TEST_SUITE_P(FaultTimes, SlowedJoinTest,
                          testing::Values(SlowedJoin{80ms, 3850ms}, SlowedJoin{80ms, 4000ms},
                                          SlowedJoin{80ms, 4200ms}, SlowedJoin{130ms, 3600ms},
-                                         SlowedJoin{130ms, 3850ms}));
+                                         SlowedJoin{130ms, 3850ms}, SlowedJoin{190ms, 3550ms},
+                                         SlowedJoin{190ms, 3950ms}));
 
 TEST_P(SlowedJoinTest, JoinLeavesAMixerWhoseRouteSlows) {
   GetListener().access_delay = GetParam().access_delay;

@@ -14,7 +14,7 @@ TEST_P(SlowedLinkTest, QuietClientResumesWithinTwoRoundTripsWhenAllLinksSlow) {
   };
   EXPECT_FALSE(network_.RunUntil(
       [&] { return network_.GetElapsedTime() > listener_.GetLastEmissionTime() + 900ms; }, 3s));
-  EXPECT_LE(listener_.GetClient().GetStatus().failovers, 1U);
+  EXPECT_EQ(listener_.GetClient().GetStatus().failovers, 0U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Phases, SlowedLinkTest, testing::Range(352, 649, 11));

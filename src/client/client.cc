@@ -351,12 +351,20 @@ class Client::Impl {
 
   // A mixer that knows of no other with room refers to none.
   void HandleRefusedJoin(const Address& source, const HelloReply& reply) {
+    if (HasAttachedLink() || (reply.referral && backoff_.FollowReferral())) return;
+    ReportRefusedJoin();
+    backoff_.ScheduleRetry(now_, source, reply, session_.random.DrawFraction());
+  }
+
+  bool HasAttachedLink() const {
     bool is_attached = false;
     links_.ForEachLink([&](const MixerLink& link) { is_attached |= link.IsAttached(); });
-    if (is_attached || (reply.referral && backoff_.FollowReferral())) return;
+    return is_attached;
+  }
+
+  void ReportRefusedJoin() {
     SetState(ConnectionState::kConnecting, DisconnectReason::kOverloaded);
     receiver_.StartJoin(now_);
-    backoff_.ScheduleRetry(now_, source, reply, session_.random.DrawFraction());
   }
 
   TimePoint RetryJoin() {
@@ -436,6 +444,10 @@ class Client::Impl {
     if (!dismissal || OverrideEarlierStart(dismissal->winning_start)) return;
     HandleRefusal(link, dismissal->reason, 1s);
     ArbitrateRefusal(dismissal->reason, dismissal->epoch);
+    // In a surge, other joins take the last capacity between the handshake and the grant.
+    if (dismissal->reason == DisconnectReason::kOverloaded && session_.is_joining &&
+        !HasAttachedLink())
+      ReportRefusedJoin();
   }
 
   // Call for each emission.

@@ -14,7 +14,7 @@ namespace localemix {
 class PeerCapacityTable {
  public:
   struct Advertisement {
-    uint32_t free_count = UINT32_MAX;
+    uint32_t free_count = UINT32_MAX;  // The capacity minus the leases held.
     uint32_t free_join_count = UINT32_MAX;
     bool is_unfit = false;
     float cost_scale = 1;  // See FitnessMonitor::GetCostScale.

@@ -37,14 +37,27 @@ double GetListenerLimit(const LiveSite& site, double cheer_level) {
 }  // namespace
 
 std::vector<int> LiveCluster::GetSiteLimits(size_t listener_count) const {
-  double limit_sum = 0;
-  for (const LiveSite& site : sites) limit_sum += GetListenerLimit(site, cheer_level);
-  const double scale = std::max(1.0, static_cast<double>(listener_count + 1) / limit_sum);
+  const auto required_count = static_cast<double>(listener_count + 1);
+  double excess = required_count;
+  double capacity_sum = 0;
+  for (const LiveSite& site : sites) {
+    excess -= GetListenerLimit(site, cheer_level);
+    capacity_sum += site.capacity;
+  }
+  // A site's limit falls as it takes a part of a crowd, so sharing the excess in proportion to the
+  // limits would move that crowd back and forth. It fills sites up to their share of the capacity.
+  const auto compute_deficit = [&](const LiveSite& site) {
+    return std::max(
+        required_count * site.capacity / capacity_sum - GetListenerLimit(site, cheer_level), 0.0);
+  };
+  double deficit_sum = 0;
+  for (const LiveSite& site : sites) deficit_sum += compute_deficit(site);
+  const double fill = excess > 0 && deficit_sum > 0 ? excess / deficit_sum : 0;
   std::vector<int> limits;
   limits.reserve(sites.size());
   for (const LiveSite& site : sites) {
-    limits.push_back(
-        static_cast<int>(std::min(std::ceil(scale * GetListenerLimit(site, cheer_level)), 1e9)));
+    const double limit = GetListenerLimit(site, cheer_level) + fill * compute_deficit(site);
+    limits.push_back(static_cast<int>(std::min(std::ceil(limit), 1e9)));
   }
   return limits;
 }

@@ -25,7 +25,11 @@ using SiteCounts = std::array<int, kMaxSites>;
 std::vector<int> GetRampedLimits(const PlacementProblem& problem) {
   SiteCounts counts{};
   for (const ProblemListener& listener : problem.listeners) ++counts[listener.current_site];
-  const std::vector<int> limits = problem.cluster.GetSiteLimits(problem.listeners.size());
+  std::vector<int> limits = problem.cluster.GetSiteLimits(problem.listeners.size());
+  // A limit is rounded and depends on the site's listeners, so moving one can raise it by one.
+  for (size_t site = 0; site < limits.size(); ++site) {
+    if (counts[site] == limits[site] + 1) ++limits[site];
+  }
   std::vector<int> ramped_limits(limits.size());
   // The share grows only if an overfull site has to shed more than the others would accept.
   for (double share = kMaxInflowShare;; share *= 2) {

@@ -44,6 +44,24 @@ void UpdateRelayShares(std::span<const SiteLoad> site_loads, PlacementProblem& p
   for (LiveSite& site : sites) site.relay_share /= total_traffic;
 }
 
+// A site's room is estimated for listeners like its own, but those that overfull sites shed may
+// cost far more. It would then shed them again.
+void LimitRoomForExcess(std::span<const SiteLoad> site_loads, size_t region_count,
+                        WorkerPool& workers, std::span<LiveSite> sites) {
+  std::vector<float> excess_counts(region_count);
+  for (size_t site = 0; site < sites.size(); ++site)
+    site_loads[site].AddExcessTo(sites[site].listener_capacity, excess_counts);
+  const float excess_count = std::reduce(excess_counts.begin(), excess_counts.end());
+  if (excess_count < 1) return;
+  workers.RunTasks(sites.size(), [&](size_t site, size_t) {
+    const float listener_count = site_loads[site].GetListenerCount();
+    float& capacity = sites[site].listener_capacity;
+    if (capacity <= listener_count) return;
+    const float share = site_loads[site].FindFittingShare(excess_counts);
+    if (share < 1) capacity = std::min(capacity, listener_count + share * excess_count);
+  });
+}
+
 }  // namespace
 
 void SiteLoad::AddAverageListeners(std::span<const Region> regions, float listener_count) {
@@ -97,6 +115,21 @@ float SiteLoad::FindListenerCapacity(Headroom headroom) const {
     return HasRoom(listener_count / total_count_, headroom, 1);
   });
   return std::max(1.0F, std::clamp(total_count_, kMaxGrowthShare * count, count));
+}
+
+void SiteLoad::AddExcessTo(float listener_capacity, std::span<float> excess_counts) const {
+  if (total_count_ <= listener_capacity) return;
+  for (size_t region = 0; region < excess_counts.size(); ++region)
+    excess_counts[region] += listener_counts_[region] * (1 - listener_capacity / total_count_);
+}
+
+float SiteLoad::FindFittingShare(std::span<const float> added_counts) const {
+  return FindLargestValue(1, [&](float share) {
+    SiteLoad load = *this;
+    for (size_t region = 0; region < added_counts.size(); ++region)
+      load.AddListeners(region, share * added_counts[region]);
+    return load.HasRoom(1, {}, kMaxGrowthShare);
+  });
 }
 
 Headroom SiteLoad::FindMaxHeadroom() const {
@@ -168,6 +201,7 @@ void UpdateListenerCapacities(std::span<const Region> regions,
     cluster.sites[site].cheer_listener_capacity =
         site_loads[site].FindListenerCapacity({.cheer_level = 1});
   });
+  LimitRoomForExcess(site_loads, regions.size(), workers, cluster.sites);
   const double cheer_share = std::reduce(cheer_capacities.begin(), cheer_capacities.end()) /
                              static_cast<double>(problem.listeners.size() + 1);
   cluster.cheer_level =

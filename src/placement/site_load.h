@@ -40,6 +40,10 @@ class SiteLoad {
   }
   // How many listeners the site can mix, if they are distributed like those added.
   float FindListenerCapacity(Headroom headroom) const;
+  // Adds the listeners beyond `listener_capacity` to `excess_counts`, which is indexed by region.
+  void AddExcessTo(float listener_capacity, std::span<float> excess_counts) const;
+  // The share of further listeners, given by region, that the site can mix beside its own.
+  float FindFittingShare(std::span<const float> added_counts) const;
   // The most headroom with which the added listeners fit the site. A cheer comes first.
   Headroom FindMaxHeadroom() const;
   // The lowest fill of all mixers that takes the added listeners. It may exceed 1.

@@ -4,6 +4,7 @@
 #include "mixer/control/capacity_manager.h"
 #include "mixer/core/read_progress.h"
 #include "mixer/reservation_ledger.h"
+#include "placement/load_model.h"
 
 namespace localemix {
 namespace {
@@ -28,6 +29,22 @@ TEST(CapacityEstimatorTest, EmptyMixerWithManyCoresHasRoomDespiteItsStandbys) {
   CapacityEstimator estimator(16);
   for (int step = 0; step < 15; ++step) estimator.AddSample(0.5 / 16, 0);
   EXPECT_GT(estimator.GetCapacity(), 1500);
+}
+
+TEST(CapacityEstimatorTest, StandbysDoNotCountAsTheCostOfFewListeners) {
+  CapacityEstimator estimator(5);
+  for (int step = 0; step < 15; ++step) estimator.AddSample(0.45, 2);
+  EXPECT_GT(estimator.GetCapacity(), 500);
+}
+
+TEST(CapacityEstimatorTest, JoinsExceedTheModeledCapacityOnlyAsListenersAreMeasured) {
+  constexpr double kCostScale = 5;
+  const uint32_t modeled_capacity = GetModeledCapacity(1) / kCostScale;
+  CapacityEstimator estimator;
+  for (int step = 0; step < 15; ++step) estimator.AddSample(0.001, 0, 1, kCostScale);
+  EXPECT_EQ(estimator.GetJoinCapacity(0), modeled_capacity);
+  for (int step = 0; step < 15; ++step) estimator.AddSample(0.1, modeled_capacity, 1, kCostScale);
+  EXPECT_EQ(estimator.GetJoinCapacity(0), 2 * modeled_capacity);
 }
 
 TEST(CapacityEstimatorTest, IgnoresAStallButNotASlowerHost) {

@@ -134,11 +134,13 @@ TEST_P(CrowdSizeTest, PlacementConvergesWhetherOrNotACheerFits) {
   for (int count = 0; count < 4; ++count) {
     const PlacementChange change = RunSolves();
     EXPECT_TRUE(change.locales.upserted.empty());
-    EXPECT_LE(change.overrides.upserted.size(), 1U);  // An overloaded cluster's limits are rounded.
+    EXPECT_TRUE(change.overrides.IsEmpty());
   }
 }
 
 INSTANTIATE_TEST_SUITE_P(Sizes, CrowdSizeTest, testing::Range(100, 600, 25));
+INSTANTIATE_TEST_SUITE_P(OverloadingSizes, CrowdSizeTest,
+                         testing::Values(604, 611, 660, 744, 800, 1024, 1444));
 
 TEST_F(PackingTest, PlansStandbysOnlyWhenTheNearestSiteLacksRoom) {
   AddScatteredListeners(300, kWest);

@@ -144,6 +144,45 @@ TEST(OverloadTest, MeasuredCapacityStopsJoins) {
   EXPECT_LT(report.at("refused_join_percent"), 70);
 }
 
+// 500 players join a mixer that carries about 300, and whose configured capacity is far too high.
+RunConfig MakeSurgeRunConfig(Duration join_interval) {
+  LoadTestOptions options = MakeSlowMixerOptions(500, 2);
+  options.sites = {"Frankfurt"};
+  options.capacity = 2000;
+  options.scenario.duration = 9s;
+  RunConfig config = MakeCostlyRunConfig(options);
+  for (TracePlayer& player : config.trace.players) {
+    player.waypoints.resize(1);
+    player.waypoints.front().time = 4s + join_interval * static_cast<int>(ToInteger(player.id));
+  }
+  return config;
+}
+
+TEST(OverloadTest, SurgeOfJoinsDoesNotPrecedeTheMeasuredCapacity) {
+  for (const Duration join_interval : {200us, 5000us}) {
+    const RunReport report = SimulateRun(MakeSurgeRunConfig(join_interval));
+    // The checker expects load before a refusal, but a surge must be refused before it causes load.
+    for (const RunReport& detail : report.at("violation_details"))
+      EXPECT_EQ(detail.at("clause"), "join_refused_without_load") << FormatSummary(report);
+    EXPECT_GE(report.at("delivered_percent"), 99.9);
+    EXPECT_LT(report.at("refused_join_percent"), 70);
+  }
+}
+
+// The mixer's standbys keep it 40% busy, and more listeners return than it can reserve at once.
+TEST(OverloadTest, ListenersReturnToAMixerThatRestartsUnderLoad) {
+  LoadTestOptions options = MakeSlowMixerOptions(220, 6);
+  options.scenario.duration = 12s;
+  options.scenario.seed = 1;
+  RunConfig config = MakeRunConfig(options).value();
+  config.trace.faults = {
+      {.time = 1s, .action = FaultAction::kKill, .target = {FaultTargetKind::kBusiestMixer}},
+      {.time = 4s, .action = FaultAction::kRestart}};
+  const RunReport report = SimulateRun(std::move(config));
+  EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);
+  EXPECT_GE(report.at("handover_count"), 0.75 * report.at("failover_count").get<double>());
+}
+
 TEST(OverloadTest, PlayersWhoJoinInSilenceKeepTheirAudioOnceTheyTalk) {
   const RunReport report = SimulateRun(MakeRunConfig(MakeSlowMixerOptions(450, 10)).value());
   EXPECT_TRUE(HasPassed(report)) << FormatSummary(report);

@@ -104,7 +104,13 @@ void Bot::RunClient(const LinkDatagram* arrival) {
     if (join_state_ != JoinState::kAdmitted &&
         PeekPacketType(arrival->data) == PacketType::kHelloReply)
       TapRefusal(arrival->data);
+    const bool was_joining = join_state_ == JoinState::kJoining;
     client_->ReceiveDatagram(local_time_, ToVirtualAddress(arrival->source), arrival->data);
+    if (was_joining && join_state_ == JoinState::kRefused &&
+        PeekPacketType(arrival->data) == PacketType::kDownlink) {  // It contains a Dismissal.
+      context_.checker.AddEvidence(
+          JoinRefusal{time_, script_.player->id, ToNodeId(arrival->source)});
+    }
   }
   if (open_frame_ && time_ > open_frame_->capture_time + kMaxRepeatAge) RecordOpenFrame();
   while (time_ >= next_frame_time_) SendVoiceFrame();

@@ -47,7 +47,8 @@ double CapacityManager::AddSample(TimePoint now, const MixerWork& control_work) 
   // Handshakes and a crowd's frames do not grow with the listeners, so only a full core counts.
   estimator_.AddSample(
       immovable_load >= kTargetUtilization ? utilization : sum.utilization / core_count,
-      sum.listener_count, ComputeMixerSpeed(loads_));
+      sum.listener_count, ComputeMixerSpeed(loads_),
+      sum.modeled_utilization > 0 ? sum.utilization / sum.modeled_utilization : 1);
   const int active_count = std::popcount(active_cores);
   fitness_.AddSample(sum.utilization / active_count, sum.modeled_utilization / active_count,
                      median_cost_scale_);
@@ -81,13 +82,13 @@ void CapacityManager::UpdateView(std::span<const Member> members, bool is_refusi
   // A slow host is relieved only if the other mixers have room for all of its listeners.
   const bool is_unfit = fitness_.IsUnfit() && peer_summary.free_count > ledger.CountReserved();
   const uint32_t max_capacity = std::min(view.self.capacity, calibrated_capacity_);
+  // The reserve covers a further site's loss, and also outlasts the return of a lost one.
+  const double failover_share =
+      std::max(ComputeFailoverShare(site_capacities), ComputeFailoverShare(serving_capacities));
   ReservationLedger::Limits limits{
       .capacity = is_unfit ? 0 : std::min(max_capacity, estimator_.GetCapacity()),
-      .join_capacity =
-          std::min(max_capacity, estimator_.IsAccurate() ? estimator_.GetCapacity() : UINT32_MAX),
-      // The reserve covers a further site's loss, and also outlasts the return of a lost one.
-      .failover_share = std::max(ComputeFailoverShare(site_capacities),
-                                 ComputeFailoverShare(serving_capacities))};
+      .join_capacity = std::min(max_capacity, estimator_.GetJoinCapacity(failover_share)),
+      .failover_share = failover_share};
   // The listeners of a draining or unfit mixer all need room elsewhere.
   const int64_t join_balance =
       int64_t{is_unfit || view.state.is_draining ? 0 : limits.GetJoinLimit()} -
@@ -110,8 +111,12 @@ void CapacityManager::UpdateView(std::span<const Member> members, bool is_refusi
   limits.withheld_count =
       has_peer_balances_ && withheld_count_ < join_balance ? withheld_count_ : UINT32_MAX;
   ledger.SetLimits(limits);
+  // Holders withdraw their redirects to a mixer without room, so the reservations of those
+  // handovers must not count as its load until they have completed.
+  const auto free_count = static_cast<uint32_t>(
+      limits.capacity - std::min<uint64_t>(limits.capacity, view.listener_count));
   peers_.AdvertiseCapacity(view.self.id, members,
-                           {.free_count = ledger.CountFree(),
+                           {.free_count = free_count,
                             .free_join_count = is_unfit ? 0 : ledger.CountFreeForJoins(),
                             .is_unfit = is_unfit,
                             .cost_scale = static_cast<float>(fitness_.GetCostScale()),

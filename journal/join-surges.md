@@ -1,0 +1,19 @@
+# A surge of joins exceeded the capacity (K52)
+
+Earlier model-run load tests admitted 15% too many. That figure depended on the rate: 500 simulated players who joined within 100 ms all got into
+a mixer that carries about 300, and then lost 41% of their frames for good.
+
+**Cause.** The measured capacity limited joins only after a sample with 75% of utilization. Until then only the configured capacity did.
+
+**Fix.** Under a light load, joins stop at the modeled capacity divided by the measured cost scale. Beyond that they stop at the measured capacity, and at twice
+the listeners on which it is based. The measurement alone would not do: the empty mixer estimated 350 to 392.
+
+**Failed attempt.** Subtracting the failover reserve from that limit left mixers at 98 listeners and a light load for good. The limit now applies after the reserve.
+
+**A second bug.** A join can pass the handshake and be dismissed at its grant. The client did not tell the game, and one player waited over 4 s with
+neither voice nor `overloaded`. It now reports the dismissal, unless it has another attachment. Bots record such a report as a refusal, like one in a Hello reply.
+
+**Cost.** A surge beyond the modeled capacity is refused before the mixer is busy, and fills it over about 6 s. The checker counts those refusals as
+`join_refused_without_load`; it was not changed.
+
+**Tests.** `OverloadTest.SurgeOfJoinsDoesNotPrecedeTheMeasuredCapacity`, `CapacityEstimatorTest.JoinsExceedTheModeledCapacityOnlyAsListenersAreMeasured`.

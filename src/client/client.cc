@@ -157,7 +157,7 @@ class Client::Impl {
         ReceiveDownlink(arrival, *link, datagram);
     } else if (IsOtherVersionReply(datagram, prober_.GetConnectionId())) {
       // It is not authenticated, so it only explains why no mixer serves.
-      if (refusal_ == DisconnectReason::kUnreachable) refusal_ = DisconnectReason::kVersionMismatch;
+      silence_reason_ = DisconnectReason::kVersionMismatch;
     } else if (!header || header->type != PacketType::kManifest) {
       session_.dropped_packets.CountError(PacketError::kMalformed);
     }
@@ -193,7 +193,7 @@ class Client::Impl {
     });
     if (now >= silence_deadline_) {
       SetState(session_.is_joining ? ConnectionState::kConnecting : ConnectionState::kReconnecting,
-               refusal_);
+               now < refusal_expiry_ ? refusal_ : silence_reason_);
     }
     RecordOutage(now);
     return std::max(next, now + 1us);
@@ -311,6 +311,11 @@ class Client::Impl {
     }
     if (connection_id == prober_.GetConnectionId()) {
       prober_.ReceiveReply(arrival, source, *reply);
+      // Only attach requests show a full mixer, whose refusal says more.
+      if (reply->refusal != DisconnectReason::kNone && !IsFinalReason(reply->refusal) &&
+          (refusal_ != DisconnectReason::kOverloaded || now_ >= refusal_expiry_ ||
+           reply->refusal == refusal_))
+        RecordRefusal(reply->refusal, reply->retry_after);
       ArbitrateReply(source, *reply, false);
       if (session_.is_joining) coordinator_.RequestUpdate();
       return;
@@ -323,6 +328,10 @@ class Client::Impl {
       backoff_ = {};
       link->CompleteHandshake(arrival, *reply);
       link->QueueMessage(reporter_.GetReport());
+      coordinator_.RequestUpdate();
+    } else if (reply->refusal == DisconnectReason::kNone) {
+      // The mixer has bound this connection ID to an earlier address or transport.
+      links_.CloseLink(now_, *link, now_);
       coordinator_.RequestUpdate();
     } else {
       if (reply->referral) prober_.AddReferral(reply->site, *reply->referral);
@@ -376,10 +385,19 @@ class Client::Impl {
     return backoff_.GetNextTime();
   }
 
+  static Duration ClampRetryDelay(Duration delay) {
+    return std::clamp<Duration>(delay, 500ms, 60s);
+  }
+
+  void RecordRefusal(DisconnectReason reason, Duration retry_after) {
+    refusal_ = IsFinalReason(reason) ? DisconnectReason::kUnavailable : reason;
+    refusal_expiry_ = now_ + ClampRetryDelay(retry_after) + 2 * kClientTiming.probe_interval;
+  }
+
   void HandleRefusal(MixerLink& link, DisconnectReason reason, Duration retry_after) {
     if (reason == DisconnectReason::kEvicted) return Disconnect(now_, reason);
-    refusal_ = IsFinalReason(reason) ? DisconnectReason::kUnavailable : reason;
-    links_.CloseLink(now_, link, now_ + std::clamp<Duration>(retry_after, 500ms, 60s));
+    RecordRefusal(reason, retry_after);
+    links_.CloseLink(now_, link, now_ + ClampRetryDelay(retry_after));
     coordinator_.RequestUpdate();
   }
 
@@ -432,7 +450,8 @@ class Client::Impl {
       arbiter_.RecordValidTicket(Epoch{});
       arbiter_.RecordValidState();
       silence_deadline_ = now_ + kReconnectingTimeout;
-      refusal_ = DisconnectReason::kUnreachable;
+      refusal_expiry_ = kDistantPast;
+      silence_reason_ = DisconnectReason::kUnreachable;
       SetState(ConnectionState::kConnected, DisconnectReason::kNone);
       receiver_.ReceiveEmission(now_, arrival, link.GetMixer().id, link.GetClock(), downlink);
     }
@@ -536,7 +555,10 @@ class Client::Impl {
   TimePoint silence_deadline_;  // When to report that no mixer is emitting.
   ConnectionState state_ = ConnectionState::kConnecting;
   DisconnectReason reason_ = DisconnectReason::kNone;
-  DisconnectReason refusal_ = DisconnectReason::kUnreachable;  // Why no mixer is emitting.
+  // Why no mixer is emitting: the latest refusal until its expiry, and then `silence_reason_`.
+  DisconnectReason refusal_ = DisconnectReason::kNone;
+  DisconnectReason silence_reason_ = DisconnectReason::kUnreachable;
+  TimePoint refusal_expiry_ = kDistantPast;
   std::optional<Dismissal> dismissal_;
   SpurtCounter spurts_;
   OutageRecorder outages_;

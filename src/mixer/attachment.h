@@ -113,9 +113,10 @@ struct PlanState {
   TimePoint relocate_time = kDistantPast;  // When they may next move inside their sites.
   TimePoint report_time = kDistantPast;    // When the controller's next report is due.
   TimePoint redirect_time{};
-  TimePoint dwell_end = kDistantFuture;  // When a listener off its owner may be redirected.
-  LocaleId owned_locale;                 // Where the listener last was on its owner.
-  bool is_outside_shards = false;        // The map has its position on another mixer of this site.
+  TimePoint redirect_pause_end = kDistantPast;  // Until then, a drain uses the standby.
+  TimePoint dwell_end = kDistantFuture;         // When a listener off its owner may be redirected.
+  LocaleId owned_locale;                        // Where the listener last was on its owner.
+  bool is_outside_shards = false;  // The map has its position on another mixer of this site.
   std::optional<SiteId> standby_hint;
   SiteMask subscribed_sites = 0;
   Epoch epoch{};  // Of the map at the last update.

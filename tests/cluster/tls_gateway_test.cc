@@ -131,6 +131,17 @@ TEST_F(TlsGatewayTest, OneHostDoesNotCloseAnothersHandshake) {
   EXPECT_TRUE(ExchangeHello(tunnel));
 }
 
+TEST_F(TlsGatewayTest, OldProbeConnectionMakesWayForAClientOfTheSameHost) {
+  StartGateway({.max_connections = 1});
+  TlsTunnel& probe_tunnel = OpenTunnel();
+  ASSERT_TRUE(ExchangeHello(probe_tunnel));
+  for (const TimePoint end = ReadClock() + kTunnelConfig.idle_timeout; ReadClock() < end;) {
+    SleepUntil(ReadClock() + 500ms);
+    ASSERT_TRUE(ExchangeHello(probe_tunnel));
+  }
+  EXPECT_TRUE(ExchangeHello(OpenTunnel()));
+}
+
 // A mixer answers the Hello of an expired or banned token, but sends it no downlink.
 TEST_F(TlsGatewayTest, OnlyAttachedConnectionsKeepAnotherHostOut) {
   for (const bool is_attached : {false, true}) {

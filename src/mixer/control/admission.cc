@@ -127,7 +127,6 @@ void Admission::AttachClient(const Address& source, const OpenedHello& opened,
         existing->hello_source == source) {
       AcceptRequest(*existing, reply);
     } else {
-      reply.refusal = DisconnectReason::kUnavailable;
       counters_.dropped_client_packets.CountError(PacketError::kReplayed);
     }
     return;

@@ -17,6 +17,7 @@ constexpr Duration kStandbyReviewDelay = 400ms;
 constexpr Duration kRelocateInterval = 4s;
 // Time for the controller to pin a traveller who has crossed into another owner's shard.
 constexpr Duration kShardDwellTime = 2s;
+constexpr Duration kHandoverOfferTimeout = 4s;
 constexpr Duration kVoiceHoldTime = 100ms;
 // A standby stays up to a fill of 1, so that a fluctuating capacity does not move it.
 constexpr double kMaxFillForNewStandby = 0.9;
@@ -25,6 +26,18 @@ ListenerKey MakeListenerKey(const Attachment& attachment) {
   const VerifiedPose& pose = attachment.GetPose();
   return {attachment.identity.player_id, pose.instance, pose.pose.position,
           attachment.report.cohort};
+}
+
+// The client may be unable to reach the target of a redirect, so a drain alternates between that
+// and the standby until the client offers a successor.
+void PauseUnansweredRedirect(TimePoint now, Attachment& attachment, AttachmentPlan& plan) {
+  PlanState& state = attachment.planning;
+  const bool has_offer = attachment.emission.successor.has_value();
+  const bool needs_pause = state.plan.redirect
+                               ? !has_offer && now >= state.redirect_time + kHandoverOfferTimeout
+                               : has_offer && now < state.redirect_pause_end;
+  if (needs_pause) state.redirect_pause_end = now + kHandoverOfferTimeout;
+  if (now < state.redirect_pause_end) plan.redirect.reset();
 }
 
 }  // namespace
@@ -98,6 +111,7 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
         plan.redirect = *neighbor;
       }
     }
+    if (view_.state.is_draining) PauseUnansweredRedirect(now, attachment, plan);
   } else if (view_.state.is_isolated || state.directory_digest == 0) {
     UpdateDirectory(attachment, true);
   }

@@ -22,8 +22,8 @@ class GatewayConnection {
   [[nodiscard]] bool ForwardToMixer(TimePoint now);
   [[nodiscard]] bool ForwardToClient(TimePoint now);
 
-  // True once the mixer has answered, which it does only to the holder of a token.
-  bool IsAuthenticated() const { return is_authenticated_; }
+  // True for a new connection once the mixer has answered, which it does only to a token's holder.
+  bool MayBeJoining(TimePoint now) const { return is_authenticated_ && now < join_deadline_; }
   // True while the mixer sends downlinks. A probe or a refused token gets none.
   bool IsAttached(TimePoint now) const { return now < attachment_expiry_; }
   TimePoint GetExpiry() const { return expiry_; }
@@ -38,6 +38,7 @@ class GatewayConnection {
   Bytes unsent_frame_;
   bool is_authenticated_ = false;
   TimePoint expiry_;
+  TimePoint join_deadline_ = expiry_;
   TimePoint attachment_expiry_ = kDistantPast;
   TimePoint congestion_restart_time_ = kDistantPast;
 };

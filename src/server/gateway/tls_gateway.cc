@@ -189,8 +189,9 @@ std::optional<uint64_t> TlsGateway::SelectEvictedConnection(const Address& host)
     }
   }
   if (oldest_id) return oldest_id;
+  const TimePoint now = ReadClock();
   for (const uint64_t id : own_ids) {
-    if (!connections_.at(id).connection.IsAuthenticated()) return id;
+    if (!connections_.at(id).connection.MayBeJoining(now)) return id;
   }
   return std::nullopt;
 }

@@ -22,7 +22,7 @@ From 500000000, 800 F and 800 C seeds had three `covered_share` failures before 
 |---|---|
 | K14 | Fixed before. P 120002281 passes, and so does `OutageNoticeTest.CoversALinkThatIsCutAsTheListenersSiteRestarts` |
 | K17 | Fixed before. Its 22 overloaded seeds from 100 have no `unexplained_omission`. All of them collapse, with gaps and long notices |
-| K65 | The notice of C 120006813 (at 0.2.0) was true. The record has a speaker 37 m away whose frames took 340 ms. Its first emission came 12 ms after the time in which the checker looks for its holder, so the checker knew no route for it. The checker is unchanged, and the seed passes now |
+| K65 | The notice of C 120006813 (at 0.2.0) was true. The record has a speaker 37 m away whose frames took 340 ms. Its first emission came 12 ms after the time in which the checker looks for its holder, so the checker knew no route for it. C 800000527 showed it again, with a joining speaker 190 ms from its nearest site. The checker now uses the best route then, which no position can beat (`NoticeCheckTest.JudgesTheStalePositionOfAJoiningSpeakerByItsBestRoute`) |
 | K66 | `false_report_percent` compares a notice for single frames with the pair's p99. Of 39 such pairs in the 15 seeds above 2% (of 400), 16 had frames over 150 ms and 20 over 143 ms. Three estimates were 6 to 8 ms too high. A notice starts at 144 ms, so that none is missed. The mean of 800 F seeds is 0.22% |
 
 ## Open

@@ -15,4 +15,4 @@ with other experiments. Two runs with only those experiments had 1 and 8, so no 
 
 **Failed attempt.** Stamping emissions too left 0 to 14 `old_frame`. The checker dates a mix by its stamp, and then found 11 to 16 `out_of_range` in each of four
 valid runs, by up to 23 cm in the examples, and up to 2 after a teleport. So a mix that is right at the start of its poll can be wrong when it leaves. By reading, stale positions
-get their margin at that start, and `ReadProgress::GetMixDeadline` allows 80 ms more. That is open, and the checker does not see it.
+get their margin at that start, and `ReadProgress::GetMixDeadline` allows 80 ms more. [late-mixes.md](late-mixes.md) fixes that, and stamps emissions too.

@@ -112,6 +112,8 @@ void BatchMixer::PrepareMix(const Scene& scene, const VoiceSelection& selection,
   pending.mix.refusal = selection.refusal;
   pending.oldest_position_time =
       std::min(listener.pose.time, FindOldestPositionTime(scene, selection.columns));
+  pending.range_expiry = std::max(pending.oldest_position_time + kMaxPositionAge,
+                                  selector_.FindRangeExpiry(scene, selection.columns, listener));
   const auto [start_volumes, end_volumes] = ListRampedVolumes(scene, selection, listener);
   const GainQuery query{.world = context_.world,
                         .current = {current.head, scene.current_positions, end_volumes},
@@ -179,7 +181,7 @@ void BatchMixer::EmitMix(PendingMix& pending, StereoView channels) {
   counters_.encoded_slots += listener.window.length;
   context_.output.EmitMix(listener.index,
                           {pending.mix, samples, pending.manifest, pending.oldest_capture_time,
-                           pending.oldest_position_time});
+                           pending.oldest_position_time, pending.range_expiry});
 }
 
 }  // namespace localemix

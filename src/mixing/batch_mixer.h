@@ -31,6 +31,7 @@ class BatchMixer {
     Mix mix;
     TimePoint oldest_capture_time{};
     TimePoint oldest_position_time{};
+    TimePoint range_expiry{};
     std::vector<ManifestEntry> manifest;
   };
 

@@ -47,6 +47,8 @@ class MixEngine::Impl {
     budget_.SetUtilization(now, utilization);
   }
 
+  void SetSendDelay(Duration delay) { context_.send_delay = delay; }
+
   bool IsRefusing() const { return context_.limits.IsRefusing(); }
   double GetSpeed() const { return budget_.GetSpeed(); }
 
@@ -308,7 +310,7 @@ class MixEngine::Impl {
       }
     }
     decode_queue_.DecodeFrames();
-    if (IsRefusing()) context_.speakers.RefreshPoses(context_.now, released);
+    if (IsRefusing()) context_.speakers.RefreshPoses(context_.GetSendTime(), released);
   }
 
   void MixSlot(Slot slot) {
@@ -380,6 +382,8 @@ void MixEngine::SetWorldSettings(const WorldSettings& settings) {
 void MixEngine::SetUtilization(TimePoint now, double utilization) {
   impl_->SetUtilization(now, utilization);
 }
+
+void MixEngine::SetSendDelay(Duration delay) { impl_->SetSendDelay(delay); }
 
 MixEngineConfig MixEngine::GetEncoding() const { return impl_->GetEncoding(); }
 

@@ -44,6 +44,8 @@ struct RenderedMix {
   std::span<const ManifestEntry> manifest;  // Empty unless the listener is audited.
   TimePoint oldest_capture_time{};          // No frame in the mix is older.
   TimePoint oldest_position_time{};         // No position that selected its voices is older.
+  // The mix must leave before this time, at which one of its voices may be out of range.
+  TimePoint range_expiry{};
 };
 
 // Receives the engine's results.
@@ -95,6 +97,8 @@ class MixEngine {
   void SetWorldSettings(const WorldSettings& settings);
   // The measured busy share of the mixer's time, about every 100 ms. Drives the SlotBudget.
   void SetUtilization(TimePoint now, double utilization);
+  // The mixes of the next Poll are expected to leave within `delay`. Positions age meanwhile.
+  void SetSendDelay(Duration delay);
   // The configuration, with the encoder complexity that the load allows.
   MixEngineConfig GetEncoding() const;
   // True while the load makes it refuse far speakers.

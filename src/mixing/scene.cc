@@ -23,6 +23,7 @@ const Scene& SceneBuilder::BuildScene(std::span<MixListener* const> listeners) {
 
   scene_.window = center.window;
   scene_.oldest_position_time = scene_.oldest_capture_time = kDistantFuture;
+  scene_.max_speed = 0;
   scene_.newest_capture_time = kDistantPast;
   scene_.needs_fade_in = scene_.has_block_fade = false;
   scene_.current_time = GetSlotTime(FloorToSlot(context_.now));
@@ -76,7 +77,8 @@ void SceneBuilder::ResetColumns(size_t max_column_count) {
     const FrameRecord& frame = speakers.GetRecord(speaker_index);
     // Only a backlog holds older frames. Resolving a refused crowd would cost more than mixing it.
     if (frame.is_unheard && scene_.window.slot >= context_.slot) continue;
-    const std::optional<uint8_t> part_index = FindPlainPart(frame, scene_.window, context_.now);
+    const std::optional<uint8_t> part_index =
+        FindPlainPart(frame, scene_.window, context_.GetSendTime());
     if (part_index == kSilentPart) continue;
     if (part_index) {
       AddSegment(frame, speaker_index,
@@ -118,6 +120,7 @@ void SceneBuilder::AddSegment(const FrameRecord& frame, uint32_t speaker_index,
   SetPositions(column, frame, choice.part_index);
   scene_.oldest_capture_time = std::min(scene_.oldest_capture_time, frame.capture_time);
   scene_.oldest_position_time = std::min(scene_.oldest_position_time, frame.pose.time);
+  scene_.max_speed = std::max(scene_.max_speed, frame.pose.max_speed);
   scene_.newest_capture_time = std::max(scene_.newest_capture_time, frame.capture_time);
   scene_.needs_fade_in |= scene_.window.is_first && choice.follows_gap;
   scene_.has_block_fade |= frame.has_block_fade;

@@ -33,6 +33,7 @@ constexpr uint32_t GetSpeakerTag(PlayerId speaker_id) {
 struct Scene {
   MixWindow window;
   TimePoint oldest_position_time{};
+  float max_speed = 0;  // The highest speed limit of a speaker.
   TimePoint oldest_capture_time{};
   TimePoint newest_capture_time{};
   bool needs_fade_in = false;   // The listeners come out of silence in mid-speech.

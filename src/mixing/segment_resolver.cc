@@ -16,11 +16,11 @@ const ResolvedSpeaker& SegmentResolver::ResolveSpeaker(const Speaker& speaker,
   segments.clear();
   for (const SegmentChoice choice : SelectSegments(speaker.buffer, window)) {
     const BufferedFrame& frame = speaker.buffer.GetFrames()[choice.frame_index];
-    const VerifiedPose& pose = speaker.GetPose(frame, context_.now);
+    const VerifiedPose& pose = speaker.GetPose(frame, context_.GetSendTime());
     FrameRecord record = MakeFrameRecord(speaker, choice.frame_index, pose);
     // A frame is decoded if it is within any listener's reach.
     if (record.samples == nullptr || pose.instance != frame.pose.instance) continue;
-    float stale_margin = GetStaleMargin(pose, context_.now);
+    float stale_margin = GetStaleMargin(pose, context_.GetSendTime());
     // The client would skip a whole mix for one expired frame.
     const Duration wait = context_.now - frame.capture_time - speaker.route_delay.GetDelay();
     const bool is_expired = wait > kMaxMixerWait;
@@ -28,7 +28,10 @@ const ResolvedSpeaker& SegmentResolver::ResolveSpeaker(const Speaker& speaker,
     const bool is_stale = context_.now - pose.time > kStaleAge;
     const std::optional<uint32_t> path =
         is_stale ? speaker.FindConfirmedPath(frame, pose, context_.now) : frame.path;
-    if (is_expired || !path || (is_stale && context_.output.MayHaveUnreadTeleport(*path)))
+    const bool may_miss_deadline =
+        context_.HasLongPolls() && context_.GetSendTime() - pose.time > kStaleAge;
+    if (is_expired || may_miss_deadline || !path ||
+        (is_stale && context_.output.MayHaveUnreadTeleport(*path)))
       stale_margin = kMaxCoordinate;
     record.path = path.value_or(frame.path);
     const float travel =

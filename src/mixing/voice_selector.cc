@@ -43,7 +43,7 @@ bool IsCompanion(const MixContext& context, const FrameRecord& frame, float stal
   if (listener.path.GetPoses().empty() || stale_margin > range ||
       listener.path.EstimateDistance(frame.GetFrame().pose) > range)
     return false;
-  const TimePoint send_deadline = context.now + kFrameDuration;
+  const TimePoint send_deadline = context.GetSendTime() + kFrameDuration;
   const auto is_near_path = [&](const VerifiedPose& pose, float margin) {
     return std::ranges::any_of(listener.path.GetPoses(), [&](const VerifiedPose& past) {
       return GetDistance(past, pose) + margin + GetStaleMargin(past, send_deadline) <
@@ -116,6 +116,23 @@ std::span<const uint32_t> VoiceSelector::ListNearColumns(const Scene& scene, flo
   return kept;
 }
 
+TimePoint VoiceSelector::FindRangeExpiry(const Scene& scene, std::span<const uint32_t> columns,
+                                         const MixListener& listener) const {
+  float max_distance = 0;
+  for (const uint32_t column : columns) {
+    const float distance = volumes_.distances[column] + scene.ranges.stale_margins[column];
+    max_distance = std::max(max_distance, distance <= range_ ? distance : 0);
+  }
+  const float spare_distance = has_marginal_voice_ ? 0 : std::max(range_ - max_distance, 0.0F);
+  const float speed = scene.max_speed + listener.pose.max_speed;
+  const Duration travel_time = spare_distance < speed * ToSeconds(kMaxStaleSendDelay)
+                                   ? FromMilliseconds(1000 * spare_distance / speed)
+                                   : kMaxStaleSendDelay;
+  // The margins count from kStaleAge. A deadline excludes its own instant.
+  return std::min(context_.GetSendTime() + (kMaxPositionAge - kStaleAge) + travel_time + 1us,
+                  context_.now + kMaxStaleSendDelay);
+}
+
 // One SIMD pass decides nearly every column, and leaves the rest to GetVolume.
 std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
                                                     const MixListener& listener) {
@@ -129,8 +146,9 @@ std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
         excluded_tags_.push_back(GetSpeakerTag(segment.frame->speaker_id));
     }
   }
-  const float stale_margin = GetStaleMargin(listener.pose, context_.now);
+  const float stale_margin = GetStaleMargin(listener.pose, context_.GetSendTime());
   range_ = context_.world.hearing_range - stale_margin;
+  has_marginal_voice_ = false;
   const bool is_resuming = scene.oldest_capture_time <= listener.GetFilterHorizon();
   const RangeQuery query{
       .center = listener.pose.pose.position,
@@ -144,12 +162,16 @@ std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
     const FrameRecord& frame = *scene.segments[column].frame;
     if (float& distance = volumes_.distances[column];
         std::abs(distance - range_) <= kRoundingMargin) {
-      const VerifiedPose& pose = frame.speaker->GetPose(frame.GetFrame(), context_.now);
+      const VerifiedPose& pose = frame.speaker->GetPose(frame.GetFrame(), context_.GetSendTime());
       distance = IsWithinDistance(pose, listener.pose, range_) ? range_ : range_ + kRoundingMargin;
     }
     if (!IsInRange(scene, column, listener)) continue;
     volumes_.volumes[column] =
         GetVolume(scene.segments[column], listener, context_.world.hearing_range);
+    const float margin = scene.ranges.stale_margins[column];
+    has_marginal_voice_ |= volumes_.distances[column] + margin > range_ &&
+                           !IsNearPastPose(scene, column, listener,
+                                           margin + GetMaxTravel(frame.pose, kMaxStaleSendDelay));
     // The voice limit and the ear cues must not take a fast companion for a far speaker.
     if (float& distance = volumes_.distances[column]; distance > range_)
       distance = listener.path.EstimateDistance(frame.GetFrame().pose);
@@ -160,7 +182,12 @@ std::span<const uint32_t> VoiceSelector::SetVolumes(const Scene& scene,
 bool VoiceSelector::IsInRange(const Scene& scene, uint32_t column,
                               const MixListener& listener) const {
   const float margin = scene.ranges.stale_margins[column];
-  if (volumes_.distances[column] + margin <= range_) return true;
+  return volumes_.distances[column] + margin <= range_ ||
+         IsNearPastPose(scene, column, listener, margin);
+}
+
+bool VoiceSelector::IsNearPastPose(const Scene& scene, uint32_t column, const MixListener& listener,
+                                   float margin) const {
   if (IsCompanion(context_, *scene.segments[column].frame, margin, listener)) return true;
   // A listener who travels with the speaker was nearer to its stale pose a moment ago.
   return volumes_.distances[column] <= range_ &&

@@ -23,15 +23,23 @@ class VoiceSelector {
   VoiceSelection SelectVoices(const Scene& scene, MixListener& listener);
   // Returns at most `max_count` columns of the last selection within `radius` metres, ascending.
   std::span<const uint32_t> ListNearColumns(const Scene& scene, float radius, size_t max_count);
+  // Until when `columns` of the last selection count as in range, even if their poses turn stale.
+  TimePoint FindRangeExpiry(const Scene& scene, std::span<const uint32_t> columns,
+                            const MixListener& listener) const;
 
  private:
   // Returns the columns that may call for notices.
   std::span<const uint32_t> SetVolumes(const Scene& scene, const MixListener& listener);
   bool IsInRange(const Scene& scene, uint32_t column, const MixListener& listener) const;
+  // Whether an earlier pose of the listener is in range, if the speaker's has that stale `margin`.
+  bool IsNearPastPose(const Scene& scene, uint32_t column, const MixListener& listener,
+                      float margin) const;
   void ReportOmissions(const Scene& scene, uint32_t column, const MixListener& listener) const;
 
   const MixContext& context_;
   float range_ = 0;  // Less the listener's stale margin.
+  // A voice that relies on IsNearPastPose can leave the range within kMaxStaleSendDelay.
+  bool has_marginal_voice_ = false;
   VoiceLimiter limiter_;
   ColumnVolumes volumes_;
   std::vector<uint32_t> columns_;

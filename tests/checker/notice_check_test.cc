@@ -40,6 +40,15 @@ TEST_F(NoticeCheckTest, CatchesStalePositionUnlessRouteIsLong) {
   EXPECT_EQ(FindViolations(), Clauses{});
 }
 
+TEST_F(NoticeCheckTest, JudgesTheStalePositionOfAJoiningSpeakerByItsBestRoute) {
+  RemoveEmissions({0s, 6s}, kSpeaker);
+  AddNotice(NoticeReason::kStalePosition, {4s, 5s});
+  GetPlayer(kSpeaker).access_delay = 150ms;
+  EXPECT_TRUE(FindViolations().contains("unjustified_notice/fresh_position"));
+  GetPlayer(kSpeaker).access_delay = 190ms;
+  EXPECT_FALSE(FindViolations().contains("unjustified_notice/fresh_position"));
+}
+
 TEST_F(NoticeCheckTest, AcceptsStalePositionIfNeighboringFramesWereMixedThatLate) {
   AddNotice(NoticeReason::kStalePosition, {4s, 4s});
   AddNotice(NoticeReason::kOverBudget, {0s, 0s}).estimated_delay = 240ms;

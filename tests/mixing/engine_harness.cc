@@ -63,7 +63,8 @@ EngineHarness::Host::Host(EngineHarness& harness, Duration extra_delay)
     : harness(harness), extra_delay(extra_delay), engine(harness.config_, *this, frame_cache) {}
 
 void EngineHarness::Host::EmitMix(ListenerIndex listener, const RenderedMix& rendered) {
-  const auto& [mix, mixed_samples, manifest, oldest_capture_time, oldest_position_time] = rendered;
+  const auto& [mix, mixed_samples, manifest, oldest_capture_time, oldest_position_time,
+               range_expiry] = rendered;
   std::array<uint8_t, kMaxMixPayloadSize> buffer{};
   const ByteView payload =
       encoders[listener].EncodeMix(engine.GetEncoding(), mixed_samples, buffer);

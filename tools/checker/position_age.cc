@@ -9,13 +9,17 @@ Duration GetTransitDelay(const RunFacts& facts, const PlayerFacts& player,
                          const PlayerFacts& listener, Duration time) {
   const Duration downlink_delay = facts.GetHolderDelay(listener, time);
   if (&player == &listener) return downlink_delay;
-  const Duration route = facts.GetHolderRoute(player, listener, time);
-  if (route >= InjectedNetwork::kNoRoute) return {};
-  // `route` may cross a link that is cut. No position then arrives sooner than by `best_route`.
-  const Duration best_route = facts.GetNetwork(time).GetBestRoute(
-      player.route_end, *facts.FindHolderSite(listener, time), listener.route_end);
-  return std::max(route, best_route < InjectedNetwork::kNoRoute ? best_route : route) -
-         downlink_delay;
+  const std::optional<SiteId> site = facts.FindHolderSite(listener, time);
+  if (!site) return {};
+  // The holders' route may cross a link that is cut, and a player who joins has none yet. No
+  // position arrives sooner than by the best route.
+  Duration delay{};
+  for (const Duration route :
+       {facts.GetHolderRoute(player, listener, time),
+        facts.GetNetwork(time).GetBestRoute(player.route_end, *site, listener.route_end)}) {
+    if (route < InjectedNetwork::kNoRoute) delay = std::max(delay, route - downlink_delay);
+  }
+  return delay;
 }
 
 // Returns the longest time without a delivered packet, if one is sent at least once in `period`.

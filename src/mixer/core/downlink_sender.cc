@@ -74,7 +74,9 @@ void DownlinkSender::QueueMix(Attachment& attachment, const RenderedMix& mix) {
       {control_buffer.data(), std::min(free_size, control_buffer.size())});
   PendingDownlink& packet = QueuePacket(attachment, control);
   Emission& emission = AddEmission(attachment, packet, BoundCaptures(clock_.now, mix));
-  packet.deadline = std::min(packet.deadline, reading_.GetMixDeadline(mix.oldest_position_time));
+  packet.deadline = std::min(
+      {packet.deadline, mix.range_expiry, reading_.GetMixDeadline(mix.oldest_position_time)});
+  has_mixes_ = true;
   emission.mix = mix.description;
   emission.mix->lag += link.GetLastSendTime() - clock_.now;
   packet.stream = &stream;
@@ -112,6 +114,12 @@ void DownlinkSender::SendPackets() {
     packet.stream->is_queued = false;
     packet.stream->is_last_mix_withheld = missed_deadline && packet.deadline <= *missed_deadline;
   }
+}
+
+void DownlinkSender::FinishPoll() {
+  SendPackets();
+  if (std::exchange(has_mixes_, false))
+    send_delay_.AddSample(clock_.now, clock_.ReadSendTime() - clock_.now);
 }
 
 void DownlinkSender::EncodeMixes(std::span<PendingDownlink> packets) {
@@ -164,9 +172,7 @@ PendingDownlink& DownlinkSender::QueuePacket(Attachment& attachment,
   packet.deadline = kDistantFuture;
   packet.stream = nullptr;
   // Field by field, because a whole Downlink is large.
-  // The stamp of an emission is the time at which its voices were selected.
-  packet.downlink.timing = attachment.link.MakeTiming(
-      attachment.emission.is_mixing ? clock_.now : clock_.ReadSendTime());
+  packet.downlink.timing = attachment.link.MakeTiming(clock_.ReadSendTime());
   packet.downlink.epoch = view_.state.epoch;
   packet.downlink.readiness = GetReadiness(attachment);
   if (attachment.link.TakeUplinkLoss(clock_.now)) packet.downlink.readiness.SetUplinkLoss();

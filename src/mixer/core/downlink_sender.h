@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "mixer/core/read_progress.h"
+#include "mixer/core/send_delay.h"
 #include "mixer/core_exchange.h"
 
 namespace localemix {
@@ -33,6 +34,10 @@ class DownlinkSender {
   bool ConfirmLastMix(Attachment& attachment);
   // Call before an attachment with a queued packet stops mixing or is removed.
   void SendPackets();
+  // Sends the remaining packets of a poll.
+  void FinishPoll();
+  // See MixEngine::SetSendDelay.
+  Duration GetSendDelay() const { return send_delay_.GetBound(clock_.now); }
 
  private:
   Readiness GetReadiness(const Attachment& attachment) const;
@@ -54,6 +59,8 @@ class DownlinkSender {
   size_t run_length_ = 0;
   size_t run_sample_count_ = 0;
   std::vector<MixEncodeRequest> encode_requests_;
+  SendDelay send_delay_;
+  bool has_mixes_ = false;  // In this poll.
 };
 
 }  // namespace localemix

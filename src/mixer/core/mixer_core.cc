@@ -100,6 +100,7 @@ TimePoint MixerCore::Poll(TimePoint now) {
   progress.service_time = clock_.now;
   const TimePoint control_time = control_.SendOutput(clock_.now, port_);
 
+  engine_.SetSendDelay(sender_.GetSendDelay());
   const TimePoint mix_time = engine_.Poll(clock_.now);
   SendDuePackets();
   exchange_.GetEpochFence().UnpinEpoch(index_);
@@ -195,7 +196,7 @@ void MixerCore::SendDuePackets() {
         *attachment, std::min({DownlinkSender::GetSendTime(*attachment),
                                LeaseManager::GetStopTime(*attachment), attachment->expiry_time}));
   }
-  sender_.SendPackets();
+  sender_.FinishPoll();
   serviced_.clear();
 }
 

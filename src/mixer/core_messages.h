@@ -143,6 +143,7 @@ struct TicketRenewal {
 };
 struct StateReport {
   StateRecord record;
+  TimePoint hello_arrival{};  // Of the reporting attachment.
 };
 struct AttachmentRemoval {
   ConnectionId connection_id{};

@@ -23,7 +23,9 @@ void PoseVerifier::ResetToState(TimePoint now, const PlayerState& state, Duratio
   allowance_ =
       ComputeBurstDistance(state.max_speed) +
       ComputeAllowedDistance(state.max_speed, std::max(state_age, 0us) + kMaxWallClockSkew);
-  has_update_ = has_game_pose_ = false;
+  min_pose_time_ = kDistantPast;
+  has_update_ = false;
+  source_ = PositionSource::kSignedState;
 }
 
 PoseVerifier::UpdateResult PoseVerifier::UpdatePose(TimePoint time, const Pose& pose,
@@ -33,7 +35,7 @@ PoseVerifier::UpdateResult PoseVerifier::UpdatePose(TimePoint time, const Pose& 
   const float burst = ComputeBurstDistance(pose_.max_speed);
   const float max_continuous_step =
       burst + ComputeAllowedDistance(pose_.max_speed, time - std::exchange(pose_.time, time));
-  if (status == PoseStatus::kAbsent) {
+  if (status == PoseStatus::kAbsent || time < min_pose_time_) {
     pose_.pose = {.position = pose_.pose.position, .yaw = pose.yaw};
     return {};
   }
@@ -50,28 +52,35 @@ PoseVerifier::UpdateResult PoseVerifier::UpdatePose(TimePoint time, const Pose& 
       speed <= pose_.max_speed ? pose.velocity : pose.velocity * (pose_.max_speed / speed),
       pose.yaw};
   allowance_ = std::max(allowance_ - distance, 0.0F);
+  // A pose that has waited in a queue can precede `allowance_time_`, and the player has moved on.
+  const float later_distance = ComputeAllowedDistance(pose_.max_speed, allowance_time_ - time);
   if (status == PoseStatus::kCurrent) {
-    allowance_ = std::min(allowance_, burst);
-  } else if (has_game_pose_ && distance > 0) {
+    allowance_ = std::min(allowance_, burst + later_distance);
+  } else if (HasGamePose() && distance > 0) {
     // The game has set it since the previous packet, whatever the client states.
-    allowance_ = std::min(allowance_, max_continuous_step);
+    allowance_ = std::min(allowance_, max_continuous_step + later_distance);
   }
-  has_game_pose_ = true;
+  source_ = PositionSource::kGame;
   CompleteUpdate();
   return result;
 }
 
 bool PoseVerifier::ApplyBound(TimePoint now, const PositionBound& bound) {
-  AdvanceAllowance(now);
-  const float radius = bound.GetRadius(now, pose_.max_speed);
+  const TimePoint time = std::min(bound.time, now);
+  // A pose of the game is compared at its own time, because later ones may still be in a queue.
+  if (!HasGamePose()) AdvanceAllowance(time);
+  const float radius =
+      bound.radius +
+      ComputeAllowedDistance(pose_.max_speed, std::chrono::abs(allowance_time_ - time));
   const float distance = GetLength(pose_.pose.position - bound.center);
-  if (distance <= radius && (has_game_pose_ || allowance_ <= radius)) {
+  if (distance <= radius && (HasGamePose() || allowance_ <= radius)) {
     allowance_ = std::min(allowance_, distance + radius);
     return false;
   }
   pose_.pose = {.position = bound.center, .yaw = pose_.pose.yaw};
-  allowance_ = radius;
-  has_game_pose_ = false;
+  allowance_ = bound.radius;
+  allowance_time_ = min_pose_time_ = time;
+  source_ = PositionSource::kBound;
   return distance > 0;
 }
 
@@ -86,7 +95,7 @@ TimePoint PoseVerifier::GetObservationTime() const {
 }
 
 void PoseVerifier::AdvanceAllowance(TimePoint time) {
-  allowance_ = GetBound().GetRadius(time, pose_.max_speed);
+  allowance_ += ComputeAllowedDistance(pose_.max_speed, time - allowance_time_);
   allowance_time_ = std::max(allowance_time_, time);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <limits>
+
 #include "protocol/attachment_packets.h"
 #include "protocol/speed_limit.h"
 #include "protocol/token.h"
@@ -7,10 +9,11 @@
 
 namespace localemix {
 
-// A player within its speed limit is at most `radius` metres from `center` at `time`.
+// A player within its speed limit is at most `radius` metres from `center` at `time`. The default
+// restricts nothing.
 struct PositionBound {
   Vector3 center;
-  float radius = 0;
+  float radius = std::numeric_limits<float>::max();
   TimePoint time{};
   LOCALEMIX_FIELDS(center, radius, time)
 
@@ -37,11 +40,16 @@ class PoseVerifier {
   // Call if another attachment has had a pose under the current state.
   void CompleteUpdate() { progress_ = {.is_complete = true}; }
 
-  PositionBound GetBound() const { return {pose_.pose.position, allowance_, allowance_time_}; }
+  // A signed position gives no bound, because only wall clocks date it.
+  PositionBound GetBound() const {
+    return HasSignedPosition() ? PositionBound{}
+                               : PositionBound{pose_.pose.position, allowance_, allowance_time_};
+  }
   // The time from which the speed limit counts for the present position.
   TimePoint GetObservationTime() const;
   const VerifiedPose& GetPose() const { return pose_; }
-  bool HasGamePose() const { return has_game_pose_; }
+  bool HasGamePose() const { return source_ == PositionSource::kGame; }
+  bool HasSignedPosition() const { return source_ == PositionSource::kSignedState; }
   const UpdateProgress& GetProgress() const { return progress_; }  // Since the last reset.
   // The pose before the last reset, for as long as jitter can delay a frame from there. Else null.
   const VerifiedPose* FindDeparturePose(TimePoint now) const {
@@ -49,6 +57,8 @@ class PoseVerifier {
   }
 
  private:
+  enum class PositionSource : uint8_t { kSignedState, kBound, kGame };
+
   void AdvanceAllowance(TimePoint time);
 
   VerifiedPose pose_{.time = kDistantPast};
@@ -56,9 +66,10 @@ class PoseVerifier {
   UpdateProgress progress_;
   TimePoint departure_expiry_ = kDistantPast;
   TimePoint allowance_time_{};
-  float allowance_ = 0;         // Metres that the player may still move at `allowance_time_`.
-  bool has_update_ = false;     // UpdatePose was called since the last reset.
-  bool has_game_pose_ = false;  // The position follows the game's, and not a state or a bound.
+  TimePoint min_pose_time_ = kDistantPast;  // The time of the last bound that set the position.
+  float allowance_ = 0;      // Metres that the player may still move at `allowance_time_`.
+  bool has_update_ = false;  // UpdatePose was called since the last reset.
+  PositionSource source_ = PositionSource::kSignedState;
 };
 
 }  // namespace localemix

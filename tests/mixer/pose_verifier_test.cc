@@ -72,5 +72,47 @@ TEST(PoseVerifierTest, BoundMovesOnlyAPlayerWhoIsOutsideIt) {
   EXPECT_FLOAT_EQ(verifier.GetPose().pose.position.x, 25.5);
 }
 
+TEST(PoseVerifierTest, NewerBoundReplacesAnAdoptedOne) {
+  PoseVerifier verifier = MakeVerifier(1min);
+  ASSERT_TRUE(verifier.ApplyBound(TimePoint{}, {{1, 0, 0}, 15, TimePoint{-20s}}));
+  EXPECT_TRUE(verifier.ApplyBound(TimePoint{}, {{100, 0, 0}, 15, TimePoint{}}));
+  EXPECT_FALSE(AcceptPose(verifier, 0s, {{-100, 0, 0}}));
+}
+
+// A resumed mixer reads 4 s of poses of a runner who turns back at `turn_time`.
+void ExpectQueuedPosesAccepted(PoseVerifier& verifier, Duration turn_time) {
+  for (Duration time = 40ms; time <= 4s; time += 40ms) {
+    const Vector3 position{10 * ToSeconds(std::min(time, 2 * turn_time - time)), 0, 0};
+    ASSERT_TRUE(AcceptPose(verifier, time, {position})) << time.count();
+    const Vector3 final_position{10 * ToSeconds(2 * turn_time - 4s), 0, 0};
+    const PositionBound bound = verifier.GetBound();
+    ASSERT_LE(GetLength(final_position - bound.center), bound.GetRadius(TimePoint{4s}, 10));
+  }
+}
+
+TEST(PoseVerifierTest, PosesFromBeforeAResetKeepTheirDistance) {
+  PoseVerifier verifier;
+  verifier.ResetToState(TimePoint{4s}, {.max_speed = 10}, 4s);
+  ExpectQueuedPosesAccepted(verifier, 4s);
+}
+
+TEST(PoseVerifierTest, TrueBoundOfAnyTimeDoesNotAffectQueuedPoses) {
+  for (const Duration turn_time : {2s, 4s}) {
+    for (const Duration time : {0s, 2s, 4s}) {
+      PoseVerifier verifier = MakeVerifier(0s);
+      ASSERT_TRUE(AcceptPose(verifier, 0s, {}));
+      const Vector3 center{10 * ToSeconds(std::min(time, 2 * turn_time - time)), 0, 0};
+      EXPECT_FALSE(verifier.ApplyBound(TimePoint{4s}, {center, 15, TimePoint{time}}));
+      ExpectQueuedPosesAccepted(verifier, turn_time);
+    }
+  }
+}
+
+TEST(PoseVerifierTest, PosesFromBeforeAnAdoptedBoundDoNotMoveThePlayerBack) {
+  PoseVerifier verifier = MakeVerifier(1min);
+  ASSERT_TRUE(verifier.ApplyBound(TimePoint{4s}, {{40, 0, 0}, 15, TimePoint{4s}}));
+  ExpectQueuedPosesAccepted(verifier, 4s);
+}
+
 }  // namespace
 }  // namespace localemix

@@ -23,10 +23,6 @@ TEST_P(RandomFaultsTest, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(FirstSeeds, RandomFaultsTest, testing::Range(1, 13),
                          testing::PrintToStringParamName());
 
-// A paused mixer clamps a runner when it resumes, which must not move the runner on other mixers.
-INSTANTIATE_TEST_SUITE_P(PausedMixer, RandomFaultsTest, testing::Values(700000027),
-                         testing::PrintToStringParamName());
-
 // Each cheer takes the mixes across kMaxUncrowdedVoices.
 LoadTestOptions MakeSmallPlazaOptions(uint64_t seed) {
   LoadTestOptions options = MakeSmallWorldOptions(seed);

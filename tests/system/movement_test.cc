@@ -43,6 +43,27 @@ class MovementTest : public ClusterTest {
         player.GetTime(), SignPlayerState(token_keys_.keys.back(), player.state)));
   }
 
+  TestPlayer& AddRunner() {
+    TestPlayer& runner = AddPlayer({});
+    runner.pose.velocity = {runner.state.max_speed, 0, 0};
+    WaitUntilSettled();
+    return runner;
+  }
+
+  // A distant client keeps sending to a paused mixer for over 1 s.
+  void LengthenAccessLinks() {
+    link_override_ = [this](const Address& source, const Address& destination,
+                            LinkConditions& link) {
+      if (IsPlayerAddress(source) || IsPlayerAddress(destination)) link.delay += 150ms;
+    };
+  }
+
+  // The client learns only of its holder's clamps.
+  void ExpectNoClampOnAnyMixer() {
+    for (const auto& [id, mixer] : mixers_)
+      EXPECT_EQ(mixer->GetStatus().clamped_positions, 0U) << "mixer " << ToInteger(id);
+  }
+
   void DisconnectNetwork(const TestPlayer& player, Duration duration) {
     link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
       if (source == player.GetAddress() || destination == player.GetAddress())
@@ -228,6 +249,75 @@ TEST_F(MovementTest, PosesThatWaitedForAFrozenMixerDoNotSetThePlayerBack) {
     RunFor(3s);
     ExpectMixedAtReportedPosition(driver);
   }
+}
+
+TEST_F(MovementTest, UpdateInTheQueueOfAPausedMixerDoesNotClampTheLaterPoses) {
+  LengthenAccessLinks();
+  TestPlayer& runner = AddRunner();
+  for (const auto& [id, mixer] : mixers_) network_.PauseNode(GetAddress(id));
+  TeleportPlayer(runner, runner.pose.position);
+  RunFor(2500ms);
+  for (const auto& [id, mixer] : mixers_) network_.ResumeNode(GetAddress(id));
+  RunFor(2s);
+  ExpectMixedAtReportedPosition(runner);
+  ExpectNoClampOnAnyMixer();
+}
+
+TEST_F(MovementTest, RecordInTheQueueOfAPausedMixerDoesNotClampTheLaterPoses) {
+  LengthenAccessLinks();
+  ClientConfig config = MakeClientConfig({});
+  TestPlayer* runner = &StartPlayer(config);
+  runner->pose.velocity = {runner->state.max_speed, 0, 0};
+  // Some of the pauses start between a new attachment's query and its answers.
+  for (Duration delay = 150ms; delay < 800ms; delay += 50ms) {
+    RunFor(4s);
+    runner->GetClient().Disconnect(runner->GetTime());
+    const Pose pose = runner->pose;
+    config.started_at = GetUnixTime();
+    ++config.seed;
+    runner = &StartPlayer(config);
+    runner->pose = pose;
+    RunFor(delay);
+    for (const NodeId id : GetSiteMixers(0)) network_.PauseNode(GetAddress(id));
+    RunFor(2500ms);
+    for (const NodeId id : GetSiteMixers(0)) network_.ResumeNode(GetAddress(id));
+  }
+  ExpectNoClampOnAnyMixer();
+}
+
+TEST_F(MovementTest, StoredUpdateOfAMixerThatStartsWithASlowClockDoesNotSetThePlayerBack) {
+  TestPlayer& runner = AddRunner();
+  TeleportPlayer(runner, runner.pose.position);
+  RunFor(20s);
+  const NodeId restarted_id = GetSiteMixers(2).back();
+  wall_clock_errors_[restarted_id] = -30s;
+  StartMixer(restarted_id);
+  RunFor(2s);
+  wall_clock_errors_[restarted_id] = 0s;
+  // Its answer to each query arrives last.
+  link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+    if (source == GetAddress(restarted_id)) link.delay += 60ms;
+  };
+  RunFor(4s);
+  KillSite(0);
+  RunFor(2s);
+  ExpectMixedAtReportedPosition(runner);
+  ExpectNoClampOnAnyMixer();
+}
+
+TEST_F(MovementTest, CheckpointsWithoutAPoseEarnNoDistance) {
+  TestPlayer& player = AddPlayer({});
+  player.is_setting_pose = false;
+  for (int index = 0; index < 10; ++index) {
+    RunFor(4s);
+    for (const auto& [id, mixer] : mixers_) StartMixer(id);
+  }
+  RunFor(4s);
+  // 44 s and the skew allow 530 m.
+  player.pose.position = {600, 0, 0};
+  player.is_setting_pose = true;
+  RunFor(1s);
+  EXPECT_GT(player.clamp_count, 0);
 }
 
 TEST_F(MovementTest, RespawnOnThePathOfTheLastSecondWithALowerLimitIsNotUndone) {

@@ -105,6 +105,29 @@ TEST_F(StateReplayTest, ReconnectEarnsNoDistance) {
   }
 }
 
+TEST_F(StateReplayTest, FalsePositionDoesNotSpreadFromAMixerWhoseAnswersAreLate) {
+  TestPlayer& distant = AddPlayer({.site = 1, .position = {250, 0, 0}});
+  distant.is_talking = true;
+  const auto is_remote = [&](const Address& address) {
+    return std::ranges::count(GetSiteMixers(2), address, GetAddress) > 0;
+  };
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (!IsPlayerAddress(source) && !IsPlayerAddress(destination) &&
+        is_remote(source) != is_remote(destination))
+      link.delay += 100ms;
+  };
+  RunFor(25s);
+  TestPlayer& next = Reconnect(player_, 2, distant.pose.position);
+  RunFor(1s);
+  next.heard.clear();
+  for (const int site : {2, 1}) {
+    KillSite(site);
+    RunFor(3s);
+  }
+  ASSERT_EQ(next.GetClient().GetStatus().state, ConnectionState::kConnected);
+  EXPECT_EQ(next.CountHeardFrames(distant), 0U);
+}
+
 TEST_F(StateReplayTest, ReconnectWithTheFirstTokenContinuesFromATeleport) {
   TestPlayer& host = AddPlayer({.site = 1, .position = {5000, 0, 0}});
   TeleportPlayer(player_, {4900, 0, 0});
@@ -232,6 +255,27 @@ TEST_F(StateReplayTest, UpdateOutlastsARestartOfOneSiteAtATime) {
   RunFor(2s);
   TalkFor(next, 1s);
   link_override_ = nullptr;
+  ASSERT_EQ(next.GetClient().GetStatus().state, ConnectionState::kConnected);
+  EXPECT_EQ(listener_.CountHeardFrames(next), 0U);
+}
+
+TEST_F(StateReplayTest, UpdateOutlastsACrashOfItsMixersBeforeTheyStoreIt) {
+  WaitUntilSettled();
+  // The player's packets reach only sites 0 and 1, after at most 25 ms.
+  link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+    if (source == player_.GetAddress() && link.delay > 25ms) link.loss_probability = 1;
+  };
+  MoveToOtherInstance();
+  player_.GetClient().Poll(player_.GetTime());
+  RunFor(10ms);
+  player_.GetClient().Disconnect(player_.GetTime());
+  for (const int site : {0, 1}) {
+    for (const NodeId id : GetSiteMixers(site)) StartMixerWithEmptyDisk(id);
+  }
+  RunFor(3s);
+  TestPlayer& next = Reconnect(player_, 0);
+  RunFor(1s);
+  TalkFor(next, 1s);
   ASSERT_EQ(next.GetClient().GetStatus().state, ConnectionState::kConnected);
   EXPECT_EQ(listener_.CountHeardFrames(next), 0U);
 }

@@ -12,7 +12,8 @@ namespace localemix {
 // Exchanges StateRecords with the other mixers, and corrects attachments by them.
 //
 // A mixer asks all others for their records of each player that attaches. It also sends them each
-// update, which so outlasts this mixer, and applies from the first packet of a later attachment.
+// update at once, which so outlasts this mixer, and applies from the first packet of a later
+// attachment.
 class StateRegistry {
  public:
   StateRegistry(const MixerClock& clock, const MixerView& view, PeerNetwork& network,
@@ -29,18 +30,26 @@ class StateRegistry {
   struct Message {
     std::vector<PlayerId> queries;
     std::vector<StateRecord> records;  // On the sender's clock.
+    // Those that the sender has just applied. They correct attachments only after a delay.
+    std::vector<StateRecord> new_updates;
     // Requests the updates that differ from these.
     std::optional<std::vector<StateTable::ShardDigest>> digests;
     bool ends_updates = false;  // The last message of the answer to `digests`.
-    LOCALEMIX_FIELDS(queries, records, digests, ends_updates)
+    LOCALEMIX_FIELDS(queries, records, new_updates, digests, ends_updates)
   };
-  struct PendingUpdate {
-    TimePoint send_time{};
+  struct DeferredRecord {
+    TimePoint due_time{};
     StateRecord record;
   };
 
+  // Passes the due records of `queue` to `function`. Returns when the next is due.
+  template <typename Function>
+  TimePoint ConsumeDueRecords(std::deque<DeferredRecord>& queue, const Function& function) const;
   void BroadcastBatch();
   void CorrectAttachments(const StateRecord& record);
+  void ScheduleCorrection(const StateRecord& record);
+  // Converts `record` to the local clock. Returns false if it is invalid.
+  bool MergePeerRecord(StateRecord& record);
   void ReceiveMessage(NodeId sender, ByteView bytes);
   void SendUpdates(NodeId peer, std::span<const StateTable::ShardDigest> digests);
   void SendMessage(NodeId peer, const Message& message);
@@ -51,9 +60,11 @@ class StateRegistry {
   AttachmentRegistry& attachments_;
   StateTable table_;
   bool has_loaded_updates_ = false;
-  std::vector<PlayerId> queries_;
-  std::deque<PendingUpdate> pending_updates_;
+  Message batch_;  // For all other mixers.
   TimePoint send_time_ = kDistantFuture;
+  TimePoint next_update_time_ = kDistantPast;  // Limits the rate of batches with updates.
+  std::deque<DeferredRecord> deferred_corrections_;
+  std::deque<DeferredRecord> deferred_reports_;
   // One peer is asked at a time, so that the next sends only what is still missing.
   std::deque<NodeId> unasked_peers_;
   TimePoint request_time_ = kDistantPast;

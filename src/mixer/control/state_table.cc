@@ -41,11 +41,7 @@ void StateTable::LoadUpdates() {
   for (const Bytes& bytes : store_.TakeLoadedRecords()) {
     StateRecord record;
     if (!Deserialize(bytes, record)) continue;
-    // The stored bound is on the monotonic clock of an earlier run.
-    PoseVerifier verifier;
-    verifier.ResetToState(clock_.now, record.state,
-                          clock_.GetUnixTime() - record.state.position_time);
-    record.bound = verifier.GetBound();
+    record.bound = {};  // It is on the monotonic clock of an earlier run.
     MergeInMemory(record);
   }
 }

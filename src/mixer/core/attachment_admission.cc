@@ -82,9 +82,12 @@ void AttachmentAdmission::RenewCredentials(Attachment& attachment) {
   if (key == nullptr) return;
 
   PlayerState checkpoint = attachment.state;
-  checkpoint.position = attachment.GetPose().pose.position;
-  checkpoint.position_time =
-      unix_time - (clock_.now - attachment.uplink.pose_verifier.GetObservationTime());
+  // Dating a signed position anew would add kMaxWallClockSkew to its age on each mixer.
+  if (const PoseVerifier& verifier = attachment.uplink.pose_verifier;
+      !verifier.HasSignedPosition()) {
+    checkpoint.position = verifier.GetPose().pose.position;
+    checkpoint.position_time = unix_time - (clock_.now - verifier.GetObservationTime());
+  }
   attachment.link.QueueMessage(SignedState{SignPlayerState(*key, checkpoint)});
 
   Identity& identity = attachment.identity;

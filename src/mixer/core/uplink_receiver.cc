@@ -173,13 +173,9 @@ void UplinkReceiver::ApplyStateRecord(Attachment& attachment, const StateRecord&
 }
 
 void UplinkReceiver::ReportState(Attachment& attachment) {
-  // A mixer that was paused can clamp a legal player, so only a mixing holder reports a position
-  // whose allowance is used up.
-  const PoseVerifier& verifier = attachment.uplink.pose_verifier;
-  if (verifier.HasGamePose() && verifier.GetBound().radius == 0 && !attachment.emission.is_mixing)
-    return;
   attachment.uplink.record_time = clock_.now + kStateReportInterval;
-  requests_.AddRequest(StateReport{attachment.MakeStateRecord(clock_.GetUnixTime())});
+  requests_.AddRequest(StateReport{attachment.MakeStateRecord(clock_.GetUnixTime()),
+                                   attachment.uplink.hello_arrival});
 }
 
 void UplinkReceiver::RemoveAttachment(Attachment& attachment) {

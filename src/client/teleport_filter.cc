@@ -20,9 +20,13 @@ constexpr size_t kMaxTrackSize = 100;
 constexpr Duration kMaxUpdateDelay = 10s;  // A longer estimate is more likely from a wrong clock.
 // Between a position on the track and its signing. A mixer's burst covers a teleport that far back.
 constexpr Duration kMaxTrackTimeError = 1s;
-// An update on the track that its own speed limit cannot explain is a respawn or a delayed change
-// of that limit. The game has this long to report the destination.
-constexpr Duration kRespawnTimeout = 1s;
+// An update on the track is a respawn, or has an outdated position. The game has this long to
+// report the destination.
+constexpr Duration kRespawnTimeout = 15s;
+// The same if the game was there within kSigningTolerance of the signing, which makes a delayed
+// change of the speed limit more likely.
+constexpr Duration kDelayedUpdateTimeout = 1s;
+constexpr Duration kSigningTolerance = 250ms;
 
 float ComputeDistanceToSegment(Vector3 point, Vector3 start, Vector3 end) {
   const auto multiply = [](Vector3 a, Vector3 b) { return a.x * b.x + a.y * b.y + a.z * b.z; };
@@ -39,9 +43,11 @@ bool TeleportFilter::StartTeleport(TimePoint now, Vector3 destination, float max
                                    std::span<const TimePoint> signing_times) {
   const float distance = GetLength(destination - game_position_);
   // The earliest time at which the game may have been at `destination` for the signing.
-  TimePoint track_time = IsOnTrack(now, destination) ? now : kDistantFuture;
+  TimePoint track_time = IsOnTrack(now, kMaxTrackTimeError, destination) ? now : kDistantFuture;
+  Duration timeout = kRespawnTimeout;
   for (const TimePoint time : signing_times) {
-    if (IsOnTrack(time, destination)) track_time = std::min(track_time, time);
+    if (IsOnTrack(time, kMaxTrackTimeError, destination)) track_time = std::min(track_time, time);
+    if (IsOnTrack(time, kSigningTolerance, destination)) timeout = kDelayedUpdateTimeout;
   }
   const bool is_on_track = track_time != kDistantFuture;
   if (distance <= kPositionTolerance ||
@@ -63,13 +69,16 @@ bool TeleportFilter::StartTeleport(TimePoint now, Vector3 destination, float max
   destination_ = destination;
   origin_radius_ = kMaxOriginRadius;
   teleport_time_ = now;
-  expiry_time_ = is_on_track ? now + kRespawnTimeout : kDistantFuture;
-  // A destination on the track may be an outdated position, whatever the clocks state.
-  for (size_t index = 1; index < track_.size(); ++index) {
-    if (IsOnSegment(index, destination)) teleport_time_ = track_[index - 1].time;
-  }
+  expiry_time_ = is_on_track ? now + timeout : kDistantFuture;
   for (const TimePoint time : signing_times)
     teleport_time_ = std::min(*teleport_time_, std::max(time, now - kMaxUpdateDelay));
+  passage_time_ = kDistantFuture;
+  for (size_t index = 1; index < track_.size(); ++index) {
+    if (IsOnSegment(index, destination)) passage_time_ = track_[index - 1].time;
+  }
+  // Skewed clocks cannot explain a position from longer before the signing, so it is a respawn.
+  const bool is_respawn = !IsOnTrack(*teleport_time_, kMaxWallClockSkew, destination);
+  backdating_time_ = is_respawn ? now + kRespawnTimeout : now;
   max_speed_ = max_speed;
   track_.clear();
   return true;
@@ -111,10 +120,10 @@ bool TeleportFilter::IsOnSegment(size_t index, Vector3 position) const {
          kPositionTolerance + std::min(turn_margin, kMaxOriginRadius);
 }
 
-bool TeleportFilter::IsOnTrack(TimePoint time, Vector3 position) const {
+bool TeleportFilter::IsOnTrack(TimePoint time, Duration tolerance, Vector3 position) const {
   for (size_t index = 1; index < track_.size(); ++index) {
-    if (track_[index].time >= time - kMaxTrackTimeError &&
-        track_[index - 1].time <= time + kMaxTrackTimeError && IsOnSegment(index, position))
+    if (track_[index].time >= time - tolerance && track_[index - 1].time <= time + tolerance &&
+        IsOnSegment(index, position))
       return true;
   }
   return false;
@@ -123,9 +132,12 @@ bool TeleportFilter::IsOnTrack(TimePoint time, Vector3 position) const {
 bool TeleportFilter::IsObsolete(TimePoint now, Vector3 position) const {
   const float distance = GetLength(position - destination_);
   // An update with an outdated position must not detain a player who moves on at a legal speed.
+  const TimePoint passage_time = now >= backdating_time_ ? passage_time_ : kDistantFuture;
   const bool is_reachable =
-      !teleport_time_ || distance <= ComputeBurstDistance(max_speed_) +
-                                         ComputeAllowedDistance(max_speed_, now - *teleport_time_);
+      !teleport_time_ ||
+      distance <=
+          ComputeBurstDistance(max_speed_) +
+              ComputeAllowedDistance(max_speed_, now - std::min(*teleport_time_, passage_time));
   return std::ranges::any_of(origins_, [&](Vector3 origin) {
     const float radius =
         is_reachable ? std::min(origin_radius_, GetLength(origin - destination_) / 2) : distance;

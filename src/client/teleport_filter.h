@@ -36,7 +36,8 @@ class TeleportFilter {
 
   // Whether `position` is between the points of the track at `index` and before it.
   bool IsOnSegment(size_t index, Vector3 position) const;
-  bool IsOnTrack(TimePoint time, Vector3 position) const;
+  // Whether the game reported `position` within `tolerance` of `time`.
+  bool IsOnTrack(TimePoint time, Duration tolerance, Vector3 position) const;
   bool IsObsolete(TimePoint now, Vector3 position) const;
 
   Vector3 game_position_;
@@ -49,6 +50,10 @@ class TeleportFilter {
   Vector3 destination_;
   // The game may have left `destination_` from then on. Nullopt stands for any time.
   std::optional<TimePoint> teleport_time_;
+  // The time at which the track passed `destination_`. It replaces a later `teleport_time_` from
+  // `backdating_time_` on.
+  TimePoint passage_time_ = kDistantFuture;
+  TimePoint backdating_time_{};
   TimePoint expiry_time_{};  // Of the pending teleport.
   float max_speed_ = 0;
   float avatar_speed_ = 0;  // Bounds the old avatar's, to which `max_speed_` does not apply.

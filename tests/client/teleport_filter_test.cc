@@ -37,18 +37,50 @@ TEST_F(TeleportFilterTest, StallOfAFastAvatarIsNoArrival) {
   EXPECT_EQ(ReportPoses(50, 2s), 0);
 }
 
-using TeleportFilterKnownIssueTest = TeleportFilterTest;
-
-TEST_F(TeleportFilterKnownIssueTest, RespawnOnTheLastSecondsPathOutlastsTheOldPoses) {
+TEST_F(TeleportFilterTest, RespawnOnTheLastSecondsPathOutlastsTheOldPoses) {
   ReportPoses(60, 3s);
   StartTeleport(position_ - Vector3{55, 0, 0});
   ASSERT_EQ(ReportPoses(0, 500ms), 0);
-  ExpectKnownFailure([&] { EXPECT_EQ(ReportPoses(0, 4s), 0); });
+  EXPECT_EQ(ReportPoses(0, 14s), 0);
+  position_.x -= 55;
+  EXPECT_EQ(ReportPoses(0, 20ms), 1);
 }
 
-TEST_F(TeleportFilterKnownIssueTest, RespawnOnTheOlderPathOutlastsARunningAvatar) {
+TEST_F(TeleportFilterTest, RespawnOnTheOlderPathOutlastsARunningAvatar) {
   ReportPoses(7, 10s);
   StartTeleport({21, 0, 0});
+  EXPECT_EQ(ReportPoses(7, 9s), 0);
+  position_.x = 21;
+  EXPECT_EQ(ReportPoses(7, 20ms), 1);
+}
+
+TEST_F(TeleportFilterTest, OutdatedPositionOnTheOlderPathDetainsARunnerOnlyUntilTheTimeout) {
+  ReportPoses(10, 10s);
+  StartTeleport({20, 0, 0});
+  ReportPoses(10, 15s);
+  EXPECT_EQ(ReportPoses(10, 1s), 50);
+}
+
+TEST_F(TeleportFilterTest, OutdatedPositionWithALowerLimitDetainsAPlayerOnlyUntilTheTimeout) {
+  ReportPoses(60, 3s);
+  StartTeleport(position_ - Vector3{55, 0, 0});
+  ReportPoses(0, 15s);
+  EXPECT_EQ(ReportPoses(0, 1s), 50);
+}
+
+using TeleportFilterKnownIssueTest = TeleportFilterTest;
+
+// Its calls equal those of OutdatedPositionWithALowerLimitDetainsAPlayerOnlyUntilTheTimeout.
+TEST_F(TeleportFilterKnownIssueTest, RespawnOnTheLastSecondsPathOutlastsALongLoadingScreen) {
+  ReportPoses(60, 3s);
+  StartTeleport(position_ - Vector3{55, 0, 0});
+  ExpectKnownFailure([&] { EXPECT_EQ(ReportPoses(0, 20s), 0); });
+}
+
+// An update that is 3 s late causes the same calls if its signer's clock is 3 s ahead.
+TEST_F(TeleportFilterKnownIssueTest, RespawnOnTheRecentPathOutlastsARunningAvatar) {
+  ReportPoses(7, 10s);
+  StartTeleport({49, 0, 0});
   ExpectKnownFailure([&] { EXPECT_EQ(ReportPoses(7, 5s), 0); });
 }
 

@@ -286,7 +286,9 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   const uint64_t packet_number = PeekPacketHeader(datagram)->packet_number;
   MeasureSendInterval(packet_number, downlink.timing);
   if (downlink.emission && downlink.emission->mix) RecordSpeech(arrival);
-  const bool follows_loss = packet_number > next_packet_number_;
+  // A queue before the mixer drops only uplink packets.
+  const bool follows_loss =
+      packet_number > next_packet_number_ || downlink.readiness.HasUplinkLoss();
   if (downlink.readiness.HasUplinkLoss() && !IsBacklogged()) session_.loss_time = arrival;
   CountLoss(arrival, packet_number);
   session_.RecordAnnouncement(arrival, true);

@@ -10,8 +10,20 @@ namespace {
 // A route that has just become long gets no frequent confirmations yet, so its frames must last
 // until the next one is mixed.
 constexpr Duration kSparseAllowance = kFrameDuration * 3 / 2;
+constexpr Duration kJitterPeriod = 200ms;
+// A longer wait is a stall or a change of route.
+constexpr Duration kMaxJitter = 5 * kFrameDuration;
 
 }  // namespace
+
+Duration RouteConfirmations::Route::RecordJitter(TimePoint time, Duration jitter) {
+  if (time >= period_end) {
+    max_jitters = {0us, time < period_end + kJitterPeriod ? max_jitters[0] : 0us};
+    period_end = time + kJitterPeriod;
+  }
+  if (jitter <= kMaxJitter) max_jitters[0] = std::max(max_jitters[0], jitter);
+  return std::ranges::max(max_jitters);
+}
 
 bool RouteConfirmations::Route::RecordFrame(uint32_t sequence) {
   if (const int32_t advance = SubtractSequences(sequence, newest_sequence); advance > 0) {
@@ -42,8 +54,11 @@ void RouteConfirmations::AddFrame(TimePoint arrival, const VoiceFrame& frame) {
 
 void RouteConfirmations::AddConfirmation(const VoiceFrame& marker) {
   for (Route& route : routes_) {
-    if (!marker.path.empty() && route.ingress_site == marker.path[0])
-      route.confirmation_time = std::max(route.confirmation_time, marker.capture_time);
+    if (marker.path.empty() || route.ingress_site != marker.path[0]) continue;
+    // A teleport marker is not overdue while the route's jitter can explain its absence.
+    const Duration jitter =
+        route.RecordJitter(marker.capture_time, FromCompactDelay(marker.queue_time));
+    route.confirmation_time = std::max(route.confirmation_time, marker.capture_time + jitter);
   }
 }
 

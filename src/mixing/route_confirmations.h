@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <array>
 #include <bitset>
 
 #include "protocol/media.h"
@@ -14,7 +15,8 @@ class RouteConfirmations {
  public:
   // Call for every copy of every frame, in any order.
   void AddFrame(TimePoint arrival, const VoiceFrame& frame);
-  // `marker` has `confirmed_sites`.
+  // `marker` has `confirmed_sites`. Its `queue_time` is what the network's jitter has added to its
+  // transit.
   void AddConfirmation(const VoiceFrame& marker);
   // False if a stall may be delaying a teleport marker on `path`, which is as in ManifestEntry.
   bool IsConfirmed(uint32_t path, TimePoint now) const;
@@ -24,8 +26,12 @@ class RouteConfirmations {
     SiteId ingress_site{};
     TimePoint confirmation_time = kDistantPast;
     uint32_t newest_sequence = 0;
-    std::bitset<128> received_frames;  // By their distance from `newest_sequence`.
+    std::bitset<128> received_frames;       // By their distance from `newest_sequence`.
+    std::array<Duration, 2> max_jitters{};  // Of the current period and the previous one.
+    TimePoint period_end = kDistantPast;
 
+    // Returns the highest recent jitter.
+    Duration RecordJitter(TimePoint time, Duration jitter);
     // Returns false if the route has delivered `sequence` before, or may have.
     bool RecordFrame(uint32_t sequence);
   };

@@ -75,7 +75,9 @@ void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const Pee
   }
   ReportHealthChanges();
   if (starts_session) output_.HandleSessionStart(peer_);
-  ReceiveRecords(MakePacketInfo(arrival, header.relay), preamble.timing.stamp, reader);
+  PeerPacketInfo packet = MakePacketInfo(arrival, header.relay);
+  packet.transit = arrival + packet.clock_offset - preamble.timing.stamp;
+  ReceiveRecords(packet, preamble.timing.stamp, reader);
 }
 
 void PeerLink::ReceiveRoutedRecord(TimePoint arrival, const RoutedRecord& routed) {

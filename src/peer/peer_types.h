@@ -75,6 +75,7 @@ struct PeerPacketInfo {
   Duration clock_offset{};  // The sender's clock minus the local clock.
   Duration direct_delay{};  // One-way, of the direct path from the sender. 0 if unmeasured.
   Duration route_delay{};   // One-way, of the packet's path, without the wait in its queues.
+  Duration transit{};       // From the packet's stamp until `arrival`. 0 for a routed record.
 };
 
 // Receives the events of every link. Its functions may send messages.

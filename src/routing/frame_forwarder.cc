@@ -78,8 +78,11 @@ void FrameForwarder::ReceiveMessage(const PeerPacketInfo& packet, ByteView messa
   const Duration elapsed = packet.arrival + packet.clock_offset - receive_time;
   frame.hold_time = std::max(elapsed - path_delay, 0us);
   // `path_delay` follows a growing queue.
-  frame.queue_time = ToCompactDelay(FromCompactDelay(frame.queue_time) +
-                                    std::max(elapsed - frame.hold_time - packet.route_delay, 0us));
+  Duration queue_time = elapsed - frame.hold_time - packet.route_delay;
+  // A marker instead sums the network's part of `hold_time`. A relay's stall is not such a part.
+  if (frame.IsTeleportMarker())
+    queue_time = packet.relay == kNoNode ? packet.transit - path_delay : 0us;
+  frame.queue_time = ToCompactDelay(FromCompactDelay(frame.queue_time) + std::max(queue_time, 0us));
   if (frame.hold_time > kMaxHoldTime && !frame.IsTeleportMarker()) {
     ++counters_.expired_frames;
     return;

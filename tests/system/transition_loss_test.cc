@@ -60,25 +60,83 @@ TEST_P(IsolationHandoverTest, SpeakersHandoverLosesNoFrame) {
 
 INSTANTIATE_TEST_SUITE_P(Delays, IsolationHandoverTest, testing::Values(0ms, 100ms, 400ms));
 
-using TransitionLossKnownIssueTest = TransitionLossTest;
+// The speaker is so distant that its position is stale, and needs confirmations.
+class LongRouteTest : public TransitionLossTest {
+ protected:
+  LongRouteTest() {
+    link_override_ = [this](const Address& source, const Address& destination,
+                            LinkConditions& link) {
+      if (source == speaker_.GetAddress() || destination == speaker_.GetAddress())
+        link.delay += 250ms;
+      if (IsPlayerAddress(source) || IsPlayerAddress(destination)) return;
+      link.delay += bundle_interval_ - network_.GetElapsedTime() % bundle_interval_;
+      link.jitter += jitter_;
+    };
+    WaitUntilSettled();
+  }
 
-// The confirmations of the stale position arrive too far apart.
-TEST_F(TransitionLossKnownIssueTest, BundledPacketsOnALongRouteLoseNoFrame) {
-  Duration bundle_interval = 1us;
-  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
-    if (source == speaker_.GetAddress() || destination == speaker_.GetAddress())
-      link.delay += 250ms;
-    if (!IsPlayerAddress(source) && !IsPlayerAddress(destination))
-      link.delay += bundle_interval - network_.GetElapsedTime() % bundle_interval;
-  };
-  WaitUntilSettled();
-  bundle_interval = 50ms;
-  speaker_.is_talking = true;
-  RunFor(2s);
-  FinishSpeech();
-  ASSERT_GT(listener_.CountHeardFrames(speaker_), 0);
-  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0); });
+  // Counts from 200 ms into the speech, when the route's jitter has shown.
+  size_t CountMissedFrames() {
+    speaker_.is_talking = true;
+    RunFor(200ms);
+    speaker_.capture_times.clear();
+    RunFor(2s);
+    FinishSpeech();
+    for (const HeardFrame& frame : listener_.heard[speaker_.GetId()])
+      speaker_.capture_times.erase(frame.sequence);
+    return speaker_.capture_times.size();
+  }
+
+  // Of the links between servers.
+  Duration bundle_interval_ = 1us;
+  Duration jitter_{};
+};
+
+TEST_F(LongRouteTest, ShortBundlesOnALongRouteLoseNoFrame) {
+  bundle_interval_ = 50ms;
+  EXPECT_EQ(CountMissedFrames(), 0U);
 }
+
+TEST_F(LongRouteTest, JitterOnALongRouteLosesNoFrame) {
+  jitter_ = 18ms;
+  EXPECT_EQ(CountMissedFrames(), 0U);
+}
+
+TEST_F(LongRouteTest, PastJitterDoesNotProlongAnUnconfirmedPosition) {
+  // Returns how many frames of a block are mixed although no confirmation follows it.
+  const auto count_unconfirmed_frames = [&] {
+    listener_.heard.clear();
+    const auto conditions = link_override_;
+    speaker_.SendBlock(12);
+    link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+      conditions(source, destination, link);
+      if (source == speaker_.GetAddress()) link.loss_probability = 1;
+    };
+    RunFor(300ms);
+    link_override_ = conditions;
+    WaitUntilSettled();
+    return listener_.CountHeardFrames(speaker_);
+  };
+  const size_t steady_count = count_unconfirmed_frames();
+  ASSERT_LT(steady_count, 12U);
+  bundle_interval_ = 50ms;
+  TalkFor(speaker_, 1s);
+  bundle_interval_ = 1us;
+  RunFor(1s);
+  EXPECT_LE(count_unconfirmed_frames(), steady_count + 1);
+}
+
+using LongRouteKnownIssueTest = LongRouteTest;
+
+// Such a wait counts as a stall, which could hide a teleport.
+TEST_F(LongRouteKnownIssueTest, BundledPacketsOnALongRouteLoseNoFrame) {
+  bundle_interval_ = 140ms;
+  const size_t missed_count = CountMissedFrames();
+  ASSERT_GT(listener_.CountHeardFrames(speaker_), 0);
+  ExpectKnownFailure([&] { EXPECT_EQ(missed_count, 0U); });
+}
+
+using TransitionLossKnownIssueTest = TransitionLossTest;
 
 TEST_F(TransitionLossKnownIssueTest, TwoDistantFailoversLoseAtMostTwoSeconds) {
   link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {

@@ -20,3 +20,15 @@ A stall or a loss hides a teleport just as well as a confirmation, so no rule bo
 (teleport-delays.md). They are omitted, with a notice: `PlaysTheFramesThatWaitDuringALossOnALongRoute`.
 Crowd 120001646 now has 2 violations instead of 28, for another pair. The last two frames of a spurt reach its mixer in time and
 are confirmed, but enter no scene. That is another cause, which I did not find.
+
+## Jitter between mixers (K56, K57; fixed)
+
+A confirmation lasted 20 ms beyond the route's lowest delay, so 18 ms of jitter between mixers dropped 24 of 100 frames, and bundles of 50 ms dropped 70.
+A teleport's marker takes effect on arrival, and is not overdue while jitter can explain its absence. Each confirmation now carries its wait in the network,
+and a route adds the highest of the last 200 to 400 ms. Those scripts lose 0 and 1 frames. The one is lost while the jitter still sets new highs.
+
+**Cost.** On such a route, a lost teleport acts later by that jitter, at most 100 ms.
+**Tests.** `JitterOnALongRouteLosesNoFrame`, `ShortBundlesOnALongRouteLoseNoFrame`, and `PastJitterDoesNotProlongAnUnconfirmedPosition` for the opposite case.
+
+**Open.** Waits of over 100 ms, in a mixer or on a relayed path still drop frames, with a notice, because they cannot be told from a stall that hides a teleport:
+`BundledPacketsOnALongRouteLoseNoFrame`, now with bundles of 140 ms.

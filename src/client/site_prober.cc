@@ -264,12 +264,14 @@ const SiteProber::Target* SiteProber::FindNearestTarget(
 }
 
 std::optional<Duration> SiteProber::GetNearestRoundTrip() const {
-  std::optional<Duration> nearest;
-  for (const Target& target : targets_) {
-    if (target.sample_count > 0 && (!nearest || target.round_trip < *nearest))
-      nearest = target.round_trip;
-  }
-  return nearest;
+  // Only a listed target that answers follows a change of the access link.
+  const auto compute_rank = [](const Target& target) {
+    return std::tuple(target.sample_count == 0, !target.is_listed, !target.IsReachable(),
+                      target.round_trip);
+  };
+  const auto nearest = std::ranges::min_element(targets_, {}, compute_rank);
+  if (nearest == targets_.end() || nearest->sample_count == 0) return std::nullopt;
+  return nearest->round_trip;
 }
 
 Duration SiteProber::EstimateRoundTrip(const MixerEndpoint& mixer) const {

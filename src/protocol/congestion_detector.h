@@ -16,7 +16,11 @@ class CongestionDetector {
     queue_start_ = round_trip - lowest_round_trip_ > kConfig.min_queueing_delay
                        ? std::min(queue_start_, arrival)
                        : kDistantFuture;
+    loss_rate_ += ((follows_loss ? 1.0F : 0.0F) - loss_rate_) / 64;
     if (arrival - queue_start_ <= kConfig.min_queue_duration) return;
+    // If sending less has not drained the queue, sparse losses are those of a longer route.
+    follows_loss &= arrival - queue_start_ <= kConfig.max_drain_duration ||
+                    loss_rate_ > kConfig.max_route_loss_rate;
     if (arrival >= evidence_time_ + kConfig.evidence_lifetime) evidence_count_ = 0;
     // A queue that drains loses no packet, but unlike a longer route, its delay keeps falling.
     if (follows_loss ||
@@ -41,14 +45,17 @@ class CongestionDetector {
     Duration min_drain_step;      // The smallest fall that counts.
     Duration drain_time;          // For the rest of a queue, below `min_queueing_delay`.
     int min_evidence_count;       // Separate gaps and falls. An outage on a longer route has fewer.
+    Duration max_drain_duration;
+    float max_route_loss_rate;
   };
-  static constexpr Config kConfig{100ms, 500ms, 10s, 20ms, 3s, 3};
+  static constexpr Config kConfig{100ms, 500ms, 10s, 20ms, 3s, 3, 10s, 0.12F};
 
   Duration lowest_round_trip_ = Duration::max();
   TimePoint queue_start_ = kDistantFuture;
   TimePoint evidence_time_ = kDistantPast;  // Of the last loss or fall.
   Duration evidence_round_trip_{};
   int evidence_count_ = 0;
+  float loss_rate_ = 0;  // A moving average.
   TimePoint congestion_end_ = kDistantPast;
 };
 

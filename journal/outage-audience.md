@@ -31,7 +31,7 @@ A model-run tester found both on real processes. All four tests failed before th
 
 Both prefer a needless notice to a missing one. After an unmute, the muted part of the outage is revoked too, because a mixer may learn
 of an unmute late. A standby may repeat a revocation that the holder had delivered. A holder whose map still lacks the unmute when the
-report arrives drops the report (read, not tested).
+report arrives dropped the report, until [a later fix](outage-history.md).
 
 The first version scanned all sanctions, up to a million, at each change. It now scans only the shards that changed. Neither was timed.
 
@@ -66,6 +66,5 @@ reported when the connection returns, up to an hour later.
 - Matching 2,000 speakers with 2,000 listeners in one plaza took 2 ms with one box each, and 101 ms with 64 (measured once).
 - The first 5 s of a mixer's failure cause notices in all cells that it had subscribed to, also for listeners whom its players block. Its peers know only
   those cells, and a crashed mixer answers no query. Open: `OutageNoticeKnownIssueTest.CrashOfABlockingPlayersMixerCausesNoNotice`.
-- The speaker's blocks are those at the time of its report.
 - If a listener's holder and standby both stop during an outage, its earlier position is taken to be the first that its new holder knows.
 - If two mixers lose each other although neither is isolated, and one of them crashes, its players' speech has notices only for the first 5 s.

@@ -265,7 +265,7 @@ class Client::Impl {
   }
 
   void RecordOutage(TimePoint now) {
-    outages_.RecordPose(now, state_ == ConnectionState::kReconnecting, is_muted_by_moderator_);
+    outages_.RecordPose(now, state_ == ConnectionState::kReconnecting);
   }
 
   void BroadcastMessage(const ClientMessage& message) {

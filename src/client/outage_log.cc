@@ -1,5 +1,7 @@
 #include "client/outage_log.h"
 
+#include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "protocol/completeness.h"
@@ -19,20 +21,34 @@ UnixTime ReadVersion(const Bytes& signed_state) {
   return ReadPlayerState(signed_state).value().version;
 }
 
+void SetBlockChanges(std::span<const PlayerId> past, std::span<const PlayerId> present,
+                     OutageReport& report) {
+  std::vector<PlayerId> changed;
+  std::ranges::set_symmetric_difference(past, present, std::back_inserter(changed));
+  for (const PlayerId player_id : changed) {
+    if (report.block_changes->full()) return report.block_changes.reset();
+    report.block_changes->push_back({player_id, std::ranges::binary_search(past, player_id)});
+  }
+}
+
 }  // namespace
 
-void OutageLog::AddPose(TimePoint now, const Pose& pose, const Bytes& signed_state,
-                        OutageCondition condition) {
+void OutageLog::AddPose(TimePoint now, const ClientSession& session, OutageCondition condition) {
+  const Pose& pose = session.pose;
+  const Bytes& signed_state = session.token.signed_state;
+  const std::vector<PlayerId>& blocked = session.preferences.GetBlockedPlayers();
   Entry entry{PathSegment::FromPose({now - kLookBack, now}, pose), nullptr, condition};
   if (recording_start_ && entries_.back().segment.times.end >= now - kLookBack) {
     Entry& last = entries_.back();
     entry.segment.times.start = std::exchange(last.segment.times.end, now);
     if (signed_state == newest_state_ || ReadVersion(signed_state) == ReadVersion(newest_state_))
       entry.signed_state = last.signed_state;
+    if (last.blocked && *last.blocked == blocked) entry.blocked = last.blocked;
     if (last.CanShareReport(entry) && last.segment.ContainsPosition(pose.position)) return;
   }
   newest_state_ = signed_state;
   if (!entry.signed_state) entry.signed_state = std::make_shared<const Bytes>(signed_state);
+  if (!entry.blocked) entry.blocked = std::make_shared<const std::vector<PlayerId>>(blocked);
   recording_start_ = recording_start_.value_or(entry.segment.times.start);
   // The whole log then leaves at once, even if the player quits directly after its return.
   if (entries_.size() >= kBurstCount) MergeNearestEntries();
@@ -63,7 +79,8 @@ void OutageLog::FinishRecording() {
   while (!entries_.empty() && entries_.back().segment.times.start >= *start) entries_.pop_back();
 }
 
-void OutageLog::SendReports(TimePoint now, MixerLink& link, uint32_t fencing_token) {
+void OutageLog::SendReports(TimePoint now, MixerLink& link, uint32_t fencing_token,
+                            const Preferences& preferences) {
   FinishRecording();
   // The previous holder may have failed before it passed the reports on.
   if (std::exchange(fencing_token_, fencing_token) != fencing_token || !limiter_) {
@@ -78,6 +95,7 @@ void OutageLog::SendReports(TimePoint now, MixerLink& link, uint32_t fencing_tok
   while (send_times_.size() < entries_.size() && limiter_->GetAdmissionTime() <= now) {
     const Entry& first = entries_[send_times_.size()];
     OutageReport report{{}, *first.signed_state, first.condition};
+    if (first.blocked) SetBlockChanges(*first.blocked, preferences.GetBlockedPlayers(), report);
     for (const Entry& entry : std::span(entries_).subspan(send_times_.size())) {
       if (report.path.size() == OutageReport::kMaxSegmentCount || !entry.CanShareReport(first) ||
           !limiter_->AdmitEvent(now))

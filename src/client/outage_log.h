@@ -18,9 +18,12 @@ class OutageLog {
     PathSegment segment;
     std::shared_ptr<const Bytes> signed_state;  // One object for each version.
     OutageCondition condition;
+    // The client's own blocks, ascending. Null stands for those at the time of the report.
+    std::shared_ptr<const std::vector<PlayerId>> blocked;
 
     bool CanShareReport(const Entry& other) const {
-      return signed_state == other.signed_state && condition == other.condition;
+      return signed_state == other.signed_state && condition == other.condition &&
+             blocked == other.blocked;
     }
   };
 
@@ -28,10 +31,10 @@ class OutageLog {
   explicit OutageLog(Duration min_duration = {}) : min_duration_(min_duration) {}
 
   // Call at each poll of the outage, and at the emission that ends it.
-  void AddPose(TimePoint now, const Pose& pose, const Bytes& signed_state,
-               OutageCondition condition);
+  void AddPose(TimePoint now, const ClientSession& session, OutageCondition condition);
   // Ends the recording. Call for each emission of the lease holder, which is on `link`.
-  void SendReports(TimePoint now, MixerLink& link, uint32_t fencing_token);
+  void SendReports(TimePoint now, MixerLink& link, uint32_t fencing_token,
+                   const Preferences& preferences);
 
   // Removes the entries that no mixer is known to have passed on.
   std::vector<Entry> TakeEntries();

@@ -15,13 +15,11 @@ OutageRecorder::OutageRecorder(const ClientSession& session, OutageStore* store)
       store_(store),
       player_id_(ReadPlayerState(session.token.signed_state).value().player_id) {}
 
-void OutageRecorder::RecordPose(TimePoint now, bool is_reconnecting, bool is_muted_by_moderator) {
-  const Bytes& signed_state = session_.token.signed_state;
+void OutageRecorder::RecordPose(TimePoint now, bool is_reconnecting) {
   if (is_reconnecting) {
-    outages_.AddPose(now, session_.pose, signed_state, {kNoNode, is_muted_by_moderator});
+    outages_.AddPose(now, session_, {kNoNode});
   } else if (isolated_holder_ != kNoNode) {
-    isolations_.AddPose(now, session_.pose, signed_state,
-                        {isolated_holder_, is_muted_by_moderator});
+    isolations_.AddPose(now, session_, {isolated_holder_});
   }
 }
 
@@ -42,9 +40,9 @@ void OutageRecorder::ObserveEmission(TimePoint now, MixerLink& link, uint32_t fe
     store_check_time_ = now + kStoreCheckInterval;
     outages_.AddEntries(store_->TakeEntries(player_id_));
   }
-  outages_.SendReports(now, link, fencing_token);
+  outages_.SendReports(now, link, fencing_token, session_.preferences);
   isolated_holder_ = link.IsIsolated() ? link.GetMixer().id : kNoNode;
-  if (!link.IsIsolated()) isolations_.SendReports(now, link, fencing_token);
+  if (!link.IsIsolated()) isolations_.SendReports(now, link, fencing_token, session_.preferences);
 }
 
 void OutageRecorder::StoreUnreportedEntries(TimePoint now) {

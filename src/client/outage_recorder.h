@@ -15,7 +15,7 @@ class OutageRecorder {
   OutageRecorder(const ClientSession& session, OutageStore* store);
 
   // Call at each poll, and before ObserveEmission.
-  void RecordPose(TimePoint now, bool is_reconnecting, bool is_muted_by_moderator);
+  void RecordPose(TimePoint now, bool is_reconnecting);
   // Call for each frame that is sent, unless a moderator has muted the player.
   void RecordFrame(TimePoint now, TimePoint capture_time, bool starts_spurt);
   // Call when the game has applied a signed state.

@@ -122,9 +122,8 @@ struct LocationUpdate {
   PlayerLocation location;
 };
 struct ClientOutage {
-  Outage outage;                 // Its path is not empty.
-  bool is_muted = false;         // The player could only listen.
-  bool is_mute_assumed = false;  // Its client knew of a moderator's mute, which may have ended.
+  Outage outage;          // Its path is not empty.
+  bool is_muted = false;  // The player could only listen.
 };
 struct ListenerAdmission {  // A login that has joined elsewhere first asks to be mixed here.
   ConnectionId connection_id{};

@@ -95,8 +95,7 @@ struct FailoverGapReport {
 
 struct OutageCondition {
   NodeId isolated_holder = kNoNode;  // kNoNode if the client had no mixer.
-  bool is_muted_by_moderator = false;
-  LOCALEMIX_FIELDS(isolated_holder, is_muted_by_moderator)
+  LOCALEMIX_FIELDS(isolated_holder)
   bool operator==(const OutageCondition&) const = default;
 };
 
@@ -119,7 +118,9 @@ struct OutageReport {
   BoundedVector<PathSegment, kMaxSegmentCount> path;  // On the client's clock.
   Bytes signed_state;                                 // Of that time.
   OutageCondition condition;
-  LOCALEMIX_FIELDS(path, signed_state, condition)
+  // They turn the client's present blocks into those of that time. Absent if there are too many.
+  std::optional<BoundedVector<BlockChange, 8>> block_changes{std::in_place};
+  LOCALEMIX_FIELDS(path, signed_state, condition, block_changes)
 };
 
 // Precedes any voice on a link whose handshake was slower than the client's earlier round trips to

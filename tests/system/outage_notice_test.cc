@@ -64,6 +64,13 @@ class OutageNoticeTest : public NoticeTest {
       EXPECT_EQ(SumNoticeTime(*players[index]) / 1ms, 0) << "index " << index;
   }
 
+  void RestartSites(std::initializer_list<int> sites) {
+    for (const int site : sites) {
+      KillSite(site);
+      for (const NodeId mixer : GetSiteMixers(site)) StartMixer(mixer);
+    }
+  }
+
   void CutOffFirstSite() { CutOffSite(0, speaker_); }
 
   // Separates `site` and `player` from all other players and servers.
@@ -497,7 +504,132 @@ TEST_F(OutageNoticeTest, LossHighAboveAndBelowAListenerCausesNoNotice) {
   EXPECT_THAT(listener_.notices, IsEmpty());
 }
 
+TEST_F(OutageNoticeTest, BlocksAtTheTimeOfTheSpeechDecideTheAudience) {
+  TestPlayer& unblocked = AddPlayer({.site = 2});
+  ASSERT_TRUE(speaker_.GetClient().BlockPlayer(unblocked.GetId()));
+  WaitUntilSettled();
+  const TimePoint start = unblocked.GetTime();
+  SpeakWithoutMixer(13s);
+  ASSERT_TRUE(speaker_.GetClient().BlockPlayer(listener_.GetId()));
+  speaker_.GetClient().UnblockPlayer(unblocked.GetId());
+  RunFor(1s);
+  ExpectNoticesAfterRecovery();
+  EXPECT_THAT(SumNoticeTime(unblocked, start) / 1ms,
+              testing::AllOf(testing::Ge(1000), testing::Lt(3000)));
+}
+
+TEST_F(OutageNoticeTest, CoversTheTimeBeforeMoreBlocksThanAReportHolds) {
+  SpeakWithoutMixer(8s);
+  for (uint64_t id = 2; id < 100; ++id) ASSERT_TRUE(speaker_.GetClient().BlockPlayer(PlayerId{id}));
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, ModeratorsMuteInAnOutageExemptsTheLaterTime) {
+  SpeakWithoutMixer(6s);
+  SubmitCommand(UpdateSanction{.player_id = speaker_.GetId(), .is_muted = true});
+  const TimePoint mute_time = listener_.GetTime();
+  RunFor(10s);
+  ExpectNoticesAfterRecovery();
+  EXPECT_LT(SumNoticeTime(listener_, mute_time) / 1ms, 1000);
+}
+
+TEST_F(OutageNoticeTest, CoversAnUnmuteThatTheHolderLearnsOfLate) {
+  SubmitCommand(UpdateSanction{.player_id = speaker_.GetId(), .is_muted = true});
+  RunFor(2s);
+  CutOffSite(0, AddPlayer({.position = {5000, 0, 0}}));
+  const auto cut_off_site = link_override_;
+  link_override_ = [&](const Address& from, const Address& to, LinkConditions& link) {
+    cut_off_site(from, to, link);
+    if (from == speaker_.GetAddress()) link.loss_probability = 1;
+  };
+  SubmitCommand(UpdateSanction{.player_id = speaker_.GetId(), .is_muted = false});
+  TalkFor(speaker_, 12s);
+  // The speaker returns to a holder that takes it for muted, and discards its further frames.
+  CutOffFirstSite();
+  TalkFor(speaker_, 8s);
+  ASSERT_EQ(GetSite(speaker_.GetMixerId()), 0);
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, UnmuteAfterAnOutageCausesNoNotice) {
+  SubmitCommand(UpdateSanction{.player_id = speaker_.GetId(), .is_muted = true});
+  RunFor(2s);
+  SpeakWithoutMixer(8s);
+  link_override_ = nullptr;
+  RunFor(6s);
+  SubmitCommand(UpdateSanction{.player_id = speaker_.GetId(), .is_muted = false});
+  RunFor(5s);
+  EXPECT_THAT(listener_.notices, IsEmpty());
+}
+
+TEST_F(OutageNoticeTest, CoversAPartitionInWhichTheListenersSideRestarts) {
+  CutOffFirstSite();
+  speaker_.is_talking = true;
+  RunFor(15s);
+  for (const int site : {1, 2}) {
+    RestartSites({site});
+    RunFor(5s);
+  }
+  speaker_.is_talking = false;
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, CoversAPartitionInWhichTheListenersSideCrashes) {
+  CutOffFirstSite();
+  TalkFor(speaker_, 15s);
+  RestartSites({1, 2});
+  TalkFor(speaker_, 7s);
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, CoversAPartitionInWhichTheSpeakersSideCrashes) {
+  CutOffSite(2, listener_);
+  TalkFor(speaker_, 15s);
+  RestartSites({0, 1});
+  TalkFor(speaker_, 7s);
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, ReturnOfAllOtherSitesRevokesNoTimeOfTheLastOne) {
+  KillSite(0);
+  KillSite(1);
+  RunFor(15s);
+  speaker_.notices.clear();
+  listener_.notices.clear();
+  RestartSites({0, 1});
+  RunFor(15s);
+  EXPECT_EQ(SumNoticeTime(listener_) / 1ms, 0);
+  EXPECT_EQ(SumNoticeTime(speaker_) / 1ms, 0);
+}
+
+TEST_F(OutageNoticeTest, PartitionRevokesNoEarlierTime) {
+  const TimePoint start = listener_.GetTime();
+  CutOffFirstSite();
+  TalkFor(speaker_, 8s);
+  ExpectNoticesAfterRecovery();
+  EXPECT_THAT(listener_.notices,
+              testing::Each(testing::Field(&Notice::start, testing::Gt(start - 1500ms))));
+}
+
 using OutageNoticeKnownIssueTest = OutageNoticeTest;
+
+// No running mixer knows where the listener was.
+TEST_F(OutageNoticeKnownIssueTest, ListenerMovesAwayAndItsHolderAndStandbyStop) {
+  SpeakWithoutMixer(10s);
+  TeleportPlayer(listener_, {2000, 0, 0});
+  RunFor(2s);
+  RestartSites({1, 2});
+  RunFor(5s);
+  ExpectKnownFailure([&] { ExpectNoticesAfterRecovery(); });
+}
+
+// The listener's mixer sees the same as in ReturnOfAllOtherSitesRevokesNoTimeOfTheLastOne.
+TEST_F(OutageNoticeKnownIssueTest, SpeakersSideCrashesAsThePartitionEnds) {
+  CutOffSite(2, listener_);
+  TalkFor(speaker_, 15s);
+  RestartSites({0, 1});
+  ExpectKnownFailure([&] { ExpectNoticesAfterRecovery(); });
+}
 
 TEST_F(OutageNoticeKnownIssueTest, SpeakerNeverReturns) {
   SpeakWithoutMixer(8s);

@@ -15,6 +15,8 @@ constexpr Duration kRevocationRetention = 60s;
 constexpr Duration kDeliveryTimeout = 6s;
 // By then, a holder has delivered or forwarded its revocations, or its failure has been noticed.
 constexpr Duration kRematchRetention = kDeliveryTimeout + kEvidenceTimeout;
+// A connected mixer applies a change of the map within this time.
+constexpr Duration kMaxMapDelay = 1s;
 constexpr ptrdiff_t kMaxIntervalCount = 256;
 constexpr size_t kMaxPublishedOutageCount = 10'000;
 constexpr size_t kMaxForwardedRevocationCount = 10'000;
@@ -99,31 +101,60 @@ void OutageDispatcher::PublishOutage(const ClientOutage& request) {
   }
   if (request.is_muted) return;
   Outage audible = outage;
-  if (request.is_mute_assumed) RemoveMutedTime(audible);
-  if (audible.path.empty()) return;
-  AddUnmatchedOutage(audible);
-  unsent_outages_.push_back(std::move(audible));
+  WithholdMutedTime(audible);
+  if (!audible.path.empty()) BroadcastOutage(std::move(audible));
+}
+
+void OutageDispatcher::BroadcastOutage(Outage outage) {
+  AddUnmatchedOutage(outage);
+  unsent_outages_.push_back(std::move(outage));
 }
 
 void OutageDispatcher::UpdateMuteTimes() {
   const auto previous = std::exchange(sanctions_, view_.map.GetSanctions().GetRecords());
+  absl::flat_hash_set<PlayerId> unmuted_players;
   for (size_t index = 0; index < decltype(sanctions_)::kShardCount; ++index) {
     if (&previous.GetShard(index) == &sanctions_.GetShard(index)) continue;  // Copied on write.
     for (const auto& [player_id, record] : previous.GetShard(index)) {
       if (!record.sanction.is_muted) continue;
       const PlayerSanction* current = sanctions_.FindRecord(player_id);
-      if (current == nullptr || !current->sanction.is_muted) mute_times_.erase(player_id);
+      if (current != nullptr && current->sanction.is_muted) continue;
+      mute_times_.erase(player_id);
+      unmuted_players.insert(player_id);
     }
     for (const auto& [player_id, record] : sanctions_.GetShard(index)) {
       if (record.sanction.is_muted) mute_times_.try_emplace(player_id, clock_.now);
     }
   }
+  if (!unmuted_players.empty()) PublishUnmutedTime(unmuted_players);
+  if (view_.is_map_citable && !network_.IsIsolationSuspected()) map_time_ = clock_.now;
+  // An isolation starts before it is suspected.
+  while (!withheld_outages_.empty() &&
+         withheld_outages_.front().first < map_time_ - kEvidenceTimeout)
+    withheld_outages_.pop_front();
+  RemoveOldEntries(clock_.now, kMaxPublishedOutageCount, withheld_outages_);
+}
+
+void OutageDispatcher::PublishUnmutedTime(const absl::flat_hash_set<PlayerId>& players) {
+  std::erase_if(withheld_outages_, [&](const auto& entry) {
+    const bool is_unmuted = players.contains(entry.second.speaker_id);
+    if (is_unmuted) BroadcastOutage(entry.second);
+    return is_unmuted;
+  });
+  if (clock_.now < map_time_ + kMaxMapDelay) return;
+  // The cores have discarded their frames meanwhile.
+  const auto was_discarded = [&](PlayerId id, const PlayerLocation& location) {
+    return location.is_muted && players.contains(id);
+  };
+  for (Outage& outage : ListPaths(kNoNode, {map_time_ - kMaxMapDelay, clock_.now}, was_discarded))
+    BroadcastOutage(std::move(outage));
 }
 
 // An ended mute excludes no time, because this mixer may have learned of its end late.
-void OutageDispatcher::RemoveMutedTime(Outage& outage) const {
+void OutageDispatcher::WithholdMutedTime(Outage& outage) {
   const auto mute = mute_times_.find(outage.speaker_id);
   if (mute == mute_times_.end() || !view_.map.GetSanction(outage.speaker_id).is_muted) return;
+  withheld_outages_.emplace_back(clock_.now, outage);
   for (const PathSegment& segment : std::exchange(outage.path, {})) {
     if (const auto times = IntersectIntervals(segment.times, {kDistantPast, mute->second}))
       outage.path.push_back({*times, segment.positions});
@@ -201,17 +232,23 @@ std::vector<Outage> OutageDispatcher::ListPlayerPaths(const Query& query) const 
                           [&](PlayerId id, const PlayerLocation& location) {
                             if (location.is_holder) players.insert(id);
                           });
-  const TimeInterval captures = ToLocalInterval({query.absence.start, query.end});
+  return ListPaths(node_id_, ToLocalInterval({query.absence.start, query.end}),
+                   [&](PlayerId id, const PlayerLocation& location) {
+                     return !location.is_muted && players.contains(id) && is_in_reach(location);
+                   });
+}
+
+std::vector<Outage> OutageDispatcher::ListPaths(
+    NodeId source, TimeInterval captures,
+    absl::FunctionRef<bool(PlayerId, const PlayerLocation&)> is_selected) const {
   std::vector<Outage> outages;
   SharedBlockList last_list;
   history_.VisitLocations(captures, [&](PlayerId id, const PlayerLocation& location) {
     const std::optional<TimeInterval> times = IntersectIntervals(captures, location.segment.times);
-    if (!times || !location.is_holder || location.is_muted || !players.contains(id) ||
-        !is_in_reach(location))
-      return;
+    if (!times || !location.is_holder || !is_selected(id, location)) return;
     if (std::exchange(last_list, location.blocked) != location.blocked || outages.empty() ||
         outages.back().speaker_id != id || outages.back().instance != location.instance) {
-      outages.push_back({id, node_id_, location.instance});
+      outages.push_back({id, source, location.instance});
       if (location.blocked) outages.back().blocked = location.blocked->players;
     }
     outages.back().path.push_back({*times, location.segment.positions});
@@ -234,8 +271,9 @@ void OutageDispatcher::ReceiveMessage(NodeId sender, const Query& query) {
     if (time >= start - kEvidenceTimeout) repeated.revocations.push_back(revocation);
   }
   if (!repeated.revocations.empty()) SendMessage(sender, repeated);
-  SendMessage(sender, AnswerEnd{query.number, std::min(absences_.GetStartTime(), clock_.now), start,
-                                absences_.ListLossesAfter(start)});
+  SendMessage(sender,
+              AnswerEnd{query.number, std::min(absences_.GetStartTime(), clock_.now), start,
+                        absences_.ListLossesAfter(start), absences_.FindIsolationStart(start)});
 }
 
 void OutageDispatcher::ReceiveMessage(NodeId /*sender*/, const OutageList& list) {
@@ -247,13 +285,18 @@ void OutageDispatcher::ReceiveMessage(NodeId /*sender*/, const OutageList& list)
 }
 
 void OutageDispatcher::ReceiveMessage(NodeId sender, const AnswerEnd& answer) {
-  absences_.FinishAbsence(clock_.now, sender, answer.query_number,
-                          ToLocalInterval({answer.start_time, answer.start_time}).end);
-  for (const auto& [peer_id, time] : answer.losses) {
-    const TimeInterval times = ToLocalInterval({answer.absence_start, time});
+  const auto add_run = [&](NodeId peer_id, TimeInterval times) {
     WitnessedRun& run = witnessed_runs_.try_emplace(peer_id, WitnessedRun{times}).first->second;
     run = {run.times.Unite(times), clock_.now + kEvidenceTimeout};
-  }
+  };
+  if (const std::optional<TimePoint> time = answer.isolation_start)
+    absences_.ExtendFirstAbsence(sender, ToLocalInterval({*time, *time}).start);
+  if (const auto times =
+          absences_.FinishAbsence(clock_.now, sender, answer.query_number,
+                                  ToLocalInterval({answer.start_time, answer.start_time}).end))
+    add_run(sender, *times);
+  for (const auto& [peer_id, time] : answer.losses)
+    add_run(peer_id, ToLocalInterval({answer.absence_start, time}));
 }
 
 void OutageDispatcher::ReceiveMessage(NodeId /*sender*/, const RevocationList& list) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <map>
 #include <variant>
@@ -54,7 +56,8 @@ class OutageDispatcher {
     TimePoint start_time{};                      // Of the sender's process.
     TimePoint absence_start{};                   // That of the query.
     std::vector<PeerAbsences::PeerLoss> losses;  // Since `absence_start`.
-    LOCALEMIX_FIELDS(query_number, start_time, absence_start, losses)
+    std::optional<TimePoint> isolation_start;    // If the sender was isolated at `absence_start`.
+    LOCALEMIX_FIELDS(query_number, start_time, absence_start, losses, isolation_start)
   };
   struct PlayerRevocation {
     PlayerId player_id{};
@@ -67,7 +70,7 @@ class OutageDispatcher {
   };
   using Message = std::variant<Query, OutageList, RevocationList, AnswerEnd>;
 
-  struct WitnessedRun {  // According to another mixer, a peer was running during `times`.
+  struct WitnessedRun {  // By another mixer's answer or its own, a peer may have run in `times`.
     TimeInterval times;
     TimePoint deadline{};  // For its own answer.
   };
@@ -81,11 +84,18 @@ class OutageDispatcher {
   };
 
   void UpdateMuteTimes();
-  // Removes the part of the path since the start of the speaker's current mute, if it has one.
-  void RemoveMutedTime(Outage& outage) const;
+  // Withholds the part of the path since the start of the speaker's current mute, if it has one.
+  void WithholdMutedTime(Outage& outage);
+  // The mutes of `players` may have ended at any time since `map_time_`.
+  void PublishUnmutedTime(const absl::flat_hash_set<PlayerId>& players);
+  void BroadcastOutage(Outage outage);
   void CheckPeer(NodeId peer_id, bool shares_tile);
   std::vector<TileVisit> ListTileVisits(NodeId source, TimeInterval times) const;
   std::vector<Outage> ListPlayerPaths(const Query& query) const;
+  // The paths during `captures` of the players whose leases this mixer held.
+  std::vector<Outage> ListPaths(
+      NodeId source, TimeInterval captures,
+      absl::FunctionRef<bool(PlayerId, const PlayerLocation&)> is_selected) const;
   void ReceiveMessage(NodeId sender, const Query& query);
   void ReceiveMessage(NodeId sender, const OutageList& list);
   void ReceiveMessage(NodeId sender, const RevocationList& list);
@@ -128,6 +138,8 @@ class OutageDispatcher {
   std::map<PlayerId, PendingRevocation> old_revocations_;
   absl::flat_hash_map<PlayerId, TimePoint> mute_times_;  // When this mixer learned of each mute.
   ShardedMap<PlayerId, PlayerSanction> sanctions_;       // Those that `mute_times_` reflects.
+  std::deque<std::pair<TimePoint, Outage>> withheld_outages_;  // By the time of arrival.
+  TimePoint map_time_ = kDistantPast;  // When the map was last current, and the peers reachable.
   TimePoint expiry_check_time_ = kDistantPast;
   TimePoint poll_time_ = kDistantPast;
 };

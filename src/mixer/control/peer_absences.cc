@@ -9,6 +9,8 @@ namespace localemix {
 namespace {
 
 constexpr ptrdiff_t kMaxIntervalCount = 256;
+// A mixer that has started reaches its peers within this time, unless a link is cut.
+constexpr Duration kMaxConnectTime = kEvidenceTimeout;
 
 }  // namespace
 
@@ -59,15 +61,34 @@ std::optional<PeerAbsences::Recovery> PeerAbsences::CheckPeer(NodeId peer_id, Pe
   return Recovery{query_count_, {absence.start, recovery_time}};
 }
 
-void PeerAbsences::FinishAbsence(TimePoint now, NodeId peer_id, uint32_t query_number,
-                                 TimePoint start_time) {
+void PeerAbsences::ExtendFirstAbsence(NodeId peer_id, TimePoint time) {
   Peer& peer = peers_[peer_id];
-  if (!peer.absence || peer.absence->query_number != query_number) return;
+  if (std::exchange(peer.has_answered, true) || !peer.absence || time >= peer.absence->start)
+    return;
+  peer.absence->start = time;
+  peer.absence->query_number.reset();
+}
+
+std::optional<TimeInterval> PeerAbsences::FinishAbsence(TimePoint now, NodeId peer_id,
+                                                        uint32_t query_number,
+                                                        TimePoint start_time) {
+  Peer& peer = peers_[peer_id];
+  if (!peer.absence || peer.absence->query_number != query_number) return std::nullopt;
   if (start_time > peer.absence->start) peer.crash_time = peer.loss_time;
   peer.start_time = start_time;
+  peer.has_answered = true;
   peer.past_absences.AddInterval({peer.absence->start, now});
   peer.past_absences.KeepLatest(kMaxIntervalCount);
-  peer.absence.reset();
+  const Absence absence = *std::exchange(peer.absence, std::nullopt);
+  if (absence.recovery_time < start_time + kMaxConnectTime) return std::nullopt;
+  return IntersectIntervals({absence.start, now}, {kDistantPast, start_time});
+}
+
+std::optional<TimePoint> PeerAbsences::FindIsolationStart(TimePoint time) const {
+  for (const TimeInterval times : isolation_times_.GetIntervals()) {
+    if (times.Overlaps({time, time})) return times.start;
+  }
+  return std::nullopt;
 }
 
 std::vector<TimeInterval> PeerAbsences::ListAbsentParts(NodeId mixer_id, TimeInterval times) const {

@@ -31,8 +31,13 @@ class PeerAbsences {
   // Returns an absence once, when the peer is to be asked about it.
   std::optional<Recovery> CheckPeer(NodeId peer_id, PeerStatus status, uint32_t session_tag,
                                     bool shares_tile);
-  // The peer has answered, and its process has run since `start_time`.
-  void FinishAbsence(TimePoint now, NodeId peer_id, uint32_t query_number, TimePoint start_time);
+  // The peer has been isolated since `time`. If that absence is the first that this process knows,
+  // the mixers before it have certified without the peer too. It is then asked about again.
+  void ExtendFirstAbsence(NodeId peer_id, TimePoint time);
+  // The peer has answered, and its process has run since `start_time`. Returns the time before
+  // that start if the absence has outlasted it, so that the crash need not be the absence's cause.
+  std::optional<TimeInterval> FinishAbsence(TimePoint now, NodeId peer_id, uint32_t query_number,
+                                            TimePoint start_time);
 
   TimePoint GetStartTime() const { return start_time_; }
   // The parts of `times` in which `mixer_id` was absent.
@@ -41,6 +46,8 @@ class PeerAbsences {
   std::vector<TimeInterval> ListIsolatedParts(TimeInterval times) const {
     return isolation_times_.ListCoveredParts(times);
   }
+  // Absent if this mixer was not isolated at `time`.
+  std::optional<TimePoint> FindIsolationStart(TimePoint time) const;
   std::vector<PeerLoss> ListLossesAfter(TimePoint time) const;
   // Whether `mixer_id` is reachable, and has run since `time`.
   bool HasHistory(NodeId mixer_id, TimePoint time) const;
@@ -65,6 +72,7 @@ class PeerAbsences {
     TimePoint start_time = kDistantPast;
     std::optional<Absence> absence;  // Until the peer has answered the query about it.
     IntervalSet past_absences;
+    bool has_answered = false;
   };
 
   NodeId node_id_;

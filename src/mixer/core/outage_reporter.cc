@@ -1,12 +1,29 @@
 #include "mixer/core/outage_reporter.h"
 
 #include <algorithm>
+#include <iterator>
 
 namespace localemix {
 namespace {
 
 // Of the wall clock that has dated a signed state.
 constexpr Duration kMaxClockError = 5s;
+
+// Without the client's blocks of that time, a needless notice is preferred to a missing one.
+SharedBlockList RestoreBlocks(Preferences& present, const OutageReport& report,
+                              std::vector<PlayerId> signed_blocks) {
+  std::vector<PlayerId> players = std::move(signed_blocks);
+  if (!report.block_changes) return MakeBlockList(std::move(players));
+  if (const SharedBlockList& own = present.MergeBlocks({})) {
+    std::ranges::copy_if(own->players, std::back_inserter(players), [&](PlayerId id) {
+      return std::ranges::count(*report.block_changes, id, &BlockChange::player_id) == 0;
+    });
+  }
+  for (const BlockChange& change : *report.block_changes) {
+    if (change.is_blocked) players.push_back(change.player_id);
+  }
+  return MakeBlockList(std::move(players));
+}
 
 }  // namespace
 
@@ -64,7 +81,8 @@ void OutageReporter::ReportOutage(Attachment& speaker, const OutageReport& repor
     min = allowed.ClampPoint(min);
     max = BoundingBox{min, min + Vector3{kEdge, kEdge, kEdge}}.ClampPoint(max);
   }
-  PublishOutage(speaker, state, report.condition, std::move(path));
+  PublishOutage(state, RestoreBlocks(speaker.preferences, report, state.blocked), report.condition,
+                std::move(path));
 }
 
 void OutageReporter::ReportDiscardedSpeech(Attachment& speaker, const DiscardReport& report) const {
@@ -74,7 +92,7 @@ void OutageReporter::ReportDiscardedSpeech(Attachment& speaker, const DiscardRep
     captures = IntersectIntervals(*captures, {speaker.admission.unmute_time, kDistantFuture});
   if (!captures || speaker.admission.is_muted) return;
   // A frame is heard from the pose at its publication.
-  PublishOutage(speaker, speaker.state, {},
+  PublishOutage(speaker.state, speaker.preferences.MergeBlocks(speaker.state.blocked), {},
                 {PathSegment::FromPose(*captures, speaker.GetPose().pose)});
 }
 
@@ -88,14 +106,12 @@ std::optional<TimeInterval> OutageReporter::AdmitCaptures(Attachment& speaker,
                             {now - OutageReport::kMaxAge, now});
 }
 
-void OutageReporter::PublishOutage(Attachment& speaker, const PlayerState& state,
+void OutageReporter::PublishOutage(const PlayerState& state, const SharedBlockList& blocked,
                                    OutageCondition condition, std::vector<PathSegment> path) const {
   ClientOutage request{
       {state.player_id, condition.isolated_holder, state.instance, std::move(path)},
-      state.is_muted,
-      condition.is_muted_by_moderator};
-  if (const SharedBlockList& list = speaker.preferences.MergeBlocks(state.blocked))
-    request.outage.blocked = list->players;
+      state.is_muted};
+  if (blocked) request.outage.blocked = blocked->players;
   requests_.AddRequest(std::move(request));
 }
 

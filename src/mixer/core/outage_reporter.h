@@ -19,8 +19,8 @@ class OutageReporter {
  private:
   // Converts `captures` from the client's clock. Absent if they are invalid or over the rate limit.
   std::optional<TimeInterval> AdmitCaptures(Attachment& speaker, TimeInterval captures) const;
-  void PublishOutage(Attachment& speaker, const PlayerState& state, OutageCondition condition,
-                     std::vector<PathSegment> path) const;
+  void PublishOutage(const PlayerState& state, const SharedBlockList& blocked,
+                     OutageCondition condition, std::vector<PathSegment> path) const;
 
   const MixerClock& clock_;
   const MixerView& view_;

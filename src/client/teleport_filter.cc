@@ -17,6 +17,8 @@ constexpr size_t kMaxOriginCount = 8;
 constexpr Duration kTrackInterval = 100ms;
 constexpr float kSpeedMargin = 2;  // The old avatar may accelerate.
 constexpr size_t kMaxTrackSize = 100;
+constexpr Duration kOlderPathInterval = 1s;
+constexpr size_t kMaxOlderPathSize = 300;
 constexpr Duration kMaxUpdateDelay = 10s;  // A longer estimate is more likely from a wrong clock.
 // Between a position on the track and its signing. A mixer's burst covers a teleport that far back.
 constexpr Duration kMaxTrackTimeError = 1s;
@@ -46,8 +48,11 @@ bool TeleportFilter::StartTeleport(TimePoint now, Vector3 destination, float max
   TimePoint track_time = IsOnTrack(now, kMaxTrackTimeError, destination) ? now : kDistantFuture;
   Duration timeout = kRespawnTimeout;
   for (const TimePoint time : signing_times) {
-    if (IsOnTrack(time, kMaxTrackTimeError, destination)) track_time = std::min(track_time, time);
-    if (IsOnTrack(time, kSigningTolerance, destination)) timeout = kDelayedUpdateTimeout;
+    const bool is_on_older_path = IsOnOlderPath(time, destination, max_speed);
+    if (is_on_older_path || IsOnTrack(time, kMaxTrackTimeError, destination))
+      track_time = std::min(track_time, time);
+    if (is_on_older_path || IsOnTrack(time, kSigningTolerance, destination))
+      timeout = kDelayedUpdateTimeout;
   }
   const bool is_on_track = track_time != kDistantFuture;
   if (distance <= kPositionTolerance ||
@@ -80,7 +85,6 @@ bool TeleportFilter::StartTeleport(TimePoint now, Vector3 destination, float max
   const bool is_respawn = !IsOnTrack(*teleport_time_, kMaxWallClockSkew, destination);
   backdating_time_ = is_respawn ? now + kRespawnTimeout : now;
   max_speed_ = max_speed;
-  track_.clear();
   return true;
 }
 
@@ -90,7 +94,6 @@ void TeleportFilter::ResumeTeleport(Vector3 origin, Vector3 destination) {
   destination_ = destination;
   teleport_time_.reset();
   expiry_time_ = kDistantFuture;
-  track_.clear();
 }
 
 bool TeleportFilter::AcceptPosition(TimePoint now, Vector3 position) {
@@ -100,13 +103,48 @@ bool TeleportFilter::AcceptPosition(TimePoint now, Vector3 position) {
           ComputeAllowedDistance(avatar_speed_, now - std::exchange(game_time_, now)))
     teleport_time_.reset();
   if (now < expiry_time_ && IsObsolete(now, position)) return false;
+  // A hold that ends without an arrival leaves the path valid for the next delayed update.
+  if (!origins_.empty() &&
+      GetLength(position - destination_) < GetLength(position - origins_.front())) {
+    track_.clear();
+    older_path_.clear();
+    starts_at_teleport_ = true;
+  }
   origins_.clear();
+  AddTrackPoint(now, position);
+  return true;
+}
+
+void TeleportFilter::AddTrackPoint(TimePoint now, Vector3 position) {
   // The last point is always the newest position.
   if (track_.size() >= 2 && now < track_[track_.size() - 2].time + kTrackInterval)
     track_.pop_back();
-  if (track_.size() == kMaxTrackSize) track_.pop_front();
   track_.push_back({now, position});
-  return true;
+  if (track_.size() <= kMaxTrackSize) return;
+  if (older_path_.empty() || track_.front().time >= older_path_.back().time + kOlderPathInterval)
+    older_path_.push_back(track_.front());
+  track_.pop_front();
+  if (older_path_.size() <= kMaxOlderPathSize) return;
+  older_path_.pop_front();
+  starts_at_teleport_ = false;
+}
+
+bool TeleportFilter::IsOnOlderPath(TimePoint time, Vector3 position, float max_speed) const {
+  if (track_.empty() ||
+      time >= track_.front().time + (older_path_.empty() ? 0s : kMaxTrackTimeError))
+    return false;
+  const auto is_near_segment = [&](const TrackPoint& start, const TrackPoint& end) {
+    return start.time <= time + kMaxWallClockSkew && end.time >= time - kMaxWallClockSkew &&
+           ComputeDistanceToSegment(position, start.position, end.position) <=
+               kPositionTolerance + ComputeAllowedDistance(max_speed, end.time - start.time);
+  };
+  // Before the oldest sample, only the speed limit restricts the path.
+  const TrackPoint& oldest = older_path_.empty() ? track_.front() : older_path_.front();
+  if (!starts_at_teleport_ && is_near_segment({time - kMaxTrackTimeError, oldest.position}, oldest))
+    return true;
+  return !older_path_.empty() &&
+         (is_near_segment(older_path_.back(), track_.front()) ||
+          std::ranges::adjacent_find(older_path_, is_near_segment) != older_path_.end());
 }
 
 bool TeleportFilter::IsOnSegment(size_t index, Vector3 position) const {

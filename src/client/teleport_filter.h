@@ -38,11 +38,17 @@ class TeleportFilter {
   bool IsOnSegment(size_t index, Vector3 position) const;
   // Whether the game reported `position` within `tolerance` of `time`.
   bool IsOnTrack(TimePoint time, Duration tolerance, Vector3 position) const;
+  // For a `time` before the track: whether the game may have been at `position` then.
+  bool IsOnOlderPath(TimePoint time, Vector3 position, float max_speed) const;
+  void AddTrackPoint(TimePoint now, Vector3 position);
   bool IsObsolete(TimePoint now, Vector3 position) const;
 
   Vector3 game_position_;
-  TimePoint game_time_{};         // Of `game_position_`.
-  std::deque<TrackPoint> track_;  // Samples of the game's positions since the last teleport.
+  TimePoint game_time_{};              // Of `game_position_`.
+  std::deque<TrackPoint> track_;       // Samples of the game's positions since the last teleport.
+  std::deque<TrackPoint> older_path_;  // Sparser samples of those that have left `track_`.
+  bool starts_at_teleport_ =
+      false;  // The oldest sample is an arrival, which no later update precedes.
   // The game's position at the teleport, then the earlier destinations that it has yet to report.
   // Empty unless a teleport is pending.
   std::vector<Vector3> origins_;

@@ -25,6 +25,11 @@ class TeleportFilterTest : public testing::Test {
     ASSERT_TRUE(filter_.StartTeleport(now_, destination, /*max_speed=*/10, {&now_, 1}));
   }
 
+  void ApplyDelayedUpdate(Vector3 position, Duration delay) {
+    const TimePoint signing_time = now_ - delay;
+    filter_.StartTeleport(now_, position, /*max_speed=*/10, {&signing_time, 1});
+  }
+
   TeleportFilter filter_{Vector3{}};
   TimePoint now_{};
   Vector3 position_;
@@ -66,6 +71,53 @@ TEST_F(TeleportFilterTest, OutdatedPositionWithALowerLimitDetainsAPlayerOnlyUnti
   StartTeleport(position_ - Vector3{55, 0, 0});
   ReportPoses(0, 15s);
   EXPECT_EQ(ReportPoses(0, 1s), 50);
+}
+
+TEST_F(TeleportFilterTest, UpdateWithAnyDelayDoesNotDetainAPlayerWhoHasStopped) {
+  for (const Duration delay : {2s, 7s, 8s, 9s, 10s, 13s, 100s, 1000s}) {
+    ReportPoses(9, 3s);
+    const Vector3 signed_position = position_;
+    ReportPoses(9, delay);
+    ApplyDelayedUpdate(signed_position, delay);
+    EXPECT_EQ(ReportPoses(0, 1s), 50) << delay.count();
+  }
+}
+
+TEST_F(TeleportFilterTest, DelayedTeleportThatTheGameHasFollowedDoesNotDetainThePlayer) {
+  ReportPoses(9, 3s);
+  const Vector3 destination = position_ = {0, 5000, 0};
+  ReportPoses(9, 20s);
+  ApplyDelayedUpdate(destination, 20s);
+  EXPECT_EQ(ReportPoses(0, 1s), 50);
+}
+
+TEST_F(TeleportFilterTest, TeleportOfABackendWithASlowClockOutlastsTheOldPoses) {
+  ReportPoses(0, 60s);
+  for (const float y : {60.0F, 0.0F}) {
+    ApplyDelayedUpdate({0, y, 0}, 30s);
+    EXPECT_EQ(ReportPoses(0, 20s), 0);
+    position_.y = y;
+    EXPECT_EQ(ReportPoses(0, 1s), 50);
+  }
+}
+
+TEST_F(TeleportFilterTest, SecondDelayedUpdateDoesNotDetainAPlayerWhoHasStopped) {
+  for (const Duration interval : {0s, 2s}) {
+    ReportPoses(60, 4s);
+    ApplyDelayedUpdate(position_ - Vector3{120, 0, 0}, 2s);
+    ReportPoses(0, interval);
+    ApplyDelayedUpdate(position_ - Vector3{102, 0, 0}, 1700ms + interval);
+    ReportPoses(0, 1s);
+    EXPECT_EQ(ReportPoses(0, 1s), 50);
+  }
+}
+
+TEST_F(TeleportFilterTest, UpdateFromBeforeTheFirstPoseIsATeleportOnlyIfItIsOutOfReach) {
+  ReportPoses(0, 300ms);
+  ApplyDelayedUpdate({-30, 0, 0}, 3300ms);
+  EXPECT_EQ(ReportPoses(0, 100ms), 5);
+  ApplyDelayedUpdate({-60, 0, 0}, 3300ms);
+  EXPECT_EQ(ReportPoses(0, 20s), 0);
 }
 
 using TeleportFilterKnownIssueTest = TeleportFilterTest;

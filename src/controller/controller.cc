@@ -46,7 +46,7 @@ class Controller::Impl {
         survey_(config.node_id, initial_map_.members.upserted, HashInteger(config.seed), network_,
                 GetMap(), log_),
         deliveries_(config.node_id, network_, GetMap()),
-        publisher_(network_, replica_, log_, maintainer_,
+        publisher_(network_, replica_, log_, maintainer_, config.clock_origin,
                    std::bind_front(&Impl::HandleEpochReply, this)),
         repairer_(config_, network_, GetMap(), log_, survey_),
         commands_(config.node_id, config.clock_origin, initial_map_, GetMap(), log_, survey_),

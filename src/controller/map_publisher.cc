@@ -11,25 +11,33 @@ constexpr size_t kMaxDirectDeltaSize = 1000;
 }  // namespace
 
 MapPublisher::MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& log,
-                           MapMaintainer& maintainer, ReplyHandler reply_handler)
+                           MapMaintainer& maintainer, ClockOrigin clock_origin,
+                           ReplyHandler reply_handler)
     : network_(network),
       replica_(replica),
       log_(log),
       maintainer_(maintainer),
+      clock_origin_(std::move(clock_origin)),
       reply_handler_(std::move(reply_handler)) {
-  SetMapMessageHandler(network_, [this](TimePoint, NodeId sender, const MapMessage& message) {
-    if (const auto* request = std::get_if<EpochRequest>(&message)) {
-      AnswerEpochRequest(sender, *request);
-    } else if (const auto* epoch_reply = std::get_if<EpochReply>(&message)) {
-      reply_handler_(sender, *epoch_reply);
-    } else if (const auto* fetch = std::get_if<FetchRequest>(&message)) {
-      replica_.AnswerFetch(sender, *fetch);
-    } else if (const auto* reply = std::get_if<FetchReply>(&message)) {
-      for (const ByteView record : reply->deltas) log_.ApplyFetchedSnapshot(record);
-    } else if (const auto* report = std::get_if<KickReport>(&message)) {
-      maintainer_.HandleKickReport(report->kick);
-    }
-  });
+  SetMapMessageHandler(network_,
+                       [this](TimePoint arrival, NodeId sender, const MapMessage& message) {
+                         if (const auto* request = std::get_if<EpochRequest>(&message)) {
+                           AnswerEpochRequest(sender, *request);
+                         } else if (const auto* epoch_reply = std::get_if<EpochReply>(&message)) {
+                           reply_handler_(sender, *epoch_reply);
+                         } else if (const auto* fetch = std::get_if<FetchRequest>(&message)) {
+                           replica_.AnswerFetch(sender, *fetch);
+                         } else if (const auto* reply = std::get_if<FetchReply>(&message)) {
+                           for (const ByteView record : reply->deltas)
+                             log_.ApplyFetchedSnapshot(record);
+                         } else if (const auto* report = std::get_if<KickReport>(&message)) {
+                           maintainer_.HandleKickReport(report->kick);
+                         } else if (const auto* time_request = std::get_if<TimeRequest>(&message)) {
+                           const MapMessage time_reply =
+                               TimeReply{time_request->stamp, clock_origin_.ToUnixTime(arrival)};
+                           network_.SendMessage(sender, PeerChannel::kMap, Serialize(time_reply));
+                         }
+                       });
 }
 
 void MapPublisher::AnswerEpochRequest(NodeId sender, const EpochRequest& request) {

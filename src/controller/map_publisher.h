@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/clock_origin.h"
 #include "controller/map_log.h"
 #include "controller/map_maintainer.h"
 
@@ -13,7 +14,7 @@ class MapPublisher {
   using ReplyHandler = std::function<void(NodeId sender, const EpochReply& reply)>;
 
   MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& log, MapMaintainer& maintainer,
-               ReplyHandler reply_handler);
+               ClockOrigin clock_origin, ReplyHandler reply_handler);
   MapPublisher(const MapPublisher&) = delete;
 
   // Sends a committed delta to every reachable mixer.
@@ -31,6 +32,7 @@ class MapPublisher {
   MapReplica& replica_;
   MapLog& log_;
   MapMaintainer& maintainer_;
+  ClockOrigin clock_origin_;
   ReplyHandler reply_handler_;
   std::map<NodeId, Session> sessions_;
 };

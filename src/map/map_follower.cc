@@ -13,6 +13,7 @@ constexpr Duration kControllerTimeout = 600ms;
 constexpr int kMixersPerRequest = 4;
 constexpr Duration kFetchTimeout = 5s;
 constexpr Duration kUnreachableFetchTimeout = 700ms;
+constexpr Duration kMaxTimeRoundTrip = 1s;
 constexpr size_t kMaxPendingDeltaCount = 64;
 
 }  // namespace
@@ -119,6 +120,16 @@ void MapFollower::HandleMessage(TimePoint /*arrival*/, NodeId /*sender*/, const 
 
 void MapFollower::HandleMessage(TimePoint arrival, NodeId sender, const MessagePart& part) {
   if (sender == fetch_source_ && !part.is_last) fetch_time_ = arrival;
+}
+
+void MapFollower::HandleMessage(TimePoint arrival, NodeId sender, const TimeReply& reply) {
+  if (sender == GetLeader() && arrival - reply.echoed_stamp <= kMaxTimeRoundTrip)
+    time_reply_ = reply;
+}
+
+std::optional<UnixTime> MapFollower::ToLeaderTime(TimePoint time) const {
+  if (!time_reply_) return std::nullopt;
+  return time_reply_->time + (time - time_reply_->echoed_stamp);
 }
 
 void MapFollower::QueueDelta(ByteView encoded_delta) {

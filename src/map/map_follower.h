@@ -50,6 +50,9 @@ class MapFollower {
   Epoch GetHighestSeenEpoch() const;
   // The leading controller, or kNoNode.
   NodeId GetLeader() const { return GetMap().GetLeader(); }
+  // The leader's wall clock at `time`, plus the delay of the last answered TimeRequest. Nullopt
+  // before the first answer.
+  std::optional<UnixTime> ToLeaderTime(TimePoint time) const;
 
  private:
   struct PendingDelta {
@@ -64,6 +67,8 @@ class MapFollower {
   void HandleMessage(TimePoint arrival, NodeId sender, const DeltaPush& push);
   void HandleMessage(TimePoint /*arrival*/, NodeId /*sender*/, const KickReport& /*report*/) {}
   void HandleMessage(TimePoint arrival, NodeId sender, const MessagePart& part);
+  void HandleMessage(TimePoint /*arrival*/, NodeId /*sender*/, const TimeRequest& /*request*/) {}
+  void HandleMessage(TimePoint arrival, NodeId sender, const TimeReply& reply);
   void QueueDelta(ByteView encoded_delta);
   void ApplyPendingDeltas();
   void UpdateMembers();
@@ -92,6 +97,7 @@ class MapFollower {
   TimePoint next_request_time_ = kDistantPast;
   NodeId fetch_source_ = kNoNode;
   TimePoint fetch_time_ = kDistantPast;
+  std::optional<TimeReply> time_reply_;
 };
 
 }  // namespace localemix

@@ -50,6 +50,18 @@ struct KickReport {
   LOCALEMIX_FIELDS(kick)
 };
 
+// Asks for the leader's wall clock, which dates kicks. Unreliable, and repeated.
+struct TimeRequest {
+  TimePoint stamp{};  // The sender's monotonic clock.
+  LOCALEMIX_FIELDS(stamp)
+};
+
+struct TimeReply {
+  TimePoint echoed_stamp{};
+  UnixTime time{};
+  LOCALEMIX_FIELDS(echoed_stamp, time)
+};
+
 // A part of the encoding of a large message.
 struct MessagePart {
   uint64_t offset = 0;
@@ -59,6 +71,6 @@ struct MessagePart {
 };
 
 using MapMessage = std::variant<EpochRequest, EpochReply, FetchRequest, FetchReply, DeltaPush,
-                                KickReport, MessagePart>;
+                                KickReport, MessagePart, TimeRequest, TimeReply>;
 
 }  // namespace localemix

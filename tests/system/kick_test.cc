@@ -122,6 +122,27 @@ TEST_P(LateKickTest, MixerThatLearnsOfAKickLateSparesTheNextLogin) {
   EXPECT_EQ(next_login.GetClient().GetStatus().state, ConnectionState::kConnected);
 }
 
+TEST_P(LateKickTest, MixerOnASlowLinkEndsOnlyTheLoginFromBeforeTheKick) {
+  link_override_ = [this](const Address& source, const Address& destination, LinkConditions& link) {
+    if (!IsPlayerAddress(source) &&
+        std::ranges::count(GetSiteMixers(0), destination, GetAddress) > 0)
+      link.delay += 100ms;
+  };
+  for (const Duration clock_error : {0s, -4s, 4s}) {
+    SCOPED_TRACE(clock_error.count());
+    for (const auto& [id, mixer] : mixers_) wall_clock_errors_[id] = clock_error;
+    WaitUntilSettled();
+    const TestPlayer& player = LogIn(GetBackendTime());
+    SubmitCommand(UpdateSanction{.player_id = kPlayer, .kicked_at = GetUnixTime()});
+    TestPlayer& next_login = LogIn(GetBackendTime());
+    EXPECT_THAT(player.reason,
+                testing::AnyOf(DisconnectReason::kKicked, DisconnectReason::kEvicted));
+    EXPECT_EQ(next_login.GetClient().GetStatus().state, ConnectionState::kConnected);
+    KickPlayer();
+    EXPECT_EQ(next_login.reason, DisconnectReason::kKicked);
+  }
+}
+
 TEST_P(LateKickTest, MixerThatMissedAKickDoesNotEvictTheNextLogin) {
   const PlayerOptions kicked{
       .player_id = kPlayer, .login_generation = 1, .issued_at = GetBackendTime()};

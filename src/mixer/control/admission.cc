@@ -44,7 +44,7 @@ Admission::Admission(const Dependencies& dependencies, uint64_t seed)
       states_(dependencies.states),
       counters_(dependencies.counters),
       random_(seed),
-      kicks_(clock_, follower_.GetMap(), network_, dependencies.token_store) {}
+      kicks_(clock_, follower_, network_, dependencies.token_store) {}
 
 void Admission::ObserveTicket(const Identity& identity) {
   kicks_.ObserveToken(follower_.GetHighestSeenEpoch(), identity);

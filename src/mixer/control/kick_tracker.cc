@@ -8,17 +8,18 @@ namespace {
 
 // Between a controller's wall clock and a mixer's.
 constexpr Duration kMaxServerClockError = 10s;
-constexpr Duration kMaxContactGap = 1s;
-// A mixer has the leader's map this long after it has regained contact.
-constexpr Duration kMaxCatchUpTime = 3s;
 constexpr Duration kTokenBatchInterval = 100ms;
 constexpr size_t kMaxSentTokenCount = 1'000'000;  // They fit in one message.
 
 }  // namespace
 
-KickTracker::KickTracker(const MixerClock& clock, const LocaleMap& map, PeerNetwork& network,
+KickTracker::KickTracker(const MixerClock& clock, const MapFollower& follower, PeerNetwork& network,
                          RecordStore& store)
-    : clock_(clock), map_(map), network_(network), store_(store) {
+    : clock_(clock),
+      follower_(follower),
+      map_(follower.GetMap()),
+      network_(network),
+      store_(store) {
   for (const Bytes& record : store.TakeLoadedRecords()) {
     if (ObservedToken token; Deserialize(record, token)) tokens_[token.player_id] = token;
   }
@@ -27,10 +28,13 @@ KickTracker::KickTracker(const MixerClock& clock, const LocaleMap& map, PeerNetw
 }
 
 void KickTracker::ObserveToken(Epoch epoch, const Identity& identity) {
-  const UnixTime now = clock_.GetUnixTime();
-  const ObservedToken token{
-      identity.player_id, identity.issued_at, identity.expires_at, epoch, now, true};
-  if (StoreToken(token) && token.issued_at > now) unsent_tokens_.push_back(token);
+  const ObservedToken token{identity.player_id,
+                            identity.issued_at,
+                            identity.expires_at,
+                            epoch,
+                            EstimateLeaderTime(clock_.now),
+                            clock_.now};
+  if (StoreToken(token) && token.issued_at > token.arrival_time) unsent_tokens_.push_back(token);
 }
 
 bool KickTracker::StoreToken(const ObservedToken& token) {
@@ -43,7 +47,7 @@ bool KickTracker::StoreToken(const ObservedToken& token) {
   const bool is_changed = is_new_player || is_newer || expires_at > stored.expires_at;
   if (is_newer) stored = token;
   stored.expires_at = expires_at;
-  if (is_changed && stored.issued_at > clock_.GetUnixTime())
+  if (is_changed && stored.issued_at > EstimateLeaderTime(clock_.now))
     store_.StoreRecord(ToInteger(stored.player_id), expires_at, Serialize(stored));
   return is_new_player || is_newer;
 }
@@ -65,15 +69,12 @@ void KickTracker::SendPostdatedTokens(NodeId peer) {
     network_.SendReliableMessage(peer, PeerChannel::kUsedToken, Serialize(tokens));
 }
 
-void KickTracker::TrackLeaderContact() {
-  if (!network_.IsReachable(map_.GetLeader()) || clock_.now > contact_end_ + kMaxContactGap)
-    contact_start_ = clock_.now;
-  contact_end_ = clock_.now;
+UnixTime KickTracker::EstimateLeaderTime(TimePoint time) const {
+  return follower_.ToLeaderTime(time).value_or(clock_.GetUnixTime() + (time - clock_.now));
 }
 
 void KickTracker::ApplyNewKicks() {
   if (applied_kicks_.GetDigest() == map_.GetKicks().GetDigest()) return;
-  TrackLeaderContact();
   for (size_t index = 0; index < RecordTable<KickRecord>::Records::kShardCount; ++index) {
     const auto& shard = map_.GetKicks().GetRecords().GetShard(index);
     if (&shard == &applied_kicks_.GetRecords().GetShard(index)) continue;  // Shared, so unchanged.
@@ -94,12 +95,11 @@ void KickTracker::ApplyKick(const KickRecord& kick) {
   const auto entry = tokens_.find(kick.id);
   if (entry == tokens_.end()) return;
   const ObservedToken& token = entry->second;
-  // A mixer that was cut off learns of a kick late, possibly after the player's next login. Its
-  // epoch then proves nothing, and the servers' clocks decide.
-  const bool is_epoch_current = token.is_local && clock_.now >= contact_start_ + kMaxCatchUpTime;
-  const UnixTime latest_kick_time =
-      map_.GetSanction(kick.id).kicked_at + (is_epoch_current ? kMaxServerClockError : 0s);
-  if (token.arrival_epoch >= kick.epoch || token.arrival_time > latest_kick_time) return;
+  // The player's next login can arrive before the kick does, so an older epoch is not enough.
+  const UnixTime arrival_time =
+      token.local_arrival ? EstimateLeaderTime(*token.local_arrival) : token.arrival_time;
+  if (token.arrival_epoch >= kick.epoch || arrival_time > map_.GetSanction(kick.id).kicked_at)
+    return;
   uncommitted_kicks_[kick.id] = {kick.id, kick.epoch, token.issued_at + 1us, token.expires_at};
 }
 
@@ -110,7 +110,6 @@ bool KickTracker::IsKicked(const Identity& identity) const {
 }
 
 void KickTracker::SendReports() {
-  TrackLeaderContact();
   if (!unsent_tokens_.empty() && clock_.now >= token_send_time_) {
     token_send_time_ = clock_.now + kTokenBatchInterval;
     const Bytes message = Serialize(std::exchange(unsent_tokens_, {}));
@@ -121,6 +120,8 @@ void KickTracker::SendReports() {
   }
   if (clock_.now < report_time_) return;
   report_time_ = clock_.now + kReportInterval;
+  network_.SendMessage(map_.GetLeader(), PeerChannel::kMap,
+                       Serialize(MapMessage(TimeRequest{clock_.now})));
   for (const auto& [player_id, kick] : uncommitted_kicks_) {
     network_.SendMessage(map_.GetLeader(), PeerChannel::kMap,
                          Serialize(MapMessage(KickReport{kick})));

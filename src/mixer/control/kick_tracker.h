@@ -3,7 +3,7 @@
 #include <absl/container/btree_map.h>
 
 #include "base/expiring_map.h"
-#include "map/locale_map.h"
+#include "map/map_follower.h"
 #include "mixer/mixer_config.h"
 #include "peer/peer_network.h"
 #include "protocol/token.h"
@@ -11,15 +11,15 @@
 namespace localemix {
 
 // Decides which tokens a kick refuses, without comparing the backend's clock with a server's: those
-// that some mixer had seen before the kick's epoch, and the player's earlier ones. It reports its
-// own findings to the leader until the map includes them, so that every other mixer refuses them
-// too.
+// that some mixer had seen before the kick's epoch and time, and the player's earlier ones. It
+// reports its own findings to the leader until the map includes them, so that every other mixer
+// refuses them too.
 //
 // Only a token whose issue time is ahead of the servers' clocks depends on that. Mixers send those
 // to each other and keep them in `store`, so that they outlast a restart.
 class KickTracker {
  public:
-  KickTracker(const MixerClock& clock, const LocaleMap& map, PeerNetwork& network,
+  KickTracker(const MixerClock& clock, const MapFollower& follower, PeerNetwork& network,
               RecordStore& store);
 
   // Call for every authentic ticket that arrives or is renewed. `epoch` is the highest seen.
@@ -39,8 +39,8 @@ class KickTracker {
     UnixTime issued_at{};
     UnixTime expires_at{};  // Of all the player's tokens.
     Epoch arrival_epoch{};
-    UnixTime arrival_time{};
-    bool is_local = false;  // This mixer has seen it. Not sent.
+    UnixTime arrival_time{};                 // On the leader's clock.
+    std::optional<TimePoint> local_arrival;  // If this run of this mixer has seen it. Not sent.
     LOCALEMIX_FIELDS(player_id, issued_at, expires_at, arrival_epoch, arrival_time)
   };
 
@@ -48,9 +48,10 @@ class KickTracker {
   bool StoreToken(const ObservedToken& token);
   void ReceiveTokens(ByteView message);
   void ApplyKick(const KickRecord& kick);
-  void TrackLeaderContact();
+  UnixTime EstimateLeaderTime(TimePoint time) const;
 
   const MixerClock& clock_;
+  const MapFollower& follower_;
   const LocaleMap& map_;
   PeerNetwork& network_;
   RecordStore& store_;
@@ -60,9 +61,6 @@ class KickTracker {
   absl::btree_map<PlayerId, KickRecord> uncommitted_kicks_;
   TimePoint report_time_ = kDistantPast;
   TimePoint token_send_time_ = kDistantPast;
-  // Between these times, this mixer has been running and has reached the leader.
-  TimePoint contact_start_ = kDistantPast;
-  TimePoint contact_end_ = kDistantPast;
 };
 
 }  // namespace localemix

@@ -23,6 +23,10 @@ TEST_P(RandomFaultsTest, KeepsEveryPromise) {
 INSTANTIATE_TEST_SUITE_P(FirstSeeds, RandomFaultsTest, testing::Range(1, 13),
                          testing::PrintToStringParamName());
 
+// A resumed mixer reads a runner's queued poses after a peer's record of that runner.
+INSTANTIATE_TEST_SUITE_P(PausedMixer, RandomFaultsTest, testing::Values(700000027),
+                         testing::PrintToStringParamName());
+
 // Each cheer takes the mixes across kMaxUncrowdedVoices.
 LoadTestOptions MakeSmallPlazaOptions(uint64_t seed) {
   LoadTestOptions options = MakeSmallWorldOptions(seed);

@@ -30,5 +30,6 @@ K11 is the longer form: an end that sends every packet late. Packets that take 3
 stamps of a 160 ms link between clocks that are 150 ms further apart. No estimator of one link can tell the two apart. The offset is corrected
 within 100 ms of the first timely packet (`CorrectsTheOffsetOnceAStarvedEndSendsInTime`).
 
-A fix needs the true send times, from a clock in the sender or the kernel's transmit timestamps. That was not built.
+A fix needs the true send times. The client library reads its clock as it sends, and so do mixers for their clients' packets since
+[late-mixes.md](late-mixes.md). What remains is a wait after the stamp: in a descheduled thread, in the kernel, or in a late load generator.
 `ClockStartupKnownIssueTest.OffsetIsRightWhileAnEndSendsLate` is expected to fail.

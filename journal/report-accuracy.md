@@ -23,6 +23,7 @@ From 500000000, 800 F and 800 C seeds had three `covered_share` failures before 
 | K14 | Fixed before. P 120002281 passes, and so does `OutageNoticeTest.CoversALinkThatIsCutAsTheListenersSiteRestarts` |
 | K17 | Fixed before. Its 22 overloaded seeds from 100 have no `unexplained_omission`. All of them collapse, with gaps and long notices |
 | K65 | The notice of C 120006813 (at 0.2.0) was true. The record has a speaker 37 m away whose frames took 340 ms. Its first emission came 12 ms after the time in which the checker looks for its holder, so the checker knew no route for it. C 800000527 showed it again, with a joining speaker 190 ms from its nearest site. The checker now uses the best route then, which no position can beat (`NoticeCheckTest.JudgesTheStalePositionOfAJoiningSpeakerByItsBestRoute`) |
+| A teleport in a cheer | A model-run tester's simulated cheer with refusals had 1,826 `unexplained_omission`, for the frames in which speakers teleported. A bot sends such a frame from the destination, where it was refused with a notice, but the checker compared that notice with the origin. It now uses the destination, which leaves 0. The client library discards and reports such a frame. Test: `OmissionCheckTest.FrameInWhichItsSpeakerTeleports…` |
 | K66 | `false_report_percent` compares a notice for single frames with the pair's p99. Of 39 such pairs in the 15 seeds above 2% (of 400), 16 had frames over 150 ms and 20 over 143 ms. Three estimates were 6 to 8 ms too high. A notice starts at 144 ms, so that none is missed. The mean of 800 F seeds is 0.22% |
 
 ## Open
@@ -34,6 +35,6 @@ From 500000000, 800 F and 800 C seeds had three `covered_share` failures before 
 | K15 | With such an error, a `stale_position` notice starts after the first frames of a spurt. That is K15's symptom, and links to a restarted site are new, but its runs were not traced. A scripted restart on a symmetric route loses no frame without a notice | Notices that were 40 ms wider had given false ones. The safe bound would report 20 ms of absent speech as over 400 ms | `…StalePositionNoticeCoversTheStartOfASpurtOnAnAsymmetricRoute` |
 | Rest of K23 and K79 | Routes of 115 to 143 ms have the cause `placement` for 6 s | One sample cannot tell a queue from distance. Trusting it had blamed physics for routes of 103 ms | `SpeakerMonitorKnownIssueTest.ReportsPhysicsSoonAfterAJoinIfTheRouteIsSlightlyTooLong` |
 | K20, K22 | A delay peak in a crowd is not reported if the holder fails or is left before its updates arrive. K20's two seeds pass now. K22 did not recur in 23 overloaded plazas, so its cause is a guess | Only that holder knew whose frames were late. Playing a mix only after its updates would delay or lose speech | `…ReportsAPeakThatAFailedHolderHasNotDescribed` |
-| Rest of K64 | A true notice's margin reaches into a second without loss (P 120000937), or all closing packets are lost | A narrower notice can miss its frames. See also [outage-audience.md](outage-audience.md) | `OutageNoticeKnownIssueTest.LossOfAllClosingPacketsCausesANotice` |
+| Rest of K64 | A true notice's margin reaches into a second without loss (P 120000937; C 800000937, 800002025 and 800002376 after one lost mix; C 800001764 after a frame omitted at 39.92 m), or all closing packets are lost | A narrower notice can miss its frames. See also [outage-audience.md](outage-audience.md) | `OutageNoticeKnownIssueTest.LossOfAllClosingPacketsCausesANotice` |
 | K25 | Seven of its eight seeds pass at 9484736. In C 73001538, a listener lacks 30 frames, with a notice | They are lost at a handover that shortens a route of 549 ms. That is a loss at a transition, and no wrong report | `TransitionLossKnownIssueTest.HandoverToAMuchShorterRouteLosesNoFrame` |
 | K84 | Frames can be absent without a refusal for load | No system can mix a frame that the network drops, and a late one must be dropped. Nor has a route over 200 ms a position of at most that age | `NoticeDatingKnownIssueTest.OnlyARefusalOmitsFrames` |

@@ -96,5 +96,16 @@ TEST_F(OmissionCheckTest, NoticeCoversOnlyItsSpeakers) {
   EXPECT_EQ(CountOmissions(), 0);
 }
 
+TEST_F(OmissionCheckTest, FrameInWhichItsSpeakerTeleportsHasTheDistanceOfTheDestination) {
+  RemoveFrames({4s, 4s});
+  std::vector<Waypoint>& waypoints = GetPlayer(kSpeaker).waypoints;
+  waypoints.push_back({4010ms, {20, 0, 0}, MoveKind::kTeleport});
+  AddNotice(NoticeReason::kLate, {4s, 4s}, std::nullopt).beyond_distance = 15;
+  EXPECT_EQ(CountOmissions(), 0);
+  waypoints.back().position.x = 5;
+  notices.back().notice.beyond_distance = 9;
+  EXPECT_EQ(CountOmissions(), 1);
+}
+
 }  // namespace
 }  // namespace localemix

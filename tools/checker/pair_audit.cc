@@ -53,7 +53,12 @@ FrameOutcome ExplainAbsence(const PairAudit& pair, NoticeSpan unnamed_notices,
   if (speaker.IsInFailoverGap(capture_time) || listener.IsInFailoverGap(capture_time)) {
     return FrameOutcome::kFailoverGap;
   }
-  const double distance = GetDistance(*speaker.trace, *listener.trace, capture_time);
+  // A bot sends the frame in which it teleports from the destination. The client library discards
+  // it.
+  const Duration send_time = capture_time + kFrameDuration;
+  const bool has_teleport = !FindTimes(speaker.teleport_times, {capture_time, send_time}).empty();
+  const double distance =
+      GetDistance(*speaker.trace, *listener.trace, has_teleport ? send_time : capture_time);
   return std::min(FindCoveringNotice(pair.notices, capture_time, distance),
                   FindCoveringNotice(unnamed_notices, capture_time, distance));
 }

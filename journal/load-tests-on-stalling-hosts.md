@@ -19,6 +19,8 @@ A wrong guess was that concurrent runs reserve the same cores: runs under 1,000 
 
 - `CommandTest` still fails on any violation, valid run or not. It accepts status 3 only if the sole reason is lateness, no datagram was dropped, and the lateness at p99
   is within the longest stall that the independent probe threads saw. On a host that does not stall it is the same test as before.
-- `AreCaughtOnRealProcesses` still needs every fault to be caught. A miss fails at once, unless the host stalled for over 20 ms in that run; then the fault gets up to three more runs.
+- `AreCaughtOnRealProcesses` still needs every fault to be caught. A miss fails at once, unless the host stalled for over 20 ms in that run and the fault is one of the five that a stall excuses; then it gets up to three more runs.
 
 The load test's own limits are unchanged. **Cost:** about two minutes of CI.
+
+A model-run reviewer checked the change, and narrowed the repeats to those five faults. With every process stopped for 150 ms in each second, `CommandTest` still fails; in every fifth second, it passes.

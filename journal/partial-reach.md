@@ -10,3 +10,7 @@
 | A full gateway refused a player although connections from the player's own address carried only probes | Every connection of that address that had shown a token was protected | Only for its first 5 s, in which it may still be joining | `OldProbeConnectionMakesWayForAClientOfTheSameHost` |
 
 **Cost.** A listener whose planned successor needs over 4 s to get ready moves twice in a drain.
+
+**Open.** Opening TLS connections during a session took 2.0 to 2.7 s at 320 ms of round trip (measured). The client waits 500 ms,
+TCP and TLS 1.2 take three round trips, and the new address and lease two more. Connections opened in advance would not survive a change of address,
+and Debian 12's Mbed TLS has no TLS 1.3. No code was tried. Test: `OpeningTunnelsOnALongRouteCausesNoLongGap`, which models the transport.

@@ -1,6 +1,6 @@
 # Reproductions whose set-up a fix made impossible
 
-Model-run testers showed each bug of 0.2.0 with a script on real processes. Nine of those scripts depended on the behaviour that was
+Model-run testers showed each bug of 0.2.0 with a script on real processes. Eight of those scripts depended on the behaviour that was
 fixed, or on an old format. They were changed as below, and then passed with and without their trigger.
 
 | Bug | Why it no longer ran | Change |

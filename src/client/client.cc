@@ -186,7 +186,7 @@ class Client::Impl {
     next = std::min({next, receiver_.Poll(now), prober_.Poll(now)});
     if (now >= report_check_time_) UpdateReport();
     ReportMutedVoice();
-    links_.QueuePendingVolumes();
+    links_.QueuePendingVolumes(now);
     links_.ForEachLink([&](MixerLink& link) {
       while (link.GetSendTime() <= now) SendUplink(now, link);
       next = std::min(next, link.GetSendTime());

@@ -7,6 +7,23 @@ namespace {
 
 constexpr Duration kDelayTolerance = 2ms;
 constexpr Duration kCountInterval = 2s;
+constexpr Duration kMinSharedRise = 20ms;
+
+// A rise of the delays to all sites, at least two, is that of the access link. No route avoids it.
+SiteDelays AddSharedRise(SiteDelays lowest, const SiteDelays& measured) {
+  int rise = kUnreachable;
+  int site_count = 0;
+  for (size_t index = 0; index < measured.delays.size(); ++index) {
+    if (measured.delays[index] == kUnreachable) continue;
+    rise = std::min(rise, measured.delays[index] - lowest.delays[index]);
+    ++site_count;
+  }
+  if (site_count < 2 || rise < ToCompactDelay(kMinSharedRise)) return lowest;
+  for (CompactDelay& delay : lowest.delays) {
+    if (delay != kUnreachable) delay = std::min(delay + rise, kUnreachable - 1);
+  }
+  return lowest;
+}
 
 }  // namespace
 
@@ -14,6 +31,7 @@ bool ClientReporter::UpdateReport(TimePoint now, const SiteDelays& measured_dela
                                   SiteMask silent_sites, Duration playout_buffer,
                                   uint32_t over_budget_count, bool has_congested_network) {
   lowest_delays_.AddSample(now, measured_delays);
+  const SiteDelays lowest_delays = AddSharedRise(lowest_delays_.GetDelays(), measured_delays);
   SiteDelays site_delays = measured_delays;
   for (size_t index = 0; index < report_.site_delays.delays.size(); ++index) {
     const auto site = static_cast<SiteId>(index);
@@ -24,7 +42,7 @@ bool ClientReporter::UpdateReport(TimePoint now, const SiteDelays& measured_dela
   const bool has_changed =
       cohort != report_.cohort || has_congested_network != report_.has_congested_network ||
       site_delays.DiffersFrom(report_.site_delays, kDelayTolerance) ||
-      lowest_delays_.GetDelays().DiffersFrom(report_.lowest_delays, kDelayTolerance) ||
+      lowest_delays.DiffersFrom(report_.lowest_delays, kDelayTolerance) ||
       std::chrono::abs(playout_buffer - FromCompactDelay(report_.playout_buffer)) >
           kDelayTolerance ||
       (over_budget_count != report_.over_budget_count && now >= report_time_ + kCountInterval);
@@ -33,7 +51,7 @@ bool ClientReporter::UpdateReport(TimePoint now, const SiteDelays& measured_dela
   report_time_ = now;
   report_.has_congested_network = has_congested_network;
   report_.site_delays = site_delays;
-  report_.lowest_delays = lowest_delays_.GetDelays();
+  report_.lowest_delays = lowest_delays;
   report_.playout_buffer = ToCompactDelay(playout_buffer);
   report_.over_budget_count = over_budget_count;
   report_.cohort = cohort;

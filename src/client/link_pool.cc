@@ -92,10 +92,12 @@ void LinkPool::BroadcastVolume(const SpeakerVolume& change) {
   }
 }
 
-void LinkPool::QueuePendingVolumes() {
+void LinkPool::QueuePendingVolumes(TimePoint now) {
+  // About 70 full packets a second, well within the mixer's limit.
+  constexpr Duration kIntervalPerVolume = 250us;
   constexpr size_t kMaxBacklogSize = 128;
   for (Entry& entry : entries_) {
-    if (entry.pending_volumes.empty() ||
+    if (entry.pending_volumes.empty() || now < entry.next_volume_time ||
         entry.link->GetControlChannel().GetBacklogSize() > kMaxBacklogSize)
       continue;
     // Returns to the default come first, because the mixer limits the number of other volumes.
@@ -105,6 +107,7 @@ void LinkPool::QueuePendingVolumes() {
           entry.link->QueueMessage(SpeakerVolume{speaker_id, volume});
       }
     }
+    entry.next_volume_time = now + std::ssize(entry.pending_volumes) * kIntervalPerVolume;
     entry.pending_volumes.clear();
   }
 }

@@ -42,7 +42,7 @@ class LinkPool {
   // behind them. So each link holds the newest volume of each speaker until its backlog is short.
   void BroadcastVolume(const SpeakerVolume& change);
   // Call before the links send.
-  void QueuePendingVolumes();
+  void QueuePendingVolumes(TimePoint now);
 
   template <typename Function>
   void ForEachLink(const Function& function) const {
@@ -58,6 +58,7 @@ class LinkPool {
     TimePoint open_time{};
     bool is_polling_requested = false;
     std::map<PlayerId, float> pending_volumes;
+    TimePoint next_volume_time = kDistantPast;
   };
   struct Backoff {
     Address address;

@@ -126,6 +126,9 @@ void MixerLink::QueueMessage(const ClientMessage& message) {
     state_time_ = send_time_;
     voice_ = {};  // It was spoken at the old position.
   }
+  if (const auto* change = std::get_if<BlockChange>(&message);
+      change != nullptr && change->is_blocked)
+    block_message_count_ = message_count_;
   control_.QueueMessage(message);
 }
 
@@ -221,6 +224,14 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   uplink.control = has_new_state || (uplink.grant && !HasReceivedDownlink())
                        ? control_.MakeRedundantSegment(now, resend_timeout, control_buffer)
                        : control_.MakeSegment(now, resend_timeout, control_buffer);
+  // Speech must not overtake a block. A frame that cannot travel with it is reported as lost.
+  if (uplink.voice && message_count_ - control_.GetBacklogSize() < block_message_count_) {
+    if (const auto segment = control_.PackBacklog(control_buffer)) {
+      uplink.control = *segment;
+    } else {
+      uplink.voice->payload = {};
+    }
+  }
 
   DatagramBuffer body;
   DatagramBuffer datagram;
@@ -268,6 +279,7 @@ void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
     QueueMessage(BlockChange{player_id, true});
   }
   QueueMessage(PreferencesComplete{});
+  block_message_count_ = 0;  // The mixer publishes no frame before that message.
 }
 
 void MixerLink::ReceiveHelloTiming(TimePoint arrival, const HelloReply& reply) {

@@ -132,7 +132,8 @@ class MixerLink {
   ClockId clock_id_{};
   std::optional<SecureChannel> channel_;
   VoiceRepeater voice_;
-  uint32_t message_count_ = 0;  // Of `control_`.
+  uint32_t message_count_ = 0;        // Of `control_`.
+  uint32_t block_message_count_ = 0;  // `message_count_` after the latest new block.
   TeleportTracker teleports_;
 };
 

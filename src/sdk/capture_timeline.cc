@@ -1,12 +1,29 @@
 #include "sdk/capture_timeline.h"
 
 namespace localemix {
+namespace {
+
+// The mixer's jitter buffer absorbs a shorter burst of calls.
+constexpr Duration kMinPacedBacklog = 250ms;
+
+}  // namespace
 
 bool CaptureTimeline::AddBlock(TimePoint now, size_t sample_count) {
   const int64_t ticks = static_cast<int64_t>(sample_count) * kSampleRate;
   pending_ticks_ += ticks;
-  if (HasCompleteFrame()) pacer_.AddBlock(ToDuration(ticks), ToDuration(pending_ticks_));
-  return clock_.PlaceBlock(now, sample_count).follows_pause;
+  const bool follows_pause = clock_.PlaceBlock(now, sample_count).follows_pause;
+  if (HasCompleteFrame()) UpdatePacer(now, ToDuration(ticks));
+  return follows_pause;
+}
+
+// A game may push one long block of its device in many calls. The first of those is late by the
+// rest.
+void CaptureTimeline::UpdatePacer(TimePoint now, Duration block_duration) {
+  if (now < burst_end_) return;
+  Duration backlog = now - clock_.GetBlockEnd();
+  if (backlog < kMinPacedBacklog) backlog = 0us;
+  burst_end_ = now + backlog / 2;
+  pacer_.AddBlock(block_duration + backlog, ToDuration(pending_ticks_) + backlog);
 }
 
 std::optional<FrameStamp> CaptureTimeline::TakeFrame() {

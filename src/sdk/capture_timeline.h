@@ -31,6 +31,7 @@ class CaptureTimeline {
   std::optional<FrameStamp> TakeFrame();
 
  private:
+  void UpdatePacer(TimePoint now, Duration block_duration);
   int64_t GetTicksPerFrame() const { return int64_t{kFrameSamples} * sample_rate_; }
   Duration ToDuration(int64_t ticks) const {
     return FromSamples(static_cast<double>(ticks) / sample_rate_);
@@ -39,6 +40,7 @@ class CaptureTimeline {
   int sample_rate_;
   DeviceClock clock_;
   FramePacer pacer_;
+  TimePoint burst_end_ = kDistantPast;  // Earlier calls belong to the last block of `pacer_`.
   int64_t pending_ticks_ = 0;  // Not yet in a frame. A second has kSampleRate * sample_rate_ ticks.
   std::optional<FrameStamp> last_frame_;
 };

@@ -23,5 +23,19 @@ TEST(ClientReporterTest, KeepsTheDelayOfAnUnlistedSiteButNotOfASilentOne) {
   EXPECT_EQ(silent.site_delays.GetDelay(kHome), kUnreachable);
 }
 
+TEST(ClientReporterTest, LowestDelaysFollowOnlyARiseThatAllSitesShare) {
+  ClientReporter reporter(std::nullopt);
+  const auto report_lowest_delays = [&](const SiteDelays& measured) {
+    reporter.UpdateReport({}, measured, 0, 0us, 0, false);
+    return reporter.GetReport().lowest_delays;
+  };
+  const SiteDelays usual{{100, 400, 700}};
+  EXPECT_EQ(report_lowest_delays(usual), usual);
+  EXPECT_EQ(report_lowest_delays({{2100, 2400, 700}}), usual);
+  EXPECT_EQ(report_lowest_delays({{2100, kUnreachable, kUnreachable}}), usual);
+  EXPECT_EQ(report_lowest_delays({{3000, 2400, 2700}}), (SiteDelays{{2100, 2400, 2700}}));
+  EXPECT_EQ(report_lowest_delays(usual), usual);
+}
+
 }  // namespace
 }  // namespace localemix

@@ -158,5 +158,15 @@ TEST_F(CommandTest, BadInputIsNamed) {
   }
 }
 
+TEST_F(CommandTest, MapIsRestoredAfterAWipeOfMostControlDisks) {
+  ASSERT_TRUE(WriteFileAtomically(GetPath("faults"),
+                                  "time_ms,action,target,value\n"
+                                  "4000,wipe,control:majority,\n4100,restart,all,\n"));
+  RunCommand({"--players=4", "--seconds=10", "--settle-seconds=2",
+              "--sites=London,Frankfurt,Washington", "--mixers-per-site=1", "--faults",
+              GetPath("faults")});
+  EXPECT_THAT(ReadOutput(), HasSubstr("PASS  Acknowledged map changes survive"));
+}
+
 }  // namespace
 }  // namespace localemix

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "checker/thresholds.h"
 #include "checker/violation_log.h"
@@ -77,7 +78,10 @@ std::vector<std::string> ListClauses(const Json& report) {
 
 // The checker excuses loss and notices during a host stall, so such a run cannot show a miss.
 bool IsInconclusive(const Json& report, const PlantedFault& fault) {
-  return std::ranges::count(ListClauses(report), fault.expected_clause) == 0 &&
+  const std::set<std::string> excusable_names = {
+      "drops_bursts", "drops_one_in_500", "plays_old_audio", "reports_false_loss", "hides_loss"};
+  return excusable_names.contains(fault.name) &&
+         std::ranges::count(ListClauses(report), fault.expected_clause) == 0 &&
          report.value("host_stall_max_ms", 0.0) > ToMilliseconds(thresholds::kMaxIgnoredHostStall);
 }
 

@@ -150,6 +150,7 @@ TEST_P(CaptureTimeTest, SpeechAfterModeratorsUnmuteIsHeardOrReported) {
   ScheduleToneChange(kTestToneHertz, 2s, kPrivateHertz);
   const double lost_ms = 2000 - MeasureToneMilliseconds(RecordListener(5s), kTestToneHertz);
   EXPECT_GE(SumReportedMilliseconds(), lost_ms - 20);
+  EXPECT_LE(SumReportedMilliseconds(), lost_ms + 100 + static_cast<double>(GetParam()) / 48);
 }
 
 // No talk spurt follows, because with long blocks its start can cause a notice of its own.

@@ -63,6 +63,19 @@ TEST_P(DeviceFormatTest, OutputHasNoGlitch) { ExpectCleanTone({.output = GetPara
 
 INSTANTIATE_TEST_SUITE_P(Formats, DeviceFormatTest, testing::ValuesIn(ListFormats()));
 
+using BatchedCallsTest = DeviceFormatTest;
+
+TEST_P(BatchedCallsTest, MicrophoneHasNoGlitch) { ExpectCleanTone({.microphone = GetParam()}); }
+
+INSTANTIATE_TEST_SUITE_P(
+    Formats, BatchedCallsTest,
+    testing::Values(DeviceFormat{.block_size = 960, .batch_period = 1s},
+                    DeviceFormat{.block_size = 960, .batch_period = 700ms},
+                    DeviceFormat{.sample_rate = 44100, .block_size = 128, .batch_period = 900ms},
+                    DeviceFormat{.block_size = 4096, .batch_period = 800ms},
+                    DeviceFormat{.block_size = 1024, .batch_period = 500ms},
+                    DeviceFormat{.block_size = 1024, .batch_period = 260ms}));
+
 using DeviceFormatKnownIssueTest = SoundTest;
 
 TEST_F(DeviceFormatKnownIssueTest, IrregularMicrophoneBlocksCauseNoGlitch) {

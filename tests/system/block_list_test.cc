@@ -136,5 +136,33 @@ TEST_F(BlockListTest, DistantClientUploadsItsListOnceToEachMixer) {
   EXPECT_LT(sent_bytes, 3 * kListSize / 2);
 }
 
+// The parameter is the number of other blocks, which may exceed a packet.
+class LostBlockTest : public ConversationTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(LostBlockTest, SpeechDoesNotOvertakeTheBlock) {
+  bool is_offline = false;
+  link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+    if (is_offline && source == speaker_.GetAddress()) link.loss_probability = 1;
+  };
+  speaker_.is_talking = true;
+  for (Duration outage = 30ms; outage < 1200ms; outage += 110ms) {
+    RunFor(3s);
+    ASSERT_GT(listener_.heard[speaker_.GetId()].back().sequence + 20, speaker_.next_sequence);
+    is_offline = true;
+    for (uint64_t index = 0; index < GetParam(); ++index)
+      ASSERT_TRUE(speaker_.GetClient().BlockPlayer(PlayerId{HashInteger(outage.count() + index)}));
+    ASSERT_TRUE(speaker_.GetClient().BlockPlayer(listener_.GetId()));
+    const uint32_t first_private_sequence = speaker_.next_sequence;
+    RunFor(outage);
+    is_offline = false;
+    RunFor(2s);
+    EXPECT_LT(listener_.heard[speaker_.GetId()].back().sequence, first_private_sequence)
+        << outage.count();
+    speaker_.GetClient().UnblockPlayer(listener_.GetId());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Counts, LostBlockTest, testing::Values(0, 150));
+
 }  // namespace
 }  // namespace localemix

@@ -1,5 +1,7 @@
 // Clients that reach only some mixers, or only mixers that refuse them.
 
+#include "client/client_timing.h"
+#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -67,6 +69,34 @@ TEST_F(PartialReachTest, ReasonTellsRefusingMixersFromSilentOnes) {
   BlockAllMixers();
   RunFor(10s);
   EXPECT_EQ(player.reason, DisconnectReason::kUnreachable);
+}
+
+using TunnelKnownIssueTest = ClusterTest;
+
+// The transport is modeled: it waits, needs three round trips for TCP and TLS 1.2, and then has a
+// new address.
+TEST_F(TunnelKnownIssueTest, OpeningTunnelsOnALongRouteCausesNoLongGap) {
+  constexpr Duration kRoundTrip = 360ms;
+  bool is_blocked = false;
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (!IsPlayerAddress(source) && !IsPlayerAddress(destination)) return;
+    link.delay += kRoundTrip / 2 - 5ms;
+    link.loss_probability = is_blocked ? 1 : 0;
+  };
+  TestPlayer& player = AddPlayer({});
+  RunFor(15s);
+  const auto has_emission = [&] {
+    return network_.GetElapsedTime() - player.GetLastEmissionTime() < kRoundTrip;
+  };
+  ASSERT_TRUE(has_emission());
+  const Duration start = network_.GetElapsedTime();
+  is_blocked = true;
+  RunFor(kClientTiming.retry_interval + 3 * kRoundTrip);
+  is_blocked = false;
+  player.ChangeAddress(AllocateAddress(player));
+  ASSERT_FALSE(has_emission());
+  ASSERT_TRUE(network_.RunUntil(has_emission, 3s));
+  ExpectKnownFailure([&] { EXPECT_LE(ToMilliseconds(network_.GetElapsedTime() - start), 2000); });
 }
 
 }  // namespace

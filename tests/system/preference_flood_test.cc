@@ -16,16 +16,16 @@ class PreferenceFloodTest : public ConversationTest {
   }
 
   // Returns the number of the speaker's frames that the listener has heard meanwhile.
-  size_t RunWithChanges(Duration duration) {
+  size_t RunWithChanges(Duration duration, Duration interval = 50ms) {
     const size_t previous_count = listener_.CountHeardFrames(speaker_);
-    for (; duration > 0ms; duration -= 50ms) {
+    for (; duration > 0ms; duration -= interval) {
       volume_ += 0.001F;
       for (uint64_t index = 0; index < 1000; ++index) {
         EXPECT_TRUE(
             listener_.GetClient().SetSpeakerVolume(PlayerId{HashInteger(1000 + index)}, volume_));
         EXPECT_TRUE(listener_.GetClient().BlockPlayer(PlayerId{HashInteger(3000 + index)}));
       }
-      RunFor(50ms);
+      RunFor(interval);
     }
     return listener_.CountHeardFrames(speaker_) - previous_count;
   }
@@ -47,6 +47,12 @@ TEST_F(PreferenceFloodTest, BlockIsNotDelayed) {
 TEST_F(PreferenceFloodTest, MuteIsNotDelayed) {
   ASSERT_TRUE(listener_.GetClient().SetSpeakerVolume(speaker_.GetId(), 0));
   ExpectSilenceWithinOneSecond();
+}
+
+TEST_F(PreferenceFloodTest, ChangesInEachGameFrameStayWithinThePacketLimit) {
+  link_override_ = nullptr;
+  RunWithChanges(10s, 16ms);
+  for (const auto& [id, mixer] : mixers_) EXPECT_EQ(mixer->GetStatus().rate_limited_packets, 0U);
 }
 
 }  // namespace

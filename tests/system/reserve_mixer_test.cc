@@ -15,21 +15,43 @@ class ReserveMixerTest : public ClusterTest {
       StartMixer(id);
     }
   }
+
+  void ExpectFailoverTo(NodeId survivor, const std::function<void(TestPlayer&)>& wait_for_join) {
+    std::vector<TestPlayer*> players;
+    while (players.size() < 8) players.push_back(&AddPlayer({}));
+    wait_for_join(*players.back());
+    for (const auto& [id, mixer] : mixers_) {
+      if (id != survivor) network_.RemoveNode(GetAddress(id));
+    }
+    RunFor(2s);
+    for (TestPlayer* player : players) {
+      EXPECT_EQ(player->GetMixerId(), survivor);
+      EXPECT_EQ(player->GetClient().GetStatus().state, ConnectionState::kConnected);
+    }
+  }
 };
 
 TEST_F(ReserveMixerTest, EveryClientFindsTheLastRunningMixer) {
-  std::vector<TestPlayer*> players;
-  while (players.size() < 8) players.push_back(&AddPlayer({}));
+  ExpectFailoverTo(mixers_.rbegin()->first, [&](TestPlayer&) { WaitUntilSettled(); });
+}
+
+TEST_F(ReserveMixerTest, ClientsThatJoinAnIsolatedSiteLearnItsMixers) {
   WaitUntilSettled();
-  const NodeId survivor = mixers_.rbegin()->first;
-  for (const auto& [id, mixer] : mixers_) {
-    if (id != survivor) network_.RemoveNode(GetAddress(id));
-  }
-  RunFor(2s);
-  for (TestPlayer* player : players) {
-    EXPECT_EQ(player->GetMixerId(), survivor);
-    EXPECT_EQ(player->GetClient().GetStatus().state, ConnectionState::kConnected);
-  }
+  KillSite(1);
+  KillSite(2);
+  WaitUntilSettled();
+  ExpectFailoverTo(mixers_.rbegin()->first, [&](TestPlayer&) { WaitUntilSettled(); });
+}
+
+TEST_F(ReserveMixerTest, TheFirstReservesFollowTheFirstMix) {
+  WaitUntilSettled();
+  ExpectFailoverTo(GetSiteMixers(0).at(20), [&](TestPlayer& player) {
+    const auto is_connected = [&] {
+      return player.GetClient().GetStatus().state == ConnectionState::kConnected;
+    };
+    ASSERT_TRUE(network_.RunUntil(is_connected, 5s));
+    RunFor(300ms);
+  });
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "loadtest/json_response.h"
+#include "loadtest/lost_map_restorer.h"
 #include "net/clock.h"
 #include "server/admin/admin_json.h"
 
@@ -54,6 +55,7 @@ ClusterOperator::ClusterOperator(const RunPlan& plan, const std::string& admin_t
       write_log_(plan.GetSetup().site_cities.front()) {
   threads_.emplace_back([this](const std::stop_token& token) { TrackLeaders(token); });
   if (plan.GetConfig().trace.faults.empty()) return;
+  restore_thread_ = std::jthread([this](const std::stop_token& token) { RestoreLostMaps(token); });
   for (size_t index = 0; index < controllers_.size(); ++index) {
     threads_.emplace_back(
         [this, index](const std::stop_token& token) { WriteChanges(token, index); });
@@ -110,6 +112,7 @@ void ClusterOperator::WriteChanges(const std::stop_token& stop_token, size_t con
     if (stop_token.stop_requested()) return;
     write_time = read_time_() + kMapWriteInterval * std::ssize(controllers_);
 
+    const std::shared_lock restore_lock(restore_mutex_);
     std::unique_lock lock(log_mutex_);
     const MapWriteLog::PendingWrite write = write_log_.StartWrite(read_time_());
     lock.unlock();
@@ -121,6 +124,14 @@ void ClusterOperator::WriteChanges(const std::stop_token& stop_token, size_t con
     lock.lock();
     write_log_.AcknowledgeWrite(write.index, read_time_(), controller.node_id,
                                 ReadMapVersion(response));
+  }
+}
+
+void ClusterOperator::RestoreLostMaps(const std::stop_token& stop_token) {
+  while (!WaitUntil([&] { return stop_token.stop_requested(); }, kLeaderPollInterval)) {
+    if (!NeedsRestore(plan_.GetLayout())) continue;
+    const std::lock_guard lock(restore_mutex_);
+    RestoreNewestMap(plan_.GetLayout());
   }
 }
 

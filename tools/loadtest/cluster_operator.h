@@ -1,5 +1,6 @@
 #pragma once
 
+#include <shared_mutex>
 #include <thread>
 
 #include "loadtest/leader_tracker.h"
@@ -9,7 +10,7 @@
 namespace localemix {
 
 // Uses the admin API during a run: it tracks the leaders and, if the run has faults, writes changes
-// to the map and the membership from time 0.
+// to the map and the membership from time 0, and restores a map that etcd has lost.
 class ClusterOperator {
  public:
   ClusterOperator(const RunPlan& plan, const std::string& admin_token, const TraceClock& read_time);
@@ -23,6 +24,7 @@ class ClusterOperator {
  private:
   void TrackLeaders(const std::stop_token& stop_token);
   void WriteChanges(const std::stop_token& stop_token, size_t controller_index);
+  void RestoreLostMaps(const std::stop_token& stop_token);
   Result<> ReadFinalMap();
 
   const RunPlan& plan_;
@@ -34,7 +36,9 @@ class ClusterOperator {
   RunCosts solver_costs_;
   std::mutex log_mutex_;
   MapWriteLog write_log_;
+  std::shared_mutex restore_mutex_;  // Writers share it.
   std::vector<std::jthread> threads_;
+  std::jthread restore_thread_;  // Also runs during the final read.
 };
 
 }  // namespace localemix

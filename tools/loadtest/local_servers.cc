@@ -10,7 +10,7 @@ namespace localemix {
 
 Result<> LocalServers::StartProcesses(uint16_t relay_port, const ClusterKeys& keys) {
   ClusterLayout layout = plan_.GetLayout();
-  // A schedule can wipe most of etcd's disks, and no operator attends the run. The check for
+  // A schedule can wipe most of etcd's disks, and RestoreNewestMap then follows. The check for
   // `lost_change` still covers every acknowledged change.
   layout.options.min_recovery_disks = 1;
   for (ProcessLayout& process : layout.processes) {

@@ -104,7 +104,6 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
       if (now >= state.relocate_time) state.relocate_time = now + kRelocateInterval;
     }
     if (has_new_roster) UpdateDirectory(attachment, false);
-    SendReserveMixers(now, view_, attachment);
     PlanRedirect(attachment, plan);
     if (view_.state.is_draining && !plan.redirect) {
       if (const auto* neighbor = SelectSiteMixer(attachment, view_.self.site)) {
@@ -115,6 +114,7 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
   } else if (view_.state.is_isolated || state.directory_digest == 0) {
     UpdateDirectory(attachment, true);
   }
+  if (is_citable) SendReserveMixers(now, view_, attachment);
   plan.is_draining = view_.state.is_draining;
   plan.evacuation = PlanShedding(plan) ? Evacuation::kWhenStandbyIsReady : Evacuation::kNone;
   if (is_isolated) plan.redirect.reset();

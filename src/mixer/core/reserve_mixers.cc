@@ -3,7 +3,7 @@
 namespace localemix {
 namespace {
 
-// Also precedes the first part, which so adds nothing to a surge of joins or failovers.
+// Except in a join, it also precedes the first part, which so adds nothing to a surge of failovers.
 constexpr Duration kPartInterval = 1s;
 constexpr int kDirectoryMixersPerSite = 2;
 
@@ -18,7 +18,9 @@ bool HasReserveMixers(std::span<const Member> members) {
 
 void SendReserveMixers(TimePoint now, const MixerView& view, Attachment& attachment) {
   PlanState& state = attachment.planning;
-  if (now < std::max(state.start_time, state.reserve_time) + kPartInterval) return;
+  const TimePoint start_time =
+      attachment.previous_holder == kNoNode ? kDistantPast : state.start_time;
+  if (now < std::max(start_time, state.reserve_time) + kPartInterval) return;
   state.reserve_time = now;
   const Digest digest = view.map.GetMembersDigest();
   const std::span<const Member> members = view.map.GetMembers();

@@ -358,10 +358,18 @@ class Client::Impl {
     return true;
   }
 
-  // A mixer that knows of no other with room refers to none.
-  void HandleRefusedJoin(const Address& source, const HelloReply& reply) {
+  // A mixer that knows of no other with room refers to none. An isolated one knows nothing of the
+  // sites beyond its partition.
+  void HandleRefusedJoin(const Address& source, HelloReply reply) {
     if (HasAttachedLink() || (reply.referral && backoff_.FollowReferral())) return;
     ReportRefusedJoin();
+    if (reply.partition_sites != 0 && !reply.referral) {
+      if (backoff_.FollowReferral()) return;
+      const SiteProber::Target* target = prober_.FindNearestTarget(now_, [&](const auto& other) {
+        return (ToSiteMask(other.mixer.site) & reply.partition_sites) == 0;
+      });
+      if (target != nullptr) reply.referral = target->mixer.address;
+    }
     backoff_.ScheduleRetry(now_, source, reply, session_.random.DrawFraction());
   }
 

@@ -63,6 +63,61 @@ TEST_F(JoinFailureTest, FailoverDoesNotWaitForASuccessorThatWasNeverOffered) {
   EXPECT_LE(MeasureFailoverDelay(player), 230ms);
 }
 
+// Each mixer has room for one listener, and those of site 0 are full.
+class IsolatedJoinTest : public ClusterTest {
+ protected:
+  IsolatedJoinTest() : ClusterTest(Policy::kNearest, 1) {
+    database_.has_quorum = false;  // Placement would otherwise move listeners.
+    link_override_ = [this](const Address& source, const Address& destination,
+                            LinkConditions& link) {
+      if (link.delay < 20ms) return;
+      if (IsPlayerAddress(source) || IsPlayerAddress(destination)) link.delay += 50ms;
+      const auto is_cut = [&](const Address& from, const Address& to) {
+        return partition_.contains(from) && !partition_.contains(to) && !IsPlayerAddress(to);
+      };
+      if (is_cut(source, destination) || is_cut(destination, source)) link.loss_probability = 1;
+    };
+    for (int count = 0; count < kMixersPerSite; ++count) AddListener();
+  }
+
+  void AddListener() {
+    listeners_.push_back(
+        &AddPlayer({.site = static_cast<int>(listeners_.size()) / kMixersPerSite}));
+    WaitUntilSettled();
+    ASSERT_EQ(listeners_.back()->GetClient().GetStatus().state, ConnectionState::kConnected);
+  }
+
+  // Its listeners cannot leave it.
+  void IsolateFirstSite() {
+    for (const NodeId id : GetSiteMixers(0)) partition_.insert(GetAddress(id));
+    for (int index = 0; index < kMixersPerSite; ++index)
+      partition_.insert(listeners_[index]->GetAddress());
+    WaitUntilSettled();
+  }
+
+  std::vector<TestPlayer*> listeners_;
+  std::set<Address> partition_;
+};
+
+TEST_F(IsolatedJoinTest, JoinPassesOverAFullIsolatedSite) {
+  IsolateFirstSite();
+  TestPlayer& player = AddPlayer({.site = 0});
+  RunFor(2s);
+  EXPECT_EQ(player.GetClient().GetStatus().state, ConnectionState::kConnected);
+}
+
+TEST_F(IsolatedJoinTest, RetryLeavesAFullSiteThatBecomesIsolated) {
+  while (listeners_.size() < mixers_.size()) AddListener();
+  TestPlayer& player = AddPlayer({.site = 0});
+  WaitUntilSettled();
+  ASSERT_EQ(player.reason, DisconnectReason::kOverloaded);
+  IsolateFirstSite();
+  for (TestPlayer* listener : std::span(listeners_).subspan(kMixersPerSite))
+    listener->GetClient().Disconnect(listener->GetTime());
+  RunFor(10s);
+  EXPECT_EQ(player.GetClient().GetStatus().state, ConnectionState::kConnected);
+}
+
 using JoinFailureKnownIssueTest = JoinFailureTest;
 
 TEST_F(JoinFailureKnownIssueTest, JoinsAlthoughNoMixerOfTheTokenRuns) {

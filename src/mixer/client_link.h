@@ -26,6 +26,10 @@ class ClientLink {
   // Returns the timing of the next downlink packet, with a stamp that no other has.
   LinkTiming MakeTiming(TimePoint now);
   void AssumeRoute(Duration route_round_trip) { clock_.AssumeRoute(route_round_trip); }
+  // Of the last opened packet, as in CountGaps. Call before ReceiveTiming.
+  int64_t GetPacketDistance() const {
+    return static_cast<int64_t>(packet_number_ - newest_packet_number_);
+  }
   // Returns true once after the loss of a single uplink packet.
   bool TakeUplinkLoss(TimePoint now) { return uplink_gaps_.TakeLossBefore(now - kMaxPositionAge); }
 

@@ -20,6 +20,7 @@ struct MixerState {
   bool is_full = false;            // It refuses joins.
   uint32_t measured_capacity = 0;  // At most the configured one.
   float utilization = 0;           // The busy share of all cores, the unused ones included.
+  bool is_link_saturated = false;  // See SaturationMonitor.
   Duration backlog{};              // The longest ReadProgress::GetQueueDelay of a core.
   Epoch epoch{};
   uint32_t attachment_count = 0;
@@ -33,6 +34,7 @@ struct MixerCounters {
   // The rest count from the start of the process.
   uint64_t polls = 0;
   uint64_t received_client_packets = 0;
+  uint64_t uplink_gaps = 0;  // The sum of CountGaps, modulo 2^64.
   uint64_t sent_client_packets = 0;
   uint64_t joins = 0;
   uint64_t refused_attachments = 0;

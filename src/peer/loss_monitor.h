@@ -6,16 +6,21 @@
 
 namespace localemix {
 
+// `distance` is a packet's number minus the highest one that its link had received. An outage
+// counts as one gap, and a reordered packet cancels the gap that it left.
+constexpr int CountGaps(int64_t distance) {
+  return (distance > 1 ? 1 : 0) - (distance < 0 ? 1 : 0);
+}
+
 // Detects heavy packet loss, under which enough heartbeats may still arrive for a link to count as
 // working.
 class LossMonitor {
  public:
   explicit LossMonitor(int max_loss_percent = 50) : max_loss_percent_(max_loss_percent) {}
 
-  // `distance` is the packet's number minus the highest one that its link had received.
+  // `distance` is as in CountGaps.
   void CountPacket(TimePoint arrival, int64_t distance) {
-    // An outage counts as one gap, and a reordered packet cancels the gap that it left.
-    gap_count_ += (distance > 1 ? 1 : 0) - (distance < 0 ? 1 : 0);
+    gap_count_ += CountGaps(distance);
     // Gaps fill a window too, or a link would be judged later the more it loses.
     if (++packet_count_ + 2 * std::max(gap_count_, 0) < kMinWindowPackets || arrival < window_end_)
       return;

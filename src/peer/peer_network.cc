@@ -31,6 +31,7 @@ class PeerNetwork::Impl : public LinkOutput {
   }
   void CountPacket(TimePoint arrival, int64_t distance) override {
     topology.GetLossMonitor().CountPacket(arrival, distance);
+    gap_count += CountGaps(distance);
   }
   void DeliverDelays(NodeId peer, const SiteDelays& delays) override {
     topology.ReceiveDelays(peer, delays);
@@ -80,6 +81,7 @@ class PeerNetwork::Impl : public LinkOutput {
   PeerPacketInfo current_packet;
   Epoch highest_cited_epoch{};
   uint64_t reliable_message_count = 0;
+  uint64_t gap_count = 0;
   TimePoint last_poll = kDistantPast;
   TimePoint next_poll = kDistantFuture;
 
@@ -124,6 +126,8 @@ void PeerNetwork::SetMembers(std::span<const Member> members) {
 }
 
 void PeerNetwork::SetEpoch(Epoch epoch) { impl_->transport.SetEpoch(epoch); }
+
+uint64_t PeerNetwork::GetGapCount() const { return impl_->gap_count; }
 
 void PeerNetwork::SetBacklogged(bool is_backlogged) {
   impl_->transport.SetBacklogged(is_backlogged);

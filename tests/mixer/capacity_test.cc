@@ -2,6 +2,7 @@
 
 #include "mixer/control/capacity_estimator.h"
 #include "mixer/control/capacity_manager.h"
+#include "mixer/control/saturation_monitor.h"
 #include "mixer/core/read_progress.h"
 #include "mixer/reservation_ledger.h"
 #include "placement/load_model.h"
@@ -85,6 +86,28 @@ TEST(CapacityEstimatorTest, SmallShortageDoesNotProlongTheLimitOfALargeOne) {
   estimator.AddSample(1, 1000, 0.01);
   for (int step = 0; step < 20; ++step) estimator.AddSample(1, 1000, 0.5);
   EXPECT_EQ(estimator.GetCapacity(), 450);
+}
+
+TEST(SaturationMonitorTest, NeedsLastingLossOfBothClientsAndPeers) {
+  SaturationMonitor monitor;
+  SaturationMonitor::Counts clients;
+  SaturationMonitor::Counts peers;
+  TimePoint now{};
+  const auto add_window = [&](int client_gap_count, int peer_gap_count) {
+    clients = {clients.packet_count + 100, clients.gap_count + client_gap_count};
+    peers = {peers.packet_count + 100, peers.gap_count + peer_gap_count};
+    monitor.AddSample(now += 1s, clients, peers);
+    return monitor.IsSaturated(now);
+  };
+  for (const auto& [client_gap_count, peer_gap_count] :
+       {std::pair(50, 0), {0, 50}, {10, 10}, {-90, -90}}) {
+    for (int count = 0; count < 3; ++count)
+      EXPECT_FALSE(add_window(client_gap_count, peer_gap_count));
+  }
+  EXPECT_FALSE(add_window(30, 30));
+  EXPECT_TRUE(add_window(30, 30));
+  EXPECT_TRUE(add_window(0, 0));
+  EXPECT_FALSE(add_window(0, 0));
 }
 
 TEST(MixerSpeedTest, StalledCoreCostsOnlyItsShare) {

@@ -169,6 +169,18 @@ TEST(OverloadTest, SurgeOfJoinsDoesNotPrecedeTheMeasuredCapacity) {
   }
 }
 
+TEST(CapacityKnownIssueTest, SilentJoinsRespectTheTrueCapacityBelowAConfiguredOne) {
+  LoadTestOptions options = MakeSlowMixerOptions(300, 2);
+  options.scenario.name = "plaza";
+  options.scenario.duration = 8s;
+  options.sites = {"Frankfurt"};
+  options.capacity = 2000;
+  const RunReport report = SimulateRun(MakeCostlyRunConfig(options));
+  ExpectKnownFailure([&] {
+    EXPECT_EQ(report.at("violations").at("excess_loss"), 0) << report.at("unexcused_loss_percent");
+  });
+}
+
 // The mixer's standbys keep it 40% busy, and more listeners return than it can reserve at once.
 TEST(OverloadTest, ListenersReturnToAMixerThatRestartsUnderLoad) {
   LoadTestOptions options = MakeSlowMixerOptions(220, 6);

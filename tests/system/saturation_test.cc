@@ -1,4 +1,5 @@
 #include "tests/support/bottleneck.h"
+#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -86,6 +87,18 @@ TEST_P(SaturatedClusterTest, RecoversFromSaturation) {
 INSTANTIATE_TEST_SUITE_P(Bottlenecks, SaturatedClusterTest,
                          testing::Combine(testing::Values(100, 400),
                                           testing::Values(110, 120, 140, 175, 200)));
+
+using SaturatedClusterKnownIssueTest = SaturatedClusterTest;
+
+TEST_P(SaturatedClusterKnownIssueTest, RecoversWithLittleSpareCapacity) {
+  const auto count_frames = SaturateAndReopen();
+  size_t min_count = SIZE_MAX;
+  for (int index = 0; index < 30; ++index) min_count = std::min(min_count, count_frames());
+  ExpectKnownFailure([&] { EXPECT_GE(min_count, 2s / kFrameDuration - 1); });
+}
+
+INSTANTIATE_TEST_SUITE_P(Bottlenecks, SaturatedClusterKnownIssueTest,
+                         testing::Values(std::tuple(400, 101)));
 
 // A slower access link looks like a queue before every mixer.
 TEST_F(ConversationTest, ListenerBehindAQueueLeavesAHolderThatItCannotReach) {

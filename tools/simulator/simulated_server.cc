@@ -24,6 +24,15 @@ SimulatedServer::SimulatedServer(const SimulationEnvironment& environment, NodeI
       links_(environment.plan, environment.keys.peer_keys, *environment.cipher, random_()) {}
 
 void SimulatedServer::EnqueueDatagram(const LinkDatagram& datagram) {
+  const RunPlan& plan = environment_.plan;
+  if (plan.GetConfig().enqueue_mixer_datagram && ToInteger(node_id_) <= plan.GetMixerCount()) {
+    link_input_.Push(datagram);
+  } else {
+    DeliverDatagram(datagram);
+  }
+}
+
+void SimulatedServer::DeliverDatagram(const LinkDatagram& datagram) {
   const size_t thread_index = threads_.size() > 1 ? SelectThread(datagram.data) : 0;
   threads_[thread_index].inbox.Push(datagram);
   UpdateWakeTime(thread_index);
@@ -31,6 +40,13 @@ void SimulatedServer::EnqueueDatagram(const LinkDatagram& datagram) {
 
 void SimulatedServer::AdvanceTo(Duration end_time, LinkSink& output) {
   output_ = &output;
+  while (link_input_.GetNextTime() < end_time) {
+    LinkDatagram datagram = link_input_.Pop();
+    if (const auto wait = environment_.plan.GetConfig().enqueue_mixer_datagram(datagram.time)) {
+      datagram.time += *wait;
+      DeliverDatagram(datagram);
+    }
+  }
   while (IsRunning()) {
     const auto wake_time = std::ranges::min_element(wake_times_);
     if (*wake_time >= end_time) break;

@@ -77,6 +77,7 @@ class SimulatedServer : protected DatagramSink {
     bool is_poll_next = false;  // The present iteration has read its datagrams.
   };
 
+  void DeliverDatagram(const LinkDatagram& datagram);
   void UpdateWakeTime(size_t thread_index);
   void WakeThread(size_t thread_index);
   // Returns the busy time.
@@ -93,6 +94,7 @@ class SimulatedServer : protected DatagramSink {
   std::vector<DriftingClock> past_clocks_;  // A bot may have seen only an earlier process.
   ServerLinkEmulator links_;
   FrameArrivalTap arrival_tap_{environment_.plan.GetConfig().seed, node_id_};
+  DelayQueue link_input_;                     // Awaits RunConfig::enqueue_mixer_datagram.
   std::vector<Thread> threads_{1};            // A stopped process keeps the first.
   std::vector<Duration> wake_times_{kNever};  // By thread.
   Duration max_wake_delay_{};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "checker/run_setup.h"
@@ -30,6 +31,9 @@ struct RunConfig {
   bool has_second_logins = false;
   bool has_mutes_and_instances = false;       // See testbed/mute_schedule.h.
   std::optional<PlayerId> recorded_listener;  // The bots keep this listener's mixes.
+  // For a simulation on one thread: returns the wait of a datagram that reaches a mixer's link at
+  // `time`, or nothing to drop it.
+  std::function<std::optional<Duration>(Duration time)> enqueue_mixer_datagram;
 };
 
 // Everything that is known before a run starts. Each load host derives the same plan.

@@ -240,6 +240,9 @@ void MixerControl::UpdateStatus() {
   });
   view_.listener_count = totals.listener_count;
   view_.standby_count = totals.standby_count;
+  saturation_.AddSample(now, {totals.received_client_packets, totals.uplink_gaps},
+                        {network_.GetCounters().received_packets, network_.GetGapCount()});
+  state.is_link_saturated = saturation_.IsSaturated(now);
   capacity_.UpdateView(follower_.GetMembers(), is_refusing, view_);
   attachments_.BalanceCores(capacity_.ListUtilizations());
 

@@ -5,6 +5,7 @@
 #include "mixer/control/drain_coordinator.h"
 #include "mixer/control/join_redirector.h"
 #include "mixer/control/load_reporter.h"
+#include "mixer/control/saturation_monitor.h"
 #include "mixer/control/voice_dispatcher.h"
 
 namespace localemix {
@@ -103,7 +104,8 @@ class MixerControl {
   // Newest first. A client repeats its closing packet, and the repeats are not packet errors.
   std::array<std::optional<ConnectionId>, 32> closed_connections_;
   bool is_view_changed_ = true;
-  bool has_output_ = false;   // Input has been handled since the last packets were sent.
+  bool has_output_ = false;  // Input has been handled since the last packets were sent.
+  SaturationMonitor saturation_;
   Duration other_backlog_{};  // The longest queue delay of the cores after the first.
   // The first core's progress before the requests were last consumed.
   TimePoint peer_read_time_ = kDistantPast;

@@ -155,7 +155,8 @@ Readiness DownlinkSender::GetReadiness(const Attachment& attachment) const {
   return Readiness::Pack(
       is_ready, view_.partition_sites,
       {.is_full = !has_room || queue_delay > 0us,
-       .backlog = std::max<Duration>(queue_delay, is_starved ? kMaxPositionAge : 0us)});
+       .backlog = std::max<Duration>({queue_delay, is_starved ? kMaxPositionAge : 0us,
+                                      state.is_link_saturated ? kMinBacklog : 0us})});
 }
 
 PendingDownlink& DownlinkSender::QueuePacket(Attachment& attachment,

@@ -96,6 +96,7 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
     ++counters_.rate_limited_packets;
     return;
   }
+  counters_.uplink_gaps += CountGaps(link.GetPacketDistance());
   const bool is_newest = link.ReceiveTiming(arrival, uplink);
   if (!link.GetClock().IsSynchronized()) return;
   attachment.uplink.CheckTransitTime(arrival, uplink.timing.stamp);

@@ -1,0 +1,82 @@
+// All datagrams for mixers pass one bottleneck. Those for clients do not.
+
+#include <gtest/gtest.h>
+
+#include "loadtest/run_config.h"
+#include "tests/simulator/small_world.h"
+#include "tests/support/bottleneck.h"
+#include "tests/support/known_issue.h"
+
+namespace localemix {
+namespace {
+
+constexpr double kNormalPacketRate = 5300;  // Of SimulateSaturation's cluster, per second.
+constexpr Duration kDuration = 18s;
+
+struct Saturation {
+  Duration max_queueing_delay = 400ms;
+  Interval shortage;  // The capacity is then half of the normal rate, and otherwise 1.4 times.
+};
+
+struct SaturationResult {
+  RunReport report;
+  uint64_t drop_count = 0;
+  double late_drop_count = 0;  // Over 6 s after the shortage.
+};
+
+SaturationResult SimulateSaturation(const Saturation& saturation) {
+  LoadTestOptions options = MakeSmallWorldOptions(21);
+  options.scenario.player_count = 80;
+  options.scenario.duration = kDuration;
+  options.mixers_per_site = 1;
+  options.threads_per_mixer = 1;
+  options.cost_scale = 0;
+  RunConfig config = MakeRunConfig(options).value();
+  Bottleneck bottleneck(kNormalPacketRate, saturation.max_queueing_delay);
+  SaturationResult result;
+  config.enqueue_mixer_datagram = [&](Duration time) -> std::optional<Duration> {
+    const bool has_shortage = saturation.shortage.start <= time && time < saturation.shortage.end;
+    bottleneck.SetCapacity(kNormalPacketRate * (has_shortage ? 0.5 : 1.4));
+    const LinkConditions link = bottleneck.EnqueueDatagram(time + 1h, {.delay = 0us});
+    if (link.loss_probability == 0) return link.delay;
+    ++result.drop_count;
+    if (time > saturation.shortage.end + 6s) ++result.late_drop_count;
+    return std::nullopt;
+  };
+  result.report = SimulateRun(std::move(config));
+  return result;
+}
+
+uint64_t CountViolations(const RunReport& report, std::string_view clause) {
+  uint64_t count = 0;
+  for (const RunReport& detail : report.at("violation_details")) {
+    if (detail.at("clause").get<std::string>() == clause)
+      count += detail.at("count").get<uint64_t>();
+  }
+  return count;
+}
+
+// The parameter is the queue's longest delay in ms.
+class MixerLinkSaturationTest : public testing::TestWithParam<int> {};
+
+TEST_P(MixerLinkSaturationTest, FailoversDoNotOutlastAShortage) {
+  const Saturation saturation{.max_queueing_delay = GetParam() * 1ms, .shortage = {1s, 6s}};
+  const SaturationResult result = SimulateSaturation(saturation);
+  EXPECT_GT(result.drop_count, 0U);
+  EXPECT_LT(result.late_drop_count, kNormalPacketRate / 20);
+}
+
+INSTANTIATE_TEST_SUITE_P(Queues, MixerLinkSaturationTest, testing::Values(20, 80, 400));
+
+// A standing queue counts as a route, and one in a single direction also shifts clock offsets.
+TEST(SaturationKnownIssueTest, StandingQueueBeforeTheMixersCausesNoWrongMix) {
+  const RunReport report = SimulateSaturation({.shortage = {-3s, kDuration}}).report;
+  EXPECT_EQ(report.at("violations").at("duplicate_emitter"), 0);
+  ExpectKnownFailure([&] {
+    for (const char* clause : {"old_frame", "wrong_estimate", "distance", "served_old_map"})
+      EXPECT_EQ(CountViolations(report, clause), 0U) << clause;
+  });
+}
+
+}  // namespace
+}  // namespace localemix

@@ -93,9 +93,7 @@ Result<> WriteBackupFile(const std::filesystem::path& file, const std::string& b
       std::filesystem::exists(file) ? ReadFile(file, 4 * kMaxBackupSize) : "";
   if (!old_file) return MakeError(old_file.error());
   if (auto result = CheckBackupReplacement(ToByteView(*old_file), ToByteView(backup)); !result) {
-    return MakeError(
-        fmt::format("refusing to overwrite {}: {}. Restore it, or choose another file name",
-                    file.string(), result.error()));
+    return MakeError(fmt::format("refusing to overwrite {}: {}", file.string(), result.error()));
   }
   return WriteFileAtomically(file, backup);
 }
@@ -123,9 +121,10 @@ Result<std::string> FetchNewestBackup(const AdminOptions& options, const std::st
 }
 
 Result<> SaveBackup(const AdminOptions& options, const std::filesystem::path& file,
-                    bool is_linearizable, bool allows_incomplete) {
-  const std::string path = fmt::format("/v1/backup?linearizable={}{}", is_linearizable,
-                                       allows_incomplete ? "&allow_incomplete=true" : "");
+                    bool is_linearizable, bool allows_incomplete, bool is_conflicting) {
+  const std::string path = fmt::format("/v1/backup?linearizable={}{}{}", is_linearizable,
+                                       allows_incomplete ? "&allow_incomplete=true" : "",
+                                       is_conflicting ? "&conflicting=true" : "");
   const Result<std::string> backup =
       is_linearizable ? SendAdminRequest(options, {kGet, path}) : FetchNewestBackup(options, path);
   if (!backup) return MakeError(backup.error());
@@ -156,8 +155,13 @@ void AddBackupCommands(CLI::App& admin) {
   backup.add_option("--linearizable", *is_linearizable, kLinearizableDescription);
   backup.add_flag("--allow-incomplete", *allows_incomplete,
                   "After etcd has lost data, save even a copy that lacks committed epochs");
-  SetAction(backup, [options = AddAdminOptions(backup), file, is_linearizable, allows_incomplete] {
-    return SaveBackup(*options, *file, *is_linearizable, *allows_incomplete);
+  const auto is_conflicting = std::make_shared<bool>(false);
+  backup.add_flag("--conflicting", *is_conflicting,
+                  "Save the map of a server whose history conflicts with etcd's");
+  SetAction(backup, [options = AddAdminOptions(backup), file, is_linearizable, allows_incomplete,
+                     is_conflicting] {
+    return SaveBackup(*options, *file, *is_linearizable && !*is_conflicting, *allows_incomplete,
+                      *is_conflicting);
   });
 
   CLI::App& restore = *admin.add_subcommand("restore", "Replace the map with a backup");

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
 #include <nlohmann/json.hpp>
 
 #include "map/enum_names.h"
@@ -54,6 +55,7 @@ void PrintRotation(const RotateOptions& options, const ClusterLayout& layout, Un
 }
 
 Result<> RotateClusterKeys(const RotateOptions& options, const ClusterLayout& layout) {
+  std::signal(SIGPIPE, SIG_IGN);  // A closed pipe must roll the rotation back, like a full disk.
   const UnixTime now = ReadWallClock();
   const KeyRotation rotation{options.activation_seconds * 1s, options.overlap_seconds * 1s};
   const auto update_copies = [&] {

@@ -81,8 +81,8 @@ std::optional<MapChange> MergeServers(const MapChange& current, const MapChange&
 
 }  // namespace
 
-Digest ComputeDeploymentId(const MapChange& initial_map) {
-  Digest id = 0;
+Digest ComputeDeploymentId(Digest authority_digest, const MapChange& initial_map) {
+  Digest id = authority_digest;
   for (const Member& member : initial_map.members.upserted) {
     id += ComputeDigest(std::array{member.peer_address, member.client_address});
   }
@@ -106,7 +106,8 @@ MapChange ReconstructServers(const MapChange& older_map, const std::set<NodeId>&
     if (!running_servers.contains(member.id)) continue;
     const auto listed = std::ranges::find(members, member.id, &Member::id);
     if (listed == members.end()) {
-      if (std::ranges::count(members, member.peer_address, &Member::peer_address) > 0) continue;
+      const auto owner = std::ranges::find(members, member.peer_address, &Member::peer_address);
+      if (owner != members.end() && running_servers.contains(owner->id)) continue;
       unlisted.members.upserted.push_back(member);
     } else if (member.role == MemberRole::kController) {
       if (!IsSameServer(member, *listed)) return older_map;
@@ -130,11 +131,15 @@ MapChange RecoverLostServers(const MapChange& initial_map, const MapChange& curr
     if (member.role != MemberRole::kMixer ||
         std::ranges::any_of(initial_map.members.upserted, std::bind_front(IsSameServer, member)))
       continue;
-    // Both histories may have given the next free ID to a mixer.
-    if (!running_servers.insert(member.id).second) {
+    if (running_servers.contains(member.id)) {
+      // Both histories may have given the next free ID or port to a mixer.
       std::erase_if(servers.members.upserted, [&](const Member& listed) {
-        return listed.id == member.id && !IsSameServer(member, listed);
+        return (listed.id == member.id || listed.peer_address == member.peer_address) &&
+               !IsSameServer(member, listed);
       });
+    } else if (!backup.history ||
+               !backup.history->HasRemovedMember({member.id, member.peer_address})) {
+      running_servers.insert(member.id);
     }
   }
   return ReconstructServers(current, running_servers, servers);

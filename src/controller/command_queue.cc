@@ -132,9 +132,9 @@ MapChange CommandQueue::SelectRetainedServers(const AdminCommand& command) const
   const auto* restore = std::get_if<RestoreMap>(&command);
   if (restore == nullptr) return {};
   const MapChange& backup = restore->configuration;
-  const bool has_lost_backup_epoch =
-      backup.history && backup.history->deployment_id == ComputeDeploymentId(initial_map_) &&
-      !map_.GetHistory().IncludesHistory(*backup.history);
+  const bool has_lost_backup_epoch = backup.history &&
+                                     backup.history->deployment_id == deployment_id_ &&
+                                     !map_.GetHistory().IncludesHistory(*backup.history);
   if (map_.GetEpoch() != kNoEpoch) {
     if (!has_lost_backup_epoch) return {};
     return RecoverLostServers(initial_map_, map_.ExportServers(), survey_.ListRunningServers(),

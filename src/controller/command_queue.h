@@ -17,10 +17,11 @@ class CommandQueue {
 
   // `initial_map` has the sites and members that apply while `map` is empty.
   CommandQueue(NodeId node_id, ClockOrigin clock_origin, const MapChange& initial_map,
-               const LocaleMap& map, MapLog& log, const EpochSurvey& survey)
+               Digest deployment_id, const LocaleMap& map, MapLog& log, const EpochSurvey& survey)
       : node_id_(node_id),
         clock_origin_(std::move(clock_origin)),
         initial_map_(initial_map),
+        deployment_id_(deployment_id),
         map_(map),
         log_(log),
         survey_(survey) {}
@@ -69,6 +70,7 @@ class CommandQueue {
   const NodeId node_id_;
   const ClockOrigin clock_origin_;
   const MapChange& initial_map_;
+  const Digest deployment_id_;
   const LocaleMap& map_;
   MapLog& log_;
   const EpochSurvey& survey_;

@@ -31,6 +31,7 @@ class Controller::Impl {
   Impl(const ControllerConfig& config, DatagramSink& sink, MapStore& store, TaskRunner& task_runner)
       : config_(config),
         initial_map_(MakeInitialChange(config.initial_map)),
+        deployment_id_(ComputeDeploymentId(config.authority_digest, initial_map_)),
         store_(store),
         task_runner_(task_runner),
         network_({.node_id = config.node_id,
@@ -49,9 +50,10 @@ class Controller::Impl {
         publisher_(network_, replica_, log_, maintainer_, config.clock_origin,
                    std::bind_front(&Impl::HandleEpochReply, this)),
         repairer_(config_, network_, GetMap(), log_, survey_),
-        commands_(config.node_id, config.clock_origin, initial_map_, GetMap(), log_, survey_),
+        commands_(config.node_id, config.clock_origin, initial_map_, deployment_id_, GetMap(), log_,
+                  survey_),
         forwarder_(network_, config.seed) {
-    counters_.deployment_id = ComputeDeploymentId(initial_map_);
+    counters_.deployment_id = deployment_id_;
     network_.SetMembers(config.initial_map.members);
     network_.SetHandler(PeerChannel::kReport,
                         [this](TimePoint arrival, NodeId sender, ByteView message) {
@@ -181,6 +183,7 @@ class Controller::Impl {
 
   const ControllerConfig config_;
   const MapChange initial_map_;
+  const Digest deployment_id_;
   MapStore& store_;
   TaskRunner& task_runner_;
   PeerNetwork network_;
@@ -238,5 +241,10 @@ bool Controller::IsLeader() const { return impl_->IsLeader(); }
 ControllerStatus Controller::GetStatus() const { return impl_->GetStatus(); }
 
 const LocaleMap& Controller::GetMap() const { return impl_->GetMap(); }
+
+std::optional<LocaleMap> Controller::FindConflictingMap() const {
+  const std::map<Epoch, LocaleMap>& maps = impl_->log_.GetConflictingMaps();
+  return maps.empty() ? std::nullopt : std::optional(maps.rbegin()->second);
+}
 
 }  // namespace localemix

@@ -31,6 +31,7 @@ struct ControllerConfig {
   NodeId node_id{};
   InitialMap initial_map;
   KeyRing peer_keys;
+  Digest authority_digest = 0;  // Of the certificate of the cluster's authority.
   ClockOrigin clock_origin;
   uint64_t seed = 0;  // Differs at every start.
   const Cipher* cipher = &GetDefaultCipher();
@@ -88,6 +89,8 @@ class Controller : public Node {
   bool IsLeader() const;
   ControllerStatus GetStatus() const;
   const LocaleMap& GetMap() const;
+  // The one of MapLog::GetConflictingMaps with the highest epoch.
+  std::optional<LocaleMap> FindConflictingMap() const;
 
  private:
   class Impl;

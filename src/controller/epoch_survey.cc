@@ -52,7 +52,9 @@ NodeId EpochSurvey::FindNewerMap() const {
   NodeId holder = kNoNode;
   Epoch newest_epoch = map_.GetEpoch();
   for (const auto& [id, epoch] : map_epochs_) {
-    if (epoch <= newest_epoch || !network_.IsReachable(id)) continue;
+    if (epoch <= newest_epoch || !network_.IsReachable(id) ||
+        log_.GetConflictingMaps().contains(epoch))
+      continue;
     holder = id;
     newest_epoch = epoch;
   }

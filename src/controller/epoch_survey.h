@@ -28,6 +28,7 @@ class EpochSurvey {
   // The first member that has not answered, or kNoNode.
   NodeId FindSilentMember() const;
   // The reachable server with the newest map, if that is newer than the local one, or kNoNode.
+  // Ignores the maps that are known to conflict with the local one.
   NodeId FindNewerMap() const;
   // True if every reachable server has answered, and none of them has a newer map.
   bool HasNewestReachableMap() const;

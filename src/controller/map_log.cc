@@ -35,6 +35,7 @@ MapLog::MapLog(MapStore& store, MapReplica& replica, TaskRunner& task_runner, ui
 
 void MapLog::Poll(TimePoint now, bool is_leader) {
   now_ = now;
+  if (!is_rolled_back_) conflicting_maps_.clear();
   Duration read_interval = is_leader ? kLeaderReadInterval : kFollowerReadInterval;
   const bool is_behind = highest_epoch_ > replica_.GetMap().GetEpoch();
   const bool is_healthy =
@@ -183,7 +184,13 @@ void MapLog::ApplyFetchedSnapshot(ByteView encoded_snapshot) {
                 [this](const std::vector<DecodedRecord>& records) {
                   for (const DecodedRecord& record : records) {
                     if (!is_rolled_back_ || proposal_ || !record.delta) return;
-                    ApplyRecord(*record.delta, record.bytes, record.map);
+                    const LocaleMap& map = replica_.GetMap();
+                    if (map.GetEpoch() == kNoEpoch ||
+                        record.map->GetHistory().IncludesHistory(map.GetHistory())) {
+                      ApplyRecord(*record.delta, record.bytes, record.map);
+                    } else if (record.delta->epoch > map.GetEpoch()) {
+                      conflicting_maps_.emplace(record.delta->epoch, *record.map);
+                    }
                   }
                 });
 }
@@ -302,6 +309,12 @@ std::string MapLog::GetStoreError() const {
       return "the map store refuses writes: " +
              (RefusesWrites() ? write_error_ : proposal_->append_error);
     case StoreFault::kLostData:
+      if (!conflicting_maps_.empty()) {
+        return fmt::format(
+            "the map store has lost data. A server has a conflicting map of epoch {}, which does "
+            "not succeed this one of epoch {}: save both, and restore one",
+            ToInteger(conflicting_maps_.rbegin()->first), ToInteger(replica_.GetMap().GetEpoch()));
+      }
       if (read_epoch_ >= highest_epoch_) {
         return fmt::format(
             "the map store was recovered from too few disks, and may lack the epochs after {}: "

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "controller/map_store.h"
 #include "map/map_replica.h"
 
@@ -35,8 +37,11 @@ class MapLog {
   // Returns an epoch above every one that was ever committed, whether or not it was seen.
   Epoch SelectUnusedEpoch(UnixTime wall_time) const;
   Epoch GetStoreEpoch() const { return read_epoch_; }
-  // While the store is rolled back, applies the snapshot of another server's map.
+  // While the store is rolled back, applies the snapshot of another server's map. One that does not
+  // succeed the local map becomes a conflicting map instead.
   void ApplyFetchedSnapshot(ByteView encoded_snapshot);
+  // Each has committed changes that the local map lacks, and the reverse. Empty after a repair.
+  const std::map<Epoch, LocaleMap>& GetConflictingMaps() const { return conflicting_maps_; }
   // True while the store lacks an epoch that it once committed, or is unverified. Only a snapshot
   // repairs that.
   bool IsRolledBack() const { return is_rolled_back_; }
@@ -112,6 +117,7 @@ class MapLog {
   OperationTimer read_timer_, append_timer_, heartbeat_timer_, compaction_timer_;
   std::shared_ptr<Proposal> proposal_;
   std::shared_ptr<Compaction> compaction_;  // Kept after a failure, so that its upload resumes.
+  std::map<Epoch, LocaleMap> conflicting_maps_;
 
   uint64_t requested_read_ = 0;
   uint64_t started_read_ = 0;

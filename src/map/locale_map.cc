@@ -25,6 +25,12 @@ void LocaleMap::ApplyChange(const MapChange& change) {
   receipts_.ApplyChange(change.receipts);
   placement_.ApplyChange(change.placement);
   if (!change.members.IsEmpty()) {
+    for (const NodeId id : change.members.removed) {
+      const Member* member = FindMember(id);
+      if (member != nullptr && history_->has_value()) {
+        history_.GetMutable()->AddRemovedMember({id, member->peer_address});
+      }
+    }
     members_.ApplyChange(change.members);
     ordered_members_.GetMutable() = members_.ListRecords();
     site_mixers_.GetMutable().SetMembers(*ordered_members_);

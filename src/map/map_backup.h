@@ -11,8 +11,8 @@ Result<MapChange> DecodeBackup(ByteView backup);
 Result<Epoch> ReadBackupEpoch(ByteView backup);
 
 // Fails unless `backup` succeeds `old_file`, or has the same epoch and content. Otherwise the
-// cluster has lost data, or is another one. An `old_file` that cannot be restored has nothing to
-// lose.
+// cluster has lost data, or is another one. An `old_file` that is corrupt, or no backup, has
+// nothing to lose.
 Result<> CheckBackupReplacement(ByteView old_file, ByteView backup);
 
 }  // namespace localemix

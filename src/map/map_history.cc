@@ -4,6 +4,22 @@
 #include <map>
 
 namespace localemix {
+namespace {
+
+constexpr size_t kMaxRemovedMemberCount = 4096;
+
+}  // namespace
+
+bool MapHistory::HasRemovedMember(const RemovedMember& member) const {
+  return std::ranges::count(removed_members, member) > 0;
+}
+
+void MapHistory::AddRemovedMember(const RemovedMember& member) {
+  std::erase(removed_members, member);
+  removed_members.push_back(member);
+  if (removed_members.size() > kMaxRemovedMemberCount)
+    removed_members.erase(removed_members.begin());
+}
 
 bool MapHistory::IncludesHistory(const MapHistory& other) const {
   if (other.branches.empty()) return true;
@@ -17,7 +33,8 @@ MapHistory MapHistory::BeginBranch(uint64_t new_id, const MapHistory& other) con
   for (const auto* list : {&branches, &other.branches}) {
     for (const auto& [id, epoch] : *list) last_epochs[id] = std::max(last_epochs[id], epoch);
   }
-  MapHistory history;
+  MapHistory history{.removed_members = other.removed_members};
+  for (const RemovedMember& member : removed_members) history.AddRemovedMember(member);
   for (const auto& [id, epoch] : last_epochs) history.branches.push_back({id, epoch});
   history.branches.push_back({new_id});
   return history;

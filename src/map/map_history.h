@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "base/address.h"
 #include "base/ids.h"
 #include "map/digest.h"
 
@@ -15,13 +16,23 @@ struct MapBranch {
   LOCALEMIX_FIELDS(id, last_epoch)
 };
 
+struct RemovedMember {
+  NodeId id{};
+  Address peer_address;
+  LOCALEMIX_FIELDS(id, peer_address)
+  bool operator==(const RemovedMember&) const = default;
+};
+
 // The epochs that a map succeeds. Its own epoch cannot tell that, since it also rises past lost
 // ones.
 struct MapHistory {
   std::vector<MapBranch> branches;  // The map's own is last. Empty if unknown.
-  Digest deployment_id = 0;  // Only in a backup: the digest of the controller's `[[members]]`.
-  LOCALEMIX_FIELDS(branches, deployment_id)
+  Digest deployment_id = 0;         // Only in a backup: the result of ComputeDeploymentId.
+  std::vector<RemovedMember> removed_members;  // The latest 4,096, oldest first.
+  LOCALEMIX_FIELDS(branches, deployment_id, removed_members)
 
+  bool HasRemovedMember(const RemovedMember& member) const;
+  void AddRemovedMember(const RemovedMember& member);
   bool IncludesHistory(const MapHistory& other) const;
   // Returns the history of a map that begins the branch `new_id`, and succeeds this history and
   // `other`.

@@ -22,9 +22,14 @@ constexpr StaticFile kDashboardFiles[] = {
 };
 
 ControllerConfig MakeConfig(const ControllerSettings& settings, const Secrets& secrets) {
+  // Without these files, the store reports that etcd is unreachable.
+  const std::string authority =
+      LoadClusterAuthority(settings.server.secrets_directory, kEtcdClientCertificateFile)
+          .value_or("");
   return {.node_id = settings.server.node_id,
           .initial_map = {settings.sites, settings.members, settings.policy, settings.world},
           .peer_keys = secrets.peer_keys,
+          .authority_digest = ComputeDigest(authority),
           .clock_origin = ClockOrigin(ReadClockOrigin),
           .seed = GenerateSeed()};
 }

@@ -282,7 +282,89 @@ TEST_P(LostBranchTest, ARestoreKeepsRunningMembersAndThoseAddedSince) {
     EXPECT_NE(GetLeader().GetMap().FindMember(id), nullptr);
 }
 
+TEST_P(LostBranchTest, ARestoreKeepsAMixerThatTookTheAddressOfARemovedOne) {
+  Member added = *GetLeader().GetMap().FindMember(NodeId{4});
+  KillNode(added.id);
+  ASSERT_TRUE(RunCommand(RemoveMember{added.id}));
+  added.id = NodeId{10};
+  ASSERT_TRUE(RunCommand(PutMember{added}));
+  network.RunFor(3s);
+  FetchJson({"restoreBackup", {}, backup_});
+  network.RunFor(1s);
+  EXPECT_NE(GetLeader().GetMap().FindMember(added.id), nullptr);
+  EXPECT_EQ(GetLeader().GetMap().FindMember(NodeId{4}), nullptr);
+}
+
 INSTANTIATE_TEST_SUITE_P(Disks, LostBranchTest, testing::Bool());
+
+TEST_F(LostDataTest, ARestoreRepeatsTheLostRemovalOfAnAddedMixer) {
+  Member added = *GetLeader().GetMap().FindMember(NodeId{1});
+  added.id = NodeId{10};
+  added.peer_address = GetAddress(added.id);
+  ASSERT_TRUE(RunCommand(PutMember{added}));
+  const MemoryMapDatabase old_database = database;
+  ASSERT_TRUE(RunCommand(RemoveMember{added.id}));
+  AdminRequest restore{"restoreBackup", {}, SendRequest({"getBackup"}).body};
+  restore.time = UnixTime{1000s};
+  KillAllNodes();
+  database = old_database;
+  EraseMixerDisks();
+  StartNodes(MemberRole::kMixer);
+  StartNodes(MemberRole::kController);
+  network.RunFor(8s);
+  FetchJson(restore);
+  network.RunFor(1s);
+  EXPECT_EQ(GetLeader().GetMap().FindMember(added.id), nullptr);
+}
+
+// Mixer 5 returns with the ban of kPlayer and a higher epoch. The other servers have started from
+// empty disks, and have banned kLaterPlayer.
+class ConflictingMapTest : public LostDataTest {
+ protected:
+  static constexpr PlayerId kLaterPlayer{8};
+
+  void SetUp() override {
+    LostDataTest::SetUp();
+    for (int count = 0; count < 20; ++count) CommitBan();
+    disconnected_nodes = {NodeId{5}};
+    for (const uint32_t id : {1, 2, 3, 4, 1001, 1002, 1003}) KillNode(NodeId{id});
+    network.RunFor(1s);
+    database = {};
+    for (const uint32_t id : {1, 2, 3, 4}) disks.erase(NodeId{id});
+    ClearObservedEpochs();
+    for (const uint32_t id : {1, 2, 3, 4}) StartNode(NodeId{id});
+    StartNodes(MemberRole::kController);
+    network.RunFor(5s);
+    ASSERT_TRUE(RunCommand(UpdateSanction{.player_id = kLaterPlayer, .is_banned = true}));
+    const Epoch store_epoch = database.epoch;
+    disconnected_nodes.clear();
+    network.RunFor(10s);
+    ASSERT_EQ(database.epoch, store_epoch);
+  }
+
+  void SaveAndRestore(const std::string& flag) {
+    const HttpResponse backup =
+        SendRequest({"getBackup", {{"linearizable", "false"}, {flag, "true"}}});
+    FetchJson({"restoreBackup", {}, backup.body});
+    ASSERT_TRUE(WaitForConvergence());
+  }
+};
+
+TEST_F(ConflictingMapTest, TheStoreKeepsItsMapThroughARestartOfTheControllers) {
+  StartNodes(MemberRole::kController);
+  network.RunFor(5s);
+  EXPECT_EQ(GetStatus().store_fault, StoreFault::kLostData);
+  EXPECT_THAT(GetStatus().store_error, HasSubstr("conflicting map"));
+  ExpectError(local_backup_, 503, "--conflicting");
+  SaveAndRestore("allow_incomplete");
+  EXPECT_TRUE(mixers[NodeId{5}]->follower.GetMap().GetSanction(kLaterPlayer).is_banned);
+}
+
+TEST_F(ConflictingMapTest, AnOperatorCanRestoreTheMixersMap) {
+  SaveAndRestore("conflicting");
+  EXPECT_TRUE(GetLeader().GetMap().GetSanction(kPlayer).is_banned);
+  ExpectError({"getBackup", {{"conflicting", "true"}}}, 503, "no conflicting map");
+}
 
 // The parameter is true if an operator has forced the recovery.
 class RollbackTest : public LostDataTest, public testing::WithParamInterface<bool> {};

@@ -67,7 +67,7 @@ class OpenApiTest : public AdminApiFixture {
                                   {"listener", "2"},        {"limit", "10"},
                                   {"max_x", "50"},          {"max_y", "50"},
                                   {"create_only", "true"},  {"allow_incomplete", "false"},
-                                  {"mixers_gone", "false"}};
+                                  {"mixers_gone", "false"}, {"conflicting", "false"}};
   std::map<std::string, json> uncalled_operations_;
 };
 

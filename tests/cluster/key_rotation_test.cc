@@ -66,6 +66,13 @@ TEST_F(KeyRotationTest, KeyOfAKilledCommandNeverSigns) {
   }
 }
 
+TEST_F(KeyRotationTest, OutputToAClosedPipeChangesNothing) {
+  const std::vector<std::string> expected = ReadKeyFiles();
+  RunCommand("mkfifo fifo");
+  RunCommand("localemix keys rotate 3<>fifo >fifo 3<&-", 1);
+  EXPECT_EQ(ReadKeyFiles(), expected);
+}
+
 TEST_F(KeyRotationTest, FailedOutputChangesNothing) {
   const std::vector<std::string> expected = ReadKeyFiles();
   RunCommand("localemix keys rotate > /dev/full", 1);

@@ -80,9 +80,17 @@ TEST_F(ResizeTest, RetryCompletesACommandThatCouldNotWriteItsFiles) {
 TEST_F(ResizeTest, HostsAndSiteNamesCanBeReplacedIndefinitely) {
   for (size_t index = 0; index < kMaxSites && !HasFailure(); ++index) {
     AddMixer(fmt::format("Site{}", index), "127.0.0.5");
-    RunCommand("localemix cluster remove-mixer mixer-10");
+    RunCommand(fmt::format("localemix cluster remove-mixer mixer-{}", 10 + index));
     RunCommand(fmt::format("localemix admin site remove Site{}", index));
   }
+}
+
+TEST_F(ResizeTest, TheIdOfARemovedMixerIsNotReused) {
+  RunCommand("localemix admin backup map.backup");
+  AddMixer("A", "127.0.0.5");
+  RunCommand("localemix cluster remove-mixer mixer-10");
+  RunCommand("localemix admin restore map.backup");
+  EXPECT_THAT(AddMixer("A", "127.0.0.6"), HasSubstr("mixer-11"));
 }
 
 TEST_F(ResizeTest, OpensALayoutThatListsAHostTwice) {

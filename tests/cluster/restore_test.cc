@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include "server/etcd/etcd_transaction.h"
 #include "tests/cluster/cluster_fixture.h"
 
@@ -21,6 +23,22 @@ TEST_F(RestoreTest, RestoresSanctionsAndSettingsOntoAClusterWithOtherAddresses) 
   EXPECT_THAT(RunCommand("localemix talk --player-id 9 --seconds 0.1"),
               HasSubstr("state=connected"));
   EXPECT_THAT(RunCommand("localemix talk --player-id 7 --seconds 0.1", 1), HasSubstr("banned"));
+}
+
+TEST_F(RestoreTest, ADeploymentWithTheSameAddressesAndNewSecretsKeepsItsClientAddresses) {
+  const ClusterLayout layout = StartCluster("--sites A");
+  const std::string set_address = fmt::format(
+      "localemix admin member add 1 --site A --capacity 700 --peer-address {} --client-address ",
+      FormatAddress(layout.processes[0].peer_address));
+  RunCommand(set_address + "127.0.1.1:7400");
+  RunCommand("localemix admin backup map.backup");
+  RunCommand("localemix cluster down --erase");
+
+  ASSERT_TRUE(WriteCluster(layout));
+  StartCluster("");
+  RunCommand(set_address + "127.0.2.1:7400");
+  RunCommand("localemix admin restore map.backup");
+  EXPECT_THAT(RunCommand("localemix admin map"), HasSubstr("127.0.2.1:7400"));
 }
 
 TEST_F(RestoreTest, BackupOfAClusterThatLostItsMapDoesNotOverwriteANewerOne) {

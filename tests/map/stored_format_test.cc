@@ -67,7 +67,7 @@ TEST(StoredFormatTest, Version3AddsTheHistoryToVersion2) {
   MapDelta snapshot = MakeFixtureMap().MakeSnapshot();
   Bytes expected = EncodeDelta(snapshot);
   expected[0] = 3;
-  for (const uint8_t byte : {1, 1, 7, 8, 9}) expected.push_back(byte);
+  for (const uint8_t byte : {1, 1, 7, 8, 9, 0}) expected.push_back(byte);
   snapshot.change.history = {{{7, Epoch{8}}}, 9};
   EXPECT_EQ(EncodeDelta(snapshot), expected);
 
@@ -94,6 +94,51 @@ TEST(StoredFormatTest, BackupDetectsEveryChangedByte) {
     EXPECT_FALSE(DecodeBackup(backup));
     byte ^= 1;
   }
+}
+
+Bytes MakeBackupFile(const Bytes& snapshot) {
+  Bytes file = Serialize(std::string("localemix backup"));
+  for (const Bytes& field : {Serialize(HashBytes(snapshot)), Serialize(ByteView(snapshot))}) {
+    std::ranges::copy(field, std::back_inserter(file));
+  }
+  return file;
+}
+
+// The backup has format version 2 unless it has a `history`.
+Bytes MakeBackup(uint64_t epoch, uint16_t controller_port, std::optional<MapHistory> history = {}) {
+  const Member controller{.id = NodeId{4},
+                          .role = MemberRole::kController,
+                          .peer_address = MakeIpv4Address(1, controller_port)};
+  return MakeBackupFile(EncodeDelta(
+      {.epoch = Epoch{epoch},
+       .change = {.members = {.upserted = {controller}}, .history = std::move(history)}}));
+}
+
+TEST(BackupReplacementTest, KeepsAVersion2BackupOfAnotherClusterUntilItIsRestored) {
+  const MapHistory upgraded{{{0, Epoch{20}}, {7, Epoch{30}}}};
+  const Bytes old_file = MakeBackup(4, 7402);
+  EXPECT_TRUE(CheckBackupReplacement(old_file, MakeBackup(30, 7402, upgraded)));
+  EXPECT_FALSE(CheckBackupReplacement(old_file, MakeBackup(30, 8402, upgraded)));
+  const MapHistory restored = upgraded.BeginBranch(8, *DecodeBackup(old_file).value().history);
+  EXPECT_TRUE(CheckBackupReplacement(old_file, MakeBackup(40, 8402, restored)));
+}
+
+TEST(BackupReplacementTest, ReplacesARestoredBackupWhoseEpochIsAheadOfTheClock) {
+  const MapHistory history{{{7, Epoch{9000}}}};
+  EXPECT_TRUE(CheckBackupReplacement(MakeBackup(9000, 7402, history),
+                                     MakeBackup(5000, 7402, history.BeginBranch(8, {}))));
+}
+
+TEST(BackupReplacementTest, KeepsABackupOfALaterFormatVersion) {
+  EXPECT_FALSE(CheckBackupReplacement(MakeBackupFile({4, 1}), MakeBackup(30, 7402)));
+}
+
+TEST(BackupReplacementTest, DoesNotReportAnotherDeploymentsBackupAsLostData) {
+  const Result<> result =
+      CheckBackupReplacement(MakeBackup(4, 7402, MapHistory{{{7, Epoch{4}}}, 1}),
+                             MakeBackup(30, 7402, MapHistory{{{8, Epoch{30}}}, 2}));
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error(), HasSubstr("another deployment"));
 }
 
 TEST(MapDeltaTest, AppliesOnlyToItsBase) {

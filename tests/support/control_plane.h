@@ -124,6 +124,9 @@ class ControlPlane {
   // Call while no node runs. No server then knows the earlier epochs, so they may be used again.
   void EraseMixerDisks() {
     disks.clear();
+    ClearObservedEpochs();
+  }
+  void ClearObservedEpochs() {
     cited_epochs_.clear();
     digests_.clear();
     acknowledged_epochs_.clear();

@@ -24,6 +24,7 @@ class AdminCall : public RequestReader {
   // The highest committed epoch while the store has lost data, and otherwise kNoEpoch.
   Epoch GetLostEpoch() const { return controller_.GetStatus().lost_epoch; }
   Digest GetDeploymentId() const { return controller_.GetStatus().deployment_id; }
+  std::optional<LocaleMap> FindConflictingMap() const { return controller_.FindConflictingMap(); }
   // Makes the methods below call `forward` instead of executing a valid request, unless it returns
   // false.
   void SetForwarder(std::function<bool()> forward) { forward_ = std::move(forward); }

@@ -153,16 +153,31 @@ void HandleListSanctions(AdminCall& call) {
 }
 
 void HandleGetBackup(AdminCall& call) {
-  const Epoch lost_epoch =
-      call.ReadFlag("allow_incomplete", "false") ? kNoEpoch : call.GetLostEpoch();
-  call.ScanMap([lost_epoch, deployment_id = call.GetDeploymentId()](const LocaleMap& map) {
+  const bool saves_conflicting_map = call.ReadFlag("conflicting", "false");
+  const Epoch lost_epoch = call.ReadFlag("allow_incomplete", "false") || saves_conflicting_map
+                               ? kNoEpoch
+                               : call.GetLostEpoch();
+  call.ScanMap([saves_conflicting_map, lost_epoch, conflicting_map = call.FindConflictingMap(),
+                deployment_id = call.GetDeploymentId()](const LocaleMap& map) {
+    if (saves_conflicting_map && !conflicting_map) {
+      return MakeHttpError(503, "this controller has no conflicting map");
+    }
+    if (conflicting_map && lost_epoch != kNoEpoch) {
+      return MakeHttpError(
+          503, fmt::format("this controller's map of epoch {} conflicts with a server's map of "
+                           "epoch {}. Save the first with {}, and the second to another file with "
+                           "conflicting=true (--conflicting)",
+                           ToInteger(map.GetEpoch()), ToInteger(conflicting_map->GetEpoch()),
+                           kAllowIncompleteText));
+    }
     if (map.GetEpoch() < lost_epoch) {
       return MakeHttpError(
           503, fmt::format("this controller's map has epoch {}, but epoch {} was committed, so an "
                            "existing backup may be newer. To save the map anyway, pass {}",
                            ToInteger(map.GetEpoch()), ToInteger(lost_epoch), kAllowIncompleteText));
     }
-    const Bytes backup = EncodeBackup(map, deployment_id);
+    const Bytes backup =
+        EncodeBackup(saves_conflicting_map ? *conflicting_map : map, deployment_id);
     return HttpResponse{.body = std::string(backup.begin(), backup.end()),
                         .content_type = "application/octet-stream"};
   });

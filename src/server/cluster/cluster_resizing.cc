@@ -56,10 +56,12 @@ Result<NodeId> ChooseNodeId(const ClusterLayout& layout, const MapMembers& map,
         FormatAddress(peer_address), ToInteger(member.id), QuoteText(member_site),
         layout.GetLayoutFile().string()));
   }
-  if (ToInteger(highest_id) == UINT32_MAX) {
-    return MakeError(fmt::format("no node ID is above that of member {}", UINT32_MAX));
+  // A removed mixer that was cut off learns of its removal only if no member has its ID.
+  for (uint32_t id = ToInteger(highest_id) + 1; id != 0; ++id) {
+    if (!map.removed_ids.contains(NodeId{id})) return NodeId{id};
   }
-  return NodeId{ToInteger(highest_id) + 1};
+  return MakeError(
+      fmt::format("no unused node ID is above that of member {}", ToInteger(highest_id)));
 }
 
 }  // namespace

@@ -39,6 +39,7 @@ MapMembers ParseMapMembers(const std::string& body) {
     }
     result.members.push_back(member);
   }
+  if (map.contains("removed")) map.at("removed").at("member_ids").get_to(result.removed_ids);
   return result;
 }
 

@@ -9,6 +9,7 @@ namespace localemix {
 struct MapMembers {
   std::vector<Member> members;  // Only their IDs, roles, sites and addresses.
   std::map<SiteId, std::string> site_names;
+  std::set<NodeId> removed_ids;
 
   // Null if there is none.
   const Member* FindMember(NodeId node_id) const;

@@ -118,15 +118,14 @@ Result<> GenerateSecrets(const fs::path& directory, std::span<const Address> etc
       .and_then([&] { return IssueCertificateFiles(directory, kEtcdClientProfile, {}); });
 }
 
-Result<std::string> LoadClusterAuthority(const fs::path& directory) {
+Result<std::string> LoadClusterAuthority(const fs::path& directory, const char* certificate_file) {
   const Result<std::string> authorities = ReadFile(directory / kCaCertificateFile);
   if (!authorities) return MakeError(authorities.error());
-  const Result<std::string> certificate = ReadFile(directory / kEtcdMemberCertificateFile);
+  const Result<std::string> certificate = ReadFile(directory / certificate_file);
   if (!certificate) return MakeError(certificate.error());
   if (const auto authority = FindIssuer(*certificate, *authorities)) return *authority;
   return MakeError(fmt::format("{} lacks the authority that issued {}",
-                               (directory / kCaCertificateFile).string(),
-                               kEtcdMemberCertificateFile));
+                               (directory / kCaCertificateFile).string(), certificate_file));
 }
 
 bool HasExternalHttpsCertificate(const fs::path& directory, const std::string& authority) {

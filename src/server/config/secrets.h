@@ -40,8 +40,10 @@ std::string GenerateBearerToken();
 // afresh. The members' certificate is valid for the IP addresses of `etcd_addresses`.
 Result<> GenerateSecrets(const std::filesystem::path& directory,
                          std::span<const Address> etcd_addresses);
-// Returns the certificate of ca.crt that issued etcd's, without those that an operator has added.
-Result<std::string> LoadClusterAuthority(const std::filesystem::path& directory);
+// Returns the certificate of ca.crt that issued etcd's `certificate_file`, without those that an
+// operator has added.
+Result<std::string> LoadClusterAuthority(const std::filesystem::path& directory,
+                                         const char* certificate_file = kEtcdMemberCertificateFile);
 // True if `directory` has a certificate of the HTTP ports, with a key, that `authority` did not
 // issue.
 bool HasExternalHttpsCertificate(const std::filesystem::path& directory,

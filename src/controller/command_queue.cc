@@ -189,6 +189,8 @@ std::optional<MapDelta> CommandQueue::PlanRestore(const RestoreMap& restore) {
   std::optional<MapChange> change = PlanFirstCommand();
   if (!change) return std::nullopt;
   change->leader = node_id_;
+  if (!change->history) change->history.emplace();
+  change->history->restore_epoch = epoch;
   AppendChange(change->receipts, {.upserted = map_.GetReceipts().ListRecords()});
   return MapDelta{.epoch = epoch, .change = std::move(*change)};
 }

@@ -77,6 +77,7 @@ class Controller::Impl {
     if (!log_.HasProposal()) ProposeNextDelta();
     log_.Poll(now, IsLeader());
     deliveries_.Poll(now);
+    replica_.ReportConflicts(now);
     // Any earlier, it could cite an epoch of a rolled-back store, below those of its last run.
     if (log_.HasCompletedRead(1) && survey_.HasHeardMixers()) {
       network_.SetEpoch(log_.GetHighestSeenEpoch());
@@ -243,7 +244,7 @@ ControllerStatus Controller::GetStatus() const { return impl_->GetStatus(); }
 const LocaleMap& Controller::GetMap() const { return impl_->GetMap(); }
 
 std::optional<LocaleMap> Controller::FindConflictingMap() const {
-  const std::map<Epoch, LocaleMap>& maps = impl_->log_.GetConflictingMaps();
+  const std::map<Epoch, LocaleMap>& maps = impl_->replica_.GetConflictingMaps();
   return maps.empty() ? std::nullopt : std::optional(maps.rbegin()->second);
 }
 

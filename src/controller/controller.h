@@ -89,7 +89,7 @@ class Controller : public Node {
   bool IsLeader() const;
   ControllerStatus GetStatus() const;
   const LocaleMap& GetMap() const;
-  // The one of MapLog::GetConflictingMaps with the highest epoch.
+  // The one of MapReplica::GetConflictingMaps with the highest epoch.
   std::optional<LocaleMap> FindConflictingMap() const;
 
  private:

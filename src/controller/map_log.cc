@@ -16,6 +16,12 @@ constexpr Duration kMinCompactionInterval = 10s;
 constexpr size_t kCompactionWriteCount = 512;
 constexpr size_t kCompactionSize = 8 << 20;
 
+bool HaveDiverged(const LocaleMap& first, const LocaleMap& second) {
+  return first.GetEpoch() != kNoEpoch && second.GetEpoch() != kNoEpoch &&
+         !first.GetHistory().IncludesHistory(second.GetHistory()) &&
+         !second.GetHistory().IncludesHistory(first.GetHistory());
+}
+
 }  // namespace
 
 bool MapLog::OperationTimer::TryStart(TimePoint now, Duration interval) {
@@ -35,7 +41,6 @@ MapLog::MapLog(MapStore& store, MapReplica& replica, TaskRunner& task_runner, ui
 
 void MapLog::Poll(TimePoint now, bool is_leader) {
   now_ = now;
-  if (!is_rolled_back_) conflicting_maps_.clear();
   Duration read_interval = is_leader ? kLeaderReadInterval : kFollowerReadInterval;
   const bool is_behind = highest_epoch_ > replica_.GetMap().GetEpoch();
   const bool is_healthy =
@@ -81,7 +86,9 @@ bool MapLog::FinishOperation(OperationTimer& timer, const Result<T>& result) {
 
 void MapLog::StartRead() {
   ++started_read_;
-  const auto handle_result = [this, minimum_epoch = highest_epoch_](Result<StoreContents> result) {
+  const Epoch after = NeedsComparison() ? kNoEpoch : replica_.GetMap().GetEpoch();
+  const auto handle_result = [this, after,
+                              minimum_epoch = highest_epoch_](Result<StoreContents> result) {
     if (!result && result.error().starts_with(kCorruptStoreText)) {
       success_time_ = now_;  // The store has answered.
       record_error_ = result.error();
@@ -90,21 +97,27 @@ void MapLog::StartRead() {
     ObserveEpoch(result->epoch);
     read_timer_.is_running = true;  // Until the records are applied.
     std::vector<Bytes> records = std::exchange(result->records, {});
-    DecodeRecords(std::move(records),
-                  [this, contents = *result, minimum_epoch](const auto& decoded) {
+    DecodeRecords(std::move(records), after,
+                  [this, after, contents = *result, minimum_epoch](const auto& decoded) {
                     read_timer_.is_running = false;
+                    // A read that overlaps this process's repair or restore is obsolete.
+                    if (after == kNoEpoch && started_read_ > last_read_before_append_) {
+                      CompareWithStore(decoded);
+                      compared_epoch_ = contents.epoch;
+                    }
                     HandleContents(contents, decoded, minimum_epoch);
                   });
   };
-  store_.ReadRecords(replica_.GetMap().GetEpoch(), handle_result);
+  store_.ReadRecords(after, handle_result);
 }
 
-void MapLog::DecodeRecords(std::vector<Bytes> records, const RecordsCallback& callback) {
+void MapLog::DecodeRecords(std::vector<Bytes> records, Epoch after,
+                           const RecordsCallback& callback) {
   const auto decoded = std::make_shared<std::vector<DecodedRecord>>();
   bool has_snapshot = false;
   for (Bytes& record : records) {
     if (const std::optional<Epoch> epoch = PeekSnapshotEpoch(record)) {
-      if (*epoch <= replica_.GetMap().GetEpoch()) continue;
+      if (*epoch <= after) continue;
       decoded->clear();
       has_snapshot = true;
     }
@@ -122,11 +135,31 @@ void MapLog::DecodeRecords(std::vector<Bytes> records, const RecordsCallback& ca
   runner.RunTask(decode, [decoded, callback](Duration /*elapsed*/) { callback(*decoded); });
 }
 
+void MapLog::CompareWithStore(const std::vector<DecodedRecord>& records) {
+  LocaleMap stored_map;
+  for (const DecodedRecord& record : records) {
+    if (record.map) {
+      stored_map = *record.map;
+    } else if (!record.delta || !stored_map.ApplyDelta(*record.delta)) {
+      break;
+    }
+  }
+  if (!HaveDiverged(stored_map, replica_.GetMap()) ||
+      stored_map.GetHistory().restore_epoch > replica_.GetMap().GetEpoch())
+    return;
+  replica_.AddConflictingMap(replica_.GetMap());
+  replica_.ClearMap();
+}
+
 void MapLog::HandleContents(const StoreContents& contents,
                             const std::vector<DecodedRecord>& records, Epoch minimum_epoch) {
+  replica_.ResolveConflicts(replica_.GetMap().GetHistory());
+  for (const DecodedRecord& record : records) {
+    if (record.map) replica_.ResolveConflicts(record.map->GetHistory());
+  }
   // An empty store has no history to verify, and takes the initial map as usual.
-  const bool is_rolled_back =
-      contents.epoch < minimum_epoch || (contents.is_unverified && contents.epoch != kNoEpoch);
+  const bool is_rolled_back = contents.epoch < minimum_epoch || !GetConflictingMaps().empty() ||
+                              (contents.is_unverified && contents.epoch != kNoEpoch);
   if (is_rolled_back && started_read_ <= last_read_before_append_) return;  // It is repaired.
 
   const bool has_changed =
@@ -151,6 +184,7 @@ void MapLog::HandleContents(const StoreContents& contents,
   if (is_rolled_back_) return;
   if (was_rolled_back && proposal_) FinishProposal(false);  // The store is already repaired.
   record_error_.clear();
+  compared_epoch_ = kNoEpoch;
   completed_read_ = started_read_;
 }
 
@@ -179,20 +213,21 @@ bool MapLog::ApplyRecord(const MapDelta& delta, ByteView encoded_delta,
 }
 
 void MapLog::ApplyFetchedSnapshot(ByteView encoded_snapshot) {
-  if (!is_rolled_back_ || !PeekSnapshotEpoch(encoded_snapshot)) return;
-  DecodeRecords({Bytes(encoded_snapshot.begin(), encoded_snapshot.end())},
-                [this](const std::vector<DecodedRecord>& records) {
-                  for (const DecodedRecord& record : records) {
-                    if (!is_rolled_back_ || proposal_ || !record.delta) return;
-                    const LocaleMap& map = replica_.GetMap();
-                    if (map.GetEpoch() == kNoEpoch ||
-                        record.map->GetHistory().IncludesHistory(map.GetHistory())) {
-                      ApplyRecord(*record.delta, record.bytes, record.map);
-                    } else if (record.delta->epoch > map.GetEpoch()) {
-                      conflicting_maps_.emplace(record.delta->epoch, *record.map);
-                    }
-                  }
-                });
+  if (!PeekSnapshotEpoch(encoded_snapshot)) return;
+  const auto apply_records = [this](const std::vector<DecodedRecord>& records) {
+    const LocaleMap& map = replica_.GetMap();
+    for (const DecodedRecord& record : records) {
+      if (!record.map || record.map->GetEpoch() < map.GetHistory().restore_epoch) return;
+      if (HaveDiverged(*record.map, map)) {
+        replica_.AddConflictingMap(*record.map);
+        ObserveEpoch(record.map->GetEpoch());
+        RequestRead();
+      } else if (is_rolled_back_ && !proposal_) {
+        ApplyRecord(*record.delta, record.bytes, record.map);
+      }
+    }
+  };
+  DecodeRecords({Bytes(encoded_snapshot.begin(), encoded_snapshot.end())}, kNoEpoch, apply_records);
 }
 
 Epoch MapLog::SelectUnusedEpoch(UnixTime wall_time) const {
@@ -309,11 +344,12 @@ std::string MapLog::GetStoreError() const {
       return "the map store refuses writes: " +
              (RefusesWrites() ? write_error_ : proposal_->append_error);
     case StoreFault::kLostData:
-      if (!conflicting_maps_.empty()) {
+      if (!GetConflictingMaps().empty()) {
         return fmt::format(
-            "the map store has lost data. A server has a conflicting map of epoch {}, which does "
-            "not succeed this one of epoch {}: save both, and restore one",
-            ToInteger(conflicting_maps_.rbegin()->first), ToInteger(replica_.GetMap().GetEpoch()));
+            "the map store has lost data. A server has a conflicting map of epoch {}, and this one "
+            "has epoch {}: save both, and restore one",
+            ToInteger(GetConflictingMaps().rbegin()->first),
+            ToInteger(replica_.GetMap().GetEpoch()));
       }
       if (read_epoch_ >= highest_epoch_) {
         return fmt::format(

@@ -37,13 +37,16 @@ class MapLog {
   // Returns an epoch above every one that was ever committed, whether or not it was seen.
   Epoch SelectUnusedEpoch(UnixTime wall_time) const;
   Epoch GetStoreEpoch() const { return read_epoch_; }
-  // While the store is rolled back, applies the snapshot of another server's map. One that does not
-  // succeed the local map becomes a conflicting map instead.
+  // While the store is rolled back, applies the snapshot of another server's map if that succeeds
+  // the local one. If neither succeeds the other, it becomes a conflicting map.
   void ApplyFetchedSnapshot(ByteView encoded_snapshot);
-  // Each has committed changes that the local map lacks, and the reverse. Empty after a repair.
-  const std::map<Epoch, LocaleMap>& GetConflictingMaps() const { return conflicting_maps_; }
+  const std::map<Epoch, LocaleMap>& GetConflictingMaps() const {
+    return replica_.GetConflictingMaps();
+  }
+  // True while it is unknown whether the local map succeeds that of a rolled-back store.
+  bool NeedsComparison() const { return is_rolled_back_ && compared_epoch_ != read_epoch_; }
   // True while the store lacks an epoch that it once committed, or is unverified. Only a snapshot
-  // repairs that.
+  // repairs that, and only a restore while there is a conflicting map.
   bool IsRolledBack() const { return is_rolled_back_; }
   bool IsSynchronized() const { return completed_read_ > 0 && !is_rolled_back_; }
   // Why the store cannot commit now, or an empty string.
@@ -92,7 +95,9 @@ class MapLog {
 
   void StartRead();
   // Skips the records before the last snapshot, and uses a task if there is one.
-  void DecodeRecords(std::vector<Bytes> records, const RecordsCallback& callback);
+  void DecodeRecords(std::vector<Bytes> records, Epoch after, const RecordsCallback& callback);
+  // `records` are all of the store's. Clears the local map if it conflicts with theirs.
+  void CompareWithStore(const std::vector<DecodedRecord>& records);
   void HandleContents(const StoreContents& contents, const std::vector<DecodedRecord>& records,
                       Epoch minimum_epoch);
   // `snapshot_map` is the result of `delta` if that is a snapshot.
@@ -117,14 +122,14 @@ class MapLog {
   OperationTimer read_timer_, append_timer_, heartbeat_timer_, compaction_timer_;
   std::shared_ptr<Proposal> proposal_;
   std::shared_ptr<Compaction> compaction_;  // Kept after a failure, so that its upload resumes.
-  std::map<Epoch, LocaleMap> conflicting_maps_;
 
   uint64_t requested_read_ = 0;
   uint64_t started_read_ = 0;
   uint64_t completed_read_ = 0;
   uint64_t last_read_before_append_ = 0;  // The last one that started before an append succeeded.
   Epoch highest_epoch_{};
-  Epoch read_epoch_{};  // The store's epoch at the last read.
+  Epoch read_epoch_{};      // The store's epoch at the last read.
+  Epoch compared_epoch_{};  // The store's epoch at the last CompareWithStore of this rollback.
   bool is_rolled_back_ = false;
   bool has_committed_ = false;  // A proposal of this process.
 

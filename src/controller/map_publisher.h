@@ -26,6 +26,7 @@ class MapPublisher {
     uint64_t read_number = 0;  // Of the first read that started after the session's first request.
   };
 
+  void HandleConflictReport(TimePoint arrival, NodeId sender, const MapBranch& branch);
   void AnswerEpochRequest(NodeId sender, const EpochRequest& request);
 
   PeerNetwork& network_;
@@ -35,6 +36,7 @@ class MapPublisher {
   ClockOrigin clock_origin_;
   ReplyHandler reply_handler_;
   std::map<NodeId, Session> sessions_;
+  TimePoint next_conflict_request_time_ = kDistantPast;
 };
 
 }  // namespace localemix

@@ -12,6 +12,8 @@ void StoreRepairer::Poll(TimePoint now) {
   if (const NodeId holder = survey_.FindNewerMap(); holder != kNoNode) return FetchMap(now, holder);
   // An empty store may be another cluster's, so only an operator writes to it.
   if (log_.GetStoreEpoch() == kNoEpoch || map_.GetEpoch() < log_.GetHighestSeenEpoch()) return;
+  // Only an operator chooses between two histories.
+  if (log_.NeedsComparison() || !log_.GetConflictingMaps().empty()) return;
   // A server that has not answered may hold a later epoch.
   if (survey_.FindSilentMember() != kNoNode || !survey_.HasNewestReachableMap()) return;
   MapDelta snapshot = map_.MakeSnapshot();

@@ -53,9 +53,10 @@ TimePoint MapFollower::Poll(TimePoint now) {
     previous_cited_epoch_ = std::exchange(cited_epoch_, seen_epoch);
   }
 
+  const TimePoint report_time = replica_.ReportConflicts(now);
   if (IsCurrent()) {
     stalled_since_.reset();
-    return kDistantFuture;
+    return report_time;
   }
   if (!stalled_since_) {
     stalled_since_ = now;

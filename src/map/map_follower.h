@@ -69,6 +69,10 @@ class MapFollower {
   void HandleMessage(TimePoint arrival, NodeId sender, const MessagePart& part);
   void HandleMessage(TimePoint /*arrival*/, NodeId /*sender*/, const TimeRequest& /*request*/) {}
   void HandleMessage(TimePoint arrival, NodeId sender, const TimeReply& reply);
+  void HandleMessage(TimePoint /*arrival*/, NodeId /*sender*/, const ConflictReport& /*report*/) {}
+  void HandleMessage(TimePoint /*arrival*/, NodeId sender, const ConflictRequest& request) {
+    replica_.AnswerConflictRequest(sender, request);
+  }
   void QueueDelta(ByteView encoded_delta);
   void ApplyPendingDeltas();
   void UpdateMembers();

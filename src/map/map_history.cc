@@ -33,7 +33,9 @@ MapHistory MapHistory::BeginBranch(uint64_t new_id, const MapHistory& other) con
   for (const auto* list : {&branches, &other.branches}) {
     for (const auto& [id, epoch] : *list) last_epochs[id] = std::max(last_epochs[id], epoch);
   }
-  MapHistory history{.removed_members = other.removed_members};
+  MapHistory history{
+      .removed_members = other.removed_members,
+      .restore_epoch = other.restore_epoch == Epoch{} ? restore_epoch : other.restore_epoch};
   for (const RemovedMember& member : removed_members) history.AddRemovedMember(member);
   for (const auto& [id, epoch] : last_epochs) history.branches.push_back({id, epoch});
   history.branches.push_back({new_id});

@@ -29,11 +29,16 @@ struct MapHistory {
   std::vector<MapBranch> branches;  // The map's own is last. Empty if unknown.
   Digest deployment_id = 0;         // Only in a backup: the result of ComputeDeploymentId.
   std::vector<RemovedMember> removed_members;  // The latest 4,096, oldest first.
-  LOCALEMIX_FIELDS(branches, deployment_id, removed_members)
+  Epoch restore_epoch{};  // Of the latest restore, which resolves conflicts with all lower epochs.
+  LOCALEMIX_FIELDS(branches, deployment_id, removed_members, restore_epoch)
 
   bool HasRemovedMember(const RemovedMember& member) const;
   void AddRemovedMember(const RemovedMember& member);
   bool IncludesHistory(const MapHistory& other) const;
+  // True if this history includes `branch`, or a restore after its last epoch.
+  bool SupersedesBranch(const MapBranch& branch) const {
+    return restore_epoch > branch.last_epoch || IncludesHistory({{branch}});
+  }
   // Returns the history of a map that begins the branch `new_id`, and succeeds this history and
   // `other`.
   MapHistory BeginBranch(uint64_t new_id, const MapHistory& other) const;

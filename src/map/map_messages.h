@@ -70,7 +70,21 @@ struct MessagePart {
   LOCALEMIX_FIELDS(offset, is_last, bytes)
 };
 
-using MapMessage = std::variant<EpochRequest, EpochReply, FetchRequest, FetchReply, DeltaPush,
-                                KickReport, MessagePart, TimeRequest, TimeReply>;
+// Tells a controller that the sender holds a conflicting map. Unreliable, and repeated until a
+// restore.
+struct ConflictReport {
+  MapBranch branch;  // The last one of that map.
+  LOCALEMIX_FIELDS(branch)
+};
+
+// Asks for a FetchReply with the snapshot of a conflicting map.
+struct ConflictRequest {
+  Epoch epoch{};
+  LOCALEMIX_FIELDS(epoch)
+};
+
+using MapMessage =
+    std::variant<EpochRequest, EpochReply, FetchRequest, FetchReply, DeltaPush, KickReport,
+                 MessagePart, TimeRequest, TimeReply, ConflictReport, ConflictRequest>;
 
 }  // namespace localemix

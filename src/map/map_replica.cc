@@ -7,6 +7,12 @@ namespace {
 
 constexpr size_t kMaxLogSize = 2 << 20;
 constexpr size_t kMaxLogEntryCount = 256;
+constexpr Duration kConflictReportInterval = 500ms;
+
+Bytes EncodeSnapshotReply(const LocaleMap& map) {
+  const Bytes snapshot = EncodeDelta(map.MakeSnapshot());
+  return Serialize(MapMessage(FetchReply{{snapshot}}));
+}
 
 }  // namespace
 
@@ -41,9 +47,44 @@ void MapReplica::LoadSnapshot(Bytes encoded_snapshot) {
 
 void MapReplica::ReplaceMap(LocaleMap map) {
   if (map.GetEpoch() <= map_.GetEpoch()) return;
+  const MapHistory history = map.GetHistory();
+  if (map_.GetEpoch() != kNoEpoch && !history.SupersedesBranch(map_.GetHistory().branches.back())) {
+    AddConflictingMap(map_);
+  }
+  ResolveConflicts(history);
   ClearLog();
   const auto old_map = std::make_shared<LocaleMap>(std::exchange(map_, std::move(map)));
   task_runner_.RunTask([old_map] { *old_map = LocaleMap(); }, [](Duration /*elapsed*/) {});
+}
+
+void MapReplica::ResolveConflicts(const MapHistory& history) {
+  std::erase_if(conflicting_maps_, [&](const auto& entry) {
+    return history.SupersedesBranch(entry.second.GetHistory().branches.back());
+  });
+}
+
+TimePoint MapReplica::ReportConflicts(TimePoint now) {
+  if (conflicting_maps_.empty()) return kDistantFuture;
+  if (now < next_report_time_) return next_report_time_;
+  for (const auto& [epoch, map] : conflicting_maps_) {
+    const Bytes report = Serialize(MapMessage(ConflictReport{map.GetHistory().branches.back()}));
+    for (const Member& member : map_.GetMembers()) {
+      if (member.role == MemberRole::kController) {
+        network_.SendMessage(member.id, PeerChannel::kMap, report);
+      }
+    }
+  }
+  return next_report_time_ = now + kConflictReportInterval;
+}
+
+void MapReplica::AnswerConflictRequest(NodeId requester, const ConflictRequest& request) {
+  const auto entry = conflicting_maps_.find(request.epoch);
+  if (entry == conflicting_maps_.end()) return;
+  const auto message = std::make_shared<Bytes>();
+  task_runner_.RunTask([message, map = entry->second] { *message = EncodeSnapshotReply(map); },
+                       [this, requester, message](Duration /*elapsed*/) {
+                         SendMapMessage(network_, requester, *message);
+                       });
 }
 
 void MapReplica::ClearMap() {
@@ -72,10 +113,7 @@ void MapReplica::SendSnapshot(NodeId requester) {
   snapshot_requesters_.insert(requester);
   if (is_encoding) return;
   const auto message = std::make_shared<Bytes>();
-  const auto encode_message = [message, map = map_] {
-    const Bytes snapshot = EncodeDelta(map.MakeSnapshot());
-    *message = Serialize(MapMessage(FetchReply{{snapshot}}));
-  };
+  const auto encode_message = [message, map = map_] { *message = EncodeSnapshotReply(map); };
   task_runner_.RunTask(encode_message, [this, message](Duration /*elapsed*/) {
     for (const NodeId id : std::exchange(snapshot_requesters_, {})) {
       SendMapMessage(network_, id, *message);

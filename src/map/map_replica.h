@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "base/task_runner.h"
@@ -24,10 +25,21 @@ class MapReplica {
   // then.
   void LoadSnapshot(Bytes encoded_snapshot);
   bool IsLoadingSnapshot() const { return is_loading_snapshot_; }
-  // Does nothing unless `map` is newer.
+  // Does nothing unless `map` is newer. The old map becomes a conflicting one unless `map`
+  // supersedes it.
   void ReplaceMap(LocaleMap map);
   void ClearMap();
   const LocaleMap& GetMap() const { return map_; }
+
+  // A conflicting map has committed changes that the local one lacks. It is kept until a restore,
+  // so that an operator can save it.
+  void AddConflictingMap(const LocaleMap& map) { conflicting_maps_.emplace(map.GetEpoch(), map); }
+  const std::map<Epoch, LocaleMap>& GetConflictingMaps() const { return conflicting_maps_; }
+  // Drops the conflicting maps that `history` supersedes.
+  void ResolveConflicts(const MapHistory& history);
+  // Returns when it is next needed.
+  TimePoint ReportConflicts(TimePoint now);
+  void AnswerConflictRequest(NodeId requester, const ConflictRequest& request);
 
   // Sends the missing deltas or, if some are no longer retained, a snapshot.
   void AnswerFetch(NodeId requester, const FetchRequest& request);
@@ -50,6 +62,8 @@ class MapReplica {
   size_t log_size_ = 0;                   // Bytes.
   std::set<NodeId> snapshot_requesters_;  // They wait for the snapshot that is being encoded.
   bool is_loading_snapshot_ = false;
+  std::map<Epoch, LocaleMap> conflicting_maps_;
+  TimePoint next_report_time_ = kDistantPast;
 };
 
 }  // namespace localemix

@@ -13,9 +13,9 @@ const UpdateSanction kBan{.player_id = kPlayer, .is_banned = true};
 
 class LostDataTest : public AdminApiFixture {
  protected:
-  void StartNodes(MemberRole role) {
+  void StartNodes(MemberRole role, NodeId excluded_id = kNoNode) {
     for (const Member& member : initial_map.members) {
-      if (member.role != role) continue;
+      if (member.role != role || member.id == excluded_id) continue;
       apis_.erase(member.id);
       StartNode(member.id);
       if (role == MemberRole::kController) apis_.try_emplace(member.id, GetController(member.id));
@@ -317,41 +317,60 @@ TEST_F(LostDataTest, ARestoreRepeatsTheLostRemovalOfAnAddedMixer) {
   EXPECT_EQ(GetLeader().GetMap().FindMember(added.id), nullptr);
 }
 
-// Mixer 5 returns with the ban of kPlayer and a higher epoch. The other servers have started from
-// empty disks, and have banned kLaterPlayer.
-class ConflictingMapTest : public LostDataTest {
+// A paused server returns with the ban of kPlayer. The others have started from empty disks, and
+// have banned kLaterPlayer. The parameter is the server's ID and the number of those later commits.
+class ConflictingMapTest : public LostDataTest,
+                           public testing::WithParamInterface<std::pair<uint32_t, int>> {
  protected:
   static constexpr PlayerId kLaterPlayer{8};
 
   void SetUp() override {
     LostDataTest::SetUp();
+    const NodeId paused_id{GetParam().first};
     for (int count = 0; count < 20; ++count) CommitBan();
-    disconnected_nodes = {NodeId{5}};
-    for (const uint32_t id : {1, 2, 3, 4, 1001, 1002, 1003}) KillNode(NodeId{id});
+    network.RunFor(1s);
+    network.PauseNode(GetAddress(paused_id));
+    disconnected_nodes = {paused_id};
+    auto paused_controller = controllers.extract(paused_id);
+    for (const Member& member : initial_map.members) {
+      if (member.id == paused_id) continue;
+      KillNode(member.id);
+      disks.erase(member.id);
+    }
     network.RunFor(1s);
     database = {};
-    for (const uint32_t id : {1, 2, 3, 4}) disks.erase(NodeId{id});
     ClearObservedEpochs();
-    for (const uint32_t id : {1, 2, 3, 4}) StartNode(NodeId{id});
-    StartNodes(MemberRole::kController);
+    StartNodes(MemberRole::kMixer, paused_id);
+    StartNodes(MemberRole::kController, paused_id);
     network.RunFor(5s);
-    ASSERT_TRUE(RunCommand(UpdateSanction{.player_id = kLaterPlayer, .is_banned = true}));
-    const Epoch store_epoch = database.epoch;
+    for (int count = 0; count < GetParam().second; ++count) {
+      ASSERT_TRUE(RunCommand(UpdateSanction{.player_id = kLaterPlayer, .is_banned = true}));
+    }
+    receiver_ = FindLeader();
+    controllers.insert(std::move(paused_controller));
     disconnected_nodes.clear();
+    network.ResumeNode(GetAddress(paused_id));
     network.RunFor(10s);
-    ASSERT_EQ(database.epoch, store_epoch);
+    ASSERT_EQ(GetStatus().store_fault, StoreFault::kLostData);
   }
 
   void SaveAndRestore(const std::string& flag) {
     const HttpResponse backup =
         SendRequest({"getBackup", {{"linearizable", "false"}, {flag, "true"}}});
     FetchJson({"restoreBackup", {}, backup.body});
+    network.RunFor(10s);
     ASSERT_TRUE(WaitForConvergence());
+    for (const auto& [id, host] : controllers) {
+      EXPECT_EQ(host->controller.GetStatus().store_fault, StoreFault::kNone);
+    }
   }
 };
 
-TEST_F(ConflictingMapTest, TheStoreKeepsItsMapThroughARestartOfTheControllers) {
-  StartNodes(MemberRole::kController);
+INSTANTIATE_TEST_SUITE_P(Servers, ConflictingMapTest,
+                         testing::Values(std::pair(5U, 1), std::pair(5U, 40), std::pair(1003U, 1)));
+
+TEST_P(ConflictingMapTest, TheStoreKeepsItsMapThroughARestartOfTheControllers) {
+  StartNodes(MemberRole::kController, NodeId{GetParam().first});
   network.RunFor(5s);
   EXPECT_EQ(GetStatus().store_fault, StoreFault::kLostData);
   EXPECT_THAT(GetStatus().store_error, HasSubstr("conflicting map"));
@@ -360,7 +379,7 @@ TEST_F(ConflictingMapTest, TheStoreKeepsItsMapThroughARestartOfTheControllers) {
   EXPECT_TRUE(mixers[NodeId{5}]->follower.GetMap().GetSanction(kLaterPlayer).is_banned);
 }
 
-TEST_F(ConflictingMapTest, AnOperatorCanRestoreTheMixersMap) {
+TEST_P(ConflictingMapTest, AnOperatorCanRestoreTheMixersMap) {
   SaveAndRestore("conflicting");
   EXPECT_TRUE(GetLeader().GetMap().GetSanction(kPlayer).is_banned);
   ExpectError({"getBackup", {{"conflicting", "true"}}}, 503, "no conflicting map");
@@ -446,19 +465,43 @@ TEST_F(LostDataTest, ARemovedMixerDoesNotEndTheSurvey) {
   ExpectError({"setPolicy", {}, R"({"policy": "central"})"}, 503, "no mixer has answered");
 }
 
-using LostDataKnownIssueTest = LostDataTest;
-
-TEST_F(LostDataKnownIssueTest, AnUnforcedRollbackIsNoticedAfterNewCommits) {
-  constexpr NodeId kLaggingMixer{1};
+TEST_F(LostDataTest, AMapFromBeforeARestoreIsNoConflict) {
   const MemoryMapDatabase old_database = database;
-  KillNode(kLaggingMixer);
+  const MapChange backup = GetLeader().GetMap().ExportConfiguration();
   CommitBan();
-  for (const uint32_t id : {2, 3, 4, 5}) disconnected_nodes.insert(NodeId{id});
-  for (const uint32_t id : {1001, 1002, 1003}) KillNode(NodeId{id});
+  disconnected_nodes = {NodeId{5}};
+  for (const uint32_t id : {1, 2, 3, 4, 1001, 1002, 1003}) KillNode(NodeId{id});
   network.RunFor(1s);
   database = old_database;
-  StartNode(kLaggingMixer);
-  ExpectKnownFailure([&] {
+  StartNodes(MemberRole::kMixer, NodeId{5});
+  StartNodes(MemberRole::kController);
+  network.RunFor(3s);
+  ASSERT_TRUE(RunCommand(RestoreMap{backup}, receiver_));
+  StartNodes(MemberRole::kController);
+  network.RunFor(5s);
+  ASSERT_TRUE(RunCommand(AddSite{"Lima"}));
+  disconnected_nodes.clear();
+  EXPECT_FALSE(network.RunUntil([&] { return GetStatus().store_fault != StoreFault::kNone; }, 10s));
+  EXPECT_TRUE(WaitForConvergence());
+}
+
+// The store is rolled back to before a ban that only mixers 2 to 5 hold. They are disconnected.
+class UnforcedRollbackTest : public LostDataTest {
+ protected:
+  void SetUp() override {
+    LostDataTest::SetUp();
+    constexpr NodeId kLaggingMixer{1};
+    const MemoryMapDatabase old_database = database;
+    KillNode(kLaggingMixer);
+    CommitBan();
+    for (const uint32_t id : {2, 3, 4, 5}) disconnected_nodes.insert(NodeId{id});
+    for (const uint32_t id : {1001, 1002, 1003}) KillNode(NodeId{id});
+    network.RunFor(1s);
+    database = old_database;
+    StartNode(kLaggingMixer);
+  }
+
+  void ExpectDetectionAfterNewCommits() {
     StartNodes(MemberRole::kController);
     network.RunFor(3s);
     for (int count = 0; count < 5; ++count) SendRequest({"addSite", {{"name", "Lima"}}});
@@ -466,7 +509,19 @@ TEST_F(LostDataKnownIssueTest, AnUnforcedRollbackIsNoticedAfterNewCommits) {
     network.RunFor(5s);
     EXPECT_TRUE(GetController(receiver_).GetMap().GetSanction(kPlayer).is_banned ||
                 GetStatus().store_fault == StoreFault::kLostData);
-  });
+  }
+};
+
+TEST_F(UnforcedRollbackTest, IsNoticedAfterNewCommits) {
+  ClearObservedEpochs();  // Their reuse is the known issue below.
+  ExpectDetectionAfterNewCommits();
+}
+
+using LostDataKnownIssueTest = UnforcedRollbackTest;
+
+TEST_F(LostDataKnownIssueTest, AnUnforcedRollbackIsNoticedAfterNewCommits) {
+  for (const NodeId id : disconnected_nodes) StartNode(id);  // They keep only their epochs.
+  ExpectKnownFailure([&] { ExpectDetectionAfterNewCommits(); });
 }
 
 }  // namespace

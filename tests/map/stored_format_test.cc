@@ -67,7 +67,7 @@ TEST(StoredFormatTest, Version3AddsTheHistoryToVersion2) {
   MapDelta snapshot = MakeFixtureMap().MakeSnapshot();
   Bytes expected = EncodeDelta(snapshot);
   expected[0] = 3;
-  for (const uint8_t byte : {1, 1, 7, 8, 9, 0}) expected.push_back(byte);
+  for (const uint8_t byte : {1, 1, 7, 8, 9, 0, 0}) expected.push_back(byte);
   snapshot.change.history = {{{7, Epoch{8}}}, 9};
   EXPECT_EQ(EncodeDelta(snapshot), expected);
 

@@ -12,3 +12,6 @@
 
 **operator3-7,** found by a model-run tester. `keys rotate` with a full standard output failed after it had rotated, and its repetition three days later
 dropped the key in use. The output is now part of the rotation, so its failure restores the files. Test: `KeyRotationTest.FailedOutputChangesNothing`.
+
+**A lead of check-store4,** from a model-run tester. With a closed pipe as standard output, SIGPIPE ended the command before that rollback.
+It now ignores the signal. Test: `KeyRotationTest.OutputToAClosedPipeChangesNothing`.

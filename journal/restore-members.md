@@ -44,3 +44,20 @@ decidable: without a mixer's stored epoch, a lost deployment looks like a new on
 after the backup gets its old address back, even if the configuration has the new one.
 
 **Tests.** `LostDataTest.ARestoreIntoAnEmptyMap*`, `LostDataTest.AnEmptyStoreIsNotRestoredBeforeAMixerAnswers`.
+
+## check-store4-1, -3, -4 and -5
+
+**Found by** a model-run tester, on real processes.
+
+| Bug | How it showed | Cause | Fix | Test |
+|---|---|---|---|---|
+| check-store4-1 | operator2-2 was back | The deployment's ID covered only `[[members]]`, which NAT does not change | It also covers the authority that issued etcd's certificates | `RestoreTest.ADeploymentWithTheSameAddressesAndNewSecretsKeepsItsClientAddresses` |
+| check-store4-3 | A restore removed a running mixer that had a removed one's port | The backup won every conflict over an address | Only if its member is running | `LostBranchTest.ARestoreKeepsAMixerThatTookTheAddressOfARemovedOne` |
+| check-store4-4 | A restore kept a mixer that was removed before the backup | It looked like a paused one that was added later | The history records removals | `LostDataTest.ARestoreRepeatsTheLostRemovalOfAnAddedMixer` |
+| check-store4-5 | A removed, cut-off mixer stayed `isolated`, and admitted a player | `add-mixer` gave its ID to another host | It skips the recorded IDs | `ResizeTest.TheIdOfARemovedMixerIsNotReused` |
+
+**Rejected on paper.** The digest of all of `ca.crt`: operators append authorities. The highest ID ever used, in place of a list: `admin member add`
+takes any ID. A counter in `cluster.toml`: it misses members that `admin` adds and removes.
+
+**Cost.** About 22 bytes of map for each of the latest 4,096 removals. `GET /v1/map` lists their IDs. Removals under 0.2.0 are unknown.
+After a new `cluster init`, the same hosts are a new deployment.

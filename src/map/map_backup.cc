@@ -44,7 +44,8 @@ bool IsOfSameDeployment(const MapChange& first, const MapChange& second) {
   return std::ranges::any_of(first.members.upserted, [&](const Member& member) {
     return member.role == MemberRole::kController &&
            std::ranges::any_of(second.members.upserted, [&](const Member& other) {
-             return other.id == member.id && other.peer_address == member.peer_address;
+             return other.id == member.id && other.role == member.role &&
+                    other.peer_address == member.peer_address;
            });
   });
 }

@@ -119,6 +119,12 @@ TEST(BackupReplacementTest, KeepsAVersion2BackupOfAnotherClusterUntilItIsRestore
   const Bytes old_file = MakeBackup(4, 7402);
   EXPECT_TRUE(CheckBackupReplacement(old_file, MakeBackup(30, 7402, upgraded)));
   EXPECT_FALSE(CheckBackupReplacement(old_file, MakeBackup(30, 8402, upgraded)));
+  MapChange with_mixer = DecodeBackup(old_file).value();
+  with_mixer.members.upserted[0].role = MemberRole::kMixer;
+  with_mixer.history.reset();
+  EXPECT_FALSE(
+      CheckBackupReplacement(MakeBackupFile(EncodeDelta({.epoch = Epoch{4}, .change = with_mixer})),
+                             MakeBackup(30, 7402, upgraded)));
   const MapHistory restored = upgraded.BeginBranch(8, *DecodeBackup(old_file).value().history);
   EXPECT_TRUE(CheckBackupReplacement(old_file, MakeBackup(40, 8402, restored)));
 }

@@ -10,4 +10,17 @@ A model-run tester cut one mixer of a full cluster off from its peers, and got 4
 
 **Test.** `CapacityLimitTest.AnIsolatedSitePassesOnNoJoins` (37 listeners before). The tester's script has 24, with and without `--control`.
 
-The rest of K52 is open without an attempt: with a configured capacity that is too high, the measured one lags a surge of joins.
+[Surges of joins](join-surges.md) are the rest of K52.
+
+## A regression: the last site refused every join (overload4-2)
+
+A model-run tester found that both counts outlived the players if the other sites were dead, because that isolation never ends.
+
+**Fix.** The excess of reachable peers is always the current one. Only that of unreachable peers is remembered. A listener who came from an unreachable mixer
+cancels one evacuation, or one of that excess, when it disconnects. Both are also cleared after each minute of isolation.
+
+**Failed attempt.** Cancelling only evacuations admitted 6 of 8: the dead mixers' last excess had failed over too.
+
+**Cost.** A long partition can pass on one join limit per minute. A listener who has come back counts twice until it leaves or that minute ends.
+
+**Tests.** `SurvivingSiteTest`, `CapacityLimitTest.EvacuatedListenersDoNotCountForever`.

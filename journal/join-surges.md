@@ -14,6 +14,9 @@ the listeners on which it is based. The measurement alone would not do: the empt
 neither voice nor `overloaded`. It now reports the dismissal, unless it has another attachment. Bots record such a report as a refusal, like one in a Hello reply.
 
 **Cost.** A surge beyond the modeled capacity is refused before the mixer is busy, and fills it over about 6 s. The checker counts those refusals as
-`join_refused_without_load`; it was not changed.
+`join_refused_without_load`; it was not changed, and `CapacityKnownIssueTest.SurgeIsRefusedOnlyUnderLoad` shows them.
 
 **Tests.** `OverloadTest.SurgeOfJoinsDoesNotPrecedeTheMeasuredCapacity`, `CapacityEstimatorTest.JoinsExceedTheModeledCapacityOnlyAsListenersAreMeasured`.
+
+**Open.** With a configured capacity above the default, players who join in silence can still exceed what the mixer carries once they cheer. No measurement shows
+that cost in advance, and only ignoring the setting would prevent it. Test: `CapacityKnownIssueTest.SilentJoinsRespectTheTrueCapacityBelowAConfiguredOne`.

@@ -35,9 +35,13 @@ class ReservationLedger {
   void RemoveReservation() { --reserved_count_; }
 
   // A listener has left this isolated mixer for one whose advertisements it lacks. Joins leave that
-  // listener's room free until ClearEvacuations.
+  // listener's room free until it is removed or cleared.
   void AddEvacuation() { ++evacuation_count_; }
+  // A listener who came from such a mixer has disconnected.
+  void RemoveEvacuation() { --evacuation_count_; }
   void ClearEvacuations() { evacuation_count_ = 0; }
+  // By how many calls RemoveEvacuation exceeds AddEvacuation.
+  uint32_t CountSurplusRemovals() const { return std::max(-evacuation_count_, 0); }
 
   // Returns whether one more listener should move to its standby, and if so counts it as leaving.
   bool AcquireSheddingQuota() { return IncrementBelow(leaving_count_, CountExcess()); }
@@ -55,7 +59,9 @@ class ReservationLedger {
   uint32_t CountExcess() const { return SubtractSaturating(reserved_count_, capacity_); }
 
  private:
-  uint32_t GetJoinLimit() const { return SubtractSaturating(join_limit_, evacuation_count_); }
+  uint32_t GetJoinLimit() const {
+    return SubtractSaturating(join_limit_, std::max(evacuation_count_.load(), 0));
+  }
   static uint32_t SubtractSaturating(uint32_t left, uint32_t right) {
     return left - std::min(left, right);
   }
@@ -70,7 +76,7 @@ class ReservationLedger {
   std::atomic<uint32_t> join_limit_ = 0;
   std::atomic<uint32_t> reserved_count_ = 0;
   std::atomic<uint32_t> leaving_count_ = 0;
-  std::atomic<uint32_t> evacuation_count_ = 0;
+  std::atomic<int32_t> evacuation_count_ = 0;
 };
 
 }  // namespace localemix

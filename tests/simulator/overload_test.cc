@@ -161,7 +161,7 @@ RunConfig MakeSurgeRunConfig(Duration join_interval) {
 TEST(OverloadTest, SurgeOfJoinsDoesNotPrecedeTheMeasuredCapacity) {
   for (const Duration join_interval : {200us, 5000us}) {
     const RunReport report = SimulateRun(MakeSurgeRunConfig(join_interval));
-    // The checker expects load before a refusal, but a surge must be refused before it causes load.
+    // CapacityKnownIssueTest.SurgeIsRefusedOnlyUnderLoad covers this clause.
     for (const RunReport& detail : report.at("violation_details"))
       EXPECT_EQ(detail.at("clause"), "join_refused_without_load") << FormatSummary(report);
     EXPECT_GE(report.at("delivered_percent"), 99.9);
@@ -169,8 +169,13 @@ TEST(OverloadTest, SurgeOfJoinsDoesNotPrecedeTheMeasuredCapacity) {
   }
 }
 
+TEST(CapacityKnownIssueTest, SurgeIsRefusedOnlyUnderLoad) {
+  const RunReport report = SimulateRun(MakeSurgeRunConfig(200us));
+  ExpectKnownFailure([&] { EXPECT_EQ(report.at("violations").at("unjustified_notice"), 0); });
+}
+
 TEST(CapacityKnownIssueTest, SilentJoinsRespectTheTrueCapacityBelowAConfiguredOne) {
-  LoadTestOptions options = MakeSlowMixerOptions(300, 2);
+  LoadTestOptions options = MakeSlowMixerOptions(200, 2);
   options.scenario.name = "plaza";
   options.scenario.duration = 8s;
   options.sites = {"Frankfurt"};

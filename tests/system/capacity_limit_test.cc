@@ -27,6 +27,26 @@ class CapacityLimitTest : public ClusterTest {
     });
   }
 
+  void IsolateFirstSite() {
+    const auto is_isolated = [&](const Address& address) {
+      return std::ranges::count(GetSiteMixers(0), address, &GetAddress) > 0;
+    };
+    link_override_ = [this, is_isolated](const Address& source, const Address& destination,
+                                         LinkConditions& link) {
+      if (!IsPlayerAddress(source) && !IsPlayerAddress(destination) &&
+          is_isolated(source) != is_isolated(destination))
+        link.loss_probability = 1;
+    };
+  }
+
+  void DisconnectPlayers() {
+    std::ranges::stable_sort(players_, {}, &TestPlayer::GetMixerId);
+    for (TestPlayer* player : std::exchange(players_, {})) {
+      player->GetClient().Disconnect(player->GetTime());
+      RunFor(200ms);
+    }
+  }
+
   std::vector<TestPlayer*> players_;
 };
 
@@ -77,19 +97,46 @@ TEST_F(CapacityLimitTest, AnIsolatedSitePassesOnNoJoins) {
   AddPlayers(3 * kJoinLimit, 50ms);
   WaitUntilSettled();
   ASSERT_EQ(CountConnectedPlayers(), kJoinLimit);
-  const auto is_isolated = [&](const Address& address) {
-    return std::ranges::count(GetSiteMixers(0), address, &GetAddress) > 0;
-  };
-  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
-    if (!IsPlayerAddress(source) && !IsPlayerAddress(destination) &&
-        is_isolated(source) != is_isolated(destination))
-      link.loss_probability = 1;
-  };
+  IsolateFirstSite();
   RunFor(10s);
   EXPECT_EQ(CountConnectedPlayers(), kJoinLimit);
   link_override_ = nullptr;
   WaitUntilSettled();
   EXPECT_EQ(CountConnectedPlayers(), kJoinLimit);
+}
+
+// The parameter is how long the first site is isolated before the others fail, in seconds.
+class SurvivingSiteTest : public CapacityLimitTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SurvivingSiteTest, AdmitsJoinsOnceItsListenersHaveLeft) {
+  AddPlayers(kJoinLimit, 200ms);
+  WaitUntilSettled();
+  ASSERT_EQ(CountConnectedPlayers(), kJoinLimit);
+  IsolateFirstSite();
+  RunFor(GetParam() * 1s);
+  KillSite(1);
+  KillSite(2);
+  WaitUntilSettled();
+  DisconnectPlayers();
+  AddPlayers(kJoinLimit / kSiteCount, 200ms);
+  WaitUntilSettled();
+  EXPECT_EQ(CountConnectedPlayers(), kJoinLimit / kSiteCount);
+}
+
+INSTANTIATE_TEST_SUITE_P(Isolations, SurvivingSiteTest, testing::Values(0, 4));
+
+TEST_F(CapacityLimitTest, EvacuatedListenersDoNotCountForever) {
+  AddPlayers(kJoinLimit, 200ms);
+  WaitUntilSettled();
+  IsolateFirstSite();
+  RunFor(4s);
+  DisconnectPlayers();
+  KillSite(1);
+  KillSite(2);
+  RunFor(60s);
+  AddPlayers(kJoinLimit / kSiteCount, 200ms);
+  WaitUntilSettled();
+  EXPECT_EQ(CountConnectedPlayers(), kJoinLimit / kSiteCount);
 }
 
 class DisplacementTest : public ClusterTest {

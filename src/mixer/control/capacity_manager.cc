@@ -9,6 +9,8 @@ namespace {
 
 // A starting mixer waits about 1 s for the advertisements of mixers that may be down.
 constexpr size_t kMaxUpdatesWithoutAdvertisement = 10;
+// After about a minute, listeners who were last known on unreachable mixers may have left.
+constexpr size_t kMaxUpdatesWithUnreachableExcess = 600;
 
 // Standbys move to free capacity, so every mixer keeps the largest site's share of its own free.
 // A site with over half of the capacity could not be replaced without leaving most of it unused.
@@ -61,6 +63,22 @@ std::vector<double> CapacityManager::ListUtilizations() const {
   return utilizations;
 }
 
+void CapacityManager::AddUnreachableExcess(bool is_isolated, std::vector<JoinBalance>& balances) {
+  connected_update_count_ = is_isolated ? 0 : connected_update_count_ + 1;
+  if (connected_update_count_ > kMaxUpdatesWithoutAdvertisement ||
+      ++isolated_update_count_ > kMaxUpdatesWithUnreachableExcess) {
+    isolated_update_count_ = 0;
+    last_balances_.clear();
+    exchange_.GetLedger().ClearEvacuations();
+  }
+  for (const JoinBalance& last : last_balances_) {
+    if (last.balance < 0 &&
+        std::ranges::count(balances, last.mixer_id, &JoinBalance::mixer_id) == 0)
+      balances.push_back(last);
+  }
+  last_balances_ = balances;
+}
+
 void CapacityManager::UpdateView(std::span<const Member> members, bool is_refusing,
                                  MixerView& view) {
   std::array<double, kMaxSites> site_capacities{};
@@ -99,17 +117,14 @@ void CapacityManager::UpdateView(std::span<const Member> members, bool is_refusi
   has_peer_balances_ |= view.map.GetPlacement().GetLocales().GetRecords().empty() ||
                         peer_summary.join_balances.size() >= mixer_count ||
                         ++update_count_ > kMaxUpdatesWithoutAdvertisement;
-  // The excess of unreachable peers is unknown until they have advertised it again.
-  connected_update_count_ = view.is_isolation_suspected ? 0 : connected_update_count_ + 1;
-  if (connected_update_count_ > kMaxUpdatesWithoutAdvertisement) {
-    withheld_count_ = 0;
-    ledger.ClearEvacuations();
-  }
-  withheld_count_ =
-      std::max(withheld_count_, ComputeWithheldCount(view.self.id, peer_summary.join_balances));
+  const uint32_t reachable_count = ComputeWithheldCount(view.self.id, peer_summary.join_balances);
+  AddUnreachableExcess(view.is_isolation_suspected, peer_summary.join_balances);
+  const auto withheld_count = static_cast<uint32_t>(std::max<int64_t>(
+      reachable_count, int64_t{ComputeWithheldCount(view.self.id, peer_summary.join_balances)} -
+                           ledger.CountSurplusRemovals()));
   // Without room, a reservation that ends before the next update may be owed to an excess too.
   limits.withheld_count =
-      has_peer_balances_ && withheld_count_ < join_balance ? withheld_count_ : UINT32_MAX;
+      has_peer_balances_ && withheld_count < join_balance ? withheld_count : UINT32_MAX;
   ledger.SetLimits(limits);
   // Holders withdraw their redirects to a mixer without room, so the reservations of those
   // handovers must not count as its load until they have completed.

@@ -33,6 +33,9 @@ class CapacityManager {
   void UpdateView(std::span<const Member> members, bool is_refusing, MixerView& view);
 
  private:
+  // During an isolation, appends the last negative balances of the mixers that `balances` lacks.
+  void AddUnreachableExcess(bool is_isolated, std::vector<JoinBalance>& balances);
+
   CoreExchange& exchange_;
   const PeerNetwork& network_;
   uint32_t calibrated_capacity_;
@@ -44,7 +47,8 @@ class CapacityManager {
   double median_cost_scale_ = 1;  // Of the peers.
   size_t update_count_ = 0;
   size_t connected_update_count_ = 0;  // Since the last one with a suspected isolation.
-  uint32_t withheld_count_ = 0;
+  size_t isolated_update_count_ = 0;   // Since `last_balances_` was cleared.
+  std::vector<JoinBalance> last_balances_;
   bool has_peer_balances_ = false;
 };
 

@@ -42,10 +42,15 @@ void AttachmentAdmission::RemoveReservation(Attachment& attachment) {
   attachment.admission.is_joining = false;
   attachment.admission.is_candidate &= attachment.lease_holder == kNoNode;
   if (!std::exchange(attachment.admission.has_reservation, false)) return;
-  if (const Member* holder = view_.map.FindMember(attachment.lease_holder);
-      view_.is_isolation_suspected && attachment.previous_holder == view_.self.id &&
-      holder != nullptr && view_.roster.FindMixer(holder->site, holder->id) == nullptr)
+  const auto is_unreachable = [&](NodeId mixer_id) {
+    const Member* mixer = view_.map.FindMember(mixer_id);
+    return view_.is_isolation_suspected && mixer != nullptr &&
+           view_.roster.FindMixer(mixer->site, mixer->id) == nullptr;
+  };
+  if (attachment.previous_holder == view_.self.id && is_unreachable(attachment.lease_holder))
     ledger_.AddEvacuation();
+  if (attachment.lease_holder == view_.self.id && is_unreachable(attachment.previous_holder))
+    ledger_.RemoveEvacuation();
   ledger_.RemoveReservation();
 }
 

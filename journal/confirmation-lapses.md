@@ -26,6 +26,7 @@ are confirmed, but enter no scene. That is another cause, which I did not find.
 A confirmation lasted 20 ms beyond the route's lowest delay, so 18 ms of jitter between mixers dropped 24 of 100 frames, and bundles of 50 ms dropped 70.
 A teleport's marker takes effect on arrival, and is not overdue while jitter can explain its absence. Each confirmation now carries its wait in the network,
 and a route adds the highest of the last 200 to 400 ms. Those scripts lose 0 and 1 frames. The one is lost while the jitter still sets new highs.
+At first only confirmations got that allowance, which left no margin: another random sequence lost a frame by 1 ms. Frames get it too.
 
 **Cost.** On such a route, a lost teleport acts later by that jitter, at most 100 ms.
 **Tests.** `JitterOnALongRouteLosesNoFrame`, `ShortBundlesOnALongRouteLoseNoFrame`, and `PastJitterDoesNotProlongAnUnconfirmedPosition` for the opposite case.

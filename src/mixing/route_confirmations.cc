@@ -47,7 +47,8 @@ void RouteConfirmations::AddFrame(TimePoint arrival, const VoiceFrame& frame) {
   const bool has_frequent_confirmations =
       !frame.path.empty() &&
       (frame.confirmed_sites & ToSiteMask(frame.path[frame.path.size() - 1])) != 0;
-  const Duration allowance = has_frequent_confirmations ? 0us : kSparseAllowance;
+  const Duration allowance =
+      has_frequent_confirmations ? route->RecordJitter(arrival, 0us) : kSparseAllowance;
   route->confirmation_time =
       std::max(route->confirmation_time, arrival - frame.hold_time + allowance);
 }

@@ -31,7 +31,7 @@ A client grants at 808 ms (rule 5). It learns a round trip R and a timeout later
 Not all of each gap is forced. Seed 500000345 waits 181 ms for the lease of a mixer that has dismissed the join. In 500000711, a
 client leaves a starved holder for a site where all positions are stale, and needs 2.1 s to return. One `no_emission` seed in 1,500
 (500001117, a join at 381 ms) was not traced. An isolation just before a distant join's first emission delays the first mix to 2.2 s.
-A join whose token names no running mixer (K73) has nobody to ask; a host name avoids that.
+A join whose token names no running mixer (K73) has nobody to ask (`JoinsAlthoughNoMixerOfTheTokenRuns`); a host name avoids that.
 
 Rejected on paper: dropping the start wait once all mixers have acknowledged the login. It gains 8 ms at 480 ms of round trip, where
 the handshakes take as long, and a mixer that was removed from the map acknowledges nothing.
@@ -59,3 +59,13 @@ Traces of conditions 800000679 and crowd 120001646, and a grid of 432 scripted j
 
 No lease rule changed: the model already lets the client send any grant later, and defer any. A lost conditional grant now delays a handover until the next packet.
 On 400 conditions seeds from 810000000, gaps over 1.6 s fell from 66 to 59. The same 8 seeds still exceed 2 s.
+
+## A sweep from seed 800000000
+
+| Seeds | Trace | Test |
+|---|---|---|
+| Conditions 800000087 | Two holders and a successor fail during a join | `HasNoLongGapAfterCombinedFaults` |
+| Conditions 800000207, 800000517, 810000137 | A join and one failure, at 450 to 620 ms | `HasNoLongGapWithALongRoundTrip` |
+| Conditions 800000364 | Confirmations of a stale position arrive over 20 ms apart | `BundledPacketsOnALongRouteLoseNoFrame` |
+| Conditions 800000825 | The listener's mixer is killed as the frame arrives, 516 ms after its capture. The checker looks for lease changes only near the capture | `TwoDistantFailoversLoseAtMostTwoSeconds` |
+| Conditions 700000465 | The listener's own position is 335 ms old at 36 m. The checker's clause considers only the speaker's | `HasNoLongGapWithStalePositions` |

@@ -126,9 +126,13 @@ void MixerLink::QueueMessage(const ClientMessage& message) {
     state_time_ = send_time_;
     voice_ = {};  // It was spoken at the old position.
   }
-  if (const auto* change = std::get_if<BlockChange>(&message);
-      change != nullptr && change->is_blocked)
-    block_message_count_ = message_count_;
+  if (const auto* change = std::get_if<BlockChange>(&message)) {
+    if (change->is_blocked) {
+      block_message_count_ = message_count_;
+    } else {
+      voice_ = {};  // It was spoken during the block.
+    }
+  }
   control_.QueueMessage(message);
 }
 
@@ -205,6 +209,8 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   uplink.is_quiet = is_quiet_;
   if (is_quiet_) quiet_stamp_ = send_time_;
   uplink.voice = voice_.GetFrame(send_time_, clock_.GetNewestEcho());
+  if (uplink.voice && (IsBacklogged() || session_.IsNetworkSaturated(now)))
+    uplink.voice->previous_payload = {};
   const bool has_new_voice = std::exchange(has_new_voice_, false);
   repeat_count_ = has_new_voice ? ChooseRepeatCount(now) : std::max(repeat_count_ - 1, 0);
   repeat_time_ = repeat_count_ > 0 ? now + kRedundancy.repeat_delay : kDistantFuture;
@@ -226,6 +232,7 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
                        : control_.MakeSegment(now, resend_timeout, control_buffer);
   // Speech must not overtake a block. A frame that cannot travel with it is reported as lost.
   if (uplink.voice && message_count_ - control_.GetBacklogSize() < block_message_count_) {
+    uplink.voice->previous_payload = {};
     if (const auto segment = control_.PackBacklog(control_buffer)) {
       uplink.control = *segment;
     } else {

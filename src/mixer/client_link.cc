@@ -10,7 +10,8 @@ tl::expected<void, PacketError> ClientLink::ReadUplink(ByteView datagram, Uplink
   packet_number_ = PeekPacketHeader(datagram)->packet_number;
   if (!Deserialize(*body, uplink) || !IsValidPosition(uplink.pose.position) ||
       !IsValidPosition(uplink.pose.velocity) ||
-      (uplink.voice && uplink.voice->payload.size() > kMaxVoicePayloadSize)) {
+      (uplink.voice && uplink.voice->payload.size() + uplink.voice->previous_payload.size() >
+                           kMaxVoicePayloadSize)) {
     return tl::unexpected(PacketError::kMalformed);
   }
   return {};

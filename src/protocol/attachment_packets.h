@@ -61,7 +61,9 @@ struct UplinkVoice {
   // The sequences without a frame before this talk spurt, at most 255. It shows where the previous
   // spurt ended.
   uint8_t pause_length = UINT8_MAX;
-  LOCALEMIX_FIELDS(sequence, spurt_index, age, destinations, payload, pause_length)
+  ByteView previous_payload;  // Of the spurt's previous frame, in case it was lost. May be empty.
+  LOCALEMIX_FIELDS(sequence, spurt_index, age, destinations, payload, pause_length,
+                   previous_payload)
 };
 
 enum class PoseStatus : uint8_t {

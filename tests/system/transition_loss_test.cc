@@ -1,5 +1,6 @@
 // Speech that is lost when a route changes or starts to lose packets.
 
+#include "codec/tagged_codec.h"
 #include "tests/support/known_issue.h"
 #include "tests/system/notice_fixture.h"
 
@@ -160,7 +161,7 @@ TEST_F(TransitionLossKnownIssueTest, TwoDistantFailoversLoseAtMostTwoSeconds) {
       [&] { EXPECT_LE(listener_.CountMissedFrames(speaker_), 2s / kFrameDuration); });
 }
 
-TEST_F(TransitionLossKnownIssueTest, FirstLossOfAnUplinkLosesNoFrame) {
+TEST_F(TransitionLossTest, FirstLossOfAnUplinkLosesNoFrame) {
   speaker_.is_talking = true;
   RunFor(1s);
   link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
@@ -170,8 +171,26 @@ TEST_F(TransitionLossKnownIssueTest, FirstLossOfAnUplinkLosesNoFrame) {
   link_override_ = nullptr;
   RunFor(1s);
   FinishSpeech();
-  ASSERT_THAT(ListUnreportedFrames(), IsEmpty());
-  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0); });
+  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0);
+}
+
+TEST_F(TransitionLossTest, LostFrameOfABlockIsNotRepeatedAfterTheUnblock) {
+  ASSERT_TRUE(speaker_.GetClient().BlockPlayer(listener_.GetId()));
+  RunFor(1s);
+  const auto send_frame = [&](uint32_t sequence, Duration age) {
+    speaker_.GetClient().SendVoiceFrame(speaker_.GetTime(), speaker_.GetTime() - age, sequence,
+                                        MakeTaggedFrame(speaker_.GetId(), sequence));
+  };
+  link_override_ = [](const Address&, const Address&, LinkConditions& link) {
+    link.loss_probability = 1;
+  };
+  send_frame(1, 2 * kFrameDuration);
+  link_override_ = nullptr;
+  speaker_.GetClient().UnblockPlayer(listener_.GetId());
+  send_frame(2, kFrameDuration);
+  RunFor(1s);
+  EXPECT_THAT(listener_.heard[speaker_.GetId()],
+              testing::ElementsAre(testing::Field(&HeardFrame::sequence, 2U)));
 }
 
 TEST_F(TransitionLossKnownIssueTest, HandoverToAMuchShorterRouteLosesNoFrame) {

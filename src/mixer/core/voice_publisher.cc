@@ -13,6 +13,20 @@ constexpr Duration kMaxVoiceAge = 1500ms;
 void VoicePublisher::PublishVoice(TimePoint arrival, Attachment& attachment,
                                   const VerifiedPose& pose, TimePoint send_time,
                                   const UplinkVoice& voice) {
+  if (!voice.previous_payload.empty() && voice.spurt_index > 0) {
+    UplinkVoice previous = voice;
+    --previous.sequence;
+    if (previous.spurt_index < UINT8_MAX) --previous.spurt_index;
+    previous.age = std::min(voice.age, kMaxVoiceAge) + kFrameDuration;
+    previous.payload = voice.previous_payload;
+    PublishFrame(arrival, attachment, pose, send_time, previous);
+  }
+  PublishFrame(arrival, attachment, pose, send_time, voice);
+}
+
+void VoicePublisher::PublishFrame(TimePoint arrival, Attachment& attachment,
+                                  const VerifiedPose& pose, TimePoint send_time,
+                                  const UplinkVoice& voice) {
   const int32_t suppressed_distance = SubtractSequences(
       voice.sequence,
       attachment.uplink.suppressed_sequence.value_or(voice.sequence - voice.spurt_index - 1));

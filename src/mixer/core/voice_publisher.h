@@ -29,6 +29,9 @@ class VoicePublisher {
   SiteDelays EstimateLowestDelays(const Attachment& attachment) const;
 
  private:
+  void PublishFrame(TimePoint arrival, Attachment& attachment, const VerifiedPose& pose,
+                    TimePoint send_time, const UplinkVoice& voice);
+
   const MixerClock& clock_;
   const MixerView& view_;
   RequestQueue& requests_;

@@ -31,5 +31,9 @@ the `KickTest` was an expected failure.
 
 - Every mixer writes every update: about 150 bytes, twice or three times, with at most ten synchronous writes a second for each file
   (calculated). Each renewal of such a ticket adds one broadcast in 10 minutes.
-- Voice does not wait for the disk. An update is lost if its mixers all crash within about 100 ms, and its client ends too.
+- Voice does not wait for the disk. An update was lost if its two or three mixers crashed within about 100 ms and its client ended too, because they
+  sent it to the others only after 1 s. They now send it at once, and the receivers delay the correction of attachments instead
+  (`UpdateOutlastsACrashOfItsMixersBeforeTheyStoreIt`, which failed before). At most one batch with updates leaves in 20 ms.
+- Open: it is still lost if every mixer that has it crashes in that time (`UpdateOutlastsACrashOfAllMixersBeforeTheyStoreIt`). Waiting for the disk would
+  not help: the game has no acknowledgement to wait for, and the same crash would lose the update before it is applied.
 - A restart still forgets verified positions, so a reconnect afterwards earns the distance since the signed state.

@@ -38,3 +38,18 @@ a change of any other kick in its shard judged it again.
 **Test.** `MixerThatLearnsOfAKickLateSparesTheNextLogin`.
 
 Also, `MixerControl::ApplyMap` now applies a kick that another mixer's report has extended to the existing attachments.
+
+## record4-5: a kick that reached one mixer 100 ms late ended the next login (fixed)
+
+**Found by** a model-run tester, on real processes.
+
+**Cause.** The rest of K35. A mixer in contact with the leader still allowed 10 s for skewed clocks, and the next login can overtake the kick.
+
+**Fix.** Mixers ask for the leader's wall time twice a second, and compare a token's arrival with the kick on that clock. The estimate is late by the
+request's delay, so it never dates a later login before the kick. The 10 s and the tracking of contact are gone. Dropping only the 10 s was rejected
+on paper: a mixer whose clock is ahead would then miss a used token.
+
+**Cost.** Two small messages a second in each direction, for each mixer. A postdated token escapes a kick without `issued_before_ms` if every
+mixer first saw it within its delay to the leader before the kick.
+
+**Test.** `MixerOnASlowLinkEndsOnlyTheLoginFromBeforeTheKick` failed before, with mixers' clocks that are right, 4 s ahead and 4 s behind.

@@ -25,13 +25,16 @@ K5's two other causes were already fixed: an unread teleport on another core (e2
 
 ## What remains
 
-By reading, a listener who is handed over within one microphone block of its change can hear the rest of that block, because the successor lacks the time.
+A listener who was handed over within one microphone block of its change heard the rest of that block, because the successor lacked the time.
+That is fixed: the resume point carries the recent jumps and mutes. `NewHolderTest` heard about 150 ms from before the change without that.
+Its failover cases heard none even then.
 
 K77 is open for a speaker over 135 ms from the listener's mixer. Its lost teleport acts up to 65 ms after the last packet's pose
 arrived, which is then over 200 ms. `TeleportDelayKnownIssueTest` hears 2 frames more than with a delivered teleport.
 Until the next packet arrives, the mixer's input is the same for a lost teleport and a lost keepalive. So each millisecond less
 drops more frames without any teleport, which is K56 (confirmation-lapses.md). More frequent keepalives would move the limit of
-135 ms towards 200 ms, and were not built. Beyond that, only silence keeps the promise.
+135 ms towards 200 ms, and were not built. Beyond that, only silence keeps the promise. The test's route is 240 ms, so no keepalive
+interval keeps the promise there, and K77 stays open without a further attempt.
 
 A lead without an attempt or a test: the range is checked at the start of a poll, and `ReadProgress::GetMixDeadline` lets a starved mixer send that
 mix up to 80 ms later. A patched build that stamped mixes at their send time showed speakers 1 to 23 cm beyond the range in 4 of 4 starved runs.

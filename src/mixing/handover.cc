@@ -161,6 +161,7 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
   }
   KeepNewestCursors(cursors);
   point.release_time = now;
+  listener.ExportFilters(point);
   return point;
 }
 

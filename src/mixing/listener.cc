@@ -37,13 +37,26 @@ void MixListener::SetPose(const VerifiedPose& new_pose) {
       !IsWithinDistance(
           pose, new_pose,
           std::min(GetMaxTravel(new_pose, kMaxFrameWait), EstimateTravel(pose, path)))) {
-    if (jumps.size() == kMaxJumpCount) jumps.erase(jumps.begin() + 1);
+    if (jumps.size() >= kMaxJumpCount) jumps.erase(jumps.begin() + 1);
     jumps.push_back({teleport_time, pose});
   }
   std::erase_if(jumps,
                 [&](const Jump& jump) { return jump.time < new_pose.time - kMaxPlayableAge; });
   path.AddStep(pose, new_pose, teleport_time);
   odometer.AddStep(std::exchange(pose, new_pose), new_pose);
+}
+
+void MixListener::ExportFilters(ResumePoint& point) const {
+  for (const auto& [time, origin] : jumps)
+    point.jumps.push_back({point.release_time - time, origin.instance, origin.pose.position});
+  point.mutes = volumes.ListPastMutes(point.release_time);
+}
+
+void MixListener::ImportFilters(const ResumePoint& point) {
+  for (const auto& [age, instance, origin] : point.jumps)
+    jumps.push_back({point.release_time - age, {instance, {origin}}});
+  std::ranges::sort(jumps, {}, &Jump::time);
+  volumes.AddPastMutes(point.release_time, point.mutes);
 }
 
 float MixListener::GetVolume(const Speaker& speaker, const BufferedFrame& frame,

@@ -68,6 +68,9 @@ struct MixListener {
 
   void SetSettings(const ListenerSettings& new_settings, Slot slot);
   void SetPose(const VerifiedPose& new_pose);
+  // These pass its recent jumps and mutes to its next holder.
+  void ExportFilters(ResumePoint& point) const;
+  void ImportFilters(const ResumePoint& point);
   // The frames due by this slot have had their mix. Those due by `released_slot` are released.
   Slot GetPassedSlot(Slot released_slot) const {
     return state == State::kScheduled ? window.slot - window.width
@@ -82,7 +85,7 @@ struct MixListener {
   // For a frame that is captured later, GetVolume equals GetSpeakerVolume.
   TimePoint GetFilterHorizon() const {
     return std::max({resume_filter.GetHorizon(), volumes.GetLastUnmuteTime(),
-                     jumps.empty() ? kDistantPast : teleport_time});
+                     jumps.empty() ? kDistantPast : jumps.back().time});
   }
   // As GetVolume, whenever the frame was captured.
   float GetSpeakerVolume(const Speaker& speaker, const BufferedFrame& frame) const;

@@ -116,6 +116,7 @@ class MixEngine::Impl {
     MixListener& listener = GetListener(index);
     Deactivate(listener);
     listener.resume_filter = ResumeFilter(now, resume_point);
+    listener.ImportFilters(resume_point);
     Activate(now, listener, max_backlog);
   }
 

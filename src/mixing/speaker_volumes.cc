@@ -51,6 +51,26 @@ void SpeakerVolumes::DateMutes(TimePoint time) {
   });
 }
 
+std::vector<PastMute> SpeakerVolumes::ListPastMutes(TimePoint time) const {
+  const auto compute_age = [&](TimePoint event) {
+    return time - std::clamp(event, time - kMaxPlayableAge, time);
+  };
+  std::vector<PastMute> mutes;
+  for (const Mute& mute : mutes_) {
+    if (mute.end && *mute.end > time - kMaxPlayableAge)
+      mutes.push_back({mute.speaker_id, compute_age(mute.start), compute_age(*mute.end)});
+  }
+  return mutes;
+}
+
+void SpeakerVolumes::AddPastMutes(TimePoint time, const std::vector<PastMute>& mutes) {
+  for (const auto& [speaker_id, start_age, end_age] : mutes) {
+    mutes_.push_back({speaker_id, time - start_age, time - end_age});
+    last_unmute_time_ = std::max(last_unmute_time_, time - end_age);
+  }
+  std::ranges::sort(mutes_, {}, &Mute::speaker_id);
+}
+
 bool SpeakerVolumes::WasMuted(PlayerId speaker_id, TimePoint time) const {
   return std::any_of(
       std::ranges::lower_bound(mutes_, speaker_id, {}, &Mute::speaker_id),

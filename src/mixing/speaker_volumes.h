@@ -21,6 +21,9 @@ class SpeakerVolumes {
   // Call for each pose. Dates the starts and ends of mutes since the previous call. A mute from
   // before the first call has no start.
   void DateMutes(TimePoint time);
+  // These pass the ended mutes to another mixer. Their ages are at `time`.
+  std::vector<PastMute> ListPastMutes(TimePoint time) const;
+  void AddPastMutes(TimePoint time, const std::vector<PastMute>& mutes);
   // Ramps the speaker's volume from 0, starting at `slot`.
   void StartFadeIn(PlayerId speaker_id, Slot slot);
   // For a listener without a running mix: every volume is at its target at once.

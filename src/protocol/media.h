@@ -173,6 +173,21 @@ struct SpeakerCursor {
   LOCALEMIX_FIELDS(speaker_id, stream_id, sequence)
 };
 
+// A listener's recent teleport, and a recently ended period with a speaker's volume at 0. Their
+// ages are at ResumePoint::release_time.
+struct PastJump {
+  Duration age{};
+  InstanceId instance{};  // Of `origin`.
+  Vector3 origin;
+  LOCALEMIX_FIELDS(age, instance, origin)
+};
+struct PastMute {
+  PlayerId speaker_id{};
+  Duration start_age{};
+  Duration end_age{};
+  LOCALEMIX_FIELDS(speaker_id, start_age, end_age)
+};
+
 // Where a new lease holder continues, so that no frame is repeated. A speaker with a cursor
 // resumes after it; any other resumes with the first frame captured after `watermark`.
 struct ResumePoint {
@@ -184,7 +199,11 @@ struct ResumePoint {
   Duration max_frame_age{};               // In its last mixes.
   // A partition separates the predecessor from the successor, so its last mixes were incomplete.
   bool is_evacuation = false;
-  LOCALEMIX_FIELDS(watermark, cursors, joining_speakers, release_time, max_frame_age, is_evacuation)
+  // Frames that these exclude may still arrive.
+  std::vector<PastJump> jumps;
+  std::vector<PastMute> mutes;
+  LOCALEMIX_FIELDS(watermark, cursors, joining_speakers, release_time, max_frame_age, is_evacuation,
+                   jumps, mutes)
 };
 
 struct SpeakerVolume {

@@ -365,6 +365,18 @@ TEST_F(StateReplayKnownIssueTest, UpdateAppliesAlthoughTheClientWithholdsIt) {
   ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountHeardFrames(player_), 0U); });
 }
 
+// Mixers apply an update before any copy of it is durable.
+TEST_F(StateReplayKnownIssueTest, UpdateOutlastsACrashOfAllMixersBeforeTheyStoreIt) {
+  MoveToOtherInstance();
+  RunFor(50ms);
+  player_.GetClient().Disconnect(player_.GetTime());
+  for (const auto& [id, mixer] : mixers_) StartMixerWithEmptyDisk(id);
+  RunFor(3s);
+  TestPlayer& next = Reconnect(player_, 0);
+  TalkFor(next, 3s);
+  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountHeardFrames(next), 0U); });
+}
+
 // MakeClientConfig mints with the same KeyRing that each mixer gets.
 TEST_F(StateReplayKnownIssueTest, KeysOfAMixerCannotMintAToken) {
   TestPlayer& impostor = AddPlayer({.player_id = player_.GetId()});

@@ -187,6 +187,51 @@ TEST_F(TeleportDelayTest, ListenerWithHighMaxSpeedHearsNoSpeechFromBeforeItsArri
   EXPECT_EQ(listener_.CountHeardFrames(speaker_), 0U);
 }
 
+// The parameter selects a failover instead of a handover.
+class NewHolderTest : public TeleportDelayTest, public testing::WithParamInterface<bool> {
+ protected:
+  // Sends a block that started before this call, once the listener has another holder.
+  void ExpectOnlyLaterSpeech() {
+    const Duration change_time = network_.GetElapsedTime();
+    listener_.GetClient().Poll(listener_.GetTime());
+    RunFor(15ms);
+    const NodeId holder = listener_.GetMixerId();
+    if (GetParam()) {
+      network_.RemoveNode(GetAddress(holder));
+    } else {
+      GetMixer(holder).StartDrain();
+    }
+    ASSERT_TRUE(network_.RunUntil([&] { return listener_.GetMixerId() != holder; }, 800ms));
+    RunFor(50ms);
+    const int later_count =
+        static_cast<int>((network_.GetElapsedTime() - change_time) / kFrameDuration);
+    speaker_.SendBlock(later_count + 8);
+    RunFor(2s);
+    const std::vector<HeardFrame>& frames = listener_.heard[speaker_.GetId()];
+    ASSERT_FALSE(frames.empty());
+    const Duration first_delay = speaker_.capture_times.at(frames.front().sequence) - change_time;
+    EXPECT_GE(first_delay, 0ms);
+    if (GetParam()) return;  // A failover may skip frames.
+    EXPECT_LE(first_delay, kFrameDuration);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(IsFailover, NewHolderTest, testing::Bool());
+
+TEST_P(NewHolderTest, PlaysNoSpeechFromBeforeTheListenersArrival) {
+  TeleportPlayer(listener_, {0, 45, 0});
+  RunFor(2s);
+  TeleportPlayer(listener_, {});
+  ExpectOnlyLaterSpeech();
+}
+
+TEST_P(NewHolderTest, PlaysNoSpeechFromBeforeTheListenersUnblock) {
+  ASSERT_TRUE(listener_.GetClient().BlockPlayer(speaker_.GetId()));
+  RunFor(2s);
+  listener_.GetClient().UnblockPlayer(speaker_.GetId());
+  ExpectOnlyLaterSpeech();
+}
+
 class BackboneDelayTest : public TeleportDelayTest, public testing::WithParamInterface<int> {};
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, BackboneDelayTest, testing::Range(50, 170, 8));

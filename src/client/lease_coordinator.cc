@@ -31,6 +31,7 @@ bool HasSharedQueue(TimePoint now, const ClientSession& session) {
 }  // namespace
 
 bool LeaseCoordinator::ReceiveEmission(TimePoint arrival, const MixerLink& link, uint32_t token) {
+  MeasureJitter(arrival, link);
   if (successor_.Matches(link) && token == successor_.token) CompleteHandover(arrival, link);
   if (!holder_.Matches(link) || token != holder_.token) {
     return predecessor_.Matches(link) && token == predecessor_.token;
@@ -43,7 +44,8 @@ bool LeaseCoordinator::ReceiveEmission(TimePoint arrival, const MixerLink& link,
   return true;
 }
 
-void LeaseCoordinator::ReceiveKeepalive(TimePoint arrival, MixerLink& link) const {
+void LeaseCoordinator::ReceiveKeepalive(TimePoint arrival, MixerLink& link) {
+  MeasureJitter(arrival, link);
   // A short lease has no margin for a stamp to wait for the next periodic renewal.
   if (holder_.Matches(link) && UsesShortLeases(arrival)) link.RequestPacket();
 }
@@ -120,6 +122,11 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
         (selector_.IsFailingRepeatedly(now) && (is_recovering_ || CanSucceedHolder(*standby)));
     links_.RequestRole(*standby,
                        may_take_over ? AttachmentRole::kListener : AttachmentRole::kStandby);
+    // The few packets of an idle link can all miss the stalls of the access link.
+    if (const MixerLink* holder = FindHolder(); holder != nullptr &&
+                                                GetJitterDetector(*holder).HasRecentJitter() &&
+                                                HasOwnJitter(*holder, *standby))
+      links_.RequestPolling(*standby);
   }
   if (is_recovering_) {
     update_time_ = std::min(update_time_, AttemptFailover(now, standby));
@@ -169,7 +176,7 @@ Uplink LeaseCoordinator::MakeUplink(TimePoint now, const MixerLink& link, TimePo
   const Duration expected_age = std::clamp(std::min(now, first_answer_time) - stamp.arrival, 0us,
                                            kClientTiming.idle_interval);
   if (holder_.Matches(link) && now < emission_time_ + duration && !HasBecomeTooDistant(now, link) &&
-      !HasFallenBehind(now, link) && !IsSlowToEvacuate(now, link)) {
+      !NeedsReplacement(now, link)) {
     // The first grant runs from the decision, however old its stamp is.
     const Duration stamp_age = std::max(grant_time_ - stamp.arrival, expected_age);
     const TimePoint answer_time = now + link.GetClock().GetLatestRoundTrip();
@@ -298,8 +305,12 @@ bool LeaseCoordinator::HasBecomeTooDistant(TimePoint now, const MixerLink& holde
 // The holder's plan knows only the delay to a site, and not that to each of its mixers.
 bool LeaseCoordinator::IsTooDistantSuccessor(const MixerLink& holder,
                                              const MixerLink& target) const {
-  return holder.IsReady() && plan_.evacuation == Evacuation::kNone &&
-         target.GetClock().GetRoundTrip() >= GetRoundTripLimit(holder.GetClock().GetRoundTrip());
+  if (plan_.evacuation != Evacuation::kNone) return false;
+  // Lasting jitter outweighs two windows in which every packet happens to be fast.
+  return HasOwnJitter(target, holder) ||
+         (GetJitterDetector(target).HasLastingJitter() && GetJitterDetector(holder).IsSteady()) ||
+         (holder.IsReady() &&
+          target.GetClock().GetRoundTrip() >= GetRoundTripLimit(holder.GetClock().GetRoundTrip()));
 }
 
 bool LeaseCoordinator::HasFallenBehind(TimePoint now, const MixerLink& holder) const {
@@ -327,6 +338,41 @@ bool LeaseCoordinator::IsSlowToEvacuate(TimePoint now, const MixerLink& holder) 
   return IsUsableLink(now, standby) && !standby->IsIsolated();
 }
 
+void LeaseCoordinator::MeasureJitter(TimePoint arrival, const MixerLink& link) {
+  const auto [entry, is_new] = jitter_detectors_.try_emplace(link.GetConnectionId());
+  entry->second.AddSample(arrival, link.GetClock().GetLatestRoundTrip());
+  if (!is_new) return;
+  std::erase_if(jitter_detectors_,
+                [&](const auto& other) { return links_.FindLink(other.first) == nullptr; });
+}
+
+JitterDetector LeaseCoordinator::GetJitterDetector(const MixerLink& link) const {
+  const auto entry = jitter_detectors_.find(link.GetConnectionId());
+  return entry != jitter_detectors_.end() ? entry->second : JitterDetector{};
+}
+
+bool LeaseCoordinator::HasOwnJitter(const MixerLink& link, const MixerLink& other) const {
+  const JitterDetector jitter = GetJitterDetector(link);
+  const JitterDetector other_jitter = GetJitterDetector(other);
+  return !jitter.IsSteady() && other_jitter.IsSteady() &&
+         jitter.GetPeakRoundTrip() >=
+             other_jitter.GetPeakRoundTrip() + kClientTiming.min_round_trip_excess;
+}
+
+bool LeaseCoordinator::HasAvoidableJitter(TimePoint now, const MixerLink& holder) const {
+  if (!GetJitterDetector(holder).HasLastingJitter()) return false;
+  const MixerLink* standby = FindHealthyStandby(now);
+  return standby != nullptr && !standby->IsBacklogged() && !standby->GetLoad().is_full &&
+         standby->GetClock().GetNewestEcho() - JitterDetector::kWindowDuration >=
+             standby->GetPollingStart() &&
+         HasOwnJitter(holder, *standby);
+}
+
+bool LeaseCoordinator::NeedsReplacement(TimePoint now, const MixerLink& holder) const {
+  return HasFallenBehind(now, holder) || IsSlowToEvacuate(now, holder) ||
+         HasAvoidableJitter(now, holder);
+}
+
 TimePoint LeaseCoordinator::GetFailureTime() const {
   const MixerLink* holder = FindHolder();
   if (holder == nullptr) return kDistantPast;
@@ -342,7 +388,7 @@ bool LeaseCoordinator::IsHolderSuspect(TimePoint now) const {
   if (IsJoining(now) && FindHolder() != nullptr && HasBecomeTooDistant(now, *FindHolder()))
     return true;
   return now >= GetFailureTime() || !FindHolder()->IsResponsive(now) ||
-         HasFallenBehind(now, *FindHolder()) || IsSlowToEvacuate(now, *FindHolder());
+         NeedsReplacement(now, *FindHolder());
 }
 
 bool LeaseCoordinator::CanSucceedHolder(const MixerLink& standby) const {
@@ -463,6 +509,7 @@ TimePoint LeaseCoordinator::GetGrantTime(TimePoint now, const MixerLink& target)
 bool LeaseCoordinator::IsStandbyPreferred(TimePoint now, const MixerLink& successor) const {
   const MixerLink* standby = FindHealthyStandby(now);
   if (standby == nullptr) return false;
+  if (HasOwnJitter(successor, *standby)) return true;
   // The successor's conditional grant expires about as soon as its first mix would arrive.
   if (!session_.IsThrottled(now) &&
       GetLatestRoundTrip(successor) >= GetRoundTripLimit(standby->GetClock().GetLatestRoundTrip()))

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
+#include "client/jitter_detector.h"
 #include "client/spurt_routes.h"
 #include "client/standby_selector.h"
 #include "lease/lease_grantor.h"
@@ -24,7 +26,7 @@ class LeaseCoordinator {
   // Returns whether the emission may be played.
   bool ReceiveEmission(TimePoint arrival, const MixerLink& link, uint32_t token);
   // Call for each downlink packet without a mix.
-  void ReceiveKeepalive(TimePoint arrival, MixerLink& link) const;
+  void ReceiveKeepalive(TimePoint arrival, MixerLink& link);
   void ReceiveRelease(TimePoint now, const MixerLink& link, const Release& release);
   void ReceivePlan(TimePoint now, const MixerLink& link, const AttachmentPlan& plan);
   // Makes the next Poll reconsider the links, after one has attached or closed.
@@ -86,6 +88,14 @@ class LeaseCoordinator {
   // True if a new, distant holder is isolated. A handover to a new link takes two round trips,
   // and the lease expires within about one.
   bool IsSlowToEvacuate(TimePoint now, const MixerLink& holder) const;
+  void MeasureJitter(TimePoint arrival, const MixerLink& link);
+  JitterDetector GetJitterDetector(const MixerLink& link) const;
+  // True if `link` has jitter that `other` does not share, so it is not the access link's.
+  bool HasOwnJitter(const MixerLink& link, const MixerLink& other) const;
+  // True if the holder has lasting jitter, and the standby has had none while it was polled.
+  bool HasAvoidableJitter(TimePoint now, const MixerLink& holder) const;
+  // True if `holder` gets no renewal, although it may still emit.
+  bool NeedsReplacement(TimePoint now, const MixerLink& holder) const;
   bool IsJoining(TimePoint now) const { return session_.is_joining || now < join_end_time_; }
   // No lease is then short enough to fit a second failure in the longest permitted gap.
   bool IsFarFromAllMixers() const { return nearest_round_trip_ > 2 * kDistantRoundTrip; }
@@ -115,6 +125,7 @@ class LeaseCoordinator {
   StandbySelector selector_;
   SpurtRoutes spurt_routes_{links_};
   LeaseGrantor grantor_;
+  std::map<ConnectionId, JitterDetector> jitter_detectors_;
   TimePoint update_time_;
   Duration nearest_round_trip_{};
   TokenHolder holder_;

@@ -28,6 +28,18 @@ bool HasSharedQueue(TimePoint now, const ClientSession& session) {
   return session.IsNetworkSaturated(now) && session.CountSitesWithQueue() > 1;
 }
 
+// The lowest of the attached links' latest round trips. 0 without two links to compare.
+Duration GetSharedRoundTrip(const LinkPool& links) {
+  Duration round_trip = Duration::max();
+  int link_count = 0;
+  links.ForEachLink([&](const MixerLink& link) {
+    if (!link.IsAttached()) return;
+    round_trip = std::min(round_trip, link.GetClock().GetLatestRoundTrip());
+    ++link_count;
+  });
+  return link_count > 1 ? round_trip : 0us;
+}
+
 }  // namespace
 
 bool LeaseCoordinator::ReceiveEmission(TimePoint arrival, const MixerLink& link, uint32_t token) {
@@ -108,8 +120,10 @@ void LeaseCoordinator::UpdateLinks(TimePoint now) {
 
   nearest_round_trip_ = prober_.GetNearestRoundTrip().value_or(0us);
   session_.is_distant = nearest_round_trip_ > kDistantRoundTrip;
-  // The fastest probe may still have had a part of the jitter.
-  grantor_.SetNearestRoundTrip(nearest_round_trip_ - session_.access.GetJitterBound() / 4);
+  // The links show a slower access link a second before the probes do. The fastest sample may still
+  // have had a part of the jitter.
+  grantor_.SetNearestRoundTrip(std::max(nearest_round_trip_, GetSharedRoundTrip(links_)) -
+                               session_.access.GetJitterBound() / 4);
 
   const bool needs_grant = is_recovering_ && now >= grantor_.GetFirstGrantTime();
   MixerLink* standby = selector_.SelectStandby(

@@ -69,3 +69,8 @@ On 400 conditions seeds from 810000000, gaps over 1.6 s fell from 66 to 59. The 
 | Conditions 800000364 | Confirmations of a stale position arrive over 20 ms apart | `BundledPacketsOnALongRouteLoseNoFrame` |
 | Conditions 800000825 | The listener's mixer is killed as the frame arrives, 516 ms after its capture. The checker looks for lease changes only near the capture | `TwoDistantFailoversLoseAtMostTwoSeconds` |
 | Conditions 700000465 | The listener's own position is 335 ms old at 36 m. The checker's clause considers only the speaker's | `HasNoLongGapWithStalePositions` |
+
+In conditions 800002669, the mixer mixed the frames, and a client at 656 ms skipped those mixes because it had teleported. That is the rule of
+[K6](teleport-delays.md), which `arrived_in_time` does not know. Of the 36 gaps with a `limit_` clause, only the two above were traced.
+Conditions 800000679, 800000364 and 700000465, and crowd 800000089 and 120001646, pass after these fixes. The second and third may do so by timing alone.
+Conditions 500000013 already passed.

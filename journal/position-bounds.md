@@ -34,3 +34,6 @@ A mixer whose own clock is over 5 s behind can still clamp a player who attaches
 updates and reconnects, restarts with clocks up to 60 s wrong, and random delays. Every workload now also counts the clamps of standbys.
 
 Before these fixes, `MixerFaults` failed 6 of 200 seeds, 2 of them among CI's 16. Without the delays and the standbys' clamps it failed none. It now passes 300.
+
+Built against 0.2.0 (7c3373c), all 49 sequences fail, 35 of them by who hears the player. That needed small additions to its fixture. There,
+every restart has an empty disk, and a clock error applies only from a restart.

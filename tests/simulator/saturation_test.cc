@@ -18,13 +18,12 @@ struct Saturation {
   Interval shortage;  // The capacity is then half of the normal rate, and otherwise 1.4 times.
 };
 
-struct SaturationResult {
-  RunReport report;
+struct DropCounts {
   uint64_t drop_count = 0;
   double late_drop_count = 0;  // Over 6 s after the shortage.
 };
 
-SaturationResult SimulateSaturation(const Saturation& saturation) {
+RunReport SimulateSaturation(const Saturation& saturation, DropCounts& result) {
   LoadTestOptions options = MakeSmallWorldOptions(21);
   options.scenario.player_count = 80;
   options.scenario.duration = kDuration;
@@ -33,7 +32,6 @@ SaturationResult SimulateSaturation(const Saturation& saturation) {
   options.cost_scale = 0;
   RunConfig config = MakeRunConfig(options).value();
   Bottleneck bottleneck(kNormalPacketRate, saturation.max_queueing_delay);
-  SaturationResult result;
   config.enqueue_mixer_datagram = [&](Duration time) -> std::optional<Duration> {
     const bool has_shortage = saturation.shortage.start <= time && time < saturation.shortage.end;
     bottleneck.SetCapacity(kNormalPacketRate * (has_shortage ? 0.5 : 1.4));
@@ -43,8 +41,7 @@ SaturationResult SimulateSaturation(const Saturation& saturation) {
     if (time > saturation.shortage.end + 6s) ++result.late_drop_count;
     return std::nullopt;
   };
-  result.report = SimulateRun(std::move(config));
-  return result;
+  return SimulateRun(std::move(config));
 }
 
 uint64_t CountViolations(const RunReport& report, std::string_view clause) {
@@ -61,7 +58,8 @@ class MixerLinkSaturationTest : public testing::TestWithParam<int> {};
 
 TEST_P(MixerLinkSaturationTest, FailoversDoNotOutlastAShortage) {
   const Saturation saturation{.max_queueing_delay = GetParam() * 1ms, .shortage = {1s, 6s}};
-  const SaturationResult result = SimulateSaturation(saturation);
+  DropCounts result;
+  SimulateSaturation(saturation, result);
   EXPECT_GT(result.drop_count, 0U);
   EXPECT_LT(result.late_drop_count, kNormalPacketRate / 20);
 }
@@ -70,7 +68,8 @@ INSTANTIATE_TEST_SUITE_P(Queues, MixerLinkSaturationTest, testing::Values(20, 80
 
 // A standing queue counts as a route, and one in a single direction also shifts clock offsets.
 TEST(SaturationKnownIssueTest, StandingQueueBeforeTheMixersCausesNoWrongMix) {
-  const RunReport report = SimulateSaturation({.shortage = {-3s, kDuration}}).report;
+  DropCounts drop_counts;
+  const RunReport report = SimulateSaturation({.shortage = {-3s, kDuration}}, drop_counts);
   EXPECT_EQ(report.at("violations").at("duplicate_emitter"), 0);
   ExpectKnownFailure([&] {
     for (const char* clause : {"old_frame", "wrong_estimate", "distance", "served_old_map"})

@@ -10,6 +10,7 @@ file and handled signals.
 before it serves in either case. The flush has a thread of its own.
 
 That left a drained mixer waiting for the hung thread until SIGKILL. It now logs `exit_timed_out` and exits with status 1 after 10 s.
+A model-run tester then found the same hang in the start, which now ends after 30 s with `start_timed_out` (`ExitsWithAnErrorIfItsDiskHangsAtTheStart`).
 
 **Cost.** One more thread.
 

@@ -9,3 +9,6 @@ answered, or an operator restores the map. The load test's own writes add member
 Wiping only a minority was rejected, because it would change the workload. `lost_change` still covers every acknowledged change.
 
 **Test.** `CommandTest.MapIsRestoredAfterAWipeOfMostControlDisks`. Before the fix, its command ended with "the final read of the map failed".
+
+With the fix, seed 830001 kept its players for 30 minutes and lost none of 3,744 changes. Builds starved its five cores, so the run was invalid, with many violations.
+Two were packets that left 5 ms after those of the next token. They were not traced; a [stall in the send call](pause-race.md) would look like that.

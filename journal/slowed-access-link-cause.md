@@ -7,3 +7,5 @@
 **Fix.** The client adds the rise that all of its measured sites share, if there are at least two and it is 20 ms or more. With one site, a client cannot tell the two causes apart.
 
 **Test.** `ClientReporterTest.LowestDelaysFollowOnlyARiseThatAllSitesShare`, which failed before the fix.
+
+A model-run tester found that the first version took one holder's jitter, which is added to every site's delay, for a shared rise. It is now subtracted: `JitterOfTheHolderIsNoSharedRise`.

@@ -4,9 +4,11 @@
 
 **Cause.** The first voice packets after the outage preceded the retransmission of the `BlockChange`. Only signed states were ordered with voice.
 
-**Fix.** While a block is unacknowledged, each voice packet carries all unacknowledged messages. If those exceed a packet, the frame has no payload and counts as lost.
-A required message count in each uplink would also have worked, but needs a wire field and loses frames after every lost block.
+**Fix.** Each uplink counts the control messages up to the last block, and the mixer drops its frame until it has those. The packets after a block repeat it.
 
-**Cost.** A player who blocks over about 60 others at once while talking loses a round trip of speech.
+**Failed attempt.** Without a wire field, each voice packet carried all unacknowledged messages, or else no payload. A model-run tester found that
+a block among volume changes then cut a round trip of speech without any loss: `BlocksAmongVolumeChangesInterruptNobodyElse`.
+
+**Cost.** One byte in each uplink. If every copy of a block is lost, so is the speech until its retransmission.
 
 **Test.** `LostBlockTest.SpeechDoesNotOvertakeTheBlock`, which failed in both cases before the fix.

@@ -287,8 +287,8 @@ class Client::Impl {
     const Duration jitter = holder != nullptr ? holder->GetClock().GetJitter() : 0us;
     if (reporter_.UpdateReport(now_, prober_.GetSiteDelays(jitter), prober_.GetSilentSites(),
                                receiver_.GetScheduler().GetBufferDepth(),
-                               receiver_.GetOverBudgetCount(),
-                               session_.HasRecentCongestion(now_))) {
+                               receiver_.GetOverBudgetCount(), session_.HasRecentCongestion(now_),
+                               jitter)) {
       BroadcastMessage(reporter_.GetReport());
     }
   }

@@ -10,7 +10,8 @@ constexpr Duration kCountInterval = 2s;
 constexpr Duration kMinSharedRise = 20ms;
 
 // A rise of the delays to all sites, at least two, is that of the access link. No route avoids it.
-SiteDelays AddSharedRise(SiteDelays lowest, const SiteDelays& measured) {
+// Every delay of `measured` includes up to `jitter`, which may be that of the holder alone.
+SiteDelays AddSharedRise(SiteDelays lowest, const SiteDelays& measured, Duration jitter) {
   int rise = kUnreachable;
   int site_count = 0;
   for (size_t index = 0; index < measured.delays.size(); ++index) {
@@ -18,6 +19,7 @@ SiteDelays AddSharedRise(SiteDelays lowest, const SiteDelays& measured) {
     rise = std::min(rise, measured.delays[index] - lowest.delays[index]);
     ++site_count;
   }
+  rise -= ToCompactDelay(jitter);
   if (site_count < 2 || rise < ToCompactDelay(kMinSharedRise)) return lowest;
   for (CompactDelay& delay : lowest.delays) {
     if (delay != kUnreachable) delay = std::min(delay + rise, kUnreachable - 1);
@@ -29,9 +31,11 @@ SiteDelays AddSharedRise(SiteDelays lowest, const SiteDelays& measured) {
 
 bool ClientReporter::UpdateReport(TimePoint now, const SiteDelays& measured_delays,
                                   SiteMask silent_sites, Duration playout_buffer,
-                                  uint32_t over_budget_count, bool has_congested_network) {
+                                  uint32_t over_budget_count, bool has_congested_network,
+                                  Duration holder_jitter) {
   lowest_delays_.AddSample(now, measured_delays);
-  const SiteDelays lowest_delays = AddSharedRise(lowest_delays_.GetDelays(), measured_delays);
+  const SiteDelays lowest_delays =
+      AddSharedRise(lowest_delays_.GetDelays(), measured_delays, holder_jitter);
   SiteDelays site_delays = measured_delays;
   for (size_t index = 0; index < report_.site_delays.delays.size(); ++index) {
     const auto site = static_cast<SiteId>(index);

@@ -14,8 +14,8 @@ class ClientReporter {
   // Returns whether the report has changed. A site that `measured_delays` lacks keeps its last
   // delay unless it is in `silent_sites`, so that placement can use it as soon as it recovers.
   bool UpdateReport(TimePoint now, const SiteDelays& measured_delays, SiteMask silent_sites,
-                    Duration playout_buffer, uint32_t over_budget_count,
-                    bool has_congested_network);
+                    Duration playout_buffer, uint32_t over_budget_count, bool has_congested_network,
+                    Duration holder_jitter = 0us);
   const ClientReport& GetReport() const { return report_; }
 
  private:

@@ -225,20 +225,16 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   Duration resend_timeout =
       has_new_state ? kRedundancy.state_resend_timeout : kRedundancy.control_resend_timeout;
   if (control_.GetBacklogSize() > kRedundancy.max_eager_backlog) resend_timeout += GetRoundTrip();
-  // A mixer drops a frame that overtakes its signed state, and a grant is void until the
+  uplink.block_message_count = block_message_count_;
+  const bool has_new_block = message_count_ - control_.GetBacklogSize() < block_message_count_;
+  if (has_new_block && uplink.voice) uplink.voice->previous_payload = {};
+  const bool repeats_block =
+      has_new_block && control_.GetBacklogSize() <= kRedundancy.max_eager_backlog;
+  // A mixer drops a frame that overtakes its signed state or a block, and a grant is void until the
   // preferences have arrived. So the next packets repeat those.
-  uplink.control = has_new_state || (uplink.grant && !HasReceivedDownlink())
+  uplink.control = has_new_state || repeats_block || (uplink.grant && !HasReceivedDownlink())
                        ? control_.MakeRedundantSegment(now, resend_timeout, control_buffer)
                        : control_.MakeSegment(now, resend_timeout, control_buffer);
-  // Speech must not overtake a block. A frame that cannot travel with it is reported as lost.
-  if (uplink.voice && message_count_ - control_.GetBacklogSize() < block_message_count_) {
-    uplink.voice->previous_payload = {};
-    if (const auto segment = control_.PackBacklog(control_buffer)) {
-      uplink.control = *segment;
-    } else {
-      uplink.voice->payload = {};
-    }
-  }
 
   DatagramBuffer body;
   DatagramBuffer datagram;

@@ -85,8 +85,10 @@ struct Uplink {
   std::optional<Grant> grant;
   std::optional<UplinkVoice> voice;
   ControlSegment control;
+  uint32_t block_message_count =
+      0;  // Control messages up to the last block, which `voice` follows.
   LOCALEMIX_FIELDS(timing, role, is_quiet, lease_holder, path_response, state_count, pose,
-                   pose_status, grant, voice, control)
+                   pose_status, grant, voice, control, block_message_count)
 };
 
 // The full contents of a mix, for an audited listener.

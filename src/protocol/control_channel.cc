@@ -31,12 +31,6 @@ ControlSegment ControlChannel::MakeRedundantSegment(TimePoint now, Duration rese
   return PackMessages(first, buffer);
 }
 
-std::optional<ControlSegment> ControlChannel::PackBacklog(MutableByteView buffer) const {
-  if (in_flight_count_ < offsets_.size() || unacknowledged_.size() > buffer.size())
-    return std::nullopt;
-  return PackMessages(0, buffer);
-}
-
 size_t ControlChannel::TakeDueMessages(TimePoint now, Duration resend_timeout, size_t& free_size) {
   if (now < GetSendTime()) return in_flight_count_;
   if (in_flight_count_ == 0 || now >= progress_time_ + resend_timeout_) {

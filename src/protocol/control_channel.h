@@ -32,6 +32,7 @@ class ControlChannel {
   }
 
   size_t GetBacklogSize() const { return offsets_.size(); }
+  uint32_t GetReceivedCount() const { return received_count_; }
   // When MakeSegment next has a message to send.
   TimePoint GetSendTime() const;
 
@@ -41,10 +42,6 @@ class ControlChannel {
   // lost packet then blocks nothing, even if the sender fails before a retransmission.
   ControlSegment MakeRedundantSegment(TimePoint now, Duration resend_timeout,
                                       MutableByteView buffer);
-  // Packs every unacknowledged message, so that the receiver of this segment has all that were
-  // queued. Returns nullopt, and leaves `buffer` as it is, unless all are in flight and fit into
-  // it.
-  std::optional<ControlSegment> PackBacklog(MutableByteView buffer) const;
   ControlSegment MakeAcknowledgement() const { return {.acknowledged_count = received_count_}; }
 
   // Calls `handler` with each new message. Returns false if a message is malformed.

@@ -4,7 +4,7 @@ namespace localemix {
 namespace {
 
 // The mixer's jitter buffer absorbs a shorter burst of calls.
-constexpr Duration kMinPacedBacklog = 250ms;
+constexpr Duration kMinPacedBacklog = 500ms;
 
 }  // namespace
 
@@ -23,7 +23,16 @@ void CaptureTimeline::UpdatePacer(TimePoint now, Duration block_duration) {
   Duration backlog = now - clock_.GetBlockEnd();
   if (backlog < kMinPacedBacklog) backlog = 0us;
   burst_end_ = now + backlog / 2;
-  pacer_.AddBlock(block_duration + backlog, ToDuration(pending_ticks_) + backlog);
+  burst_count_ = backlog > 0us ? burst_count_ + 1 : 0;
+  const auto add_block = [&] {
+    pacer_.AddBlock(block_duration + backlog, ToDuration(pending_ticks_) + backlog);
+  };
+  // The single calls of the first bursts would count as varying block sizes.
+  if (burst_count_ == 2) {
+    pacer_ = {};
+    add_block();
+  }
+  add_block();
 }
 
 std::optional<FrameStamp> CaptureTimeline::TakeFrame() {

@@ -40,6 +40,7 @@ class CaptureTimeline {
   int sample_rate_;
   DeviceClock clock_;
   FramePacer pacer_;
+  int64_t burst_count_ = 0;             // Consecutive blocks of `pacer_` that were bursts of calls.
   TimePoint burst_end_ = kDistantPast;  // Earlier calls belong to the last block of `pacer_`.
   int64_t pending_ticks_ = 0;  // Not yet in a frame. A second has kSampleRate * sample_rate_ ticks.
   std::optional<FrameStamp> last_frame_;

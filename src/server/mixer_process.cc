@@ -20,6 +20,7 @@ namespace localemix {
 namespace {
 
 constexpr Duration kDrainTimeout = 30s;
+constexpr Duration kStartTimeout = 30s;
 constexpr Duration kExitTimeout = 10s;
 constexpr Duration kSupervisionInterval = 100ms;
 
@@ -72,11 +73,14 @@ void FlushRecords(const std::stop_token& stop_token, std::array<RecordLog*, 2> f
   }
 }
 
-// Ends the process if its other threads do not end in time, as a flush to a hung disk does not.
-void ExitAfterTimeout(const std::stop_token& stop_token) {
-  if (WaitUntil([&] { return stop_token.stop_requested(); }, kExitTimeout)) return;
-  LogError("exit_timed_out", {{"timeout_ms", ToMilliseconds(kExitTimeout)}});
-  std::_Exit(EXIT_FAILURE);
+// Ends the process unless the returned thread is stopped within `timeout`. A hung disk blocks the
+// start and the exit, and signals are not handled then.
+std::jthread StartWatchdog(const char* event, Duration timeout) {
+  return std::jthread([=](const std::stop_token& stop_token) {
+    if (WaitUntil([&] { return stop_token.stop_requested(); }, timeout)) return;
+    LogError(event, {{"timeout_ms", ToMilliseconds(timeout)}});
+    std::_Exit(EXIT_FAILURE);
+  });
 }
 
 // Does everything else that may block, signals and logs, until the drain ends.
@@ -105,6 +109,7 @@ void SuperviseMixer(MixerDriver& driver, const ServerSettings& settings) {
 
 Result<> RunMixer(const MixerSettings& settings) {
   BlockControlSignals();
+  std::jthread start_watchdog = StartWatchdog("start_timed_out", kStartTimeout);
   const Result<Secrets> secrets = LoadSecrets(settings.server.secrets_directory);
   if (!secrets) return MakeError("secrets_directory: " + secrets.error());
   const size_t thread_count =
@@ -157,8 +162,9 @@ Result<> RunMixer(const MixerSettings& settings) {
                             {"http_listen", FormatAddress(*http_address)},
                             {"threads", thread_count},
                             {"stored_epoch", ToInteger((*epoch_file)->GetStoredEpoch())}});
+  start_watchdog.request_stop();
   SuperviseMixer(driver, settings.server);
-  exit_watchdog = std::jthread(ExitAfterTimeout);
+  exit_watchdog = StartWatchdog("exit_timed_out", kExitTimeout);
   return {};
 }
 

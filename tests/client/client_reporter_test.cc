@@ -37,5 +37,13 @@ TEST(ClientReporterTest, LowestDelaysFollowOnlyARiseThatAllSitesShare) {
   EXPECT_EQ(report_lowest_delays(usual), usual);
 }
 
+TEST(ClientReporterTest, JitterOfTheHolderIsNoSharedRise) {
+  ClientReporter reporter(std::nullopt);
+  const SiteDelays usual{{100, 400}};
+  reporter.UpdateReport({}, usual, 0, 0us, 0, false);
+  reporter.UpdateReport({}, {{600, 900}}, 0, 0us, 0, false, FromCompactDelay(666));
+  EXPECT_EQ(reporter.GetReport().lowest_delays, usual);
+}
+
 }  // namespace
 }  // namespace localemix

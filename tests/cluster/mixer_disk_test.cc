@@ -68,6 +68,18 @@ TEST_F(MixerDiskTest, ExitsWithAnErrorOnASignalWhileItsDiskHangs) {
   EXPECT_THAT(ReadFile(GetPath("log")).value(), testing::HasSubstr("exit_timed_out"));
 }
 
+TEST_F(MixerDiskTest, ExitsWithAnErrorIfItsDiskHangsAtTheStart) {
+  const ClusterLayout layout = StartCluster("--sites A");
+  RunCommand("localemix cluster stop mixer-1");
+  const std::filesystem::path file = GetPath(".localemix/mixer-1/data/epoch");
+  std::filesystem::remove(file);
+  ASSERT_EQ(mkfifo(file.c_str(), 0600), 0);
+  const RunningProgram mixer =
+      StartCommand("localemix mixer --config .localemix/mixer-1/config.toml");
+  EXPECT_EQ(mixer.process.WaitForExit(50s), 1);
+  EXPECT_THAT(mixer.ReadOutput(), testing::HasSubstr("start_timed_out"));
+}
+
 TEST_F(MixerDiskTest, RestoreKeepsEveryChangeAfterAnEpochFileOfAnotherDeployment) {
   StartCluster("--sites A,B");
   RunCommand("localemix admin ban 4711");

@@ -164,5 +164,22 @@ TEST_P(LostBlockTest, SpeechDoesNotOvertakeTheBlock) {
 
 INSTANTIATE_TEST_SUITE_P(Counts, LostBlockTest, testing::Values(0, 150));
 
+TEST_F(ConversationTest, BlocksAmongVolumeChangesInterruptNobodyElse) {
+  link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+    if (source == speaker_.GetAddress()) link.delay += 60ms;
+  };
+  WaitUntilSettled();
+  speaker_.is_talking = true;
+  for (uint64_t step = 1; step <= 90; ++step) {
+    for (uint64_t index = 1000; index < 1050; ++index)
+      ASSERT_TRUE(
+          speaker_.GetClient().SetSpeakerVolume(PlayerId{HashInteger(index)}, step * 0.01F));
+    ASSERT_TRUE(speaker_.GetClient().BlockPlayer(PlayerId{HashInteger(1 + step / 20)}));
+    RunFor(33ms);
+  }
+  TalkFor(speaker_, 1s);
+  EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+}
+
 }  // namespace
 }  // namespace localemix

@@ -31,6 +31,11 @@ VerifiedPose AdvancePose(VerifiedPose pose, TimePoint time, const Pose& later) {
   return pose;
 }
 
+// A frame that has overtaken a block counts as lost.
+bool HasPublishableVoice(ClientLink& link, const Uplink& uplink) {
+  return uplink.voice && uplink.block_message_count <= link.GetControlChannel().GetReceivedCount();
+}
+
 }  // namespace
 
 UplinkReceiver::UplinkReceiver(const Dependencies& dependencies, uint64_t seed)
@@ -86,7 +91,7 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
   publisher_.CheckUplink(attachment);  // A pause of this mixer may have delayed its timer.
   if (uplink.role == AttachmentRole::kClosing) {
     // The packet repeats the last frame, all of whose other copies may have been lost.
-    if (uplink.voice && link.GetClock().IsSynchronized() &&
+    if (HasPublishableVoice(link, uplink) && link.GetClock().IsSynchronized() &&
         uplink.state_count == attachment.uplink.state_count)
       publisher_.PublishVoice(arrival, attachment, attachment.GetPose(),
                               EstimateSendTime(arrival, link, uplink), *uplink.voice);
@@ -120,9 +125,9 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
     if (uplink.timing.stamp > attachment.uplink.pose_stamp &&
         arrival - uplink.timing.echoed_stamp - uplink.timing.hold_time <= kMaxPoseRoundTrip)
       UpdatePose(attachment, send_time, uplink);
-    if (uplink.voice)
+    if (HasPublishableVoice(link, uplink))
       publisher_.PublishVoice(arrival, attachment, attachment.GetPose(), send_time, *uplink.voice);
-  } else if (uplink.voice &&
+  } else if (HasPublishableVoice(link, uplink) &&
              static_cast<uint8_t>(uplink.state_count + 1) == attachment.uplink.state_count) {
     // The teleport has overtaken this frame.
     if (const VerifiedPose* pose = attachment.uplink.pose_verifier.FindDeparturePose(arrival)) {

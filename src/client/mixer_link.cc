@@ -18,6 +18,8 @@ struct RedundancyConfig {
   Duration control_resend_timeout = 2 * kKeepaliveInterval;
   // A longer backlog, such as a block list, is not repeated while its first copy is in flight.
   size_t max_eager_backlog = 128;
+  size_t max_block_repeat_backlog =
+      16;  // With a longer one, the next packets do not repeat a block.
   // Until a teleport arrives, the mixer uses the old position.
   Duration state_resend_timeout = kFrameDuration;
   Duration state_resend_period = 500ms;
@@ -225,11 +227,11 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   Duration resend_timeout =
       has_new_state ? kRedundancy.state_resend_timeout : kRedundancy.control_resend_timeout;
   if (control_.GetBacklogSize() > kRedundancy.max_eager_backlog) resend_timeout += GetRoundTrip();
-  uplink.block_message_count = block_message_count_;
   const bool has_new_block = message_count_ - control_.GetBacklogSize() < block_message_count_;
   if (has_new_block && uplink.voice) uplink.voice->previous_payload = {};
+  uplink.block_message_count = has_new_block ? block_message_count_ : 0;
   const bool repeats_block =
-      has_new_block && control_.GetBacklogSize() <= kRedundancy.max_eager_backlog;
+      has_new_block && control_.GetBacklogSize() <= kRedundancy.max_block_repeat_backlog;
   // A mixer drops a frame that overtakes its signed state or a block, and a grant is void until the
   // preferences have arrived. So the next packets repeat those.
   uplink.control = has_new_state || repeats_block || (uplink.grant && !HasReceivedDownlink())

@@ -34,9 +34,28 @@ on 24 cores, with the variants run alternately three times:
 So the timer did not fail under this load, and its cause remains an inference. The evidence for the
 sequence is the single-step test, and the middle column as its control.
 
+**Preemption inside a batch (part of K12, fixed).** A model-run [load test of 120 starved mixers](failover-storm.md) had `duplicate_emitter`, with the clause `stale_token`.
+The sequence guarded only the entry into `sendmmsg`, and the kernel's loop calls `cond_resched` after each message. So on any busy host, the rest of a batch could leave
+after its leases had ended. That needs no frozen host, and it was not "one late packet".
+
+A build that timed each call had 9 such violations in one run. All 8 examples in its report left within 0.1 ms of the end of a call that had 6 to 27 messages, took 84 to 234 ms
+and had one involuntary context switch. The two logs were aligned by one fitted offset. So the load test's timestamps, which I had also suspected, were right.
+
+Now each datagram with a deadline starts a new call. AF_XDP keeps its batches, which do not pass through that loop; it was not measured.
+Four senders on one core sent batches of 32 with a deadline of 3 ms, for 3 s, three times in turn (Linux 6.18 with `CONFIG_PREEMPT_NONE`, loopback, a busy host):
+
+| Messages in a call | Stale datagrams, by the kernel's timestamps | Sent | CPU time for each (us) |
+|---|---|---|---|
+| 32 | 3,353; 2,496; 4,920 | 1,074,528 | 4.43, 4.45, 4.16 |
+| 1 | 0; 0; 0 | 785,594 | 4.33, 4.71, 5.22 |
+
+The cost is a system call for each emission. Its effect on players per core was not measured.
+Test: `PauseTest.PreemptionBetweenTheMessagesOfABatchLetsNoStaleDatagramOut`, which failed before.
+
 **What remains.**
 
-- A thread that is preempted or throttled *inside* the system call, or a frozen virtual machine. Neither
+- A thread that is preempted or throttled *inside* the system call before its first message has left, which a kernel with
+  voluntary or full preemption allows, or a frozen virtual machine. Neither
   SIGSTOP nor the cgroup freezer stops a thread there. The sink stops 2 ms before each deadline, so the stall
   must be longer than that. It then equals network delay, and the client drops old fencing tokens.
 - Where glibc cannot register rseq, the middle column applies: a window of nine instructions.

@@ -93,9 +93,15 @@ std::span<UdpSink::Entry> UdpSink::SendEntries(std::span<Entry> entries) {
   std::array<SegmentControl, kDatagramBatchSize> controls;
   std::array<size_t, kDatagramBatchSize + 1> first_indices;  // Of each message, in `entries`.
   size_t message_count = 0;
+  size_t entry_count = entries.size();
   TimePoint deadline = kDistantFuture;
   for (size_t index = 0; index < entries.size(); ++index) {
     Entry& entry = entries[index];
+    // sendmmsg yields the CPU between messages, so only its first may have a deadline.
+    if (index > 0 && entry.HasDeadline() && !xdp_sender_) {
+      entry_count = index;
+      break;
+    }
     deadline = std::min(deadline, entry.deadline);
     if (entry.joins_previous && uses_segmentation_ && message_count > 0) {
       msghdr& header = messages[message_count - 1].msg_hdr;
@@ -113,7 +119,7 @@ std::span<UdpSink::Entry> UdpSink::SendEntries(std::span<Entry> entries) {
     if (address_table_) address_table_->SetSourceAddress(entry.local_index, header);
     ++message_count;
   }
-  first_indices[message_count] = entries.size();
+  first_indices[message_count] = entry_count;
   const std::span batch = std::span(messages).first(message_count);
   const int result = xdp_sender_ ? xdp_sender_->SendMessagesBefore(descriptor_, batch, deadline)
                                  : SendMessagesBefore(descriptor_, batch, deadline);
@@ -131,9 +137,9 @@ std::span<UdpSink::Entry> UdpSink::SendEntries(std::span<Entry> entries) {
 }
 
 void UdpSink::RecordMissedDeadline(const Entry& entry) {
+  if (!entry.HasDeadline()) return;
   const TimePoint deadline = entry.deadline + kDeadlineMargin;
-  if (deadline != kDistantFuture)
-    missed_deadline_ = std::max(missed_deadline_.value_or(kDistantPast), deadline);
+  missed_deadline_ = std::max(missed_deadline_.value_or(kDistantPast), deadline);
 }
 
 }  // namespace localemix

@@ -16,7 +16,8 @@ struct UdpSinkCounters {
 };
 
 // Batches datagrams into sendmmsg calls. No call starts after the deadline of a datagram in it,
-// even if the thread is paused right before the call. Use it from one thread at a time.
+// even if the thread is paused right before the call. Each datagram with a deadline starts a new
+// call. Use it from one thread at a time.
 class UdpSink final : public DatagramSink {
  public:
   // A datagram is dropped this long before its deadline, which leaves time for the call itself.
@@ -48,6 +49,8 @@ class UdpSink final : public DatagramSink {
     SocketAddress destination;
     uint8_t local_index;
     bool joins_previous;  // It is a further segment of the previous entry's message.
+
+    bool HasDeadline() const { return deadline + kDeadlineMargin != kDistantFuture; }
   };
 
   // The latest message, while further segments may join it.

@@ -17,6 +17,8 @@
 
 namespace {
 std::function<void()> before_system_call;
+// Runs where the kernel can deschedule the thread: between the messages of one sendmmsg call.
+std::function<void()> after_first_message;
 }  // namespace
 
 // NOLINTBEGIN(readability-identifier-naming): the linker's --wrap option fixes these names.
@@ -25,7 +27,11 @@ extern "C" int __real_SendMessagesInWindow(int socket, mmsghdr* messages, unsign
 extern "C" int __wrap_SendMessagesInWindow(int socket, mmsghdr* messages, unsigned count,
                                            localemix::TickWindow window) {
   if (before_system_call) before_system_call();
-  return __real_SendMessagesInWindow(socket, messages, count, window);
+  if (!after_first_message) return __real_SendMessagesInWindow(socket, messages, count, window);
+  const int result = __real_SendMessagesInWindow(socket, messages, 1, window);
+  if (result != 1) return result;
+  after_first_message();
+  return 1 + std::max(0, sendmmsg(socket, messages + 1, count - 1, 0));
 }
 // NOLINTEND(readability-identifier-naming)
 
@@ -201,6 +207,21 @@ TEST(PauseTest, PauseWithoutASignalDropsOnlyTheExpiredDatagram) {
   before_system_call = nullptr;
   EXPECT_THAT(ReceiveTexts(socket, 2), testing::ElementsAre("first", "last"));
   EXPECT_EQ(sink.GetCounters().failed_datagrams, 0);
+}
+
+TEST(PauseTest, PreemptionBetweenTheMessagesOfABatchLetsNoStaleDatagramOut) {
+  UdpSocket socket = BindLoopback();
+  UdpSink sink(socket);
+  const TimePoint deadline = ReadClock() + 100ms;
+  sink.SendBefore(socket.GetLocalAddress(), ToByteView("first"), deadline + 1h);
+  sink.Send(socket.GetLocalAddress(), ToByteView("second"));
+  sink.SendBefore(socket.GetLocalAddress(), ToByteView("stale"), deadline);
+  sink.SendBefore(socket.GetLocalAddress(), ToByteView("last"), deadline + 1h);
+  after_first_message = [&] { SleepUntil(deadline); };
+  sink.Flush();
+  after_first_message = nullptr;
+  EXPECT_THAT(ReceiveTexts(socket, 3), testing::ElementsAre("first", "second", "last"));
+  EXPECT_EQ(sink.TakeMissedDeadline(), deadline);
 }
 
 }  // namespace

@@ -27,3 +27,6 @@ Both have an `OutageNoticeKnownIssueTest`. Their fixes were designed, and not bu
 - `ListenerMovesAwayAndItsHolderAndStandbyStop`. Only the listener's client still knows its path. Widening the first known position by the speed limit
   misses teleports, and tells listeners of players hundreds of metres away. A path from the client would cost up to 7 kB at each change of
   holder (computed), and would let a modified client learn of outages where it has never been.
+
+**Open (check-position5-3).** A model-run tester showed that cost on real processes: after nine new blocks, a listener who had always been blocked got 13 s of notices.
+Keeping the present blocks instead would lose true notices. Sending the changes in several messages was not tried. Test: `BlockedListenerGetsNoNoticeAfterMoreBlocksThanAReportHolds`.

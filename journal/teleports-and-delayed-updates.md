@@ -85,3 +85,12 @@ would lose every short teleport (`TeleportOfABackendWithASlowClock...`).
 
 Costs: up to 7 KB for each client. A teleport that seems signed before the client's first pose is not held if the player could have run that far since.
 By reading, an update that is applied before the first pose still holds a player who is within 10 m of its token's position.
+
+## Faults of the last two fixes (check-position5)
+
+A model-run tester found both on real processes. Each test failed before its fix.
+
+| Bug | How it showed | Fix | Test |
+|---|---|---|---|
+| -2 | A lower limit, signed with a position that was 0.5 s old, detained a player for 15 s | The fix of check-logins2-6 is undone, because this case needs only plain use. That bug is open again: `RespawnOnTheLastSecondsPathOutlastsTheOldPoses` | `LowerLimitWithASlightlyOldPosition...` |
+| -1 | With a backend 30 s behind, old poses undid a teleport 4 s after the join | An update counts as older than the first pose only in the client's first 2 s. Within those, the calls are the same, so that part is open | `EarlyTeleportOfABackendWithASlowClock...` |

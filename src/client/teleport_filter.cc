@@ -22,13 +22,14 @@ constexpr size_t kMaxOlderPathSize = 300;
 constexpr Duration kMaxUpdateDelay = 10s;  // A longer estimate is more likely from a wrong clock.
 // Between a position on the track and its signing. A mixer's burst covers a teleport that far back.
 constexpr Duration kMaxTrackTimeError = 1s;
-// An update on the track is a respawn, or has an outdated position. The game has this long to
+// An update on the older track is a respawn, or has an outdated position. The game has this long to
 // report the destination.
 constexpr Duration kRespawnTimeout = 15s;
-// The same if the game was there within kSigningTolerance of the signing, which makes a delayed
-// change of the speed limit more likely.
+// The same if the game was there at the signing, which makes a delayed change of the speed limit
+// more likely.
 constexpr Duration kDelayedUpdateTimeout = 1s;
-constexpr Duration kSigningTolerance = 250ms;
+// An update from before the first pose arrives within this time after it.
+constexpr Duration kMaxPendingUpdateDelay = 2s;
 
 float ComputeDistanceToSegment(Vector3 point, Vector3 start, Vector3 end) {
   const auto multiply = [](Vector3 a, Vector3 b) { return a.x * b.x + a.y * b.y + a.z * b.z; };
@@ -46,13 +47,10 @@ bool TeleportFilter::StartTeleport(TimePoint now, Vector3 destination, float max
   const float distance = GetLength(destination - game_position_);
   // The earliest time at which the game may have been at `destination` for the signing.
   TimePoint track_time = IsOnTrack(now, kMaxTrackTimeError, destination) ? now : kDistantFuture;
-  Duration timeout = kRespawnTimeout;
   for (const TimePoint time : signing_times) {
-    const bool is_on_older_path = IsOnOlderPath(time, destination, max_speed);
-    if (is_on_older_path || IsOnTrack(time, kMaxTrackTimeError, destination))
+    if (IsOnOlderPath(time, destination, max_speed) ||
+        IsOnTrack(time, kMaxTrackTimeError, destination))
       track_time = std::min(track_time, time);
-    if (is_on_older_path || IsOnTrack(time, kSigningTolerance, destination))
-      timeout = kDelayedUpdateTimeout;
   }
   const bool is_on_track = track_time != kDistantFuture;
   if (distance <= kPositionTolerance ||
@@ -74,7 +72,7 @@ bool TeleportFilter::StartTeleport(TimePoint now, Vector3 destination, float max
   destination_ = destination;
   origin_radius_ = kMaxOriginRadius;
   teleport_time_ = now;
-  expiry_time_ = is_on_track ? now + timeout : kDistantFuture;
+  expiry_time_ = is_on_track ? now + kDelayedUpdateTimeout : kDistantFuture;
   for (const TimePoint time : signing_times)
     teleport_time_ = std::min(*teleport_time_, std::max(time, now - kMaxUpdateDelay));
   passage_time_ = kDistantFuture;
@@ -140,7 +138,10 @@ bool TeleportFilter::IsOnOlderPath(TimePoint time, Vector3 position, float max_s
   };
   // Before the oldest sample, only the speed limit restricts the path.
   const TrackPoint& oldest = older_path_.empty() ? track_.front() : older_path_.front();
-  if (!starts_at_teleport_ && is_near_segment({time - kMaxTrackTimeError, oldest.position}, oldest))
+  const bool may_precede_samples = older_path_.size() == kMaxOlderPathSize ||
+                                   track_.back().time <= oldest.time + kMaxPendingUpdateDelay;
+  if (!starts_at_teleport_ && may_precede_samples &&
+      is_near_segment({time - kMaxTrackTimeError, oldest.position}, oldest))
     return true;
   return !older_path_.empty() &&
          (is_near_segment(older_path_.back(), track_.front()) ||

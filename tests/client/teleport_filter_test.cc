@@ -42,13 +42,17 @@ TEST_F(TeleportFilterTest, StallOfAFastAvatarIsNoArrival) {
   EXPECT_EQ(ReportPoses(50, 2s), 0);
 }
 
-TEST_F(TeleportFilterTest, RespawnOnTheLastSecondsPathOutlastsTheOldPoses) {
-  ReportPoses(60, 3s);
-  StartTeleport(position_ - Vector3{55, 0, 0});
-  ASSERT_EQ(ReportPoses(0, 500ms), 0);
-  EXPECT_EQ(ReportPoses(0, 14s), 0);
-  position_.x -= 55;
-  EXPECT_EQ(ReportPoses(0, 20ms), 1);
+TEST_F(TeleportFilterTest, LowerLimitWithASlightlyOldPositionDetainsAPlayerForOneSecond) {
+  ReportPoses(30, 4s);
+  ApplyDelayedUpdate(position_ - Vector3{24, 0, 0}, 300ms);
+  ReportPoses(0, 1s);
+  EXPECT_EQ(ReportPoses(0, 1s), 50);
+}
+
+TEST_F(TeleportFilterTest, EarlyTeleportOfABackendWithASlowClockOutlastsTheOldPoses) {
+  ReportPoses(0, 4s);
+  ApplyDelayedUpdate({200, 0, 0}, 30s);
+  EXPECT_EQ(ReportPoses(0, 6s), 0);
 }
 
 TEST_F(TeleportFilterTest, RespawnOnTheOlderPathOutlastsARunningAvatar) {
@@ -122,11 +126,19 @@ TEST_F(TeleportFilterTest, UpdateFromBeforeTheFirstPoseIsATeleportOnlyIfItIsOutO
 
 using TeleportFilterKnownIssueTest = TeleportFilterTest;
 
-// Its calls equal those of OutdatedPositionWithALowerLimitDetainsAPlayerOnlyUntilTheTimeout.
-TEST_F(TeleportFilterKnownIssueTest, RespawnOnTheLastSecondsPathOutlastsALongLoadingScreen) {
+// An update with a lower limit and an outdated position causes the same calls.
+TEST_F(TeleportFilterKnownIssueTest, RespawnOnTheLastSecondsPathOutlastsTheOldPoses) {
   ReportPoses(60, 3s);
   StartTeleport(position_ - Vector3{55, 0, 0});
+  ASSERT_EQ(ReportPoses(0, 500ms), 0);
   ExpectKnownFailure([&] { EXPECT_EQ(ReportPoses(0, 20s), 0); });
+}
+
+// So does an update that the game has held during a reconnect.
+TEST_F(TeleportFilterKnownIssueTest, ImmediateTeleportOfABackendWithASlowClockOutlastsTheOldPoses) {
+  ReportPoses(0, 1s);
+  ApplyDelayedUpdate({200, 0, 0}, 30s);
+  ExpectKnownFailure([&] { EXPECT_EQ(ReportPoses(0, 6s), 0); });
 }
 
 // An update that is 3 s late causes the same calls if its signer's clock is 3 s ahead.

@@ -647,6 +647,17 @@ TEST_F(OutageNoticeKnownIssueTest, CrashOfABlockingPlayersMixerCausesNoNotice) {
   ExpectKnownFailure([&] { EXPECT_THAT(listener_.notices, IsEmpty()); });
 }
 
+TEST_F(OutageNoticeKnownIssueTest, BlockedListenerGetsNoNoticeAfterMoreBlocksThanAReportHolds) {
+  ASSERT_TRUE(speaker_.GetClient().BlockPlayer(listener_.GetId()));
+  RunFor(1s);
+  SpeakWithoutMixer(8s);
+  for (uint64_t id = 100; id < 109; ++id)
+    ASSERT_TRUE(speaker_.GetClient().BlockPlayer(PlayerId{id}));
+  link_override_ = nullptr;
+  RunFor(10s);
+  ExpectKnownFailure([&] { EXPECT_THAT(listener_.notices, IsEmpty()); });
+}
+
 // The holder cannot tell this leave from an outage.
 TEST_F(OutageNoticeKnownIssueTest, LossOfAllClosingPacketsCausesANotice) {
   CutOffPlayer(speaker_);

@@ -27,6 +27,6 @@ before it read it from etcd, would have kept that as a conflict for ever. A conf
 A repair reads the whole store once more.
 
 **Still open.** Until the server returns, answers lack the lost changes and epochs are reused. If it restarts first, its map is gone, and its
-stored epoch shows nothing once the new history has passed it (`LostDataKnownIssueTest`). A controller's map with the lower epoch is not reported either.
+stored epoch shows nothing once the new history has passed it (`LostDataKnownIssueTest`). Later finds are in [conflict-detection.md](conflict-detection.md).
 
 **Tests.** `ConflictingMapTest.*`, `UnforcedRollbackTest.IsNoticedAfterNewCommits`, and for the opposite case `LostDataTest.AMapFromBeforeARestoreIsNoConflict`.

@@ -16,10 +16,16 @@ constexpr Duration kMinCompactionInterval = 10s;
 constexpr size_t kCompactionWriteCount = 512;
 constexpr size_t kCompactionSize = 8 << 20;
 
+// A branch that is unknown to `history` may have begun after its restore, whatever its epoch.
+bool SupersedesMap(const MapHistory& history, const LocaleMap& map) {
+  const MapBranch branch = map.GetHistory().branches.back();
+  return history.SupersedesBranch(branch) &&
+         std::ranges::count(history.branches, branch.id, &MapBranch::id) > 0;
+}
+
 bool HaveDiverged(const LocaleMap& first, const LocaleMap& second) {
   return first.GetEpoch() != kNoEpoch && second.GetEpoch() != kNoEpoch &&
-         !first.GetHistory().IncludesHistory(second.GetHistory()) &&
-         !second.GetHistory().IncludesHistory(first.GetHistory());
+         !SupersedesMap(first.GetHistory(), second) && !SupersedesMap(second.GetHistory(), first);
 }
 
 }  // namespace
@@ -46,7 +52,7 @@ void MapLog::Poll(TimePoint now, bool is_leader) {
   const bool is_healthy =
       operation_error_.empty() && write_error_.empty() && record_error_.empty() && !is_rolled_back_;
   // Reads tell a store that refuses writes from one without a quorum.
-  if (is_behind || !write_error_.empty() || requested_read_ > completed_read_) {
+  if (is_behind || has_mismatch_ || !write_error_.empty() || requested_read_ > completed_read_) {
     read_interval = is_healthy ? kMinOperationInterval : kFollowerReadInterval;
   }
   if (read_timer_.TryStart(now, read_interval)) StartRead();
@@ -162,8 +168,18 @@ void MapLog::HandleContents(const StoreContents& contents,
                               (contents.is_unverified && contents.epoch != kNoEpoch);
   if (is_rolled_back && started_read_ <= last_read_before_append_) return;  // It is repaired.
 
+  const Epoch epoch = replica_.GetMap().GetEpoch();
+  // A read that overlaps an append may return the previous head.
+  const bool has_new_head = contents.head_digest != head_digest_ &&
+                            (started_read_ > last_read_before_append_ || contents.epoch > epoch);
+  if (has_new_head) {
+    // The next read compares the whole store. Until then, it refuses this process's writes.
+    if (contents.epoch == epoch && !std::exchange(has_mismatch_, true)) return;
+    head_digest_ = contents.head_digest;
+  }
+
   const bool has_changed =
-      contents.epoch != read_epoch_ || contents.heartbeat_count != heartbeat_count_;
+      has_new_head || contents.epoch != read_epoch_ || contents.heartbeat_count != heartbeat_count_;
   if (has_changed) write_error_.clear();
   if (has_changed || completed_read_ == 0) progress_time_ = now_;
   if (has_changed || !first_idle_read_time_) first_idle_read_time_ = now_;
@@ -181,6 +197,7 @@ void MapLog::HandleContents(const StoreContents& contents,
     }
     if (!ApplyRecord(*record.delta, record.bytes, record.map)) return;
   }
+  has_mismatch_ = false;
   if (is_rolled_back_) return;
   if (was_rolled_back && proposal_) FinishProposal(false);  // The store is already repaired.
   record_error_.clear();
@@ -196,6 +213,8 @@ bool MapLog::ApplyRecord(const MapDelta& delta, ByteView encoded_delta,
     replica_.ReplaceMap(*snapshot_map);
     compaction_.reset();
   } else if (!replica_.ApplyDelta(delta, encoded_delta)) {
+    // The next read compares the whole store, and keeps the local map if it conflicts.
+    if (!std::exchange(has_mismatch_, true)) return false;
     record_error_ = fmt::format("the record of epoch {} is not based on the map of epoch {}",
                                 ToInteger(delta.epoch), ToInteger(replica_.GetMap().GetEpoch()));
     replica_.ClearMap();  // The next read starts from the store's snapshot.
@@ -203,7 +222,7 @@ bool MapLog::ApplyRecord(const MapDelta& delta, ByteView encoded_delta,
     return false;
   }
   ObserveEpoch(delta.epoch);
-  has_committed_ |= is_own;
+  is_last_record_own_ = is_own;
   ++uncompacted_write_count_;
   if (!delta.IsSnapshot()) uncompacted_size_ += encoded_delta.size();
 
@@ -239,9 +258,15 @@ Epoch MapLog::SelectUnusedEpoch(UnixTime wall_time) const {
 void MapLog::ProposeDelta(MapDelta delta, ProposalCallback callback) {
   LOCALEMIX_CHECK(!proposal_);
   delta.proposal_id = random_() | 1;  // A compacted record has the ID 0.
-  if (delta.IsSnapshot() || !has_committed_) {
-    delta.change.history = replica_.GetMap().GetHistory().BeginBranch(
-        delta.proposal_id, delta.change.history.value_or(MapHistory{}));
+  // Only the process that began a branch extends it.
+  if (delta.IsSnapshot() || !is_last_record_own_) {
+    const MapHistory restored = delta.change.history.value_or(MapHistory{});
+    MapHistory history = replica_.GetMap().GetHistory();
+    for (const auto& [epoch, map] : GetConflictingMaps()) {
+      // The local map's changes are lost, so a later restore of it must apply its members.
+      if (restored.IncludesHistory(map.GetHistory())) history.branches.clear();
+    }
+    delta.change.history = history.BeginBranch(delta.proposal_id, restored);
   }
   proposal_ = std::make_shared<Proposal>(
       Proposal{.delta = std::move(delta),
@@ -249,6 +274,7 @@ void MapLog::ProposeDelta(MapDelta delta, ProposalCallback callback) {
                .callback = std::move(callback)});
   const auto prepare = [proposal = proposal_] {
     proposal->encoded_delta = EncodeDelta(proposal->delta);
+    proposal->record_digest = HashBytes(proposal->encoded_delta);
     if (proposal->delta.IsSnapshot())
       LOCALEMIX_CHECK(proposal->map.emplace().ApplyDelta(proposal->delta));
   };
@@ -268,13 +294,14 @@ void MapLog::StartAppend() {
     if (*result) {
       is_rolled_back_ = false;
       last_read_before_append_ = started_read_;
+      head_digest_ = proposal_->record_digest;
       ApplyRecord(proposal_->delta, proposal_->encoded_delta, proposal_->map);
     } else {
       RequestRead();  // The conflicting record may be an earlier attempt of this proposal.
     }
   };
   store_.AppendRecord(proposal_->expected_epoch, proposal_->delta.epoch, proposal_->encoded_delta,
-                      handle_result);
+                      head_digest_, handle_result);
 }
 
 void MapLog::FinishProposal(bool is_committed) {
@@ -284,11 +311,12 @@ void MapLog::FinishProposal(bool is_committed) {
 }
 
 void MapLog::StartHeartbeat() {
-  store_.WriteHeartbeat(replica_.GetMap().GetEpoch(), [this](const Result<bool>& result) {
-    if (!FinishOperation(heartbeat_timer_, result)) return;
-    ++uncompacted_write_count_;
-    if (!*result) RequestRead();
-  });
+  store_.WriteHeartbeat(replica_.GetMap().GetEpoch(), head_digest_,
+                        [this](const Result<bool>& result) {
+                          if (!FinishOperation(heartbeat_timer_, result)) return;
+                          ++uncompacted_write_count_;
+                          if (!*result) RequestRead();
+                        });
 }
 
 bool MapLog::RefusesWrites() const {
@@ -303,6 +331,7 @@ bool MapLog::FailsAppends() const {
 }
 
 bool MapLog::NeedsCompaction() const {
+  if (has_mismatch_) return false;
   if (RefusesWrites()) return true;  // It may free the space that the store lacks.
   // It would delete the chunks that the snapshot's append has written so far.
   if (proposal_ && proposal_->delta.IsSnapshot()) return false;

@@ -43,8 +43,10 @@ class MapLog {
   const std::map<Epoch, LocaleMap>& GetConflictingMaps() const {
     return replica_.GetConflictingMaps();
   }
-  // True while it is unknown whether the local map succeeds that of a rolled-back store.
-  bool NeedsComparison() const { return is_rolled_back_ && compared_epoch_ != read_epoch_; }
+  // True while it is unknown whether the local map conflicts with the store's.
+  bool NeedsComparison() const {
+    return has_mismatch_ || (is_rolled_back_ && compared_epoch_ != read_epoch_);
+  }
   // True while the store lacks an epoch that it once committed, or is unverified. Only a snapshot
   // repairs that, and only a restore while there is a conflicting map.
   bool IsRolledBack() const { return is_rolled_back_; }
@@ -66,6 +68,7 @@ class MapLog {
     ProposalCallback callback;
     bool is_prepared = false;  // Until then, a task may write the remaining members.
     Bytes encoded_delta;
+    Digest record_digest = 0;
     std::optional<LocaleMap> map;  // The result of a snapshot.
     std::string append_error;      // Of the latest attempt.
     TimePoint first_error_time{};
@@ -131,7 +134,9 @@ class MapLog {
   Epoch read_epoch_{};      // The store's epoch at the last read.
   Epoch compared_epoch_{};  // The store's epoch at the last CompareWithStore of this rollback.
   bool is_rolled_back_ = false;
-  bool has_committed_ = false;  // A proposal of this process.
+  Digest head_digest_ = 0;     // The store's, at the last read or append.
+  bool has_mismatch_ = false;  // The store's head digest or next delta did not match the local map.
+  bool is_last_record_own_ = false;
 
   uint64_t heartbeat_count_ = 0;
   TimePoint progress_time_ = kDistantPast;

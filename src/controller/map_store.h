@@ -29,6 +29,9 @@ struct StoreContents {
   // An operator has recovered the store from too few disks, so it may lack committed epochs. It
   // accepts neither deltas nor heartbeats until a snapshot is appended.
   bool is_unverified = false;
+  // HashBytes of the last appended record, which distinguishes two histories at one epoch. Neither
+  // a compaction nor an append of release 0.2.0 or earlier changes it. Initially 0.
+  uint64_t head_digest = 0;
 };
 
 // The replicated, linearizable log of the locale map: one record for each epoch.
@@ -46,11 +49,12 @@ class MapStore {
   // Reads the records with an epoch above `after`.
   virtual void ReadRecords(Epoch after, ReadCallback callback) = 0;
   // Appends `record` as `epoch`, if the store's epoch is `expected_epoch`. A snapshot may
-  // delete the older records.
+  // delete the older records. In both writes, `expected_digest` must be 0 or the `head_digest`.
   virtual void AppendRecord(Epoch expected_epoch, Epoch epoch, Bytes record,
-                            WriteCallback callback) = 0;
+                            uint64_t expected_digest, WriteCallback callback) = 0;
   // Changes `heartbeat_count`, if the store's epoch is `expected_epoch`.
-  virtual void WriteHeartbeat(Epoch expected_epoch, WriteCallback callback) = 0;
+  virtual void WriteHeartbeat(Epoch expected_epoch, uint64_t expected_digest,
+                              WriteCallback callback) = 0;
   // Replaces the record of `epoch` with `snapshot` and deletes the older ones, if it still exists.
   virtual void CompactRecords(Epoch epoch, Bytes snapshot, WriteCallback callback) = 0;
 

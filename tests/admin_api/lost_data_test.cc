@@ -323,6 +323,7 @@ class ConflictingMapTest : public LostDataTest,
                            public testing::WithParamInterface<std::pair<uint32_t, int>> {
  protected:
   static constexpr PlayerId kLaterPlayer{8};
+  static constexpr Address kLaterAddress = MakeIpv4Address(9, 7400);  // Of mixer 1, for clients.
 
   void SetUp() override {
     LostDataTest::SetUp();
@@ -346,6 +347,9 @@ class ConflictingMapTest : public LostDataTest,
     for (int count = 0; count < GetParam().second; ++count) {
       ASSERT_TRUE(RunCommand(UpdateSanction{.player_id = kLaterPlayer, .is_banned = true}));
     }
+    Member member = *GetLeader().GetMap().FindMember(NodeId{1});
+    member.client_address = kLaterAddress;
+    ASSERT_TRUE(RunCommand(PutMember{member}));
     receiver_ = FindLeader();
     controllers.insert(std::move(paused_controller));
     disconnected_nodes.clear();
@@ -367,7 +371,8 @@ class ConflictingMapTest : public LostDataTest,
 };
 
 INSTANTIATE_TEST_SUITE_P(Servers, ConflictingMapTest,
-                         testing::Values(std::pair(5U, 1), std::pair(5U, 40), std::pair(1003U, 1)));
+                         testing::Values(std::pair(5U, 1), std::pair(5U, 40), std::pair(1003U, 1),
+                                         std::pair(1003U, 40)));
 
 TEST_P(ConflictingMapTest, TheStoreKeepsItsMapThroughARestartOfTheControllers) {
   StartNodes(MemberRole::kController, NodeId{GetParam().first});
@@ -383,6 +388,15 @@ TEST_P(ConflictingMapTest, AnOperatorCanRestoreTheMixersMap) {
   SaveAndRestore("conflicting");
   EXPECT_TRUE(GetLeader().GetMap().GetSanction(kPlayer).is_banned);
   ExpectError({"getBackup", {{"conflicting", "true"}}}, 503, "no conflicting map");
+}
+
+TEST_P(ConflictingMapTest, RestoringTheRejectedMapFirstDoesNotKeepItsAddresses) {
+  const HttpResponse chosen =
+      SendRequest({"getBackup", {{"linearizable", "false"}, {"allow_incomplete", "true"}}});
+  SaveAndRestore("conflicting");
+  FetchJson({"restoreBackup", {}, chosen.body});
+  network.RunFor(1s);
+  EXPECT_EQ(GetLeader().GetMap().FindMember(NodeId{1})->client_address, kLaterAddress);
 }
 
 // The parameter is true if an operator has forced the recovery.

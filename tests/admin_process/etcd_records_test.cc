@@ -77,6 +77,20 @@ TEST_F(EtcdRecordsTest, WritesOnlyAtTheExpectedEpoch) {
   EXPECT_GT(ReadEtcdRecords(client_, Epoch{2}).value().heartbeat_count, 0);
 }
 
+TEST_F(EtcdRecordsTest, WritesOnlyAtTheExpectedHeadDigest) {
+  ASSERT_TRUE(AppendRecord(1, {1}));
+  const Digest digest = HashBytes(Bytes{1});
+  ASSERT_TRUE(CompactEtcdRecords(client_, Epoch{1}, Bytes{10}).value());
+  EXPECT_EQ(ReadEtcdRecords(client_, Epoch{1}).value().head_digest, digest);
+  for (const Digest expected_digest : {digest + 1, digest}) {
+    EXPECT_EQ(WriteEtcdHeartbeat(client_, Epoch{1}, expected_digest), expected_digest == digest);
+    EXPECT_EQ(AppendEtcdRecord(client_, Epoch{1}, Epoch{2}, Bytes{2}, expected_digest),
+              expected_digest == digest);
+  }
+  ASSERT_TRUE(RunTransaction(client_, {.puts = {{"/localemix/head_digest", "12 13"}}}));
+  EXPECT_FALSE(ReadEtcdRecords(client_, Epoch{2}));
+}
+
 TEST_F(EtcdRecordsTest, ExactlyOneOfConcurrentChunkedAppendsIsCommitted) {
   const auto append_record = [this](uint64_t seed) {
     EtcdClient client(config_);

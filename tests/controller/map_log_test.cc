@@ -22,10 +22,10 @@ struct PausableTaskRunner : TaskRunner {
 struct FailingMapStore : MemoryMapStore {
   using MemoryMapStore::MemoryMapStore;
 
-  void AppendRecord(Epoch expected_epoch, Epoch epoch, Bytes record,
+  void AppendRecord(Epoch expected_epoch, Epoch epoch, Bytes record, uint64_t expected_digest,
                     WriteCallback callback) override {
     MemoryMapStore::AppendRecord(fails_appends ? Epoch{UINT64_MAX} : expected_epoch, epoch,
-                                 std::move(record),
+                                 std::move(record), expected_digest,
                                  [callback, fails = fails_appends](const Result<bool>& result) {
                                    callback(fails ? MakeError("the upload timed out") : result);
                                  });

@@ -67,8 +67,13 @@ TEST(StoredFormatTest, Version3AddsTheHistoryToVersion2) {
   MapDelta snapshot = MakeFixtureMap().MakeSnapshot();
   Bytes expected = EncodeDelta(snapshot);
   expected[0] = 3;
-  for (const uint8_t byte : {1, 1, 7, 8, 9, 0, 0}) expected.push_back(byte);
-  snapshot.change.history = {{{7, Epoch{8}}}, 9};
+  for (const uint8_t byte : {1, 1, 7, 8, 9, 1, 10}) expected.push_back(byte);
+  expected.resize(expected.size() + 10);  // The zeros of an IPv4-mapped address.
+  for (const uint8_t byte : {255, 255, 0, 0, 0, 11, 12, 13}) expected.push_back(byte);
+  snapshot.change.history = {.branches = {{7, Epoch{8}}},
+                             .deployment_id = 9,
+                             .removed_members = {{NodeId{10}, MakeIpv4Address(11, 12)}},
+                             .restore_epoch = Epoch{13}};
   EXPECT_EQ(EncodeDelta(snapshot), expected);
 
   LocaleMap map;

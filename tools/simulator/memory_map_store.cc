@@ -22,7 +22,8 @@ void MemoryMapStore::ReadRecords(Epoch after, ReadCallback callback) {
   const auto read = [this, after] {
     StoreContents contents{.epoch = database_.epoch,
                            .heartbeat_count = database_.heartbeat_count,
-                           .is_unverified = database_.is_unverified};
+                           .is_unverified = database_.is_unverified,
+                           .head_digest = database_.head_digest};
     for (const auto& [epoch, record] : database_.records) {
       if (epoch > after) contents.records.push_back(record);
     }
@@ -32,24 +33,27 @@ void MemoryMapStore::ReadRecords(Epoch after, ReadCallback callback) {
 }
 
 void MemoryMapStore::AppendRecord(Epoch expected_epoch, Epoch epoch, Bytes record,
-                                  WriteCallback callback) {
-  const auto append = [this, expected_epoch, epoch, record = std::move(record)] {
-    if (database_.epoch != expected_epoch) return false;
+                                  uint64_t expected_digest, WriteCallback callback) {
+  const auto append = [this, expected_epoch, expected_digest, epoch, record = std::move(record)] {
+    if (!database_.HasHead(expected_epoch, expected_digest)) return false;
     if (PeekSnapshotEpoch(record)) {
       database_.is_unverified = false;
       database_.records.clear();
     }
     if (database_.is_unverified) return false;
     database_.epoch = epoch;
+    database_.head_digest = HashBytes(record);
     database_.records[epoch] = record;
     return true;
   };
   StartOperation(append, std::move(callback));
 }
 
-void MemoryMapStore::WriteHeartbeat(Epoch expected_epoch, WriteCallback callback) {
-  const auto write = [this, expected_epoch] {
-    if (database_.epoch != expected_epoch || database_.is_unverified) return false;
+void MemoryMapStore::WriteHeartbeat(Epoch expected_epoch, uint64_t expected_digest,
+                                    WriteCallback callback) {
+  const auto write = [this, expected_epoch, expected_digest] {
+    if (!database_.HasHead(expected_epoch, expected_digest) || database_.is_unverified)
+      return false;
     ++database_.heartbeat_count;
     return true;
   };

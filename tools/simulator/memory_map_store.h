@@ -13,6 +13,11 @@ struct MemoryMapDatabase {
   uint64_t heartbeat_count = 0;
   std::map<Epoch, Bytes> records;
   bool is_unverified = false;
+  uint64_t head_digest = 0;
+
+  bool HasHead(Epoch expected_epoch, uint64_t expected_digest) const {
+    return epoch == expected_epoch && (expected_digest == 0 || head_digest == expected_digest);
+  }
 };
 
 // One controller's connection to a MemoryMapDatabase. Controller::Poll drives it. An operation
@@ -28,9 +33,10 @@ class MemoryMapStore : public MapStore {
   void SetReachable(bool is_reachable) { is_reachable_ = is_reachable; }
 
   void ReadRecords(Epoch after, ReadCallback callback) override;
-  void AppendRecord(Epoch expected_epoch, Epoch epoch, Bytes record,
+  void AppendRecord(Epoch expected_epoch, Epoch epoch, Bytes record, uint64_t expected_digest,
                     WriteCallback callback) override;
-  void WriteHeartbeat(Epoch expected_epoch, WriteCallback callback) override;
+  void WriteHeartbeat(Epoch expected_epoch, uint64_t expected_digest,
+                      WriteCallback callback) override;
   void CompactRecords(Epoch epoch, Bytes snapshot, WriteCallback callback) override;
   TimePoint Poll(TimePoint now) override;
 

@@ -24,12 +24,14 @@ void EtcdMapStore::ReadRecords(Epoch after, ReadCallback callback) {
 }
 
 void EtcdMapStore::AppendRecord(Epoch expected_epoch, Epoch epoch, Bytes record,
-                                WriteCallback callback) {
-  StartOperation(appends_, callback, AppendEtcdRecord, expected_epoch, epoch, record);
+                                uint64_t expected_digest, WriteCallback callback) {
+  StartOperation(appends_, callback, AppendEtcdRecord, expected_epoch, epoch, record,
+                 expected_digest);
 }
 
-void EtcdMapStore::WriteHeartbeat(Epoch expected_epoch, WriteCallback callback) {
-  StartOperation(heartbeats_, callback, WriteEtcdHeartbeat, expected_epoch);
+void EtcdMapStore::WriteHeartbeat(Epoch expected_epoch, uint64_t expected_digest,
+                                  WriteCallback callback) {
+  StartOperation(heartbeats_, callback, WriteEtcdHeartbeat, expected_epoch, expected_digest);
 }
 
 void EtcdMapStore::CompactRecords(Epoch epoch, Bytes snapshot, WriteCallback callback) {

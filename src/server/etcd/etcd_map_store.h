@@ -14,9 +14,10 @@ class EtcdMapStore final : public MapStore {
   EtcdMapStore(const EtcdClientConfig& config, TaskPoster post_callback);
 
   void ReadRecords(Epoch after, ReadCallback callback) override;
-  void AppendRecord(Epoch expected_epoch, Epoch epoch, Bytes record,
+  void AppendRecord(Epoch expected_epoch, Epoch epoch, Bytes record, uint64_t expected_digest,
                     WriteCallback callback) override;
-  void WriteHeartbeat(Epoch expected_epoch, WriteCallback callback) override;
+  void WriteHeartbeat(Epoch expected_epoch, uint64_t expected_digest,
+                      WriteCallback callback) override;
   void CompactRecords(Epoch epoch, Bytes snapshot, WriteCallback callback) override;
 
  private:

@@ -10,6 +10,7 @@ namespace localemix {
 namespace {
 
 constexpr char kEpochKey[] = "/localemix/epoch";
+constexpr char kHeadDigestKey[] = "/localemix/head_digest";
 constexpr char kHeartbeatKey[] = "/localemix/heartbeat";
 
 struct StoredRecord {
@@ -38,6 +39,15 @@ void RequireEpoch(Epoch epoch, EtcdTransaction& transaction) {
   if (epoch == kNoEpoch) return conditions.push_back({kAbsent, kEpochKey});
   conditions.push_back({kEqual, kEpochKey, std::to_string(ToInteger(epoch))});
   conditions.push_back({kPresent, FormatRecordKey(ToInteger(epoch))});
+}
+
+// The repetition lets a read detect a damaged value, which no write may expect.
+std::string FormatHeadDigest(Digest digest) { return fmt::format("{0} {0}", digest); }
+
+void RequireHeadDigest(Digest digest, EtcdTransaction& transaction) {
+  if (digest == 0) return;
+  transaction.conditions.push_back(
+      {EtcdCondition::Kind::kEqual, kHeadDigestKey, FormatHeadDigest(digest)});
 }
 
 tl::unexpected<std::string> MakeEpochError(Epoch epoch) {
@@ -146,9 +156,12 @@ Result<> CollectGarbage(EtcdClient& client, ChunkSetId retained_id) {
 Result<StoreContents> ReadEtcdRecords(EtcdClient& client, Epoch after, EtcdChunkCache* cache) {
   const EtcdKeyRange base_record{.key = FormatRecordKey(ToInteger(after)), .omits_values = true};
   const EtcdKeyRange records{FormatRecordKey(ToInteger(after) + 1), FormatRecordKey(UINT64_MAX)};
-  const Result<EtcdResponse> response = RunTransaction(
-      client,
-      {.reads = {{kEpochKey}, {kHeartbeatKey}, {kForcedRecoveryKey}, base_record, records}});
+  const Result<EtcdResponse> response = RunTransaction(client, {.reads = {{kEpochKey},
+                                                                          {kHeadDigestKey},
+                                                                          {kHeartbeatKey},
+                                                                          {kForcedRecoveryKey},
+                                                                          base_record,
+                                                                          records}});
   if (!response) return MakeError(response.error());
 
   EtcdChunkCache local_cache;
@@ -164,6 +177,12 @@ Result<StoreContents> ReadEtcdRecords(EtcdClient& client, Epoch after, EtcdChunk
       if (!epoch)
         return MakeCorruptionError(fmt::format("{} is {}", kEpochKey, QuoteText(entry.value)));
       contents.epoch = Epoch{*epoch};
+    } else if (entry.key == kHeadDigestKey) {
+      const auto digest = ParseInteger<Digest>(entry.value.substr(0, entry.value.find(' ')));
+      if (!digest || FormatHeadDigest(*digest) != entry.value) {
+        return MakeCorruptionError(fmt::format("{} is {}", kHeadDigestKey, QuoteText(entry.value)));
+      }
+      contents.head_digest = *digest;
     } else if (entry.key == kHeartbeatKey) {
       contents.heartbeat_count = entry.revision;
     } else if (entry.key == kForcedRecoveryKey) {
@@ -186,11 +205,13 @@ Result<StoreContents> ReadEtcdRecords(EtcdClient& client, Epoch after, EtcdChunk
 }
 
 Result<bool> AppendEtcdRecord(EtcdClient& client, Epoch expected_epoch, Epoch epoch,
-                              ByteView record) {
-  Result<EtcdTransaction> append =
-      PrepareRecord(client, {ToInteger(epoch), HashBytes(record)}, record);
+                              ByteView record, uint64_t expected_digest) {
+  const Digest digest = HashBytes(record);
+  Result<EtcdTransaction> append = PrepareRecord(client, {ToInteger(epoch), digest}, record);
   if (!append) return MakeError(append.error());
   RequireEpoch(expected_epoch, *append);
+  RequireHeadDigest(expected_digest, *append);
+  append->puts.push_back({kHeadDigestKey, FormatHeadDigest(digest)});
   append->puts.push_back({kEpochKey, std::to_string(ToInteger(epoch))});
   const bool is_snapshot = PeekSnapshotEpoch(record).has_value();
   if (is_snapshot) {
@@ -208,10 +229,12 @@ Result<bool> AppendEtcdRecord(EtcdClient& client, Epoch expected_epoch, Epoch ep
   return response->has_succeeded;
 }
 
-Result<bool> WriteEtcdHeartbeat(EtcdClient& client, Epoch expected_epoch) {
+Result<bool> WriteEtcdHeartbeat(EtcdClient& client, Epoch expected_epoch,
+                                uint64_t expected_digest) {
   EtcdTransaction heartbeat{.conditions = {{EtcdCondition::Kind::kAbsent, kForcedRecoveryKey}},
                             .puts = {{kHeartbeatKey}}};
   RequireEpoch(expected_epoch, heartbeat);
+  RequireHeadDigest(expected_digest, heartbeat);
   return RunTransaction(client, heartbeat).map(std::mem_fn(&EtcdResponse::has_succeeded));
 }
 

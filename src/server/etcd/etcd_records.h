@@ -3,6 +3,7 @@
 // The operations of MapStore as blocking calls. The keys, under /localemix/:
 //
 //   epoch                        the newest epoch; every append compares and swaps it
+//   head_digest                  StoreContents::head_digest; compared and swapped with the epoch
 //   heartbeat                    empty; its revision counts the leader's heartbeats
 //   record/<epoch>               a record's size and digest, and its bytes if they fit
 //   chunk/*                      the parts of a larger record, written before the record
@@ -20,8 +21,9 @@ inline constexpr char kForcedRecoveryKey[] = "/localemix/forced_recovery";
 Result<StoreContents> ReadEtcdRecords(EtcdClient& client, Epoch after,
                                       EtcdChunkCache* cache = nullptr);
 Result<bool> AppendEtcdRecord(EtcdClient& client, Epoch expected_epoch, Epoch epoch,
-                              ByteView record);
-Result<bool> WriteEtcdHeartbeat(EtcdClient& client, Epoch expected_epoch);
+                              ByteView record, uint64_t expected_digest = 0);
+Result<bool> WriteEtcdHeartbeat(EtcdClient& client, Epoch expected_epoch,
+                                uint64_t expected_digest = 0);
 // First deletes the chunks that no reader needs, which works under etcd's space alarm too. Also
 // compacts etcd's own history of revisions.
 Result<bool> CompactEtcdRecords(EtcdClient& client, Epoch epoch, ByteView snapshot);

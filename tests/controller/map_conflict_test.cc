@@ -1,0 +1,134 @@
+#include <gmock/gmock.h>
+
+#include "controller/map_log.h"
+#include "simulator/memory_map_store.h"
+#include "tests/support/known_issue.h"
+#include "tests/support/virtual_network.h"
+
+namespace localemix {
+namespace {
+
+// A controller's log. It is paused between the calls.
+struct LogHost {
+  LogHost(MemoryMapDatabase& database, uint64_t seed)
+      : store(database, 20ms),
+        log(store, replica, GetInlineTaskRunner(), seed, [](const MapDelta&, ByteView, bool) {}) {}
+
+  void RunFor(Duration duration, bool is_leader = false) {
+    for (const TimePoint end = now + duration; now < end; now += 10ms) {
+      store.Poll(now);
+      log.Poll(now, is_leader && log.IsSynchronized());
+    }
+  }
+  bool CommitDelta(MapDelta delta) {
+    bool result = false;
+    log.ProposeDelta(std::move(delta), [&](bool is_committed) { result = is_committed; });
+    RunFor(1s, /*is_leader=*/true);
+    RunFor(100ms);
+    LOCALEMIX_CHECK(!log.HasProposal());
+    return result;
+  }
+  bool CommitBan(uint64_t player_id) {
+    const PlayerSanction ban{PlayerId{player_id}, {.is_banned = true}};
+    return CommitDelta(replica.GetMap().MakeDelta({.sanctions = {.upserted = {ban}}}));
+  }
+  void ReadAndCommitBan(uint64_t player_id) {
+    RunFor(1s);
+    ASSERT_TRUE(CommitBan(player_id));
+  }
+
+  TimePoint now{1s};
+  MemoryMapStore store;
+  VirtualNetwork virtual_network{1};
+  PeerNetwork network{{.node_id = NodeId{1}, .keys = {{{.id = 1, .secret = {1}}}}},
+                      virtual_network.GetSink(VirtualNetwork::MakeAddress(1))};
+  MapReplica replica{network, GetInlineTaskRunner()};
+  MapLog log;
+};
+
+class MapConflictTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    first_.ReadAndCommitBan(1);
+    old_database_ = database_;
+    backup_history_ = first_.replica.GetMap().GetHistory();
+  }
+
+  // Afterwards `first_` and the store have different maps of epoch 2.
+  void ForkHistory() {
+    first_.ReadAndCommitBan(2);
+    database_ = old_database_;
+    second_.ReadAndCommitBan(3);
+  }
+  // `third_` restores the backup of epoch 1 into an empty store. Then the earlier disks return.
+  void RestoreAndRevertDisks() {
+    const MemoryMapDatabase disks = std::exchange(database_, {});
+    backup_history_.restore_epoch = Epoch{1000};
+    third_.RunFor(1s);
+    ASSERT_TRUE(third_.CommitDelta({.epoch = Epoch{1000}, .change = {.history = backup_history_}}));
+    database_ = disks;
+  }
+  static bool DetectsConflict(LogHost& host) {
+    host.RunFor(1s);
+    return host.log.IsRolledBack() && !host.log.GetConflictingMaps().empty();
+  }
+
+  MemoryMapDatabase database_, old_database_;
+  MapHistory backup_history_;
+  LogHost first_{database_, 1}, second_{database_, 2}, third_{database_, 3};
+};
+
+TEST_F(MapConflictTest, AFormerLeaderDoesNotExtendAnotherLeadersBranch) {
+  second_.ReadAndCommitBan(2);
+  old_database_ = database_;
+  for (const uint64_t player_id : {3, 4, 5}) second_.ReadAndCommitBan(player_id);
+  database_ = old_database_;
+  first_.ReadAndCommitBan(6);
+  EXPECT_TRUE(DetectsConflict(second_));
+}
+
+TEST_F(MapConflictTest, AReadAtAnEqualEpochDetectsTheConflict) {
+  ForkHistory();
+  const uint64_t read_number = first_.log.RequestRead();
+  EXPECT_TRUE(DetectsConflict(first_));
+  EXPECT_FALSE(first_.log.HasCompletedRead(read_number));
+}
+
+TEST_F(MapConflictTest, WritesAtAnEqualEpochAreRefused) {
+  ForkHistory();
+  const MemoryMapDatabase expected = database_;
+  EXPECT_FALSE(first_.CommitBan(4));
+  EXPECT_EQ(database_.epoch, expected.epoch);
+  EXPECT_EQ(database_.heartbeat_count, expected.heartbeat_count);
+}
+
+TEST_F(MapConflictTest, AMapWithTheLowerEpochIsKept) {
+  ForkHistory();
+  second_.ReadAndCommitBan(4);
+  ASSERT_TRUE(DetectsConflict(first_));
+  EXPECT_TRUE(first_.log.GetConflictingMaps().at(Epoch{2}).GetSanction(PlayerId{2}).is_banned);
+}
+
+TEST_F(MapConflictTest, DisksFromBeforeARestoreAreNoConflict) {
+  first_.ReadAndCommitBan(2);
+  RestoreAndRevertDisks();
+  EXPECT_FALSE(DetectsConflict(third_));
+  EXPECT_EQ(third_.replica.GetMap().GetEpoch(), Epoch{1000});
+}
+
+TEST_F(MapConflictTest, NewCommitsOnDisksFromBeforeARestoreAreAConflict) {
+  RestoreAndRevertDisks();
+  second_.ReadAndCommitBan(2);
+  EXPECT_TRUE(DetectsConflict(third_));
+}
+
+using MapConflictKnownIssueTest = MapConflictTest;
+
+TEST_F(MapConflictKnownIssueTest, DisksOfALaterLeaderFromBeforeARestoreAreNoConflict) {
+  second_.ReadAndCommitBan(2);
+  RestoreAndRevertDisks();
+  ExpectKnownFailure([&] { EXPECT_FALSE(DetectsConflict(third_)); });
+}
+
+}  // namespace
+}  // namespace localemix

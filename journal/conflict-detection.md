@@ -25,9 +25,9 @@ A read that finds another digest at the local epoch does not complete. The next 
 
 The value repeats the digest. Otherwise a controller could adopt one member's damaged value, and that member would confirm a write that the others refuse.
 It costs one small key for each append. An upgraded store lacks the key until its next commit, and writes compare only the epoch until then.
-A compaction is not conditional on the digest, so one that is due at the moment of the resumption could still replace the other history's record (read, not run).
+The first version missed a compaction that is due at the resumption: in a test, it replaced the other history's records. It now requires the digest too, at the cost of one read.
 
-Tests: `MapConflictTest.AReadAtAnEqualEpochDetectsTheConflict`, `WritesAtAnEqualEpochAreRefused`, and `EtcdRecordsTest.WritesOnlyAtTheExpectedHeadDigest` (added with the fix).
+Tests: `MapConflictTest.AReadAtAnEqualEpochDetectsTheConflict`, `WritesAtAnEqualEpochAreRefused`, `ACompactionDoesNotReplaceAnotherHistory`, and `EtcdRecordsTest.WritesOnlyAtTheExpectedHeadDigest` (added with the fix).
 
 ## check-store5-3: a false conflict with disks from before a restore (fixed, with one case open)
 

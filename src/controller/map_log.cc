@@ -346,14 +346,16 @@ void MapLog::StartCompaction() {
     uncompacted_size_ = 0;
   };
   if (!compaction_) {
-    compaction_ = std::make_shared<Compaction>(Compaction{replica_.GetMap().GetEpoch()});
+    compaction_ =
+        std::make_shared<Compaction>(Compaction{replica_.GetMap().GetEpoch(), head_digest_});
   }
   task_runner_.RunTask(
       [compaction = compaction_, map = replica_.GetMap()] {
         if (compaction->snapshot.empty()) compaction->snapshot = EncodeDelta(map.MakeSnapshot());
       },
       [this, compaction = compaction_, handle_result](Duration /*elapsed*/) {
-        store_.CompactRecords(compaction->epoch, compaction->snapshot, handle_result);
+        store_.CompactRecords(compaction->epoch, compaction->snapshot, compaction->head_digest,
+                              handle_result);
       });
 }
 

@@ -85,6 +85,7 @@ class MapLog {
 
   struct Compaction {
     Epoch epoch{};
+    Digest head_digest = 0;  // At `epoch`.
     Bytes snapshot;
   };
 

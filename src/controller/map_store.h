@@ -56,7 +56,10 @@ class MapStore {
   virtual void WriteHeartbeat(Epoch expected_epoch, uint64_t expected_digest,
                               WriteCallback callback) = 0;
   // Replaces the record of `epoch` with `snapshot` and deletes the older ones, if it still exists.
-  virtual void CompactRecords(Epoch epoch, Bytes snapshot, WriteCallback callback) = 0;
+  // `expected_digest` must be 0, the `head_digest` or HashBytes of that record, unless this repeats
+  // an earlier compaction.
+  virtual void CompactRecords(Epoch epoch, Bytes snapshot, uint64_t expected_digest,
+                              WriteCallback callback) = 0;
 
   // Controller::Poll calls this for stores that run on the node's clock. Returns when it is next
   // needed.

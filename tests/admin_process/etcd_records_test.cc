@@ -80,13 +80,16 @@ TEST_F(EtcdRecordsTest, WritesOnlyAtTheExpectedEpoch) {
 TEST_F(EtcdRecordsTest, WritesOnlyAtTheExpectedHeadDigest) {
   ASSERT_TRUE(AppendRecord(1, {1}));
   const Digest digest = HashBytes(Bytes{1});
-  ASSERT_TRUE(CompactEtcdRecords(client_, Epoch{1}, Bytes{10}).value());
+  EXPECT_FALSE(CompactEtcdRecords(client_, Epoch{1}, Bytes{10}, digest + 1).value());
+  ASSERT_TRUE(CompactEtcdRecords(client_, Epoch{1}, Bytes{10}, digest).value());
   EXPECT_EQ(ReadEtcdRecords(client_, Epoch{1}).value().head_digest, digest);
   for (const Digest expected_digest : {digest + 1, digest}) {
     EXPECT_EQ(WriteEtcdHeartbeat(client_, Epoch{1}, expected_digest), expected_digest == digest);
     EXPECT_EQ(AppendEtcdRecord(client_, Epoch{1}, Epoch{2}, Bytes{2}, expected_digest),
               expected_digest == digest);
   }
+  ASSERT_TRUE(AppendRecord(3, {3}));
+  EXPECT_TRUE(CompactEtcdRecords(client_, Epoch{2}, Bytes{20}, HashBytes(Bytes{2})).value());
   ASSERT_TRUE(RunTransaction(client_, {.puts = {{"/localemix/head_digest", "12 13"}}}));
   EXPECT_FALSE(ReadEtcdRecords(client_, Epoch{2}));
 }

@@ -102,6 +102,21 @@ TEST_F(MapConflictTest, WritesAtAnEqualEpochAreRefused) {
   EXPECT_EQ(database_.heartbeat_count, expected.heartbeat_count);
 }
 
+TEST_F(MapConflictTest, ACompactionDoesNotReplaceAnotherHistory) {
+  for (int count = 0; count < 600; ++count) {  // Makes a compaction due.
+    first_.log.ProposeDelta(first_.replica.GetMap().MakeDelta({}), nullptr);
+    first_.RunFor(100ms);
+  }
+  old_database_ = database_;
+  first_.log.ProposeDelta(first_.replica.GetMap().MakeDelta({}), nullptr);
+  first_.RunFor(100ms);
+  database_ = old_database_;
+  second_.ReadAndCommitBan(3);
+  const MemoryMapDatabase expected = database_;
+  first_.RunFor(1s, /*is_leader=*/true);
+  EXPECT_TRUE(database_.records == expected.records);
+}
+
 TEST_F(MapConflictTest, AMapWithTheLowerEpochIsKept) {
   ForkHistory();
   second_.ReadAndCommitBan(4);

@@ -60,10 +60,14 @@ void MemoryMapStore::WriteHeartbeat(Epoch expected_epoch, uint64_t expected_dige
   StartOperation(write, std::move(callback));
 }
 
-void MemoryMapStore::CompactRecords(Epoch epoch, Bytes snapshot, WriteCallback callback) {
-  const auto compact = [this, epoch, snapshot = std::move(snapshot)] {
+void MemoryMapStore::CompactRecords(Epoch epoch, Bytes snapshot, uint64_t expected_digest,
+                                    WriteCallback callback) {
+  const auto compact = [this, epoch, expected_digest, snapshot = std::move(snapshot)] {
     const auto entry = database_.records.find(epoch);
     if (entry == database_.records.end()) return false;
+    if (!database_.HasHead(database_.epoch, expected_digest) &&
+        HashBytes(entry->second) != expected_digest && entry->second != snapshot)
+      return false;
     entry->second = snapshot;
     database_.records.erase(database_.records.begin(), entry);
     return true;

@@ -37,7 +37,8 @@ class MemoryMapStore : public MapStore {
                     WriteCallback callback) override;
   void WriteHeartbeat(Epoch expected_epoch, uint64_t expected_digest,
                       WriteCallback callback) override;
-  void CompactRecords(Epoch epoch, Bytes snapshot, WriteCallback callback) override;
+  void CompactRecords(Epoch epoch, Bytes snapshot, uint64_t expected_digest,
+                      WriteCallback callback) override;
   TimePoint Poll(TimePoint now) override;
 
  private:

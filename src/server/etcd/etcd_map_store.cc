@@ -34,8 +34,9 @@ void EtcdMapStore::WriteHeartbeat(Epoch expected_epoch, uint64_t expected_digest
   StartOperation(heartbeats_, callback, WriteEtcdHeartbeat, expected_epoch, expected_digest);
 }
 
-void EtcdMapStore::CompactRecords(Epoch epoch, Bytes snapshot, WriteCallback callback) {
-  StartOperation(compactions_, callback, CompactEtcdRecords, epoch, snapshot);
+void EtcdMapStore::CompactRecords(Epoch epoch, Bytes snapshot, uint64_t expected_digest,
+                                  WriteCallback callback) {
+  StartOperation(compactions_, callback, CompactEtcdRecords, epoch, snapshot, expected_digest);
 }
 
 }  // namespace localemix

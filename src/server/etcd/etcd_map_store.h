@@ -18,7 +18,8 @@ class EtcdMapStore final : public MapStore {
                     WriteCallback callback) override;
   void WriteHeartbeat(Epoch expected_epoch, uint64_t expected_digest,
                       WriteCallback callback) override;
-  void CompactRecords(Epoch epoch, Bytes snapshot, WriteCallback callback) override;
+  void CompactRecords(Epoch epoch, Bytes snapshot, uint64_t expected_digest,
+                      WriteCallback callback) override;
 
  private:
   struct Connection {

@@ -238,12 +238,22 @@ Result<bool> WriteEtcdHeartbeat(EtcdClient& client, Epoch expected_epoch,
   return RunTransaction(client, heartbeat).map(std::mem_fn(&EtcdResponse::has_succeeded));
 }
 
-Result<bool> CompactEtcdRecords(EtcdClient& client, Epoch epoch, ByteView snapshot) {
+Result<bool> CompactEtcdRecords(EtcdClient& client, Epoch epoch, ByteView snapshot,
+                                uint64_t expected_digest) {
   const ChunkSetId id{ToInteger(epoch), HashBytes(snapshot)};
   Result<EtcdTransaction> compaction =
       CollectGarbage(client, id).and_then([&] { return PrepareRecord(client, id, snapshot); });
   if (!compaction) return MakeError(compaction.error());
-  compaction->conditions.push_back({EtcdCondition::Kind::kPresent, FormatRecordKey(id.epoch)});
+  const std::string key = FormatRecordKey(id.epoch);
+  const Result<EtcdResponse> read = RunTransaction(client, {.reads = {{key}}});
+  if (!read) return MakeError(read.error());
+  if (read->entries.empty()) return false;
+  compaction->conditions.push_back(RequireRevision(key, read->entries[0].revision));
+  StoredRecord stored;
+  if (!Deserialize(ToByteView(read->entries[0].value), stored) ||
+      (stored.digest != expected_digest && stored.digest != id.digest)) {
+    RequireHeadDigest(expected_digest, *compaction);
+  }
   DeleteEarlierRecords(id.epoch, *compaction);
   const Result<EtcdResponse> response = RunTransaction(client, *compaction);
   if (!response) return MakeError(response.error());

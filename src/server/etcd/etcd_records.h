@@ -26,6 +26,7 @@ Result<bool> WriteEtcdHeartbeat(EtcdClient& client, Epoch expected_epoch,
                                 uint64_t expected_digest = 0);
 // First deletes the chunks that no reader needs, which works under etcd's space alarm too. Also
 // compacts etcd's own history of revisions.
-Result<bool> CompactEtcdRecords(EtcdClient& client, Epoch epoch, ByteView snapshot);
+Result<bool> CompactEtcdRecords(EtcdClient& client, Epoch epoch, ByteView snapshot,
+                                uint64_t expected_digest = 0);
 
 }  // namespace localemix

@@ -119,7 +119,11 @@ TEST_F(EtcdRecordsTest, SnapshotAboveTheRequestLimitSurvivesACrashAndIsCompacted
   ASSERT_TRUE(CompactEtcdRecords(client_, Epoch{3}, Bytes{30}).value());
   EXPECT_FALSE(CompactEtcdRecords(client_, Epoch{2}, Bytes{20}).value());
   EXPECT_EQ(ReadRecords(0), std::vector<Bytes>{{30}});
-  EXPECT_EQ(RunTransaction(client_, {.reads = {{"/", "0"}}}).value().entries.size(), 2);
+  const EtcdResponse response = RunTransaction(client_, {.reads = {{"/", "0"}}}).value();
+  std::vector<std::string> keys(response.entries.size());
+  std::ranges::transform(response.entries, keys.begin(), &EtcdEntry::key);
+  EXPECT_EQ(keys, (std::vector<std::string>{"/localemix/epoch", "/localemix/head_digest",
+                                            "/localemix/record/00000000000000000003"}));
 }
 
 TEST_F(EtcdRecordsTest, ClientTimesOutOnAPausedMemberAndRecovers) {

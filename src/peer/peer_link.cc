@@ -61,6 +61,7 @@ void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const Pee
   if (header.relay == kNoNode) source_address_ = source;
   const auto distance = static_cast<int64_t>(header.packet_number - state_.highest_packet_number);
   output_.CountPacket(arrival, distance);
+  if (state_.delayed_packet_count == kMinDelayedPackets) output_.CountQueuedPacket(distance);
   loss_monitor_.CountPacket(arrival, distance);
   // A packet that a relay delays or loses is no sign of congestion on the direct path.
   state_.gaps.AddPacket(arrival, header.packet_number,
@@ -70,6 +71,11 @@ void PeerLink::ReceivePacket(TimePoint arrival, const Address& source, const Pee
   if (const ClockSync& clock = health_.GetDirectPath().GetClock();
       header.relay == kNoNode && clock.IsSynchronized()) {
     const Duration round_trip = clock.GetLatestRoundTrip();
+    state_.lowest_round_trip = std::min(state_.lowest_round_trip, round_trip);
+    state_.delayed_packet_count =
+        round_trip - state_.lowest_round_trip > kMinQueueingDelay
+            ? std::min(state_.delayed_packet_count + 1, kMinDelayedPackets)
+            : 0;
     congestion_detector_.AddSample(arrival, round_trip,
                                    state_.gaps.TakeLossBefore(arrival - round_trip / 2));
   }

@@ -24,6 +24,8 @@ class LinkOutput : public PeerObserver {
                               ByteView message) = 0;
   // As LossMonitor::CountPacket.
   virtual void CountPacket(TimePoint arrival, int64_t distance) = 0;
+  // Follows CountPacket while the link has a standing queue.
+  virtual void CountQueuedPacket(int64_t distance) = 0;
   virtual void DeliverDelays(NodeId peer, const SiteDelays& delays) = 0;
   virtual void DeliverBacklog(TimePoint arrival, NodeId peer) = 0;
   virtual void DeliverHealth(TimePoint arrival, const HealthRecord& record) = 0;
@@ -73,6 +75,10 @@ class PeerLink {
   const LinkHealth& GetHealth() const { return health_; }
 
  private:
+  // Unlike jitter, a standing queue delays this many consecutive packets by kMinQueueingDelay.
+  static constexpr int kMinDelayedPackets = 8;
+  static constexpr Duration kMinQueueingDelay = 10ms;
+
   struct Stream {
     explicit Stream(PeerChannel channel) : sender(channel), receiver(channel) {}
     ReliableSender sender;
@@ -85,6 +91,8 @@ class PeerLink {
     RecordBatcher direct_batcher;  // Copies of records in `batcher`.
     CipherSuite suite = CipherSuite::kChaCha20Poly1305;
     uint64_t highest_packet_number = 0;
+    Duration lowest_round_trip = Duration::max();
+    int delayed_packet_count = 0;  // At most kMinDelayedPackets.
     GapTracker gaps;
     std::array<std::unique_ptr<Stream>, kPeerChannelCount> streams;  // Null until first used.
     std::bitset<kPeerChannelCount> busy_streams;  // PollStreams skips the others.

@@ -31,8 +31,8 @@ class PeerNetwork::Impl : public LinkOutput {
   }
   void CountPacket(TimePoint arrival, int64_t distance) override {
     topology.GetLossMonitor().CountPacket(arrival, distance);
-    gap_count += CountGaps(distance);
   }
+  void CountQueuedPacket(int64_t distance) override { gap_count += CountGaps(distance); }
   void DeliverDelays(NodeId peer, const SiteDelays& delays) override {
     topology.ReceiveDelays(peer, delays);
   }

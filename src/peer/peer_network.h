@@ -63,7 +63,7 @@ class PeerNetwork : public TwoStepNode {
 
   // Makes peers avoid this server as a gateway and as a relay.
   void SetBacklogged(bool is_backlogged);
-  // The sum of CountGaps over the received packets, modulo 2^64.
+  // The sum of CountGaps over the packets that passed a standing queue, modulo 2^64.
   uint64_t GetGapCount() const;
   // True if `peer` has said so lately, and few others have, or if its link is slow or lossy.
   bool IsAvoided(NodeId peer) const;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "loadtest/run_config.h"
 #include "tests/simulator/small_world.h"
 #include "tests/support/bottleneck.h"
@@ -23,14 +25,18 @@ struct DropCounts {
   double late_drop_count = 0;  // Over 6 s after the shortage.
 };
 
-RunReport SimulateSaturation(const Saturation& saturation, DropCounts& result) {
+RunConfig MakeSaturationRunConfig() {
   LoadTestOptions options = MakeSmallWorldOptions(21);
   options.scenario.player_count = 80;
   options.scenario.duration = kDuration;
   options.mixers_per_site = 1;
   options.threads_per_mixer = 1;
   options.cost_scale = 0;
-  RunConfig config = MakeRunConfig(options).value();
+  return MakeRunConfig(options).value();
+}
+
+RunReport SimulateSaturation(const Saturation& saturation, DropCounts& result) {
+  RunConfig config = MakeSaturationRunConfig();
   Bottleneck bottleneck(kNormalPacketRate, saturation.max_queueing_delay);
   config.enqueue_mixer_datagram = [&](Duration time) -> std::optional<Duration> {
     const bool has_shortage = saturation.shortage.start <= time && time < saturation.shortage.end;
@@ -65,6 +71,17 @@ TEST_P(MixerLinkSaturationTest, FailoversDoNotOutlastAShortage) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Queues, MixerLinkSaturationTest, testing::Values(20, 80, 400));
+
+// Without repeats, at most 80% of the frames would reach their first mixer.
+TEST(MixerLinkLossTest, RandomLossIsRepaired) {
+  RunConfig config = MakeSaturationRunConfig();
+  std::mt19937_64 random(config.seed);
+  config.enqueue_mixer_datagram = [&](Duration time) -> std::optional<Duration> {
+    if (time > 0s && random() % 100 < 20) return std::nullopt;
+    return 0us;
+  };
+  EXPECT_GE(SimulateRun(std::move(config)).at("delivered_percent"), 90.0);
+}
 
 // A standing queue counts as a route, and one in a single direction also shifts clock offsets.
 TEST(SaturationKnownIssueTest, StandingQueueBeforeTheMixersCausesNoWrongMix) {

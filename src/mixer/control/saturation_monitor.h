@@ -9,6 +9,7 @@ namespace localemix {
 
 // Detects that a mixer's own link is saturated: it loses many packets of both clients and servers.
 // A short queue adds too little delay for the clients to tell that from a loss on their own links.
+// The servers' gaps count only behind a queue, because throttling does not reduce random loss.
 class SaturationMonitor {
  public:
   // Since the start of the process.

@@ -16,6 +16,7 @@ class ReservationLedger {
     uint32_t join_capacity = 0;   // Higher while `capacity` is only a lower bound.
     double failover_share = 0;    // Of `join_capacity`. Joins leave it free.
     uint32_t withheld_count = 0;  // Joins also leave this free, for the excess of other mixers.
+    uint32_t min_join_limit = 0;  // Overrides `withheld_count` and the earlier evacuations.
 
     // Without `withheld_count`.
     uint32_t GetJoinLimit() const {
@@ -26,6 +27,7 @@ class ReservationLedger {
   void SetLimits(const Limits& limits) {
     capacity_ = limits.capacity;
     join_limit_ = SubtractSaturating(limits.GetJoinLimit(), limits.withheld_count);
+    min_join_limit_ = limits.min_join_limit;
   }
 
   // The first two return false if there is no room.
@@ -36,7 +38,12 @@ class ReservationLedger {
 
   // A listener has left this isolated mixer for one whose advertisements it lacks. Joins leave that
   // listener's room free until it is removed or cleared.
-  void AddEvacuation() { ++evacuation_count_; }
+  void AddEvacuation() {
+    ++evacuation_count_;
+    has_new_evacuation_ = true;
+  }
+  // Returns whether AddEvacuation was called since the last call.
+  bool TakeNewEvacuation() { return has_new_evacuation_.exchange(false); }
   // A listener who came from such a mixer has disconnected.
   void RemoveEvacuation() { --evacuation_count_; }
   void ClearEvacuations() { evacuation_count_ = 0; }
@@ -60,7 +67,8 @@ class ReservationLedger {
 
  private:
   uint32_t GetJoinLimit() const {
-    return SubtractSaturating(join_limit_, std::max(evacuation_count_.load(), 0));
+    return std::max(SubtractSaturating(join_limit_, std::max(evacuation_count_.load(), 0)),
+                    has_new_evacuation_ ? 0 : min_join_limit_.load());
   }
   static uint32_t SubtractSaturating(uint32_t left, uint32_t right) {
     return left - std::min(left, right);
@@ -77,6 +85,8 @@ class ReservationLedger {
   std::atomic<uint32_t> reserved_count_ = 0;
   std::atomic<uint32_t> leaving_count_ = 0;
   std::atomic<int32_t> evacuation_count_ = 0;
+  std::atomic<uint32_t> min_join_limit_ = 0;
+  std::atomic<bool> has_new_evacuation_ = false;
 };
 
 }  // namespace localemix

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -37,6 +38,15 @@ class CapacityLimitTest : public ClusterTest {
           is_isolated(source) != is_isolated(destination))
         link.loss_probability = 1;
     };
+  }
+
+  void JoinFullClusterAfterLongIsolation() {
+    AddPlayers(kJoinLimit, 200ms);
+    WaitUntilSettled();
+    IsolateFirstSite();
+    RunFor(62s);
+    AddPlayers(kJoinLimit, 50ms);
+    RunFor(15s);
   }
 
   void DisconnectPlayers() {
@@ -103,6 +113,18 @@ TEST_F(CapacityLimitTest, AnIsolatedSitePassesOnNoJoins) {
   link_override_ = nullptr;
   WaitUntilSettled();
   EXPECT_EQ(CountConnectedPlayers(), kJoinLimit);
+}
+
+TEST_F(CapacityLimitTest, LongIsolationPassesOnOneJoinPerMixerAndMinute) {
+  JoinFullClusterAfterLongIsolation();
+  EXPECT_LE(CountConnectedPlayers(), kJoinLimit + kMixersPerSite);
+}
+
+using CapacityLimitKnownIssueTest = CapacityLimitTest;
+
+TEST_F(CapacityLimitKnownIssueTest, LongIsolationPassesOnNoJoins) {
+  JoinFullClusterAfterLongIsolation();
+  ExpectKnownFailure([&] { EXPECT_LE(CountConnectedPlayers(), kJoinLimit); });
 }
 
 // The parameter is how long the first site is isolated before the others fail, in seconds.

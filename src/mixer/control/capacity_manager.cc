@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxUpdatesWithoutAdvertisement = 10;
 // After about a minute, listeners who were last known on unreachable mixers may have left.
 constexpr size_t kMaxUpdatesWithUnreachableExcess = 600;
+// A new listener who stays on an isolated mixer for about 3 s has found no better one.
+constexpr size_t kMaxUpdatesUntilEvacuation = 30;
 
 // Standbys move to free capacity, so every mixer keeps the largest site's share of its own free.
 // A site with over half of the capacity could not be replaced without leaving most of it unused.
@@ -63,14 +65,24 @@ std::vector<double> CapacityManager::ListUtilizations() const {
   return utilizations;
 }
 
-void CapacityManager::AddUnreachableExcess(bool is_isolated, std::vector<JoinBalance>& balances) {
-  connected_update_count_ = is_isolated ? 0 : connected_update_count_ + 1;
+uint32_t CapacityManager::UpdateIsolation(const MixerView& view) {
+  ReservationLedger& ledger = exchange_.GetLedger();
+  connected_update_count_ = view.is_isolation_suspected ? 0 : connected_update_count_ + 1;
+  if (ledger.TakeNewEvacuation()) isolated_update_count_ = 0;
+  const bool is_probing = ++isolated_update_count_ > kMaxUpdatesWithUnreachableExcess;
+  probe_limit_ = std::min(is_probing ? probe_limit_ : UINT32_MAX, ledger.CountReserved() + 1);
+  probe_update_count_ =
+      is_probing && view.listener_count >= probe_limit_ ? probe_update_count_ + 1 : 0;
   if (connected_update_count_ > kMaxUpdatesWithoutAdvertisement ||
-      ++isolated_update_count_ > kMaxUpdatesWithUnreachableExcess) {
+      probe_update_count_ > kMaxUpdatesUntilEvacuation) {
     isolated_update_count_ = 0;
     last_balances_.clear();
-    exchange_.GetLedger().ClearEvacuations();
+    ledger.ClearEvacuations();
   }
+  return is_probing ? probe_limit_ : 0;
+}
+
+void CapacityManager::AddUnreachableExcess(std::vector<JoinBalance>& balances) {
   for (const JoinBalance& last : last_balances_) {
     if (last.balance < 0 &&
         std::ranges::count(balances, last.mixer_id, &JoinBalance::mixer_id) == 0)
@@ -108,9 +120,8 @@ void CapacityManager::UpdateView(std::span<const Member> members, bool is_refusi
       .join_capacity = std::min(max_capacity, estimator_.GetJoinCapacity(failover_share)),
       .failover_share = failover_share};
   // The listeners of a draining or unfit mixer all need room elsewhere.
-  const int64_t join_balance =
-      int64_t{is_unfit || view.state.is_draining ? 0 : limits.GetJoinLimit()} -
-      ledger.CountReserved();
+  const int64_t join_limit = is_unfit || view.state.is_draining ? 0 : limits.GetJoinLimit();
+  const int64_t join_balance = join_limit - ledger.CountReserved();
   peer_summary.join_balances.push_back({view.self.id, join_balance});
   // A restarted mixer is empty, but the others may still serve its former listeners. A map
   // without locales has none.
@@ -118,7 +129,9 @@ void CapacityManager::UpdateView(std::span<const Member> members, bool is_refusi
                         peer_summary.join_balances.size() >= mixer_count ||
                         ++update_count_ > kMaxUpdatesWithoutAdvertisement;
   const uint32_t reachable_count = ComputeWithheldCount(view.self.id, peer_summary.join_balances);
-  AddUnreachableExcess(view.is_isolation_suspected, peer_summary.join_balances);
+  limits.min_join_limit = static_cast<uint32_t>(
+      std::clamp<int64_t>(join_limit - reachable_count, 0, UpdateIsolation(view)));
+  AddUnreachableExcess(peer_summary.join_balances);
   const auto withheld_count = static_cast<uint32_t>(std::max<int64_t>(
       reachable_count, int64_t{ComputeWithheldCount(view.self.id, peer_summary.join_balances)} -
                            ledger.CountSurplusRemovals()));

@@ -33,8 +33,11 @@ class CapacityManager {
   void UpdateView(std::span<const Member> members, bool is_refusing, MixerView& view);
 
  private:
+  // Clears the counts of listeners on unreachable mixers after an isolation, or once a probing
+  // join has stayed. Returns the join limit that admits this probe, or 0 if none is due.
+  uint32_t UpdateIsolation(const MixerView& view);
   // During an isolation, appends the last negative balances of the mixers that `balances` lacks.
-  void AddUnreachableExcess(bool is_isolated, std::vector<JoinBalance>& balances);
+  void AddUnreachableExcess(std::vector<JoinBalance>& balances);
 
   CoreExchange& exchange_;
   const PeerNetwork& network_;
@@ -47,7 +50,9 @@ class CapacityManager {
   double median_cost_scale_ = 1;  // Of the peers.
   size_t update_count_ = 0;
   size_t connected_update_count_ = 0;  // Since the last one with a suspected isolation.
-  size_t isolated_update_count_ = 0;   // Since `last_balances_` was cleared.
+  size_t isolated_update_count_ = 0;   // Since `last_balances_` was cleared, or an evacuation.
+  size_t probe_update_count_ = 0;      // Since the listeners reached `probe_limit_`.
+  uint32_t probe_limit_ = 0;
   std::vector<JoinBalance> last_balances_;
   bool has_peer_balances_ = false;
 };

@@ -39,4 +39,4 @@ A model-run tester showed that cost: 10 players for a limit of 6 after 150 s.
 
 **Open.** Each probe still exceeds a full cluster's limit: one player per isolated mixer and minute, whatever the capacity. By reading, a probe that cannot reach
 the other sites also clears the counts. Removing the expiry would restore overload4-2, in which nobody can join, and which is worse.
-Test: `CapacityLimitKnownIssueTest.LongIsolationPassesOnNoJoins`.
+The tester's script still fails, with 8 players after 195 s. Test: `CapacityLimitKnownIssueTest.LongIsolationPassesOnNoJoins`.

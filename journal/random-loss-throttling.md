@@ -9,3 +9,4 @@ A model-run tester dropped 20% of one mixer's packets. 19 to 29% of the speech w
 **Cost.** By reading, a full queue of under 10 ms is no longer detected, and heavy random loss still throttles if most peer routes have also become over 10 ms slower.
 
 **Test.** `MixerLinkLossTest.RandomLossIsRepaired` (simulated: 70.8% delivered before, 94.3% after). `MixerLinkSaturationTest` still passes with queues of 20, 80 and 400 ms.
+The tester's script passes: 5 to 8% degraded, and 6 to 10% with `--control`.

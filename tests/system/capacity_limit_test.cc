@@ -46,6 +46,7 @@ class CapacityLimitTest : public ClusterTest {
     IsolateFirstSite();
     RunFor(62s);
     AddPlayers(kJoinLimit, 50ms);
+    AddPlayers(kJoinLimit, 1s);
     RunFor(15s);
   }
 

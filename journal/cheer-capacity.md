@@ -30,6 +30,18 @@ checked it. The simulated plaza of 4,000 has no violation even at 6,400, because
 **Tests.** `OverloadTest.SlowHostAdmitsOnlyTheCheerThatFits` is the former expected failure, which lost 16.8%. `OverloadTest.SlowMixerRefusesFarVoicesInsteadOfLosingFrames`
 now has a crowd with far voices; that case passed before too.
 
+## Open: the default for 16 threads is too high
+
+One valid run each of `plaza` with 4,000 Opus players, seed 850001, on one mixer of 16 threads. Builds and tests shared the 32 cores at times.
+
+| `--capacity` | Joins refused (%) | Frames refused (%) | Lost (%) | Violations |
+|---|---|---|---|---|
+| 2,912 | 27 | 62 | 4.4 | `pair_gap`, `excess_loss` |
+| 2,300 | 43 | 17 | 0.003 | `covered_share`, not traced |
+| 2,000 | 50 | 14 | 4.4 | Those three, and five gaps. The steal time was 1.7% |
+
+The results are not monotonic, so the default is unchanged until an idle machine has repeated them.
+
 ## Open: overload-5, K51, K49 across mixers, K83, C1, C2
 
 Mixers that lose CPU time after admitting a crowd still lose near voices. `CheerKnownIssueTest.ProtectedVoicesOutlastALossOfCpuTime` shows it.

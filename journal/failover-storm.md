@@ -90,3 +90,5 @@ or after a teleport, and a few repeated frames. In the first row, the first fix 
 
 By reading, not traced: [a constant queue counts as a route](held-packets.md), and a link that opens behind a one-way queue has a clock offset that is wrong by half of it.
 Neither end can tell that from a longer, symmetric route. No further fix was tried. Test: `SaturationKnownIssueTest.StandingQueueBeforeTheMixersCausesNoWrongMix`.
+
+Random loss no longer throttles clients: see [its entry](random-loss-throttling.md).

@@ -31,5 +31,7 @@ At first only confirmations got that allowance, which left no margin: another ra
 **Cost.** On such a route, a lost teleport acts later by that jitter, at most 100 ms.
 **Tests.** `JitterOnALongRouteLosesNoFrame`, `ShortBundlesOnALongRouteLoseNoFrame`, and `PastJitterDoesNotProlongAnUnconfirmedPosition` for the opposite case.
 
-**Open.** Waits of over 100 ms, in a mixer or on a relayed path still drop frames, with a notice, because they cannot be told from a stall that hides a teleport:
+**Open.** The test with bundles skips the first 200 ms, and `FirstShortBundlesOnALongRouteLoseNoFrame` asserts them: five onsets lose 3 frames.
+A wait above all earlier ones cannot be told from a stall until it ends.
+Waits of over 100 ms, in a mixer or on a relayed path still drop frames, with a notice, because they cannot be told from a stall that hides a teleport:
 `BundledPacketsOnALongRouteLoseNoFrame`, now with bundles of 140 ms.

@@ -131,7 +131,7 @@ TEST_F(TeleportFilterKnownIssueTest, RespawnOnTheLastSecondsPathOutlastsTheOldPo
   ReportPoses(60, 3s);
   StartTeleport(position_ - Vector3{55, 0, 0});
   ASSERT_EQ(ReportPoses(0, 500ms), 0);
-  ExpectKnownFailure([&] { EXPECT_EQ(ReportPoses(0, 20s), 0); });
+  ExpectKnownFailure([&] { EXPECT_EQ(ReportPoses(0, 4s), 0); });
 }
 
 // So does an update that the game has held during a reconnect.

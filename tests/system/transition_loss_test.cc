@@ -76,10 +76,10 @@ class LongRouteTest : public TransitionLossTest {
     WaitUntilSettled();
   }
 
-  // Counts from 200 ms into the speech, when the route's jitter has shown.
-  size_t CountMissedFrames() {
+  // Counts from `skipped_duration` into the speech.
+  size_t CountMissedFrames(Duration skipped_duration = {}) {
     speaker_.is_talking = true;
-    RunFor(200ms);
+    RunFor(skipped_duration);
     speaker_.capture_times.clear();
     RunFor(2s);
     FinishSpeech();
@@ -95,7 +95,8 @@ class LongRouteTest : public TransitionLossTest {
 
 TEST_F(LongRouteTest, ShortBundlesOnALongRouteLoseNoFrame) {
   bundle_interval_ = 50ms;
-  EXPECT_EQ(CountMissedFrames(), 0U);
+  // FirstShortBundlesOnALongRouteLoseNoFrame includes the skipped time.
+  EXPECT_EQ(CountMissedFrames(200ms), 0U);
 }
 
 TEST_F(LongRouteTest, JitterOnALongRouteLosesNoFrame) {
@@ -128,6 +129,19 @@ TEST_F(LongRouteTest, PastJitterDoesNotProlongAnUnconfirmedPosition) {
 }
 
 using LongRouteKnownIssueTest = LongRouteTest;
+
+// The allowance for jitter is that of the earlier confirmations, so it lags behind a new maximum.
+TEST_F(LongRouteKnownIssueTest, FirstShortBundlesOnALongRouteLoseNoFrame) {
+  size_t missed_count = 0;
+  for (Duration phase{}; phase < 50ms; phase += 10ms) {
+    bundle_interval_ = 1us;
+    RunFor(1s + phase - network_.GetElapsedTime() % 50ms);
+    bundle_interval_ = 50ms;
+    missed_count += CountMissedFrames();
+    ASSERT_LE(speaker_.capture_times.size(), 200ms / kFrameDuration);
+  }
+  ExpectKnownFailure([&] { EXPECT_EQ(missed_count, 0U); });
+}
 
 // Such a wait counts as a stall, which could hide a teleport.
 TEST_F(LongRouteKnownIssueTest, BundledPacketsOnALongRouteLoseNoFrame) {

@@ -45,6 +45,7 @@ struct MixerView {
   IngressSelector ingress_selector;
   MixerRoster roster;
   PeerCapacityTable peer_capacities;
+  UnixTime peer_wall_time{};    // The median that the reachable mixers have last advertised.
   size_t site_mixer_count = 1;  // The mixers that fail together with this one, itself included.
   std::shared_ptr<const SubscriptionSnapshot> subscriptions;
 

@@ -65,14 +65,20 @@ void PeerCapacities::AdvertiseCapacity(NodeId own_id, std::span<const Member> me
 PeerCapacities::Summary PeerCapacities::SummarizePeers(std::span<const Member> members) const {
   Summary summary;
   std::vector<float> cost_scales;
+  std::vector<UnixTime> wall_times;
   for (const Member& member : members) {
     const auto entry = table_.FindAdvertisement(member.id);
     if (!entry || !network_.IsReachable(member.id)) continue;
     summary.join_balances.push_back({member.id, entry->join_balance});
+    wall_times.push_back(entry->wall_time);
     if (member.state != MemberState::kActive) continue;
     summary.free_count += entry->free_count;
     cost_scales.push_back(entry->cost_scale);
   }
+  if (wall_times.empty()) return summary;
+  const auto median_time = wall_times.begin() + (std::ssize(wall_times) - 1) / 2;
+  std::ranges::nth_element(wall_times, median_time);
+  summary.median_wall_time = *median_time;
   if (cost_scales.empty()) return summary;
   const auto median = cost_scales.begin() + std::ssize(cost_scales) / 2;
   std::ranges::nth_element(cost_scales, median);

@@ -20,7 +20,8 @@ class PeerCapacityTable {
     float cost_scale = 1;  // See FitnessMonitor::GetCostScale.
     // The mixer's own join limit minus its reservations. Negative after failovers and handovers.
     int64_t join_balance = 0;
-    LOCALEMIX_FIELDS(free_count, free_join_count, is_unfit, cost_scale, join_balance)
+    UnixTime wall_time{};
+    LOCALEMIX_FIELDS(free_count, free_join_count, is_unfit, cost_scale, join_balance, wall_time)
   };
 
   void SetAdvertisement(NodeId mixer_id, const Advertisement& advertisement) {
@@ -62,6 +63,7 @@ class PeerCapacities {
     uint64_t free_count = 0;       // Of the active ones.
     double median_cost_scale = 1;  // Of the active ones.
     std::vector<JoinBalance> join_balances;
+    UnixTime median_wall_time{};  // The earlier of two.
   };
 
   explicit PeerCapacities(PeerNetwork& network);

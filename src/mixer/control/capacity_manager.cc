@@ -91,8 +91,8 @@ void CapacityManager::AddUnreachableExcess(std::vector<JoinBalance>& balances) {
   last_balances_ = balances;
 }
 
-void CapacityManager::UpdateView(std::span<const Member> members, bool is_refusing,
-                                 MixerView& view) {
+void CapacityManager::UpdateView(UnixTime wall_time, std::span<const Member> members,
+                                 bool is_refusing, MixerView& view) {
   std::array<double, kMaxSites> site_capacities{};
   std::array<double, kMaxSites> serving_capacities{};
   size_t site_mixer_count = 0;
@@ -148,9 +148,11 @@ void CapacityManager::UpdateView(std::span<const Member> members, bool is_refusi
                             .free_join_count = is_unfit ? 0 : ledger.CountFreeForJoins(),
                             .is_unfit = is_unfit,
                             .cost_scale = static_cast<float>(fitness_.GetCostScale()),
-                            .join_balance = join_balance});
+                            .join_balance = join_balance,
+                            .wall_time = wall_time});
 
   view.peer_capacities = peers_.GetTable();
+  view.peer_wall_time = peer_summary.median_wall_time;
   view.site_mixer_count = std::max<size_t>(site_mixer_count, 1);
   view.needs_shedding = is_unfit || estimator_.IsSaturated();
   view.has_collapsed = is_unfit && estimator_.IsSaturated();

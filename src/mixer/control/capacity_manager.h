@@ -30,7 +30,8 @@ class CapacityManager {
 
   // Sets the fields of `view` that concern capacity, and advertises the free part. `is_refusing`
   // tells whether a core refuses far speakers. Call about every 100 ms.
-  void UpdateView(std::span<const Member> members, bool is_refusing, MixerView& view);
+  void UpdateView(UnixTime wall_time, std::span<const Member> members, bool is_refusing,
+                  MixerView& view);
 
  private:
   // Clears the counts of listeners on unreachable mixers after an isolation, or once a probing

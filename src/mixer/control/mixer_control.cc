@@ -243,7 +243,7 @@ void MixerControl::UpdateStatus() {
   saturation_.AddSample(now, {totals.received_client_packets, totals.uplink_gaps},
                         {network_.GetCounters().received_packets, network_.GetGapCount()});
   state.is_link_saturated = saturation_.IsSaturated(now);
-  capacity_.UpdateView(follower_.GetMembers(), is_refusing, view_);
+  capacity_.UpdateView(clock_.GetUnixTime(), follower_.GetMembers(), is_refusing, view_);
   attachments_.BalanceCores(capacity_.ListUtilizations());
 
   for (const NodeId peer :

@@ -10,6 +10,8 @@ constexpr Duration kDrainGracePeriod = 1300ms;
 constexpr Duration kCheckpointInterval = 5s;
 // A connected player's ticket always has at least half of this left, for reconnecting.
 constexpr Duration kRenewedTicketLifetime = 20min;
+// Bounds what the peers' wall clocks can add to a ticket's lifetime. It covers a wrong time zone.
+constexpr Duration kMaxWallClockLag = 24h;
 
 }  // namespace
 
@@ -95,11 +97,14 @@ void AttachmentAdmission::RenewCredentials(Attachment& attachment) {
   }
   attachment.link.QueueMessage(SignedState{SignPlayerState(*key, checkpoint)});
 
+  // The peers check the ticket against their own wall clocks.
+  const UnixTime renewal_time =
+      std::clamp(view_.peer_wall_time, unix_time, unix_time + kMaxWallClockLag);
   Identity& identity = attachment.identity;
   if (key->id == attachment.admission.ticket_key_id &&
-      identity.expires_at > unix_time + kRenewedTicketLifetime / 2)
+      identity.expires_at > renewal_time + kRenewedTicketLifetime / 2)
     return;
-  identity.expires_at = std::max(identity.expires_at, unix_time + kRenewedTicketLifetime);
+  identity.expires_at = std::max(identity.expires_at, renewal_time + kRenewedTicketLifetime);
   requests_.AddRequest(TicketRenewal{identity});
   attachment.admission.ticket_key_id = key->id;
   attachment.link.QueueMessage(RenewedTicket{SealTicket(*key, identity)});

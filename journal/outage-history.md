@@ -14,19 +14,30 @@ one in the table failed before its fix.
 `UnmuteAfterAnOutageCausesNoNotice` and `ReturnOfAllOtherSitesRevokesNoTimeOfTheLastOne` guard the opposite cases. The first version also extended
 a later absence, so 3 of 200 random schedules had notices from 3 s before a partition (`PartitionRevokesNoEarlierTime`, written after the repair).
 
-**Costs.** Each prefers a needless notice to a missing one. With over 8 changes of blocks since the speech, all of the client's own blocks
-are ignored. An unmute within 3 s of a report revokes the muted outage. A last site revokes its whole time alone if a crashed peer takes over 3 s
+**Costs.** Each prefers a needless notice to a missing one. An unmute within 3 s of a report revokes the muted outage. A last site revokes its whole time alone if a crashed peer takes over 3 s
 from its start to connect.
+
+## More than eight changes of blocks (check-position5-3: fixed)
+
+A model-run tester found on real processes that after nine new blocks, a listener who had always been blocked got 13 s of notices.
+A report held eight differences, and with more the holder ignored all of the client's blocks. The differences now precede the report in
+messages of their own. The attachment keeps them, so successive reports send only what has changed.
+`BlockedListenerGetsNoNoticeAfterMoreBlocksThanAReportHolds` and `BlocksOfTheSpeechOutlastTheReplacementOfAFullList` failed before.
+The cost is up to 64 kB for an attachment (computed).
+
+## The majority crashes as a partition ends (fixed if one of its clients returns)
+
+The isolated mixer saw the same as after an early crash of all other sites, in which its mixes were complete. The first design had the majority's
+clients log their paths whenever a site was down. No path is needed: one proof that a peer still ran revokes the isolated time, as another mixer's answer already did.
+A client now tells a new holder when the previous one last emitted. A holder that did not see that itself tells all mixers.
+`SpeakersSideCrashesAsThePartitionEnds` and `SpeakersSideStaysDownAfterThePartition` failed before.
+
+The cost is about 10 bytes for each failover. After a crash of most sites, a modified client can cause needless notices for the time in which the rest was isolated.
+Open: if no client of the crashed side returns, no running process has seen it: `SpeakersSideCrashesAfterAllOfItsPlayersHaveLeft`.
+A heartbeat on each mixer's disk would show it after a restart with that disk, and was not tried.
 
 ## Open
 
-Both have an `OutageNoticeKnownIssueTest`. Their fixes were designed, and not built.
-
-- `SpeakersSideCrashesAsThePartitionEnds`. The isolated mixer sees the same as after a crash of all other sites, in which its mixes were
-  complete. Only the majority's clients know better, and they would all have to log their paths whenever any site is down.
-- `ListenerMovesAwayAndItsHolderAndStandbyStop`. Only the listener's client still knows its path. Widening the first known position by the speed limit
-  misses teleports, and tells listeners of players hundreds of metres away. A path from the client would cost up to 7 kB at each change of
-  holder (computed), and would let a modified client learn of outages where it has never been.
-
-**Open (check-position5-3).** A model-run tester showed that cost on real processes: after nine new blocks, a listener who had always been blocked got 13 s of notices.
-Keeping the present blocks instead would lose true notices. Sending the changes in several messages was not tried. Test: `BlockedListenerGetsNoNoticeAfterMoreBlocksThanAReportHolds`.
+`ListenerMovesAwayAndItsHolderAndStandbyStop`. Only the listener's client still knows its path. Widening the first known position by the speed limit
+misses teleports, and tells listeners of players hundreds of metres away. A path from the client would cost up to 7 kB at each change of
+holder (computed), and would let a modified client learn of outages where it has never been.

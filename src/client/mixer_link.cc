@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <iterator>
 
 #include "client/client_timing.h"
 
@@ -136,6 +137,20 @@ void MixerLink::QueueMessage(const ClientMessage& message) {
     }
   }
   control_.QueueMessage(message);
+}
+
+void MixerLink::QueuePastBlocks(std::span<const PlayerId> blocked) {
+  const std::vector<PlayerId> previous = std::exchange(block_difference_, {});
+  std::ranges::set_symmetric_difference(blocked, session_.preferences.GetBlockedPlayers(),
+                                        std::back_inserter(block_difference_));
+  std::vector<PlayerId> changed;
+  std::ranges::set_symmetric_difference(previous, block_difference_, std::back_inserter(changed));
+  BlockDifferenceUpdate update;
+  for (const PlayerId player_id : changed) {
+    update.players.push_back(player_id);
+    if (update.players.full() || player_id == changed.back())
+      QueueMessage(std::exchange(update, {}));
+  }
 }
 
 TimePoint MixerLink::GetSendTime() const {

@@ -64,6 +64,8 @@ class MixerLink {
   Duration GetQuietAllowance() const;
   // Dropped before the link is attached; it then starts from the session's current state.
   void QueueMessage(const ClientMessage& message);
+  // The mixer applies the ascending `blocked` to an OutageReport that is queued next.
+  void QueuePastBlocks(std::span<const PlayerId> blocked);
 
   // Makes the next packet due at once.
   void RequestPacket() { has_urgent_change_ = true; }
@@ -132,8 +134,9 @@ class MixerLink {
   ClockId clock_id_{};
   std::optional<SecureChannel> channel_;
   VoiceRepeater voice_;
-  uint32_t message_count_ = 0;        // Of `control_`.
-  uint32_t block_message_count_ = 0;  // `message_count_` after the latest new block.
+  uint32_t message_count_ = 0;              // Of `control_`.
+  uint32_t block_message_count_ = 0;        // `message_count_` after the latest new block.
+  std::vector<PlayerId> block_difference_;  // See BlockDifferenceUpdate. Ascending.
   TeleportTracker teleports_;
 };
 

@@ -1,7 +1,6 @@
 #include "client/outage_log.h"
 
 #include <algorithm>
-#include <iterator>
 #include <utility>
 
 #include "protocol/completeness.h"
@@ -19,16 +18,6 @@ constexpr size_t kMaxEntryCount = 4096;
 
 UnixTime ReadVersion(const Bytes& signed_state) {
   return ReadPlayerState(signed_state).value().version;
-}
-
-void SetBlockChanges(std::span<const PlayerId> past, std::span<const PlayerId> present,
-                     OutageReport& report) {
-  std::vector<PlayerId> changed;
-  std::ranges::set_symmetric_difference(past, present, std::back_inserter(changed));
-  for (const PlayerId player_id : changed) {
-    if (report.block_changes->full()) return report.block_changes.reset();
-    report.block_changes->push_back({player_id, std::ranges::binary_search(past, player_id)});
-  }
 }
 
 }  // namespace
@@ -95,7 +84,7 @@ void OutageLog::SendReports(TimePoint now, MixerLink& link, uint32_t fencing_tok
   while (send_times_.size() < entries_.size() && limiter_->GetAdmissionTime() <= now) {
     const Entry& first = entries_[send_times_.size()];
     OutageReport report{{}, *first.signed_state, first.condition};
-    if (first.blocked) SetBlockChanges(*first.blocked, preferences.GetBlockedPlayers(), report);
+    link.QueuePastBlocks(first.blocked ? *first.blocked : preferences.GetBlockedPlayers());
     for (const Entry& entry : std::span(entries_).subspan(send_times_.size())) {
       if (report.path.size() == OutageReport::kMaxSegmentCount || !entry.CanShareReport(first) ||
           !limiter_->AdmitEvent(now))

@@ -35,6 +35,11 @@ void OutageRecorder::RecordFrame(TimePoint now, TimePoint capture_time, bool sta
 void OutageRecorder::ObserveEmission(TimePoint now, MixerLink& link, uint32_t fencing_token,
                                      uint32_t handover_count) {
   const bool follows_handover = std::exchange(handover_count_, handover_count) != handover_count;
+  const ConnectionId connection_id = link.GetConnectionId();
+  if (std::exchange(holder_connection_id_, connection_id) != connection_id &&
+      holder_report_.mixer_id != kNoNode && (!follows_handover || link.IsIsolated()))
+    link.QueueMessage(holder_report_);
+  holder_report_ = {link.GetMixer().id, now};
   outages_.AddEntries(speech_.ObserveEcho(link.GetClock().GetNewestEcho(), follows_handover));
   if (store_ != nullptr && now >= store_check_time_) {
     store_check_time_ = now + kStoreCheckInterval;

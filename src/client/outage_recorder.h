@@ -36,6 +36,8 @@ class OutageRecorder {
   UnconfirmedSpeech speech_;
   std::shared_ptr<const Bytes> frame_state_;  // The signed state of the last frame.
   uint32_t handover_count_ = 0;
+  PreviousHolderReport holder_report_;  // Of the last emission.
+  ConnectionId holder_connection_id_{};
   NodeId isolated_holder_ = kNoNode;
   TimePoint store_check_time_ = kDistantPast;
 };

@@ -61,6 +61,7 @@ struct UplinkState {
   TimePoint gap_end = kDistantPast;             // Of the last uplink gap that was logged.
   uint32_t gap_report_token = 0;                // The fencing token of the last FailoverGapReport.
   SiteDelays best_delays;                       // As in VoiceFrame.
+  std::vector<PlayerId> block_difference;       // See BlockDifferenceUpdate. Ascending.
   RateLimiter packet_limiter{4ms, 500};
   RateLimiter voice_limiter{15ms, 100};
   RateLimiter outage_limiter{OutageReport::kMinInterval, OutageReport::kMaxBurstCount};

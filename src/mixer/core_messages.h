@@ -125,6 +125,10 @@ struct ClientOutage {
   Outage outage;          // Its path is not empty.
   bool is_muted = false;  // The player could only listen.
 };
+struct HolderLoss {  // A client has had emissions of `mixer_id` until `time`.
+  NodeId mixer_id{};
+  TimePoint time{};
+};
 struct ListenerAdmission {  // A login that has joined elsewhere first asks to be mixed here.
   ConnectionId connection_id{};
 };
@@ -161,10 +165,11 @@ struct CoreLoad {  // Of about the last 100 ms.
   double speed = 1;                // See SlotBudget::GetSpeed.
   uint64_t listener_count = 0;
 };
-using ControlRequest = std::variant<PlayerUpdate, ListenerAdmission, HolderChange, StampQuery,
-                                    TicketRenewal, StateReport, AttachmentRemoval, UplinkGap,
-                                    LeaseDispatch, ClientOutage, LocationUpdate, ListenerReport,
-                                    AttachmentCommand, MigrationEnd, CoreReport, CoreLoad>;
+using ControlRequest =
+    std::variant<PlayerUpdate, ListenerAdmission, HolderChange, StampQuery, TicketRenewal,
+                 StateReport, AttachmentRemoval, UplinkGap, LeaseDispatch, ClientOutage, HolderLoss,
+                 LocationUpdate, ListenerReport, AttachmentCommand, MigrationEnd, CoreReport,
+                 CoreLoad>;
 
 struct ControlDatagram : ReceivedDatagram {
   MutableByteView& GetPayload() { return data; }

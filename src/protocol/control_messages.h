@@ -118,9 +118,25 @@ struct OutageReport {
   BoundedVector<PathSegment, kMaxSegmentCount> path;  // On the client's clock.
   Bytes signed_state;                                 // Of that time.
   OutageCondition condition;
-  // They turn the client's present blocks into those of that time. Absent if there are too many.
-  std::optional<BoundedVector<BlockChange, 8>> block_changes{std::in_place};
-  LOCALEMIX_FIELDS(path, signed_state, condition, block_changes)
+  LOCALEMIX_FIELDS(path, signed_state, condition)
+};
+
+// Changes an attachment's set of the players whose block at the time of an OutageReport differs
+// from the present one. Each listed player enters that set or leaves it.
+struct BlockDifferenceUpdate {
+  // The union of two successive sets, each of which compares two full block lists.
+  static constexpr size_t kMaxSetSize = 4 * kMaxClientBlocks;
+
+  BoundedVector<PlayerId, 32> players;
+  LOCALEMIX_FIELDS(players)
+};
+
+// Tells a new lease holder until when the previous one has emitted. A mixer that was isolated then
+// can otherwise not tell a partition from an earlier crash of its peers.
+struct PreviousHolderReport {
+  NodeId mixer_id{};
+  TimePoint emission_time{};  // On the client's clock.
+  LOCALEMIX_FIELDS(mixer_id, emission_time)
 };
 
 // Precedes any voice on a link whose handshake was slower than the client's earlier round trips to
@@ -130,9 +146,10 @@ struct RouteReport {
   LOCALEMIX_FIELDS(round_trip)
 };
 
-using ClientMessage = std::variant<SignedState, SpeakerVolume, BlockChange, PreferencesComplete,
-                                   ClientReport, HandoverOffer, Release, FailoverGapReport,
-                                   OutageReport, DiscardReport, RouteReport>;
+using ClientMessage =
+    std::variant<SignedState, SpeakerVolume, BlockChange, PreferencesComplete, ClientReport,
+                 HandoverOffer, Release, FailoverGapReport, OutageReport, DiscardReport,
+                 RouteReport, BlockDifferenceUpdate, PreviousHolderReport>;
 
 // One mixer of each site, to probe and to fall back on.
 struct Directory {

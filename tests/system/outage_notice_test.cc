@@ -524,6 +524,35 @@ TEST_F(OutageNoticeTest, CoversTheTimeBeforeMoreBlocksThanAReportHolds) {
   ExpectNoticesAfterRecovery();
 }
 
+TEST_F(OutageNoticeTest, BlockedListenerGetsNoNoticeAfterMoreBlocksThanAReportHolds) {
+  ASSERT_TRUE(speaker_.GetClient().BlockPlayer(listener_.GetId()));
+  RunFor(1s);
+  SpeakWithoutMixer(8s);
+  for (uint64_t id = 100; id < 109; ++id)
+    ASSERT_TRUE(speaker_.GetClient().BlockPlayer(PlayerId{id}));
+  link_override_ = nullptr;
+  RunFor(10s);
+  EXPECT_THAT(listener_.notices, IsEmpty());
+}
+
+TEST_F(OutageNoticeTest, BlocksOfTheSpeechOutlastTheReplacementOfAFullList) {
+  TestPlayer& blocked = AddPlayer({.site = 2});
+  Client& client = speaker_.GetClient();
+  ASSERT_TRUE(client.BlockPlayer(blocked.GetId()));
+  for (uint64_t index = 2; index < kMaxClientBlocks; ++index)
+    ASSERT_TRUE(client.BlockPlayer(PlayerId{~index}));
+  WaitUntilSettled();
+  blocked.notices.clear();
+  SpeakWithoutMixer(8s);
+  for (uint64_t index = 2; index < kMaxClientBlocks; ++index) {
+    client.UnblockPlayer(PlayerId{~index});
+    ASSERT_TRUE(client.BlockPlayer(PlayerId{~(kMaxClientBlocks + index)}));
+  }
+  ASSERT_TRUE(client.BlockPlayer(listener_.GetId()));
+  ExpectNoticesAfterRecovery();
+  EXPECT_THAT(blocked.notices, IsEmpty());
+}
+
 TEST_F(OutageNoticeTest, ModeratorsMuteInAnOutageExemptsTheLaterTime) {
   SpeakWithoutMixer(6s);
   SubmitCommand(UpdateSanction{.player_id = speaker_.GetId(), .is_muted = true});
@@ -590,6 +619,32 @@ TEST_F(OutageNoticeTest, CoversAPartitionInWhichTheSpeakersSideCrashes) {
   ExpectNoticesAfterRecovery();
 }
 
+TEST_F(OutageNoticeTest, SpeakersSideCrashesAsThePartitionEnds) {
+  CutOffSite(2, listener_);
+  TalkFor(speaker_, 15s);
+  RestartSites({0, 1});
+  ExpectNoticesAfterRecovery();
+}
+
+TEST_F(OutageNoticeTest, SpeakersSideStaysDownAfterThePartition) {
+  // Only this player returns, to the other mixer of the listener's site.
+  ClientConfig config = MakeClientConfig({});
+  for (const NodeId id : GetSiteMixers(2))
+    config.token.bootstrap_addresses.push_back(GetAddress(id));
+  TestPlayer& witness = StartPlayer(config);
+  WaitUntilSettled();
+  CutOffSite(2, listener_);
+  TalkFor(speaker_, 15s);
+  speaker_.GetClient().Disconnect(speaker_.GetTime());
+  KillSite(0);
+  KillSite(1);
+  DropPackets(witness.GetAddress(), GetAddress(listener_.GetMixerId()));
+  RunFor(10s);
+  ASSERT_EQ(witness.GetClient().GetStatus().state, ConnectionState::kConnected);
+  ASSERT_GT(listener_.CountMissedFrames(speaker_), 0U);
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+}
+
 TEST_F(OutageNoticeTest, ReturnOfAllOtherSitesRevokesNoTimeOfTheLastOne) {
   KillSite(0);
   KillSite(1);
@@ -623,10 +678,11 @@ TEST_F(OutageNoticeKnownIssueTest, ListenerMovesAwayAndItsHolderAndStandbyStop) 
   ExpectKnownFailure([&] { ExpectNoticesAfterRecovery(); });
 }
 
-// The listener's mixer sees the same as in ReturnOfAllOtherSitesRevokesNoTimeOfTheLastOne.
-TEST_F(OutageNoticeKnownIssueTest, SpeakersSideCrashesAsThePartitionEnds) {
+// The running processes see the same as in ReturnOfAllOtherSitesRevokesNoTimeOfTheLastOne.
+TEST_F(OutageNoticeKnownIssueTest, SpeakersSideCrashesAfterAllOfItsPlayersHaveLeft) {
   CutOffSite(2, listener_);
   TalkFor(speaker_, 15s);
+  speaker_.GetClient().Disconnect(speaker_.GetTime());
   RestartSites({0, 1});
   ExpectKnownFailure([&] { ExpectNoticesAfterRecovery(); });
 }
@@ -643,17 +699,6 @@ TEST_F(OutageNoticeKnownIssueTest, CrashOfABlockingPlayersMixerCausesNoNotice) {
   ASSERT_TRUE(speaker_.GetClient().BlockPlayer(listener_.GetId()));
   RunFor(2s);
   KillSite(0);
-  RunFor(10s);
-  ExpectKnownFailure([&] { EXPECT_THAT(listener_.notices, IsEmpty()); });
-}
-
-TEST_F(OutageNoticeKnownIssueTest, BlockedListenerGetsNoNoticeAfterMoreBlocksThanAReportHolds) {
-  ASSERT_TRUE(speaker_.GetClient().BlockPlayer(listener_.GetId()));
-  RunFor(1s);
-  SpeakWithoutMixer(8s);
-  for (uint64_t id = 100; id < 109; ++id)
-    ASSERT_TRUE(speaker_.GetClient().BlockPlayer(PlayerId{id}));
-  link_override_ = nullptr;
   RunFor(10s);
   ExpectKnownFailure([&] { EXPECT_THAT(listener_.notices, IsEmpty()); });
 }

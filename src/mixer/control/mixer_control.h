@@ -65,6 +65,7 @@ class MixerControl {
   void HandleRequest(const UplinkGap& gap);
   void HandleRequest(const LeaseDispatch& dispatch);
   void HandleRequest(const ClientOutage& outage) { voice_.PublishOutage(outage); }
+  void HandleRequest(const HolderLoss& loss) { voice_.PublishHolderLoss(loss); }
   void HandleRequest(const LocationUpdate& update) { voice_.UpdateLocation(update); }
   void HandleRequest(const ListenerReport& report) { reporter_.ReportListener(report); }
   void HandleRequest(const AttachmentCommand& command);

@@ -105,6 +105,36 @@ void OutageDispatcher::PublishOutage(const ClientOutage& request) {
   if (!audible.path.empty()) BroadcastOutage(std::move(audible));
 }
 
+void OutageDispatcher::PublishHolderLoss(const HolderLoss& loss) {
+  // This mixer's answers already list a loss that it has seen itself.
+  const TimePoint earlier_time = loss.time - kEvidenceTimeout;
+  if (view_.map.FindMember(loss.mixer_id) == nullptr ||
+      (earlier_time >= absences_.GetStartTime() &&
+       absences_.ListAbsentParts(loss.mixer_id, {earlier_time, earlier_time}).empty()))
+    return;
+  TimePoint& time = holder_loss_times_.try_emplace(loss.mixer_id, kDistantPast).first->second;
+  if (loss.time <= time) return;
+  unsent_loss_times_[loss.mixer_id] = time = loss.time;
+  AddHolderLoss(loss);
+}
+
+void OutageDispatcher::AddHolderLoss(const HolderLoss& loss) {
+  const std::vector<TimeInterval> absences =
+      absences_.ListAbsentParts(loss.mixer_id, {kDistantPast, loss.time});
+  if (absences.empty() || absences.back().end < loss.time) return;
+  // A client must not postpone the deadline.
+  const WitnessedRun added{absences.back(), clock_.now + kEvidenceTimeout};
+  WitnessedRun& run = witnessed_runs_.try_emplace(loss.mixer_id, added).first->second;
+  run.times = run.times.Unite(added.times);
+}
+
+void OutageDispatcher::BroadcastHolderLosses() {
+  LossList list;
+  for (const auto& [mixer_id, time] : std::exchange(unsent_loss_times_, {}))
+    list.losses.push_back({mixer_id, time});
+  if (!list.losses.empty()) BroadcastMessage(list);
+}
+
 void OutageDispatcher::BroadcastOutage(Outage outage) {
   AddUnmatchedOutage(outage);
   unsent_outages_.push_back(std::move(outage));
@@ -180,6 +210,7 @@ void OutageDispatcher::Poll() {
     published_outages_.emplace_back(clock_.now, std::move(outage));
   RemoveOldEntries(clock_.now, kMaxPublishedOutageCount, published_outages_);
   RemoveOldEntries(clock_.now, kMaxForwardedRevocationCount, forwarded_revocations_);
+  BroadcastHolderLosses();
   MatchOutages();
   RematchRecentOutages();
   MatchWitnessedRuns();
@@ -271,6 +302,11 @@ void OutageDispatcher::ReceiveMessage(NodeId sender, const Query& query) {
     if (time >= start - kEvidenceTimeout) repeated.revocations.push_back(revocation);
   }
   if (!repeated.revocations.empty()) SendMessage(sender, repeated);
+  LossList loss_list;
+  for (const auto& [mixer_id, time] : holder_loss_times_) {
+    if (time > start) loss_list.losses.push_back({mixer_id, time});
+  }
+  if (!loss_list.losses.empty()) SendMessage(sender, loss_list);
   SendMessage(sender,
               AnswerEnd{query.number, std::min(absences_.GetStartTime(), clock_.now), start,
                         absences_.ListLossesAfter(start), absences_.FindIsolationStart(start)});
@@ -302,6 +338,11 @@ void OutageDispatcher::ReceiveMessage(NodeId sender, const AnswerEnd& answer) {
 void OutageDispatcher::ReceiveMessage(NodeId /*sender*/, const RevocationList& list) {
   for (const auto& [player_id, captures] : list.revocations)
     AddRevocation({player_id, ToLocalInterval(captures)});
+}
+
+void OutageDispatcher::ReceiveMessage(NodeId /*sender*/, const LossList& list) {
+  for (const auto& [mixer_id, time] : list.losses)
+    AddHolderLoss({mixer_id, ToLocalInterval({time, time}).end});
 }
 
 TimeInterval OutageDispatcher::ToLocalInterval(TimeInterval remote) const {

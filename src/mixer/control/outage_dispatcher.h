@@ -25,6 +25,7 @@ class OutageDispatcher {
   void UpdateLocation(const LocationUpdate& update);
   void RemovePlayer(const AttachmentRecord& record);
   void PublishOutage(const ClientOutage& request);
+  void PublishHolderLoss(const HolderLoss& loss);
   void ObserveWatermark(const Watermark& watermark) {
     absences_.ObserveWatermark(clock_.now, watermark);
   }
@@ -68,9 +69,13 @@ class OutageDispatcher {
     std::vector<PlayerRevocation> revocations;
     LOCALEMIX_FIELDS(revocations)
   };
-  using Message = std::variant<Query, OutageList, RevocationList, AnswerEnd>;
+  struct LossList {  // Those that only the sender's clients have seen.
+    std::vector<PeerAbsences::PeerLoss> losses;
+    LOCALEMIX_FIELDS(losses)
+  };
+  using Message = std::variant<Query, OutageList, RevocationList, AnswerEnd, LossList>;
 
-  struct WitnessedRun {  // By another mixer's answer or its own, a peer may have run in `times`.
+  struct WitnessedRun {  // By an answer or a client's report, a peer may have run in `times`.
     TimeInterval times;
     TimePoint deadline{};  // For its own answer.
   };
@@ -100,6 +105,9 @@ class OutageDispatcher {
   void ReceiveMessage(NodeId sender, const OutageList& list);
   void ReceiveMessage(NodeId sender, const RevocationList& list);
   void ReceiveMessage(NodeId sender, const AnswerEnd& answer);
+  void ReceiveMessage(NodeId sender, const LossList& list);
+  void AddHolderLoss(const HolderLoss& loss);
+  void BroadcastHolderLosses();
   // Converts times of the message that is being received.
   TimeInterval ToLocalInterval(TimeInterval remote) const;
   void SendMessage(NodeId peer_id, const Message& message);
@@ -130,6 +138,8 @@ class OutageDispatcher {
   std::vector<Outage> unsent_outages_;
   std::deque<std::pair<TimePoint, Outage>> published_outages_;  // By the time of the broadcast.
   std::deque<std::pair<TimePoint, PlayerRevocation>> forwarded_revocations_;  // Likewise.
+  std::map<NodeId, TimePoint> holder_loss_times_;  // The latest that was published for each mixer.
+  std::map<NodeId, TimePoint> unsent_loss_times_;
   std::map<NodeId, WitnessedRun> witnessed_runs_;
   std::map<PlayerId, IntervalSet> matches_;  // To revoke here, or else to forward.
   std::map<PlayerId, PendingRevocation> revocations_;

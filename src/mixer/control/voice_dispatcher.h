@@ -18,6 +18,7 @@ class VoiceDispatcher : private RouterOutput {
   void RemovePlayer(const AttachmentRecord& record);
   void ForwardFrames(const RequestBatch& batch);
   void PublishOutage(const ClientOutage& outage) { outages_.PublishOutage(outage); }
+  void PublishHolderLoss(const HolderLoss& loss) { outages_.PublishHolderLoss(loss); }
   void UpdateLocation(const LocationUpdate& update) { outages_.UpdateLocation(update); }
 
   // Call before PeerNetwork::Poll. Returns when it is next needed. See Router::Poll for `log_time`.

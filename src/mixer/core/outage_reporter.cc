@@ -9,19 +9,12 @@ namespace {
 // Of the wall clock that has dated a signed state.
 constexpr Duration kMaxClockError = 5s;
 
-// Without the client's blocks of that time, a needless notice is preferred to a missing one.
-SharedBlockList RestoreBlocks(Preferences& present, const OutageReport& report,
-                              std::vector<PlayerId> signed_blocks) {
+SharedBlockList RestoreBlocks(Attachment& speaker, std::vector<PlayerId> signed_blocks) {
   std::vector<PlayerId> players = std::move(signed_blocks);
-  if (!report.block_changes) return MakeBlockList(std::move(players));
-  if (const SharedBlockList& own = present.MergeBlocks({})) {
-    std::ranges::copy_if(own->players, std::back_inserter(players), [&](PlayerId id) {
-      return std::ranges::count(*report.block_changes, id, &BlockChange::player_id) == 0;
-    });
-  }
-  for (const BlockChange& change : *report.block_changes) {
-    if (change.is_blocked) players.push_back(change.player_id);
-  }
+  const SharedBlockList& present = speaker.preferences.MergeBlocks({});
+  std::ranges::set_symmetric_difference(present ? present->players : std::span<const PlayerId>(),
+                                        speaker.uplink.block_difference,
+                                        std::back_inserter(players));
   return MakeBlockList(std::move(players));
 }
 
@@ -81,8 +74,7 @@ void OutageReporter::ReportOutage(Attachment& speaker, const OutageReport& repor
     min = allowed.ClampPoint(min);
     max = BoundingBox{min, min + Vector3{kEdge, kEdge, kEdge}}.ClampPoint(max);
   }
-  PublishOutage(state, RestoreBlocks(speaker.preferences, report, state.blocked), report.condition,
-                std::move(path));
+  PublishOutage(state, RestoreBlocks(speaker, state.blocked), report.condition, std::move(path));
 }
 
 void OutageReporter::ReportDiscardedSpeech(Attachment& speaker, const DiscardReport& report) const {
@@ -94,6 +86,12 @@ void OutageReporter::ReportDiscardedSpeech(Attachment& speaker, const DiscardRep
   // A frame is heard from the pose at its publication.
   PublishOutage(speaker.state, speaker.preferences.MergeBlocks(speaker.state.blocked), {},
                 {PathSegment::FromPose(*captures, speaker.GetPose().pose)});
+}
+
+void OutageReporter::ReportPreviousHolder(Attachment& attachment,
+                                          const PreviousHolderReport& report) const {
+  if (const auto times = AdmitCaptures(attachment, {report.emission_time, report.emission_time}))
+    requests_.AddRequest(HolderLoss{report.mixer_id, times->end});
 }
 
 std::optional<TimeInterval> OutageReporter::AdmitCaptures(Attachment& speaker,

@@ -15,6 +15,7 @@ class OutageReporter {
   void ReportLocation(Attachment& attachment) const;
   void ReportOutage(Attachment& speaker, const OutageReport& report) const;
   void ReportDiscardedSpeech(Attachment& speaker, const DiscardReport& report) const;
+  void ReportPreviousHolder(Attachment& attachment, const PreviousHolderReport& report) const;
 
  private:
   // Converts `captures` from the client's clock. Absent if they are invalid or over the rate limit.

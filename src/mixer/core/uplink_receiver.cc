@@ -337,6 +337,20 @@ void UplinkReceiver::HandleMessage(Attachment& attachment, const BlockChange& me
     counters_.dropped_client_packets.CountError(PacketError::kMalformed);
 }
 
+void UplinkReceiver::HandleMessage(Attachment& attachment, const BlockDifferenceUpdate& message) {
+  std::vector<PlayerId>& players = attachment.uplink.block_difference;
+  for (const PlayerId player_id : message.players) {
+    const auto entry = std::ranges::lower_bound(players, player_id);
+    if (entry != players.end() && *entry == player_id) {
+      players.erase(entry);
+    } else if (players.size() < BlockDifferenceUpdate::kMaxSetSize) {
+      players.insert(entry, player_id);
+    } else {
+      return counters_.dropped_client_packets.CountError(PacketError::kMalformed);
+    }
+  }
+}
+
 void UplinkReceiver::HandleMessage(Attachment& attachment, const PreferencesComplete& /*message*/) {
   attachment.admission.has_preferences = true;
 }

@@ -61,8 +61,12 @@ class UplinkReceiver {
   void HandleMessage(Attachment& attachment, const Release& message);
   void HandleMessage(Attachment& attachment, const FailoverGapReport& message);
   static void HandleMessage(Attachment& attachment, const RouteReport& message);
+  void HandleMessage(Attachment& attachment, const BlockDifferenceUpdate& message);
   void HandleMessage(Attachment& attachment, const OutageReport& message) const {
     outages_.ReportOutage(attachment, message);
+  }
+  void HandleMessage(Attachment& attachment, const PreviousHolderReport& message) const {
+    outages_.ReportPreviousHolder(attachment, message);
   }
   void HandleMessage(Attachment& attachment, const DiscardReport& message) const {
     outages_.ReportDiscardedSpeech(attachment, message);

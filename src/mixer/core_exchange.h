@@ -41,6 +41,8 @@ class CoreExchange {
     std::atomic<TimePoint> read_time = kDistantPast;     // See ReadProgress::GetValidReadTime.
     std::atomic<TimePoint> unread_time = kDistantPast;   // See ReadProgress::GetUnreadTime.
     std::atomic<Duration> queue_delay{};
+    // The listeners that other cores may transfer to this one before the end of its next poll.
+    std::atomic<int> import_quota = 0;
   };
 
   explicit CoreExchange(std::vector<CorePort> ports);

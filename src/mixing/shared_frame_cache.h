@@ -34,7 +34,9 @@ class SharedStream {
     SharedFrame frame;
   };
 
-  std::array<Entry, 8> entries_;  // By sequence.
+  // By sequence. They cover the longest lag of an engine, which is kMaxPositionAge, and the
+  // differences between jitter buffers. An engine that has to decode alone falls further behind.
+  std::array<Entry, 16> entries_;
 };
 
 // Lets the engines of one mixer decode each frame about once. Thread-safe, and never blocks.

@@ -17,7 +17,7 @@ constexpr uint32_t kDefaultListenersPerThread = 400;
 // The measured share of a core that each player of a cheer takes at the lowest voice limit: on its
 // own core as a listener, and on every core as a speaker. journal/cheer-capacity.md has the source.
 constexpr double kCheerListenerShare = 1.24e-3;
-constexpr double kCheerSpeakerShare = 1.8e-4;
+constexpr double kCheerSpeakerShare = 2.7e-4;
 constexpr double kMaxCheerUtilization = 0.75;
 // The control seals a packet, and any core makes the system call.
 constexpr double kControlSendShare = 0.25;

@@ -95,6 +95,17 @@ TEST_F(DecodeQueueTest, CoresContinueFromEachOthersFrames) {
   EXPECT_EQ(first.CountDecodedFrames() + second.CountDecodedFrames(), payloads.size());
 }
 
+TEST_F(DecodeQueueTest, CoreWithTheLongestLagDecodesNothingAgain) {
+  // The leading core also decodes one frame before it is due.
+  ASSERT_EQ(payloads.size(), kMaxPositionAge / kFrameDuration + 2);
+  for (DecodingCore* core : {&first, &second}) {
+    for (uint32_t sequence = 0; sequence < payloads.size(); ++sequence)
+      core->PlayFrame(sequence, payloads[sequence]);
+  }
+  EXPECT_EQ(first.CountDecodedFrames(), payloads.size());
+  EXPECT_EQ(second.CountDecodedFrames(), 0);
+}
+
 TEST_F(DecodeQueueTest, IgnoresAFrameThatAnotherCoreDecodedWithoutItsPredecessor) {
   first.PlayFrame(0, payloads[0]);
   DecodeWithLibopus(0);

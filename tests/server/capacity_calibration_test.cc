@@ -9,7 +9,7 @@ TEST(CapacityCalibrationTest, LimitsASlowHostInProportionToItsSpeed) {
   CapacityCalibration calibration(1);
   calibration.AddMeasurement(8);
   const uint32_t slow_capacity = calibration.GetCapacity();
-  EXPECT_NEAR(slow_capacity, 66, 3);
+  EXPECT_NEAR(slow_capacity, 62, 3);
   calibration.AddMeasurement(4);
   EXPECT_NEAR(calibration.GetCapacity(), 2 * slow_capacity, 1);
 }

@@ -97,6 +97,31 @@ TEST_F(MultiCoreTest, MigrationsDuringSpeechLoseNoFrameAndCauseNoNotice) {
   }
 }
 
+TEST_F(MultiCoreTest, NoListenerMigratesToACoreThatIsFallingBehind) {
+  constexpr CoreIndex kSlowCore = 1;
+  const auto count_arrivals = [&](Duration poll_duration, Duration run_duration) {
+    for (const NodeId id : GetSiteMixers(0)) GetMixer(id).SetPollDuration(kSlowCore, poll_duration);
+    std::vector<TestPlayer*> others = players_;
+    const auto is_on_slow_core = [&](TestPlayer* player) { return GetCore(*player) == kSlowCore; };
+    std::erase_if(others, is_on_slow_core);
+    RunFor(run_duration);
+    return std::ranges::count_if(others, is_on_slow_core);
+  };
+  for (TestPlayer* speaker : std::span(players_).first(4)) {
+    speaker->is_talking = true;
+    RunFor(kFrameDuration / 4);
+  }
+  ptrdiff_t normal_arrival_count = 0;
+  for (int trial = 0; trial < 40; ++trial) {
+    for (const NodeId id : GetSiteMixers(0)) GetMixer(id).StallCore(kSlowCore, 60ms);
+    // These polls are too long to catch up, and too short to count as stalls.
+    count_arrivals(18ms, 120ms);
+    EXPECT_EQ(count_arrivals(18ms, 160ms), 0) << "trial " << trial;
+    normal_arrival_count += count_arrivals(0ms, 500ms);
+  }
+  EXPECT_GT(normal_arrival_count, 10);
+}
+
 TEST_F(MultiCoreTest, OnlyTheListenersOfAStalledCoreFailOver) {
   auto [stalled, other] = FindPlayersOnDifferentCores();
   const NodeId mixer_id = stalled.GetMixerId();

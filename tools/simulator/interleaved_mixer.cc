@@ -72,6 +72,7 @@ void InterleavedMixer::PollCore(CoreIndex core) {
   state.stall_end = state.wake_time = kDistantFuture;
   ScheduleCore(core, GetCore(core).Poll(now_));
   state.stall_end = state.socket.empty() ? kDistantPast : now_;
+  if (state.poll_duration > 0us) StallCore(core, state.poll_duration);
 }
 
 }  // namespace localemix

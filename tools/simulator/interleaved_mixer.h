@@ -25,6 +25,8 @@ class InterleavedMixer : public Mixer, public Node {
 
   // From the last Poll on, `core` neither reads nor polls for `duration`.
   void StallCore(CoreIndex core, Duration duration) { cores_[core].stall_end = now_ + duration; }
+  // Stalls `core` for `duration` after each of its polls.
+  void SetPollDuration(CoreIndex core, Duration duration) { cores_[core].poll_duration = duration; }
   using Mixer::SetUtilization;
   // For every core.
   void SetUtilization(TimePoint now, double utilization);
@@ -40,6 +42,7 @@ class InterleavedMixer : public Mixer, public Node {
     std::deque<QueuedDatagram> socket;  // Empty unless the core is stalled.
     TimePoint wake_time = kDistantPast;
     TimePoint stall_end = kDistantPast;
+    Duration poll_duration{};
   };
 
   static std::vector<CorePort> MakePorts(InterleavedMixer* mixer, DatagramSink& sink, size_t count);

@@ -4,7 +4,7 @@ namespace localemix {
 namespace {
 
 // A transfer costs both cores time for each nearby speaker.
-constexpr size_t kMaxListenersPerPoll = 4;
+constexpr int kMaxListenersPerPoll = 4;
 
 }  // namespace
 
@@ -14,12 +14,16 @@ void Migrator::StartMigration(const Attachment& attachment, const MigrationOrder
 
 void Migrator::TransferDueAttachments(const std::shared_ptr<const MixerView>& view) {
   CoreMask targets = 0;
-  size_t listener_count = 0;
+  int listener_count = 0;
   std::erase_if(outgoing_, [&](const Outgoing& migration) {
     Attachment* attachment = attachments_.FindAttachment(migration.connection_id);
     if (attachment == nullptr || attachment->attachment_id != migration.attachment_id) return true;
     if (!IsTransferDue(*attachment, migration)) return false;
-    if (attachment->emission.is_mixing && ++listener_count > kMaxListenersPerPoll) return false;
+    if (attachment->emission.is_mixing) {
+      std::atomic<int>& quota = exchange_.GetProgress(migration.order.target).import_quota;
+      if (listener_count == kMaxListenersPerPoll || quota <= 0 || --quota < 0) return false;
+      ++listener_count;
+    }
     AttachmentTransfer transfer{.view = view};
     if (attachment->emission.is_mixing)
       transfer.listener = leases_.ExportListener(*attachment, migration.order.target);
@@ -42,6 +46,10 @@ bool Migrator::IsTransferDue(const Attachment& attachment, const Outgoing& migra
   // A stalled target would interrupt the attachment.
   const TimePoint target_time = exchange_.GetProgress(migration.order.target).service_time;
   return clock_.now < target_time + kFrameDuration;
+}
+
+void Migrator::RenewImportQuota(bool is_behind) {
+  exchange_.GetProgress(core_).import_quota = is_behind ? 0 : kMaxListenersPerPoll;
 }
 
 void Migrator::ExpectAttachment(const MigrationNotice& notice) {

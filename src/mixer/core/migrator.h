@@ -29,6 +29,9 @@ class Migrator {
   void TransferDueAttachments(const std::shared_ptr<const MixerView>& view);
 
   // At the target.
+  // Call after the mixing. Imports get only idle time, because a late one needs a backlog, which
+  // adds to the lag.
+  void RenewImportQuota(bool is_behind);
   void ExpectAttachment(const MigrationNotice& notice);
   // Keeps `command`, whose attachment this core lacks, if that attachment is expected.
   void DeferCommand(AttachmentCommand command);

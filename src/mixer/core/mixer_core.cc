@@ -105,6 +105,7 @@ TimePoint MixerCore::Poll(TimePoint now) {
   SendDuePackets();
   exchange_.GetEpochFence().UnpinEpoch(index_);
   migrator_.TransferDueAttachments(shared_view_);
+  migrator_.RenewImportQuota(/*is_behind=*/mix_time <= clock_.now);
 
   // Timers share the wake-ups of the mixing. Any other wake-up also forwards a smaller batch.
   const bool expects_events =

@@ -192,7 +192,13 @@ TEST_F(EtcdFaultTest, SpaceAlarmIsNoCorruption) {
 
 TEST_F(EtcdFaultTest, RejoinDoesNotSpreadTheLeadersCorruptDatabase) {
   WriteMapRecord();
-  const json status = CallMember(0, "/v3/maintenance/status", json::object());
+  json status;
+  ASSERT_TRUE(WaitUntil(
+      [&] {
+        status = CallMember(0, "/v3/maintenance/status", json::object());
+        return status.contains("leader");  // It is absent during an election.
+      },
+      30s));
   const RaftMembers raft_members = ListRaftMembers();
   const size_t leader = *std::ranges::find(all, status.at("leader"), [&](size_t index) {
     return json(std::to_string(FindRaftMember(raft_members, members[index].peer_address)->id));

@@ -76,10 +76,17 @@ class ReachTest : public ClusterFixture {
   }
 
   void ExpectFailover() {
-    const size_t output_size = listener_->ReadOutput().size();
+    // After a host stall, the listener may be on another mixer until its handover back.
+    std::string output;
+    const auto is_on_mixer_2 = [&] {
+      output = listener_->ReadOutput();
+      const size_t offset = output.rfind("mixer_changed mixer_id=2");
+      return offset != std::string::npos && offset == output.rfind("mixer_changed");
+    };
+    ASSERT_TRUE(WaitUntil(is_on_mixer_2, 30s)) << output;
     RunCommand(servers_ + "localemix cluster pause mixer-2");
     EXPECT_LT(MeasureLongestGap(), 2000) << listener_->ReadOutput();
-    EXPECT_THAT(listener_->ReadOutput().substr(output_size),
+    EXPECT_THAT(listener_->ReadOutput().substr(output.size()),
                 testing::ContainsRegex("mixer_changed mixer_id=[13]"));
   }
 
@@ -140,7 +147,14 @@ TEST_F(ReachTest, ClientReturnsToUdpWithinSeconds) {
     return std::stoi(RunCommand(client_ + "awk '/^Udp: [0-9]/ { print $2 }' /proc/net/snmp"));
   };
   const int first_count = count_datagrams();
-  EXPECT_TRUE(WaitUntil([&] { return count_datagrams() > first_count + 20; }, 6s));
+  // An iteration takes about 20 ms. One that includes a host stall counts as at most 500 ms.
+  Duration waiting_time{};
+  for (TimePoint start = ReadClock(); count_datagrams() <= first_count + 20;) {
+    ASSERT_LT(waiting_time, 6s);
+    std::this_thread::sleep_for(10ms);
+    const TimePoint now = ReadClock();
+    waiting_time += std::min<Duration>(now - std::exchange(start, now), 500ms);
+  }
 }
 
 TEST_F(ReachTest, ClientResolvesTheHostNameInItsToken) {

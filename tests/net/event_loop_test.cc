@@ -86,17 +86,28 @@ TEST_F(EventLoopTest, PollsAlthoughTheSocketNeverEmpties) {
 }
 
 TEST_F(EventLoopTest, MeasuresMoreUtilizationWhileTheNodeIsBusy) {
-  std::vector<double> samples;
-  loop.SetUtilizationHandler([&](TimePoint /*now*/, double utilization) {
-    samples.push_back(utilization);
-    if (samples.size() == 2) loop.Stop();
+  std::vector<double> idle_samples;
+  TimePoint interval_start = ReadClock();
+  Duration busy_time{};
+  bool is_busy_interval = true;
+  loop.SetUtilizationHandler([&](TimePoint now, double utilization) {
+    const Duration interval = now - std::exchange(interval_start, now);
+    EXPECT_GE(utilization, ToMilliseconds(busy_time) / ToMilliseconds(interval));
+    EXPECT_LE(utilization, 1);
+    if (!is_busy_interval) idle_samples.push_back(utilization);
+    is_busy_interval = std::exchange(busy_time, {}) == 0us;
+    if (idle_samples.size() == 3) loop.Stop();
   });
   poll = [&](TimePoint now) {
-    if (samples.empty()) SleepUntil(now + EventLoop::kUtilizationInterval);
+    if (is_busy_interval) {
+      SleepUntil(now + EventLoop::kUtilizationInterval);
+      busy_time += ReadClock() - now;
+    }
     return kDistantFuture;
   };
   loop.Run(*this);
-  EXPECT_THAT(samples, testing::ElementsAre(testing::DoubleNear(0.75, 0.25), testing::Lt(0.5)));
+  // A host stall within an iteration counts as busy time, so it can raise a single sample.
+  EXPECT_THAT(idle_samples, testing::Contains(testing::Lt(0.1)));
 }
 
 }  // namespace

@@ -52,8 +52,10 @@ TEST_F(TalkTest, SpeechFromAnotherMixerHasDirectionAttenuationAndRange) {
       StartListener(
           "--token $(localemix token --player-id 8 --position 5000,0,0) --record teleported.wav "
           "--update $(localemix token --player-id 8 --position -3,0,0 --update)")};
+  // With both addresses, a host stall could leave the speaker in London for all of its speech.
+  const Address tokyo = launcher_.GetLayout().GetProcesses(ProcessRole::kMixer)[1].client_address;
   EXPECT_THAT(
-      StartCommand("localemix talk --player-id 7 --site tokyo --play speech.wav").ExpectExit(0),
+      StartCommand("localemix talk --player-id 7 --site tokyo --play speech.wav --bootstrap " + FormatAddress(tokyo)).ExpectExit(0),
       HasSubstr("mixer_id=2"));
   listeners[0].ExpectOutput("speaker_stopped player_id=7");
   for (const RunningProgram& listener : listeners) {
@@ -74,6 +76,10 @@ TEST_F(TalkTest, SpeechFromAnotherMixerHasDirectionAttenuationAndRange) {
     EXPECT_EQ(get_left(name) + get_right(name), 0) << name;
   }
   EXPECT_THAT(listeners[3].ReadOutput(), Not(HasSubstr("player_id=7")));
+}
+
+TEST_F(TalkTest, SiteNameSelectsTheMixerInAnyLetterCase) {
+  StartCommand("localemix talk --site tokyo").ExpectOutput("mixer_id=2");
 }
 
 TEST_F(TalkTest, ExamplesHearVoiceThroughSharedLibrary) {

@@ -24,6 +24,13 @@ TEST_F(AdmissionCheckTest, RefusedPlayerIsNoListenerButItsJoinTimeCounts) {
   EXPECT_EQ(JudgeEvidence()["violations"]["gap_over_2s"], 1);
 }
 
+TEST_F(AdmissionCheckTest, LateRefusalDoesNotExcuseTheGapBeforeIt) {
+  join_refusals[0].time = 3s;
+  EXPECT_EQ(FindViolations(), Clauses{});
+  join_refusals[0].time = 3001ms;
+  EXPECT_EQ(JudgeEvidence()["violations"]["gap_over_2s"], 1);
+}
+
 TEST_F(AdmissionCheckTest, RefusedPlayerIsNoSpeaker) {
   RemoveEmissions(kWholeRun, kSpeaker);
   RemoveFrames(kWholeRun);

@@ -159,19 +159,36 @@ RunConfig MakeSurgeRunConfig(Duration join_interval) {
 }
 
 TEST(OverloadTest, SurgeOfJoinsDoesNotPrecedeTheMeasuredCapacity) {
-  for (const Duration join_interval : {200us, 5000us}) {
+  for (const auto& [join_interval, max_refused_percent] : {std::pair(200us, 70), {5000us, 60}}) {
     const RunReport report = SimulateRun(MakeSurgeRunConfig(join_interval));
     // CapacityKnownIssueTest.SurgeIsRefusedOnlyUnderLoad covers this clause.
     for (const RunReport& detail : report.at("violation_details"))
       EXPECT_EQ(detail.at("clause"), "join_refused_without_load") << FormatSummary(report);
     EXPECT_GE(report.at("delivered_percent"), 99.9);
-    EXPECT_LT(report.at("refused_join_percent"), 70);
+    EXPECT_LT(report.at("refused_join_percent"), max_refused_percent);
   }
 }
 
 TEST(CapacityKnownIssueTest, SurgeIsRefusedOnlyUnderLoad) {
-  const RunReport report = SimulateRun(MakeSurgeRunConfig(200us));
-  ExpectKnownFailure([&] { EXPECT_EQ(report.at("violations").at("unjustified_notice"), 0); });
+  for (const Duration join_interval : {200us, 5000us}) {
+    const RunReport report = SimulateRun(MakeSurgeRunConfig(join_interval));
+    ExpectKnownFailure([&] { EXPECT_EQ(report.at("violations").at("unjustified_notice"), 0); });
+  }
+}
+
+// The mixers may refuse any number of joins, but must serve the players whom they admit.
+TEST(CapacityKnownIssueTest, HostsWithoutCpuTimeCauseNoLongGap) {
+  LoadTestOptions options = MakeSlowMixerOptions(40, 1);
+  options.mixers_per_site = 2;
+  RunConfig config = MakeRunConfig(options).value();
+  config.cost_scale *= 400;  // Calibration does not see this.
+  const RunReport report = SimulateRun(std::move(config));
+  for (const char* key : {"duplicate_emitter", "epoch_regression", "out_of_range"})
+    EXPECT_EQ(report.at("violations").at(key), 0) << key;
+  ExpectKnownFailure([&] {
+    EXPECT_EQ(report.at("violations").at("gap_over_2s"), 0);
+    EXPECT_LE(report.at("failover_count"), options.scenario.player_count);
+  });
 }
 
 TEST(CapacityKnownIssueTest, SilentJoinsRespectTheTrueCapacityBelowAConfiguredOne) {

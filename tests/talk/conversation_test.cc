@@ -55,7 +55,9 @@ TEST_F(TalkTest, SpeechFromAnotherMixerHasDirectionAttenuationAndRange) {
   // With both addresses, a host stall could leave the speaker in London for all of its speech.
   const Address tokyo = launcher_.GetLayout().GetProcesses(ProcessRole::kMixer)[1].client_address;
   EXPECT_THAT(
-      StartCommand("localemix talk --player-id 7 --site tokyo --play speech.wav --bootstrap " + FormatAddress(tokyo)).ExpectExit(0),
+      StartCommand("localemix talk --player-id 7 --site tokyo --play speech.wav --bootstrap " +
+                   FormatAddress(tokyo))
+          .ExpectExit(0),
       HasSubstr("mixer_id=2"));
   listeners[0].ExpectOutput("speaker_stopped player_id=7");
   for (const RunningProgram& listener : listeners) {

@@ -35,6 +35,8 @@ void ApplyJoinRefusals(PlayerFacts& player) {
     const auto refusal = std::ranges::lower_bound(refusals, get_first_attempt(session.start), {},
                                                   &JoinRefusal::time);
     if (refusal == refusals.end() || refusal->time >= admission_time) continue;
+    // A join that had neither voice nor a refusal for longer has a gap.
+    if (refusal->time > session.start + thresholds::kMaxGap) continue;
     player.refused_times.push_back({refusal->time, admission_time});
     session.start = std::max(session.start, admission_time);
   }

@@ -33,4 +33,4 @@ Take members A, B and C, with C down, and A restarted. In one execution A and C 
 is a copy from before it. In another there was no such write. A and B have the same state in both. If they go on, the first
 execution loses the write; if they wait, the second is frozen. They wait (K32). An operator who overrides that in the first
 execution loses the write (K1), which is on no disk that the recovery can read.
-Tests, expected to fail: `EtcdKnownIssueTest.*`.
+Tests, expected to fail: `LostMembersAndAnOldDiskLoseNoWrite` (K1) and `RestartedMajorityServesWithoutTheOtherMembers` (K32).

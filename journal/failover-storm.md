@@ -83,6 +83,12 @@ and was rejected for that cost.
 
 **Tests.** `MixerLinkSaturationTest`, `SaturationMonitorTest`.
 
+## Open: hosts without the CPU time for their mixers
+
+`CapacityKnownIssueTest.HostsWithoutCpuTimeCauseNoLongGap` simulates 40 players on 10 mixers for 6 s, with 400 times the usual CPU costs. Admission refuses 70 to 75% of the joins.
+The others have 7 to 12 gaps over 2 s and 58 to 74 failovers, in each of four seeds. At 200 times, the one seed that was run has neither. None had a voice from beyond the range.
+Nothing shows that the real runs had the same cause. No fix was tried for this test; [busy-hosts.md](busy-hosts.md) and [cheer-capacity.md](cheer-capacity.md) have failed attempts against such failovers.
+
 ## Open: wrong mixes while a queue stands (K8, K10)
 
 The same simulations reproduce `served_old_map`, `old_frame`, wrong estimates and gains, omissions without a notice, voices from beyond the range (41.2 m in the examples)

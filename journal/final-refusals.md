@@ -1,4 +1,4 @@
-# One mixer's view ended a login (audibility-4, -9, -18, operator-4, ownership-3)
+# One mixer's view ended a login (audibility-4, audibility-9, audibility-18, operator-4, ownership-3)
 
 - **Found by** model-run testers, on real processes.
 - **Symptoms.** A mixer that started with its wall clock 10 minutes ahead ended nearly every join with `TOKEN_EXPIRED`, even

@@ -20,3 +20,7 @@ neither voice nor `overloaded`. It now reports the dismissal, unless it has anot
 
 **Open.** With a configured capacity above the default, players who join in silence can still exceed what the mixer carries once they cheer. No measurement shows
 that cost in advance, and only ignoring the setting would prevent it. Test: `CapacityKnownIssueTest.SilentJoinsRespectTheTrueCapacityBelowAConfiguredOne`.
+
+**Review.** A model-run reviewer checked the bots' change and the surge test. A dismissal is judged like any refusal, but both could [hide a gap](late-join-refusals.md).
+The test is new, and fails on every other clause, `join_refused_over_2s` too. Its slower surge has 200 refusals without load that no expected failure showed, so that test now runs both rates.
+The surges refuse 63 and 54% of the joins for over 2 s (simulated), and the second's limit fell from 70 to 60%.

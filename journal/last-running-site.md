@@ -1,4 +1,4 @@
-# Failover and handover among the last running mixers (ownership-1, -5, -6, record-3)
+# Failover and handover among the last running mixers (ownership-1, ownership-5, ownership-6, record-3)
 
 - **Found by** model-run testers, on real processes.
 - **Symptoms.** A player who joined the last running site never failed over to that site's other mixer. There, SIGTERM handed

@@ -24,3 +24,17 @@ A wrong guess was that concurrent runs reserve the same cores: runs under 1,000 
 The load test's own limits are unchanged. **Cost:** about two minutes of CI.
 
 A model-run reviewer checked the change, and narrowed the repeats to those five faults. With every process stopped for 150 ms in each second, `CommandTest` still fails; in every fifth second, it passes.
+
+## Five other real-time tests
+
+By reading, a stall could fail these. None was seen to.
+
+| Test | Dependence | Change |
+|---|---|---|
+| `MeasuresMoreUtilizationWhileTheNodeIsBusy` | A stall lowers the busy sample, or raises the idle one | Each sample must reach the measured busy share, instead of 0.5. One of three idle samples must be under 0.1, instead of one of one under 0.5. Two mutations of the loop fail it |
+| `RejoinDoesNotSpreadTheLeadersCorruptDatabase` | One request with a timeout of 1 s had to name a leader | It is repeated |
+| `ReachTest.*FailsOver` | The listener could have left the mixer before its pause | The test first waits for it to be there. The gap's limit stays 2 s, so a stall of about 1.7 s still fails it |
+| `ClientReturnsToUdpWithinSeconds` | A stall counted towards the 6 s | One poll counts as at most 500 ms. Two earlier stalls that each cause a fallback would still delay the return by design |
+| `SpeechFromAnotherMixerHasDirectionAttenuationAndRange` | The speaker could join the listeners' mixer first | Its token names only the other mixer. `SiteNameSelectsTheMixerInAnyLetterCase` checks the selection |
+
+The last four rows passed three times each with all processes stopped for 400 ms about every 3 s.

@@ -1,4 +1,4 @@
-# Adding and removing mixers was no transaction (operator-3, -7, -10, -11)
+# Adding and removing mixers was no transaction (operator-3, operator-7, operator-10, operator-11)
 
 - **Found by** a model-run tester.
 - **Symptom.** Concurrent `add-mixer` commands took one ID. A failed one blocked its retry. A reused host made cluster.toml unloadable.

@@ -23,7 +23,7 @@ after 6 s. On two cores its audio loop is late, with and without `--control`, so
 a shared queue, so a listener whose holder hardly heard it had gaps of up to 6.8 s. That rule is removed, and the counts above were not repeated without it.
 The test's ten cases still pass. Test: `ConversationTest.ListenerBehindAQueueLeavesAHolderThatItCannotReach`.
 
-**Open.** At 1.03 to 1.06 times, the returning handovers or short mixes refill the queue in some phases. `SaturatedClusterKnownIssueTest` shows that at 1.01 times, over a minute. Of 12 later cases from 1.01 to 1.08, four failed.
+**Open.** At 1.03 to 1.06 times, the returning handovers or short mixes refill the queue in some phases. `SaturatedClusterKnownIssueTest.RecoversWithLittleSpareCapacity` shows that at 1.01 times, over a minute. Of 12 later cases from 1.01 to 1.08, four failed.
 The former `SaturationKnownIssueTest` passed its check at 12 s. Extended by 40 s, it failed in two builds and passed in the next, so it was removed.
 
 [The failover storm](failover-storm.md) (K8, K27, K29) had two further causes.

@@ -1,4 +1,4 @@
-# The tools ignored the map's membership (operator-6, -8, -9)
+# The tools ignored the map's membership (operator-6, operator-8, operator-9)
 
 - **Found by** a model-run tester.
 - **Symptom.** `cluster status` succeeded with a running mixer that the map lacked, `cluster up` waited for a removed mixer and then

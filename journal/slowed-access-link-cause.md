@@ -9,3 +9,4 @@
 **Test.** `ClientReporterTest.LowestDelaysFollowOnlyARiseThatAllSitesShare`, which failed before the fix.
 
 A model-run tester found that the first version took one holder's jitter, which is added to every site's delay, for a shared rise. It is now subtracted: `JitterOfTheHolderIsNoSharedRise`.
+A model-run reviewer removed the subtraction, and saw that test fail.

@@ -30,7 +30,7 @@ That is fixed: the resume point carries the recent jumps and mutes. `NewHolderTe
 Its failover cases heard none even then.
 
 K77 is open for a speaker over 135 ms from the listener's mixer. Its lost teleport acts up to 65 ms after the last packet's pose
-arrived, which is then over 200 ms. `TeleportDelayKnownIssueTest` hears 2 frames more than with a delivered teleport.
+arrived, which is then over 200 ms. `LostTeleportActsAsSoonAsADeliveredOneOnALongRoute` hears 2 frames more than with a delivered teleport.
 Until the next packet arrives, the mixer's input is the same for a lost teleport and a lost keepalive. So each millisecond less
 drops more frames without any teleport, which is K56 (confirmation-lapses.md). More frequent keepalives would move the limit of
 135 ms towards 200 ms, and were not built. Beyond that, only silence keeps the promise. The test's route is 240 ms, so no keepalive

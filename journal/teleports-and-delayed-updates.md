@@ -64,7 +64,7 @@ position at the signing, so the signing time now decides, and a timeout bounds a
 | Earlier | As for any teleport during the first 15 s (-2), then as in the previous row |
 
 Both scripts pass, with and without `--control`. The cost: a backend that signs a position over 5 s old detains a runner for up to 15 s.
-Open, because the calls are the same: `RespawnOnTheLastSecondsPathOutlastsALongLoadingScreen` and `RespawnOnTheRecentPathOutlastsARunningAvatar`.
+Open, because the calls are the same: `RespawnOnTheLastSecondsPathOutlastsTheOldPoses` and `RespawnOnTheRecentPathOutlastsARunningAvatar`.
 
 For the short teleport above, two fixes were rejected on paper. A hold of 9 s would pass both of its contradicting tests, and only move the limit.
 A mixer that allows one later jump to the signed position would end the clamp at the arrival, but give a modified client a second teleport.
@@ -93,4 +93,4 @@ A model-run tester found both on real processes. Each test failed before its fix
 | Bug | How it showed | Fix | Test |
 |---|---|---|---|
 | -2 | A lower limit, signed with a position that was 0.5 s old, detained a player for 15 s | The fix of check-logins2-6 is undone, because this case needs only plain use. That bug is open again: `RespawnOnTheLastSecondsPathOutlastsTheOldPoses` | `LowerLimitWithASlightlyOldPosition...` |
-| -1 | With a backend 30 s behind, old poses undid a teleport 4 s after the join | An update counts as older than the first pose only in the client's first 2 s. Within those, the calls are the same, so that part is open | `EarlyTeleportOfABackendWithASlowClock...` |
+| -1 | With a backend 30 s behind, old poses undid a teleport 4 s after the join | An update counts as older than the first pose only in the client's first 2 s. Within those, the calls are the same, so that part is open: `ImmediateTeleportOfABackendWithASlowClockOutlastsTheOldPoses` | `EarlyTeleportOfABackendWithASlowClock...` |

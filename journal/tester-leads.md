@@ -9,6 +9,7 @@ Model-run testers left these leads without a run. The others became bugs with en
 | `admin backup` overwrites a file that it cannot decode | Intended: a damaged backup cannot be restored, and would otherwise stop every later backup |
 | Copying `config.toml` again renews a forgotten `lost_members` | True (read). It expires again when that member answers, and the runbook says to delete the line. A loss needs an old disk too, which is K1 |
 | The API accepts a capacity above the configuration's limit | A tester ran 2^32 - 1 without harm, since the measured capacity applies |
+| A client that stays `CONNECTING` gets no `INCOMPLETE` meanwhile | Confirmed, and open; no fix was tried. The whole time is reported at the first mix or the disconnect, instead of within 3 s: `CompletenessMonitorKnownIssueTest.ReportsAnUnfinishedJoinWithinThreeSeconds` |
 
 | Row | Result |
 |---|---|

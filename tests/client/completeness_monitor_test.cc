@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "tests/support/known_issue.h"
+
 namespace localemix {
 namespace {
 
@@ -85,6 +87,14 @@ TEST_F(CompletenessMonitorTest, ReportsAnUnfinishedJoinOnLeaving) {
   monitor_.ReportPendingTime(now_ + 3s);
   EXPECT_THAT(notices_, ElementsAre(FieldsAre(NoticeReason::kIncomplete,
                                               now_ + 2s - kNoticeTimeTolerance, now_ + 3s)));
+}
+
+using CompletenessMonitorKnownIssueTest = CompletenessMonitorTest;
+
+TEST_F(CompletenessMonitorKnownIssueTest, ReportsAnUnfinishedJoinWithinThreeSeconds) {
+  monitor_.StartJoin(now_ - 2s);
+  monitor_.ReportOverdueTime(now_ + 3s);
+  ExpectKnownFailure([&] { EXPECT_THAT(notices_, testing::Not(IsEmpty())); });
 }
 
 TEST_F(CompletenessMonitorTest, ReportsALostMixButNoLostKeepalive) {

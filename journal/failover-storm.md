@@ -89,12 +89,12 @@ and was rejected for that cost.
 The others have 7 to 12 gaps over 2 s and 58 to 74 failovers, in each of four seeds. At 200 times, the one seed that was run has neither. None had a voice from beyond the range.
 Nothing shows that the real runs had the same cause. No fix was tried for this test; [busy-hosts.md](busy-hosts.md) and [cheer-capacity.md](cheer-capacity.md) have failed attempts against such failovers.
 
-## Open: wrong mixes while a queue stands (K8, K10)
+## Wrong mixes while a queue stands (K8, K10)
 
 The same simulations reproduce `served_old_map`, `old_frame`, wrong estimates and gains, omissions without a notice, voices from beyond the range (41.2 m in the examples)
 or after a teleport, and a few repeated frames. In the first row, the first fix left no old map or wrong range, and 455 of 5,427 old frames. A lasting shortage keeps them.
 
 By reading, not traced: [a constant queue counts as a route](held-packets.md), and a link that opens behind a one-way queue has a clock offset that is wrong by half of it.
-Neither end can tell that from a longer, symmetric route. No further fix was tried. Test: `SaturationKnownIssueTest.StandingQueueBeforeTheMixersCausesNoWrongMix`.
+Neither end can tell that from a longer, symmetric route. [A later entry](standing-queue.md) traces them and fixes most.
 
 Random loss no longer throttles clients: see [its entry](random-loss-throttling.md).

@@ -11,10 +11,12 @@ namespace localemix {
 class CaptureClock {
  public:
   // Counts the vote of `frame`, and returns what to add to its times.
-  Duration AddVote(const VoiceFrame& frame) {
+  Duration AddVote(TimePoint arrival, const VoiceFrame& frame) {
     const Duration distance = SubtractSequences(frame.sequence, sequence_) * kFrameDuration;
     const Duration correction = capture_time_ + distance - frame.capture_time;
-    if (std::chrono::abs(distance) > kMaxDistance) vote_count_ = 0;
+    // No frame arrives before it is sent.
+    const bool is_refuted = correction > kTolerance && frame.GetSendTime() + correction > arrival;
+    if (is_refuted || std::chrono::abs(distance) > kMaxDistance) vote_count_ = 0;
     if (vote_count_ > 0 && std::chrono::abs(correction) > kTolerance) {
       --vote_count_;
       return correction;

@@ -130,7 +130,7 @@ ResumePoint MakeResumePoint(const MixContext& context, const MixListener& listen
                               std::min(listener.listening_since, now - kMaxTransitTime),
                               filter.GetPoint().watermark})};
   std::vector<SpeakerCursor>& cursors = point.cursors;
-  if (filter.GetHorizon() > point.watermark) cursors = filter.GetPoint().cursors;
+  if (filter.GetStartTime() > point.watermark) cursors = filter.GetPoint().cursors;
   for (const PastSpurt& spurt : context.speakers.GetPastSpurts()) {
     if (NeedsCursor(context, listener, spurt.last_frame, point.watermark) &&
         HasPassedBufferedFrames(context, listener, spurt))

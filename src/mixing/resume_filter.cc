@@ -12,7 +12,7 @@ bool CompareStreams(const SpeakerCursor& a, const SpeakerCursor& b) {
 }  // namespace
 
 ResumeFilter::ResumeFilter(TimePoint now, ResumePoint point)
-    : horizon_(std::max(now, point.watermark)), point_(std::move(point)) {
+    : start_time_(std::max(now, point.watermark)), point_(std::move(point)) {
   std::sort(point_.cursors.begin(), point_.cursors.end(), CompareStreams);
 }
 
@@ -22,7 +22,7 @@ int64_t ResumeFilter::CountNewFrames(const Speaker& speaker, const BufferedFrame
   }
   const auto& joining = point_.joining_speakers;
   const bool is_superseded = std::find(joining.begin(), joining.end(), speaker.id) != joining.end();
-  const TimePoint watermark = is_superseded ? horizon_ : point_.watermark;
+  const TimePoint watermark = is_superseded ? start_time_ : point_.watermark;
   return (frame.capture_time - watermark + kFrameDuration - Duration{1}) / kFrameDuration;
 }
 
@@ -40,7 +40,8 @@ void ResumeFilter::AdmitFrame(const Speaker& speaker, uint32_t sequence) {
 }
 
 void ResumeFilter::ExpireCursors(TimePoint now) {
-  if (!point_.cursors.empty() && now - horizon_ > kMaxFrameAge) point_ = {.watermark = horizon_};
+  if (!point_.cursors.empty() && now - start_time_ > kMaxFrameAge)
+    point_ = {.watermark = start_time_};
 }
 
 }  // namespace localemix

@@ -10,8 +10,13 @@ class ResumeFilter {
   ResumeFilter() = default;
   ResumeFilter(TimePoint now, ResumePoint point);
 
-  // Every frame that is captured later passes the filter.
-  TimePoint GetHorizon() const { return horizon_; }
+  // The previous lease holder has played no frame that was captured later.
+  TimePoint GetStartTime() const { return start_time_; }
+  // Every frame with a later capture time passes the filter. A cursor also blocks a frame that is
+  // dated too late, by half of a queue on its route.
+  TimePoint GetHorizon() const {
+    return start_time_ + (point_.cursors.empty() ? 0us : kMaxFrameWait / 2);
+  }
   const ResumePoint& GetPoint() const { return point_; }
 
   // The number of 20 ms periods after the resume point, up to and including that of `frame`.
@@ -27,7 +32,7 @@ class ResumeFilter {
   void ExpireCursors(TimePoint now);
 
  private:
-  TimePoint horizon_ = kDistantPast;
+  TimePoint start_time_ = kDistantPast;
   ResumePoint point_;  // With sorted cursors.
 };
 

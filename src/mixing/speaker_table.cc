@@ -12,8 +12,8 @@ constexpr Duration kSpeakerTimeout = 60s;
 static_assert(kSpeakerTimeout > kMaxFrameAge);
 constexpr int kSweepsPerTimeout = 4;
 
-VoiceFrame CorrectTimes(CaptureClock& clock, VoiceFrame frame) {
-  const Duration correction = clock.AddVote(frame);
+VoiceFrame CorrectTimes(CaptureClock& clock, TimePoint arrival, VoiceFrame frame) {
+  const Duration correction = clock.AddVote(arrival, frame);
   frame.capture_time += correction;
   frame.pose.time += correction;
   return frame;
@@ -105,7 +105,7 @@ std::pair<Speaker*, JitterBuffer::InsertResult> SpeakerTable::InsertFrame(TimePo
   Speaker& speaker = FindOrAddSpeaker(frame);
   if (!speaker.is_admitted) arbiter_.RequestAdmission(speaker, frame.capture_time);
   if (!speaker.is_admitted) return {&speaker, JitterBuffer::InsertResult::kLate};
-  const VoiceFrame corrected = CorrectTimes(speaker.clock, frame);
+  const VoiceFrame corrected = CorrectTimes(speaker.clock, arrival, frame);
   const std::optional<Duration> lateness = speaker.buffer.FindLateness(arrival, corrected);
   if (lateness) stall_margin_.AddSample(*lateness);
   const JitterBuffer::InsertResult result = speaker.buffer.InsertFrame(arrival, corrected);

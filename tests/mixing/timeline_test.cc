@@ -243,6 +243,23 @@ TEST_F(ResumeTest, ReportsFramesOlderThanTheBacklog) {
   EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 100), IsEmpty());
 }
 
+TEST(ResumeCursorTest, BlocksFramesThatAreDatedAfterTheHandover) {
+  EngineHarness harness;
+  MixEngine& distant_successor = harness.AddEngine(80ms);
+  Player& listener = harness.AddListener();
+  Player& speaker = harness.AddSpeaker({});
+  speaker.corrupt_frame = [](VoiceFrame& frame) {
+    frame.capture_time += 200ms;
+    frame.pose.time += 200ms;
+  };
+  harness.RunFor(500ms);
+  const ResumePoint point = harness.GetEngine().StopMixing(harness.GetTime(), listener.GetIndex());
+  distant_successor.StartMixing(harness.GetTime(), listener.GetIndex(), point, 400ms);
+  harness.RunFor(500ms);
+  harness.Drain();
+  EXPECT_EQ(listener.ListHeardFrames(speaker), MakeRange(0, 50));
+}
+
 TEST_F(ResumeTest, StartsAfterTheWatermarkWithoutACursor) {
   harness.GetEngine().StopMixing(harness.GetTime(), listener.GetIndex());
   harness.RunFor(400ms);

@@ -18,6 +18,7 @@ constexpr Duration kDuration = 18s;
 struct Saturation {
   Duration max_queueing_delay = 400ms;
   Interval shortage;  // The capacity is then half of the normal rate, and otherwise 1.4 times.
+  uint64_t seed = 21;
 };
 
 struct DropCounts {
@@ -25,8 +26,8 @@ struct DropCounts {
   double late_drop_count = 0;  // Over 6 s after the shortage.
 };
 
-RunConfig MakeSaturationRunConfig() {
-  LoadTestOptions options = MakeSmallWorldOptions(21);
+RunConfig MakeSaturationRunConfig(uint64_t seed) {
+  LoadTestOptions options = MakeSmallWorldOptions(seed);
   options.scenario.player_count = 80;
   options.scenario.duration = kDuration;
   options.mixers_per_site = 1;
@@ -36,7 +37,7 @@ RunConfig MakeSaturationRunConfig() {
 }
 
 RunReport SimulateSaturation(const Saturation& saturation, DropCounts& result) {
-  RunConfig config = MakeSaturationRunConfig();
+  RunConfig config = MakeSaturationRunConfig(saturation.seed);
   Bottleneck bottleneck(kNormalPacketRate, saturation.max_queueing_delay);
   config.enqueue_mixer_datagram = [&](Duration time) -> std::optional<Duration> {
     const bool has_shortage = saturation.shortage.start <= time && time < saturation.shortage.end;
@@ -74,7 +75,7 @@ INSTANTIATE_TEST_SUITE_P(Queues, MixerLinkSaturationTest, testing::Values(20, 80
 
 // Without repeats, at most 80% of the frames would reach their first mixer.
 TEST(MixerLinkLossTest, RandomLossIsRepaired) {
-  RunConfig config = MakeSaturationRunConfig();
+  RunConfig config = MakeSaturationRunConfig(21);
   std::mt19937_64 random(config.seed);
   config.enqueue_mixer_datagram = [&](Duration time) -> std::optional<Duration> {
     if (time > 0s && random() % 100 < 20) return std::nullopt;
@@ -83,14 +84,45 @@ TEST(MixerLinkLossTest, RandomLossIsRepaired) {
   EXPECT_GE(SimulateRun(std::move(config)).at("delivered_percent"), 90.0);
 }
 
+void ExpectNoWrongMix(const RunReport& report) {
+  for (const char* violation :
+       {"out_of_order", "out_of_range", "wrong_samples", "unreported_pair", "unexplained_omission"})
+    EXPECT_EQ(report.at("violations").at(violation), 0) << violation;
+}
+
 // A standing queue counts as a route, and one in a single direction also shifts clock offsets.
-TEST(SaturationKnownIssueTest, StandingQueueBeforeTheMixersCausesNoWrongMix) {
-  DropCounts drop_counts;
-  const RunReport report = SimulateSaturation({.shortage = {-3s, kDuration}}, drop_counts);
-  EXPECT_EQ(report.at("violations").at("duplicate_emitter"), 0);
-  ExpectKnownFailure([&] {
-    for (const char* clause : {"old_frame", "wrong_estimate", "distance", "served_old_map"})
-      EXPECT_EQ(CountViolations(report, clause), 0U) << clause;
+TEST(StandingQueueTest, StandingQueueBeforeTheMixersCausesNoWrongMix) {
+  for (const uint64_t seed : {21, 2}) {
+    DropCounts drop_counts;
+    const RunReport report =
+        SimulateSaturation({.shortage = {-3s, kDuration}, .seed = seed}, drop_counts);
+    EXPECT_EQ(report.at("violations").at("duplicate_emitter"), 0);
+    ExpectNoWrongMix(report);
+  }
+}
+
+// Each change of timing selects other seeds. The search ends at the first that has `clause`.
+bool HasViolationInAnySeed(Interval shortage, std::string_view clause) {
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    DropCounts drop_counts;
+    if (CountViolations(SimulateSaturation({.shortage = shortage, .seed = seed}, drop_counts),
+                        clause) > 0)
+      return true;
+  }
+  return false;
+}
+
+TEST(SaturationKnownIssueTest, StandingQueueBeforeTheMixersCausesNoOldMap) {
+  ExpectKnownFailure([] {
+    EXPECT_FALSE(HasViolationInAnySeed({-3s, kDuration}, "served_old_map"));
+  });
+}
+
+// A queue is detected only while it is full.
+TEST(SaturationKnownIssueTest, ChangingQueueBeforeTheMixersCausesNoWrongMix) {
+  ExpectKnownFailure([] {
+    for (const char* clause : {"old_frame", "wrong_estimate", "distance"})
+      ASSERT_FALSE(HasViolationInAnySeed({2s, 10s}, clause)) << clause;
   });
 }
 

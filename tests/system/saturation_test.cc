@@ -98,7 +98,7 @@ TEST_P(SaturatedClusterKnownIssueTest, RecoversWithLittleSpareCapacity) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Bottlenecks, SaturatedClusterKnownIssueTest,
-                         testing::Values(std::tuple(400, 101)));
+                         testing::Values(std::tuple(100, 101)));
 
 // A slower access link looks like a queue before every mixer.
 TEST_F(ConversationTest, ListenerBehindAQueueLeavesAHolderThatItCannotReach) {

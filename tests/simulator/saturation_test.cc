@@ -12,7 +12,7 @@
 namespace localemix {
 namespace {
 
-constexpr double kNormalPacketRate = 5300;  // Of SimulateSaturation's cluster, per second.
+constexpr double kNormalPacketRate = 5300;  // Per second, with seed 21.
 constexpr Duration kDuration = 18s;
 
 struct Saturation {
@@ -72,6 +72,22 @@ TEST_P(MixerLinkSaturationTest, FailoversDoNotOutlastAShortage) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Queues, MixerLinkSaturationTest, testing::Values(20, 80, 400));
+
+// Each change of timing selects other seeds. The search ends at the first relapse.
+TEST(SaturationKnownIssueTest, ShortQueueCausesNoRelapseAfterAShortage) {
+  bool has_relapse = false;
+  for (uint64_t seed = 5; seed <= 40 && !has_relapse; ++seed) {
+    const auto count_late_drops = [&](Interval shortage) {
+      DropCounts result;
+      SimulateSaturation({.max_queueing_delay = 20ms, .shortage = shortage, .seed = seed}, result);
+      return result.late_drop_count;
+    };
+    // The speech of some seeds exceeds the capacity without a shortage.
+    has_relapse =
+        count_late_drops({1s, 6s}) >= kNormalPacketRate / 20 && count_late_drops({6s, 6s}) == 0;
+  }
+  ExpectKnownFailure([&] { EXPECT_FALSE(has_relapse); });
+}
 
 // Without repeats, at most 80% of the frames would reach their first mixer.
 TEST(MixerLinkLossTest, RandomLossIsRepaired) {

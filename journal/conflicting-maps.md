@@ -26,7 +26,7 @@ before it read it from etcd, would have kept that as a conflict for ever. A conf
 **Cost.** After an unnoticed loss, even one new commit makes an operator choose, and the map is frozen until then. Servers hold a second map meanwhile.
 A repair reads the whole store once more.
 
-**Still open.** Until the server returns, answers lack the lost changes and epochs are reused. If it restarts first, its map is gone, and its
-stored epoch shows nothing once the new history has passed it (`LostDataKnownIssueTest`). Later finds are in [conflict-detection.md](conflict-detection.md).
+**Still open.** Until the server returns, answers lack the lost changes and epochs are reused (`LostDataKnownIssueTest`). If it restarts first, its map is gone,
+and only its [stored branch](stored-branch.md) shows the loss. Later finds are in [conflict-detection.md](conflict-detection.md).
 
 **Tests.** `ConflictingMapTest.*`, `UnforcedRollbackTest.IsNoticedAfterNewCommits`, and for the opposite case `LostDataTest.AMapFromBeforeARestoreIsNoConflict`.

@@ -39,7 +39,7 @@ a stopped, drained mixer in the map, the operator must save and restore a backup
 It goes unnoticed if every controller has restarted too, the first mixer to answer lacks the lost epochs as well,
 and all that have them stay silent until the new history has overtaken the lost one. A silent mixer looks like a dead one, so
 only waiting for every member after every restart would prevent that
- (`LostDataKnownIssueTest.AnUnforcedRollbackIsNoticedAfterNewCommits`). It is now noticed afterwards, unless those mixers restart (`conflicting-maps.md`).
+ (`LostDataKnownIssueTest.*`). It is now noticed afterwards (`conflicting-maps.md`, `stored-branch.md`).
 
 **Tests.** `LostDataTest.*`, `EtcdRecordsTest.OnlyASnapshotIsAppendedAfterAForcedRecovery`.
 

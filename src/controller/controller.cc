@@ -94,7 +94,10 @@ class Controller::Impl {
     status.leader = GetMap().GetLeader();
     status.is_leader = IsLeader();
     status.store_error = log_.GetStoreError();
-    if (log_.IsRolledBack()) status.lost_epoch = log_.GetHighestSeenEpoch();
+    if (log_.IsRolledBack()) {
+      status.lost_epoch = log_.GetHighestSeenEpoch();
+      status.lost_branch_epoch = log_.GetLostBranchEpoch();
+    }
     if (const NodeId id = survey_.FindSilentMember();
         status.store_fault == StoreFault::kLostData && id != kNoNode) {
       status.store_error += fmt::format(". Member {} has not told its epoch", ToInteger(id));

@@ -46,6 +46,7 @@ struct ControllerStatus {
   Digest deployment_id = 0;  // See MapHistory.
   StoreFault store_fault{};
   Epoch lost_epoch{};                 // The highest committed one while the store has lost data.
+  Epoch lost_branch_epoch{};          // Likewise, as MapLog::GetLostBranchEpoch.
   bool has_survey_timed_out = false;  // As EpochSurvey::HasTimedOut.
   bool has_leader = false;            // This controller leads, or reaches one that does.
   MapVersion version;

@@ -157,14 +157,27 @@ void MapLog::CompareWithStore(const std::vector<DecodedRecord>& records) {
   replica_.ClearMap();
 }
 
+void MapLog::ObserveBranch(const MapBranch& branch) {
+  if (branch.last_epoch <= GetLostBranchEpoch() ||
+      !replica_.GetMap().GetHistory().HasLostBranch(branch))
+    return;
+  lost_branch_ = branch;
+  RequestRead();
+}
+
+void MapLog::ResolveConflicts(const MapHistory& history) {
+  replica_.ResolveConflicts(history);
+  if (lost_branch_ && history.SupersedesBranch(*lost_branch_)) lost_branch_.reset();
+}
+
 void MapLog::HandleContents(const StoreContents& contents,
                             const std::vector<DecodedRecord>& records, Epoch minimum_epoch) {
-  replica_.ResolveConflicts(replica_.GetMap().GetHistory());
+  ResolveConflicts(replica_.GetMap().GetHistory());
   for (const DecodedRecord& record : records) {
-    if (record.map) replica_.ResolveConflicts(record.map->GetHistory());
+    if (record.map) ResolveConflicts(record.map->GetHistory());
   }
   // An empty store has no history to verify, and takes the initial map as usual.
-  const bool is_rolled_back = contents.epoch < minimum_epoch || !GetConflictingMaps().empty() ||
+  const bool is_rolled_back = contents.epoch < minimum_epoch || NeedsRestore() ||
                               (contents.is_unverified && contents.epoch != kNoEpoch);
   if (is_rolled_back && started_read_ <= last_read_before_append_) return;  // It is repaired.
 
@@ -381,6 +394,12 @@ std::string MapLog::GetStoreError() const {
             "has epoch {}: save both, and restore one",
             ToInteger(GetConflictingMaps().rbegin()->first),
             ToInteger(replica_.GetMap().GetEpoch()));
+      }
+      if (lost_branch_) {
+        return fmt::format(
+            "the map store has lost data. A mixer applied epoch {} of a history that this map of "
+            "epoch {} lacks: restore a backup",
+            ToInteger(lost_branch_->last_epoch), ToInteger(replica_.GetMap().GetEpoch()));
       }
       if (read_epoch_ >= highest_epoch_) {
         return fmt::format(

@@ -43,12 +43,18 @@ class MapLog {
   const std::map<Epoch, LocaleMap>& GetConflictingMaps() const {
     return replica_.GetConflictingMaps();
   }
+  // A mixer once applied `branch`. If the local map has lost it, the store counts as rolled back.
+  void ObserveBranch(const MapBranch& branch);
+  // The last epoch of such a branch until a restore, and otherwise kNoEpoch.
+  Epoch GetLostBranchEpoch() const { return lost_branch_ ? lost_branch_->last_epoch : kNoEpoch; }
+  // True while a conflicting map or a lost branch awaits an operator's restore.
+  bool NeedsRestore() const { return lost_branch_ || !GetConflictingMaps().empty(); }
   // True while it is unknown whether the local map conflicts with the store's.
   bool NeedsComparison() const {
     return has_mismatch_ || (is_rolled_back_ && compared_epoch_ != read_epoch_);
   }
   // True while the store lacks an epoch that it once committed, or is unverified. Only a snapshot
-  // repairs that, and only a restore while there is a conflicting map.
+  // repairs that, and only a restore while NeedsRestore().
   bool IsRolledBack() const { return is_rolled_back_; }
   bool IsSynchronized() const { return completed_read_ > 0 && !is_rolled_back_; }
   // Why the store cannot commit now, or an empty string.
@@ -102,6 +108,7 @@ class MapLog {
   void DecodeRecords(std::vector<Bytes> records, Epoch after, const RecordsCallback& callback);
   // `records` are all of the store's. Clears the local map if it conflicts with theirs.
   void CompareWithStore(const std::vector<DecodedRecord>& records);
+  void ResolveConflicts(const MapHistory& history);
   void HandleContents(const StoreContents& contents, const std::vector<DecodedRecord>& records,
                       Epoch minimum_epoch);
   // `snapshot_map` is the result of `delta` if that is a snapshot.
@@ -135,6 +142,7 @@ class MapLog {
   Epoch read_epoch_{};      // The store's epoch at the last read.
   Epoch compared_epoch_{};  // The store's epoch at the last CompareWithStore of this rollback.
   bool is_rolled_back_ = false;
+  std::optional<MapBranch> lost_branch_;
   Digest head_digest_ = 0;     // The store's, at the last read or append.
   bool has_mismatch_ = false;  // The store's head digest or next delta did not match the local map.
   bool is_last_record_own_ = false;

@@ -40,6 +40,8 @@ MapPublisher::MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& lo
           HandleConflictReport(arrival, sender, conflict->branch);
         } else if (const auto* conflict_request = std::get_if<ConflictRequest>(&message)) {
           replica_.AnswerConflictRequest(sender, *conflict_request);
+        } else if (const auto* loss = std::get_if<LostBranchReport>(&message)) {
+          log_.ObserveBranch(loss->branch);
         }
       });
 }

@@ -13,7 +13,7 @@ void StoreRepairer::Poll(TimePoint now) {
   // An empty store may be another cluster's, so only an operator writes to it.
   if (log_.GetStoreEpoch() == kNoEpoch || map_.GetEpoch() < log_.GetHighestSeenEpoch()) return;
   // Only an operator chooses between two histories.
-  if (log_.NeedsComparison() || !log_.GetConflictingMaps().empty()) return;
+  if (log_.NeedsComparison() || log_.NeedsRestore()) return;
   // A server that has not answered may hold a later epoch.
   if (survey_.FindSilentMember() != kNoNode || !survey_.HasNewestReachableMap()) return;
   MapDelta snapshot = map_.MakeSnapshot();

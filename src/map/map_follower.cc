@@ -14,6 +14,7 @@ constexpr int kMixersPerRequest = 4;
 constexpr Duration kFetchTimeout = 5s;
 constexpr Duration kUnreachableFetchTimeout = 700ms;
 constexpr Duration kMaxTimeRoundTrip = 1s;
+constexpr Duration kLossReportInterval = 500ms;
 constexpr size_t kMaxPendingDeltaCount = 64;
 
 }  // namespace
@@ -27,7 +28,8 @@ MapFollower::MapFollower(std::vector<Member> controllers, PeerNetwork& network, 
       session_id_(random_()),
       replica_(network, task_runner),
       highest_epoch_(store.GetStoredEpoch()),
-      stored_epoch_(highest_epoch_) {
+      stored_epoch_(highest_epoch_),
+      stored_branch_(store.GetStoredBranch()) {
   UpdateMembers();
   SetMapMessageHandler(
       network_, [this](TimePoint arrival, NodeId sender, const MapMessage& message) {
@@ -53,7 +55,7 @@ TimePoint MapFollower::Poll(TimePoint now) {
     previous_cited_epoch_ = std::exchange(cited_epoch_, seen_epoch);
   }
 
-  const TimePoint report_time = replica_.ReportConflicts(now);
+  const TimePoint report_time = std::min(replica_.ReportConflicts(now), ReportLostBranch(now));
   if (IsCurrent()) {
     stalled_since_.reset();
     return report_time;
@@ -66,14 +68,18 @@ TimePoint MapFollower::Poll(TimePoint now) {
   return next_request_time_;
 }
 
+void MapFollower::SendToControllers(ByteView message) {
+  for (const Member& member : members_) {
+    if (member.role == MemberRole::kController) {
+      network_.SendMessage(member.id, PeerChannel::kMap, message);
+    }
+  }
+}
+
 void MapFollower::RequestEpochs(TimePoint now) {
   next_request_time_ = now + kRequestInterval;
   const Bytes request = Serialize(MapMessage(EpochRequest{session_id_, GetHighestSeenEpoch()}));
-  for (const Member& member : members_) {
-    if (member.role == MemberRole::kController) {
-      network_.SendMessage(member.id, PeerChannel::kMap, request);
-    }
-  }
+  SendToControllers(request);
   if (!has_caught_up_ || now - *stalled_since_ < kControllerTimeout) return;
   for (int count = 0; count < kMixersPerRequest; ++count) {
     network_.SendMessage(members_[random_() % members_.size()].id, PeerChannel::kMap, request);
@@ -156,8 +162,10 @@ void MapFollower::ApplyPendingDeltas() {
     // A rejected delta means that this copy has diverged from the committed map.
     needs_snapshot_ = !replica_.ApplyDelta(pending.delta, pending.encoded_delta);
   }
-  if (std::exchange(applied_epoch_, GetMap().GetEpoch()) != GetMap().GetEpoch())
+  if (std::exchange(applied_epoch_, GetMap().GetEpoch()) != GetMap().GetEpoch()) {
     stalled_since_.reset();
+    UpdateStoredBranch();
+  }
   highest_epoch_ = std::max(highest_epoch_, applied_epoch_);
   std::erase_if(pending_deltas_, [&](const auto& entry) {
     return entry.second.delta.base_epoch <= GetMap().GetEpoch();
@@ -165,6 +173,27 @@ void MapFollower::ApplyPendingDeltas() {
   while (pending_deltas_.size() > kMaxPendingDeltaCount)
     pending_deltas_.erase(pending_deltas_.begin());
   if (GetMap().GetMembersDigest() != members_digest_) UpdateMembers();
+}
+
+void MapFollower::UpdateStoredBranch() {
+  const MapHistory history = GetMap().GetHistory();
+  if (history.SupersedesBranch(stored_branch_)) {
+    stored_branch_ = history.branches.back();
+    store_.StoreBranch(stored_branch_);
+    next_loss_report_time_.reset();
+  } else if (history.HasLostBranch(stored_branch_) && !next_loss_report_time_) {
+    next_loss_report_time_ = kDistantPast;
+  }
+}
+
+TimePoint MapFollower::ReportLostBranch(TimePoint now) {
+  // A conflicting map is reported instead, so that the operator saves it before a restore.
+  if (!next_loss_report_time_ || !replica_.GetConflictingMaps().empty()) return kDistantFuture;
+  if (now >= *next_loss_report_time_) {
+    next_loss_report_time_ = now + kLossReportInterval;
+    SendToControllers(Serialize(MapMessage(LostBranchReport{stored_branch_})));
+  }
+  return *next_loss_report_time_;
 }
 
 void MapFollower::SetDepartingMixers(std::vector<NodeId> ids) {

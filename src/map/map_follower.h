@@ -7,7 +7,7 @@
 
 namespace localemix {
 
-// A mixer's durable record of the highest epoch that it has seen.
+// A mixer's durable record of the highest epoch that it has seen, and of its map's last branch.
 class EpochStore {
  public:
   virtual ~EpochStore() = default;
@@ -16,6 +16,9 @@ class EpochStore {
   virtual void StoreEpoch(Epoch epoch) = 0;
   // The highest epoch that is on disk; 0 on an empty disk.
   virtual Epoch GetStoredEpoch() const = 0;
+  // The same for a branch, whose `last_epoch` only rises. By default, none is kept.
+  virtual void StoreBranch(const MapBranch& /*branch*/) {}
+  virtual MapBranch GetStoredBranch() const { return {}; }
 };
 
 // Keeps a mixer's copy of the locale map current. It handles the kMap channel of `network`, and
@@ -23,7 +26,7 @@ class EpochStore {
 //
 // The cited epoch is kNoEpoch until HasCaughtUp, and then the highest epoch seen. Nothing waits
 // for the disk: every epoch on the wire is committed, so the linearizable read after a restart is
-// at or above it. The stored epoch only guards against a store that was rolled back.
+// at or above it. The stored epoch and branch only guard against a store that was rolled back.
 class MapFollower {
  public:
   // `controllers` need only `id`, `role` and `peer_address`. `seed` differs at every start.
@@ -73,9 +76,15 @@ class MapFollower {
   void HandleMessage(TimePoint /*arrival*/, NodeId sender, const ConflictRequest& request) {
     replica_.AnswerConflictRequest(sender, request);
   }
+  void HandleMessage(TimePoint /*arrival*/, NodeId /*sender*/, const LostBranchReport& /*report*/) {
+  }
   void QueueDelta(ByteView encoded_delta);
   void ApplyPendingDeltas();
   void UpdateMembers();
+  void UpdateStoredBranch();
+  // Returns when it is next needed.
+  TimePoint ReportLostBranch(TimePoint now);
+  void SendToControllers(ByteView message);
   void RequestEpochs(TimePoint now);
 
   const std::vector<Member> configured_controllers_;
@@ -94,6 +103,8 @@ class MapFollower {
   Epoch cited_epoch_{};           // By packets since the last Poll.
   Epoch previous_cited_epoch_{};  // The same for the Poll before that.
   Epoch stored_epoch_;            // Passed to `store_`, or read from it.
+  MapBranch stored_branch_;       // Likewise. It stays until a map supersedes it.
+  std::optional<TimePoint> next_loss_report_time_;  // Set while the map has lost `stored_branch_`.
   std::optional<Epoch> catch_up_epoch_;
   bool has_caught_up_ = false;
   bool needs_snapshot_ = false;

@@ -39,6 +39,10 @@ struct MapHistory {
   bool SupersedesBranch(const MapBranch& branch) const {
     return restore_epoch > branch.last_epoch || IncludesHistory({{branch}});
   }
+  // True if this history has reached the last epoch of `branch` without superseding it.
+  bool HasLostBranch(const MapBranch& branch) const {
+    return branches.back().last_epoch >= branch.last_epoch && !SupersedesBranch(branch);
+  }
   // Returns the history of a map that begins the branch `new_id`, and succeeds this history and
   // `other`.
   MapHistory BeginBranch(uint64_t new_id, const MapHistory& other) const;

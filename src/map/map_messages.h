@@ -83,8 +83,15 @@ struct ConflictRequest {
   LOCALEMIX_FIELDS(epoch)
 };
 
-using MapMessage =
-    std::variant<EpochRequest, EpochReply, FetchRequest, FetchReply, DeltaPush, KickReport,
-                 MessagePart, TimeRequest, TimeReply, ConflictReport, ConflictRequest>;
+// Tells a controller that the sender's map lacks a branch that it applied before its restart.
+// Unreliable, and repeated until a restore.
+struct LostBranchReport {
+  MapBranch branch;
+  LOCALEMIX_FIELDS(branch)
+};
+
+using MapMessage = std::variant<EpochRequest, EpochReply, FetchRequest, FetchReply, DeltaPush,
+                                KickReport, MessagePart, TimeRequest, TimeReply, ConflictReport,
+                                ConflictRequest, LostBranchReport>;
 
 }  // namespace localemix

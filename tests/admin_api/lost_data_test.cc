@@ -25,6 +25,12 @@ class LostDataTest : public AdminApiFixture {
     for (const Member& member : initial_map.members) KillNode(member.id);
     network.RunFor(1s);  // Packets in flight cite epochs.
   }
+  void RestartAllNodes() {
+    KillAllNodes();
+    StartNodes(MemberRole::kMixer);
+    StartNodes(MemberRole::kController);
+    network.RunFor(5s);
+  }
   void CommitBan() {
     ASSERT_TRUE(RunCommand(kBan));
     ASSERT_TRUE(WaitForConvergence());
@@ -499,6 +505,22 @@ TEST_F(LostDataTest, AMapFromBeforeARestoreIsNoConflict) {
   EXPECT_TRUE(WaitForConvergence());
 }
 
+TEST_F(LostDataTest, AMixerThatMissedElectionsAndARestoreReportsNoLoss) {
+  const std::string backup = SendRequest(local_backup_).body;
+  CommitBan();
+  const FakeEpochStore old_disk = disks[NodeId{5}];
+  ASSERT_EQ(old_disk.branch.last_epoch, database.epoch);
+  for (const bool restores_backup : {false, false, true, false}) {
+    if (restores_backup) FetchJson({"restoreBackup", {}, backup});
+    CommitBan();
+    KillNode(NodeId{5});
+    disks[NodeId{5}] = old_disk;
+    RestartAllNodes();
+    EXPECT_EQ(GetStatus().store_fault, StoreFault::kNone);
+    EXPECT_EQ(disks[NodeId{5}].branch.last_epoch, database.epoch);
+  }
+}
+
 // The store is rolled back to before a ban that only mixers 2 to 5 hold. They are disconnected.
 class UnforcedRollbackTest : public LostDataTest {
  protected:
@@ -515,27 +537,88 @@ class UnforcedRollbackTest : public LostDataTest {
     StartNode(kLaggingMixer);
   }
 
-  void ExpectDetectionAfterNewCommits() {
+  void CommitNewHistory() {
     StartNodes(MemberRole::kController);
     network.RunFor(3s);
     for (int count = 0; count < 5; ++count) SendRequest({"addSite", {{"name", "Lima"}}});
-    disconnected_nodes.clear();
-    network.RunFor(5s);
-    EXPECT_TRUE(GetController(receiver_).GetMap().GetSanction(kPlayer).is_banned ||
-                GetStatus().store_fault == StoreFault::kLostData);
   }
 };
 
-TEST_F(UnforcedRollbackTest, IsNoticedAfterNewCommits) {
-  ClearObservedEpochs();  // Their reuse is the known issue below.
-  ExpectDetectionAfterNewCommits();
-}
-
 using LostDataKnownIssueTest = UnforcedRollbackTest;
 
-TEST_F(LostDataKnownIssueTest, AnUnforcedRollbackIsNoticedAfterNewCommits) {
-  for (const NodeId id : disconnected_nodes) StartNode(id);  // They keep only their epochs.
-  ExpectKnownFailure([&] { ExpectDetectionAfterNewCommits(); });
+// ControlPlane asserts that no epoch has two digests or two committers, and no cited epoch falls.
+TEST_F(LostDataKnownIssueTest, AnUnforcedRollbackReusesNoEpoch) {
+  ExpectKnownFailure([&] { CommitNewHistory(); });
+}
+
+TEST_F(LostDataKnownIssueTest, NoReadLacksAChangeAfterAnUnforcedRollback) {
+  ClearObservedCommitsAfter(database.epoch);
+  StartNodes(MemberRole::kController);
+  network.RunFor(3s);
+  const HttpResponse response = SendRequest({"getSanction", {{"player_id", "7"}}});
+  ExpectKnownFailure([&] { EXPECT_EQ(response.status, 503) << response.body; });
+}
+
+// The two tests above assert that this state never arises. From it on, every check applies.
+class OvertakenRollbackTest : public UnforcedRollbackTest {
+ protected:
+  void SetUp() override {
+    UnforcedRollbackTest::SetUp();
+    ClearObservedCommitsAfter(database.epoch);
+    CommitNewHistory();
+    ASSERT_GT(database.epoch, disks[NodeId{2}].epoch);
+  }
+
+  void ReconnectMixers() {
+    disconnected_nodes.clear();
+    network.RunFor(5s);
+  }
+  void RestartAndReconnectMixers() {
+    for (const NodeId id : disconnected_nodes) StartNode(id);
+    ReconnectMixers();
+  }
+  void ExpectStoreFault(StoreFault expected) {
+    for (const auto& [id, host] : controllers) {
+      EXPECT_EQ(host->controller.GetStatus().store_fault, expected);
+    }
+  }
+};
+
+TEST_F(OvertakenRollbackTest, IsNoticedWhenTheMixersReturn) {
+  ReconnectMixers();
+  ExpectStoreFault(StoreFault::kLostData);
+  EXPECT_TRUE(GetController(receiver_).FindConflictingMap().value().GetSanction(kPlayer).is_banned);
+}
+
+TEST_F(OvertakenRollbackTest, IsNoticedAfterTheMixersHaveRestarted) {
+  RestartAndReconnectMixers();
+  ExpectStoreFault(StoreFault::kLostData);
+  ExpectError({"getSanction", {{"player_id", "7"}}}, 503, "has lost data");
+  ExpectError({"addSite", {{"name", "Quito"}}}, 503, "has lost data");
+  ASSERT_EQ(SendRequest(local_backup_).status, 503);
+  ExpectError(local_backup_, 503, "--allow-incomplete");
+}
+
+TEST_F(OvertakenRollbackTest, StaysNoticedThroughRestartsOfEveryServer) {
+  ReconnectMixers();
+  for (int count = 0; count < 2; ++count) {
+    RestartAllNodes();
+    ExpectStoreFault(StoreFault::kLostData);
+  }
+}
+
+TEST_F(OvertakenRollbackTest, ARestoreEndsTheReportsAlsoOfAStoppedMixer) {
+  RestartAndReconnectMixers();
+  ExpectStoreFault(StoreFault::kLostData);
+  KillNode(NodeId{5});
+  const HttpResponse backup =
+      SendRequest({"getBackup", {{"linearizable", "false"}, {"allow_incomplete", "true"}}});
+  FetchJson({"restoreBackup", {}, backup.body});
+  ASSERT_TRUE(WaitForConvergence());
+  network.RunFor(2s);
+  ExpectStoreFault(StoreFault::kNone);
+  RestartAllNodes();
+  ExpectStoreFault(StoreFault::kNone);
 }
 
 }  // namespace

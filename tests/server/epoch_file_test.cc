@@ -16,7 +16,9 @@ namespace {
 constexpr char kEpoch41[] = "localemix-epoch 1 41 8e6a1a85";
 constexpr char kEpoch42[] = "localemix-epoch 1 42 a5474946";
 constexpr char kLargeEpoch[] = "localemix-epoch 1 1800000000000 0b5a6743";
-constexpr char kVersion2[] = "localemix-epoch 2 43 fbfc02d7";
+constexpr char kBranch41[] = "localemix-epoch 2 42 7 41 d77d8437";
+constexpr char kBranch42[] = "localemix-epoch 2 42 18446744073709551615 42 dd178917";
+constexpr char kVersion3[] = "localemix-epoch 3 43 c69c2b67";
 
 std::string JoinSlots(std::string_view first, std::string_view second) {
   return fmt::format("{:4095}\n{:4095}\n", first, second);
@@ -75,6 +77,33 @@ TEST_F(EpochFileTest, ReadsVersion1AndOverwritesItsOlderSlot) {
   EXPECT_EQ(ReadFile(file).value(), JoinSlots(kEpoch42, kLargeEpoch));
 }
 
+TEST_F(EpochFileTest, AddsABranchToVersion1WithoutLoweringItsEpoch) {
+  ASSERT_EQ(ReadEpochOf(JoinSlots(kEpoch42, kEpoch41)), Epoch{42});
+  const auto store = EpochFile::Open(file).value();
+  store->StoreBranch({7, Epoch{41}});
+  EXPECT_EQ(store->GetStoredBranch().last_epoch, kNoEpoch);
+  ASSERT_TRUE(store->Flush());
+  EXPECT_EQ(store->GetStoredBranch().last_epoch, Epoch{41});
+  EXPECT_EQ(ReadFile(file).value(), JoinSlots(kEpoch42, kBranch41));
+}
+
+TEST_F(EpochFileTest, ReadsTheLaterBranchOfTwoSlotsWithOneEpoch) {
+  for (const auto& content : {JoinSlots(kBranch41, kBranch42), JoinSlots(kBranch42, kBranch41)}) {
+    ASSERT_EQ(ReadEpochOf(content), Epoch{42});
+    const MapBranch branch = EpochFile::Open(file).value()->GetStoredBranch();
+    EXPECT_EQ(branch.id, UINT64_MAX);
+    EXPECT_EQ(branch.last_epoch, Epoch{42});
+  }
+}
+
+TEST_F(EpochFileTest, KeepsTheBranchWhenOnlyTheEpochRises) {
+  ASSERT_EQ(ReadEpochOf(JoinSlots(kBranch41, kEpoch41)), Epoch{42});
+  const auto store = EpochFile::Open(file).value();
+  store->StoreEpoch(Epoch{50});
+  ASSERT_TRUE(store->Flush());
+  EXPECT_EQ(EpochFile::Open(file).value()->GetStoredBranch().last_epoch, Epoch{41});
+}
+
 TEST_F(EpochFileTest, IgnoresTornSlots) {
   EXPECT_EQ(ReadEpochOf(JoinSlots("localemix-epoch 1 92 00000000", kEpoch41)), Epoch{41});
   EXPECT_EQ(ReadEpochOf(JoinSlots(kEpoch41, kEpoch42).substr(0, 5000)), Epoch{41});
@@ -82,8 +111,8 @@ TEST_F(EpochFileTest, IgnoresTornSlots) {
 }
 
 TEST_F(EpochFileTest, RefusesANewerFormat) {
-  ASSERT_TRUE(WriteFileAtomically(file, JoinSlots(kEpoch42, kVersion2)));
-  EXPECT_THAT(EpochFile::Open(file).error(), testing::HasSubstr("epoch: format version 2"));
+  ASSERT_TRUE(WriteFileAtomically(file, JoinSlots(kEpoch42, kVersion3)));
+  EXPECT_THAT(EpochFile::Open(file).error(), testing::HasSubstr("epoch: format version 3"));
 }
 
 // A file size limit of 0 makes every write fail, as a full disk does.

@@ -131,6 +131,12 @@ class ControlPlane {
     digests_.clear();
     acknowledged_epochs_.clear();
   }
+  // Lets each epoch above `epoch` be committed once more, and restarted controllers cite it.
+  void ClearObservedCommitsAfter(Epoch epoch) {
+    for (const Member& controller : controller_members_) cited_epochs_[controller.id] = epoch;
+    digests_.erase(digests_.upper_bound(epoch), digests_.end());
+    acknowledged_epochs_.erase(acknowledged_epochs_.upper_bound(epoch), acknowledged_epochs_.end());
+  }
 
   VirtualNetwork network;
   InitialMap initial_map;

@@ -10,8 +10,13 @@ struct FakeEpochStore : EpochStore {
     if (!is_full) epoch = new_epoch;
   }
   Epoch GetStoredEpoch() const override { return epoch; }
+  void StoreBranch(const MapBranch& new_branch) override {
+    if (!is_full) branch = new_branch;
+  }
+  MapBranch GetStoredBranch() const override { return branch; }
 
   Epoch epoch{};
+  MapBranch branch;
   bool is_full = false;
 };
 

@@ -40,6 +40,7 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
     double listener_decode_cost = 0;  // One listener's share of all decoding so far.
     Epoch applied_epoch{};
     Epoch unsynced_epoch{};
+    std::optional<MapBranch> unsynced_branch;
     Duration sync_time = kNever;
     bool is_draining = false;
   };
@@ -49,7 +50,10 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
   size_t SelectThread(ByteView datagram) const override {
     return process_.mixer->SelectCore(datagram);
   }
-  void WipeDisk() override { stored_epoch_ = {}; }
+  void WipeDisk() override {
+    stored_epoch_ = {};
+    stored_branch_ = {};
+  }
   void HandleTermination() override;
   void FinishPoll(size_t core_index, Duration time, TimePoint local_time) override;
   Duration TakeBusyTime(size_t core_index) override;
@@ -62,8 +66,11 @@ class SimulatedMixer final : public SimulatedServer, public LogicalProcess, priv
 
   void StoreEpoch(Epoch epoch) override { process_.unsynced_epoch = epoch; }
   Epoch GetStoredEpoch() const override { return stored_epoch_; }
+  void StoreBranch(const MapBranch& branch) override { process_.unsynced_branch = branch; }
+  MapBranch GetStoredBranch() const override { return stored_branch_; }
 
   Epoch stored_epoch_{};
+  MapBranch stored_branch_;
   double cpu_seconds_ = 0;
   double max_utilization_ = 0;
   std::vector<MixerOverload> overloads_;

@@ -23,6 +23,7 @@ class AdminCall : public RequestReader {
   UnixTime GetTime() const { return request_.time; }
   // The highest committed epoch while the store has lost data, and otherwise kNoEpoch.
   Epoch GetLostEpoch() const { return controller_.GetStatus().lost_epoch; }
+  Epoch GetLostBranchEpoch() const { return controller_.GetStatus().lost_branch_epoch; }
   Digest GetDeploymentId() const { return controller_.GetStatus().deployment_id; }
   std::optional<LocaleMap> FindConflictingMap() const { return controller_.FindConflictingMap(); }
   // Makes the methods below call `forward` instead of executing a valid request, unless it returns

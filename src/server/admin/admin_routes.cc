@@ -157,7 +157,8 @@ void HandleGetBackup(AdminCall& call) {
   const Epoch lost_epoch = call.ReadFlag("allow_incomplete", "false") || saves_conflicting_map
                                ? kNoEpoch
                                : call.GetLostEpoch();
-  call.ScanMap([saves_conflicting_map, lost_epoch, conflicting_map = call.FindConflictingMap(),
+  call.ScanMap([saves_conflicting_map, lost_epoch, lost_branch_epoch = call.GetLostBranchEpoch(),
+                conflicting_map = call.FindConflictingMap(),
                 deployment_id = call.GetDeploymentId()](const LocaleMap& map) {
     if (saves_conflicting_map && !conflicting_map) {
       return MakeHttpError(503, "this controller has no conflicting map");
@@ -175,6 +176,13 @@ void HandleGetBackup(AdminCall& call) {
           503, fmt::format("this controller's map has epoch {}, but epoch {} was committed, so an "
                            "existing backup may be newer. To save the map anyway, pass {}",
                            ToInteger(map.GetEpoch()), ToInteger(lost_epoch), kAllowIncompleteText));
+    }
+    if (lost_branch_epoch != kNoEpoch && lost_epoch != kNoEpoch) {
+      return MakeHttpError(
+          503, fmt::format("this controller's map of epoch {} lacks epoch {} of a lost history, "
+                           "which an existing backup may have. To save the map anyway, pass {}",
+                           ToInteger(map.GetEpoch()), ToInteger(lost_branch_epoch),
+                           kAllowIncompleteText));
     }
     const Bytes backup =
         EncodeBackup(saves_conflicting_map ? *conflicting_map : map, deployment_id);

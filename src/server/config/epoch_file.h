@@ -3,6 +3,7 @@
 #include <atomic>
 #include <filesystem>
 #include <memory>
+#include <mutex>
 
 #include "map/map_follower.h"
 
@@ -12,6 +13,7 @@ namespace localemix {
 //
 //   localemix-epoch <format version> <epoch> <CRC-32 of the preceding text, in hexadecimal>
 //
+// A slot with a branch has version 2, and the branch's ID and last epoch follow <epoch>.
 // The slots are overwritten in turn, so a torn write leaves the previous epoch, and an update
 // needs no free space.
 class EpochFile final : public EpochStore {
@@ -20,11 +22,13 @@ class EpochFile final : public EpochStore {
   // catches up before it serves in any case. Fails if the file has another version.
   static Result<std::unique_ptr<EpochFile>> Open(const std::filesystem::path& file);
 
-  // Neither blocks, and both may run concurrently with Flush.
+  // None waits for the disk, and all may run concurrently with Flush.
   void StoreEpoch(Epoch epoch) override;
   Epoch GetStoredEpoch() const override { return stored_epoch_; }
+  void StoreBranch(const MapBranch& branch) override;
+  MapBranch GetStoredBranch() const override;
 
-  // Writes and syncs the highest epoch passed to StoreEpoch, unless it is on disk already.
+  // Writes and syncs the highest epoch and the last branch, unless they are on disk already.
   Result<> Flush();
 
  private:
@@ -34,6 +38,9 @@ class EpochFile final : public EpochStore {
   std::optional<size_t> newest_slot_;  // Nullopt until the file has an intact slot.
   std::atomic<Epoch> pending_epoch_{};
   std::atomic<Epoch> stored_epoch_{};
+  mutable std::mutex branch_mutex_;  // Never held during I/O.
+  MapBranch pending_branch_;
+  MapBranch stored_branch_;
 };
 
 }  // namespace localemix

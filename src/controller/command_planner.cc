@@ -67,6 +67,31 @@ PlannedChange PlanCommand(const LocaleMap& map, const SetSiteState& command) {
   return change;
 }
 
+bool HasClientAddress(const Member& member, const Address& address) {
+  return member.role == MemberRole::kMixer &&
+         (member.client_address == address ||
+          std::ranges::count(member.extra_client_addresses, address) > 0);
+}
+
+// Ignores the addresses that `member` already has, since a stored map may hold duplicates.
+Result<> CheckClientAddresses(const LocaleMap& map, const Member& member) {
+  if (member.role != MemberRole::kMixer) return {};
+  std::vector<Address> addresses = {member.client_address};
+  std::ranges::copy(member.extra_client_addresses, std::back_inserter(addresses));
+  const Member* existing = map.FindMember(member.id);
+  for (const Address& address : addresses) {
+    if (existing != nullptr && HasClientAddress(*existing, address)) continue;
+    for (const Member& other : map.GetMembers()) {
+      if (!HasClientAddress(other, address)) continue;
+      return MakeError(fmt::format(
+          "{} {} belongs to member {}",
+          address == member.client_address ? "client_address" : "extra_client_addresses entry",
+          FormatAddress(address), ToInteger(other.id)));
+    }
+  }
+  return {};
+}
+
 PlannedChange PlanCommand(const LocaleMap& map, const PutMember& command) {
   Member member = command.member;
   if (member.id == kNoNode) return RejectCommand("member id must not be 0");
@@ -97,6 +122,9 @@ PlannedChange PlanCommand(const LocaleMap& map, const PutMember& command) {
   if (existing != nullptr && command.keeps_state) member.state = existing->state;
   if (existing != nullptr && command.keeps_extra_client_addresses) {
     member.extra_client_addresses = existing->extra_client_addresses;
+  }
+  if (const Result<> result = CheckClientAddresses(map, member); !result) {
+    return RejectCommand("{}", result.error());
   }
   if (existing == nullptr && map.GetMembers().size() >= kMaxMemberCount) {
     return RejectCommand("member {} exceeds the limit of {} members", ToInteger(member.id),

@@ -75,6 +75,27 @@ TEST_F(AdminApiTest, BadInputIsNamedAndChangesNothing) {
   EXPECT_EQ(Serialize(GetLeader().GetMap().ExportConfiguration()), configuration);
 }
 
+TEST_F(AdminApiTest, RefusesAKickTimeInAnotherUnitOrFarInTheFuture) {
+  constexpr int64_t kNowMs = 1'800'000'000'000;
+  const auto make_kick = [&](int64_t issued_before_ms) {
+    AdminRequest request{
+        "kickPlayer", {{"player_id", "7"}, {"issued_before_ms", std::to_string(issued_before_ms)}}};
+    request.time = UnixTime{kNowMs * 1ms};
+    return request;
+  };
+  for (const int64_t value :
+       {kNowMs / 1000, kNowMs + 25h / 1ms, kNowMs * 1000, kNowMs * 1'000'000}) {
+    ExpectError(
+        make_kick(value), 400,
+        "issued_before_ms " + std::to_string(value) + " must be a Unix time in milliseconds");
+  }
+  EXPECT_EQ(GetLeader().GetMap().GetRevocationTime(PlayerId{7}), UnixTime{});
+  for (const int64_t value : {kNowMs - 1000h / 1ms, kNowMs, kNowMs + 24h / 1ms}) {
+    FetchJson(make_kick(value));
+    EXPECT_EQ(GetLeader().GetMap().GetRevocationTime(PlayerId{7}), UnixTime{value * 1ms});
+  }
+}
+
 TEST_F(AdminApiTest, ChangingTheCapacityKeepsADrainAndExtraAddresses) {
   FetchJson({"setMemberState", {{"id", "1"}}, R"({"state": "draining"})"});
   json member = FetchJson({"getMap"})["members"][0];

@@ -279,7 +279,7 @@ TEST_P(LostBranchTest, ARestoreKeepsRunningMembersAndThoseAddedSince) {
   StartNode(NodeId{5});
   Member added = *GetLeader().GetMap().FindMember(NodeId{1});
   added.id = NodeId{10};
-  added.peer_address = GetAddress(added.id);
+  added.peer_address = added.client_address = GetAddress(added.id);
   ASSERT_TRUE(RunCommand(PutMember{added}));
   network.RunFor(2s);
   FetchJson({"restoreBackup", {}, backup_});
@@ -306,7 +306,7 @@ INSTANTIATE_TEST_SUITE_P(Disks, LostBranchTest, testing::Bool());
 TEST_F(LostDataTest, ARestoreRepeatsTheLostRemovalOfAnAddedMixer) {
   Member added = *GetLeader().GetMap().FindMember(NodeId{1});
   added.id = NodeId{10};
-  added.peer_address = GetAddress(added.id);
+  added.peer_address = added.client_address = GetAddress(added.id);
   ASSERT_TRUE(RunCommand(PutMember{added}));
   const MemoryMapDatabase old_database = database;
   ASSERT_TRUE(RunCommand(RemoveMember{added.id}));

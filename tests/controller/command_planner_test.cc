@@ -12,7 +12,8 @@ using testing::HasSubstr;
 constexpr NodeId kController{100};
 
 Member MakeMixer(uint32_t id) {
-  return {.id = NodeId{id}, .peer_address = MakeIpv4Address(0x7F000001, id), .capacity = 10};
+  const Address address = MakeIpv4Address(0x7F000001, id);
+  return {.id = NodeId{id}, .client_address = address, .peer_address = address, .capacity = 10};
 }
 
 class CommandPlannerTest : public testing::Test {
@@ -81,6 +82,33 @@ TEST_F(CommandPlannerTest, ErrorsNameTheFieldAndValue) {
   for (const auto& [command, expected_message] : cases) {
     EXPECT_THAT(ApplyCommand(command), HasSubstr(expected_message));
   }
+}
+
+TEST_F(CommandPlannerTest, RefusesAClientAddressOfAnotherMixer) {
+  Member first = MakeMixer(1);
+  first.extra_client_addresses = {MakeMixer(9).client_address};
+  ASSERT_EQ(ApplyCommand(PutMember{first}), "");
+  for (const Address& address : {first.client_address, first.extra_client_addresses[0]}) {
+    const std::string expected = FormatAddress(address) + " belongs to member 1";
+    Member second = MakeMixer(2);
+    second.client_address = address;
+    EXPECT_EQ(ApplyCommand(PutMember{second}), "client_address " + expected);
+    second = MakeMixer(2);
+    second.extra_client_addresses = {address};
+    EXPECT_EQ(ApplyCommand(PutMember{second}), "extra_client_addresses entry " + expected);
+  }
+}
+
+TEST_F(CommandPlannerTest, RestoresAndUpdatesMixersWithOneClientAddress) {
+  Member duplicate = MakeMixer(2);
+  duplicate.client_address = MakeMixer(1).client_address;
+  MapChange backup = map_.ExportConfiguration();
+  backup.members.upserted.push_back(duplicate);
+  ASSERT_EQ(ApplyCommand(RestoreMap{backup}), "");
+  EXPECT_THAT(map_.ExportConfiguration().members.upserted, testing::Contains(duplicate));
+  duplicate.capacity = 5;
+  EXPECT_EQ(ApplyCommand(PutMember{duplicate}), "");
+  EXPECT_EQ(ApplyCommand(PutMember{MakeMixer(2)}), "");
 }
 
 TEST_F(CommandPlannerTest, DrainingASiteSparesItsController) {

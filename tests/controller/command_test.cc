@@ -228,8 +228,11 @@ TEST_F(CommandTest, ARestoreBringsBackRemovedMembersBesideThoseAddedSinceTheBack
   ASSERT_TRUE(RunCommand(
       PutMember{{.id = NodeId{50}, .peer_address = GetAddress(NodeId{4}), .capacity = 1}, "Lima"}));
   ASSERT_TRUE(RunCommand(RemoveMember{NodeId{3}}));
-  ASSERT_TRUE(RunCommand(
-      PutMember{{.id = NodeId{3}, .peer_address = GetAddress(NodeId{51}), .capacity = 1}, "Lima"}));
+  ASSERT_TRUE(RunCommand(PutMember{{.id = NodeId{3},
+                                    .client_address = GetAddress(NodeId{51}),
+                                    .peer_address = GetAddress(NodeId{51}),
+                                    .capacity = 1},
+                                   "Lima"}));
 
   ASSERT_TRUE(RunCommand(RestoreMap{backup}));
   const LocaleMap& map = GetLeader().GetMap();

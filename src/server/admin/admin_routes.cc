@@ -9,6 +9,9 @@ namespace localemix {
 namespace {
 
 constexpr size_t kMaxSanctionsPerPage = 10'000;
+// As milliseconds this is in 1973, and as seconds after the year 5000.
+constexpr int64_t kMinIssuedBeforeMs = 100'000'000'000;
+constexpr Duration kMaxBackendClockLead = 24h;
 
 PlayerId ReadPlayerId(AdminCall& call, const std::string& name = "player_id") {
   return PlayerId{call.ReadIntegerParameter<uint64_t>(name)};
@@ -126,11 +129,24 @@ void HandleBan(AdminCall& call) {
   call.SubmitCommand(UpdateSanction{.player_id = ReadPlayerId(call), .is_banned = IsBanned});
 }
 
+Result<UnixTime> ConvertIssuedBefore(int64_t issued_before_ms, UnixTime now) {
+  const int64_t now_ms = now.time_since_epoch() / 1ms;
+  if (issued_before_ms >= kMinIssuedBeforeMs &&
+      issued_before_ms <= now_ms + kMaxBackendClockLead / 1ms) {
+    return UnixTime{issued_before_ms * 1ms};
+  }
+  return MakeError(
+      fmt::format("issued_before_ms {} must be a Unix time in milliseconds, at most {} hours after "
+                  "the controller's time {}",
+                  issued_before_ms, kMaxBackendClockLead / 1h, now_ms));
+}
+
 void HandleKick(AdminCall& call) {
   UpdateSanction kick{.player_id = ReadPlayerId(call), .kicked_at = call.GetTime()};
-  const int64_t issued_before_ms = call.ReadIntegerParameter<int64_t>(
-      "issued_before_ms", "0", 0, kDistantFuture.time_since_epoch() / 1ms);
-  if (issued_before_ms != 0) kick.issued_before = UnixTime{issued_before_ms * 1ms};
+  const int64_t issued_before_ms = call.ReadIntegerParameter<int64_t>("issued_before_ms", "0", 0);
+  if (issued_before_ms != 0) {
+    kick.issued_before = call.UnwrapResult(ConvertIssuedBefore(issued_before_ms, call.GetTime()));
+  }
   call.SubmitCommand(kick);
 }
 

@@ -38,8 +38,7 @@ a descendant. Treating such disks as unrelated would lose the descendant's write
 members now wait, and name both sides, if the majority depends on that question. The cost is an operator's step in the descendant's case.
 Test: `EtcdRecoveryTest.WaitsIfTheMajorityDependsOnAnUnrecordedHistory`. It replaces the half of `OneDiskSupersedesAMajorityOfItsAncestors` that required the guess.
 
-**Open.** An image that 0.2.0 installed and never used names no cluster of its data, and is still compared by position. Waiting there would
-stop every upgrade that follows an interrupted recovery. Test, expected to fail: `PassesOverAnUnrelatedImageOfThePreviousRelease`.
+**An image that 0.2.0 installed and never used** is in [etcd-unused-image.md](etcd-unused-image.md).
 
 **No bug.** A recovery stalls while members of 0.1.0 run beside newer ones, because 0.2.0 changed the image's path. The upgrade from 0.1.0 replaces all servers together.
 

@@ -88,6 +88,14 @@ TEST_F(EtcdDiskTest, DirectoryWithoutAnOriginHasAnIncompleteHistory) {
   EXPECT_EQ(ScanEtcdDisk(directory.GetPath()).value().history, (EtcdHistory{{1}, false}));
 }
 
+TEST_F(EtcdDiskTest, ImageWithoutAnOriginHasAHistoryOnlyBesideItsSource) {
+  WriteLog(1, {{2, 1}});
+  WriteLog(2, {{2, 1}, {kFoundingTerm, 2}});
+  EXPECT_EQ(ScanEtcdDisk(directory.GetPath()).value().history, (EtcdHistory{{1}, false}));
+  WriteLog(3, {{2, 1}, {2, 2}, {kFoundingTerm, 3}});
+  EXPECT_EQ(ScanEtcdDisk(directory.GetPath()).value().history, EtcdHistory{});
+}
+
 TEST_F(EtcdDiskTest, LaterDirectorySupersedesAnUnrelatedOneWithAGreaterPosition) {
   const auto unrelated = WriteDirectory(1, {9, 9}, {70, 71});
   const auto current = WriteDirectory(2, {2, 1}, {80});

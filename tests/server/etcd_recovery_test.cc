@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "server/etcd/etcd_disk.h"
-#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -185,16 +184,25 @@ TEST_F(EtcdRecoveryTest, UnusedImageDoesNotRuleOutLostCommits) {
   EXPECT_TRUE(CanLoseCommits(statuses, *statuses[0]));
 }
 
-using EtcdRecoveryKnownIssueTest = EtcdRecoveryTest;
-
 // An unused image of release 0.2.0 names no cluster. That of member 0 is from before a start with
 // empty disks.
-TEST_F(EtcdRecoveryKnownIssueTest, PassesOverAnUnrelatedImageOfThePreviousRelease) {
-  SetLogs({kNewest, kOld, kOld, kOld, kOld});
-  for (Result<EtcdStatus>& status : statuses) status->history = {{1}, false};
-  statuses[0]->history = {};
-  const size_t founder = SelectBootstrapMember(settings, statuses).value();
-  ExpectKnownFailure([&] { EXPECT_NE(founder, 0U); });
+TEST_F(EtcdRecoveryTest, UnrelatedImageOfThePreviousReleaseDoesNotSupersedeAMajority) {
+  for (const bool is_complete : {true, false}) {
+    SetLogs({kNewest, kOld, kOld, kOld, kOld});
+    for (Result<EtcdStatus>& status : statuses) status->history = {{1}, is_complete};
+    statuses[0]->history = {};
+    EXPECT_THAT(GetWaitReason(), HasSubstr("whether the data of a continues that of b, c, d, e"));
+    statuses[0] = EtcdStatus{};
+    EXPECT_EQ(SelectBootstrapMember(settings, statuses), 1U);
+  }
+}
+
+TEST_F(EtcdRecoveryTest, ImageOfThePreviousReleaseFoundsBesideItsSourceOrAMajorityOfImages) {
+  SetLogs({kNewest, kOld, kOld, kOld, kNewest});
+  for (const size_t index : {1, 2, 3, 4}) statuses[index]->history = {{1}, false};
+  EXPECT_EQ(SelectBootstrapMember(settings, statuses), 0U);
+  statuses[3] = statuses[4] = statuses[0];
+  EXPECT_EQ(SelectBootstrapMember(settings, statuses), 0U);
 }
 
 }  // namespace

@@ -93,9 +93,12 @@ Paths SelectDirectories(const ScannedDirectories& directories, EtcdDisk& disk) {
       continue;
     }
     if (log.position >= disk.log.position) {
+      // An unused image of release 0.2.0 has no history, so it takes that of its source directory.
+      if (log.position > disk.log.position || directory.GetDataHistory() != EtcdHistory{}) {
+        disk.history = directory.GetDataHistory();
+      }
       disk.newest_directory = path;
       disk.log.position = log.position;
-      disk.history = directory.GetDataHistory();
     }
     if (!directory.IsUsed()) continue;
     newest_used = std::max(newest_used, {log.position, path});

@@ -45,13 +45,23 @@ size_t FindBestDisk(const EtcdStatuses& statuses) {
   return std::ranges::max_element(statuses, {}, get_rank) - statuses.begin();
 }
 
+// An unused image of release 0.2.0 names no cluster. A disk at the same position is its source.
+const std::vector<uint64_t>& InferClusterIds(const EtcdStatuses& statuses, const EtcdStatus& disk) {
+  if (!disk.history.cluster_ids.empty()) return disk.history.cluster_ids;
+  const auto source = absl::c_find_if(statuses, [&](const Result<EtcdStatus>& status) {
+    return status && status->log.position == disk.log.position &&
+           !status->history.cluster_ids.empty();
+  });
+  return (source == statuses.end() ? disk : **source).history.cluster_ids;
+}
+
 // Returns the members that `founder` covers only if its unrecorded history includes their cluster.
 std::vector<std::string_view> ListUnprovenAncestors(const EtcdSettings& settings,
                                                     const EtcdStatuses& statuses,
                                                     const EtcdStatus& founder) {
-  const std::vector<uint64_t>& founder_ids = founder.history.cluster_ids;
+  const std::vector<uint64_t>& founder_ids = InferClusterIds(statuses, founder);
   std::vector<std::string_view> names;
-  for (size_t index = 0; index < statuses.size() && !founder_ids.empty(); ++index) {
+  for (size_t index = 0; index < statuses.size(); ++index) {
     if (!IsCovered(statuses[index], founder)) continue;
     const std::vector<uint64_t>& ids = statuses[index]->history.cluster_ids;
     if (!ids.empty() && !absl::c_linear_search(founder_ids, ids.back())) {

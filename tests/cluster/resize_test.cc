@@ -93,6 +93,16 @@ TEST_F(ResizeTest, TheIdOfARemovedMixerIsNotReused) {
   EXPECT_THAT(AddMixer("A", "127.0.0.6"), HasSubstr("mixer-11"));
 }
 
+TEST_F(ResizeTest, ARemovedMixerThatARestoreListsIsNotAdopted) {
+  AddMixer("A", "127.0.0.5");
+  RunCommand("localemix admin backup map.backup");
+  RunCommand("localemix cluster remove-mixer mixer-10");
+  RunCommand("localemix admin restore map.backup");
+  ASSERT_THAT(AddMixer("A", "127.0.0.5", 1), HasSubstr("belongs to member 10"));
+  RunCommand("localemix admin member remove 10");
+  EXPECT_THAT(AddMixer("A", "127.0.0.5"), HasSubstr("mixer-11"));
+}
+
 TEST_F(ResizeTest, OpensALayoutThatListsAHostTwice) {
   const std::string layout = ReadStateFile("cluster.toml");
   const std::string repeated =

@@ -94,8 +94,7 @@ Json DescribeMap(const LocaleMap& map) {
   Json& members = result["members"] = Json::array();
   for (const Member& member : map.GetMembers()) members.push_back(DescribeMember(member, map));
   for (const RemovedMember& member : map.GetHistory().removed_members) {
-    if (map.FindMember(member.id) == nullptr)
-      result["removed"]["member_ids"].push_back(ToInteger(member.id));
+    result["removed"]["member_ids"].push_back(ToInteger(member.id));
   }
   return result;
 }

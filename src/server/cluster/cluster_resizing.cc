@@ -47,8 +47,9 @@ Result<NodeId> ChooseNodeId(const ClusterLayout& layout, const MapMembers& map,
     highest_id = std::max(highest_id, member.id);
     if (member.peer_address != peer_address) continue;
     const std::string& member_site = map.site_names.at(member.site);
+    // A failed attempt has registered it, unless a restore has undone its removal.
     if (member.role == MemberRole::kMixer && !HasProcess(layout, member.id) &&
-        absl::EqualsIgnoreCase(member_site, site_name)) {
+        !map.removed_ids.contains(member.id) && absl::EqualsIgnoreCase(member_site, site_name)) {
       return member.id;
     }
     return MakeError(fmt::format(

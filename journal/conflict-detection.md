@@ -37,9 +37,9 @@ So a restore supersedes the store's map only if the restored history also knows 
 
 Tests: `MapConflictTest.DisksFromBeforeARestoreAreNoConflict`, and the opposite case `NewCommitsOnDisksFromBeforeARestoreAreAConflict`.
 
-**Open.** If the leader changed between the backup and the copy of the disks, that branch is unknown. Branches carry no time, so it cannot be told from new commits, and an operator must restore.
-No rule over the stored maps can fix it: this case's test and `NewCommitsOnDisksFromBeforeARestoreAreAConflict` commit the same records, before and after the restore,
-and need opposite results. Dating the branches was rejected on paper, because one slow clock would then make a repair erase acknowledged changes.
+**Open.** If the leader changed between the backup and the copy of the disks, that branch is unknown. It cannot be told from new commits, and an operator must restore.
+Only a clock could fix it: this case's test and `NewCommitsOnDisksFromBeforeARestoreAreAConflict` commit the same records, before and after the restore,
+and need opposite results. Trusting the branches' times (`dated-branches.md`) here was rejected on paper, because one slow clock would then make a repair erase acknowledged changes.
 So was collecting the mixers' stored branches in the restore: they name only the last leader, and none after `--mixers-gone`.
 Nothing is lost, and no read is wrong. Test: `MapConflictKnownIssueTest.DisksOfALaterLeaderFromBeforeARestoreAreNoConflict`.
 

@@ -42,7 +42,7 @@ class Controller::Impl {
                  sink),
         replica_(network_, task_runner),
         log_(store, replica_, task_runner, HashInteger(config.seed) + ToInteger(config.node_id),
-             std::bind_front(&Impl::HandleDelta, this)),
+             std::bind_front(&Impl::HandleDelta, this), config.clock_origin),
         maintainer_(GetMap()),
         survey_(config.node_id, initial_map_.members.upserted, HashInteger(config.seed), network_,
                 GetMap(), log_),

@@ -23,6 +23,10 @@ bool SupersedesMap(const MapHistory& history, const LocaleMap& map) {
          std::ranges::count(history.branches, branch.id, &MapBranch::id) > 0;
 }
 
+bool PrecedesRestore(const LocaleMap& map, const LocaleMap& restored_map) {
+  return restored_map.GetHistory().HasRestoreAfter(map.GetHistory().branches.back());
+}
+
 bool HaveDiverged(const LocaleMap& first, const LocaleMap& second) {
   return first.GetEpoch() != kNoEpoch && second.GetEpoch() != kNoEpoch &&
          !SupersedesMap(first.GetHistory(), second) && !SupersedesMap(second.GetHistory(), first);
@@ -38,12 +42,13 @@ bool MapLog::OperationTimer::TryStart(TimePoint now, Duration interval) {
 }
 
 MapLog::MapLog(MapStore& store, MapReplica& replica, TaskRunner& task_runner, uint64_t seed,
-               ApplyHandler apply_handler)
+               ApplyHandler apply_handler, ClockOrigin clock_origin)
     : store_(store),
       replica_(replica),
       task_runner_(task_runner),
       random_(seed),
-      apply_handler_(std::move(apply_handler)) {}
+      apply_handler_(std::move(apply_handler)),
+      clock_origin_(std::move(clock_origin)) {}
 
 void MapLog::Poll(TimePoint now, bool is_leader) {
   now_ = now;
@@ -151,13 +156,14 @@ void MapLog::CompareWithStore(const std::vector<DecodedRecord>& records) {
     }
   }
   if (!HaveDiverged(stored_map, replica_.GetMap()) ||
-      stored_map.GetHistory().restore_epoch > replica_.GetMap().GetEpoch())
+      PrecedesRestore(replica_.GetMap(), stored_map))
     return;
   replica_.AddConflictingMap(replica_.GetMap());
   replica_.ClearMap();
 }
 
 void MapLog::ObserveBranch(const MapBranch& branch) {
+  RaiseMinRestoreEpoch(branch.GetMinRestoreEpoch());
   if (branch.last_epoch <= GetLostBranchEpoch() ||
       !replica_.GetMap().GetHistory().HasLostBranch(branch))
     return;
@@ -249,7 +255,7 @@ void MapLog::ApplyFetchedSnapshot(ByteView encoded_snapshot) {
   const auto apply_records = [this](const std::vector<DecodedRecord>& records) {
     const LocaleMap& map = replica_.GetMap();
     for (const DecodedRecord& record : records) {
-      if (!record.map || record.map->GetEpoch() < map.GetHistory().restore_epoch) return;
+      if (!record.map || PrecedesRestore(*record.map, map)) return;
       if (HaveDiverged(*record.map, map)) {
         replica_.AddConflictingMap(*record.map);
         ObserveEpoch(record.map->GetEpoch());
@@ -265,7 +271,13 @@ void MapLog::ApplyFetchedSnapshot(ByteView encoded_snapshot) {
 Epoch MapLog::SelectUnusedEpoch(UnixTime wall_time) const {
   // Commits are more than 1 ms apart, so no lost epoch can have overtaken the clock.
   const auto milliseconds = static_cast<uint64_t>(wall_time.time_since_epoch() / 1ms);
-  return Epoch{std::max(ToInteger(highest_epoch_) + 1, milliseconds)};
+  Epoch epoch{std::max(ToInteger(highest_epoch_) + 1, milliseconds)};
+  // A clock that was ahead may have dated a branch.
+  std::vector<MapBranch> branches = replica_.GetMap().GetHistory().branches;
+  for (const auto& entry : GetConflictingMaps())
+    branches.push_back(entry.second.GetHistory().branches.back());
+  for (const MapBranch& branch : branches) epoch = std::max(epoch, branch.GetMinRestoreEpoch());
+  return std::max(epoch, min_restore_epoch_);
 }
 
 void MapLog::ProposeDelta(MapDelta delta, ProposalCallback callback) {
@@ -279,7 +291,8 @@ void MapLog::ProposeDelta(MapDelta delta, ProposalCallback callback) {
       // The local map's changes are lost, so a later restore of it must apply its members.
       if (restored.IncludesHistory(map.GetHistory())) history.branches.clear();
     }
-    delta.change.history = history.BeginBranch(delta.proposal_id, restored);
+    const uint64_t branch_id = MakeBranchId(clock_origin_.ToUnixTime(now_), delta.proposal_id);
+    delta.change.history = history.BeginBranch(branch_id, restored);
   }
   proposal_ = std::make_shared<Proposal>(
       Proposal{.delta = std::move(delta),

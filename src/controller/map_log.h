@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/clock_origin.h"
 #include "controller/map_store.h"
 #include "map/map_replica.h"
 
@@ -17,7 +18,7 @@ class MapLog {
   using ProposalCallback = std::function<void(bool is_committed)>;
 
   MapLog(MapStore& store, MapReplica& replica, TaskRunner& task_runner, uint64_t seed,
-         ApplyHandler apply_handler);
+         ApplyHandler apply_handler, ClockOrigin clock_origin = {});
 
   // Starts the operations that are due. Only the leader writes heartbeats and compacts.
   void Poll(TimePoint now, bool is_leader);
@@ -34,8 +35,12 @@ class MapLog {
   // `epoch` is known to have been committed.
   void ObserveEpoch(Epoch epoch) { highest_epoch_ = std::max(highest_epoch_, epoch); }
   Epoch GetHighestSeenEpoch() const { return highest_epoch_; }
-  // Returns an epoch above every one that was ever committed, whether or not it was seen.
+  // Returns an epoch above every one that was ever committed, whether or not it was seen. A restore
+  // with that epoch supersedes every known branch.
   Epoch SelectUnusedEpoch(UnixTime wall_time) const;
+  void RaiseMinRestoreEpoch(Epoch epoch) {
+    min_restore_epoch_ = std::max(min_restore_epoch_, epoch);
+  }
   Epoch GetStoreEpoch() const { return read_epoch_; }
   // While the store is rolled back, applies the snapshot of another server's map if that succeeds
   // the local one. If neither succeeds the other, it becomes a conflicting map.
@@ -129,6 +134,7 @@ class MapLog {
   TaskRunner& task_runner_;
   Random random_;
   ApplyHandler apply_handler_;
+  ClockOrigin clock_origin_;
   TimePoint now_ = kDistantPast;
   OperationTimer read_timer_, append_timer_, heartbeat_timer_, compaction_timer_;
   std::shared_ptr<Proposal> proposal_;
@@ -139,8 +145,9 @@ class MapLog {
   uint64_t completed_read_ = 0;
   uint64_t last_read_before_append_ = 0;  // The last one that started before an append succeeded.
   Epoch highest_epoch_{};
-  Epoch read_epoch_{};      // The store's epoch at the last read.
-  Epoch compared_epoch_{};  // The store's epoch at the last CompareWithStore of this rollback.
+  Epoch min_restore_epoch_{};  // Of the branches that mixers have stored.
+  Epoch read_epoch_{};         // The store's epoch at the last read.
+  Epoch compared_epoch_{};     // The store's epoch at the last CompareWithStore of this rollback.
   bool is_rolled_back_ = false;
   std::optional<MapBranch> lost_branch_;
   Digest head_digest_ = 0;     // The store's, at the last read or append.

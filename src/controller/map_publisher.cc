@@ -20,30 +20,30 @@ MapPublisher::MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& lo
       maintainer_(maintainer),
       clock_origin_(std::move(clock_origin)),
       reply_handler_(std::move(reply_handler)) {
-  SetMapMessageHandler(
-      network_, [this](TimePoint arrival, NodeId sender, const MapMessage& message) {
-        if (const auto* request = std::get_if<EpochRequest>(&message)) {
-          AnswerEpochRequest(sender, *request);
-        } else if (const auto* epoch_reply = std::get_if<EpochReply>(&message)) {
-          reply_handler_(sender, *epoch_reply);
-        } else if (const auto* fetch = std::get_if<FetchRequest>(&message)) {
-          replica_.AnswerFetch(sender, *fetch);
-        } else if (const auto* reply = std::get_if<FetchReply>(&message)) {
-          for (const ByteView record : reply->deltas) log_.ApplyFetchedSnapshot(record);
-        } else if (const auto* report = std::get_if<KickReport>(&message)) {
-          maintainer_.HandleKickReport(report->kick);
-        } else if (const auto* time_request = std::get_if<TimeRequest>(&message)) {
-          const MapMessage time_reply =
-              TimeReply{time_request->stamp, clock_origin_.ToUnixTime(arrival)};
-          network_.SendMessage(sender, PeerChannel::kMap, Serialize(time_reply));
-        } else if (const auto* conflict = std::get_if<ConflictReport>(&message)) {
-          HandleConflictReport(arrival, sender, conflict->branch);
-        } else if (const auto* conflict_request = std::get_if<ConflictRequest>(&message)) {
-          replica_.AnswerConflictRequest(sender, *conflict_request);
-        } else if (const auto* loss = std::get_if<LostBranchReport>(&message)) {
-          log_.ObserveBranch(loss->branch);
-        }
-      });
+  SetMapMessageHandler(network_, [this](TimePoint arrival, NodeId sender,
+                                        const MapMessage& message) {
+    if (const auto* request = std::get_if<EpochRequest>(&message)) {
+      AnswerEpochRequest(sender, *request);
+    } else if (const auto* epoch_reply = std::get_if<EpochReply>(&message)) {
+      reply_handler_(sender, *epoch_reply);
+    } else if (const auto* fetch = std::get_if<FetchRequest>(&message)) {
+      replica_.AnswerFetch(sender, *fetch);
+    } else if (const auto* reply = std::get_if<FetchReply>(&message)) {
+      for (const ByteView record : reply->deltas) log_.ApplyFetchedSnapshot(record);
+    } else if (const auto* report = std::get_if<KickReport>(&message)) {
+      maintainer_.HandleKickReport(report->kick);
+    } else if (const auto* time_request = std::get_if<TimeRequest>(&message)) {
+      const MapMessage time_reply = TimeReply{
+          time_request->stamp, clock_origin_.ToUnixTime(arrival), replica_.GetMap().GetVersion()};
+      network_.SendMessage(sender, PeerChannel::kMap, Serialize(time_reply));
+    } else if (const auto* conflict = std::get_if<ConflictReport>(&message)) {
+      HandleConflictReport(arrival, sender, conflict->branch);
+    } else if (const auto* conflict_request = std::get_if<ConflictRequest>(&message)) {
+      replica_.AnswerConflictRequest(sender, *conflict_request);
+    } else if (const auto* loss = std::get_if<LostBranchReport>(&message)) {
+      log_.ObserveBranch(loss->branch);
+    }
+  });
 }
 
 void MapPublisher::HandleConflictReport(TimePoint arrival, NodeId sender, const MapBranch& branch) {

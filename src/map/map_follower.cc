@@ -89,7 +89,8 @@ void MapFollower::RequestEpochs(TimePoint now) {
 void MapFollower::HandleMessage(TimePoint /*arrival*/, NodeId sender, const EpochRequest& request) {
   const MapMessage reply = EpochReply{.session_id = request.session_id,
                                       .epoch = GetMap().GetEpoch(),
-                                      .highest_seen_epoch = GetHighestSeenEpoch()};
+                                      .highest_seen_epoch = GetHighestSeenEpoch(),
+                                      .min_restore_epoch = stored_branch_.GetMinRestoreEpoch()};
   network_.SendMessage(sender, PeerChannel::kMap, Serialize(reply));
 }
 
@@ -132,6 +133,9 @@ void MapFollower::HandleMessage(TimePoint arrival, NodeId sender, const MessageP
 void MapFollower::HandleMessage(TimePoint arrival, NodeId sender, const TimeReply& reply) {
   if (sender == GetLeader() && arrival - reply.echoed_stamp <= kMaxTimeRoundTrip)
     time_reply_ = reply;
+  if (reply.version.epoch == GetMap().GetEpoch() && reply.version != GetMap().GetVersion()) {
+    replica_.AddConflictingMap(GetMap());
+  }
 }
 
 std::optional<UnixTime> MapFollower::ToLeaderTime(TimePoint time) const {
@@ -177,7 +181,7 @@ void MapFollower::ApplyPendingDeltas() {
 
 void MapFollower::UpdateStoredBranch() {
   const MapHistory history = GetMap().GetHistory();
-  if (history.SupersedesBranch(stored_branch_)) {
+  if (stored_branch_.last_epoch == kNoEpoch || history.SupersedesBranch(stored_branch_)) {
     stored_branch_ = history.branches.back();
     store_.StoreBranch(stored_branch_);
     next_loss_report_time_.reset();

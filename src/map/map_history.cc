@@ -7,8 +7,19 @@ namespace localemix {
 namespace {
 
 constexpr size_t kMaxRemovedMemberCount = 4096;
+constexpr int kBranchTimeShift = 22;
 
 }  // namespace
+
+Epoch MapBranch::GetMinRestoreEpoch() const {
+  const uint64_t start_ms = id % 2 == 0 ? id >> kBranchTimeShift : 0;
+  return Epoch{std::max(ToInteger(last_epoch), start_ms) + 1};
+}
+
+uint64_t MakeBranchId(UnixTime start_time, uint64_t random_bits) {
+  const uint64_t start_ms = std::max<int64_t>(start_time.time_since_epoch() / 1ms, 1);
+  return (start_ms << kBranchTimeShift | random_bits >> (64 - kBranchTimeShift)) & ~uint64_t{1};
+}
 
 bool MapHistory::HasRemovedMember(const RemovedMember& member) const {
   return std::ranges::count(removed_members, member) > 0;
@@ -26,6 +37,12 @@ bool MapHistory::IncludesHistory(const MapHistory& other) const {
   // A branch's ancestors never change.
   const auto own = std::ranges::find(branches, other.branches.back().id, &MapBranch::id);
   return own != branches.end() && own->last_epoch >= other.branches.back().last_epoch;
+}
+
+bool MapHistory::HasRestoreAfter(const MapBranch& branch) const {
+  const bool is_known = std::ranges::count(branches, branch.id, &MapBranch::id) > 0;
+  return is_known ? restore_epoch > branch.last_epoch
+                  : restore_epoch >= branch.GetMinRestoreEpoch();
 }
 
 MapHistory MapHistory::BeginBranch(uint64_t new_id, const MapHistory& other) const {

@@ -22,7 +22,8 @@ struct EpochReply {
   // `epoch` includes a linearizable read that started after the session's first request arrived.
   bool is_linearizable = false;
   Epoch highest_seen_epoch{};  // Includes the sender's disk.
-  LOCALEMIX_FIELDS(session_id, epoch, is_linearizable, highest_seen_epoch)
+  Epoch min_restore_epoch{};   // Of a mixer's stored branch.
+  LOCALEMIX_FIELDS(session_id, epoch, is_linearizable, highest_seen_epoch, min_restore_epoch)
 };
 
 // Asks for the deltas after `epoch`. kNoEpoch asks for a snapshot.
@@ -59,7 +60,8 @@ struct TimeRequest {
 struct TimeReply {
   TimePoint echoed_stamp{};
   UnixTime time{};
-  LOCALEMIX_FIELDS(echoed_stamp, time)
+  MapVersion version;  // Of the sender's map. Reveals two histories at one epoch.
+  LOCALEMIX_FIELDS(echoed_stamp, time, version.epoch, version.digest)
 };
 
 // A part of the encoding of a large message.

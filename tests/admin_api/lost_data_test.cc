@@ -559,7 +559,26 @@ TEST_F(LostDataKnownIssueTest, NoReadLacksAChangeAfterAnUnforcedRollback) {
   ExpectKnownFailure([&] { EXPECT_EQ(response.status, 503) << response.body; });
 }
 
-// The two tests above assert that this state never arises. From it on, every check applies.
+TEST_F(UnforcedRollbackTest, IsNoticedWhenAMixerReturnsAtAnEqualEpoch) {
+  ClearObservedCommitsAfter(database.epoch);  // See AnUnforcedRollbackReusesNoEpoch.
+  StartNodes(MemberRole::kController);
+  network.RunFor(3s);
+  ReportingMixer& mixer = *mixers[NodeId{2}];
+  const Epoch lost_epoch = mixer.follower.GetMap().GetEpoch();
+  while (database.epoch < lost_epoch) ASSERT_TRUE(RunCommand(AddSite{"Lima"}));
+  disconnected_nodes.erase(NodeId{2});
+  mixer.listeners.clear();                    // Their placement would be a commit.
+  for (int count = 0; count < 10; ++count) {  // As a mixer's KickTracker does.
+    mixer.network.SendMessage(mixer.follower.GetLeader(), PeerChannel::kMap,
+                              Serialize(MapMessage(TimeRequest{})));
+    network.RunFor(500ms);
+  }
+  ASSERT_EQ(database.epoch, lost_epoch);
+  ASSERT_EQ(GetStatus().store_fault, StoreFault::kLostData);
+  EXPECT_TRUE(GetController(receiver_).FindConflictingMap().value().GetSanction(kPlayer).is_banned);
+}
+
+// LostDataKnownIssueTest asserts that this state never arises. From it on, every check applies.
 class OvertakenRollbackTest : public UnforcedRollbackTest {
  protected:
   void SetUp() override {

@@ -137,6 +137,47 @@ TEST_F(MapConflictTest, NewCommitsOnDisksFromBeforeARestoreAreAConflict) {
   EXPECT_TRUE(DetectsConflict(third_));
 }
 
+// `second_` commits on empty disks. Then disks return that have a restore at 100 s.
+class EarlierRestoreTest : public MapConflictTest {
+ protected:
+  void CommitOnEmptyDisksAt(TimePoint time) {
+    backup_history_.restore_epoch = Epoch{100'000};
+    ASSERT_TRUE(
+        first_.CommitDelta({.epoch = Epoch{100'000}, .change = {.history = backup_history_}}));
+    const MemoryMapDatabase disks = std::exchange(database_, {});
+    second_.now = time;
+    second_.ReadAndCommitBan(2);
+    database_ = disks;
+  }
+};
+
+TEST_F(EarlierRestoreTest, AControllerKeepsTheMapOfALaterHistory) {
+  CommitOnEmptyDisksAt(TimePoint{200s});
+  EXPECT_TRUE(DetectsConflict(second_));
+}
+
+TEST_F(EarlierRestoreTest, AMixerKeepsTheMapOfALaterHistoryAndAControllerAcceptsIt) {
+  CommitOnEmptyDisksAt(TimePoint{200s});
+  first_.log.ApplyFetchedSnapshot(EncodeDelta(second_.replica.GetMap().MakeSnapshot()));
+  EXPECT_TRUE(DetectsConflict(first_));
+  second_.replica.ReplaceMap(first_.replica.GetMap());
+  EXPECT_EQ(second_.replica.GetConflictingMaps().size(), 1);
+}
+
+TEST_F(EarlierRestoreTest, ARestoreWithASlowerClockEndsTheConflict) {
+  CommitOnEmptyDisksAt(TimePoint{200s});
+  ASSERT_TRUE(DetectsConflict(second_));
+  const Epoch epoch = backup_history_.restore_epoch = second_.log.SelectUnusedEpoch(UnixTime{150s});
+  ASSERT_TRUE(second_.CommitDelta({.epoch = epoch, .change = {.history = backup_history_}}));
+  second_.RunFor(1s);
+  EXPECT_TRUE(second_.log.IsSynchronized());
+}
+
+TEST_F(EarlierRestoreTest, AHistoryFromBeforeItIsNoConflict) {
+  CommitOnEmptyDisksAt(TimePoint{50s});
+  EXPECT_FALSE(DetectsConflict(second_));
+}
+
 using MapConflictKnownIssueTest = MapConflictTest;
 
 TEST_F(MapConflictKnownIssueTest, DisksOfALaterLeaderFromBeforeARestoreAreNoConflict) {

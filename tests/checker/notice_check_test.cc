@@ -149,6 +149,22 @@ TEST_F(NoticeCheckTest, ShareLeavesOutAFrameThatIsLostDirectlyAfterItsSpeakersTe
   EXPECT_EQ(GetMetric("notice_judged_seconds"), 7);
 }
 
+TEST_F(NoticeCheckTest, ShareLeavesOutTheEndOfALongJoinByTheDistanceAtThatTime) {
+  const auto add_waiting_speaker = [&](float distance, TalkSpurt spurt) {
+    TracePlayer& player = AddPlayer({500, 0, 0}, {spurt});
+    player.waypoints.push_back({1s, {distance, 0, 0}, MoveKind::kTeleport});
+    return player.id;
+  };
+  const PlayerId near_id = add_waiting_speaker(79, {2s, 5800ms});
+  const PlayerId far_id = add_waiting_speaker(81, {2s, 7800ms});
+  const PlayerId refused_id = add_waiting_speaker(79, {2s, kEndTime});
+  GenerateEvidence();
+  RemoveEmissions({0s, 5600ms}, near_id);
+  RemoveEmissions({0s, 7600ms}, far_id);
+  RemoveEmissions({0s, kEndTime + 1s}, refused_id);
+  EXPECT_EQ(GetMetric("notice_judged_seconds"), 6);
+}
+
 TEST_F(NoticeCheckTest, ShareLeavesOutLossThatOnlyAnotherListenerOfTheMixerShows) {
   setup.checked_listeners.push_back(AddPlayer({85, 0, 0}).id);
   setup.checked_listeners.push_back(AddPlayer({-85, 0, 0}).id);

@@ -68,6 +68,29 @@ void AppendTeleportLossTimes(const RunFacts& facts, const PlayerFacts& speaker,
   }
 }
 
+// What a speaker says before its join has completed is lost, although it is not required.
+void AppendJoinLossTimes(const PlayerFacts& speaker, const PlayerFacts& listener, double radius,
+                         std::vector<Interval>& times) {
+  // From the end of a mixer's refusals until its first emission.
+  constexpr Duration kAdmissionDuration = 1s;
+  const auto is_near = [&](Duration time) {
+    return GetDistance(*speaker.trace, *listener.trace, time) <= radius;
+  };
+  for (uint32_t index = 0; index < speaker.sessions.size(); ++index) {
+    auto [start, end] = speaker.sessions[index];
+    const Duration served_time = std::min(end, speaker.history.FindFirstOutput(index + 1));
+    if (served_time <= start) continue;
+    if (!is_near(start)) {
+      if (served_time == end || !is_near(served_time)) continue;
+      start = std::max(start, served_time - kAdmissionDuration);
+    }
+    for (const FrameRun& spurt : speaker.history.FindSpurts({start, served_time})) {
+      AppendInterval(times, RoundToSeconds(std::max(spurt.first_capture, start),
+                                           std::min(spurt.last_capture, served_time)));
+    }
+  }
+}
+
 // A frame that starts before its predecessor has ended cuts off the rest of that one.
 void AppendCutTimes(const PairHistory& pair, std::vector<Interval>& times) {
   Duration cut_duration{};
@@ -109,16 +132,7 @@ void AppendLossTimes(const RunFacts& facts, const ListenerAudit& audit,
       if (GetDistance(*speaker->trace, *listener.trace, time) <= radius) add_frames(time, time);
     }
     AppendTeleportLossTimes(facts, *speaker, listener, times);
-    // What a speaker says before its join has completed is lost, although it is not required.
-    for (uint32_t index = 0; index < speaker->sessions.size(); ++index) {
-      const auto [start, end] = speaker->sessions[index];
-      const Duration served_time = std::min(end, speaker->history.FindFirstOutput(index + 1));
-      if (served_time <= start || GetDistance(*speaker->trace, *listener.trace, start) > radius)
-        continue;
-      for (const FrameRun& spurt : speaker->history.FindSpurts({start, served_time})) {
-        add_frames(std::max(spurt.first_capture, start), std::min(spurt.last_capture, served_time));
-      }
-    }
+    AppendJoinLossTimes(*speaker, listener, radius, times);
   }
 }
 

@@ -1,6 +1,7 @@
 // `localemix etcd` with corrupt, unrelated and full disks, and after an operator's intervention.
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <sys/resource.h>
 
@@ -141,6 +142,23 @@ TEST_F(EtcdFaultTest, RecoveryPassesOverAFounderWithACorruptRecord) {
   ExpectMapRecord();
   ExpectAcknowledgedKeys(all);
   EXPECT_THAT(ReadLog(0), HasSubstr("etcd_data_corrupt"));
+}
+
+TEST_F(EtcdFaultTest, RecoveryIgnoresDamageThatFollowsTheVerificationsRead) {
+  WriteMapRecord();
+  KillWithNewestLogOnFirstMember();
+  const fs::path database = GetDatabase(0);
+  const fs::path damaged_database = directory.GetPath() / "damaged_database";
+  ASSERT_TRUE(WriteFileAtomically(
+      damaged_database, absl::StrReplaceAll(ReadDatabase(0), {{kSiteName, kCorruptSiteName}})));
+  // The creation of the verification's directory changes this time.
+  const fs::file_time_type write_time = fs::last_write_time(GetDisk(0));
+  StartMembers({1, 2, 3, 4, 0});
+  ASSERT_TRUE(WaitUntil([&] { return fs::last_write_time(GetDisk(0)) != write_time; }, 60s));
+  std::error_code error;  // After a stall of this process, the recovery has deleted the directory.
+  fs::rename(damaged_database, database, error);
+  ExpectMapRecord();
+  ExpectAcknowledgedKeys(all);
 }
 
 TEST_F(EtcdFaultTest, RecoveryPassesOverACorruptDatabaseHeaderAndACorruptLog) {

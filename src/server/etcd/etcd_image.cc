@@ -77,11 +77,10 @@ void ReplaceMembers(uint64_t term, const RaftMembers& members, EtcdImage& image)
 
 }  // namespace
 
-Result<EtcdImage> CreateEtcdImage(const fs::path& etcd_directory, uint64_t founding_term,
-                                  const RaftMembers& members) {
+Result<EtcdImage> ReadEtcdImage(const fs::path& etcd_directory) {
   Result<StoredLog> stored = ReadEtcdLog(etcd_directory);
   if (!stored) return MakeError(stored.error());
-  EtcdImage image{GenerateSeed(), members, std::move(stored->log)};
+  EtcdImage image{.log = std::move(stored->log)};
   for (const auto& [file, field] : ListFiles(etcd_directory, image)) {
     std::error_code error;  // ReadFile reports it.
     if (!fs::exists(file, error) && !error) continue;
@@ -96,8 +95,21 @@ Result<EtcdImage> CreateEtcdImage(const fs::path& etcd_directory, uint64_t found
     return MakeError(fmt::format("{} is corrupt: it lacks log entries, a snapshot or the database",
                                  etcd_directory.string()));
   }
+  return image;
+}
+
+EtcdImage AssignNewCluster(EtcdImage image, uint64_t founding_term, const RaftMembers& members) {
+  image.cluster_id = GenerateSeed();
+  image.members = members;
   ReplaceMembers(founding_term, members, image);
   return image;
+}
+
+Result<EtcdImage> CreateEtcdImage(const fs::path& etcd_directory, uint64_t founding_term,
+                                  const RaftMembers& members) {
+  return ReadEtcdImage(etcd_directory).map([&](EtcdImage image) {
+    return AssignNewCluster(std::move(image), founding_term, members);
+  });
 }
 
 void AppendKey(std::string_view key, EtcdImage& image) {

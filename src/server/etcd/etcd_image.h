@@ -20,7 +20,11 @@ struct EtcdImage {
   LOCALEMIX_FIELDS(cluster_id, members, log, database, snapshot, received_database)
 };
 
-// `etcd_directory` need not exist: the new cluster is then empty. `members` have unused IDs.
+// Returns the data, without a cluster. `etcd_directory` need not exist: the data is then empty.
+Result<EtcdImage> ReadEtcdImage(const std::filesystem::path& etcd_directory);
+// Makes the result of ReadEtcdImage the image of a new cluster. `members` have unused IDs.
+EtcdImage AssignNewCluster(EtcdImage image, uint64_t founding_term, const RaftMembers& members);
+// Both steps.
 Result<EtcdImage> CreateEtcdImage(const std::filesystem::path& etcd_directory,
                                   uint64_t founding_term, const RaftMembers& members);
 

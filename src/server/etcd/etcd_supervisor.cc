@@ -89,8 +89,7 @@ class EtcdSupervisor {
     const Result<size_t> founder = SelectBootstrapMember(settings_, statuses);
     if (!founder) return ReportWait(founder.error());
     if (!is_stable || settings_.members[*founder].name != settings_.name) return {};
-    const bool needs_verification =
-        status_.log.position > LogPosition{} && verified_directory_ != disk_.newest_directory;
+    const bool needs_verification = status_.log.position > LogPosition{} && !verified_data_;
     return needs_verification ? VerifyNewestDirectory(statuses) : FoundCluster(statuses);
   }
 
@@ -128,8 +127,10 @@ class EtcdSupervisor {
 
   // The next steps select the founder again, without this directory if it is corrupt.
   Result<> VerifyNewestDirectory(const EtcdStatuses& statuses) {
+    Result<EtcdImage> data = ReadEtcdImage(disk_.newest_directory);
     const Result<std::optional<std::string>> corruption =
-        FindCorruption(settings_, disk_.newest_directory, SelectFoundingTerm(statuses));
+        data ? FindCorruption(settings_, *data, SelectFoundingTerm(statuses))
+             : std::optional(data.error());
     step_interval_ = kMinStepInterval;
     if (corruption && *corruption) {
       disk_.corrupt_directories[disk_.newest_directory] = **corruption;
@@ -137,7 +138,7 @@ class EtcdSupervisor {
     }
     // This may be the only copy of an acknowledged entry, so it must not be passed over.
     if (!corruption) LogWarning("etcd_not_verified", {{"error", corruption.error()}});
-    verified_directory_ = disk_.newest_directory;
+    verified_data_ = std::move(*data);
     return {};
   }
 
@@ -150,8 +151,11 @@ class EtcdSupervisor {
     }
     const LogPosition position = status_.log.position;
     LogInfo("etcd_founding", {{"term", position.term}, {"index", position.index}});
-    return CreateEtcdImage(disk_.newest_directory, SelectFoundingTerm(statuses), members)
-        .and_then([&](EtcdImage image) {
+    // A second read of the disk could return other bytes than the verified ones.
+    return (verified_data_ ? std::move(*verified_data_) : ReadEtcdImage(disk_.newest_directory))
+        .and_then([&](EtcdImage data) {
+          EtcdImage image =
+              AssignNewCluster(std::move(data), SelectFoundingTerm(statuses), members);
           if (CanLoseCommits(statuses, status_)) AppendKey(kForcedRecoveryKey, image);
           status_.state = EtcdState::kInstalling;
           status_.history.cluster_ids.push_back(image.cluster_id);
@@ -202,6 +206,7 @@ class EtcdSupervisor {
 
   Result<> SpawnEtcd(const RaftMembers& members_to_join) {
     LogInfo("etcd_starting", {{"name", settings_.name}, {"is_learner", !members_to_join.empty()}});
+    verified_data_.reset();
     has_served_ = false;
     is_learner_ = !members_to_join.empty();
     step_interval_ = kMinStepInterval;
@@ -353,7 +358,7 @@ class EtcdSupervisor {
     quorum_.reset();
     wait_reason_.clear();
     step_interval_ = kMinStepInterval;
-    verified_directory_.clear();
+    verified_data_.reset();
     return ScanEtcdDisk(settings_.data_directory, disk_.corrupt_directories)
         .map([&](EtcdDisk disk) {
           disk_ = std::move(disk);
@@ -406,8 +411,8 @@ class EtcdSupervisor {
   EtcdMembership own_member_;
   std::optional<EtcdQuorum> quorum_;
   EtcdStatus status_;
-  EtcdDisk disk_;                             // As of the last stop.
-  std::filesystem::path verified_directory_;  // Since the last stop.
+  EtcdDisk disk_;                           // As of the last stop.
+  std::optional<EtcdImage> verified_data_;  // Of `disk_`, until etcd starts.
   Duration rejoin_backoff_{};
   TimePoint rejoin_time_;     // When the current or next rejoin starts.
   int preemption_count_ = 0;  // Since the last complete rejoin.

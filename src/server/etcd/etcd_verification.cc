@@ -10,7 +10,6 @@
 #include "protocol/cipher.h"
 #include "server/etcd/etcd_arguments.h"
 #include "server/etcd/etcd_disk.h"
-#include "server/etcd/etcd_image.h"
 #include "server/etcd/etcd_process.h"
 #include "server/etcd/etcd_records.h"
 #include "server/process/files.h"
@@ -112,13 +111,11 @@ Result<> VerifyStoredMap(const Address& client_address, const fs::path& secrets_
 }
 
 Result<std::optional<std::string>> FindCorruption(const EtcdSettings& settings,
-                                                  const fs::path& etcd_directory,
-                                                  uint64_t founding_term) {
+                                                  const EtcdImage& data, uint64_t founding_term) {
   const RaftMembers members = {
       {GenerateSeed(), FormatEtcdUrl(settings.GetOwnMember().peer_address)}};
-  const Result<EtcdImage> image = CreateEtcdImage(etcd_directory, founding_term, members);
-  if (!image) return image.error();
-  const Result<Result<>> verification = VerifyImage(settings, *image);
+  const Result<Result<>> verification =
+      VerifyImage(settings, AssignNewCluster(data, founding_term, members));
   if (!verification) return MakeError(verification.error());
   if (*verification) return std::nullopt;
   // The data is at fault only if an empty store passes.

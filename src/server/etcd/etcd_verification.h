@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "server/config/settings.h"
+#include "server/etcd/etcd_image.h"
 
 namespace localemix {
 
@@ -16,11 +17,11 @@ inline constexpr int kVerificationAttemptCount = 3;
 Result<> VerifyStoredMap(const Address& client_address,
                          const std::filesystem::path& secrets_directory, int attempt_count);
 
-// Runs etcd on a temporary copy of `etcd_directory`, while this member is stopped. Returns what is
-// wrong with the data, or nullopt if it is intact. Fails if no etcd can run on this host.
+// Runs etcd on a temporary copy of `data`, from ReadEtcdImage, while this member is stopped.
+// Returns what is wrong with the data, or nullopt if it is intact. Fails if no etcd can run on this
+// host.
 Result<std::optional<std::string>> FindCorruption(const EtcdSettings& settings,
-                                                  const std::filesystem::path& etcd_directory,
-                                                  uint64_t founding_term);
+                                                  const EtcdImage& data, uint64_t founding_term);
 
 // Deletes the copy that an interrupted FindCorruption has left.
 void RemoveVerificationCopies(const EtcdSettings& settings);

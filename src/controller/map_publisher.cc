@@ -47,10 +47,14 @@ MapPublisher::MapPublisher(PeerNetwork& network, MapReplica& replica, MapLog& lo
 }
 
 void MapPublisher::HandleConflictReport(TimePoint arrival, NodeId sender, const MapBranch& branch) {
-  if (arrival < next_conflict_request_time_ || replica_.GetMap().GetEpoch() == kNoEpoch ||
+  // An operator must not save an older map while the request for a newer one waits.
+  const bool is_due =
+      arrival >= next_conflict_request_time_ || branch.last_epoch > requested_conflict_epoch_;
+  if (!is_due || replica_.GetMap().GetEpoch() == kNoEpoch ||
       replica_.GetConflictingMaps().contains(branch.last_epoch) ||
       replica_.GetMap().GetHistory().SupersedesBranch(branch))
     return;
+  requested_conflict_epoch_ = branch.last_epoch;
   next_conflict_request_time_ = arrival + kConflictRequestInterval;
   network_.SendReliableMessage(sender, PeerChannel::kMap,
                                Serialize(MapMessage(ConflictRequest{branch.last_epoch})));

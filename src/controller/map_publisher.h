@@ -37,6 +37,7 @@ class MapPublisher {
   ReplyHandler reply_handler_;
   std::map<NodeId, Session> sessions_;
   TimePoint next_conflict_request_time_ = kDistantPast;
+  Epoch requested_conflict_epoch_{};
 };
 
 }  // namespace localemix

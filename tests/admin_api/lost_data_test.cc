@@ -521,6 +521,32 @@ TEST_F(LostDataTest, AMixerThatMissedElectionsAndARestoreReportsNoLoss) {
   }
 }
 
+TEST_F(LostDataTest, ANewerConflictingMapIsFetchedWithoutDelay) {
+  const MemoryMapDatabase old_database = database;
+  for (const uint32_t id : {1, 2, 3}) KillNode(NodeId{id});
+  ASSERT_TRUE(RunCommand(AddSite{"Lima"}));
+  ASSERT_TRUE(WaitForConvergence());
+  disconnected_nodes = {NodeId{4}};
+  ASSERT_TRUE(RunCommand(kBan));
+  network.RunFor(500ms);
+  disconnected_nodes.insert(NodeId{5});
+  for (const uint32_t id : {1001, 1002, 1003}) KillNode(NodeId{id});
+  network.RunFor(1s);
+  database = old_database;
+  ClearObservedCommitsAfter(database.epoch);  // See AnUnforcedRollbackReusesNoEpoch.
+  for (const uint32_t id : {1, 2, 3}) StartNode(NodeId{id});
+  StartNodes(MemberRole::kController);
+  network.RunFor(3s);
+  for (int count = 0; count < 10; ++count) ASSERT_TRUE(RunCommand(AddSite{"Quito"}));
+
+  const Controller& controller = GetController(receiver_);
+  disconnected_nodes.erase(NodeId{4});
+  ASSERT_TRUE(network.RunUntil([&] { return controller.FindConflictingMap().has_value(); }, 5s));
+  disconnected_nodes.clear();
+  network.RunFor(3s);
+  EXPECT_TRUE(controller.FindConflictingMap().value().GetSanction(kPlayer).is_banned);
+}
+
 // The store is rolled back to before a ban that only mixers 2 to 5 hold. They are disconnected.
 class UnforcedRollbackTest : public LostDataTest {
  protected:

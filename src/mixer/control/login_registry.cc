@@ -12,6 +12,10 @@ constexpr Duration kJoinBatchInterval = 10ms;
 // A login that changes its mixer has been announced before.
 constexpr Duration kBatchInterval = 2s;
 constexpr Duration kRotationInterval = 60s;
+// One group of listeners is announced again in each kBatchInterval. The rest of kRotationInterval
+// covers the announcement's delivery.
+constexpr uint64_t kRefreshGroupCount = 20;
+static_assert(kRefreshGroupCount * kBatchInterval < kRotationInterval);
 constexpr Duration kMaxHelloReordering = 2s;
 // Also covers a site whose delay this mixer has not measured yet.
 constexpr Duration kMinTransitTime = 140ms;
@@ -149,7 +153,19 @@ void LoginRegistry::SendAllLogins(NodeId peer) {
   SendAnnouncements(peer, announcements);
 }
 
+void LoginRegistry::RefreshLogins() {
+  if (clock_.now < refresh_time_) return;
+  refresh_time_ = clock_.now + kBatchInterval;
+  refresh_group_ = (refresh_group_ + 1) % kRefreshGroupCount;
+  for (const AttachmentRecord* record : attachments_.GetRecords()) {
+    if (record->role == AttachmentRole::kListener && !record->is_dismissed &&
+        HashInteger(ToInteger(record->identity.player_id)) % kRefreshGroupCount == refresh_group_)
+      AnnounceLogin(*record);
+  }
+}
+
 TimePoint LoginRegistry::Poll() {
+  RefreshLogins();
   if (clock_.now >= rotation_time_) {
     rotation_time_ = clock_.now + kRotationInterval;
     older_logins_ = std::exchange(recent_logins_, {});

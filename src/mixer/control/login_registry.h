@@ -12,8 +12,9 @@ namespace localemix {
 // Makes a player's newest login evict its older ones on every mixer.
 //
 // A mixer announces each login that it admits, and a mixer that knows a newer one answers with
-// that. So no table of all players is needed: a mixer remembers a login for a minute or two, and
-// for as long as it is attached, and repeats its own to a peer that restarts or reconnects.
+// that. A mixer remembers a login for a minute or two, and for as long as it is attached. It
+// repeats those of its listeners before they are forgotten, and to a peer that restarts or
+// reconnects.
 class LoginRegistry {
  public:
   LoginRegistry(const MixerClock& clock, const MixerView& view, PeerNetwork& network,
@@ -65,6 +66,8 @@ class LoginRegistry {
 
   // The time in which an announcement reaches every mixer despite one lost packet.
   Duration ComputeEvictionDelay(bool is_announced) const;
+  // An older login that returns from an outage does not wait for its announcement.
+  void RefreshLogins();
   void EvictOlderLogins(PlayerId player_id, const Login& login);
   KnownLogin FindNewestLogin(PlayerId player_id) const;
   Announcement MakeAnnouncement(PlayerId player_id) const;
@@ -84,6 +87,8 @@ class LoginRegistry {
   absl::flat_hash_map<PlayerId, KnownLogin> recent_logins_;
   absl::flat_hash_map<PlayerId, KnownLogin> older_logins_;
   TimePoint rotation_time_ = kDistantPast;
+  TimePoint refresh_time_ = kDistantPast;
+  uint64_t refresh_group_ = 0;
   std::vector<Announcement> unsent_;
   std::vector<Announcement> unsent_to_site_;
   std::vector<PendingJoin> unsent_joins_;

@@ -123,6 +123,9 @@ struct PlanState {
   Epoch epoch{};  // Of the map at the last update.
   uint32_t roster_version = 0;
   uint64_t directory_digest = 0;
+  // `roster_version` and `plan` reflect only each mixer's first address.
+  uint64_t translated_members_digest = 0;  // Of the map whose addresses the client has been told.
+  uint64_t translated_plan_digest = 0;
   // For SendReserveMixers.
   TimePoint reserve_time = kDistantPast;
   uint64_t members_digest = 0;

@@ -53,5 +53,37 @@ TEST_F(ClusterTest, MixerWithoutMapRefersToAddressWithSameIndex) {
   EXPECT_EQ(recorder.reply.referral->port, kSecondPort);
 }
 
+TEST_F(ClusterTest, ConnectedClientFailsOverToAChangedExtraAddress) {
+  // No datagram reaches a mixer's first address.
+  std::map<NodeId, Address> first_addresses;
+  for (const auto& [id, mixer] : mixers_) first_addresses[id] = AddAddress(GetSite(id));
+  const auto set_extra_addresses = [&](int site, bool is_reachable) {
+    for (const NodeId id : GetSiteMixers(site)) {
+      Member member{id,
+                    MemberRole::kMixer,
+                    MemberState::kActive,
+                    static_cast<SiteId>(site),
+                    GetAddress(id),
+                    GetAddress(id),
+                    100};
+      member.client_address = first_addresses.at(id);
+      member.extra_client_addresses.push_back(is_reachable ? GetAddress(id) : AddAddress(site));
+      SubmitCommand(PutMember{member});
+    }
+  };
+  for (const int site : {0, 1, 2}) set_extra_addresses(site, site == 0);
+  RunFor(1s);
+  ClientConfig config = MakeClientConfig({});
+  config.token.bootstrap_addresses = {GetAddress(GetSiteMixers(0).front())};
+  TestPlayer& player = StartPlayer(config);
+  WaitUntilSettled();
+  ASSERT_EQ(player.GetClient().GetStatus().state, ConnectionState::kConnected);
+  for (const int site : {1, 2}) set_extra_addresses(site, true);
+  WaitUntilSettled();
+  KillSite(0);
+  RunFor(2s);
+  EXPECT_EQ(player.GetClient().GetStatus().state, ConnectionState::kConnected);
+}
+
 }  // namespace
 }  // namespace localemix

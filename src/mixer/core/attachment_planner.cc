@@ -89,6 +89,9 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
   plan.is_muted_by_moderator = is_muted_by_moderator;
   // An isolated mixer's view of the others is wrong, so it keeps the last good plan.
   const bool uses_map = is_citable && !is_isolated;
+  const uint64_t members_digest = view_.map.GetMembersDigest();
+  const bool has_new_members =
+      uses_map && std::exchange(state.translated_members_digest, members_digest) != members_digest;
   if (uses_map) {
     const SiteMask subscribed_sites = view_.subscriptions->GetSubscribedSites(attachment.GetPose());
     if (now >= state.review_time || has_new_roster ||
@@ -103,7 +106,7 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
       PlanSecondUplinks(attachment, plan);
       if (now >= state.relocate_time) state.relocate_time = now + kRelocateInterval;
     }
-    if (has_new_roster) UpdateDirectory(attachment, false);
+    if (has_new_roster || has_new_members) UpdateDirectory(attachment, false);
     PlanRedirect(attachment, plan);
     if (view_.state.is_draining && !plan.redirect) {
       if (const auto* neighbor = SelectSiteMixer(attachment, view_.self.site)) {
@@ -130,11 +133,17 @@ void AttachmentPlanner::UpdatePlan(Attachment& attachment) {
     state.redirect_time = now;
     attachment.emission.successor.reset();
   }
-  if (plan == state.plan) return;
+  const auto translate_plan = [&] {
+    return attachment.link.GetScope().TranslateAddresses(view_.map.GetMembers(), plan);
+  };
+  if (plan == state.plan &&
+      (!has_new_members || ComputeDigest(translate_plan()) == state.translated_plan_digest))
+    return;
   if (uses_map) plan.map = view_.CiteMap(clock_.now);
   state.plan = plan;
-  attachment.link.QueueMessage(
-      attachment.link.GetScope().TranslateAddresses(view_.map.GetMembers(), plan));
+  const AttachmentPlan translated = translate_plan();
+  state.translated_plan_digest = ComputeDigest(translated);
+  attachment.link.QueueMessage(translated);
 }
 
 void AttachmentPlanner::ReportListener(Attachment& attachment) {
@@ -327,9 +336,9 @@ void AttachmentPlanner::UpdateDirectory(Attachment& attachment, bool is_partial)
     if (second != nullptr) directory.alternates.push_back(*second);
   }
   if (!is_partial) attachment.planning.roster_version = roster.GetVersion();
+  directory = attachment.link.GetScope().TranslateAddresses(view_.map.GetMembers(), directory);
   const uint64_t digest = ComputeDigest(directory);
   if (std::exchange(attachment.planning.directory_digest, digest) == digest) return;
-  directory = attachment.link.GetScope().TranslateAddresses(view_.map.GetMembers(), directory);
   // With many sites, only some alternates fit.
   while (GetSerializedSize(directory) >= kMaxControlSegmentSize) {
     auto& mixers = directory.alternates.empty() ? directory.mixers : directory.alternates;

@@ -67,6 +67,9 @@ class Client::Impl {
     if (!teleport_filter_.AcceptPosition(now, pose.position)) return {};
     audience_.ObserveMove(now, session_.pose.position, pose.position);
     session_.pose = pose;
+    // A velocity that spans a teleport would extrapolate to a position that the game never had.
+    if (const float speed = GetLength(pose.velocity); speed > max_speed_)
+      session_.pose.velocity = pose.velocity * (session_.pose_time ? max_speed_ / speed : 0);
     session_.pose_time = now;
     return {};
   }
@@ -89,6 +92,7 @@ class Client::Impl {
     // The report precedes the update, so the holder applies it at the old position.
     ReportDiscardedVoice(unsent_voice_time, audience_.GetChangeTime());
     session_.token.signed_state.assign(signed_state.begin(), signed_state.end());
+    max_speed_ = state->max_speed;
     BroadcastMessage(SignedState{session_.token.signed_state});
     outages_.RecordUpdate(now);
     spurts_.EndSpurt();
@@ -265,6 +269,7 @@ class Client::Impl {
   }
 
   void RecordOutage(TimePoint now) {
+    if (session_.is_joining) return outages_.RecordJoinPose(now, prober_.HasReply());
     outages_.RecordPose(now, state_ == ConnectionState::kReconnecting);
   }
 
@@ -511,6 +516,7 @@ class Client::Impl {
     const UnixTime current_version = GetPlayerState().version;
     if (!state || state->version < current_version) return;
     session_.token.signed_state = checkpoint.bytes;
+    const float previous_max_speed = std::exchange(max_speed_, state->max_speed);
     if (state->version == current_version) {
       // Only a current pose dates a checkpoint by the mixer's present time.
       if (session_.GetPoseStatus(now_) == PoseStatus::kCurrent)
@@ -518,7 +524,8 @@ class Client::Impl {
       return;
     }
     if (update_status_.version == state->version && update_status_.progress.origin) {
-      teleport_filter_.ResumeTeleport(*update_status_.progress.origin, state->position);
+      teleport_filter_.ResumeTeleport(*update_status_.progress.origin, state->position,
+                                      std::max(previous_max_speed, max_speed_));
       session_.DiscardPose(state->position);
     } else {
       teleport_filter_.CancelTeleport();
@@ -571,6 +578,7 @@ class Client::Impl {
   SpurtCounter spurts_;
   OutageRecorder outages_;
   UnixTime applied_version_ = GetPlayerState().version;  // The last that the game has passed.
+  float max_speed_ = GetPlayerState().max_speed;
   TeleportFilter teleport_filter_{GetPlayerState().position};
   BackendClock backend_clock_{session_.start_time, session_.started_at, applied_version_};
   UpdateStatus update_status_;

@@ -54,6 +54,10 @@ MixerLink* LinkPool::OpenLink(TimePoint now, const MixerEndpoint& mixer) {
 
 void LinkPool::CloseLink(TimePoint now, MixerLink& link, TimePoint retry_time) {
   if (link.IsAttached()) link.SendClosingPackets(now);
+  RemoveLink(now, link, retry_time);
+}
+
+void LinkPool::RemoveLink(TimePoint now, const MixerLink& link, TimePoint retry_time) {
   backoffs_.push_back({link.GetMixer().address, retry_time});
   std::erase_if(backoffs_, [&](const Backoff& backoff) { return backoff.retry_time <= now; });
   std::erase_if(entries_, [&](const Entry& entry) { return entry.link.get() == &link; });
@@ -119,9 +123,12 @@ void LinkPool::ApplyRoles(TimePoint now) {
     entry.link->SetRole(now, entry.requested_role.value_or(AttachmentRole::kIngress));
     entry.link->SetPolling(now, std::exchange(entry.is_polling_requested, false) ||
                                     entry.requested_role == AttachmentRole::kListener);
-    entry.requested_role.reset();
+    const bool is_listener =
+        std::exchange(entry.requested_role, std::nullopt) == AttachmentRole::kListener;
     if (entry.link->GetOverdueTime(now) > kClientTiming.link_timeout) {
-      CloseLink(now, *entry.link, now + kClientTiming.retry_interval);
+      // A holder would take closing packets for the player's leave, and log no uplink gap.
+      if (!is_listener && entry.link->IsAttached()) entry.link->SendClosingPackets(now);
+      RemoveLink(now, *entry.link, now + kClientTiming.retry_interval);
     } else if (now - entry.request_time > kClientTiming.linger_time) {
       CloseLink(now, *entry.link, now);
     }

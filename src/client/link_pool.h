@@ -65,6 +65,8 @@ class LinkPool {
     TimePoint retry_time{};
   };
 
+  void RemoveLink(TimePoint now, const MixerLink& link, TimePoint retry_time);
+
   ClientSession& session_;
   const SiteProber& prober_;
   std::vector<Entry> entries_;

@@ -87,8 +87,17 @@ std::vector<Address> SiteProber::ListBootstrapAddresses() const {
 void SiteProber::SetDirectory(TimePoint now, const Directory& directory) {
   if (directory.is_partial) {
     for (const auto* mixers : {&directory.mixers, &directory.alternates}) {
-      for (const MixerEndpoint& mixer : *mixers)
-        FindOrAddTarget(SelectAddress(mixer)).is_alternate = true;
+      for (const MixerEndpoint& mixer : *mixers) {
+        Target& target = FindOrAddTarget(SelectAddress(mixer));
+        target.is_alternate = true;
+        const auto is_listed_in_site = [&](const Target& other) {
+          return other.is_listed && other.mixer.id != kNoNode && other.mixer.site == mixer.site;
+        };
+        if (std::ranges::any_of(targets_, is_listed_in_site)) continue;
+        // Only a probed mixer can succeed the isolated holder.
+        target.is_listed = true;
+        ScheduleProbe(target, now);
+      }
     }
     return;
   }

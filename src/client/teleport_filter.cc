@@ -11,8 +11,9 @@ namespace {
 constexpr float kPositionTolerance = 1;  // Metres. Nearer positions count as the same.
 // Metres. A game that moves this far from the origin is not behind a loading screen.
 constexpr float kMaxOriginRadius = 10;
-// The same for an origin from a mixer. A standby's last pose can be 250 ms old.
+// An origin from a mixer adds the way since a standby's last pose, up to this radius.
 constexpr float kMaxResumedOriginRadius = 40;
+constexpr Duration kMaxResumedOriginAge = 500ms;
 constexpr size_t kMaxOriginCount = 8;
 constexpr Duration kTrackInterval = 100ms;
 constexpr float kSpeedMargin = 2;  // The old avatar may accelerate.
@@ -86,9 +87,11 @@ bool TeleportFilter::StartTeleport(TimePoint now, Vector3 destination, float max
   return true;
 }
 
-void TeleportFilter::ResumeTeleport(Vector3 origin, Vector3 destination) {
+void TeleportFilter::ResumeTeleport(Vector3 origin, Vector3 destination, float max_speed) {
   origins_ = {origin};
-  origin_radius_ = kMaxResumedOriginRadius;
+  origin_radius_ =
+      std::min(kMaxOriginRadius + ComputeAllowedDistance(max_speed, kMaxResumedOriginAge),
+               kMaxResumedOriginRadius);
   destination_ = destination;
   teleport_time_.reset();
   expiry_time_ = kDistantFuture;

@@ -21,8 +21,9 @@ class TeleportFilter {
   // false if the update is no teleport, because the game was at `destination` when it was signed.
   bool StartTeleport(TimePoint now, Vector3 destination, float max_speed,
                      std::span<const TimePoint> signing_times);
-  // Continues a teleport that an earlier client of the player has started.
-  void ResumeTeleport(Vector3 origin, Vector3 destination);
+  // Continues a teleport that an earlier client of the player has started. `max_speed` estimates
+  // the limit at `origin`.
+  void ResumeTeleport(Vector3 origin, Vector3 destination, float max_speed);
   // Call if an earlier client has completed the pending teleport.
   void CancelTeleport() { origins_.clear(); }
   // Call for each of the game's poses. Returns false if the player stays at the destination.

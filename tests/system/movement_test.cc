@@ -371,6 +371,24 @@ TEST_F(MovementTest, RepeatedPosesOfSlowPhysicsAreNotClampedAtTheSpeedLimit) {
   EXPECT_EQ(runner.clamp_count, 0);
 }
 
+TEST_F(MovementTest, VelocityThatSpansATeleportDoesNotMoveThePlayer) {
+  TestPlayer& player = AddPlayer({});
+  WaitUntilSettled();
+  // A game that smooths its velocity reports the jump in later poses too.
+  for (const int pose_count : {1, 3}) {
+    player.is_setting_pose = false;
+    TeleportPlayer(player, player.pose.position + Vector3{60, 0, 0});
+    for (int index = 0; index < pose_count; ++index) {
+      ASSERT_TRUE(
+          player.GetClient().SetPose(player.GetTime(), {player.pose.position, {1200, 0, 0}}));
+      RunFor(50ms);
+    }
+    player.is_setting_pose = true;
+    RunFor(2s);
+    EXPECT_EQ(std::exchange(player.clamp_count, 0), 0) << "pose_count " << pose_count;
+  }
+}
+
 using MovementKnownIssueTest = MovementTest;
 
 // Its poses equal those of UpdateWithAnOutdatedPositionDoesNotDetainAMovingPlayer.

@@ -344,6 +344,55 @@ TEST_F(OutageNoticeTest, NextClientOfAPlayerReportsTheOutageOfItsPredecessor) {
   EXPECT_THAT(ListUnreportedFrames(player), IsEmpty());
 }
 
+TEST_F(OutageNoticeTest, CoversTheClientsThatAGameStartsDuringAnOutage) {
+  OutageStore store;
+  std::vector<TestPlayer*> players;
+  const auto start_client = [&] {
+    if (!players.empty()) players.back()->GetClient().Disconnect(players.back()->GetTime());
+    ClientConfig config = MakeClientConfig({.player_id = PlayerId{9}});
+    config.outage_store = &store;
+    players.push_back(&StartPlayer(config));
+  };
+  start_client();
+  WaitUntilSettled();
+  for (const Duration duration : {2s, 6s, 1s, 1s}) {
+    if (link_override_) start_client();
+    CutOffPlayer(*players.back());
+    TalkFor(*players.back(), duration);
+  }
+  link_override_ = nullptr;
+  RunFor(8s);
+  for (const TestPlayer* player : players) EXPECT_THAT(ListUnreportedFrames(*player), IsEmpty());
+}
+
+TEST_F(OutageNoticeTest, CoversTheStartOfASpeakersDownlinkOutageAtOnce) {
+  link_override_ = [&](const Address&, const Address& to, LinkConditions& link) {
+    if (to == speaker_.GetAddress()) link.loss_probability = 1;
+  };
+  TalkFor(speaker_, 3s);
+  RunFor(3s);
+  ASSERT_GT(listener_.CountMissedFrames(speaker_), 0U);
+  EXPECT_THAT(ListUnreportedFrames(), IsEmpty());
+}
+
+TEST_F(OutageNoticeTest, CoversAJoinThatReachesNoMixer) {
+  TestPlayer& player = AddPlayer({});
+  CutOffPlayer(player);
+  TalkFor(player, 6s);
+  link_override_ = nullptr;
+  RunFor(8s);
+  EXPECT_THAT(ListUnreportedFrames(player), IsEmpty());
+}
+
+TEST_F(OutageNoticeTest, SlowJoinCausesNoNotice) {
+  TestPlayer& player = AddPlayer({});
+  CutOffPlayer(player);
+  RunFor(1500ms);
+  link_override_ = nullptr;
+  RunFor(8s);
+  EXPECT_THAT(listener_.notices, IsEmpty());
+}
+
 TEST_F(OutageNoticeTest, SpeechThatAnUpdateDiscardsIsReportedOnlyToItsAudience) {
   std::vector<TestPlayer*> players = AddExcludedListeners();
   players.insert(players.end(), {&speaker_, &listener_});
@@ -685,6 +734,18 @@ TEST_F(OutageNoticeKnownIssueTest, SpeakersSideCrashesAfterAllOfItsPlayersHaveLe
   speaker_.GetClient().Disconnect(speaker_.GetTime());
   RestartSites({0, 1});
   ExpectKnownFailure([&] { ExpectNoticesAfterRecovery(); });
+}
+
+// Notices must not depend on speech, so every join would have to cause one.
+TEST_F(OutageNoticeKnownIssueTest, CoversSpeechDuringAnOrdinaryJoin) {
+  TestPlayer& player = AddPlayer({});
+  link_override_ = [&](const Address& from, const Address& to, LinkConditions& link) {
+    if (from == player.GetAddress() || to == player.GetAddress()) link.delay += 50ms;
+  };
+  TalkFor(player, 2s);
+  RunFor(5s);
+  ASSERT_GT(listener_.CountHeardFrames(player), 0U);
+  ExpectKnownFailure([&] { EXPECT_THAT(ListUnreportedFrames(player), IsEmpty()); });
 }
 
 TEST_F(OutageNoticeKnownIssueTest, SpeakerNeverReturns) {

@@ -354,7 +354,32 @@ TEST_F(StateReplayTest, ReconnectAtTheOriginOfAFinishedTeleportIsNotDetained) {
   EXPECT_EQ(listener_.CountMissedFrames(next), 0U);
 }
 
+TEST_F(StateReplayTest, ReconnectOnTheWayBackFromAnUnreportedArrivalIsNotDetained) {
+  TeleportPlayer(player_, {80, 0, 0});
+  player_.pose.position = {};
+  RunFor(500ms);
+  player_.GetClient().Disconnect(player_.GetTime());
+  RunFor(12s);
+  TestPlayer& next = Reconnect(player_, 2, {30, 0, 0});
+  RunFor(4s);
+  TalkFor(next, 1s);
+  EXPECT_EQ(listener_.CountMissedFrames(next), 0U);
+}
+
 using StateReplayKnownIssueTest = StateReplayTest;
+
+// A long loading screen causes the same calls.
+TEST_F(StateReplayKnownIssueTest, ReconnectAtTheOriginAfterAnUnreportedArrivalIsNotDetained) {
+  TeleportPlayer(player_, {80, 0, 0});
+  player_.pose.position = {};
+  RunFor(500ms);
+  player_.GetClient().Disconnect(player_.GetTime());
+  RunFor(12s);
+  TestPlayer& next = Reconnect(player_, 2, {5, 0, 0});
+  RunFor(4s);
+  TalkFor(next, 1s);
+  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountMissedFrames(next), 0U); });
+}
 
 TEST_F(StateReplayKnownIssueTest, UpdateAppliesAlthoughTheClientWithholdsIt) {
   player_.state.is_muted = true;

@@ -95,6 +95,7 @@ class Client::Impl {
     max_speed_ = state->max_speed;
     BroadcastMessage(SignedState{session_.token.signed_state});
     outages_.RecordUpdate(now);
+    update_time_ = now;
     spurts_.EndSpurt();
     if (teleport_filter_.StartTeleport(now, state->position, state->max_speed,
                                        backend_clock_.EstimateSigningTimes(now, state->version)))
@@ -534,6 +535,13 @@ class Client::Impl {
     BroadcastMessage(checkpoint);
     spurts_.EndSpurt();
   }
+  void HandleMessage(MixerLink& /*link*/, const WallTime& wall_time) {
+    if (std::exchange(has_mixer_time_, true)) return;
+    backend_clock_.ObserveMixerTime(now_, wall_time.time);
+    if (!update_time_) return;
+    for (const TimePoint time : backend_clock_.EstimateSigningTimes(now_, applied_version_))
+      teleport_filter_.CorrectSigningTime(*update_time_, time);
+  }
   // It precedes the checkpoint that supplies its update.
   void HandleMessage(MixerLink& /*link*/, const UpdateStatus& status) {
     update_status_ = status;
@@ -581,6 +589,8 @@ class Client::Impl {
   float max_speed_ = GetPlayerState().max_speed;
   TeleportFilter teleport_filter_{GetPlayerState().position};
   BackendClock backend_clock_{session_.start_time, session_.started_at, applied_version_};
+  bool has_mixer_time_ = false;
+  std::optional<TimePoint> update_time_;  // When the game last applied a newer state.
   UpdateStatus update_status_;
   AudienceTracker audience_;
   bool is_muted_ = false;

@@ -41,6 +41,10 @@ float ComputeDistanceToSegment(Vector3 point, Vector3 start, Vector3 end) {
   return GetLength(point - start - step * fraction);
 }
 
+bool IsLegalDistance(float distance, float max_speed, Duration duration) {
+  return distance <= ComputeBurstDistance(max_speed) + ComputeAllowedDistance(max_speed, duration);
+}
+
 }  // namespace
 
 bool TeleportFilter::StartTeleport(TimePoint now, Vector3 destination, float max_speed,
@@ -55,8 +59,7 @@ bool TeleportFilter::StartTeleport(TimePoint now, Vector3 destination, float max
   }
   const bool is_on_track = track_time != kDistantFuture;
   if (distance <= kPositionTolerance ||
-      (is_on_track && distance <= ComputeBurstDistance(max_speed) +
-                                      ComputeAllowedDistance(max_speed, now - track_time))) {
+      (is_on_track && IsLegalDistance(distance, max_speed, now - track_time))) {
     // The client has discarded the poses of a pending teleport, and waits for the next.
     return !std::exchange(origins_, {}).empty();
   }
@@ -85,6 +88,14 @@ bool TeleportFilter::StartTeleport(TimePoint now, Vector3 destination, float max
   backdating_time_ = is_respawn ? now + kRespawnTimeout : now;
   max_speed_ = max_speed;
   return true;
+}
+
+void TeleportFilter::CorrectSigningTime(TimePoint update_time, TimePoint signing_time) {
+  // The track ends at the start of a pending teleport.
+  if (teleport_time_ && IsOnOlderPath(signing_time, destination_, max_speed_) &&
+      IsLegalDistance(GetLength(destination_ - track_.back().position), max_speed_,
+                      update_time - signing_time))
+    CancelTeleport();
 }
 
 void TeleportFilter::ResumeTeleport(Vector3 origin, Vector3 destination, float max_speed) {
@@ -177,9 +188,7 @@ bool TeleportFilter::IsObsolete(TimePoint now, Vector3 position) const {
   const TimePoint passage_time = now >= backdating_time_ ? passage_time_ : kDistantFuture;
   const bool is_reachable =
       !teleport_time_ ||
-      distance <=
-          ComputeBurstDistance(max_speed_) +
-              ComputeAllowedDistance(max_speed_, now - std::min(*teleport_time_, passage_time));
+      IsLegalDistance(distance, max_speed_, now - std::min(*teleport_time_, passage_time));
   return std::ranges::any_of(origins_, [&](Vector3 origin) {
     const float radius =
         is_reachable ? std::min(origin_radius_, GetLength(origin - destination_) / 2) : distance;

@@ -21,6 +21,9 @@ class TeleportFilter {
   // false if the update is no teleport, because the game was at `destination` when it was signed.
   bool StartTeleport(TimePoint now, Vector3 destination, float max_speed,
                      std::span<const TimePoint> signing_times);
+  // Ends the teleport that started at `update_time`, if `signing_time` shows that its update
+  // precedes the track.
+  void CorrectSigningTime(TimePoint update_time, TimePoint signing_time);
   // Continues a teleport that an earlier client of the player has started. `max_speed` estimates
   // the limit at `origin`.
   void ResumeTeleport(Vector3 origin, Vector3 destination, float max_speed);

@@ -236,9 +236,15 @@ struct ReserveMixers {
   LOCALEMIX_FIELDS(addresses)
 };
 
-using MixerMessage =
-    std::variant<Directory, AttachmentPlan, Release, SignedState, RenewedTicket, EvictionRequest,
-                 ClampedPosition, Dismissal, CrowdUpdate, Revocation, UpdateStatus, ReserveMixers>;
+// Precedes an attachment's first checkpoint, whose own time may be that of an earlier signing.
+struct WallTime {
+  UnixTime time{};
+  LOCALEMIX_FIELDS(time)
+};
+
+using MixerMessage = std::variant<Directory, AttachmentPlan, Release, SignedState, RenewedTicket,
+                                  EvictionRequest, ClampedPosition, Dismissal, CrowdUpdate,
+                                  Revocation, UpdateStatus, ReserveMixers, WallTime>;
 
 // Whether a client that is refused for `reason` stops for good, unless another mixer contradicts
 // it.

@@ -33,6 +33,21 @@ class MovementTest : public ClusterTest {
     TeleportPlayer(player, player.pose.position);
   }
 
+  // The player walks 60 m between the signing and its join, and applies the update after `delay`.
+  TestPlayer& JoinWithPendingUpdate(Duration wall_clock_error, Duration delay) {
+    ClientConfig config = MakeClientConfig({});
+    const UnixTime version = GetUnixTime() + 1ms;
+    RunFor(8s);
+    config.started_at = GetUnixTime() + wall_clock_error;
+    TestPlayer& player = StartPlayer(config);
+    player.pose.position = {60, 0, 0};
+    RunFor(delay);
+    player.state.version = player.state.position_time = version;
+    EXPECT_TRUE(player.GetClient().ApplySignedState(
+        player.GetTime(), SignPlayerState(token_keys_.keys.back(), player.state)));
+    return player;
+  }
+
   // Signs the present position, which the game applies after `delay`.
   void ApplyDelayedUpdate(TestPlayer& player, Duration delay, Vector3 velocity_after_delay) {
     player.state.position = player.pose.position;
@@ -389,7 +404,29 @@ TEST_F(MovementTest, VelocityThatSpansATeleportDoesNotMoveThePlayer) {
   }
 }
 
+TEST_F(MovementTest, UpdateFromBeforeTheJoinDoesNotDetainAPlayerWhoseClockIsBehind) {
+  ExpectMixedAtReportedPosition(JoinWithPendingUpdate(-60s, 20ms));
+}
+
+TEST_F(MovementTest, TeleportDuringAJoinOutlastsTheOldPoses) {
+  TestPlayer& host = AddPlayer({.position = {62, 0, 0}});
+  WaitUntilSettled();
+  TestPlayer& player = AddPlayer({.wall_clock_error = -60s});
+  RunFor(20ms);
+  TeleportPlayer(player, {60, 0, 0});
+  player.pose.position = {};
+  RunFor(3s);
+  TalkFor(player, 1s);
+  EXPECT_EQ(host.CountMissedFrames(player), 0U);
+}
+
 using MovementKnownIssueTest = MovementTest;
+
+// A teleport of a backend whose clock is behind causes the same calls.
+TEST_F(MovementKnownIssueTest, LateUpdateFromBeforeTheJoinDoesNotDetainThePlayer) {
+  TestPlayer& player = JoinWithPendingUpdate(0s, 4s);
+  ExpectKnownFailure([&] { ExpectMixedAtReportedPosition(player); });
+}
 
 // Its poses equal those of UpdateWithAnOutdatedPositionDoesNotDetainAMovingPlayer.
 TEST_F(MovementKnownIssueTest, ShortTeleportOutlastsAnAvatarThatMovesOnBehindALoadingScreen) {

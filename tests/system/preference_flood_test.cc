@@ -1,3 +1,4 @@
+#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -53,6 +54,39 @@ TEST_F(PreferenceFloodTest, ChangesInEachGameFrameStayWithinThePacketLimit) {
   link_override_ = nullptr;
   RunWithChanges(10s, 16ms);
   for (const auto& [id, mixer] : mixers_) EXPECT_EQ(mixer->GetStatus().rate_limited_packets, 0U);
+}
+
+using BlockListKnownIssueTest = ConversationTest;
+
+// Each candidate link gets the whole list at once, and carries no voice before its end.
+TEST_F(BlockListKnownIssueTest, JoinWithAFullListOnASlowUplinkTakesAtMostTwoSeconds) {
+  constexpr size_t kBitsPerSecond = 128'000;
+  constexpr size_t kHeaderSize = 28;
+  const auto measure_join = [&](size_t block_count) {
+    TestPlayer& player = AddPlayer({});
+    for (uint64_t index = 0; index < block_count; ++index)
+      EXPECT_TRUE(player.GetClient().BlockPlayer(PlayerId{~index}));
+    const Duration start = network_.GetElapsedTime();
+    Duration queue_end{};
+    const auto get_queue_delay = [&] {
+      return std::max(queue_end - network_.GetElapsedTime(), 0us);
+    };
+    datagram_observer_ = [&](const Address& source, const Address&, ByteView datagram) {
+      if (source != player.GetAddress()) return;
+      queue_end = network_.GetElapsedTime() + get_queue_delay() +
+                  Duration{(datagram.size() + kHeaderSize) * 8'000'000 / kBitsPerSecond};
+    };
+    link_override_ = [&](const Address& source, const Address&, LinkConditions& link) {
+      if (source == player.GetAddress()) link.delay += get_queue_delay();
+    };
+    network_.RunUntil([&] { return player.GetLastEmissionTime() > start; }, 5s);
+    datagram_observer_ = nullptr;
+    link_override_ = nullptr;
+    return network_.GetElapsedTime() - start;
+  };
+  ASSERT_LE(measure_join(0), 2s);
+  const Duration duration = measure_join(kMaxClientBlocks);
+  ExpectKnownFailure([&] { EXPECT_LE(duration, 2s); });
 }
 
 }  // namespace

@@ -83,8 +83,10 @@ void AttachmentAdmission::ApplyDrain(Attachment& attachment) {
 
 void AttachmentAdmission::RenewCredentials(Attachment& attachment) {
   if (clock_.now < attachment.admission.checkpoint_time) return;
-  attachment.admission.checkpoint_time = clock_.now + kCheckpointInterval;
   const UnixTime unix_time = clock_.GetUnixTime();
+  if (attachment.admission.checkpoint_time == kDistantPast)
+    attachment.link.QueueMessage(WallTime{unix_time});
+  attachment.admission.checkpoint_time = clock_.now + kCheckpointInterval;
   const KeyEntry* key = view_.token_keys.FindSigningKey(unix_time);
   if (key == nullptr) return;
 

@@ -40,4 +40,4 @@ Withholding for another second was not tried, because a queue that comes and goe
 
 Map updates pass the same queue. Test: `StandingQueueBeforeTheMixersCausesNoOldMap`.
 
-`RecoversWithLittleSpareCapacity` passed at 101% behind 400 ms with this change, but still failed at 103 and 105%. Its expected failure now uses 100 ms, where all four rates fail.
+`RecoversWithLittleSpareCapacity` passed at 101% behind 400 ms with this change, but still failed at 103 and 105%. A later change of timing let 101% behind 100 ms pass, so its expected failure now covers 101 to 106% behind both queues.

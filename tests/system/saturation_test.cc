@@ -10,7 +10,9 @@ namespace {
 class SaturatedClusterTest : public ClusterTest,
                              public testing::WithParamInterface<std::tuple<int, int>> {
  protected:
-  SaturatedClusterTest() {
+  explicit SaturatedClusterTest(const ParamType& parameters = GetParam())
+      : bottleneck_(1e6, std::get<0>(parameters) * 1ms),
+        capacity_percent_(std::get<1>(parameters)) {
     link_override_ = [this](const Address&, const Address&, LinkConditions& link) {
       ++packet_count_;
       link = bottleneck_.EnqueueDatagram(network_.GetElapsedTime(), link);
@@ -26,7 +28,8 @@ class SaturatedClusterTest : public ClusterTest,
   // Returns a function that runs for 2 s and counts the frames heard, 12 s after the saturation.
   std::function<size_t()> SaturateAndReopen();
 
-  Bottleneck bottleneck_{1e6, std::get<0>(GetParam()) * 1ms};
+  Bottleneck bottleneck_;
+  int capacity_percent_;
   uint64_t packet_count_ = 0;
   double normal_rate_ = 0;
 };
@@ -66,7 +69,7 @@ std::function<size_t()> SaturatedClusterTest::SaturateAndReopen() {
   bottleneck_.SetCapacity(normal_rate_ / 4);
   RunFor(1s);
   EXPECT_EQ(count_frames(), 0);
-  bottleneck_.SetCapacity(std::get<1>(GetParam()) * normal_rate_ / 100);
+  bottleneck_.SetCapacity(capacity_percent_ * normal_rate_ / 100);
   RunFor(12s);
   return count_frames;
 }
@@ -88,17 +91,33 @@ INSTANTIATE_TEST_SUITE_P(Bottlenecks, SaturatedClusterTest,
                          testing::Combine(testing::Values(100, 400),
                                           testing::Values(110, 120, 140, 175, 200)));
 
-using SaturatedClusterKnownIssueTest = SaturatedClusterTest;
+class SaturatedClusterRun : public SaturatedClusterTest {
+ public:
+  explicit SaturatedClusterRun(const ParamType& parameters) : SaturatedClusterTest(parameters) {}
 
-TEST_P(SaturatedClusterKnownIssueTest, RecoversWithLittleSpareCapacity) {
-  const auto count_frames = SaturateAndReopen();
-  size_t min_count = SIZE_MAX;
-  for (int index = 0; index < 30; ++index) min_count = std::min(min_count, count_frames());
-  ExpectKnownFailure([&] { EXPECT_GE(min_count, 2s / kFrameDuration - 1); });
+  // Over the minute that follows the recovery.
+  bool HasRelapse() {
+    const auto count_frames = SaturateAndReopen();
+    for (int index = 0; index < 30; ++index) {
+      if (count_frames() < size_t{2s / kFrameDuration - 1}) return true;
+    }
+    return false;
+  }
+
+ private:
+  void TestBody() override {}
+};
+
+// Each change of timing selects other cases. The search ends at the first relapse.
+TEST(SaturatedClusterKnownIssueTest, RecoversWithLittleSpareCapacity) {
+  bool has_relapse = false;
+  for (int capacity_percent = 101; capacity_percent <= 106; ++capacity_percent) {
+    for (const int max_delay_ms : {100, 400})
+      has_relapse =
+          has_relapse || SaturatedClusterRun({max_delay_ms, capacity_percent}).HasRelapse();
+  }
+  ExpectKnownFailure([&] { EXPECT_FALSE(has_relapse); });
 }
-
-INSTANTIATE_TEST_SUITE_P(Bottlenecks, SaturatedClusterKnownIssueTest,
-                         testing::Values(std::tuple(100, 101)));
 
 // A slower access link looks like a queue before every mixer.
 TEST_F(ConversationTest, ListenerBehindAQueueLeavesAHolderThatItCannotReach) {

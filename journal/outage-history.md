@@ -41,3 +41,6 @@ A heartbeat on each mixer's disk would show it after a restart with that disk, a
 `ListenerMovesAwayAndItsHolderAndStandbyStop`. Only the listener's client still knows its path. Widening the first known position by the speed limit
 misses teleports, and tells listeners of players hundreds of metres away. A path from the client would cost up to 7 kB at each change of
 holder (computed), and would let a modified client learn of outages where it has never been.
+
+A prototype let a listener's unknown earlier location match every outage. It passed that test, but gave 11 s of notices to a listener who had always been 2 km away
+(simulated). That needs only the restart, and so is the more common case. It was not kept: `RestartOfItsMixersGivesADistantListenerNoOutageNotice`.

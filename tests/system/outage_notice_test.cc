@@ -715,6 +715,20 @@ TEST_F(OutageNoticeTest, PartitionRevokesNoEarlierTime) {
               testing::Each(testing::Field(&Notice::start, testing::Gt(start - 1500ms))));
 }
 
+TEST_F(OutageNoticeTest, RestartOfItsMixersGivesADistantListenerNoOutageNotice) {
+  TeleportPlayer(listener_, {2000, 0, 0});
+  RunFor(2s);
+  SpeakWithoutMixer(10s);
+  const TimePoint time = listener_.GetTime() - 5s;
+  RunFor(2s);
+  RestartSites({1, 2});
+  RunFor(5s);
+  link_override_ = nullptr;
+  RunFor(10s);
+  for (const Notice& notice : listener_.notices)
+    EXPECT_FALSE(notice.start <= time && time <= notice.end) << (notice.end - notice.start) / 1ms;
+}
+
 using OutageNoticeKnownIssueTest = OutageNoticeTest;
 
 // No running mixer knows where the listener was.

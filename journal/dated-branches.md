@@ -23,3 +23,5 @@ A restore's epoch now also exceeds the start of every branch that its controller
 the restore, can require a second restore. A branch that is dated before the restore still counts as rejected, even if its clock was slow or its leader went on committing.
 
 **Tests.** `EarlierRestoreTest.*`. All but the opposite case, `AHistoryFromBeforeItIsNoConflict`, failed without the time.
+
+**Open.** `EarlierRestoreKnownIssueTest.ABranchThatGoesOnAfterARestoreIsAConflict`. A time in every commit would cover that leader, though not a slow clock. It changes the stored format, and was not tried.

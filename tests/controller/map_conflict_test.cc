@@ -140,14 +140,15 @@ TEST_F(MapConflictTest, NewCommitsOnDisksFromBeforeARestoreAreAConflict) {
 // `second_` commits on empty disks. Then disks return that have a restore at 100 s.
 class EarlierRestoreTest : public MapConflictTest {
  protected:
-  void CommitOnEmptyDisksAt(TimePoint time) {
+  // Returns the disks with that commit.
+  MemoryMapDatabase CommitOnEmptyDisksAt(TimePoint time) {
     backup_history_.restore_epoch = Epoch{100'000};
-    ASSERT_TRUE(
+    EXPECT_TRUE(
         first_.CommitDelta({.epoch = Epoch{100'000}, .change = {.history = backup_history_}}));
     const MemoryMapDatabase disks = std::exchange(database_, {});
     second_.now = time;
     second_.ReadAndCommitBan(2);
-    database_ = disks;
+    return std::exchange(database_, disks);
   }
 };
 
@@ -176,6 +177,17 @@ TEST_F(EarlierRestoreTest, ARestoreWithASlowerClockEndsTheConflict) {
 TEST_F(EarlierRestoreTest, AHistoryFromBeforeItIsNoConflict) {
   CommitOnEmptyDisksAt(TimePoint{50s});
   EXPECT_FALSE(DetectsConflict(second_));
+}
+
+using EarlierRestoreKnownIssueTest = EarlierRestoreTest;
+
+TEST_F(EarlierRestoreKnownIssueTest, ABranchThatGoesOnAfterARestoreIsAConflict) {
+  const MemoryMapDatabase other_disks = CommitOnEmptyDisksAt(TimePoint{50s});
+  const MemoryMapDatabase restored_disks = std::exchange(database_, other_disks);
+  second_.now = TimePoint{200s};
+  second_.ReadAndCommitBan(3);
+  database_ = restored_disks;
+  ExpectKnownFailure([&] { EXPECT_TRUE(DetectsConflict(second_)); });
 }
 
 using MapConflictKnownIssueTest = MapConflictTest;

@@ -39,9 +39,21 @@ Tests: `MapConflictTest.DisksFromBeforeARestoreAreNoConflict`, and the opposite 
 
 **Open.** If the leader changed between the backup and the copy of the disks, that branch is unknown. It cannot be told from new commits, and an operator must restore.
 Only a clock could fix it: this case's test and `NewCommitsOnDisksFromBeforeARestoreAreAConflict` commit the same records, before and after the restore,
-and need opposite results. Trusting the branches' times (`dated-branches.md`) here was rejected on paper, because one slow clock would then make a repair erase acknowledged changes.
-So was collecting the mixers' stored branches in the restore: they name only the last leader, and none after `--mixers-gone`.
+and need opposite results.
+Collecting the mixers' stored branches in the restore was rejected on paper: they name only the last leader, and none after `--mixers-gone`.
 Nothing is lost, and no read is wrong. Test: `MapConflictKnownIssueTest.DisksOfALaterLeaderFromBeforeARestoreAreNoConflict`.
+
+**A failed attempt** trusted the branches' times (`dated-branches.md`): `CompareWithStore` also returned if `PrecedesRestore(stored_map, replica_.GetMap())`.
+Simulated, with a restore at 100 s:
+
+| Commit on the old disks | Expected | Without the change | With it |
+|---|---|---|---|
+| A later leader's, at 50 s | No conflict | Conflict | No conflict |
+| At 110 s | Conflict | Conflict | Conflict |
+| After the restore, with a clock at 90 s | Conflict | Conflict | No conflict |
+| After the restore, by a leader since 90 s that had no outage | Conflict | Conflict | No conflict |
+
+Without a conflict, a repair may overwrite the acknowledged ban. The change trades an operator's restore for lost data, so it was reverted.
 
 ## check-store5-4: listing the rejected map kept its addresses (fixed)
 

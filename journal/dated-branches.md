@@ -20,8 +20,28 @@ All five comparisons use `MapHistory::HasRestoreAfter`.
 A restore's epoch now also exceeds the start of every branch that its controller holds or a mixer reports (`EpochReply::min_restore_epoch`).
 
 **Cost and limits.** The time only withdraws an exemption, so no clock hides a conflict that was reported before. A branch from a fast clock, on a mixer that is down during
-the restore, can require a second restore. A branch that is dated before the restore still counts as rejected, even if its clock was slow or its leader went on committing.
+the restore, can require a second restore. A branch that is dated before the restore still counts as rejected, even if its clock was slow.
 
 **Tests.** `EarlierRestoreTest.*`. All but the opposite case, `AHistoryFromBeforeItIsNoConflict`, failed without the time.
 
-**Open.** `EarlierRestoreKnownIssueTest.ABranchThatGoesOnAfterARestoreIsAConflict`. A time in every commit would cover that leader, though not a slow clock. It changes the stored format, and was not tried.
+## A branch that went on after the restore (fixed, with two cases open)
+
+**How it showed.** Only in a unit test. A leader was paused while an operator restored into another etcd. It resumed on its old disks, and acknowledged a ban
+on its branch from before the restore. When the restored disks returned, the ban vanished without a conflict.
+
+**Fix.** The first proposal after 3 s without an answer from the store begins a branch. A proposal that spans the outage stays on the old branch: it is concurrent with the restore.
+Its commit sets `is_last_record_own_`, so the outage needs its own flag. A command is planned after a read that starts after its arrival, so its branch's time is never from before that.
+
+**Cost.** An outage or pause of the leader adds one branch of about 15 bytes, or two if it proposes during it. Commits without an outage add none.
+As with elections, branches are never pruned, so the history grows with the number of outages. The false conflict of `conflict-detection.md` now also follows
+an outage between the backup and the copy of the disks (`MapConflictKnownIssueTest.DisksWithALaterOutageFromBeforeARestoreAreNoConflict`). It loses nothing.
+
+**Tests.** `EarlierRestoreTest.ABranchThatGoesOnAfterARestoreIsAConflict`, `AProposalThatSpansAnOutageDoesNotHideALaterCommit` and
+`MapConflictTest.NewCommitsOfTheBackupsLeaderAfterARestoreAreAConflict` failed without the fix. `AnOutageAddsOneBranchAndNoConflict` checks the growth, a follower, a mixer's replica and the replacement of a backup.
+
+**Open**, in `EarlierRestoreKnownIssueTest`:
+
+| Case | Test | Why |
+|---|---|---|
+| The leader's clock still shows a time before the restore | `ACommitAfterARestoreIsAConflictDespiteASlowClock` | Its records equal those of a commit before the restore, which must be no conflict |
+| Two etcd clusters run at once, so the leader has no outage | `ACommitToASecondRunningStoreAfterARestoreIsAConflict` | It needs a time in every commit, in the stored map and the epoch file. That was not tried |

@@ -52,6 +52,7 @@ MapLog::MapLog(MapStore& store, MapReplica& replica, TaskRunner& task_runner, ui
 
 void MapLog::Poll(TimePoint now, bool is_leader) {
   now_ = now;
+  if (GetStoreFault() == StoreFault::kNoQuorum) has_outage_since_proposal_ = true;
   Duration read_interval = is_leader ? kLeaderReadInterval : kFollowerReadInterval;
   const bool is_behind = highest_epoch_ > replica_.GetMap().GetEpoch();
   const bool is_healthy =
@@ -283,6 +284,8 @@ Epoch MapLog::SelectUnusedEpoch(UnixTime wall_time) const {
 void MapLog::ProposeDelta(MapDelta delta, ProposalCallback callback) {
   LOCALEMIX_CHECK(!proposal_);
   delta.proposal_id = random_() | 1;  // A compacted record has the ID 0.
+  // A restore into another store during the outage would supersede the current branch.
+  if (std::exchange(has_outage_since_proposal_, false)) is_last_record_own_ = false;
   // Only the process that began a branch extends it.
   if (delta.IsSnapshot() || !is_last_record_own_) {
     const MapHistory restored = delta.change.history.value_or(MapHistory{});

@@ -152,7 +152,8 @@ class MapLog {
   std::optional<MapBranch> lost_branch_;
   Digest head_digest_ = 0;     // The store's, at the last read or append.
   bool has_mismatch_ = false;  // The store's head digest or next delta did not match the local map.
-  bool is_last_record_own_ = false;
+  bool is_last_record_own_ = false;         // Also cleared by the first proposal after an outage.
+  bool has_outage_since_proposal_ = false;  // Of the store. A pause of this process counts as one.
 
   uint64_t heartbeat_count_ = 0;
   TimePoint progress_time_ = kDistantPast;

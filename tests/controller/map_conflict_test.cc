@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "controller/map_log.h"
+#include "map/map_backup.h"
 #include "simulator/memory_map_store.h"
 #include "tests/support/known_issue.h"
 #include "tests/support/virtual_network.h"
@@ -61,11 +62,12 @@ class MapConflictTest : public testing::Test {
     second_.ReadAndCommitBan(3);
   }
   // `third_` restores the backup of epoch 1 into an empty store. Then the earlier disks return.
-  void RestoreAndRevertDisks() {
+  void RestoreAndRevertDisks(Epoch restore_epoch = Epoch{1000}) {
     const MemoryMapDatabase disks = std::exchange(database_, {});
-    backup_history_.restore_epoch = Epoch{1000};
+    backup_history_.restore_epoch = restore_epoch;
     third_.RunFor(1s);
-    ASSERT_TRUE(third_.CommitDelta({.epoch = Epoch{1000}, .change = {.history = backup_history_}}));
+    ASSERT_TRUE(
+        third_.CommitDelta({.epoch = restore_epoch, .change = {.history = backup_history_}}));
     database_ = disks;
   }
   static bool DetectsConflict(LogHost& host) {
@@ -137,6 +139,31 @@ TEST_F(MapConflictTest, NewCommitsOnDisksFromBeforeARestoreAreAConflict) {
   EXPECT_TRUE(DetectsConflict(third_));
 }
 
+TEST_F(MapConflictTest, NewCommitsOfTheBackupsLeaderAfterARestoreAreAConflict) {
+  RestoreAndRevertDisks();
+  first_.now += 10s;
+  first_.ReadAndCommitBan(2);
+  EXPECT_TRUE(DetectsConflict(third_));
+}
+
+TEST_F(MapConflictTest, AnOutageAddsOneBranchAndNoConflict) {
+  for (size_t outage_count = 1; outage_count <= 3; ++outage_count) {
+    const Bytes old_backup = EncodeBackup(first_.replica.GetMap(), /*deployment_id=*/1);
+    first_.now += 10s;
+    for (const uint64_t player_id : {2, 3, 4}) {
+      first_.RunFor(5s, /*is_leader=*/true);
+      ASSERT_TRUE(first_.CommitBan(player_id));
+    }
+    const LocaleMap& map = first_.replica.GetMap();
+    EXPECT_EQ(map.GetHistory().branches.size(), backup_history_.branches.size() + outage_count);
+    EXPECT_TRUE(CheckBackupReplacement(old_backup, EncodeBackup(map, /*deployment_id=*/1)));
+    EXPECT_FALSE(DetectsConflict(second_));
+    EXPECT_EQ(second_.replica.GetMap().GetEpoch(), map.GetEpoch());
+    third_.replica.ReplaceMap(map);
+    EXPECT_TRUE(third_.replica.GetConflictingMaps().empty());
+  }
+}
+
 // `second_` commits on empty disks. Then disks return that have a restore at 100 s.
 class EarlierRestoreTest : public MapConflictTest {
  protected:
@@ -149,6 +176,14 @@ class EarlierRestoreTest : public MapConflictTest {
     second_.now = time;
     second_.ReadAndCommitBan(2);
     return std::exchange(database_, disks);
+  }
+  // `second_` commits before the restore, pauses until `time`, and commits on the same disks again.
+  void ResumeEarlierBranchAt(TimePoint time) {
+    const MemoryMapDatabase other_disks = CommitOnEmptyDisksAt(TimePoint{50s});
+    const MemoryMapDatabase restored_disks = std::exchange(database_, other_disks);
+    second_.now = time;
+    second_.ReadAndCommitBan(3);
+    database_ = restored_disks;
   }
 };
 
@@ -179,12 +214,34 @@ TEST_F(EarlierRestoreTest, AHistoryFromBeforeItIsNoConflict) {
   EXPECT_FALSE(DetectsConflict(second_));
 }
 
-using EarlierRestoreKnownIssueTest = EarlierRestoreTest;
+TEST_F(EarlierRestoreTest, ABranchThatGoesOnAfterARestoreIsAConflict) {
+  ResumeEarlierBranchAt(TimePoint{200s});
+  ASSERT_TRUE(DetectsConflict(second_));
+  EXPECT_TRUE(second_.log.GetConflictingMaps().at(Epoch{2}).GetSanction(PlayerId{3}).is_banned);
+}
 
-TEST_F(EarlierRestoreKnownIssueTest, ABranchThatGoesOnAfterARestoreIsAConflict) {
+TEST_F(EarlierRestoreTest, AProposalThatSpansAnOutageDoesNotHideALaterCommit) {
   const MemoryMapDatabase other_disks = CommitOnEmptyDisksAt(TimePoint{50s});
   const MemoryMapDatabase restored_disks = std::exchange(database_, other_disks);
+  second_.log.ProposeDelta(second_.replica.GetMap().MakeDelta({}), nullptr);
   second_.now = TimePoint{200s};
+  second_.ReadAndCommitBan(3);
+  database_ = restored_disks;
+  EXPECT_TRUE(DetectsConflict(second_));
+}
+
+using EarlierRestoreKnownIssueTest = EarlierRestoreTest;
+
+TEST_F(EarlierRestoreKnownIssueTest, ACommitAfterARestoreIsAConflictDespiteASlowClock) {
+  constexpr Duration kClockError = 120s;
+  ResumeEarlierBranchAt(TimePoint{200s} - kClockError);
+  ExpectKnownFailure([&] { EXPECT_TRUE(DetectsConflict(second_)); });
+}
+
+TEST_F(EarlierRestoreKnownIssueTest, ACommitToASecondRunningStoreAfterARestoreIsAConflict) {
+  const MemoryMapDatabase other_disks = CommitOnEmptyDisksAt(TimePoint{90s});
+  const MemoryMapDatabase restored_disks = std::exchange(database_, other_disks);
+  second_.RunFor(20s, /*is_leader=*/true);
   second_.ReadAndCommitBan(3);
   database_ = restored_disks;
   ExpectKnownFailure([&] { EXPECT_TRUE(DetectsConflict(second_)); });
@@ -195,6 +252,13 @@ using MapConflictKnownIssueTest = MapConflictTest;
 TEST_F(MapConflictKnownIssueTest, DisksOfALaterLeaderFromBeforeARestoreAreNoConflict) {
   second_.ReadAndCommitBan(2);
   RestoreAndRevertDisks();
+  ExpectKnownFailure([&] { EXPECT_FALSE(DetectsConflict(third_)); });
+}
+
+TEST_F(MapConflictKnownIssueTest, DisksWithALaterOutageFromBeforeARestoreAreNoConflict) {
+  first_.now += 10s;
+  first_.ReadAndCommitBan(2);
+  RestoreAndRevertDisks(Epoch{100'000});
   ExpectKnownFailure([&] { EXPECT_FALSE(DetectsConflict(third_)); });
 }
 

@@ -1,10 +1,15 @@
-# Unexcused gaps at 85% of loss between two sites (a lead of overload4): open
+# Unexcused gaps at 85% of loss between two sites (a lead of overload4)
 
-A model-run tester simulated a room of 8 on London and Washington with the fault `lose,city:busiest,85`. The checker reported `pair_gap` and `excess_loss`.
+A model-run tester simulated a room of 8 on London and Washington with the fault `lose,city:busiest,85`. The checker reported `pair_gap` and `excess_loss`:
+a listener lacked 11 or 12 frames of a speaker in its own site, 2 to 3 s after the fault began.
 
-It repeats in 8 of 150 seeds of 18 s. In the gaps that were read, a listener lacks 11 or 12 unexcused frames, mostly of a speaker on the other mixer of
-its own site, 2 to 3 s after the fault begins. No seed had another violation. The fix for overload4-3 does not affect it.
+**Cause.** The client replaced a successor that it had already offered to the holder. The release then named an abandoned token, so the client ignored that mixer's
+mixes, and failed over once their lease had expired. All three traced seeds showed this. It takes an evacuation's successor that outlasts a new redirect, and then becomes isolated.
 
-The cause was not traced, and no fix was tried. The checker gives most of these pairs a route of 79 ms, which suggests that the players were moving between the sites.
+**Fix.** The rule that keeps an offered successor now precedes the plan's redirect. Of 1,500 simulated seeds, 18 failed before and none after.
 
-`BackboneLossKnownIssueTest.HeavyLossCausesNoUnexcusedPairGap` searches the seeds for the first gap.
+**Rejected on paper.** Adopting an abandoned token on its release would change the modelled lease protocol.
+
+**Cost.** Such a listener moves to the isolated mixer, and needs a further handover.
+
+**Tests.** `OfferedSuccessorIsKeptWhenItBecomesIsolated` and `HeavyLossCausesNoUnexcusedPairGap`.

@@ -420,6 +420,8 @@ MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {
   if (HasSharedQueue(now, session_) && !offered_redirect_ && !plan_.is_draining &&
       plan_.evacuation == Evacuation::kNone)
     return nullptr;
+  // The release to an offered successor may be on its way, and would be wasted on another one.
+  if (offered_redirect_ == plan_.redirect_count && IsUsableLink(now, current)) return current;
   if (plan_.redirect) {
     MixerLink* target = links_.OpenLink(now, *plan_.redirect);
     if (target == nullptr || !target->IsBacklogged() || offered_redirect_) return target;
@@ -427,8 +429,6 @@ MixerLink* LeaseCoordinator::SelectSuccessor(TimePoint now) {
     links_.RequestRole(*target, AttachmentRole::kIngress);
     return nullptr;
   }
-  // The release to an offered successor may be on its way, and would be wasted on another one.
-  if (offered_redirect_ == plan_.redirect_count && IsUsableLink(now, current)) return current;
   MixerLink* standby = plan_.RequestsHandover() ? selector_.FindStandby() : nullptr;
   if (standby == nullptr || !CanSucceedHolder(*standby)) return nullptr;
   if (standby->IsIsolated() || standby->GetUnreadyTime(now) < kConfig.ready_timeout) return standby;

@@ -54,5 +54,54 @@ TEST_F(EvacuationRoutesTest, SpurtKeepsTheRouteThroughAReplacedStandby) {
   EXPECT_THAT(links, testing::ElementsAre(&holder, &new_standby, &old_standby));
 }
 
+TEST_F(EvacuationRoutesTest, OfferedSuccessorIsKeptWhenItBecomesIsolated) {
+  MixerLink& holder = AttachMixer(0, 0);
+  session_.announcement_time = now_;
+  coordinator_.Poll(now_);
+  const uint32_t token = coordinator_.GetOldestPlayableToken();
+  ASSERT_TRUE(coordinator_.ReceiveEmission(now_, holder, token));
+  session_.is_joining = false;
+
+  MixerLink& standby = AttachMixer(1, 0);
+  std::map<ConnectionId, SecureChannel> channels;
+  const auto report_partition = [&](MixerLink& link, SiteMask partition_sites) {
+    SecureChannel& channel =
+        channels
+            .try_emplace(link.GetConnectionId(), session_.cipher, Endpoint::kMixer,
+                         session_.token.session_key, link.GetConnectionId(), AttachmentId{1},
+                         CipherSuite{})
+            .first->second;
+    now_ += 1ms;
+    Downlink downlink{.timing = {now_, now_, 0us},
+                      .readiness = Readiness::Pack(true, partition_sites)};
+    DatagramBuffer datagram;
+    DatagramBuffer body;
+    ASSERT_TRUE(link.ReceiveDownlink(
+        now_, channel.SealPacket(PacketType::kDownlink, Serialize(downlink), datagram), body,
+        downlink));
+    coordinator_.RequestUpdate();
+    coordinator_.Poll(now_);
+  };
+  AttachmentPlan plan{.fencing_token = token,
+                      .standby = standby.GetMixer(),
+                      .redirect_count = 1,
+                      .evacuation = Evacuation::kWhenStandbyIsReady};
+  coordinator_.ReceivePlan(now_, holder, plan);
+  report_partition(standby, 0);
+
+  // The evacuation's successor outlasts this plan, and is offered under it.
+  MixerLink& owner = AttachMixer(2, 0);
+  report_partition(owner, 0);
+  plan.redirect = owner.GetMixer();
+  plan.redirect_count = 2;
+  plan.evacuation = Evacuation::kNone;
+  coordinator_.ReceivePlan(now_, holder, plan);
+  report_partition(standby, 0);
+  report_partition(standby, 0b010);
+  coordinator_.ReceiveRelease(now_, holder,
+                              {.fencing_token = token, .successor = {.fencing_token = token + 1}});
+  EXPECT_EQ(coordinator_.FindHolder(), &standby);
+}
+
 }  // namespace
 }  // namespace localemix

@@ -1,3 +1,4 @@
+#include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 
 namespace localemix {
@@ -236,6 +237,25 @@ TEST_F(ConversationTest, BadPacketsAreCountedAndAnsweredWithNothing) {
   EXPECT_EQ(after.forged, before.forged + 1);
   EXPECT_EQ(after.malformed, before.malformed + 1);
   EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+}
+
+using RestartKnownIssueTest = ClusterTest;
+
+// A starting mixer waits for the advertisements of all others, which may have an excess.
+TEST_F(RestartKnownIssueTest, RestartedMixerRefusesNoJoinWhileAPeerIsDown) {
+  AddPlayer({.site = 1});
+  WaitUntilSettled();
+  KillSite(0);
+  KillSite(2);
+  for (const NodeId id : GetSiteMixers(0)) StartMixer(id);
+  RunFor(700ms);
+  TestPlayer& player = AddPlayer({.site = 0});
+  WaitUntilSettled();
+  ASSERT_NE(player.GetMixerId(), kNoNode);
+  ExpectKnownFailure([&] {
+    for (const NodeId id : GetSiteMixers(0))
+      EXPECT_EQ(GetMixer(id).GetStatus().refused_attachments, 0U);
+  });
 }
 
 }  // namespace

@@ -271,5 +271,25 @@ TEST_F(TeleportDelayKnownIssueTest, LostTeleportActsAsSoonAsADeliveredOneOnALong
   ExpectKnownFailure([&] { EXPECT_LE(lost_count, delivered_count + 1); });
 }
 
+using DistantTeleportKnownIssueTest = ConversationTest;
+
+// The client cannot tell that the speaker is in range of both positions.
+TEST_F(DistantTeleportKnownIssueTest, TeleportOfADistantListenerWithinRangeLosesNoFrame) {
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (source == listener_.GetAddress() || destination == listener_.GetAddress())
+      link.delay += 300ms;
+  };
+  WaitUntilSettled();
+  TalkFor(speaker_, 2s);
+  RunFor(1s);
+  ASSERT_EQ(listener_.CountMissedFrames(speaker_), 0U);
+  speaker_.is_talking = true;
+  RunFor(1s);
+  TeleportPlayer(listener_, {25, 0, 0});
+  TalkFor(speaker_, 1s);
+  RunFor(1s);
+  ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountMissedFrames(speaker_), 0U); });
+}
+
 }  // namespace
 }  // namespace localemix

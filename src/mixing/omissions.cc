@@ -38,8 +38,7 @@ float GetSearchRadius(const MixContext& context, const MixListener& listener) {
 
 void ReportOmission(const MixContext& context, const Delivery& delivery, NoticeReason reason) {
   const auto& [listener, speaker, frame] = delivery;
-  if (frame.is_joining || listener.GetVolume(speaker, frame, context.world.hearing_range) == 0)
-    return;
+  if (listener.GetVolume(speaker, frame, context.world.hearing_range) == 0) return;
   context.output.ReportOmission(listener.index, {frame.capture_time, frame.capture_time}, reason);
 }
 

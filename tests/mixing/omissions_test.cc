@@ -23,5 +23,17 @@ TEST(OmissionsTest, PoseThatHasAgedOnlyInTheBacklogIsNotReportedAsStale) {
                      testing::Each(testing::Field(&Notice::reason, NoticeReason::kIncomplete))));
 }
 
+TEST(OmissionsTest, StalePositionOfAJoiningSpeakerIsReported) {
+  EngineHarness harness;
+  Player& listener = harness.AddListener();
+  Player& speaker = harness.AddSpeaker({39.5F, 0, 0});
+  speaker.get_delays = MakeConstantDelay(320ms);
+  speaker.corrupt_frame = [](VoiceFrame& frame) { frame.is_joining = true; };
+  harness.RunFor(1s);
+  harness.Drain();
+  ASSERT_THAT(listener.ListHeardFrames(speaker), IsEmpty());
+  EXPECT_THAT(listener.ListUnexplainedFrames(speaker, 50), IsEmpty());
+}
+
 }  // namespace
 }  // namespace localemix

@@ -53,3 +53,10 @@ on paper: a mixer whose clock is ahead would then miss a used token.
 mixer first saw it within its delay to the leader before the kick.
 
 **Test.** `MixerOnASlowLinkEndsOnlyTheLoginFromBeforeTheKick` failed before, with mixers' clocks that are right, 4 s ahead and 4 s behind.
+
+## A kicked client reports `EVICTED` (no bug)
+
+A model-run tester saw this twice on long routes, with a script that could log in again as soon as the kick was confirmed. A kick is confirmed once
+one mixer has it, so the next login can reach the old login's holder first. That holder then does evict the old login, and both reasons are final.
+`KickRefusesTheTokenOfALoginThatTheNextOneEvictsFirst` shows it in virtual time, with 100 ms of extra delay: `KICKED` without a next login,
+`EVICTED` with one, and the old token is refused as `KICKED` afterwards in both cases. Reporting `KICKED` would need every eviction to wait for the newest map.

@@ -1,4 +1,5 @@
 #include "tests/checker/synthetic_run.h"
+#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -30,6 +31,22 @@ TEST_F(NoticeCheckTest, CatchesRefusalAmongNearest32) {
   AddNotice(NoticeReason::kRefusedForLoad, {4s, 5s}, std::nullopt).beyond_distance = 19.4F;
   AddNotice(NoticeReason::kRefusedForLoad, {4s, 5s}, last_protected_id);
   EXPECT_EQ(FindViolations(), (Clauses{{"unjustified_notice/refused_among_nearest", 2}}));
+}
+
+using NoticeCheckKnownIssueTest = NoticeCheckTest;
+
+TEST_F(NoticeCheckKnownIssueTest, AcceptsARefusalAmongTiedSpeakersIfOver32ArePlayed) {
+  PlayerId refused_id{};
+  for (int count = 0; count < 40; ++count) refused_id = AddPlayer({0, 5, 0}).id;
+  GenerateEvidence();
+  evidence.overloads = {{NodeId{1}, 0s, kEndTime}};
+  RemoveFrames({4200ms, 4800ms}, refused_id);
+  AddNotice(NoticeReason::kRefusedForLoad, {4s, 5s}, std::nullopt).beyond_distance = 4.9F;
+  Clauses clauses = FindViolations();
+  const size_t false_clause_count = clauses.erase("unjustified_notice/refused_among_nearest");
+  clauses.erase("pair_gap/consecutive_frames");  // A rejected notice excuses no frame.
+  EXPECT_EQ(clauses, Clauses{});
+  ExpectKnownFailure([&] { EXPECT_EQ(false_clause_count, 0); });
 }
 
 TEST_F(NoticeCheckTest, CatchesStalePositionUnlessRouteIsLong) {

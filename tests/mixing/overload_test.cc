@@ -167,6 +167,38 @@ TEST_F(OverloadTest, KeepsTheNearestVoicesWithinTheRadiusIfItsMarginHoldsHundred
             speakers[31]->pose.position.x);
 }
 
+// The crowd is spread out, or tied at one distance.
+TEST(PerformerOverloadTest, MixesEveryFrameOfPerformersWhoStartDuringRefusals) {
+  for (const float spacing : {0.1F, 0.0F}) {
+    SCOPED_TRACE(spacing);
+    EngineHarness harness;
+    Player& listener = harness.AddListener({}, {.playout_delay = 100ms});
+    const auto run_overloaded = [&](Duration duration) {
+      for (Duration elapsed{}; elapsed < duration; elapsed += 100ms) {
+        harness.GetEngine().SetUtilization(harness.GetTime(), 1);
+        harness.RunFor(100ms);
+      }
+    };
+    Vector3 position{5, 0, 0};
+    for (int count = 0; count < 300; ++count, position.x += spacing) harness.AddSpeaker(position);
+    Player& ordinary_speaker = harness.AddSpeaker(position);
+    const std::array performers{&harness.AddSpeaker(position), &harness.AddSpeaker({38, 0, 0})};
+    for (Player* performer : performers) performer->is_performer = true;
+    const std::array late_speakers{&ordinary_speaker, performers[0], performers[1]};
+    for (Player* speaker : late_speakers) speaker->is_talking = false;
+    run_overloaded(2s);
+    for (Player* speaker : late_speakers) speaker->is_talking = true;
+    run_overloaded(500ms);
+    EXPECT_THAT(listener.ListHeardFrames(ordinary_speaker), IsEmpty());
+    const int frame_count = performers[0]->frame_count;
+    run_overloaded(100ms);
+    for (const Player* performer : performers) {
+      EXPECT_THAT(listener.ListHeardFrames(*performer),
+                  testing::IsSupersetOf(MakeRange(2s / kFrameDuration, frame_count)));
+    }
+  }
+}
+
 TEST_F(OverloadTest, DecodesNoVoiceThatEveryListenerRefuses) {
   const auto count_decoded_speakers = [&] {
     RunAtUtilization(1, 2s);

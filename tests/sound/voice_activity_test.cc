@@ -1,5 +1,6 @@
 #include "tests/sound/sound_fixture.h"
 #include "tests/sound/sound_sources.h"
+#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -75,6 +76,16 @@ TEST(VoiceActivityTest, DropoutsDoNotMakeHumANoteAgain) {
     std::fill_n(room.begin() + std::lround(ToSamples(start)), 2 * kFrameSamples, 0.0F);
   }
   EXPECT_LE(MeasureSentPercent(room), 20);
+}
+
+TEST(VoiceActivityKnownIssueTest, RejectsWhiteNoiseWithDropouts) {
+  Signal noise = MakeLowPassNoise(0, /*order=*/0, kDuration, -35);
+  EXPECT_LE(MeasureSentPercent(noise), 5);
+  for (Duration start = 1s; start < kDuration; start += 1003ms)
+    std::fill_n(noise.begin() + std::lround(ToSamples(start)), 2 * kFrameSamples, 0.0F);
+  const double sent_percent = MeasureSentPercent(noise);
+  // The end of each dropout may pass as a consonant.
+  ExpectKnownFailure([&] { EXPECT_LE(sent_percent, 20); });
 }
 
 TEST(VoiceActivityTest, PassesLowNoteWithoutHarmonics) {

@@ -143,6 +143,29 @@ TEST_P(LateKickTest, MixerOnASlowLinkEndsOnlyTheLoginFromBeforeTheKick) {
   }
 }
 
+TEST_P(LateKickTest, KickRefusesTheTokenOfALoginThatTheNextOneEvictsFirst) {
+  link_override_ = [this](const Address& source, const Address& destination, LinkConditions& link) {
+    if (!IsPlayerAddress(source) &&
+        std::ranges::count(GetSiteMixers(0), destination, GetAddress) > 0)
+      link.delay += 100ms;
+    // The standby learns of the kick early.
+    if (IsPlayerAddress(destination) &&
+        std::ranges::count(GetSiteMixers(0), source, GetAddress) == 0)
+      link.delay += 100ms;
+  };
+  WaitUntilSettled();
+  for (const bool has_next_login : {false, true}) {
+    const UnixTime issued_at = GetBackendTime();
+    const TestPlayer& player = LogIn(issued_at);
+    SubmitCommand(UpdateSanction{.player_id = kPlayer, .kicked_at = GetUnixTime()});
+    if (has_next_login) LogIn(GetBackendTime());
+    RunFor(1s);
+    EXPECT_EQ(player.reason,
+              has_next_login ? DisconnectReason::kEvicted : DisconnectReason::kKicked);
+    EXPECT_EQ(LogIn(issued_at).reason, DisconnectReason::kKicked) << has_next_login;
+  }
+}
+
 TEST_P(LateKickTest, MixerThatMissedAKickDoesNotEvictTheNextLogin) {
   const PlayerOptions kicked{
       .player_id = kPlayer, .login_generation = 1, .issued_at = GetBackendTime()};

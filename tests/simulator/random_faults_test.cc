@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/simulator/small_world.h"
+#include "tests/support/known_issue.h"
 
 namespace localemix {
 namespace {
@@ -48,6 +49,27 @@ TEST(LongFaultScheduleTest, KeepsEveryPromise) {
   LoadTestOptions options = MakeSmallWorldOptions(3127671);
   options.scenario.duration = 60s;
   ExpectNoViolation(options);
+}
+
+void ExpectKnownViolation(const LoadTestOptions& options, const std::string& clause) {
+  const RunReport report = RunLoadTest(options).value();
+  ExpectKnownFailure([&] {
+    for (const auto& detail : report.at("violation_details"))
+      EXPECT_NE(detail.at("clause"), clause) << detail;
+  });
+}
+
+// No scripted schedule shows these two bugs. A change of timing can make a seed pass without a fix.
+TEST(RandomFaultsKnownIssueTest, CrowdHandoverAcrossACutLinkCausesNoPairGap) {
+  LoadTestOptions options = MakeSmallPlazaOptions(880000603);
+  options.has_random_faults = true;
+  ExpectKnownViolation(options, "consecutive_frames");
+}
+
+TEST(RandomFaultsKnownIssueTest, SlowMixerRefusesJoinsOnlyUnderLoad) {
+  LoadTestOptions options = MakeSmallWorldOptions(880001263);
+  options.has_random_conditions = true;
+  ExpectKnownViolation(options, "join_refused_without_load");
 }
 
 }  // namespace

@@ -270,7 +270,6 @@ class Client::Impl {
   }
 
   void RecordOutage(TimePoint now) {
-    if (session_.is_joining) return outages_.RecordJoinPose(now, prober_.HasReply());
     outages_.RecordPose(now, state_ == ConnectionState::kReconnecting);
   }
 

@@ -23,18 +23,6 @@ void OutageRecorder::RecordPose(TimePoint now, bool is_reconnecting) {
   }
 }
 
-void OutageRecorder::RecordJoinPose(TimePoint now, bool has_reply) {
-  join_.AddPose(now, session_, {kNoNode});
-  is_join_unanswered_ |= !has_reply && now > session_.start_time + kClientTiming.max_join_time;
-}
-
-void OutageRecorder::FinishJoin() {
-  const std::vector<OutageLog::Entry> entries = join_.TakeEntries();
-  if (entries.empty()) return;
-  if (is_join_unanswered_ || (store_ != nullptr && store_->HasEntries(player_id_)))
-    outages_.AddEntries(entries);
-}
-
 void OutageRecorder::RecordFrame(TimePoint now, TimePoint capture_time, bool starts_spurt) {
   if (session_.is_joining) return;
   if (!frame_state_ || *frame_state_ != session_.token.signed_state)
@@ -52,7 +40,6 @@ void OutageRecorder::ObserveEmission(TimePoint now, MixerLink& link, uint32_t fe
       holder_report_.mixer_id != kNoNode && (!follows_handover || link.IsIsolated()))
     link.QueueMessage(holder_report_);
   holder_report_ = {link.GetMixer().id, now};
-  FinishJoin();
   outages_.AddEntries(speech_.ObserveEcho(link.GetClock().GetNewestEcho(), follows_handover));
   if (store_ != nullptr && now >= store_check_time_) {
     store_check_time_ = now + kStoreCheckInterval;
@@ -65,7 +52,6 @@ void OutageRecorder::ObserveEmission(TimePoint now, MixerLink& link, uint32_t fe
 
 void OutageRecorder::StoreUnreportedEntries(TimePoint now) {
   if (store_ == nullptr) return;
-  FinishJoin();
   for (OutageLog* log : {&outages_, &isolations_})
     store_->AddEntries(now, player_id_, log->TakeEntries());
 }

@@ -8,8 +8,7 @@ class OutageStore;
 
 // Decides when a client logs its path: while it has no mixer, and while its lease holder is
 // isolated. Such a holder reports the path itself, unless it crashes first. Of a shorter outage, it
-// logs only the UnconfirmedSpeech. A join is an outage if no mixer answers it in time, or if it
-// continues the outage of an earlier client.
+// logs only the UnconfirmedSpeech.
 class OutageRecorder {
  public:
   // `store` may be null.
@@ -17,8 +16,6 @@ class OutageRecorder {
 
   // Call at each poll, and before ObserveEmission.
   void RecordPose(TimePoint now, bool is_reconnecting);
-  // Replaces RecordPose until the first emission. `has_reply` is true once a mixer has answered.
-  void RecordJoinPose(TimePoint now, bool has_reply);
   // Call for each frame that is sent, unless a moderator has muted the player.
   void RecordFrame(TimePoint now, TimePoint capture_time, bool starts_spurt);
   // Call when the game has applied a signed state.
@@ -30,16 +27,12 @@ class OutageRecorder {
   void StoreUnreportedEntries(TimePoint now);
 
  private:
-  void FinishJoin();
-
   const ClientSession& session_;
   OutageStore* store_;
   PlayerId player_id_;
   OutageLog outages_;
   // In a shorter partition, the peers still wait for the holder's watermarks.
   OutageLog isolations_{kEvidenceTimeout};
-  OutageLog join_;
-  bool is_join_unanswered_ = false;  // For over ClientTiming::max_join_time.
   UnconfirmedSpeech speech_;
   std::shared_ptr<const Bytes> frame_state_;  // The signed state of the last frame.
   uint32_t handover_count_ = 0;

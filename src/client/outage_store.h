@@ -19,11 +19,6 @@ class OutageStore {
     for (const OutageLog::Entry& entry : entries) entries_.emplace(player_id, entry);
   }
 
-  bool HasEntries(PlayerId player_id) {
-    const std::lock_guard lock(mutex_);
-    return entries_.contains(player_id);
-  }
-
   std::vector<OutageLog::Entry> TakeEntries(PlayerId player_id) {
     const std::lock_guard lock(mutex_);
     std::vector<OutageLog::Entry> entries;

@@ -35,7 +35,6 @@ class SiteProber {
   SiteProber(TimePoint now, ClientSession& session);
 
   ConnectionId GetConnectionId() const { return connection_id_; }
-  bool HasReply() const { return has_reply_; }
   // Replaces the addresses of the token's host names.
   void SetResolvedAddresses(TimePoint now, std::span<const Address> addresses);
   std::vector<Address> ListBootstrapAddresses() const;

@@ -30,7 +30,7 @@ checked it. The simulated plaza of 4,000 has no violation even at 6,400, because
 **Tests.** `OverloadTest.SlowHostAdmitsOnlyTheCheerThatFits` is the former expected failure, which lost 16.8%. `OverloadTest.SlowMixerRefusesFarVoicesInsteadOfLosingFrames`
 now has a crowd with far voices; that case passed before too.
 
-## Open: the default for 16 threads is too high
+## The default of 2,912 for 16 threads was too high
 
 One valid run each of `plaza` with 4,000 Opus players, seed 850001, on one mixer of 16 threads. Builds and tests shared the 32 cores at times.
 
@@ -40,7 +40,7 @@ One valid run each of `plaza` with 4,000 Opus players, seed 850001, on one mixer
 | 2,300 | 43 | 17 | 0.003 | `covered_share`, not traced |
 | 2,000 | 50 | 14 | 4.4 | Those three, and five gaps. The steal time was 1.7% |
 
-The results are not monotonic, so the default is unchanged until an idle machine has repeated them.
+The results were not monotonic because [single cores collapsed](lagging-core-collapse.md). That file also has the present formula.
 
 ## Open: overload-5, K51, K49 across mixers, K83, C1, C2
 
@@ -54,3 +54,6 @@ Valid real runs of 220 to 300 players on those two cores also have gaps over 2 s
 | [Stamp packets when they leave](send-time-stamps.md) | Kept, except for emissions |
 
 One real run with all three delivered 48% against 25%, with one gap. Its repetition delivered 22%: the host's speed varies more than the effect.
+
+The script's case on the same five cores, once each (measured): 0.2.0 delivered 12%, and this version 4%, in a run that was invalid. An earlier run gave 1%.
+The logged polls lasted over 20 ms, so the likely cause is that [stale voices are withheld](late-mixes.md). That was not isolated.

@@ -17,3 +17,11 @@ All 12 runs were valid, and none had a violation.
 | `city-loss`, players per core | 595, 596, 580 | 540, 558, 599 |
 
 In `world`, a core carries 4 to 7% fewer players, and the traffic between sites is 19% higher. The share of each fix was not measured.
+
+## Repeated on 423df610
+
+The same method with the seeds 870201 to 870203, and 60 s of `world`. All 12 runs were valid, and none had a violation. [Performance](../docs/performance.md#cost) has the figures.
+A core carries 7 to 15% fewer players than with 0.2.0, and the traffic between sites is about 18% higher. Missed pairs rise by up to 0.13 points, and the failover gap is unchanged.
+Glitches in `world` rose from 1.1-1.5 to 2.9-3.9 a minute, while lost frames fell from 0.002% to under 0.001%. Which fix causes the glitches was not traced.
+
+At its default capacity of 6,400, 0.2.0 refused 75 to 77% of the frames of a plaza of 4,000, and lost 2.1 to 2.6%.

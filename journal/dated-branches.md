@@ -17,7 +17,8 @@ All five comparisons use `MapHistory::HasRestoreAfter`.
 | A field for the time | The same effect, but it changes the stored map, backups and the epoch file. Earlier IDs are odd, so an even one marks a time |
 
 **A wrong first version** used the time for known branches too, and dated a restore only by its controller's clock. Two existing tests, whose restores have slow clocks, then showed false conflicts.
-A restore's epoch now also exceeds the start of every branch that its controller holds or a mixer reports (`EpochReply::min_restore_epoch`).
+A restore's epoch now also exceeds the start of every branch that its controller holds or a mixer reports (`EpochReply::min_restore_epoch`),
+unless its new history has that branch (`restore-epoch-in-the-future.md`).
 
 **Cost and limits.** The time only withdraws an exemption, so no clock hides a conflict that was reported before. A branch from a fast clock, on a mixer that is down during
 the restore, can require a second restore. A branch that is dated before the restore still counts as rejected, even if its clock was slow.

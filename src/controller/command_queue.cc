@@ -185,7 +185,8 @@ std::optional<MapDelta> CommandQueue::PlanDelta() {
 std::optional<MapDelta> CommandQueue::PlanRestore(const RestoreMap& restore) {
   // Another server's map may have members that the local one lacks.
   if (LacksMap() && !survey_.HasNewestReachableMap()) return std::nullopt;
-  const Epoch epoch = log_.SelectUnusedEpoch(restore.time);
+  const Epoch epoch =
+      log_.SelectUnusedEpoch(restore.time, restore.configuration.history.value_or(MapHistory{}));
   std::optional<MapChange> change = PlanFirstCommand();
   if (!change) return std::nullopt;
   change->leader = node_id_;

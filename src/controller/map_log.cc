@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <set>
+
 namespace localemix {
 namespace {
 
@@ -30,6 +32,16 @@ bool PrecedesRestore(const LocaleMap& map, const LocaleMap& restored_map) {
 bool HaveDiverged(const LocaleMap& first, const LocaleMap& second) {
   return first.GetEpoch() != kNoEpoch && second.GetEpoch() != kNoEpoch &&
          !SupersedesMap(first.GetHistory(), second) && !SupersedesMap(second.GetHistory(), first);
+}
+
+MapHistory MakeNextHistory(const MapReplica& replica, uint64_t branch_id,
+                           const MapHistory& restored) {
+  MapHistory history = replica.GetMap().GetHistory();
+  for (const auto& [epoch, map] : replica.GetConflictingMaps()) {
+    // The local map's changes are lost, so a later restore of it must apply its members.
+    if (restored.IncludesHistory(map.GetHistory())) history.branches.clear();
+  }
+  return history.BeginBranch(branch_id, restored);
 }
 
 }  // namespace
@@ -269,16 +281,24 @@ void MapLog::ApplyFetchedSnapshot(ByteView encoded_snapshot) {
   DecodeRecords({Bytes(encoded_snapshot.begin(), encoded_snapshot.end())}, kNoEpoch, apply_records);
 }
 
-Epoch MapLog::SelectUnusedEpoch(UnixTime wall_time) const {
+Epoch MapLog::SelectUnusedEpoch(UnixTime wall_time, const MapHistory& restored) const {
   // Commits are more than 1 ms apart, so no lost epoch can have overtaken the clock.
   const auto milliseconds = static_cast<uint64_t>(wall_time.time_since_epoch() / 1ms);
   Epoch epoch{std::max(ToInteger(highest_epoch_) + 1, milliseconds)};
-  // A clock that was ahead may have dated a branch.
-  std::vector<MapBranch> branches = replica_.GetMap().GetHistory().branches;
+  std::set<Epoch> min_epochs{min_restore_epoch_};
+  for (const MapHistory history = replica_.GetMap().GetHistory();
+       const MapBranch& branch : history.branches)
+    min_epochs.insert(branch.GetMinRestoreEpoch());
   for (const auto& entry : GetConflictingMaps())
-    branches.push_back(entry.second.GetHistory().branches.back());
-  for (const MapBranch& branch : branches) epoch = std::max(epoch, branch.GetMinRestoreEpoch());
-  return std::max(epoch, min_restore_epoch_);
+    min_epochs.insert(entry.second.GetHistory().branches.back().GetMinRestoreEpoch());
+  // The epoch also dates a restore, and a future date hides conflicts. So it exceeds the start time
+  // of a branch, whose clock may have been ahead, only if the new history lacks that branch.
+  const MapHistory new_history = MakeNextHistory(replica_, /*branch_id=*/0, restored);
+  for (const MapBranch& branch : new_history.branches) {
+    min_epochs.erase(branch.GetMinRestoreEpoch());
+    epoch = std::max(epoch, Epoch{ToInteger(branch.last_epoch) + 1});
+  }
+  return min_epochs.empty() ? epoch : std::max(epoch, *min_epochs.rbegin());
 }
 
 void MapLog::ProposeDelta(MapDelta delta, ProposalCallback callback) {
@@ -289,13 +309,8 @@ void MapLog::ProposeDelta(MapDelta delta, ProposalCallback callback) {
   // Only the process that began a branch extends it.
   if (delta.IsSnapshot() || !is_last_record_own_) {
     const MapHistory restored = delta.change.history.value_or(MapHistory{});
-    MapHistory history = replica_.GetMap().GetHistory();
-    for (const auto& [epoch, map] : GetConflictingMaps()) {
-      // The local map's changes are lost, so a later restore of it must apply its members.
-      if (restored.IncludesHistory(map.GetHistory())) history.branches.clear();
-    }
     const uint64_t branch_id = MakeBranchId(clock_origin_.ToUnixTime(now_), delta.proposal_id);
-    delta.change.history = history.BeginBranch(branch_id, restored);
+    delta.change.history = MakeNextHistory(replica_, branch_id, restored);
   }
   proposal_ = std::make_shared<Proposal>(
       Proposal{.delta = std::move(delta),
@@ -405,11 +420,18 @@ std::string MapLog::GetStoreError() const {
              (RefusesWrites() ? write_error_ : proposal_->append_error);
     case StoreFault::kLostData:
       if (!GetConflictingMaps().empty()) {
-        return fmt::format(
+        const LocaleMap& conflicting_map = GetConflictingMaps().rbegin()->second;
+        std::string error = fmt::format(
             "the map store has lost data. A server has a conflicting map of epoch {}, and this one "
             "has epoch {}: save both, and restore one",
-            ToInteger(GetConflictingMaps().rbegin()->first),
-            ToInteger(replica_.GetMap().GetEpoch()));
+            ToInteger(conflicting_map.GetEpoch()), ToInteger(replica_.GetMap().GetEpoch()));
+        if (lost_branch_ && !conflicting_map.GetHistory().IncludesHistory({{*lost_branch_}})) {
+          error += fmt::format(
+              ". A mixer applied epoch {} of a history that both lack, and that an existing backup "
+              "may have",
+              ToInteger(lost_branch_->last_epoch));
+        }
+        return error;
       }
       if (lost_branch_) {
         return fmt::format(

@@ -36,8 +36,8 @@ class MapLog {
   void ObserveEpoch(Epoch epoch) { highest_epoch_ = std::max(highest_epoch_, epoch); }
   Epoch GetHighestSeenEpoch() const { return highest_epoch_; }
   // Returns an epoch above every one that was ever committed, whether or not it was seen. A restore
-  // with that epoch supersedes every known branch.
-  Epoch SelectUnusedEpoch(UnixTime wall_time) const;
+  // of a backup with the history `restored` at that epoch supersedes every known branch.
+  Epoch SelectUnusedEpoch(UnixTime wall_time, const MapHistory& restored = {}) const;
   void RaiseMinRestoreEpoch(Epoch epoch) {
     min_restore_epoch_ = std::max(min_restore_epoch_, epoch);
   }

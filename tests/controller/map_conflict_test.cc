@@ -164,6 +164,58 @@ TEST_F(MapConflictTest, AnOutageAddsOneBranchAndNoConflict) {
   }
 }
 
+TEST_F(MapConflictTest, AConflictingMapDoesNotHideALaterLostBranch) {
+  ForkHistory();
+  const uint64_t branch_id = first_.replica.GetMap().GetHistory().branches.back().id;
+  second_.ReadAndCommitBan(4);
+  ASSERT_TRUE(DetectsConflict(first_));
+  first_.log.ObserveBranch({branch_id, Epoch{2}});
+  EXPECT_THAT(first_.log.GetStoreError(), testing::EndsWith("save both, and restore one"));
+  first_.log.ObserveBranch({branch_id, Epoch{3}});
+  EXPECT_THAT(first_.log.GetStoreError(),
+              testing::ContainsRegex("conflicting map of epoch 2.*A mixer applied epoch 3 "));
+}
+
+TEST_F(MapConflictTest, ARestoreWithASlowClockExceedsTheEpochOfItsBackup) {
+  backup_history_.branches.back().last_epoch = Epoch{200'000};
+  EXPECT_EQ(third_.log.SelectUnusedEpoch(UnixTime{100s}, backup_history_), Epoch{200'001});
+}
+
+// `second_` has begun `branch_` with a clock that is 1 hour ahead.
+class FastClockBranchTest : public MapConflictTest {
+ protected:
+  void SetUp() override {
+    MapConflictTest::SetUp();
+    second_.now += 3600s;
+    second_.ReadAndCommitBan(2);
+    branch_ = second_.replica.GetMap().GetHistory().branches.back();
+  }
+
+  MapBranch branch_;
+};
+
+TEST_F(FastClockBranchTest, DoesNotDateARestoreIfTheLocalMapHasIt) {
+  third_.ReadAndCommitBan(3);
+  third_.log.RaiseMinRestoreEpoch(branch_.GetMinRestoreEpoch());
+  EXPECT_EQ(third_.log.SelectUnusedEpoch(UnixTime{100s}, backup_history_), Epoch{100'000});
+}
+
+TEST_F(FastClockBranchTest, DatesARestoreOnEmptyDisksOnlyIfTheBackupLacksIt) {
+  third_.log.RaiseMinRestoreEpoch(branch_.GetMinRestoreEpoch());
+  EXPECT_EQ(third_.log.SelectUnusedEpoch(UnixTime{100s}, second_.replica.GetMap().GetHistory()),
+            Epoch{100'000});
+  EXPECT_EQ(third_.log.SelectUnusedEpoch(UnixTime{100s}, backup_history_),
+            branch_.GetMinRestoreEpoch());
+}
+
+using FastClockBranchKnownIssueTest = FastClockBranchTest;
+
+TEST_F(FastClockBranchKnownIssueTest, ARestoreSupersedesTheBranchOfAStoppedMixer) {
+  RestoreAndRevertDisks(third_.log.SelectUnusedEpoch(UnixTime{100s}, backup_history_));
+  const MapHistory history = third_.replica.GetMap().GetHistory();
+  ExpectKnownFailure([&] { EXPECT_FALSE(history.HasLostBranch(branch_)); });
+}
+
 // `second_` commits on empty disks. Then disks return that have a restore at 100 s.
 class EarlierRestoreTest : public MapConflictTest {
  protected:

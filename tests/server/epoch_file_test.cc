@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "server/process/files.h"
+#include "tests/support/known_issue.h"
 #include "tests/support/temporary_directory.h"
 
 namespace localemix {
@@ -132,6 +133,19 @@ TEST_F(EpochFileTest, KeepsTheOldEpochWhileWritesFailAndThenRecovers) {
     EXPECT_TRUE(store->Flush());
     EXPECT_EQ(ReadEpoch(), Epoch{epoch});
   }
+}
+
+using EpochFileKnownIssueTest = EpochFileTest;
+
+// Release 0.2.0 takes a slot with any more fields as corrupt, whatever its version.
+TEST_F(EpochFileKnownIssueTest, ThePreviousReleaseParsesAFileWithABranch) {
+  const auto store = EpochFile::Open(file).value();
+  store->StoreBranch({7, Epoch{42}});
+  ASSERT_TRUE(store->Flush());
+  const std::string slot = ReadFile(file).value().substr(0, 4095);
+  ExpectKnownFailure([&] {
+    EXPECT_THAT(slot, testing::MatchesRegex("localemix-epoch [0-9]+ [0-9]+ [0-9a-f]{8} *"));
+  });
 }
 
 }  // namespace

@@ -95,6 +95,6 @@ The same simulations reproduce `served_old_map`, `old_frame`, wrong estimates an
 or after a teleport, and a few repeated frames. In the first row, the first fix left no old map or wrong range, and 455 of 5,427 old frames. A lasting shortage keeps them.
 
 By reading, not traced: [a constant queue counts as a route](held-packets.md), and a link that opens behind a one-way queue has a clock offset that is wrong by half of it.
-Neither end can tell that from a longer, symmetric route. [A later entry](standing-queue.md) traces them and fixes most.
+Neither end can tell that from a longer, symmetric route. [A later entry](standing-queue.md) traces them and fixes the repeated frames.
 
 Random loss no longer throttles clients: see [its entry](random-loss-throttling.md).

@@ -8,14 +8,14 @@ A link that opens behind a queue of 400 ms dates its packets 200 ms too late. Tr
 
 | Cause | Fix | Test |
 |---|---|---|
-| A stale position counted as fresh, or got too small a margin | A mixer that detects a full queue before itself withholds the frames whose positions may be stale, and reports that time as `incomplete` | `StandingQueueBeforeTheMixersCausesNoWrongMix` |
+| A stale position counted as fresh, or got too small a margin | Open. Tried and undone: a mixer that detects a full queue before itself withholds the frames whose positions may be stale, and reports that time as `incomplete` | `StandingQueueBeforeTheMixersCausesNoWrongMix` |
 | After the queue had drained, `CaptureClock`'s majority still added 200 ms, and dated frames after their arrival | Such a date discards the majority | `DatesNoFrameAfterItsArrival` |
 | A handover's cursors applied only to frames dated before the successor's start. All seven repeats followed a handover, not a failover as first guessed | They apply for a further 240 ms | `BlocksFramesThatAreDatedAfterTheHandover` |
 
 One link cannot tell a queue from a route, but a mixer has many. It assumes a queue if both clients and servers lose over 2%, its median server link has slowed,
 and no client's round trip is under 100 ms. The clients also bound the wait, whereas a server link includes the peer's queue.
 
-## Results
+## Results with the withholding
 
 Simulated: 80 players, 5 mixers, one queue of 400 ms, 18 s. Violations per seed, before (60 seeds) and after (40 seeds).
 
@@ -28,14 +28,22 @@ Simulated: 80 players, 5 mixers, one queue of 400 ms, 18 s. Violations per seed,
 Those runs relied on watermarks for the notices, which are misdated too. In 12 seeds of the second row, omissions without a notice rose from 14 to 47.
 Reporting the whole time left 2.
 
-## Cost
+## Cost with the withholding
 
 Behind a full queue of 200 ms or more, a mixer plays no speech. The delivered share fell from 44% (one seed) to 0 in the first row, from 74 to 51% in the second, and from 88 to 85% in the third.
 With a queue before one mixer only, it stayed at 98.6%. A listener's mixes take the slower path of the voice selection for 240 ms longer after a handover or migration, which was not timed.
 
+## Why the withholding was undone
+
+A model-run tester showed on real processes that an ordinary reroute has all three signs of a queue. Two players in Sydney used Tokyo, whose links gained 60 ms each way and lost 6% at random.
+Their mixes held 11% of the frames, against 100% before 56ea07b. A link's lowest round trip never rises, and a distant client's whole round trip counted as a possible wait.
+
+An ordinary fault must silence nobody, so `LinkQueueEstimator` and its inputs were removed. No better detector was tried. The two fixes of repeated frames stay; their rates without the withholding were not measured again.
+Test: `LongerRouteWithRandomLossSilencesNoDistantPlayer`, which failed with 805 of 1,000 frames. `StandingQueueBeforeTheMixersCausesNoWrongMix` is an expected failure again.
+
 ## Open
 
-A growing queue drops nothing, and a wrong offset outlasts a drained queue by about a second. Ten remaining wrong ranges were traced: all were under 41.7 m, in mixes after a drain or while the queue was not detected.
+Wrong ranges, wrong gains and late speech remain. Even the withholding missed some: a growing queue drops nothing, and a wrong offset outlasts a drained queue by about a second. Ten remaining wrong ranges were traced: all were under 41.7 m, in mixes after a drain or while the queue was not detected.
 Withholding for another second was not tried, because a queue that comes and goes would then silence everything. Test: `ChangingQueueBeforeTheMixersCausesNoWrongMix`.
 
 Map updates pass the same queue. Test: `StandingQueueBeforeTheMixersCausesNoOldMap`.

@@ -22,8 +22,6 @@ struct MixerState {
   float utilization = 0;           // The busy share of all cores, the unused ones included.
   bool is_link_saturated = false;  // See SaturationMonitor.
   Duration backlog{};              // The longest ReadProgress::GetQueueDelay of a core.
-  // PeerNetwork::MeasureQueueDelay while SaturationMonitor::HasFullQueue, and otherwise 0.
-  Duration link_queue_delay{};
   Epoch epoch{};
   uint32_t attachment_count = 0;
   uint32_t active_core_count = 1;

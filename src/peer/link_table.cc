@@ -42,17 +42,6 @@ std::vector<NodeId> LinkTable::ListReachablePeers() const {
   return peers;
 }
 
-Duration LinkTable::MeasureQueueDelay(TimePoint now) const {
-  std::vector<Duration> delays;
-  for (const auto& [peer, entry] : entries_) {
-    if (const auto delay = entry.link->MeasureQueueDelay(now)) delays.push_back(*delay);
-  }
-  if (delays.empty()) return 0us;
-  const auto median = delays.begin() + std::ssize(delays) / 2;
-  std::ranges::nth_element(delays, median);
-  return *median;
-}
-
 void LinkTable::DiscountStall(TimePoint now, Duration duration) {
   for (auto& [peer, entry] : entries_) entry.link->GetHealth().DiscountStall(now, duration);
 }

@@ -26,8 +26,6 @@ class LinkTable {
   PeerStatus GetStatus(NodeId node) const;
   std::vector<NodeId> ListReachablePeers() const;
   bool IsCongested(TimePoint now) const { return probe_budget_.IsCongested(now); }
-  // The median of the links' PeerLink::MeasureQueueDelay, or 0 without any.
-  Duration MeasureQueueDelay(TimePoint now) const;
 
   // The local process did not run for `duration`.
   void DiscountStall(TimePoint now, Duration duration);

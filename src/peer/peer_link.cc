@@ -8,7 +8,6 @@ constexpr Duration kVoiceFollowUpInterval = 100ms;
 constexpr uint16_t kHandshakePromiseMs = 500;
 // A failover waits 1% of the age of the newest ClockRecord for drift.
 constexpr int kFastHeartbeatsPerClockRecord = 16;
-constexpr Duration kMaxQueueSampleAge = 2s;
 
 }  // namespace
 
@@ -113,13 +112,6 @@ TimePoint PeerLink::SendPackets(TimePoint now) {
 bool PeerLink::IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const {
   const auto& stream = state_.streams[ToInteger(channel)];
   return stream == nullptr || stream->sender.IsAcknowledgedBelow(message_number);
-}
-
-std::optional<Duration> PeerLink::MeasureQueueDelay(TimePoint now) const {
-  const ClockSync& clock = health_.GetDirectPath().GetClock();
-  if (now > clock.GetNewestArrival() + kMaxQueueSampleAge) return std::nullopt;
-  return state_.delayed_packet_count > 0 ? clock.GetLatestRoundTrip() - state_.lowest_round_trip
-                                         : 0us;
 }
 
 std::optional<ReceivedStamp> PeerLink::FindStamp(ClockId clock_id) const {

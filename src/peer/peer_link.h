@@ -71,8 +71,6 @@ class PeerLink {
   bool IsAcknowledgedBelow(PeerChannel channel, uint64_t message_number) const;
   // As PeerNetwork::FindStamp.
   std::optional<ReceivedStamp> FindStamp(ClockId clock_id) const;
-  // The excess of the direct path's round trip over its lowest, or nullopt without a recent packet.
-  std::optional<Duration> MeasureQueueDelay(TimePoint now) const;
   LinkHealth& GetHealth() { return health_; }
   const LinkHealth& GetHealth() const { return health_; }
 

@@ -266,10 +266,6 @@ SiteDelays PeerNetwork::MeasureHighestDelays() const {
   return impl_->topology.MeasureHighestDelays();
 }
 
-Duration PeerNetwork::MeasureQueueDelay(TimePoint now) const {
-  return impl_->links.MeasureQueueDelay(now);
-}
-
 const SiteMatrix& PeerNetwork::GetSiteMatrix() const { return impl_->topology.GetSiteMatrix(); }
 
 const PeerPacketInfo& PeerNetwork::GetCurrentPacket() const { return impl_->current_packet; }

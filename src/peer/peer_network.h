@@ -90,8 +90,6 @@ class PeerNetwork : public TwoStepNode {
   const SiteMatrix& GetSiteMatrix() const;
   // From this server to the slowest reachable mixer of each site, or 0.
   SiteDelays MeasureHighestDelays() const;
-  // The median excess of the links' round trips over their lowest.
-  Duration MeasureQueueDelay(TimePoint now) const;
   // Call only from a Handler.
   const PeerPacketInfo& GetCurrentPacket() const;
   const PeerCounters& GetCounters() const;

@@ -134,5 +134,23 @@ TEST_F(ConversationTest, ListenerBehindAQueueLeavesAHolderThatItCannotReach) {
   EXPECT_TRUE(network_.RunUntil([&] { return listener_.GetMixerId() != holder; }, 800ms));
 }
 
+// Slower server links, random loss and long client round trips are also the signs of a full queue.
+TEST_F(ClusterTest, LongerRouteWithRandomLossSilencesNoDistantPlayer) {
+  bool is_rerouted = false;
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (IsPlayerAddress(source) || IsPlayerAddress(destination)) link.delay += 55ms;
+    if (!is_rerouted) return;
+    link.delay += 60ms;
+    link.loss_probability = 0.06;
+  };
+  TestPlayer& speaker = AddPlayer({.position = {3, 0, 0}});
+  TestPlayer& listener = AddPlayer({});
+  WaitUntilSettled();
+  is_rerouted = true;
+  RunFor(4s);
+  TalkFor(speaker, 20s);
+  EXPECT_GE(listener.heard[speaker.GetId()].size(), 20s / kFrameDuration * 9 / 10);
+}
+
 }  // namespace
 }  // namespace localemix

@@ -243,7 +243,6 @@ void MixerControl::UpdateStatus() {
   saturation_.AddSample(now, {totals.received_client_packets, totals.uplink_gaps},
                         {network_.GetCounters().received_packets, network_.GetGapCount()});
   state.is_link_saturated = saturation_.IsSaturated(now);
-  state.link_queue_delay = saturation_.HasFullQueue(now) ? network_.MeasureQueueDelay(now) : 0us;
   capacity_.UpdateView(clock_.GetUnixTime(), follower_.GetMembers(), is_refusing, view_);
   attachments_.BalanceCores(capacity_.ListUtilizations());
 

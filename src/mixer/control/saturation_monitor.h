@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <cstdint>
 #include <utility>
 
@@ -24,38 +23,32 @@ class SaturationMonitor {
         client_counts.packet_count < client_counts_.packet_count + kMinWindowPackets ||
         peer_counts.packet_count < peer_counts_.packet_count + kMinWindowPackets)
       return;
-    const double gap_percent = std::min(ComputeGapPercent(client_counts_, client_counts),
-                                        ComputeGapPercent(peer_counts_, peer_counts));
+    const bool is_lossy =
+        IsLossy(client_counts_, client_counts) && IsLossy(peer_counts_, peer_counts);
     // One window may only hold the end of an outage on every link.
-    const double lasting_percent = std::min(std::exchange(gap_percent_, gap_percent), gap_percent);
-    if (lasting_percent > kMaxGapPercent) saturation_end_ = now + kHoldTime;
-    if (lasting_percent > kMaxNormalGapPercent) full_queue_end_ = now + kHoldTime;
+    if (std::exchange(was_lossy_, is_lossy) && is_lossy) saturation_end_ = now + kHoldTime;
     client_counts_ = client_counts;
     peer_counts_ = peer_counts;
     window_end_ = now + kMinWindowDuration;
   }
 
   bool IsSaturated(TimePoint now) const { return now < saturation_end_; }
-  // Also true if the queue drops only a few packets.
-  bool HasFullQueue(TimePoint now) const { return now < full_queue_end_; }
 
  private:
   static constexpr uint64_t kMinWindowPackets = 50;
   static constexpr Duration kMinWindowDuration = 250ms;
   static constexpr Duration kHoldTime = 2s;
-  static constexpr double kMaxGapPercent = 15;  // Up to this, repeated frames repair most losses.
-  static constexpr double kMaxNormalGapPercent = 2;
+  static constexpr int64_t kMaxGapPercent = 15;  // Up to this, repeated frames repair most losses.
 
-  static double ComputeGapPercent(Counts start, Counts end) {
-    return 100 * static_cast<double>(static_cast<int64_t>(end.gap_count - start.gap_count)) /
-           static_cast<double>(end.packet_count - start.packet_count);
+  static bool IsLossy(Counts start, Counts end) {
+    return 100 * static_cast<int64_t>(end.gap_count - start.gap_count) >
+           kMaxGapPercent * static_cast<int64_t>(end.packet_count - start.packet_count);
   }
 
   Counts client_counts_;  // Both at the start of the window.
   Counts peer_counts_;
   TimePoint window_end_ = kDistantPast;
-  double gap_percent_ = 0;  // Of the last window.
-  TimePoint full_queue_end_ = kDistantPast;
+  bool was_lossy_ = false;
   TimePoint saturation_end_ = kDistantPast;
 };
 

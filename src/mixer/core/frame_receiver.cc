@@ -3,15 +3,6 @@
 #include "routing/subscriber_table.h"
 
 namespace localemix {
-namespace {
-
-// Whether a queue adds `added_age` to the pose of `frame`, which is then stale in its mix.
-bool IsStaleBehindQueue(TimePoint arrival, const VoiceFrame& frame, Duration added_age) {
-  return added_age > 0us && !frame.IsTeleportMarker() &&
-         arrival + added_age + kFrameDuration > frame.pose.time + kMaxPositionAge;
-}
-
-}  // namespace
 
 void FrameReceiver::ReplaceCells(CellBox& cells, const CellBox& new_cells) {
   if (cells == new_cells) return;
@@ -31,7 +22,6 @@ void FrameReceiver::RemoveExpiredCells() {
 
 void FrameReceiver::PublishFrame(TimePoint arrival, const VoiceFrame& frame,
                                  SiteMask destinations) {
-  if (MayBeMisdatedAsFresh(arrival, frame)) return;
   if (IsSelected(frame, destinations)) InsertFrame(arrival, frame);
   requests_.AddFrame({arrival, destinations, frame});
 }
@@ -79,16 +69,14 @@ bool FrameReceiver::IsSanctioned(const VoiceFrame& frame) const {
           frame.issued_at < view_.map.GetRevocationTime(frame.speaker_id));
 }
 
-bool FrameReceiver::MayBeMisdatedAsFresh(TimePoint arrival, const VoiceFrame& frame) const {
-  return IsStaleBehindQueue(arrival, frame, link_queue_.GetDelay() / 2);
-}
-
 void FrameReceiver::InsertFrame(TimePoint arrival, const VoiceFrame& frame) {
   if (IsSanctioned(frame))
     return tracker_.AddFrame(clock_.now, frame.speaker_id, frame.stream_id, frame.sequence);
   // Such a frame would make every mix that holds it miss its deadline.
-  if (IsStaleBehindQueue(arrival, frame, reading_.GetQueueDelay())) return;
-  if (!MayBeMisdatedAsFresh(arrival, frame)) engine_.InsertFrame(arrival, frame);
+  const Duration queue_delay = reading_.GetQueueDelay();
+  const bool is_stale = queue_delay > 0us &&
+                        arrival + queue_delay + kFrameDuration > frame.pose.time + kMaxPositionAge;
+  if (!is_stale || frame.IsTeleportMarker()) engine_.InsertFrame(arrival, frame);
 }
 
 }  // namespace localemix

@@ -4,7 +4,6 @@
 
 #include <deque>
 
-#include "mixer/core/link_queue_estimator.h"
 #include "mixer/core/read_progress.h"
 #include "mixer/core/request_queue.h"
 #include "mixer/region.h"
@@ -29,7 +28,6 @@ class FrameReceiver {
   // while their frames may be on the way.
   void ReplaceCells(CellBox& cells, const CellBox& new_cells);
   void RemoveExpiredCells();
-  LinkQueueEstimator& GetLinkQueue() { return link_queue_; }
 
   // Passes the frame of a speaker of this core to every core and mixer in `destinations`.
   void PublishFrame(TimePoint arrival, const VoiceFrame& frame, SiteMask destinations);
@@ -43,7 +41,6 @@ class FrameReceiver {
   }
   bool IsSelected(const VoiceFrame& frame, SiteMask destinations) const;
   bool IsSanctioned(const VoiceFrame& frame) const;
-  bool MayBeMisdatedAsFresh(TimePoint arrival, const VoiceFrame& frame) const;
   void InsertFrame(TimePoint arrival, const VoiceFrame& frame);
 
   const MixerClock& clock_;
@@ -53,7 +50,6 @@ class FrameReceiver {
   RequestQueue& requests_;
   MixEngine& engine_;
   CompletenessTracker& tracker_;
-  LinkQueueEstimator link_queue_;
   absl::flat_hash_map<CoreRegion, uint32_t> subscription_counts_;
   std::deque<std::pair<TimePoint, CellBox>> expiring_cells_;
 };

@@ -177,17 +177,10 @@ void MixerCore::ServiceAttachments() {
 }
 
 void MixerCore::ServiceAttachment(Attachment& attachment) {
-  if (const ClockSync& clock = attachment.link.GetClock();
-      clock.IsSynchronized() && clock_.now < clock.GetNewestArrival() + kStatusInterval)
-    frames_.GetLinkQueue().AddClientRoundTrip(clock.GetLatestRoundTrip());
   publisher_.CheckUplink(attachment);
   leases_.UpdateMixing(attachment);
   admission_.UpdateReservation(attachment);
   if (attachment.emission.is_mixing) {
-    // The marks of the frames that FrameReceiver withholds are misdated too.
-    if (const Duration delay = frames_.GetLinkQueue().GetDelay(); delay > 0us)
-      ReportOmission(attachment.index, {clock_.now - 2 * delay, clock_.now},
-                     NoticeReason::kIncomplete);
     planner_.UpdatePlan(attachment);
     admission_.RenewCredentials(attachment);
     planner_.ReportListener(attachment);
@@ -211,7 +204,6 @@ void MixerCore::SendDuePackets() {
 void MixerCore::UpdateStatus() {
   status_time_ = clock_.now + kStatusInterval;
   frames_.RemoveExpiredCells();
-  frames_.GetLinkQueue().StartPeriod(view_.state.link_queue_delay);
   leases_.FinishHandovers();
   planner_.CountPlans(attachments_);
   requests_.AddRequest(

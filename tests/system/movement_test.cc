@@ -428,6 +428,33 @@ TEST_F(MovementKnownIssueTest, LateUpdateFromBeforeTheJoinDoesNotDetainThePlayer
   ExpectKnownFailure([&] { ExpectMixedAtReportedPosition(player); });
 }
 
+class JoinTeleportKnownIssueTest : public MovementTest {
+ protected:
+  // Teleports a player 20 ms into its join, while its game keeps reporting the origin.
+  void CheckTeleportDuringJoin(const PlayerOptions& options) {
+    TestPlayer& host = AddPlayer({.position = {52, 0, 0}});
+    TestPlayer& bystander = AddPlayer({.position = {-2, 0, 0}});
+    WaitUntilSettled();
+    TestPlayer& player = AddPlayer(options);
+    RunFor(20ms);
+    TeleportPlayer(player, {50, 0, 0});
+    player.pose.position = {};
+    RunFor(6s);
+    TalkFor(player, 1s);
+    ASSERT_EQ(host.CountMissedFrames(player), bystander.CountHeardFrames(player));
+    ExpectKnownFailure([&] { EXPECT_EQ(host.CountMissedFrames(player), 0U); });
+  }
+};
+
+TEST_F(JoinTeleportKnownIssueTest, JoinTeleportOutlastsTheOldPosesIfMixerClocksAreAhead) {
+  for (const auto& [id, mixer] : mixers_) wall_clock_errors_[id] = 4s;
+  CheckTeleportDuringJoin({});
+}
+
+TEST_F(JoinTeleportKnownIssueTest, JoinTeleportOutlastsTheOldPosesIfTheClientClockIsAhead) {
+  CheckTeleportDuringJoin({.wall_clock_error = 60s});
+}
+
 // Its poses equal those of UpdateWithAnOutdatedPositionDoesNotDetainAMovingPlayer.
 TEST_F(MovementKnownIssueTest, ShortTeleportOutlastsAnAvatarThatMovesOnBehindALoadingScreen) {
   TestPlayer& listener = AddPlayer({});

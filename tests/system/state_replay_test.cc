@@ -381,6 +381,57 @@ TEST_F(StateReplayKnownIssueTest, ReconnectAtTheOriginAfterAnUnreportedArrivalIs
   ExpectKnownFailure([&] { EXPECT_EQ(listener_.CountMissedFrames(next), 0U); });
 }
 
+// The outage outlasts the player's attachments, so the new ones start with the update.
+TEST_F(StateReplayKnownIssueTest, ReconnectResumesATeleportThatWasAppliedDuringAnOutage) {
+  TestPlayer& host = AddPlayer({.site = 1, .position = {82, 0, 0}});
+  WaitUntilSettled();
+  link_override_ = [&](const Address& source, const Address& destination, LinkConditions& link) {
+    if (source == player_.GetAddress() || destination == player_.GetAddress())
+      link.loss_probability = 1;
+  };
+  RunFor(2200ms);
+  TeleportPlayer(player_, {80, 0, 0});
+  player_.pose = {};
+  link_override_ = nullptr;
+  RunFor(3s);
+  TalkFor(player_, 1s);
+  ASSERT_EQ(host.CountMissedFrames(player_), 0U);
+  host.heard.clear();
+  TestPlayer& next = Reconnect(player_, 0);
+  RunFor(3s);
+  TalkFor(next, 1s);
+  ASSERT_EQ(next.GetClient().GetStatus().state, ConnectionState::kConnected);
+  ASSERT_EQ(host.CountMissedFrames(next), listener_.CountHeardFrames(next));
+  ExpectKnownFailure([&] { EXPECT_EQ(host.CountMissedFrames(next), 0U); });
+}
+
+// The new client knows only the default speed limit, so its radius around the origin is too small.
+TEST_F(StateReplayKnownIssueTest, ReconnectResumesATeleportOutOfAFastVehicle) {
+  WaitUntilSettled();
+  const float default_max_speed = std::exchange(player_.state.max_speed, 120.0F);
+  TeleportPlayer(player_, {});
+  RunFor(1s);
+  player_.pose.velocity = {120.0F, 0, 0};
+  RunFor(2450ms);  // The teleport occurs long after the last pose to the standby in site 2.
+  const Vector3 origin = player_.pose.position;
+  const Vector3 destination = origin + Vector3{80, 0, 0};
+  player_.state.max_speed = default_max_speed;
+  TeleportPlayer(player_, destination);
+  player_.pose = {.position = origin};
+  TestPlayer& host = AddPlayer({.site = 1, .position = destination});
+  TestPlayer& bystander = AddPlayer({.site = 1, .position = origin});
+  RunFor(3s);
+  TalkFor(player_, 1s);
+  ASSERT_EQ(host.CountMissedFrames(player_), 0U);
+  host.heard.clear();
+  TestPlayer& next = Reconnect(player_, 2, origin);
+  RunFor(3s);
+  TalkFor(next, 1s);
+  ASSERT_EQ(next.GetClient().GetStatus().state, ConnectionState::kConnected);
+  ASSERT_EQ(host.CountMissedFrames(next), bystander.CountHeardFrames(next));
+  ExpectKnownFailure([&] { EXPECT_EQ(host.CountMissedFrames(next), 0U); });
+}
+
 TEST_F(StateReplayKnownIssueTest, UpdateAppliesAlthoughTheClientWithholdsIt) {
   player_.state.is_muted = true;
   player_.state.version = player_.state.position_time = GetUnixTime();

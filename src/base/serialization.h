@@ -12,6 +12,13 @@
 //   std::array             its elements
 //   other sequence         the element count, then the elements
 //   struct                 the members that LOCALEMIX_FIELDS lists
+//
+// Two forms let the wire protocol grow without a new version. A reader skips what it does not know:
+//
+//   optional fields        after a struct's members and until the end of the input, each present
+//                          member of LOCALEMIX_OPTIONAL_FIELDS: its index, its size, its value
+//   message                a variant that starts with UnknownMessage: the index, the size, the
+//   value
 
 #include <array>
 #include <bit>
@@ -27,7 +34,22 @@
 #include "base/ids.h"
 #include "base/time.h"
 
+// Lists std::optional members. New ones go at the end. The struct must be a whole packet body or
+// message, because these fields extend to the end of the input.
+#define LOCALEMIX_OPTIONAL_FIELDS(...)                       \
+  auto TieOptionalFields() { return std::tie(__VA_ARGS__); } \
+  auto TieOptionalFields() const { return std::tie(__VA_ARGS__); }
+
 namespace localemix {
+
+// Stands for a message of a later release.
+struct UnknownMessage {
+  LOCALEMIX_FIELDS()
+};
+
+template <typename T>
+size_t GetSerializedSize(const T& value);
+
 namespace serialization_internal {
 
 static_assert(std::endian::native == std::endian::little);
@@ -39,6 +61,9 @@ inline constexpr int64_t kMaxMicroseconds = kDistantFuture.time_since_epoch().co
 template <typename T> concept Struct = requires(T value) { value.TieFields(); };
 template <typename T> concept Optional = requires(T value) { value.has_value(); };
 template <typename T> concept Variant = requires(T value) { value.valueless_by_exception(); };
+template <typename T> concept Extensible = requires(T value) { value.TieOptionalFields(); };
+template <typename T> concept Message =
+    std::is_same_v<std::variant_alternative_t<0, T>, UnknownMessage>;
 template <typename T> concept Instant = requires(T value) { value.time_since_epoch(); };
 template <typename T> concept FixedArray = requires { std::tuple_size<T>::value; };
 template <typename T> concept ByteSequence =
@@ -74,12 +99,18 @@ class Writer {
       Write(value.time_since_epoch());
     } else if constexpr (internal::Struct<T>) {
       std::apply([&](const auto&... fields) { (this->Write(fields), ...); }, value.TieFields());
+      if constexpr (internal::Extensible<T>) WriteOptionalFields(value.TieOptionalFields());
     } else if constexpr (internal::Optional<T>) {
       Write(value.has_value());
       if (value) Write(*value);
     } else if constexpr (internal::Variant<T>) {
       Write(value.index());
-      std::visit([&](const auto& alternative) { this->Write(alternative); }, value);
+      std::visit(
+          [&](const auto& alternative) {
+            if constexpr (internal::Message<T>) this->Write(GetSerializedSize(alternative));
+            this->Write(alternative);
+          },
+          value);
     } else {
       if constexpr (!internal::FixedArray<T>) Write(value.size());
       if constexpr (internal::ByteSequence<T>) {
@@ -101,6 +132,20 @@ class Writer {
   bool HasOverflowed() const { return size_ > buffer_.size(); }
 
  private:
+  template <typename... Fields>
+  void WriteOptionalFields(const std::tuple<Fields&...>& fields) {
+    size_t index = 0;
+    [[maybe_unused]] const auto write_field = [&](const auto& field) {
+      if (field) {
+        this->Write(index);
+        this->Write(GetSerializedSize(*field));
+        this->Write(*field);
+      }
+      ++index;
+    };
+    std::apply([&](const auto&... field) { (write_field(field), ...); }, fields);
+  }
+
   void WriteByte(uint8_t byte) {
     if (size_ < buffer_.size()) buffer_[size_] = byte;
     ++size_;
@@ -131,16 +176,17 @@ class Reader {
       value = T{Duration{count}};
       return count >= -internal::kMaxMicroseconds && count <= internal::kMaxMicroseconds;
     } else if constexpr (internal::Struct<T>) {
-      return std::apply([&](auto&... fields) { return (this->Read(fields) && ...); },
-                        value.TieFields());
+      const bool is_valid = std::apply([&](auto&... fields) { return (this->Read(fields) && ...); },
+                                       value.TieFields());
+      if constexpr (internal::Extensible<T>)
+        return is_valid && ReadOptionalFields(value.TieOptionalFields());
+      return is_valid;
     } else if constexpr (internal::Optional<T>) {
       bool is_present = false;
       value.reset();
       return Read(is_present) && (!is_present || Read(value.emplace()));
     } else if constexpr (internal::Variant<T>) {
-      size_t index = 0;
-      return Read(index) &&
-             ReadAlternative(value, index, std::make_index_sequence<std::variant_size_v<T>>{});
+      return ReadVariant(value);
     } else {
       return ReadSequence(value);
     }
@@ -196,6 +242,37 @@ class Reader {
     if constexpr (std::is_same_v<T, SiteId>) return integer < kMaxSites;
     if constexpr (requires { T::kMaxValue; }) return value <= T::kMaxValue;
     return true;
+  }
+
+  template <typename... Fields>
+  bool ReadOptionalFields(const std::tuple<Fields&...>& fields) {
+    std::apply([](auto&... field) { (field.reset(), ...); }, fields);
+    while (!input_.empty()) {
+      size_t index = 0;
+      ByteView bytes;
+      if (!Read(index) || !Read(bytes)) return false;
+      size_t field_index = 0;
+      [[maybe_unused]] const auto read_field = [&](auto& field) {
+        return field_index++ != index || Reader(bytes).Read(field.emplace());
+      };
+      if (!std::apply([&](auto&... field) { return (read_field(field) && ...); }, fields))
+        return false;
+    }
+    return true;
+  }
+
+  template <typename T>
+  bool ReadVariant(T& value) {
+    constexpr auto kIndices = std::make_index_sequence<std::variant_size_v<T>>{};
+    size_t index = 0;
+    if (!Read(index)) return false;
+    if constexpr (serialization_internal::Message<T>) {
+      ByteView bytes;
+      return Read(bytes) &&
+             Reader(bytes).ReadAlternative(value, index < kIndices.size() ? index : 0, kIndices);
+    } else {
+      return ReadAlternative(value, index, kIndices);
+    }
   }
 
   template <typename T, size_t... Indices>

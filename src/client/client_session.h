@@ -5,9 +5,9 @@
 
 #include "base/node.h"
 #include "base/random.h"
-#include "client/access_estimator.h"
 #include "client/client_timing.h"
-#include "client/eviction_probes.h"
+#include "client/link/access_estimator.h"
+#include "client/link/eviction_probes.h"
 #include "protocol/attachment_packets.h"
 #include "protocol/congestion_detector.h"
 #include "protocol/preferences.h"
@@ -77,12 +77,6 @@ struct ClientSession {
     DatagramBuffer buffer;
     sink.Send(address,
               SealHello(token.ticket, token.session_key, connection_id, random(), hello, buffer));
-  }
-
-  void SendVersion1Probe(const Address& address, ConnectionId connection_id) {
-    DatagramBuffer buffer;
-    sink.Send(address,
-              SealVersion1Probe(token.ticket, token.session_key, connection_id, random(), buffer));
   }
 
   // Until the game's next pose, the player is at the `position` of an update.

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "base/serialization.h"
 #include "protocol/clock_sync.h"
 #include "protocol/completeness.h"
 #include "protocol/media.h"
@@ -89,6 +90,7 @@ struct Uplink {
       0;  // Control messages up to the last block, which `voice` follows.
   LOCALEMIX_FIELDS(timing, role, is_quiet, lease_holder, path_response, state_count, pose,
                    pose_status, grant, voice, control, block_message_count)
+  LOCALEMIX_OPTIONAL_FIELDS()
 };
 
 // The full contents of a mix, for an audited listener.
@@ -105,6 +107,7 @@ struct ManifestPart {
   uint32_t mix_sequence = 0;
   ByteView entries;
   LOCALEMIX_FIELDS(fencing_token, mix_sequence, entries)
+  LOCALEMIX_OPTIONAL_FIELDS()
 };
 
 uint64_t DigestManifestEntry(const ManifestEntry& entry);
@@ -160,6 +163,7 @@ struct Downlink {
   std::optional<Emission> emission;
   ControlSegment control;
   LOCALEMIX_FIELDS(timing, epoch, path_challenge, readiness, emission, control)
+  LOCALEMIX_OPTIONAL_FIELDS()
 };
 // Bounds the encoded size of a Downlink without its Mix, manifest entries and control messages.
 inline constexpr size_t kMaxDownlinkOverhead = 112;

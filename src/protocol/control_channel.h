@@ -82,7 +82,11 @@ class ControlChannel {
       if (!reader.Read(message)) return false;
       if (index != received_count_) continue;
       ++received_count_;
-      std::visit(handler, message);
+      std::visit(
+          [&]<typename Body>(const Body& body) {
+            if constexpr (!std::is_same_v<Body, UnknownMessage>) handler(body);
+          },
+          message);
     }
     return true;
   }

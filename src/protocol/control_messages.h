@@ -147,9 +147,9 @@ struct RouteReport {
 };
 
 using ClientMessage =
-    std::variant<SignedState, SpeakerVolume, BlockChange, PreferencesComplete, ClientReport,
-                 HandoverOffer, Release, FailoverGapReport, OutageReport, DiscardReport,
-                 RouteReport, BlockDifferenceUpdate, PreviousHolderReport>;
+    std::variant<UnknownMessage, SignedState, SpeakerVolume, BlockChange, PreferencesComplete,
+                 ClientReport, HandoverOffer, Release, FailoverGapReport, OutageReport,
+                 DiscardReport, RouteReport, BlockDifferenceUpdate, PreviousHolderReport>;
 
 // One mixer of each site, to probe and to fall back on.
 struct Directory {
@@ -242,9 +242,9 @@ struct WallTime {
   LOCALEMIX_FIELDS(time)
 };
 
-using MixerMessage = std::variant<Directory, AttachmentPlan, Release, SignedState, RenewedTicket,
-                                  EvictionRequest, ClampedPosition, Dismissal, CrowdUpdate,
-                                  Revocation, UpdateStatus, ReserveMixers, WallTime>;
+using MixerMessage = std::variant<UnknownMessage, Directory, AttachmentPlan, Release, SignedState,
+                                  RenewedTicket, EvictionRequest, ClampedPosition, Dismissal,
+                                  CrowdUpdate, Revocation, UpdateStatus, ReserveMixers, WallTime>;
 
 // Whether a client that is refused for `reason` stops for good, unless another mixer contradicts
 // it.

@@ -19,9 +19,9 @@ Key DeriveHandshakeKey(const Key& session_key, PacketType type) {
 template <typename Body>
 ByteView SealBody(PacketType type, ByteView ticket, const Key& session_key,
                   ConnectionId connection_id, uint64_t salt, const Body& body,
-                  DatagramBuffer& output, uint8_t version = kProtocolVersion) {
+                  DatagramBuffer& output) {
   Writer writer(output);
-  writer.Write(MakeFirstByte(type, version));
+  writer.Write(MakeFirstByte(type));
   writer.WriteRaw(&connection_id, sizeof(connection_id));
   writer.WriteRaw(&salt, sizeof(salt));
   if (type == PacketType::kHello) writer.Write(ticket);
@@ -61,12 +61,6 @@ ByteView SealHello(ByteView ticket, const Key& session_key, ConnectionId connect
 ByteView SealHelloReply(const Key& session_key, ConnectionId connection_id, uint64_t salt,
                         const HelloReply& reply, DatagramBuffer& output) {
   return SealBody(PacketType::kHelloReply, {}, session_key, connection_id, salt, reply, output);
-}
-
-ByteView SealVersion1Probe(ByteView ticket, const Key& session_key, ConnectionId connection_id,
-                           uint64_t salt, DatagramBuffer& output) {
-  constexpr std::array<uint8_t, 3> kBody{};  // Two times of 0, and no request.
-  return SealBody(PacketType::kHello, ticket, session_key, connection_id, salt, kBody, output, 1);
 }
 
 tl::expected<OpenedHello, PacketError> OpenHello(const KeyRing& keys, UnixTime now,

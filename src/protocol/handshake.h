@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/bounded_vector.h"
+#include "base/serialization.h"
 #include "protocol/packet.h"
 #include "protocol/token.h"
 
@@ -67,6 +68,7 @@ struct Hello {
   Address destination;                  // As the client knows the mixer. See AddressScope.
   bool is_stranded = false;  // A failover has found no other mixer, so a draining one admits it.
   LOCALEMIX_FIELDS(client_time, login_started_at, attach, destination, is_stranded)
+  LOCALEMIX_OPTIONAL_FIELDS()
 };
 
 // The map on which a mixer based a decision.
@@ -103,6 +105,7 @@ struct HelloReply {
   LOCALEMIX_FIELDS(client_time, hold_time, stamp, mixer_id, site, refusal, retry_after,
                    attachment_id, partition_sites, eviction_delay, referral, eviction_addresses,
                    has_eviction_requests, winning_start, map, clock_id, suite, epoch)
+  LOCALEMIX_OPTIONAL_FIELDS()
 };
 
 struct OpenedHello {
@@ -117,10 +120,6 @@ ByteView SealHello(ByteView ticket, const Key& session_key, ConnectionId connect
                    uint64_t salt, const Hello& hello, DatagramBuffer& output);
 ByteView SealHelloReply(const Key& session_key, ConnectionId connection_id, uint64_t salt,
                         const HelloReply& reply, DatagramBuffer& output);
-
-// Version 1 drops other versions' packets silently, so only its own probe reveals such a mixer.
-ByteView SealVersion1Probe(ByteView ticket, const Key& session_key, ConnectionId connection_id,
-                           uint64_t salt, DatagramBuffer& output);
 
 // The views in the result point into `output`.
 tl::expected<OpenedHello, PacketError> OpenHello(const KeyRing& keys, UnixTime now,

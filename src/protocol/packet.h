@@ -12,7 +12,7 @@
 
 namespace localemix {
 
-inline constexpr uint8_t kProtocolVersion = 3;
+inline constexpr uint8_t kProtocolVersion = 4;
 
 // The first byte of every datagram is `kProtocolVersion << 4 | type`.
 enum class PacketType : uint8_t {

@@ -26,6 +26,10 @@ void AppendPlayerIds(const T& value, std::vector<PlayerId>& ids) {
   } else if constexpr (requires { value.TieFields(); }) {
     std::apply([&](const auto&... fields) { (AppendPlayerIds(fields, ids), ...); },
                value.TieFields());
+    if constexpr (requires { value.TieOptionalFields(); }) {
+      std::apply([&](const auto&... fields) { (AppendPlayerIds(fields, ids), ...); },
+                 value.TieOptionalFields());
+    }
   } else if constexpr (requires { value.has_value(); }) {
     if (value) AppendPlayerIds(*value, ids);
   } else if constexpr (requires { value.valueless_by_exception(); }) {

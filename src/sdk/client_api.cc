@@ -1,6 +1,6 @@
 // Implements localemix/localemix.h.
 
-#include "client/outage_store.h"
+#include "client/outages/outage_store.h"
 #include "localemix/localemix.h"
 #include "sdk/api_call.h"
 #include "sdk/network_client.h"

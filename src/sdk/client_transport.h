@@ -4,7 +4,7 @@
 #include <map>
 #include <memory>
 
-#include "client/transport_selector.h"
+#include "client/link/transport_selector.h"
 #include "sdk/platform.h"
 
 namespace localemix {

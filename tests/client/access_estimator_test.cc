@@ -1,4 +1,4 @@
-#include "client/access_estimator.h"
+#include "client/link/access_estimator.h"
 
 #include <gtest/gtest.h>
 

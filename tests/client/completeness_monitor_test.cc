@@ -1,4 +1,4 @@
-#include "client/completeness_monitor.h"
+#include "client/playout/completeness_monitor.h"
 
 #include <gmock/gmock.h>
 

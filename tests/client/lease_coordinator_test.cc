@@ -1,4 +1,4 @@
-#include "client/lease_coordinator.h"
+#include "client/failover/lease_coordinator.h"
 
 #include <gmock/gmock.h>
 

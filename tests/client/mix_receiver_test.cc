@@ -1,4 +1,4 @@
-#include "client/mix_receiver.h"
+#include "client/playout/mix_receiver.h"
 
 #include <gmock/gmock.h>
 

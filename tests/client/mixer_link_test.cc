@@ -1,4 +1,4 @@
-#include "client/mixer_link.h"
+#include "client/link/mixer_link.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/playout_scheduler.h"
+#include "client/playout/playout_scheduler.h"
 
 #include <gtest/gtest.h>
 

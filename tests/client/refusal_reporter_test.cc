@@ -1,4 +1,4 @@
-#include "client/refusal_reporter.h"
+#include "client/playout/refusal_reporter.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "client/site_prober.h"
+#include "client/link/site_prober.h"
 
 #include <gtest/gtest.h>
 

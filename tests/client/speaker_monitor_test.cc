@@ -1,4 +1,4 @@
-#include "client/speaker_monitor.h"
+#include "client/playout/speaker_monitor.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "client/teleport_filter.h"
+#include "client/player/teleport_filter.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "client/transport_selector.h"
+#include "client/link/transport_selector.h"
 
 #include <gtest/gtest.h>
 

@@ -1,6 +1,6 @@
 // A client leaves an isolated holder for any mixer of the majority that it can reach.
 
-#include "client/transport_selector.h"
+#include "client/link/transport_selector.h"
 #include "tests/support/known_issue.h"
 #include "tests/system/cluster_fixture.h"
 

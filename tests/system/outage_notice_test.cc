@@ -1,7 +1,7 @@
 // Notices for speech that no watermark can list: its speaker had no mixer, or that mixer had no
 // link to the listener's.
 
-#include "client/outage_store.h"
+#include "client/outages/outage_store.h"
 #include "tests/support/known_issue.h"
 #include "tests/system/notice_fixture.h"
 

@@ -4,14 +4,13 @@
 namespace localemix {
 namespace {
 
-// Answers like a mixer of `version`. Version 1 answers only its own Hellos.
+// Answers like a mixer of `version`.
 class OtherVersionMixer : public Node {
  public:
   OtherVersionMixer(DatagramSink& sink, uint8_t version) : sink_(sink), version_(version) {}
 
   void ReceiveDatagram(TimePoint /*arrival*/, const Address& source, ByteView datagram) override {
-    if (datagram[0] != MakeFirstByte(PacketType::kHello, version_ == 1 ? 1 : kProtocolVersion))
-      return;
+    if (datagram[0] != MakeFirstByte(PacketType::kHello)) return;
     Bytes reply(datagram.begin(), datagram.begin() + sizeof(VersionRefusal));
     reply[0] = MakeFirstByte(PacketType::kHelloReply, version_);
     sink_.Send(source, reply);
@@ -43,7 +42,7 @@ TEST_P(ProtocolVersionTest, MixerCountsOtherVersionsAndAnswersOnlyAHelloWithFewe
   const MixerStatus status = GetMixer(NodeId{1}).GetStatus();
   EXPECT_EQ(status.dropped_client_packets.wrong_version, 2U);
   EXPECT_EQ(status.peers.dropped_packets.wrong_version, 1U);
-  EXPECT_THAT(answers, testing::ElementsAre(Bytes{0x31, 7, 7, 7, 7, 7, 7, 7, 7}));
+  EXPECT_THAT(answers, testing::ElementsAre(Bytes{0x41, 7, 7, 7, 7, 7, 7, 7, 7}));
 }
 
 TEST_P(ProtocolVersionTest, ClientReportsTheMismatchAndJoinsOnceTheMixersAreReplaced) {
@@ -61,7 +60,7 @@ TEST_P(ProtocolVersionTest, ClientReportsTheMismatchAndJoinsOnceTheMixersAreRepl
   EXPECT_EQ(player.GetClient().GetStatus().state, ConnectionState::kConnected);
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, ProtocolVersionTest, testing::Values(1, 2, 4));
+INSTANTIATE_TEST_SUITE_P(Versions, ProtocolVersionTest, testing::Values(2, 3, 5));
 
 }  // namespace
 }  // namespace localemix

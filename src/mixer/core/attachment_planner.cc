@@ -340,7 +340,7 @@ void AttachmentPlanner::UpdateDirectory(Attachment& attachment, bool is_partial)
   const uint64_t digest = ComputeDigest(directory);
   if (std::exchange(attachment.planning.directory_digest, digest) == digest) return;
   // With many sites, only some alternates fit.
-  while (GetSerializedSize(directory) >= kMaxControlSegmentSize) {
+  while (GetSerializedSize(MixerMessage{directory}) > kMaxControlSegmentSize) {
     auto& mixers = directory.alternates.empty() ? directory.mixers : directory.alternates;
     mixers.resize(mixers.size() - 1);
   }

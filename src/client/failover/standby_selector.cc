@@ -1,0 +1,231 @@
+#include "client/failover/standby_selector.h"
+
+#include <algorithm>
+#include <tuple>
+
+namespace localemix {
+namespace {
+
+constexpr size_t kJoinCandidateCount = 2;
+constexpr size_t kSearchCandidateCount = 5;
+constexpr size_t kBootstrapLinkCount = 6;
+
+Duration GetMaxSilence(const MixerLink& link) {
+  return kClientTiming.max_packet_interval + link.GetJitterBound();
+}
+
+bool HasRecentPacket(TimePoint now, const MixerLink& link) {
+  return now <= link.GetClock().GetNewestArrival() + GetMaxSilence(link);
+}
+
+TimePoint PredictFirstAnswer(TimePoint now, const MixerLink& link) {
+  return std::min(link.GetPollingStart(), now) + link.GetRoundTrip();
+}
+
+bool HasOverduePacket(TimePoint now, const MixerLink& link) {
+  return !HasRecentPacket(now, link) &&
+         now > PredictFirstAnswer(now, link) + GetMaxSilence(link) - kKeepaliveInterval;
+}
+
+}  // namespace
+
+MixerLink* StandbySelector::SelectStandby(TimePoint now, const StandbyRequest& request) {
+  if (now >= start_time_ + kDistantRoundTrip && !std::exchange(has_checked_distance_, true) &&
+      !prober_.GetNearestRoundTrip())
+    OpenBootstrapLinks(now);
+  if (IsFailingRepeatedly(now)) links_.CloseUnresponsiveLinks(now, request.holder);
+  MixerLink* standby = FindDefaultLink(now, request);
+  const bool awaits_handshake = request.is_joining && request.holder == nullptr &&
+                                (standby == nullptr || !standby->IsAttached());
+  if (awaits_handshake && (request.needs_grant || session_.is_distant)) {
+    if (MixerLink* attached = FindBestLink(now, request)) standby = attached;
+  }
+  // A join has already used half of the longest permitted gap, so it waits for no overdue packet.
+  const bool is_alive = request.is_joining ? CanTakeOver(now, standby) && !HasSlowed(*standby)
+                                           : IsUsableLink(now, standby);
+  const bool is_suitable = is_alive && !standby->IsIsolated();
+  // A distant client's first handshakes end after its first grant is due, without any failure.
+  const bool is_handshake_due =
+      !awaits_handshake ||
+      now >= start_time_ + 2 * (prober_.GetNearestRoundTrip().value_or(kMaxLeaseDuration) +
+                                session_.access.GetJitterBound());
+  const bool needs_replacement = request.needs_grant && !is_suitable && is_handshake_due;
+  if (needs_replacement) RecordRepeatedFailure(now);
+
+  const MixerLink* first_choice = request.holder != nullptr ? request.holder : standby;
+  const bool is_isolated = first_choice != nullptr && first_choice->IsIsolated();
+  // Only a suitable standby makes a starved holder suspect.
+  const bool is_stranded = first_choice != nullptr && first_choice->IsStarved() && !is_suitable;
+  if (IsFailingRepeatedly(now) || (is_isolated && (!is_suitable || standby->IsStarved()))) {
+    OpenCandidateLinks(now, request, kSearchCandidateCount);
+    standby = FindBestLink(now, request);
+  } else if (needs_replacement || is_stranded ||
+             (standby != nullptr && standby->IsStarved() &&
+              (request.needs_grant || request.is_joining))) {
+    // The cause may be overload, which a wider search would add to.
+    OpenCandidateLinks(now, request, kJoinCandidateCount);
+    standby = FindBestLink(now, request);
+  } else if (request.is_joining && request.holder == nullptr) {
+    MixerLink* nearest = OpenCandidateLinks(now, request, kJoinCandidateCount);
+    if (standby == nullptr) standby = nearest;
+  } else {
+    if (standby == nullptr) standby = OpenNearestLink(now, request, {});
+    if (standby == nullptr && request.needs_grant) prober_.ProbeAllTargets(now);
+    if (standby != nullptr && request.is_joining && AcquirePollingBudget(now))
+      links_.RequestPolling(*standby);
+  }
+  standby_ = standby != nullptr ? standby->GetConnectionId() : ConnectionId{};
+  return standby;
+}
+
+void StandbySelector::OpenBootstrapLinks(TimePoint now) {
+  // Tokens list the sites in turn, so steps from the first address to the last reach different
+  // ones.
+  const std::vector<Address> addresses = prober_.ListBootstrapAddresses();
+  for (size_t step = 0; step < kBootstrapLinkCount && !addresses.empty(); ++step) {
+    const size_t index = step * (addresses.size() - 1) / (kBootstrapLinkCount - 1);
+    links_.OpenLink(now, {.address = addresses[index]});
+  }
+}
+
+void StandbySelector::RecordRepeatedFailure(TimePoint now) {
+  repeated_failure_end_ = now + 2 * kClientTiming.retry_interval;
+  if (session_.IsThrottled(now)) ExtendThrottling(now);
+}
+
+bool StandbySelector::CanTakeOver(TimePoint now, const MixerLink* link) const {
+  if (!IsUsableLink(now, link)) return false;
+  // After a single failure, the grant does not wait for the standby's answer to the first poll.
+  return IsFailingRepeatedly(now) ? HasRecentPacket(now, *link) : !HasOverduePacket(now, *link);
+}
+
+bool StandbySelector::HasSlowed(const MixerLink& link) const {
+  // The first slow sample shows half of the rise. A join's jitter bound may be just that sample.
+  return link.GetClock().GetLatestRoundTrip() >= prober_.EstimateRoundTrip(link.GetMixer()) +
+                                                     session_.access.GetJitterBound() / 2 +
+                                                     kClientTiming.min_round_trip_excess / 2;
+}
+
+MixerLink* StandbySelector::FindDefaultLink(TimePoint now, const StandbyRequest& request) {
+  const auto keep_if_eligible = [&](MixerLink* link) {
+    return link != nullptr && link != request.holder && link->IsResponsive(now) ? link : nullptr;
+  };
+  MixerLink* current = keep_if_eligible(FindStandby());
+  if (!request.planned_mixer) return current;
+  MixerLink* planned = links_.OpenLink(now, *request.planned_mixer);
+  if (planned != nullptr) links_.RequestRole(*planned, AttachmentRole::kStandby);
+  planned = keep_if_eligible(planned);
+  // A change would restart the evacuation.
+  if (request.holder != nullptr && request.holder->IsIsolated() && IsUsableLink(now, current) &&
+      !current->IsIsolated())
+    return current;
+  if (IsUsableLink(now, planned)) {
+    if (MixerLink* substitute = OpenSubstituteLink(now, request, *planned)) planned = substitute;
+  }
+  // The current standby stays until its replacement has attached.
+  return current == nullptr || IsUsableLink(now, planned) ? planned : current;
+}
+
+MixerLink* StandbySelector::OpenSubstituteLink(TimePoint now, const StandbyRequest& request,
+                                               const MixerLink& planned) {
+  if (request.holder == nullptr || session_.IsThrottled(now)) return nullptr;
+  const auto is_much_nearer = [&](Duration round_trip) {
+    return planned.GetClock().GetLatestRoundTrip() - session_.access.GetJitterBound() / 2 >=
+           GetRoundTripLimit(round_trip);
+  };
+  // A rise that the holder shares is congestion or overload, which another link would add to.
+  if (!is_much_nearer(request.holder->GetClock().GetLatestRoundTrip())) return nullptr;
+  const SiteProber::Target* target = prober_.FindNearestTarget(now, [&](const auto& candidate) {
+    return is_much_nearer(candidate.round_trip) && candidate.mixer.id != request.evacuated_mixer &&
+           candidate.mixer.site != request.holder->GetMixer().site &&
+           candidate.mixer.site != planned.GetMixer().site && candidate.is_listed;
+  });
+  MixerLink* link = target != nullptr ? links_.OpenLink(now, target->mixer) : nullptr;
+  if (link == nullptr) return nullptr;
+  links_.RequestRole(*link, AttachmentRole::kStandby);
+  const bool is_suitable = IsUsableLink(now, link) && !link->IsIsolated() && !link->IsStarved() &&
+                           !link->GetLoad().is_full &&
+                           is_much_nearer(link->GetClock().GetLatestRoundTrip());
+  return is_suitable ? link : nullptr;
+}
+
+MixerLink* StandbySelector::OpenCandidateLinks(TimePoint now, const StandbyRequest& request,
+                                               size_t count) {
+  const bool is_polling =
+      (request.is_joining || IsFailingRepeatedly(now)) && AcquirePollingBudget(now);
+  BoundedVector<MixerLink*, kMaxSites> opened;
+  while (count > 0 && !opened.full()) {
+    MixerLink* link = OpenNearestLink(now, request, opened);
+    if (link == nullptr) break;
+    opened.push_back(link);
+    links_.RequestRole(*link, AttachmentRole::kIngress);
+    if (is_polling && (link->IsAttached() || IsFailingRepeatedly(now)))
+      links_.RequestPolling(*link);
+    if (!link->IsIsolated()) --count;
+  }
+  if (count > 0 && request.needs_grant) prober_.ProbeAllTargets(now);
+  return opened.empty() ? nullptr : opened[0];
+}
+
+MixerLink* StandbySelector::OpenNearestLink(TimePoint now, const StandbyRequest& request,
+                                            std::span<MixerLink* const> opened) {
+  SiteMask sites = request.holder != nullptr ? ToSiteMask(request.holder->GetMixer().site) : 0;
+  // A silent mixer may have failed with its site. A nearer holder names a standby soon enough.
+  if (request.holder != nullptr && request.holder->GetRoundTrip() > kDistantRoundTrip) {
+    links_.ForEachLink([&](const MixerLink& link) {
+      if (link.IsAttached() && !link.IsResponsive(now)) sites |= ToSiteMask(link.GetMixer().site);
+    });
+  }
+  for (const MixerLink* link : opened) sites |= ToSiteMask(link->GetMixer().site);
+  const auto may_answer = [&](const SiteProber::Target& target) {
+    // A token may name the holder under a second address.
+    if (request.holder != nullptr && target.mixer.id == request.holder->GetMixer().id) return false;
+    const MixerLink* link = links_.FindLink(target.mixer.address);
+    if (link == nullptr) return links_.CanOpenLink(now, target.mixer.address);
+    return link != request.holder && link->IsResponsive(now) &&
+           std::find(opened.begin(), opened.end(), link) == opened.end();
+  };
+  const SiteProber::Target* target = prober_.FindNearestTarget(now, [&](const auto& candidate) {
+    return (sites & ToSiteMask(candidate.mixer.site)) == 0 &&
+           candidate.mixer.id != request.evacuated_mixer && may_answer(candidate);
+  });
+  if (target == nullptr) target = prober_.FindNearestTarget(now, may_answer);
+  return target != nullptr ? links_.OpenLink(now, target->mixer) : nullptr;
+}
+
+MixerLink* StandbySelector::FindBestLink(TimePoint now, const StandbyRequest& request) const {
+  const auto compute_rank = [&](const MixerLink& link) {
+    const TimePoint grant_time =
+        HasRecentPacket(now, link) ? now : std::max(now, PredictFirstAnswer(now, link));
+    // Another link replaces the standby only if its first mix would arrive a frame earlier.
+    const Duration delay = link.PredictFirstEmission(grant_time) - now -
+                           (link.GetConnectionId() == standby_ ? kFrameDuration : 0us);
+    const bool is_in_other_site =
+        request.holder == nullptr || link.GetMixer().site != request.holder->GetMixer().site;
+    return std::tuple(link.GetPartitionRank(), !link.IsStarved(), !HasOverduePacket(now, link),
+                      !request.is_joining || !HasSlowed(link),
+                      link.GetMixer().id != request.evacuated_mixer, is_in_other_site, -delay);
+  };
+  MixerLink* best = nullptr;
+  links_.ForEachLink([&](MixerLink& link) {
+    if (&link == request.holder || !IsUsableLink(now, &link)) return;
+    if (best == nullptr || compute_rank(link) > compute_rank(*best)) best = &link;
+  });
+  return best;
+}
+
+bool StandbySelector::AcquirePollingBudget(TimePoint now) {
+  if (session_.IsThrottled(now)) return false;
+  if (!IsPolling(now) && polling_limiter_.AdmitEvent(now))
+    polling_end_ = now + kClientTiming.retry_interval;
+  if (!IsPolling(now)) ExtendThrottling(now);
+  return IsPolling(now);
+}
+
+void StandbySelector::ExtendThrottling(TimePoint now) {
+  bool has_answer = prober_.CountAnsweringSites(now - kThrottlePeriod) > 0;
+  links_.ForEachLink([&](const MixerLink& link) { has_answer |= link.IsAttached(); });
+  if (has_answer) session_.StartThrottling(now);
+}
+
+}  // namespace localemix

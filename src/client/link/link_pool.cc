@@ -1,0 +1,138 @@
+#include "client/link/link_pool.h"
+
+#include <algorithm>
+
+#include "client/client_timing.h"
+
+namespace localemix {
+
+MixerLink* LinkPool::FindLink(ConnectionId connection_id) const {
+  for (const Entry& entry : entries_) {
+    if (entry.connection_id == connection_id) return entry.link.get();
+  }
+  return nullptr;
+}
+
+MixerLink* LinkPool::FindLink(const Address& address) const {
+  for (const Entry& entry : entries_) {
+    if (entry.link->GetMixer().address == address) return entry.link.get();
+  }
+  return nullptr;
+}
+
+MixerLink* LinkPool::FindIngressLink(TimePoint now, const MixerEndpoint& mixer) const {
+  MixerLink* planned = nullptr;
+  MixerLink* substitute = nullptr;
+  for (const Entry& entry : entries_) {
+    MixerLink& link = *entry.link;
+    if (link.GetMixer().site != mixer.site || !link.IsAttached()) continue;
+    const bool is_warm =
+        now >= entry.open_time + link.GetRoundTrip() + kClientTiming.max_backbone_round_trip;
+    if (link.GetMixer().id == mixer.id) {
+      if (is_warm) return &link;
+      planned = &link;
+    } else if (is_warm && link.IsResponsive(now)) {
+      substitute = &link;
+    }
+  }
+  return substitute != nullptr ? substitute : planned;
+}
+
+bool LinkPool::CanOpenLink(TimePoint now, const Address& address) const {
+  return std::none_of(backoffs_.begin(), backoffs_.end(), [&](const Backoff& backoff) {
+    return backoff.address == address && now < backoff.retry_time;
+  });
+}
+
+MixerLink* LinkPool::OpenLink(TimePoint now, const MixerEndpoint& mixer) {
+  if (MixerLink* link = FindLink(mixer.address)) return link;
+  if (!CanOpenLink(now, mixer.address)) return nullptr;
+  auto link = std::make_unique<MixerLink>(now, session_, mixer, prober_.EstimateRoundTrip(mixer));
+  entries_.push_back({link->GetConnectionId(), std::move(link), std::nullopt, now, now});
+  return entries_.back().link.get();
+}
+
+void LinkPool::CloseLink(TimePoint now, MixerLink& link, TimePoint retry_time) {
+  if (link.IsAttached()) link.SendClosingPackets(now);
+  RemoveLink(now, link, retry_time);
+}
+
+void LinkPool::RemoveLink(TimePoint now, const MixerLink& link, TimePoint retry_time) {
+  backoffs_.push_back({link.GetMixer().address, retry_time});
+  std::erase_if(backoffs_, [&](const Backoff& backoff) { return backoff.retry_time <= now; });
+  std::erase_if(entries_, [&](const Entry& entry) { return entry.link.get() == &link; });
+}
+
+void LinkPool::ClearBackoff(const Address& address) {
+  std::erase_if(backoffs_, [&](const Backoff& backoff) { return backoff.address == address; });
+}
+
+void LinkPool::CloseAllLinks(TimePoint now) {
+  while (!entries_.empty()) CloseLink(now, *entries_.back().link, now);
+}
+
+void LinkPool::CloseUnresponsiveLinks(TimePoint now, const MixerLink* excluded) {
+  for (size_t index = entries_.size(); index-- > 0;) {
+    MixerLink& link = *entries_[index].link;
+    if (&link != excluded && link.IsAttached() && !link.IsResponsive(now))
+      CloseLink(now, link, now);
+  }
+}
+
+void LinkPool::RequestRole(const MixerLink& link, AttachmentRole role) {
+  for (Entry& entry : entries_) {
+    if (entry.link.get() == &link)
+      entry.requested_role = std::max(entry.requested_role.value_or(role), role);
+  }
+}
+
+void LinkPool::RequestPolling(const MixerLink& link) {
+  for (Entry& entry : entries_) entry.is_polling_requested |= entry.link.get() == &link;
+}
+
+void LinkPool::BroadcastVolume(const SpeakerVolume& change) {
+  for (Entry& entry : entries_) {
+    if (entry.link->IsAttached()) entry.pending_volumes[change.speaker_id] = change.volume;
+  }
+}
+
+void LinkPool::QueuePendingVolumes(TimePoint now) {
+  // About 70 full packets a second, well within the mixer's limit.
+  constexpr Duration kIntervalPerVolume = 250us;
+  constexpr size_t kMaxBacklogSize = 128;
+  for (Entry& entry : entries_) {
+    if (entry.pending_volumes.empty() || now < entry.next_volume_time ||
+        entry.link->GetControlChannel().GetBacklogSize() > kMaxBacklogSize)
+      continue;
+    // Returns to the default come first, because the mixer limits the number of other volumes.
+    for (const bool is_default : {true, false}) {
+      for (const auto& [speaker_id, volume] : entry.pending_volumes) {
+        if ((volume == 1) == is_default)
+          entry.link->QueueMessage(SpeakerVolume{speaker_id, volume});
+      }
+    }
+    entry.next_volume_time = now + std::ssize(entry.pending_volumes) * kIntervalPerVolume;
+    entry.pending_volumes.clear();
+  }
+}
+
+void LinkPool::ApplyRoles(TimePoint now) {
+  for (size_t index = entries_.size(); index-- > 0;) {
+    Entry& entry = entries_[index];
+    if (entry.requested_role) entry.request_time = now;
+    entry.link->SetRole(now, entry.requested_role.value_or(AttachmentRole::kIngress));
+    entry.link->SetPolling(now, std::exchange(entry.is_polling_requested, false) ||
+                                    entry.requested_role == AttachmentRole::kListener);
+    const bool is_listener =
+        std::exchange(entry.requested_role, std::nullopt) == AttachmentRole::kListener;
+    if (entry.link->GetOverdueTime(now) > kClientTiming.link_timeout) {
+      // A holder would take closing packets for the player's leave, and log no uplink gap.
+      if (!is_listener && entry.link->IsAttached()) entry.link->SendClosingPackets(now);
+      RemoveLink(now, *entry.link, now + kClientTiming.retry_interval);
+    } else if (now - entry.request_time > kClientTiming.linger_time) {
+      CloseLink(now, *entry.link, now);
+    }
+  }
+}
+
+}  // namespace localemix

@@ -1,0 +1,387 @@
+#include "client/link/mixer_link.h"
+
+#include <algorithm>
+#include <bit>
+#include <iterator>
+
+#include "client/client_timing.h"
+
+namespace localemix {
+namespace {
+
+// A new or jittery link exchanges packets quickly until it has this many, for an accurate offset.
+constexpr uint64_t kMinClockSampleCount = 6;
+constexpr Duration kCongestedIdleInterval = 2 * kClientTiming.idle_interval;
+constexpr std::array<uint8_t, kMaxEvictionAddresses * sizeof(Address)> kPadding{};
+
+// How a link repeats what it cannot afford to lose.
+struct RedundancyConfig {
+  Duration control_resend_timeout = 2 * kKeepaliveInterval;
+  // A longer backlog, such as a block list, is not repeated while its first copy is in flight.
+  size_t max_eager_backlog = 128;
+  size_t max_block_repeat_backlog =
+      16;  // With a longer one, the next packets do not repeat a block.
+  // Until a teleport arrives, the mixer uses the old position.
+  Duration state_resend_timeout = kFrameDuration;
+  Duration state_resend_period = 500ms;
+  // For this long after a loss, each voice packet is sent twice. The repeat follows so closely that
+  // it adds at most one slot of delay.
+  Duration loss_memory = 30s;
+  Duration repeat_delay = 500us;
+  float heavy_loss_rate = 0.02F;  // From this rate on, it is sent three times.
+  // The last frame of a spurt is repeated before the first of the next spurt can replace it.
+  Duration spurt_end_repeat_delay = 2 * kFrameDuration - 5ms;
+};
+constexpr RedundancyConfig kRedundancy;
+
+}  // namespace
+
+MixerLink::MixerLink(TimePoint now, ClientSession& session, const MixerEndpoint& mixer,
+                     Duration expected_round_trip)
+    : session_(session),
+      connection_id_(ConnectionId{session.random() & ~kProbeConnectionBit}),
+      unanswered_time_(now),
+      role_time_(now),
+      mixer_(mixer),
+      expected_round_trip_(expected_round_trip) {}
+
+Duration MixerLink::GetRoundTrip() const {
+  if (!clock_.IsSynchronized()) return expected_round_trip_ + session_.access.GetJitterBound();
+  // The backlog may grow until the answer.
+  return clock_.GetRoundTrip() + 2 * GetLoad().backlog + GetJitterBound();
+}
+
+std::pair<int, SiteMask> MixerLink::GetPartitionRank() const {
+  const SiteMask sites = IsIsolated() ? readiness_.GetPartitionSites() : kAllSites;
+  return {std::popcount(sites), sites};
+}
+
+TimePoint MixerLink::PredictFirstEmission(TimePoint now) const {
+  return std::max(now + GetRoundTrip(), attach_time_ + eviction_delay_);
+}
+
+Duration MixerLink::GetUnreadyTime(TimePoint now) const {
+  if (role_ != AttachmentRole::kListener || IsReady()) return 0us;
+  return now - std::max(role_time_ + GetRoundTrip(), isolation_time_);
+}
+
+Duration MixerLink::GetOverdueTime(TimePoint now) const {
+  // GetRoundTrip takes 400 ms to follow a slower route.
+  const Duration round_trip =
+      std::max(GetRoundTrip(), std::min(clock_.GetLatestRoundTrip(), kMaxLeaseDuration));
+  return now - unanswered_time_ - round_trip - kClientTiming.max_reply_delay - GetQuietAllowance();
+}
+
+bool MixerLink::IsResponsive(TimePoint now) const {
+  return GetOverdueTime(now) <
+         2 * kClientTiming.max_reply_delay + session_.access.GetLossAllowance();
+}
+
+void MixerLink::SetRole(TimePoint now, AttachmentRole role) {
+  if (role == role_) return;
+  role_ = role;
+  is_quiet_ = false;
+  role_time_ = now;
+  has_urgent_change_ |= IsAttached();
+}
+
+void MixerLink::SetPolling(TimePoint now, bool is_polled) {
+  polling_start_ = is_polled ? std::min(polling_start_, now) : kDistantFuture;
+}
+
+bool MixerLink::CanBeQuiet(TimePoint now, const MixerLink* standby) const {
+  const TimePoint activity_time =
+      std::max(speech_time_, state_time_ + kRedundancy.state_resend_period);
+  return now >= activity_time + kClientTiming.min_quiet_time && !session_.IsThrottled(now) &&
+         IsUsableLink(now, standby) &&
+         GetRoundTrip() + standby->GetRoundTrip() <= kClientTiming.max_quiet_round_trips &&
+         starved_time_ == 0us && session_.access.GetLossRate() < kClientTiming.max_quiet_loss_rate;
+}
+
+Duration MixerLink::GetQuietAllowance() const {
+  const bool may_be_quiet =
+      is_quiet_ || (quiet_stamp_ != kDistantPast && clock_.GetNewestEcho() <= quiet_stamp_);
+  return may_be_quiet ? 2 * (kQuietKeepaliveInterval - kKeepaliveInterval) : 0us;
+}
+
+void MixerLink::RecordSpeech(TimePoint now) {
+  speech_time_ = now;
+  is_quiet_ = false;
+}
+
+Duration MixerLink::GetPoseInterval() const {
+  if (role_ != AttachmentRole::kListener) return kKeepaliveInterval;
+  const Duration fresh_time = kMaxPositionAge - GetRoundTrip() / 2;
+  if (fresh_time < kClientTiming.max_packet_interval) return kClientTiming.distant_pose_interval;
+  if (!is_quiet_ || quiet_stamp_ != send_time_) return kKeepaliveInterval;
+  // The pose stays fresh even if a packet is lost.
+  return std::clamp(fresh_time / 2 - kSlotDuration, kKeepaliveInterval,
+                    kClientTiming.max_pose_interval);
+}
+
+void MixerLink::QueueMessage(const ClientMessage& message) {
+  if (!IsAttached()) return;
+  ++message_count_;
+  if (const auto* signed_state = std::get_if<SignedState>(&message)) {
+    if (const Result<PlayerState> state = ReadPlayerState(signed_state->bytes))
+      teleports_.AddState(*state, message_count_);
+    ++state_count_;
+    state_time_ = send_time_;
+    voice_ = {};  // It was spoken at the old position.
+  }
+  if (const auto* change = std::get_if<BlockChange>(&message)) {
+    if (change->is_blocked) {
+      block_message_count_ = message_count_;
+    } else {
+      voice_ = {};  // It was spoken during the block.
+    }
+  }
+  control_.QueueMessage(message);
+}
+
+void MixerLink::QueuePastBlocks(std::span<const PlayerId> blocked) {
+  const std::vector<PlayerId> previous = std::exchange(block_difference_, {});
+  std::ranges::set_symmetric_difference(blocked, session_.preferences.GetBlockedPlayers(),
+                                        std::back_inserter(block_difference_));
+  std::vector<PlayerId> changed;
+  std::ranges::set_symmetric_difference(previous, block_difference_, std::back_inserter(changed));
+  BlockDifferenceUpdate update;
+  for (const PlayerId player_id : changed) {
+    update.players.push_back(player_id);
+    if (update.players.full() || player_id == changed.back())
+      QueueMessage(std::exchange(update, {}));
+  }
+}
+
+TimePoint MixerLink::GetSendTime() const {
+  // Changes, acknowledgements and retransmissions then share the regular packets.
+  if (session_.IsThrottled(send_time_)) {
+    // Until a teleport arrives, the mixer confirms the old position to distant listeners.
+    if (IsAttached() && state_time_ == send_time_) return kDistantPast;
+    if (repeat_count_ > 0) return repeat_time_;
+    if (is_quiet_) return send_time_ + kQuietKeepaliveInterval;
+    // A former holder reports an uplink gap unless it learns of its new role in time.
+    const bool has_unsent_role = has_urgent_change_ && role_time_ >= send_time_;
+    // The queue drains only by what the cluster sends below its normal rate. A lease still outlasts
+    // one lost packet.
+    if (session_.IsNetworkSaturated(send_time_) && !has_unsent_role) {
+      return send_time_ +
+             (IsPolled() && IsAttached() ? kKeepaliveInterval * 3 / 2 : kCongestedIdleInterval);
+    }
+    return send_time_ + ((IsPolled() || has_unsent_role) && IsAttached()
+                             ? kKeepaliveInterval
+                             : kClientTiming.idle_interval);
+  }
+  if (has_urgent_change_) return kDistantPast;
+  if (!IsAttached())
+    return send_time_ + (IsPolled() && role_ != AttachmentRole::kListener
+                             ? kKeepaliveInterval
+                             : kClientTiming.hello_interval);
+  TimePoint time = send_time_ + GetPoseInterval();
+  const bool is_steady = next_packet_number_ >= kMinClockSampleCount && !needs_extra_sample_;
+  // The mixer confirms the position for frames that still wait, but only while packets arrive.
+  const bool has_waiting_frames = send_time_ < speech_time_ + kMaxFrameWait - kKeepaliveInterval;
+  if (!IsPolled() && is_steady && !has_waiting_frames) {
+    // An idle link speeds up while an answer is overdue, to tell one loss from a failure.
+    time = std::clamp(unanswered_time_ + GetRoundTrip() + kClientTiming.max_reply_delay, time,
+                      send_time_ + kClientTiming.idle_interval);
+    // All clients end their throttling together, and then measure their routes again.
+    if (session_.HasRecentCongestion(send_time_)) time = send_time_ + kCongestedIdleInterval;
+  }
+  return std::min({time, repeat_time_, control_.GetSendTime()});
+}
+
+void MixerLink::QueueVoice(TimePoint now, const UplinkVoice& voice) {
+  voice_.SetFrame(std::max(now, send_time_ + 1us), voice);
+  has_new_voice_ = true;
+  RecordSpeech(now);
+}
+
+int MixerLink::ChooseRepeatCount(TimePoint now) const {
+  if (IsBacklogged() || now >= session_.loss_time + kRedundancy.loss_memory) return 0;
+  return session_.access.GetLossRate() < kRedundancy.heavy_loss_rate ? 1 : 2;
+}
+
+void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
+  has_urgent_change_ = false;
+  send_time_ = std::max(now, send_time_ + 1us);
+  unanswered_time_ = std::min(unanswered_time_, send_time_);
+  if (!IsAttached()) {
+    AttachRequest request{session_.token.signed_state, session_.is_joining,
+                          now >= session_.announcement_time, session_.was_referred};
+    request.client_age = std::min(now - session_.start_time, kMaxEvictionDelay);
+    request.is_failing_over = session_.is_failing_over;
+    request.preferred_suite = session_.cipher.GetPreferredSuite();
+    // Only a distant client's join would wait for the first downlink packet.
+    if (session_.is_joining && GetRoundTrip() > kDistantRoundTrip) request.padding = kPadding;
+    session_.SendHello(now, mixer_.address, connection_id_, request);
+    return;
+  }
+  ControlBuffer control_storage;
+  const MutableByteView control_buffer =
+      MutableByteView(control_storage)
+          .subspan(uplink.grant ? GetSerializedSize(uplink.grant->predecessors) : 0);
+  uplink.timing = clock_.MakeTiming(send_time_);
+  uplink.role = role_;
+  uplink.is_quiet = is_quiet_;
+  if (is_quiet_) quiet_stamp_ = send_time_;
+  uplink.voice = voice_.GetFrame(send_time_, clock_.GetNewestEcho());
+  if (uplink.voice && (IsBacklogged() || session_.IsNetworkSaturated(now)))
+    uplink.voice->previous_payload = {};
+  const bool has_new_voice = std::exchange(has_new_voice_, false);
+  repeat_count_ = has_new_voice ? ChooseRepeatCount(now) : std::max(repeat_count_ - 1, 0);
+  repeat_time_ = repeat_count_ > 0 ? now + kRedundancy.repeat_delay : kDistantFuture;
+  if (has_new_voice && role_ == AttachmentRole::kListener)
+    repeat_time_ = std::min(repeat_time_, now + kRedundancy.spurt_end_repeat_delay);
+  uplink.path_response = path_response_;
+  uplink.state_count = state_count_;
+  uplink.pose = session_.ExtrapolatePose(now);
+  teleports_.AddPacket(now, session_.pose.position);
+  uplink.pose_status = session_.GetPoseStatus(now);
+  const bool has_new_state = now < state_time_ + kRedundancy.state_resend_period;
+  Duration resend_timeout =
+      has_new_state ? kRedundancy.state_resend_timeout : kRedundancy.control_resend_timeout;
+  if (control_.GetBacklogSize() > kRedundancy.max_eager_backlog) resend_timeout += GetRoundTrip();
+  const bool has_new_block = message_count_ - control_.GetBacklogSize() < block_message_count_;
+  if (has_new_block && uplink.voice) uplink.voice->previous_payload = {};
+  uplink.block_message_count = has_new_block ? block_message_count_ : 0;
+  const bool repeats_block =
+      has_new_block && control_.GetBacklogSize() <= kRedundancy.max_block_repeat_backlog;
+  // A mixer drops a frame that overtakes its signed state or a block, and a grant is void until the
+  // preferences have arrived. So the next packets repeat those.
+  uplink.control = has_new_state || repeats_block || (uplink.grant && !HasReceivedDownlink())
+                       ? control_.MakeRedundantSegment(now, resend_timeout, control_buffer)
+                       : control_.MakeSegment(now, resend_timeout, control_buffer);
+
+  DatagramBuffer body;
+  DatagramBuffer datagram;
+  session_.sink.Send(
+      mixer_.address,
+      channel_->SealPacket(PacketType::kUplink, SerializeTo(uplink, body).value(), datagram));
+}
+
+void MixerLink::SendClosingPackets(TimePoint now) {
+  // A holder that misses the leave reports an uplink gap until the attachment expires.
+  const int repeat_count = role_ == AttachmentRole::kListener ? 2 : 0;
+  SetRole(now, AttachmentRole::kClosing);
+  for (int index = 0; index <= repeat_count; ++index) SendPacket(now, {});
+}
+
+void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
+  attachment_id_ = *reply.attachment_id;
+  clock_id_ = reply.clock_id;
+  mixer_.id = reply.mixer_id;
+  mixer_.site = reply.site;
+  readiness_ = Readiness::Pack(false, reply.partition_sites);
+  attach_time_ = arrival;
+  if (IsPolled()) polling_start_ = arrival;
+  eviction_delay_ = std::clamp(reply.eviction_delay, 0us, kMaxEvictionDelay);
+  channel_.emplace(session_.cipher, Endpoint::kClient, session_.token.session_key, connection_id_,
+                   attachment_id_,
+                   NegotiateSuite(reply.suite, session_.cipher.GetPreferredSuite()));
+  ReceiveHelloTiming(arrival, reply);
+  unanswered_time_ = kDistantFuture;
+  for (const Address& address : reply.eviction_addresses)
+    session_.eviction_probes.AddMixer(arrival, address);
+  if (!reply.has_eviction_requests)
+    session_.RecordAnnouncement(arrival, !reply.eviction_addresses.empty());
+
+  const Duration route_round_trip = session_.route_round_trips[reply.site].GetFloor();
+  if (clock_.GetRoundTrip() - route_round_trip > kFrameDuration) {
+    clock_.AssumeRoute(route_round_trip);
+    QueueMessage(RouteReport{route_round_trip});
+  }
+  // The state may have changed since the Hello that the mixer accepted.
+  QueueMessage(SignedState{session_.token.signed_state});
+  state_time_ = kDistantPast;  // That is rare, and fast resends would multiply a burst of joins.
+  for (const SpeakerVolume& volume : session_.preferences.GetVolumes()) QueueMessage(volume);
+  for (const PlayerId player_id : session_.preferences.GetBlockedPlayers()) {
+    QueueMessage(BlockChange{player_id, true});
+  }
+  QueueMessage(PreferencesComplete{});
+  block_message_count_ = 0;  // The mixer publishes no frame before that message.
+}
+
+void MixerLink::ReceiveHelloTiming(TimePoint arrival, const HelloReply& reply) {
+  if (reply.attachment_id == attachment_id_ && reply.stamp > clock_.GetNewestStamp())
+    clock_.ReceiveTiming(arrival, {reply.stamp, reply.client_time, reply.hold_time});
+}
+
+bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBuffer& buffer,
+                                Downlink& downlink) {
+  if (!IsAttached()) return false;
+  const auto body = channel_->OpenPacket(datagram, buffer);
+  if (!body || !Deserialize(*body, downlink)) {
+    session_.dropped_packets.CountError(body ? PacketError::kMalformed : body.error());
+    return false;
+  }
+  const uint64_t packet_number = PeekPacketHeader(datagram)->packet_number;
+  MeasureSendInterval(packet_number, downlink.timing);
+  if (downlink.emission && downlink.emission->mix) RecordSpeech(arrival);
+  // A queue before the mixer drops only uplink packets.
+  const bool follows_loss =
+      packet_number > next_packet_number_ || downlink.readiness.HasUplinkLoss();
+  if (downlink.readiness.HasUplinkLoss() && !IsBacklogged()) session_.loss_time = arrival;
+  CountLoss(arrival, packet_number);
+  session_.RecordAnnouncement(arrival, true);
+  if (downlink.timing.stamp > clock_.GetNewestStamp()) readiness_ = downlink.readiness;
+  if (IsIsolated()) isolation_time_ = arrival;
+  if (IsBacklogged() && role_ == AttachmentRole::kListener) session_.StartThrottling(arrival);
+  clock_.ReceiveTiming(arrival, downlink.timing);
+  // MixReceiver skips a mix that has waited too long, and reports it.
+  if (downlink.emission && downlink.emission->mix &&
+      teleports_.IsMixObsolete(clock_.ToLocalTime(downlink.timing.stamp),
+                               downlink.control.acknowledged_count))
+    downlink.emission->mix->max_wait = kUnreachable;
+  needs_extra_sample_ = clock_.IsLatestSampleSlow() && !session_.HasRecentCongestion(arrival) &&
+                        extra_sample_limiter_.AdmitEvent(arrival);
+  session_.ObserveRoundTrip(arrival, mixer_.site, clock_.GetLatestRoundTrip(), follows_loss);
+  if (role_ == AttachmentRole::kListener) {
+    session_.access.AddRoundTripExcess(arrival,
+                                       clock_.GetLatestRoundTrip() - clock_.GetRoundTrip());
+  }
+  if (clock_.GetNewestEcho() >= unanswered_time_) {
+    session_.sink.ConfirmDelivery();
+    // With more packets in flight, the next one left within a keepalive interval of the echoed one.
+    unanswered_time_ = clock_.GetNewestEcho() >= send_time_ ? kDistantFuture
+                       : IsPolled() ? std::clamp(clock_.GetNewestEcho() + kKeepaliveInterval,
+                                                 std::min(polling_start_, send_time_), send_time_)
+                                    : send_time_;
+  }
+  if (downlink.path_challenge != 0 && downlink.path_challenge != path_response_) {
+    path_response_ = downlink.path_challenge;
+    has_urgent_change_ = true;
+  }
+  // A grant on the previous stamp could expire before the client suspects a failure, which would
+  // leave the standby no time to subscribe.
+  has_urgent_change_ |= downlink.emission && GetPoseInterval() == kClientTiming.max_pose_interval;
+  has_urgent_change_ |= role_ != AttachmentRole::kListener && !downlink.control.messages.empty();
+  return true;
+}
+
+bool MixerLink::IsStarved() const {
+  return 2 * GetLoad().backlog >= kMaxPositionAge || starved_time_ > kMaxPositionAge;
+}
+
+void MixerLink::MeasureSendInterval(uint64_t packet_number, const LinkTiming& timing) {
+  if (packet_number != next_packet_number_ || !HasReceivedDownlink()) return;
+  // The stamps of consecutive packets show the mixer's timing, whatever the network does.
+  const Duration interval = timing.stamp - clock_.GetNewestStamp();
+  const bool is_late = role_ == AttachmentRole::kListener && clock_.GetNewestEcho() >= role_time_ &&
+                       interval > kClientTiming.max_packet_interval + GetQuietAllowance() / 2;
+  // So it takes three late packets, however long a single pause is.
+  const Duration step = std::clamp(interval, 0us, kClientTiming.failure_timeout);
+  starved_time_ =
+      std::clamp<Duration>(starved_time_ + (is_late ? step : -step), 0us, 2 * kMaxPositionAge);
+}
+
+void MixerLink::CountLoss(TimePoint arrival, uint64_t packet_number) {
+  const auto skipped_count = static_cast<int64_t>(packet_number - next_packet_number_);
+  next_packet_number_ = std::max(next_packet_number_, packet_number + 1);
+  // A longer gap is an outage or an overloaded mixer, which repeats would only make worse.
+  if (skipped_count == 1 && !IsBacklogged()) session_.loss_time = arrival;
+  if (session_.IsNetworkSaturated(arrival)) session_.loss_time = kDistantPast;
+  if (role_ == AttachmentRole::kListener) session_.access.AddPacket(skipped_count);
+}
+
+}  // namespace localemix

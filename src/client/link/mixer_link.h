@@ -1,0 +1,147 @@
+#pragma once
+
+#include <optional>
+
+#include "base/rate_limiter.h"
+#include "client/client_session.h"
+#include "client/link/voice_repeater.h"
+#include "client/player/teleport_tracker.h"
+#include "lease/lease_grantor.h"
+#include "protocol/control_channel.h"
+
+namespace localemix {
+
+// The client's end of one attachment: the handshake, its packets and their timing.
+class MixerLink {
+ public:
+  MixerLink(TimePoint now, ClientSession& session, const MixerEndpoint& mixer,
+            Duration expected_round_trip);
+
+  const MixerEndpoint& GetMixer() const { return mixer_; }
+  ConnectionId GetConnectionId() const { return connection_id_; }
+  bool IsAttached() const { return channel_.has_value(); }
+  AttachmentId GetAttachmentId() const { return attachment_id_; }
+  Grantee GetGrantee() const { return {attachment_id_, mixer_.id, clock_id_}; }
+  const ClockSync& GetClock() const { return clock_; }
+  // By how much a round trip can exceed the lowest one.
+  Duration GetJitterBound() const {
+    return std::max(2 * clock_.GetJitter(), session_.access.GetJitterBound());
+  }
+  // Includes jitter and the backlog, so that no timeout mistakes a slow mixer for a failed one.
+  Duration GetRoundTrip() const;
+  LoadSignal GetLoad() const { return readiness_.GetLoad(); }
+  bool IsBacklogged() const { return GetLoad().backlog > 0us; }
+  // True if the mixer still answers, but is too short of CPU time to mix.
+  bool IsStarved() const;
+  // Ready for the voices of the sites that the mixer reaches.
+  bool IsSubscribed() const { return readiness_.IsReady() && clock_.GetNewestEcho() >= role_time_; }
+  bool IsReady() const { return IsSubscribed() && !IsIsolated(); }
+  bool HasReceivedDownlink() const { return next_packet_number_ > 0; }
+  bool IsIsolated() const { return readiness_.GetPartitionSites() != 0; }
+  TimePoint GetIsolationTime() const { return isolation_time_; }
+  // Grows with the sites that the mixer reaches. All clients order partitions of equal size alike.
+  std::pair<int, SiteMask> GetPartitionRank() const;
+
+  // When the first emission would arrive, after a grant that is sent at `now`.
+  TimePoint PredictFirstEmission(TimePoint now) const;
+  // How long the mixer has known of its listener without becoming ready, since any isolation.
+  Duration GetUnreadyTime(TimePoint now) const;
+  // How long an answer has been overdue. Negative while none is.
+  Duration GetOverdueTime(TimePoint now) const;
+  // False once several packets in a row have gone unanswered.
+  bool IsResponsive(TimePoint now) const;
+
+  void SetRole(TimePoint now, AttachmentRole role);
+  // A polled link exchanges a packet in every keepalive interval.
+  void SetPolling(TimePoint now, bool is_polled);
+  // kDistantFuture unless the link is polled.
+  TimePoint GetPollingStart() const { return polling_start_; }
+  // A quiet link exchanges half as many keepalives, until it carries speech or changes its role.
+  void SetQuiet(bool is_quiet) { is_quiet_ = is_quiet && role_ == AttachmentRole::kListener; }
+  // True for a reliable link without recent speech, whose failover to `standby` has time to spare.
+  bool CanBeQuiet(TimePoint now, const MixerLink* standby) const;
+  // What timeouts and leases add while the mixer may take the link to be quiet. Otherwise 0.
+  Duration GetQuietAllowance() const;
+  // Dropped before the link is attached; it then starts from the session's current state.
+  void QueueMessage(const ClientMessage& message);
+  // The mixer applies the ascending `blocked` to an OutageReport that is queued next.
+  void QueuePastBlocks(std::span<const PlayerId> blocked);
+
+  // Makes the next packet due at once.
+  void RequestPacket() { has_urgent_change_ = true; }
+  // When the next packet is due.
+  TimePoint GetSendTime() const;
+  // The next packet, which must be sent at `now`, carries `voice`.
+  void QueueVoice(TimePoint now, const UplinkVoice& voice);
+  // Sends a Hello, or once attached, `uplink` with everything but its lease fields filled in.
+  void SendPacket(TimePoint now, Uplink uplink);
+  // A lease holder that misses the close reports an uplink gap until the attachment expires, so
+  // on a lossy link it gets as many copies as of a voice packet.
+  void SendClosingPackets(TimePoint now);
+
+  // `reply` has an attachment ID.
+  void CompleteHandshake(TimePoint arrival, const HelloReply& reply);
+  // For a round trip after the handshake, only the replies to repeated Hellos bring new stamps.
+  void ReceiveHelloTiming(TimePoint arrival, const HelloReply& reply);
+  // Returns false after counting a bad packet. The views in `downlink` point into `buffer`.
+  bool ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBuffer& buffer,
+                       Downlink& downlink);
+  ControlChannel& GetControlChannel() { return control_; }
+
+ private:
+  bool IsPolled() const { return polling_start_ != kDistantFuture; }
+  Duration GetPoseInterval() const;
+  void RecordSpeech(TimePoint now);
+  int ChooseRepeatCount(TimePoint now) const;
+  // Call before the packet is counted.
+  void MeasureSendInterval(uint64_t packet_number, const LinkTiming& timing);
+  void CountLoss(TimePoint arrival, uint64_t packet_number);
+
+  ClientSession& session_;
+  ConnectionId connection_id_;
+  AttachmentRole role_ = AttachmentRole::kIngress;
+  Readiness readiness_;
+
+  bool has_urgent_change_ = true;
+  bool has_new_voice_ = false;
+  bool is_quiet_ = false;
+  uint8_t state_count_ = 0;
+  uint32_t path_response_ = 0;
+  TimePoint send_time_ = kDistantPast;
+  TimePoint unanswered_time_;  // The stamp of a packet that has not been echoed, or kDistantFuture.
+  TimePoint role_time_;
+  TimePoint speech_time_ = kDistantPast;     // Of the last mix or voice frame.
+  TimePoint quiet_stamp_ = kDistantPast;     // Of the last packet that had `is_quiet` set.
+  TimePoint isolation_time_ = kDistantPast;  // The last arrival of a packet that stated isolation.
+  TimePoint polling_start_ = kDistantFuture;
+  TimePoint state_time_ = kDistantPast;  // When the last signed state was queued.
+
+  TimePoint repeat_time_ = kDistantFuture;
+  int repeat_count_ = 0;  // The remaining repeats of the newest voice frame.
+  // A slow sample is repeated soon. A long run of them is a queue, which more packets would
+  // sustain.
+  bool needs_extra_sample_ = false;
+  RateLimiter extra_sample_limiter_{2s, 6};
+  Duration starved_time_{};  // Grows with late packets, and shrinks with punctual ones.
+  uint64_t next_packet_number_ = 0;
+  ControlChannel control_;
+  ClockSync clock_;
+  MixerEndpoint mixer_;
+  Duration expected_round_trip_;
+  TimePoint attach_time_ = kDistantFuture;
+  Duration eviction_delay_{};  // From `attach_time_` until an emission can arrive.
+  AttachmentId attachment_id_{};
+  ClockId clock_id_{};
+  std::optional<SecureChannel> channel_;
+  VoiceRepeater voice_;
+  uint32_t message_count_ = 0;              // Of `control_`.
+  uint32_t block_message_count_ = 0;        // `message_count_` after the latest new block.
+  std::vector<PlayerId> block_difference_;  // See BlockDifferenceUpdate. Ascending.
+  TeleportTracker teleports_;
+};
+
+inline bool IsUsableLink(TimePoint now, const MixerLink* link) {
+  return link != nullptr && link->IsAttached() && link->IsResponsive(now);
+}
+
+}  // namespace localemix

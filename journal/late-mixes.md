@@ -41,3 +41,10 @@ seconds, which would do so on every noisy host.
 - A stall inside a poll loses that poll's remaining mixes that have a stale voice: after 20 ms, or sooner with a voice at the edge.
 - One more pass over each mix's voices, and a clock reading for each emission. Neither was timed.
 - A teleport can still wait unread for 20 ms, as on another core. Packets between servers keep the poll's time, because they leave before its mixing.
+
+## A regression: three times the glitches
+
+That change made `Mix::lag` include the mixer's processing time. `MixReceiver` waited for a lost predecessor until the successor's play
+time plus `lag`, so each loss made the next mix late by the processing time: a delay step of about 1 ms. A simulated poll takes no time, so
+only real processes showed it (measured, 700 players: 6.45 glitches a minute, and 2.61 without `lag`). The wait now ends before the play time.
+Test: `MixReceiverTest.PlaysTheSuccessorOfALostMixOnTimeWhateverTheMixersProcessingTime`, which showed a step of 2.4 ms at a lag of 2 ms.

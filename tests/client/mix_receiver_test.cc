@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "jitter/jitter_config.h"
+
 namespace localemix {
 namespace {
 
@@ -9,7 +11,10 @@ class MixReceiverTest : public testing::Test, public ClientObserver {
  protected:
   MixReceiverTest() { clock_.ReceiveTiming(now_, {now_ - 10ms, now_ - 20ms, 0us}); }
 
-  void PlayMix(const ScheduledMix& mix) override { played_sequences_.push_back(mix.mix_sequence); }
+  void PlayMix(const ScheduledMix& mix) override {
+    played_sequences_.push_back(mix.mix_sequence);
+    last_play_time_ = mix.play_time;
+  }
   void OnNotice(const Notice& notice) override {
     if (notice.reason != NoticeReason::kOverBudget) notices_.push_back(notice);
   }
@@ -37,6 +42,7 @@ class MixReceiverTest : public testing::Test, public ClientObserver {
   ClockSync clock_;
   MixReceiver receiver_{*this};
   std::vector<uint32_t> played_sequences_;
+  TimePoint last_play_time_{};
   std::vector<Notice> notices_;
 };
 
@@ -49,6 +55,21 @@ TEST_F(MixReceiverTest, SkipsAndReportsAMixWhoseTotalWaitExceedsTheLimit) {
   EXPECT_THAT(played_sequences_, testing::ElementsAre(0, 1, 3));
   EXPECT_THAT(notices_,
               testing::ElementsAre(testing::Field(&Notice::reason, NoticeReason::kIncomplete)));
+}
+
+TEST_F(MixReceiverTest, PlaysTheSuccessorOfALostMixOnTimeWhateverTheMixersProcessingTime) {
+  for (const Duration lag : {0us, 500us, 1000us, 2000us}) {
+    for (int index = 0; index < 500; ++index) ReceiveMix(0ms, lag);
+    const TimePoint expected_play_time = last_play_time_ + 2 * kFrameDuration;
+    now_ += kFrameDuration;
+    ++sequence_;
+    ReceiveMix(0ms, lag);
+    receiver_.Poll(receiver_.Poll(now_));
+    ASSERT_EQ(played_sequences_.back(), sequence_ - 1);
+    EXPECT_LE(std::chrono::abs(last_play_time_ - expected_play_time),
+              kFrameDuration / kJitterConfig.resampling_divisor)
+        << "lag of " << lag.count() << " us";
+  }
 }
 
 TEST_F(MixReceiverTest, PlaysAReorderedBurstAfterAMixerStall) {

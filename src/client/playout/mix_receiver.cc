@@ -60,8 +60,7 @@ void MixReceiver::ReceiveEmission(TimePoint now, TimePoint arrival, NodeId mixer
   // Waiting for a lost predecessor must not make this mix late. One that the mixer has sent late is
   // part of a burst after a stall, so its predecessor is probably still in flight.
   const auto play_time = scheduler_.FindContiguousTime(received);
-  if (lag < kSlotDuration && play_time >= now)
-    deadline = *play_time + std::max(lag, 0us) - kJitterConfig.min_margin / 2;
+  if (lag < kSlotDuration && play_time >= now) deadline = *play_time - kJitterConfig.min_margin / 2;
   if (emission.fencing_token != reorder_buffer_.GetToken()) {
     deadline = std::max(deadline, token_time_ + kPredecessorTimeout);
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-// Expected-failure tests, for the bugs under "Known issues" in README.md.
+// Expected-failure tests, for the bugs in docs/known-issues.md.
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
@@ -11,7 +11,7 @@ namespace localemix {
 
 // Runs `assertions`, which assert the right result, and fails the test unless one of them fails.
 // The set-up and its checks belong outside, so that only the bug can satisfy the expectation.
-// The test suite's name ends in "KnownIssueTest", and README.md names the test.
+// The test suite's name ends in "KnownIssueTest", and that page names the test.
 template <typename Function>
 void ExpectKnownFailure(Function assertions) {
   testing::TestPartResultArray results;
@@ -28,7 +28,7 @@ void ExpectKnownFailure(Function assertions) {
     std::cout << "Expected failure: " << result.message() << '\n';
   }
   EXPECT_TRUE(has_failed) << "The assertions passed. If the bug is fixed, remove "
-                             "ExpectKnownFailure and the entry in README.md.";
+                             "ExpectKnownFailure and its row in docs/known-issues.md.";
 }
 
 }  // namespace localemix

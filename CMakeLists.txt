@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(localemix VERSION 0.3.0 DESCRIPTION "Proximity voice service" LANGUAGES C CXX)
+project(localemix VERSION 0.4.0 DESCRIPTION "Proximity voice service" LANGUAGES C CXX)
 
 option(LOCALEMIX_BUILD_SERVER "Build the servers and tools, not only the client library"
        ${PROJECT_IS_TOP_LEVEL})

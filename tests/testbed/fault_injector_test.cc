@@ -131,5 +131,10 @@ TEST(RunPlanTest, NamesAnUnknownTarget) {
   EXPECT_THAT(get_error({.kind = kNode, .node_id = NodeId{13}}), HasSubstr("node:13"));
 }
 
+TEST_F(FaultInjectorTest, PausesAndResumesAllMixersAndNoOtherProcess) {
+  EXPECT_THAT(FireFault(kPause, {kAllMixers}), ElementsAre(1, 2, 3, 4, 5, 6));
+  EXPECT_THAT(FireFault(kResume, {kAllMixers}), ElementsAre(1, 2, 3, 4, 5, 6));
+}
+
 }  // namespace
 }  // namespace localemix

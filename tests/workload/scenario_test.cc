@@ -111,5 +111,12 @@ TEST(ScenarioTest, RejectsBadArguments) {
   EXPECT_FALSE(GenerateScenario({}, GetModelCities(), LatencyMatrix({"Atlantis"})));
 }
 
+TEST(ScenarioTest, HalfOfAStampedeJoinsAThirdOfTheWayIn) {
+  const Trace trace = GenerateTrace({.name = "stampede"}).value();
+  EXPECT_NEAR(CountOnlinePlayers(trace, 19999ms, IsOnline), 500, 3);
+  EXPECT_NEAR(CountOnlinePlayers(trace, 20625ms, IsOnline), 750, 50);
+  EXPECT_EQ(CountOnlinePlayers(trace, 21250ms, IsOnline), 1000);
+}
+
 }  // namespace
 }  // namespace localemix

@@ -83,6 +83,7 @@ void Bot::RunStep(Duration time, const LinkDatagram* arrival) {
     client_->Disconnect(local_time_);
     client_->Poll(local_time_);
     client_.reset();
+    context_.traffic.uplink_peaks.MergeFrom(uplink_monitor_.ComputePeaks());
     RecordOpenFrame();
   }
   next_step_time_ = time < end_time ? end_time : kNever;
@@ -91,6 +92,7 @@ void Bot::RunStep(Duration time, const LinkDatagram* arrival) {
 void Bot::EndRun() {
   has_run_ended_ = true;
   if (client_) client_->Disconnect(local_time_);
+  context_.traffic.uplink_peaks.MergeFrom(uplink_monitor_.ComputePeaks());
   RecordOpenFrame();
   auditor_.FlushEmissions(kNever);
 }
@@ -266,7 +268,8 @@ void Bot::SendBefore(const Address& destination, ByteView datagram, TimePoint /*
   if (!context_.plan.IsServer(mixer)) return;
   const PacketHeader header = PeekPacketHeader(datagram).value_or(PacketHeader{});
   if (header.type == PacketType::kHello) context_.connections[header.connection_id] = index_;
-  context_.traffic.CountPacket(time_, ClassifyUplink(mixer, header));
+  context_.traffic.CountUplink(time_, ClassifyUplink(mixer, header));
+  uplink_monitor_.AddDatagram(time_, header.connection_id, datagram.size());
   const Link link =
       context_.GetConditions(time_).GetClientLink(city_index_, access_link_, ToNodeId(mixer));
   const auto delays = link.DrawDelays(random_);

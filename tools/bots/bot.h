@@ -2,6 +2,7 @@
 
 #include "bots/bot_microphone.h"
 #include "bots/mix_auditor.h"
+#include "bots/uplink_monitor.h"
 #include "client/client.h"
 #include "sdk/playout_timeline.h"
 #include "testbed/delay_queue.h"
@@ -84,6 +85,7 @@ class Bot : private DatagramSink, private ClientObserver {
   Random random_;
   Random downlink_random_;  // Separate, so that no draw depends on when a datagram is tapped.
   MixAuditor auditor_;
+  UplinkMonitor uplink_monitor_;
 
   Duration time_;
   TimePoint local_time_;

@@ -29,7 +29,7 @@ struct BotContext {
   CheckerShard checker;
   absl::flat_hash_map<ConnectionId, BotIndex> connections;
   std::vector<RecordedMix> recorded_mixes;
-  ClientTraffic traffic;
+  TrafficCounts traffic;
 
   const NetworkConditions& GetConditions(Duration time) const {
     return std::find_if(conditions.rbegin(), conditions.rend(),

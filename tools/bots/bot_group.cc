@@ -99,7 +99,7 @@ Result<> BotGroup::AppendOutcome(RunOutcome& outcome) {
   for (const Slot& slot : slots_) {
     if (slot.bot) slot.bot->EndRun();
   }
-  outcome.client_traffic.MergeFrom(context_.traffic);
+  outcome.traffic.MergeFrom(context_.traffic);
   if (!context_.recorded_mixes.empty()) outcome.recorded_mixes = std::move(context_.recorded_mixes);
   return context_.checker.FinishShard().map(
       [&](Bytes result) { outcome.evidence.shard_results.push_back(std::move(result)); });

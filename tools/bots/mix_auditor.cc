@@ -29,6 +29,14 @@ ClientPacketKind ClassifyDownlink(const TappedPacket& packet, NodeId holder_id) 
   return packet.mixer_id == holder_id ? kHolderControl : kSecondaryReply;
 }
 
+// Of a manifest inside a mix's packet.
+size_t GetManifestSize(const TappedPacket& packet) {
+  const auto* downlink = std::get_if<Downlink>(&packet.body);
+  return downlink != nullptr && downlink->emission && downlink->emission->manifest
+             ? GetSerializedSize(*downlink->emission->manifest)
+             : 0;
+}
+
 }  // namespace
 
 MixAuditor::MixAuditor(BotContext& context, PlayerId player_id, uint32_t login,
@@ -43,7 +51,8 @@ void MixAuditor::TapDatagram(const LinkDatagram& sent, std::optional<Duration> a
   DatagramBuffer buffer;
   const std::optional<TappedPacket> packet = tap_.DecodeDatagram(sent.data, buffer);
   if (!packet) return;
-  context_.traffic.CountPacket(sent.time, ClassifyDownlink(*packet, GetHolderId()));
+  context_.traffic.CountDownlink(sent.time, ClassifyDownlink(*packet, GetHolderId()),
+                                 sent.data.size() - GetManifestSize(*packet));
   if (const auto* part = std::get_if<ManifestPart>(&packet->body)) {
     AppendFrames(part->entries, GetSentMix(part->fencing_token, part->mix_sequence, sent.time));
   }

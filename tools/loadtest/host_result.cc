@@ -19,7 +19,7 @@ void MergeHostResult(HostResult& result, HostResult other) {
   MoveElements(other.host_stalls, result.host_stalls);
   result.steal_percent = std::max(result.steal_percent, other.steal_percent);
   result.usage = result.usage + other.usage;
-  result.client_traffic.MergeFrom(other.client_traffic);
+  result.traffic.MergeFrom(other.traffic);
   result.peaks.MergeFrom(other.peaks);
   result.quality.MergeFrom(other.quality);
   result.tunnel.clock_error = std::max(result.tunnel.clock_error, other.tunnel.clock_error);
@@ -28,8 +28,7 @@ void MergeHostResult(HostResult& result, HostResult other) {
 }
 
 RunOutcome ToRunOutcome(HostResult result, Duration duration) {
-  RunOutcome outcome{.recorded_mixes = std::move(result.recorded_mixes),
-                     .client_traffic = result.client_traffic};
+  RunOutcome outcome{.recorded_mixes = std::move(result.recorded_mixes), .traffic = result.traffic};
   RunEvidence& evidence = outcome.evidence;
   evidence.shard_results = std::move(result.shard_results);
   evidence.epoch_events = std::move(result.epoch_events);

@@ -17,12 +17,12 @@ struct HostResult {
   std::vector<HostStall> host_stalls;
   float steal_percent = 0;  // The highest of any host.
   ResourceUsage usage;
-  ClientTraffic client_traffic;
+  TrafficCounts traffic;
   ProcessPeaks peaks;
   EmulationQuality quality;
   HostTunnel::Statistics tunnel;
   LOCALEMIX_FIELDS(shard_results, recorded_mixes, epoch_events, overloads, server_drops,
-                   host_stalls, steal_percent, usage, client_traffic, peaks, quality, tunnel)
+                   host_stalls, steal_percent, usage, traffic, peaks, quality, tunnel)
 };
 
 void MergeHostResult(HostResult& result, HostResult other);

@@ -4,13 +4,13 @@
 
 #include <nlohmann/json.hpp>
 
-#include "checker/listener_sample.h"
 #include "checker/record_writer.h"
 #include "loadtest/listener_recording.h"
 #include "loadtest/process_testbed.h"
 #include "loadtest/run_config.h"
 #include "net/thread_pool.h"
 #include "simulator/simulation.h"
+#include "testbed/traffic_report.h"
 
 namespace localemix {
 namespace {
@@ -42,17 +42,6 @@ Duration GetLongestStall(std::span<const HostStall> stalls) {
   Duration longest{};
   for (const HostStall& stall : stalls) longest = std::max(longest, stall.GetLength());
   return longest;
-}
-
-RunReport DescribeClientTraffic(const RunSetup& setup, const ClientTraffic& traffic) {
-  const double player_seconds =
-      ToSeconds(std::max(SumOnlineTime(*setup.trace, setup.end_time), 1us));
-  RunReport rates;
-  for (size_t index = 0; index < traffic.counts.size(); ++index) {
-    rates[kClientPacketNames[index]] =
-        std::round(100 * static_cast<double>(traffic.counts[index]) / player_seconds) / 100;
-  }
-  return rates;
 }
 
 RunReport DescribeSettings(const LoadTestOptions& options, const RunConfig& config) {
@@ -101,8 +90,7 @@ Result<RunReport> RunLoadTest(const LoadTestOptions& options,
   if (report) {
     (*report)["host_stall_max_ms"] = ToMilliseconds(GetLongestStall(outcome->evidence.host_stalls));
     (*report)["host_steal_percent"] = outcome->host_steal_percent;
-    (*report)["client_packets_per_player_second"] =
-        DescribeClientTraffic(plan.GetSetup(), outcome->client_traffic);
+    WriteTrafficKeys(plan.GetSetup(), outcome->evidence.faults, outcome->traffic, *report);
     (*report)["settings"] = DescribeSettings(options, plan.GetConfig());
     (*report)["load_generator"] = outcome->diagnostics;
   }

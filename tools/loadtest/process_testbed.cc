@@ -196,6 +196,7 @@ Result<> ProcessTestbed::StopLoad() {
       citation.time -= trace_origin_;
       result_.epoch_events.push_back(citation);
     }
+    result_.traffic.peers.MergeFrom(relay.GetTraffic(), -trace_origin_);
     for (ServerDrop drop : relay.GetDrops()) {
       drop.time -= trace_origin_;
       result_.server_drops.push_back(drop);
@@ -217,7 +218,7 @@ Result<> ProcessTestbed::StopLoad() {
     Result<RunOutcome> outcome = future.get();
     if (!outcome) return MakeError(outcome.error());
     result_.shard_results.push_back(std::move(outcome->evidence.shard_results.front()));
-    result_.client_traffic.MergeFrom(outcome->client_traffic);
+    result_.traffic.MergeFrom(outcome->traffic);
     if (!outcome->recorded_mixes.empty())
       result_.recorded_mixes = std::move(outcome->recorded_mixes);
   }

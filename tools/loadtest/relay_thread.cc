@@ -39,6 +39,11 @@ std::vector<ServerDrop> RelayThread::GetDrops() {
   return links_.GetDrops();
 }
 
+PeerTraffic RelayThread::GetTraffic() {
+  const auto lock = thread_.PauseSteps();
+  return links_.GetTraffic();
+}
+
 EmulationQuality RelayThread::TakeQuality() {
   const auto lock = thread_.PauseSteps();
   const uint64_t drop_count = socket_->GetDropCount();

@@ -19,6 +19,7 @@ class RelayThread final : private LinkSink {
   uint64_t GetInterSiteBytes();
   std::vector<EpochEvent> GetCitations();
   std::vector<ServerDrop> GetDrops();
+  PeerTraffic GetTraffic();
   // Covers the time since the previous call.
   EmulationQuality TakeQuality();
 

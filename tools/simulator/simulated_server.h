@@ -38,6 +38,7 @@ class SimulatedServer : protected DatagramSink {
 
   NodeId GetNodeId() const { return node_id_; }
   uint64_t GetInterSiteBytes() const { return links_.GetInterSiteBytes(); }
+  const PeerTraffic& GetTraffic() const { return links_.GetTraffic(); }
   const std::vector<ServerDrop>& GetDrops() const { return links_.GetDrops(); }
   const FrameArrivalTap& GetArrivalTap() const { return arrival_tap_; }
   void AppendEpochEvents(std::vector<EpochEvent>& events) const;

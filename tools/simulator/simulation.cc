@@ -176,6 +176,7 @@ Result<RunOutcome> Simulation::CollectOutcome() {
     server->GetArrivalTap().AppendArrivals(evidence.frame_arrivals);
     server->GetArrivalTap().AppendGatewayRoutes(evidence.gateway_routes);
     std::ranges::copy(server->GetDrops(), std::back_inserter(evidence.server_drops));
+    outcome_.traffic.peers.MergeFrom(server->GetTraffic());
   }
   double& max_percent = outcome_.diagnostics["mixer_running_max_percent"];
   for (SimulatedMixer& mixer : mixers_) {

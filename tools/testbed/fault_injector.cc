@@ -99,6 +99,8 @@ Result<std::vector<NodeId>> FaultInjector::ResolveTarget(const Fault& fault) {
   std::vector<NodeId> node_ids;
   if (target.kind == FaultTargetKind::kAll) {
     for (const auto& [id, state] : nodes_) node_ids.push_back(id);
+  } else if (target.kind == FaultTargetKind::kAllMixers) {
+    for (const auto& [id, site] : plan_.GetSetup().mixer_sites) node_ids.push_back(id);
   } else if (target.kind == FaultTargetKind::kNode) {
     node_ids = {target.node_id};
   } else if (target.kind == FaultTargetKind::kCity) {

@@ -28,6 +28,8 @@ void ServerLinkEmulator::TransmitDatagram(const LinkDatagram& sent,
       sink.ForwardDatagram({sent.time + delay, sent.source, sent.destination, data});
   };
   const auto is_mixer = [&](NodeId id) { return ToInteger(id) <= plan_.GetMixerCount(); };
+  if (is_mixer(source)) traffic_.sent.AddPackets(sent.time);
+  if (is_mixer(destination)) traffic_.received.AddPackets(sent.time);
   // A stale delta enlarges its packet, so coalesced packets then travel apart.
   const bool injects_deltas = !is_mixer(source) && !plan_.GetConfig().trace.faults.empty();
   if (!injects_deltas) forward_data(sent.data);

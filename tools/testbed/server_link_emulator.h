@@ -3,6 +3,7 @@
 #include "checker/evidence.h"
 #include "testbed/network_conditions.h"
 #include "testbed/stale_delta_injector.h"
+#include "testbed/traffic_counts.h"
 
 namespace localemix {
 
@@ -21,6 +22,7 @@ class ServerLinkEmulator {
   // An event for each change of the epoch that a server cites.
   const std::vector<EpochEvent>& GetCitations() const { return citations_; }
   const std::vector<ServerDrop>& GetDrops() const { return drops_; }
+  const PeerTraffic& GetTraffic() const { return traffic_; }
   // UDP payload.
   uint64_t GetInterSiteBytes() const { return inter_site_bytes_; }
 
@@ -31,6 +33,7 @@ class ServerLinkEmulator {
   std::vector<Epoch> cited_epochs_;  // Indexed by NodeId.
   std::vector<ServerDrop> drops_;
   std::vector<EpochEvent> citations_;
+  PeerTraffic traffic_;
   uint64_t inter_site_bytes_ = 0;
 };
 

@@ -3,9 +3,9 @@
 #include <map>
 
 #include "checker/run_evidence.h"
-#include "testbed/client_traffic.h"
 #include "testbed/cpu_throttle.h"
 #include "testbed/network_conditions.h"
+#include "testbed/traffic_counts.h"
 
 namespace localemix {
 
@@ -29,7 +29,7 @@ struct RecordedMix {
 struct RunOutcome {
   RunEvidence evidence;
   std::vector<RecordedMix> recorded_mixes;
-  ClientTraffic client_traffic;
+  TrafficCounts traffic;
   double host_steal_percent = 0;
   std::map<std::string, double> diagnostics;  // About the run, for the report. Never judged.
 };

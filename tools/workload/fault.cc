@@ -14,14 +14,15 @@ namespace {
 
 enum FaultColumn { kTime, kAction, kTarget, kValue };
 
-constexpr std::array<std::string_view, 17> kActionNames = {
-    "kill",    "wipe",  "pause",           "isolate",       "delay",   "restart",
-    "resume",  "heal",  "drop-sent",       "drop-received", "lose",    "duplicate",
-    "reorder", "drain", "rolling-restart", "rotate-keys",   "throttle"};
+constexpr std::array<std::string_view, 18> kActionNames = {
+    "kill",    "wipe",  "pause",           "isolate",       "delay",    "restart",
+    "resume",  "heal",  "drop-sent",       "drop-received", "lose",     "duplicate",
+    "reorder", "drain", "rolling-restart", "rotate-keys",   "throttle", "limit-packets"};
 // Indexed by FaultTargetKind, for the kinds that take no argument.
-constexpr std::array<std::string_view, 8> kTargetNames = {
+constexpr std::array<std::string_view, 9> kTargetNames = {
     "all",          "city:busiest",   "city:leader",      "mixer:busiest",
-    "mixer:random", "control:leader", "control:minority", "control:majority"};
+    "mixer:random", "control:leader", "control:minority", "control:majority",
+    "mixer:all"};
 constexpr std::string_view kCityPrefix = "city:";
 constexpr std::string_view kLinkPrefix = "link:";
 constexpr std::string_view kNodePrefix = "node:";
@@ -31,7 +32,7 @@ bool TakesDelay(FaultAction action) {
 }
 bool TakesPercent(FaultAction action) {
   return action == FaultAction::kLose || action == FaultAction::kDuplicate ||
-         action == FaultAction::kThrottle;
+         action == FaultAction::kThrottle || action == FaultAction::kLimitPackets;
 }
 bool IsClusterWide(FaultAction action) {
   return action == FaultAction::kRollingRestart || action == FaultAction::kRotateKeys;
@@ -79,7 +80,8 @@ Fault ParseFault(CsvReader& reader) {
               .target = ParseTarget(reader)};
   const FaultAction action = fault.action;
   if (TakesDelay(action)) fault.duration = reader.ParseMilliseconds(kValue, kMaxInjectedDelay);
-  if (TakesPercent(action)) fault.percent = reader.ParseNumber(kValue, 0, 100);
+  if (TakesPercent(action))
+    fault.percent = reader.ParseNumber(kValue, 0, action == kLimitPackets ? 10000 : 100);
   const bool targets_all = fault.target.kind == FaultTargetKind::kAll;
   if (IsClusterWide(action)) {
     fault.duration = reader.ParseMilliseconds(kValue, kMaxTraceTime);

@@ -34,11 +34,13 @@ enum class FaultAction : uint8_t {
   kRollingRestart,  // Drains and restarts every process, one in each `duration`.
   kRotateKeys,      // The previous keys stay valid for `duration`.
   kThrottle,        // Leaves the process `percent` of its CPU time, until kResume or its exit.
+  kLimitPackets,    // To `percent` of the mixer's recent packet rate each way, behind a queue.
 };
 
 // True for the actions that kHeal undoes.
 constexpr bool IsNetworkFault(FaultAction action) {
   return action == FaultAction::kIsolate || action == FaultAction::kDelay ||
+         action == FaultAction::kLimitPackets ||
          (action >= FaultAction::kDropSent && action <= FaultAction::kReorder);
 }
 
@@ -51,6 +53,7 @@ enum class FaultTargetKind : uint8_t {
   kControlLeader,
   kControlMinority,
   kControlMajority,
+  kAllMixers,
   kCity,
   kNode,
   kLink,  // Only with kIsolate, kDelay and kHeal.

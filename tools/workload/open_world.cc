@@ -10,6 +10,7 @@ constexpr size_t kMaxSquadSize = 4;
 constexpr float kSquadRadius = 6;
 constexpr double kSameContinentProbability = 0.8;
 constexpr Duration kMeanSessionDuration = 50min;  // 2% leave each minute.
+constexpr Duration kStampedeDuration = 1250ms;
 
 constexpr SquareArea kPlaza{{}, 70};
 constexpr double kSmallCrowdShare = 0.02;
@@ -25,14 +26,17 @@ struct Squad {
   // The squad is in the plaza between these times.
   Duration plaza_start{};
   Duration plaza_end{};
+  bool is_in_stampede = false;
 };
 
 class OpenWorldGenerator {
  public:
-  OpenWorldGenerator(const ScenarioConfig& config, const Population& population, PlazaEvent event)
+  OpenWorldGenerator(const ScenarioConfig& config, const Population& population, PlazaEvent event,
+                     bool has_stampede)
       : config_(config),
         population_(population),
         event_(event),
+        has_stampede_(has_stampede),
         random_(config.seed),
         layout_(random_, config.player_count) {}
 
@@ -57,6 +61,7 @@ class OpenWorldGenerator {
                                      kSmallCrowdShare * static_cast<double>(config_.player_count);
     Squad squad{SquadPath(random_, starts_in_plaza ? kPlaza : layout_.DrawArea(random_)),
                 population_.DrawContinent(random_)};
+    squad.is_in_stampede = has_stampede_ && online_count >= config_.player_count / 2;
     if (starts_in_plaza) {
       squad.plaza_end = config_.duration;
       squad.path.RoamArea(config_.duration);
@@ -93,7 +98,12 @@ class OpenWorldGenerator {
   // Adds a member and, whenever one leaves, a successor with a new ID.
   void AddMemberSessions(const Squad& squad, Continent continent) {
     const float radius = event_ == PlazaEvent::kGatherOnPoint ? 0 : kSquadRadius;
-    for (Duration start{}; start < config_.duration;) {
+    Duration start{};
+    if (squad.is_in_stampede) {
+      start = std::chrono::floor<std::chrono::milliseconds>(config_.duration / 3) +
+              DrawUniformDuration(random_, {}, kStampedeDuration);
+    }
+    while (start < config_.duration) {
       const Duration end = std::min(config_.duration,
                                     start + DrawExponentialDuration(random_, kMeanSessionDuration));
       TracePlayer player{
@@ -124,6 +134,7 @@ class OpenWorldGenerator {
   const ScenarioConfig& config_;
   const Population& population_;
   PlazaEvent event_;
+  bool has_stampede_;
   Random random_;
   WorldLayout layout_;
   std::vector<TracePlayer> players_;
@@ -132,8 +143,9 @@ class OpenWorldGenerator {
 }  // namespace
 
 std::vector<TracePlayer> GenerateOpenWorld(const ScenarioConfig& config,
-                                           const Population& population, PlazaEvent event) {
-  return OpenWorldGenerator(config, population, event).GeneratePlayers();
+                                           const Population& population, PlazaEvent event,
+                                           bool has_stampede) {
+  return OpenWorldGenerator(config, population, event, has_stampede).GeneratePlayers();
 }
 
 }  // namespace localemix

@@ -16,8 +16,9 @@ enum class PlazaEvent : uint8_t {
   kGatherAndDisperse  // They gather, and return to the world, from two thirds to five sixths.
 };
 
-// `population` must have cities.
+// `population` must have cities. In a stampede, half of the squads join a third of the way in.
 std::vector<TracePlayer> GenerateOpenWorld(const ScenarioConfig& config,
-                                           const Population& population, PlazaEvent event);
+                                           const Population& population, PlazaEvent event,
+                                           bool has_stampede);
 
 }  // namespace localemix

@@ -22,6 +22,7 @@ struct OpenWorldScenario {
   PlazaEvent event;
   bool has_city_loss = false;
   bool has_wifi = false;
+  bool has_stampede = false;
 };
 
 constexpr OpenWorldScenario kOpenWorldScenarios[] = {
@@ -33,6 +34,7 @@ constexpr OpenWorldScenario kOpenWorldScenarios[] = {
     {"plaza-teleport", kUsualShares, PlazaEvent::kTeleport},
     {"city-loss", kUsualShares, PlazaEvent::kNone, true},
     {"peak", kPeakShares, PlazaEvent::kSmallCrowd, true},
+    {.name = "stampede", .shares = kUsualShares, .event = PlazaEvent::kNone, .has_stampede = true},
 };
 constexpr std::string_view kTwoCityName = "sydney-frankfurt";
 constexpr std::string_view kRoomsName = "rooms";
@@ -97,8 +99,9 @@ Result<Trace> GenerateOpenWorldTrace(const ScenarioConfig& config,
                                      const Population& population) {
   if (!population.HasCities())
     return MakeError("the cities file and the latency matrix have no city in common");
-  Trace trace{.players = GenerateOpenWorld(config, population, scenario.event),
-              .duration = config.duration};
+  Trace trace{
+      .players = GenerateOpenWorld(config, population, scenario.event, scenario.has_stampede),
+      .duration = config.duration};
   if (scenario.has_wifi) {
     Random random(~config.seed);
     for (TracePlayer& player : trace.players) {

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "protocol/packet.h"
+#include "testbed/traffic_counts.h"
+
+namespace localemix {
+
+// Measures the peaks of what one client sends, from its datagrams alone.
+class UplinkMonitor {
+ public:
+  // `time` never decreases. `size` is the UDP payload.
+  void AddDatagram(Duration time, ConnectionId connection_id, size_t size);
+  UplinkPeaks ComputePeaks() const;
+
+ private:
+  // A second is a window of this many bins, which slides by one bin.
+  static constexpr int kBinCount = 20;
+
+  struct Bin {
+    uint32_t packet_count = 0;
+    uint32_t byte_count = 0;
+  };
+
+  // An attachment counts as open from its first datagram to its last.
+  struct AttachmentSpan {
+    ConnectionId connection_id{};
+    Duration start{};
+    Duration end{};
+  };
+
+  std::array<Bin, kBinCount> bins_{};
+  Bin window_;  // The sum of `bins_`.
+  size_t bin_index_ = 0;
+  Duration bin_end_ = Duration::min() / 2;
+  UplinkPeaks peaks_;
+  std::vector<AttachmentSpan> spans_;  // The most recently used is last.
+};
+
+}  // namespace localemix

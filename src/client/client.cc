@@ -340,8 +340,8 @@ class Client::Impl {
       coordinator_.RequestUpdate();
     } else {
       if (reply->referral) prober_.AddReferral(reply->site, *reply->referral);
-      if (reply->refusal == DisconnectReason::kOverloaded && reply->hold_time > kMinBacklog &&
-          coordinator_.IsRecovering())
+      if (reply->refusal == DisconnectReason::kOverloaded &&
+          reply->hold_time > kMinStandingQueueDelay && coordinator_.IsRecovering())
         session_.StartThrottling(now_);
       HandleRefusal(*link, reply->refusal, reply->retry_after);
       ArbitrateReply(source, *reply, true);

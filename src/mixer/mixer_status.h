@@ -4,6 +4,7 @@
 
 #include "mixer/failover_gap_histogram.h"
 #include "mixing/mix_engine.h"
+#include "protocol/overload_level.h"
 #include "routing/router.h"
 
 namespace localemix {
@@ -15,6 +16,7 @@ struct MixerState {
   bool is_draining = false;
   bool is_drained = false;  // The process may exit.
   bool is_isolated = false;
+  OverloadLevel overload_level = OverloadLevel::kNormal;
   bool is_unfit = false;           // See FitnessMonitor. Implies `is_overloaded`.
   bool is_overloaded = false;      // It lacks the time for its present listeners.
   bool is_full = false;            // It refuses joins.

@@ -49,7 +49,8 @@ void PeerCapacities::AdvertiseCapacity(NodeId own_id, std::span<const Member> me
   // A handover's reservation must be known before its release, or joins would take the difference.
   const bool is_withholding = advertisement.join_balance != advertisement.free_join_count ||
                               previous.join_balance != previous.free_join_count;
-  const bool is_urgent = advertisement.is_unfit != previous.is_unfit ||
+  const bool is_urgent = (advertisement.level >= OverloadLevel::kDegraded) !=
+                             (previous.level >= OverloadLevel::kDegraded) ||
                          (is_withholding && advertisement.join_balance < previous.join_balance);
   ++call_count_;
   for (size_t index = 0; index < members.size(); ++index) {

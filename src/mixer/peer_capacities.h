@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "peer/peer_network.h"
+#include "protocol/overload_level.h"
 
 namespace localemix {
 
@@ -16,12 +17,12 @@ class PeerCapacityTable {
   struct Advertisement {
     uint32_t free_count = UINT32_MAX;  // The capacity minus the leases held.
     uint32_t free_join_count = UINT32_MAX;
-    bool is_unfit = false;
+    OverloadLevel level = OverloadLevel::kNormal;
     float cost_scale = 1;  // See FitnessMonitor::GetCostScale.
     // The mixer's own join limit minus its reservations. Negative after failovers and handovers.
     int64_t join_balance = 0;
     UnixTime wall_time{};
-    LOCALEMIX_FIELDS(free_count, free_join_count, is_unfit, cost_scale, join_balance, wall_time)
+    LOCALEMIX_FIELDS(free_count, free_join_count, level, cost_scale, join_balance, wall_time)
   };
 
   void SetAdvertisement(NodeId mixer_id, const Advertisement& advertisement) {
@@ -31,7 +32,8 @@ class PeerCapacityTable {
 
   uint32_t CountFree(NodeId mixer_id) const { return GetAdvertisement(mixer_id).free_count; }
   bool HasRoom(NodeId mixer_id) const { return CountFree(mixer_id) > 0; }
-  bool IsUnfit(NodeId mixer_id) const { return GetAdvertisement(mixer_id).is_unfit; }
+  OverloadLevel GetLevel(NodeId mixer_id) const { return GetAdvertisement(mixer_id).level; }
+  bool IsUnfit(NodeId mixer_id) const { return GetLevel(mixer_id) >= OverloadLevel::kDegraded; }
   uint32_t CountFreeForJoins(NodeId mixer_id) const {
     return GetAdvertisement(mixer_id).free_join_count;
   }

@@ -8,6 +8,7 @@
 #include "protocol/clock_sync.h"
 #include "protocol/completeness.h"
 #include "protocol/media.h"
+#include "protocol/overload_level.h"
 
 namespace localemix {
 
@@ -122,35 +123,46 @@ struct Emission {
   LOCALEMIX_FIELDS(fencing_token, mix_sequence, mix, manifest, completeness)
 };
 
-inline constexpr Duration kMinBacklog = 25ms;  // A shorter wait in a mixer's sockets is normal.
-
 struct LoadSignal {
-  bool is_full = false;  // It has no CPU time for further listeners.
-  Duration backlog{};    // How long packets wait in a standing queue in its sockets. Normally 0.
+  OverloadLevel level = OverloadLevel::kNormal;
+  bool is_full = false;  // It has no capacity for this client as a further listener.
+  // The measured wait of datagrams in a standing queue in its sockets, for timeouts. Normally 0.
+  Duration receive_queue_delay{};
 };
 
 // What a client needs to know of a mixer's state for handovers and failovers. It takes one byte
-// unless the mixer is isolated, full or backlogged, or reports a loss.
+// unless the mixer is isolated or has a standing receive queue.
 struct Readiness {
   static constexpr Readiness Pack(bool is_ready, SiteMask partition_sites, LoadSignal load = {}) {
-    return {(is_ready ? 1 : 0) | uint64_t{partition_sites} << 1 |
-            uint64_t{load.is_full} << kLoadShift |
-            static_cast<uint64_t>(std::min<Duration>(load.backlog, 1s) / 1ms) << (kLoadShift + 1)};
+    const auto delay_ms =
+        static_cast<uint64_t>(std::min<Duration>(load.receive_queue_delay, 1s) / 1ms);
+    return {uint64_t{is_ready} | uint64_t{ToInteger(load.level)} << kLevelShift |
+            uint64_t{load.is_full} << kFullShift | delay_ms << kDelayShift |
+            uint64_t{partition_sites} << kSitesShift};
   }
   // Subscribed, so that a mix would be complete.
   bool IsReady() const { return (bits & 1) != 0; }
   // The sites that an isolated mixer reaches, its own included. 0 if it is not isolated.
-  SiteMask GetPartitionSites() const { return static_cast<SiteMask>(bits >> 1); }
+  SiteMask GetPartitionSites() const { return static_cast<SiteMask>(bits >> kSitesShift); }
   LoadSignal GetLoad() const {
-    return {(bits >> kLoadShift & 1) != 0, static_cast<int64_t>(bits >> (kLoadShift + 1)) * 1ms};
+    return {static_cast<OverloadLevel>(GetField(kLevelShift, kFullShift)),
+            GetField(kFullShift, kLossShift) != 0,
+            static_cast<int64_t>(GetField(kDelayShift, kSitesShift)) * 1ms};
   }
 
   // Set in one packet for each detected loss. The client notices if that packet is lost too.
-  bool HasUplinkLoss() const { return (bits >> kLossShift & 1) != 0; }
+  bool HasUplinkLoss() const { return GetField(kLossShift, kDelayShift) != 0; }
   void SetUplinkLoss() { bits |= uint64_t{1} << kLossShift; }
 
-  static constexpr int kLossShift = 1 + kMaxSites;
-  static constexpr int kLoadShift = kLossShift + 1;
+  uint64_t GetField(int start_bit, int end_bit) const {
+    return (bits & ((uint64_t{1} << end_bit) - 1)) >> start_bit;
+  }
+
+  static constexpr int kLevelShift = 1;
+  static constexpr int kFullShift = 4;
+  static constexpr int kLossShift = 5;
+  static constexpr int kDelayShift = 6;
+  static constexpr int kSitesShift = 16;
   uint64_t bits = 0;
   LOCALEMIX_FIELDS(bits)
 };

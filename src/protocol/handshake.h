@@ -7,6 +7,7 @@
 
 #include "base/bounded_vector.h"
 #include "base/serialization.h"
+#include "protocol/overload_level.h"
 #include "protocol/packet.h"
 #include "protocol/token.h"
 
@@ -102,9 +103,11 @@ struct HelloReply {
   ClockId clock_id{};              // With `attachment_id`: the clock of the attachment's stamps.
   CipherSuite suite{};             // With `attachment_id`: that of the attachment's packets.
   Epoch epoch{};  // Of the map in which the mixer has looked up the player's sanctions.
+  OverloadLevel overload_level = OverloadLevel::kNormal;
   LOCALEMIX_FIELDS(client_time, hold_time, stamp, mixer_id, site, refusal, retry_after,
                    attachment_id, partition_sites, eviction_delay, referral, eviction_addresses,
-                   has_eviction_requests, winning_start, map, clock_id, suite, epoch)
+                   has_eviction_requests, winning_start, map, clock_id, suite, epoch,
+                   overload_level)
   LOCALEMIX_OPTIONAL_FIELDS()
 };
 

@@ -48,7 +48,7 @@ MixerLink::MixerLink(TimePoint now, ClientSession& session, const MixerEndpoint&
 Duration MixerLink::GetRoundTrip() const {
   if (!clock_.IsSynchronized()) return expected_round_trip_ + session_.access.GetJitterBound();
   // The backlog may grow until the answer.
-  return clock_.GetRoundTrip() + 2 * GetLoad().backlog + GetJitterBound();
+  return clock_.GetRoundTrip() + 2 * GetLoad().receive_queue_delay + GetJitterBound();
 }
 
 std::pair<int, SiteMask> MixerLink::GetPartitionRank() const {
@@ -360,7 +360,10 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
 }
 
 bool MixerLink::IsStarved() const {
-  return 2 * GetLoad().backlog >= kMaxPositionAge || starved_time_ > kMaxPositionAge;
+  // A degraded holder hands its listeners over, which loses no audio.
+  const OverloadLevel starved_level =
+      role_ == AttachmentRole::kListener ? OverloadLevel::kFailing : OverloadLevel::kDegraded;
+  return GetLoad().level >= starved_level || starved_time_ > kMaxPositionAge;
 }
 
 void MixerLink::MeasureSendInterval(uint64_t packet_number, const LinkTiming& timing) {

@@ -30,7 +30,7 @@ class MixerLink {
   // Includes jitter and the backlog, so that no timeout mistakes a slow mixer for a failed one.
   Duration GetRoundTrip() const;
   LoadSignal GetLoad() const { return readiness_.GetLoad(); }
-  bool IsBacklogged() const { return GetLoad().backlog > 0us; }
+  bool IsBacklogged() const { return GetLoad().level >= OverloadLevel::kBacklogged; }
   // True if the mixer still answers, but is too short of CPU time to mix.
   bool IsStarved() const;
   // Ready for the voices of the sites that the mixer reaches.

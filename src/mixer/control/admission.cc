@@ -69,6 +69,7 @@ void Admission::ReceiveHello(TimePoint arrival, const Address& source, ByteView 
   HelloReply reply{opened->hello.client_time, clock_.now - arrival, clock_.now, view_.self.id,
                    view_.self.site};
   reply.epoch = view_.map.GetEpoch();
+  reply.overload_level = view_.state.overload_level;
   reply.refusal = identity_refusal;
   const std::optional<AttachRequest>& request = opened->hello.attach;
   if (reply.refusal != DisconnectReason::kNone) {

@@ -143,13 +143,15 @@ void CapacityManager::UpdateView(UnixTime wall_time, std::span<const Member> mem
   // handovers must not count as its load until they have completed.
   const auto free_count = static_cast<uint32_t>(
       limits.capacity - std::min<uint64_t>(limits.capacity, view.listener_count));
-  peers_.AdvertiseCapacity(view.self.id, members,
-                           {.free_count = free_count,
-                            .free_join_count = is_unfit ? 0 : ledger.CountFreeForJoins(),
-                            .is_unfit = is_unfit,
-                            .cost_scale = static_cast<float>(fitness_.GetCostScale()),
-                            .join_balance = join_balance,
-                            .wall_time = wall_time});
+  peers_.AdvertiseCapacity(
+      view.self.id, members,
+      {.free_count = free_count,
+       .free_join_count = is_unfit ? 0 : ledger.CountFreeForJoins(),
+       .level = is_unfit ? OverloadLevel::kDegraded
+                         : std::min(view.state.overload_level, OverloadLevel::kBacklogged),
+       .cost_scale = static_cast<float>(fitness_.GetCostScale()),
+       .join_balance = join_balance,
+       .wall_time = wall_time});
 
   view.peer_capacities = peers_.GetTable();
   view.peer_wall_time = peer_summary.median_wall_time;

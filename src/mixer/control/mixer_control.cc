@@ -244,6 +244,12 @@ void MixerControl::UpdateStatus() {
                         {network_.GetCounters().received_packets, network_.GetGapCount()});
   state.is_link_saturated = saturation_.IsSaturated(now);
   capacity_.UpdateView(clock_.GetUnixTime(), follower_.GetMembers(), is_refusing, view_);
+  state.overload_level =
+      std::max({ClassifyQueueDelay(state.backlog),
+                state.is_overloaded ? OverloadLevel::kSaturated : OverloadLevel::kNormal,
+                state.is_link_saturated ? OverloadLevel::kBacklogged : OverloadLevel::kNormal,
+                state.is_unfit ? OverloadLevel::kDegraded : OverloadLevel::kNormal,
+                view_.has_collapsed ? OverloadLevel::kFailing : OverloadLevel::kNormal});
   attachments_.BalanceCores(capacity_.ListUtilizations());
 
   for (const NodeId peer :

@@ -147,16 +147,12 @@ Readiness DownlinkSender::GetReadiness(const Attachment& attachment) const {
                         attachment.player_index % std::max({view_.standby_count,
                                                             counters_.standby_count, uint64_t{1}}) <
                             ledger_.CountFree();
-  // This backlog makes listeners fail over, which unlike a handover takes none of the mixer's time.
-  // It makes other clients avoid the mixer as a standby and an ingress.
-  const bool is_starved =
-      view_.has_collapsed || (state.is_unfit && attachment.role != AttachmentRole::kListener);
+  // The control cannot raise the level while it is stalled itself.
   const Duration queue_delay = reading_.GetQueueDelay();
-  return Readiness::Pack(
-      is_ready, view_.partition_sites,
-      {.is_full = !has_room || queue_delay > 0us,
-       .backlog = std::max<Duration>({queue_delay, is_starved ? kMaxPositionAge : 0us,
-                                      state.is_link_saturated ? kMinBacklog : 0us})});
+  return Readiness::Pack(is_ready, view_.partition_sites,
+                         {.level = std::max(state.overload_level, ClassifyQueueDelay(queue_delay)),
+                          .is_full = !has_room || queue_delay > 0us,
+                          .receive_queue_delay = queue_delay});
 }
 
 PendingDownlink& DownlinkSender::QueuePacket(Attachment& attachment,

@@ -58,7 +58,7 @@ class ReadProgress {
  private:
   // A queue stands once no poll has emptied it for longer than a stall may last.
   void AddWait(TimePoint now, Duration wait) {
-    behind_since_ = wait > kMinBacklog ? std::min(behind_since_, now) : kDistantFuture;
+    behind_since_ = wait > kMinStandingQueueDelay ? std::min(behind_since_, now) : kDistantFuture;
     queue_delay_ = now - behind_since_ >= kMaxLosslessStall ? wait : 0us;
     wait_time_ = now;
   }

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <string_view>
+
+#include "base/time.h"
+
+namespace localemix {
+
+// How short a mixer is of CPU time or bandwidth. Each level includes the reactions of the lower
+// ones, so compare with >=. It says nothing about free capacity: an idle mixer can be full.
+enum class OverloadLevel : uint8_t {
+  kNormal,
+  // Sustained load leaves no time for short mixes. Nothing is lost, and admission is unchanged.
+  kBusy,
+  // No spare CPU time. It serves its listeners first: it defers joins, grants no handovers, and
+  // may refuse the far voices of a crowd.
+  kSaturated,
+  // Its input waits in a standing queue, in its sockets or on its network link. Clients send only
+  // their regular packets. It admits only clients that have no other mixer.
+  kBacklogged,
+  // Its host is far slower than its peers'. Its listeners leave by handovers, and clients and
+  // peers avoid it as a standby, ingress, gateway and relay.
+  kDegraded,
+  // It answers, but cannot mix in time. Listeners fail over if a standby has room and is below
+  // kBacklogged, and stay otherwise.
+  kFailing,
+};
+
+inline constexpr std::string_view kOverloadLevelNames[] = {"normal",     "busy",     "saturated",
+                                                           "backlogged", "degraded", "failing"};
+
+// A shorter wait of datagrams in a mixer's sockets is normal.
+inline constexpr Duration kMinStandingQueueDelay = 25ms;
+
+// The lowest level of a mixer whose datagrams wait for `delay` in a standing queue.
+constexpr OverloadLevel ClassifyQueueDelay(Duration delay) {
+  if (delay >= 100ms) return OverloadLevel::kFailing;
+  return delay > 0us ? OverloadLevel::kBacklogged : OverloadLevel::kNormal;
+}
+
+}  // namespace localemix

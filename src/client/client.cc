@@ -1,21 +1,15 @@
 #include "client/client.h"
 
 #include <algorithm>
-#include <cmath>
-#include <string>
 
 #include "base/prefetch.h"
-#include "base/text.h"
 #include "client/client_reporter.h"
 #include "client/failover/join_backoff.h"
 #include "client/failover/lease_coordinator.h"
 #include "client/failover/refusal_arbiter.h"
 #include "client/link/reply_filter.h"
 #include "client/outages/outage_recorder.h"
-#include "client/player/audience_tracker.h"
-#include "client/player/backend_clock.h"
-#include "client/player/spurt_counter.h"
-#include "client/player/teleport_filter.h"
+#include "client/player/player_updater.h"
 #include "client/playout/mix_receiver.h"
 #include "protocol/version_mismatch.h"
 
@@ -30,10 +24,6 @@ constexpr Duration kMaxUnmuteDelay = 2s;
 constexpr Duration kDiscardReportDelay = 3 * kFrameDuration;  // Joins consecutive frames.
 // Beyond the round trip to the nearest mixer: the time for other mixers to contradict a refusal.
 constexpr Duration kContradictionTimeout = 1s;
-
-std::string FormatVector(Vector3 vector) {
-  return FormatFloat(vector.x) + "," + FormatFloat(vector.y) + "," + FormatFloat(vector.z);
-}
 
 }  // namespace
 
@@ -50,63 +40,10 @@ class Client::Impl {
         now_(now),
         silence_deadline_(now + kConnectingTimeout),
         outages_(session_, config.outage_store) {
-    session_.pose.position = GetPlayerState().position;
     receiver_.StartJoin(now);
   }
 
-  Result<> SetPose(TimePoint now, const Pose& pose) {
-    if (!IsValidPosition(pose.position)) {
-      return MakeError("position " + FormatVector(pose.position) +
-                       " is not within 1,000 km of the origin");
-    }
-    if (!IsValidPosition(pose.velocity))
-      return MakeError("velocity " + FormatVector(pose.velocity) + " is out of range");
-    if (!std::isfinite(pose.yaw))
-      return MakeError("yaw " + FormatFloat(pose.yaw) + " is not finite");
-    session_.pose.yaw = pose.yaw;
-    if (!teleport_filter_.AcceptPosition(now, pose.position)) return {};
-    audience_.ObserveMove(now, session_.pose.position, pose.position);
-    session_.pose = pose;
-    // A velocity that spans a teleport would extrapolate to a position that the game never had.
-    if (const float speed = GetLength(pose.velocity); speed > max_speed_)
-      session_.pose.velocity = pose.velocity * (session_.pose_time ? max_speed_ / speed : 0);
-    session_.pose_time = now;
-    return {};
-  }
-
-  Result<> ApplySignedState(TimePoint now, ByteView signed_state, TimePoint unsent_voice_time) {
-    const Result<PlayerState> state = ReadPlayerState(signed_state);
-    if (!state) return MakeError(state.error());
-    const PlayerState current = GetPlayerState();
-    if (state->player_id != current.player_id) {
-      return MakeError("player_id " + std::to_string(ToInteger(state->player_id)) +
-                       " of the signed state is not this client's");
-    }
-    if (state->version <= applied_version_) {
-      return MakeError("version " + std::to_string(state->version.time_since_epoch().count()) +
-                       " of the signed state is not newer than the current one");
-    }
-    applied_version_ = state->version;
-    if (state->version <= current.version) return {};  // A mixer has already supplied it.
-    audience_.ObserveUpdate(now, session_.pose.position, current, *state);
-    // The report precedes the update, so the holder applies it at the old position.
-    ReportDiscardedVoice(unsent_voice_time, audience_.GetChangeTime());
-    session_.token.signed_state.assign(signed_state.begin(), signed_state.end());
-    max_speed_ = state->max_speed;
-    BroadcastMessage(SignedState{session_.token.signed_state});
-    outages_.RecordUpdate(now);
-    update_time_ = now;
-    spurts_.EndSpurt();
-    if (teleport_filter_.StartTeleport(now, state->position, state->max_speed,
-                                       backend_clock_.EstimateSigningTimes(now, state->version)))
-      session_.DiscardPose(state->position);
-    return {};
-  }
-
-  void ReportDiscardedVoice(TimePoint start, TimePoint end) {
-    if (MixerLink* holder = coordinator_.FindHolder(); holder != nullptr && start < end)
-      holder->QueueMessage(DiscardReport{{start, end}});
-  }
+  PlayerUpdater& GetUpdater() { return updater_; }
 
   void RecordDiscardedFrame(TimePoint earliest_time, TimePoint end) {
     if (!is_muted_by_moderator_ && earliest_time >= unmute_time_) return;
@@ -115,7 +52,7 @@ class Client::Impl {
   }
 
   TimePoint GetAudienceChangeTime() const {
-    return std::max(audience_.GetChangeTime(), is_muted_by_moderator_ ? now_ : unmute_time_);
+    return std::max(updater_.GetAudienceChangeTime(), is_muted_by_moderator_ ? now_ : unmute_time_);
   }
 
   Result<> ChangePreferences(const SpeakerVolume& change) {
@@ -134,12 +71,12 @@ class Client::Impl {
 
   int SendVoiceFrame(TimePoint now, TimePoint capture_time, uint32_t sequence, ByteView payload) {
     LOCALEMIX_CHECK(payload.size() <= kMaxVoicePayloadSize);
-    const uint8_t spurt_index = spurts_.AddFrame(sequence);
+    const uint8_t spurt_index = updater_.GetSpurts().AddFrame(sequence);
     if (!is_muted_by_moderator_) outages_.RecordFrame(now, capture_time, spurt_index == 0);
     const VoiceTargets targets = coordinator_.SelectVoiceTargets(now, spurt_index);
     for (const VoiceTarget& target : targets) {
       target.link->QueueVoice(now, {sequence, spurt_index, now - capture_time, target.destinations,
-                                    payload, spurts_.GetPauseLength()});
+                                    payload, updater_.GetSpurts().GetPauseLength()});
       SendUplink(now, *target.link);
     }
     return static_cast<int>(targets.size());
@@ -236,10 +173,6 @@ class Client::Impl {
   }
 
  private:
-  PlayerState GetPlayerState() const {
-    return ReadPlayerState(session_.token.signed_state).value();
-  }
-
   void SetState(ConnectionState state, DisconnectReason reason) {
     if (state == state_ && reason == reason_) return;
     state_ = state;
@@ -263,9 +196,9 @@ class Client::Impl {
     if (!muted_voice_ || now_ < muted_voice_report_time_ || is_muted_by_moderator_ ||
         coordinator_.FindHolder() == nullptr)
       return;
-    ReportDiscardedVoice(
-        std::max({muted_voice_->start, unmute_time_ - kMaxUnmuteDelay, audience_.GetChangeTime()}),
-        muted_voice_->end);
+    updater_.ReportDiscardedVoice(std::max({muted_voice_->start, unmute_time_ - kMaxUnmuteDelay,
+                                            updater_.GetAudienceChangeTime()}),
+                                  muted_voice_->end);
     muted_voice_.reset();
   }
 
@@ -511,50 +444,14 @@ class Client::Impl {
   void HandleMessage(MixerLink& /*link*/, const CrowdUpdate& update) {
     receiver_.ReceiveCrowdUpdate(now_, update);
   }
-  void HandleMessage(MixerLink& /*link*/, const SignedState& checkpoint) {
-    const Result<PlayerState> state = ReadPlayerState(checkpoint.bytes);
-    const UnixTime current_version = GetPlayerState().version;
-    if (!state || state->version < current_version) return;
-    session_.token.signed_state = checkpoint.bytes;
-    const float previous_max_speed = std::exchange(max_speed_, state->max_speed);
-    if (state->version == current_version) {
-      // Only a current pose dates a checkpoint by the mixer's present time.
-      if (session_.GetPoseStatus(now_) == PoseStatus::kCurrent)
-        backend_clock_.ObserveMixerTime(now_, state->position_time);
-      return;
-    }
-    if (update_status_.version == state->version && update_status_.progress.origin) {
-      teleport_filter_.ResumeTeleport(*update_status_.progress.origin, state->position,
-                                      std::max(previous_max_speed, max_speed_));
-      session_.DiscardPose(state->position);
-    } else {
-      teleport_filter_.CancelTeleport();
-    }
-    // An earlier client of this player has applied that update. Each mixer awaits its return.
-    BroadcastMessage(checkpoint);
-    spurts_.EndSpurt();
-  }
-  void HandleMessage(MixerLink& /*link*/, const WallTime& wall_time) {
-    if (std::exchange(has_mixer_time_, true)) return;
-    backend_clock_.ObserveMixerTime(now_, wall_time.time);
-    if (!update_time_) return;
-    for (const TimePoint time : backend_clock_.EstimateSigningTimes(now_, applied_version_))
-      teleport_filter_.CorrectSigningTime(*update_time_, time);
-  }
-  // It precedes the checkpoint that supplies its update.
-  void HandleMessage(MixerLink& /*link*/, const UpdateStatus& status) {
-    update_status_ = status;
-    if (status.version == GetPlayerState().version && status.progress.is_complete)
-      teleport_filter_.CancelTeleport();
+  void HandleMessage(MixerLink& /*link*/, const PlayerMessage auto& message) {
+    updater_.HandleMessage(now_, message);
   }
   void HandleMessage(MixerLink& /*link*/, const RenewedTicket& ticket) {
     if (ticket.bytes.size() <= kMaxTicketSize) session_.token.ticket = ticket.bytes;
   }
   void HandleMessage(MixerLink& /*link*/, const EvictionRequest& request) {
     session_.eviction_probes.AddMixer(now_, request.address);
-  }
-  void HandleMessage(MixerLink& /*link*/, const ClampedPosition& clamped) {
-    observer_.OnPositionClamped(clamped.position);
   }
   void HandleMessage(MixerLink& link, const Revocation& revocation) {
     if (!link.GetClock().IsSynchronized()) return;
@@ -582,16 +479,8 @@ class Client::Impl {
   DisconnectReason silence_reason_ = DisconnectReason::kUnreachable;
   TimePoint refusal_expiry_ = kDistantPast;
   std::optional<Dismissal> dismissal_;
-  SpurtCounter spurts_;
   OutageRecorder outages_;
-  UnixTime applied_version_ = GetPlayerState().version;  // The last that the game has passed.
-  float max_speed_ = GetPlayerState().max_speed;
-  TeleportFilter teleport_filter_{GetPlayerState().position};
-  BackendClock backend_clock_{session_.start_time, session_.started_at, applied_version_};
-  bool has_mixer_time_ = false;
-  std::optional<TimePoint> update_time_;  // When the game last applied a newer state.
-  UpdateStatus update_status_;
-  AudienceTracker audience_;
+  PlayerUpdater updater_{session_, links_, coordinator_, outages_, observer_};
   bool is_muted_ = false;
   bool is_muted_by_moderator_ = false;
   TimePoint unmute_time_ = kDistantPast;  // The end of the last such mute.
@@ -608,13 +497,15 @@ Client::Client(TimePoint now, const ClientConfig& config, DatagramSink& sink,
     : impl_(std::make_unique<Impl>(now, config, sink, observer)) {}
 Client::~Client() = default;
 
-Result<> Client::SetPose(TimePoint now, const Pose& pose) { return impl_->SetPose(now, pose); }
+Result<> Client::SetPose(TimePoint now, const Pose& pose) {
+  return impl_->GetUpdater().SetPose(now, pose);
+}
 Result<> Client::ApplySignedState(TimePoint now, ByteView signed_state,
                                   TimePoint unsent_voice_time) {
-  return impl_->ApplySignedState(now, signed_state, unsent_voice_time);
+  return impl_->GetUpdater().ApplySignedState(now, signed_state, unsent_voice_time);
 }
 void Client::ReportDiscardedVoice(TimePoint start, TimePoint end) {
-  impl_->ReportDiscardedVoice(start, end);
+  impl_->GetUpdater().ReportDiscardedVoice(start, end);
 }
 void Client::RecordDiscardedFrame(TimePoint earliest_time, TimePoint end) {
   impl_->RecordDiscardedFrame(earliest_time, end);

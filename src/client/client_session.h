@@ -8,6 +8,7 @@
 #include "client/client_timing.h"
 #include "client/link/access_estimator.h"
 #include "client/link/eviction_probes.h"
+#include "client/player/local_player.h"
 #include "protocol/attachment_packets.h"
 #include "protocol/congestion_detector.h"
 #include "protocol/preferences.h"
@@ -15,19 +16,17 @@
 namespace localemix {
 
 inline constexpr Duration kThrottlePeriod = 5s;
-inline constexpr Duration kMaxExtrapolation = 100ms;
 
 // The state that all parts of one client share.
 struct ClientSession {
   DatagramSink& sink;
   const Cipher& cipher;
-  ConnectToken token;  // With the latest ticket and signed state.
+  ConnectToken token;  // With the latest ticket. `player` has the latest signed state.
   UnixTime started_at;
   Random random;
   TimePoint start_time{};
   Preferences preferences;
-  Pose pose;
-  std::optional<TimePoint> pose_time;  // Absent while `pose` is not the game's.
+  LocalPlayer player{token.signed_state};
   bool is_joining = true;
   bool is_failing_over = false;
   bool is_distant = false;  // Every mixer is beyond kDistantRoundTrip.
@@ -77,25 +76,6 @@ struct ClientSession {
     DatagramBuffer buffer;
     sink.Send(address,
               SealHello(token.ticket, token.session_key, connection_id, random(), hello, buffer));
-  }
-
-  // Until the game's next pose, the player is at the `position` of an update.
-  void DiscardPose(Vector3 position) {
-    pose = {.position = position, .yaw = pose.yaw};
-    pose_time.reset();
-  }
-
-  PoseStatus GetPoseStatus(TimePoint now) const {
-    if (!pose_time) return PoseStatus::kAbsent;
-    return now - *pose_time <= kMaxExtrapolation ? PoseStatus::kCurrent : PoseStatus::kOld;
-  }
-
-  Pose ExtrapolatePose(TimePoint now) const {
-    const Duration age = now - pose_time.value_or(now);
-    const Vector3 position =
-        pose.position + pose.velocity * ToSeconds(std::min(age, kMaxExtrapolation));
-    return {IsValidPosition(position) ? position : pose.position,
-            age <= kMaxExtrapolation ? pose.velocity : Vector3{}, pose.yaw};
   }
 };
 

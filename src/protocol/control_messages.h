@@ -11,7 +11,7 @@
 #include "protocol/media.h"
 #include "protocol/notice.h"
 #include "protocol/path_segment.h"
-#include "protocol/update_progress.h"
+#include "protocol/player_messages.h"
 
 namespace localemix {
 
@@ -47,12 +47,6 @@ struct Release {
   // it does not fit; that copy then only informs the client.
   Bytes sealed_resume_point;
   LOCALEMIX_FIELDS(fencing_token, next_mix_sequence, successor, sealed_resume_point)
-};
-
-// To a mixer, an update from the backend. To a client, its state re-signed at its position.
-struct SignedState {
-  Bytes bytes;
-  LOCALEMIX_FIELDS(bytes)
 };
 
 struct BlockChange {
@@ -203,12 +197,6 @@ struct EvictionRequest {
   LOCALEMIX_FIELDS(address)
 };
 
-// The position that the mixer uses instead of one beyond the speed limit.
-struct ClampedPosition {
-  Vector3 position;
-  LOCALEMIX_FIELDS(position)
-};
-
 // Ends the attachment, and for a final reason the client.
 struct Dismissal {
   DisconnectReason reason{};
@@ -223,23 +211,10 @@ struct Revocation {
   LOCALEMIX_FIELDS(captures)
 };
 
-// For a client that may have started after the update of `version`.
-struct UpdateStatus {
-  UnixTime version{};
-  UpdateProgress progress;
-  LOCALEMIX_FIELDS(version, progress)
-};
-
 // A part of the list of all mixers, for when every one of the Directory has failed.
 struct ReserveMixers {
   BoundedVector<Address, 32> addresses;
   LOCALEMIX_FIELDS(addresses)
-};
-
-// Precedes an attachment's first checkpoint, whose own time may be that of an earlier signing.
-struct WallTime {
-  UnixTime time{};
-  LOCALEMIX_FIELDS(time)
 };
 
 using MixerMessage = std::variant<UnknownMessage, Directory, AttachmentPlan, Release, SignedState,

@@ -123,9 +123,7 @@ void MixerLink::QueueMessage(const ClientMessage& message) {
   if (!IsAttached()) return;
   ++message_count_;
   if (const auto* signed_state = std::get_if<SignedState>(&message)) {
-    if (const Result<PlayerState> state = ReadPlayerState(signed_state->bytes))
-      teleports_.AddState(*state, message_count_);
-    ++state_count_;
+    poses_.AddState(signed_state->bytes, message_count_);
     state_time_ = send_time_;
     voice_ = {};  // It was spoken at the old position.
   }
@@ -207,7 +205,7 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   send_time_ = std::max(now, send_time_ + 1us);
   unanswered_time_ = std::min(unanswered_time_, send_time_);
   if (!IsAttached()) {
-    AttachRequest request{session_.token.signed_state, session_.is_joining,
+    AttachRequest request{session_.player.GetSignedState(), session_.is_joining,
                           now >= session_.announcement_time, session_.was_referred};
     request.client_age = std::min(now - session_.start_time, kMaxEvictionDelay);
     request.is_failing_over = session_.is_failing_over;
@@ -234,10 +232,7 @@ void MixerLink::SendPacket(TimePoint now, Uplink uplink) {
   if (has_new_voice && role_ == AttachmentRole::kListener)
     repeat_time_ = std::min(repeat_time_, now + kRedundancy.spurt_end_repeat_delay);
   uplink.path_response = path_response_;
-  uplink.state_count = state_count_;
-  uplink.pose = session_.ExtrapolatePose(now);
-  teleports_.AddPacket(now, session_.pose.position);
-  uplink.pose_status = session_.GetPoseStatus(now);
+  poses_.FillUplink(now, session_.player, uplink);
   const bool has_new_state = now < state_time_ + kRedundancy.state_resend_period;
   Duration resend_timeout =
       has_new_state ? kRedundancy.state_resend_timeout : kRedundancy.control_resend_timeout;
@@ -292,7 +287,7 @@ void MixerLink::CompleteHandshake(TimePoint arrival, const HelloReply& reply) {
     QueueMessage(RouteReport{route_round_trip});
   }
   // The state may have changed since the Hello that the mixer accepted.
-  QueueMessage(SignedState{session_.token.signed_state});
+  QueueMessage(SignedState{session_.player.GetSignedState()});
   state_time_ = kDistantPast;  // That is rare, and fast resends would multiply a burst of joins.
   for (const SpeakerVolume& volume : session_.preferences.GetVolumes()) QueueMessage(volume);
   for (const PlayerId player_id : session_.preferences.GetBlockedPlayers()) {
@@ -330,8 +325,8 @@ bool MixerLink::ReceiveDownlink(TimePoint arrival, ByteView datagram, DatagramBu
   clock_.ReceiveTiming(arrival, downlink.timing);
   // MixReceiver skips a mix that has waited too long, and reports it.
   if (downlink.emission && downlink.emission->mix &&
-      teleports_.IsMixObsolete(clock_.ToLocalTime(downlink.timing.stamp),
-                               downlink.control.acknowledged_count))
+      poses_.IsMixObsolete(clock_.ToLocalTime(downlink.timing.stamp),
+                           downlink.control.acknowledged_count))
     downlink.emission->mix->max_wait = kUnreachable;
   needs_extra_sample_ = clock_.IsLatestSampleSlow() && !session_.HasRecentCongestion(arrival) &&
                         extra_sample_limiter_.AdmitEvent(arrival);

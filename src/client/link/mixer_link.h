@@ -5,7 +5,7 @@
 #include "base/rate_limiter.h"
 #include "client/client_session.h"
 #include "client/link/voice_repeater.h"
-#include "client/player/teleport_tracker.h"
+#include "client/player/pose_sender.h"
 #include "lease/lease_grantor.h"
 #include "protocol/control_channel.h"
 
@@ -105,7 +105,6 @@ class MixerLink {
   bool has_urgent_change_ = true;
   bool has_new_voice_ = false;
   bool is_quiet_ = false;
-  uint8_t state_count_ = 0;
   uint32_t path_response_ = 0;
   TimePoint send_time_ = kDistantPast;
   TimePoint unanswered_time_;  // The stamp of a packet that has not been echoed, or kDistantFuture.
@@ -137,7 +136,7 @@ class MixerLink {
   uint32_t message_count_ = 0;              // Of `control_`.
   uint32_t block_message_count_ = 0;        // `message_count_` after the latest new block.
   std::vector<PlayerId> block_difference_;  // See BlockDifferenceUpdate. Ascending.
-  TeleportTracker teleports_;
+  PoseSender poses_;
 };
 
 inline bool IsUsableLink(TimePoint now, const MixerLink* link) {

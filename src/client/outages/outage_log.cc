@@ -23,8 +23,8 @@ UnixTime ReadVersion(const Bytes& signed_state) {
 }  // namespace
 
 void OutageLog::AddPose(TimePoint now, const ClientSession& session, OutageCondition condition) {
-  const Pose& pose = session.pose;
-  const Bytes& signed_state = session.token.signed_state;
+  const Pose& pose = session.player.GetPose();
+  const Bytes& signed_state = session.player.GetSignedState();
   const std::vector<PlayerId>& blocked = session.preferences.GetBlockedPlayers();
   Entry entry{PathSegment::FromPose({now - kLookBack, now}, pose), nullptr, condition};
   if (recording_start_ && entries_.back().segment.times.end >= now - kLookBack) {

@@ -13,7 +13,7 @@ constexpr Duration kStoreCheckInterval = 1s;
 OutageRecorder::OutageRecorder(const ClientSession& session, OutageStore* store)
     : session_(session),
       store_(store),
-      player_id_(ReadPlayerState(session.token.signed_state).value().player_id) {}
+      player_id_(ReadPlayerState(session.player.GetSignedState()).value().player_id) {}
 
 void OutageRecorder::RecordPose(TimePoint now, bool is_reconnecting) {
   if (is_reconnecting) {
@@ -25,10 +25,10 @@ void OutageRecorder::RecordPose(TimePoint now, bool is_reconnecting) {
 
 void OutageRecorder::RecordFrame(TimePoint now, TimePoint capture_time, bool starts_spurt) {
   if (session_.is_joining) return;
-  if (!frame_state_ || *frame_state_ != session_.token.signed_state)
-    frame_state_ = std::make_shared<const Bytes>(session_.token.signed_state);
+  if (!frame_state_ || *frame_state_ != session_.player.GetSignedState())
+    frame_state_ = std::make_shared<const Bytes>(session_.player.GetSignedState());
   const TimeInterval captures{capture_time, capture_time + kFrameDuration};
-  speech_.AddFrame(now, {PathSegment::FromPose(captures, session_.pose), frame_state_},
+  speech_.AddFrame(now, {PathSegment::FromPose(captures, session_.player.GetPose()), frame_state_},
                    starts_spurt);
 }
 

@@ -4,32 +4,12 @@
 
 #include "base/prefetch.h"
 #include "mixer/core/downlink_sender.h"
-#include "routing/interest_table.h"
 
 namespace localemix {
 namespace {
 
 constexpr Duration kIdleTimeout = 3s;
-// A packet's send time can be wrong by half its round trip, of which the speed limit's burst covers
-// 1 s. A slower pose would count as recent, and bind the player's other attachments to it.
-constexpr Duration kMaxPoseRoundTrip = 2s;
-constexpr Duration kStateReportInterval = 5s;
 constexpr Duration kMaxUncongestedBuffer = 30ms;  // A longer playout buffer indicates queueing.
-
-TimePoint EstimateSendTime(TimePoint arrival, const ClientLink& link, const Uplink& uplink) {
-  return std::clamp(link.GetClock().ToLocalTime(uplink.timing.stamp), arrival - kIdleTimeout,
-                    arrival);
-}
-
-// Returns `pose` unchanged unless `later` is newer and within the speed limit.
-VerifiedPose AdvancePose(VerifiedPose pose, TimePoint time, const Pose& later) {
-  if (GetLength(later.position - pose.pose.position) <=
-      pose.max_speed * ToSeconds(time - pose.time)) {
-    pose.pose.position = later.position;
-    pose.time = time;
-  }
-  return pose;
-}
 
 // A frame that has overtaken a block counts as lost.
 bool HasPublishableVoice(ClientLink& link, const Uplink& uplink) {
@@ -38,7 +18,7 @@ bool HasPublishableVoice(ClientLink& link, const Uplink& uplink) {
 
 }  // namespace
 
-UplinkReceiver::UplinkReceiver(const Dependencies& dependencies, uint64_t seed)
+UplinkReceiver::UplinkReceiver(const UplinkDependencies& dependencies, uint64_t seed)
     : clock_(dependencies.clock),
       view_(dependencies.view),
       attachments_(dependencies.attachments),
@@ -52,7 +32,9 @@ UplinkReceiver::UplinkReceiver(const Dependencies& dependencies, uint64_t seed)
       outages_(dependencies.outages),
       sink_(dependencies.sink),
       counters_(dependencies.counters),
-      random_(seed) {}
+      random_(seed),
+      propagator_(dependencies),
+      poses_(dependencies, propagator_) {}
 
 void UplinkReceiver::ReceiveUplink(Attachment& attachment, const ReceivedDatagram& datagram) {
   PacketErrorCounts& dropped_packets = counters_.dropped_client_packets;
@@ -91,10 +73,8 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
   publisher_.CheckUplink(attachment);  // A pause of this mixer may have delayed its timer.
   if (uplink.role == AttachmentRole::kClosing) {
     // The packet repeats the last frame, all of whose other copies may have been lost.
-    if (HasPublishableVoice(link, uplink) && link.GetClock().IsSynchronized() &&
-        uplink.state_count == attachment.uplink.state_count)
-      publisher_.PublishVoice(arrival, attachment, attachment.GetPose(),
-                              EstimateSendTime(arrival, link, uplink), *uplink.voice);
+    if (HasPublishableVoice(link, uplink) && link.GetClock().IsSynchronized())
+      poses_.PublishVoice(arrival, attachment, uplink);
     return RemoveAttachment(attachment);
   }
   if (!attachment.uplink.packet_limiter.AdmitEvent(arrival)) {
@@ -111,8 +91,7 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
   ReceiveMessages(attachment, uplink.control);
   if (!uplink.control.messages.empty()) UpdateListenerSettings(attachment);
 
-  const TimePoint send_time = EstimateSendTime(arrival, link, uplink);
-  attachment.uplink.delay.AddSample(arrival, arrival - send_time);
+  attachment.uplink.delay.AddSample(arrival, arrival - EstimateSendTime(arrival, link, uplink));
   if (is_newest) {
     if (source != link.GetAddress()) {
       link.VerifyAddress(clock_.now, source, uplink.path_response, view_.DrawSecret(random_),
@@ -120,23 +99,11 @@ void UplinkReceiver::ApplyUplink(TimePoint arrival, const Address& source, Attac
     }
     SetRole(attachment, uplink.role);
   }
-  // Otherwise the pose belongs to a signed state other than the current one.
-  if (uplink.state_count == attachment.uplink.state_count) {
-    if (uplink.timing.stamp > attachment.uplink.pose_stamp &&
-        arrival - uplink.timing.echoed_stamp - uplink.timing.hold_time <= kMaxPoseRoundTrip)
-      UpdatePose(attachment, send_time, uplink);
-    if (HasPublishableVoice(link, uplink))
-      publisher_.PublishVoice(arrival, attachment, attachment.GetPose(), send_time, *uplink.voice);
-  } else if (HasPublishableVoice(link, uplink) &&
-             static_cast<uint8_t>(uplink.state_count + 1) == attachment.uplink.state_count) {
-    // The teleport has overtaken this frame.
-    if (const VerifiedPose* pose = attachment.uplink.pose_verifier.FindDeparturePose(arrival)) {
-      const VerifiedPose frame_pose = AdvancePose(*pose, send_time, uplink.pose);
-      publisher_.PublishVoice(arrival, attachment, frame_pose, send_time, *uplink.voice);
-      publisher_.PublishDeparture(attachment,
-                                  frame_pose);  // The first marker covers only earlier poses.
-    }
+  if (poses_.ReceivePose(arrival, attachment, uplink)) {
+    UpdateLeaseHolder(attachment, uplink);
+    propagator_.PropagatePose(attachment);
   }
+  if (HasPublishableVoice(link, uplink)) poses_.PublishVoice(arrival, attachment, uplink);
   if (uplink.grant) leases_.ApplyGrant(attachment, *uplink.grant);
 
   attachment.reply_time =
@@ -154,38 +121,11 @@ void UplinkReceiver::ReceiveMessages(Attachment& attachment, const ControlSegmen
 }
 
 void UplinkReceiver::ApplyStateRecord(Attachment& attachment, const StateRecord& record) {
-  if (!record.AppliesTo(attachment.identity, attachment.state.version)) return;
-  const bool is_newer = record.state.version > attachment.state.version;
-  PoseVerifier verifier = attachment.uplink.pose_verifier;
-  if (is_newer)
-    verifier.ResetToState(clock_.now, record.state,
-                          clock_.GetUnixTime() - record.state.position_time);
-  const bool is_moved = verifier.ApplyBound(clock_.now, record.bound) || is_newer;
-  const bool is_teleport = is_moved && attachment.uplink.pose_stamp != kDistantPast;
-  if (is_teleport) publisher_.PublishDeparture(attachment);
-  attachment.uplink.pose_verifier = verifier;
-  if (record.is_update &&
-      (is_newer || (record.progress.is_complete && !verifier.GetProgress().is_complete)))
-    attachment.link.QueueMessage(UpdateStatus{record.state.version, record.progress});
-  if (record.progress.is_complete) attachment.uplink.pose_verifier.CompleteUpdate();
-  if (is_newer) {
-    attachment.state = record.state;
-    attachment.uplink.is_state_unconfirmed = true;
-    attachment.admission.checkpoint_time = kDistantPast;
-    admission_.RenewCredentials(attachment);
-    UpdateListenerSettings(attachment);
-  }
-  if (is_teleport) FinishTeleport(attachment);
-}
-
-void UplinkReceiver::ReportState(Attachment& attachment) {
-  attachment.uplink.record_time = clock_.now + kStateReportInterval;
-  requests_.AddRequest(StateReport{attachment.MakeStateRecord(clock_.GetUnixTime()),
-                                   attachment.uplink.hello_arrival});
+  if (poses_.ApplyStateRecord(attachment, record)) UpdateListenerSettings(attachment);
 }
 
 void UplinkReceiver::RemoveAttachment(Attachment& attachment) {
-  if (attachment.uplink.pose_verifier.HasGamePose()) ReportState(attachment);
+  if (attachment.uplink.pose_verifier.HasGamePose()) propagator_.ReportState(attachment);
   // The player may log in again anywhere.
   if (attachment.emission.is_mixing) publisher_.PublishDeparture(attachment);
   SetRole(attachment, AttachmentRole::kClosing);
@@ -222,38 +162,10 @@ void UplinkReceiver::SetRole(Attachment& attachment, AttachmentRole role) {
     UpdateListenerSettings(attachment);
     admission_.AdmitListener(attachment);
   }
-  if (role != AttachmentRole::kClosing) PropagatePose(attachment);
+  if (role != AttachmentRole::kClosing) propagator_.PropagatePose(attachment);
 }
 
-void UplinkReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink) {
-  PoseVerifier verifier = attachment.uplink.pose_verifier;
-  const bool is_update = attachment.state.version > attachment.identity.issued_at;
-  const bool is_awaiting_arrival = !verifier.HasGamePose() && is_update;
-  auto result = verifier.UpdatePose(
-      time, uplink.pose,
-      attachment.uplink.is_state_unconfirmed ? PoseStatus::kAbsent : uplink.pose_status);
-  if (result.is_clamped && is_awaiting_arrival) {
-    // A client that has reconnected during a loading screen reports the origin of the teleport. The
-    // player stays at the destination and keeps its allowance, so a legal pose is reached no later.
-    verifier = attachment.uplink.pose_verifier;
-    verifier.UpdatePose(time, uplink.pose, PoseStatus::kAbsent);
-    result.is_discontinuous = false;
-  }
-  // The margins of stale positions and of subscriptions assume the speed limit.
-  if (result.is_discontinuous) publisher_.PublishDeparture(attachment);
-  attachment.uplink.pose_verifier = verifier;
-  if (result.is_discontinuous) FinishTeleport(attachment);
-  const bool has_arrived = is_awaiting_arrival && verifier.HasGamePose();
-  if ((verifier.HasGamePose() || is_update) &&
-      (result.is_discontinuous || has_arrived || clock_.now >= attachment.uplink.record_time))
-    ReportState(attachment);
-  if (result.is_clamped) {
-    ++counters_.clamped_positions;
-    if (attachment.emission.is_mixing && attachment.uplink.clamp_limiter.AdmitEvent(clock_.now)) {
-      attachment.link.QueueMessage(ClampedPosition{attachment.GetPose().pose.position});
-    }
-  }
-  attachment.uplink.pose_stamp = uplink.timing.stamp;
+void UplinkReceiver::UpdateLeaseHolder(Attachment& attachment, const Uplink& uplink) {
   if (uplink.lease_holder != attachment.lease_holder) {
     if (uplink.lease_holder == view_.self.id)
       requests_.AddRequest(
@@ -263,29 +175,6 @@ void UplinkReceiver::UpdatePose(Attachment& attachment, TimePoint time, const Up
   }
   // The join has gone to another mixer, and this attachment is only its backup.
   if (attachment.role != AttachmentRole::kListener) admission_.RemoveReservation(attachment);
-  PropagatePose(attachment);
-}
-
-void UplinkReceiver::FinishTeleport(Attachment& attachment) {
-  leases_.HandleTeleport(attachment);
-  PropagatePose(attachment);
-  attachment.planning.relocate_time = attachment.planning.review_time =
-      attachment.planning.report_time = kDistantPast;
-}
-
-void UplinkReceiver::PropagatePose(Attachment& attachment) {
-  if (attachment.role == AttachmentRole::kListener)
-    engine_.SetListenerPose(attachment.index, attachment.GetPose());
-  outages_.ReportLocation(attachment);
-  SubscriptionState& state = attachment.subscription;
-  const CellBox cells = MakeSubscriptionBox(attachment.GetPose(), view_.GetHearingRange());
-  if (!std::exchange(state.is_changed, false) && cells == state.cells) return;
-  state.cells = cells;
-  // A standby's core buffers the frames that peers send once its lease holder has failed.
-  frames_.ReplaceCells(state.selected_cells,
-                       attachment.role != AttachmentRole::kIngress ? cells : CellBox{});
-  requests_.AddRequest(PlayerUpdate{attachment.connection_id, attachment.GetPose(), attachment.role,
-                                    attachment.lease_holder, state.number});
 }
 
 void UplinkReceiver::UpdateListenerSettings(Attachment& attachment) {
@@ -310,21 +199,6 @@ void UplinkReceiver::UpdateListenerSettings(Attachment& attachment) {
   // Of two entries for one speaker, the engine applies the lower.
   std::ranges::copy(attachment.preferences.GetVolumes(), std::back_inserter(settings.volumes));
   engine_.SetListener(attachment.index, settings);
-}
-
-void UplinkReceiver::HandleMessage(Attachment& attachment, const SignedState& message) {
-  ++attachment.uplink.state_count;
-  const auto state = VerifyPlayerState(view_.token_keys, clock_.GetUnixTime(), message.bytes);
-  if (!state || state->player_id != attachment.identity.player_id) {
-    counters_.dropped_client_packets.CountError(PacketError::kForged);
-    return admission_.DismissAttachment(attachment, {DisconnectReason::kInvalidUpdate});
-  }
-  if (state->version >= attachment.state.version) attachment.uplink.is_state_unconfirmed = false;
-  if (state->version <= attachment.state.version) return;
-  publisher_.PublishDeparture(attachment);
-  attachment.SetState(clock_.now, clock_.GetUnixTime(), *state);
-  FinishTeleport(attachment);
-  ReportState(attachment);
 }
 
 void UplinkReceiver::HandleMessage(Attachment& attachment, const SpeakerVolume& message) {

@@ -1,31 +1,13 @@
 #pragma once
 
-#include "mixer/core/attachment_admission.h"
-#include "mixer/core/outage_reporter.h"
-#include "mixer/core/voice_publisher.h"
+#include "mixer/core/pose_receiver.h"
 
 namespace localemix {
 
 // Applies what clients send on their attachments: roles, poses, grants, voice and control messages.
 class UplinkReceiver {
  public:
-  struct Dependencies {
-    const MixerClock& clock;
-    const MixerView& view;
-    AttachmentTable& attachments;
-    RequestQueue& requests;
-    MixEngine& engine;
-    FrameReceiver& frames;
-    LeaseManager& leases;
-    AttachmentAdmission& admission;
-    PoseConfirmer& confirmer;
-    VoicePublisher& publisher;
-    const OutageReporter& outages;
-    DatagramSink& sink;
-    MixerCounters& counters;
-  };
-
-  UplinkReceiver(const Dependencies& dependencies, uint64_t seed);
+  UplinkReceiver(const UplinkDependencies& dependencies, uint64_t seed);
 
   // Returns null unless `datagram` is an uplink of an attachment of this core.
   Attachment* FindAttachment(ByteView datagram) const;
@@ -45,14 +27,12 @@ class UplinkReceiver {
                    const Uplink& uplink);
   void ReceiveMessages(Attachment& attachment, const ControlSegment& control);
   void SetRole(Attachment& attachment, AttachmentRole role);
-  void UpdatePose(Attachment& attachment, TimePoint time, const Uplink& uplink);
-  // Call after VoicePublisher::PublishDeparture and the change of position.
-  void FinishTeleport(Attachment& attachment);
-  void ReportState(Attachment& attachment);
-  void PropagatePose(Attachment& attachment);
+  void UpdateLeaseHolder(Attachment& attachment, const Uplink& uplink);
   void UpdateListenerSettings(Attachment& attachment);
 
-  void HandleMessage(Attachment& attachment, const SignedState& message);
+  void HandleMessage(Attachment& attachment, const SignedState& message) {
+    poses_.ApplySignedState(attachment, message);
+  }
   void HandleMessage(Attachment& attachment, const SpeakerVolume& message);
   void HandleMessage(Attachment& attachment, const BlockChange& message);
   void HandleMessage(Attachment& attachment, const PreferencesComplete& message);
@@ -86,6 +66,8 @@ class UplinkReceiver {
   DatagramSink& sink_;
   MixerCounters& counters_;
   Random random_;
+  PosePropagator propagator_;
+  PoseReceiver poses_;
 };
 
 }  // namespace localemix

@@ -1,0 +1,33 @@
+#include "mixer/core/pose_propagator.h"
+
+#include "routing/interest_table.h"
+
+namespace localemix {
+namespace {
+
+constexpr Duration kStateReportInterval = 5s;
+
+}  // namespace
+
+void PosePropagator::PropagatePose(Attachment& attachment) {
+  if (attachment.role == AttachmentRole::kListener)
+    engine_.SetListenerPose(attachment.index, attachment.GetPose());
+  outages_.ReportLocation(attachment);
+  SubscriptionState& state = attachment.subscription;
+  const CellBox cells = MakeSubscriptionBox(attachment.GetPose(), view_.GetHearingRange());
+  if (!std::exchange(state.is_changed, false) && cells == state.cells) return;
+  state.cells = cells;
+  // A standby's core buffers the frames that peers send once its lease holder has failed.
+  frames_.ReplaceCells(state.selected_cells,
+                       attachment.role != AttachmentRole::kIngress ? cells : CellBox{});
+  requests_.AddRequest(PlayerUpdate{attachment.connection_id, attachment.GetPose(), attachment.role,
+                                    attachment.lease_holder, state.number});
+}
+
+void PosePropagator::ReportState(Attachment& attachment) {
+  attachment.uplink.record_time = clock_.now + kStateReportInterval;
+  requests_.AddRequest(StateReport{attachment.MakeStateRecord(clock_.GetUnixTime()),
+                                   attachment.uplink.hello_arrival});
+}
+
+}  // namespace localemix

@@ -56,12 +56,14 @@ Bot::Bot(BotContext& context, BotIndex index, const BotScript& script)
 
 BoundedVector<Duration, 2> Bot::TransmitDownlink(const LinkDatagram& sent) {
   BoundedVector<Duration, 2> delays;
-  if (PeekPacketType(sent.data) != PacketType::kManifest) {  // Those are for the tap only.
+  // Manifests are for the tap only.
+  if (sent.queue_delay != kNever && PeekPacketType(sent.data) != PacketType::kManifest) {
     delays = context_.GetConditions(sent.time)
                  .GetClientLink(city_index_, access_link_, ToNodeId(sent.source))
                  .DrawDelays(downlink_random_);
   }
-  for (Duration& delay : delays) delay = link_stall_.GetReleaseTime(sent.time + delay) - sent.time;
+  for (Duration& delay : delays)
+    delay = link_stall_.GetReleaseTime(sent.time + sent.queue_delay + delay) - sent.time;
   std::optional<Duration> arrival_time;
   if (!delays.empty()) arrival_time = sent.time + *std::min_element(delays.begin(), delays.end());
   auditor_.TapDatagram(sent, arrival_time);

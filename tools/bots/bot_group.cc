@@ -9,8 +9,6 @@ namespace {
 // A fault fires at most this long after its time.
 constexpr Duration kMaxFaultDelay = 500ms;
 constexpr Duration kSweepInterval = 30s;
-// The first players connect during this share of the settle time.
-constexpr double kConnectShare = 0.25;
 
 }  // namespace
 
@@ -41,7 +39,10 @@ void BotGroup::AddScripts(const TracePlayer& player) {
     if (session.leave_time == session.join_time) continue;
     BotScript script{&player, session, session.join_time};
     if (session.join_time == 0s) {
-      const double share = 1 - kConnectShare * Random(ToInteger(player.id)).DrawFraction();
+      const double connect_share =
+          config.connect_time ? ToSeconds(*config.connect_time) / ToSeconds(config.settle_time)
+                              : 0.25;
+      const double share = 1 - connect_share * Random(ToInteger(player.id)).DrawFraction();
       script.start_time = -std::chrono::duration_cast<Duration>(config.settle_time * share);
     }
     script.is_replaced = config.has_second_logins && IsOnline(player, session.leave_time);
@@ -58,7 +59,8 @@ void BotGroup::ReceiveDatagram(const LinkDatagram& sent) {
   Slot& slot = slots_[connection->second];
   if (spare_buffers_.empty()) spare_buffers_.emplace_back();
   spare_buffers_.back().assign(sent.data.begin(), sent.data.end());
-  slot.inbox.push_back({sent.time, sent.source, std::move(spare_buffers_.back())});
+  slot.inbox.push_back(
+      {sent.time, sent.source, std::move(spare_buffers_.back()), sent.queue_delay});
   spare_buffers_.pop_back();
   ScheduleVisit(connection->second, sent.time + slot.min_delay + GetMaxLag(slot));
 }
@@ -135,8 +137,8 @@ void BotGroup::VisitBot(BotIndex index, Duration max_horizon) {
 
 void BotGroup::TransmitInbox(Slot& slot) {
   for (HeldDatagram& sent : slot.inbox) {
-    const auto delays =
-        slot.bot->TransmitDownlink({sent.time, sent.source, context_.endpoint, sent.data});
+    const auto delays = slot.bot->TransmitDownlink(
+        {sent.time, sent.source, context_.endpoint, sent.data, sent.queue_delay});
     if (delays.empty()) spare_buffers_.emplace_back().swap(sent.data);
     for (size_t index = 0; index < delays.size(); ++index) {
       const Duration arrival_time = std::max(sent.time + delays[index], slot.horizon);

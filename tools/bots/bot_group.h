@@ -52,6 +52,7 @@ class BotGroup {
     Duration time{};
     EndpointId source{};
     Bytes data;
+    Duration queue_delay{};
   };
   struct Slot {
     std::unique_ptr<Bot> bot;             // Null before its start and after its end.

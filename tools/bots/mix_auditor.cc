@@ -133,7 +133,8 @@ void MixAuditor::TapEmission(const LinkDatagram& sent, std::optional<Duration> a
   last_frame_count_ = mix.frames.size();
   mix.matches_manifest_digest =
       !emission.manifest || MatchesManifest(mix.frames, *emission.manifest);
-  if (!arrival_time && emission.manifest) {
+  // A full queue is no injected loss: the product's own traffic fills it.
+  if (!arrival_time && sent.queue_delay != kNever && emission.manifest) {
     context_.checker.AddEvidence(DroppedMix{player_id_, mix.mix_time, std::move(mix.frames)});
   }
 }

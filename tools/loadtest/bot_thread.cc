@@ -93,8 +93,10 @@ void BotThread::ReceiveDatagrams() {
       const EndpointId source = context_.hosts.FindServer(received.source);
       if (source == EndpointId{}) continue;
       // On the loopback device, the kernel stamps a datagram inside the sender's system call.
-      ReceiveDatagram(
-          {context_.clock.FromHostTime(received.arrival), source, endpoint_, received.data});
+      LinkDatagram sent{context_.clock.FromHostTime(received.arrival), source, endpoint_,
+                        received.data};
+      context_.limiter.EnqueueSentDatagram(sent);
+      ReceiveDatagram(sent);
     }
     if (batch.size() < kDatagramBatchSize) return;
   }

@@ -41,9 +41,9 @@ class BotThread final : private LinkSink {
   UdpSink sink_;
   ReceiveBuffer receive_buffer_;
   Bytes tunnel_batch_;
-  DelayQueue uplinks_;         // On the RunClock.
-  size_t uplink_count_ = 0;    // Of the current step.
-  bool is_last_step_ = false;  // Every bot catches up in it, and nothing more is sent.
+  ArrivalQueue uplinks_{context_.limiter};  // On the RunClock.
+  size_t uplink_count_ = 0;                 // Of the current step.
+  bool is_last_step_ = false;               // Every bot catches up in it, and nothing more is sent.
   BotGroup group_;
   EmulationQuality quality_;  // From time 0 of the trace.
   std::atomic<bool> has_ended_ = false;

@@ -7,7 +7,7 @@
 
 #include "loadtest/run_clock.h"
 #include "net/udp_socket.h"
-#include "testbed/delay_queue.h"
+#include "testbed/packet_limiter.h"
 
 namespace localemix {
 
@@ -20,11 +20,10 @@ void PrioritizeThread(const char* name);
 // Calls `send(datagram, lateness)` for each due datagram of `queue`. The clock is read once for
 // each batch of a system call.
 template <typename Sender>
-void PopDueDatagrams(const RunClock& clock, DelayQueue& queue, const Sender& send) {
+void PopDueDatagrams(const RunClock& clock, ArrivalQueue& queue, const Sender& send) {
   for (Duration now; (now = clock.ReadTime()) >= queue.GetNextTime();) {
     for (size_t count = 0; count < kDatagramBatchSize && queue.GetNextTime() <= now; ++count) {
-      const LinkDatagram datagram = queue.Pop();
-      send(datagram, now - datagram.time);
+      if (const auto datagram = queue.Pop()) send(*datagram, now - datagram->time);
     }
   }
 }

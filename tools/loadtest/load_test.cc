@@ -57,6 +57,8 @@ RunReport DescribeSettings(const LoadTestOptions& options, const RunConfig& conf
           {"mixers_per_site", cluster.mixers_per_site},
           {"threads_per_mixer", cluster.threads_per_mixer},
           {"capacity", cluster.capacity},
+          {"join_rate", options.join_rate ? RunReport(*options.join_rate) : RunReport()},
+          {"queue_ms", ToMilliseconds(config.max_queue_delay)},
           {"cost_scale", config.cost_scale},
           {"host_slowdown", config.host_slowdown},
           {"cpu_delay", config.has_cpu_delay},
@@ -72,10 +74,11 @@ Result<RunReport> RunLoadTest(const LoadTestOptions& options,
   if (!created_plan) return MakeError(created_plan.error());
   const RunPlan& plan = **created_plan;
 
-  report_progress(fmt::format(
-      "Starting {} mixers in {} sites ({}), then connecting players for {:g} s",
-      plan.GetMixerCount(), plan.GetSetup().site_cities.size(),
-      options.is_simulated ? "simulated" : "real processes", ToSeconds(options.settle_time)));
+  report_progress(
+      fmt::format("Starting {} mixers in {} sites ({}), then connecting players for {:g} s",
+                  plan.GetMixerCount(), plan.GetSetup().site_cities.size(),
+                  options.is_simulated ? "simulated" : "real processes",
+                  ToSeconds(plan.GetConfig().settle_time)));
   const Result<RunOutcome> outcome =
       StartTestbed(options, plan).and_then([&](const std::unique_ptr<Testbed>& testbed) {
         return PlayRun(plan, *testbed, report_progress);

@@ -57,6 +57,12 @@ void AddWorkloadOptions(CLI::App& app, LoadTestOptions& options) {
                "throttles and --cpu-delay")
       ->excludes(faults)
       ->excludes("--random-faults");
+  app.add_option_function<double>(
+         "--queue-ms",
+         [&options](double delay_ms) { options.max_queue_delay = FromMilliseconds(delay_ms); },
+         "Longest wait in the queue of the fault limit-packets")
+      ->check(CLI::Range(1.0, static_cast<double>(kMaxInjectedDelay / 1ms)))
+      ->default_str(std::to_string(options.max_queue_delay / 1ms));
   app.add_option("--access-loss", options.access_loss_percent,
                  "Replace every player's loss_percent")
       ->check(CLI::Range(0.0, 100.0));
@@ -132,6 +138,9 @@ void AddRunOptions(CLI::App& app, LoadTestOptions& options) {
   AddSecondsOption(app, "--settle-seconds", options.settle_time,
                    "Time to connect and place the first players")
       ->check(CLI::Range(0.0, 10.0));
+  app.add_option("--join-rate", options.join_rate,
+                 "For diagnosis: connect at most this many of the first players a second")
+      ->check(CLI::Range(1.0, 1e9));
   app.add_option("--state-directory", options.state_directory,
                  "Keep the servers' files and logs in this new directory")
       ->check(CLI::NonexistentPath);

@@ -21,6 +21,7 @@ struct LoadTestOptions {
   std::filesystem::path faults_file;
   bool has_random_faults = false;
   bool has_random_conditions = false;
+  Duration max_queue_delay = 50ms;
   std::optional<double> access_loss_percent;
   std::filesystem::path latency_file;
   std::filesystem::path cities_file;
@@ -39,6 +40,7 @@ struct LoadTestOptions {
   std::optional<size_t> seed_count;
   std::optional<size_t> load_thread_count;
   Duration settle_time = 10s;
+  std::optional<double> join_rate;  // Players a second.
   std::filesystem::path state_directory;
 
   std::vector<std::string> hosts;

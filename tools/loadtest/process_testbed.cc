@@ -161,6 +161,7 @@ Result<ClusterObservation> ProcessTestbed::ObserveCluster() {
 
 void ProcessTestbed::SetNetworkConditions(const NetworkConditions& conditions) {
   servers_.SetNetworkConditions(conditions);
+  context_.limiter.SetLimits(context_.clock.ReadTime(), conditions);
   for (RelayThread& relay : relays_) relay.SetNetworkConditions(conditions);
   for (BotThread& bots : bots_) {
     bots.VisitGroup([&](BotGroup& group) { group.SetNetworkConditions(conditions); });

@@ -69,10 +69,11 @@ void RelayThread::ReceiveDatagrams() {
   for (size_t count = 0; count < kMaxBatchesPerStep; ++count) {
     const std::span<const RelaySocket::Datagram> batch = socket_->ReceiveBatch();
     for (const RelaySocket::Datagram& received : batch) {
-      const LinkDatagram sent{context_.clock.FromHostTime(received.send_time),
-                              context_.hosts.FindServer(received.source), received.destination,
-                              received.data};
+      LinkDatagram sent{context_.clock.FromHostTime(received.send_time),
+                        context_.hosts.FindServer(received.source), received.destination,
+                        received.data};
       if (sent.source == EndpointId{} || !context_.hosts.IsEndpoint(sent.destination)) continue;
+      context_.limiter.EnqueueSentDatagram(sent);
       if (context_.plan.IsServer(sent.destination)) {
         links_.TransmitDatagram(sent, conditions_, *this);
       } else {

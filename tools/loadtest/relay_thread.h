@@ -34,7 +34,7 @@ class RelayThread final : private LinkSink {
   NetworkConditions conditions_;
   KeyRing peer_keys_;
   ServerLinkEmulator links_;
-  DelayQueue queue_;
+  ArrivalQueue queue_{context_.limiter};
   Bytes tunnel_batch_;
   EmulationQuality quality_;
   uint64_t reported_drop_count_ = 0;

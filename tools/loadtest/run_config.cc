@@ -14,6 +14,7 @@
 #include "server/process/files.h"
 #include "testbed/random_conditions.h"
 #include "testbed/random_faults.h"
+#include "workload/trace_lookup.h"
 
 namespace localemix {
 namespace {
@@ -135,6 +136,17 @@ Result<> OverrideTrace(const LoadTestOptions& options, RunConfig& config) {
   });
 }
 
+// Slower joins leave the same time for placement to settle after the last.
+void LimitJoinRate(double join_rate, RunConfig& config) {
+  const auto player_count = std::ranges::count_if(
+      config.trace.players, [](const TracePlayer& player) { return IsOnline(player, 0s); });
+  const Duration connect_time =
+      FromMilliseconds(1000 * static_cast<double>(player_count) / join_rate);
+  if (connect_time <= config.settle_time / 4) return;
+  config.connect_time = connect_time;
+  config.settle_time += connect_time - config.settle_time / 4;
+}
+
 Result<> PrepareAudio(const LoadTestOptions& options, RunConfig& config) {
   if (options.engine.codec != Codec::kOpus) {
     return options.wav_file.empty() ? Result<>() : MakeError("--wav needs --codec opus");
@@ -168,6 +180,7 @@ Result<RunConfig> MakeRunConfig(const LoadTestOptions& options) {
                    .state_directory = options.state_directory,
                    .seed = options.scenario.seed,
                    .settle_time = options.settle_time,
+                   .max_queue_delay = options.max_queue_delay,
                    .cost_scale = options.cost_scale,
                    .has_cpu_delay = options.has_cpu_delay,
                    .host_slowdown = FindHostSlowdown(options),
@@ -187,6 +200,7 @@ Result<RunConfig> MakeRunConfig(const LoadTestOptions& options) {
   SizeCluster(options, config.trace.players.size(), config.peak_pair_count, config.cluster);
   config.group_count = CountBotGroups(options, config);
   LOCALEMIX_RETURN_IF_ERROR(OverrideTrace(options, config));
+  if (options.join_rate) LimitJoinRate(*options.join_rate, config);
   config.has_mutes_and_instances = !config.trace.faults.empty() && !config.writes_spools;
   LOCALEMIX_RETURN_IF_ERROR(PrepareAudio(options, config));
   return config;

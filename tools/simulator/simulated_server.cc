@@ -25,7 +25,8 @@ SimulatedServer::SimulatedServer(const SimulationEnvironment& environment, NodeI
 
 void SimulatedServer::EnqueueDatagram(const LinkDatagram& datagram) {
   const RunPlan& plan = environment_.plan;
-  if (plan.GetConfig().enqueue_mixer_datagram && ToInteger(node_id_) <= plan.GetMixerCount()) {
+  const bool has_queue = plan.GetConfig().enqueue_mixer_datagram || environment_.limiter.IsUsed();
+  if (has_queue && ToInteger(node_id_) <= plan.GetMixerCount()) {
     link_input_.Push(datagram);
   } else {
     DeliverDatagram(datagram);
@@ -41,10 +42,12 @@ void SimulatedServer::DeliverDatagram(const LinkDatagram& datagram) {
 void SimulatedServer::AdvanceTo(Duration end_time, LinkSink& output) {
   output_ = &output;
   while (link_input_.GetNextTime() < end_time) {
-    LinkDatagram datagram = link_input_.Pop();
-    if (const auto wait = environment_.plan.GetConfig().enqueue_mixer_datagram(datagram.time)) {
-      datagram.time += *wait;
-      DeliverDatagram(datagram);
+    std::optional<LinkDatagram> datagram = link_input_.Pop();
+    if (!datagram) continue;
+    const auto& enqueue = environment_.plan.GetConfig().enqueue_mixer_datagram;
+    if (const std::optional<Duration> wait = enqueue ? enqueue(datagram->time) : 0us) {
+      datagram->time += *wait;
+      DeliverDatagram(*datagram);
     }
   }
   while (IsRunning()) {
@@ -171,7 +174,8 @@ void SimulatedServer::SendBefore(const Address& destination, ByteView datagram,
     missed_deadline_ = std::max(missed_deadline_.value_or(kDistantPast), deadline);
     return;
   }
-  const LinkDatagram sent{time_, ToEndpoint(node_id_), FromVirtualAddress(destination), datagram};
+  LinkDatagram sent{time_, ToEndpoint(node_id_), FromVirtualAddress(destination), datagram};
+  environment_.limiter.EnqueueSentDatagram(sent);
   if (environment_.plan.IsServer(sent.destination)) {
     arrival_tap_.TapSentDatagram(datagram);
     links_.TransmitDatagram(sent, environment_.conditions, *output_);

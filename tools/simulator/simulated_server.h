@@ -3,7 +3,7 @@
 #include "simulator/frame_arrival_tap.h"
 #include "testbed/cluster_keys.h"
 #include "testbed/cpu_throttle.h"
-#include "testbed/delay_queue.h"
+#include "testbed/packet_limiter.h"
 #include "testbed/server_link_emulator.h"
 #include "workload/drifting_clock.h"
 
@@ -16,6 +16,7 @@ struct SimulationEnvironment {
   ClusterKeys keys;
   UnixTime wall_origin{};  // The wall-clock time at time 0 of the trace.
   const Cipher* cipher = nullptr;
+  mutable PacketLimiter limiter{plan};  // Each mixer uses only its own queue.
 };
 
 // The host of one process: its clock, and for each thread a socket, a Node and the wake-up pattern
@@ -95,7 +96,7 @@ class SimulatedServer : protected DatagramSink {
   std::vector<DriftingClock> past_clocks_;  // A bot may have seen only an earlier process.
   ServerLinkEmulator links_;
   FrameArrivalTap arrival_tap_{environment_.plan.GetConfig().seed, node_id_};
-  DelayQueue link_input_;                     // Awaits RunConfig::enqueue_mixer_datagram.
+  ArrivalQueue link_input_{environment_.limiter};
   std::vector<Thread> threads_{1};            // A stopped process keeps the first.
   std::vector<Duration> wake_times_{kNever};  // By thread.
   Duration max_wake_delay_{};

@@ -125,6 +125,7 @@ Result<ClusterObservation> Simulation::ObserveCluster() {
 
 void Simulation::SetNetworkConditions(const NetworkConditions& conditions) {
   environment_.conditions = conditions;
+  environment_.limiter.SetLimits(time_, conditions);
   for (SimulatedBots& bots : bots_) bots.GetGroup().SetNetworkConditions(conditions);
 }
 

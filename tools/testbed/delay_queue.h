@@ -7,9 +7,6 @@
 
 namespace localemix {
 
-// A time after every event of a run.
-inline constexpr Duration kNever = kDistantFuture.time_since_epoch();
-
 // Holds datagrams until their time, which lies within seconds of the others'. It is a calendar
 // queue: the datagrams of each millisecond are contiguous, and are sorted when the first is due.
 class DelayQueue {

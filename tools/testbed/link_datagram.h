@@ -27,13 +27,18 @@ constexpr EndpointId FromVirtualAddress(const Address& address) {
   return ToVirtualAddress(endpoint).ip == address.ip ? endpoint : EndpointId{};
 }
 
+// A time after every event of a run.
+inline constexpr Duration kNever = kDistantFuture.time_since_epoch();
+
 struct LinkDatagram {
   // For a server: when to deliver it. For a bot group, which emulates the link: when it was sent.
   Duration time{};
   EndpointId source{};
   EndpointId destination{};
   ByteView data;
-  LOCALEMIX_FIELDS(time, source, destination, data)
+  // While `time` is the send time: the wait in the sender's PacketLimiter, or kNever if dropped.
+  Duration queue_delay{};
+  LOCALEMIX_FIELDS(time, source, destination, data, queue_delay)
 };
 
 class LinkSink {
@@ -46,7 +51,7 @@ class LinkSink {
 
 // A batch is a sequence of serialized LinkDatagram values.
 inline void AppendToBatch(const LinkDatagram& datagram, Bytes& batch) {
-  constexpr size_t kMaxHeaderSize = 24;
+  constexpr size_t kMaxHeaderSize = 34;
   const size_t offset = batch.size();
   batch.resize(offset + kMaxHeaderSize + datagram.data.size());
   batch.resize(offset + SerializeTo(datagram, MutableByteView(batch).subspan(offset))->size());

@@ -39,6 +39,7 @@ void NetworkConditions::ApplyNodeFault(NodeId node_id, const Fault& fault) {
   if (action == kDelay) node.all_links.delay = fault.duration;
   if (action == kReorder) node.all_links.jitter = fault.duration;
   if (action == kDuplicate) node.all_links.duplicate_percent = fault.percent;
+  if (action == kLimitPackets) node.packet_limit_percent = fault.percent;
   if (action == kHeal) node = {.is_down = node.is_down};
 }
 

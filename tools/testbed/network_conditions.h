@@ -35,12 +35,16 @@ class NetworkConditions {
   bool IsDown(NodeId node_id) const { return nodes_[ToInteger(node_id)].is_down; }
   // True while a kLose is in force.
   bool IsLossy(NodeId node_id) const { return nodes_[ToInteger(node_id)].is_lossy; }
+  std::optional<double> GetPacketLimitPercent(NodeId node_id) const {
+    return nodes_[ToInteger(node_id)].packet_limit_percent;
+  }
 
  private:
   struct NodeFaults {
     Link all_links;
     double sent_loss_percent = 0;  // To other servers.
     double received_loss_percent = 0;
+    std::optional<double> packet_limit_percent;
     bool is_lossy = false;
     bool is_down = false;
   };

@@ -20,6 +20,8 @@ struct RunConfig {
   std::filesystem::path state_directory;  // A simulation needs none, unless it writes spools.
   uint64_t seed = 1;
   Duration settle_time = 10s;  // Players who join at time 0 start to connect this much earlier.
+  std::optional<Duration> connect_time;  // They all start within this, or a quarter of that.
+  Duration max_queue_delay = 50ms;       // Of FaultAction::kLimitPackets.
   size_t group_count = 1;
   size_t peak_pair_count = 0;  // Of talking speakers and their listeners. 0 in a simulation.
   double cost_scale = 1;       // Multiplies simulated mixers' CPU time.

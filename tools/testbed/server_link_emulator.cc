@@ -24,8 +24,11 @@ void ServerLinkEmulator::TransmitDatagram(const LinkDatagram& sent,
 
   const auto delays = conditions.GetServerLink(source, destination).DrawDelays(random_);
   const auto forward_data = [&](ByteView data) {
-    for (const Duration delay : delays)
-      sink.ForwardDatagram({sent.time + delay, sent.source, sent.destination, data});
+    if (sent.queue_delay == kNever) return;
+    for (const Duration delay : delays) {
+      sink.ForwardDatagram(
+          {sent.time + sent.queue_delay + delay, sent.source, sent.destination, data});
+    }
   };
   const auto is_mixer = [&](NodeId id) { return ToInteger(id) <= plan_.GetMixerCount(); };
   if (is_mixer(source)) traffic_.sent.AddPackets(sent.time);

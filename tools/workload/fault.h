@@ -34,7 +34,7 @@ enum class FaultAction : uint8_t {
   kRollingRestart,  // Drains and restarts every process, one in each `duration`.
   kRotateKeys,      // The previous keys stay valid for `duration`.
   kThrottle,        // Leaves the process `percent` of its CPU time, until kResume or its exit.
-  kLimitPackets,    // To `percent` of the mixer's recent packet rate each way, behind a queue.
+  kLimitPackets,    // To `percent` of the mixer's recent packet rate. See PacketLimiter.
 };
 
 // True for the actions that kHeal undoes.

@@ -1,0 +1,38 @@
+#include <gtest/gtest.h>
+
+#include "loadtest/run_config.h"
+#include "tests/simulator/small_world.h"
+
+namespace localemix {
+namespace {
+
+RunReport SimulatePacketLimit(double percent, Duration max_queue_delay, size_t thread_count = 1) {
+  LoadTestOptions options = MakeSmallWorldOptions(3);
+  options.scenario.duration = 6s;
+  options.max_queue_delay = max_queue_delay;
+  RunConfig config = MakeRunConfig(options).value();
+  config.trace.faults = {{.time = 3s,
+                          .action = FaultAction::kLimitPackets,
+                          .target = {FaultTargetKind::kAllMixers},
+                          .percent = percent}};
+  return SimulateRun(std::move(config), thread_count);
+}
+
+TEST(PacketLimitTest, OnlyALimitBelowTheOfferedRateCausesFailovers) {
+  EXPECT_EQ(SimulatePacketLimit(2000, 50ms).at("failover_count"), 0);
+  EXPECT_GT(SimulatePacketLimit(10, 50ms).at("failover_count"), 0);
+}
+
+TEST(PacketLimitTest, EmissionsAreDatedBeforeALongQueue) {
+  const RunReport report = SimulatePacketLimit(30, 1500ms);
+  EXPECT_GT(report.at("failover_count"), 0);
+  EXPECT_EQ(report.at("violations").at("duplicate_emitter"), 0);
+}
+
+TEST(PacketLimitTest, ResultDoesNotDependOnTheThreadCount) {
+  EXPECT_EQ(SimulatePacketLimit(80, 50ms, 3).at("mouth_to_ear_p99_ms"),
+            SimulatePacketLimit(80, 50ms).at("mouth_to_ear_p99_ms"));
+}
+
+}  // namespace
+}  // namespace localemix

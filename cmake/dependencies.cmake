@@ -12,6 +12,7 @@ foreach(name mbedtls mbedx509 mbedcrypto)
   target_link_libraries(localemix_mbedtls INTERFACE ${${name}_library})
 endforeach()
 pkg_check_modules(speexdsp REQUIRED IMPORTED_TARGET speexdsp>=1.2.0)
+pkg_check_modules(webrtc REQUIRED IMPORTED_TARGET webrtc-audio-processing)
 
 if(LOCALEMIX_BUILD_SERVER)
   find_package(absl REQUIRED)

@@ -29,13 +29,13 @@ install(FILES ${PROJECT_BINARY_DIR}/localemix-config-version.cmake
 install(FILES ${PROJECT_BINARY_DIR}/localemix.pc DESTINATION ${pkgconfig_directory}
         COMPONENT client)
 localemix_install_notices(client liblocalemix-dev libexpected-dev libmbedtls-dev libopus-dev
-                          libsodium-dev libspeexdsp-dev)
+                          libsodium-dev libspeexdsp-dev libwebrtc-audio-processing-dev)
 
 if(LOCALEMIX_BUILD_SERVER)
   localemix_install_notices(server localemix libabsl-dev libboost-dev libcli11-dev libexpected-dev
     libfmt-dev libhwy-dev libmbedtls-dev libopus-dev libprotozero-dev libsndfile1-dev libsodium-dev
-    libspdlog-dev libspeexdsp-dev libssl-dev libtomlplusplus-dev nlohmann-json3-dev
-    prometheus-cpp-dev)
+    libspdlog-dev libspeexdsp-dev libssl-dev libtomlplusplus-dev libwebrtc-audio-processing-dev
+    nlohmann-json3-dev prometheus-cpp-dev)
   install(TARGETS localemix_program COMPONENT server)
   foreach(role mixer controller etcd)
     configure_file(packaging/localemix.service.in systemd/localemix-${role}@.service @ONLY)

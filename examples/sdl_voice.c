@@ -71,6 +71,8 @@ int main(int argc, char** argv) {
     return 2;
   }
 
+  localemix_set_microphone_processing(client, LOCALEMIX_PROCESS_ALL);
+
   const bool is_started =
       SDL_Init(SDL_INIT_AUDIO | SDL_INIT_VIDEO) == 0 &&
       SDL_CreateWindow("localemix", SDL_WINDOWPOS_CENTERED, SDL_WINDOWPOS_CENTERED, 320, 240, 0) &&

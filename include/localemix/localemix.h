@@ -45,9 +45,9 @@ LOCALEMIX_API void localemix_disconnect(localemix_client* client);
 
 /* Audio
  *
- * Both functions are wait-free: no lock, allocation or system call. Each may be called from one
- * thread at a time. Call them continuously at the device's pace, in silence too, with blocks of
- * any size up to one second. Samples are floats with a full scale of 1. */
+ * The push and pull functions are wait-free: no lock, allocation or system call. Each may be called
+ * from one thread at a time. Call them continuously at the device's pace, in silence too, with
+ * blocks of any size up to one second. Samples are floats with a full scale of 1. */
 
 /* Submits mono microphone samples. A block with a NaN or an infinity is replaced by silence, and
  * the result is LOCALEMIX_INVALID_ARGUMENT. */
@@ -58,6 +58,26 @@ LOCALEMIX_API localemix_result localemix_push_microphone(localemix_client* clien
  * it conceals lost packets, and writes silence while nobody is audible. */
 LOCALEMIX_API localemix_result localemix_pull_mix(localemix_client* client, float* samples,
                                                   size_t frame_count);
+
+typedef uint32_t localemix_processing;
+enum {
+  LOCALEMIX_PROCESS_ECHO = 1,  /* Removes what the loudspeakers play. */
+  LOCALEMIX_PROCESS_NOISE = 2, /* Lowers steady noise. */
+  LOCALEMIX_PROCESS_GAIN = 4,  /* Brings quiet and loud speech to one level. */
+  LOCALEMIX_PROCESS_ALL = 7
+};
+
+/* Selects the stages that process the microphone, as a sum of the constants above. The default is
+ * 0, for a game that applies the platform's processing. */
+LOCALEMIX_API localemix_result localemix_set_microphone_processing(localemix_client* client,
+                                                                   localemix_processing stages);
+
+/* Submits the game's final output, with the mix in it, as it goes to the device: interleaved stereo
+ * at `output_sample_rate`. LOCALEMIX_PROCESS_ECHO then removes the game's own sounds too, and not
+ * only the mix. Optional, but once called, call it for every block. It has the rules of
+ * localemix_push_microphone. */
+LOCALEMIX_API localemix_result localemix_push_output(localemix_client* client, const float* samples,
+                                                     size_t frame_count);
 
 /* Applies to the audio that is captured from now on, whenever its block is pushed. */
 LOCALEMIX_API localemix_result localemix_set_transmit_mode(localemix_client* client,

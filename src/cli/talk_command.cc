@@ -95,6 +95,10 @@ void AddTalkCommand(CLI::App& app) {
       .add_flag("--voice-activity", settings.uses_voice_activity,
                 "Send only the frames with speech")
       ->needs("--play");
+  command
+      .add_flag("--process", settings.processes_microphone,
+                "Apply echo cancellation, noise suppression and gain control")
+      ->needs("--play");
   command.add_option("--record", settings.record_file, "Stereo WAV file for the mix")
       ->type_name("FILE");
   command

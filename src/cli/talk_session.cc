@@ -52,6 +52,8 @@ class TalkSession {
                                   .has_preferred_site = settings_.preferred_site.has_value(),
                                   .preferred_site = settings_.preferred_site.value_or(0)};
     Result<> result = CheckResult(localemix_connect(&config, &client_));
+    if (result && settings_.processes_microphone)
+      result = CheckResult(localemix_set_microphone_processing(client_, LOCALEMIX_PROCESS_ALL));
     while (result && state_event_.state != LOCALEMIX_STATE_CONNECTED) {
       if (WaitForControlSignal(kBlockDuration) == ControlSignal::kTerminate) {
         return MakeError("interrupted while connecting");

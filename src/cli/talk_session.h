@@ -18,6 +18,7 @@ struct TalkSettings {
   std::filesystem::path record_file;  // Empty: discard the mix.
   bool is_looping = false;
   bool uses_voice_activity = false;
+  bool processes_microphone = false;
   // From the connection. Absent: until `play_file` ends or, if it has no end, until a signal.
   std::optional<double> seconds;
 };

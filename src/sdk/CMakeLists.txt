@@ -1,5 +1,5 @@
 localemix_add_library(sdk localemix_client localemix_codec PkgConfig::speexdsp Threads::Threads
-                      localemix_mbedtls $<$<PLATFORM_ID:Windows>:winmm>)
+                      PkgConfig::webrtc localemix_mbedtls $<$<PLATFORM_ID:Windows>:winmm>)
 target_compile_definitions(localemix_sdk PRIVATE LOCALEMIX_EXPORTS)
 
 # The shared library that games link. It exports the C API only.

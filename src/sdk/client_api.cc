@@ -94,6 +94,18 @@ localemix_result localemix_pull_mix(localemix_client* client, float* samples, si
   return is_valid ? LOCALEMIX_OK : LOCALEMIX_INVALID_ARGUMENT;
 }
 
+localemix_result localemix_push_output(localemix_client* client, const float* samples,
+                                       size_t frame_count) {
+  const bool is_valid =
+      client && (samples || frame_count == 0) && client->PushOutput(samples, frame_count);
+  return is_valid ? LOCALEMIX_OK : LOCALEMIX_INVALID_ARGUMENT;
+}
+
+localemix_result localemix_set_microphone_processing(localemix_client* client,
+                                                     localemix_processing stages) {
+  return RunApiCall({{"client", client}}, [&] { return client->SetMicrophoneProcessing(stages); });
+}
+
 localemix_result localemix_set_transmit_mode(localemix_client* client,
                                              localemix_transmit_mode mode) {
   return RunApiCall({{"client", client}}, [&] {

@@ -25,6 +25,7 @@ VoiceSession::VoiceSession(const VoiceSessionConfig& config, std::function<TimeP
       read_clock_(std::move(read_clock)),
       receive_time_(read_clock_()),
       capture_(config.microphone_sample_rate, microphone_queue_),
+      processor_(config.output_sample_rate),
       transmitter_(config.transmit_mode),
       output_(config),
       client_(read_clock_(), config.client, sink, output_) {}
@@ -53,8 +54,25 @@ bool VoiceSession::PushMicrophone(const float* samples, size_t sample_count) {
 
 bool VoiceSession::PullMix(float* samples, size_t frame_count) {
   if (frame_count > output_sample_rate_) return false;
-  output_.playout.PullSamples(read_clock_(), {samples, kOutputChannels * frame_count});
+  const TimePoint now = read_clock_();
+  const std::span block(samples, kOutputChannels * frame_count);
+  output_.playout.PullSamples(now, block);
+  processor_.PushMix(now, block);
   return true;
+}
+
+bool VoiceSession::PushOutput(const float* samples, size_t frame_count) {
+  return frame_count <= output_sample_rate_ &&
+         processor_.PushGameOutput(read_clock_(), {samples, kOutputChannels * frame_count});
+}
+
+Result<> VoiceSession::SetMicrophoneProcessing(localemix_processing stages) {
+  if (stages > LOCALEMIX_PROCESS_ALL) {
+    return MakeError("stages " + std::to_string(stages) +
+                     ": expected a sum of LOCALEMIX_PROCESS_ constants");
+  }
+  processor_.SetStages(stages);
+  return {};
 }
 
 void VoiceSession::SetTransmitMode(TransmitMode mode) { transmitter_.SetMode(read_clock_(), mode); }
@@ -199,6 +217,7 @@ TimePoint VoiceSession::SendMicrophoneFrames() {
     if (IsResumingFromStall(now, kMaxStall) && now - frame->send_time > kMaxStall) continue;
     capture_.TightenBounds(*frame);
     if (frame->max_time_error < -kMaxStall) continue;  // A backlog has followed its block.
+    processor_.ProcessFrame(*frame);
     SendMicrophoneFrame(now, *frame);
   }
   return transmitter_.GetNextPollTime(read_clock_());

@@ -7,6 +7,7 @@
 
 #include "client/client.h"
 #include "sdk/event_queue.h"
+#include "sdk/microphone_processor.h"
 #include "sdk/playout.h"
 #include "sdk/transmitter.h"
 
@@ -41,9 +42,11 @@ class VoiceSession {
   // Each is wait-free, is called from one thread at a time, and refuses a block over one second.
   bool PushMicrophone(const float* samples, size_t sample_count);
   bool PullMix(float* samples, size_t frame_count);
+  bool PushOutput(const float* samples, size_t frame_count);
 
   // The rest are thread-safe.
   void SetTransmitMode(TransmitMode mode);
+  Result<> SetMicrophoneProcessing(localemix_processing stages);
   Result<> SetPose(const localemix_pose& pose);
   Result<> ApplySignedState(ByteView signed_state);
   Result<> SetSpeakerVolume(PlayerId speaker_id, float volume);
@@ -93,6 +96,7 @@ class VoiceSession {
   TimePoint receive_time_;  // Of the last Poll.
   MicrophoneQueue microphone_queue_;
   Capture capture_;
+  MicrophoneProcessor processor_;
   Transmitter transmitter_;
 
   std::mutex mutex_;  // Guards this group, except the pulling side of `output_.playout`.

@@ -3,6 +3,7 @@
 #include "localemix/localemix.h"
 #include "net/clock.h"
 #include "net/udp_socket.h"
+#include "protocol/media.h"
 #include "tests/protocol/test_credentials.h"
 #include "tests/sdk/api_matchers.h"
 #include "tests/sdk/test_signals.h"
@@ -26,6 +27,17 @@ struct ClientApiTest : ::testing::Test, TestCredentials {
   localemix_config config{};
   localemix_client* client = nullptr;
 };
+
+TEST_F(ClientApiTest, MicrophoneProcessingRejectsUnknownStagesAndBadOutput) {
+  ASSERT_EQ(ConnectClient(), LOCALEMIX_OK);
+  EXPECT_THAT(localemix_set_microphone_processing(client, 8), FailsWith("stages 8"));
+  std::vector<float> samples(2 * (kSampleRate + 1));
+  EXPECT_EQ(localemix_push_output(client, samples.data(), kSampleRate), LOCALEMIX_OK);
+  EXPECT_EQ(localemix_push_output(client, samples.data(), kSampleRate + 1),
+            LOCALEMIX_INVALID_ARGUMENT);
+  samples[1] = NAN;
+  EXPECT_EQ(localemix_push_output(client, samples.data(), 1), LOCALEMIX_INVALID_ARGUMENT);
+}
 
 TEST_F(ClientApiTest, ConnectErrorNamesFieldAndValue) {
   config.transmit_mode = 3;

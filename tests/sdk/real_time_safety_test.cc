@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "sdk/capture.h"
+#include "sdk/microphone_processor.h"
 #include "sdk/playout.h"
 #include "tests/sdk/test_signals.h"
 
@@ -65,6 +66,8 @@ TEST(RealTimeSafetyDeathTest, PushAndPullNeitherLockNorAllocateNorEnterKernel) {
   MicrophoneQueue queue;
   Capture capture(44100, queue);
   Playout playout(44100);
+  MicrophoneProcessor processor(44100);
+  processor.SetStages(LOCALEMIX_PROCESS_ALL);
   AudioEncoder encoder({.channel_count = 2});
   std::array<uint8_t, kMaxMixPayloadSize> payload;
   for (uint32_t index = 0; index < 100; ++index) {
@@ -78,6 +81,8 @@ TEST(RealTimeSafetyDeathTest, PushAndPullNeitherLockNorAllocateNorEnterKernel) {
     std::array<float, 2 * 441> block;
     for (TimePoint now{}; now < TimePoint{1900ms}; now += 10ms) {
       playout.PullSamples(now, block);
+      processor.PushMix(now, block);
+      if (now > TimePoint{1s}) processor.PushGameOutput(now, block);
       capture.PushSamples(now, std::span(block).first(441));
     }
     LOCALEMIX_CHECK(MeasureRms(block) > 0.1 && queue.PeekFront() != nullptr);

@@ -66,6 +66,7 @@ void VirtualGame::PullBlock() {
   EXPECT_EQ(localemix_pull_mix(&client_, block_.data(), output.GetBlockSize()), LOCALEMIX_OK);
   for (size_t index = 0; index < block_.size(); index += kOutputChannels)
     recorded_samples_.push_back(block_[index]);
+  if (play_output) play_output(output.GetFirstIndex(), block_);
   output.AdvanceBlock();
 }
 

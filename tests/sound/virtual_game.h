@@ -33,6 +33,8 @@ class VirtualGame : public Node {
   VirtualDevice output;
   // The microphone's signal, as a function of the seconds on its own clock.
   std::function<float(double seconds)> signal = [](double) { return 0.0F; };
+  // Gets each pulled block, with the index of its first stereo frame.
+  std::function<void(size_t first_index, std::span<float> samples)> play_output;
   std::vector<localemix_event> events;
 
  private:

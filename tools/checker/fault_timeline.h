@@ -16,7 +16,10 @@ struct FaultSpan {
   bool AddsDelay() const {
     return fault.action == FaultAction::kDelay || fault.action == FaultAction::kReorder;
   }
-  bool CutsServerLinks() const { return IsNetworkFault(fault.action) && !AddsDelay(); }
+  bool CutsServerLinks() const {
+    return IsNetworkFault(fault.action) && !AddsDelay() &&
+           fault.action != FaultAction::kLimitPackets;
+  }
   // Whether the target's listeners have no choice but to fail over.
   bool ForcesFailover() const {
     return StopsNode() || (CutsServerLinks() && fault.action != FaultAction::kLose);
